@@ -56,12 +56,12 @@ func checkHistory(recorded *history, faults []fault) *report {
 		file := files[name]
 		c.checkContent(file)
 		c.checkSurvival(file, survivors[name])
-		c.checkOrder(file)
-		c.checkFreshness(file)
+		c.checkFreshness(file, c.checkOrder(file))
 		c.checkPresence(file)
 		c.checkAvailability(file)
 	}
 	c.checkFullJournal()
+	c.checkRenameFreshness()
 	return c.report
 }
 

@@ -81,6 +81,7 @@ func (c *checker) checkFinalVersion(file *fileHistory, version uint64) {
 }
 
 // checkConflictCopy looks for another site's change that is neither an ancestor nor a descendant of the copied save.
+// Without one, a copy is permitted only if an editor's gateway lost its disk, and so the base, between load and save.
 func (c *checker) checkConflictCopy(file *fileHistory, name string, copied *operation) {
 	c.counts["conflict copies"]++
 	ancestors := file.getLineage(copied.Version)
@@ -92,10 +93,10 @@ func (c *checker) checkConflictCopy(file *fileHistory, name string, copied *oper
 		if change.Site != copied.Site && !ancestors[change.Version] && !descendants[change.Version] {
 			return
 		}
-		isBaseLost = isBaseLost || (slices.Contains(change.Parents, copied.Version) && c.spansDiskLoss(change))
+		isBaseLost = isBaseLost || (change != copied && descendants[change.Version] && c.spansDiskLoss(change))
 	}
 	if isBaseLost {
-		c.counts["stated limit: extra copy after a lost disk took the editor's base"]++
+		c.counts["stated limit: extra copy because the editor's base was lost with a disk"]++
 		return
 	}
 	c.addViolation(ruleFalseConflict, "%q holds %v", name, copied)
@@ -129,12 +130,6 @@ func (c *checker) checkSurvival(file *fileHistory, survivors []uint64) {
 		}
 		// The ancestors share this version's fate, and are not reported again.
 		maps.Copy(kept, file.getLineage(save.Version))
-		if slices.ContainsFunc(file.changes, func(other *operation) bool {
-			return other.Site != save.Site && other.End.After(save.Start) && c.spansDiskLoss(other) && !file.getLineage(other.Version)[save.Version]
-		}) {
-			c.counts["stated limit: version replaced after a lost disk took the editor's base"]++
-			continue
-		}
 		c.addViolation(ruleLostEdit, "%v", save)
 	}
 }

@@ -19,6 +19,8 @@ func (c *checker) checkAvailability(file *fileHistory) {
 		used := lastUse[each.Site]
 		if each.Result == resultOK && (each.Kind == kindRead || each.Kind == kindSave) {
 			lastUse[each.Site] = each
+		} else if isDeletable(file.name) && (each.Kind == kindDelete || each.Result == resultNotFound) {
+			delete(lastUse, each.Site) // The site has shown the name absent, so the next file under it need not be cached.
 		}
 		if c.faults.wasStopped(each.Site, each.Start, each.End) {
 			continue
@@ -26,27 +28,43 @@ func (c *checker) checkAvailability(file *fileHistory) {
 		isOutage := c.faults.wasDisconnected(each.Site, each.Start.Add(-recoveryTime), each.End)
 		if isOutage {
 			c.counts["in an outage: "+each.Kind+": "+each.Result]++
-			outageStart := each.Start
-			if each.Kind == kindSave { // Once the store is back, a full journal slows saves down by design.
-				outageStart = each.Start.Add(outageTimeLimit)
-			}
-			if each.End.Sub(each.Start) > outageTimeLimit && c.faults.wasDisconnected(each.Site, outageStart, each.End) {
-				c.addViolation(ruleSlowOperation, "%v", each)
-			}
 		}
+		c.checkDuration(each)
 		switch {
 		case each.Result == resultDiskFull:
-			if each.Site != c.recorded.FillSite || !c.faults.wasDisconnected(each.Site, each.Start.Add(-freshnessLimit), each.End) {
+			if !c.mayMeetFullJournal(each) {
 				c.addViolation(ruleUnavailable, "%v", each)
 			}
 		case each.Result == resultError && each.Kind == kindRead && isOutage:
-			// A file that was deleted and created again is a new file, which need not be cached.
-			if used != nil && used.End.Before(each.Start) && !isDeletable(file.name) && !c.faults.lostDisk(each.Site, used.Start, each.End) {
+			if used != nil && used.End.Before(each.Start) && !c.faults.lostDisk(each.Site, used.Start, each.End) {
 				c.addViolation(ruleCachedRead, "%v after %v", each, used)
 			}
 		case each.Result == resultError, each.Result == resultDisconnected, each.Result == resultNotFound && each.Kind == kindSave:
 			c.addViolation(ruleUnavailable, "%v", each)
 		}
+	}
+}
+
+// mayMeetFullJournal reports whether candidate is a save at the site whose journal was filled, during its outage or
+// the 30 s after it. Deletes and renames have reserved room.
+func (c *checker) mayMeetFullJournal(candidate *operation) bool {
+	return candidate.Kind == kindSave && candidate.Site == c.recorded.FillSite &&
+		c.faults.wasDisconnected(candidate.Site, candidate.Start.Add(-freshnessLimit), candidate.End)
+}
+
+// checkDuration checks that an operation which overlaps an outage ends in time. Once the store is back,
+// a full journal delays saves by design, for at most the 30 s that it may take to drain.
+func (c *checker) checkDuration(checked *operation) {
+	duration := checked.End.Sub(checked.Start) - checked.IdleTime
+	switch {
+	case duration <= outageTimeLimit:
+	case !c.faults.wasDisconnected(checked.Site, checked.Start, checked.End):
+		c.counts["operations over 6 s outside an outage"]++
+	case c.mayMeetFullJournal(checked) && duration <= freshnessLimit &&
+		!c.faults.wasDisconnected(checked.Site, checked.Start.Add(outageTimeLimit), checked.End):
+		c.counts["saves delayed by a full journal after its outage"]++
+	default:
+		c.addViolation(ruleSlowOperation, "%v", checked)
 	}
 }
 

@@ -8,7 +8,10 @@ import (
 	"time"
 )
 
-const testFile = "project/plan.dwg"
+const (
+	testFile = "project/plan.dwg"
+	fillFile = fillDirectory + "/0.dwg"
+)
 
 func getTime(second int) time.Time { return time.Unix(int64(1_800_000_000+second), 0) }
 
@@ -23,6 +26,19 @@ func newSave(site string, second int, version uint64, parents ...uint64) operati
 
 func newRead(site string, second int, version uint64) operation {
 	return newOperation(kindRead, site, second, resultOK, version)
+}
+
+func newListing(site string, second int, hasOldPath bool) operation {
+	listing := newOperation(kindList, site, second, resultOK, 0)
+	listing.File, listing.HasOldPath = largeDirectory+"/project", hasOldPath
+	return listing
+}
+
+// fillJournal makes site b accept fillFile as version 100, which fills its journal, and refuse the next file.
+func fillJournal(recorded *history) {
+	accepted, refused := newSave("b", 16, 100), newOperation(kindSave, "b", 17, resultDiskFull, 101)
+	accepted.File, accepted.Size, refused.File = fillFile, 1000, fillDirectory+"/1.dwg"
+	recorded.FillSite, recorded.JournalBytes, recorded.Operations = "b", 1000, append(recorded.Operations, accepted, refused)
 }
 
 func newFault(node, action string, startSecond, endSecond int) []fault {
@@ -52,6 +68,11 @@ func TestCheckHistory(t *testing.T) {
 	slowRead.End = getTime(27)
 	slowSave := newSave("b", 20, 2, 1)
 	slowSave.End = getTime(27)
+	saveAfterDiskLoss := newSave("b", 40, 3, 1)
+	saveAfterDiskLoss.Loaded = getTime(1)
+	interruptedSave := newOperation(kindSave, "a", 10, resultDisconnected, 2, 1)
+	interruptedSave.Style = styleBackup
+	deletion := newOperation(kindDelete, "a", 10, resultOK, 2, 1)
 	cases := []struct {
 		name         string
 		operations   []operation
@@ -86,7 +107,19 @@ func TestCheckHistory(t *testing.T) {
 		{name: "uncached read fails", operations: []operation{newOperation(kindRead, "c", 20, resultError, 0)}, faults: newFault("c", actionPartition, 15, 30), final: tree{testFile: 1}},
 		{name: "slow in an outage", operations: []operation{slowRead}, faults: newFault("b", actionPartition, 15, 30), final: tree{testFile: 1}, expectedRule: ruleSlowOperation},
 		{name: "slow save in an outage", operations: []operation{slowSave}, faults: newFault("b", actionPartition, 15, 30), final: tree{testFile: 2}, expectedRule: ruleSlowOperation},
-		{name: "slow save after an outage", operations: []operation{slowSave}, faults: newFault("b", actionPartition, 15, 20), final: tree{testFile: 2}},
+		{name: "slow save at the end of an outage", operations: []operation{slowSave}, faults: newFault("b", actionPartition, 15, 20), final: tree{testFile: 2}, expectedRule: ruleSlowOperation},
+		{name: "slow save while a full journal drains", operations: []operation{slowSave}, faults: newFault("b", actionPartition, 15, 20), final: tree{testFile: 2, fillFile: 100}, modify: fillJournal},
+		{name: "slow save to a full journal in an outage", operations: []operation{slowSave}, faults: newFault("b", actionPartition, 15, 30), final: tree{testFile: 2, fillFile: 100}, modify: fillJournal, expectedRule: ruleSlowOperation},
+		{name: "delete refused by a full journal", operations: []operation{newOperation(kindDelete, "b", 18, resultDiskFull, 2, 1)}, faults: newFault("b", actionPartition, 15, 20), final: tree{testFile: 1, fillFile: 100}, modify: fillJournal, expectedRule: ruleUnavailable},
+		{name: "replaced after a lost disk", operations: []operation{edit, saveAfterDiskLoss}, faults: newFault("b", "empty-disk", 30, 31), final: tree{testFile: 3}, expectedRule: ruleLostEdit},
+		{name: "extra copy after a lost disk", operations: []operation{saveAfterDiskLoss}, faults: newFault("b", "empty-disk", 30, 31), final: tree{testFile: 3, copyOfA: 1}},
+		{name: "extra copy after another site's lost disk", operations: []operation{saveAfterDiskLoss}, faults: newFault("c", "empty-disk", 30, 31), final: tree{testFile: 3, copyOfA: 1}, expectedRule: ruleFalseConflict},
+		{name: "loser of a collision stays shown", operations: []operation{edit, collidingEdit, newRead("c", 12, 2), newRead("c", 13, 3), newRead("a", 50, 2)}, final: tree{testFile: 3, copyOfA: 2}, expectedRule: ruleStale},
+		{name: "gap of an interrupted save", operations: []operation{interruptedSave, newSave("a", 12, 3, 2, 1), newOperation(kindRead, "b", 13, resultNotFound, 0)}, faults: newFault("a", "kill", 10, 11), final: tree{testFile: 3}},
+		{name: "gap long after the retry", operations: []operation{interruptedSave, newSave("a", 12, 3, 2, 1), newOperation(kindRead, "b", 90, resultNotFound, 0)}, faults: newFault("a", "kill", 10, 11), final: tree{testFile: 3}, expectedRule: ruleVanished},
+		{name: "absent after a delete", operations: []operation{deletion, newOperation(kindRead, "b", 90, resultNotFound, 0)}},
+		{name: "absent long after it was created again", operations: []operation{deletion, newSave("a", 12, 3), newOperation(kindRead, "b", 90, resultNotFound, 0)}, final: tree{testFile: 3}, expectedRule: ruleStale},
+		{name: "stale directory name", operations: []operation{newListing("a", 10, false), newListing("b", 50, true)}, final: tree{testFile: 1}, expectedRule: ruleStale},
 		{name: "read fails without a fault", operations: []operation{failedRead}, final: tree{testFile: 1}, expectedRule: ruleUnavailable},
 		{name: "save fails in an outage", operations: []operation{newOperation(kindSave, "b", 20, resultError, 2, 1)}, faults: newFault("b", actionPartition, 15, 30), final: tree{testFile: 1}, expectedRule: ruleUnavailable},
 		{name: "journal never full", final: tree{testFile: 1}, modify: func(h *history) { h.FillSite = "b" }, expectedRule: ruleFullJournal},

@@ -17,6 +17,7 @@ import (
 const (
 	// operationTimeout exceeds every pause, so that a request is not abandoned while it can still execute.
 	operationTimeout = 90 * time.Second
+	flushIdleTime    = 400 * time.Millisecond
 	statusDiskFull   = 0xC000007F
 )
 
@@ -105,13 +106,20 @@ func classifyError(err error) string {
 	return resultDisconnected
 }
 
-func readFile(share *smb2.Share, name string) ([]byte, error) {
+// readFile reads a file through one handle, which is idle for idleTime after the header.
+func readFile(share *smb2.Share, name string, idleTime time.Duration) ([]byte, error) {
 	file, err := share.Open(name)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
 	var content strings.Builder
+	if idleTime > 0 {
+		if _, err := io.Copy(&content, io.LimitReader(file, headerBytes)); err != nil {
+			return nil, err
+		}
+		time.Sleep(idleTime)
+	}
 	_, err = io.Copy(&content, file)
 	return []byte(content.String()), err
 }
@@ -125,6 +133,25 @@ func writeFile(share *smb2.Share, name string, flags int, content []byte) error 
 	return errors.Join(err, file.Close())
 }
 
+// flushFile overwrites a file and flushes it. The save is acknowledged then, even if the gateway fails before the close.
+func flushFile(share *smb2.Share, name string, content []byte) error {
+	file, err := share.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(content); err == nil {
+		err = file.Sync()
+	}
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	time.Sleep(flushIdleTime)
+	if err := file.Close(); classifyError(err) != resultDisconnected {
+		return err
+	}
+	return nil
+}
+
 // saveFile sends the requests of one save.
 func saveFile(share *smb2.Share, name, style string, version uint64, content []byte) error {
 	switch style {
@@ -132,6 +159,8 @@ func saveFile(share *smb2.Share, name, style string, version uint64, content []b
 		return writeFile(share, name, os.O_EXCL, content)
 	case styleInPlace:
 		return writeFile(share, name, os.O_TRUNC, content)
+	case styleFlush:
+		return flushFile(share, name, content)
 	}
 	temporaryName := fmt.Sprintf("%s/save%d.tmp", path.Dir(name), version)
 	err := writeFile(share, temporaryName, os.O_EXCL, content)

@@ -70,7 +70,7 @@ func (r *recorder) readFinalTrees(settleTimeout time.Duration) map[string]map[st
 				var record operation
 				var content []byte
 				session.execute(&record, func(share *smb2.Share) (err error) {
-					content, err = readFile(share, path.Join(r.rootDirectory, names[index]))
+					content, err = readFile(share, path.Join(r.rootDirectory, names[index]), 0)
 					return err
 				})
 				if original, _ := parseConflictCopy(names[index]); record.Result == resultOK {

@@ -39,6 +39,7 @@ const (
 	styleInPlace = "in-place" // Truncate and write.
 	styleBackup  = "backup"   // Write a temporary file, rename the original to .bak, rename the temporary file.
 	styleDelete  = "delete"   // Write a temporary file, delete the original, rename the temporary file.
+	styleFlush   = "flush"    // Truncate, write and flush, and close later. The flush acknowledges it.
 	styleCreate  = "create"   // Create exclusively and write.
 )
 
@@ -54,6 +55,10 @@ type operation struct {
 	Style   string    `json:",omitzero"`
 	Size    int       `json:",omitzero"`
 	Detail  string    `json:",omitzero"`
+	// IdleTime is how long the client kept its handle open without sending a request.
+	IdleTime time.Duration `json:",omitzero"`
+	// HasOldPath marks a listing that found its directory only under the large directory's old name.
+	HasOldPath bool `json:",omitzero"`
 }
 
 // finalFile is one file at one site after the run. Result is empty if the site only listed it.

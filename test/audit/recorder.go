@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cloudsoda/go-smb2"
 )
@@ -95,16 +96,16 @@ func (r *recorder) tryPaths(file string, request func(string) error) (string, er
 }
 
 // recordRead loads file, and also returns the path at which it was found.
-func (r *recorder) recordRead(at *site, session *client, file string) (operation, string) {
+func (r *recorder) recordRead(at *site, session *client, file string, idleTime time.Duration) (operation, string) {
 	locks := at.getLocks(file)
 	locks.access.RLock()
 	defer locks.access.RUnlock()
-	record := operation{Kind: kindRead, Site: at.name, File: file}
+	record := operation{Kind: kindRead, Site: at.name, File: file, IdleTime: idleTime}
 	var content []byte
 	var foundPath string
 	session.execute(&record, func(share *smb2.Share) (err error) {
 		foundPath, err = r.tryPaths(file, func(name string) (err error) {
-			content, err = readFile(share, name)
+			content, err = readFile(share, name, idleTime)
 			return err
 		})
 		return err
@@ -121,10 +122,11 @@ func (r *recorder) recordList(at *site, session *client, directory string, expec
 	record := operation{Kind: kindList, Site: at.name, File: directory}
 	session.execute(&record, func(share *smb2.Share) error {
 		var entries []os.FileInfo
-		_, err := r.tryPaths(directory, func(name string) (err error) {
+		foundPath, err := r.tryPaths(directory, func(name string) (err error) {
 			entries, err = share.ReadDir(name)
 			return err
 		})
+		record.HasOldPath = foundPath != path.Join(r.rootDirectory, directory)
 		for _, name := range expectedNames {
 			if err == nil && !slices.ContainsFunc(entries, func(entry os.FileInfo) bool { return entry.Name() == name }) {
 				err = fmt.Errorf("listing lacks %s: %w", name, os.ErrNotExist)

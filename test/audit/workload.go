@@ -18,6 +18,7 @@ const (
 	filesPerProject = 20
 	fillFileBytes   = 4 << 20
 	retryInterval   = time.Second
+	readIdleTime    = time.Second
 )
 
 type workloadOptions struct {
@@ -58,7 +59,7 @@ type workload struct {
 
 func newWorkload(cluster *clusterDescription, options workloadOptions) *workload {
 	w := &workload{recorder: newRecorder(cluster, options.sessionCount), workloadOptions: options}
-	styles := []string{styleRename, styleInPlace, styleBackup, styleRename, styleDelete}
+	styles := []string{styleRename, styleInPlace, styleBackup, styleRename, styleDelete, styleFlush, styleRename}
 	for projectIndex := range projectsPerSite * len(w.sites) {
 		added := &project{directory: fmt.Sprintf("project%02d", projectIndex)}
 		candidates := w.sites
@@ -171,9 +172,11 @@ func (w *workload) browseProject(chosen *project, at *site, session *client) {
 	case draw < 10:
 		w.recordList(at, session, chosen.directory, chosen.permanentNames)
 	case draw < 12 && at != w.sites[0]: // Another project's file, which is probably not cached.
-		w.recordRead(at, session, w.projects[rand.N(len(w.projects))].documents[rand.N(filesPerProject)].file)
+		w.recordRead(at, session, w.projects[rand.N(len(w.projects))].documents[rand.N(filesPerProject)].file, 0)
+	case draw < 13: // Other sites' versions arrive while the handle is open.
+		w.recordRead(at, session, drawSkewed(chosen.documents).file, readIdleTime)
 	default:
-		w.recordRead(at, session, drawSkewed(chosen.documents).file)
+		w.recordRead(at, session, drawSkewed(chosen.documents).file, 0)
 	}
 }
 
@@ -202,7 +205,7 @@ func (w *workload) tryEdit(at *site, session *client, edited *document) bool {
 		}
 		defer edited.turn.Unlock()
 	}
-	loaded, sharePath := w.recordRead(at, session, edited.file)
+	loaded, sharePath := w.recordRead(at, session, edited.file, 0)
 	change := operation{Kind: kindSave, File: edited.file, Style: edited.style, Loaded: loaded.Start, Size: edited.size + rand.N(64)}
 	switch {
 	case loaded.Result == resultNotFound && isDeletable(edited.file):
