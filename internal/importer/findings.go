@@ -45,14 +45,13 @@ func (m *Importer) CheckLifecycleRules(rules []s3store.LifecycleRule) error {
 		danger := ""
 		if rule.ExpiresNoncurrent && !isInsideVolume {
 			danger = "it expires noncurrent versions, and an adopted version becomes noncurrent when another tool overwrites or deletes its key"
-		} else if rule.ExpiresCurrent && rule.Overlaps(m.config.Prefix) {
-			danger = "it expires the objects that sitefs writes"
+		} else if rule.EndangersVolume(m.config.Prefix) {
+			danger = "it expires or archives the objects that sitefs writes"
 		}
 		if danger != "" {
 			m.reportFinding(FindingDangerousRule, rule.ID, "prefix %q: %s", rule.Prefix, danger)
 			dangerousIDs = append(dangerousIDs, rule.ID)
-		}
-		if slices.ContainsFunc(rule.CurrentStorageClasses, s3store.IsArchiveClass) || !isInsideVolume && slices.ContainsFunc(rule.NoncurrentStorageClasses, s3store.IsArchiveClass) {
+		} else if !isInsideVolume && slices.ContainsFunc(slices.Concat(rule.CurrentStorageClasses, rule.NoncurrentStorageClasses), s3store.IsArchiveClass) {
 			m.reportFinding(FindingArchivingRule, rule.ID, "prefix %q: files that it archives cannot be read until they are restored", rule.Prefix)
 		}
 	}

@@ -13,16 +13,17 @@ func IsArchiveClass(storageClass string) bool {
 	return storageClass == "GLACIER" || storageClass == "DEEP_ARCHIVE"
 }
 
-// Overlaps reports whether the rule can apply to a key under prefix.
-func (r LifecycleRule) Overlaps(prefix string) bool {
-	return strings.HasPrefix(r.Prefix, prefix) || strings.HasPrefix(prefix, r.Prefix)
+// EndangersVolume reports whether the rule can expire or archive a current object under prefix.
+func (r LifecycleRule) EndangersVolume(prefix string) bool {
+	overlaps := strings.HasPrefix(r.Prefix, prefix) || strings.HasPrefix(prefix, r.Prefix)
+	return overlaps && (r.ExpiresCurrent || slices.ContainsFunc(r.CurrentStorageClasses, IsArchiveClass))
 }
 
 // CheckLifecycleRules returns an error that wraps objectstore.ErrUnsupportedStore if a rule expires
 // or archives current objects under prefix.
 func CheckLifecycleRules(rules []LifecycleRule, prefix string) error {
 	for _, rule := range rules {
-		if rule.Overlaps(prefix) && (rule.ExpiresCurrent || slices.ContainsFunc(rule.CurrentStorageClasses, IsArchiveClass)) {
+		if rule.EndangersVolume(prefix) {
 			return fmt.Errorf("%w: lifecycle rule %q expires or archives current objects under %q", objectstore.ErrUnsupportedStore, rule.ID, prefix)
 		}
 	}
