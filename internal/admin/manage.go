@@ -9,7 +9,6 @@ import (
 
 	"sitefs/internal/admin/api"
 	"sitefs/internal/admin/display"
-	"sitefs/internal/record"
 	"sitefs/internal/security"
 )
 
@@ -77,7 +76,7 @@ func (s *Service) SetServing(ctx context.Context, request api.SwitchRequest) (ap
 	// A gateway that is stopped next leaves this as its last report. The regular one follows otherwise.
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	_ = s.publish(ctx, &record.Record{Kind: &record.Record_SiteStatus{SiteStatus: s.site.GetStatus()}})
+	_, _ = s.site.PublishStatus(ctx)
 	return s.recordAction("set_serving", "", "SMB service is %s.", text)
 }
 

@@ -273,6 +273,61 @@ func (x *Base) GetPrevious() *Content {
 	return nil
 }
 
+// BaseLoss says that this disk replaced another, whose Base records it lacks.
+type BaseLoss struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When the loss was detected.
+	Time int64 `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	// A time at which the other disk was still in use, or 0.
+	LastUseTime   int64 `protobuf:"varint,2,opt,name=last_use_time,json=lastUseTime,proto3" json:"last_use_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BaseLoss) Reset() {
+	*x = BaseLoss{}
+	mi := &file_local_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BaseLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BaseLoss) ProtoMessage() {}
+
+func (x *BaseLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_local_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BaseLoss.ProtoReflect.Descriptor instead.
+func (*BaseLoss) Descriptor() ([]byte, []int) {
+	return file_local_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BaseLoss) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *BaseLoss) GetLastUseTime() int64 {
+	if x != nil {
+		return x.LastUseTime
+	}
+	return 0
+}
+
 // HeldLock says that a client wrote an application's lock file and has not removed it.
 type HeldLock struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -286,7 +341,7 @@ type HeldLock struct {
 
 func (x *HeldLock) Reset() {
 	*x = HeldLock{}
-	mi := &file_local_proto_msgTypes[3]
+	mi := &file_local_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +353,7 @@ func (x *HeldLock) String() string {
 func (*HeldLock) ProtoMessage() {}
 
 func (x *HeldLock) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[3]
+	mi := &file_local_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +366,7 @@ func (x *HeldLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLock.ProtoReflect.Descriptor instead.
 func (*HeldLock) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{3}
+	return file_local_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HeldLock) GetTime() int64 {
@@ -358,7 +413,7 @@ type Draft struct {
 
 func (x *Draft) Reset() {
 	*x = Draft{}
-	mi := &file_local_proto_msgTypes[4]
+	mi := &file_local_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +425,7 @@ func (x *Draft) String() string {
 func (*Draft) ProtoMessage() {}
 
 func (x *Draft) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[4]
+	mi := &file_local_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +438,7 @@ func (x *Draft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draft.ProtoReflect.Descriptor instead.
 func (*Draft) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{4}
+	return file_local_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Draft) GetId() uint64 {
@@ -465,7 +520,7 @@ type DirectoryAlias struct {
 
 func (x *DirectoryAlias) Reset() {
 	*x = DirectoryAlias{}
-	mi := &file_local_proto_msgTypes[5]
+	mi := &file_local_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +532,7 @@ func (x *DirectoryAlias) String() string {
 func (*DirectoryAlias) ProtoMessage() {}
 
 func (x *DirectoryAlias) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[5]
+	mi := &file_local_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +545,7 @@ func (x *DirectoryAlias) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryAlias.ProtoReflect.Descriptor instead.
 func (*DirectoryAlias) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{5}
+	return file_local_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DirectoryAlias) GetTime() int64 {
@@ -540,7 +595,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_local_proto_msgTypes[6]
+	mi := &file_local_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +607,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[6]
+	mi := &file_local_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +620,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{6}
+	return file_local_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Pin) GetDirectoryId() uint64 {
@@ -607,7 +662,10 @@ const file_local_proto_rawDesc = "" +
 	"\asave_id\x18\x04 \x01(\x06R\x06saveId\x12\x1b\n" +
 	"\tsave_time\x18\x05 \x01(\x03R\bsaveTime\x120\n" +
 	"\acontent\x18\x06 \x01(\v2\x16.sitefs.record.ContentR\acontent\x122\n" +
-	"\bprevious\x18\a \x01(\v2\x16.sitefs.record.ContentR\bprevious\"q\n" +
+	"\bprevious\x18\a \x01(\v2\x16.sitefs.record.ContentR\bprevious\"B\n" +
+	"\bBaseLoss\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12\"\n" +
+	"\rlast_use_time\x18\x02 \x01(\x03R\vlastUseTime\"q\n" +
 	"\bHeldLock\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x125\n" +
 	"\x06client\x18\x02 \x01(\v2\x1d.sitefs.record.ClientIdentityR\x06client\x12\x1a\n" +
@@ -645,26 +703,27 @@ func file_local_proto_rawDescGZIP() []byte {
 	return file_local_proto_rawDescData
 }
 
-var file_local_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_local_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_local_proto_goTypes = []any{
 	(*ClientIdentity)(nil), // 0: sitefs.record.ClientIdentity
 	(*NameState)(nil),      // 1: sitefs.record.NameState
 	(*Base)(nil),           // 2: sitefs.record.Base
-	(*HeldLock)(nil),       // 3: sitefs.record.HeldLock
-	(*Draft)(nil),          // 4: sitefs.record.Draft
-	(*DirectoryAlias)(nil), // 5: sitefs.record.DirectoryAlias
-	(*Pin)(nil),            // 6: sitefs.record.Pin
-	(*Version)(nil),        // 7: sitefs.record.Version
-	(*Content)(nil),        // 8: sitefs.record.Content
+	(*BaseLoss)(nil),       // 3: sitefs.record.BaseLoss
+	(*HeldLock)(nil),       // 4: sitefs.record.HeldLock
+	(*Draft)(nil),          // 5: sitefs.record.Draft
+	(*DirectoryAlias)(nil), // 6: sitefs.record.DirectoryAlias
+	(*Pin)(nil),            // 7: sitefs.record.Pin
+	(*Version)(nil),        // 8: sitefs.record.Version
+	(*Content)(nil),        // 9: sitefs.record.Content
 }
 var file_local_proto_depIdxs = []int32{
-	7, // 0: sitefs.record.NameState.served:type_name -> sitefs.record.Version
-	8, // 1: sitefs.record.Base.content:type_name -> sitefs.record.Content
-	8, // 2: sitefs.record.Base.previous:type_name -> sitefs.record.Content
+	8, // 0: sitefs.record.NameState.served:type_name -> sitefs.record.Version
+	9, // 1: sitefs.record.Base.content:type_name -> sitefs.record.Content
+	9, // 2: sitefs.record.Base.previous:type_name -> sitefs.record.Content
 	0, // 3: sitefs.record.HeldLock.client:type_name -> sitefs.record.ClientIdentity
-	7, // 4: sitefs.record.Draft.version:type_name -> sitefs.record.Version
+	8, // 4: sitefs.record.Draft.version:type_name -> sitefs.record.Version
 	0, // 5: sitefs.record.Draft.client:type_name -> sitefs.record.ClientIdentity
-	7, // 6: sitefs.record.Draft.base:type_name -> sitefs.record.Version
+	8, // 6: sitefs.record.Draft.base:type_name -> sitefs.record.Version
 	0, // 7: sitefs.record.DirectoryAlias.clients:type_name -> sitefs.record.ClientIdentity
 	8, // [8:8] is the sub-list for method output_type
 	8, // [8:8] is the sub-list for method input_type
@@ -685,7 +744,7 @@ func file_local_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_local_proto_rawDesc), len(file_local_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

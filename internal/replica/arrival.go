@@ -40,6 +40,9 @@ func (r *Replica) loadArrivalWindow() error {
 }
 
 func (r *Replica) advanceArrivalWindow() error {
+	if holds := r.config.HoldsArrivals; holds != nil && holds() {
+		return nil
+	}
 	r.lockAll()
 	defer r.unlockAll()
 	window, now := &r.arrivals, r.config.Runtime.Now()

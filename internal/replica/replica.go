@@ -37,6 +37,8 @@ type Config struct {
 	// State backs Transaction.PutLocal.
 	State  kv.Store
 	Logger *slog.Logger
+	// HoldsArrivals, if not nil, keeps arrivals recent while it returns true. It must not block.
+	HoldsArrivals func() bool
 }
 
 // Replica is safe for concurrent use.

@@ -28,7 +28,10 @@ func (s *Site) registerDisk(ctx context.Context) error {
 	id, err := s.config.State.Get([]byte(diskIDKey))
 	if err == nil && id == nil {
 		id = fmt.Appendf(nil, "%016x", platform.NewID(s.config.Runtime))
-		err = s.setState(diskIDKey, id)
+		var batch kv.Batch
+		batch.Set([]byte(diskIDKey), id)
+		batch.Set([]byte(statusTimesKey), encodeTime(0))
+		err = s.writeState(&batch)
 	}
 	if err != nil {
 		return err
@@ -51,10 +54,7 @@ func (s *Site) registerDisk(ctx context.Context) error {
 func (s *Site) setState(key string, value []byte) error {
 	var batch kv.Batch
 	batch.Set([]byte(key), value)
-	if err := s.config.State.Write(&batch); err != nil {
-		return err
-	}
-	return s.config.State.Sync()
+	return s.writeState(&batch)
 }
 
 // acknowledgeCollections answers each collection once the changes from before it are stored.

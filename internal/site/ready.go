@@ -23,7 +23,7 @@ func (s *Site) WaitReady(ctx context.Context) error {
 	}
 	for {
 		attemptContext, cancel := s.config.Runtime.WithTimeout(ctx, readyCheckInterval)
-		err := s.Feed.WaitCaughtUp(attemptContext)
+		err := s.disk.isChecked.Wait(attemptContext)
 		cancel()
 		switch {
 		case ctx.Err() != nil:

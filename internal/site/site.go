@@ -59,6 +59,7 @@ type Site struct {
 	isRecovered  platform.Event
 	// acknowledgementKey is set before the site follows the feed.
 	acknowledgementKey string
+	disk               diskIdentity
 
 	Monitor  *objectstore.Monitor
 	Store    objectstore.Store
@@ -77,6 +78,7 @@ type Site struct {
 // Open recovers the site's local state. It does not use the network.
 func Open(config Config) (*Site, error) {
 	s := &Site{config: config, Monitor: objectstore.NewMonitor(config.Bucket, config.Runtime)}
+	s.disk.isChecked = config.Runtime.NewEvent()
 	s.Store = objectstore.WithPrefix(s.Monitor, config.Prefix)
 	if err := s.openStorage(); err != nil {
 		return nil, err
@@ -107,6 +109,7 @@ func (s *Site) openStorage() (err error) {
 	}
 	s.Replica, err = replica.Open(replica.Config{
 		Runtime: c.Runtime, Site: c.Name, Journal: s.Journal, Cache: s.Cache, Index: s.Index, State: c.State, Logger: c.Logger,
+		HoldsArrivals: func() bool { return !s.disk.hasCheckEnded.Load() }, // Until then, bases may be missing unnoticed.
 	})
 	return err
 }
@@ -142,7 +145,7 @@ func (s *Site) openVolume() (err error) {
 // Run does the site's background work until ctx ends or a component fails.
 func (s *Site) Run(ctx context.Context) error {
 	return platform.RunTasks(ctx, s.config.Runtime,
-		s.Cache.Run, s.Replica.Run, s.Volume.Run, s.publishStatus, s.Maintenance.Run, s.finishRebuild,
+		s.Cache.Run, s.Replica.Run, s.Volume.Run, runAfter(s.checkDisk, s.publishStatuses), s.Maintenance.Run, s.finishRebuild,
 		runAfter(s.config.CheckVolume, runAfter(s.registerDisk, s.Feed.Run)), s.acknowledgeCollections,
 		runAfter(s.config.CheckConditions, runAfter(s.isRecovered.Wait, s.Uploader.Run)),
 	)

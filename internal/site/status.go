@@ -33,15 +33,23 @@ func (s *Site) GetStatus() *record.SiteStatus {
 	}
 }
 
-// publishStatus tells the other sites about this one, and records its feed position in the bucket
-// for the verifier.
-func (s *Site) publishStatus(ctx context.Context) error {
-	if err := s.Feed.WaitCaughtUp(ctx); err != nil {
-		return err
+// PublishStatus tells the other sites about this one, and returns what it told them.
+func (s *Site) PublishStatus(ctx context.Context) (*record.SiteStatus, error) {
+	if err := s.disk.isChecked.Wait(ctx); err != nil {
+		return nil, err
 	}
+	status := s.GetStatus()
+	if err := s.recordStatusTime(status.Time); err != nil {
+		return nil, err
+	}
+	return status, s.Feed.Publish(ctx, &record.Record{Kind: &record.Record_SiteStatus{SiteStatus: status}})
+}
+
+// publishStatuses also records the site's feed position in the bucket for the verifier.
+func (s *Site) publishStatuses(ctx context.Context) error {
 	for count := 0; ctx.Err() == nil; count++ {
-		status := s.GetStatus()
-		if err := s.Feed.Publish(ctx, &record.Record{Kind: &record.Record_SiteStatus{SiteStatus: status}}); err != nil {
+		status, err := s.PublishStatus(ctx)
+		if err != nil {
 			return err
 		}
 		if count%statusesPerObject == 0 {

@@ -25,6 +25,8 @@ type snapshot struct {
 	sequence uint64
 	// isRecent is set if another site's version had just arrived.
 	isRecent bool
+	// tombstone is set if the name no longer holds version.
+	tombstone *record.Version
 }
 
 // newSnapshot describes the last live version of shown, which may be nil.
@@ -37,7 +39,11 @@ func (v *Volume) newSnapshot(state *record.NameState, shown replica.Node) *snaps
 	}
 	isRecent := shown.ArrivedRecently && namespace.IsLive(shown.Version) ||
 		state.RecentSaveId == version.GetSaveId() && v.now().UnixNano() < state.RecentUntil
-	return &snapshot{version: version, epoch: getEpoch(state, version), sequence: shown.Sequence, isRecent: isRecent && state.LocalSaveId != version.GetSaveId()}
+	result := &snapshot{version: version, epoch: getEpoch(state, version), sequence: shown.Sequence, isRecent: isRecent && state.LocalSaveId != version.GetSaveId()}
+	if shown.Version.GetIsTombstone() {
+		result.tombstone = shown.Version
+	}
+	return result
 }
 
 func getEpoch(state *record.NameState, version *record.Version) uint64 {
@@ -69,8 +75,9 @@ func makeBaseKey(key namespace.Key, client Client) []byte {
 	return append(makeLocalKey(baseTable, key.DirectoryID, key.Name, client.User), client.GUID[:]...)
 }
 
-// getBase returns the client's base or, failing that, the latest of the same user and address.
-func (v *Volume) getBase(view *replica.View, key namespace.Key, client Client) (base *record.Base, isOwn bool, err error) {
+// getBase returns the client's base or, failing that, the latest of the same user and address, or
+// a substitute for one older than compared that was lost with a disk.
+func (v *Volume) getBase(view *replica.View, key namespace.Key, client Client, compared *snapshot) (base *record.Base, isOwn bool, err error) {
 	baseKey := makeBaseKey(key, client)
 	if base, err = getRecord[record.Base](view, baseKey); err != nil || base != nil && !v.isExpired(base.Time) {
 		return base, true, err
@@ -82,6 +89,9 @@ func (v *Volume) getBase(view *replica.View, key namespace.Key, client Client) (
 			base = other
 		}
 	})
+	if err == nil && base == nil {
+		base, err = v.getLostBase(view, compared)
+	}
 	return base, false, err
 }
 
@@ -147,7 +157,7 @@ func (h *fileHandle) recordRead(ctx context.Context, source *snapshot, isLoad bo
 		if isFinished = namespace.IsEphemeral(key.Name); isFinished {
 			return nil
 		}
-		base, isOwn, err := v.getBase(view, key, h.client)
+		base, isOwn, err := v.getBase(view, key, h.client, source)
 		isCurrent := base != nil && v.isCurrentBase(base, source)
 		// Another local client's save may be visible before it is durable.
 		isFinished, needsSync = base == nil || isCurrent || isLoad, !isCurrent || base.SaveId != source.version.SaveId
@@ -180,10 +190,10 @@ func (t *transaction) setOpenedNameBase(h *fileHandle, source *snapshot) error {
 	if key == h.node.getKey(t.View) || namespace.IsEphemeral(key.Name) {
 		return nil
 	}
-	base, isOwn, err := t.volume.getBase(t.View, key, h.client)
 	h.node.mu.Lock()
 	source = cmp.Or(h.beforeRename, source)
 	h.node.mu.Unlock()
+	base, isOwn, err := t.volume.getBase(t.View, key, h.client, source)
 	if err == nil && source.version != nil && (base == nil || !isOwn && precedesBase(source, base)) {
 		t.putBase(key, h.client, source, nil)
 	}
@@ -200,7 +210,7 @@ func (t *transaction) advanceBase(h *fileHandle, source *snapshot, isLoad bool) 
 	if namespace.IsEphemeral(key.Name) {
 		return nil
 	}
-	base, isOwn, err := t.volume.getBase(t.View, key, h.client)
+	base, isOwn, err := t.volume.getBase(t.View, key, h.client, source)
 	if err != nil || base == nil || t.volume.isCurrentBase(base, source) {
 		if err == nil {
 			t.putBase(key, h.client, source, base.GetPrevious())
@@ -251,12 +261,13 @@ func (h *fileHandle) HasOutdatedBase() (isOutdated bool) {
 		if err != nil || !namespace.IsLive(shown.Version) {
 			return err
 		}
-		base, _, err := v.getBase(view, key, h.client)
-		if err != nil || base == nil || base.SaveId == shown.Version.SaveId {
+		state, err := getNameState(view, key)
+		if err != nil {
 			return err
 		}
-		state, err := getNameState(view, key)
-		isOutdated = !v.isCurrentBase(base, v.newSnapshot(state, shown))
+		current := v.newSnapshot(state, shown)
+		base, _, err := v.getBase(view, key, h.client, current)
+		isOutdated = base != nil && !v.isCurrentBase(base, current)
 		return err
 	})
 	return isOutdated || err != nil

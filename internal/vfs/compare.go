@@ -116,6 +116,9 @@ func (v *Volume) areEqual(ctx context.Context, a, b *record.Content) bool {
 // findOrigin looks at the chunks that only one of older and newer has. The saved content derives
 // from the one of whose own chunks it holds the larger fraction, if that is at least half.
 func (v *Volume) findOrigin(ctx context.Context, saved, older, newer *record.Content) origin {
+	if isLostContent(older) {
+		return originUnknown
+	}
 	var chunks [3]map[uint64]bool
 	for index, content := range []*record.Content{older, newer, saved} {
 		data := make([]byte, min(content.GetSize(), maxOriginBytes))

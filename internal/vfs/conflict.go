@@ -81,7 +81,7 @@ func (t *transaction) keepIfStale(save overwrite, replaced *snapshot) error {
 	isStale := hasDiverged
 	request := comparisonRequest{incoming: save.incoming, replaced: replaced.version}
 	if !hasDiverged && save.changesData() {
-		base, _, err := t.volume.getBase(t.View, save.key, save.client)
+		base, _, err := t.volume.getBase(t.View, save.key, save.client, replaced)
 		if err != nil {
 			return err
 		}
@@ -196,7 +196,7 @@ func (t *transaction) isStaleDelete(client Client, key namespace.Key, shown repl
 	if err != nil || !deleted.isRecent || namespace.IsEphemeral(key.Name) {
 		return false, err
 	}
-	if base, _, err := t.volume.getBase(t.View, key, client); err != nil || base != nil && t.volume.isCurrentBase(base, deleted) {
+	if base, _, err := t.volume.getBase(t.View, key, client, deleted); err != nil || base != nil && t.volume.isCurrentBase(base, deleted) {
 		return false, err
 	}
 	if deleted.version.RenamedFrom == "" {

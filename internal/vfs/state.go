@@ -25,6 +25,7 @@ const (
 	cutOffTable  = 'c' // Draft ID: Draft.
 	flushedTable = 'f' // Draft ID: Draft.
 	lockTable    = 'l' // Directory ID, user, folded name: HeldLock.
+	lossTable    = 'm' // Zero: BaseLoss.
 	nameTable    = 'n' // Directory ID, folded name: NameState.
 	pinTable     = 'p' // Directory ID, folded name: Pin.
 )

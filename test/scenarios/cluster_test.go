@@ -70,6 +70,10 @@ type diskSet struct {
 	index, state, cache *kv.Memory
 }
 
+func newDiskSet() diskSet {
+	return diskSet{memdisk.New(), kv.NewMemory(), kv.NewMemory(), kv.NewMemory()}
+}
+
 // cloneAfterPowerLoss keeps a random part of the unsynced file data, or none if source is nil.
 func (d diskSet) cloneAfterPowerLoss(source rand.Source) diskSet {
 	clone := diskSet{d.files.CloneAfterPowerLoss(source), d.index.Clone(), d.state.Clone(), d.cache.Clone()}
@@ -98,7 +102,7 @@ func startCluster(t *testing.T, hasSequencer bool) *cluster {
 		c.tasks.Go(func() { _ = c.sequencer.Run(ctx) })
 	}
 	for _, name := range []string{"A", "B", "C"} {
-		g := &gateway{cluster: c, name: name, lastRead: map[string]string{}, disks: diskSet{memdisk.New(), kv.NewMemory(), kv.NewMemory(), kv.NewMemory()}}
+		g := &gateway{cluster: c, name: name, lastRead: map[string]string{}, disks: newDiskSet()}
 		g.link.faults.latency = defaultLatency
 		c.gateways = append(c.gateways, g)
 		g.start()

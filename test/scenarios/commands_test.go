@@ -130,6 +130,8 @@ func (g *gateway) injectFault(command, argument string) bool {
 		restartWith(rand.NewPCG(1, 2), func() {})
 	case "lose-index":
 		restartWith(nil, func() { g.disks.index = kv.NewMemory() })
+	case "lose-disk":
+		restartWith(nil, func() { g.disks = newDiskSet() })
 	case "damage-cache":
 		restartWith(nil, g.damageCache)
 	case "back-up":

@@ -55,8 +55,7 @@ func (s *simulation) injectFaults() {
 			sequencer := drawElement(s, s.sequencers...)
 			injectFault(sequencer.machine, sequencer, drawElement(s, sequencerFaults...))
 		} else if s.drawChance(0.2) {
-			oldDisks := g.disks.clone(s, true)
-			g.oldDisks = &oldDisks
+			g.backUp()
 		} else {
 			injectFault(g.machine, g, drawElement(s, enabledFaults...))
 		}
@@ -169,21 +168,5 @@ func (g *gatewayMachine) fillDisk() func() {
 func (g *gatewayMachine) loseIndex() func() {
 	g.kill(g.drawChance(0.5))
 	g.disks.index = kv.NewMemory()
-	return g.start
-}
-
-// replaceDisk loses the saves that the gateway has not stored.
-func (g *gatewayMachine) replaceDisk() func() {
-	g.kill(true)
-	g.disks = newDisks()
-	if g.oldDisks != nil {
-		g.disks = g.oldDisks.clone(g.simulation, false)
-		g.disks.files.SetCapacity(diskCapacityBytes)
-	}
-	g.diskNumber++
-	g.hasLostDisk = true
-	clear(g.observed)
-	clear(g.isCached)
-	g.model.excuseUnstored(g)
 	return g.start
 }

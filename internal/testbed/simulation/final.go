@@ -130,7 +130,7 @@ func (s *session) readTree(tree map[string]vfs.Info, isVisible map[*content]bool
 }
 
 // checkConflictCopies checks that sites that took turns made no copy, and that no fixed name has
-// two copies of one save. A gateway that lost its disk no longer knows who read what.
+// two copies of one save. An old disk can repeat a copy, or bring back a first half of a save.
 func (s *simulation) checkConflictCopies(tree map[string]vfs.Info) error {
 	copyNames := map[string]string{}
 	for _, name := range slices.Sorted(maps.Keys(tree)) {
@@ -139,10 +139,10 @@ func (s *simulation) checkConflictCopies(tree map[string]vfs.Info) error {
 			continue
 		}
 		s.result.ConflictCopyCount++
-		if s.hasLostDisk || strings.Contains(name, "/") {
+		if s.hasRestoredBackup || strings.Contains(name, "/") {
 			continue
 		}
-		if strings.HasPrefix(name, "turn") {
+		if turn := s.model.turns[stem+".dwg"]; turn != nil && !turn.hasLostBase {
 			return fmt.Errorf("needless conflict copy %q", name)
 		}
 		identity := fmt.Sprint(stem, name[strings.LastIndex(name, "."):], tree[name].Size)

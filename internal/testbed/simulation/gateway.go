@@ -16,11 +16,10 @@ type gatewayMachine struct {
 	*machine
 	siteName        string
 	disks           disks
-	oldDisks        *disks
+	backup          *backup
 	maxSyncDuration time.Duration
 	hasSmallCache   bool
-	// diskNumber increases when the disk is replaced by an old or empty one.
-	diskNumber int
+	diskHistory
 
 	// site is nil unless the current process answers clients.
 	site *site.Site
@@ -99,6 +98,7 @@ func (g *gatewayMachine) newSiteConfig(owner *process) site.Config {
 	})
 	config := site.Config{
 		Runtime: owner, Logger: owner.logger, Name: g.siteName, Bucket: storeClient{owner}, Prefix: storePrefix, State: hookedStore{g.disks.state, onOperation},
+		OnBatches: g.observeStatuses,
 	}
 	config.Journal.Disk, config.Journal.SegmentBytes = g.disks.files, drawElement[int64](g.simulation, 4<<10, 32<<10)
 	config.Index.KV = hookedStore{g.disks.index, onOperation}

@@ -73,6 +73,7 @@ type model struct {
 	// gapCounts holds, for each name, the saves that are in progress, have failed or were slow. Only
 	// those may let other sites see the name absent.
 	gapCounts map[string]int
+	statuses  map[string]lastStatus
 }
 
 // turn is a file that is only ever edited from its latest version, so it must never conflict.
@@ -80,10 +81,15 @@ type turn struct {
 	latest *content
 	// isTaken stays set for good after an edit whose outcome the client never learned.
 	isTaken bool
+	// hasLostBase is set if a gateway lost its disk during a turn, which permits a copy.
+	hasLostBase bool
 }
 
 func newModel() *model {
-	return &model{contents: []*content{nil}, heads: map[string]*content{}, turns: map[string]*turn{}, tombstoneGenerations: map[namespace.Key]uint64{}, gapCounts: map[string]int{}}
+	return &model{
+		contents: []*content{nil}, heads: map[string]*content{}, turns: map[string]*turn{}, tombstoneGenerations: map[namespace.Key]uint64{},
+		gapCounts: map[string]int{}, statuses: map[string]lastStatus{},
+	}
 }
 
 // getContent returns the content with sizeBytes, or nil.

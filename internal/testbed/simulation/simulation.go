@@ -72,8 +72,8 @@ type simulation struct {
 	isWorking bool
 	isStopped bool
 	// hasLostDisk is set once a gateway has returned with an old or empty disk.
-	hasLostDisk   bool
-	hasFailedSync bool
+	hasLostDisk, hasRestoredBackup bool
+	hasFailedSync                  bool
 }
 
 // Run simulates one seed. The error describes the first violated promise.

@@ -16,7 +16,7 @@ type save struct {
 	*session
 	name    string
 	content *content
-	// isBlind is set if the client did not load the name, or the gateway has lost the record of that.
+	// isBlind is set if the client did not load the name, or the gateway cannot know that it lost the record of that.
 	isBlind bool
 }
 

@@ -111,17 +111,17 @@ func (c *client) load(name string) (loaded *content, err error) {
 }
 
 // saveEdit saves a successor of loaded in a random style.
-func (c *client) saveEdit(name string, loaded *content, diskNumber int) (*content, error) {
+func (c *client) saveEdit(name string, loaded *content, atLoad diskHistory) (*content, error) {
 	saved := c.newContent(loaded)
 	start := c.scheduler.Now()
 	c.model.gapCounts[name]++
 	err := c.write(func(s *session) error {
-		return drawElement(c.simulation, saveStyles...)(save{s, name, saved, loaded == nil || c.diskNumber != diskNumber})
+		return drawElement(c.simulation, saveStyles...)(save{s, name, saved, loaded == nil || c.undetectableRestoreCount != atLoad.undetectableRestoreCount})
 	})
 	if err == nil && c.scheduler.Now()-start < maxHiddenGap {
 		c.model.gapCounts[name]--
 	}
-	if err == nil && c.diskNumber == diskNumber { // A new disk does not know what the client loaded.
+	if err == nil && c.diskNumber == atLoad.diskNumber { // A new disk does not know what the client loaded.
 		c.observed[name] = append(c.observed[name], saved)
 	}
 	return saved, err
@@ -129,11 +129,11 @@ func (c *client) saveEdit(name string, loaded *content, diskNumber int) (*conten
 
 // edit loads name, closes it, and saves it later, once or twice.
 func (c *client) edit(name string) error {
-	diskNumber := c.diskNumber
+	atLoad := c.diskHistory
 	loaded, err := c.load(name)
 	for saveCount := drawElement(c.simulation, 1, 1, 2); err == nil && saveCount > 0; saveCount-- {
 		c.sleepThinkTime()
-		loaded, err = c.saveEdit(name, loaded, diskNumber)
+		loaded, err = c.saveEdit(name, loaded, atLoad)
 	}
 	return err
 }
@@ -150,15 +150,16 @@ func (c *client) editInTurn() error {
 		return nil
 	}
 	turn.isTaken = true
+	atLoad := c.diskHistory
 	if loaded, err := c.load(name); err != nil || loaded != turn.latest {
 		turn.isTaken = false
 		return err
 	}
 	var err error
 	for saveCount := 1 + c.random.IntN(3); err == nil && saveCount > 0; saveCount-- {
-		turn.latest, err = c.saveEdit(name, turn.latest, c.diskNumber)
+		turn.latest, err = c.saveEdit(name, turn.latest, atLoad)
 	}
-	turn.isTaken = err != nil
+	turn.isTaken, turn.hasLostBase = err != nil, turn.hasLostBase || c.diskHistory != atLoad
 	return err
 }
 

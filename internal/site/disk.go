@@ -1,0 +1,103 @@
+package site
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"path"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"sitefs/internal/kv"
+	"sitefs/internal/objectstore"
+	"sitefs/internal/platform"
+	"sitefs/internal/record"
+)
+
+// A disk records the time of each status before it publishes it. If the site's last status in the
+// feed has another time, it came from another disk, or from this one after the copy that it was
+// restored from.
+
+const (
+	// statusTimesKey holds the latest times, oldest first. A disk of the first release has none.
+	statusTimesKey = "\x00status-times"
+	timeBytes      = 8
+	// maxStatusTimeCount allows for statuses that are sequenced late or never.
+	maxStatusTimeCount = 32
+)
+
+type diskIdentity struct {
+	// isChecked and hasCheckEnded are set once the site has caught up and has recorded any loss.
+	isChecked     platform.Event
+	hasCheckEnded atomic.Bool
+	// mu orders the updates of statusTimesKey.
+	mu sync.Mutex
+}
+
+func encodeTime(unixNanoseconds int64) []byte {
+	return binary.BigEndian.AppendUint64(nil, uint64(unixNanoseconds))
+}
+
+// checkDisk tells the volume if the site's clients have used a disk whose records this one lacks.
+func (s *Site) checkDisk(ctx context.Context) error {
+	if err := s.Feed.WaitCaughtUp(ctx); err != nil {
+		return err
+	}
+	statuses, err := s.Index.ListSites()
+	if err != nil {
+		return err
+	}
+	var last *record.SiteStatus
+	if index := slices.IndexFunc(statuses, func(status *record.SiteStatus) bool { return status.Site == s.config.Name }); index >= 0 {
+		last = statuses[index]
+	}
+	isReplaced, err := s.isDiskReplaced(ctx, last)
+	if isReplaced && err == nil {
+		s.config.Logger.Warn("the state directory is new or an old copy: for 30 days, a save by a client that has not read the file since keeps a conflict copy")
+		err = s.Volume.RecordBaseLoss(ctx, last.GetTime())
+	}
+	if err == nil {
+		err = s.recordStatusTime(last.GetTime())
+	}
+	if err != nil {
+		return cmp.Or(ctx.Err(), err)
+	}
+	s.disk.hasCheckEnded.Store(true)
+	s.disk.isChecked.Set()
+	return nil
+}
+
+func (s *Site) isDiskReplaced(ctx context.Context, last *record.SiteStatus) (isReplaced bool, err error) {
+	times, err := s.config.State.Get([]byte(statusTimesKey))
+	if times == nil || err != nil {
+		return false, err
+	}
+	if last != nil {
+		isLast := func(value []byte) bool { return bytes.Equal(value, encodeTime(last.Time)) }
+		return !slices.ContainsFunc(slices.Collect(slices.Chunk(times, timeBytes)), isLast), nil
+	}
+	// A disk can be lost before its first status, but it registers before it serves clients.
+	err = objectstore.VisitVersions(ctx, s.config.Runtime, s.Store, path.Dir(s.acknowledgementKey)+"/", func(keys [][]objectstore.ObjectInfo) error {
+		isReplaced = isReplaced || slices.ContainsFunc(keys, func(versions []objectstore.ObjectInfo) bool { return versions[0].Key != s.acknowledgementKey })
+		return nil
+	})
+	return isReplaced, err
+}
+
+func (s *Site) recordStatusTime(unixNanoseconds int64) error {
+	s.disk.mu.Lock()
+	times, err := s.config.State.Get([]byte(statusTimesKey))
+	if err == nil {
+		times = slices.Concat(times[max(0, len(times)-(maxStatusTimeCount-1)*timeBytes):], encodeTime(unixNanoseconds))
+		var batch kv.Batch
+		batch.Set([]byte(statusTimesKey), times)
+		err = s.config.State.Write(&batch)
+	}
+	s.disk.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return s.config.State.Sync()
+}
