@@ -96,6 +96,8 @@ type NameState struct {
 	RecentUntil  int64  `protobuf:"varint,6,opt,name=recent_until,json=recentUntil,proto3" json:"recent_until,omitempty"`
 	// The save time of the last local save.
 	LocalSaveTime int64 `protobuf:"varint,8,opt,name=local_save_time,json=localSaveTime,proto3" json:"local_save_time,omitempty"`
+	// A local save has made a conflict copy of a version with local_epoch.
+	IsEpochCopied bool `protobuf:"varint,9,opt,name=is_epoch_copied,json=isEpochCopied,proto3" json:"is_epoch_copied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +179,13 @@ func (x *NameState) GetLocalSaveTime() int64 {
 		return x.LocalSaveTime
 	}
 	return 0
+}
+
+func (x *NameState) GetIsEpochCopied() bool {
+	if x != nil {
+		return x.IsEpochCopied
+	}
+	return false
 }
 
 // Base is the version of a name that one client last loaded or saved.
@@ -645,7 +654,7 @@ const file_local_proto_rawDesc = "" +
 	"\x0eClientIdentity\x12\x12\n" +
 	"\x04guid\x18\x01 \x01(\fR\x04guid\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"\x85\x02\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xad\x02\n" +
 	"\tNameState\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\"\n" +
 	"\rlocal_save_id\x18\x02 \x01(\x06R\vlocalSaveId\x12\x1f\n" +
@@ -654,7 +663,8 @@ const file_local_proto_rawDesc = "" +
 	"\x06served\x18\x04 \x01(\v2\x16.sitefs.record.VersionR\x06served\x12$\n" +
 	"\x0erecent_save_id\x18\x05 \x01(\x06R\frecentSaveId\x12!\n" +
 	"\frecent_until\x18\x06 \x01(\x03R\vrecentUntil\x12&\n" +
-	"\x0flocal_save_time\x18\b \x01(\x03R\rlocalSaveTime\"\xe6\x01\n" +
+	"\x0flocal_save_time\x18\b \x01(\x03R\rlocalSaveTime\x12&\n" +
+	"\x0fis_epoch_copied\x18\t \x01(\bR\risEpochCopied\"\xe6\x01\n" +
 	"\x04Base\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +

@@ -25,6 +25,8 @@ type snapshot struct {
 	sequence uint64
 	// isRecent is set if another site's version had just arrived.
 	isRecent bool
+	// isEpochCopied is set if a conflict copy has been made of a version with this epoch.
+	isEpochCopied bool
 	// tombstone is set if the name no longer holds version.
 	tombstone *record.Version
 }
@@ -35,11 +37,12 @@ func (v *Volume) newSnapshot(state *record.NameState, shown replica.Node) *snaps
 	// A file that is created and removed before it is stored leaves no trace, so the name goes back to
 	// its stored tombstone. That of an earlier local save is not a remote change.
 	if shown.Version.GetIsTombstone() && !shown.IsPending && version != nil && version.ConflictOf == "" && version.Site == v.config.Replica.Site() && version.SaveTime <= state.LocalSaveTime {
-		return &snapshot{version: version, epoch: state.LocalEpoch}
+		return &snapshot{version: version, epoch: state.LocalEpoch, isEpochCopied: state.IsEpochCopied}
 	}
 	isRecent := shown.ArrivedRecently && namespace.IsLive(shown.Version) ||
 		state.RecentSaveId == version.GetSaveId() && v.now().UnixNano() < state.RecentUntil
 	result := &snapshot{version: version, epoch: getEpoch(state, version), sequence: shown.Sequence, isRecent: isRecent && state.LocalSaveId != version.GetSaveId()}
+	result.isEpochCopied = state.IsEpochCopied && result.epoch == state.LocalEpoch
 	if shown.Version.GetIsTombstone() {
 		result.tombstone = shown.Version
 	}
@@ -75,8 +78,8 @@ func makeBaseKey(key namespace.Key, client Client) []byte {
 	return append(makeLocalKey(baseTable, key.DirectoryID, key.Name, client.User), client.GUID[:]...)
 }
 
-// getBase returns the client's base or, failing that, the latest of the same user and address, or
-// a substitute for one older than compared that was lost with a disk.
+// getBase returns the client's base or, failing that, a substitute for one older than compared that was
+// lost with a disk, or the latest of the same user and address.
 func (v *Volume) getBase(view *replica.View, key namespace.Key, client Client, compared *snapshot) (base *record.Base, isOwn bool, err error) {
 	baseKey := makeBaseKey(key, client)
 	if base, err = getRecord[record.Base](view, baseKey); err != nil || base != nil && !v.isExpired(base.Time) {
@@ -89,10 +92,13 @@ func (v *Volume) getBase(view *replica.View, key namespace.Key, client Client, c
 			base = other
 		}
 	})
-	if err == nil && base == nil {
-		base, err = v.getLostBase(view, compared)
+	// Two machines can share a user and an address, so an inherited base does not rule out a lost one.
+	// One copy per epoch is enough for a script that has a new GUID each time.
+	if err != nil || base != nil && compared.isEpochCopied {
+		return base, false, err
 	}
-	return base, false, err
+	lost, err := v.getLostBase(view, compared)
+	return cmp.Or(lost, base), false, err
 }
 
 func (t *transaction) putBase(key namespace.Key, client Client, s *snapshot, previous *record.Content) {

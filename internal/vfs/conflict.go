@@ -50,9 +50,9 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	if err != nil {
 		return nil, err
 	}
-	saved := &snapshot{version: version, epoch: replaced.epoch}
+	saved := &snapshot{version: version, epoch: replaced.epoch, isEpochCopied: replaced.isEpochCopied}
 	t.putNameState(save.key, &record.NameState{
-		LocalSaveId: version.SaveId, LocalSaveTime: version.SaveTime, LocalEpoch: saved.epoch, Served: version,
+		LocalSaveId: version.SaveId, LocalSaveTime: version.SaveTime, LocalEpoch: saved.epoch, IsEpochCopied: saved.isEpochCopied, Served: version,
 	})
 	// Neither tagging a file nor renaming it away and back shows that the client has seen its data.
 	isReturning := save.draft == nil && namespace.HaveSameContent(replaced.version, version) &&
@@ -101,6 +101,7 @@ func (t *transaction) keepIfStale(save overwrite, replaced *snapshot) error {
 	case err != nil || result.isEqual:
 		return err
 	case isStale || result.origin == originOlder:
+		replaced.isEpochCopied = true
 		return t.keepConflictCopy(save.key)
 	case result.origin == originUnknown && replaced.epoch == replaced.version.SaveId:
 		// Otherwise a local client has saved since, and clients of one site do not conflict.

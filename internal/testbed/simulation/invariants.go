@@ -68,8 +68,8 @@ func (m *machine) observePut(objectKey string, body []byte) {
 		m.model.tombstoneGenerations[namespace.NewKey(header.DirectoryId, header.Head.Name)] = header.Generation
 	}
 	for _, version := range append(header.History, header.Head) {
-		if stored := m.model.getContent(version.Content.GetSize()); stored != nil {
-			stored.isStored = true
+		if stored := m.model.getContent(version.Content.GetSize()); stored != nil && !stored.isStored {
+			stored.isStored, stored.storedAt = true, m.scheduler.Now()
 		}
 	}
 	previous, head := m.model.heads[objectKey], m.model.getContent(header.Head.Content.GetSize())

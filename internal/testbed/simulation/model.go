@@ -17,10 +17,9 @@ const (
 
 // content is the bytes of one save, and what the promises allow to happen to them.
 type content struct {
-	number    int
-	data      []byte
-	createdAt time.Duration
-	origin    *gatewayMachine
+	number int
+	data   []byte
+	origin *gatewayMachine
 	// parent is what the editor had loaded.
 	parent *content
 	// localGateways holds the gateways whose clients wrote or renamed the content. Clients of one
@@ -28,6 +27,8 @@ type content struct {
 	localGateways []*gatewayMachine
 
 	isAcknowledged, isStored bool
+	// storedAt is the time of the first put, before which the content cannot have reached another site.
+	storedAt time.Duration
 	// isExcused is set if the content was deleted on purpose, or lost with its only disk.
 	isExcused bool
 	// successors holds the saves that were entitled to replace this one.
@@ -49,6 +50,11 @@ func (c *content) String() string {
 
 func (c *content) descendsFrom(ancestor *content) bool {
 	return c.parent != nil && (c.parent == ancestor || c.parent.descendsFrom(ancestor))
+}
+
+// isSettled reports whether the arrival window can have ended at another site.
+func (c *content) isSettled(now time.Duration) bool {
+	return c.isStored && now-c.storedAt >= arrivalWindow
 }
 
 // isAccountedFor reports whether the content is visible, or was replaced by one that is.
@@ -119,7 +125,7 @@ func (g *gatewayMachine) newContent(parent *content) *content {
 	if parent != nil {
 		copy(data[:len(data)/2], parent.data)
 	}
-	created := &content{number: number, data: data, createdAt: g.scheduler.Now(), origin: g, parent: parent, localGateways: []*gatewayMachine{g}}
+	created := &content{number: number, data: data, origin: g, parent: parent, localGateways: []*gatewayMachine{g}}
 	if parent != nil {
 		parent.successors = append(parent.successors, created)
 	}

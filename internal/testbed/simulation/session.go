@@ -273,7 +273,7 @@ func (s *session) getContentAt(key namespace.Key) (found *content) {
 // client, which has not loaded the file, may also replace what is past the arrival window.
 func (s *session) listReplaceable(contents []*content, isBlind bool) []*content {
 	return slices.DeleteFunc(contents, func(c *content) bool {
-		return !s.isKnown[c] && !slices.Contains(c.localGateways, s.gatewayMachine) && (!isBlind || s.scheduler.Now()-c.createdAt < arrivalWindow)
+		return !s.isKnown[c] && !slices.Contains(c.localGateways, s.gatewayMachine) && (!isBlind || !c.isSettled(s.scheduler.Now()))
 	})
 }
 

@@ -33,7 +33,7 @@ func (s save) claimShown() {
 	last := s.getLastLiveContent(s.lookUp(s.name))
 	isBlind := s.isBlind || len(contents) > 0 && !slices.Contains(contents, s.getContentAt(loadedKey))
 	// The arrival window can end between the two renames of a blind client's save.
-	if s.isBlind && last != nil && last == s.renamedAside && s.scheduler.Now()-last.createdAt >= arrivalWindow {
+	if s.isBlind && last != nil && last == s.renamedAside && last.isSettled(s.scheduler.Now()) {
 		contents = append(contents, last)
 	}
 	for _, replaced := range s.listReplaceable(contents, isBlind) {

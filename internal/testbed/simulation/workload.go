@@ -115,13 +115,18 @@ func (c *client) saveEdit(name string, loaded *content, atLoad diskHistory) (*co
 	saved := c.newContent(loaded)
 	start := c.scheduler.Now()
 	c.model.gapCounts[name]++
+	isAheadOfDisk := false
 	err := c.write(func(s *session) error {
+		// An old disk that has not caught up cannot date the save after its parent.
+		isAheadOfDisk = c.diskNumber != atLoad.diskNumber && loaded != nil && !slices.ContainsFunc(s.listContents(name), func(shown *content) bool {
+			return shown == loaded || shown.descendsFrom(loaded)
+		})
 		return drawElement(c.simulation, saveStyles...)(save{s, name, saved, loaded == nil || c.undetectableRestoreCount != atLoad.undetectableRestoreCount})
 	})
 	if err == nil && c.scheduler.Now()-start < maxHiddenGap {
 		c.model.gapCounts[name]--
 	}
-	if err == nil && c.diskNumber == atLoad.diskNumber { // A new disk does not know what the client loaded.
+	if err == nil && !isAheadOfDisk {
 		c.observed[name] = append(c.observed[name], saved)
 	}
 	return saved, err
