@@ -32,7 +32,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newUpCommand(),
 		newFaultCommand(),
-		newLoadCommand(),
+		newLoadCommand(), newLoadWorkerCommand(),
 		newStagesCommand(),
 		newCheckCommand(),
 		newBenchCommand(), newBenchMergeCommand(),

@@ -39,6 +39,8 @@ type Site struct {
 	ConfigFile            string  `json:"config_file,omitempty"`
 	RoundTripMilliseconds float64 `json:"round_trip_ms,omitempty"`
 	LinkBitsPerSecond     int64   `json:"link_bits_per_second,omitempty"`
+	// WorkerAddress is that of a load worker beside the gateway. Without one, the load makes its own sessions.
+	WorkerAddress string `json:"worker_address,omitempty"`
 	// LinkCountersURL returns the site's link.Counters.
 	LinkCountersURL string `json:"link_counters_url,omitempty"`
 }

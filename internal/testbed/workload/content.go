@@ -7,7 +7,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"sync"
 )
 
 // MinFileBytes is the size of the smallest generated file.
@@ -15,6 +17,11 @@ const MinFileBytes = 64
 
 // contentHeaderBytes holds a version ID (8 bytes) and the size (8 bytes), little-endian.
 const contentHeaderBytes = 16
+
+// blockBytes is the largest SMB request of the client, and all the memory that a read or save needs.
+const blockBytes = 1 << 20
+
+var blockPool = sync.Pool{New: func() any { return new([blockBytes]byte) }}
 
 // ErrWrongContent reports bytes that are not exactly one generated version.
 var ErrWrongContent = errors.New("content is not one whole version")
@@ -34,33 +41,65 @@ func NewVersion(sizeBytes int64) Version {
 // GenerateContent returns the version's bytes: a header, then an AES-CTR key
 // stream keyed by that header. The bytes neither compress nor deduplicate.
 func (v Version) GenerateContent() []byte {
-	content := make([]byte, v.SizeBytes)
-	binary.LittleEndian.PutUint64(content, v.ID)
-	binary.LittleEndian.PutUint64(content[8:], uint64(v.SizeBytes))
-	applyKeyStream(content)
-	return content
+	content := bytes.NewBuffer(make([]byte, 0, v.SizeBytes))
+	_, _ = v.WriteTo(content) // A bytes.Buffer returns no error.
+	return content.Bytes()
 }
 
-func applyKeyStream(content []byte) {
-	block, _ := aes.NewCipher(content[:contentHeaderBytes]) // 16 bytes are always a valid key.
-	body := content[contentHeaderBytes:]
-	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(body, body)
+// WriteTo writes the version's bytes in blocks of blockBytes.
+func (v Version) WriteTo(output io.Writer) (offset int64, err error) {
+	buffer := blockPool.Get().(*[blockBytes]byte)
+	defer blockPool.Put(buffer)
+	binary.LittleEndian.PutUint64(buffer[:], v.ID)
+	binary.LittleEndian.PutUint64(buffer[8:], uint64(v.SizeBytes))
+	keyStream := newKeyStream(buffer[:contentHeaderBytes])
+	for bodyOffset := contentHeaderBytes; offset < v.SizeBytes && err == nil; bodyOffset = 0 {
+		block := buffer[:min(blockBytes, v.SizeBytes-offset)]
+		clear(block[bodyOffset:])
+		keyStream.XORKeyStream(block[bodyOffset:], block[bodyOffset:])
+		var byteCount int
+		byteCount, err = output.Write(block)
+		offset += int64(byteCount)
+	}
+	return offset, err
 }
 
-// IdentifyContent checks every byte of content and returns its version. It overwrites content.
+func newKeyStream(header []byte) cipher.Stream {
+	block, _ := aes.NewCipher(header) // 16 bytes are always a valid key.
+	return cipher.NewCTR(block, make([]byte, aes.BlockSize))
+}
+
+// IdentifyContent checks every byte of content and returns its version.
 func IdentifyContent(content []byte) (Version, error) {
-	if len(content) < MinFileBytes {
-		return Version{}, fmt.Errorf("%w: %d bytes, expected at least %d", ErrWrongContent, len(content), MinFileBytes)
+	return identifyStream(bytes.NewReader(content))
+}
+
+// identifyStream reads input to its end, checks every byte and returns its version.
+func identifyStream(input io.Reader) (Version, error) {
+	buffer := blockPool.Get().(*[blockBytes]byte)
+	defer blockPool.Put(buffer)
+	byteCount, err := io.ReadAtLeast(input, buffer[:], MinFileBytes)
+	if err == io.EOF || err == io.ErrUnexpectedEOF { //nolint:errorlint // See below.
+		return Version{}, fmt.Errorf("%w: %d bytes, expected at least %d", ErrWrongContent, byteCount, MinFileBytes)
+	} else if err != nil {
+		return Version{}, err
 	}
-	version := Version{ID: binary.LittleEndian.Uint64(content), SizeBytes: int64(binary.LittleEndian.Uint64(content[8:]))}
-	if version.SizeBytes != int64(len(content)) {
-		return Version{}, fmt.Errorf("%w: %d bytes, but the header names version %d of %d bytes", ErrWrongContent, len(content), version.ID, version.SizeBytes)
+	version := Version{ID: binary.LittleEndian.Uint64(buffer[:]), SizeBytes: int64(binary.LittleEndian.Uint64(buffer[8:]))}
+	keyStream, offset := newKeyStream(buffer[:contentHeaderBytes]), int64(contentHeaderBytes)
+	for body := buffer[contentHeaderBytes:byteCount]; err == nil || len(body) > 0; body = buffer[:byteCount] {
+		keyStream.XORKeyStream(body, body)
+		if bytes.Count(body, []byte{0}) < len(body) {
+			offset += int64(len(body) - len(bytes.TrimLeft(body, "\x00")))
+			return Version{}, fmt.Errorf("%w: version %d of %d bytes differs at offset %d", ErrWrongContent, version.ID, version.SizeBytes, offset)
+		}
+		offset += int64(len(body))
+		byteCount, err = input.Read(buffer[:min(blockBytes, max(version.SizeBytes-offset, 0)+1)])
 	}
-	applyKeyStream(content)
-	body := content[contentHeaderBytes:]
-	if wrongByteCount := len(body) - bytes.Count(body, []byte{0}); wrongByteCount > 0 {
-		offset := len(content) - len(bytes.TrimLeft(body, "\x00"))
-		return Version{}, fmt.Errorf("%w: %d bytes of version %d differ, the first at offset %d", ErrWrongContent, wrongByteCount, version.ID, offset)
+	if err != io.EOF { //nolint:errorlint // A wrapped io.EOF is a closed connection, not the end of the file.
+		return Version{}, err
+	}
+	if offset != version.SizeBytes {
+		return Version{}, fmt.Errorf("%w: %d bytes, but the header names version %d of %d bytes", ErrWrongContent, offset, version.ID, version.SizeBytes)
 	}
 	return version, nil
 }

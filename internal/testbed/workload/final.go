@@ -32,10 +32,10 @@ func (r *run) checkFinalState(ctx context.Context) {
 					return err
 				})
 				if err != nil {
-					r.addViolation(ViolationFinalState, siteIndex, directory, err)
+					r.addViolation(ctx, ViolationFinalState, siteIndex, directory, err)
 				}
 				for _, name := range conflictNames {
-					r.addViolation(ViolationConflictCopy, siteIndex, path.Join(directory, name), errors.New("no edits collided"))
+					r.addViolation(ctx, ViolationConflictCopy, siteIndex, path.Join(directory, name), errors.New("no edits collided"))
 				}
 			}
 		})

@@ -8,7 +8,6 @@ package workload
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -17,7 +16,6 @@ import (
 	"time"
 
 	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/smbclient"
 )
 
 const (
@@ -33,9 +31,11 @@ const (
 type run struct {
 	options     Options
 	description cluster.Description
-	sessions    Sessions
-	files       *fileSet
-	recorder    *recorder
+	// sessions has one session per site, for the set-up and the final check. The load uses workers.
+	sessions Sessions
+	workers  workers
+	files    *fileSet
+	recorder *recorder
 	// probeTimeout is longer during set-up, which saves at more than the profile's rate.
 	probeTimeout time.Duration
 }
@@ -46,7 +46,13 @@ func Run(ctx context.Context, description cluster.Description, options Options) 
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	sessions, err := ConnectSessions(ctx, description, options.SessionsPerSite)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	workers, err := connectWorkers(ctx, description, options.SessionsPerSite)
+	if err != nil {
+		return nil, err
+	}
+	sessions, err := ConnectSessions(ctx, description, 1)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +61,7 @@ func Run(ctx context.Context, description cluster.Description, options Options) 
 	if err != nil {
 		return nil, fmt.Errorf("create project directories: %w", err)
 	}
-	r := &run{options: options, description: description, sessions: sessions, files: newFileSet(options, projects, len(sessions))}
+	r := &run{options: options, description: description, sessions: sessions, workers: workers, files: newFileSet(options, projects, len(sessions))}
 	options.Logger.Info("seeding", "files", len(r.files.all), "sessions", len(sessions)*options.SessionsPerSite)
 	r.seedFiles(ctx)
 	if options.OnSeeded != nil {
@@ -154,20 +160,21 @@ func (r *run) editFile(ctx context.Context, file *loadFile) {
 func (r *run) saveFile(ctx context.Context, file *loadFile, siteIndex int) (save, bool) {
 	file.siteLocks[siteIndex].Lock()
 	defer file.siteLocks[siteIndex].Unlock()
-	client := r.sessions.PickClient(siteIndex)
+	request := r.newRequest(file.path)
 	if versions := file.getVersions(); len(versions) > 0 {
-		if loaded, _ := r.readFile(ctx, client, file, siteIndex); loaded != versions[len(versions)-1] {
+		if loaded := r.readFile(ctx, request, file, siteIndex).Version; loaded != versions[len(versions)-1] {
 			return save{}, false // readFile has recorded the reason.
 		}
 	}
 	saved := save{file: file, siteIndex: siteIndex, version: file.addVersion(r.options.DrawFileSize())}
 	saved.isFromFarthestSite = siteIndex == findFarthestSite(r.description)
-	content := saved.version.GenerateContent()
+	request.Style, request.Version = file.style, saved.version
 	saved.startedAt = time.Now()
-	err := Write(ctx, client, file.path, file.style, content)
-	saved.acknowledgedAt = time.Now()
-	if err != nil {
-		r.addViolation(ViolationError, siteIndex, file.path, fmt.Errorf("save in style %s: %w", file.style, err))
+	result := r.workers.callMethod(siteIndex, "Save", request)
+	// This is no later than the acknowledgement, so the worker's distance never shortens save-to-open.
+	saved.acknowledgedAt = saved.startedAt.Add(result.Duration)
+	if err := result.getError(); err != nil {
+		r.addViolation(ctx, ViolationError, siteIndex, file.path, fmt.Errorf("save in style %s: %w", file.style, err))
 		return save{}, false
 	}
 	file.markSeen(siteIndex, saved.version)
@@ -175,55 +182,48 @@ func (r *run) saveFile(ctx context.Context, file *loadFile, siteIndex int) (save
 	return saved, true
 }
 
+// newRequest returns a request for a random session.
+func (r *run) newRequest(path string) Request {
+	return Request{SessionIndex: rand.IntN(r.options.SessionsPerSite), Path: path}
+}
+
 // browse reads a file or lists a directory at a site of its project.
 func (r *run) browse(ctx context.Context) {
 	file := r.files.drawFile()
 	siteIndex := PickRandom(file.project.SiteIndexes)
-	client := r.sessions.PickClient(siteIndex)
-	start := time.Now()
 	if rand.Float64() >= listingFraction && file.getSeenCount(siteIndex) > 0 && file.siteLocks[siteIndex].TryRLock() {
 		defer file.siteLocks[siteIndex].RUnlock()
-		if version, readAt := r.readFile(ctx, client, file, siteIndex); version != (Version{}) {
-			r.recorder.addSample(MetricRead, readAt.Sub(start))
+		if result := r.readFile(ctx, r.newRequest(file.path), file, siteIndex); result.FailureKind == "" {
+			r.recorder.addRead(result)
 		}
-	} else if _, err := List(ctx, client, file.project.Directory); err != nil {
-		r.addViolation(ViolationError, siteIndex, file.project.Directory, err)
+	} else if result := r.workers.callMethod(siteIndex, "List", r.newRequest(file.project.Directory)); result.FailureKind != "" {
+		r.addViolation(ctx, ViolationError, siteIndex, file.project.Directory, result.getError())
 	} else {
-		r.recorder.addSample(MetricListing, time.Since(start))
+		r.recorder.addSample(MetricListing, result.Duration)
 	}
 }
 
-// readFile reads and checks a file, and returns its version and the time at
-// which the read ended. After a violation it returns the zero Version.
-func (r *run) readFile(ctx context.Context, client *smbclient.Client, file *loadFile, siteIndex int) (Version, time.Time) {
+// readFile reads and checks a file. After a violation the result has a failure and the zero Version.
+func (r *run) readFile(ctx context.Context, request Request, file *loadFile, siteIndex int) Result {
 	minimumCount := file.getSeenCount(siteIndex)
-	content, err := Read(ctx, client, file.path)
-	readAt := time.Now()
-	var version Version
-	if err == nil {
-		version, err = IdentifyContent(content)
-	}
-	kind := ViolationError
-	switch {
-	case smbclient.IsNotFound(err):
-		kind = ViolationMissing
-	case errors.Is(err, ErrWrongContent):
-		kind = ViolationWrongContent
-	case err == nil:
-		if count := file.markSeen(siteIndex, version); count == 0 {
-			kind, err = ViolationWrongContent, fmt.Errorf("version %d belongs to another file", version.ID)
-		} else if count < minimumCount {
-			kind, err = ViolationBackwards, fmt.Errorf("read save %d after save %d", count, minimumCount)
-		} else {
-			return version, readAt
+	result := r.workers.callMethod(siteIndex, "Read", request)
+	if result.FailureKind == "" {
+		switch count := file.markSeen(siteIndex, result.Version); {
+		case count == 0:
+			result = Result{FailureKind: ViolationWrongContent, FailureText: fmt.Sprintf("version %d belongs to another file", result.Version.ID)}
+		case count < minimumCount:
+			result = Result{FailureKind: ViolationBackwards, FailureText: fmt.Sprintf("read save %d after save %d", count, minimumCount)}
+		default:
+			return result
 		}
 	}
-	r.addViolation(kind, siteIndex, file.path, err)
-	return Version{}, readAt
+	r.addViolation(ctx, result.FailureKind, siteIndex, file.path, result.getError())
+	return result
 }
 
-func (r *run) addViolation(kind ViolationKind, siteIndex int, filePath string, err error) {
-	if !errors.Is(err, context.Canceled) {
+// addViolation ignores the failures that follow the end of ctx, after which Run returns an error.
+func (r *run) addViolation(ctx context.Context, kind ViolationKind, siteIndex int, filePath string, err error) {
+	if ctx.Err() == nil {
 		r.recorder.addViolation(kind, fmt.Errorf("%s at %s: %w", filePath, r.description.Sites[siteIndex].Name, err))
 	}
 }

@@ -31,12 +31,17 @@ func Read(ctx context.Context, client *smbclient.Client, filePath string) (conte
 }
 
 // ReadVersion reads filePath and checks every byte.
-func ReadVersion(ctx context.Context, client *smbclient.Client, filePath string) (Version, error) {
-	content, err := Read(ctx, client, filePath)
-	if err != nil {
-		return Version{}, err
-	}
-	return IdentifyContent(content)
+func ReadVersion(ctx context.Context, client *smbclient.Client, filePath string) (version Version, err error) {
+	err = client.Run(ctx, OperationTimeout, func(share *smb2.Share) error {
+		file, err := share.Open(filePath)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		version, err = identifyStream(file)
+		return err
+	})
+	return version, err
 }
 
 // List returns the entries of directory, sorted by name.
@@ -66,15 +71,9 @@ func ConnectSessions(ctx context.Context, description cluster.Description, sessi
 	sessions := make(Sessions, len(description.Sites))
 	group, groupContext := errgroup.WithContext(ctx)
 	for siteIndex := range sessions {
-		group.Go(func() error {
-			for range sessionCount {
-				client := description.NewClient(siteIndex)
-				sessions[siteIndex] = append(sessions[siteIndex], client)
-				if err := client.Connect(groupContext, OperationTimeout); err != nil {
-					return err
-				}
-			}
-			return nil
+		group.Go(func() (err error) {
+			sessions[siteIndex], err = connectClients(groupContext, description.GetEndpoint(siteIndex), sessionCount)
+			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -82,6 +81,15 @@ func ConnectSessions(ctx context.Context, description cluster.Description, sessi
 		return nil, err
 	}
 	return sessions, nil
+}
+
+// connectClients opens sessionCount sessions. After an error it returns those that it has opened.
+func connectClients(ctx context.Context, endpoint smbclient.Endpoint, sessionCount int) (clients []*smbclient.Client, err error) {
+	for len(clients) < sessionCount && err == nil {
+		client := smbclient.New(endpoint)
+		clients, err = append(clients, client), client.Connect(ctx, OperationTimeout)
+	}
+	return clients, err
 }
 
 // PickClient returns a random session of one site.

@@ -42,45 +42,37 @@ func HasFileSize(ctx context.Context, client *smbclient.Client, filePath string,
 
 // probeSave polls one site until it has read all of the saved version, and records the delay.
 func (r *run) probeSave(ctx context.Context, saved save, siteIndex int, isWarm bool) (isVisible bool) {
-	file, client := saved.file, r.sessions.PickClient(siteIndex)
+	file, request := saved.file, r.newRequest(saved.file.path)
+	request.Version, request.Timeout, request.MinPollInterval = saved.version, r.probeTimeout, r.options.MinPollInterval
 	if !r.options.PollImmediately {
 		propagation := (r.description.Sites[saved.siteIndex].LinkConfig().RoundTrip + r.description.Sites[siteIndex].LinkConfig().RoundTrip) / 2
 		Sleep(ctx, time.Until(saved.startedAt.Add(propagation)))
 	}
-	var pause time.Duration
-	var err error
-	isViolationRecorded := false
-	for ctx.Err() == nil {
-		var hasSize bool
-		hasSize, err = HasFileSize(ctx, client, file.path, saved.version.SizeBytes)
-		if isWarm && smbclient.IsNotFound(err) && !isViolationRecorded {
+	floor := ComputeFloor(r.description, saved.siteIndex, siteIndex, saved.version.SizeBytes)
+	var poll Result
+	for isViolationRecorded := false; ; {
+		request.Elapsed = time.Since(saved.acknowledgedAt)
+		if poll = r.workers.callMethod(siteIndex, "Poll", request); isWarm && poll.WasMissing && !isViolationRecorded {
 			isViolationRecorded = true
-			r.addViolation(ViolationMissing, siteIndex, file.path, fmt.Errorf("after a remote save in style %s that took %s: %w",
-				file.style, saved.acknowledgedAt.Sub(saved.startedAt).Round(time.Millisecond), err))
+			r.addViolation(ctx, ViolationMissing, siteIndex, file.path, fmt.Errorf("a stat did not find it after a remote save in style %s that took %s",
+				file.style, saved.acknowledgedAt.Sub(saved.startedAt).Round(time.Millisecond)))
 		}
-		if hasSize {
-			if version, readAt := r.readFile(ctx, client, file, siteIndex); version == saved.version {
-				r.recorder.addProbe(saved, isWarm, readAt, ComputeFloor(r.description, saved.siteIndex, siteIndex, version.SizeBytes), pause)
-				if readAt.Sub(saved.acknowledgedAt) <= r.probeTimeout {
-					return true
-				}
+		isVisible = poll.HasSize && r.readFile(ctx, request, file, siteIndex).Version == saved.version
+		readAt := time.Now()
+		elapsed := readAt.Sub(saved.acknowledgedAt)
+		if isVisible || elapsed > r.probeTimeout {
+			// A timeout enters the percentiles as a lower bound, so that it cannot improve them.
+			r.recorder.addProbe(saved, isWarm, readAt, floor, poll.PollPause)
+			if elapsed <= r.probeTimeout {
+				return true
 			}
-		}
-		pauseStart := time.Now()
-		elapsed := pauseStart.Sub(saved.acknowledgedAt)
-		if elapsed > r.probeTimeout {
 			break
 		}
-		Sleep(ctx, max(r.options.MinPollInterval, ComputePollInterval(elapsed)))
-		pause = time.Since(pauseStart)
-	}
-	if ctx.Err() == nil {
-		if file.getSeenCount(siteIndex) < len(file.getVersions()) {
-			// The timeout enters the percentiles as a lower bound, so that it cannot improve them.
-			r.recorder.addProbe(saved, isWarm, time.Now(), ComputeFloor(r.description, saved.siteIndex, siteIndex, saved.version.SizeBytes), 0)
+		if !Sleep(ctx, max(r.options.MinPollInterval, ComputePollInterval(elapsed))) {
+			break
 		}
-		r.addViolation(ViolationLate, siteIndex, file.path, fmt.Errorf("save of %d bytes at %s in style %s was not readable within %s; last stat error: %v",
-			saved.version.SizeBytes, r.description.Sites[saved.siteIndex].Name, file.style, r.probeTimeout, err)) //nolint:errorlint // err may be nil.
 	}
+	r.addViolation(ctx, ViolationLate, siteIndex, file.path, fmt.Errorf("save of %d bytes at %s in style %s was not read within %s; last stat error: %q",
+		saved.version.SizeBytes, r.description.Sites[saved.siteIndex].Name, file.style, r.probeTimeout, poll.FailureText))
 	return false
 }

@@ -17,12 +17,12 @@ const maxExamplesPerKind = 5
 type recorder struct {
 	logger *slog.Logger
 
-	mu              sync.Mutex
-	samples         map[string][]time.Duration
-	saveCount       int
-	savedBytes      int64
-	violationCounts map[ViolationKind]int
-	examples        []string
+	mu                    sync.Mutex
+	samples               map[string][]time.Duration
+	saveCount             int
+	savedBytes, readBytes int64
+	violationCounts       map[ViolationKind]int
+	examples              []string
 }
 
 func newRecorder(logger *slog.Logger) *recorder {
@@ -33,7 +33,7 @@ func (r *recorder) resetSamples() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	clear(r.samples)
-	r.saveCount, r.savedBytes = 0, 0
+	r.saveCount, r.savedBytes, r.readBytes = 0, 0, 0
 }
 
 func (r *recorder) addSample(metric string, duration time.Duration) {
@@ -55,6 +55,13 @@ func (r *recorder) addSave(saved save) {
 	defer r.mu.Unlock()
 	r.saveCount++
 	r.savedBytes += saved.version.SizeBytes
+}
+
+func (r *recorder) addRead(read Result) {
+	r.addSample(MetricRead, read.Duration)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.readBytes += read.Version.SizeBytes
 }
 
 func (r *recorder) addProbe(saved save, isWarm bool, readAt time.Time, floor, pollPause time.Duration) {
@@ -85,14 +92,14 @@ func (r *recorder) addViolation(kind ViolationKind, err error) {
 func (r *recorder) logProgress() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.logger.Info("progress", "saves", r.saveCount, "probes", len(r.samples[MetricSaveToOpen]), "violations", r.violationCounts)
+	r.logger.Info("progress", "saves", r.saveCount, "read_mib", r.readBytes>>20, "probes", len(r.samples[MetricSaveToOpen]), "violations", r.violationCounts)
 }
 
 func (r *recorder) buildReport(description cluster.Description, options Options, usage Usage) *Report {
 	report := &Report{
 		SiteCount: len(description.Sites), SessionCount: len(description.Sites) * options.SessionsPerSite,
 		SitesPerProject: min(options.SitesPerProject, len(description.Sites)), DurationSeconds: options.Duration.Seconds(),
-		SaveCount: r.saveCount, SavedBytes: r.savedBytes, Usage: usage,
+		SaveCount: r.saveCount, SavedBytes: r.savedBytes, ReadBytes: r.readBytes, Usage: usage,
 		Latencies: map[string]Summary{}, ViolationCounts: r.violationCounts, ViolationExamples: r.examples,
 	}
 	for metric, samples := range r.samples {

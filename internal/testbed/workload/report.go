@@ -76,6 +76,7 @@ type Report struct {
 	DurationSeconds   float64               `json:"duration_seconds"`
 	SaveCount         int                   `json:"save_count"`
 	SavedBytes        int64                 `json:"saved_bytes"`
+	ReadBytes         int64                 `json:"read_bytes"` // Without probes and editors.
 	Latencies         map[string]Summary    `json:"latencies"`
 	Usage             Usage                 `json:"usage"`
 	ViolationCounts   map[ViolationKind]int `json:"violation_counts"`
@@ -93,9 +94,9 @@ func (r *Report) Err() error {
 // WriteText prints the report as tables.
 func (r *Report) WriteText(output io.Writer) {
 	saveCount := float64(max(r.SaveCount, 1))
-	fmt.Fprintf(output, "%d sites, %d sessions, %d sites per project: %d saves in %.0f s (%.1f/s), mean %.1f KiB\n\n",
+	fmt.Fprintf(output, "%d sites, %d sessions, %d sites per project: %d saves in %.0f s (%.1f/s), mean %.1f KiB; reads of %.0f MiB/s\n\n",
 		r.SiteCount, r.SessionCount, r.SitesPerProject, r.SaveCount, r.DurationSeconds,
-		float64(r.SaveCount)/r.DurationSeconds, float64(r.SavedBytes)/saveCount/1024)
+		float64(r.SaveCount)/r.DurationSeconds, float64(r.SavedBytes)/saveCount/1024, float64(r.ReadBytes>>20)/r.DurationSeconds)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "ms\tcount\tp50\tp90\tp99\tmax")
 	for _, metric := range slices.Sorted(maps.Keys(r.Latencies)) {

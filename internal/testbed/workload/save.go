@@ -1,8 +1,10 @@
 package workload
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -57,6 +59,10 @@ func ReplaceExtension(filePath, extension string) string {
 // SaveFile saves content under filePath, which need not exist. When it returns
 // nil, the server has acknowledged every step.
 func SaveFile(share *smb2.Share, filePath string, style SaveStyle, content []byte) error {
+	return saveContent(share, filePath, style, bytes.NewReader(content))
+}
+
+func saveContent(share *smb2.Share, filePath string, style SaveStyle, content io.WriterTo) error {
 	if style == StyleInPlace {
 		return writeFile(share, filePath, content)
 	}
@@ -109,12 +115,12 @@ func newTemporaryPath(directory string) string {
 	return path.Join(directory, fmt.Sprintf("%016X.tmp", rand.Uint64()))
 }
 
-func writeFile(share *smb2.Share, filePath string, content []byte) error {
+func writeFile(share *smb2.Share, filePath string, content io.WriterTo) error {
 	file, err := share.OpenFile(filePath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o666)
 	if err != nil {
 		return err
 	}
-	if _, err = file.Write(content); err == nil {
+	if _, err = content.WriteTo(file); err == nil {
 		err = file.Sync()
 	}
 	return errors.Join(err, file.Close())

@@ -3,11 +3,14 @@ package workload
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"slices"
 	"testing"
 	"testing/fstest"
+	"testing/iotest"
 	"time"
 
 	"sitefs/internal/testbed/cluster"
@@ -27,6 +30,33 @@ func TestIdentifyContentChecksEveryByte(t *testing.T) {
 	for index, content := range damaged {
 		if _, err := IdentifyContent(bytes.Clone(content)); !errors.Is(err, ErrWrongContent) {
 			t.Errorf("damaged content %d returned %v, expected ErrWrongContent", index, err)
+		}
+	}
+}
+
+func TestIdentifyStreamChecksEveryBlock(t *testing.T) {
+	expected := NewVersion(2*blockBytes + 5)
+	content := expected.GenerateContent()
+	for _, input := range []io.Reader{bytes.NewReader(content), iotest.HalfReader(bytes.NewReader(content)), iotest.DataErrReader(bytes.NewReader(content))} {
+		if actual, err := identifyStream(input); actual != expected || err != nil {
+			t.Errorf("identifyStream of %T returned %+v and %v, expected %+v", input, actual, err, expected)
+		}
+	}
+	swapped := slices.Concat(content[:blockBytes], content[:blockBytes], content[2*blockBytes:])
+	damaged := [][]byte{swapped, content[:blockBytes], content[:2*blockBytes], slices.Concat(content, content)}
+	for _, offset := range []int{blockBytes - 1, blockBytes, 2 * blockBytes, len(content) - 1} {
+		damaged = append(damaged, bytes.Clone(content))
+		damaged[len(damaged)-1][offset] ^= 1
+	}
+	for index, content := range damaged {
+		if _, err := IdentifyContent(content); !errors.Is(err, ErrWrongContent) {
+			t.Errorf("damaged content %d returned %v, expected ErrWrongContent", index, err)
+		}
+	}
+	closed := fmt.Errorf("connection closed: %w", io.EOF)
+	for _, byteCount := range []int{0, blockBytes, len(content)} {
+		if _, err := identifyStream(io.MultiReader(bytes.NewReader(content[:byteCount]), iotest.ErrReader(closed))); !errors.Is(err, closed) {
+			t.Errorf("a connection that closed after %d bytes returned %v, expected %v", byteCount, err, closed)
 		}
 	}
 }
