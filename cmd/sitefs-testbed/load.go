@@ -81,7 +81,7 @@ func overrideIfSet[T any](flags *pflag.FlagSet, name string, destination *T, val
 func newLoadCommand() *cobra.Command {
 	var flags loadFlags
 	var asJSON bool
-	var backlogMebibytes uint32
+	var backlogMebibytes, readingMebibytes uint32
 	command := &cobra.Command{
 		Use:   "load --cluster FILE",
 		Short: "Drive a checked load over SMB and print its percentiles",
@@ -94,7 +94,7 @@ or a conflict copy appears.`,
 			if err != nil {
 				return err
 			}
-			options.BacklogBytes = int64(backlogMebibytes) << 20
+			options.BacklogBytes, options.MaxReadingBytes = int64(backlogMebibytes)<<20, int64(readingMebibytes)<<20
 			report, err := workload.Run(command.Context(), description, options)
 			if err != nil {
 				return err
@@ -104,6 +104,7 @@ or a conflict copy appears.`,
 	}
 	flags.register(command.Flags())
 	command.Flags().Uint32Var(&backlogMebibytes, "backlog", 0, "MiB to save at the farthest site first, which it uploads during the load")
+	command.Flags().Uint32Var(&readingMebibytes, "max-reading", 0, "MiB of concurrent reads of one file at one site from which a read draws another file (default: no limit)")
 	command.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
 	_ = command.MarkFlagRequired("cluster")
 	return command

@@ -9,6 +9,9 @@ import (
 	"sync/atomic"
 )
 
+// maxDrawCount bounds the files that one arrival draws.
+const maxDrawCount = 50
+
 // loadFile is the expected state of one file.
 type loadFile struct {
 	path    string
@@ -20,6 +23,8 @@ type loadFile struct {
 	// siteLocks, by site index, keep a site's readers away from its own save,
 	// as an application's share mode would.
 	siteLocks []sync.RWMutex
+	// readingBytes, by site index, is the size of the ordinary reads in progress.
+	readingBytes []atomic.Int64
 
 	mu sync.Mutex
 	// versions holds every attempted save, oldest first.
@@ -94,7 +99,7 @@ func (s *fileSet) addFile(projectIndex int) *loadFile {
 	defer s.mu.Unlock()
 	file := &loadFile{
 		style: PickRandom(s.options.Styles), project: &s.projects[projectIndex],
-		siteLocks: make([]sync.RWMutex, s.siteCount), seenCounts: make([]int, s.siteCount),
+		siteLocks: make([]sync.RWMutex, s.siteCount), readingBytes: make([]atomic.Int64, s.siteCount), seenCounts: make([]int, s.siteCount),
 	}
 	file.path = path.Join(file.project.Directory, fmt.Sprintf("file%06d%s", len(s.all), file.style.Extension()))
 	file.isBusy.Store(true)
@@ -106,10 +111,20 @@ func (s *fileSet) drawFile() *loadFile {
 	return s.seeded[s.projectZipf.DrawIndex()][s.fileZipf.DrawIndex()]
 }
 
+// drawFileToRead returns a file and a site of its project, and how many draws exceeded Options.MaxReadingBytes.
+func (s *fileSet) drawFileToRead() (file *loadFile, siteIndex, redrawCount int) {
+	for ; ; redrawCount++ {
+		file = s.drawFile()
+		siteIndex = PickRandom(file.project.SiteIndexes)
+		if limit := s.options.MaxReadingBytes; limit == 0 || file.readingBytes[siteIndex].Load() < limit || redrawCount == maxDrawCount {
+			return file, siteIndex, redrawCount
+		}
+	}
+}
+
 // acquireFile returns a file to save, marked busy. It never waits: if the drawn
 // files are all busy it returns a new one, which keeps the arrivals open-loop.
 func (s *fileSet) acquireFile() *loadFile {
-	const maxDrawCount = 50
 	if rand.Float64() >= s.options.NewFileFraction {
 		for range maxDrawCount {
 			if file := s.drawFile(); file.isBusy.CompareAndSwap(false, true) {

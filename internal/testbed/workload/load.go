@@ -189,10 +189,14 @@ func (r *run) newRequest(path string) Request {
 
 // browse reads a file or lists a directory at a site of its project.
 func (r *run) browse(ctx context.Context) {
-	file := r.files.drawFile()
-	siteIndex := PickRandom(file.project.SiteIndexes)
+	file, siteIndex, redrawCount := r.files.drawFileToRead()
+	r.recorder.redrawCount.Add(int64(redrawCount))
 	if rand.Float64() >= listingFraction && file.getSeenCount(siteIndex) > 0 && file.siteLocks[siteIndex].TryRLock() {
 		defer file.siteLocks[siteIndex].RUnlock()
+		versions := file.getVersions()
+		sizeBytes := versions[len(versions)-1].SizeBytes
+		file.readingBytes[siteIndex].Add(sizeBytes)
+		defer file.readingBytes[siteIndex].Add(-sizeBytes)
 		if result := r.readFile(ctx, r.newRequest(file.path), file, siteIndex); result.FailureKind == "" {
 			r.recorder.addRead(result)
 		}

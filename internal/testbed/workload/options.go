@@ -30,6 +30,10 @@ type Options struct {
 	PollImmediately bool
 	// MinPollInterval lowers the polling load at high save rates. It adds up to that much to each probe.
 	MinPollInterval time.Duration
+	// MaxReadingBytes, unless 0, makes a read draw another file while one site's reads of the drawn one
+	// total that much. It is off so that the arrivals stay as drawn. Turn it on with full sizes, where
+	// the most popular file can be asked for at 4 GB/s in one office (journal/full-sizes.md).
+	MaxReadingBytes int64
 	// BacklogBytes are saved at the farthest site just before the measurement, and upload during it.
 	BacklogBytes int64
 	// OnSeeded, if set, is called after the unmeasured set-up.
@@ -64,6 +68,7 @@ func (o Options) Validate() error {
 		{"files per project", float64(o.FilesPerProject), 1, 100_000},
 		{"sites per project", float64(o.SitesPerProject), 1, 1000},
 		{"backlog size in bytes", float64(o.BacklogBytes), 0, 1 << 40},
+		{"maximum size of one file's reads in bytes", float64(o.MaxReadingBytes), 0, 1 << 60},
 		{"new file fraction", o.NewFileFraction, 0, 1},
 	} {
 		if isInRange := field.value >= field.minimum && field.value <= field.maximum; !isInRange {

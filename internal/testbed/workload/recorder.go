@@ -3,6 +3,7 @@ package workload
 import (
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sitefs/internal/testbed/cluster"
@@ -15,7 +16,8 @@ const maxExamplesPerKind = 5
 
 // recorder collects the samples and violations of a run.
 type recorder struct {
-	logger *slog.Logger
+	logger      *slog.Logger
+	redrawCount atomic.Int64
 
 	mu                    sync.Mutex
 	samples               map[string][]time.Duration
@@ -99,7 +101,7 @@ func (r *recorder) buildReport(description cluster.Description, options Options,
 	report := &Report{
 		SiteCount: len(description.Sites), SessionCount: len(description.Sites) * options.SessionsPerSite,
 		SitesPerProject: min(options.SitesPerProject, len(description.Sites)), DurationSeconds: options.Duration.Seconds(),
-		SaveCount: r.saveCount, SavedBytes: r.savedBytes, ReadBytes: r.readBytes, Usage: usage,
+		SaveCount: r.saveCount, SavedBytes: r.savedBytes, ReadBytes: r.readBytes, RedrawCount: r.redrawCount.Load(), Usage: usage,
 		Latencies: map[string]Summary{}, ViolationCounts: r.violationCounts, ViolationExamples: r.examples,
 	}
 	for metric, samples := range r.samples {

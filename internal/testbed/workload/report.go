@@ -76,7 +76,8 @@ type Report struct {
 	DurationSeconds   float64               `json:"duration_seconds"`
 	SaveCount         int                   `json:"save_count"`
 	SavedBytes        int64                 `json:"saved_bytes"`
-	ReadBytes         int64                 `json:"read_bytes"` // Without probes and editors.
+	ReadBytes         int64                 `json:"read_bytes"`   // Without probes and editors.
+	RedrawCount       int64                 `json:"redraw_count"` // See Options.MaxReadingBytes.
 	Latencies         map[string]Summary    `json:"latencies"`
 	Usage             Usage                 `json:"usage"`
 	ViolationCounts   map[ViolationKind]int `json:"violation_counts"`
@@ -94,9 +95,9 @@ func (r *Report) Err() error {
 // WriteText prints the report as tables.
 func (r *Report) WriteText(output io.Writer) {
 	saveCount := float64(max(r.SaveCount, 1))
-	fmt.Fprintf(output, "%d sites, %d sessions, %d sites per project: %d saves in %.0f s (%.1f/s), mean %.1f KiB; reads of %.0f MiB/s\n\n",
+	fmt.Fprintf(output, "%d sites, %d sessions, %d sites per project: %d saves in %.0f s (%.1f/s), mean %.1f KiB; reads of %.0f MiB/s, %d drawn again\n\n",
 		r.SiteCount, r.SessionCount, r.SitesPerProject, r.SaveCount, r.DurationSeconds,
-		float64(r.SaveCount)/r.DurationSeconds, float64(r.SavedBytes)/saveCount/1024, float64(r.ReadBytes>>20)/r.DurationSeconds)
+		float64(r.SaveCount)/r.DurationSeconds, float64(r.SavedBytes)/saveCount/1024, float64(r.ReadBytes>>20)/r.DurationSeconds, r.RedrawCount)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "ms\tcount\tp50\tp90\tp99\tmax")
 	for _, metric := range slices.Sorted(maps.Keys(r.Latencies)) {
