@@ -50,7 +50,7 @@ func (d Description) ApplyFault(ctx context.Context, action Action, name string)
 		return errors.New("cluster description has no control_url, so it does not accept faults")
 	}
 	query := url.Values{"action": {string(action)}, "node": {name}}
-	return sendRequest(ctx, http.MethodPost, d.ControlURL+"/fault?"+query.Encode(), nil)
+	return sendRequest(ctx, http.MethodPost, d.ControlURL+"/fault?"+query.Encode(), nil, nil)
 }
 
 // CheckForCrashes is Cluster.CheckForCrashes for another process. Without a ControlURL it returns nil.
@@ -65,11 +65,11 @@ func (d Description) CheckForCrashes(ctx context.Context) error {
 func FetchJSON(ctx context.Context, url string, result any) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	return sendRequest(ctx, http.MethodGet, url, result)
+	return sendRequest(ctx, http.MethodGet, url, nil, result)
 }
 
-func sendRequest(ctx context.Context, method, url string, result any) error {
-	request, err := http.NewRequestWithContext(ctx, method, url, nil)
+func sendRequest(ctx context.Context, method, url string, body io.Reader, result any) error {
+	request, err := http.NewRequestWithContext(ctx, method, url, body)
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,8 @@ type Faults struct {
 	ConflictRate        float64 `json:"conflict_rate"`    // 409 for a conditional put, which is not executed.
 	UnavailableRate     float64 `json:"unavailable_rate"` // 503; the request is not executed.
 	LostReplyRate       float64 `json:"lost_reply_rate"`  // The request is executed and its connection is closed.
+	// BackdateSeconds is subtracted from the modification time of each version that is written.
+	BackdateSeconds int64 `json:"backdate_seconds"`
 }
 
 // Count is the traffic of one request type and key prefix.
@@ -57,8 +59,8 @@ func (s *server) serveControl(writer http.ResponseWriter, request *s3Request) {
 		decoder.DisallowUnknownFields()
 		err := decoder.Decode(faults)
 		rates := []float64{faults.ConflictRate, faults.UnavailableRate, faults.LostReplyRate}
-		if err != nil || faults.LatencyMilliseconds < 0 || slices.Min(rates) < 0 || slices.Max(rates) > 1 {
-			http.Error(writer, "expected JSON with latency_ms of at least 0, and conflict_rate, unavailable_rate and lost_reply_rate from 0 to 1", http.StatusBadRequest)
+		if err != nil || faults.LatencyMilliseconds < 0 || faults.BackdateSeconds < 0 || slices.Min(rates) < 0 || slices.Max(rates) > 1 {
+			http.Error(writer, "expected JSON with latency_ms and backdate_seconds of at least 0, and conflict_rate, unavailable_rate and lost_reply_rate from 0 to 1", http.StatusBadRequest)
 			return
 		}
 		s.faults.Store(faults)

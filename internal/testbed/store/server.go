@@ -192,7 +192,7 @@ func (s *server) catchUp(ctx context.Context) {
 func (s *server) executeCommand(ctx context.Context, command *catalog.Command) (catalog.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, writeQuorumTimeout)
 	defer cancel()
-	command.UnixMilli = time.Now().UnixMilli()
+	command.UnixMilli, command.BackdateSeconds = time.Now().UnixMilli(), s.faults.Load().BackdateSeconds
 	encoded, err := command.Encode()
 	if err != nil {
 		return catalog.Result{}, err

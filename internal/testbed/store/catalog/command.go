@@ -40,8 +40,10 @@ type Command struct {
 	IfMatch   string  `json:",omitempty"` // An ETag without quotes, or "*".
 	Version   Version `json:",omitzero"`
 	// BlobUnixMilli is when the blob of Version was created.
-	BlobUnixMilli int64  `json:",omitempty"`
-	Body          []byte `json:"-"`
+	BlobUnixMilli int64 `json:",omitempty"`
+	// BackdateSeconds is subtracted from the time of a new version.
+	BackdateSeconds int64  `json:",omitempty"`
+	Body            []byte `json:"-"`
 }
 
 // Result is the outcome of a Command.
@@ -161,7 +163,7 @@ func (c *change) deleteObject() error {
 }
 
 func (c *change) addVersion(version Version) error {
-	version.Index, version.UnixMilli, version.IsNull = c.index, c.UnixMilli, c.bucket.Versioning != VersioningEnabled
+	version.Index, version.UnixMilli, version.IsNull = c.index, c.UnixMilli-1000*c.BackdateSeconds, c.bucket.Versioning != VersioningEnabled
 	if version.IsNull {
 		if err := c.removeVersion(NullVersionID); err != nil {
 			return err
