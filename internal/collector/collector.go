@@ -54,7 +54,7 @@ type Config struct {
 	ReplacedDiskTimeout time.Duration
 	// SnapshotRetention is how long a superseded snapshot stays loadable. The default is 6 hours.
 	SnapshotRetention time.Duration
-	// Concurrency is the number of parallel requests. The default is 128.
+	// Concurrency is the number of parallel requests. The default is 512.
 	Concurrency int
 }
 
@@ -104,7 +104,7 @@ func New(config Config) *Collector {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.WaitTimeout, config.MinPackAge = cmp.Or(config.WaitTimeout, time.Hour), cmp.Or(config.MinPackAge, 48*time.Hour)
 	config.ReplacedDiskTimeout = cmp.Or(config.ReplacedDiskTimeout, 30*24*time.Hour)
-	config.SnapshotRetention, config.Concurrency = cmp.Or(config.SnapshotRetention, 6*time.Hour), cmp.Or(config.Concurrency, 128)
+	config.SnapshotRetention, config.Concurrency = cmp.Or(config.SnapshotRetention, 6*time.Hour), cmp.Or(config.Concurrency, 512)
 	config.Store = objectstore.WithRetries(config.Store, config.Runtime)
 	return &Collector{config: config}
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"sitefs/internal/cache/chunker"
+	"sitefs/internal/history"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/record"
 )
@@ -25,7 +26,7 @@ const (
 // Source is the manifest of one content, and the payload that holds its inline chunks.
 type Source struct {
 	Manifest *record.Manifest
-	payload  []byte
+	Payload  []byte
 }
 
 // FindManifest returns the validated manifest of content in header.
@@ -54,23 +55,32 @@ func (v *Volume) LoadSource(ctx context.Context, content *record.Content) (Sourc
 			return repeated, nil
 		}
 	}
-	if err != nil {
-		err = fmt.Errorf("read %q version %q: %w", location.GetKey(), location.GetVersionId(), err)
-	}
 	return source, err
 }
 
 func (v *Volume) readSource(ctx context.Context, content *record.Content, versionID string) (Source, error) {
-	object, err := v.Store.Get(ctx, content.GetLocation().GetKey(), objectstore.GetOptions{VersionID: versionID})
+	object, payload, err := v.ReadEntryObject(ctx, content.GetLocation().GetKey(), versionID)
 	if err != nil {
 		return Source{}, err
 	}
-	header, payload, err := record.DecodeEntryObject(object.Body)
+	manifest, err := FindManifest(object.Header, content)
 	if err != nil {
-		return Source{}, err
+		err = fmt.Errorf("decode %q version %q: %w", content.GetLocation().GetKey(), versionID, err)
 	}
-	manifest, err := FindManifest(header, content)
 	return Source{manifest, payload}, err
+}
+
+// ReadEntryObject is history.ReadEntry that also returns the payload.
+func (v *Volume) ReadEntryObject(ctx context.Context, objectKey, versionID string) (entry history.StoredEntry, payload []byte, err error) {
+	object, err := v.Store.Get(ctx, objectKey, objectstore.GetOptions{VersionID: versionID})
+	if err == nil {
+		entry.Version, entry.LastModified = object.Version, object.LastModified
+		entry.Header, payload, err = record.DecodeEntryObject(object.Body)
+	}
+	if err != nil {
+		err = fmt.Errorf("read %q version %q: %w", objectKey, versionID, err)
+	}
+	return entry, payload, err
 }
 
 // fetch reads one range of a content.
@@ -94,7 +104,7 @@ func (v *Volume) listFetches(source Source, start, end int64) iter.Seq[fetch] {
 			}
 			run, first, last := chunks[:count], max(0, start-offset), min(sizeBytes, end-offset)
 			readRun := func(ctx context.Context) ([]byte, error) {
-				data, err := v.readChunks(ctx, run, source.payload, sizeBytes)
+				data, err := v.readChunks(ctx, run, source.Payload, sizeBytes)
 				if err != nil {
 					return nil, err
 				}

@@ -74,7 +74,9 @@ func (v *Verifier) checkFiles(ctx context.Context) error {
 		return v.reportDamage(KindSnapshot, "snapshots/latest", err)
 	}
 	checks, ctx := errgroup.WithContext(ctx)
-	checks.SetLimit(concurrency)
+	if checks.SetLimit(concurrency); v.config.ReadsContent {
+		checks.SetLimit(contentConcurrency)
+	}
 	err = v.volume.Walk(ctx, root, func(node *stored.Node) error {
 		if node.Entry != nil {
 			checks.Go(func() error { return v.checkFile(ctx, *node) })
@@ -87,10 +89,10 @@ func (v *Verifier) checkFiles(ctx context.Context) error {
 func (v *Verifier) checkFile(ctx context.Context, node stored.Node) error {
 	defer v.updateProgress(func(progress *Progress) { progress.FileCount++ })
 	entry, key := node.Entry, namespace.GetEntryKey(node.Entry)
-	manifest, err := v.checkHeader(ctx, entry)
+	source, err := v.checkHeader(ctx, entry)
 	kind := KindEntry
 	if err == nil {
-		kind, err = KindContent, v.checkContent(ctx, namespace.LocateVersion(entry).Content, manifest)
+		kind, err = KindContent, v.checkContent(ctx, namespace.LocateVersion(entry).Content, source)
 	}
 	if stored.IsDamage(err) {
 		err = v.addSuspect(suspect{Finding: stored.Finding{Kind: kind, Subject: node.Path, Detail: err.Error()}, Key: key, Generation: entry.Generation})
@@ -101,38 +103,44 @@ func (v *Verifier) checkFile(ctx context.Context, node stored.Node) error {
 	return v.setRow(tableChecked+key.ObjectKey(), []byte(entry.VersionId))
 }
 
-// checkHeader compares entry with its object. It returns the manifest if that object has it.
-func (v *Verifier) checkHeader(ctx context.Context, entry *record.Entry) (*record.Manifest, error) {
+// checkHeader compares entry with its object. It returns the source of the content if that object has
+// it, with a payload only if Config.ReadsContent is set.
+func (v *Verifier) checkHeader(ctx context.Context, entry *record.Entry) (source stored.Source, err error) {
 	if entry.Generation == 0 {
-		return nil, nil
+		return source, nil
 	}
 	key, content := namespace.GetEntryKey(entry), entry.Version.Content
-	object, err := history.ReadEntry(ctx, v.volume.Store, key.ObjectKey(), entry.VersionId)
+	var object history.StoredEntry
+	if v.config.ReadsContent {
+		object, source.Payload, err = v.volume.ReadEntryObject(ctx, key.ObjectKey(), entry.VersionId)
+	} else {
+		object, err = history.ReadEntry(ctx, v.volume.Store, key.ObjectKey(), entry.VersionId)
+	}
 	if err != nil {
-		return nil, err
+		return source, err
 	}
 	header := object.Header
 	if object.ETag != entry.Etag || header.Generation != entry.Generation || header.Head.SaveId != entry.Version.SaveId ||
 		namespace.NewKey(header.DirectoryId, header.Head.Name) != key || !bytes.Equal(header.Head.Content.GetHash(), content.GetHash()) {
-		return nil, fmt.Errorf("%w: %s has ETag %s, generation %d and save %016x, but the feed has %s, %d and %016x", record.ErrCorrupt,
+		return source, fmt.Errorf("%w: %s has ETag %s, generation %d and save %016x, but the feed has %s, %d and %016x", record.ErrCorrupt,
 			key.ObjectKey(), object.ETag, header.Generation, header.Head.SaveId, entry.Etag, entry.Generation, entry.Version.SaveId)
 	}
-	if content.GetLocation() != nil || content.GetSize() == 0 {
-		return nil, nil
+	if content.GetLocation() == nil && content.GetSize() > 0 {
+		source.Manifest, err = stored.FindManifest(header, content)
 	}
-	return stored.FindManifest(header, content)
+	return source, err
 }
 
-func (v *Verifier) checkContent(ctx context.Context, content *record.Content, manifest *record.Manifest) error {
-	if manifest == nil || v.config.ReadsContent {
-		source, err := v.volume.LoadSource(ctx, content)
-		if err != nil {
+func (v *Verifier) checkContent(ctx context.Context, content *record.Content, source stored.Source) (err error) {
+	if source.Manifest == nil {
+		if source, err = v.volume.LoadSource(ctx, content); err != nil {
 			return err
 		}
-		if manifest = source.Manifest; v.config.ReadsContent {
-			return v.readContent(ctx, source)
-		}
 	}
+	if v.config.ReadsContent {
+		return v.readContent(ctx, source)
+	}
+	manifest := source.Manifest
 	if manifest.Adopted != nil {
 		_, err := v.volume.ReadAdopted(ctx, manifest, 0, 1)
 		return err

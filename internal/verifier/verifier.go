@@ -27,7 +27,11 @@ const (
 	KindContent  = "content"
 )
 
-const concurrency = 128
+// Requests for headers are bound by their latency. A read of content holds up to 8 MiB.
+const (
+	concurrency        = 512
+	contentConcurrency = 128
+)
 
 // Config configures a Verifier.
 type Config struct {
