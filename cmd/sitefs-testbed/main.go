@@ -46,6 +46,7 @@ func newRootCommand() *cobra.Command {
 		newScaleNamespaceCommand(),
 		newScaleCatchUpCommand(),
 		newScaleImportCommand(),
+		newScaleCommandsCommand(),
 		newScaleTreeCommand(),
 		newPopulateCommand(),
 	)

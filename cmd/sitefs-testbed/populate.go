@@ -34,6 +34,7 @@ func newPopulateCommand() *cobra.Command {
 	flags.StringVar(&options.Directory, "dir", "", "new directory for a temporary index of about 200 bytes per file")
 	flags.IntVar(&options.FileCount, "files", 1_000_000, "files in the namespace")
 	flags.IntVar(&options.ChangeCount, "changes", 0, "saves to append to a volume that was populated with --files files")
+	flags.BoolVar(&options.IsUniform, "uniform", false, uniformUsage)
 	flags.StringVar(&storeAddress, "store", "", "host:port of a stand-in store node")
 	flags.StringVar(&options.Store.Bucket, "bucket", "sitefs", "bucket of the volume")
 	flags.StringVar(&options.Store.AccessKey, "access-key", "", "access key ID")

@@ -10,6 +10,8 @@ import (
 	"sitefs/internal/testbed/scale"
 )
 
+const uniformUsage = "spread --changes evenly over all files, instead of over 200,000 by popularity"
+
 // countFlag is a flag whose value must be positive.
 type countFlag struct {
 	value        *int
@@ -56,12 +58,14 @@ func newScaleCommand(name, description string, options *cluster.Options, counts 
 
 func newScaleNamespaceCommand() *cobra.Command {
 	var options scale.NamespaceOptions
-	return newScaleCommand("scale-namespace", "Measure a new site, its lookups and its restart in a large namespace", &options.Cluster, []countFlag{
+	command := newScaleCommand("scale-namespace", "Measure a new site, its lookups and its restart in a large namespace", &options.Cluster, []countFlag{
 		{&options.FileCount, "files", 1_000_000, "files in the namespace; needs about 450 bytes of disk each"},
 		{&options.BaselineFileCount, "baseline-files", 55_000, "files in the namespace that lookups are compared with"},
 		{&options.LookupCount, "lookups", 10_000, "lookups in each of three rounds"},
 		{&options.ChangeCount, "changes", 500_000, "saves that the site catches up on"},
 	}, func(ctx context.Context) (*scale.Report, error) { return scale.MeasureNamespace(ctx, options) })
+	command.Flags().BoolVar(&options.IsUniform, "uniform", false, uniformUsage)
+	return command
 }
 
 func newScaleCatchUpCommand() *cobra.Command {
@@ -85,4 +89,14 @@ func newScaleTreeCommand() *cobra.Command {
 	return newScaleCommand("scale-tree", "Copy a tree in, rename it and delete it while other sites edit inside it", &options.Cluster, []countFlag{
 		{&options.FileCount, "files", 80_000, "files in the tree; needs about 80 kB of disk each"},
 	}, func(ctx context.Context) (*scale.Report, error) { return scale.MeasureTree(ctx, options) })
+}
+
+func newScaleCommandsCommand() *cobra.Command {
+	var options scale.CommandsOptions
+	command := newScaleCommand("scale-commands", "Measure gc, export, verify and the administration commands in a large volume", &options.Cluster, []countFlag{
+		{&options.FileCount, "files", 100_000, "files in the volume; needs about 2 kB of disk each, and a block for its exported copy"},
+	}, func(ctx context.Context) (*scale.Report, error) { return scale.MeasureCommands(ctx, options) })
+	command.Flags().BoolVar(&options.Cluster.NoDelay, "no-delay", false, "remove the links' delays and rate caps, and the store's latency")
+	command.Flags().BoolVar(&options.ExportsToBucket, "export-to-bucket", false, "export to plain objects instead of a directory")
+	return command
 }

@@ -15,10 +15,11 @@ import (
 func TestScaleCommandsAtSmallSizes(t *testing.T) {
 	t.Parallel()
 	for arguments, lastMeasurement := range map[string]string{
-		"scale-namespace --files 3000 --baseline-files 100 --lookups 20 --changes 60": "after catch-up: index size",
-		"scale-catchup --sites 2 --files 1000 --changes 60":                           "trimmed feed: rate at the slowest site",
-		"scale-import --objects 50":                                                   "second import: rate",
-		"scale-tree --files 240":                                                      "delete: saves read inside the tree at every site",
+		"scale-namespace --files 3000 --baseline-files 100 --lookups 20 --changes 60 --uniform": "after catch-up: index size",
+		"scale-catchup --sites 2 --files 1000 --changes 60":                                     "trimmed feed: rate at the slowest site",
+		"scale-commands --files 1100 --no-delay":                                                "verify --read-content: time",
+		"scale-import --objects 50":                                                             "second import: rate",
+		"scale-tree --files 240":                                                                "delete: saves read inside the tree at every site",
 	} {
 		t.Run(strings.Fields(arguments)[0], func(t *testing.T) {
 			t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"sync"
 	"time"
 
 	"sitefs/internal/feed"
@@ -56,32 +57,32 @@ func (b *builder) applyRecords(ctx context.Context, records []*record.Record) er
 	return b.index.ApplyBatches(ctx, []*record.Batch{batch}, b.maker.generateBytes(32))
 }
 
-// buildNamespace generates fileCount files.
-func (b *builder) buildNamespace(ctx context.Context, fileCount int) (tree *generator, err error) {
+// applyGenerated applies the records that generate adds. Concurrent calls of add are allowed.
+func (b *builder) applyGenerated(ctx context.Context, generate func(ctx context.Context, add func(*record.Record)) error) error {
 	padding := make([]*record.Batch, firstBuildPosition)
 	for offset := range padding {
 		padding[offset] = &record.Batch{Sequence: uint64(offset + 1)}
 	}
-	if err := b.index.ApplyBatches(ctx, padding, nil); err != nil {
-		return nil, err
+	err := b.index.ApplyBatches(ctx, padding, nil)
+	if err != nil {
+		return err
 	}
-	tree = newGenerator(namespaceSeed)
 	groups := make(chan []*record.Record, 2)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	var generateErr error
 	go func() {
 		defer close(groups)
+		var mu sync.Mutex
 		var records []*record.Record
-		maker := newRecordMaker(2)
-		add := func(change *record.Record) {
+		generateErr = generate(ctx, func(change *record.Record) {
+			mu.Lock()
+			defer mu.Unlock()
 			if records = append(records, change); len(records) == recordsPerBuildBatch {
 				groups <- records
 				records = nil
 			}
-		}
-		tree.visitDirectory = func(directory *treeDirectory) { add(maker.makeDirectoryRecord(directory)) }
-		tree.visitFile = func(file treeFile) { add(maker.makeOutcomeRecord(file, 1)) }
-		tree.generateFiles(ctx, fileCount)
+		})
 		groups <- records
 	}()
 	for records := range groups {
@@ -93,7 +94,18 @@ func (b *builder) buildNamespace(ctx context.Context, fileCount int) (tree *gene
 			cancel()
 		}
 	}
-	return tree, errors.Join(err, ctx.Err())
+	return errors.Join(err, generateErr, ctx.Err())
+}
+
+// buildNamespace generates fileCount files that have no entry objects.
+func (b *builder) buildNamespace(ctx context.Context, fileCount int) (*generator, error) {
+	tree, maker := newGenerator(namespaceSeed), newRecordMaker(2)
+	return tree, b.applyGenerated(ctx, func(ctx context.Context, add func(*record.Record)) error {
+		tree.visitDirectory = func(directory *treeDirectory) { add(maker.makeDirectoryRecord(directory)) }
+		tree.visitFile = func(file treeFile) { add(maker.makeOutcomeRecord(file, 1)) }
+		tree.generateFiles(ctx, fileCount)
+		return nil
+	})
 }
 
 // storeNamespace generates fileCount files and stores their snapshot.

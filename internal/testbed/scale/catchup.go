@@ -71,6 +71,7 @@ type catchUp struct {
 	siteIndexes []int
 	tree        *generator
 	changeCount int
+	isUniform   bool
 	// trimmer, if set, replaces the changes by a snapshot before the sites return.
 	trimmer *builder
 }
@@ -96,7 +97,7 @@ func (c catchUp) measure(ctx context.Context, report *Report) error {
 	if err != nil {
 		return err
 	}
-	changedFiles, err := appendChanges(ctx, feed.NewLog(platform.System{}, c.store, c.options.Logger, feed.Tuning{}), c.tree.samples, c.changeCount)
+	changedFiles, err := appendChanges(ctx, feed.NewLog(platform.System{}, c.store, c.options.Logger, feed.Tuning{}), c.tree, c.changeCount, c.isUniform)
 	if err == nil && c.trimmer != nil {
 		if err = c.trimmer.followFeed(ctx); err == nil {
 			err = c.trimmer.storeSnapshot(ctx, report)
@@ -148,9 +149,17 @@ func (c catchUp) checkSite(ctx context.Context, position int, changedFiles []tre
 
 // appendChanges saves over files and creates new ones, all over the namespace. It returns some of
 // them with their final sizes, ending with the last change.
-func appendChanges(ctx context.Context, log *feed.Log, samples []treeFile, changeCount int) (changedFiles []treeFile, err error) {
+//
+// The saves go to the samples of tree, by a Zipf distribution. If isUniform is set, they go to as
+// many files as there are changes instead, each as likely as any other: the worst case for caches.
+func appendChanges(ctx context.Context, log *feed.Log, tree *generator, changeCount int, isUniform bool) (changedFiles []treeFile, err error) {
+	samples, drawIndex := tree.samples, workload.NewZipf(len(tree.samples)).DrawIndex
+	if isUniform {
+		samples = sampleFiles(ctx, tree.fileCount, changeCount)
+		drawIndex = func() int { return rand.IntN(len(samples)) }
+	}
 	cursor, err := log.FindEnd(ctx)
-	maker, popularity := newRecordMaker(rand.Uint64()), workload.NewZipf(len(samples))
+	maker := newRecordMaker(rand.Uint64())
 	// A generation that follows the feed position exceeds all earlier ones.
 	firstGeneration := (cursor.Position + 1) * changesPerBatch
 	var batches []*record.Batch
@@ -162,7 +171,7 @@ func appendChanges(ctx context.Context, log *feed.Log, samples []treeFile, chang
 			file = samples[rand.IntN(len(samples))]
 			file.name = namespace.InsertSuffix(file.name, fmt.Sprintf(" %d", generation))
 		} else {
-			sample := &samples[popularity.DrawIndex()]
+			sample := &samples[drawIndex()]
 			sample.size++
 			file = *sample
 		}

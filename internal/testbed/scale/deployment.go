@@ -138,7 +138,11 @@ func (d *deployment) measureIndexBytes(siteIndex int) (sizeBytes int64, err erro
 
 // readPeakResidentBytes returns the highest resident memory that the site's process has had.
 func (d *deployment) readPeakResidentBytes(siteIndex int) (int64, error) {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", d.GetProcessID(cluster.FormatSiteName(siteIndex))))
+	return readProcessPeakBytes(d.GetProcessID(cluster.FormatSiteName(siteIndex)))
+}
+
+func readProcessPeakBytes(processID int) (int64, error) {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID))
 	if err != nil {
 		return 0, err
 	}
@@ -148,25 +152,33 @@ func (d *deployment) readPeakResidentBytes(siteIndex int) (int64, error) {
 	return kibibytes << 10, err
 }
 
-// storeNamespace generates a namespace and makes it the volume's snapshot. The gateways are killed
-// and stay so. The caller closes the builder.
-func (d *deployment) storeNamespace(ctx context.Context, fileCount int, report *Report) (*builder, *generator, error) {
+// buildVolume calls build while no node follows the feed. The gateways are killed and stay so.
+// The caller closes the builder.
+func (d *deployment) buildVolume(ctx context.Context, build func(*builder) error) (*builder, error) {
 	sequencers := d.listSequencerNames()
 	if err := d.applyToAll(ctx, cluster.Kill, append(d.listSiteNames(), sequencers...)); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	builder, err := openBuilder(filepath.Join(d.options.Directory, "builder"), d.store, d.options.Logger)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	tree, err := builder.storeNamespace(ctx, fileCount, report)
-	if err == nil {
+	if err = build(builder); err == nil {
 		err = d.applyToAll(ctx, cluster.Start, sequencers)
 	}
 	if err != nil {
-		return nil, nil, errors.Join(err, builder.close())
+		return nil, errors.Join(err, builder.close())
 	}
-	return builder, tree, nil
+	return builder, nil
+}
+
+// storeNamespace is buildVolume for a generated namespace, which becomes the volume's snapshot.
+func (d *deployment) storeNamespace(ctx context.Context, fileCount int, report *Report) (opened *builder, tree *generator, err error) {
+	opened, err = d.buildVolume(ctx, func(b *builder) (err error) {
+		tree, err = b.storeNamespace(ctx, fileCount, report)
+		return err
+	})
+	return opened, tree, err
 }
 
 func (d *deployment) listSequencerNames() (names []string) {

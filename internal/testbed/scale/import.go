@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sitefs/internal/importer"
-	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
 	"sitefs/internal/testbed/cluster"
 	"sitefs/internal/testbed/workload"
@@ -64,10 +63,8 @@ func formatObjectContent(file treeFile, revision int) []byte {
 }
 
 func (d *deployment) putObject(ctx context.Context, file treeFile, revision int) error {
-	return objectstore.Retry(ctx, platform.System{}, func(ctx context.Context) error {
-		_, err := d.bucket.Put(ctx, file.getPath(), formatObjectContent(file, revision), objectstore.Condition{})
-		return err
-	})
+	_, err := d.putWithRetries(ctx, file.getPath(), formatObjectContent(file, revision))
+	return err
 }
 
 func (d *deployment) putObjects(ctx context.Context, objectCount int) (*generator, error) {

@@ -64,6 +64,19 @@ func regenerateSamples(ctx context.Context, fileCount int) *generator {
 	return tree
 }
 
+// sampleFiles returns a uniform sample of sampleCount files of that namespace, or all of them.
+func sampleFiles(ctx context.Context, fileCount, sampleCount int) (samples []treeFile) {
+	tree := newGenerator(namespaceSeed)
+	tree.visitDirectory = func(*treeDirectory) {}
+	tree.visitFile = func(file treeFile) {
+		if rand.IntN(fileCount-tree.fileCount+1) < sampleCount-len(samples) {
+			samples = append(samples, file)
+		}
+	}
+	tree.generateFiles(ctx, fileCount)
+	return samples
+}
+
 // compareLookups alternates between the namespaces. Files are drawn uniformly, the worst case for caches.
 func compareLookups(ctx context.Context, targets [2]lookupTarget, lookupCount int, prefix string, report *Report) error {
 	var durations [2][]time.Duration

@@ -26,6 +26,8 @@ type NamespaceOptions struct {
 	LookupCount int
 	// ChangeCount is the number of saves that the site then catches up on.
 	ChangeCount int
+	// IsUniform spreads those saves evenly over the namespace.
+	IsUniform bool
 }
 
 // MeasureNamespace starts a new site from the snapshot of a generated namespace, and measures it.
@@ -64,7 +66,7 @@ func MeasureNamespace(ctx context.Context, options NamespaceOptions) (report *Re
 	if err := large.measureRestart(ctx, tree.samples[0], report); err != nil {
 		return nil, err
 	}
-	catchUp := catchUp{deployment: large, name: "catch-up", siteIndexes: []int{farSiteIndex}, tree: tree, changeCount: options.ChangeCount}
+	catchUp := catchUp{deployment: large, name: "catch-up", siteIndexes: []int{farSiteIndex}, tree: tree, changeCount: options.ChangeCount, isUniform: options.IsUniform}
 	if err := catchUp.measure(ctx, report); err != nil {
 		return nil, err
 	}

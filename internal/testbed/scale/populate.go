@@ -21,7 +21,9 @@ type PopulateOptions struct {
 	FileCount int
 	// ChangeCount, if set, appends that many saves to a volume that was populated with FileCount files.
 	ChangeCount int
-	Logger      *slog.Logger
+	// IsUniform spreads those saves evenly over the namespace.
+	IsUniform bool
+	Logger    *slog.Logger
 }
 
 // PopulateVolume makes a generated namespace the snapshot of a new volume, for clusters on separate
@@ -45,9 +47,9 @@ func PopulateVolume(ctx context.Context, options PopulateOptions) (report *Repor
 		if end.Position < firstBuildPosition {
 			return nil, fmt.Errorf("the feed of bucket %q ends at position %d, expected a populated volume", options.Store.Bucket, end.Position)
 		}
-		samples := regenerateSamples(ctx, options.FileCount).samples
+		tree := regenerateSamples(ctx, options.FileCount)
 		if err = ctx.Err(); err == nil {
-			_, err = appendChanges(ctx, log, samples, options.ChangeCount)
+			_, err = appendChanges(ctx, log, tree, options.ChangeCount, options.IsUniform)
 		}
 		if err == nil {
 			end, err = log.FindEnd(ctx)
