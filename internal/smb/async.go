@@ -9,10 +9,6 @@ import (
 )
 
 const (
-	// A request that has called PrepareToBlock keeps its connection from being read for at most twice
-	// stallInterval. Any other may not hold its open yet, so it gets maxStallTickCount intervals.
-	stallInterval     = 5 * time.Millisecond
-	maxStallTickCount = 200
 	// parallelSize is the payload from which copying and signing outweigh a goroutine switch.
 	parallelSize = 128 << 10
 	// interimDelay is when a slow request gets its interim reply. A compound waits longer, because
@@ -41,9 +37,8 @@ func (c *connection) admitExchange(x *exchange) error {
 		x.predecessorStarted, x.started = c.lastStarted, make(chan struct{})
 		c.lastStarted = x.started
 		c.detachLocked(x)
-	} else if !c.isStallTimerArmed {
-		// The timer is not stopped after each request, so a busy connection pays for it once per interval.
-		c.armStallTimerLocked()
+	} else {
+		c.server.stalls.watchLocked(c)
 	}
 	return nil
 }
@@ -66,26 +61,6 @@ func (c *connection) markStartedLocked(x *exchange) {
 	}
 	close(x.started)
 	x.started = nil
-}
-
-func (c *connection) armStallTimerLocked() {
-	c.isStallTimerArmed = true
-	c.stallTimer.Reset(stallInterval)
-}
-
-// detachStalled detaches the inline exchange if it has run for too long.
-func (c *connection) detachStalled() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.isStallTimerArmed = false
-	switch x := c.inline; {
-	case x == nil || !c.isAuthenticated.Load():
-	case x.mayBlock && x.stallTickCount > 0 || x.stallTickCount >= maxStallTickCount:
-		c.detachLocked(x)
-	default:
-		x.stallTickCount++
-		c.armStallTimerLocked()
-	}
 }
 
 // detachLocked starts another reading goroutine if x is the inline exchange.
@@ -114,9 +89,6 @@ func (c *connection) finishExchange(x *exchange) (isStillReader bool) {
 	x.waitForPredecessor()
 	c.mu.Lock()
 	c.markStartedLocked(x)
-	if x.isModifier {
-		c.server.load.modifierCount.Add(-1)
-	}
 	if isStillReader = c.inline == x; isStillReader {
 		c.inline = nil
 	} else {
@@ -138,16 +110,12 @@ func (c *connection) finishExchange(x *exchange) (isStillReader bool) {
 }
 
 // PrepareToBlock implements files.Exchange. A client that sends one request at a time gains nothing
-// from a second goroutine; if it does send another, the stall timer starts one.
+// from a second goroutine; if it does send another, the stallMonitor starts one.
 func (x *exchange) PrepareToBlock() {
 	c := x.connection
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	x.mayBlock = true
-	if command := x.request.Command; !x.isModifier && (isModifying(command) || command == wire.CommandFlush || command == wire.CommandClose) {
-		x.isModifier = true
-		c.server.load.modifierCount.Add(1)
-	}
 	c.markStartedLocked(x)
 	if x.hasBacklog || c.detachedBytes > 0 {
 		c.detachLocked(x)

@@ -31,13 +31,14 @@ var errProtocol = errors.New("protocol violation")
 
 // connection is one transport connection.
 type connection struct {
-	server  *Server
-	id      uint64
-	socket  net.Conn
-	address string // The client's host.
-	logger  *slog.Logger
-	context context.Context
-	cancel  context.CancelFunc
+	server       *Server
+	id           uint64
+	socket       socket
+	address      string // The client's host.
+	localAddress string
+	logger       *slog.Logger
+	context      context.Context
+	cancel       context.CancelFunc
 	// reader belongs to the goroutine in readRequests whose exchange is not detached.
 	reader *bufio.Reader
 	// negotiated is nil until NEGOTIATE succeeds. No request is detached before a session exists.
@@ -49,8 +50,7 @@ type connection struct {
 	setupMu sync.Mutex
 	setups  map[uint64]*sessionSetup
 
-	writeMu           sync.Mutex
-	deadlineRenewedAt time.Time
+	writeMu sync.Mutex
 
 	mu       sync.Mutex
 	isClosed bool
@@ -61,8 +61,7 @@ type connection struct {
 	detached                  map[*exchange]struct{}
 	detachedBytes, asyncBytes int
 	capacityFreed             sync.Cond
-	stallTimer                *time.Timer
-	isStallTimerArmed         bool
+	isWatched                 bool // By the stallMonitor.
 	// lastStarted is the latest exchange.started that is still open.
 	lastStarted chan struct{}
 	// granting lists the exchanges with an unsent reply that grants a lease or oplock.
@@ -76,23 +75,23 @@ type channel struct {
 	signer  *smbcrypto.Signer
 }
 
-func newConnection(server *Server, id uint64, socket net.Conn) *connection {
+func newConnection(server *Server, id uint64, accepted net.Conn) *connection {
 	c := &connection{
-		server:   server,
-		id:       id,
-		socket:   socket,
-		logger:   server.config.Logger.With("connection", id, "client", socket.RemoteAddr().String()),
-		reader:   bufio.NewReaderSize(newSocketReader(socket, &server.load), readBufferSize),
-		setups:   map[uint64]*sessionSetup{},
-		credits:  creditWindow{high: 1},
-		channels: map[uint64]channel{},
-		detached: map[*exchange]struct{}{},
+		server:       server,
+		id:           id,
+		socket:       newSocket(accepted, &server.blockedThreadCount),
+		localAddress: accepted.LocalAddr().String(),
+		logger:       server.config.Logger.With("connection", id, "client", accepted.RemoteAddr().String()),
+		setups:       map[uint64]*sessionSetup{},
+		credits:      creditWindow{high: 1},
+		channels:     map[uint64]channel{},
+		detached:     map[*exchange]struct{}{},
 	}
-	c.address, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
+	c.reader = bufio.NewReaderSize(c.socket, readBufferSize)
+	c.address, _, _ = net.SplitHostPort(accepted.RemoteAddr().String())
 	c.context, c.cancel = context.WithCancel(context.Background())
 	c.capacityFreed.L = &c.mu
 	c.logonTimer = time.AfterFunc(server.config.LogonTimeout, c.abort)
-	c.stallTimer = time.AfterFunc(time.Hour, c.detachStalled)
 	return c
 }
 
@@ -173,7 +172,6 @@ func (c *connection) release() {
 	c.mu.Lock()
 	channels := slices.Collect(maps.Values(c.channels))
 	c.logonTimer.Stop()
-	c.stallTimer.Stop()
 	c.mu.Unlock()
 	for _, channel := range channels {
 		channel.session.removeConnection(c)

@@ -33,7 +33,6 @@ type exchange struct {
 	payloadBytes, asyncBytes int
 	interimTimer             *time.Timer
 	mayBlock                 bool
-	isModifier               bool // Counted in serverLoad.modifierCount.
 	stallTickCount           int
 	// started is closed when the first member holds its open or has finished. It is nil unless the
 	// exchange was detached on arrival. predecessorStarted is that of the exchange before it.

@@ -93,7 +93,7 @@ func (x *exchange) validateNegotiation(request ioctlRequest) wire.Status {
 // cover the machine's other addresses (MS-SMB2 2.2.32.5).
 func (x *exchange) describeInterface(request ioctlRequest) wire.Status {
 	const entrySize, addressOffset, familyIPv4, familyIPv6, linkSpeed = 152, 24, 0x02, 0x17, 1_000_000_000
-	local, err := netip.ParseAddrPort(x.connection.socket.LocalAddr().String())
+	local, err := netip.ParseAddrPort(x.connection.localAddress)
 	if err != nil || x.connection.negotiated.capabilities&capabilityMultichannel == 0 {
 		return wire.StatusNotSupported
 	}

@@ -3,7 +3,6 @@ package smb
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"sitefs/internal/smb/smbcrypto"
 	"sitefs/internal/smb/wire"
@@ -12,8 +11,6 @@ import (
 const (
 	// framePrefixSize is the space before a frame's first message, for the transport and transform headers.
 	framePrefixSize = transportHeaderSize + smbcrypto.TransformHeaderSize
-	// writeTimeout drops a client that does not read its replies.
-	writeTimeout = 60 * time.Second
 )
 
 // breakNotification is a queued lease or oplock break.
@@ -54,10 +51,6 @@ func (c *connection) send(frame []byte, cipher *smbcrypto.Cipher) {
 }
 
 func (c *connection) write(frame []byte) {
-	if time.Since(c.deadlineRenewedAt) > time.Second {
-		c.deadlineRenewedAt = time.Now()
-		_ = c.socket.SetWriteDeadline(c.deadlineRenewedAt.Add(writeTimeout)) // If it fails, so does Write.
-	}
 	if _, err := c.socket.Write(frame); err != nil {
 		c.abort()
 		return

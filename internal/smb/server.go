@@ -5,7 +5,8 @@
 // large or slow, a new goroutine takes over the reading and the request continues "detached". So a
 // cheap request costs no goroutine switch, and a slow one never blocks its connection.
 //
-// Lock order: exchange.mu, connection.setupMu, session.mu, connection.writeMu, connection.mu, Server.mu.
+// Lock order: exchange.mu, connection.setupMu, session.mu, connection.writeMu, connection.mu, then Server.mu
+// or stallMonitor.mu.
 package smb
 
 import (
@@ -25,15 +26,6 @@ import (
 
 const acceptRetryDelay = 100 * time.Millisecond
 
-// serverLoad decides whether a connection may wait for its next request in the kernel.
-type serverLoad struct {
-	// directWaiterCount counts the threads in ppoll. Each holds a P until sysmon takes it back.
-	directWaiterCount atomic.Int32
-	// modifierCount counts the running exchanges that change files. They wake each other at locks and
-	// syncs, and a goroutine that is woken onto the P of a thread in ppoll has to wait for another thread.
-	modifierCount atomic.Int32
-}
-
 // Server serves the configured shares. It is safe for concurrent use.
 type Server struct {
 	config        Config
@@ -46,7 +38,9 @@ type Server struct {
 	isTracing     atomic.Bool
 	goroutines    sync.WaitGroup
 	closeOnce     sync.Once
-	load          serverLoad
+	stalls        stallMonitor
+	// blockedThreadCount counts the threads in a system call on a socket.
+	blockedThreadCount atomic.Int32
 
 	mu               sync.Mutex
 	isClosed         bool

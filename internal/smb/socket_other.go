@@ -1,0 +1,10 @@
+//go:build !linux || !(amd64 || arm64)
+
+package smb
+
+import (
+	"net"
+	"sync/atomic"
+)
+
+func newSocket(accepted net.Conn, _ *atomic.Int32) socket { return polledSocket{accepted} }
