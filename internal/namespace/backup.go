@@ -3,7 +3,15 @@ package namespace
 import (
 	"path"
 	"strings"
+
+	"sitefs/internal/record"
 )
+
+// IsBackupTombstone reports whether a rename to a backup name left version. The save that began so may
+// never finish and the next one discards the backup, so the replaced content still conflicts with saves.
+func IsBackupTombstone(version *record.Version) bool {
+	return version.GetIsTombstone() && version.RenamedFrom != ""
+}
 
 // IsBackupName reports whether an application would give the old content of original this name.
 // Both are folded.

@@ -347,7 +347,8 @@ type Version struct {
 	Streams []*Stream `protobuf:"bytes,9,rep,name=streams,proto3" json:"streams,omitempty"`
 	// In a tombstone, the last live version, if there was one.
 	Replaced *Version `protobuf:"bytes,10,opt,name=replaced,proto3" json:"replaced,omitempty"`
-	// The folded name in the same directory that this unmodified content was renamed from.
+	// The folded name in the same directory that this unmodified content was renamed from. Set only
+	// by a rename to a backup name, which also sets it in the tombstone that it leaves.
 	RenamedFrom string `protobuf:"bytes,11,opt,name=renamed_from,json=renamedFrom,proto3" json:"renamed_from,omitempty"`
 	// The content was a stored version of renamed_from when it was renamed.
 	WasStoredWhenRenamed bool `protobuf:"varint,12,opt,name=was_stored_when_renamed,json=wasStoredWhenRenamed,proto3" json:"was_stored_when_renamed,omitempty"`

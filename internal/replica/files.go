@@ -54,7 +54,7 @@ func (t *Transaction) RenameFile(source namespace.Key, directoryID uint64, name,
 		return nil, err
 	}
 	tombstone := newTombstone(source, node.Version, user)
-	tombstone.IsRenameSource, tombstone.Version.IsRenamed = true, true
+	tombstone.IsRenameSource, tombstone.Version.IsRenamed, tombstone.Version.RenamedFrom = true, true, version.RenamedFrom
 	_, err = t.stageFile(tombstone, destinationID)
 	return version, err
 }

@@ -121,7 +121,7 @@ func (r *Reconciliation) Rebase(first *record.Change, head *record.Version, keep
 	if !keepHead {
 		return nil
 	}
-	_, copyID, err := r.stageConflictCopy(file.DirectoryId, head)
+	_, copyID, err := r.stageConflictCopy(file.DirectoryId, GetLastLive(head))
 	if copyID != 0 {
 		first.PrerequisiteIds = append(first.PrerequisiteIds, copyID)
 	}

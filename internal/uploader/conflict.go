@@ -33,7 +33,11 @@ func (u *upload) planConflict(r *replica.Reconciliation, queue []*record.Change,
 			return nil, nil
 		}
 	}
-	if getLastVersion(changes).IsTombstone { // The remote save survives a delete or a rename away.
+	if last := getLastVersion(changes); last.IsTombstone { // The remote save survives a delete or a rename away.
+		if saves := changes[:len(changes)-1]; namespace.IsBackupTombstone(last) && !isMetadataOnly(saves) && !getLastVersion(saves).IsTombstone {
+			u.isVerified = false
+			return replan, r.Relocate(saves) // The backup does not keep them.
+		}
 		r.Retire(changes...)
 		return replan, nil
 	}
@@ -83,6 +87,27 @@ func (u *upload) planConflict(r *replica.Reconciliation, queue []*record.Change,
 	}
 	r.Retire(changes...)
 	return replan, nil
+}
+
+// hidesBackup reports whether head is what another site's unfinished save left of a version that the
+// saves of queue were not based on.
+func hidesBackup(head *record.Version, queue []*record.Change) bool {
+	first := queue[0].GetFile()
+	if !namespace.IsBackupTombstone(head) || head.SaveId == first.BaseSaveId || first.IsConflictCopy || namespace.IsEphemeral(head.Name) {
+		return false
+	}
+	isSave := func(change *record.Change) bool { return !getVersion(change).IsTombstone && !change.GetFile().IsMetadataOnly }
+	return slices.ContainsFunc(queue, isSave) && replica.IsConflictingHead(head.Replaced, queue)
+}
+
+// planBackupConflict keeps the version that hidesBackup has found as a conflict copy.
+func (u *upload) planBackupConflict(r *replica.Reconciliation, first *record.Change, entry *record.Entry) (step, error) {
+	if !u.isHeadConfirmed {
+		return func(context.Context) error { return u.confirmHead(entry) }, nil
+	}
+	u.isHeadConfirmed = false
+	u.conflictCount.Add(1)
+	return replan, r.Rebase(first, namespace.LocateVersion(entry), true)
 }
 
 // planCopyName reports whether queue may be stored at its name. A conflict copy may not if its save

@@ -68,6 +68,9 @@ func (u *upload) plan(r *replica.Reconciliation) (step, error) {
 	if !isMetadataOnly(queue) && replica.IsConflictingHead(entry.GetVersion(), queue) {
 		return u.planConflict(r, queue, readyCount, entry)
 	}
+	if hidesBackup(entry.GetVersion(), queue) {
+		return u.planBackupConflict(r, queue[0], entry)
+	}
 	if readyCount < len(queue) {
 		if chain, err := u.findChain(r, queue); err != nil {
 			return nil, err
@@ -198,7 +201,7 @@ func listHistory(changes []*record.Change) []*record.Version {
 	for _, change := range changes {
 		file := change.GetFile()
 		switch {
-		case file.IsRenameSource && head.IsTombstone:
+		case file.IsRenameSource && head.IsTombstone && !namespace.IsBackupTombstone(file.Version):
 			if last := len(history) - 1; last >= 0 && history[last].SaveId == file.BaseSaveId {
 				history = history[:last]
 			}

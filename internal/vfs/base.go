@@ -27,7 +27,7 @@ type snapshot struct {
 	isRecent bool
 	// isEpochCopied is set if a conflict copy has been made of a version with this epoch.
 	isEpochCopied bool
-	// tombstone is set if the name no longer holds version.
+	// tombstone is set if version was deleted, or renamed other than to a backup name.
 	tombstone *record.Version
 }
 
@@ -39,11 +39,12 @@ func (v *Volume) newSnapshot(state *record.NameState, shown replica.Node) *snaps
 	if shown.Version.GetIsTombstone() && !shown.IsPending && version != nil && version.ConflictOf == "" && version.Site == v.config.Replica.Site() && version.SaveTime <= state.LocalSaveTime {
 		return &snapshot{version: version, epoch: state.LocalEpoch, isEpochCopied: state.IsEpochCopied}
 	}
-	isRecent := shown.ArrivedRecently && namespace.IsLive(shown.Version) ||
+	isBackedUp := namespace.IsBackupTombstone(shown.Version)
+	isRecent := shown.ArrivedRecently && (namespace.IsLive(shown.Version) || isBackedUp && shown.Version.Site != v.config.Replica.Site()) ||
 		state.RecentSaveId == version.GetSaveId() && v.now().UnixNano() < state.RecentUntil
 	result := &snapshot{version: version, epoch: getEpoch(state, version), sequence: shown.Sequence, isRecent: isRecent && state.LocalSaveId != version.GetSaveId()}
 	result.isEpochCopied = state.IsEpochCopied && result.epoch == state.LocalEpoch
-	if shown.Version.GetIsTombstone() {
+	if shown.Version.GetIsTombstone() && !isBackedUp {
 		result.tombstone = shown.Version
 	}
 	return result

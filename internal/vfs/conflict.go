@@ -72,8 +72,8 @@ func (save overwrite) changesData() bool { return save.draft == nil || save.draf
 func (t *transaction) keepIfStale(save overwrite, replaced *snapshot) error {
 	// Applications reuse the names that they save through. If another site has moved its content on,
 	// nothing is replaced. This site's own tombstone may be a step of the very save being checked.
-	shown := save.shown.Version
-	isVacated := shown.IsTombstone && shown.Site != t.volume.config.Replica.Site() && (shown.IsRenamed || namespace.IsTemporary(save.key.Name))
+	tombstone := replaced.tombstone
+	isVacated := tombstone != nil && tombstone.Site != t.volume.config.Replica.Site() && (tombstone.IsRenamed || namespace.IsTemporary(save.key.Name))
 	if isVacated || namespace.HaveSameContent(replaced.version, save.incoming) {
 		return nil
 	}
@@ -85,9 +85,7 @@ func (t *transaction) keepIfStale(save overwrite, replaced *snapshot) error {
 		if err != nil {
 			return err
 		}
-		if base == nil {
-			isStale = replaced.isRecent || save.draft.GetWasBaseRecent()
-		} else if isStale = !t.volume.isCurrentBase(base, replaced); !isStale {
+		if isStale = t.volume.isUnseen(base, replaced) || base == nil && save.draft.GetWasBaseRecent(); !isStale && base != nil {
 			if request.previous, err = t.getEditablePrevious(save, base, replaced); err != nil {
 				return err
 			}
@@ -108,6 +106,28 @@ func (t *transaction) keepIfStale(save overwrite, replaced *snapshot) error {
 		t.reportPossiblyOverwritten(save, replaced.version)
 	}
 	return nil
+}
+
+// isUnseen reports whether s needs protection from a client with base, which may be nil.
+func (v *Volume) isUnseen(base *record.Base, s *snapshot) bool {
+	if base == nil {
+		return s.isRecent
+	}
+	return !v.isCurrentBase(base, s)
+}
+
+// keepIfStaleBackup runs before the live file at key is renamed to a backup name. The rest of that
+// save may never come.
+func (t *transaction) keepIfStaleBackup(client Client, key namespace.Key, shown replica.Node) error {
+	state, err := getNameState(t.View, key)
+	if err != nil || namespace.IsEphemeral(key.Name) {
+		return err
+	}
+	renamed := t.volume.newSnapshot(state, shown)
+	if base, _, err := t.volume.getBase(t.View, key, client, renamed); err != nil || !t.volume.isUnseen(base, renamed) {
+		return err
+	}
+	return t.keepConflictCopy(key)
 }
 
 // getEditablePrevious returns the content that the client loaded before base, or nil if the client

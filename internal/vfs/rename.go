@@ -76,9 +76,12 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 		return err
 	}
 	if namespace.IsDeletedName(target.name) {
-		if err := t.keepIfStaleDelete(h.client, sourceKey, source); err != nil {
-			return err
-		}
+		err = t.keepIfStaleDelete(h.client, sourceKey, source)
+	} else if target.key.DirectoryID == sourceKey.DirectoryID && namespace.IsBackupName(target.key.Name, sourceKey.Name) {
+		err = t.keepIfStaleBackup(h.client, sourceKey, source)
+	}
+	if err != nil {
+		return err
 	}
 	rename := func() (*record.Version, error) {
 		version, err := t.RenameFile(sourceKey, target.key.DirectoryID, target.name, h.client.User)

@@ -88,23 +88,17 @@ func (s save) keepBackup() error {
 	if backupName == s.name {
 		return s.renameOver()
 	}
-	var backups []*content
-	err := s.replaceWith(s.getTemporaryName("new"), func() error {
-		if err := ignoreNotFound(s.remove(backupName)); err != nil {
+	return s.replaceWith(s.getTemporaryName("new"), func() error {
+		// Deleting the last backup is not a user's decision, unless a user has put another file there.
+		remove := s.discard
+		if s.lookUp(backupName).Version.GetRenamedFrom() == "" {
+			remove = s.remove
+		}
+		if err := ignoreNotFound(remove(backupName)); err != nil {
 			return err
 		}
-		backups = s.listExistingContents(s.name)
-		err := s.rename(s.name, backupName, false)
-		if err != nil && !s.process.isDead && !s.hasFailedSync {
-			backups = slices.DeleteFunc(backups, func(c *content) bool { return !slices.Contains(s.listContents(backupName), c) })
-		}
-		return err
+		return s.rename(s.name, backupName, false)
 	})
-	// A save that stops halfway leaves a stored version as a backup, which the next save discards.
-	for _, backup := range backups {
-		backup.isExcused = backup.isExcused || backup.isStored && (err != nil || s.process.isDead)
-	}
-	return err
 }
 
 // renameAside is the save of current Word and Excel.
@@ -134,13 +128,17 @@ func (s save) swap(newName, oldName string) error {
 	}); err != nil {
 		return err
 	}
-	// The application believes that it deletes what it loaded, so this is not a user's decision.
+	return ignoreNotFound(s.discard(oldName))
+}
+
+// discard deletes what the application believes to be old content, which excuses no loss.
+func (s save) discard(name string) error {
 	s.pauseBetweenSteps()
-	s.trace("%s discards %q %v", s.identity.User, oldName, s.listContents(oldName))
-	for _, discarded := range s.listExistingContents(oldName) {
+	s.trace("%s discards %q %v", s.identity.User, name, s.listContents(name))
+	for _, discarded := range s.listExistingContents(name) {
 		discarded.mayBeHidden = true
 	}
-	return ignoreNotFound(s.withHandle(oldName, vfs.OpenOptions{}, func(handle vfs.Handle) error { return handle.Remove(s.ctx) }))
+	return s.withHandle(name, vfs.OpenOptions{}, func(handle vfs.Handle) error { return handle.Remove(s.ctx) })
 }
 
 func ignoreNotFound(err error) error {
