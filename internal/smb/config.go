@@ -60,9 +60,11 @@ type Share struct {
 
 // Fixed limits.
 const (
-	// maxPayloadSize is the negotiated limit of one read, write or transaction.
+	// maxPayloadSize is the negotiated limit of one transaction.
 	maxPayloadSize = 8 << 20
 	maxFrameSize   = maxPayloadSize + creditSize
+	// maxTransferSize is that of one read or write. Larger requests were slower (journal/smb-signing.md).
+	maxTransferSize = 1 << 20
 	// maxLogonFrameSize applies until a session exists. It holds the largest security token.
 	maxLogonFrameSize = 65 << 10
 	// maxUnauthenticatedCount limits connections without a session. One more closes the oldest.

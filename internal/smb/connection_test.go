@@ -111,12 +111,13 @@ func TestRelatedCompoundIsAnsweredInOneFrame(t *testing.T) {
 
 func TestCompoundRepliesBeyondOneFrameAreSplit(t *testing.T) {
 	client := startServer(t, Config{}).connect()
-	content := make([]byte, maxPayloadSize)
+	content := make([]byte, maxTransferSize)
 	rand.Read(content)
 	file := callSuccessfully(t, client, newOpen("a")).FileID()
 	callSuccessfully(t, client, smbtest.NewWrite(file, 0, content))
 	read := smbtest.NewRead(file, 0, len(content))
-	for _, reply := range client.CallCompound(read, read.Related(), read.Related()) {
+	related := slices.Repeat([]smbtest.Request{read.Related()}, 2*maxFrameSize/maxTransferSize)
+	for _, reply := range client.CallCompound(append([]smbtest.Request{read}, related...)...) {
 		require.True(t, bytes.Equal(content, reply.ReadData()))
 	}
 }
@@ -125,8 +126,8 @@ func TestPipelinedCloseDoesNotOvertakeLargeWrites(t *testing.T) {
 	client := startServer(t, Config{}).connect()
 	for range 5 {
 		file := callSuccessfully(t, client, newOpen("a")).FileID()
-		client.Send(smbtest.NewWrite(file, 0, make([]byte, 4<<20)))
-		client.Send(smbtest.NewWrite(file, 4<<20, []byte("end")))
+		client.Send(smbtest.NewWrite(file, 0, make([]byte, maxTransferSize)))
+		client.Send(smbtest.NewWrite(file, maxTransferSize, []byte("end")))
 		client.Send(smbtest.NewClose(file))
 		for _, reply := range client.ReceiveFinal(3) {
 			require.Equal(t, wire.StatusSuccess, reply.Status, reply.Command)

@@ -40,11 +40,12 @@ type negotiation struct {
 	clientCapabilities uint32
 }
 
-func (n *negotiation) getMaxPayloadSize() uint32 {
+// getPayloadLimits returns MaxTransactSize, and the value of MaxReadSize and MaxWriteSize.
+func (n *negotiation) getPayloadLimits() (transactSize, transferSize uint32) {
 	if n.dialect == wire.Dialect202 {
-		return creditSize
+		return creditSize, creditSize
 	}
-	return maxPayloadSize
+	return maxPayloadSize, maxTransferSize
 }
 
 // selectPreferred returns the first of preferences that is among the count 16-bit values of offered.
@@ -176,7 +177,8 @@ func (n *negotiation) selectAlgorithm(contextType uint16, data []byte) ([]byte, 
 			smbcrypto.CipherAES128GCM, smbcrypto.CipherAES256GCM, smbcrypto.CipherAES128CCM, smbcrypto.CipherAES256CCM)
 		return wire.AppendUint16(response, uint16(n.cipher)), wire.StatusSuccess
 	case contextSigning:
-		if selected, found := selectPreferred(data[2:], count, smbcrypto.SigningGMAC, smbcrypto.SigningCMAC, smbcrypto.SigningHMAC); found {
+		// Fastest first, at both ends (journal/smb-signing.md).
+		if selected, found := selectPreferred(data[2:], count, smbcrypto.SigningGMAC, smbcrypto.SigningHMAC, smbcrypto.SigningCMAC); found {
 			n.signing = selected
 		}
 		return wire.AppendUint16(response, uint16(n.signing)), wire.StatusSuccess
@@ -207,9 +209,10 @@ func (s *Server) appendNegotiateResponse(body []byte, result *negotiation, conte
 	wire.PutUint16(body, 6, uint16(len(contexts)))
 	copy(body[8:], s.config.ServerGUID[:])
 	wire.PutUint32(body, 24, result.capabilities)
-	for _, offset := range []int{28, 32, 36} { // MaxTransactSize, MaxReadSize, MaxWriteSize.
-		wire.PutUint32(body, offset, result.getMaxPayloadSize())
-	}
+	transactSize, transferSize := result.getPayloadLimits()
+	wire.PutUint32(body, 28, transactSize)
+	wire.PutUint32(body, 32, transferSize)
+	wire.PutUint32(body, 36, transferSize)
 	wire.PutUint64(body, 40, uint64(wire.FileTime(time.Now())))
 	wire.PutUint16(body, 56, wire.HeaderSize+fixedPartSize)
 	wire.PutUint16(body, 58, uint16(len(hint)))

@@ -180,11 +180,11 @@ func (x *exchange) createSession(setup *sessionSetup, result *auth.Result) wire.
 	if previous := c.server.findSession(wire.Uint64(body, 16)); previous != nil && previous.user == created.user {
 		previous.end(files.EndConnectionLost)
 	}
-	limit := negotiated.getMaxPayloadSize()
+	transactSize, transferSize := negotiated.getPayloadLimits()
 	created.files = c.server.files.NewSession(files.Identity{
 		Connection: created, SessionID: created.id, Dialect: negotiated.dialect,
 		Client:          vfs.Client{GUID: negotiated.clientGUID, User: result.Token.Name, Address: c.address},
-		MaxTransactSize: limit, MaxReadSize: limit, MaxWriteSize: limit,
+		MaxTransactSize: transactSize, MaxReadSize: transferSize, MaxWriteSize: transferSize,
 	})
 	if status := created.addConnection(c, created.signer); status != wire.StatusSuccess {
 		created.files.End(files.EndLogoff)
