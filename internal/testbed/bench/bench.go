@@ -91,6 +91,8 @@ type trial struct {
 	system  System
 	suite   Suite
 	round   int
+	// idleCoreShare is the CPU that the server uses without any client, as a share of one core.
+	idleCoreShare float64
 }
 
 func (t *trial) addValue(metric string, value float64) { t.addBoundedValue(metric, value, false) }

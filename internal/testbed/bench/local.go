@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/cloudsoda/go-smb2"
-	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"sitefs/internal/testbed/smbclient"
@@ -54,6 +53,9 @@ func (t *trial) measureLocalOperations(ctx context.Context) error {
 	options := t.options.Local
 	if len(options.ClientCounts) == 0 {
 		options.ClientCounts = []int{1, localClientCount}
+	}
+	if err := t.measureIdleServer(ctx); err != nil {
+		return err
 	}
 	var clients []*smbclient.Client
 	for range max(localClientCount, slices.Max(options.ClientCounts)) {
@@ -237,36 +239,4 @@ func (t *trial) measureLocalOperation(ctx context.Context, label string, clients
 	}
 	t.addValue(label+": server CPU, µs/operation", cpuMicroseconds)
 	return nil
-}
-
-// waitForIdleServer returns the server's CPU seconds once it is idle. Background
-// work such as uploading is thereby charged to the operations that caused it.
-func (t *trial) waitForIdleServer(ctx context.Context) (cpuSeconds float64, err error) {
-	const interval, idleSeconds = 500 * time.Millisecond, 0.015
-	previous := -1.0
-	for deadline := time.Now().Add(time.Minute); ; previous = cpuSeconds {
-		if cpuSeconds, err = readGroupCPUSeconds(t.serverProcessID); err != nil || cpuSeconds-previous < idleSeconds {
-			return cpuSeconds, err
-		}
-		if time.Now().After(deadline) {
-			t.options.Logger.Warn("the server is still busy after a minute, so its CPU time is charged to the next operation")
-			return cpuSeconds, nil
-		}
-		if !workload.Sleep(ctx, interval) {
-			return 0, ctx.Err()
-		}
-	}
-}
-
-// readGroupCPUSeconds sums the user and system time of a process group and of its ended children.
-func readGroupCPUSeconds(groupID int) (float64, error) {
-	const ticksPerSecond = 100
-	processes, err := procfs.AllProcs()
-	tickCount := 0
-	for _, process := range processes {
-		if stat, err := process.Stat(); err == nil && stat.PGRP == groupID {
-			tickCount += int(stat.UTime+stat.STime) + stat.CUTime + stat.CSTime
-		}
-	}
-	return float64(tickCount) / ticksPerSecond, err
 }

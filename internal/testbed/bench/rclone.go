@@ -76,7 +76,7 @@ func startRclone(ctx context.Context, d *Deployment, profile cluster.Profile, is
 			return err
 		}
 		mounts = append(mounts, mount)
-		if err := d.StartSamba(ctx, siteIndex, mountPoint, isTuned); err != nil {
+		if err := d.StartSamba(ctx, siteIndex, mountPoint, selectSambaTuning(isTuned)); err != nil {
 			return err
 		}
 	}

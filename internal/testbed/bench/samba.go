@@ -36,19 +36,28 @@ const sambaTuning = `case sensitive = yes
 store dos attributes = no
 ea support = no`
 
-// StartSamba serves sharePath as the share of one site.
-func (d *Deployment) StartSamba(ctx context.Context, siteIndex int, sharePath string, isTuned bool) error {
+// localSambaTuning gives Samba the request size and the order of signing algorithms that sitefs negotiates.
+const localSambaTuning = `[global]
+smb2 max read = 1048576
+smb2 max write = 1048576
+server smb3 signing algorithms = HMAC-SHA256, AES-128-CMAC`
+
+func selectSambaTuning(isTuned bool) string {
+	if isTuned {
+		return sambaTuning
+	}
+	return ""
+}
+
+// StartSamba serves sharePath as the share of one site. extraConfig follows the share's section.
+func (d *Deployment) StartSamba(ctx context.Context, siteIndex int, sharePath, extraConfig string) error {
 	site := d.Description.Sites[siteIndex]
 	directory, err := d.createDirectory(site.Name, "samba")
 	if err != nil {
 		return err
 	}
-	shareOptions := ""
-	if isTuned {
-		shareOptions = sambaTuning
-	}
 	configPath := filepath.Join(directory, "smb.conf")
-	config := fmt.Sprintf(sambaConfigFormat, directory, getPort(site.SMBAddress), d.Description.Share, sharePath, shareOptions)
+	config := fmt.Sprintf(sambaConfigFormat, directory, getPort(site.SMBAddress), d.Description.Share, sharePath, extraConfig)
 	if err := os.WriteFile(configPath, []byte(config), 0o600); err != nil {
 		return err
 	}

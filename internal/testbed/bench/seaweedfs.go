@@ -39,7 +39,7 @@ func startSeaweedFS(ctx context.Context, d *Deployment, _ cluster.Profile, isTun
 		if _, err := d.startMount(ctx, site.Name+"-weed", mountPoint, command); err != nil {
 			return err
 		}
-		if err := d.StartSamba(ctx, siteIndex, mountPoint, isTuned); err != nil {
+		if err := d.StartSamba(ctx, siteIndex, mountPoint, selectSambaTuning(isTuned)); err != nil {
 			return err
 		}
 	}

@@ -78,7 +78,7 @@ func startSyncthing(ctx context.Context, d *Deployment, _ cluster.Profile, isTun
 		if _, err := d.startProcess(ctx, d.Description.Sites[siteIndex].Name+"-syncthing", command, cluster.NewTCPProbe(self.Address)); err != nil {
 			return err
 		}
-		if err := d.StartSamba(ctx, siteIndex, self.SharePath, isTuned); err != nil {
+		if err := d.StartSamba(ctx, siteIndex, self.SharePath, selectSambaTuning(isTuned)); err != nil {
 			return err
 		}
 	}

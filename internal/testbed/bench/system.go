@@ -38,7 +38,7 @@ func NewSitefsSystem(name string, options cluster.Options) System {
 
 // ListPeerNames returns every name that LookupPeer accepts.
 func ListPeerNames() []string {
-	return []string{"rclone", "rclone-tuned", "syncthing", "syncthing-tuned", "seaweedfs", "seaweedfs-tuned", "samba"}
+	return []string{"rclone", "rclone-tuned", "syncthing", "syncthing-tuned", "seaweedfs", "seaweedfs-tuned", "samba", "samba-tuned"}
 }
 
 // LookupPeer returns a peer system. "samba" is Samba on the local disk, for the local suite only.
@@ -53,7 +53,7 @@ func LookupPeer(name string) (System, error) {
 		start, system.programs = startSyncthing, append(system.programs, "syncthing")
 	case product == "seaweedfs":
 		start, system.programs = startSeaweedFS, append(system.programs, "weed", "fusermount3")
-	case name == "samba":
+	case product == "samba":
 		start, system.hasSites, system.hasLocal = startLocalSamba, false, true
 	default:
 		return System{}, fmt.Errorf("peer is %q, expected one of %s", name, strings.Join(ListPeerNames(), ", "))
@@ -76,10 +76,13 @@ func (s System) checkPrograms() error {
 	return nil
 }
 
-func startLocalSamba(ctx context.Context, d *Deployment, _ cluster.Profile, _ bool) error {
+func startLocalSamba(ctx context.Context, d *Deployment, _ cluster.Profile, isTuned bool) error {
 	sharePath, err := d.createDirectory("share")
 	if err != nil {
 		return err
 	}
-	return d.StartSamba(ctx, 0, sharePath, false)
+	if isTuned {
+		return d.StartSamba(ctx, 0, sharePath, localSambaTuning)
+	}
+	return d.StartSamba(ctx, 0, sharePath, "")
 }

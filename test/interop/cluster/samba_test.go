@@ -29,7 +29,7 @@ func TestCheckerFindsEditsThatSambaLoses(t *testing.T) {
 	if err := deployment.AddSites(profile); err != nil {
 		t.Fatal(err)
 	}
-	if err := deployment.StartSamba(t.Context(), 0, t.TempDir(), false); err != nil {
+	if err := deployment.StartSamba(t.Context(), 0, t.TempDir(), ""); err != nil {
 		t.Fatal(err)
 	}
 	description := deployment.Description
