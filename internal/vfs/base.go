@@ -25,6 +25,8 @@ type snapshot struct {
 	sequence uint64
 	// isRecent is set if another site's version had just arrived.
 	isRecent bool
+	// isFallback is set if an open got version because the head was not cached.
+	isFallback bool
 	// isEpochCopied is set if a conflict copy has been made of a version with this epoch.
 	isEpochCopied bool
 	// tombstone is set if version was deleted, or renamed other than to a backup name.
@@ -117,10 +119,19 @@ type readProgress struct {
 	isRecorded, isFinished bool
 	followsNotification    bool
 	ranges                 rangeSet
+	streamed               *streamedVersion
+}
+
+// coversLoad allows for applications that skip unused parts of a document, such as an embedded preview.
+func coversLoad(ranges rangeSet, sizeBytes int64) bool {
+	return ranges.countBytes() >= sizeBytes-sizeBytes/16
 }
 
 // noteRead updates the client's base before the data of a read is returned.
 func (h *fileHandle) noteRead(ctx context.Context, offset, length int64) error {
+	if err := h.noteStreamedRead(ctx, offset, length); err != nil {
+		return err
+	}
 	file, progress := h.node, &h.reads
 	file.mu.Lock()
 	source := h.getSnapshot()
@@ -136,8 +147,7 @@ func (h *fileHandle) noteRead(ctx context.Context, offset, length int64) error {
 	}
 	progress.hasStarted = true
 	progress.ranges.add(offset, offset+length)
-	// Applications skip unused parts of a document, such as an embedded preview.
-	isLoad := progress.ranges.countBytes() >= size-size/16
+	isLoad := coversLoad(progress.ranges, size)
 	needsRecord := isLoad || !progress.isRecorded
 	file.mu.Unlock()
 	if !needsRecord {
@@ -177,13 +187,18 @@ func (h *fileHandle) recordRead(ctx context.Context, source *snapshot, isLoad bo
 	v.updateRecords(func(t *transaction) error {
 		return errors.Join(t.setOpenedNameBase(h, source), t.advanceBase(h, source, isLoad))
 	})
-	// The record of the version served shares this sync. A cached file stays readable without it.
-	if needsSync {
-		if err := v.sync(ctx); err != nil && !errors.Is(translateError(err), ErrDiskFull) {
-			return false, err
-		}
+	if needsSync { // The record of the version served shares this sync.
+		err = v.syncRecords(ctx)
 	}
-	return isFinished, nil
+	return isFinished, err
+}
+
+// syncRecords ignores a full disk, on which cached files stay readable.
+func (v *Volume) syncRecords(ctx context.Context) error {
+	if err := v.sync(ctx); !errors.Is(err, ErrDiskFull) {
+		return err
+	}
+	return nil
 }
 
 func (h *fileHandle) getOpenedKey(view *replica.View) namespace.Key {
@@ -224,7 +239,8 @@ func (t *transaction) advanceBase(h *fileHandle, source *snapshot, isLoad bool) 
 		}
 		return err
 	}
-	if !isOwn && precedesBase(source, base) { // The newer base is another client's, and this one has not seen it.
+	// The newer base is another client's, or comes from a load that an outage cut short.
+	if (!isOwn || source.isFallback) && precedesBase(source, base) {
 		t.putBase(key, h.client, source, nil)
 		return nil
 	}

@@ -62,6 +62,8 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	}
 	if !namespace.IsTemporary(save.key.Name) {
 		t.usedKeys = append(t.usedKeys, save.key)
+	} else if save.draft != nil {
+		v.temporaryFiles.add(save.client, save.key, v.now())
 	}
 	t.onCommit(func() { v.pins.noteChange(save.key) })
 	return saved, nil
@@ -196,7 +198,7 @@ func isRedundantBackup(backup, successor *record.Version) bool {
 func (t *transaction) deleteVersion(client Client, key namespace.Key, shown replica.Node) error {
 	err := t.keepIfStaleDelete(client, key, shown)
 	if err == nil {
-		err = t.coverShownVersion(key, shown, true)
+		err = t.vacateName(client, key, shown, false)
 	}
 	if err != nil {
 		return err
@@ -227,10 +229,17 @@ func (t *transaction) isStaleDelete(client Client, key namespace.Key, shown repl
 	return !isRedundantBackup(deleted.version, original.Version), err
 }
 
+// vacateName is coverShownVersion for a version that leaves the name. Unless that is a step of a
+// save, the version must not be served again.
+func (t *transaction) vacateName(client Client, key namespace.Key, shown replica.Node, isRenameAside bool) error {
+	t.onCommit(func() { t.volume.pins.noteChange(key) })
+	isSaveStep := t.volume.temporaryFiles.noteRemoval(client, key, t.volume.now()) || isRenameAside
+	return t.coverShownVersion(key, shown, !isSaveStep)
+}
+
 // coverShownVersion runs before a local change puts a pending record over the shown version without
 // new content. It remembers that the version has just arrived, which the view then no longer says.
-// With isLeaving, the version leaves the name and must not be served again.
-func (t *transaction) coverShownVersion(key namespace.Key, shown replica.Node, isLeaving bool) error {
+func (t *transaction) coverShownVersion(key namespace.Key, shown replica.Node, forgetsServed bool) error {
 	if namespace.IsEphemeral(key.Name) {
 		return nil
 	}
@@ -242,9 +251,8 @@ func (t *transaction) coverShownVersion(key namespace.Key, shown replica.Node, i
 	if shown.ArrivedRecently && state.LocalSaveId != shown.Version.SaveId {
 		state.RecentSaveId, state.RecentUntil, isChanged = shown.Version.SaveId, t.volume.now().Add(replica.ArrivalWindow).UnixNano(), true
 	}
-	if isLeaving {
+	if forgetsServed {
 		state.Served, isChanged = nil, isChanged || state.Served != nil
-		t.onCommit(func() { t.volume.pins.noteChange(key) })
 	}
 	if isChanged {
 		t.putNameState(key, state)

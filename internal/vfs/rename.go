@@ -77,7 +77,7 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 	}
 	if namespace.IsDeletedName(target.name) {
 		err = t.keepIfStaleDelete(h.client, sourceKey, source)
-	} else if target.key.DirectoryID == sourceKey.DirectoryID && namespace.IsBackupName(target.key.Name, sourceKey.Name) {
+	} else if isBackupRename(sourceKey, target.key) {
 		err = t.keepIfStaleBackup(h.client, sourceKey, source)
 	}
 	if err != nil {
@@ -111,7 +111,12 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 			v.followRename(file, source.Version, renamed)
 		}
 	})
-	return errors.Join(t.coverShownVersion(sourceKey, source, renamed != nil), t.releaseLock(h.client, sourceKey))
+	if renamed == nil {
+		err = t.coverShownVersion(sourceKey, source, false)
+	} else {
+		err = t.vacateName(h.client, sourceKey, source, t.isRenameAside(sourceKey, target.key))
+	}
+	return errors.Join(err, t.releaseLock(h.client, sourceKey))
 }
 
 // findPredecessor returns the file whose creation time a rename onto its name inherits, or nil.

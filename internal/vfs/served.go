@@ -116,7 +116,7 @@ func (v *Volume) chooseVersion(s *selection, state *record.NameState, shown repl
 	case hasFallback:
 		v.counters.oldVersionOpens.Add(1)
 		v.arrivals.add(s.key, time.Time{}, true)
-		return &snapshot{version: served, epoch: getEpoch(state, served)}
+		return &snapshot{version: served, epoch: getEpoch(state, served), isFallback: true}
 	}
 	// Stored content outlives the local ID under which it was saved.
 	isNowStored := isServed && served.Content.GetLocalId() != head.Content.GetLocalId()
@@ -126,8 +126,7 @@ func (v *Volume) chooseVersion(s *selection, state *record.NameState, shown repl
 	return v.newSnapshot(state, shown)
 }
 
-// waitForHead fetches head. It reports whether to serve head although the fetch is incomplete, which
-// gives up the cached predecessor.
+// waitForHead fetches head. It reports whether to serve head although the fetch is incomplete.
 func (v *Volume) waitForHead(ctx context.Context, key namespace.Key, head *record.Content) (mustStream bool) {
 	if !v.config.IsStoreReachable() {
 		return false
@@ -173,22 +172,61 @@ func (h *fileHandle) recordUse(ctx context.Context, s *selection) {
 	if !namespace.IsTemporary(s.key.Name) {
 		v.config.MarkUsed(s.key.ObjectKey())
 	}
-	if s.served == nil {
-		return
+	switch {
+	case s.served == nil:
+	case s.uncached != nil && !s.prefersCached && !v.config.Cache.IsCached(s.served.Content):
+		h.node.mu.Lock()
+		defer h.node.mu.Unlock()
+		h.reads.streamed = &streamedVersion{key: s.key, version: s.served}
+	default:
+		v.recordServed(ctx, s.key, s.served)
 	}
-	v.config.Cache.SyncContent(ctx, s.served.Content) // After a crash, the record must not name lost content.
+}
+
+func (v *Volume) recordServed(ctx context.Context, key namespace.Key, served *record.Version) {
+	v.config.Cache.SyncContent(ctx, served.Content) // After a crash, the record must not name lost content.
 	v.updateRecords(func(t *transaction) error {
-		state, err := getNameState(t.View, s.key)
+		state, err := getNameState(t.View, key)
 		if err != nil {
 			return err
 		}
-		shown, err := t.Lookup(s.key)
-		if err == nil && (shown.Version.GetSaveId() == s.served.SaveId || state.Served != nil && namespace.IsLater(s.served, state.Served)) {
-			state.Served = s.served
-			t.putNameState(s.key, state)
+		shown, err := t.Lookup(key)
+		if err == nil && (shown.Version.GetSaveId() == served.SaveId || state.Served != nil && namespace.IsLater(served, state.Served)) {
+			state.Served = served
+			t.putNameState(key, state)
 		}
 		return err
 	})
+}
+
+// streamedVersion is a head that a handle reads while it is being fetched. Its cached predecessor stays
+// the version served until the head is cached or loaded, because an outage would leave neither readable.
+type streamedVersion struct {
+	key     namespace.Key
+	version *record.Version
+	ranges  rangeSet
+}
+
+// noteStreamedRead records a streamed version as served before the read that completes its load returns.
+func (h *fileHandle) noteStreamedRead(ctx context.Context, offset, length int64) error {
+	h.node.mu.Lock()
+	streamed, isLoad := h.reads.streamed, false
+	if streamed != nil {
+		streamed.ranges.add(offset, offset+length)
+		isLoad = coversLoad(streamed.ranges, namespace.DataSize(streamed.version))
+	}
+	h.node.mu.Unlock()
+	if !isLoad {
+		return nil
+	}
+	h.volume.recordServed(ctx, streamed.key, streamed.version)
+	err := h.volume.syncRecords(ctx)
+	if err == nil {
+		h.node.mu.Lock()
+		h.reads.streamed = nil
+		h.node.mu.Unlock()
+	}
+	return err
 }
 
 // noteRemoteVersion starts the fetch of a new version of a recently used name.
@@ -211,7 +249,9 @@ func (v *Volume) noteRemoteVersion(key namespace.Key, before, after *record.Vers
 	if !namespace.IsLive(after) {
 		return nil // This may be the first half of an interrupted save.
 	}
-	if before.GetIsTombstone() && time.Duration(after.SaveTime-before.SaveTime) > maxRetryDelay {
+	// A local delete has forgotten the version served already, unless it was a step of a save.
+	isRemoteDelete := before.GetIsTombstone() && before.Site != v.config.Replica.Site() && !namespace.IsBackupTombstone(before)
+	if isRemoteDelete && time.Duration(after.SaveTime-before.SaveTime) > maxRetryDelay {
 		return v.replaceServed(key, state.Served, nil)
 	}
 	isServedReplaced := state.Served.GetSaveId() == before.GetSaveId()

@@ -59,10 +59,11 @@ type Volume struct {
 	directories map[uint64]*node
 	lastNodeID  NodeID
 
-	events        eventQueue
-	notifications notificationTimes
-	flushedCopies *timerQueue[*workingCopy]
-	loadedDrafts  []*record.Draft
+	events         eventQueue
+	notifications  notificationTimes
+	temporaryFiles temporaryFiles
+	flushedCopies  *timerQueue[*workingCopy]
+	loadedDrafts   []*record.Draft
 	// unrecoveredDrafts holds flushed data of an earlier process that a full disk has kept from being saved.
 	unrecoveredDrafts *timerQueue[*record.Draft]
 	arrivals          *arrivalTable

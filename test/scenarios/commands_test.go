@@ -105,6 +105,7 @@ func (g *gateway) injectFault(command, argument string) bool {
 		"latency":             func(f *linkFaults) { f.latency = c.parseDuration(argument) },
 		"refuse-puts":         func(f *linkFaults) { f.refusesPuts = true },
 		"refuse-pack-reads":   func(f *linkFaults) { f.refusesPackReads = true },
+		"delay-pack-reads":    func(f *linkFaults) { f.packReadDelay = c.parseDuration(argument) },
 		"fail-puts":           func(f *linkFaults) { f.failedPutCount = int(c.parseNumber(argument)) },
 		"partition-after-put": func(f *linkFaults) { f.partitionsAfterPut = true },
 	}

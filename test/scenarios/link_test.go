@@ -29,6 +29,7 @@ type linkFaults struct {
 	refusesPuts      bool
 	failedPutCount   int
 	refusesPackReads bool
+	packReadDelay    time.Duration
 	// partitionsAfterPut cuts the link between the next put of an entry and its reply.
 	partitionsAfterPut bool
 }
@@ -88,8 +89,10 @@ func (s linkedStore) Put(ctx context.Context, key string, body []byte, condition
 }
 
 func (s linkedStore) Get(ctx context.Context, key string, options objectstore.GetOptions) (objectstore.Object, error) {
-	if s.link.getFaults().refusesPackReads && strings.HasPrefix(key, bucketPrefix+"packs/") {
-		return objectstore.Object{}, errLinkDown
+	if faults := s.link.getFaults(); strings.HasPrefix(key, bucketPrefix+"packs/") {
+		if faults.refusesPackReads || faults.packReadDelay > 0 && platform.Sleep(ctx, platform.System{}, faults.packReadDelay) != nil {
+			return objectstore.Object{}, errLinkDown
+		}
 	}
 	return request(ctx, s, func() (objectstore.Object, error) { return s.bucket.Get(ctx, key, options) })
 }

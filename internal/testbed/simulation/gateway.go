@@ -30,7 +30,7 @@ type gatewayMachine struct {
 	createCounts map[string]int
 	// observed holds the contents that clients have read or saved at each fixed name.
 	observed map[string][]*content
-	// isCached is set for each fixed name whose last read succeeded.
+	// isCached is set for each fixed name that was read, unless it was then found deleted by another site.
 	isCached map[string]bool
 	// diskFreedAt is when the disk last stopped being full. An earlier read may have cached nothing.
 	diskFreedAt time.Duration

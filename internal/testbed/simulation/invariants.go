@@ -39,7 +39,9 @@ func (s *session) readChecked(name string) (*content, error) {
 			s.fail("P5: cached file %q is unreadable at %s in an outage", name, s.name)
 		}
 	}
-	s.isCached[name] = loaded != nil && start >= s.diskFreedAt
+	if loaded != nil || !errors.Is(err, vfs.ErrUnavailable) && s.lookUp(name).Version.GetSite() != s.siteName {
+		s.isCached[name] = loaded != nil && start >= s.diskFreedAt
+	}
 	if loaded == nil {
 		return nil, err
 	}

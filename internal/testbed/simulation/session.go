@@ -30,6 +30,8 @@ type session struct {
 	writeLock *platform.Semaphore
 	// renamedAside is what the save in progress has moved from its name to one that it will delete.
 	renamedAside *content
+	// hasTemporaryFile is set once the save in progress has written its content to another name.
+	hasTemporaryFile bool
 	// beforeCommit, if set, runs just before each rename, flush or close, after any pause.
 	beforeCommit func()
 }
@@ -148,7 +150,6 @@ func (s *session) rename(source, destination string, replace bool) error {
 		s.beforeCommit()
 	}
 	s.trace("%s renames %q %v to %q %v", s.identity.User, source, s.listContents(source), destination, s.listContents(destination))
-	delete(s.isCached, source)
 	for _, moved := range s.listExistingContents(source) {
 		// A backup may be dropped, and its content be under no name until its conflict copy is stored.
 		moved.mayBeHidden = moved.mayBeHidden || isBackupRename(source, destination)
@@ -165,7 +166,9 @@ func isBackupRename(source, destination string) bool {
 func (s *session) remove(name string) error {
 	s.pauseBetweenSteps()
 	s.trace("%s removes %q %v", s.identity.User, name, s.listContents(name))
-	delete(s.isCached, name)
+	if !s.hasTemporaryFile {
+		delete(s.isCached, name) // Nothing tells the first step of a save from a user's delete.
+	}
 	if s.exists(name) {
 		for _, deleted := range s.listReplaceable(s.listContents(name), true) {
 			deleted.isExcused = true

@@ -58,7 +58,7 @@ func (s save) replaceWith(temporaryName string, vacate func() error) error {
 	if err := s.writeFile(temporaryName, s.content); err != nil {
 		return err
 	}
-	s.beforeCommit = s.claimShown
+	s.beforeCommit, s.hasTemporaryFile = s.claimShown, true
 	if err := ignoreNotFound(vacate()); err != nil {
 		return err
 	}
