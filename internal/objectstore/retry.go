@@ -20,11 +20,14 @@ func IsClassified(err error) bool {
 func Retry(ctx context.Context, runtime platform.Runtime, attempt func(context.Context) error) error {
 	backoff := platform.Backoff{Minimum: 10 * time.Millisecond, Maximum: time.Second}
 	for {
+		startTime := runtime.Now()
 		err := attempt(ctx)
 		if err == nil || IsClassified(err) {
 			return err
 		}
-		if contextErr := backoff.Sleep(ctx, runtime); contextErr != nil {
+		// An attempt that timed out is repeated at once, so that the end of an outage finds one in flight.
+		delay := max(backoff.Next(runtime)-runtime.Now().Sub(startTime).Abs(), backoff.Minimum/2)
+		if contextErr := platform.Sleep(ctx, runtime, delay); contextErr != nil {
 			return fmt.Errorf("%w; last attempt: %w", contextErr, err)
 		}
 	}
