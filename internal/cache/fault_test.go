@@ -234,3 +234,41 @@ func TestBaseOfAnUnstoredEditIsNotEvicted(t *testing.T) {
 	requireNoError(t, store.Delete(t.Context(), base.Location.Key, base.Location.VersionId))
 	newTestSite(t, store, Config{}).assertContent(site.upload(edit, base), append(data, "edit"...))
 }
+
+func TestEvictionForAWriteKeepsPinnedContentDurable(t *testing.T) {
+	store := newTestStore()
+	writer, site := newTestSite(t, store, Config{}), newTestSite(t, store, Config{})
+	pinned := writer.publish(makeData(1, 10_000))
+	requireNoError(t, errors.Join(site.Pin(t.Context(), "name", pinned), site.Fetch(t.Context(), writer.publish(makeData(2, 200_000)))))
+	site.maintain()
+	site.disk.SetCapacity(site.disk.UsedBytes() + 50_000)
+	site.save(nil, makeData(3, 100_000), 0)
+	// The removal of the evicted file reaches the disk, and no unsynced data does.
+	requireNoError(t, site.disk.SyncDirectory("cache"))
+	store.isUnreachable.Store(true)
+	site.restart().assertContent(pinned, makeData(1, 10_000))
+}
+
+func TestStartVerifiesTheCacheOnlyIfItWasNotSynced(t *testing.T) {
+	store := newTestStore()
+	writer, site := newTestSite(t, store, Config{}), newTestSite(t, store, Config{})
+	countReadsAtStart := func() (readCount int) {
+		disk := site.disk.Clone()
+		disk.SetHook(func(operation memdisk.Operation, name string) error {
+			if operation == memdisk.OperationRead && strings.HasPrefix(name, "cache/") {
+				readCount++
+			}
+			return nil
+		})
+		openTestSite(t, store, site.config, disk, site.index.Clone())
+		return readCount
+	}
+	for seed := range uint64(2) {
+		requireNoError(t, site.Fetch(t.Context(), writer.publish(makeData(seed, 10_000))))
+		if countReadsAtStart() == 0 {
+			t.Fatal("a start did not verify unsynced items")
+		}
+		site.maintain()
+		assertAtMost(t, "reads of a synced cache", int64(countReadsAtStart()), 0)
+	}
+}

@@ -114,7 +114,7 @@ func (c *Cache) reserveSpace(ctx context.Context, size, ownSealedBytes int64, is
 
 func (c *Cache) tryReserveSpace(size, limitBytes int64) bool {
 	if requiredBytes := c.config.MinFreeBytes + size; c.getFreeBytes() < requiredBytes {
-		if c.evictItems(requiredBytes, false); c.getFreeBytes() < requiredBytes {
+		if c.evictItems(requiredBytes, true); c.getFreeBytes() < requiredBytes {
 			return false
 		}
 	}
@@ -131,7 +131,7 @@ func (c *Cache) tryReserveSpace(size, limitBytes int64) bool {
 // cacheItems adds items if the disk has space. Failure only costs a later fetch.
 func (c *Cache) cacheItems(items ...slab.Item) {
 	if c.getFreeBytes() < c.config.MinFreeBytes {
-		c.evictItems(2*c.config.MinFreeBytes, false)
+		c.evictItems(2*c.config.MinFreeBytes, false) // The caller may hold a lock. Run evicts the rest.
 	}
 	if c.getFreeBytes() < c.config.MinFreeBytes {
 		c.hasDroppedItems.Store(true)

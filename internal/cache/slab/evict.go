@@ -6,6 +6,8 @@ import (
 	"sitefs/internal/kv"
 )
 
+var errSyncNeeded = errors.New("the file has items to move")
+
 // member is an item in the file that is being evicted.
 type member struct {
 	key Key
@@ -24,7 +26,8 @@ func (s *Store) GetEvictableBytes() int64 { return s.usedBytes.Load() - s.pinned
 
 // Evict removes files until the Store is within MaxBytes and isDiskLow returns false, or until only
 // pinned items remain. A tenth of MaxBytes stays usable however much is pinned. The items in
-// isRequired count as pinned. With maySync, the items that it moves survive a crash.
+// isRequired count as pinned. Items that it moves are synced before their file is removed, so without
+// maySync it stops at the first file that has any.
 func (s *Store) Evict(isDiskLow func() bool, isRequired map[Key]bool, maySync bool) error {
 	for isFirst := true; ; isFirst = false {
 		isDone, err := s.evictNextFile(isDiskLow(), isFirst, maySync, isRequired)
@@ -59,7 +62,10 @@ func (s *Store) evictNextFile(isDiskLow, isFirst, maySync bool, isRequired map[K
 	if err != nil || !exists {
 		return true, err
 	}
-	return false, s.evictFile(file, maySync, isRequired)
+	if err = s.evictFile(file, maySync, isRequired); errors.Is(err, errSyncNeeded) {
+		return true, nil
+	}
+	return false, err
 }
 
 // evictFile moves a file that is mostly worth keeping to the end of a queue. Otherwise it copies the
@@ -85,13 +91,15 @@ func (s *Store) evictFile(file queuedFile, maySync bool, isRequired map[Key]bool
 		return s.requeueFile(file, queuePinned, nil)
 	case 2*(pinnedBytes+reusedBytes) > file.size:
 		return s.requeueFile(file, queueProtected, members)
+	case !maySync && pinnedBytes+reusedBytes > 0:
+		return errSyncNeeded
 	case s.copyMembers(members, queuePinned, func(item member) bool { return item.isPinned }) != nil:
 		return s.requeueFile(file, queuePinned, nil)
 	}
 	if err := s.copyMembers(members, queueProtected, func(item member) bool { return item.isReused && !item.isPinned }); err != nil {
 		s.config.Logger.Warn("cannot keep reused cache items", "error", err)
 	}
-	if maySync && pinnedBytes+reusedBytes > 0 {
+	if pinnedBytes+reusedBytes > 0 {
 		s.mu.Unlock()
 		err := s.Sync()
 		s.mu.Lock()

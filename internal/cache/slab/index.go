@@ -9,7 +9,7 @@ import (
 
 // Every key of the index starts with 'C' and one of these bytes. Integers are big-endian.
 const (
-	tableState    = 's' // -> state
+	tableState    = 's' // -> state, and one more byte if every file that the index names is synced
 	tableLocation = 'k' // item key -> location
 	tableMembers  = 'm' // file ID, offset -> keys of the items that were added at that offset
 	tableQueue    = 'q' // queue, order -> file ID, size
@@ -120,13 +120,18 @@ func joinKeys(keys []Key) []byte {
 
 // commit writes batch together with the state.
 func (s *Store) commit(batch *kv.Batch) error {
-	value := appendNumbers(nil, s.state.FormatVersion, s.state.NextFileID, s.state.NextOrder)
-	for _, queueBytes := range s.state.QueueBytes {
-		value = appendNumbers(value, uint64(queueBytes))
-	}
-	batch.Set(makeKey(tableState, nil), value)
+	batch.Set(makeKey(tableState, nil), s.state.encode())
+	s.hasUnsyncedCommits = true
 	s.publishSizes()
 	return s.config.KV.Write(batch)
+}
+
+func (s *state) encode() []byte {
+	value := appendNumbers(nil, s.FormatVersion, s.NextFileID, s.NextOrder)
+	for _, queueBytes := range s.QueueBytes {
+		value = appendNumbers(value, uint64(queueBytes))
+	}
+	return value
 }
 
 func (s *Store) publishSizes() {

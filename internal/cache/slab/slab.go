@@ -69,7 +69,11 @@ type Store struct {
 	appenders        [queueCount]*appender
 	unsyncedFiles    []platform.File // Of former appenders. Sync closes them.
 	isDirectoryDirty bool
-	buffer           []byte
+	// hasUnsyncedCommits is set by a commit, and cleared when a sync starts.
+	hasUnsyncedCommits bool
+	// hasSyncFailed keeps this process from recording that the files are synced.
+	hasSyncFailed bool
+	buffer        []byte
 
 	// syncLock admits one sync at a time.
 	syncLock *platform.Semaphore
@@ -97,7 +101,9 @@ func Open(config Config) (*Store, error) {
 	for fileID := s.state.NextFileID; config.Disk.Remove(files.GetPath(fileID)) == nil; {
 		fileID++
 	}
-	s.inheritUnsyncedFiles()
+	if isSynced := len(value) > binary.Size(s.state); !isSynced {
+		s.inheritUnsyncedFiles()
+	}
 	s.publishSizes() // Open avoids writing to the index, where a write can wait for compactions.
 	return s, err
 }

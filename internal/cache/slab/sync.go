@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"sitefs/internal/kv"
 	"sitefs/internal/platform"
 )
 
@@ -49,6 +50,7 @@ func (u *unsyncedKeys) containsAny(keys []Key) bool {
 // drops what a power loss took from it. The index may list such items, and Put would skip them.
 func (s *Store) inheritUnsyncedFiles() {
 	const maxUnsyncedFileCount = 8
+	s.hasUnsyncedCommits = s.state.NextFileID > 0
 	for fileID := s.state.NextFileID - min(s.state.NextFileID, maxUnsyncedFileCount); fileID < s.state.NextFileID; fileID++ {
 		if handle, err := s.config.Disk.Open(s.files.GetPath(fileID)); err == nil { // Eviction leaves gaps.
 			s.unsyncedFiles, s.isDirectoryDirty = append(s.unsyncedFiles, handle), true
@@ -99,14 +101,31 @@ func (s *Store) syncIf(ctx context.Context, isNeeded func() bool) error {
 		return nil
 	}
 	defer s.unsynced.finishSync()
-	if err := s.syncFiles(); err != nil {
+	hadCommits, err := s.syncFiles()
+	if err != nil {
 		s.config.Logger.Warn("cannot sync cache files", "error", err)
+	}
+	if hadCommits || err != nil {
+		s.recordSync(err)
 	}
 	return s.config.KV.Sync()
 }
 
-func (s *Store) syncFiles() (err error) {
+// recordSync spares the next Open the verification, unless a commit has followed the start of the sync.
+// The next commit removes the mark in the batch that adds its items.
+func (s *Store) recordSync(syncErr error) {
 	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.hasSyncFailed = s.hasSyncFailed || syncErr != nil; !s.hasSyncFailed && !s.hasUnsyncedCommits {
+		var batch kv.Batch
+		batch.Set(makeKey(tableState, nil), append(s.state.encode(), 1))
+		_ = s.config.KV.Write(&batch) // A failing index is reported by Sync.
+	}
+}
+
+func (s *Store) syncFiles() (hadCommits bool, err error) {
+	s.mu.Lock()
+	hadCommits, s.hasUnsyncedCommits = s.hasUnsyncedCommits, false
 	s.unsynced.startSync()
 	finished, isDirectoryDirty := s.unsyncedFiles, s.isDirectoryDirty
 	s.unsyncedFiles, s.isDirectoryDirty = nil, false
@@ -126,5 +145,5 @@ func (s *Store) syncFiles() (err error) {
 	if isDirectoryDirty {
 		err = errors.Join(err, s.files.Sync())
 	}
-	return err
+	return hadCommits, err
 }
