@@ -42,6 +42,7 @@ func newRootCommand() *cobra.Command {
 		newSimulateCommand(),
 		newScaleBacklogCommand(),
 		newScaleCacheCommand(),
+		newScaleSaveCommand(),
 		newScaleLookupCommand(),
 		newScaleNamespaceCommand(),
 		newScaleCatchUpCommand(),

@@ -29,3 +29,12 @@ func newScaleCacheCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.SkipScan, "skip-scan", false, "omit the eviction check, which takes over a minute")
 	return command
 }
+
+func newScaleSaveCommand() *cobra.Command {
+	var options scale.LargeSaveOptions
+	command := newScaleCommand("scale-save", "Measure save-to-open of large new files", &options.Cluster, nil,
+		func(ctx context.Context) (*scale.Report, error) { return scale.MeasureLargeSaves(ctx, options) })
+	command.Flags().IntSliceVar(&options.SizesMebibytes, "sizes", []int{20, 100, 300}, "MiB of the files")
+	command.Flags().IntSliceVar(&options.MebibytesPerSecond, "write-rates", []int{30, 110, 0}, "MiB/s at which the client writes each size; 0 is unlimited")
+	return command
+}

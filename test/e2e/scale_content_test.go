@@ -18,3 +18,10 @@ func TestCacheScaleCommandChecksItsReads(t *testing.T) {
 		t.Fatalf("output does not report the read after the restart:\n%s", output)
 	}
 }
+
+func TestLargeSaveCommandChecksItsReads(t *testing.T) {
+	output := runTestbed(t, "scale-save", "--dir", t.TempDir(), "--sizes", "10", "--write-rates", "50")
+	if !strings.Contains(string(output), "10 MiB at 50 MiB per second, save-to-open") {
+		t.Fatalf("output does not report save-to-open:\n%s", output)
+	}
+}

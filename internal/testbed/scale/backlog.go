@@ -192,18 +192,25 @@ func (b *backlog) measureDrain(ctx context.Context, meter *linkMeter) error {
 		drained <- err
 	}()
 	var steady *linkMeter
+	var resumption errgroup.Group
+	resumption.Go(func() (err error) {
+		steady, err = b.waitForUploads(ctx, meter)
+		return err
+	})
 	before, err := b.probeSaves(ctx, farSite, middleSite, func() bool {
 		counters, err := meter.readCounters(ctx)
-		if err == nil && steady == nil && counters.SentBytes > mebibyte {
-			b.report.add("from the end of the partition until uploads run, at most", time.Since(meter.startTime).Seconds(), "s")
-			steady, err = b.startLinkMeter(ctx, farSite)
-		}
 		return err != nil || counters.SentBytes > b.totalBytes/2 || len(drained) > 0
 	})
-	if err = errors.Join(err, b.reportMemory("in the first half of the drain")); err != nil {
+	if err = errors.Join(err, resumption.Wait()); err != nil {
 		return err
 	}
-	if steady != nil && !b.options.NoDelay {
+	if len(before) > 0 {
+		b.report.add("first small save-to-open after the partition", float64(before[0].Milliseconds()), "ms")
+	}
+	if err := b.reportMemory("in the first half of the drain"); err != nil {
+		return err
+	}
+	if !b.options.NoDelay {
 		counters, err := steady.readCounters(ctx)
 		if err != nil {
 			return err
@@ -226,6 +233,25 @@ func (b *backlog) measureDrain(ctx context.Context, meter *linkMeter) error {
 	}
 	b.report.add("bytes sent per file byte, probes included", float64(counters.SentBytes)/float64(b.totalBytes), "")
 	return err
+}
+
+// waitForUploads returns a new meter once the site sends at half the link's rate. What killed processes
+// sent into the partition arrives within staleDataTimeout and does not count.
+func (b *backlog) waitForUploads(ctx context.Context, meter *linkMeter) (*linkMeter, error) {
+	const staleDataTimeout, sampleInterval = 750 * time.Millisecond, 50 * time.Millisecond
+	workload.Sleep(ctx, staleDataTimeout)
+	for {
+		sample, err := b.startLinkMeter(ctx, farSite)
+		if err != nil || b.options.NoDelay || time.Since(meter.startTime) > workload.VisibilityTimeout {
+			return sample, err
+		}
+		workload.Sleep(ctx, sampleInterval)
+		counters, err := sample.readCounters(ctx)
+		if err == nil && sample.computeUsePercent(counters.SentBytes) > 50 {
+			b.report.add("from the end of the partition until the link is in use", time.Since(meter.startTime).Seconds(), "s")
+			return sample, nil
+		}
+	}
 }
 
 // probeSaves saves a small file at savingSite and waits for it at readingSite, until isDone.

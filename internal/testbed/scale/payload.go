@@ -16,6 +16,7 @@ import (
 	"sitefs/internal/testbed/cluster"
 	"sitefs/internal/testbed/link"
 	"sitefs/internal/testbed/smbclient"
+	"sitefs/internal/testbed/workload"
 )
 
 const (
@@ -65,12 +66,21 @@ func (f payloadFile) visitBlocks(visit func(block, scratch []byte, offset int64)
 }
 
 func (f payloadFile) write(ctx context.Context, client *smbclient.Client) error {
+	return f.writeAtRate(ctx, client, 0)
+}
+
+// writeAtRate writes as fast as it can if mebibytesPerSecond is 0.
+func (f payloadFile) writeAtRate(ctx context.Context, client *smbclient.Client, mebibytesPerSecond int) error {
+	startTime := time.Now()
 	return client.Run(ctx, readyTimeout, func(share *smb2.Share) error {
 		file, err := share.Create(f.path)
 		if err != nil {
 			return err
 		}
 		return errors.Join(f.visitBlocks(func(block, _ []byte, offset int64) error {
+			if mebibytesPerSecond > 0 {
+				workload.Sleep(ctx, time.Duration(offset/mebibyte+1)*time.Second/time.Duration(mebibytesPerSecond)-time.Since(startTime))
+			}
 			_, err := file.WriteAt(block, offset)
 			return err
 		}), file.Close())
