@@ -124,6 +124,8 @@ type Cache struct {
 	uploadWindow, downloadWindow *transferWindow
 	spaceFreed, workAdded        *platform.Signal
 	isSyncNeeded, isEvictionDue  atomic.Bool
+	// isStreamingEnabled is set once Store is known to be the volume's.
+	isStreamingEnabled atomic.Bool
 	// hasDroppedItems is set once an item could not be cached.
 	hasDroppedItems atomic.Bool
 	bufferedBytes   atomic.Int64
@@ -152,6 +154,8 @@ type Cache struct {
 	prehashers *lru.Map[uint64, *prehasher]
 	flights    map[slab.Key]*flight
 	holds      map[holdKey]hold
+	// expectedPacks has an event for each pack that a sequencer has announced and not delivered yet.
+	expectedPacks map[string]platform.Event
 	// pendingPins maps pin names to local content that is not promoted yet.
 	pendingPins map[string]uint64
 }
@@ -170,6 +174,7 @@ func Open(config Config) (*Cache, error) {
 		contents: map[uint64]*localContent{}, isRecovering: true, tasks: platform.NewGroup(config.Runtime), pendingPins: map[string]uint64{},
 		prehashers: lru.New[uint64, *prehasher](maxPrehashedChunks, nil),
 		views:      lru.New[slab.Key, *view](maxViewCost, nil), flights: map[slab.Key]*flight{}, holds: map[holdKey]hold{},
+		expectedPacks: map[string]platform.Event{},
 	}
 	var err error
 	c.items, err = slab.Open(slab.Config{Runtime: config.Runtime, Disk: config.Disk, KV: config.KV, Logger: config.Logger, Directory: "cache",

@@ -25,6 +25,8 @@ type localContent struct {
 	recordIDs      []journal.ID
 	// uploadedChunks are in packs that earlier attempts of Prepare stored.
 	uploadedChunks []*record.Chunk
+	// stream has packs that were sent before the first Prepare, which adopts them.
+	stream *stream
 	// uploadNumber is Cache.sealCount before the first of those packs was written.
 	uploadNumber uint64
 	// hash and the checksums of the chunks are from Prepare, so that Promote need not compute them again.

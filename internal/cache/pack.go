@@ -22,6 +22,24 @@ const (
 	maxPackAttempts = 4
 )
 
+// pack is an object of chunks that is being filled.
+type pack struct {
+	id     []byte
+	body   []byte
+	chunks []*record.Chunk
+}
+
+func (c *Cache) newPack(capacityBytes int64) *pack {
+	id := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.config.Runtime.Uint64()), c.config.Runtime.Uint64())
+	return &pack{id: id, body: append(make([]byte, 0, int64(len(packMagic))+capacityBytes), packMagic...)}
+}
+
+// addChunk appends data and records its location in chunk.
+func (p *pack) addChunk(chunk *record.Chunk, data []byte) {
+	chunk.PackId = p.id
+	p.body, p.chunks = chunker.AppendChunk(p.body, data, chunk), append(p.chunks, chunk)
+}
+
 // packWriter uploads the chunks of one content, several packs at a time.
 type packWriter struct {
 	cache   *Cache
@@ -32,9 +50,7 @@ type packWriter struct {
 
 	// remainingBytes of the content follow the last added piece.
 	remainingBytes int64
-	packID         []byte
-	body           []byte
-	chunks         []*record.Chunk
+	current        *pack
 }
 
 func (c *Cache) newPackWriter(ctx context.Context, local *localContent) *packWriter {
@@ -52,55 +68,73 @@ func (c *Cache) newPackWriter(ctx context.Context, local *localContent) *packWri
 }
 
 func (w *packWriter) addPiece(next piece) error {
-	config := &w.cache.config
-	if w.body == nil {
-		w.packID = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, config.Runtime.Uint64()), config.Runtime.Uint64())
-		capacity := min(config.PackBytes+w.cache.sizes.GetMaxBytes(0), w.local.extents.getSize())
-		w.body = append(make([]byte, 0, int64(len(packMagic))+capacity), packMagic...)
+	c := w.cache
+	if w.current == nil {
+		w.current = c.newPack(min(c.config.PackBytes+c.sizes.GetMaxBytes(0), w.local.extents.getSize()))
 	}
-	next.chunk.PackId, w.remainingBytes = w.packID, w.local.extents.getSize()-next.offset
-	w.body, w.chunks = chunker.AppendChunk(w.body, next.data, next.chunk), append(w.chunks, next.chunk)
-	if int64(len(w.body)) < config.PackBytes {
+	w.current.addChunk(next.chunk, next.data)
+	w.remainingBytes = w.local.extents.getSize() - next.offset
+	if int64(len(w.current.body)) < c.config.PackBytes {
 		return nil
 	}
 	return w.startUpload()
 }
 
 func (w *packWriter) startUpload() error {
-	c, key, body, chunks := w.cache, record.FormatPackKey(w.packID), w.body, w.chunks
-	w.body, w.chunks = nil, nil
+	c, full := w.cache, w.current
+	w.current = nil
 	if err := w.ctx.Err(); err != nil {
 		return err
 	}
-	if err := c.uploadWindow.acquire(w.ctx, int64(len(body)), w.remainingBytes); err != nil {
+	if err := c.uploadWindow.acquire(w.ctx, int64(len(full.body)), w.remainingBytes); err != nil {
 		return err
 	}
-	w.uploads.Go(func() error {
+	w.startTask(func() error {
 		startTime := c.config.Runtime.Now()
-		err := c.putPack(w.ctx, key, body)
-		c.uploadWindow.release(int64(len(body)), c.measureSuccess(startTime, err))
-		if err != nil {
-			if w.ctx.Err() != nil {
-				return nil // finish reports the cause.
-			}
-			w.cancel()
-			return fmt.Errorf("put %q: %w", key, err)
+		if err := c.uploadPack(w.ctx, full); err != nil {
+			return err
 		}
-		c.uploadedBytes.Add(int64(len(body)))
-		c.recordUploadedPack(w.local, chunks, startTime)
+		c.mu.Lock()
+		w.local.uploadedChunks = append(w.local.uploadedChunks, full.chunks...)
+		c.mu.Unlock()
+		c.journalUploadedPack(w.local, full.chunks, startTime)
 		return nil
 	})
 	return nil
 }
 
+// startTask runs a task that finish waits for. Its failure cancels the others.
+func (w *packWriter) startTask(task func() error) {
+	w.uploads.Go(func() error {
+		err := task()
+		if err == nil || w.ctx.Err() != nil {
+			return nil // finish reports the cause.
+		}
+		w.cancel()
+		return err
+	})
+}
+
 // finish uploads the last pack unless splitErr is set, and waits for all uploads.
 func (w *packWriter) finish(splitErr error) error {
 	defer w.cancel()
-	if splitErr == nil && w.body != nil {
+	if splitErr == nil && w.current != nil {
 		w.remainingBytes = 0
 		splitErr = w.startUpload()
 	}
 	return cmp.Or(w.uploads.Wait(), splitErr, w.ctx.Err())
+}
+
+// uploadPack stores full, and releases its size, which the caller holds, to the upload window.
+func (c *Cache) uploadPack(ctx context.Context, full *pack) error {
+	key, startTime := record.FormatPackKey(full.id), c.config.Runtime.Now()
+	err := c.putPack(ctx, key, full.body)
+	c.uploadWindow.release(int64(len(full.body)), c.measureSuccess(startTime, err))
+	if err != nil {
+		return fmt.Errorf("put %q: %w", key, err)
+	}
+	c.uploadedBytes.Add(int64(len(full.body)))
+	return nil
 }
 
 func (c *Cache) putPack(ctx context.Context, key string, body []byte) error {
@@ -119,16 +153,16 @@ func (c *Cache) putPack(ctx context.Context, key string, body []byte) error {
 	}
 }
 
-func (c *Cache) recordUploadedPack(local *localContent, chunks []*record.Chunk, startTime time.Time) {
-	var recordIDs []journal.ID
-	if local.id != 0 {
-		uploaded := &record.UploadedPack{LocalId: local.id, Time: startTime.UnixNano(), Chunks: chunks}
-		// Without the record, a restart uploads the pack again.
-		recordIDs, _ = c.config.Journal.Append(journal.Record{Kind: journal.KindUploadedPack, Data: record.Encode(uploaded)})
+// journalUploadedPack lets an upload resume after a restart. Without the record, it repeats the pack.
+func (c *Cache) journalUploadedPack(local *localContent, chunks []*record.Chunk, startTime time.Time) {
+	if local.id == 0 {
+		return
 	}
+	uploaded := &record.UploadedPack{LocalId: local.id, Time: startTime.UnixNano(), Chunks: chunks}
+	recordIDs, _ := c.config.Journal.Append(journal.Record{Kind: journal.KindUploadedPack, Data: record.Encode(uploaded)})
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	local.recordIDs, local.uploadedChunks = append(local.recordIDs, recordIDs...), append(local.uploadedChunks, chunks...)
+	local.recordIDs = append(local.recordIDs, recordIDs...)
 }
 
 func (c *Cache) recoverUploadedPack(id journal.ID, data []byte) error {

@@ -38,9 +38,21 @@ func (c *Cache) listPrehashedChunks(local *localContent) []prehashedChunk {
 	if p == nil {
 		return nil
 	}
+	return p.listChunks()
+}
+
+func (p *prehasher) listChunks() []prehashedChunk {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return slices.Clip(p.chunks)
+}
+
+// shareHashesAndPacks lets the Prepare of local use what was done during the writes. It requires Cache.mu.
+func (w *WorkingCopy) shareHashesAndPacks(local *localContent) {
+	if c, size := w.cache, local.extents.getSize(); size > c.getWindowBytes(0) {
+		c.prehashers.Put(local.id, w.prehasher, min(size/c.config.ChunkBytes, maxPrehashedChunks))
+		local.stream = w.stream
+	}
 }
 
 // startPrehashing starts a task that hashes the written bytes, if there are enough and none runs.
@@ -53,6 +65,7 @@ func (w *WorkingCopy) startPrehashing() {
 				if !isHashed {
 					return // isRunning stays set. Prepare meets the error again and reports it.
 				}
+				w.startStreaming()
 				extents, blobs = w.claimPrehashWindow(true)
 			}
 		})

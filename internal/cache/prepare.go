@@ -77,6 +77,7 @@ func (c *Cache) prepareLocal(ctx context.Context, local *localContent, bases bas
 			source.previous = bases.ordered[0]
 		}
 		packs := c.newPackWriter(ctx, local)
+		packs.adoptStream(known)
 		store, finish = packs.addPiece, packs.finish
 	}
 	err := finish(source.split(ctx, func(next piece) error {

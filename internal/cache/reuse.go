@@ -13,8 +13,8 @@ import (
 )
 
 // A new manifest may name only packs that the collector cannot delete while its save is pending: the
-// packs of a version that the save is based on, and packs written after the save was accepted. Equal
-// chunks that merely happen to be cached are uploaded again.
+// packs of a version that the save is based on, packs written after the save was accepted, and streamed
+// packs that it has adopted. Equal chunks that merely happen to be cached are uploaded again.
 
 // baseSet has the manifests of the stored contents that a local content is based on.
 type baseSet struct {

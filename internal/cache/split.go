@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	// A window of windowChunkCount average chunks is read, cut, and then hashed by up to hashTaskCount tasks.
-	windowChunkCount  = 64
-	hashTaskCount     = 8
+	// A window of the size of a pack is read, cut, and then hashed by up to hashTaskCount tasks.
+	hashTaskCount = 8
+	// A prediction starts with minPredictedCount chunks and doubles up to maxPredictedBytes.
+	minPredictedCount = 16
 	maxPredictedBytes = 7 << 20
 	// parallelHashBytes is the least work that is worth a task.
 	parallelHashBytes = 512 << 10
@@ -101,7 +102,7 @@ func (s *splitter) startPrediction(last *record.Chunk) {
 		}
 	}
 	if index, exists := s.previousIndexes[slab.Key(last.Hash)]; exists {
-		s.predictedIndex, s.predictedCount = index+1, windowChunkCount/4
+		s.predictedIndex, s.predictedCount = index+1, minPredictedCount
 	}
 }
 
@@ -189,7 +190,7 @@ func (s *splitter) loadPiece(ctx context.Context, next *piece) error {
 }
 
 func (c *Cache) getWindowBytes(offset int64) int64 {
-	return max(windowChunkCount*c.sizes.AverageBytes, 2*c.sizes.GetMaxBytes(offset))
+	return max(c.config.PackBytes, 2*c.sizes.GetMaxBytes(offset))
 }
 
 func (s *splitter) splitWindow(ctx context.Context, offset int64) ([]piece, error) {

@@ -21,6 +21,8 @@ const maxPayloadBlobs = 32
 // WorkingCopy is a mutable file. It is safe for concurrent use.
 type WorkingCopy struct {
 	cache *Cache
+	// stream is nil, or set before the first write.
+	stream *stream
 	// modifying serializes modifications. It guards the fields up to mu.
 	modifying *platform.Semaphore
 	// active receives writes. It is nil or an element of blobs.
@@ -308,9 +310,7 @@ func (w *WorkingCopy) sealExtents() (*record.Content, error) {
 	c.sealCount++
 	local.sealNumber = c.sealCount
 	c.addContent(local)
-	if chunkCount := local.extents.getSize() / c.config.ChunkBytes; chunkCount > windowChunkCount {
-		c.prehashers.Put(local.id, w.prehasher, min(chunkCount, maxPrehashedChunks))
-	}
+	w.shareHashesAndPacks(local)
 	c.mu.Unlock()
 	if w.active != nil && !w.active.getState().isFile {
 		w.active = nil
@@ -324,6 +324,7 @@ func (w *WorkingCopy) Close() {
 	isIdle := !w.isModifying
 	w.isClosed = true
 	w.mu.Unlock()
+	w.stream.stop()
 	if isIdle {
 		w.resize(0)
 	}

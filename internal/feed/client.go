@@ -48,8 +48,10 @@ type ClientConfig struct {
 	// OnEntryObject, if set, receives the entry objects that a sequencer pushes. Their puts may yet
 	// fail, so only their content, which is addressed by hash, may be used.
 	OnEntryObject func(object []byte)
-	Logger        *slog.Logger
-	Tuning        Tuning
+	// Packs, if set, receives the packs that a sequencer pushes.
+	Packs  PackReceiver
+	Logger *slog.Logger
+	Tuning Tuning
 }
 
 // Client is a gateway's access to the feed. It is safe for concurrent use.

@@ -147,7 +147,7 @@ func (c *Client) delegateCommit(ctx context.Context, s *session, pending *chain)
 		laneIndex = backgroundLane
 	}
 	for index, put := range puts {
-		commit.Puts = append(commit.Puts, &feedpb.Put{Intent: put.Intent, Object: put.Object, CopiedContents: put.CopiedContents})
+		commit.Puts = append(commit.Puts, &feedpb.Put{Intent: put.Intent, Object: put.Object, CopiedContents: put.CopiedContents, NewPackId: put.NewPackID})
 		Trace(c.logger, StageSent, pending.headers[pending.decidedCount+index].Head.SaveId)
 	}
 	c.counters.delegatedPuts.Add(uint64(len(puts)))

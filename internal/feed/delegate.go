@@ -3,7 +3,6 @@ package feed
 import (
 	"context"
 	"fmt"
-	"path"
 	"sync/atomic"
 	"time"
 
@@ -18,10 +17,6 @@ const (
 	// minCommitBytes is what each commit counts for at least, which bounds their number.
 	minCommitBytes = 16 << 10
 	commitTimeout  = 30 * time.Second
-	// maxPushedObjectBytes admits 1 MiB of inline content with its header.
-	maxPushedObjectBytes = 1<<20 + 64<<10
-	// maxQueuedPushBytes bounds the pushes that wait on one connection. Later ones are dropped.
-	maxQueuedPushBytes = 8 << 20
 )
 
 type sequencedIntent struct {
@@ -79,7 +74,7 @@ func (s *Sequencer) receiveCommits(ctx context.Context, p *peer, l *lane) error 
 		}
 		var puts []EntryPut
 		for _, put := range commit.Puts {
-			puts = append(puts, EntryPut{Intent: put.Intent, Key: getIntentKey(put.Intent).ObjectKey(), Object: put.Object, CopiedContents: put.CopiedContents})
+			puts = append(puts, EntryPut{Intent: put.Intent, Key: getIntentKey(put.Intent).ObjectKey(), Object: put.Object, CopiedContents: put.CopiedContents, NewPackID: put.NewPackId})
 		}
 		sizeBytes := int64(minCommitBytes + sumObjectBytes(puts))
 		activeBytes.Add(sizeBytes)
@@ -118,7 +113,7 @@ func (s *Sequencer) executeCommit(ctx context.Context, p *peer, l *lane, puts []
 	receipts := s.sequenceIntents(intents)
 	for index, put := range puts {
 		if s.isNewPut(put, headers[index]) && len(put.CopiedContents) == 0 {
-			s.pushObject(ctx, p, l, put)
+			s.pushObject(ctx, p, l, put, headers[index])
 		}
 	}
 	for index, put := range puts {
@@ -180,39 +175,4 @@ func (s *Sequencer) executePut(ctx context.Context, put EntryPut, header *record
 		return false, nil, fmt.Errorf("%s has generation %d, expected more than %d", put.Key, head.Generation, put.Intent.BaseGeneration)
 	}
 	return head.Version.SaveId == header.Head.SaveId, s.enqueueRecord(newOutcomeRecord(head)), nil
-}
-
-// pushObject sends the object of put, which arrived from origin on source, to the other gateways
-// that use its file. That need not wait for the put, because content is addressed by hash.
-func (s *Sequencer) pushObject(ctx context.Context, origin *peer, source *lane, put EntryPut) {
-	sizeBytes := len(put.Object)
-	keyInterest, directoryInterest := hashInterest(put.Key), hashInterest(path.Dir(put.Key))
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	laneIndex := selectBodyLane(sizeBytes)
-	if source == origin.lanes[backgroundLane] {
-		laneIndex = backgroundLane
-	}
-	for _, p := range s.peers {
-		usesKey := s.hasInterest(p, keyInterest, fileInterestAge)
-		usesDirectory := laneIndex != backgroundLane && s.hasInterest(p, directoryInterest, directoryInterestAge)
-		l := p.lanes[laneIndex]
-		if p == origin || l == nil || sizeBytes > maxPushedObjectBytes || !usesKey && !usesDirectory {
-			continue
-		}
-		if p.pushBytes[laneIndex]+sizeBytes > maxQueuedPushBytes {
-			s.counters.droppedPushes.Add(1)
-			continue
-		}
-		p.pushBytes[laneIndex] += sizeBytes
-		s.runtime.Go(func() {
-			if l.send(ctx, &feedpb.Delivery{EntryObject: put.Object}) == nil {
-				s.counters.pushedObjects.Add(1)
-				s.counters.pushedBytes.Add(uint64(sizeBytes))
-			}
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			p.pushBytes[laneIndex] -= sizeBytes
-		})
-	}
 }

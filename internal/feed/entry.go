@@ -26,6 +26,8 @@ type EntryPut struct {
 	// CopiedContents are stored contents, located in entry objects, that the header of Object names
 	// but has no manifest for. Their manifests and inline chunks are added beside the store.
 	CopiedContents []*record.Content
+	// NewPackID is the pack with all new chunks of the head, or nil. The sequencer pushes it too.
+	NewPackID []byte
 	// IsBackground marks part of a backlog, which must not delay new saves.
 	IsBackground bool
 }

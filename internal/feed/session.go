@@ -180,6 +180,7 @@ func (c *Client) receiveDeliveries(s *session, bodyLane *lane) error {
 		if err := bodyLane.receive(delivery); err != nil {
 			return err
 		}
+		c.receivePack(delivery)
 		if object := delivery.EntryObject; len(object) > 0 && c.config.OnEntryObject != nil {
 			c.counters.pushedObjects.Add(1)
 			c.counters.pushedBytes.Add(uint64(len(object)))

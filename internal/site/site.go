@@ -123,6 +123,7 @@ func (s *Site) openSynchronization() {
 			c.Logger.Warn("pushed content was not cached", "error", err)
 		}
 	}
+	c.Feed.Packs = s.Cache
 	s.Feed = feed.NewClient(c.Feed)
 	c.Maintenance.Runtime, c.Maintenance.Logger, c.Maintenance.Site = c.Runtime, c.Logger, c.Name
 	c.Maintenance.Index, c.Maintenance.Feed, c.Maintenance.Store = s.Index, s.Feed, s.Store
@@ -146,9 +147,14 @@ func (s *Site) openVolume() (err error) {
 func (s *Site) Run(ctx context.Context) error {
 	return platform.RunTasks(ctx, s.config.Runtime,
 		s.Cache.Run, s.Replica.Run, s.Volume.Run, runAfter(s.checkDisk, s.publishStatuses), s.Maintenance.Run, s.finishRebuild,
-		runAfter(s.config.CheckVolume, runAfter(s.registerDisk, s.Feed.Run)), s.acknowledgeCollections,
+		runAfter(s.config.CheckVolume, runAfter(s.registerDisk, s.useVolume)), s.acknowledgeCollections,
 		runAfter(s.config.CheckConditions, runAfter(s.isRecovered.Wait, s.Uploader.Run)),
 	)
+}
+
+// useVolume runs the tasks that need a checked volume and a registered disk.
+func (s *Site) useVolume(ctx context.Context) error {
+	return platform.RunTasks(ctx, s.config.Runtime, s.Feed.Run, runAfter(s.isRecovered.Wait, s.Uploader.StreamBacklog))
 }
 
 // runAfter returns a task that calls run once check, which may be nil, has succeeded.

@@ -64,6 +64,7 @@ func (u *upload) newPutStep(r *replica.Reconciliation, changes []*record.Change,
 		err := u.commit(changes, predecessors, feed.EntryPut{
 			Intent: intent, Key: key.ObjectKey(), Object: record.EncodeEntryObject(header, builder.payload),
 			CopiedContents: builder.copied, IsBackground: u.task.lane.isBacklog,
+			NewPackID: u.config.Cache.FindOnlyNewPack(getLastVersion(changes).Content),
 		})
 		if errors.Is(err, feed.ErrSourceMissing) {
 			u.hasCopyFailed = true

@@ -49,6 +49,8 @@ type Uploader struct {
 	scheduler *scheduler
 	flights   flights
 	isRunning atomic.Bool
+	// started is set with isRunning.
+	started platform.Event
 
 	putCount, conflictCount, errorCount atomic.Int64
 }
@@ -67,7 +69,7 @@ const permanentErrorDelay = 30 * time.Second
 func New(config Config) *Uploader {
 	config.MinCopiedBytes = cmp.Or(config.MinCopiedBytes, 4<<10)
 	u := &Uploader{config: config, flights: flights{chains: map[uint64][]feed.EntryPut{}}}
-	u.scheduler = newScheduler(config.Runtime, u.runTask)
+	u.scheduler, u.started = newScheduler(config.Runtime, u.runTask), config.Runtime.NewEvent()
 	return u
 }
 
@@ -79,6 +81,7 @@ func (u *Uploader) Run(ctx context.Context) error {
 	u.scheduler.run(ctx, func() {
 		u.config.Replica.SetObserver(observer{u.scheduler, u.config.Logger})
 		u.isRunning.Store(true)
+		u.started.Set()
 	})
 	return nil
 }

@@ -13,6 +13,8 @@ import (
 // followed by the named streams, so sealing it never needs more journal space.
 type workingCopy struct {
 	node *node
+	// listLikelyBases keeps content from streaming chunks that the store has.
+	listLikelyBases cache.BaseLister
 
 	// Guarded by node.operationLock.
 	content *cache.WorkingCopy
@@ -45,7 +47,7 @@ type workingCopy struct {
 
 // newWorkingCopy and newEmptyCopy take over one reference to file. The caller holds file.mu.
 func (v *Volume) newWorkingCopy(file *node, base *snapshot) *workingCopy {
-	working := &workingCopy{node: file, base: base}
+	working := &workingCopy{node: file, base: base, listLikelyBases: v.newBaseLister(file)}
 	v.config.Cache.Retain(base.version.Content)
 	working.reset(v.config.Cache, base.version)
 	file.copies = append(file.copies, working)
@@ -53,7 +55,7 @@ func (v *Volume) newWorkingCopy(file *node, base *snapshot) *workingCopy {
 }
 
 func (v *Volume) newEmptyCopy(file *node, predecessor *snapshot, metadata *record.Metadata) *workingCopy {
-	working := &workingCopy{node: file, base: predecessor, isNew: true}
+	working := &workingCopy{node: file, base: predecessor, isNew: true, listLikelyBases: v.newBaseLister(file)}
 	working.reset(v.config.Cache, &record.Version{Metadata: metadata})
 	file.copies = append(file.copies, working)
 	return working
@@ -65,6 +67,7 @@ func (w *workingCopy) reset(contents *cache.Cache, version *record.Version) {
 		w.content.Close()
 	}
 	w.content, w.refusal = contents.NewWorkingCopy(version.Content), refusal{}
+	w.content.AllowStreaming(w.listLikelyBases)
 	w.metadata, w.dataSize, w.streams = cloneMetadata(version.Metadata), namespace.DataSize(version), version.Streams
 }
 

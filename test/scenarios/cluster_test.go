@@ -37,8 +37,9 @@ type cluster struct {
 	tasks  sync.WaitGroup
 	bucket *memstore.Store
 	// sequencer is nil in the bucket-only mode.
-	sequencer *feed.Sequencer
-	gateways  []*gateway
+	sequencer     *feed.Sequencer
+	sequencerLink link
+	gateways      []*gateway
 
 	expressions map[[sha256.Size]byte]string
 	// lastDuration is how long the previous command took.
@@ -98,7 +99,10 @@ func startCluster(t *testing.T, hasSequencer bool) *cluster {
 		c.tasks.Wait()
 	})
 	if hasSequencer {
-		c.sequencer = feed.NewSequencer(feed.SequencerConfig{Runtime: platform.System{}, Store: c.getStore(), Logger: c.newLogger("sequencer")})
+		// Scripts rely on large content reaching a site only by its own fetches, so no pack is pushed.
+		c.sequencerLink.faults.refusesPackReads = true
+		store := objectstore.WithPrefix(linkedStore{&c.sequencerLink, c.bucket, ctx}, bucketPrefix)
+		c.sequencer = feed.NewSequencer(feed.SequencerConfig{Runtime: platform.System{}, Store: store, Logger: c.newLogger("sequencer")})
 		c.tasks.Go(func() { _ = c.sequencer.Run(ctx) })
 	}
 	for _, name := range []string{"A", "B", "C"} {

@@ -340,8 +340,10 @@ type Put struct {
 	Object []byte                 `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
 	// Stored contents whose manifests and inline chunks are to be copied into object.
 	CopiedContents []*record.Content `protobuf:"bytes,3,rep,name=copied_contents,json=copiedContents,proto3" json:"copied_contents,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The pack that holds all new chunks of the head, if there is only one.
+	NewPackId     []byte `protobuf:"bytes,4,opt,name=new_pack_id,json=newPackId,proto3" json:"new_pack_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Put) Reset() {
@@ -395,6 +397,13 @@ func (x *Put) GetCopiedContents() []*record.Content {
 	return nil
 }
 
+func (x *Put) GetNewPackId() []byte {
+	if x != nil {
+		return x.NewPackId
+	}
+	return nil
+}
+
 // Delivery is a message from the sequencer on a body lane.
 type Delivery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -402,8 +411,11 @@ type Delivery struct {
 	EntryObject []byte `protobuf:"bytes,1,opt,name=entry_object,json=entryObject,proto3" json:"entry_object,omitempty"`
 	// A Commit that the sequencer gave up. Its puts may or may not have happened.
 	FailedCommitId uint64 `protobuf:"fixed64,2,opt,name=failed_commit_id,json=failedCommitId,proto3" json:"failed_commit_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A pack that entry_object names. A later Delivery on the background lane has it.
+	AnnouncedPackId []byte `protobuf:"bytes,3,opt,name=announced_pack_id,json=announcedPackId,proto3" json:"announced_pack_id,omitempty"`
+	Pack            *Pack  `protobuf:"bytes,4,opt,name=pack,proto3" json:"pack,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Delivery) Reset() {
@@ -450,6 +462,82 @@ func (x *Delivery) GetFailedCommitId() uint64 {
 	return 0
 }
 
+func (x *Delivery) GetAnnouncedPackId() []byte {
+	if x != nil {
+		return x.AnnouncedPackId
+	}
+	return nil
+}
+
+func (x *Delivery) GetPack() *Pack {
+	if x != nil {
+		return x.Pack
+	}
+	return nil
+}
+
+// Pack is a pack object and the chunks that a pushed manifest has in it. It has only its ID if the
+// sequencer could not read it.
+type Pack struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Object        []byte                 `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
+	Chunks        []*record.Chunk        `protobuf:"bytes,3,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pack) Reset() {
+	*x = Pack{}
+	mi := &file_protocol_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pack) ProtoMessage() {}
+
+func (x *Pack) ProtoReflect() protoreflect.Message {
+	mi := &file_protocol_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pack.ProtoReflect.Descriptor instead.
+func (*Pack) Descriptor() ([]byte, []int) {
+	return file_protocol_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Pack) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Pack) GetObject() []byte {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
+func (x *Pack) GetChunks() []*record.Chunk {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
 var File_protocol_proto protoreflect.FileDescriptor
 
 const file_protocol_proto_rawDesc = "" +
@@ -481,14 +569,21 @@ const file_protocol_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
 	"\x04puts\x18\x02 \x03(\v2\x10.sitefs.feed.PutR\x04puts\x12\x1a\n" +
 	"\bposition\x18\n" +
-	" \x01(\x04R\bposition\"\x8d\x01\n" +
+	" \x01(\x04R\bposition\"\xad\x01\n" +
 	"\x03Put\x12-\n" +
 	"\x06intent\x18\x01 \x01(\v2\x15.sitefs.record.IntentR\x06intent\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\fR\x06object\x12?\n" +
-	"\x0fcopied_contents\x18\x03 \x03(\v2\x16.sitefs.record.ContentR\x0ecopiedContents\"W\n" +
+	"\x0fcopied_contents\x18\x03 \x03(\v2\x16.sitefs.record.ContentR\x0ecopiedContents\x12\x1e\n" +
+	"\vnew_pack_id\x18\x04 \x01(\fR\tnewPackId\"\xaa\x01\n" +
 	"\bDelivery\x12!\n" +
 	"\fentry_object\x18\x01 \x01(\fR\ventryObject\x12(\n" +
-	"\x10failed_commit_id\x18\x02 \x01(\x06R\x0efailedCommitIdB\x1dZ\x1bsitefs/internal/feed/feedpbb\x06proto3"
+	"\x10failed_commit_id\x18\x02 \x01(\x06R\x0efailedCommitId\x12*\n" +
+	"\x11announced_pack_id\x18\x03 \x01(\fR\x0fannouncedPackId\x12%\n" +
+	"\x04pack\x18\x04 \x01(\v2\x11.sitefs.feed.PackR\x04pack\"\\\n" +
+	"\x04Pack\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
+	"\x06object\x18\x02 \x01(\fR\x06object\x12,\n" +
+	"\x06chunks\x18\x03 \x03(\v2\x14.sitefs.record.ChunkR\x06chunksB\x1dZ\x1bsitefs/internal/feed/feedpbb\x06proto3"
 
 var (
 	file_protocol_proto_rawDescOnce sync.Once
@@ -502,7 +597,7 @@ func file_protocol_proto_rawDescGZIP() []byte {
 	return file_protocol_proto_rawDescData
 }
 
-var file_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_protocol_proto_goTypes = []any{
 	(*Hello)(nil),             // 0: sitefs.feed.Hello
 	(*Request)(nil),           // 1: sitefs.feed.Request
@@ -510,21 +605,25 @@ var file_protocol_proto_goTypes = []any{
 	(*Commit)(nil),            // 3: sitefs.feed.Commit
 	(*Put)(nil),               // 4: sitefs.feed.Put
 	(*Delivery)(nil),          // 5: sitefs.feed.Delivery
-	(*record.Submission)(nil), // 6: sitefs.record.Submission
-	(*record.Intent)(nil),     // 7: sitefs.record.Intent
-	(*record.Content)(nil),    // 8: sitefs.record.Content
+	(*Pack)(nil),              // 6: sitefs.feed.Pack
+	(*record.Submission)(nil), // 7: sitefs.record.Submission
+	(*record.Intent)(nil),     // 8: sitefs.record.Intent
+	(*record.Content)(nil),    // 9: sitefs.record.Content
+	(*record.Chunk)(nil),      // 10: sitefs.record.Chunk
 }
 var file_protocol_proto_depIdxs = []int32{
-	6, // 0: sitefs.feed.Request.submissions:type_name -> sitefs.record.Submission
-	7, // 1: sitefs.feed.Request.intents:type_name -> sitefs.record.Intent
-	4, // 2: sitefs.feed.Commit.puts:type_name -> sitefs.feed.Put
-	7, // 3: sitefs.feed.Put.intent:type_name -> sitefs.record.Intent
-	8, // 4: sitefs.feed.Put.copied_contents:type_name -> sitefs.record.Content
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7,  // 0: sitefs.feed.Request.submissions:type_name -> sitefs.record.Submission
+	8,  // 1: sitefs.feed.Request.intents:type_name -> sitefs.record.Intent
+	4,  // 2: sitefs.feed.Commit.puts:type_name -> sitefs.feed.Put
+	8,  // 3: sitefs.feed.Put.intent:type_name -> sitefs.record.Intent
+	9,  // 4: sitefs.feed.Put.copied_contents:type_name -> sitefs.record.Content
+	6,  // 5: sitefs.feed.Delivery.pack:type_name -> sitefs.feed.Pack
+	10, // 6: sitefs.feed.Pack.chunks:type_name -> sitefs.record.Chunk
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_protocol_proto_init() }
@@ -538,7 +637,7 @@ func file_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_protocol_proto_rawDesc), len(file_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -104,6 +104,9 @@ func (g *gatewayMachine) newSiteConfig(owner *process) site.Config {
 	config.Index.KV = hookedStore{g.disks.index, onOperation}
 	config.Cache.Disk, config.Cache.KV = g.disks.files, hookedStore{g.disks.cacheIndex, onOperation}
 	config.Cache.InlineBytes, config.Cache.ChunkBytes, config.Cache.PackBytes, config.Cache.FetchBytes = 600, 256, 1024, 512
+	if g.options.Seed%3 == 0 { // Files span several packs, so that they are streamed while they are written.
+		config.Cache.ChunkBytes, config.Cache.PackBytes = 32, 256
+	}
 	config.Cache.MinFreeBytes, config.Cache.MaxCacheBytes, config.Cache.MaxJournalBytes = 1, 64<<20, 64<<20
 	config.Cache.SyncInterval = drawElement(g.simulation, 250*time.Millisecond, 5*time.Second)
 	if g.hasSmallCache {

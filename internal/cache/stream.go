@@ -1,0 +1,278 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"sitefs/internal/cache/slab"
+	"sitefs/internal/platform"
+	"sitefs/internal/record"
+)
+
+// A stream uploads the prehashed chunks of a working copy while it is still being written. Nothing
+// names its packs until a Prepare adopts them, so the collector removes those of an abandoned file.
+// Each offset is sent at most once, which bounds the waste by the size of the file.
+
+var errStreamedPackExpired = errors.New("a garbage collection may have condemned a streamed pack")
+
+// BaseLister returns the contents that a file may turn out to be a new version of. If isComplete is
+// false, the file is not streamed, because the store could already have most of it.
+type BaseLister func() (bases []*record.Content, isComplete bool)
+
+type stream struct {
+	listBases BaseLister
+
+	mu sync.Mutex
+	// cancel is set while a task runs. It ends the task, but not the puts that it has started.
+	cancel    context.CancelFunc
+	isStopped bool
+	packs     []*streamedPack
+
+	// The running task owns the other fields. isOmitted has the chunks of the bases and of packs.
+	isOmitted map[slab.Key]bool
+	// examinedCount prehashed chunks are omitted, sent, or in selected.
+	examinedCount int
+	selected      []prehashedChunk
+	selectedBytes int64
+}
+
+// streamedPack is a pack whose put has started.
+type streamedPack struct {
+	chunks []*record.Chunk
+	// holdEpoch, sealCount and startTime are from before the put.
+	holdEpoch, sealCount uint64
+	startTime            time.Time
+	done                 platform.Event
+	// err is guarded by stream.mu.
+	err error
+}
+
+// EnableStreaming allows uploads before Prepare. The caller has checked that the store is the volume's.
+func (c *Cache) EnableStreaming() { c.isStreamingEnabled.Store(true) }
+
+// AllowStreaming lets a large copy upload its new chunks behind the writer. It must precede the first
+// write. listBases is called at most once, with no lock held.
+func (w *WorkingCopy) AllowStreaming(listBases BaseLister) { w.stream = &stream{listBases: listBases} }
+
+// StreamContent streams local content whose upload has not begun, until Prepare takes over or stop is
+// called. stop is nil for any other content.
+func (c *Cache) StreamContent(content *record.Content, listBases BaseLister) (stop func()) {
+	w := c.NewWorkingCopy(content)
+	w.AllowStreaming(listBases)
+	c.mu.Lock()
+	local := c.contents[content.GetLocalId()]
+	isUntouched := local != nil && local.preparing == nil && len(local.uploadedChunks) == 0
+	if isUntouched {
+		w.shareHashesAndPacks(local)
+	}
+	c.mu.Unlock()
+	if !isUntouched {
+		w.Close()
+		return nil
+	}
+	w.startPrehashing()
+	return w.Close
+}
+
+// stop prevents further packs and returns those that have not failed. s may be nil.
+func (s *stream) stop() []*streamedPack {
+	if s == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.isStopped = true; s.cancel != nil {
+		s.cancel()
+	}
+	return slices.DeleteFunc(slices.Clone(s.packs), func(sent *streamedPack) bool { return sent.err != nil })
+}
+
+// startStreaming starts a task that uploads the prehashed chunks, unless one runs.
+func (w *WorkingCopy) startStreaming() {
+	c, s := w.cache, w.stream
+	if s == nil || !c.isStreamingEnabled.Load() || !c.config.IsStoreReachable() {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.isStopped || s.cancel != nil {
+		return
+	}
+	ctx, cancel := c.config.Runtime.WithCancel(c.lifetime)
+	s.cancel = cancel
+	c.startTask(func() {
+		defer cancel()
+		if err := w.streamChunks(ctx); err != nil {
+			s.stop() // Prepare uploads the rest, and reports the error if it persists.
+		}
+	})
+}
+
+func (w *WorkingCopy) streamChunks(ctx context.Context) error {
+	c, s := w.cache, w.stream
+	if s.isOmitted == nil {
+		if err := c.omitBaseChunks(ctx, s); err != nil {
+			return err
+		}
+	}
+	for next, exists := w.takePrehashedChunk(); exists; next, exists = w.takePrehashedChunk() {
+		// A cached chunk is in the store, and probably in the version that this file will replace.
+		key := slab.Key(next.hash)
+		if s.isOmitted[key] || c.items.Contains(key) {
+			continue
+		}
+		s.isOmitted[key], s.selected, s.selectedBytes = true, append(s.selected, next), s.selectedBytes+next.size
+		if s.selectedBytes >= c.config.PackBytes {
+			if err := w.streamSelected(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// takePrehashedChunk returns the next chunk to examine. If there is none, the caller's task must end.
+func (w *WorkingCopy) takePrehashedChunk() (next prehashedChunk, exists bool) {
+	s := w.stream
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	chunks := w.prehasher.listChunks()
+	if s.isStopped || s.examinedCount == len(chunks) {
+		s.cancel = nil
+		return next, false
+	}
+	s.examinedCount++
+	return chunks[s.examinedCount-1], true
+}
+
+func (c *Cache) omitBaseChunks(ctx context.Context, s *stream) error {
+	bases, isComplete := s.listBases()
+	if !isComplete {
+		return errors.New("the bases of the file are unknown")
+	}
+	bases = slices.DeleteFunc(bases, func(base *record.Content) bool { return base.GetSize() <= c.config.InlineBytes })
+	views := make([]*view, len(bases))
+	err := platform.ForEach(ctx, c.config.Runtime, len(bases), len(bases)+1, func(ctx context.Context, index int) error {
+		stored, err := c.requireStored(bases[index]) // An unstored base has the first claim on the link.
+		if err == nil {
+			views[index], err = c.loadView(ctx, stored)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	s.isOmitted = map[slab.Key]bool{}
+	for _, v := range views {
+		for _, chunk := range v.manifest.Chunks {
+			s.isOmitted[slab.Key(chunk.Hash)] = true
+		}
+	}
+	return nil
+}
+
+// streamSelected starts the put of the selected chunks that have not been overwritten. It waits for
+// the window behind every acknowledged save, and allocates nothing meanwhile.
+func (w *WorkingCopy) streamSelected(ctx context.Context) error {
+	c, s := w.cache, w.stream
+	selected, windowBytes := s.selected, int64(len(packMagic))+s.selectedBytes
+	s.selected, s.selectedBytes = nil, 0
+	if err := c.uploadWindow.acquire(ctx, windowBytes, math.MaxInt64); err != nil {
+		return err
+	}
+	defer func() { c.uploadWindow.release(windowBytes, 0) }()
+	full := c.newPack(windowBytes)
+	for _, chunk := range selected {
+		if err := w.packIfUnchanged(ctx, full, chunk); err != nil {
+			return err
+		}
+	}
+	c.mu.Lock()
+	sent := &streamedPack{
+		chunks: full.chunks, holdEpoch: c.holdEpoch.Load(), sealCount: c.sealCount,
+		startTime: c.config.Runtime.Now(), done: c.config.Runtime.NewEvent(),
+	}
+	c.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.isStopped || len(full.chunks) == 0 {
+		return nil
+	}
+	s.packs, windowBytes = append(s.packs, sent), windowBytes-int64(len(full.body))
+	c.startTask(func() {
+		defer sent.done.Set()
+		if err := c.uploadPack(c.lifetime, full); err != nil {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			sent.err, s.isStopped = err, true
+		}
+	})
+	return nil
+}
+
+func (w *WorkingCopy) packIfUnchanged(ctx context.Context, target *pack, chunk prehashedChunk) error {
+	c, offset := w.cache, chunk.parts[0].offset
+	w.mu.Lock()
+	if !slices.Equal(chunk.parts, w.extents.getRange(offset, offset+chunk.size)) {
+		w.mu.Unlock()
+		return nil
+	}
+	blobs := c.retainBlobs(chunk.parts)
+	w.mu.Unlock()
+	defer c.releaseBlobs(blobs...)
+	data := c.buffers.get(chunk.size)
+	defer c.buffers.put(data)
+	err := c.readExtents(ctx, chunk.parts, data)
+	if err == nil {
+		target.addChunk(&record.Chunk{Hash: chunk.hash, Size: chunk.size}, data)
+	}
+	return err
+}
+
+// adoptStream stops the stream of the content and adds its chunks to known. Those whose puts are in
+// flight count too, so that the link does not idle: finish waits for them.
+func (w *packWriter) adoptStream(known map[slab.Key]*record.Chunk) {
+	c := w.cache
+	c.mu.Lock()
+	s := w.local.stream
+	w.local.stream = nil
+	c.mu.Unlock()
+	for _, sent := range s.stop() {
+		if sent.holdEpoch != c.holdEpoch.Load() {
+			continue
+		}
+		for _, chunk := range sent.chunks {
+			if key := slab.Key(chunk.Hash); known[key] == nil {
+				known[key] = chunk
+			}
+		}
+		w.startTask(func() error { return w.adoptPack(sent) })
+	}
+}
+
+// adoptPack makes ListHolds list sent. If a ListHolds has omitted it since its put began, the collector
+// may delete it, and the next Prepare uploads its chunks again.
+func (w *packWriter) adoptPack(sent *streamedPack) error {
+	c, local := w.cache, w.local
+	if err := sent.done.Wait(w.ctx); err != nil {
+		return err
+	}
+	if sent.err != nil {
+		return sent.err
+	}
+	c.mu.Lock()
+	isExpired := sent.holdEpoch != c.holdEpoch.Load()
+	if !isExpired {
+		local.uploadedChunks, local.uploadNumber = append(local.uploadedChunks, sent.chunks...), min(local.uploadNumber, sent.sealCount)
+	}
+	c.mu.Unlock()
+	if isExpired {
+		return errStreamedPackExpired
+	}
+	c.journalUploadedPack(local, sent.chunks, sent.startTime)
+	return nil
+}

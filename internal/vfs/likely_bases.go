@@ -1,0 +1,55 @@
+package vfs
+
+import (
+	"sitefs/internal/cache"
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
+	"sitefs/internal/replica"
+)
+
+// A temporary file is not streamed if its directory exceeds one of these limits, since the manifest of
+// each large file there would have to be loaded.
+const (
+	maxExaminedNameCount = 2000
+	maxLargeBaseCount    = 32
+	maxTotalBaseBytes    = 8 << 30
+)
+
+// newBaseLister lists what file may replace: the earlier versions of its name and, if it is temporary,
+// the files that it could be renamed over.
+func (v *Volume) newBaseLister(file *node) cache.BaseLister {
+	return func() (bases []*record.Content, isComplete bool) {
+		err := v.read(func(view *replica.View) error {
+			key := file.getKey(view)
+			stored, err := view.GetLastStoredContent(key)
+			if err != nil || file.isDetached {
+				return err
+			}
+			bases = append(bases, stored)
+			for _, change := range view.GetQueue(key) {
+				bases = append(bases, change.GetFile().Version.Content)
+			}
+			directory, err := view.GetDirectory(key.DirectoryID)
+			var siblings []replica.Node
+			switch {
+			case err != nil:
+			case namespace.IsTemporary(directory.GetName()):
+				siblings, err = view.List(directory.ParentId, "", maxExaminedNameCount)
+			case namespace.IsTemporary(key.Name):
+				siblings, err = view.List(key.DirectoryID, "", maxExaminedNameCount)
+			}
+			for _, sibling := range siblings {
+				bases = append(bases, sibling.Version.GetContent())
+			}
+			isComplete = len(siblings) < maxExaminedNameCount
+			return err
+		})
+		var largeCount, totalBytes int64
+		for _, base := range bases {
+			if base.GetSize() > maxSmallFileBytes {
+				largeCount, totalBytes = largeCount+1, totalBytes+base.Size
+			}
+		}
+		return bases, err == nil && isComplete && largeCount <= maxLargeBaseCount && totalBytes <= maxTotalBaseBytes
+	}
+}
