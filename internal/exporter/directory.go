@@ -71,8 +71,15 @@ func (d *Directory) Open(_ context.Context, filePath string) (io.ReadCloser, err
 
 // WriteFile implements Destination.
 func (d *Directory) WriteFile(ctx context.Context, filePath, expectedFingerprint string, content io.Reader, size int64, modTime time.Time) (string, error) {
+	// Each operation of a Root opens every directory of its path, so the parent is opened once.
+	parent, err := d.root.OpenRoot(path.Dir(filePath))
+	if err != nil {
+		return "", err
+	}
+	defer parent.Close()
 	// The name is fixed, so that the next run removes what a crash has left.
-	temporaryPath := path.Join(path.Dir(filePath), ".sitefs-export-"+hashName(filePath)+".tmp")
+	temporaryPath := ".sitefs-export-" + hashName(filePath) + ".tmp"
+	d, filePath = &Directory{parent}, path.Base(filePath)
 	_ = d.root.Remove(temporaryPath)
 	file, err := d.root.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {

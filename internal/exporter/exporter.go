@@ -12,8 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"sitefs/internal/kv"
 	"sitefs/internal/namespace"
 	"sitefs/internal/platform"
@@ -209,26 +207,27 @@ func (e *Exporter) walk(ctx context.Context, visit func(node *stored.Node, isSho
 func (e *Exporter) exportTree(ctx context.Context) error {
 	e.passID = platform.NewID(platform.System{})
 	e.updateProgress(func(progress *Progress) { progress.Phase, progress.ProcessedBytes = "transfer", 0 })
-	transfers, ctx := errgroup.WithContext(ctx)
-	transfers.SetLimit(concurrency)
-	err := e.walk(ctx, func(node *stored.Node, _ bool) error {
-		if node.Directory != nil {
-			if err := e.makeDirectory(ctx, node.Path); err != nil {
-				return cmp.Or(e.reportProblem(ctx, node.Path, err), fs.SkipDir)
-			}
-		}
-		transfers.Go(func() error {
-			for _, file := range e.listFiles(*node) {
-				if err := e.reportProblem(ctx, file.path, e.exportFile(ctx, file)); err != nil {
-					return err
+	return stored.RunWorkers(ctx, concurrency, func(ctx context.Context, submit func(stored.Node)) error {
+		return e.walk(ctx, func(node *stored.Node, _ bool) error {
+			if node.Directory != nil {
+				if err := e.makeDirectory(ctx, node.Path); err != nil {
+					return cmp.Or(e.reportProblem(ctx, node.Path, err), fs.SkipDir)
 				}
 			}
-			e.updateProgress(func(progress *Progress) { progress.ProcessedBytes += node.Entry.GetVersion().GetContent().GetSize() })
+			submit(*node)
 			return nil
 		})
-		return nil
-	})
-	return cmp.Or(transfers.Wait(), err)
+	}, e.exportNode)
+}
+
+func (e *Exporter) exportNode(ctx context.Context, node stored.Node) error {
+	for _, file := range e.listFiles(node) {
+		if err := e.reportProblem(ctx, file.path, e.exportFile(ctx, file)); err != nil {
+			return err
+		}
+	}
+	e.updateProgress(func(progress *Progress) { progress.ProcessedBytes += node.Entry.GetVersion().GetContent().GetSize() })
+	return nil
 }
 
 // setDirectoryTimes comes last, because writing in a directory changes its time.

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// baseMemoryBytes is the memory limit of a sequencer, and of a gateway beside its index cache.
+	// baseMemoryBytes is the memory limit of a sequencer or a command, and of a gateway beside its index cache.
 	// With the default index.memory it leaves 256 MiB of 2 GiB for what Go does not account.
 	baseMemoryBytes = 1280 << 20
 	// garbagePercent halves the number of collections while the heap is far below the limit.

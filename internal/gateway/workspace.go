@@ -33,6 +33,7 @@ type Workspace struct {
 
 // OpenWorkspace opens the subdirectory of workDirectory for the configured volume and taskName.
 func OpenWorkspace(ctx context.Context, configuration *config.Config, workDirectory, taskName string, logger *slog.Logger) (*Workspace, error) {
+	limitMemory(baseMemoryBytes)
 	bucket, store, err := configuration.OpenStore(ctx)
 	if err != nil {
 		return nil, err

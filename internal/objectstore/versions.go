@@ -53,7 +53,9 @@ func VisitKeys(ctx context.Context, runtime platform.Runtime, store Store, prefi
 	permits := platform.NewSemaphore(runtime, concurrency)
 	return platform.ForEach(ctx, runtime, len(prefixes), len(prefixes), func(ctx context.Context, prefixIndex int) error {
 		return VisitVersions(ctx, runtime, store, prefixes[prefixIndex], func(keys [][]ObjectInfo) error {
-			return platform.ForEach(ctx, runtime, len(keys), concurrency, func(ctx context.Context, index int) error {
+			// A task's first request grows its stack, so each one should make several.
+			const maxTasksPerPage = 64
+			return platform.ForEach(ctx, runtime, len(keys), min(concurrency, maxTasksPerPage), func(ctx context.Context, index int) error {
 				if err := permits.Acquire(ctx); err != nil {
 					return err
 				}

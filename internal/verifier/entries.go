@@ -10,8 +10,6 @@ import (
 	"fmt"
 	"io"
 
-	"golang.org/x/sync/errgroup"
-
 	"sitefs/internal/history"
 	"sitefs/internal/kv"
 	"sitefs/internal/namespace"
@@ -73,17 +71,18 @@ func (v *Verifier) checkFiles(ctx context.Context) error {
 	if err != nil {
 		return v.reportDamage(KindSnapshot, "snapshots/latest", err)
 	}
-	checks, ctx := errgroup.WithContext(ctx)
-	if checks.SetLimit(concurrency); v.config.ReadsContent {
-		checks.SetLimit(contentConcurrency)
+	workerCount := concurrency
+	if v.config.ReadsContent {
+		workerCount = contentConcurrency
 	}
-	err = v.volume.Walk(ctx, root, func(node *stored.Node) error {
-		if node.Entry != nil {
-			checks.Go(func() error { return v.checkFile(ctx, *node) })
-		}
-		return nil
-	})
-	return cmp.Or(checks.Wait(), err)
+	return stored.RunWorkers(ctx, workerCount, func(ctx context.Context, submit func(stored.Node)) error {
+		return v.volume.Walk(ctx, root, func(node *stored.Node) error {
+			if node.Entry != nil {
+				submit(*node)
+			}
+			return nil
+		})
+	}, v.checkFile)
 }
 
 func (v *Verifier) checkFile(ctx context.Context, node stored.Node) error {

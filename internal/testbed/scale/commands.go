@@ -6,9 +6,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -71,17 +69,25 @@ func MeasureCommands(ctx context.Context, options CommandsOptions) (report *Repo
 		return nil, err
 	}
 	run := commandsRun{d, volume, report}
-	if err := run.measureExport(ctx, options.ExportsToBucket); err != nil {
-		return nil, err
-	}
 	restored, err := run.measureAdministration(ctx)
+	if err == nil {
+		err = run.measureCollection(ctx, restored)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return report, run.measureCollection(ctx, restored)
+	fileCount := volume.fileCount + restored.deletedCount
+	verified := counts{"files": fileCount, "findings": 0}
+	if err = run.measureCommand(ctx, "verify", verified, "verify"); err == nil {
+		err = run.measureExport(ctx, fileCount, options.ExportsToBucket)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return report, run.measureCommand(ctx, "verify --read-content", verified, "verify", "--read-content")
 }
 
-func (r commandsRun) measureExport(ctx context.Context, exportsToBucket bool) error {
+func (r commandsRun) measureExport(ctx context.Context, fileCount int64, exportsToBucket bool) error {
 	destination := filepath.Join(r.options.Directory, exportPrefix)
 	readFile := func(path string) ([]byte, error) { return os.ReadFile(filepath.Join(destination, path)) }
 	if exportsToBucket {
@@ -91,27 +97,21 @@ func (r commandsRun) measureExport(ctx context.Context, exportsToBucket bool) er
 			return object.Body, err
 		}
 	}
-	if err := r.measureCommand(ctx, "export", counts{"written_files": r.volume.fileCount}, "export", destination); err != nil {
+	if err := r.measureCommand(ctx, "export", counts{"written_files": fileCount}, "export", destination); err != nil {
 		return err
 	}
 	err := platform.ForEach(ctx, platform.System{}, len(r.volume.projectFiles), readConcurrency, func(_ context.Context, index int) error {
-		file, revision := r.volume.projectFiles[index], 1
-		if file.isRevised() {
-			revision = 2
-		}
+		file := r.volume.projectFiles[index]
 		actual, err := readFile(file.getPath())
-		if file.isDeleted() && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, objectstore.ErrNotFound)) {
-			return nil
-		}
-		if expected := formatObjectContent(file.treeFile, revision); err == nil && (file.isDeleted() || !bytes.Equal(actual, expected)) {
-			return fmt.Errorf("exported file %q holds %q, expected %q (is deleted: %t)", file.getPath(), actual, expected, file.isDeleted())
+		if expected := formatObjectContent(file.treeFile, 1); err == nil && !bytes.Equal(actual, expected) {
+			return fmt.Errorf("exported file %q holds %q, expected %q", file.getPath(), actual, expected)
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return r.measureCommand(ctx, "export again", counts{"written_files": 0, "unchanged_files": r.volume.fileCount}, "export", destination)
+	return r.measureCommand(ctx, "export again", counts{"written_files": 0, "unchanged_files": fileCount}, "export", destination)
 }
 
 // measureAdministration runs the commands that the gateway serves, and returns the part of the
@@ -161,18 +161,10 @@ func (r commandsRun) measureCollection(ctx context.Context, restored *storedVolu
 	if err := r.measureCommand(ctx, "gc again", counts{"deleted_versions": 0, "deleted_packs": 0, "read_headers": 0}, "gc"); err != nil {
 		return err
 	}
-	err := platform.ForEach(ctx, platform.System{}, len(r.volume.projectFiles), readConcurrency, func(ctx context.Context, index int) error {
+	return platform.ForEach(ctx, platform.System{}, len(r.volume.projectFiles), readConcurrency, func(ctx context.Context, index int) error {
 		file := r.volume.projectFiles[index]
 		return workload.WaitForContent(ctx, r.clients[0], file.getPath(), formatObjectContent(file.treeFile, 1), operationTimeout)
 	})
-	expected = counts{"files": r.volume.fileCount + restored.deletedCount, "findings": 0}
-	if err == nil {
-		err = r.measureCommand(ctx, "verify", expected, "verify")
-	}
-	if err != nil {
-		return err
-	}
-	return r.measureCommand(ctx, "verify --read-content", expected, "verify", "--read-content")
 }
 
 // measureCommand runs sitefs, which must succeed, and compares its last line with expected.
