@@ -13,6 +13,7 @@ import (
 	"sitefs/internal/config"
 	"sitefs/internal/feed"
 	"sitefs/internal/gateway"
+	"sitefs/internal/namespace"
 )
 
 // settingFlags maps each flag of init and join to the configuration key that it sets.
@@ -100,6 +101,10 @@ func collectSettings(command *cobra.Command) (settings config.Settings, err erro
 	if from := command.Flag("from"); from != nil && from.Changed {
 		if settings, err = config.ReadSettings(from.Value.String()); err != nil {
 			return nil, err
+		}
+		site := command.Flag("site").Value.String()
+		if otherSite, _ := settings["site"].(string); namespace.FoldName(otherSite) == namespace.FoldName(site) {
+			return nil, fmt.Errorf("%w: --site is %q, expected a name other than that of --from; to replace that gateway, copy its file", errUsage, site)
 		}
 		settings.Set("smb.server_name", nil) // It names the other site's host.
 	}

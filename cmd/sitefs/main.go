@@ -3,7 +3,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/signal"
 	"syscall"
@@ -65,5 +67,9 @@ func newRootCommand() *cobra.Command {
 
 // loadConfig reads the file that --config names.
 func loadConfig(command *cobra.Command) (*config.Config, error) {
-	return config.Load(command.Flag("config").Value.String())
+	configuration, err := config.Load(command.Flag("config").Value.String())
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w; name another with --config, or write it with `sitefs init --site` or `sitefs join`", err)
+	}
+	return configuration, err
 }

@@ -78,7 +78,7 @@ func (c *Config) validateCommon() error {
 func (c *Config) ValidateSequencer() error {
 	var v validator
 	v.requireAddress("sequencer.listen", c.Sequencer.Listen)
-	v.requireSecret("sequencer.secret", c.Sequencer.Secret)
+	v.requireSecret("sequencer.secret, which defaults to feed.secret,", c.Sequencer.Secret)
 	if c.Admin.SequencerListen != "" {
 		c.Admin.validateListener(&v, "admin.sequencer_listen", c.Admin.SequencerListen)
 	}
@@ -115,7 +115,7 @@ func (s *SMB) validate(v *validator) {
 			v.require(share.Path == "" || namespace.ValidateName(component) == nil, "smb.shares.path", share.Path, `a directory inside the volume, such as "projects/2027"`)
 		}
 	}
-	v.require(len(s.Users) > 0 || s.Keytab != "", "smb.keytab", s.Keytab, "a keytab file, or at least one [[smb.users]] table")
+	v.require(len(s.Users) > 0 || s.Keytab != "", "smb.keytab", s.Keytab, "a keytab file (--keytab) or at least one [[smb.users]] table (--user), so that someone can log on")
 	userNames := map[string]bool{"": true}
 	for _, user := range s.Users {
 		name := namespace.FoldName(user.Name)

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"sitefs/internal/admin"
 	"sitefs/internal/admin/audit"
@@ -30,6 +31,8 @@ const (
 	stateMemoryBytes      = 64 << 20
 	cacheIndexMemoryBytes = 64 << 20
 )
+
+const maxDeniedRetryInterval = 10 * time.Second
 
 // gateway is one running gateway process.
 type gateway struct {
@@ -121,8 +124,8 @@ func (g *gateway) openSite(isNew bool) (err error) {
 	siteConfig.OnBatches = func(batches []*record.Batch) { g.admin.ObserveBatches(batches) }
 	siteConfig.GetDetails = func() *record.SiteDetails { return g.admin.GetDetails() }
 	if !isNew {
-		siteConfig.CheckVolume = g.checkVolume
-		siteConfig.CheckConditions = func(ctx context.Context) error { return verifyBucket(ctx, g.bucket, g.store) }
+		siteConfig.CheckVolume = g.retryWhileDenied(g.checkVolume)
+		siteConfig.CheckConditions = g.retryWhileDenied(func(ctx context.Context) error { return verifyBucket(ctx, g.bucket, g.store) })
 	}
 	siteConfig.Cache.MaxCacheBytes, siteConfig.Cache.MaxJournalBytes = int64(c.Cache.MaxSize), int64(c.Journal.MaxSize)
 	if siteConfig.Feed, err = newFeedConfig(c, g.bucket, g.identity.VolumeID); err != nil {
@@ -175,6 +178,24 @@ func (g *gateway) openDisks(siteConfig *site.Config) (err error) {
 	siteConfig.Journal.Disk, err = platform.OpenDirectory(root)
 	siteConfig.Cache.Disk = siteConfig.Journal.Disk
 	return err
+}
+
+// retryWhileDenied makes denied access an outage for check, as it is for a running gateway. Otherwise
+// expired credentials would keep a restarted gateway from serving its cache and its unstored saves.
+func (g *gateway) retryWhileDenied(check func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		backoff := platform.Backoff{Minimum: time.Second, Maximum: maxDeniedRetryInterval}
+		for {
+			err := check(ctx)
+			if !errors.Is(err, objectstore.ErrAccessDenied) {
+				return err
+			}
+			g.logger.Error("the store denies access; `sitefs doctor` checks the credentials", "error", err)
+			if err := backoff.Sleep(ctx, platform.System{}); err != nil {
+				return err
+			}
+		}
+	}
 }
 
 func (g *gateway) checkVolume(ctx context.Context) error {

@@ -50,6 +50,9 @@ func withBucket(ctx context.Context, configuration *config.Config, use func(cont
 	}
 	defer bucket.Close()
 	volume, err := use(ctx, bucket, store)
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("the store gave no valid response in %s; check store.endpoints and store.region: %w", bucketCheckTimeout, err)
+	}
 	if err != nil {
 		err = fmt.Errorf("bucket %q: %w", configuration.Store.Bucket, err)
 	}
@@ -62,11 +65,11 @@ func prepareBucket(ctx context.Context, bucket *s3store.Store, prefix string) er
 		err = nil
 	}
 	if err != nil {
-		return fmt.Errorf("read versioning status: %w", err)
+		return err
 	}
 	rules, err := bucket.GetLifecycleRules(ctx)
 	if err != nil {
-		return fmt.Errorf("read lifecycle rules: %w", err)
+		return err
 	}
 	if err := s3store.CheckLifecycleRules(rules, prefix); err != nil || status == "Enabled" {
 		return err
@@ -90,7 +93,7 @@ func verifyVersioning(ctx context.Context, bucket *s3store.Store) error {
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("read versioning status: %w", err)
+		return err
 	}
 	if status != "Enabled" {
 		return fmt.Errorf(`%w: versioning status is %q, expected "Enabled"`, objectstore.ErrUnsupportedStore, status)

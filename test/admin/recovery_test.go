@@ -35,12 +35,26 @@ func (f *fixture) damageFiles(directory, marker string) {
 	require.NotZero(f.t, damagedCount, "no file in %q holds %q", directory, marker)
 }
 
-func TestPutOfAGatewayThatDiesBeforeItsOutcomeAppearsElsewhere(t *testing.T) {
-	t.Parallel()
+// newStoreProxy starts a store and returns a proxy for it.
+func newStoreProxy(t *testing.T) *httputil.ReverseProxy {
 	target, err := url.Parse(storetest.Start(t, storetest.Options{}).Nodes[0].Endpoint)
 	require.NoError(t, err)
+	return httputil.NewSingleHostReverseProxy(target)
+}
+
+// launchBehindProxy starts two sites, without a sequencer, that reach their store through proxy.
+func launchBehindProxy(t *testing.T, proxy http.Handler) *fixture {
+	server := httptest.NewServer(proxy)
+	t.Cleanup(server.Close)
+	return launchFixture(t, cluster.Options{NoDelay: true, NoSequencer: true, SiteCount: 2, ExternalStore: &cluster.StoreAccess{
+		Addresses: []string{server.Listener.Addr().String()}, Bucket: storetest.Bucket, AccessKey: storetest.AccessKey, SecretKey: storetest.SecretKey,
+	}})
+}
+
+func TestPutOfAGatewayThatDiesBeforeItsOutcomeAppearsElsewhere(t *testing.T) {
+	t.Parallel()
 	var armedFixture atomic.Pointer[fixture]
-	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy := newStoreProxy(t)
 	proxy.ModifyResponse = func(response *http.Response) error {
 		if response.Request.Method == http.MethodPut && strings.Contains(response.Request.URL.Path, "/entries/") && response.StatusCode == http.StatusOK {
 			if f := armedFixture.Swap(nil); f != nil {
@@ -49,17 +63,36 @@ func TestPutOfAGatewayThatDiesBeforeItsOutcomeAppearsElsewhere(t *testing.T) {
 		}
 		return nil
 	}
-	server := httptest.NewServer(proxy)
-	t.Cleanup(server.Close)
-	f := launchFixture(t, cluster.Options{NoDelay: true, NoSequencer: true, SiteCount: 2, ExternalStore: &cluster.StoreAccess{
-		Addresses: []string{server.Listener.Addr().String()}, Bucket: storetest.Bucket, AccessKey: storetest.AccessKey, SecretKey: storetest.SecretKey,
-	}})
+	f := launchBehindProxy(t, proxy)
 	f.Apply(cluster.Partition, "site01")
 	f.connect(0, "alice").save("plan.dwg", "last save")
 	armedFixture.Store(f)
 	f.Apply(cluster.Heal, "site01")
 	f.waitUntil("the put", func() bool { return armedFixture.Load() == nil })
 	require.NoError(t, workload.WaitForContent(t.Context(), f.NewClient(1), "plan.dwg", []byte("last save"), workload.VisibilityTimeout))
+}
+
+func TestGatewayThatRestartsWhileAccessIsDeniedServesItsState(t *testing.T) {
+	t.Parallel()
+	var isDenied atomic.Bool
+	proxy := newStoreProxy(t)
+	f := launchBehindProxy(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if isDenied.Load() {
+			http.Error(response, "<Error><Code>InvalidAccessKeyId</Code></Error>", http.StatusForbidden)
+			return
+		}
+		proxy.ServeHTTP(response, request)
+	}))
+	alice := f.connect(0, "alice")
+	alice.save("stored", "cached")
+	f.requireExit(0, 0, "drain")
+	isDenied.Store(true)
+	f.Apply(cluster.Kill, "site01")
+	f.Apply(cluster.Start, "site01")
+	alice.waitForContent("stored", "cached")
+	alice.save("pending", "saved while denied")
+	isDenied.Store(false)
+	f.connect(1, "alice").waitForContent("pending", "saved while denied")
 }
 
 func TestFullJournalRefusesASaveAndDrainsAfterTheOutage(t *testing.T) {

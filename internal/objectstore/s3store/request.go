@@ -77,7 +77,9 @@ func classifyError(err error) error {
 		class = objectstore.ErrPreconditionFailed
 	case statusCode == http.StatusRequestedRangeNotSatisfiable:
 		class = objectstore.ErrInvalidRange
-	case statusCode == http.StatusForbidden, statusCode == http.StatusUnauthorized, code == "NoSuchBucket":
+	case code == "RequestTimeTooSkewed": // The SDK signs the next request with the time of this response.
+		return err
+	case statusCode == http.StatusForbidden, statusCode == http.StatusUnauthorized, code == "NoSuchBucket", code == "InvalidBucketName":
 		class = objectstore.ErrAccessDenied
 	default:
 		return err

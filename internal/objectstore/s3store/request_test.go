@@ -1,0 +1,36 @@
+package s3store_test
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/objectstore"
+	"sitefs/internal/objectstore/s3store"
+	"sitefs/internal/platform"
+	"sitefs/internal/testbed/store/storetest"
+)
+
+// Amazon S3 refuses a signature whose time is over 15 minutes from its own.
+func TestRetrySucceedsWithAWrongLocalClock(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		serverTime := time.Now().Add(24 * time.Hour).UTC()
+		response.Header().Set("Date", serverTime.Format(http.TimeFormat))
+		signingTime, err := time.Parse("20060102T150405Z", request.Header.Get("X-Amz-Date"))
+		if err != nil || serverTime.Sub(signingTime).Abs() > 15*time.Minute {
+			http.Error(response, "<Error><Code>RequestTimeTooSkewed</Code></Error>", http.StatusForbidden)
+		}
+	}))
+	defer server.Close()
+	store := storetest.NewClient(t, s3store.Config{Endpoints: []string{server.URL}, Bucket: "bucket", PathStyle: true, AccessKeyID: "key", SecretAccessKey: "secret"})
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	require.NoError(t, objectstore.Retry(ctx, platform.System{}, func(ctx context.Context) error {
+		_, err := store.Get(ctx, "key", objectstore.GetOptions{})
+		return err
+	}))
+}
