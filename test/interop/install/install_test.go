@@ -90,7 +90,7 @@ func TestInstalledProgramRunsTheMainJob(t *testing.T) {
 		t.Cleanup(func() { build.run("dpkg", "--purge", "sitefs") })
 		programs["Package"] = "/usr/bin/sitefs"
 		assert.Equal(t, "root:sitefs 2750\n", string(build.run("stat", "--format=%U:%G %a", "/etc/sitefs")))
-		build.run("systemd-analyze", "verify", "sitefs-gateway.service", "sitefs-sequencer.service")
+		build.run("systemd-analyze", "verify", "sitefs-gateway.service", "sitefs-sequencer.service", "sitefs-gc.service", "sitefs-gc.timer")
 	}
 	build.run("systemd-analyze", "security", "--offline=true", "--threshold=20", build.directory+"/debian/usr/lib/systemd/system/sitefs-gateway.service")
 	for name, program := range programs {
