@@ -38,6 +38,8 @@ type entry struct {
 	// payloadOffset is relative to the frame's payloads in a frameGroup, else to the segment.
 	payloadOffset, payloadBytes int64
 	payloadChecksum             uint32
+	// frameNumber is that of the frame with the payload, or 0 for a recovered record. It is not encoded.
+	frameNumber uint64
 }
 
 // idRange is the IDs from first up to, but excluding, end.
@@ -59,12 +61,13 @@ func computeChecksum(previous uint32, data []byte) uint32 {
 	return crc32.Update(previous, crc32.MakeTable(crc32.Castagnoli), data)
 }
 
-// encode appends the frame and payloads to buffer, which must be empty.
+// encode appends the frame and payloads to buffer.
 func (f *frame) encode(buffer []byte, salt uint64, payloads [][]byte) []byte {
+	start := len(buffer)
 	for _, value := range [...]uint64{salt, f.number, f.durableNumber, uint64(f.nextID)} {
 		buffer = binary.LittleEndian.AppendUint64(buffer, value)
 	}
-	buffer = append(buffer, make([]byte, frameHeaderBytes-len(buffer))...)
+	buffer = append(buffer, make([]byte, start+frameHeaderBytes-len(buffer))...)
 	buffer = appendIntegers(buffer, uint64(f.kind), uint64(len(f.liveRanges)), uint64(len(f.retiredIDs)), uint64(len(f.entries)))
 	previousEnd := ID(0)
 	for _, live := range f.liveRanges {
@@ -88,9 +91,10 @@ func (f *frame) encode(buffer []byte, salt uint64, payloads [][]byte) []byte {
 	for _, payload := range payloads {
 		buffer = append(buffer, payload...)
 	}
-	binary.LittleEndian.PutUint32(buffer[32:], uint32(metadataEnd-frameHeaderBytes))
-	binary.LittleEndian.PutUint32(buffer[36:], uint32(len(buffer)-metadataEnd))
-	binary.LittleEndian.PutUint32(buffer[frameChecksumOffset:], computeFrameChecksum(buffer[:metadataEnd]))
+	head := buffer[start:metadataEnd]
+	binary.LittleEndian.PutUint32(head[32:], uint32(len(head)-frameHeaderBytes))
+	binary.LittleEndian.PutUint32(head[36:], uint32(len(buffer)-metadataEnd))
+	binary.LittleEndian.PutUint32(head[frameChecksumOffset:], computeFrameChecksum(head))
 	return buffer
 }
 

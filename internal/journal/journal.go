@@ -5,7 +5,6 @@
 package journal
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -13,7 +12,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"sitefs/internal/platform"
@@ -51,7 +49,7 @@ type Record struct {
 	Kind Kind
 	// Label is the file name that is reported if the record is damaged.
 	Label string
-	// Data is what Replay returns.
+	// Data is what Replay returns. The journal keeps the slice, so the caller must not modify it.
 	Data []byte
 	// Payload is bulk data for ReadPayload. Its owner detects damage in it.
 	Payload []byte
@@ -99,11 +97,14 @@ func (e *entry) getDataBytes() int64 { return int64(frameHeaderBytes + len(e.lab
 // Journal is safe for concurrent use.
 type Journal struct {
 	config        Config
-	synced        *platform.Signal
 	damages       []Damage
 	liveDataBytes atomic.Int64
 
-	mu      sync.Mutex
+	// flushMu admits one writer of the buffer. It is acquired before mu.
+	flushMu        platform.Mutex
+	hasFlushFailed atomic.Bool
+
+	mu      platform.Mutex
 	records map[ID]*liveRecord
 	// liveIDs holds the keys of records.
 	liveIDs idSet
@@ -115,7 +116,9 @@ type Journal struct {
 	unwrittenRetirements []ID
 	// unrepeated is the metadata written to active since its last frameRepeat.
 	unrepeated frame
-	buffer     []byte
+	// segmentsWithRemovals are those with hasUnwrittenRemoval.
+	segmentsWithRemovals []*segment
+	buffer, spareBuffer  writeBuffer
 
 	// Frame numbers. requiredNumber is the last frame that Sync must cover. statedNumber is the
 	// durableNumber in the last written frame, and provenNumber that in the last durable frame, which
@@ -123,9 +126,15 @@ type Journal struct {
 	// Invariant: provenNumber <= statedNumber <= durableNumber <= writtenNumber.
 	provenNumber, statedNumber, durableNumber, requiredNumber, writtenNumber uint64
 
-	isSyncing, isDirectoryDirty, hasReserve bool
-	failure                                 error
-	statistics                              Statistics
+	// A written frame may still be in buffer, unless its number is at most flushedNumber.
+	flushedNumber uint64
+
+	// runningSync is nil only if nextSync is.
+	runningSync, nextSync *syncRound
+
+	isDirectoryDirty, hasReserve bool
+	failure                      error
+	statistics                   Statistics
 }
 
 // Open recovers the journal in config.Directory, or creates it.
@@ -134,7 +143,7 @@ func Open(config Config) (*Journal, error) {
 	config.Directory = cmp.Or(config.Directory, "journal")
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, 16<<20)
 	config.ReserveBytes = cmp.Or(config.ReserveBytes, config.SegmentBytes)
-	j := &Journal{config: config, synced: platform.NewSignal(config.Runtime), records: map[ID]*liveRecord{}, liveIDs: idSet{}, nextID: 1}
+	j := &Journal{config: config, records: map[ID]*liveRecord{}, liveIDs: idSet{}, nextID: 1}
 	if err := j.recoverState(); err != nil {
 		j.closeFiles()
 		return nil, fmt.Errorf("open journal %q: %w", config.Directory, err)
@@ -148,29 +157,44 @@ func (j *Journal) Append(records ...Record) ([]ID, error) {
 		return nil, nil
 	}
 	entries, payloads, ids := make([]entry, len(records)), make([][]byte, len(records)), make([]ID, len(records))
-	groupBytes := int64(0)
+	groupBytes, hasPayload := int64(0), false
 	for index, item := range records {
-		entries[index] = entry{kind: item.Kind, label: item.Label, data: bytes.Clone(item.Data),
+		entries[index] = entry{kind: item.Kind, label: item.Label, data: item.Data,
 			payloadBytes: int64(len(item.Payload)), payloadChecksum: computeChecksum(0, item.Payload)}
-		payloads[index] = item.Payload
+		payloads[index], hasPayload = item.Payload, hasPayload || len(item.Payload) > 0
 		groupBytes += entries[index].getDataBytes() + entries[index].payloadBytes
 	}
 	if groupBytes > maxGroupBytes {
 		return nil, fmt.Errorf("journal group has %d bytes, expected at most %d", groupBytes, maxGroupBytes)
 	}
+	if j.hasFlushFailed.Load() {
+		if err := j.flushBuffer(); err != nil {
+			return nil, err
+		}
+	}
+	bufferedBytes, err := j.appendEntries(entries, payloads, groupBytes)
+	if err != nil {
+		return nil, err
+	}
+	j.flushIfLarge(bufferedBytes, hasPayload)
+	for index := range entries {
+		ids[index] = entries[index].id
+	}
+	return ids, nil
+}
+
+// appendEntries assigns the IDs of entries and writes them.
+func (j *Journal) appendEntries(entries []entry, payloads [][]byte, groupBytes int64) (bufferedBytes int, err error) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if err := j.prepareSegment(groupBytes); err != nil {
-		return nil, err
+		return 0, err
 	}
 	for index := range entries {
-		ids[index] = j.nextID + ID(index)
-		entries[index].id = ids[index]
+		entries[index].id = j.nextID + ID(index)
 	}
-	if err := j.writeGroup(entries, payloads, j.nextID+ID(len(entries))); err != nil {
-		return nil, err
-	}
-	return ids, nil
+	err = j.writeGroup(entries, payloads, j.nextID+ID(len(entries)))
+	return len(j.buffer.data), err
 }
 
 // Retire ends the life of records, durably after the next Sync. It ignores IDs that are not live.
@@ -199,7 +223,9 @@ func (j *Journal) removeRecord(live *liveRecord) {
 	delete(j.records, live.id)
 	j.liveIDs.remove(live.id)
 	j.countRecord(&live.entry, live.segment, -1)
-	live.segment.hasUnwrittenRemoval = true
+	if !live.segment.hasUnwrittenRemoval {
+		live.segment.hasUnwrittenRemoval, j.segmentsWithRemovals = true, append(j.segmentsWithRemovals, live.segment)
+	}
 }
 
 func (j *Journal) countRecord(item *entry, location *segment, sign int64) {
@@ -236,8 +262,14 @@ func (j *Journal) ReadPayload(id ID, buffer []byte, offset int64) error {
 		return fmt.Errorf("read %d bytes at offset %d of record %d: %w", len(buffer), offset, id, ErrNotLive)
 	}
 	live.segment.readerCount.Add(1)
+	isBuffered := live.frameNumber > j.flushedNumber
 	j.mu.Unlock()
 	defer live.segment.readerCount.Add(-1)
+	if isBuffered {
+		if err := j.flushBuffer(); err != nil {
+			return err
+		}
+	}
 	_, err := live.segment.file.ReadAt(buffer, live.payloadOffset+offset)
 	return err
 }
@@ -260,6 +292,7 @@ func (j *Journal) Statistics() Statistics {
 // Close syncs the journal and closes its files.
 func (j *Journal) Close() error {
 	err := j.Sync(context.Background())
+	j.WaitForSyncs()
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.failure = ErrClosed

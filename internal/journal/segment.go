@@ -32,6 +32,8 @@ type segment struct {
 	readerCount       atomic.Int32
 
 	writeOffset, liveBytes int64
+	// A write below allocatedBytes has its disk space, so it can be buffered.
+	allocatedBytes int64
 	// recordIDs includes every live record of the segment.
 	recordIDs []ID
 	isDirty   bool
@@ -93,6 +95,7 @@ func (j *Journal) startSegment(isSelfContained bool) error {
 	if err != nil {
 		return classifyWriteError(err)
 	}
+	j.allocateSegment(next)
 	start := frame{kind: frameStart, nextID: j.nextID, liveRanges: j.liveIDs.listRanges()}
 	if isSelfContained {
 		start.durableNumber = next.firstNumber
@@ -126,8 +129,20 @@ func (j *Journal) createSegment() (*segment, error) {
 	if err := j.config.Disk.Rename(j.getPath(spare.name), j.getPath(next.name)); err != nil {
 		return nil, err
 	}
-	j.spareSegments, next.file = j.spareSegments[:last], spare.file
+	j.spareSegments, next.file, next.allocatedBytes = j.spareSegments[:last], spare.file, spare.allocatedBytes
 	return next, nil
+}
+
+// allocateSegment leaves the space to other files if the disk is nearly full. Frames are then written at once.
+func (j *Journal) allocateSegment(location *segment) {
+	if location.allocatedBytes == 0 && j.hasFreeBytes(4*j.config.SegmentBytes) && location.file.Allocate(j.config.SegmentBytes) == nil {
+		location.allocatedBytes = j.config.SegmentBytes
+	}
+}
+
+func (j *Journal) hasFreeBytes(requiredBytes int64) bool {
+	freeBytes, err := j.config.Disk.FreeBytes()
+	return err == nil && freeBytes >= requiredBytes
 }
 
 // writeGroup writes entries and the unwritten retirements as one frame, and makes the entries live.
@@ -142,33 +157,36 @@ func (j *Journal) writeGroup(entries []entry, payloads [][]byte, nextID ID) erro
 		return err
 	}
 	for _, item := range entries {
-		item.payloadOffset += j.active.writeOffset - payloadBytes
+		item.payloadOffset, item.frameNumber = item.payloadOffset+j.active.writeOffset-payloadBytes, j.writtenNumber
 		j.addRecord(item, j.active)
 		j.unrepeated.entries = append(j.unrepeated.entries, item)
 	}
 	j.unrepeated.retiredIDs = append(j.unrepeated.retiredIDs, j.unwrittenRetirements...)
 	j.nextID, j.requiredNumber, j.unwrittenRetirements = nextID, j.writtenNumber, j.unwrittenRetirements[:0]
-	for _, location := range j.segments {
-		if location.hasUnwrittenRemoval {
-			location.releaseNumber, location.hasUnwrittenRemoval = j.writtenNumber, false
-		}
+	for _, location := range j.segmentsWithRemovals {
+		location.releaseNumber, location.hasUnwrittenRemoval = j.writtenNumber, false
 	}
+	j.segmentsWithRemovals = j.segmentsWithRemovals[:0]
 	return nil
 }
 
-// writeFrame numbers and writes a frame. After an error the next frame overwrites it.
+// writeFrame numbers a frame, and buffers or writes it. After an error the next frame overwrites it.
 func (j *Journal) writeFrame(target *segment, next *frame, payloads [][]byte) error {
 	next.number, next.durableNumber = j.writtenNumber+1, max(next.durableNumber, j.durableNumber)
-	encoded := next.encode(j.buffer[:0], target.salt, payloads)
-	if int64(cap(encoded)) <= j.config.SegmentBytes {
-		j.buffer = encoded
-	}
-	_, err := target.file.WriteAt(encoded, target.writeOffset)
-	if errors.Is(err, syscall.ENOSPC) && j.releaseReserve() {
-		_, err = target.file.WriteAt(encoded, target.writeOffset)
-	}
-	if err != nil {
-		return classifyWriteError(err)
+	start := len(j.buffer.data)
+	j.buffer.data = next.encode(j.buffer.data, target.salt, payloads)
+	encoded := j.buffer.data[start:]
+	if target.writeOffset+int64(len(encoded)) <= target.allocatedBytes {
+		j.buffer.addRange(target, int64(len(encoded)))
+	} else {
+		j.buffer.data = j.buffer.data[:start]
+		_, err := target.file.WriteAt(encoded, target.writeOffset)
+		if errors.Is(err, syscall.ENOSPC) && j.releaseReserve() {
+			_, err = target.file.WriteAt(encoded, target.writeOffset)
+		}
+		if err != nil {
+			return classifyWriteError(err)
+		}
 	}
 	j.writtenNumber, j.statedNumber = next.number, j.durableNumber
 	j.statistics.WrittenBytes += int64(len(encoded))
@@ -186,10 +204,7 @@ func classifyWriteError(err error) error {
 // restoreReserve creates the reserve file if the disk has space for it. Failure only means that
 // there is no reserve until the next attempt.
 func (j *Journal) restoreReserve() {
-	if j.hasReserve {
-		return
-	}
-	if freeBytes, err := j.config.Disk.FreeBytes(); err != nil || freeBytes < 2*j.config.ReserveBytes {
+	if j.hasReserve || !j.hasFreeBytes(2*j.config.ReserveBytes) {
 		return
 	}
 	if file, err := j.config.Disk.Create(j.getPath(reserveName)); err == nil {
@@ -214,8 +229,12 @@ func (j *Journal) relocateSparseSegments() {
 		if location.liveBytes == 0 || location.liveBytes > min(budgetBytes, j.config.SegmentBytes/4) {
 			continue
 		}
+		entries := j.listEntries(location)
+		if slices.ContainsFunc(entries, func(item entry) bool { return item.frameNumber > j.flushedNumber }) {
+			return
+		}
 		budgetBytes -= location.liveBytes
-		if err := j.relocateRecords(location, j.listEntries(location)); err != nil {
+		if err := j.relocateRecords(location, entries); err != nil {
 			j.config.Logger.Warn("cannot relocate journal records", "segment", location.name, "error", err)
 		}
 	}

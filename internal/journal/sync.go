@@ -1,32 +1,71 @@
 package journal
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+
+	"sitefs/internal/platform"
 )
+
+// syncRound is one fdatasync and its waiters.
+type syncRound struct {
+	// coveredNumber is the last frame that the round makes durable, or 0 until the round starts.
+	coveredNumber uint64
+	done          platform.Event
+	err           error
+}
 
 // Sync makes every earlier Append and Retire durable. Concurrent calls share one fdatasync. After a
 // failed fdatasync the state of the disk is unknown, so every later Append and Sync fails.
 func (j *Journal) Sync(ctx context.Context) error {
-	j.mu.Lock()
-	err := j.writeRetirements()
-	targetNumber := j.requiredNumber
-	for err == nil && j.durableNumber < targetNumber {
-		if j.isSyncing {
-			event := j.synced.Next()
-			j.mu.Unlock()
-			err = event.Wait(ctx)
-		} else {
-			j.leadSync()
-		}
-		j.mu.Lock()
-		if err == nil {
-			err = j.failure
-		}
+	round, isLeader, err := j.joinRound()
+	if round == nil {
+		return err
 	}
+	if !isLeader {
+		if err := round.done.Wait(ctx); err != nil {
+			return err
+		}
+	} else if next := j.runRound(round); next != nil {
+		// One task runs the following rounds, so the disk is not idle while a waiter wakes.
+		j.config.Runtime.Go(func() {
+			for next != nil {
+				next = j.runRound(next)
+			}
+		})
+	}
+	return round.err
+}
+
+// joinRound returns the first round that covers the required frames, or nil if they are durable.
+func (j *Journal) joinRound() (round *syncRound, isLeader bool, err error) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if err := j.writeRetirements(); err != nil || j.durableNumber >= j.requiredNumber {
+		return nil, false, err
+	}
+	switch running := j.runningSync; {
+	case running == nil:
+		j.runningSync = &syncRound{done: j.config.Runtime.NewEvent()}
+		return j.runningSync, true, nil
+	case running.coveredNumber == 0 || running.coveredNumber >= j.requiredNumber:
+		return running, false, nil
+	case j.nextSync == nil:
+		j.nextSync = &syncRound{done: j.config.Runtime.NewEvent()}
+	}
+	return j.nextSync, false, nil
+}
+
+// WaitForSyncs returns once the syncs that callers of Sync have abandoned are over.
+func (j *Journal) WaitForSyncs() {
+	j.mu.Lock()
+	last := cmp.Or(j.nextSync, j.runningSync)
 	j.mu.Unlock()
-	return err
+	if last != nil {
+		_ = last.done.Wait(context.Background())
+	}
 }
 
 // ReleaseSpace is Sync, followed by the second sync that deleting segments needs, if there are any to
@@ -62,37 +101,53 @@ func (j *Journal) writeRetirements() error {
 	return j.writeGroup(nil, nil, j.nextID)
 }
 
-// leadSync syncs everything written so far. It is called with mu held and releases it.
-func (j *Journal) leadSync() {
-	var dirtySegments []*segment
+// runRound syncs everything written so far, and returns the round that the caller must run next, if any.
+func (j *Journal) runRound(round *syncRound) (next *syncRound) {
+	j.mu.Lock()
+	var dirtySegments, surplus []*segment
 	for _, location := range j.segments {
 		if location.isDirty {
 			dirtySegments, location.isDirty = append(dirtySegments, location), false
 		}
 	}
-	coveredNumber, isDirectoryDirty := j.writtenNumber, j.isDirectoryDirty
-	statedNumber := j.statedNumber
-	j.isSyncing, j.isDirectoryDirty = true, false
+	statedNumber, isDirectoryDirty, err := j.statedNumber, j.isDirectoryDirty, j.failure
+	round.coveredNumber, j.isDirectoryDirty = j.writtenNumber, false
 	j.mu.Unlock()
 
-	err := j.syncFiles(dirtySegments, isDirectoryDirty)
+	var syncErr error
+	if err == nil {
+		err = j.flushBuffer()
+	}
+	if err == nil {
+		syncErr = j.syncFiles(dirtySegments, isDirectoryDirty)
+	}
 
-	var surplus []*segment
 	j.mu.Lock()
-	j.isSyncing = false
 	j.statistics.SyncCount++
-	if err != nil {
-		j.failure = fmt.Errorf("sync journal: %w", err)
-	} else if j.failure == nil {
-		j.provenNumber, j.durableNumber = statedNumber, coveredNumber
+	switch {
+	case syncErr != nil:
+		j.failure = fmt.Errorf("sync journal: %w", syncErr)
+	case err != nil: // A later round repeats the write.
+		j.isDirectoryDirty = j.isDirectoryDirty || isDirectoryDirty
+		for _, location := range dirtySegments {
+			location.isDirty = true
+		}
+	case j.failure == nil:
+		j.provenNumber, j.durableNumber = statedNumber, round.coveredNumber
 		j.writeRepeat()
 		surplus = j.collectSegments()
 	}
+	round.err = cmp.Or(j.failure, err)
+	next, j.runningSync, j.nextSync = j.nextSync, j.nextSync, nil
 	j.mu.Unlock()
-	j.synced.Broadcast()
+	round.done.Set()
+	if next == nil && round.err == nil {
+		_ = j.flushBuffer() // The repeat frame. The next Sync reports a lasting error.
+	}
 	if len(surplus) > 0 {
 		j.config.Runtime.Go(func() { j.deleteSegments(surplus) })
 	}
+	return next
 }
 
 func (j *Journal) syncFiles(segments []*segment, includesDirectory bool) error {

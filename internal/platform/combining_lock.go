@@ -3,33 +3,28 @@ package platform
 import (
 	"fmt"
 	"runtime/debug"
-	"sync"
+	"sync/atomic"
 )
 
-// CombiningLock is a reader/writer lock whose writers are functions. One goroutine runs all the
-// waiting writers in one exclusive section.
-//
-// A contended sync.RWMutex alternates between one writer and the waiting readers, and each turn costs
-// two thread wake-ups, which is longer than a typical critical section. Here the writers of a batch
-// share that cost (journal/in-office-speed.md). The zero value is unlocked.
+// CombiningLock is a reader/writer lock whose critical sections are functions. One goroutine, the
+// leader, runs all that are waiting, so the lock is not idle while a thread wakes
+// (journal/in-office-speed.md). The functions must not block, so in a simulation no caller ever waits.
+// The zero value is unlocked.
 type CombiningLock struct {
-	inner sync.RWMutex
+	inner     RWMutex
+	hasLeader atomic.Bool
 
-	mu        sync.Mutex
-	queued    []*lockRequest
-	hasLeader bool
+	mu     Mutex
+	queued []*lockRequest
 }
 
 type lockRequest struct {
-	write func()
-	// woken is closed once write has run, or to make the request's goroutine the leader.
-	woken      chan struct{}
-	isDone     bool
+	action     func()
+	isShared   bool
+	isDone     atomic.Bool
+	waiter     waitQueue
 	panicValue any
 }
-
-// RLock acquires a shared lock. It must not be called recursively.
-func (l *CombiningLock) RLock() { l.inner.RLock() }
 
 // TryRLock acquires a shared lock unless a writer holds or awaits the exclusive one.
 func (l *CombiningLock) TryRLock() bool { return l.inner.TryRLock() }
@@ -37,46 +32,62 @@ func (l *CombiningLock) TryRLock() bool { return l.inner.TryRLock() }
 // RUnlock releases a shared lock.
 func (l *CombiningLock) RUnlock() { l.inner.RUnlock() }
 
+// RunShared calls read while no writer runs, possibly on another goroutine, and returns when it has returned.
+func (l *CombiningLock) RunShared(read func()) {
+	if !spinUntil(l.TryRLock) {
+		l.submitRequest(&lockRequest{action: read, isShared: true})
+		return
+	}
+	defer l.RUnlock()
+	read()
+}
+
 // RunExclusive calls write under the exclusive lock, possibly on another goroutine, and returns when
-// it has returned. write must not block, so in a simulation no caller ever waits.
-func (l *CombiningLock) RunExclusive(write func()) {
-	request := &lockRequest{write: write}
+// it has returned.
+func (l *CombiningLock) RunExclusive(write func()) { l.submitRequest(&lockRequest{action: write}) }
+
+func (l *CombiningLock) submitRequest(request *lockRequest) {
 	l.mu.Lock()
 	l.queued = append(l.queued, request)
-	if l.hasLeader {
-		request.woken = make(chan struct{})
-	}
-	l.hasLeader = true
 	l.mu.Unlock()
-	if request.woken != nil {
-		<-request.woken
-	}
-	if !request.isDone {
-		l.runBatch()
+	for !request.isDone.Load() {
+		if l.hasLeader.CompareAndSwap(false, true) {
+			l.runBatch()
+		} else {
+			request.waiter.waitUntil(func() bool { return request.isDone.Load() || !l.hasLeader.Load() })
+		}
 	}
 	if request.panicValue != nil {
 		panic(request.panicValue)
 	}
 }
 
-// runBatch runs the queued requests, the first of which is the caller's, and appoints the next leader.
+// runBatch runs the queued requests and resigns. The next leader is whichever goroutine comes first.
 func (l *CombiningLock) runBatch() {
 	l.inner.Lock()
 	l.mu.Lock()
 	batch := l.queued
 	l.queued = nil
 	l.mu.Unlock()
-	for _, request := range batch {
-		request.run()
-	}
+	runRequests(batch, false)
 	l.inner.Unlock()
+	runRequests(batch, true) // Only a leader writes.
+	l.hasLeader.Store(false)
 	l.mu.Lock()
-	if l.hasLeader = len(l.queued) > 0; l.hasLeader {
-		close(l.queued[0].woken)
+	if len(l.queued) > 0 {
+		batch = append(batch, l.queued[0])
 	}
 	l.mu.Unlock()
-	for _, request := range batch[1:] {
-		close(request.woken)
+	for _, request := range batch {
+		request.waiter.wakeAll()
+	}
+}
+
+func runRequests(batch []*lockRequest, isShared bool) {
+	for _, request := range batch {
+		if request.isShared == isShared {
+			request.run()
+		}
 	}
 }
 
@@ -86,7 +97,7 @@ func (r *lockRequest) run() {
 		if cause := recover(); cause != nil {
 			r.panicValue = fmt.Sprintf("%v\n%s", cause, debug.Stack())
 		}
+		r.isDone.Store(true)
 	}()
-	r.isDone = true
-	r.write()
+	r.action()
 }

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 )
@@ -18,13 +19,14 @@ func TestCombiningLockRunsEachWriterOnceAndExcludesReaders(t *testing.T) {
 			for range writeCount {
 				var written int
 				lock.RunExclusive(func() {
-					first++
+					if first++; first%100 == 0 {
+						time.Sleep(200 * time.Microsecond) // Waiters stop spinning.
+					}
 					second++
 					written = second
 				})
-				lock.RLock()
-				isConsistent := first == second && written > 0 && second >= written
-				lock.RUnlock()
+				var isConsistent bool
+				lock.RunShared(func() { isConsistent = first == second && written > 0 && second >= written })
 				assert.True(t, isConsistent)
 			}
 		})

@@ -54,9 +54,12 @@ type Reconciliation struct {
 }
 
 // Reconcile is Update for the uploader. It emits events for what it changes in the view.
-func (r *Replica) Reconcile(reconcile func(*Reconciliation) error) error {
-	r.reconcileMu.Lock()
-	defer r.reconcileMu.Unlock()
+func (r *Replica) Reconcile(reconcile func(*Reconciliation) error) (err error) {
+	r.reconcileMu.RunExclusive(func() { err = r.runReconciliation(reconcile) })
+	return err
+}
+
+func (r *Replica) runReconciliation(reconcile func(*Reconciliation) error) error {
 	r.writerMu.Lock()
 	defer r.writerMu.Unlock()
 	reconciliation := &Reconciliation{Transaction: &Transaction{View: &View{r}}}

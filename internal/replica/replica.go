@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -49,10 +48,10 @@ type Replica struct {
 	// Lock order: reconcileMu, writerMu, mu.
 	//
 	// reconcileMu queues the uploader's tasks, so that a client waits for one of them at most.
-	reconcileMu sync.Mutex
+	reconcileMu platform.CombiningLock
 	// writerMu admits one writer, which stages and journals its changes while readers continue. It
 	// guards the fields up to mu.
-	writerMu     sync.Mutex
+	writerMu     platform.Mutex
 	nextChangeID uint64
 	observer     Observer
 	listeners    []func([]Event)

@@ -145,6 +145,7 @@ func (s *Site) openVolume() (err error) {
 
 // Run does the site's background work until ctx ends or a component fails.
 func (s *Site) Run(ctx context.Context) error {
+	defer s.Journal.WaitForSyncs()
 	return platform.RunTasks(ctx, s.config.Runtime,
 		s.Cache.Run, s.Replica.Run, s.Volume.Run, runAfter(s.checkDisk, s.publishStatuses), s.Maintenance.Run, s.finishRebuild,
 		runAfter(s.config.CheckVolume, runAfter(s.registerDisk, s.useVolume)), s.acknowledgeCollections,

@@ -2,11 +2,11 @@ package vfs
 
 import (
 	"slices"
-	"sync"
 
 	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/namespace"
+	"sitefs/internal/platform"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
@@ -20,7 +20,7 @@ type queuedEvent struct {
 // eventQueue delivers events in the order of their changes, although no lock is held: whichever task
 // finds it idle delivers until it is empty.
 type eventQueue struct {
-	mu           sync.Mutex
+	mu           platform.Mutex
 	listeners    []*func(Event) // Copied on write.
 	queued       []queuedEvent
 	isDelivering bool

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,7 +53,7 @@ type Volume struct {
 	aliases map[namespace.Key]*record.DirectoryAlias
 
 	// tableMu guards the tables of open nodes and node.referenceCount.
-	tableMu     sync.Mutex
+	tableMu     platform.Mutex
 	files       map[uint64]map[string]*node // By directory ID and folded name.
 	directories map[uint64]*node
 	lastNodeID  NodeID
@@ -166,10 +165,9 @@ func (v *Volume) Statistics() Statistics {
 func (v *Volume) now() time.Time { return v.config.Runtime.Now() }
 
 // read calls visit under the shared locks. The callback must not block.
-func (v *Volume) read(visit func(*replica.View) error) error {
-	v.mu.RLock()
-	defer v.mu.RUnlock()
-	return translateError(v.config.Replica.Read(visit))
+func (v *Volume) read(visit func(*replica.View) error) (err error) {
+	v.mu.RunShared(func() { err = v.inspect(visit) })
+	return err
 }
 
 // inspect is read for a callback that changes no node and emits no event. It does not wait while a
