@@ -47,7 +47,7 @@ func (r *Replica) LoadSnapshot(ctx context.Context) error {
 	defer r.unlockAll()
 	update.Publish()
 	r.emit(Event{Kind: EventRescan})
-	r.pending.queues.tree.Ascend(func(item keyed[[]*record.Change]) bool {
+	r.pending.queues.visitAll(func(item keyed[[]*record.Change]) bool {
 		r.notifyHeadChanged(item.key)
 		return true
 	})

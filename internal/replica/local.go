@@ -19,8 +19,8 @@ import (
 
 const (
 	checkpointInterval = time.Second
-	// checkpointPageSize is the number of writes that a checkpoint handles per hold of the locks.
-	checkpointPageSize = 256
+	// retirementPageSize is the number of records that a checkpoint retires per hold of the journal's lock.
+	retirementPageSize = 64
 )
 
 // localState is a key-value store whose writes commit in the journal, atomically with a save and
@@ -28,37 +28,72 @@ const (
 // Keys that start with a zero byte belong to this package.
 type localState struct {
 	store kv.Store
-	// recent holds the last write of each key since the last checkpoint.
-	recent     *btree.BTreeG[*record.LocalWrite]
-	journalIDs []journal.ID
+	// recent takes the writes. A checkpoint moves the immutable frozen to the store.
+	recent, frozen *writeSet
 	// unjournaledCount counts the writes that bypassed the journal, and syncedCount those known durable.
 	unjournaledCount, syncedCount atomic.Int64
-	// values caches the current values, absent ones included.
+	// values caches the store, absent keys included.
 	values kv.Cache[string, []byte]
 }
 
-func newLocalState(store kv.Store) *localState {
-	return &localState{
-		store: store, values: kv.Cache[string, []byte]{MaxBytes: 8 << 20},
-		recent: btree.NewG(treeDegree, func(a, b *record.LocalWrite) bool { return bytes.Compare(a.Key, b.Key) < 0 }),
+// writeSet holds the last write of each key. A nil value is a deletion.
+type writeSet struct {
+	values     map[string][]byte
+	keys       *btree.BTreeG[string]
+	journalIDs []journal.ID
+}
+
+func newWriteSet(capacity int) *writeSet {
+	return &writeSet{values: make(map[string][]byte, capacity), keys: btree.NewOrderedG[string](treeDegree)}
+}
+
+func (s *writeSet) set(write *record.LocalWrite) {
+	key, previousCount := string(write.Key), len(s.values)
+	if s.values[key] = write.Value; len(s.values) > previousCount {
+		s.keys.ReplaceOrInsert(key)
 	}
 }
 
-func (l *localState) set(write *record.LocalWrite) {
-	l.recent.ReplaceOrInsert(write)
-	l.values.Set(string(write.Key), write.Value, len(write.Key)+len(write.Value))
+func newLocalState(store kv.Store) *localState {
+	return &localState{store: store, recent: newWriteSet(0), frozen: newWriteSet(0), values: kv.Cache[string, []byte]{MaxBytes: 8 << 20}}
 }
 
 func (l *localState) add(write *record.LocalWrite, journalID journal.ID) {
-	l.set(write)
-	l.journalIDs = append(l.journalIDs, journalID)
+	l.recent.set(write)
+	l.recent.journalIDs = append(l.recent.journalIDs, journalID)
+}
+
+// getUnstored returns the value of key if the store may lack it.
+func (l *localState) getUnstored(key string) (value []byte, exists bool) {
+	if value, exists = l.recent.values[key]; !exists {
+		value, exists = l.frozen.values[key]
+	}
+	return value, exists
+}
+
+// listUnstored returns, in order, the writes in [start, end) that the store may lack.
+func (l *localState) listUnstored(start, end []byte) []*record.LocalWrite {
+	var keys []string
+	for _, writes := range [...]*writeSet{l.recent, l.frozen} {
+		writes.keys.AscendRange(string(start), string(end), func(key string) bool {
+			keys = append(keys, key)
+			return true
+		})
+	}
+	slices.Sort(keys)
+	var writes []*record.LocalWrite
+	for _, key := range slices.Compact(keys) {
+		value, _ := l.getUnstored(key)
+		writes = append(writes, &record.LocalWrite{Key: []byte(key), Value: value})
+	}
+	return writes
 }
 
 func (l *localState) addUnjournaled(writes []*record.LocalWrite) error {
 	var batch kv.Batch
 	for _, write := range writes {
-		l.set(write)
-		addToBatch(&batch, write)
+		l.recent.set(write)
+		addToBatch(&batch, write.Key, write.Value)
 	}
 	defer l.unjournaledCount.Add(1)
 	return l.store.Write(&batch)
@@ -76,11 +111,11 @@ func (l *localState) syncUnjournaled() error {
 	return nil
 }
 
-func addToBatch(batch *kv.Batch, write *record.LocalWrite) {
-	if len(write.Value) == 0 {
-		batch.Delete(write.Key)
+func addToBatch(batch *kv.Batch, key, value []byte) {
+	if len(value) == 0 {
+		batch.Delete(key)
 	} else {
-		batch.Set(write.Key, write.Value)
+		batch.Set(key, value)
 	}
 }
 
@@ -98,11 +133,11 @@ func (r *Replica) replayLocalWrites() error {
 // GetLocal returns the value that PutLocal stored for key, or nil. The caller must not modify it.
 func (v *View) GetLocal(key []byte) ([]byte, error) {
 	local := v.replica.local
-	if value, isCached := local.values.Get(string(key)); isCached {
+	if value, exists := local.getUnstored(string(key)); exists {
 		return value, nil
 	}
-	if write, ok := local.recent.Get(&record.LocalWrite{Key: key}); ok {
-		return write.Value, nil
+	if value, isCached := local.values.Get(string(key)); isCached {
+		return value, nil
 	}
 	value, err := local.store.Get(key)
 	if err == nil {
@@ -120,11 +155,7 @@ func (v *View) ScanLocal(prefix []byte, visit func(key, value []byte) bool) erro
 // ScanLocalRange is ScanLocal for the keys in [start, end).
 func (v *View) ScanLocalRange(start, end []byte, visit func(key, value []byte) bool) error {
 	local := v.replica.local
-	var writes []*record.LocalWrite
-	local.recent.AscendRange(&record.LocalWrite{Key: start}, &record.LocalWrite{Key: end}, func(write *record.LocalWrite) bool {
-		writes = append(writes, write)
-		return true
-	})
+	writes := local.listUnstored(start, end)
 	shouldContinue := true
 	visitWrite := func() {
 		if write := writes[0]; len(write.Value) > 0 {
@@ -151,26 +182,27 @@ func (v *View) ScanLocalRange(start, end []byte, visit func(key, value []byte) b
 
 // checkpointLocalState moves the recent writes to the backing store and retires their records.
 func (r *Replica) checkpointLocalState(ctx context.Context) error {
+	local := r.local
 	r.lockAll()
-	writes, journalIDs := r.local.recent.Clone(), r.local.journalIDs
-	r.local.journalIDs = nil
+	if len(local.frozen.values) == 0 {
+		local.frozen, local.recent = local.recent, local.frozen
+	}
+	writes := local.frozen
+	isEmpty := len(writes.values) == 0
 	r.unlockAll()
-	if writes.Len() == 0 {
+	if isEmpty {
 		return nil
 	}
 	if err := r.Sync(ctx); errors.Is(err, journal.ErrFull) { // Cached files stay readable on a full disk.
-		r.lockAll()
-		defer r.unlockAll()
-		r.local.journalIDs = append(journalIDs, r.local.journalIDs...)
 		return nil
 	} else if err != nil {
 		return err
 	}
 	var batch kv.Batch
-	stored := make([]*record.LocalWrite, 0, writes.Len())
-	writes.Ascend(func(write *record.LocalWrite) bool {
-		stored = append(stored, write)
-		addToBatch(&batch, write)
+	writes.keys.Ascend(func(key string) bool {
+		value := writes.values[key]
+		addToBatch(&batch, []byte(key), value)
+		local.values.Set(key, value, len(key)+len(value)) // No reader fills a key of writes from the store.
 		return true
 	})
 	if err := r.config.State.Write(&batch); err != nil {
@@ -179,20 +211,13 @@ func (r *Replica) checkpointLocalState(ctx context.Context) error {
 	if err := r.config.State.Sync(); err != nil {
 		return fmt.Errorf("sync local state: %w", err)
 	}
-	r.config.Journal.Retire(journalIDs...)
-	for page := range slices.Chunk(stored, checkpointPageSize) {
-		r.lockAll()
-		r.local.removeStored(page)
-		r.unlockAll()
+	// Oldest first, so that a crash replays no write without the later ones.
+	for page := range slices.Chunk(writes.journalIDs, retirementPageSize) {
+		r.config.Journal.Retire(page...)
 	}
+	empty := newWriteSet(len(writes.values))
+	r.lockAll()
+	defer r.unlockAll()
+	local.frozen = empty
 	return nil
-}
-
-// removeStored removes writes, which the store now holds, from recent unless they are superseded.
-func (l *localState) removeStored(writes []*record.LocalWrite) {
-	for _, write := range writes {
-		if current, _ := l.recent.Get(write); current == write {
-			l.recent.Delete(write)
-		}
-	}
 }

@@ -102,7 +102,7 @@ func (r *Replica) rebuildOverlay() error {
 	r.overlay = newDirectoryOverlay()
 	occupiedIDs := map[uint64]bool{}
 	var err error
-	r.pending.byID.Ascend(func(change pendingChange) bool {
+	r.pending.visitAll(func(change pendingChange) bool {
 		if change.GetDirectoryOperation() != nil {
 			err = r.overlayOperation(change.Change)
 		}
@@ -114,13 +114,13 @@ func (r *Replica) rebuildOverlay() error {
 	for _, id := range slices.Sorted(maps.Keys(r.overlay.byID)) {
 		r.overlay.set(id, r.overlay.byID[id])
 	}
-	r.pending.queues.tree.Ascend(func(item keyed[[]*record.Change]) bool {
+	r.pending.queues.visitAll(func(item keyed[[]*record.Change]) bool {
 		if namespace.IsLive(item.value[len(item.value)-1].GetFile().Version) {
 			occupiedIDs[item.key.DirectoryID] = true
 		}
 		return true
 	})
-	r.overlay.byName.tree.Ascend(func(item keyed[*record.Directory]) bool {
+	r.overlay.byName.visitAll(func(item keyed[*record.Directory]) bool {
 		occupiedIDs[item.key.DirectoryID] = true
 		return true
 	})

@@ -19,7 +19,7 @@ type pendingChange struct {
 	journalID journal.ID
 }
 
-// keyed is an element of a tree that is ordered by directory and folded name.
+// keyed is an element of a keyTree.
 type keyed[T any] struct {
 	key   namespace.Key
 	value T
@@ -27,34 +27,40 @@ type keyed[T any] struct {
 
 // keyTree is a map from namespace.Key that can list one directory in order.
 type keyTree[T any] struct {
-	tree *btree.BTreeG[keyed[T]]
-	// values repeats tree for point lookups, which a backlog would otherwise slow down.
+	keys   *btree.BTreeG[namespace.Key]
 	values map[namespace.Key]T
 }
 
 func newKeyTree[T any]() keyTree[T] {
-	return keyTree[T]{btree.NewG(treeDegree, func(a, b keyed[T]) bool {
-		return a.key.DirectoryID < b.key.DirectoryID || a.key.DirectoryID == b.key.DirectoryID && a.key.Name < b.key.Name
+	return keyTree[T]{btree.NewG(treeDegree, func(a, b namespace.Key) bool {
+		return a.DirectoryID < b.DirectoryID || a.DirectoryID == b.DirectoryID && a.Name < b.Name
 	}), map[namespace.Key]T{}}
 }
 
 func (t keyTree[T]) get(key namespace.Key) T { return t.values[key] }
 
 func (t keyTree[T]) set(key namespace.Key, value T) {
-	t.tree.ReplaceOrInsert(keyed[T]{key, value})
-	t.values[key] = value
+	previousCount := len(t.values)
+	if t.values[key] = value; len(t.values) > previousCount {
+		t.keys.ReplaceOrInsert(key)
+	}
 }
 
 func (t keyTree[T]) delete(key namespace.Key) {
-	t.tree.Delete(keyed[T]{key: key})
+	t.keys.Delete(key)
 	delete(t.values, key)
 }
 
 // visitDirectory calls visit for the keys of directoryID after afterName until it returns false.
 func (t keyTree[T]) visitDirectory(directoryID uint64, afterName string, visit func(namespace.Key, T) bool) {
-	t.tree.AscendGreaterOrEqual(keyed[T]{key: namespace.Key{DirectoryID: directoryID, Name: afterName}}, func(item keyed[T]) bool {
-		return item.key.DirectoryID == directoryID && (item.key.Name == afterName || visit(item.key, item.value))
+	t.keys.AscendGreaterOrEqual(namespace.Key{DirectoryID: directoryID, Name: afterName}, func(key namespace.Key) bool {
+		return key.DirectoryID == directoryID && (key.Name == afterName || visit(key, t.values[key]))
 	})
+}
+
+// visitAll calls visit for the elements in order until it returns false.
+func (t keyTree[T]) visitAll(visit func(keyed[T]) bool) {
+	t.keys.Ascend(func(key namespace.Key) bool { return visit(keyed[T]{key, t.values[key]}) })
 }
 
 func (t keyTree[T]) hasDirectory(directoryID uint64) bool {
@@ -68,7 +74,8 @@ func (t keyTree[T]) hasDirectory(directoryID uint64) bool {
 
 // pendingChanges indexes the unstored changes. Every slice is in ID order.
 type pendingChanges struct {
-	byID *btree.BTreeG[pendingChange]
+	byID map[uint64]pendingChange
+	ids  *btree.BTreeG[uint64]
 	// queues holds the changes of each file name.
 	queues keyTree[[]*record.Change]
 	// operations holds the operations on each directory ID.
@@ -81,7 +88,8 @@ type pendingChanges struct {
 
 func newPendingChanges() *pendingChanges {
 	return &pendingChanges{
-		byID:             btree.NewG(treeDegree, func(a, b pendingChange) bool { return a.Id < b.Id }),
+		byID:             map[uint64]pendingChange{},
+		ids:              btree.NewOrderedG[uint64](treeDegree),
 		queues:           newKeyTree[[]*record.Change](),
 		operations:       map[uint64][]*record.Change{},
 		lastOperationIDs: newKeyTree[uint64](),
@@ -94,11 +102,18 @@ func GetKey(file *record.FileChange) namespace.Key {
 }
 
 func (p *pendingChanges) get(id uint64) (pendingChange, bool) {
-	return p.byID.Get(pendingChange{Change: &record.Change{Id: id}})
+	change, isPending := p.byID[id]
+	return change, isPending
+}
+
+// visitAll calls visit for the changes, oldest first, until it returns false.
+func (p *pendingChanges) visitAll(visit func(pendingChange) bool) {
+	p.ids.Ascend(func(id uint64) bool { return visit(p.byID[id]) })
 }
 
 func (p *pendingChanges) add(change pendingChange) {
-	p.byID.ReplaceOrInsert(change)
+	p.byID[change.Id] = change
+	p.ids.ReplaceOrInsert(change.Id)
 	if file := change.GetFile(); file != nil {
 		key := GetKey(file)
 		p.queues.set(key, insertChange(p.queues.get(key), change.Change))
@@ -110,7 +125,8 @@ func (p *pendingChanges) add(change pendingChange) {
 }
 
 func (p *pendingChanges) remove(change pendingChange) {
-	p.byID.Delete(change)
+	delete(p.byID, change.Id)
+	p.ids.Delete(change.Id)
 	if file := change.GetFile(); file != nil {
 		key := GetKey(file)
 		if queue := deleteChange(p.queues.get(key), change.Id); len(queue) > 0 {

@@ -26,7 +26,7 @@ func (r *Replica) SetObserver(observer Observer) {
 	r.lockAll()
 	defer r.unlockAll()
 	r.observer, r.firstNewChangeID = observer, r.nextChangeID
-	r.pending.byID.Ascend(func(change pendingChange) bool {
+	r.pending.visitAll(func(change pendingChange) bool {
 		observer.OnChangeAdded(change.Change)
 		return true
 	})
@@ -219,7 +219,7 @@ func (v *View) FindCompetingCopies(key namespace.Key, version *record.Version) (
 // CancelRenameSource keeps a file under its old name when the change destinationID, which renamed
 // it, cannot be stored. A name that has been saved again since has the file in its history.
 func (r *Reconciliation) CancelRenameSource(destinationID uint64) {
-	r.replica.pending.queues.tree.Ascend(func(item keyed[[]*record.Change]) bool {
+	r.replica.pending.queues.visitAll(func(item keyed[[]*record.Change]) bool {
 		last := item.value[len(item.value)-1]
 		if last.GetFile().IsRenameSource && slices.Contains(last.PrerequisiteIds, destinationID) {
 			r.Retire(last)

@@ -202,11 +202,12 @@ func (r *Replica) Statistics() Statistics {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	statistics := Statistics{
-		PendingCount:    int64(r.pending.byID.Len()),
+		PendingCount:    int64(len(r.pending.byID)),
 		PendingBytes:    r.pending.localBytes,
 		DrainedSequence: r.config.Index.Position(),
 	}
-	if oldest, ok := r.pending.byID.Min(); ok {
+	if id, ok := r.pending.ids.Min(); ok {
+		oldest := r.pending.byID[id]
 		statistics.OldestPendingAge = max(0, r.config.Runtime.Now().Sub(time.Unix(0, oldest.AcceptTime)))
 		statistics.DrainedSequence = min(statistics.DrainedSequence, oldest.AcceptSequence)
 	}

@@ -11,7 +11,7 @@ import (
 func (r *Replica) ListPendingKeys() (keys []namespace.Key) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	r.pending.queues.tree.Ascend(func(item keyed[[]*record.Change]) bool {
+	r.pending.queues.visitAll(func(item keyed[[]*record.Change]) bool {
 		keys = append(keys, item.key)
 		return true
 	})

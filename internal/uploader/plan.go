@@ -32,7 +32,8 @@ func (u *upload) plan(r *replica.Reconciliation) (step, error) {
 	if u.task.changeID != 0 {
 		return u.planFeedRecord(r)
 	}
-	queue := getFirstLineage(r.GetQueue(u.task.key))
+	pending := r.GetQueue(u.task.key)
+	queue := getFirstLineage(pending)
 	if len(queue) == 0 {
 		return nil, nil
 	}
@@ -41,7 +42,9 @@ func (u *upload) plan(r *replica.Reconciliation) (step, error) {
 		return nil, err
 	}
 	if isVoid(r, queue, entry) {
-		r.Retire(queue...)
+		if r.Retire(queue...); len(queue) == len(pending) {
+			return nil, nil
+		}
 		return replan, nil
 	}
 	if isPresent, err := u.awaitDirectory(r, u.task.key.DirectoryID); !isPresent {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/google/btree"
@@ -77,19 +76,24 @@ type timer struct {
 	job      job
 }
 
+// taskPlanner makes the first plan of a task without blocking. It returns the rest of the task, or nil.
+type taskPlanner func(context.Context, *task) (run func())
+
 // scheduler decides which targets have a task. Recent changes run in lanes of their own, so that a
 // backlog never delays a new save. It implements replica.Observer.
 type scheduler struct {
-	runtime       platform.Runtime
-	runTask       func(context.Context, *task)
-	group         *platform.Group
-	timersChanged *platform.Signal
+	runtime                     platform.Runtime
+	planTask                    taskPlanner
+	group                       *platform.Group
+	timersChanged, tasksStarted *platform.Signal
 
-	mu                                                             sync.Mutex
+	mu                                                             platform.Mutex
 	ctx                                                            context.Context
 	tasks                                                          map[target]*task
 	recentSmall, recentLarge, backlogSmall, backlogLarge, feedOnly lane
 	recentTaskCounts                                               map[uint64]int
+	// unplanned holds the started tasks that await their first plan.
+	unplanned []*task
 	// temporaryUseTimes holds when each directory last got a temporary name.
 	temporaryUseTimes map[uint64]time.Time
 	// dependents holds the jobs that wait for each change.
@@ -98,11 +102,11 @@ type scheduler struct {
 	timerCount uint64
 }
 
-func newScheduler(runtime platform.Runtime, runTask func(context.Context, *task)) *scheduler {
+func newScheduler(runtime platform.Runtime, planTask taskPlanner) *scheduler {
 	return &scheduler{
-		runtime: runtime, runTask: runTask, group: platform.NewGroup(runtime), timersChanged: platform.NewSignal(runtime),
+		runtime: runtime, planTask: planTask, group: platform.NewGroup(runtime), timersChanged: platform.NewSignal(runtime),
 		tasks: map[target]*task{}, recentTaskCounts: map[uint64]int{}, dependents: map[uint64][]job{},
-		temporaryUseTimes: map[uint64]time.Time{},
+		tasksStarted: platform.NewSignal(runtime), temporaryUseTimes: map[uint64]time.Time{},
 		// The small backlog lane covers the bandwidth-delay product of 500 Mbit/s at 500 ms.
 		recentSmall:  lane{freeBytes: 16 << 20},
 		recentLarge:  lane{freeBytes: 8 * smallFileBytes},
@@ -121,11 +125,38 @@ func (s *scheduler) run(ctx context.Context, start func()) {
 	s.ctx = ctx
 	s.mu.Unlock()
 	start()
+	s.group.Go(func() error { return s.planTasks(ctx) })
 	for ctx.Err() == nil {
 		changed := s.timersChanged.Next()
 		platform.WaitTimeout(ctx, s.runtime, changed, s.fireTimers())
 	}
 	_ = s.group.Wait()
+}
+
+// planTasks makes every first plan. Most end their task, which then has cost no goroutine.
+func (s *scheduler) planTasks(ctx context.Context) error {
+	var tasks []*task
+	takeTasks := func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		tasks, s.unplanned = s.unplanned, nil
+		return len(tasks) > 0
+	}
+	for ctx.Err() == nil && s.tasksStarted.WaitUntil(ctx, takeTasks) == nil {
+		for _, task := range tasks {
+			run := s.planTask(ctx, task)
+			if run == nil {
+				s.finish(task)
+				continue
+			}
+			s.group.Go(func() error {
+				run()
+				s.finish(task)
+				return nil
+			})
+		}
+	}
+	return nil
 }
 
 // fireTimers schedules the jobs that are due and returns the time until the next one.
@@ -298,12 +329,8 @@ func (s *scheduler) startQueued(lane *lane) {
 
 func (s *scheduler) start(task *task) {
 	task.lane.freeBytes -= task.getCostBytes()
-	ctx := s.ctx
-	s.group.Go(func() error {
-		s.runTask(ctx, task)
-		s.finish(task)
-		return nil
-	})
+	s.unplanned = append(s.unplanned, task)
+	s.tasksStarted.Broadcast()
 }
 
 func (s *scheduler) finish(task *task) {

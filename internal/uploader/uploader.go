@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -49,6 +50,8 @@ type Uploader struct {
 	scheduler *scheduler
 	flights   flights
 	isRunning atomic.Bool
+	// payloads recycles the *[]byte of entryBuilder.
+	payloads sync.Pool
 	// started is set with isRunning.
 	started platform.Event
 
@@ -69,7 +72,8 @@ const permanentErrorDelay = 30 * time.Second
 func New(config Config) *Uploader {
 	config.MinCopiedBytes = cmp.Or(config.MinCopiedBytes, 4<<10)
 	u := &Uploader{config: config, flights: flights{chains: map[uint64][]feed.EntryPut{}}}
-	u.scheduler, u.started = newScheduler(config.Runtime, u.runTask), config.Runtime.NewEvent()
+	u.payloads.New = func() any { return new([]byte) }
+	u.scheduler, u.started = newScheduler(config.Runtime, u.planTask), config.Runtime.NewEvent()
 	return u
 }
 
@@ -112,25 +116,54 @@ func (u *Uploader) Statistics() Statistics {
 	return Statistics{PutCount: u.putCount.Load(), ConflictCount: u.conflictCount.Load(), ErrorCount: u.errorCount.Load()}
 }
 
-// runTask plans and executes steps until the task's target has nothing to do now.
-func (u *Uploader) runTask(ctx context.Context, task *task) {
+// plannedStep is the result of a plan, and the context that it is valid in.
+type plannedStep struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	run    step
+	err    error
+}
+
+// planTask is the scheduler's taskPlanner.
+func (u *Uploader) planTask(ctx context.Context, task *task) (run func()) {
 	upload := &upload{Uploader: u, task: task, runContext: ctx}
+	first := upload.planStep()
+	if first == nil {
+		return nil
+	}
+	return func() { upload.runSteps(first) }
+}
+
+// planStep returns nil if the task's target has nothing to do now.
+func (u *upload) planStep() *plannedStep {
+	if u.runContext.Err() != nil {
+		return nil
+	}
+	next := &plannedStep{}
+	next.ctx, next.cancel = u.scheduler.newStepContext(u.runContext, u.task)
+	next.err = u.config.Replica.Reconcile(func(reconciliation *replica.Reconciliation) (err error) {
+		next.run, err = u.plan(reconciliation)
+		return err
+	})
+	if next.err == nil && next.run == nil {
+		next.cancel()
+		return nil
+	}
+	return next
+}
+
+// runSteps executes next and the steps of the following plans.
+func (u *upload) runSteps(next *plannedStep) {
+	ctx, task := u.runContext, u.task
 	backoff := platform.Backoff{Minimum: 20 * time.Millisecond, Maximum: 2 * time.Second}
-	for ctx.Err() == nil {
-		stepContext, cancel := u.scheduler.newStepContext(ctx, task)
-		var next step
-		err := u.config.Replica.Reconcile(func(reconciliation *replica.Reconciliation) (err error) {
-			next, err = upload.plan(reconciliation)
-			return err
-		})
-		if err == nil && next != nil {
-			err = next(stepContext)
+	for ; next != nil; next = u.planStep() {
+		err := next.err
+		if err == nil {
+			err = next.run(next.ctx)
 		}
-		wasCanceled := stepContext.Err() != nil
-		cancel()
+		wasCanceled := next.ctx.Err() != nil
+		next.cancel()
 		switch {
-		case err == nil && next == nil:
-			return
 		case err == nil || wasCanceled:
 			backoff.Reset()
 		case errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, objectstore.ErrAccessDenied) || errors.Is(err, record.ErrCorrupt):
