@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"sitefs/internal/admin/api"
+	"sitefs/internal/platform"
+)
+
+const (
+	minPollInterval = 20 * time.Millisecond
+	maxPollInterval = 500 * time.Millisecond
+)
+
+// pollGateway calls endpoint until isDone accepts a response, and returns the last response. The
+// error matches errProblems if timeout, unless it is 0, passes first.
+func pollGateway[Response any](command *cobra.Command, endpoint api.Endpoint[api.Empty, Response], timeout time.Duration, isDone func(Response) (bool, error)) (response Response, err error) {
+	client, err := newAdminClient(command)
+	if err != nil {
+		return response, err
+	}
+	ctx := command.Context()
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
+		startTime := time.Now()
+		if response, err = endpoint.Call(command.Context(), client, api.Empty{}); err != nil {
+			return response, err
+		}
+		if hasEnded, err := isDone(response); hasEnded || err != nil {
+			return response, err
+		}
+		// A slow query, such as the walk of a large pin, is repeated less often.
+		if platform.Sleep(ctx, platform.System{}, max(interval, 4*time.Since(startTime))) != nil {
+			return response, fmt.Errorf("%w: not finished after %s", errProblems, timeout)
+		}
+	}
+}
+
+func getMessageType(isDone bool) string {
+	if isDone {
+		return api.MessageSummary
+	}
+	return api.MessageProgress
+}
