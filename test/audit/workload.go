@@ -79,6 +79,9 @@ func newWorkload(cluster *clusterDescription, options workloadOptions) *workload
 			}
 			if fileIndex == filesPerProject-1 { // One file of each project is large enough for several chunks.
 				next.size = 32 * options.meanSize
+				if projectIndex%8 == 2 { // At the default mean size, each save of these has more than a pack of new bytes.
+					next.size *= 5
+				}
 			}
 			next.file = path.Join(added.directory, name)
 			added.documents = append(added.documents, next)
