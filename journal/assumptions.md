@@ -11,6 +11,9 @@ excerpts of MS-SMB2. "Read" means that only our code was read, against well-know
 | The S3 client's limiters limit a site | Files up to 1 MiB and all pushes use the sequencer's connections, which had no limit | Both share one limiter per direction. On loopback with `upload_limit = "8 Mbit/s"`, 50 files of 200 kB took 10.6 s, none by a direct put (one run) |
 | A response that is silent for 3 s has stalled | `CompleteMultipartUpload` sends its header at once and may take minutes, with whitespace at an unstated interval | That request may be silent for 5 minutes. Only `export` to a bucket uses it |
 | Keys are short | `store.prefix` was unbounded, and S3 allows 1,024 bytes | At most 512 bytes |
+| 403 at start-up is final | Credentials expire, and a running gateway treats 403 as an outage. A restarted one exited, so the office lost its cache and unstored saves until someone repaired the credentials | A gateway that has a state directory serves it and retries |
+| A wrong clock only misnames conflict copies | S3 refuses a signature over 15 minutes off with 403 `RequestTimeTooSkewed`. The SDK learns the offset from that response (`aws/retry/middleware.go`), but with its retries off the first request failed as "access denied", at every start | That code is retried. A test's server is a day ahead |
+| Every 400 may be temporary | `InvalidBucketName` made `init` wait 20 s | It is final |
 | Writing the index can return "disk full" | Pebble calls `Fatalf` when a commit fails; the simulated full disk does not cover the index | None: the cache leaves 256 MiB free. The manual now says that the gateway can exit if another program takes that |
 
 Limiting whole messages was rejected for the reason in [s3-client.md](s3-client.md). Throttling the control connection was
@@ -31,6 +34,11 @@ rejected without a trial: a heartbeat would queue behind 16 KiB of every transfe
 | Paging | Ends on `IsTruncated`, not on a short page. A key's versions are joined across pages, and the version that the marker names is not deleted before the next page | Read |
 | Version order | The server's order is kept within versions and within delete markers; times only interleave the two | Read |
 | Listed keys | Requested URL-encoded | `a b+c%20.txt` on MinIO |
+| Checksums and SSE-KMS over TLS | Over TLS the SDK sends the CRC-32 as a trailer, which plain HTTP tests never exercise | Saves, a 30 MB file, `verify`, `export` to a bucket and `gc` on MinIO with TLS and `aws:kms` |
+| Permissions for `If-Match` | It needs `s3:GetObject` as well as `s3:PutObject`. Both policies grant both | S3 user guide, "conditional writes" |
+| Deterministic protobuf | Rows in the digest use it, and it is not promised across library versions. The messages have no maps. The release fixture's `verify` compares such rows, so an upgrade that changes them fails a test | Read; `TestDisksOfAReleaseOpenWhole` |
+| lumberjack | `MaxBackups` 0 keeps every file. The 10 MiB minimum keeps it positive | Read |
+| zstd and S2 decoders | Unbounded by default. Each has a size limit | Read |
 | Pebble `Sync` | An empty `LogData` record is a real log write, so it syncs earlier unsynced commits | Pebble |
 | Pebble `Close` | Must not overlap other calls. The stores close after the site's tasks have returned | Pebble; read |
 | NEGOTIATE, VALIDATE_NEGOTIATE_INFO | Dialect choice, status codes, and disconnects for 3.1.1, a short buffer or a changed value | MS-SMB2 3.3.5.4, 3.3.5.15.12 |
@@ -55,6 +63,11 @@ compares the dialect that the list selects, which detects every downgrade.
 | Simulation: the backup of an interrupted save | Excused even if the rename to the backup name was refused. Now only if it may have happened. It is a real limit, which the manual states |
 | Simulation: an in-place save judged at its end; the loaded directory followed by ID | Sound: the 30 s rule applies at the acknowledgement, and to the name that was loaded |
 | Simulation: retry when the feed moved, a read begun on a full disk not counting as cached, collected tombstones, a nameless damage report after a failed sync | Sound: the check of every acknowledged save still applies |
+| Simulation: a read whose sync failed counts as known | Sound. As with a lost reply, the gateway cannot know whether the client has the bytes. An editor whose load failed does not save, so only a later blind save is excused |
+| Simulation: the arrival window ends between two renames | Sound: the second rename is the one judged. But every use of the window counted from the content's creation, so an edit made in a long partition was unprotected on arrival. It now counts from the first put |
+| Simulation: a save after a lost disk is not an observation | Too weak: it dropped P4 for every such save. Now only if the new disk did not show the parent |
+| Load: streamed comparison, and workers beside the gateways | As strict. Every byte and the length are compared, and the acknowledgement's time can only be early |
+| Scenarios: the sequencer cannot read packs | No check is weaker, but the scripts run without the default pack push. Its own tests, the simulation and the audit have it |
 
 The tightened simulation failed 1 of 20,000 seeds, as did the earlier one on that seed. It was a real fault: when a
 colleague's save renamed a file aside between a client's open and its first read, the base was recorded only for the

@@ -21,7 +21,10 @@ written from the design and the manual alone; its author read the implementation
 | Consistency | Bases survive crashes | Yes, through stale editors across kills and power losses |
 | Operations | A gateway with an empty or old disk catches up before it answers | Yes |
 | Garbage collection | It runs beside the gateways and deletes nothing current | Versions and tombstones. Packs must be 48 hours old |
-| Consistency | FLUSH, write-through, cut-off saves, handles held open, equal bytes, attribute and ACL races, lock files, mkdir and rmdir races, competing directory renames, *possibly overwritten* reports | No: scenarios and simulation only |
+| P1 | A save that FLUSH acknowledged survives although its handle was never closed | Yes |
+| Consistency | A read-only handle reads one version while others arrive | Yes |
+| Consistency | After a lost disk, an editor that loaded before it still gets a copy | Yes |
+| Consistency | Write-through, cut-off saves, writable handles held open, equal bytes, attribute and ACL races, lock files, mkdir and rmdir races, competing directory renames, *possibly overwritten* reports | No: scenarios and simulation only |
 | SMB, access control | Leases, notifications, locks, share modes, ACLs, Kerberos, protocol limits | No: interoperability tests only |
 | Operations, migration, export | Restore, pins, alerts, import, export, upgrades | No: their own tests only |
 
@@ -58,7 +61,7 @@ A margin beyond the recorded position would have kept the early start, but no ma
 
 *A save took 8 s.* The checker was wrong. The save began 0.6 s after a partition healed and waited for the full journal to drain, which is
 the documented back-pressure. The rule now counts a save only if the outage still lasted after 6 s; it is unchanged for reads.
-Nobody but its author has reviewed that change.
+The second review, below, narrowed that excuse.
 
 **Run 2**, still before the fix, had 6 violations, all that same fault, at both restored sites.
 
@@ -104,3 +107,22 @@ The machines' traffic goes through tunnels, and a cached read took 15 ms at the 
 | Save to open, cold | 293 | 581 | 707 |
 | Floor | 100 | 230 | 268 |
 | Acknowledgement | 40 | 123 | 453 |
+
+## Second review of the checker
+
+A second reader compared the checker with the promises before reading the product. Run 3's history then served as a
+test of each stricter rule: only the lost-disk rule reported anything new, namely the 7 known replacements.
+
+| Weakness | Now |
+|---|---|
+| 447422b excused a slow save at any site, for any time, if it began in an outage's last 6 s. Its reason, a draining journal, applied to one site | Only the filled site, for at most 30 s. Run 3 had no other such save, so the excuse had hidden nothing |
+| A version replaced without a copy was excused after a lost disk | A violation. An extra copy is permitted only if the editor's own gateway lost its disk between load and save |
+| One slow or interrupted save excused a missing file for the rest of the run, even a save that a full journal had refused | Only until that save or its retry has to be visible |
+| A file that clients delete was never required to exist, nor to stay readable in an outage | It must exist unless a delete ended after its save began, and stays readable until the site has shown it absent |
+| The 30 s limit applied only to a version's own edits, so a site could show the loser of a collision for ever | It applies to every later version in the order that the sites showed |
+| The directory rename had no time limit | 30 s from the first other site that showed it |
+| `DISK_FULL` was accepted for deletes, which have reserved room | Saves only |
+| No FLUSH, no handle held open, and no save with more than one pack of new bytes | A seventh of the files are saved by FLUSH, 1% of reads pause for 1 s, and seven files have 10 MiB |
+
+Still weak: a create has no parent, so any copy of a file that was deleted and created again counts as a collision. Without a read at
+another site, a save counts as stored only 30 s after its acknowledgement, which makes the limit 60 s for it.

@@ -57,8 +57,7 @@ user would meet in a week; the rest need two or three coincidences, and only vol
 - It counted a client as ignorant of a read whose reply a crash had lost, or whose sync had failed.
 - It ignored that the arrival window can end between the two renames of a save.
 
-`assumptions.md` has an independent review of these changes, except the failed sync, the arrival window and the
-parent of a save after a lost disk, which came later.
+`assumptions.md` has an independent review of these changes.
 
 ## What it missed
 
