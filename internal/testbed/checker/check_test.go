@@ -40,6 +40,13 @@ func withDuration(operation Operation, duration time.Duration) Operation {
 	return operation
 }
 
+// newReset returns a read at site b that fails at 10 s on a connection that was last answered at answerSeconds.
+func newReset(answerSeconds float64) Operation {
+	read := withOutcome(newRead("b", 10, 0), OutcomeDisconnected)
+	read.LastResponse = getTime(answerSeconds)
+	return read
+}
+
 func newFault(node, action string, startSeconds, endSeconds float64) []Fault {
 	return []Fault{{Node: node, Action: action, Start: getTime(startSeconds), End: getTime(endSeconds)}}
 }
@@ -76,6 +83,7 @@ func TestCheck(t *testing.T) {
 	collision := []Operation{edit, newSave("b", 2, 3, 1)}
 	interrupted := withOutcome(edit, OutcomeDisconnected)
 	crash := newFault("a", "kill", 2, 3)
+	powerLoss := newFault("b", ActionPowerLoss, 2, 3)
 	only := func(version uint64) finalVersions { return finalVersions{documentPath: version} }
 	bothKept := finalVersions{documentPath: 3, copyOfA: 2}
 	for _, test := range []struct {
@@ -128,6 +136,14 @@ func TestCheck(t *testing.T) {
 		{"uncached read waits out the outage", []Operation{withDuration(newRead("c", 2, 1), 20*time.Second)}, newFault("c", "partition", 1, 21), only(1), []Rule{RuleSlowFailure}},
 		{"save refused in an outage", []Operation{withOutcome(edit, OutcomeRefused)}, newFault("a", "partition", 1, 9), only(1), []Rule{RuleSaveRefused}},
 		{"connection drops in an outage", []Operation{interrupted}, newFault("a", "partition", 1, 9), only(1), []Rule{RuleUnavailable}},
+
+		{"idle session is reset after a power loss", []Operation{newReset(1)}, powerLoss, only(1), nil},
+		{"idle session hangs after a power loss", []Operation{withDuration(newReset(1), 7*time.Second)}, powerLoss, only(1), []Rule{RuleUnavailable}},
+		{"new session is reset after a power loss", []Operation{newReset(4)}, powerLoss, only(1), []Rule{RuleUnavailable}},
+		{"connection is refused after a power loss", []Operation{withOutcome(newRead("b", 10, 0), OutcomeDisconnected)}, powerLoss, only(1), []Rule{RuleUnavailable}},
+		{"idle session is reset before a power loss", []Operation{newReset(1)}, newFault("b", ActionPowerLoss, 20, 21), only(1), []Rule{RuleUnavailable}},
+		{"idle session is reset after another site's power loss", []Operation{newReset(1)}, newFault("a", ActionPowerLoss, 2, 3), only(1), []Rule{RuleUnavailable}},
+		{"idle session is reset after a kill", []Operation{newReset(1)}, newFault("b", "kill", 2, 3), only(1), []Rule{RuleUnavailable}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			assertRules(t, newHistory(test.operations, test.faults, test.final), test.expected...)

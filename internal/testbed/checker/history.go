@@ -61,7 +61,12 @@ type Operation struct {
 	Parent uint64             `json:"parent,omitempty"`
 	Style  workload.SaveStyle `json:"style,omitempty"`
 	Error  string             `json:"error,omitempty"`
+	// LastResponse is when the connection of a disconnected operation last received a byte.
+	LastResponse time.Time `json:"last_response,omitzero"`
 }
+
+// ActionPowerLoss is the Action of a fault that does not close the node's connections.
+const ActionPowerLoss = "power-loss"
 
 // WholeStore is the Node of a fault that makes the store unreachable for every site.
 const WholeStore = "store"

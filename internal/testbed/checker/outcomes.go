@@ -22,14 +22,22 @@ func (c *checker) checkOutcomes(file *fileHistory) {
 		}
 		switch {
 		case operation.Outcome == OutcomeDisconnected:
-			if c.history.HasFaultLog && !c.timeline.isGatewayStopped(operation) {
-				c.addViolation(RuleUnavailable, file.path, "%s", operation)
-			}
+			c.checkDisconnection(file, operation)
 		case operation.Kind == KindRead:
 			c.checkRead(file, operation, firstUses.isBefore(operation))
 		case operation.Outcome != OutcomeOK && operation.Outcome != OutcomeDiskFull:
 			c.addViolation(RuleSaveRefused, file.path, "%s", operation)
 		}
+	}
+}
+
+func (c *checker) checkDisconnection(file *fileHistory, operation *Operation) {
+	switch {
+	case !c.history.HasFaultLog || c.timeline.isGatewayStopped(operation):
+	case c.timeline.isResetByPowerLoss(operation):
+		c.result.Coverage["idle sessions reset by a power loss"]++
+	default:
+		c.addViolation(RuleUnavailable, file.path, "%s", operation)
 	}
 }
 

@@ -109,11 +109,12 @@ func (r *recorder) addNodeFailure(err error) {
 // finishOperation sets the operation's outcome from err and appends it to the history.
 func (r *recorder) finishOperation(operation Operation, siteIndex int, err error) Operation {
 	operation.Site = r.description.Sites[siteIndex].Name
+	var connectionError *smbclient.ConnectionError
 	switch {
 	case err == nil:
 		operation.Outcome = OutcomeOK
-	case smbclient.IsConnectionError(err):
-		operation.Outcome = OutcomeDisconnected
+	case errors.As(err, &connectionError):
+		operation.Outcome, operation.LastResponse = OutcomeDisconnected, connectionError.LastResponseTime
 	case smbclient.IsNotFound(err):
 		operation.Outcome = OutcomeNotFound
 	case errors.Is(err, workload.ErrWrongContent):

@@ -66,6 +66,17 @@ func (t timeline) isGatewayStopped(operation *Operation) bool {
 	})
 }
 
+// isResetByPowerLoss reports whether the operation failed promptly on a connection that had received
+// nothing since its gateway returned from a power loss. Such a session can only be reset, and only once.
+func (t timeline) isResetByPowerLoss(operation *Operation) bool {
+	if operation.LastResponse.IsZero() || operation.End.Sub(operation.Start) > readFailureTimeout {
+		return false
+	}
+	return slices.ContainsFunc(t[operation.Site], func(fault Fault) bool {
+		return fault.Node == operation.Site && fault.Action == ActionPowerLoss && operation.LastResponse.Before(fault.End) && fault.End.Before(operation.Start)
+	})
+}
+
 func overlaps(fault Fault, operation *Operation) bool {
 	return !fault.Start.After(operation.End) && !fault.End.Before(operation.Start)
 }

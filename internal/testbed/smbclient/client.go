@@ -60,15 +60,15 @@ func New(endpoint Endpoint) *Client {
 func (c *Client) Run(ctx context.Context, timeout time.Duration, operation func(*smb2.Share) error) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	share, err := c.connect(ctx)
+	share, connection, err := c.connect(ctx)
 	if err != nil {
-		return &ConnectionError{err}
+		return &ConnectionError{Cause: err}
 	}
 	err = operation(share.WithContext(ctx))
 	var transportError *smb2.TransportError
 	if err != nil && (errors.As(err, &transportError) || errors.Is(err, net.ErrClosed) || ctx.Err() != nil) {
 		c.disconnect(share)
-		return &ConnectionError{err}
+		return &ConnectionError{Cause: err, LastResponseTime: time.Unix(0, connection.lastReadTime.Load())}
 	}
 	return err
 }
@@ -91,16 +91,16 @@ func (c *Client) disconnect(share *smb2.Share) {
 	}
 }
 
-func (c *Client) connect(ctx context.Context) (*smb2.Share, error) {
+func (c *Client) connect(ctx context.Context) (*smb2.Share, *monitoredConnection, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.share != nil && !c.connection.hasFailed.Load() {
-		return c.share, nil
+		return c.share, c.connection, nil
 	}
 	c.share = nil
 	socket, err := (&net.Dialer{LocalAddr: c.getSourceAddress()}).DialContext(ctx, "tcp", c.endpoint.Address)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	connection := &monitoredConnection{Conn: socket}
 	dialer := smb2.Dialer{
@@ -115,10 +115,10 @@ func (c *Client) connect(ctx context.Context) (*smb2.Share, error) {
 	}
 	if err != nil {
 		connection.Close()
-		return nil, fmt.Errorf("mount share %q at %s: %w", c.endpoint.Share, c.endpoint.Address, err)
+		return nil, nil, fmt.Errorf("mount share %q at %s: %w", c.endpoint.Share, c.endpoint.Address, err)
 	}
 	c.connection = connection
-	return c.share, nil
+	return c.share, connection, nil
 }
 
 // getSourceAddress gives each client of a loopback server its own address in
@@ -135,11 +135,15 @@ func (c *Client) getSourceAddress() net.Addr {
 // monitoredConnection notices a server that closed an idle session, so that the next operation reconnects.
 type monitoredConnection struct {
 	net.Conn
-	hasFailed atomic.Bool
+	hasFailed    atomic.Bool
+	lastReadTime atomic.Int64 // Unix nanoseconds.
 }
 
 func (m *monitoredConnection) Read(buffer []byte) (int, error) {
 	byteCount, err := m.Conn.Read(buffer)
+	if byteCount > 0 {
+		m.lastReadTime.Store(time.Now().UnixNano())
+	}
 	if err != nil {
 		m.hasFailed.Store(true)
 		m.Close()
@@ -148,7 +152,11 @@ func (m *monitoredConnection) Read(buffer []byte) (int, error) {
 }
 
 // ConnectionError reports that a request got no answer, so its outcome is unknown.
-type ConnectionError struct{ Cause error }
+type ConnectionError struct {
+	Cause error
+	// LastResponseTime is when the connection last received a byte. It is zero if there was no session.
+	LastResponseTime time.Time
+}
 
 func (e *ConnectionError) Error() string { return e.Cause.Error() }
 
