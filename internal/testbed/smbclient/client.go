@@ -137,6 +137,24 @@ type monitoredConnection struct {
 	net.Conn
 	hasFailed    atomic.Bool
 	lastReadTime atomic.Int64 // Unix nanoseconds.
+	// unsentHeader is the transport header of the message that follows.
+	unsentHeader []byte
+}
+
+// Write sends a transport header together with its message, as other SMB clients do. go-smb2 writes them
+// one after the other, which costs each end a second system call and wake-up per request.
+func (m *monitoredConnection) Write(data []byte) (int, error) {
+	const transportHeaderSize = 4
+	if len(m.unsentHeader) == 0 && len(data) == transportHeaderSize {
+		m.unsentHeader = append(m.unsentHeader, data...)
+		return len(data), nil
+	}
+	buffers := net.Buffers{m.unsentHeader, data}
+	m.unsentHeader = m.unsentHeader[:0]
+	if _, err := buffers.WriteTo(m.Conn); err != nil {
+		return 0, err
+	}
+	return len(data), nil
 }
 
 func (m *monitoredConnection) Read(buffer []byte) (int, error) {
