@@ -93,6 +93,9 @@ func takeBlockingFile(accepted net.Conn) (*os.File, error) {
 
 func (s *blockingSocket) Read(buffer []byte) (int, error) {
 	size, err := s.transfer(&s.input, buffer, time.Time{})
+	// Blocking calls never pass through the scheduler, so sysmon would take this goroutine for a busy loop
+	// and preempt it every 10 ms. Unlike runtime.Gosched, goyield wakes no thread.
+	goyield()
 	if size == 0 && err == nil {
 		return 0, io.EOF
 	}
@@ -199,10 +202,13 @@ func callWithoutProcessor(number, descriptor, address, size, flags uintptr) (uin
 	return result, errno
 }
 
-// The runtime keeps these two linkable and their signatures fixed (go.dev/issue/67401).
+// The runtime keeps these linkable and their signatures fixed (go.dev/issue/67401).
 
 //go:linkname entersyscallblock runtime.entersyscallblock
 func entersyscallblock()
 
 //go:linkname exitsyscall runtime.exitsyscall
 func exitsyscall()
+
+//go:linkname goyield runtime.goyield
+func goyield()
