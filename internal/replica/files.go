@@ -169,7 +169,7 @@ func (t *Transaction) stageFile(file *record.FileChange, prerequisiteIDs ...uint
 	if err != nil {
 		return 0, err
 	}
-	shown := t.combine(key, entry, nil).Version
+	shown := t.combine(key, entry, nil, namespace.LocateVersion).Version
 	latestTime := max(shown.GetSaveTime(), entry.GetVersion().GetSaveTime())
 	if queue := r.pending.queues.get(key); len(queue) > 0 {
 		latestTime = max(latestTime, queue[len(queue)-1].GetFile().Version.SaveTime)

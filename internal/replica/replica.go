@@ -69,6 +69,9 @@ type Replica struct {
 	mergedDirectories map[uint64]uint64
 	// syncFailure ends reads, because the view may hold changes that a restart will not find.
 	syncFailure error
+
+	// locatedVersions caches namespace.LocateVersion, which hashes the name. Entries are immutable.
+	locatedVersions kv.Cache[*record.Entry, *record.Version]
 }
 
 // lockAll excludes both writers and readers.
@@ -91,6 +94,7 @@ func Open(config Config) (*Replica, error) {
 		pending:           newPendingChanges(),
 		overlay:           newDirectoryOverlay(),
 		local:             newLocalState(config.State),
+		locatedVersions:   kv.Cache[*record.Entry, *record.Version]{MaxBytes: 4 << 20},
 		nextChangeID:      1,
 		mergedDirectories: map[uint64]uint64{},
 	}

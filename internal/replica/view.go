@@ -75,7 +75,17 @@ func (v *View) Lookup(key namespace.Key) (Node, error) {
 			return Node{}, err
 		}
 	}
-	return v.combine(key, entry, directory), nil
+	return v.combine(key, entry, directory, v.replica.locateCachedVersion), nil
+}
+
+func (r *Replica) locateCachedVersion(entry *record.Entry) *record.Version {
+	const typicalEntryBytes = 1 << 10
+	version, isCached := r.locatedVersions.Get(entry)
+	if !isCached {
+		version = namespace.LocateVersion(entry)
+		r.locatedVersions.Set(entry, version, typicalEntryBytes+len(version.GetMetadata().GetExtendedAttributes())+len(version.GetMetadata().GetSecurityDescriptor()))
+	}
+	return version
 }
 
 // Position returns the last applied feed sequence.
@@ -87,7 +97,7 @@ func (v *View) GetEntry(key namespace.Key) (*record.Entry, error) {
 }
 
 // combine puts the pending changes of key on top of its indexed entry and directory.
-func (v *View) combine(key namespace.Key, entry *record.Entry, directory *record.Directory) Node {
+func (v *View) combine(key namespace.Key, entry *record.Entry, directory *record.Directory, locate func(*record.Entry) *record.Version) Node {
 	r := v.replica
 	var node Node
 	if queue := r.pending.queues.get(key); len(queue) > 0 {
@@ -99,7 +109,7 @@ func (v *View) combine(key namespace.Key, entry *record.Entry, directory *record
 		}
 	}
 	if node.Version == nil && entry != nil {
-		node = Node{Version: namespace.LocateVersion(entry), ArrivedRecently: entry.Sequence > r.arrivals.settledPosition, Sequence: entry.Sequence}
+		node = Node{Version: locate(entry), ArrivedRecently: entry.Sequence > r.arrivals.settledPosition, Sequence: entry.Sequence}
 	}
 	if local := r.overlay.byName.get(key); local != nil {
 		node.Directory = local
@@ -190,7 +200,7 @@ func (v *View) List(directoryID uint64, afterName string, limit int) ([]Node, er
 			if len(localNames) > 0 && localNames[0] == afterName {
 				localNames = localNames[1:]
 			}
-			if node := v.combine(namespace.Key{DirectoryID: directoryID, Name: afterName}, entry, directory); node.IsLive() {
+			if node := v.combine(namespace.Key{DirectoryID: directoryID, Name: afterName}, entry, directory, namespace.LocateVersion); node.IsLive() {
 				nodes = append(nodes, node)
 			}
 		}
