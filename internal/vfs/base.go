@@ -89,7 +89,9 @@ func (v *Volume) getBase(view *replica.View, key namespace.Key, client Client, c
 		return base, true, err
 	}
 	base = nil
-	err = scanRecords(view, baseKey[:len(baseKey)-len(client.GUID)], func(_ []byte, other *record.Base) {
+	address := []byte(client.Address)
+	hasAddress := func(encoded []byte) bool { return bytes.Contains(encoded, address) }
+	err = scanRecordsIf(view, baseKey[:len(baseKey)-len(client.GUID)], hasAddress, func(_ []byte, other *record.Base) {
 		isLater := other.Time > base.GetTime() || other.Time == base.GetTime() && other.SaveTime > base.GetSaveTime()
 		if other.Address == client.Address && isLater && !v.isExpired(other.Time) {
 			base = other
@@ -164,9 +166,10 @@ func (h *fileHandle) noteRead(ctx context.Context, offset, length int64) error {
 
 func (h *fileHandle) recordRead(ctx context.Context, source *snapshot, isLoad bool) (isFinished bool, err error) {
 	v := h.volume
-	var needsUpdate, needsSync bool
+	var needsUpdate, needsSync, isFirstRead bool
+	var key namespace.Key
 	err = v.inspect(func(view *replica.View) error {
-		key := h.node.getKey(view)
+		key = h.node.getKey(view)
 		if h.getOpenedKey(view) != key {
 			isFinished, needsUpdate, needsSync = isLoad, true, true
 			return nil
@@ -178,13 +181,20 @@ func (h *fileHandle) recordRead(ctx context.Context, source *snapshot, isLoad bo
 		isCurrent := base != nil && v.isCurrentBase(base, source)
 		// Another local client's save may be visible before it is durable.
 		isFinished, needsSync = base == nil || isCurrent || isLoad, !isCurrent || base.SaveId != source.version.SaveId
-		needsUpdate = needsSync || !isOwn || v.getAge(base.Time) > refreshInterval
+		needsUpdate, isFirstRead = needsSync || !isOwn || v.getAge(base.Time) > refreshInterval, base == nil
 		return err
 	})
 	if err != nil || !needsUpdate {
 		return isFinished, err
 	}
 	v.updateRecords(func(t *transaction) error {
+		// The search for an inherited base is not repeated under the exclusive lock.
+		if isFirstRead && h.node.getKey(t.View) == key {
+			if own, err := t.GetLocal(makeBaseKey(key, h.client)); err == nil && len(own) == 0 {
+				t.putBase(key, h.client, source, nil)
+				return nil
+			}
+		}
 		return errors.Join(t.setOpenedNameBase(h, source), t.advanceBase(h, source, isLoad))
 	})
 	if needsSync { // The record of the version served shares this sync.

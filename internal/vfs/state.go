@@ -78,8 +78,16 @@ func getRecord[T any, P messagePointer[T]](view *replica.View, key []byte) (P, e
 
 // scanRecords calls visit for each record with prefix. The key is valid only during the call.
 func scanRecords[T any, P messagePointer[T]](view *replica.View, prefix []byte, visit func(key []byte, message P)) error {
+	return scanRecordsIf(view, prefix, func([]byte) bool { return true }, visit)
+}
+
+// scanRecordsIf is scanRecords for the records whose encoding mayMatch accepts. It decodes no others.
+func scanRecordsIf[T any, P messagePointer[T]](view *replica.View, prefix []byte, mayMatch func(encoded []byte) bool, visit func(key []byte, message P)) error {
 	var decodeErr error
 	err := view.ScanLocal(prefix, func(key, value []byte) bool {
+		if !mayMatch(value) {
+			return true
+		}
 		var message P
 		if message, decodeErr = decodeRecord[T, P](key, value); decodeErr == nil {
 			visit(key, message)
