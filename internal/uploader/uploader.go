@@ -34,6 +34,8 @@ type Config struct {
 	// MinCopiedBytes is the size from which having the sequencer copy stored content beats uploading
 	// it again. Default 4 KiB.
 	MinCopiedBytes int64
+	// BacklogBytes, if set, replaces the bound on the small files of a backlog that upload at once.
+	BacklogBytes int64
 }
 
 // Statistics counts the uploader's work since the start of the process.
@@ -74,6 +76,7 @@ func New(config Config) *Uploader {
 	u := &Uploader{config: config, flights: flights{chains: map[uint64][]feed.EntryPut{}}}
 	u.payloads.New = func() any { return new([]byte) }
 	u.scheduler, u.started = newScheduler(config.Runtime, u.planTask), config.Runtime.NewEvent()
+	u.scheduler.backlogSmall.freeBytes = cmp.Or(config.BacklogBytes, u.scheduler.backlogSmall.freeBytes)
 	return u
 }
 

@@ -25,6 +25,9 @@ func (s *simulation) checkEnd() error {
 	if err := s.waitForConvergence(); err != nil {
 		return err
 	}
+	if err := s.runProbe(); err != nil {
+		return err
+	}
 	if err := s.collectFinally(); err != nil {
 		return err
 	}

@@ -20,6 +20,8 @@ type gatewayMachine struct {
 	maxSyncDuration time.Duration
 	hasSmallCache   bool
 	diskHistory
+	// adjustConfig, if not nil, changes the configuration of each new process.
+	adjustConfig func(*site.Config)
 
 	// site is nil unless the current process answers clients.
 	site *site.Site
@@ -123,6 +125,9 @@ func (g *gatewayMachine) newSiteConfig(owner *process) site.Config {
 	}
 	if len(g.sequencers) == 2 && g.drawChance(0.2) { // The sequencers compete.
 		config.Feed.Sequencers[0], config.Feed.Sequencers[1] = config.Feed.Sequencers[1], config.Feed.Sequencers[0]
+	}
+	if g.adjustConfig != nil {
+		g.adjustConfig(&config)
 	}
 	return config
 }

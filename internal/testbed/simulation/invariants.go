@@ -8,6 +8,7 @@ import (
 
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
+	"sitefs/internal/replica"
 	"sitefs/internal/vfs"
 )
 
@@ -87,6 +88,9 @@ func (m *machine) observePut(objectKey string, body []byte) {
 	}
 	if slices.Contains(sharedNames, header.Path) || slices.Contains(turnNames, header.Path) {
 		m.checkFixedName(header, head)
+		if m.afterPut != nil && head != nil && head != previous {
+			m.afterPut()
+		}
 	}
 	if m.requestFaultRate <= maxFreshnessFaultRate {
 		storedAt := m.scheduler.Now()
@@ -121,5 +125,21 @@ func (s *simulation) checkFreshness(header *record.EntryHeader, storedAt time.Du
 		if err != nil || entry.GetGeneration() < header.Generation {
 			s.fail("P3: %s has generation %d of %q, %v after generation %d was stored (error %v)", g.name, entry.GetGeneration(), header.Path, freshnessBound, header.Generation, err)
 		}
+		if entry.GetGeneration() == header.Generation && g.hidesHead(key) {
+			s.fail("P3: a pending save at %s hides generation %d of %q, %v after it was stored", g.name, header.Generation, header.Path, freshnessBound)
+		}
 	}
+}
+
+// hidesHead reports whether key shows a pending save that conflicts with its live head.
+func (g *gatewayMachine) hidesHead(key namespace.Key) (isHidden bool) {
+	_ = g.site.Replica.Read(func(view *replica.View) error {
+		if queue := view.GetQueue(key); len(queue) > 0 {
+			shown, _ := view.Lookup(key)
+			entry, _ := view.GetEntry(key)
+			isHidden = shown.IsPending && namespace.IsLive(shown.Version) && replica.IsConflictingHead(entry.GetVersion(), queue)
+		}
+		return nil
+	})
+	return isHidden
 }

@@ -68,6 +68,8 @@ type simulation struct {
 	maintenance maintenance.Config
 	// requestFaultRate is the share of store requests that fail, are late or are duplicated.
 	requestFaultRate float64
+	// afterPut, if not nil, runs after each put of a save at a fixed name.
+	afterPut func()
 	// isWorking is set during the first phase.
 	isWorking bool
 	isStopped bool

@@ -34,6 +34,17 @@ var mutations = map[string][]edit{
 	"stored content is synced before its save is retired": {
 		{"cache/promote.go", "defer c.syncView(c.lifetime, v, content.LocalId)", ""},
 	},
+	"the head that a put lost to is published": {
+		{"feed/commit.go", "if outcomes = append(outcomes, newOutcomeRecord(head)); head.Version.SaveId != header.Head.SaveId {",
+			"if head.Version.SaveId != header.Head.SaveId {\nreturn errors.Join(c.publishOutcomes(ctx, outcomes...), c.progress.WaitUntil(ctx, pending.isDone))\n}\n" +
+				"if outcomes = append(outcomes, newOutcomeRecord(head)); false {"},
+	},
+	"a remotely changed name goes to the front of the upload queue": {
+		{"uploader/scheduler.go", "s.schedule(job{target: target{key: key}}, true)", "s.schedule(job{target: target{key: key}}, false)"},
+	},
+	"a lost disk is noticed": {
+		{"site/disk.go", "if isReplaced && err == nil {", "if isReplaced && false {"},
+	},
 	"an attempt is journaled": {
 		{"uploader/put.go", "r.Modify(change).GetFile().Attempt = intent", "_ = change"},
 	},
