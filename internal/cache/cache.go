@@ -66,7 +66,7 @@ type Config struct {
 	ChunkBytes int64
 	// PackBytes is the size at which a pack is uploaded. Default 4 MiB.
 	PackBytes int64
-	// FetchBytes limits one ranged read of a pack or an adopted object. Default 1 MiB.
+	// FetchBytes limits one ranged read for a reader. Fetch may read up to PackBytes. Default 1 MiB.
 	FetchBytes int64
 	// TransferWindowBytes limits the bulk bytes in flight in each direction. Default 32 MiB.
 	TransferWindowBytes int64

@@ -120,12 +120,16 @@ func (c *Cache) requestChunks(v *view, indexes []int, windowBytes *int64) []*fli
 		return nil
 	}
 	var requests []*chunkRequest
+	maxBytes := c.config.FetchBytes
+	if windowBytes != nil {
+		maxBytes = *windowBytes // The caller has chosen the size.
+	}
 	flights := make([]*flight, len(indexes))
 	c.mu.Lock()
 	for position, index := range indexes {
 		key, chunk := v.getChunkKey(index), v.chunks[index]
 		if c.flights[key] == nil {
-			if len(requests) == 0 || !requests[len(requests)-1].canAppend(chunk, c.config.FetchBytes) {
+			if len(requests) == 0 || !requests[len(requests)-1].canAppend(chunk, maxBytes) {
 				requests = append(requests, &chunkRequest{flight: c.newFlight()})
 			}
 			request := requests[len(requests)-1]
@@ -140,10 +144,9 @@ func (c *Cache) requestChunks(v *view, indexes []int, windowBytes *int64) []*fli
 			*windowBytes -= request.size
 		}
 		c.startTask(func() {
-			startTime := c.config.Runtime.Now()
-			c.runChunkRequest(v.manifest, request)
+			duration := c.runChunkRequest(v.manifest, request)
 			if windowBytes != nil {
-				c.downloadWindow.release(request.size, c.measureSuccess(startTime, request.err))
+				c.downloadWindow.release(request.size, duration)
 			}
 		})
 	}
@@ -161,7 +164,8 @@ func (c *Cache) measureSuccess(startTime time.Time, err error) time.Duration {
 	return c.config.Runtime.Now().Sub(startTime)
 }
 
-func (c *Cache) runChunkRequest(manifest *record.Manifest, request *chunkRequest) {
+// runChunkRequest returns the duration of the GET, or 0 unless there was one and it succeeded.
+func (c *Cache) runChunkRequest(manifest *record.Manifest, request *chunkRequest) time.Duration {
 	keys, items := make([]slab.Key, len(request.members)), make([]slab.Item, len(request.members))
 	for index, chunk := range request.members {
 		keys[index] = slab.Key(chunk.Hash)
@@ -169,8 +173,9 @@ func (c *Cache) runChunkRequest(manifest *record.Manifest, request *chunkRequest
 	c.waitForPushedPack(request.members[0].PackId)
 	if c.readCachedChunks(request) {
 		c.finishFlight(request.flight, keys, nil, nil)
-		return
+		return 0
 	}
+	startTime := c.config.Runtime.Now()
 	store, key := c.config.Store, record.FormatPackKey(request.members[0].PackId)
 	options := objectstore.GetOptions{Offset: request.members[0].Offset, Length: request.size}
 	if manifest.Adopted != nil {
@@ -194,7 +199,9 @@ func (c *Cache) runChunkRequest(manifest *record.Manifest, request *chunkRequest
 	if errors.Is(err, objectstore.ErrNotFound) && manifest.Adopted == nil {
 		err = fmt.Errorf("%w: %w", errEntryNeeded, err)
 	}
+	duration := c.measureSuccess(startTime, err)
 	c.finishFlight(request.flight, keys, items, err)
+	return duration
 }
 
 // readCachedChunks serves a request that another flight completed since its caller looked.

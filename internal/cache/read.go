@@ -121,7 +121,7 @@ const readAheadFactor = 32
 func (c *Cache) runReadAhead(v *view) {
 	for {
 		v.mu.Lock()
-		first, end := v.nextIndex, c.findBatchEnd(v, v.nextIndex, v.endIndex)
+		first, end := v.nextIndex, v.findBatchEnd(v.nextIndex, v.endIndex, c.config.FetchBytes)
 		v.nextIndex = end
 		v.isRunning = first < end && c.lifetime.Err() == nil && c.config.IsStoreReachable()
 		isRunning := v.isRunning
@@ -133,12 +133,12 @@ func (c *Cache) runReadAhead(v *view) {
 	}
 }
 
-// findBatchEnd returns the end of the chunks from first on that fill one request, at most limit.
-func (c *Cache) findBatchEnd(v *view, first, limit int) int {
+// findBatchEnd returns the end of the chunks from first on that fill requestBytes, at most limit.
+func (v *view) findBatchEnd(first, limit int, requestBytes int64) int {
 	if first >= limit {
 		return first
 	}
-	return min(limit, max(first+1, v.findChunk(v.offsets[first]+c.config.FetchBytes)))
+	return min(limit, max(first+1, v.findChunk(v.offsets[first]+requestBytes)))
 }
 
 // prefetchChunks requests the uncached chunks from first to end, as bulk traffic.
@@ -186,6 +186,16 @@ func (c *Cache) isInlineMissing(v *view) bool {
 	return false
 }
 
+// chooseRequestBytes returns the size of the next request of a fetch of fetchBytes. Connections share
+// a link equally, so fewer and larger requests leave more of it to small files. Slow requests may
+// instead be limited per connection, and a short fetch still gets two (journal/full-sizes.md).
+func (c *Cache) chooseRequestBytes(fetchBytes int64) int64 {
+	if c.downloadWindow.hasShrunk() {
+		return c.config.FetchBytes
+	}
+	return max(min(fetchBytes/2, c.config.PackBytes), c.config.FetchBytes)
+}
+
 func (c *Cache) fetchRange(ctx context.Context, v *view, start, end int64) error {
 	var pending []*flight
 	for first, limit := v.findChunk(start), v.findChunk(end-1)+1; first < limit || len(pending) > 0; {
@@ -197,7 +207,7 @@ func (c *Cache) fetchRange(ctx context.Context, v *view, start, end int64) error
 			pending[0], pending = nil, pending[1:]
 			continue
 		}
-		batchEnd := c.findBatchEnd(v, first, limit)
+		batchEnd := v.findBatchEnd(first, limit, c.chooseRequestBytes(end-start))
 		flights, err := c.prefetchChunks(ctx, v, first, batchEnd, end-v.offsets[first])
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package cache
 import (
 	"io"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -96,5 +97,27 @@ func TestScanEvictsNeitherReusedNorPinnedContent(t *testing.T) {
 			t.Fatalf("cached: unpinned %t, own %t", site.IsCached(pinned), site.IsCached(own))
 		}
 		assertAtMost(t, "disk bytes", site.disk.UsedBytes(), maxCacheBytes+100_000)
+	})
+}
+
+func TestFetchUsesLargeRequestsUnlessTheyAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, data := newTestStore(), makeData(1, largeBytes)
+		stored := newTestSite(t, store, Config{}).publish(data)
+		for _, latency := range []time.Duration{targetRequestDuration / 2, 2 * targetRequestDuration} {
+			site := newTestSite(t, store, Config{TransferWindowBytes: 64 << 10})
+			var largeRequestBytes atomic.Int64
+			store.afterGet = func(object *objectstore.Object) {
+				if size := int64(len(object.Body)); size > site.config.FetchBytes {
+					largeRequestBytes.Add(size)
+				}
+				time.Sleep(latency)
+			}
+			requireNoError(t, site.Fetch(t.Context(), stored))
+			if isMostlyLarge := largeRequestBytes.Load() > largeBytes*2/3; isMostlyLarge != (latency < targetRequestDuration) {
+				t.Errorf("at a latency of %s, large requests fetched %d of %d bytes", latency, largeRequestBytes.Load(), largeBytes)
+			}
+			site.assertContent(stored, data)
+		}
 	})
 }

@@ -70,6 +70,13 @@ func (w *transferWindow) release(size int64, duration time.Duration) {
 	w.admitWaiters()
 }
 
+// hasShrunk reports whether slow requests have cost the window a quarter of its size.
+func (w *transferWindow) hasShrunk() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.limitBytes <= w.maxBytes*3/4
+}
+
 func (w *transferWindow) admitWaiters() {
 	for len(w.waiters) > 0 && (w.usedBytes == 0 || w.usedBytes+w.waiters[0].size <= w.limitBytes) {
 		w.usedBytes += w.waiters[0].size
