@@ -6,7 +6,7 @@
 # VARIANT is "default", "stages" (also prints the stage times), "no-sequencer", a disable_* key of
 # [feed], or a fault that is injected 5 s into the load, such as "kill:sequencer1". The node may
 # also be "active-sequencer" or "store-leader". A site with a fault gets a separate, unmeasured load.
-# Faults need jq and curl.
+# $STORE_FAULTS, such as '{"slow_rate": 0.01}', is sent to every store node. Faults need jq and curl.
 # The cluster is created under $TMPDIR. Run `make build` first.
 set -u
 profile=$1 variant=$2
@@ -30,6 +30,9 @@ until [ -f "$directory/cluster/cluster.json" ]; do
 done
 
 description=$directory/cluster/cluster.json node=${variant#*:}
+if [ -n "${STORE_FAULTS:-}" ]; then
+	jq -r '.store_addresses[] | "http://\(.)/_testbed/faults"' "$description" | xargs curl -sSf -d "$STORE_FAULTS" >/dev/null || exit 1
+fi
 if [[ $node == site* ]]; then
 	jq --arg node "$node" '.sites |= map(select(.name == $node))' "$description" >"$directory/faulty.json"
 	jq --arg node "$node" '.sites |= map(select(.name != $node))' "$description" >"$directory/others.json"

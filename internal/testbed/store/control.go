@@ -19,6 +19,7 @@ type Health struct {
 // Faults is the request of /_testbed/faults. Rates are probabilities from 0 to 1.
 type Faults struct {
 	LatencyMilliseconds int     `json:"latency_ms"`       // Added to Config.Latency.
+	SlowRate            float64 `json:"slow_rate"`        // The request takes one second longer.
 	ConflictRate        float64 `json:"conflict_rate"`    // 409 for a conditional put, which is not executed.
 	UnavailableRate     float64 `json:"unavailable_rate"` // 503; the request is not executed.
 	LostReplyRate       float64 `json:"lost_reply_rate"`  // The request is executed and its connection is closed.
@@ -58,9 +59,9 @@ func (s *server) serveControl(writer http.ResponseWriter, request *s3Request) {
 		decoder := json.NewDecoder(io.LimitReader(request.Body, 4096))
 		decoder.DisallowUnknownFields()
 		err := decoder.Decode(faults)
-		rates := []float64{faults.ConflictRate, faults.UnavailableRate, faults.LostReplyRate}
+		rates := []float64{faults.SlowRate, faults.ConflictRate, faults.UnavailableRate, faults.LostReplyRate}
 		if err != nil || faults.LatencyMilliseconds < 0 || faults.BackdateSeconds < 0 || slices.Min(rates) < 0 || slices.Max(rates) > 1 {
-			http.Error(writer, "expected JSON with latency_ms and backdate_seconds of at least 0, and conflict_rate, unavailable_rate and lost_reply_rate from 0 to 1", http.StatusBadRequest)
+			http.Error(writer, "expected JSON with latency_ms and backdate_seconds of at least 0, and slow_rate, conflict_rate, unavailable_rate and lost_reply_rate from 0 to 1", http.StatusBadRequest)
 			return
 		}
 		s.faults.Store(faults)

@@ -105,7 +105,11 @@ func (s *server) handleRequest(writer http.ResponseWriter, request *s3Request, s
 	case selected.requestType == "put" && isConditional && rand.Float64() < faults.ConflictRate:
 		return errConditionalConflict
 	}
-	if latency := s.config.Latency + time.Duration(faults.LatencyMilliseconds)*time.Millisecond; latency > 0 {
+	latency := s.config.Latency + time.Duration(faults.LatencyMilliseconds)*time.Millisecond
+	if rand.Float64() < faults.SlowRate {
+		latency += time.Second
+	}
+	if latency > 0 {
 		select {
 		case <-time.After(latency):
 		case <-request.Context().Done():
