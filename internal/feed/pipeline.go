@@ -109,7 +109,11 @@ func (p *pipeline) startAppend(ctx context.Context) {
 	flight.own = p.encodeBatch(flight.base, batch)
 	p.flights, p.startedCount = append(p.flights, flight), p.startedCount+len(batch.Submissions)
 	// Under light load, waiting would gather little, so it would cost latency and save few puts.
-	p.debt += p.getInterval() / fullCostSubmissions * time.Duration(min(len(batch.Submissions), fullCostSubmissions))
+	cost := min(len(batch.Submissions), fullCostSubmissions)
+	if len(p.flights) > 1 { // A pipelined batch is small because it did not wait, not because the load is light.
+		cost = fullCostSubmissions
+	}
+	p.debt += p.getInterval() / fullCostSubmissions * time.Duration(cost)
 	ctx, flight.cancel = p.runtime.WithCancel(ctx)
 	p.runtime.Go(func() {
 		flight.winner, flight.err = p.putBatch(ctx, flight.own)
