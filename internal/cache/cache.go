@@ -68,7 +68,8 @@ type Config struct {
 	PackBytes int64
 	// FetchBytes limits one ranged read for a reader. Fetch may read up to PackBytes. Default 1 MiB.
 	FetchBytes int64
-	// TransferWindowBytes limits the bulk bytes in flight in each direction. Default 32 MiB.
+	// TransferWindowBytes limits the bulk bytes being downloaded. Uploads get half as much again, because
+	// the store hashes and syncs a pack before it answers. Default 32 MiB.
 	TransferWindowBytes int64
 	// MaxBufferBytes limits the memory of all working copies. Default 64 MiB.
 	MaxBufferBytes int64
@@ -170,7 +171,7 @@ func Open(config Config) (*Cache, error) {
 	c := &Cache{
 		config: config, sizes: chunker.Sizes{AverageBytes: config.ChunkBytes},
 		spaceFreed: platform.NewSignal(config.Runtime), workAdded: platform.NewSignal(config.Runtime),
-		uploadWindow: newTransferWindow(&config), downloadWindow: newTransferWindow(&config),
+		uploadWindow: newTransferWindow(config.Runtime, config.TransferWindowBytes*3/2), downloadWindow: newTransferWindow(config.Runtime, config.TransferWindowBytes),
 		contents: map[uint64]*localContent{}, isRecovering: true, tasks: platform.NewGroup(config.Runtime), pendingPins: map[string]uint64{},
 		prehashers: lru.New[uint64, *prehasher](maxPrehashedChunks, nil),
 		views:      lru.New[slab.Key, *view](maxViewCost, nil), flights: map[slab.Key]*flight{}, holds: map[holdKey]hold{},

@@ -31,8 +31,8 @@ type windowWaiter struct {
 	admitted             platform.Event
 }
 
-func newTransferWindow(config *Config) *transferWindow {
-	return &transferWindow{runtime: config.Runtime, maxBytes: config.TransferWindowBytes, limitBytes: config.TransferWindowBytes}
+func newTransferWindow(runtime platform.Runtime, maxBytes int64) *transferWindow {
+	return &transferWindow{runtime: runtime, maxBytes: maxBytes, limitBytes: maxBytes}
 }
 
 // acquire admits size bytes of a transfer that has remainingBytes to go.
