@@ -25,8 +25,6 @@ type snapshot struct {
 	sequence uint64
 	// isRecent is set if another site's version had just arrived.
 	isRecent bool
-	// isFallback is set if an open got version because the head was not cached.
-	isFallback bool
 	// isEpochCopied is set if a conflict copy has been made of a version with this epoch.
 	isEpochCopied bool
 	// tombstone is set if version was deleted, or renamed other than to a backup name.
@@ -124,14 +122,9 @@ type readProgress struct {
 	streamed               *streamedVersion
 }
 
-// coversLoad allows for applications that skip unused parts of a document, such as an embedded preview.
-func coversLoad(ranges rangeSet, sizeBytes int64) bool {
-	return ranges.countBytes() >= sizeBytes-sizeBytes/16
-}
-
 // noteRead updates the client's base before the data of a read is returned.
 func (h *fileHandle) noteRead(ctx context.Context, offset, length int64) error {
-	if err := h.noteStreamedRead(ctx, offset, length); err != nil {
+	if err := h.noteStreamedRead(ctx, length); err != nil {
 		return err
 	}
 	file, progress := h.node, &h.reads
@@ -149,7 +142,8 @@ func (h *fileHandle) noteRead(ctx context.Context, offset, length int64) error {
 	}
 	progress.hasStarted = true
 	progress.ranges.add(offset, offset+length)
-	isLoad := coversLoad(progress.ranges, size)
+	// Applications skip unused parts of a document, such as an embedded preview.
+	isLoad := progress.ranges.countBytes() >= size-size/16
 	needsRecord := isLoad || !progress.isRecorded
 	file.mu.Unlock()
 	if !needsRecord {
@@ -249,8 +243,7 @@ func (t *transaction) advanceBase(h *fileHandle, source *snapshot, isLoad bool) 
 		}
 		return err
 	}
-	// The newer base is another client's, or comes from a load that an outage cut short.
-	if (!isOwn || source.isFallback) && precedesBase(source, base) {
+	if !isOwn && precedesBase(source, base) { // The newer base is another client's, and this one has not seen it.
 		t.putBase(key, h.client, source, nil)
 		return nil
 	}

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"maps"
 	"sync"
 	"time"
 
@@ -26,6 +27,9 @@ func (f *temporaryFiles) add(client Client, key namespace.Key, now time.Time) {
 	defer f.mu.Unlock()
 	if f.files == nil {
 		f.files = map[Client]temporaryFile{}
+	}
+	if len(f.files)%1024 == 1023 { // Temporary files that were left behind.
+		maps.DeleteFunc(f.files, func(_ Client, file temporaryFile) bool { return now.Sub(file.saveTime) >= maxRetryDelay })
 	}
 	f.files[client] = temporaryFile{key, now}
 }

@@ -29,9 +29,8 @@ const (
 	graceFetchTimeout = 3 * time.Second
 	// outageFetchTimeout exceeds the time in which the cache detects an unreachable store.
 	outageFetchTimeout = 6 * time.Second
-	// A head of up to maxAwaitedBytes gets maxAwaitedAttempts such timeouts, which stay below the
-	// 30 seconds that SMB clients wait at least. A timeout then means a stall, not a long transfer.
-	maxAwaitedBytes    = 16 << 20
+	// A head gets maxAwaitedAttempts such timeouts, which stay below the 30 seconds that SMB clients
+	// wait at least.
 	maxAwaitedAttempts = 4
 )
 
@@ -116,7 +115,7 @@ func (v *Volume) chooseVersion(s *selection, state *record.NameState, shown repl
 	case hasFallback:
 		v.counters.oldVersionOpens.Add(1)
 		v.arrivals.add(s.key, time.Time{}, true)
-		return &snapshot{version: served, epoch: getEpoch(state, served), isFallback: true}
+		return &snapshot{version: served, epoch: getEpoch(state, served)}
 	}
 	// Stored content outlives the local ID under which it was saved.
 	isNowStored := isServed && served.Content.GetLocalId() != head.Content.GetLocalId()
@@ -137,11 +136,7 @@ func (v *Volume) waitForHead(ctx context.Context, key namespace.Key, head *recor
 		return false
 	}
 	// Counting attempts, and not time, keeps a pause of the process from ending the wait.
-	attemptCount := 1
-	if head.GetSize() <= maxAwaitedBytes {
-		attemptCount = maxAwaitedAttempts
-	}
-	for range attemptCount {
+	for range maxAwaitedAttempts {
 		if !v.fetchWithin(ctx, head, outageFetchTimeout) || !v.config.IsStoreReachable() {
 			return false
 		}
@@ -199,24 +194,19 @@ func (v *Volume) recordServed(ctx context.Context, key namespace.Key, served *re
 	})
 }
 
-// streamedVersion is a head that a handle reads while it is being fetched. Its cached predecessor stays
-// the version served until the head is cached or loaded, because an outage would leave neither readable.
+// streamedVersion is a head that a handle opened while it was being fetched. Its cached predecessor
+// stays the version served until a client is given bytes of the head.
 type streamedVersion struct {
 	key     namespace.Key
 	version *record.Version
-	ranges  rangeSet
 }
 
-// noteStreamedRead records a streamed version as served before the read that completes its load returns.
-func (h *fileHandle) noteStreamedRead(ctx context.Context, offset, length int64) error {
+// noteStreamedRead records a streamed version as served before a read of length bytes returns.
+func (h *fileHandle) noteStreamedRead(ctx context.Context, length int64) error {
 	h.node.mu.Lock()
-	streamed, isLoad := h.reads.streamed, false
-	if streamed != nil {
-		streamed.ranges.add(offset, offset+length)
-		isLoad = coversLoad(streamed.ranges, namespace.DataSize(streamed.version))
-	}
+	streamed := h.reads.streamed
 	h.node.mu.Unlock()
-	if !isLoad {
+	if streamed == nil || length == 0 {
 		return nil
 	}
 	h.volume.recordServed(ctx, streamed.key, streamed.version)
