@@ -22,6 +22,8 @@ const (
 	// The chunks for findOrigin are far smaller than those in the store, because many documents fit
 	// in one of those.
 	originChunkBytes = 256
+	// changeContextBytes is how much unchanged content on each side identifies the position of a change.
+	changeContextBytes = 32
 )
 
 // origin says which of two versions a save was edited from.
@@ -113,27 +115,51 @@ func (v *Volume) areEqual(ctx context.Context, a, b *record.Content) bool {
 	return true
 }
 
-// findOrigin looks at the chunks that only one of older and newer has. The saved content derives
-// from the one of whose own chunks it holds the larger fraction, if that is at least half.
+// findOrigin compares the start of the three contents.
 func (v *Volume) findOrigin(ctx context.Context, saved, older, newer *record.Content) origin {
 	if isLostContent(older) {
 		return originUnknown
 	}
-	var chunks [3]map[uint64]bool
+	var data [3][]byte
 	for index, content := range []*record.Content{older, newer, saved} {
-		data := make([]byte, min(content.GetSize(), maxOriginBytes))
-		if len(data) > 0 {
-			if !v.config.Cache.IsCached(content) {
-				return originUnknown
-			}
-			if _, err := v.config.Cache.ReadAt(ctx, content, data, 0); err != nil {
-				return originUnknown
-			}
+		if data[index] = make([]byte, min(content.GetSize(), maxOriginBytes)); len(data[index]) == 0 {
+			continue
 		}
-		chunks[index] = hashChunks(data)
+		if !v.config.Cache.IsCached(content) {
+			return originUnknown
+		}
+		if _, err := v.config.Cache.ReadAt(ctx, content, data[index], 0); err != nil {
+			return originUnknown
+		}
 	}
-	olderFraction := computeKeptFraction(chunks[0], chunks[1], chunks[2])
-	newerFraction := computeKeptFraction(chunks[1], chunks[0], chunks[2])
+	if max(older.GetSize(), newer.GetSize()) <= maxOriginBytes && containsChange(data[2], data[0], data[1]) {
+		return originNewer
+	}
+	return compareChunks(hashChunks(data[2]), hashChunks(data[0]), hashChunks(data[1]))
+}
+
+// containsChange reports whether saved has every byte of newer from its first difference from older to
+// its last, in their context. Chunks miss a change that the next edit is close to, as in an append.
+func containsChange(saved, older, newer []byte) bool {
+	prefixLength, suffixLength, sharedLength := 0, 0, min(len(older), len(newer))
+	for prefixLength < sharedLength && older[prefixLength] == newer[prefixLength] {
+		prefixLength++
+	}
+	for prefixLength+suffixLength < sharedLength && older[len(older)-1-suffixLength] == newer[len(newer)-1-suffixLength] {
+		suffixLength++
+	}
+	if min(prefixLength, suffixLength) < changeContextBytes && len(newer) < len(older) {
+		return false // No context shows that bytes were removed from an end.
+	}
+	change := newer[max(0, prefixLength-changeContextBytes):min(len(newer), len(newer)-suffixLength+changeContextBytes)]
+	return len(change) > changeContextBytes && bytes.Contains(saved, change) && !bytes.Contains(older, change)
+}
+
+// compareChunks looks at the chunks that only one of older and newer has. The saved content derives
+// from the one of whose own chunks it holds the larger fraction, if that is at least half.
+func compareChunks(saved, older, newer map[uint64]bool) origin {
+	olderFraction := computeKeptFraction(older, newer, saved)
+	newerFraction := computeKeptFraction(newer, older, saved)
 	switch {
 	case olderFraction > newerFraction && olderFraction >= 0.5:
 		return originOlder
