@@ -39,8 +39,7 @@ type Server struct {
 	goroutines    sync.WaitGroup
 	closeOnce     sync.Once
 	stalls        stallMonitor
-	// blockedThreadCount counts the threads in a system call on a socket.
-	blockedThreadCount atomic.Int32
+	socketThreads socketThreads
 
 	mu               sync.Mutex
 	isClosed         bool

@@ -8,7 +8,6 @@ import (
 	"net"
 	"os"
 	"runtime"
-	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -28,11 +27,11 @@ const (
 // threads (journal/smb-request-execution.md). An idle client holds no thread.
 type blockingSocket struct {
 	// file keeps the descriptor from being reused while a call runs.
-	file               *os.File
-	raw                syscall.RawConn
-	blockedThreadCount *atomic.Int32
-	// maxProcessorCount is how many blocked threads may keep their P. If all release it, a lone client
-	// lets sysmon fall asleep, and has to wake it, at every request.
+	file    *os.File
+	raw     syscall.RawConn
+	threads *socketThreads
+	// maxProcessorCount is how many waiting threads may keep their P, and with it a warm allocator.
+	// The other Ps stay free for the rest of the gateway.
 	maxProcessorCount int32
 	input, output     socketCall
 }
@@ -50,13 +49,13 @@ type socketCall struct {
 	errno          syscall.Errno
 }
 
-// newSocket takes over accepted. blockedThreadCount is shared by the sockets of a server.
-func newSocket(accepted net.Conn, blockedThreadCount *atomic.Int32) socket {
+// newSocket takes over accepted.
+func newSocket(accepted net.Conn, threads *socketThreads) socket {
 	file, err := takeBlockingFile(accepted)
 	if err != nil {
 		return polledSocket{accepted}
 	}
-	s := &blockingSocket{file: file, blockedThreadCount: blockedThreadCount, maxProcessorCount: int32(runtime.GOMAXPROCS(0) / 4)}
+	s := &blockingSocket{file: file, threads: threads, maxProcessorCount: int32(runtime.GOMAXPROCS(0) * 3 / 4)}
 	s.raw, _ = file.SyscallConn() // It fails only for a nil file.
 	s.input = socketCall{run: s.input.callKernel, number: unix.SYS_RECVFROM, event: unix.EPOLLIN}
 	s.output = socketCall{run: s.output.callKernel, number: unix.SYS_SENDTO, event: unix.EPOLLOUT}
@@ -123,15 +122,7 @@ func (s *blockingSocket) Close() error {
 // transfer moves at least one byte of buffer, unless the input has ended. A zero deadline means none.
 func (s *blockingSocket) transfer(call *socketCall, buffer []byte, deadline time.Time) (int, error) {
 	for {
-		threadCount := s.blockedThreadCount.Add(1)
-		call.buffer, call.flags = buffer, unix.MSG_NOSIGNAL
-		call.keepsProcessor = call == &s.output || threadCount <= s.maxProcessorCount
-		if threadCount > maxBlockedThreadCount {
-			call.flags |= unix.MSG_DONTWAIT
-		}
-		err := s.raw.Control(call.run)
-		s.blockedThreadCount.Add(-1)
-		call.buffer = nil
+		err := s.runCall(call, buffer)
 		switch {
 		case err != nil, call.errno == unix.EINTR:
 		case call.errno == 0:
@@ -145,6 +136,23 @@ func (s *blockingSocket) transfer(call *socketCall, buffer []byte, deadline time
 			return 0, err
 		}
 	}
+}
+
+func (s *blockingSocket) runCall(call *socketCall, buffer []byte) error {
+	call.buffer, call.flags, call.keepsProcessor = buffer, unix.MSG_NOSIGNAL, true
+	defer s.threads.blockedCount.Add(-1)
+	if s.threads.blockedCount.Add(1) > maxBlockedThreadCount {
+		call.flags |= unix.MSG_DONTWAIT
+	} else if call == &s.input {
+		if call.keepsProcessor = s.threads.processorCount.Add(1) <= s.maxProcessorCount; call.keepsProcessor {
+			defer s.threads.processorCount.Add(-1)
+		} else {
+			s.threads.processorCount.Add(-1)
+		}
+	}
+	err := s.raw.Control(call.run)
+	call.buffer = nil
+	return err
 }
 
 // waitInPoller waits for event without a thread. The runtime's poller accepts only non-blocking

@@ -5,17 +5,17 @@ package smb
 import (
 	"crypto/rand"
 	"io"
+	"math"
 	"net"
 	"os"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-// connectSocket returns both ends of a TCP connection, with otherThreadCount threads counted as blocked.
-func connectSocket(t *testing.T, otherThreadCount int32) (*blockingSocket, net.Conn) {
+// connectSocket returns both ends of a TCP connection.
+func connectSocket(t *testing.T, threads *socketThreads) (*blockingSocket, net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
@@ -23,19 +23,20 @@ func connectSocket(t *testing.T, otherThreadCount int32) (*blockingSocket, net.C
 	require.NoError(t, err)
 	accepted, err := listener.Accept()
 	require.NoError(t, err)
-	var blockedThreadCount atomic.Int32
-	blockedThreadCount.Store(otherThreadCount)
-	s := newSocket(accepted, &blockedThreadCount).(*blockingSocket)
+	s := newSocket(accepted, threads).(*blockingSocket)
 	t.Cleanup(func() { peer.Close(); s.Close() })
 	return s, peer
 }
 
 // runInEachWaitMode runs test with sockets that keep their P, release it, and wait in the poller.
 func runInEachWaitMode(t *testing.T, test func(t *testing.T, s *blockingSocket, peer net.Conn)) {
-	for name, otherThreadCount := range map[string]int32{"keeps P": -1, "releases P": maxBlockedThreadCount - 2, "poller": maxBlockedThreadCount} {
+	modes := map[string]*socketThreads{"keeps P": {}, "releases P": {}, "poller": {}}
+	modes["releases P"].processorCount.Store(math.MaxInt16)
+	modes["poller"].blockedCount.Store(maxBlockedThreadCount)
+	for name, threads := range modes {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s, peer := connectSocket(t, otherThreadCount)
+			s, peer := connectSocket(t, threads)
 			test(t, s, peer)
 		})
 	}

@@ -2,9 +2,6 @@
 
 package smb
 
-import (
-	"net"
-	"sync/atomic"
-)
+import "net"
 
-func newSocket(accepted net.Conn, _ *atomic.Int32) socket { return polledSocket{accepted} }
+func newSocket(accepted net.Conn, _ *socketThreads) socket { return polledSocket{accepted} }
