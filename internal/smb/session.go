@@ -17,7 +17,6 @@ type session struct {
 	server *Server
 	id     uint64
 	user   security.SID
-	info   SessionInfo
 	// origin is the negotiation of the connection that created the session.
 	origin *negotiation
 	// signer is the first channel's, and also authenticates the binding of further channels.

@@ -16,7 +16,7 @@ func TestWrongPasswordsAreRefusedAndThenLockedOut(t *testing.T) {
 	require.Equal(t, wire.StatusLogonFailure, server.negotiate().LogOn(smbtest.Credentials{User: "alice"}, smbtest.LogonOptions{}))
 	require.Equal(t, wire.StatusAccountLockedOut, server.negotiate().LogOn(alice, smbtest.LogonOptions{}))
 	require.EqualValues(t, 2, server.GetStatistics().FailedLogons)
-	require.Empty(t, server.ListSessions())
+	require.Zero(t, server.GetStatistics().SessionCount)
 }
 
 func TestUnfinishedLogonGrantsNothing(t *testing.T) {

@@ -3,7 +3,6 @@ package smb
 import (
 	"crypto/rand"
 	"errors"
-	"time"
 
 	"sitefs/internal/smb/auth"
 	"sitefs/internal/smb/files"
@@ -168,10 +167,6 @@ func (x *exchange) createSession(setup *sessionSetup, result *auth.Result) wire.
 		signer:          smbcrypto.NewSigner(negotiated.signing, material),
 		requiresSigning: (c.server.getSecurityMode()|negotiated.clientSecurityMode|uint16(body[3]))&signingRequired != 0,
 		trees:           map[uint32]*tree{},
-		info: SessionInfo{
-			ID: x.sessionID, User: result.Token.Name, Address: c.address, Mechanism: result.Mechanism, StartedAt: time.Now(),
-			Dialect: negotiated.dialect.String(), SigningAlgorithm: negotiated.signing.String(), Cipher: smbcrypto.CipherNone.String(),
-		},
 	}
 	if negotiated.cipher != smbcrypto.CipherNone {
 		created.cipher = smbcrypto.NewCipher(negotiated.cipher, material, created.id)
@@ -191,7 +186,8 @@ func (x *exchange) createSession(setup *sessionSetup, result *auth.Result) wire.
 		return status
 	}
 	x.signer = created.signer
-	c.logger.Debug("SMB logon", "user", result.Token.Name, "mechanism", result.Mechanism, "dialect", created.info.Dialect)
+	c.logger.Debug("SMB logon", "user", result.Token.Name, "mechanism", result.Mechanism,
+		"dialect", negotiated.dialect, "signing", negotiated.signing, "cipher", negotiated.cipher)
 	return wire.StatusSuccess
 }
 

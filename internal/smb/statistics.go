@@ -1,12 +1,9 @@
 package smb
 
 import (
-	"cmp"
 	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"sitefs/internal/smb/files"
 	"sitefs/internal/smb/wire"
@@ -28,19 +25,6 @@ type Statistics struct {
 	// UnknownRequests counts what clients asked for and the server lacks, by keys such as
 	// "fsctl 0x00090000" or `pipe "spoolss"`. The number of keys is bounded.
 	UnknownRequests map[string]uint64
-}
-
-// SessionInfo describes a session for an administrator.
-type SessionInfo struct {
-	ID            uint64
-	User, Address string
-	// Mechanism is "ntlm" or "kerberos".
-	Mechanism        string
-	Dialect          string
-	SigningAlgorithm string
-	// Cipher is "none" until the client sends an encrypted request.
-	Cipher    string
-	StartedAt time.Time
 }
 
 // OpenInfo describes an open file for an administrator.
@@ -91,31 +75,6 @@ func (s *Server) GetStatistics() Statistics {
 	defer s.mu.Unlock()
 	statistics.ConnectionCount, statistics.SessionCount = len(s.connections), len(s.sessions)
 	return statistics
-}
-
-// ListSessions returns the sessions, oldest first.
-func (s *Server) ListSessions() []SessionInfo {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	infos := make([]SessionInfo, 0, len(s.sessions))
-	for _, session := range s.sessions {
-		info := session.info
-		if session.hasEncrypted.Load() {
-			info.Cipher = session.origin.cipher.String()
-		}
-		infos = append(infos, info)
-	}
-	slices.SortFunc(infos, func(a, b SessionInfo) int { return cmp.Or(a.StartedAt.Compare(b.StartedAt), cmp.Compare(a.ID, b.ID)) })
-	return infos
-}
-
-// CloseSession ends a session as if its connection were lost, and reports whether it existed.
-func (s *Server) CloseSession(id uint64) bool {
-	session := s.findSession(id)
-	if session != nil {
-		session.end(files.EndConnectionLost)
-	}
-	return session != nil
 }
 
 // ListOpens returns all open files, ordered by ID.

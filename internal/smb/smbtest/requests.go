@@ -14,8 +14,7 @@ const (
 	DispositionOpenIf      = 3
 	DispositionOverwriteIf = 5
 
-	OptionDirectory     = 0x00000001
-	OptionDeleteOnClose = 0x00001000
+	OptionDirectory = 0x00000001
 )
 
 // PreviousFile refers to the handle of the previous member of a compound.

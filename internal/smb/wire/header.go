@@ -84,7 +84,6 @@ const (
 	FlagRelated  = 0x00000004
 	FlagSigned   = 0x00000008
 	FlagPriority = 0x00000070
-	FlagDFS      = 0x10000000
 	FlagReplay   = 0x20000000
 )
 
