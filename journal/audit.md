@@ -126,3 +126,14 @@ test of each stricter rule: only the lost-disk rule reported anything new, namel
 
 Still weak: a create has no parent, so any copy of a file that was deleted and created again counts as a collision. Without a read at
 another site, a save counts as stored only 30 s after its acknowledgement, which makes the limit 60 s for it.
+
+## Rehearsals on one machine
+
+The same scripts and fault schedule ran three times with all 20 nodes on one busy machine, at 10 to 40 saves/s. A power loss was
+only a kill there. Two runs had no violation. The third used gateways built with the race detector, which reported no race, and
+overloaded the machine (load average 560), so its missed time limits say nothing. The slowness did widen one real race.
+
+*Saves by the old path of a renamed directory failed for 44 s* (38 saves). The view shows a remote rename at once, but the old path was
+set up when the event was handled, behind every earlier event. The replica now remembers a move until its event is delivered,
+and path resolution consults that. `TestOldPathWorksBeforeTheRenameEventIsDelivered` failed before. A crash in that interval still
+loses the old path; the save then fails with "path not found", and nothing is lost.

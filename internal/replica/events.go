@@ -80,6 +80,7 @@ func (r *Replica) deliverEvents(ctx context.Context) error {
 			for _, listener := range listeners {
 				listener(events)
 			}
+			r.removeUndeliveredMoves(events)
 		}
 		if ready.Wait(ctx) != nil {
 			return nil

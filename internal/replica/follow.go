@@ -92,9 +92,11 @@ func (r *Replica) publishUpdate(update *index.Update) error {
 			return isListed[max(event.OldDirectory.GetId(), event.Directory.GetId())]
 		})...)
 	}
+	eventCount := len(r.events)
 	if err := r.emitDifferences(capture); err != nil {
 		return err
 	}
+	r.addUndeliveredMoves(r.events[eventCount:])
 	for _, effect := range update.Entries {
 		if r.pending.queues.get(effect.Key) == nil {
 			r.emitFileChange(effect.Key, namespace.LocateVersion(effect.Old), namespace.LocateVersion(effect.New))

@@ -22,6 +22,7 @@ import (
 	"sitefs/internal/index"
 	"sitefs/internal/journal"
 	"sitefs/internal/kv"
+	"sitefs/internal/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
 )
@@ -67,6 +68,9 @@ type Replica struct {
 	firstNewChangeID uint64
 	// mergedDirectories maps the ID of a void make to the directory that it merged into.
 	mergedDirectories map[uint64]uint64
+	// undeliveredMoves maps the old names of directories that the feed has moved to their OldDirectory,
+	// until the listeners have had the event.
+	undeliveredMoves map[namespace.Key]*record.Directory
 	// syncFailure ends reads, because the view may hold changes that a restart will not find.
 	syncFailure error
 
@@ -97,6 +101,7 @@ func Open(config Config) (*Replica, error) {
 		locatedVersions:   kv.Cache[*record.Entry, *record.Version]{MaxBytes: 4 << 20},
 		nextChangeID:      1,
 		mergedDirectories: map[uint64]uint64{},
+		undeliveredMoves:  map[namespace.Key]*record.Directory{},
 	}
 	for _, step := range []func() error{
 		r.replayLocalWrites, r.loadMergedDirectories, r.loadArrivalWindow, r.replayChanges, r.rebuildOverlay, r.reportDamage,

@@ -23,6 +23,15 @@ func (v *Volume) loadAliases() error {
 	})
 }
 
+// findAlias returns the alias at key, or nil. One that addAlias has yet to make admits no client.
+func (v *Volume) findAlias(view *replica.View, key namespace.Key) *record.DirectoryAlias {
+	alias := v.aliases[key]
+	if moved := view.FindUndeliveredMove(key); moved != nil && moved.Id != alias.GetDirectoryId() {
+		return &record.DirectoryAlias{DirectoryId: moved.Id}
+	}
+	return alias
+}
+
 func isAdmitted(alias *record.DirectoryAlias, client Client) bool {
 	return slices.ContainsFunc(alias.Clients, func(identity *record.ClientIdentity) bool { return matchesClient(identity, client) })
 }

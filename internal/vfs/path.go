@@ -58,7 +58,7 @@ func (v *Volume) resolvePath(view *replica.View, client Client, path string, isF
 		if result.shown, err = view.Lookup(result.key); err != nil {
 			return result, err
 		}
-		if alias := v.aliases[result.key]; alias != nil && !result.shown.IsLive() {
+		if alias := v.findAlias(view, result.key); alias != nil && !result.shown.IsLive() {
 			if err := followAlias(view, alias, client, isParent && isForSave, &result); err != nil {
 				return result, err
 			}
