@@ -67,6 +67,8 @@ type Client struct {
 
 	// progress is broadcast when batches are applied, a commit fails or a session changes state.
 	progress *platform.Signal
+	// commitWaiters wait for progress. A backlog has hundreds.
+	commitWaiters *platform.Poller
 	// outgoing is broadcast when there is something to send to a sequencer.
 	outgoing *platform.Signal
 
@@ -92,6 +94,7 @@ func NewClient(config ClientConfig) *Client {
 		progress: platform.NewSignal(runtime), outgoing: platform.NewSignal(runtime),
 		sessions: make([]*session, len(config.Sequencers)), interests: interestSet{capacity: interestCapacity},
 	}
+	c.commitWaiters = platform.NewPoller(c.progress)
 	c.publisher = newPublisher(c)
 	c.follower = newFollower(c)
 	return c

@@ -164,7 +164,7 @@ type pipeEnd struct {
 
 func (p *pipeEnd) Send(data []byte) error {
 	select {
-	case p.outgoing <- delayedMessage{data, time.Now().Add(p.delay)}:
+	case p.outgoing <- delayedMessage{append([]byte(nil), data...), time.Now().Add(p.delay)}:
 	case <-p.ctx.Done():
 	}
 	return p.ctx.Err()

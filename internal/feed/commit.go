@@ -166,7 +166,7 @@ func (c *Client) delegateCommit(ctx context.Context, s *session, pending *chain)
 		}
 	})
 	isInDoubt := withLock(&c.mu, func() bool { return s.isAbandoned || s.failedCommits[commit.Id] })
-	_ = c.progress.WaitUntil(ctx, func() bool { return pending.isDone() || isInDoubt() })
+	_ = c.commitWaiters.WaitUntil(ctx, func() bool { return pending.isDone() || isInDoubt() })
 
 	c.mu.Lock()
 	defer c.mu.Unlock()

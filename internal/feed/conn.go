@@ -16,6 +16,7 @@ const protocolVersion = 1
 
 // Conn is an authenticated, reliable and ordered stream of messages. One task at a time calls Send
 // and one calls Receive. Both may block until Close, which is idempotent and does not block.
+// Send must not retain message.
 type Conn interface {
 	Send(message []byte) error
 	Receive() ([]byte, error)
@@ -49,8 +50,10 @@ func selectBodyLane(sizeBytes int) int {
 
 // lane is a Conn that carries protocol messages and that any number of tasks may send on.
 type lane struct {
-	conn    Conn
+	conn Conn
+	// sending guards buffer.
 	sending *platform.Semaphore
+	buffer  []byte
 }
 
 func newLane(runtime platform.Runtime, conn Conn) *lane {
@@ -63,9 +66,12 @@ func (l *lane) send(ctx context.Context, message proto.Message) error {
 		return err
 	}
 	defer l.sending.Release()
-	data, err := proto.Marshal(message)
+	data, err := proto.MarshalOptions{}.MarshalAppend(l.buffer[:0], message)
 	if err != nil {
 		return fmt.Errorf("encode %T: %w", message, err)
+	}
+	if cap(data) <= maxSmallLaneBytes {
+		l.buffer = data
 	}
 	return l.conn.Send(data)
 }

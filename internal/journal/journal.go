@@ -13,6 +13,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"sitefs/internal/platform"
 )
@@ -129,8 +130,10 @@ type Journal struct {
 	// A written frame may still be in buffer, unless its number is at most flushedNumber.
 	flushedNumber uint64
 
-	// runningSync is nil only if nextSync is.
 	runningSync, nextSync *syncRound
+	// requestTimes holds the times of the last calls of Sync that needed a round, by requestCount.
+	requestTimes [busyRequestCount]time.Time
+	requestCount uint64
 
 	isDirectoryDirty, hasReserve bool
 	failure                      error

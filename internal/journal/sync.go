@@ -5,12 +5,23 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"sitefs/internal/platform"
 )
 
+const (
+	// The journal is busy after busyRequestCount calls of Sync within busyInterval. Another call then
+	// probably comes within maxBackgroundDelay.
+	busyRequestCount   = 32
+	busyInterval       = 200 * time.Millisecond
+	maxBackgroundDelay = 5 * time.Millisecond
+)
+
 // syncRound is one fdatasync and its waiters.
 type syncRound struct {
+	// isRequested is false while the only waiters are those of SyncInBackground.
+	isRequested bool
 	// coveredNumber is the last frame that the round makes durable, or 0 until the round starts.
 	coveredNumber uint64
 	done          platform.Event
@@ -19,12 +30,24 @@ type syncRound struct {
 
 // Sync makes every earlier Append and Retire durable. Concurrent calls share one fdatasync. After a
 // failed fdatasync the state of the disk is unknown, so every later Append and Sync fails.
-func (j *Journal) Sync(ctx context.Context) error {
-	round, isLeader, err := j.joinRound()
+func (j *Journal) Sync(ctx context.Context) error { return j.syncFrames(ctx, false) }
+
+// SyncInBackground is Sync, except that on a busy journal it waits up to maxBackgroundDelay for the
+// fdatasync of another caller, who would otherwise wait for one that this call started.
+func (j *Journal) SyncInBackground(ctx context.Context) error { return j.syncFrames(ctx, true) }
+
+func (j *Journal) syncFrames(ctx context.Context, isBackground bool) error {
+	j.mu.Lock()
+	round, err := j.selectRound()
+	isDeferred := round != nil && j.recordRequest(isBackground) && !round.isRequested
+	j.mu.Unlock()
 	if round == nil {
 		return err
 	}
-	if !isLeader {
+	if isDeferred && platform.WaitTimeout(ctx, j.config.Runtime, round.done, maxBackgroundDelay) {
+		return round.err
+	}
+	if !j.requestRound(round) {
 		if err := round.done.Wait(ctx); err != nil {
 			return err
 		}
@@ -39,29 +62,55 @@ func (j *Journal) Sync(ctx context.Context) error {
 	return round.err
 }
 
-// joinRound returns the first round that covers the required frames, or nil if they are durable.
-func (j *Journal) joinRound() (round *syncRound, isLeader bool, err error) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
+// selectRound returns the first round that covers the required frames, or nil if they are durable.
+func (j *Journal) selectRound() (*syncRound, error) {
 	if err := j.writeRetirements(); err != nil || j.durableNumber >= j.requiredNumber {
-		return nil, false, err
+		return nil, err
 	}
-	switch running := j.runningSync; {
-	case running == nil:
-		j.runningSync = &syncRound{done: j.config.Runtime.NewEvent()}
-		return j.runningSync, true, nil
-	case running.coveredNumber == 0 || running.coveredNumber >= j.requiredNumber:
-		return running, false, nil
-	case j.nextSync == nil:
+	if running := j.runningSync; running != nil && (running.coveredNumber == 0 || running.coveredNumber >= j.requiredNumber) {
+		return running, nil
+	}
+	if j.nextSync == nil {
 		j.nextSync = &syncRound{done: j.config.Runtime.NewEvent()}
 	}
-	return j.nextSync, false, nil
+	return j.nextSync, nil
+}
+
+// recordRequest reports whether a background request may wait for another.
+func (j *Journal) recordRequest(isBackground bool) (mayDefer bool) {
+	now, oldest := j.config.Runtime.Now(), &j.requestTimes[j.requestCount%busyRequestCount]
+	if isBackground {
+		return now.Sub(*oldest).Abs() < busyInterval
+	}
+	*oldest = now
+	j.requestCount++
+	return false
+}
+
+// requestRound reports whether the caller must run round.
+func (j *Journal) requestRound(round *syncRound) (isLeader bool) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	round.isRequested = true
+	return round == j.nextSync && j.promoteNextRound() != nil
+}
+
+// promoteNextRound returns the next round if it is requested and no other is running.
+func (j *Journal) promoteNextRound() *syncRound {
+	if j.runningSync != nil || j.nextSync == nil || !j.nextSync.isRequested {
+		return nil
+	}
+	j.runningSync, j.nextSync = j.nextSync, nil
+	return j.runningSync
 }
 
 // WaitForSyncs returns once the syncs that callers of Sync have abandoned are over.
 func (j *Journal) WaitForSyncs() {
 	j.mu.Lock()
-	last := cmp.Or(j.nextSync, j.runningSync)
+	last := j.runningSync
+	if j.nextSync != nil && j.nextSync.isRequested {
+		last = j.nextSync
+	}
 	j.mu.Unlock()
 	if last != nil {
 		_ = last.done.Wait(context.Background())
@@ -138,7 +187,8 @@ func (j *Journal) runRound(round *syncRound) (next *syncRound) {
 		surplus = j.collectSegments()
 	}
 	round.err = cmp.Or(j.failure, err)
-	next, j.runningSync, j.nextSync = j.nextSync, j.nextSync, nil
+	j.runningSync = nil
+	next = j.promoteNextRound()
 	j.mu.Unlock()
 	round.done.Set()
 	if next == nil && round.err == nil {

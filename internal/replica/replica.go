@@ -184,10 +184,17 @@ func (r *Replica) Run(ctx context.Context) error {
 func (r *Replica) Site() string { return r.config.Site }
 
 // Sync returns once every completed Update is durable.
-func (r *Replica) Sync(ctx context.Context) error {
+func (r *Replica) Sync(ctx context.Context) error { return r.syncWith(ctx, r.config.Journal.Sync) }
+
+// SyncInBackground is Sync for work that no client waits for. See Journal.SyncInBackground.
+func (r *Replica) SyncInBackground(ctx context.Context) error {
+	return r.syncWith(ctx, r.config.Journal.SyncInBackground)
+}
+
+func (r *Replica) syncWith(ctx context.Context, syncJournal func(context.Context) error) error {
 	err := r.local.syncUnjournaled()
 	if err == nil {
-		err = r.config.Journal.Sync(ctx)
+		err = syncJournal(ctx)
 	}
 	if err != nil && ctx.Err() == nil && !errors.Is(err, journal.ErrFull) {
 		r.lockAll()

@@ -53,7 +53,8 @@ func (u *upload) newPutStep(r *replica.Reconciliation, changes []*record.Change,
 	return func(ctx context.Context) error {
 		u.announce(intent, changes)
 		builder := &entryBuilder{upload: u, header: header}
-		if err := builder.build(ctx, changes, entry); err != nil {
+		object, err := builder.encodeObject(ctx, changes, entry)
+		if err != nil {
 			return err
 		}
 		if isCurrent, err := u.recordAttempt(changes[len(changes)-1].Id, intent); !isCurrent || err != nil {
@@ -61,8 +62,8 @@ func (u *upload) newPutStep(r *replica.Reconciliation, changes []*record.Change,
 		}
 		u.isVerified = false
 		u.putCount.Add(1)
-		err := u.commit(changes, predecessors, feed.EntryPut{
-			Intent: intent, Key: key.ObjectKey(), Object: record.EncodeEntryObject(header, builder.payload),
+		err = u.commit(changes, predecessors, feed.EntryPut{
+			Intent: intent, Key: key.ObjectKey(), Object: object,
 			CopiedContents: builder.copied, IsBackground: u.task.lane.isBacklog,
 			NewPackID: u.config.Cache.FindOnlyNewPack(getLastVersion(changes).Content),
 		})
@@ -88,7 +89,19 @@ func (u *upload) recordAttempt(changeID uint64, intent *record.Intent) (isCurren
 	if !isCurrent || err != nil {
 		return false, err
 	}
-	return true, u.config.Replica.Sync(u.runContext)
+	return true, u.config.Replica.SyncInBackground(u.runContext)
+}
+
+func (b *entryBuilder) encodeObject(ctx context.Context, changes []*record.Change, entry *record.Entry) ([]byte, error) {
+	buffer := b.payloads.Get().(*[]byte)
+	defer b.payloads.Put(buffer)
+	b.payload = (*buffer)[:0]
+	if err := b.build(ctx, changes, entry); err != nil {
+		return nil, err
+	}
+	object := record.EncodeEntryObject(b.header, b.payload)
+	*buffer, b.payload = b.payload, nil
+	return object, nil
 }
 
 func (b *entryBuilder) build(ctx context.Context, changes []*record.Change, entry *record.Entry) error {

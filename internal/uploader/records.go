@@ -47,7 +47,7 @@ func (u *upload) newMetadataStep(changes []*record.Change) step {
 
 // publish sends a record once the change behind it is durable here.
 func (u *upload) publish(published *record.Record) error {
-	if err := u.config.Replica.Sync(u.runContext); err != nil {
+	if err := u.config.Replica.SyncInBackground(u.runContext); err != nil {
 		return err
 	}
 	return u.config.Feed.Publish(u.runContext, published)
