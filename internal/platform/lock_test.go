@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-func TestCombiningLockRunsEachWriterOnceAndExcludesReaders(t *testing.T) {
+func TestCombinerRunsEachActionOnceAndAlone(t *testing.T) {
 	const goroutineCount, writeCount = 16, 2000
-	var lock CombiningLock
+	var lock Combiner
 	var first, second int
 	var group sync.WaitGroup
 	for range goroutineCount {
@@ -26,7 +26,7 @@ func TestCombiningLockRunsEachWriterOnceAndExcludesReaders(t *testing.T) {
 					written = second
 				})
 				var isConsistent bool
-				lock.RunShared(func() { isConsistent = first == second && written > 0 && second >= written })
+				lock.RunExclusive(func() { isConsistent = first == second && written > 0 && second >= written })
 				assert.True(t, isConsistent)
 			}
 		})
@@ -35,8 +35,8 @@ func TestCombiningLockRunsEachWriterOnceAndExcludesReaders(t *testing.T) {
 	assert.Equal(t, goroutineCount*writeCount, first)
 }
 
-func TestCombiningLockGivesAPanicToItsWriterOnly(t *testing.T) {
-	var lock CombiningLock
+func TestCombinerGivesAPanicToItsCallerOnly(t *testing.T) {
+	var lock Combiner
 	var group sync.WaitGroup
 	for range 64 {
 		group.Go(func() { assert.Panics(t, func() { lock.RunExclusive(func() { panic("injected") }) }) })

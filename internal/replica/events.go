@@ -61,7 +61,7 @@ func (r *Replica) emitDirectoryChange(id uint64, before *record.Directory) error
 	if before.GetIsRemoved() {
 		before = nil
 	}
-	after, err := (&View{r}).GetDirectory(id)
+	after, err := (&View{replica: r}).GetDirectory(id)
 	if _, isMerged := r.mergedDirectories[id]; err == nil && !isMerged && !proto.Equal(before, after) {
 		r.emit(Event{Kind: EventDirectory, OldDirectory: before, Directory: after})
 	}
@@ -104,7 +104,7 @@ func (r *Replica) captureView(keys []namespace.Key, directoryIDs []uint64) (view
 			continue
 		}
 		isCaptured[key] = true
-		node, err := (&View{r}).Lookup(key)
+		node, err := (&View{replica: r}).Lookup(key)
 		if err != nil {
 			return capture, err
 		}
@@ -127,7 +127,7 @@ func (r *Replica) emitDifferences(capture viewCapture) error {
 		}
 	}
 	for _, file := range capture.files {
-		node, err := (&View{r}).Lookup(file.key)
+		node, err := (&View{replica: r}).Lookup(file.key)
 		if err != nil {
 			return err
 		}

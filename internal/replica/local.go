@@ -14,6 +14,7 @@ import (
 
 	"sitefs/internal/journal"
 	"sitefs/internal/kv"
+	"sitefs/internal/platform"
 	"sitefs/internal/record"
 )
 
@@ -30,6 +31,8 @@ type localState struct {
 	store kv.Store
 	// recent takes the writes. A checkpoint moves the immutable frozen to the store.
 	recent, frozen *writeSet
+	// Transactions of different directories share recent. valuesMu guards its values, and keysMu its keys.
+	valuesMu, keysMu platform.RWMutex
 	// unjournaledCount counts the writes that bypassed the journal, and syncedCount those known durable.
 	unjournaledCount, syncedCount atomic.Int64
 	// values caches the store, absent keys included.
@@ -38,7 +41,8 @@ type localState struct {
 
 // writeSet holds the last write of each key. A nil value is a deletion.
 type writeSet struct {
-	values     map[string][]byte
+	values map[string][]byte
+	// keys may include those of writes that have not committed.
 	keys       *btree.BTreeG[string]
 	journalIDs []journal.ID
 }
@@ -47,24 +51,36 @@ func newWriteSet(capacity int) *writeSet {
 	return &writeSet{values: make(map[string][]byte, capacity), keys: btree.NewOrderedG[string](treeDegree)}
 }
 
-func (s *writeSet) set(write *record.LocalWrite) {
-	key, previousCount := string(write.Key), len(s.values)
-	if s.values[key] = write.Value; len(s.values) > previousCount {
-		s.keys.ReplaceOrInsert(key)
-	}
-}
-
 func newLocalState(store kv.Store) *localState {
 	return &localState{store: store, recent: newWriteSet(0), frozen: newWriteSet(0), values: kv.Cache[string, []byte]{MaxBytes: 8 << 20}}
 }
 
-func (l *localState) add(write *record.LocalWrite, journalID journal.ID) {
-	l.recent.set(write)
-	l.recent.journalIDs = append(l.recent.journalIDs, journalID)
+// indexKeys is the part of add that can precede it, while readers continue.
+func (l *localState) indexKeys(writes []*record.LocalWrite) {
+	for _, write := range writes {
+		key := string(write.Key)
+		l.keysMu.Lock()
+		l.recent.keys.ReplaceOrInsert(key)
+		l.keysMu.Unlock()
+	}
+}
+
+func (l *localState) add(writes []*record.LocalWrite, journalIDs []journal.ID) {
+	if len(writes) == 0 {
+		return
+	}
+	l.valuesMu.Lock()
+	defer l.valuesMu.Unlock()
+	for _, write := range writes {
+		l.recent.values[string(write.Key)] = write.Value
+	}
+	l.recent.journalIDs = append(l.recent.journalIDs, journalIDs...)
 }
 
 // getUnstored returns the value of key if the store may lack it.
 func (l *localState) getUnstored(key string) (value []byte, exists bool) {
+	l.valuesMu.RLock()
+	defer l.valuesMu.RUnlock()
 	if value, exists = l.recent.values[key]; !exists {
 		value, exists = l.frozen.values[key]
 	}
@@ -74,25 +90,28 @@ func (l *localState) getUnstored(key string) (value []byte, exists bool) {
 // listUnstored returns, in order, the writes in [start, end) that the store may lack.
 func (l *localState) listUnstored(start, end []byte) []*record.LocalWrite {
 	var keys []string
+	l.keysMu.RLock()
 	for _, writes := range [...]*writeSet{l.recent, l.frozen} {
 		writes.keys.AscendRange(string(start), string(end), func(key string) bool {
 			keys = append(keys, key)
 			return true
 		})
 	}
+	l.keysMu.RUnlock()
 	slices.Sort(keys)
 	var writes []*record.LocalWrite
 	for _, key := range slices.Compact(keys) {
-		value, _ := l.getUnstored(key)
-		writes = append(writes, &record.LocalWrite{Key: []byte(key), Value: value})
+		if value, exists := l.getUnstored(key); exists {
+			writes = append(writes, &record.LocalWrite{Key: []byte(key), Value: value})
+		}
 	}
 	return writes
 }
 
 func (l *localState) addUnjournaled(writes []*record.LocalWrite) error {
+	l.add(writes, nil)
 	var batch kv.Batch
 	for _, write := range writes {
-		l.recent.set(write)
 		addToBatch(&batch, write.Key, write.Value)
 	}
 	defer l.unjournaledCount.Add(1)
@@ -125,7 +144,9 @@ func (r *Replica) replayLocalWrites() error {
 		if err := proto.Unmarshal(data, write); err != nil {
 			return fmt.Errorf("decode journal record %d: %w", journalID, err)
 		}
-		r.local.add(write, journalID)
+		writes := []*record.LocalWrite{write}
+		r.local.indexKeys(writes)
+		r.local.add(writes, []journal.ID{journalID})
 		return nil
 	})
 }
@@ -200,9 +221,10 @@ func (r *Replica) checkpointLocalState(ctx context.Context) error {
 	}
 	var batch kv.Batch
 	writes.keys.Ascend(func(key string) bool {
-		value := writes.values[key]
-		addToBatch(&batch, []byte(key), value)
-		local.values.Set(key, value, len(key)+len(value)) // No reader fills a key of writes from the store.
+		if value, exists := writes.values[key]; exists {
+			addToBatch(&batch, []byte(key), value)
+			local.values.Set(key, value, len(key)+len(value)) // No reader fills a key of writes from the store.
+		}
 		return true
 	})
 	if err := r.config.State.Write(&batch); err != nil {
@@ -211,7 +233,7 @@ func (r *Replica) checkpointLocalState(ctx context.Context) error {
 	if err := r.config.State.Sync(); err != nil {
 		return fmt.Errorf("sync local state: %w", err)
 	}
-	// Oldest first, so that a crash replays no write without the later ones.
+	slices.Sort(writes.journalIDs) // A crash must replay no write without the later ones.
 	for page := range slices.Chunk(writes.journalIDs, retirementPageSize) {
 		r.config.Journal.Retire(page...)
 	}

@@ -13,7 +13,7 @@ import (
 const mergedDirectoryPrefix = "\x00merged/"
 
 func (r *Replica) loadMergedDirectories() error {
-	return (&View{r}).ScanLocal([]byte(mergedDirectoryPrefix), func(key, value []byte) bool {
+	return (&View{replica: r}).ScanLocal([]byte(mergedDirectoryPrefix), func(key, value []byte) bool {
 		r.mergedDirectories[binary.BigEndian.Uint64(key[len(mergedDirectoryPrefix):])] = binary.BigEndian.Uint64(value)
 		return true
 	})

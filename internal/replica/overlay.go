@@ -17,7 +17,7 @@ import (
 type directoryOverlay struct {
 	byID map[uint64]*record.Directory
 	// byName holds the live members of byID.
-	byName       keyTree[*record.Directory]
+	byName       *keyTree[*record.Directory]
 	revivedCount int
 }
 
@@ -159,7 +159,7 @@ func (r *Replica) reviveAncestors(id uint64) error {
 		revived := proto.CloneOf(directory)
 		revived.IsRemoved = false
 		for number := 1; ; number++ {
-			node, err := (&View{r}).Lookup(namespace.GetDirectoryKey(revived))
+			node, err := (&View{replica: r}).Lookup(namespace.GetDirectoryKey(revived))
 			if err != nil {
 				return err
 			}

@@ -3,11 +3,13 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/google/btree"
 
 	"sitefs/internal/journal"
 	"sitefs/internal/namespace"
+	"sitefs/internal/platform"
 	"sitefs/internal/record"
 )
 
@@ -25,45 +27,61 @@ type keyed[T any] struct {
 	value T
 }
 
-// keyTree is a map from namespace.Key that can list one directory in order.
+// keyTree is a map from namespace.Key that can list one directory in order. get may run concurrently
+// with set and delete.
 type keyTree[T any] struct {
-	keys   *btree.BTreeG[namespace.Key]
+	// count lets get skip mu while the tree is empty.
+	count  atomic.Int64
+	mu     platform.RWMutex
 	values map[namespace.Key]T
+	keys   *btree.BTreeG[namespace.Key]
 }
 
-func newKeyTree[T any]() keyTree[T] {
-	return keyTree[T]{btree.NewG(treeDegree, func(a, b namespace.Key) bool {
+func newKeyTree[T any]() *keyTree[T] {
+	return &keyTree[T]{values: map[namespace.Key]T{}, keys: btree.NewG(treeDegree, func(a, b namespace.Key) bool {
 		return a.DirectoryID < b.DirectoryID || a.DirectoryID == b.DirectoryID && a.Name < b.Name
-	}), map[namespace.Key]T{}}
+	})}
 }
 
-func (t keyTree[T]) get(key namespace.Key) T { return t.values[key] }
+func (t *keyTree[T]) get(key namespace.Key) (value T) {
+	if t.count.Load() == 0 {
+		return value
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.values[key]
+}
 
-func (t keyTree[T]) set(key namespace.Key, value T) {
-	previousCount := len(t.values)
-	if t.values[key] = value; len(t.values) > previousCount {
+func (t *keyTree[T]) set(key namespace.Key, value T) {
+	t.mu.Lock()
+	t.values[key] = value
+	t.mu.Unlock()
+	if count := int64(len(t.values)); t.count.Swap(count) < count {
 		t.keys.ReplaceOrInsert(key)
 	}
 }
 
-func (t keyTree[T]) delete(key namespace.Key) {
-	t.keys.Delete(key)
+func (t *keyTree[T]) delete(key namespace.Key) {
+	t.mu.Lock()
 	delete(t.values, key)
+	t.mu.Unlock()
+	t.count.Store(int64(len(t.values)))
+	t.keys.Delete(key)
 }
 
 // visitDirectory calls visit for the keys of directoryID after afterName until it returns false.
-func (t keyTree[T]) visitDirectory(directoryID uint64, afterName string, visit func(namespace.Key, T) bool) {
+func (t *keyTree[T]) visitDirectory(directoryID uint64, afterName string, visit func(namespace.Key, T) bool) {
 	t.keys.AscendGreaterOrEqual(namespace.Key{DirectoryID: directoryID, Name: afterName}, func(key namespace.Key) bool {
 		return key.DirectoryID == directoryID && (key.Name == afterName || visit(key, t.values[key]))
 	})
 }
 
 // visitAll calls visit for the elements in order until it returns false.
-func (t keyTree[T]) visitAll(visit func(keyed[T]) bool) {
+func (t *keyTree[T]) visitAll(visit func(keyed[T]) bool) {
 	t.keys.Ascend(func(key namespace.Key) bool { return visit(keyed[T]{key, t.values[key]}) })
 }
 
-func (t keyTree[T]) hasDirectory(directoryID uint64) bool {
+func (t *keyTree[T]) hasDirectory(directoryID uint64) bool {
 	isFound := false
 	t.visitDirectory(directoryID, "", func(namespace.Key, T) bool {
 		isFound = true
@@ -72,17 +90,19 @@ func (t keyTree[T]) hasDirectory(directoryID uint64) bool {
 	return isFound
 }
 
-// pendingChanges indexes the unstored changes. Every slice is in ID order.
+// pendingChanges indexes the unstored changes. Every slice is in ID order, and its elements never change.
+// A transaction that is scoped to a directory may call only get and the get methods of the trees.
 type pendingChanges struct {
-	byID map[uint64]pendingChange
-	ids  *btree.BTreeG[uint64]
+	byIDMu platform.RWMutex
+	byID   map[uint64]pendingChange
+	ids    *btree.BTreeG[uint64]
 	// queues holds the changes of each file name.
-	queues keyTree[[]*record.Change]
+	queues *keyTree[[]*record.Change]
 	// operations holds the operations on each directory ID.
 	operations map[uint64][]*record.Change
 	// lastOperationIDs holds, for each name, the last directory operation that took or left it. The
 	// operation may have been retired.
-	lastOperationIDs keyTree[uint64]
+	lastOperationIDs *keyTree[uint64]
 	localBytes       int64
 }
 
@@ -102,6 +122,8 @@ func GetKey(file *record.FileChange) namespace.Key {
 }
 
 func (p *pendingChanges) get(id uint64) (pendingChange, bool) {
+	p.byIDMu.RLock()
+	defer p.byIDMu.RUnlock()
 	change, isPending := p.byID[id]
 	return change, isPending
 }
@@ -112,7 +134,9 @@ func (p *pendingChanges) visitAll(visit func(pendingChange) bool) {
 }
 
 func (p *pendingChanges) add(change pendingChange) {
+	p.byIDMu.Lock()
 	p.byID[change.Id] = change
+	p.byIDMu.Unlock()
 	p.ids.ReplaceOrInsert(change.Id)
 	if file := change.GetFile(); file != nil {
 		key := GetKey(file)
@@ -125,7 +149,9 @@ func (p *pendingChanges) add(change pendingChange) {
 }
 
 func (p *pendingChanges) remove(change pendingChange) {
+	p.byIDMu.Lock()
 	delete(p.byID, change.Id)
+	p.byIDMu.Unlock()
 	p.ids.Delete(change.Id)
 	if file := change.GetFile(); file != nil {
 		key := GetKey(file)
@@ -188,10 +214,16 @@ func findChange(changes []*record.Change, id uint64) int {
 }
 
 func insertChange(changes []*record.Change, change *record.Change) []*record.Change {
-	return slices.Insert(changes, findChange(changes, change.Id), change)
+	if index := findChange(changes, change.Id); index < len(changes) {
+		return slices.Insert(slices.Clip(changes), index, change)
+	}
+	return append(changes, change)
 }
 
 func deleteChange(changes []*record.Change, id uint64) []*record.Change {
 	index := findChange(changes, id)
-	return slices.Delete(changes, index, index+1)
+	if index == 0 {
+		return changes[1:]
+	}
+	return slices.Concat(changes[:index], changes[index+1:])
 }

@@ -11,8 +11,8 @@ import (
 	"sitefs/internal/record"
 )
 
-// Observer is told about pending work. Its methods run under the replica's lock, so they must not
-// block or call the Replica.
+// Observer is told about pending work. Its methods run under the replica's locks, so they must not
+// block or call the Replica. Those of different directories run concurrently.
 type Observer interface {
 	// OnChangeAdded reports a new pending change, or a new form of one.
 	OnChangeAdded(change *record.Change)
@@ -25,7 +25,7 @@ type Observer interface {
 func (r *Replica) SetObserver(observer Observer) {
 	r.lockAll()
 	defer r.unlockAll()
-	r.observer, r.firstNewChangeID = observer, r.nextChangeID
+	r.observer, r.firstNewChangeID = observer, r.lastChangeID.Load()+1
 	r.pending.visitAll(func(change pendingChange) bool {
 		observer.OnChangeAdded(change.Change)
 		return true
@@ -53,16 +53,22 @@ type Reconciliation struct {
 	merge *Event
 }
 
-// Reconcile is Update for the uploader. It emits events for what it changes in the view.
-func (r *Replica) Reconcile(reconcile func(*Reconciliation) error) (err error) {
-	r.reconcileMu.RunExclusive(func() { err = r.runReconciliation(reconcile) })
+// Reconcile is Update of AllDirectories that emits events for what it changes in the view.
+func (r *Replica) Reconcile(reconcile func(*Reconciliation) error) error {
+	return r.ReconcileIn(AllDirectories, reconcile)
+}
+
+// ReconcileIn is Reconcile with the scope of Update.
+func (r *Replica) ReconcileIn(scope uint64, reconcile func(*Reconciliation) error) (err error) {
+	r.reconcileMu.RunExclusive(func() {
+		err = r.runTransaction(scope, func(transaction *Transaction) error {
+			return r.runReconciliation(&Reconciliation{Transaction: transaction}, reconcile)
+		})
+	})
 	return err
 }
 
-func (r *Replica) runReconciliation(reconcile func(*Reconciliation) error) error {
-	r.writerMu.Lock()
-	defer r.writerMu.Unlock()
-	reconciliation := &Reconciliation{Transaction: &Transaction{View: &View{r}}}
+func (r *Replica) runReconciliation(reconciliation *Reconciliation, reconcile func(*Reconciliation) error) error {
 	if err := reconcile(reconciliation); err != nil || reconciliation.isEmpty() {
 		return err
 	}
@@ -82,14 +88,7 @@ func (r *Replica) runReconciliation(reconcile func(*Reconciliation) error) error
 
 // listTargets returns the names and directories that the staged changes affect.
 func (r *Reconciliation) listTargets() (keys []namespace.Key, directoryIDs []uint64) {
-	changes := slices.Clone(r.changes)
-	for _, change := range r.changes {
-		changes = append(changes, r.GetChange(change.Id))
-	}
-	for _, id := range r.retiredIDs {
-		changes = append(changes, r.GetChange(id))
-	}
-	for _, change := range changes {
+	for _, change := range r.listAffectedChanges() {
 		if file := change.GetFile(); file != nil {
 			keys = append(keys, GetKey(file))
 		}
@@ -172,6 +171,9 @@ func (r *Reconciliation) RecoverDirectory(id uint64) (*record.Change, error) {
 	}
 	if makeID := r.replica.pending.getMakeID(id); makeID != 0 {
 		return r.GetChange(makeID), nil
+	}
+	if err := r.RequireScope(AllDirectories); err != nil {
+		return nil, err
 	}
 	r.stageMake(id, namespace.RootID, fmt.Sprintf("recovered %016x", id), nil, "")
 	return r.changes[len(r.changes)-1], nil

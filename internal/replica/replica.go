@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -46,19 +47,22 @@ type Replica struct {
 	config                   Config
 	eventsReady, eventsTaken *platform.Signal
 
-	// Lock order: reconcileMu, writerMu, mu.
+	// Lock order: reconcileMu, writerMu, one of directoryLocks, mu. See scope.go.
 	//
-	// reconcileMu queues the uploader's tasks, so that a client waits for one of them at most.
-	reconcileMu platform.CombiningLock
-	// writerMu admits one writer, which stages and journals its changes while readers continue. It
-	// guards the fields up to mu.
-	writerMu     platform.Mutex
-	nextChangeID uint64
-	observer     Observer
-	listeners    []func([]Event)
-	events       []Event
+	// reconcileMu admits one Reconcile, so no change is retired between a plan's read and its wait.
+	reconcileMu platform.Combiner
+	// writerMu is held by every transaction, which stages and journals its changes while readers continue.
+	writerMu       platform.RWMutex
+	directoryLocks [directoryLockCount]platform.RWMutex
+	// lastChangeID is the highest ID in use.
+	lastChangeID atomic.Uint64
+	// Writing observer and listeners needs the exclusive writerMu. So does events, except in Reconcile.
+	observer  Observer
+	listeners []func([]Event)
+	events    []Event
 
-	// Reading the fields below needs mu or writerMu. Writing them, or publishing the index, needs both.
+	// Reading the fields below needs mu or writerMu. Writing them, or publishing the index, needs both
+	// exclusively, except that pending file changes and local state have locks of their own inside mu.
 	mu       platform.RWMutex
 	pending  *pendingChanges
 	overlay  *directoryOverlay
@@ -99,7 +103,6 @@ func Open(config Config) (*Replica, error) {
 		overlay:           newDirectoryOverlay(),
 		local:             newLocalState(config.State),
 		locatedVersions:   kv.Cache[*record.Entry, *record.Version]{MaxBytes: 4 << 20},
-		nextChangeID:      1,
 		mergedDirectories: map[uint64]uint64{},
 		undeliveredMoves:  map[namespace.Key]*record.Directory{},
 	}
@@ -132,7 +135,7 @@ func (r *Replica) replayChanges() error {
 		}
 		changes[change.Id] = pendingChange{change, journalID}
 		// A prerequisite's ID is not reused either, or a new change would become a prerequisite.
-		r.nextChangeID = max(r.nextChangeID, slices.Max(append([]uint64{change.Id}, change.PrerequisiteIds...))+1)
+		r.lastChangeID.Store(slices.Max(append([]uint64{r.lastChangeID.Load(), change.Id}, change.PrerequisiteIds...)))
 		return nil
 	})
 	if err != nil {
@@ -149,7 +152,7 @@ func (r *Replica) replayChanges() error {
 // reportDamage turns each damaged journal record into a report that every site sees.
 func (r *Replica) reportDamage() error {
 	var journalIDs []journal.ID
-	err := r.Update(func(transaction *Transaction) error {
+	err := r.Update(AllDirectories, func(transaction *Transaction) error {
 		for _, damage := range r.config.Journal.Damaged() {
 			journalIDs = append(journalIDs, damage.ID)
 			detail := fmt.Sprintf("journal segment %v is damaged at offset %d", damage.Segment, damage.Offset)

@@ -16,6 +16,8 @@ import (
 // writes each name at most once. The caller checks existence, emptiness and names.
 type Transaction struct {
 	*View
+	scope    uint64
+	scopeErr error
 	// changes holds new changes and replacements of pending ones.
 	changes     []*record.Change
 	retiredIDs  []uint64
@@ -26,16 +28,16 @@ type Transaction struct {
 	effects           []func()
 }
 
-// Update calls update while no other writer runs, and commits its changes unless it fails. They are
-// visible on return and durable after Sync. The callback must not block.
-func (r *Replica) Update(update func(*Transaction) error) error {
-	r.writerMu.Lock()
-	defer r.writerMu.Unlock()
-	transaction := &Transaction{View: &View{r}}
-	if err := update(transaction); err != nil {
-		return err
-	}
-	return transaction.commit(nil)
+// Update calls update while no other transaction runs in scope, which is a directory ID or
+// AllDirectories, and commits its changes unless it fails. They are visible on return and durable after
+// Sync. The callback must not block. See RequireScope.
+func (r *Replica) Update(scope uint64, update func(*Transaction) error) error {
+	return r.runTransaction(scope, func(transaction *Transaction) error {
+		if err := update(transaction); err != nil {
+			return err
+		}
+		return transaction.commit(nil)
+	})
 }
 
 // PutLocal sets a key of the gateway's durable local state. An empty value deletes the key. The key
@@ -70,8 +72,7 @@ func (t *Transaction) Report(report *record.Report) {
 // stageChange adds a new change that waits for those of prerequisiteIDs that are nonzero.
 func (t *Transaction) stageChange(change *record.Change, prerequisiteIDs ...uint64) uint64 {
 	r := t.replica
-	change.Id = r.nextChangeID
-	r.nextChangeID++
+	change.Id = r.lastChangeID.Add(1)
 	change.AcceptTime, change.AcceptSequence = r.config.Runtime.Now().UnixNano(), r.Position()
 	for _, id := range prerequisiteIDs {
 		if id != 0 {
@@ -86,6 +87,18 @@ func (t *Transaction) isEmpty() bool {
 	return len(t.changes)+len(t.retiredIDs)+len(t.localWrites)+len(t.effects) == 0
 }
 
+// listAffectedChanges returns the staged changes and those that they replace or retire. Elements may be nil.
+func (t *Transaction) listAffectedChanges() []*record.Change {
+	changes := slices.Clone(t.changes)
+	for _, change := range t.changes {
+		changes = append(changes, t.GetChange(change.Id))
+	}
+	for _, id := range t.retiredIDs {
+		changes = append(changes, t.GetChange(id))
+	}
+	return changes
+}
+
 func (t *Transaction) runEffects() {
 	for _, effect := range t.effects {
 		effect()
@@ -94,10 +107,11 @@ func (t *Transaction) runEffects() {
 
 // commit journals and applies the transaction, together with merge if that is not nil.
 func (t *Transaction) commit(merge *Event) error {
-	if t.isEmpty() {
-		return nil
+	if err := t.checkScope(); err != nil || t.isEmpty() {
+		return err
 	}
 	r := t.replica
+	r.local.indexKeys(t.localWrites)
 	journalIDs, err := t.appendRecords()
 	if t.allowsUnjournaled && len(t.changes)+len(t.retiredIDs) == 0 && errors.Is(err, journal.ErrFull) {
 		r.mu.Lock()
@@ -109,6 +123,9 @@ func (t *Transaction) commit(merge *Event) error {
 	}
 	if err != nil {
 		return err
+	}
+	for _, change := range t.changes {
+		visitContents(change, r.config.Cache.Retain)
 	}
 	removed, err := t.applyChanges(journalIDs, merge)
 	t.retireRecords(removed)
@@ -128,9 +145,7 @@ func (t *Transaction) applyChanges(journalIDs []journal.ID, merge *Event) (remov
 	r := t.replica
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for index, write := range t.localWrites {
-		r.local.add(write, journalIDs[len(t.changes)+index])
-	}
+	r.local.add(t.localWrites, journalIDs[len(t.changes):])
 	removeChange := func(id uint64) {
 		if previous, ok := r.pending.get(id); ok {
 			r.pending.remove(previous)
@@ -140,7 +155,6 @@ func (t *Transaction) applyChanges(journalIDs []journal.ID, merge *Event) (remov
 	for index, change := range t.changes {
 		removeChange(change.Id)
 		r.pending.add(pendingChange{change, journalIDs[index]})
-		visitContents(change, r.config.Cache.Retain)
 	}
 	for _, id := range t.retiredIDs {
 		removeChange(id)
@@ -195,6 +209,9 @@ func (t *Transaction) retireRecords(changes []pendingChange) {
 
 // updateOverlay brings the directory overlay in line with the added and removed changes.
 func (t *Transaction) updateOverlay(removed []pendingChange) error {
+	if t.scope != AllDirectories {
+		return nil
+	}
 	r := t.replica
 	changes := slices.Clone(t.changes)
 	for _, change := range removed {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"sitefs/internal/namespace"
+	"sitefs/internal/platform"
 	"sitefs/internal/record"
 )
 
@@ -49,17 +50,10 @@ func IsConflictingHead(head *record.Version, queue []*record.Change) bool {
 }
 
 // View reads the local view. It is valid only during the callback that received it.
-type View struct{ replica *Replica }
-
-// Read calls read under a shared lock. The callback must not block, and must retain any content
-// that it uses later.
-func (r *Replica) Read(read func(*View) error) error {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	if r.syncFailure != nil {
-		return r.syncFailure
-	}
-	return read(&View{r})
+type View struct {
+	replica *Replica
+	// requiredLock is the argument of the last LockDirectory. heldLock is held together with writerMu.
+	requiredLock, heldLock *platform.RWMutex
 }
 
 // Lookup returns what key shows.
@@ -216,7 +210,7 @@ func (v *View) listLocalNames(directoryID uint64, afterName string, limit int) [
 	return slices.Compact(names)
 }
 
-func appendNames[T any](names []string, tree keyTree[T], directoryID uint64, afterName string, limit int) []string {
+func appendNames[T any](names []string, tree *keyTree[T], directoryID uint64, afterName string, limit int) []string {
 	tree.visitDirectory(directoryID, afterName, func(key namespace.Key, _ T) bool {
 		names = append(names, key.Name)
 		limit--

@@ -77,7 +77,7 @@ func (u *upload) newPutStep(r *replica.Reconciliation, changes []*record.Change,
 
 // recordAttempt journals the put that ends with changeID, unless the head has changed since intent.
 func (u *upload) recordAttempt(changeID uint64, intent *record.Intent) (isCurrent bool, err error) {
-	err = u.config.Replica.Reconcile(func(r *replica.Reconciliation) error {
+	err = u.reconcile(func(r *replica.Reconciliation) error {
 		entry, err := r.GetEntry(u.task.key)
 		change := r.GetChange(changeID)
 		isCurrent = err == nil && entry.GetGeneration() == intent.BaseGeneration
@@ -259,7 +259,7 @@ func (u *upload) promote(local, stored *record.Content) error {
 }
 
 func (u *upload) retire(changes []*record.Change) error {
-	return u.config.Replica.Reconcile(func(r *replica.Reconciliation) error {
+	return u.reconcile(func(r *replica.Reconciliation) error {
 		r.Retire(changes...)
 		return nil
 	})

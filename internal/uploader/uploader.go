@@ -144,7 +144,7 @@ func (u *upload) planStep() *plannedStep {
 	}
 	next := &plannedStep{}
 	next.ctx, next.cancel = u.scheduler.newStepContext(u.runContext, u.task)
-	next.err = u.config.Replica.Reconcile(func(reconciliation *replica.Reconciliation) (err error) {
+	next.err = u.reconcile(func(reconciliation *replica.Reconciliation) (err error) {
 		next.run, err = u.plan(reconciliation)
 		return err
 	})
@@ -153,6 +153,11 @@ func (u *upload) planStep() *plannedStep {
 		return nil
 	}
 	return next
+}
+
+// reconcile runs a transaction on the task's target. That of a feed record has no directory.
+func (u *upload) reconcile(change func(*replica.Reconciliation) error) error {
+	return u.config.Replica.ReconcileIn(cmp.Or(u.task.key.DirectoryID, replica.AllDirectories), change)
 }
 
 // runSteps executes next and the steps of the following plans.

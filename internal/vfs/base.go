@@ -181,7 +181,7 @@ func (h *fileHandle) recordRead(ctx context.Context, source *snapshot, isLoad bo
 	if err != nil || !needsUpdate {
 		return isFinished, err
 	}
-	v.updateRecords(func(t *transaction) error {
+	h.updateRecords(func(t *transaction) error {
 		// The search for an inherited base is not repeated under the exclusive lock.
 		if isFirstRead && h.node.getKey(t.View) == key {
 			if own, err := t.GetLocal(makeBaseKey(key, h.client)); err == nil && len(own) == 0 {

@@ -50,13 +50,13 @@ type comparison struct {
 	origin                         origin
 }
 
-// updateWithComparison is update for a change that may call getComparison. It compares with no lock
+// updateWithComparison is updateNode for a change that may call getComparison. It compares with no lock
 // held and calls change again.
-func (v *Volume) updateWithComparison(ctx context.Context, change func(*transaction) error) error {
+func (v *Volume) updateWithComparison(ctx context.Context, file *node, change func(*transaction) error) error {
 	const maxComparisonCount = 2
 	var result *comparison
 	for comparisonCount := 0; ; comparisonCount++ {
-		err := v.update(func(t *transaction) error {
+		err := v.updateNode(file, func(t *transaction) error {
 			t.comparison, t.mayCompare = result, comparisonCount < maxComparisonCount
 			return change(t)
 		})

@@ -43,7 +43,7 @@ type fileHandle struct {
 	reads        readProgress
 }
 
-// newFileHandle opens the node at key. The caller holds v.mu.
+// newFileHandle opens the node at key. The caller has locked its directory.
 func (v *Volume) newFileHandle(client Client, key namespace.Key, name, stream string, opened *record.Version) *fileHandle {
 	h := &fileHandle{volume: v, node: v.acquireFile(key, name), client: client, openedKey: key, stream: stream, opened: opened}
 	h.node.mu.Lock()
@@ -161,7 +161,7 @@ func (h *fileHandle) SetMetadata(ctx context.Context, change MetadataChange) err
 		if err != nil {
 			return err
 		}
-		err = h.volume.update(func(t *transaction) error {
+		err = h.volume.updateNode(h.node, func(t *transaction) error {
 			isChanged, err := t.setFileMetadata(h, change)
 			needsSync = needsSync || isChanged
 			return err

@@ -71,7 +71,7 @@ func (h *fileHandle) recordFlush(ctx context.Context, working *workingCopy) erro
 	}
 	v := h.volume
 	defer v.config.Cache.Release(draft.Version.Content)
-	return v.update(func(t *transaction) error {
+	return v.updateNode(h.node, func(t *transaction) error {
 		if h.node.isDetached {
 			return nil
 		}

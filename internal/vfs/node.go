@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"sitefs/internal/namespace"
 	"sitefs/internal/platform"
@@ -20,7 +21,11 @@ type node struct {
 	// operationLock serializes the I/O on working copies, saves, renames and deletes of a file.
 	operationLock *platform.Semaphore
 
-	// Guarded by Volume.mu. A directory has only key.DirectoryID, which is its own ID.
+	// directoryID repeats key.DirectoryID of a file. It changes only in a transaction on all directories.
+	directoryID atomic.Uint64
+
+	// The effects of a transaction change these, so a reader or a transaction on the file's directory may
+	// read them. A directory has only key.DirectoryID, which is its own ID.
 	key  namespace.Key
 	name string
 	// isDetached is set once a local client has removed or replaced the file. Its handles keep
@@ -77,7 +82,7 @@ func (v *Volume) newNode(key namespace.Key, name string) *node {
 	return &node{id: v.lastNodeID, key: key, name: name, operationLock: platform.NewSemaphore(v.config.Runtime, 1)}
 }
 
-// acquireFile returns the node at key with a new reference. The caller holds v.mu.
+// acquireFile returns the node at key with a new reference.
 func (v *Volume) acquireFile(key namespace.Key, name string) *node {
 	v.tableMu.Lock()
 	defer v.tableMu.Unlock()
@@ -126,6 +131,7 @@ func (v *Volume) releaseNode(n *node) {
 // insertFile and deleteFile edit the table under tableMu. A node that insertFile displaces keeps
 // its key, so its working copies are still saved there, with a conflict copy if necessary.
 func (v *Volume) insertFile(file *node) {
+	file.directoryID.Store(file.key.DirectoryID)
 	siblings := v.files[file.key.DirectoryID]
 	if siblings == nil {
 		siblings = map[string]*node{}
@@ -142,7 +148,7 @@ func (v *Volume) deleteFile(file *node) {
 	}
 }
 
-// moveFile and detachFile run under the exclusive v.mu.
+// moveFile and detachFile run as effects of a transaction.
 func (v *Volume) moveFile(file *node, key namespace.Key, name string) {
 	v.tableMu.Lock()
 	defer v.tableMu.Unlock()
@@ -164,7 +170,7 @@ func (v *Volume) detachFile(file *node, lastVersion *record.Version) {
 	}
 }
 
-// mergeNodes moves the open nodes of a merged directory. It runs under the exclusive v.mu.
+// mergeNodes moves the open nodes of a merged directory. It runs as an effect of a transaction.
 func (v *Volume) mergeNodes(oldID, newID uint64) {
 	for _, file := range v.listOpenChildren(oldID) {
 		v.moveFile(file, namespace.Key{DirectoryID: newID, Name: file.key.Name}, file.name)
@@ -190,7 +196,7 @@ func (v *Volume) findDirectory(id uint64) *node {
 	return v.directories[id]
 }
 
-// listOpenChildren returns the open files of a directory, by folded name. The caller holds v.mu.
+// listOpenChildren returns the open files of a directory, by folded name. The caller has a view.
 func (v *Volume) listOpenChildren(directoryID uint64) []*node {
 	v.tableMu.Lock()
 	files := slices.Collect(maps.Values(v.files[directoryID]))
@@ -199,7 +205,7 @@ func (v *Volume) listOpenChildren(directoryID uint64) []*node {
 	return files
 }
 
-// listOpenFiles returns all open files, by key. The caller holds v.mu.
+// listOpenFiles returns all open files, by key. The caller has a view.
 func (v *Volume) listOpenFiles() (files []*node) {
 	v.tableMu.Lock()
 	directoryIDs := slices.Sorted(maps.Keys(v.files))

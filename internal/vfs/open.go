@@ -11,8 +11,6 @@ import (
 	"sitefs/internal/replica"
 )
 
-var errLockBusy = errors.New("a transaction holds the volume's lock")
-
 // Open implements FileSystem.
 func (v *Volume) Open(ctx context.Context, client Client, path string, options OpenOptions) (Handle, error) {
 	if err := cmp.Or(validatePath(path), validateStreamName(options.Stream), validateMetadataSize(options.SecurityDescriptor)); err != nil {
@@ -21,9 +19,9 @@ func (v *Volume) Open(ctx context.Context, client Client, path string, options O
 	if !options.AsOf.IsZero() {
 		return v.openHistory(ctx, path, options)
 	}
-	handle, err := v.openExisting(client, path, options)
+	handle, target, err := v.openExisting(client, path, options)
 	if errors.Is(err, ErrNotFound) && options.Create {
-		handle, err = v.createName(ctx, client, path, options)
+		handle, err = v.createName(ctx, client, path, target.key.DirectoryID, options)
 	}
 	if err != nil {
 		return nil, err
@@ -42,10 +40,8 @@ type openHandle interface {
 	openStream(ctx context.Context, shouldCreate bool) error
 }
 
-func (v *Volume) openExisting(client Client, path string, options OpenOptions) (handle openHandle, err error) {
-	var target location
-	// Only a new file handle must not appear while a transaction is being staged.
-	open := func(view *replica.View, holdsLock bool) (err error) {
+func (v *Volume) openExisting(client Client, path string, options OpenOptions) (handle openHandle, target location, err error) {
+	err = v.read(func(view *replica.View) (err error) {
 		if target, err = v.resolvePath(view, client, path, options.Create || options.IsForSave); err != nil {
 			return err
 		}
@@ -55,20 +51,16 @@ func (v *Volume) openExisting(client Client, path string, options OpenOptions) (
 			}
 			return ErrNotFound
 		}
-		if target.shown.Directory == nil && !holdsLock {
-			if !v.mu.TryRLock() {
-				return errLockBusy
+		if target.shown.Directory == nil {
+			if err := view.LockDirectory(target.key.DirectoryID); err != nil {
+				return err
 			}
-			defer v.mu.RUnlock()
 		}
 		if handle = v.openLocation(client, target, options); handle == nil {
 			return ErrNotFound
 		}
 		return nil
-	}
-	if err = v.inspect(func(view *replica.View) error { return open(view, false) }); errors.Is(err, errLockBusy) {
-		err = v.read(func(view *replica.View) error { return open(view, true) })
-	}
+	})
 	if len(target.usedAliases) > 0 && !errors.Is(err, ErrPathNotFound) {
 		v.updateRecords(func(t *transaction) error {
 			t.admitClient(client, target.usedAliases)
@@ -77,14 +69,18 @@ func (v *Volume) openExisting(client Client, path string, options OpenOptions) (
 	}
 	if errors.Is(err, ErrNotFound) && isLockFile(target.key.Name) {
 		// Another site deleted the lock file, so this client will not.
-		v.updateRecords(func(t *transaction) error { return t.releaseLock(client, target.key) })
+		v.updateRecordsIn(target.key.DirectoryID, func(t *transaction) error { return t.releaseLock(client, target.key) })
 	}
-	return handle, err
+	return handle, target, err
 }
 
 // updateRecords commits bookkeeping whose failure must not fail the client's request.
 func (v *Volume) updateRecords(change func(*transaction) error) {
-	err := v.update(func(t *transaction) error {
+	v.updateRecordsIn(replica.AllDirectories, change)
+}
+
+func (v *Volume) updateRecordsIn(scope uint64, change func(*transaction) error) {
+	err := v.updateIn(scope, func(t *transaction) error {
 		t.AllowUnjournaled() // A full disk must neither fail a read nor forget it.
 		return change(t)
 	})
@@ -93,7 +89,12 @@ func (v *Volume) updateRecords(change func(*transaction) error) {
 	}
 }
 
-// openLocation returns nil if the name does not exist. For a file, the caller holds v.mu.
+// updateRecords is Volume.updateRecords in the directory of the handle's file.
+func (h *fileHandle) updateRecords(change func(*transaction) error) {
+	h.volume.updateRecordsIn(h.node.directoryID.Load(), h.node.requireScope(change))
+}
+
+// openLocation returns nil if the name does not exist. For a file, the caller has locked its directory.
 func (v *Volume) openLocation(client Client, target location, options OpenOptions) openHandle {
 	switch {
 	case target.shown.Directory != nil:
@@ -106,21 +107,28 @@ func (v *Volume) openLocation(client Client, target location, options OpenOption
 	return nil
 }
 
-func (v *Volume) createName(ctx context.Context, client Client, path string, options OpenOptions) (handle openHandle, err error) {
-	if !options.Directory {
-		if err := v.requireSpace(); err != nil {
-			return nil, err
-		}
+// createName creates path, whose parent was last seen to be parentID.
+func (v *Volume) createName(ctx context.Context, client Client, path string, parentID uint64, options OpenOptions) (handle openHandle, err error) {
+	scope := parentID
+	if options.Directory {
+		scope = replica.AllDirectories
+	} else if err := v.requireSpace(); err != nil {
+		return nil, err
 	}
-	err = v.update(func(t *transaction) error {
+	err = v.updateIn(scope, func(t *transaction) error {
 		target, err := v.resolvePath(t.View, client, path, true)
 		if err != nil {
+			return err
+		}
+		if !target.shown.IsLive() && !v.findFile(target.key).hasDirtyCopy() {
+			t.removeAlias(target.key)
+		}
+		if err := t.RequireScope(target.key.DirectoryID); err != nil { // A handle must not be made twice.
 			return err
 		}
 		if handle = v.openLocation(client, target, options); handle != nil {
 			return nil
 		}
-		t.removeAlias(target.key)
 		if options.Directory {
 			handle, err = t.createDirectory(client, target, options)
 		} else {

@@ -37,7 +37,7 @@ func (h *fileHandle) Rename(ctx context.Context, newPath string, replace bool) e
 				return err
 			}
 		}
-		if err := v.updateWithComparison(ctx, func(t *transaction) error { return t.renameFile(h, newPath, replace) }); err != nil {
+		if err := v.updateWithComparison(ctx, h.node, func(t *transaction) error { return t.renameFile(h, newPath, replace) }); err != nil {
 			return err
 		}
 		err := v.sync(ctx)
@@ -73,6 +73,9 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 	}
 	target, err := h.resolveDestination(t.View, newPath, replace)
 	if err != nil || target.key == sourceKey && target.name == source.Version.Name {
+		return err
+	}
+	if err := t.RequireScope(target.key.DirectoryID); err != nil {
 		return err
 	}
 	if namespace.IsDeletedName(target.name) {
@@ -164,7 +167,7 @@ func (h *fileHandle) Remove(ctx context.Context) error {
 			return h.removeStream(ctx)
 		}
 		needsSync := false
-		err := h.volume.update(func(t *transaction) (err error) {
+		err := h.volume.updateNode(h.node, func(t *transaction) (err error) {
 			needsSync, err = t.removeFile(h)
 			return err
 		})

@@ -83,7 +83,7 @@ func (h *fileHandle) cut(ctx context.Context, working *workingCopy) error {
 // includes the unflushed writes.
 func (h *fileHandle) saveDraft(ctx context.Context, working *workingCopy, draft *record.Draft, isCurrent bool) error {
 	v, file := h.volume, h.node
-	return v.updateWithComparison(ctx, func(t *transaction) (err error) {
+	return v.updateWithComparison(ctx, file, func(t *transaction) (err error) {
 		var saved *snapshot
 		if !file.isDetached {
 			if saved, err = t.saveFile(file.locate(t.View, draft)); err != nil {

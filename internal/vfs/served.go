@@ -157,7 +157,7 @@ func (h *fileHandle) recordUse(ctx context.Context, s *selection) {
 	v := h.volume
 	if namespace.IsEphemeral(s.key.Name) {
 		if s.options.Write {
-			v.updateRecords(func(t *transaction) error { return t.takeLock(h.client, s.key, false) })
+			h.updateRecords(func(t *transaction) error { return t.takeLock(h.client, s.key, false) })
 		}
 		return
 	}
@@ -180,7 +180,7 @@ func (h *fileHandle) recordUse(ctx context.Context, s *selection) {
 
 func (v *Volume) recordServed(ctx context.Context, key namespace.Key, served *record.Version) {
 	v.config.Cache.SyncContent(ctx, served.Content) // After a crash, the record must not name lost content.
-	v.updateRecords(func(t *transaction) error {
+	v.updateRecordsIn(key.DirectoryID, func(t *transaction) error {
 		state, err := getNameState(t.View, key)
 		if err != nil {
 			return err
@@ -265,7 +265,7 @@ func (v *Volume) noteRemoteVersion(key namespace.Key, before, after *record.Vers
 
 // replaceServed changes the version served if it is still expected. That is not a use of the name.
 func (v *Volume) replaceServed(key namespace.Key, expected, version *record.Version) error {
-	return v.update(func(t *transaction) error {
+	return v.updateIn(key.DirectoryID, func(t *transaction) error {
 		state, err := getNameState(t.View, key)
 		if err == nil && state.Served.GetSaveId() == expected.GetSaveId() {
 			state.Served, state.Time = version, cmp.Or(state.Time, v.now().UnixNano())

@@ -100,6 +100,18 @@ func scanRecordsIf[T any, P messagePointer[T]](view *replica.View, prefix []byte
 	return decodeErr
 }
 
+// PutLocal also requires the scope of key.
+func (t *transaction) PutLocal(key, value []byte) {
+	switch key[0] {
+	case baseTable, lockTable, nameTable:
+		_ = t.RequireScope(binary.BigEndian.Uint64(key[1:]))
+	case flushedTable: // A draft belongs to one node.
+	default:
+		_ = t.RequireScope(replica.AllDirectories)
+	}
+	t.Transaction.PutLocal(key, value)
+}
+
 func (t *transaction) putRecord(key []byte, message proto.Message) {
 	t.PutLocal(key, record.Encode(message))
 }

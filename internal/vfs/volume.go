@@ -38,7 +38,7 @@ type Config struct {
 
 // Volume is the FileSystem of one site.
 //
-// Lock order: node.operationLock, mu, the replica's lock, tableMu, node.mu. Only node.operationLock
+// Lock order: node.operationLock, the replica's locks, tableMu, node.mu. Only node.operationLock
 // is held across a sync or a network request.
 type Volume struct {
 	config Config
@@ -47,9 +47,7 @@ type Volume struct {
 	stopLifetime context.CancelFunc
 	background   *platform.Group
 
-	// mu orders the location of nodes, and aliases, against the replica's view. They change only in
-	// transaction effects, so the replica's lock is enough to read them.
-	mu      platform.CombiningLock
+	// aliases, like the location of nodes, change only in transaction effects, so any view may read them.
 	aliases map[namespace.Key]*record.DirectoryAlias
 
 	// tableMu guards the tables of open nodes and node.referenceCount.
@@ -164,17 +162,13 @@ func (v *Volume) Statistics() Statistics {
 
 func (v *Volume) now() time.Time { return v.config.Runtime.Now() }
 
-// read calls visit under the shared locks. The callback must not block.
-func (v *Volume) read(visit func(*replica.View) error) (err error) {
-	v.mu.RunShared(func() { err = v.inspect(visit) })
-	return err
-}
-
-// inspect is read for a callback that changes no node and emits no event. It does not wait while a
-// transaction is being staged and journaled, only while one commits.
-func (v *Volume) inspect(visit func(*replica.View) error) error {
+// read calls visit under the shared lock. The callback must not block. It must call
+// View.LockDirectory before it creates a file handle or gives one its data.
+func (v *Volume) read(visit func(*replica.View) error) error {
 	return translateError(v.config.Replica.Read(visit))
 }
+
+func (v *Volume) inspect(visit func(*replica.View) error) error { return v.read(visit) }
 
 // transaction adds effects in memory and events to a replica transaction. Both happen only if it
 // commits, before any other task can see its changes.
@@ -191,18 +185,21 @@ type transaction struct {
 
 func (t *transaction) onCommit(effect func()) { t.OnCommit(effect) }
 
-// update calls change under the exclusive locks and commits. The callback must not block.
+// update calls change while no other transaction runs, and commits. The callback must not block.
 func (v *Volume) update(change func(*transaction) error) error {
-	t := &transaction{volume: v}
-	var err error
-	v.mu.RunExclusive(func() {
-		err = v.config.Replica.Update(func(inner *replica.Transaction) error {
-			t.Transaction = inner
-			return change(t)
-		})
-		if err == nil {
-			v.events.add(t.events)
+	return v.updateIn(replica.AllDirectories, change)
+}
+
+// updateIn is update for a change to the files of one directory. See replica.Transaction.RequireScope.
+func (v *Volume) updateIn(scope uint64, change func(*transaction) error) error {
+	var t *transaction
+	err := v.config.Replica.Update(scope, func(inner *replica.Transaction) error {
+		t = &transaction{Transaction: inner, volume: v}
+		err := change(t)
+		if len(t.events) > 0 {
+			t.onCommit(func() { v.events.add(t.events) })
 		}
+		return err
 	})
 	if err == nil {
 		for _, key := range t.usedKeys {
@@ -211,6 +208,21 @@ func (v *Volume) update(change func(*transaction) error) error {
 	}
 	v.events.deliver(v.config.Audit)
 	return translateError(err)
+}
+
+// updateNode is updateIn the directory of file.
+func (v *Volume) updateNode(file *node, change func(*transaction) error) error {
+	return v.updateIn(file.directoryID.Load(), file.requireScope(change))
+}
+
+// requireScope keeps change from running in the scope of a directory that the file has just left.
+func (n *node) requireScope(change func(*transaction) error) func(*transaction) error {
+	return func(t *transaction) error {
+		if err := t.RequireScope(n.directoryID.Load()); err != nil {
+			return err
+		}
+		return change(t)
+	}
 }
 
 // updateDurably is update followed by a sync.

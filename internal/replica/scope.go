@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"errors"
+
+	"sitefs/internal/platform"
+)
+
+// Transactions on the files of different directories are staged and journaled in parallel. Each holds
+// writerMu shared and the lock of its directory, and takes mu only to become visible. Everything that
+// spans directories changes only under the exclusive writerMu: the index, the directory overlay,
+// merges, and whatever the effects of such a transaction change.
+
+// AllDirectories is the scope of a transaction that runs alone.
+const AllDirectories uint64 = 0
+
+const directoryLockCount = 1 << 10
+
+// errOutOfScope makes Read or Update call its callback again with other locks.
+var errOutOfScope = errors.New("callback needs the lock of another directory")
+
+func (r *Replica) getDirectoryLock(id uint64) *platform.RWMutex {
+	return &r.directoryLocks[id%directoryLockCount]
+}
+
+// runTransaction calls run with a new transaction, and again with a wider scope if it needs one.
+func (r *Replica) runTransaction(scope uint64, run func(*Transaction) error) error {
+	if scope != AllDirectories {
+		if err := r.runInDirectory(scope, run); !errors.Is(err, errOutOfScope) {
+			return err
+		}
+	}
+	r.writerMu.Lock()
+	defer r.writerMu.Unlock()
+	return run(&Transaction{View: &View{replica: r}})
+}
+
+func (r *Replica) runInDirectory(id uint64, run func(*Transaction) error) error {
+	r.writerMu.RLock()
+	defer r.writerMu.RUnlock()
+	view := &View{replica: r}
+	id = view.ResolveDirectoryID(id)
+	// A change may revive a removed directory, or end a revival.
+	if directory, _ := view.GetDirectory(id); directory == nil || r.overlay.revivedCount > 0 {
+		return errOutOfScope
+	}
+	lock := r.getDirectoryLock(id)
+	lock.Lock()
+	defer lock.Unlock()
+	return run(&Transaction{View: view, scope: id})
+}
+
+// RequireScope states that the transaction depends on or changes the files of a directory, or
+// AllDirectories. If that, or an earlier requirement, exceeds its scope, the transaction will not commit
+// and its callback will be called again. The callback may return the error to end at once, and must
+// do so before any side effect that it cannot repeat.
+func (t *Transaction) RequireScope(directoryID uint64) error {
+	if t.scope != AllDirectories && t.scope != t.ResolveDirectoryID(directoryID) {
+		t.scopeErr = errOutOfScope
+	}
+	return t.scopeErr
+}
+
+// checkScope applies RequireScope to the changes that the transaction adds, replaces and retires.
+func (t *Transaction) checkScope() error {
+	for _, change := range t.listAffectedChanges() {
+		if change != nil && change.GetReport() == nil {
+			_ = t.RequireScope(change.GetFile().GetDirectoryId()) // A directory operation has no file.
+		}
+	}
+	return t.scopeErr
+}
+
+// LockDirectory excludes, until the Read ends, the transactions that may depend on the files of a
+// directory. The callback must return an error at once, and is then called again.
+func (v *View) LockDirectory(id uint64) error {
+	r := v.replica
+	v.requiredLock = r.getDirectoryLock(v.ResolveDirectoryID(id))
+	if v.heldLock == nil && r.writerMu.TryRLock() { // Waiting here would invert the lock order.
+		if v.requiredLock.TryRLock() {
+			v.heldLock = v.requiredLock
+		} else {
+			r.writerMu.RUnlock()
+		}
+	}
+	if v.heldLock != v.requiredLock {
+		return errOutOfScope
+	}
+	return nil
+}
+
+// Read calls read under a shared lock. The callback must not block, and must retain any content
+// that it uses later.
+func (r *Replica) Read(read func(*View) error) error {
+	view := &View{replica: r}
+	for {
+		if err := view.runRead(read); !errors.Is(err, errOutOfScope) {
+			return err
+		}
+	}
+}
+
+func (v *View) runRead(read func(*View) error) error {
+	r := v.replica
+	if v.heldLock = v.requiredLock; v.heldLock != nil {
+		r.writerMu.RLock()
+		v.heldLock.RLock()
+	}
+	r.mu.RLock()
+	defer func() {
+		if r.mu.RUnlock(); v.heldLock != nil {
+			v.heldLock.RUnlock()
+			r.writerMu.RUnlock()
+		}
+	}()
+	if r.syncFailure != nil {
+		return r.syncFailure
+	}
+	return read(v)
+}
