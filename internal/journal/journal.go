@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -106,9 +105,7 @@ type Journal struct {
 	hasFlushFailed atomic.Bool
 
 	mu      platform.Mutex
-	records map[ID]*liveRecord
-	// liveIDs holds the keys of records.
-	liveIDs idSet
+	records recordTable
 	nextID  ID
 	// segments is oldest first. Frames go to active, which is the last one or nil.
 	segments, spareSegments []*segment
@@ -146,7 +143,7 @@ func Open(config Config) (*Journal, error) {
 	config.Directory = cmp.Or(config.Directory, "journal")
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, 16<<20)
 	config.ReserveBytes = cmp.Or(config.ReserveBytes, config.SegmentBytes)
-	j := &Journal{config: config, records: map[ID]*liveRecord{}, liveIDs: idSet{}, nextID: 1}
+	j := &Journal{config: config, records: recordTable{pages: map[ID]*recordPage{}}, nextID: 1}
 	if err := j.recoverState(); err != nil {
 		j.closeFiles()
 		return nil, fmt.Errorf("open journal %q: %w", config.Directory, err)
@@ -205,7 +202,7 @@ func (j *Journal) Retire(ids ...ID) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	for _, id := range ids {
-		if live := j.records[id]; live != nil {
+		if live := j.records.get(id); live != nil {
 			j.removeRecord(live)
 			j.unwrittenRetirements = append(j.unwrittenRetirements, id)
 		}
@@ -213,18 +210,16 @@ func (j *Journal) Retire(ids ...ID) {
 }
 
 func (j *Journal) addRecord(item entry, location *segment) {
-	if previous := j.records[item.id]; previous != nil {
+	if previous := j.records.get(item.id); previous != nil {
 		j.removeRecord(previous)
 	}
-	j.records[item.id] = &liveRecord{item, location}
-	j.liveIDs.add(item.id)
+	j.records.add(&liveRecord{item, location})
 	location.recordIDs = append(location.recordIDs, item.id)
 	j.countRecord(&item, location, 1)
 }
 
 func (j *Journal) removeRecord(live *liveRecord) {
-	delete(j.records, live.id)
-	j.liveIDs.remove(live.id)
+	j.records.remove(live.id)
 	j.countRecord(&live.entry, live.segment, -1)
 	if !live.segment.hasUnwrittenRemoval {
 		live.segment.hasUnwrittenRemoval, j.segmentsWithRemovals = true, append(j.segmentsWithRemovals, live.segment)
@@ -241,13 +236,14 @@ func (j *Journal) countRecord(item *entry, location *segment, sign int64) {
 func (j *Journal) Replay(kind Kind, visit func(id ID, data []byte) error) error {
 	var matches []*liveRecord
 	j.mu.Lock()
-	for live := range maps.Values(j.records) {
-		if live.kind == kind && !live.isDamaged {
-			matches = append(matches, live)
+	for _, ids := range j.records.listRanges() {
+		for id := ids.first; id < ids.end; id++ {
+			if live := j.records.get(id); live.kind == kind && !live.isDamaged {
+				matches = append(matches, live)
+			}
 		}
 	}
 	j.mu.Unlock()
-	slices.SortFunc(matches, func(a, b *liveRecord) int { return cmp.Compare(a.id, b.id) })
 	for _, live := range matches {
 		if err := visit(live.id, live.data); err != nil {
 			return err
@@ -259,7 +255,7 @@ func (j *Journal) Replay(kind Kind, visit func(id ID, data []byte) error) error 
 // ReadPayload fills buffer from the payload of a live record, starting at offset.
 func (j *Journal) ReadPayload(id ID, buffer []byte, offset int64) error {
 	j.mu.Lock()
-	live := j.records[id]
+	live := j.records.get(id)
 	if live == nil || offset < 0 || offset+int64(len(buffer)) > live.payloadBytes {
 		j.mu.Unlock()
 		return fmt.Errorf("read %d bytes at offset %d of record %d: %w", len(buffer), offset, id, ErrNotLive)
@@ -288,7 +284,7 @@ func (j *Journal) Statistics() Statistics {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	statistics := j.statistics
-	statistics.LiveRecordCount, statistics.SegmentCount = len(j.records), len(j.segments)+len(j.spareSegments)
+	statistics.LiveRecordCount, statistics.SegmentCount = j.records.count, len(j.segments)+len(j.spareSegments)
 	return statistics
 }
 

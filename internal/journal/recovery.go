@@ -280,7 +280,7 @@ func (r *recovery) resumeWriting(rewrittenIDs []ID) error {
 		return err
 	}
 	for index, location := range r.segments {
-		if index >= r.firstScanned || slices.ContainsFunc(r.foundIDs[location], func(id ID) bool { return r.records[id] != nil }) {
+		if index >= r.firstScanned || slices.ContainsFunc(r.foundIDs[location], func(id ID) bool { return r.records.get(id) != nil }) {
 			location.releaseNumber = r.writtenNumber + 1
 		}
 	}
@@ -290,7 +290,7 @@ func (r *recovery) resumeWriting(rewrittenIDs []ID) error {
 	}
 	r.requiredNumber = r.writtenNumber
 	for _, id := range rewrittenIDs {
-		live := r.records[id]
+		live := r.records.get(id)
 		if err := r.relocateRecords(live.segment, []entry{live.entry}); err != nil && !errors.Is(err, ErrFull) && !errors.Is(err, io.EOF) {
 			return err
 		}

@@ -81,7 +81,7 @@ func (j *Journal) writeSummary() {
 func (j *Journal) listEntries(location *segment) []entry {
 	var entries []entry
 	for _, id := range location.recordIDs {
-		if live := j.records[id]; live != nil && live.segment == location {
+		if live := j.records.get(id); live != nil && live.segment == location {
 			entries = append(entries, live.entry)
 		}
 	}
@@ -96,7 +96,7 @@ func (j *Journal) startSegment(isSelfContained bool) error {
 		return classifyWriteError(err)
 	}
 	j.allocateSegment(next)
-	start := frame{kind: frameStart, nextID: j.nextID, liveRanges: j.liveIDs.listRanges()}
+	start := frame{kind: frameStart, nextID: j.nextID, liveRanges: j.records.listRanges()}
 	if isSelfContained {
 		start.durableNumber = next.firstNumber
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,12 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/google/btree"
 	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/journal"
 	"sitefs/internal/kv"
-	"sitefs/internal/platform"
 	"sitefs/internal/record"
 )
 
@@ -31,8 +30,6 @@ type localState struct {
 	store kv.Store
 	// recent takes the writes. A checkpoint moves the immutable frozen to the store.
 	recent, frozen *writeSet
-	// Transactions of different directories share recent. valuesMu guards its values, and keysMu its keys.
-	valuesMu, keysMu platform.RWMutex
 	// unjournaledCount counts the writes that bypassed the journal, and syncedCount those known durable.
 	unjournaledCount, syncedCount atomic.Int64
 	// values caches the store, absent keys included.
@@ -41,71 +38,46 @@ type localState struct {
 
 // writeSet holds the last write of each key. A nil value is a deletion.
 type writeSet struct {
-	values map[string][]byte
-	// keys may include those of writes that have not committed.
-	keys       *btree.BTreeG[string]
+	values     *orderedMap[string, []byte]
 	journalIDs []journal.ID
 }
 
 func newWriteSet(capacity int) *writeSet {
-	return &writeSet{values: make(map[string][]byte, capacity), keys: btree.NewOrderedG[string](treeDegree)}
+	return &writeSet{values: newOrderedMap[string, []byte](cmp.Less, capacity)}
 }
 
 func newLocalState(store kv.Store) *localState {
 	return &localState{store: store, recent: newWriteSet(0), frozen: newWriteSet(0), values: kv.Cache[string, []byte]{MaxBytes: 8 << 20}}
 }
 
-// indexKeys is the part of add that can precede it, while readers continue.
-func (l *localState) indexKeys(writes []*record.LocalWrite) {
-	for _, write := range writes {
-		key := string(write.Key)
-		l.keysMu.Lock()
-		l.recent.keys.ReplaceOrInsert(key)
-		l.keysMu.Unlock()
-	}
-}
-
 func (l *localState) add(writes []*record.LocalWrite, journalIDs []journal.ID) {
-	if len(writes) == 0 {
-		return
-	}
-	l.valuesMu.Lock()
-	defer l.valuesMu.Unlock()
 	for _, write := range writes {
-		l.recent.values[string(write.Key)] = write.Value
+		l.recent.values.set(string(write.Key), write.Value)
 	}
 	l.recent.journalIDs = append(l.recent.journalIDs, journalIDs...)
 }
 
 // getUnstored returns the value of key if the store may lack it.
 func (l *localState) getUnstored(key string) (value []byte, exists bool) {
-	l.valuesMu.RLock()
-	defer l.valuesMu.RUnlock()
-	if value, exists = l.recent.values[key]; !exists {
-		value, exists = l.frozen.values[key]
+	if value, exists = l.recent.values.lookup(key); !exists {
+		value, exists = l.frozen.values.lookup(key)
 	}
 	return value, exists
 }
 
 // listUnstored returns, in order, the writes in [start, end) that the store may lack.
-func (l *localState) listUnstored(start, end []byte) []*record.LocalWrite {
-	var keys []string
-	l.keysMu.RLock()
-	for _, writes := range [...]*writeSet{l.recent, l.frozen} {
-		writes.keys.AscendRange(string(start), string(end), func(key string) bool {
-			keys = append(keys, key)
+func (l *localState) listUnstored(start, end []byte) (writes []*record.LocalWrite) {
+	for _, set := range [...]*writeSet{l.recent, l.frozen} {
+		set.values.visitFrom(string(start), func(key string, value []byte) bool {
+			if key >= string(end) {
+				return false
+			}
+			writes = append(writes, &record.LocalWrite{Key: []byte(key), Value: value})
 			return true
 		})
 	}
-	l.keysMu.RUnlock()
-	slices.Sort(keys)
-	var writes []*record.LocalWrite
-	for _, key := range slices.Compact(keys) {
-		if value, exists := l.getUnstored(key); exists {
-			writes = append(writes, &record.LocalWrite{Key: []byte(key), Value: value})
-		}
-	}
-	return writes
+	slices.SortStableFunc(writes, func(a, b *record.LocalWrite) int { return bytes.Compare(a.Key, b.Key) })
+	return slices.CompactFunc(writes, func(a, b *record.LocalWrite) bool { return bytes.Equal(a.Key, b.Key) })
 }
 
 func (l *localState) addUnjournaled(writes []*record.LocalWrite) error {
@@ -144,9 +116,7 @@ func (r *Replica) replayLocalWrites() error {
 		if err := proto.Unmarshal(data, write); err != nil {
 			return fmt.Errorf("decode journal record %d: %w", journalID, err)
 		}
-		writes := []*record.LocalWrite{write}
-		r.local.indexKeys(writes)
-		r.local.add(writes, []journal.ID{journalID})
+		r.local.add([]*record.LocalWrite{write}, []journal.ID{journalID})
 		return nil
 	})
 }
@@ -205,13 +175,12 @@ func (v *View) ScanLocalRange(start, end []byte, visit func(key, value []byte) b
 func (r *Replica) checkpointLocalState(ctx context.Context) error {
 	local := r.local
 	r.lockAll()
-	if len(local.frozen.values) == 0 {
+	if local.frozen.values.getCount() == 0 {
 		local.frozen, local.recent = local.recent, local.frozen
 	}
 	writes := local.frozen
-	isEmpty := len(writes.values) == 0
 	r.unlockAll()
-	if isEmpty {
+	if writes.values.getCount() == 0 {
 		return nil
 	}
 	if err := r.Sync(ctx); errors.Is(err, journal.ErrFull) { // Cached files stay readable on a full disk.
@@ -220,11 +189,9 @@ func (r *Replica) checkpointLocalState(ctx context.Context) error {
 		return err
 	}
 	var batch kv.Batch
-	writes.keys.Ascend(func(key string) bool {
-		if value, exists := writes.values[key]; exists {
-			addToBatch(&batch, []byte(key), value)
-			local.values.Set(key, value, len(key)+len(value)) // No reader fills a key of writes from the store.
-		}
+	writes.values.visitFrom("", func(key string, value []byte) bool {
+		addToBatch(&batch, []byte(key), value)
+		local.values.Set(key, value, len(key)+len(value)) // No reader fills a key of writes from the store.
 		return true
 	})
 	if err := r.config.State.Write(&batch); err != nil {
@@ -233,11 +200,11 @@ func (r *Replica) checkpointLocalState(ctx context.Context) error {
 	if err := r.config.State.Sync(); err != nil {
 		return fmt.Errorf("sync local state: %w", err)
 	}
-	slices.Sort(writes.journalIDs) // A crash must replay no write without the later ones.
+	// The writes of one key are in order, so a crash replays none without the later ones.
 	for page := range slices.Chunk(writes.journalIDs, retirementPageSize) {
 		r.config.Journal.Retire(page...)
 	}
-	empty := newWriteSet(len(writes.values))
+	empty := newWriteSet(writes.values.getCount())
 	r.lockAll()
 	defer r.unlockAll()
 	local.frozen = empty

@@ -17,7 +17,7 @@ import (
 type directoryOverlay struct {
 	byID map[uint64]*record.Directory
 	// byName holds the live members of byID.
-	byName       *keyTree[*record.Directory]
+	byName       keyTree[*record.Directory]
 	revivedCount int
 }
 

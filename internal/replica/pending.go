@@ -3,17 +3,11 @@ package replica
 import (
 	"cmp"
 	"slices"
-	"sync/atomic"
-
-	"github.com/google/btree"
 
 	"sitefs/internal/journal"
 	"sitefs/internal/namespace"
-	"sitefs/internal/platform"
 	"sitefs/internal/record"
 )
-
-const treeDegree = 16
 
 // pendingChange is a change and the journal record that holds it.
 type pendingChange struct {
@@ -27,61 +21,28 @@ type keyed[T any] struct {
 	value T
 }
 
-// keyTree is a map from namespace.Key that can list one directory in order. get may run concurrently
-// with set and delete.
-type keyTree[T any] struct {
-	// count lets get skip mu while the tree is empty.
-	count  atomic.Int64
-	mu     platform.RWMutex
-	values map[namespace.Key]T
-	keys   *btree.BTreeG[namespace.Key]
-}
+// keyTree is a map from namespace.Key that can list one directory in order.
+type keyTree[T any] struct{ *orderedMap[namespace.Key, T] }
 
-func newKeyTree[T any]() *keyTree[T] {
-	return &keyTree[T]{values: map[namespace.Key]T{}, keys: btree.NewG(treeDegree, func(a, b namespace.Key) bool {
+func newKeyTree[T any]() keyTree[T] {
+	return keyTree[T]{newOrderedMap[namespace.Key, T](func(a, b namespace.Key) bool {
 		return a.DirectoryID < b.DirectoryID || a.DirectoryID == b.DirectoryID && a.Name < b.Name
-	})}
-}
-
-func (t *keyTree[T]) get(key namespace.Key) (value T) {
-	if t.count.Load() == 0 {
-		return value
-	}
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return t.values[key]
-}
-
-func (t *keyTree[T]) set(key namespace.Key, value T) {
-	t.mu.Lock()
-	t.values[key] = value
-	t.mu.Unlock()
-	if count := int64(len(t.values)); t.count.Swap(count) < count {
-		t.keys.ReplaceOrInsert(key)
-	}
-}
-
-func (t *keyTree[T]) delete(key namespace.Key) {
-	t.mu.Lock()
-	delete(t.values, key)
-	t.mu.Unlock()
-	t.count.Store(int64(len(t.values)))
-	t.keys.Delete(key)
+	}, 0)}
 }
 
 // visitDirectory calls visit for the keys of directoryID after afterName until it returns false.
-func (t *keyTree[T]) visitDirectory(directoryID uint64, afterName string, visit func(namespace.Key, T) bool) {
-	t.keys.AscendGreaterOrEqual(namespace.Key{DirectoryID: directoryID, Name: afterName}, func(key namespace.Key) bool {
-		return key.DirectoryID == directoryID && (key.Name == afterName || visit(key, t.values[key]))
+func (t keyTree[T]) visitDirectory(directoryID uint64, afterName string, visit func(namespace.Key, T) bool) {
+	t.visitFrom(namespace.Key{DirectoryID: directoryID, Name: afterName}, func(key namespace.Key, value T) bool {
+		return key.DirectoryID == directoryID && (key.Name == afterName || visit(key, value))
 	})
 }
 
 // visitAll calls visit for the elements in order until it returns false.
-func (t *keyTree[T]) visitAll(visit func(keyed[T]) bool) {
-	t.keys.Ascend(func(key namespace.Key) bool { return visit(keyed[T]{key, t.values[key]}) })
+func (t keyTree[T]) visitAll(visit func(keyed[T]) bool) {
+	t.visitFrom(namespace.Key{}, func(key namespace.Key, value T) bool { return visit(keyed[T]{key, value}) })
 }
 
-func (t *keyTree[T]) hasDirectory(directoryID uint64) bool {
+func (t keyTree[T]) hasDirectory(directoryID uint64) bool {
 	isFound := false
 	t.visitDirectory(directoryID, "", func(namespace.Key, T) bool {
 		isFound = true
@@ -91,25 +52,21 @@ func (t *keyTree[T]) hasDirectory(directoryID uint64) bool {
 }
 
 // pendingChanges indexes the unstored changes. Every slice is in ID order, and its elements never change.
-// A transaction that is scoped to a directory may call only get and the get methods of the trees.
 type pendingChanges struct {
-	byIDMu platform.RWMutex
-	byID   map[uint64]pendingChange
-	ids    *btree.BTreeG[uint64]
+	byID *orderedMap[uint64, pendingChange]
 	// queues holds the changes of each file name.
-	queues *keyTree[[]*record.Change]
+	queues keyTree[[]*record.Change]
 	// operations holds the operations on each directory ID.
 	operations map[uint64][]*record.Change
 	// lastOperationIDs holds, for each name, the last directory operation that took or left it. The
 	// operation may have been retired.
-	lastOperationIDs *keyTree[uint64]
+	lastOperationIDs keyTree[uint64]
 	localBytes       int64
 }
 
 func newPendingChanges() *pendingChanges {
 	return &pendingChanges{
-		byID:             map[uint64]pendingChange{},
-		ids:              btree.NewOrderedG[uint64](treeDegree),
+		byID:             newOrderedMap[uint64, pendingChange](cmp.Less, 0),
 		queues:           newKeyTree[[]*record.Change](),
 		operations:       map[uint64][]*record.Change{},
 		lastOperationIDs: newKeyTree[uint64](),
@@ -121,23 +78,15 @@ func GetKey(file *record.FileChange) namespace.Key {
 	return namespace.NewKey(file.DirectoryId, file.Version.Name)
 }
 
-func (p *pendingChanges) get(id uint64) (pendingChange, bool) {
-	p.byIDMu.RLock()
-	defer p.byIDMu.RUnlock()
-	change, isPending := p.byID[id]
-	return change, isPending
-}
+func (p *pendingChanges) get(id uint64) (pendingChange, bool) { return p.byID.lookup(id) }
 
 // visitAll calls visit for the changes, oldest first, until it returns false.
 func (p *pendingChanges) visitAll(visit func(pendingChange) bool) {
-	p.ids.Ascend(func(id uint64) bool { return visit(p.byID[id]) })
+	p.byID.visitFrom(0, func(_ uint64, change pendingChange) bool { return visit(change) })
 }
 
 func (p *pendingChanges) add(change pendingChange) {
-	p.byIDMu.Lock()
-	p.byID[change.Id] = change
-	p.byIDMu.Unlock()
-	p.ids.ReplaceOrInsert(change.Id)
+	p.byID.set(change.Id, change)
 	if file := change.GetFile(); file != nil {
 		key := GetKey(file)
 		p.queues.set(key, insertChange(p.queues.get(key), change.Change))
@@ -149,10 +98,7 @@ func (p *pendingChanges) add(change pendingChange) {
 }
 
 func (p *pendingChanges) remove(change pendingChange) {
-	p.byIDMu.Lock()
-	delete(p.byID, change.Id)
-	p.byIDMu.Unlock()
-	p.ids.Delete(change.Id)
+	p.byID.delete(change.Id)
 	if file := change.GetFile(); file != nil {
 		key := GetKey(file)
 		if queue := deleteChange(p.queues.get(key), change.Id); len(queue) > 0 {

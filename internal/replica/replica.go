@@ -114,6 +114,7 @@ func Open(config Config) (*Replica, error) {
 		}
 	}
 	r.events = nil
+	r.orderBatches()
 	return r, nil
 }
 
@@ -147,6 +148,14 @@ func (r *Replica) replayChanges() error {
 		visitContents(changes[id].Change, r.config.Cache.Retain)
 	}
 	return nil
+}
+
+func (r *Replica) orderBatches() {
+	r.pending.byID.orderBatch()
+	r.pending.queues.orderBatch()
+	r.pending.lastOperationIDs.orderBatch()
+	r.overlay.byName.orderBatch()
+	r.local.recent.values.orderBatch()
 }
 
 // reportDamage turns each damaged journal record into a report that every site sees.
@@ -221,15 +230,15 @@ func (r *Replica) Statistics() Statistics {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	statistics := Statistics{
-		PendingCount:    int64(len(r.pending.byID)),
+		PendingCount:    int64(r.pending.byID.getCount()),
 		PendingBytes:    r.pending.localBytes,
 		DrainedSequence: r.config.Index.Position(),
 	}
-	if id, ok := r.pending.ids.Min(); ok {
-		oldest := r.pending.byID[id]
+	r.pending.visitAll(func(oldest pendingChange) bool {
 		statistics.OldestPendingAge = max(0, r.config.Runtime.Now().Sub(time.Unix(0, oldest.AcceptTime)))
 		statistics.DrainedSequence = min(statistics.DrainedSequence, oldest.AcceptSequence)
-	}
+		return false
+	})
 	return statistics
 }
 

@@ -111,7 +111,7 @@ func (t *Transaction) commit(merge *Event) error {
 		return err
 	}
 	r := t.replica
-	r.local.indexKeys(t.localWrites)
+	defer r.orderBatches()
 	journalIDs, err := t.appendRecords()
 	if t.allowsUnjournaled && len(t.changes)+len(t.retiredIDs) == 0 && errors.Is(err, journal.ErrFull) {
 		r.mu.Lock()

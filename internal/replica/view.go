@@ -210,7 +210,7 @@ func (v *View) listLocalNames(directoryID uint64, afterName string, limit int) [
 	return slices.Compact(names)
 }
 
-func appendNames[T any](names []string, tree *keyTree[T], directoryID uint64, afterName string, limit int) []string {
+func appendNames[T any](names []string, tree keyTree[T], directoryID uint64, afterName string, limit int) []string {
 	tree.visitDirectory(directoryID, afterName, func(key namespace.Key, _ T) bool {
 		names = append(names, key.Name)
 		limit--

@@ -41,14 +41,18 @@ type openHandle interface {
 }
 
 func (v *Volume) openExisting(client Client, path string, options OpenOptions) (handle openHandle, target location, err error) {
+	if options.Create || options.IsForSave { // A new name is in no cache.
+		v.config.Replica.Preload(func(view *replica.View) {
+			if likely, err := v.resolvePath(view, client, path, true); err == nil {
+				_, _ = getNameState(view, likely.key)
+			}
+		})
+	}
 	err = v.read(func(view *replica.View) (err error) {
 		if target, err = v.resolvePath(view, client, path, options.Create || options.IsForSave); err != nil {
 			return err
 		}
 		if !target.shown.IsLive() && !v.findFile(target.key).hasDirtyCopy() {
-			if options.IsForSave {
-				_, _ = getNameState(view, target.key) // The save finds it cached, or meets the error itself.
-			}
 			return ErrNotFound
 		}
 		if target.shown.Directory == nil {
@@ -161,12 +165,13 @@ func (t *transaction) createFile(client Client, target location, options OpenOpt
 	h := v.newFileHandle(client, target.key, target.name, options.Stream, nil)
 	metadata := v.newMetadata(options)
 	metadata.FileId = platform.NewID(v.config.Runtime)
+	working := v.newEmptyCopy(h.node, v.newSnapshot(state, target.shown), metadata)
 	t.onCommit(func() {
 		h.wasCreated, h.node.name = true, target.name
 		v.retainNode(h.node)
 		h.node.mu.Lock()
 		defer h.node.mu.Unlock()
-		working := v.newEmptyCopy(h.node, v.newSnapshot(state, target.shown), metadata)
+		h.node.copies = append(h.node.copies, working)
 		h.joinCopy(working)
 		working.isDataModified = true
 		if options.Stream != "" {

@@ -121,7 +121,7 @@ func (v *Volume) fetchHead(ctx context.Context, key namespace.Key) {
 
 // advanceServed makes head the version served, unless the name's state is no longer expected.
 func (v *Volume) advanceServed(key namespace.Key, expected *record.NameState, head *record.Version) error {
-	return v.update(func(t *transaction) error {
+	return v.updateIn(key.DirectoryID, func(t *transaction) error {
 		state, err := getNameState(t.View, key)
 		if err != nil || state.Served.GetSaveId() != expected.Served.GetSaveId() {
 			return err

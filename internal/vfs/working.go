@@ -45,7 +45,7 @@ type workingCopy struct {
 	hasIdleTimer bool
 }
 
-// newWorkingCopy and newEmptyCopy take over one reference to file. The caller holds file.mu.
+// newWorkingCopy takes over one reference to file. The caller holds file.mu.
 func (v *Volume) newWorkingCopy(file *node, base *snapshot) *workingCopy {
 	working := &workingCopy{node: file, base: base, listLikelyBases: v.newBaseLister(file)}
 	v.config.Cache.Retain(base.version.Content)
@@ -54,10 +54,10 @@ func (v *Volume) newWorkingCopy(file *node, base *snapshot) *workingCopy {
 	return working
 }
 
+// newEmptyCopy returns a copy that is not in file.copies yet.
 func (v *Volume) newEmptyCopy(file *node, predecessor *snapshot, metadata *record.Metadata) *workingCopy {
 	working := &workingCopy{node: file, base: predecessor, isNew: true, listLikelyBases: v.newBaseLister(file)}
 	working.reset(v.config.Cache, &record.Version{Metadata: metadata})
-	file.copies = append(file.copies, working)
 	return working
 }
 
