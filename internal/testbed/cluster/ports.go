@@ -8,8 +8,8 @@ import (
 )
 
 // Ports come from below the ephemeral range, so that no outgoing connection
-// takes the port of a node while that node is down.
-const minPort, maxPort = 10000, 32000
+// takes the port of a node while that node is down. Some machines start that range at 16384.
+const minPort, maxPort = 10000, 16000
 
 // PortAllocator reserves loopback TCP ports for child processes. It holds the
 // UDP port of the same number, which tells other allocators on the machine that
