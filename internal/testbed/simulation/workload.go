@@ -138,6 +138,10 @@ func (c *client) edit(name string) error {
 	loaded, err := c.load(name)
 	for saveCount := drawElement(c.simulation, 1, 1, 2); err == nil && saveCount > 0; saveCount-- {
 		c.sleepThinkTime()
+		if c.diskHistory != atLoad && c.drawChance(0.7) { // Outlast the arrival window, which protects without a base.
+			c.waitUntil(time.Minute, func() bool { return c.site != nil })
+			c.scheduler.Sleep(arrivalWindow + 3*time.Second)
+		}
 		loaded, err = c.saveEdit(name, loaded, atLoad)
 	}
 	return err
