@@ -25,6 +25,8 @@ type BaseLister func() (bases []*record.Content, isComplete bool)
 
 type stream struct {
 	listBases BaseLister
+	// resumedChunks were uploaded by an earlier process.
+	resumedChunks []*record.Chunk
 
 	mu sync.Mutex
 	// cancel is set while a task runs. It ends the task, but not the puts that it has started.
@@ -58,23 +60,36 @@ func (c *Cache) EnableStreaming() { c.isStreamingEnabled.Store(true) }
 // write. listBases is called at most once, with no lock held.
 func (w *WorkingCopy) AllowStreaming(listBases BaseLister) { w.stream = &stream{listBases: listBases} }
 
-// StreamContent streams local content whose upload has not begun, until Prepare takes over or stop is
-// called. stop is nil for any other content.
+// GetUnsentBytes returns how much of local content is in no uploaded pack, and 0 for other content.
+func (c *Cache) GetUnsentBytes(content *record.Content) int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	local := c.contents[content.GetLocalId()]
+	if local == nil {
+		return 0
+	}
+	unsentBytes := content.Size
+	for _, chunk := range local.uploadedChunks {
+		unsentBytes -= chunk.Size
+	}
+	return unsentBytes
+}
+
+// StreamContent streams local content until Prepare takes over or stop is called.
 func (c *Cache) StreamContent(content *record.Content, listBases BaseLister) (stop func()) {
 	w := c.NewWorkingCopy(content)
 	w.AllowStreaming(listBases)
 	c.mu.Lock()
 	local := c.contents[content.GetLocalId()]
-	isUntouched := local != nil && local.preparing == nil && len(local.uploadedChunks) == 0
-	if isUntouched {
+	isIdle := local != nil && local.preparing == nil
+	if isIdle {
+		w.stream.resumedChunks = local.uploadedChunks
 		w.shareHashesAndPacks(local)
 	}
 	c.mu.Unlock()
-	if !isUntouched {
-		w.Close()
-		return nil
+	if isIdle {
+		w.startPrehashing()
 	}
-	w.startPrehashing()
 	return w.Close
 }
 
@@ -166,11 +181,13 @@ func (c *Cache) omitBaseChunks(ctx context.Context, s *stream) error {
 	if err != nil {
 		return err
 	}
-	s.isOmitted = map[slab.Key]bool{}
+	omitted := slices.Clip(s.resumedChunks)
 	for _, v := range views {
-		for _, chunk := range v.manifest.Chunks {
-			s.isOmitted[slab.Key(chunk.Hash)] = true
-		}
+		omitted = append(omitted, v.manifest.Chunks...)
+	}
+	s.isOmitted = make(map[slab.Key]bool, len(omitted))
+	for _, chunk := range omitted {
+		s.isOmitted[slab.Key(chunk.Hash)] = true
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package cache
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -192,14 +193,27 @@ func TestRecoveredContentIsStreamedUntilPrepare(t *testing.T) {
 		store, expected := newTestStore(), makeData(1, streamedFileBytes)
 		site := newTestSite(t, store, Config{})
 		content := site.save(nil, expected, 0)
-		site = site.restart(content)
+		var putCount atomic.Int32
+		store.beforePut = func() error {
+			if putCount.Add(1) > 3 {
+				time.Sleep(time.Second) // The first three are recorded meanwhile.
+				return objectstore.ErrAccessDenied
+			}
+			return nil
+		}
+		_, _, err := site.Prepare(t.Context(), content, nil, nil)
+		requireError(t, err, objectstore.ErrAccessDenied)
+		requireNoError(t, site.config.Journal.Sync(t.Context()))
+		site, store.beforePut = site.restart(content), nil
+		unsentBytes := site.GetUnsentBytes(content)
+		assertAtMost(t, "unsent bytes", unsentBytes, streamedFileBytes-2*site.config.PackBytes)
 		site.EnableStreaming()
 		stop := site.StreamContent(content, listBases())
 		synctest.Wait()
 		stop()
-		site.assertUploadedBytes(streamedFileBytes/2, streamedFileBytes)
+		site.assertUploadedBytes(unsentBytes/2, unsentBytes)
 		newTestSite(t, store, Config{}).assertContent(site.upload(content, nil), expected)
-		site.assertUploadedBytes(streamedFileBytes, streamedFileBytes+1024)
+		site.assertUploadedBytes(unsentBytes, unsentBytes+1024)
 	})
 }
 

@@ -1,56 +1,52 @@
 package uploader
 
 import (
-	"cmp"
 	"context"
 	"math"
-	"slices"
 
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
 
-// StreamBacklog enables streaming, and fills the link with the packs of the largest pending save until
-// Run has started. Packs need neither a current index nor the check of the bucket's conditions, which
-// take seven round trips or more. The caller has checked that the store is the volume's.
+// StreamBacklog enables streaming, and fills the link with the packs of one pending save until Run has
+// started. Packs need neither a current index nor the check of the bucket's conditions, which take seven
+// round trips or more. The caller has checked that the store is the volume's.
 func (u *Uploader) StreamBacklog(ctx context.Context) error {
 	u.config.Cache.EnableStreaming()
 	var stop func()
 	err := u.config.Replica.Read(func(view *replica.View) error {
-		for _, change := range listLocalHeads(view) {
-			stored, err := view.GetLastStoredContent(replica.GetKey(change.GetFile()))
-			if err != nil {
-				return err
-			}
-			listBases := func() ([]*record.Content, bool) { return []*record.Content{stored}, true }
-			if stop = u.config.Cache.StreamContent(getVersion(change).Content, listBases); stop != nil {
-				break
-			}
+		file := u.findLargestUnsentSave(view)
+		if file == nil {
+			return nil
 		}
-		return nil
+		stored, err := view.GetLastStoredContent(replica.GetKey(file))
+		if err == nil {
+			stop = u.config.Cache.StreamContent(file.Version.Content, func() ([]*record.Content, bool) { return []*record.Content{stored}, true })
+		}
+		return err
 	})
-	if stop != nil {
-		defer stop()
-		return u.started.Wait(ctx)
-	}
 	if err != nil { // Run meets the same error.
 		u.config.Logger.Debug("the backlog is not streamed", "error", err)
 	}
-	return nil
+	if stop == nil {
+		return nil
+	}
+	defer stop()
+	return u.started.Wait(ctx)
 }
 
-// listLocalHeads returns the pending saves of local content that are the last of their names, largest first.
-func listLocalHeads(view *replica.View) []*record.Change {
-	changes := slices.DeleteFunc(view.ListPending(math.MaxInt), func(change *record.Change) bool {
-		version := change.GetFile().GetVersion()
-		if version.GetContent().GetLocalId() == 0 || isTransient(version.Name) {
-			return true
+// findLargestUnsentSave considers the last pending change of each name that is not transient.
+func (u *Uploader) findLargestUnsentSave(view *replica.View) (largest *record.FileChange) {
+	var largestBytes int64
+	for _, change := range view.ListPending(math.MaxInt) {
+		file := change.GetFile()
+		if file.GetVersion().GetContent().GetSize() <= largestBytes || isTransient(file.Version.Name) {
+			continue
 		}
-		queue := view.GetQueue(replica.GetKey(change.GetFile()))
-		return len(queue) == 0 || queue[len(queue)-1].Id != change.Id
-	})
-	slices.SortStableFunc(changes, func(a, b *record.Change) int {
-		return cmp.Compare(getVersion(b).Content.Size, getVersion(a).Content.Size)
-	})
-	return changes
+		queue, unsentBytes := view.GetQueue(replica.GetKey(file)), u.config.Cache.GetUnsentBytes(file.Version.Content)
+		if unsentBytes > largestBytes && len(queue) > 0 && queue[len(queue)-1].Id == change.Id {
+			largest, largestBytes = file, unsentBytes
+		}
+	}
+	return largest
 }
