@@ -25,13 +25,22 @@ func (c *Client) isConnecting() bool {
 	return len(c.config.Sequencers) > 0 && c.counters.failovers.Load() == 0 && isWithin(c.runtime, c.startTime, connectGracePeriod)
 }
 
-// watchSessions notices sequencers that have become silent.
+// watchSessions notices sequencers that have become silent, and has heartbeats sent. One timer serves
+// all of that, because waking threads is most of what an idle gateway does.
 func (c *Client) watchSessions(ctx context.Context) error {
 	for {
 		if err := platform.Sleep(ctx, c.runtime, c.tuning.HeartbeatInterval); err != nil {
 			return err
 		}
 		c.selectSequencer()
+		c.mu.Lock()
+		for _, s := range c.sessions {
+			if s != nil {
+				s.isHeartbeatDue = true
+			}
+		}
+		c.mu.Unlock()
+		c.outgoing.Broadcast()
 	}
 }
 

@@ -29,7 +29,8 @@ type session struct {
 	responseTime, healthyTime time.Time
 	isHealthy                 bool
 	// isAbandoned means that commits should not wait for this session.
-	isAbandoned bool
+	isAbandoned    bool
+	isHeartbeatDue bool
 	// activationCount is raised whenever the session becomes active.
 	activationCount int
 	unsentInterests []uint64
@@ -58,7 +59,7 @@ func (c *Client) maintainSession(ctx context.Context, index int) error {
 func (c *Client) runSession(ctx context.Context, index int) (wasHealthy bool, err error) {
 	ctx, cancel := c.runtime.WithCancel(ctx)
 	defer cancel()
-	s := &session{index: index, close: cancel, isAbandoned: true, failedCommits: map[uint64]bool{}}
+	s := &session{index: index, close: cancel, isAbandoned: true, isHeartbeatDue: true, failedCommits: map[uint64]bool{}}
 	if err := c.dialLanes(ctx, s); err != nil {
 		return false, err
 	}
@@ -111,14 +112,13 @@ func (c *Client) dialLanes(ctx context.Context, s *session) error {
 
 // sendRequests sends heartbeats and interests, and submissions while s is active.
 func (c *Client) sendRequests(ctx context.Context, s *session) error {
-	var heartbeatTime time.Time
 	var sentNumber uint64
 	activationCount := 0
 	for ctx.Err() == nil {
 		wakeUp := c.outgoing.Next()
 		request := &feedpb.Request{Position: c.follower.getReceived().Position}
-		request.IsHeartbeat = !isWithin(c.runtime, heartbeatTime, c.tuning.HeartbeatInterval)
 		c.mu.Lock()
+		request.IsHeartbeat, s.isHeartbeatDue = s.isHeartbeatDue, false
 		request.IsSubscribed, request.Interests, request.Intents = c.active == s, s.unsentInterests, s.unsentIntents
 		s.unsentInterests, s.unsentIntents = nil, nil
 		if activationCount != s.activationCount {
@@ -131,10 +131,8 @@ func (c *Client) sendRequests(ctx context.Context, s *session) error {
 		if count := len(request.Submissions); count > 0 {
 			sentNumber = request.Submissions[count-1].Number
 		}
-		if request.IsHeartbeat {
-			heartbeatTime = c.runtime.Now()
-		} else if len(request.Submissions)+len(request.Interests)+len(request.Intents) == 0 {
-			platform.WaitTimeout(ctx, c.runtime, wakeUp, c.tuning.HeartbeatInterval-c.runtime.Now().Sub(heartbeatTime).Abs())
+		if !request.IsHeartbeat && len(request.Submissions)+len(request.Interests)+len(request.Intents) == 0 {
+			_ = wakeUp.Wait(ctx) // The loop's condition sees the error.
 			continue
 		}
 		if err := s.lanes[controlLane].send(ctx, request); err != nil {
