@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -183,4 +184,53 @@ func TestDigestIsFrozen(t *testing.T) {
 	f := newFixture(t)
 	f.applyBatches(generateBatches(1, 300)...)
 	require.Equal(t, "e117be116c0f8ea1", fmt.Sprintf("%x", f.Digest()[:8]))
+}
+
+// Large updates read their rows in parallel, and learn from a set in memory which parents are live.
+func TestLargeUpdatesGiveTheDigestOfSmallOnes(t *testing.T) {
+	const directoryCount, recordsPerBatch, batchesPerUpdate = 400, 100, 15
+	synctest.Test(t, func(t *testing.T) {
+		random, large, small := rand.New(rand.NewPCG(1, 2)), newFixture(t), newFixture(t)
+		large.config.minParentReadCount = 1
+		drawRecord := func(number uint64) *record.Record {
+			id, name := 2+random.Uint64N(directoryCount), fmt.Sprint("f", random.IntN(2))
+			switch kind := random.IntN(10); {
+			case number <= directoryCount-10: // The other IDs are unknown at first.
+				return newMake(1+number, root, fmt.Sprint("d", number))
+			case kind < 2:
+				save := newSave(id, name, number, number)
+				save.GetOutcome().Version.Metadata.SecurityDescriptor = fmt.Append(nil, random.Uint64N(number/10))
+				return save
+			case kind < 6:
+				return newDelete(id, name, number)
+			case kind < 7:
+				return newIntent(id, name, number)
+			default:
+				return newRemove(number, id)
+			}
+		}
+		for number := uint64(0); number < 10*batchesPerUpdate*recordsPerBatch; {
+			var batches []*record.Batch
+			for range batchesPerUpdate {
+				var records []*record.Record
+				for range recordsPerBatch {
+					number++
+					records = append(records, drawRecord(number))
+				}
+				small.applyRecords(records...)
+				batches = append(batches, newBatch(small.Position(), records...))
+			}
+			large.applyBatches(batches...)
+			synctest.Wait() // For the scan of the directories.
+			require.Equal(t, small.Digest(), large.Digest())
+			stored, err := readIntentRows(large.config.KV, large.view.slot)
+			require.NoError(t, err)
+			require.NotEmpty(t, stored)
+			require.Equal(t, stored, large.view.intents)
+		}
+		require.NotEmpty(t, large.view.liveDirectories.sortedIDs.Load())
+		require.NotEmpty(t, large.view.liveDirectories.removedIDs)
+		large.applyRecords(newSave(root, "small update", 1, 1))
+		require.Nil(t, large.view.liveDirectories.sortedIDs.Load())
+	})
 }

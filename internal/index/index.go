@@ -28,6 +28,8 @@ type Config struct {
 	Logger *slog.Logger
 	// ShardBytes is the uncompressed size of a snapshot shard. The default is 4 MiB.
 	ShardBytes int
+
+	minParentReadCount int // Tests lower it.
 }
 
 // Index is the namespace at one feed position.
@@ -52,10 +54,13 @@ type view struct {
 	// names includes absent names. One request looks the same name up several times.
 	names         kv.Cache[namespace.Key, nameRows]
 	descriptorIDs kv.Cache[string, uint64]
+	// intents is nil once the index is closed.
+	intents         intentRows
+	liveDirectories *liveDirectorySet
 }
 
 func newView(slot slot) *view {
-	view := new(view)
+	view := &view{liveDirectories: new(liveDirectorySet)}
 	view.names.MaxBytes = 8 << 20
 	view.rowReader = rowReader{slot, func(key []byte) ([]byte, error) { return view.snapshot.Get(key) }, new(kv.Cache[uint64, []byte])}
 	return view
@@ -65,11 +70,15 @@ func newView(slot slot) *view {
 func Open(config Config) (*Index, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.ShardBytes = cmp.Or(config.ShardBytes, 4<<20)
+	config.minParentReadCount = cmp.Or(config.minParentReadCount, minParentReadCount)
 	checkpoint, slot, err := readState(config.KV)
 	if err != nil {
 		return nil, err
 	}
 	view := newView(slot)
+	if view.intents, err = readIntentRows(config.KV, slot); err != nil {
+		return nil, err
+	}
 	view.snapshot, view.checkpoint = newSharedSnapshot(config.KV.NewSnapshot()), checkpoint
 	return &Index{config: config, view: view}, nil
 }
@@ -115,7 +124,7 @@ func (x *Index) Close() error {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	snapshot := x.view.snapshot
-	x.view.snapshot = newSharedSnapshot(closedSnapshot{})
+	x.view.snapshot, x.view.intents = newSharedSnapshot(closedSnapshot{}), nil
 	x.view.names.Clear()
 	return snapshot.Close()
 }

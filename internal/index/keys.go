@@ -56,6 +56,11 @@ func (s slot) formatRemovalKey(directory *record.Directory) []byte {
 	return binary.BigEndian.AppendUint64(s.formatIDKey(tableRemovals, directory.ParentId), directory.Id)
 }
 
+func (s slot) formatDescriptorHashKey(descriptor []byte) []byte {
+	hash := sha256.Sum256(descriptor)
+	return append(s.formatTableKey(tableDescriptorIDs), hash[:]...)
+}
+
 func (s slot) formatNameKey(table byte, key namespace.Key) []byte {
 	prefix := append(make([]byte, 0, nameOffset+len(key.Name)), byte(s), table)
 	return append(binary.BigEndian.AppendUint64(prefix, key.DirectoryID), key.Name...)

@@ -16,6 +16,9 @@ import (
 const (
 	parallelGroupSize   = 256
 	parallelConcurrency = 16
+	// sortWindowSize consecutive names are sorted together before they are cut into groups, so that the
+	// rows of a group lie in few tables. The apply function cannot start until one window is read.
+	sortWindowSize = parallelConcurrency * parallelGroupSize
 )
 
 // runInGroups calls task for consecutive parts of items.
@@ -33,55 +36,79 @@ func runInGroups[T any](runtime platform.Runtime, items []T, task func(group []T
 type nameState struct {
 	EntryEffect
 	// pendingGroup is set until the other fields may be used.
-	pendingGroup                      *nameGroup
-	isChanged                         bool
+	pendingGroup *nameGroup
+	isChanged    bool
+	// hasLiveStoredParent is set if that is known without the row of the parent.
+	hasLiveStoredParent               bool
 	intent                            *record.Intent
 	childRow, tombstoneRow, intentRow cachedRow
+	// descriptor is that of the first record that mentions the name. descriptorID is its ID, or 0 if unknown.
+	descriptor   []byte
+	descriptorID uint64
 }
 
-func listMentionedNames(batches []*record.Batch) (keys []namespace.Key) {
+// mention is a name in a record, with the metadata that the record gives it.
+type mention struct {
+	directoryID uint64
+	name        string
+	metadata    *record.Metadata
+}
+
+func listMentions(batches []*record.Batch) (mentions []mention) {
+	addEntry := func(entry *record.Entry) {
+		mentions = append(mentions, mention{entry.GetDirectoryId(), entry.GetVersion().GetName(), entry.GetVersion().GetMetadata()})
+	}
 	for _, batch := range batches {
 		for _, submission := range batch.Submissions {
 			for _, change := range submission.GetRecords() {
 				switch kind := change.GetKind().(type) {
 				case *record.Record_Outcome:
-					keys = append(keys, namespace.NewKey(kind.Outcome.GetDirectoryId(), kind.Outcome.GetVersion().GetName()))
+					addEntry(kind.Outcome)
 				case *record.Record_Adoption:
-					keys = append(keys, namespace.NewKey(kind.Adoption.GetDirectoryId(), kind.Adoption.GetVersion().GetName()))
+					addEntry(kind.Adoption)
 				case *record.Record_MetadataChange:
-					keys = append(keys, namespace.NewKey(kind.MetadataChange.GetDirectoryId(), kind.MetadataChange.GetName()))
+					mentions = append(mentions, mention{directoryID: kind.MetadataChange.GetDirectoryId(), name: kind.MetadataChange.GetName()})
 				case *record.Record_DirectoryOperation:
 					if operation := kind.DirectoryOperation; operation.GetName() != "" {
-						keys = append(keys, namespace.NewKey(operation.ParentId, operation.Name))
+						mentions = append(mentions, mention{directoryID: operation.ParentId, name: operation.Name})
 					}
 				}
 			}
 		}
 	}
-	return keys
+	return mentions
 }
 
 // nameGroup is a run of names that one task reads.
 type nameGroup struct {
 	states []*nameState
 	// parents holds the directories in which a file may be created, which checks that they are live.
-	parents map[uint64]*record.Directory
+	parents []DirectoryEffect
 	err     error
 	isRead  platform.Event
 }
 
-// startPrefetch reads keys in the background, in the order in which the apply function needs them.
+// startPrefetch reads names in the background, in the order in which the apply function needs them.
 // It must run before the transaction is used, and wait must be called before the store is written.
-func (t *transaction) startPrefetch(keys []namespace.Key) (wait func()) {
-	states, pointers := make([]nameState, len(keys)), make([]*nameState, 0, len(keys))
-	t.names = make(map[namespace.Key]*nameState, len(keys))
-	for _, key := range keys {
-		if t.names[key] == nil {
+func (t *transaction) startPrefetch(mentions []mention) (wait func()) {
+	states, pointers := make([]nameState, len(mentions)), make([]*nameState, 0, len(mentions))
+	t.names = make(map[namespace.Key]*nameState, len(mentions))
+	for _, mention := range mentions {
+		if key := namespace.NewKey(mention.directoryID, mention.name); t.names[key] == nil {
 			state := &states[len(pointers)]
-			state.Key, t.names[key], pointers = key, state, append(pointers, state)
+			state.Key, state.descriptor = key, mention.metadata.GetSecurityDescriptor()
+			t.names[key], pointers = state, append(pointers, state)
 		}
 	}
-	if len(pointers) <= parallelGroupSize {
+	for window := range slices.Chunk(pointers, sortWindowSize) {
+		slices.SortFunc(window, func(a, b *nameState) int {
+			if a.Key.DirectoryID != b.Key.DirectoryID {
+				return cmp.Compare(a.Key.DirectoryID, b.Key.DirectoryID)
+			}
+			return cmp.Compare(a.Key.Name, b.Key.Name)
+		})
+	}
+	if t.isLarge = len(pointers) > parallelGroupSize; !t.isLarge {
 		t.keepError(t.readNames(pointers))
 		return func() {}
 	}
@@ -105,17 +132,50 @@ func (t *transaction) startPrefetch(keys []namespace.Key) (wait func()) {
 }
 
 // readGroup reads only the stored rows, so it may run during the apply function.
-func (t *transaction) readGroup(group *nameGroup) error {
-	err := t.readNames(group.states)
-	reader := rowReader{t.slot, t.stored.Get, t.descriptors}
-	group.parents = make(map[uint64]*record.Directory, len(group.states))
+func (t *transaction) readGroup(group *nameGroup) (err error) {
+	if err := t.readNames(group.states); err != nil {
+		return err
+	}
+	var parentIDs []uint64
 	for _, state := range group.states {
-		id := state.Key.DirectoryID
-		if _, isRead := group.parents[id]; err == nil && !isRead && !namespace.IsLive(state.Old.GetVersion()) {
-			group.parents[id], err = reader.getDirectory(id)
+		if !namespace.IsLive(state.Old.GetVersion()) {
+			if state.hasLiveStoredParent = t.published.liveDirectories.contains(state.Key.DirectoryID); !state.hasLiveStoredParent {
+				parentIDs = append(parentIDs, state.Key.DirectoryID)
+			}
+		}
+		if state.descriptorID, err = t.findStoredDescriptor(state.descriptor); err != nil {
+			return err
 		}
 	}
+	group.parents, err = t.readDirectories(slices.Compact(parentIDs))
 	return err
+}
+
+// findStoredDescriptor returns 0 if descriptor has no ID yet. It may run concurrently.
+func (t *transaction) findStoredDescriptor(descriptor []byte) (id uint64, err error) {
+	if id, _ = t.published.descriptorIDs.Get(string(descriptor)); id == 0 && len(descriptor) > 0 {
+		if id, err = t.published.getNumber(t.formatDescriptorHashKey(descriptor)); id != 0 {
+			t.published.descriptorIDs.Set(string(descriptor), id, len(descriptor))
+		}
+	}
+	return id, err
+}
+
+// readDirectories returns those stored directories of the sorted ids that have a row.
+func (t *transaction) readDirectories(ids []uint64) (effects []DirectoryEffect, err error) {
+	keys := make([][]byte, len(ids))
+	for index, id := range ids {
+		keys[index] = t.formatIDKey(tableDirectories, id)
+	}
+	rows, err := kv.GetSorted(t.stored, keys)
+	for index := 0; index < len(ids) && err == nil; index++ {
+		if rows[index] != nil {
+			var directory *record.Directory
+			directory, err = t.published.decodeDirectory(ids[index], rows[index])
+			effects = append(effects, DirectoryEffect{Old: directory, New: directory})
+		}
+	}
+	return effects, err
 }
 
 // waitForGroup makes the rows of group usable. A directory that the transaction holds may be newer.
@@ -125,9 +185,10 @@ func (t *transaction) waitForGroup(group *nameGroup) {
 	for _, state := range group.states {
 		state.pendingGroup = nil
 	}
-	for id, directory := range group.parents {
-		if t.directories[id] == nil {
-			t.directories[id] = &DirectoryEffect{Old: directory, New: directory}
+	t.parentReadCount += len(group.parents)
+	for index := 0; index < len(group.parents) && group.err == nil; index++ {
+		if effect := &group.parents[index]; t.directories[effect.Old.Id] == nil {
+			t.directories[effect.Old.Id] = effect
 		}
 	}
 }
@@ -146,21 +207,14 @@ func (t *transaction) loadName(key namespace.Key) *nameState {
 	return t.lastName
 }
 
-// readNames sorts states and fills them from the stored rows. It may run concurrently.
+// readNames fills states, which are sorted, from the stored rows. It may run concurrently.
 func (t *transaction) readNames(states []*nameState) (err error) {
-	slices.SortFunc(states, func(a, b *nameState) int {
-		if a.Key.DirectoryID != b.Key.DirectoryID {
-			return cmp.Compare(a.Key.DirectoryID, b.Key.DirectoryID)
-		}
-		return cmp.Compare(a.Key.Name, b.Key.Name)
-	})
-	rows := make([]*cachedRow, 0, 2*len(states))
+	rows := make([]*cachedRow, 0, len(states))
 	for _, state := range states {
 		state.childRow.key, state.tombstoneRow.key = t.formatNameKey(tableChildren, state.Key), t.formatNameKey(tableTombstones, state.Key)
 		state.intentRow.key, rows = t.formatNameKey(tableIntents, state.Key), append(rows, &state.childRow)
-	}
-	for index := range states {
-		rows = append(rows, &states[index].intentRow)
+		state.intentRow.storedValue = t.published.intents[string(state.intentRow.key)]
+		state.intentRow.value = state.intentRow.storedValue
 	}
 	if err := t.readRows(rows); err != nil {
 		return err
@@ -172,7 +226,6 @@ func (t *transaction) readNames(states []*nameState) (err error) {
 		}
 	}
 	err = t.readRows(rows)
-	reader := rowReader{t.slot, t.stored.Get, t.descriptors}
 	for index := 0; index < len(states) && err == nil; index++ {
 		state := states[index]
 		row := state.tombstoneRow.value
@@ -180,7 +233,7 @@ func (t *transaction) readNames(states []*nameState) (err error) {
 			row = state.childRow.value
 		}
 		if row != nil {
-			state.Old, err = reader.decodeEntry(state.Key, row)
+			state.Old, err = t.published.decodeEntry(state.Key, row)
 			state.New = state.Old
 		}
 		if state.intentRow.value != nil && err == nil {

@@ -135,11 +135,6 @@ func (x *Index) GetImportedObject(key string) (*record.ImportedObject, error) {
 	return getMessage[record.ImportedObject](&x.view.rowReader, append(x.view.formatTableKey(tableImports), key...))
 }
 
-// ListOpenIntents returns the intents whose outcome has not arrived.
-func (x *Index) ListOpenIntents() ([]*record.Intent, error) {
-	return listMessages[record.Intent](x, tableIntents)
-}
-
 // ListReports returns the reports that have not been dismissed.
 func (x *Index) ListReports() ([]*record.Report, error) {
 	return listMessages[record.Report](x, tableReports)
@@ -147,17 +142,16 @@ func (x *Index) ListReports() ([]*record.Report, error) {
 
 // SelectReports returns the reports that isSelected accepts, and the number of the others.
 func (x *Index) SelectReports(isSelected func(*record.Report) bool) (selected []*record.Report, omittedCount int, err error) {
-	all, err := listTable(x, tableReports, func(_ *view, key, row []byte) (struct{}, error) {
+	err = scanTable(x, tableReports, func(_ *view, key, row []byte) error {
 		report, err := decodeMessage[record.Report](key, row)
 		if err == nil && isSelected(report) {
 			selected = append(selected, report)
+		} else {
+			omittedCount++
 		}
-		return struct{}{}, err
+		return err
 	})
-	if err != nil {
-		return nil, 0, err
-	}
-	return selected, len(all) - len(selected), nil
+	return selected, omittedCount, err
 }
 
 // ListSites returns the last status of each site, by name.

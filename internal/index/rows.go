@@ -77,6 +77,10 @@ func (r *rowReader) getDirectory(id uint64) (*record.Directory, error) {
 	if row == nil {
 		return namespace.NewRoot(), nil
 	}
+	return r.decodeDirectory(id, row)
+}
+
+func (r *rowReader) decodeDirectory(id uint64, row []byte) (*record.Directory, error) {
 	decoder := decoder{parser{data: row}, r}
 	directory := decoder.readDirectory(id)
 	if decoder.err != nil {

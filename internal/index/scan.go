@@ -31,26 +31,34 @@ func (s *sharedSnapshot) Close() error {
 	return s.Snapshot.Close()
 }
 
-// listTable decodes a whole table of the published state. It reads through a view of its own, because
+// scanTable visits a whole table of the published state. It reads through a view of its own, because
 // Publish runs with every client excluded and must not wait for a scan (journal/scale-tree-and-global.md).
-func listTable[T any](x *Index, table byte, decode func(pinned *view, key, row []byte) (T, error)) ([]T, error) {
+func scanTable(x *Index, table byte, visit func(pinned *view, key, row []byte) error) (err error) {
 	x.scanMu.RLock()
 	defer x.scanMu.RUnlock()
 	x.mu.RLock()
 	pinned := newView(x.view.slot)
 	pinned.snapshot = x.view.snapshot.addReference()
 	x.mu.RUnlock()
-	var items []T
-	var err error
 	prefix := pinned.formatTableKey(table)
 	scanErr := pinned.snapshot.Scan(prefix, kv.PrefixEnd(prefix), func(key, row []byte) bool {
-		var item T
-		item, err = decode(pinned, key, row)
-		items = append(items, item)
+		err = visit(pinned, key, row)
 		return err == nil
 	})
 	if err = errors.Join(err, scanErr, pinned.snapshot.Close()); err != nil {
-		return nil, fmt.Errorf("list index table %q: %w", table, err)
+		return fmt.Errorf("list index table %q: %w", table, err)
+	}
+	return nil
+}
+
+func listTable[T any](x *Index, table byte, decode func(pinned *view, key, row []byte) (T, error)) (items []T, err error) {
+	err = scanTable(x, table, func(pinned *view, key, row []byte) error {
+		item, err := decode(pinned, key, row)
+		items = append(items, item)
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
 	return items, nil
 }

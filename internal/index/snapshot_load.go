@@ -104,7 +104,8 @@ func (x *Index) PrepareSnapshot(ctx context.Context) (*Update, error) {
 		return nil, errors.Join(fmt.Errorf("load the snapshot at position %d: %w", snapshot.Position(), err), x.discardSlot(target))
 	}
 	var writes kv.Batch
-	if err := x.clearSlot(&writes, x.view.slot); err != nil {
+	intents, err := readIntentRows(x.config.KV, target)
+	if err := errors.Join(err, x.clearSlot(&writes, x.view.slot)); err != nil {
 		return nil, err
 	}
 	writes.DeleteRange(formatChangeLogKey(0), formatChangeLogKey(snapshot.Position()))
@@ -113,7 +114,7 @@ func (x *Index) PrepareSnapshot(ctx context.Context) (*Update, error) {
 		return nil, err
 	}
 	x.config.Logger.Info("loaded a snapshot", "position", snapshot.Position(), "duration", x.config.Runtime.Now().Sub(start))
-	return &Update{IsSnapshot: true, index: x, checkpoint: snapshot.Checkpoint}, nil
+	return &Update{IsSnapshot: true, index: x, checkpoint: snapshot.Checkpoint, intents: intents}, nil
 }
 
 // clearSlot adds the deletion of the rows of slot to writes, unless it has none: a needless range

@@ -2,9 +2,7 @@ package index
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -24,6 +22,8 @@ type transaction struct {
 	encoder
 	runtime platform.Runtime
 	stored  kv.Reader
+	// published supplies the open intents and the caches. It has the same rows as stored.
+	published *view
 	// sequence is that of the batch being applied.
 	sequence uint64
 	// names holds the rows of the children, tombstones and intents tables, and rows all others.
@@ -31,21 +31,23 @@ type transaction struct {
 	lastName *nameState
 	rows     map[string]*cachedRow
 	writes   []*rowWrite
-	// descriptorIDs holds every descriptor that the transaction writes. knownDescriptorIDs outlives it.
-	descriptorIDs      map[string]uint64
-	knownDescriptorIDs *kv.Cache[string, uint64]
+	// descriptorIDs holds every descriptor that the transaction writes, except those of its nameStates.
+	descriptorIDs map[string]uint64
 	// childCountChanges holds the change in each directory's number of live children.
 	childCountChanges  map[uint64]int
 	directories        map[uint64]*DirectoryEffect
 	changedEntries     []*EntryEffect
 	changedDirectories []*DirectoryEffect
-	err                error
+	// isLarge means that names are read in parallel, and parentReadCount counts the parents read with them.
+	isLarge         bool
+	parentReadCount int
+	err             error
 }
 
 func newTransaction(config Config, view *view) *transaction {
 	t := &transaction{
-		runtime: config.Runtime, stored: config.KV, rows: map[string]*cachedRow{},
-		descriptorIDs: map[string]uint64{}, knownDescriptorIDs: &view.descriptorIDs,
+		runtime: config.Runtime, stored: config.KV, published: view, rows: map[string]*cachedRow{},
+		descriptorIDs:     map[string]uint64{},
 		childCountChanges: map[uint64]int{}, directories: map[uint64]*DirectoryEffect{},
 	}
 	t.rowReader = rowReader{view.slot, func(key []byte) ([]byte, error) { return t.loadRow(key).value, nil }, view.descriptors}
@@ -90,17 +92,23 @@ func (t *transaction) findOrAddDescriptor(descriptor []byte) uint64 {
 		return id
 	}
 	text := string(descriptor)
-	if id, _ = t.knownDescriptorIDs.Get(text); id == 0 {
+	if id, _ = t.published.descriptorIDs.Get(text); id == 0 {
 		id = t.internStoredDescriptor(descriptor)
-		t.knownDescriptorIDs.Set(text, id, len(text))
+		t.published.descriptorIDs.Set(text, id, len(text))
 	}
 	t.descriptorIDs[text] = id
 	return id
 }
 
+func (t *transaction) findOrAddNameDescriptor(name *nameState, descriptor []byte) uint64 {
+	if name.descriptorID != 0 && bytes.Equal(descriptor, name.descriptor) {
+		return name.descriptorID
+	}
+	return t.findOrAddDescriptor(descriptor)
+}
+
 func (t *transaction) internStoredDescriptor(descriptor []byte) uint64 {
-	hash, counterKey := sha256.Sum256(descriptor), t.formatTableKey(tableDescriptorIDs)
-	hashKey := slices.Concat(counterKey, hash[:])
+	hashKey, counterKey := t.formatDescriptorHashKey(descriptor), t.formatTableKey(tableDescriptorIDs)
 	id, err := t.getNumber(hashKey)
 	if err == nil && id == 0 {
 		id, err = t.getNumber(counterKey)
@@ -120,12 +128,12 @@ func (t *transaction) PutEntry(key namespace.Key, entry *record.Entry) {
 	old := t.replaceEntry(name, entry)
 	// Descriptor IDs are assigned in feed order, however late the entry is encoded.
 	for version, depth := entry.Version, 0; version != nil && depth <= maxReplacedDepth; version, depth = version.Replaced, depth+1 {
-		t.findOrAddDescriptor(version.Metadata.GetSecurityDescriptor())
+		t.findOrAddNameDescriptor(name, version.Metadata.GetSecurityDescriptor())
 	}
 	if old != nil && old.Version.IsTombstone != entry.Version.IsTombstone {
 		t.setEntryRow(name, old, rowValue{})
 	}
-	t.setEntryRow(name, entry, rowValue{entry: entry})
+	t.setEntryRow(name, entry, rowValue{entry: entry, name: name})
 	isConflictCopy := func(version *record.Version) bool { return namespace.IsLive(version) && version.ConflictOf != "" }
 	if isConflictCopy(entry.Version) {
 		t.setRow(t.formatNameKey(tableConflicts, key), []byte{})
@@ -164,7 +172,7 @@ func (t *transaction) setChildRow(name *nameState, value rowValue) {
 func (t *transaction) loadDirectory(id uint64) *DirectoryEffect {
 	effect := t.directories[id]
 	if effect == nil {
-		directory, err := t.getDirectory(id)
+		directory, err := t.published.getCachedDirectory(id)
 		t.keepError(err)
 		effect = &DirectoryEffect{Old: directory, New: directory}
 		t.directories[id] = effect

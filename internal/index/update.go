@@ -1,10 +1,12 @@
 package index
 
 import (
+	"errors"
 	"fmt"
 
 	"sitefs/internal/kv"
 	"sitefs/internal/namespace"
+	"sitefs/internal/platform"
 	"sitefs/internal/record"
 )
 
@@ -12,6 +14,8 @@ import (
 type EntryEffect struct {
 	Key      namespace.Key
 	Old, New *record.Entry
+	// OldVersion and NewVersion are namespace.LocateVersion of those.
+	OldVersion, NewVersion *record.Version
 }
 
 // DirectoryEffect is the net change of one directory. Old is nil if it did not exist.
@@ -27,6 +31,11 @@ type Update struct {
 	index        *Index
 	checkpoint   *record.Checkpoint
 	changedNames []namespace.Key
+	// intents holds the changed rows, or after a snapshot all of them.
+	intents intentRows
+	// isLarge means that the rows were read in parallel, and parentReadCount counts those of parents.
+	isLarge         bool
+	parentReadCount int
 }
 
 // Prepare applies the batches that follow Position and syncs. lastHash is the hash of the last one.
@@ -54,22 +63,36 @@ func (x *Index) Prepare(batches []*record.Batch, lastHash []byte) (*Update, erro
 			checkpoint.RecordCount += uint64(len(submission.GetRecords()))
 		}
 	}
-	var writes kv.Batch
-	checkpoint.Position = transaction.sequence
-	if checkpoint.Digest, x.prepareErr = transaction.finish(&writes, current); x.prepareErr != nil {
+	if x.prepareErr = runInGroups(x.config.Runtime, transaction.writes, transaction.encodeWrites); x.prepareErr != nil {
 		return nil, x.prepareErr
 	}
-	if err := x.commit(&writes, checkpoint, x.view.slot); err != nil {
+	update, description := &Update{index: x, checkpoint: checkpoint}, platform.NewGroup(x.config.Runtime)
+	if transaction.isLarge { // The remaining steps are sequential, and wait for the disk.
+		description.Go(func() error { transaction.describeUpdate(update); return nil })
+	} else {
+		transaction.describeUpdate(update)
+	}
+	var writes kv.Batch
+	checkpoint.Position, checkpoint.Digest = transaction.sequence, transaction.finish(&writes, current)
+	if err := errors.Join(x.commit(&writes, checkpoint, x.view.slot), description.Wait()); err != nil {
 		return nil, err
 	}
-	return &Update{
-		index: x, checkpoint: checkpoint, changedNames: transaction.listChangedNames(),
-		Entries: copyValues(transaction.changedEntries), Directories: copyValues(transaction.changedDirectories),
-	}, nil
+	return update, nil
+}
+
+// describeUpdate lists the effects of the encoded transaction, so that Publish has little to do.
+func (t *transaction) describeUpdate(update *Update) {
+	update.Entries, update.Directories = copyValues(t.changedEntries), copyValues(t.changedDirectories)
+	for index := range update.Entries {
+		effect := &update.Entries[index]
+		effect.OldVersion, effect.NewVersion = namespace.LocateVersion(effect.Old), namespace.LocateVersion(effect.New)
+	}
+	update.changedNames, update.intents = t.listChangedNames(), t.listChangedIntents()
+	update.isLarge, update.parentReadCount = t.isLarge, t.parentReadCount
 }
 
 func (t *transaction) applyBatches(batches []*record.Batch) error {
-	waitForPrefetch := t.startPrefetch(listMentionedNames(batches))
+	waitForPrefetch := t.startPrefetch(listMentions(batches))
 	for index := 0; index < len(batches) && t.err == nil; index++ {
 		t.sequence = batches[index].Sequence
 		t.keepError(namespace.Apply(t, batches[index]))
@@ -94,6 +117,9 @@ func (u *Update) Publish() {
 	previous := x.view.snapshot
 	if u.IsSnapshot {
 		x.view = newView(x.view.getOther())
+		x.view.intents = u.intents
+	} else {
+		x.view.intents.applyChanges(u.intents)
 	}
 	x.view.snapshot, x.view.checkpoint = snapshot, u.checkpoint
 	for _, effect := range u.Directories {
@@ -104,6 +130,7 @@ func (u *Update) Publish() {
 	for _, key := range u.changedNames {
 		x.view.names.Remove(key)
 	}
+	x.updateLiveDirectories(u)
 	x.mu.Unlock()
 	if err := previous.Close(); err != nil {
 		x.config.Logger.Error("cannot release the previous index state", "error", err)

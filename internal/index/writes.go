@@ -1,6 +1,11 @@
 package index
 
 import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/kv"
@@ -30,6 +35,7 @@ type rowWrite struct {
 type rowValue struct {
 	encoded []byte
 	entry   *record.Entry
+	name    *nameState // That of entry.
 	message proto.Message
 }
 
@@ -49,7 +55,8 @@ func (t *transaction) encodeWrites(writes []*rowWrite) (err error) {
 	for _, write := range writes {
 		row := write.row
 		if write.entry != nil {
-			write.encoded = t.encodeEntry(write.entry, string(row.key[nameOffset:]))
+			encoder := encoder{func(descriptor []byte) uint64 { return t.findOrAddNameDescriptor(write.name, descriptor) }}
+			write.encoded = encoder.encodeEntry(write.entry, write.name.Key.Name)
 		} else if write.message != nil {
 			if write.encoded, err = (proto.MarshalOptions{Deterministic: true}).MarshalAppend([]byte{}, write.message); err != nil {
 				return err
@@ -65,14 +72,12 @@ func (t *transaction) encodeWrites(writes []*rowWrite) (err error) {
 	return nil
 }
 
-// finish adds the changed rows and the change log after base to batch, and returns the new digest.
-func (t *transaction) finish(batch *kv.Batch, base *record.Checkpoint) ([]byte, error) {
-	if err := runInGroups(t.runtime, t.writes, t.encodeWrites); err != nil {
-		return nil, err
-	}
+// finish adds the encoded rows and the change log after base to batch, and returns the new digest.
+func (t *transaction) finish(batch *kv.Batch, base *record.Checkpoint) []byte {
 	const typicalWriteBytes = 256
 	batch.Grow(typicalWriteBytes * len(t.writes))
 	sum, writes, logRow := parseDigest(base.Digest), t.writes, make([]byte, digestBytes)
+	lastWrites := make([]sortableWrite, 0, len(writes))
 	for sequence := base.Position + 1; sequence <= t.sequence; sequence++ {
 		for logRow = logRow[:digestBytes]; len(writes) > 0 && writes[0].sequence == sequence; writes = writes[1:] {
 			write, row := writes[0], writes[0].row
@@ -85,16 +90,44 @@ func (t *transaction) finish(batch *kv.Batch, base *record.Checkpoint) ([]byte, 
 				sum.add(write.hash)
 				logRow = appendBytes(logRow, row.key[1:])
 			}
-			if write == row.lastWrite && write.encoded != nil {
-				batch.Set(row.key, write.encoded)
-			} else if write == row.lastWrite && row.storedValue != nil {
-				batch.Delete(row.key)
+			if write == row.lastWrite && (write.encoded != nil || row.storedValue != nil) {
+				lastWrites = append(lastWrites, sortableWrite{getKeyPrefix(row.key), write})
 			}
 		}
 		copy(logRow, sum.encode())
 		batch.Set(formatChangeLogKey(sequence), logRow)
 	}
-	return sum.encode(), nil
+	addSortedWrites(batch, lastWrites)
+	return sum.encode()
+}
+
+// sortableWrite has the leading bytes of its key, which decide most comparisons without a cache miss.
+type sortableWrite struct {
+	keyPrefix uint64
+	*rowWrite
+}
+
+func getKeyPrefix(key []byte) uint64 {
+	var prefix [8]byte
+	copy(prefix[:], key[1:])
+	return binary.BigEndian.Uint64(prefix[:])
+}
+
+// addSortedWrites sorts, because the store's write buffer then continues each search from the last one.
+func addSortedWrites(batch *kv.Batch, writes []sortableWrite) {
+	slices.SortFunc(writes, func(a, b sortableWrite) int {
+		if a.keyPrefix != b.keyPrefix {
+			return cmp.Compare(a.keyPrefix, b.keyPrefix)
+		}
+		return bytes.Compare(a.row.key, b.row.key)
+	})
+	for _, write := range writes {
+		if write.encoded != nil {
+			batch.Set(write.row.key, write.encoded)
+		} else {
+			batch.Delete(write.row.key)
+		}
+	}
 }
 
 // listChangedNames returns the name of each written row of the children and tombstones tables.

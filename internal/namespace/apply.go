@@ -18,6 +18,8 @@ type State interface {
 	GetCollection() *record.Collection
 	PutCollection(collection *record.Collection)
 	GetDirectory(id uint64) *record.Directory
+	// IsDirectoryLive is a shortcut for what GetDirectory would show.
+	IsDirectoryLive(id uint64) bool
 	PutDirectory(directory *record.Directory)
 	// GetSubdirectoryID returns the ID of the live directory at key.
 	GetSubdirectoryID(key Key) uint64

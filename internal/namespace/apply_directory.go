@@ -135,6 +135,9 @@ func (a applier) findConflictName(directory *record.Directory) string {
 // reviveDirectory makes a directory and its ancestors live. An unknown ID, which no correct gateway
 // sends, appears in the root rather than hiding a file.
 func (a applier) reviveDirectory(id uint64) {
+	if a.IsDirectoryLive(id) {
+		return
+	}
 	switch directory := a.GetDirectory(id); {
 	case directory == nil:
 		a.linkDirectory(&record.Directory{

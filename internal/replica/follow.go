@@ -99,7 +99,7 @@ func (r *Replica) publishUpdate(update *index.Update) error {
 	r.addUndeliveredMoves(r.events[eventCount:])
 	for _, effect := range update.Entries {
 		if r.pending.queues.get(effect.Key) == nil {
-			r.emitFileChange(effect.Key, namespace.LocateVersion(effect.Old), namespace.LocateVersion(effect.New))
+			r.emitFileChange(effect.Key, effect.OldVersion, effect.NewVersion)
 		} else {
 			r.notifyHeadChanged(effect.Key)
 		}

@@ -1,0 +1,64 @@
+package index
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	"sitefs/internal/kv"
+	"sitefs/internal/record"
+)
+
+// intentRows is a copy in memory of the intents table, by row key. The table holds only the puts in
+// progress, but every save looks into it, and leaves a deletion there that a scan would have to skip.
+type intentRows map[string][]byte
+
+func readIntentRows(reader kv.Reader, slot slot) (intentRows, error) {
+	rows, prefix := intentRows{}, slot.formatTableKey(tableIntents)
+	err := reader.Scan(prefix, kv.PrefixEnd(prefix), func(key, row []byte) bool {
+		rows[string(key)] = append([]byte{}, row...)
+		return true
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read the open intents: %w", err)
+	}
+	return rows, nil
+}
+
+// listChangedIntents returns the rows that the encoded transaction has changed. A deleted row is nil.
+func (t *transaction) listChangedIntents() intentRows {
+	changed := intentRows{}
+	for _, write := range t.writes {
+		if row := write.row; write == row.lastWrite && row.key[1] == tableIntents && !bytes.Equal(write.encoded, row.storedValue) {
+			changed[string(row.key)] = write.encoded
+		}
+	}
+	return changed
+}
+
+func (rows intentRows) applyChanges(changed intentRows) {
+	for key, row := range changed {
+		if rows[key] = row; row == nil {
+			delete(rows, key)
+		}
+	}
+}
+
+// ListOpenIntents returns the intents whose outcome has not arrived.
+func (x *Index) ListOpenIntents() (intents []*record.Intent, err error) {
+	x.mu.RLock()
+	rows := maps.Clone(x.view.intents)
+	x.mu.RUnlock()
+	if rows == nil {
+		return nil, errClosed
+	}
+	for _, key := range slices.Sorted(maps.Keys(rows)) {
+		intent, err := decodeMessage[record.Intent](nil, rows[key])
+		if err != nil {
+			return nil, fmt.Errorf("decode intent %q: %w", key, err)
+		}
+		intents = append(intents, intent)
+	}
+	return intents, nil
+}
