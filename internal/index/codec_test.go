@@ -80,7 +80,7 @@ func FuzzDecodeShard(f *testing.F) {
 	builder.addRow([]byte("key2"), nil)
 	f.Add(builder.data)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if rows, err := decodeShard(compressShard(data), firstSlot); err == nil {
+		if rows, err := decodeShard(new(shardCompressor).compressShard(data), firstSlot); err == nil {
 			require.NoError(t, kv.NewMemory().Ingest(rows), "accepted rows must be sorted")
 		}
 	})

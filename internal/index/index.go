@@ -28,6 +28,9 @@ type Config struct {
 	Logger *slog.Logger
 	// ShardBytes is the uncompressed size of a snapshot shard. The default is 4 MiB.
 	ShardBytes int
+	// DisableSnapshotPacing writes snapshots three times as fast, but slows the lookups of the same process.
+	// Set it in a program that serves no clients. See journal/snapshots.md.
+	DisableSnapshotPacing bool
 
 	minParentReadCount int // Tests lower it.
 }

@@ -24,12 +24,17 @@ const (
 // minCompressedBytes is the size below which creating a compressor costs more than it saves.
 const minCompressedBytes = 16 << 10
 
-func compressShard(data []byte) []byte {
+// shardCompressor creates its encoder when it first needs one.
+type shardCompressor struct{ encoder *zstd.Encoder }
+
+func (c *shardCompressor) compressShard(data []byte) []byte {
 	if len(data) < minCompressedBytes {
 		return append([]byte{shardUncompressed}, data...)
 	}
-	compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20)) // The options are valid.
-	return compressor.EncodeAll(data, append(make([]byte, 0, len(data)), shardZstandard))
+	if c.encoder == nil {
+		c.encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20)) // The options are valid.
+	}
+	return c.encoder.EncodeAll(data, append(make([]byte, 0, len(data)), shardZstandard))
 }
 
 func decompressShard(object []byte) ([]byte, error) {

@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"sitefs/internal/kv"
 	"sitefs/internal/objectstore"
@@ -19,6 +20,10 @@ import (
 
 const (
 	uploadConcurrency = 4
+	// After each shard the writer pauses for pauseFactor times as long as it has worked. The blocks that
+	// it reads are garbage, and lookups are slower while the garbage collector runs. See journal/snapshots.md.
+	pauseFactor        = 2
+	minPause, maxPause = 10 * time.Millisecond, time.Second
 	// changedKeyMemoryFactor times ShardBytes, 64 MiB by default, bounds the changed keys in memory.
 	changedKeyMemoryFactor = 16
 	// A snapshot is written in full once it has maxLayerCount layers, or once the incremental layers
@@ -34,7 +39,10 @@ var ErrDiverged = errors.New("the index has diverged from the shared state; rebu
 // afterwards, which is another writer's if that one was first. A base without layers gives a full
 // snapshot. It may run during other calls.
 func (x *Index) WriteSnapshot(ctx context.Context, base StoredSnapshot) (StoredSnapshot, error) {
-	state := x.config.KV.NewSnapshot()
+	state, err := kv.NewBulkSnapshot(x.config.KV)
+	if err != nil {
+		return base, err
+	}
 	defer state.Close()
 	checkpoint, slot, err := readState(state)
 	if err != nil || checkpoint.Position <= base.Position() {
@@ -80,13 +88,15 @@ func (x *Index) putObject(ctx context.Context, key string, body []byte, conditio
 
 // layerWriter cuts sorted rows into shards and uploads them in the background.
 type layerWriter struct {
-	index   *Index
-	ctx     context.Context
-	cancel  context.CancelFunc
-	layer   *record.SnapshotLayer
-	builder shardBuilder
-	permits *platform.Semaphore
-	uploads *platform.Group
+	index          *Index
+	ctx            context.Context
+	cancel         context.CancelFunc
+	layer          *record.SnapshotLayer
+	builder        shardBuilder
+	compressor     shardCompressor
+	shardStartTime time.Time
+	permits        *platform.Semaphore
+	uploads        *platform.Group
 }
 
 func (x *Index) newLayerWriter(ctx context.Context, position uint64) *layerWriter {
@@ -94,7 +104,7 @@ func (x *Index) newLayerWriter(ctx context.Context, position uint64) *layerWrite
 	ctx, cancel := runtime.WithCancel(ctx)
 	return &layerWriter{
 		index: x, ctx: ctx, cancel: cancel, layer: &record.SnapshotLayer{Position: position, Nonce: runtime.Uint64()},
-		permits: platform.NewSemaphore(runtime, uploadConcurrency), uploads: platform.NewGroup(runtime),
+		permits: platform.NewSemaphore(runtime, uploadConcurrency), uploads: platform.NewGroup(runtime), shardStartTime: runtime.Now(),
 	}
 }
 
@@ -130,11 +140,14 @@ func (w *layerWriter) addChangedRows(state kv.Reader, slot slot, basePosition ui
 }
 
 func (w *layerWriter) addRowsAt(state kv.Reader, slot slot, keys []string) error {
-	for _, key := range keys {
-		rowKey := append([]byte{byte(slot)}, key...)
-		value, err := state.Get(rowKey)
-		if err == nil {
-			err = w.addRow(rowKey[1:], value)
+	for group := range slices.Chunk(keys, parallelGroupSize) {
+		rowKeys := make([][]byte, len(group))
+		for index, key := range group {
+			rowKeys[index] = append([]byte{byte(slot)}, key...)
+		}
+		values, err := kv.GetSorted(state, rowKeys)
+		for index := 0; index < len(rowKeys) && err == nil; index++ {
+			err = w.addRow(rowKeys[index][1:], values[index])
 		}
 		if err != nil {
 			return err
@@ -150,18 +163,19 @@ func (w *layerWriter) addRow(key, value []byte) error {
 	return w.startUpload()
 }
 
+// startUpload compresses on the task that reads the rows, so that a snapshot uses one processor at most.
 func (w *layerWriter) startUpload() error {
+	runtime := w.index.config.Runtime
+	key, object := formatShardKey(w.layer, len(w.layer.Shards)), w.compressor.compressShard(w.builder.data)
+	hash := sha256.Sum256(object)
+	shard := &record.SnapshotShard{FirstKey: w.builder.firstKey, RowCount: w.builder.rowCount, Hash: hash[:], StoredSize: int64(len(object))}
+	w.layer.Shards, w.builder = append(w.layer.Shards, shard), shardBuilder{data: w.builder.data[:0]}
+	resumeTime := runtime.Now().Add(min(pauseFactor*runtime.Now().Sub(w.shardStartTime), maxPause))
 	if err := cmp.Or(w.ctx.Err(), w.permits.Acquire(w.ctx)); err != nil {
 		return err
 	}
-	key, data := formatShardKey(w.layer, len(w.layer.Shards)), w.builder.data
-	shard := &record.SnapshotShard{FirstKey: w.builder.firstKey, RowCount: w.builder.rowCount}
-	w.layer.Shards, w.builder = append(w.layer.Shards, shard), shardBuilder{data: make([]byte, 0, len(data)+len(data)/16)}
 	w.uploads.Go(func() error {
 		defer w.permits.Release()
-		object := compressShard(data)
-		hash := sha256.Sum256(object)
-		shard.Hash, shard.StoredSize = hash[:], int64(len(object))
 		err := w.index.putObject(w.ctx, key, object, objectstore.Condition{IfAbsent: true})
 		if err != nil && w.ctx.Err() == nil {
 			w.cancel()
@@ -169,7 +183,12 @@ func (w *layerWriter) startUpload() error {
 		}
 		return nil
 	})
-	return nil
+	var err error
+	if pause := resumeTime.Sub(runtime.Now()); pause >= minPause && !w.index.config.DisableSnapshotPacing {
+		err = platform.Sleep(w.ctx, runtime, pause)
+	}
+	w.shardStartTime = runtime.Now()
+	return err
 }
 
 // finish waits for the uploads. addErr is the error, if any, that ended the adding of rows.

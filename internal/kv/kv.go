@@ -91,9 +91,22 @@ func (b *Batch) visitOperations(visit func(kind operationKind, key, value []byte
 	return nil
 }
 
+type keySeeker interface {
+	seekKeys(keys [][]byte) ([][]byte, error)
+}
+
+// NewBulkSnapshot is NewSnapshot for reading much of a store once. On Pebble it has a block cache of
+// its own, so that it evicts nothing that other readers use.
+func NewBulkSnapshot(store Store) (Snapshot, error) {
+	if store, isPebble := store.(*Pebble); isPebble {
+		return store.openCheckpoint()
+	}
+	return store.NewSnapshot(), nil
+}
+
 // GetSorted is Get for keys in increasing order. On Pebble, nearby keys share the search.
 func GetSorted(reader Reader, keys [][]byte) (values [][]byte, err error) {
-	if store, isPebble := reader.(*Pebble); isPebble && len(keys) > 0 {
+	if store, canSeek := reader.(keySeeker); canSeek && len(keys) > 0 {
 		return store.seekKeys(keys)
 	}
 	values = make([][]byte, len(keys))

@@ -34,6 +34,12 @@ func TestStores(t *testing.T) {
 			require.Equal(t, []string{"b=2", "c=3"}, scanAll(t, store, []byte("b"), []byte("d")))
 
 			snapshot := store.NewSnapshot()
+			bulkSnapshot, err := NewBulkSnapshot(store)
+			require.NoError(t, err)
+			defer func() {
+				require.Equal(t, []string{"a=", "b=2", "c=3", "d=4", "e=5"}, scanAll(t, bulkSnapshot, nil, nil))
+				require.NoError(t, bulkSnapshot.Close())
+			}()
 			batch := newBatch("c", "lost")
 			batch.DeleteRange([]byte("b"), []byte("d"))
 			require.NoError(t, store.Write(batch))

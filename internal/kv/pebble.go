@@ -29,10 +29,10 @@ type Options struct {
 // Pebble is a Store in a directory.
 type Pebble struct {
 	pebbleReader
-	database        *pebble.DB
-	options         *pebble.Options
-	ingestDirectory string
-	ingestCount     atomic.Uint64
+	database           *pebble.DB
+	options            *pebble.Options
+	temporaryDirectory string
+	temporaryCount     atomic.Uint64
 }
 
 // OpenPebble opens or creates the store in the directory path.
@@ -59,11 +59,11 @@ func OpenPebble(path string, options Options) (*Pebble, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open key-value store %q: %w", path, err)
 	}
-	ingestDirectory := filepath.Join(path, "ingest")
-	if err := errors.Join(os.RemoveAll(ingestDirectory), os.Mkdir(ingestDirectory, 0o700)); err != nil {
+	temporaryDirectory := filepath.Join(path, "ingest")
+	if err := errors.Join(os.RemoveAll(temporaryDirectory), os.Mkdir(temporaryDirectory, 0o700)); err != nil {
 		return nil, errors.Join(err, database.Close())
 	}
-	return &Pebble{pebbleReader: pebbleReader{database}, database: database, options: pebbleOptions, ingestDirectory: ingestDirectory}, nil
+	return &Pebble{pebbleReader: pebbleReader{database}, database: database, options: pebbleOptions, temporaryDirectory: temporaryDirectory}, nil
 }
 
 // newBlockCache returns a cache with four shards per processor. Pebble would use four in all if that
@@ -100,9 +100,14 @@ func (p *Pebble) Write(batch *Batch) error {
 	return pebbleBatch.Commit(pebble.NoSync)
 }
 
+// formatTemporaryPath returns a new path, which the next OpenPebble removes.
+func (p *Pebble) formatTemporaryPath() string {
+	return filepath.Join(p.temporaryDirectory, strconv.FormatUint(p.temporaryCount.Add(1), 10))
+}
+
 // Ingest implements Store. It writes batch as one table, which bypasses the log and compactions.
 func (p *Pebble) Ingest(batch *Batch) error {
-	path := filepath.Join(p.ingestDirectory, strconv.FormatUint(p.ingestCount.Add(1), 10))
+	path := p.formatTemporaryPath()
 	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -126,9 +131,34 @@ func (p *Pebble) Ingest(batch *Batch) error {
 	return p.database.Ingest(context.Background(), []string{path})
 }
 
-func (p *Pebble) seekKeys(keys [][]byte) ([][]byte, error) {
+// checkpoint is a read-only database made of hard links to the tables of another.
+type checkpoint struct {
+	pebbleReader
+	path string
+}
+
+func (p *Pebble) openCheckpoint() (Snapshot, error) {
+	path, options := p.formatTemporaryPath(), p.options.Clone()
+	options.ReadOnly, options.Cache, options.CacheSize, options.MaxOpenFiles = true, nil, 32<<20, 100
+	var database *pebble.DB
+	err := p.database.Flush() // The checkpoint would otherwise load the write buffers again.
+	if err == nil {
+		err = p.database.Checkpoint(path, pebble.WithFlushedWAL())
+	}
+	if err == nil {
+		database, err = pebble.Open(path, options)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open checkpoint %q: %w", path, err), os.RemoveAll(path))
+	}
+	return checkpoint{pebbleReader{database}, path}, nil
+}
+
+func (c checkpoint) Close() error { return errors.Join(c.reader.Close(), os.RemoveAll(c.path)) }
+
+func (r pebbleReader) seekKeys(keys [][]byte) ([][]byte, error) {
 	// Many keys are absent. Without the filters of the lowest level, each would cost a data block read.
-	iterator, err := p.database.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	iterator, err := r.reader.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return nil, err
 	}

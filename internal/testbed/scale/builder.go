@@ -39,7 +39,7 @@ func openBuilder(directory string, store objectstore.Store, logger *slog.Logger)
 	if err != nil {
 		return nil, err
 	}
-	opened, err := index.Open(index.Config{Runtime: platform.System{}, KV: database, Store: store, Logger: logger})
+	opened, err := index.Open(index.Config{Runtime: platform.System{}, KV: database, Store: store, Logger: logger, DisableSnapshotPacing: true})
 	if err != nil {
 		return nil, errors.Join(err, database.Close())
 	}

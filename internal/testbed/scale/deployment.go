@@ -124,9 +124,12 @@ func checkFile(ctx context.Context, client *smbclient.Client, file treeFile) err
 
 func (d *deployment) measureIndexBytes(siteIndex int) (sizeBytes int64, err error) {
 	directory := filepath.Join(d.options.Directory, cluster.FormatSiteName(siteIndex), "data", "index")
-	err = filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
+	err = filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
+		}
+		if entry.IsDir() && path != directory {
+			return fs.SkipDir // A snapshot that is being written has hard links to the same tables.
 		}
 		if information, err := entry.Info(); err == nil { // A compaction may have removed the file.
 			sizeBytes += information.Size()
