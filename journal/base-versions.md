@@ -44,12 +44,33 @@ shares chunks with the newest that the oldest lacks, and would wrongly count as 
 An inconclusive comparison makes a report. That includes ordinary turn-taking on compressed files without a lock file, so such offices get many reports.
 No time limit was put on it, because an editor can stay open for a weekend.
 
+Offices that take turns on compressed files without lock files made 124,000 reports in one load run. To the gateway such a turn is the same requests as a stale
+editor beside a virus scanner, so only the content can rule a report out. These were considered, and none was measured:
+
+| Option | Verdict |
+|---|---|
+| No report if the save holds the newer version's whole change in its context | Built. It proves that nothing was overwritten, and covers appends and neighbouring edits, which chunks miss. It does not help compressed files |
+| No report if the saving handle did the load | An application may read the file that it is about to overwrite |
+| No report if the older load was on an earlier connection | Editors outlive connections |
+| Compare the inflated members of a zip | Every save rewrites several metadata members, so the fractions say little, and Office has lock files anyway |
+| One report per file | Frees nothing, since a report retains every version of its file, and a harmless turn would replace the report of a real overwrite |
+
 ## Backups
 
 Every AutoCAD save deletes `x.bak` and renames `x.dwg` onto it, and nobody reads `x.bak`, so both steps look stale. Exempting "content renamed from the same name as my source" is
 unsafe: two sites that write `x.new` and rename it to `x` match as well, and one edit would be lost. The exemption is therefore limited to known backup names.
 Requiring that the backup was stored before its rename is too strict the other way: after quick saves over a slow link it was not, and the next office's save would copy `x.bak`.
 A backup also counts if its successor was saved by the same site, or later.
+
+### Interrupted saves
+
+A save that stopped after `x.dwg` became `x.bak` left that content where the next save discards it, and its tombstone, as a rename's, switched both conflict checks off.
+Protecting `x.bak` at its delete cannot work, because a user's `mv x x.bak; rm x.bak` is the same requests. Undoing the rename would break the first half of that too.
+So the protection stays with `x.dwg`:
+
+- A stale client's rename to a backup name makes the copy at once. The finished save finds it by its save ID. The price is a copy when that save turns out to have equal bytes.
+- The tombstone is marked, with a field that older builds already store, and a save at any site conflicts with the version beneath it.
+- A save that was renamed aside before it was stored goes into the entry's history, or to a conflict name if another site's save was first.
 
 ## Faults that the tests found
 

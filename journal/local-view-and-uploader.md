@@ -40,6 +40,15 @@ change can always proceed.
 **Temporary names are held for 2 seconds; other new content is never held.** Uploading `x.tmp` at its
 close would cost three puts per save against a target of 1.5.
 
+**A delete that a remote save has overtaken is void by derivation, not by a mark.** `View.combine` and
+`getFirstLineage` each work that out, and marking it once was considered. The mark would be a journal write on the
+feed's path, which a full disk can refuse and a crash can separate from the index update. The delete may also have a put in
+flight, and existing journals have no marks. So both derivations would stay, beside the mark.
+
+**A conflict copy polls for earlier names.** A wake-up at the earlier change's retirement misses its move to another
+name, and the limit of 15 connected seconds would need a clock that outlives the task and stops in an outage. That is more state than the poll,
+which only runs while one file has several copies pending.
+
 ## Wrong guesses, all found by the simulation or the history checker
 
 | Guess | What happened | Now |

@@ -28,7 +28,7 @@ The final run is in [docs/testing.md](../docs/testing.md). The causes come from 
 | 6 | The fallback was the last version *opened*, although later ones had been cached for a minute | A prefetch advances it, is retried, and resumes after a restart |
 | 7 | Probably: a fence left a tombstone at a conflict name, which one site took as free and another as used. The bucket was gone before the diagnosis | Both take it as free |
 | 8 | The tombstone of an interrupted save erased the fallback, and with it the prefetch of the repeated save | Keep it if the name returns within 5 minutes |
-| 9 | A gateway killed between the two renames of its own save had no version served, so it did not prefetch the remote save that took the name | Prefetch for any name with a recent state. An outage before that prefetch ends still fails the read |
+| 9 | A gateway killed between the two renames of its own save had no version served, so it did not prefetch the remote save that took the name | Prefetch for any name with a recent state. See below |
 
 ## Options for 1
 
@@ -46,11 +46,21 @@ That failed about 1 seed in 80,000 after the first fixes, and the traces led to 
 never synced its predecessor's files; a manifest refused by a full disk stayed in memory only. One failure was the oracle's: a read that began on a full disk counted as cached.
 Reading the code showed that eviction removed a file before the items moved out of it were durable.
 
+## The site's own interrupted save
+
+Every local rename or delete forgot the version served, so that a deleted file could not come back. Now a step of a save does not: a rename to a temporary or backup name or
+into a temporary directory, or a delete by a client whose temporary file is waiting in the same directory. Delete-then-create cannot be told from a delete.
+
+## A slow fetch
+
+An open of a head over 16 MiB gave up the cached version after 6 s, before it had read anything. The first fix kept that version until the head was loaded in full.
+Review rejected it: a copy program that resumes after the failed read would join half of each version, a wrong answer in place of an error.
+Waiting for the whole fetch would keep both promises, but SMB clients time out. So an open waits 24 s at any size, and the fallback ends at the first read that returns bytes.
+
 ## Still open
 
-- Cause 9. Even with the prefetch there is no fallback until it ends: a file that its own site renamed away is never served again.
 - An eviction that a write forces, because the disk is nearly full, does not sync.
-- A head over 16 MiB that takes over 6 s to fetch is streamed, and then the old version is gone as a fallback.
+- A head that an open has awaited for 24 s is streamed, and its first read ends the fallback.
 - The first sync of a file read with parallel requests follows the request for its last byte, which need not finish last.
 
 ## Possibly-overwritten reports

@@ -66,4 +66,11 @@ vanished in saves slower than the tombstone hold. The simulation had no check fo
 
 A first mutation for "publish the head that a put lost to" blocked the put for an hour, which fails
 for the wrong reason. Removing the rule faithfully fails no seed in 5,000, because the winner's intent
-is resolved anyway, so it was dropped from the list.
+is resolved anyway. Moving a remotely changed name to the front of the queue had no effect either: the
+lanes hold 512 files, and freshness was checked in the index, not in what clients see.
+
+Freshness is now also checked in the view, and 3 seeds in 128 end with a probe. One puts a save behind 36
+files in a lane of one over a slow link. The other cuts off the winner of a race before its outcome, while the
+loser resolves no intents. The second rule is therefore redundant under the default timing: it saves the 5 to 10 seconds
+of intent resolution, and the probe shows that it works alone. The mutants failed within about 120 seeds. Giving every seed a backlog
+was rejected for its cost: a probed seed takes 40% more steps on average.
