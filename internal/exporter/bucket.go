@@ -87,6 +87,9 @@ func (b Bucket) RemoveFile(ctx context.Context, path string) error {
 	return retryRequest(ctx, func(ctx context.Context) error { return b.Store.Delete(ctx, b.Prefix+path, "") })
 }
 
+// NeedsParents implements Destination.
+func (Bucket) NeedsParents() bool { return false }
+
 // MakeDirectory implements Destination.
 func (b Bucket) MakeDirectory(ctx context.Context, path string) (isNew bool, err error) {
 	if info, err := b.Stat(ctx, path+"/"); err != nil || info.Fingerprint != "" {

@@ -108,6 +108,9 @@ func (d *Directory) RemoveFile(_ context.Context, filePath string) error {
 	return d.root.Remove(filePath)
 }
 
+// NeedsParents implements Destination.
+func (d *Directory) NeedsParents() bool { return true }
+
 // MakeDirectory implements Destination.
 func (d *Directory) MakeDirectory(_ context.Context, directoryPath string) (isNew bool, err error) {
 	if err := d.root.Mkdir(directoryPath, 0o700); !errors.Is(err, fs.ErrExist) {

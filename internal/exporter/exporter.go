@@ -26,7 +26,8 @@ const (
 	KindShortened = "shortened"
 )
 
-const concurrency = 64
+// concurrency files are transferred at once. One that is not large holds up to 8 MiB.
+const concurrency = 128
 
 // errOccupied means that a path holds something that export did not write.
 var errOccupied = errors.New("the destination has something else at this path, which was left as it is")
@@ -50,6 +51,8 @@ type Destination interface {
 	// WriteFile atomically replaces what has expectedFingerprint with size bytes of content.
 	WriteFile(ctx context.Context, path, expectedFingerprint string, content io.Reader, size int64, modTime time.Time) (fingerprint string, err error)
 	RemoveFile(ctx context.Context, path string) error
+	// NeedsParents reports whether a directory must be made before anything is written beneath it.
+	NeedsParents() bool
 	// MakeDirectory reports whether it created the directory.
 	MakeDirectory(ctx context.Context, path string) (isNew bool, err error)
 	SetDirectoryTime(path string, modTime time.Time) error
@@ -209,7 +212,7 @@ func (e *Exporter) exportTree(ctx context.Context) error {
 	e.updateProgress(func(progress *Progress) { progress.Phase, progress.ProcessedBytes = "transfer", 0 })
 	return stored.RunWorkers(ctx, concurrency, func(ctx context.Context, submit func(stored.Node)) error {
 		return e.walk(ctx, func(node *stored.Node, _ bool) error {
-			if node.Directory != nil {
+			if node.Directory != nil && e.config.Destination.NeedsParents() {
 				if err := e.makeDirectory(ctx, node.Path); err != nil {
 					return cmp.Or(e.reportProblem(ctx, node.Path, err), fs.SkipDir)
 				}
@@ -221,6 +224,11 @@ func (e *Exporter) exportTree(ctx context.Context) error {
 }
 
 func (e *Exporter) exportNode(ctx context.Context, node stored.Node) error {
+	if node.Directory != nil && !e.config.Destination.NeedsParents() {
+		if err := e.reportProblem(ctx, node.Path, e.makeDirectory(ctx, node.Path)); err != nil {
+			return err
+		}
+	}
 	for _, file := range e.listFiles(node) {
 		if err := e.reportProblem(ctx, file.path, e.exportFile(ctx, file)); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -102,6 +103,26 @@ func TestExportWritesContentAndTimesThenOnlyChanges(t *testing.T) {
 		require.Empty(t, findings)
 		require.EqualValues(t, 2, progress.UnchangedCount)
 		f.requireTree(expected)
+	})
+}
+
+// "a b" sorts between "a" and its content, and "a0" directly after that.
+func TestExportDeletesNestedDirectoriesAfterTheirContent(t *testing.T) {
+	runTest(t, func(t *testing.T, f *fixture) {
+		directories := []string{"a", "a b", "a b/c", "a/c", "a/c/d", "a0"}
+		for _, path := range directories {
+			f.MakeDirectory(path)
+			f.SaveFile(path+"/file", []byte(path))
+		}
+		f.SaveFile("a.txt", []byte("kept"))
+		f.runExport(Config{})
+		for _, path := range slices.Backward(directories) {
+			f.RemovePath(path + "/file")
+			f.RemovePath(path)
+		}
+		_, findings := f.runExport(Config{Deletes: true})
+		require.Empty(t, findings)
+		f.requireTree(map[string]string{"a.txt": "kept"})
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"sitefs/internal/kv"
 	"sitefs/internal/record"
@@ -59,34 +58,39 @@ func (e *Exporter) makeDirectory(ctx context.Context, path string) error {
 func (e *Exporter) removeObsolete(ctx context.Context) error {
 	e.updateProgress(func(progress *Progress) { progress.Phase = "delete" })
 	deletes := e.config.Deletes && !e.hasDamage
+	// directories is a stack of the obsolete ones whose content the scan has not passed yet.
 	var directories []string
 	var err error
+	removeDirectories := func(isPassed func(directory string) bool) {
+		for last := len(directories) - 1; err == nil && last >= 0 && isPassed(directories[last]); last-- {
+			err, directories = e.reportProblem(ctx, directories[last], e.removeDirectory(ctx, directories[last])), directories[:last]
+		}
+	}
 	scanErr := e.config.State.Scan(nil, nil, func(key, value []byte) bool {
 		path, exported := string(key), &record.ExportedPath{}
-		switch err = errors.Join(ctx.Err(), record.Decode(value, exported)); {
+		removeDirectories(func(directory string) bool { return path >= string(kv.PrefixEnd([]byte(directory+"/"))) })
+		switch err = errors.Join(err, ctx.Err(), record.Decode(value, exported)); {
 		case err != nil || exported.PassId == e.passID:
-		case exported.IsDirectory:
+		case exported.IsDirectory && deletes:
 			directories = append(directories, path)
 		case deletes:
 			err = e.reportProblem(ctx, path, e.removeFile(ctx, path, exported))
-		default:
+		case !exported.IsDirectory:
 			e.updateProgress(func(progress *Progress) { progress.ObsoleteCount++ })
 		}
 		return err == nil
 	})
-	if err = errors.Join(err, scanErr); err != nil || !deletes {
-		return err
+	err = errors.Join(err, scanErr)
+	removeDirectories(func(string) bool { return true })
+	return err
+}
+
+func (e *Exporter) removeDirectory(ctx context.Context, path string) error {
+	isRemoved, err := e.config.Destination.RemoveDirectory(ctx, path)
+	if isRemoved {
+		return e.setRecord(path, nil)
 	}
-	for _, path := range slices.Backward(directories) {
-		isRemoved, err := e.config.Destination.RemoveDirectory(ctx, path)
-		if isRemoved {
-			err = e.setRecord(path, nil)
-		}
-		if err := e.reportProblem(ctx, path, err); err != nil {
-			return err
-		}
-	}
-	return nil
+	return err
 }
 
 func (e *Exporter) removeFile(ctx context.Context, path string, exported *record.ExportedPath) error {
