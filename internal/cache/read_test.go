@@ -121,3 +121,23 @@ func TestFetchUsesLargeRequestsUnlessTheyAreSlow(t *testing.T) {
 		}
 	})
 }
+
+func TestPrefetchedManifestIsPreparedWithoutTheStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newTestStore()
+		site := newTestSite(t, store, Config{})
+		stored := site.publish(makeData(1, largeBytes))
+		countGetsOfPrepare := func() int64 {
+			before := store.getCount.Load()
+			_, _, err := site.Prepare(t.Context(), stored, nil, nil)
+			requireNoError(t, err)
+			return store.getCount.Load() - before
+		}
+		site.PrefetchManifest(stored)
+		synctest.Wait()
+		assertAtMost(t, "GETs after the prefetch", countGetsOfPrepare(), 0)
+		if site.ListHolds(); countGetsOfPrepare() != 1 {
+			t.Error("Prepare did not fetch the manifest again after ListHolds")
+		}
+	})
+}

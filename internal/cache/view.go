@@ -166,6 +166,14 @@ func (c *Cache) loadExactView(ctx context.Context, content *record.Content) (*vi
 	return loaded.view, nil
 }
 
+// PrefetchManifest starts the fetch that a later Prepare of large stored content would wait for. A save
+// that keeps its predecessor as a backup then needs no extra round trip (journal/full-sizes.md).
+func (c *Cache) PrefetchManifest(content *record.Content) {
+	if content.GetSize() > c.config.InlineBytes && content.Location != nil && !content.Location.IsAdopted && !c.isExact(c.findView(content), content) {
+		c.requestEntry(content)
+	}
+}
+
 // isExact requires a fetch since the last ListHolds, after which the collector may have deleted the packs.
 func (c *Cache) isExact(v *view, content *record.Content) bool {
 	return v != nil && v.fetchEpoch.Load() > c.holdEpoch.Load() && proto.Equal(v.location, content.Location)

@@ -255,7 +255,11 @@ func (u *upload) promote(local, stored *record.Content) error {
 	}
 	manifest := u.manifests[local.LocalId]
 	clear(u.manifests)
-	return u.config.Cache.Promote(local, manifest, stored.Location)
+	err := u.config.Cache.Promote(local, manifest, stored.Location)
+	if !u.task.lane.isBacklog {
+		u.config.Cache.PrefetchManifest(stored)
+	}
+	return err
 }
 
 func (u *upload) retire(changes []*record.Change) error {

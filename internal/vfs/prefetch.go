@@ -99,6 +99,7 @@ func (v *Volume) fetchHead(ctx context.Context, key namespace.Key) {
 	}
 	state, head, err := v.getServedAndHead(key)
 	if err == nil && namespace.IsLive(head) && head.Content.GetLocalId() == 0 {
+		v.config.Cache.PrefetchManifest(head.Content)
 		err = v.config.Cache.Fetch(ctx, head.Content)
 		if errors.Is(err, cache.ErrUnavailable) && !objectstore.IsClassified(err) && !errors.Is(err, record.ErrCorrupt) {
 			v.prefetcher.retries.add(key)
