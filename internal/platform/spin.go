@@ -9,8 +9,8 @@ import (
 // 100 µs, and a goroutine that sleeps inside another critical section stalls that one too. So they spin
 // before they sleep, and are never granted to a goroutine that is not running (journal/in-office-speed.md).
 
-// spinCount iterations last about as long as one wake-up.
-const spinCount = 1 << 15
+// spinCount iterations last some tens of microseconds. Four times as many waste 40% of the CPU time at saturation.
+const spinCount = 1 << 13
 
 func spinUntil(condition func() bool) bool {
 	for range spinCount {
