@@ -52,6 +52,7 @@ and the rewrite and local suites need smbclient.`,
 	flags.IntSliceVar(&f.options.Local.ClientCounts, "local-clients", nil, "numbers of concurrent local clients (default 1,32)")
 	flags.StringVar(&f.options.Local.TreeDirectory, "local-tree", "", "directory that the local suite also copies in and out, and deletes from the share")
 	flags.StringVar(&f.options.Directory, "dir", "", "where deployments keep their data (default: the temporary directory)")
+	flags.StringVar(&f.product.RemoteDirectory, "remote-dir", "", "where the store and the other sites of sitefs keep their data, to leave the disk to the first site (default: --dir)")
 	flags.StringVar(&f.baselineBinary, "baseline", "", "another sitefs binary, run as the system \"baseline\"")
 	flags.StringArrayVar(&f.variants, "variant", nil, "NAME:TOML, sitefs with that gateway configuration added; repeatable")
 	flags.StringArrayVar(&f.sequencerVariants, "sequencer-variant", nil, "NAME:TOML, the same for the sequencers; may share a NAME with --variant")
@@ -105,7 +106,9 @@ func (f *benchFlags) listSystems() (systems []bench.System, err error) {
 		systems = append(systems, bench.NewSitefsSystem("sitefs", f.product))
 	}
 	if f.baselineBinary != "" {
-		systems = append(systems, bench.NewSitefsSystem("baseline", cluster.Options{GatewayBinary: f.baselineBinary, NoSequencer: f.product.NoSequencer, Logger: f.product.Logger}))
+		systems = append(systems, bench.NewSitefsSystem("baseline", cluster.Options{
+			GatewayBinary: f.baselineBinary, NoSequencer: f.product.NoSequencer, RemoteDirectory: f.product.RemoteDirectory, Logger: f.product.Logger,
+		}))
 	}
 	var names []string
 	variants := map[string]cluster.Options{}

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -24,6 +25,15 @@ type System struct {
 // NewSitefsSystem returns sitefs with the build and configuration in options.
 func NewSitefsSystem(name string, options cluster.Options) System {
 	start := func(ctx context.Context, d *Deployment, profile cluster.Profile) error {
+		options := options
+		if parent := options.RemoteDirectory; parent != "" {
+			directory, err := os.MkdirTemp(parent, "sitefs-bench")
+			if err != nil {
+				return err
+			}
+			d.addCleanup(func() { _ = os.RemoveAll(directory) })
+			options.RemoteDirectory = directory
+		}
 		options.Directory, options.Profile, options.SiteCount = filepath.Join(d.directory, "cluster"), profile.Name, profile.SiteCount
 		running, err := cluster.Launch(ctx, options)
 		if err != nil {

@@ -29,6 +29,8 @@ type Options struct {
 	NoSequencer    bool
 	// NoDelay removes the profile's link delays, rate caps and store latency.
 	NoDelay bool
+	// RemoteDirectory, if set, replaces Directory for the files of every node but the first gateway.
+	RemoteDirectory string
 	// BinaryDirectory holds sitefs and sitefs-testbed. It defaults to the directory of the running executable.
 	BinaryDirectory string
 	// GatewayBinary replaces the sitefs binary of BinaryDirectory, for comparing builds.

@@ -61,6 +61,9 @@ func FormatSiteName(siteIndex int) string { return fmt.Sprintf("site%02d", siteI
 
 func (c *Cluster) addNode(name string, group *[]*node) (*node, error) {
 	n := &node{name: name, directory: filepath.Join(c.options.Directory, name), logger: c.options.Logger.With("node", name)}
+	if c.options.RemoteDirectory != "" && name != FormatSiteName(0) {
+		n.directory = filepath.Join(c.options.RemoteDirectory, name)
+	}
 	c.nodes[name] = n
 	*group = append(*group, n)
 	err := os.MkdirAll(n.getPath(dataDirectoryName), 0o700)
