@@ -88,10 +88,19 @@ func (t *transaction) takeLock(client Client, key namespace.Key, isCreated bool)
 		return nil
 	}
 	lock, err := getRecord[record.HeldLock](t.View, makeLockKey(key, client))
-	if err == nil && (isCreated || lock == nil || !matchesClient(lock.Client, client)) {
-		t.putRecord(makeLockKey(key, client), &record.HeldLock{Time: t.volume.now().UnixNano(), Client: encodeClient(client), Position: t.Position()})
+	if err != nil || !isCreated && lock != nil && matchesClient(lock.Client, client) {
+		return err
 	}
-	return err
+	taken := &record.HeldLock{Time: t.volume.now().UnixNano(), Client: encodeClient(client), Position: t.Position()}
+	if !isCreated && lock == nil {
+		if isLost, err := t.volume.isLockRecordLost(t.View, key, client); err != nil {
+			return err
+		} else if isLost {
+			taken.Position = 0
+		}
+	}
+	t.putRecord(makeLockKey(key, client), taken)
+	return nil
 }
 
 func (t *transaction) releaseLock(client Client, key namespace.Key) error {

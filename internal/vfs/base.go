@@ -287,12 +287,16 @@ func (h *fileHandle) HasOutdatedBase() (isOutdated bool) {
 		if err != nil || !namespace.IsLive(shown.Version) {
 			return err
 		}
-		state, err := getNameState(view, key)
-		if err != nil {
+		// Most opens are decided without the name's state, which can only rule a lost base out.
+		base, _, err := v.getBase(view, key, h.client, &snapshot{version: shown.Version, epoch: shown.Version.SaveId})
+		if err != nil || base == nil || base.SaveId == shown.Version.SaveId {
 			return err
 		}
+		state, err := getNameState(view, key)
 		current := v.newSnapshot(state, shown)
-		base, _, err := v.getBase(view, key, h.client, current)
+		if err == nil && isLostContent(base.Content) {
+			base, _, err = v.getBase(view, key, h.client, current)
+		}
 		isOutdated = base != nil && !v.isCurrentBase(base, current)
 		return err
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
@@ -32,14 +33,33 @@ func (v *Volume) RecordBaseLoss(ctx context.Context, lastUseTime int64) error {
 	return v.sync(ctx)
 }
 
+// getBaseLoss returns nil unless records were lost that would not have expired yet.
+func (v *Volume) getBaseLoss(view *replica.View) (*record.BaseLoss, error) {
+	loss, err := getRecord[record.BaseLoss](view, makeLocalKey(lossTable, 0))
+	if loss == nil || v.isExpired(loss.Time) {
+		return nil, err
+	}
+	return loss, nil
+}
+
+// isLockRecordLost reports whether client may have written the lock file at key, which has no record,
+// before a loss.
+func (v *Volume) isLockRecordLost(view *replica.View, key namespace.Key, client Client) (bool, error) {
+	if loss, err := v.getBaseLoss(view); loss == nil {
+		return false, err
+	}
+	shown, err := view.Lookup(key)
+	return shown.Version.GetSite() == v.config.Replica.Site() && shown.Version.User == client.User, err
+}
+
 // getLostBase returns a base older than s if a client may have had one on a lost disk, or else nil.
 func (v *Volume) getLostBase(view *replica.View, s *snapshot) (*record.Base, error) {
 	// Epoch 0 has only ever had local saves. The second lifetime is for a save that arrived late.
 	if s.epoch == 0 || v.getAge(s.version.GetSaveTime()) > 2*recordLifetime {
 		return nil, nil
 	}
-	loss, err := getRecord[record.BaseLoss](view, makeLocalKey(lossTable, 0))
-	if loss == nil || v.isExpired(loss.Time) {
+	loss, err := v.getBaseLoss(view)
+	if loss == nil {
 		return nil, err
 	}
 	// Deleted content matters only if the delete can be a step of the save that is being checked.
