@@ -54,7 +54,7 @@ In two traced restarts at 250 ms, the first save was then sent within 15 ms of i
 Skipping the probe for a known bucket was rejected, since the store behind an address can change.
 
 It does little for a gateway that started during a partition. From the heal to the first uploaded MiB took 2.9 and 4.4 s before, and 2.6 and 2.9 s after
-(2 GiB, alternating), but 2.6, 4.2 and 6.8 s in later runs. The rest of that time was not traced. The earlier figure of 88.8% of the link
+(2 GiB, alternating), but 2.6, 4.2 and 6.8 s in later runs. Those figures turned out to time the first small save; [Streaming](streaming.md) has the trace. The earlier figure of 88.8% of the link
 for a drain included this delay and a restart: while uploads run, 97 to 98% of the link is in use.
 
 ## Which packs may be reused
@@ -66,12 +66,10 @@ the new save would name a deleted pack. Fetching the base's own entry object fir
 
 ## Not built
 
-- Streaming chunks while the client writes. Applications write a temporary name, so the base is unknown
-  until the rename, and the whole 100 MiB would be sent (1.7 s). It would pay only for new files.
-- Pushing a delta's pack with the outcome. It would save the reader's round trip, 0.27 s at 250 ms. The sequencer does not know which packs
-  of a manifest are new, so it needs a new protocol field, and a way to end a fetch that has already started.
 - Putting a small delta in the entry object. It saves one round trip, but the next version cannot refer to
   another version's payload, so each save would send all earlier deltas again.
+
+Streaming during a save and pushing a delta's pack were first rejected here, and [built later](streaming.md).
 
 ## The transfer window
 
@@ -80,3 +78,7 @@ Bulk requests share 32 MiB in flight per direction, twice the bandwidth-delay pr
 Admission was first-in, first-out. Then the huge files of a backlog all finish at the end, and the journal
 frees nothing until the store holds a second copy of everything. The transfer with the fewest remaining
 bytes now goes first.
+
+The first 40 GiB drain over the capped link used 97% of it while small files were left, and about 91% with only large ones. Seven packs share the link, finish
+together and then all wait for their answers. Uploads now get 48 MiB. On a busy machine, a 1,000 MiB file (16.8 s of the link) was visible 17.5 and 17.6 s after its first
+write, against 19.9 and 19.2 s with 32 MiB. With the larger window and a 40 GiB backlog under `firm` load, the link was full, and that site's small saves had a warm p99 of 561 to 646 ms.

@@ -59,7 +59,6 @@ Waiting for the whole fetch would keep both promises, but SMB clients time out. 
 
 ## Still open
 
-- An eviction that a write forces, because the disk is nearly full, does not sync.
 - A head that an open has awaited for 24 s is streamed, and its first read ends the fallback.
 - The first sync of a file read with parallel requests follows the request for its last byte, which need not finish last.
 
