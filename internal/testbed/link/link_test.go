@@ -107,6 +107,20 @@ func TestPartitionIsSilentAndHeals(t *testing.T) {
 	}
 }
 
+func TestLargeRequestAbandonedDuringAPartitionDoesNotArrive(t *testing.T) {
+	link, route := startEchoRoute(t, Config{})
+	link.SetPartitioned(true)
+	client := dialRoute(t, route)
+	_ = client.SetDeadline(time.Now().Add(10 * time.Second))
+	if _, err := client.Write(make([]byte, 4*socketBufferBytes)); err != nil {
+		t.Fatal(err)
+	}
+	_ = client.CloseWrite()
+	if _, err := client.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Fatalf("read returned %v, expected the route to drop the connection before the partition ends", err)
+	}
+}
+
 func TestShortFlowOvertakesBulkFlow(t *testing.T) {
 	config := Config{RoundTrip: 20 * time.Millisecond, BitsPerSecond: 8 * segmentBytes * 1000} // 1 ms per segment.
 	s := &shaper{config: config}

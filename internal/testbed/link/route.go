@@ -123,12 +123,13 @@ func (r *Route) forwardConnection(client *net.TCPConn) {
 // waitForHandshake waits for the end of a partition and returns what the client
 // sent meanwhile. It fails if the client closes first: on a real network that
 // connection would never have been established, so its data must not arrive.
+// The close shows only after that data, so up to windowBytes of it are read.
 func (r *Route) waitForHandshake(client *net.TCPConn) ([]byte, error) {
 	const pollInterval = 20 * time.Millisecond
 	var earlyData bytes.Buffer
 	for r.getHealedChannel() != nil {
 		_ = client.SetReadDeadline(time.Now().Add(pollInterval))
-		_, err := io.CopyN(&earlyData, client, int64(socketBufferBytes-earlyData.Len()))
+		_, err := io.CopyN(&earlyData, client, int64(windowBytes-earlyData.Len()))
 		if err == nil { // The buffer is full.
 			time.Sleep(pollInterval)
 			err = r.ctx.Err()
