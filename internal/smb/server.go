@@ -39,7 +39,8 @@ type Server struct {
 	goroutines    sync.WaitGroup
 	closeOnce     sync.Once
 	stalls        stallMonitor
-	socketThreads socketThreads
+	// blockedThreadCount counts the threads in a system call on a socket.
+	blockedThreadCount atomic.Int32
 
 	mu               sync.Mutex
 	isClosed         bool

@@ -3,7 +3,6 @@ package smb
 import (
 	"io"
 	"net"
-	"sync/atomic"
 	"time"
 )
 
@@ -13,12 +12,6 @@ const writeTimeout = 60 * time.Second
 // socket carries the bytes of a connection. One Read and one Write may run at a time. Write fails after
 // writeTimeout, and Close ends both.
 type socket = io.ReadWriteCloser
-
-// socketThreads counts the threads of a server that are in a system call on a socket.
-type socketThreads struct {
-	// processorCount counts those among blockedCount that receive and have kept their P.
-	blockedCount, processorCount atomic.Int32
-}
 
 // polledSocket is a socket that waits in the runtime's poller.
 type polledSocket struct{ net.Conn }

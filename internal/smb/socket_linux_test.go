@@ -1,21 +1,23 @@
-//go:build amd64 || arm64
-
 package smb
 
 import (
 	"crypto/rand"
 	"io"
-	"math"
 	"net"
 	"os"
+	"runtime/pprof"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
 // connectSocket returns both ends of a TCP connection.
-func connectSocket(t *testing.T, threads *socketThreads) (*blockingSocket, net.Conn) {
+func connectSocket(t *testing.T) (*blockingSocket, net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
@@ -23,20 +25,18 @@ func connectSocket(t *testing.T, threads *socketThreads) (*blockingSocket, net.C
 	require.NoError(t, err)
 	accepted, err := listener.Accept()
 	require.NoError(t, err)
-	s := newSocket(accepted, threads).(*blockingSocket)
+	s := newSocket(accepted, new(atomic.Int32)).(*blockingSocket)
 	t.Cleanup(func() { peer.Close(); s.Close() })
 	return s, peer
 }
 
-// runInEachWaitMode runs test with sockets that keep their P, release it, and wait in the poller.
+// runInEachWaitMode runs test with sockets that may block a thread, and that may not.
 func runInEachWaitMode(t *testing.T, test func(t *testing.T, s *blockingSocket, peer net.Conn)) {
-	modes := map[string]*socketThreads{"keeps P": {}, "releases P": {}, "poller": {}}
-	modes["releases P"].processorCount.Store(math.MaxInt16)
-	modes["poller"].blockedCount.Store(maxBlockedThreadCount)
-	for name, threads := range modes {
+	for name, maxBlockedThreadCount := range map[string]int32{"blocking": 1, "poller": 0} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s, peer := connectSocket(t, threads)
+			s, peer := connectSocket(t)
+			s.maxBlockedThreadCount = maxBlockedThreadCount
 			test(t, s, peer)
 		})
 	}
@@ -59,7 +59,7 @@ func TestSocketCarriesMoreThanItsBuffersInBothDirections(t *testing.T) {
 
 func TestIdleSocketStillReceives(t *testing.T) {
 	runInEachWaitMode(t, func(t *testing.T, s *blockingSocket, peer net.Conn) {
-		time.AfterFunc(2*blockingTimeout, func() { _, _ = peer.Write([]byte("late")) })
+		time.AfterFunc(20*blockingTimeout, func() { _, _ = peer.Write([]byte("late")) })
 		actual := make([]byte, 4)
 		_, err := io.ReadFull(s, actual)
 		require.NoError(t, err)
@@ -82,11 +82,30 @@ func TestCloseEndsAWaitingReadAndWrite(t *testing.T) {
 
 func TestOutputToAClientThatDoesNotReadTimesOut(t *testing.T) {
 	runInEachWaitMode(t, func(t *testing.T, s *blockingSocket, _ net.Conn) {
-		data, deadline := make([]byte, 1<<20), time.Now().Add(2*blockingTimeout)
-		var err error
-		for err == nil {
-			_, err = s.transfer(&s.output, data, deadline)
-		}
+		s.writeTimeout = 50 * time.Millisecond
+		_, err := s.Write(make([]byte, 64<<20))
 		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 	})
+}
+
+func TestWaitingSocketsHoldFewThreads(t *testing.T) {
+	const socketCount = 200
+	var blockedThreadCount atomic.Int32
+	var readers sync.WaitGroup
+	var peers []net.Conn
+	threadCountBefore := pprof.Lookup("threadcreate").Count()
+	for range socketCount {
+		s, peer := connectSocket(t)
+		s.blockedThreadCount, s.maxBlockedThreadCount, peers = &blockedThreadCount, 2, append(peers, peer)
+		readers.Go(func() {
+			_, err := io.ReadFull(s, make([]byte, 2))
+			assert.NoError(t, err)
+		})
+	}
+	for _, peer := range slices.Concat(peers, peers) {
+		_, err := peer.Write([]byte{1})
+		require.NoError(t, err)
+	}
+	readers.Wait()
+	require.Less(t, pprof.Lookup("threadcreate").Count()-threadCountBefore, socketCount/2)
 }

@@ -1,7 +1,10 @@
-//go:build !linux || !(amd64 || arm64)
+//go:build !linux
 
 package smb
 
-import "net"
+import (
+	"net"
+	"sync/atomic"
+)
 
-func newSocket(accepted net.Conn, _ *socketThreads) socket { return polledSocket{accepted} }
+func newSocket(accepted net.Conn, _ *atomic.Int32) socket { return polledSocket{accepted} }

@@ -56,14 +56,14 @@ func LookupPeer(name string) (System, error) {
 	product, isTuned := strings.CutSuffix(name, "-tuned")
 	system := System{Name: name, hasSites: true, programs: []string{"smbd", "pdbedit"}}
 	var start func(context.Context, *Deployment, cluster.Profile, bool) error
-	switch {
-	case product == "rclone":
+	switch product {
+	case "rclone":
 		start, system.programs = startRclone, append(system.programs, "rclone", "minio", "fusermount3")
-	case product == "syncthing":
+	case "syncthing":
 		start, system.programs = startSyncthing, append(system.programs, "syncthing")
-	case product == "seaweedfs":
+	case "seaweedfs":
 		start, system.programs = startSeaweedFS, append(system.programs, "weed", "fusermount3")
-	case product == "samba":
+	case "samba":
 		start, system.hasSites, system.hasLocal = startLocalSamba, false, true
 	default:
 		return System{}, fmt.Errorf("peer is %q, expected one of %s", name, strings.Join(ListPeerNames(), ", "))
