@@ -79,7 +79,7 @@ func newConnection(server *Server, id uint64, accepted net.Conn) *connection {
 	c := &connection{
 		server:       server,
 		id:           id,
-		socket:       newSocket(accepted, &server.blockedThreadCount),
+		socket:       server.selectSocket(accepted),
 		localAddress: accepted.LocalAddr().String(),
 		logger:       server.config.Logger.With("connection", id, "client", accepted.RemoteAddr().String()),
 		setups:       map[uint64]*sessionSetup{},
