@@ -24,7 +24,8 @@ func isLostContent(content *record.Content) bool { return content.GetSize() == l
 func (v *Volume) RecordBaseLoss(ctx context.Context, lastUseTime int64) error {
 	err := v.update(func(t *transaction) error {
 		t.AllowUnjournaled()
-		t.putRecord(makeLocalKey(lossTable, 0), &record.BaseLoss{Time: v.now().UnixNano(), LastUseTime: lastUseTime})
+		now := v.now().UnixNano() // The other machine's clock may have been ahead.
+		t.putRecord(makeLocalKey(lossTable, 0), &record.BaseLoss{Time: now, LastUseTime: min(lastUseTime, now)})
 		return nil
 	})
 	if err != nil {
