@@ -208,14 +208,27 @@ func (v *View) FindCompetingCopies(key namespace.Key, version *record.Version) (
 			competing.HasEarlierUnused = competing.HasEarlierUnused || isEarlier
 			return competing, err
 		}
-		if !node.IsPending && namespace.IsLive(node.Version) && node.Version.SaveId == version.SaveId {
-			return CompetingCopies{HasSameSave: true}, nil
+		if kept, err := v.getKeptVersion(getKey(number), node); err != nil || namespace.IsLive(kept) && kept.SaveId == version.SaveId {
+			return CompetingCopies{HasSameSave: err == nil}, err
 		}
 		// A fence or a delete leaves a tombstone, which another site would claim.
 		isFree := !node.IsLive() && v.replica.pending.queues.get(getKey(number)) == nil
 		competing.HasEarlierUnused = competing.HasEarlierUnused || isEarlier && isFree
 		competing.HasEarlierPending = competing.HasEarlierPending || isEarlier && node.IsPending && node.Version.ConflictOf != ""
 	}
+}
+
+// getKeptVersion returns the stored head of key, which shows node, unless a pending change may replace
+// it. A pending conflict copy gives way to the head that it hides.
+func (v *View) getKeptVersion(key namespace.Key, node Node) (*record.Version, error) {
+	if !node.IsPending {
+		return node.Version, nil
+	}
+	entry, err := v.GetEntry(key)
+	if queue := v.GetQueue(key); len(queue) > 0 && queue[0].GetFile().IsConflictCopy && IsConflictingHead(entry.GetVersion(), queue) {
+		return entry.Version, nil
+	}
+	return nil, err
 }
 
 // CancelRenameSource keeps a file under its old name when the change destinationID, which renamed
