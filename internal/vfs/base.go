@@ -162,7 +162,7 @@ func (h *fileHandle) recordRead(ctx context.Context, source *snapshot, isLoad bo
 	v := h.volume
 	var needsUpdate, needsSync, isFirstRead bool
 	var key namespace.Key
-	err = v.inspect(func(view *replica.View) error {
+	err = v.read(func(view *replica.View) error {
 		key = h.node.getKey(view)
 		if h.getOpenedKey(view) != key {
 			isFinished, needsUpdate, needsSync = isLoad, true, true
@@ -281,7 +281,7 @@ func (h *fileHandle) holdsOtherVersion(source *snapshot) bool {
 
 func (h *fileHandle) HasOutdatedBase() (isOutdated bool) {
 	v := h.volume
-	err := v.inspect(func(view *replica.View) error {
+	err := v.read(func(view *replica.View) error {
 		key := h.node.getKey(view)
 		shown, err := h.node.lookup(view)
 		if err != nil || !namespace.IsLive(shown.Version) {

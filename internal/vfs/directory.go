@@ -51,7 +51,7 @@ func (h *directoryHandle) WasCreated() bool      { return h.wasCreated }
 func (h *directoryHandle) HasOutdatedBase() bool { return false }
 
 func (h *directoryHandle) Path() (path string) {
-	_ = h.volume.inspect(func(view *replica.View) (err error) {
+	_ = h.volume.read(func(view *replica.View) (err error) {
 		if path, err = view.GetPath(h.opened.Id); err != nil {
 			path = getDirectoryPath(view, h.opened)
 		}
@@ -61,7 +61,7 @@ func (h *directoryHandle) Path() (path string) {
 }
 
 func (h *directoryHandle) Info() (info Info, err error) {
-	err = h.volume.inspect(func(view *replica.View) error {
+	err = h.volume.read(func(view *replica.View) error {
 		directory, err := view.GetDirectory(h.opened.Id)
 		if directory == nil {
 			directory = h.opened
@@ -170,7 +170,7 @@ func (h *directoryHandle) Remove(ctx context.Context) error {
 }
 
 func (h *directoryHandle) List(afterName string, limit int) (children []Info, err error) {
-	err = h.volume.inspect(func(view *replica.View) error {
+	err = h.volume.read(func(view *replica.View) error {
 		children, err = h.volume.listChildren(view, view.ResolveDirectoryID(h.opened.Id), namespace.FoldName(afterName), limit)
 		return err
 	})

@@ -19,7 +19,7 @@ func (v *Volume) Stat(client Client, path string) (info Info, err error) {
 	if err := validatePath(path); err != nil {
 		return Info{}, err
 	}
-	err = v.inspect(func(view *replica.View) error {
+	err = v.read(func(view *replica.View) error {
 		target, err := v.resolvePath(view, client, path, false)
 		if err != nil {
 			return err

@@ -168,8 +168,6 @@ func (v *Volume) read(visit func(*replica.View) error) error {
 	return translateError(v.config.Replica.Read(visit))
 }
 
-func (v *Volume) inspect(visit func(*replica.View) error) error { return v.read(visit) }
-
 // transaction adds effects in memory and events to a replica transaction. Both happen only if it
 // commits, before any other task can see its changes.
 type transaction struct {
