@@ -48,3 +48,13 @@ open stalled behind compactions, was wrong: without the write it took 13.8 s, an
 Pebble's own open. Starts right after that took 2.8 to 4.1 s, and 1.8 to 2.1 s once the gateway had compacted
 for a minute. So the cost follows the compaction backlog of the synthetic fill (400,000 keys/s, where a
 500 Mbit/s link adds 1,000), not the cache's size.
+
+A start also verified the last 8 MiB of eight cache files, in case a power loss had taken bytes that the index lists. The state record now carries a mark that every file is synced. It is written
+with each sync that no commit has overtaken, and the next commit drops it in the same batch as its items. So a start after a clean stop, or after a kill of an idle gateway, reads no cache file. A test counts those reads.
+
+Measured again with the 49,152 synthetic files in the cache directory (busy machine, tmpfs): 1.6 s and 100 MiB with a small cache; with 3 TiB, 18.8 s right after the fill, then 3.0 and 1.9 s, and 152 MiB.
+
+## Eviction on a nearly full disk
+
+An eviction that a write forced removed a file before the pinned items copied out of it were synced, because its other caller may hold a lock and must not wait. A write now syncs. The other caller
+stops at the first file with items to move, and leaves it to the background task.

@@ -54,6 +54,9 @@ something else:
 - The tool looked at the link only between its small saves, so it had measured the first small save.
 - The first pack put really began after 2.1 s: seven round trips for the connection, the volume, the cursor, the floor and the feed's growing read-ahead. The probe of conditional puts,
   beside them, takes five or six.
+- The link emulator had a fault. It stopped reading a connection that was opened during a partition after 256 KiB, missed its close, and delivered the request after the heal. Every
+  retry of the upload window added to that: 55 dead packs, or 3.6 s of the link, in one run. This is why the delay grew with the partition, and it probably explains the drain that used 88%.
+  With the fix, an 8 GiB drain sends 1.01 bytes per file byte instead of 1.05, and the first small save takes 2.9 s instead of 6.0.
 
 Trimming those would have saved about three round trips, and nothing for a site with a week of feed to read. Packs need only the volume's identity, so the save with the most
 unsent bytes is now streamed from that check until the uploader runs. The first put begins after 0.65 s. The first version took only files with no uploaded pack, and did
@@ -61,7 +64,7 @@ nothing after a kill in mid-drain, where every large file has a few.
 
 A retry's back-off now counts from the start of the attempt, which removes gaps of up to 1 s in a long outage. That was not measured by itself.
 
-The first small save after such a start still takes 3 to 6 s. It waits for the checks, and then meets 512 backlog puts at the store.
+The first small save after such a start still takes about 3 s. It waits for the checks, and then meets 512 backlog puts at the store.
 
 ## Pushing a delta's pack
 
