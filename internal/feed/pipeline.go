@@ -15,6 +15,8 @@ const (
 	appendBurst = 32
 	// fullCostSubmissions is the batch size from which an append counts fully against that rate.
 	fullCostSubmissions = 3
+	// pipelinedCostSubmissions keeps a slow store under 1.5 puts per save, for about 6 ms per append.
+	pipelinedCostSubmissions = 4
 	// contentionWindow is how long after a lost sequence a sequencer appends one batch at a time.
 	contentionWindow = 2 * time.Second
 )
@@ -111,7 +113,7 @@ func (p *pipeline) startAppend(ctx context.Context) {
 	// Under light load, waiting would gather little, so it would cost latency and save few puts.
 	cost := min(len(batch.Submissions), fullCostSubmissions)
 	if len(p.flights) > 1 { // A pipelined batch is small because it did not wait, not because the load is light.
-		cost = fullCostSubmissions
+		cost = pipelinedCostSubmissions
 	}
 	p.debt += p.getInterval() / fullCostSubmissions * time.Duration(cost)
 	ctx, flight.cancel = p.runtime.WithCancel(ctx)

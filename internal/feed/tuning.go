@@ -29,7 +29,7 @@ type Tuning struct {
 	// the latency path, and removes the assumption that clocks advance while a process is paused.
 	DisableFloorLease bool `toml:"disable_floor_lease"`
 	// AppendsPerSecond limits a sequencer's mean rate of feed puts under load. A batch of one
-	// submission counts a third, unless it is pipelined. Default 30.
+	// submission counts a third, and a pipelined one four thirds. Default 30.
 	AppendsPerSecond int `toml:"appends_per_second"`
 
 	// HeartbeatInterval is the time between a gateway's heartbeats. A sequencer that is silent or
