@@ -34,7 +34,7 @@ Each row turns one switch off at commit 150f05c. Nine `trio` or three `firm` clu
 | copies | 252, 219, 207 | 378, 343, 389 | 523, 552, 539 | No latency gain at 500 Mbit/s. Upload per save: 77 to 82 KiB against 65. |
 | early intent | 245, 226, 219 | 385, 393, 379 | 536, 554, 506 | 1 to 10 ms at the `trio` median; nothing measurable in `firm`. |
 | pipelining | 252, 216, 210 | 399, 404, 367 | 460, 408, 494 | No gain with this store, and 1.39 PUTs per save against 1.49. |
-| hedging | | | | *Model* only, 1% of requests 1 s late: p99 1972 against 367. |
+| hedging | | | | *Model*, 1% of requests 1 s late: p99 1972 against 367. Real processes are below. |
 
 ## Decisions
 
@@ -70,8 +70,28 @@ and three requests. Real object stores can be that slow, so it was built safely,
 **Pacing.** A fast store would take one PUT per record, 2.3 per save. A flat limit of 38 a second added about 20 ms to the `trio` median, where it saved a
 fifth of the PUTs. So small batches count a third against a limit of 30, and light load is hardly paced. The price is 3.7 PUTs per save at 21 saves/s on a store with no latency.
 
+Pipelined batches are small under any load, so they got that discount too, and `firm-slow` missed its 1.5 PUTs. Reduced load (140 sessions, no reads, 25 s), each run beside one of the old build:
+
+| A pipelined append counts | PUTs per save | Of the feed | Warm p99 |
+|---|---|---|---|
+| by its size (before) | 1.51, 1.49, 1.53, 1.50, 1.47, 1.50 | 0.33 to 0.37 | 626 to 692 |
+| fully | 1.48, 1.50, 1.45 | 0.31 to 0.33 | 630, 635, 694 |
+| four thirds (chosen) | 1.39, 1.36, 1.36 | 0.23 | 677, 662, 620 |
+
 **The inbox as the only write path**, with the sequencer sweeping continuously and pushing (same commit, removed by the next): *model* p50 551 and p99 1420
 against 192 and 346, and 1.2 feed and inbox PUTs per save against 0.33. It pays a LIST and a GET before each append, and three round trips for the writer.
+
+**Hedging and the inbox on real processes.** `firm` with 140 sessions, 20 s, two clusters at a time on a busy 32-core machine. The inbox commit has no gateway binary, so its
+five changed lines were applied to a later build. The tail is the store's `slow_rate` fault.
+
+| | Warm p50 | Warm p99 | Requests per save, PUTs |
+|---|---|---|---|
+| Default | 278, 265, 279 | 444, 421, 472 | 2.4, 1.40 to 1.46 |
+| Inbox only | 807, 841, 850 | 1725, 1735, 1919 | 8.0, 2.43 to 2.56 |
+| 1% of requests 1 s late | 258, 281, 273 | 926, 1395, 447 | 2.4, 1.37 to 1.45 |
+| The same without hedging | 281, 259, 295 | 1483, 1603, 1695 | 2.5, 1.41 to 1.44 |
+
+A fourth hedged run, alone and traced, had 525, and no stage over 420 ms. The two slow hedged runs were not traced and are unexplained.
 
 **Saves through a temporary directory** (Office for Mac) waited a round trip for the mkdir of a directory whose files were never going to be stored.
 The uploader now retires such names at once. This was found by reading the code and was not measured alone.
@@ -108,6 +128,10 @@ Without a sequencer the tail was again the `.bak` save, until it was chained the
 One full `firm` cluster keeps about 12 cores busy. On three 8-core machines (commit 135e23f, tmpfs, 20 s) the overload hid the faults. Warm p99 by machine: no fault
 1683, 2333, 3370; store leader killed 1061, 2101, 3493; active sequencer 1581, 2832, 3431; another gateway 1352, 2230, 2946. A build from 15 minutes earlier gave 678 without a fault
 on a fourth such machine. Whether the machines or the builds differ was not established; on 32 cores the later build matches the baseline.
+
+The builds were then run side by side under `taskset`, 8 cores each, swapping cores, for four rounds of 15 s. Warm p99 was 652, 957, 696, 607 at 4ff3bb4 and 1159, 918, 650, 580 at 1e11321:
+no consistent difference, though 4ff3bb4 was ahead in three of five noisier comparisons before. The later gateways used 4% more processor time, and made 1.52 to 1.67 PUTs per save against 1.34 to 1.41, as pipelining does with a slow store.
+One build varied from 1253 to 5542 between 8-core machines, which is enough to explain the suspicion.
 
 `BenchmarkSequencerSaturation`, one run on 8 cores of a busy machine that also ran its four clients, with a store that discards entries after 30 ms:
 19,700 saves/s of 8 KiB, 10,700 of 64 KiB and 1,290 of 1 MiB (1.35 GB/s). The profile is mostly TLS, socket calls and garbage collection. A real S3 client will lower these.

@@ -53,3 +53,4 @@ came from, and 30 sessions share an address. Compressed documents behave alike. 
 **Full sizes.** `firm` at 0.7 MB failed on the same machines in three runs of three, with changes visible after over 30 s. In each, the late process also had cached reads of tens of
 seconds (p99 30 s and 47 s in the first two), while another process on the same gateways had 0.24 and 0.28 s. In the first, a popular file had become 145 MB, and the load reads whole files
 200 times a second through one tunnel. That points to the load machine, but no run with clients beside each gateway was made to prove it. The third run was cut short.
+[Later runs](full-sizes.md) proved it.
