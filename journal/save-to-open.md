@@ -130,8 +130,8 @@ One full `firm` cluster keeps about 12 cores busy. On three 8-core machines (com
 on a fourth such machine. Whether the machines or the builds differ was not established; on 32 cores the later build matches the baseline.
 
 The builds were then run side by side under `taskset`, 8 cores each, swapping cores, for four rounds of 15 s. Warm p99 was 652, 957, 696, 607 at 4ff3bb4 and 1159, 918, 650, 580 at 1e11321:
-no consistent difference, though 4ff3bb4 was ahead in three of five noisier comparisons before. The later gateways used 4% more processor time, and made 1.52 to 1.67 PUTs per save against 1.34 to 1.41, as pipelining does with a slow store.
-One build varied from 1253 to 5542 between 8-core machines, which is enough to explain the suspicion.
+no consistent difference, though 4ff3bb4 was ahead in four of five noisier comparisons before. The later gateways used 4% more processor time, and made 1.52 to 1.67 PUTs per save against 1.34 to 1.41, as pipelining does with a slow store.
+One build varied from 1216 to 5918 between 8-core machines, which is enough to explain the suspicion.
 
 `BenchmarkSequencerSaturation`, one run on 8 cores of a busy machine that also ran its four clients, with a store that discards entries after 30 ms:
 19,700 saves/s of 8 KiB, 10,700 of 64 KiB and 1,290 of 1 MiB (1.35 GB/s). The profile is mostly TLS, socket calls and garbage collection. A real S3 client will lower these.
