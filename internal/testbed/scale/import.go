@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sitefs/internal/importer"
+	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
 	"sitefs/internal/testbed/cluster"
 	"sitefs/internal/testbed/workload"
@@ -63,8 +64,10 @@ func formatObjectContent(file treeFile, revision int) []byte {
 }
 
 func (d *deployment) putObject(ctx context.Context, file treeFile, revision int) error {
-	_, err := d.putWithRetries(ctx, file.getPath(), formatObjectContent(file, revision))
-	return err
+	return objectstore.Retry(ctx, platform.System{}, func(ctx context.Context) error {
+		_, err := d.bucket.Put(ctx, file.getPath(), formatObjectContent(file, revision), objectstore.Condition{})
+		return err
+	})
 }
 
 func (d *deployment) putObjects(ctx context.Context, objectCount int) (*generator, error) {

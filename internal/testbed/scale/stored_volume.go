@@ -165,7 +165,7 @@ func (d *deployment) putVersion(ctx context.Context, file storedFile, version *r
 		chunks := []*record.Chunk{{Hash: hash[:], Size: int64(len(payload)), StoredSize: int64(len(payload))}}
 		if file.isPacked() {
 			chunks[0].PackId = version.Content.Hash[:16] // It is random so far.
-			if _, err := d.putWithRetries(ctx, volumePrefix+record.FormatPackKey(chunks[0].PackId), payload); err != nil {
+			if _, err := d.putOnce(ctx, volumePrefix+record.FormatPackKey(chunks[0].PackId), payload, ""); err != nil {
 				return nil, err
 			}
 			payload = nil
@@ -173,14 +173,20 @@ func (d *deployment) putVersion(ctx context.Context, file storedFile, version *r
 		version.Content = &record.Content{Size: chunks[0].Size, Hash: chunker.HashContent(chunks)}
 		header.Manifests = []*record.Manifest{{Hash: version.Content.Hash, Size: version.Content.Size, Chunks: chunks}}
 	}
-	stored, err := d.putWithRetries(ctx, volumePrefix+namespace.NewKey(header.DirectoryId, file.name).ObjectKey(), record.EncodeEntryObject(header, payload))
+	key := volumePrefix + namespace.NewKey(header.DirectoryId, file.name).ObjectKey()
+	stored, err := d.putOnce(ctx, key, record.EncodeEntryObject(header, payload), parent.GetEtag())
 	return namespace.NewEntry(header, stored.ETag, stored.VersionID), err
 }
 
-// putWithRetries writes to the whole bucket.
-func (d *deployment) putWithRetries(ctx context.Context, key string, body []byte) (version objectstore.Version, err error) {
+// putOnce replaces expectedETag, or creates the key of the whole bucket if that is empty. A repeated
+// request adds no second version.
+func (d *deployment) putOnce(ctx context.Context, key string, body []byte, expectedETag string) (version objectstore.Version, err error) {
 	err = objectstore.Retry(ctx, platform.System{}, func(ctx context.Context) (err error) {
-		version, err = d.bucket.Put(ctx, key, body, objectstore.Condition{})
+		if version, err = d.bucket.Put(ctx, key, body, objectstore.ExpectETag(expectedETag)); errors.Is(err, objectstore.ErrPreconditionFailed) {
+			var object objectstore.Object // An earlier attempt has stored it.
+			object, err = d.bucket.Get(ctx, key, objectstore.GetOptions{})
+			version = object.Version
+		}
 		return err
 	})
 	if err != nil {
