@@ -40,6 +40,9 @@ type TreeOptions struct {
 
 // treeRun is one execution of MeasureTree. Its paths are relative to the tree, whose name changes.
 type treeRun struct {
+	// ownerMu keeps the owner's observer from holding a directory open during a rename, which SMB would refuse.
+	ownerMu sync.Mutex
+
 	*deployment
 	report *Report
 	// directories lists parents before their children.
@@ -158,6 +161,8 @@ func (t *treeRun) copyTree(ctx context.Context) error {
 
 // renameTree renames the tree at the owner and returns the time of the acknowledgement.
 func (t *treeRun) renameTree(ctx context.Context, name string) (time.Time, error) {
+	t.ownerMu.Lock()
+	defer t.ownerMu.Unlock()
 	t.renameCount++
 	var duration time.Duration
 	err := t.clients[ownerSite].Run(ctx, operationTimeout, func(share *smb2.Share) error {

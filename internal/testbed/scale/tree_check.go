@@ -98,7 +98,10 @@ func (t *treeRun) observeSite(ctx context.Context, siteIndex int, isDone func() 
 			if renameCount < lastRenameCount {
 				return fmt.Errorf("rename %d is shown after rename %d", renameCount, lastRenameCount)
 			}
-			lastRenameCount = renameCount
+			if lastRenameCount = renameCount; siteIndex == ownerSite {
+				t.ownerMu.Lock()
+				defer t.ownerMu.Unlock()
+			}
 			return t.checkLeaf(ctx, client, formatTreePath(renameCount), workload.PickRandom(leaves))
 		})
 		if err == nil {
