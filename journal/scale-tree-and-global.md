@@ -54,3 +54,7 @@ came from, and 30 sessions share an address. Compressed documents behave alike. 
 seconds (p99 30 s and 47 s in the first two), while another process on the same gateways had 0.24 and 0.28 s. In the first, a popular file had become 145 MB, and the load reads whole files
 200 times a second through one tunnel. That points to the load machine, but no run with clients beside each gateway was made to prove it. The third run was cut short.
 [Later runs](full-sizes.md) proved it.
+
+**On one machine.** `global` was tried once on 32 shared cores, with 8 KiB files on tmpfs, 25 ms polls and `GOMAXPROCS=4` for the nodes. It does not fit. The 100 gateways started and took 15,000 sessions, but at
+1,000 saves/s the processor was 89 to 98% busy, half of that in the kernel, with 400,000 context switches a second. Saves came to take over 10 s to acknowledge, and some reads failed. After 20 s about 35 GB of memory
+had gone, and the cluster was stopped to protect the machine. There are no percentiles and no breakdown by process. At 0.5 to 1.1 cores a gateway, as measured on separate machines, it needs two to three times these cores.
