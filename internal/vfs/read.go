@@ -20,6 +20,9 @@ type selection struct {
 	uncached *record.Version
 	// prefersCached chooses the later of those two that is cached, unless the current head is.
 	prefersCached bool
+	// predecessor is that cached version, and predecessorKey the name that the file had then.
+	predecessor    *snapshot
+	predecessorKey namespace.Key
 
 	key namespace.Key
 	// served is set if the name's state must record the chosen version.

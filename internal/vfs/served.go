@@ -110,8 +110,11 @@ func (v *Volume) chooseVersion(s *selection, state *record.NameState, shown repl
 	switch {
 	case hasFallback && s.mayFetch:
 		v.config.Cache.Retain(head.Content)
-		s.uncached = head
+		s.uncached, s.predecessor, s.predecessorKey = head, &snapshot{version: served, epoch: getEpoch(state, served)}, s.key
 		return nil
+	case s.prefersCached && (served == nil || s.key != s.predecessorKey) && !v.config.Cache.IsCached(head.Content):
+		v.counters.oldVersionOpens.Add(1)
+		return s.predecessor // A colleague's save has moved or replaced the file during the wait.
 	case hasFallback:
 		v.counters.oldVersionOpens.Add(1)
 		v.arrivals.add(s.key, time.Time{}, true)
