@@ -53,7 +53,8 @@ type Uploader struct {
 	flights   flights
 	isRunning atomic.Bool
 	// payloads recycles the *[]byte of entryBuilder.
-	payloads sync.Pool
+	// It is a pointer because the runtime keeps a used pool, and any struct around it, alive for two collections.
+	payloads *sync.Pool
 	// started is set with isRunning.
 	started platform.Event
 
@@ -73,7 +74,7 @@ const permanentErrorDelay = 30 * time.Second
 // New returns an Uploader that is not running.
 func New(config Config) *Uploader {
 	config.MinCopiedBytes = cmp.Or(config.MinCopiedBytes, 4<<10)
-	u := &Uploader{config: config, flights: flights{chains: map[uint64][]feed.EntryPut{}}}
+	u := &Uploader{config: config, payloads: new(sync.Pool), flights: flights{chains: map[uint64][]feed.EntryPut{}}}
 	u.payloads.New = func() any { return new([]byte) }
 	u.scheduler, u.started = newScheduler(config.Runtime, u.planTask), config.Runtime.NewEvent()
 	u.scheduler.backlogSmall.freeBytes = cmp.Or(config.BacklogBytes, u.scheduler.backlogSmall.freeBytes)
