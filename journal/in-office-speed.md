@@ -70,10 +70,8 @@ save-to-open and the time for which a save exists on one disk.
 
 ## What is left
 
-Even without uploads and syncs the gateway stays below Samba, which runs a process per client. Twice Samba's rate needs updates in different directories to
-run in parallel: pending changes, local records and the node table sharded by directory, with a global lock for directory moves only. Journal frames
-would then have to be written outside the journal's lock, into preallocated segments so that `ENOSPC` is still reported by `Append`.
-On the upload side, 71% of allocated bytes are three copies of the content (`AppendChunk`, `encodeFrame`, the feed message), and every commit in flight wakes at every feed batch.
+Even without uploads and syncs the gateway stayed below Samba, which runs a process per client. [Parallel saves](parallel-saves.md) continues from here,
+and replaces the volume's `CombiningLock` and `inspect`.
 
 Stat is near the kernel's floor for this client: 57% of a stat's CPU samples were in system calls and 16% in the scheduler, and the volume's share was 16% before the caches.
 

@@ -8,7 +8,7 @@ import (
 
 // Combiner is a mutex whose critical sections are functions. One goroutine, the leader, runs all that
 // are waiting, so a queue of hundreds does not advance at one thread wake-up each
-// (journal/in-office-speed.md). The functions must not block, so in a simulation no caller ever waits.
+// (journal/parallel-saves.md). The functions must not block, so in a simulation no caller ever waits.
 // The zero value is unlocked.
 type Combiner struct {
 	hasLeader atomic.Bool

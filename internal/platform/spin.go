@@ -7,7 +7,7 @@ import (
 
 // The locks in this file are for critical sections of some microseconds. Waking a thread takes about
 // 100 µs, and a goroutine that sleeps inside another critical section stalls that one too. So they spin
-// before they sleep, and are never granted to a goroutine that is not running (journal/in-office-speed.md).
+// before they sleep, and are never granted to a goroutine that is not running (journal/parallel-saves.md).
 
 // spinCount iterations last some tens of microseconds. Four times as many waste 40% of the CPU time at saturation.
 const spinCount = 1 << 13
