@@ -137,3 +137,11 @@ overloaded the machine (load average 560), so its missed time limits say nothing
 set up when the event was handled, behind every earlier event. The replica now remembers a move until its event is delivered,
 and path resolution consults that. `TestOldPathWorksBeforeTheRenameEventIsDelivered` failed before. A crash in that interval still
 loses the old path; the save then fails with "path not found", and nothing is lost.
+
+Two more rehearsals followed on later code. The second reported two conflict copies without a collision, both at a site that had returned on an old disk.
+Neither loses anything, and the checker now counts them separately, for such a site only.
+
+| Copy | Cause | Why the product is unchanged |
+|---|---|---|
+| Of a save made 0.3 s before the disk was copied | It was pending on the restored disk, and the 5 s retention had collected its stored version | Nothing then shows that it was stored, and in doubt both are kept. It needs a disk older than the retention period |
+| Of deleted content, by a create of that name | The creating client had no base, which after a lost disk means an unknown older one | It cannot be told from an editor that saves what it loaded before the loss |

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 )
 
 // checkFinalTrees compares the sites, checks the conflict copies, and returns the surviving versions of each name.
@@ -81,7 +82,7 @@ func (c *checker) checkFinalVersion(file *fileHistory, version uint64) {
 }
 
 // checkConflictCopy looks for another site's change that is neither an ancestor nor a descendant of the copied save.
-// Without one, a copy is permitted only if an editor's gateway lost its disk, and so the base, between load and save.
+// Without one, only the loss of a gateway's disk can explain the copy.
 func (c *checker) checkConflictCopy(file *fileHistory, name string, copied *operation) {
 	c.counts["conflict copies"]++
 	ancestors := file.getLineage(copied.Version)
@@ -93,13 +94,27 @@ func (c *checker) checkConflictCopy(file *fileHistory, name string, copied *oper
 		if change.Site != copied.Site && !ancestors[change.Version] && !descendants[change.Version] {
 			return
 		}
-		isBaseLost = isBaseLost || (change != copied && descendants[change.Version] && c.spansDiskLoss(change))
+		isBaseLost = isBaseLost || (change != copied && descendants[change.Version] && c.spansDiskLoss(change)) ||
+			(change.Version > copied.Version && change.Style == styleCreate && c.faults.lostDisk(change.Site, time.Time{}, change.End))
 	}
-	if isBaseLost {
-		c.counts["stated limit: extra copy because the editor's base was lost with a disk"]++
-		return
+	switch {
+	case isBaseLost:
+		c.counts["stated limit: extra copy by a client whose base may have been lost with a disk"]++
+	case c.mayBeRestoredAsPending(copied):
+		c.counts["stated limit: extra copy of a save that was pending on a restored disk"]++
+	default:
+		c.addViolation(ruleFalseConflict, "%q holds %v", name, copied)
 	}
-	c.addViolation(ruleFalseConflict, "%q holds %v", name, copied)
+}
+
+// mayBeRestoredAsPending reports whether save can have been unstored in a copy of its gateway's disk that was
+// restored later. Once its stored version has been collected, nothing shows that it was stored.
+func (c *checker) mayBeRestoredAsPending(save *operation) bool {
+	return c.faults.hasFault(save.Start, c.faults.getStoreDeadline(save.Site, save.End, storeDelay), func(snapshot fault) bool {
+		return snapshot.Node == save.Site && snapshot.Action == actionSnapshot && slices.ContainsFunc(c.faults, func(restore fault) bool {
+			return restore.Node == save.Site && restore.Action == actionOldDisk && restore.Start.After(snapshot.Start)
+		})
+	})
 }
 
 // spansDiskLoss reports whether the gateway lost its disk between an editor's load and its save.

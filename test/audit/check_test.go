@@ -73,6 +73,9 @@ func TestCheckHistory(t *testing.T) {
 	interruptedSave := newOperation(kindSave, "a", 10, resultDisconnected, 2, 1)
 	interruptedSave.Style = styleBackup
 	deletion := newOperation(kindDelete, "a", 10, resultOK, 2, 1)
+	laterEdits := []operation{edit, newSave("a", 45, 3, 2)}
+	creation := newSave("a", 50, 3)
+	creation.Style = styleCreate
 	cases := []struct {
 		name         string
 		operations   []operation
@@ -114,6 +117,11 @@ func TestCheckHistory(t *testing.T) {
 		{name: "replaced after a lost disk", operations: []operation{edit, saveAfterDiskLoss}, faults: newFault("b", "empty-disk", 30, 31), final: tree{testFile: 3}, expectedRule: ruleLostEdit},
 		{name: "extra copy after a lost disk", operations: []operation{saveAfterDiskLoss}, faults: newFault("b", "empty-disk", 30, 31), final: tree{testFile: 3, copyOfA: 1}},
 		{name: "extra copy after another site's lost disk", operations: []operation{saveAfterDiskLoss}, faults: newFault("c", "empty-disk", 30, 31), final: tree{testFile: 3, copyOfA: 1}, expectedRule: ruleFalseConflict},
+		{name: "copy of a save that was pending on a restored disk", operations: laterEdits, faults: append(newFault("a", actionSnapshot, 11, 11), newFault("a", actionOldDisk, 60, 61)...), final: tree{testFile: 3, copyOfA: 2}},
+		{name: "copy of a save that was stored before the disk was copied", operations: laterEdits, faults: append(newFault("a", actionSnapshot, 30, 30), newFault("a", actionOldDisk, 60, 61)...), final: tree{testFile: 3, copyOfA: 2}, expectedRule: ruleFalseConflict},
+		{name: "copy although the disk was never restored", operations: laterEdits, faults: newFault("a", actionSnapshot, 11, 11), final: tree{testFile: 3, copyOfA: 2}, expectedRule: ruleFalseConflict},
+		{name: "copy by a create after a lost disk", operations: []operation{deletion, creation}, faults: newFault("a", "empty-disk", 30, 31), final: tree{testFile: 3, copyOfA: 1}},
+		{name: "copy by a create", operations: []operation{deletion, creation}, final: tree{testFile: 3, copyOfA: 1}, expectedRule: ruleFalseConflict},
 		{name: "loser of a collision stays shown", operations: []operation{edit, collidingEdit, newRead("c", 12, 2), newRead("c", 13, 3), newRead("a", 50, 2)}, final: tree{testFile: 3, copyOfA: 2}, expectedRule: ruleStale},
 		{name: "gap of an interrupted save", operations: []operation{interruptedSave, newSave("a", 12, 3, 2, 1), newOperation(kindRead, "b", 13, resultNotFound, 0)}, faults: newFault("a", "kill", 10, 11), final: tree{testFile: 3}},
 		{name: "gap long after the retry", operations: []operation{interruptedSave, newSave("a", 12, 3, 2, 1), newOperation(kindRead, "b", 90, resultNotFound, 0)}, faults: newFault("a", "kill", 10, 11), final: tree{testFile: 3}, expectedRule: ruleVanished},

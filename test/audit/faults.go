@@ -8,6 +8,8 @@ import (
 const (
 	wholeStore      = "store"
 	actionPartition = "partition"
+	actionSnapshot  = "snapshot-disk"
+	actionOldDisk   = "old-disk"
 	// faultMargin widens each logged fault, for clock differences and for requests that were in flight.
 	faultMargin = time.Second
 	// storeDelay is how long a connected site may take to store a save before a lost disk takes it along.
@@ -35,7 +37,7 @@ func (log faultLog) wasStopped(site string, start, end time.Time) bool {
 // getDiskLosses returns the faults after which the site ran on an old or empty disk.
 func (log faultLog) getDiskLosses(site string) faultLog {
 	return slices.DeleteFunc(slices.Clone(log), func(each fault) bool {
-		return each.Node != site || (each.Action != "old-disk" && each.Action != "empty-disk")
+		return each.Node != site || (each.Action != actionOldDisk && each.Action != "empty-disk")
 	})
 }
 
