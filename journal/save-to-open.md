@@ -135,3 +135,6 @@ One build varied from 1216 to 5918 between 8-core machines, which is enough to e
 
 `BenchmarkSequencerSaturation`, one run on 8 cores of a busy machine that also ran its four clients, with a store that discards entries after 30 ms:
 19,700 saves/s of 8 KiB, 10,700 of 64 KiB and 1,290 of 1 MiB (1.35 GB/s). The profile is mostly TLS, socket calls and garbage collection. A real S3 client will lower these.
+
+Further comparisons on single 6- and 8-core virtual machines were too overloaded to use, and a third of their clusters did not start, probably because the testbed's ports lay in those machines' ephemeral range.
+Three of the runs that did start failed a check, one of them at 4ff3bb4, and the reason was not kept. No run under `taskset` failed.

@@ -92,3 +92,15 @@ One `bench --suites local` run at `a753894`, at a load average of 70 to 100, so 
 | Create among 20,000, p50 | 3.4 ms | 10.8 ms |
 | Save 64 KiB, 32 clients | 677 /s | 1,347 /s |
 | Server CPU per save, upload included | 4.4 ms | 1.7 ms |
+
+## `check` after a power loss
+
+A power loss closes no connection, so an idle session is reset at its next request, and `check` took that for an unavailable gateway. Probing each session first would have hidden real disconnections.
+It now records when a failed connection was last answered, and excuses only a prompt failure on one that was silent since its own gateway's power loss.
+
+Two runs of 235 s followed on 13 machines, two gateways on each of seven, with 64 KiB files. Each had the same 18 power losses, which hit 41 processes and included the whole store and all gateways at once, and 7 partitions.
+
+| Commit | Saves | Reads | Collisions | Excused resets | Violations |
+|---|---|---|---|---|---|
+| dffcd17 | 25,037 | 201,051 | 1,837 | 229 | 0 |
+| a1ca933 | 25,056 | 202,784 | 1,697 | 232 | 0 |
