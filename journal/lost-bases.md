@@ -39,3 +39,6 @@ The price is at most one extra copy per client and file, or a report if the clie
 
 With the check removed, no seed failed at first in a run of several minutes: an empty disk treats everything as just arrived, and few editors waited another 30 s.
 Editors that span a loss now usually do, and 5 of 2,198 seeds fail without the check.
+
+A run weighted towards lost disks found one fault in the fix. The age of a delete was measured against the lost machine's clock, and with that a day ahead
+the first step of a save counted as an old delete.

@@ -51,6 +51,9 @@ Reading the code showed that eviction removed a file before the items moved out 
 Every local rename or delete forgot the version served, so that a deleted file could not come back. Now a step of a save does not: a rename to a temporary or backup name or
 into a temporary directory, or a delete by a client whose temporary file is waiting in the same directory. Delete-then-create cannot be told from a delete.
 
+The stricter oracle then found one more, in 36,000 seeds weighted towards shared edits and crashes: an open that waited for the head followed the file to its
+backup name when a colleague saved, and that name has no cached predecessor. The open now remembers the one that it found first.
+
 ## A slow fetch
 
 An open of a head over 16 MiB gave up the cached version after 6 s, before it had read anything. The first fix kept that version until the head was loaded in full.
