@@ -21,7 +21,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} refuses saves"}
       - alert: SitefsJournalFilling
-        expr: sitefs_journal_bytes / sitefs_journal_max_bytes > 0.7
+        expr: sitefs_journal_bytes / sitefs_journal_max_bytes > 0.7 or sitefs_journal_live_records / sitefs_journal_max_records > 0.7
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The journal of {{ $labels.instance }} is {{ $value | humanizePercentage }} full"}

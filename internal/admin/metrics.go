@@ -60,6 +60,7 @@ func (s *Service) collectStorage(m httpserver.Metrics) {
 	m.AddGauge("journal_bytes", "Journal space in use.", float64(cache.JournalBytes))
 	m.AddGauge("journal_max_bytes", "journal.max_size.", float64(cache.MaxJournalBytes))
 	m.AddGauge("journal_live_records", "Journal records that are not retired.", float64(journal.LiveRecordCount))
+	m.AddGauge("journal_max_records", "journal.max_records.", float64(cache.MaxJournalRecords))
 	m.AddGauge("journal_live_bytes", "Size of the live journal records.", float64(journal.LiveBytes))
 	m.AddGauge("journal_segments", "Journal segment files.", float64(journal.SegmentCount))
 	m.AddCounter("journal_written_bytes", "Bytes appended to the journal.", float64(journal.WrittenBytes))

@@ -166,6 +166,26 @@ func TestOutage(t *testing.T) {
 	})
 }
 
+func TestSmallFilesFillTheJournalByRecordCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, data := newTestStore(), makeData(1, 10)
+		site := newTestSite(t, store, Config{MaxJournalRecords: 40})
+		store.isUnreachable.Store(true)
+		var pending []*record.Content
+		for site.CheckSpace() == nil {
+			pending = append(pending, site.save(nil, data, 0))
+			assertAtMost(t, "accepted saves", int64(len(pending)), 40)
+		}
+		requireError(t, site.NewWorkingCopy(nil).WriteAt(t.Context(), data, 0), ErrJournalFull)
+
+		store.isUnreachable.Store(false)
+		for _, content := range pending {
+			site.upload(content, nil)
+		}
+		site.assertContent(site.save(nil, data, 0), data)
+	})
+}
+
 func TestBulkWriterWaitsWhileTheJournalDrains(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		site, data := newTestSite(t, newTestStore(), Config{MaxJournalBytes: 100_000}), makeData(1, 70_000)

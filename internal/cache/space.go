@@ -25,6 +25,9 @@ const (
 // Space returns the size of the journal and how much of it is unavailable to new saves.
 func (c *Cache) Space() (capacityBytes, usedBytes int64) {
 	available := min(c.config.MaxJournalBytes-c.getJournalBytes(), c.getFreeBytes()-c.config.MinFreeBytes+c.items.GetEvictableBytes())
+	if !c.hasFreeRecords(100) {
+		available = 0
+	}
 	return c.config.MaxJournalBytes, c.config.MaxJournalBytes - max(0, available)
 }
 
@@ -34,6 +37,10 @@ func (c *Cache) CheckSpace() error {
 		return ErrJournalFull
 	}
 	return nil
+}
+
+func (c *Cache) hasFreeRecords(limitPercent int64) bool {
+	return c.config.Journal.GetLiveRecordCount() < c.config.MaxJournalRecords*limitPercent/100
 }
 
 func (c *Cache) getJournalBytes() int64 {
@@ -85,8 +92,7 @@ func (c *Cache) reserveSpace(ctx context.Context, size, ownSealedBytes int64, is
 	if isBulk {
 		percent, delay = bulkPercent, bulkDelay
 	}
-	limitBytes := c.config.MaxJournalBytes * percent / 100
-	if c.tryReserveSpace(size, limitBytes) {
+	if c.tryReserveSpace(size, percent) {
 		return nil
 	}
 	for startTime := c.config.Runtime.Now(); ctx.Err() == nil; {
@@ -98,21 +104,24 @@ func (c *Cache) reserveSpace(ctx context.Context, size, ownSealedBytes int64, is
 		isDraining = isDraining && elapsed < fullTimeout && c.config.IsStoreReachable()
 		timeout := delay - elapsed
 		if !isDraining || timeout <= 0 {
-			limitBytes, timeout = c.config.MaxJournalBytes, time.Second
+			percent, timeout = 100, time.Second
 		}
-		if c.tryReserveSpace(size, limitBytes) {
+		if c.tryReserveSpace(size, percent) {
 			return nil
 		}
 		if !isDraining {
-			return fmt.Errorf("write %d bytes with %d of %d journal bytes used and %d disk bytes free: %w",
-				size, c.getJournalBytes(), c.config.MaxJournalBytes, c.getFreeBytes(), ErrJournalFull)
+			return fmt.Errorf("write %d bytes with %d of %d journal bytes and %d of %d records used, and %d disk bytes free: %w",
+				size, c.getJournalBytes(), c.config.MaxJournalBytes, c.config.Journal.GetLiveRecordCount(), c.config.MaxJournalRecords, c.getFreeBytes(), ErrJournalFull)
 		}
 		platform.WaitTimeout(ctx, c.config.Runtime, freed, timeout)
 	}
 	return ctx.Err()
 }
 
-func (c *Cache) tryReserveSpace(size, limitBytes int64) bool {
+func (c *Cache) tryReserveSpace(size, limitPercent int64) bool {
+	if !c.hasFreeRecords(limitPercent) {
+		return false
+	}
 	if requiredBytes := c.config.MinFreeBytes + size; c.getFreeBytes() < requiredBytes {
 		if c.evictItems(requiredBytes, true); c.getFreeBytes() < requiredBytes {
 			return false
@@ -121,7 +130,7 @@ func (c *Cache) tryReserveSpace(size, limitBytes int64) bool {
 	recordBytes := c.config.Journal.GetLiveDataBytes()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.reservedBytes+recordBytes+size > limitBytes {
+	if c.reservedBytes+recordBytes+size > c.config.MaxJournalBytes*limitPercent/100 {
 		return false
 	}
 	c.reservedBytes += size

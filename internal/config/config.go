@@ -85,7 +85,8 @@ type User struct {
 
 // Journal limits the saves that are not stored yet.
 type Journal struct {
-	MaxSize Size `toml:"max_size"`
+	MaxSize    Size  `toml:"max_size"`
+	MaxRecords int64 `toml:"max_records"`
 }
 
 // Cache limits the stored content that a gateway keeps.
@@ -112,7 +113,7 @@ func newDefaultConfig() *Config {
 		Store:          Store{Prefix: ".sitefs/"},
 		Sequencer:      Sequencer{Listen: ":7445"},
 		SMB:            SMB{Listen: ":445"},
-		Journal:        Journal{MaxSize: 100 * humanize.GiByte},
+		Journal:        Journal{MaxSize: 100 * humanize.GiByte, MaxRecords: 1_000_000},
 		Cache:          Cache{MaxSize: 500 * humanize.GiByte},
 		Index:          Index{Memory: 256 * humanize.MiByte},
 		Admin:          Admin{Listen: "127.0.0.1:7480", MaxBacklogAge: Duration(5 * time.Minute)},

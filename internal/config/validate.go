@@ -97,6 +97,7 @@ func (c *Config) ValidateGateway() error {
 		v.requireSecret("feed.secret", c.Feed.Secret)
 	}
 	v.requireMinimum("journal.max_size", c.Journal.MaxSize, humanize.MiByte)
+	v.require(c.Journal.MaxRecords >= 100_000 && c.Journal.MaxRecords <= 1_000_000_000, "journal.max_records", c.Journal.MaxRecords, "100000 to 1000000000")
 	v.requireMinimum("cache.max_size", c.Cache.MaxSize, humanize.MiByte)
 	v.requireMinimum("index.memory", c.Index.Memory, 8*humanize.MiByte)
 	c.validateAdmin(&v)

@@ -54,7 +54,7 @@ func Run(ctx context.Context, configuration *config.Config, release string, logg
 	if err := configuration.ValidateGateway(); err != nil {
 		return err
 	}
-	limitMemory(baseMemoryBytes + int64(configuration.Index.Memory))
+	limitMemory(max(baseMemoryBytes, configuration.Journal.MaxRecords*recordMemoryBytes) + int64(configuration.Index.Memory))
 	g := &gateway{configuration: configuration, logger: logger.With("site", configuration.Site)}
 	defer func() {
 		for _, closer := range slices.Backward(g.closers) {
@@ -128,6 +128,7 @@ func (g *gateway) openSite(isNew bool) (err error) {
 		siteConfig.CheckConditions = g.retryWhileDenied(func(ctx context.Context) error { return verifyBucket(ctx, g.bucket, g.store) })
 	}
 	siteConfig.Cache.MaxCacheBytes, siteConfig.Cache.MaxJournalBytes = int64(c.Cache.MaxSize), int64(c.Journal.MaxSize)
+	siteConfig.Cache.MaxJournalRecords = c.Journal.MaxRecords
 	if siteConfig.Feed, err = newFeedConfig(c, g.bucket, g.identity.VolumeID); err != nil {
 		return err
 	}

@@ -96,9 +96,9 @@ func (e *entry) getDataBytes() int64 { return int64(frameHeaderBytes + len(e.lab
 
 // Journal is safe for concurrent use.
 type Journal struct {
-	config        Config
-	damages       []Damage
-	liveDataBytes atomic.Int64
+	config                         Config
+	damages                        []Damage
+	liveDataBytes, liveRecordCount atomic.Int64
 
 	// flushMu admits one writer of the buffer. It is acquired before mu.
 	flushMu        platform.Mutex
@@ -230,6 +230,7 @@ func (j *Journal) countRecord(item *entry, location *segment, sign int64) {
 	location.liveBytes += sign * (item.getDataBytes() + item.payloadBytes)
 	j.statistics.LiveBytes += sign * (item.getDataBytes() + item.payloadBytes)
 	j.liveDataBytes.Add(sign * item.getDataBytes())
+	j.liveRecordCount.Add(sign)
 }
 
 // Replay visits the live, undamaged records of kind in ID order. visit must not modify data.
@@ -279,12 +280,15 @@ func (j *Journal) Damaged() []Damage { return j.damages }
 // GetLiveDataBytes returns the size of the live records without their payloads. It takes no lock.
 func (j *Journal) GetLiveDataBytes() int64 { return j.liveDataBytes.Load() }
 
+// GetLiveRecordCount takes no lock.
+func (j *Journal) GetLiveRecordCount() int64 { return j.liveRecordCount.Load() }
+
 // Statistics returns the current counters.
 func (j *Journal) Statistics() Statistics {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	statistics := j.statistics
-	statistics.LiveRecordCount, statistics.SegmentCount = j.records.count, len(j.segments)+len(j.spareSegments)
+	statistics.LiveRecordCount, statistics.SegmentCount = int(j.liveRecordCount.Load()), len(j.segments)+len(j.spareSegments)
 	return statistics
 }
 

@@ -12,7 +12,6 @@ const idsPerPage = 64
 // while clients wait, and a backlog has millions.
 type recordTable struct {
 	pages map[ID]*recordPage
-	count int
 }
 
 type recordPage struct {
@@ -37,7 +36,6 @@ func (t *recordTable) add(live *liveRecord) {
 	}
 	page.records[live.id%idsPerPage] = live
 	page.mask |= 1 << (live.id % idsPerPage)
-	t.count++
 }
 
 func (t *recordTable) remove(id ID) {
@@ -46,7 +44,6 @@ func (t *recordTable) remove(id ID) {
 	if page.mask &^= 1 << (id % idsPerPage); page.mask == 0 {
 		delete(t.pages, id/idsPerPage)
 	}
-	t.count--
 }
 
 // listRanges returns the maximal ranges of members, in order.
