@@ -63,6 +63,16 @@ tombstones. Removing one mechanism at a time:
 The last three runs were cut short on a busy machine, and the workload rarely keeps a file open for a
 whole collection. Each of those mechanisms has a directed test in `internal/collector` instead.
 
+## Packs on real processes
+
+A pack must be 48 hours old, so only the simulation had ever deleted one. A flag for a lower age would have
+put a dangerous setting in the product. Instead the stand-in store can backdate what is written, and
+`TestPackDeletionWithAnOfflineSiteAPausedWriterAndAKilledCollector` runs `gc` with its defaults.
+
+An offline site stops a collection before it deletes anything, so the test needs the faults to begin after the last
+acknowledgement. All deletions are also sent at once, which leaves no moment for a kill. A proxy in front of the
+collector solves both: it holds each request to delete a pack, and forwards two of them. The test found no fault.
+
 ## Left open
 
 - A restore reads history and then retains its source. If its process is suspended between the two for

@@ -121,3 +121,58 @@ For the figures under load in `docs/scale.md`, which followed these catch-ups, t
 used: maintenance rounds 10 s apart at the gateway that wrote snapshots, and lookups that accepted a larger
 size, because the replayed saves had grown some files. An earlier round of 2,000 lookups per site, with
 exact sizes and mostly without load, had ratios of 1.2 to 1.4 at p50 and 1.0 to 1.7 at p99.
+
+## Catch-up with uniformly spread saves
+
+The workload above flattered the index: its overwrites follow a Zipf distribution over 200,000 files, and its new
+files go beside those. `--uniform` spreads both over all 55 million. The figures below are for that, from a real gateway pinned to
+4 cores, with the store on loopback. The machine was shared (load average 25 to 140), and the same binary's CPU time per
+save varied from 73 to 145 µs with its neighbours. So builds ran at the same time on two sets of 4 cores.
+
+| 2,000,000 saves, start of the process included | Before: saves/s, µs of CPU per save | After |
+|---|---|---|
+| Load average 90 | 21,400, 152 | 30,500, 110 |
+| 57; the faster build read 5 GB of evicted index from disk for both | 21,000, 156 | 22,000, 132 |
+| 60 | 28,300, 117 | 36,600, 95 |
+| 43 | 31,300, 108 | 46,700, 73 |
+| 25, alone | | 43,300, 83 |
+| 35, alone on 8 cores | | 65,400, 84 |
+
+The target is met on 8 cores and missed on 4. Peak memory stayed under 1,550 MiB, and the index under 10.8 GB.
+
+Both builds gave the same digest at the last position, and the new one opened the old one's index.
+
+**The floor.** 50,000 saves/s on 4 cores allows 80 µs each. Half of the saves replace a row, whose old bytes the
+digest and the apply function need. No cache within 2 GiB holds those, so each is one 8 KiB block: a read, a checksum,
+decompression, two allocations and an eviction, about 35 µs on this machine. That is 18 µs a save. Decoding the feed (7),
+the apply function (7), encoding and hashing (5) and compaction (12) bring the floor of this design to about 50.
+
+What each change gained is its share of the profiles, at 138 µs a save before and 102 after:
+
+| Change | µs per save, before | After |
+|---|---|---|
+| Open intents in memory, so one search fewer in each level; names sorted 4,096 at a time instead of 256 | 9.4 in the write buffers, 8.1 opening tables | 3.5, 4.2 |
+| Parents read with one sorted iterator | 22 | 18 |
+| The IDs of live directories in memory during a long catch-up (36 MB, from a scan of 2 to 3 s) | 18 | 0, after the scan |
+| Descriptor IDs found with the rows, in parallel | 5.1, most of it sequential | 1.8, and 2.1 in parallel |
+| Writes sorted before the commit | 3.7 | 1.1 |
+| Versions located during the commit, instead of under the replica's lock | 3.2 sequential | under 1; no CPU saved |
+
+The intents and the directory cache also serve small updates, as at 1,000 saves/s. That gain was not measured.
+
+What failed:
+
+- Updates of 16 MiB, with a compaction threshold of four level-0 tables instead of two: 31,344 against 31,338 saves/s, and
+  compaction kept its 12% of the profile.
+- Transparent huge pages for the heap, on the guess that address translation made everything slow: 36,800 against 35,900
+  saves/s, and 70 MiB more.
+
+Not built:
+
+- **Loading the snapshot when that is cheaper.** It takes 150 s on 500 Mbit/s, so it wins beyond about 5 million saves. But
+  the index is then 20 GB until the switch, against a limit of 12.
+- **Applying only the incremental layers, in place.** That needs no reads. But a full rewrite comes after 32 layers, about one
+  working week at peak, so the layers that a site needs after a week are usually gone. The manifest also has no digest per layer.
+- **Reading the next update's rows during the commit.** The 4 cores are 82 to 90% busy, so it could gain a fifth at most. It is the next thing to try.
+
+What remains is flat: no other item exceeds 5% of the profile.

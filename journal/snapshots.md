@@ -35,7 +35,7 @@ reading the result back: summing it while decoding would be free for the first l
 lookup per row of the others, and would not check the ingestion.
 
 A package-level Zstandard encoder failed: it holds channels, which cannot cross `synctest` bubbles. Each
-shard now has its own, and shards under 16 KiB are not compressed, so the simulation allocates none.
+writer has its own, and shards under 16 KiB are not compressed, so the simulation allocates none.
 
 ## Who writes
 
@@ -45,3 +45,29 @@ is judged by whether its ETag changed during a round, because clocks may be a da
 A diverged gateway could spread its state, so it writes only if it is not outvoted by the other sites'
 digests. The first version also refused whenever the latest snapshot differed, so one wrong snapshot
 would have stopped all later ones. A majority now replaces it.
+
+## Lookups while a snapshot is written
+
+On separate machines, lookup p99 was 2.4 times that of a small namespace while the gateway wrote a full
+snapshot. The writer read 10 GB through the block cache, compressed on four tasks with a new encoder for
+each shard, and left about 16 KB of garbage for every block, since Pebble without cgo allocates each on the Go heap.
+
+It now reads a Pebble checkpoint, which is a directory of hard links opened as a second database with 32 MiB of
+cache. Pebble has no option to keep one iterator out of the cache. It also compresses on the task that reads, with
+one encoder, and pauses after each shard for twice as long as it has worked.
+
+A gateway with 55 million files on 4 cores, and one with 55,000 on four others, answered alternate lookups over SMB for 16 to 20 s.
+There was no other client load, and the machine was shared (load average 45 to 120). A temporary patch started a full
+snapshot at once, with uploads limited to 500 Mbit/s. The three changes were measured only together.
+
+| Lookup p99 relative to the small namespace, each run | 4 cores | 2 cores |
+|---|---|---|
+| No snapshot | 1.98 | 2.08 |
+| During a snapshot, before | 4.72, 4.68 | 20.7 |
+| During a snapshot, after | 1.88, 2.18, 2.42 | 2.63, 3.27 |
+
+The small namespace's own p99 was 2.1 to 4.4 ms, about four times its p50, so these tails are partly the machine's. Most of the
+writer's effect is gone, but the target of 2 is not shown to be met. Without a snapshot, a cold lookup spends 58% of its CPU time
+reading rows, two or three for each component of its path.
+
+The price is time: a full snapshot takes about 2.4 times as long. Nothing waits for one.
