@@ -82,3 +82,10 @@ So the protection stays with `x.dwg`:
 - A read on a full disk could not journal its base, and the client's later save replaced a newer version. The read must still succeed, so the record now stays in memory until there is space.
 - Of ten rules and syncs removed one at a time, six went unnoticed at first. Syncs took no simulated time, so the background sync always beat the power cut, and several scripts
   kept both versions only because the remote one was less than 30 seconds old.
+
+## Flushed data that is discarded
+
+Seed 52760 lost a version. A full disk kept a flushed file from becoming a version for a minute, and meanwhile it hid another site's save. Its writer
+had no base, since reading back one's own flush sets none, and then saved by renaming a new file onto it. That discarded the flushed data together with
+the conflict check that was due for it. A rename now takes that check over, and a delete leaves the flush's lineage as the writer's base.
+Setting a base at every flush was rejected: it costs a record per flush, and would have hidden the rule for content that arrived in the last 30 s.

@@ -79,7 +79,7 @@ func (t *transaction) keepIfStale(save overwrite, replaced *snapshot) error {
 	if isVacated || namespace.HaveSameContent(replaced.version, save.incoming) {
 		return nil
 	}
-	hasDiverged := t.volume.hasDiverged(save, replaced)
+	hasDiverged := t.volume.hasDiverged(save, replaced) || save.draft == nil && t.volume.findDivergedFlush(save.key, save.shown, replaced) != nil
 	isStale := hasDiverged
 	request := comparisonRequest{incoming: save.incoming, replaced: replaced.version}
 	if !hasDiverged && save.changesData() {
@@ -153,6 +153,36 @@ func (v *Volume) hasDiverged(save overwrite, replaced *snapshot) bool {
 		return false
 	}
 	return namespace.IsLive(save.shown.Version) || draft.BaseEpoch != replaced.epoch
+}
+
+// findDivergedFlush returns flushed data at key that is not a version yet and has hidden shown from
+// clients, or nil. A rename or delete that discards it takes over its conflict check.
+func (v *Volume) findDivergedFlush(key namespace.Key, shown replica.Node, replaced *snapshot) *record.Draft {
+	file := v.findFile(key)
+	if file == nil {
+		return nil
+	}
+	for _, working := range file.listDirtyCopies() {
+		if v.hasDiverged(overwrite{shown: shown, draft: working.flushed}, replaced) {
+			return working.flushed
+		}
+	}
+	return nil
+}
+
+// keepFlushedBase runs before the file at key is deleted, which may be a step of a save.
+func (t *transaction) keepFlushedBase(key namespace.Key, shown replica.Node) error {
+	if !namespace.IsLive(shown.Version) || !t.volume.findFile(key).hasDirtyCopy() {
+		return nil
+	}
+	state, err := getNameState(t.View, key)
+	if err != nil {
+		return err
+	}
+	if draft := t.volume.findDivergedFlush(key, shown, t.volume.newSnapshot(state, shown)); draft != nil {
+		t.putBase(key, decodeClient(draft.Client), &snapshot{version: draft.Version, epoch: draft.BaseEpoch}, nil)
+	}
+	return nil
 }
 
 func (t *transaction) keepConflictCopy(key namespace.Key) error {

@@ -193,6 +193,9 @@ func (t *transaction) removeFile(h *fileHandle) (needsSync bool, err error) {
 	if file.isDetached || !hasVersion && dirty == nil {
 		return false, ErrNotFound
 	}
+	if err := t.keepFlushedBase(key, shown); err != nil {
+		return false, err
+	}
 	if hasVersion {
 		if err := t.deleteVersion(h.client, key, shown); err != nil {
 			return false, err
