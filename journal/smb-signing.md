@@ -16,10 +16,26 @@ and lets anyone on the path take over or relay a session.
 | AES-128-GCM encryption | 170 ns | 3,150 MB/s |
 | AES-128-CCM encryption | 1,500 ns | 930 MB/s |
 
-Go exports neither CMAC nor CCM. CMAC matters most: it is the only choice on SMB 3.0 and for Windows 10, and current Samba clients
-no longer offer GMAC. It is a serial chain of ten AES rounds per block, 40 cycles at 4 cycles of latency each, and the assembly
+Go exports neither CMAC nor CCM. CMAC is the only choice on SMB 3.0 and for Windows 10.
+ It is a serial chain of ten AES rounds per block, 40 cycles at 4 cycles of latency each, and the assembly
 loop has nothing else on that chain. Going faster needs several messages at once, so large requests are verified and signed on
 separate goroutines. Interleaving several messages on one core was not tried.
+
+## What to negotiate
+
+A signed transfer by smbclient is bound by the client's one thread. Current Samba clients no longer offer GMAC, and their CMAC took half of their
+time. They also offer HMAC-SHA256. 256 MiB on the shared machine, in MiB/s, by the negotiated request size:
+
+| Size | Put, CMAC | Put, HMAC | Get, CMAC | Get, HMAC |
+|---|---|---|---|---|
+| 8 MiB (before, with CMAC) | 181 | 174, 177 | 402 | 466, 514 |
+| 2 MiB | 196 | 182, 178 | 480 | 521, 508 |
+| 1 MiB (chosen, with HMAC) | 306 | 454, 456 | 363 | 514, 571 |
+| 256 KiB | 291 | 468, 426 | 328 | 498, 473 |
+
+From 2 MiB on, the client of a put was idle for half of the time. The likely cause is that such writes take huge pages for the page cache, which
+this virtual machine gets slowly from its host; that was not confirmed. Without SHA extensions HMAC would be slower than CMAC; no such processor was measured.
+Samba can be configured to negotiate the same, and the benchmark's `samba-tuned` is.
 
 ## GMAC and multichannel
 
