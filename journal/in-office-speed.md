@@ -73,7 +73,4 @@ save-to-open and the time for which a save exists on one disk.
 Even without uploads and syncs the gateway stayed below Samba, which runs a process per client. [Parallel saves](parallel-saves.md) continues from here,
 and replaces the volume's `CombiningLock` and `inspect`.
 
-Stat is near the kernel's floor for this client: 57% of a stat's CPU samples were in system calls and 16% in the scheduler, and the volume's share was 16% before the caches.
-
-After one copy of Go's `src` out of the share, on a shared machine, the gateway stayed above the benchmark's idle threshold of 3% of a core for two minutes.
-It had become idle after the copy in. The cause was not traced.
+Stat, reads, tree copies and the idle gateway are in [smb-request-execution.md](smb-request-execution.md).

@@ -104,6 +104,11 @@ A client's first read of a version journals its base and waits for a sync. In th
 costs about 1,040 µs and a repeated one 630, against Samba's 1,040. The difference is two key-value lookups under the replica's shared lock,
 the spinning of readers behind a commit that waits for those lookups, and the sync.
 
+## Trees
+
+smbclient copies and deletes one file at a time, so each CLOSE waits for a sync of its own, which Samba does not make. In a request trace of 1,168 files on the shared
+machine, CLOSE was 77% of the time in handlers when copying in and 90% when deleting. Acknowledging before the sync would break the promise of durability, so the gap stays.
+
 ## The idle gateway
 
 After one tree copy the benchmark saw the gateway above 3% of a core for two minutes. The copy was not the cause: a new gateway used 4.0% on the same machine, and 4.2 to 4.4% after copying

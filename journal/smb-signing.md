@@ -35,7 +35,8 @@ time. They also offer HMAC-SHA256. 256 MiB on the shared machine, in MiB/s, by t
 
 From 2 MiB on, the client of a put was idle for half of the time. The likely cause is that such writes take huge pages for the page cache, which
 this virtual machine gets slowly from its host; that was not confirmed. Without SHA extensions HMAC would be slower than CMAC; no such processor was measured.
-Samba can be configured to negotiate the same, and the benchmark's `samba-tuned` is.
+Samba can be configured to negotiate the same, and the benchmark's `samba-tuned` is. It is then level: in three alternating runs on the shared machine it put 508 MiB/s
+(504-640) and got 511 (483-617), against the gateway's 521 (465-530) and 574 (566-615). So the gain over Samba is one of defaults.
 
 ## GMAC and multichannel
 
