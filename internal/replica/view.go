@@ -97,8 +97,9 @@ func (v *View) combine(key namespace.Key, entry *record.Entry, directory *record
 	if queue := r.pending.queues.get(key); len(queue) > 0 {
 		// A remote save survives a pending delete, so it is shown without waiting for the uploader.
 		last := queue[len(queue)-1].GetFile().Version
-		deletesHead := queue[len(queue)-1].GetFile().BaseSaveId == entry.GetVersion().GetSaveId()
-		if !last.IsTombstone || deletesHead || !IsConflictingHead(entry.GetVersion(), queue) {
+		// Once a change has been made to it, a later delete removes it too.
+		isBasedOnHead := func(change *record.Change) bool { return change.GetFile().BaseSaveId == entry.GetVersion().GetSaveId() }
+		if !last.IsTombstone || slices.ContainsFunc(queue, isBasedOnHead) || !IsConflictingHead(entry.GetVersion(), queue) {
 			node = Node{Version: last, IsPending: true, ArrivedRecently: r.isRecentConflictCopy(queue[0], last)}
 		}
 	}

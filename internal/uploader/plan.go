@@ -105,13 +105,14 @@ func listUndecided(queue []*record.Change, entry *record.Entry) []*record.Change
 	return queue[:index+1]
 }
 
-// getFirstLineage returns queue up to the first metadata change or final delete that follows a
-// tombstone. That one belongs to a remote save that showed through the pending delete, so it is
-// neither content to put nor void like that delete.
+// getFirstLineage returns queue up to the first change to a remote save that showed through a pending
+// delete, if it is a metadata change or the queue ends with a delete. Such changes are neither content
+// to put nor void like the first delete.
 func getFirstLineage(queue []*record.Change) []*record.Change {
 	for index := 1; index < len(queue); index++ {
-		isFinalDelete := getVersion(queue[index]).IsTombstone && getLastVersion(queue).IsTombstone
-		if getVersion(queue[index-1]).IsTombstone && (queue[index].GetFile().IsMetadataOnly || isFinalDelete) {
+		previous, file := getVersion(queue[index-1]), queue[index].GetFile()
+		isDeleted := getLastVersion(queue).IsTombstone && (file.Version.IsTombstone || file.BaseWasLive)
+		if previous.IsTombstone && (file.IsMetadataOnly || isDeleted) {
 			return queue[:index]
 		}
 	}
