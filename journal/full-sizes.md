@@ -53,7 +53,25 @@ against 52, 33, 50 and 222, 147, 123. On 8-core machines the same figure was 51 
 
 **A slower fail-over.** A saturated machine makes gateways switch sequencers and repeat their commits: 470 switches and 4.2 entry puts per save in the reproduction.
 Staying for 2 s when all sequencers fall silent together changed nothing: 47, 116, 116 switches against 50, 117, 146. The likely reason is that a slow store makes the active
-sequencer report itself blocked, while the idle one looks healthy. That remains.
+sequencer report itself blocked, while the idle one looks healthy.
+
+## Damping the fail-over
+
+An audit with 1-core sequencers then showed the switching to sustain itself: two switches a second at each site, 50 s after the last sequencer or store fault, and saves that took 5 to 20 s to be stored.
+To reproduce it, both sequencers of a `firm` cluster shared one core with busy loops, and the store was paused for 2.5 s. Two or three clusters ran at once and overloaded the machine too, so only rows within a group compare.
+
+| Busy loops | Build | Switches | Warm p50, p99, ms |
+|---|---|---|---|
+| 4 | unchanged | 1,035 | 3,562, 8,132 |
+| 4 | stay longer after each fail-over, up to 8 s | 126 | 9,385, 22,533; two changes took over 30 s |
+| 2 | unchanged | 850 | 4,797, 9,712 |
+| 2 | stay longer | 186 | 10,381, 21,082 |
+| 2 | avoid a sequencer that is abandoned repeatedly | 166 | 1,490, 12,361 |
+| 1 | unchanged; avoid | 317; 137 | 382, 6,584; 373, 6,589 |
+| 3 | unchanged; avoid | 682; 238 | 3,747, 9,109; 2,950, 6,708 |
+
+Staying was the first guess, and is harmful: the switching at least shed some load to the bucket. Avoiding does that on purpose, and was kept. It cuts the switches and the median,
+but shows no consistent gain at p99.
 
 ## Result
 

@@ -75,6 +75,7 @@ type Client struct {
 	mu        sync.Mutex
 	sessions  []*session // By index of config.Sequencers; nil while disconnected.
 	active    *session   // The sequencer in use; nil in bucket-only mode.
+	penalties []penalty  // By sequencer index.
 	interests interestSet
 	// outcomeTimes holds when each unsequenced outcome of a direct put was published, oldest first.
 	outcomeTimes []time.Time
@@ -92,7 +93,7 @@ func NewClient(config ClientConfig) *Client {
 	c := &Client{
 		bucket: b, config: config, log: newLog(b), processID: platform.NewID(runtime), startTime: runtime.Now(),
 		progress: platform.NewSignal(runtime), outgoing: platform.NewSignal(runtime),
-		sessions: make([]*session, len(config.Sequencers)), interests: interestSet{capacity: interestCapacity},
+		sessions: make([]*session, len(config.Sequencers)), penalties: make([]penalty, len(config.Sequencers)), interests: interestSet{capacity: interestCapacity},
 	}
 	c.commitWaiters = platform.NewPoller(c.progress)
 	c.publisher = newPublisher(c)

@@ -13,7 +13,32 @@ const (
 	// unhealthyTimeouts is how many fail-over timeouts a gateway stays with a blocked sequencer if
 	// there is no other. The usual cause is the store itself, which going direct would not avoid.
 	unhealthyTimeouts = 4
+	// A fail-over sends every commit in flight again, which can overload the next sequencer, while the
+	// abandoned one falls idle and looks healthy. So a sequencer that is abandoned repeatedly is avoided for
+	// a time that doubles up to maxPenaltyDoublings times, even if that leaves only the bucket.
+	maxPenaltyDoublings = 6
+	// penaltyResetTimeouts is how many fail-over timeouts an abandonment is remembered for.
+	penaltyResetTimeouts = 120
 )
+
+// penalty counts the recent times that a gateway has abandoned one sequencer.
+type penalty struct {
+	count    int
+	lastTime time.Time
+}
+
+func (c *Client) addPenalty(s *session) {
+	p := &c.penalties[s.index]
+	if !isWithin(c.runtime, p.lastTime, penaltyResetTimeouts*c.tuning.getFailoverTimeout()) {
+		p.count = 0
+	}
+	p.count, p.lastTime = min(p.count+1, maxPenaltyDoublings), c.runtime.Now()
+}
+
+func (c *Client) isPenalized(s *session) bool {
+	p := c.penalties[s.index]
+	return p.count > 1 && isWithin(c.runtime, p.lastTime, c.tuning.getFailoverTimeout()<<p.count)
+}
 
 func (c *Client) getActiveSession() *session {
 	c.mu.Lock()
@@ -65,7 +90,7 @@ func (c *Client) selectSequencer() {
 		} else if s == c.active && isWithin(c.runtime, s.healthyTime, unhealthyTimeouts*timeout) {
 			fallback = s
 		}
-		if appendCount := c.follower.countRecentAppends(s.sequencerID); s.isHealthy && appendCount > bestAppendCount {
+		if appendCount := c.follower.countRecentAppends(s.sequencerID); s.isHealthy && !c.isPenalized(s) && appendCount > bestAppendCount {
 			best, bestAppendCount = s, appendCount
 		}
 	}
@@ -90,6 +115,9 @@ func (c *Client) selectSequencer() {
 func (c *Client) activate(s *session) {
 	if c.active != nil {
 		c.counters.failovers.Add(1)
+		if !c.active.isHealthy {
+			c.addPenalty(c.active)
+		}
 	}
 	if c.active = s; s == nil {
 		c.logger.Warn("no sequencer is available; using the bucket only")

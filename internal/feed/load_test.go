@@ -116,6 +116,26 @@ func TestFailover(t *testing.T) {
 	}
 }
 
+func TestSequencersThatKeepBlockingAreAvoided(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		c.addSequencers(2)
+		sites := c.addSites(10, 100)
+		for second := range 31 { // The one in use blocks, and the idle one recovers.
+			time.AfterFunc(time.Duration(second)*time.Second, func() {
+				for index, s := range c.sequencers {
+					s.isCutFromPeers.Store(second < 30 && index == sites[0].Statistics().ActiveSequencer)
+				}
+			})
+		}
+		_, latencies := c.runLoad(sites, 20, 30*time.Second)
+		c.checkMaximum(latencies, 10*time.Second)
+		if count := sites[0].counters.failovers.Load(); count > 15 {
+			c.Errorf("%d fail-overs in 30 s, expected at most 15", count)
+		}
+		c.waitUntil(40*time.Second, "a sequencer is used again", func() bool { return sites[0].Statistics().ActiveSequencer >= 0 })
+	})
+}
+
 func TestSitesWithOppositePreferencesConvergeOnOneSequencer(t *testing.T) {
 	runCluster(t, func(c *cluster) {
 		c.addSequencers(2)
