@@ -145,3 +145,21 @@ Neither loses anything, and the checker now counts them separately, for such a s
 |---|---|---|
 | Of a save made 0.3 s before the disk was copied | It was pending on the restored disk, and the 5 s retention had collected its stored version | Nothing then shows that it was stored, and in doubt both are kept. It needs a disk older than the retention period |
 | Of deleted content, by a create of that name | The creating client had no base, which after a lost disk means an unknown older one | It cannot be told from an editor that saves what it loaded before the loss |
+
+A second reader accepted both: each permits only an extra copy at a site that lost its disk, and excuses no loss.
+
+## Runs 4 and 5
+
+Both had the schedule of run 3 plus four partitions of store nodes and sequencers, the stricter checker, and store nodes of 3 cores.
+
+**Run 4** (`591005d`) also had sequencers of 1 core, to save cost. It failed.
+
+| Finding | Cause | State |
+|---|---|---|
+| A deleted version was read again, in 2 files | Another site's save showed through a pending delete. A client saved over it and deleted that. Only a delete directly on top counted as based on it, in the view and in the uploader | Fixed, with a scenario in `races.txt` that failed before |
+| 7 saves were lost with a disk that was replaced 11 to 20 s after them; 64 more were within the checker's 10 s | Probably unstored. After the store's outage, gateways abandoned the sequencers up to 8 times in 10 s. The median time until another site read a save was 4 to 10 s for most of the remaining run, also after the last sequencer fault | Not profiled. Run 5 suggests that the sequencer's one core was saturated, and that falling back does not relieve it |
+| A site showed its own save, returned with an empty disk, showed an older version for at least 2 s, and then the save again | Probably a put without an outcome: start-up follows the feed but does not resolve the site's open intents | Not confirmed and not fixed. The manual states it as a limit |
+
+**Run 5** (`c22da8b`, with the fix) had sequencers of 2 cores, as runs 1 to 3 had, and no violation. The three gateways whose logs were compared fell back to the
+bucket 4 to 6 times in all, and one save was lost with a disk. No limit of the checker changed between the two runs, but the hardware did, so run 5 does not show that
+the last two findings are gone. [The testing page](../docs/testing.md#independent-audit) has its figures.
