@@ -158,7 +158,7 @@ Both had the schedule of run 3 plus four partitions of store nodes and sequencer
 |---|---|---|
 | A deleted version was read again, in 2 files | Another site's save showed through a pending delete. A client saved over it and deleted that. Only a delete directly on top counted as based on it, in the view and in the uploader | Fixed, with a scenario in `races.txt` that failed before |
 | 7 saves were lost with a disk that was replaced 11 to 20 s after them; 64 more were within the checker's 10 s | Probably unstored. After the store's outage, gateways abandoned the sequencers up to 8 times in 10 s. The median time until another site read a save was 4 to 10 s for most of the remaining run, also after the last sequencer fault | Not profiled. Run 5 suggests that the sequencer's one core was saturated, and that falling back does not relieve it |
-| A site showed its own save, returned with an empty disk, showed an older version for at least 2 s, and then the save again | Probably a put without an outcome: start-up follows the feed but does not resolve the site's open intents | Not confirmed and not fixed. The manual states it as a limit |
+| A site showed its own save, returned with an empty disk, showed an older version for at least 2 s, and then the save again | A put without an outcome fits the history: start-up followed the feed but read no open intent. A scenario in `disk_loss.txt` reproduced the symptom | Fixed after run 5: a replaced disk reveals stored puts before it answers. A put still in flight then is a stated limit |
 
 **Run 5** (`c22da8b`, with the fix) had sequencers of 2 cores, as runs 1 to 3 had, and no violation. The three gateways whose logs were compared fell back to the
 bucket 4 to 6 times in all, and one save was lost with a disk. No limit of the checker changed between the two runs, but the hardware did, so run 5 does not show that

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"sitefs/internal/namespace"
@@ -62,6 +63,24 @@ func (c *Client) resolveIntents(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// RevealStoredPuts publishes the outcomes of the open intents whose puts have committed, and fences none.
+func (c *Client) RevealStoredPuts(ctx context.Context) error {
+	intents, err := c.config.Index.ListOpenIntents()
+	if err != nil {
+		return fmt.Errorf("list open intents: %w", err)
+	}
+	for page := range slices.Chunk(intents, maxResolvedPerPass) {
+		var due []*watchedIntent
+		for _, intent := range page {
+			due = append(due, &watchedIntent{Intent: intent, fenceTime: c.runtime.Now().Add(c.tuning.FenceDelay)})
+		}
+		if err := c.resolveDueIntents(ctx, due); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *Client) selectDueIntents(intents []*record.Intent, previous map[intentID]*watchedIntent) (map[intentID]*watchedIntent, []*watchedIntent) {

@@ -58,6 +58,9 @@ func (s *Site) checkDisk(ctx context.Context) error {
 		s.config.Logger.Warn("the state directory is new or an old copy: for 30 days, a save by a client that has not read the file since keeps a conflict copy")
 		err = s.Volume.RecordBaseLoss(ctx, last.GetTime())
 	}
+	if isReplaced && err == nil { // The other disk's clients have seen its saves, also those stored without an outcome.
+		err = s.Feed.RevealStoredPuts(ctx)
+	}
 	if err == nil {
 		err = s.recordStatusTime(last.GetTime())
 	}
