@@ -163,3 +163,19 @@ Both had the schedule of run 3 plus four partitions of store nodes and sequencer
 **Run 5** (`c22da8b`, with the fix) had sequencers of 2 cores, as runs 1 to 3 had, and no violation. The three gateways whose logs were compared fell back to the
 bucket 4 to 6 times in all, and one save was lost with a disk. No limit of the checker changed between the two runs, but the hardware did, so run 5 does not show that
 the last two findings are gone. [The testing page](../docs/testing.md#independent-audit) has its figures.
+
+## Run 6
+
+The fourth run's set-up, sequencers of one core included, was repeated at 6a38383, after the fail-over was damped. Switches fell from up to 20 in 10 s per site to at most 7,
+and the unstored saves that went with replaced disks from 71 to 2. Two rules still failed, once each. Neither is fixed.
+
+**Opposite orders.** During an outage of the store, site09 saved 38157 in the `.bak` style, and deleted it just after. Site05's 36451 showed through that delete, and site09 went on to
+delete that too and to edit a later version. Seventeen seconds after its delete, 38157 was the head at site05, which had seen 36451 long before. The likely cause is `selectPrefix`:
+a blocked queue stores a displaced version by itself, although `View.combine` has by then shown a remote save after it. A short scenario did not reproduce it.
+
+Not showing a remote save while the queue holds content would restore the order, but can hide that save for longer than 30 s behind a large rename. The better fix is to decide the first
+lineage once, when the remote save shows through, so that none of it can become the head. That is the fourth fault of this mechanism. The simulation checks only that no read returns
+an ancestor of an earlier one, so it cannot see this; it needs the audit's check of one global order.
+
+**An extra copy.** A client created a file 52 s after another site had deleted it, and the deleted content was kept as a conflict copy. That client may have held an older base
+for the name, which makes the create a stale save by the documented rule. The history does not say which session sent it, so that is unconfirmed, and the checker is unchanged.
