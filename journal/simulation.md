@@ -74,3 +74,12 @@ files in a lane of one over a slow link. The other cuts off the winner of a race
 loser resolves no intents. The second rule is therefore redundant under the default timing: it saves the 5 to 10 seconds
 of intent resolution, and the probe shows that it works alone. The mutants failed within about 120 seeds. Giving every seed a backlog
 was rejected for its cost: a probed seed takes 40% more steps on average.
+
+## A million seeds after the parallel saves
+
+Seed 52760 found a lost version (`base-versions.md`). At 6a38383, two of the million fail, and neither is fixed.
+
+- **803013.** A gateway crashed after storing `turn.bak` and before its outcome. The next site took its turn on `turn.dwg` without having seen that backup, and its own backup was
+  unstored when renamed, so the backup rule kept both. That follows the documented rule, so the oracle's idea of taking turns is probably too wide. It is unchanged until someone else reviews it.
+- **984281.** A gateway's requests timed out after it had stored a conflict copy, and another site applied that copy 38 s later. Intent resolution should have revealed it
+  within about 10 s. A feed request may take 30 s to time out, which alone uses up the limit; whether that was the cause here was not traced.
