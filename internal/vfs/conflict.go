@@ -170,7 +170,8 @@ func (v *Volume) findDivergedFlush(key namespace.Key, shown replica.Node, replac
 	return nil
 }
 
-// keepFlushedBase runs before the file at key is deleted, which may be a step of a save.
+// keepFlushedBase runs before the file at key is deleted, which may be a step of a save. Deleting a
+// new file leaves the version that it hid under the name, so the rest of that save must find it stale.
 func (t *transaction) keepFlushedBase(key namespace.Key, shown replica.Node) error {
 	if !namespace.IsLive(shown.Version) || !t.volume.findFile(key).hasDirtyCopy() {
 		return nil
@@ -246,8 +247,11 @@ func (t *transaction) keepIfStaleDelete(client Client, key namespace.Key, shown 
 func (t *transaction) isStaleDelete(client Client, key namespace.Key, shown replica.Node) (bool, error) {
 	state, err := getNameState(t.View, key)
 	deleted := t.volume.newSnapshot(state, shown)
-	if err != nil || !deleted.isRecent || namespace.IsEphemeral(key.Name) {
+	if err != nil || namespace.IsEphemeral(key.Name) {
 		return false, err
+	}
+	if hasDiverged := t.volume.findDivergedFlush(key, shown, deleted) != nil; hasDiverged || !deleted.isRecent {
+		return hasDiverged, nil
 	}
 	if base, _, err := t.volume.getBase(t.View, key, client, deleted); err != nil || base != nil && t.volume.isCurrentBase(base, deleted) {
 		return false, err
