@@ -42,9 +42,10 @@ func (s *Service) listChecks() []api.Check {
 		display.FormatCount(backlog.PendingCount, "change"), display.FormatBytes(backlog.PendingBytes))
 	add("store", s.site.Monitor.IsReachable(), "the store answers", "the store is unreachable, so uncached files cannot be read%s", formatCause(s.site.Monitor.LastError()))
 	add("feed", s.site.Feed.IsCurrent(), "other sites' changes are arriving", "the gateway is behind the feed, so files may be stale")
-	journalShare := max(float64(space.JournalBytes)/float64(space.MaxJournalBytes), float64(space.JournalRecords)/float64(space.MaxJournalRecords))
+	recordCount := s.site.Journal.GetLiveRecordCount()
+	journalShare := max(float64(space.JournalBytes)/float64(space.MaxJournalBytes), float64(recordCount)/float64(space.MaxJournalRecords))
 	add("journal", journalShare < maxJournalShare, "the journal has free space", "the journal is at %s and %d of %d records, and saves are refused when it is full",
-		display.FormatUsage(space.JournalBytes, space.MaxJournalBytes), space.JournalRecords, space.MaxJournalRecords)
+		display.FormatUsage(space.JournalBytes, space.MaxJournalBytes), recordCount, space.MaxJournalRecords)
 	add("disk", freeBytes >= minFreeDiskBytes, "the disk has free space", "state_directory has %s free%s", display.FormatBytes(freeBytes), formatCause(diskErr))
 	add("digest", !isDiverged && len(differingSites) == 0, "the state agrees with the other sites'",
 		"the state differs from that of %s; run `sitefs rebuild-index` where it differs from most", describeDifferences(differingSites, isDiverged))

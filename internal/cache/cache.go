@@ -40,6 +40,9 @@ var (
 	ErrDamaged = errors.New("local content is damaged")
 )
 
+// DefaultMaxJournalRecords is the default of Config.MaxJournalRecords.
+const DefaultMaxJournalRecords = 1_000_000
+
 // Config configures a Cache. Zero sizes and durations select the defaults.
 type Config struct {
 	Runtime platform.Runtime
@@ -58,7 +61,7 @@ type Config struct {
 
 	// MaxCacheBytes limits cached content and MaxJournalBytes local content. Default 64 GiB each.
 	MaxCacheBytes, MaxJournalBytes int64
-	// MaxJournalRecords bounds the memory of a backlog of small files. Default 1,000,000.
+	// MaxJournalRecords bounds the memory of a backlog of small files.
 	MaxJournalRecords int64
 	// MinFreeBytes of the disk are left to the index and the journal's records. Default 256 MiB.
 	MinFreeBytes int64
@@ -87,7 +90,7 @@ type Config struct {
 func (c *Config) applyDefaults() {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.MaxCacheBytes, c.MaxJournalBytes = cmp.Or(c.MaxCacheBytes, 64<<30), cmp.Or(c.MaxJournalBytes, 64<<30)
-	c.MaxJournalRecords = cmp.Or(c.MaxJournalRecords, 1_000_000)
+	c.MaxJournalRecords = cmp.Or(c.MaxJournalRecords, DefaultMaxJournalRecords)
 	c.MinFreeBytes, c.MaxBufferBytes = cmp.Or(c.MinFreeBytes, 256<<20), cmp.Or(c.MaxBufferBytes, 64<<20)
 	c.InlineBytes, c.ChunkBytes = cmp.Or(c.InlineBytes, 1<<20), cmp.Or(c.ChunkBytes, chunker.DefaultAverageBytes)
 	c.PackBytes, c.FetchBytes = cmp.Or(c.PackBytes, 4<<20), cmp.Or(c.FetchBytes, 1<<20)
@@ -104,8 +107,7 @@ func (c *Config) applyDefaults() {
 
 // Statistics is a snapshot of a Cache's counters.
 type Statistics struct {
-	JournalBytes, MaxJournalBytes                        int64
-	JournalRecords, MaxJournalRecords                    int64
+	JournalBytes, MaxJournalBytes, MaxJournalRecords     int64
 	CacheBytes, MaxCacheBytes, PinnedBytes, EvictedBytes int64
 	// HitBytes and MissBytes count reads of stored content.
 	HitBytes, MissBytes, FetchedBytes int64
@@ -268,8 +270,7 @@ func (c *Cache) syncState(ctx context.Context) error {
 func (c *Cache) Statistics() Statistics {
 	items := c.items.Statistics()
 	return Statistics{
-		JournalBytes: c.getJournalBytes(), MaxJournalBytes: c.config.MaxJournalBytes,
-		JournalRecords: c.config.Journal.GetLiveRecordCount(), MaxJournalRecords: c.config.MaxJournalRecords,
+		JournalBytes: c.getJournalBytes(), MaxJournalBytes: c.config.MaxJournalBytes, MaxJournalRecords: c.config.MaxJournalRecords,
 		CacheBytes: items.UsedBytes, MaxCacheBytes: c.config.MaxCacheBytes, PinnedBytes: items.PinnedBytes, EvictedBytes: items.EvictedBytes,
 		HitBytes: c.hitBytes.Load(), MissBytes: c.missBytes.Load(), FetchedBytes: c.fetchedBytes.Load(),
 		UploadedBytes: c.uploadedBytes.Load(), ReusedBytes: c.reusedBytes.Load(), DamagedCount: items.DamagedCount,

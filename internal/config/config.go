@@ -7,6 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"sitefs/internal/cache"
 	"sitefs/internal/feed"
 )
 
@@ -113,7 +114,7 @@ func newDefaultConfig() *Config {
 		Store:          Store{Prefix: ".sitefs/"},
 		Sequencer:      Sequencer{Listen: ":7445"},
 		SMB:            SMB{Listen: ":445"},
-		Journal:        Journal{MaxSize: 100 * humanize.GiByte, MaxRecords: 1_000_000},
+		Journal:        Journal{MaxSize: 100 * humanize.GiByte, MaxRecords: cache.DefaultMaxJournalRecords},
 		Cache:          Cache{MaxSize: 500 * humanize.GiByte},
 		Index:          Index{Memory: 256 * humanize.MiByte},
 		Admin:          Admin{Listen: "127.0.0.1:7480", MaxBacklogAge: Duration(5 * time.Minute)},

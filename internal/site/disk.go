@@ -55,11 +55,7 @@ func (s *Site) checkDisk(ctx context.Context) error {
 	}
 	isReplaced, err := s.isDiskReplaced(ctx, last)
 	if isReplaced && err == nil {
-		s.config.Logger.Warn("the state directory is new or an old copy: for 30 days, a save by a client that has not read the file since keeps a conflict copy")
-		err = s.Volume.RecordBaseLoss(ctx, last.GetTime())
-	}
-	if isReplaced && err == nil { // The other disk's clients have seen its saves, also those stored without an outcome.
-		err = s.Feed.RevealStoredPuts(ctx)
+		err = s.recoverFromDiskLoss(ctx, last.GetTime())
 	}
 	if err == nil {
 		err = s.recordStatusTime(last.GetTime())
@@ -70,6 +66,15 @@ func (s *Site) checkDisk(ctx context.Context) error {
 	s.disk.hasCheckEnded.Store(true)
 	s.disk.isChecked.Set()
 	return nil
+}
+
+func (s *Site) recoverFromDiskLoss(ctx context.Context, lastUseTime int64) error {
+	s.config.Logger.Warn("the state directory is new or an old copy: for 30 days, a save by a client that has not read the file since keeps a conflict copy")
+	if err := s.Volume.RecordBaseLoss(ctx, lastUseTime); err != nil {
+		return err
+	}
+	// The other disk's clients have seen its saves, also those stored without an outcome.
+	return s.Feed.RevealStoredPuts(ctx)
 }
 
 func (s *Site) isDiskReplaced(ctx context.Context, last *record.SiteStatus) (isReplaced bool, err error) {

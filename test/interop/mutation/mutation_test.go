@@ -43,7 +43,7 @@ var mutations = map[string][]edit{
 		{"uploader/scheduler.go", "s.schedule(job{target: target{key: key}}, true)", "s.schedule(job{target: target{key: key}}, false)"},
 	},
 	"a lost disk is noticed": {
-		{"site/disk.go", "err = s.Volume.RecordBaseLoss(ctx, last.GetTime())", ""},
+		{"site/disk.go", "s.Volume.RecordBaseLoss(ctx, lastUseTime)", "error(nil)"},
 	},
 	"an attempt is journaled": {
 		{"uploader/put.go", "r.Modify(change).GetFile().Attempt = intent", "_ = change"},
