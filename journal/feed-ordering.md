@@ -54,8 +54,29 @@ A batch at peak holds about three saves. 50,000 changes/s at a 280 ms round trip
 is a storm. So the writer of every 512th batch also stores the last 512 as one segment. A reader tries segments after 16 hits, with a window that
 grows to 48 objects of at most 2 MiB. *Model*: 20,000 batches in 5.6 s at 250 ms with 810 GETs, 512 of them because one segment was damaged on purpose.
 
+## Requests that hang
+
+Simulation seed 984281 reported a stored conflict copy that was applied after 38 s. A log of every request showed that none of that site's had failed:
+`probeLostPut` had disabled its intent resolution, and the probed save was a chain of two puts, of which a refused put reveals only one. With
+resolution enabled the copy took 9.8 s. The audit that followed found four real faults, none of which the simulation can produce, because its requests
+fail independently of their keys and end within 3 s. *Model*, time until a stored change is applied, range of 10 runs (`isolation_test.go`):
+
+| Fault | Cause | Change | Before | After |
+|---|---|---|---|---|
+| Reads of another intent's entry hang | Each pass waited 10 s for its slowest read, and an intent needed parts of three passes | One task per intent | 30.1 to 32.4 s | 7.2 to 9.5 s |
+| Reads of another site's inbox object hang | A sweep read everything before it appended anything | A request may outlast its sweep | over 10 minutes | 7.2 to 9.2 s |
+| One inbox listing is lost, with hedging disabled | The same, and a listing has 30 s to respond | The same | 30.2 to 30.7 s | 7.2 to 9.2 s |
+| A batch takes 31 s to download | The timeout of a GET ignored its unknown size | The timeout doubles when it expires | over 10 minutes | 61 s |
+
+A shorter attempt timeout was not built: the S3 client already fails a stalled GET after 3 s, and slow transfers would never end. Canceling a sweep's
+slow requests has the same fault. Without faults, 2,024 bucket-only saves took 11,254 to 11,320 requests before and 11,265 to 11,311 after (three runs each).
+
+These cases remain, by calculation. Every 64 intents whose reads hang delay the others by 10 s. A lost PUT is duplicated after 1 s plus 1 s per 64 KiB, which
+is 9 s for a full batch but over 30 s for a single record above 1.8 MiB. A fence has 10 s to read and store its entry, so a site on a slow link leaves large ones to others.
+
 ## Wrong guesses
 
+- Seed 984281 was blamed on the 30 s attempt timeout, because its log showed timeouts. They were those of the sites that the probe had partitioned.
 - The sweeping gateway was to run an embedded sequencer. It needs only the inbox reader and one append, since it already follows the feed.
 - A sequencer seemed to need to remove repeated submissions. The apply function does; a stateless sequencer that guessed wrongly would block a writer for ever.
 - The state forgets old writers of a site name, so two gateways with one name could make a live writer's numbers stop applying. A forgotten writer now takes a new ID.

@@ -15,6 +15,8 @@ import (
 const (
 	maxConcurrentAttempts = 3
 	attemptTimeout        = 30 * time.Second
+	// maxAttemptTimeout limits the doubling of attemptTimeout for a response of unknown size on a slow link.
+	maxAttemptTimeout = 16 * attemptTimeout
 	// minBytesPerSecond extends attemptTimeout for large bodies.
 	minBytesPerSecond = 16 << 10
 	// warnAfterFailures is the number of consecutive failed attempts between two warnings.
@@ -131,10 +133,13 @@ func request[T any](ctx context.Context, b *bucket, key string, sizeBytes int, a
 
 func retryRequest[T any](ctx context.Context, b *bucket, key string, sizeBytes int, attempt func(context.Context) (T, error)) (T, error) {
 	backoff := platform.Backoff{Minimum: 10 * time.Millisecond, Maximum: b.policy.maxBackoff}
-	for {
+	for timeout := attemptTimeout; ; {
 		start := b.runtime.Now()
-		attemptCtx, cancel := b.runtime.WithTimeout(ctx, attemptTimeout+getTransferTime(sizeBytes, minBytesPerSecond))
+		attemptCtx, cancel := b.runtime.WithTimeout(ctx, timeout+getTransferTime(sizeBytes, minBytesPerSecond))
 		value, err := attempt(attemptCtx)
+		if attemptCtx.Err() != nil {
+			timeout = min(2*timeout, maxAttemptTimeout)
+		}
 		cancel()
 		if err == nil || objectstore.IsClassified(err) && !errors.Is(err, objectstore.ErrAccessDenied) {
 			b.failureCount.Store(0)

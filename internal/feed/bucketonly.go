@@ -95,7 +95,7 @@ func (c *Client) shouldTakeOver() (shouldAppend, isPreemptive bool) {
 
 // sweepInbox makes this gateway the sequencer of the inbox when nothing else is.
 func (c *Client) sweepInbox(ctx context.Context) error {
-	reader := &inboxReader{bucket: c.bucket}
+	reader := newInboxReader(c.bucket)
 	for {
 		start, pause := c.runtime.Now(), inboxCheckInterval
 		shouldAppend, isPreemptive := c.shouldTakeOver()

@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"sitefs/internal/feed/feedpb"
 	"sitefs/internal/objectstore"
+	"sitefs/internal/platform"
 	"sitefs/internal/record"
 )
 
@@ -18,21 +21,46 @@ import (
 const (
 	inboxPrefix          = "inbox/"
 	inboxReadConcurrency = 32
-	// maxSweepBytes bounds the objects read by one sweep. The next sweep reads the others first.
+	// maxSweepBytes bounds the objects being read. The next sweep reads the others first.
 	maxSweepBytes = 16 << 20
 	// minSweepInterval is the minimum time between the sweeps of an inbox that is in use.
 	minSweepInterval = 200 * time.Millisecond
+	// sweepWaitTimeout, plus a multiple of the store latency, is how long a sweep waits for its requests.
+	sweepWaitTimeout = 2 * time.Second
 )
 
 func formatInboxKey(site string, writerID uint64) string {
 	return fmt.Sprintf("%s%s/%016x", inboxPrefix, url.PathEscape(site), writerID)
 }
 
-// inboxReader returns each submission in the inbox about once. It is used by one task.
+// inboxReader returns each submission in the inbox about once. It is used by one task. A request that
+// outlasts its sweep continues, and a later sweep returns its result, so it blocks no other submission.
 type inboxReader struct {
 	*bucket
-	seen    map[string]inboxState
-	lastKey string // The last key read by a sweep that reached maxSweepBytes.
+	readPermits *platform.Semaphore
+	finished    *platform.Signal // Broadcast when a request ends.
+	seen        map[string]inboxState
+	lastKey     string // The last key read by a sweep that reached maxSweepBytes.
+	// listing, which may be nil, and reads are the requests whose results have not been used.
+	listing *inboxListing
+	reads   []*inboxRead
+}
+
+type inboxListing struct {
+	isDone  atomic.Bool // Set after objects and err.
+	objects []objectstore.ObjectInfo
+	err     error
+}
+
+type inboxRead struct {
+	listed objectstore.ObjectInfo
+	isDone atomic.Bool // Set after object and err.
+	object objectstore.Object
+	err    error
+}
+
+func newInboxReader(b *bucket) *inboxReader {
+	return &inboxReader{bucket: b, readPermits: platform.NewSemaphore(b.runtime, inboxReadConcurrency), finished: platform.NewSignal(b.runtime)}
 }
 
 type inboxState struct {
@@ -47,29 +75,66 @@ type sweep struct {
 }
 
 // forget makes the next sweep return everything again, after a sweep's result was dropped.
-func (r *inboxReader) forget() { r.seen = nil }
+func (r *inboxReader) forget() { clear(r.seen) }
 
+// readSweep returns the objects read since the last sweep. Its requests run until ctx ends.
 func (r *inboxReader) readSweep(ctx context.Context) (sweep, error) {
-	keys, err := r.listChangedKeys(ctx)
-	if err != nil {
-		return sweep{}, err
+	waitCtx, cancel := r.runtime.WithTimeout(ctx, sweepWaitTimeout+4*r.getLatency())
+	defer cancel()
+	if r.listing == nil {
+		r.listing = r.startListing(ctx)
+		_ = r.finished.WaitUntil(waitCtx, r.listing.isDone.Load)
+	}
+	if listing := r.listing; listing.isDone.Load() {
+		r.listing = nil
+		if listing.err != nil {
+			return sweep{}, fmt.Errorf("list %s: %w", inboxPrefix, listing.err)
+		}
+		overdueCount := len(r.reads)
+		for _, listed := range r.selectChangedObjects(listing.objects) {
+			r.reads = append(r.reads, r.startRead(ctx, listed))
+		}
+		for _, read := range r.reads[overdueCount:] {
+			_ = r.finished.WaitUntil(waitCtx, read.isDone.Load)
+		}
 	}
 	var result sweep
-	fetch := func(ctx context.Context, index uint64) (objectstore.Object, error) {
-		object, err := r.get(ctx, keys[index], objectstore.GetOptions{})
-		if err != nil {
-			return objectstore.Object{}, ctx.Err() // Another sweeper has deleted it.
+	var unfinished []*inboxRead
+	for _, read := range r.reads {
+		if !read.isDone.Load() {
+			unfinished = append(unfinished, read)
+		} else if read.err == nil { // Otherwise another sweeper has deleted it.
+			r.addObject(&result, read.listed.Key, read.object)
 		}
-		return object, nil
 	}
-	index := -1
-	err = prefetch(ctx, r.runtime, uint64(len(keys)), inboxReadConcurrency, inboxReadConcurrency, fetch, func(object objectstore.Object) (bool, error) {
-		if index++; object.ETag != "" {
-			r.addObject(&result, keys[index], object)
-		}
-		return true, nil
+	r.reads = unfinished
+	return result, ctx.Err()
+}
+
+func (r *inboxReader) startListing(ctx context.Context) *inboxListing {
+	listing := &inboxListing{}
+	r.runtime.Go(func() {
+		listing.err = r.listPages(ctx, r.store.List, inboxPrefix, func(objects []objectstore.ObjectInfo) (bool, error) {
+			listing.objects = append(listing.objects, objects...)
+			return true, nil
+		})
+		listing.isDone.Store(true)
+		r.finished.Broadcast()
 	})
-	return result, err
+	return listing
+}
+
+func (r *inboxReader) startRead(ctx context.Context, listed objectstore.ObjectInfo) *inboxRead {
+	read := &inboxRead{listed: listed}
+	r.runtime.Go(func() {
+		if read.err = r.readPermits.Acquire(ctx); read.err == nil {
+			read.object, read.err = r.get(ctx, listed.Key, objectstore.GetOptions{})
+			r.readPermits.Release()
+		}
+		read.isDone.Store(true)
+		r.finished.Broadcast()
+	})
+	return read
 }
 
 func (r *inboxReader) addObject(result *sweep, key string, object objectstore.Object) {
@@ -90,38 +155,39 @@ func (r *inboxReader) addObject(result *sweep, key string, object objectstore.Ob
 	result.consumed = append(result.consumed, objectstore.ObjectInfo{Key: key, Version: object.Version})
 }
 
-// listChangedKeys returns the keys to read, and drops the state of keys that no longer exist.
-func (r *inboxReader) listChangedKeys(ctx context.Context) ([]string, error) {
+// selectChangedObjects returns the listed objects to read, and drops the state of keys that no longer exist.
+func (r *inboxReader) selectChangedObjects(listed []objectstore.ObjectInfo) (selected []objectstore.ObjectInfo) {
+	isReading := map[string]bool{}
+	var sizeBytes int64
+	for _, read := range r.reads {
+		isReading[read.listed.Key] = true
+		sizeBytes += read.listed.Size
+	}
 	seen := make(map[string]inboxState, len(r.seen))
 	var later, earlier []objectstore.ObjectInfo
-	err := r.listPages(ctx, r.store.List, inboxPrefix, func(objects []objectstore.ObjectInfo) (bool, error) {
-		for _, object := range objects {
-			state := r.seen[object.Key]
-			seen[object.Key] = state
-			switch {
-			case state.etag == object.ETag || object.Size > MaxMessageBytes:
-			case object.Key > r.lastKey:
-				later = append(later, object)
-			default:
-				earlier = append(earlier, object)
-			}
+	for _, object := range listed {
+		state := r.seen[object.Key]
+		seen[object.Key] = state
+		switch {
+		case state.etag == object.ETag || object.Size > MaxMessageBytes || isReading[object.Key]:
+		case object.Key > r.lastKey:
+			later = append(later, object)
+		default:
+			earlier = append(earlier, object)
 		}
-		return true, nil
-	})
-	if err != nil {
-		return nil, fmt.Errorf("list %s: %w", inboxPrefix, err)
 	}
 	r.seen = seen
-	var keys []string
-	var sizeBytes int64
-	for _, object := range append(later, earlier...) {
-		keys = append(keys, object.Key)
+	if sizeBytes >= maxSweepBytes {
+		return nil
+	}
+	for _, object := range slices.Concat(later, earlier) {
+		selected = append(selected, object)
 		if sizeBytes += object.Size; sizeBytes >= maxSweepBytes {
 			r.lastKey = object.Key
 			break
 		}
 	}
-	return keys, nil
+	return selected
 }
 
 // startDeletion deletes inbox versions in the background. One that stays behind is harmless.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"sitefs/internal/namespace"
@@ -15,8 +16,8 @@ import (
 
 const (
 	resolveConcurrency = 64
-	// maxResolvedPerPass bounds the outcomes that one pass holds, and lets it see others' results.
-	maxResolvedPerPass = 512
+	// maxActiveResolutions bounds the intents that are being read, fenced or published.
+	maxActiveResolutions = 512
 )
 
 // intentID is a comparable form of an intent.
@@ -33,14 +34,34 @@ func getIntentID(intent *record.Intent) intentID {
 type watchedIntent struct {
 	*record.Intent
 	readTime, fenceTime time.Time
+	isResolving         atomic.Bool
+}
+
+// resolutionTasks is the shared state of the tasks that each resolve one intent.
+type resolutionTasks struct {
+	requestPermits *platform.Semaphore
+	activeCount    atomic.Int64
+	finished       *platform.Signal // Broadcast when activeCount decreases.
 }
 
 // resolveIntents reveals the puts of gateways that died before publishing their outcomes, and
 // fences the intents that no put follows. Random delays keep gateways from all doing it at once.
+// Each intent has its own task, so that a request that hangs delays no other intent.
 func (c *Client) resolveIntents(ctx context.Context) error {
 	if err := c.WaitCaughtUp(ctx); err != nil {
 		return err
 	}
+	tasks := &resolutionTasks{requestPermits: platform.NewSemaphore(c.runtime, resolveConcurrency), finished: platform.NewSignal(c.runtime)}
+	ctx, cancel := c.runtime.WithCancel(ctx)
+	err := c.watchIntents(ctx, tasks)
+	cancel()
+	// The tasks read the index, which may be closed once Run returns.
+	_ = tasks.finished.WaitUntil(context.Background(), func() bool { return tasks.activeCount.Load() == 0 })
+	return err
+}
+
+// watchIntents starts a task for each open intent that is due, until ctx ends.
+func (c *Client) watchIntents(ctx context.Context, tasks *resolutionTasks) error {
 	var watched map[intentID]*watchedIntent
 	for {
 		position := c.config.State.Position()
@@ -49,15 +70,27 @@ func (c *Client) resolveIntents(ctx context.Context) error {
 			return fmt.Errorf("list open intents: %w", err)
 		}
 		var due []*watchedIntent
-		watched, due = c.selectDueIntents(intents, watched)
-		if err := c.resolveDueIntents(ctx, due); err != nil {
-			return err
+		maxDueCount := maxActiveResolutions - int(tasks.activeCount.Load())
+		watched, due = c.selectDueIntents(intents, watched, maxDueCount)
+		for _, watch := range due {
+			tasks.activeCount.Add(1)
+			watch.isResolving.Store(true)
+			c.runtime.Go(func() {
+				c.resolveIntent(ctx, watch, tasks.requestPermits)
+				watch.isResolving.Store(false)
+				tasks.activeCount.Add(-1)
+				tasks.finished.Broadcast()
+			})
 		}
 		if len(intents) == 0 {
 			err = c.progress.WaitUntil(ctx, func() bool { return c.config.State.Position() != position })
 		}
-		if err == nil && len(due) < maxResolvedPerPass {
-			err = platform.Sleep(ctx, c.runtime, c.tuning.ResolveDelay/5)
+		if err == nil {
+			// A pass that reached maxDueCount may have left due intents, so it is repeated early.
+			waitUntil(ctx, c.runtime, tasks.finished, c.tuning.ResolveDelay/5, func() bool {
+				return len(due) == maxDueCount && tasks.activeCount.Load() <= resolveConcurrency
+			})
+			err = ctx.Err()
 		}
 		if err != nil {
 			return err
@@ -71,19 +104,21 @@ func (c *Client) RevealStoredPuts(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("list open intents: %w", err)
 	}
-	for page := range slices.Chunk(intents, maxResolvedPerPass) {
-		var due []*watchedIntent
-		for _, intent := range page {
-			due = append(due, &watchedIntent{Intent: intent, fenceTime: c.runtime.Now().Add(c.tuning.FenceDelay)})
-		}
-		if err := c.resolveDueIntents(ctx, due); err != nil {
+	for page := range slices.Chunk(intents, maxActiveResolutions) {
+		heads := make([]*record.Entry, len(page))
+		err := platform.ForEach(ctx, c.runtime, len(page), resolveConcurrency, func(ctx context.Context, index int) error {
+			heads[index] = c.findClosingHead(ctx, page[index], c.readSupersedingHead)
+			return ctx.Err()
+		})
+		if err != nil {
 			return err
 		}
+		c.publishHeads(ctx, heads...)
 	}
-	return nil
+	return ctx.Err()
 }
 
-func (c *Client) selectDueIntents(intents []*record.Intent, previous map[intentID]*watchedIntent) (map[intentID]*watchedIntent, []*watchedIntent) {
+func (c *Client) selectDueIntents(intents []*record.Intent, previous map[intentID]*watchedIntent, maxDueCount int) (map[intentID]*watchedIntent, []*watchedIntent) {
 	now, delay := c.runtime.Now(), c.tuning.ResolveDelay
 	watched := make(map[intentID]*watchedIntent, len(intents))
 	var due []*watchedIntent
@@ -94,7 +129,7 @@ func (c *Client) selectDueIntents(intents []*record.Intent, previous map[intentI
 			watch = &watchedIntent{Intent: intent, fenceTime: now.Add(c.tuning.FenceDelay)}
 		}
 		watched[getIntentID(intent)] = watch
-		if isDue := !isNew && !now.Before(watch.readTime) && len(due) < maxResolvedPerPass; isNew || isDue {
+		if isDue := !isNew && !now.Before(watch.readTime) && !watch.isResolving.Load() && len(due) < maxDueCount; isNew || isDue {
 			watch.readTime = now.Add(delay + drawDuration(c.runtime, delay*3/5))
 			if isDue {
 				due = append(due, watch)
@@ -104,40 +139,49 @@ func (c *Client) selectDueIntents(intents []*record.Intent, previous map[intentI
 	return watched, due
 }
 
-func (c *Client) resolveDueIntents(ctx context.Context, due []*watchedIntent) error {
-	var outcomes []*record.Record
-	fetch := func(ctx context.Context, index uint64) (*record.Entry, error) {
-		intentCtx, cancel := c.runtime.WithTimeout(ctx, 2*c.tuning.ResolveDelay)
-		defer cancel()
-		head, err := c.resolveIntent(intentCtx, due[index])
-		if err != nil && intentCtx.Err() == nil {
-			c.logger.Warn("cannot resolve an intent; retrying later", "name", due[index].Name, "error", err)
-		}
-		return head, ctx.Err()
+// resolveIntent publishes the head that closes the intent, unless its put may still come.
+func (c *Client) resolveIntent(ctx context.Context, watch *watchedIntent, requestPermits *platform.Semaphore) {
+	if requestPermits.Acquire(ctx) != nil {
+		return
 	}
-	err := prefetch(ctx, c.runtime, uint64(len(due)), resolveConcurrency, resolveConcurrency, fetch, func(head *record.Entry) (bool, error) {
+	getHead := c.readSupersedingHead
+	if !c.runtime.Now().Before(watch.fenceTime) && c.IsCurrent() {
+		getHead = c.fenceEntry
+	}
+	head := c.findClosingHead(ctx, watch.Intent, getHead)
+	requestPermits.Release()
+	c.publishHeads(ctx, head)
+}
+
+// findClosingHead returns the result of getHead, or nil if it fails or times out.
+func (c *Client) findClosingHead(ctx context.Context, intent *record.Intent, getHead func(context.Context, *record.Intent) (*record.Entry, error)) *record.Entry {
+	ctx, cancel := c.runtime.WithTimeout(ctx, 2*c.tuning.ResolveDelay)
+	defer cancel()
+	head, err := getHead(ctx, intent)
+	if err != nil && ctx.Err() == nil {
+		c.logger.Warn("cannot resolve an intent; retrying later", "name", intent.Name, "error", err)
+	}
+	return head
+}
+
+// publishHeads publishes an outcome for each of heads that is not nil.
+func (c *Client) publishHeads(ctx context.Context, heads ...*record.Entry) {
+	var outcomes []*record.Record
+	for _, head := range heads {
 		if head != nil {
 			outcomes = append(outcomes, newOutcomeRecord(head))
 		}
-		return true, nil
-	})
-	if err != nil {
-		return err
 	}
 	c.counters.resolvedIntents.Add(uint64(len(outcomes)))
 	if err := c.Publish(ctx, outcomes...); err != nil && ctx.Err() == nil {
 		c.logger.Warn("cannot publish the outcomes of open intents", "error", err)
 	}
-	return ctx.Err()
 }
 
-// resolveIntent returns the head that closes the intent, or nil if its put may still come.
-func (c *Client) resolveIntent(ctx context.Context, watch *watchedIntent) (*record.Entry, error) {
-	if !c.runtime.Now().Before(watch.fenceTime) && c.IsCurrent() {
-		return c.fenceEntry(ctx, watch.Intent)
-	}
-	head, err := c.readHead(ctx, getIntentKey(watch.Intent).ObjectKey())
-	if head.GetGeneration() > watch.BaseGeneration {
+// readSupersedingHead returns the stored head if its generation exceeds the base of intent, and otherwise nil.
+func (c *Client) readSupersedingHead(ctx context.Context, intent *record.Intent) (*record.Entry, error) {
+	head, err := c.readHead(ctx, getIntentKey(intent).ObjectKey())
+	if head.GetGeneration() > intent.BaseGeneration {
 		return head, nil
 	}
 	if errors.Is(err, objectstore.ErrNotFound) {

@@ -81,7 +81,7 @@ func (s *Sequencer) hasSubscriber() bool {
 
 // sweepInbox sequences for the gateways that cannot reach this sequencer, while others use it.
 func (s *Sequencer) sweepInbox(ctx context.Context) error {
-	reader := &inboxReader{bucket: s.bucket}
+	reader := newInboxReader(s.bucket)
 	var foundTime time.Time
 	for {
 		interval := idleSweepInterval
