@@ -183,6 +183,25 @@ func TestBreakFollowsTheReplyThatGrantsTheOplock(t *testing.T) {
 	require.Equal(t, wire.CommandOplockBreak, holder.Receive()[0].Command)
 }
 
+// The second user's open of one client cache queues a break before its CREATE handler returns.
+func TestBreakQueuedDuringCreateFollowsItsReply(t *testing.T) {
+	const oplockLease, cachingAll = 0xFF, 7
+	server := startServer(t, Config{})
+	client := server.connect()
+	create := smbtest.NewCreate(smbtest.Create{
+		Name: "a", Access: security.FileGenericRead, Disposition: smbtest.DispositionOpen, OplockLevel: oplockLease,
+		Contexts: []smbtest.CreateContext{{Name: "RqLs", Data: []byte{0: 1, 16: cachingAll, 31: 0}}},
+	})
+	callSuccessfully(t, client, smbtest.NewClose(callSuccessfully(t, client, newOpen("a")).FileID()))
+	callSuccessfully(t, client, create)
+	client.SessionID, client.Signer = 0, nil
+	require.Equal(t, wire.StatusSuccess, client.LogOn(bob, smbtest.LogonOptions{}))
+	require.Equal(t, wire.StatusSuccess, client.ConnectTree(shareName))
+	client.Send(create)
+	require.Equal(t, wire.CommandCreate, client.Receive()[0].Command)
+	require.Equal(t, wire.CommandOplockBreak, client.Receive()[0].Command)
+}
+
 func TestTraceHasNamesAndUnknownRequestsButNoContent(t *testing.T) {
 	const content = "confidential content"
 	server := startServer(t, Config{TraceRequests: true})

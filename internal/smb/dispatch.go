@@ -195,7 +195,8 @@ func (x *exchange) callFiles(handler func(*files.Request) wire.Status) (status w
 		isGrant := x.request.Command == wire.CommandCreate || x.request.Command == wire.CommandOplockBreak
 		if isGrant && status == wire.StatusSuccess && len(x.request.Reply) > oplockLevelOffset &&
 			(x.request.Command == wire.CommandOplockBreak || x.request.Reply[oplockLevelOffset] != 0) {
-			x.holdBreaks()
+			x.isGranting = true
+			x.HoldBreaks()
 		}
 	}()
 	return handler(&x.request)

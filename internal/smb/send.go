@@ -92,15 +92,15 @@ func (c *connection) writeBreaks() {
 	}
 }
 
-// holdBreaks delays breaks that are queued from now on until releaseBreaks.
-func (x *exchange) holdBreaks() {
-	if x.isGranting {
-		return
+// HoldBreaks implements files.Exchange. It needs no x.mu. callFiles then sets isGranting, so that
+// releaseBreaks ends the hold.
+func (x *exchange) HoldBreaks() {
+	c := x.connection
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !slices.Contains(c.granting, x) {
+		c.granting = append(c.granting, x)
 	}
-	x.isGranting = true
-	x.connection.mu.Lock()
-	defer x.connection.mu.Unlock()
-	x.connection.granting = append(x.connection.granting, x)
 }
 
 func (x *exchange) releaseBreaks() {

@@ -53,6 +53,9 @@ type Exchange interface {
 	// the client cancels the request or the connection is lost. A status other than success means
 	// that the request may not wait, and becomes its result.
 	GoAsync() (context.Context, wire.Status)
+	// HoldBreaks makes the breaks that are sent from now on follow the reply, which must be a successful
+	// CREATE response with a lease or an oplock. It never blocks.
+	HoldBreaks()
 }
 
 // Identity describes the client and the user of a session.

@@ -47,6 +47,7 @@ func (c *testClient) connect(share Share) {
 }
 
 func (c *testClient) SendBreak(_ uint64, body []byte) { c.breaks <- body }
+func (c *testClient) HoldBreaks()                     {}
 func (c *testClient) PrepareToBlock()                 {}
 
 func (c *testClient) GoAsync() (context.Context, wire.Status) {

@@ -106,6 +106,7 @@ func (c *creation) openName() (*open, wire.Status) {
 		client: c.client, user: c.request.Token.User, access: c.access, shareAccess: c.shareAccess, leaseKey: c.leaseKey,
 		isDirectory: c.info.IsDirectory && c.name.Stream == "", isNamedStream: c.name.Stream != "",
 		hasBackupIntent: c.hasBackupIntent(), asOf: c.asOf, openedAt: time.Now(), wasCreated: c.action == createActionCreated,
+		mayOverwrite: c.maximalAccess&security.FileWriteData != 0,
 	}
 	o.mode.Store(c.options & modeOptions)
 	nodeID := handle.Node()

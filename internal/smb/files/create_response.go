@@ -15,6 +15,9 @@ const (
 func (c *creation) appendResponse(o *open, info *vfs.Info) {
 	request := c.request
 	request.FileID = o.id
+	if o.getOplockLevel() != oplockNone {
+		request.Exchange.HoldBreaks()
+	}
 	info.IsDirectory = o.isDirectory
 	start := len(request.Reply)
 	reply := append(wire.AppendUint16(request.Reply, createResponseSize+1), o.getOplockLevel(), 0)

@@ -6,6 +6,7 @@ import (
 
 	"sitefs/internal/smb/files/names"
 	"sitefs/internal/smb/wire"
+	"sitefs/internal/vfs"
 )
 
 const (
@@ -115,9 +116,19 @@ func (c *creation) reconnectDurable() wire.Status {
 	if !c.server.attachOpen(o, c.request.Tree) {
 		return wire.StatusNetworkNameDeleted
 	}
-	c.action, c.maximalAccess = createActionOpened, o.access
-	c.appendResponse(o, &info)
+	c.resumeOpen(o, &info, createActionOpened)
 	return wire.StatusSuccess
+}
+
+// resumeOpen answers a reconnect or a replay, and then sends the break that o has missed. The caller
+// holds node.mu.
+func (c *creation) resumeOpen(o *open, info *vfs.Info, action uint32) {
+	c.action, c.maximalAccess = action, o.access
+	c.appendResponse(o, info)
+	if l := o.lease; l != nil && l.hasMissedRevocation {
+		l.hasMissedRevocation = false
+		c.server.revokeLease(l)
+	}
 }
 
 // attachOpen reconnects o, unless tree has been disconnected. The caller holds node.mu.
@@ -142,7 +153,11 @@ func (c *creation) checkReconnect(o *open, path string) wire.Status {
 		return wire.StatusObjectNameNotFound
 	}
 	if hasLease {
-		if name, status := names.Parse(c.encodedName); status != wire.StatusSuccess || !names.IsEqual(name.Path, path) {
+		var status wire.Status
+		c.name, status = names.Parse(c.encodedName)
+		c.path = names.Join(o.share.Path, c.name.Path)
+		// The two names differ after another site has renamed a directory.
+		if status != wire.StatusSuccess || !names.IsEqual(c.name.Path, path) && !names.IsEqual(c.getLeasePath(), *o.lease.path.Load()) {
 			return wire.StatusInvalidParameter
 		}
 	}
@@ -179,8 +194,7 @@ func (c *creation) replayCreate() (wire.Status, bool) {
 	if o.state != openConnected || o.tree != c.request.Tree {
 		return wire.StatusDuplicateObjectID, true
 	}
-	c.action, c.maximalAccess = o.durable.action, o.access
-	c.appendResponse(o, &info)
+	c.resumeOpen(o, &info, o.durable.action)
 	return wire.StatusSuccess, true
 }
 

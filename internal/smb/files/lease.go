@@ -2,6 +2,7 @@ package files
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"sitefs/internal/security"
@@ -46,8 +47,9 @@ type lease struct {
 	version uint8
 	node    *node
 	stream  *stream
-	// path is the name by which the lease was first requested.
-	path string
+
+	// path is the name by which the client knows the file. Only the client's own rename changes it.
+	path atomic.Pointer[string]
 
 	// These fields are guarded by node.mu.
 	opens []*open
@@ -62,6 +64,11 @@ type lease struct {
 	unconfirmedState caching
 	// isRevoked means that the break in progress was caused by another site.
 	isRevoked bool
+	// isPublishing means that breakForPublication has started or lowered the break in progress.
+	isPublishing bool
+	// hasMissedRevocation means that another site renamed the file or changed its metadata while all
+	// opens were disconnected.
+	hasMissedRevocation bool
 	// breakTimer is nil while nothing depends on the acknowledgement of the break in progress.
 	breakTimer *time.Timer
 	// publicationTimer takes back handle or write caching at publicationDeadline.
@@ -125,7 +132,7 @@ func (c *creation) checkLeaseKey(target *stream) wire.Status {
 	// After another site has deleted or renamed the file, the client uses its key for the new file of
 	// that name. That open succeeds without a lease.
 	l := c.server.leases.get(c.leaseKey)
-	if l != nil && l.stream != target && !names.IsEqual(l.path, c.getLeasePath()) {
+	if l != nil && l.stream != target && !names.IsEqual(*l.path.Load(), c.getLeasePath()) {
 		return wire.StatusInvalidParameter
 	}
 	return wire.StatusSuccess
@@ -160,7 +167,8 @@ func (c *creation) grantCaching(o *open, mayCache bool) {
 	}
 	index := slices.IndexFunc(o.stream.leases, func(l *lease) bool { return l.isHeldBy(o) })
 	if index < 0 {
-		l := &lease{key: o.leaseKey, version: c.lease.version, node: o.node, stream: o.stream, path: c.getLeasePath(), state: granted, epoch: c.lease.epoch}
+		l := &lease{key: o.leaseKey, version: c.lease.version, node: o.node, stream: o.stream, state: granted, epoch: c.lease.epoch}
+		l.path.Store(new(c.getLeasePath()))
 		if l.key.isSet && !c.server.leases.add(l.key, l) {
 			return
 		}

@@ -173,7 +173,7 @@ func (s *Server) startBreakTimer(l *lease, timeout time.Duration) {
 		l.node.mu.Lock()
 		defer l.node.mu.Unlock()
 		if l.breakTimer == timer {
-			s.logger.Warn("client did not acknowledge a lease break", "path", l.path, "address", l.opens[0].client.Address, "timeout", timeout)
+			s.logger.Warn("client did not acknowledge a lease break", "path", *l.path.Load(), "address", l.opens[0].client.Address, "timeout", timeout)
 			s.expireBreak(l)
 		}
 	})
@@ -209,7 +209,7 @@ func (l *lease) stopBreakTimer() {
 
 func (l *lease) endBreak(state caching) {
 	l.stopBreakTimer()
-	l.state, l.isBreaking, l.isRevoked = state, false, false
+	l.state, l.isBreaking, l.isRevoked, l.isPublishing = state, false, false, false
 	l.node.broadcast()
 }
 
@@ -226,6 +226,11 @@ func (s *Server) acceptAcknowledgement(l *lease, state caching) {
 	if state != cachingRead && !l.isRevoked {
 		// Windows gives up write and handle caching first, and read caching in a break of its own.
 		next |= cachingRead
+	}
+	// A client adopts only a state with a new epoch (MS-SMB2 3.2.5.19.2). Where clients alone caused
+	// both breaks, older Windows servers repeat the epoch, and smbtorture requires that.
+	if l.isRevoked || l.isPublishing {
+		l.epoch++
 	}
 	l.state = state
 	s.announceBreak(l, next)

@@ -39,8 +39,10 @@ type open struct {
 	isDirectory     bool
 	isNamedStream   bool
 	hasBackupIntent bool
-	asOf            time.Time
-	openedAt        time.Time
+	// mayOverwrite means that the descriptor allows FILE_WRITE_DATA, even if access lacks it.
+	mayOverwrite bool
+	asOf         time.Time
+	openedAt     time.Time
 
 	requests     sync.WaitGroup
 	requestCount atomic.Int32

@@ -66,5 +66,6 @@ func (s *Server) breakForPublication(l *lease) {
 	}
 	if l.state&cachingHandle != 0 && l.state&^state != 0 {
 		s.beginBreak(l, state)
+		l.isPublishing = true
 	}
 }

@@ -103,7 +103,8 @@ func (s *Server) writeData(ctx context.Context, o *open, data []byte, offset uin
 		if offset == offsetEndOfFile {
 			offset = uint64(info.Size)
 		}
-		if offset < uint64(info.Size) {
+		// Appends can arrive out of order or be replayed, and a cache writes whole pages back.
+		if offset < uint64(info.Size) && !o.mayOverwrite {
 			return wire.StatusAccessDenied
 		}
 	}

@@ -77,6 +77,8 @@ func (s *Server) invalidateNode(n *node, kind vfs.EventKind) {
 		// A disconnected open can still be reclaimed if its content is current.
 		if o.lease != nil && (o.isSuperseded || o.lease.findSession() != nil) {
 			s.revokeLease(o.lease)
+		} else if o.lease != nil {
+			o.lease.hasMissedRevocation = true
 		}
 	}
 }

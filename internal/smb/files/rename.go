@@ -135,6 +135,11 @@ func (s *Server) renameFile(request *Request, o *open, newPath string, mayReplac
 	if err != nil {
 		return s.convertError(err)
 	}
+	o.node.mu.Lock()
+	if o.lease != nil {
+		o.lease.path.Store(new(newPath))
+	}
+	o.node.mu.Unlock()
 	s.nodes.recordRemoval(o.node)
 	s.tunnel.recordRemoval(oldPath, &info)
 	if replaced != nil {

@@ -179,7 +179,7 @@ func (s *Server) setEndOfFile(request *Request, o *open, input []byte) wire.Stat
 	return s.finishWrite(request.Context, o, o.handle.Truncate(request.Context, int64(size)))
 }
 
-// setAllocation truncates a larger file and never extends a smaller one.
+// setAllocation truncates a larger file to whole clusters, as NTFS does, and never extends a smaller one.
 func (s *Server) setAllocation(request *Request, o *open, input []byte) wire.Status {
 	size := wire.Uint64(input, 0)
 	if o.isDirectory || size > maxFileOffset {
@@ -193,8 +193,8 @@ func (s *Server) setAllocation(request *Request, o *open, input []byte) wire.Sta
 	o.stream.allocationSize = int64(size)
 	s.breakReadCaching(o)
 	o.node.mu.Unlock()
-	if int64(size) < info.Size {
-		return s.setEndOfFile(request, o, input)
+	if allocationSize := fscc.RoundToCluster(int64(size)); allocationSize < info.Size {
+		return s.setEndOfFile(request, o, wire.AppendUint64(nil, uint64(allocationSize)))
 	}
 	return wire.StatusSuccess
 }
