@@ -5,7 +5,6 @@ package scheduler
 import (
 	"container/heap"
 	"fmt"
-	"iter"
 	"math/rand/v2"
 	"runtime/debug"
 	"time"
@@ -26,16 +25,6 @@ type Scheduler struct {
 	tasks     []*task
 	stepCount int64
 	err       error
-}
-
-type task struct {
-	process *Process
-	body    func()
-	resume  func() (struct{}, bool)
-	stop    func()
-	yield   func(struct{}) bool
-	// waitNumber identifies the current wait, so that a second cause cannot wake the task again.
-	waitNumber uint64
 }
 
 // stopped is the panic value that unwinds a task that is still blocked at Close.
@@ -98,7 +87,7 @@ func (s *Scheduler) runTask() {
 	s.current = nil
 }
 
-// Close ends every coroutine. Tasks whose contexts were canceled first get to return by themselves.
+// Close ends every task. Tasks whose contexts were canceled first get to return by themselves.
 func (s *Scheduler) Close() {
 	for deadline, stepLimit := s.now+time.Minute, s.stepCount+maxStepsPerInstant; len(s.idle) < len(s.tasks) && s.now < deadline && s.stepCount < stepLimit; {
 		s.err = nil
@@ -107,10 +96,14 @@ func (s *Scheduler) Close() {
 		}
 		_ = s.Run(func() bool { return len(s.idle) == len(s.tasks) || s.now >= deadline || s.stepCount >= stepLimit })
 	}
+	reusable := s.idle
+	s.idle = nil // A deferred call of a stopped task may start another task.
 	for index := 0; index < len(s.tasks); index++ {
-		s.current = s.tasks[index]
-		s.current.stop()
+		if s.current = s.tasks[index]; s.current.body != nil {
+			s.current.stop()
+		}
 	}
+	releaseTasks(reusable)
 }
 
 func (s *Scheduler) startTask(process *Process, body func()) {
@@ -118,11 +111,7 @@ func (s *Scheduler) startTask(process *Process, body func()) {
 	if last := len(s.idle) - 1; last >= 0 {
 		started, s.idle = s.idle[last], s.idle[:last]
 	} else {
-		started = &task{}
-		started.resume, started.stop = iter.Pull(func(yield func(struct{}) bool) {
-			for started.yield = yield; s.runBody(started) && yield(struct{}{}); {
-			}
-		})
+		started = acquireTask()
 		s.tasks = append(s.tasks, started)
 	}
 	started.process, started.body = process, body
