@@ -55,7 +55,8 @@ func (p *Process) WithCancel(parent context.Context) (context.Context, context.C
 func (p *Process) WithTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	child := p.scheduler.newContext(parent)
 	if child.err == nil {
-		child.timer = p.scheduler.After(timeout, func() { child.cancel(context.DeadlineExceeded) })
+		child.timer.handler = child
+		p.scheduler.startTimer(&child.timer, timeout)
 	}
 	return child, func() { child.cancel(context.Canceled) }
 }
@@ -71,6 +72,8 @@ type event struct {
 	scheduler *Scheduler
 	isSet     bool
 	waiters   []waiter
+	// inlineWaiters is the initial backing array of waiters. Most events have at most one waiter.
+	inlineWaiters [1]waiter
 }
 
 // NewEvent returns an Event that any task or timer may use.
@@ -85,7 +88,9 @@ func (e *event) Set() {
 }
 
 func (e *event) addWaiter(added waiter) {
-	if len(e.waiters) == cap(e.waiters) {
+	if e.waiters == nil {
+		e.waiters = e.inlineWaiters[:0]
+	} else if len(e.waiters) == cap(e.waiters) {
 		e.waiters = slices.DeleteFunc(e.waiters, func(other waiter) bool { return !other.isWaiting() })
 	}
 	e.waiters = append(e.waiters, added)
@@ -116,7 +121,7 @@ type simulatedContext struct {
 	parent   *simulatedContext
 	children []*simulatedContext
 	ended    event
-	timer    *Timer
+	timer    Timer
 	done     chan struct{}
 	err      error
 }
@@ -152,8 +157,8 @@ func (c *simulatedContext) cancel(err error) {
 	if c.done != nil {
 		close(c.done)
 	}
-	if c.timer != nil {
-		c.ended.scheduler.Cancel(c.timer)
+	if c.timer.handler != nil {
+		c.ended.scheduler.Cancel(&c.timer)
 	}
 	for _, child := range c.children {
 		child.cancel(err)
@@ -163,6 +168,8 @@ func (c *simulatedContext) cancel(err error) {
 		c.parent.children = slices.Delete(c.parent.children, index, index+1)
 	}
 }
+
+func (c *simulatedContext) handleTimer() { c.cancel(context.DeadlineExceeded) }
 
 func (c *simulatedContext) Err() error { return c.err }
 

@@ -3,7 +3,6 @@
 package scheduler
 
 import (
-	"container/heap"
 	"fmt"
 	"math/rand/v2"
 	"runtime/debug"
@@ -60,11 +59,11 @@ func (s *Scheduler) Run(isDone func() bool) error {
 			instantStepCount++
 			s.runTask()
 		case len(s.timers) > 0:
-			timer := heap.Pop(&s.timers).(*Timer)
-			if timer.deadline > s.now {
-				s.now, instantStepCount = timer.deadline, 0
+			earliest := s.timers.removeEntry(0)
+			if earliest.deadline > s.now {
+				s.now, instantStepCount = earliest.deadline, 0
 			}
-			timer.fire()
+			earliest.timer.handler.handleTimer()
 		default:
 			s.Fail(fmt.Errorf("deadlock: no task is runnable and no timer is set"))
 		}
@@ -144,53 +143,4 @@ func (s *Scheduler) wake(w waiter) {
 		w.task.waitNumber++
 		s.runnable = append(s.runnable, w.task)
 	}
-}
-
-// Timer is a function that runs at a simulated time.
-type Timer struct {
-	deadline time.Duration
-	number   uint64
-	index    int
-	fire     func()
-}
-
-// After calls fire, which must not block, after delay.
-func (s *Scheduler) After(delay time.Duration, fire func()) *Timer {
-	s.timerCount++
-	timer := &Timer{deadline: s.now + max(delay, 0), number: s.timerCount, fire: fire}
-	heap.Push(&s.timers, timer)
-	return timer
-}
-
-// Cancel stops timer unless it has fired.
-func (s *Scheduler) Cancel(timer *Timer) {
-	if timer.index >= 0 {
-		heap.Remove(&s.timers, timer.index)
-	}
-}
-
-type timerHeap []*Timer
-
-func (h timerHeap) Len() int { return len(h) }
-
-func (h timerHeap) Less(i, j int) bool {
-	return h[i].deadline < h[j].deadline || h[i].deadline == h[j].deadline && h[i].number < h[j].number
-}
-
-func (h timerHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].index, h[j].index = i, j
-}
-
-func (h *timerHeap) Push(value any) {
-	timer := value.(*Timer)
-	timer.index = len(*h)
-	*h = append(*h, timer)
-}
-
-func (h *timerHeap) Pop() any {
-	last := len(*h) - 1
-	timer := (*h)[last]
-	timer.index, *h = -1, (*h)[:last]
-	return timer
 }
