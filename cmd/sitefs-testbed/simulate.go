@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"time"
@@ -27,7 +28,9 @@ func newSimulateCommand() *cobra.Command {
 				_, err := simulation.Run(simulation.Options{Seed: firstSeed, Trace: output})
 				return err
 			}
-			debug.SetGCPercent(1000) // Runs keep little, so collections would dominate.
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(1000) // Runs keep little, so collections would dominate.
+			}
 			ctx, cancel := context.WithCancel(command.Context())
 			defer cancel()
 			var total simulation.Result
