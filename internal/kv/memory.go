@@ -10,7 +10,7 @@ import (
 
 type item struct{ key, value []byte }
 
-// memorySnapshot reads a tree that is never modified again.
+// memorySnapshot reads a tree that is never modified once it is shared.
 type memorySnapshot struct{ tree *btree.BTreeG[item] }
 
 func (s memorySnapshot) Get(key []byte) ([]byte, error) {
@@ -31,6 +31,8 @@ func (memorySnapshot) Close() error { return nil }
 type Memory struct {
 	mu               sync.Mutex
 	current, durable memorySnapshot
+	// isExclusive is set while nothing else refers to the tree of current, so Write need not copy it.
+	isExclusive bool
 }
 
 // NewMemory returns an empty store.
@@ -44,11 +46,16 @@ func NewMemory() *Memory {
 func (m *Memory) NewSnapshot() Snapshot {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.isExclusive = false
 	return m.current
 }
 
 // Get implements Store.
-func (m *Memory) Get(key []byte) ([]byte, error) { return m.NewSnapshot().Get(key) }
+func (m *Memory) Get(key []byte) ([]byte, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.current.Get(key)
+}
 
 // Scan implements Store.
 func (m *Memory) Scan(start, end []byte, visit func(key, value []byte) bool) error {
@@ -59,9 +66,12 @@ func (m *Memory) Scan(start, end []byte, visit func(key, value []byte) bool) err
 func (m *Memory) Write(batch *Batch) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	// Clone modifies only the copy-on-write context of the source, which readers do not use.
-	source := *m.current.tree
-	tree := source.Clone()
+	if !m.isExclusive {
+		// Clone modifies only the copy-on-write context of the source, which readers do not use.
+		source := *m.current.tree
+		m.current, m.isExclusive = memorySnapshot{source.Clone()}, true
+	}
+	tree := m.current.tree
 	owned := Batch{data: append([]byte{}, batch.data...), operations: batch.operations}
 	err := owned.visitOperations(func(kind operationKind, key, value []byte) error {
 		switch kind {
@@ -77,7 +87,6 @@ func (m *Memory) Write(batch *Batch) error {
 		}
 		return nil
 	})
-	m.current = memorySnapshot{tree}
 	return err
 }
 
@@ -101,7 +110,7 @@ func (m *Memory) Ingest(batch *Batch) error {
 func (m *Memory) Sync() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.durable = m.current
+	m.durable, m.isExclusive = m.current, false
 	return nil
 }
 
@@ -115,12 +124,13 @@ func (m *Memory) Close() error { return nil }
 func (m *Memory) Crash() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.current = m.durable
+	m.current, m.isExclusive = m.durable, false
 }
 
 // Clone returns an independent copy, including the writes that are not durable yet.
 func (m *Memory) Clone() *Memory {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.isExclusive = false
 	return &Memory{current: m.current, durable: m.durable}
 }
