@@ -68,6 +68,19 @@ func TestMemoryCrashDropsUnsyncedWrites(t *testing.T) {
 	require.Equal(t, []string{"a=2"}, scanAll(t, clone, nil, nil))
 }
 
+func TestMemoryWriteLeavesSharedTreesUnchanged(t *testing.T) {
+	store := NewMemory()
+	require.NoError(t, store.Write(newBatch("a", "1")))
+	clone := store.Clone()
+	require.NoError(t, store.Write(newBatch("a", "2")))
+	require.Equal(t, []string{"a=1"}, scanAll(t, clone, nil, nil))
+
+	store.Crash()
+	require.NoError(t, store.Write(newBatch("b", "3")))
+	store.Crash()
+	require.Empty(t, scanAll(t, store, nil, nil))
+}
+
 func TestPrefixEnd(t *testing.T) {
 	require.Equal(t, []byte("b"), PrefixEnd([]byte("a\xff")))
 	require.Nil(t, PrefixEnd([]byte("\xff")))
