@@ -42,11 +42,56 @@ rejected without a trial: a heartbeat would queue behind 16 KiB of every transfe
 | Pebble `Sync` | An empty `LogData` record is a real log write, so it syncs earlier unsynced commits | Pebble |
 | Pebble `Close` | Must not overlap other calls. The stores close after the site's tasks have returned | Pebble; read |
 | NEGOTIATE, VALIDATE_NEGOTIATE_INFO | Dialect choice, status codes, and disconnects for 3.1.1, a short buffer or a changed value | MS-SMB2 3.3.5.4, 3.3.5.15.12 |
-| Session setup, signing, CREATE, lease breaks | No mismatch seen | Read |
+| Session setup, signing | No mismatch seen | Read |
 | `alerts/` | One small object per shared event; `sitefs gc` deletes it after 30 days | Read |
 
 One deviation stays. MS-SMB2 has a 3.1.1 server compare the whole dialect list in VALIDATE_NEGOTIATE_INFO. sitefs
 compares the dialect that the list selects, which detects every downgrade.
+
+## SMB against the specifications and clients' sources
+
+The file commands were later read beside the text of MS-SMB2 and MS-FSA, the lease and reconnect code of Apple's
+SMBClient, and Linux's `cifs_reopen_file`. smbtorture had passed with every fault below. Each has a test that failed
+before its fix. What a real client would do is inferred from those sources; none was run for this.
+
+| Assumption | Fact | Fix |
+|---|---|---|
+| A client that loses a handle tells its application | macOS reopens a shared handle that was not durable, and Linux any handle, with `FILE_OPEN`. Other servers still have the earlier writes. sitefs has rolled them back, so the rest of the save would land on the old content and be published | That client's first `FILE_OPEN` for writing fails. Overwriting or creating the file is a new save, and succeeds |
+| A break that follows an acknowledgement repeats the epoch | A client adopts a state only with a new epoch (3.2.5.19.2; macOS does so), and would go on caching after another site's save. Windows servers without certain updates do repeat it (note 249) | A new epoch if publication or another site caused either break. Otherwise it is repeated, because `lease.v2_breaking3` requires that |
+| Breaks can be held from when the CREATE handler returns | One queued before that overtook the response, which then granted the caching again. It always happened for a second user of one machine | They are held from the grant, under the file's mutex |
+| A reconnect names the file's current path | It names the lease's (3.3.5.9.12). After another site renamed the directory, the reconnect failed and the save was cut off | Either is accepted, and the missed break follows the response |
+| A lease keeps its first name | A rename updates it (3.3.5.21.1). After a rename and another site's delete, saving to the new name failed | It is updated |
+| `FILE_APPEND_DATA` allows no write below the end | The text says so, but Windows allows it (note 365), so a client may replay or reorder such writes | Allowed if the descriptor grants `FILE_WRITE_DATA`. An append-only ACL still holds |
+| A smaller allocation truncates to that byte | NTFS truncates to the next cluster boundary (MS-FSA 2.1.5.15.1); FAT does not | As NTFS |
+
+Two other options for the reopen were not built. Publishing the writes of a lost handle, as other servers do, shows half a
+save to every office. Resuming the cut-off save at the reopen would also hand it to an application that opens the file anew.
+The record is in memory, so a gateway restart is not covered; after a crash nothing says which files had unflushed writes.
+
+Compared with no further fault: MS-SMB2 3.3.4.2, 3.3.4.7, 3.3.5.2.7.2, 3.3.5.2.10, 3.3.5.6, 3.3.5.9.10 to 12, 3.3.5.10, 11, 13, 18,
+3.3.5.22.2, 3.3.6.5 and 3.3.7.1; MS-FSA 2.1.5.1.2, and 2.1.5.15.2, 3, 5 and the checks of 12. These deviations stay:
+
+| Specification | sitefs | Why it stays |
+|---|---|---|
+| A failed member fails the rest of a related compound | Only a failed CREATE does | The CLOSE must run. A refused write already fails FLUSH, rename and CLOSE |
+| Channel sequences are kept per open | Per session, once it has a second channel | A client has one sequence per session |
+| SUPERSEDE needs DELETE; an overwrite also needs the rights to write attributes and EAs | Both need `FILE_WRITE_DATA` only | That right already allows replacing the content |
+| A stream open that denies deletion fails if the file is open with DELETE | Checked only in the other order | The delete waits for the stream's close anyway |
+| A negative write offset appends (MS-FSA) | Only -1, on a handle without `FILE_WRITE_DATA` | It is refused, not misplaced |
+| A lease key may name another file once its file is marked for deletion | `INVALID_PARAMETER` | No client is known to do that |
+| The parent lease key is echoed | It is not | There are no directory leases |
+| A CREATE can be replayed until its handle is used | Until it is closed | A client that used the handle has the response |
+| Statuses: reconnect by a wrong name, overwrite of a directory, rename from or onto a name with a pending delete | Other error statuses | Each request fails either way |
+
+Not compared with the text: byte-range locks, CHANGE_NOTIFY, the layouts of MS-FSCC, server-side copy, descriptors and RPC.
+
+## Flushed data that a delete discards
+
+Flushed data hides another site's concurrent save, and only a rename onto the file and a delete discard it. Both were
+believed to run its conflict check. The delete only left a base for the rest of a save, so deleting an existing file and saving
+nothing removed a version that no client could have read, once that was 30 s old. The delete now keeps a copy
+(`flushed.txt` in the scenarios). One check in `detachNode` was rejected: the copy must be staged before the tombstone or the new
+version, a rename first compares contents, and deleting a new file leaves the hidden version under its name with no copy.
 
 ## Tests that their authors had changed
 

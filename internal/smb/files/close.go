@@ -139,6 +139,9 @@ func (s *Server) finishClose(o *open, work closeWork, isAbort bool) error {
 	}
 	n.mu.Lock()
 	o.stream.locks.UnlockAll(o.id.Persistent)
+	if isAbort && work.removed == nil {
+		s.recordDiscardedWrites(o)
+	}
 	s.leaveLease(o)
 	n.removeOpen(o)
 	if work.removed != nil {

@@ -267,6 +267,9 @@ func (c *creation) admitOpen(n *node, o *open, removalCount uint64) wire.Status 
 	if conflicting != nil {
 		return wire.StatusSharingViolation
 	}
+	if access&writeDataAccess != 0 && c.takeDiscardedWrites() && c.disposition == dispositionOpen {
+		return wire.StatusUnexpectedNetworkError
+	}
 	n.addOpen(o)
 	if !o.isDirectory && access&writeDataAccess == 0 && access&readDataAccess != 0 {
 		o.isPinned = !o.hasWriterInCache()

@@ -41,6 +41,8 @@ type Server struct {
 	tunnel      tunnelCache
 	descriptors descriptorCache
 	unknown     unknownCounter
+	// discardedWrites holds the IDs of aborted opens.
+	discardedWrites registry[writerKey, uint64]
 
 	clientsMu sync.Mutex
 	// clients lists the sessions of each client GUID, oldest first.
