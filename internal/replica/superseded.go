@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 )
@@ -28,9 +26,7 @@ func (r *Replica) FilterSuperseded(keys []namespace.Key) (superseded []namespace
 			if err != nil || len(queue) == 0 {
 				return err
 			}
-			first, headID := queue[0].GetFile(), entry.GetVersion().GetSaveId()
-			isHead := func(change *record.Change) bool { return change.GetFile().Version.SaveId == headID }
-			if entry.GetGeneration() > first.SeenGeneration && headID != first.BaseSaveId && !slices.ContainsFunc(queue, isHead) {
+			if isNewHead(entry, queue) {
 				superseded = append(superseded, key)
 			}
 			return nil

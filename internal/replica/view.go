@@ -40,15 +40,6 @@ func GetLastLive(version *record.Version) *record.Version {
 	return version
 }
 
-// IsConflictingHead reports whether head is a live version that queue, the pending changes of its
-// name, neither contains nor was based on.
-func IsConflictingHead(head *record.Version, queue []*record.Change) bool {
-	if !namespace.IsLive(head) || head.SaveId == queue[0].GetFile().BaseSaveId {
-		return false
-	}
-	return !slices.ContainsFunc(queue, func(change *record.Change) bool { return change.GetFile().Version.SaveId == head.SaveId })
-}
-
 // View reads the local view. It is valid only during the callback that received it.
 type View struct {
 	replica *Replica
@@ -94,17 +85,14 @@ func (v *View) GetEntry(key namespace.Key) (*record.Entry, error) {
 func (v *View) combine(key namespace.Key, entry *record.Entry, directory *record.Directory, locate func(*record.Entry) *record.Version) Node {
 	r := v.replica
 	var node Node
-	if queue := r.pending.queues.get(key); len(queue) > 0 {
-		// A remote save survives a pending delete, so it is shown without waiting for the uploader.
+	queue := r.pending.queues.get(key)
+	if hidesEntry(queue, entry) {
 		last := queue[len(queue)-1].GetFile().Version
-		// Once a change has been made to it, a later delete removes it too.
-		isBasedOnHead := func(change *record.Change) bool { return change.GetFile().BaseSaveId == entry.GetVersion().GetSaveId() }
-		if !last.IsTombstone || slices.ContainsFunc(queue, isBasedOnHead) || !IsConflictingHead(entry.GetVersion(), queue) {
-			node = Node{Version: last, IsPending: true, ArrivedRecently: r.isRecentConflictCopy(queue[0], last)}
-		}
-	}
-	if node.Version == nil && entry != nil {
-		node = Node{Version: locate(entry), ArrivedRecently: entry.Sequence > r.arrivals.settledPosition, Sequence: entry.Sequence}
+		node = Node{Version: last, IsPending: true, ArrivedRecently: r.isRecentConflictCopy(queue[0], last)}
+	} else if entry != nil {
+		// Pending saves may have hidden the entry until their delete, however long ago it arrived.
+		isRecent := entry.Sequence > r.arrivals.settledPosition || len(queue) > 0
+		node = Node{Version: locate(entry), ArrivedRecently: isRecent, Sequence: entry.Sequence}
 	}
 	if local := r.overlay.byName.get(key); local != nil {
 		node.Directory = local

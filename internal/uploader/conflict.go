@@ -24,30 +24,21 @@ const (
 	maxCopyNameWaitCount = 150
 )
 
-// planConflict resolves queue against a head that another gateway stored. A queue that ends with a
-// live version is resolved at once, ready or not, so that both contents become visible in time.
-func (u *upload) planConflict(r *replica.Reconciliation, queue []*record.Change, readyCount int, entry *record.Entry) (step, error) {
-	changes := queue
-	if getLastVersion(queue).IsTombstone && readyCount < len(queue) {
-		if changes = u.selectPrefix(queue, readyCount, entry); len(changes) == 0 {
-			return nil, nil
-		}
-	}
-	if last := getLastVersion(changes); last.IsTombstone { // The remote save survives a delete or a rename away.
-		if saves := changes[:len(changes)-1]; namespace.IsBackupTombstone(last) && !isMetadataOnly(saves) && !getLastVersion(saves).IsTombstone {
-			u.isVerified = false
-			return replan, r.Relocate(saves) // The backup does not keep them.
-		}
-		r.Retire(changes...)
-		return replan, nil
-	}
-	first, isReady := changes[0], readyCount >= len(changes)
-	local, head := getLastVersion(changes), namespace.LocateVersion(entry)
+// relocate turns changes into a conflict copy.
+func (u *upload) relocate(r *replica.Reconciliation, changes []*record.Change) (step, error) {
+	u.isVerified = false
+	return replan, r.Relocate(changes)
+}
+
+// planConflict resolves changes, which end with a live version, against a head that another gateway
+// stored. It does so whether or not they are ready, so that both contents become visible in time.
+func (u *upload) planConflict(r *replica.Reconciliation, changes []*record.Change, isReady bool, entry *record.Entry) (step, error) {
+	first, local, head := changes[0], getLastVersion(changes), namespace.LocateVersion(entry)
 	// Equal bytes count as one file only if the local ones directly replace the head and then stay.
 	// A conflict copy never merges, because the competing copy may be about to go away.
 	isLive := func(change *record.Change) bool { return !getVersion(change).IsTombstone }
 	isNextPut := isReady || !slices.ContainsFunc(changes[:len(changes)-1], isLive)
-	if !first.GetFile().IsConflictCopy && len(changes) == len(queue) && isNextPut {
+	if !first.GetFile().IsConflictCopy && isNextPut {
 		hashed, next := u.addHash(local, head)
 		if next != nil {
 			return next, nil
@@ -71,7 +62,7 @@ func (u *upload) planConflict(r *replica.Reconciliation, queue []*record.Change,
 		keepLoser = keepLoser && !namespace.IsLive(source.Version)
 	}
 	if keepLoser && !u.isHeadConfirmed {
-		return func(context.Context) error { return u.confirmHead(entry) }, nil
+		return u.newConfirmStep(entry), nil
 	}
 	u.isHeadConfirmed = false
 	if keepLoser && !first.GetFile().IsConflictCopy {
@@ -82,8 +73,7 @@ func (u *upload) planConflict(r *replica.Reconciliation, queue []*record.Change,
 	case localWins:
 		return replan, r.Rebase(first, head, keepLoser)
 	case keepLoser || !isReady:
-		u.isVerified = false
-		return replan, r.Relocate(changes)
+		return u.relocate(r, changes)
 	}
 	r.Retire(changes...)
 	return replan, nil
@@ -105,7 +95,7 @@ func hidesBackup(head *record.Version, queue []*record.Change) bool {
 // planBackupConflict keeps the version that hidesBackup has found as a conflict copy.
 func (u *upload) planBackupConflict(r *replica.Reconciliation, first *record.Change, entry *record.Entry) (step, error) {
 	if !u.isHeadConfirmed {
-		return func(context.Context) error { return u.confirmHead(entry) }, nil
+		return u.newConfirmStep(entry), nil
 	}
 	u.isHeadConfirmed = false
 	u.conflictCount.Add(1)
@@ -127,8 +117,8 @@ func (u *upload) planCopyName(r *replica.Reconciliation, queue []*record.Change,
 		r.Retire(queue...)
 		return replan, false, nil
 	case competing.HasEarlierUnused:
-		u.isVerified = false
-		return replan, false, r.Relocate(queue)
+		next, err = u.relocate(r, queue)
+		return next, false, err
 	case competing.HasEarlierPending && u.copyNameWaitCount < maxCopyNameWaitCount:
 		if u.copyNameWaitCount++; !u.config.Feed.IsCurrent() { // An outage does not count.
 			u.copyNameWaitCount = 0
@@ -138,18 +128,20 @@ func (u *upload) planCopyName(r *replica.Reconciliation, queue []*record.Change,
 	return nil, true, nil
 }
 
-// confirmHead brings the index up to the bucket's head of the key. A site that is catching up passes
-// through versions that have been replaced since, and those need no conflict copy.
-func (u *upload) confirmHead(entry *record.Entry) error {
-	stored, err := history.ReadEntry(u.runContext, u.config.Store, u.task.key.ObjectKey(), "")
-	if err == nil && stored.Header.Generation > entry.Generation {
-		err = u.publish(&record.Record{Kind: &record.Record_Outcome{Outcome: namespace.NewEntry(stored.Header, stored.ETag, stored.VersionID)}})
+// newConfirmStep returns the step that brings the index up to the bucket's head of the key. A site that is
+// catching up passes through versions that have been replaced since, and those need no conflict copy.
+func (u *upload) newConfirmStep(entry *record.Entry) step {
+	return func(context.Context) error {
+		stored, err := history.ReadEntry(u.runContext, u.config.Store, u.task.key.ObjectKey(), "")
+		if err == nil && stored.Header.Generation > entry.Generation {
+			err = u.publish(&record.Record{Kind: &record.Record_Outcome{Outcome: namespace.NewEntry(stored.Header, stored.ETag, stored.VersionID)}})
+		}
+		if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, record.ErrCorrupt) {
+			err = nil // An adopted file has no entry object, and a damaged one has no better head to offer.
+		}
+		u.isHeadConfirmed = err == nil
+		return err
 	}
-	if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, record.ErrCorrupt) {
-		err = nil // An adopted file has no entry object, and a damaged one has no better head to offer.
-	}
-	u.isHeadConfirmed = err == nil
-	return err
 }
 
 // addHash returns local with its content hash if it could equal head, or the step that computes it.

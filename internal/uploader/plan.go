@@ -33,16 +33,16 @@ func (u *upload) plan(r *replica.Reconciliation) (step, error) {
 		return u.planFeedRecord(r)
 	}
 	pending := r.GetQueue(u.task.key)
-	queue := getFirstLineage(pending)
-	if len(queue) == 0 {
+	if len(pending) == 0 {
 		return nil, nil
 	}
 	entry, err := r.GetEntry(u.task.key)
 	if err != nil {
 		return nil, err
 	}
+	queue, laterChanges := replica.SplitLineage(pending, entry)
 	if isVoid(r, queue, entry) {
-		if r.Retire(queue...); len(queue) == len(pending) {
+		if r.Retire(queue...); len(laterChanges) == 0 {
 			return nil, nil
 		}
 		return replan, nil
@@ -64,12 +64,15 @@ func (u *upload) plan(r *replica.Reconciliation) (step, error) {
 	if next, err := u.planUncertain(r, queue, entry); next != nil || err != nil {
 		return next, err
 	}
+	if replica.IsVoidDelete(queue, entry) {
+		return u.planVoidDelete(r, queue, laterChanges)
+	}
 	readyCount := u.countReady(r, queue)
 	if next, mayClaim, err := u.planCopyName(r, queue, readyCount); !mayClaim {
 		return next, err
 	}
 	if !isMetadataOnly(queue) && replica.IsConflictingHead(entry.GetVersion(), queue) {
-		return u.planConflict(r, queue, readyCount, entry)
+		return u.planConflict(r, queue, readyCount == len(queue), entry)
 	}
 	if hidesBackup(entry.GetVersion(), queue) {
 		return u.planBackupConflict(r, queue[0], entry)
@@ -103,20 +106,6 @@ func listUndecided(queue []*record.Change, entry *record.Entry) []*record.Change
 		return nil
 	}
 	return queue[:index+1]
-}
-
-// getFirstLineage returns queue up to the first change to a remote save that showed through a pending
-// delete, if it is a metadata change or the queue ends with a delete. Such changes are neither content
-// to put nor void like the first delete.
-func getFirstLineage(queue []*record.Change) []*record.Change {
-	for index := 1; index < len(queue); index++ {
-		previous, file := getVersion(queue[index-1]), queue[index].GetFile()
-		isDeleted := getLastVersion(queue).IsTombstone && (file.Version.IsTombstone || file.BaseWasLive)
-		if previous.IsTombstone && (file.IsMetadataOnly || isDeleted) {
-			return queue[:index]
-		}
-	}
-	return queue
 }
 
 // planUncertain settles whether earlier puts stored some of queue. It returns nil once none did.

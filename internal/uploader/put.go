@@ -2,6 +2,7 @@ package uploader
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -215,19 +216,16 @@ func (u *upload) dropDamaged(version *record.Version, cause error) error {
 		r.Report(&record.Report{
 			Id: version.SaveId, Kind: record.Report_KIND_DAMAGED_SAVE, User: version.User, DirectoryId: u.task.key.DirectoryID, Name: version.Name, Detail: cause.Error(),
 		})
-		queue := r.GetQueue(u.task.key)
-		first, needsBase := queue[0].GetFile(), true
-		for index, change := range queue {
+		var dropped *record.FileChange // The first of consecutive dropped changes passes its base on.
+		for _, change := range r.GetQueue(u.task.key) {
 			if getVersion(change).SaveId == version.SaveId {
+				dropped = cmp.Or(dropped, change.GetFile())
 				r.Retire(change)
 				r.CancelRenameSource(change.Id)
-				continue
-			}
-			if needsBase && index > 0 {
+			} else if dropped != nil {
 				file := r.Modify(change).GetFile()
-				file.BaseSaveId, file.BaseWasLive = first.BaseSaveId, first.BaseWasLive
+				file.BaseSaveId, file.BaseWasLive, dropped = dropped.BaseSaveId, dropped.BaseWasLive, nil
 			}
-			needsBase = false
 		}
 		return nil
 	})

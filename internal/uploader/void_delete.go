@@ -1,0 +1,49 @@
+package uploader
+
+import (
+	"slices"
+
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
+	"sitefs/internal/replica"
+)
+
+// planVoidDelete removes queue, a void delete, up to its first tombstone. Clients may have seen the remote
+// save after the saves of queue, so those that have to be stored become a conflict copy, never the head.
+func (u *upload) planVoidDelete(r *replica.Reconciliation, queue, laterChanges []*record.Change) (step, error) {
+	index := slices.IndexFunc(queue, func(change *record.Change) bool { return getVersion(change).IsTombstone })
+	saves, tombstone := queue[:index], queue[index]
+	switch {
+	case isMetadataOnly(saves):
+	case index == len(queue)-1 && namespace.IsBackupTombstone(getVersion(tombstone)):
+		return u.relocate(r, saves) // The backup does not keep them.
+	case tombstone.GetFile().IsRenameSource && u.countReady(r, queue[index:index+1]) == 0:
+		// The dependents of saves must wait until the content is stored under some name. The rename's
+		// destination serves, unless it may itself wait for saves, or laterChanges would be delayed.
+		needsCopy, lastChange := true, tombstone
+		if len(laterChanges) > 0 {
+			lastChange = laterChanges[0]
+		} else {
+			needsCopy = slices.ContainsFunc(saves, u.scheduler.hasDependents) && u.hasBlockedPrerequisite(r, tombstone)
+		}
+		if !needsCopy || u.hold(lastChange, displacedHold) {
+			return nil, nil
+		}
+		return u.relocate(r, saves)
+	}
+	r.Retire(queue[:index+1]...)
+	return replan, nil
+}
+
+// hasBlockedPrerequisite reports whether a file change that change waits for has to wait too.
+func (u *upload) hasBlockedPrerequisite(r *replica.Reconciliation, change *record.Change) bool {
+	return slices.ContainsFunc(change.PrerequisiteIds, func(id uint64) bool {
+		prerequisite := r.GetChange(id)
+		if prerequisite.GetFile() == nil {
+			return false
+		}
+		queue := r.GetQueue(replica.GetKey(prerequisite.GetFile()))
+		queue = queue[:slices.Index(queue, prerequisite)+1]
+		return u.countReady(r, queue) < len(queue)
+	})
+}
