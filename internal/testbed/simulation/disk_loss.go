@@ -62,6 +62,7 @@ func (g *gatewayMachine) replaceDisk() func() {
 	if g.backup != nil {
 		g.disks = g.backup.clone(g.simulation, false)
 		g.disks.files.SetCapacity(diskCapacityBytes)
+		g.model.forgetUnstoredOrder(g)
 		if g.hasRestoredBackup = true; !g.isBackupOutdated() {
 			g.undetectableRestoreCount++
 		}

@@ -49,6 +49,7 @@ func (s *session) readChecked(name string) (*content, error) {
 	if index := slices.IndexFunc(earlier, func(c *content) bool { return c.descendsFrom(loaded) }); index >= 0 {
 		s.fail("P3, P4: %q went back from %v to %v at %s", name, earlier[index], loaded, s.name)
 	}
+	s.checkOrder(name, earlier, loaded)
 	if s.afterRead != nil {
 		s.afterRead(name)
 	}
@@ -85,6 +86,9 @@ func (m *machine) observePut(objectKey string, body []byte) {
 		if previous.headCount--; previous.headCount == 0 && len(previous.successors) == 0 && !previous.isExcused && !previous.mayBeHidden {
 			m.fail("P2: the put of %v at %q left %v under no name in the store", head, header.Path, previous)
 		}
+	}
+	if head != nil && slices.Contains(fixedNames, header.Path) {
+		m.checkHeadOrder(header.Path, head)
 	}
 	if slices.Contains(sharedNames, header.Path) || slices.Contains(turnNames, header.Path) {
 		m.checkFixedName(header, head)

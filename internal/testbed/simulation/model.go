@@ -74,6 +74,8 @@ type model struct {
 	heads map[string]*content
 	// tombstoneGenerations holds the generation of the last tombstone that was stored at each name.
 	tombstoneGenerations map[namespace.Key]uint64
+	// orders holds the order of the contents of each fixed name.
+	orders map[string]*versionOrder
 	// turns holds the state of each file that sites edit in turn.
 	turns map[string]*turn
 	// gapCounts holds, for each name, the saves that are in progress, have failed or were slow. Only
@@ -94,7 +96,7 @@ type turn struct {
 func newModel() *model {
 	return &model{
 		contents: []*content{nil}, heads: map[string]*content{}, turns: map[string]*turn{}, tombstoneGenerations: map[namespace.Key]uint64{},
-		gapCounts: map[string]int{}, statuses: map[string]lastStatus{},
+		gapCounts: map[string]int{}, statuses: map[string]lastStatus{}, orders: map[string]*versionOrder{},
 	}
 }
 

@@ -12,16 +12,20 @@ import (
 	"sitefs/internal/vfs"
 )
 
-// Fixed names are in the root and are only ever saved and read. Everything else happens beneath
-// workDirectory, with so few names that sites collide.
+// Fixed names are in the root and are only ever saved and read, except that removableName is also deleted
+// and renamed away. Everything else happens beneath workDirectory, with so few names that sites collide.
 var (
 	sharedNames    = []string{"plan.dwg", "spec.docx"}
 	turnNames      = []string{"turn.dwg", "turn2.dwg"}
+	fixedNames     = slices.Concat(sharedNames, turnNames, []string{removableName})
 	fileNames      = []string{"f.txt", "F.TXT", "g.dwg", "x"}
 	directoryNames = []string{"a", "A", "b", "New folder", "x"}
 )
 
-const workDirectory = "work"
+const (
+	removableName = "draft.dwg"
+	workDirectory = "work"
+)
 
 // client is one user, who does one thing at a time.
 type client struct {
@@ -37,6 +41,7 @@ var clientOperations = []func(*client) error{
 	(*client).editShared, (*client).editShared, (*client).editInTurn, (*client).readFixed, (*client).editWhileOpen, (*client).abandonSave,
 	(*client).editAnyFile, (*client).createFile, (*client).createFile, (*client).renameFile, (*client).swapFiles, (*client).removePath,
 	(*client).createDirectory, (*client).createDirectory, (*client).moveDirectory, (*client).removeTree, (*client).setAttributes,
+	(*client).editAndRemove,
 }
 
 func (g *gatewayMachine) newClient(number int) *client {
@@ -113,7 +118,7 @@ func (c *client) load(name string) (loaded *content, err error) {
 // saveEdit saves a successor of loaded in a random style.
 func (c *client) saveEdit(name string, loaded *content, atLoad diskHistory) (*content, error) {
 	saved := c.newContent(loaded)
-	start := c.scheduler.Now()
+	start, earlier := c.scheduler.Now(), c.observed[name]
 	c.model.gapCounts[name]++
 	isAheadOfDisk := false
 	err := c.write(func(s *session) error {
@@ -126,7 +131,8 @@ func (c *client) saveEdit(name string, loaded *content, atLoad diskHistory) (*co
 	if err == nil && c.scheduler.Now()-start < maxHiddenGap {
 		c.model.gapCounts[name]--
 	}
-	if err == nil && !isAheadOfDisk {
+	if err == nil && !isAheadOfDisk && slices.Contains(fixedNames, name) {
+		c.checkOrder(name, earlier, saved)
 		c.observed[name] = append(c.observed[name], saved)
 	}
 	return saved, err
@@ -148,6 +154,26 @@ func (c *client) edit(name string) error {
 }
 
 func (c *client) editShared() error { return c.edit(drawElement(c.simulation, sharedNames...)) }
+
+// editAndRemove edits removableName, deletes it or renames it away, and reads what the name shows then.
+func (c *client) editAndRemove() error {
+	if err := c.edit(removableName); err != nil {
+		return err
+	}
+	err := c.write(func(s *session) error {
+		if c.drawChance(0.5) {
+			return s.remove(removableName)
+		}
+		s.beforeCommit = func() { delete(s.isCached, removableName) }
+		return s.rename(removableName, s.drawNewPath(fileNames), false)
+	})
+	if err != nil {
+		return err
+	}
+	c.sleepThinkTime()
+	_, err = c.load(removableName)
+	return err
+}
 
 func (c *client) editInTurn() error {
 	name := drawElement(c.simulation, turnNames...)
@@ -173,7 +199,7 @@ func (c *client) editInTurn() error {
 }
 
 func (c *client) readFixed() error {
-	_, err := c.load(drawElement(c.simulation, slices.Concat(sharedNames, turnNames)...))
+	_, err := c.load(drawElement(c.simulation, fixedNames...))
 	return err
 }
 

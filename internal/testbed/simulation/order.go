@@ -1,0 +1,65 @@
+package simulation
+
+import "slices"
+
+// versionOrder is the order in which the sites and the store have shown the contents of one fixed name.
+type versionOrder struct {
+	// successors holds the contents that some site, or the store, showed after each content.
+	successors map[*content][]*content
+	// heads holds the contents that have been the head in the store, oldest first.
+	heads []*content
+}
+
+func (m *model) getOrder(name string) *versionOrder {
+	if m.orders[name] == nil {
+		m.orders[name] = &versionOrder{successors: map[*content][]*content{}}
+	}
+	return m.orders[name]
+}
+
+// listReachable returns first and every content that follows it, directly or not.
+func (o *versionOrder) listReachable(first *content) []*content {
+	reachable := []*content{first}
+	for index := 0; index < len(reachable); index++ {
+		for _, successor := range o.successors[reachable[index]] {
+			if !slices.Contains(reachable, successor) {
+				reachable = append(reachable, successor)
+			}
+		}
+	}
+	return reachable
+}
+
+// checkOrder records that name showed later after each of earlier, and checks that one order still
+// explains everything that was shown.
+func (m *machine) checkOrder(name string, earlier []*content, later *content) {
+	order := m.model.getOrder(name)
+	following := order.listReachable(later)[1:]
+	for _, previous := range earlier {
+		if slices.Contains(following, previous) {
+			m.fail("P3: %s has %v before %v at %q, the opposite of the order shown so far", m.name, previous, later, name)
+		}
+		if !slices.Contains(order.successors[previous], later) {
+			order.successors[previous] = append(order.successors[previous], later)
+		}
+	}
+}
+
+// checkHeadOrder treats the store as a site that shows every head.
+func (m *machine) checkHeadOrder(name string, head *content) {
+	order := m.model.getOrder(name)
+	m.checkOrder(name, order.heads, head)
+	order.heads = append(order.heads, head)
+}
+
+// forgetUnstoredOrder runs when g returns with an old disk. Only the lost disk recorded that a save
+// which never was the head had given way to another, so the old one may store it as a new save.
+func (m *model) forgetUnstoredOrder(g *gatewayMachine) {
+	for _, order := range m.orders {
+		for saved := range order.successors {
+			if saved.origin == g && !slices.Contains(order.heads, saved) {
+				delete(order.successors, saved)
+			}
+		}
+	}
+}
