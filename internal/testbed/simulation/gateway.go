@@ -22,6 +22,8 @@ type gatewayMachine struct {
 	diskHistory
 	// adjustConfig, if not nil, changes the configuration of each new process.
 	adjustConfig func(*site.Config)
+	// isResolverDisabled is set by probeLostPut. The gateway then cannot learn of other names than the probed one.
+	isResolverDisabled bool
 
 	// site is nil unless the current process answers clients.
 	site *site.Site

@@ -118,7 +118,7 @@ func (s *simulation) checkFixedName(header *record.EntryHeader, head *content) {
 
 func (s *simulation) checkFreshness(header *record.EntryHeader, storedAt time.Duration) {
 	for _, g := range s.gateways {
-		if g.site == nil || !g.isHealthySince(storedAt) {
+		if g.site == nil || !g.isHealthySince(storedAt) || g.isResolverDisabled && header.Path != sharedNames[0] {
 			continue
 		}
 		key := namespace.NewKey(header.DirectoryId, header.Head.Name)

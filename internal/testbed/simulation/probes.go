@@ -88,6 +88,8 @@ func probeLostPut(loser, winner *client) error {
 	if err := loser.restartWith(func(config *site.Config) { config.Feed.Tuning.ResolveDelay = time.Hour }); err != nil {
 		return err
 	}
+	loser.isResolverDisabled = true
+	defer func() { loser.isResolverDisabled = false }()
 	s, saveEdit := loser.simulation, loser.loadForProbe()
 	s.afterPut = func() {
 		s.afterPut = nil
