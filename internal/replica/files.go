@@ -48,6 +48,8 @@ func (t *Transaction) RenameFile(source namespace.Key, directoryID uint64, name,
 	version := &record.Version{Name: name, User: user, Metadata: node.Version.Metadata, Content: node.Version.Content, Streams: node.Version.Streams}
 	if isSameDirectory && namespace.IsBackupName(namespace.FoldName(name), source.Name) {
 		version.RenamedFrom, version.WasStoredWhenRenamed = source.Name, !node.IsPending
+		// A backup is dated after its source, so that clock skew cannot make an earlier backup win.
+		version.SaveTime = max(t.replica.config.Runtime.Now().UnixNano(), node.Version.SaveTime+1)
 	}
 	destinationID, err := t.stageFile(&record.FileChange{DirectoryId: directoryID, Version: version})
 	if err != nil {
