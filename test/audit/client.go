@@ -25,6 +25,7 @@ const (
 type client struct {
 	address    string
 	cluster    *clusterDescription
+	id         int
 	guid       [16]byte
 	connection net.Conn
 	share      *smb2.Share
@@ -62,7 +63,7 @@ func (c *client) disconnect() {
 func (c *client) execute(record *operation, requests func(*smb2.Share) error) {
 	ctx, cancel := context.WithTimeout(context.Background(), operationTimeout)
 	defer cancel()
-	record.Start = time.Now()
+	record.Session, record.Start = c.id, time.Now()
 	err := c.ensureConnected(ctx)
 	if err != nil {
 		record.End, record.Result, record.Detail = time.Now(), resultDisconnected, err.Error()

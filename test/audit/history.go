@@ -47,6 +47,8 @@ const (
 type operation struct {
 	Kind, Site, File, Result string
 	Start, End               time.Time
+	// Session identifies the SMB client GUID within Site, from 1. All sessions have the same user and address.
+	Session int `json:",omitzero"`
 	// Version is the version read, or the new ID of a save or delete. It exceeds all of Parents.
 	Version uint64 `json:",omitzero"`
 	// Parents are the version that the client loaded and its own failed attempts at this save.

@@ -57,8 +57,8 @@ func newRecorder(cluster *clusterDescription, sessionCount int) *recorder {
 	r := &recorder{rootDirectory: "audit-" + cryptorand.Text()[:8]}
 	for _, described := range cluster.Sites {
 		added := &site{name: described.Name, idleClients: make(chan *client, sessionCount)}
-		for range sessionCount {
-			session := &client{address: described.SMBAddress, cluster: cluster}
+		for index := range sessionCount {
+			session := &client{address: described.SMBAddress, cluster: cluster, id: index + 1}
 			_, _ = cryptorand.Read(session.guid[:])
 			added.idleClients <- session
 		}
