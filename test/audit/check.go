@@ -33,6 +33,8 @@ type fileHistory struct {
 	operations []*operation // By end time.
 	changes    []*operation // Saves and deletes, by version.
 	versions   map[uint64]*operation
+	// predecessors is the result of findPredecessors.
+	predecessors map[uint64][]uint64
 	// firstRead and firstRemoteRead hold when a version was first read anywhere, and at a site other than its own.
 	firstRead, firstRemoteRead map[uint64]time.Time
 }
@@ -83,6 +85,7 @@ func (c *checker) groupByFile() map[string]*fileHistory {
 	for _, file := range files {
 		slices.SortFunc(file.changes, func(a, b *operation) int { return cmp.Compare(a.Version, b.Version) })
 		slices.SortFunc(file.operations, func(a, b *operation) int { return a.End.Compare(b.End) })
+		file.predecessors = file.findPredecessors()
 		for _, read := range file.operations {
 			if save := file.versions[read.Version]; read.Kind == kindRead && read.Result == resultOK && save != nil {
 				keepEarliest(file.firstRead, read.Version, read.End)

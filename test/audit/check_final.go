@@ -82,22 +82,25 @@ func (c *checker) checkFinalVersion(file *fileHistory, version uint64) {
 }
 
 // checkConflictCopy looks for another site's change that is neither an ancestor nor a descendant of the copied save.
-// Without one, only the loss of a gateway's disk can explain the copy.
+// Without one, only a stale create or the loss of a gateway's disk can explain the copy.
 func (c *checker) checkConflictCopy(file *fileHistory, name string, copied *operation) {
 	c.counts["conflict copies"]++
-	ancestors := file.getLineage(copied.Version)
+	ancestors := file.getCausalHistory(copied.Version)
 	descendants := map[uint64]bool{copied.Version: true}
-	isBaseLost := false
+	isBaseLost, hasStaleCreate := false, false
 	for _, change := range file.changes {
 		descendants[change.Version] = descendants[change.Version] ||
-			slices.ContainsFunc(change.Parents, func(parent uint64) bool { return descendants[parent] })
-		if change.Site != copied.Site && !ancestors[change.Version] && !descendants[change.Version] {
+			slices.ContainsFunc(file.predecessors[change.Version], func(parent uint64) bool { return descendants[parent] })
+		if change.Site != copied.Site && change.Result != resultExists && !ancestors[change.Version] && !descendants[change.Version] {
 			return
 		}
+		hasStaleCreate = hasStaleCreate || file.isStaleCreate(change, copied)
 		isBaseLost = isBaseLost || (change != copied && descendants[change.Version] && c.spansDiskLoss(change)) ||
 			(change.Version > copied.Version && change.Style == styleCreate && c.faults.lostDisk(change.Site, time.Time{}, change.End))
 	}
 	switch {
+	case hasStaleCreate:
+		c.counts["conflict copies of deleted content, by a create with an older base"]++
 	case isBaseLost:
 		c.counts["stated limit: extra copy by a client whose base may have been lost with a disk"]++
 	case c.mayBeRestoredAsPending(copied):
@@ -126,7 +129,7 @@ func (c *checker) spansDiskLoss(change *operation) bool {
 // saved a survivor or deleted it.
 func (c *checker) checkSurvival(file *fileHistory, survivors []uint64) {
 	for _, change := range file.changes {
-		if change.Kind == kindDelete && (change.Result == resultOK || change.Result == resultDisconnected) {
+		if change.mayHaveDeleted() {
 			survivors = append(survivors, change.Version)
 		}
 		if change.Result == resultOK && !change.Loaded.IsZero() && change.Start.Sub(change.Loaded) > freshnessLimit {

@@ -1,0 +1,80 @@
+package main
+
+import "slices"
+
+// findPredecessors maps each change to its parents. For a create, these are the earlier deletes of versions that
+// its site had shown: the create follows those versions and does not collide with them.
+func (f *fileHistory) findPredecessors() map[uint64][]uint64 {
+	predecessors := map[uint64][]uint64{}
+	for index, change := range f.changes {
+		predecessors[change.Version] = slices.Clone(change.Parents)
+		if change.Style != styleCreate {
+			continue
+		}
+		wasShown := map[uint64]bool{}
+		for _, each := range f.getObservationsBefore(change) {
+			wasShown[each.Version] = true
+		}
+		for _, earlier := range f.changes[:index] {
+			if earlier.mayHaveDeleted() && slices.ContainsFunc(earlier.Parents, func(parent uint64) bool { return wasShown[parent] }) {
+				predecessors[change.Version] = append(predecessors[change.Version], earlier.Version)
+			}
+		}
+	}
+	return predecessors
+}
+
+func (o *operation) mayHaveDeleted() bool {
+	return o.Kind == kindDelete && (o.Result == resultOK || o.Result == resultDisconnected)
+}
+
+// getObservationsBefore returns the successful reads and saves at the site of change that ended before it, by end time.
+func (f *fileHistory) getObservationsBefore(change *operation) []*operation {
+	return slices.DeleteFunc(slices.Clone(f.operations), func(each *operation) bool {
+		return each.Site != change.Site || each.Result != resultOK || each.Kind == kindDelete || !each.End.Before(change.Start)
+	})
+}
+
+// getCausalHistory returns version and its transitive predecessors. Unlike a lineage, it continues through creates.
+func (f *fileHistory) getCausalHistory(version uint64) map[uint64]bool {
+	versions := map[uint64]bool{version: true}
+	for _, change := range slices.Backward(f.changes) {
+		if versions[change.Version] {
+			for _, predecessor := range f.predecessors[change.Version] {
+				versions[predecessor] = true
+			}
+		}
+	}
+	return versions
+}
+
+// findBase returns the version that the session of create last loaded or saved, or else the latest base at its site,
+// which the session inherits. It returns 0 if the history shows neither, or does not identify the session.
+func (f *fileHistory) findBase(create *operation) uint64 {
+	observations := f.getObservationsBefore(create)
+	if create.Session == 0 || len(observations) == 0 {
+		return 0
+	}
+	for _, each := range slices.Backward(observations) {
+		if each.Session == create.Session {
+			return each.Version
+		}
+	}
+	return observations[len(observations)-1].Version
+}
+
+// isStaleCreate reports whether change created the name after a delete of the save deleted, with a base from before
+// another site's save. The rule for stale editors then keeps deleted as a conflict copy.
+func (f *fileHistory) isStaleCreate(change, deleted *operation) bool {
+	if change.Style != styleCreate || (change.Result != resultOK && change.Result != resultDisconnected) ||
+		!slices.ContainsFunc(f.predecessors[change.Version], func(deletion uint64) bool {
+			return slices.Contains(f.predecessors[deletion], deleted.Version)
+		}) {
+		return false
+	}
+	base := f.findBase(change)
+	baseHistory, deletedHistory := f.getCausalHistory(base), f.getCausalHistory(deleted.Version)
+	return base != 0 && slices.ContainsFunc(f.changes, func(save *operation) bool {
+		return save.Kind == kindSave && save.Site != change.Site && deletedHistory[save.Version] && !baseHistory[save.Version]
+	})
+}
