@@ -179,3 +179,25 @@ an ancestor of an earlier one, so it cannot see this; it needs the audit's check
 
 **An extra copy.** A client created a file 52 s after another site had deleted it, and the deleted content was kept as a conflict copy. That client may have held an older base
 for the name, which makes the create a stale save by the documented rule. The history does not say which session sent it, so that is unconfirmed, and the checker is unchanged.
+
+## Copies of deleted content
+
+Run 6's extra copy can follow from the audit's own client. A session keeps its GUID, returns to a pool, and later creates a name that it finds absent, still with
+the base of its last load. Scripts against three local sites showed when a create at site A keeps the deleted content:
+
+| The creating client's base | Copy |
+|---|---|
+| Its own, before another site's save; A then saved too, and either site deleted that | Yes, named after A, also 52 s after the delete: run 6's symptom |
+| Its own or inherited, before another site's save that was then deleted | Yes |
+| Its own, before saves at A and deletes anywhere, but no other site's save | No |
+| The deleted version, its own or inherited; or none | No |
+
+That is the documented rule for stale editors. Run 6's history has no sessions, so its own case stays unproven. Operations now name their session, and the checker
+permits the copy only if the deleted version, or one before it, is another site's save that the base does not include. Any older base would have been too wide, by the third row.
+
+The weakness from the second review had hidden most of these copies: a create had no parent, so it collided with every version of another site.
+It now follows each delete of a version that its site had shown, and a create refused with "exists" collides with nothing. A create at a site that never
+showed the deleted version still counts as a collision. In two rehearsals the rule predicted a copy for 161 creates, and 160 had one. It was the only explanation for 17.
+
+The stricter rule reported one copy of 1,552 in the second rehearsal, at `0a3b8b6`. *A base from another site gives a copy after the name's tombstone is collected*,
+although every save since was local. A script reproduces it only with the collection. Nothing is lost, and it needs a base older than the retention period.
