@@ -43,7 +43,10 @@ func (u *upload) hasBlockedPrerequisite(r *replica.Reconciliation, change *recor
 			return false
 		}
 		queue := r.GetQueue(replica.GetKey(prerequisite.GetFile()))
-		queue = queue[:slices.Index(queue, prerequisite)+1]
+		// A chained attempt may include later saves, and is finished only when they are ready too.
+		for queue[len(queue)-1] != prerequisite && getLastVersion(queue).IsTombstone {
+			queue = queue[:len(queue)-1]
+		}
 		return u.countReady(r, queue) < len(queue)
 	})
 }
