@@ -26,7 +26,7 @@ const (
 
 // relocate turns changes into a conflict copy.
 func (u *upload) relocate(r *replica.Reconciliation, changes []*record.Change) (step, error) {
-	u.isVerified = false
+	u.lastVerifiedID = 0
 	return replan, r.Relocate(changes)
 }
 

@@ -15,8 +15,8 @@ type upload struct {
 	task *task
 	// runContext outlives a change of the head, which a commit itself causes.
 	runContext context.Context
-	// isVerified is set while the key's stored versions are known to hold no pending save.
-	isVerified bool
+	// lastVerifiedID is the last change of a lineage whose saves the key's stored versions are known not to hold, or 0.
+	lastVerifiedID uint64
 	// hasCopyFailed is set once the source of a copy was missing, after which the cache supplies it.
 	hasCopyFailed bool
 	// isHeadConfirmed is set once the bucket's head has been compared with the index in this conflict.
@@ -114,7 +114,7 @@ func (u *upload) planUncertain(r *replica.Reconciliation, queue []*record.Change
 	first := queue[0].GetFile()
 	isUncertain := attemptIndex >= 0 || r.WasReplayed(queue[0].Id) || first.IsConflictCopy
 	hasUnseenVersions := entry.GetGeneration() > first.SeenGeneration && entry.Version.SaveId != first.BaseSaveId
-	if isUncertain && hasUnseenVersions && !u.isVerified && !isMetadataOnly(queue) {
+	if isUncertain && hasUnseenVersions && queue[0].Id > u.lastVerifiedID && !isMetadataOnly(queue) {
 		return func(context.Context) error { return u.verifyNotStored(queue, entry) }, nil
 	}
 	if attemptIndex >= 0 {

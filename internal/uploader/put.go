@@ -61,7 +61,7 @@ func (u *upload) newPutStep(r *replica.Reconciliation, changes []*record.Change,
 		if isCurrent, err := u.recordAttempt(changes[len(changes)-1].Id, intent); !isCurrent || err != nil {
 			return err
 		}
-		u.isVerified = false
+		u.lastVerifiedID = 0
 		u.putCount.Add(1)
 		err = u.commit(changes, predecessors, feed.EntryPut{
 			Intent: intent, Key: key.ObjectKey(), Object: object,

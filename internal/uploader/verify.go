@@ -39,6 +39,6 @@ func (u *upload) verifyNotStored(queue []*record.Change, entry *record.Entry) er
 			break
 		}
 	}
-	u.isVerified = true
+	u.lastVerifiedID = queue[len(queue)-1].Id
 	return nil
 }
