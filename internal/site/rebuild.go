@@ -15,10 +15,10 @@ var rebuildKey = []byte("\x00index-rebuild")
 func (s *Site) recoverUnlessRebuilding() error {
 	s.isRecovered = s.config.Runtime.NewEvent()
 	marker, err := s.config.State.Get(rebuildKey)
-	if s.isRebuilding = marker != nil || s.Index.Position() == 0; err != nil || marker != nil {
+	if s.isRebuilding.Store(marker != nil || s.Index.Position() == 0); err != nil || marker != nil {
 		return err
 	}
-	if s.isRebuilding {
+	if s.isRebuilding.Load() {
 		var batch kv.Batch
 		batch.Set(rebuildKey, []byte{1})
 		return s.writeState(&batch)
@@ -28,7 +28,7 @@ func (s *Site) recoverUnlessRebuilding() error {
 }
 
 func (s *Site) finishRebuild(ctx context.Context) error {
-	if !s.isRebuilding {
+	if !s.isRebuilding.Load() {
 		return nil
 	}
 	if err := s.Feed.WaitCaughtUp(ctx); err != nil {
@@ -42,6 +42,7 @@ func (s *Site) finishRebuild(ctx context.Context) error {
 	if err := s.writeState(&batch); err != nil {
 		return err
 	}
+	s.isRebuilding.Store(false)
 	s.isRecovered.Set()
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 
 	"sitefs/internal/cache"
 	"sitefs/internal/feed"
@@ -54,8 +55,8 @@ type Config struct {
 // Site is an assembled gateway without its network servers.
 type Site struct {
 	config Config
-	// isRebuilding is set if the process started with an incomplete index.
-	isRebuilding bool
+	// isRebuilding is set while the local state has rebuildKey.
+	isRebuilding atomic.Bool
 	isRecovered  platform.Event
 	// acknowledgementKey is set before the site follows the feed.
 	acknowledgementKey string
@@ -136,7 +137,7 @@ func (s *Site) openSynchronization() {
 func (s *Site) openVolume() (err error) {
 	c := s.config
 	c.VFS.Runtime, c.VFS.Logger, c.VFS.Replica, c.VFS.Cache = c.Runtime, c.Logger, s.Replica, s.Cache
-	c.VFS.IsStoreReachable, c.VFS.MarkUsed = s.Monitor.IsReachable, s.Feed.MarkUsed
+	c.VFS.IsStoreReachable, c.VFS.IsIndexRebuilding, c.VFS.MarkUsed = s.Monitor.IsReachable, s.isRebuilding.Load, s.Feed.MarkUsed
 	s.History = history.NewReader(history.Config{Runtime: c.Runtime, Index: s.Index, Bucket: s.Monitor, Store: s.Store})
 	c.VFS.History = s.History
 	s.Volume, err = vfs.New(c.VFS)

@@ -97,6 +97,10 @@ func (v *Volume) fetchHead(ctx context.Context, key namespace.Key) {
 	if ctx.Err() != nil {
 		return
 	}
+	if v.config.IsIndexRebuilding() { // The head passes through versions that clients have replaced or deleted.
+		v.prefetcher.retries.add(key)
+		return
+	}
 	state, head, err := v.getServedAndHead(key)
 	if err == nil && namespace.IsLive(head) && head.Content.GetLocalId() == 0 {
 		v.config.Cache.PrefetchManifest(head.Content)
@@ -104,7 +108,6 @@ func (v *Volume) fetchHead(ctx context.Context, key namespace.Key) {
 		if errors.Is(err, cache.ErrUnavailable) && !objectstore.IsClassified(err) && !errors.Is(err, record.ErrCorrupt) {
 			v.prefetcher.retries.add(key)
 		}
-		// While a lost index is rebuilt, the head passes through versions older than the one served.
 		isNewer := state.GetServed() == nil || state.Served.SaveId != head.GetSaveId() && namespace.IsLater(head, state.Served)
 		if err == nil && state.Time != 0 && isNewer && v.config.Cache.IsCached(head.Content) {
 			v.config.Cache.SyncContent(ctx, head.Content)

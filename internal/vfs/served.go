@@ -250,7 +250,7 @@ func (v *Volume) noteRemoteVersion(key namespace.Key, before, after *record.Vers
 	isServedReplaced := state.Served.GetSaveId() == before.GetSaveId()
 	// The stored form of a local save replaces its local one. A pinned file counts as served.
 	if isServedReplaced && state.Served.GetContent().GetLocalId() != before.GetContent().GetLocalId() ||
-		isPinned && namespace.IsLive(before) && namespace.IsLater(before, state.Served) && v.config.Cache.IsCached(before.Content) {
+		isPinned && !v.config.IsIndexRebuilding() && namespace.IsLive(before) && namespace.IsLater(before, state.Served) && v.config.Cache.IsCached(before.Content) {
 		isServedReplaced, err = true, v.replaceServed(key, state.Served, before)
 	}
 	if !isPinned && v.getAge(state.Time) >= recentUseInterval {

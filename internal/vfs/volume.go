@@ -27,6 +27,8 @@ type Config struct {
 	Cache   *cache.Cache
 	// IsStoreReachable must not block.
 	IsStoreReachable func() bool
+	// IsIndexRebuilding reports whether the index may be older than what clients have seen. It must not block.
+	IsIndexRebuilding func() bool
 	// MarkUsed receives the entry key of each file that a client opens or saves. It must not block.
 	MarkUsed func(objectKey string)
 	// History serves OpenOptions.AsOf and Handle.ListVersionTimes.
