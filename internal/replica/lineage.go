@@ -26,10 +26,15 @@ func includesSave(lineage []*record.Change, saveID uint64) bool {
 // That also holds once the remote save has been deleted, because clients may have read it.
 func IsVoidDelete(lineage []*record.Change, entry *record.Entry) bool {
 	head := entry.GetVersion()
-	if !lineage[len(lineage)-1].GetFile().Version.IsTombstone || !IsConflictingHead(GetLastLive(head), lineage) {
+	switch {
+	case !lineage[len(lineage)-1].GetFile().Version.IsTombstone:
 		return false
+	case !head.GetIsTombstone():
+		return IsConflictingHead(head, lineage)
 	}
-	return !head.IsTombstone || isNewHead(entry, lineage)
+	// The collector removes the replaced version from a tombstone. A fence's tombstone has no save time.
+	wasCollected := head.Replaced == nil && head.SaveTime != 0
+	return isNewHead(entry, lineage) && (wasCollected || IsConflictingHead(head.Replaced, lineage))
 }
 
 // isNewHead reports whether entry, live or deleted, has arrived since lineage began and is not part of it.
