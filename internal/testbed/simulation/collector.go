@@ -178,6 +178,7 @@ func (m *machine) deleteVersion(key, versionID string) error {
 			m.fail("P1: %s deleted the current version of %s", m.name, key)
 		}
 		m.result.CollectedVersionCount++
+		m.observeCollectedVersion(key, versionID)
 		return m.bucket.Delete(ctx, key, versionID)
 	}
 	m.result.CollectedPackCount++

@@ -11,6 +11,8 @@ import (
 type backup struct {
 	disks
 	time time.Duration
+	// contentCount is the length of model.contents at that time.
+	contentCount int
 }
 
 // diskHistory counts the replacements of a gateway's disk.
@@ -30,7 +32,7 @@ type lastStatus struct {
 }
 
 func (g *gatewayMachine) backUp() {
-	g.backup = &backup{g.disks.clone(g.simulation, true), g.scheduler.Now()}
+	g.backup = &backup{g.disks.clone(g.simulation, true), g.scheduler.Now(), len(g.model.contents)}
 }
 
 // observeStatuses receives the batches that any gateway has applied.

@@ -46,7 +46,7 @@ func (s *session) readChecked(name string) (*content, error) {
 	if loaded == nil {
 		return nil, err
 	}
-	if index := slices.IndexFunc(earlier, func(c *content) bool { return c.descendsFrom(loaded) }); index >= 0 {
+	if index := slices.IndexFunc(earlier, func(c *content) bool { return c.descendsFrom(loaded) }); index >= 0 && !loaded.wasReplayed {
 		s.fail("P3, P4: %q went back from %v to %v at %s", name, earlier[index], loaded, s.name)
 	}
 	s.checkOrder(name, earlier, loaded)
@@ -88,7 +88,7 @@ func (m *machine) observePut(objectKey string, body []byte) {
 		}
 	}
 	if head != nil && slices.Contains(fixedNames, header.Path) {
-		m.checkHeadOrder(header.Path, head)
+		m.checkHeadOrder(header.Path, previous, head)
 	}
 	if slices.Contains(sharedNames, header.Path) || slices.Contains(turnNames, header.Path) {
 		m.checkFixedName(header, head)

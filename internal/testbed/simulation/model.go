@@ -35,6 +35,9 @@ type content struct {
 	successors []*content
 	// mayBeHidden is set if a save in progress has renamed the content to a name that it will delete.
 	mayBeHidden bool
+	// mayBeReplayed is set if a restored disk may hold the save as pending, and wasReplayed once that disk
+	// has stored it as a new file.
+	mayBeReplayed, wasReplayed bool
 	// saveTime is the time of the version that was stored under a fixed name, or 0.
 	saveTime int64
 	// headCount is the number of entry objects whose current version is this content.
