@@ -98,6 +98,9 @@ var mutations = map[string][]edit{
 	"large content is synced": {
 		{"cache/blob.go", "b.syncErr = b.writer.Sync()", "b.syncErr = nil"},
 	},
+	"a delete stays void after the remote save is deleted": {
+		{"replica/lineage.go", "return isNewHead(entry, lineage) && ", "return false && "},
+	},
 	"the local state is synced": {
 		{"replica/local.go", "r.config.State.Sync()", "error(nil)"},
 	},
