@@ -107,6 +107,17 @@ func (r *Reconciliation) Modify(change *record.Change) *record.Change {
 	return change
 }
 
+// ListDependents returns the pending changes that wait for one of changes. It needs the scope AllDirectories.
+func (r *Reconciliation) ListDependents(changes []*record.Change) (dependents []*record.Change) {
+	r.replica.pending.visitAll(func(pending pendingChange) bool {
+		if slices.ContainsFunc(changes, func(change *record.Change) bool { return slices.Contains(pending.PrerequisiteIds, change.Id) }) {
+			dependents = append(dependents, pending.Change)
+		}
+		return true
+	})
+	return dependents
+}
+
 // Retire removes changes that are stored or void.
 func (r *Reconciliation) Retire(changes ...*record.Change) {
 	for _, change := range changes {

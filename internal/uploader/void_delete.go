@@ -19,17 +19,28 @@ func (u *upload) planVoidDelete(r *replica.Reconciliation, queue, laterChanges [
 		return u.relocate(r, saves) // The backup does not keep them.
 	case tombstone.GetFile().IsRenameSource && u.countReady(r, queue[index:index+1]) == 0:
 		// The dependents of saves must wait until the content is stored under some name. The rename's
-		// destination serves, unless it may itself wait for saves, or laterChanges would be delayed.
-		needsCopy, lastChange := true, tombstone
+		// destination serves, unless it may itself wait for saves. If laterChanges would be delayed,
+		// the dependents wait for it directly.
+		cannotWait, lastChange := true, tombstone
 		if len(laterChanges) > 0 {
 			lastChange = laterChanges[0]
 		} else {
-			needsCopy = slices.ContainsFunc(saves, u.scheduler.hasDependents) && u.hasBlockedPrerequisite(r, tombstone)
+			cannotWait = slices.ContainsFunc(saves, u.scheduler.hasDependents) && u.hasBlockedPrerequisite(r, tombstone)
 		}
-		if !needsCopy || u.hold(lastChange, displacedHold) {
+		if !cannotWait || u.hold(lastChange, displacedHold) {
 			return nil, nil
 		}
-		return u.relocate(r, saves)
+		if err := r.RequireScope(replica.AllDirectories); err != nil {
+			return nil, err
+		}
+		dependents := r.ListDependents(saves)
+		if len(dependents) > 0 && u.hasBlockedPrerequisite(r, tombstone) {
+			return u.relocate(r, saves)
+		}
+		for _, dependent := range dependents {
+			dependent = r.Modify(dependent)
+			dependent.PrerequisiteIds = append(dependent.PrerequisiteIds, tombstone.PrerequisiteIds[0]) // The destination.
+		}
 	}
 	r.Retire(queue[:index+1]...)
 	return replan, nil
