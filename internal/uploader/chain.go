@@ -54,6 +54,11 @@ func (u *upload) findChain(r *replica.Reconciliation, changes []*record.Change) 
 		u.task.lane.isBacklog || !u.config.Feed.ShouldChain() {
 		return nil, nil
 	}
+	if changes[0].GetFile().IsConflictCopy && last.ConflictOf != "" { // A duplicate is retired once it is ready.
+		if competing, err := r.FindCompetingCopies(u.task.key, last); err != nil || competing.HasSameSave {
+			return nil, err
+		}
+	}
 	var chain []feed.EntryPut
 	for _, change := range changes {
 		for _, id := range change.PrerequisiteIds {
