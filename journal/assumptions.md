@@ -66,7 +66,7 @@ before its fix. What a real client would do is inferred from those sources; none
 
 Two other options for the reopen were not built. Publishing the writes of a lost handle, as other servers do, shows half a
 save to every office. Resuming the cut-off save at the reopen would also hand it to an application that opens the file anew.
-The record is in memory, so a gateway restart is not covered; after a crash nothing says which files had unflushed writes.
+That fix did not work for Linux or across a restart: see [the next section](#the-reopen-with-a-real-linux-client).
 
 Compared with no further fault: MS-SMB2 3.3.4.2, 3.3.4.7, 3.3.5.2.7.2, 3.3.5.2.10, 3.3.5.6, 3.3.5.9.10 to 12, 3.3.5.10, 11, 13, 18,
 3.3.5.22.2, 3.3.6.5 and 3.3.7.1; MS-FSA 2.1.5.1.2, and 2.1.5.15.2, 3, 5 and the checks of 12. These deviations stay:
@@ -84,6 +84,32 @@ Compared with no further fault: MS-SMB2 3.3.4.2, 3.3.4.7, 3.3.5.2.7.2, 3.3.5.2.1
 | Statuses: reconnect by a wrong name, overwrite of a directory, rename from or onto a name with a pending delete | Other error statuses | Each request fails either way |
 
 Not compared with the text: byte-range locks, CHANGE_NOTIFY, the layouts of MS-FSCC, server-side copy, descriptors and RPC.
+
+## The reopen, with a real Linux client
+
+`TestLinuxKernelClientAfterDiscardedWrites` overwrites the blocks `abcd` in place from Linux 6.1, with a dropped connection or a killed
+gateway after block `A`. With one failed `FILE_OPEN`, both faults saved `aBCD`, and every write and `fsync` succeeded. The kernel retries.
+
+| Option | Result |
+|---|---|
+| Keep failing opens with the lost lease key | Not built. Linux has one key per inode, so a new open would fail too |
+| Accept the reopen, and fail its I/O until it truncates | Not built. It needs a check in every data command |
+| Fail the durable reconnect of that file ID with a status other than `OBJECT_NAME_NOT_FOUND` | Chosen. Linux sends one before each reopen and opens by name only after that status. Each `fsync` fails with `EBADF`, `dd` without `fsync` fails too, the file stays `abcd`, and a new open works. It deviates from MS-SMB2 3.3.5.9.7; smbtorture's results are unchanged |
+
+Apple's `smbfs_smb_reopen_file` asks for no lease and revokes the file after one failure. So one failed `FILE_OPEN` remains for it, and an open
+with a new lease key no longer fails. macOS and Windows were not run.
+
+The record is now a slot in an unsynced file, so it survives the process. Writing it only at shutdown would miss a kill, and a log would need
+compaction. Hashing the path, writing the slot and zeroing it take 3.3 to 3.6 µs on ext4. A flush clears the record only if no write completed
+after the flush began.
+
+Median latency of a 64 KiB save in ms, in alternating runs, at a load average near 40 on 32 cores:
+
+| Benchmark | Before | After |
+|---|---|---|
+| `BenchmarkSave`, ext4 | 3.46, 2.97, 2.04, 3.05, 3.07 | 2.94, 2.99, 1.95, 3.18, 3.19 |
+| `BenchmarkSave`, tmpfs | 1.39, 1.38, 1.37, 1.27, 1.32 | 1.46, 1.46, 1.37, 1.28, 1.29 |
+| `bench --suites local`, whose client has no lease and so no record | 9.24 (9.07 to 9.70) | 9.57 (8.49 to 10.3) |
 
 ## Flushed data that a delete discards
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/hex"
+	"path/filepath"
 
 	"sitefs/internal/smb"
 	"sitefs/internal/smb/auth"
@@ -13,6 +14,7 @@ func (g *gateway) getServerConfig() smb.Config {
 		FileSystem: g.site.Volume, ServerName: c.ServerName, ServerGUID: [16]byte(g.identity.ServerGUID), Logger: g.logger,
 		KeytabPath: c.Keytab, Administrators: c.Administrators, BackupOperators: c.BackupOperators,
 		AllowUnsigned: c.AllowUnsigned, TraceRequests: c.TraceRequests,
+		UnflushedWritesPath: filepath.Join(g.configuration.StateDirectory, "unflushed-writes"),
 	}
 	for _, share := range c.Shares {
 		serverConfig.Shares = append(serverConfig.Shares, smb.Share{Name: share.Name, Path: share.Path, ReadOnly: share.ReadOnly, RequireEncryption: share.RequireEncryption})

@@ -20,6 +20,9 @@ type Config struct {
 	// ServerGUID must be stable across restarts and different for each gateway.
 	ServerGUID [16]byte
 	Shares     []Share
+	// UnflushedWritesPath names the file that lists the opens with unflushed writes for the next process.
+	// If it is empty, the list is only in memory.
+	UnflushedWritesPath string
 
 	Users []auth.User
 	// KeytabPath enables Kerberos.

@@ -68,7 +68,7 @@ func NewServer(config Config) (*Server, error) {
 		config:        config,
 		authenticator: authenticator,
 		files: files.NewServer(files.Config{
-			FileSystem: config.FileSystem, Logger: config.Logger,
+			FileSystem: config.FileSystem, Logger: config.Logger, UnflushedWritesPath: config.UnflushedWritesPath,
 			MaxOpensPerSession: config.MaxOpensPerSession, BreakTimeout: config.BreakTimeout,
 		}),
 		connections:     map[*connection]struct{}{},

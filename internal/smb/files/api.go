@@ -18,6 +18,9 @@ import (
 type Config struct {
 	FileSystem vfs.FileSystem
 	Logger     *slog.Logger
+	// UnflushedWritesPath names the file that lists the opens with unflushed writes for the next process.
+	// If it is empty, the list is only in memory.
+	UnflushedWritesPath string
 	// MaxOpensPerSession limits the handles of one session.
 	MaxOpensPerSession int
 	// BreakTimeout limits the wait for the acknowledgement of a lease or oplock break.

@@ -205,7 +205,7 @@ func TestDurableHandle(t *testing.T) {
 		runTwoSites(t, func(t *testing.T, alice, _, _ *testClient) {
 			reconnect := interruptSave(t, alice)
 			time.Sleep(defaultDurableTimeout + time.Second)
-			alice.requireOpenStatus("plan.dwg", reconnect, wire.StatusObjectNameNotFound)
+			alice.requireOpenStatus("plan.dwg", reconnect, wire.StatusUnexpectedNetworkError)
 			alice.requireContent("plan.dwg", "v1")
 		})
 	})
@@ -213,7 +213,7 @@ func TestDurableHandle(t *testing.T) {
 		runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
 			reconnect := interruptSave(t, alice)
 			bob.requireContent("plan.dwg", "v1")
-			alice.requireOpenStatus("plan.dwg", reconnect, wire.StatusObjectNameNotFound)
+			alice.requireOpenStatus("plan.dwg", reconnect, wire.StatusUnexpectedNetworkError)
 		})
 	})
 }

@@ -139,9 +139,7 @@ func (s *Server) finishClose(o *open, work closeWork, isAbort bool) error {
 	}
 	n.mu.Lock()
 	o.stream.locks.UnlockAll(o.id.Persistent)
-	if isAbort && work.removed == nil {
-		s.recordDiscardedWrites(o)
-	}
+	s.releaseWriteRecord(o, isAbort && work.removed == nil)
 	s.leaveLease(o)
 	n.removeOpen(o)
 	if work.removed != nil {

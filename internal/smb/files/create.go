@@ -106,7 +106,7 @@ func (c *creation) openName() (*open, wire.Status) {
 		client: c.client, user: c.request.Token.User, access: c.access, shareAccess: c.shareAccess, leaseKey: c.leaseKey,
 		isDirectory: c.info.IsDirectory && c.name.Stream == "", isNamedStream: c.name.Stream != "",
 		hasBackupIntent: c.hasBackupIntent(), asOf: c.asOf, openedAt: time.Now(), wasCreated: c.action == createActionCreated,
-		mayOverwrite: c.maximalAccess&security.FileWriteData != 0,
+		mayOverwrite: c.maximalAccess&security.FileWriteData != 0, requestedPath: c.getLeasePath(),
 	}
 	o.mode.Store(c.options & modeOptions)
 	nodeID := handle.Node()
@@ -267,7 +267,7 @@ func (c *creation) admitOpen(n *node, o *open, removalCount uint64) wire.Status 
 	if conflicting != nil {
 		return wire.StatusSharingViolation
 	}
-	if access&writeDataAccess != 0 && c.takeDiscardedWrites() && c.disposition == dispositionOpen {
+	if access&writeDataAccess != 0 && c.refuseReopen() {
 		return wire.StatusUnexpectedNetworkError
 	}
 	n.addOpen(o)
@@ -377,6 +377,9 @@ func (c *creation) connectOpen(o *open) wire.Status {
 		c.grantCaching(o, mayCache)
 	}
 	c.grantDurability(o)
+	if o.isModified {
+		s.recordUnflushedWrite(o)
+	}
 	o.node.broadcast()
 	c.appendResponse(o, &c.info)
 	if c.sharesCacheWithOtherUser(o) {

@@ -1,49 +1,116 @@
 package files
 
 import (
+	"hash/crc32"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/site/sitetest"
 	"sitefs/internal/smb/wire"
 )
+
+// forReopening is how macOS reopens a lost handle.
+var forReopening = createOptions{access: forEditing.access, disposition: dispositionOpen}
+
+// forReconnecting is how Linux reopens a lost handle.
+func forReconnecting(file testFile) createOptions {
+	return forReopening.withLease(1).withContext(contextReconnect, file.id.Append(nil))
+}
+
+// runWithEachFault runs test once for each way to lose alice's connection. After applyFault both clients are connected.
+func runWithEachFault(t *testing.T, test func(alice, bob *testClient, applyFault func())) {
+	for _, fault := range []string{"disconnect", "stop", "kill"} {
+		t.Run(fault, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				config := Config{FileSystem: sitetest.Start(t, 1)[0].Volume, UnflushedWritesPath: filepath.Join(t.TempDir(), "table")}
+				server := NewServer(config)
+				defer func() { server.Close() }()
+				alice, bob := newTestClient(t, server, "alice"), newTestClient(t, server, "bob")
+				alice.save("plan.dwg", "v1")
+				test(alice, bob, func() {
+					contentBeforeFault, err := os.ReadFile(config.UnflushedWritesPath)
+					require.NoError(t, err)
+					alice.session.End(EndConnectionLost)
+					if fault != "disconnect" {
+						server.Close()
+						if fault == "kill" {
+							require.NoError(t, os.WriteFile(config.UnflushedWritesPath, contentBeforeFault, 0o600))
+						}
+						server = NewServer(config)
+						alice.server, bob.server = server, server
+						bob.connect(defaultShare)
+					}
+					alice.connect(defaultShare)
+				})
+			})
+		})
+	}
+}
 
 func TestReopenAfterDiscardedWrites(t *testing.T) {
 	leased := forOverwriting.withLease(1)
 	durable := leased.withContext(contextDurable, make([]byte, 16))
-	reopen := createOptions{access: forEditing.access, disposition: dispositionOpen}
 	writeData := func(file testFile) { file.write("partial") }
 	for name, testCase := range map[string]struct {
-		options          createOptions
-		beforeDisconnect func(testFile)
-		beforeReopen     func(alice, bob *testClient)
-		isRefused        bool
+		options        createOptions
+		beforeFault    func(testFile)
+		beforeReopen   func(alice, bob *testClient)
+		reopenLeaseKey byte
+		isRefused      bool
 	}{
-		"unflushed write":     {options: leased, beforeDisconnect: writeData, isRefused: true},
+		"unflushed write":     {options: leased, beforeFault: writeData, isRefused: true},
 		"truncation":          {options: leased, isRefused: true},
-		"disconnected handle": {options: durable, beforeDisconnect: writeData, isRefused: true},
-		"expired handle": {options: durable, beforeDisconnect: writeData, isRefused: true, beforeReopen: func(_, _ *testClient) {
+		"disconnected handle": {options: durable, beforeFault: writeData, isRefused: true},
+		"expired handle": {options: durable, beforeFault: writeData, isRefused: true, beforeReopen: func(_, _ *testClient) {
 			time.Sleep(2 * defaultDurableTimeout)
 		}},
-		"after a read and another client's open": {options: leased, beforeDisconnect: writeData, isRefused: true, beforeReopen: func(alice, bob *testClient) {
+		"after a read and another client's open": {options: leased, beforeFault: writeData, isRefused: true, beforeReopen: func(alice, bob *testClient) {
 			alice.requireContent("plan.dwg", "v1")
-			bob.requireOpenStatus("plan.dwg", reopen, wire.StatusSuccess)
+			bob.requireOpenStatus("plan.dwg", forReopening, wire.StatusSuccess)
 		}},
-		"after a new save": {options: leased, beforeDisconnect: writeData, beforeReopen: func(alice, _ *testClient) { alice.save("plan.dwg", "v2") }},
-		"flushed write":    {options: leased, beforeDisconnect: func(file testFile) { writeData(file); file.flush() }},
-		"no write":         {options: forEditing.withLease(1)},
-		"no lease":         {options: forOverwriting, beforeDisconnect: writeData},
+		"write after a flush": {options: leased, beforeFault: func(file testFile) { file.flush(); writeData(file) }, isRefused: true},
+		"same lease key":      {options: leased, beforeFault: writeData, reopenLeaseKey: 1, isRefused: true},
+		"new lease key":       {options: leased, beforeFault: writeData, reopenLeaseKey: 2},
+		"expired record": {options: leased, beforeFault: writeData, beforeReopen: func(alice, _ *testClient) {
+			alice.server.unflushedWrites.discarded[0].discardedAt -= int64(discardedWritesTimeout/time.Second) + 1
+		}},
+		"after a new save": {options: leased, beforeFault: writeData, beforeReopen: func(alice, _ *testClient) { alice.save("plan.dwg", "v2") }},
+		"after a new save by rename": {options: leased, beforeFault: writeData, beforeReopen: func(alice, _ *testClient) {
+			file := alice.open("plan.tmp", forEditing)
+			file.write("v2")
+			file.requireStatus(file.tryRename("plan.dwg"), wire.StatusSuccess)
+			file.close()
+		}},
+		"flushed write": {options: leased, beforeFault: func(file testFile) { writeData(file); file.flush() }},
+		"flush through another open": {options: leased, beforeFault: func(file testFile) {
+			writeData(file)
+			file.open("plan.dwg", forEditing.withLease(1)).flush()
+		}},
+		"renamed file": {options: forEditing.withLease(1), beforeFault: func(file testFile) {
+			writeData(file)
+			file.requireStatus(file.tryRename("Plan.dwg"), wire.StatusSuccess)
+		}},
+		"closed file": {options: leased, beforeFault: func(file testFile) { writeData(file); file.close() }},
+		"no write":    {options: forEditing.withLease(1)},
+		"no lease":    {options: forOverwriting, beforeFault: writeData},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runOneSite(t, func(_ *testing.T, alice, bob *testClient) {
-				alice.save("plan.dwg", "v1")
-				if file := alice.open("plan.dwg", testCase.options); testCase.beforeDisconnect != nil {
-					testCase.beforeDisconnect(file)
+			runWithEachFault(t, func(alice, bob *testClient, applyFault func()) {
+				if file := alice.open("plan.dwg", testCase.options); testCase.beforeFault != nil {
+					testCase.beforeFault(file)
 				}
-				alice.session.End(EndConnectionLost)
-				alice.connect(defaultShare)
+				applyFault()
 				if testCase.beforeReopen != nil {
 					testCase.beforeReopen(alice, bob)
 				}
+				reopen := forReopening.withLease(testCase.reopenLeaseKey)
 				if testCase.isRefused {
 					alice.requireOpenStatus("PLAN.dwg", reopen, wire.StatusUnexpectedNetworkError)
 				}
@@ -51,4 +118,61 @@ func TestReopenAfterDiscardedWrites(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestEveryReconnectFailsAfterDiscardedWrites(t *testing.T) {
+	runWithEachFault(t, func(alice, _ *testClient, applyFault func()) {
+		written, unwritten := alice.open("plan.dwg", forEditing.withLease(1)), alice.open("plan.dwg", forEditing.withLease(1))
+		written.write("partial")
+		for range 3 {
+			applyFault()
+			alice.requireOpenStatus("plan.dwg", forReconnecting(unwritten), wire.StatusUnexpectedNetworkError)
+			alice.requireOpenStatus("plan.dwg", forReconnecting(written), wire.StatusUnexpectedNetworkError)
+		}
+		alice.requireOpenStatus("plan.dwg", forReopening.withLease(1), wire.StatusSuccess)
+		applyFault()
+		alice.requireOpenStatus("plan.dwg", forReconnecting(written), wire.StatusUnexpectedNetworkError)
+		alice.requireOpenStatus("plan.dwg", forReconnecting(unwritten), wire.StatusObjectNameNotFound)
+	})
+}
+
+func loadWriteTable(t *testing.T, path string) *writeTable {
+	table := &writeTable{}
+	table.load(path, slog.New(slog.DiscardHandler))
+	t.Cleanup(table.close)
+	return table
+}
+
+func TestWriteTableSkipsInvalidRecords(t *testing.T) {
+	encodeRecord := func(openID uint64) []byte { return (&writeRecord{openID: openID}).encode() }
+	damaged, newer := encodeRecord(1), encodeRecord(2)
+	damaged[30]++
+	newer[0]++
+	wire.PutUint32(newer, 60, crc32.Checksum(newer[:60], castagnoliTable))
+	path := filepath.Join(t.TempDir(), "table")
+	require.NoError(t, os.WriteFile(path, slices.Concat(damaged, newer, encodeRecord(3), encodeRecord(4)[:40]), 0o600))
+	loadWriteTable(t, path).add(&writeRecord{openID: 5})
+	table := loadWriteTable(t, path)
+	require.Len(t, table.byOpenID, 2)
+	require.Contains(t, table.byOpenID, uint64(3))
+	require.Contains(t, table.byOpenID, uint64(5))
+}
+
+func TestWriteTableWorksInMemoryWithoutItsFile(t *testing.T) {
+	table, record := loadWriteTable(t, t.TempDir()), &writeRecord{openID: 1}
+	table.add(record)
+	table.markDiscarded(record)
+	require.True(t, table.refuseReconnect(1, writerKey{}, [16]byte{}))
+}
+
+func TestWriteTableIsBounded(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "table")
+	table := loadWriteTable(t, path)
+	for openID := range uint64(maxWriteSlotCount + 10) {
+		table.add(&writeRecord{openID: openID, writer: writerKey{byte(openID), byte(openID >> 8)}})
+	}
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.EqualValues(t, 4<<20, info.Size())
+	require.Len(t, loadWriteTable(t, path).byOpenID, maxDiscardedCount)
 }

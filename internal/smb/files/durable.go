@@ -101,7 +101,7 @@ func (c *creation) reconnectDurable() wire.Status {
 	}
 	o := c.server.durables.get(wire.Uint64(context, 0))
 	if o == nil {
-		return wire.StatusObjectNameNotFound
+		return c.getFailedReconnectStatus(wire.Uint64(context, 0))
 	}
 	path := o.getRelativePath()
 	info, err := o.handle.Info()
@@ -144,7 +144,11 @@ func (s *Server) attachOpen(o *open, tree *Tree) bool {
 }
 
 func (c *creation) checkReconnect(o *open, path string) wire.Status {
-	if o.state != openDisconnected || o.isSuperseded || *o.share != c.request.Tree.share ||
+	canResume := o.state == openDisconnected && !o.isSuperseded
+	if !canResume && o.writeRecord != nil {
+		return wire.StatusUnexpectedNetworkError // See getFailedReconnectStatus.
+	}
+	if !canResume || *o.share != c.request.Tree.share ||
 		c.reconnectV2 != nil && o.durable.key.createGUID != [16]byte(c.reconnectV2[16:]) {
 		return wire.StatusObjectNameNotFound
 	}

@@ -12,6 +12,9 @@ import (
 
 // node is the shared state of the opens of one file or directory.
 type node struct {
+	// writeSequence counts the completed changes of the content.
+	writeSequence atomic.Uint64
+
 	id             vfs.NodeID
 	referenceCount int // Guarded by the mutex of the node's shard.
 	// metadataMu serializes read-modify-write changes of stored metadata. It is taken before mu.

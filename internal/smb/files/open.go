@@ -40,9 +40,10 @@ type open struct {
 	isNamedStream   bool
 	hasBackupIntent bool
 	// mayOverwrite means that the descriptor allows FILE_WRITE_DATA, even if access lacks it.
-	mayOverwrite bool
-	asOf         time.Time
-	openedAt     time.Time
+	mayOverwrite  bool
+	asOf          time.Time
+	openedAt      time.Time
+	requestedPath string
 
 	requests     sync.WaitGroup
 	requestCount atomic.Int32
@@ -71,6 +72,9 @@ type open struct {
 	// isModified is set by overwriting too; hasWritten only by a request after CREATE.
 	isModified, hasWritten bool
 	wasCreated             bool
+	// writeRecord is set while the open has unflushed writes, the last of which has lastWriteSequence.
+	writeRecord       *writeRecord
+	lastWriteSequence uint64
 
 	// cursorMu guards the enumeration state.
 	cursorMu               sync.Mutex

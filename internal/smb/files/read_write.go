@@ -148,7 +148,10 @@ func (s *Server) recordModification(o *open, isWrite bool) {
 			other.isSuperseded = other.isSuperseded || other.isPinned && other.stream == o.stream
 		}
 	}
-	o.hasWritten = o.hasWritten || isWrite
+	if isWrite {
+		o.hasWritten = true
+		s.recordUnflushedWrite(o)
+	}
 	s.breakReadCaching(o)
 	s.schedulePublication(o.lease)
 }
@@ -183,9 +186,11 @@ func (s *Server) executeFlush(request *Request, o *open) wire.Status {
 }
 
 func (s *Server) flushData(ctx context.Context, o *open) wire.Status {
+	flushedSequence := o.node.writeSequence.Load()
 	if err := o.handle.Flush(ctx); err != nil {
 		return s.convertError(err)
 	}
+	s.clearFlushedWrites(o, flushedSequence)
 	s.reportWrite(o, o.handle.Path())
 	return wire.StatusSuccess
 }

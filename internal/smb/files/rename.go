@@ -117,6 +117,7 @@ func (s *Server) renameFile(request *Request, o *open, newPath string, mayReplac
 		return status
 	}
 	request.Exchange.PrepareToBlock()
+	flushedSequence := o.node.writeSequence.Load()
 	info, err := o.handle.Info()
 	if err == nil {
 		err = o.handle.Rename(request.Context, newPath, replaced != nil)
@@ -140,6 +141,8 @@ func (s *Server) renameFile(request *Request, o *open, newPath string, mayReplac
 		o.lease.path.Store(new(newPath))
 	}
 	o.node.mu.Unlock()
+	s.clearFlushedWrites(o, flushedSequence)
+	s.unflushedWrites.supersedeRecords(computeWriterKey(o.client, newPath))
 	s.nodes.recordRemoval(o.node)
 	s.tunnel.recordRemoval(oldPath, &info)
 	if replaced != nil {

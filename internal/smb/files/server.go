@@ -41,8 +41,8 @@ type Server struct {
 	tunnel      tunnelCache
 	descriptors descriptorCache
 	unknown     unknownCounter
-	// discardedWrites holds the IDs of aborted opens.
-	discardedWrites registry[writerKey, uint64]
+
+	unflushedWrites writeTable
 
 	clientsMu sync.Mutex
 	// clients lists the sessions of each client GUID, oldest first.
@@ -65,6 +65,7 @@ func NewServer(config Config) *Server {
 	}
 	// A random start keeps a durable handle from before a restart from naming a new open.
 	s.lastOpenID.Store(rand.Uint64() >> 12)
+	s.unflushedWrites.load(config.UnflushedWritesPath, s.logger)
 	s.unsubscribe = func() {}
 	if s.fileSystem != nil {
 		s.unsubscribe = s.fileSystem.Subscribe(s.handleEvent)
@@ -82,6 +83,7 @@ func (s *Server) Close() {
 	for _, o := range s.nodes.listOpens() {
 		s.abortOpen(o)
 	}
+	s.unflushedWrites.close()
 }
 
 // startTask runs task in the background, unless the server is closed.

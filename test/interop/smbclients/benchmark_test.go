@@ -3,10 +3,13 @@
 package smbclients
 
 import (
+	"crypto/rand"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
@@ -52,6 +55,27 @@ func BenchmarkStat(b *testing.B) {
 			b.ReportMetric((readCPUSeconds(b, sites.GetProcessID(site.Name))-cpuSecondsBefore)*1e6/float64(b.N), "gateway-µs/op")
 		})
 	}
+}
+
+// BenchmarkSave measures overwriting a file with 64 KiB under an oplock, for which the gateway records the unflushed writes.
+func BenchmarkSave(b *testing.B) {
+	const oplockExclusive, fileCount = 8, 61
+	sites := launchSites(b, 1)
+	client, content := connectRawClient(b, sites, sites.Description().Sites[0].SMBAddress), make([]byte, 64<<10)
+	var latencies []time.Duration
+	for b.Loop() {
+		rand.Read(content)
+		startTime := time.Now()
+		file := client.Call(smbtest.NewCreate(smbtest.Create{
+			Name: fmt.Sprint(len(latencies) % fileCount), Access: security.FileModify, Disposition: smbtest.DispositionOverwriteIf, OplockLevel: oplockExclusive,
+		})).FileID()
+		require.Equal(b, wire.StatusSuccess, client.Call(smbtest.NewWrite(file, 0, content)).Status)
+		require.Equal(b, wire.StatusSuccess, client.Call(smbtest.NewClose(file)).Status)
+		latencies = append(latencies, time.Since(startTime))
+	}
+	slices.Sort(latencies)
+	b.ReportMetric(float64(latencies[len(latencies)/2].Microseconds()), "p50-µs")
+	b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), "p99-µs")
 }
 
 func readCPUSeconds(b *testing.B, processID int) float64 {

@@ -4,13 +4,19 @@ package smbclients
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/testbed/link"
 )
 
 var guestModules = []string{"virtio_pci", "virtio_net", "sha512_generic", "cmac", "ecb", "ctr", "ccm", "ghash_generic", "gcm", "nls_utf8", "cifs"}
@@ -21,10 +27,11 @@ func copyFile(t *testing.T, source, directory, name string) {
 	writeFile(t, directory, name, string(content))
 }
 
-// buildInitramfs packs busybox, git and the kernel's SMB client with testdata/guest.sh as process 1.
-func buildInitramfs(t *testing.T, kernelVersion, credentials string) string {
+// buildInitramfs packs busybox, git and the kernel's SMB client with testdata/init.sh as process 1.
+func buildInitramfs(t *testing.T, scriptPath, kernelVersion, credentials string) string {
 	root := t.TempDir()
-	copyFile(t, "testdata/guest.sh", root, "init")
+	copyFile(t, "testdata/init.sh", root, "init")
+	copyFile(t, scriptPath, root, "script")
 	writeFile(t, root, "parameters", "credentials='"+credentials+"'\n")
 	libraries := regexp.MustCompile(`/\S+`).FindAllString(requireCommand(t, nil, "ldd", "/usr/bin/git"), -1)
 	for _, path := range append(libraries, "/usr/bin/git", "/bin/busybox") {
@@ -43,25 +50,64 @@ func buildInitramfs(t *testing.T, kernelVersion, credentials string) string {
 	return archivePath
 }
 
-// TestLinuxKernelClient is not parallel: it asserts that a save is visible within 2 seconds, in an emulator.
-func TestLinuxKernelClient(t *testing.T) {
+// runGuest runs the script at scriptPath in an emulator that can reach only the guestfwd addresses in forwardingOptions.
+func runGuest(t *testing.T, description cluster.Description, scriptPath, forwardingOptions string, arguments ...string) string {
 	kernelPaths, _ := filepath.Glob("/boot/vmlinuz-*[0-9]-amd64")
 	require.NotEmpty(t, kernelPaths, "install linux-image-amd64")
 	kernelPath := kernelPaths[len(kernelPaths)-1]
-	description := launchSites(t, 2).Description()
-	initramfsPath := buildInitramfs(t, strings.TrimPrefix(kernelPath, "/boot/vmlinuz-"), "user="+description.User+",pass="+description.Password)
-	arguments := []string{
+	initramfsPath := buildInitramfs(t, scriptPath, strings.TrimPrefix(kernelPath, "/boot/vmlinuz-"), "user="+description.User+",pass="+description.Password)
+	output := requireCommand(t, nil, "qemu-system-x86_64", append(arguments,
 		"-accel", "tcg", "-cpu", "max", "-m", "1024", "-nographic", "-nodefaults", "-no-reboot", "-serial", "stdio",
 		"-kernel", kernelPath, "-initrd", initramfsPath, "-append", "console=ttyS0 quiet panic=-1", "-device", "virtio-net-pci,netdev=network,romfile=",
-	}
-	network := "user,id=network,restrict=on,ipv6=off"
+		"-netdev", "user,id=network,restrict=on,ipv6=off"+forwardingOptions,
+	)...)
+	t.Log(output)
+	require.Contains(t, output, "guest exit status 0")
+	return output
+}
+
+// TestLinuxKernelClient is not parallel: it asserts that a save is visible within 2 seconds, in an emulator.
+func TestLinuxKernelClient(t *testing.T) {
+	description := launchSites(t, 2).Description()
+	var arguments []string
+	var forwardingOptions string
 	for index, site := range description.Sites {
 		// Without nodelay, Nagle's algorithm adds 40 ms to each large request.
 		arguments = append(arguments, "-chardev", fmt.Sprintf("socket,id=%s,host=127.0.0.1,port=%s,nodelay=on", site.Name, getPort(site.SMBAddress)))
-		network += fmt.Sprintf(",guestfwd=tcp:10.0.2.%d:445-chardev:%s", 100+index, site.Name)
+		forwardingOptions += fmt.Sprintf(",guestfwd=tcp:10.0.2.%d:445-chardev:%s", 100+index, site.Name)
 	}
-	output := requireCommand(t, nil, "qemu-system-x86_64", append(arguments, "-netdev", network)...)
-	t.Log(output)
-	require.Contains(t, output, "guest exit status 0")
+	output := runGuest(t, description, "testdata/guest.sh", forwardingOptions, arguments...)
 	require.NotContains(t, output, "CIFS: VFS:", "the kernel logged an error")
+}
+
+// The guest requests each fault over HTTP, between two writes to an open file.
+func TestLinuxKernelClientAfterDiscardedWrites(t *testing.T) {
+	sites := launchSites(t, 1)
+	site := sites.Description().Sites[0]
+	var proxy *link.Link
+	proxyAddress := "127.0.0.1:0"
+	startProxy := func() (err error) {
+		if proxy, err = link.New(link.Config{}); err != nil {
+			return err
+		}
+		route, err := proxy.AddRoute(proxyAddress, site.SMBAddress)
+		if err == nil {
+			proxyAddress = route.Address()
+		}
+		return err
+	}
+	require.NoError(t, startProxy())
+	defer func() { proxy.Close() }()
+	control := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/disconnect" {
+			proxy.Close()
+			assert.NoError(t, startProxy())
+			return
+		}
+		assert.NoError(t, sites.ApplyFault(t.Context(), cluster.Kill, site.Name))
+		assert.NoError(t, sites.ApplyFault(t.Context(), cluster.Start, site.Name))
+	}))
+	defer control.Close()
+	const forwardingFormat = ",guestfwd=tcp:10.0.2.100:445-cmd:/bin/busybox nc 127.0.0.1 %s,guestfwd=tcp:10.0.2.101:80-cmd:/bin/busybox nc 127.0.0.1 %s"
+	runGuest(t, sites.Description(), "testdata/discarded_writes.sh", fmt.Sprintf(forwardingFormat, getPort(proxyAddress), getPort(control.Listener.Addr().String())))
 }

@@ -1,17 +1,6 @@
 #!/bin/busybox sh
-# shellcheck shell=dash disable=SC1091,SC2154 # The test generates /parameters, which sets the variables.
-# Process 1 of the guest in TestLinuxKernelClient. /parameters sets $credentials.
-/bin/busybox --install -s /bin
-export PATH=/usr/bin:/bin HOME=/tmp
-trap 'echo "guest exit status $?"; dmesg | grep -i cifs; poweroff -f' EXIT
-set -eu
-. /parameters
-mkdir -p /proc /dev /tmp /first /second
-mount -t proc proc /proc
-mount -t devtmpfs dev /dev
-for module in /modules/*; do insmod "$module" 2>/dev/null || true; done # Some need CPU features that the emulator lacks.
-ip address add 10.0.2.15/24 dev eth0
-ip link set eth0 up
+# shellcheck shell=dash disable=SC2154,SC2164 # init.sh sets $credentials and the errexit option.
+# The guest's part of TestLinuxKernelClient.
 mount -t cifs //10.0.2.100/files /first -o "ip=10.0.2.100,vers=3.1.1,$credentials"
 mount -t cifs //10.0.2.101/secret /second -o "ip=10.0.2.101,vers=3.1.1,$credentials"
 

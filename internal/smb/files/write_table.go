@@ -1,0 +1,238 @@
+package files
+
+import (
+	"bytes"
+	"cmp"
+	"hash/crc32"
+	"io"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"sitefs/internal/smb/wire"
+)
+
+// The file format is in docs/format.md.
+const (
+	writeRecordVersion = 1
+	writeRecordSize    = 64
+	maxWriteSlotCount  = 1 << 16
+	// maxDiscardedCount leaves half of the slots for open files.
+	maxDiscardedCount = maxWriteSlotCount / 2
+	// discardedWritesTimeout covers a laptop that sleeps over a weekend.
+	discardedWritesTimeout = 72 * time.Hour
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// Values of writeRecord.state.
+const (
+	writesUnflushed = iota
+	writesDiscarded
+	writesReported   // A reconnect has been refused.
+	writesSuperseded // The client has opened the name for writing or replaced it, so only the open ID still matches.
+)
+
+// writeRecord describes an open that has unflushed writes, or had them when it ended.
+type writeRecord struct {
+	openID   uint64
+	leaseKey [16]byte
+	writer   writerKey
+
+	state       byte
+	discardedAt int64 // In Unix seconds.
+	slotIndex   int
+}
+
+func (r *writeRecord) encode() []byte {
+	data := append(make([]byte, 0, writeRecordSize), writeRecordVersion, r.state, 0, 0)
+	data = wire.AppendUint64(wire.AppendUint64(data, r.openID), uint64(r.discardedAt))
+	data = append(append(data, r.leaseKey[:]...), r.writer[:]...)
+	return wire.AppendUint32(data, crc32.Checksum(data, castagnoliTable))
+}
+
+// decodeWriteRecord returns nil if data is free, damaged or of another version.
+func decodeWriteRecord(data []byte) *writeRecord {
+	if len(data) != writeRecordSize || data[0] != writeRecordVersion || wire.Uint32(data, 60) != crc32.Checksum(data[:60], castagnoliTable) {
+		return nil
+	}
+	return &writeRecord{
+		state: data[1], openID: wire.Uint64(data, 4), discardedAt: int64(wire.Uint64(data, 12)), leaseKey: [16]byte(data[20:]), writer: writerKey(data[36:]),
+	}
+}
+
+// writeTable mirrors each writeRecord in one slot of a file. It never syncs: the page cache outlives the process.
+type writeTable struct {
+	logger       *slog.Logger
+	file         *os.File // Nil if the table is only in memory.
+	logErrorOnce sync.Once
+
+	mu              sync.Mutex
+	slotCount       int
+	freeSlotIndexes []int
+	byOpenID        map[uint64]*writeRecord
+	// byWriter holds the records in the states writesDiscarded and writesReported.
+	byWriter map[writerKey][]*writeRecord
+	// discarded holds the records of ended opens, oldest first.
+	discarded []*writeRecord
+}
+
+// load reads the records that earlier servers left at path. Their unflushed writes have been discarded.
+func (t *writeTable) load(path string, logger *slog.Logger) {
+	t.logger, t.byOpenID, t.byWriter = logger, map[uint64]*writeRecord{}, map[writerKey][]*writeRecord{}
+	if path == "" {
+		return
+	}
+	var content []byte
+	var err error
+	if t.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err == nil {
+		content, err = io.ReadAll(io.LimitReader(t.file, maxWriteSlotCount*writeRecordSize))
+	}
+	t.logError(err)
+	invalidCount := 0
+	for data := range slices.Chunk(content, writeRecordSize) {
+		if record := decodeWriteRecord(data); record != nil {
+			record.slotIndex, t.byOpenID[record.openID] = t.slotCount, record
+			t.appendDiscarded(record)
+		} else {
+			t.freeSlotIndexes = append(t.freeSlotIndexes, t.slotCount)
+			if len(bytes.TrimLeft(data, "\x00")) > 0 {
+				invalidCount++
+				t.writeSlot(t.slotCount, make([]byte, writeRecordSize))
+			}
+		}
+		t.slotCount++
+	}
+	if invalidCount > 0 {
+		logger.Warn("dropped records of unflushed writes with a wrong checksum or version", "path", path, "count", invalidCount)
+	}
+	slices.SortStableFunc(t.discarded, func(a, b *writeRecord) int { return cmp.Compare(a.discardedAt, b.discardedAt) })
+	t.removeExpired()
+}
+
+func (t *writeTable) close() {
+	if t.file != nil {
+		_ = t.file.Close() // writeSlot has logged any error.
+	}
+}
+
+func (t *writeTable) logError(err error) {
+	if err != nil {
+		t.logErrorOnce.Do(func() {
+			t.logger.Error("cannot record unflushed writes, so a restart may discard them without an error to the client", "error", err)
+		})
+	}
+}
+
+func (t *writeTable) writeSlot(slotIndex int, data []byte) {
+	if t.file != nil && slotIndex < maxWriteSlotCount {
+		_, err := t.file.WriteAt(data, int64(slotIndex)*writeRecordSize)
+		t.logError(err)
+	}
+}
+
+// add stores the record of an open. Until markDiscarded, only that open uses the slot, so add and remove
+// write it without holding mu.
+func (t *writeTable) add(record *writeRecord) {
+	t.mu.Lock()
+	if lastIndex := len(t.freeSlotIndexes) - 1; lastIndex >= 0 {
+		record.slotIndex, t.freeSlotIndexes = t.freeSlotIndexes[lastIndex], t.freeSlotIndexes[:lastIndex]
+	} else {
+		record.slotIndex, t.slotCount = t.slotCount, min(t.slotCount+1, maxWriteSlotCount)
+	}
+	t.byOpenID[record.openID] = record
+	t.mu.Unlock()
+	t.writeSlot(record.slotIndex, record.encode())
+}
+
+func (t *writeTable) remove(record *writeRecord) {
+	t.writeSlot(record.slotIndex, make([]byte, writeRecordSize))
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.freeSlot(record)
+}
+
+// freeSlot requires mu.
+func (t *writeTable) freeSlot(record *writeRecord) {
+	delete(t.byOpenID, record.openID)
+	if record.slotIndex < maxWriteSlotCount {
+		t.freeSlotIndexes = append(t.freeSlotIndexes, record.slotIndex)
+	}
+}
+
+func (t *writeTable) markDiscarded(record *writeRecord) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.appendDiscarded(record)
+	t.removeExpired()
+}
+
+// appendDiscarded requires mu.
+func (t *writeTable) appendDiscarded(record *writeRecord) {
+	if record.state == writesUnflushed {
+		record.discardedAt = time.Now().Unix()
+		t.advanceState(record, writesDiscarded)
+	}
+	t.discarded = append(t.discarded, record)
+	if record.state < writesSuperseded {
+		t.byWriter[record.writer] = append(t.byWriter[record.writer], record)
+	}
+}
+
+// advanceState requires mu.
+func (t *writeTable) advanceState(record *writeRecord, state byte) {
+	if record.state < state {
+		record.state = state
+		t.writeSlot(record.slotIndex, record.encode())
+	}
+}
+
+// removeExpired enforces discardedWritesTimeout and maxDiscardedCount. It requires mu.
+func (t *writeTable) removeExpired() {
+	for len(t.discarded) > maxDiscardedCount || len(t.discarded) > 0 && time.Since(time.Unix(t.discarded[0].discardedAt, 0)) > discardedWritesTimeout {
+		record := t.discarded[0]
+		t.discarded = t.discarded[1:]
+		t.byWriter[record.writer] = slices.DeleteFunc(t.byWriter[record.writer], func(other *writeRecord) bool { return other == record })
+		if len(t.byWriter[record.writer]) == 0 {
+			delete(t.byWriter, record.writer)
+		}
+		t.writeSlot(record.slotIndex, make([]byte, writeRecordSize))
+		t.freeSlot(record)
+	}
+}
+
+func (t *writeTable) hasDiscardedWrites() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.removeExpired()
+	return len(t.byWriter) > 0
+}
+
+// refuseReconnect reports whether openID has a record, or another ended open of the same client cache has one.
+func (t *writeTable) refuseReconnect(openID uint64, writer writerKey, leaseKey [16]byte) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.removeExpired()
+	isRefused := t.byOpenID[openID] != nil
+	for _, record := range t.byWriter[writer] {
+		if record.leaseKey == leaseKey {
+			isRefused = true
+			t.advanceState(record, writesReported)
+		}
+	}
+	return isRefused
+}
+
+// supersedeRecords stops the records of writer from matching by name, and returns them as they were.
+func (t *writeTable) supersedeRecords(writer writerKey) (previous []writeRecord) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, record := range t.byWriter[writer] {
+		previous = append(previous, *record)
+		t.advanceState(record, writesSuperseded)
+	}
+	delete(t.byWriter, writer)
+	return previous
+}
