@@ -2,9 +2,16 @@ package site
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
+	"sitefs/internal/history"
 	"sitefs/internal/kv"
+	"sitefs/internal/namespace"
+	"sitefs/internal/objectstore"
+	"sitefs/internal/platform"
+	"sitefs/internal/record"
 )
 
 // rebuildKey is in the local state from the moment an empty index is opened until it has caught up.
@@ -34,6 +41,11 @@ func (s *Site) finishRebuild(ctx context.Context) error {
 	if err := s.Feed.WaitCaughtUp(ctx); err != nil {
 		return err
 	}
+	// An old disk's drafts may have been stored. The uploader would search only the versions after this index.
+	s.Volume.DiscardStoredDrafts(func(draft *record.Draft) bool { return s.isDraftStored(ctx, draft) })
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	if err := s.Volume.RecoverFlushedDrafts(); err != nil {
 		return err
 	}
@@ -45,6 +57,34 @@ func (s *Site) finishRebuild(ctx context.Context) error {
 	s.isRebuilding.Store(false)
 	s.isRecovered.Set()
 	return nil
+}
+
+// isDraftStored searches the stored versions of the draft's name, back to its base, and retries until ctx ends.
+func (s *Site) isDraftStored(ctx context.Context, draft *record.Draft) bool {
+	for ctx.Err() == nil {
+		isStored, err := s.findStoredDraft(ctx, draft)
+		if err == nil || errors.Is(err, history.ErrExpired) || errors.Is(err, record.ErrCorrupt) || objectstore.IsClassified(err) {
+			return isStored
+		}
+		_ = platform.Sleep(ctx, s.config.Runtime, time.Second)
+	}
+	return false
+}
+
+func (s *Site) findStoredDraft(ctx context.Context, draft *record.Draft) (isStored bool, err error) {
+	entry, err := s.Index.GetEntry(namespace.NewKey(draft.DirectoryId, draft.Version.Name))
+	if err != nil {
+		return false, err
+	}
+	for version, err := range s.History.ReadVersions(ctx, entry) {
+		if err != nil || version.SaveId == draft.Base.GetSaveId() {
+			return false, err
+		}
+		if version.SaveId == draft.Version.SaveId {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 func (s *Site) writeState(batch *kv.Batch) error {

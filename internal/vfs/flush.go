@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"sitefs/internal/record"
@@ -176,11 +177,26 @@ func (v *Volume) RecoverFlushedDrafts() error {
 	return nil
 }
 
+// DiscardStoredDrafts removes the loaded drafts for which isStored returns true. One that it cannot remove
+// is left to RecoverFlushedDrafts, which handles the same error.
+func (v *Volume) DiscardStoredDrafts(isStored func(*record.Draft) bool) {
+	v.loadedDrafts = slices.DeleteFunc(v.loadedDrafts, func(draft *record.Draft) bool {
+		return isStored(draft) && v.update(func(t *transaction) error {
+			t.removeLoadedDraft(draft)
+			return nil
+		}) == nil
+	})
+}
+
+func (t *transaction) removeLoadedDraft(draft *record.Draft) {
+	t.PutLocal(makeFlushedKey(draft), nil)
+	t.onCommit(func() { t.volume.config.Cache.Release(draft.Version.Content) })
+}
+
 // recoverFlushedDraft saves draft and releases its content.
 func (v *Volume) recoverFlushedDraft(draft *record.Draft) error {
 	return v.update(func(t *transaction) error {
-		t.PutLocal(makeFlushedKey(draft), nil)
-		t.onCommit(func() { v.config.Cache.Release(draft.Version.Content) })
+		t.removeLoadedDraft(draft)
 		_, err := t.saveFile(draft)
 		return err
 	})

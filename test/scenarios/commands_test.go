@@ -140,6 +140,11 @@ func (g *gateway) injectFault(command, argument string) bool {
 		g.backup = g.disks.cloneAfterPowerLoss(nil)
 	case "restore":
 		restartWith(nil, func() { g.disks = g.backup })
+	case "restore-without-index":
+		restartWith(nil, func() {
+			g.disks = g.backup
+			g.disks.index = kv.NewMemory()
+		})
 	case "wait-ready": // Until the gateway would open its share.
 		if err := g.site.WaitReady(c.ctx); err != nil {
 			c.t.Fatal(err)
