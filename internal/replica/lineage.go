@@ -32,14 +32,15 @@ func IsVoidDelete(lineage []*record.Change, entry *record.Entry) bool {
 	case !head.GetIsTombstone():
 		return IsConflictingHead(head, lineage)
 	}
-	// The collector removes the replaced version from a tombstone. A fence's tombstone has no save time.
-	wasCollected := head.Replaced == nil && head.SaveTime != 0
-	return isNewHead(entry, lineage) && (wasCollected || IsConflictingHead(head.Replaced, lineage))
+	// The collector removes the replaced version from a tombstone.
+	return isNewHead(entry, lineage) && (head.Replaced == nil || IsConflictingHead(head.Replaced, lineage))
 }
 
-// isNewHead reports whether entry, live or deleted, has arrived since lineage began and is not part of it.
+// isNewHead reports whether entry is a save or a delete that has arrived since lineage began and is not part of it.
 func isNewHead(entry *record.Entry, lineage []*record.Change) bool {
-	return entry.GetGeneration() > lineage[0].GetFile().SeenGeneration && !includesSave(lineage, entry.GetVersion().GetSaveId())
+	head := entry.GetVersion()
+	isFenceOfAbsentKey := head.GetIsTombstone() && head.SaveTime == 0
+	return !isFenceOfAbsentKey && entry.GetGeneration() > lineage[0].GetFile().SeenGeneration && !includesSave(lineage, head.GetSaveId())
 }
 
 // SplitLineage splits the pending changes of a name, whose stored head is entry, after the first lineage.
