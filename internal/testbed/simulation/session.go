@@ -155,7 +155,14 @@ func (s *session) rename(source, destination string, replace bool) error {
 		moved.mayBeHidden = moved.mayBeHidden || isBackupRename(source, destination)
 		moved.localGateways = append(moved.localGateways, s.gatewayMachine)
 	}
-	return s.withHandle(source, vfs.OpenOptions{}, func(handle vfs.Handle) error { return handle.Rename(s.ctx, destination, replace) })
+	err := s.withHandle(source, vfs.OpenOptions{}, func(handle vfs.Handle) error { return handle.Rename(s.ctx, destination, replace) })
+	// Another version can arrive at source while the rename waits.
+	if shown := s.lookUp(destination); err == nil && shown.IsPending && namespace.IsLive(shown.Version) {
+		if moved := s.getLastLiveContent(shown); moved != nil {
+			moved.localGateways = append(moved.localGateways, s.gatewayMachine)
+		}
+	}
+	return err
 }
 
 func isBackupRename(source, destination string) bool {
