@@ -63,18 +63,41 @@ func (f *fileHistory) findBase(create *operation) uint64 {
 	return observations[len(observations)-1].Version
 }
 
-// isStaleCreate reports whether change created the name after a delete of the save deleted, with a base from before
-// another site's save. The rule for stale editors then keeps deleted as a conflict copy.
-func (f *fileHistory) isStaleCreate(change, deleted *operation) bool {
+// findChangesSinceBase returns the base of change and the later changes up to the save deleted, if change created
+// the name after a delete of that save. Otherwise it returns nil.
+func (f *fileHistory) findChangesSinceBase(change, deleted *operation) (base *operation, changes []*operation) {
 	if change.Style != styleCreate || (change.Result != resultOK && change.Result != resultDisconnected) ||
 		!slices.ContainsFunc(f.predecessors[change.Version], func(deletion uint64) bool {
 			return slices.Contains(f.predecessors[deletion], deleted.Version)
 		}) {
-		return false
+		return nil, nil
 	}
-	base := f.findBase(change)
-	baseHistory, deletedHistory := f.getCausalHistory(base), f.getCausalHistory(deleted.Version)
-	return base != 0 && slices.ContainsFunc(f.changes, func(save *operation) bool {
-		return save.Kind == kindSave && save.Site != change.Site && deletedHistory[save.Version] && !baseHistory[save.Version]
+	if base = f.versions[f.findBase(change)]; base == nil {
+		return nil, nil
+	}
+	baseHistory, deletedHistory := f.getCausalHistory(base.Version), f.getCausalHistory(deleted.Version)
+	return base, slices.DeleteFunc(slices.Clone(f.changes), func(each *operation) bool {
+		return !deletedHistory[each.Version] || baseHistory[each.Version]
 	})
+}
+
+// isStaleCreate reports whether change created the name after a delete of the save deleted, with a base from before
+// another site's save. The rule for stale editors then keeps deleted as a conflict copy.
+func (f *fileHistory) isStaleCreate(change, deleted *operation) bool {
+	_, changes := f.findChangesSinceBase(change, deleted)
+	return slices.ContainsFunc(changes, func(save *operation) bool { return save.Kind == kindSave && save.Site != change.Site })
+}
+
+// hasBaseBeforeCollectedTombstone is like isStaleCreate, for a base that is another site's save and precedes
+// an interval in which the name was deleted and a garbage collection ran.
+func (c *checker) hasBaseBeforeCollectedTombstone(file *fileHistory, change, deleted *operation) bool {
+	base, changes := file.findChangesSinceBase(change, deleted)
+	for index := 1; index < len(changes); index++ {
+		deletion, create := changes[index-1], changes[index]
+		if base.Site != change.Site && deletion.Kind == kindDelete &&
+			c.faults.hasFault(deletion.End, create.Start, func(each fault) bool { return each.Action == actionGC }) {
+			return true
+		}
+	}
+	return false
 }

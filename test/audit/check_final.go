@@ -105,6 +105,8 @@ func (c *checker) checkConflictCopy(file *fileHistory, name string, copied *oper
 		c.counts["stated limit: extra copy by a client whose base may have been lost with a disk"]++
 	case c.mayBeRestoredAsPending(copied):
 		c.counts["stated limit: extra copy of a save that was pending on a restored disk"]++
+	case slices.ContainsFunc(file.changes, func(change *operation) bool { return c.hasBaseBeforeCollectedTombstone(file, change, copied) }):
+		c.counts["stated limit: extra copy by a client whose base precedes a collected tombstone"]++
 	default:
 		c.addViolation(ruleFalseConflict, "%q holds %v", name, copied)
 	}

@@ -76,6 +76,10 @@ func TestCheckHistory(t *testing.T) {
 	laterEdits := []operation{edit, newSave("a", 45, 3, 2)}
 	creation := newSave("a", 50, 3)
 	creation.Style = styleCreate
+	oldLoad, firstCreate, secondCreate := newRead("b", 2, 1), newSave("b", 50, 3), newSave("b", 70, 5)
+	oldLoad.Session, firstCreate.Session, secondCreate.Session = 1, 2, 1
+	firstCreate.Style, secondCreate.Style = styleCreate, styleCreate
+	createdTwice := []operation{oldLoad, deletion, firstCreate, newOperation(kindDelete, "b", 60, resultOK, 4, 3), secondCreate}
 	cases := []struct {
 		name         string
 		operations   []operation
@@ -122,6 +126,8 @@ func TestCheckHistory(t *testing.T) {
 		{name: "copy although the disk was never restored", operations: laterEdits, faults: newFault("a", actionSnapshot, 11, 11), final: tree{testFile: 3, copyOfA: 2}, expectedRule: ruleFalseConflict},
 		{name: "copy by a create after a lost disk", operations: []operation{deletion, creation}, faults: newFault("a", "empty-disk", 30, 31), final: tree{testFile: 3, copyOfA: 1}},
 		{name: "copy by a create", operations: []operation{deletion, creation}, final: tree{testFile: 3, copyOfA: 1}, expectedRule: ruleFalseConflict},
+		{name: "copy after a collected tombstone", operations: createdTwice, faults: newFault("collector", actionGC, 30, 40), final: tree{testFile: 5, copyOfB: 3}},
+		{name: "copy after a collection while the name existed", operations: createdTwice, faults: newFault("collector", actionGC, 53, 57), final: tree{testFile: 5, copyOfB: 3}, expectedRule: ruleFalseConflict},
 		{name: "loser of a collision stays shown", operations: []operation{edit, collidingEdit, newRead("c", 12, 2), newRead("c", 13, 3), newRead("a", 50, 2)}, final: tree{testFile: 3, copyOfA: 2}, expectedRule: ruleStale},
 		{name: "gap of an interrupted save", operations: []operation{interruptedSave, newSave("a", 12, 3, 2, 1), newOperation(kindRead, "b", 13, resultNotFound, 0)}, faults: newFault("a", "kill", 10, 11), final: tree{testFile: 3}},
 		{name: "gap long after the retry", operations: []operation{interruptedSave, newSave("a", 12, 3, 2, 1), newOperation(kindRead, "b", 90, resultNotFound, 0)}, faults: newFault("a", "kill", 10, 11), final: tree{testFile: 3}, expectedRule: ruleVanished},
