@@ -40,10 +40,9 @@ change can always proceed.
 **Temporary names are held for 2 seconds; other new content is never held.** Uploading `x.tmp` at its
 close would cost three puts per save against a target of 1.5.
 
-**A delete that a remote save has overtaken is void by derivation, not by a mark.** `View.combine` and
-`getFirstLineage` each work that out, and marking it once was considered. The mark would be a journal write on the
-feed's path, which a full disk can refuse and a crash can separate from the index update. The delete may also have a put in
-flight, and existing journals have no marks. So both derivations would stay, beside the mark.
+**A delete that a remote save has overtaken is void by derivation, not by a mark.** A mark would be a journal write on the
+feed's path, which a full disk can refuse and a crash can separate from the index update, and existing journals have none.
+The view and the uploader at first derived it separately, and disagreed in four faults. Both now use `replica/lineage.go`; `void-deletes.md` has the design.
 
 **A conflict copy polls for earlier names.** A wake-up at the earlier change's retirement misses its move to another
 name, and the limit of 15 connected seconds would need a clock that outlives the task and stops in an outage. That is more state than the poll,
