@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"sitefs/internal/namespace"
 	"sitefs/internal/vfs"
 )
 
@@ -149,6 +150,18 @@ func (s *simulation) checkConflictCopies(tree map[string]vfs.Info) error {
 			return fmt.Errorf("needless conflict copy %q", name)
 		}
 		identity := fmt.Sprint(stem, name[strings.LastIndex(name, "."):], tree[name].Size)
+		// The size identifies a content, and the workload saves each content at most once per name.
+		// The exception is a backup name: several sites can rename one content to it, each in its own save.
+		if strings.HasSuffix(name, ".bak") {
+			entry, err := s.gateways[0].site.Index.GetEntry(namespace.NewKey(namespace.RootID, name))
+			if err != nil {
+				return fmt.Errorf("get the entry of conflict copy %q: %w", name, err)
+			}
+			if entry == nil {
+				return fmt.Errorf("conflict copy %q has no entry", name)
+			}
+			identity += fmt.Sprintf(" %x", entry.Version.SaveId)
+		}
 		if other := copyNames[identity]; other != "" {
 			return fmt.Errorf("conflict copies %q and %q hold the same save", other, name)
 		}
