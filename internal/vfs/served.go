@@ -240,11 +240,14 @@ func (v *Volume) noteRemoteVersion(key namespace.Key, before, after *record.Vers
 		return err
 	}
 	if !namespace.IsLive(after) {
+		v.recentDeletes.add(key, v.now())
 		return nil // This may be the first half of an interrupted save.
 	}
 	// A local delete has forgotten the version served already, unless it was a step of a save.
 	isRemoteDelete := before.GetIsTombstone() && before.Site != v.config.Replica.Site() && !namespace.IsBackupTombstone(before)
-	if isRemoteDelete && time.Duration(after.SaveTime-before.SaveTime) > maxRetryDelay {
+	// The two save times can come from different clocks, so the local clock overrides their difference.
+	wasRecentlyLive := v.recentDeletes.contains(key, v.now()) || v.getAge(state.Time) <= maxRetryDelay
+	if isRemoteDelete && !wasRecentlyLive && time.Duration(after.SaveTime-before.SaveTime) > maxRetryDelay {
 		return v.replaceServed(key, state.Served, nil)
 	}
 	isServedReplaced := state.Served.GetSaveId() == before.GetSaveId()

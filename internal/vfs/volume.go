@@ -61,6 +61,7 @@ type Volume struct {
 	events         eventQueue
 	notifications  notificationTimes
 	temporaryFiles temporaryFiles
+	recentDeletes  recentDeletes
 	flushedCopies  *timerQueue[*workingCopy]
 	loadedDrafts   []*record.Draft
 	// unrecoveredDrafts holds flushed data of an earlier process that a full disk has kept from being saved.
