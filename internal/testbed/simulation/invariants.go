@@ -28,6 +28,7 @@ func (s *session) readChecked(name string) (*content, error) {
 	}
 	start, earlier, wasCached := s.scheduler.Now(), s.observed[name], s.isCached[name]
 	pause := drawElement(s.simulation, 0, 0, 0, time.Second)
+	removalCount := s.model.removalCounts[s.gatewayMachine]
 	loaded, err := s.readFile(name, pause)
 	if s.process.isDead {
 		return nil, errGatewayDown
@@ -41,7 +42,9 @@ func (s *session) readChecked(name string) (*content, error) {
 		}
 	}
 	if loaded != nil || !errors.Is(err, vfs.ErrUnavailable) && s.lookUp(name).Version.GetSite() != s.siteName {
-		s.isCached[name] = loaded != nil && start >= s.diskFreedAt
+		// A handle stays readable after a local user has removed its file, which does not cache the name again.
+		wasRemoved := name == removableName && removalCount != s.model.removalCounts[s.gatewayMachine]
+		s.isCached[name] = loaded != nil && start >= s.diskFreedAt && (!wasRemoved || s.isCached[name])
 	}
 	if loaded == nil {
 		return nil, err

@@ -85,6 +85,8 @@ type model struct {
 	// those may let other sites see the name absent.
 	gapCounts map[string]int
 	statuses  map[string]lastStatus
+	// removalCounts holds how often the users of each gateway have deleted removableName or renamed it away.
+	removalCounts map[*gatewayMachine]int
 }
 
 // turn is a file that is only ever edited from its latest version, so it must never conflict.
@@ -99,7 +101,7 @@ type turn struct {
 func newModel() *model {
 	return &model{
 		contents: []*content{nil}, heads: map[string]*content{}, turns: map[string]*turn{}, tombstoneGenerations: map[namespace.Key]uint64{},
-		gapCounts: map[string]int{}, statuses: map[string]lastStatus{}, orders: map[string]*versionOrder{},
+		gapCounts: map[string]int{}, statuses: map[string]lastStatus{}, orders: map[string]*versionOrder{}, removalCounts: map[*gatewayMachine]int{},
 	}
 }
 

@@ -34,6 +34,8 @@ type session struct {
 	hasTemporaryFile bool
 	// beforeCommit, if set, runs just before each rename, flush or close, after any pause.
 	beforeCommit func()
+	// beforeRemove, if set, runs just before the delete of an existing name, after any pause.
+	beforeRemove func()
 }
 
 // withHandle opens name, calls use and closes the handle, as applications do also after an error.
@@ -179,6 +181,9 @@ func (s *session) remove(name string) error {
 	if s.exists(name) {
 		for _, deleted := range s.listReplaceable(s.listContents(name), true) {
 			deleted.isExcused = true
+		}
+		if s.beforeRemove != nil {
+			s.beforeRemove()
 		}
 	}
 	return s.withHandle(name, vfs.OpenOptions{}, func(handle vfs.Handle) error { return handle.Remove(s.ctx) })

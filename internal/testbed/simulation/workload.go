@@ -162,10 +162,17 @@ func (c *client) editAndRemove() error {
 	}
 	err := c.write(func(s *session) error {
 		if c.drawChance(0.5) {
+			s.beforeRemove = func() { c.model.removalCounts[c.gatewayMachine]++ }
 			return s.remove(removableName)
 		}
-		s.beforeCommit = func() { delete(s.isCached, removableName) }
-		return s.rename(removableName, s.drawNewPath(fileNames), false)
+		destination := s.drawNewPath(fileNames)
+		s.beforeCommit = func() {
+			delete(s.isCached, removableName)
+			if s.exists(removableName) && !s.exists(destination) {
+				c.model.removalCounts[c.gatewayMachine]++
+			}
+		}
+		return s.rename(removableName, destination, false)
 	})
 	if err != nil {
 		return err
