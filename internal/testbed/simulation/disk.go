@@ -27,6 +27,7 @@ func (d disks) clone(s *simulation, isPowerLoss bool) disks {
 		if s.drawChance(0.7) {
 			store.Crash()
 		}
+		_ = store.Sync() // Pebble makes the writes that it recovers durable before Open returns.
 	}
 	return cloned
 }
