@@ -77,9 +77,31 @@ was rejected for its cost: a probed seed takes 40% more steps on average.
 
 ## A million seeds after the parallel saves
 
-Seed 52760 found a lost version (`base-versions.md`). At 6a38383, two of the million fail, and neither is fixed.
+Seed 52760 found a lost version (`base-versions.md`). At 6a38383, two of the million failed, and the first guess was wrong for both.
 
-- **803013.** A gateway crashed after storing `turn.bak` and before its outcome. The next site took its turn on `turn.dwg` without having seen that backup, and its own backup was
-  unstored when renamed, so the backup rule kept both. That follows the documented rule, so the oracle's idea of taking turns is probably too wide. It is unchanged until someone else reviews it.
-- **984281.** A gateway's requests timed out after it had stored a conflict copy, and another site applied that copy 38 s later. Intent resolution should have revealed it
-  within about 10 s. A feed request may take 30 s to time out, which alone uses up the limit; whether that was the cause here was not traced.
+- **803013**, an extra `.bak` copy, was blamed on the oracle. The product was wrong: with skewed clocks, the later of two backups was dated earlier. A backup is now dated after the version that it holds.
+- **984281**, a change applied after 38 s, was blamed on a feed timeout. The probe was wrong: it had disabled the resolver, and then expected a name that only the resolver reveals (`feed-ordering.md`).
+
+## A name that is deleted, and one global order
+
+The audit found an ordering fault that no seed could (`void-deletes.md`). The workload gained a fixed name that users also delete and rename away, and the oracle
+one order graph per name. After the first fix, 14 of the first 144,000 seeds failed, and after fixing those, 12 of a million.
+
+| Product fault | Coincidences |
+|---|---|
+| A void delete stopped being void | The collector had stripped the remote tombstone |
+| A deleted version was served in an outage | A local delete, then an index rebuild whose prefetch passed through that version |
+| One save had two copies | The duplicate's put was chained, which skipped the check for duplicates |
+| An old disk stored its flushed data over a later edit | The copy had no index, so the data was recovered after catching up |
+| A cached file was unreadable in an outage | A remote delete and create were dated by two clocks a day apart |
+| Start-up took 30 s on a slow link | It waited for pending saves whose only new head was a fence |
+
+Each change to the oracle had a second reader.
+
+| The simulation was wrong | Now |
+|---|---|
+| A disk older than the retention period stored a collected save again, over a tombstone | A stated limit: nothing shows that the save was stored. That content is exempt from the order |
+| Two sites' backups of one content counted as one save | Backups are compared by save ID |
+| A read that overlapped a local delete counted as caching the name again | It does not |
+| A version that arrived while a rename waited did not count as renamed | The destination is examined afterwards too |
+| A write that survived one restart unsynced was lost in the next | Pebble syncs what it recovers, which `internal/kv` now tests |
