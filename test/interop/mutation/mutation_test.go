@@ -112,18 +112,29 @@ func TestSimulationFailsWithoutEachRule(t *testing.T) {
 	for rule, edits := range mutations {
 		t.Run(rule, func(t *testing.T) {
 			t.Parallel()
-			program := buildMutant(t, repository, edits)
-			output, err := exec.CommandContext(t.Context(), program, "simulate", "--count", strconv.Itoa(maxSeedCount), "--max-failures", "1", "--workers", "4").Output()
-			require.Error(t, err, "%s", output)
-			violation := regexp.MustCompile(`(?m)^seed (\d+): .*`).FindStringSubmatch(string(output))
-			require.NotNil(t, violation, "%s", output)
-			require.NotContains(t, violation[0], "panic")
-			t.Logf("%.200s", violation[0])
-			seed, err := strconv.ParseUint(violation[1], 10, 64)
-			require.NoError(t, err)
-			_, err = simulation.Run(simulation.Options{Seed: seed})
+			seed := findViolatingSeed(t, buildMutant(t, repository, edits))
+			_, err := simulation.Run(simulation.Options{Seed: seed})
 			require.NoError(t, err, "the seed also fails with the rule in place")
 		})
+	}
+}
+
+// findViolatingSeed returns a seed for which program fails one of the simulation's checks. A panic does
+// not count, because it would not show that the checks detect the mutation.
+func findViolatingSeed(t *testing.T, program string) uint64 {
+	for seed := uint64(0); ; {
+		require.Less(t, seed, uint64(maxSeedCount))
+		output, err := exec.CommandContext(t.Context(), program, "simulate", "--seed", strconv.FormatUint(seed+1, 10),
+			"--count", strconv.FormatUint(maxSeedCount-seed, 10), "--max-failures", "1", "--workers", "4").Output()
+		require.Error(t, err, "%s", output)
+		violation := regexp.MustCompile(`(?m)^seed (\d+): .*`).FindStringSubmatch(string(output))
+		require.NotNil(t, violation, "%s", output)
+		t.Logf("%.200s", violation[0])
+		seed, err = strconv.ParseUint(violation[1], 10, 64)
+		require.NoError(t, err)
+		if !strings.Contains(violation[0], "panic") {
+			return seed
+		}
 	}
 }
 
