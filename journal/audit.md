@@ -89,7 +89,7 @@ SMB buffers. That fits one client machine that could not take the reads of a lar
 
 ## Run 3, after both fixes
 
-The old-disk violations were gone. [The testing page](../docs/testing.md#independent-audit) has the figures. All gateways were also restarted at
+The old-disk violations were gone. All gateways were also restarted at
 once as the load began. About 1% of arrivals found no free session in each run.
 
 **A delete was undone, twice** (6 reads). Each time a site had just reconnected and had deleted the file moments before. Another site's save
@@ -162,12 +162,12 @@ Both had the schedule of run 3 plus four partitions of store nodes and sequencer
 
 **Run 5** (`c22da8b`, with the fix) had sequencers of 2 cores, as runs 1 to 3 had, and no violation. The three gateways whose logs were compared fell back to the
 bucket 4 to 6 times in all, and one save was lost with a disk. No limit of the checker changed between the two runs, but the hardware did, so run 5 does not show that
-the last two findings are gone. [The testing page](../docs/testing.md#independent-audit) has its figures.
+the last two findings are gone.
 
 ## Run 6
 
 The fourth run's set-up, sequencers of one core included, was repeated at 6a38383, after the fail-over was damped. Switches fell from up to 20 in 10 s per site to at most 7,
-and the unstored saves that went with replaced disks from 71 to 2. Two rules still failed, once each. Neither is fixed.
+and the unstored saves that went with replaced disks from 71 to 2. Two rules still failed, once each.
 
 **Opposite orders.** During an outage of the store, site09 saved 38157 in the `.bak` style, and deleted it just after. Site05's 36451 showed through that delete, and site09 went on to
 delete that too and to edit a later version. Seventeen seconds after its delete, 38157 was the head at site05, which had seen 36451 long before. The likely cause is `selectPrefix`:
@@ -201,3 +201,13 @@ showed the deleted version still counts as a collision. In two rehearsals the ru
 
 The stricter rule reported one copy of 1,552 in the second rehearsal, at `0a3b8b6`. *A base from another site gives a copy after the name's tombstone is collected*,
 although every save since was local. A script reproduces it only with the collection. Nothing is lost, and it needs a base older than the retention period.
+Bases expire after 30 days, the default retention, so it cannot occur under the defaults. With the tombstone gone, the gateway cannot tell whether another site
+saved in between, and it errs towards a copy. It is a stated limit, which the checker counts separately. A second reader accepted both changes.
+
+## Run 7
+
+Run 6's machines and kinds of faults were repeated at `97b2546`, with a rewritten schedule, after the fixes in `void-deletes.md` and `simulation.md`. There was no violation, and the
+allowance for collected tombstones was not used. [The testing page](../docs/testing.md#independent-audit) has the figures.
+
+67 unstored saves went with the four replaced disks, against 2 in run 6. Of those, 62 were on the two disks that were emptied during and just after a partition of a store node.
+52 were under 3 s old, and the oldest under 10 s.
