@@ -210,4 +210,5 @@ Run 6's machines and kinds of faults were repeated at `97b2546`, with a rewritte
 allowance for collected tombstones was not used. [The testing page](../docs/testing.md#independent-audit) has the figures.
 
 67 unstored saves went with the four replaced disks, against 2 in run 6. Of those, 62 were on the two disks that were emptied during and just after a partition of a store node.
-52 were under 3 s old, and the oldest under 10 s.
+52 were under 3 s old, and the oldest under 10 s. That they were unstored is inferred from their age and from no other site having read them.
+The store had a new leader 1.2 s into that 9 s partition, but one site's uploads seem to have stalled throughout, perhaps on requests to the isolated node. That is unconfirmed.
