@@ -12,8 +12,9 @@ const (
 	maxBufferBytes = 4 << 20
 )
 
-// writeBuffer holds frames that have their position in a segment but are not in its file yet. So no
-// system call is made under the journal's lock, or under those of Append's callers.
+// writeBuffer holds frames that have their position in a segment but are not in its file yet, so that
+// Append makes no system call under Journal.mu unless it starts a segment or writes beyond the allocated
+// range. Append does flush a large buffer, under whatever locks its caller holds.
 type writeBuffer struct {
 	data []byte
 	// ranges divides data.

@@ -1,0 +1,63 @@
+# Design journal
+
+Each entry records one design decision: the problem, the options that were tried, their numbers, and what failed.
+Entries describe the code as it was when they were written. [The manual](../README.md#manual) describes it as it is.
+
+## Conflicts and the local view
+
+- [Detecting stale editors](base-versions.md)
+- [Bases after a lost disk](lost-bases.md)
+- [Deletes that a remote save makes void](void-deletes.md)
+- [The local view and the uploader](local-view-and-uploader.md)
+- [Leases must not delay a save or hide a reload](leases-and-publication.md)
+- [Working copies and syncs](working-copies.md)
+- [Reads in an outage](outage-reads.md)
+
+## Storage
+
+- [The journal's format](journal-format.md)
+- [How saves and cached content are laid out on disk](content-layout.md)
+- [Index encoding](index-encoding.md)
+- [Snapshots](snapshots.md)
+- [Garbage collection](garbage-collection.md)
+- [History and restore](history-and-restore.md)
+- [Import](import.md)
+
+## Between offices
+
+- [Ordering the feed without a leader](feed-ordering.md)
+- [Save-to-open between offices](save-to-open.md)
+- [Delta upload and bulk transfer](delta-upload.md)
+- [Sending packs before the uploader asks for them](streaming.md)
+- [Stall detection in the S3 client](s3-client.md)
+
+## SMB and speed in the office
+
+- [Checking the SMB server without Windows or macOS](smb-client-compatibility.md)
+- [Open state of the SMB server](smb-open-state.md)
+- [How an SMB connection executes requests](smb-request-execution.md)
+- [SMB signing](smb-signing.md)
+- [Speed in the office](in-office-speed.md)
+- [Parallel saves](parallel-saves.md)
+
+## Operation
+
+- [Following the manual as a new user](installation.md)
+- [Monitoring without shared clocks or connections](monitoring.md)
+- [Commands at millions of files](commands-at-scale.md)
+
+## Testing
+
+- [The deterministic simulation](simulation.md)
+- [Simulation speed](simulation-speed.md)
+- [The independent audit](audit.md)
+- [The testbed's instruments](testbed.md)
+- [The stand-in store](stand-in-store.md)
+- [Assumptions about S3, SMB and libraries](assumptions.md)
+
+## Results
+
+- [Baseline: the first complete version](baseline.md)
+- [Earlier results](earlier-results.md)
+- [The firm at full file sizes](full-sizes.md)
+- [A large tree, and 100 sites](scale-tree-and-global.md)

@@ -1,0 +1,80 @@
+# Earlier results
+
+Comparisons between releases, and the commits behind the manual's results. [Performance](../docs/performance.md), [scale](../docs/scale.md) and
+[testing](../docs/testing.md) have the methods and the current figures, and [the baseline](baseline.md) has those of the first complete version.
+
+## Tested commits
+
+| Result | Commit |
+|---|---|
+| Three offices against tuned rclone and SeaweedFS, 32 cores | `1cd797e` |
+| Simulation, seeds 1 to 1,200,000. Faults were found and fixed with the first million | `713e396` |
+| History checker, one machine, 1,000 faults | `713e396` |
+| History checker, 13 machines | `a1ca933` |
+| Independent audit, 20 machines | `97b2546` |
+
+## The first release against its peers
+
+![Start of a save to open: the first release and its peers](first-release-save-to-open.svg)
+
+`sitefs-testbed bench --rounds 1` on each of three 8-core machines, with the peers in a different order on each, combined by `bench-merge`.
+
+| | Start of save to open, warm, p50, ms | p99, ms | KiB sent per save | Collisions that lost an edit | Stale editors that did |
+|---|---|---|---|---|---|
+| Physical floor | 137 | 177 | 64 | | |
+| **sitefs** | 168 | **223** (222-277) | 65 | 0 of 36 | 0 of 36 |
+| SeaweedFS 4.18, tuned | 1,403 | 3,556 (3,497-3,942) | 65 | 36 | 36 |
+| rclone 1.73, tuned | 1,226 | 4,517 (2,530-4,793) | 69 | 36 | 36 |
+| Syncthing 2.0.15, tuned | 942 | 9,114 (8,102-9,685) | 129 | 0 | 36 |
+| SeaweedFS | 1,442 | 4,256 (3,911-4,690) | 66 | 36 | 36 |
+| Syncthing | 13,178 | 20,190 (19,460-28,455) | 129 | 0 | 36 |
+| rclone | over 30,000 | over 30,000 | 66 | no trial completed | |
+
+SeaweedFS uploads before it acknowledges, so its median from the acknowledgement on, 144 ms, was below the 161 ms of sitefs.
+
+Five-minute `firm` runs of the first release passed with and without a sequencer. They ran on 8 cores, which this load overloads, and had a warm p99 of 882 and 4,192 ms.
+
+## The second release against the first complete version
+
+| Measure | Second release | First complete version |
+|---|---|---|
+| Three offices, start of save to open, p99, ms, alternating | 207 (205-208) | 209 (204-212) |
+| `firm`, warm p99, ms, alternating | 369, 390, 348 | 366, 382, 378 |
+| The same, cold | 520, 518, 446 | 486, 452, 471 |
+| KiB that all sites receive per save | 134 to 170 | 266 to 312 |
+| 100 MiB with 1 MiB inserted, read by smbclient; by go-smb2, s | 0.60; 1.05 | 1.19; 1.41 |
+| The same, MiB sent | 1.17 | 1.17 |
+
+## The second release against the first, in the office
+
+`bench --peers samba --suites local --baseline old/sitefs`, three alternating runs.
+
+| Operation | Second release | First release | Samba |
+|---|---|---|---|
+| Stat, 1 client, p50, ms | 0.27 (0.27-0.32) | 0.38 (0.36-0.38) | 0.44 (0.43-0.53) |
+| Stat, 32 clients, p50, ms | 0.73 (0.69-1.14) | 0.85 (0.82-0.92) | 0.94 (0.92-1.33) |
+| The same, CPU, µs | 140 (129-192) | 181 (180-198) | 270 (266-345) |
+| Open and read 64 KiB, 1 client, p50, ms | 1.06 (1.03-1.23) | 1.21 (1.21-1.54) | 1.34 (1.26-1.70) |
+| The same, 32 clients, p50, ms | 2.77 (2.51-3.85) | 3.54 (3.28-7.28) | 2.65 (2.53-3.37) |
+| The same, CPU, µs | 536 (505-621) | 637 (621-860) | 773 (753-911) |
+| Save 64 KiB, 1 client, p50, ms | 3.91 (3.64-5.56) | 4.12 (3.98-4.15) | 4.01 (4.01-4.28) |
+| Save 64 KiB, 32 clients, p50, ms | 10.6 (10.4-30.8) | 24.7 (22.6-27.0) | 8.4 (8.1-20.0) |
+| The same, saves/s | 2,770 (952-2,782) | 1,251 (982-1,359) | 3,676 (1,521-3,778) |
+| The same, with the store on the gateway's disk | 1,684 (1,259-1,744) | 1,168 (1,160-1,209) | 3,140 (2,928-3,451) |
+| smbclient get 256 MiB, signed, MiB/s | 656 (655-783) | 498 (350-521) | 334 (297-374) |
+| smbclient put 256 MiB, signed, MiB/s | 517 (444-715) | 396 (297-397) | 368 (357-419) |
+| smbclient get 256 MiB, encrypted, MiB/s | 877 (834-1,053) | 914 (886-1,208) | 635 (624-677) |
+| smbclient put 256 MiB, encrypted, MiB/s | 521 (408-736) | 542 (528-738) | 583 (408-620) |
+| Copy in 1,168 files, s | 2.44 (2.04-2.56) | 2.35 (2.22-4.37) | 1.43 (1.35-2.00) |
+| Copy them out, s | 1.17 (1.13-1.27) | 1.41 (1.30-1.64) | 1.36 (1.34-1.81) |
+| Delete them, s | 0.89 (0.83-1.00) | 0.99 (0.94-1.69) | 0.84 (0.84-1.11) |
+
+With a 40 GiB backlog in a journal on a disk, the first release served within 4.8 s of a kill.
+
+## Failed runs
+
+[`firm` at full sizes](full-sizes.md) ran three times on separate 8-core machines. The first run **failed** in its unmeasured set-up: the stand-in store stalled for 3.5 s, and one gateway refused four uncached reads, as in an outage. Nothing was late, wrong or missing in any run.
+None of them drew a very popular file of over 100 MB. A run on 4-core machines did: its reads of 2.3 GiB/s saturated three gateways, and small warm files had a p99 of 3.7 s and a maximum of 29 s.
+
+`global` does not fit one machine. On one 32-core machine all sites and sessions came up, but the load saturated the processor, half of it in the kernel.
+Acknowledgements passed 10 s and reads failed, and the run was stopped after 20 s.
