@@ -75,11 +75,12 @@ func resolveCopy(r *replica.Reconciliation, item conflict, keep string) error {
 	if version.GetSaveId() != item.saveID {
 		return api.Errorf(http.StatusConflict, "%s has just changed", item.CopyPath)
 	}
+	actor := r.NewAuthor(api.AdministratorName, [16]byte{})
 	original, err := r.Lookup(namespace.NewKey(item.key.DirectoryID, version.ConflictOf))
 	switch {
 	case err != nil:
 	case keep == api.KeepOriginal:
-		err = r.DeleteFile(item.key, api.AdministratorName)
+		err = r.DeleteFile(item.key, actor)
 	case keep == api.KeepBoth: // A save makes it an ordinary file.
 		_, err = r.SaveFile(item.key.DirectoryID, &record.Version{
 			Name: version.Name, User: api.AdministratorName, Metadata: version.Metadata, Content: version.Content, Streams: version.Streams,
@@ -87,7 +88,7 @@ func resolveCopy(r *replica.Reconciliation, item conflict, keep string) error {
 	case original.Directory != nil:
 		err = api.Errorf(http.StatusConflict, "%s is now a directory", item.Path)
 	default:
-		_, err = r.RenameFile(item.key, item.key.DirectoryID, version.ConflictOf, api.AdministratorName)
+		_, err = r.RenameFile(item.key, item.key.DirectoryID, version.ConflictOf, actor)
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"sitefs/internal/feed/feedpb"
+	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
@@ -13,7 +14,7 @@ import (
 
 const (
 	volumeKey           = "volume"
-	volumeFormatVersion = 1
+	volumeFormatVersion = namespace.FormatVersion
 )
 
 // Volume identifies one shared namespace and the layout of its bucket.
@@ -44,7 +45,8 @@ func ReadVolume(ctx context.Context, runtime platform.Runtime, store objectstore
 	return Volume{ID: message.Id, FormatVersion: message.FormatVersion}, nil
 }
 
-// OpenVolume is like ReadVolume, but creates the volume if there is none. Concurrent callers agree.
+// OpenVolume is like ReadVolume, but creates the volume if there is none, with a first feed batch that
+// selects the newest format. Concurrent callers agree.
 func OpenVolume(ctx context.Context, runtime platform.Runtime, store objectstore.Store) (Volume, error) {
 	if volume, err := ReadVolume(ctx, runtime, store); !errors.Is(err, objectstore.ErrNotFound) {
 		return volume, err
@@ -57,5 +59,9 @@ func OpenVolume(ctx context.Context, runtime platform.Runtime, store objectstore
 	if err != nil && !errors.Is(err, objectstore.ErrPreconditionFailed) {
 		return Volume{}, fmt.Errorf("create %s: %w", volumeKey, err)
 	}
-	return ReadVolume(ctx, runtime, store)
+	volume, err := ReadVolume(ctx, runtime, store)
+	if err == nil && volume.FormatVersion == volumeFormatVersion { // An older release may have won the race.
+		_, _, err = NewLog(runtime, store, nil, Tuning{}).Append(ctx, Cursor{}, namespace.NewFormatVersionRecord())
+	}
+	return volume, err
 }

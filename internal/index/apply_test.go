@@ -179,7 +179,7 @@ func TestRandomFeedsHideNothingAndGroupingChangesNothing(t *testing.T) {
 	}
 }
 
-// Sites with different releases compare digests, so a failure here means that rowFormat must change.
+// Sites with different releases compare digests, so a failure here means that namespace.FormatVersion must change.
 func TestDigestIsFrozen(t *testing.T) {
 	f := newFixture(t)
 	f.applyBatches(generateBatches(1, 300)...)

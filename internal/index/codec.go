@@ -30,6 +30,8 @@ const (
 	flagStoredWhenRenamed
 	flagRemoval // A directory row ends with the time and user of its removal.
 	flagRenamed
+	flagOwnAuthor // The author has the version's user and site, so only its device ID is stored.
+	flagExtensions
 )
 
 // maxReplacedDepth bounds recursion. A tombstone's replaced version is live, so the depth is 1.
@@ -76,6 +78,14 @@ func (e encoder) appendVersion(row []byte, version *record.Version, foldedName s
 		selectFlag(len(version.Streams)+len(version.RenamedFrom)+len(version.ConflictOf) > 0, flagRareFields) |
 		selectFlag(version.Replaced != nil && depth < maxReplacedDepth, flagReplaced) | selectFlag(version.WasStoredWhenRenamed, flagStoredWhenRenamed) |
 		selectFlag(version.IsRenamed, flagRenamed)
+	extended := version
+	if author := version.Author; author != nil && author.User == version.User && author.Site == version.Site {
+		flags |= flagOwnAuthor
+		extended = namespace.CopyVersion(version)
+		extended.Author = nil
+	}
+	extensions := encodeExtensions(listVersionParts(extended))
+	flags |= selectFlag(extensions != nil, flagExtensions)
 	row = appendBytes(appendBytes(binary.AppendUvarint(row, flags), version.Site), version.User)
 	row = appendSpelling(row, version.Name, foldedName)
 	row = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(row, version.SaveId), uint64(version.SaveTime))
@@ -98,6 +108,10 @@ func (e encoder) appendVersion(row []byte, version *record.Version, foldedName s
 		}
 		row = appendBytes(appendBytes(row, version.RenamedFrom), version.ConflictOf)
 	}
+	if flags&flagOwnAuthor != 0 {
+		row = binary.LittleEndian.AppendUint64(row, version.Author.DeviceId)
+	}
+	row = append(row, extensions...)
 	if flags&flagReplaced != 0 {
 		row = e.appendVersion(row, version.Replaced, foldedName, depth+1)
 	}
@@ -135,6 +149,12 @@ func (d *decoder) readVersion(foldedName string, depth int) *record.Version {
 			version.Streams = append(version.Streams, &record.Stream{Name: d.readString(), Size: int64(d.readUvarint())})
 		}
 		version.RenamedFrom, version.ConflictOf = d.readString(), d.readString()
+	}
+	if flags&flagOwnAuthor != 0 {
+		version.Author = &record.Author{User: version.User, DeviceId: d.readFixed(), Site: version.Site}
+	}
+	if flags&flagExtensions != 0 {
+		d.readExtensions(listVersionParts(version))
 	}
 	if flags&flagReplaced != 0 && depth < maxReplacedDepth {
 		version.Replaced = d.readVersion(foldedName, depth+1)
@@ -174,6 +194,8 @@ func (d *decoder) readMetadata(metadata *record.Metadata, saveTime int64) *recor
 func (e encoder) encodeDirectory(directory *record.Directory) []byte {
 	hasRemoval := directory.RemovalTime != 0 || directory.RemovedBy != ""
 	flags := selectFlag(directory.IsRemoved, flagTombstone) | selectFlag(directory.Metadata != nil, flagMetadata) | selectFlag(hasRemoval, flagRemoval)
+	extensions := encodeExtensions(listDirectoryParts(directory))
+	flags |= selectFlag(extensions != nil, flagExtensions)
 	row := binary.AppendUvarint(make([]byte, 0, 128), flags)
 	row = binary.AppendUvarint(binary.LittleEndian.AppendUint64(row, directory.ParentId), directory.LastMoveId)
 	row = appendBytes(appendBytes(row, directory.Name), directory.Site)
@@ -187,7 +209,7 @@ func (e encoder) encodeDirectory(directory *record.Directory) []byte {
 	if hasRemoval {
 		row = appendBytes(binary.LittleEndian.AppendUint64(row, uint64(directory.RemovalTime)), directory.RemovedBy)
 	}
-	return row
+	return append(row, extensions...)
 }
 
 func (d *decoder) readDirectory(id uint64) *record.Directory {
@@ -203,6 +225,9 @@ func (d *decoder) readDirectory(id uint64) *record.Directory {
 	}
 	if flags&flagRemoval != 0 {
 		directory.RemovalTime, directory.RemovedBy = int64(d.readFixed()), d.readString()
+	}
+	if flags&flagExtensions != 0 {
+		d.readExtensions(listDirectoryParts(directory))
 	}
 	return directory
 }

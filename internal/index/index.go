@@ -89,7 +89,7 @@ func Open(config Config) (*Index, error) {
 func readState(reader kv.Reader) (*record.Checkpoint, slot, error) {
 	value, err := reader.Get([]byte(stateKey))
 	if err == nil && value == nil {
-		return &record.Checkpoint{RowFormat: rowFormat, Digest: make([]byte, digestBytes)}, firstSlot, nil
+		return &record.Checkpoint{RowFormat: namespace.FormatVersion1, Digest: make([]byte, digestBytes)}, firstSlot, nil
 	}
 	state := new(record.IndexState)
 	if err == nil {
@@ -105,8 +105,8 @@ func readState(reader kv.Reader) (*record.Checkpoint, slot, error) {
 }
 
 func checkRowFormat(checkpoint *record.Checkpoint) error {
-	if format := checkpoint.GetRowFormat(); format != rowFormat {
-		return fmt.Errorf("%w: row format is %d, expected %d", record.ErrNewerFormat, format, rowFormat)
+	if format := checkpoint.GetRowFormat(); format < namespace.FormatVersion1 || format > namespace.FormatVersion {
+		return fmt.Errorf("%w: row format is %d, expected 1 to %d", record.ErrNewerFormat, format, namespace.FormatVersion)
 	}
 	return nil
 }
@@ -149,6 +149,9 @@ func (x *Index) Checkpoint() *record.Checkpoint {
 
 // Position returns the sequence of the last published batch.
 func (x *Index) Position() uint64 { return x.Checkpoint().Position }
+
+// FormatVersion returns the volume's format version at Position.
+func (x *Index) FormatVersion() uint32 { return x.Checkpoint().RowFormat }
 
 // BatchHash returns the hash of the batch at Position.
 func (x *Index) BatchHash() []byte { return x.Checkpoint().BatchHash }

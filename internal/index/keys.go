@@ -8,9 +8,6 @@ import (
 	"sitefs/internal/record"
 )
 
-// rowFormat is the version of the keys and values of the shared rows. docs/format.md defines it.
-const rowFormat = 1
-
 // The first byte of a shared row's key names its table. Shared rows are the same at every site, and
 // are what the digest and the snapshots cover.
 const (

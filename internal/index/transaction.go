@@ -25,7 +25,8 @@ type transaction struct {
 	// published supplies the open intents and the caches. It has the same rows as stored.
 	published *view
 	// sequence is that of the batch being applied.
-	sequence uint64
+	sequence      uint64
+	formatVersion uint32
 	// names holds the rows of the children, tombstones and intents tables, and rows all others.
 	names    map[namespace.Key]*nameState
 	lastName *nameState
@@ -46,7 +47,7 @@ type transaction struct {
 
 func newTransaction(config Config, view *view) *transaction {
 	t := &transaction{
-		runtime: config.Runtime, stored: config.KV, published: view, rows: map[string]*cachedRow{},
+		runtime: config.Runtime, stored: config.KV, published: view, formatVersion: view.checkpoint.RowFormat, rows: map[string]*cachedRow{},
 		descriptorIDs:     map[string]uint64{},
 		childCountChanges: map[uint64]int{}, directories: map[uint64]*DirectoryEffect{},
 	}
@@ -120,6 +121,10 @@ func (t *transaction) internStoredDescriptor(descriptor []byte) uint64 {
 	t.keepError(err)
 	return id
 }
+
+func (t *transaction) GetFormatVersion() uint32 { return t.formatVersion }
+
+func (t *transaction) SetFormatVersion(version uint32) { t.formatVersion = version }
 
 func (t *transaction) GetEntry(key namespace.Key) *record.Entry { return t.loadName(key).New }
 

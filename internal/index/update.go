@@ -47,7 +47,7 @@ func (x *Index) Prepare(batches []*record.Batch, lastHash []byte) (*Update, erro
 	if len(batches) == 0 {
 		return &Update{index: x, checkpoint: current}, nil
 	}
-	checkpoint := &record.Checkpoint{RowFormat: rowFormat, BatchHash: lastHash, RecordCount: current.RecordCount}
+	checkpoint := &record.Checkpoint{BatchHash: lastHash, RecordCount: current.RecordCount}
 	for offset, batch := range batches {
 		if expected := current.Position + 1 + uint64(offset); batch.Sequence != expected {
 			return nil, fmt.Errorf("feed batch has sequence %d, expected %d", batch.Sequence, expected)
@@ -58,6 +58,7 @@ func (x *Index) Prepare(batches []*record.Batch, lastHash []byte) (*Update, erro
 	if x.prepareErr = transaction.applyBatches(batches); x.prepareErr != nil {
 		return nil, x.prepareErr
 	}
+	checkpoint.RowFormat = transaction.formatVersion
 	for _, batch := range batches {
 		for _, submission := range batch.Submissions {
 			checkpoint.RecordCount += uint64(len(submission.GetRecords()))

@@ -6,12 +6,11 @@ import (
 	"sitefs/internal/record"
 )
 
-// FormatVersion is the highest version of the apply function that this release implements.
-const FormatVersion = 1
-
 // State is the shared state that Apply changes. Getters return nil or zero for what is absent, and
 // see earlier writes. An implementation that can fail keeps its first error for its own caller.
 type State interface {
+	GetFormatVersion() uint32
+	SetFormatVersion(version uint32)
 	GetEntry(key Key) *record.Entry
 	PutEntry(key Key, entry *record.Entry)
 	DeleteTombstone(key Key)
@@ -69,7 +68,12 @@ func Apply(state State, batch *record.Batch) error {
 }
 
 func (a applier) applyRecord(change *record.Record) {
+	if a.GetFormatVersion() < FormatVersion2 {
+		change = convertToFormat1(change)
+	}
 	switch kind := change.GetKind().(type) {
+	case *record.Record_FormatVersion:
+		a.SetFormatVersion(max(a.GetFormatVersion(), kind.FormatVersion))
 	case *record.Record_Intent:
 		a.applyIntent(kind.Intent)
 	case *record.Record_Outcome:

@@ -99,6 +99,7 @@ func CopyVersion(version *record.Version) *record.Version {
 		SaveTime: version.SaveTime, Metadata: version.Metadata, Content: version.Content, Streams: version.Streams,
 		Replaced: version.Replaced, RenamedFrom: version.RenamedFrom, WasStoredWhenRenamed: version.WasStoredWhenRenamed,
 		ConflictOf: version.ConflictOf, IsRenamed: version.IsRenamed,
+		Author: version.Author, MovedTo: version.MovedTo, MovedFrom: version.MovedFrom,
 	}
 }
 

@@ -328,6 +328,121 @@ func (x *Metadata) GetSecurityStamp() int64 {
 	return 0
 }
 
+// Author is a user on one device at one site.
+type Author struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	// The first 8 bytes, little-endian, of SHA-256 of the client GUID. 0 if the device is unknown.
+	DeviceId      uint64 `protobuf:"fixed64,2,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	Site          string `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Author) Reset() {
+	*x = Author{}
+	mi := &file_entry_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Author) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Author) ProtoMessage() {}
+
+func (x *Author) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Author.ProtoReflect.Descriptor instead.
+func (*Author) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Author) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Author) GetDeviceId() uint64 {
+	if x != nil {
+		return x.DeviceId
+	}
+	return 0
+}
+
+func (x *Author) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+// FileName is a name in a directory.
+type FileName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DirectoryId   uint64                 `protobuf:"fixed64,1,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileName) Reset() {
+	*x = FileName{}
+	mi := &file_entry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileName) ProtoMessage() {}
+
+func (x *FileName) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileName.ProtoReflect.Descriptor instead.
+func (*FileName) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FileName) GetDirectoryId() uint64 {
+	if x != nil {
+		return x.DirectoryId
+	}
+	return 0
+}
+
+func (x *FileName) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // Version is one save or delete of a file name.
 type Version struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -355,14 +470,21 @@ type Version struct {
 	// In a conflict copy, the name that it conflicted at.
 	ConflictOf string `protobuf:"bytes,13,opt,name=conflict_of,json=conflictOf,proto3" json:"conflict_of,omitempty"`
 	// In a tombstone: the content moved to another name.
-	IsRenamed     bool `protobuf:"varint,14,opt,name=is_renamed,json=isRenamed,proto3" json:"is_renamed,omitempty"`
+	IsRenamed bool `protobuf:"varint,14,opt,name=is_renamed,json=isRenamed,proto3" json:"is_renamed,omitempty"`
+	// Who last wrote the data. Renames, conflict copies and writes of only streams or metadata carry it.
+	// In a tombstone, who deleted or renamed the file. Read it with namespace.GetAuthor.
+	Author *Author `protobuf:"bytes,40,opt,name=author,proto3" json:"author,omitempty"`
+	// In a tombstone with is_renamed, the name that the file moved to.
+	MovedTo *FileName `protobuf:"bytes,41,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
+	// The name that the file moved here from. Unset if that was an unstored temporary file.
+	MovedFrom     *FileName `protobuf:"bytes,42,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_entry_proto_msgTypes[4]
+	mi := &file_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +496,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[4]
+	mi := &file_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +509,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{4}
+	return file_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Version) GetSaveId() uint64 {
@@ -488,6 +610,27 @@ func (x *Version) GetIsRenamed() bool {
 	return false
 }
 
+func (x *Version) GetAuthor() *Author {
+	if x != nil {
+		return x.Author
+	}
+	return nil
+}
+
+func (x *Version) GetMovedTo() *FileName {
+	if x != nil {
+		return x.MovedTo
+	}
+	return nil
+}
+
+func (x *Version) GetMovedFrom() *FileName {
+	if x != nil {
+		return x.MovedFrom
+	}
+	return nil
+}
+
 // Entry is the stored head of one file name, as the feed and the index carry it.
 type Entry struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -508,7 +651,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_entry_proto_msgTypes[5]
+	mi := &file_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +663,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[5]
+	mi := &file_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +676,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{5}
+	return file_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Entry) GetDirectoryId() uint64 {
@@ -609,7 +752,7 @@ type EntryHeader struct {
 
 func (x *EntryHeader) Reset() {
 	*x = EntryHeader{}
-	mi := &file_entry_proto_msgTypes[6]
+	mi := &file_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +764,7 @@ func (x *EntryHeader) String() string {
 func (*EntryHeader) ProtoMessage() {}
 
 func (x *EntryHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[6]
+	mi := &file_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +777,7 @@ func (x *EntryHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryHeader.ProtoReflect.Descriptor instead.
 func (*EntryHeader) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{6}
+	return file_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EntryHeader) GetDirectoryId() uint64 {
@@ -714,7 +857,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_entry_proto_msgTypes[7]
+	mi := &file_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +869,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[7]
+	mi := &file_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +882,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{7}
+	return file_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Manifest) GetHash() []byte {
@@ -787,7 +930,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_entry_proto_msgTypes[8]
+	mi := &file_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +942,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[8]
+	mi := &file_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +955,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{8}
+	return file_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Chunk) GetHash() []byte {
@@ -892,7 +1035,14 @@ const file_entry_proto_rawDesc = "" +
 	"\x13extended_attributes\x18\b \x01(\fR\x12extendedAttributes\x12)\n" +
 	"\x10attributes_stamp\x18\t \x01(\x03R\x0fattributesStamp\x12%\n" +
 	"\x0esecurity_stamp\x18\n" +
-	" \x01(\x03R\rsecurityStamp\"\x84\x04\n" +
+	" \x01(\x03R\rsecurityStamp\"M\n" +
+	"\x06Author\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1b\n" +
+	"\tdevice_id\x18\x02 \x01(\x06R\bdeviceId\x12\x12\n" +
+	"\x04site\x18\x03 \x01(\tR\x04site\"A\n" +
+	"\bFileName\x12!\n" +
+	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x9f\x05\n" +
 	"\aVersion\x12\x17\n" +
 	"\asave_id\x18\x01 \x01(\x06R\x06saveId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -910,7 +1060,11 @@ const file_entry_proto_rawDesc = "" +
 	"\vconflict_of\x18\r \x01(\tR\n" +
 	"conflictOf\x12\x1d\n" +
 	"\n" +
-	"is_renamed\x18\x0e \x01(\bR\tisRenamed\"\xf1\x01\n" +
+	"is_renamed\x18\x0e \x01(\bR\tisRenamed\x12-\n" +
+	"\x06author\x18( \x01(\v2\x15.sitefs.record.AuthorR\x06author\x122\n" +
+	"\bmoved_to\x18) \x01(\v2\x17.sitefs.record.FileNameR\amovedTo\x126\n" +
+	"\n" +
+	"moved_from\x18* \x01(\v2\x17.sitefs.record.FileNameR\tmovedFrom\"\xf1\x01\n" +
 	"\x05Entry\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x120\n" +
 	"\aversion\x18\x02 \x01(\v2\x16.sitefs.record.VersionR\aversion\x12\x1e\n" +
@@ -960,36 +1114,41 @@ func file_entry_proto_rawDescGZIP() []byte {
 	return file_entry_proto_rawDescData
 }
 
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_entry_proto_goTypes = []any{
 	(*Content)(nil),     // 0: sitefs.record.Content
 	(*Location)(nil),    // 1: sitefs.record.Location
 	(*Stream)(nil),      // 2: sitefs.record.Stream
 	(*Metadata)(nil),    // 3: sitefs.record.Metadata
-	(*Version)(nil),     // 4: sitefs.record.Version
-	(*Entry)(nil),       // 5: sitefs.record.Entry
-	(*EntryHeader)(nil), // 6: sitefs.record.EntryHeader
-	(*Manifest)(nil),    // 7: sitefs.record.Manifest
-	(*Chunk)(nil),       // 8: sitefs.record.Chunk
+	(*Author)(nil),      // 4: sitefs.record.Author
+	(*FileName)(nil),    // 5: sitefs.record.FileName
+	(*Version)(nil),     // 6: sitefs.record.Version
+	(*Entry)(nil),       // 7: sitefs.record.Entry
+	(*EntryHeader)(nil), // 8: sitefs.record.EntryHeader
+	(*Manifest)(nil),    // 9: sitefs.record.Manifest
+	(*Chunk)(nil),       // 10: sitefs.record.Chunk
 }
 var file_entry_proto_depIdxs = []int32{
 	1,  // 0: sitefs.record.Content.location:type_name -> sitefs.record.Location
 	3,  // 1: sitefs.record.Version.metadata:type_name -> sitefs.record.Metadata
 	0,  // 2: sitefs.record.Version.content:type_name -> sitefs.record.Content
 	2,  // 3: sitefs.record.Version.streams:type_name -> sitefs.record.Stream
-	4,  // 4: sitefs.record.Version.replaced:type_name -> sitefs.record.Version
-	4,  // 5: sitefs.record.Entry.version:type_name -> sitefs.record.Version
-	4,  // 6: sitefs.record.EntryHeader.head:type_name -> sitefs.record.Version
-	4,  // 7: sitefs.record.EntryHeader.history:type_name -> sitefs.record.Version
-	7,  // 8: sitefs.record.EntryHeader.manifests:type_name -> sitefs.record.Manifest
-	4,  // 9: sitefs.record.EntryHeader.parent:type_name -> sitefs.record.Version
-	8,  // 10: sitefs.record.Manifest.chunks:type_name -> sitefs.record.Chunk
-	1,  // 11: sitefs.record.Manifest.adopted:type_name -> sitefs.record.Location
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 4: sitefs.record.Version.replaced:type_name -> sitefs.record.Version
+	4,  // 5: sitefs.record.Version.author:type_name -> sitefs.record.Author
+	5,  // 6: sitefs.record.Version.moved_to:type_name -> sitefs.record.FileName
+	5,  // 7: sitefs.record.Version.moved_from:type_name -> sitefs.record.FileName
+	6,  // 8: sitefs.record.Entry.version:type_name -> sitefs.record.Version
+	6,  // 9: sitefs.record.EntryHeader.head:type_name -> sitefs.record.Version
+	6,  // 10: sitefs.record.EntryHeader.history:type_name -> sitefs.record.Version
+	9,  // 11: sitefs.record.EntryHeader.manifests:type_name -> sitefs.record.Manifest
+	6,  // 12: sitefs.record.EntryHeader.parent:type_name -> sitefs.record.Version
+	10, // 13: sitefs.record.Manifest.chunks:type_name -> sitefs.record.Chunk
+	1,  // 14: sitefs.record.Manifest.adopted:type_name -> sitefs.record.Location
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -1003,7 +1162,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

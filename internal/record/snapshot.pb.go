@@ -24,7 +24,7 @@ const (
 // Checkpoint identifies the shared state after one feed batch.
 type Checkpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The version of the row encoding.
+	// The version of the apply function and of the row encoding.
 	RowFormat uint32 `protobuf:"varint,1,opt,name=row_format,json=rowFormat,proto3" json:"row_format,omitempty"`
 	Position  uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	// SHA-256 of the batch object at position.

@@ -14,29 +14,34 @@ import (
 	"sitefs/internal/record"
 )
 
-// SaveFile gives a name a new version with the name, user, metadata, content and streams of draft.
+// SaveFile gives a name a new version with the name, user, author, metadata, content and streams of draft.
 // A nonzero save ID or save time in draft is kept, so that a recovered save keeps its identity.
 func (t *Transaction) SaveFile(directoryID uint64, draft *record.Version) (*record.Version, error) {
 	file := &record.FileChange{DirectoryId: directoryID, Version: &record.Version{
 		SaveId: draft.SaveId, SaveTime: draft.SaveTime,
-		Name: draft.Name, User: draft.User, Metadata: draft.Metadata, Content: draft.Content, Streams: draft.Streams,
+		Name: draft.Name, User: draft.User, Author: draft.Author, Metadata: draft.Metadata, Content: draft.Content, Streams: draft.Streams,
 	}}
 	_, err := t.stageFile(file)
 	return file.Version, err
 }
 
+// NewAuthor returns the author for user at this site. clientGUID is zero for an administrator.
+func (v *View) NewAuthor(user string, clientGUID [16]byte) *record.Author {
+	return namespace.NewAuthor(user, clientGUID, v.replica.config.Site)
+}
+
 // DeleteFile puts a tombstone at key.
-func (t *Transaction) DeleteFile(key namespace.Key, user string) error {
+func (t *Transaction) DeleteFile(key namespace.Key, actor *record.Author) error {
 	node, err := t.lookupFile(key)
 	if err != nil {
 		return err
 	}
-	_, err = t.stageFile(newTombstone(key, node.Version, user))
+	_, err = t.stageFile(newTombstone(key, node.Version, actor))
 	return err
 }
 
 // RenameFile moves the file at source to name in directoryID, replacing any file there.
-func (t *Transaction) RenameFile(source namespace.Key, directoryID uint64, name, user string) (*record.Version, error) {
+func (t *Transaction) RenameFile(source namespace.Key, directoryID uint64, name string, actor *record.Author) (*record.Version, error) {
 	node, err := t.lookupFile(source)
 	if err != nil {
 		return nil, err
@@ -45,7 +50,13 @@ func (t *Transaction) RenameFile(source namespace.Key, directoryID uint64, name,
 	if isSameDirectory && namespace.FoldName(name) == source.Name {
 		return t.stageMetadata(source, node.Version, name, node.Version.Metadata)
 	}
-	version := &record.Version{Name: name, User: user, Metadata: node.Version.Metadata, Content: node.Version.Content, Streams: node.Version.Streams}
+	version := &record.Version{
+		Name: name, User: actor.User, Author: namespace.GetAuthor(node.Version),
+		Metadata: node.Version.Metadata, Content: node.Version.Content, Streams: node.Version.Streams,
+	}
+	if !node.IsPending || !namespace.IsTemporary(source.Name) {
+		version.MovedFrom = &record.FileName{DirectoryId: t.ResolveDirectoryID(source.DirectoryID), Name: node.Version.Name}
+	}
 	if isSameDirectory && namespace.IsBackupName(namespace.FoldName(name), source.Name) {
 		version.RenamedFrom, version.WasStoredWhenRenamed = source.Name, !node.IsPending
 		// A backup is dated after its source, so that clock skew cannot make an earlier backup win.
@@ -55,7 +66,8 @@ func (t *Transaction) RenameFile(source namespace.Key, directoryID uint64, name,
 	if err != nil {
 		return nil, err
 	}
-	tombstone := newTombstone(source, node.Version, user)
+	tombstone := newTombstone(source, node.Version, actor)
+	tombstone.Version.MovedTo = &record.FileName{DirectoryId: t.ResolveDirectoryID(directoryID), Name: name}
 	tombstone.IsRenameSource, tombstone.Version.IsRenamed, tombstone.Version.RenamedFrom = true, true, version.RenamedFrom
 	_, err = t.stageFile(tombstone, destinationID)
 	return version, err
@@ -150,8 +162,8 @@ func newConflictVersion(version *record.Version, name, originalName string, file
 	return version
 }
 
-func newTombstone(key namespace.Key, replaced *record.Version, user string) *record.FileChange {
-	return &record.FileChange{DirectoryId: key.DirectoryID, Version: &record.Version{Name: replaced.Name, User: user, IsTombstone: true, Replaced: replaced}}
+func newTombstone(key namespace.Key, replaced *record.Version, actor *record.Author) *record.FileChange {
+	return &record.FileChange{DirectoryId: key.DirectoryID, Version: &record.Version{Name: replaced.Name, User: actor.User, Author: actor, IsTombstone: true, Replaced: replaced}}
 }
 
 func (t *Transaction) lookupFile(key namespace.Key) (Node, error) {

@@ -76,6 +76,10 @@ func (r *Replica) locateCachedVersion(entry *record.Entry) *record.Version {
 // Position returns the last applied feed sequence.
 func (v *View) Position() uint64 { return v.replica.Position() }
 
+// FormatVersion returns the volume's format version. Below namespace.FormatVersion2, old gateways may
+// share the volume, and stored entries lack the fields from namespace.FirstFormat2Field on.
+func (v *View) FormatVersion() uint32 { return v.replica.config.Index.FormatVersion() }
+
 // GetEntry returns the stored head of key, ignoring pending changes, or nil.
 func (v *View) GetEntry(key namespace.Key) (*record.Entry, error) {
 	return v.replica.config.Index.GetEntry(key)

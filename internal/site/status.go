@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
@@ -29,7 +30,7 @@ func (s *Site) GetStatus() *record.SiteStatus {
 	return &record.SiteStatus{
 		Site: s.config.Name, Time: s.config.Runtime.Now().UnixNano(), Sequence: sequence, Digest: digest,
 		DrainedSequence: backlog.DrainedSequence, PendingCount: backlog.PendingCount, PendingBytes: backlog.PendingBytes,
-		OldestPendingAgeNanoseconds: int64(backlog.OldestPendingAge), SupportedFormatVersion: 1, Details: details,
+		OldestPendingAgeNanoseconds: int64(backlog.OldestPendingAge), SupportedFormatVersion: namespace.FormatVersion, Details: details,
 	}
 }
 

@@ -234,7 +234,7 @@ func (t *transaction) deleteVersion(client Client, key namespace.Key, shown repl
 	if err != nil {
 		return err
 	}
-	return t.DeleteFile(key, client.User)
+	return t.DeleteFile(key, t.NewAuthor(client.User, client.GUID))
 }
 
 func (t *transaction) keepIfStaleDelete(client Client, key namespace.Key, shown replica.Node) error {

@@ -87,7 +87,7 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 		return err
 	}
 	rename := func() (*record.Version, error) {
-		version, err := t.RenameFile(sourceKey, target.key.DirectoryID, target.name, h.client.User)
+		version, err := t.RenameFile(sourceKey, target.key.DirectoryID, target.name, t.NewAuthor(h.client.User, h.client.GUID))
 		if predecessor := v.findPredecessor(target.shown.Version); err == nil && predecessor != nil {
 			version.Metadata.CreationTime = predecessor.Metadata.GetCreationTime() // It is staged, not yet shared.
 		}

@@ -29,12 +29,16 @@ func (h *fileHandle) seal(ctx context.Context, working *workingCopy) (*record.Dr
 	id := platform.NewID(v.config.Runtime)
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
+	author := namespace.NewAuthor(h.client.User, h.client.GUID, v.config.Replica.Site())
+	if !working.isNew && !working.isDataModified {
+		author = namespace.GetAuthor(working.base.version)
+	}
 	return &record.Draft{
 		Id: id, Client: encodeClient(h.client),
 		Base: working.base.version, BaseEpoch: working.base.epoch, WasBaseRecent: working.base.isRecent, IsNew: working.isNew, IsDataModified: working.isDataModified,
 		// The save ID and time are fixed here, so that recovery repeats the same save.
 		Version: &record.Version{
-			SaveId: id, SaveTime: v.now().UnixNano(), User: h.client.User,
+			SaveId: id, SaveTime: v.now().UnixNano(), User: h.client.User, Author: author,
 			Metadata: cloneMetadata(working.metadata), Content: content, Streams: working.streams,
 		},
 	}, nil

@@ -133,7 +133,7 @@ func TestANewerFormatStopsTheGatewayAndDamagesNothing(t *testing.T) {
 	f.Apply(cluster.Partition, "site01")
 	alice.save("pending", "2")
 	f.Apply(cluster.Kill, "site01")
-	f.appendToFeed(&record.Record{Kind: &record.Record_FormatVersion{FormatVersion: 2}})
+	f.appendToFeed(&record.Record{Kind: &record.Record_FormatVersion{FormatVersion: 99}})
 	f.Apply(cluster.Heal, "site01")
 	listObjects := func(prefix string) []objectstore.ObjectInfo {
 		page, err := bucket.ListVersions(t.Context(), objectstore.ListOptions{Prefix: ".sitefs/" + prefix})
@@ -142,7 +142,7 @@ func TestANewerFormatStopsTheGatewayAndDamagesNothing(t *testing.T) {
 	}
 	entries, batches := listObjects("entries/"), listObjects("feed/")
 	for range 2 {
-		require.Regexp(t, "newer format; upgrade sitefs.*needs format version 2", f.requireExit(6, 0, "gateway"))
+		require.Regexp(t, "newer format; upgrade sitefs.*needs format version 99", f.requireExit(6, 0, "gateway"))
 	}
 	require.Equal(t, entries, listObjects("entries/"))
 	require.Equal(t, batches, listObjects("feed/"))

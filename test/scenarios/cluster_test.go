@@ -98,6 +98,9 @@ func startCluster(t *testing.T, hasSequencer bool) *cluster {
 		cancel()
 		c.tasks.Wait()
 	})
+	if _, err := feed.OpenVolume(ctx, platform.System{}, c.getStore()); err != nil {
+		t.Fatal(err)
+	}
 	if hasSequencer {
 		// Scripts rely on large content reaching a site only by its own fetches, so no pack is pushed.
 		c.sequencerLink.faults.refusesPackReads = true

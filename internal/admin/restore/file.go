@@ -141,7 +141,7 @@ func (j *Job) replaceFile(parent *directory, child *history.Child, current, draf
 		case node.IsPending || node.Version.GetSaveId() != current.GetSaveId():
 			err = skipError("it changed during the restore")
 		case draft == nil:
-			err = r.DeleteFile(key, api.AdministratorName)
+			err = r.DeleteFile(key, r.NewAuthor(api.AdministratorName, [16]byte{}))
 		default:
 			_, err = r.SaveFile(directoryID, draft)
 		}

@@ -7,6 +7,7 @@
 package simulation
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 
 	"sitefs/internal/feed"
 	"sitefs/internal/maintenance"
+	"sitefs/internal/objectstore"
 	"sitefs/internal/objectstore/memstore"
 	"sitefs/internal/testbed/simulation/scheduler"
 )
@@ -83,6 +85,9 @@ func Run(options Options) (Result, error) {
 	s := &simulation{options: options, scheduler: scheduler.New(options.Seed), model: newModel(), isWorking: true}
 	s.random, s.logger = s.scheduler.Random, s.newLogger()
 	s.bucket = memstore.New(func() time.Time { return scheduler.Epoch.Add(s.scheduler.Now()) })
+	if err := s.createVolume(); err != nil {
+		return Result{}, err
+	}
 	s.addMachines()
 	s.addCollectors()
 	isFinished := false
@@ -101,6 +106,17 @@ func Run(options Options) (Result, error) {
 		err = fmt.Errorf("seed %d: %w", options.Seed, err)
 	}
 	return result, err
+}
+
+func (s *simulation) createVolume() error {
+	process, isCreated := s.scheduler.NewProcess(0), false
+	process.Go(func() {
+		if _, err := feed.OpenVolume(context.Background(), process, objectstore.WithPrefix(s.bucket, storePrefix)); err != nil {
+			s.scheduler.Fail(err)
+		}
+		isCreated = true
+	})
+	return s.scheduler.Run(func() bool { return isCreated })
 }
 
 func (s *simulation) addMachines() {
