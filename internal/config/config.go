@@ -61,6 +61,9 @@ type SMB struct {
 	Listen          string   `toml:"listen"`
 	ServerName      string   `toml:"server_name"`
 	Keytab          string   `toml:"keytab"`
+	DomainName      string   `toml:"domain_name"`
+	DomainSID       string   `toml:"domain_sid"`
+	ForestName      string   `toml:"forest_name"`
 	Administrators  []string `toml:"administrators"`
 	BackupOperators []string `toml:"backup_operators"`
 	AllowUnsigned   bool     `toml:"allow_unsigned"`

@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"sitefs/internal/namespace"
+	"sitefs/internal/security"
 )
 
 const minSecretLength = 16
@@ -117,6 +118,8 @@ func (s *SMB) validate(v *validator) {
 		}
 	}
 	v.require(len(s.Users) > 0 || s.Keytab != "", "smb.keytab", s.Keytab, "a keytab file (--keytab) or at least one [[smb.users]] table (--user), so that someone can log on")
+	_, sidErr := security.ParseSID(s.DomainSID)
+	v.require(s.DomainSID == "" || sidErr == nil, "smb.domain_sid", s.DomainSID, "a SID such as S-1-5-21-1-2-3")
 	userNames := map[string]bool{"": true}
 	for _, user := range s.Users {
 		name := namespace.FoldName(user.Name)

@@ -4,15 +4,18 @@ import (
 	"encoding/hex"
 	"path/filepath"
 
+	"sitefs/internal/security"
 	"sitefs/internal/smb"
 	"sitefs/internal/smb/auth"
 )
 
 func (g *gateway) getServerConfig() smb.Config {
 	c := g.configuration.SMB
+	domainSID, _ := security.ParseSID(c.DomainSID) // ValidateGateway has checked it.
 	serverConfig := smb.Config{
 		FileSystem: g.site.Volume, ServerName: c.ServerName, ServerGUID: [16]byte(g.identity.ServerGUID), Logger: g.logger,
 		KeytabPath: c.Keytab, Administrators: c.Administrators, BackupOperators: c.BackupOperators,
+		Domain:        security.Domain{Name: c.DomainName, SID: domainSID, ForestName: c.ForestName},
 		AllowUnsigned: c.AllowUnsigned, TraceRequests: c.TraceRequests,
 		UnflushedWritesPath: filepath.Join(g.configuration.StateDirectory, "unflushed-writes"),
 	}

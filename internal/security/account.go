@@ -18,6 +18,13 @@ type Account struct {
 	Kind         AccountKind
 }
 
+// Domain identifies an Active Directory domain.
+type Domain struct {
+	// Name is the NetBIOS name.
+	Name, DNSName, ForestName string
+	SID                       SID
+}
+
 // ListWellKnownAccounts returns the names of this package's SID constants.
 func ListWellKnownAccounts() []Account {
 	const authority, builtin = "NT AUTHORITY", "BUILTIN"

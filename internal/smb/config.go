@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"sitefs/internal/security"
 	"sitefs/internal/smb/auth"
 	"sitefs/internal/vfs"
 )
@@ -27,6 +28,8 @@ type Config struct {
 	Users []auth.User
 	// KeytabPath enables Kerberos.
 	KeytabPath string
+	// Domain overrides what the keytab and the tickets say about the server's domain.
+	Domain security.Domain
 	// Administrators and BackupOperators list local user names, local group names and SIDs.
 	Administrators, BackupOperators []string
 	// AllowUnsigned lets a client choose not to sign. It saves one MAC over every byte, and is off

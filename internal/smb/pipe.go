@@ -26,6 +26,7 @@ func newPipeTable() *pipeTable { return &pipeTable{pipes: map[uint64]*rpc.Pipe{}
 func (s *Server) newPipeService() *rpc.Service {
 	config := rpc.Config{
 		ServerName: auth.DeriveNetBIOSName(s.config.ServerName), Accounts: s.authenticator.ListAccounts(), CountUnknown: s.counters.countUnknown,
+		GetDomain: s.authenticator.GetDomain,
 	}
 	for _, share := range s.config.Shares {
 		config.Shares = append(config.Shares, rpc.Share{Name: share.Name, Comment: share.Comment})

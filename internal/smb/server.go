@@ -58,7 +58,7 @@ func NewServer(config Config) (*Server, error) {
 		return nil, fmt.Errorf("configure SMB server: %w", err)
 	}
 	authenticator, err := auth.NewAuthenticator(auth.Config{
-		ServerName: config.ServerName, Users: config.Users, KeytabPath: config.KeytabPath,
+		ServerName: config.ServerName, Users: config.Users, KeytabPath: config.KeytabPath, Domain: config.Domain,
 		Administrators: config.Administrators, BackupOperators: config.BackupOperators, MaxFailedLogons: config.MaxFailedLogons,
 	})
 	if err != nil {

@@ -27,6 +27,8 @@ type Config struct {
 	Users      []User
 	// KeytabPath enables Kerberos. The file is read again when it changes.
 	KeytabPath string
+	// Domain holds the Name, SID and ForestName of the keytab's domain. Each is optional.
+	Domain security.Domain
 	// Administrators and BackupOperators list local user names, local group names and SIDs.
 	Administrators, BackupOperators []string
 	// MaxFailedLogons limits wrong passwords per minute for one user name from one address. An
@@ -82,7 +84,7 @@ func NewAuthenticator(config Config) (*Authenticator, error) {
 		authenticator.now = time.Now
 	}
 	if config.KeytabPath != "" {
-		authenticator.kerberos = &kerberosService{keytabPath: config.KeytabPath}
+		authenticator.kerberos = &kerberosService{keytabPath: config.KeytabPath, configuredDomain: config.Domain}
 		if _, err := authenticator.kerberos.loadKeys(); err != nil {
 			return nil, err
 		}

@@ -22,6 +22,8 @@ import (
 	"github.com/jcmturner/gokrb5/v8/messages"
 	"github.com/jcmturner/gokrb5/v8/types"
 	"golang.org/x/crypto/cryptobyte"
+
+	"sitefs/internal/security"
 )
 
 const (
@@ -33,11 +35,14 @@ const (
 
 // kerberosService holds the service keys and the replay cache.
 type kerberosService struct {
-	keytabPath string
+	keytabPath       string
+	configuredDomain security.Domain
 
-	mu         sync.Mutex
-	keytabTime time.Time
-	keys       []types.EncryptionKey
+	mu             sync.Mutex
+	keytabTime     time.Time
+	keys           []types.EncryptionKey
+	realm          string
+	observedDomain security.Domain
 	// An authenticator is acceptable for 2*maxClockSkew, and stays in one of two generations for at
 	// least that long.
 	seen      [2]map[[sha256.Size]byte]bool
@@ -64,6 +69,7 @@ func (s *kerberosService) loadKeys() ([]types.EncryptionKey, error) {
 		return nil, fmt.Errorf("%q is not a keytab with at least one key", s.keytabPath)
 	}
 	s.keys, s.keytabTime = nil, info.ModTime()
+	s.realm = table.Entries[0].Principal.Realm
 	for _, entry := range table.Entries {
 		s.keys = append(s.keys, entry.Key)
 	}
@@ -160,6 +166,7 @@ func (c *kerberosContext) verifyRequest(request *messages.APReq) (*Result, error
 	if err != nil {
 		return nil, fmt.Errorf("ticket of %q: %w", client, err)
 	}
+	service.observeDomain(ticket.CRealm, token)
 	return &Result{Token: token, ExpiresAt: expiresAt, Mechanism: "kerberos"}, nil
 }
 

@@ -59,9 +59,13 @@ func (r *testRealm) setServicePassword(t testing.TB, password string) {
 	require.NoError(t, err)
 	r.pac = smbtest.Encode([]uint32{2, 0, pacServerSignature, 16, 40, 0, pacLogonInfo, uint32(len(logonInfo)), 56, 0},
 		chksumtype.HMAC_SHA1_96_AES256, [12]byte{}, logonInfo)
-	signature, err := crypto.Aes256CtsHmacSha96{}.GetChecksumHash(r.key.KeyValue, r.pac, keyusage.KERB_NON_KERB_CKSUM_SALT)
+	copy(r.pac[44:], r.computeSignature(t, r.pac))
+}
+
+func (r *testRealm) computeSignature(t testing.TB, pac []byte) []byte {
+	signature, err := crypto.Aes256CtsHmacSha96{}.GetChecksumHash(r.key.KeyValue, pac, keyusage.KERB_NON_KERB_CKSUM_SALT)
 	require.NoError(t, err)
-	copy(r.pac[44:], signature)
+	return signature
 }
 
 type testTicket struct {
@@ -185,4 +189,43 @@ func TestChangedKeytabIsReadAgain(t *testing.T) {
 	require.NoError(t, err)
 	_, _, err = authenticator.NewExchange("a").Accept(oldTicket.encodeRequest(t))
 	require.ErrorIs(t, err, ErrLogonFailed)
+}
+
+func TestTicketOfReadOnlyDomainControllerIsAccepted(t *testing.T) {
+	const serverSignatureOffset, identifierOffset = 60, 88
+	realm := newTestRealm(t)
+	authenticator := newTestAuthenticator(t, Config{KeytabPath: realm.keytabPath})
+	logonInfo, identifier := realm.pac[56:], []byte{0x12, 0x34}
+	for _, signedIdentifier := range [][]byte{identifier, {0, 0}} {
+		encoded := smbtest.Encode([]uint32{3, 0, pacServerSignature, 16, 56, 0, pacKDCSignature, 18, 72, 0, pacLogonInfo, uint32(len(logonInfo)), 96, 0},
+			chksumtype.HMAC_SHA1_96_AES256, [12]byte{}, chksumtype.HMAC_SHA1_96_AES256, [12]byte{}, signedIdentifier, [6]byte{}, logonInfo)
+		copy(encoded[serverSignatureOffset:], realm.computeSignature(t, encoded))
+		copy(encoded[identifierOffset:], identifier)
+		realm.pac = encoded
+		_, _, err := authenticator.NewExchange("a").Accept(realm.newTicket().encodeRequest(t))
+		require.NoError(t, err)
+
+		realm.pac[200] ^= 1
+		_, _, err = authenticator.NewExchange("a").Accept(realm.newTicket().encodeRequest(t))
+		require.ErrorContains(t, err, "server signature")
+	}
+}
+
+func TestDomainComesFromTicketsOfTheKeytabRealm(t *testing.T) {
+	require.Zero(t, newTestAuthenticator(t, Config{}).GetDomain())
+	realm := newTestRealm(t)
+	getDomainAfterLogon := func(configured security.Domain, clientRealm string) security.Domain {
+		authenticator, ticket := newTestAuthenticator(t, Config{KeytabPath: realm.keytabPath, Domain: configured}), realm.newTicket()
+		ticket.part.CRealm, ticket.proof.CRealm = clientRealm, clientRealm
+		_, _, err := authenticator.NewExchange("a").Accept(ticket.encodeRequest(t))
+		require.NoError(t, err)
+		return authenticator.GetDomain()
+	}
+	sid, err := security.ParseSID(domainSID)
+	require.NoError(t, err)
+	const dnsName = "example.test"
+	require.Equal(t, security.Domain{Name: "EXAMPLE", DNSName: dnsName, ForestName: dnsName}, getDomainAfterLogon(security.Domain{}, "TRUSTED.TEST"))
+	require.Equal(t, security.Domain{Name: "TEST", DNSName: dnsName, ForestName: dnsName, SID: sid}, getDomainAfterLogon(security.Domain{}, realmName))
+	configured := security.Domain{Name: "CORP", DNSName: dnsName, ForestName: "forest.test", SID: security.NewSID(5, 21, 1, 2, 3)}
+	require.Equal(t, configured, getDomainAfterLogon(configured, realmName))
 }

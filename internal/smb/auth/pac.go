@@ -78,13 +78,14 @@ func findPAC(authorization types.AuthorizationData) ([]byte, error) {
 // verifyPAC checks the server signature (MS-PAC 2.8.1) and returns the logon information buffer. The
 // library's own check decodes every buffer first, and fails on claims that it does not understand.
 func verifyPAC(encoded []byte, serviceKey types.EncryptionKey) ([]byte, error) {
-	const headerSize, entrySize = 8, 16
+	const headerSize, entrySize, signatureTypeSize = 8, 16, 4
 	if len(encoded) < headerSize || uint64(wire.Uint32(encoded, 0))*entrySize > uint64(len(encoded)-headerSize) {
 		return nil, errors.New("truncated PAC")
 	}
 	signed := bytes.Clone(encoded)
 	var logonInfo []byte
 	var serverSignature pac.SignatureData
+	var signatureBuffers [][]byte
 	for index := range int(wire.Uint32(encoded, 0)) {
 		entry := encoded[headerSize+index*entrySize:]
 		buffer, ok := wire.Slice(signed, wire.Uint32(entry, 8), wire.Uint32(entry, 4))
@@ -100,14 +101,26 @@ func verifyPAC(encoded []byte, serviceKey types.EncryptionKey) ([]byte, error) {
 			if err != nil {
 				return nil, fmt.Errorf("decode PAC signature: %w", err)
 			}
+			signatureBuffers = append(signatureBuffers, buffer)
 			if copy(buffer, zeroed); bufferType == pacServerSignature {
 				serverSignature = signature
 			}
 		}
 	}
 	algorithm, err := crypto.GetChksumEtype(int32(serverSignature.SignatureType))
-	if err != nil || !algorithm.VerifyChecksum(serviceKey.KeyValue, signed, serverSignature.Signature, keyusage.KERB_NON_KERB_CKSUM_SALT) {
-		return nil, errors.New("the PAC's server signature does not match")
+	isSignatureValid := func() bool {
+		return err == nil && algorithm.VerifyChecksum(serviceKey.KeyValue, signed, serverSignature.Signature, keyusage.KERB_NON_KERB_CKSUM_SALT)
 	}
-	return logonInfo, nil
+	if isSignatureValid() {
+		return logonInfo, nil
+	}
+	// A read-only domain controller appends an RODCIdentifier to a signature. MS-PAC zeroes only the
+	// Signature field before signing, and Samba zeroes the identifier too.
+	for _, buffer := range signatureBuffers {
+		clear(buffer[signatureTypeSize:])
+	}
+	if isSignatureValid() {
+		return logonInfo, nil
+	}
+	return nil, errors.New("the PAC's server signature does not match")
 }

@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -31,33 +30,6 @@ func openPolicy(_ *Pipe, _ *decoder, output *encoder) { output.writeUint32(0, 1,
 func openPolicy3(pipe *Pipe, input *decoder, output *encoder) {
 	output.writeUint32(1, 1, 1, 0) // Version 1 of the revision information: revision 1, no features.
 	openPolicy(pipe, input, output)
-}
-
-// queryPolicy is LsarQueryInformationPolicy. It describes a stand-alone server.
-func queryPolicy(pipe *Pipe, input *decoder, output *encoder) {
-	const classPrimaryDomain, classAccountDomain = 3, 5
-	encoded := input.readBytes(policyHandleSize + 2)
-	if encoded == nil {
-		return
-	}
-	name, sid := "WORKGROUP", security.SID("")
-	class := wire.Uint16(encoded, policyHandleSize)
-	switch class {
-	case classPrimaryDomain:
-	case classAccountDomain:
-		name = pipe.service.config.ServerName
-		sid, _ = security.DeriveGroupSID(name + `\`).Split() // No group can have this name.
-	default:
-		pipe.service.config.CountUnknown(fmt.Sprintf("lsarpc policy class %d", class))
-		output.writeUint32(0, uint32(wire.StatusInvalidParameter))
-		return
-	}
-	output.writePointerParameter(func() {
-		output.writeUint32(uint32(class))
-		output.writeCountedString(name)
-		output.writeSID(sid)
-	})
-	output.writeUint32(0)
 }
 
 // describeCaller returns the account of the pipe's user.

@@ -24,6 +24,13 @@ func (d *decoder) readBytes(size uint64) []byte {
 	return d.data[start:d.offset]
 }
 
+func (d *decoder) readUint16() uint16 {
+	if encoded := d.readBytes(2); encoded != nil {
+		return wire.Uint16(encoded, 0)
+	}
+	return 0
+}
+
 func (d *decoder) readUint32() uint32 {
 	if encoded := d.readBytes(4); encoded != nil {
 		return wire.Uint32(encoded, 0)
@@ -75,6 +82,8 @@ func (e *encoder) writeUint32(values ...uint32) {
 		e.data = wire.AppendUint32(e.data, value)
 	}
 }
+
+func (e *encoder) writeZeroGUID() { e.writeUint32(0, 0, 0, 0) }
 
 // writePointer writes an embedded pointer, and defers its referent.
 func (e *encoder) writePointer(writeReferent func()) {

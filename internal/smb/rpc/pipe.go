@@ -51,10 +51,10 @@ const (
 // Pipe is one open message-mode pipe. It is not safe for concurrent use.
 type Pipe struct {
 	service      *Service
-	endpoint     *endpoint
+	name         string
 	token        *security.Token
 	fragmentSize int
-	contextIDs   []uint16
+	contexts     map[uint16]*endpoint // By presentation context ID.
 	isBroken     bool
 	partialPDU   []byte
 	stub         []byte
@@ -106,7 +106,7 @@ func (p *Pipe) handlePDU(pdu []byte) bool {
 			p.queueReply(pdu, pduBindNak, flagFirstFragment|flagLastFragment, []byte{reasonAuthenticationType, 0, 1, 5, 0, 0, 0, 0})
 			return true
 		}
-		return p.bind(pdu, pduBindAck, `\PIPE\`+p.endpoint.name+"\x00")
+		return p.bind(pdu, pduBindAck, `\PIPE\`+p.name+"\x00")
 	case pduAlterContext:
 		return p.bind(pdu, pduAlterContextResponse, "")
 	case pduRequest:
@@ -149,14 +149,15 @@ func (p *Pipe) appendContextResult(body []byte, contextID uint16, interfaceUUID 
 	const resultRejected, resultNegotiated = 2, 3
 	const reasonInterface, reasonSyntax = 1, 2
 	result, reason := uint16(resultRejected), uint16(reasonSyntax)
+	endpointIndex := slices.IndexFunc(endpoints, func(candidate *endpoint) bool { return candidate.name == p.name && candidate.uuid == interfaceUUID })
 	for syntax := range slices.Chunk(syntaxes, syntaxSize) {
 		switch {
 		case string(syntax[:len(syntaxFeaturePrefix)]) == syntaxFeaturePrefix:
 			result, reason = resultNegotiated, 0 // No optional feature.
-		case interfaceUUID != p.endpoint.uuid:
+		case endpointIndex < 0:
 			reason = reasonInterface
-		case string(syntax) == syntaxNDR && len(p.contextIDs) < maxContexts:
-			p.contextIDs = append(p.contextIDs, contextID)
+		case string(syntax) == syntaxNDR && len(p.contexts) < maxContexts:
+			p.contexts[contextID] = endpoints[endpointIndex]
 			return append(wire.AppendUint32(body, 0), syntaxNDR...)
 		}
 	}
@@ -200,12 +201,12 @@ func (p *Pipe) handleRequest(pdu []byte) bool {
 func (p *Pipe) callOperation(contextID, number uint16) (stub []byte, fault uint32) {
 	input, output := &decoder{data: p.stub}, &encoder{}
 	p.stub = nil
-	if !slices.Contains(p.contextIDs, contextID) {
+	if p.contexts[contextID] == nil {
 		return nil, faultUnknownInterface
 	}
-	execute, exists := p.endpoint.operations[number]
+	execute, exists := p.contexts[contextID].operations[number]
 	if !exists {
-		p.service.config.CountUnknown(fmt.Sprintf("%s operation %d", p.endpoint.name, number))
+		p.service.config.CountUnknown(fmt.Sprintf("%s operation %d", p.name, number))
 		return nil, faultOperationRange
 	}
 	if execute(p, input, output); input.hasFailed {

@@ -42,6 +42,7 @@ func encodeRequest(flags byte, number uint16, stub []byte) []byte {
 func newTestService(unknown *[]string) *Service {
 	config := Config{
 		ServerName: "GATEWAY", Accounts: []security.Account{{Name: "alice", SID: security.DeriveUserSID("alice"), Kind: security.AccountUser}},
+		GetDomain:    func() security.Domain { return security.Domain{} },
 		CountUnknown: func(key string) { *unknown = append(*unknown, key) },
 	}
 	for index := range shareCount {

@@ -6,10 +6,14 @@ import (
 	"strings"
 )
 
-// Win32 results of srvsvc.
+// The operating system that the server reports.
+const platformNT, versionMajor, versionMinor = 500, 10, 0
+
+// Win32 results.
 const (
-	errorInvalidLevel = 124
-	errorNameNotFound = 2310
+	errorInvalidParameter = 87
+	errorInvalidLevel     = 124
+	errorNameNotFound     = 2310
 )
 
 var serverEndpoint = endpoint{
@@ -20,7 +24,7 @@ var serverEndpoint = endpoint{
 
 func (p *Pipe) isKnownLevel(level uint32, known ...uint32) bool {
 	if !slices.Contains(known, level) {
-		p.service.config.CountUnknown(fmt.Sprintf("srvsvc level %d", level))
+		p.service.config.CountUnknown(fmt.Sprintf("%s level %d", p.name, level))
 		return false
 	}
 	return true
@@ -100,7 +104,7 @@ func getShareInfo(pipe *Pipe, input *decoder, output *encoder) {
 
 // getServerInfo is NetrServerGetInfo.
 func getServerInfo(pipe *Pipe, input *decoder, output *encoder) {
-	const platformNT, versionMajor, versionMinor, typeFileServer = 500, 10, 0, 0x9003
+	const typeFileServer = 0x9003
 	input.skipOptionalString()
 	level := input.readUint32()
 	if output.writeUint32(level); !pipe.isKnownLevel(level, 100, 101) {

@@ -119,6 +119,18 @@ func TestSambaClientsWithKerberos(t *testing.T) {
 	require.Contains(t, requireCommand(t, carol.environment, "klist", "-e"), "aes256-cts-hmac-sha1-96, aes256-cts-hmac-sha1-96")
 	carol.requireEveryProtection(t)
 
+	t.Run("domain information", func(t *testing.T) {
+		domainSID := designers[:strings.LastIndexByte(designers, '-')]
+		carol.requireRPCOutput(t, map[string]string{
+			"dsroledominfo": "Machine Role = [3]",
+			"lsaquery":      "Domain Name: CORP\nDomain Sid: " + domainSID,
+			"lsaquery 5":    "Domain Name: GATEWAY",
+			"lsaquery 12":   "Domain NetBios Name: CORP\nDomain DNS Name: corp.test\nDomain Forest Name: corp.test\nDomain Sid: " + domainSID,
+		})
+		// rpcclient prints this reply only in its debug output.
+		carol.withOptions("--debuglevel=10").requireRPCOutput(t, map[string]string{"wkssvc_wkstagetinfo": "domain_name              : 'CORP'"})
+	})
+
 	t.Run("tshark", func(t *testing.T) {
 		requireWellFormedReplies(t, first, []string{"kerberos.ap_rep_element"}, func(address string) {
 			recorded := carol

@@ -117,6 +117,15 @@ func (c sambaClient) requireStatus(t *testing.T, share, commands, expected strin
 	require.Contains(t, output, "NT_STATUS_"+expected)
 }
 
+// requireRPCOutput runs each key of expectedOutputs in rpcclient.
+func (c sambaClient) requireRPCOutput(t *testing.T, expectedOutputs map[string]string) {
+	for commands, expected := range expectedOutputs {
+		output, err := c.run(t, "rpcclient", serverName, commands)
+		require.NoError(t, err, output)
+		require.Contains(t, output, expected)
+	}
+}
+
 // requireRoundTrip saves new random content of the given size and reads it back.
 func (c sambaClient) requireRoundTrip(t *testing.T, share string, size int) {
 	directory, name, content := t.TempDir(), rand.Text(), make([]byte, size)

@@ -5,8 +5,6 @@ package smbclients
 import (
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"sitefs/internal/security"
 	"sitefs/internal/testbed/clustertest"
 )
@@ -34,17 +32,15 @@ func TestSambaClientsWithNTLM(t *testing.T) {
 	t.Run("rpcclient", func(t *testing.T) {
 		user := sites.Description().User
 		userSID := security.DeriveUserSID(user).String()
-		for commands, expected := range map[string]string{
+		client.requireRPCOutput(t, map[string]string{
+			"dsroledominfo":                 "Machine Role = [2]",
+			"lsaquery":                      "Domain Name: WORKGROUP",
 			"netshareenumall 502":           "netname: archive",
 			"netsharegetinfo secret 1":      "netname: secret",
 			"srvinfo":                       "GATEWAY",
 			"getusername":                   "Account Name: " + user,
 			"lookupnames " + user:           userSID,
 			"lookupsids S-1-1-0 " + userSID: `GATEWAY\` + user,
-		} {
-			output, err := client.run(t, "rpcclient", serverName, commands)
-			require.NoError(t, err, output)
-			require.Contains(t, output, expected)
-		}
+		})
 	})
 }
