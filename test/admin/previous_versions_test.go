@@ -26,7 +26,11 @@ func openAt(client *smbtest.Client, name string, asOf time.Time) smbtest.Reply {
 
 // readAt returns the content of a previous version, or the name of the status that refused it.
 func readAt(client *smbtest.Client, name string, asOf time.Time) string {
-	reply := openAt(client, name, asOf)
+	return readAndClose(client, openAt(client, name, asOf))
+}
+
+// readAndClose returns the content of the file that a CREATE reply opened, or the name of the reply's error status.
+func readAndClose(client *smbtest.Client, reply smbtest.Reply) string {
 	if reply.Status != wire.StatusSuccess {
 		return reply.Status.String()
 	}
@@ -35,7 +39,7 @@ func readAt(client *smbtest.Client, name string, asOf time.Time) string {
 }
 
 // setTrustee gives one trustee full control of name, and nobody else any access.
-func setTrustee(t *testing.T, client *smbtest.Client, name string, trustee security.SID) {
+func setTrustee(t testing.TB, client *smbtest.Client, name string, trustee security.SID) {
 	const infoTypeSecurity = 3
 	entry := security.ACE{Flags: security.ACEObjectInherit, Mask: security.FileAllAccess, SID: trustee}
 	descriptor := security.Descriptor{Control: security.ControlDACLPresent | security.ControlDACLProtected, DACL: &security.ACL{Entries: []security.ACE{entry}}}

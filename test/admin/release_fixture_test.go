@@ -30,6 +30,8 @@ const (
 	snapshotFileCount      = 200
 )
 
+var archivedNodes = []string{"site01", "site02", "store1"}
+
 // generateText returns 2 MiB that compress well, and are large enough for packs and for a journal blob.
 func generateText(title string) string {
 	var text strings.Builder
@@ -51,15 +53,14 @@ func TestWriteReleaseFixture(t *testing.T) {
 	if *releaseDirectory == "" || *releaseName == "" {
 		t.Skip("-release-directory and -release-name are not both set")
 	}
-	f := launchFixture(t, cluster.Options{NoDelay: true, SiteCount: 2, GatewayBinary: filepath.Join(*releaseDirectory, "sitefs")})
+	options := cluster.Options{NoDelay: true, SiteCount: 2, GatewayBinary: filepath.Join(*releaseDirectory, "sitefs")}
+	stagingDirectory := t.TempDir()
+	launchFixture(t, options).writeRecords(filepath.Join(stagingDirectory, recordsDirectory))
+	f := launchFixture(t, options)
 	alice, mallory := f.connect(0, "alice"), f.connect(1, "mallory")
 	f.writeStoredFiles(alice, mallory)
 	f.writePendingChanges(alice, mallory)
-	f.Apply(cluster.Kill, "site02", "sequencer1", "sequencer2", "store1")
-	stagingDirectory := t.TempDir()
-	for _, node := range []string{"site01", "site02", "store1"} {
-		require.NoError(t, os.CopyFS(filepath.Join(stagingDirectory, node), os.DirFS(f.getDataDirectory(node))))
-	}
+	f.copyDisks(stagingDirectory)
 
 	// Gateways write their first snapshot after a million records, so a second bucket is populated with one.
 	f.Apply(cluster.EmptyDisk, "store1")
@@ -71,6 +72,14 @@ func TestWriteReleaseFixture(t *testing.T) {
 	f.Apply(cluster.Kill, "store1")
 	require.NoError(t, os.CopyFS(filepath.Join(stagingDirectory, snapshotStoreDirectory), os.DirFS(f.getDataDirectory("store1"))))
 	require.NoError(t, writeArchive(filepath.Join("testdata", *releaseName+".zip"), os.DirFS(stagingDirectory)))
+}
+
+// copyDisks kills every node, and copies the disks of the gateways and the store into directory.
+func (f *fixture) copyDisks(directory string) {
+	f.Apply(cluster.Kill, "site01", "site02", "sequencer1", "sequencer2", "store1")
+	for _, node := range archivedNodes {
+		require.NoError(f.t, os.CopyFS(filepath.Join(directory, node), os.DirFS(f.getDataDirectory(node))))
+	}
 }
 
 // writeStoredFiles leaves site01 with a current index and with everything under cached/ in its cache.

@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"testing"
 
@@ -39,13 +40,19 @@ func (f *fixture) restoreDisk(node string, archive fs.FS, directory string) {
 	require.NoError(f.t, os.CopyFS(f.getDataDirectory(node), files))
 }
 
+// restoreDisks stops the sequencers, and restores the disks that copyDisks put into directory of archive.
+func (f *fixture) restoreDisks(archive fs.FS, directory string) {
+	f.Apply(cluster.Kill, "sequencer1", "sequencer2")
+	for _, node := range archivedNodes {
+		f.restoreDisk(node, archive, path.Join(directory, node))
+	}
+}
+
 func TestDisksOfAReleaseOpenWhole(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, archive fs.FS) {
 		f := newFixture(t, 3)
-		f.Apply(cluster.Kill, "site03", "sequencer1", "sequencer2")
-		for _, node := range []string{"site01", "site02", "store1"} {
-			f.restoreDisk(node, archive, node)
-		}
+		f.Apply(cluster.Kill, "site03")
+		f.restoreDisks(archive, ".")
 		requireLocalFiles := func(reader workstation) {
 			reader.waitForContent("cached/small", "second version", "cached/small:stream", "named stream", "cached/large", generateText("stored"),
 				"cached/ÜBERSICHT", "", "cached/late", "after the restart", "work/edited", "pending edit", "work/destination", "renamed",
