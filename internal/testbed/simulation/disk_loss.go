@@ -76,3 +76,16 @@ func (g *gatewayMachine) replaceDisk() func() {
 	g.model.excuseUnstored(g)
 	return g.start
 }
+
+// acknowledgingDisk is the disk that a gateway had when it acknowledged a change of metadata.
+type acknowledgingDisk struct {
+	gateway    *gatewayMachine
+	diskNumber int
+}
+
+func (g *gatewayMachine) getCurrentDisk() acknowledgingDisk {
+	return acknowledgingDisk{g, g.diskNumber}
+}
+
+// isLost reports whether the disk has been replaced, so that the change may never have been stored.
+func (d acknowledgingDisk) isLost() bool { return d.gateway.diskNumber != d.diskNumber }

@@ -14,8 +14,11 @@ import (
 	"sitefs/internal/vfs"
 )
 
-// convergenceTimeout covers the fence of an abandoned intent.
-const convergenceTimeout = 3 * time.Minute
+const (
+	// convergenceTimeout covers the fence of an abandoned intent.
+	convergenceTimeout = 3 * time.Minute
+	conflictMarker     = " (conflict "
+)
 
 var errTreesDiffer = errors.New("the sites do not show one tree")
 
@@ -113,18 +116,19 @@ func (s *simulation) checkFinalState() error {
 		}
 	}
 	for _, c := range s.model.contents[1:] {
-		if c.isAcknowledged && !c.isAccountedFor(isVisible, map[*content]bool{}) {
+		if c.isAcknowledged && !c.isAccountedFor(isVisible) {
 			return fmt.Errorf("P1, P2: acknowledged save %v from %s is lost", c, c.origin.name)
 		}
 	}
-	return errors.Join(s.checkConflictCopies(expected), s.checkCollectedReports())
+	s.gateways[0].checkFileIDs(expected)
+	return errors.Join(s.checkConflictCopies(expected), s.checkCollectedReports(), s.checkFinalAccess(expected), s.checkFinalTags(expected), s.checkRetention(isVisible))
 }
 
 func (s *session) readTree(tree map[string]vfs.Info, isVisible map[*content]bool) error {
 	for _, name := range slices.Sorted(maps.Keys(tree)) {
-		if !tree[name].IsDirectory {
+		if !tree[name].IsDirectory && !isLockFile(name) {
 			loaded, err := s.readFile(name, 0)
-			if err != nil {
+			if err = errors.Join(err, s.readTags(name, tree[name].Streams)); err != nil {
 				return fmt.Errorf("read %q: %w", name, err)
 			}
 			isVisible[loaded] = true
@@ -138,7 +142,7 @@ func (s *session) readTree(tree map[string]vfs.Info, isVisible map[*content]bool
 func (s *simulation) checkConflictCopies(tree map[string]vfs.Info) error {
 	copyNames := map[string]string{}
 	for _, name := range slices.Sorted(maps.Keys(tree)) {
-		stem, _, isCopy := strings.Cut(name, " (conflict ")
+		stem, _, isCopy := strings.Cut(name, conflictMarker)
 		if !isCopy || tree[name].IsDirectory {
 			continue
 		}

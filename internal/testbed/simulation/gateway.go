@@ -7,6 +7,7 @@ import (
 	"sitefs/internal/journal"
 	"sitefs/internal/platform"
 	"sitefs/internal/platform/memdisk"
+	"sitefs/internal/record"
 	"sitefs/internal/site"
 )
 
@@ -102,7 +103,10 @@ func (g *gatewayMachine) newSiteConfig(owner *process) site.Config {
 	})
 	config := site.Config{
 		Runtime: owner, Logger: owner.logger, Name: g.siteName, Bucket: storeClient{owner}, Prefix: storePrefix, State: hookedStore{g.disks.state, onOperation},
-		OnBatches: g.observeStatuses,
+		OnBatches: func(batches []*record.Batch) {
+			g.observeStatuses(batches)
+			g.checkDirectoryOrder()
+		},
 	}
 	config.Journal.Disk, config.Journal.SegmentBytes = g.disks.files, drawElement[int64](g.simulation, 4<<10, 32<<10)
 	config.Index.KV = hookedStore{g.disks.index, onOperation}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -75,18 +76,19 @@ func (m *machine) observePut(objectKey string, body []byte) {
 		m.model.tombstoneGenerations[namespace.NewKey(header.DirectoryId, header.Head.Name)] = header.Generation
 	}
 	for _, version := range append(header.History, header.Head) {
-		if stored := m.model.getContent(version.Content.GetSize()); stored != nil && !stored.isStored {
-			stored.isStored, stored.storedAt = true, m.scheduler.Now()
+		m.model.observeStoredTags(version)
+		if stored := m.model.getVersionContent(version); stored != nil {
+			stored.recordPut(namespace.NewKey(header.DirectoryId, header.Head.Name), m.scheduler.Now())
 		}
 	}
-	previous, head := m.model.heads[objectKey], m.model.getContent(header.Head.Content.GetSize())
+	previous, head := m.model.heads[objectKey], m.model.getVersionContent(header.Head)
 	m.trace("stored %v over %v at %q generation %d, saved at %s", head, previous, header.Path, header.Generation, header.Head.Site)
 	if m.model.heads[objectKey] = head; head != nil {
 		head.headCount++
 	}
 	// If the writer never returned, every edit must still be under some name.
 	if previous != nil {
-		if previous.headCount--; previous.headCount == 0 && len(previous.successors) == 0 && !previous.isExcused && !previous.mayBeHidden {
+		if previous.headCount--; previous.headCount == 0 && len(previous.successors) == 0 && !previous.isExcused() && !previous.mayBeHidden {
 			m.fail("P2: the put of %v at %q left %v under no name in the store", head, header.Path, previous)
 		}
 	}
@@ -114,7 +116,7 @@ func (s *simulation) checkFixedName(header *record.EntryHeader, head *content) {
 		}
 		return
 	}
-	if head.saveTime = header.Head.SaveTime; head.parent != nil && head.saveTime <= head.parent.saveTime && !s.hasLostDisk {
+	if head.saveTime = header.Head.SaveTime; head.parent != nil && head.saveTime <= head.parent.saveTime && !s.hasLostDisk && !head.isAheadOfGateway {
 		s.fail("%v at %q is dated before %v, which it was edited from", head, header.Path, head.parent)
 	}
 }
@@ -149,4 +151,16 @@ func (g *gatewayMachine) hidesHead(key namespace.Key) (isHidden bool) {
 		return nil
 	})
 	return isHidden
+}
+
+// checkFileIDs checks that no two names in tree, which the gateway showed at one instant, have one file ID.
+func (g *gatewayMachine) checkFileIDs(tree map[string]vfs.Info) {
+	names := map[uint64]string{}
+	for _, name := range slices.Sorted(maps.Keys(tree)) {
+		id := tree[name].FileID
+		if other, isUsed := names[id]; isUsed && isEnabled("identity") {
+			g.fail("%q and %q both have file ID %x at %s", other, name, id, g.name)
+		}
+		names[id] = name
+	}
 }

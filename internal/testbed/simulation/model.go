@@ -6,11 +6,14 @@ import (
 	"time"
 
 	"sitefs/internal/namespace"
+	"sitefs/internal/record"
 )
 
 const (
-	// maxContentCount is also the modulus that maps a size to its content.
-	maxContentCount = 256
+	// The size of a content, modulo sizeModulus, is minContentBytes plus its number.
+	sizeModulus     = 512
+	minContentBytes = 32
+	maxContentCount = sizeModulus - minContentBytes
 	// arrivalWindow is how long a version is protected from a client that has not read it.
 	arrivalWindow = 30 * time.Second
 )
@@ -20,24 +23,33 @@ type content struct {
 	number int
 	data   []byte
 	origin *gatewayMachine
+	author author
 	// parent is what the editor had loaded.
 	parent *content
-	// localGateways holds the gateways whose clients wrote or renamed the content. Clients of one
-	// site replace each other's files without a conflict.
+	// localGateways holds the gateways whose clients wrote or renamed the content. It never arrives at
+	// those, so the arrival window does not protect it there.
 	localGateways []*gatewayMachine
 
 	isAcknowledged, isStored bool
 	// storedAt is the time of the first put, before which the content cannot have reached another site.
 	storedAt time.Duration
-	// isExcused is set if the content was deleted on purpose, or lost with its only disk.
-	isExcused bool
-	// successors holds the saves that were entitled to replace this one.
+	// keys holds the names whose entry objects have held the content.
+	keys []namespace.Key
+	// isDeleted is set if a client that was entitled to has deleted the content.
+	isDeleted, isDeletedByAuthor, isLostWithDisk bool
+	// successors holds the saves that were entitled to replace this one without a conflict copy.
 	successors []*content
+	// ownSuccessors holds the contents with which the author replaced this one, so that it need not be retained.
+	ownSuccessors []*content
+	// documents holds the protected documents whose ACL a file with this content may have.
+	documents []*document
 	// mayBeHidden is set if a save in progress has renamed the content to a name that it will delete.
 	mayBeHidden bool
 	// mayBeReplayed is set if a restored disk may hold the save as pending, and wasReplayed once that disk
 	// has stored it as a new file.
 	mayBeReplayed, wasReplayed bool
+	// isAheadOfGateway is set if the gateway had not received the parent when it accepted the save.
+	isAheadOfGateway bool
 	// saveTime is the time of the version that was stored under a fixed name, or 0.
 	saveTime int64
 	// headCount is the number of entry objects whose current version is this content.
@@ -55,19 +67,41 @@ func (c *content) descendsFrom(ancestor *content) bool {
 	return c.parent != nil && (c.parent == ancestor || c.parent.descendsFrom(ancestor))
 }
 
+// recordPut records that the entry object of key holds the content.
+func (c *content) recordPut(key namespace.Key, now time.Duration) {
+	if !c.isStored {
+		c.isStored, c.storedAt = true, now
+	}
+	if !slices.Contains(c.keys, key) {
+		c.keys = append(c.keys, key)
+	}
+}
+
 // isSettled reports whether the arrival window can have ended at another site.
 func (c *content) isSettled(now time.Duration) bool {
 	return c.isStored && now-c.storedAt >= arrivalWindow
 }
 
-// isAccountedFor reports whether the content is visible, or was replaced by one that is.
-func (c *content) isAccountedFor(isVisible map[*content]bool, isVisited map[*content]bool) bool {
-	if isVisited[c] {
-		return false
+// isExcused reports whether the content may be under no name although nothing replaced it.
+func (c *content) isExcused() bool { return c.isDeleted || c.isLostWithDisk }
+
+// listReachable returns first and every content that getNext leads to, directly or not.
+func listReachable(first *content, getNext func(*content) []*content) []*content {
+	reachable := []*content{first}
+	for index := 0; index < len(reachable); index++ {
+		for _, next := range getNext(reachable[index]) {
+			if !slices.Contains(reachable, next) {
+				reachable = append(reachable, next)
+			}
+		}
 	}
-	isVisited[c] = true
-	return isVisible[c] || c.isExcused ||
-		slices.ContainsFunc(c.successors, func(next *content) bool { return next.isAccountedFor(isVisible, isVisited) })
+	return reachable
+}
+
+// isAccountedFor reports whether the content is visible, or was replaced by one that is.
+func (c *content) isAccountedFor(isVisible map[*content]bool) bool {
+	replacements := listReachable(c, func(replaced *content) []*content { return replaced.successors })
+	return slices.ContainsFunc(replacements, func(next *content) bool { return isVisible[next] || next.isExcused() })
 }
 
 // model is the record of what clients did, kept without reference to the sites' own state.
@@ -87,6 +121,11 @@ type model struct {
 	statuses  map[string]lastStatus
 	// removalCounts holds how often the users of each gateway have deleted removableName or renamed it away.
 	removalCounts map[*gatewayMachine]int
+	documents     []*document
+	revocations   []revocation
+	tags          []*tag
+	sequences     []*changeSequence
+	deviceCount   int
 }
 
 // turn is a file that is only ever edited from its latest version, so it must never conflict.
@@ -107,35 +146,41 @@ func newModel() *model {
 
 // getContent returns the content with sizeBytes, or nil.
 func (m *model) getContent(sizeBytes int64) *content {
-	if number := int(sizeBytes % maxContentCount); number < len(m.contents) {
+	if number := int(sizeBytes%sizeModulus) - minContentBytes; number > 0 && number < len(m.contents) {
 		return m.contents[number]
 	}
 	return nil
 }
 
+// getVersionContent returns the content that is the data of version, or nil.
+func (m *model) getVersionContent(version *record.Version) *content {
+	return m.getContent(namespace.DataSize(version))
+}
+
 func (m *model) excuseUnstored(g *gatewayMachine) {
 	for _, c := range m.contents[1:] {
-		c.isExcused = c.isExcused || c.origin == g && !c.isStored
+		c.isLostWithDisk = c.isLostWithDisk || c.origin == g && !c.isStored
 	}
 }
 
 // newContent returns unique bytes that begin like those of parent, so that chunks are shared.
-func (g *gatewayMachine) newContent(parent *content) *content {
-	number := len(g.model.contents)
+func (c *client) newContent(parent *content) *content {
+	number := len(c.model.contents)
 	if number == maxContentCount {
 		panic("the workload made more contents than sizes can tell apart")
 	}
-	data := make([]byte, number+maxContentCount*drawElement(g.simulation, 0, 0, 1, 2, 6))
+	data := make([]byte, minContentBytes+number+sizeModulus*drawElement(c.simulation, 0, 0, 0, 1, 3))
 	for index := range data {
-		data[index] = byte(g.random.Uint32())
+		data[index] = byte(c.random.Uint32())
 	}
+	created := &content{number: number, data: data, origin: c.gatewayMachine, author: c.getAuthor(), parent: parent, localGateways: []*gatewayMachine{c.gatewayMachine}}
 	if parent != nil {
 		copy(data[:len(data)/2], parent.data)
-	}
-	created := &content{number: number, data: data, origin: g, parent: parent, localGateways: []*gatewayMachine{g}}
-	if parent != nil {
 		parent.successors = append(parent.successors, created)
+		c.recordReplacement(parent, created)
+		created.documents = slices.Clone(parent.documents)
 	}
-	g.model.contents = append(g.model.contents, created)
+	c.isKnown[created] = true
+	c.model.contents = append(c.model.contents, created)
 	return created
 }

@@ -25,24 +25,11 @@ func (m *model) getOrder(name string) *versionOrder {
 	return m.orders[name]
 }
 
-// listReachable returns first and every content that follows it, directly or not.
-func (o *versionOrder) listReachable(first *content) []*content {
-	reachable := []*content{first}
-	for index := 0; index < len(reachable); index++ {
-		for _, successor := range o.successors[reachable[index]] {
-			if !slices.Contains(reachable, successor) {
-				reachable = append(reachable, successor)
-			}
-		}
-	}
-	return reachable
-}
-
 // checkOrder records that name showed later after each of earlier, and checks that one order still
 // explains everything that was shown.
 func (m *machine) checkOrder(name string, earlier []*content, later *content) {
 	order := m.model.getOrder(name)
-	following := order.listReachable(later)[1:]
+	following := listReachable(later, func(shown *content) []*content { return order.successors[shown] })[1:]
 	for _, previous := range earlier {
 		if slices.Contains(following, previous) {
 			m.fail("P3: %s has %v before %v at %q, the opposite of the order shown so far", m.name, previous, later, name)
@@ -62,6 +49,9 @@ func (m *machine) checkHeadOrder(name string, previous, head *content) {
 		delete(order.successors, head)
 		head.wasReplayed = true
 	}
+	if isEnabled("streams") && previous == nil && slices.Contains(order.heads, head) && !head.wasReplayed {
+		m.fail("P3: %v returned to %q after its removal was stored", head, name)
+	}
 	m.checkOrder(name, order.heads, head)
 	order.heads = append(order.heads, head)
 }
@@ -71,7 +61,7 @@ func (s *simulation) observeCollectedVersion(key, versionID string) {
 	object, _ := s.bucket.Get(context.Background(), key, objectstore.GetOptions{VersionID: versionID})
 	if header, _, err := record.DecodeEntryHeader(object.Body); err == nil {
 		order := s.model.getOrder(header.Path)
-		order.collected = append(order.collected, s.model.getContent(header.Head.Content.GetSize()))
+		order.collected = append(order.collected, s.model.getVersionContent(header.Head))
 	}
 }
 

@@ -32,6 +32,8 @@ type session struct {
 	renamedAside *content
 	// hasTemporaryFile is set once the save in progress has written its content to another name.
 	hasTemporaryFile bool
+	// descriptor is the security descriptor of the files that the session creates.
+	descriptor []byte
 	// beforeCommit, if set, runs just before each rename, flush or close, after any pause.
 	beforeCommit func()
 	// beforeRemove, if set, runs just before the delete of an existing name, after any pause.
@@ -83,7 +85,9 @@ func (s *session) readHandle(handle vfs.Handle, pause time.Duration) (*content, 
 	firstCount, err := handle.ReadAt(s.ctx, data[:info.Size/2], 0)
 	// The gateway counts a read whose reply is lost, but must not count one that it refused. After a
 	// failed sync it cannot know whether the record of the read has reached the disk.
-	s.isKnown[loaded] = s.isKnown[loaded] || err == nil || s.process.isDead || errors.Is(err, syscall.EIO)
+	if err == nil || s.process.isDead || errors.Is(err, syscall.EIO) {
+		s.isKnown[loaded] = true
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +108,7 @@ func (s *session) readHandle(handle vfs.Handle, pause time.Duration) (*content, 
 func (s *session) writeFile(name string, saved *content) error {
 	s.trace("%s writes %v to %q", s.identity.User, saved, name)
 	isCreating := false
-	err := s.withHandle(name, vfs.OpenOptions{Create: true}, func(handle vfs.Handle) error {
+	err := s.withHandle(name, vfs.OpenOptions{Create: true, SecurityDescriptor: s.descriptor}, func(handle vfs.Handle) error {
 		if isCreating = handle.WasCreated(); isCreating && !s.process.isDead {
 			s.createCounts[foldBaseName(name)]++
 		}
@@ -141,7 +145,7 @@ func (s *session) writeHandle(handle vfs.Handle, saved *content, shouldFlush boo
 func (s *session) acknowledge(saved *content, err error) {
 	if err == nil && !s.process.isDead && !saved.isAcknowledged {
 		s.trace("%v acknowledged", saved)
-		saved.isAcknowledged, s.isKnown[saved] = true, true
+		saved.isAcknowledged = true
 		s.result.SaveCount++
 	}
 }
@@ -179,8 +183,10 @@ func (s *session) remove(name string) error {
 		delete(s.isCached, name) // Nothing tells the first step of a save from a user's delete.
 	}
 	if s.exists(name) {
-		for _, deleted := range s.listReplaceable(s.listContents(name), true) {
-			deleted.isExcused = true
+		for _, deleted := range s.listContents(name) {
+			// Deleting a conflict copy does not make another.
+			deleted.isDeleted = deleted.isDeleted || s.mayReplace(deleted, true) || isConflictCopy(name)
+			deleted.isDeletedByAuthor = deleted.isDeletedByAuthor || deleted.author == s.getAuthor()
 		}
 		if s.beforeRemove != nil {
 			s.beforeRemove()
@@ -223,7 +229,7 @@ func (s *session) listContents(name string) (contents []*content) {
 	info, _ := s.site.Volume.Stat(s.identity, name)
 	contents = []*content{s.model.getContent(info.Size)}
 	if s.resolveDirectory(path.Dir(name)) != 0 {
-		contents = append(contents, s.model.getContent(s.lookUp(name).Version.GetContent().GetSize()))
+		contents = append(contents, s.model.getVersionContent(s.lookUp(name).Version))
 	} else { // The old path of a renamed directory may still lead to the file.
 		tree := map[string]vfs.Info{}
 		_ = s.listTree("", tree)
@@ -249,9 +255,11 @@ func (s *session) listExistingContents(name string) []*content {
 	return s.listContents(name)
 }
 
-// lookUp returns what the local view has at name, or nothing once the journal has failed.
-func (s *session) lookUp(name string) (node replica.Node) {
-	_ = s.site.Replica.Read(func(view *replica.View) (err error) {
+func (s *session) lookUp(name string) replica.Node { return lookUpPath(s.site, name) }
+
+// lookUpPath returns what the local view has at name, or nothing once the journal has failed.
+func lookUpPath(opened *site.Site, name string) (node replica.Node) {
+	_ = opened.Replica.Read(func(view *replica.View) (err error) {
 		directoryID := namespace.RootID
 		for component := range strings.SplitSeq(name, "/") {
 			node, err = view.Lookup(namespace.NewKey(directoryID, component))
@@ -271,7 +279,7 @@ func (s *session) resolveDirectory(name string) uint64 {
 }
 
 func (s *session) getLastLiveContent(node replica.Node) *content {
-	return s.model.getContent(replica.GetLastLive(node.Version).GetContent().GetSize())
+	return s.model.getVersionContent(replica.GetLastLive(node.Version))
 }
 
 // getContentAt returns the last live content at key, following directory merges.
@@ -284,16 +292,28 @@ func (s *session) getContentAt(key namespace.Key) (found *content) {
 	return found
 }
 
-// listReplaceable returns those of contents that the promises let this client replace. A blind
-// client, which has not loaded the file, may also replace what is past the arrival window.
-func (s *session) listReplaceable(contents []*content, isBlind bool) []*content {
-	return slices.DeleteFunc(contents, func(c *content) bool {
-		return !s.isKnown[c] && !slices.Contains(c.localGateways, s.gatewayMachine) && (!isBlind || !c.isSettled(s.scheduler.Now()))
-	})
+// mayReplace reports whether the promises let this client replace shown without a conflict copy. A blind
+// client, which has not loaded the file, may also replace what has not just arrived.
+func (s *session) mayReplace(shown *content, isBlind bool) bool {
+	isLocal := slices.Contains(shown.localGateways, s.gatewayMachine)
+	if s.isKnown[shown] || isLocal && !s.checksEvidence() {
+		return true
+	}
+	return isBlind && (isLocal || s.isScanned[shown] || shown.isSettled(s.scheduler.Now()))
 }
+
+func isConflictCopy(name string) bool { return strings.Contains(path.Base(name), conflictMarker) }
 
 func (s *session) pauseBetweenSteps() {
 	if s.drawChance(0.1) {
 		s.scheduler.Sleep(s.drawDuration(0, drawElement(s.simulation, 20*time.Millisecond, 500*time.Millisecond, 3*time.Second)))
 	}
+}
+
+// overwrite replaces the bytes of the handle's stream.
+func (s *session) overwrite(handle vfs.Handle, data []byte) error {
+	if err := handle.OpenData(s.ctx, vfs.DataOptions{Write: true, Truncate: true}); err != nil {
+		return err
+	}
+	return handle.WriteAt(s.ctx, data, 0)
 }

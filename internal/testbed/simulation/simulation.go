@@ -39,6 +39,7 @@ type Options struct {
 type Result struct {
 	StepCount, SaveCount, ReadCount, FaultCount, ConflictCopyCount, TrimmedBatchCount int64
 	CollectedVersionCount, CollectedPackCount, CollectedTombstoneCount                int64
+	RetainedEditCount, RevocationCount, TagCount, OrderedChangeCount                  int64
 }
 
 // Add adds the counts of other.
@@ -52,6 +53,10 @@ func (r *Result) Add(other Result) {
 	r.CollectedPackCount += other.CollectedPackCount
 	r.CollectedTombstoneCount += other.CollectedTombstoneCount
 	r.ConflictCopyCount += other.ConflictCopyCount
+	r.RetainedEditCount += other.RetainedEditCount
+	r.RevocationCount += other.RevocationCount
+	r.TagCount += other.TagCount
+	r.OrderedChangeCount += other.OrderedChangeCount
 }
 
 type simulation struct {
@@ -70,6 +75,8 @@ type simulation struct {
 	maintenance maintenance.Config
 	// requestFaultRate is the share of store requests that fail, are late or are duplicated.
 	requestFaultRate float64
+	// interruptionRate is the share of edits with an interruption, and of those with a lock file.
+	interruptionRate float64
 	// afterPut, if not nil, runs after each put of a save at a fixed name.
 	afterPut func()
 	// isWorking is set during the first phase.

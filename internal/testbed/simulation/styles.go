@@ -27,18 +27,24 @@ var saveStyles = []func(save) error{
 
 // claimShown records that the save is entitled to replace what its name holds now.
 func (s save) claimShown() {
-	// In another directory that has taken the path, the name is one that the client never loaded.
 	loadedKey := namespace.NewKey(s.loadedDirectoryID, path.Base(s.name))
 	contents := s.listContents(s.name)
 	last := s.getLastLiveContent(s.lookUp(s.name))
-	isBlind := s.isBlind || len(contents) > 0 && !slices.Contains(contents, s.getContentAt(loadedKey))
+	isBlind := s.isBlind || !s.checksEvidence() && len(contents) > 0 && !slices.Contains(contents, s.getContentAt(loadedKey))
 	// The arrival window can end between the two renames of a blind client's save.
 	if s.isBlind && last != nil && last == s.renamedAside && last.isSettled(s.scheduler.Now()) {
 		contents = append(contents, last)
 	}
-	for _, replaced := range s.listReplaceable(contents, isBlind) {
-		if replaced != s.content {
+	for _, replaced := range contents {
+		if replaced == s.content {
+			continue
+		}
+		s.recordReplacement(replaced, s.content)
+		if s.mayReplace(replaced, isBlind) {
 			replaced.successors = append(replaced.successors, s.content)
+		}
+		if s.descriptor != nil { // A save continues whichever file has the name.
+			s.content.addDocuments(replaced.documents)
 		}
 	}
 }

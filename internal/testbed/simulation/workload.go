@@ -2,13 +2,13 @@ package simulation
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"path"
 	"slices"
 	"time"
 
 	"sitefs/internal/platform"
+	"sitefs/internal/security"
 	"sitefs/internal/vfs"
 )
 
@@ -27,38 +27,59 @@ const (
 	workDirectory = "work"
 )
 
-// client is one user, who does one thing at a time.
-type client struct {
-	*gatewayMachine
-	identity vfs.Client
-	// isKnown holds the contents that the user has read or written.
-	isKnown map[*content]bool
-	// loadedDirectoryID is the directory of the file that the user last loaded.
-	loadedDirectoryID uint64
-}
-
 var clientOperations = []func(*client) error{
-	(*client).editShared, (*client).editShared, (*client).editInTurn, (*client).readFixed, (*client).editWhileOpen, (*client).abandonSave,
+	(*client).editShared, (*client).editShared, (*client).editInTurn, (*client).readFixed, (*client).editSharedWhileOpen, (*client).abandonSave,
 	(*client).editAnyFile, (*client).createFile, (*client).createFile, (*client).renameFile, (*client).swapFiles, (*client).removePath,
 	(*client).createDirectory, (*client).createDirectory, (*client).moveDirectory, (*client).removeTree, (*client).setAttributes,
 	(*client).editAndRemove,
 }
 
-func (g *gatewayMachine) newClient(number int) *client {
-	identity := vfs.Client{User: fmt.Sprintf("user%d", number), Address: fmt.Sprintf("192.0.2.%d", number)}
-	identity.GUID[0] = byte(number)
-	return &client{gatewayMachine: g, identity: identity, isKnown: map[*content]bool{}}
+// theme is a set of operations that only matter when they race each other, so a seed has all of them or none.
+type theme struct {
+	name string
+	// setUp creates directory and the files in it.
+	directory  string
+	setUp      func(*session) error
+	operations []func(*client) error
+}
+
+var themes = []theme{accessTheme, streamTheme, directoryOrderTheme}
+
+// drawOperations returns a seed's own subset of the operations, after creating the files that they need.
+func (s *simulation) drawOperations() []func(*client) error {
+	operations := []func(*client) error{drawElement(s, clientOperations...)}
+	share := 0.5
+	if drawn := drawElement(s, themes...); s.drawChance(0.4) && isEnabled(drawn.name) {
+		if err := s.setUpTheme(drawn); err != nil {
+			s.fail("set up %q: %w", drawn.directory, err)
+		}
+		operations = append(operations, drawn.operations...)
+		share = drawElement(s, 0, 0.2)
+	}
+	for _, operation := range clientOperations {
+		if s.drawChance(share) {
+			operations = append(operations, operation)
+		}
+	}
+	return operations
+}
+
+// setUpTheme returns when every site has the theme's files.
+func (s *simulation) setUpTheme(drawn theme) error {
+	s.waitUntil(convergenceTimeout, func() bool { return s.gateways[0].site != nil })
+	err := s.gateways[0].newClient(readerNumber + 3).write(func(creator *session) error {
+		return errors.Join(creator.makeDirectory(drawn.directory), drawn.setUp(creator))
+	})
+	return errors.Join(err, s.waitForConvergence())
 }
 
 // runWorkload runs a seed's own subset of the operations, with faults, and repairs everything.
 func (s *simulation) runWorkload() {
-	operations := []func(*client) error{drawElement(s, clientOperations...)}
-	for _, operation := range clientOperations {
-		if s.drawChance(0.5) {
-			operations = append(operations, operation)
-		}
-	}
 	s.waitUntil(time.Minute, func() bool { return !s.hasGateway(func(g *gatewayMachine) bool { return g.site == nil }) })
+	operations := s.drawOperations()
+	if rate := drawElement(s, 0, 0.2, 0.6); isEnabled("evidence") {
+		s.interruptionRate = rate
+	}
 	runtime := s.scheduler.NewProcess(0)
 	runtime.Go(s.injectFaults)
 	clients := platform.NewGroup(runtime)
@@ -98,164 +119,6 @@ func (c *client) write(operation func(*session) error) error {
 	})
 }
 
-func (c *client) sleepThinkTime() {
-	c.scheduler.Sleep(c.drawDuration(0, drawElement(c.simulation, 100*time.Millisecond, 2*time.Second, 2*time.Second, 8*time.Second, 40*time.Second)))
-}
-
-// load reads name. The content is nil if the name is absent.
-func (c *client) load(name string) (loaded *content, err error) {
-	err = c.call(c, func(s *session) (err error) {
-		c.loadedDirectoryID = s.resolveDirectory(path.Dir(name))
-		loaded, err = s.readChecked(name)
-		return err
-	})
-	if errors.Is(err, errGatewayDown) {
-		return nil, err
-	}
-	return loaded, ignoreNotFound(err)
-}
-
-// saveEdit saves a successor of loaded in a random style.
-func (c *client) saveEdit(name string, loaded *content, atLoad diskHistory) (*content, error) {
-	saved := c.newContent(loaded)
-	start, earlier := c.scheduler.Now(), c.observed[name]
-	c.model.gapCounts[name]++
-	isAheadOfDisk := false
-	err := c.write(func(s *session) error {
-		// An old disk that has not caught up cannot date the save after its parent.
-		isAheadOfDisk = c.diskNumber != atLoad.diskNumber && loaded != nil && !slices.ContainsFunc(s.listContents(name), func(shown *content) bool {
-			return shown == loaded || shown.descendsFrom(loaded)
-		})
-		return drawElement(c.simulation, saveStyles...)(save{s, name, saved, loaded == nil || c.undetectableRestoreCount != atLoad.undetectableRestoreCount})
-	})
-	if err == nil && c.scheduler.Now()-start < maxHiddenGap {
-		c.model.gapCounts[name]--
-	}
-	if err == nil && !isAheadOfDisk && slices.Contains(fixedNames, name) {
-		c.checkOrder(name, earlier, saved)
-		c.observed[name] = append(c.observed[name], saved)
-	}
-	return saved, err
-}
-
-// edit loads name, closes it, and saves it later, once or twice.
-func (c *client) edit(name string) error {
-	atLoad := c.diskHistory
-	loaded, err := c.load(name)
-	for saveCount := drawElement(c.simulation, 1, 1, 2); err == nil && saveCount > 0; saveCount-- {
-		c.sleepThinkTime()
-		if c.diskHistory != atLoad && c.drawChance(0.7) { // Outlast the arrival window, which protects without a base.
-			c.waitUntil(time.Minute, func() bool { return c.site != nil })
-			c.scheduler.Sleep(arrivalWindow + 3*time.Second)
-		}
-		loaded, err = c.saveEdit(name, loaded, atLoad)
-	}
-	return err
-}
-
-func (c *client) editShared() error { return c.edit(drawElement(c.simulation, sharedNames...)) }
-
-// editAndRemove edits removableName, deletes it or renames it away, and reads what the name shows then.
-func (c *client) editAndRemove() error {
-	if err := c.edit(removableName); err != nil {
-		return err
-	}
-	err := c.write(func(s *session) error {
-		if c.drawChance(0.5) {
-			s.beforeRemove = func() { c.model.removalCounts[c.gatewayMachine]++ }
-			return s.remove(removableName)
-		}
-		destination := s.drawNewPath(fileNames)
-		s.beforeCommit = func() {
-			delete(s.isCached, removableName)
-			if s.exists(removableName) && !s.exists(destination) {
-				c.model.removalCounts[c.gatewayMachine]++
-			}
-		}
-		return s.rename(removableName, destination, false)
-	})
-	if err != nil {
-		return err
-	}
-	c.sleepThinkTime()
-	_, err = c.load(removableName)
-	return err
-}
-
-func (c *client) editInTurn() error {
-	name := drawElement(c.simulation, turnNames...)
-	if c.model.turns[name] == nil {
-		c.model.turns[name] = &turn{}
-	}
-	turn := c.model.turns[name]
-	if turn.isTaken {
-		return nil
-	}
-	turn.isTaken = true
-	atLoad := c.diskHistory
-	if loaded, err := c.load(name); err != nil || loaded != turn.latest {
-		turn.isTaken = false
-		return err
-	}
-	var err error
-	for saveCount := 1 + c.random.IntN(3); err == nil && saveCount > 0; saveCount-- {
-		turn.latest, err = c.saveEdit(name, turn.latest, atLoad)
-	}
-	turn.isTaken, turn.hasLostBase = err != nil, turn.hasLostBase || c.diskHistory != atLoad
-	return err
-}
-
-func (c *client) readFixed() error {
-	_, err := c.load(drawElement(c.simulation, fixedNames...))
-	return err
-}
-
-// editWhileOpen keeps one handle from the load to the save, as InDesign does.
-func (c *client) editWhileOpen() error {
-	name := drawElement(c.simulation, sharedNames...)
-	return c.write(func(s *session) error {
-		var saved *content
-		err := s.withHandle(name, vfs.OpenOptions{}, func(handle vfs.Handle) error {
-			if err := handle.OpenData(s.ctx, vfs.DataOptions{Write: true}); err != nil {
-				return err
-			}
-			loaded, err := s.readHandle(handle, 0)
-			if errors.Is(err, errTornRead) {
-				c.fail("P3: %s: %q: %w", c.name, name, err)
-			}
-			if err != nil {
-				return err
-			}
-			c.sleepThinkTime()
-			saved = c.newContent(loaded)
-			c.trace("%s writes %v through its open handle", c.identity.User, saved)
-			if err := handle.Truncate(s.ctx, int64(len(saved.data))); err != nil {
-				return err
-			}
-			return s.writeHandle(handle, saved, c.drawChance(0.5))
-		})
-		if saved != nil {
-			s.acknowledge(saved, err)
-		}
-		return err
-	})
-}
-
-// abandonSave disconnects in the middle of a save. No site may ever show the partial bytes.
-func (c *client) abandonSave() error {
-	return c.write(func(s *session) error {
-		handle, err := s.site.Volume.Open(s.ctx, c.identity, drawElement(c.simulation, sharedNames...), vfs.OpenOptions{})
-		if err != nil {
-			return err
-		}
-		c.trace("%s abandons a save of %q", c.identity.User, handle.Path())
-		if err = handle.OpenData(s.ctx, vfs.DataOptions{Write: true, Truncate: c.drawChance(0.5)}); err == nil {
-			err = handle.WriteAt(s.ctx, []byte("partial"), 0)
-		}
-		return errors.Join(err, handle.Abort(s.ctx))
-	})
-}
-
 // drawPath returns a file or a directory beneath workDirectory, or workDirectory if there is none.
 func (s *session) drawPath(isDirectory bool) string {
 	if _, err := s.site.Volume.Stat(s.identity, workDirectory); err != nil {
@@ -263,6 +126,7 @@ func (s *session) drawPath(isDirectory bool) string {
 	}
 	tree := map[string]vfs.Info{}
 	_ = s.listTree(workDirectory, tree)
+	s.checkFileIDs(tree)
 	maps.DeleteFunc(tree, func(_ string, info vfs.Info) bool { return info.IsDirectory != isDirectory })
 	if len(tree) == 0 {
 		return workDirectory
@@ -304,15 +168,17 @@ func (c *client) createFile() error {
 }
 
 func (c *client) renameFile() error {
-	return c.changePath(false, func(s *session, source string) error {
-		destination := s.drawNewPath(fileNames)
-		s.beforeCommit = func() {
-			for _, moved := range s.listExistingContents(source) {
-				save{s, destination, moved, true}.claimShown()
-			}
+	return c.changePath(false, func(s *session, source string) error { return s.renameOnto(source, s.drawNewPath(fileNames)) })
+}
+
+// renameOnto renames source to destination, and replaces any file there without having loaded it.
+func (s *session) renameOnto(source, destination string) error {
+	s.beforeCommit = func() {
+		for _, moved := range s.listExistingContents(source) {
+			save{s, destination, moved, true}.claimShown()
 		}
-		return s.rename(source, destination, true)
-	})
+	}
+	return s.rename(source, destination, true)
 }
 
 func (c *client) swapFiles() error {
@@ -356,7 +222,7 @@ func (c *client) setAttributes() error {
 		name := drawElement(c.simulation, s.drawPath(false), s.drawPath(true), drawElement(c.simulation, sharedNames...), drawElement(c.simulation, turnNames...))
 		change := vfs.MetadataChange{Attributes: new(drawElement[uint32](c.simulation, 0x2, 0x20, 0x22))}
 		if c.drawChance(0.5) {
-			change = vfs.MetadataChange{SecurityDescriptor: []byte(c.identity.User)}
+			change = vfs.MetadataChange{SecurityDescriptor: encodeDescriptor(security.DeriveUserSID(c.identity.User))}
 		}
 		c.trace("%s sets the metadata of %q", c.identity.User, name)
 		return s.withHandle(name, vfs.OpenOptions{}, func(handle vfs.Handle) error { return handle.SetMetadata(s.ctx, change) })

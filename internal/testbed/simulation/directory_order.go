@@ -1,0 +1,100 @@
+package simulation
+
+import (
+	"path"
+	"slices"
+)
+
+// Each user has files of its own in orderedDirectory, as a database has its journal and a repository its references.
+const orderedDirectory = "ordered"
+
+var orderedSuffixes = [...]string{".db", ".db-journal", ".ref"}
+
+var directoryOrderTheme = theme{
+	name: "order", directory: orderedDirectory,
+	setUp:      func(*session) error { return nil },
+	operations: []func(*client) error{(*client).changeInOrder},
+}
+
+// directoryState holds the content of each of one user's files, or nil for an absent one.
+type directoryState [len(orderedSuffixes)]*content
+
+// changeSequence is one client's changes in orderedDirectory.
+type changeSequence struct {
+	// writer keeps its identity when that of the user's other device changes.
+	writer client
+	disk   acknowledgingDisk
+	// states holds every state that the changes have led through. Other sites may show only these.
+	states []directoryState
+	// hasFailed is set after a change whose outcome the client never learned.
+	hasFailed bool
+}
+
+func (q *changeSequence) getName(index int) string {
+	return path.Join(orderedDirectory, q.writer.identity.User+orderedSuffixes[index])
+}
+
+// changeInOrder makes a few changes, each after the previous one was acknowledged.
+func (c *client) changeInOrder() error {
+	if c.sequence == nil {
+		c.sequence = &changeSequence{writer: *c, disk: c.getCurrentDisk(), states: []directoryState{{}}}
+		c.model.sequences = append(c.model.sequences, c.sequence)
+	}
+	sequence := c.sequence
+	return sequence.writer.write(func(s *session) error {
+		for range 1 + c.random.IntN(3) {
+			if sequence.hasFailed || sequence.disk.isLost() {
+				return nil
+			}
+			sequence.hasFailed = true
+			if err := sequence.applyChange(s); err != nil || s.process.isDead {
+				return err
+			}
+			sequence.hasFailed = false
+			s.result.OrderedChangeCount++
+		}
+		return nil
+	})
+}
+
+// applyChange saves, deletes or renames one of the files.
+func (q *changeSequence) applyChange(s *session) error {
+	state := q.states[len(q.states)-1]
+	source, destination := s.random.IntN(len(state)), s.random.IntN(len(state))
+	setFile := func(index int, held *content) {
+		state[index] = held
+		q.states = append(q.states, state)
+	}
+	s.beforeCommit = nil
+	switch {
+	case state[source] == nil || s.drawChance(0.4):
+		setFile(source, s.newContent(state[source]))
+		return drawElement(s.simulation, save.writeInPlace, save.writeInPlace, save.renameOver)(save{s, q.getName(source), state[source], true})
+	case source == destination || s.drawChance(0.5):
+		setFile(source, nil)
+		return s.remove(q.getName(source))
+	}
+	// A rename changes two names, and the destination is first.
+	setFile(destination, state[source])
+	setFile(source, nil)
+	return s.renameOnto(q.getName(source), q.getName(destination))
+}
+
+// checkDirectoryOrder checks that the gateway shows a prefix of each other gateway's client's changes.
+func (g *gatewayMachine) checkDirectoryOrder() {
+	if g.site == nil || g.mayStop {
+		return
+	}
+	for _, sequence := range g.model.sequences {
+		if sequence.disk.gateway == g || sequence.disk.isLost() {
+			continue
+		}
+		var shown directoryState
+		for index := range shown {
+			shown[index] = g.model.getVersionContent(lookUpPath(g.site, sequence.getName(index)).Version)
+		}
+		if !slices.Contains(sequence.states, shown) {
+			g.fail("%s shows the files of %s as %v, expected one of %v", g.name, sequence.writer.identity.User, shown, sequence.states)
+		}
+	}
+}

@@ -1,0 +1,86 @@
+package simulation
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"sitefs/internal/history"
+	"sitefs/internal/namespace"
+	"sitefs/internal/objectstore"
+)
+
+// author is the user, device and site that wrote a content.
+type author struct {
+	user, site string
+	device     [16]byte
+}
+
+func (c *client) getAuthor() author { return author{c.identity.User, c.siteName, c.identity.GUID} }
+
+// recordReplacement records that the client is about to replace one content with another.
+func (c *client) recordReplacement(replaced, replacement *content) {
+	if replaced.author == c.getAuthor() {
+		replaced.ownSuccessors = append(replaced.ownSuccessors, replacement)
+	}
+}
+
+// checkRetention checks, after the last collection, that no author's last edit was discarded: each
+// acknowledged save is in a file or in a file's history, unless its own author replaced or deleted it.
+// It does not matter what the client that replaced it had read.
+func (s *simulation) checkRetention(isVisible map[*content]bool) error {
+	if !isEnabled("retention") {
+		return nil
+	}
+	newest := s.gateways[len(s.gateways)-1]
+	return newest.call(newest.newClient(readerNumber), func(reader *session) error {
+		isRetained := map[*content]bool{}
+		isKept := func(c *content) bool { return isVisible[c] || isRetained[c] || c.isDeletedByAuthor || c.isLostWithDisk }
+		for _, saved := range slices.Backward(s.model.contents[1:]) {
+			edits := listReachable(saved, func(replaced *content) []*content { return replaced.ownSuccessors })
+			if !saved.isAcknowledged || slices.ContainsFunc(edits, isKept) {
+				continue
+			}
+			index := slices.IndexFunc(edits, reader.isInHistory)
+			if index < 0 {
+				return fmt.Errorf("the edit %v of %s at %s is in no file and no retained version", saved, saved.author.user, saved.origin.name)
+			}
+			isRetained[edits[index]] = true
+			s.result.RetainedEditCount++
+		}
+		return nil
+	})
+}
+
+// isInHistory reports whether the history of some name lists expected, and fails the run if it cannot be read there.
+func (s *session) isInHistory(expected *content) bool {
+	return slices.ContainsFunc(expected.keys, func(key namespace.Key) bool {
+		data, err := s.readFromHistory(key, expected)
+		if err != nil && !errors.Is(err, history.ErrExpired) {
+			s.fail("read %v from the history of %q: %w", expected, key.Name, err)
+		}
+		return bytes.Equal(data, expected.data)
+	})
+}
+
+// readFromHistory returns the data of the version at key that has the size of expected, or nil.
+func (s *session) readFromHistory(key namespace.Key, expected *content) ([]byte, error) {
+	entry, err := s.site.Index.GetEntry(key)
+	if err != nil || entry == nil {
+		return nil, err
+	}
+	// This reader has no network delay, during which every site would have to be simulated.
+	reader := history.NewReader(history.Config{Runtime: s.process, Index: s.site.Index, Bucket: s.bucket, Store: objectstore.WithPrefix(s.bucket, storePrefix)})
+	for version, err := range reader.ReadVersions(s.ctx, entry) {
+		if err != nil {
+			return nil, err
+		}
+		if s.model.getVersionContent(version) == expected && reader.CheckStored(s.ctx, version) == nil {
+			data := make([]byte, len(expected.data))
+			_, err := s.site.Cache.ReadAt(s.ctx, version.Content, data, 0)
+			return data, err
+		}
+	}
+	return nil, nil
+}
