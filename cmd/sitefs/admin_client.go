@@ -14,6 +14,7 @@ func listAdminCommands() []*cobra.Command {
 		newStatusCommand(), newTransfersCommand(), newOpenFilesCommand(), newAuditCommand(), newTraceCommand(),
 		newConflictsCommand(), newVersionsCommand(), newRestoreCommand(),
 		newPinCommand(), newUnpinCommand(), newDrainCommand(), newResumeCommand(), newRetireCommand(),
+		newBlockCommand(), newUnblockCommand(),
 	}
 }
 

@@ -73,10 +73,15 @@ func (s *Service) SetServing(ctx context.Context, request api.SwitchRequest) (ap
 		return api.Result{}, err
 	}
 	// A gateway that is stopped next leaves this as its last report. The regular one follows otherwise.
+	s.reportStatus(ctx)
+	return s.recordAction("set_serving", "", "SMB service is %s.", text)
+}
+
+// reportStatus tries to publish the site's status now.
+func (s *Service) reportStatus(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	_, _ = s.site.PublishStatus(ctx)
-	return s.recordAction("set_serving", "", "SMB service is %s.", text)
 }
 
 // SearchAuditLog returns the newest matching records of this site's audit log, oldest first.

@@ -20,6 +20,7 @@ import (
 	"sitefs/internal/admin/httpserver"
 	"sitefs/internal/admin/monitor"
 	"sitefs/internal/admin/webhook"
+	"sitefs/internal/blocklist"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
 	"sitefs/internal/site"
@@ -46,6 +47,7 @@ type Config struct {
 	FileServer                        FileServer
 	Traffic                           *monitor.Traffic
 	Audit                             *audit.Log
+	BlockList                         *blocklist.List
 	WebhookURL                        string
 	MaxBacklogAge                     time.Duration
 	HTTP                              httpserver.Config
@@ -112,12 +114,15 @@ func (s *Service) addRoutes() {
 	httpserver.HandleEndpoint(s.server, api.RemovePin, s.RemovePin)
 	httpserver.HandleEndpoint(s.server, api.SetServing, s.SetServing)
 	httpserver.HandleEndpoint(s.server, api.RetireSite, s.RetireSite)
+	httpserver.HandleEndpoint(s.server, api.ListBlocks, s.ListBlocks)
+	httpserver.HandleEndpoint(s.server, api.BlockUser, s.BlockUser)
+	httpserver.HandleEndpoint(s.server, api.UnblockUser, s.UnblockUser)
 	s.server.Handle(string(api.Restore), s.serveRestore)
 }
 
 // Run serves and watches until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
-	return platform.RunTasks(ctx, platform.System{}, s.server.Run, s.notifier.Run, s.config.Audit.Run, s.watchHealth, s.watchConflicts, s.takeSamples)
+	return platform.RunTasks(ctx, platform.System{}, s.server.Run, s.notifier.Run, s.config.Audit.Run, s.watchHealth, s.watchConflicts, s.takeSamples, s.watchBlocks)
 }
 
 // repeat calls step after each interval until ctx ends.

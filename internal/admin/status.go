@@ -21,6 +21,7 @@ func (s *Service) GetDetails() *record.SiteDetails {
 		Release: s.config.Release, FailedChecks: s.listFailedChecks(), SessionCount: int64(s.config.FileServer.GetServer().GetStatistics().SessionCount),
 		JournalBytes: space.JournalBytes, MaxJournalBytes: space.MaxJournalBytes, CacheBytes: space.CacheBytes, MaxCacheBytes: space.MaxCacheBytes,
 		UploadBytesPerSecond: sample.UploadBytesPerSecond, DownloadBytesPerSecond: sample.DownloadBytesPerSecond,
+		BlockListDigest:          s.config.BlockList.GetDigest(),
 		FeedRoundTripNanoseconds: int64(s.sites.GetRoundTrip()), SaveToVisibleP99Nanoseconds: int64(s.series.GetRecentP99()),
 	}
 }

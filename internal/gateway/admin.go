@@ -17,6 +17,7 @@ func (g *gateway) getAdminConfig(release string) admin.Config {
 	c := g.configuration
 	return admin.Config{
 		SiteName: c.Site, Release: release, StateDirectory: c.StateDirectory, Site: g.site, FileServer: g.fileServer, Traffic: g.traffic, Audit: g.audit,
+		BlockList:  g.blockList,
 		WebhookURL: c.Admin.WebhookURL, MaxBacklogAge: time.Duration(c.Admin.MaxBacklogAge), HTTP: getHTTPConfig(c, c.Admin.Listen, g.logger), Logger: g.logger,
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"sitefs/internal/admin"
 	"sitefs/internal/admin/audit"
 	"sitefs/internal/admin/monitor"
+	"sitefs/internal/blocklist"
 	"sitefs/internal/config"
 	"sitefs/internal/feed"
 	"sitefs/internal/feed/transport"
@@ -45,6 +46,7 @@ type gateway struct {
 	fileServer    *fileServer
 	traffic       *monitor.Traffic
 	audit         *audit.Log
+	blockList     *blocklist.List
 	admin         *admin.Service
 	closers       []io.Closer
 }
@@ -72,6 +74,9 @@ func Run(ctx context.Context, configuration *config.Config, release string, logg
 	if err := g.openSite(isNew); err != nil {
 		return err
 	}
+	if g.blockList, err = blocklist.Open(configuration.StateDirectory, configuration.Site, g.logger); err != nil {
+		return err
+	}
 	if g.fileServer, err = newFileServer(g.getServerConfig(), configuration.SMB.Listen); err != nil {
 		return err
 	}
@@ -84,9 +89,18 @@ func Run(ctx context.Context, configuration *config.Config, release string, logg
 		func(context.Context) error { return g.site.Run(siteContext) },
 		func(ctx context.Context) error {
 			defer stopSite()
-			return g.fileServer.run(ctx, g.site.WaitReady)
+			return g.fileServer.run(ctx, g.waitReady)
 		},
 	)
+}
+
+// waitReady also reads the blocks that were made while the gateway was stopped.
+func (g *gateway) waitReady(ctx context.Context) error {
+	err := g.site.WaitReady(ctx)
+	if err == nil && g.site.Monitor.IsReachable() {
+		g.admin.SynchronizeBlocks(ctx)
+	}
+	return err
 }
 
 // openStateDirectory locks the directory and reads its identity. A new directory needs the store.

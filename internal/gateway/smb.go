@@ -16,7 +16,7 @@ func (g *gateway) getServerConfig() smb.Config {
 		FileSystem: g.site.Volume, ServerName: c.ServerName, ServerGUID: [16]byte(g.identity.ServerGUID), Logger: g.logger,
 		KeytabPath: c.Keytab, Administrators: c.Administrators, BackupOperators: c.BackupOperators,
 		Domain:        security.Domain{Name: c.DomainName, SID: domainSID, ForestName: c.ForestName},
-		AllowUnsigned: c.AllowUnsigned, TraceRequests: c.TraceRequests,
+		AllowUnsigned: c.AllowUnsigned, TraceRequests: c.TraceRequests, IsBlocked: g.blockList.IsBlocked,
 		UnflushedWritesPath: filepath.Join(g.configuration.StateDirectory, "unflushed-writes"),
 	}
 	for _, share := range c.Shares {

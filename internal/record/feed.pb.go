@@ -1336,8 +1336,10 @@ type SiteDetails struct {
 	FeedRoundTripNanoseconds int64 `protobuf:"varint,10,opt,name=feed_round_trip_nanoseconds,json=feedRoundTripNanoseconds,proto3" json:"feed_round_trip_nanoseconds,omitempty"`
 	// Of the other sites' recent saves. 0 if there were none.
 	SaveToVisibleP99Nanoseconds int64 `protobuf:"varint,11,opt,name=save_to_visible_p99_nanoseconds,json=saveToVisibleP99Nanoseconds,proto3" json:"save_to_visible_p99_nanoseconds,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// Identifies the list of blocked users that the gateway enforces. 0 if it has none.
+	BlockListDigest uint64 `protobuf:"fixed64,40,opt,name=block_list_digest,json=blockListDigest,proto3" json:"block_list_digest,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SiteDetails) Reset() {
@@ -1443,6 +1445,13 @@ func (x *SiteDetails) GetFeedRoundTripNanoseconds() int64 {
 func (x *SiteDetails) GetSaveToVisibleP99Nanoseconds() int64 {
 	if x != nil {
 		return x.SaveToVisibleP99Nanoseconds
+	}
+	return 0
+}
+
+func (x *SiteDetails) GetBlockListDigest() uint64 {
+	if x != nil {
+		return x.BlockListDigest
 	}
 	return 0
 }
@@ -1571,7 +1580,7 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"is_retired\x18\n" +
 	" \x01(\bR\tisRetired\x124\n" +
-	"\adetails\x18\x14 \x01(\v2\x1a.sitefs.record.SiteDetailsR\adetails\"\x82\x04\n" +
+	"\adetails\x18\x14 \x01(\v2\x1a.sitefs.record.SiteDetailsR\adetails\"\xae\x04\n" +
 	"\vSiteDetails\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12#\n" +
 	"\rjournal_bytes\x18\x02 \x01(\x03R\fjournalBytes\x12*\n" +
@@ -1585,7 +1594,8 @@ const file_feed_proto_rawDesc = "" +
 	"\rfailed_checks\x18\t \x03(\tR\ffailedChecks\x12=\n" +
 	"\x1bfeed_round_trip_nanoseconds\x18\n" +
 	" \x01(\x03R\x18feedRoundTripNanoseconds\x12D\n" +
-	"\x1fsave_to_visible_p99_nanoseconds\x18\v \x01(\x03R\x1bsaveToVisibleP99NanosecondsB\x18Z\x16sitefs/internal/recordb\x06proto3"
+	"\x1fsave_to_visible_p99_nanoseconds\x18\v \x01(\x03R\x1bsaveToVisibleP99Nanoseconds\x12*\n" +
+	"\x11block_list_digest\x18( \x01(\x06R\x0fblockListDigestB\x18Z\x16sitefs/internal/recordb\x06proto3"
 
 var (
 	file_feed_proto_rawDescOnce sync.Once

@@ -32,6 +32,8 @@ type Config struct {
 	Domain security.Domain
 	// Administrators and BackupOperators list local user names, local group names and SIDs.
 	Administrators, BackupOperators []string
+	// IsBlocked reports whether a user may not log on. It must not block, and may be nil.
+	IsBlocked func(*security.Token) bool
 	// AllowUnsigned lets a client choose not to sign. It saves one MAC over every byte, and is off
 	// because an unsigned session can be taken over or relayed. See journal/smb-signing.md.
 	AllowUnsigned bool
@@ -89,6 +91,9 @@ const pipeShareName = "IPC$"
 func (c *Config) applyDefaults() {
 	c.ServerName = cmp.Or(c.ServerName, "sitefs")
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.IsBlocked == nil {
+		c.IsBlocked = func(*security.Token) bool { return false }
+	}
 	c.MaxConnections = cmp.Or(c.MaxConnections, 8192)
 	c.LogonTimeout = cmp.Or(c.LogonTimeout, 30*time.Second)
 }

@@ -3,6 +3,7 @@ package smb
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 
 	"sitefs/internal/smb/auth"
 	"sitefs/internal/smb/files"
@@ -54,6 +55,8 @@ func (x *exchange) setUpSession() wire.Status {
 			defer c.setupMu.Unlock()
 			setup.preauthHash.Update(message)
 		}
+	case c.server.config.IsBlocked(result.Token):
+		return x.refuseLogon(fmt.Errorf("%w: %q", errBlocked, result.Token.Name))
 	case setup.isNew:
 		status = x.createSession(setup, result)
 	case setup.binding != nil:
@@ -147,6 +150,8 @@ func (x *exchange) refuseLogon(err error) wire.Status {
 	}
 	x.connection.logger.Warn("SMB logon failed", "error", err)
 	switch {
+	case errors.Is(err, errBlocked):
+		return wire.StatusAccountDisabled
 	case errors.Is(err, auth.ErrMalformed):
 		return wire.StatusInvalidParameter
 	case errors.Is(err, errOtherUser), errors.Is(err, auth.ErrAnonymous) && x.session != nil:
@@ -184,6 +189,10 @@ func (x *exchange) createSession(setup *sessionSetup, result *auth.Result) wire.
 	if status := created.addConnection(c, created.signer); status != wire.StatusSuccess {
 		created.files.End(files.EndLogoff)
 		return status
+	}
+	if c.server.config.IsBlocked(result.Token) { // A concurrent EndBlockedSessions may have missed the session.
+		created.end(files.EndLogoff)
+		return wire.StatusAccountDisabled
 	}
 	x.signer = created.signer
 	c.logger.Debug("SMB logon", "user", result.Token.Name, "mechanism", result.Mechanism,

@@ -103,7 +103,7 @@ func (c *creation) openName() (*open, wire.Status) {
 	id := s.lastOpenID.Add(1)
 	o := &open{
 		id: wire.FileID{Persistent: id, Volatile: id}, handle: handle, tree: c.request.Tree, share: &c.request.Tree.share,
-		client: c.client, user: c.request.Token.User, access: c.access, shareAccess: c.shareAccess, leaseKey: c.leaseKey,
+		client: c.client, token: c.request.Token, access: c.access, shareAccess: c.shareAccess, leaseKey: c.leaseKey,
 		isDirectory: c.info.IsDirectory && c.name.Stream == "", isNamedStream: c.name.Stream != "",
 		hasBackupIntent: c.hasBackupIntent(), asOf: c.asOf, openedAt: time.Now(), wasCreated: c.action == createActionCreated,
 		mayOverwrite: c.maximalAccess&security.FileWriteData != 0, requestedPath: c.getLeasePath(),

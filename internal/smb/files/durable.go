@@ -165,7 +165,7 @@ func (c *creation) checkReconnect(o *open, path string) wire.Status {
 			return wire.StatusInvalidParameter
 		}
 	}
-	if o.user != c.request.Token.User {
+	if o.token.User != c.request.Token.User {
 		return wire.StatusAccessDenied
 	}
 	return wire.StatusSuccess
@@ -189,7 +189,7 @@ func (c *creation) replayCreate() (wire.Status, bool) {
 	}
 	o.node.mu.Lock()
 	defer o.node.mu.Unlock()
-	if o.user != c.request.Token.User || o.leaseKey != c.leaseKey || *o.share != c.request.Tree.share {
+	if o.token.User != c.request.Token.User || o.leaseKey != c.leaseKey || *o.share != c.request.Tree.share {
 		return wire.StatusAccessDenied, true
 	}
 	if o.state == openDisconnected && !o.isSuperseded && !c.server.attachOpen(o, c.request.Tree) {
@@ -210,7 +210,7 @@ func (c *creation) abortEarlierInstance(n *node) bool {
 	}
 	isFound, s := false, c.server
 	for _, o := range n.opens {
-		if o.durable != nil && o.durable.appInstanceID == c.appInstanceID && o.client.GUID != c.client.GUID && o.user == c.request.Token.User {
+		if o.durable != nil && o.durable.appInstanceID == c.appInstanceID && o.client.GUID != c.client.GUID && o.token.User == c.request.Token.User {
 			s.startTask(func() { s.abortOpen(o) })
 			isFound = true
 		}

@@ -226,7 +226,7 @@ func (o *open) limitCaching(requested caching) caching {
 // machine filled, in which case no base version would be recorded for its user. The caller holds node.mu.
 func (c *creation) sharesCacheWithOtherUser(o *open) bool {
 	return o.lease != nil && o.access&readDataAccess != 0 &&
-		slices.ContainsFunc(o.lease.opens, func(other *open) bool { return other.user != o.user })
+		slices.ContainsFunc(o.lease.opens, func(other *open) bool { return other.token.User != o.token.User })
 }
 
 // leaveLease removes a closing open from its lease. The caller holds node.mu.

@@ -32,7 +32,7 @@ type open struct {
 	stream              *stream
 	share               *Share
 	client              vfs.Client
-	user                security.SID
+	token               *security.Token
 	access, shareAccess uint32
 	// leaseKey identifies the client cache behind the open, even if no caching was granted.
 	leaseKey        leaseKey

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"sitefs/internal/security"
 )
 
 // ListOpens returns all opens, ordered by ID.
@@ -37,6 +39,15 @@ func (s *Server) CloseOpen(id uint64) bool {
 		}
 	}
 	return false
+}
+
+// AbortOpens aborts the opens of the users whom isSelected accepts.
+func (s *Server) AbortOpens(isSelected func(*security.Token) bool) {
+	for _, o := range s.nodes.listOpens() {
+		if isSelected(o.token) {
+			s.abortOpen(o)
+		}
+	}
 }
 
 // GetUnknownCounts returns how often each unknown information class, create context and FSCTL was

@@ -102,6 +102,7 @@ const (
 	StatusNotFound                         Status = 0xC0000225
 	StatusDuplicateObjectID                Status = 0xC000022A
 	StatusRetry                            Status = 0xC000022D
+	StatusAccountDisabled                  Status = 0xC0000072
 	StatusAccountLockedOut                 Status = 0xC0000234
 	StatusFileIsOffline                    Status = 0xC0000267
 	StatusNotAReparsePoint                 Status = 0xC0000275
@@ -219,6 +220,7 @@ var statusNames = map[Status]string{
 	StatusNotFound:                         "NOT_FOUND",
 	StatusDuplicateObjectID:                "DUPLICATE_OBJECTID",
 	StatusRetry:                            "RETRY",
+	StatusAccountDisabled:                  "ACCOUNT_DISABLED",
 	StatusAccountLockedOut:                 "ACCOUNT_LOCKED_OUT",
 	StatusFileIsOffline:                    "FILE_IS_OFFLINE",
 	StatusNotAReparsePoint:                 "NOT_A_REPARSE_POINT",
