@@ -5,7 +5,6 @@ import (
 	"math"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"sitefs/internal/admin/api"
@@ -19,21 +18,6 @@ const (
 	maxListedChangeCount  = 100
 )
 
-// lookupPath returns what path shows at this site, with its pending changes.
-func lookupPath(view *replica.View, path string) (key namespace.Key, node replica.Node, err error) {
-	if node.Directory, err = view.GetDirectory(namespace.RootID); path == "" || err != nil {
-		return key, node, err
-	}
-	for name := range strings.SplitSeq(path, "/") {
-		if node.Directory == nil {
-			return namespace.Key{}, replica.Node{}, err
-		}
-		key = namespace.NewKey(node.Directory.Id, name)
-		node, err = view.Lookup(key)
-	}
-	return key, node, err
-}
-
 // GetPathStatus says whether a path is stored, and which sites have seen a file's current version.
 func (s *Service) GetPathStatus(_ context.Context, request api.PathRequest) (api.PathStatus, error) {
 	path, err := api.ParsePath(request.Path)
@@ -44,7 +28,7 @@ func (s *Service) GetPathStatus(_ context.Context, request api.PathRequest) (api
 	status := api.PathStatus{Path: path, SeenBy: []string{}, UnconfirmedSites: []string{}}
 	err = s.site.Replica.Read(func(view *replica.View) (err error) {
 		var key namespace.Key
-		key, node, err = lookupPath(view, path)
+		key, node, err = view.LookupPath(path)
 		status.PendingCount = len(view.GetQueue(key))
 		return err
 	})

@@ -11,7 +11,7 @@ import (
 
 // ListPins returns the progress of each pin.
 func (s *Service) ListPins(ctx context.Context, _ api.Empty) ([]api.Pin, error) {
-	statuses, err := s.site.Volume.ListPins(ctx)
+	statuses, err := s.site.Pins.List(ctx)
 	pins := []api.Pin{}
 	for _, pin := range statuses {
 		pins = append(pins, api.Pin{Path: pin.Path, FileCount: pin.FileCount, CachedFileCount: pin.CachedFileCount, TotalBytes: pin.TotalBytes, CachedBytes: pin.CachedBytes})
@@ -27,7 +27,7 @@ func (s *Service) AddPin(ctx context.Context, request api.PathRequest) (api.Resu
 	}
 	before, err := s.ListPins(ctx, api.Empty{})
 	if err == nil {
-		err = convertNotFound(s.site.Volume.Pin(ctx, path))
+		err = convertNotFound(s.site.Pins.Add(ctx, path))
 	}
 	if err != nil {
 		return api.Result{}, err
@@ -37,7 +37,7 @@ func (s *Service) AddPin(ctx context.Context, request api.PathRequest) (api.Resu
 		return api.Result{}, err
 	}
 	if pinnedBytes, maxBytes := sumPinnedBytes(after), s.site.Cache.Statistics().MaxCacheBytes; pinnedBytes > maxBytes && len(after) > len(before) {
-		return api.Result{}, cmp.Or(s.site.Volume.Unpin(context.WithoutCancel(ctx), path), api.Errorf(http.StatusConflict,
+		return api.Result{}, cmp.Or(s.site.Pins.Remove(context.WithoutCancel(ctx), path), api.Errorf(http.StatusConflict,
 			"the pins would hold %s, expected at most cache.max_size, %s", display.FormatBytes(pinnedBytes), display.FormatBytes(maxBytes)))
 	}
 	return s.recordAction("pin", path, "Pinned /%s.", path)
@@ -61,7 +61,7 @@ func sumPinnedBytes(pins []api.Pin) (totalBytes int64) {
 func (s *Service) RemovePin(ctx context.Context, request api.PathRequest) (api.Result, error) {
 	path, err := api.ParsePath(request.Path)
 	if err == nil {
-		err = convertNotFound(s.site.Volume.Unpin(ctx, path))
+		err = convertNotFound(s.site.Pins.Remove(ctx, path))
 	}
 	if err != nil {
 		return api.Result{}, err

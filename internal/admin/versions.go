@@ -18,7 +18,7 @@ func (s *Service) ListVersions(ctx context.Context, request api.PathRequest) ([]
 	}
 	var pending []*record.Change
 	if err := s.site.Replica.Read(func(view *replica.View) error {
-		key, _, err := lookupPath(view, path)
+		key, _, err := view.LookupPath(path)
 		pending = view.GetQueue(key)
 		return err
 	}); err != nil {

@@ -54,6 +54,11 @@ func NewEntry(header *record.EntryHeader, etag, versionID string) *record.Entry 
 	}
 }
 
+// CompareKeys orders keys by directory ID, then by name.
+func CompareKeys(a, b Key) int {
+	return cmp.Or(cmp.Compare(a.DirectoryID, b.DirectoryID), cmp.Compare(a.Name, b.Name))
+}
+
 // GetEntryKey returns the key of entry.
 func GetEntryKey(entry *record.Entry) Key { return NewKey(entry.DirectoryId, entry.Version.GetName()) }
 

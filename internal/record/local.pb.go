@@ -646,6 +646,51 @@ func (x *Pin) GetName() string {
 	return ""
 }
 
+// PinList is the journal record that holds all pins of a gateway.
+type PinList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pins          []*Pin                 `protobuf:"bytes,1,rep,name=pins,proto3" json:"pins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinList) Reset() {
+	*x = PinList{}
+	mi := &file_local_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinList) ProtoMessage() {}
+
+func (x *PinList) ProtoReflect() protoreflect.Message {
+	mi := &file_local_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinList.ProtoReflect.Descriptor instead.
+func (*PinList) Descriptor() ([]byte, []int) {
+	return file_local_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PinList) GetPins() []*Pin {
+	if x != nil {
+		return x.Pins
+	}
+	return nil
+}
+
 var File_local_proto protoreflect.FileDescriptor
 
 const file_local_proto_rawDesc = "" +
@@ -699,7 +744,9 @@ const file_local_proto_rawDesc = "" +
 	"\aclients\x18\x05 \x03(\v2\x1d.sitefs.record.ClientIdentityR\aclients\"<\n" +
 	"\x03Pin\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04nameB\x18Z\x16sitefs/internal/recordb\x06proto3"
+	"\x04name\x18\x02 \x01(\tR\x04name\"1\n" +
+	"\aPinList\x12&\n" +
+	"\x04pins\x18\x01 \x03(\v2\x12.sitefs.record.PinR\x04pinsB\x18Z\x16sitefs/internal/recordb\x06proto3"
 
 var (
 	file_local_proto_rawDescOnce sync.Once
@@ -713,7 +760,7 @@ func file_local_proto_rawDescGZIP() []byte {
 	return file_local_proto_rawDescData
 }
 
-var file_local_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_local_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_local_proto_goTypes = []any{
 	(*ClientIdentity)(nil), // 0: sitefs.record.ClientIdentity
 	(*NameState)(nil),      // 1: sitefs.record.NameState
@@ -723,23 +770,25 @@ var file_local_proto_goTypes = []any{
 	(*Draft)(nil),          // 5: sitefs.record.Draft
 	(*DirectoryAlias)(nil), // 6: sitefs.record.DirectoryAlias
 	(*Pin)(nil),            // 7: sitefs.record.Pin
-	(*Version)(nil),        // 8: sitefs.record.Version
-	(*Content)(nil),        // 9: sitefs.record.Content
+	(*PinList)(nil),        // 8: sitefs.record.PinList
+	(*Version)(nil),        // 9: sitefs.record.Version
+	(*Content)(nil),        // 10: sitefs.record.Content
 }
 var file_local_proto_depIdxs = []int32{
-	8, // 0: sitefs.record.NameState.served:type_name -> sitefs.record.Version
-	9, // 1: sitefs.record.Base.content:type_name -> sitefs.record.Content
-	9, // 2: sitefs.record.Base.previous:type_name -> sitefs.record.Content
-	0, // 3: sitefs.record.HeldLock.client:type_name -> sitefs.record.ClientIdentity
-	8, // 4: sitefs.record.Draft.version:type_name -> sitefs.record.Version
-	0, // 5: sitefs.record.Draft.client:type_name -> sitefs.record.ClientIdentity
-	8, // 6: sitefs.record.Draft.base:type_name -> sitefs.record.Version
-	0, // 7: sitefs.record.DirectoryAlias.clients:type_name -> sitefs.record.ClientIdentity
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	9,  // 0: sitefs.record.NameState.served:type_name -> sitefs.record.Version
+	10, // 1: sitefs.record.Base.content:type_name -> sitefs.record.Content
+	10, // 2: sitefs.record.Base.previous:type_name -> sitefs.record.Content
+	0,  // 3: sitefs.record.HeldLock.client:type_name -> sitefs.record.ClientIdentity
+	9,  // 4: sitefs.record.Draft.version:type_name -> sitefs.record.Version
+	0,  // 5: sitefs.record.Draft.client:type_name -> sitefs.record.ClientIdentity
+	9,  // 6: sitefs.record.Draft.base:type_name -> sitefs.record.Version
+	0,  // 7: sitefs.record.DirectoryAlias.clients:type_name -> sitefs.record.ClientIdentity
+	7,  // 8: sitefs.record.PinList.pins:type_name -> sitefs.record.Pin
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_local_proto_init() }
@@ -754,7 +803,7 @@ func file_local_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_local_proto_rawDesc), len(file_local_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

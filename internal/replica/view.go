@@ -211,3 +211,13 @@ func appendNames[T any](names []string, tree keyTree[T], directoryID uint64, aft
 	})
 	return names
 }
+
+// GetShownContent returns the content of the live file at key, or nil. It is not retained.
+func (r *Replica) GetShownContent(key namespace.Key) (content *record.Content, err error) {
+	err = r.Read(func(view *View) error {
+		shown, err := view.Lookup(key)
+		content = shown.Version.GetContent()
+		return err
+	})
+	return content, err
+}

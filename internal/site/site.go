@@ -16,6 +16,7 @@ import (
 	"sitefs/internal/kv"
 	"sitefs/internal/maintenance"
 	"sitefs/internal/objectstore"
+	"sitefs/internal/pin"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
@@ -74,6 +75,7 @@ type Site struct {
 
 	Maintenance *maintenance.Task
 	History     *history.Reader
+	Pins        *pin.Set
 }
 
 // Open recovers the site's local state. It does not use the network.
@@ -139,7 +141,11 @@ func (s *Site) openVolume() (err error) {
 	c.VFS.Runtime, c.VFS.Logger, c.VFS.Replica, c.VFS.Cache = c.Runtime, c.Logger, s.Replica, s.Cache
 	c.VFS.IsStoreReachable, c.VFS.IsIndexRebuilding, c.VFS.MarkUsed = s.Monitor.IsReachable, s.isRebuilding.Load, s.Feed.MarkUsed
 	s.History = history.NewReader(history.Config{Runtime: c.Runtime, Index: s.Index, Bucket: s.Monitor, Store: s.Store})
-	c.VFS.History = s.History
+	s.Pins, err = pin.Open(pin.Config{Runtime: c.Runtime, Logger: c.Logger, Journal: s.Journal, Replica: s.Replica, Cache: s.Cache})
+	if err != nil {
+		return err
+	}
+	c.VFS.History, c.VFS.Pins = s.History, s.Pins
 	s.Volume, err = vfs.New(c.VFS)
 	return err
 }
@@ -148,7 +154,7 @@ func (s *Site) openVolume() (err error) {
 func (s *Site) Run(ctx context.Context) error {
 	defer s.Journal.WaitForSyncs()
 	return platform.RunTasks(ctx, s.config.Runtime,
-		s.Cache.Run, s.Replica.Run, s.Volume.Run, runAfter(s.checkDisk, s.publishStatuses), s.Maintenance.Run, s.finishRebuild,
+		s.Cache.Run, s.Replica.Run, s.Volume.Run, s.Pins.Run, runAfter(s.checkDisk, s.publishStatuses), s.Maintenance.Run, s.finishRebuild,
 		runAfter(s.config.CheckVolume, runAfter(s.registerDisk, s.useVolume)), s.acknowledgeCollections,
 		runAfter(s.config.CheckConditions, runAfter(s.isRecovered.Wait, s.Uploader.Run)),
 	)

@@ -1,7 +1,6 @@
 package vfs
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -105,15 +104,11 @@ func (t *transaction) addAlias(oldDirectory *record.Directory) error {
 
 func (v *Volume) expireAliases() error {
 	return v.update(func(t *transaction) error {
-		for _, key := range slices.SortedFunc(maps.Keys(v.aliases), compareKeys) {
+		for _, key := range slices.SortedFunc(maps.Keys(v.aliases), namespace.CompareKeys) {
 			if v.isExpired(v.aliases[key].Time) {
 				t.removeAlias(key)
 			}
 		}
 		return nil
 	})
-}
-
-func compareKeys(a, b namespace.Key) int {
-	return cmp.Or(cmp.Compare(a.DirectoryID, b.DirectoryID), cmp.Compare(a.Name, b.Name))
 }

@@ -65,7 +65,7 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	} else if save.draft != nil {
 		v.temporaryFiles.add(save.client, save.key, v.now())
 	}
-	t.onCommit(func() { v.pins.noteChange(save.key) })
+	t.onCommit(func() { v.config.Pins.RecordChange(save.key) })
 	return saved, nil
 }
 
@@ -198,7 +198,7 @@ func (t *transaction) keepConflictCopy(key namespace.Key) error {
 	t.emit(Event{Kind: EventAdded, Path: t.GetChildPath(key.DirectoryID, name)})
 	t.onCommit(func() {
 		t.volume.counters.staleOperations.Add(1)
-		t.volume.pins.noteChange(copyKey)
+		t.volume.config.Pins.RecordChange(copyKey)
 	})
 	return nil
 }
@@ -266,7 +266,7 @@ func (t *transaction) isStaleDelete(client Client, key namespace.Key, shown repl
 // vacateName is coverShownVersion for a version that leaves the name. Unless that is a step of a
 // save, the version must not be served again.
 func (t *transaction) vacateName(client Client, key namespace.Key, shown replica.Node, isRenameAside bool) error {
-	t.onCommit(func() { t.volume.pins.noteChange(key) })
+	t.onCommit(func() { t.volume.config.Pins.RecordChange(key) })
 	isSaveStep := t.volume.temporaryFiles.noteRemoval(client, key, t.volume.now()) || isRenameAside
 	return t.coverShownVersion(key, shown, !isSaveStep)
 }

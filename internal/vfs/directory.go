@@ -141,7 +141,7 @@ func (h *directoryHandle) Rename(ctx context.Context, newPath string, _ bool) er
 		}
 		t.removeAlias(target.key)
 		t.admitClient(h.client, target.usedAliases)
-		t.noteDirectoryMove(directory.ParentId, target.key.DirectoryID)
+		t.volume.config.Pins.RecordDirectoryMove(t.Transaction, directory.ParentId, target.key.DirectoryID)
 		t.emitLocal(h, &h.client, Event{
 			Kind: EventRenamed, Path: t.GetChildPath(target.key.DirectoryID, target.name), OldPath: getDirectoryPath(t.View, directory), IsDirectory: true,
 		})
@@ -206,7 +206,7 @@ func (v *Volume) listChildren(view *replica.View, directoryID uint64, afterName 
 }
 
 func compareFoldedName(info Info, foldedName string) int {
-	return compareKeys(namespace.NewKey(0, info.Name), namespace.Key{Name: foldedName})
+	return namespace.CompareKeys(namespace.NewKey(0, info.Name), namespace.Key{Name: foldedName})
 }
 
 func (h *directoryHandle) ListVersionTimes(ctx context.Context) ([]time.Time, error) {

@@ -95,7 +95,6 @@ func (v *Volume) applyRemoteEvents(events []replica.Event) {
 		case replica.EventMerge:
 			v.applyMergeEvent(event.OldDirectory, event.Directory)
 		case replica.EventRescan:
-			v.pins.requestScan()
 			v.publishEvent(func(*replica.View) Event { return Event{Kind: EventRescan} })
 		}
 		if err != nil {
@@ -165,7 +164,7 @@ func (v *Volume) applyDirectoryEvent(before, after *record.Directory) (err error
 			if before == nil || namespace.GetDirectoryKey(before) == namespace.GetDirectoryKey(after) {
 				return nil
 			}
-			t.noteDirectoryMove(before.ParentId, after.ParentId)
+			t.volume.config.Pins.RecordDirectoryMove(t.Transaction, before.ParentId, after.ParentId)
 			return t.addAlias(before)
 		})
 	}
@@ -184,7 +183,6 @@ func (v *Volume) applyMergeEvent(merged, target *record.Directory) {
 		t.onCommit(func() { v.mergeNodes(merged.Id, target.Id) })
 		return nil
 	})
-	v.pins.requestScan()
 	v.updateRecords(func(t *transaction) error { return t.moveDirectoryRecords(merged.Id, target.Id) })
 	// The directory suddenly holds the other site's files.
 	v.publishEvent(func(*replica.View) Event { return Event{Kind: EventRescan} })

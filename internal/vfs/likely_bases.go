@@ -3,6 +3,7 @@ package vfs
 import (
 	"sitefs/internal/cache"
 	"sitefs/internal/namespace"
+	"sitefs/internal/prefetch"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
@@ -46,7 +47,7 @@ func (v *Volume) newBaseLister(file *node) cache.BaseLister {
 		})
 		var largeCount, totalBytes int64
 		for _, base := range bases {
-			if base.GetSize() > maxSmallFileBytes {
+			if base.GetSize() > prefetch.MaxSmallFileBytes {
 				largeCount, totalBytes = largeCount+1, totalBytes+base.Size
 			}
 		}

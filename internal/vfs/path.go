@@ -81,24 +81,5 @@ func getDirectoryPath(view *replica.View, directory *record.Directory) string {
 
 // isBeneath reports whether directoryID is ancestorID or one of its descendants.
 func isBeneath(view *replica.View, directoryID, ancestorID uint64) (bool, error) {
-	return hasAncestor(view, directoryID, func(id uint64) bool { return id == ancestorID })
-}
-
-// hasAncestor reports whether directoryID or one of its live ancestors satisfies matches.
-func hasAncestor(view *replica.View, directoryID uint64, matches func(id uint64) bool) (bool, error) {
-	const maxAncestorCount = 1 << 16
-	for range maxAncestorCount {
-		directory, err := view.GetDirectory(directoryID)
-		if directory == nil {
-			return false, err
-		}
-		if matches(directory.Id) {
-			return true, nil
-		}
-		if directory.Id == namespace.RootID {
-			break
-		}
-		directoryID = directory.ParentId
-	}
-	return false, nil
+	return view.HasAncestor(directoryID, func(id uint64) bool { return id == ancestorID })
 }

@@ -133,7 +133,7 @@ func (v *Volume) waitForHead(ctx context.Context, key namespace.Key, head *recor
 	if !v.config.IsStoreReachable() {
 		return false
 	}
-	v.prefetch(key, head)
+	v.prefetcher.Add(key, head.GetSize())
 	if v.arrivals.hasGrace(key, v.now()) {
 		v.fetchWithin(ctx, head, graceFetchTimeout)
 		return false
@@ -227,12 +227,12 @@ func (v *Volume) noteRemoteVersion(key namespace.Key, before, after *record.Vers
 	if before.GetSaveId() == after.GetSaveId() {
 		return nil
 	}
-	v.pins.noteChange(key)
+	v.config.Pins.RecordChange(key)
 	var state *record.NameState
 	var isPinned bool
 	err := v.read(func(view *replica.View) (err error) {
 		if state, err = getNameState(view, key); err == nil {
-			isPinned, err = v.pins.covers(view, key)
+			isPinned, err = v.config.Pins.Covers(view, key)
 		}
 		return err
 	})
@@ -265,7 +265,7 @@ func (v *Volume) noteRemoteVersion(key namespace.Key, before, after *record.Vers
 		}
 		v.config.MarkUsed(key.ObjectKey()) // A restart forgets which files to ask pushes for.
 	}
-	v.prefetch(key, after.Content)
+	v.prefetcher.Add(key, after.Content.GetSize())
 	return err
 }
 

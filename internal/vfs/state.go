@@ -27,7 +27,7 @@ const (
 	lockTable    = 'l' // Directory ID, user, folded name: HeldLock.
 	lossTable    = 'm' // Zero: BaseLoss.
 	nameTable    = 'n' // Directory ID, folded name: NameState.
-	pinTable     = 'p' // Directory ID, folded name: Pin.
+	// Package pin reads 'p'.
 )
 
 const (
@@ -156,7 +156,6 @@ func matchesClient(identity *record.ClientIdentity, client Client) bool {
 
 // moveDirectoryRecords re-keys the records of a directory that was merged into another.
 func (t *transaction) moveDirectoryRecords(oldID, newID uint64) error {
-	t.movePins(oldID, newID)
 	for _, table := range []byte{baseTable, lockTable, nameTable} {
 		prefix := makeLocalKey(table, oldID)
 		err := t.ScanLocal(prefix, func(key, value []byte) bool {

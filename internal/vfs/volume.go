@@ -11,7 +11,9 @@ import (
 	"sitefs/internal/cache"
 	"sitefs/internal/journal"
 	"sitefs/internal/namespace"
+	"sitefs/internal/pin"
 	"sitefs/internal/platform"
+	"sitefs/internal/prefetch"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
@@ -20,11 +22,12 @@ import (
 // Explorer refuses a copy that exceeds the free space.
 const reportedCapacityBytes = 1 << 50
 
-// Config holds the dependencies of a Volume. Only Runtime, Replica and Cache are required.
+// Config holds the dependencies of a Volume. Only Runtime, Replica, Cache and Pins are required.
 type Config struct {
 	Runtime platform.Runtime
 	Replica *replica.Replica
 	Cache   *cache.Cache
+	Pins    *pin.Set
 	// IsStoreReachable must not block.
 	IsStoreReachable func() bool
 	// IsIndexRebuilding reports whether the index may be older than what clients have seen. It must not block.
@@ -67,8 +70,8 @@ type Volume struct {
 	// unrecoveredDrafts holds flushed data of an earlier process that a full disk has kept from being saved.
 	unrecoveredDrafts *timerQueue[*record.Draft]
 	arrivals          *arrivalTable
-	prefetcher        *prefetcher
-	pins              *pinSet
+	prefetcher        *prefetch.Scheduler
+	prefetchRetries   *timerQueue[namespace.Key]
 	counters          counters
 }
 
@@ -95,11 +98,11 @@ func New(config Config) (*Volume, error) {
 		flushedCopies:     newTimerQueue[*workingCopy](config.Runtime, idleInterval),
 		unrecoveredDrafts: newTimerQueue[*record.Draft](config.Runtime, idleInterval),
 		arrivals:          newArrivalTable(config.Runtime),
-		prefetcher:        newPrefetcher(config.Runtime),
-		pins:              newPinSet(config.Runtime),
+		prefetchRetries:   newTimerQueue[namespace.Key](config.Runtime, prefetchRetryInterval),
 	}
 	v.lifetime, v.stopLifetime = config.Runtime.WithCancel(context.Background())
-	for _, step := range []func() error{v.loadAliases, v.loadPins, v.finishMerges, v.retainCutOffSaves, v.loadFlushedDrafts} {
+	v.prefetcher = prefetch.NewScheduler(v.lifetime, v.background, v.fetchHead)
+	for _, step := range []func() error{v.loadAliases, v.finishMerges, v.retainCutOffSaves, v.loadFlushedDrafts} {
 		if err := step(); err != nil {
 			v.stopLifetime()
 			return nil, fmt.Errorf("open volume: %w", err)
@@ -115,8 +118,8 @@ func (v *Volume) Run(ctx context.Context) error {
 		func(ctx context.Context) error { return v.flushedCopies.run(ctx, v.cutIfIdle) },
 		func(ctx context.Context) error { return v.arrivals.timers.run(ctx, v.checkArrival) },
 		func(ctx context.Context) error { return v.unrecoveredDrafts.run(ctx, v.retryFlushedDraft) },
-		func(ctx context.Context) error { return v.prefetcher.retries.run(ctx, v.retryPrefetch) },
-		v.resumePrefetches, v.maintainPins, v.expireRecords)
+		func(ctx context.Context) error { return v.prefetchRetries.run(ctx, v.retryPrefetch) },
+		v.resumePrefetches, v.expireRecords)
 	v.stopLifetime()
 	return errors.Join(err, v.background.Wait())
 }

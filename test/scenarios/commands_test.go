@@ -16,6 +16,7 @@ import (
 	"sitefs/internal/kv"
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
+	"sitefs/internal/pin"
 	"sitefs/internal/vfs"
 )
 
@@ -353,12 +354,12 @@ func (g *gateway) runAdminCommand(user client, command string, arguments []strin
 	ctx, volume := user.ctx, user.volume
 	switch command {
 	case "pin":
-		return "", volume.Pin(ctx, arguments[0])
+		return "", g.site.Pins.Add(ctx, arguments[0])
 	case "unpin":
-		return "", volume.Unpin(ctx, arguments[0])
+		return "", g.site.Pins.Remove(ctx, arguments[0])
 	case "pins":
-		pins, err := volume.ListPins(ctx)
-		return joinDescriptions(pins, func(pin vfs.PinStatus) string {
+		pins, err := g.site.Pins.List(ctx)
+		return joinDescriptions(pins, func(pin pin.Status) string {
 			return fmt.Sprintf("%s %d/%d", pin.Path, pin.CachedFileCount, pin.FileCount)
 		}), err
 	case "cut-off-saves", "recover-cut-off-saves":

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"sitefs/internal/cache"
@@ -16,81 +15,10 @@ import (
 )
 
 const (
-	maxSmallFileBytes = 1 << 20
-	// maxQueuedFetchCount bounds the queues. A name that does not fit is fetched when it is opened.
-	maxQueuedFetchCount   = 1 << 14
 	prefetchRetryInterval = 2 * time.Second
 	// resumePageSize is how many names resumePrefetches examines per hold of the locks.
 	resumePageSize = 32
 )
-
-// prefetcher has separate queues, so that large files do not delay small ones.
-type prefetcher struct {
-	mu           sync.Mutex
-	small, large fetchQueue
-	isQueued     map[namespace.Key]bool
-	retries      *timerQueue[namespace.Key]
-}
-
-type fetchQueue struct {
-	keys            []namespace.Key
-	idleWorkerCount int
-}
-
-func newPrefetcher(runtime platform.Runtime) *prefetcher {
-	return &prefetcher{
-		small: fetchQueue{idleWorkerCount: 16}, large: fetchQueue{idleWorkerCount: 2}, isQueued: map[namespace.Key]bool{},
-		retries: newTimerQueue[namespace.Key](runtime, prefetchRetryInterval),
-	}
-}
-
-// prefetch fetches, in the background, whatever key shows by then. It does not block.
-func (v *Volume) prefetch(key namespace.Key, content *record.Content) {
-	p := v.prefetcher
-	queue := &p.small
-	if content.GetSize() > maxSmallFileBytes {
-		queue = &p.large
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.isQueued[key] || len(p.isQueued) >= maxQueuedFetchCount || v.lifetime.Err() != nil {
-		return
-	}
-	p.isQueued[key] = true
-	queue.keys = append(queue.keys, key)
-	if queue.idleWorkerCount > 0 {
-		queue.idleWorkerCount--
-		v.background.Go(func() error {
-			for key, ok := p.takeNext(queue); ok; key, ok = p.takeNext(queue) {
-				v.fetchHead(v.lifetime, key)
-			}
-			return nil
-		})
-	}
-}
-
-// takeNext returns false, and frees the worker, if queue is empty.
-func (p *prefetcher) takeNext(queue *fetchQueue) (key namespace.Key, ok bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if len(queue.keys) == 0 {
-		queue.idleWorkerCount++
-		return key, false
-	}
-	key, queue.keys = queue.keys[0], queue.keys[1:]
-	delete(p.isQueued, key)
-	return key, true
-}
-
-// getShownContent returns the content of the live file at key, or nil. It is not retained.
-func (v *Volume) getShownContent(key namespace.Key) (content *record.Content, err error) {
-	err = v.read(func(view *replica.View) error {
-		shown, err := view.Lookup(key)
-		content = shown.Version.GetContent()
-		return err
-	})
-	return content, err
-}
 
 // fetchHead caches the head of key, which then replaces the version served in an outage.
 func (v *Volume) fetchHead(ctx context.Context, key namespace.Key) {
@@ -98,7 +26,7 @@ func (v *Volume) fetchHead(ctx context.Context, key namespace.Key) {
 		return
 	}
 	if v.config.IsIndexRebuilding() { // The head passes through versions that clients have replaced or deleted.
-		v.prefetcher.retries.add(key)
+		v.prefetchRetries.add(key)
 		return
 	}
 	state, head, err := v.getServedAndHead(key)
@@ -106,7 +34,7 @@ func (v *Volume) fetchHead(ctx context.Context, key namespace.Key) {
 		v.config.Cache.PrefetchManifest(head.Content)
 		err = v.config.Cache.Fetch(ctx, head.Content)
 		if errors.Is(err, cache.ErrUnavailable) && !objectstore.IsClassified(err) && !errors.Is(err, record.ErrCorrupt) {
-			v.prefetcher.retries.add(key)
+			v.prefetchRetries.add(key)
 		}
 		isNewer := state.GetServed() == nil || state.Served.SaveId != head.GetSaveId() && namespace.IsLater(head, state.Served)
 		if err == nil && state.Time != 0 && isNewer && v.config.Cache.IsCached(head.Content) {
@@ -118,7 +46,7 @@ func (v *Volume) fetchHead(ctx context.Context, key namespace.Key) {
 		v.config.Logger.Debug("cannot prefetch", "name", key.Name, "error", err)
 		return
 	}
-	if content, _ := v.getShownContent(key); content == nil || v.config.Cache.IsCached(content) {
+	if content, _ := v.config.Replica.GetShownContent(key); content == nil || v.config.Cache.IsCached(content) {
 		v.announceHead(key)
 	}
 }
@@ -157,7 +85,7 @@ func (v *Volume) retryPrefetch(_ context.Context, key namespace.Key) (isDone boo
 		return false
 	}
 	if state, head, err := v.getServedAndHead(key); err == nil && namespace.IsLive(head) && state.Served.GetSaveId() != head.SaveId {
-		v.prefetch(key, head.Content)
+		v.prefetcher.Add(key, head.Content.GetSize())
 	}
 	return true
 }
@@ -177,7 +105,7 @@ func (v *Volume) resumePrefetches(ctx context.Context) error {
 				if err == nil && v.getAge(state.Time) < recentUseInterval {
 					key := parseNameKey(localKey)
 					if shown, _ := view.Lookup(key); namespace.IsLive(shown.Version) && shown.Version.SaveId != state.Served.GetSaveId() {
-						v.prefetcher.retries.add(key)
+						v.prefetchRetries.add(key)
 					}
 				}
 				return true

@@ -1,4 +1,4 @@
-package vfs
+package pin
 
 import (
 	"context"
@@ -26,8 +26,7 @@ const (
 )
 
 // takePinWork returns the names to look at, which after a scan are all that are or were pinned.
-func (v *Volume) takePinWork(ctx context.Context) (keys map[namespace.Key]bool, err error) {
-	p := v.pins
+func (p *Set) takePinWork(ctx context.Context) (keys map[namespace.Key]bool, err error) {
 	p.mu.Lock()
 	keys, needsScan := p.changedKeys, p.needsScan
 	p.changedKeys, p.needsScan = map[namespace.Key]bool{}, false
@@ -35,36 +34,36 @@ func (v *Volume) takePinWork(ctx context.Context) (keys map[namespace.Key]bool, 
 	if !needsScan {
 		return keys, nil
 	}
-	names, err := v.config.Cache.ListPinNames()
+	names, err := p.config.Cache.ListPinNames()
 	for _, name := range names {
 		directory, foldedName, _ := strings.Cut(name, "/")
 		directoryID, parseErr := strconv.ParseUint(directory, 16, 64)
 		keys[namespace.Key{DirectoryID: directoryID, Name: foldedName}], err = true, errors.Join(err, parseErr)
 	}
-	for _, pin := range p.list() {
-		err = errors.Join(err, v.walkPin(ctx, pin, func(key namespace.Key, _ *record.Content) { keys[key] = true }))
+	for _, pin := range sortPins(p.getPins()) {
+		err = errors.Join(err, p.walkPin(ctx, pin, func(key namespace.Key, _ *record.Content) { keys[key] = true }))
 	}
 	return keys, err
 }
 
-// maintainPins keeps the cache's pins equal to the current content of the pinned names.
-func (v *Volume) maintainPins(ctx context.Context) error {
+// Run keeps the cache's pins equal to the current content of the pinned names.
+func (p *Set) Run(ctx context.Context) error {
 	var retryKeys []namespace.Key
 	for ctx.Err() == nil {
-		changed := v.pins.changed.Next()
-		keys, err := v.takePinWork(ctx)
+		changed := p.changed.Next()
+		keys, err := p.takePinWork(ctx)
 		if err != nil && ctx.Err() == nil {
 			return fmt.Errorf("list pinned files: %w", err)
 		}
-		retryKeys = append(retryKeys, v.updatePins(ctx, slices.SortedFunc(maps.Keys(keys), compareKeys))...)
+		retryKeys = append(retryKeys, p.updatePins(ctx, slices.SortedFunc(maps.Keys(keys), namespace.CompareKeys))...)
 		if len(retryKeys) == 0 {
 			_ = changed.Wait(ctx)
-		} else if platform.Sleep(ctx, v.config.Runtime, pinRetryInterval) == nil {
-			v.pins.mu.Lock()
+		} else if platform.Sleep(ctx, p.config.Runtime, pinRetryInterval) == nil {
+			p.mu.Lock()
 			for _, key := range retryKeys {
-				v.pins.changedKeys[key] = true
+				p.changedKeys[key] = true
 			}
-			v.pins.mu.Unlock()
+			p.mu.Unlock()
 			retryKeys = nil
 		}
 	}
@@ -72,10 +71,10 @@ func (v *Volume) maintainPins(ctx context.Context) error {
 }
 
 // updatePins returns the keys whose content could not be fetched.
-func (v *Volume) updatePins(ctx context.Context, keys []namespace.Key) (retryKeys []namespace.Key) {
+func (p *Set) updatePins(ctx context.Context, keys []namespace.Key) (retryKeys []namespace.Key) {
 	var smallKeys, largeKeys []namespace.Key
 	for _, key := range keys {
-		if content, _ := v.getShownContent(key); content.GetSize() > maxSmallPinBytes { // updatePin meets the error again.
+		if content, _ := p.config.Replica.GetShownContent(key); content.GetSize() > maxSmallPinBytes { // updatePin meets the error again.
 			largeKeys = append(largeKeys, key)
 		} else {
 			smallKeys = append(smallKeys, key)
@@ -83,9 +82,9 @@ func (v *Volume) updatePins(ctx context.Context, keys []namespace.Key) (retryKey
 	}
 	var mu sync.Mutex
 	updateAll := func(keys []namespace.Key, concurrency int) {
-		_ = platform.ForEach(ctx, v.config.Runtime, len(keys), concurrency, func(ctx context.Context, index int) error {
-			if err := v.updatePin(ctx, keys[index]); err != nil {
-				v.config.Logger.Debug("cannot fetch a pinned file", "name", keys[index].Name, "error", err)
+		_ = platform.ForEach(ctx, p.config.Runtime, len(keys), concurrency, func(ctx context.Context, index int) error {
+			if err := p.updatePin(ctx, keys[index]); err != nil {
+				p.config.Logger.Debug("cannot fetch a pinned file", "name", keys[index].Name, "error", err)
 				mu.Lock()
 				defer mu.Unlock()
 				retryKeys = append(retryKeys, keys[index])
@@ -99,11 +98,11 @@ func (v *Volume) updatePins(ctx context.Context, keys []namespace.Key) (retryKey
 }
 
 // updatePin releases the old content of key only once the new content is cached.
-func (v *Volume) updatePin(ctx context.Context, key namespace.Key) error {
-	contents, name := v.config.Cache, strconv.FormatUint(key.DirectoryID, 16)+"/"+key.Name
+func (p *Set) updatePin(ctx context.Context, key namespace.Key) error {
+	contents, name := p.config.Cache, strconv.FormatUint(key.DirectoryID, 16)+"/"+key.Name
 	var content *record.Content
-	err := v.read(func(view *replica.View) error {
-		if isPinned, err := v.pins.covers(view, key); err != nil || !isPinned {
+	err := p.config.Replica.Read(func(view *replica.View) error {
+		if isPinned, err := p.Covers(view, key); err != nil || !isPinned {
 			return err
 		}
 		shown, err := view.Lookup(key)
