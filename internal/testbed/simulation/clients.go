@@ -14,7 +14,7 @@ const (
 	// notificationWindow is how long after a change notification a read is not a load.
 	notificationWindow = 2 * time.Second
 	// recordStoreBound is how long a connected gateway may take to store the record of a load.
-	recordStoreBound = 35 * time.Second
+	recordStoreBound = 20 * time.Second
 )
 
 // lockFileNames maps each of sharedNames to the lock file of its application.
@@ -65,6 +65,7 @@ func (c *client) scanAfterNotification(opened *openDocument) *client {
 	if scanned := c.readInBackground(opened.name); c.scheduler.Now()-start >= notificationWindow {
 		maps.Copy(c.isKnown, scanned)
 	}
+	c.scheduler.Sleep(notificationWindow + time.Millisecond) // The user's own next read is a load.
 	return c
 }
 

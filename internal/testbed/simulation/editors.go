@@ -130,33 +130,6 @@ func (c *client) editAndRemove() error {
 	return err
 }
 
-func (c *client) editInTurn() error {
-	name := drawElement(c.simulation, turnNames...)
-	if c.model.turns[name] == nil {
-		c.model.turns[name] = &turn{}
-	}
-	turn := c.model.turns[name]
-	if turn.isTaken {
-		return nil
-	}
-	turn.isTaken = true
-	opened, err := c.open(name)
-	if err != nil || opened.loaded != turn.latest {
-		turn.isTaken = false
-		return err
-	}
-	for saveCount := 1 + c.random.IntN(3); err == nil && saveCount > 0; saveCount-- {
-		if c.drawChance(c.interruptionRate) {
-			drawElement(c.simulation, (*client).scan, (*client).scanAfterNotification, (*client).changeIdentity)(c, opened)
-		}
-		err = c.saveEdit(opened)
-	}
-	turn.latest = opened.loaded
-	turn.isTaken = err != nil
-	turn.hasLostBase = turn.hasLostBase || c.diskHistory != opened.diskHistory
-	return err
-}
-
 func (c *client) readFixed() error {
 	_, err := c.load(drawElement(c.simulation, fixedNames...))
 	return err
@@ -171,29 +144,43 @@ func (c *client) editWhileOpen(name string) error {
 	return c.write(func(s *session) error {
 		var saved *content
 		err := s.withHandle(name, vfs.OpenOptions{}, func(handle vfs.Handle) error {
-			if err := handle.OpenData(s.ctx, vfs.DataOptions{Write: true}); err != nil {
-				return err
-			}
-			loaded, err := s.readHandle(handle, 0)
-			if errors.Is(err, errTornRead) {
-				c.fail("P3: %s: %q: %w", c.name, name, err)
-			}
+			loaded, err := s.loadForWriting(handle, vfs.DataOptions{Write: true})
 			if err != nil {
 				return err
 			}
 			c.sleepThinkTime()
-			saved = c.newContent(loaded)
-			c.trace("%s writes %v through its open handle", c.identity.User, saved)
-			if err := handle.Truncate(s.ctx, int64(len(saved.data))); err != nil {
-				return err
+			if c.drawChance(c.interruptionRate) { // The open handle shows that this is not a load.
+				c.readInBackground(name)
 			}
-			return s.writeHandle(handle, saved, c.drawChance(0.5))
+			saved = c.newContent(loaded)
+			return s.rewrite(handle, saved, c.drawChance(0.5))
 		})
 		if saved != nil {
 			s.acknowledge(saved, err)
 		}
 		return err
 	})
+}
+
+// loadForWriting opens the data of handle and reads it.
+func (s *session) loadForWriting(handle vfs.Handle, options vfs.DataOptions) (*content, error) {
+	if err := handle.OpenData(s.ctx, options); err != nil {
+		return nil, err
+	}
+	loaded, err := s.readHandle(handle, 0)
+	if errors.Is(err, errTornRead) {
+		s.fail("P3: %s: %q: %w", s.name, handle.Path(), err)
+	}
+	return loaded, err
+}
+
+// rewrite replaces the data of an open file with saved.
+func (s *session) rewrite(handle vfs.Handle, saved *content, shouldFlush bool) error {
+	s.trace("%s writes %v through its open handle", s.identity.User, saved)
+	if err := handle.Truncate(s.ctx, int64(len(saved.data))); err != nil {
+		return err
+	}
+	return s.writeHandle(handle, saved, shouldFlush)
 }
 
 // abandonSave disconnects in the middle of a save. No site may ever show the partial bytes.

@@ -128,15 +128,6 @@ type model struct {
 	deviceCount   int
 }
 
-// turn is a file that is only ever edited from its latest version, so it must never conflict.
-type turn struct {
-	latest *content
-	// isTaken stays set for good after an edit whose outcome the client never learned.
-	isTaken bool
-	// hasLostBase is set if a gateway lost its disk during a turn, which permits a copy.
-	hasLostBase bool
-}
-
 func newModel() *model {
 	return &model{
 		contents: []*content{nil}, heads: map[string]*content{}, turns: map[string]*turn{}, tombstoneGenerations: map[namespace.Key]uint64{},
@@ -169,10 +160,7 @@ func (c *client) newContent(parent *content) *content {
 	if number == maxContentCount {
 		panic("the workload made more contents than sizes can tell apart")
 	}
-	data := make([]byte, minContentBytes+number+sizeModulus*drawElement(c.simulation, 0, 0, 0, 1, 3))
-	for index := range data {
-		data[index] = byte(c.random.Uint32())
-	}
+	data := c.drawBytes(number, drawElement(c.simulation, 0, 0, 0, 1, 3))
 	created := &content{number: number, data: data, origin: c.gatewayMachine, author: c.getAuthor(), parent: parent, localGateways: []*gatewayMachine{c.gatewayMachine}}
 	if parent != nil {
 		copy(data[:len(data)/2], parent.data)
@@ -183,4 +171,13 @@ func (c *client) newContent(parent *content) *content {
 	c.isKnown[created] = true
 	c.model.contents = append(c.model.contents, created)
 	return created
+}
+
+// drawBytes returns random bytes whose size identifies the content number, and is at least modulusCount * sizeModulus.
+func (s *simulation) drawBytes(number, modulusCount int) []byte {
+	data := make([]byte, minContentBytes+number+modulusCount*sizeModulus)
+	for index := range data {
+		data[index] = byte(s.random.Uint32())
+	}
+	return data
 }

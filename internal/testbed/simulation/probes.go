@@ -26,6 +26,8 @@ func (s *simulation) runProbe() error {
 		probe = probeBacklog
 	case draw == 1 || draw == 2:
 		probe = probeLostPut
+	case draw < 3+len(ruleProbes) && draw > 0 && isEnabled(ruleProbes[draw-3].name):
+		return ruleProbes[draw-3].run(s.gateways[0].newClient(readerNumber+1), s.gateways[1].newClient(readerNumber+2))
 	default:
 		return nil
 	}
@@ -43,11 +45,16 @@ func (s *simulation) runProbe() error {
 func (g *gatewayMachine) restartWith(adjust func(*site.Config)) error {
 	g.adjustConfig = adjust
 	g.start()
-	g.isPartitioned, g.isFaulted, g.repairedAt = false, false, g.scheduler.Now()
+	g.reconnect()
 	if !g.waitUntil(freshnessBound, func() bool { return g.site != nil }) {
 		return fmt.Errorf("%s is not ready %v after a restart", g.name, freshnessBound)
 	}
 	return nil
+}
+
+// reconnect ends a partition that a probe has made.
+func (m *machine) reconnect() {
+	m.isPartitioned, m.isFaulted, m.repairedAt = false, false, m.scheduler.Now()
 }
 
 // loadForProbe loads a shared name and returns the function that saves an edit of it.
@@ -107,7 +114,7 @@ func probeLostPut(loser, winner *client) error {
 	err := saveEdit()
 	s.scheduler.Sleep(freshnessBound + time.Second)
 	for _, g := range s.gateways[1:] {
-		g.isPartitioned, g.isFaulted, g.repairedAt = false, false, s.scheduler.Now()
+		g.reconnect()
 	}
 	return err
 }

@@ -200,6 +200,11 @@ func (s *session) makeDirectory(name string) error {
 	return s.withHandle(name, vfs.OpenOptions{Create: true, Directory: true}, func(vfs.Handle) error { return nil })
 }
 
+func (s *session) setMetadata(name string, change vfs.MetadataChange) error {
+	s.trace("%s sets the metadata of %q", s.identity.User, name)
+	return s.withHandle(name, vfs.OpenOptions{}, func(handle vfs.Handle) error { return handle.SetMetadata(s.ctx, change) })
+}
+
 // listTree returns every path beneath directory with its description.
 func (s *session) listTree(directory string, tree map[string]vfs.Info) error {
 	var children []vfs.Info

@@ -107,6 +107,13 @@ func (s save) keepBackup() error {
 	})
 }
 
+// keepUnlistedBackup renames the file onto its last backup, whose name no rule knows.
+func (s save) keepUnlistedBackup() error {
+	return s.replaceWith(s.getTemporaryName("new"), func() error {
+		return s.rename(s.name, strings.TrimSuffix(s.name, path.Ext(s.name))+".previous", true)
+	})
+}
+
 // renameAside is the save of current Word and Excel.
 func (s save) renameAside() error {
 	return s.swap(s.getTemporaryName("new"), s.getTemporaryName("old"))

@@ -224,7 +224,6 @@ func (c *client) setAttributes() error {
 		if c.drawChance(0.5) {
 			change = vfs.MetadataChange{SecurityDescriptor: encodeDescriptor(security.DeriveUserSID(c.identity.User))}
 		}
-		c.trace("%s sets the metadata of %q", c.identity.User, name)
-		return s.withHandle(name, vfs.OpenOptions{}, func(handle vfs.Handle) error { return handle.SetMetadata(s.ctx, change) })
+		return s.setMetadata(name, change)
 	})
 }

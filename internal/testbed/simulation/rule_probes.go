@@ -1,0 +1,110 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"sitefs/internal/security"
+	"sitefs/internal/vfs"
+)
+
+// Some rules limit the number of conflict copies, or set a deadline, only while nothing fails. Each has a
+// probe that runs in a directory of its own after the faults have ended.
+
+const (
+	probeDirectory = "probe"
+	probedName     = probeDirectory + "/section.dwg"
+)
+
+type ruleProbe struct {
+	name  string
+	probe func(first, second *client) error
+}
+
+var ruleProbes = []ruleProbe{{"evidence", probeLinesOfEdits}, {"acl", probeCopyAccess}}
+
+// run creates probedName, and calls the probe with clients of two gateways that both show it.
+func (p ruleProbe) run(first, second *client) error {
+	err := first.write(func(s *session) error {
+		return errors.Join(s.makeDirectory(probeDirectory), s.createDocument(probedName))
+	})
+	if err = errors.Join(err, first.waitForConvergence()); err == nil {
+		err = p.probe(first, second)
+	}
+	if err != nil {
+		return fmt.Errorf("probe: %w", err)
+	}
+	return first.waitForConvergence()
+}
+
+// listProbeCopies returns the conflict copies in probeDirectory once the sites agree.
+func (c *client) listProbeCopies() (map[string]vfs.Info, error) {
+	tree := map[string]vfs.Info{}
+	err := errors.Join(c.waitForConvergence(), c.call(c, func(s *session) error { return s.listTree(probeDirectory, tree) }))
+	maps.DeleteFunc(tree, func(name string, _ vfs.Info) bool { return !isConflictCopy(name) })
+	return tree, err
+}
+
+// probeLinesOfEdits has two users save one open document several times. Each line of edits may have one
+// conflict copy, and deleting a copy unread must not make another.
+func probeLinesOfEdits(first, second *client) error {
+	editors, documents := []*client{first, second}, make([]*openDocument, 2)
+	var err error
+	for index := 0; index < len(editors) && err == nil; index++ {
+		documents[index], err = editors[index].open(probedName)
+	}
+	style := drawElement(first.simulation, save.writeInPlace, save.renameOver, save.renameAside)
+	for number := 0; number < 6 && err == nil; number++ {
+		// The first two saves race at the store, and each later one is stale when it is acknowledged.
+		if err = editors[number%2].saveEditInStyle(documents[number%2], style); err == nil && number > 0 {
+			err = first.waitForConvergence()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	copies, err := first.listProbeCopies()
+	if err != nil || len(copies) > len(editors) {
+		return errors.Join(err, fmt.Errorf("two lines of edits have %d conflict copies", len(copies)))
+	}
+	for _, name := range slices.Sorted(maps.Keys(copies)) {
+		colleague := drawElement(first.simulation, editors...).newClient(readerNumber)
+		if err := colleague.write(func(s *session) error { return s.remove(name) }); err != nil {
+			return err
+		}
+	}
+	if copies, err = first.listProbeCopies(); err == nil && len(copies) > 0 {
+		return errors.New("a deleted conflict copy has returned")
+	}
+	return err
+}
+
+// probeCopyAccess has a save race a revocation and another save. Whichever loses, the revocation must
+// hold for the conflict copy.
+func probeCopyAccess(first, second *client) error {
+	firstDocument, firstErr := first.open(probedName)
+	secondDocument, secondErr := second.open(probedName)
+	if err := errors.Join(firstErr, secondErr); err != nil {
+		return err
+	}
+	principals := firstDocument.loaded.documents[0].principals
+	first.isFaulted = true
+	first.partition()
+	err := first.saveEditInStyle(firstDocument, save.writeInPlace)
+	err = errors.Join(err, second.write(func(s *session) error {
+		return s.setMetadata(probedName, vfs.MetadataChange{SecurityDescriptor: encodeDescriptor(principals[0])})
+	}))
+	err = errors.Join(err, second.saveEditInStyle(secondDocument, save.writeInPlace))
+	first.waitUntil(time.Minute, func() bool { return second.site.Replica.Statistics().PendingCount == 0 })
+	first.reconnect()
+	copies, listErr := first.listProbeCopies()
+	for name, info := range copies {
+		if descriptor, err := security.ParseDescriptor(info.SecurityDescriptor); err != nil || canRead(descriptor, principals[1]) || !canRead(descriptor, principals[0]) {
+			return fmt.Errorf("conflict copy %q does not grant exactly what both ACLs grant", name)
+		}
+	}
+	return errors.Join(err, listErr)
+}
