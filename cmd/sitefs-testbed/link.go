@@ -60,7 +60,7 @@ func runLink(ctx context.Context, config link.Config, routes []string, controlAd
 			return err
 		}
 		mux := http.NewServeMux()
-		mux.HandleFunc("GET /counters", wan.ServeCounters)
+		mux.HandleFunc("GET /counters", link.NewCountersHandler(wan))
 		mux.HandleFunc("POST /partition", func(http.ResponseWriter, *http.Request) { wan.SetPartitioned(true) })
 		mux.HandleFunc("POST /heal", func(http.ResponseWriter, *http.Request) { wan.SetPartitioned(false) })
 		server := &http.Server{Handler: http.NewCrossOriginProtection().Handler(mux), ReadHeaderTimeout: 10 * time.Second}

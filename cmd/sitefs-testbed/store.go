@@ -14,7 +14,7 @@ import (
 
 func newStoreCommand() *cobra.Command {
 	var config store.Config
-	var listenAddress, certificateFile, keyFile string
+	var listenAddress, tlsAddress, certificateFile, keyFile string
 	command := &cobra.Command{
 		Use:   "store",
 		Short: "Run one node of the stand-in S3 store",
@@ -34,6 +34,11 @@ The peer addresses and /_testbed/ are not authenticated: use them only on a trus
 					return fmt.Errorf("load the TLS certificate: %w", err)
 				}
 				config.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
+				if tlsAddress != "" {
+					if config.TLSListener, err = net.Listen("tcp", tlsAddress); err != nil {
+						return err
+					}
+				}
 			}
 			s3Listener, err := net.Listen("tcp", listenAddress)
 			if err != nil {
@@ -62,6 +67,9 @@ The peer addresses and /_testbed/ are not authenticated: use them only on a trus
 	flags.StringVar(&config.AccessKey, "access-key", "", "access key ID that clients must use")
 	flags.StringVar(&config.SecretKey, "secret-key", "", "secret access key that clients must use")
 	flags.DurationVar(&config.Latency, "latency", 0, "latency added to every request")
+	flags.BoolVar(&config.HasLatencyTail, "latency-tail", false, "make --latency the median, with a p99 of five times that and one request in 1,000 over 1 s")
+	flags.DurationVar(&config.IdleTimeout, "idle-timeout", 0, "close connections that are idle for this long")
+	flags.StringVar(&tlsAddress, "tls-listen", "", "with --tls-certificate, the address of HTTPS; --listen then serves plain HTTP")
 	flags.StringVar(&certificateFile, "tls-certificate", "", "PEM certificate; serves HTTPS")
 	flags.StringVar(&keyFile, "tls-key", "", "PEM private key of --tls-certificate")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/testbed/link"
 )
 
 func newUpCommand() *cobra.Command {
@@ -37,13 +38,29 @@ An existing DIRECTORY is resumed with its data, profile and site count.`,
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "directory for every node's configuration, data and log")
-	flags.StringVar(&options.Profile, "profile", "", "trio (default), firm, firm-slow or global")
+	flags.StringVar(&options.Profile, "profile", "", "trio (default), firm, firm-slow, global, or wan, which needs root")
 	flags.IntVar(&options.SiteCount, "sites", 0, "number of sites (default: the profile's)")
 	flags.IntVar(&options.StoreNodeCount, "store-nodes", 0, "1 or 3 (default 3)")
 	flags.BoolVar(&options.NoDelay, "no-delay", false, "remove link delays, rate caps and store latency")
+	addLinkFlags(flags, &options)
 	addProductFlags(flags, &options)
 	_ = command.MarkFlagRequired("dir")
 	return command
+}
+
+// addLinkFlags adds the flags that change the links of the wan profile.
+func addLinkFlags(flags *pflag.FlagSet, options *cluster.Options) {
+	lossPercent := flags.Float64("loss", 0.1, "wan: percentage of packets lost in each direction")
+	hasBurstLoss := flags.Bool("burst-loss", false, "wan: lose packets in bursts of 5 to 30")
+	congestionControl := flags.String("congestion-control", "cubic", "wan: default congestion control of every TCP connection on a link")
+	flags.BoolVar(&options.IsUDPBlocked, "block-udp", false, "wan: drop all UDP packets")
+	options.AdjustLink = func(config *link.Config) {
+		config.HasBurstLoss = *hasBurstLoss
+		config.CongestionControl = *congestionControl
+		if flags.Changed("loss") {
+			config.LossRate = *lossPercent / 100
+		}
+	}
 }
 
 // addProductFlags adds the flags that select the sitefs build and its configuration.
@@ -66,7 +83,14 @@ func newFaultCommand() *cobra.Command {
   partition, heal  cut the node from all other nodes, but not a site from its clients
   snapshot-disk    save a copy of the node's disk
   old-disk         kill the node and start it from that copy
-  empty-disk       kill the node and start it without its data`,
+  empty-disk       kill the node and start it without its data
+
+For a site of the wan profile:
+
+  drop-flows                silently drop the packets of its existing connections, for ever
+  drop-idle-flows           the same for those that have been idle for 2 seconds
+  block-udp, unblock-udp    drop all its UDP packets
+  halve-rate, restore-rate  change the rate of its link`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			description, err := cluster.ReadDescription(filepath.Join(directory, cluster.DescriptionFileName))

@@ -127,7 +127,7 @@ func (d *Deployment) AddSites(profile cluster.Profile) error {
 		}
 		d.addCleanup(siteLink.Close)
 		d.links = append(d.links, siteLink)
-		countersAddress, err := d.serveHTTP(http.HandlerFunc(siteLink.ServeCounters))
+		countersAddress, err := d.serveHTTP(http.HandlerFunc(link.NewCountersHandler(siteLink)))
 		if err != nil {
 			return err
 		}

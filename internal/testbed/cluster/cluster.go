@@ -29,6 +29,10 @@ type Options struct {
 	NoSequencer    bool
 	// NoDelay removes the profile's link delays, rate caps and store latency.
 	NoDelay bool
+	// AdjustLink, if set, changes each site's link.
+	AdjustLink func(*link.Config)
+	// IsUDPBlocked starts every packet link with the fault BlockUDP.
+	IsUDPBlocked bool
 	// RemoteDirectory, if set, replaces Directory for the files of every node but the first gateway.
 	RemoteDirectory string
 	// BinaryDirectory holds sitefs and sitefs-testbed. It defaults to the directory of the running executable.
@@ -55,6 +59,8 @@ type Cluster struct {
 	profile     Profile
 	store       StoreAccess
 	description Description
+	// storeEndpoints are the addresses that nodes use: store.Addresses, or those with TLS.
+	storeEndpoints []string
 
 	directoryLock *os.File
 	ports         PortAllocator
@@ -160,7 +166,7 @@ func (c *Cluster) initializeVolume(ctx context.Context) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	config := c.buildGatewayConfig(c.description.Sites[0], filepath.Join(directory, dataDirectoryName), c.store.Addresses, nil)
+	config := c.buildGatewayConfig(c.description.Sites[0], filepath.Join(directory, dataDirectoryName), c.storeEndpoints, nil)
 	configPath := filepath.Join(directory, configFileName)
 	if err := writeConfigFile(configPath, config, c.options.GatewayConfig); err != nil {
 		return err

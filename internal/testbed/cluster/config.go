@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -17,15 +18,21 @@ type table = map[string]any
 type tableArray []any
 
 func (c *Cluster) buildStoreConfig(addresses []string) table {
-	var endpoints []string
-	for _, address := range addresses {
-		endpoints = append(endpoints, "http://"+address)
-	}
-	return table{
-		"endpoints": endpoints, "bucket": c.store.Bucket, "region": "us-east-1",
-		"access_key_id": c.store.AccessKey, "secret_access_key": c.store.SecretKey,
+	config := table{
+		"bucket": c.store.Bucket, "region": "us-east-1", "access_key_id": c.store.AccessKey, "secret_access_key": c.store.SecretKey,
 		"path_style": true, "allow_http": true,
 	}
+	scheme := "http://"
+	if c.profile.HasRealisticStore {
+		scheme = "https://"
+		config["ca_file"] = filepath.Join(c.options.Directory, certificateFileName)
+	}
+	var endpoints []string
+	for _, address := range addresses {
+		endpoints = append(endpoints, scheme+address)
+	}
+	config["endpoints"] = endpoints
+	return config
 }
 
 func (c *Cluster) buildSequencerConfig(listenAddress string, storeAddresses []string) table {

@@ -12,6 +12,8 @@ import (
 	"net/url"
 	"strings"
 	"time"
+
+	"sitefs/internal/testbed/link"
 )
 
 // startControlServer serves faults and link counters under a secret path, so
@@ -36,7 +38,7 @@ func (c *Cluster) startControlServer() error {
 	})
 	for index, gateway := range c.gateways {
 		path := "/links/" + gateway.name
-		mux.HandleFunc("GET "+prefix+path, gateway.siteLink.ServeCounters)
+		mux.HandleFunc("GET "+prefix+path, link.NewCountersHandler(gateway.siteLink))
 		c.description.Sites[index].LinkCountersURL = c.description.ControlURL + path
 	}
 	c.controlServer = &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}

@@ -6,6 +6,9 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
+
+	"sitefs/internal/testbed/link"
 )
 
 // Action injects a fault into one node or ends it.
@@ -27,7 +30,25 @@ const (
 	OldDisk      Action = "old-disk"
 	// EmptyDisk restarts the node without its data.
 	EmptyDisk Action = "empty-disk"
+
+	// The other actions apply to a site with a packet link. DropFlows makes its existing connections
+	// silent for ever, and DropIdleFlows those that have been idle for 2 seconds.
+	DropFlows     Action = "drop-flows"
+	DropIdleFlows Action = "drop-idle-flows"
+	BlockUDP      Action = "block-udp"
+	UnblockUDP    Action = "unblock-udp"
+	HalveRate     Action = "halve-rate"
+	RestoreRate   Action = "restore-rate"
 )
+
+var packetLinkActions = map[Action]func(*link.PacketLink){
+	DropFlows:     func(l *link.PacketLink) { l.DropFlows(0) },
+	DropIdleFlows: func(l *link.PacketLink) { l.DropFlows(2 * time.Second) },
+	BlockUDP:      func(l *link.PacketLink) { l.SetUDPBlocked(true) },
+	UnblockUDP:    func(l *link.PacketLink) { l.SetUDPBlocked(false) },
+	HalveRate:     func(l *link.PacketLink) { l.ScaleRate(0.5) },
+	RestoreRate:   func(l *link.PacketLink) { l.ScaleRate(1) },
+}
 
 // ApplyFault applies action to the node called name.
 func (c *Cluster) ApplyFault(ctx context.Context, action Action, name string) error {
@@ -50,7 +71,16 @@ func (c *Cluster) ApplyFault(ctx context.Context, action Action, name string) er
 	case OldDisk, EmptyDisk:
 		return n.replaceDisk(ctx, action == OldDisk)
 	default:
-		return fmt.Errorf("action is %q, expected kill, start, pause, resume, partition, heal, snapshot-disk, old-disk or empty-disk", action)
+		apply := packetLinkActions[action]
+		if apply == nil {
+			return fmt.Errorf("action is %q, expected kill, start, pause, resume, partition, heal, snapshot-disk, old-disk, empty-disk or one of %v",
+				action, slices.Sorted(maps.Keys(packetLinkActions)))
+		}
+		packetLink, ok := n.siteLink.(*link.PacketLink)
+		if !ok {
+			return fmt.Errorf("%s needs a site of the wan profile, and %s is not one", action, name)
+		}
+		apply(packetLink)
 	}
 	return nil
 }

@@ -35,7 +35,7 @@ type node struct {
 	// address is where other nodes reach this one.
 	address string
 	// siteLink is set for gateways only.
-	siteLink      *link.Link
+	siteLink      link.Carrier
 	isPartitioned atomic.Bool
 
 	// mu serializes the changes of process.

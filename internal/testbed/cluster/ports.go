@@ -5,15 +5,16 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 )
 
 // Ports come from below the ephemeral range, so that no outgoing connection
 // takes the port of a node while that node is down. Some machines start that range at 16384.
 const minPort, maxPort = 10000, 16000
 
-// PortAllocator reserves loopback TCP ports for child processes. It holds the
-// UDP port of the same number, which tells other allocators on the machine that
-// the TCP port is taken. The zero value is ready; it is not safe for concurrent use.
+// PortAllocator reserves loopback ports, both TCP and UDP, for child processes. For each it holds a UDP
+// port of the range below, which tells other allocators on the machine that the port is taken. The
+// zero value is ready; it is not safe for concurrent use.
 type PortAllocator struct {
 	reservations []net.PacketConn
 }
@@ -34,10 +35,19 @@ func (a *PortAllocator) ReserveAddress(preferredAddress string) (string, error) 
 }
 
 func (a *PortAllocator) tryReserve(address string) error {
-	reservation, err := net.ListenPacket("udp", address)
+	parsed, err := netip.ParseAddrPort(address)
 	if err != nil {
 		return err
 	}
+	reservation, err := net.ListenPacket("udp", netip.AddrPortFrom(parsed.Addr(), parsed.Port()-(maxPort-minPort)).String())
+	if err != nil {
+		return err
+	}
+	socket, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return errors.Join(err, reservation.Close())
+	}
+	defer socket.Close()
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return errors.Join(err, reservation.Close())

@@ -15,6 +15,10 @@ type Profile struct {
 	RoundTripsMilliseconds []int
 	LinkBitsPerSecond      int64
 	StoreLatency           time.Duration
+	// HasPacketLinks selects links with the kernel's own TCP and UDP, loss, jitter and a queue.
+	HasPacketLinks bool
+	// HasRealisticStore gives the store TLS, a latency tail and an idle timeout.
+	HasRealisticStore bool
 
 	SavesPerSecondPerSite float64
 	SessionsPerSite       int
@@ -25,7 +29,10 @@ type Profile struct {
 	HasSizeTail bool
 }
 
-// LookupProfile returns the profile called trio, firm, firm-slow or global.
+// wanRoundTripsMilliseconds are the sites of the wan profile that one machine can carry.
+var wanRoundTripsMilliseconds = []int{20, 40, 80, 130, 250}
+
+// LookupProfile returns the profile called trio, firm, firm-slow, global or wan.
 func LookupProfile(name string) (Profile, error) {
 	profile := Profile{
 		Name: name, SiteCount: 14,
@@ -44,8 +51,12 @@ func LookupProfile(name string) (Profile, error) {
 		profile.LinkBitsPerSecond, profile.StoreLatency = 100e6, 100*time.Millisecond
 	case "global":
 		profile.SiteCount, profile.SavesPerSecondPerSite, profile.MeanFileBytes = 100, 10, 8<<10
+	case "wan":
+		profile.SiteCount = len(wanRoundTripsMilliseconds)
+		profile.MeanFileBytes = profile.FullMeanFileBytes
+		profile.HasPacketLinks, profile.HasRealisticStore = true, true
 	default:
-		return Profile{}, fmt.Errorf("profile is %q, expected trio, firm, firm-slow or global", name)
+		return Profile{}, fmt.Errorf("profile is %q, expected trio, firm, firm-slow, global or wan", name)
 	}
 	return profile, nil
 }
@@ -54,9 +65,19 @@ func LookupProfile(name string) (Profile, error) {
 // trips, the sites are spread over the profile's whole range of distances.
 func (p Profile) ComputeLinkConfig(siteIndex, siteCount int) link.Config {
 	roundTrips := p.RoundTripsMilliseconds
+	if p.HasPacketLinks && siteCount <= len(wanRoundTripsMilliseconds) && len(roundTrips) > 1 {
+		roundTrips = wanRoundTripsMilliseconds
+	}
 	index := siteIndex % len(roundTrips)
 	if siteCount > 1 && siteCount < len(roundTrips) {
 		index = siteIndex * (len(roundTrips) - 1) / (siteCount - 1)
 	}
-	return link.Config{RoundTrip: time.Duration(roundTrips[index]) * time.Millisecond, BitsPerSecond: p.LinkBitsPerSecond}
+	config := link.Config{RoundTrip: time.Duration(roundTrips[index]) * time.Millisecond, BitsPerSecond: p.LinkBitsPerSecond}
+	if p.HasPacketLinks {
+		config.HasPackets = true
+		config.LossRate = 0.001
+		config.Jitter = config.RoundTrip / 50
+		config.MaxQueueDelay = 50 * time.Millisecond
+	}
+	return config
 }

@@ -25,7 +25,7 @@ const (
 
 // nodeRoute is partitioned whenever either of its ends is.
 type nodeRoute struct {
-	route          *link.Route
+	route          link.Path
 	source, target *node
 }
 
@@ -40,6 +40,8 @@ func (c *Cluster) buildTopology() (err error) {
 	c.description = Description{Share: ShareName, User: UserName, Password: c.state.Password, Profile: c.profile.Name}
 	if c.options.ExternalStore != nil {
 		c.store = *c.options.ExternalStore
+		c.storeEndpoints = c.store.Addresses
+		c.profile.HasRealisticStore = false
 	} else if err := c.addStoreNodes(); err != nil {
 		return err
 	}
@@ -52,6 +54,9 @@ func (c *Cluster) buildTopology() (err error) {
 		if err := c.addGateway(index); err != nil {
 			return err
 		}
+	}
+	if c.profile.HasRealisticStore {
+		return c.writeStoreCertificate()
 	}
 	return nil
 }
@@ -82,7 +87,7 @@ func (c *Cluster) reserveAddress(key string) (string, error) {
 // addRoutes returns the addresses at which source reaches targetAddresses.
 // targetNodes[i] owns targetAddresses[i]; an external store has no nodes.
 func (c *Cluster) addRoutes(source *node, targetNodes []*node, targetAddresses []string) ([]string, error) {
-	carrier := c.localLink
+	var carrier link.Carrier = c.localLink
 	if source.siteLink != nil {
 		carrier = source.siteLink
 	}
@@ -95,7 +100,7 @@ func (c *Cluster) addRoutes(source *node, targetNodes []*node, targetAddresses [
 				continue
 			}
 		}
-		route, err := carrier.AddRoute("127.0.0.1:0", targetAddress)
+		route, err := carrier.AddPath(targetAddress, false)
 		if err != nil {
 			return nil, err
 		}
@@ -133,6 +138,15 @@ func (c *Cluster) addStoreNodes() error {
 			"--latency", c.profile.StoreLatency.String(),
 		}
 		n.probe = c.newStoreProbe(n.address)
+		endpoint := n.address
+		if c.profile.HasRealisticStore {
+			if endpoint, err = c.reserveAddress(n.name + "/tls"); err != nil {
+				return err
+			}
+			n.arguments = append(n.arguments, "--latency-tail", "--idle-timeout", "20s", "--tls-listen", endpoint,
+				"--tls-certificate", filepath.Join(c.options.Directory, certificateFileName), "--tls-key", filepath.Join(c.options.Directory, keyFileName))
+		}
+		c.storeEndpoints = append(c.storeEndpoints, endpoint)
 	}
 	c.description.StoreAddresses = c.store.Addresses
 	c.description.StoreLatencyMilliseconds = c.profile.StoreLatency.Seconds() * 1000
@@ -155,7 +169,7 @@ func (c *Cluster) addSequencer(name string) error {
 	if err != nil {
 		return err
 	}
-	storeAddresses, err := c.addRoutes(n, c.stores, c.store.Addresses)
+	storeAddresses, err := c.addRoutes(n, c.stores, c.storeEndpoints)
 	if err != nil {
 		return err
 	}
@@ -171,8 +185,19 @@ func (c *Cluster) addGateway(siteIndex int) error {
 		return err
 	}
 	linkConfig := c.profile.ComputeLinkConfig(siteIndex, c.state.SiteCount)
-	if n.siteLink, err = link.New(linkConfig); err != nil {
+	if c.options.AdjustLink != nil {
+		c.options.AdjustLink(&linkConfig)
+	}
+	if !linkConfig.HasPackets && linkConfig.LossRate != 0 {
+		return fmt.Errorf("profile %q has no packets to lose, expected the profile wan", c.profile.Name)
+	}
+	siteLink, err := link.NewCarrier(linkConfig)
+	if err != nil {
 		return err
+	}
+	n.siteLink = siteLink
+	if packetLink, ok := siteLink.(*link.PacketLink); ok {
+		packetLink.SetUDPBlocked(c.options.IsUDPBlocked)
 	}
 	site := Site{
 		Name: n.name, SMBAddress: n.address, ConfigFile: n.getPath(configFileName),
@@ -181,7 +206,7 @@ func (c *Cluster) addGateway(siteIndex int) error {
 	if site.AdminAddress, err = c.reserveAddress(n.name + "/admin"); err != nil {
 		return err
 	}
-	storeAddresses, err := c.addRoutes(n, c.stores, c.store.Addresses)
+	storeAddresses, err := c.addRoutes(n, c.stores, c.storeEndpoints)
 	if err != nil {
 		return err
 	}

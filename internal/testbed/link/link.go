@@ -1,4 +1,5 @@
-// Package link emulates an office's WAN link as a set of TCP proxies.
+// Package link emulates an office's WAN link. A PacketLink carries real packets and needs
+// privileges. A Link is a set of TCP proxies and needs none.
 //
 // All connections of one Link share a rate cap in each direction. They are
 // served by per-flow queueing with small buffers, so a short request does not
@@ -7,9 +8,7 @@
 package link
 
 import (
-	"encoding/json"
 	"fmt"
-	"net/http"
 	"sync"
 	"time"
 )
@@ -19,6 +18,28 @@ type Config struct {
 	RoundTrip time.Duration
 	// BitsPerSecond caps each direction. Zero means unlimited.
 	BitsPerSecond int64
+
+	// HasPackets selects a PacketLink. The other fields apply only to one.
+	HasPackets bool
+	// LossRate is the fraction of packets lost in each direction, singly or in bursts.
+	LossRate     float64
+	HasBurstLoss bool
+	// Jitter is the most that is added to a round trip.
+	Jitter time.Duration
+	// MaxQueueDelay is the length of the bottleneck's queue.
+	MaxQueueDelay time.Duration
+	// CongestionControl is that of the TCP sockets that select none. Default: cubic.
+	CongestionControl string
+}
+
+func (c Config) validate() error {
+	if c.RoundTrip < 0 || c.BitsPerSecond < 0 {
+		return fmt.Errorf("link has round trip %s and rate %d bit/s, expected neither to be negative", c.RoundTrip, c.BitsPerSecond)
+	}
+	if isFraction := c.LossRate >= 0 && c.LossRate <= 1; !isFraction {
+		return fmt.Errorf("link has a loss of %v%%, expected 0 to 100", 100*c.LossRate)
+	}
+	return nil
 }
 
 // ComputeTransmitTime returns how long byteCount bytes occupy the link.
@@ -47,8 +68,8 @@ type Link struct {
 
 // New returns a link with no routes.
 func New(config Config) (*Link, error) {
-	if config.RoundTrip < 0 || config.BitsPerSecond < 0 {
-		return nil, fmt.Errorf("link has round trip %s and rate %d bit/s, expected neither to be negative", config.RoundTrip, config.BitsPerSecond)
+	if err := config.validate(); err != nil {
+		return nil, err
 	}
 	uplink, err := newShaper(config)
 	if err != nil {
@@ -70,6 +91,14 @@ func (l *Link) AddRoute(listenAddress, targetAddress string) (*Route, error) {
 // AddInboundRoute is AddRoute for connections into the site: targetAddress is on the site's side of the link.
 func (l *Link) AddInboundRoute(listenAddress, targetAddress string) (*Route, error) {
 	return l.addRoute(l.downlink, l.uplink, listenAddress, targetAddress)
+}
+
+// AddPath implements Carrier.
+func (l *Link) AddPath(targetAddress string, isInbound bool) (Path, error) {
+	if isInbound {
+		return l.AddInboundRoute("127.0.0.1:0", targetAddress)
+	}
+	return l.AddRoute("127.0.0.1:0", targetAddress)
 }
 
 func (l *Link) addRoute(toTarget, toClient *shaper, listenAddress, targetAddress string) (*Route, error) {
@@ -95,12 +124,6 @@ func (l *Link) SetPartitioned(partitioned bool) {
 // Counters returns the totals since New.
 func (l *Link) Counters() Counters {
 	return Counters{SentBytes: l.uplink.deliveredBytes.Load(), ReceivedBytes: l.downlink.deliveredBytes.Load()}
-}
-
-// ServeCounters is an HTTP handler that returns Counters as JSON.
-func (l *Link) ServeCounters(response http.ResponseWriter, _ *http.Request) {
-	response.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(response).Encode(l.Counters())
 }
 
 // Close closes all listeners and connections.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"io"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -105,7 +106,7 @@ func (s *server) handleRequest(writer http.ResponseWriter, request *s3Request, s
 	case selected.requestType == "put" && isConditional && rand.Float64() < faults.ConflictRate:
 		return errConditionalConflict
 	}
-	latency := s.config.Latency + time.Duration(faults.LatencyMilliseconds)*time.Millisecond
+	latency := s.config.drawLatency() + time.Duration(faults.LatencyMilliseconds)*time.Millisecond
 	if rand.Float64() < faults.SlowRate {
 		latency += time.Second
 	}
@@ -117,6 +118,18 @@ func (s *server) handleRequest(writer http.ResponseWriter, request *s3Request, s
 		}
 	}
 	return selected.handle(writer, request)
+}
+
+func (c *Config) drawLatency() time.Duration {
+	if !c.HasLatencyTail {
+		return c.Latency
+	}
+	const p99Multiple, p99StandardScore, slowRate = 5, 2.326, 0.001
+	latency := time.Duration(float64(c.Latency) * math.Pow(p99Multiple, rand.NormFloat64()/p99StandardScore))
+	if rand.Float64() < slowRate {
+		latency += time.Second
+	}
+	return latency
 }
 
 func isValidKey(key string) bool { return utf8.ValidString(key) && !strings.Contains(key, "\x00") }

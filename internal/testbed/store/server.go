@@ -54,6 +54,13 @@ type Config struct {
 	SecretKey string
 	Latency   time.Duration // Added to every S3 request.
 	TLS       *tls.Config   `json:"-"` // Nil serves plain HTTP.
+	// TLSListener, if set, serves TLS, and the S3 listener then serves plain HTTP.
+	TLSListener net.Listener `json:"-"`
+	// HasLatencyTail makes Latency the median of a log-normal distribution whose p99 is five times
+	// that, and adds a second to one request in 1,000.
+	HasLatencyTail bool
+	// IdleTimeout, unless 0, closes the S3 connections that are idle for so long.
+	IdleTimeout time.Duration
 	// RetainedEntryCount bounds the log that is kept for nodes that are behind. Default: 200,000.
 	RetainedEntryCount int
 	Logger             *slog.Logger
@@ -119,14 +126,18 @@ func Serve(ctx context.Context, config Config, s3Listener, peerListener net.List
 	if err != nil {
 		return err
 	}
-	if config.TLS != nil {
+	group, groupCtx := errgroup.WithContext(ctx)
+	if config.TLSListener != nil {
+		group.Go(func() error {
+			return s.serveHTTP(groupCtx, tls.NewListener(config.TLSListener, config.TLS), s, config.IdleTimeout)
+		})
+	} else if config.TLS != nil {
 		s3Listener = tls.NewListener(s3Listener, config.TLS)
 	}
-	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.node.Run(groupCtx) })
-	group.Go(func() error { return s.serveHTTP(groupCtx, s3Listener, s) })
+	group.Go(func() error { return s.serveHTTP(groupCtx, s3Listener, s, config.IdleTimeout) })
 	if peerListener != nil {
-		group.Go(func() error { return s.serveHTTP(groupCtx, peerListener, peerMux) })
+		group.Go(func() error { return s.serveHTTP(groupCtx, peerListener, peerMux, 0) })
 	}
 	group.Go(func() error {
 		s.catchUp(groupCtx)
@@ -154,8 +165,9 @@ func (s *server) openReplication() (mux *http.ServeMux, err error) {
 	return mux, err
 }
 
-func (s *server) serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
+func (s *server) serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler, idleTimeout time.Duration) error {
 	httpServer := &http.Server{
+		IdleTimeout: idleTimeout,
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if !s.handlers.TryRLock() {
 				panic(http.ErrAbortHandler)

@@ -1,0 +1,197 @@
+package link
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	packetBytes              = 1500
+	ipHeaderBytes            = 20
+	protocolTCP, protocolUDP = 6, 17
+	// Each route takes two addresses of the link's /24.
+	maxPacketRoutes = 127
+	// maxKeepAliveBytes is the largest packet that does not count as traffic of its flow.
+	maxKeepAliveBytes = 80
+)
+
+var loopbackAddress = [4]byte{127, 0, 0, 1}
+
+// PacketLink is a link that carries the kernel's own TCP and UDP packets through a TUN device.
+//
+// Both ends of a route are on 127.0.0.1. Route i gives its target the alias .(2i+1) and its clients
+// the alias .(2i+2), and a packet to either alias arrives at 127.0.0.1 from the other.
+type PacketLink struct {
+	config           Config
+	device           io.ReadWriteCloser
+	prefix           [4]byte
+	uplink, downlink *Pipe
+	isUDPBlocked     atomic.Bool
+
+	mu     sync.Mutex
+	routes []*packetRoute
+	flows  map[flowKey]*flowState
+}
+
+type packetRoute struct {
+	address       netip.AddrPort
+	isInbound     bool
+	isPartitioned atomic.Bool
+}
+
+func (r *packetRoute) Address() string                   { return r.address.String() }
+func (r *packetRoute) SetPartitioned(isPartitioned bool) { r.isPartitioned.Store(isPartitioned) }
+
+type flowKey struct {
+	protocol               byte
+	clientPort, targetPort uint16
+}
+
+type flowState struct {
+	trafficTime time.Time
+	isDropped   bool
+}
+
+// NewPacketLink returns a link with no routes. It needs Linux and CAP_NET_ADMIN.
+func NewPacketLink(config Config) (_ *PacketLink, err error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	l := &PacketLink{config: config, flows: map[flowKey]*flowState{}}
+	if l.device, l.prefix, err = openTunnel(config.CongestionControl); err != nil {
+		return nil, fmt.Errorf("create a packet link, which needs Linux and root or `unshare --map-root-user --net`: %w", err)
+	}
+	deliver := func(packet []byte) { _, _ = l.device.Write(packet) } // A failure is a lost packet.
+	if l.uplink, err = NewPipe(config, deliver); err != nil {
+		return nil, err
+	}
+	if l.downlink, err = NewPipe(config, deliver); err != nil {
+		return nil, err
+	}
+	go l.readPackets()
+	return l, nil
+}
+
+// AddPath implements Carrier. The path carries every port of 127.0.0.1.
+func (l *PacketLink) AddPath(targetAddress string, isInbound bool) (Path, error) {
+	target, err := netip.ParseAddrPort(targetAddress)
+	if err != nil || target.Addr() != netip.AddrFrom4(loopbackAddress) {
+		return nil, fmt.Errorf("the target of a packet link is %q, expected 127.0.0.1:PORT", targetAddress)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.routes) == maxPacketRoutes {
+		return nil, fmt.Errorf("a packet link has at most %d routes", maxPacketRoutes)
+	}
+	alias := l.prefix
+	alias[3] = byte(2*len(l.routes) + 1)
+	route := &packetRoute{address: netip.AddrPortFrom(netip.AddrFrom4(alias), target.Port()), isInbound: isInbound}
+	l.routes = append(l.routes, route)
+	return route, nil
+}
+
+func (l *PacketLink) readPackets() {
+	buffer := make([]byte, packetBytes)
+	for {
+		size, err := l.device.Read(buffer)
+		if err != nil {
+			return
+		}
+		if pipe := l.selectPipe(buffer[:size]); pipe != nil {
+			reflectPacket(buffer[:size])
+			pipe.Send(buffer[:size])
+		}
+	}
+}
+
+// selectPipe returns the direction of packet, or nil if it is dropped.
+func (l *PacketLink) selectPipe(packet []byte) *Pipe {
+	const versionAndLength, fragmentMask = 0x45, 0x3fff
+	if len(packet) < ipHeaderBytes+8 || packet[0] != versionAndLength || binary.BigEndian.Uint16(packet[6:])&fragmentMask != 0 {
+		return nil
+	}
+	key := flowKey{packet[9], binary.BigEndian.Uint16(packet[ipHeaderBytes:]), binary.BigEndian.Uint16(packet[ipHeaderBytes+2:])}
+	if isCarried := key.protocol == protocolTCP || key.protocol == protocolUDP && !l.isUDPBlocked.Load(); !isCarried {
+		return nil
+	}
+	routeIndex := int((packet[19] - 1) / 2)
+	isToTarget := packet[19]%2 == 1
+	if !isToTarget {
+		key.clientPort, key.targetPort = key.targetPort, key.clientPort
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	flow := l.flows[key]
+	if flow == nil {
+		flow = &flowState{}
+		l.flows[key] = flow
+	}
+	if len(packet) > maxKeepAliveBytes {
+		flow.trafficTime = time.Now()
+	}
+	switch {
+	case routeIndex >= len(l.routes), l.routes[routeIndex].isPartitioned.Load(), flow.isDropped:
+		return nil
+	case isToTarget == l.routes[routeIndex].isInbound:
+		return l.downlink
+	}
+	return l.uplink
+}
+
+// reflectPacket rewrites a packet to an alias as one from the opposite alias to 127.0.0.1.
+func reflectPacket(packet []byte) {
+	addresses := packet[12:ipHeaderBytes]
+	previous := [8]byte(addresses)
+	copy(addresses, previous[4:])
+	addresses[3] = (addresses[3] - 1) ^ 1 + 1
+	copy(addresses[4:], loopbackAddress[:])
+	transportOffset := ipHeaderBytes + 16
+	if packet[9] == protocolUDP {
+		transportOffset = ipHeaderBytes + 6
+	}
+	for _, offset := range [...]int{10, transportOffset} {
+		sum := uint32(^binary.BigEndian.Uint16(packet[offset:])) // The incremental update of RFC 1624.
+		for index := 0; index < len(previous); index += 2 {
+			sum += uint32(^binary.BigEndian.Uint16(previous[index:])) + uint32(binary.BigEndian.Uint16(addresses[index:]))
+		}
+		sum = sum>>16 + sum&0xffff
+		binary.BigEndian.PutUint16(packet[offset:], ^uint16(sum+sum>>16))
+	}
+}
+
+// DropFlows silently drops, from now on, the packets of every existing flow that has been idle for
+// minIdleTime, as a firewall that lost their state does.
+func (l *PacketLink) DropFlows(minIdleTime time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, flow := range l.flows {
+		flow.isDropped = flow.isDropped || time.Since(flow.trafficTime) >= minIdleTime
+	}
+}
+
+// SetUDPBlocked starts or stops dropping all UDP packets.
+func (l *PacketLink) SetUDPBlocked(isBlocked bool) { l.isUDPBlocked.Store(isBlocked) }
+
+// ScaleRate sets the rate of both directions to factor times the configured one.
+func (l *PacketLink) ScaleRate(factor float64) {
+	bitsPerSecond := int64(factor * float64(l.config.BitsPerSecond))
+	l.uplink.SetRate(bitsPerSecond)
+	l.downlink.SetRate(bitsPerSecond)
+}
+
+// Counters returns the IP bytes that were offered to the link, lost ones included.
+func (l *PacketLink) Counters() Counters {
+	return Counters{SentBytes: l.uplink.offeredBytes.Load(), ReceivedBytes: l.downlink.offeredBytes.Load()}
+}
+
+// Close removes the device and its route.
+func (l *PacketLink) Close() {
+	l.uplink.Close()
+	l.downlink.Close()
+	l.device.Close()
+}

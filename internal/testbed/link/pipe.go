@@ -1,0 +1,108 @@
+package link
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A burst loses minBurstLength to maxBurstLength consecutive packets.
+const minBurstLength, maxBurstLength = 5, 30
+
+// Pipe is one direction of a packet link: a tail-drop FIFO bottleneck, random loss and a delay line.
+// Jitter does not reorder packets. Its methods are safe for concurrent use.
+type Pipe struct {
+	timer        *preciseTimer
+	offeredBytes atomic.Int64
+
+	mu     sync.Mutex
+	config Config
+	// busyUntil is when the last queued packet leaves the bottleneck.
+	busyUntil time.Time
+	// inFlight is delivered in order, so a packet also waits for the jitter of those before it.
+	inFlight            []delayedPacket
+	remainingBurstCount int
+}
+
+type delayedPacket struct {
+	data       []byte
+	deliveryAt time.Time
+}
+
+// NewPipe returns a pipe that calls deliver, from one goroutine, with each packet that arrives.
+func NewPipe(config Config, deliver func(packet []byte)) (*Pipe, error) {
+	timer, err := newPreciseTimer()
+	if err != nil {
+		return nil, err
+	}
+	p := &Pipe{config: config, timer: timer}
+	go func() {
+		for timer.wait() {
+			for _, packet := range p.takeDuePackets() {
+				deliver(packet.data)
+			}
+		}
+	}()
+	return p, nil
+}
+
+// Send queues a copy of packet, or drops it.
+func (p *Pipe) Send(packet []byte) {
+	p.offeredBytes.Add(int64(len(packet)))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	queueDelay := max(p.busyUntil.Sub(now), 0)
+	if queueDelay > p.config.MaxQueueDelay {
+		return
+	}
+	p.busyUntil = now.Add(queueDelay + p.config.ComputeTransmitTime(int64(len(packet))))
+	if p.drawLoss() {
+		return
+	}
+	deliveryAt := p.busyUntil.Add(p.config.RoundTrip/2 + rand.N(p.config.Jitter/2+1))
+	p.inFlight = append(p.inFlight, delayedPacket{slices.Clone(packet), deliveryAt})
+	if len(p.inFlight) == 1 {
+		p.timer.reset(max(deliveryAt.Sub(now), 1))
+	}
+}
+
+func (p *Pipe) drawLoss() bool {
+	if !p.config.HasBurstLoss {
+		return rand.Float64() < p.config.LossRate
+	}
+	const meanBurstLength = (minBurstLength + maxBurstLength) / 2.0
+	if p.remainingBurstCount == 0 && rand.Float64() < p.config.LossRate/meanBurstLength {
+		p.remainingBurstCount = minBurstLength + rand.IntN(maxBurstLength-minBurstLength+1)
+	}
+	isLost := p.remainingBurstCount > 0
+	p.remainingBurstCount = max(p.remainingBurstCount-1, 0)
+	return isLost
+}
+
+func (p *Pipe) takeDuePackets() []delayedPacket {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	dueCount := slices.IndexFunc(p.inFlight, func(packet delayedPacket) bool { return packet.deliveryAt.After(now) })
+	if dueCount < 0 {
+		dueCount = len(p.inFlight)
+	} else {
+		p.timer.reset(max(p.inFlight[dueCount].deliveryAt.Sub(now), bulkWakeInterval))
+	}
+	due := p.inFlight[:dueCount]
+	p.inFlight = p.inFlight[dueCount:]
+	return due
+}
+
+// SetRate changes the rate of the bottleneck.
+func (p *Pipe) SetRate(bitsPerSecond int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.config.BitsPerSecond = bitsPerSecond
+}
+
+// Close drops the packets in flight.
+func (p *Pipe) Close() { p.timer.close() }

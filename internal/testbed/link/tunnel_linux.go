@@ -1,0 +1,57 @@
+package link
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxTunnels is the number of /24 networks in 198.18.0.0/15, the range for benchmarks (RFC 2544).
+	maxTunnels = 512
+	// stockWindowBytes is the largest window that Debian's 6 MiB receive buffer advertises.
+	stockWindowBytes = 3 << 20
+	// deviceQueueLength keeps the device from dropping packets while its reader is not scheduled.
+	deviceQueueLength = 1 << 14
+)
+
+// openTunnel creates a TUN device with a route for one /24. Both disappear when it is closed.
+func openTunnel(congestionControl string) (device io.ReadWriteCloser, prefix [4]byte, err error) {
+	for index := range maxTunnels {
+		tunnel := &netlink.Tuntap{
+			LinkAttrs: netlink.LinkAttrs{Name: fmt.Sprintf("sitefs%d", index)},
+			Mode:      netlink.TUNTAP_MODE_TUN, Flags: netlink.TUNTAP_NO_PI | netlink.TUNTAP_TUN_EXCL, Queues: 1, NonPersist: true,
+		}
+		if err = netlink.LinkAdd(tunnel); err != nil {
+			if _, lookupErr := netlink.LinkByName(tunnel.Name); lookupErr == nil {
+				continue // Another link has this name.
+			}
+			break
+		}
+		prefix = [4]byte{198, byte(18 + index>>8), byte(index), 0}
+		if err := configureTunnel(tunnel, prefix, cmp.Or(congestionControl, "cubic")); err != nil {
+			return nil, prefix, errors.Join(err, tunnel.Fds[0].Close())
+		}
+		return tunnel.Fds[0], prefix, nil
+	}
+	return nil, prefix, err
+}
+
+func configureTunnel(tunnel *netlink.Tuntap, prefix [4]byte, congestionControl string) error {
+	return errors.Join(
+		netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}}), // It is down in a new network namespace.
+		netlink.LinkSetTxQLen(tunnel, deviceQueueLength),
+		os.WriteFile("/proc/sys/net/ipv4/conf/"+tunnel.Name+"/route_localnet", []byte("1"), 0),
+		netlink.LinkSetUp(tunnel),
+		netlink.RouteAdd(&netlink.Route{
+			LinkIndex: tunnel.Index, Scope: unix.RT_SCOPE_LINK, Dst: &net.IPNet{IP: prefix[:], Mask: net.CIDRMask(24, 32)},
+			Src: loopbackAddress[:], Congctl: congestionControl, Window: stockWindowBytes,
+		}),
+	)
+}

@@ -1,0 +1,12 @@
+//go:build !linux
+
+package link
+
+import (
+	"errors"
+	"io"
+)
+
+func openTunnel(string) (io.ReadWriteCloser, [4]byte, error) {
+	return nil, [4]byte{}, errors.ErrUnsupported
+}
