@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 
@@ -46,4 +47,14 @@ func IsHandoff(replaced, successor *record.Version) bool {
 	// A rename carries the author of its content, so a colleague can replace one of an author's files with another.
 	isReplacedByAuthor := successor.User == author.User && successor.Site == author.Site
 	return !isReplacedByAuthor || !IsSameAuthor(author, GetAuthor(successor))
+}
+
+// GetDataID identifies the save that wrote the data of version. A write of named streams does not change it.
+func GetDataID(version *record.Version) uint64 {
+	return cmp.Or(version.GetDataId(), version.GetSaveId())
+}
+
+// GetLineID identifies the line of edits that the data of version belongs to.
+func GetLineID(version *record.Version) uint64 {
+	return cmp.Or(version.GetLineId(), GetDataID(version))
 }

@@ -26,5 +26,5 @@ func IsBackupName(name, original string) bool {
 		return true
 	}
 	number, isRevit := strings.CutSuffix(rest, extension) // Revit inserts a number such as ".0001".
-	return isRevit && len(number) == 5 && number[0] == '.' && strings.Trim(number[1:], "0123456789") == ""
+	return isRevit && len(number) == 5 && number[0] == '.' && isDecimal(number[1:])
 }

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"path"
-	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf16"
@@ -115,25 +114,4 @@ func InsertSuffix(name, suffix string) string {
 	}
 	stem := name[:len(name)-len(extension)]
 	return truncateToCodeUnits(stem, MaxNameLength-countCodeUnits(suffix+extension)) + suffix + extension
-}
-
-// IsEphemeral reports whether name is a lock or thumbnail file, which never gets a conflict copy.
-func IsEphemeral(name string) bool {
-	name = FoldName(name)
-	return strings.HasPrefix(name, "~$") || name == "thumbs.db" || name == ".ds_store" ||
-		strings.HasPrefix(name, ".~lock.") && strings.HasSuffix(name, "#") ||
-		slices.Contains([]string{".dwl", ".dwl2", ".idlk", ".rhl", ".lck"}, path.Ext(name))
-}
-
-// IsDeletedName reports whether name is one to which macOS renames a file that is deleted while open.
-func IsDeletedName(name string) bool { return strings.HasPrefix(FoldName(name), ".smbdelete") }
-
-// IsTemporary reports whether name looks like one that an application uses during a save. It is
-// only a scheduling hint: such a file may be the only copy of the work.
-func IsTemporary(name string) bool {
-	name = FoldName(name)
-	isExcelTemporary := len(name) == 8 && strings.Trim(name, "0123456789abcdef") == ""
-	isAutoCADTemporary := strings.HasPrefix(name, "atmp") && strings.Trim(name[4:], "0123456789") == ""
-	return isExcelTemporary || isAutoCADTemporary || IsDeletedName(name) || strings.Contains(name, ".sb-") ||
-		slices.Contains([]string{".tmp", ".temp", ".tc"}, path.Ext(name))
 }

@@ -57,10 +57,12 @@ func TestNameClasses(t *testing.T) {
 	for _, name := range []string{"~$plan.docx", "Plan.DWL2", ".~lock.a.odt#", "Thumbs.db"} {
 		require.True(t, IsEphemeral(name), name)
 	}
-	for _, name := range []string{"1A2B3C4D", "~WRD0001.tmp", "atmp123"} {
+	for _, name := range []string{"1A2B3C4D", "~WRD0001.tmp", "atmp123", "a.docx.sb-0a1b2c3d-Xy12Zq", "x.pln.tc"} {
 		require.True(t, IsTemporary(name) && !IsEphemeral(name), name)
 	}
-	require.False(t, IsTemporary("plan.dwg") || IsEphemeral("plan.dwg"))
+	for _, name := range []string{"plan.dwg", "20240115", "A101.SB-01.dwg", "A101.SB-01", "vault.tc", "atmp"} {
+		require.False(t, IsTemporary(name) || IsEphemeral(name), name)
+	}
 }
 
 func TestLocateVersionLeavesTheEntryUnchanged(t *testing.T) {

@@ -105,6 +105,7 @@ func CopyVersion(version *record.Version) *record.Version {
 		Replaced: version.Replaced, RenamedFrom: version.RenamedFrom, WasStoredWhenRenamed: version.WasStoredWhenRenamed,
 		ConflictOf: version.ConflictOf, IsRenamed: version.IsRenamed,
 		Author: version.Author, MovedTo: version.MovedTo, MovedFrom: version.MovedFrom,
+		DataId: version.DataId, LineId: version.LineId, PossiblyOverwrittenSaveId: version.PossiblyOverwrittenSaveId,
 	}
 }
 

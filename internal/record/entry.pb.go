@@ -477,9 +477,17 @@ type Version struct {
 	// In a tombstone with is_renamed, the name that the file moved to.
 	MovedTo *FileName `protobuf:"bytes,41,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
 	// The name that the file moved here from. Unset if that was an unstored temporary file.
-	MovedFrom     *FileName `protobuf:"bytes,42,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MovedFrom *FileName `protobuf:"bytes,42,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
+	// The save ID of the version whose data this one has, if it changed only other parts. Read it with
+	// namespace.GetDataID.
+	DataId uint64 `protobuf:"fixed64,60,opt,name=data_id,json=dataId,proto3" json:"data_id,omitempty"`
+	// The data ID of the first in a series of saves by one device, each of which continues the one before.
+	// It stays with the data. Read it with namespace.GetLineID.
+	LineId uint64 `protobuf:"fixed64,61,opt,name=line_id,json=lineId,proto3" json:"line_id,omitempty"`
+	// The save ID of the version that this one replaced, if its client may not have edited that version.
+	PossiblyOverwrittenSaveId uint64 `protobuf:"fixed64,62,opt,name=possibly_overwritten_save_id,json=possiblyOverwrittenSaveId,proto3" json:"possibly_overwritten_save_id,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
@@ -629,6 +637,27 @@ func (x *Version) GetMovedFrom() *FileName {
 		return x.MovedFrom
 	}
 	return nil
+}
+
+func (x *Version) GetDataId() uint64 {
+	if x != nil {
+		return x.DataId
+	}
+	return 0
+}
+
+func (x *Version) GetLineId() uint64 {
+	if x != nil {
+		return x.LineId
+	}
+	return 0
+}
+
+func (x *Version) GetPossiblyOverwrittenSaveId() uint64 {
+	if x != nil {
+		return x.PossiblyOverwrittenSaveId
+	}
+	return 0
 }
 
 // Entry is the stored head of one file name, as the feed and the index carry it.
@@ -1042,7 +1071,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x04site\x18\x03 \x01(\tR\x04site\"A\n" +
 	"\bFileName\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x9f\x05\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x92\x06\n" +
 	"\aVersion\x12\x17\n" +
 	"\asave_id\x18\x01 \x01(\x06R\x06saveId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1064,7 +1093,10 @@ const file_entry_proto_rawDesc = "" +
 	"\x06author\x18( \x01(\v2\x15.sitefs.record.AuthorR\x06author\x122\n" +
 	"\bmoved_to\x18) \x01(\v2\x17.sitefs.record.FileNameR\amovedTo\x126\n" +
 	"\n" +
-	"moved_from\x18* \x01(\v2\x17.sitefs.record.FileNameR\tmovedFrom\"\xf1\x01\n" +
+	"moved_from\x18* \x01(\v2\x17.sitefs.record.FileNameR\tmovedFrom\x12\x17\n" +
+	"\adata_id\x18< \x01(\x06R\x06dataId\x12\x17\n" +
+	"\aline_id\x18= \x01(\x06R\x06lineId\x12?\n" +
+	"\x1cpossibly_overwritten_save_id\x18> \x01(\x06R\x19possiblyOverwrittenSaveId\"\xf1\x01\n" +
 	"\x05Entry\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x120\n" +
 	"\aversion\x18\x02 \x01(\v2\x16.sitefs.record.VersionR\aversion\x12\x1e\n" +

@@ -188,101 +188,7 @@ func (x *NameState) GetIsEpochCopied() bool {
 	return false
 }
 
-// Base is the version of a name that one client last loaded or saved.
-type Base struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Time     int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
-	Address  string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Epoch    uint64                 `protobuf:"fixed64,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	SaveId   uint64                 `protobuf:"fixed64,4,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"`
-	SaveTime int64                  `protobuf:"varint,5,opt,name=save_time,json=saveTime,proto3" json:"save_time,omitempty"`
-	Content  *Content               `protobuf:"bytes,6,opt,name=content,proto3" json:"content,omitempty"`
-	// The base before this one, if the client may still be editing it.
-	Previous      *Content `protobuf:"bytes,7,opt,name=previous,proto3" json:"previous,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Base) Reset() {
-	*x = Base{}
-	mi := &file_local_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Base) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Base) ProtoMessage() {}
-
-func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Base.ProtoReflect.Descriptor instead.
-func (*Base) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Base) GetTime() int64 {
-	if x != nil {
-		return x.Time
-	}
-	return 0
-}
-
-func (x *Base) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
-func (x *Base) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Base) GetSaveId() uint64 {
-	if x != nil {
-		return x.SaveId
-	}
-	return 0
-}
-
-func (x *Base) GetSaveTime() int64 {
-	if x != nil {
-		return x.SaveTime
-	}
-	return 0
-}
-
-func (x *Base) GetContent() *Content {
-	if x != nil {
-		return x.Content
-	}
-	return nil
-}
-
-func (x *Base) GetPrevious() *Content {
-	if x != nil {
-		return x.Previous
-	}
-	return nil
-}
-
-// BaseLoss says that this disk replaced another, whose Base records it lacks.
+// BaseLoss says that this disk replaced another, whose load records it lacks.
 type BaseLoss struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// When the loss was detected.
@@ -295,7 +201,7 @@ type BaseLoss struct {
 
 func (x *BaseLoss) Reset() {
 	*x = BaseLoss{}
-	mi := &file_local_proto_msgTypes[3]
+	mi := &file_local_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +213,7 @@ func (x *BaseLoss) String() string {
 func (*BaseLoss) ProtoMessage() {}
 
 func (x *BaseLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[3]
+	mi := &file_local_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +226,7 @@ func (x *BaseLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BaseLoss.ProtoReflect.Descriptor instead.
 func (*BaseLoss) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{3}
+	return file_local_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BaseLoss) GetTime() int64 {
@@ -350,7 +256,7 @@ type HeldLock struct {
 
 func (x *HeldLock) Reset() {
 	*x = HeldLock{}
-	mi := &file_local_proto_msgTypes[4]
+	mi := &file_local_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +268,7 @@ func (x *HeldLock) String() string {
 func (*HeldLock) ProtoMessage() {}
 
 func (x *HeldLock) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[4]
+	mi := &file_local_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +281,7 @@ func (x *HeldLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLock.ProtoReflect.Descriptor instead.
 func (*HeldLock) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{4}
+	return file_local_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HeldLock) GetTime() int64 {
@@ -422,7 +328,7 @@ type Draft struct {
 
 func (x *Draft) Reset() {
 	*x = Draft{}
-	mi := &file_local_proto_msgTypes[5]
+	mi := &file_local_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +340,7 @@ func (x *Draft) String() string {
 func (*Draft) ProtoMessage() {}
 
 func (x *Draft) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[5]
+	mi := &file_local_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +353,7 @@ func (x *Draft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draft.ProtoReflect.Descriptor instead.
 func (*Draft) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{5}
+	return file_local_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Draft) GetId() uint64 {
@@ -529,7 +435,7 @@ type DirectoryAlias struct {
 
 func (x *DirectoryAlias) Reset() {
 	*x = DirectoryAlias{}
-	mi := &file_local_proto_msgTypes[6]
+	mi := &file_local_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +447,7 @@ func (x *DirectoryAlias) String() string {
 func (*DirectoryAlias) ProtoMessage() {}
 
 func (x *DirectoryAlias) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[6]
+	mi := &file_local_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +460,7 @@ func (x *DirectoryAlias) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryAlias.ProtoReflect.Descriptor instead.
 func (*DirectoryAlias) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{6}
+	return file_local_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DirectoryAlias) GetTime() int64 {
@@ -604,7 +510,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_local_proto_msgTypes[7]
+	mi := &file_local_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +522,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[7]
+	mi := &file_local_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +535,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{7}
+	return file_local_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Pin) GetDirectoryId() uint64 {
@@ -656,7 +562,7 @@ type PinList struct {
 
 func (x *PinList) Reset() {
 	*x = PinList{}
-	mi := &file_local_proto_msgTypes[8]
+	mi := &file_local_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +574,7 @@ func (x *PinList) String() string {
 func (*PinList) ProtoMessage() {}
 
 func (x *PinList) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[8]
+	mi := &file_local_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +587,7 @@ func (x *PinList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinList.ProtoReflect.Descriptor instead.
 func (*PinList) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{8}
+	return file_local_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PinList) GetPins() []*Pin {
@@ -709,15 +615,7 @@ const file_local_proto_rawDesc = "" +
 	"\x0erecent_save_id\x18\x05 \x01(\x06R\frecentSaveId\x12!\n" +
 	"\frecent_until\x18\x06 \x01(\x03R\vrecentUntil\x12&\n" +
 	"\x0flocal_save_time\x18\b \x01(\x03R\rlocalSaveTime\x12&\n" +
-	"\x0fis_epoch_copied\x18\t \x01(\bR\risEpochCopied\"\xe6\x01\n" +
-	"\x04Base\x12\x12\n" +
-	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x06R\x05epoch\x12\x17\n" +
-	"\asave_id\x18\x04 \x01(\x06R\x06saveId\x12\x1b\n" +
-	"\tsave_time\x18\x05 \x01(\x03R\bsaveTime\x120\n" +
-	"\acontent\x18\x06 \x01(\v2\x16.sitefs.record.ContentR\acontent\x122\n" +
-	"\bprevious\x18\a \x01(\v2\x16.sitefs.record.ContentR\bprevious\"B\n" +
+	"\x0fis_epoch_copied\x18\t \x01(\bR\risEpochCopied\"B\n" +
 	"\bBaseLoss\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\"\n" +
 	"\rlast_use_time\x18\x02 \x01(\x03R\vlastUseTime\"q\n" +
@@ -760,35 +658,31 @@ func file_local_proto_rawDescGZIP() []byte {
 	return file_local_proto_rawDescData
 }
 
-var file_local_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_local_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_local_proto_goTypes = []any{
 	(*ClientIdentity)(nil), // 0: sitefs.record.ClientIdentity
 	(*NameState)(nil),      // 1: sitefs.record.NameState
-	(*Base)(nil),           // 2: sitefs.record.Base
-	(*BaseLoss)(nil),       // 3: sitefs.record.BaseLoss
-	(*HeldLock)(nil),       // 4: sitefs.record.HeldLock
-	(*Draft)(nil),          // 5: sitefs.record.Draft
-	(*DirectoryAlias)(nil), // 6: sitefs.record.DirectoryAlias
-	(*Pin)(nil),            // 7: sitefs.record.Pin
-	(*PinList)(nil),        // 8: sitefs.record.PinList
-	(*Version)(nil),        // 9: sitefs.record.Version
-	(*Content)(nil),        // 10: sitefs.record.Content
+	(*BaseLoss)(nil),       // 2: sitefs.record.BaseLoss
+	(*HeldLock)(nil),       // 3: sitefs.record.HeldLock
+	(*Draft)(nil),          // 4: sitefs.record.Draft
+	(*DirectoryAlias)(nil), // 5: sitefs.record.DirectoryAlias
+	(*Pin)(nil),            // 6: sitefs.record.Pin
+	(*PinList)(nil),        // 7: sitefs.record.PinList
+	(*Version)(nil),        // 8: sitefs.record.Version
 }
 var file_local_proto_depIdxs = []int32{
-	9,  // 0: sitefs.record.NameState.served:type_name -> sitefs.record.Version
-	10, // 1: sitefs.record.Base.content:type_name -> sitefs.record.Content
-	10, // 2: sitefs.record.Base.previous:type_name -> sitefs.record.Content
-	0,  // 3: sitefs.record.HeldLock.client:type_name -> sitefs.record.ClientIdentity
-	9,  // 4: sitefs.record.Draft.version:type_name -> sitefs.record.Version
-	0,  // 5: sitefs.record.Draft.client:type_name -> sitefs.record.ClientIdentity
-	9,  // 6: sitefs.record.Draft.base:type_name -> sitefs.record.Version
-	0,  // 7: sitefs.record.DirectoryAlias.clients:type_name -> sitefs.record.ClientIdentity
-	7,  // 8: sitefs.record.PinList.pins:type_name -> sitefs.record.Pin
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	8, // 0: sitefs.record.NameState.served:type_name -> sitefs.record.Version
+	0, // 1: sitefs.record.HeldLock.client:type_name -> sitefs.record.ClientIdentity
+	8, // 2: sitefs.record.Draft.version:type_name -> sitefs.record.Version
+	0, // 3: sitefs.record.Draft.client:type_name -> sitefs.record.ClientIdentity
+	8, // 4: sitefs.record.Draft.base:type_name -> sitefs.record.Version
+	0, // 5: sitefs.record.DirectoryAlias.clients:type_name -> sitefs.record.ClientIdentity
+	6, // 6: sitefs.record.PinList.pins:type_name -> sitefs.record.Pin
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_local_proto_init() }
@@ -803,7 +697,7 @@ func file_local_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_local_proto_rawDesc), len(file_local_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,6 +20,7 @@ func (t *Transaction) SaveFile(directoryID uint64, draft *record.Version) (*reco
 	file := &record.FileChange{DirectoryId: directoryID, Version: &record.Version{
 		SaveId: draft.SaveId, SaveTime: draft.SaveTime,
 		Name: draft.Name, User: draft.User, Author: draft.Author, Metadata: draft.Metadata, Content: draft.Content, Streams: draft.Streams,
+		DataId: draft.DataId, LineId: draft.LineId,
 	}}
 	_, err := t.stageFile(file)
 	return file.Version, err

@@ -62,8 +62,8 @@ func isSameVersion(a, b *record.Version) bool {
 }
 
 // isCurrentBase reports whether no remote change lies between base and s.
-func (v *Volume) isCurrentBase(base *record.Base, s *snapshot) bool {
-	return base.Epoch == s.epoch || base.SaveId == s.version.GetSaveId() || v.haveSameHash(base.Content, s.version.GetContent())
+func (v *Volume) isCurrentBase(base *record.LoadRecord, s *snapshot) bool {
+	return base.Epoch == s.epoch || base.DataId == s.version.GetSaveId() || v.haveSameHash(base.Content, s.version.GetContent())
 }
 
 // haveSameHash also recognizes a local save that has been stored since.
@@ -81,15 +81,15 @@ func makeBaseKey(key namespace.Key, client Client) []byte {
 
 // getBase returns the client's base or, failing that, a substitute for one older than compared that was
 // lost with a disk, or the latest of the same user and address.
-func (v *Volume) getBase(view *replica.View, key namespace.Key, client Client, compared *snapshot) (base *record.Base, isOwn bool, err error) {
+func (v *Volume) getBase(view *replica.View, key namespace.Key, client Client, compared *snapshot) (base *record.LoadRecord, isOwn bool, err error) {
 	baseKey := makeBaseKey(key, client)
-	if base, err = getRecord[record.Base](view, baseKey); err != nil || base != nil && !v.isExpired(base.Time) {
+	if base, err = getRecord[record.LoadRecord](view, baseKey); err != nil || base != nil && !v.isExpired(base.Time) {
 		return base, true, err
 	}
 	base = nil
 	address := []byte(client.Address)
 	hasAddress := func(encoded []byte) bool { return bytes.Contains(encoded, address) }
-	err = scanRecordsIf(view, baseKey[:len(baseKey)-len(client.GUID)], hasAddress, func(_ []byte, other *record.Base) {
+	err = scanRecordsIf(view, baseKey[:len(baseKey)-len(client.GUID)], hasAddress, func(_ []byte, other *record.LoadRecord) {
 		isLater := other.Time > base.GetTime() || other.Time == base.GetTime() && other.SaveTime > base.GetSaveTime()
 		if other.Address == client.Address && isLater && !v.isExpired(other.Time) {
 			base = other
@@ -105,9 +105,9 @@ func (v *Volume) getBase(view *replica.View, key namespace.Key, client Client, c
 }
 
 func (t *transaction) putBase(key namespace.Key, client Client, s *snapshot, previous *record.Content) {
-	t.putRecord(makeBaseKey(key, client), &record.Base{
+	t.putRecord(makeBaseKey(key, client), &record.LoadRecord{
 		Time: t.volume.now().UnixNano(), Address: client.Address, Epoch: s.epoch,
-		SaveId: s.version.SaveId, SaveTime: s.version.SaveTime, Content: s.version.Content, Previous: previous,
+		DataId: s.version.SaveId, SaveTime: s.version.SaveTime, Content: s.version.Content, Previous: previous,
 	})
 }
 
@@ -174,7 +174,7 @@ func (h *fileHandle) recordRead(ctx context.Context, source *snapshot, isLoad bo
 		base, isOwn, err := v.getBase(view, key, h.client, source)
 		isCurrent := base != nil && v.isCurrentBase(base, source)
 		// Another local client's save may be visible before it is durable.
-		isFinished, needsSync = base == nil || isCurrent || isLoad, !isCurrent || base.SaveId != source.version.SaveId
+		isFinished, needsSync = base == nil || isCurrent || isLoad, !isCurrent || base.DataId != source.version.SaveId
 		needsUpdate, isFirstRead = needsSync || !isOwn || v.getAge(base.Time) > refreshInterval, base == nil
 		return err
 	})
@@ -226,7 +226,7 @@ func (t *transaction) setOpenedNameBase(h *fileHandle, source *snapshot) error {
 	return err
 }
 
-func precedesBase(source *snapshot, base *record.Base) bool {
+func precedesBase(source *snapshot, base *record.LoadRecord) bool {
 	return source.version.GetSaveTime() < base.SaveTime
 }
 
@@ -289,7 +289,7 @@ func (h *fileHandle) HasOutdatedBase() (isOutdated bool) {
 		}
 		// Most opens are decided without the name's state, which can only rule a lost base out.
 		base, _, err := v.getBase(view, key, h.client, &snapshot{version: shown.Version, epoch: shown.Version.SaveId})
-		if err != nil || base == nil || base.SaveId == shown.Version.SaveId {
+		if err != nil || base == nil || base.DataId == shown.Version.SaveId {
 			return err
 		}
 		state, err := getNameState(view, key)

@@ -54,7 +54,7 @@ func (v *Volume) isLockRecordLost(view *replica.View, key namespace.Key, client 
 }
 
 // getLostBase returns a base older than s if a client may have had one on a lost disk, or else nil.
-func (v *Volume) getLostBase(view *replica.View, s *snapshot) (*record.Base, error) {
+func (v *Volume) getLostBase(view *replica.View, s *snapshot) (*record.LoadRecord, error) {
 	// Epoch 0 has only ever had local saves. The second lifetime is for a save that arrived late.
 	if s.epoch == 0 || v.getAge(s.version.GetSaveTime()) > 2*recordLifetime {
 		return nil, nil
@@ -67,5 +67,5 @@ func (v *Volume) getLostBase(view *replica.View, s *snapshot) (*record.Base, err
 	if deleted := s.tombstone; deleted != nil && (deleted.Site != v.config.Replica.Site() || time.Duration(loss.LastUseTime-deleted.SaveTime) > maxRetryDelay) {
 		return nil, nil
 	}
-	return &record.Base{Content: &record.Content{Size: lostContentSize}}, nil
+	return &record.LoadRecord{Content: &record.Content{Size: lostContentSize}}, nil
 }

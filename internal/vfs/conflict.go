@@ -111,7 +111,7 @@ func (t *transaction) keepIfStale(save overwrite, replaced *snapshot) error {
 }
 
 // isUnseen reports whether s needs protection from a client with base, which may be nil.
-func (v *Volume) isUnseen(base *record.Base, s *snapshot) bool {
+func (v *Volume) isUnseen(base *record.LoadRecord, s *snapshot) bool {
 	if base == nil {
 		return s.isRecent
 	}
@@ -134,7 +134,7 @@ func (t *transaction) keepIfStaleBackup(client Client, key namespace.Key, shown 
 
 // getEditablePrevious returns the content that the client loaded before base, or nil if the client
 // cannot be editing it. Some applications create their lock file only after loading the document.
-func (t *transaction) getEditablePrevious(save overwrite, base *record.Base, replaced *snapshot) (*record.Content, error) {
+func (t *transaction) getEditablePrevious(save overwrite, base *record.LoadRecord, replaced *snapshot) (*record.Content, error) {
 	if base.Previous == nil || replaced.sequence == 0 {
 		return base.Previous, nil
 	}

@@ -184,7 +184,7 @@ func (v *Volume) finishMerges() error {
 func (v *Volume) expireRecords(ctx context.Context) error {
 	for delay := firstExpiryDelay; platform.Sleep(ctx, v.config.Runtime, delay) == nil; delay = expiryInterval {
 		for _, err := range []error{
-			expireTable[record.Base](ctx, v, baseTable, 0),
+			expireTable[record.LoadRecord](ctx, v, baseTable, 0),
 			expireTable[record.HeldLock](ctx, v, lockTable, 0),
 			// A name's state must outlive every base that refers to its epoch.
 			expireTable[record.NameState](ctx, v, nameTable, 2*refreshInterval),

@@ -1,0 +1,96 @@
+package conflict
+
+import (
+	"errors"
+	"io"
+)
+
+const (
+	// contextBytes is how much content on each side of a change must be intact to identify its position.
+	contextBytes = 8
+	// decisiveBytes is more than the fields that an application fills in by itself, such as the user's name.
+	decisiveBytes = 256
+)
+
+// Origin is what the content of a save shows about the version that it was edited from.
+type Origin int
+
+const (
+	// OriginUnknown means that the content shows nothing, or was not compared.
+	OriginUnknown Origin = iota
+	// OriginOlder means that the save has more of what only the older version has than of what only the
+	// newer one has.
+	OriginOlder
+	// OriginNewer means that the save holds every difference between the two versions.
+	OriginNewer
+)
+
+// AreEqual reports whether a and b have the same bytes.
+func AreEqual(a, b *io.SectionReader) (bool, error) {
+	if a.Size() != b.Size() {
+		return false, nil
+	}
+	count, err := newMatcher(a, b).countEqualBytes(0, 0, a.Size(), false)
+	return count == a.Size(), err
+}
+
+// CompareContents finds the origin of saved. It reads the whole of each content, in bounded memory.
+func CompareContents(saved, older, newer *io.SectionReader) (Origin, error) {
+	chunkBytes := selectChunkBytes(max(saved.Size(), older.Size(), newer.Size()))
+	savedChunks, savedErr := splitContent(saved, chunkBytes)
+	olderChunks, olderErr := splitContent(older, chunkBytes)
+	newerChunks, newerErr := splitContent(newer, chunkBytes)
+	if err := errors.Join(savedErr, olderErr, newerErr); err != nil {
+		return OriginUnknown, err
+	}
+	changes, changesErr := listHunks(olderChunks, newerChunks)
+	editsOfOlder, olderErr := listHunks(olderChunks, savedChunks)
+	editsOfNewer, newerErr := listHunks(newerChunks, savedChunks)
+	if err := errors.Join(changesErr, olderErr, newerErr); err != nil {
+		return OriginUnknown, err
+	}
+	if len(editsOfNewer) == 0 {
+		return OriginNewer, nil
+	}
+
+	holdsEveryChange := true
+	var changedBytes, olderBytes, newerBytes int64
+	for _, change := range changes {
+		hasOlder, keptOfOlder := measureKeptSource(change, older.Size(), editsOfOlder)
+		hasNewer, keptOfNewer := measureKeptSource(hunk{source: change.target, target: change.source}, newer.Size(), editsOfNewer)
+		// In repetitive content both can seem intact, at different repetitions.
+		holdsEveryChange = holdsEveryChange && hasNewer && !hasOlder
+		changedBytes += change.getSize()
+		olderBytes += keptOfOlder
+		newerBytes += keptOfNewer
+	}
+	switch excessBytes := olderBytes - newerBytes; {
+	case holdsEveryChange:
+		return OriginNewer, nil
+	case excessBytes >= decisiveBytes || 2*excessBytes > changedBytes:
+		return OriginOlder, nil
+	}
+	return OriginUnknown, nil
+}
+
+// measureKeptSource reports whether edits leave the source side of change and its context intact, and
+// how many of its bytes they keep. All have the same source, of sizeBytes.
+func measureKeptSource(change hunk, sizeBytes int64, edits []hunk) (isIntact bool, keptBytes int64) {
+	required := byteRange{change.source.start - contextBytes, change.source.end + contextBytes}
+	// Bytes may be added beyond an end of the content, unless they could be those that this side lacks.
+	if change.source.getSize() >= change.target.getSize() {
+		required = byteRange{max(required.start, 0), min(required.end, sizeBytes)}
+	}
+	overlapping := listOverlappingHunks(edits, required)
+	if len(overlapping) == 0 {
+		return true, change.getSize()
+	}
+	keptBytes = change.source.getSize()
+	for _, edit := range overlapping {
+		keptBytes -= max(0, min(edit.source.end, change.source.end)-max(edit.source.start, change.source.start))
+	}
+	if keptBytes < contextBytes { // So few bytes match by chance.
+		return false, 0
+	}
+	return false, keptBytes
+}

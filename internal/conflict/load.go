@@ -1,0 +1,84 @@
+package conflict
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"sitefs/internal/record"
+)
+
+// NotificationWindow is how long after a change notification a read is attributed to a previewer or a
+// virus scanner.
+const NotificationWindow = 2 * time.Second
+
+// IsLoad reports whether an application that has read readBytes of a file of sizeBytes can be editing
+// it. partialBytes is how much the device read of an earlier version, or 0 if that was at least half.
+func IsLoad(readBytes, sizeBytes, partialBytes int64) bool {
+	matchesEarlierRead := partialBytes > 0 && readBytes >= partialBytes
+	return 2*readBytes >= sizeBytes || matchesEarlierRead
+}
+
+// ReadEvidence holds the facts about a device's read of a version that its load record does not name.
+type ReadEvidence struct {
+	// IsLoad is the result of the function of that name.
+	IsLoad bool
+	// Lock is LockCurrent for the first load under a lock file that is newer than the version.
+	Lock LockState
+	// HoldsOtherVersion is set if the device has used another version through a handle that is still open.
+	HoldsOtherVersion bool
+	// FollowsNotification is set if the read began within NotificationWindow of a notification.
+	FollowsNotification bool
+	// WasWithheld is set if the gateway answered the device's last open of this version with an older one.
+	WasWithheld bool
+}
+
+// AdvancesRecord reports whether the read may be the user's own, so that a later save can derive from it.
+func AdvancesRecord(evidence ReadEvidence) bool {
+	isEditingOtherVersion := evidence.Lock == LockOlder || evidence.HoldsOtherVersion
+	if !evidence.IsLoad || isEditingOtherVersion {
+		return false
+	}
+	if evidence.Lock == LockCurrent {
+		return true
+	}
+	// A user who opened the file after this version was saved has no reason to open it again.
+	return !evidence.FollowsNotification && !evidence.WasWithheld
+}
+
+// Candidate is one of a user's load records for a path, as seen from one of the user's devices.
+type Candidate struct {
+	Record *record.LoadRecord
+	// IsSameDevice, IsSameSite and IsSameAddress compare the record's origin with that device.
+	IsSameDevice, IsSameSite, IsSameAddress bool
+	// NamesCurrentVersion is set if the record is of the version that is being read or replaced.
+	NamesCurrentVersion bool
+}
+
+// getRank is higher the more likely the record is to come from the same machine.
+func (c Candidate) getRank() int {
+	switch {
+	case c.IsSameDevice:
+		return 3
+	case c.IsSameSite && c.IsSameAddress:
+		return 2
+	case c.IsSameSite:
+		return 1
+	}
+	return 0
+}
+
+// SelectRecord returns the record that applies to a device: its own, or else the one that it inherits.
+// The result's Record is nil if there is none. It may modify candidates.
+func SelectRecord(candidates []Candidate) Candidate {
+	// Offices share accounts, such as a plotter's. What another device has in another office may cause a
+	// copy, but must not prevent one.
+	candidates = slices.DeleteFunc(candidates, func(c Candidate) bool { return c.getRank() == 0 && c.NamesCurrentVersion })
+	if len(candidates) == 0 {
+		return Candidate{}
+	}
+	return slices.MaxFunc(candidates, func(a, b Candidate) int {
+		// The save times of one name are ordered even if the gateways' clocks disagree.
+		return cmp.Or(cmp.Compare(a.getRank(), b.getRank()), cmp.Compare(a.Record.SaveTime, b.Record.SaveTime), cmp.Compare(a.Record.Time, b.Record.Time))
+	})
+}
