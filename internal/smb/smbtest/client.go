@@ -54,12 +54,14 @@ type Client struct {
 	SessionID     uint64
 	TreeID        uint32
 	NextMessageID uint64
+	// GUID is the client GUID that Negotiate sends.
+	GUID [16]byte
 	// Signing is the algorithm that Negotiate offers, CMAC by default.
 	Signing smbcrypto.SigningAlgorithm
 	// Signer is nil before logon. Without it, requests are unsigned.
 	Signer *smbcrypto.Signer
 
-	t              testing.TB
+	t              require.TestingT
 	sentSignatures map[uint64]string // By message ID.
 	preauthHash    smbcrypto.PreauthHash
 }
@@ -73,17 +75,22 @@ func Dial(t testing.TB, address string) *Client {
 }
 
 // NewClient returns a client on an open connection.
-func NewClient(t testing.TB, socket net.Conn) *Client {
-	return &Client{Socket: socket, Signing: smbcrypto.SigningCMAC, t: t, sentSignatures: map[uint64]string{}}
+func NewClient(t require.TestingT, socket net.Conn) *Client {
+	return &Client{Socket: socket, GUID: defaultGUID, Signing: smbcrypto.SigningCMAC, t: t, sentSignatures: map[uint64]string{}}
 }
 
 // Connect dials, negotiates, logs on and connects to share.
 func Connect(t testing.TB, address string, credentials Credentials, share string) *Client {
 	client := Dial(t, address)
-	client.Negotiate()
-	require.Equal(t, wire.StatusSuccess, client.LogOn(credentials, LogonOptions{}))
-	require.Equal(t, wire.StatusSuccess, client.ConnectTree(share))
+	client.Mount(credentials, share)
 	return client
+}
+
+// Mount negotiates, logs on and connects to share.
+func (c *Client) Mount(credentials Credentials, share string) {
+	c.Negotiate()
+	require.Equal(c.t, wire.StatusSuccess, c.LogOn(credentials, LogonOptions{}))
+	require.Equal(c.t, wire.StatusSuccess, c.ConnectTree(share))
 }
 
 // Encode returns requests as one signed compound, and advances NextMessageID.
@@ -174,6 +181,13 @@ func (c *Client) ReceiveFinal(count int) (replies []Reply) {
 // Call is CallCompound for one request.
 func (c *Client) Call(request Request) Reply { return c.CallCompound(request)[0] }
 
+// RequireSuccess is Call for a request that must succeed.
+func (c *Client) RequireSuccess(request Request) Reply {
+	reply := c.Call(request)
+	require.Equal(c.t, wire.StatusSuccess, reply.Status, "%s failed with %s", request.Command, reply.Status)
+	return reply
+}
+
 // RequireDisconnect fails the test unless the server closes the connection without another reply.
 func (c *Client) RequireDisconnect() {
 	_ = c.Socket.SetDeadline(time.Now().Add(ioTimeout)) // If it fails, so does Read.
@@ -185,7 +199,10 @@ func (c *Client) RequireDisconnect() {
 
 // Negotiate negotiates SMB 3.1.1 with Client.Signing.
 func (c *Client) Negotiate() {
-	payload := c.Encode(NewNegotiate(c.Signing))
+	const guidOffset = 12
+	request := NewNegotiate(c.Signing)
+	copy(request.Body[guidOffset:], c.GUID[:])
+	payload := c.Encode(request)
 	c.SendFrame(payload)
 	reply := c.Receive()[0]
 	require.Equal(c.t, wire.StatusSuccess, reply.Status)

@@ -17,6 +17,15 @@ const (
 	OptionDirectory = 0x00000001
 )
 
+// Flags of a LOCK element (MS-SMB2 2.2.26.1).
+const (
+	LockShared    = 1
+	LockExclusive = 2
+	LockUnlock    = 4
+)
+
+var defaultGUID = [16]byte{1}
+
 // PreviousFile refers to the handle of the previous member of a compound.
 var PreviousFile = wire.FileID{Persistent: ^uint64(0), Volatile: ^uint64(0)}
 
@@ -41,7 +50,7 @@ func computeCharge(size int) uint16 { return uint16((size + 0xFFFF) >> 16) }
 // NewNegotiate offers SMB 3.1.1 with leasing, multichannel, AES-128-GCM and one signing algorithm.
 func NewNegotiate(signing smbcrypto.SigningAlgorithm) Request {
 	const capabilities, contextOffset = 0x0E, wire.HeaderSize + 40
-	return newRequest(wire.CommandNegotiate, 36, []uint16{1, 1, 0}, uint32(capabilities), [16]byte{1}, uint32(contextOffset),
+	return newRequest(wire.CommandNegotiate, 36, []uint16{1, 1, 0}, uint32(capabilities), defaultGUID, uint32(contextOffset),
 		[]uint16{3, 0, uint16(wire.Dialect311), 0},
 		[]uint16{1, 38, 0, 0, 1, 32, 1}, [34]byte{}, // Preauthentication integrity, with a salt and padding.
 		[]uint16{2, 4, 0, 0, 1, uint16(smbcrypto.CipherAES128GCM), 0, 0},
@@ -63,12 +72,14 @@ func NewTreeConnect(share string) Request {
 // NewEmpty returns an ECHO, LOGOFF or TREE_DISCONNECT request.
 func NewEmpty(command wire.Command) Request { return newRequest(command, 4) }
 
-// Create holds the parameters of CREATE. The share mode allows everything.
+// Create holds the parameters of CREATE.
 type Create struct {
 	Name                         string
 	Access, Disposition, Options uint32
 	OplockLevel                  uint8
 	Contexts                     []CreateContext
+	// DeniedSharing holds the share mode bits to clear. By default the share mode allows everything.
+	DeniedSharing uint32
 }
 
 // CreateContext is a create context with a four-character name.
@@ -95,7 +106,7 @@ func NewCreate(create Create) Request {
 		contextsOffset = nameOffset + len(name)
 	}
 	return newRequest(wire.CommandCreate, 57, uint8(0), create.OplockLevel, uint32(impersonation), [16]byte{},
-		[]uint32{create.Access, 0, shareAll, create.Disposition, create.Options}, []uint16{nameOffset, uint16(nameSize)},
+		[]uint32{create.Access, 0, shareAll &^ create.DeniedSharing, create.Disposition, create.Options}, []uint16{nameOffset, uint16(nameSize)},
 		[]uint32{uint32(contextsOffset), uint32(len(contexts))}, name, contexts)
 }
 
@@ -120,6 +131,11 @@ func NewWrite(file wire.FileID, offset uint64, data []byte) Request {
 	request := newRequest(wire.CommandWrite, 49, uint16(wire.HeaderSize+48), uint32(len(data)), offset, file, [16]byte{}, data)
 	request.CreditCharge = computeCharge(len(data))
 	return request
+}
+
+// NewLock locks or unlocks one byte range.
+func NewLock(file wire.FileID, offset, length, flags uint64) Request {
+	return newRequest(wire.CommandLock, 48, []uint16{1, 0, 0}, file, []uint64{offset, length, flags})
 }
 
 // NewIoctl sends the file system control code.

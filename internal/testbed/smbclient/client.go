@@ -42,6 +42,8 @@ type Endpoint struct {
 type Client struct {
 	endpoint Endpoint
 	guid     [16]byte
+	// addressSeed selects the source address.
+	addressSeed [3]byte
 
 	mu         sync.Mutex
 	connection *monitoredConnection
@@ -52,7 +54,24 @@ type Client struct {
 func New(endpoint Endpoint) *Client {
 	client := &Client{endpoint: endpoint}
 	_, _ = rand.Read(client.guid[:])
+	_, _ = rand.Read(client.addressSeed[:])
 	return client
+}
+
+// Relocate returns an unconnected client of the server at address, with the same user and GUID but another source address.
+func (c *Client) Relocate(address string) *Client {
+	relocated := New(c.endpoint)
+	relocated.endpoint.Address = address
+	relocated.guid = c.guid
+	return relocated
+}
+
+// GUID returns the client GUID.
+func (c *Client) GUID() [16]byte { return c.guid }
+
+// Dial opens a TCP connection to the server from the client's source address.
+func (c *Client) Dial(ctx context.Context) (net.Conn, error) {
+	return (&net.Dialer{LocalAddr: c.getSourceAddress()}).DialContext(ctx, "tcp", c.endpoint.Address)
 }
 
 // Run calls operation with the mounted share. After any error other than a
@@ -98,7 +117,7 @@ func (c *Client) connect(ctx context.Context) (*smb2.Share, *monitoredConnection
 		return c.share, c.connection, nil
 	}
 	c.share = nil
-	socket, err := (&net.Dialer{LocalAddr: c.getSourceAddress()}).DialContext(ctx, "tcp", c.endpoint.Address)
+	socket, err := c.Dial(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -129,7 +148,7 @@ func (c *Client) getSourceAddress() net.Addr {
 	if err != nil || !server.Addr().Is4() || !server.Addr().IsLoopback() || runtime.GOOS != "linux" {
 		return nil
 	}
-	return &net.TCPAddr{IP: net.IPv4(127, c.guid[0], c.guid[1], 1+c.guid[2]%254)}
+	return &net.TCPAddr{IP: net.IPv4(127, c.addressSeed[0], c.addressSeed[1], 1+c.addressSeed[2]%254)}
 }
 
 // monitoredConnection notices a server that closed an idle session, so that the next operation reconnects.
