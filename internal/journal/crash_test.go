@@ -83,8 +83,8 @@ func assertRecovered(t *testing.T, disk platform.Disk, allowed []map[ID]string) 
 	t.Helper()
 	opened := mustOpen(t, disk)
 	state := readState(t, opened)
-	if len(opened.Damaged()) > 0 {
-		t.Fatalf("a crash was reported as damage: %+v", opened.Damaged())
+	if len(opened.Damaged()) > 0 || len(opened.DamagedSegments()) > 0 {
+		t.Fatalf("a crash was reported as damage: %+v, %v", opened.Damaged(), opened.DamagedSegments())
 	}
 	if !slices.ContainsFunc(allowed, func(expected map[ID]string) bool { return maps.Equal(expected, state) }) {
 		t.Fatalf("recovered %v, expected one of %d states from %v", state, len(allowed), allowed[0])

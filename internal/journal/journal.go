@@ -98,11 +98,14 @@ func (e *entry) getDataBytes() int64 { return int64(frameHeaderBytes + len(e.lab
 type Journal struct {
 	config                         Config
 	damages                        []Damage
+	damagedSegments                []string
+	isNew                          bool
 	liveDataBytes, liveRecordCount atomic.Int64
 
 	// flushMu admits one writer of the buffer. It is acquired before mu.
 	flushMu        platform.Mutex
 	hasFlushFailed atomic.Bool
+	mirror         mirrorWriter
 
 	mu      platform.Mutex
 	records recordTable
@@ -117,6 +120,7 @@ type Journal struct {
 	// segmentsWithRemovals are those with hasUnwrittenRemoval.
 	segmentsWithRemovals []*segment
 	buffer, spareBuffer  writeBuffer
+	unmirrored           mirrorQueue
 
 	// Frame numbers. requiredNumber is the last frame that Sync must cover. statedNumber is the
 	// durableNumber in the last written frame, and provenNumber that in the last durable frame, which
@@ -277,6 +281,13 @@ func (j *Journal) ReadPayload(id ID, buffer []byte, offset int64) error {
 // Damaged returns the damage that Open found, in ID order.
 func (j *Journal) Damaged() []Damage { return j.damages }
 
+// DamagedSegments returns the paths of the segments that Open found damaged or missing. Their records
+// were restored from a mirror, without their payloads.
+func (j *Journal) DamagedSegments() []string { return j.damagedSegments }
+
+// IsNew reports whether Open found no trace of an earlier journal.
+func (j *Journal) IsNew() bool { return j.isNew }
+
 // GetLiveDataBytes returns the size of the live records without their payloads. It takes no lock.
 func (j *Journal) GetLiveDataBytes() int64 { return j.liveDataBytes.Load() }
 
@@ -296,6 +307,9 @@ func (j *Journal) Statistics() Statistics {
 func (j *Journal) Close() error {
 	err := j.Sync(context.Background())
 	j.WaitForSyncs()
+	j.writeMirrors()
+	j.mirror.mu.Lock()
+	defer j.mirror.mu.Unlock()
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.failure = ErrClosed
@@ -304,6 +318,7 @@ func (j *Journal) Close() error {
 }
 
 func (j *Journal) closeFiles() {
+	j.mirror.closeFile()
 	for _, opened := range slices.Concat(j.segments, j.spareSegments) {
 		_ = opened.file.Close() // Sync has reported write errors.
 	}

@@ -208,17 +208,15 @@ func FuzzDecodeMetadata(f *testing.F) {
 	})
 }
 
-// FuzzOverwriteSegment checks that a record is recovered or reported, unless the overwrite also
-// destroys every later frame, which is what a crash before its sync would look like.
+// FuzzOverwriteSegment checks that a record is recovered or reported.
 func FuzzOverwriteSegment(f *testing.F) {
 	original, expected := writeHistory(f)
-	names := original.FileNames()
+	names := listSegments(original)
 	f.Add(uint8(0), uint16(0), bytes.Repeat([]byte{0xff}, 600))
 	f.Add(uint8(1), uint16(300), make([]byte, 4000))
 	f.Fuzz(func(t *testing.T, fileIndex uint8, offset uint16, data []byte) {
 		disk := original.Clone()
-		// The last two files are the newest segment and the reserve.
-		file, _ := readFile(t, disk, names[int(fileIndex)%(len(names)-2)])
+		file, _ := readFile(t, disk, names[int(fileIndex)%len(names)])
 		_, err := file.WriteAt(data, int64(offset))
 		requireNoError(t, err)
 		opened, missing := mustOpen(t, disk), maps.Clone(expected)

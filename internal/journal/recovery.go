@@ -9,6 +9,8 @@ import (
 	"io"
 	"maps"
 	"slices"
+
+	"sitefs/internal/platform"
 )
 
 // scannedFrame is a frame whose header and metadata are intact.
@@ -34,16 +36,18 @@ type recovery struct {
 	// found holds the newest copy of each record, live or not.
 	found    map[ID]liveRecord
 	foundIDs map[*segment][]ID
+	// isRestored marks the segments that lack frames which their mirrors have.
+	isRestored map[*segment]bool
 }
 
 func (j *Journal) recoverState() error {
 	if err := j.openSegments(); err != nil {
 		return err
 	}
-	if len(j.segments) == 0 {
-		return nil
+	if j.isNew = len(j.segments) == 0; j.isNew {
+		j.restoreReserve()
 	}
-	r := recovery{Journal: j, found: map[ID]liveRecord{}, foundIDs: map[*segment][]ID{}}
+	r := recovery{Journal: j, found: map[ID]liveRecord{}, foundIDs: map[*segment][]ID{}, isRestored: map[*segment]bool{}}
 	if err := r.scanNewestSegments(); err != nil {
 		return err
 	}
@@ -56,7 +60,14 @@ func (j *Journal) recoverState() error {
 	if err := r.truncateTornTail(); err != nil {
 		return err
 	}
-	return r.resumeWriting(r.selectLiveRecords())
+	rewrittenIDs := r.selectLiveRecords()
+	for index, location := range j.segments {
+		// A crash can leave the mirror of a segment that was deleted because it was no longer needed.
+		if isNeeded := index >= r.firstScanned || location.liveBytes > 0; isNeeded && r.isRestored[location] {
+			j.damagedSegments = append(j.damagedSegments, j.getPath(location.name))
+		}
+	}
+	return r.resumeWriting(rewrittenIDs)
 }
 
 func (j *Journal) openSegments() error {
@@ -67,7 +78,11 @@ func (j *Journal) openSegments() error {
 	if err != nil {
 		return err
 	}
-	for _, name := range names {
+	mirrorNames, err := j.listMirrors()
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(append(mirrorNames, names...)))) {
 		if name == reserveName {
 			j.hasReserve = true
 			continue
@@ -77,7 +92,11 @@ func (j *Journal) openSegments() error {
 		if err != nil || name != fmt.Sprintf(segmentNameFormat, location.firstNumber, location.salt) {
 			return fmt.Errorf("file %q is not a segment of format version 1: upgrade the gateway or remove the file", name)
 		}
-		if location.file, err = j.config.Disk.Open(j.getPath(name)); err != nil {
+		open := j.config.Disk.Open
+		if _, exists := slices.BinarySearch(names, name); !exists { // A missing segment is one truncated to 0 bytes.
+			open = j.config.Disk.Create
+		}
+		if location.file, err = open(j.getPath(name)); err != nil {
 			return err
 		}
 		j.segments = append(j.segments, location)
@@ -90,7 +109,7 @@ func (j *Journal) openSegments() error {
 func (r *recovery) scanNewestSegments() error {
 	for r.firstScanned = len(r.segments); r.firstScanned > 0 && r.start == nil; {
 		r.firstScanned--
-		frames, err := scanSegment(r.segments[r.firstScanned])
+		frames, err := r.scanSegment(r.segments[r.firstScanned])
 		if err != nil {
 			return err
 		}
@@ -107,31 +126,46 @@ func (r *recovery) scanNewestSegments() error {
 	return nil
 }
 
-// scanSegment returns the intact frames of a segment, skipping whatever is between them.
-func scanSegment(location *segment) ([]scannedFrame, error) {
-	size, err := location.file.Size()
+// scanSegment returns the frames that are intact in a segment or its mirror, skipping whatever is between them.
+func (r *recovery) scanSegment(location *segment) ([]scannedFrame, error) {
+	data, err := readAll(location.file)
+	if err != nil {
+		return nil, err
+	}
+	var frames []scannedFrame
+	previousEnd := int64(0)
+	visitSalts(data, location.salt, 0, func(offset int64) (nextOffset int64) {
+		decoded := decodeFrame(data[offset:], offset, location.salt)
+		if decoded == nil {
+			return offset + 1
+		}
+		hasDamagedPayload := decoded.kind == frameGroup && !decoded.hasIntactPayloads(data)
+		frames = append(frames, scannedFrame{decoded, location, previousEnd, hasDamagedPayload})
+		previousEnd = decoded.endOffset
+		return previousEnd
+	})
+	return r.restoreFrames(location, frames)
+}
+
+func readAll(file platform.File) ([]byte, error) {
+	size, err := file.Size()
 	if err != nil {
 		return nil, err
 	}
 	data := make([]byte, size)
-	if _, err := location.file.ReadAt(data, 0); err != nil {
-		return nil, err
-	}
-	var frames []scannedFrame
-	salt, previousEnd := binary.LittleEndian.AppendUint64(nil, location.salt), int64(0)
-	for offset := int64(0); offset < size; offset++ {
-		distance := bytes.Index(data[offset:], salt)
+	_, err = file.ReadAt(data, 0)
+	return data, err
+}
+
+// visitSalts calls visit with each offset of salt in data, from offset on. visit returns where to continue.
+func visitSalts(data []byte, salt uint64, offset int64, visit func(offset int64) (nextOffset int64)) {
+	for pattern := binary.LittleEndian.AppendUint64(nil, salt); offset < int64(len(data)); {
+		distance := bytes.Index(data[offset:], pattern)
 		if distance < 0 {
-			break
+			return
 		}
-		offset += int64(distance)
-		if decoded := decodeFrame(data[offset:], offset, location.salt); decoded != nil {
-			hasDamagedPayload := decoded.kind == frameGroup && !decoded.hasIntactPayloads(data)
-			frames = append(frames, scannedFrame{decoded, location, previousEnd, hasDamagedPayload})
-			previousEnd, offset = decoded.endOffset, decoded.endOffset-1
-		}
+		offset = visit(offset + int64(distance))
 	}
-	return frames, nil
 }
 
 // loadOldSegment collects the records of a segment that precedes the list of live IDs.
@@ -142,7 +176,7 @@ func (r *recovery) loadOldSegment(location *segment) error {
 	}
 	frames := []scannedFrame{{frame: summary, segment: location}}
 	if summary == nil {
-		if frames, err = scanSegment(location); err != nil {
+		if frames, err = r.scanSegment(location); err != nil {
 			return err
 		}
 	}

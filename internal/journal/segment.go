@@ -39,6 +39,8 @@ type segment struct {
 	isDirty   bool
 	// isEnded means that the segment takes no more groups.
 	isEnded bool
+	// isSpare means that the segment is collected, and its file is kept for another.
+	isSpare bool
 	// The segment is needed until frame releaseNumber is proven durable, and while a retirement or
 	// relocation of one of its records is unwritten.
 	releaseNumber       uint64
@@ -188,6 +190,9 @@ func (j *Journal) writeFrame(target *segment, next *frame, payloads [][]byte) er
 			return classifyWriteError(err)
 		}
 	}
+	if next.kind == frameStart || next.kind == frameGroup {
+		j.unmirrored.add(target, next.number, encoded)
+	}
 	j.writtenNumber, j.statedNumber = next.number, j.durableNumber
 	j.statistics.WrittenBytes += int64(len(encoded))
 	target.writeOffset, target.isDirty = target.writeOffset+int64(len(encoded)), true
@@ -258,26 +263,29 @@ func (j *Journal) relocateRecords(source *segment, entries []entry) error {
 	return j.writeGroup(entries, payloads, j.nextID)
 }
 
-// collectSegments moves unneeded segments to the spares, and returns those to delete.
-func (j *Journal) collectSegments() (surplus []*segment) {
+// collectSegments removes and returns the unneeded segments. Some become spares.
+func (j *Journal) collectSegments() (collected []*segment) {
 	j.segments = slices.DeleteFunc(j.segments, func(location *segment) bool {
 		if location == j.active || location.liveBytes > 0 || location.hasUnwrittenRemoval ||
 			location.releaseNumber > j.provenNumber || location.readerCount.Load() > 0 {
 			return false
 		}
 		location.recordIDs = nil
-		if len(j.spareSegments) < maxSpareSegments {
+		if location.isSpare = len(j.spareSegments) < maxSpareSegments; location.isSpare {
 			j.spareSegments = append(j.spareSegments, location)
-		} else {
-			surplus = append(surplus, location)
 		}
+		collected = append(collected, location)
 		return true
 	})
-	return surplus
+	return collected
 }
 
-func (j *Journal) deleteSegments(surplus []*segment) {
-	for _, location := range surplus {
+// deleteSegments deletes the mirrors of collected segments, and the files of those that are not spares.
+func (j *Journal) deleteSegments(collected []*segment) {
+	for _, location := range collected {
+		if j.removeMirror(location.name); location.isSpare {
+			continue
+		}
 		if err := errors.Join(j.config.Disk.Remove(j.getPath(location.name)), location.file.Close()); err != nil {
 			j.config.Logger.Warn("cannot delete journal segment", "segment", location.name, "error", err)
 		}

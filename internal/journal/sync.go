@@ -153,7 +153,7 @@ func (j *Journal) writeRetirements() error {
 // runRound syncs everything written so far, and returns the round that the caller must run next, if any.
 func (j *Journal) runRound(round *syncRound) (next *syncRound) {
 	j.mu.Lock()
-	var dirtySegments, surplus []*segment
+	var dirtySegments, collected []*segment
 	for _, location := range j.segments {
 		if location.isDirty {
 			dirtySegments, location.isDirty = append(dirtySegments, location), false
@@ -184,7 +184,7 @@ func (j *Journal) runRound(round *syncRound) (next *syncRound) {
 	case j.failure == nil:
 		j.provenNumber, j.durableNumber = statedNumber, round.coveredNumber
 		j.writeRepeat()
-		surplus = j.collectSegments()
+		collected = j.collectSegments()
 	}
 	round.err = cmp.Or(j.failure, err)
 	j.runningSync = nil
@@ -194,8 +194,9 @@ func (j *Journal) runRound(round *syncRound) (next *syncRound) {
 	if next == nil && round.err == nil {
 		_ = j.flushBuffer() // The repeat frame. The next Sync reports a lasting error.
 	}
-	if len(surplus) > 0 {
-		j.config.Runtime.Go(func() { j.deleteSegments(surplus) })
+	j.writeMirrors()
+	if len(collected) > 0 {
+		j.config.Runtime.Go(func() { j.deleteSegments(collected) })
 	}
 	return next
 }

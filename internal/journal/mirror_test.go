@@ -1,0 +1,73 @@
+package journal
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/platform/memdisk"
+)
+
+func listSegments(disk *memdisk.Disk) []string {
+	return slices.DeleteFunc(disk.FileNames(), func(name string) bool { return !strings.HasPrefix(name, "journal/0") })
+}
+
+// requireRecordData opens the journal twice, with a power loss between, and returns the first.
+func requireRecordData(t *testing.T, disk *memdisk.Disk, expected map[ID]string) *Journal {
+	t.Helper()
+	first := mustOpen(t, disk)
+	for _, opened := range []*Journal{first, mustOpen(t, disk.CloneAfterPowerLoss(nil))} {
+		actual := map[ID]string{}
+		require.NoError(t, opened.Replay(KindChange, func(id ID, data []byte) error {
+			actual[id] = string(data)
+			return nil
+		}))
+		require.Equal(t, expected, actual)
+		require.Empty(t, opened.Damaged())
+		require.False(t, opened.IsNew())
+	}
+	return first
+}
+
+func TestTruncationLosesOnlyPayloadsAndIsReported(t *testing.T) {
+	original, expected := writeHistory(t)
+	for _, name := range listSegments(original) {
+		_, data := readFile(t, original, name)
+		for size := int64(0); size < int64(len(data)); size += 7 {
+			disk := original.Clone()
+			file, _ := readFile(t, disk, name)
+			require.NoError(t, file.Truncate(size))
+			opened := requireRecordData(t, disk, expected)
+			for id, label := range expected {
+				if opened.ReadPayload(id, makeRecord(label).Payload, 0) != nil {
+					require.Equal(t, []string{name}, opened.DamagedSegments(), "truncated to %d bytes", size)
+				}
+			}
+		}
+	}
+}
+
+func TestMissingSegmentsLoseOnlyPayloadsAndAreReported(t *testing.T) {
+	original, expected := writeHistory(t)
+	names := listSegments(original)
+	for _, removed := range append(slices.Collect(slices.Chunk(names, 1)), names) {
+		disk := original.Clone()
+		for _, name := range removed {
+			require.NoError(t, disk.Remove(name))
+		}
+		require.Equal(t, removed, requireRecordData(t, disk, expected).DamagedSegments())
+	}
+}
+
+func TestMissingMirrorsLoseNothing(t *testing.T) {
+	disk, expected := writeHistory(t)
+	names, err := disk.List("journal-mirror")
+	require.NoError(t, err)
+	require.Len(t, names, len(listSegments(disk)))
+	for _, name := range names {
+		require.NoError(t, disk.Remove("journal-mirror/"+name))
+	}
+	assertRecovered(t, disk, []map[ID]string{expected})
+}
