@@ -29,6 +29,7 @@ const (
 var reportKinds = map[record.Report_Kind]string{
 	record.Report_KIND_VOID_MOVE: api.KindVoidRename, record.Report_KIND_POSSIBLY_OVERWRITTEN: api.KindPossiblyOverwritten,
 	record.Report_KIND_CUT_OFF_SAVE: api.KindCutOffSave, record.Report_KIND_DAMAGED_SAVE: api.KindDamagedSave,
+	record.Report_KIND_DAMAGED_CONTENT: api.KindDamagedContent, record.Report_KIND_DAMAGED_STATE: api.KindDamagedState,
 }
 
 // conflict is a conflict copy, which has a key and a save ID, or a report.
@@ -174,12 +175,14 @@ func (s *Service) watchConflicts(ctx context.Context) error {
 			s.config.Logger.Error("cannot list conflicts", "error", err)
 			return
 		}
-		var damagedCount int64
+		var damagedCount, damagedContentCount int64
 		wasAnnounced := isAnnounced
 		isAnnounced = make(map[string]bool, len(conflicts))
 		for _, item := range conflicts {
-			if item.Kind == api.KindDamagedSave && item.Site == s.config.SiteName {
+			if isDiskDamage := item.Kind == api.KindDamagedSave || item.Kind == api.KindDamagedState; isDiskDamage && item.Site == s.config.SiteName {
 				damagedCount++
+			} else if item.Kind == api.KindDamagedContent {
+				damagedContentCount++
 			}
 			if item.Kind != api.KindPossiblyOverwritten { // Most are not conflicts, and would drown the others.
 				isAnnounced[item.ID] = wasAnnounced[item.ID] || s.notifier.SendOnce(newConflictEvent(item.Conflict))
@@ -187,6 +190,7 @@ func (s *Service) watchConflicts(ctx context.Context) error {
 		}
 		s.conflictCount.Store(int64(len(conflicts) + omittedCount))
 		s.damagedCount.Store(damagedCount)
+		s.damagedContentCount.Store(damagedContentCount)
 	})
 }
 

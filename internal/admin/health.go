@@ -49,7 +49,10 @@ func (s *Service) listChecks() []api.Check {
 	add("disk", freeBytes >= minFreeDiskBytes, "the disk has free space", "state_directory has %s free%s", display.FormatBytes(freeBytes), formatCause(diskErr))
 	add("digest", !isDiverged && len(differingSites) == 0, "the state agrees with the other sites'",
 		"the state differs from that of %s; run `sitefs rebuild-index` where it differs from most", describeDifferences(differingSites, isDiverged))
-	add("damage", s.damagedCount.Load() == 0, "no save is damaged", "this gateway's disk has damaged %s; see `sitefs conflicts`", display.FormatCount(s.damagedCount.Load(), "save"))
+	damagedCount, damagedContentCount := s.damagedCount.Load(), s.damagedContentCount.Load()
+	add("damage", damagedCount == 0, "the disk has damaged nothing", "this gateway's disk has %s of damage; see `sitefs conflicts`", display.FormatCount(damagedCount, "report"))
+	add("content", damagedContentCount == 0, "no stored content is known to be damaged",
+		"the bucket has %s of damage that no gateway has repaired; see `sitefs conflicts`", display.FormatCount(damagedContentCount, "report"))
 	add(servingCheck, s.config.FileServer.IsServing(), "clients can connect", "the share is closed: the gateway is starting or was drained")
 	return checks
 }

@@ -68,9 +68,9 @@ type Service struct {
 	// hasCaughtUp is set once the feed has been current, so that history is not measured as delay.
 	hasCaughtUp atomic.Bool
 	// conflictsChanged asks watchConflicts to count and announce them.
-	conflictsChanged            atomic.Bool
-	conflictCount, damagedCount atomic.Int64
-	isRestoring                 atomic.Bool
+	conflictsChanged                                 atomic.Bool
+	conflictCount, damagedCount, damagedContentCount atomic.Int64
+	isRestoring                                      atomic.Bool
 }
 
 // Listen binds the admin address. The caller passes the site's batches to ObserveBatches.

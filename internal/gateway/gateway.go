@@ -35,7 +35,7 @@ const (
 
 const maxDeniedRetryInterval = 10 * time.Second
 
-// gateway is one running gateway process.
+// gateway is one start of a gateway.
 type gateway struct {
 	configuration *config.Config
 	logger        *slog.Logger
@@ -49,15 +49,20 @@ type gateway struct {
 	blockList     *blocklist.List
 	admin         *admin.Service
 	closers       []io.Closer
+
+	stop context.CancelCauseFunc
+	// damagedStoreName is the store that ended the previous start, if any.
+	damagedStoreName string
+	// rebuiltNames are the files and stores whose damage is not reported yet.
+	rebuiltNames []string
 }
 
-// Run serves the volume until ctx ends or a component fails.
-func Run(ctx context.Context, configuration *config.Config, release string, logger *slog.Logger) (err error) {
+func (g *gateway) run(ctx context.Context, release string) (err error) {
+	configuration := g.configuration
 	if err := configuration.ValidateGateway(); err != nil {
 		return err
 	}
 	limitMemory(max(baseMemoryBytes, configuration.Journal.MaxRecords*recordMemoryBytes) + int64(configuration.Index.Memory))
-	g := &gateway{configuration: configuration, logger: logger.With("site", configuration.Site)}
 	defer func() {
 		for _, closer := range slices.Backward(g.closers) {
 			err = errors.Join(err, closer.Close())
@@ -75,6 +80,9 @@ func Run(ctx context.Context, configuration *config.Config, release string, logg
 		return err
 	}
 	if g.blockList, err = blocklist.Open(configuration.StateDirectory, configuration.Site, g.logger); err != nil {
+		return err
+	}
+	if err := g.reportRebuiltFiles(ctx); err != nil {
 		return err
 	}
 	if g.fileServer, err = newFileServer(g.getServerConfig(), configuration.SMB.Listen); err != nil {
@@ -110,7 +118,12 @@ func (g *gateway) openStateDirectory(ctx context.Context) (isNew bool, err error
 		return false, err
 	}
 	g.closers = append(g.closers, directory)
-	if g.identity, err = readIdentity(directory.Name()); err != nil {
+	if g.damagedStoreName != "" {
+		if err := renameStore(directory, g.damagedStoreName, damagedSuffix); err != nil {
+			return false, err
+		}
+	}
+	if err := g.loadIdentity(directory); err != nil {
 		return false, err
 	}
 	if g.identity != nil {
@@ -152,11 +165,9 @@ func (g *gateway) openSite(isNew bool) (err error) {
 	if err := g.openDisks(&siteConfig); err != nil {
 		return err
 	}
-	if g.site, err = site.Open(siteConfig); err != nil {
-		return err
-	}
-	g.closers = append(g.closers, g.site.Index, g.site.Journal, g.site.Cache)
-	return nil
+	g.site, err = site.Open(siteConfig)
+	g.closers = append(g.closers, g.site)
+	return err
 }
 
 // newFeedConfig returns a configuration whose sequencer connections share the bandwidth limits of bucket.
@@ -173,7 +184,6 @@ func newFeedConfig(configuration *config.Config, bucket *s3store.Store, volumeID
 }
 
 func (g *gateway) openDisks(siteConfig *site.Config) (err error) {
-	root := g.configuration.StateDirectory
 	for _, store := range []struct {
 		name        string
 		memoryBytes int64
@@ -183,14 +193,11 @@ func (g *gateway) openDisks(siteConfig *site.Config) (err error) {
 		{"state", stateMemoryBytes, &siteConfig.State},
 		{"cache-index", cacheIndexMemoryBytes, &siteConfig.Cache.KV},
 	} {
-		opened, err := kv.OpenPebble(filepath.Join(root, store.name), kv.Options{CacheBytes: store.memoryBytes, Logger: g.logger})
-		if err != nil {
+		if *store.target, err = g.openKeyValueStore(store.name, store.memoryBytes); err != nil {
 			return err
 		}
-		*store.target = opened
-		g.closers = append(g.closers, opened)
 	}
-	siteConfig.Journal.Disk, err = platform.OpenDirectory(root)
+	siteConfig.Journal.Disk, err = platform.OpenDirectory(g.configuration.StateDirectory)
 	siteConfig.Cache.Disk = siteConfig.Journal.Disk
 	return err
 }

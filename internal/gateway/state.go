@@ -1,12 +1,16 @@
 package gateway
 
 import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
@@ -15,7 +19,9 @@ import (
 )
 
 const (
-	identityFileName   = "identity.json"
+	identityFileName = "identity.json"
+	// identityCopyName holds the content of identityFileName, followed by its SHA-256.
+	identityCopyName   = "identity-copy"
 	stateFormatVersion = 1
 )
 
@@ -42,24 +48,67 @@ func lockStateDirectory(path string) (*os.File, error) {
 	return directory, nil
 }
 
-// readIdentity returns nil for a state directory that has not been initialized.
-func readIdentity(stateDirectory string) (*identity, error) {
+// readIdentity returns nil for a state directory that has not been initialized. damagedName is the one
+// of its two files that is wrong or missing, if any.
+func readIdentity(stateDirectory string) (_ *identity, damagedName string, err error) {
 	path := filepath.Join(stateDirectory, identityFileName)
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	result := &identity{}
-	if err == nil {
-		err = json.Unmarshal(data, result)
+	data, readErr := os.ReadFile(path)
+	result, err := decodeIdentity(data)
+	switch copied := readIdentityCopy(stateDirectory); {
+	case errors.Is(err, record.ErrNewerFormat):
+	case copied == nil && errors.Is(readErr, fs.ErrNotExist):
+		return nil, "", nil
+	case copied == nil:
+		damagedName, err = identityCopyName, cmp.Or(readErr, err)
+	case !bytes.Equal(copied, data):
+		damagedName = identityFileName
+		result, err = decodeIdentity(copied)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", path, err)
+		return nil, "", fmt.Errorf("read %s: %w", path, err)
 	}
-	if result.FormatVersion != stateFormatVersion {
-		return nil, fmt.Errorf("%w: %s has format version %d, expected %d", record.ErrNewerFormat, path, result.FormatVersion, stateFormatVersion)
+	return result, damagedName, nil
+}
+
+// readIdentityCopy returns nil unless the copy is intact.
+func readIdentityCopy(stateDirectory string) []byte {
+	stored, _ := os.ReadFile(filepath.Join(stateDirectory, identityCopyName))
+	data := stored[:max(0, len(stored)-sha256.Size)]
+	if !bytes.Equal(stored, encodeIdentityCopy(data)) {
+		return nil
+	}
+	return data
+}
+
+func encodeIdentityCopy(data []byte) []byte {
+	hash := sha256.Sum256(data)
+	return slices.Concat(data, hash[:])
+}
+
+func decodeIdentity(data []byte) (*identity, error) {
+	result := &identity{}
+	if err := json.Unmarshal(data, result); err != nil {
+		return nil, err
+	}
+	if result.FormatVersion > stateFormatVersion {
+		return nil, fmt.Errorf("%w: it has format version %d, expected %d", record.ErrNewerFormat, result.FormatVersion, stateFormatVersion)
+	}
+	if result.FormatVersion < 1 || len(result.ServerGUID) != 16 {
+		return nil, fmt.Errorf("%w: format_version or server_guid is invalid", record.ErrCorrupt)
 	}
 	return result, nil
+}
+
+// loadIdentity sets g.identity, and restores one of its files from the other.
+func (g *gateway) loadIdentity(stateDirectory *os.File) (err error) {
+	var damagedName string
+	if g.identity, damagedName, err = readIdentity(stateDirectory.Name()); damagedName == "" {
+		return err
+	}
+	if damagedName == identityFileName { // Earlier releases wrote no copy.
+		g.rebuiltNames = append(g.rebuiltNames, damagedName)
+	}
+	return writeIdentity(stateDirectory, g.identity)
 }
 
 func writeIdentity(stateDirectory *os.File, value *identity) error {
@@ -68,6 +117,9 @@ func writeIdentity(stateDirectory *os.File, value *identity) error {
 		return err
 	}
 	if err := renameio.WriteFile(filepath.Join(stateDirectory.Name(), identityFileName), data, 0o600); err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(filepath.Join(stateDirectory.Name(), identityCopyName), encodeIdentityCopy(data), 0o600); err != nil {
 		return err
 	}
 	return stateDirectory.Sync()

@@ -124,7 +124,7 @@ func (j *Journal) listMirrors() ([]string, error) {
 }
 
 // restoreFrames adds to frames, the intact ones of location, those that only its mirror has.
-func (r *recovery) restoreFrames(location *segment, frames []scannedFrame) ([]scannedFrame, error) {
+func (r *recovery) restoreFrames(location *segment, segmentBytes int64, frames []scannedFrame) ([]scannedFrame, error) {
 	file, err := r.config.Disk.Open(r.getMirrorPath(location.name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return frames, nil
@@ -147,13 +147,15 @@ func (r *recovery) restoreFrames(location *segment, frames []scannedFrame) ([]sc
 		if index, isIntact := slices.BinarySearchFunc(frames, mirrored, compareNumbers); !isIntact || frames[index].hasDamagedPayload {
 			mirrored.durableNumber = mirrored.number
 			restored = append(restored, mirrored)
+			if !isIntact || mirrored.endOffset > segmentBytes { // A payload with wrong bytes is left to its owner.
+				r.isRestored[location] = true
+			}
 		}
 		return offset + getMetadataEnd(data[offset:])
 	})
 	if len(restored) == 0 {
 		return frames, nil
 	}
-	r.isRestored[location] = true
 	frames = append(restored, frames...)
 	slices.SortStableFunc(frames, compareNumbers)
 	frames = slices.CompactFunc(frames, func(a, b scannedFrame) bool { return a.number == b.number })

@@ -144,7 +144,7 @@ func (r *recovery) scanSegment(location *segment) ([]scannedFrame, error) {
 		previousEnd = decoded.endOffset
 		return previousEnd
 	})
-	return r.restoreFrames(location, frames)
+	return r.restoreFrames(location, int64(len(data)), frames)
 }
 
 func readAll(file platform.File) ([]byte, error) {

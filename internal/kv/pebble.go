@@ -24,6 +24,8 @@ type Options struct {
 	// CacheBytes bounds the block cache and the write buffers together. The default is 64 MiB.
 	CacheBytes int64
 	Logger     *slog.Logger
+	// OnDamage, which may be nil and must not block, is called when a read or a compaction meets damage.
+	OnDamage func(error)
 }
 
 // Pebble is a Store in a directory.
@@ -54,8 +56,13 @@ func OpenPebble(path string, options Options) (*Pebble, error) {
 	}
 	pebbleOptions.TargetFileSizes[0] = 8 << 20
 	pebbleOptions.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, IndexBlockSize: 64 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	pebbleOptions.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { // The default panics.
+		if options.OnDamage != nil {
+			options.OnDamage(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
+		}
+	}}
 	pebbleOptions.EnsureDefaults()
-	database, err := pebble.Open(path, pebbleOptions)
+	database, err := openVerified(path, pebbleOptions)
 	if err != nil {
 		return nil, fmt.Errorf("open key-value store %q: %w", path, err)
 	}

@@ -34,27 +34,56 @@ type localState struct {
 	unjournaledCount, syncedCount atomic.Int64
 	// values caches the store, absent keys included.
 	values kv.Cache[string, []byte]
+	// retainedIDs holds the journal record of each irreplaceable key in the store. Only checkpoints use it.
+	retainedIDs     map[string]journal.ID
+	isIrreplaceable func(key []byte) bool
 }
 
 // writeSet holds the last write of each key. A nil value is a deletion.
 type writeSet struct {
 	values     *orderedMap[string, []byte]
 	journalIDs []journal.ID
+	// retainedIDs holds the record of the last write of each irreplaceable key, or 0 if none is to stay live.
+	retainedIDs map[string]journal.ID
 }
 
 func newWriteSet(capacity int) *writeSet {
-	return &writeSet{values: newOrderedMap[string, []byte](cmp.Less, capacity)}
+	return &writeSet{values: newOrderedMap[string, []byte](cmp.Less, capacity), retainedIDs: map[string]journal.ID{}}
 }
 
-func newLocalState(store kv.Store) *localState {
-	return &localState{store: store, recent: newWriteSet(0), frozen: newWriteSet(0), values: kv.Cache[string, []byte]{MaxBytes: 8 << 20}}
+func newLocalState(store kv.Store, isIrreplaceable func(key []byte) bool) *localState {
+	return &localState{
+		store: store, recent: newWriteSet(0), frozen: newWriteSet(0), values: kv.Cache[string, []byte]{MaxBytes: 8 << 20},
+		retainedIDs: map[string]journal.ID{}, isIrreplaceable: isIrreplaceable,
+	}
 }
 
 func (l *localState) add(writes []*record.LocalWrite, journalIDs []journal.ID) {
-	for _, write := range writes {
+	for index, write := range writes {
 		l.recent.values.set(string(write.Key), write.Value)
+		if l.isIrreplaceable != nil && l.isIrreplaceable(write.Key) {
+			l.recent.retainedIDs[string(write.Key)] = 0
+			if len(write.Value) > 0 && len(journalIDs) > 0 {
+				l.recent.retainedIDs[string(write.Key)] = journalIDs[index]
+			}
+		}
 	}
 	l.recent.journalIDs = append(l.recent.journalIDs, journalIDs...)
+}
+
+// takeObsoleteIDs returns, in order, the records to retire now that writes are in the store.
+func (l *localState) takeObsoleteIDs(writes *writeSet) []journal.ID {
+	obsoleteIDs, isRetained := slices.Clone(writes.journalIDs), map[journal.ID]bool{}
+	for key, id := range writes.retainedIDs {
+		if previousID, exists := l.retainedIDs[key]; exists {
+			obsoleteIDs = append(obsoleteIDs, previousID)
+		}
+		if delete(l.retainedIDs, key); id != 0 {
+			l.retainedIDs[key], isRetained[id] = id, true
+		}
+	}
+	slices.Sort(obsoleteIDs)
+	return slices.DeleteFunc(obsoleteIDs, func(id journal.ID) bool { return isRetained[id] })
 }
 
 // getUnstored returns the value of key if the store may lack it.
@@ -201,7 +230,7 @@ func (r *Replica) checkpointLocalState(ctx context.Context) error {
 		return fmt.Errorf("sync local state: %w", err)
 	}
 	// The writes of one key are in order, so a crash replays none without the later ones.
-	for page := range slices.Chunk(writes.journalIDs, retirementPageSize) {
+	for page := range slices.Chunk(local.takeObsoleteIDs(writes), retirementPageSize) {
 		r.config.Journal.Retire(page...)
 	}
 	empty := newWriteSet(writes.values.getCount())

@@ -40,6 +40,8 @@ type Config struct {
 	Logger *slog.Logger
 	// HoldsArrivals, if not nil, keeps arrivals recent while it returns true. It must not block.
 	HoldsArrivals func() bool
+	// IsIrreplaceable, which may be nil, selects the local keys that stay in the journal, so that they survive the loss of State.
+	IsIrreplaceable func(key []byte) bool
 }
 
 // Replica is safe for concurrent use.
@@ -101,7 +103,7 @@ func Open(config Config) (*Replica, error) {
 		eventsTaken:       platform.NewSignal(config.Runtime),
 		pending:           newPendingChanges(),
 		overlay:           newDirectoryOverlay(),
-		local:             newLocalState(config.State),
+		local:             newLocalState(config.State, config.IsIrreplaceable),
 		locatedVersions:   kv.Cache[*record.Entry, *record.Version]{MaxBytes: 4 << 20},
 		mergedDirectories: map[uint64]uint64{},
 		undeliveredMoves:  map[namespace.Key]*record.Directory{},

@@ -4,6 +4,7 @@ package site
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -78,20 +79,37 @@ type Site struct {
 	Pins        *pin.Set
 }
 
-// Open recovers the site's local state. It does not use the network.
+// Open recovers the site's local state. It does not use the network. After an error, the result is valid only for Close.
 func Open(config Config) (*Site, error) {
 	s := &Site{config: config, Monitor: objectstore.NewMonitor(config.Bucket, config.Runtime)}
 	s.disk.isChecked = config.Runtime.NewEvent()
 	s.Store = objectstore.WithPrefix(s.Monitor, config.Prefix)
 	if err := s.openStorage(); err != nil {
-		return nil, err
+		return s, err
 	}
 	s.openSynchronization()
 	if err := s.openVolume(); err != nil {
-		return nil, fmt.Errorf("open file system: %w", err)
+		return s, fmt.Errorf("open file system: %w", err)
 	}
 	s.Cache.FinishRecovery()
+	if err := s.reportJournalDamage(context.Background()); err != nil {
+		return s, err
+	}
 	return s, s.recoverUnlessRebuilding()
+}
+
+// Close releases what Open has opened. Call it after Run has returned, and before closing the key-value stores.
+func (s *Site) Close() (err error) {
+	if s.Cache != nil {
+		err = s.Cache.Close()
+	}
+	if s.Journal != nil {
+		err = errors.Join(err, s.Journal.Close())
+	}
+	if s.Index != nil {
+		err = errors.Join(err, s.Index.Close())
+	}
+	return err
 }
 
 func (s *Site) openStorage() (err error) {
@@ -112,7 +130,8 @@ func (s *Site) openStorage() (err error) {
 	}
 	s.Replica, err = replica.Open(replica.Config{
 		Runtime: c.Runtime, Site: c.Name, Journal: s.Journal, Cache: s.Cache, Index: s.Index, State: c.State, Logger: c.Logger,
-		HoldsArrivals: func() bool { return !s.disk.hasCheckEnded.Load() }, // Until then, bases may be missing unnoticed.
+		IsIrreplaceable: isIrreplaceable,
+		HoldsArrivals:   func() bool { return !s.disk.hasCheckEnded.Load() }, // Until then, bases may be missing unnoticed.
 	})
 	return err
 }

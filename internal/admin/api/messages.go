@@ -203,6 +203,8 @@ const (
 	KindPossiblyOverwritten = "possibly_overwritten"
 	KindCutOffSave          = "cut_off_save"
 	KindDamagedSave         = "damaged_save"
+	KindDamagedContent      = "damaged_content"
+	KindDamagedState        = "damaged_state"
 )
 
 // Conflict is a conflict copy or a report that waits for an administrator.

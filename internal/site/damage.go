@@ -1,0 +1,51 @@
+package site
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"sitefs/internal/record"
+	"sitefs/internal/replica"
+)
+
+// hasJournalKey is in Config.State once the journal exists.
+const hasJournalKey = "\x00has-journal"
+
+// isIrreplaceable reports whether a key of the local state is in a table of cut-off saves (c), drafts
+// (d, f, r) or pins (p). The loss of the other tables is handled as that of a disk.
+func isIrreplaceable(key []byte) bool { return strings.IndexByte("cdfrp", key[0]) >= 0 }
+
+// ReportDamagedState durably tells every site that path, in the state directory, was damaged or missing.
+func (s *Site) ReportDamagedState(ctx context.Context, path, consequence string) error {
+	s.config.Logger.Error("the state directory is damaged", "path", path, "consequence", consequence)
+	err := s.Replica.Update(replica.AllDirectories, func(transaction *replica.Transaction) error {
+		transaction.Report(&record.Report{
+			Id: record.HashHold(s.config.Name, path), Kind: record.Report_KIND_DAMAGED_STATE,
+			Detail: fmt.Sprintf("%s in state_directory was damaged or missing: %s", path, consequence),
+		})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.Replica.Sync(ctx)
+}
+
+// reportJournalDamage reports damaged files. The uploader reports each save whose bytes they held.
+func (s *Site) reportJournalDamage(ctx context.Context) error {
+	for _, path := range s.Journal.DamagedSegments() {
+		if err := s.ReportDamagedState(ctx, path, "each save that is lost with it is reported as a damaged save"); err != nil {
+			return err
+		}
+	}
+	switch marker, err := s.config.State.Get([]byte(hasJournalKey)); {
+	case err != nil:
+		return err
+	case marker == nil:
+		return s.setState(hasJournalKey, []byte{1})
+	case s.Journal.IsNew():
+		return s.ReportDamagedState(ctx, "journal", "its unstored saves are lost; `sitefs audit` lists the site's last changes")
+	}
+	return nil
+}
