@@ -35,6 +35,7 @@ func newRootCommand() *cobra.Command {
 		newLoadCommand(), newLoadWorkerCommand(),
 		newStagesCommand(),
 		newCheckCommand(),
+		newDesktopCommand(),
 		newBenchCommand(), newBenchMergeCommand(),
 		newDemoCommand(),
 		newLinkCommand(),
