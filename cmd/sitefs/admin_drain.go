@@ -49,6 +49,7 @@ restart, and the gateway holds no unstored change when the command ends.`,
 func waitForDrain(command *cobra.Command, timeout time.Duration, needsEmpty bool) error {
 	var lastChangeID uint64
 	var peakCount int64
+	var firstPollTime, previousPollTime time.Time
 	wasReachable := true
 	progress := startProgress(command, "Storing changes", unitItems)
 	last, err := pollGateway(command, api.GetTransfers, timeout, func(transfers api.Transfers) (isDone bool, err error) {
@@ -58,8 +59,15 @@ func waitForDrain(command *cobra.Command, timeout time.Duration, needsEmpty bool
 			command.PrintErrln("The store is unreachable.")
 		}
 		wasReachable, transfers.Oldest = transfers.IsStoreReachable, transfers.Oldest[:min(1, len(transfers.Oldest))]
-		lastChangeID = cmp.Or(lastChangeID, transfers.NewestChangeID)
-		if isDone = transfers.PendingCount == 0 || !needsEmpty && transfers.OldestChangeID > lastChangeID; isJSON(command) {
+		// An earlier flush gets its change ID when it becomes a version.
+		areFlushesStored := transfers.OldestFlushAgeSeconds <= previousPollTime.Sub(firstPollTime).Seconds()
+		previousPollTime = time.Now()
+		firstPollTime = cmp.Or(firstPollTime, previousPollTime)
+		if areFlushesStored {
+			lastChangeID = cmp.Or(lastChangeID, transfers.NewestChangeID)
+		}
+		areChangesStored := transfers.PendingCount == transfers.DraftCount || transfers.OldestChangeID > lastChangeID
+		if isDone = transfers.PendingCount == 0 || !needsEmpty && areFlushesStored && areChangesStored; isJSON(command) {
 			err = printJSON(command, struct {
 				MessageType string `json:"message_type"`
 				api.Transfers
@@ -76,11 +84,14 @@ func waitForDrain(command *cobra.Command, timeout time.Duration, needsEmpty bool
 	}
 	return writeText(command.OutOrStdout(), func(output *textOutput) {
 		output.printLine("Every save that was acknowledged before this command is stored.")
+		if last.DraftCount > 0 {
+			output.printLine("Flushed, but not visible at other sites yet: %s.", display.FormatCount(last.DraftCount, "file"))
+		}
 		if last.WriterCount > 0 {
 			output.printLine("Still open for writing: %s. See `sitefs open-files`.", display.FormatCount(last.WriterCount, "file"))
 		}
 		if last.CutOffSaveCount > 0 {
-			output.printLine("Only this gateway holds %s. See `sitefs conflicts`.", display.FormatCount(last.CutOffSaveCount, "cut-off save"))
+			output.printLine("This gateway has %s to recover or dismiss. See `sitefs conflicts`.", display.FormatCount(last.CutOffSaveCount, "cut-off save"))
 		}
 	})
 }

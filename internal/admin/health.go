@@ -27,7 +27,7 @@ const (
 
 // listChecks returns every health check. Each fails when a promise to users is at risk.
 func (s *Service) listChecks() []api.Check {
-	backlog, space := s.site.Replica.Statistics(), s.site.Cache.Statistics()
+	backlog, space := s.site.GetBacklog(), s.site.Cache.Statistics()
 	freeBytes, diskErr := s.getFreeDiskBytes()
 	isDiverged, differingSites := s.site.Maintenance.Statistics().IsDiverged, s.listDifferingSites()
 	var checks []api.Check
@@ -142,7 +142,7 @@ func (s *Service) updateAlert(state *alert, check api.Check) *alert {
 	}
 	next := &alert{isSent: true}
 	if check.Name == backlogCheck { // It is repeated each time the age of the oldest save has doubled.
-		event.Type, next.nextTime = webhook.TypeBacklog, now.Add(s.site.Replica.Statistics().OldestPendingAge)
+		event.Type, next.nextTime = webhook.TypeBacklog, now.Add(s.site.GetBacklog().OldestPendingAge)
 	}
 	s.config.Logger.Warn("health check fails", "check", check.Name, "detail", check.Detail)
 	s.notifier.Send(event)

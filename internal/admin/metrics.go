@@ -35,7 +35,7 @@ func (s *Service) collectSites(m httpserver.Metrics) {
 }
 
 func (s *Service) collectSaves(m httpserver.Metrics) {
-	backlog, volume, uploader := s.site.Replica.Statistics(), s.site.Volume.Statistics(), s.site.Uploader.Statistics()
+	backlog, volume, uploader := s.site.GetBacklog(), s.site.Volume.Statistics(), s.site.Uploader.Statistics()
 	m.AddGauge("oldest_pending_age_seconds", "Age of the oldest acknowledged change that is not stored.", backlog.OldestPendingAge.Seconds())
 	m.AddGauge("pending_changes", "Acknowledged changes that are not stored.", float64(backlog.PendingCount))
 	m.AddGauge("pending_bytes", "Content of the pending changes.", float64(backlog.PendingBytes))

@@ -54,7 +54,7 @@ func (s *Service) takeSamples(ctx context.Context) error {
 		uploadedBytes, downloadedBytes := s.config.Traffic.GetTotals()
 		seconds := time.Since(lastTime).Seconds()
 		s.series.AddSample(api.Sample{
-			OldestPendingAgeSeconds: s.site.Replica.Statistics().OldestPendingAge.Seconds(),
+			OldestPendingAgeSeconds: s.site.GetBacklog().OldestPendingAge.Seconds(),
 			UploadBytesPerSecond:    int64(float64(uploadedBytes-lastUploadedBytes) / seconds),
 			DownloadBytesPerSecond:  int64(float64(downloadedBytes-lastDownloadedBytes) / seconds),
 		})

@@ -108,15 +108,18 @@ func (s *Service) GetTransfers(ctx context.Context, _ api.Empty) (api.Transfers,
 	// Open files come first: one that closes meanwhile then shows in the backlog.
 	openFiles, _ := s.ListOpenFiles(ctx, api.Empty{})
 	cutOffSaves, err := s.site.Volume.ListCutOffSaves()
-	backlog, sample := s.site.Replica.Statistics(), s.series.GetLast()
+	backlog, sample := s.site.GetBacklog(), s.series.GetLast()
 	transfers := api.Transfers{
 		UploadBytesPerSecond: sample.UploadBytesPerSecond, DownloadBytesPerSecond: sample.DownloadBytesPerSecond, IsStoreReachable: s.site.Monitor.IsReachable(),
 		PendingBytes: backlog.PendingBytes, CutOffSaveCount: len(cutOffSaves), Oldest: []api.PendingChange{},
 		WriterCount: len(slices.DeleteFunc(openFiles, func(file api.OpenFile) bool { return !file.IsWriter })),
 	}
+	flushed := s.site.Drafts.GetBacklog()
+	transfers.DraftCount = flushed.DraftCount
+	transfers.OldestFlushAgeSeconds = flushed.OldestUnstoredAge.Seconds()
 	_ = s.site.Replica.Read(func(view *replica.View) error {
 		changes := view.ListPending(math.MaxInt)
-		if transfers.PendingCount = int64(len(changes)); len(changes) > 0 {
+		if transfers.PendingCount = flushed.DraftCount + int64(len(changes)); len(changes) > 0 {
 			transfers.OldestChangeID, transfers.NewestChangeID = changes[0].Id, changes[len(changes)-1].Id
 		}
 		for _, change := range changes[:min(len(changes), maxListedChangeCount)] {

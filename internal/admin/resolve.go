@@ -152,6 +152,13 @@ func (s *Service) removeReports(ctx context.Context, items ...conflict) error {
 	if err := s.waitUntilStored(ctx, changeIDs); err != nil {
 		return err
 	}
+	for _, item := range items {
+		if item.Kind == api.KindDraft {
+			if err := s.site.Drafts.RemoveReported(ctx, item.report); err != nil {
+				return err
+			}
+		}
+	}
 	return s.publish(ctx, dismissals...)
 }
 

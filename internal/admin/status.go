@@ -93,6 +93,12 @@ func (s *Service) RetireSite(ctx context.Context, request api.RetireRequest) (ap
 		return api.Result{}, api.Errorf(http.StatusConflict, "site %q last reported %s that only it holds: start and drain it, or use --force",
 			status.Site, display.FormatCount(status.PendingCount, "unstored change"))
 	}
+	if err := s.requireStore(); err != nil {
+		return api.Result{}, err
+	}
+	if err := s.site.Drafts.ReportOrphans(ctx, status.Site); err != nil {
+		return api.Result{}, err
+	}
 	status.IsRetired = true
 	if err := s.publish(ctx, &record.Record{Kind: &record.Record_SiteStatus{SiteStatus: status}}); err != nil {
 		return api.Result{}, err

@@ -75,8 +75,10 @@ func (c *Cache) ListHolds() []uint64 {
 	}
 	for _, local := range c.contents {
 		contents = append(append(contents, local.stored), local.extents.listBases()...)
-		for _, chunk := range local.uploadedChunks {
-			packIDs[string(chunk.PackId)] = true
+		for _, chunk := range slices.Concat(local.uploadedChunks, local.draftChunks) {
+			if len(chunk.PackId) > 0 {
+				packIDs[string(chunk.PackId)] = true
+			}
 		}
 	}
 	c.mu.Unlock()

@@ -19,12 +19,16 @@ type localContent struct {
 	blobs   []*blob
 	// sealNumber is Cache.sealCount after the content was sealed, or 0 if it was recovered.
 	sealNumber uint64
+	// lastDraft is nil if the content was recovered.
+	lastDraft *draftUpload
 
 	// Guarded by Cache.mu.
 	referenceCount int
 	recordIDs      []journal.ID
 	// uploadedChunks are in packs that earlier attempts of Prepare stored.
 	uploadedChunks []*record.Chunk
+	// draftChunks were uploaded for a draft of the same working copy.
+	draftChunks []*record.Chunk
 	// stream has packs that were sent before the first Prepare, which adopts them.
 	stream *stream
 	// uploadNumber is Cache.sealCount before the first of those packs was written.

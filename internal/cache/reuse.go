@@ -13,8 +13,8 @@ import (
 )
 
 // A new manifest may name only packs that the collector cannot delete while its save is pending: the
-// packs of a version that the save is based on, packs written after the save was accepted, and streamed
-// packs that it has adopted. Equal chunks that merely happen to be cached are uploaded again.
+// packs of a version that the save is based on, packs written after the save was accepted, and the packs of
+// streams and drafts that it has adopted. Equal chunks that merely happen to be cached are uploaded again.
 
 // baseSet has the manifests of the stored contents that a local content is based on.
 type baseSet struct {
@@ -66,7 +66,8 @@ func (c *Cache) confirmBases(ctx context.Context, bases baseSet) bool {
 // collectStoredChunks returns the chunks that local need not upload.
 func (c *Cache) collectStoredChunks(local *localContent, bases baseSet) map[slab.Key]*record.Chunk {
 	c.mu.Lock()
-	lists := [][]*record.Chunk{local.uploadedChunks}
+	c.inheritDraftChunks(local)
+	lists := [][]*record.Chunk{local.uploadedChunks, local.draftChunks}
 	for _, other := range c.uploading {
 		// This makes the successive saves of one file in a backlog deltas of each other.
 		if other != local && local.id != 0 && other.uploadNumber >= local.sealNumber && len(other.uploadedChunks) <= c.estimateMaxChunkCount(local) {

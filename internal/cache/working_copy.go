@@ -22,7 +22,8 @@ const maxPayloadBlobs = 32
 type WorkingCopy struct {
 	cache *Cache
 	// stream is nil, or set before the first write.
-	stream *stream
+	stream    *stream
+	lastDraft *draftUpload
 	// modifying serializes modifications. It guards the fields up to mu.
 	modifying *platform.Semaphore
 	// active receives writes. It is nil or an element of blobs.
@@ -42,7 +43,7 @@ type WorkingCopy struct {
 
 // NewWorkingCopy returns a copy of base, or an empty file if base is nil. It moves no bytes.
 func (c *Cache) NewWorkingCopy(base *record.Content) *WorkingCopy {
-	w := &WorkingCopy{cache: c, modifying: platform.NewSemaphore(c.config.Runtime, 1), prehasher: &prehasher{}}
+	w := &WorkingCopy{cache: c, modifying: platform.NewSemaphore(c.config.Runtime, 1), prehasher: &prehasher{}, lastDraft: &draftUpload{}}
 	if base.GetSize() > 0 {
 		w.shareRange(base, 0, 0, base.Size)
 	}
@@ -184,6 +185,16 @@ func (w *WorkingCopy) compactActive(ctx context.Context) error {
 	return nil
 }
 
+// ZeroRange writes length zeros at offset. They take no space.
+func (w *WorkingCopy) ZeroRange(ctx context.Context, offset, length int64) error {
+	return w.modify(ctx, offset, length, func() error {
+		if length > 0 {
+			w.overwrite(extent{offset: offset, size: length})
+		}
+		return nil
+	})
+}
+
 // Truncate sets the size. Added bytes are zeros and take no space.
 func (w *WorkingCopy) Truncate(ctx context.Context, size int64) error {
 	return w.modify(ctx, size, 0, func() error {
@@ -297,7 +308,7 @@ func (w *WorkingCopy) sealExtents() (*record.Content, error) {
 			records, grown = append(records, part), append(grown, b)
 		}
 	}
-	local := &localContent{id: platform.NewID(c.config.Runtime), extents: slices.Clone(w.extents), referenceCount: 1}
+	local := &localContent{id: platform.NewID(c.config.Runtime), extents: slices.Clone(w.extents), lastDraft: w.lastDraft, referenceCount: 1}
 	recordIDs, err := c.config.Journal.Append(append(records, encodeLocalContent(local))...)
 	if err != nil {
 		return nil, err

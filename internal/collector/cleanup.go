@@ -22,7 +22,7 @@ const (
 
 // cleanUp does the deleting that gateways leave behind because their credentials forbid it.
 func (c *Collector) cleanUp(ctx context.Context) error {
-	var errs []error
+	errs := []error{c.deleteOldDrafts(ctx)}
 	for _, prefix := range []string{"sites/", "feed-floor", record.AcknowledgementPrefix} {
 		errs = append(errs, c.deleteObjects(ctx, prefix, func(versions []objectstore.ObjectInfo) []objectstore.ObjectInfo { return versions[1:] }))
 	}

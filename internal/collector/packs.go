@@ -39,6 +39,9 @@ func (c *Collector) collectPacks(ctx context.Context) error {
 		return err
 	}
 	c.setPhase(PhaseFindPacks)
+	if err := c.keepDraftPacks(ctx); err != nil {
+		return fmt.Errorf("no pack was deleted: %w", err)
+	}
 	if err := c.visitKeys(ctx, record.EntryPrefix, c.keepNamedPacks); err != nil {
 		if errors.Is(err, objectstore.ErrNotFound) { // Another collector would explain it.
 			err = errors.Join(err, c.confirmCollection(ctx, id))
@@ -89,15 +92,22 @@ func (c *Collector) keepNamedPacks(ctx context.Context, versions []objectstore.O
 		if err != nil {
 			return err
 		}
-		for _, packID := range summary.PackIds {
-			key := tablePacks + record.FormatPackKey(packID)
-			row, err := c.config.KV.Get([]byte(key))
-			if row != nil {
-				err = c.setRow(key, nil)
-			}
-			if err != nil {
-				return err
-			}
+		if err := c.keepPacks(summary.PackIds); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Collector) keepPacks(packIDs [][]byte) error {
+	for _, packID := range packIDs {
+		key := tablePacks + record.FormatPackKey(packID)
+		row, err := c.config.KV.Get([]byte(key))
+		if row != nil {
+			err = c.setRow(key, nil)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -92,15 +92,7 @@ func (c *Collector) loadSummary(ctx context.Context, object objectstore.ObjectIn
 	c.updateProgress(func(progress *Progress) { progress.ReadCount++ })
 	header := stored.Header
 	summary = &record.EntrySummary{DirectoryId: header.DirectoryId, Name: header.Head.GetName(), IsTombstone: header.Head.GetIsTombstone()}
-	for _, manifest := range header.Manifests {
-		for _, chunk := range manifest.Chunks {
-			if len(chunk.PackId) > 0 {
-				summary.PackIds = append(summary.PackIds, chunk.PackId)
-			}
-		}
-	}
-	slices.SortFunc(summary.PackIds, bytes.Compare)
-	summary.PackIds = slices.CompactFunc(summary.PackIds, bytes.Equal)
+	summary.PackIds = listPackIDs(header)
 	return summary, c.setRow(key, summary)
 }
 
@@ -113,4 +105,16 @@ func (c *Collector) visitKeys(ctx context.Context, prefix string, visit func(con
 		}
 		return nil
 	})
+}
+
+func listPackIDs(header *record.EntryHeader) (packIDs [][]byte) {
+	for _, manifest := range header.Manifests {
+		for _, chunk := range manifest.Chunks {
+			if len(chunk.PackId) > 0 {
+				packIDs = append(packIDs, chunk.PackId)
+			}
+		}
+	}
+	slices.SortFunc(packIDs, bytes.Compare)
+	return slices.CompactFunc(packIDs, bytes.Equal)
 }

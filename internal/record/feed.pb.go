@@ -83,8 +83,10 @@ const (
 	Report_KIND_UNSPECIFIED          Report_Kind = 0
 	Report_KIND_VOID_MOVE            Report_Kind = 1
 	Report_KIND_POSSIBLY_OVERWRITTEN Report_Kind = 2
-	Report_KIND_CUT_OFF_SAVE         Report_Kind = 3
-	Report_KIND_DAMAGED_SAVE         Report_Kind = 4
+	// Flushed data or a cut-off save that a lost gateway had stored as a draft.
+	Report_KIND_DRAFT        Report_Kind = 70
+	Report_KIND_CUT_OFF_SAVE Report_Kind = 3
+	Report_KIND_DAMAGED_SAVE Report_Kind = 4
 	// The content of version is missing or corrupt in the bucket. Without a version, the latest snapshot is.
 	Report_KIND_DAMAGED_CONTENT Report_Kind = 20
 	// A file in the state directory of site was missing or corrupt.
@@ -97,6 +99,7 @@ var (
 		0:  "KIND_UNSPECIFIED",
 		1:  "KIND_VOID_MOVE",
 		2:  "KIND_POSSIBLY_OVERWRITTEN",
+		70: "KIND_DRAFT",
 		3:  "KIND_CUT_OFF_SAVE",
 		4:  "KIND_DAMAGED_SAVE",
 		20: "KIND_DAMAGED_CONTENT",
@@ -106,6 +109,7 @@ var (
 		"KIND_UNSPECIFIED":          0,
 		"KIND_VOID_MOVE":            1,
 		"KIND_POSSIBLY_OVERWRITTEN": 2,
+		"KIND_DRAFT":                70,
 		"KIND_CUT_OFF_SAVE":         3,
 		"KIND_DAMAGED_SAVE":         4,
 		"KIND_DAMAGED_CONTENT":      20,
@@ -1557,7 +1561,7 @@ const file_feed_proto_rawDesc = "" +
 	"\tKIND_MAKE\x10\x01\x12\r\n" +
 	"\tKIND_MOVE\x10\x02\x12\x0f\n" +
 	"\vKIND_REMOVE\x10\x03\x12\x15\n" +
-	"\x11KIND_SET_METADATA\x10\x04\"\xb7\x03\n" +
+	"\x11KIND_SET_METADATA\x10\x04\"\xc7\x03\n" +
 	"\x06Report\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.sitefs.record.Report.KindR\x04kind\x12\x12\n" +
@@ -1567,11 +1571,13 @@ const file_feed_proto_rawDesc = "" +
 	"\fdirectory_id\x18\x06 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\a \x01(\tR\x04name\x12\x16\n" +
 	"\x06detail\x18\b \x01(\tR\x06detail\x120\n" +
-	"\aversion\x18\t \x01(\v2\x16.sitefs.record.VersionR\aversion\"\xaf\x01\n" +
+	"\aversion\x18\t \x01(\v2\x16.sitefs.record.VersionR\aversion\"\xbf\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_VOID_MOVE\x10\x01\x12\x1d\n" +
-	"\x19KIND_POSSIBLY_OVERWRITTEN\x10\x02\x12\x15\n" +
+	"\x19KIND_POSSIBLY_OVERWRITTEN\x10\x02\x12\x0e\n" +
+	"\n" +
+	"KIND_DRAFT\x10F\x12\x15\n" +
 	"\x11KIND_CUT_OFF_SAVE\x10\x03\x12\x15\n" +
 	"\x11KIND_DAMAGED_SAVE\x10\x04\x12\x18\n" +
 	"\x14KIND_DAMAGED_CONTENT\x10\x14\x12\x16\n" +

@@ -9,6 +9,7 @@ import (
 // The prefixes of the objects that hold content, and of the gateways' acknowledgements.
 const (
 	EntryPrefix           = "entries/"
+	DraftPrefix           = "drafts/"
 	PackPrefix            = "packs/"
 	AcknowledgementPrefix = "gateways/"
 )

@@ -18,25 +18,33 @@ const (
 // is unreachable. Nothing cheaper proves that the disk is not an old copy, whose clients have seen
 // newer versions. A new site, or one that has lost its index, always waits to catch up.
 func (s *Site) WaitReady(ctx context.Context) error {
-	if err := s.isRecovered.Wait(ctx); err != nil {
+	if err := s.hasStarted.Wait(ctx); err != nil {
 		return err
 	}
-	for {
-		attemptContext, cancel := s.config.Runtime.WithTimeout(ctx, readyCheckInterval)
-		err := s.disk.isChecked.Wait(attemptContext)
-		cancel()
-		switch {
-		case ctx.Err() != nil:
+	if !s.disk.hasCheckEnded.Load() {
+		s.config.Logger.Warn("serving the durable state while catching up", "position", s.Index.Position())
+		return nil
+	}
+	defer s.Volume.SuspendGrace()
+	return s.waitForSupersededSaves(ctx)
+}
+
+// finishStart sets hasStarted once the site has caught up or the store is unreachable.
+func (s *Site) finishStart(ctx context.Context) error {
+	for isChecked := false; !isChecked; {
+		isChecked = platform.WaitTimeout(ctx, s.config.Runtime, s.disk.isChecked, readyCheckInterval)
+		if ctx.Err() != nil {
 			return ctx.Err()
-		case err == nil:
-			err = s.waitForSupersededSaves(ctx)
-			s.Volume.SuspendGrace()
-			return err
-		case !s.Monitor.IsReachable():
-			s.config.Logger.Warn("serving the durable state while catching up", "position", s.Index.Position())
-			return nil
+		}
+		if !s.Monitor.IsReachable() {
+			break
 		}
 	}
+	if err := s.Volume.UndoInterruptedDeletes(); err != nil {
+		return err
+	}
+	s.hasStarted.Set()
+	return nil
 }
 
 // waitForSupersededSaves waits until the uploader has examined the pending saves whose names have

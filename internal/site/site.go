@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"sitefs/internal/cache"
+	"sitefs/internal/drafts"
 	"sitefs/internal/feed"
 	"sitefs/internal/history"
 	"sitefs/internal/index"
@@ -60,6 +61,7 @@ type Site struct {
 	// isRebuilding is set while the local state has rebuildKey.
 	isRebuilding atomic.Bool
 	isRecovered  platform.Event
+	hasStarted   platform.Event
 	// acknowledgementKey is set before the site follows the feed.
 	acknowledgementKey string
 	disk               diskIdentity
@@ -72,6 +74,7 @@ type Site struct {
 	Replica  *replica.Replica
 	Feed     *feed.Client
 	Uploader *uploader.Uploader
+	Drafts   *drafts.Store
 	Volume   *vfs.Volume
 
 	Maintenance *maintenance.Task
@@ -82,6 +85,7 @@ type Site struct {
 // Open recovers the site's local state. It does not use the network. After an error, the result is valid only for Close.
 func Open(config Config) (*Site, error) {
 	s := &Site{config: config, Monitor: objectstore.NewMonitor(config.Bucket, config.Runtime)}
+	s.hasStarted = config.Runtime.NewEvent()
 	s.disk.isChecked = config.Runtime.NewEvent()
 	s.Store = objectstore.WithPrefix(s.Monitor, config.Prefix)
 	if err := s.openStorage(); err != nil {
@@ -165,6 +169,10 @@ func (s *Site) openVolume() (err error) {
 		return err
 	}
 	c.VFS.History, c.VFS.Pins = s.History, s.Pins
+	if s.Drafts, err = drafts.Open(drafts.Config{Runtime: c.Runtime, Replica: s.Replica, Cache: s.Cache, Store: s.Store, Logger: c.Logger}); err != nil {
+		return err
+	}
+	c.VFS.Drafts = s.Drafts
 	s.Volume, err = vfs.New(c.VFS)
 	return err
 }
@@ -175,13 +183,14 @@ func (s *Site) Run(ctx context.Context) error {
 	return platform.RunTasks(ctx, s.config.Runtime,
 		s.Cache.Run, s.Replica.Run, s.Volume.Run, s.Pins.Run, runAfter(s.checkDisk, s.publishStatuses), s.Maintenance.Run, s.finishRebuild,
 		runAfter(s.config.CheckVolume, runAfter(s.registerDisk, s.useVolume)), s.acknowledgeCollections,
+		runAfter(s.isRecovered.Wait, s.finishStart),
 		runAfter(s.config.CheckConditions, runAfter(s.isRecovered.Wait, s.Uploader.Run)),
 	)
 }
 
 // useVolume runs the tasks that need a checked volume and a registered disk.
 func (s *Site) useVolume(ctx context.Context) error {
-	return platform.RunTasks(ctx, s.config.Runtime, s.Feed.Run, runAfter(s.isRecovered.Wait, s.Uploader.StreamBacklog))
+	return platform.RunTasks(ctx, s.config.Runtime, s.Feed.Run, runAfter(s.isRecovered.Wait, s.Uploader.StreamBacklog), runAfter(s.isRecovered.Wait, s.storeDrafts))
 }
 
 // runAfter returns a task that calls run once check, which may be nil, has succeeded.

@@ -21,7 +21,7 @@ func (s *Site) getStatusKey() string { return "sites/" + s.config.Name }
 
 // GetStatus describes the site as it is now.
 func (s *Site) GetStatus() *record.SiteStatus {
-	backlog := s.Replica.Statistics()
+	backlog := s.GetBacklog()
 	sequence, digest := s.Index.GetDigest()
 	var details *record.SiteDetails
 	if s.config.GetDetails != nil {

@@ -13,7 +13,8 @@ import (
 )
 
 // CutOffSave is the state of a file when its writer disconnected before flushing or closing it. It
-// is probably incomplete. It occupies the journal until it is recovered or discarded, or for 30 days.
+// is probably incomplete. It is kept until it is recovered or discarded, or for 30 days, and leaves the
+// journal once it is stored as a draft.
 type CutOffSave struct {
 	// ID is also the ID of the report about it.
 	ID   uint64
@@ -28,7 +29,7 @@ func (h *fileHandle) keepCutOffSave(ctx context.Context, working *workingCopy) e
 	if working.getTotalSize() == 0 {
 		return nil
 	}
-	draft, err := h.seal(ctx, working)
+	draft, err := h.seal(ctx, working, allStreams)
 	if err != nil {
 		return err
 	}
@@ -46,7 +47,7 @@ func (h *fileHandle) keepCutOffSave(ctx context.Context, working *workingCopy) e
 			Detail: fmt.Sprintf("the client disconnected with unflushed writes; the gateway keeps the file's %d bytes for recovery", working.dataSize),
 		})
 		t.onCommit(func() {
-			v.config.Cache.Retain(draft.Version.Content)
+			v.archiveCutOffSave(draft)
 			v.counters.cutOffSaves.Add(1)
 		})
 		return nil
@@ -56,9 +57,31 @@ func (h *fileHandle) keepCutOffSave(ctx context.Context, working *workingCopy) e
 func (v *Volume) retainCutOffSaves() error {
 	drafts, err := v.listDrafts(cutOffTable)
 	for _, draft := range drafts {
-		v.config.Cache.Retain(draft.Version.Content)
+		v.archiveCutOffSave(draft)
 	}
 	return err
+}
+
+// archiveCutOffSave retains the content of a record of cutOffTable, and has it moved to the store.
+func (v *Volume) archiveCutOffSave(draft *record.Draft) {
+	v.config.Cache.Retain(draft.Version.Content)
+	key := makeLocalKey(cutOffTable, draft.Id)
+	v.config.Drafts.Archive(draft, func(stored *record.Content) error {
+		return v.update(func(t *transaction) error {
+			current, err := getRecord[record.Draft](t.View, key)
+			if current == nil {
+				return err
+			}
+			local := current.Version.Content
+			current.Version.Content = stored
+			t.putRecord(key, current)
+			t.onCommit(func() {
+				v.config.Cache.Retain(stored)
+				v.config.Cache.Release(local)
+			})
+			return nil
+		})
+	})
 }
 
 // ListCutOffSaves returns this gateway's cut-off saves, oldest first.
@@ -122,16 +145,14 @@ func (v *Volume) DiscardCutOffSave(ctx context.Context, id uint64) error {
 }
 
 func (t *transaction) takeCutOffSave(id uint64) (*record.Draft, error) {
-	key := makeLocalKey(cutOffTable, id)
-	draft, err := getRecord[record.Draft](t.View, key)
+	draft, err := getRecord[record.Draft](t.View, makeLocalKey(cutOffTable, id))
 	if err != nil {
 		return nil, err
 	}
 	if draft == nil {
 		return nil, fmt.Errorf("cut-off save %016x: %w", id, ErrNotFound)
 	}
-	t.PutLocal(key, nil)
-	t.onCommit(func() { t.volume.config.Cache.Release(draft.Version.Content) })
+	t.removeDraftRecord(cutOffTable, draft)
 	return draft, nil
 }
 

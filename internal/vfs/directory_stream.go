@@ -129,6 +129,13 @@ func (h *directoryHandle) Truncate(_ context.Context, size int64) error {
 	return h.editData(func(int64) int64 { return size }, nil, 0)
 }
 
+func (h *directoryHandle) ZeroRange(ctx context.Context, offset, length int64) error {
+	return h.WriteAt(ctx, make([]byte, max(0, min(length, MaxDirectoryStreamBytes+1))), offset)
+}
+
+func (h *directoryHandle) LockRange(uint64, uint64)                    {}
+func (h *directoryHandle) UnlockRange(context.Context, uint64, uint64) {}
+
 func (h *directoryHandle) CopyRange(ctx context.Context, source Handle, sourceOffset, offset, length int64) error {
 	return copyThroughBuffer(ctx, h, source, sourceOffset, offset, length)
 }

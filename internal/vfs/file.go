@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -21,6 +22,9 @@ type fileHandle struct {
 	wasCreated bool
 	// openedKey is the name that the client asked for. The file may have been renamed since.
 	openedKey namespace.Key
+
+	// previousStream differs from stream until a rename of the stream is saved. Guarded by node.operationLock.
+	previousStream string
 
 	// The other fields are guarded by node.mu.
 	stream string
@@ -45,7 +49,7 @@ type fileHandle struct {
 
 // newFileHandle opens the node at key. The caller has locked its directory.
 func (v *Volume) newFileHandle(client Client, key namespace.Key, name, stream string, opened *record.Version) *fileHandle {
-	h := &fileHandle{volume: v, node: v.acquireFile(key, name), client: client, openedKey: key, stream: stream, opened: opened}
+	h := &fileHandle{volume: v, node: v.acquireFile(key, name), client: client, openedKey: key, stream: stream, previousStream: stream, opened: opened}
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
 	h.node.handles = append(h.node.handles, h)
@@ -72,6 +76,9 @@ func (h *fileHandle) getStream() string {
 	defer h.node.mu.Unlock()
 	return h.stream
 }
+
+// isDataStream needs node.mu or node.operationLock.
+func (h *fileHandle) isDataStream() bool { return h.stream == "" }
 
 // getSnapshot returns the version that the handle's data derives from, or nil before OpenData. The
 // caller holds node.mu.
@@ -156,12 +163,18 @@ func (h *fileHandle) SetMetadata(ctx context.Context, change MetadataChange) err
 	if err := change.validate(); err != nil {
 		return err
 	}
+	h.publishEarlierDrafts(ctx, triggerUpdateBoundary)
 	return h.runExclusive(ctx, func() error {
-		needsSync, err := h.cutFlushedCopies(ctx)
-		if err != nil {
-			return err
+		needsSync := false
+		for _, working := range h.node.listDirtyCopies() {
+			if len(working.writers) == 0 { // The file has been flushed, so its metadata must be durable too.
+				needsSync = true
+				if err := h.volume.publishIfDue(ctx, working, triggerUpdateBoundary); err != nil {
+					return err
+				}
+			}
 		}
-		err = h.volume.updateNode(h.node, func(t *transaction) error {
+		err := h.volume.updateNode(h.node, func(t *transaction) error {
 			isChanged, err := t.setFileMetadata(h, change)
 			needsSync = needsSync || isChanged
 			return err
@@ -169,7 +182,7 @@ func (h *fileHandle) SetMetadata(ctx context.Context, change MetadataChange) err
 		if err != nil || !needsSync {
 			return err
 		}
-		return h.volume.sync(ctx)
+		return errors.Join(h.node.refreshDrafts(ctx), h.volume.sync(ctx))
 	})
 }
 
@@ -226,15 +239,22 @@ func (h *fileHandle) finish(ctx context.Context, save func(context.Context, *wor
 	v, file := h.volume, h.node
 	file.mu.Lock()
 	wasClosed, working, pinned, mayHaveWritten := h.isClosed, h.working, h.pinned, h.canWrite || h.hasWritten
+	hasWritten := h.hasWritten
 	h.isClosed = true
 	file.handles = slices.DeleteFunc(file.handles, func(other *fileHandle) bool { return other == h })
 	file.mu.Unlock()
 	if wasClosed {
 		return nil
 	}
-	if working != nil && mayHaveWritten {
+	if hasWritten {
+		h.publishEarlierDrafts(ctx, triggerLaterChange)
+	}
+	if working == nil || !mayHaveWritten {
+		h.releaseExclusions()
+	} else {
 		// The handle's writes must be settled even if ctx has ended.
 		_ = file.operationLock.Acquire(context.Background())
+		h.releaseExclusions()
 		if err = translateError(save(ctx, working)); err != nil {
 			err = fmt.Errorf("close %q: %w", h.Path(), err)
 		}

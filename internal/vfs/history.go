@@ -141,6 +141,9 @@ func (h *historyHandle) SetMetadata(context.Context, MetadataChange) error { ret
 func (h *historyHandle) Rename(context.Context, string, bool) error        { return ErrReadOnly }
 func (h *historyHandle) RenameStream(context.Context, string, bool) error  { return ErrReadOnly }
 func (h *historyHandle) Remove(context.Context) error                      { return ErrReadOnly }
+func (h *historyHandle) ZeroRange(context.Context, int64, int64) error     { return ErrReadOnly }
+func (h *historyHandle) LockRange(uint64, uint64)                          {}
+func (h *historyHandle) UnlockRange(context.Context, uint64, uint64)       {}
 func (h *historyHandle) Flush(context.Context) error                       { return nil }
 func (h *historyHandle) Close(context.Context) error                       { return nil }
 func (h *historyHandle) Abort(context.Context) error                       { return nil }

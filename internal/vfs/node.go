@@ -39,7 +39,8 @@ type node struct {
 	mu      sync.Mutex
 	handles []*fileHandle
 	// copies has several elements only if a remote version arrived while a working copy was open.
-	copies []*workingCopy
+	copies     []*workingCopy
+	exclusions []*exclusion
 }
 
 // getKey returns the node's key after any directory merge.

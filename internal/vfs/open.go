@@ -21,7 +21,7 @@ func (v *Volume) Open(ctx context.Context, client Client, path string, options O
 	}
 	handle, target, err := v.openExisting(client, path, options)
 	if errors.Is(err, ErrNotFound) && options.Create {
-		handle, err = v.createName(ctx, client, path, target.key.DirectoryID, options)
+		handle, err = v.createName(ctx, client, path, target.key, options)
 	}
 	if err != nil {
 		return nil, err
@@ -111,13 +111,18 @@ func (v *Volume) openLocation(client Client, target location, options OpenOption
 	return nil
 }
 
-// createName creates path, whose parent was last seen to be parentID.
-func (v *Volume) createName(ctx context.Context, client Client, path string, parentID uint64, options OpenOptions) (handle openHandle, err error) {
-	scope := parentID
+// createName creates path, whose key was last seen to be key.
+func (v *Volume) createName(ctx context.Context, client Client, path string, key namespace.Key, options OpenOptions) (handle openHandle, err error) {
+	scope := key.DirectoryID
+	var deleted *record.Draft
 	if options.Directory {
 		scope = replica.AllDirectories
-	} else if err := v.requireSpace(); err != nil {
-		return nil, err
+		v.publishEarlierDrafts(ctx, client, key.DirectoryID, nil, triggerLaterChange)
+	} else {
+		deleted = v.takeDelete(client, key)
+		if err := v.requireSpace(); err != nil {
+			return nil, errors.Join(err, v.restoreDurably(ctx, deleted))
+		}
 	}
 	err = v.updateIn(scope, func(t *transaction) error {
 		target, err := v.resolvePath(t.View, client, path, true)
@@ -136,14 +141,19 @@ func (v *Volume) createName(ctx context.Context, client Client, path string, par
 		if options.Directory {
 			handle, err = t.createDirectory(client, target, options)
 		} else {
-			handle, err = t.createFile(client, target, options)
+			handle, err = t.createFile(client, target, options, deleted)
 		}
 		if err == nil {
 			t.emitLocal(handle, &client, Event{Kind: EventAdded, Path: t.GetChildPath(target.key.DirectoryID, target.name), IsDirectory: options.Directory})
 		}
 		return err
 	})
-	if err == nil && options.Directory {
+	if errors.Is(err, ErrDiskFull) {
+		err = errors.Join(err, v.restoreDurably(ctx, deleted))
+	} else {
+		v.config.Cache.Release(deleted.GetVersion().GetContent())
+	}
+	if err == nil && (options.Directory || deleted != nil) {
 		err = v.sync(ctx)
 	}
 	if err != nil && handle != nil {
@@ -153,7 +163,7 @@ func (v *Volume) createName(ctx context.Context, client Client, path string, par
 }
 
 // createFile makes a file that exists only as a working copy until it is flushed or closed.
-func (t *transaction) createFile(client Client, target location, options OpenOptions) (openHandle, error) {
+func (t *transaction) createFile(client Client, target location, options OpenOptions, deleted *record.Draft) (openHandle, error) {
 	v := t.volume
 	state, err := getNameState(t.View, target.key)
 	if err != nil {
@@ -166,6 +176,7 @@ func (t *transaction) createFile(client Client, target location, options OpenOpt
 	metadata := v.newMetadata(options)
 	metadata.FileId = platform.NewID(v.config.Runtime)
 	working := v.newEmptyCopy(h.node, v.newSnapshot(state, target.shown), metadata)
+	t.beginRecreate(working, deleted)
 	t.onCommit(func() {
 		h.wasCreated, h.node.name = true, target.name
 		v.retainNode(h.node)

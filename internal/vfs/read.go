@@ -52,6 +52,9 @@ func (h *fileHandle) OpenData(ctx context.Context, options DataOptions) error {
 		}
 	}
 	h.recordUse(ctx, s)
+	if options.DeniesReaders {
+		h.denyReaders()
+	}
 	if options.Truncate {
 		return h.resetStream(ctx)
 	}

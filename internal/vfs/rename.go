@@ -20,8 +20,7 @@ func (h *fileHandle) Rename(ctx context.Context, newPath string, replace bool) e
 		return err
 	}
 	v := h.volume
-	return h.runExclusive(ctx, func() error {
-		// A rename is durable, so the data under the new name must be too.
+	return h.runDetaching(ctx, func() error {
 		dirtyCopies := h.node.listDirtyCopies()
 		if len(dirtyCopies) > 0 {
 			err := v.read(func(view *replica.View) error {
@@ -33,14 +32,14 @@ func (h *fileHandle) Rename(ctx context.Context, newPath string, replace bool) e
 			}
 		}
 		for _, working := range dirtyCopies {
-			if err := h.cut(ctx, working); err != nil {
+			if err := h.saveBeforeRename(ctx, working); err != nil {
 				return err
 			}
 		}
 		if err := v.updateWithComparison(ctx, h.node, func(t *transaction) error { return t.renameFile(h, newPath, replace) }); err != nil {
 			return err
 		}
-		err := v.sync(ctx)
+		err := errors.Join(h.node.refreshDrafts(ctx), v.sync(ctx))
 		for _, working := range dirtyCopies {
 			working.isSynced = err == nil
 		}
@@ -98,8 +97,8 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 		_, err = rename()
 	} else {
 		renamed, err = t.overwrite(overwrite{client: h.client, key: target.key, shown: target.shown, incoming: source.Version, sourceKey: sourceKey}, rename)
-		if replaced := v.findFile(target.key); replaced != nil && (namespace.IsLive(target.shown.Version) || replaced.hasDirtyCopy()) {
-			t.detachNode(replaced, target.shown.Version)
+		if replaced := v.findFile(target.key); err == nil && replaced != nil && (namespace.IsLive(target.shown.Version) || replaced.hasDirtyCopy()) {
+			_, err = t.detachNode(h.client, replaced, target.shown.Version)
 		}
 	}
 	if err != nil {
@@ -151,18 +150,26 @@ func (v *Volume) followRename(file *node, source *record.Version, renamed *snaps
 	}
 }
 
-// detachNode takes an open file out of the namespace, with any data that it has flushed.
-func (t *transaction) detachNode(file *node, lastVersion *record.Version) (hadFlushedData bool) {
+// detachNode takes an open file out of the namespace, with any data that client has flushed.
+func (t *transaction) detachNode(client Client, file *node, lastVersion *record.Version) (needsSync bool, err error) {
 	for _, working := range file.listDirtyCopies() {
-		hadFlushedData = hadFlushedData || working.flushed != nil
-		t.replaceFlushed(working, nil)
+		draft, writer := working.getDraft()
+		if draft != nil && writer.client != client && !isRollbackJournal(file.key) {
+			return false, foreignDraftError{working}
+		}
+		needsSync = needsSync || draft != nil || working.deleted != nil
+		t.removeDraft(working)
+		t.endRecreate(working)
 	}
 	t.onCommit(func() { t.volume.detachFile(file, lastVersion) })
-	return hadFlushedData
+	return needsSync, nil
 }
 
 func (h *fileHandle) Remove(ctx context.Context) error {
-	return h.runExclusive(ctx, func() error {
+	if isRollbackJournal(h.openedKey) { // The transaction ends here.
+		defer h.publishEarlierDrafts(ctx, triggerUpdateBoundary)
+	}
+	return h.runDetaching(ctx, func() error {
 		if h.getStream() != "" {
 			return h.removeStream(ctx)
 		}
@@ -200,7 +207,11 @@ func (t *transaction) removeFile(h *fileHandle) (needsSync bool, err error) {
 		if err := t.deleteVersion(h.client, key, shown); err != nil {
 			return false, err
 		}
+		t.onCommit(func() { t.volume.rememberDelete(h.client, key, shown.Version) })
 	}
 	t.emitLocal(h, &h.client, Event{Kind: EventRemoved, Path: h.getPath(t.View)})
-	return t.detachNode(file, shown.Version) || hasVersion, t.releaseLock(h.client, key)
+	if needsSync, err = t.detachNode(h.client, file, shown.Version); err != nil {
+		return false, err
+	}
+	return needsSync || hasVersion, t.releaseLock(h.client, key)
 }

@@ -52,9 +52,9 @@ func TestRangeSetIsBounded(t *testing.T) {
 
 func TestRefusalEndsOnlyWhenTheSaveIsComplete(t *testing.T) {
 	write := func(start, end int64) func(*refusal) {
-		return func(r *refusal) { r.noteSuccess("", start, end, false) }
+		return func(r *refusal) { r.recordSuccess("", start, end, false) }
 	}
-	truncate := func(r *refusal) { r.noteSuccess("", 0, math.MaxInt64, true) }
+	truncate := func(r *refusal) { r.recordSuccess("", 0, math.MaxInt64, true) }
 	for name, test := range map[string]struct {
 		steps     []func(*refusal)
 		isRefused bool
@@ -66,7 +66,7 @@ func TestRefusalEndsOnlyWhenTheSaveIsComplete(t *testing.T) {
 		"truncate and save new": {[]func(*refusal){truncate, write(0, 5)}, false},
 	} {
 		var r refusal
-		r.noteFailure("", 10, 20, ErrDiskFull)
+		r.recordFailure("", 10, 20, ErrDiskFull)
 		for _, step := range test.steps {
 			step(&r)
 		}

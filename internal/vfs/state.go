@@ -23,6 +23,7 @@ const (
 	aliasTable   = 'a' // Parent ID, folded name: DirectoryAlias.
 	baseTable    = 'b' // Directory ID, folded name, user, client GUID: Base.
 	cutOffTable  = 'c' // Draft ID: Draft.
+	deletedTable = 'r' // File ID of the new file: Draft. Package drafts uses 'd'.
 	flushedTable = 'f' // Draft ID: Draft.
 	lockTable    = 'l' // Directory ID, user, folded name: HeldLock.
 	lossTable    = 'm' // Zero: BaseLoss.
@@ -105,7 +106,7 @@ func (t *transaction) PutLocal(key, value []byte) {
 	switch key[0] {
 	case baseTable, lockTable, nameTable:
 		_ = t.RequireScope(binary.BigEndian.Uint64(key[1:]))
-	case flushedTable: // A draft belongs to one node.
+	case flushedTable, deletedTable: // A draft belongs to one node.
 	default:
 		_ = t.RequireScope(replica.AllDirectories)
 	}

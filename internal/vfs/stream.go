@@ -31,7 +31,7 @@ func (h *fileHandle) openStream(ctx context.Context, shouldCreate bool) error {
 			return fmt.Errorf("%w: a file has at most %d named streams", ErrTooLarge, MaxStreamCount)
 		}
 		h.wasCreated = true
-		h.noteWrite(working, false)
+		h.recordWrite(working, false, byteRange{})
 		working.setLayout(working.dataSize, append(slices.Clip(working.streams), &record.Stream{Name: stream}))
 		return nil
 	})
@@ -51,9 +51,10 @@ func (h *fileHandle) editStreams(ctx context.Context, edit func(*workingCopy, se
 	if err := edit(working, s); err != nil {
 		return err
 	}
-	if err := h.cut(ctx, working); err != nil {
+	if err := h.saveWrites(ctx, working); err != nil {
 		return err
 	}
+	h.previousStream = h.stream
 	return h.volume.sync(ctx)
 }
 
@@ -62,7 +63,7 @@ func (h *fileHandle) dropSegment(ctx context.Context, working *workingCopy, s se
 	if err := working.editSegment(ctx, s, 0, nil); err != nil {
 		return err
 	}
-	h.noteWrite(working, s.index < 0)
+	h.recordWrite(working, s.index < 0, byteRange{})
 	if s.index >= 0 {
 		working.setLayout(working.dataSize, slices.Delete(slices.Clone(working.streams), s.index, s.index+1))
 	}
@@ -87,7 +88,7 @@ func (h *fileHandle) RenameStream(ctx context.Context, newName string, replace b
 			case source.index >= 0 && (!exists || target.index == source.index):
 				streams := slices.Clone(working.streams)
 				streams[source.index] = &record.Stream{Name: newName, Size: source.size}
-				h.noteWrite(working, false)
+				h.recordWrite(working, false, byteRange{})
 				working.setLayout(working.dataSize, streams)
 			case !exists || target.index != source.index:
 				if err := h.moveStreamData(ctx, working, source, newName); err != nil {
@@ -118,13 +119,13 @@ func (h *fileHandle) moveStreamData(ctx context.Context, working *workingCopy, s
 		working.setLayout(working.dataSize, append(slices.Clip(working.streams), &record.Stream{Name: newName}))
 	}
 	target, _ := working.findSegment(newName)
-	h.noteWrite(working, target.index < 0)
+	h.recordWrite(working, target.index < 0, byteRange{})
 	err = working.editSegment(ctx, target, source.size, nil)
 	if err == nil && len(data) > 0 {
 		err = working.content.WriteAt(ctx, data, target.offset)
 	}
 	if err != nil {
-		working.refusal.noteFailure(newName, 0, source.size, translateError(err))
+		working.refusal.recordFailure(newName, 0, source.size, translateError(err))
 	}
 	return err
 }

@@ -101,6 +101,9 @@ type DataOptions struct {
 	ShareWorkingCopy bool
 	// Truncate empties the stream. For the unnamed stream it also removes the named streams.
 	Truncate bool
+	// DeniesReaders says that the share mode keeps other handles from reading the stream. Flushed writes
+	// then stay hidden from other sites until the handle is closed or nothing is written for 20 seconds.
+	DeniesReaders bool
 	// CacheKey, if not zero, names the client cache (lease key) behind the handle. Older read-only
 	// handles with the same key and another version fail with ErrStaleHandle from now on.
 	CacheKey [16]byte
@@ -128,9 +131,15 @@ type Handle interface {
 	ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error)
 	WriteAt(ctx context.Context, data []byte, offset int64) error
 	Truncate(ctx context.Context, size int64) error
+	// ZeroRange is WriteAt with length zeros, which take no space.
+	ZeroRange(ctx context.Context, offset, length int64) error
 	// CopyRange copies from source into this handle.
 	CopyRange(ctx context.Context, source Handle, sourceOffset, offset, length int64) error
 	Flush(ctx context.Context) error
+	// LockRange and UnlockRange announce the exclusive byte-range locks that the file server has granted
+	// and is about to release. One that was taken for an update hides it as DataOptions.DeniesReaders does.
+	LockRange(offset, length uint64)
+	UnlockRange(ctx context.Context, offset, length uint64)
 
 	SetMetadata(ctx context.Context, change MetadataChange) error
 	// Rename moves the file or directory. With replace it replaces an existing file.
@@ -145,7 +154,7 @@ type Handle interface {
 	// ListVersionTimes returns the times that OpenOptions.AsOf offers for this path, newest first.
 	ListVersionTimes(ctx context.Context) ([]time.Time, error)
 
-	// Close cuts a version if the handle wrote.
+	// Close makes a version of what the handle wrote, unless another handle hides the file's update.
 	Close(ctx context.Context) error
 	// Abort closes the handle of a disconnected client. Flushed data becomes a version; unflushed
 	// writes are kept for an administrator and never replace the last version.

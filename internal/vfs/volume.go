@@ -22,12 +22,13 @@ import (
 // Explorer refuses a copy that exceeds the free space.
 const reportedCapacityBytes = 1 << 50
 
-// Config holds the dependencies of a Volume. Only Runtime, Replica, Cache and Pins are required.
+// Config holds the dependencies of a Volume. Only Runtime, Replica, Cache, Pins and Drafts are required.
 type Config struct {
 	Runtime platform.Runtime
 	Replica *replica.Replica
 	Cache   *cache.Cache
 	Pins    *pin.Set
+	Drafts  DraftStore
 	// IsStoreReachable must not block.
 	IsStoreReachable func() bool
 	// IsIndexRebuilding reports whether the index may be older than what clients have seen. It must not block.
@@ -66,19 +67,22 @@ type Volume struct {
 	temporaryFiles temporaryFiles
 	recentDeletes  recentDeletes
 	flushedCopies  *timerQueue[*workingCopy]
-	loadedDrafts   []*record.Draft
-	// unrecoveredDrafts holds flushed data of an earlier process that a full disk has kept from being saved.
-	unrecoveredDrafts *timerQueue[*record.Draft]
-	arrivals          *arrivalTable
-	prefetcher        *prefetch.Scheduler
-	prefetchRetries   *timerQueue[namespace.Key]
-	counters          counters
+	draftsByClient draftIndex
+	deletedFiles   deletedFileTable
+	// loadedDrafts and loadedDeletes are the records of flushedTable and deletedTable until their recovery.
+	loadedDrafts, loadedDeletes []*record.Draft
+	// unrecoveredSaves holds those that a full disk has kept from being recovered.
+	unrecoveredSaves *timerQueue[interruptedSave]
+	arrivals         *arrivalTable
+	counters         counters
+	prefetcher       *prefetch.Scheduler
+	prefetchRetries  *timerQueue[namespace.Key]
 }
 
 var _ FileSystem = (*Volume)(nil)
 
-// New turns the data that was flushed before a crash into versions. The caller calls
-// Cache.FinishRecovery afterwards, and starts the replica's Run only after New.
+// New retains the content of the saves that a crash interrupted. The caller then calls
+// Cache.FinishRecovery and RecoverFlushedDrafts, and starts the replica's Run only after New.
 func New(config Config) (*Volume, error) {
 	if config.IsStoreReachable == nil {
 		config.IsStoreReachable = func() bool { return true }
@@ -90,19 +94,21 @@ func New(config Config) (*Volume, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	v := &Volume{
-		config:            config,
-		background:        platform.NewGroup(config.Runtime),
-		aliases:           map[namespace.Key]*record.DirectoryAlias{},
-		files:             map[uint64]map[string]*node{},
-		directories:       map[uint64]*node{},
-		flushedCopies:     newTimerQueue[*workingCopy](config.Runtime, idleInterval),
-		unrecoveredDrafts: newTimerQueue[*record.Draft](config.Runtime, idleInterval),
-		arrivals:          newArrivalTable(config.Runtime),
-		prefetchRetries:   newTimerQueue[namespace.Key](config.Runtime, prefetchRetryInterval),
+		config:           config,
+		unrecoveredSaves: newTimerQueue[interruptedSave](config.Runtime, idleInterval),
+		draftsByClient:   draftIndex{copies: map[Client][]*workingCopy{}},
+		deletedFiles:     deletedFileTable{expiries: newTimerQueue[*deletedFile](config.Runtime, recreateTimeout), byKey: map[namespace.Key]*deletedFile{}},
+		background:       platform.NewGroup(config.Runtime),
+		aliases:          map[namespace.Key]*record.DirectoryAlias{},
+		files:            map[uint64]map[string]*node{},
+		directories:      map[uint64]*node{},
+		flushedCopies:    newTimerQueue[*workingCopy](config.Runtime, idleInterval),
+		arrivals:         newArrivalTable(config.Runtime),
+		prefetchRetries:  newTimerQueue[namespace.Key](config.Runtime, prefetchRetryInterval),
 	}
 	v.lifetime, v.stopLifetime = config.Runtime.WithCancel(context.Background())
 	v.prefetcher = prefetch.NewScheduler(v.lifetime, v.background, v.fetchHead)
-	for _, step := range []func() error{v.loadAliases, v.finishMerges, v.retainCutOffSaves, v.loadFlushedDrafts} {
+	for _, step := range []func() error{v.loadAliases, v.finishMerges, v.retainCutOffSaves, v.loadInterruptedSaves} {
 		if err := step(); err != nil {
 			v.stopLifetime()
 			return nil, fmt.Errorf("open volume: %w", err)
@@ -112,12 +118,13 @@ func New(config Config) (*Volume, error) {
 	return v, nil
 }
 
-// Run cuts versions of idle files, keeps pinned content cached and expires records until ctx ends.
+// Run publishes drafts, keeps pinned content cached and expires records until ctx ends.
 func (v *Volume) Run(ctx context.Context) error {
 	err := platform.RunTasks(ctx, v.config.Runtime,
-		func(ctx context.Context) error { return v.flushedCopies.run(ctx, v.cutIfIdle) },
+		func(ctx context.Context) error { return v.flushedCopies.run(ctx, v.checkDraft) },
 		func(ctx context.Context) error { return v.arrivals.timers.run(ctx, v.checkArrival) },
-		func(ctx context.Context) error { return v.unrecoveredDrafts.run(ctx, v.retryFlushedDraft) },
+		func(ctx context.Context) error { return v.unrecoveredSaves.run(ctx, v.retryRecovery) },
+		func(ctx context.Context) error { return v.deletedFiles.expiries.run(ctx, v.expireDelete) },
 		func(ctx context.Context) error { return v.prefetchRetries.run(ctx, v.retryPrefetch) },
 		v.resumePrefetches, v.expireRecords)
 	v.stopLifetime()

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -37,12 +38,17 @@ type workingCopy struct {
 	isDataModified bool
 	// writers lists the handles with writes since the last flush or version.
 	writers []*fileHandle
-	// flushed is durable but not a version yet. The copy retains its content.
+	// flushed is the draft: durable, but not a version yet. The copy retains its content.
 	flushed   *record.Draft
 	flushedBy *fileHandle
-	flushTime time.Time
-	// hasIdleTimer is set while Volume.flushedCopies holds a reference.
-	hasIdleTimer bool
+	// firstFlushTime is that of the oldest flush in the draft, and useTime that of the last write or flush.
+	firstFlushTime, useTime time.Time
+	publications            rateLimiter
+	// hasTimer is set while Volume.flushedCopies holds a reference. Invariant: it is set if flushed is.
+	hasTimer bool
+	// deleted, with retained content, undoes the delete that preceded a new file. Only the effects of
+	// transactions change it.
+	deleted *record.Draft
 }
 
 // newWorkingCopy takes over one reference to file. The caller holds file.mu.
@@ -113,6 +119,11 @@ func (w *workingCopy) addWriter(h *fileHandle) {
 	}
 }
 
+// removeWriters needs node.mu.
+func (w *workingCopy) removeWriters(writers []*fileHandle) {
+	w.writers = slices.DeleteFunc(w.writers, func(writer *fileHandle) bool { return slices.Contains(writers, writer) })
+}
+
 // describe needs node.mu.
 func (w *workingCopy) describe(shown *record.Version) Info {
 	metadata := w.metadata
@@ -139,7 +150,7 @@ type refusal struct {
 	isAwaitingWrite bool
 }
 
-func (r *refusal) noteFailure(stream string, start, end int64, err error) {
+func (r *refusal) recordFailure(stream string, start, end int64, err error) {
 	if r.missing == nil {
 		r.missing = map[string]*rangeSet{}
 	}
@@ -151,8 +162,8 @@ func (r *refusal) noteFailure(stream string, start, end int64, err error) {
 	r.err = err
 }
 
-// noteSuccess records that a range was written or, with isTruncation, cut off.
-func (r *refusal) noteSuccess(stream string, start, end int64, isTruncation bool) {
+// recordSuccess records that a range was written or, with isTruncation, cut off.
+func (r *refusal) recordSuccess(stream string, start, end int64, isTruncation bool) {
 	if r.err == nil {
 		return
 	}
@@ -167,4 +178,12 @@ func (r *refusal) noteSuccess(stream string, start, end int64, isTruncation bool
 	if len(r.missing) == 0 && !r.isAwaitingWrite {
 		r.err = nil
 	}
+}
+
+// omitStreams returns r without the failures of the selected streams.
+func (r refusal) omitStreams(isOmitted streamFilter) refusal {
+	if maps.DeleteFunc(r.missing, func(stream string, _ *rangeSet) bool { return isOmitted(stream) }); len(r.missing) == 0 {
+		return refusal{}
+	}
+	return r
 }

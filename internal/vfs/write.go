@@ -124,7 +124,7 @@ func (w *workingCopy) editSegment(ctx context.Context, s segment, size int64, ed
 	if len(tail) > 0 {
 		if tailErr := w.content.WriteAt(ctx, tail, s.offset+size); tailErr != nil {
 			// No write covers this range, so the copy stays refused until it is emptied.
-			w.refusal.noteFailure("\x00", 0, 1, translateError(tailErr))
+			w.refusal.recordFailure("\x00", 0, 1, translateError(tailErr))
 			_ = w.content.Truncate(ctx, w.getTotalSize())
 			return tailErr
 		}
@@ -147,19 +147,22 @@ func (h *fileHandle) modify(start, end int64, change func(*workingCopy, segment,
 		if err != nil {
 			return err
 		}
-		h.noteWrite(working, s.index < 0)
+		h.recordWrite(working, s.index < 0, byteRange{start, end})
 		if err = translateError(change(working, s, stream)); err != nil {
-			working.refusal.noteFailure(stream, start, end, err)
+			working.refusal.recordFailure(stream, start, end, err)
 		}
 		return err
 	})
 }
 
-func (h *fileHandle) noteWrite(working *workingCopy, isData bool) {
-	now := toFileTime(h.volume.now())
+func (h *fileHandle) recordWrite(working *workingCopy, isData bool, written byteRange) {
+	writeTime := h.volume.now()
+	now := toFileTime(writeTime)
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
 	working.addWriter(h)
+	working.useTime = writeTime
+	h.guardWrite(working, written.start, written.end, writeTime)
 	working.isDataModified = working.isDataModified || isData
 	if !h.keepWriteTime {
 		working.metadata.WriteTime, working.metadata.ChangeTime = now, now
@@ -177,7 +180,7 @@ func (h *fileHandle) writeRange(ctx context.Context, offset, length int64, write
 	return h.modify(offset, offset+length, func(w *workingCopy, s segment, stream string) error {
 		err := w.editSegment(ctx, s, max(s.size, offset+length), func() error { return write(w, s.offset+offset) })
 		if err == nil {
-			w.refusal.noteSuccess(stream, offset, offset+length, false)
+			w.refusal.recordSuccess(stream, offset, offset+length, false)
 		}
 		return err
 	})
@@ -189,12 +192,18 @@ func (h *fileHandle) WriteAt(ctx context.Context, data []byte, offset int64) err
 	})
 }
 
+func (h *fileHandle) ZeroRange(ctx context.Context, offset, length int64) error {
+	return h.writeRange(ctx, offset, length, func(w *workingCopy, contentOffset int64) error {
+		return w.content.ZeroRange(ctx, contentOffset, length)
+	})
+}
+
 func (h *fileHandle) Truncate(ctx context.Context, size int64) error {
 	start := max(0, size-1)
 	return h.modify(start, size, func(w *workingCopy, s segment, stream string) error {
 		err := w.editSegment(ctx, s, size, nil)
 		if err == nil {
-			w.refusal.noteSuccess(stream, size, math.MaxInt64, true)
+			w.refusal.recordSuccess(stream, size, math.MaxInt64, true)
 		}
 		return err
 	})

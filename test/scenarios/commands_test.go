@@ -35,7 +35,7 @@ func (c *cluster) runCommand(fields []string) (string, error) {
 		return "", nil
 	}
 	user := g.getClient(cmp.Or(actor, "user"))
-	for _, run := range []func(client, string, []string) (string, error){g.runFileCommand, g.runHandleCommand, g.runQuery, g.runAdminCommand} {
+	for _, run := range []func(client, string, []string) (string, error){g.runFileCommand, g.runHandleCommand, g.runQuery, g.runDraftCommand, g.runAdminCommand} {
 		if result, err := run(user, command, arguments); !errors.Is(err, errUnknownCommand) {
 			return result, err
 		}
@@ -298,7 +298,7 @@ func (g *gateway) runQuery(user client, command string, arguments []string) (str
 		}
 		return strings.Join(kinds, ", "), err
 	case "pending":
-		return strconv.FormatInt(g.site.Replica.Statistics().PendingCount, 10), nil
+		return strconv.FormatInt(g.site.GetBacklog().PendingCount, 10), nil
 	case "listings":
 		g.link.mu.Lock()
 		defer g.link.mu.Unlock()

@@ -145,6 +145,10 @@ type Transfers struct {
 	IsStoreReachable       bool  `json:"is_store_reachable"`
 	PendingCount           int64 `json:"pending_count"`
 	PendingBytes           int64 `json:"pending_bytes"`
+	// DraftCount is the part of PendingCount that is flushed data of open files. OldestFlushAgeSeconds is
+	// the age of the oldest such flush that is not stored even as a draft, or 0.
+	DraftCount            int64   `json:"draft_count"`
+	OldestFlushAgeSeconds float64 `json:"oldest_flush_age_seconds"`
 	// WriterCount counts files that are open for writing, and CutOffSaveCount the cut-off saves that
 	// only this gateway holds. Neither is part of the backlog.
 	WriterCount     int `json:"writer_count"`
@@ -201,6 +205,7 @@ const (
 	KindConflictCopy        = "conflict_copy"
 	KindVoidRename          = "void_rename"
 	KindPossiblyOverwritten = "possibly_overwritten"
+	KindDraft               = "draft"
 	KindCutOffSave          = "cut_off_save"
 	KindDamagedSave         = "damaged_save"
 	KindDamagedContent      = "damaged_content"

@@ -300,7 +300,7 @@ func (c *creation) prepareOpen(o *open) wire.Status {
 		o.node.mu.Lock()
 		options := vfs.DataOptions{
 			Write: isOverwrite || o.access&writeDataAccess != 0, ShareWorkingCopy: !o.isPinned,
-			Truncate: isOverwrite, CacheKey: o.getCacheKey(),
+			Truncate: isOverwrite, DeniesReaders: o.shareAccess&shareRead == 0, CacheKey: o.getCacheKey(),
 		}
 		o.node.mu.Unlock()
 		c.request.Exchange.PrepareToBlock()

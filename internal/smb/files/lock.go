@@ -42,7 +42,7 @@ func (s *Server) executeLock(request *Request, o *open) wire.Status {
 	elements := body[24 : 24+count*lockElementSize]
 	var status wire.Status
 	if wire.Uint32(elements, 16)&lockUnlock != 0 {
-		status = o.unlockRanges(elements)
+		status = o.unlockRanges(request, elements)
 	} else {
 		status = s.lockRanges(request, o, elements, isPinned)
 	}
@@ -82,21 +82,33 @@ func parseLockElement(o *open, element []byte) (rangelock.Lock, uint32) {
 }
 
 // unlockRanges stops at the first failure and keeps the earlier unlocks.
-func (o *open) unlockRanges(elements []byte) wire.Status {
-	o.node.mu.Lock()
-	defer o.node.mu.Unlock()
-	defer o.node.broadcast()
+func (o *open) unlockRanges(request *Request, elements []byte) wire.Status {
 	for ; len(elements) > 0; elements = elements[lockElementSize:] {
 		switch lock, flags := parseLockElement(o, elements); {
 		case flags != lockUnlock:
 			return wire.StatusInvalidParameter
 		case !lock.IsValid():
 			return wire.StatusInvalidLockRange
-		case !o.stream.locks.Unlock(lock.Owner, lock.Offset, lock.Length):
+		case !o.releaseLock(request, lock):
 			return wire.StatusRangeNotLocked
 		}
 	}
 	return wire.StatusSuccess
+}
+
+// releaseLock tells the file system first, so that the update ends before the next holder can write.
+func (o *open) releaseLock(request *Request, lock rangelock.Lock) (wasHeld bool) {
+	o.node.mu.Lock()
+	mayPublish := o.stream.modifiedCount > 0
+	o.node.mu.Unlock()
+	if mayPublish {
+		request.Exchange.PrepareToBlock()
+	}
+	o.handle.UnlockRange(request.Context, lock.Offset, lock.Length)
+	o.node.mu.Lock()
+	defer o.node.mu.Unlock()
+	defer o.node.broadcast()
+	return o.stream.locks.Unlock(lock.Owner, lock.Offset, lock.Length)
 }
 
 func (s *Server) lockRanges(request *Request, o *open, elements []byte, isPinned bool) wire.Status {
@@ -125,6 +137,11 @@ func (s *Server) lockRanges(request *Request, o *open, elements []byte, isPinned
 		case o.stream.locks.Len()+len(locks) > maxLocksPerStream:
 			return wire.StatusInsufficientResources
 		case o.stream.locks.TryLock(locks):
+			for _, lock := range locks {
+				if lock.IsExclusive {
+					o.handle.LockRange(lock.Offset, lock.Length)
+				}
+			}
 			s.breakReadCaching(o)
 			return wire.StatusSuccess
 		case mayWait:

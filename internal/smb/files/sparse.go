@@ -14,7 +14,6 @@ import (
 const (
 	// maxHoleSearchLength bounds the content that one query reads. The rest is reported as allocated.
 	maxHoleSearchLength = 4 << 20
-	zeroBufferSize      = 1 << 20
 )
 
 func (s *Server) setSparse(c *control) wire.Status {
@@ -72,14 +71,7 @@ func (s *Server) setZeroData(c *control) wire.Status {
 		return wire.StatusFileLockConflict
 	}
 	c.Exchange.PrepareToBlock()
-	zeros := make([]byte, min(end-offset, zeroBufferSize))
-	var err error
-	for ; offset < end && err == nil; offset += zeroBufferSize {
-		if err = c.Context.Err(); err == nil {
-			err = c.open.handle.WriteAt(c.Context, zeros[:min(end-offset, zeroBufferSize)], offset)
-		}
-	}
-	return s.finishWrite(c.Context, c.open, err)
+	return s.finishWrite(c.Context, c.open, c.open.handle.ZeroRange(c.Context, offset, end-offset))
 }
 
 func (s *Server) queryAllocatedRanges(c *control) ([]byte, wire.Status) {

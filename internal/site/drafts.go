@@ -1,0 +1,41 @@
+package site
+
+import (
+	"context"
+	"time"
+
+	"sitefs/internal/platform"
+	"sitefs/internal/replica"
+)
+
+// orphanRescanDelay outlasts the puts that the site's previous gateway had in flight.
+const orphanRescanDelay = 10 * time.Minute
+
+// GetBacklog describes what the site has acknowledged and not yet stored as a version.
+func (s *Site) GetBacklog() replica.Statistics {
+	flushed := s.Drafts.GetBacklog() // First, so that a draft that is published meanwhile is not missed.
+	backlog := s.Replica.Statistics()
+	backlog.PendingCount += flushed.DraftCount
+	backlog.PendingBytes += flushed.UnstoredBytes
+	backlog.OldestPendingAge = max(backlog.OldestPendingAge, flushed.OldestUnstoredAge)
+	return backlog
+}
+
+func (s *Site) storeDrafts(ctx context.Context) error {
+	return platform.RunTasks(ctx, s.config.Runtime, s.Drafts.Run, runAfter(s.Feed.WaitCaughtUp, s.reportOrphanedDrafts))
+}
+
+// reportOrphanedDrafts searches at every start, because a recent copy of a disk looks like a power loss.
+func (s *Site) reportOrphanedDrafts(ctx context.Context) error {
+	for scanCount := 1; ctx.Err() == nil; scanCount++ {
+		err := s.Drafts.ReportOrphans(ctx, s.config.Name)
+		if err == nil && scanCount > 1 {
+			break
+		}
+		if err != nil && ctx.Err() == nil {
+			s.config.Logger.Warn("cannot search for the drafts of a lost disk", "retry_after", orphanRescanDelay, "error", err)
+		}
+		_ = platform.Sleep(ctx, s.config.Runtime, orphanRescanDelay)
+	}
+	return nil
+}

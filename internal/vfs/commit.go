@@ -1,0 +1,243 @@
+package vfs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"sitefs/internal/record"
+)
+
+// This file turns unflushed writes into a draft or a version, or discards them. Except for Flush, its
+// functions need the node's operationLock.
+
+func (h *fileHandle) Flush(ctx context.Context) error {
+	h.publishEarlierDrafts(ctx, triggerUpdateBoundary)
+	return h.runExclusive(ctx, func() error {
+		h.node.mu.Lock()
+		working, lostWriteErr := cmp.Or(h.working, h.node.getDirtyCopy()), h.lostWriteErr
+		h.node.mu.Unlock()
+		if working == nil || lostWriteErr != nil {
+			return lostWriteErr
+		}
+		if err := h.flushWrites(ctx, working); err != nil {
+			return err
+		}
+		// The timer may never find a busy file between a flush and the next write.
+		if h.volume.now().Sub(working.firstFlushTime) >= maxDraftAge {
+			_ = h.volume.publishIfDue(ctx, working, triggerTimer) // The timer retries, and logs the error.
+		}
+		err := h.volume.sync(ctx)
+		working.isSynced = err == nil
+		return err
+	})
+}
+
+// flushWrites adds the unflushed writes to the handle's stream to the draft. It does not sync.
+func (h *fileHandle) flushWrites(ctx context.Context, working *workingCopy) error {
+	return h.commitWrites(ctx, working, h.selectOwnStreams(working), commitAsDraft)
+}
+
+// saveWrites makes a version of the draft and the writes to the handle's stream, unless they must stay
+// hidden, in which case it is flushWrites. It does not sync.
+func (h *fileHandle) saveWrites(ctx context.Context, working *workingCopy) error {
+	return h.commitWrites(ctx, working, h.selectOwnStreams(working), commitAsVersionUnlessHidden)
+}
+
+type commitMode int
+
+const (
+	commitAsDraft commitMode = iota
+	commitAsVersionUnlessHidden
+	commitAsVersion
+)
+
+// commitWrites seals the draft together with the unflushed writes to the selected streams.
+func (h *fileHandle) commitWrites(ctx context.Context, working *workingCopy, isSelected streamFilter, mode commitMode) error {
+	v := h.volume
+	writers := working.listWriters(isSelected)
+	switch {
+	case len(writers) > 0:
+	case mode == commitAsVersion:
+		return working.publishDraft(ctx)
+	case mode == commitAsVersionUnlessHidden:
+		return v.publishIfDue(ctx, working, triggerClose)
+	default:
+		return nil
+	}
+	if working.refusal.err != nil {
+		return working.refusal.err
+	}
+	author := h
+	if !slices.Contains(writers, h) {
+		author = writers[len(writers)-1]
+	}
+	h.node.mu.Lock()
+	exclusions := working.listExclusions(isSelected, v.now())
+	h.node.mu.Unlock()
+	if err := author.publishReplacedDraft(ctx, working, len(exclusions) > 0); err != nil {
+		return err
+	}
+	if draft, writer := working.getDraft(); draft.GetIsDataModified() && author.stream != "" {
+		author = writer // Tagging a file does not make a client the author of its data.
+	}
+	draft, err := author.seal(ctx, working, isSelected)
+	if err != nil {
+		return err
+	}
+	defer v.config.Cache.Release(draft.Version.Content)
+	isPublished := mode == commitAsVersion
+	if mode == commitAsVersionUnlessHidden {
+		state := v.getDraftState(working)
+		state.isExcluded = state.isExcluded || len(exclusions) > 0
+		state.hasLaterWrites = len(writers) < len(working.writers)
+		isPublished = shouldPublish(triggerClose, state)
+	}
+	if isPublished {
+		return author.saveDraft(ctx, working, draft, writers)
+	}
+	return author.recordDraft(working, draft, writers, exclusions)
+}
+
+// publishReplacedDraft runs before the handle's writes join the draft. Another client's draft needs its
+// own conflict check, and a complete update should not wait for the hidden one that follows it.
+func (h *fileHandle) publishReplacedDraft(ctx context.Context, working *workingCopy, areWritesHidden bool) error {
+	switch draft, writer := working.getDraft(); {
+	case draft == nil:
+	case writer.client != h.client:
+		return h.volume.publishIfDue(ctx, working, triggerLaterChange)
+	case areWritesHidden:
+		return h.volume.publishIfDue(ctx, working, triggerUpdateBoundary)
+	}
+	return nil
+}
+
+// saveBeforeRename makes a version of everything in working, because a rename is durable. Another
+// client's hidden update is not part of that, and follows the file.
+func (h *fileHandle) saveBeforeRename(ctx context.Context, working *workingCopy) error {
+	h.node.mu.Lock()
+	isForeign := slices.ContainsFunc(working.listExclusions(allStreams, h.volume.now()), func(e *exclusion) bool { return e.holder.client != h.client })
+	h.node.mu.Unlock()
+	if isForeign && !working.isNew {
+		return nil
+	}
+	return h.commitWrites(ctx, working, allStreams, commitAsVersion)
+}
+
+// refreshDrafts records the current name, base and metadata in the drafts of n. It does not sync.
+func (n *node) refreshDrafts(ctx context.Context) error {
+	for _, working := range n.listDirtyCopies() {
+		previous, writer := working.getDraft()
+		if previous == nil {
+			continue
+		}
+		draft, err := writer.seal(ctx, working, noStreams)
+		if err != nil {
+			return err
+		}
+		err = writer.recordDraft(working, draft, nil, nil)
+		writer.volume.config.Cache.Release(draft.Version.Content)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *fileHandle) saveOnClose(ctx context.Context, working *workingCopy) error {
+	h.node.mu.Lock()
+	hasWritten, err := h.hasWritten, h.lostWriteErr
+	h.node.mu.Unlock()
+	if !hasWritten {
+		return nil
+	}
+	if !slices.Contains(working.writers, h) {
+		if err := cmp.Or(h.volume.publishIfDue(ctx, working, triggerClose), err); err != nil || working.isSynced {
+			return err
+		}
+		return h.volume.sync(ctx)
+	}
+	if err == nil {
+		err = h.saveWrites(ctx, working)
+	}
+	if err != nil {
+		h.volume.counters.refusedSaves.Add(1)
+		return errors.Join(err, h.rollBack(ctx, working, allStreams, err))
+	}
+	return h.volume.sync(ctx)
+}
+
+func (h *fileHandle) saveOnAbort(ctx context.Context, working *workingCopy) error {
+	// An empty file at an unused name is complete and replaces nothing.
+	h.node.mu.Lock()
+	isNameUnused := working.isNew && working.base.version == nil && working.deleted == nil
+	h.node.mu.Unlock()
+	isComplete := isNameUnused && working.getTotalSize() == 0 && working.refusal.err == nil
+	if isComplete || !slices.Contains(working.writers, h) {
+		return h.saveOnClose(ctx, working)
+	}
+	err := h.keepCutOffSave(ctx, working)
+	if isOwn := h.selectOwnStreams(working); len(working.listWriters(isOwn)) == 1 {
+		err = errors.Join(err, h.rollBack(ctx, working, isOwn, nil))
+	} else {
+		// Other handles are writing the stream too, as in a shared database, and their writes cannot be told apart.
+		h.node.mu.Lock()
+		working.removeWriters([]*fileHandle{h})
+		h.node.mu.Unlock()
+	}
+	return errors.Join(err, h.volume.sync(ctx))
+}
+
+// rollBack discards the unflushed writes to the selected streams, and publishes the draft. Their writers
+// get cause from their next Flush or Close.
+func (h *fileHandle) rollBack(ctx context.Context, working *workingCopy, isDiscarded streamFilter, cause error) error {
+	v, file := h.volume, h.node
+	kept, err := v.sealStreams(ctx, working, func(stream string) bool { return !isDiscarded(stream) })
+	if err != nil { // The other streams cannot be kept either.
+		return errors.Join(err, h.rollBack(ctx, working, allStreams, err))
+	}
+	defer v.config.Cache.Release(kept.Content)
+	writers, refused := working.listWriters(isDiscarded), working.refusal
+	err = v.update(func(t *transaction) error {
+		event := Event{Kind: EventModified, Path: h.getPath(t.View), Node: file.id}
+		file.mu.Lock()
+		defer file.mu.Unlock()
+		working.reset(v.config.Cache, kept)
+		for _, writer := range writers {
+			writer.lostWriteErr = cause
+		}
+		if working.removeWriters(writers); len(working.writers) > 0 {
+			working.refusal = refused.omitStreams(isDiscarded)
+		}
+		working.isDataModified = working.hasModifiedData(func(stream string) bool { return !isDiscarded(stream) })
+		if working.isNew && !working.isDirty() {
+			event.Kind = EventRemoved
+		}
+		if !file.isDetached {
+			t.emit(event) // Without an origin: the file changes under its other handles.
+		}
+		return nil
+	})
+	if isDiscarded("") {
+		err = errors.Join(err, v.undoDelete(ctx, working))
+	}
+	return errors.Join(err, v.publishIfDue(ctx, working, triggerClose))
+}
+
+func (n *node) listDirtyCopies() []*workingCopy {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(n.copies), func(working *workingCopy) bool { return !working.isDirty() })
+}
+
+// getCommitted returns the state of w without its unflushed writes. It needs node.mu.
+func (w *workingCopy) getCommitted() *record.Version {
+	switch {
+	case w.flushed != nil:
+		return w.flushed.Version
+	case w.isNew:
+		return &record.Version{Metadata: w.metadata}
+	}
+	return w.base.version
+}

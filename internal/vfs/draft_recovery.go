@@ -1,0 +1,101 @@
+package vfs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"sitefs/internal/record"
+	"sitefs/internal/replica"
+)
+
+// interruptedSave is a record of flushedTable or deletedTable that no working copy owns. It retains its content.
+type interruptedSave struct {
+	table byte
+	draft *record.Draft
+}
+
+// listDrafts returns the drafts in a table, oldest first.
+func (v *Volume) listDrafts(table byte) (drafts []*record.Draft, err error) {
+	err = v.read(func(view *replica.View) error {
+		return scanRecords(view, []byte{table}, func(_ []byte, draft *record.Draft) { drafts = append(drafts, draft) })
+	})
+	slices.SortStableFunc(drafts, func(a, b *record.Draft) int { return cmp.Compare(a.Version.GetSaveTime(), b.Version.GetSaveTime()) })
+	return drafts, err
+}
+
+// loadInterruptedSaves finds the saves that were in progress when the process ended.
+func (v *Volume) loadInterruptedSaves() (err error) {
+	if v.loadedDeletes, err = v.listDrafts(deletedTable); err != nil {
+		return err
+	}
+	v.loadedDrafts, err = v.listDrafts(flushedTable)
+	for _, draft := range slices.Concat(v.loadedDeletes, v.loadedDrafts) {
+		v.config.Cache.Retain(draft.Version.Content)
+	}
+	for _, draft := range v.loadedDrafts {
+		v.config.Drafts.Update(draft)
+	}
+	return err
+}
+
+// RecoverFlushedDrafts saves what was flushed but not yet a version when the process ended. Call it
+// once before serving clients, when the index is at least as new as it was then.
+func (v *Volume) RecoverFlushedDrafts() error {
+	// The draft of a file that was being recreated has named streams but none of its data.
+	v.DiscardStoredDrafts(func(draft *record.Draft) bool {
+		return slices.ContainsFunc(v.loadedDeletes, func(deleted *record.Draft) bool { return deleted.Id == draft.Version.Metadata.GetFileId() })
+	})
+	defer func() { v.loadedDrafts = nil }()
+	return v.recoverSaves(flushedTable, v.loadedDrafts)
+}
+
+// UndoInterruptedDeletes restores the files that were being saved by delete and create when the process
+// ended. Call it once after RecoverFlushedDrafts and before serving clients, if possible with a current
+// index, because on an old copy of the disk those saves may have been completed since.
+func (v *Volume) UndoInterruptedDeletes() error {
+	defer func() { v.loadedDeletes = nil }()
+	return v.recoverSaves(deletedTable, v.loadedDeletes)
+}
+
+// DiscardStoredDrafts removes the loaded drafts for which isStored returns true. One that it cannot remove
+// is left to RecoverFlushedDrafts, which handles the same error.
+func (v *Volume) DiscardStoredDrafts(isStored func(*record.Draft) bool) {
+	v.loadedDrafts = slices.DeleteFunc(v.loadedDrafts, func(draft *record.Draft) bool {
+		return isStored(draft) && v.update(func(t *transaction) error {
+			t.removeDraftRecord(flushedTable, draft)
+			return nil
+		}) == nil
+	})
+}
+
+// recoverSaves leaves a save to a timer if the disk is full.
+func (v *Volume) recoverSaves(table byte, drafts []*record.Draft) error {
+	for _, draft := range drafts {
+		save := interruptedSave{table, draft}
+		if err := v.recoverSave(save); errors.Is(err, ErrDiskFull) {
+			v.config.Logger.Error("the recovery of a file waits for disk space", "name", draft.Version.Name, "error", err)
+			v.unrecoveredSaves.add(save)
+		} else if err != nil {
+			return fmt.Errorf("recover the interrupted save of %q: %w", draft.Version.Name, err)
+		}
+	}
+	return nil
+}
+
+func (v *Volume) recoverSave(save interruptedSave) error {
+	return v.update(func(t *transaction) error {
+		t.removeDraftRecord(save.table, save.draft)
+		if save.table == deletedTable {
+			return t.restoreDeleted(save.draft)
+		}
+		_, err := t.saveFile(save.draft)
+		return err
+	})
+}
+
+func (v *Volume) retryRecovery(_ context.Context, save interruptedSave) (isDone bool) {
+	return v.recoverSave(save) == nil
+}

@@ -1,0 +1,160 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"path"
+	"strings"
+	"sync"
+	"time"
+
+	"sitefs/internal/namespace"
+	"sitefs/internal/platform"
+	"sitefs/internal/record"
+	"sitefs/internal/replica"
+)
+
+// Some applications save by deleting the document and creating it again. If the new file is refused,
+// abandoned or lost in a crash, the delete is undone, so that a failed save leaves the last version as
+// in every other style. From the create until the first flush or close, deletedTable has that version.
+
+// recreateTimeout is how soon after its delete a client must create the name for the two to be one save.
+const recreateTimeout = 5 * time.Second
+
+// deletedFile is a version that a client has just deleted. It retains the content until it expires.
+type deletedFile struct {
+	key     namespace.Key
+	client  Client
+	version *record.Version
+}
+
+type deletedFileTable struct {
+	expiries *timerQueue[*deletedFile]
+	mu       sync.Mutex
+	byKey    map[namespace.Key]*deletedFile
+}
+
+// isRestorable excludes the files whose mere existence means something, so that their return would do harm.
+func isRestorable(key namespace.Key, dataSize int64) bool {
+	isMarker := dataSize == 0 || namespace.IsEphemeral(key.Name) || path.Ext(key.Name) == ".lock"
+	isTransactionLog := isRollbackJournal(key) || strings.HasSuffix(key.Name, "-wal")
+	return !isMarker && !isTransactionLog && !namespace.IsTemporary(key.Name)
+}
+
+// rememberDelete runs as an effect of the transaction that deletes version.
+func (v *Volume) rememberDelete(client Client, key namespace.Key, version *record.Version) {
+	if !isRestorable(key, namespace.DataSize(version)) {
+		return
+	}
+	v.config.Cache.Retain(version.Content)
+	deleted, table := &deletedFile{key, client, version}, &v.deletedFiles
+	table.mu.Lock()
+	table.byKey[key] = deleted
+	table.mu.Unlock()
+	table.expiries.add(deleted)
+}
+
+func (v *Volume) expireDelete(_ context.Context, deleted *deletedFile) (isDone bool) {
+	table := &v.deletedFiles
+	table.mu.Lock()
+	if table.byKey[deleted.key] == deleted {
+		delete(table.byKey, deleted.key)
+	}
+	table.mu.Unlock()
+	v.config.Cache.Release(deleted.version.Content)
+	return true
+}
+
+// takeDelete returns the save that undoes the client's recent delete of key, with retained content, or nil.
+func (v *Volume) takeDelete(client Client, key namespace.Key) *record.Draft {
+	table := &v.deletedFiles
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	deleted := table.byKey[key]
+	if delete(table.byKey, key); deleted == nil || deleted.client != client {
+		return nil
+	}
+	v.config.Cache.Retain(deleted.version.Content)
+	version := namespace.CopyVersion(deleted.version)
+	version.Author = namespace.GetAuthor(deleted.version)
+	version.SaveId, version.SaveTime = platform.NewID(v.config.Runtime), v.now().UnixNano()
+	return &record.Draft{Id: version.SaveId, DirectoryId: key.DirectoryID, Version: version, Base: deleted.version}
+}
+
+// beginRecreate makes the new file working the replacement of deleted, which may be nil.
+func (t *transaction) beginRecreate(working *workingCopy, deleted *record.Draft) {
+	if deleted == nil {
+		return
+	}
+	deleted.Id = working.metadata.FileId // Recovery finds the draft of working by it.
+	t.putRecord(makeLocalKey(deletedTable, deleted.Id), deleted)
+	t.onCommit(func() {
+		t.volume.config.Cache.Retain(deleted.Version.Content)
+		working.deleted = deleted // No other task knows working yet.
+	})
+}
+
+// endRecreate makes the delete that preceded working final.
+func (t *transaction) endRecreate(working *workingCopy) {
+	if working.deleted != nil {
+		t.removeDraftRecord(deletedTable, working.deleted)
+		t.onCommit(working.forgetDeleted)
+	}
+}
+
+func (w *workingCopy) forgetDeleted() {
+	w.node.mu.Lock()
+	defer w.node.mu.Unlock()
+	w.deleted = nil
+}
+
+// undoDelete follows the rollback of the data of working. It needs the operationLock.
+func (v *Volume) undoDelete(ctx context.Context, working *workingCopy) error {
+	var deleted *record.Draft
+	err := v.updateNode(working.node, func(t *transaction) error {
+		if deleted = working.deleted; deleted != nil {
+			t.removeDraft(working) // Named streams of the new file are no use without its data.
+			t.onCommit(working.forgetDeleted)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return v.restoreDurably(ctx, deleted)
+}
+
+// restoreDurably undoes the delete of deleted, which may be nil, and releases its content.
+func (v *Volume) restoreDurably(ctx context.Context, deleted *record.Draft) error {
+	if deleted == nil {
+		return nil
+	}
+	return errors.Join(v.recoverSaves(deletedTable, []*record.Draft{deleted}), v.sync(ctx))
+}
+
+// restoreDeleted saves the version of deleted again, unless the name has had other content since.
+func (t *transaction) restoreDeleted(deleted *record.Draft) error {
+	key := namespace.NewKey(t.ResolveDirectoryID(deleted.DirectoryId), deleted.Version.Name)
+	shown, err := t.Lookup(key)
+	if err != nil || shown.IsLive() {
+		return err
+	}
+	entry, err := t.GetEntry(key) // A pending tombstone can hide it.
+	isLater := func(head *record.Version) bool {
+		live := replica.GetLastLive(head)
+		return live.GetSaveId() != deleted.Base.SaveId && live.GetSaveTime() > deleted.Base.SaveTime
+	}
+	if err != nil || isLater(shown.Version) || isLater(entry.GetVersion()) {
+		return err
+	}
+	state, err := getNameState(t.View, key)
+	if err != nil {
+		return err
+	}
+	if state.Served, err = t.SaveFile(key.DirectoryID, deleted.Version); err != nil {
+		return err
+	}
+	t.putNameState(key, state)
+	t.emit(Event{Kind: EventAdded, Path: t.GetChildPath(key.DirectoryID, deleted.Version.Name)})
+	return nil
+}
