@@ -143,7 +143,7 @@ func (s *simulation) checkCollectedReports() error {
 			return fmt.Errorf("P1: a save of %q was dropped: %s", report.Name, report.Detail)
 		}
 		if location := report.Version.GetContent().GetLocation(); location != nil && !s.hasLostDisk && !s.isStored(location.Key, location.VersionId) {
-			return fmt.Errorf("the version that the report on %q keeps was deleted", report.Name)
+			return fmt.Errorf("%s, which the %v report on %q keeps, was deleted", location.Key, report.Kind, report.Name)
 		}
 	}
 	return err

@@ -77,7 +77,7 @@ func (s *simulation) findDivergence() error {
 		if !g.site.Monitor.IsReachable() {
 			return fmt.Errorf("%s counts the store as unreachable", g.name)
 		}
-		if count := g.site.Replica.Statistics().PendingCount; count > 0 {
+		if count := g.site.GetBacklog().PendingCount; count > 0 {
 			return fmt.Errorf("%s has %d pending changes", g.name, count)
 		}
 		if intents, err := g.site.Index.ListOpenIntents(); err != nil || len(intents) > 0 {

@@ -27,6 +27,9 @@ func (s *session) readChecked(name string) (*content, error) {
 	if strings.Contains(name, "/") {
 		return s.readFile(name, 0)
 	}
+	if s.process.deniedName == name {
+		return nil, errSharingViolation
+	}
 	start, earlier, wasCached := s.scheduler.Now(), s.observed[name], s.isCached[name]
 	pause := drawElement(s.simulation, 0, 0, 0, time.Second)
 	removalCount := s.model.removalCounts[s.gatewayMachine]
@@ -85,6 +88,9 @@ func (m *machine) observePut(objectKey string, body []byte) {
 	m.trace("stored %v over %v at %q generation %d, saved at %s", head, previous, header.Path, header.Generation, header.Head.Site)
 	if m.model.heads[objectKey] = head; head != nil {
 		head.headCount++
+		if head.update.isHidden(m.scheduler.Now()) && !head.mayBeReplayed {
+			m.fail("%v became the version of %q in the middle of a hidden update", head, header.Path)
+		}
 	}
 	// If the writer never returned, every edit must still be under some name.
 	if previous != nil {

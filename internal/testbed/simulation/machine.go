@@ -36,6 +36,8 @@ type process struct {
 	logger      *slog.Logger
 	isDead      bool
 	connections []*connection
+	// deniedName is the file that a share mode or a byte-range lock keeps clients from reading.
+	deniedName string
 }
 
 func (m *machine) startProcess() *process {

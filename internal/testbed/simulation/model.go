@@ -43,6 +43,8 @@ type content struct {
 	ownSuccessors []*content
 	// documents holds the protected documents whose ACL a file with this content may have.
 	documents []*document
+	// update is set if the content is an intermediate state of a hidden update.
+	update *hiddenUpdate
 	// mayBeHidden is set if a save in progress has renamed the content to a name that it will delete.
 	mayBeHidden bool
 	// mayBeReplayed is set if a restored disk may hold the save as pending, and wasReplayed once that disk

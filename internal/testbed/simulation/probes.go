@@ -26,7 +26,7 @@ func (s *simulation) runProbe() error {
 		probe = probeBacklog
 	case draw == 1 || draw == 2:
 		probe = probeLostPut
-	case draw < 3+len(ruleProbes) && draw > 0 && isEnabled(ruleProbes[draw-3].name):
+	case draw < 3+len(ruleProbes) && draw > 0 && !s.gateways[0].hasSmallCache && !s.gateways[1].hasSmallCache && isEnabled(ruleProbes[draw-3].name):
 		return ruleProbes[draw-3].run(s.gateways[0].newClient(readerNumber+1), s.gateways[1].newClient(readerNumber+2))
 	default:
 		return nil

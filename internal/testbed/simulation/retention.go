@@ -9,6 +9,7 @@ import (
 	"sitefs/internal/history"
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
+	"sitefs/internal/record"
 )
 
 // author is the user, device and site that wrote a content.
@@ -56,16 +57,19 @@ func (s *simulation) checkRetention(isVisible map[*content]bool) error {
 // isInHistory reports whether the history of some name lists expected, and fails the run if it cannot be read there.
 func (s *session) isInHistory(expected *content) bool {
 	return slices.ContainsFunc(expected.keys, func(key namespace.Key) bool {
-		data, err := s.readFromHistory(key, expected)
+		version, err := s.findInHistory(key, expected)
+		if version != nil {
+			err = s.verifyVersion(version)
+		}
 		if err != nil && !errors.Is(err, history.ErrExpired) {
 			s.fail("read %v from the history of %q: %w", expected, key.Name, err)
 		}
-		return bytes.Equal(data, expected.data)
+		return version != nil
 	})
 }
 
-// readFromHistory returns the data of the version at key that has the size of expected, or nil.
-func (s *session) readFromHistory(key namespace.Key, expected *content) ([]byte, error) {
+// findInHistory returns the stored version at key that has the size of expected, or nil.
+func (s *session) findInHistory(key namespace.Key, expected *content) (*record.Version, error) {
 	entry, err := s.site.Index.GetEntry(key)
 	if err != nil || entry == nil {
 		return nil, err
@@ -77,10 +81,19 @@ func (s *session) readFromHistory(key namespace.Key, expected *content) ([]byte,
 			return nil, err
 		}
 		if s.model.getVersionContent(version) == expected && reader.CheckStored(s.ctx, version) == nil {
-			data := make([]byte, len(expected.data))
-			_, err := s.site.Cache.ReadAt(s.ctx, version.Content, data, 0)
-			return data, err
+			return version, nil
 		}
 	}
 	return nil, nil
+}
+
+// verifyVersion reads the data of version, and compares it with the save of that size.
+func (s *session) verifyVersion(version *record.Version) error {
+	expected := s.model.getVersionContent(version)
+	data := make([]byte, len(expected.data))
+	_, err := s.site.Cache.ReadAt(s.ctx, version.Content, data, 0)
+	if err == nil && !bytes.Equal(data, expected.data) {
+		return errTornRead
+	}
+	return err
 }

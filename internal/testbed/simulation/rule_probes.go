@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"sitefs/internal/record"
 	"sitefs/internal/security"
 	"sitefs/internal/vfs"
 )
@@ -17,6 +18,8 @@ import (
 const (
 	probeDirectory = "probe"
 	probedName     = probeDirectory + "/section.dwg"
+	// flushStoreBound is the 5 s in which flushed data starts for the store, and the time to get there.
+	flushStoreBound = 8 * time.Second
 )
 
 type ruleProbe struct {
@@ -24,7 +27,9 @@ type ruleProbe struct {
 	probe func(first, second *client) error
 }
 
-var ruleProbes = []ruleProbe{{"evidence", probeLinesOfEdits}, {"acl", probeCopyAccess}}
+var ruleProbes = []ruleProbe{
+	{"evidence", probeLinesOfEdits}, {"acl", probeCopyAccess}, {"hidden", probeEndlessFlushes}, {"hidden", probeIdleWriter}, {"hidden", probeLostDraft},
+}
 
 // run creates probedName, and calls the probe with clients of two gateways that both show it.
 func (p ruleProbe) run(first, second *client) error {
@@ -107,4 +112,74 @@ func probeCopyAccess(first, second *client) error {
 		}
 	}
 	return errors.Join(err, listErr)
+}
+
+// flushRepeatedly flushes a new content to probedName twice a second for duration, and calls check with
+// those contents while the file is still open.
+func (c *client) flushRepeatedly(deniesReaders bool, duration time.Duration, check func(flushed []*content) error) error {
+	return c.write(func(s *session) error {
+		return s.withHandle(probedName, vfs.OpenOptions{}, func(handle vfs.Handle) error {
+			latest, err := s.loadForWriting(handle, vfs.DataOptions{Write: true, DeniesReaders: deniesReaders})
+			var flushed []*content
+			for end := c.scheduler.Now() + duration; err == nil && c.scheduler.Now() <= end; c.scheduler.Sleep(500 * time.Millisecond) {
+				latest = c.newContent(latest)
+				flushed = append(flushed, latest)
+				err = s.rewrite(handle, latest, true)
+			}
+			if err != nil {
+				return err
+			}
+			return check(flushed)
+		})
+	})
+}
+
+func checkAnyStored(flushed []*content) error {
+	if !slices.ContainsFunc(flushed, func(c *content) bool { return c.isStored }) {
+		return fmt.Errorf("P3: none of the flushed contents %v was stored while the file was open", flushed)
+	}
+	return nil
+}
+
+// probeEndlessFlushes checks that a file which is never idle is stored.
+func probeEndlessFlushes(writer, _ *client) error {
+	return writer.flushRepeatedly(false, flushStoreBound, checkAnyStored)
+}
+
+// probeIdleWriter checks that an application which keeps its file open all day does not hide its saves.
+func probeIdleWriter(writer, _ *client) error {
+	return writer.flushRepeatedly(true, 0, func(flushed []*content) error {
+		writer.scheduler.Sleep(maxHiddenIdleTime + flushStoreBound)
+		return checkAnyStored(flushed)
+	})
+}
+
+// probeLostDraft checks that hidden data can be recovered at another site after its gateway's disk is lost.
+func probeLostDraft(writer, other *client) error {
+	var hidden []*content
+	err := writer.flushRepeatedly(true, flushStoreBound, func(flushed []*content) error {
+		hidden = flushed
+		writer.backup = nil
+		restart := writer.replaceDisk()
+		restart()
+		writer.reconnect()
+		return nil
+	})
+	if hidden == nil {
+		return err
+	}
+	var draft *record.Version
+	isReported := func() bool {
+		reports, _ := other.site.Index.ListReports() // The index has no faults any more.
+		for _, report := range reports {
+			if report.Kind == record.Report_KIND_DRAFT && slices.Contains(hidden, other.model.getVersionContent(report.Version)) {
+				draft = report.Version
+			}
+		}
+		return draft != nil
+	}
+	if !other.waitUntil(freshnessBound, isReported) {
+		return fmt.Errorf("P1: none of the hidden contents %v is reported as a draft", hidden)
+	}
+	return other.call(other, func(s *session) error { return s.verifyVersion(draft) })
 }

@@ -108,9 +108,18 @@ func (s *session) readHandle(handle vfs.Handle, pause time.Duration) (*content, 
 func (s *session) writeFile(name string, saved *content) error {
 	s.trace("%s writes %v to %q", s.identity.User, saved, name)
 	isCreating := false
-	err := s.withHandle(name, vfs.OpenOptions{Create: true, SecurityDescriptor: s.descriptor}, func(handle vfs.Handle) error {
-		if isCreating = handle.WasCreated(); isCreating && !s.process.isDead {
+	beginCreation := func() {
+		if !isCreating && !s.process.isDead {
+			isCreating = true
 			s.createCounts[foldBaseName(name)]++
+		}
+	}
+	if !s.exists(name) { // The new file is visible before Open returns.
+		beginCreation()
+	}
+	err := s.withHandle(name, vfs.OpenOptions{Create: true, SecurityDescriptor: s.descriptor}, func(handle vfs.Handle) error {
+		if handle.WasCreated() {
+			beginCreation()
 		}
 		if err := handle.OpenData(s.ctx, vfs.DataOptions{Write: true, Truncate: true}); err != nil {
 			return err

@@ -37,9 +37,9 @@ type Options struct {
 
 // Result counts what a run did.
 type Result struct {
-	StepCount, SaveCount, ReadCount, FaultCount, ConflictCopyCount, TrimmedBatchCount int64
-	CollectedVersionCount, CollectedPackCount, CollectedTombstoneCount                int64
-	RetainedEditCount, RevocationCount, TagCount, OrderedChangeCount                  int64
+	StepCount, SaveCount, ReadCount, FaultCount, ConflictCopyCount, TrimmedBatchCount   int64
+	CollectedVersionCount, CollectedPackCount, CollectedTombstoneCount                  int64
+	RetainedEditCount, RevocationCount, TagCount, OrderedChangeCount, HiddenUpdateCount int64
 }
 
 // Add adds the counts of other.
@@ -56,6 +56,7 @@ func (r *Result) Add(other Result) {
 	r.RetainedEditCount += other.RetainedEditCount
 	r.RevocationCount += other.RevocationCount
 	r.TagCount += other.TagCount
+	r.HiddenUpdateCount += other.HiddenUpdateCount
 	r.OrderedChangeCount += other.OrderedChangeCount
 }
 

@@ -31,7 +31,7 @@ var clientOperations = []func(*client) error{
 	(*client).editShared, (*client).editShared, (*client).editInTurn, (*client).readFixed, (*client).editSharedWhileOpen, (*client).abandonSave,
 	(*client).editAnyFile, (*client).createFile, (*client).createFile, (*client).renameFile, (*client).swapFiles, (*client).removePath,
 	(*client).createDirectory, (*client).createDirectory, (*client).moveDirectory, (*client).removeTree, (*client).setAttributes,
-	(*client).editAndRemove,
+	(*client).editAndRemove, (*client).updateExclusively,
 }
 
 // theme is a set of operations that only matter when they race each other, so a seed has all of them or none.
