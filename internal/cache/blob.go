@@ -22,6 +22,8 @@ const writebackBytes = 2 << 20
 // when it is sealed or to a file when it grows. Only its working copy modifies it.
 type blob struct {
 	id uint64
+	// account is nil if the blob was recovered.
+	account *account
 
 	// Guarded by Cache.mu.
 	referenceCount int
@@ -29,7 +31,9 @@ type blob struct {
 	recordIDs      []journal.ID
 
 	// Used by the working copy only.
-	writer          platform.File
+	writer platform.File
+	// firstBlocks has the first block that each of recordIDs describes.
+	firstBlocks     []int64
 	writebackOffset int64
 	syncErr         error
 	isWritingBack   atomic.Bool
@@ -107,29 +111,47 @@ func (c *Cache) spillBlob(b *blob) error {
 	return nil
 }
 
-// syncBlob makes the bytes of a blob file durable, and returns the record that describes the bytes
-// after sealedSize.
-func (c *Cache) syncBlob(b *blob, sealedSize int64) (journal.Record, error) {
+// planPart returns how many of the records of b stay when the next one is written, and the first block
+// of that one. It replaces the last records unless they are much larger, so that a file that is flushed
+// for ever keeps a logarithmic number of them.
+func (b *blob) planPart() (keptCount int, firstBlock int64) {
+	blockCount := b.getState().checksums.Size/blockfile.BlockBytes + 1
+	keptCount, firstBlock = len(b.firstBlocks), b.sealedSize/blockfile.BlockBytes
+	for keptCount > 0 && firstBlock-b.firstBlocks[keptCount-1] <= 2*(blockCount-firstBlock) {
+		keptCount--
+		firstBlock = b.firstBlocks[keptCount]
+	}
+	return keptCount, firstBlock
+}
+
+// syncBlob makes the bytes of a blob file durable, and returns the record that describes the unsealed ones.
+func (c *Cache) syncBlob(b *blob) (journal.Record, error) {
 	state := b.getState()
 	if state.isFile && b.syncErr == nil {
-		if b.syncErr = b.writer.Sync(); b.syncErr == nil && sealedSize == 0 {
+		if b.syncErr = b.writer.Sync(); b.syncErr == nil && b.sealedSize == 0 {
 			b.syncErr = c.blobFiles.Sync()
 		}
 	}
-	firstBlock := sealedSize / blockfile.BlockBytes
+	_, firstBlock := b.planPart()
 	part := &record.BlobPart{BlobId: b.id, Size: state.checksums.Size, IsFile: state.isFile, FirstBlock: firstBlock,
 		Checksums: append(slices.Clip(state.checksums.Full[firstBlock:]), state.checksums.Tail)}
 	return journal.Record{Kind: journal.KindContentData, Data: record.Encode(part), Payload: state.memory}, b.syncErr
 }
 
-// markBlobSealed records that the record from syncBlob is in the journal. It requires c.mu.
-func (c *Cache) markBlobSealed(b *blob, recordID journal.ID) {
+// markBlobSealed records that the record from syncBlob is in the journal, and returns those that it
+// replaces. It requires c.mu.
+func (c *Cache) markBlobSealed(b *blob, recordID journal.ID) (replaced []journal.ID) {
 	state := b.getState()
+	keptCount, firstBlock := b.planPart()
+	replaced = slices.Clone(b.recordIDs[keptCount:])
+	b.recordIDs = append(b.recordIDs[:keptCount], recordID)
+	b.firstBlocks = append(b.firstBlocks[:keptCount], firstBlock)
 	c.sealedBytes += state.checksums.Size - b.sealedSize
-	b.sealedSize, b.recordIDs = state.checksums.Size, append(b.recordIDs, recordID)
+	b.sealedSize = state.checksums.Size
 	if !state.isFile {
 		c.setBlobState(b, blobState{checksums: state.checksums, payloadID: recordID})
 	}
+	return replaced
 }
 
 type payloadReader struct {
@@ -184,6 +206,7 @@ func (c *Cache) freeBlob(b *blob) {
 	}
 	c.mu.Lock()
 	c.reservedBytes, c.sealedBytes = c.reservedBytes-state.checksums.Size, c.sealedBytes-b.sealedSize
+	c.chargeAccount(b.account, -1, -state.checksums.Size, 0)
 	if state.isFile && len(b.recordIDs) > 0 {
 		c.removableFiles = append(c.removableFiles, b.id)
 	}

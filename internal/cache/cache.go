@@ -149,6 +149,7 @@ type Cache struct {
 	recovered    []*blob
 	// Invariant: sealedBytes <= reservedBytes, the total size of the blobs.
 	reservedBytes, sealedBytes int64
+	accounts                   map[Writer]*account
 	// removableFiles are blob files to remove once the journal is synced.
 	removableFiles []uint64
 	// edits are the contents that have a base and are not promoted.
@@ -181,6 +182,7 @@ func Open(config Config) (*Cache, error) {
 		contents: map[uint64]*localContent{}, isRecovering: true, tasks: platform.NewGroup(config.Runtime), pendingPins: map[string]uint64{},
 		prehashers: lru.New[uint64, *prehasher](maxPrehashedChunks, nil),
 		views:      lru.New[slab.Key, *view](maxViewCost, nil), flights: map[slab.Key]*flight{}, holds: map[holdKey]hold{},
+		accounts:      map[Writer]*account{},
 		expectedPacks: map[string]platform.Event{},
 	}
 	var err error

@@ -83,12 +83,30 @@ func appendMerged(l extentList, next extent) extentList {
 	return append(l, next)
 }
 
+// rebase returns l with stored, whose extents are storedExtents, in place of the bytes that both share.
+func (l extentList) rebase(storedExtents extentList, stored *record.Content) (rebased extentList) {
+	for _, part := range l {
+		for _, other := range storedExtents.getRange(part.offset, part.getEnd()) {
+			piece := extent{other.offset, other.size, part.sourceOffset + other.offset - part.offset, part.blob, part.base}
+			if piece == other && !piece.isZero() {
+				piece = extent{offset: piece.offset, size: piece.size, sourceOffset: piece.offset, base: stored}
+			}
+			rebased = appendMerged(rebased, piece)
+		}
+	}
+	return append(rebased, l.getRange(storedExtents.getSize(), l.getSize())...)
+}
+
 // listBlobs returns the distinct blobs of extents, in order of appearance.
 func listBlobs(extents []extent) []*blob {
 	var blobs []*blob
-	isListed := map[*blob]bool{nil: true}
+	isListed := map[*blob]bool{}
+	var previous *blob // Most extents of a database repeat it, and need no lookup.
 	for _, part := range extents {
-		if !isListed[part.blob] {
+		if part.blob == nil || part.blob == previous {
+			continue
+		}
+		if previous = part.blob; !isListed[part.blob] {
 			blobs, isListed[part.blob] = append(blobs, part.blob), true
 		}
 	}

@@ -19,12 +19,15 @@ type localContent struct {
 	blobs   []*blob
 	// sealNumber is Cache.sealCount after the content was sealed, or 0 if it was recovered.
 	sealNumber uint64
-	// lastDraft is nil if the content was recovered.
-	lastDraft *draftUpload
+	// origin and account are nil if the content was recovered.
+	origin  *origin
+	account *account
+	record  *contentRecord
 
 	// Guarded by Cache.mu.
 	referenceCount int
-	recordIDs      []journal.ID
+	// recordIDs are those of its uploaded packs.
+	recordIDs []journal.ID
 	// uploadedChunks are in packs that earlier attempts of Prepare stored.
 	uploadedChunks []*record.Chunk
 	// draftChunks were uploaded for a draft of the same working copy.
@@ -80,11 +83,13 @@ func (c *Cache) releaseLocal(localID uint64) (wasLocal bool) {
 		if isFree = local.referenceCount <= 0 && !c.isRecovering; isFree {
 			delete(c.contents, localID)
 			c.endUpload(local)
+			c.chargeAccount(local.account, -1, 0, -1)
 		}
 	}
 	c.mu.Unlock()
 	if isFree {
 		c.config.Journal.Retire(local.recordIDs...)
+		c.releaseRecord(local.record)
 		c.releaseBlobs(local.blobs...)
 	}
 	return local != nil
@@ -103,22 +108,6 @@ func (c *Cache) endUpload(local *localContent) {
 	c.prehashers.Remove(local.id)
 	isEnded := func(other *localContent) bool { return other == local }
 	c.uploading, c.edits = slices.DeleteFunc(c.uploading, isEnded), slices.DeleteFunc(c.edits, isEnded)
-}
-
-func encodeLocalContent(local *localContent) journal.Record {
-	message := &record.LocalContent{LocalId: local.id, Extents: make([]*record.Extent, len(local.extents))}
-	baseNumbers := map[*record.Content]uint32{nil: 0}
-	for index, part := range local.extents {
-		if _, exists := baseNumbers[part.base]; !exists {
-			message.Bases = append(message.Bases, part.base)
-			baseNumbers[part.base] = uint32(len(message.Bases))
-		}
-		message.Extents[index] = &record.Extent{Size: part.size, SourceOffset: part.sourceOffset, BaseNumber: baseNumbers[part.base]}
-		if part.blob != nil {
-			message.Extents[index].BlobId = part.blob.id
-		}
-	}
-	return journal.Record{Kind: journal.KindContent, Data: record.Encode(message)}
 }
 
 // recoverContents reads the journal's records but no content bytes. A blob whose record is damaged
@@ -144,20 +133,7 @@ func (c *Cache) recoverContents() error {
 		return err
 	}
 	err = c.config.Journal.Replay(journal.KindContent, func(id journal.ID, data []byte) error {
-		var message record.LocalContent
-		if err := record.Decode(data, &message); err != nil {
-			return fmt.Errorf("decode content record %d: %w", id, err)
-		}
-		local, bases := &localContent{id: message.LocalId, recordIDs: []journal.ID{id}}, append([]*record.Content{nil}, message.Bases...)
-		for _, part := range message.Extents {
-			if int(part.BaseNumber) >= len(bases) || part.Size <= 0 || part.SourceOffset < 0 {
-				return fmt.Errorf("content record %d has an invalid extent: %w", id, record.ErrCorrupt)
-			}
-			local.extents = append(local.extents, extent{local.extents.getSize(), part.Size, part.SourceOffset, getBlob(part.BlobId), bases[part.BaseNumber]})
-		}
-		local.blobs = c.retainBlobs(local.extents)
-		c.addContent(local)
-		return nil
+		return c.recoverContent(id, data, getBlob)
 	})
 	if err != nil {
 		return err
@@ -177,11 +153,11 @@ func (c *Cache) recoverContents() error {
 func (c *Cache) recoverBlobPart(b *blob, id journal.ID, part *record.BlobPart) {
 	b.recordIDs, b.isFile, b.payloadID = append(b.recordIDs, id), part.IsFile, id
 	last := len(part.Checksums) - 1
-	if last < 0 || part.FirstBlock != int64(len(b.checksums.Full)) {
+	if last < 0 || part.FirstBlock < 0 || part.FirstBlock > int64(len(b.checksums.Full)) {
 		return // An earlier part is damaged.
 	}
 	c.reservedBytes, c.sealedBytes = c.reservedBytes+part.Size-b.sealedSize, c.sealedBytes+part.Size-b.sealedSize
-	b.checksums = blockfile.Checksums{Size: part.Size, Full: append(b.checksums.Full, part.Checksums[:last]...), Tail: part.Checksums[last]}
+	b.checksums = blockfile.Checksums{Size: part.Size, Full: append(b.checksums.Full[:part.FirstBlock], part.Checksums[:last]...), Tail: part.Checksums[last]}
 	b.sealedSize = part.Size
 }
 

@@ -48,6 +48,7 @@ func (c *Cache) Promote(content *record.Content, manifest *record.Manifest, loca
 	c.endUpload(local)
 	pinNames := c.takePendingPins(local.id)
 	c.mu.Unlock()
+	c.rebaseWorkingCopy(local, stored)
 	for _, name := range pinNames {
 		if err := c.items.SetPin(name, listItemKeys(v, local.id)); err != nil {
 			return err

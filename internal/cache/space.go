@@ -11,13 +11,15 @@ import (
 )
 
 const (
-	// Above bulkPercent of the journal, each write of a large file waits up to bulkDelay for the
-	// uploader, so that the rest stays free for small saves.
+	// The percentages are of the journal space that other writers leave. Above bulkPercent, each write of a
+	// large file waits up to bulkDelay for the uploader, so that the rest stays free for small saves.
 	bulkPercent = 80
 	bulkDelay   = time.Second
 	// Above smallPercent, small writes wait too, since a tree of small files is also a bulk copy.
-	smallPercent = 90
+	smallPercent = 85
 	smallDelay   = 20 * time.Millisecond
+	// Above maxPercent, writes are refused.
+	maxPercent = 90
 	// fullTimeout is how long a write waits for a full journal to drain. SMB clients wait 60 s.
 	fullTimeout = 20 * time.Second
 )
@@ -25,7 +27,7 @@ const (
 // Space returns the size of the journal and how much of it is unavailable to new saves.
 func (c *Cache) Space() (capacityBytes, usedBytes int64) {
 	available := min(c.config.MaxJournalBytes-c.getJournalBytes(), c.getFreeBytes()-c.config.MinFreeBytes+c.items.GetEvictableBytes())
-	if !c.hasFreeRecords(100) {
+	if c.config.Journal.GetLiveRecordCount() >= c.config.MaxJournalRecords {
 		available = 0
 	}
 	return c.config.MaxJournalBytes, c.config.MaxJournalBytes - max(0, available)
@@ -37,10 +39,6 @@ func (c *Cache) CheckSpace() error {
 		return ErrJournalFull
 	}
 	return nil
-}
-
-func (c *Cache) hasFreeRecords(limitPercent int64) bool {
-	return c.config.Journal.GetLiveRecordCount() < c.config.MaxJournalRecords*limitPercent/100
 }
 
 func (c *Cache) getJournalBytes() int64 {
@@ -85,32 +83,32 @@ func (c *Cache) listBaseItems() map[slab.Key]bool {
 	return isRequired
 }
 
-// reserveSpace reserves size bytes for a blob that has ownSealedBytes. While other saves are draining
-// it slows the writer down before it refuses.
-func (c *Cache) reserveSpace(ctx context.Context, size, ownSealedBytes int64, isBulk bool) error {
+// reserveSpace reserves size bytes for b. While other saves are draining it slows
+// the writer down before it refuses.
+func (c *Cache) reserveSpace(ctx context.Context, b *blob, size int64, isBulk bool) error {
 	percent, delay := int64(smallPercent), smallDelay
 	if isBulk {
 		percent, delay = bulkPercent, bulkDelay
 	}
-	if c.tryReserveSpace(size, percent) {
+	if c.tryReserveSpace(b.account, size, percent) {
 		return nil
 	}
 	for startTime := c.config.Runtime.Now(); ctx.Err() == nil; {
 		freed := c.spaceFreed.Next()
 		c.mu.Lock()
-		isDraining := c.sealedBytes > ownSealedBytes || len(c.removableFiles) > 0
+		isDraining := c.sealedBytes > b.sealedSize || len(c.removableFiles) > 0
 		c.mu.Unlock()
 		elapsed := c.config.Runtime.Now().Sub(startTime).Abs()
 		isDraining = isDraining && elapsed < fullTimeout && c.config.IsStoreReachable()
 		timeout := delay - elapsed
 		if !isDraining || timeout <= 0 {
-			percent, timeout = 100, time.Second
+			percent, timeout = maxPercent, time.Second
 		}
-		if c.tryReserveSpace(size, percent) {
+		if c.tryReserveSpace(b.account, size, percent) {
 			return nil
 		}
 		if !isDraining {
-			return fmt.Errorf("write %d bytes with %d of %d journal bytes and %d of %d records used, and %d disk bytes free: %w",
+			return fmt.Errorf("write %d bytes beyond the writer's share, with %d of %d journal bytes and %d of %d records used, and %d disk bytes free: %w",
 				size, c.getJournalBytes(), c.config.MaxJournalBytes, c.config.Journal.GetLiveRecordCount(), c.config.MaxJournalRecords, c.getFreeBytes(), ErrJournalFull)
 		}
 		platform.WaitTimeout(ctx, c.config.Runtime, freed, timeout)
@@ -118,22 +116,32 @@ func (c *Cache) reserveSpace(ctx context.Context, size, ownSealedBytes int64, is
 	return ctx.Err()
 }
 
-func (c *Cache) tryReserveSpace(size, limitPercent int64) bool {
-	if !c.hasFreeRecords(limitPercent) {
-		return false
-	}
-	if requiredBytes := c.config.MinFreeBytes + size; c.getFreeBytes() < requiredBytes {
-		if c.evictItems(requiredBytes, true); c.getFreeBytes() < requiredBytes {
+func (c *Cache) tryReserveSpace(writer *account, size, limitPercent int64) bool {
+	freeBytes := c.getFreeBytes()
+	if requiredBytes := c.config.MinFreeBytes + size; freeBytes < requiredBytes {
+		c.evictItems(requiredBytes, true)
+		if freeBytes = c.getFreeBytes(); freeBytes < requiredBytes {
 			return false
 		}
 	}
-	recordBytes := c.config.Journal.GetLiveDataBytes()
+	availableBytes := freeBytes - c.config.MinFreeBytes + c.items.GetEvictableBytes()
+	recordCount, recordBytes := c.config.Journal.GetLiveRecordCount(), c.config.Journal.GetLiveDataBytes()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.reservedBytes+recordBytes+size > c.config.MaxJournalBytes*limitPercent/100 {
+	usedBytes := c.reservedBytes + recordBytes
+	ownBytes, ownRecordCount := usedBytes, recordCount
+	if writer != nil {
+		ownBytes, ownRecordCount = writer.blobBytes, writer.contentCount*recordsPerSave
+		ownBytes += recordBytes / max(1, recordCount) * ownRecordCount
+	} else if limitPercent == maxPercent { // The gateway's own writes have no share.
+		limitPercent = 100
+	}
+	capacityBytes := min(c.config.MaxJournalBytes, usedBytes+availableBytes)
+	if !fitsShare(capacityBytes, usedBytes, ownBytes, size, limitPercent) || !fitsShare(c.config.MaxJournalRecords, recordCount, ownRecordCount, 1, limitPercent) {
 		return false
 	}
 	c.reservedBytes += size
+	c.chargeAccount(writer, 0, size, 0)
 	return true
 }
 

@@ -22,8 +22,8 @@ const maxPayloadBlobs = 32
 type WorkingCopy struct {
 	cache *Cache
 	// stream is nil, or set before the first write.
-	stream    *stream
-	lastDraft *draftUpload
+	stream *stream
+	origin *origin
 	// modifying serializes modifications. It guards the fields up to mu.
 	modifying *platform.Semaphore
 	// active receives writes. It is nil or an element of blobs.
@@ -32,6 +32,11 @@ type WorkingCopy struct {
 	blobs []*blob
 	// writing are the elements of blobs that this copy created.
 	writing []*blob
+	// account is nil, or is charged for new blobs and contents.
+	account *account
+	// lastRecord is nil, or describes the copy except in the ranges of changed.
+	lastRecord *contentRecord
+	changed    []byteRange
 
 	// mu guards the flags, and changes of extents against readers.
 	mu                    sync.Mutex
@@ -43,7 +48,8 @@ type WorkingCopy struct {
 
 // NewWorkingCopy returns a copy of base, or an empty file if base is nil. It moves no bytes.
 func (c *Cache) NewWorkingCopy(base *record.Content) *WorkingCopy {
-	w := &WorkingCopy{cache: c, modifying: platform.NewSemaphore(c.config.Runtime, 1), prehasher: &prehasher{}, lastDraft: &draftUpload{}}
+	w := &WorkingCopy{cache: c, modifying: platform.NewSemaphore(c.config.Runtime, 1), prehasher: &prehasher{}}
+	w.origin = &origin{working: w}
 	if base.GetSize() > 0 {
 		w.shareRange(base, 0, 0, base.Size)
 	}
@@ -99,7 +105,7 @@ func (w *WorkingCopy) modify(ctx context.Context, offset, length int64, action f
 	}
 	err := action()
 	if w.setModifying(false) {
-		w.resize(0)
+		w.free()
 	}
 	return classifyWriteError(err)
 }
@@ -112,6 +118,7 @@ func (w *WorkingCopy) setModifying(isModifying bool) (isClosed bool) {
 }
 
 func (w *WorkingCopy) overwrite(parts ...extent) {
+	w.recordChange(min(parts[0].offset, w.extents.getSize()), parts[len(parts)-1].getEnd())
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.holdBases(parts)
@@ -141,17 +148,21 @@ func (w *WorkingCopy) WriteAt(ctx context.Context, data []byte, offset int64) er
 func (w *WorkingCopy) appendData(ctx context.Context, data []byte) (extent, error) {
 	c, size := w.cache, int64(len(data))
 	if w.active == nil {
-		w.active = &blob{id: platform.NewID(c.config.Runtime), referenceCount: 1}
+		w.active = &blob{id: platform.NewID(c.config.Runtime), account: w.account, referenceCount: 1}
+		c.mu.Lock()
+		c.chargeAccount(w.account, 1, 0, 0)
+		c.mu.Unlock()
 		w.blobs, w.writing = append(w.blobs, w.active), append(w.writing, w.active)
 	}
 	sourceOffset := w.active.getState().checksums.Size
 	isBulk := sourceOffset+size > c.config.InlineBytes
-	if err := c.reserveSpace(ctx, size, w.active.sealedSize, isBulk); err != nil {
+	if err := c.reserveSpace(ctx, w.active, size, isBulk); err != nil {
 		return extent{}, err
 	}
 	if err := c.appendToBlob(w.active, data, isBulk || len(w.blobs) > maxPayloadBlobs); err != nil {
 		c.mu.Lock()
 		c.reservedBytes -= size
+		c.chargeAccount(w.active.account, 0, -size, 0)
 		c.mu.Unlock()
 		return extent{}, err
 	}
@@ -204,12 +215,14 @@ func (w *WorkingCopy) Truncate(ctx context.Context, size int64) error {
 }
 
 func (w *WorkingCopy) resize(size int64) {
+	w.recordChange(min(size, w.extents.getSize()), size)
 	w.mu.Lock()
 	if w.extents = w.extents.resize(size); size == 0 {
 		w.releaseBases()
 	}
 	w.mu.Unlock()
 	if size == 0 {
+		w.setLastRecord(nil)
 		w.releaseUnusedBlobs()
 	}
 }
@@ -301,28 +314,46 @@ func (w *WorkingCopy) sealExtents() (*record.Content, error) {
 	var grown []*blob
 	for _, b := range w.writing {
 		if b.getState().checksums.Size > b.sealedSize {
-			part, err := c.syncBlob(b, b.sealedSize)
+			part, err := c.syncBlob(b)
 			if err != nil {
 				return nil, err
 			}
 			records, grown = append(records, part), append(grown, b)
 		}
 	}
-	local := &localContent{id: platform.NewID(c.config.Runtime), extents: slices.Clone(w.extents), lastDraft: w.lastDraft, referenceCount: 1}
-	recordIDs, err := c.config.Journal.Append(append(records, encodeLocalContent(local))...)
+	local := &localContent{
+		id: platform.NewID(c.config.Runtime), extents: slices.Clone(w.extents), referenceCount: 1,
+		origin: w.origin, account: w.account, record: planRecord(w.lastRecord, slices.Clone(w.changed)),
+	}
+	recordIDs, err := c.config.Journal.Append(append(records, local.record.encode(local))...)
 	if err != nil {
 		return nil, err
 	}
-	local.blobs, local.recordIDs = c.retainBlobs(local.extents), recordIDs[len(grown):]
+	local.blobs = c.retainBlobs(local.extents)
+	local.record.id = recordIDs[len(grown)]
+	var replacedIDs []journal.ID
+	var lastRecord *contentRecord
 	c.mu.Lock()
 	for index, b := range grown {
-		c.markBlobSealed(b, recordIDs[index])
+		replacedIDs = append(replacedIDs, c.markBlobSealed(b, recordIDs[index])...)
+	}
+	if parent := local.record.parent; parent != nil {
+		parent.referenceCount++
+	}
+	if len(local.extents) >= minParentExtentCount {
+		lastRecord = local.record
+		lastRecord.referenceCount++
 	}
 	c.sealCount++
 	local.sealNumber = c.sealCount
 	c.addContent(local)
+	c.chargeAccount(local.account, 1, 0, 1)
 	w.shareHashesAndPacks(local)
 	c.mu.Unlock()
+	if len(replacedIDs) > 0 {
+		c.config.Journal.Retire(replacedIDs...)
+	}
+	w.setLastRecord(lastRecord)
 	if w.active != nil && !w.active.getState().isFile {
 		w.active = nil
 	}
@@ -337,6 +368,16 @@ func (w *WorkingCopy) Close() {
 	w.mu.Unlock()
 	w.stream.stop()
 	if isIdle {
-		w.resize(0)
+		w.free()
 	}
+}
+
+func (w *WorkingCopy) free() {
+	w.resize(0)
+	c := w.cache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.chargeAccount(w.account, -1, 0, 0)
+	w.account = nil
+	w.origin.working = nil
 }

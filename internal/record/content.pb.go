@@ -27,7 +27,9 @@ type LocalContent struct {
 	LocalId uint64                 `protobuf:"fixed64,1,opt,name=local_id,json=localId,proto3" json:"local_id,omitempty"`
 	Extents []*Extent              `protobuf:"bytes,2,rep,name=extents,proto3" json:"extents,omitempty"`
 	// The stored contents that extents refer to.
-	Bases         []*Content `protobuf:"bytes,3,rep,name=bases,proto3" json:"bases,omitempty"`
+	Bases []*Content `protobuf:"bytes,3,rep,name=bases,proto3" json:"bases,omitempty"`
+	// An earlier record, which stays live. An extent with base number 2^32 - 1 repeats its extents there.
+	ParentLocalId uint64 `protobuf:"fixed64,70,opt,name=parent_local_id,json=parentLocalId,proto3" json:"parent_local_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,6 +83,13 @@ func (x *LocalContent) GetBases() []*Content {
 		return x.Bases
 	}
 	return nil
+}
+
+func (x *LocalContent) GetParentLocalId() uint64 {
+	if x != nil {
+		return x.ParentLocalId
+	}
+	return 0
 }
 
 // Extent is a run of bytes from a blob, from a stored content or, with neither, of zeros.
@@ -352,11 +361,12 @@ var File_content_proto protoreflect.FileDescriptor
 
 const file_content_proto_rawDesc = "" +
 	"\n" +
-	"\rcontent.proto\x12\rsitefs.record\x1a\ventry.proto\"\x88\x01\n" +
+	"\rcontent.proto\x12\rsitefs.record\x1a\ventry.proto\"\xb0\x01\n" +
 	"\fLocalContent\x12\x19\n" +
 	"\blocal_id\x18\x01 \x01(\x06R\alocalId\x12/\n" +
 	"\aextents\x18\x02 \x03(\v2\x15.sitefs.record.ExtentR\aextents\x12,\n" +
-	"\x05bases\x18\x03 \x03(\v2\x16.sitefs.record.ContentR\x05bases\"{\n" +
+	"\x05bases\x18\x03 \x03(\v2\x16.sitefs.record.ContentR\x05bases\x12&\n" +
+	"\x0fparent_local_id\x18F \x01(\x06R\rparentLocalId\"{\n" +
 	"\x06Extent\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x17\n" +
 	"\ablob_id\x18\x02 \x01(\x06R\x06blobId\x12\x1f\n" +

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"sitefs/internal/namespace"
 	"sitefs/internal/replica"
 )
 
@@ -51,7 +52,8 @@ func (w *workingCopy) publishDraft(ctx context.Context) error {
 	return writer.saveDraft(ctx, w, draft, nil)
 }
 
-// checkDraft is the timer of a working copy with a draft. It takes the operationLock itself.
+// checkDraft is the timer of a working copy with a draft or a large unstored base.
+// It takes the operationLock itself.
 func (v *Volume) checkDraft(ctx context.Context, working *workingCopy) (isDone bool) {
 	file := working.node
 	lockContext, cancel := v.config.Runtime.WithTimeout(ctx, timerLockTimeout)
@@ -64,13 +66,29 @@ func (v *Volume) checkDraft(ctx context.Context, working *workingCopy) (isDone b
 		v.config.Logger.Warn("cannot make a version of a flushed file", "path", working.flushedBy.Path(), "error", err)
 	}
 	file.mu.Lock()
-	isDone = working.flushed == nil
+	isDone = !v.releaseStoredBase(working) && working.flushed == nil
 	working.hasTimer = !isDone
 	file.mu.Unlock()
 	if isDone {
 		v.releaseCopy(working)
 	}
 	return isDone
+}
+
+// releaseStoredBase keeps a file that stays open from holding its last version in the journal. It reports
+// whether it must be called again, and needs node.mu.
+func (v *Volume) releaseStoredBase(working *workingCopy) (isPending bool) {
+	if working.isNew || working.referenceCount == 1 { // That reference is the timer's.
+		return false
+	}
+	stored, isPending := v.config.Cache.GetStoredForm(working.base.version.Content)
+	if stored != nil {
+		base := *working.base
+		base.version = namespace.CopyVersion(base.version)
+		base.version.Content = stored
+		working.setBase(v.config.Cache, &base)
+	}
+	return isPending
 }
 
 // startTimer needs node.mu.

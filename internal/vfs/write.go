@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"sitefs/internal/cache"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 )
@@ -158,6 +159,7 @@ func (h *fileHandle) modify(start, end int64, change func(*workingCopy, segment,
 func (h *fileHandle) recordWrite(working *workingCopy, isData bool, written byteRange) {
 	writeTime := h.volume.now()
 	now := toFileTime(writeTime)
+	working.content.SetWriter(cache.Writer{Device: h.client.GUID, User: h.client.User})
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
 	working.addWriter(h)
