@@ -53,7 +53,7 @@ func newRootCommand() *cobra.Command {
 		newJoinCommand(),
 		newDoctorCommand(),
 		newGatewayCommand(),
-		newSequencerCommand(),
+		newSequencerCommand(), newRelayCommand(),
 		newImportCommand(),
 		newExportCommand(),
 		newVerifyCommand(),

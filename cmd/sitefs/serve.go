@@ -20,6 +20,10 @@ func newSequencerCommand() *cobra.Command {
 	return newServerCommand("sequencer", "Order and push changes, near the bucket (optional, stateless)", gateway.RunSequencer)
 }
 
+func newRelayCommand() *cobra.Command {
+	return newServerCommand("relay", "Carry more content for the sequencers, near the bucket (optional, stateless)", gateway.RunRelay)
+}
+
 func newServerCommand(name, description string, run func(context.Context, *config.Config, *slog.Logger) error) *cobra.Command {
 	return &cobra.Command{
 		Use:     name,

@@ -2,18 +2,28 @@ package admin
 
 import (
 	"sitefs/internal/admin/httpserver"
-	"sitefs/internal/feed"
+	"sitefs/internal/objectstore"
+	"sitefs/internal/relay"
 )
 
-// ListenForSequencer returns a server of the sequencer's health check, metrics and profiler.
-func ListenForSequencer(config httpserver.Config, sequencer *feed.Sequencer) (*httpserver.Server, error) {
+// ListenForSequencer returns a server of the health check, metrics and profiler of a sequencer or relay.
+func ListenForSequencer(config httpserver.Config, server *relay.Server) (*httpserver.Server, error) {
+	sequencer := server.Sequencer
 	config.ListFailedChecks = func() []string {
-		if sequencer.Statistics().IsHealthy {
+		if sequencer == nil || sequencer.Statistics().IsHealthy {
 			return nil
 		}
 		return []string{"store"}
 	}
 	config.CollectMetrics = func(m httpserver.Metrics) {
+		counts := server.Counter.Counts()
+		gets, puts := counts[objectstore.OperationGet], counts[objectstore.OperationPut]
+		m.AddCounter("relay_requests", "Store requests made for gateways.", float64(gets.RequestCount+puts.RequestCount))
+		m.AddCounter("relay_read_bytes", "Content read for gateways.", float64(gets.BodyBytes))
+		m.AddCounter("relay_written_bytes", "Packs written for gateways.", float64(puts.BodyBytes))
+		if sequencer == nil {
+			return
+		}
 		s := sequencer.Statistics()
 		m.AddBoolean("sequencer_healthy", "Whether the sequencer can append to the feed.", s.IsHealthy)
 		m.AddGauge("sequencer_position", "Last feed sequence.", float64(s.Position))

@@ -43,14 +43,15 @@ type Store struct {
 	DownloadLimit        Rate     `toml:"download_limit"`
 }
 
-// Feed describes how a gateway reaches the sequencers.
+// Feed describes how a gateway reaches the sequencers and relays.
 type Feed struct {
 	Sequencers []string `toml:"sequencers"`
+	Relays     []string `toml:"relays"`
 	Secret     string   `toml:"secret"`
 	feed.Tuning
 }
 
-// Sequencer configures `sitefs sequencer`.
+// Sequencer configures `sitefs sequencer` and `sitefs relay`.
 type Sequencer struct {
 	Listen string `toml:"listen"`
 	Secret string `toml:"secret"`

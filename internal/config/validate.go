@@ -94,7 +94,10 @@ func (c *Config) ValidateGateway() error {
 	for _, address := range c.Feed.Sequencers {
 		v.requireAddress("feed.sequencers", address)
 	}
-	if len(c.Feed.Sequencers) > 0 {
+	for _, address := range c.Feed.Relays {
+		v.requireAddress("feed.relays", address)
+	}
+	if len(c.Feed.Sequencers)+len(c.Feed.Relays) > 0 {
 		v.requireSecret("feed.secret", c.Feed.Secret)
 	}
 	v.requireMinimum("journal.max_size", c.Journal.MaxSize, humanize.MiByte)

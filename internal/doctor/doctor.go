@@ -14,8 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sitefs/internal/config"
-	"sitefs/internal/feed/transport"
-	"sitefs/internal/platform/bandwidth"
 )
 
 const checkTimeout = 15 * time.Second
@@ -60,9 +58,7 @@ func Run(ctx context.Context, configuration *config.Config) ([]Finding, error) {
 	defer bucket.Close()
 	checks := bucketChecker{bucket, store, configuration.Store}.listChecks()
 	checks = append(checks, check{"disk", func(context.Context) Finding { return checkDisk(configuration) }})
-	for _, address := range configuration.Feed.Sequencers {
-		checks = append(checks, check{"sequencer", func(ctx context.Context) Finding { return checkSequencer(ctx, address, configuration.Feed.Secret) }})
-	}
+	checks = append(checks, listLinkChecks(configuration.Feed, bucket.Limits())...)
 	if len(configuration.Feed.Sequencers) == 0 {
 		checks = append(checks, check{"sequencer", func(context.Context) Finding {
 			return newProblem(SeverityWarning, "run `sitefs sequencer` near the bucket and set feed.sequencers", "none is configured, so saves take seconds to reach other sites")
@@ -80,20 +76,6 @@ func Run(ctx context.Context, configuration *config.Config) ([]Finding, error) {
 	}
 	group.Wait()
 	return findings, ctx.Err()
-}
-
-func checkSequencer(ctx context.Context, address, secret string) Finding {
-	dialer, err := transport.NewDialer(address, secret, bandwidth.Limits{})
-	if err == nil {
-		conn, dialError := dialer.Dial(ctx, true)
-		if err = dialError; err == nil {
-			err = conn.Close()
-		}
-	}
-	if err != nil {
-		return newProblem(SeverityError, "start it, open its port, and give it the same secret as feed.secret", "%s: %v", address, err)
-	}
-	return newPass("%s accepts this site's secret", address)
 }
 
 // Magic numbers of file systems whose sync does not make data durable on this machine.

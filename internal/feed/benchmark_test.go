@@ -11,13 +11,12 @@ import (
 	"time"
 
 	"sitefs/internal/feed"
-	"sitefs/internal/feed/transport"
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/objectstore/memstore"
 	"sitefs/internal/platform"
-	"sitefs/internal/platform/bandwidth"
 	"sitefs/internal/record"
+	"sitefs/internal/relay"
 )
 
 // sinkStore takes 30 ms for each put, and discards entry objects.
@@ -31,7 +30,7 @@ func (s sinkStore) Put(ctx context.Context, key string, body []byte, condition o
 	return s.Store.Put(ctx, key, body, condition)
 }
 
-// BenchmarkSequencerSaturation commits entries from four clients in the same process, over TLS.
+// BenchmarkSequencerSaturation commits entries from four clients in the same process, over the real transport.
 func BenchmarkSequencerSaturation(b *testing.B) {
 	for _, sizeBytes := range []int{8 << 10, 64 << 10, 1 << 20} {
 		b.Run(fmt.Sprint(sizeBytes>>10, "KiB"), func(b *testing.B) {
@@ -63,16 +62,17 @@ func startClients(b *testing.B, count int) (clients []*feed.Client) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	dialer, err := transport.NewDialer(listener.Addr().String(), secret, bandwidth.Limits{})
-	if err != nil {
-		b.Fatal(err)
-	}
 	sequencer := feed.NewSequencer(feed.SequencerConfig{Runtime: platform.System{}, Store: store})
 	tasks.Go(func() { _ = sequencer.Run(ctx) })
-	tasks.Go(func() { _ = transport.Serve(ctx, listener, secret, sequencer.Serve, slog.New(slog.DiscardHandler)) })
+	server := relay.NewServer(relay.ServerConfig{Secret: secret, Sequencer: sequencer, Logger: slog.New(slog.DiscardHandler)})
+	tasks.Go(func() { _ = server.Serve(ctx, listener) })
 	for range count {
+		sessions, err := relay.NewClient(relay.ClientConfig{Sequencers: []string{listener.Addr().String()}, Secret: secret})
+		if err != nil {
+			b.Fatal(err)
+		}
 		state := feed.NewModel()
-		client := feed.NewClient(feed.ClientConfig{Runtime: platform.System{}, Store: store, State: state, Index: state, Sequencers: []feed.Dialer{dialer}})
+		client := feed.NewClient(feed.ClientConfig{Runtime: platform.System{}, Store: store, State: state, Index: state, Sequencers: sessions.Sequencers()})
 		tasks.Go(func() { _ = client.Run(ctx) })
 		for client.Statistics().ActiveSequencer < 0 {
 			time.Sleep(time.Millisecond)

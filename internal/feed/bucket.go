@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,8 +12,7 @@ import (
 )
 
 const (
-	maxConcurrentAttempts = 3
-	attemptTimeout        = 30 * time.Second
+	attemptTimeout = 30 * time.Second
 	// maxAttemptTimeout limits the doubling of attemptTimeout for a response of unknown size on a slow link.
 	maxAttemptTimeout = 16 * attemptTimeout
 	// minBytesPerSecond extends attemptTimeout for large bodies.
@@ -105,30 +103,13 @@ func request[T any](ctx context.Context, b *bucket, key string, sizeBytes int, a
 	if b.tuning.DisableHedging {
 		return retryRequest(ctx, b, key, sizeBytes, attempt)
 	}
-	ctx, cancel := b.runtime.WithCancel(ctx)
-	defer cancel()
-	var once sync.Once
-	var result T
-	var resultErr error
-	done := b.runtime.NewEvent()
 	delay := max(b.policy.minHedgeDelay, 3*b.getLatency()) + getTransferTime(sizeBytes, b.policy.bytesPerSecond)
-	for attemptCount := 1; ; attemptCount++ {
-		b.runtime.Go(func() {
-			value, err := retryRequest(ctx, b, key, sizeBytes, attempt)
-			once.Do(func() { result, resultErr = value, err })
-			done.Set()
-		})
-		if attemptCount == maxConcurrentAttempts || platform.WaitTimeout(ctx, b.runtime, done, delay) || ctx.Err() != nil {
-			break
+	return objectstore.Hedge(ctx, b.runtime, delay, func(ctx context.Context) (T, error) {
+		if objectstore.GetAttemptIndex(ctx) > 0 {
+			b.hedgeCount.Add(1)
 		}
-		b.hedgeCount.Add(1)
-		delay *= 2
-	}
-	if err := done.Wait(ctx); err != nil {
-		var zero T
-		return zero, err
-	}
-	return result, resultErr
+		return retryRequest(ctx, b, key, sizeBytes, attempt)
+	})
 }
 
 func retryRequest[T any](ctx context.Context, b *bucket, key string, sizeBytes int, attempt func(context.Context) (T, error)) (T, error) {

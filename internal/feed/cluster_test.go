@@ -162,7 +162,7 @@ type pipeEnd struct {
 	isCut              func() bool
 }
 
-func (p *pipeEnd) Send(data []byte) error {
+func (p *pipeEnd) Send(_ context.Context, data []byte) error {
 	select {
 	case p.outgoing <- delayedMessage{append([]byte(nil), data...), time.Now().Add(p.delay)}:
 	case <-p.ctx.Done():

@@ -10,6 +10,7 @@ import (
 	"sitefs/internal/feed/feedpb"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
+	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
 )
 
@@ -142,9 +143,10 @@ func (c *Client) AnnounceIntent(intent *record.Intent) {
 // reports whether the session was abandoned, in which case another sequencer may do better.
 func (c *Client) delegateCommit(ctx context.Context, s *session, pending *chain) (isAbandoned bool) {
 	puts := pending.getRemaining()
-	commit, laneIndex := &feedpb.Commit{Id: platform.NewID(c.runtime), Position: c.config.State.Position()}, selectBodyLane(sumObjectBytes(puts))
+	commit, laneIndex := &feedpb.Commit{Id: platform.NewID(c.runtime), Position: c.config.State.Position()}, foregroundLane
 	if puts[0].IsBackground {
 		laneIndex = backgroundLane
+		ctx = priority.AddWork(ctx, priority.BackgroundBytes)
 	}
 	for index, put := range puts {
 		commit.Puts = append(commit.Puts, &feedpb.Put{Intent: put.Intent, Object: put.Object, CopiedContents: put.CopiedContents, NewPackId: put.NewPackID})

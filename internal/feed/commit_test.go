@@ -206,7 +206,7 @@ func TestObjectsArePushedOnlyToInterestedSites(t *testing.T) {
 		c.check(sites[0].save("b", "data"))
 		c.check(sites[0].save("a", "data"))
 		c.sequencers[0].kill()
-		c.check(sites[0].save("a", strings.Repeat("x", 2*maxSmallLaneBytes)))
+		c.check(sites[0].save("a", strings.Repeat("x", 256<<10)))
 		for index := range pushCounts {
 			if actual, expected := pushCounts[index].Load(), []int32{0, 2, 3}[index]; actual != expected {
 				c.Errorf("site %d received %d objects, expected %d", index, actual, expected)

@@ -123,7 +123,7 @@ func (l *Log) DeleteTrimmed(ctx context.Context) (deletedCount int, err error) {
 	if err := platform.Sleep(ctx, l.runtime, trimDelayLeases*l.tuning.FloorLease); err != nil {
 		return 0, err
 	}
-	for _, prefix := range []string{batchPrefix, segmentPrefix} {
+	for _, prefix := range []string{batchPrefix, SegmentPrefix} {
 		endKey := fmt.Sprintf("%s%020d", prefix, floor.Position+1)
 		err := l.listPages(ctx, l.store.ListVersions, prefix, func(objects []objectstore.ObjectInfo) (bool, error) {
 			count := 0

@@ -20,6 +20,7 @@ import (
 // can be deleted.
 const (
 	inboxPrefix          = "inbox/"
+	maxInboxBytes        = 16 << 20
 	inboxReadConcurrency = 32
 	// maxSweepBytes bounds the objects being read. The next sweep reads the others first.
 	maxSweepBytes = 16 << 20
@@ -169,7 +170,7 @@ func (r *inboxReader) selectChangedObjects(listed []objectstore.ObjectInfo) (sel
 		state := r.seen[object.Key]
 		seen[object.Key] = state
 		switch {
-		case state.etag == object.ETag || object.Size > MaxMessageBytes || isReading[object.Key]:
+		case state.etag == object.ETag || object.Size > maxInboxBytes || isReading[object.Key]:
 		case object.Key > r.lastKey:
 			later = append(later, object)
 		default:

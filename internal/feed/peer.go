@@ -34,7 +34,7 @@ func (s *Sequencer) Serve(ctx context.Context, conn Conn) error {
 	connCtx, cancel := s.runtime.WithCancel(ctx)
 	defer cancel()
 	closeOnCancel(connCtx, s.runtime, conn)
-	l, hello := newLane(s.runtime, conn), &feedpb.Hello{}
+	l, hello := &lane{conn}, &feedpb.Hello{}
 	if err := l.receive(hello); err != nil {
 		return err
 	}

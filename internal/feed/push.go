@@ -8,6 +8,7 @@ import (
 
 	"sitefs/internal/feed/feedpb"
 	"sitefs/internal/objectstore"
+	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
 )
 
@@ -41,9 +42,10 @@ func (s *Sequencer) pushObject(ctx context.Context, origin *peer, source *lane, 
 	var packReceivers []*peer
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	laneIndex := selectBodyLane(sizeBytes)
+	laneIndex := foregroundLane
 	if source == origin.lanes[backgroundLane] {
 		laneIndex, pack = backgroundLane, nil
+		ctx = priority.AddWork(ctx, priority.BackgroundBytes)
 	}
 	for _, p := range s.peers {
 		usesKey := s.hasInterest(p, keyInterest, fileInterestAge)

@@ -19,7 +19,8 @@ import (
 // however many requests it has in flight. A segment is a redundant copy of a run of batches in one
 // object. One that is missing or damaged only costs speed.
 const (
-	segmentPrefix = "feed-segments/"
+	// SegmentPrefix starts the key of every segment.
+	SegmentPrefix = "feed-segments/"
 	// maxSegmentBytes bounds the batches of a segment. Larger ones are efficient to read singly.
 	maxSegmentBytes     = 32 << 20
 	segmentWriteTimeout = 5 * time.Minute
@@ -35,7 +36,7 @@ const (
 type batchVisitor func(*storedBatch) (bool, error)
 
 func (l *Log) formatSegmentKey(first uint64) string {
-	return fmt.Sprintf("%s%020d-%020d", segmentPrefix, first+l.tuning.SegmentBatchCount-1, first)
+	return fmt.Sprintf("%s%020d-%020d", SegmentPrefix, first+l.tuning.SegmentBatchCount-1, first)
 }
 
 // getSegmentStart returns the first sequence of the segment that holds sequence.

@@ -75,7 +75,7 @@ func (c *Client) runSession(ctx context.Context, index int) (wasHealthy bool, er
 			return c.runtime.NewEvent().Wait(ctx)
 		},
 	}
-	for _, bodyLane := range s.lanes[smallLane:] {
+	for _, bodyLane := range s.lanes[foregroundLane:] {
 		tasks = append(tasks, func(context.Context) error { return c.receiveDeliveries(s, bodyLane) })
 	}
 	err = platform.RunTasks(ctx, c.runtime, tasks...)
@@ -101,7 +101,7 @@ func (c *Client) dialLanes(ctx context.Context, s *session) error {
 				return err
 			}
 			closeOnCancel(ctx, c.runtime, conn)
-			s.lanes[index] = newLane(c.runtime, conn)
+			s.lanes[index] = &lane{conn}
 			return s.lanes[index].send(dialCtx, &feedpb.Hello{
 				ProtocolVersion: protocolVersion, SessionId: sessionID, Lane: uint32(index), Site: c.config.Site, VolumeId: c.config.VolumeID,
 			})

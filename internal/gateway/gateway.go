@@ -18,12 +18,12 @@ import (
 	"sitefs/internal/blocklist"
 	"sitefs/internal/config"
 	"sitefs/internal/feed"
-	"sitefs/internal/feed/transport"
 	"sitefs/internal/kv"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/objectstore/s3store"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
+	"sitefs/internal/relay"
 	"sitefs/internal/site"
 )
 
@@ -44,6 +44,7 @@ type gateway struct {
 	identity      *identity
 	site          *site.Site
 	fileServer    *fileServer
+	relays        *relay.Client
 	traffic       *monitor.Traffic
 	audit         *audit.Log
 	blockList     *blocklist.List
@@ -93,7 +94,7 @@ func (g *gateway) run(ctx context.Context, release string) (err error) {
 	}
 	// The site outlives the server, whose handles close through it.
 	siteContext, stopSite := context.WithCancel(context.WithoutCancel(ctx))
-	return platform.RunTasks(ctx, platform.System{}, g.admin.Run,
+	return platform.RunTasks(ctx, platform.System{}, g.admin.Run, g.relays.Run,
 		func(context.Context) error { return g.site.Run(siteContext) },
 		func(ctx context.Context) error {
 			defer stopSite()
@@ -143,8 +144,12 @@ func (g *gateway) openStateDirectory(ctx context.Context) (isNew bool, err error
 
 func (g *gateway) openSite(isNew bool) (err error) {
 	c := g.configuration
-	g.traffic, g.audit = monitor.NewTraffic(g.bucket), audit.New(filepath.Join(c.StateDirectory, "audit"), int64(c.Log.AuditMaxSize), g.logger)
-	g.closers = append(g.closers, g.audit)
+	var feedConfig feed.ClientConfig
+	if g.relays, feedConfig, err = newRelayClient(c, g.bucket, g.identity.VolumeID, g.logger); err != nil {
+		return err
+	}
+	g.traffic, g.audit = monitor.NewTraffic(g.relays.WrapBucket(g.bucket, c.Store.Prefix)), audit.New(filepath.Join(c.StateDirectory, "audit"), int64(c.Log.AuditMaxSize), g.logger)
+	g.closers = append(g.closers, g.relays, g.audit)
 	siteConfig := site.Config{Runtime: platform.System{}, Logger: g.logger, Name: c.Site, Bucket: g.traffic.Bucket, Prefix: c.Store.Prefix}
 	siteConfig.VFS.Audit = g.audit.AddEvent
 	// g.admin is set before the site runs.
@@ -156,9 +161,7 @@ func (g *gateway) openSite(isNew bool) (err error) {
 	}
 	siteConfig.Cache.MaxCacheBytes, siteConfig.Cache.MaxJournalBytes = int64(c.Cache.MaxSize), int64(c.Journal.MaxSize)
 	siteConfig.Cache.MaxJournalRecords = c.Journal.MaxRecords
-	if siteConfig.Feed, err = newFeedConfig(c, g.bucket, g.identity.VolumeID); err != nil {
-		return err
-	}
+	siteConfig.Feed = feedConfig
 	for index, dialer := range siteConfig.Feed.Sequencers {
 		siteConfig.Feed.Sequencers[index] = g.traffic.WrapDialer(dialer)
 	}
@@ -168,19 +171,6 @@ func (g *gateway) openSite(isNew bool) (err error) {
 	g.site, err = site.Open(siteConfig)
 	g.closers = append(g.closers, g.site)
 	return err
-}
-
-// newFeedConfig returns a configuration whose sequencer connections share the bandwidth limits of bucket.
-func newFeedConfig(configuration *config.Config, bucket *s3store.Store, volumeID uint64) (feed.ClientConfig, error) {
-	feedConfig := feed.ClientConfig{Tuning: configuration.Feed.Tuning, VolumeID: volumeID}
-	for _, address := range configuration.Feed.Sequencers {
-		dialer, err := transport.NewDialer(address, configuration.Feed.Secret, bucket.Limits())
-		if err != nil {
-			return feed.ClientConfig{}, err
-		}
-		feedConfig.Sequencers = append(feedConfig.Sequencers, dialer)
-	}
-	return feedConfig, nil
 }
 
 func (g *gateway) openDisks(siteConfig *site.Config) (err error) {

@@ -15,6 +15,7 @@ import (
 	"sitefs/internal/objectstore"
 	"sitefs/internal/objectstore/s3store"
 	"sitefs/internal/platform"
+	"sitefs/internal/relay"
 )
 
 const importMemoryBytes = 256 << 20
@@ -42,9 +43,11 @@ func ImportBucket(ctx context.Context, configuration *config.Config, options Imp
 		return nil, fmt.Errorf("check bucket %q: %w", configuration.Store.Bucket, err)
 	}
 	importConfig := importer.Config{Bucket: bucket, Prefix: configuration.Store.Prefix, Logger: logger, OnFinding: options.OnFinding}
-	if importConfig.Feed, err = newFeedConfig(configuration, bucket, volumeID); err != nil {
+	var relays *relay.Client
+	if relays, importConfig.Feed, err = newRelayClient(configuration, bucket, volumeID, logger); err != nil {
 		return nil, err
 	}
+	defer relays.Close()
 	directory, err := createImportDirectory(options, volumeID)
 	if err != nil {
 		return nil, fmt.Errorf("create the work directory (see --work-directory): %w", err)

@@ -8,12 +8,21 @@ import (
 	"sitefs/internal/admin"
 	"sitefs/internal/config"
 	"sitefs/internal/feed"
-	"sitefs/internal/feed/transport"
 	"sitefs/internal/platform"
+	"sitefs/internal/relay"
 )
 
-// RunSequencer serves gateways until ctx ends.
+// RunSequencer orders the changes of gateways, and relays their content, until ctx ends.
 func RunSequencer(ctx context.Context, configuration *config.Config, logger *slog.Logger) error {
+	return serveGateways(ctx, configuration, true, logger)
+}
+
+// RunRelay relays the content of gateways until ctx ends.
+func RunRelay(ctx context.Context, configuration *config.Config, logger *slog.Logger) error {
+	return serveGateways(ctx, configuration, false, logger)
+}
+
+func serveGateways(ctx context.Context, configuration *config.Config, isSequencer bool, logger *slog.Logger) error {
 	if err := configuration.ValidateSequencer(); err != nil {
 		return err
 	}
@@ -32,15 +41,19 @@ func RunSequencer(ctx context.Context, configuration *config.Config, logger *slo
 		return err
 	}
 	defer listener.Close()
-	logger.Info("sequencer is listening", "address", listener.Addr().String())
-	sequencer := feed.NewSequencer(feed.SequencerConfig{
-		Runtime: platform.System{}, Store: store, VolumeID: volumeID, Logger: logger, Tuning: configuration.Feed.Tuning,
-	})
-	tasks := []func(context.Context) error{sequencer.Run, func(ctx context.Context) error {
-		return transport.Serve(ctx, listener, configuration.Sequencer.Secret, sequencer.Serve, logger)
-	}}
+	logger.Info("listening for gateways", "address", listener.Addr().String())
+	relayConfig := relay.ServerConfig{Secret: configuration.Sequencer.Secret, Bucket: bucket, Prefix: configuration.Store.Prefix, VolumeID: volumeID, Logger: logger}
+	var tasks []func(context.Context) error
+	if isSequencer {
+		relayConfig.Sequencer = feed.NewSequencer(feed.SequencerConfig{
+			Runtime: platform.System{}, Store: store, VolumeID: volumeID, Logger: logger, Tuning: configuration.Feed.Tuning,
+		})
+		tasks = append(tasks, relayConfig.Sequencer.Run)
+	}
+	relayServer := relay.NewServer(relayConfig)
+	tasks = append(tasks, func(ctx context.Context) error { return relayServer.Serve(ctx, listener) })
 	if address := configuration.Admin.SequencerListen; address != "" {
-		server, err := admin.ListenForSequencer(getHTTPConfig(configuration, address, logger), sequencer)
+		server, err := admin.ListenForSequencer(getHTTPConfig(configuration, address, logger), relayServer)
 		if err != nil {
 			return err
 		}

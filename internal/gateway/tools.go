@@ -75,10 +75,11 @@ func (w *Workspace) NewCollector(collectorConfig collector.Config) (_ *collector
 	if err != nil {
 		return nil, nil, err
 	}
-	feedConfig, err := newFeedConfig(w.configuration, w.bucket, w.volumeID)
+	relays, feedConfig, err := newRelayClient(w.configuration, w.bucket, w.volumeID, w.logger)
 	if err != nil {
 		return nil, nil, err
 	}
+	w.closers = append(w.closers, relays.Close)
 	feedConfig.Runtime, feedConfig.Store, feedConfig.Site, feedConfig.Logger = platform.System{}, w.store, collector.Site, w.logger
 	feedConfig.State, feedConfig.Index = index.Follower{Index: volume.Index}, volume.Index
 	client := feed.NewClient(feedConfig)

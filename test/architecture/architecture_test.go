@@ -84,8 +84,8 @@ func TestSimulatedPackagesUseTheInjectedRuntime(t *testing.T) {
 		"time.Now", "time.Since", "time.Sleep", "time.After", "time.AfterFunc", "time.NewTimer", "time.NewTicker",
 		"context.WithTimeout", "context.WithDeadline", "context.WithCancel", "context.AfterFunc", "sync.WaitGroup", "sync.Cond",
 	}
-	// These subpackages are the real implementations or test support, which the simulation replaces.
-	exemptPrefixes := []string{"internal/feed/transport/", "internal/site/sitetest/"}
+	// These subpackages are test support, which the simulation does not run.
+	exemptPrefixes := []string{"internal/site/sitetest/"}
 	for name, layer := range readLayers(t) {
 		if !layer.isSimulated {
 			continue

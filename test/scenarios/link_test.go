@@ -150,7 +150,7 @@ type streamEnd struct {
 	outgoing, incoming chan packet
 }
 
-func (e *streamEnd) Send(message []byte) error {
+func (e *streamEnd) Send(_ context.Context, message []byte) error {
 	if e.dialer.isDown() {
 		e.closeStream()
 		return errLinkDown

@@ -47,9 +47,9 @@ type countedConn struct {
 	traffic *Traffic
 }
 
-func (c countedConn) Send(message []byte) error {
+func (c countedConn) Send(ctx context.Context, message []byte) error {
 	c.traffic.sentBytes.Add(int64(len(message)))
-	return c.Conn.Send(message)
+	return c.Conn.Send(ctx, message)
 }
 
 func (c countedConn) Receive() ([]byte, error) {

@@ -14,6 +14,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"sitefs/internal/platform/bandwidth"
+	"sitefs/internal/platform/network"
 )
 
 var errEndpointUnresponsive = errors.New("the endpoint stopped responding")
@@ -43,8 +44,16 @@ func newEndpoint(tlsConfig *tls.Config, limits bandwidth.Limits, stallTimeout ti
 		transfers:    map[*transfer]struct{}{},
 		// HTTP/1.1 only: on one multiplexed connection a small request would wait behind large ones.
 		transport: &http.Transport{
-			Proxy:               http.ProxyFromEnvironment,
-			DialContext:         (&net.Dialer{Timeout: 2 * stallTimeout}).DialContext,
+			Proxy: http.ProxyFromEnvironment,
+			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+				ctx, cancel := context.WithTimeout(ctx, 2*stallTimeout)
+				defer cancel()
+				conn, err := network.Dial(ctx, address)
+				if err == nil {
+					network.SetSilenceTimeout(conn, stallTimeout)
+				}
+				return conn, err
+			},
 			TLSClientConfig:     tlsConfig,
 			TLSHandshakeTimeout: 2 * stallTimeout,
 			MaxIdleConnsPerHost: 512,

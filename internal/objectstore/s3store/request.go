@@ -24,10 +24,12 @@ const (
 )
 
 // sendRequest calls send with the preferred endpoint's client. A failure makes the next endpoint the
-// preferred one, and the request follows it there if it is repeatable or was never sent.
+// preferred one, and the request follows it there if it is repeatable or was never sent. A hedged
+// attempt starts at a later endpoint, which becomes the preferred one if that stays silent meanwhile.
 func sendRequest[Output any](ctx context.Context, s *Store, isRepeatable repeatability, send func(*s3.Client) (Output, error)) (output Output, err error) {
 	endpointCount := int64(len(s.endpoints))
-	index := s.preferredIndex.Load()
+	preferredIndex, startTime := s.preferredIndex.Load(), time.Now()
+	index := (preferredIndex + int64(objectstore.GetAttemptIndex(ctx))) % endpointCount
 	for range endpointCount {
 		output, err = send(s.endpoints[index].client)
 		err = classifyError(err)
@@ -41,6 +43,9 @@ func sendRequest[Output any](ctx context.Context, s *Store, isRepeatable repeata
 		if ctx.Err() != nil || isRepeatable == unrepeatable && !isDialError(err) {
 			break
 		}
+	}
+	if isPreferredSilent := s.endpoints[preferredIndex].lastReceiveTime.Load().Before(startTime); err == nil && isPreferredSilent {
+		s.preferredIndex.CompareAndSwap(preferredIndex, index)
 	}
 	return output, err
 }

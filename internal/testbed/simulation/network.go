@@ -58,7 +58,7 @@ func (p *process) newConnection() *connection {
 	return added
 }
 
-func (c *connection) Send(message []byte) error {
+func (c *connection) Send(_ context.Context, message []byte) error {
 	if c.isClosed || c.isPeerClosed {
 		return net.ErrClosed
 	}

@@ -22,6 +22,9 @@ const (
 // ErrWrongSecret means that the peer has a different secret.
 var ErrWrongSecret = errors.New("the peer's feed secret differs from this process's")
 
+// ErrOlderRelease means that the peer does not speak this version of the protocol.
+var ErrOlderRelease = errors.New("the peer runs an older release, which does not speak " + protocolName)
+
 // newTLSConfig returns a configuration for either side that accepts only a peer holding the private
 // key derived from secret. Certificate names and dates play no part, so clocks do not matter.
 func newTLSConfig(secret string) (*tls.Config, error) {
@@ -39,6 +42,7 @@ func newTLSConfig(secret string) (*tls.Config, error) {
 		return nil, fmt.Errorf("create the feed certificate: %w", err)
 	}
 	return &tls.Config{
+		NextProtos:   []string{protocolName},
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
 		ClientAuth:   tls.RequireAnyClientCert,

@@ -1,0 +1,70 @@
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"sitefs/internal/config"
+	"sitefs/internal/platform"
+	"sitefs/internal/platform/bandwidth"
+	"sitefs/internal/transport"
+)
+
+// probeRoundTrips is how many round trips a new session needs to measure a link of 1 Gbit/s.
+const probeRoundTrips = 9
+
+// listLinkChecks returns a check for each sequencer and relay.
+func listLinkChecks(feed config.Feed, limits bandwidth.Limits) (checks []check) {
+	var measuring sync.Mutex
+	for index, address := range slices.Concat(feed.Sequencers, feed.Relays) {
+		name := "sequencer"
+		if index >= len(feed.Sequencers) {
+			name = "relay"
+		}
+		checks = append(checks, check{name, func(ctx context.Context) Finding {
+			var session *transport.Session
+			client, err := transport.NewClient(address, feed.Secret, limits)
+			if err == nil {
+				defer client.Close()
+				session, err = client.Connect(ctx)
+			}
+			if err != nil {
+				return newProblem(SeverityError, "start or upgrade it, open its port, and give it the same secret as feed.secret", "%v", err)
+			}
+			if !measuring.TryLock() { // All of them are beside the bucket, so one measures the link.
+				waitForRoundTrips(ctx, session, 3)
+				return describeLink(address, session.Statistics(), false)
+			}
+			waitForRoundTrips(ctx, session, probeRoundTrips)
+			return describeLink(address, session.Statistics(), true)
+		}})
+	}
+	return checks
+}
+
+func waitForRoundTrips(ctx context.Context, session *transport.Session, count int) {
+	const probeDuration = 70 * time.Millisecond
+	for count > 0 {
+		roundTrip := session.Statistics().RoundTrip
+		if platform.Sleep(ctx, platform.System{}, roundTrip+probeDuration) != nil {
+			return
+		}
+		if roundTrip > 0 {
+			count--
+		}
+	}
+}
+
+func describeLink(address string, link transport.Statistics, isMeasured bool) Finding {
+	detail := fmt.Sprintf("%s accepts this site's secret; round trip %v", address, link.RoundTrip.Round(100*time.Microsecond))
+	if !link.UsesUDP {
+		return newProblem(SeverityWarning, "allow UDP to that address and port, without a proxy", "%s; TCP only, so saves are slower under packet loss", detail)
+	}
+	if !isMeasured {
+		return newPass("%s; UDP", detail)
+	}
+	return newPass("%s; UDP; loss %.2f%%; upload %.0f Mbit/s", detail, 100*link.LossRate, 8*link.BytesPerSecond/1e6)
+}

@@ -1,0 +1,21 @@
+package gateway
+
+import (
+	"log/slog"
+
+	"sitefs/internal/config"
+	"sitefs/internal/feed"
+	"sitefs/internal/objectstore/s3store"
+	"sitefs/internal/relay"
+)
+
+// newRelayClient returns a client whose sessions share the bandwidth limits of bucket.
+func newRelayClient(c *config.Config, bucket *s3store.Store, volumeID uint64, logger *slog.Logger) (*relay.Client, feed.ClientConfig, error) {
+	client, err := relay.NewClient(relay.ClientConfig{
+		Sequencers: c.Feed.Sequencers, Relays: c.Feed.Relays, Secret: c.Feed.Secret, Site: c.Site, VolumeID: volumeID, Limits: bucket.Limits(), Logger: logger,
+	})
+	if err != nil {
+		return nil, feed.ClientConfig{}, err
+	}
+	return client, feed.ClientConfig{Tuning: c.Feed.Tuning, VolumeID: volumeID, Sequencers: client.Sequencers()}, nil
+}

@@ -1,0 +1,14 @@
+//go:build !linux
+
+package network
+
+import (
+	"net"
+	"time"
+)
+
+// SelectBBR reports false, because only Linux has BBR.
+func SelectBBR(net.Conn) bool { return false }
+
+// SetSilenceTimeout does nothing, because only Linux has TCP_USER_TIMEOUT.
+func SetSilenceTimeout(net.Conn, time.Duration) {}

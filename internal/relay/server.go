@@ -1,0 +1,155 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"sitefs/internal/feed"
+	"sitefs/internal/index"
+	"sitefs/internal/objectstore"
+	"sitefs/internal/platform"
+	"sitefs/internal/platform/priority"
+	"sitefs/internal/record"
+	"sitefs/internal/relay/relaypb"
+	"sitefs/internal/transport"
+)
+
+const (
+	// A store request is repeated beside itself after hedgeDelay and the time for its bytes at hedgeBytesPerSecond.
+	hedgeDelay          = 120 * time.Millisecond
+	hedgeBytesPerSecond = 20 << 20
+	// maxStoreSilence is how long the store may answer nothing before a relay gives its requests back.
+	maxStoreSilence = time.Second
+	// maxBodyBytes leaves room for the header in one message.
+	maxBodyBytes = transport.MaxMessageBytes - 64<<10
+)
+
+// ServerConfig configures a Server.
+type ServerConfig struct {
+	Secret string
+	// Bucket is the whole bucket, and Prefix the part of it that holds the volume VolumeID.
+	Bucket   objectstore.Store
+	Prefix   string
+	VolumeID uint64
+	// Sequencer is nil in a process that only relays.
+	Sequencer *feed.Sequencer
+	Logger    *slog.Logger
+}
+
+// Server answers the sessions of gateways. It is safe for concurrent use.
+type Server struct {
+	ServerConfig
+	// Counter counts the relayed requests.
+	Counter *objectstore.Counter
+	monitor *objectstore.Monitor
+}
+
+// NewServer returns a Server.
+func NewServer(config ServerConfig) *Server {
+	counter := objectstore.NewCounter(config.Bucket)
+	return &Server{config, counter, objectstore.NewMonitor(counter, platform.System{})}
+}
+
+// Serve answers gateways until ctx ends, and closes listener.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	return transport.Serve(ctx, listener, s.Secret, s.handleStream, s.Logger)
+}
+
+func (s *Server) handleStream(ctx context.Context, stream *transport.Stream) error {
+	switch {
+	case stream.Service() == serviceContent:
+		return s.handleRequest(stream)
+	case stream.Service() == serviceFeed && s.Sequencer != nil:
+		return s.Sequencer.Serve(ctx, stream)
+	}
+	return fmt.Errorf("service %d is not offered", stream.Service())
+}
+
+func (s *Server) handleRequest(stream *transport.Stream) error {
+	request := &relaypb.Request{}
+	body, err := receiveMessage(stream, request)
+	if err != nil {
+		return err
+	}
+	object, err := s.execute(stream.Context(), request, body)
+	response := &relaypb.Response{
+		Status: getStatus(object, err), Etag: object.ETag, VersionId: object.VersionID, Size: object.Size, LastModified: object.LastModified.UnixNano(),
+	}
+	if response.Status != relaypb.Response_STATUS_OK {
+		response.Error = strings.ToValidUTF8(fmt.Sprint(err), "?")
+		object.Body = nil
+	}
+	message, err := encodeMessage(response, object.Body)
+	if err != nil {
+		return err
+	}
+	return stream.Send(priority.AddWork(stream.Context(), request.WorkBytes), message)
+}
+
+func getStatus(object objectstore.Object, err error) relaypb.Response_Status {
+	switch {
+	case err == nil && len(object.Body) <= maxBodyBytes:
+		return relaypb.Response_STATUS_OK
+	case errors.Is(err, objectstore.ErrNotFound):
+		return relaypb.Response_STATUS_NOT_FOUND
+	case errors.Is(err, objectstore.ErrPreconditionFailed):
+		return relaypb.Response_STATUS_PRECONDITION_FAILED
+	case err == nil || objectstore.IsClassified(err) && !errors.Is(err, objectstore.ErrAccessDenied):
+		return relaypb.Response_STATUS_DECLINED
+	}
+	return relaypb.Response_STATUS_FAILED
+}
+
+func (s *Server) execute(ctx context.Context, request *relaypb.Request, body []byte) (objectstore.Object, error) {
+	if request.VolumeId != s.VolumeID {
+		return objectstore.Object{}, fmt.Errorf("volume ID is %016x, expected %016x: the buckets or prefixes differ", request.VolumeId, s.VolumeID)
+	}
+	if !isRelayed(s.Prefix, request) {
+		return objectstore.Object{}, fmt.Errorf("key %q does not hold content", request.Key)
+	}
+	startTime := time.Now()
+	ctx, cancel := cancelWhen(ctx, func() bool { return min(time.Since(startTime), s.monitor.GetSilence()) > maxStoreSilence })
+	defer cancel()
+	delay := hedgeDelay + time.Duration(int64(len(body))+request.Length)*time.Second/hedgeBytesPerSecond
+	return objectstore.Hedge(ctx, platform.System{}, delay, func(ctx context.Context) (objectstore.Object, error) {
+		return sendToStore(ctx, s.monitor, request, body)
+	})
+}
+
+func sendToStore(ctx context.Context, bucket objectstore.Store, request *relaypb.Request, body []byte) (object objectstore.Object, err error) {
+	if request.IsPut {
+		object.Version, err = bucket.Put(ctx, request.Key, body, objectstore.Condition{IfAbsent: true})
+		return object, err
+	}
+	return bucket.Get(ctx, request.Key, objectstore.GetOptions{VersionID: request.VersionId, Offset: request.Offset, Length: request.Length})
+}
+
+// isRelayed reports whether request moves content. The small requests stay direct, so that a gateway
+// always knows whether it reaches the store itself.
+func isRelayed(prefix string, request *relaypb.Request) bool {
+	key, isInVolume := strings.CutPrefix(request.Key, prefix)
+	if request.IsPut {
+		return isInVolume && strings.HasPrefix(key, record.PackPrefix)
+	}
+	isAdopted := !isInVolume
+	return isAdopted || slices.ContainsFunc([]string{record.PackPrefix, record.EntryPrefix, index.SnapshotPrefix, feed.SegmentPrefix},
+		func(directory string) bool { return strings.HasPrefix(key, directory) })
+}
+
+// cancelWhen returns a context that ends soon after condition becomes true.
+func cancelWhen(ctx context.Context, condition func() bool) (context.Context, context.CancelFunc) {
+	const pollInterval = 100 * time.Millisecond
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for platform.Sleep(ctx, platform.System{}, pollInterval) == nil && !condition() {
+		}
+	}()
+	return ctx, cancel
+}

@@ -1,0 +1,118 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"sitefs/internal/objectstore"
+	"sitefs/internal/platform/priority"
+	"sitefs/internal/relay/relaypb"
+	"sitefs/internal/transport"
+)
+
+// minDirectDuration is how long a direct request runs before a relay that has become usable takes it over.
+const minDirectDuration = time.Second
+
+var errDeclined = errors.New("the relay declined the request")
+
+// WrapBucket returns bucket with its content requests sent through the relays. prefix is that of the volume.
+func (c *Client) WrapBucket(bucket objectstore.Store, prefix string) objectstore.Store {
+	if len(c.routes) == 0 {
+		return bucket
+	}
+	return &relayedStore{bucket, c, prefix}
+}
+
+type relayedStore struct {
+	objectstore.Store
+	client *Client
+	prefix string
+}
+
+func (s *relayedStore) Get(ctx context.Context, key string, options objectstore.GetOptions) (objectstore.Object, error) {
+	return s.send(ctx, &relaypb.Request{Key: key, VersionId: options.VersionID, Offset: options.Offset, Length: options.Length}, nil)
+}
+
+func (s *relayedStore) Put(ctx context.Context, key string, body []byte, condition objectstore.Condition) (objectstore.Version, error) {
+	if condition != (objectstore.Condition{IfAbsent: true}) {
+		return s.Store.Put(ctx, key, body, condition)
+	}
+	object, err := s.send(ctx, &relaypb.Request{Key: key, IsPut: true}, body)
+	return object.Version, err
+}
+
+// send tries each relay at most once, and uses the store directly while none is usable.
+func (s *relayedStore) send(ctx context.Context, request *relaypb.Request, body []byte) (objectstore.Object, error) {
+	c := s.client
+	request.VolumeId, request.WorkBytes = c.config.VolumeID, priority.GetWorkBytes(ctx)
+	for tried := []*route(nil); isRelayed(s.prefix, request); {
+		r, session := c.selectRoute(tried)
+		if r == nil {
+			if object, isFinal, err := s.sendUntilRelayed(ctx, request, body, tried); isFinal {
+				return object, err
+			}
+			continue
+		}
+		object, err := sendToRelay(ctx, session, request, body)
+		if errors.Is(err, errDeclined) {
+			break
+		}
+		if err == nil || objectstore.IsClassified(err) || ctx.Err() != nil {
+			return object, err
+		}
+		tried = append(tried, r)
+		if previous := r.failureTime.Swap(new(time.Now())); previous == nil || time.Since(*previous) > time.Minute {
+			c.config.Logger.Warn("a relay failed a request; using another route", "relay", r.Address(), "error", err)
+		}
+	}
+	return sendToStore(ctx, s.Store, request, body)
+}
+
+// sendUntilRelayed sends request to the store, and gives up if a relay that was not tried becomes usable.
+func (s *relayedStore) sendUntilRelayed(ctx context.Context, request *relaypb.Request, body []byte, tried []*route) (_ objectstore.Object, isFinal bool, _ error) {
+	startTime := time.Now()
+	directCtx, cancel := cancelWhen(ctx, func() bool {
+		r, _ := s.client.selectRoute(tried)
+		return r != nil && time.Since(startTime) > minDirectDuration
+	})
+	defer cancel()
+	object, err := sendToStore(directCtx, s.Store, request, body)
+	return object, err == nil || directCtx.Err() == nil || ctx.Err() != nil, err
+}
+
+func sendToRelay(ctx context.Context, session *transport.Session, request *relaypb.Request, body []byte) (objectstore.Object, error) {
+	stream := session.OpenStream(serviceContent, false)
+	sessionCtx, cancel := cancelWhen(ctx, func() bool { return !session.Statistics().IsResponsive })
+	defer cancel()
+	context.AfterFunc(sessionCtx, func() { _ = stream.Close() })
+	response := &relaypb.Response{}
+	message, err := encodeMessage(request, body)
+	if err == nil {
+		err = stream.Send(sessionCtx, message)
+	}
+	if err == nil {
+		body, err = receiveMessage(stream, response)
+	}
+	switch {
+	case err != nil && ctx.Err() != nil:
+		err = ctx.Err()
+	case err != nil && sessionCtx.Err() != nil:
+		err = errors.New("the relay is silent")
+	case err != nil:
+	case response.Status == relaypb.Response_STATUS_OK:
+		version := objectstore.Version{ETag: response.Etag, VersionID: response.VersionId}
+		return objectstore.Object{Version: version, Body: body, Size: response.Size, LastModified: time.Unix(0, response.LastModified)}, nil
+	default:
+		err = cmp.Or(statusErrors[response.Status], errors.New(response.Error))
+	}
+	return objectstore.Object{}, fmt.Errorf("relay %q: %w", request.Key, err)
+}
+
+var statusErrors = map[relaypb.Response_Status]error{
+	relaypb.Response_STATUS_NOT_FOUND:           objectstore.ErrNotFound,
+	relaypb.Response_STATUS_PRECONDITION_FAILED: objectstore.ErrPreconditionFailed,
+	relaypb.Response_STATUS_DECLINED:            errDeclined,
+}

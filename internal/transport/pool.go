@@ -1,0 +1,259 @@
+package transport
+
+import (
+	"bufio"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+)
+
+const (
+	// maxFrameShards keeps a frame within one TLS record.
+	maxFrameShards   = 12
+	frameLengthBytes = 2
+	// maxConnectionBufferBytes bounds what is committed to one connection ahead of the link.
+	maxConnectionBufferBytes = 256 << 10
+	// fullInterval is how long a connection that could send nothing is not asked again.
+	fullInterval = time.Millisecond
+	// connectionPingInterval finds the idle connections that a firewall has dropped.
+	connectionPingInterval = 4 * time.Second
+	// Every reservedStride-th connection carries no bulk traffic, because a proxy's buffers cannot be overtaken.
+	reservedStride = 4
+	// maxRepeatedShards is the size up to which a control message goes on two connections, so that a
+	// retransmission on one does not delay the messages after it.
+	maxRepeatedShards = 4
+)
+
+// connectionPool sends a session's shards over TLS connections. Session.mu guards it.
+type connectionPool struct {
+	session     *Session
+	connections []*connection
+	// roundTrip is a moving average from queueing a frame until its acknowledgement.
+	roundTrip    time.Duration
+	minRoundTrip windowedMinimum
+	sendTime     time.Duration
+}
+
+type connection struct {
+	conn *tls.Conn
+	// buffer holds frames for the writer, which is woken by isWritable. writingBytes are with the writer.
+	buffer       []byte
+	writingBytes int
+	isWritable   chan struct{}
+
+	// inFlight follow the first acknowledgedCount frames. Acknowledgements themselves are not counted.
+	inFlight                         []sentFrame
+	inFlightBytes                    int
+	acknowledgedCount, receivedCount uint64
+	// progressTime is when a frame was last acknowledged, or was queued while none was in flight.
+	progressTime time.Duration
+	// isStalled means that the shards in flight were given to other connections.
+	isStalled bool
+	// sendableBytes may be added to buffer until sendableUntil.
+	sendableBytes int
+	sendableUntil time.Duration
+}
+
+type sentFrame struct {
+	run       shardRun
+	sendTime  time.Duration
+	sizeBytes int
+}
+
+// add starts using conn, and pings it.
+func (p *connectionPool) add(conn *tls.Conn, now time.Duration) {
+	c := &connection{conn: conn, isWritable: make(chan struct{}, 1)}
+	p.connections = append(p.connections, c)
+	p.sendFrame(c, p.session.newFrame(framePing), shardRun{}, now)
+	go func() { p.session.removeConnection(c, p.readFrames(c)) }()
+	go func() { p.session.removeConnection(c, p.writeFrames(c)) }()
+}
+
+func (p *connectionPool) remove(c *connection) {
+	if index := slices.Index(p.connections, c); index >= 0 {
+		p.connections = slices.Delete(p.connections, index, index+1)
+		p.releaseShards(c)
+		close(c.isWritable)
+		_ = c.conn.NetConn().Close() // The TLS closure alert could block, and frames reveal truncation.
+	}
+}
+
+func (p *connectionPool) releaseShards(c *connection) {
+	for index := range c.inFlight {
+		p.session.outbox.markLost(c.inFlight[index].run)
+		c.inFlight[index].run = shardRun{}
+	}
+}
+
+func (c *connection) queueFrame(f *frame) (sizeBytes int) {
+	start := len(c.buffer)
+	c.buffer = appendFrame(append(c.buffer, make([]byte, frameLengthBytes)...), f)
+	sizeBytes = len(c.buffer) - start
+	binary.BigEndian.PutUint16(c.buffer[start:], uint16(sizeBytes-frameLengthBytes))
+	notify(c.isWritable)
+	return sizeBytes
+}
+
+func (p *connectionPool) sendFrame(c *connection, f *frame, run shardRun, now time.Duration) {
+	if len(c.inFlight) == 0 {
+		c.progressTime = now
+	}
+	sizeBytes := c.queueFrame(f)
+	c.inFlight = append(c.inFlight, sentFrame{run, now, sizeBytes})
+	c.inFlightBytes += sizeBytes
+	c.sendableBytes -= sizeBytes
+	p.sendTime = now
+}
+
+// checkConnections pings idle connections, and gives up on silent ones.
+func (p *connectionPool) checkConnections(now time.Duration) {
+	for _, c := range slices.Backward(p.connections) {
+		silence := now - c.progressTime
+		switch isOnlyPathIdle := !p.session.udp.isUsable && now-p.sendTime > idlePingInterval; {
+		case len(c.inFlight) == 0:
+			if silence > connectionPingInterval || isOnlyPathIdle {
+				p.sendFrame(c, p.session.newFrame(framePing), shardRun{}, now)
+			}
+		case silence > sessionTimeout:
+			p.remove(c)
+		case silence > 2*p.roundTrip+minStallTimeout && !c.isStalled:
+			c.isStalled = true
+			p.releaseShards(c)
+		}
+	}
+}
+
+// dispatch spreads the queued shards over the connections, and returns when to call it again.
+func (p *connectionPool) dispatch(now time.Duration) (nextTime time.Duration) {
+	s := p.session
+	for message := s.peekSendable(now); message != nil; message = s.peekSendable(now) {
+		c := p.selectConnection(message.isBulk, now)
+		if c == nil && p.countResponsive() == 0 {
+			return never
+		} else if c == nil {
+			return now + fullInterval
+		}
+		f := s.newFrame(frameShards)
+		run := s.takeShards(f, min(c.sendableBytes/fullShardBytes, maxFrameShards), func(dataCount int) int {
+			if message.header.flags&flagControl != 0 && dataCount <= maxRepeatedShards && p.minRoundTrip.get() > maxLocalRoundTrip {
+				return dataCount
+			}
+			return 0
+		}, now)
+		p.sendFrame(c, f, run, now)
+	}
+	return never
+}
+
+// selectConnection returns the connection with the least in flight among those that can send a shard, or nil.
+func (p *connectionPool) selectConnection(isBulk bool, now time.Duration) *connection {
+	for {
+		var best *connection
+		responsiveCount := 0
+		for _, c := range p.connections {
+			if c.isStalled {
+				continue
+			}
+			responsiveCount++
+			isReserved := isBulk && responsiveCount%reservedStride == 2
+			isFull := now < c.sendableUntil && c.sendableBytes < fullShardBytes
+			if !isReserved && !isFull && (best == nil || c.inFlightBytes < best.inFlightBytes) {
+				best = c
+			}
+		}
+		if best == nil || now < best.sendableUntil {
+			return best
+		}
+		best.sendableBytes = getSendableBytes(best.conn.NetConn()) - len(best.buffer) - best.writingBytes
+		best.sendableUntil = now + fullInterval
+	}
+}
+
+func (p *connectionPool) countResponsive() (count int) {
+	for _, c := range p.connections {
+		if !c.isStalled {
+			count++
+		}
+	}
+	return count
+}
+
+// writeFrames runs without Session.mu.
+func (p *connectionPool) writeFrames(c *connection) error {
+	s := p.session
+	var writing []byte
+	for range c.isWritable {
+		s.mu.Lock()
+		writing, c.buffer = c.buffer, writing[:0]
+		c.writingBytes = len(writing)
+		s.mu.Unlock()
+		if _, err := c.conn.Write(writing); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		c.writingBytes, c.sendableUntil = 0, 0
+		if s.outbox.peek() != nil {
+			s.wakeSender()
+		}
+		s.mu.Unlock()
+	}
+	return net.ErrClosed
+}
+
+// readFrames runs without Session.mu.
+func (p *connectionPool) readFrames(c *connection) error {
+	reader := bufio.NewReaderSize(c.conn, 32<<10)
+	for {
+		length, err := reader.Peek(frameLengthBytes)
+		if err != nil {
+			return err
+		}
+		data, err := reader.Peek(frameLengthBytes + int(binary.BigEndian.Uint16(length)))
+		if err != nil {
+			return err
+		}
+		if err := p.receive(c, data[frameLengthBytes:]); err != nil {
+			p.session.closeWithError(err)
+			return err
+		}
+		_, _ = reader.Discard(len(data)) // It is buffered.
+	}
+}
+
+func (p *connectionPool) receive(c *connection, data []byte) error {
+	s := p.session
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f, now := &s.receivedFrame, s.getTime()
+	if err := f.parse(data); err != nil || !slices.Contains(p.connections, c) {
+		return err
+	}
+	if err := s.handleFrame(f, now); err != nil {
+		return err
+	}
+	if f.frameType != frameAcknowledgement {
+		c.receivedCount++
+		c.queueFrame(s.newAcknowledgement(c.receivedCount, now))
+		return nil
+	}
+	count := f.number - c.acknowledgedCount
+	if count > uint64(len(c.inFlight)) {
+		return fmt.Errorf("%w: %d frames are acknowledged, expected %d and at most %d more", errMalformedFrame, f.number, c.acknowledgedCount, len(c.inFlight))
+	}
+	for _, sent := range c.inFlight[:count] {
+		s.outbox.acknowledge(sent.run)
+		c.inFlightBytes -= sent.sizeBytes
+		p.roundTrip = smoothDuration(p.roundTrip, min(now-sent.sendTime, 2*p.roundTrip+minStallTimeout))
+		p.minRoundTrip.add(now-sent.sendTime, now)
+	}
+	c.inFlight = slices.Delete(c.inFlight, 0, int(count))
+	c.acknowledgedCount, c.progressTime = f.number, now
+	if c.isStalled {
+		c.isStalled = false
+		s.wakeSender()
+	}
+	return nil
+}

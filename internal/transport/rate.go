@@ -1,0 +1,156 @@
+package transport
+
+import "time"
+
+// Rates are in bytes per second. journal/transport.md has the measurements behind these values.
+const (
+	initialRate = 16e6 / 8
+	minRate     = 256e3 / 8
+	// maxProbedRate bounds what probes cost. Real traffic can raise the rate further.
+	maxProbedRate = 1e9 / 8
+
+	// sampleDuration is the shortest span of packets whose delivery rate says more than jitter does.
+	sampleDuration = 24 * time.Millisecond
+	// A probe sends at probeGain times the rate for probeDuration, with padding if there is no data.
+	probeGain                          = 2
+	probeDuration                      = 30 * time.Millisecond
+	minProbeInterval, maxProbeInterval = time.Second, time.Hour
+
+	// A queue delay under maxJitter counts as an empty queue.
+	maxJitter = 5 * time.Millisecond
+	// A sender keeps targetQueueDelay of the link's peak rate in the bottleneck's queue. Traffic that
+	// queues more than that gets a larger share, in proportion.
+	targetQueueDelay    = 12 * time.Millisecond
+	minTargetQueueBytes = 16 << 10
+
+	// Loss is measured over lossWindowPackets, or until maxWindowLosses, which exceeds one burst.
+	lossWindowPackets = 1024
+	maxWindowLosses   = 64
+	// More loss than maxRandomLossRate is taken as a full queue or a policer.
+	maxRandomLossRate = 0.05
+)
+
+// rateSample describes a span of packets that were sent without a pause.
+type rateSample struct {
+	sendRate, receiveRate float64
+	// queueDelay is the one-way delay of the last packet, above the least seen recently.
+	queueDelay time.Duration
+	isProbe    bool
+}
+
+// rateController decides how fast to send. It keeps its rate while the session is idle, because most
+// messages end before any feedback arrives, and it does not react to random loss. It performs no I/O.
+type rateController struct {
+	rate float64
+	// peakRate is the highest recent delivery rate: the link's capacity without other traffic.
+	peakRate float64
+	// lossRate is a moving average of the random loss.
+	lossRate float64
+
+	nextProbeTime, probeInterval time.Duration
+	// probeBaseRate is the rate when the last probe started.
+	probeBaseRate float64
+
+	// The loss window counts the packets sent after windowStartTime.
+	windowStartTime        time.Duration
+	packetCount, lossCount int
+}
+
+func newRateController() rateController {
+	return rateController{rate: initialRate, probeInterval: minProbeInterval}
+}
+
+func (c *rateController) isNearPeak() bool { return c.rate >= 0.8*c.peakRate }
+
+// startProbe schedules the next probe. jitter, from 0 to 1, separates the probes of sessions on one link.
+func (c *rateController) startProbe(now time.Duration, jitter float64) {
+	c.nextProbeTime = now + time.Duration(float64(c.probeInterval)*(1+jitter))
+	c.probeInterval = min(2*c.probeInterval, maxProbeInterval)
+	c.probeBaseRate = c.rate
+	c.peakRate *= 0.95 // A link that has become slower is believed after some probes.
+}
+
+func (c *rateController) addSample(sample rateSample, roundTrip, now time.Duration) {
+	deliveryRate := min(sample.sendRate, sample.receiveRate)
+	c.peakRate = max(c.peakRate, deliveryRate)
+	switch {
+	case sample.isProbe:
+		c.setRate(max(deliveryRate, 0.9*c.rate), now)
+		if hasFoundCapacity := deliveryRate > 1.3*c.probeBaseRate; hasFoundCapacity {
+			c.nextProbeTime = now + probeDuration
+			c.probeInterval = minProbeInterval
+		}
+	case sample.queueDelay < maxJitter:
+		// The rate returns quickly to the peak, and passes it slowly.
+		c.setRate(max(c.rate, min(1.25*deliveryRate, 1.03*c.peakRate)), now)
+	default:
+		// With a queue, the receive rate is this sender's share. Correcting the queue over two round
+		// trips keeps the loop stable although its feedback is one round trip old.
+		queuedBytes := sample.receiveRate * sample.queueDelay.Seconds()
+		targetBytes := max(c.peakRate*targetQueueDelay.Seconds(), minTargetQueueBytes)
+		rate := sample.receiveRate + (targetBytes-queuedBytes)/(2*(roundTrip+sampleDuration)).Seconds()
+		c.setRate((c.rate+min(rate, 1.03*c.peakRate))/2, now)
+	}
+}
+
+// addOutcome counts a packet that was acknowledged or lost. It reports whether so many are lost that
+// the path is useless, as when it drops every large packet.
+func (c *rateController) addOutcome(sendTime time.Duration, isLost bool, now time.Duration) (isPathBroken bool) {
+	if sendTime < c.windowStartTime {
+		return false
+	}
+	if c.packetCount++; isLost {
+		c.lossCount++
+	}
+	if c.packetCount < lossWindowPackets && c.lossCount < maxWindowLosses {
+		return false
+	}
+	lossRate := float64(c.lossCount) / float64(c.packetCount)
+	c.packetCount, c.lossCount = 0, 0
+	c.lossRate += (min(lossRate, maxRandomLossRate) - c.lossRate) / 8
+	if lossRate <= maxRandomLossRate {
+		return false
+	}
+	isPathBroken = c.rate < initialRate && lossRate > 0.5
+	c.windowStartTime = now // The packets in flight were sent at the old rate.
+	c.setRate(c.rate*max(0.95-lossRate, 0.3), now)
+	return isPathBroken
+}
+
+func (c *rateController) setRate(rate float64, now time.Duration) {
+	wasNearPeak := c.isNearPeak()
+	if c.rate = max(rate, minRate); wasNearPeak && !c.isNearPeak() { // The cause may end while the session is idle.
+		c.probeInterval = minProbeInterval
+		c.nextProbeTime = min(c.nextProbeTime, now+minProbeInterval)
+	}
+}
+
+// minimumWindow is how long a minimum is kept at least, and half of how long at most. That bounds the
+// effect of a route change, and of clock drift on a one-way delay.
+const minimumWindow = 15 * time.Second
+
+// windowedMinimum is the least recent sample.
+type windowedMinimum struct {
+	current, previous, endTime time.Duration
+}
+
+func (m *windowedMinimum) add(sample, now time.Duration) {
+	switch {
+	case m.endTime == 0 || now > m.endTime+minimumWindow:
+		*m = windowedMinimum{sample, sample, now + minimumWindow}
+	case now > m.endTime:
+		*m = windowedMinimum{sample, m.current, now + minimumWindow}
+	default:
+		m.current = min(m.current, sample)
+	}
+}
+
+func (m *windowedMinimum) get() time.Duration { return min(m.current, m.previous) }
+
+// smoothDuration returns the moving average after sample. An average of 0 has had no samples.
+func smoothDuration(average, sample time.Duration) time.Duration {
+	if average == 0 {
+		return sample
+	}
+	return average + (sample-average)/8
+}

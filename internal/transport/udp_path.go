@@ -1,0 +1,219 @@
+package transport
+
+import (
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"golang.org/x/net/ipv4"
+)
+
+const (
+	// A receiver acknowledges after acknowledgementCount packets, or acknowledgementInterval after it last did.
+	acknowledgementCount    = 32
+	acknowledgementInterval = 2 * time.Millisecond
+	// maxBurstDuration is how much sending the pacer makes up for after a late wake-up.
+	maxBurstDuration = 3 * time.Millisecond
+	// idlePingInterval keeps an idle path measured, and open in firewalls.
+	idlePingInterval = 500 * time.Millisecond
+	// A path that does not work is tried at intervals of a quarter of the time since it failed.
+	minRetryInterval, maxRetryInterval = 50 * time.Millisecond, 5 * time.Second
+	// Senders that have kept a queue stop for drainDuration at each multiple of drainInterval on the
+	// wall clock, so that all of them see the delay of the empty link.
+	drainInterval, drainDuration = 10 * time.Second, 30 * time.Millisecond
+)
+
+var padding [fullShardBytes + 32]byte
+
+// udpPath sends a session's shards as paced datagrams. Session.mu guards it.
+type udpPath struct {
+	session *Session
+	socket  *socket
+	// peer is nil at a server until a datagram has arrived.
+	peer *net.UDPAddr
+	// isUsable means that the peer acknowledges full-size packets. failureTime is when that ended.
+	isUsable                  bool
+	failureTime, nextPingTime time.Duration
+
+	controller rateController
+	// creditBytes may be sent now. It was last raised at creditTime.
+	creditBytes              float64
+	creditTime, probeEndTime time.Duration
+	// A burst is a series of packets that only the pacer has delayed.
+	burstNumber    uint64
+	burstStartTime time.Duration
+
+	sender   udpSender
+	receiver udpReceiver
+}
+
+// udpReceiver is what the next acknowledgement reports.
+type udpReceiver struct {
+	window                                  packetWindow
+	receivedBytes                           uint64
+	highestReceiveTime, nextAcknowledgeTime time.Duration
+	unacknowledgedCount                     int
+}
+
+// datagramBatch is datagrams that are built under Session.mu, and encrypted and written without it.
+type datagramBatch struct {
+	messages []ipv4.Message
+	count    int
+	socket   *socket
+}
+
+func (b *datagramBatch) flush(keys *sessionKeys) {
+	if b.count == 0 {
+		return
+	}
+	for _, message := range b.messages[:b.count] {
+		message.Buffers[0] = keys.seal(message.Buffers[0])
+	}
+	b.socket.write(b.messages[:b.count])
+	b.count = 0
+}
+
+// fillBatch adds what is due to batch, and returns when to call it again.
+func (p *udpPath) fillBatch(batch *datagramBatch, now time.Duration) (nextTime time.Duration) {
+	if p.peer == nil || p.socket == nil {
+		return never
+	}
+	batch.socket = p.socket
+	nextTime = min(p.checkTimeout(now), p.addAcknowledgement(batch, now))
+	if p.isUsable {
+		nextTime = min(nextTime, p.addPacedPackets(batch, now))
+	}
+	if now >= p.nextPingTime && batch.count < batchSize {
+		ping := p.session.newFrame(framePing)
+		p.nextPingTime = now + idlePingInterval
+		if !p.isUsable {
+			ping.data = padding[:]
+			p.nextPingTime = now + min(max((now-p.failureTime)/4, minRetryInterval), maxRetryInterval)
+		}
+		p.addPacket(batch, ping, sentPacket{sendTime: now, isProbe: !p.isUsable})
+		p.endBurst(now)
+	}
+	return min(nextTime, p.nextPingTime)
+}
+
+func (p *udpPath) addAcknowledgement(batch *datagramBatch, now time.Duration) (nextTime time.Duration) {
+	r := &p.receiver
+	if r.unacknowledgedCount == 0 {
+		return never
+	}
+	if r.unacknowledgedCount < acknowledgementCount && now < r.nextAcknowledgeTime {
+		return r.nextAcknowledgeTime
+	}
+	f := p.session.newAcknowledgement(r.window.highest, now)
+	f.receiveMicroseconds, f.receivedBytes, f.data = uint64(r.highestReceiveTime.Microseconds()), r.receivedBytes, r.window.bits[:]
+	p.addPacket(batch, f, sentPacket{sendTime: now, isResolved: true})
+	r.unacknowledgedCount = 0
+	r.nextAcknowledgeTime = now + acknowledgementInterval
+	return never
+}
+
+func (p *udpPath) addPacedPackets(batch *datagramBatch, now time.Duration) (nextTime time.Duration) {
+	s := p.session
+	isProbing := p.updateProbe(now)
+	rate := p.controller.rate
+	if isProbing {
+		rate *= probeGain
+	}
+	p.creditBytes = min(p.creditBytes+rate*(now-p.creditTime).Seconds(), max(rate*maxBurstDuration.Seconds(), 2*maxDatagramBytes))
+	p.creditTime = now
+	if hasKeptQueue := now-p.burstStartTime > time.Second && p.sender.queueDelay > maxJitter; hasKeptQueue {
+		s.pauseUntil(now + drainDuration - time.Duration(time.Now().UnixNano())%drainInterval)
+	}
+	countRepairs := func(dataCount int) int { return countRepairShards(dataCount, p.controller.lossRate) }
+	for batch.count < batchSize {
+		message := s.peekSendable(now)
+		if message == nil && !isProbing {
+			p.endBurst(now)
+			return never
+		}
+		if p.creditBytes <= 0 {
+			return now + max(time.Duration(-p.creditBytes/rate*float64(time.Second)), maxBurstDuration/6)
+		}
+		if p.isWindowFull() && (message == nil || !message.isControl()) {
+			return never // An acknowledgement wakes the sender.
+		}
+		f, packet := s.newFrame(framePing), sentPacket{sendTime: now, isProbe: isProbing}
+		if f.data = padding[:]; message != nil {
+			packet.run = s.takeShards(f, 1, countRepairs, now)
+		}
+		p.addPacket(batch, f, packet)
+		p.nextPingTime = now + idlePingInterval
+		if message != nil && packet.run.block.dataCount > 1 {
+			p.nextPingTime = now + p.sender.getReorderWindow() + time.Millisecond // Its acknowledgement reveals a lost tail.
+		}
+	}
+	return now
+}
+
+// isWindowFull bounds what is sent while no acknowledgements arrive.
+func (p *udpPath) isWindowFull() bool {
+	duration := p.sender.minRoundTrip.get()*3/2 + 150*time.Millisecond
+	return float64(p.sender.inFlightBytes) > p.controller.rate*duration.Seconds()+16*maxDatagramBytes
+}
+
+// updateProbe starts or ends a probe, and reports whether one is in progress.
+func (p *udpPath) updateProbe(now time.Duration) bool {
+	c := &p.controller
+	// A sender that keeps a queue measures its share all the time.
+	isSaturated := now-p.burstStartTime > sampleDuration && p.sender.queueDelay > maxJitter && p.session.outbox.peek() != nil
+	switch {
+	case p.probeEndTime != 0 && now >= p.probeEndTime:
+		p.probeEndTime = 0
+		p.endBurst(now)
+	case p.probeEndTime == 0 && now >= c.nextProbeTime && !isSaturated && c.rate < p.session.getMaxProbedRate():
+		c.startProbe(now, rand.Float64())
+		p.probeEndTime = now + probeDuration
+		p.creditBytes, p.creditTime = 1, now
+		p.endBurst(now)
+	}
+	return p.probeEndTime != 0
+}
+
+func (p *udpPath) endBurst(now time.Duration) {
+	p.burstNumber++
+	p.burstStartTime = now
+}
+
+func (p *udpPath) addPacket(batch *datagramBatch, f *frame, packet sentPacket) {
+	message := &batch.messages[batch.count]
+	batch.count++
+	message.Addr = p.peer
+	message.Buffers[0] = appendFrame(p.session.keys.appendHeader(message.Buffers[0][:0], p.sender.getNextNumber()), f)
+	packet.sizeBytes = len(message.Buffers[0]) - datagramHeaderBytes + datagramOverheadBytes
+	packet.burstNumber = p.burstNumber
+	p.creditBytes -= float64(packet.sizeBytes)
+	p.sender.add(packet)
+}
+
+// receive handles an authentic datagram from sender.
+func (p *udpPath) receive(number uint64, body []byte, source *socket, sender *net.UDPAddr, receiveTime time.Duration) error {
+	s, r := p.session, &p.receiver
+	if !r.window.add(number) {
+		return nil
+	}
+	r.receivedBytes += uint64(len(body) + datagramOverheadBytes)
+	if number == r.window.highest {
+		r.highestReceiveTime = max(receiveTime, 0)
+		// A replayed datagram is never the highest, so only the client can move its session.
+		if hasMoved := !s.isClient() && (p.peer == nil || p.peer.AddrPort() != sender.AddrPort()); hasMoved {
+			p.socket, p.peer, p.nextPingTime = source, sender, 0
+		}
+	}
+	f := &s.receivedFrame
+	if err := f.parse(body); err != nil {
+		return err
+	}
+	if f.frameType == frameAcknowledgement {
+		if err := p.handleAcknowledgement(f, receiveTime); err != nil {
+			return err
+		}
+	} else if r.unacknowledgedCount++; r.unacknowledgedCount == 1 || r.unacknowledgedCount == acknowledgementCount {
+		s.wakeSender()
+	}
+	return s.handleFrame(f, receiveTime)
+}
