@@ -148,7 +148,11 @@ func (g *gateway) openSite(isNew bool) (err error) {
 	if g.relays, feedConfig, err = newRelayClient(c, g.bucket, g.identity.VolumeID, g.logger); err != nil {
 		return err
 	}
-	g.traffic, g.audit = monitor.NewTraffic(g.relays.WrapBucket(g.bucket, c.Store.Prefix)), audit.New(filepath.Join(c.StateDirectory, "audit"), int64(c.Log.AuditMaxSize), g.logger)
+	var bucket objectstore.Store = g.bucket
+	if !c.Feed.DisableDelegation {
+		bucket = g.relays.WrapBucket(bucket, c.Store.Prefix)
+	}
+	g.traffic, g.audit = monitor.NewTraffic(bucket), audit.New(filepath.Join(c.StateDirectory, "audit"), int64(c.Log.AuditMaxSize), g.logger)
 	g.closers = append(g.closers, g.relays, g.audit)
 	siteConfig := site.Config{Runtime: platform.System{}, Logger: g.logger, Name: c.Site, Bucket: g.traffic.Bucket, Prefix: c.Store.Prefix}
 	siteConfig.VFS.Audit = g.audit.AddEvent
