@@ -17,7 +17,7 @@ func newVersionsCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "versions PATH",
 		Short:   "List the versions of a file, also of a deleted one",
-		Long:    "List the last 1,000 saves and deletes of a file, newest first. `sitefs restore --at` accepts each time.",
+		Long:    "List the last 1,000 saves and deletes of a file and its older retained versions, newest first.\n`sitefs restore --at` accepts each time.",
 		Example: "  sitefs versions projects/tower/plan.dwg",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -27,7 +27,7 @@ func newVersionsCommand() *cobra.Command {
 }
 
 func printVersions(output *textOutput, versions []api.Version) {
-	output.printRow("TIME", "USER", "SITE", "SIZE")
+	output.printRow("TIME", "USER", "SITE", "SIZE", "NOTES")
 	for _, version := range versions {
 		size := display.FormatBytes(version.Size)
 		if version.IsDeleted {
@@ -36,9 +36,7 @@ func printVersions(output *textOutput, versions []api.Version) {
 		if version.IsPending {
 			size += " (unstored)"
 		}
-		// The time is rounded up, so that a restore to it includes this version.
-		shownTime := version.Time.Add(time.Millisecond - 1).Local().Format("2006-01-02T15:04:05.000Z07:00")
-		output.printRow(shownTime, version.User, version.Site, size)
+		output.printRow(version.RestoreTime, version.User, version.Site, size, strings.Join(version.ListNotes(), ", "))
 	}
 }
 

@@ -22,7 +22,11 @@ const (
 
 // serveRestore streams JSON lines. A client that disconnects ends the restore.
 func (s *Service) serveRestore(writer http.ResponseWriter, httpRequest *http.Request) {
-	request, err := s.parseRestoreRequest(httpRequest)
+	var request api.RestoreRequest
+	err := httpserver.DecodeRequest(httpRequest, &request)
+	if err == nil {
+		request, err = s.parseRestoreRequest(request)
+	}
 	if err == nil && !s.isRestoring.CompareAndSwap(false, true) {
 		err = api.Errorf(http.StatusConflict, "another restore is running at this site")
 	}
@@ -41,12 +45,7 @@ func (s *Service) serveRestore(writer http.ResponseWriter, httpRequest *http.Req
 			_ = http.NewResponseController(writer).Flush()
 		}
 	}
-	job := &restore.Job{History: s.site.History, Replica: s.site.Replica, Request: request, OnItem: func(item api.RestoreItem) {
-		if !request.DryRun && item.Action != api.ActionKeep && item.Action != api.ActionSkip {
-			s.config.Audit.Add(api.AuditRecord{User: api.AdministratorName, Action: item.Action, Path: item.Path, Detail: "restore to " + request.At.Format(time.RFC3339)})
-		}
-		send(api.RestoreUpdate{MessageType: api.MessageItem, RestoreItem: &item})
-	}}
+	job := s.newRestoreJob(request, func(item api.RestoreItem) { send(api.RestoreUpdate{MessageType: api.MessageItem, RestoreItem: &item}) })
 	ctx, stopProgress := context.WithCancel(httpRequest.Context())
 	var progress sync.WaitGroup
 	progress.Go(func() {
@@ -62,14 +61,49 @@ func (s *Service) serveRestore(writer http.ResponseWriter, httpRequest *http.Req
 	send(last)
 }
 
-func (s *Service) parseRestoreRequest(httpRequest *http.Request) (request api.RestoreRequest, err error) {
-	if err := httpserver.DecodeRequest(httpRequest, &request); err != nil {
-		return request, err
+// RestoreVersion restores the version of a file that request.VersionID names.
+func (s *Service) RestoreVersion(ctx context.Context, request api.RestoreRequest) (api.Result, error) {
+	if request.VersionID == "" {
+		return api.Result{}, api.Errorf(http.StatusBadRequest, "version_id is empty, expected the ID of a version")
 	}
+	request, err := s.parseRestoreRequest(request)
+	if err != nil {
+		return api.Result{}, err
+	}
+	var item api.RestoreItem
+	switch err := s.runRestore(ctx, s.newRestoreJob(request, func(done api.RestoreItem) { item = done })); {
+	case err != nil:
+		return api.Result{}, err
+	case item.Action == api.ActionSkip:
+		return api.Result{}, api.Errorf(http.StatusConflict, "/%s was not restored: %s", request.Path, item.Detail)
+	case item.Action == "":
+		return api.Result{Path: request.Path, Message: "/" + request.Path + " already has the content of that version."}, nil
+	}
+	return api.Result{Path: request.Path, Message: "Restored /" + request.Path + ". What it replaced stays in its history."}, nil
+}
+
+func (s *Service) newRestoreJob(request api.RestoreRequest, onItem func(api.RestoreItem)) *restore.Job {
+	detail := "restore to " + request.At.Format(time.RFC3339)
+	if request.VersionID != "" {
+		detail = "restore to version " + request.VersionID
+	}
+	return &restore.Job{History: s.site.History, Replica: s.site.Replica, Request: request, OnItem: func(item api.RestoreItem) {
+		if !request.DryRun && item.Action != api.ActionKeep && item.Action != api.ActionSkip {
+			s.config.Audit.Add(api.AuditRecord{User: api.AdministratorName, Action: item.Action, Path: item.Path, Detail: detail})
+		}
+		onItem(item)
+	}}
+}
+
+func (s *Service) parseRestoreRequest(request api.RestoreRequest) (_ api.RestoreRequest, err error) {
 	if request.Path, err = api.ParsePath(request.Path); err != nil {
 		return request, err
 	}
-	if request.At.Before(time.Unix(0, 0)) || request.At.After(time.Now().Add(time.Second)) {
+	if request.VersionID != "" {
+		if !request.At.IsZero() || request.User != "" || request.DeleteNewer {
+			return request, api.Errorf(http.StatusBadRequest, "version_id excludes at, user and delete_newer")
+		}
+	} else if request.At.Before(time.Unix(0, 0)) || request.At.After(time.Now().Add(time.Second)) {
 		return request, api.Errorf(http.StatusBadRequest, "at is %s, expected a time between 1970 and now", request.At.Format(time.RFC3339))
 	}
 	if request.User != "" && request.DeleteNewer {

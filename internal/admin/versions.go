@@ -3,14 +3,15 @@ package admin
 import (
 	"context"
 	"net/http"
-	"slices"
+	"time"
 
 	"sitefs/internal/admin/api"
+	"sitefs/internal/history"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
 
-// ListVersions returns the last 1,000 saves and deletes of a file, newest first.
+// ListVersions returns the last 1,000 saves and deletes of a file, and its older retained versions, newest first.
 func (s *Service) ListVersions(ctx context.Context, request api.PathRequest) ([]api.Version, error) {
 	path, err := api.ParsePath(request.Path)
 	if err != nil {
@@ -25,30 +26,43 @@ func (s *Service) ListVersions(ctx context.Context, request api.PathRequest) ([]
 		return nil, err
 	}
 	stored, err := s.listStoredVersions(ctx, path, len(pending) > 0)
+	if err != nil {
+		return nil, err
+	}
 	versions := []api.Version{}
-	for _, change := range slices.Backward(pending) {
-		file := change.GetFile()
-		if !file.IsMetadataOnly && !slices.ContainsFunc(stored, func(version *record.Version) bool { return version.SaveId == file.Version.SaveId }) {
-			versions = append(versions, *api.NewVersion(file.Version))
-			versions[len(versions)-1].IsPending = true
+	err = s.site.Replica.Read(func(view *replica.View) error {
+		for index, version := range history.AddPendingVersions(stored, pending) {
+			if index < maxListedVersionCount || version.IsRetained {
+				versions = append(versions, describeFileVersion(view, version))
+			}
 		}
-	}
-	for _, version := range stored {
-		if version.SaveTime != 0 { // Otherwise it is the fence of a name that had no file.
-			versions = append(versions, *api.NewVersion(version))
-		}
-	}
+		return nil
+	})
 	return versions, err
 }
 
-func (s *Service) listStoredVersions(ctx context.Context, path string, mayBeAbsent bool) (versions []*record.Version, err error) {
+func describeFileVersion(view *replica.View, version history.FileVersion) api.Version {
+	result := *api.NewVersion(version.Version.Version)
+	result.Time, result.IsPending = version.Time, version.IsPending
+	result.IsRetained, result.IsPossiblyOverwritten = version.IsRetained, version.IsPossiblyOverwritten
+	result.RestoreTime = version.RestoreTime.Format("2006-01-02T15:04:05.000Z07:00")
+	if !version.RestoreTime.Truncate(time.Millisecond).Equal(version.RestoreTime) {
+		result.RestoreTime = version.RestoreTime.Format(time.RFC3339Nano)
+	}
+	if version.HasFormerName {
+		result.FormerPath = view.GetChildPath(version.DirectoryID, version.Name)
+	}
+	return result
+}
+
+func (s *Service) listStoredVersions(ctx context.Context, path string, mayBeAbsent bool) ([]history.FileVersion, error) {
 	components, err := s.site.History.ResolvePath(path)
 	if err != nil {
 		return nil, err
 	}
 	child := components[len(components)-1]
 	switch {
-	case len(child.Entries) > 0:
+	case len(child.Files) > 0:
 	case mayBeAbsent:
 		return nil, nil
 	case child.Exists():
@@ -61,12 +75,5 @@ func (s *Service) listStoredVersions(ctx context.Context, path string, mayBeAbse
 	}
 	ctx, cancel := context.WithTimeout(ctx, 3*storeTimeout)
 	defer cancel()
-	for _, entry := range child.Entries {
-		older, err := s.site.History.ListVersions(ctx, entry, maxListedVersionCount-len(versions))
-		if err != nil {
-			return nil, err
-		}
-		versions = append(versions, older...)
-	}
-	return versions, nil
+	return s.site.History.ListFileVersions(ctx, child)
 }

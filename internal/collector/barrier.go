@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
@@ -38,8 +40,7 @@ func (c *Collector) condemn(ctx context.Context) (id uint64, holds holdSet, err 
 	}
 	c.setPhase(PhaseWait)
 	id = platform.NewID(c.config.Runtime)
-	condemnation := &record.Collection{Id: id, CutoffTime: c.cutoff.UnixNano()}
-	if err := c.config.Feed.Publish(ctx, &record.Record{Kind: &record.Record_Collection{Collection: condemnation}}); err != nil {
+	if err := c.publishCollection(ctx, id); err != nil {
 		return 0, nil, err
 	}
 	disks := map[string]*disk{}
@@ -62,6 +63,12 @@ func (c *Collector) condemn(ctx context.Context) (id uint64, holds holdSet, err 
 			return 0, nil, err
 		}
 	}
+}
+
+func (c *Collector) publishCollection(ctx context.Context, id uint64) error {
+	collection := proto.CloneOf(c.condemnation)
+	collection.Id = id
+	return c.config.Feed.Publish(ctx, &record.Record{Kind: &record.Record_Collection{Collection: collection}})
 }
 
 func (c *Collector) getOwnCollection(id uint64) (*record.Collection, error) {

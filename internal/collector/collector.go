@@ -14,10 +14,13 @@ import (
 	"time"
 
 	"sitefs/internal/feed"
+	"sitefs/internal/history"
 	"sitefs/internal/index"
 	"sitefs/internal/kv"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
+	"sitefs/internal/record"
+	"sitefs/internal/retention"
 )
 
 // Site is the site name under which a collector writes to the feed.
@@ -28,7 +31,17 @@ var (
 	ErrNotAcknowledged = errors.New("not every gateway has acknowledged the collection")
 	// ErrSuperseded means that another collector has started, so this one must not delete.
 	ErrSuperseded = errors.New("another collector has started")
+	// ErrInvalidRelease means that Config.Release cannot be applied.
+	ErrInvalidRelease = errors.New("cannot release retained versions")
 )
+
+// Release ends the retention of handoff versions, also of those that are marked as possibly overwritten.
+type Release struct {
+	// Path is a file, or a directory with everything beneath it. It is slash-separated, and "" is the root.
+	Path string
+	// MinAge is how long ago a version must have been replaced or deleted.
+	MinAge time.Duration
+}
 
 // Config configures a Collector. Zero values take their defaults, except for Retention.
 type Config struct {
@@ -44,7 +57,11 @@ type Config struct {
 
 	// Retention is how long a version is kept after it was replaced or deleted.
 	Retention time.Duration
-	IsDryRun  bool
+	// HandoffRetention replaces Retention, if it is longer, for a version that another author replaced or
+	// deleted. The default is retention.DefaultHandoffPeriod.
+	HandoffRetention time.Duration
+	Release          *Release
+	IsDryRun         bool
 	// WaitTimeout bounds each of the two waits for the gateways. The default is 1 hour.
 	WaitTimeout time.Duration
 	// MinPackAge must exceed the gateways' cache.Config.MaxResumeAge. The default is 48 hours.
@@ -87,6 +104,8 @@ type Progress struct {
 	DeletedBytes int64 `json:"deleted_bytes"`
 	// HeldCount counts old versions and packs that a report or a gateway still uses.
 	HeldCount int64 `json:"held_objects"`
+	// RetainedCount counts the old entry object versions that are kept for handoff versions.
+	RetainedCount int64 `json:"retained_versions"`
 }
 
 // Collector is one run.
@@ -94,6 +113,9 @@ type Collector struct {
 	config Config
 	// startTime is on the store's clock, or the local one if that is earlier.
 	startTime, cutoff time.Time
+	// condemnation holds the limits that the next collection publishes.
+	condemnation *record.Collection
+	history      *history.Reader
 
 	mu       sync.Mutex
 	progress Progress
@@ -106,7 +128,8 @@ func New(config Config) *Collector {
 	config.ReplacedDiskTimeout = cmp.Or(config.ReplacedDiskTimeout, 30*24*time.Hour)
 	config.SnapshotRetention, config.Concurrency = cmp.Or(config.SnapshotRetention, 6*time.Hour), cmp.Or(config.Concurrency, 512)
 	config.Store = objectstore.WithRetries(config.Store, config.Runtime)
-	return &Collector{config: config}
+	config.HandoffRetention = cmp.Or(config.HandoffRetention, retention.DefaultHandoffPeriod)
+	return &Collector{config: config, history: history.NewReader(history.Config{Index: config.Index})}
 }
 
 // Progress returns the counts so far. It may be called during a run.
@@ -128,7 +151,7 @@ func (c *Collector) setPhase(phase Phase) {
 }
 
 // Run collects. After any error, what it has deleted was safe to delete.
-func (c *Collector) Run(ctx context.Context) error {
+func (c *Collector) Run(ctx context.Context) (err error) {
 	if c.config.Retention <= 0 {
 		return fmt.Errorf("retention is %v, expected more than 0s", c.config.Retention)
 	}
@@ -137,11 +160,13 @@ func (c *Collector) Run(ctx context.Context) error {
 		return err
 	}
 	c.cutoff = c.startTime.Add(-c.config.Retention)
+	if c.condemnation, err = c.newCondemnation(); err != nil {
+		return err
+	}
 	// The cleanup needs no gateway, and spends most of its time waiting for floor leases to end.
 	cleanup := platform.NewGroup(c.config.Runtime)
 	cleanup.Go(func() error { return c.cleanUp(ctx) })
-	err := c.collectVersions(ctx)
-	if err == nil {
+	if err = c.collectVersions(ctx); err == nil {
 		err = c.collectPacks(ctx)
 	}
 	c.setPhase(PhaseCleanUp)

@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	retention  = time.Minute
-	largeBytes = 2 << 20
+	retentionPeriod = time.Minute
+	largeBytes      = 2 << 20
 )
 
 type fixture = storedtest.Fixture
@@ -31,7 +31,7 @@ type fixture = storedtest.Fixture
 func newConfig(f fixture) Config {
 	return Config{
 		Runtime: platform.System{}, Store: f.Store, Index: f.Index, Feed: f.Feed, KV: kv.NewMemory(),
-		Retention: retention, MinPackAge: retention, WaitTimeout: 20 * time.Second, SnapshotRetention: retention,
+		Retention: retentionPeriod, MinPackAge: retentionPeriod, WaitTimeout: 20 * time.Second, SnapshotRetention: retentionPeriod,
 	}
 }
 
@@ -50,7 +50,7 @@ func requireCounts(f fixture, config Config, versionCount, packCount, tombstoneC
 	return progress
 }
 
-func passRetention() { time.Sleep(retention + time.Second) }
+func passRetention() { time.Sleep(retentionPeriod + time.Second) }
 
 // requireStored reads a file from the bucket, past the site's cache.
 func requireStored(f fixture, name string, expected []byte) {

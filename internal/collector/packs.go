@@ -77,7 +77,7 @@ func (c *Collector) collectPacks(ctx context.Context) error {
 func (c *Collector) keepNamedPacks(ctx context.Context, versions []objectstore.ObjectInfo) error {
 	deleted := &record.CondemnedEntry{} // A dry run has left them in the listing.
 	if c.config.IsDryRun {
-		if _, err := c.getRow(tableEntries+versions[0].Key, deleted); err != nil {
+		if err := c.getRow(tableEntries+versions[0].Key, deleted); err != nil {
 			return err
 		}
 	}

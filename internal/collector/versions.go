@@ -13,8 +13,8 @@ import (
 	"sitefs/internal/record"
 )
 
-// collectVersions deletes the entry versions that were replaced before the cutoff, and removes the
-// tombstones that are that old from the shared state.
+// collectVersions deletes the entry versions that were replaced before the cutoff and are not retained,
+// and removes the tombstones that are that old from the shared state.
 func (c *Collector) collectVersions(ctx context.Context) error {
 	c.setPhase(PhaseFindVersions)
 	var hasPlan atomic.Bool
@@ -41,7 +41,12 @@ func (c *Collector) collectVersions(ctx context.Context) error {
 		return err
 	}
 	c.setPhase(PhaseDeleteVersions)
-	return c.deleteVersions(ctx, holds)
+	if err := c.deleteVersions(ctx, holds); err != nil || c.condemnation.Release == nil || c.config.IsDryRun {
+		return err
+	}
+	// Otherwise the release would hide the versions of a directory that is moved to its path later.
+	c.condemnation.Release = nil
+	return c.publishCollection(ctx, id)
 }
 
 // planEntry chooses among the versions of one key. It keeps everything from the oldest version that
@@ -66,7 +71,12 @@ func (c *Collector) planEntry(ctx context.Context, versions []objectstore.Object
 		return nil, err
 	}
 	plan := &record.CondemnedEntry{DirectoryId: key.DirectoryID, Name: summary.Name}
-	if summary.IsTombstone && keptCount == 1 && entry.GetVersionId() == head.VersionID {
+	isRetained, err := c.selectRetained(ctx, key, versions, keptCount)
+	if err != nil {
+		return nil, err
+	}
+	isExpiredTombstone := summary.IsTombstone && keptCount == 1 && entry.GetVersionId() == head.VersionID
+	if isExpiredTombstone && !slices.Contains(isRetained, true) { // History finds a name only through its row.
 		if entry, err = c.stripTombstone(ctx, entry); entry == nil {
 			return nil, err
 		}
@@ -80,7 +90,11 @@ func (c *Collector) planEntry(ctx context.Context, versions []objectstore.Object
 			keptCount = max(keptCount, index+1)
 		}
 	}
-	for _, version := range slices.Backward(versions[keptCount:]) {
+	for index, version := range slices.Backward(versions[keptCount:]) {
+		if isRetained[keptCount+index] {
+			c.updateProgress(func(progress *Progress) { progress.RetainedCount++ })
+			continue
+		}
 		plan.Versions = append(plan.Versions, &record.CondemnedVersion{VersionId: version.VersionID, Size: version.Size})
 	}
 	return plan, nil
@@ -161,7 +175,7 @@ func (c *Collector) deleteVersions(ctx context.Context, holds holdSet) error {
 	})
 }
 
-// deleteOldestVersions stops at the first version in use, so that the history of a name has no gap.
+// deleteOldestVersions stops at the first version in use, because later ones may have its last ACL.
 func (c *Collector) deleteOldestVersions(ctx context.Context, objectKey string, plan *record.CondemnedEntry, isHeld func(versionID string) bool) (isComplete bool, err error) {
 	entry, err := c.config.Index.GetEntry(namespace.NewKey(plan.DirectoryId, plan.Name))
 	if err != nil {

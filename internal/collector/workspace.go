@@ -43,12 +43,12 @@ func (c *Collector) setRow(key string, message proto.Message) error {
 }
 
 // getRow leaves message unchanged if the row is absent.
-func (c *Collector) getRow(key string, message proto.Message) (exists bool, err error) {
+func (c *Collector) getRow(key string, message proto.Message) error {
 	value, err := c.config.KV.Get([]byte(key))
 	if value == nil || err != nil {
-		return false, err
+		return err
 	}
-	return true, record.Decode(value, message)
+	return record.Decode(value, message)
 }
 
 // visitPlan calls visit concurrently for the rows of table, and then finishPage, a page at a time.
@@ -82,7 +82,7 @@ func formatSummaryKey(objectKey, versionID string) string {
 // loadSummary reads the header of one version of an entry object, unless an earlier run has.
 func (c *Collector) loadSummary(ctx context.Context, object objectstore.ObjectInfo) (*record.EntrySummary, error) {
 	key, summary := formatSummaryKey(object.Key, object.VersionID), &record.EntrySummary{}
-	if exists, err := c.getRow(key, summary); exists || err != nil {
+	if err := c.getRow(key, summary); len(summary.Versions) > 0 || err != nil {
 		return summary, err
 	}
 	stored, err := history.ReadEntry(ctx, c.config.Store, object.Key, object.VersionID)
@@ -93,6 +93,7 @@ func (c *Collector) loadSummary(ctx context.Context, object objectstore.ObjectIn
 	header := stored.Header
 	summary = &record.EntrySummary{DirectoryId: header.DirectoryId, Name: header.Head.GetName(), IsTombstone: header.Head.GetIsTombstone()}
 	summary.PackIds = listPackIDs(header)
+	summary.ParentSaveId, summary.Versions = header.ParentSaveId, summarizeVersions(header)
 	return summary, c.setRow(key, summary)
 }
 

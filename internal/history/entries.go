@@ -1,4 +1,4 @@
-// Package history reads the stored versions of a file name from the bucket.
+// Package history reads past versions of files and past states of the tree, and serves them read-only.
 package history
 
 import (
@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"time"
 
 	"sitefs/internal/namespace"
@@ -18,7 +17,8 @@ import (
 const (
 	// headerPrefixBytes covers the header of any entry object but that of a very large file.
 	headerPrefixBytes = 8 << 10
-	parallelReadCount = 16
+	// Reads start small, because most callers need only the last few versions.
+	minParallelReadCount, maxParallelReadCount = 16, 256
 )
 
 // StoredEntry is the header of one version of an entry object.
@@ -56,7 +56,7 @@ func ReadEntries(ctx context.Context, runtime platform.Runtime, store objectstor
 		if !yieldVersions([]string{versionID}) {
 			return
 		}
-		isOlder := false
+		isOlder, parallelCount := false, minParallelReadCount
 		for options := (objectstore.ListOptions{Prefix: objectKey}); ; {
 			page, err := store.ListVersions(ctx, options)
 			if err != nil {
@@ -70,10 +70,12 @@ func ReadEntries(ctx context.Context, runtime platform.Runtime, store objectstor
 				}
 				isOlder = isOlder || object.VersionID == versionID
 			}
-			for group := range slices.Chunk(versionIDs, parallelReadCount) {
+			for len(versionIDs) > 0 {
+				group := versionIDs[:min(parallelCount, len(versionIDs))]
 				if !yieldVersions(group) {
 					return
 				}
+				versionIDs, parallelCount = versionIDs[len(group):], min(2*parallelCount, maxParallelReadCount)
 			}
 			if options.PageToken = page.NextPageToken; options.PageToken == "" {
 				return

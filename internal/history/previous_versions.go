@@ -2,25 +2,27 @@ package history
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
-	"sitefs/internal/security"
+	"sitefs/internal/vfs"
 )
 
-// This file implements vfs.History, which SMB clients see as Previous Versions.
+// This file implements what SMB clients see as Previous Versions.
 
 const (
-	// maxFileTimeCount and maxChangeTimeCount bound the times that a file and a directory offer.
-	maxFileTimeCount   = 256
+	// maxFileTimeCount bounds the times that a file offers, for retained and for other versions.
+	maxFileTimeCount = 250
+	// maxChangeTimeCount bounds those of a directory, for the last changes and for the starts of deletions.
 	maxChangeTimeCount = 32
+	// maxVisitedNameCount bounds the search of a subtree for changes.
+	maxVisitedNameCount = 50_000
+	// deletionInterval separates two deletions, each of which may remove any number of files.
+	deletionInterval = time.Minute
 	// A directory also offers each recent full hour and midnight (UTC).
 	hourlyTimeCount = 24
 	dailyTimeCount  = 30
@@ -29,18 +31,17 @@ const (
 	parallelLookupCount = 256
 )
 
-// ListVersionTimes returns the save times of a file's past versions. For a directory it returns
-// the moments before the last changes in it, and regular times. The newest is first.
+// ListVersionTimes implements vfs.History. It returns a whole second for each past version of a file.
+// For a directory it returns the moments before the last changes beneath it, and regular times.
 func (r *Reader) ListVersionTimes(ctx context.Context, path string) (times []time.Time, err error) {
 	components, err := r.ResolvePath(path)
 	if err != nil {
 		return nil, err
 	}
-	child := components[len(components)-1]
-	if child.Directories.GetLive() != nil {
+	if child := components[len(components)-1]; child.Directories.GetLive() != nil || len(child.Files) == 0 {
 		times, err = r.listDirectoryTimes(child.Directories)
 	} else {
-		times, err = r.listFileTimes(ctx, child)
+		times, err = r.listFileTimes(ctx, components[len(components)-2].Directories, child)
 	}
 	return sortTimes(times), err
 }
@@ -50,41 +51,31 @@ func sortTimes(times []time.Time) []time.Time {
 	return slices.CompactFunc(times, time.Time.Equal)
 }
 
-func (r *Reader) listFileTimes(ctx context.Context, child *Child) (times []time.Time, err error) {
+func (r *Reader) listFileTimes(ctx context.Context, parents Lineage, child *Child) (times []time.Time, err error) {
 	ctx, cancel := r.config.Runtime.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	for _, entry := range child.Entries {
-		versions, err := r.ListVersions(ctx, entry, maxFileTimeCount)
-		if err != nil {
-			return nil, err
-		}
-		for _, version := range versions {
-			if !version.IsTombstone && version.SaveId != entry.Version.SaveId {
-				times = append(times, time.Unix(0, version.SaveTime))
-			}
+	versions, err := r.ListFileVersions(ctx, child)
+	current := child.GetEntry(parents.GetLive()).GetVersion()
+	countByRetention := map[bool]int{}
+	for _, version := range versions {
+		isPastSave := !version.IsTombstone && version.SaveId != current.GetSaveId()
+		if isPastSave && !version.SnapshotTime.IsZero() && countByRetention[version.IsRetained] < maxFileTimeCount {
+			countByRetention[version.IsRetained]++
+			times = append(times, version.SnapshotTime)
 		}
 	}
-	return times, nil
+	return times, err
 }
 
 func (r *Reader) listDirectoryTimes(lineage Lineage) (times []time.Time, err error) {
-	children, err := r.ListChildren(lineage)
-	// Clients name a time in whole seconds.
-	addTimeBefore := func(changeTime int64) { times = append(times, time.Unix(0, changeTime-1).Truncate(time.Second)) }
-	for _, child := range children {
-		for _, entry := range child.Entries {
-			if !namespace.IsEphemeral(child.FoldedName) && !namespace.IsTemporary(child.FoldedName) {
-				addTimeBefore(entry.Version.SaveTime)
-			}
-		}
-		for _, directory := range child.Directories {
-			if directory.IsRemoved {
-				addTimeBefore(directory.RemovalTime)
-			}
+	changeTimes, deletionTimes, err := r.listChangeTimes(lineage)
+	for index, instant := range deletionTimes {
+		isStart := index == len(deletionTimes)-1 || instant.Sub(deletionTimes[index+1]) > deletionInterval
+		if isStart && len(times) < maxChangeTimeCount {
+			times = append(times, instant)
 		}
 	}
-	times = sortTimes(times)
-	times = times[:min(len(times), maxChangeTimeCount)]
+	times = append(times, changeTimes[:min(len(changeTimes), maxChangeTimeCount)]...)
 	now := r.config.Runtime.Now()
 	for count := range time.Duration(hourlyTimeCount) {
 		times = append(times, now.Truncate(time.Hour).Add(-count*time.Hour))
@@ -92,89 +83,125 @@ func (r *Reader) listDirectoryTimes(lineage Lineage) (times []time.Time, err err
 	for count := range time.Duration(dailyTimeCount) {
 		times = append(times, now.Truncate(24*time.Hour).Add(-count*24*time.Hour))
 	}
-	return slices.DeleteFunc(times, func(instant time.Time) bool { return WasCreatedAfter(lineage.GetAt(instant), instant) }), err
+	return slices.DeleteFunc(times, func(instant time.Time) bool {
+		directory := lineage.GetAt(instant)
+		return directory == nil || directory.WasCreatedAfter(instant)
+	}), err
 }
 
-// Lookup returns what path held at asOf. The result has the last ACL that it had, stored or inherited.
-func (r *Reader) Lookup(ctx context.Context, path string, asOf time.Time) (replica.Node, error) {
-	components, err := r.ResolvePath(path)
+// listChangeTimes returns, newest first, the whole seconds before the last change of each name in a subtree,
+// which it searches breadth first. deletionTimes are those of the deletes and directory moves among them.
+func (r *Reader) listChangeTimes(root Lineage) (changeTimes, deletionTimes []time.Time, err error) {
+	addChange := func(changeTime int64, isDeletion bool) {
+		second := time.Unix(0, changeTime-1).Truncate(time.Second)
+		if changeTimes = append(changeTimes, second); isDeletion {
+			deletionTimes = append(deletionTimes, second)
+		}
+	}
+	for queue, visitedCount := []Lineage{root}, 0; len(queue) > 0 && visitedCount < maxVisitedNameCount; queue = queue[1:] {
+		children, err := r.ListChildren(queue[0])
+		if err != nil {
+			return nil, nil, err
+		}
+		visitedCount += len(children)
+		for _, child := range children {
+			for _, file := range child.Files {
+				if !isSaveStep(file.Version) && file.Parent.endsAfter(time.Unix(0, file.Version.SaveTime)) {
+					addChange(file.Version.SaveTime, file.Version.IsTombstone)
+				}
+			}
+			for _, directory := range child.Directories {
+				if !directory.IsLive() {
+					addChange(directory.endTime, true)
+				}
+			}
+			if len(child.Directories) > 0 {
+				queue = append(queue, child.Directories)
+			}
+		}
+	}
+	return sortTimes(changeTimes), sortTimes(deletionTimes), nil
+}
+
+// openSnapshot completes h with what its path held at asOf.
+func (r *Reader) openSnapshot(ctx context.Context, h *handle, asOf time.Time) error {
+	components, err := r.ResolvePath(h.path)
 	if err != nil {
-		return replica.Node{}, err
+		return err
 	}
 	var ancestors []*record.Directory
-	var parent *record.Directory
+	var parent *Directory
 	for _, component := range components[:len(components)-1] {
-		if parent = component.Directories.GetAt(asOf); parent == nil {
-			return replica.Node{}, nil
+		if parent = component.Directories.selectChildren(parent).GetAt(asOf); parent == nil {
+			return vfs.ErrNotFound
 		}
-		ancestors = append(ancestors, parent)
+		ancestors = append(ancestors, parent.Directory)
 	}
-	ctx, cancel := r.config.Runtime.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	node, err := r.findNode(ctx, parent, components[len(components)-1], asOf)
+	child := components[len(components)-1]
+	version, directory, err := r.findSnapshotNode(ctx, parent, child, asOf)
+	if err == nil && version.Version == nil && directory == nil {
+		version, err = r.findFormerSnapshot(ctx, child, asOf)
+	}
 	switch {
 	case err != nil:
-	case node.Directory != nil:
-		node.Directory = namespace.CopyDirectory(node.Directory)
-		node.Directory.Metadata, err = inheritDescriptor(ancestors, node.Directory.Metadata, true)
-		// Explorer shows one previous version for each distinct write time.
-		node.Directory.Metadata.WriteTime = namespace.ConvertToFileTime(asOf.UnixNano())
-	case node.Version != nil:
-		node.Version = namespace.CopyVersion(node.Version)
-		node.Version.Metadata, err = inheritDescriptor(ancestors, node.Version.Metadata, false)
+		return err
+	case version.Version != nil:
+		return r.openVersion(ctx, h, version, ancestors)
+	case directory == nil:
+		return vfs.ErrNotFound
 	}
-	return node, err
+	h.list = func(ctx context.Context) ([]vfs.Info, error) { return r.listSnapshot(ctx, directory, asOf) }
+	h.node = replica.Node{Directory: directory.Directory}
+	h.info = vfs.DescribeNode(h.node)
+	// Explorer shows one previous version for each distinct write time.
+	h.info.WriteTime = namespace.ConvertToFileTime(asOf.UnixNano())
+	h.info.SecurityDescriptor, err = r.getCurrentDescriptor(directory.Id)
+	return err
 }
 
-// inheritDescriptor returns a copy of metadata with the descriptor that it inherits if it stores
-// none. The file server would use today's ancestors, which need not include a removed directory.
-func inheritDescriptor(ancestors []*record.Directory, metadata *record.Metadata, isDirectory bool) (*record.Metadata, error) {
-	result := &record.Metadata{}
-	proto.Merge(result, metadata)
-	if len(result.SecurityDescriptor) > 0 || len(ancestors) == 0 {
-		return result, nil
+// findSnapshotNode returns the live file or the directory of child at asOf, or neither. parent is nil for the root.
+func (r *Reader) findSnapshotNode(ctx context.Context, parent *Directory, child *Child, asOf time.Time) (Version, *Directory, error) {
+	timeline, err := r.ReadTimeline(ctx, child.GetEntry(parent), asOf)
+	if err != nil {
+		return Version{}, nil, err
 	}
-	parent, err := inheritDescriptor(ancestors[:len(ancestors)-1], ancestors[len(ancestors)-1].Metadata, true)
-	if err != nil || len(parent.SecurityDescriptor) == 0 {
-		return result, err
+	if version := timeline.FindSnapshot(asOf); version.Version != nil {
+		return version, nil, nil
 	}
-	descriptor, err := security.ParseDescriptor(parent.SecurityDescriptor)
-	if err == nil {
-		descriptor, err = security.Inherit(descriptor, nil, isDirectory, security.NewToken("", security.Administrators, security.Users))
-	}
-	if err == nil {
-		result.SecurityDescriptor = descriptor.Encode()
-	}
-	return result, err
+	return Version{}, child.Directories.selectChildren(parent).GetAt(asOf), nil
 }
 
-// findNode returns the live file or the directory of child at asOf. parent is nil for the root.
-func (r *Reader) findNode(ctx context.Context, parent *record.Directory, child *Child, asOf time.Time) (replica.Node, error) {
-	version, err := r.FindVersion(ctx, child.GetEntry(parent), asOf)
-	if err != nil && !errors.Is(err, ErrExpired) {
-		return replica.Node{}, err
+// findFormerSnapshot returns the version that listFileTimes offers for asOf, when the path held no file.
+func (r *Reader) findFormerSnapshot(ctx context.Context, child *Child, asOf time.Time) (Version, error) {
+	versions, err := r.listFileVersions(ctx, child, asOf)
+	index := slices.IndexFunc(versions, func(version FileVersion) bool {
+		return version.SnapshotTime.Equal(asOf) || !version.Time.After(asOf)
+	})
+	if err != nil || index < 0 || !versions[index].HasFormerName {
+		return Version{}, err
 	}
-	if namespace.IsLive(version) {
-		return replica.Node{Version: version}, nil
-	}
-	return replica.Node{Directory: child.Directories.GetAt(asOf)}, nil
+	timeline, err := r.readNameTimeline(ctx, versions[index].getKey(), asOf)
+	return timeline.FindSnapshot(asOf), err
 }
 
-// List returns the files and subdirectories of a directory at asOf.
-func (r *Reader) List(ctx context.Context, directoryID uint64, asOf time.Time) ([]replica.Node, error) {
-	directory := &record.Directory{Id: directoryID}
+// listSnapshot returns the files and subdirectories of directory at asOf.
+func (r *Reader) listSnapshot(ctx context.Context, directory *Directory, asOf time.Time) ([]vfs.Info, error) {
 	children, err := r.ListChildren(Lineage{directory})
 	if err != nil {
 		return nil, err
 	}
-	nodes := make([]replica.Node, len(children))
-	err = platform.ForEach(ctx, r.config.Runtime, len(children), parallelLookupCount, func(ctx context.Context, index int) (err error) {
-		if !namespace.IsEphemeral(children[index].FoldedName) {
-			nodes[index], err = r.findNode(ctx, directory, children[index], asOf)
+	infos := make([]vfs.Info, len(children))
+	err = platform.ForEach(ctx, r.config.Runtime, len(children), parallelLookupCount, func(ctx context.Context, index int) error {
+		if namespace.IsEphemeral(children[index].FoldedName) {
+			return nil
+		}
+		version, subdirectory, err := r.findSnapshotNode(ctx, directory, children[index], asOf)
+		if version.Version != nil {
+			infos[index] = vfs.DescribeNode(replica.Node{Version: version.Version})
+		} else if subdirectory != nil && !subdirectory.WasCreatedAfter(asOf) && !subdirectory.ArrivedAfter(asOf) {
+			infos[index] = vfs.DescribeNode(replica.Node{Directory: subdirectory.Directory})
 		}
 		return err
 	})
-	return slices.DeleteFunc(nodes, func(node replica.Node) bool {
-		return !node.IsLive() || node.Directory != nil && WasCreatedAfter(node.Directory, asOf)
-	}), err
+	return slices.DeleteFunc(infos, func(info vfs.Info) bool { return info.Name == "" }), err
 }

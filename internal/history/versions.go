@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
-	"slices"
 	"sync"
 	"time"
 
@@ -15,10 +13,16 @@ import (
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
+	"sitefs/internal/replica"
+	"sitefs/internal/retention"
 )
 
-// cachedVersionCount bounds the versions that a Reader remembers.
-const cachedVersionCount = 20_000
+const (
+	// cachedObjectCount bounds the entry headers that a Reader remembers.
+	cachedObjectCount = 20_000
+	// maxListedObjectCount bounds those that it reads to list the versions of one name.
+	maxListedObjectCount = 10_000
+)
 
 // ErrExpired means that the bucket no longer holds the versions that were asked for.
 var ErrExpired = errors.New("the bucket no longer holds versions that old")
@@ -27,112 +31,112 @@ var ErrExpired = errors.New("the bucket no longer holds versions that old")
 type Config struct {
 	Runtime platform.Runtime
 	Index   *index.Index
+	// Replica supplies the ACL changes that are not stored yet. Only Open and ListSuccessors need it.
+	Replica *replica.Replica
 	// Bucket is the whole bucket, and Store its part under the sitefs prefix.
 	Bucket, Store objectstore.Store
 }
 
-// Reader finds past states of the stored tree. It ignores a site's pending changes, and is safe for
-// concurrent use.
+// Reader finds past states of the stored tree. It is safe for concurrent use.
 type Reader struct {
 	config Config
 
 	mu sync.Mutex
-	// listed holds results of ListVersions without their head, because Explorer lists the versions
+	// objects holds the entry objects of the names that were listed, because Explorer lists the versions
 	// of a file and then opens each.
-	listed *lru.Map[headID, []*record.Version]
+	objects *lru.Map[headID, *objectList]
+}
+
+// objectList is the newest objects of one name, without their manifests.
+type objectList struct {
+	objects       []StoredEntry
+	hasAllObjects bool
 }
 
 type headID struct {
-	key       namespace.Key
-	versionID string
-	cutoff    time.Time
-}
-
-func (r *Reader) getHeadID(entry *record.Entry) headID {
-	return headID{namespace.GetEntryKey(entry), entry.VersionId, r.getCutoff()}
-}
-
-// getCutoff returns the time, on the store's clock, before which replaced versions are condemned.
-func (r *Reader) getCutoff() time.Time {
-	collection, _ := r.config.Index.GetCollection() // The caller's own reads report a failing index.
-	return time.Unix(0, collection.GetCutoffTime())
+	key                namespace.Key
+	versionID          string
+	collectionSequence uint64
 }
 
 // NewReader returns a Reader.
 func NewReader(config Config) *Reader {
-	return &Reader{config: config, listed: lru.New[headID, []*record.Version](cachedVersionCount, nil)}
+	return &Reader{config: config, objects: lru.New[headID, *objectList](cachedObjectCount, nil)}
 }
 
-// ReadVersions yields the saves and deletes of a name, newest first from the head of entry. Each is
-// located and has the last metadata that it had. The sequence ends with ErrExpired if older ones
-// existed. The content of the last may have expired too; CheckStored tells.
-func (r *Reader) ReadVersions(ctx context.Context, entry *record.Entry) iter.Seq2[*record.Version, error] {
-	return func(yield func(*record.Version, error) bool) {
-		type identity struct {
-			saveID      uint64
-			isTombstone bool
+// ReadTimeline returns the versions of entry, which may be nil, back to the one that was current at since.
+// The zero time stands for all of them, up to maxListedObjectCount. With another, the content of the
+// oldest may be gone; CheckStored tells.
+func (r *Reader) ReadTimeline(ctx context.Context, entry *record.Entry, since time.Time) (Timeline, error) {
+	if entry == nil {
+		return Timeline{IsComplete: true}, nil
+	}
+	collection, err := r.config.Index.GetCollection()
+	if err != nil {
+		return Timeline{}, err
+	}
+	id := headID{namespace.GetEntryKey(entry), entry.VersionId, collection.GetSequence()}
+	cutoff := time.Unix(0, collection.GetCutoffTime())
+	r.mu.Lock()
+	list := r.objects.Get(id)
+	r.mu.Unlock()
+	if list == nil || !list.covers(entry, since, cutoff) {
+		if list, err = r.readObjects(ctx, entry, since, cutoff); err != nil {
+			return Timeline{}, err
 		}
-		// A fence repeats a version, and so does the object that replaces it. The newest mention wins.
-		isYielded := map[identity]bool{}
-		yieldNew := func(versions ...*record.Version) bool {
-			for _, version := range versions {
-				id := identity{version.GetSaveId(), version.GetIsTombstone()}
-				if version != nil && !isYielded[id] && !yield(version, nil) {
-					return false
-				}
-				isYielded[id] = true
-			}
-			return true
+		r.mu.Lock()
+		r.objects.Put(id, list, int64(1+len(list.objects)))
+		r.mu.Unlock()
+	}
+	objects := make([]retention.Object, len(list.objects))
+	for index, object := range list.objects {
+		objects[index] = retention.Object{StoreTime: object.LastModified, ParentSaveID: object.Header.ParentSaveId, Versions: retention.ListVersions(object.Header)}
+	}
+	policy, err := r.GetPolicy(collection, id.key, objects)
+	return buildTimeline(entry, *list, cutoff, retention.FindRetained(objects, policy)), err
+}
+
+func (r *Reader) readNameTimeline(ctx context.Context, key namespace.Key, since time.Time) (Timeline, error) {
+	entry, err := r.config.Index.GetEntry(key)
+	if err != nil {
+		return Timeline{}, err
+	}
+	return r.ReadTimeline(ctx, entry, since)
+}
+
+func (r *Reader) readObjects(ctx context.Context, entry *record.Entry, since, cutoff time.Time) (*objectList, error) {
+	list := &objectList{hasAllObjects: entry.Generation == 0}
+	if list.covers(entry, since, cutoff) {
+		return list, nil
+	}
+	for object, err := range ReadEntries(ctx, r.config.Runtime, r.config.Store, namespace.GetEntryKey(entry), entry.VersionId) {
+		if err != nil {
+			return nil, err
 		}
-		head := namespace.LocateVersion(entry)
-		if !yieldNew(head, head.GetReplaced()) || entry.GetGeneration() == 0 {
-			return
-		}
-		hasOlder := true
-		var newer *record.EntryHeader
-		for stored, err := range ReadEntries(ctx, r.config.Runtime, r.config.Store, namespace.GetEntryKey(entry), entry.VersionId) {
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			// The collector can keep a reported version and delete its successors.
-			if saveID := stored.Header.Head.SaveId; newer.GetParentSaveId() != 0 && saveID != newer.ParentSaveId && saveID != newer.Head.SaveId {
-				yield(nil, ErrExpired)
-				return
-			}
-			// A restore must not pick a version that the collector may be about to delete.
-			versions, isParentCondemned := listObjectVersions(stored), stored.LastModified.Before(r.getCutoff())
-			if isParentCondemned && !isAdopted(stored.Header.Parent) {
-				versions = versions[:len(versions)-1]
-			}
-			if newer = stored.Header; !yieldNew(versions...) {
-				return
-			}
-			// A fence may name no parent, so only the oldest object tells.
-			hasOlder = stored.Header.ParentSaveId != 0 && !isAdopted(stored.Header.Parent)
-			if isParentCondemned {
-				break
-			}
-		}
-		if hasOlder {
-			yield(nil, ErrExpired)
+		object.Header.Manifests = nil
+		if list.objects = append(list.objects, object); list.covers(entry, since, cutoff) {
+			return list, nil
 		}
 	}
+	list.hasAllObjects = true
+	return list, nil
 }
 
-func isAdopted(version *record.Version) bool {
-	return version.GetContent().GetLocation().GetIsAdopted()
-}
-
-// listObjectVersions returns the located versions that an entry object names, newest first.
-func listObjectVersions(stored StoredEntry) []*record.Version {
-	header := stored.Header
-	versions := append(slices.Clone(header.History), header.Head)
-	slices.Reverse(versions)
-	for index, version := range versions {
-		versions[index] = namespace.LocateVersion(&record.Entry{DirectoryId: header.DirectoryId, Version: version, VersionId: stored.VersionID})
+// covers reports whether entry and the objects show the version that was current at since. A row and an
+// object also describe the version that they replaced, which saves a listing unless it is condemned.
+func (l *objectList) covers(entry *record.Entry, since, cutoff time.Time) bool {
+	wasSavedBy := func(version *record.Version) bool { return version != nil && !IsAfter(version, since) }
+	switch {
+	case l.hasAllObjects:
+		return true
+	case since.IsZero():
+		return len(l.objects) >= maxListedObjectCount
+	case len(l.objects) == 0:
+		lacksDestination := entry.Version.IsRenamed && entry.Version.MovedTo == nil // As a format 1 row does.
+		return !lacksDestination && (wasSavedBy(entry.Version) || wasSavedBy(entry.Version.Replaced))
 	}
-	return append(versions, header.Parent)
+	oldest := l.objects[len(l.objects)-1]
+	return wasSavedBy(oldest.Header.Head) || wasSavedBy(oldest.Header.Parent) && !oldest.LastModified.Before(cutoff)
 }
 
 // CheckStored returns ErrExpired if the object that holds the content of a live version is gone.
@@ -154,53 +158,16 @@ func (r *Reader) CheckStored(ctx context.Context, version *record.Version) error
 	return nil
 }
 
-// ListVersions returns the newest limit results of ReadVersions, without those that have expired.
-func (r *Reader) ListVersions(ctx context.Context, entry *record.Entry, limit int) ([]*record.Version, error) {
-	var versions []*record.Version
-	for version, err := range r.ReadVersions(ctx, entry) {
-		if errors.Is(err, ErrExpired) {
-			if err = r.CheckStored(ctx, versions[len(versions)-1]); errors.Is(err, ErrExpired) {
-				versions, err = versions[:len(versions)-1], nil
-			}
-		}
-		if err != nil {
-			return nil, err
-		}
-		if version == nil || len(versions) == limit {
-			break
-		}
-		versions = append(versions, version)
-	}
-	if len(versions) > 1 {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.listed.Put(r.getHeadID(entry), slices.Clone(versions[1:]), int64(len(versions)))
-	}
-	return versions, nil
-}
-
 // IsAfter reports whether version was saved after instant, by the clock of its gateway.
 func IsAfter(version *record.Version, instant time.Time) bool {
 	return time.Unix(0, version.GetSaveTime()).After(instant)
 }
 
-// FindVersion returns the save or delete of a name that was current at instant, or nil if the name
-// was first used later.
-func (r *Reader) FindVersion(ctx context.Context, entry *record.Entry, instant time.Time) (*record.Version, error) {
-	if entry != nil && IsAfter(entry.Version, instant) {
-		r.mu.Lock()
-		listed := r.listed.Get(r.getHeadID(entry))
-		r.mu.Unlock()
-		for _, version := range listed {
-			if !IsAfter(version, instant) {
-				return version, nil
-			}
-		}
+// FindVersion is Timeline.Find for entry, which may be nil.
+func (r *Reader) FindVersion(ctx context.Context, entry *record.Entry, instant time.Time) (Version, error) {
+	timeline, err := r.ReadTimeline(ctx, entry, instant)
+	if err != nil {
+		return Version{}, err
 	}
-	for version, err := range r.ReadVersions(ctx, entry) {
-		if err != nil || !IsAfter(version, instant) {
-			return version, err
-		}
-	}
-	return nil, nil
+	return timeline.Find(instant)
 }

@@ -26,6 +26,8 @@ const (
 	tableSiteWriters   = 'v' // Site name: its most recent writer IDs, oldest first.
 	tableWriters       = 'w' // Writer ID: last applied number.
 	tableRemovals      = 'x' // Parent ID and ID of a removed directory: empty.
+
+	tableFormerLocations = 'y' // Name key, a zero byte, directory ID and end time: former location.
 )
 
 // In the key-value store, a shared row's key follows a slot byte. A snapshot is loaded into the

@@ -20,6 +20,7 @@ type State interface {
 	// IsDirectoryLive is a shortcut for what GetDirectory would show.
 	IsDirectoryLive(id uint64) bool
 	PutDirectory(directory *record.Directory)
+	PutFormerLocation(location *record.FormerLocation)
 	// GetSubdirectoryID returns the ID of the live directory at key.
 	GetSubdirectoryID(key Key) uint64
 	// HasChildren reports whether a directory holds a live file or a live directory.

@@ -1,6 +1,10 @@
 package namespace
 
-import "sitefs/internal/record"
+import (
+	"google.golang.org/protobuf/proto"
+
+	"sitefs/internal/record"
+)
 
 func (a applier) applyCollection(collection *record.Collection) {
 	if collection.GetId() == 0 {
@@ -10,6 +14,7 @@ func (a applier) applyCollection(collection *record.Collection) {
 	a.PutCollection(&record.Collection{
 		Id: collection.Id, CutoffTime: max(collection.CutoffTime, previous.GetCutoffTime()),
 		Sequence: a.sequence, CollectedGeneration: previous.GetCollectedGeneration(),
+		HandoffCutoffTime: max(collection.HandoffCutoffTime, previous.GetHandoffCutoffTime()), Release: collection.Release,
 	})
 }
 
@@ -25,9 +30,9 @@ func (a applier) applyCollectedTombstone(collected *record.CollectedTombstone) {
 	}
 	a.DeleteTombstone(key)
 	if entry.Generation > collection.CollectedGeneration {
-		a.PutCollection(&record.Collection{
-			Id: collection.Id, CutoffTime: collection.CutoffTime, Sequence: collection.Sequence, CollectedGeneration: entry.Generation,
-		})
+		collection = proto.CloneOf(collection)
+		collection.CollectedGeneration = entry.Generation
+		a.PutCollection(collection)
 	}
 }
 

@@ -22,7 +22,7 @@ func CopyDirectory(directory *record.Directory) *record.Directory {
 	return &record.Directory{
 		Id: directory.Id, ParentId: directory.ParentId, Name: directory.Name, Metadata: directory.Metadata,
 		IsRemoved: directory.IsRemoved, LastMoveId: directory.LastMoveId, Streams: directory.Streams, Site: directory.Site,
-		RemovalTime: directory.RemovalTime, RemovedBy: directory.RemovedBy,
+		RemovalTime: directory.RemovalTime, RemovedBy: directory.RemovedBy, MoveTime: directory.MoveTime,
 	}
 }
 
@@ -96,6 +96,14 @@ func (a applier) moveDirectory(directory *record.Directory, operation *record.Di
 			Detail: "directory was not moved to \"" + operation.Name + "\": " + reason,
 		})
 		return
+	}
+	if a.GetFormatVersion() >= FormatVersion2 && NewKey(operation.ParentId, operation.Name) != GetDirectoryKey(directory) {
+		location := &record.FormerLocation{
+			DirectoryId: directory.Id, ParentId: directory.ParentId, Name: directory.Name, MovedBy: operation.User,
+			StartTime: directory.MoveTime, EndTime: max(operation.Time, directory.MoveTime+1),
+		}
+		a.PutFormerLocation(location)
+		directory.MoveTime = location.EndTime
 	}
 	directory.ParentId, directory.Name, directory.LastMoveId, directory.Site = operation.ParentId, operation.Name, operation.OperationId, a.site
 	if directory.IsRemoved {

@@ -62,6 +62,9 @@ func CompareKeys(a, b Key) int {
 // GetEntryKey returns the key of entry.
 func GetEntryKey(entry *record.Entry) Key { return NewKey(entry.DirectoryId, entry.Version.GetName()) }
 
+// GetNameKey returns the key of name, or the zero key if it is nil.
+func GetNameKey(name *record.FileName) Key { return NewKey(name.GetDirectoryId(), name.GetName()) }
+
 // GetDirectoryKey returns the key of directory in its parent.
 func GetDirectoryKey(directory *record.Directory) Key {
 	return NewKey(directory.ParentId, directory.Name)

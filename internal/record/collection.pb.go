@@ -33,8 +33,11 @@ type Collection struct {
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The highest generation of a tombstone that has left the state. Set by the apply function.
 	CollectedGeneration uint64 `protobuf:"varint,4,opt,name=collected_generation,json=collectedGeneration,proto3" json:"collected_generation,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Like cutoff_time, for handoff versions.
+	HandoffCutoffTime int64    `protobuf:"varint,40,opt,name=handoff_cutoff_time,json=handoffCutoffTime,proto3" json:"handoff_cutoff_time,omitempty"`
+	Release           *Release `protobuf:"bytes,41,opt,name=release,proto3" json:"release,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Collection) Reset() {
@@ -95,6 +98,74 @@ func (x *Collection) GetCollectedGeneration() uint64 {
 	return 0
 }
 
+func (x *Collection) GetHandoffCutoffTime() int64 {
+	if x != nil {
+		return x.HandoffCutoffTime
+	}
+	return 0
+}
+
+func (x *Collection) GetRelease() *Release {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
+// Release ends the retention of the handoff versions that were replaced before cutoff_time.
+type Release struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// File names, or with an empty name everything beneath a directory.
+	Scopes        []*FileName `protobuf:"bytes,1,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	CutoffTime    int64       `protobuf:"varint,2,opt,name=cutoff_time,json=cutoffTime,proto3" json:"cutoff_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Release) Reset() {
+	*x = Release{}
+	mi := &file_collection_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Release) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Release) ProtoMessage() {}
+
+func (x *Release) ProtoReflect() protoreflect.Message {
+	mi := &file_collection_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Release.ProtoReflect.Descriptor instead.
+func (*Release) Descriptor() ([]byte, []int) {
+	return file_collection_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Release) GetScopes() []*FileName {
+	if x != nil {
+		return x.Scopes
+	}
+	return nil
+}
+
+func (x *Release) GetCutoffTime() int64 {
+	if x != nil {
+		return x.CutoffTime
+	}
+	return 0
+}
+
 // CollectedTombstone removes a tombstone from the state if it still has this generation.
 type CollectedTombstone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -107,7 +178,7 @@ type CollectedTombstone struct {
 
 func (x *CollectedTombstone) Reset() {
 	*x = CollectedTombstone{}
-	mi := &file_collection_proto_msgTypes[1]
+	mi := &file_collection_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -119,7 +190,7 @@ func (x *CollectedTombstone) String() string {
 func (*CollectedTombstone) ProtoMessage() {}
 
 func (x *CollectedTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[1]
+	mi := &file_collection_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -132,7 +203,7 @@ func (x *CollectedTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectedTombstone.ProtoReflect.Descriptor instead.
 func (*CollectedTombstone) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{1}
+	return file_collection_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CollectedTombstone) GetDirectoryId() uint64 {
@@ -162,14 +233,16 @@ type Acknowledgement struct {
 	// Every change that the gateway accepted before it had applied this sequence is durably stored.
 	DrainedSequence uint64 `protobuf:"varint,1,opt,name=drained_sequence,json=drainedSequence,proto3" json:"drained_sequence,omitempty"`
 	// Hashes of the entry object versions and packs that the gateway still used at that sequence.
-	Holds         []uint64 `protobuf:"fixed64,2,rep,packed,name=holds,proto3" json:"holds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Holds []uint64 `protobuf:"fixed64,2,rep,packed,name=holds,proto3" json:"holds,omitempty"`
+	// The highest format version that the gateway implements. 0 means 1.
+	SupportedFormatVersion uint32 `protobuf:"varint,40,opt,name=supported_format_version,json=supportedFormatVersion,proto3" json:"supported_format_version,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_collection_proto_msgTypes[2]
+	mi := &file_collection_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -181,7 +254,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[2]
+	mi := &file_collection_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -194,7 +267,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{2}
+	return file_collection_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Acknowledgement) GetDrainedSequence() uint64 {
@@ -211,20 +284,30 @@ func (x *Acknowledgement) GetHolds() []uint64 {
 	return nil
 }
 
+func (x *Acknowledgement) GetSupportedFormatVersion() uint32 {
+	if x != nil {
+		return x.SupportedFormatVersion
+	}
+	return 0
+}
+
 // EntrySummary is what a collector remembers about one version of an entry object.
 type EntrySummary struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DirectoryId   uint64                 `protobuf:"fixed64,1,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	IsTombstone   bool                   `protobuf:"varint,3,opt,name=is_tombstone,json=isTombstone,proto3" json:"is_tombstone,omitempty"`
-	PackIds       [][]byte               `protobuf:"bytes,4,rep,name=pack_ids,json=packIds,proto3" json:"pack_ids,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	DirectoryId  uint64                 `protobuf:"fixed64,1,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	Name         string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	IsTombstone  bool                   `protobuf:"varint,3,opt,name=is_tombstone,json=isTombstone,proto3" json:"is_tombstone,omitempty"`
+	PackIds      [][]byte               `protobuf:"bytes,4,rep,name=pack_ids,json=packIds,proto3" json:"pack_ids,omitempty"`
+	ParentSaveId uint64                 `protobuf:"fixed64,40,opt,name=parent_save_id,json=parentSaveId,proto3" json:"parent_save_id,omitempty"`
+	// The fields that retention reads, oldest first. A summary without any is read again.
+	Versions      []*Version `protobuf:"bytes,41,rep,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EntrySummary) Reset() {
 	*x = EntrySummary{}
-	mi := &file_collection_proto_msgTypes[3]
+	mi := &file_collection_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +319,7 @@ func (x *EntrySummary) String() string {
 func (*EntrySummary) ProtoMessage() {}
 
 func (x *EntrySummary) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[3]
+	mi := &file_collection_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +332,7 @@ func (x *EntrySummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntrySummary.ProtoReflect.Descriptor instead.
 func (*EntrySummary) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{3}
+	return file_collection_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EntrySummary) GetDirectoryId() uint64 {
@@ -280,6 +363,20 @@ func (x *EntrySummary) GetPackIds() [][]byte {
 	return nil
 }
 
+func (x *EntrySummary) GetParentSaveId() uint64 {
+	if x != nil {
+		return x.ParentSaveId
+	}
+	return 0
+}
+
+func (x *EntrySummary) GetVersions() []*Version {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 // CondemnedEntry is what a collector plans to delete of one name.
 type CondemnedEntry struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -295,7 +392,7 @@ type CondemnedEntry struct {
 
 func (x *CondemnedEntry) Reset() {
 	*x = CondemnedEntry{}
-	mi := &file_collection_proto_msgTypes[4]
+	mi := &file_collection_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +404,7 @@ func (x *CondemnedEntry) String() string {
 func (*CondemnedEntry) ProtoMessage() {}
 
 func (x *CondemnedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[4]
+	mi := &file_collection_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +417,7 @@ func (x *CondemnedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CondemnedEntry.ProtoReflect.Descriptor instead.
 func (*CondemnedEntry) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{4}
+	return file_collection_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CondemnedEntry) GetDirectoryId() uint64 {
@@ -362,7 +459,7 @@ type CondemnedVersion struct {
 
 func (x *CondemnedVersion) Reset() {
 	*x = CondemnedVersion{}
-	mi := &file_collection_proto_msgTypes[5]
+	mi := &file_collection_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +471,7 @@ func (x *CondemnedVersion) String() string {
 func (*CondemnedVersion) ProtoMessage() {}
 
 func (x *CondemnedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[5]
+	mi := &file_collection_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +484,7 @@ func (x *CondemnedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CondemnedVersion.ProtoReflect.Descriptor instead.
 func (*CondemnedVersion) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{5}
+	return file_collection_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CondemnedVersion) GetVersionId() string {
@@ -408,28 +505,37 @@ var File_collection_proto protoreflect.FileDescriptor
 
 const file_collection_proto_rawDesc = "" +
 	"\n" +
-	"\x10collection.proto\x12\rsitefs.record\"\x8c\x01\n" +
+	"\x10collection.proto\x12\rsitefs.record\x1a\ventry.proto\"\xee\x01\n" +
 	"\n" +
 	"Collection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vcutoff_time\x18\x02 \x01(\x03R\n" +
 	"cutoffTime\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x121\n" +
-	"\x14collected_generation\x18\x04 \x01(\x04R\x13collectedGeneration\"k\n" +
+	"\x14collected_generation\x18\x04 \x01(\x04R\x13collectedGeneration\x12.\n" +
+	"\x13handoff_cutoff_time\x18( \x01(\x03R\x11handoffCutoffTime\x120\n" +
+	"\arelease\x18) \x01(\v2\x16.sitefs.record.ReleaseR\arelease\"[\n" +
+	"\aRelease\x12/\n" +
+	"\x06scopes\x18\x01 \x03(\v2\x17.sitefs.record.FileNameR\x06scopes\x12\x1f\n" +
+	"\vcutoff_time\x18\x02 \x01(\x03R\n" +
+	"cutoffTime\"k\n" +
 	"\x12CollectedTombstone\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\"R\n" +
+	"generation\"\x8c\x01\n" +
 	"\x0fAcknowledgement\x12)\n" +
 	"\x10drained_sequence\x18\x01 \x01(\x04R\x0fdrainedSequence\x12\x14\n" +
-	"\x05holds\x18\x02 \x03(\x06R\x05holds\"\x83\x01\n" +
+	"\x05holds\x18\x02 \x03(\x06R\x05holds\x128\n" +
+	"\x18supported_format_version\x18( \x01(\rR\x16supportedFormatVersion\"\xdd\x01\n" +
 	"\fEntrySummary\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
 	"\fis_tombstone\x18\x03 \x01(\bR\visTombstone\x12\x19\n" +
-	"\bpack_ids\x18\x04 \x03(\fR\apackIds\"\xb7\x01\n" +
+	"\bpack_ids\x18\x04 \x03(\fR\apackIds\x12$\n" +
+	"\x0eparent_save_id\x18( \x01(\x06R\fparentSaveId\x122\n" +
+	"\bversions\x18) \x03(\v2\x16.sitefs.record.VersionR\bversions\"\xb7\x01\n" +
 	"\x0eCondemnedEntry\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12;\n" +
@@ -452,22 +558,28 @@ func file_collection_proto_rawDescGZIP() []byte {
 	return file_collection_proto_rawDescData
 }
 
-var file_collection_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_collection_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_collection_proto_goTypes = []any{
 	(*Collection)(nil),         // 0: sitefs.record.Collection
-	(*CollectedTombstone)(nil), // 1: sitefs.record.CollectedTombstone
-	(*Acknowledgement)(nil),    // 2: sitefs.record.Acknowledgement
-	(*EntrySummary)(nil),       // 3: sitefs.record.EntrySummary
-	(*CondemnedEntry)(nil),     // 4: sitefs.record.CondemnedEntry
-	(*CondemnedVersion)(nil),   // 5: sitefs.record.CondemnedVersion
+	(*Release)(nil),            // 1: sitefs.record.Release
+	(*CollectedTombstone)(nil), // 2: sitefs.record.CollectedTombstone
+	(*Acknowledgement)(nil),    // 3: sitefs.record.Acknowledgement
+	(*EntrySummary)(nil),       // 4: sitefs.record.EntrySummary
+	(*CondemnedEntry)(nil),     // 5: sitefs.record.CondemnedEntry
+	(*CondemnedVersion)(nil),   // 6: sitefs.record.CondemnedVersion
+	(*FileName)(nil),           // 7: sitefs.record.FileName
+	(*Version)(nil),            // 8: sitefs.record.Version
 }
 var file_collection_proto_depIdxs = []int32{
-	5, // 0: sitefs.record.CondemnedEntry.versions:type_name -> sitefs.record.CondemnedVersion
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 0: sitefs.record.Collection.release:type_name -> sitefs.record.Release
+	7, // 1: sitefs.record.Release.scopes:type_name -> sitefs.record.FileName
+	8, // 2: sitefs.record.EntrySummary.versions:type_name -> sitefs.record.Version
+	6, // 3: sitefs.record.CondemnedEntry.versions:type_name -> sitefs.record.CondemnedVersion
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_collection_proto_init() }
@@ -475,13 +587,14 @@ func file_collection_proto_init() {
 	if File_collection_proto != nil {
 		return
 	}
+	file_entry_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_collection_proto_rawDesc), len(file_collection_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -74,7 +74,7 @@ func (x DirectoryOperation_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DirectoryOperation_Kind.Descriptor instead.
 func (DirectoryOperation_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{8, 0}
+	return file_feed_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Report_Kind int32
@@ -141,7 +141,7 @@ func (x Report_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Report_Kind.Descriptor instead.
 func (Report_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{9, 0}
+	return file_feed_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Batch is the object feed/<sequence>.
@@ -804,8 +804,10 @@ type Directory struct {
 	// The site of the last make or move, for conflict names.
 	Site string `protobuf:"bytes,8,opt,name=site,proto3" json:"site,omitempty"`
 	// In a removed directory, when (Unix nanoseconds) and by whom it was removed.
-	RemovalTime   int64  `protobuf:"varint,9,opt,name=removal_time,json=removalTime,proto3" json:"removal_time,omitempty"`
-	RemovedBy     string `protobuf:"bytes,10,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
+	RemovalTime int64  `protobuf:"varint,9,opt,name=removal_time,json=removalTime,proto3" json:"removal_time,omitempty"`
+	RemovedBy   string `protobuf:"bytes,10,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
+	// When (Unix nanoseconds) the last move or rename gave the directory its name, or 0.
+	MoveTime      int64 `protobuf:"varint,40,opt,name=move_time,json=moveTime,proto3" json:"move_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -910,6 +912,99 @@ func (x *Directory) GetRemovedBy() string {
 	return ""
 }
 
+func (x *Directory) GetMoveTime() int64 {
+	if x != nil {
+		return x.MoveTime
+	}
+	return 0
+}
+
+// FormerLocation is a name that a directory had until it was moved or renamed.
+type FormerLocation struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	DirectoryId uint64                 `protobuf:"fixed64,1,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	ParentId    uint64                 `protobuf:"fixed64,2,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
+	Name        string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// Unix nanoseconds. start_time is that of the previous move, or 0.
+	StartTime     int64  `protobuf:"varint,4,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	EndTime       int64  `protobuf:"varint,5,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	MovedBy       string `protobuf:"bytes,6,opt,name=moved_by,json=movedBy,proto3" json:"moved_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerLocation) Reset() {
+	*x = FormerLocation{}
+	mi := &file_feed_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerLocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerLocation) ProtoMessage() {}
+
+func (x *FormerLocation) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerLocation.ProtoReflect.Descriptor instead.
+func (*FormerLocation) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FormerLocation) GetDirectoryId() uint64 {
+	if x != nil {
+		return x.DirectoryId
+	}
+	return 0
+}
+
+func (x *FormerLocation) GetParentId() uint64 {
+	if x != nil {
+		return x.ParentId
+	}
+	return 0
+}
+
+func (x *FormerLocation) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *FormerLocation) GetStartTime() int64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
+}
+
+func (x *FormerLocation) GetEndTime() int64 {
+	if x != nil {
+		return x.EndTime
+	}
+	return 0
+}
+
+func (x *FormerLocation) GetMovedBy() string {
+	if x != nil {
+		return x.MovedBy
+	}
+	return ""
+}
+
 // InlineStream is a small named stream of a directory.
 type InlineStream struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -921,7 +1016,7 @@ type InlineStream struct {
 
 func (x *InlineStream) Reset() {
 	*x = InlineStream{}
-	mi := &file_feed_proto_msgTypes[7]
+	mi := &file_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1028,7 @@ func (x *InlineStream) String() string {
 func (*InlineStream) ProtoMessage() {}
 
 func (x *InlineStream) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[7]
+	mi := &file_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1041,7 @@ func (x *InlineStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InlineStream.ProtoReflect.Descriptor instead.
 func (*InlineStream) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{7}
+	return file_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InlineStream) GetName() string {
@@ -988,7 +1083,7 @@ type DirectoryOperation struct {
 
 func (x *DirectoryOperation) Reset() {
 	*x = DirectoryOperation{}
-	mi := &file_feed_proto_msgTypes[8]
+	mi := &file_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1095,7 @@ func (x *DirectoryOperation) String() string {
 func (*DirectoryOperation) ProtoMessage() {}
 
 func (x *DirectoryOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[8]
+	mi := &file_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1108,7 @@ func (x *DirectoryOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryOperation.ProtoReflect.Descriptor instead.
 func (*DirectoryOperation) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{8}
+	return file_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DirectoryOperation) GetKind() DirectoryOperation_Kind {
@@ -1113,7 +1208,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_feed_proto_msgTypes[9]
+	mi := &file_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1220,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[9]
+	mi := &file_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1233,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{9}
+	return file_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Report) GetId() uint64 {
@@ -1227,7 +1322,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1334,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1347,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{10}
+	return file_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SiteStatus) GetSite() string {
@@ -1356,7 +1451,7 @@ type SiteDetails struct {
 
 func (x *SiteDetails) Reset() {
 	*x = SiteDetails{}
-	mi := &file_feed_proto_msgTypes[11]
+	mi := &file_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1463,7 @@ func (x *SiteDetails) String() string {
 func (*SiteDetails) ProtoMessage() {}
 
 func (x *SiteDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[11]
+	mi := &file_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1476,7 @@ func (x *SiteDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteDetails.ProtoReflect.Descriptor instead.
 func (*SiteDetails) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{11}
+	return file_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SiteDetails) GetRelease() string {
@@ -1523,7 +1618,7 @@ const file_feed_proto_rawDesc = "" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
 	"\asave_id\x18\x03 \x01(\x06R\x06saveId\x123\n" +
-	"\bmetadata\x18\x04 \x01(\v2\x17.sitefs.record.MetadataR\bmetadata\"\xcf\x02\n" +
+	"\bmetadata\x18\x04 \x01(\v2\x17.sitefs.record.MetadataR\bmetadata\"\xec\x02\n" +
 	"\tDirectory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x06R\bparentId\x12\x12\n" +
@@ -1538,7 +1633,16 @@ const file_feed_proto_rawDesc = "" +
 	"\fremoval_time\x18\t \x01(\x03R\vremovalTime\x12\x1d\n" +
 	"\n" +
 	"removed_by\x18\n" +
-	" \x01(\tR\tremovedBy\"6\n" +
+	" \x01(\tR\tremovedBy\x12\x1b\n" +
+	"\tmove_time\x18( \x01(\x03R\bmoveTime\"\xb9\x01\n" +
+	"\x0eFormerLocation\x12!\n" +
+	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x1b\n" +
+	"\tparent_id\x18\x02 \x01(\x06R\bparentId\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\x04 \x01(\x03R\tstartTime\x12\x19\n" +
+	"\bend_time\x18\x05 \x01(\x03R\aendTime\x12\x19\n" +
+	"\bmoved_by\x18\x06 \x01(\tR\amovedBy\"6\n" +
 	"\fInlineStream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\x8a\x04\n" +
@@ -1626,7 +1730,7 @@ func file_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_feed_proto_goTypes = []any{
 	(DirectoryOperation_Kind)(0), // 0: sitefs.record.DirectoryOperation.Kind
 	(Report_Kind)(0),             // 1: sitefs.record.Report.Kind
@@ -1637,39 +1741,40 @@ var file_feed_proto_goTypes = []any{
 	(*Intent)(nil),               // 6: sitefs.record.Intent
 	(*MetadataChange)(nil),       // 7: sitefs.record.MetadataChange
 	(*Directory)(nil),            // 8: sitefs.record.Directory
-	(*InlineStream)(nil),         // 9: sitefs.record.InlineStream
-	(*DirectoryOperation)(nil),   // 10: sitefs.record.DirectoryOperation
-	(*Report)(nil),               // 11: sitefs.record.Report
-	(*SiteStatus)(nil),           // 12: sitefs.record.SiteStatus
-	(*SiteDetails)(nil),          // 13: sitefs.record.SiteDetails
-	(*Entry)(nil),                // 14: sitefs.record.Entry
-	(*Collection)(nil),           // 15: sitefs.record.Collection
-	(*CollectedTombstone)(nil),   // 16: sitefs.record.CollectedTombstone
-	(*Metadata)(nil),             // 17: sitefs.record.Metadata
-	(*Version)(nil),              // 18: sitefs.record.Version
+	(*FormerLocation)(nil),       // 9: sitefs.record.FormerLocation
+	(*InlineStream)(nil),         // 10: sitefs.record.InlineStream
+	(*DirectoryOperation)(nil),   // 11: sitefs.record.DirectoryOperation
+	(*Report)(nil),               // 12: sitefs.record.Report
+	(*SiteStatus)(nil),           // 13: sitefs.record.SiteStatus
+	(*SiteDetails)(nil),          // 14: sitefs.record.SiteDetails
+	(*Entry)(nil),                // 15: sitefs.record.Entry
+	(*Collection)(nil),           // 16: sitefs.record.Collection
+	(*CollectedTombstone)(nil),   // 17: sitefs.record.CollectedTombstone
+	(*Metadata)(nil),             // 18: sitefs.record.Metadata
+	(*Version)(nil),              // 19: sitefs.record.Version
 }
 var file_feed_proto_depIdxs = []int32{
 	3,  // 0: sitefs.record.Batch.submissions:type_name -> sitefs.record.Submission
 	4,  // 1: sitefs.record.Submission.records:type_name -> sitefs.record.Record
 	6,  // 2: sitefs.record.Record.intent:type_name -> sitefs.record.Intent
-	14, // 3: sitefs.record.Record.outcome:type_name -> sitefs.record.Entry
+	15, // 3: sitefs.record.Record.outcome:type_name -> sitefs.record.Entry
 	7,  // 4: sitefs.record.Record.metadata_change:type_name -> sitefs.record.MetadataChange
-	10, // 5: sitefs.record.Record.directory_operation:type_name -> sitefs.record.DirectoryOperation
-	11, // 6: sitefs.record.Record.report:type_name -> sitefs.record.Report
-	12, // 7: sitefs.record.Record.site_status:type_name -> sitefs.record.SiteStatus
-	14, // 8: sitefs.record.Record.adoption:type_name -> sitefs.record.Entry
+	11, // 5: sitefs.record.Record.directory_operation:type_name -> sitefs.record.DirectoryOperation
+	12, // 6: sitefs.record.Record.report:type_name -> sitefs.record.Report
+	13, // 7: sitefs.record.Record.site_status:type_name -> sitefs.record.SiteStatus
+	15, // 8: sitefs.record.Record.adoption:type_name -> sitefs.record.Entry
 	5,  // 9: sitefs.record.Record.imported_object:type_name -> sitefs.record.ImportedObject
-	15, // 10: sitefs.record.Record.collection:type_name -> sitefs.record.Collection
-	16, // 11: sitefs.record.Record.collected_tombstone:type_name -> sitefs.record.CollectedTombstone
-	17, // 12: sitefs.record.MetadataChange.metadata:type_name -> sitefs.record.Metadata
-	17, // 13: sitefs.record.Directory.metadata:type_name -> sitefs.record.Metadata
-	9,  // 14: sitefs.record.Directory.streams:type_name -> sitefs.record.InlineStream
+	16, // 10: sitefs.record.Record.collection:type_name -> sitefs.record.Collection
+	17, // 11: sitefs.record.Record.collected_tombstone:type_name -> sitefs.record.CollectedTombstone
+	18, // 12: sitefs.record.MetadataChange.metadata:type_name -> sitefs.record.Metadata
+	18, // 13: sitefs.record.Directory.metadata:type_name -> sitefs.record.Metadata
+	10, // 14: sitefs.record.Directory.streams:type_name -> sitefs.record.InlineStream
 	0,  // 15: sitefs.record.DirectoryOperation.kind:type_name -> sitefs.record.DirectoryOperation.Kind
-	17, // 16: sitefs.record.DirectoryOperation.metadata:type_name -> sitefs.record.Metadata
-	9,  // 17: sitefs.record.DirectoryOperation.streams:type_name -> sitefs.record.InlineStream
+	18, // 16: sitefs.record.DirectoryOperation.metadata:type_name -> sitefs.record.Metadata
+	10, // 17: sitefs.record.DirectoryOperation.streams:type_name -> sitefs.record.InlineStream
 	1,  // 18: sitefs.record.Report.kind:type_name -> sitefs.record.Report.Kind
-	18, // 19: sitefs.record.Report.version:type_name -> sitefs.record.Version
-	13, // 20: sitefs.record.SiteStatus.details:type_name -> sitefs.record.SiteDetails
+	19, // 19: sitefs.record.Report.version:type_name -> sitefs.record.Version
+	14, // 20: sitefs.record.SiteStatus.details:type_name -> sitefs.record.SiteDetails
 	21, // [21:21] is the sub-list for method output_type
 	21, // [21:21] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
@@ -1704,7 +1809,7 @@ func file_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"sitefs/internal/history"
@@ -59,11 +60,11 @@ func (s *Site) finishRebuild(ctx context.Context) error {
 	return nil
 }
 
-// isDraftStored searches the stored versions of the draft's name, back to its base, and retries until ctx ends.
+// isDraftStored searches the stored versions of the draft's name, back to its time, and retries until ctx ends.
 func (s *Site) isDraftStored(ctx context.Context, draft *record.Draft) bool {
 	for ctx.Err() == nil {
 		isStored, err := s.findStoredDraft(ctx, draft)
-		if err == nil || errors.Is(err, history.ErrExpired) || errors.Is(err, record.ErrCorrupt) || objectstore.IsClassified(err) {
+		if err == nil || errors.Is(err, record.ErrCorrupt) || objectstore.IsClassified(err) {
 			return isStored
 		}
 		_ = platform.Sleep(ctx, s.config.Runtime, time.Second)
@@ -76,15 +77,8 @@ func (s *Site) findStoredDraft(ctx context.Context, draft *record.Draft) (isStor
 	if err != nil {
 		return false, err
 	}
-	for version, err := range s.History.ReadVersions(ctx, entry) {
-		if err != nil || version.SaveId == draft.Base.GetSaveId() {
-			return false, err
-		}
-		if version.SaveId == draft.Version.SaveId {
-			return true, nil
-		}
-	}
-	return false, nil
+	timeline, err := s.History.ReadTimeline(ctx, entry, time.Unix(0, draft.Version.SaveTime-1))
+	return slices.ContainsFunc(timeline.Versions, func(version history.Version) bool { return version.SaveId == draft.Version.SaveId }), err
 }
 
 func (s *Site) writeState(batch *kv.Batch) error {

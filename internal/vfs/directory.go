@@ -69,7 +69,7 @@ func (h *directoryHandle) Info() (info Info, err error) {
 		info = describeDirectory(directory)
 		return err
 	})
-	info.selectStream(h.getStream())
+	info.SelectStream(h.getStream())
 	return info, err
 }
 

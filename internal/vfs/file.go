@@ -119,7 +119,7 @@ func (h *fileHandle) describe() (info Info, hasStream bool, err error) {
 		if !isSameName(info.Name, h.node.name) {
 			info.Name = h.node.name
 		}
-		hasStream = info.selectStream(h.stream)
+		hasStream = info.SelectStream(h.stream)
 		return nil
 	})
 	return info, hasStream, err

@@ -82,8 +82,8 @@ func describeDirectory(directory *record.Directory) Info {
 	return info
 }
 
-// selectStream sets Size to that of a named stream, and reports whether the stream exists.
-func (info *Info) selectStream(name string) bool {
+// SelectStream sets Size to that of a named stream, and reports whether the stream exists.
+func (info *Info) SelectStream(name string) bool {
 	if name == "" {
 		return true
 	}

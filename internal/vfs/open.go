@@ -16,7 +16,7 @@ func (v *Volume) Open(ctx context.Context, client Client, path string, options O
 	if err := cmp.Or(validatePath(path), validateStreamName(options.Stream), validateMetadataSize(options.SecurityDescriptor)); err != nil {
 		return nil, err
 	}
-	if !options.AsOf.IsZero() {
+	if !options.AsOf.IsZero() || options.IsVersionsPath {
 		return v.openHistory(ctx, path, options)
 	}
 	handle, target, err := v.openExisting(client, path, options)

@@ -90,6 +90,8 @@ type OpenOptions struct {
 	SecurityDescriptor []byte
 	// AsOf, if not zero, opens the read-only state of the path at that time. It uses the network.
 	AsOf time.Time
+	// IsVersionsPath opens a path that contains VersionsDirectoryName. Like AsOf, it gives a HistoryHandle.
+	IsVersionsPath bool
 }
 
 // DataOptions controls Handle.OpenData.

@@ -22,7 +22,7 @@ import (
 // Explorer refuses a copy that exceeds the free space.
 const reportedCapacityBytes = 1 << 50
 
-// Config holds the dependencies of a Volume. Only Runtime, Replica, Cache, Pins and Drafts are required.
+// Config holds the dependencies of a Volume. Only Runtime, Replica, Cache, Pins, History and Drafts are required.
 type Config struct {
 	Runtime platform.Runtime
 	Replica *replica.Replica

@@ -115,6 +115,7 @@ type Sample struct {
 
 // Version is one save or delete.
 type Version struct {
+	ID        string    `json:"id"`
 	Time      time.Time `json:"time"`
 	User      string    `json:"user"`
 	Site      string    `json:"site"`
@@ -122,6 +123,17 @@ type Version struct {
 	IsDeleted bool      `json:"is_deleted"`
 	// IsPending means that the version exists only on the answering gateway.
 	IsPending bool `json:"is_pending"`
+
+	// Only ListVersions sets the remaining fields.
+
+	// IsRetained means that another author replaced or deleted the version, so it outlives the retention period.
+	IsRetained bool `json:"is_retained"`
+	// IsPossiblyOverwritten means that whoever replaced it may not have seen it.
+	IsPossiblyOverwritten bool `json:"is_possibly_overwritten"`
+	// RestoreTime is Time as it should be shown: a restore to this text selects the version.
+	RestoreTime string `json:"restore_time,omitempty"`
+	// FormerPath is set if the version was saved before the file was renamed or moved.
+	FormerPath string `json:"former_path,omitempty"`
 }
 
 // PathStatus says how far the last change of a path has come.
@@ -253,6 +265,10 @@ type DismissRequest struct {
 type RestoreRequest struct {
 	Path string    `json:"path"`
 	At   time.Time `json:"at"`
+	// VersionID, instead of At, selects one version of a file by its Version.ID.
+	VersionID string `json:"version_id,omitempty"`
+	// ExpectedVersionID, if set with VersionID, skips the file unless that is the ID of its newest version.
+	ExpectedVersionID string `json:"expected_version_id,omitempty"`
 	// User, if set, undoes only that user's changes after At, including the files that they created.
 	User string `json:"user"`
 	// DeleteNewer also deletes the files that did not exist at At.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -33,10 +34,11 @@ func isSkipped(err error) bool {
 }
 
 // restoreFile returns an item without an action if the file is as it should be.
-func (j *Job) restoreFile(ctx context.Context, parent *directory, child *history.Child) (api.RestoreItem, error) {
+func (j *Job) restoreFile(ctx context.Context, t task) (api.RestoreItem, error) {
+	parent, child := t.parent, t.child
 	current := child.GetEntry(parent.lineage.GetLive()).GetVersion()
-	item := api.RestoreItem{Path: path.Join(parent.path, child.Entries[0].Version.Name)}
-	target, err := j.findStoredTarget(ctx, parent, child, current)
+	item := api.RestoreItem{Path: path.Join(parent.path, child.Files[0].Version.Name)}
+	target, successors, err := j.findStoredTarget(ctx, t, current)
 	switch {
 	case err != nil:
 		return item, err
@@ -51,14 +53,18 @@ func (j *Job) restoreFile(ctx context.Context, parent *directory, child *history
 	}
 	item.Action, item.Version = api.ActionRestore, api.NewVersion(target)
 	draft := NewDraft(target, target.Name)
-	// The last known ACL of the name also binds, so that access that was revoked stays revoked.
-	last := replica.GetLastLive(child.Entries[0].Version).GetMetadata()
-	descriptor, isNarrowed, err := intersectDescriptors(draft.Metadata.SecurityDescriptor, last.GetSecurityDescriptor())
-	if err != nil {
-		return item, skipError(err.Error())
+	if namespace.FoldName(target.Name) != child.FoldedName {
+		draft.Name = child.Files[0].Version.Name
 	}
-	if draft.Metadata.SecurityDescriptor = descriptor; isNarrowed {
-		item.Detail = "its ACL has changed since, so it grants only what both ACLs grant"
+	// The last known ACLs of the name and of the file also bind, so that access that was revoked stays revoked.
+	for _, successor := range append(successors, history.Successor{Metadata: replica.GetLastLive(child.Files[0].Version).GetMetadata()}) {
+		descriptor, isNarrowed, err := intersectDescriptors(draft.Metadata.SecurityDescriptor, successor.Metadata.GetSecurityDescriptor())
+		if err != nil {
+			return item, skipError(err.Error())
+		}
+		if draft.Metadata.SecurityDescriptor = descriptor; isNarrowed {
+			item.Detail = "its ACL has changed since, so it grants only what both ACLs grant"
+		}
 	}
 	if namespace.IsLive(current) {
 		draft.Metadata.FileId = cmp.Or(current.Metadata.GetFileId(), draft.Metadata.FileId)
@@ -74,48 +80,88 @@ func NewDraft(version *record.Version, name string) *record.Version {
 	return &record.Version{Name: name, User: api.AdministratorName, Metadata: metadata, Content: version.Content, Streams: version.Streams}
 }
 
-// findStoredTarget returns the version that the name should have, after checking that its content is stored.
-func (j *Job) findStoredTarget(ctx context.Context, parent *directory, child *history.Child, current *record.Version) (target *record.Version, err error) {
+// findStoredTarget returns the version that the name should have, after checking that its content is stored,
+// and the last state of each name that its file has had since.
+func (j *Job) findStoredTarget(ctx context.Context, t task, current *record.Version) (_ *record.Version, successors []history.Successor, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, fileTimeout)
 	defer cancel()
 	for backoff := (platform.Backoff{Minimum: 50 * time.Millisecond, Maximum: 2 * time.Second}); ; {
-		if j.Request.User == "" {
-			target, err = j.History.FindVersion(ctx, child.GetEntry(parent.lineage.GetAt(j.Request.At)), j.Request.At)
-		} else {
-			target, err = j.findVersionBeforeUser(ctx, child)
-		}
-		if err == nil && namespace.IsLive(target) && !namespace.HaveSameContent(target, current) {
-			err = j.History.CheckStored(ctx, target)
+		target, err := j.findTarget(ctx, t)
+		if err == nil && namespace.IsLive(target.Version) && !namespace.HaveSameContent(target.Version, current) {
+			if successors, err = j.History.ListSuccessors(ctx, target); err == nil {
+				err = j.History.CheckStored(ctx, target.Version)
+			}
 		}
 		if err == nil || isSkipped(err) || objectstore.IsClassified(err) || backoff.Sleep(ctx, platform.System{}) != nil {
-			return target, err
+			return target.Version, slices.DeleteFunc(successors, func(successor history.Successor) bool { return !successor.IsLast }), err
 		}
 	}
 }
 
+func (j *Job) findTarget(ctx context.Context, t task) (history.Version, error) {
+	parent := t.parent.lineage.GetAt(j.Request.At)
+	switch {
+	case j.Request.VersionID != "":
+		return j.findVersionByID(ctx, t.child)
+	case j.Request.User != "":
+		return j.findVersionBeforeUser(ctx, t.child)
+	case t.isRequestedPath:
+		return j.History.FindFileVersion(ctx, parent, t.child, j.Request.At)
+	}
+	return j.History.FindVersion(ctx, t.child.GetEntry(parent), j.Request.At)
+}
+
+func (j *Job) findVersionByID(ctx context.Context, child *history.Child) (history.Version, error) {
+	versions, err := j.History.ListFileVersions(ctx, child)
+	index := slices.IndexFunc(versions, func(version history.FileVersion) bool {
+		return api.FormatID(version.SaveId) == j.Request.VersionID && !version.IsTombstone
+	})
+	switch {
+	case err != nil:
+		return history.Version{}, err
+	case index < 0:
+		return history.Version{}, skipError(fmt.Sprintf("its history has no save with the ID %q", j.Request.VersionID))
+	case j.Request.ExpectedVersionID != "" && api.FormatID(versions[0].SaveId) != j.Request.ExpectedVersionID:
+		return history.Version{}, skipError(versions[0].User + " has changed it since its versions were listed")
+	}
+	return versions[index].Version, nil
+}
+
 // findVersionBeforeUser returns the version before the user's last run of changes, which is the
 // head if they made none. It refuses to undo a change that someone else has saved over.
-func (j *Job) findVersionBeforeUser(ctx context.Context, child *history.Child) (*record.Version, error) {
-	var head *record.Version
-	for _, entry := range child.Entries {
-		for version, err := range j.History.ReadVersions(ctx, entry) {
-			if err != nil {
-				return nil, err
+func (j *Job) findVersionBeforeUser(ctx context.Context, child *history.Child) (history.Version, error) {
+	var head history.Version
+	for _, file := range child.Files {
+		if file.Parent.HasLeftPath && head.Version == nil {
+			return head, skipError("its directory has been moved; restore it at its current path")
+		} else if file.Parent.HasLeftPath {
+			continue
+		}
+		timeline, err := j.History.ReadTimeline(ctx, file.Entry, j.Request.At)
+		if err != nil {
+			return head, err
+		}
+		for _, version := range timeline.Versions {
+			if err := version.CheckCurrent(); err != nil {
+				return head, err
 			}
 			head = cmp.Or(head, version)
-			isRecent, isHeadByUser := history.IsAfter(version, j.Request.At), j.isUser(head.User)
+			isRecent, isHeadByUser := version.Time.After(j.Request.At), j.isUser(head.User)
 			switch isUndone := isRecent && j.isUser(version.User); {
 			case isHeadByUser && !isUndone:
 				return version, nil
 			case !isRecent, head.User == api.AdministratorName: // An earlier restore has dealt with it.
 				return head, nil
 			case !isHeadByUser && isUndone:
-				return nil, skipError(fmt.Sprintf("%s changed it after %s did", head.User, version.User))
+				return head, skipError(fmt.Sprintf("%s changed it after %s did", head.User, version.User))
 			}
+		}
+		if !timeline.IsComplete {
+			return head, history.ErrExpired
 		}
 	}
 	if j.isUser(head.GetUser()) {
-		return nil, nil
+		return history.Version{}, nil
 	}
 	return head, nil
 }

@@ -2,6 +2,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"path"
@@ -15,7 +16,6 @@ import (
 	"sitefs/internal/history"
 	"sitefs/internal/namespace"
 	"sitefs/internal/platform"
-	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
 
@@ -43,6 +43,10 @@ type Job struct {
 type task struct {
 	parent *directory
 	child  *history.Child
+	// isRequestedPath means that the versions under the file's earlier names count too.
+	isRequestedPath bool
+	// item, if it has an action, only needs to be reported.
+	item api.RestoreItem
 	// emptyDirectory, if set, must be made even if no file is restored into it.
 	emptyDirectory *directory
 }
@@ -92,47 +96,72 @@ func (j *Job) walkPath(ctx context.Context, visit func(task)) error {
 	for _, component := range components[:len(components)-1] {
 		parent = j.newDirectory(parent, component.Directories)
 	}
-	return j.walkChild(ctx, parent, last, visit)
+	if j.Request.VersionID != "" && len(last.Files) == 0 {
+		return api.Errorf(http.StatusBadRequest, "%q is a directory, expected a file with version_id", j.Request.Path)
+	}
+	if j.Request.VersionID != "" || j.mayDiffer(parent, last) {
+		visit(task{parent: parent, child: last, isRequestedPath: true})
+	}
+	if j.Request.VersionID != "" {
+		return nil
+	}
+	lineage := last.Directories
+	if j.Request.User != "" {
+		if lineage, err = j.selectDirectories(parent, lineage, nil, visit); err != nil {
+			return err
+		}
+	}
+	return j.walkDirectory(ctx, parent, lineage, lineage.GetLive(), visit)
 }
 
-// walkChild visits the tasks at and beneath child. It reads only the index.
-func (j *Job) walkChild(ctx context.Context, parent *directory, child *history.Child, visit func(task)) error {
-	if j.mayDiffer(parent, child) {
-		visit(task{parent: parent, child: child})
-	}
-	if len(child.Directories) == 0 {
+// walkDirectory visits the tasks at and beneath the directories of one path. root is the live directory at
+// the path of the request, or nil. It reads only the index.
+func (j *Job) walkDirectory(ctx context.Context, parent *directory, lineage history.Lineage, root *history.Directory, visit func(task)) error {
+	if len(lineage) == 0 {
 		return ctx.Err()
 	}
-	current := j.newDirectory(parent, child.Directories)
-	if j.isMissing(child.Directories) {
+	current := j.newDirectory(parent, lineage)
+	if j.isMissing(lineage) {
 		visit(task{emptyDirectory: current})
 	}
-	children, err := j.History.ListChildren(child.Directories)
-	for index := 0; err == nil && index < len(children); index++ {
-		err = j.walkChild(ctx, current, children[index], visit)
+	children, err := j.History.ListChildren(lineage)
+	if err != nil {
+		return err
 	}
-	return err
+	for _, child := range children {
+		if j.mayDiffer(current, child) {
+			visit(task{parent: current, child: child})
+		}
+		subdirectories, err := j.selectDirectories(current, child.Directories, root, visit)
+		if err == nil {
+			err = j.walkDirectory(ctx, current, subdirectories, root, visit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // mayDiffer reports whether the file of child can be another than at the time of the request. Lock
 // files are left alone, since a restored one would lock its document.
 func (j *Job) mayDiffer(parent *directory, child *history.Child) bool {
-	if len(child.Entries) == 0 || namespace.IsEphemeral(child.FoldedName) {
+	if len(child.Files) == 0 || namespace.IsEphemeral(child.FoldedName) {
 		return false
 	}
-	for _, entry := range child.Entries {
-		if history.IsAfter(entry.Version, j.Request.At) {
+	for _, file := range child.Files {
+		if history.IsAfter(file.Version, j.Request.At) {
 			return true
 		}
 	}
-	// A directory with older files may have been renamed to the path of a removed one.
-	return parent.lineage.GetLive() != parent.lineage.GetAt(j.Request.At) && namespace.IsLive(child.GetEntry(parent.lineage.GetLive()).GetVersion())
+	// A directory with older files may have been renamed to the path or away from it.
+	return parent.lineage.GetLive() != parent.lineage.GetAt(j.Request.At)
 }
 
 // isMissing reports whether the request undoes the removal of a directory.
 func (j *Job) isMissing(lineage history.Lineage) bool {
 	past := lineage.GetAt(j.Request.At)
-	return lineage.GetLive() == nil && past != nil && !history.WasCreatedAfter(past, j.Request.At) &&
+	return lineage.GetLive() == nil && past != nil && !past.WasCreatedAfter(j.Request.At) &&
 		(j.Request.User == "" || j.isUser(lineage[0].RemovedBy))
 }
 
@@ -144,14 +173,14 @@ func (j *Job) runTask(ctx context.Context, t task) (err error) {
 			return err
 		}
 	}
-	var item api.RestoreItem
+	item := t.item
 	if t.emptyDirectory != nil {
 		item = api.RestoreItem{Action: api.ActionMakeDirectory, Path: t.emptyDirectory.path}
 		if !j.Request.DryRun {
 			_, err = t.emptyDirectory.getID()
 		}
-	} else {
-		item, err = j.restoreFile(ctx, t.parent, t.child)
+	} else if t.child != nil {
+		item, err = j.restoreFile(ctx, t)
 	}
 	if isSkipped(err) {
 		item.Action, item.Detail, err = api.ActionSkip, err.Error(), nil
@@ -199,7 +228,7 @@ func (j *Job) newDirectory(parent *directory, lineage history.Lineage) *director
 	if parent != nil {
 		result.path = path.Join(parent.path, newest.Name)
 	}
-	if newest.IsRemoved {
+	if !newest.IsLive() {
 		result.getID = sync.OnceValues(func() (uint64, error) { return j.makeDirectory(parent, lineage) })
 	}
 	return result
@@ -210,10 +239,7 @@ func (j *Job) makeDirectory(parent *directory, lineage history.Lineage) (id uint
 	if err != nil {
 		return 0, err
 	}
-	var past *record.Directory
-	if past = lineage.GetAt(j.Request.At); past == nil {
-		past = lineage[0]
-	}
+	past := cmp.Or(lineage.GetAt(j.Request.At), lineage[0])
 	isMade := false
 	err = j.Replica.Reconcile(func(r *replica.Reconciliation) error {
 		node, err := r.Lookup(namespace.NewKey(parentID, past.Name))

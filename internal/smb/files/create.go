@@ -35,6 +35,7 @@ type creation struct {
 
 	// These fields are set by each lookup.
 	info          vfs.Info
+	history       vfs.HistoryHandle // Nil unless the handle is that of a previous version.
 	access        uint32
 	maximalAccess uint32
 	action        uint32
@@ -105,7 +106,7 @@ func (c *creation) openName() (*open, wire.Status) {
 		id: wire.FileID{Persistent: id, Volatile: id}, handle: handle, tree: c.request.Tree, share: &c.request.Tree.share,
 		client: c.client, token: c.request.Token, access: c.access, shareAccess: c.shareAccess, leaseKey: c.leaseKey,
 		isDirectory: c.info.IsDirectory && c.name.Stream == "", isNamedStream: c.name.Stream != "",
-		hasBackupIntent: c.hasBackupIntent(), asOf: c.asOf, openedAt: time.Now(), wasCreated: c.action == createActionCreated,
+		hasBackupIntent: c.hasBackupIntent(), isHistory: c.history != nil, openedAt: time.Now(), wasCreated: c.action == createActionCreated,
 		mayOverwrite: c.maximalAccess&security.FileWriteData != 0, requestedPath: c.getLeasePath(),
 	}
 	o.mode.Store(c.options & modeOptions)
@@ -149,14 +150,16 @@ func (c *creation) waitForAdmission(n *node, o *open, removalCount uint64) wire.
 // openHandle opens or creates the name and sets info, access and action.
 func (c *creation) openHandle() (vfs.Handle, wire.Status) {
 	s := c.server
-	if !c.asOf.IsZero() {
+	isVersionsPath := c.isVersionsPath()
+	if !c.asOf.IsZero() || isVersionsPath {
 		c.request.Exchange.PrepareToBlock()
 	}
 	options := vfs.OpenOptions{
-		Stream: c.name.Stream, AsOf: c.asOf,
+		Stream: c.name.Stream, AsOf: c.asOf, IsVersionsPath: isVersionsPath,
 		IsForSave: c.disposition != dispositionOpen || c.desiredAccess&(writeDataAccess|security.Delete) != 0,
 	}
 	handle, err := s.fileSystem.Open(c.request.Context, c.client, c.path, options)
+	c.history, _ = handle.(vfs.HistoryHandle)
 	if errors.Is(err, vfs.ErrNotFound) && c.mayCreate() {
 		return c.createName()
 	}

@@ -34,11 +34,11 @@ func (c *creation) checkAccess(path string, isWrite bool) wire.Status {
 	if status != wire.StatusSuccess {
 		return status
 	}
-	if !c.asOf.IsZero() {
+	if c.history != nil {
 		if isWrite {
 			return wire.StatusMediaWriteProtected
 		}
-		maximal &= readOnlyAccess & c.server.computeCurrentAccess(c.request, path, c.hasBackupIntent())
+		maximal &= readOnlyAccess & c.computeCurrentAccess(path)
 	}
 	if c.request.Tree.share.ReadOnly {
 		maximal &= readOnlyAccess
@@ -80,7 +80,7 @@ func (c *creation) createName() (vfs.Handle, wire.Status) {
 	switch {
 	case !c.asOf.IsZero():
 		return nil, wire.StatusObjectNameNotFound
-	case c.request.Tree.share.ReadOnly:
+	case c.request.Tree.share.ReadOnly, c.isVersionsPath():
 		return nil, wire.StatusAccessDenied
 	}
 	if _, status := fscc.ParseExtendedAttributes(c.extendedAttributes); status != wire.StatusSuccess {

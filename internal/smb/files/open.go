@@ -41,7 +41,7 @@ type open struct {
 	hasBackupIntent bool
 	// mayOverwrite means that the descriptor allows FILE_WRITE_DATA, even if access lacks it.
 	mayOverwrite  bool
-	asOf          time.Time
+	isHistory     bool
 	openedAt      time.Time
 	requestedPath string
 
@@ -88,7 +88,7 @@ func (o *open) release() {
 	o.requests.Done()
 }
 
-func (o *open) isPreviousVersion() bool { return !o.asOf.IsZero() }
+func (o *open) isPreviousVersion() bool { return o.isHistory }
 
 // getRelativePath returns the open's path within its share. It is empty if another site has moved the
 // file out of the share.

@@ -107,16 +107,6 @@ func (s *Server) computeAccess(request *Request, path string, info *vfs.Info, re
 	return access, wire.StatusSuccess
 }
 
-// computeCurrentAccess returns the rights on the current file at path, or on its nearest ancestor. They
-// limit the rights on a previous version, so that revoking access also closes the history.
-func (s *Server) computeCurrentAccess(request *Request, path string, hasBackupIntent bool) uint32 {
-	descriptor, status := s.loadDescriptor(request.getIdentity().Client, path)
-	if status != wire.StatusSuccess {
-		return 0
-	}
-	return security.ComputeMaximalAccess(descriptor, request.Token, hasBackupIntent)
-}
-
 func convertSecurityError(err error) wire.Status {
 	switch {
 	case err == nil:

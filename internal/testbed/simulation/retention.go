@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"sitefs/internal/history"
 	"sitefs/internal/namespace"
@@ -76,12 +77,13 @@ func (s *session) findInHistory(key namespace.Key, expected *content) (*record.V
 	}
 	// This reader has no network delay, during which every site would have to be simulated.
 	reader := history.NewReader(history.Config{Runtime: s.process, Index: s.site.Index, Bucket: s.bucket, Store: objectstore.WithPrefix(s.bucket, storePrefix)})
-	for version, err := range reader.ReadVersions(s.ctx, entry) {
-		if err != nil {
-			return nil, err
-		}
-		if s.model.getVersionContent(version) == expected && reader.CheckStored(s.ctx, version) == nil {
-			return version, nil
+	timeline, err := reader.ReadTimeline(s.ctx, entry, time.Time{})
+	if err != nil {
+		return nil, err
+	}
+	for _, version := range timeline.Versions {
+		if !version.IsExpired && s.model.getVersionContent(version.Version) == expected {
+			return version.Version, nil
 		}
 	}
 	return nil, nil

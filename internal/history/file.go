@@ -1,0 +1,155 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
+)
+
+// FileVersion is a version in the history of a path.
+type FileVersion struct {
+	Version
+	// RestoreTime selects the version in FindFileVersion. It has whole milliseconds, unless a newer version is too close.
+	RestoreTime time.Time
+	// HasFormerName means that it was saved before the file was renamed or moved to the path.
+	HasFormerName bool
+	IsPending     bool
+}
+
+// ListFileVersions returns the readable saves and deletes of the files that have had the path of child,
+// with their versions under earlier names, newest first.
+func (r *Reader) ListFileVersions(ctx context.Context, child *Child) ([]FileVersion, error) {
+	return r.listFileVersions(ctx, child, time.Time{})
+}
+
+// listFileVersions may omit the versions that were replaced before since.
+func (r *Reader) listFileVersions(ctx context.Context, child *Child, since time.Time) (versions []FileVersion, err error) {
+	isListed := map[identity]bool{}
+	add := func(added []Version, hasFormerName bool) {
+		for _, version := range added {
+			if id := (identity{version.SaveId, version.IsTombstone}); !isListed[id] {
+				isListed[id], versions = true, append(versions, FileVersion{Version: version, HasFormerName: hasFormerName})
+			}
+		}
+	}
+	for _, file := range child.Files {
+		timeline, err := r.ReadTimeline(ctx, file.Entry, since)
+		if err != nil {
+			return nil, err
+		}
+		add(slices.DeleteFunc(timeline.Versions, func(version Version) bool {
+			return file.Parent.HasLeftPath && !file.Parent.endsAfter(version.Time)
+		}), false)
+	}
+	for index, followedCount := 0, 0; index < len(versions) && followedCount < maxFollowedNameCount; index++ {
+		if arrival := versions[index].Version; ContinuesHistory(arrival.Version) && arrival.Time.After(since) {
+			former, err := r.listFormerVersions(ctx, arrival, since)
+			if err != nil {
+				return nil, err
+			}
+			add(former, true)
+			followedCount++
+		}
+	}
+	versions = slices.DeleteFunc(versions, func(version FileVersion) bool { return version.IsExpired })
+	slices.SortStableFunc(versions, func(a, b FileVersion) int { return b.Time.Compare(a.Time) })
+	assignRestoreTimes(versions)
+	return versions, nil
+}
+
+// AddPendingVersions returns the unstored saves and deletes in queue, newest first, followed by stored.
+func AddPendingVersions(stored []FileVersion, queue []*record.Change) []FileVersion {
+	versions, indexes := slices.Clone(stored), map[uint64]int{}
+	slices.Reverse(versions)
+	for index, version := range versions {
+		indexes[version.SaveId] = index
+	}
+	for _, change := range queue {
+		file := change.GetFile()
+		if _, isListed := indexes[file.Version.SaveId]; isListed || file.IsMetadataOnly {
+			continue
+		}
+		if index, isListed := indexes[file.BaseSaveId]; isListed && namespace.IsHandoff(versions[index].Version.Version, file.Version) {
+			versions[index].IsRetained = true
+		}
+		if index, isListed := indexes[file.Version.PossiblyOverwrittenSaveId]; isListed {
+			versions[index].IsPossiblyOverwritten = true
+		}
+		indexes[file.Version.SaveId] = len(versions)
+		versions = append(versions, FileVersion{Version: newVersion(file.DirectoryId, file.Version), IsPending: true})
+	}
+	slices.Reverse(versions)
+	assignRestoreTimes(versions)
+	return versions
+}
+
+func assignRestoreTimes(versions []FileVersion) {
+	for index := range versions {
+		version := &versions[index]
+		if version.RestoreTime = roundUp(version.Time, time.Millisecond); index > 0 && !version.RestoreTime.Before(versions[index-1].Time) {
+			version.RestoreTime = version.Time
+		}
+	}
+}
+
+// ContinuesHistory reports whether version was renamed from a name whose versions are its own earlier ones.
+// Those of a document do not belong to its backup.
+func ContinuesHistory(version *record.Version) bool {
+	source := namespace.FoldName(version.MovedFrom.GetName())
+	return source != "" && !namespace.IsBackupName(namespace.FoldName(version.Name), source)
+}
+
+// listFormerVersions returns the saves of a file under the name that it left with the rename arrival.
+func (r *Reader) listFormerVersions(ctx context.Context, arrival Version, since time.Time) ([]Version, error) {
+	timeline, err := r.readNameTimeline(ctx, namespace.GetNameKey(arrival.MovedFrom), since)
+	start := slices.IndexFunc(timeline.Versions, func(version Version) bool {
+		// The content identifies the renamed version if its site's clock was ahead.
+		return !version.IsTombstone && (!version.Time.After(arrival.Time) || namespace.HaveSameContent(version.Version, arrival.Version))
+	})
+	if err != nil || start < 0 {
+		return nil, err
+	}
+	var versions []Version
+	for _, version := range timeline.Versions[start:] {
+		if !version.IsTombstone {
+			versions = append(versions, version)
+		} else if !namespace.IsBackupTombstone(version.Version) {
+			break // Older versions belong to another file.
+		}
+	}
+	return versions, nil
+}
+
+// FindFileVersion returns the version of the file at the path of child that is listed with instant, or else
+// the one that it had then, under any name. The result is the zero value if there was no such file.
+func (r *Reader) FindFileVersion(ctx context.Context, parent *Directory, child *Child, instant time.Time) (Version, error) {
+	own, ownErr := r.FindVersion(ctx, child.GetEntry(parent), instant)
+	if ownErr != nil && !errors.Is(ownErr, ErrExpired) {
+		return own, ownErr
+	}
+	versions, err := r.listFileVersions(ctx, child, instant)
+	if err != nil {
+		return Version{}, err
+	}
+	index := slices.IndexFunc(versions, func(version FileVersion) bool { return !version.Time.After(instant) })
+	if index < 0 {
+		return own, ownErr
+	}
+	found := versions[index]
+	if isListedTime := found.RestoreTime.Equal(instant) || found.Time.Equal(instant); isListedTime {
+		return found.Version, nil
+	}
+	if hadNoFile := ownErr == nil && !namespace.IsLive(own.Version); hadNoFile && found.HasFormerName {
+		// The list omits expired versions, so only the timeline tells whether found was still current.
+		timeline, err := r.readNameTimeline(ctx, found.getKey(), instant)
+		if err != nil {
+			return Version{}, err
+		}
+		return timeline.Find(instant)
+	}
+	return own, ownErr
+}

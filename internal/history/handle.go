@@ -1,0 +1,135 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
+	"sitefs/internal/replica"
+	"sitefs/internal/vfs"
+)
+
+const listTimeout = 30 * time.Second
+
+// handle is a vfs.HistoryHandle.
+type handle struct {
+	reader       *Reader
+	volume       *vfs.Volume
+	path, stream string
+	info         vfs.Info
+	// node holds the streams. It is zero in a directory beneath vfs.VersionsDirectoryName.
+	node               replica.Node
+	currentDescriptors [][]byte
+	// list is set for a directory. children is its result, sorted by folded name.
+	list     func(context.Context) ([]vfs.Info, error)
+	children atomic.Pointer[[]vfs.Info]
+}
+
+// Open implements vfs.History.
+func (r *Reader) Open(ctx context.Context, volume *vfs.Volume, path string, options vfs.OpenOptions) (_ vfs.HistoryHandle, err error) {
+	ctx, cancel := r.config.Runtime.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	h := &handle{reader: r, volume: volume, path: path, stream: options.Stream}
+	if options.IsVersionsPath {
+		err = r.openVersionsPath(ctx, h)
+	} else {
+		err = r.openSnapshot(ctx, h, options.AsOf)
+	}
+	if err == nil && !h.info.SelectStream(h.stream) {
+		err = vfs.ErrNotFound
+	}
+	if err != nil {
+		return nil, err
+	}
+	return h, nil
+}
+
+// openVersion completes h with a file, which inherits from ancestors if it stores no descriptor.
+func (r *Reader) openVersion(ctx context.Context, h *handle, version Version, ancestors []*record.Directory) error {
+	h.node = replica.Node{Version: version.Version}
+	h.info = vfs.DescribeNode(h.node)
+	parent, err := inheritAlongPath(ancestors)
+	if err != nil {
+		return err
+	}
+	if h.info.SecurityDescriptor, err = inheritDescriptor(parent, version.Metadata, false); err != nil {
+		return err
+	}
+	successors, err := r.ListSuccessors(ctx, version)
+	if err == nil {
+		h.currentDescriptors, err = r.listCurrentDescriptors(successors)
+	}
+	return err
+}
+
+func (h *handle) OpenData(_ context.Context, options vfs.DataOptions) error {
+	if options.Write || options.Truncate {
+		return vfs.ErrReadOnly
+	}
+	return nil
+}
+
+func (h *handle) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
+	if !h.node.IsLive() {
+		return 0, vfs.ErrIsDirectory
+	}
+	return h.volume.ReadNode(ctx, h.node, h.stream, buffer, offset)
+}
+
+func (h *handle) List(afterName string, limit int) ([]vfs.Info, error) {
+	if h.list == nil {
+		return nil, vfs.ErrNotDirectory
+	}
+	compareName := func(info vfs.Info, name string) int {
+		return strings.Compare(namespace.FoldName(info.Name), namespace.FoldName(name))
+	}
+	if h.children.Load() == nil {
+		ctx, cancel := h.reader.config.Runtime.WithTimeout(context.Background(), listTimeout)
+		defer cancel()
+		children, err := h.list(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("list the history of %q: %w", h.path, err)
+		}
+		slices.SortFunc(children, func(a, b vfs.Info) int { return compareName(a, b.Name) })
+		h.children.Store(&children)
+	}
+	children := *h.children.Load()
+	start, isListed := slices.BinarySearchFunc(children, afterName, compareName)
+	if isListed {
+		start++
+	}
+	return slices.Clone(children[start:][:max(0, min(limit, len(children)-start))]), nil
+}
+
+func (h *handle) ListVersionTimes(ctx context.Context) ([]time.Time, error) {
+	return h.reader.ListVersionTimes(ctx, h.path)
+}
+
+// Node is zero, because an earlier state shares nothing with the open files.
+func (h *handle) Node() vfs.NodeID { return 0 }
+
+func (h *handle) Info() (vfs.Info, error)                               { return h.info, nil }
+func (h *handle) CurrentDescriptors() [][]byte                          { return h.currentDescriptors }
+func (h *handle) WasCreated() bool                                      { return false }
+func (h *handle) HasOutdatedBase() bool                                 { return false }
+func (h *handle) Path() string                                          { return h.path }
+func (h *handle) WriteAt(context.Context, []byte, int64) error          { return vfs.ErrReadOnly }
+func (h *handle) Truncate(context.Context, int64) error                 { return vfs.ErrReadOnly }
+func (h *handle) SetMetadata(context.Context, vfs.MetadataChange) error { return vfs.ErrReadOnly }
+func (h *handle) Rename(context.Context, string, bool) error            { return vfs.ErrReadOnly }
+func (h *handle) RenameStream(context.Context, string, bool) error      { return vfs.ErrReadOnly }
+func (h *handle) Remove(context.Context) error                          { return vfs.ErrReadOnly }
+func (h *handle) ZeroRange(context.Context, int64, int64) error         { return vfs.ErrReadOnly }
+func (h *handle) LockRange(uint64, uint64)                              {}
+func (h *handle) UnlockRange(context.Context, uint64, uint64)           {}
+func (h *handle) Flush(context.Context) error                           { return nil }
+func (h *handle) Close(context.Context) error                           { return nil }
+func (h *handle) Abort(context.Context) error                           { return nil }
+func (h *handle) CopyRange(context.Context, vfs.Handle, int64, int64, int64) error {
+	return vfs.ErrReadOnly
+}

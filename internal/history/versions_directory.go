@@ -1,0 +1,154 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"hash/fnv"
+	"path"
+	"slices"
+	"strings"
+
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
+	"sitefs/internal/replica"
+	"sitefs/internal/vfs"
+)
+
+// This file implements vfs.VersionsDirectoryName, for clients that have no Previous Versions. In each directory
+// it holds a subdirectory for every name that has a history there. That of a file holds its past versions, and
+// that of a directory continues in the same way.
+
+// openVersionsPath completes h, whose path contains vfs.VersionsDirectoryName.
+func (r *Reader) openVersionsPath(ctx context.Context, h *handle) error {
+	directory, rest, _ := vfs.CutVersionsPath(h.path)
+	components, err := r.ResolvePath(path.Join(directory, rest))
+	if err != nil {
+		return err
+	}
+	if child := components[len(components)-1]; child.Exists() {
+		return r.openNameDirectory(ctx, h, child)
+	}
+	child := components[len(components)-2]
+	versions, err := r.ListFileVersions(ctx, child)
+	if err != nil {
+		return err
+	}
+	for index, name := range nameVersions(child, versions) {
+		if namespace.FoldName(name) == components[len(components)-1].FoldedName {
+			ancestors, err := r.ListAncestors(versions[index].DirectoryID)
+			if err == nil {
+				err = r.openVersion(ctx, h, versions[index].Version, ancestors)
+			}
+			h.info.Name, h.info.FileID = name, deriveFileID(h.path)
+			return err
+		}
+	}
+	return vfs.ErrNotFound
+}
+
+// nameVersions returns a distinct file name for each past save in versions, and "" for the others.
+func nameVersions(child *Child, versions []FileVersion) []string {
+	names, counts := make([]string, len(versions)), map[string]int{}
+	for index, version := range slices.Backward(versions) {
+		if current := child.Files[0]; version.IsTombstone || current.Parent.IsLive() && version.SaveId == current.Version.SaveId {
+			continue
+		}
+		user := strings.Map(func(character rune) rune {
+			if namespace.IsIllegalCharacter(character) {
+				return '_'
+			}
+			return character
+		}, namespace.GetAuthor(version.Version.Version).User)
+		label := strings.TrimSpace(fmt.Sprintf("%s %.64s", version.Time.UTC().Format("2006-01-02 15h04m05s UTC"), user))
+		if counts[namespace.FoldName(label)]++; counts[namespace.FoldName(label)] > 1 {
+			label += fmt.Sprint(" ", counts[namespace.FoldName(label)])
+		}
+		if version.IsPossiblyOverwritten {
+			label += ", possibly overwritten"
+		}
+		names[index] = namespace.InsertSuffix(version.Name, " ("+label+")")
+	}
+	return names
+}
+
+// deriveFileID keeps clients that cache by file ID from taking one version for another.
+func deriveFileID(virtualPath string) uint64 {
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(namespace.FoldName(virtualPath)))
+	return hash.Sum64() | 1<<32
+}
+
+func (r *Reader) describeNameDirectory(virtualPath string) vfs.Info {
+	// The current time makes clients list the directory again.
+	now := namespace.ConvertToFileTime(r.config.Runtime.Now().UnixNano())
+	return vfs.Info{
+		Name: path.Base(virtualPath), FileID: deriveFileID(virtualPath), IsDirectory: true,
+		CreationTime: namespace.ConvertToFileTime(0), AccessTime: now, WriteTime: now, ChangeTime: now,
+	}
+}
+
+// openNameDirectory needs access to everything that its listing reveals.
+func (r *Reader) openNameDirectory(ctx context.Context, h *handle, child *Child) (err error) {
+	var successors []Successor
+	for _, file := range child.Files {
+		added, err := r.ListSuccessors(ctx, newVersion(file.DirectoryId, file.Version))
+		if err != nil {
+			return err
+		}
+		successors = append(successors, added...)
+	}
+	if h.currentDescriptors, err = r.listCurrentDescriptors(successors); err != nil {
+		return err
+	}
+	for _, directory := range child.Directories {
+		descriptor, err := r.getCurrentDescriptor(directory.Id)
+		if err != nil {
+			return err
+		}
+		h.currentDescriptors = append(h.currentDescriptors, descriptor)
+	}
+	if len(h.currentDescriptors) == 0 {
+		return vfs.ErrNotFound
+	}
+	h.info = r.describeNameDirectory(h.path)
+	h.info.SecurityDescriptor = h.currentDescriptors[0]
+	h.list = func(ctx context.Context) ([]vfs.Info, error) { return r.listNameDirectory(ctx, h.path, child) }
+	return nil
+}
+
+func (r *Reader) listNameDirectory(ctx context.Context, virtualPath string, child *Child) (infos []vfs.Info, err error) {
+	versions, versionsErr := r.ListFileVersions(ctx, child)
+	for index, name := range nameVersions(child, versions) {
+		if name != "" {
+			info := vfs.DescribeNode(replica.Node{Version: versions[index].Version.Version})
+			info.Name, info.FileID = name, deriveFileID(path.Join(virtualPath, name))
+			infos = append(infos, info)
+		}
+	}
+	children, err := r.ListChildren(child.Directories)
+	for _, child := range children {
+		if name := getListedName(child); name != "" {
+			infos = append(infos, r.describeNameDirectory(path.Join(virtualPath, name)))
+		}
+	}
+	return infos, cmp.Or(versionsErr, err)
+}
+
+// getListedName returns "" for a name that has held only lock files, or temporary files that were renamed by their author.
+func getListedName(child *Child) string {
+	if len(child.Directories) > 0 {
+		return child.Directories[0].Name
+	}
+	for _, file := range child.Files {
+		if version := file.Version; replica.GetLastLive(version) != nil && !isSaveStep(version) {
+			return version.Name
+		}
+	}
+	return ""
+}
+
+func isSaveStep(version *record.Version) bool {
+	isRenamedTemporary := version.IsRenamed && namespace.IsTemporary(version.Name) && version.User == version.Replaced.GetUser()
+	return isRenamedTemporary || namespace.IsEphemeral(version.Name)
+}

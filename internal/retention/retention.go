@@ -1,0 +1,114 @@
+// Package retention decides which old versions of a file name outlive the ordinary retention period.
+// It weighs no evidence about what a client edited, and performs no I/O. The collector keeps what it
+// selects, and history offers the same versions.
+package retention
+
+import (
+	"slices"
+	"time"
+
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
+)
+
+// DefaultHandoffPeriod is how long a handoff version is kept after it was replaced or deleted.
+const DefaultHandoffPeriod = 400 * 24 * time.Hour
+
+// Object is one version of the entry object of a name.
+type Object struct {
+	// StoreTime is on the store's clock.
+	StoreTime    time.Time
+	ParentSaveID uint64
+	// Versions is the result of ListVersions, so it is not empty.
+	Versions []*record.Version
+	// IsMoveTarget is set if the file arrived in this object from a name that still has old versions.
+	IsMoveTarget bool
+}
+
+// ListVersions returns the versions that would be lost with an entry object, oldest first.
+func ListVersions(header *record.EntryHeader) (versions []*record.Version) {
+	if header.Parent.GetContent().GetLocation().GetIsAdopted() { // It has no entry object of its own.
+		versions = append(versions, header.Parent)
+	}
+	return append(append(versions, header.History...), header.Head)
+}
+
+// Head returns the version that the object gave to the name.
+func (o Object) Head() *record.Version { return o.Versions[len(o.Versions)-1] }
+
+// Policy holds the limits for one name. The zero value retains every handoff version. A cutoff applies
+// to the time at which a version was replaced, on the store's clock.
+type Policy struct {
+	HandoffCutoff time.Time
+	// ReleaseCutoff is an administrator's, and also covers possibly overwritten versions.
+	ReleaseCutoff time.Time
+	// IsFileGone is set if the file was deleted before HandoffCutoff, under whichever name it had by then.
+	IsFileGone bool
+}
+
+func (p Policy) retains(replacementTime time.Time, isPossiblyOverwritten bool) bool {
+	isReleased := replacementTime.Before(p.ReleaseCutoff)
+	isWithinPeriod := !replacementTime.Before(p.HandoffCutoff)
+	isKeptWithFile := isPossiblyOverwritten && !p.IsFileGone
+	return !isReleased && (isWithinPeriod || isKeptWithFile)
+}
+
+// Handoff describes a retained version.
+type Handoff struct {
+	IsPossiblyOverwritten bool
+	// successorIndexes are those of the objects that show its replacement. A fence repeats such an object.
+	successorIndexes []int
+}
+
+// FindRetained returns the retained versions of objects, which are newest first, by save ID.
+//
+// A head is judged only against the object that names it as its parent. The collector keeps that object
+// with every retained version, so a head whose successor is missing has been judged before and not retained.
+func FindRetained(objects []Object, policy Policy) map[uint64]Handoff {
+	retained := map[uint64]Handoff{}
+	for index, object := range objects {
+		retain := func(saveID uint64, isPossiblyOverwritten bool) {
+			if handoff := retained[saveID]; policy.retains(object.StoreTime, isPossiblyOverwritten) {
+				retained[saveID] = Handoff{handoff.IsPossiblyOverwritten || isPossiblyOverwritten, append(handoff.successorIndexes, index)}
+			}
+		}
+		var replaced *record.Version
+		repeatsParent := object.Head().SaveId == object.ParentSaveID // It only adds saves that lost a race.
+		if older := objects[index+1:]; !repeatsParent && len(older) > 0 && older[0].Head().SaveId == object.ParentSaveID {
+			replaced = older[0].Head()
+		}
+		for _, successor := range object.Versions {
+			if namespace.IsHandoff(replaced, successor) {
+				retain(replaced.SaveId, false)
+			}
+			if successor.PossiblyOverwrittenSaveId != 0 {
+				retain(successor.PossiblyOverwrittenSaveId, true)
+			}
+			replaced = successor
+		}
+	}
+	return retained
+}
+
+// SelectKept reports which of objects, newest first, the collector keeps whatever their age.
+// Invariant: after any others are deleted, FindRetained still returns every version that they hold.
+func SelectKept(objects []Object, policy Policy) []bool {
+	retained, isKept := FindRetained(objects, policy), make([]bool, len(objects))
+	for index, object := range objects {
+		for _, version := range object.Versions {
+			// The successor has the time of the replacement, its author and the version's last ACL.
+			for _, successorIndex := range retained[version.SaveId].successorIndexes {
+				isKept[index] = true
+				isKept[successorIndex] = true
+			}
+		}
+	}
+	hasOlderKept := false
+	for index, object := range slices.Backward(objects) {
+		// A tombstone has the ACL that the file ended with, or its next name. Access to older versions needs both.
+		endsKeptFile := hasOlderKept && object.Head().IsTombstone
+		isKept[index] = isKept[index] || endsKeptFile || object.IsMoveTarget
+		hasOlderKept = hasOlderKept || isKept[index]
+	}
+	return isKept
+}

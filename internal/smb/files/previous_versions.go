@@ -1,0 +1,37 @@
+package files
+
+import (
+	"sitefs/internal/security"
+	"sitefs/internal/smb/files/names"
+	"sitefs/internal/vfs"
+)
+
+// isVersionsPath reports whether the request names vfs.VersionsDirectoryName or something in it. A stored
+// file or directory of that name takes precedence.
+func (c *creation) isVersionsPath() bool {
+	_, _, isWithinShare := vfs.CutVersionsPath(c.name.Path)
+	if !isWithinShare || !c.asOf.IsZero() {
+		return false
+	}
+	directory, _, _ := vfs.CutVersionsPath(c.path)
+	_, err := c.server.fileSystem.Stat(c.client, names.Join(directory, vfs.VersionsDirectoryName))
+	return err != nil
+}
+
+// computeCurrentAccess returns the rights on the file that a previous version belongs to, wherever it is now,
+// and on what has its path now. They limit the rights on the version, so that a revocation covers history.
+func (c *creation) computeCurrentAccess(path string) uint32 {
+	descriptor, status := c.server.loadDescriptor(c.client, path)
+	if status.IsError() {
+		return 0
+	}
+	access := security.ComputeMaximalAccess(descriptor, c.request.Token, c.hasBackupIntent())
+	for _, encoded := range c.history.CurrentDescriptors() {
+		descriptor, err := c.server.descriptors.parse(encoded)
+		if err != nil {
+			return 0
+		}
+		access &= security.ComputeMaximalAccess(descriptor, c.request.Token, c.hasBackupIntent())
+	}
+	return access
+}
