@@ -1,4 +1,4 @@
-VERSION ?= $(shell git describe --tags --always 2>/dev/null || echo development)
+VERSION ?= $(shell packaging/version)
 export CGO_ENABLED = 0
 
 .PHONY: build package test test-interop lint generate demo clean

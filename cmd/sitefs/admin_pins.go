@@ -56,6 +56,11 @@ func waitForPin(command *cobra.Command, path string, timeout time.Duration) erro
 		if index < 0 {
 			return false, errors.New("the path was unpinned or renamed meanwhile")
 		}
+		if isStalled := pin.CachedBytes == pins[index].CachedBytes && pins[index].CachedFileCount < pins[index].FileCount; isStalled {
+			if err := findDamagedContent(command, path); err != nil {
+				return false, err
+			}
+		}
 		pin = pins[index]
 		progress.update(pin.CachedBytes, pin.TotalBytes)
 		if isDone = pin.CachedFileCount == pin.FileCount; isJSON(command) {
@@ -73,6 +78,17 @@ func waitForPin(command *cobra.Command, path string, timeout time.Duration) erro
 	return writeText(command.OutOrStdout(), func(output *textOutput) {
 		output.printLine("Pinned /%s: %s (%s) in the cache.", pin.Path, display.FormatCount(pin.FileCount, "file"), display.FormatBytes(pin.TotalBytes))
 	})
+}
+
+// findDamagedContent returns an error if a file within path cannot be fetched until it is repaired.
+func findDamagedContent(command *cobra.Command, path string) error {
+	conflicts, err := callGateway(command, api.ListConflicts, api.Empty{})
+	for _, conflict := range conflicts {
+		if conflict.Kind == api.KindDamagedContent && api.IsWithin(conflict.Path, path) {
+			return fmt.Errorf("%w: %s is damaged in the bucket; the pin stays, and the gateway goes on fetching", errProblems, conflict.Path)
+		}
+	}
+	return err
 }
 
 func newUnpinCommand() *cobra.Command {

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"sitefs/internal/gateway"
+	"sitefs/internal/objectstore"
 	"sitefs/internal/stored"
 )
 
@@ -59,6 +60,22 @@ func newBucketCommand(command *cobra.Command, getTaskName func(arguments []strin
 			return err
 		}
 		return errors.Join(run(c, workspace, arguments), workspace.Close(), c.outputErr)
+	}
+	return limitRetries(command)
+}
+
+// limitRetries makes command fail once the store has failed any one request for too long.
+func limitRetries(command *cobra.Command) *cobra.Command {
+	run := command.RunE
+	timeout := command.Flags().Duration("retry-timeout", 5*time.Minute, "give up once a request to the store has failed for this `duration`")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		ctx := objectstore.WithRetryTimeout(command.Context(), *timeout)
+		command.SetContext(ctx)
+		err := run(command, arguments)
+		if cause := context.Cause(ctx); errors.Is(cause, objectstore.ErrRetriesExhausted) {
+			return cause
+		}
+		return err
 	}
 	return command
 }

@@ -48,7 +48,8 @@ what other tools have written since. Gateways may keep running.`,
 	flags.BoolVar(&options.IsDryRun, "dry-run", false, "report names and lifecycle rules that need attention, and change nothing")
 	flags.StringVar(&options.WorkDirectory, "work-directory", "", "`directory` for the listing and a copy of the index (default: import in state_directory)")
 	flags.BoolVar(&output.asJSON, "json", false, "print one JSON object per line")
-	return command
+	flags.BoolVar(&options.IgnoresMtime, "ignore-mtime", false, "use LastModified even if an object has x-amz-meta-mtime, which saves a request per object")
+	return limitRetries(command)
 }
 
 // importOutput prints findings and the summary on standard output, and text progress on standard error.

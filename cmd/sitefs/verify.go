@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/dustin/go-humanize"
@@ -12,18 +13,20 @@ import (
 
 func newVerifyCommand() *cobra.Command {
 	var options verifier.Config
+	var repairs bool
 	command := &cobra.Command{
 		Use:     "verify",
 		Short:   "Check that the feed, snapshot, entries and packs agree",
-		Long:    "Reads the bucket alone, and changes nothing. Gateways may keep running.",
-		Example: "  sitefs verify\n  sitefs verify --read-content",
+		Long:    "Reads the bucket alone, and changes nothing without --repair. Gateways may keep running.",
+		Example: "  sitefs verify\n  sitefs verify --read-content --repair",
 		Args:    cobra.NoArgs,
 	}
 	command.Flags().BoolVar(&options.ReadsContent, "read-content", false, "download and hash every current file")
+	command.Flags().BoolVar(&repairs, "repair", false, "report the findings to the gateways, which restore what they have cached")
 	getTaskName := func([]string) (string, error) { return "verify", nil }
 	return newBucketCommand(command, getTaskName, func(c *bucketCommand, workspace *gateway.Workspace, _ []string) error {
 		options.OnFinding = c.printFinding
-		run, err := workspace.NewVerifier(options)
+		run, startRepairs, err := workspace.NewVerifier(options)
 		if err != nil {
 			return err
 		}
@@ -39,9 +42,12 @@ func newVerifyCommand() *cobra.Command {
 			output.printLine("Checked %d feed batches, %d files and %d packs, and read %s of content, in %s; findings: %d.", progress.BatchCount,
 				progress.FileCount, progress.PackCount, humanize.IBytes(uint64(progress.ReadBytes)), c.getDuration(), progress.FindingCount)
 		})
-		if progress.FindingCount > 0 {
+		if progress.FindingCount == 0 {
+			return nil
+		}
+		if !repairs {
 			return fmt.Errorf("%w: %d", errProblems, progress.FindingCount)
 		}
-		return nil
+		return cmp.Or(startRepairs(c.Context()), fmt.Errorf("%w: %d; the gateways are asked to repair them, so verify again later", errProblems, progress.FindingCount))
 	})
 }

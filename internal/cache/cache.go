@@ -24,6 +24,7 @@ import (
 	"sitefs/internal/kv"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
+	"sitefs/internal/record"
 )
 
 // MaxContentBytes is the size limit of a file.
@@ -57,7 +58,9 @@ type Config struct {
 	IsStoreReachable func() bool
 	// GetStoreSilence returns how long the store has not responded. It must not block. nil means 0.
 	GetStoreSilence func() time.Duration
-	Logger          *slog.Logger
+	// OnStoredDamage receives stored content whose read failed with IsStoredDamage. It must not block, and may be nil.
+	OnStoredDamage func(*record.Content, error)
+	Logger         *slog.Logger
 
 	// MaxCacheBytes limits cached content and MaxJournalBytes local content. Default 64 GiB each.
 	MaxCacheBytes, MaxJournalBytes int64

@@ -3,7 +3,6 @@ package cache
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -19,7 +18,7 @@ func (c *Cache) loadEntry(ctx context.Context, content *record.Content) (*flight
 		return nil, fmt.Errorf("content %x of %d bytes has no entry object: %w", content.Hash, content.Size, ErrUnavailable)
 	}
 	f := c.requestEntry(content)
-	return f, c.waitForFlight(ctx, f)
+	return f, c.observeError(content, c.waitForFlight(ctx, f))
 }
 
 func (c *Cache) requestEntry(content *record.Content) *flight {
@@ -35,11 +34,13 @@ func (c *Cache) requestEntry(content *record.Content) *flight {
 	c.mu.Unlock()
 	if isNew {
 		c.startTask(func() {
-			items, err := c.fetchEntry(f, content, location.VersionId)
-			if errors.Is(err, objectstore.ErrNotFound) && location.VersionId != "" {
-				// A lifecycle rule removed the version. A fence or a later save may repeat its content.
-				items, err = c.fetchEntry(f, content, "")
-			}
+			ctx, cancel := c.config.Runtime.WithTimeout(c.lifetime, transferTimeout)
+			defer cancel()
+			var items []slab.Item
+			err := objectstore.ReadWithFallback(ctx, c.config.Runtime, c.config.Store, location.Key, location.VersionId, IsStoredDamage, func(versionID string) (err error) {
+				items, err = c.fetchEntry(f, content, versionID)
+				return err
+			})
 			c.finishFlight(f, []slab.Key{key}, items, err)
 		})
 	}

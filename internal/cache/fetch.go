@@ -3,7 +3,6 @@ package cache
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -30,7 +29,7 @@ const (
 )
 
 // errEntryNeeded means that a read needs the entry object: for its inline chunks, or because the
-// cached manifest names a pack that is gone.
+// cached manifest names a pack that is gone or damaged.
 var errEntryNeeded = fmt.Errorf("chunk is not where the manifest says: %w", ErrUnavailable)
 
 // flight is one fetch, shared by everyone who needs its result. Its fields are valid once it is done.
@@ -196,7 +195,7 @@ func (c *Cache) runChunkRequest(manifest *record.Manifest, request *chunkRequest
 		}
 		return nil
 	})
-	if errors.Is(err, objectstore.ErrNotFound) && manifest.Adopted == nil {
+	if IsStoredDamage(err) && manifest.Adopted == nil {
 		err = fmt.Errorf("%w: %w", errEntryNeeded, err)
 	}
 	duration := c.measureSuccess(startTime, err)

@@ -46,7 +46,7 @@ func (c *Cache) readStored(ctx context.Context, content *record.Content, buffer 
 	if errors.Is(err, errEntryNeeded) {
 		return c.readThroughEntry(ctx, content, buffer, offset)
 	}
-	return err
+	return c.observeError(content, err)
 }
 
 func (c *Cache) readThroughEntry(ctx context.Context, content *record.Content, buffer []byte, offset int64) error {
@@ -54,7 +54,7 @@ func (c *Cache) readThroughEntry(ctx context.Context, content *record.Content, b
 	if err != nil {
 		return err
 	}
-	return c.readView(ctx, loaded.view, buffer, offset, loaded)
+	return c.observeError(content, c.readView(ctx, loaded.view, buffer, offset, loaded))
 }
 
 // readView reads from the cache, from the inline chunks of entry if that is not nil, and from packs.
@@ -167,13 +167,13 @@ func (c *Cache) Fetch(ctx context.Context, content *record.Content) error {
 			err = c.fetchRange(ctx, v, start, end)
 		}
 		if !errors.Is(err, errEntryNeeded) {
-			return err
+			return c.observeError(stored, err)
 		}
 		loaded, err := c.loadEntry(ctx, stored)
 		if err != nil {
 			return err
 		}
-		return c.fetchRange(ctx, loaded.view, start, end)
+		return c.observeError(stored, c.fetchRange(ctx, loaded.view, start, end))
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"sitefs/internal/bucketcopy"
 	"sitefs/internal/config"
 	"sitefs/internal/feed"
 	"sitefs/internal/objectstore"
@@ -19,6 +20,8 @@ const (
 	maxClockError = 15 * time.Minute
 	// Beyond expectedClockError, an earlier save can keep the name in a conflict.
 	expectedClockError = 5 * time.Second
+
+	objectLockFix = "remove the default retention, and lock a backup instead (docs/backup.md)"
 )
 
 type bucketChecker struct {
@@ -31,6 +34,7 @@ func (c bucketChecker) listChecks() []check {
 	return []check{
 		{"volume", c.checkVolume}, {"versioning", c.checkVersioning}, {"conditional writes", c.checkConditions},
 		{"lifecycle rules", c.checkLifecycle}, {"permissions", c.checkPermissions}, {"clock", c.checkClock},
+		{"object lock", c.checkObjectLock}, {"origin", c.checkOrigin},
 	}
 }
 
@@ -93,6 +97,31 @@ func (c bucketChecker) checkLifecycle(ctx context.Context) Finding {
 	return newPass("none endangers the volume")
 }
 
+func (c bucketChecker) checkObjectLock(ctx context.Context) Finding {
+	switch err := c.bucket.CheckObjectLock(ctx); {
+	case errors.Is(err, objectstore.ErrUnsupportedStore):
+		return newProblem(SeverityError, objectLockFix, "%v", err)
+	case errors.Is(err, objectstore.ErrAccessDenied):
+		return newProblem(SeverityWarning, "allow s3:GetBucketObjectLockConfiguration", "unknown: these credentials cannot read the configuration")
+	case err != nil:
+		return c.newRequestProblem(err)
+	}
+	return newPass("no default retention")
+}
+
+func (c bucketChecker) checkOrigin(ctx context.Context) Finding {
+	switch origin, err := bucketcopy.ReadOrigin(ctx, c.store); {
+	case err != nil && !errors.Is(err, objectstore.ErrNotFound): // checkVolume reports a missing volume.
+		return c.newRequestProblem(err)
+	case origin.IsCopy:
+		return newProblem(SeverityWarning, "run `sitefs verify` to check that the copy is complete (docs/backup.md)",
+			"this bucket is a copy made on %s, and lacks the versions that were replaced before then", origin.Time.UTC().Format(time.DateOnly))
+	case origin.IsOriginal:
+		return newPass("the volume was created in this bucket")
+	}
+	return newPass("not recorded yet; the next gateway to start finds out whether this bucket is a copy")
+}
+
 // checkPermissions exercises the requests that no other check makes, and whether history is safe
 // from these credentials.
 func (c bucketChecker) checkPermissions(ctx context.Context) Finding {
@@ -109,6 +138,8 @@ func (c bucketChecker) checkPermissions(ctx context.Context) Finding {
 		return c.newRequestProblem(err)
 	case deleteError == nil:
 		return newProblem(SeverityWarning, "give gateways the policy in docs/deployment.md", "these credentials can delete versions, so a compromised gateway could destroy history")
+	case errors.Is(deleteError, objectstore.ErrLocked):
+		return newProblem(SeverityError, objectLockFix, "a new object cannot be deleted: %v", objectstore.ErrLocked)
 	case !errors.Is(deleteError, objectstore.ErrAccessDenied):
 		return c.newRequestProblem(deleteError)
 	}

@@ -38,6 +38,6 @@ func TestFindsEachProblem(t *testing.T) {
 	}
 	require.Equal(t, map[string]Severity{
 		"volume": SeverityError, "versioning": SeverityOK, "conditional writes": SeverityOK, "lifecycle rules": SeverityError,
-		"permissions": SeverityWarning, "clock": SeverityOK, "disk": SeverityError, "sequencer": SeverityError,
+		"permissions": SeverityWarning, "clock": SeverityOK, "disk": SeverityError, "sequencer": SeverityError, "object lock": SeverityOK, "origin": SeverityOK,
 	}, actual)
 }

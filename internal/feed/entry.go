@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"sitefs/internal/cache/chunker"
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/record"
@@ -61,7 +62,16 @@ func newOutcomeRecord(entry *record.Entry) *record.Record {
 // putEntry makes the conditional put, whose intent is sequenced, and returns the resulting head:
 // the put's own or the one that it lost to.
 func (b *bucket) putEntry(ctx context.Context, put EntryPut, header *record.EntryHeader) (*record.Entry, error) {
-	version, err := b.put(ctx, put.Key, put.Object, objectstore.ExpectETag(put.Intent.ExpectedEtag))
+	head, err := b.putEntryAt(ctx, put, header, put.Intent.ExpectedEtag)
+	// Copying a bucket can change ETags. No two objects of a key have the same generation.
+	if isCopyOfBase := err == nil && head.Generation == put.Intent.BaseGeneration && head.Version.SaveId == header.ParentSaveId; isCopyOfBase {
+		return b.putEntryAt(ctx, put, header, head.Etag)
+	}
+	return head, err
+}
+
+func (b *bucket) putEntryAt(ctx context.Context, put EntryPut, header *record.EntryHeader, expectedETag string) (*record.Entry, error) {
+	version, err := b.put(ctx, put.Key, put.Object, objectstore.ExpectETag(expectedETag))
 	if err == nil {
 		Trace(b.logger, StageStored, header.Head.SaveId)
 		return namespace.NewEntry(header, version.ETag, version.VersionID), nil
@@ -142,8 +152,8 @@ func copyManifest(header *record.EntryHeader, payload []byte, source *record.Ent
 		if len(chunk.PackId) > 0 {
 			continue
 		}
-		if chunk.Offset < 0 || chunk.StoredSize < 0 || chunk.StoredSize > int64(len(sourcePayload))-chunk.Offset {
-			return nil, fmt.Errorf("%w: chunk of %d bytes at offset %d in a payload of %d", record.ErrCorrupt, chunk.StoredSize, chunk.Offset, len(sourcePayload))
+		if _, err := chunker.DecodeChunk(sourcePayload, 0, chunk); err != nil {
+			return nil, err
 		}
 		data := sourcePayload[chunk.Offset:][:chunk.StoredSize]
 		chunk.Offset, payload = int64(len(payload)), append(payload, data...)

@@ -239,10 +239,21 @@ func (c *Client) rebuildEntry(ctx context.Context, intent *record.Intent) (*reco
 		header.Manifests = []*record.Manifest{{Hash: content.Hash, Size: content.Size, Adopted: content.Location}}
 	case entry.Generation > 0:
 		// If the indexed version is unreadable too, the name keeps its metadata and its reads fail.
-		_, indexed, indexedPayload, err := c.readEntryObject(ctx, key.ObjectKey(), entry.VersionId)
-		if err == nil {
-			header, payload = indexed, indexedPayload
-		} else if !errors.Is(err, objectstore.ErrNotFound) && !errors.Is(err, record.ErrCorrupt) {
+		isMiss := func(err error) bool {
+			return errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, record.ErrCorrupt)
+		}
+		err := objectstore.ReadWithFallback(ctx, c.runtime, c.store, key.ObjectKey(), entry.VersionId, isMiss, func(versionID string) error {
+			_, stored, storedPayload, err := c.readEntryObject(ctx, key.ObjectKey(), versionID)
+			if err != nil {
+				return err
+			}
+			if stored.Generation != entry.Generation || stored.Head.SaveId != entry.Version.SaveId {
+				return objectstore.ErrNotFound
+			}
+			header, payload = stored, storedPayload
+			return nil
+		})
+		if err != nil && !isMiss(err) {
 			return nil, nil, err
 		}
 	}

@@ -23,6 +23,8 @@ const importMemoryBytes = 256 << 20
 // ImportOptions configures ImportBucket.
 type ImportOptions struct {
 	IsDryRun bool
+	// IgnoresMtime saves the request for each object's user metadata.
+	IgnoresMtime bool
 	// WorkDirectory gets a subdirectory that is removed after success, and resumed from otherwise.
 	WorkDirectory string
 	OnFinding     func(importer.Finding)
@@ -43,6 +45,9 @@ func ImportBucket(ctx context.Context, configuration *config.Config, options Imp
 		return nil, fmt.Errorf("check bucket %q: %w", configuration.Store.Bucket, err)
 	}
 	importConfig := importer.Config{Bucket: bucket, Prefix: configuration.Store.Prefix, Logger: logger, OnFinding: options.OnFinding}
+	if !options.IgnoresMtime {
+		importConfig.ReadMetadata = bucket.ReadMetadata
+	}
 	var relays *relay.Client
 	if relays, importConfig.Feed, err = newRelayClient(configuration, bucket, volumeID, logger); err != nil {
 		return nil, err

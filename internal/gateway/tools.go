@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"sitefs/internal/collector"
@@ -12,6 +13,7 @@ import (
 	"sitefs/internal/exporter"
 	"sitefs/internal/feed"
 	"sitefs/internal/index"
+	"sitefs/internal/maintenance"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/objectstore/s3store"
 	"sitefs/internal/platform"
@@ -21,13 +23,40 @@ import (
 // BucketScheme starts a destination of plain objects.
 const BucketScheme = "s3://"
 
-// NewVerifier completes verifierConfig with the workspace's resources.
-func (w *Workspace) NewVerifier(verifierConfig verifier.Config) (_ *verifier.Verifier, err error) {
+// NewVerifier completes verifierConfig with the workspace's resources. startRepairs may follow its run.
+func (w *Workspace) NewVerifier(verifierConfig verifier.Config) (_ *verifier.Verifier, startRepairs func(context.Context) error, err error) {
 	var volumeErr, replayedErr error
 	verifierConfig.Volume, volumeErr = w.openVolume("index")
 	verifierConfig.Replayed, replayedErr = w.openVolume("replayed")
 	verifierConfig.KV, err = w.openTemporaryStore("objects")
-	return verifier.New(verifierConfig), errors.Join(volumeErr, replayedErr, err)
+	created := verifier.New(verifierConfig)
+	return created, func(ctx context.Context) error {
+		return w.startRepairs(ctx, verifierConfig.Volume.Index, created.Repairs())
+	}, errors.Join(volumeErr, replayedErr, err)
+}
+
+func (w *Workspace) startRepairs(ctx context.Context, state *index.Index, repairs verifier.Repairs) error {
+	if repairs.NeedsSnapshot { // The index is then incomplete, and so the other findings are unreliable.
+		return maintenance.RequestFullSnapshot(ctx, state, w.store)
+	}
+	client, err := w.newFeedClient("verify", state)
+	if err != nil {
+		return err
+	}
+	return runWithFeed(ctx, client, func(ctx context.Context) error {
+		return client.Publish(ctx, slices.Concat(repairs.Outcomes, repairs.Reports)...)
+	})
+}
+
+func (w *Workspace) newFeedClient(site string, state *index.Index) (*feed.Client, error) {
+	relays, feedConfig, err := newRelayClient(w.configuration, w.bucket, w.volumeID, w.logger)
+	if err != nil {
+		return nil, err
+	}
+	w.closers = append(w.closers, relays.Close)
+	feedConfig.Runtime, feedConfig.Store, feedConfig.Site, feedConfig.Logger = platform.System{}, w.store, site, w.logger
+	feedConfig.State, feedConfig.Index = index.Follower{Index: state}, state
+	return feed.NewClient(feedConfig), nil
 }
 
 // NewExporter completes exporterConfig. destination is a directory, or BucketScheme, a bucket at the
@@ -75,21 +104,17 @@ func (w *Workspace) NewCollector(collectorConfig collector.Config) (_ *collector
 	if err != nil {
 		return nil, nil, err
 	}
-	relays, feedConfig, err := newRelayClient(w.configuration, w.bucket, w.volumeID, w.logger)
+	client, err := w.newFeedClient(collector.Site, volume.Index)
 	if err != nil {
 		return nil, nil, err
 	}
-	w.closers = append(w.closers, relays.Close)
-	feedConfig.Runtime, feedConfig.Store, feedConfig.Site, feedConfig.Logger = platform.System{}, w.store, collector.Site, w.logger
-	feedConfig.State, feedConfig.Index = index.Follower{Index: volume.Index}, volume.Index
-	client := feed.NewClient(feedConfig)
 	collectorConfig.Runtime, collectorConfig.Logger, collectorConfig.Store = platform.System{}, w.logger, w.store
 	collectorConfig.Index, collectorConfig.Feed, collectorConfig.KV = volume.Index, client, w.state
 	created := collector.New(collectorConfig)
 	return created, func(ctx context.Context) error {
 		checkContext, cancel := context.WithTimeout(ctx, bucketCheckTimeout)
 		defer cancel()
-		if err := verifyVersioning(checkContext, w.bucket); err != nil {
+		if err := cmp.Or(verifyVersioning(checkContext, w.bucket), refuseObjectLock(checkContext, w.bucket)); err != nil {
 			return err
 		}
 		// Unlike the feed client, this refuses a damaged snapshot and a feed with a gap.

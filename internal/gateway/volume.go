@@ -67,6 +67,9 @@ func prepareBucket(ctx context.Context, bucket *s3store.Store, prefix string) er
 	if err != nil {
 		return err
 	}
+	if err := refuseObjectLock(ctx, bucket); err != nil {
+		return err
+	}
 	rules, err := bucket.GetLifecycleRules(ctx)
 	if err != nil {
 		return err
@@ -75,6 +78,14 @@ func prepareBucket(ctx context.Context, bucket *s3store.Store, prefix string) er
 		return err
 	}
 	return bucket.EnableVersioning(ctx)
+}
+
+// refuseObjectLock passes if the policy, like that of earlier releases, does not allow the check.
+func refuseObjectLock(ctx context.Context, bucket *s3store.Store) error {
+	if err := objectstore.Retry(ctx, platform.System{}, bucket.CheckObjectLock); !errors.Is(err, objectstore.ErrAccessDenied) {
+		return err
+	}
+	return nil
 }
 
 // verifyBucket checks that versioning is on and that conditions are enforced. It retries while the

@@ -141,14 +141,11 @@ func (l *objectList) covers(entry *record.Entry, since, cutoff time.Time) bool {
 
 // CheckStored returns ErrExpired if the object that holds the content of a live version is gone.
 func (r *Reader) CheckStored(ctx context.Context, version *record.Version) error {
-	location, store := version.GetContent().GetLocation(), r.config.Store
-	if version.GetContent().GetSize() == 0 {
+	content := version.GetContent()
+	if content.GetSize() == 0 {
 		return nil
 	}
-	if location.GetIsAdopted() {
-		store = r.config.Bucket
-	}
-	_, err := store.Get(ctx, location.GetKey(), objectstore.GetOptions{VersionID: location.GetVersionId(), Length: 1})
+	location, err := content.Location, r.findContent(ctx, content)
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return ErrExpired
 	}

@@ -8,10 +8,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"sitefs/internal/bucketcopy"
 	"sitefs/internal/feed"
 	"sitefs/internal/index"
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
+	"sitefs/internal/platform"
 	"sitefs/internal/record"
 	"sitefs/internal/security"
 )
@@ -34,6 +36,8 @@ type adopter struct {
 	index        *index.Index
 	client       *feed.Client
 	listingStart time.Time
+	// isBucketCopy means that objects which were imported in another bucket have new version IDs.
+	isBucketCopy bool
 	records      []*record.Record
 	// publishes runs one group at a time, which keeps a directory ahead of its files.
 	publishes, updates *errgroup.Group
@@ -54,6 +58,9 @@ func newAdopter(importer *Importer, index *index.Index, client *feed.Client, lis
 }
 
 func (a *adopter) adoptInventory(ctx context.Context) error {
+	if err := objectstore.Retry(ctx, platform.System{}, a.readOrigin); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	a.publishes, a.updates, a.fail = new(errgroup.Group), new(errgroup.Group), cancel
@@ -65,6 +72,16 @@ func (a *adopter) adoptInventory(ctx context.Context) error {
 	a.flushRecords(ctx)
 	_, _ = a.publishes.Wait(), a.updates.Wait() // The tasks report through fail.
 	return context.Cause(ctx)
+}
+
+func (a *adopter) readOrigin(ctx context.Context) error {
+	bucket := &bucketcopy.Bucket{Store: a.config.Bucket, Runtime: platform.System{}, Prefix: a.config.Prefix, Index: a.index}
+	if err := bucket.RecordOrigin(ctx); err != nil {
+		return err
+	}
+	origin, err := bucketcopy.ReadOrigin(ctx, objectstore.WithPrefix(a.config.Bucket, a.config.Prefix))
+	a.isBucketCopy = origin.IsCopy
+	return err
 }
 
 // startTask blocks while group is at its limit. An error of task ends the import.
@@ -86,7 +103,12 @@ func (a *adopter) addRecord(ctx context.Context, change *record.Record) {
 func (a *adopter) flushRecords(ctx context.Context) {
 	if records := a.records; ctx.Err() == nil {
 		a.records = nil
-		a.startTask(a.publishes, func() error { return a.client.Publish(ctx, records...) })
+		a.startTask(a.publishes, func() error {
+			if err := a.readWriteTimes(ctx, records); err != nil {
+				return err
+			}
+			return a.client.Publish(ctx, records...)
+		})
 	}
 }
 
@@ -199,7 +221,15 @@ func (a *adopter) findImported(key namespace.Key, objectKey string) (*record.Imp
 	return imported, entry, err
 }
 
-func (a *adopter) adoptObject(ctx context.Context, parent targetDirectory, name string, object objectstore.ObjectInfo) (err error) {
+// isCopiedVersion reports whether object, whose key was imported before, is only the copy of what was
+// imported. Taking it for a new write would undo every later edit and delete of the file.
+func (a *adopter) isCopiedVersion(object listedObject, entry *record.Entry) bool {
+	content := entry.GetVersion().GetContent()
+	hasOtherSize := content.GetLocation().GetKey() == object.Key && content.Size != object.Size
+	return a.isBucketCopy && !object.hasOlderVersion && !hasOtherSize
+}
+
+func (a *adopter) adoptObject(ctx context.Context, parent targetDirectory, name string, object listedObject) (err error) {
 	var imported *record.ImportedObject
 	var entry *record.Entry
 	if !parent.isNew {
@@ -208,12 +238,12 @@ func (a *adopter) adoptObject(ctx context.Context, parent targetDirectory, name 
 		}
 	}
 	// A resumed listing may be older than another run's import.
-	if imported != nil && (imported.VersionId == object.VersionID ||
+	if imported != nil && (imported.VersionId == object.VersionID || a.isCopiedVersion(object, entry) ||
 		imported.LastModified > max(a.listingStart.UnixNano(), object.LastModified.UnixNano())) {
 		a.unchangedCount.Add(1)
 		return nil
 	}
-	update := objectUpdate{adopter: a, directoryID: parent.id, version: newVersion(parent, name, object)}
+	update := objectUpdate{adopter: a, directoryID: parent.id, version: newVersion(parent, name, object.ObjectInfo)}
 	if imported != nil {
 		a.changedCount.Add(1)
 		update.directoryID, update.version.Name = imported.DirectoryId, imported.Name

@@ -33,6 +33,8 @@ type Config struct {
 	Logger *slog.Logger
 	// OnFinding is called, by one task at a time, for each object that needs attention.
 	OnFinding func(Finding)
+	// ReadMetadata returns the user metadata of a version. If it is nil, files get their objects' LastModified.
+	ReadMetadata func(ctx context.Context, key, versionID string) (map[string]string, error)
 	// ListConcurrency is the number of parallel listings (default 32), and PageSize their MaxKeys.
 	ListConcurrency, PageSize int
 }
@@ -116,6 +118,10 @@ func (m *Importer) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, state.Close()) }()
+	// The feed client would wait for ever for a damaged snapshot to be replaced.
+	if err := (index.Follower{Index: state}).LoadSnapshot(ctx); err != nil && !errors.Is(err, index.ErrNoSnapshot) {
+		return err
+	}
 	feedConfig := m.config.Feed
 	feedConfig.Runtime, feedConfig.Store, feedConfig.Site, feedConfig.Logger = runtime, store, Site, m.config.Logger
 	feedConfig.State, feedConfig.Index = index.Follower{Index: state}, state

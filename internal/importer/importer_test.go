@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -60,6 +61,8 @@ func (v volume) newConfig() Config {
 }
 
 func (v volume) runImport(config Config) Progress {
+	_, err := feed.OpenVolume(v.t.Context(), platform.System{}, v.store)
+	require.NoError(v.t, err)
 	importer := New(config)
 	require.NoError(v.t, importer.Run(v.t.Context()))
 	time.Sleep(5 * time.Second) // The site polls the feed.
@@ -101,14 +104,14 @@ func (v volume) saveFile(name, content string) {
 	key := namespace.NewKey(namespace.RootID, name)
 	base, err := v.index.GetEntry(key)
 	require.NoError(v.t, err)
-	size, hash := int64(len(content)), []byte(content)
+	size, hash, chunkHash := int64(len(content)), []byte(content), sha256.Sum256([]byte(content))
 	header := &record.EntryHeader{
 		DirectoryId: key.DirectoryID, Generation: base.GetGeneration() + 1, ParentSaveId: base.GetVersion().GetSaveId(),
 		Head: &record.Version{
 			SaveId: platform.NewID(platform.System{}), Name: name, Site: "oslo", SaveTime: time.Now().UnixNano(), IsTombstone: content == "",
 			Content: &record.Content{Size: size, Hash: hash},
 		},
-		Manifests: []*record.Manifest{{Hash: hash, Size: size, Chunks: []*record.Chunk{{Size: size, StoredSize: size}}}},
+		Manifests: []*record.Manifest{{Hash: hash, Size: size, Chunks: []*record.Chunk{{Hash: chunkHash[:], Size: size, StoredSize: size}}}},
 	}
 	require.NoError(v.t, v.client.CommitEntry(v.t.Context(), feed.EntryPut{
 		Intent: &record.Intent{DirectoryId: key.DirectoryID, Name: name, ExpectedEtag: base.GetEtag(), BaseGeneration: base.GetGeneration()},
@@ -272,7 +275,7 @@ func TestLifecycleRules(t *testing.T) {
 func TestInventoryKeepsUnversionedAndArchivedObjects(t *testing.T) {
 	var batch kv.Batch
 	var findings []Finding
-	addObject(&batch, objectstore.ObjectInfo{Key: "a\x00b", StorageClass: "GLACIER"})
+	addObject(&batch, listedObject{ObjectInfo: objectstore.ObjectInfo{Key: "a\x00b", StorageClass: "GLACIER"}})
 	importer := New(Config{Inventory: kv.NewMemory(), OnFinding: func(finding Finding) { findings = append(findings, finding) }})
 	require.NoError(t, importer.config.Inventory.Write(&batch))
 	require.NoError(t, importer.walkInventory(t.Context(), nil))

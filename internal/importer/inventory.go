@@ -25,13 +25,19 @@ const (
 
 // splitKey returns the directory names and the file name of object. An empty object whose key ends
 // in a slash only marks a directory, and has no file.
-func splitKey(object objectstore.ObjectInfo) (directories []string, file string, hasFile bool) {
+func splitKey(object listedObject) (directories []string, file string, hasFile bool) {
 	components := strings.Split(object.Key, "/")
 	file = components[len(components)-1]
 	return components[:len(components)-1], file, file != "" || object.Size > 0
 }
 
-func addObject(batch *kv.Batch, object objectstore.ObjectInfo) {
+// listedObject is the current version of a key.
+type listedObject struct {
+	objectstore.ObjectInfo
+	hasOlderVersion bool
+}
+
+func addObject(batch *kv.Batch, object listedObject) {
 	directories, file, hasFile := splitKey(object)
 	key, rank := []byte(objectPrefix), byte('0') // A key that needs no renaming keeps its name.
 	appendName := func(separator, component string) {
@@ -48,19 +54,19 @@ func addObject(batch *kv.Batch, object objectstore.ObjectInfo) {
 	}
 	// An object that was written before versioning has the version ID "null".
 	batch.Set(append(append(key, 0, rank), object.Key...),
-		fmt.Appendf(nil, "%d %d %s %s", object.Size, object.LastModified.UnixNano(), object.StorageClass, cmp.Or(object.VersionID, "null")))
+		fmt.Appendf(nil, "%d %d %s %t %s", object.Size, object.LastModified.UnixNano(), object.StorageClass, object.hasOlderVersion, cmp.Or(object.VersionID, "null")))
 }
 
-func parseObject(key, value string) (object objectstore.ObjectInfo, err error) {
+func parseObject(key, value string) (object listedObject, err error) {
 	_, rankedKey, _ := strings.Cut(key, "\x00")
-	fields := strings.SplitN(value, " ", 4)
-	if len(fields) != 4 || rankedKey == "" {
+	fields := strings.SplitN(value, " ", 5)
+	if len(fields) != 5 || rankedKey == "" {
 		return object, fmt.Errorf("inventory row %q is malformed; remove the work directory", key)
 	}
 	size, sizeErr := strconv.ParseInt(fields[0], 10, 64)
 	modified, timeErr := strconv.ParseInt(fields[1], 10, 64)
-	object = objectstore.ObjectInfo{Key: rankedKey[1:], Size: size, LastModified: time.Unix(0, modified), StorageClass: fields[2]}
-	object.VersionID = fields[3]
+	object.ObjectInfo = objectstore.ObjectInfo{Key: rankedKey[1:], Size: size, LastModified: time.Unix(0, modified), StorageClass: fields[2]}
+	object.hasOlderVersion, object.VersionID = fields[3] == "true", fields[4]
 	return object, cmp.Or(sizeErr, timeErr)
 }
 
@@ -93,7 +99,7 @@ func (m *Importer) walkInventory(ctx context.Context, adopter *adopter) (err err
 		}
 	}
 	scanErr := m.config.Inventory.Scan([]byte(objectPrefix), kv.PrefixEnd([]byte(objectPrefix)), func(key, value []byte) bool {
-		var object objectstore.ObjectInfo
+		var object listedObject
 		if object, err = parseObject(string(key), string(value)); err == nil {
 			err = cmp.Or(w.visitObject(ctx, object), ctx.Err())
 		}
@@ -102,7 +108,7 @@ func (m *Importer) walkInventory(ctx context.Context, adopter *adopter) (err err
 	return cmp.Or(err, scanErr)
 }
 
-func (w *walker) visitObject(ctx context.Context, object objectstore.ObjectInfo) error {
+func (w *walker) visitObject(ctx context.Context, object listedObject) error {
 	w.processedCount.Add(1)
 	w.processedBytes.Add(object.Size)
 	components, file, hasFile := splitKey(object)

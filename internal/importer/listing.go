@@ -25,7 +25,7 @@ const (
 )
 
 const (
-	inventoryFormatVersion = 1
+	inventoryFormatVersion = 2
 	// listTimeout bounds the retries of one page, so that an unreachable store ends the run.
 	listTimeout = 2 * time.Minute
 )
@@ -115,15 +115,18 @@ func (l *lister) listRange(ctx context.Context, remaining keyRange) error {
 			return fmt.Errorf("list the bucket after %q: %w", remaining.After, err)
 		}
 		remaining.IsDone, pageToken = page.NextPageToken == "", page.NextPageToken
-		for _, object := range page.Objects {
+		for index, object := range page.Objects {
 			if !remaining.contains(object.Key) {
 				remaining.IsDone = true
 				break
 			}
+			if isLast := index == len(page.Objects)-1; isLast && index > 0 && object.IsLatest && !remaining.IsDone {
+				break // The next page shows whether it has older versions.
+			}
 			// A key's latest version comes first, so continuing after the key skips only older ones.
 			remaining.After, pageToken = object.Key, ""
 			if object.IsLatest && !object.IsDeleteMarker && !strings.HasPrefix(object.Key, l.config.Prefix) {
-				addObject(&batch, object)
+				addObject(&batch, listedObject{object, index+1 < len(page.Objects) && page.Objects[index+1].Key == object.Key})
 			}
 		}
 		remaining.ObjectCount += int64(batch.Len())

@@ -21,6 +21,9 @@ type objectUpdate struct {
 }
 
 func (u objectUpdate) store(ctx context.Context) error {
+	if err := u.readWriteTime(ctx, u.version); err != nil {
+		return err
+	}
 	key := namespace.NewKey(u.directoryID, u.version.Name)
 	for hasConflict := false; ; {
 		entry, err := u.index.GetEntry(key)

@@ -63,7 +63,7 @@ func (x *Index) getObject(ctx context.Context, key string) (object objectstore.O
 	return object, err
 }
 
-// ReadLatestSnapshot returns the manifest of the latest snapshot, or the zero value.
+// ReadLatestSnapshot returns the manifest of the latest snapshot, or the zero value. A corrupt one still has its ETag.
 func (x *Index) ReadLatestSnapshot(ctx context.Context) (StoredSnapshot, error) {
 	object, err := x.getObject(ctx, latestKey)
 	if errors.Is(err, objectstore.ErrNotFound) {
@@ -80,7 +80,7 @@ func (x *Index) ReadLatestSnapshot(ctx context.Context) (StoredSnapshot, error) 
 		err = fmt.Errorf("%w: manifest has no layers", record.ErrCorrupt)
 	}
 	if err != nil {
-		return StoredSnapshot{}, fmt.Errorf("read %s: %w", latestKey, err)
+		return StoredSnapshot{ETag: object.ETag}, fmt.Errorf("read %s: %w", latestKey, err)
 	}
 	return StoredSnapshot{snapshot, object.ETag}, nil
 }

@@ -117,7 +117,7 @@ func (t *Task) reportFailure(ctx context.Context, step string, err error) {
 }
 
 func (t *Task) runRound(ctx context.Context) error {
-	snapshot, err := t.config.Index.ReadLatestSnapshot(ctx)
+	snapshot, isDamaged, err := t.readLatestSnapshot(ctx)
 	if err != nil {
 		return err
 	}
@@ -126,10 +126,10 @@ func (t *Task) runRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if isSnapshotWrong {
-		t.config.Logger.Error("the digest of the snapshot differs from that of most sites; replacing it", "position", snapshot.Position())
+	if isSnapshotWrong || isDamaged {
+		t.config.Logger.Error("replacing the snapshot", "position", snapshot.Position(), "differs_from_most_sites", isSnapshotWrong, "is_damaged", isDamaged)
 		// Without its layers, the base only supplies the condition of the put.
-		snapshot.Snapshot = &record.Snapshot{Checkpoint: snapshot.Checkpoint}
+		snapshot.Snapshot = &record.Snapshot{Checkpoint: snapshot.GetCheckpoint()}
 		return t.writeSnapshot(ctx, snapshot)
 	}
 	current, base := t.config.Index.Checkpoint(), snapshot.GetCheckpoint()

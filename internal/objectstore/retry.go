@@ -12,7 +12,7 @@ import (
 // IsClassified reports whether err is a definite response of the store that a retry will not change.
 func IsClassified(err error) bool {
 	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrPreconditionFailed) || errors.Is(err, ErrAccessDenied) ||
-		errors.Is(err, ErrInvalidRange) || errors.Is(err, ErrArchived) || errors.Is(err, ErrUnsupportedStore)
+		errors.Is(err, ErrInvalidRange) || errors.Is(err, ErrArchived) || errors.Is(err, ErrLocked) || errors.Is(err, ErrUnsupportedStore)
 }
 
 // Retry calls attempt, with backoff, until it succeeds, returns a classified error or ctx ends. In

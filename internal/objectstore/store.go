@@ -21,6 +21,8 @@ var (
 	ErrInvalidRange = errors.New("range not satisfiable")
 	// ErrArchived means that the object is in an archive storage class and must be restored first.
 	ErrArchived = errors.New("object is archived")
+	// ErrLocked means that a version cannot be deleted because of its retention period or a legal hold.
+	ErrLocked = errors.New("the version is protected by Object Lock")
 )
 
 // Store is one versioned bucket, or one prefix of it. Operations are linearizable per key. Each

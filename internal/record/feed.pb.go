@@ -87,7 +87,7 @@ const (
 	Report_KIND_DRAFT        Report_Kind = 70
 	Report_KIND_CUT_OFF_SAVE Report_Kind = 3
 	Report_KIND_DAMAGED_SAVE Report_Kind = 4
-	// The content of version is missing or corrupt in the bucket. Without a version, the latest snapshot is.
+	// damaged_content is missing or corrupt in the bucket.
 	Report_KIND_DAMAGED_CONTENT Report_Kind = 20
 	// A file in the state directory of site was missing or corrupt.
 	Report_KIND_DAMAGED_STATE Report_Kind = 21
@@ -1201,9 +1201,10 @@ type Report struct {
 	Name        string `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`
 	Detail      string `protobuf:"bytes,8,opt,name=detail,proto3" json:"detail,omitempty"`
 	// A stored version that is retained while the report exists.
-	Version       *Version `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version        *Version `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
+	DamagedContent *Content `protobuf:"bytes,20,opt,name=damaged_content,json=damagedContent,proto3" json:"damaged_content,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1295,6 +1296,13 @@ func (x *Report) GetDetail() string {
 func (x *Report) GetVersion() *Version {
 	if x != nil {
 		return x.Version
+	}
+	return nil
+}
+
+func (x *Report) GetDamagedContent() *Content {
+	if x != nil {
+		return x.DamagedContent
 	}
 	return nil
 }
@@ -1665,7 +1673,7 @@ const file_feed_proto_rawDesc = "" +
 	"\tKIND_MAKE\x10\x01\x12\r\n" +
 	"\tKIND_MOVE\x10\x02\x12\x0f\n" +
 	"\vKIND_REMOVE\x10\x03\x12\x15\n" +
-	"\x11KIND_SET_METADATA\x10\x04\"\xc7\x03\n" +
+	"\x11KIND_SET_METADATA\x10\x04\"\x88\x04\n" +
 	"\x06Report\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.sitefs.record.Report.KindR\x04kind\x12\x12\n" +
@@ -1675,7 +1683,8 @@ const file_feed_proto_rawDesc = "" +
 	"\fdirectory_id\x18\x06 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\a \x01(\tR\x04name\x12\x16\n" +
 	"\x06detail\x18\b \x01(\tR\x06detail\x120\n" +
-	"\aversion\x18\t \x01(\v2\x16.sitefs.record.VersionR\aversion\"\xbf\x01\n" +
+	"\aversion\x18\t \x01(\v2\x16.sitefs.record.VersionR\aversion\x12?\n" +
+	"\x0fdamaged_content\x18\x14 \x01(\v2\x16.sitefs.record.ContentR\x0edamagedContent\"\xbf\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_VOID_MOVE\x10\x01\x12\x1d\n" +
@@ -1752,6 +1761,7 @@ var file_feed_proto_goTypes = []any{
 	(*CollectedTombstone)(nil),   // 17: sitefs.record.CollectedTombstone
 	(*Metadata)(nil),             // 18: sitefs.record.Metadata
 	(*Version)(nil),              // 19: sitefs.record.Version
+	(*Content)(nil),              // 20: sitefs.record.Content
 }
 var file_feed_proto_depIdxs = []int32{
 	3,  // 0: sitefs.record.Batch.submissions:type_name -> sitefs.record.Submission
@@ -1774,12 +1784,13 @@ var file_feed_proto_depIdxs = []int32{
 	10, // 17: sitefs.record.DirectoryOperation.streams:type_name -> sitefs.record.InlineStream
 	1,  // 18: sitefs.record.Report.kind:type_name -> sitefs.record.Report.Kind
 	19, // 19: sitefs.record.Report.version:type_name -> sitefs.record.Version
-	14, // 20: sitefs.record.SiteStatus.details:type_name -> sitefs.record.SiteDetails
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	20, // 20: sitefs.record.Report.damaged_content:type_name -> sitefs.record.Content
+	14, // 21: sitefs.record.SiteStatus.details:type_name -> sitefs.record.SiteDetails
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }

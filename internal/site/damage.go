@@ -2,9 +2,14 @@ package site
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
+	"time"
 
+	"sitefs/internal/cache"
+	"sitefs/internal/maintenance"
+	"sitefs/internal/objectstore"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
@@ -12,9 +17,9 @@ import (
 // hasJournalKey is in Config.State once the journal exists.
 const hasJournalKey = "\x00has-journal"
 
-// isIrreplaceable reports whether a key of the local state is in a table of cut-off saves (c), drafts
-// (d, f, r) or pins (p). The loss of the other tables is handled as that of a disk.
-func isIrreplaceable(key []byte) bool { return strings.IndexByte("cdfrp", key[0]) >= 0 }
+// isIrreplaceable reports whether a key of the local state is in a table of cut-off saves (c) or drafts
+// (d, f, r). The loss of the other tables is handled as that of a disk.
+func isIrreplaceable(key []byte) bool { return strings.IndexByte("cdfr", key[0]) >= 0 }
 
 // ReportDamagedState durably tells every site that path, in the state directory, was damaged or missing.
 func (s *Site) ReportDamagedState(ctx context.Context, path, consequence string) error {
@@ -46,6 +51,28 @@ func (s *Site) reportJournalDamage(ctx context.Context) error {
 		return s.setState(hasJournalKey, []byte{1})
 	case s.Journal.IsNew():
 		return s.ReportDamagedState(ctx, "journal", "its unstored saves are lost; `sitefs audit` lists the site's last changes")
+	}
+	return nil
+}
+
+func (r observedReplica) LoadSnapshot(ctx context.Context) error {
+	err := r.Replica.LoadSnapshot(ctx)
+	if s := r.site; cache.IsStoredDamage(err) {
+		ctx, cancel := s.config.Runtime.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		err = errors.Join(err, maintenance.RequestFullSnapshot(ctx, s.Index, s.Store))
+		s.config.Logger.Error("the snapshot is damaged; the other gateways are asked to replace it", "error", err)
+	}
+	return err
+}
+
+// recordOrigin lets readers tell this bucket from a copy of it.
+func (s *Site) recordOrigin(ctx context.Context) error {
+	if err := s.Feed.WaitCaughtUp(ctx); err != nil {
+		return err
+	}
+	if err := objectstore.Retry(ctx, s.config.Runtime, s.plainObjects.RecordOrigin); err != nil && ctx.Err() == nil {
+		s.config.Logger.Warn("cannot record whether the bucket is a copy, until the next start", "error", err)
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"sync/atomic"
 
+	"sitefs/internal/bucketcopy"
 	"sitefs/internal/cache"
 	"sitefs/internal/drafts"
 	"sitefs/internal/feed"
@@ -21,6 +22,7 @@ import (
 	"sitefs/internal/pin"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
+	"sitefs/internal/repair"
 	"sitefs/internal/replica"
 	"sitefs/internal/uploader"
 	"sitefs/internal/vfs"
@@ -65,6 +67,9 @@ type Site struct {
 	// acknowledgementKey is set before the site follows the feed.
 	acknowledgementKey string
 	disk               diskIdentity
+	// plainObjects reads adopted content.
+	plainObjects *bucketcopy.Bucket
+	repairer     *repair.Repairer
 
 	Monitor  *objectstore.Monitor
 	Store    objectstore.Store
@@ -88,6 +93,7 @@ func Open(config Config) (*Site, error) {
 	s.hasStarted = config.Runtime.NewEvent()
 	s.disk.isChecked = config.Runtime.NewEvent()
 	s.Store = objectstore.WithPrefix(s.Monitor, config.Prefix)
+	s.plainObjects = &bucketcopy.Bucket{Store: s.Monitor, Runtime: config.Runtime, Prefix: config.Prefix}
 	if err := s.openStorage(); err != nil {
 		return s, err
 	}
@@ -123,7 +129,8 @@ func (s *Site) openStorage() (err error) {
 		return fmt.Errorf("open journal: %w", err)
 	}
 	c.Cache.Runtime, c.Cache.Logger, c.Cache.Journal = c.Runtime, c.Logger, s.Journal
-	c.Cache.Store, c.Cache.Bucket, c.Cache.IsStoreReachable = s.Store, s.Monitor, s.Monitor.IsReachable
+	c.Cache.Store, c.Cache.Bucket, c.Cache.IsStoreReachable = s.Store, s.plainObjects, s.Monitor.IsReachable
+	c.Cache.OnStoredDamage = func(content *record.Content, err error) { s.repairer.AddReadFailure(content, err) }
 	c.Cache.GetStoreSilence = s.Monitor.GetSilence
 	if s.Cache, err = cache.Open(c.Cache); err != nil {
 		return fmt.Errorf("open cache: %w", err)
@@ -132,6 +139,7 @@ func (s *Site) openStorage() (err error) {
 	if s.Index, err = index.Open(c.Index); err != nil {
 		return fmt.Errorf("open index: %w", err)
 	}
+	s.plainObjects.Index = s.Index
 	s.Replica, err = replica.Open(replica.Config{
 		Runtime: c.Runtime, Site: c.Name, Journal: s.Journal, Cache: s.Cache, Index: s.Index, State: c.State, Logger: c.Logger,
 		IsIrreplaceable: isIrreplaceable,
@@ -143,7 +151,7 @@ func (s *Site) openStorage() (err error) {
 func (s *Site) openSynchronization() {
 	c := s.config
 	c.Feed.Runtime, c.Feed.Logger, c.Feed.Site, c.Feed.Store = c.Runtime, c.Logger, c.Name, s.Store
-	c.Feed.State, c.Feed.Index = observedReplica{s.Replica, c.OnBatches}, s.Index
+	c.Feed.State, c.Feed.Index = observedReplica{s.Replica, s}, s.Index
 	c.Feed.OnEntryObject = func(object []byte) {
 		if err := s.Cache.AcceptEntryObject(object); err != nil {
 			c.Logger.Warn("pushed content was not cached", "error", err)
@@ -157,13 +165,14 @@ func (s *Site) openSynchronization() {
 	c.Uploader.Runtime, c.Uploader.Logger, c.Uploader.Store = c.Runtime, c.Logger, s.Store
 	c.Uploader.Replica, c.Uploader.Cache, c.Uploader.Feed = s.Replica, s.Cache, s.Feed
 	s.Uploader = uploader.New(c.Uploader)
+	s.repairer = repair.New(repair.Config{Runtime: c.Runtime, Logger: c.Logger, Site: c.Name, Index: s.Index, Cache: s.Cache, Replica: s.Replica, Feed: s.Feed})
 }
 
 func (s *Site) openVolume() (err error) {
 	c := s.config
 	c.VFS.Runtime, c.VFS.Logger, c.VFS.Replica, c.VFS.Cache = c.Runtime, c.Logger, s.Replica, s.Cache
 	c.VFS.IsStoreReachable, c.VFS.IsIndexRebuilding, c.VFS.MarkUsed = s.Monitor.IsReachable, s.isRebuilding.Load, s.Feed.MarkUsed
-	s.History = history.NewReader(history.Config{Runtime: c.Runtime, Replica: s.Replica, Index: s.Index, Bucket: s.Monitor, Store: s.Store})
+	s.History = history.NewReader(history.Config{Runtime: c.Runtime, Replica: s.Replica, Index: s.Index, Bucket: s.plainObjects, Store: s.Store})
 	s.Pins, err = pin.Open(pin.Config{Runtime: c.Runtime, Logger: c.Logger, Journal: s.Journal, Replica: s.Replica, Cache: s.Cache})
 	if err != nil {
 		return err
@@ -184,6 +193,7 @@ func (s *Site) Run(ctx context.Context) error {
 		s.Cache.Run, s.Replica.Run, s.Volume.Run, s.Pins.Run, runAfter(s.checkDisk, s.publishStatuses), s.Maintenance.Run, s.finishRebuild,
 		runAfter(s.config.CheckVolume, runAfter(s.registerDisk, s.useVolume)), s.acknowledgeCollections,
 		runAfter(s.isRecovered.Wait, s.finishStart),
+		s.repairer.Run, s.recordOrigin,
 		runAfter(s.config.CheckConditions, runAfter(s.isRecovered.Wait, s.Uploader.Run)),
 	)
 }
@@ -205,16 +215,19 @@ func runAfter(check, run func(context.Context) error) func(context.Context) erro
 	}
 }
 
-// observedReplica passes the batches that it has applied to onBatches.
+// observedReplica tells its site of the batches that it has applied, and of a damaged snapshot.
 type observedReplica struct {
 	*replica.Replica
-	onBatches func([]*record.Batch)
+	site *Site
 }
 
 func (r observedReplica) ApplyBatches(ctx context.Context, batches []*record.Batch, lastHash []byte) error {
-	err := r.Replica.ApplyBatches(ctx, batches, lastHash)
-	if err == nil && r.onBatches != nil {
-		r.onBatches(batches)
+	if err := r.Replica.ApplyBatches(ctx, batches, lastHash); err != nil {
+		return err
 	}
-	return err
+	r.site.repairer.ObserveBatches(batches)
+	if r.site.config.OnBatches != nil {
+		r.site.config.OnBatches(batches)
+	}
+	return nil
 }

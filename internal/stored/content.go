@@ -3,7 +3,6 @@ package stored
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -12,6 +11,7 @@ import (
 	"sitefs/internal/cache/chunker"
 	"sitefs/internal/history"
 	"sitefs/internal/objectstore"
+	"sitefs/internal/platform"
 	"sitefs/internal/record"
 )
 
@@ -49,12 +49,11 @@ func (v *Volume) LoadSource(ctx context.Context, content *record.Content) (Sourc
 	if location.GetIsAdopted() {
 		return Source{Manifest: &record.Manifest{Size: content.Size, Adopted: location}}, nil
 	}
-	source, err := v.readSource(ctx, content, location.GetVersionId())
-	if errors.Is(err, objectstore.ErrNotFound) { // A fence may repeat the content of an expired version.
-		if repeated, repeatedErr := v.readSource(ctx, content, ""); repeatedErr == nil {
-			return repeated, nil
-		}
-	}
+	var source Source
+	err := objectstore.ReadWithFallback(ctx, platform.System{}, v.Store, location.GetKey(), location.GetVersionId(), IsDamage, func(versionID string) (err error) {
+		source, err = v.readSource(ctx, content, versionID)
+		return err
+	})
 	return source, err
 }
 

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"sitefs/internal/bucketcopy"
 	"sitefs/internal/feed"
 	"sitefs/internal/history"
 	"sitefs/internal/index"
@@ -56,7 +57,8 @@ func Open(config Config) (*Volume, error) {
 		return nil, err
 	}
 	return &Volume{
-		Bucket: objectstore.WithRetries(config.Bucket, runtime), Store: objectstore.WithRetries(store, runtime), Index: state,
+		Bucket: &bucketcopy.Bucket{Store: objectstore.WithRetries(config.Bucket, runtime), Runtime: runtime, Prefix: config.Prefix, Index: state},
+		Store:  objectstore.WithRetries(store, runtime), Index: state,
 		Log: feed.NewLog(runtime, store, config.Logger, config.Tuning), transfers: platform.NewSemaphore(runtime, maxLargeTransfers),
 	}, nil
 }

@@ -88,7 +88,7 @@ func (v *Verifier) checkFiles(ctx context.Context) error {
 func (v *Verifier) checkFile(ctx context.Context, node stored.Node) error {
 	defer v.updateProgress(func(progress *Progress) { progress.FileCount++ })
 	entry, key := node.Entry, namespace.GetEntryKey(node.Entry)
-	source, err := v.checkHeader(ctx, entry)
+	source, versionID, err := v.findHeader(ctx, entry)
 	kind := KindEntry
 	if err == nil {
 		kind, err = KindContent, v.checkContent(ctx, namespace.LocateVersion(entry).Content, source)
@@ -99,35 +99,49 @@ func (v *Verifier) checkFile(ctx context.Context, node stored.Node) error {
 	if err != nil || entry.Generation == 0 {
 		return err
 	}
-	return v.setRow(tableChecked+key.ObjectKey(), []byte(entry.VersionId))
+	return v.setRow(tableChecked+key.ObjectKey(), []byte(versionID))
 }
 
-// checkHeader compares entry with its object. It returns the source of the content if that object has
-// it, with a payload only if Config.ReadsContent is set.
-func (v *Verifier) checkHeader(ctx context.Context, entry *record.Entry) (source stored.Source, err error) {
+// findHeader finds the version that holds entry, whose ID is another in a copy of the bucket. It returns
+// the source of the content if that object has it, with a payload only if Config.ReadsContent is set.
+func (v *Verifier) findHeader(ctx context.Context, entry *record.Entry) (source stored.Source, foundID string, err error) {
 	if entry.Generation == 0 {
-		return source, nil
+		return source, "", nil
 	}
+	foundID = entry.VersionId
+	objectKey := namespace.GetEntryKey(entry).ObjectKey()
+	err = objectstore.ReadWithFallback(ctx, platform.System{}, v.volume.Store, objectKey, entry.VersionId, stored.IsDamage, func(versionID string) (err error) {
+		var object history.StoredEntry
+		if v.config.ReadsContent {
+			object, source.Payload, err = v.volume.ReadEntryObject(ctx, objectKey, versionID)
+		} else {
+			object, err = history.ReadEntry(ctx, v.volume.Store, objectKey, versionID)
+		}
+		if err == nil {
+			source.Manifest, err = checkHeader(entry, object)
+		}
+		if err == nil {
+			foundID = object.VersionID
+		}
+		return err
+	})
+	return source, foundID, err
+}
+
+// checkHeader compares entry with object, and returns the manifest of the content if object has it.
+func checkHeader(entry *record.Entry, object history.StoredEntry) (*record.Manifest, error) {
 	key, content := namespace.GetEntryKey(entry), entry.Version.Content
-	var object history.StoredEntry
-	if v.config.ReadsContent {
-		object, source.Payload, err = v.volume.ReadEntryObject(ctx, key.ObjectKey(), entry.VersionId)
-	} else {
-		object, err = history.ReadEntry(ctx, v.volume.Store, key.ObjectKey(), entry.VersionId)
-	}
-	if err != nil {
-		return source, err
-	}
 	header := object.Header
-	if object.ETag != entry.Etag || header.Generation != entry.Generation || header.Head.SaveId != entry.Version.SaveId ||
+	hasWrongETag := object.VersionID == entry.VersionId && object.ETag != entry.Etag
+	if hasWrongETag || header.Generation != entry.Generation || header.Head.SaveId != entry.Version.SaveId ||
 		namespace.NewKey(header.DirectoryId, header.Head.Name) != key || !bytes.Equal(header.Head.Content.GetHash(), content.GetHash()) {
-		return source, fmt.Errorf("%w: %s has ETag %s, generation %d and save %016x, but the feed has %s, %d and %016x", record.ErrCorrupt,
+		return nil, fmt.Errorf("%w: %s has ETag %s, generation %d and save %016x, but the feed has %s, %d and %016x", record.ErrCorrupt,
 			key.ObjectKey(), object.ETag, header.Generation, header.Head.SaveId, entry.Etag, entry.Generation, entry.Version.SaveId)
 	}
 	if content.GetLocation() == nil && content.GetSize() > 0 {
-		source.Manifest, err = stored.FindManifest(header, content)
+		return stored.FindManifest(header, content)
 	}
-	return source, err
+	return nil, nil
 }
 
 func (v *Verifier) checkContent(ctx context.Context, content *record.Content, source stored.Source) (err error) {
@@ -202,6 +216,7 @@ func (v *Verifier) checkHeads(ctx context.Context) error {
 		case err != nil || entry.GetVersionId() == head.VersionID:
 		case key.ObjectKey() != head.Key:
 			v.report(KindEntry, head.Key, "the object is for %q, whose key is %s", header.Path, key.ObjectKey())
+		case header.Generation == entry.GetGeneration() && header.Head.SaveId == entry.GetVersion().GetSaveId(): // The bucket is a copy.
 		case header.Generation <= entry.GetGeneration():
 			v.report(KindEntry, head.Key, "the current object of %q is version %q of generation %d, but the feed has version %q of generation %d",
 				header.Path, head.VersionID, header.Generation, entry.VersionId, entry.Generation)
@@ -238,6 +253,7 @@ func (v *Verifier) confirmSuspects(ctx context.Context) error {
 		}
 		if err == nil && !isExplained {
 			v.report(found.Kind, found.Subject, "%s", found.Detail)
+			err = v.planRepair(ctx, found, entry)
 		}
 		return err == nil
 	})

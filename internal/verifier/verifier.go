@@ -64,6 +64,7 @@ type Verifier struct {
 
 	mu       sync.Mutex
 	progress Progress
+	repairs  Repairs
 }
 
 // New returns a Verifier on which to call Run once.
@@ -85,6 +86,9 @@ func (v *Verifier) updateProgress(update func(*Progress)) {
 func (v *Verifier) report(kind, subject, format string, arguments ...any) {
 	v.updateProgress(func(progress *Progress) {
 		progress.FindingCount++
+		if kind == KindSnapshot || kind == KindFeed {
+			v.repairs.NeedsSnapshot = true
+		}
 		v.config.OnFinding(stored.Finding{Kind: kind, Subject: subject, Detail: fmt.Sprintf(format, arguments...)})
 	})
 }

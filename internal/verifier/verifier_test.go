@@ -14,7 +14,7 @@ import (
 	"sitefs/internal/feed"
 	"sitefs/internal/index"
 	"sitefs/internal/kv"
-	"sitefs/internal/namespace"
+	"sitefs/internal/maintenance"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/record"
 	"sitefs/internal/stored"
@@ -35,13 +35,8 @@ func verifyBucket(t *testing.T, bucket objectstore.Store, readsContent bool) (fi
 func fillVolume(f fixture) {
 	f.SaveFile("small", []byte("first"))
 	f.SaveFile("large", storedtest.GenerateData(1, 2<<20))
-	plain, err := f.Store.Put(f.T.Context(), "plain", []byte("adopted"), objectstore.Condition{})
-	require.NoError(f.T, err)
-	content := &record.Content{Size: 7, Hash: namespace.HashAdoptedContent("plain", plain.VersionID), Location: &record.Location{Key: "plain", VersionId: plain.VersionID, IsAdopted: true}}
-	f.Publish(&record.Record{Kind: &record.Record_Adoption{Adoption: &record.Entry{
-		DirectoryId: namespace.RootID, Version: &record.Version{SaveId: 7, Name: "plain", Content: content, Metadata: &record.Metadata{}},
-	}}})
-	_, err = f.Index.WriteSnapshot(f.T.Context(), index.StoredSnapshot{})
+	f.AdoptObject("plain", []byte("adopted"))
+	_, err := f.Index.WriteSnapshot(f.T.Context(), index.StoredSnapshot{})
 	require.NoError(f.T, err)
 	f.SaveFile("small", []byte("second"))
 	f.SaveFile("deleted", nil)
@@ -150,4 +145,19 @@ func TestSavesInProgressAreNotFindings(t *testing.T) {
 		require.Empty(t, findings)
 		require.Greater(t, progress.ReadBytes, int64(2<<20))
 	})
+}
+
+func TestGatewaysReplaceADamagedSnapshot(t *testing.T) {
+	for _, prefix := range []string{"snapshots/shards/", "snapshots/latest"} {
+		storedtest.RunTest(t, func(t *testing.T, f fixture) {
+			fillVolume(f)
+			f.RewriteObject(prefix, storedtest.FlipByte)
+			findings, _ := verifyBucket(t, f.Store, false)
+			require.NotEmpty(t, findings)
+			require.NoError(t, maintenance.RequestFullSnapshot(t.Context(), f.Index, f.Store))
+			time.Sleep(16 * time.Minute)
+			findings, _ = verifyBucket(t, f.Store, false)
+			require.Empty(t, findings)
+		})
+	}
 }

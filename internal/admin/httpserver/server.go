@@ -55,10 +55,10 @@ type Server struct {
 // Listen binds the address. Requests wait until Run is called.
 func Listen(config Config) (_ *Server, err error) {
 	s := &Server{config: config, routes: http.NewServeMux()}
-	if s.adminToken, err = loadToken(config.TokenDirectory, api.AdminTokenFileName); err != nil {
+	if s.adminToken, err = loadToken(config, api.AdminTokenFileName); err != nil {
 		return nil, err
 	}
-	if s.metricsToken, err = loadToken(config.TokenDirectory, api.MetricsTokenFileName); err != nil {
+	if s.metricsToken, err = loadToken(config, api.MetricsTokenFileName); err != nil {
 		return nil, err
 	}
 	if s.listener, err = listen(config); err != nil {

@@ -51,9 +51,10 @@ func TestClientAcceptsOnlyTheConfiguredCertificate(t *testing.T) {
 	require.ErrorContains(t, err, "is not the one in")
 }
 
-func TestAnEmptyTokenFileIsRefused(t *testing.T) {
+func TestAnEmptyTokenFileIsReplaced(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, api.AdminTokenFileName), nil, 0o600))
-	_, err := Listen(Config{Listen: "127.0.0.1:0", TokenDirectory: directory})
-	require.ErrorContains(t, err, "expected at least 16")
+	loaded, err := loadToken(Config{TokenDirectory: directory, Logger: slog.New(slog.DiscardHandler)}, api.AdminTokenFileName)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, len(loaded), minTokenLength)
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"crypto/subtle"
 	"errors"
-	"fmt"
 	"io/fs"
 	"net/http"
 	"os"
@@ -25,17 +24,18 @@ func (t token) matches(candidate string) bool {
 	return subtle.ConstantTimeCompare([]byte(t), []byte(candidate)) == 1
 }
 
-// loadToken reads a token file, or creates it with a random token.
-func loadToken(directory, name string) (token, error) {
-	path := filepath.Join(directory, name)
+// loadToken reads a token file. If that is missing or too short, it writes a random token.
+func loadToken(config Config, name string) (token, error) {
+	path := filepath.Join(config.TokenDirectory, name)
 	text, err := api.ReadToken(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		if text, err = rand.Text(), os.MkdirAll(directory, 0o700); err == nil {
+	isTooShort := err == nil && len(text) < minTokenLength
+	if isTooShort {
+		config.Logger.Error("replacing a token that is too short", "path", path, "length", len(text), "min_length", minTokenLength)
+	}
+	if isTooShort || errors.Is(err, fs.ErrNotExist) {
+		if text, err = rand.Text(), os.MkdirAll(config.TokenDirectory, 0o700); err == nil {
 			err = renameio.WriteFile(path, []byte(text+"\n"), 0o600)
 		}
-	}
-	if err == nil && len(text) < minTokenLength {
-		err = fmt.Errorf("%s has %d characters, expected at least %d: delete it to get a new token", path, len(text), minTokenLength)
 	}
 	return token(text), err
 }

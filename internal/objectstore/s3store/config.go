@@ -108,8 +108,9 @@ func New(ctx context.Context, config Config) (*Store, error) {
 			options.Retryer = aws.NopRetryer{}
 			options.ContinueHeaderThresholdBytes = -1 // Expect: 100-continue costs a round trip.
 			options.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenSupported
-			options.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenSupported
-			options.DisableLogOutputChecksumValidationSkipped = true
+			// Readers verify their own checksums and hashes. The SDK's check would make damage in the store
+			// look like a network error, and would withhold the object's intact parts from its repair.
+			options.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 		})
 		store.endpoints = append(store.endpoints, server)
 	}

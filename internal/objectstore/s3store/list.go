@@ -30,6 +30,7 @@ func (s *Store) List(ctx context.Context, options objectstore.ListOptions) (page
 	output, err := sendRequest(ctx, s, repeatable, func(client *s3.Client) (*s3.ListObjectsV2Output, error) {
 		return client.ListObjectsV2(ctx, &input)
 	})
+	objectstore.RecordAttempt(ctx, objectstore.OperationList, options.Prefix, err)
 	if err != nil {
 		return page, fmt.Errorf("list %q: %w", options.Prefix, err)
 	}
@@ -63,6 +64,7 @@ func (s *Store) ListVersions(ctx context.Context, options objectstore.ListOption
 	output, err := sendRequest(ctx, s, repeatable, func(client *s3.Client) (*s3.ListObjectVersionsOutput, error) {
 		return client.ListObjectVersions(ctx, &input)
 	})
+	objectstore.RecordAttempt(ctx, objectstore.OperationList, options.Prefix, err)
 	if err != nil {
 		return page, fmt.Errorf("list versions of %q: %w", options.Prefix, err)
 	}

@@ -45,6 +45,7 @@ func (s *Store) putObject(ctx context.Context, key string, body []byte, metadata
 		input.Body = bytes.NewReader(body)
 		return client.PutObject(ctx, &input)
 	})
+	objectstore.RecordAttempt(ctx, objectstore.OperationPut, key, err)
 	if errors.Is(err, objectstore.ErrNotFound) { // If-Match on a missing key.
 		err = objectstore.ErrPreconditionFailed
 	}
@@ -76,6 +77,7 @@ func (s *Store) Get(ctx context.Context, key string, options objectstore.GetOpti
 	if getStatusCode(err) == http.StatusMethodNotAllowed && options.VersionID != "" { // A delete marker.
 		err = objectstore.ErrNotFound
 	}
+	objectstore.RecordAttempt(ctx, objectstore.OperationGet, key, err)
 	if err != nil {
 		return objectstore.Object{}, fmt.Errorf("get %q: %w", key, err)
 	}
@@ -115,6 +117,7 @@ func (s *Store) Delete(ctx context.Context, key, versionID string) error {
 	_, err := sendRequest(ctx, s, versionID != "", func(client *s3.Client) (*s3.DeleteObjectOutput, error) {
 		return client.DeleteObject(ctx, &input)
 	})
+	objectstore.RecordAttempt(ctx, objectstore.OperationDelete, key, err)
 	if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
 		return fmt.Errorf("delete %q: %w", key, err)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -76,6 +77,10 @@ func classifyError(err error) error {
 	switch code, statusCode := getErrorCode(err), getStatusCode(err); {
 	case code == "NoSuchKey", code == "NoSuchVersion":
 		class = objectstore.ErrNotFound
+	case code == "InvalidArgument" && strings.Contains(err.Error(), "Invalid version id"): // It is from another kind of store.
+		class = objectstore.ErrNotFound
+	case isLockRefusal(err):
+		class = objectstore.ErrLocked
 	case code == "InvalidObjectState":
 		class = objectstore.ErrArchived
 	case statusCode == http.StatusPreconditionFailed:

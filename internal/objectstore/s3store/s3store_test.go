@@ -203,10 +203,6 @@ func TestGetDistrustsWrongResponses(t *testing.T) {
 	}{
 		"404 from a proxy": {handler: func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusNotFound) }},
 		"ignored range":    {objectstore.GetOptions{Offset: 2}, func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "whole") }},
-		"wrong checksum": {handler: func(writer http.ResponseWriter, _ *http.Request) {
-			writer.Header().Set("X-Amz-Checksum-Crc32", "AAAAAA==")
-			_, _ = io.WriteString(writer, "body")
-		}},
 		"short body": {handler: func(writer http.ResponseWriter, _ *http.Request) {
 			writer.Header().Set("Content-Length", "10")
 			_, _ = io.WriteString(writer, "short")

@@ -30,16 +30,34 @@ const (
 
 // Head describes the current version of key.
 func (s *Store) Head(ctx context.Context, key string) (objectstore.ObjectInfo, error) {
+	output, err := s.headObject(ctx, key, "")
+	if err != nil {
+		return objectstore.ObjectInfo{}, err
+	}
+	return objectstore.ObjectInfo{Version: newVersion(output.ETag, output.VersionId), Key: key, Size: aws.ToInt64(output.ContentLength)}, nil
+}
+
+// ReadMetadata returns the x-amz-meta headers of a version, by the rest of their names in lowercase.
+func (s *Store) ReadMetadata(ctx context.Context, key, versionID string) (map[string]string, error) {
+	output, err := s.headObject(ctx, key, versionID)
+	if err != nil {
+		return nil, err
+	}
+	return output.Metadata, nil
+}
+
+func (s *Store) headObject(ctx context.Context, key, versionID string) (*s3.HeadObjectOutput, error) {
 	output, err := sendRequest(ctx, s, repeatable, func(client *s3.Client) (*s3.HeadObjectOutput, error) {
-		return client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &s.config.Bucket, Key: &key})
+		return client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &s.config.Bucket, Key: &key, VersionId: omitEmpty(versionID)})
 	})
 	if getStatusCode(err) == http.StatusNotFound {
 		err = objectstore.ErrNotFound
 	}
+	objectstore.RecordAttempt(ctx, objectstore.OperationGet, key, err)
 	if err != nil {
-		return objectstore.ObjectInfo{}, fmt.Errorf("head %q: %w", key, err)
+		return nil, fmt.Errorf("head %q: %w", key, err)
 	}
-	return objectstore.ObjectInfo{Version: newVersion(output.ETag, output.VersionId), Key: key, Size: aws.ToInt64(output.ContentLength)}, nil
+	return output, nil
 }
 
 // retryUpload repeats attempt after errors that are not classified.

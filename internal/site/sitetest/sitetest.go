@@ -19,6 +19,12 @@ import (
 
 // Start runs siteCount sites that share a bucket, until the test ends.
 func Start(t testing.TB, siteCount int) []*site.Site {
+	sites, _ := StartStoppable(t, siteCount)
+	return sites
+}
+
+// StartStoppable is Start that also returns a function to stop each site early.
+func StartStoppable(t testing.TB, siteCount int) (_ []*site.Site, stops []func()) {
 	bucket := memstore.New(time.Now)
 	volume, err := feed.OpenVolume(t.Context(), platform.System{}, bucket)
 	if err != nil {
@@ -35,6 +41,7 @@ func Start(t testing.TB, siteCount int) []*site.Site {
 			t.Fatal(err)
 		}
 		ctx, stop := context.WithCancel(context.Background())
+		stops = append(stops, stop)
 		result := make(chan error)
 		go func() { result <- sites[index].Run(ctx) }()
 		t.Cleanup(func() {
@@ -44,5 +51,5 @@ func Start(t testing.TB, siteCount int) []*site.Site {
 			}
 		})
 	}
-	return sites
+	return sites, stops
 }

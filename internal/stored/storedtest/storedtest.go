@@ -3,6 +3,7 @@
 package storedtest
 
 import (
+	"bytes"
 	"log/slog"
 	"math/rand/v2"
 	"testing"
@@ -24,14 +25,18 @@ import (
 // Fixture is one running site. Its Store is the whole bucket.
 type Fixture struct {
 	*site.Site
-	T *testing.T
+	T    *testing.T
+	Stop func()
 }
 
-// Start runs a site until the test ends.
-func Start(t *testing.T) Fixture {
-	started := sitetest.Start(t, 1)[0]
-	require.NoError(t, started.WaitReady(t.Context()))
-	return Fixture{started, t}
+// StartSites runs sites that share a bucket, until the test ends.
+func StartSites(t *testing.T, siteCount int) (fixtures []Fixture) {
+	sites, stops := sitetest.StartStoppable(t, siteCount)
+	for index, started := range sites {
+		require.NoError(t, started.WaitReady(t.Context()))
+		fixtures = append(fixtures, Fixture{started, t, stops[index]})
+	}
+	return fixtures
 }
 
 // GenerateData returns incompressible bytes that depend on seed.
@@ -93,6 +98,36 @@ func (f Fixture) GetEntry(name string) *record.Entry {
 	return entry
 }
 
+// ReadFile gives the feed time to arrive, and reads the stored content of a name in the root.
+func (f Fixture) ReadFile(name string) ([]byte, error) {
+	time.Sleep(10 * time.Second)
+	content := namespace.LocateVersion(f.GetEntry(name)).Content
+	data := make([]byte, content.Size)
+	_, err := f.Cache.ReadAt(f.T.Context(), content, data, 0)
+	return data, err
+}
+
+// RequireContent checks the result of ReadFile.
+func (f Fixture) RequireContent(name string, expected []byte) {
+	f.T.Helper()
+	actual, err := f.ReadFile(name)
+	require.NoError(f.T, err)
+	require.True(f.T, bytes.Equal(expected, actual), "%q has other content", name)
+}
+
+// AdoptObject puts a plain object and shows it in the root.
+func (f Fixture) AdoptObject(key string, data []byte) {
+	version, err := f.Store.Put(f.T.Context(), key, data, objectstore.Condition{})
+	require.NoError(f.T, err)
+	content := &record.Content{
+		Size: int64(len(data)), Hash: namespace.HashAdoptedContent(key, version.VersionID), Location: &record.Location{Key: key, VersionId: version.VersionID, IsAdopted: true},
+	}
+	id := rand.Uint64()
+	f.Publish(&record.Record{Kind: &record.Record_Adoption{Adoption: &record.Entry{
+		DirectoryId: namespace.RootID, Version: &record.Version{SaveId: id, Name: key, Site: "import", Metadata: &record.Metadata{FileId: id}, Content: content},
+	}}})
+}
+
 // FormatObjectKey returns the key of the entry object of a name in the root.
 func FormatObjectKey(name string) string { return namespace.NewKey(namespace.RootID, name).ObjectKey() }
 
@@ -151,5 +186,5 @@ func OpenVolume(t *testing.T, bucket objectstore.Store) *stored.Volume {
 
 // RunTest runs test with a fixture in a synctest bubble.
 func RunTest(t *testing.T, test func(*testing.T, Fixture)) {
-	synctest.Test(t, func(t *testing.T) { test(t, Start(t)) })
+	synctest.Test(t, func(t *testing.T) { test(t, StartSites(t, 1)[0]) })
 }

@@ -1,0 +1,115 @@
+package bucketcopy_test
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/bucketcopy"
+	"sitefs/internal/kv"
+	"sitefs/internal/namespace"
+	"sitefs/internal/objectstore"
+	"sitefs/internal/record"
+	"sitefs/internal/stored"
+	"sitefs/internal/stored/storedtest"
+	"sitefs/internal/verifier"
+)
+
+// replaceByCopy leaves one version of each key, with a new ID. Entry objects get a new ETag too.
+func replaceByCopy(f storedtest.Fixture) {
+	time.Sleep(10 * time.Second)
+	synctest.Wait()
+	for _, listed := range f.ListVersions("") {
+		if listed.IsLatest {
+			f.RewriteObject(listed.Key, func(body []byte) []byte {
+				if strings.HasPrefix(listed.Key, record.EntryPrefix) {
+					return append(body, 0)
+				}
+				return body
+			})
+		}
+		require.NoError(f.T, f.Store.Delete(f.T.Context(), listed.Key, listed.VersionID))
+	}
+}
+
+func readOrigin(f storedtest.Fixture) bucketcopy.Origin {
+	origin, err := bucketcopy.ReadOrigin(f.T.Context(), f.Store)
+	require.NoError(f.T, err)
+	return origin
+}
+
+func TestCopyServesEveryFileAndKeepsWhatSavesReplace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sites := storedtest.StartSites(t, 3)
+		before, editor, reader := sites[0], sites[1], sites[2]
+		files := map[string][]byte{"small": []byte("small"), "large": storedtest.GenerateData(1, 2<<20), "adopted": []byte("plain")}
+		before.SaveFile("small", []byte("replaced"))
+		before.SaveFile("small", files["small"])
+		before.SaveFile("large", files["large"])
+		before.AdoptObject("adopted", files["adopted"])
+		replaceByCopy(before)
+		require.True(t, readOrigin(before).IsCopy)
+		before.RewriteObject("adopted", storedtest.FlipByte)
+
+		require.NoError(t, verifier.New(verifier.Config{
+			Volume: storedtest.OpenVolume(t, before.Store), Replayed: storedtest.OpenVolume(t, before.Store), KV: kv.NewMemory(), ReadsContent: true,
+			OnFinding: func(finding stored.Finding) { t.Error(finding) },
+		}).Run(t.Context()))
+		for name, expected := range files {
+			editor.RequireContent(name, expected)
+			copied := editor.GetEntry(name)
+			editor.SaveFile(name, []byte("edited"))
+			if copied.Generation > 0 {
+				require.Equal(t, copied.Generation+1, editor.GetEntry(name).Generation, "the save needed a fence")
+			}
+			reader.RequireContent(name, []byte("edited"))
+			replaced, actual := namespace.LocateVersion(copied), make([]byte, len(expected))
+			require.NoError(t, reader.History.CheckStored(t.Context(), replaced))
+			_, err := reader.Cache.ReadAt(t.Context(), replaced.Content, actual, 0)
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+		}
+	})
+}
+
+func TestOtherVersionOfAnAdoptedKeyIsNeverServed(t *testing.T) {
+	for name, loseVersion := range map[string]func(storedtest.Fixture){
+		"original": func(f storedtest.Fixture) {
+			require.NoError(f.T, f.Store.Delete(f.T.Context(), "adopted", f.ListVersions("adopted")[1].VersionID))
+		},
+		"copy made after a later import": func(f storedtest.Fixture) {
+			f.Publish(&record.Record{Kind: &record.Record_ImportedObject{ImportedObject: &record.ImportedObject{
+				Key: "adopted", VersionId: f.ListVersions("adopted")[0].VersionID, DirectoryId: namespace.RootID, Name: "later",
+			}}})
+			replaceByCopy(f)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			storedtest.RunTest(t, func(t *testing.T, f storedtest.Fixture) {
+				f.AdoptObject("adopted", []byte("plain"))
+				f.RewriteObject("adopted", storedtest.FlipByte)
+				loseVersion(f)
+				_, err := f.ReadFile("adopted")
+				require.ErrorIs(t, err, objectstore.ErrNotFound)
+			})
+		})
+	}
+}
+
+func TestOriginOfAnEarlierReleaseIsFoundFromItsFiles(t *testing.T) {
+	for _, isCopy := range []bool{false, true} {
+		storedtest.RunTest(t, func(t *testing.T, f storedtest.Fixture) {
+			f.MakeDirectory("project")
+			f.SaveFile("project/plan", []byte("plan"))
+			f.DeleteObject("origin")
+			if isCopy {
+				replaceByCopy(f)
+			}
+			require.NoError(t, (&bucketcopy.Bucket{Store: f.Store, Index: f.Index}).RecordOrigin(t.Context()))
+			require.Equal(t, []bool{isCopy, !isCopy}, []bool{readOrigin(f).IsCopy, readOrigin(f).IsOriginal})
+		})
+	}
+}

@@ -1,0 +1,60 @@
+package objectstore
+
+import (
+	"context"
+	"fmt"
+
+	"sitefs/internal/platform"
+)
+
+// FindOldestVersionID returns ErrNotFound if key has no version other than delete markers.
+func FindOldestVersionID(ctx context.Context, runtime platform.Runtime, store Store, key string) (versionID string, err error) {
+	for options, hasMore := (ListOptions{Prefix: key}), true; hasMore; {
+		var page Page
+		err := Retry(ctx, runtime, func(ctx context.Context) (err error) {
+			page, err = store.ListVersions(ctx, options)
+			return err
+		})
+		if err != nil {
+			return "", fmt.Errorf("list the versions of %q: %w", key, err)
+		}
+		options.PageToken = page.NextPageToken
+		hasMore = options.PageToken != ""
+		for _, object := range page.Objects {
+			if object.Key != key {
+				hasMore = false
+			} else if !object.IsDeleteMarker {
+				versionID = object.VersionID
+			}
+		}
+	}
+	if versionID == "" {
+		return "", fmt.Errorf("%q has no version: %w", key, ErrNotFound)
+	}
+	return versionID, nil
+}
+
+// ReadWithFallback calls read with versionID and, while isMiss holds for the error, with the other
+// versions of key that can have the same content: the current one, which a fence or a repair wrote, and
+// the oldest one, which a copy of the bucket wrote. read must verify the content. If all miss, the
+// result is the first error.
+func ReadWithFallback(ctx context.Context, runtime platform.Runtime, store Store, key, versionID string, isMiss func(error) bool, read func(versionID string) error) error {
+	firstErr := read(versionID)
+	if !isMiss(firstErr) || versionID == "" {
+		return firstErr
+	}
+	if err := read(""); !isMiss(err) {
+		return err
+	}
+	oldestID, err := FindOldestVersionID(ctx, runtime, store, key)
+	if oldestID == versionID {
+		return firstErr
+	}
+	if err == nil {
+		err = read(oldestID)
+	}
+	if isMiss(err) {
+		return firstErr
+	}
+	return err
+}

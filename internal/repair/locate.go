@@ -1,0 +1,67 @@
+package repair
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"sitefs/internal/index"
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
+)
+
+const listPageSize = 1024
+
+// findEntry returns the entry of the name that content at location belongs to. If the index has none,
+// the result has the object's key as its name.
+func (r *Repairer) findEntry(location *record.Location) (*record.Entry, error) {
+	find := r.findEntryByObjectKey
+	if location.IsAdopted {
+		find = r.findAdoptedEntry
+	}
+	entry, err := find(location.Key)
+	return cmp.Or(entry, &record.Entry{DirectoryId: namespace.RootID, Version: &record.Version{Name: location.Key}}), err
+}
+
+// findEntryByObjectKey searches one directory, because objectKey has only a hash of the name.
+func (r *Repairer) findEntryByObjectKey(objectKey string) (*record.Entry, error) {
+	var directoryID uint64
+	if _, err := fmt.Sscanf(objectKey, record.EntryPrefix+"%16x/", &directoryID); err != nil {
+		return nil, fmt.Errorf("parse entry key %q: %w", objectKey, err)
+	}
+	for _, list := range []func(uint64, string, int) ([]index.Child, error){r.config.Index.ListChildren, r.config.Index.ListTombstones} {
+		for afterName, hasMore := "", true; hasMore; {
+			children, err := list(directoryID, afterName, listPageSize)
+			if err != nil {
+				return nil, err
+			}
+			for _, child := range children {
+				if child.Entry != nil && namespace.GetEntryKey(child.Entry).ObjectKey() == objectKey {
+					return child.Entry, nil
+				}
+				afterName = child.FoldedName
+			}
+			hasMore = len(children) == listPageSize
+		}
+	}
+	return nil, nil
+}
+
+func (r *Repairer) findAdoptedEntry(plainKey string) (*record.Entry, error) {
+	imported, err := r.config.Index.GetImportedObject(plainKey)
+	if err != nil {
+		return nil, err
+	}
+	if imported != nil {
+		return r.config.Index.GetEntry(namespace.NewKey(imported.DirectoryId, imported.Name))
+	}
+	names, directoryID := strings.Split(plainKey, "/"), uint64(namespace.RootID)
+	for _, name := range names[:len(names)-1] {
+		directory, err := r.config.Index.GetSubdirectory(namespace.NewKey(directoryID, name))
+		if directory == nil {
+			return nil, err
+		}
+		directoryID = directory.Id
+	}
+	return r.config.Index.GetEntry(namespace.NewKey(directoryID, names[len(names)-1]))
+}
