@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sitefs/internal/index"
+	"sitefs/internal/loads"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
@@ -18,12 +19,14 @@ const (
 	// A probe is used for seconds. An alert's claim keeps a webhook from being sent twice.
 	minProbeAge = 24 * time.Hour
 	minAlertAge = 30 * 24 * time.Hour
+	// A load record is renewed once a day.
+	minLoadBatchAge = loads.Lifetime + 24*time.Hour
 )
 
 // cleanUp does the deleting that gateways leave behind because their credentials forbid it.
 func (c *Collector) cleanUp(ctx context.Context) error {
 	errs := []error{c.deleteOldDrafts(ctx)}
-	for _, prefix := range []string{"sites/", "feed-floor", record.AcknowledgementPrefix} {
+	for _, prefix := range []string{"sites/", "feed-floor", record.AcknowledgementPrefix, loads.Prefix} {
 		errs = append(errs, c.deleteObjects(ctx, prefix, func(versions []objectstore.ObjectInfo) []objectstore.ObjectInfo { return versions[1:] }))
 	}
 	selectOlder := func(age time.Duration) func([]objectstore.ObjectInfo) []objectstore.ObjectInfo {
@@ -35,6 +38,7 @@ func (c *Collector) cleanUp(ctx context.Context) error {
 		}
 	}
 	errs = append(errs, c.deleteObjects(ctx, probePrefix, selectOlder(minProbeAge)), c.deleteObjects(ctx, alertPrefix, selectOlder(minAlertAge)))
+	errs = append(errs, c.deleteObjects(ctx, loads.Prefix, selectOlder(minLoadBatchAge)))
 	if !c.config.IsDryRun {
 		errs = append(errs, c.deleteSnapshots(ctx), c.deleteTrimmedFeed(ctx))
 	}

@@ -8,6 +8,8 @@ import (
 const (
 	// contextBytes is how much content on each side of a change must be intact to identify its position.
 	contextBytes = 8
+	// distinctiveBytes is the size from which a change needs no context.
+	distinctiveBytes = 32
 	// decisiveBytes is more than the fields that an application fills in by itself, such as the user's name.
 	decisiveBytes = 256
 )
@@ -77,8 +79,11 @@ func CompareContents(saved, older, newer *io.SectionReader) (Origin, error) {
 // how many of its bytes they keep. All have the same source, of sizeBytes.
 func measureKeptSource(change hunk, sizeBytes int64, edits []hunk) (isIntact bool, keptBytes int64) {
 	required := byteRange{change.source.start - contextBytes, change.source.end + contextBytes}
-	// Bytes may be added beyond an end of the content, unless they could be those that this side lacks.
-	if change.source.getSize() >= change.target.getSize() {
+	switch size := change.source.getSize(); {
+	case size < change.target.getSize(): // Added bytes, even at an end, could be those that this side lacks.
+	case size >= distinctiveBytes:
+		required = change.source
+	default:
 		required = byteRange{max(required.start, 0), min(required.end, sizeBytes)}
 	}
 	overlapping := listOverlappingHunks(edits, required)

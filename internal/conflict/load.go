@@ -12,16 +12,19 @@ import (
 // virus scanner.
 const NotificationWindow = 2 * time.Second
 
-// IsLoad reports whether an application that has read readBytes of a file of sizeBytes can be editing
-// it. partialBytes is how much the device read of an earlier version, or 0 if that was at least half.
-func IsLoad(readBytes, sizeBytes, partialBytes int64) bool {
-	matchesEarlierRead := partialBytes > 0 && readBytes >= partialBytes
-	return 2*readBytes >= sizeBytes || matchesEarlierRead
+// GetLoadBytes returns how much of a file of sizeBytes an application reads before it can edit it.
+// partialBytes is how much the device read of an earlier version, if that is positive and less than half.
+func GetLoadBytes(sizeBytes, partialBytes int64) int64 {
+	halfBytes := (sizeBytes + 1) / 2
+	if partialBytes <= 0 {
+		return halfBytes
+	}
+	return min(halfBytes, partialBytes)
 }
 
 // ReadEvidence holds the facts about a device's read of a version that its load record does not name.
 type ReadEvidence struct {
-	// IsLoad is the result of the function of that name.
+	// IsLoad is set once one handle has read GetLoadBytes.
 	IsLoad bool
 	// Lock is LockCurrent for the first load under a lock file that is newer than the version.
 	Lock LockState
@@ -33,17 +36,33 @@ type ReadEvidence struct {
 	WasWithheld bool
 }
 
-// AdvancesRecord reports whether the read may be the user's own, so that a later save can derive from it.
-func AdvancesRecord(evidence ReadEvidence) bool {
+// ReadEffect is what a read does to the device's load record.
+type ReadEffect int
+
+const (
+	// ReadIgnored means that no application can have loaded the version.
+	ReadIgnored ReadEffect = iota
+	// ReadEndsLine means that the read is probably a previewer's or a virus scanner's. The record keeps its
+	// version, but the device's next save no longer certainly continues that.
+	ReadEndsLine
+	// ReadLoads means that the read may be the user's own, so the record names the version from now on.
+	ReadLoads
+)
+
+// ClassifyRead returns the effect of a read.
+func ClassifyRead(evidence ReadEvidence) ReadEffect {
 	isEditingOtherVersion := evidence.Lock == LockOlder || evidence.HoldsOtherVersion
 	if !evidence.IsLoad || isEditingOtherVersion {
-		return false
+		return ReadIgnored
 	}
 	if evidence.Lock == LockCurrent {
-		return true
+		return ReadLoads
 	}
-	// A user who opened the file after this version was saved has no reason to open it again.
-	return !evidence.FollowsNotification && !evidence.WasWithheld
+	// A user who opened the file after this version was saved believes that they have it already.
+	if evidence.FollowsNotification || evidence.WasWithheld {
+		return ReadEndsLine
+	}
+	return ReadLoads
 }
 
 // Candidate is one of a user's load records for a path, as seen from one of the user's devices.

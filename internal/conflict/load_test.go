@@ -8,29 +8,26 @@ import (
 	"sitefs/internal/record"
 )
 
-func TestIsLoad(t *testing.T) {
-	for _, test := range []struct {
-		readBytes, sizeBytes, partialBytes int64
-		expected                           bool
-	}{{0, 0, 0, true}, {50, 100, 0, true}, {49, 100, 0, false}, {20, 100, 20, true}, {19, 100, 20, false}, {5, 10, 20, true}} {
-		assert.Equal(t, test.expected, IsLoad(test.readBytes, test.sizeBytes, test.partialBytes), "%+v", test)
+func TestGetLoadBytes(t *testing.T) {
+	for _, test := range []struct{ sizeBytes, partialBytes, expected int64 }{{0, 0, 0}, {1, 0, 1}, {100, 0, 50}, {100, -1, 50}, {100, 20, 20}, {10, 20, 5}} {
+		assert.Equal(t, test.expected, GetLoadBytes(test.sizeBytes, test.partialBytes), "%+v", test)
 	}
 }
 
-func TestAdvancesRecord(t *testing.T) {
+func TestClassifyRead(t *testing.T) {
 	for _, test := range []struct {
 		evidence ReadEvidence
-		expected bool
+		expected ReadEffect
 	}{
-		{ReadEvidence{IsLoad: true}, true},
-		{ReadEvidence{Lock: LockCurrent}, false},
-		{ReadEvidence{IsLoad: true, Lock: LockOlder}, false},
-		{ReadEvidence{IsLoad: true, Lock: LockCurrent, HoldsOtherVersion: true}, false},
-		{ReadEvidence{IsLoad: true, FollowsNotification: true}, false},
-		{ReadEvidence{IsLoad: true, WasWithheld: true}, false},
-		{ReadEvidence{IsLoad: true, Lock: LockCurrent, FollowsNotification: true, WasWithheld: true}, true},
+		{ReadEvidence{IsLoad: true}, ReadLoads},
+		{ReadEvidence{Lock: LockCurrent}, ReadIgnored},
+		{ReadEvidence{IsLoad: true, Lock: LockOlder, FollowsNotification: true}, ReadIgnored},
+		{ReadEvidence{IsLoad: true, Lock: LockCurrent, HoldsOtherVersion: true}, ReadIgnored},
+		{ReadEvidence{IsLoad: true, FollowsNotification: true}, ReadEndsLine},
+		{ReadEvidence{IsLoad: true, WasWithheld: true}, ReadEndsLine},
+		{ReadEvidence{IsLoad: true, Lock: LockCurrent, FollowsNotification: true, WasWithheld: true}, ReadLoads},
 	} {
-		assert.Equal(t, test.expected, AdvancesRecord(test.evidence), "%+v", test.evidence)
+		assert.Equal(t, test.expected, ClassifyRead(test.evidence), "%+v", test.evidence)
 	}
 }
 

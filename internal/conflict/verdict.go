@@ -51,8 +51,8 @@ const (
 	HandleOutdated
 	// HandleCurrent means that the handle was opened on the current version.
 	HandleCurrent
-	// HandleShared means that the current version was saved from the handle's working copy while the
-	// handle was open.
+	// HandleShared means that the working copy is of the current version, and was saved or written by
+	// another client while the handle was open.
 	HandleShared
 )
 
@@ -77,9 +77,9 @@ type SaveEvidence struct {
 	// KeepsOtherBytes is the result of the function of that name for the handle's working copy.
 	// Invariant: it is false if Handle is HandleNone.
 	KeepsOtherBytes bool
-	// ReplacesBackup is the result of the function of that name.
+	// DiscardsBackup is the result of the function of that name.
 	// Invariant: it is false unless Handle is HandleNone.
-	ReplacesBackup bool
+	DiscardsBackup bool
 	// ArrivedRecently is set if this office has shown the current version for less than 30 seconds.
 	ArrivedRecently bool
 }
@@ -87,7 +87,7 @@ type SaveEvidence struct {
 // ClassifySave returns the verdict on a save. It panics if evidence violates its invariants.
 func ClassifySave(evidence SaveEvidence) Verdict {
 	isRename := evidence.Handle == HandleNone
-	if isRename && evidence.KeepsOtherBytes || !isRename && evidence.ReplacesBackup {
+	if isRename && evidence.KeepsOtherBytes || !isRename && evidence.DiscardsBackup {
 		panic(fmt.Sprintf("evidence %+v describes both a rename and a write", evidence))
 	}
 
@@ -99,7 +99,7 @@ func ClassifySave(evidence SaveEvidence) Verdict {
 		return VerdictCurrent
 	}
 	// No edit is replaced, whichever version the client started from.
-	if evidence.Content == OriginNewer || evidence.ReplacesBackup {
+	if evidence.Content == OriginNewer || evidence.DiscardsBackup {
 		return VerdictCurrent
 	}
 	// A working copy keeps its version for life, so it outranks any later read by the same device.
@@ -132,14 +132,14 @@ type DeleteEvidence struct {
 	// ArrivedRecently is set if the version came from another office less than 30 seconds ago.
 	ArrivedRecently bool
 	IsConflictCopy  bool
-	// IsRedundantBackup is the result of the function of that name.
-	IsRedundantBackup bool
+	// DiscardsBackup is the result of the function of that name.
+	DiscardsBackup bool
 }
 
 // ClassifyDelete returns the verdict on a delete. Users delete files that they never opened, so only
 // a delete that races a save makes a copy.
 func ClassifyDelete(evidence DeleteEvidence) Verdict {
-	if evidence.WasRead || evidence.IsRedundantBackup {
+	if evidence.WasRead || evidence.DiscardsBackup {
 		return VerdictCurrent
 	}
 	// The copy of a conflict copy would be recent too, so the file could never be deleted.

@@ -16,7 +16,7 @@ func TestClassifySave(t *testing.T) {
 		"shared working copy":                  {SaveEvidence{Record: RecordOther, Handle: HandleShared, Lock: LockOlder}, VerdictCurrent},
 		"reload after a notification":          {SaveEvidence{Record: RecordOther, Content: OriginNewer}, VerdictCurrent},
 		"outdated handle writes the newer":     {SaveEvidence{Handle: HandleOutdated, Content: OriginNewer}, VerdictCurrent},
-		"backup":                               {SaveEvidence{Record: RecordOther, ReplacesBackup: true}, VerdictCurrent},
+		"backup":                               {SaveEvidence{Record: RecordOther, DiscardsBackup: true}, VerdictCurrent},
 		"opened under a new lock file":         {SaveEvidence{Record: RecordBoth, Lock: LockCurrent}, VerdictCurrent},
 		"older version":                        {SaveEvidence{Record: RecordOther}, VerdictDiverged},
 		"older version through a new handle":   {SaveEvidence{Record: RecordOther, Handle: HandleCurrent}, VerdictDiverged},
@@ -32,7 +32,7 @@ func TestClassifySave(t *testing.T) {
 		assert.Equal(t, test.expected, ClassifySave(test.evidence), name)
 	}
 	assert.Panics(t, func() { ClassifySave(SaveEvidence{KeepsOtherBytes: true}) })
-	assert.Panics(t, func() { ClassifySave(SaveEvidence{Handle: HandleCurrent, ReplacesBackup: true}) })
+	assert.Panics(t, func() { ClassifySave(SaveEvidence{Handle: HandleCurrent, DiscardsBackup: true}) })
 }
 
 func TestClassifyDelete(t *testing.T) {
@@ -40,8 +40,8 @@ func TestClassifyDelete(t *testing.T) {
 		{}:                                     VerdictAmbiguous,
 		{ArrivedRecently: true}:                VerdictDiverged,
 		{ArrivedRecently: true, WasRead: true}: VerdictCurrent,
-		{ArrivedRecently: true, IsRedundantBackup: true}: VerdictCurrent,
-		{ArrivedRecently: true, IsConflictCopy: true}:    VerdictAmbiguous,
+		{ArrivedRecently: true, DiscardsBackup: true}: VerdictCurrent,
+		{ArrivedRecently: true, IsConflictCopy: true}: VerdictAmbiguous,
 	} {
 		assert.Equal(t, expected, ClassifyDelete(evidence), "%+v", evidence)
 	}

@@ -2,6 +2,7 @@ package conflict
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -36,21 +37,31 @@ func TestGetRenameSource(t *testing.T) {
 	assert.Zero(t, GetRenameSource(1, &record.Version{MovedFrom: source, ConflictOf: "x.old"}))
 }
 
-func TestReplacesBackup(t *testing.T) {
+func TestDiscardsBackup(t *testing.T) {
 	backup, later := &record.Version{Site: "A", SaveTime: 2}, &record.Version{Site: "B", SaveTime: 3}
 	for name, test := range map[string]struct {
-		replaced, incoming  *record.Version
-		isOwnSave, expected bool
+		replaced, incoming      *record.Version
+		hasLoadedFile, expected bool
 	}{
-		"any name":                   {backup, later, false, true},
-		"save through a fixed name":  {backup, later, true, false},
-		"own save to a backup name":  {&record.Version{Site: "A", SaveTime: 2, RenamedFrom: "x.dwg"}, later, true, true},
-		"successor is not known yet": {backup, &record.Version{Site: "B", SaveTime: 1}, false, false},
-		"stored before its rename":   {&record.Version{Site: "A", SaveTime: 4, WasStoredWhenRenamed: true}, later, false, true},
-		"no successor":               {backup, nil, false, false},
+		"any name":                   {backup, later, true, true},
+		"save through a fixed name":  {backup, later, false, false},
+		"own save to a backup name":  {&record.Version{Site: "A", SaveTime: 2, RenamedFrom: "x.dwg"}, later, false, true},
+		"successor is not known yet": {backup, &record.Version{Site: "B", SaveTime: 1}, true, false},
+		"stored before its rename":   {&record.Version{Site: "A", SaveTime: 4, WasStoredWhenRenamed: true}, later, true, true},
+		"no successor":               {backup, nil, true, false},
 	} {
-		assert.Equal(t, test.expected, ReplacesBackup(test.replaced, test.incoming, test.isOwnSave), name)
+		assert.Equal(t, test.expected, DiscardsBackup(test.replaced, test.incoming, test.hasLoadedFile), name)
 	}
+}
+
+func TestIsRedundantBackup(t *testing.T) {
+	createdAfter := func(delay time.Duration) *record.Version {
+		return &record.Version{Metadata: &record.Metadata{CreationTime: namespace.ConvertToFileTime(int64(delay))}}
+	}
+	assert.True(t, IsRedundantBackup(&record.Version{}, createdAfter(time.Second)))
+	assert.False(t, IsRedundantBackup(&record.Version{}, createdAfter(time.Minute)))
+	assert.True(t, IsRedundantBackup(&record.Version{RenamedFrom: "x.dwg"}, createdAfter(time.Minute)))
+	assert.False(t, IsRedundantBackup(&record.Version{RenamedFrom: "x.dwg"}, nil))
 }
 
 func TestSupersedesCopy(t *testing.T) {

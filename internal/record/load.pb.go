@@ -24,12 +24,11 @@ const (
 // LoadRecord is the version of a file that a user last loaded or saved on one device.
 type LoadRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Epoch uint64                 `protobuf:"fixed64,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Unix nanoseconds on the clock of the gateway that made the record.
 	Time int64 `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
 	// The client's host.
 	Address  string   `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	DataId   uint64   `protobuf:"fixed64,4,opt,name=data_id,json=dataId,proto3" json:"data_id,omitempty"`
+	SaveId   uint64   `protobuf:"fixed64,4,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"`
 	SaveTime int64    `protobuf:"varint,5,opt,name=save_time,json=saveTime,proto3" json:"save_time,omitempty"`
 	Content  *Content `protobuf:"bytes,6,opt,name=content,proto3" json:"content,omitempty"`
 	// An earlier version that the device may still be editing. Size -1 means that it is unknown.
@@ -39,12 +38,16 @@ type LoadRecord struct {
 	PreviousStreamBytes int64 `protobuf:"varint,9,opt,name=previous_stream_bytes,json=previousStreamBytes,proto3" json:"previous_stream_bytes,omitempty"`
 	// Nonzero if the device saved the version. See Version.line_id.
 	LineId uint64 `protobuf:"fixed64,10,opt,name=line_id,json=lineId,proto3" json:"line_id,omitempty"`
-	// How much of the version the device read, if that was less than half.
+	// How much the device read at its last load, if that was less than half. -1 if it has read nothing.
 	PartialBytes int64 `protobuf:"varint,11,opt,name=partial_bytes,json=partialBytes,proto3" json:"partial_bytes,omitempty"`
 	// The data ID of the newer version in whose place the gateway served this one.
 	WithheldDataId uint64 `protobuf:"fixed64,12,opt,name=withheld_data_id,json=withheldDataId,proto3" json:"withheld_data_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// See Version.data_id.
+	DataId uint64 `protobuf:"fixed64,13,opt,name=data_id,json=dataId,proto3" json:"data_id,omitempty"`
+	// The device wrote the version, and any before it in its line, without loading the file.
+	IsNewFile     bool `protobuf:"varint,14,opt,name=is_new_file,json=isNewFile,proto3" json:"is_new_file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoadRecord) Reset() {
@@ -77,13 +80,6 @@ func (*LoadRecord) Descriptor() ([]byte, []int) {
 	return file_load_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *LoadRecord) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
 func (x *LoadRecord) GetTime() int64 {
 	if x != nil {
 		return x.Time
@@ -98,9 +94,9 @@ func (x *LoadRecord) GetAddress() string {
 	return ""
 }
 
-func (x *LoadRecord) GetDataId() uint64 {
+func (x *LoadRecord) GetSaveId() uint64 {
 	if x != nil {
-		return x.DataId
+		return x.SaveId
 	}
 	return 0
 }
@@ -161,6 +157,74 @@ func (x *LoadRecord) GetWithheldDataId() uint64 {
 	return 0
 }
 
+func (x *LoadRecord) GetDataId() uint64 {
+	if x != nil {
+		return x.DataId
+	}
+	return 0
+}
+
+func (x *LoadRecord) GetIsNewFile() bool {
+	if x != nil {
+		return x.IsNewFile
+	}
+	return false
+}
+
+// PathDirectories is a value of a gateway's local state: the directories that had a path when load
+// records were made there, oldest first.
+type PathDirectories struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	DirectoryIds  []uint64               `protobuf:"fixed64,2,rep,packed,name=directory_ids,json=directoryIds,proto3" json:"directory_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PathDirectories) Reset() {
+	*x = PathDirectories{}
+	mi := &file_load_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PathDirectories) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PathDirectories) ProtoMessage() {}
+
+func (x *PathDirectories) ProtoReflect() protoreflect.Message {
+	mi := &file_load_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PathDirectories.ProtoReflect.Descriptor instead.
+func (*PathDirectories) Descriptor() ([]byte, []int) {
+	return file_load_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PathDirectories) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *PathDirectories) GetDirectoryIds() []uint64 {
+	if x != nil {
+		return x.DirectoryIds
+	}
+	return nil
+}
+
 // LocatedLoadRecord is a LoadRecord with its file and device.
 type LocatedLoadRecord struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -177,7 +241,7 @@ type LocatedLoadRecord struct {
 
 func (x *LocatedLoadRecord) Reset() {
 	*x = LocatedLoadRecord{}
-	mi := &file_load_proto_msgTypes[1]
+	mi := &file_load_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -189,7 +253,7 @@ func (x *LocatedLoadRecord) String() string {
 func (*LocatedLoadRecord) ProtoMessage() {}
 
 func (x *LocatedLoadRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_load_proto_msgTypes[1]
+	mi := &file_load_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -202,7 +266,7 @@ func (x *LocatedLoadRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocatedLoadRecord.ProtoReflect.Descriptor instead.
 func (*LocatedLoadRecord) Descriptor() ([]byte, []int) {
-	return file_load_proto_rawDescGZIP(), []int{1}
+	return file_load_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LocatedLoadRecord) GetDirectoryId() uint64 {
@@ -252,7 +316,7 @@ type LoadBatch struct {
 
 func (x *LoadBatch) Reset() {
 	*x = LoadBatch{}
-	mi := &file_load_proto_msgTypes[2]
+	mi := &file_load_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +328,7 @@ func (x *LoadBatch) String() string {
 func (*LoadBatch) ProtoMessage() {}
 
 func (x *LoadBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_load_proto_msgTypes[2]
+	mi := &file_load_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +341,7 @@ func (x *LoadBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadBatch.ProtoReflect.Descriptor instead.
 func (*LoadBatch) Descriptor() ([]byte, []int) {
-	return file_load_proto_rawDescGZIP(), []int{2}
+	return file_load_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LoadBatch) GetNumber() uint64 {
@@ -299,13 +363,12 @@ var File_load_proto protoreflect.FileDescriptor
 const file_load_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xab\x03\n" +
+	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xd4\x03\n" +
 	"\n" +
-	"LoadRecord\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x06R\x05epoch\x12\x12\n" +
+	"LoadRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
-	"\adata_id\x18\x04 \x01(\x06R\x06dataId\x12\x1b\n" +
+	"\asave_id\x18\x04 \x01(\x06R\x06saveId\x12\x1b\n" +
 	"\tsave_time\x18\x05 \x01(\x03R\bsaveTime\x120\n" +
 	"\acontent\x18\x06 \x01(\v2\x16.sitefs.record.ContentR\acontent\x122\n" +
 	"\bprevious\x18\a \x01(\v2\x16.sitefs.record.ContentR\bprevious\x12!\n" +
@@ -314,7 +377,12 @@ const file_load_proto_rawDesc = "" +
 	"\aline_id\x18\n" +
 	" \x01(\x06R\x06lineId\x12#\n" +
 	"\rpartial_bytes\x18\v \x01(\x03R\fpartialBytes\x12(\n" +
-	"\x10withheld_data_id\x18\f \x01(\x06R\x0ewithheldDataId\"\xbb\x01\n" +
+	"\x10withheld_data_id\x18\f \x01(\x06R\x0ewithheldDataId\x12\x17\n" +
+	"\adata_id\x18\r \x01(\x06R\x06dataId\x12\x1e\n" +
+	"\vis_new_file\x18\x0e \x01(\bR\tisNewFileJ\x04\b\x03\x10\x04\"J\n" +
+	"\x0fPathDirectories\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12#\n" +
+	"\rdirectory_ids\x18\x02 \x03(\x06R\fdirectoryIds\"\xbb\x01\n" +
 	"\x11LocatedLoadRecord\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x1b\n" +
 	"\tpath_hash\x18\x02 \x01(\x06R\bpathHash\x12\x12\n" +
@@ -338,18 +406,19 @@ func file_load_proto_rawDescGZIP() []byte {
 	return file_load_proto_rawDescData
 }
 
-var file_load_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_load_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_load_proto_goTypes = []any{
 	(*LoadRecord)(nil),        // 0: sitefs.record.LoadRecord
-	(*LocatedLoadRecord)(nil), // 1: sitefs.record.LocatedLoadRecord
-	(*LoadBatch)(nil),         // 2: sitefs.record.LoadBatch
-	(*Content)(nil),           // 3: sitefs.record.Content
+	(*PathDirectories)(nil),   // 1: sitefs.record.PathDirectories
+	(*LocatedLoadRecord)(nil), // 2: sitefs.record.LocatedLoadRecord
+	(*LoadBatch)(nil),         // 3: sitefs.record.LoadBatch
+	(*Content)(nil),           // 4: sitefs.record.Content
 }
 var file_load_proto_depIdxs = []int32{
-	3, // 0: sitefs.record.LoadRecord.content:type_name -> sitefs.record.Content
-	3, // 1: sitefs.record.LoadRecord.previous:type_name -> sitefs.record.Content
+	4, // 0: sitefs.record.LoadRecord.content:type_name -> sitefs.record.Content
+	4, // 1: sitefs.record.LoadRecord.previous:type_name -> sitefs.record.Content
 	0, // 2: sitefs.record.LocatedLoadRecord.record:type_name -> sitefs.record.LoadRecord
-	1, // 3: sitefs.record.LoadBatch.records:type_name -> sitefs.record.LocatedLoadRecord
+	2, // 3: sitefs.record.LoadBatch.records:type_name -> sitefs.record.LocatedLoadRecord
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -369,7 +438,7 @@ func file_load_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_load_proto_rawDesc), len(file_load_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -86,18 +86,15 @@ func (x *ClientIdentity) GetAddress() string {
 type NameState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Time  int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
-	// The last save by a local client, and the epoch that it inherited.
+	// The last save by a local client.
 	LocalSaveId uint64 `protobuf:"fixed64,2,opt,name=local_save_id,json=localSaveId,proto3" json:"local_save_id,omitempty"`
-	LocalEpoch  uint64 `protobuf:"fixed64,3,opt,name=local_epoch,json=localEpoch,proto3" json:"local_epoch,omitempty"`
 	// The latest version that a client opened or saved.
 	Served *Version `protobuf:"bytes,4,opt,name=served,proto3" json:"served,omitempty"`
 	// A remote version that had just arrived when a pending local change covered it.
 	RecentSaveId uint64 `protobuf:"fixed64,5,opt,name=recent_save_id,json=recentSaveId,proto3" json:"recent_save_id,omitempty"`
 	RecentUntil  int64  `protobuf:"varint,6,opt,name=recent_until,json=recentUntil,proto3" json:"recent_until,omitempty"`
-	// The save time of the last local save.
+	// When the last local save was acknowledged.
 	LocalSaveTime int64 `protobuf:"varint,8,opt,name=local_save_time,json=localSaveTime,proto3" json:"local_save_time,omitempty"`
-	// A local save has made a conflict copy of a version with local_epoch.
-	IsEpochCopied bool `protobuf:"varint,9,opt,name=is_epoch_copied,json=isEpochCopied,proto3" json:"is_epoch_copied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,13 +143,6 @@ func (x *NameState) GetLocalSaveId() uint64 {
 	return 0
 }
 
-func (x *NameState) GetLocalEpoch() uint64 {
-	if x != nil {
-		return x.LocalEpoch
-	}
-	return 0
-}
-
 func (x *NameState) GetServed() *Version {
 	if x != nil {
 		return x.Served
@@ -179,13 +169,6 @@ func (x *NameState) GetLocalSaveTime() int64 {
 		return x.LocalSaveTime
 	}
 	return 0
-}
-
-func (x *NameState) GetIsEpochCopied() bool {
-	if x != nil {
-		return x.IsEpochCopied
-	}
-	return false
 }
 
 // BaseLoss says that this disk replaced another, whose load records it lacks.
@@ -249,7 +232,9 @@ type HeldLock struct {
 	Time   int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
 	Client *ClientIdentity        `protobuf:"bytes,2,opt,name=client,proto3" json:"client,omitempty"`
 	// The feed position when the lock was taken.
-	Position      uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	// The folded name of the document that the client first loaded or saved under the lock, if any.
+	Document      string `protobuf:"bytes,60,opt,name=document,proto3" json:"document,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +290,13 @@ func (x *HeldLock) GetPosition() uint64 {
 	return 0
 }
 
+func (x *HeldLock) GetDocument() string {
+	if x != nil {
+		return x.Document
+	}
+	return ""
+}
+
 // Draft is the sealed state of a working copy that is not a version yet.
 type Draft struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -315,15 +307,18 @@ type Draft struct {
 	Client      *ClientIdentity `protobuf:"bytes,4,opt,name=client,proto3" json:"client,omitempty"`
 	// The last live version of the name that the working copy started from.
 	Base *Version `protobuf:"bytes,5,opt,name=base,proto3" json:"base,omitempty"`
-	// The base came from another site shortly before the working copy was opened.
+	// The base arrived shortly before the working copy was opened.
 	WasBaseRecent bool `protobuf:"varint,6,opt,name=was_base_recent,json=wasBaseRecent,proto3" json:"was_base_recent,omitempty"`
 	// The working copy created the file.
 	IsNew bool `protobuf:"varint,7,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`
 	// The unnamed stream was written, as opposed to named streams only.
-	IsDataModified bool   `protobuf:"varint,8,opt,name=is_data_modified,json=isDataModified,proto3" json:"is_data_modified,omitempty"`
-	BaseEpoch      uint64 `protobuf:"fixed64,9,opt,name=base_epoch,json=baseEpoch,proto3" json:"base_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	IsDataModified bool `protobuf:"varint,8,opt,name=is_data_modified,json=isDataModified,proto3" json:"is_data_modified,omitempty"`
+	// The working copy was saved, or written by another client, while the writing handle was open.
+	IsBaseShared bool `protobuf:"varint,60,opt,name=is_base_shared,json=isBaseShared,proto3" json:"is_base_shared,omitempty"`
+	// The version that the working copy was opened on, if it has been saved since.
+	FirstBase     *Version `protobuf:"bytes,61,opt,name=first_base,json=firstBase,proto3" json:"first_base,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Draft) Reset() {
@@ -412,11 +407,18 @@ func (x *Draft) GetIsDataModified() bool {
 	return false
 }
 
-func (x *Draft) GetBaseEpoch() uint64 {
+func (x *Draft) GetIsBaseShared() bool {
 	if x != nil {
-		return x.BaseEpoch
+		return x.IsBaseShared
 	}
-	return 0
+	return false
+}
+
+func (x *Draft) GetFirstBase() *Version {
+	if x != nil {
+		return x.FirstBase
+	}
+	return nil
 }
 
 // DirectoryAlias keeps the old name of a remotely renamed directory usable.
@@ -605,24 +607,23 @@ const file_local_proto_rawDesc = "" +
 	"\x0eClientIdentity\x12\x12\n" +
 	"\x04guid\x18\x01 \x01(\fR\x04guid\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xad\x02\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xf0\x01\n" +
 	"\tNameState\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\"\n" +
-	"\rlocal_save_id\x18\x02 \x01(\x06R\vlocalSaveId\x12\x1f\n" +
-	"\vlocal_epoch\x18\x03 \x01(\x06R\n" +
-	"localEpoch\x12.\n" +
+	"\rlocal_save_id\x18\x02 \x01(\x06R\vlocalSaveId\x12.\n" +
 	"\x06served\x18\x04 \x01(\v2\x16.sitefs.record.VersionR\x06served\x12$\n" +
 	"\x0erecent_save_id\x18\x05 \x01(\x06R\frecentSaveId\x12!\n" +
 	"\frecent_until\x18\x06 \x01(\x03R\vrecentUntil\x12&\n" +
-	"\x0flocal_save_time\x18\b \x01(\x03R\rlocalSaveTime\x12&\n" +
-	"\x0fis_epoch_copied\x18\t \x01(\bR\risEpochCopied\"B\n" +
+	"\x0flocal_save_time\x18\b \x01(\x03R\rlocalSaveTimeJ\x04\b\x03\x10\x04J\x04\b\t\x10\n" +
+	"\"B\n" +
 	"\bBaseLoss\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\"\n" +
-	"\rlast_use_time\x18\x02 \x01(\x03R\vlastUseTime\"q\n" +
+	"\rlast_use_time\x18\x02 \x01(\x03R\vlastUseTime\"\x8d\x01\n" +
 	"\bHeldLock\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x125\n" +
 	"\x06client\x18\x02 \x01(\v2\x1d.sitefs.record.ClientIdentityR\x06client\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xd7\x02\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1a\n" +
+	"\bdocument\x18< \x01(\tR\bdocument\"\x9b\x03\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x120\n" +
@@ -631,9 +632,11 @@ const file_local_proto_rawDesc = "" +
 	"\x04base\x18\x05 \x01(\v2\x16.sitefs.record.VersionR\x04base\x12&\n" +
 	"\x0fwas_base_recent\x18\x06 \x01(\bR\rwasBaseRecent\x12\x15\n" +
 	"\x06is_new\x18\a \x01(\bR\x05isNew\x12(\n" +
-	"\x10is_data_modified\x18\b \x01(\bR\x0eisDataModified\x12\x1d\n" +
+	"\x10is_data_modified\x18\b \x01(\bR\x0eisDataModified\x12$\n" +
+	"\x0eis_base_shared\x18< \x01(\bR\fisBaseShared\x125\n" +
 	"\n" +
-	"base_epoch\x18\t \x01(\x06R\tbaseEpoch\"\xb1\x01\n" +
+	"first_base\x18= \x01(\v2\x16.sitefs.record.VersionR\tfirstBaseJ\x04\b\t\x10\n" +
+	"\"\xb1\x01\n" +
 	"\x0eDirectoryAlias\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x06R\bparentId\x12\x12\n" +
@@ -676,13 +679,14 @@ var file_local_proto_depIdxs = []int32{
 	8, // 2: sitefs.record.Draft.version:type_name -> sitefs.record.Version
 	0, // 3: sitefs.record.Draft.client:type_name -> sitefs.record.ClientIdentity
 	8, // 4: sitefs.record.Draft.base:type_name -> sitefs.record.Version
-	0, // 5: sitefs.record.DirectoryAlias.clients:type_name -> sitefs.record.ClientIdentity
-	6, // 6: sitefs.record.PinList.pins:type_name -> sitefs.record.Pin
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8, // 5: sitefs.record.Draft.first_base:type_name -> sitefs.record.Version
+	0, // 6: sitefs.record.DirectoryAlias.clients:type_name -> sitefs.record.ClientIdentity
+	6, // 7: sitefs.record.PinList.pins:type_name -> sitefs.record.Pin
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_local_proto_init() }

@@ -111,6 +111,13 @@ func (t *Transaction) CopyAside(key namespace.Key) (string, error) {
 	return name, err
 }
 
+// AddConflictCopy makes a conflict copy of a version that has been replaced already, unless one exists,
+// and returns its name. The caller retains the version's content.
+func (t *Transaction) AddConflictCopy(directoryID uint64, version *record.Version) (string, error) {
+	name, _, err := t.stageConflictCopy(directoryID, version)
+	return name, err
+}
+
 // stageConflictCopy returns the name of the conflict copy of version, and the ID of the change that
 // stores it or 0 if it is stored already.
 func (t *Transaction) stageConflictCopy(directoryID uint64, version *record.Version) (string, uint64, error) {

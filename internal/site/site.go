@@ -17,6 +17,7 @@ import (
 	"sitefs/internal/index"
 	"sitefs/internal/journal"
 	"sitefs/internal/kv"
+	"sitefs/internal/loads"
 	"sitefs/internal/maintenance"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/pin"
@@ -70,6 +71,7 @@ type Site struct {
 	// plainObjects reads adopted content.
 	plainObjects *bucketcopy.Bucket
 	repairer     *repair.Repairer
+	loads        *loads.Exchange
 
 	Monitor  *objectstore.Monitor
 	Store    objectstore.Store
@@ -182,6 +184,8 @@ func (s *Site) openVolume() (err error) {
 		return err
 	}
 	c.VFS.Drafts = s.Drafts
+	s.loads = loads.NewExchange(loads.Config{Runtime: c.Runtime, Logger: c.Logger, Site: c.Name, Store: s.Store})
+	c.VFS.Loads = s.loads
 	s.Volume, err = vfs.New(c.VFS)
 	return err
 }
@@ -200,7 +204,8 @@ func (s *Site) Run(ctx context.Context) error {
 
 // useVolume runs the tasks that need a checked volume and a registered disk.
 func (s *Site) useVolume(ctx context.Context) error {
-	return platform.RunTasks(ctx, s.config.Runtime, s.Feed.Run, runAfter(s.isRecovered.Wait, s.Uploader.StreamBacklog), runAfter(s.isRecovered.Wait, s.storeDrafts))
+	exchangeLoads := func(ctx context.Context) error { return s.loads.Run(ctx, s.Volume.ImportLoadRecords) }
+	return platform.RunTasks(ctx, s.config.Runtime, s.Feed.Run, exchangeLoads, runAfter(s.isRecovered.Wait, s.Uploader.StreamBacklog), runAfter(s.isRecovered.Wait, s.storeDrafts))
 }
 
 // runAfter returns a task that calls run once check, which may be nil, has succeeded.

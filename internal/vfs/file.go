@@ -35,6 +35,9 @@ type fileHandle struct {
 	pinned  *snapshot
 	// beforeRename is what the handle read under openedKey, if the file has been renamed since.
 	beforeRename *snapshot
+	// joinedSaveID is the base of working when the handle joined it. Until then it is the latest version
+	// that this site's working copies have made of pinned, which is the only one that the handle may join.
+	joinedSaveID uint64
 
 	cacheKey      [16]byte
 	canWrite      bool
@@ -249,6 +252,7 @@ func (h *fileHandle) finish(ctx context.Context, save func(context.Context, *wor
 	if hasWritten {
 		h.publishEarlierDrafts(ctx, triggerLaterChange)
 	}
+	h.recordPartialRead()
 	if working == nil || !mayHaveWritten {
 		h.releaseExclusions()
 	} else {

@@ -41,6 +41,9 @@ type node struct {
 	// copies has several elements only if a remote version arrived while a working copy was open.
 	copies     []*workingCopy
 	exclusions []*exclusion
+	// partialReaders are the handles that have read less than half of a version, but more than any other
+	// handle of their client.
+	partialReaders []*fileHandle
 }
 
 // getKey returns the node's key after any directory merge.

@@ -71,7 +71,7 @@ func (v *Volume) openExisting(client Client, path string, options OpenOptions) (
 			return nil
 		})
 	}
-	if errors.Is(err, ErrNotFound) && isLockFile(target.key.Name) {
+	if errors.Is(err, ErrNotFound) && namespace.IsLockFile(target.key.Name) {
 		// Another site deleted the lock file, so this client will not.
 		v.updateRecordsIn(target.key.DirectoryID, func(t *transaction) error { return t.releaseLock(client, target.key) })
 	}

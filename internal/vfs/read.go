@@ -59,7 +59,7 @@ func (h *fileHandle) OpenData(ctx context.Context, options DataOptions) error {
 		return h.resetStream(ctx)
 	}
 	if !options.Write {
-		return h.noteRead(ctx, 0, 0) // A client does not read a file that it knows to be empty.
+		return h.trackRead(ctx, 0, 0) // A client does not read a file that it knows to be empty.
 	}
 	return nil
 }
@@ -149,12 +149,13 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 	}
 	// A handle that has read one version goes on only to that version's local successors.
 	isOwnLineage := func(other *snapshot) bool {
-		return h.pinned == nil || !h.reads.hasStarted || other.epoch == h.pinned.epoch
+		return h.pinned == nil || !h.reads.hasStarted || other.version.GetSaveId() == h.joinedSaveID || h.volume.haveSameData(other.version, h.pinned.version)
 	}
 	var chosen *snapshot
 	switch dirty := file.getDirtyCopy(); {
 	case dirty != nil && !needsCopy && dirty.flushed != nil:
-		return nil, &snapshot{version: dirty.flushed.Version, epoch: dirty.base.epoch}, nil
+		h.joinedSaveID = dirty.base.version.GetSaveId()
+		return nil, &snapshot{version: dirty.flushed.Version}, nil
 	case dirty != nil && (needsCopy || dirty.isNew || !namespace.IsLive(shown.Version)) && isOwnLineage(dirty.base):
 		return dirty, nil, nil
 	case namespace.IsLive(shown.Version):
@@ -172,6 +173,7 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 			return working, nil, nil
 		}
 	}
+	h.joinedSaveID = chosen.version.SaveId
 	return nil, chosen, nil
 }
 
@@ -224,7 +226,7 @@ func (h *fileHandle) ReadAt(ctx context.Context, buffer []byte, offset int64) (c
 		count, err = h.volume.readVersion(ctx, pinned.version, stream, buffer, offset)
 	}
 	if err == nil {
-		err = h.noteRead(ctx, offset, int64(count))
+		err = h.trackRead(ctx, offset, int64(count))
 	}
 	if err != nil {
 		return 0, err

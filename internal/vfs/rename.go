@@ -78,9 +78,9 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 		return err
 	}
 	if namespace.IsDeletedName(target.name) {
-		err = t.keepIfStaleDelete(h.client, sourceKey, source)
+		err = t.protectFromDelete(h.client, sourceKey, source)
 	} else if isBackupRename(sourceKey, target.key) {
-		err = t.keepIfStaleBackup(h.client, sourceKey, source)
+		err = t.protectFromBackup(h.client, sourceKey, source)
 	}
 	if err != nil {
 		return err
@@ -145,7 +145,7 @@ func (v *Volume) followRename(file *node, source *record.Version, renamed *snaps
 		if handle.pinned != nil && handle.pinned.version.SaveId == source.SaveId {
 			version := namespace.CopyVersion(renamed.version)
 			version.Content = handle.pinned.version.Content // The handle retains this one.
-			handle.pinned = &snapshot{version: version, epoch: renamed.epoch}
+			handle.pinned = &snapshot{version: version}
 		}
 	}
 }
@@ -199,9 +199,6 @@ func (t *transaction) removeFile(h *fileHandle) (needsSync bool, err error) {
 	file.mu.Unlock()
 	if file.isDetached || !hasVersion && dirty == nil {
 		return false, ErrNotFound
-	}
-	if err := t.keepFlushedBase(key, shown); err != nil {
-		return false, err
 	}
 	if hasVersion {
 		if err := t.deleteVersion(h.client, key, shown); err != nil {

@@ -82,14 +82,6 @@ func TestNameRules(t *testing.T) {
 		name, document string
 		expected       bool
 	}{
-		{isLockOf, "~$x.docx", "x.docx", true},
-		{isLockOf, "~$stdoc.docx", "testdoc.docx", true},
-		{isLockOf, "~$doc.docx", "testdoc.docx", false},
-		{isLockOf, "x.dwl2", "x.dwg", true},
-		{isLockOf, "x.dwl", "xy.dwg", false},
-		{isLockOf, "x.3dm.rhl", "x.3dm", true},
-		{isLockOf, "~broch~ab1(.idlk", "brochure.indd", true},
-		{isLockOf, "~.idlk", "brochure.indd", false},
 		{namespace.IsBackupName, "x.bak", "x.dwg", true},
 		{namespace.IsBackupName, "x.3dmbak", "x.3dm", true},
 		{namespace.IsBackupName, "x.0012.rvt", "x.rvt", true},

@@ -29,8 +29,8 @@ func (h *fileHandle) seal(ctx context.Context, working *workingCopy, isSelected 
 		author = namespace.GetAuthor(working.base.version)
 	}
 	return &record.Draft{
-		Id: id, Client: encodeClient(h.client),
-		Base: working.base.version, BaseEpoch: working.base.epoch, WasBaseRecent: working.base.isRecent, IsNew: working.isNew, IsDataModified: isDataModified,
+		Id: id, Client: encodeClient(h.client), IsBaseShared: h.sharesWrites(working), FirstBase: working.getEarlierBase(),
+		Base: working.base.version, WasBaseRecent: working.base.isRecent, IsNew: working.isNew, IsDataModified: isDataModified,
 		// The save ID and time are fixed here, so that recovery repeats the same save.
 		Version: &record.Version{
 			SaveId: id, SaveTime: v.now().UnixNano(), User: h.client.User, Author: author,
@@ -39,13 +39,28 @@ func (h *fileHandle) seal(ctx context.Context, working *workingCopy, isSelected 
 	}, nil
 }
 
+// sharesWrites reports whether the handle builds on writes that were made to working while it was open.
+// The caller holds node.mu.
+func (h *fileHandle) sharesWrites(working *workingCopy) bool {
+	hasOtherWriter := slices.ContainsFunc(working.writers, func(writer *fileHandle) bool { return writer.client != h.client && writer.stream == "" })
+	return hasOtherWriter || working.base.version.GetSaveId() != h.joinedSaveID
+}
+
+// getEarlierBase returns firstBase unless that is still the base. The caller holds node.mu.
+func (w *workingCopy) getEarlierBase() *record.Version {
+	if w.firstBase == w.base.version {
+		return nil
+	}
+	return w.firstBase
+}
+
 // locate returns draft at the node's current name.
 func (n *node) locate(view *replica.View, draft *record.Draft) *record.Draft {
 	version := namespace.CopyVersion(draft.Version)
 	version.Name = n.name
 	return &record.Draft{
-		Id: draft.Id, DirectoryId: n.getKey(view).DirectoryID, Version: version, Client: draft.Client,
-		Base: draft.Base, BaseEpoch: draft.BaseEpoch, WasBaseRecent: draft.WasBaseRecent, IsNew: draft.IsNew, IsDataModified: draft.IsDataModified,
+		Id: draft.Id, DirectoryId: n.getKey(view).DirectoryID, Version: version, Client: draft.Client, IsBaseShared: draft.IsBaseShared, FirstBase: draft.FirstBase,
+		Base: draft.Base, WasBaseRecent: draft.WasBaseRecent, IsNew: draft.IsNew, IsDataModified: draft.IsDataModified,
 	}
 }
 
@@ -89,6 +104,13 @@ func (t *transaction) saveFile(draft *record.Draft) (*snapshot, error) {
 	shown, err := t.Lookup(key)
 	if err != nil {
 		return nil, err
+	}
+	if isRedundant, err := t.isRedundantWrite(draft, shown.Version); isRedundant || err != nil {
+		return &snapshot{version: draft.Base}, err
+	}
+	if !draft.IsNew && !draft.IsDataModified {
+		version.DataId = namespace.GetDataID(draft.Base)
+		version.LineId = draft.Base.LineId
 	}
 	if !draft.IsNew && namespace.IsLive(shown.Version) {
 		version.Name, version.Metadata = shown.Version.Name, withContentTimes(shown.Version.Metadata, version.Metadata)

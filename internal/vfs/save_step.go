@@ -34,16 +34,28 @@ func (f *temporaryFiles) add(client Client, key namespace.Key, now time.Time) {
 	f.files[client] = temporaryFile{key, now}
 }
 
-// noteRemoval reports whether the client's removal of key makes way for its temporary file.
-func (f *temporaryFiles) noteRemoval(client Client, key namespace.Key, now time.Time) (isSaveStep bool) {
+// get returns the temporary file that client has recently written in a directory.
+func (f *temporaryFiles) get(client Client, directoryID uint64, now time.Time) (key namespace.Key, exists bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	file, exists := f.files[client]
+	file := f.files[client]
+	return file.key, file.isPendingIn(directoryID, now)
+}
+
+func (f temporaryFile) isPendingIn(directoryID uint64, now time.Time) bool {
+	return f.key.DirectoryID == directoryID && now.Sub(f.saveTime) < maxRetryDelay
+}
+
+// recordRemoval reports whether the client's removal of key makes way for its temporary file.
+func (f *temporaryFiles) recordRemoval(client Client, key namespace.Key, now time.Time) (isSaveStep bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	file := f.files[client]
 	if file.key == key {
 		delete(f.files, client)
 		return false
 	}
-	return exists && file.key.DirectoryID == key.DirectoryID && now.Sub(file.saveTime) < maxRetryDelay
+	return file.isPendingIn(key.DirectoryID, now)
 }
 
 func isBackupRename(source, target namespace.Key) bool {

@@ -110,7 +110,7 @@ func (v *Volume) chooseVersion(s *selection, state *record.NameState, shown repl
 	switch {
 	case hasFallback && s.mayFetch:
 		v.config.Cache.Retain(head.Content)
-		s.uncached, s.predecessor, s.predecessorKey = head, &snapshot{version: served, epoch: getEpoch(state, served)}, s.key
+		s.uncached, s.predecessor, s.predecessorKey = head, &snapshot{version: served, withheld: head}, s.key
 		return nil
 	case s.prefersCached && (served == nil || s.key != s.predecessorKey) && !v.config.Cache.IsCached(head.Content):
 		v.counters.oldVersionOpens.Add(1)
@@ -118,7 +118,7 @@ func (v *Volume) chooseVersion(s *selection, state *record.NameState, shown repl
 	case hasFallback:
 		v.counters.oldVersionOpens.Add(1)
 		v.arrivals.add(s.key, time.Time{}, true)
-		return &snapshot{version: served, epoch: getEpoch(state, served)}
+		return &snapshot{version: served, withheld: head}
 	}
 	// Stored content outlives the local ID under which it was saved.
 	isNowStored := isServed && served.Content.GetLocalId() != head.Content.GetLocalId()

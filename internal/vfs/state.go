@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/kv"
+	"sitefs/internal/loads"
 	"sitefs/internal/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
@@ -21,10 +22,11 @@ import (
 // A key of the local state is a table byte, a big-endian ID and zero-terminated strings.
 const (
 	aliasTable   = 'a' // Parent ID, folded name: DirectoryAlias.
-	baseTable    = 'b' // Directory ID, folded name, user, client GUID: Base.
+	loadTable    = 'b' // Directory ID, folded name, user, then client GUID and any other site: LoadRecord.
 	cutOffTable  = 'c' // Draft ID: Draft.
 	deletedTable = 'r' // File ID of the new file: Draft. Package drafts uses 'd'.
 	flushedTable = 'f' // Draft ID: Draft.
+	pathTable    = 'h' // Hash of a directory's folded path: PathDirectories.
 	lockTable    = 'l' // Directory ID, user, folded name: HeldLock.
 	lossTable    = 'm' // Zero: BaseLoss.
 	nameTable    = 'n' // Directory ID, folded name: NameState.
@@ -33,7 +35,7 @@ const (
 
 const (
 	// recordLifetime is how long a record outlives its last use.
-	recordLifetime = 30 * 24 * time.Hour
+	recordLifetime = loads.Lifetime
 	// refreshInterval is how old a record is before a mere use rewrites its time.
 	refreshInterval = 24 * time.Hour
 
@@ -79,14 +81,14 @@ func getRecord[T any, P messagePointer[T]](view *replica.View, key []byte) (P, e
 
 // scanRecords calls visit for each record with prefix. The key is valid only during the call.
 func scanRecords[T any, P messagePointer[T]](view *replica.View, prefix []byte, visit func(key []byte, message P)) error {
-	return scanRecordsIf(view, prefix, func([]byte) bool { return true }, visit)
+	return scanRecordsIf(view, prefix, func(_, _ []byte) bool { return true }, visit)
 }
 
 // scanRecordsIf is scanRecords for the records whose encoding mayMatch accepts. It decodes no others.
-func scanRecordsIf[T any, P messagePointer[T]](view *replica.View, prefix []byte, mayMatch func(encoded []byte) bool, visit func(key []byte, message P)) error {
+func scanRecordsIf[T any, P messagePointer[T]](view *replica.View, prefix []byte, mayMatch func(key, encoded []byte) bool, visit func(key []byte, message P)) error {
 	var decodeErr error
 	err := view.ScanLocal(prefix, func(key, value []byte) bool {
-		if !mayMatch(value) {
+		if !mayMatch(key, value) {
 			return true
 		}
 		var message P
@@ -104,11 +106,16 @@ func scanRecordsIf[T any, P messagePointer[T]](view *replica.View, prefix []byte
 // PutLocal also requires the scope of key.
 func (t *transaction) PutLocal(key, value []byte) {
 	switch key[0] {
-	case baseTable, lockTable, nameTable:
+	case loadTable, lockTable, nameTable:
 		_ = t.RequireScope(binary.BigEndian.Uint64(key[1:]))
+	case pathTable: // A path has one directory at a time.
 	case flushedTable, deletedTable: // A draft belongs to one node.
 	default:
 		_ = t.RequireScope(replica.AllDirectories)
+	}
+	if key[0] == lockTable {
+		key, value := slices.Clone(key), slices.Clone(value)
+		t.onCommit(func() { t.volume.locks.applyWrite(key, value) })
 	}
 	t.Transaction.PutLocal(key, value)
 }
@@ -157,7 +164,7 @@ func matchesClient(identity *record.ClientIdentity, client Client) bool {
 
 // moveDirectoryRecords re-keys the records of a directory that was merged into another.
 func (t *transaction) moveDirectoryRecords(oldID, newID uint64) error {
-	for _, table := range []byte{baseTable, lockTable, nameTable} {
+	for _, table := range []byte{loadTable, lockTable, nameTable} {
 		prefix := makeLocalKey(table, oldID)
 		err := t.ScanLocal(prefix, func(key, value []byte) bool {
 			t.PutLocal(append(makeLocalKey(table, newID), key[len(prefix):]...), value)
@@ -185,10 +192,10 @@ func (v *Volume) finishMerges() error {
 func (v *Volume) expireRecords(ctx context.Context) error {
 	for delay := firstExpiryDelay; platform.Sleep(ctx, v.config.Runtime, delay) == nil; delay = expiryInterval {
 		for _, err := range []error{
-			expireTable[record.LoadRecord](ctx, v, baseTable, 0),
+			expireTable[record.LoadRecord](ctx, v, loadTable, 0),
 			expireTable[record.HeldLock](ctx, v, lockTable, 0),
-			// A name's state must outlive every base that refers to its epoch.
-			expireTable[record.NameState](ctx, v, nameTable, 2*refreshInterval),
+			expireTable[record.NameState](ctx, v, nameTable, 0),
+			expireTable[record.PathDirectories](ctx, v, pathTable, refreshInterval), // Its time trails those of the load records.
 			v.expireAliases(),
 			v.expireCutOffSaves(ctx),
 		} {

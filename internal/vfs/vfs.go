@@ -1,5 +1,5 @@
 // Package vfs is the protocol-neutral file system of one site: paths, handles, working copies,
-// base versions and change events. A file server adds access checks, share modes, byte-range locks
+// load records and change events. A file server adds access checks, share modes, byte-range locks
 // and leases on top, keyed by NodeID.
 //
 // Paths are slash-separated and relative to the volume root, which is "". Names compare by
@@ -58,11 +58,16 @@ type FileSystem interface {
 	// RecordNotification tells the file system that client was just notified of a change to path, so
 	// that a previewer's read does not count as loading the file.
 	RecordNotification(client Client, path string)
+	// RecordConnection starts to fetch what the client's user has loaded in other offices. It does not block.
+	RecordConnection(client Client)
 	// Space returns the capacity and free space to report to clients.
 	Space() (totalBytes, freeBytes int64)
 }
 
-// Client identifies who reads and saves, for base-version records and authorship.
+// AnyDescendant follows the path of a directory in a notification that does not say which file changed.
+const AnyDescendant = "/*"
+
+// Client identifies who reads and saves, for load records and authorship.
 type Client struct {
 	GUID    [16]byte
 	User    string

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"sitefs/internal/cache"
+	"sitefs/internal/conflict"
 	"sitefs/internal/journal"
+	"sitefs/internal/loads"
 	"sitefs/internal/namespace"
 	"sitefs/internal/pin"
 	"sitefs/internal/platform"
@@ -22,13 +24,14 @@ import (
 // Explorer refuses a copy that exceeds the free space.
 const reportedCapacityBytes = 1 << 50
 
-// Config holds the dependencies of a Volume. Only Runtime, Replica, Cache, Pins, History and Drafts are required.
+// Config holds the dependencies of a Volume. Only Runtime, Replica, Cache, Pins, History, Drafts and Loads are required.
 type Config struct {
 	Runtime platform.Runtime
 	Replica *replica.Replica
 	Cache   *cache.Cache
 	Pins    *pin.Set
 	Drafts  DraftStore
+	Loads   *loads.Exchange
 	// IsStoreReachable must not block.
 	IsStoreReachable func() bool
 	// IsIndexRebuilding reports whether the index may be older than what clients have seen. It must not block.
@@ -52,6 +55,8 @@ type Volume struct {
 	lifetime     context.Context
 	stopLifetime context.CancelFunc
 	background   *platform.Group
+	// comparisonPermit keeps the reviews of saves to one core.
+	comparisonPermit *platform.Semaphore
 
 	// aliases, like the location of nodes, change only in transaction effects, so any view may read them.
 	aliases map[namespace.Key]*record.DirectoryAlias
@@ -64,6 +69,7 @@ type Volume struct {
 
 	events         eventQueue
 	notifications  notificationTimes
+	locks          heldLocks
 	temporaryFiles temporaryFiles
 	recentDeletes  recentDeletes
 	flushedCopies  *timerQueue[*workingCopy]
@@ -99,6 +105,7 @@ func New(config Config) (*Volume, error) {
 		draftsByClient:   draftIndex{copies: map[Client][]*workingCopy{}},
 		deletedFiles:     deletedFileTable{expiries: newTimerQueue[*deletedFile](config.Runtime, recreateTimeout), byKey: map[namespace.Key]*deletedFile{}},
 		background:       platform.NewGroup(config.Runtime),
+		comparisonPermit: platform.NewSemaphore(config.Runtime, 1),
 		aliases:          map[namespace.Key]*record.DirectoryAlias{},
 		files:            map[uint64]map[string]*node{},
 		directories:      map[uint64]*node{},
@@ -108,7 +115,7 @@ func New(config Config) (*Volume, error) {
 	}
 	v.lifetime, v.stopLifetime = config.Runtime.WithCancel(context.Background())
 	v.prefetcher = prefetch.NewScheduler(v.lifetime, v.background, v.fetchHead)
-	for _, step := range []func() error{v.loadAliases, v.finishMerges, v.retainCutOffSaves, v.loadInterruptedSaves} {
+	for _, step := range []func() error{v.loadAliases, v.loadLocks, v.finishMerges, v.retainCutOffSaves, v.loadInterruptedSaves} {
 		if err := step(); err != nil {
 			v.stopLifetime()
 			return nil, fmt.Errorf("open volume: %w", err)
@@ -161,6 +168,8 @@ type Statistics struct {
 
 type counters struct {
 	openNodes, saves, staleOperations, possiblyOverwritten, refusedSaves, cutOffSaves, oldVersionOpens atomic.Int64
+	// reviews counts the saves whose review has not ended.
+	reviews atomic.Int64
 }
 
 // Statistics returns the current counts.
@@ -189,8 +198,8 @@ type transaction struct {
 	// usedKeys are the names to pass to MarkUsed after the commit.
 	usedKeys []namespace.Key
 	events   []queuedEvent
-	// comparison and mayCompare are set by updateWithComparison.
-	comparison *comparison
+	// origins and mayCompare are set by updateWithComparison.
+	origins    map[comparisonKey]conflict.Origin
 	mayCompare bool
 }
 

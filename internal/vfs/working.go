@@ -30,6 +30,8 @@ type workingCopy struct {
 	// deleted predecessor, if isNew is set; otherwise the copy retains its content.
 	base  *snapshot
 	isNew bool
+	// firstBase is the version that the copy was opened on, or nil for a new file.
+	firstBase *record.Version
 	// metadata supplies the content times. The rest comes from the shown version, if there is one,
 	// so that a concurrent change of attributes or access rights survives the save.
 	metadata       *record.Metadata
@@ -53,7 +55,7 @@ type workingCopy struct {
 
 // newWorkingCopy takes over one reference to file. The caller holds file.mu.
 func (v *Volume) newWorkingCopy(file *node, base *snapshot) *workingCopy {
-	working := &workingCopy{node: file, base: base, listLikelyBases: v.newBaseLister(file)}
+	working := &workingCopy{node: file, base: base, firstBase: base.version, listLikelyBases: v.newBaseLister(file)}
 	v.config.Cache.Retain(base.version.Content)
 	working.reset(v.config.Cache, base.version)
 	file.copies = append(file.copies, working)
@@ -79,6 +81,11 @@ func (w *workingCopy) reset(contents *cache.Cache, version *record.Version) {
 
 // setBase makes the copy derive from a live version. The caller holds node.mu.
 func (w *workingCopy) setBase(contents *cache.Cache, base *snapshot) {
+	for _, h := range w.node.handles {
+		if h.working == nil && h.joinedSaveID == w.base.version.GetSaveId() {
+			h.joinedSaveID = base.version.SaveId
+		}
+	}
 	contents.Retain(base.version.Content)
 	if !w.isNew {
 		contents.Release(w.base.version.Content)
@@ -107,6 +114,7 @@ func (v *Volume) releaseCopy(working *workingCopy) {
 // joinCopy makes h use working. The caller holds node.mu.
 func (h *fileHandle) joinCopy(working *workingCopy) {
 	h.working = working
+	h.joinedSaveID = working.base.version.GetSaveId()
 	working.referenceCount++
 }
 

@@ -248,7 +248,7 @@ func (h *fileHandle) CopyRange(ctx context.Context, source Handle, sourceOffset,
 	if err != nil {
 		return err
 	}
-	return file.noteRead(ctx, sourceOffset, length)
+	return file.trackRead(ctx, sourceOffset, length)
 }
 
 // retainUnmodifiedContent returns the content that the handle reads, or nil if that has unsaved

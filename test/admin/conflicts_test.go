@@ -92,7 +92,7 @@ func TestForceCloseKeepsACutOffSave(t *testing.T) {
 	require.Zero(t, query[api.Transfers](f, 0, "transfers").CutOffSaveCount)
 }
 
-func TestPossiblyOverwrittenVersionIsRecovered(t *testing.T) {
+func TestPossiblyOverwrittenVersionIsMarked(t *testing.T) {
 	f := newFixture(t, 2)
 	alice, mallory := f.connect(0, "alice"), f.connect(1, "mallory")
 	mallory.save("plan.dwg", "first")
@@ -100,22 +100,10 @@ func TestPossiblyOverwrittenVersionIsRecovered(t *testing.T) {
 	mallory.save("plan.dwg", "the second")
 	alice.waitForContent("plan.dwg", "the second")
 	alice.save("plan.dwg", "based on either")
-	report := f.waitForConflicts(1, 1)[0]
-	require.Equal(t, api.KindPossiblyOverwritten, report.Kind)
-	f.requireExit(0, 1, "conflicts", "recover", report.ID)
-	alice.waitForContent("plan (recovered).dwg", "the second", "plan.dwg", "based on either")
-	f.waitForConflicts(0, 0)
-
-	mallory.save("other.dwg", "first")
-	alice.waitForContent("other.dwg", "first")
-	mallory.save("other.dwg", "the second")
-	alice.waitForContent("other.dwg", "the second")
-	alice.save("other.dwg", "based on either")
-	f.waitForConflicts(1, 1)
-	f.requireExit(2, 1, "conflicts", "dismiss")
-	require.Contains(t, f.requireExit(0, 1, "conflicts", "dismiss", "--possibly-overwritten-before", "1h"), "Dismissed 0 reports")
-	f.requireExit(0, 1, "conflicts", "dismiss", "--possibly-overwritten-before", "0s")
-	f.waitForConflicts(0, 0)
+	f.requireExit(0, 0, "drain")
+	replaced := query[[]api.Version](f, 0, "versions", "plan.dwg")[1]
+	require.True(t, replaced.IsPossiblyOverwritten && replaced.IsRetained, "%+v", replaced)
+	require.Empty(t, query[[]api.Conflict](f, 0, "conflicts"))
 }
 
 func TestTwoSitesWritingACentralModelRaiseOneAlert(t *testing.T) {

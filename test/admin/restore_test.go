@@ -78,10 +78,12 @@ func TestUndoOneUsersChanges(t *testing.T) {
 	f.requireExit(0, 0, "drain")
 	at := formatNow()
 	alice.save("p/in place", "newer work", "p/untouched", "newer work")
+	mallory.waitForContent("p/in place", "newer work", "p/renamed", "2", "p/saved over", "5")
 	mallory.save("p/in place", "x", "p/in place", "xx", "p/renamed", "x", "p/imported", "x", "p/saved over", "x", "p/ransom note", "x")
 	mallory.run(func(share *smb2.Share) error {
 		return errors.Join(share.Rename("p/renamed", "p/renamed.locked"), share.RemoveAll("p/sub"))
 	})
+	alice.waitForContent("p/saved over", "x")
 	alice.save("p/saved over", "redone")
 
 	require.Contains(t, f.requireExit(3, 0, "restore", "/", "--at", at, "--user", "MALLORY"), "p/saved over: alice changed it after mallory did")

@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"log/slog"
@@ -179,10 +180,14 @@ func (g *gateway) cutPower(source rand.Source) {
 }
 
 // getClient parses "user" or "user.connection".
+// getClient accepts "user", "user.connection" or "user.connection.host" as actor, followed by "@site" for a
+// visitor from another office.
 func (g *gateway) getClient(actor string) client {
-	user, _, _ := strings.Cut(actor, ".")
-	hash := sha256.Sum256([]byte(actor))
-	return client{g.cluster.ctx, g.site.Volume, vfs.Client{GUID: [16]byte(hash[:16]), User: user, Address: user + ".example"}}
+	actor, home, _ := strings.Cut(actor, "@")
+	parts := append(strings.Split(actor, "."), "", "")
+	hash := sha256.Sum256([]byte(actor + cmp.Or(home, g.name)))
+	user := parts[0] + "@" + cmp.Or(home, g.name)
+	return client{g.cluster.ctx, g.site.Volume, vfs.Client{GUID: [16]byte(hash[:16]), User: user, Address: parts[0] + parts[2] + ".example"}}
 }
 
 func (c *cluster) listConnectedGateways() (gateways []*gateway) {

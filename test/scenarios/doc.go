@@ -6,8 +6,9 @@
 //
 //	[actor] command argument... [=> expected result]
 //
-// An actor is a site ("B", for its default client), a client ("B.scanner"), or a client after a
-// reconnect ("B.scanner.2"). A command without "=>" must succeed. "repeat N line" runs line N times
+// An actor is a site ("B", for its client "user"), a client ("B.scanner"), that client with a new GUID
+// ("B.scanner.2") and also a new address ("B.scanner.2.vpn"), or in another office ("C.scanner@B").
+// A command without "=>" must succeed. "repeat N line" runs line N times
 // with $i replaced. The content "name*N" stands for N pseudo-random bytes, and "a+b" for a
 // concatenation. The tables in commands_test.go list the commands.
 package scenarios

@@ -8,6 +8,7 @@ import (
 	"sitefs/internal/smb/files/fscc"
 	"sitefs/internal/smb/files/names"
 	"sitefs/internal/smb/wire"
+	"sitefs/internal/vfs"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	notifyEntrySize     = 12
 	// maxBufferedChangeBytes bounds what a watcher holds between two requests.
 	maxBufferedChangeBytes = 256 << 10
+	// maxOverflowBytes is the bound for a watcher whose client has a smaller buffer.
+	maxOverflowBytes = 8 << 10
 )
 
 // watcher collects the changes beneath the directory of one open. Its filter, depth and capacity are
@@ -36,8 +39,11 @@ type watcher struct {
 
 // notification is the result of one request.
 type notification struct {
-	// changes have paths relative to the watched directory.
+	// changes have paths relative to the watched directory. They are kept if they exceed the client's buffer,
+	// because the client then finds them in a listing.
 	changes []change
+	// hasUnknownChanges is set if changes is incomplete.
+	hasUnknownChanges bool
 	// size is an upper bound of the encoded size of changes.
 	size   int
 	status wire.Status
@@ -91,26 +97,34 @@ func (s *Server) executeChangeNotify(request *Request, o *open) wire.Status {
 }
 
 func (s *Server) appendNotification(request *Request, o *open, result notification, maxLength int) wire.Status {
+	s.recordNotification(o, result)
 	if result.status != wire.StatusSuccess {
 		return result.status
 	}
 	start := request.beginOutput()
 	chain := fscc.Chain{Buffer: request.Reply, Alignment: 4}
-	directory := o.handle.Path()
 	for _, entry := range result.changes {
 		chain.BeginEntry()
 		nameStart := len(chain.Buffer) + 8
 		chain.Buffer = names.AppendPath(wire.AppendUint64(chain.Buffer, uint64(entry.action)), entry.path)
 		wire.PutUint32(chain.Buffer, nameStart-4, uint32(len(chain.Buffer)-nameStart))
-		if entry.isRemote {
-			s.fileSystem.RecordNotification(o.client, names.Join(directory, entry.path))
-		}
 	}
 	request.Reply = wire.AppendZeros(chain.Buffer, (start-len(chain.Buffer))&3)
 	if len(request.Reply)-start > maxLength {
 		return request.endOutput(start, wire.StatusNotifyEnumDir)
 	}
 	return request.endOutput(start, wire.StatusSuccess)
+}
+
+// recordNotification tells the file system which files the client's previewers may read next.
+func (s *Server) recordNotification(o *open, result notification) {
+	directory := o.handle.Path()
+	for _, entry := range result.changes {
+		s.fileSystem.RecordNotification(o.client, names.Join(directory, entry.path))
+	}
+	if result.hasUnknownChanges {
+		s.fileSystem.RecordNotification(o.client, directory+vfs.AnyDescendant)
+	}
 }
 
 // addRequest queues a request, and completes it at once if changes are buffered.
@@ -174,13 +188,15 @@ func (w *watcher) addChanges(changes ...change) {
 	defer w.mu.Unlock()
 	buffered := &w.buffered
 	for _, entry := range changes {
-		if count := len(buffered.changes); buffered.status == wire.StatusSuccess && (count == 0 || buffered.changes[count-1] != entry) {
+		if count := len(buffered.changes); !buffered.hasUnknownChanges && (count == 0 || buffered.changes[count-1] != entry) {
 			buffered.changes = append(buffered.changes, entry)
 			buffered.size += wire.Align(notifyEntrySize+2*len(entry.path), 4)
 		}
 	}
-	if len(changes) == 0 || buffered.size > w.capacity {
-		*buffered = notification{status: wire.StatusNotifyEnumDir}
+	if len(changes) == 0 || buffered.size > max(w.capacity, maxOverflowBytes) {
+		*buffered = notification{status: wire.StatusNotifyEnumDir, hasUnknownChanges: true}
+	} else if buffered.size > w.capacity {
+		buffered.status = wire.StatusNotifyEnumDir
 	}
 	w.completeOldestRequest()
 }

@@ -65,13 +65,13 @@ var mutations = map[string][]edit{
 		{"index/transaction.go", "AddOperationID(id uint64) bool {\n", "AddOperationID(id uint64) bool {\nif id != 0 {\nreturn true\n}\n"},
 	},
 	"conflicts are checked at acknowledgement": {
-		{"vfs/conflict.go", "if replaced.version != nil {", "if false {"},
+		{"vfs/conflict.go", "err = t.applyVerdict(check.verdict, save.key)", "_ = check"},
 	},
 	"conflicts are checked at upload": {
 		{"uploader/plan.go", "!isMetadataOnly(queue) && replica.IsConflictingHead", "false && replica.IsConflictingHead"},
 	},
-	"a rename or delete keeps the base record": {
-		{"vfs/base.go", "	baseKey := makeBaseKey(key, client)\n", "if shown, _ := view.Lookup(key); shown.Version.GetIsTombstone() {\nreturn nil, false, nil\n}\nbaseKey := makeBaseKey(key, client)\n"},
+	"a save is checked against the version that it removed": {
+		{"conflict/version.go", "if shown.User == saver.User || shown.IsRenamed {", "if false {"},
 	},
 	"a save is later than every version seen": {
 		{"replica/files.go", "latestTime+1", "latestTime*0"},

@@ -9,17 +9,11 @@ import (
 	"sitefs/internal/replica"
 )
 
-// A gateway that has lost its disk does not know what its clients still have open. For as long as
-// the lost records would have lasted, a client without a base counts as having loaded an unknown
-// older version. The usual rules follow: a load advances that base, a partial or background read
-// does not, and a save from it keeps a conflict copy.
+// A gateway that has lost its disk gets its load records back from the bucket, except for those that
+// were not stored yet. So for as long as they would have lasted, a device without a record counts as
+// having loaded an unknown older version.
 
-// lostContentSize marks the content of such a base.
-const lostContentSize = -1
-
-func isLostContent(content *record.Content) bool { return content.GetSize() == lostContentSize }
-
-// RecordBaseLoss durably notes that clients have used another disk, at lastUseTime (Unix
+// RecordBaseLoss durably records that clients have used another disk, at lastUseTime (Unix
 // nanoseconds, 0 if unknown) and possibly later.
 func (v *Volume) RecordBaseLoss(ctx context.Context, lastUseTime int64) error {
 	err := v.update(func(t *transaction) error {
@@ -53,19 +47,13 @@ func (v *Volume) isLockRecordLost(view *replica.View, key namespace.Key, client 
 	return shown.Version.GetSite() == v.config.Replica.Site() && shown.Version.User == client.User, err
 }
 
-// getLostBase returns a base older than s if a client may have had one on a lost disk, or else nil.
-func (v *Volume) getLostBase(view *replica.View, s *snapshot) (*record.LoadRecord, error) {
-	// Epoch 0 has only ever had local saves. The second lifetime is for a save that arrived late.
-	if s.epoch == 0 || v.getAge(s.version.GetSaveTime()) > 2*recordLifetime {
-		return nil, nil
-	}
+// mayHaveLostRecord reports whether a lost disk may have had a record of a version older than s.
+func (v *Volume) mayHaveLostRecord(view *replica.View, s *snapshot) (bool, error) {
 	loss, err := v.getBaseLoss(view)
-	if loss == nil {
-		return nil, err
+	// The second lifetime is for a save that arrived late.
+	if loss == nil || v.getAge(s.version.SaveTime) > 2*recordLifetime {
+		return false, err
 	}
 	// Deleted content matters only if the delete can be a step of the save that is being checked.
-	if deleted := s.tombstone; deleted != nil && (deleted.Site != v.config.Replica.Site() || time.Duration(loss.LastUseTime-deleted.SaveTime) > maxRetryDelay) {
-		return nil, nil
-	}
-	return &record.LoadRecord{Content: &record.Content{Size: lostContentSize}}, nil
+	return s.tombstone == nil || time.Duration(loss.LastUseTime-s.tombstone.SaveTime) <= maxRetryDelay, nil
 }

@@ -1,0 +1,303 @@
+package vfs
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"sitefs/internal/conflict"
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
+	"sitefs/internal/replica"
+)
+
+// This file turns reads into load records. A record is durable before the read that causes it returns,
+// because otherwise a power loss would forget which version the client holds.
+
+// readProgress is what a handle has read of the unnamed stream. It is guarded by node.mu.
+type readProgress struct {
+	hasStarted bool
+	// saveID is the version that the next fields describe. A shared working copy moves on to later ones.
+	saveID uint64
+	ranges rangeSet
+	// nextCheckBytes is the size of ranges at which a read can next change the records.
+	nextCheckBytes      int64
+	followsNotification bool
+	streamed            *streamedVersion
+}
+
+// trackRead updates the client's load record before the data of a read is returned.
+func (h *fileHandle) trackRead(ctx context.Context, offset, length int64) error {
+	if err := h.noteStreamedRead(ctx, length); err != nil {
+		return err
+	}
+	source, readBytes := h.countRead(offset, length)
+	if source == nil {
+		return nil
+	}
+	plan, err := h.recordRead(ctx, source, readBytes)
+	if err != nil {
+		return err
+	}
+	file := h.node
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	if h.reads.saveID == source.version.SaveId {
+		h.reads.nextCheckBytes = plan.nextCheckBytes
+	}
+	file.partialReaders = slices.DeleteFunc(file.partialReaders, func(other *fileHandle) bool { return other.client == h.client && other != h })
+	isPartial := readBytes < conflict.GetLoadBytes(namespace.DataSize(source.version), 0)
+	if plan.isLargestRead && isPartial && !h.isClosed {
+		file.partialReaders = append(file.partialReaders, h)
+	}
+	return nil
+}
+
+// countRead returns the version that the handle reads and how much of it, or nil if the read cannot
+// change the records.
+func (h *fileHandle) countRead(offset, length int64) (source *snapshot, readBytes int64) {
+	file, progress := h.node, &h.reads
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	source = h.getSnapshot()
+	size := namespace.DataSize(source.version)
+	if h.stream != "" || length == 0 && size > 0 || h.readsOwnWrites(source) {
+		return nil, 0
+	}
+	if progress.saveID != source.version.SaveId || !progress.hasStarted {
+		*progress = readProgress{hasStarted: true, saveID: source.version.SaveId, streamed: progress.streamed}
+	}
+	if progress.nextCheckBytes > size && !slices.Contains(file.partialReaders, h) {
+		return nil, 0
+	}
+	progress.ranges.add(offset, offset+length)
+	if readBytes = progress.ranges.countBytes(); readBytes >= conflict.GetLoadBytes(size, 0) {
+		h.endPartialRead()
+	}
+	if readBytes < progress.nextCheckBytes {
+		return nil, 0
+	}
+	return source, readBytes
+}
+
+// readsOwnWrites needs node.mu. Such a read says nothing about the version that the writes replace.
+func (h *fileHandle) readsOwnWrites(source *snapshot) bool {
+	if h.hasWritten || h.working != nil && h.working.isNew {
+		return true
+	}
+	dirty := h.node.getDirtyCopy()
+	isOwnFlush := dirty != nil && dirty.flushed != nil && dirty.flushedBy.client == h.client
+	return isOwnFlush && (h.working == dirty || source.version.SaveId == dirty.flushed.Version.SaveId)
+}
+
+// endPartialRead needs node.mu.
+func (h *fileHandle) endPartialRead() (wasPartialReader bool) {
+	readerCount := len(h.node.partialReaders)
+	h.node.partialReaders = slices.DeleteFunc(h.node.partialReaders, func(other *fileHandle) bool { return other == h })
+	return len(h.node.partialReaders) < readerCount
+}
+
+// recordPartialRead runs when the handle closes. Until then its record asks for half of the next
+// version, so a read of the whole file costs one write.
+func (h *fileHandle) recordPartialRead() {
+	h.node.mu.Lock()
+	wasPartialReader, saveID, readBytes := h.endPartialRead(), h.reads.saveID, h.reads.ranges.countBytes()
+	h.node.mu.Unlock()
+	if !wasPartialReader {
+		return
+	}
+	h.updateRecords(func(t *transaction) error {
+		key := h.node.getKey(t.View)
+		loaded, err := getRecord[record.LoadRecord](t.View, makeLoadKey(key, h.client))
+		if loaded == nil || loaded.SaveId != saveID {
+			return err
+		}
+		loaded.PartialBytes = readBytes
+		return t.putLoadRecord(key, h.client, loaded)
+	})
+}
+
+// readPlan is the effect of a read on the records of one name.
+type readPlan struct {
+	key namespace.Key
+	// encodedRecord is the device's record from which the plan was made.
+	encodedRecord []byte
+	// loaded, if not nil, replaces that record.
+	loaded    *record.LoadRecord
+	needsSync bool
+	// isLargestRead is set if the device has not read more of the version before.
+	isLargestRead  bool
+	nextCheckBytes int64
+}
+
+// recordRead returns the plan that it has carried out for the file's current name.
+func (h *fileHandle) recordRead(ctx context.Context, source *snapshot, readBytes int64) (plan readPlan, err error) {
+	v := h.volume
+	var wasRenamed bool
+	err = v.read(func(view *replica.View) (err error) {
+		plan, err = h.planRead(view, h.node.getKey(view), source, readBytes)
+		wasRenamed = h.getOpenedKey(view) != plan.key
+		return err
+	})
+	if err != nil {
+		return plan, err
+	}
+	if plan.loaded != nil || wasRenamed {
+		h.updateRecords(func(t *transaction) error {
+			// The search for an inherited record is repeated under the exclusive lock only after a race.
+			key := h.node.getKey(t.View)
+			encoded, err := t.GetLocal(makeLoadKey(key, h.client))
+			if err == nil && (key != plan.key || !bytes.Equal(encoded, plan.encodedRecord)) {
+				plan, err = h.planRead(t.View, key, source, readBytes)
+			}
+			if err != nil {
+				return err
+			}
+			return errors.Join(t.applyReadPlan(h.client, plan), t.recordOpenedName(h, source, readBytes))
+		})
+	}
+	if plan.needsSync || wasRenamed {
+		err = v.syncRecords(ctx)
+	}
+	return plan, err
+}
+
+func (t *transaction) applyReadPlan(client Client, plan readPlan) error {
+	if plan.loaded == nil {
+		return nil
+	}
+	t.bindLock(plan.key, client)
+	return t.putLoadRecord(plan.key, client, plan.loaded)
+}
+
+// recordOpenedName covers the name that h was opened by, if the file has another now. A colleague's
+// save renames the file aside, and the client will still save to the opened name.
+func (t *transaction) recordOpenedName(h *fileHandle, source *snapshot, readBytes int64) error {
+	key := h.getOpenedKey(t.View)
+	h.node.mu.Lock()
+	source = cmp.Or(h.beforeRename, source)
+	h.node.mu.Unlock()
+	if key == h.node.getKey(t.View) || source.version == nil {
+		return nil
+	}
+	plan, err := h.planRead(t.View, key, source, readBytes)
+	if err != nil {
+		return err
+	}
+	return t.applyReadPlan(h.client, plan)
+}
+
+func (h *fileHandle) planRead(view *replica.View, key namespace.Key, source *snapshot, readBytes int64) (readPlan, error) {
+	plan := readPlan{key: key, nextCheckBytes: math.MaxInt64}
+	if namespace.IsEphemeral(key.Name) {
+		return plan, nil
+	}
+	found, err := h.volume.findRecord(view, key, h.client, source)
+	if err != nil {
+		return plan, err
+	}
+	// The record of the version served shares this sync, and so does a colleague's save, which is visible
+	// before it is durable.
+	plan.needsSync = found.Record.GetSaveId() != source.version.SaveId ||
+		source.withheld != nil && found.Record.GetWithheldDataId() != namespace.GetDataID(source.withheld)
+	if found.NamesCurrentVersion {
+		h.planRepeatedRead(&plan, found, source, readBytes)
+	} else {
+		err = h.planFirstRead(view, &plan, found, source, readBytes)
+	}
+	if err != nil || plan.loaded == nil {
+		return plan, err
+	}
+	plan.loaded.WithheldDataId = cmp.Or(namespace.GetDataID(source.withheld), plan.loaded.WithheldDataId)
+	plan.encodedRecord, err = view.GetLocal(makeLoadKey(key, h.client))
+	return plan, err
+}
+
+// planRepeatedRead handles a read of the data that found names. Most need no write.
+func (h *fileHandle) planRepeatedRead(plan *readPlan, found deviceRecord, source *snapshot, readBytes int64) {
+	loaded := found.Record
+	if loaded.PartialBytes >= max(1, readBytes) {
+		plan.nextCheckBytes = loaded.PartialBytes + 1
+	} else if loaded.PartialBytes != 0 {
+		plan.isLargestRead = true
+		loaded.PartialBytes = 0
+	}
+	_, lock := h.volume.locks.find(plan.key, h.client)
+	isFirstUnderLock := lock != nil && lock.Document == ""
+	needsRenewal := !found.isLocalAndOwn() || h.volume.getAge(loaded.Time) > refreshInterval
+	if plan.needsSync || plan.isLargestRead || isFirstUnderLock || needsRenewal {
+		loaded.SaveId = source.version.SaveId
+		loaded.DataId = source.version.DataId
+		loaded.SaveTime = source.version.SaveTime
+		if !found.isSameMachine() {
+			loaded.LineId = 0
+		}
+		plan.loaded = loaded
+	}
+}
+
+// planFirstRead handles a read of a version that found does not name.
+func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found deviceRecord, source *snapshot, readBytes int64) error {
+	precedesRecord := source.version.SaveTime < found.Record.GetSaveTime()
+	if found.Record == nil && found.state != conflict.RecordLost || precedesRecord && !found.IsSameDevice {
+		// Any read makes a first record, and another device's newer one says nothing about this device.
+		plan.loaded = newLoadRecord(source.version)
+		plan.isLargestRead = true
+		return nil
+	}
+	if precedesRecord { // A slow reader of an old version does not move the record back.
+		if shown, err := view.Lookup(plan.key); err != nil || shown.Version.GetSaveId() != source.version.SaveId {
+			return err
+		}
+	}
+	loadBytes := conflict.GetLoadBytes(namespace.DataSize(source.version), found.Record.GetPartialBytes())
+	evidence := conflict.ReadEvidence{
+		IsLoad:              readBytes >= loadBytes,
+		Lock:                h.volume.describeLockAtRead(plan.key, h.client, source),
+		HoldsOtherVersion:   h.holdsOtherVersion(source),
+		FollowsNotification: h.followsNotification(view, source),
+		WasWithheld:         found.Record.GetWithheldDataId() == namespace.GetDataID(source.version),
+	}
+	switch effect := conflict.ClassifyRead(evidence); {
+	case effect == conflict.ReadLoads:
+		plan.loaded = newLoadRecord(source.version)
+		plan.isLargestRead = true
+		setPrevious(plan.loaded, found.Record)
+	case effect == conflict.ReadEndsLine && found.Record.GetLineId() != 0:
+		plan.loaded = found.Record
+		plan.loaded.LineId = 0
+	case !evidence.IsLoad:
+		plan.nextCheckBytes = loadBytes
+	}
+	return nil
+}
+
+// holdsOtherVersion reports whether the client has used other data than that of source through a handle
+// that is still open.
+func (h *fileHandle) holdsOtherVersion(source *snapshot) bool {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	return slices.ContainsFunc(h.node.handles, func(other *fileHandle) bool {
+		hasUsedData := other.stream == "" && (other.reads.hasStarted || other.hasWritten)
+		if other.client != h.client || !hasUsedData || other.working != nil && other.working == h.working {
+			return false
+		}
+		held := other.getSnapshot().version
+		return namespace.GetDataID(held) != namespace.GetDataID(source.version) && !isSameVersion(held, source.version)
+	})
+}
+
+// syncRecords ignores a full disk, on which cached files stay readable.
+func (v *Volume) syncRecords(ctx context.Context) error {
+	if err := v.sync(ctx); !errors.Is(err, ErrDiskFull) {
+		return err
+	}
+	return nil
+}
+
+func (h *fileHandle) getOpenedKey(view *replica.View) namespace.Key {
+	return namespace.Key{DirectoryID: view.ResolveDirectoryID(h.openedKey.DirectoryID), Name: h.openedKey.Name}
+}

@@ -1,0 +1,245 @@
+package vfs
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"sitefs/internal/conflict"
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
+	"sitefs/internal/replica"
+)
+
+// A load record names the version of a file that a user last loaded or saved on one device. It is keyed
+// by directory ID, so that it follows a renamed directory. pathTable leads to it from the old path too.
+
+const (
+	// maxPathDirectoryCount bounds the directories that are remembered for one path.
+	maxPathDirectoryCount = 4
+	// maxInheritedCount bounds the search among the records of an account that many machines share.
+	maxInheritedCount = 16
+)
+
+func makeUserPrefix(key namespace.Key, user string) []byte {
+	return makeLocalKey(loadTable, key.DirectoryID, key.Name, user)
+}
+
+func makeLoadKey(key namespace.Key, client Client) []byte {
+	return append(makeUserPrefix(key, client.User), client.GUID[:]...)
+}
+
+func hashDirectoryPath(view *replica.View, directoryID uint64) uint64 {
+	path, _ := view.GetPath(directoryID) // An unknown directory has no files to confuse with the root's.
+	return xxhash.Sum64String(namespace.FoldName(path))
+}
+
+func newLoadRecord(version *record.Version) *record.LoadRecord {
+	return &record.LoadRecord{
+		SaveId: version.SaveId, DataId: version.DataId, SaveTime: version.SaveTime,
+		Content: version.Content, StreamBytes: version.Content.GetSize() - namespace.DataSize(version),
+	}
+}
+
+// setPrevious makes loaded say that the device may still be editing earlier, which is nil if unknown.
+func setPrevious(loaded, earlier *record.LoadRecord) {
+	loaded.Previous = cmp.Or(earlier.GetContent(), &record.Content{Size: -1})
+	loaded.PreviousStreamBytes = earlier.GetStreamBytes()
+}
+
+func (v *Volume) namesVersion(loaded *record.LoadRecord, version *record.Version) bool {
+	return loaded.SaveId == version.SaveId || cmp.Or(loaded.DataId, loaded.SaveId) == namespace.GetDataID(version) ||
+		v.isSameContent(loaded.Content, version.Content)
+}
+
+// deviceRecord is the load record that applies to a device, and what it says about one version.
+type deviceRecord struct {
+	conflict.Candidate
+	state conflict.RecordState
+}
+
+func (r deviceRecord) isLocalAndOwn() bool { return r.IsSameDevice && r.IsSameSite }
+
+func (r deviceRecord) hasLoadedFile() bool { return r.Record != nil && !r.Record.IsNewFile }
+
+// isSameMachine includes a machine that has a new client GUID, as after a reboot.
+func (r deviceRecord) isSameMachine() bool { return r.IsSameDevice || r.IsSameSite && r.IsSameAddress }
+
+// findRecord returns what the records of the file at key say about client and compared.
+func (v *Volume) findRecord(view *replica.View, key namespace.Key, client Client, compared *snapshot) (deviceRecord, error) {
+	candidates, err := v.listCandidates(view, key, client, compared.version)
+	if err != nil {
+		return deviceRecord{}, err
+	}
+	found := describeRecord(conflict.SelectRecord(candidates), client, compared.version)
+	if found.state != conflict.RecordNone {
+		return found, nil
+	}
+	isLost, err := v.mayHaveLostRecord(view, compared)
+	if isLost {
+		found.state = conflict.RecordLost
+	}
+	return found, err
+}
+
+// findOwnRecord returns the client's local record if that names version, which may be nil.
+func (v *Volume) findOwnRecord(view *replica.View, key namespace.Key, client Client, version *record.Version) (deviceRecord, error) {
+	if version == nil {
+		return deviceRecord{}, nil
+	}
+	own, err := getRecord[record.LoadRecord](view, makeLoadKey(key, client))
+	if own == nil || !v.namesVersion(own, version) {
+		return deviceRecord{}, err
+	}
+	return describeRecord(newOwnCandidate(own), client, version), nil
+}
+
+func newOwnCandidate(own *record.LoadRecord) conflict.Candidate {
+	return conflict.Candidate{Record: own, IsSameDevice: true, IsSameSite: true, NamesCurrentVersion: true}
+}
+
+func describeRecord(selected conflict.Candidate, client Client, version *record.Version) deviceRecord {
+	found := deviceRecord{Candidate: selected}
+	hasVersion := selected.NamesCurrentVersion || isWrittenBy(version, client)
+	hasOtherVersion := selected.Record != nil && (!selected.NamesCurrentVersion || selected.Record.Previous != nil)
+	switch {
+	case hasVersion && hasOtherVersion:
+		found.state = conflict.RecordBoth
+	case hasVersion:
+		found.state = conflict.RecordCurrent
+	case hasOtherVersion:
+		found.state = conflict.RecordOther
+	}
+	return found
+}
+
+// isWrittenBy reports whether client wrote the data of version, in any office.
+func isWrittenBy(version *record.Version, client Client) bool {
+	author := version.GetAuthor()
+	return author.GetUser() == client.User && namespace.IsSameAuthor(author, namespace.NewAuthor(client.User, client.GUID, author.GetSite()))
+}
+
+// listCandidates returns the records that conflict.SelectRecord could choose. A device that has loaded
+// version here costs one lookup.
+func (v *Volume) listCandidates(view *replica.View, key namespace.Key, client Client, version *record.Version) ([]conflict.Candidate, error) {
+	own, err := getRecord[record.LoadRecord](view, makeLoadKey(key, client))
+	if err != nil {
+		return nil, err
+	}
+	if own == nil || v.isExpired(own.Time) {
+		return v.listPathCandidates(view, key, client, version)
+	}
+	if v.namesVersion(own, version) {
+		return []conflict.Candidate{newOwnCandidate(own)}, nil
+	}
+	return v.scanCandidates(view, key, client, version, client.GUID[:]) // The device may have been away.
+}
+
+// listPathCandidates returns the user's records of the file in each directory that has had its path.
+func (v *Volume) listPathCandidates(view *replica.View, key namespace.Key, client Client, version *record.Version) ([]conflict.Candidate, error) {
+	directories, err := getRecord[record.PathDirectories](view, makeLocalKey(pathTable, hashDirectoryPath(view, key.DirectoryID)))
+	if err != nil {
+		return nil, err
+	}
+	candidates, err := v.scanCandidates(view, key, client, version, nil)
+	for _, id := range directories.GetDirectoryIds() {
+		if id = view.ResolveDirectoryID(id); id != key.DirectoryID && err == nil {
+			var former []conflict.Candidate
+			former, err = v.scanCandidates(view, namespace.Key{DirectoryID: id, Name: key.Name}, client, version, nil)
+			candidates = append(candidates, former...)
+		}
+	}
+	return candidates, err
+}
+
+// scanCandidates returns the user's records at key, of the device with clientGUID unless that is nil.
+func (v *Volume) scanCandidates(view *replica.View, key namespace.Key, client Client, version *record.Version, clientGUID []byte) (candidates []conflict.Candidate, err error) {
+	prefix, address := makeUserPrefix(key, client.User), []byte(client.Address)
+	isSameDevice := func(localKey []byte) bool { return bytes.HasPrefix(localKey[len(prefix):], client.GUID[:]) }
+	mayMatch := func(localKey, encoded []byte) bool {
+		return len(candidates) < maxInheritedCount || isSameDevice(localKey) || bytes.Contains(encoded, address)
+	}
+	err = scanRecordsIf(view, append(prefix, clientGUID...), mayMatch, func(localKey []byte, loaded *record.LoadRecord) {
+		if !v.isExpired(loaded.Time) {
+			candidates = append(candidates, conflict.Candidate{
+				Record: loaded, IsSameDevice: isSameDevice(localKey), IsSameSite: len(localKey) == len(prefix)+len(client.GUID),
+				IsSameAddress: loaded.Address == client.Address, NamesCurrentVersion: v.namesVersion(loaded, version),
+			})
+		}
+	})
+	return candidates, err
+}
+
+// putLoadRecord takes over loaded, and dates it.
+func (t *transaction) putLoadRecord(key namespace.Key, client Client, loaded *record.LoadRecord) error {
+	loaded.Time = t.volume.now().UnixNano()
+	loaded.Address = client.Address
+	t.putRecord(makeLoadKey(key, client), loaded)
+	located := &record.LocatedLoadRecord{
+		DirectoryId: key.DirectoryID, PathHash: hashDirectoryPath(t.View, key.DirectoryID), Name: key.Name, ClientGuid: client.GUID[:], Record: loaded,
+	}
+	if !strings.HasSuffix(key.Name, ".tmp") { // Each save makes new ones, which would crowd out the documents.
+		t.onCommit(func() { t.volume.config.Loads.Add(client.User, located) })
+	}
+	return t.addPathDirectory(located.PathHash, key.DirectoryID)
+}
+
+// addPathDirectory records that the directory has or had the path. It writes at most once a day.
+func (t *transaction) addPathDirectory(pathHash, directoryID uint64) error {
+	localKey := makeLocalKey(pathTable, pathHash)
+	directories, err := getRecord[record.PathDirectories](t.View, localKey)
+	ids := directories.GetDirectoryIds()
+	if err != nil || slices.Contains(ids, directoryID) && t.volume.getAge(directories.Time) < refreshInterval {
+		return err
+	}
+	ids = append(slices.DeleteFunc(ids, func(id uint64) bool { return id == directoryID }), directoryID)
+	t.putRecord(localKey, &record.PathDirectories{Time: t.volume.now().UnixNano(), DirectoryIds: ids[max(0, len(ids)-maxPathDirectoryCount):]})
+	return nil
+}
+
+// RecordConnection implements FileSystem.
+func (v *Volume) RecordConnection(client Client) { v.config.Loads.RequestFetch(client.User) }
+
+// ImportLoadRecords is a loads.Importer. Records of this site can be from a disk that it has lost.
+func (v *Volume) ImportLoadRecords(user, site string, records []*record.LocatedLoadRecord) error {
+	if site == v.config.Replica.Site() {
+		site = ""
+	}
+	for _, located := range records {
+		if v.isExpired(located.Record.GetTime()) || len(located.ClientGuid) != len(Client{}.GUID) {
+			continue
+		}
+		err := v.updateIn(located.DirectoryId, func(t *transaction) error {
+			key := namespace.Key{DirectoryID: t.ResolveDirectoryID(located.DirectoryId), Name: located.Name}
+			localKey := slices.Concat(makeUserPrefix(key, user), located.ClientGuid, []byte(site))
+			existing, err := getRecord[record.LoadRecord](t.View, localKey)
+			if err != nil || existing.GetTime() >= located.Record.Time || existing.GetSaveTime() > located.Record.SaveTime {
+				return err
+			}
+			t.putRecord(localKey, located.Record)
+			return t.addPathDirectory(located.PathHash, key.DirectoryID)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *fileHandle) HasOutdatedBase() (isOutdated bool) {
+	v := h.volume
+	err := v.read(func(view *replica.View) error {
+		key := h.node.getKey(view)
+		shown, err := h.node.lookup(view)
+		if err != nil || !namespace.IsLive(shown.Version) {
+			return err
+		}
+		found, err := v.findRecord(view, key, h.client, &snapshot{version: shown.Version})
+		isOutdated = found.state == conflict.RecordOther || found.state == conflict.RecordLost
+		return err
+	})
+	return isOutdated || err != nil
+}

@@ -1,0 +1,39 @@
+package scenarios
+
+import (
+	"strconv"
+
+	"sitefs/internal/namespace"
+	"sitefs/internal/replica"
+	"sitefs/internal/vfs"
+)
+
+func (g *gateway) runEvidenceCommand(user client, command string, arguments []string) (result string, err error) {
+	c, name := g.cluster, arguments[0]
+	switch command {
+	case "connect":
+		user.volume.RecordConnection(user.identity)
+	case "is-ambiguous": // Whether the last save of a name in the root marked a version as possibly overwritten.
+		err = g.site.Replica.Read(func(view *replica.View) error {
+			shown, err := view.Lookup(namespace.NewKey(namespace.RootID, name))
+			result = strconv.FormatBool(shown.Version.GetPossiblyOverwrittenSaveId() != 0)
+			return err
+		})
+	case "read-prefix":
+		err = user.withHandle(name, vfs.OpenOptions{}, &vfs.DataOptions{}, func(handle vfs.Handle) error {
+			_, err := user.readRange(handle, 0, c.parseNumber(arguments[1]))
+			return err
+		})
+	case "append":
+		err = user.withHandle(name, vfs.OpenOptions{Create: true}, &vfs.DataOptions{Write: true}, func(handle vfs.Handle) error {
+			info, err := handle.Info()
+			if err != nil {
+				return err
+			}
+			return user.writeRange(handle, info.Size, c.parseContent(arguments[1]))
+		})
+	default:
+		err = errUnknownCommand
+	}
+	return result, err
+}
