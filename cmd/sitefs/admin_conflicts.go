@@ -42,25 +42,26 @@ func printConflicts(output *textOutput, conflicts []api.Conflict) {
 			continue
 		}
 		if conflict.Original != nil {
-			output.printLine("    original: %s", describeVersion(*conflict.Original))
+			output.printLine("    original: %s (ID %s)", conflict.Original.Describe(), conflict.Original.ID)
 		}
-		output.printLine("    copy:     %s", describeVersion(api.Version{Time: conflict.Time, User: conflict.User, Site: conflict.Site, Size: conflict.Size}))
+		output.printLine("    copy:     %s", conflict.DescribeCopy())
 		output.printLine("              %s", conflict.CopyPath)
 	}
 }
 
 func newResolveCommand() *cobra.Command {
-	var keep string
+	var keep, originalID string
 	command := &cobra.Command{
 		Use:     "resolve ID --keep original|copy|both",
 		Short:   "Keep one content of a conflict and leave the other in history, or keep both files",
 		Example: "  sitefs conflicts resolve 5f3a9c0e7b1d2468 --keep copy",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return runAction(command, api.ResolveConflict, api.ResolveRequest{ID: arguments[0], Keep: keep})
+			return runAction(command, api.ResolveConflict, api.ResolveRequest{ID: arguments[0], Keep: keep, OriginalID: originalID})
 		},
 	}
 	command.Flags().StringVar(&keep, "keep", "", "the `content` to keep: original, copy or both")
+	command.Flags().StringVar(&originalID, "original-id", "", "change nothing unless the original still has this `ID`, as sitefs conflicts prints it")
 	_ = command.RegisterFlagCompletionFunc("keep", cobra.FixedCompletions([]string{api.KeepOriginal, api.KeepCopy, api.KeepBoth}, cobra.ShellCompDirectiveNoFileComp))
 	return command
 }

@@ -125,7 +125,7 @@ func runRestore(command *cobra.Command, request api.RestoreRequest) error {
 func printRestoreItem(output *textOutput, item api.RestoreItem) {
 	text := item.Path
 	if item.Version != nil {
-		text += " (" + describeVersion(*item.Version) + ")"
+		text += " (" + item.Version.Describe() + ")"
 	}
 	if item.Detail != "" {
 		text += ": " + item.Detail

@@ -16,7 +16,7 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status [PATH]",
 		Short: "Show every site, or whether a path is stored and which sites have seen it",
 		Long: `Without PATH, show this gateway's health and the last report of every site. The exit code is 3 if
-a health check fails or a site is disconnected.
+a health check fails, or a site is disconnected or has several gateways.
 
 With PATH, the exit code is 3 if this gateway holds unstored changes at or beneath it.`,
 		Example: "  sitefs status\n  sitefs status projects/tower/plan.dwg\n  sitefs status --json | jq '.sites[].oldest_pending_age_seconds'",
@@ -30,8 +30,8 @@ With PATH, the exit code is 3 if this gateway holds unstored changes at or benea
 				err = printResult(command, status, func(output *textOutput) { printStatus(output, status) })
 			}
 			if err == nil && (slices.ContainsFunc(status.Checks, func(check api.Check) bool { return !check.IsHealthy }) ||
-				slices.ContainsFunc(status.Sites, func(site api.Site) bool { return site.State == api.SiteDisconnected })) {
-				err = fmt.Errorf("%w: a health check fails or a site is disconnected", errProblems)
+				slices.ContainsFunc(status.Sites, func(site api.Site) bool { return site.State == api.SiteDisconnected || site.HasSeveralGateways })) {
+				err = fmt.Errorf("%w: a health check fails, or a site is disconnected or has several gateways", errProblems)
 			}
 			return err
 		},
@@ -39,23 +39,19 @@ With PATH, the exit code is 3 if this gateway holds unstored changes at or benea
 }
 
 func printStatus(output *textOutput, status api.Status) {
-	output.printRow("SITE", "STATE", "OLDEST UNSTORED", "BACKLOG", "FEED LAG", "JOURNAL", "CACHE", "UP", "DOWN", "RELEASE")
+	output.printRow("SITE", "STATE", "OLDEST UNSTORED", "BACKLOG", "FEED LAG", "JOURNAL", "CACHE", "UP", "DOWN", "RELEASE", "REPORT AGE")
 	var notes []string
 	for _, site := range status.Sites {
-		age, lag := "none", display.FormatSeconds(site.FeedLagSeconds)
-		if site.PendingCount > 0 {
-			age = display.FormatSeconds(site.OldestPendingAgeSeconds)
-		}
+		printSite(output, site)
 		switch {
 		case site.Name == status.Site:
-		case site.State != api.SiteConnected:
-			lag, notes = "-", append(notes, fmt.Sprintf("%s last reported at %s by its own clock.", site.Name, display.FormatTime(site.ReportTime)))
+		case site.HasSeveralGateways:
+			notes = append(notes, fmt.Sprintf("Several running gateways are named %s.", site.Name))
+		case !site.IsReportCurrent:
+			notes = append(notes, fmt.Sprintf("%s %s.", site.Name, site.DescribeLastReport()))
 		case len(site.FailedChecks) > 0:
 			notes = append(notes, fmt.Sprintf("%s reports failed checks: %s.", site.Name, strings.Join(site.FailedChecks, ", ")))
 		}
-		output.printRow(site.Name, site.State, age, fmt.Sprintf("%d, %s", site.PendingCount, display.FormatBytes(site.PendingBytes)), lag,
-			display.FormatUsage(site.JournalBytes, site.MaxJournalBytes), display.FormatUsage(site.CacheBytes, site.MaxCacheBytes),
-			display.FormatRate(site.UploadBytesPerSecond), display.FormatRate(site.DownloadBytesPerSecond), site.Release)
 	}
 	output.printLine("")
 	isHealthy := true
@@ -76,6 +72,32 @@ func printStatus(output *textOutput, status api.Status) {
 	}
 }
 
+func printSite(output *textOutput, site api.Site) {
+	const unknown = "unknown"
+	age, lag := "none", unknown
+	if site.PendingCount > 0 {
+		age = display.FormatSeconds(site.OldestPendingAgeSeconds)
+	}
+	if site.IsFeedLagKnown {
+		lag = display.FormatSeconds(site.FeedLagSeconds)
+	}
+	figures := []any{
+		age, fmt.Sprintf("%d, %s", site.PendingCount, display.FormatBytes(site.PendingBytes)), lag,
+		display.FormatUsage(site.JournalBytes, site.MaxJournalBytes), display.FormatUsage(site.CacheBytes, site.MaxCacheBytes),
+		display.FormatRate(site.UploadBytesPerSecond), display.FormatRate(site.DownloadBytesPerSecond),
+	}
+	reportAge := "-"
+	switch {
+	case site.IsReportCurrent:
+		reportAge = display.FormatSeconds(site.ReportAgeSeconds)
+	case site.State == api.SiteRetired:
+		figures = slices.Repeat([]any{"-"}, len(figures))
+	default:
+		figures = slices.Repeat([]any{unknown}, len(figures))
+	}
+	output.printRow(slices.Concat([]any{site.Name, site.State}, figures, []any{site.Release, reportAge})...)
+}
+
 func runPathStatus(command *cobra.Command, path string) error {
 	status, err := callGateway(command, api.GetPathStatus, api.PathRequest{Path: path})
 	if err != nil {
@@ -91,9 +113,9 @@ func runPathStatus(command *cobra.Command, path string) error {
 		if status.Version == nil {
 			return
 		}
-		output.printRow("Version:", describeVersion(*status.Version))
+		output.printRow("Version:", status.Version.Describe())
 		output.printRow("Cached here:", map[bool]string{true: "yes", false: "no"}[status.IsCached])
-		output.printRow("Seen by:", strings.Join(status.SeenBy, ", "))
+		output.printRow(map[bool]string{true: "Removed at:", false: "Seen by:"}[status.Version.IsDeleted], strings.Join(status.SeenBy, ", "))
 		if len(status.UnconfirmedSites) > 0 {
 			output.printRow("Not yet confirmed by:", strings.Join(status.UnconfirmedSites, ", "))
 		}
@@ -102,14 +124,6 @@ func runPathStatus(command *cobra.Command, path string) error {
 		err = fmt.Errorf("%w: the path is not stored yet", errProblems)
 	}
 	return err
-}
-
-func describeVersion(version api.Version) string {
-	action := display.FormatBytes(version.Size) + " saved"
-	if version.IsDeleted {
-		action = "deleted"
-	}
-	return fmt.Sprintf("%s by %s at %s, %s", action, version.User, version.Site, display.FormatTime(version.Time))
 }
 
 func newTransfersCommand() *cobra.Command {

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"context"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"sitefs/internal/admin/api"
 	"sitefs/internal/doctor"
 )
 
@@ -27,6 +30,7 @@ func newDoctorCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			findings = append(findings, checkSiteName(command)...)
 			err = printResult(command, findings, func(output *textOutput) {
 				for _, finding := range findings {
 					output.printRow(finding.Severity, finding.Check, finding.Detail)
@@ -41,4 +45,24 @@ func newDoctorCommand() *cobra.Command {
 			return err
 		},
 	}
+}
+
+// checkSiteName asks the gateway, if it is running, whether another one uses its name.
+func checkSiteName(command *cobra.Command) (findings []doctor.Finding) {
+	client, err := newAdminClient(command)
+	if err != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), 5*time.Second)
+	defer cancel()
+	status, _ := api.GetStatus.Call(ctx, client, api.Empty{})
+	for _, check := range status.Checks {
+		if check.Name == api.SiteNameCheck && !check.IsHealthy {
+			findings = append(findings, doctor.Finding{
+				Check: check.Name, Severity: doctor.SeverityError, Detail: check.Detail,
+				Fix: "drain and stop one of them, then give it another site name and an empty state_directory",
+			})
+		}
+	}
+	return findings
 }

@@ -47,12 +47,14 @@ func (s *Service) listChecks() []api.Check {
 	add("journal", journalShare < maxJournalShare, "the journal has free space", "the journal is at %s and %d of %d records, and saves are refused when it is full",
 		display.FormatUsage(space.JournalBytes, space.MaxJournalBytes), recordCount, space.MaxJournalRecords)
 	add("disk", freeBytes >= minFreeDiskBytes, "the disk has free space", "state_directory has %s free%s", display.FormatBytes(freeBytes), formatCause(diskErr))
-	add("digest", !isDiverged && len(differingSites) == 0, "the state agrees with the other sites'",
+	add("digest", !isDiverged && len(differingSites) == 0, "no other site has reported a different state",
 		"the state differs from that of %s; run `sitefs rebuild-index` where it differs from most", describeDifferences(differingSites, isDiverged))
 	damagedCount, damagedContentCount := s.damagedCount.Load(), s.damagedContentCount.Load()
 	add("damage", damagedCount == 0, "the disk has damaged nothing", "this gateway's disk has %s of damage; see `sitefs conflicts`", display.FormatCount(damagedCount, "report"))
 	add("content", damagedContentCount == 0, "no stored content is known to be damaged",
 		"the bucket has %s of damage that no gateway has repaired; see `sitefs conflicts`", display.FormatCount(damagedContentCount, "report"))
+	add(api.SiteNameCheck, !s.sites.HasSeveralGateways(s.config.SiteName), "no other gateway is known to use this site's name",
+		"another running gateway is also named %s, so the status and the stored drafts of the two are mixed up", s.config.SiteName)
 	add(servingCheck, s.config.FileServer.IsServing(), "clients can connect", "the share is closed: the gateway is starting or was drained")
 	return checks
 }

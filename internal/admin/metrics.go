@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"math"
+
 	"sitefs/internal/admin/api"
 	"sitefs/internal/admin/httpserver"
 )
@@ -30,7 +32,11 @@ func (s *Service) collectSites(m httpserver.Metrics) {
 		}
 		m.AddBoolean("peer_disconnected", "Whether another site is silent.", site.State == api.SiteDisconnected, "peer", site.Name)
 		m.AddGauge("peer_pending_changes", "Unstored changes in another site's last report.", float64(site.PendingCount), "peer", site.Name)
-		m.AddGauge("peer_clock_offset_seconds", "Estimate of how far another site's clock is ahead.", site.ClockOffsetSeconds, "peer", site.Name)
+		offsetSeconds := math.NaN()
+		if offset, isKnown := s.sites.GetClockOffset(site.Name); isKnown {
+			offsetSeconds = offset.Seconds()
+		}
+		m.AddGauge("peer_clock_offset_seconds", "Estimate of how far another site's clock is ahead, or NaN.", offsetSeconds, "peer", site.Name)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 // ObserveBatches takes each group of applied feed batches.
 func (s *Service) ObserveBatches(batches []*record.Batch) {
+	s.moves.ObserveBatches(batches)
 	if s.site.Feed.IsCurrent() {
 		s.sites.ObserveBatches(batches)
 	}

@@ -24,36 +24,87 @@ func (s *Service) GetPathStatus(_ context.Context, request api.PathRequest) (api
 	if err != nil {
 		return api.PathStatus{}, err
 	}
-	var node replica.Node
-	status := api.PathStatus{Path: path, SeenBy: []string{}, UnconfirmedSites: []string{}}
+	// Drafts come first: one that becomes a version meanwhile then shows in the pending changes.
+	status := api.PathStatus{Path: path, PendingCount: s.countDraftsWithin(path), SeenBy: []string{}, UnconfirmedSites: []string{}}
+	var target location
 	err = s.site.Replica.Read(func(view *replica.View) (err error) {
-		var key namespace.Key
-		key, node, err = view.LookupPath(path)
-		status.PendingCount = len(view.GetQueue(key))
+		target, err = s.locatePath(view, path)
 		return err
 	})
 	switch {
 	case err != nil:
 		return status, err
-	case node.Directory != nil:
-		status.IsDirectory, status.PendingCount = true, len(s.listPendingWithin(path))
-	case node.Version == nil:
+	case target.Directory != nil:
+		status.IsDirectory = true
+		status.PendingCount += len(s.listPendingWithin(path))
+	case target.Version != nil:
+		status.PendingCount += target.pendingCount
+		status.Version = api.NewVersion(target.Version)
+		status.Version.IsPending = target.IsPending
+		status.IsCached = namespace.IsLive(target.Version) && s.site.Cache.IsCached(target.Version.Content)
+		err = s.addSightings(&status, target)
+	case status.PendingCount == 0:
 		return status, api.Errorf(http.StatusNotFound, "there is no file or directory %q", path)
-	default:
-		status.Version, status.IsCached = api.NewVersion(node.Version), namespace.IsLive(node.Version) && s.site.Cache.IsCached(node.Version.Content)
-		status.Version.IsPending = node.IsPending
-		err = s.addSightings(&status, node)
 	}
 	status.IsStored = status.PendingCount == 0
 	return status, err
 }
 
-func (s *Service) addSightings(status *api.PathStatus, node replica.Node) error {
+// location is what a path shows at this site, and what another site needs to show the same.
+type location struct {
+	replica.Node
+	// pendingCount counts the unstored changes of the name, and the unstored moves of its ancestors.
+	pendingCount int
+	// moveSequence is a feed position that includes every stored move of its ancestors.
+	moveSequence uint64
+}
+
+func (s *Service) locatePath(view *replica.View, path string) (location, error) {
+	key, node, err := view.LookupPath(path)
+	if err != nil || node.Version == nil {
+		return location{Node: node}, err
+	}
+	var ancestorIDs []uint64
+	_, err = view.HasAncestor(key.DirectoryID, func(id uint64) bool {
+		if id != namespace.RootID {
+			ancestorIDs = append(ancestorIDs, id)
+		}
+		return false
+	})
+	target := location{Node: node, pendingCount: len(view.GetQueue(key)), moveSequence: s.moves.GetLastSequence(ancestorIDs, view.Position())}
+	for _, change := range view.ListPending(math.MaxInt) {
+		if operation := change.GetDirectoryOperation(); operation.GetKind() == record.DirectoryOperation_KIND_MOVE && slices.Contains(ancestorIDs, operation.DirectoryId) {
+			target.pendingCount++
+		}
+	}
+	return target, err
+}
+
+// countDraftsWithin counts the open files at or beneath path whose flushed data is not a version yet.
+func (s *Service) countDraftsWithin(path string) (count int) {
+	drafts := s.site.Drafts.List()
+	_ = s.site.Replica.Read(func(view *replica.View) error {
+		for _, draft := range drafts {
+			if api.IsWithin(view.GetChildPath(draft.DirectoryId, draft.Version.Name), path) {
+				count++
+			}
+		}
+		return nil
+	})
+	return count
+}
+
+func (s *Service) addSightings(status *api.PathStatus, target location) error {
 	sites, err := s.listSites()
 	for _, site := range sites {
+		// A conflict copy has the site of its content, which need not be the site that made the copy.
+		isAuthor := site.Name == target.Version.Site && target.Version.ConflictOf == ""
+		hasVersion := isAuthor || site.Position >= target.Sequence
+		hasPath := site.Position >= target.moveSequence
+		canConfirm := status.PendingCount == 0 && !site.HasSeveralGateways
 		switch {
 		case site.State == api.SiteRetired:
-		case site.Name == s.config.SiteName || !node.IsPending && (site.Name == node.Version.Site || site.Position >= node.Sequence):
+		case site.Name == s.config.SiteName, canConfirm && hasVersion && hasPath:
 			status.SeenBy = append(status.SeenBy, site.Name)
 		default:
 			status.UnconfirmedSites = append(status.UnconfirmedSites, site.Name)

@@ -48,17 +48,14 @@ func (s *Service) changeFiles(ctx context.Context, change func(*replica.Reconcil
 
 // ResolveConflict keeps one or both contents of a conflict. The other stays in its name's history.
 func (s *Service) ResolveConflict(ctx context.Context, request api.ResolveRequest) (api.Result, error) {
-	format, isValid := map[string]string{
+	format := map[string]string{
 		api.KeepOriginal: "Kept %[1]s. The other content is in the history of %[2]s.",
 		api.KeepCopy:     "%[1]s now has the content of %[2]s. Its earlier content is in its history.",
 		api.KeepBoth:     "Kept both %[1]s and %[2]s.",
 	}[request.Keep]
-	if !isValid {
-		return api.Result{}, api.Errorf(http.StatusBadRequest, `keep is %q, expected "original", "copy" or "both"`, request.Keep)
-	}
 	item, err := s.findConflict(request.ID, true)
 	if err == nil {
-		err = s.changeFiles(ctx, func(r *replica.Reconciliation) error { return resolveCopy(r, item, request.Keep) })
+		err = s.changeFiles(ctx, func(r *replica.Reconciliation) error { return resolveCopy(r, item, request) })
 	}
 	if err != nil {
 		return api.Result{}, err
@@ -66,7 +63,7 @@ func (s *Service) ResolveConflict(ctx context.Context, request api.ResolveReques
 	return s.recordAction("resolve_conflict", item.Path, format, item.Path, item.CopyPath)
 }
 
-func resolveCopy(r *replica.Reconciliation, item conflict, keep string) error {
+func resolveCopy(r *replica.Reconciliation, item conflict, request api.ResolveRequest) error {
 	node, err := r.Lookup(item.key)
 	if err != nil {
 		return err
@@ -77,11 +74,12 @@ func resolveCopy(r *replica.Reconciliation, item conflict, keep string) error {
 	}
 	actor := r.NewAuthor(api.AdministratorName, [16]byte{})
 	original, err := r.Lookup(namespace.NewKey(item.key.DirectoryID, version.ConflictOf))
-	switch {
+	item.Original = api.NewVersion(original.Version)
+	switch err = cmp.Or(err, request.Validate(item.Conflict)); {
 	case err != nil:
-	case keep == api.KeepOriginal:
+	case request.Keep == api.KeepOriginal:
 		err = r.DeleteFile(item.key, actor)
-	case keep == api.KeepBoth: // A save makes it an ordinary file.
+	case request.Keep == api.KeepBoth: // A save makes it an ordinary file.
 		_, err = r.SaveFile(item.key.DirectoryID, &record.Version{
 			Name: version.Name, User: api.AdministratorName, Metadata: version.Metadata, Content: version.Content, Streams: version.Streams,
 		})

@@ -52,6 +52,8 @@ type Config struct {
 	MaxBacklogAge                     time.Duration
 	HTTP                              httpserver.Config
 	Logger                            *slog.Logger
+	// SharePaths maps the name of each share to its directory.
+	SharePaths map[string]string
 }
 
 // Service is the admin interface of one gateway.
@@ -63,6 +65,7 @@ type Service struct {
 
 	sites         *monitor.Sites
 	series        monitor.Series
+	moves         monitor.Moves
 	saveToVisible prometheus.Histogram
 	centralModels centralModels
 	// hasCaughtUp is set once the feed has been current, so that history is not measured as delay.
@@ -90,7 +93,7 @@ func Listen(config Config) (_ *Service, err error) {
 		return nil, err
 	}
 	s.addRoutes()
-	dashboard.AddRoutes(s.server, config.SiteName, s)
+	dashboard.AddRoutes(s.server, config.SiteName, config.SharePaths, s)
 	s.site.Replica.Subscribe(s.observeEvents)
 	return s, nil
 }

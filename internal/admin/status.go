@@ -38,7 +38,10 @@ func (s *Service) GetStatus(context.Context, api.Empty) (api.Status, error) {
 func (s *Service) listSites() ([]api.Site, error) {
 	statuses, err := s.site.Index.ListSites()
 	local := s.describeSite(s.site.GetStatus())
-	local.State, local.FeedLagSeconds = api.SiteConnected, 0
+	local.State = api.SiteConnected
+	local.IsReportCurrent = true
+	local.IsFeedLagKnown = s.hasCaughtUp.Load() || s.site.Feed.IsCurrent()
+	local.FeedLagSeconds, local.ReportAgeSeconds = 0, 0
 	if !s.site.Feed.IsCurrent() {
 		local.FeedLagSeconds = s.sites.GetLocalLag().Seconds()
 	}
@@ -59,7 +62,10 @@ func (s *Service) describeSite(status *record.SiteStatus) api.Site {
 	details := status.Details
 	state, lag := s.sites.GetState(status)
 	offset, _ := s.sites.GetClockOffset(status.Site)
+	hasSeveralGateways := s.sites.HasSeveralGateways(status.Site)
+	isCurrent := state == api.SiteConnected && !hasSeveralGateways
 	return api.Site{
+		IsReportCurrent: isCurrent, IsFeedLagKnown: isCurrent, HasSeveralGateways: hasSeveralGateways, ReportAgeSeconds: s.sites.GetReportAge(status.Site).Seconds(),
 		Name: status.Site, State: state, Release: details.GetRelease(), ReportTime: time.Unix(0, status.Time),
 		Position: status.Sequence, FeedLagSeconds: lag.Seconds(), ClockOffsetSeconds: offset.Seconds(),
 		PendingCount: status.PendingCount, PendingBytes: status.PendingBytes, OldestPendingAgeSeconds: time.Duration(status.OldestPendingAgeNanoseconds).Seconds(),

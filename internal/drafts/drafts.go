@@ -170,6 +170,18 @@ func (s *Store) GetBacklog() (backlog Backlog) {
 	return backlog
 }
 
+// List returns the drafts that GetBacklog counts, in any order. The caller must not modify them.
+func (s *Store) List() (drafts []*record.Draft) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, d := range s.tracked {
+		if d.current != nil && d.onStored == nil {
+			drafts = append(drafts, d.current)
+		}
+	}
+	return drafts
+}
+
 // Run uploads and removes drafts until ctx ends. The caller has checked that the store is the volume's.
 func (s *Store) Run(ctx context.Context) error {
 	tasks := platform.NewGroup(s.config.Runtime)

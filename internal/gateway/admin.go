@@ -15,9 +15,13 @@ func getHTTPConfig(c *config.Config, address string, logger *slog.Logger) httpse
 
 func (g *gateway) getAdminConfig(release string) admin.Config {
 	c := g.configuration
+	sharePaths := map[string]string{}
+	for _, share := range c.SMB.Shares {
+		sharePaths[share.Name] = share.Path
+	}
 	return admin.Config{
 		SiteName: c.Site, Release: release, StateDirectory: c.StateDirectory, Site: g.site, FileServer: g.fileServer, Traffic: g.traffic, Audit: g.audit,
-		BlockList:  g.blockList,
+		BlockList: g.blockList, SharePaths: sharePaths,
 		WebhookURL: c.Admin.WebhookURL, MaxBacklogAge: time.Duration(c.Admin.MaxBacklogAge), HTTP: getHTTPConfig(c, c.Admin.Listen, g.logger), Logger: g.logger,
 	}
 }

@@ -65,6 +65,9 @@ type Check struct {
 	Detail    string `json:"detail"`
 }
 
+// SiteNameCheck is the Check that fails while another running gateway has the answering site's name.
+const SiteNameCheck = "site_name"
+
 // Values of Site.State. A site is unknown until the answering gateway has followed the feed for
 // long enough to have heard from it.
 const (
@@ -99,6 +102,13 @@ type Site struct {
 	// HasDifferentDigest means that its state differs from the answering site's at the same position.
 	HasDifferentDigest bool     `json:"has_different_digest"`
 	FailedChecks       []string `json:"failed_checks"`
+	// IsReportCurrent is false if the figures above may no longer describe the site, whose backlog is then unknown.
+	IsReportCurrent bool `json:"is_report_current"`
+	IsFeedLagKnown  bool `json:"is_feed_lag_known"`
+	// ReportAgeSeconds is on the answering site's clock. It is valid if IsReportCurrent is set.
+	ReportAgeSeconds float64 `json:"report_age_seconds"`
+	// HasSeveralGateways means that more than one running gateway uses Name.
+	HasSeveralGateways bool `json:"has_several_gateways"`
 }
 
 // Sample describes the interval that ends at Time.
@@ -253,6 +263,8 @@ const (
 type ResolveRequest struct {
 	ID   string `json:"id"`
 	Keep string `json:"keep"`
+	// OriginalID, if set, must still be the ID of Conflict.Original.
+	OriginalID string `json:"original_id,omitempty"`
 }
 
 // DismissRequest names one report, or all reports of possibly overwritten versions before a time.

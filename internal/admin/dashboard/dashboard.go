@@ -4,10 +4,13 @@ package dashboard
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"embed"
 	"html/template"
 	"net/http"
+	"net/url"
+	"strconv"
 	"strings"
 
 	"sitefs/internal/admin/api"
@@ -15,8 +18,7 @@ import (
 	"sitefs/internal/admin/httpserver"
 )
 
-// maxRowCount bounds a table. The command line lists everything.
-const maxRowCount = 500
+const rowsPerPage = 500
 
 //go:embed assets
 var assets embed.FS
@@ -28,6 +30,7 @@ type Backend interface {
 	GetTransfers(context.Context, api.Empty) (api.Transfers, error)
 	GetPathStatus(context.Context, api.PathRequest) (api.PathStatus, error)
 	ListVersions(context.Context, api.PathRequest) ([]api.Version, error)
+	RestoreVersion(context.Context, api.RestoreRequest) (api.Result, error)
 	ListOpenFiles(context.Context, api.Empty) ([]api.OpenFile, error)
 	CloseOpenFile(context.Context, api.IDRequest) (api.Result, error)
 	ListConflicts(context.Context, api.Empty) ([]api.Conflict, error)
@@ -37,10 +40,11 @@ type Backend interface {
 }
 
 type dashboard struct {
-	backend   Backend
-	server    *httpserver.Server
-	sessions  *sessions
-	templates *template.Template
+	backend    Backend
+	server     *httpserver.Server
+	sessions   *sessions
+	templates  *template.Template
+	sharePaths map[string]string
 }
 
 // page is the data of a template. Each template uses some of the fields.
@@ -51,19 +55,21 @@ type page struct {
 	Transfers           api.Transfers
 	Conflicts           []api.Conflict
 	OpenFiles           []api.OpenFile
-	// OmittedCount is the number of rows beyond maxRowCount.
-	OmittedCount int
+	Pager               pager
+	// Path is the text of the page's search field.
 	Path         string
+	Confirmation *confirmation
+	ReturnURL    string
 	PathStatus   *api.PathStatus
 	Versions     []api.Version
 }
 
-// AddRoutes serves the dashboard at the root of server.
-func AddRoutes(server *httpserver.Server, siteName string, backend Backend) {
-	d := &dashboard{backend: backend, server: server, sessions: newSessions(siteName)}
+// AddRoutes serves the dashboard at the root of server. sharePaths maps the name of each share to its directory.
+func AddRoutes(server *httpserver.Server, siteName string, sharePaths map[string]string, backend Backend) {
+	d := &dashboard{backend: backend, server: server, sessions: newSessions(siteName), sharePaths: sharePaths}
 	d.templates = template.Must(template.New("").Funcs(template.FuncMap{
 		"escape": display.Escape, "formatBytes": display.FormatBytes, "formatRate": display.FormatRate, "formatUsage": display.FormatUsage,
-		"formatSeconds": display.FormatSeconds, "formatTime": display.FormatTime,
+		"formatSeconds": display.FormatSeconds, "formatTime": display.FormatTime, "formatSaveTime": display.FormatSaveTime,
 		"formatKind": func(kind string) string { return strings.ReplaceAll(kind, "_", " ") },
 	}).ParseFS(assets, "assets/*.html"))
 	for _, name := range []string{"style.css", "icon.svg"} {
@@ -77,10 +83,10 @@ func AddRoutes(server *httpserver.Server, siteName string, backend Backend) {
 	d.addPage("GET /conflicts", "conflicts", d.loadConflicts)
 	d.addPage("GET /open-files", "open-files", d.loadOpenFiles)
 	d.addPage("GET /file", "file", d.loadFile)
-	d.addAction("/conflicts", d.changeConflict)
-	d.addAction("/open-files", func(request *http.Request) (api.Result, error) {
-		return backend.CloseOpenFile(request.Context(), api.IDRequest{ID: request.PostFormValue("id")})
-	})
+	d.addConfirmation("/conflicts", d.describeConflictAction)
+	d.addConfirmation("/open-files", d.describeForceClose)
+	d.addConfirmation("/file", d.describeRestore)
+	server.HandlePublic("POST /confirm", d.serveConfirm)
 }
 
 func (d *dashboard) addPage(pattern, name string, load func(*http.Request, *page) error) {
@@ -90,7 +96,7 @@ func (d *dashboard) addPage(pattern, name string, load func(*http.Request, *page
 			d.render(writer, http.StatusUnauthorized, &page{Name: "login"})
 			return
 		}
-		data, status := &page{Name: name}, http.StatusOK
+		data, status := &page{Name: name, Path: request.FormValue("path")}, http.StatusOK
 		if outcome := session.outcome.Swap(nil); outcome != nil {
 			data.Notice, data.Error = outcome.notice, outcome.failure
 		}
@@ -105,20 +111,6 @@ func (d *dashboard) addPage(pattern, name string, load func(*http.Request, *page
 	})
 }
 
-// addAction serves the forms of the page at path, and returns the browser to it.
-func (d *dashboard) addAction(path string, act func(*http.Request) (api.Result, error)) {
-	d.server.HandlePublic("POST "+path, func(writer http.ResponseWriter, request *http.Request) {
-		if session := d.sessions.find(request); session != nil {
-			if result, err := act(request); err != nil {
-				session.outcome.Store(&outcome{failure: err.Error()})
-			} else {
-				session.outcome.Store(&outcome{notice: result.Message})
-			}
-		}
-		http.Redirect(writer, request, path, http.StatusSeeOther)
-	})
-}
-
 func (d *dashboard) render(writer http.ResponseWriter, status int, data *page) {
 	var body bytes.Buffer
 	if err := d.templates.ExecuteTemplate(&body, data.Name, data); err != nil {
@@ -130,8 +122,27 @@ func (d *dashboard) render(writer http.ResponseWriter, status int, data *page) {
 	_, _ = body.WriteTo(writer)
 }
 
-func limitRows[T any](rows []T, limit int) (shown []T, omittedCount int) {
-	return rows[:min(len(rows), limit)], max(0, len(rows)-limit)
+// pager locates the shown rows in a table. Number, FirstRow and LastRow start at 1.
+type pager struct {
+	Number, FirstRow, LastRow, RowCount int
+	PreviousURL, NextURL                string
+}
+
+// selectPage returns the rows of the page that the request's page parameter names, or of the nearest that exists.
+func selectPage[T any](request *http.Request, rows []T) ([]T, pager) {
+	number, _ := strconv.Atoi(request.FormValue("page"))
+	number = max(1, min(number, (len(rows)+rowsPerPage-1)/rowsPerPage))
+	formatURL := func(number int) string {
+		return "?" + url.Values{"path": {request.FormValue("path")}, "page": {strconv.Itoa(number)}}.Encode()
+	}
+	result := pager{Number: number, FirstRow: (number-1)*rowsPerPage + 1, LastRow: min(len(rows), number*rowsPerPage), RowCount: len(rows)}
+	if number > 1 {
+		result.PreviousURL = formatURL(number - 1)
+	}
+	if result.LastRow < len(rows) {
+		result.NextURL = formatURL(number + 1)
+	}
+	return rows[result.FirstRow-1 : result.LastRow], result
 }
 
 func (d *dashboard) loadOverview(request *http.Request, data *page) error {
@@ -142,52 +153,43 @@ func (d *dashboard) loadOverview(request *http.Request, data *page) error {
 	const shownChangeCount = 10
 	data.Charts = buildCharts(samples)
 	data.Transfers, err = d.backend.GetTransfers(request.Context(), api.Empty{})
-	data.Transfers.Oldest, _ = limitRows(data.Transfers.Oldest, shownChangeCount)
+	data.Transfers.Oldest = data.Transfers.Oldest[:min(len(data.Transfers.Oldest), shownChangeCount)]
 	return err
 }
 
 func (d *dashboard) loadConflicts(request *http.Request, data *page) error {
 	conflicts, err := d.backend.ListConflicts(request.Context(), api.Empty{})
 	data.Status.ConflictCount = len(conflicts)
-	data.Conflicts, data.OmittedCount = limitRows(conflicts, maxRowCount)
+	conflicts = filterRows(conflicts, data.Path, d.sharePaths, func(item api.Conflict) ([]string, string) { return []string{item.Path, item.CopyPath}, item.User })
+	data.Conflicts, data.Pager = selectPage(request, conflicts)
 	return err
 }
 
 func (d *dashboard) loadOpenFiles(request *http.Request, data *page) error {
 	files, err := d.backend.ListOpenFiles(request.Context(), api.Empty{})
-	data.Path = request.FormValue("path")
-	filter := strings.ToLower(data.Path)
-	for _, file := range files {
-		if strings.Contains(strings.ToLower(file.Path+"\x00"+file.User), filter) {
-			data.OpenFiles = append(data.OpenFiles, file)
-		}
-	}
-	data.OpenFiles, data.OmittedCount = limitRows(data.OpenFiles, maxRowCount)
+	files = filterRows(files, data.Path, d.sharePaths, func(file api.OpenFile) ([]string, string) { return []string{file.Path}, file.User })
+	data.OpenFiles, data.Pager = selectPage(request, files)
 	return err
 }
 
-func (d *dashboard) loadFile(request *http.Request, data *page) error {
-	if data.Path = request.FormValue("path"); data.Path == "" {
+// loadFile shows the first meaning of the pasted path that exists or has a history.
+func (d *dashboard) loadFile(request *http.Request, data *page) (firstErr error) {
+	if data.Path == "" {
 		return nil
 	}
-	status, err := d.backend.GetPathStatus(request.Context(), api.PathRequest{Path: data.Path})
-	if err == nil {
-		data.PathStatus = &status
+	for _, candidate := range listPathCandidates(data.Path, d.sharePaths) {
+		status, err := d.backend.GetPathStatus(request.Context(), api.PathRequest{Path: candidate})
+		if err == nil {
+			data.PathStatus = &status
+		}
+		if !status.IsDirectory { // A file in a removed directory has versions but no status.
+			data.Versions, err = d.backend.ListVersions(request.Context(), api.PathRequest{Path: candidate})
+		}
+		if data.PathStatus != nil || err == nil {
+			data.Path = candidate
+			return err
+		}
+		firstErr = cmp.Or(firstErr, err)
 	}
-	if !status.IsDirectory { // A file in a removed directory has versions but no status.
-		data.Versions, err = d.backend.ListVersions(request.Context(), api.PathRequest{Path: data.Path})
-	}
-	return err
-}
-
-func (d *dashboard) changeConflict(request *http.Request) (api.Result, error) {
-	ctx, id := request.Context(), request.PostFormValue("id")
-	switch action := request.PostFormValue("action"); action {
-	case "dismiss":
-		return d.backend.DismissReport(ctx, api.DismissRequest{ID: id})
-	case "recover":
-		return d.backend.RecoverReport(ctx, api.IDRequest{ID: id})
-	default:
-		return d.backend.ResolveConflict(ctx, api.ResolveRequest{ID: id, Keep: action})
-	}
+	return firstErr
 }

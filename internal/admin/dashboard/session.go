@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	sessionLifetime = 12 * time.Hour
-	maxSessionCount = 256
+	sessionLifetime      = 12 * time.Hour
+	maxSessionCount      = 256
+	maxConfirmationCount = 256
 )
 
 // session is a logged-in browser. Browsers send a cookie to every port of a host, so it holds a
@@ -33,11 +34,17 @@ type sessions struct {
 	cookieName string
 	mu         sync.Mutex
 	byID       *lru.Map[string, *session]
+	// confirmations is keyed by a session's ID followed by the confirmation's token.
+	confirmations *lru.Map[string, *confirmation]
 }
 
 func newSessions(siteName string) *sessions {
 	hash := sha256.Sum256([]byte(siteName))
-	return &sessions{cookieName: fmt.Sprintf("sitefs-%x", hash[:4]), byID: lru.New[string, *session](maxSessionCount, nil)}
+	return &sessions{
+		cookieName:    fmt.Sprintf("sitefs-%x", hash[:4]),
+		byID:          lru.New[string, *session](maxSessionCount, nil),
+		confirmations: lru.New[string, *confirmation](maxConfirmationCount, nil),
+	}
 }
 
 func (s *sessions) getID(request *http.Request) string {

@@ -63,6 +63,11 @@ func FormatSeconds(seconds float64) string {
 // FormatTime returns a local time with its offset, which `sitefs restore --at` accepts.
 func FormatTime(instant time.Time) string { return instant.Local().Format("2006-01-02 15:04:05Z07:00") }
 
+// FormatSaveTime is FormatTime rounded up to a millisecond, so that a restore to that time includes the save.
+func FormatSaveTime(instant time.Time) string {
+	return instant.Add(time.Millisecond - 1).Local().Format("2006-01-02 15:04:05.000Z07:00")
+}
+
 // FormatCount returns a count and its regular noun, such as "1 file" or "1,200 files".
 func FormatCount[T int | int64](count T, noun string) string {
 	if count != 1 {

@@ -89,3 +89,34 @@ func TestSeriesKeepsQuantilesForAnHour(t *testing.T) {
 	require.Equal(t, 198*time.Second, series.GetRecentP99())
 	require.Len(t, series.ListSamples(), maxSampleCount)
 }
+
+func TestOnlyAlternatingSendersAreSeveralGateways(t *testing.T) {
+	// Each letter is a status from that process.
+	for senders, expected := range map[string]bool{
+		"aaaaaaa": false, "aaabbbb": false, "abcdefg": false, "aababbb": false, "ababcbc": false, "abadcdc": false,
+		"aababab": true, "abababaaaaaaa": false,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			sites := NewSites("local", silenceTimeout)
+			change := &record.Record{Kind: &record.Record_SiteStatus{SiteStatus: &record.SiteStatus{Site: "other"}}}
+			for _, writerID := range senders {
+				time.Sleep(silenceTimeout / 6)
+				sites.ObserveBatches([]*record.Batch{{Submissions: []*record.Submission{{WriterId: uint64(writerID), Records: []*record.Record{change}}}}})
+			}
+			require.Equal(t, expected, sites.HasSeveralGateways("other"), senders)
+		})
+	}
+}
+
+func TestUnobservedBatchesMayHoldAnyMove(t *testing.T) {
+	const movedID, otherID = 7, 8
+	var moves Moves
+	require.EqualValues(t, 10, moves.GetLastSequence([]uint64{otherID}, 10))
+	require.Zero(t, moves.GetLastSequence(nil, 10))
+	move := &record.Record_DirectoryOperation{DirectoryOperation: &record.DirectoryOperation{Kind: record.DirectoryOperation_KIND_MOVE, DirectoryId: movedID}}
+	moves.ObserveBatches([]*record.Batch{{Sequence: 11}, {Sequence: 12, Submissions: []*record.Submission{{Records: []*record.Record{{Kind: move}}}}}, {Sequence: 13}})
+	require.EqualValues(t, 10, moves.GetLastSequence([]uint64{otherID}, 13))
+	require.EqualValues(t, 12, moves.GetLastSequence([]uint64{movedID, otherID}, 13))
+	moves.ObserveBatches([]*record.Batch{{Sequence: 50}})
+	require.EqualValues(t, 49, moves.GetLastSequence([]uint64{otherID}, 50))
+}

@@ -17,6 +17,7 @@ const (
 	delayCount = 8
 	// maxPositionCount bounds the feed lag that can be measured, in seconds.
 	maxPositionCount = 3600
+	maxSenderCount   = 64
 )
 
 // Sites tracks when each site was last heard, on the local clock. It is safe for concurrent use.
@@ -42,6 +43,13 @@ type observation struct {
 	// delays holds the local arrival time of recent statuses minus their own time.
 	delays    []time.Duration
 	roundTrip time.Duration
+	// senders holds the processes that sent the recent statuses, oldest first.
+	senders []sender
+}
+
+type sender struct {
+	writerID  uint64
+	heardTime time.Time
 }
 
 // NewSites returns a tracker in which a site that is silent for silenceTimeout is disconnected.
@@ -86,7 +94,7 @@ func (s *Sites) ObserveBatches(batches []*record.Batch) {
 		for _, submission := range batch.Submissions {
 			for _, change := range submission.GetRecords() {
 				if status := change.GetSiteStatus(); status != nil && !status.IsRetired {
-					s.observeStatus(status, now)
+					s.observeStatus(status, submission.WriterId, now)
 				}
 			}
 		}
@@ -97,12 +105,13 @@ func appendBounded[T any](values []T, value T, maxCount int) []T {
 	return append(values[max(0, len(values)+1-maxCount):], value)
 }
 
-func (s *Sites) observeStatus(status *record.SiteStatus, now time.Time) {
+func (s *Sites) observeStatus(status *record.SiteStatus, writerID uint64, now time.Time) {
 	if s.sites[status.Site] == nil {
 		s.sites[status.Site] = &observation{}
 	}
 	site := s.sites[status.Site]
 	site.heardTime, site.lag = now, 0
+	site.senders = appendBounded(site.senders, sender{writerID, now}, maxSenderCount)
 	site.delays = appendBounded(site.delays, now.Sub(time.Unix(0, status.Time)), delayCount)
 	site.roundTrip = time.Duration(status.Details.GetFeedRoundTripNanoseconds())
 	// The lag is the age of the first batch that the site had not applied.
@@ -125,6 +134,40 @@ func (s *Sites) GetState(status *record.SiteStatus) (state string, lag time.Dura
 		return api.SiteDisconnected, 0
 	}
 	return api.SiteUnknown, 0
+}
+
+// GetReportAge returns the time since a status of the named site arrived, or 0 if none has.
+func (s *Sites) GetReportAge(name string) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if site := s.sites[name]; site != nil {
+		return time.Since(site.heardTime)
+	}
+	return 0
+}
+
+// HasSeveralGateways reports whether the recent statuses of the named site alternate between processes.
+func (s *Sites) HasSeveralGateways(name string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	site := s.sites[name]
+	if site == nil {
+		return false
+	}
+	// The last status of a dead process can be sequenced after its successor's first, so one recurrence proves nothing.
+	const minRecurrenceCount = 2
+	recurrenceCounts, liveCount := map[uint64]int{}, 0
+	for index, current := range site.senders {
+		count, wasHeard := recurrenceCounts[current.writerID]
+		isRecurrence := wasHeard && site.senders[index-1].writerID != current.writerID
+		if isRecurrence && time.Since(current.heardTime) < s.silenceTimeout {
+			if count++; count == minRecurrenceCount {
+				liveCount++
+			}
+		}
+		recurrenceCounts[current.writerID] = count
+	}
+	return liveCount > 1
 }
 
 // GetRoundTrip returns the least time that a recent local status took through the feed, or 0.

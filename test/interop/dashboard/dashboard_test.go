@@ -136,7 +136,7 @@ func TestHostileNamesStayTextAndFormsWork(t *testing.T) {
 		return nil
 	}))
 	requireNames(b.visit("/conflicts"))
-	require.Contains(t, b.load(chromedp.Click("#conflicts tbody tr:first-child button[value=copy]")), "now has the content of")
+	require.Contains(t, b.confirm("#conflicts tbody tr:first-child button[value=copy]"), "now has the content of")
 	require.NoError(t, workload.WaitForContent(t.Context(), other, hostileNames[len(hostileNames)-1], []byte("first"), timeout))
 
 	for _, name := range hostileNames {
@@ -155,7 +155,7 @@ func TestHostileNamesStayTextAndFormsWork(t *testing.T) {
 	}
 	require.Contains(t, b.visit("/file?path="+url.QueryEscape(hostileSearch)), "<script>alert(1)")
 	require.Contains(t, b.visit("/open-files?path="+url.QueryEscape(hostileUser)), hostileUser)
-	require.Contains(t, b.load(chromedp.Click("#open-files tbody tr:first-child button")), "Closed "+hostileNames[0])
+	require.Contains(t, b.confirm("#open-files tbody tr:first-child button"), "Closed "+hostileNames[0])
 	require.Equal(t, len(hostileNames)-1, evaluate[int](b, `document.querySelectorAll("#open-files tbody tr").length`))
 
 	require.False(t, evaluate[bool](b, `document.body.append(Object.assign(document.createElement("script"), {text: "window.hasRun = true"})), !!window.hasRun`))

@@ -1,0 +1,54 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+
+	"sitefs/internal/admin/display"
+)
+
+// DescribeLastReport returns what is known about a site whose report is not current.
+func (s Site) DescribeLastReport() string {
+	return fmt.Sprintf("last reported at %s by its own clock, with %s", display.FormatTime(s.ReportTime), display.FormatCount(s.PendingCount, "unstored change"))
+}
+
+// Describe returns the size, author and time of v in one phrase.
+func (v Version) Describe() string {
+	action := display.FormatBytes(v.Size) + " saved"
+	if v.IsDeleted {
+		action = "deleted"
+	}
+	return fmt.Sprintf("%s by %s at %s, %s", action, v.User, v.Site, display.FormatSaveTime(v.Time))
+}
+
+// DescribeCopy is Version.Describe for the content of a conflict copy.
+func (c Conflict) DescribeCopy() string {
+	return Version{Time: c.Time, User: c.User, Site: c.Site, Size: c.Size}.Describe()
+}
+
+// GetOriginalID returns the ResolveRequest.OriginalID that matches c.
+func (c Conflict) GetOriginalID() string {
+	if c.Original == nil {
+		return FormatID(0)
+	}
+	return c.Original.ID
+}
+
+// HasOriginal reports whether a file has the name that a conflict copy lost.
+func (c Conflict) HasOriginal() bool { return c.Original != nil && !c.Original.IsDeleted }
+
+// HoldsUnsavedContent reports whether dismissing c discards content that never became a version.
+func (c Conflict) HoldsUnsavedContent() bool { return c.Kind == KindCutOffSave || c.Kind == KindDraft }
+
+// Validate refuses a request that is invalid, is about another version of the original than current.Original, or would leave no file.
+func (r ResolveRequest) Validate(current Conflict) error {
+	switch {
+	case r.Keep != KeepOriginal && r.Keep != KeepCopy && r.Keep != KeepBoth:
+		return Errorf(http.StatusBadRequest, `keep is %q, expected "original", "copy" or "both"`, r.Keep)
+	case r.OriginalID != "" && r.OriginalID != current.GetOriginalID():
+		return Errorf(http.StatusConflict, "%s has changed since the conflict was listed; nothing was changed", current.Path)
+	case r.Keep == KeepOriginal && !current.HasOriginal():
+		return Errorf(http.StatusConflict, "%s has been deleted or renamed, so %s is the only content: keep the copy, or delete it on the share", current.Path, current.CopyPath)
+	}
+	return nil
+}
