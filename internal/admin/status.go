@@ -31,7 +31,8 @@ func (s *Service) GetStatus(context.Context, api.Empty) (api.Status, error) {
 	sites, err := s.listSites()
 	return api.Status{
 		Site: s.config.SiteName, Checks: s.listChecks(), Sites: sites,
-		ConflictCount: int(s.conflictCount.Load()), Warnings: s.centralModels.listWarnings(),
+		ConflictCount: int(s.conflictCount.Load()), Warnings: append(s.centralModels.listWarnings(), s.listFormatWarnings()...),
+		FormatVersion: s.site.Index.FormatVersion(),
 	}, err
 }
 

@@ -4,15 +4,13 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"path"
-	"slices"
 	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"sitefs/internal/fleet"
 	"sitefs/internal/namespace"
-	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
 )
@@ -25,13 +23,6 @@ const (
 // holdSet has record.HashHold of the objects that gateways still use.
 type holdSet map[uint64]bool
 
-// disk is one registered gateway.
-type disk struct {
-	objectstore.ObjectInfo
-	site            string
-	acknowledgement *record.Acknowledgement
-}
-
 // condemn publishes a collection and waits until every gateway has acknowledged it. From then on, a
 // gateway refers only to what is current, what is within the retention, and the returned holds.
 func (c *Collector) condemn(ctx context.Context) (id uint64, holds holdSet, err error) {
@@ -43,14 +34,17 @@ func (c *Collector) condemn(ctx context.Context) (id uint64, holds holdSet, err 
 	if err := c.publishCollection(ctx, id); err != nil {
 		return 0, nil, err
 	}
-	disks := map[string]*disk{}
+	var disks []fleet.Disk
 	backoff := platform.Backoff{Minimum: minPollInterval, Maximum: maxPollInterval}
 	for deadline := c.config.Runtime.Now().Add(c.config.WaitTimeout); ; {
 		collection, err := c.getOwnCollection(id)
 		if err != nil {
 			return 0, nil, err
 		}
-		holds, awaited, err := c.readAcknowledgements(ctx, disks, collection.Sequence)
+		if disks, err = fleet.ListDisks(ctx, c.config.Runtime, c.config.Store, disks); err != nil {
+			return 0, nil, err
+		}
+		holds, awaited, err := c.checkAcknowledgements(disks, collection.Sequence)
 		c.updateProgress(func(progress *Progress) { progress.AwaitedGateways = awaited })
 		if err != nil || len(awaited) == 0 {
 			return id, holds, err
@@ -127,63 +121,18 @@ func (c *Collector) listOpenIntents() (map[intentID]bool, error) {
 	return isOpen, err
 }
 
-// readAcknowledgements describes the gateways that have not drained past sequence.
-func (c *Collector) readAcknowledgements(ctx context.Context, known map[string]*disk, sequence uint64) (holds holdSet, awaited []string, err error) {
-	disks, err := c.listDisks(ctx, known, sequence)
-	if err != nil {
-		return nil, nil, err
-	}
-	statuses, err := c.config.Index.ListSites()
-	if err != nil {
-		return nil, nil, err
-	}
-	isRetired, hasAnswered := map[string]bool{}, map[string]bool{}
-	for _, status := range statuses {
-		isRetired[status.Site] = status.IsRetired
-		if !status.IsRetired && !slices.ContainsFunc(disks, func(d *disk) bool { return d.site == status.Site }) {
-			awaited = append(awaited, fmt.Sprintf("site %q has no object under %s", status.Site, record.AcknowledgementPrefix))
-		}
-	}
+// checkAcknowledgements describes the gateways that have not drained past sequence.
+func (c *Collector) checkAcknowledgements(disks []fleet.Disk, sequence uint64) (holds holdSet, awaited []string, err error) {
+	hasAnswered := func(acknowledgement *record.Acknowledgement) bool { return acknowledgement.DrainedSequence >= sequence }
 	holds = holdSet{}
-	for _, d := range disks {
-		if d.acknowledgement.DrainedSequence >= sequence {
-			hasAnswered[d.site] = true
-			for _, hash := range d.acknowledgement.Holds {
+	for _, disk := range disks {
+		if hasAnswered(disk.Acknowledgement) {
+			for _, hash := range disk.Acknowledgement.Holds {
 				holds[hash] = true
 			}
 		}
 	}
-	for _, d := range disks {
-		isReplaced := hasAnswered[d.site] && c.startTime.Sub(d.LastModified) > c.config.ReplacedDiskTimeout
-		if d.acknowledgement.DrainedSequence < sequence && !isRetired[d.site] && !isReplaced {
-			awaited = append(awaited, fmt.Sprintf("site %q (disk %s) last answered at %s", d.site, path.Base(d.Key), d.LastModified.UTC().Format(time.RFC3339)))
-		}
-	}
-	return holds, awaited, nil
-}
-
-// listDisks returns the registered disks. known keeps their objects between calls.
-func (c *Collector) listDisks(ctx context.Context, known map[string]*disk, sequence uint64) (disks []*disk, err error) {
-	err = objectstore.VisitVersions(ctx, c.config.Runtime, c.config.Store, record.AcknowledgementPrefix, func(keys [][]objectstore.ObjectInfo) error {
-		for _, versions := range keys {
-			current := versions[0]
-			if current.IsDeleteMarker {
-				continue
-			}
-			if d := known[current.Key]; d == nil || d.VersionID != current.VersionID && d.acknowledgement.DrainedSequence < sequence {
-				object, err := c.config.Store.Get(ctx, current.Key, objectstore.GetOptions{})
-				if err != nil {
-					return err
-				}
-				d = &disk{current, path.Dir(strings.TrimPrefix(current.Key, record.AcknowledgementPrefix)), &record.Acknowledgement{}}
-				if err := record.Decode(object.Body, d.acknowledgement); err != nil {
-					return fmt.Errorf("decode %q: %w", current.Key, err)
-				}
-				known[current.Key] = d
-			}
-			disks = append(disks, known[current.Key])
-		}
-		return nil
-	})
-	return disks, err
+	statuses, err := c.config.Index.ListSites()
+	gateways := fleet.Fleet{Disks: disks, Statuses: statuses, ReplacedCutoff: c.startTime.Add(-c.config.ReplacedDiskTimeout)}
+	return holds, gateways.ListAwaited(hasAnswered), err
 }

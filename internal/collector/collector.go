@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"sitefs/internal/feed"
+	"sitefs/internal/fleet"
 	"sitefs/internal/history"
 	"sitefs/internal/index"
 	"sitefs/internal/kv"
@@ -125,7 +126,7 @@ type Collector struct {
 func New(config Config) *Collector {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.WaitTimeout, config.MinPackAge = cmp.Or(config.WaitTimeout, time.Hour), cmp.Or(config.MinPackAge, 48*time.Hour)
-	config.ReplacedDiskTimeout = cmp.Or(config.ReplacedDiskTimeout, 30*24*time.Hour)
+	config.ReplacedDiskTimeout = cmp.Or(config.ReplacedDiskTimeout, fleet.ReplacedDiskTimeout)
 	config.SnapshotRetention, config.Concurrency = cmp.Or(config.SnapshotRetention, 6*time.Hour), cmp.Or(config.Concurrency, 512)
 	config.Store = objectstore.WithRetries(config.Store, config.Runtime)
 	config.HandoffRetention = cmp.Or(config.HandoffRetention, retention.DefaultHandoffPeriod)

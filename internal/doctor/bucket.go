@@ -55,7 +55,7 @@ func (c bucketChecker) checkVolume(ctx context.Context) Finding {
 	case err != nil:
 		return c.newRequestProblem(err)
 	}
-	return newPass("%016x, format version %d", volume.ID, volume.FormatVersion)
+	return c.checkFormat(ctx, volume)
 }
 
 func (c bucketChecker) checkVersioning(ctx context.Context) Finding {

@@ -16,6 +16,9 @@ const (
 	frameVersion      = 1
 	frameHeaderBytes  = 10
 	frameTrailerBytes = 4
+	// acknowledgementFrameVersion has the same layout. A collector must read the Acknowledgement of every
+	// gateway before it deletes, so this stops one that does not retain handoff versions.
+	acknowledgementFrameVersion = 2
 )
 
 var (
@@ -37,7 +40,11 @@ func Encode(message proto.Message) []byte { return encodeFrame(message, 0) }
 func encodeFrame(message proto.Message, extraCapacity int) []byte {
 	messageBytes := proto.Size(message)
 	frame := make([]byte, 0, frameHeaderBytes+messageBytes+frameTrailerBytes+extraCapacity)
-	frame = binary.LittleEndian.AppendUint16(append(frame, frameMagic...), frameVersion)
+	version := uint16(frameVersion)
+	if _, isAcknowledgement := message.(*Acknowledgement); isAcknowledgement {
+		version = acknowledgementFrameVersion
+	}
+	frame = binary.LittleEndian.AppendUint16(append(frame, frameMagic...), version)
 	frame = binary.LittleEndian.AppendUint32(frame, uint32(messageBytes))
 	frame, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(frame, message)
 	if err != nil {
@@ -70,8 +77,8 @@ func decodeFrame(data []byte, message proto.Message) (frameBytes int64, err erro
 	if computeChecksum(data[:messageEnd]) != binary.LittleEndian.Uint32(data[messageEnd:]) {
 		return 0, fmt.Errorf("%w: checksum mismatch", ErrCorrupt)
 	}
-	if version := binary.LittleEndian.Uint16(data[4:]); version != frameVersion {
-		return 0, fmt.Errorf("%w: frame version is %d, expected %d", ErrNewerFormat, version, frameVersion)
+	if version := binary.LittleEndian.Uint16(data[4:]); version != frameVersion && version != acknowledgementFrameVersion {
+		return 0, fmt.Errorf("%w: frame version is %d, expected at most %d", ErrNewerFormat, version, acknowledgementFrameVersion)
 	}
 	if err := proto.Unmarshal(data[frameHeaderBytes:messageEnd], message); err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrCorrupt, err)

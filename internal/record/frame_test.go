@@ -41,7 +41,7 @@ func TestDecodeDetectsEveryBitFlip(t *testing.T) {
 func TestDecodeRefusesNewerFrameVersion(t *testing.T) {
 	frame := Encode(newTestHeader())
 	frame = frame[:len(frame)-frameTrailerBytes]
-	frame[4]++
+	frame[4] = acknowledgementFrameVersion + 1
 	require.ErrorIs(t, Decode(binary.LittleEndian.AppendUint32(frame, computeChecksum(frame)), &EntryHeader{}), ErrNewerFormat)
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sitefs/internal/kv"
+	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
@@ -42,7 +43,7 @@ func (s *Site) registerDisk(ctx context.Context) error {
 		return err
 	}
 	err = objectstore.Retry(ctx, s.config.Runtime, func(ctx context.Context) error {
-		_, err := s.Store.Put(ctx, key, record.Encode(&record.Acknowledgement{}), objectstore.Condition{IfAbsent: true})
+		_, err := s.Store.Put(ctx, key, record.Encode(&record.Acknowledgement{SupportedFormatVersion: namespace.FormatVersion}), objectstore.Condition{IfAbsent: true})
 		return err
 	})
 	if err != nil && !errors.Is(err, objectstore.ErrPreconditionFailed) {
@@ -91,7 +92,7 @@ func (s *Site) writeAcknowledgement(ctx context.Context, drainedSequence uint64)
 	if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
 		return err
 	}
-	body := record.Encode(&record.Acknowledgement{DrainedSequence: drainedSequence, Holds: s.Cache.ListHolds()})
+	body := record.Encode(&record.Acknowledgement{DrainedSequence: drainedSequence, Holds: s.Cache.ListHolds(), SupportedFormatVersion: namespace.FormatVersion})
 	// A crash must not bring back a change or a hold that the acknowledgement omits.
 	if err := s.Replica.Sync(ctx); err != nil {
 		return err

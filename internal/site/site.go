@@ -67,6 +67,7 @@ type Site struct {
 	hasStarted   platform.Event
 	// acknowledgementKey is set before the site follows the feed.
 	acknowledgementKey string
+	outdatedGateways   atomic.Pointer[[]string]
 	disk               diskIdentity
 	// plainObjects reads adopted content.
 	plainObjects *bucketcopy.Bucket
@@ -196,6 +197,7 @@ func (s *Site) Run(ctx context.Context) error {
 	return platform.RunTasks(ctx, s.config.Runtime,
 		s.Cache.Run, s.Replica.Run, s.Volume.Run, s.Pins.Run, runAfter(s.checkDisk, s.publishStatuses), s.Maintenance.Run, s.finishRebuild,
 		runAfter(s.config.CheckVolume, runAfter(s.registerDisk, s.useVolume)), s.acknowledgeCollections,
+		runAfter(s.Feed.WaitCaughtUp, s.raiseFormatVersion),
 		runAfter(s.isRecovered.Wait, s.finishStart),
 		s.repairer.Run, s.recordOrigin,
 		runAfter(s.config.CheckConditions, runAfter(s.isRecovered.Wait, s.Uploader.Run)),

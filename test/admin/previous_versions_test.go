@@ -2,8 +2,6 @@ package admin
 
 import (
 	"errors"
-	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -64,19 +62,12 @@ func TestPreviousVersionsOfFilesAndDirectories(t *testing.T) {
 	require.Equal(t, "first", readAt(client, `p\plan`, asOf))
 	require.Equal(t, "deleted", readAt(client, `p\sub\deleted`, asOf))
 	require.Equal(t, wire.StatusObjectNameNotFound.String(), readAt(client, `p\newer`, asOf))
-	const namesClass, enumerateSnapshots = 12, 0x00144064
+	const namesClass = 12
 	listing := client.Call(smbtest.NewQueryDirectory(openAt(client, "p", asOf).FileID(), namesClass, "*")).Body()
 	require.Regexp(t, `(?s)plan.*sub`, removeZeros(listing))
 	require.NotContains(t, removeZeros(listing), "newer")
 	for _, name := range []string{"p", `p\plan`} {
-		file := client.Call(smbtest.NewCreate(smbtest.Create{Name: name, Access: security.FileReadData, Disposition: smbtest.DispositionOpen})).FileID()
-		reply := client.Call(smbtest.NewIoctl(file, enumerateSnapshots, nil, 1<<16))
-		require.Equal(t, wire.StatusSuccess, reply.Status)
-		labels := regexp.MustCompile(`@GMT-.{19}`).FindAllString(removeZeros(reply.Body()), -1)
-		require.True(t, slices.ContainsFunc(labels, func(label string) bool {
-			instant, err := time.Parse("@GMT-2006.01.02-15.04.05", label)
-			return err == nil && readAt(client, `p\plan`, instant) == "first"
-		}), "no label of %q in %v opens the first version", name, labels)
+		require.Contains(t, readPreviousVersions(t, client, name, `p\plan`), "first", name)
 	}
 }
 

@@ -54,8 +54,9 @@ type Status struct {
 	Sites  []Site  `json:"sites"`
 	// ConflictCount counts conflict copies and reports.
 	ConflictCount int `json:"conflict_count"`
-	// Warnings lists the Revit central models that two sites wrote in the last day.
-	Warnings []string `json:"warnings"`
+	// Warnings lists the Revit central models that two sites wrote in the last day, and the gateways to upgrade.
+	Warnings      []string `json:"warnings"`
+	FormatVersion uint32   `json:"format_version"`
 }
 
 // Check is one health check of the answering site.

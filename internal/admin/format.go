@@ -1,0 +1,16 @@
+package admin
+
+import (
+	"fmt"
+	"strings"
+)
+
+// listFormatWarnings says which gateways keep the volume at an old format version.
+func (s *Service) listFormatWarnings() []string {
+	outdated := s.site.ListOutdatedGateways()
+	if len(outdated) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("The volume stays at format version %d until these gateways are upgraded or retired: %s.",
+		s.site.Index.FormatVersion(), strings.Join(outdated, "; "))}
+}

@@ -1,0 +1,61 @@
+package site
+
+import (
+	"context"
+	"time"
+
+	"sitefs/internal/feed"
+	"sitefs/internal/fleet"
+	"sitefs/internal/namespace"
+	"sitefs/internal/platform"
+)
+
+const maxFormatCheckInterval = time.Minute
+
+// ListOutdatedGateways describes the gateways that kept the volume below namespace.FormatVersion at the last check.
+func (s *Site) ListOutdatedGateways() []string {
+	if outdated := s.outdatedGateways.Load(); outdated != nil && s.Index.FormatVersion() < namespace.FormatVersion {
+		return *outdated
+	}
+	return nil
+}
+
+// raiseFormatVersion returns once the feed and the volume object have namespace.FormatVersion.
+func (s *Site) raiseFormatVersion(ctx context.Context) error {
+	for backoff := (platform.Backoff{Minimum: time.Second, Maximum: maxFormatCheckInterval}); ; {
+		isRaised, err := s.tryRaiseFormatVersion(ctx)
+		if err != nil {
+			s.config.Logger.Debug("format version was not raised", "error", err)
+		}
+		if isRaised || backoff.Sleep(ctx, s.config.Runtime) != nil {
+			return nil
+		}
+	}
+}
+
+// tryRaiseFormatVersion may race with an older release that starts after the check. That gateway stops at
+// the record with record.ErrNewerFormat, and keeps its unstored saves for its upgrade.
+func (s *Site) tryRaiseFormatVersion(ctx context.Context) (isRaised bool, err error) {
+	ctx, cancel := s.config.Runtime.WithTimeout(ctx, maxFormatCheckInterval)
+	defer cancel()
+	if s.Index.FormatVersion() < namespace.FormatVersion {
+		gateways := fleet.Fleet{}
+		if gateways.Disks, err = fleet.ListDisks(ctx, s.config.Runtime, s.Store, nil); err != nil {
+			return false, err
+		}
+		if gateways.Statuses, err = s.Index.ListSites(); err != nil {
+			return false, err
+		}
+		gateways.ReplacedCutoff = s.config.Runtime.Now().Add(-fleet.ReplacedDiskTimeout)
+		outdated := gateways.ListOutdated()
+		if s.outdatedGateways.Store(&outdated); len(outdated) > 0 {
+			return false, nil
+		}
+		if err := s.Feed.Publish(ctx, namespace.NewFormatVersionRecord()); err != nil {
+			return false, err
+		}
+		s.config.Logger.Info("every gateway is upgraded, so the volume's format was raised", "format_version", namespace.FormatVersion)
+	}
+	err = feed.RaiseVolumeFormat(ctx, s.Store)
+	return err == nil, err
+}

@@ -1,0 +1,110 @@
+package admin
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cloudsoda/go-smb2"
+	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/admin/api"
+	"sitefs/internal/testbed/cluster"
+)
+
+// format1Release is the last commit that implements only format version 1.
+const format1Release = "f44568d"
+
+// buildFormat1Release returns $SITEFS_RELEASE_BINARY, or builds that program from the repository's history.
+func buildFormat1Release(t *testing.T) string {
+	if binary := os.Getenv("SITEFS_RELEASE_BINARY"); binary != "" {
+		return binary
+	}
+	if exec.Command("git", "cat-file", "-e", format1Release).Run() != nil {
+		t.Skipf("the repository lacks commit %s, and SITEFS_RELEASE_BINARY is not set", format1Release)
+	}
+	directory := t.TempDir()
+	const script = `git -C ../.. archive "$1" | tar -x -C "$2" && go build -C "$2" -trimpath ./cmd/sitefs`
+	output, err := exec.Command("sh", "-c", script, "sh", format1Release, directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return filepath.Join(directory, "sitefs")
+}
+
+func TestFleetUpgradesOneOfficeAtATime(t *testing.T) {
+	t.Parallel()
+	oldBinary, newBinary, link := buildFormat1Release(t), filepath.Join(binaryDirectory, "sitefs"), filepath.Join(t.TempDir(), "sitefs")
+	// install selects the program of the commands and gateways that start from now on.
+	install := func(binary string) {
+		require.NoError(t, os.RemoveAll(link))
+		require.NoError(t, os.Symlink(binary, link))
+	}
+	install(oldBinary)
+	f := launchFixture(t, cluster.Options{NoDelay: true, SiteCount: 3, GatewayBinary: link})
+	restart := func(name string) {
+		f.Apply(cluster.Kill, name)
+		f.Apply(cluster.Start, name)
+	}
+	f.connect(1, "alice").save("p/plan", "by alice")
+	f.connect(2, "mallory").waitForContent("p/plan", "by alice")
+	f.Apply(cluster.Partition, "site03")
+	f.connect(2, "mallory").save("p/offline", "unstored")
+	f.Apply(cluster.Kill, "site03")
+	mallory := f.connect(1, "mallory")
+	mallory.waitForContent("p/plan", "by alice")
+	mallory.save("p/plan", "by mallory")
+	f.requireExit(0, 1, "drain")
+
+	install(newBinary)
+	restart("site01")
+	alice := f.connect(0, "alice")
+	alice.waitForContent("p/plan", "by mallory")
+	alice.save("p/plan", "draft")
+	f.requireExit(0, 0, "drain")
+	alice.save("p/plan", "final")
+	alice.run(func(share *smb2.Share) error { return share.Rename("p", "q") })
+	alice.run(func(share *smb2.Share) error { return share.Rename("q/plan", "q/renamed") })
+	mallory.waitForContent("q/renamed", "final")
+	f.requireExit(0, 0, "drain")
+	f.requireExit(0, 1, "drain")
+	f.waitUntil("the warning names the old gateways", func() bool {
+		warnings := query[api.Status](f, 0, "status").Warnings
+		return len(warnings) == 1 && strings.Count(warnings[0], "disk") == 2
+	})
+	status := query[api.Status](f, 0, "status")
+	require.EqualValues(t, 1, status.FormatVersion)
+	require.Regexp(t, "site02.*site03", status.Warnings[0])
+	require.False(t, status.Sites[1].HasDifferentDigest)
+	doctorOutput, _, _ := f.runCommand(0, "doctor")
+	require.Regexp(t, "format version 1, expected 2.*site02.*site03", doctorOutput)
+
+	time.Sleep(2 * time.Second) // The retention of the collections below, and the resolution of the store's clock.
+	install(oldBinary)
+	require.Contains(t, f.requireExit(6, 1, "gc", "--retention", "1s", "--force"), "upgrade sitefs")
+	install(newBinary)
+	require.Contains(t, f.requireExit(2, 0, "gc", "--release", "q", "--older-than", "30d"), "format version 1")
+
+	restart("site02")
+	f.waitUntil("only the offline site is awaited", func() bool {
+		warnings := query[api.Status](f, 1, "status").Warnings
+		return len(warnings) == 1 && strings.Count(warnings[0], "disk") == 1
+	})
+	f.requireExit(0, 1, "retire", "site03", "--force")
+	f.waitUntil("format version 2", func() bool {
+		output, _, _ := f.runCommand(0, "doctor")
+		return strings.Contains(output, "format version 2") && query[api.Status](f, 0, "status").FormatVersion == 2
+	})
+
+	install(oldBinary)
+	f.Apply(cluster.Heal, "site03")
+	f.requireExit(6, 2, "gateway")
+	f.requireExit(6, 1, "gc", "--retention", "1s", "--force")
+	install(newBinary)
+	f.Apply(cluster.Start, "site03")
+	alice.waitForContent("q/offline", "unstored")
+	f.requireExit(0, 1, "gc", "--retention", "1s", "--force")
+	require.Subset(t, f.connect(2, "mallory").readVersions("q/.sitefs-versions/renamed"), []string{"by alice", "by mallory"})
+	f.requireExit(0, 0, "verify")
+}
