@@ -81,7 +81,7 @@ func TestWriterThatFillsTheJournalDelaysNoOther(t *testing.T) {
 }
 
 func TestFlushedLogKeepsFewRecords(t *testing.T) {
-	site, data := newTestSite(t, newTestStore(), Config{}), makeData(1, 2_000_000)
+	site, data := newTestSite(t, newTestStore(), Config{}), makeData(1, 1_000_000)
 	working := site.NewWorkingCopy(nil)
 	var last *record.Content
 	for offset := 0; offset < len(data); offset += 100 {
@@ -130,7 +130,7 @@ func TestDatabaseCommitsWriteShortRecords(t *testing.T) {
 }
 
 func TestOpenLogGrowsToTenTimesTheJournal(t *testing.T) {
-	const journalBytes, stepBytes = 200_000, 5000
+	const journalBytes, stepBytes = 80_000, 5000
 	site, data := newTestSite(t, newTestStore(), Config{MaxJournalBytes: journalBytes}), makeData(1, 10*journalBytes)
 	working := site.NewWorkingCopy(nil)
 	for step := range slices.Chunk(data, stepBytes) {

@@ -270,7 +270,7 @@ func (c *creation) admitOpen(n *node, o *open, removalCount uint64) wire.Status 
 	if conflicting != nil {
 		return wire.StatusSharingViolation
 	}
-	if access&writeDataAccess != 0 && c.refuseReopen() {
+	if access&writeDataAccess != 0 && c.refuseReopen(o) {
 		return wire.StatusUnexpectedNetworkError
 	}
 	n.addOpen(o)

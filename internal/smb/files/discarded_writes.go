@@ -1,8 +1,12 @@
 package files
 
 import (
+	"context"
 	"crypto/sha256"
+	"errors"
+	"sync"
 
+	"sitefs/internal/security"
 	"sitefs/internal/smb/files/names"
 	"sitefs/internal/smb/wire"
 	"sitefs/internal/vfs"
@@ -20,14 +24,16 @@ func computeWriterKey(client vfs.Client, path string) writerKey {
 	return writerKey(hash[:])
 }
 
-// recordUnflushedWrite precedes the response to each change of the content through o. A client without a
-// lease or an oplock is taken to report a lost connection itself. The caller holds node.mu.
+// recordUnflushedWrite precedes the response to each change of the content through o. The caller holds node.mu.
 func (s *Server) recordUnflushedWrite(o *open) {
 	o.lastWriteSequence = o.node.writeSequence.Add(1)
-	if o.writeRecord != nil || o.lease == nil && !o.leaseKey.isSet {
+	if o.writeRecord != nil {
 		return
 	}
-	o.writeRecord = &writeRecord{openID: o.id.Persistent, leaseKey: o.leaseKey.key, writer: computeWriterKey(o.client, o.getClientPath())}
+	s.unflushedWrites.markClient(o.client)
+	o.writeRecord = &writeRecord{
+		openID: o.id.Persistent, leaseKey: o.leaseKey.key, writer: computeWriterKey(o.client, o.getClientPath()), isUncached: o.lease == nil && !o.leaseKey.isSet,
+	}
 	s.unflushedWrites.add(o.writeRecord)
 }
 
@@ -72,7 +78,11 @@ func (s *Server) releaseWriteRecord(o *open, isDiscarded bool) {
 func (c *creation) getFailedReconnectStatus(openID uint64) wire.Status {
 	c.name, _ = names.Parse(c.encodedName) // An invalid name matches no record.
 	c.path = names.Join(c.request.Tree.share.Path, c.name.Path)
-	if c.server.unflushedWrites.refuseReconnect(openID, computeWriterKey(c.client, c.getLeasePath()), c.lease.key) {
+	table, writer := &c.server.unflushedWrites, computeWriterKey(c.client, c.getLeasePath())
+	if security.MapGenericRights(c.desiredAccess)&writeDataAccess != 0 {
+		table.assumeDiscarded(c.client, &writeRecord{openID: openID, leaseKey: c.lease.key, writer: writer})
+	}
+	if table.refuseReconnect(openID, writer, c.lease.key) {
 		return wire.StatusUnexpectedNetworkError
 	}
 	return wire.StatusObjectNameNotFound
@@ -81,14 +91,70 @@ func (c *creation) getFailedReconnectStatus(openID uint64) wire.Status {
 // refuseReopen reports whether this request for write access may continue a save whose writes were discarded.
 // macOS reopens once, with FILE_OPEN and no lease. An application's new open has a lease, whose key can be
 // the old one, so that key counts only until the client has been given an error.
-func (c *creation) refuseReopen() bool {
+//
+// A client without leases may retry a refused reopen, which looks like any other open. So that succeeds,
+// and the writes through o fail.
+func (c *creation) refuseReopen(o *open) bool {
 	table := &c.server.unflushedWrites
 	if !table.hasDiscardedWrites() {
 		return false
 	}
+	writer := computeWriterKey(c.client, c.getLeasePath())
+	if c.disposition == dispositionOpen && c.oplockLevel == oplockNone {
+		table.assumeDiscarded(c.client, &writeRecord{openID: c.server.lastOpenID.Add(1), writer: writer, isUncached: true})
+	}
+	if c.action == createActionOpened && !c.leaseKey.isSet && table.hasUncachedRecord(writer) {
+		o.handle = &reopenedHandle{Handle: o.handle, table: table, writer: writer}
+		return false
+	}
 	isReopen := false
-	for _, record := range table.supersedeRecords(computeWriterKey(c.client, c.getLeasePath())) {
+	for _, record := range table.supersedeRecords(writer) {
 		isReopen = isReopen || c.oplockLevel == oplockNone || record.leaseKey == c.leaseKey.key && record.state == writesDiscarded
 	}
 	return isReopen && c.disposition == dispositionOpen
+}
+
+var errWritesDiscarded = errors.New("the client's earlier writes to the file were discarded")
+
+// reopenedHandle may continue a save whose writes were discarded. Its changes fail, unless the first one
+// empties the file. Either way the client's next open is an ordinary one.
+type reopenedHandle struct {
+	vfs.Handle
+	table  *writeTable
+	writer writerKey
+
+	decideOnce sync.Once
+	err        error
+}
+
+func (h *reopenedHandle) runChange(isNewSave bool, change func() error) error {
+	h.decideOnce.Do(func() {
+		if h.table.supersedeRecords(h.writer); !isNewSave {
+			h.err = errWritesDiscarded
+		}
+	})
+	if h.err != nil {
+		return h.err
+	}
+	return change()
+}
+
+func (h *reopenedHandle) WriteAt(ctx context.Context, data []byte, offset int64) error {
+	return h.runChange(false, func() error { return h.Handle.WriteAt(ctx, data, offset) })
+}
+
+func (h *reopenedHandle) ZeroRange(ctx context.Context, offset, length int64) error {
+	return h.runChange(false, func() error { return h.Handle.ZeroRange(ctx, offset, length) })
+}
+
+func (h *reopenedHandle) CopyRange(ctx context.Context, source vfs.Handle, sourceOffset, offset, length int64) error {
+	return h.runChange(false, func() error { return h.Handle.CopyRange(ctx, source, sourceOffset, offset, length) })
+}
+
+func (h *reopenedHandle) Truncate(ctx context.Context, size int64) error {
+	return h.runChange(size == 0, func() error { return h.Handle.Truncate(ctx, size) })
+}
+
+func (h *reopenedHandle) Flush(ctx context.Context) error {
+	return h.runChange(false, func() error { return h.Handle.Flush(ctx) })
 }

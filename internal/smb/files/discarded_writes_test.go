@@ -136,9 +136,66 @@ func TestEveryReconnectFailsAfterDiscardedWrites(t *testing.T) {
 	})
 }
 
+func (f testFile) tryWrite(content string) wire.Status {
+	_, status := f.execute(wire.CommandWrite, encodeWrite(f.id, content))
+	return status
+}
+
+func TestReopenWithoutALeaseCannotSaveAMix(t *testing.T) {
+	runWithEachFault(t, func(alice, bob *testClient, applyFault func()) {
+		alice.open("plan.dwg", forReopening).write("w")
+		applyFault()
+		alice.open("plan.dwg", forReopening).close()
+		reopened := alice.open("plan.dwg", forReopening)
+		for range 2 {
+			alice.requireStatus(reopened.tryWrite("2"), wire.StatusUnexpectedNetworkError)
+		}
+		reopened.close()
+		bob.requireContent("plan.dwg", "v1")
+		repeated := alice.open("plan.dwg", forReopening)
+		repeated.write("w2")
+		repeated.close()
+		bob.requireContent("plan.dwg", "w2")
+	})
+}
+
+func TestReopenAfterAPowerLossThatTookTheRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := Config{FileSystem: sitetest.Start(t, 1)[0].Volume, UnflushedWritesPath: filepath.Join(t.TempDir(), "table")}
+		server := NewServer(config)
+		server.unflushedWrites.bootID[0]++
+		alice, bob := newTestClient(t, server, "alice"), newTestClient(t, server, "bob")
+		for _, name := range []string{"leased", "uncached", "later"} {
+			alice.save(name, "v1")
+		}
+		time.Sleep(2 * syncDelay)
+		syncedContent, err := os.ReadFile(config.UnflushedWritesPath)
+		require.NoError(t, err)
+		leased := alice.open("leased", forEditing.withLease(1))
+		leased.write("w")
+		alice.open("uncached", forReopening).write("w")
+		server.Close()
+		require.NoError(t, os.WriteFile(config.UnflushedWritesPath, syncedContent, 0o600))
+
+		server = NewServer(config)
+		defer server.Close()
+		alice.server, bob.server = server, server
+		alice.connect(defaultShare)
+		bob.connect(defaultShare)
+		time.Sleep(time.Hour)
+		alice.requireOpenStatus("leased", forReconnecting(leased), wire.StatusUnexpectedNetworkError)
+		alice.requireStatus(alice.open("uncached", forReopening).tryWrite("2"), wire.StatusUnexpectedNetworkError)
+		alice.open("uncached", forReopening).write("w2")
+		bob.open("later", forReopening).write("w2")
+		time.Sleep(2 * reopenWindow)
+		alice.requireOpenStatus("leased", forReconnecting(leased), wire.StatusUnexpectedNetworkError)
+		alice.open("later", forReopening).write("w2")
+	})
+}
+
 func loadWriteTable(t *testing.T, path string) *writeTable {
 	table := &writeTable{}
-	table.load(path, slog.New(slog.DiscardHandler))
+	table.load(path, readBootID(), slog.New(slog.DiscardHandler))
 	t.Cleanup(table.close)
 	return table
 }

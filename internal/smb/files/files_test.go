@@ -226,8 +226,9 @@ func TestConcurrentClientsLeaveNoState(t *testing.T) {
 		for index := range 8 {
 			c, random := newTestClient(t, server, fmt.Sprint("user", index)), rand.New(rand.NewPCG(1, uint64(index)))
 			group.Go(func() {
+				lostSaveCount := 0
 				for range 100 {
-					c.runRandomOperation(random)
+					c.runRandomOperation(random, &lostSaveCount)
 				}
 				c.session.End(EndLogoff)
 			})
@@ -239,7 +240,7 @@ func TestConcurrentClientsLeaveNoState(t *testing.T) {
 	})
 }
 
-func (c *testClient) runRandomOperation(random *rand.Rand) {
+func (c *testClient) runRandomOperation(random *rand.Rand, lostSaveCount *int) {
 	file, status := c.tryOpen(fmt.Sprint(random.IntN(3)), forEditing.withLease(byte(random.IntN(2))))
 	if status != wire.StatusSuccess {
 		if status != wire.StatusDeletePending {
@@ -247,7 +248,11 @@ func (c *testClient) runRandomOperation(random *rand.Rand) {
 		}
 		return
 	}
-	_, status = c.execute(wire.CommandWrite, encodeWrite(file.id, "content"))
+	if status = file.tryWrite("content"); status == wire.StatusUnexpectedNetworkError && *lostSaveCount > 0 {
+		*lostSaveCount--
+		file.close()
+		return
+	}
 	if content, _ := file.tryRead(); status != wire.StatusSuccess || content != "content" {
 		c.t.Errorf("write returned %s and read %q, expected the written content", status, content)
 	}
@@ -257,6 +262,7 @@ func (c *testClient) runRandomOperation(random *rand.Rand) {
 	case 1:
 		file.markDeleted()
 	case 2:
+		*lostSaveCount++
 		c.session.End(EndConnectionLost)
 		c.connect(defaultShare)
 		return

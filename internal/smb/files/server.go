@@ -65,7 +65,7 @@ func NewServer(config Config) *Server {
 	}
 	// A random start keeps a durable handle from before a restart from naming a new open.
 	s.lastOpenID.Store(rand.Uint64() >> 12)
-	s.unflushedWrites.load(config.UnflushedWritesPath, s.logger)
+	s.unflushedWrites.load(config.UnflushedWritesPath, readBootID(), s.logger)
 	s.unsubscribe = func() {}
 	if s.fileSystem != nil {
 		s.unsubscribe = s.fileSystem.Subscribe(s.handleEvent)
@@ -207,6 +207,7 @@ var errorStatuses = []struct {
 	{vfs.ErrDiskFull, wire.StatusDiskFull},
 	{vfs.ErrTooLarge, wire.StatusDiskFull},
 	{vfs.ErrUnavailable, wire.StatusUnexpectedNetworkError},
+	{errWritesDiscarded, wire.StatusUnexpectedNetworkError},
 	{vfs.ErrStaleHandle, wire.StatusFileInvalid},
 	{vfs.ErrClosed, wire.StatusFileClosed},
 	{vfs.ErrReadOnly, wire.StatusMediaWriteProtected},

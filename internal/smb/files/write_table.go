@@ -3,15 +3,18 @@ package files
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"hash/crc32"
 	"io"
 	"log/slog"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sitefs/internal/smb/wire"
+	"sitefs/internal/vfs"
 )
 
 // The file format is in docs/format.md.
@@ -33,6 +36,10 @@ const (
 	writesDiscarded
 	writesReported   // A reconnect has been refused.
 	writesSuperseded // The client has opened the name for writing or replaced it, so only the open ID still matches.
+	// A record in the other states is a client's marker. Its writer has no path, and its leaseKey is a boot ID.
+	clientWriting
+	clientSuspected // The machine has restarted.
+	clientCleared   // The client's reopenWindow has ended.
 )
 
 // writeRecord describes an open that has unflushed writes, or had them when it ended.
@@ -40,6 +47,8 @@ type writeRecord struct {
 	openID   uint64
 	leaseKey [16]byte
 	writer   writerKey
+	// isUncached means that the open had no lease and no oplock.
+	isUncached bool
 
 	state       byte
 	discardedAt int64 // In Unix seconds.
@@ -48,6 +57,9 @@ type writeRecord struct {
 
 func (r *writeRecord) encode() []byte {
 	data := append(make([]byte, 0, writeRecordSize), writeRecordVersion, r.state, 0, 0)
+	if r.isUncached {
+		data[2] = 1
+	}
 	data = wire.AppendUint64(wire.AppendUint64(data, r.openID), uint64(r.discardedAt))
 	data = append(append(data, r.leaseKey[:]...), r.writer[:]...)
 	return wire.AppendUint32(data, crc32.Checksum(data, castagnoliTable))
@@ -59,15 +71,18 @@ func decodeWriteRecord(data []byte) *writeRecord {
 		return nil
 	}
 	return &writeRecord{
-		state: data[1], openID: wire.Uint64(data, 4), discardedAt: int64(wire.Uint64(data, 12)), leaseKey: [16]byte(data[20:]), writer: writerKey(data[36:]),
+		state: data[1], isUncached: data[2] != 0,
+		openID: wire.Uint64(data, 4), discardedAt: int64(wire.Uint64(data, 12)), leaseKey: [16]byte(data[20:]), writer: writerKey(data[36:]),
 	}
 }
 
-// writeTable mirrors each writeRecord in one slot of a file. It never syncs: the page cache outlives the process.
+// writeTable mirrors each writeRecord in one slot of a file. The page cache outlives the process, and
+// power_loss.go covers the rest.
 type writeTable struct {
 	logger       *slog.Logger
 	file         *os.File // Nil if the table is only in memory.
 	logErrorOnce sync.Once
+	bootID       [16]byte
 
 	mu              sync.Mutex
 	slotCount       int
@@ -76,12 +91,16 @@ type writeTable struct {
 	// byWriter holds the records in the states writesDiscarded and writesReported.
 	byWriter map[writerKey][]*writeRecord
 	// discarded holds the records of ended opens, oldest first.
-	discarded []*writeRecord
+	discarded       []*writeRecord
+	markers         map[vfs.Client]*clientMarker
+	suspects        map[writerKey]*suspectedClient
+	isSyncScheduled atomic.Bool
 }
 
 // load reads the records that earlier servers left at path. Their unflushed writes have been discarded.
-func (t *writeTable) load(path string, logger *slog.Logger) {
+func (t *writeTable) load(path string, bootID [16]byte, logger *slog.Logger) {
 	t.logger, t.byOpenID, t.byWriter = logger, map[uint64]*writeRecord{}, map[writerKey][]*writeRecord{}
+	t.bootID, t.markers, t.suspects = bootID, map[vfs.Client]*clientMarker{}, map[writerKey]*suspectedClient{}
 	if path == "" {
 		return
 	}
@@ -90,16 +109,21 @@ func (t *writeTable) load(path string, logger *slog.Logger) {
 	if t.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err == nil {
 		content, err = io.ReadAll(io.LimitReader(t.file, maxWriteSlotCount*writeRecordSize))
 	}
+	if err == nil { // The records of a killed process become durable before its markers are dropped.
+		err = t.file.Sync()
+	}
 	t.logError(err)
 	invalidCount := 0
 	for data := range slices.Chunk(content, writeRecordSize) {
-		if record := decodeWriteRecord(data); record != nil {
+		if record := decodeWriteRecord(data); record != nil && (record.state != clientWriting || record.leaseKey != bootID) {
 			record.slotIndex, t.byOpenID[record.openID] = t.slotCount, record
 			t.appendDiscarded(record)
 		} else {
 			t.freeSlotIndexes = append(t.freeSlotIndexes, t.slotCount)
 			if len(bytes.TrimLeft(data, "\x00")) > 0 {
-				invalidCount++
+				if record == nil {
+					invalidCount++
+				}
 				t.writeSlot(t.slotCount, make([]byte, writeRecordSize))
 			}
 		}
@@ -112,14 +136,23 @@ func (t *writeTable) load(path string, logger *slog.Logger) {
 	t.removeExpired()
 }
 
+// close follows the end of every open.
 func (t *writeTable) close() {
-	if t.file != nil {
-		_ = t.file.Close() // writeSlot has logged any error.
+	if t.file == nil {
+		return
 	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, record := range t.byOpenID {
+		if record.state == clientWriting {
+			t.writeSlot(record.slotIndex, make([]byte, writeRecordSize))
+		}
+	}
+	t.logError(errors.Join(t.file.Sync(), t.file.Close()))
 }
 
 func (t *writeTable) logError(err error) {
-	if err != nil {
+	if err != nil && !errors.Is(err, os.ErrClosed) { // Timers outlive the table.
 		t.logErrorOnce.Do(func() {
 			t.logger.Error("cannot record unflushed writes, so a restart may discard them without an error to the client", "error", err)
 		})
@@ -130,6 +163,7 @@ func (t *writeTable) writeSlot(slotIndex int, data []byte) {
 	if t.file != nil && slotIndex < maxWriteSlotCount {
 		_, err := t.file.WriteAt(data, int64(slotIndex)*writeRecordSize)
 		t.logError(err)
+		t.scheduleSync()
 	}
 }
 
@@ -171,9 +205,12 @@ func (t *writeTable) markDiscarded(record *writeRecord) {
 
 // appendDiscarded requires mu.
 func (t *writeTable) appendDiscarded(record *writeRecord) {
-	if record.state == writesUnflushed {
+	if record.state == writesUnflushed || record.state == clientWriting {
 		record.discardedAt = time.Now().Unix()
-		t.advanceState(record, writesDiscarded)
+		t.advanceState(record, record.state+1) // To writesDiscarded or clientSuspected.
+	}
+	if record.state == clientSuspected {
+		t.suspects[record.writer] = &suspectedClient{marker: record}
 	}
 	t.discarded = append(t.discarded, record)
 	if record.state < writesSuperseded {
@@ -194,6 +231,9 @@ func (t *writeTable) removeExpired() {
 	for len(t.discarded) > maxDiscardedCount || len(t.discarded) > 0 && time.Since(time.Unix(t.discarded[0].discardedAt, 0)) > discardedWritesTimeout {
 		record := t.discarded[0]
 		t.discarded = t.discarded[1:]
+		if suspect := t.suspects[record.writer]; suspect != nil && suspect.marker == record {
+			delete(t.suspects, record.writer)
+		}
 		t.byWriter[record.writer] = slices.DeleteFunc(t.byWriter[record.writer], func(other *writeRecord) bool { return other == record })
 		if len(t.byWriter[record.writer]) == 0 {
 			delete(t.byWriter, record.writer)
@@ -207,7 +247,7 @@ func (t *writeTable) hasDiscardedWrites() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.removeExpired()
-	return len(t.byWriter) > 0
+	return len(t.byWriter) > 0 || len(t.suspects) > 0
 }
 
 // refuseReconnect reports whether openID has a record, or another ended open of the same client cache has one.
@@ -235,4 +275,11 @@ func (t *writeTable) supersedeRecords(writer writerKey) (previous []writeRecord)
 	}
 	delete(t.byWriter, writer)
 	return previous
+}
+
+// hasUncachedRecord reports whether an open of writer without a lease or an oplock has lost writes.
+func (t *writeTable) hasUncachedRecord(writer writerKey) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.ContainsFunc(t.byWriter[writer], func(record *writeRecord) bool { return record.isUncached })
 }

@@ -27,14 +27,14 @@ func copyFile(t *testing.T, source, directory, name string) {
 	writeFile(t, directory, name, string(content))
 }
 
-// buildInitramfs packs busybox, git and the kernel's SMB client with testdata/init.sh as process 1.
+// buildInitramfs packs busybox, git, sqlite3 and the kernel's SMB client with testdata/init.sh as process 1.
 func buildInitramfs(t *testing.T, scriptPath, kernelVersion, credentials string) string {
 	root := t.TempDir()
 	copyFile(t, "testdata/init.sh", root, "init")
 	copyFile(t, scriptPath, root, "script")
 	writeFile(t, root, "parameters", "credentials='"+credentials+"'\n")
-	libraries := regexp.MustCompile(`/\S+`).FindAllString(requireCommand(t, nil, "ldd", "/usr/bin/git"), -1)
-	for _, path := range append(libraries, "/usr/bin/git", "/bin/busybox") {
+	programsAndLibraries := regexp.MustCompile(`/[^\s:]+`).FindAllString(requireCommand(t, nil, "ldd", "/usr/bin/git", "/usr/bin/sqlite3"), -1)
+	for _, path := range append(programsAndLibraries, "/bin/busybox") {
 		copyFile(t, path, root, path)
 	}
 	dependencies := requireCommand(t, nil, "modprobe", append([]string{"--set-version", kernelVersion, "--show-depends", "--all"}, guestModules...)...)
@@ -66,9 +66,9 @@ func runGuest(t *testing.T, description cluster.Description, scriptPath, forward
 	return output
 }
 
-// TestLinuxKernelClient is not parallel: it asserts that a save is visible within 2 seconds, in an emulator.
-func TestLinuxKernelClient(t *testing.T) {
-	description := launchSites(t, 2).Description()
+// runGuestWithSites gives the guest one connection to each site, at the addresses from 10.0.2.100.
+func runGuestWithSites(t *testing.T, siteCount int, scriptPath string) string {
+	description := launchSites(t, siteCount).Description()
 	var arguments []string
 	var forwardingOptions string
 	for index, site := range description.Sites {
@@ -76,8 +76,12 @@ func TestLinuxKernelClient(t *testing.T) {
 		arguments = append(arguments, "-chardev", fmt.Sprintf("socket,id=%s,host=127.0.0.1,port=%s,nodelay=on", site.Name, getPort(site.SMBAddress)))
 		forwardingOptions += fmt.Sprintf(",guestfwd=tcp:10.0.2.%d:445-chardev:%s", 100+index, site.Name)
 	}
-	output := runGuest(t, description, "testdata/guest.sh", forwardingOptions, arguments...)
-	require.NotContains(t, output, "CIFS: VFS:", "the kernel logged an error")
+	return runGuest(t, description, scriptPath, forwardingOptions, arguments...)
+}
+
+// TestLinuxKernelClient is not parallel: it asserts that a save is visible within 2 seconds, in an emulator.
+func TestLinuxKernelClient(t *testing.T) {
+	require.NotContains(t, runGuestWithSites(t, 2, "testdata/guest.sh"), "CIFS: VFS:", "the kernel logged an error")
 }
 
 // The guest requests each fault over HTTP, between two writes to an open file.

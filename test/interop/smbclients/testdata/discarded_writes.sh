@@ -47,6 +47,9 @@ for fault in disconnect kill; do
 	exec 4>"/first/$fault-flushed" 5>"/first/$fault-overwritten"
 	write_and_sync A 3>&4 >/dev/null
 	write_blocks A >&5
+	write_blocks a b c d >"/second/$fault-without-lease"
+	exec 6<>"/second/$fault-without-lease"
+	write_blocks A >&6
 	apply_fault $fault
 
 	check_equal "the result of the remaining writes" "$(write_and_sync B) $(write_and_sync C) $(write_and_sync D)" "error error error"
@@ -59,6 +62,12 @@ for fault in disconnect kill; do
 	check_equal "the result of the remaining write" "$(write_and_sync B 3>&4)" ok
 	exec 4>&- 5>&-
 	check_equal content "$(read_blocks)" AB
+
+	name=$fault-without-lease
+	check_equal "the result of the remaining writes" "$(write_and_sync B 3>&6) $(write_and_sync C 3>&6)" "error error"
+	exec 6>&-
+	check_equal content "$(read_blocks)" abcd
+	check_equal "the result of a write after a new open" "$(write_and_sync E 3<>"/second/$name")" ok
 
 	name=$fault-overwritten
 	check_equal "the result of overwriting" "$(write_and_sync F 3>"/first/$name")" ok

@@ -4,20 +4,6 @@
 mount -t cifs //10.0.2.100/files /first -o "ip=10.0.2.100,vers=3.1.1,$credentials"
 mount -t cifs //10.0.2.101/secret /second -o "ip=10.0.2.101,vers=3.1.1,$credentials"
 
-get_centiseconds() { cut -d' ' -f1 /proc/uptime | tr -d . | sed 's/^0*//'; }
-
-# wait_until LIMIT_SECONDS COMMAND... repeats COMMAND until it succeeds, and sets $elapsed in centiseconds.
-wait_until() {
-	limit=$(($1 * 100))
-	shift
-	start=$(get_centiseconds)
-	until "$@" >/tmp/output 2>&1; do
-		[ $(($(get_centiseconds) - start)) -lt $limit ] || { echo "timeout: $*"; cat /tmp/output; exit 1; }
-		usleep 20000
-	done
-	elapsed=$(($(get_centiseconds) - start))
-}
-
 has_content() { [ "$(cat "$1")" = "$2" ]; }
 
 echo "step: a save at the first site replaces cached content at the second"
