@@ -1,10 +1,8 @@
 package bucketcopy_test
 
 import (
-	"strings"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,23 +15,6 @@ import (
 	"sitefs/internal/stored/storedtest"
 	"sitefs/internal/verifier"
 )
-
-// replaceByCopy leaves one version of each key, with a new ID. Entry objects get a new ETag too.
-func replaceByCopy(f storedtest.Fixture) {
-	time.Sleep(10 * time.Second)
-	synctest.Wait()
-	for _, listed := range f.ListVersions("") {
-		if listed.IsLatest {
-			f.RewriteObject(listed.Key, func(body []byte) []byte {
-				if strings.HasPrefix(listed.Key, record.EntryPrefix) {
-					return append(body, 0)
-				}
-				return body
-			})
-		}
-		require.NoError(f.T, f.Store.Delete(f.T.Context(), listed.Key, listed.VersionID))
-	}
-}
 
 func readOrigin(f storedtest.Fixture) bucketcopy.Origin {
 	origin, err := bucketcopy.ReadOrigin(f.T.Context(), f.Store)
@@ -50,7 +31,7 @@ func TestCopyServesEveryFileAndKeepsWhatSavesReplace(t *testing.T) {
 		before.SaveFile("small", files["small"])
 		before.SaveFile("large", files["large"])
 		before.AdoptObject("adopted", files["adopted"])
-		replaceByCopy(before)
+		before.ReplaceByCopy()
 		require.True(t, readOrigin(before).IsCopy)
 		before.RewriteObject("adopted", storedtest.FlipByte)
 
@@ -84,7 +65,7 @@ func TestOtherVersionOfAnAdoptedKeyIsNeverServed(t *testing.T) {
 			f.Publish(&record.Record{Kind: &record.Record_ImportedObject{ImportedObject: &record.ImportedObject{
 				Key: "adopted", VersionId: f.ListVersions("adopted")[0].VersionID, DirectoryId: namespace.RootID, Name: "later",
 			}}})
-			replaceByCopy(f)
+			f.ReplaceByCopy()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -106,7 +87,7 @@ func TestOriginOfAnEarlierReleaseIsFoundFromItsFiles(t *testing.T) {
 			f.SaveFile("project/plan", []byte("plan"))
 			f.DeleteObject("origin")
 			if isCopy {
-				replaceByCopy(f)
+				f.ReplaceByCopy()
 			}
 			require.NoError(t, (&bucketcopy.Bucket{Store: f.Store, Index: f.Index}).RecordOrigin(t.Context()))
 			require.Equal(t, []bool{isCopy, !isCopy}, []bool{readOrigin(f).IsCopy, readOrigin(f).IsOriginal})

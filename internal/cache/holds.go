@@ -86,7 +86,8 @@ func (c *Cache) ListHolds() []uint64 {
 	aliases := map[uint64]*record.Content{}
 	addContent := func(content *record.Content) {
 		if location := content.GetLocation(); location != nil && !location.IsAdopted {
-			hashes = append(hashes, record.HashHold(location.Key, location.VersionId))
+			// The key alone counts in a copy of the bucket, where the version has another ID.
+			hashes = append(hashes, record.HashHold(location.Key, location.VersionId), record.HashHold(location.Key, ""))
 		}
 	}
 	for _, content := range contents {

@@ -263,3 +263,17 @@ func TestCachedManifestOfACollectedVersionIsNotReused(t *testing.T) {
 		require.ErrorIs(t, err, objectstore.ErrNotFound)
 	})
 }
+
+func TestOpenFileKeepsItsVersionInACopyOfTheBucket(t *testing.T) {
+	storedtest.RunTest(t, func(t *testing.T, f fixture) {
+		f.SaveFile("a", storedtest.GenerateData(1, largeBytes))
+		f.ReplaceByCopy()
+		copied := namespace.LocateVersion(f.GetEntry("a")).Content
+		f.Cache.Retain(copied)
+		f.SaveFile("a", []byte("second"))
+		passRetention()
+		requireCounts(f, newConfig(f), 0, 0, 0)
+		f.Cache.Release(copied)
+		requireCounts(f, newConfig(f), 1, 1, 0)
+	})
+}

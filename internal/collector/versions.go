@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"sitefs/internal/bucketcopy"
 	"sitefs/internal/feed"
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
@@ -144,6 +145,10 @@ func (c *Collector) deleteVersions(ctx context.Context, holds holdSet) error {
 	if err != nil {
 		return err
 	}
+	origin, err := bucketcopy.ReadOrigin(ctx, objectstore.WithRetries(c.config.Store, c.config.Runtime))
+	if err != nil {
+		return err
+	}
 	var mu sync.Mutex
 	var removals []*record.Record
 	deleteEntry := func(ctx context.Context, objectKey string, value []byte) error {
@@ -152,7 +157,7 @@ func (c *Collector) deleteVersions(ctx context.Context, holds holdSet) error {
 			return err
 		}
 		isComplete, err := c.deleteOldestVersions(ctx, objectKey, plan, func(versionID string) bool {
-			return isReported[objectKey] || holds[record.HashHold(objectKey, versionID)]
+			return isReported[objectKey] || holds[record.HashHold(objectKey, versionID)] || origin.IsCopy && holds[record.HashHold(objectKey, "")]
 		})
 		if isComplete && plan.TombstoneGeneration != 0 {
 			mu.Lock()

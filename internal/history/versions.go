@@ -110,6 +110,9 @@ func (r *Reader) readObjects(ctx context.Context, entry *record.Entry, since, cu
 		return list, nil
 	}
 	for object, err := range ReadEntries(ctx, r.config.Runtime, r.config.Store, namespace.GetEntryKey(entry), entry.VersionId) {
+		if errors.Is(err, record.ErrCorrupt) && list.describesNextObject() {
+			continue // Earlier versions are what a damaged file is restored from.
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -120,6 +123,15 @@ func (r *Reader) readObjects(ctx context.Context, entry *record.Entry, since, cu
 	}
 	list.hasAllObjects = true
 	return list, nil
+}
+
+// describesNextObject reports whether the head of the next object is known, from the entry or from a fence.
+func (l *objectList) describesNextObject() bool {
+	if len(l.objects) == 0 {
+		return true
+	}
+	last := l.objects[len(l.objects)-1].Header
+	return last.ParentSaveId == 0 || last.ParentSaveId == last.Head.SaveId
 }
 
 // covers reports whether entry and the objects show the version that was current at since. A row and an

@@ -69,6 +69,9 @@ func TestSiteWithTheBytesRepairsWhatAnotherCannotRead(t *testing.T) {
 				reader.RequireContent("plan", expected)
 				other.RequireContent("plan", expected)
 				require.Equal(t, saveID, other.GetEntry("plan").Version.SaveId, "a repair is not a save")
+				timeline, err := other.History.ReadTimeline(t.Context(), other.GetEntry("plan"), time.Time{})
+				require.NoError(t, err)
+				require.Len(t, timeline.Versions, 1)
 			})
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -151,6 +152,23 @@ func (f Fixture) RewriteObject(prefix string, change func([]byte) []byte) {
 	require.NoError(f.T, err)
 	_, err = f.Store.Put(f.T.Context(), key, change(object.Body), objectstore.Condition{})
 	require.NoError(f.T, err)
+}
+
+// ReplaceByCopy leaves one version of each key, with a new ID. Entry objects get a new ETag too.
+func (f Fixture) ReplaceByCopy() {
+	time.Sleep(10 * time.Second)
+	synctest.Wait()
+	for _, listed := range f.ListVersions("") {
+		if listed.IsLatest {
+			f.RewriteObject(listed.Key, func(body []byte) []byte {
+				if strings.HasPrefix(listed.Key, record.EntryPrefix) {
+					return append(body, 0)
+				}
+				return body
+			})
+		}
+		require.NoError(f.T, f.Store.Delete(f.T.Context(), listed.Key, listed.VersionID))
+	}
 }
 
 // FlipByte is a change for RewriteObject.
