@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"time"
 
-	"sitefs/internal/kv"
 	"sitefs/internal/record"
 )
 
@@ -32,17 +31,29 @@ func (r *Replica) isRecentConflictCopy(first *record.Change, shown *record.Versi
 }
 
 func (r *Replica) loadArrivalWindow() error {
-	value, err := r.config.State.Get(settledPositionKey)
+	value, err := (&View{replica: r}).GetLocal(settledPositionKey)
 	if len(value) == 8 {
 		r.arrivals.settledPosition = binary.BigEndian.Uint64(value)
 	}
 	return err
 }
 
-func (r *Replica) advanceArrivalWindow() error {
+func (r *Replica) advanceArrivalWindow() {
 	if holds := r.config.HoldsArrivals; holds != nil && holds() {
-		return nil
+		return
 	}
+	position, hasAdvanced := r.sampleArrivals()
+	if !hasAdvanced {
+		return
+	}
+	// Losing this write only lengthens the window, and the next checkpoint reports a failed journal.
+	_ = r.Update(AllDirectories, func(t *Transaction) error {
+		t.PutLocal(settledPositionKey, binary.BigEndian.AppendUint64(nil, position))
+		return nil
+	})
+}
+
+func (r *Replica) sampleArrivals() (settledPosition uint64, hasAdvanced bool) {
 	r.lockAll()
 	defer r.unlockAll()
 	window, now := &r.arrivals, r.config.Runtime.Now()
@@ -52,11 +63,5 @@ func (r *Replica) advanceArrivalWindow() error {
 		window.settledPosition = max(window.settledPosition, window.samples[0].position)
 		window.samples = window.samples[1:]
 	}
-	if window.settledPosition == previous {
-		return nil
-	}
-	// Losing this write only lengthens the window, so it is not synced.
-	var batch kv.Batch
-	batch.Set(settledPositionKey, binary.BigEndian.AppendUint64(nil, window.settledPosition))
-	return r.config.State.Write(&batch)
+	return window.settledPosition, window.settledPosition != previous
 }

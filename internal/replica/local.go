@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -25,13 +24,11 @@ const (
 
 // localState is a key-value store whose writes commit in the journal, atomically with a save and
 // in the same sync. A write reaches the backing store only after it is durable in the journal.
-// Keys that start with a zero byte belong to this package.
+// Keys that start with a zero byte belong to this package and to package site.
 type localState struct {
 	store kv.Store
 	// recent takes the writes. A checkpoint moves the immutable frozen to the store.
 	recent, frozen *writeSet
-	// unjournaledCount counts the writes that bypassed the journal, and syncedCount those known durable.
-	unjournaledCount, syncedCount atomic.Int64
 	// values caches the store, absent keys included.
 	values kv.Cache[string, []byte]
 	// retainedIDs holds the journal record of each irreplaceable key in the store. Only checkpoints use it.
@@ -109,34 +106,23 @@ func (l *localState) listUnstored(start, end []byte) (writes []*record.LocalWrit
 	return slices.CompactFunc(writes, func(a, b *record.LocalWrite) bool { return bytes.Equal(a.Key, b.Key) })
 }
 
-func (l *localState) addUnjournaled(writes []*record.LocalWrite) error {
-	l.add(writes, nil)
-	var batch kv.Batch
-	for _, write := range writes {
-		addToBatch(&batch, write.Key, write.Value)
-	}
-	defer l.unjournaledCount.Add(1)
-	return l.store.Write(&batch)
-}
-
-func (l *localState) syncUnjournaled() error {
-	count := l.unjournaledCount.Load()
-	if count == l.syncedCount.Load() {
-		return nil
-	}
-	if err := l.store.Sync(); err != nil {
-		return fmt.Errorf("sync local state: %w", err)
-	}
-	l.syncedCount.Store(count)
-	return nil
-}
-
 func addToBatch(batch *kv.Batch, key, value []byte) {
 	if len(value) == 0 {
 		batch.Delete(key)
 	} else {
 		batch.Set(key, value)
 	}
+}
+
+func appendLocalRecords(records []journal.Record, writes []*record.LocalWrite) ([]journal.Record, error) {
+	for _, write := range writes {
+		data, err := proto.Marshal(write)
+		if err != nil {
+			return nil, fmt.Errorf("encode local key %q: %w", write.Key, err)
+		}
+		records = append(records, journal.Record{Kind: journal.KindLocalWrite, Data: data})
+	}
+	return records, nil
 }
 
 func (r *Replica) replayLocalWrites() error {
@@ -204,7 +190,7 @@ func (v *View) ScanLocalRange(start, end []byte, visit func(key, value []byte) b
 func (r *Replica) checkpointLocalState(ctx context.Context) error {
 	local := r.local
 	r.lockAll()
-	if local.frozen.values.getCount() == 0 {
+	if local.frozen.values.getCount() == 0 && !r.overflow.hasWrites.Load() {
 		local.frozen, local.recent = local.recent, local.frozen
 	}
 	writes := local.frozen

@@ -58,6 +58,7 @@ type Replica struct {
 	directoryLocks [directoryLockCount]platform.RWMutex
 	// lastChangeID is the highest ID in use.
 	lastChangeID atomic.Uint64
+	overflow     overflowQueue
 	// Writing observer and listeners needs the exclusive writerMu. So does events, except in Reconcile.
 	observer  Observer
 	listeners []func([]Event)
@@ -109,7 +110,7 @@ func Open(config Config) (*Replica, error) {
 		undeliveredMoves:  map[namespace.Key]*record.Directory{},
 	}
 	for _, step := range []func() error{
-		r.replayLocalWrites, r.loadMergedDirectories, r.loadArrivalWindow, r.replayChanges, r.rebuildOverlay, r.reportDamage,
+		r.replayLocalWrites, r.loadOverflow, r.loadMergedDirectories, r.loadArrivalWindow, r.replayChanges, r.rebuildOverlay, r.reportDamage,
 	} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("open replica of site %q: %w", config.Site, err)
@@ -183,7 +184,8 @@ func (r *Replica) reportDamage() error {
 func (r *Replica) Run(ctx context.Context) error {
 	return platform.RunTasks(ctx, r.config.Runtime, r.deliverEvents, func(ctx context.Context) error {
 		for platform.Sleep(ctx, r.config.Runtime, checkpointInterval) == nil {
-			if err := r.advanceArrivalWindow(); err != nil {
+			r.advanceArrivalWindow()
+			if err := r.retryOverflow(); err != nil {
 				return err
 			}
 			if err := r.checkpointLocalState(ctx); err != nil {
@@ -206,7 +208,7 @@ func (r *Replica) SyncInBackground(ctx context.Context) error {
 }
 
 func (r *Replica) syncWith(ctx context.Context, syncJournal func(context.Context) error) error {
-	err := r.local.syncUnjournaled()
+	err := r.syncOverflow()
 	if err == nil {
 		err = syncJournal(ctx)
 	}

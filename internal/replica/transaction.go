@@ -23,9 +23,9 @@ type Transaction struct {
 	retiredIDs  []uint64
 	localWrites []*record.LocalWrite
 	// copyIDs holds the conflict copy that a write to each key must wait for.
-	copyIDs           map[namespace.Key]uint64
-	allowsUnjournaled bool
-	effects           []func()
+	copyIDs        map[namespace.Key]uint64
+	allowsOverflow bool
+	effects        []func()
 }
 
 // Update calls update while no other transaction runs in scope, which is a directory ID or
@@ -40,8 +40,7 @@ func (r *Replica) Update(scope uint64, update func(*Transaction) error) error {
 	})
 }
 
-// PutLocal sets a key of the gateway's durable local state. An empty value deletes the key. The key
-// must not start with a zero byte.
+// PutLocal sets a key of the gateway's durable local state. An empty value deletes the key.
 func (t *Transaction) PutLocal(key, value []byte) {
 	write := &record.LocalWrite{Key: slices.Clone(key)}
 	if len(value) > 0 {
@@ -54,9 +53,9 @@ func (t *Transaction) PutLocal(key, value []byte) {
 // must not block or call the Replica.
 func (t *Transaction) OnCommit(effect func()) { t.effects = append(t.effects, effect) }
 
-// AllowUnjournaled lets a transaction that has only local writes commit while the journal is full.
-// They then go straight to the backing store, and Sync covers them there.
-func (t *Transaction) AllowUnjournaled() { t.allowsUnjournaled = true }
+// AllowOverflow lets a transaction that has only local writes commit while the journal is full.
+// They then wait for it in the overflowQueue, and Sync covers them there.
+func (t *Transaction) AllowOverflow() { t.allowsOverflow = true }
 
 // Report publishes report to every site. It fills in the site, the time and a missing ID.
 func (t *Transaction) Report(report *record.Report) {
@@ -113,13 +112,8 @@ func (t *Transaction) commit(merge *Event) error {
 	r := t.replica
 	defer r.orderBatches()
 	journalIDs, err := t.appendRecords()
-	if t.allowsUnjournaled && len(t.changes)+len(t.retiredIDs) == 0 && errors.Is(err, journal.ErrFull) {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		if err = r.local.addUnjournaled(t.localWrites); err == nil {
-			t.runEffects()
-		}
-		return err
+	if t.allowsOverflow && len(t.changes)+len(t.retiredIDs) == 0 && errors.Is(err, journal.ErrFull) {
+		return t.commitToOverflow()
 	}
 	if err != nil {
 		return err
@@ -179,15 +173,12 @@ func (t *Transaction) appendRecords() ([]journal.ID, error) {
 		}
 		records = append(records, journal.Record{Kind: journal.KindChange, Label: label, Data: data})
 	}
-	for _, write := range t.localWrites {
-		data, err := proto.Marshal(write)
-		if err != nil {
-			return nil, fmt.Errorf("encode local key %q: %w", write.Key, err)
-		}
-		records = append(records, journal.Record{Kind: journal.KindLocalWrite, Data: data})
+	records, err := appendLocalRecords(records, t.localWrites)
+	if err == nil && len(t.localWrites) > 0 {
+		err = t.replica.journalOverflow()
 	}
-	if len(records) == 0 {
-		return nil, nil
+	if err != nil {
+		return nil, err
 	}
 	return t.replica.config.Journal.Append(records...)
 }

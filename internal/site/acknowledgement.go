@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"sitefs/internal/kv"
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
@@ -15,7 +14,7 @@ import (
 )
 
 const (
-	// Config.State holds the random ID of this disk, and the object key that it has registered.
+	// The local state holds the random ID of this disk, and the object key that it has registered.
 	diskIDKey       = "\x00disk-id"
 	registrationKey = "\x00registration"
 	// acknowledgementRenewal is how often the object is rewritten to show that the disk is in use.
@@ -26,20 +25,19 @@ const (
 // registerDisk makes collectors wait for this gateway. It must precede the first read of the feed, so
 // that a collector either sees the object or has condemned only what this gateway never shows.
 func (s *Site) registerDisk(ctx context.Context) error {
-	id, err := s.config.State.Get([]byte(diskIDKey))
+	id, err := s.getState(diskIDKey)
 	if err == nil && id == nil {
 		id = fmt.Appendf(nil, "%016x", platform.NewID(s.config.Runtime))
-		var batch kv.Batch
-		batch.Set([]byte(diskIDKey), id)
-		batch.Set([]byte(statusTimesKey), encodeTime(0))
-		err = s.writeState(&batch)
+		if err = s.writeState(statusTimesKey, encodeTime(0)); err == nil {
+			err = s.setState(diskIDKey, id)
+		}
 	}
 	if err != nil {
 		return err
 	}
 	key := fmt.Sprintf("%s%s/%s", record.AcknowledgementPrefix, s.config.Name, id)
 	s.acknowledgementKey = key
-	if registered, err := s.config.State.Get([]byte(registrationKey)); string(registered) == key || err != nil {
+	if registered, err := s.getState(registrationKey); string(registered) == key || err != nil {
 		return err
 	}
 	err = objectstore.Retry(ctx, s.config.Runtime, func(ctx context.Context) error {
@@ -50,12 +48,6 @@ func (s *Site) registerDisk(ctx context.Context) error {
 		return cmp.Or(ctx.Err(), fmt.Errorf("write %s: %w", key, err))
 	}
 	return s.setState(registrationKey, []byte(key))
-}
-
-func (s *Site) setState(key string, value []byte) error {
-	var batch kv.Batch
-	batch.Set([]byte(key), value)
-	return s.writeState(&batch)
 }
 
 // acknowledgeCollections answers each collection once the changes from before it are stored.

@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"sitefs/internal/cache"
+	"sitefs/internal/kv"
 	"sitefs/internal/maintenance"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
 
-// hasJournalKey is in Config.State once the journal exists.
+// hasJournalKey is in Config.State once the journal exists. It must outlive the journal, so it bypasses it.
 const hasJournalKey = "\x00has-journal"
 
 // isIrreplaceable reports whether a key of the local state is in a table of cut-off saves (c) or drafts
@@ -48,7 +49,9 @@ func (s *Site) reportJournalDamage(ctx context.Context) error {
 	case err != nil:
 		return err
 	case marker == nil:
-		return s.setState(hasJournalKey, []byte{1})
+		var batch kv.Batch
+		batch.Set([]byte(hasJournalKey), []byte{1})
+		return errors.Join(s.config.State.Write(&batch), s.config.State.Sync())
 	case s.Journal.IsNew():
 		return s.ReportDamagedState(ctx, "journal", "its unstored saves are lost; `sitefs audit` lists the site's last changes")
 	}

@@ -5,12 +5,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"path"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"sitefs/internal/kv"
+	"sitefs/internal/journal"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
@@ -78,7 +79,7 @@ func (s *Site) recoverFromDiskLoss(ctx context.Context, lastUseTime int64) error
 }
 
 func (s *Site) isDiskReplaced(ctx context.Context, last *record.SiteStatus) (isReplaced bool, err error) {
-	times, err := s.config.State.Get([]byte(statusTimesKey))
+	times, err := s.getState(statusTimesKey)
 	if times == nil || err != nil {
 		return false, err
 	}
@@ -96,16 +97,18 @@ func (s *Site) isDiskReplaced(ctx context.Context, last *record.SiteStatus) (isR
 
 func (s *Site) recordStatusTime(unixNanoseconds int64) error {
 	s.disk.mu.Lock()
-	times, err := s.config.State.Get([]byte(statusTimesKey))
+	times, err := s.getState(statusTimesKey)
 	if err == nil {
 		times = slices.Concat(times[max(0, len(times)-(maxStatusTimeCount-1)*timeBytes):], encodeTime(unixNanoseconds))
-		var batch kv.Batch
-		batch.Set([]byte(statusTimesKey), times)
-		err = s.config.State.Write(&batch)
+		err = s.writeState(statusTimesKey, times)
 	}
 	s.disk.mu.Unlock()
 	if err != nil {
 		return err
 	}
-	return s.config.State.Sync()
+	// The status of a full disk is needed most. If a crash loses its time, the disk counts as replaced.
+	if err := s.Replica.SyncInBackground(context.Background()); !errors.Is(err, journal.ErrFull) {
+		return err
+	}
+	return nil
 }

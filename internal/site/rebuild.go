@@ -3,12 +3,10 @@ package site
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"sitefs/internal/history"
-	"sitefs/internal/kv"
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
@@ -17,19 +15,17 @@ import (
 
 // rebuildKey is in the local state from the moment an empty index is opened until it has caught up.
 // Until then the index may be older than what clients and the journal have seen.
-var rebuildKey = []byte("\x00index-rebuild")
+const rebuildKey = "\x00index-rebuild"
 
 // recoverUnlessRebuilding completes the recovery, or leaves that to finishRebuild.
 func (s *Site) recoverUnlessRebuilding() error {
 	s.isRecovered = s.config.Runtime.NewEvent()
-	marker, err := s.config.State.Get(rebuildKey)
+	marker, err := s.getState(rebuildKey)
 	if s.isRebuilding.Store(marker != nil || s.Index.Position() == 0); err != nil || marker != nil {
 		return err
 	}
 	if s.isRebuilding.Load() {
-		var batch kv.Batch
-		batch.Set(rebuildKey, []byte{1})
-		return s.writeState(&batch)
+		return s.setState(rebuildKey, []byte{1})
 	}
 	s.isRecovered.Set()
 	return s.Volume.RecoverFlushedDrafts()
@@ -50,9 +46,7 @@ func (s *Site) finishRebuild(ctx context.Context) error {
 	if err := s.Volume.RecoverFlushedDrafts(); err != nil {
 		return err
 	}
-	var batch kv.Batch
-	batch.Delete(rebuildKey)
-	if err := s.writeState(&batch); err != nil {
+	if err := s.setState(rebuildKey, nil); err != nil {
 		return err
 	}
 	s.isRebuilding.Store(false)
@@ -79,15 +73,4 @@ func (s *Site) findStoredDraft(ctx context.Context, draft *record.Draft) (isStor
 	}
 	timeline, err := s.History.ReadTimeline(ctx, entry, time.Unix(0, draft.Version.SaveTime-1))
 	return slices.ContainsFunc(timeline.Versions, func(version history.Version) bool { return version.SaveId == draft.Version.SaveId }), err
-}
-
-func (s *Site) writeState(batch *kv.Batch) error {
-	err := s.config.State.Write(batch)
-	if err == nil {
-		err = s.config.State.Sync()
-	}
-	if err != nil {
-		return fmt.Errorf("write local state: %w", err)
-	}
-	return nil
 }

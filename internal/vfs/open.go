@@ -85,7 +85,7 @@ func (v *Volume) updateRecords(change func(*transaction) error) {
 
 func (v *Volume) updateRecordsIn(scope uint64, change func(*transaction) error) {
 	err := v.updateIn(scope, func(t *transaction) error {
-		t.AllowUnjournaled() // A full disk must neither fail a read nor forget it.
+		t.AllowOverflow() // A full disk must neither fail a read nor forget it.
 		return change(t)
 	})
 	if err != nil {

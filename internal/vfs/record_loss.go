@@ -17,7 +17,7 @@ import (
 // nanoseconds, 0 if unknown) and possibly later.
 func (v *Volume) RecordBaseLoss(ctx context.Context, lastUseTime int64) error {
 	err := v.update(func(t *transaction) error {
-		t.AllowUnjournaled()
+		t.AllowOverflow()
 		now := v.now().UnixNano() // The other machine's clock may have been ahead.
 		t.putRecord(makeLocalKey(lossTable, 0), &record.BaseLoss{Time: now, LastUseTime: min(lastUseTime, now)})
 		return nil

@@ -181,7 +181,7 @@ func (t *transaction) moveDirectoryRecords(oldID, newID uint64) error {
 // finishMerges moves the records that a crash between a merge and its event left behind.
 func (v *Volume) finishMerges() error {
 	return v.update(func(t *transaction) (err error) {
-		t.AllowUnjournaled()
+		t.AllowOverflow()
 		for _, id := range t.ListMergedDirectoryIDs() {
 			err = errors.Join(err, t.moveDirectoryRecords(id, t.ResolveDirectoryID(id)))
 		}
