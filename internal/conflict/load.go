@@ -12,6 +12,9 @@ import (
 // virus scanner.
 const NotificationWindow = 2 * time.Second
 
+// maxReopenDelay is how soon a client that waits for a new version opens the file again.
+const maxReopenDelay = 5 * time.Second
+
 // GetLoadBytes returns how much of a file of sizeBytes an application reads before it can edit it.
 // partialBytes is how much the device read of an earlier version, if that is positive and less than half.
 func GetLoadBytes(sizeBytes, partialBytes int64) int64 {
@@ -34,6 +37,8 @@ type ReadEvidence struct {
 	FollowsNotification bool
 	// WasWithheld is set if the gateway answered the device's last open of this version with an older one.
 	WasWithheld bool
+	// ReopenDelay is, with WasWithheld, the time from that answer to this open.
+	ReopenDelay time.Duration
 }
 
 // ReadEffect is what a read does to the device's load record.
@@ -58,8 +63,9 @@ func ClassifyRead(evidence ReadEvidence) ReadEffect {
 	if evidence.Lock == LockCurrent {
 		return ReadLoads
 	}
-	// A user who opened the file after this version was saved believes that they have it already.
-	if evidence.FollowsNotification || evidence.WasWithheld {
+	// A user who opened the file after this version was saved, and did not retry, believes that they have it.
+	acceptedOlderVersion := evidence.WasWithheld && evidence.ReopenDelay > maxReopenDelay
+	if evidence.FollowsNotification || acceptedOlderVersion {
 		return ReadEndsLine
 	}
 	return ReadLoads

@@ -2,6 +2,7 @@ package conflict
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -24,7 +25,8 @@ func TestClassifyRead(t *testing.T) {
 		{ReadEvidence{IsLoad: true, Lock: LockOlder, FollowsNotification: true}, ReadIgnored},
 		{ReadEvidence{IsLoad: true, Lock: LockCurrent, HoldsOtherVersion: true}, ReadIgnored},
 		{ReadEvidence{IsLoad: true, FollowsNotification: true}, ReadEndsLine},
-		{ReadEvidence{IsLoad: true, WasWithheld: true}, ReadEndsLine},
+		{ReadEvidence{IsLoad: true, WasWithheld: true, ReopenDelay: time.Minute}, ReadEndsLine},
+		{ReadEvidence{IsLoad: true, WasWithheld: true, ReopenDelay: time.Second}, ReadLoads},
 		{ReadEvidence{IsLoad: true, Lock: LockCurrent, FollowsNotification: true, WasWithheld: true}, ReadLoads},
 	} {
 		assert.Equal(t, test.expected, ClassifyRead(test.evidence), "%+v", test.evidence)

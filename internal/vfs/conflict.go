@@ -72,8 +72,7 @@ func (t *transaction) recordSave(check saveCheck, version *record.Version) error
 	switch last := replica.GetLastLive(check.shown.Version); {
 	case check.isOwnEdit():
 		saved.LineId = namespace.GetLineID(version)
-		continuesLoad := check.found.NamesCurrentVersion && !earlier.IsNewFile
-		saved.IsNewFile = !continuesLoad && !check.evidence.KeepsOtherBytes
+		saved.IsNewFile = !check.found.hasLoadedFile() && !check.evidence.KeepsOtherBytes
 		if check.evidence.KeepsOtherBytes && check.found.state == conflict.RecordOther {
 			setPrevious(saved, earlier) // An append replaces nothing in an editor's memory.
 		}
@@ -133,9 +132,9 @@ func (t *transaction) announceCopy(directoryID uint64, name string) error {
 	return err
 }
 
-// protectFromBackup runs before the live file at key is renamed to a backup name. The rest of that save
+// protectFromSaveStep runs before a save takes the live file at key from its name. The rest of that save
 // may never come, so it is judged now, by its temporary file if it has one.
-func (t *transaction) protectFromBackup(client Client, key namespace.Key, shown replica.Node) error {
+func (t *transaction) protectFromSaveStep(client Client, key namespace.Key, shown replica.Node) error {
 	save := overwrite{client: client, key: key, shown: shown}
 	if temporaryKey, exists := t.volume.temporaryFiles.get(client, key.DirectoryID, t.volume.now()); exists {
 		temporary, err := t.Lookup(temporaryKey)
@@ -155,11 +154,11 @@ func (t *transaction) protectFromBackup(client Client, key namespace.Key, shown 
 
 // protectFromDelete runs before the live file at key is deleted.
 func (t *transaction) protectFromDelete(client Client, key namespace.Key, shown replica.Node) error {
-	verdict, err := t.checkDelete(client, key, shown)
-	if err != nil {
+	if verdict, err := t.checkDelete(client, key, shown); err != nil || verdict != conflict.VerdictDiverged {
 		return err
 	}
-	return t.applyVerdict(verdict, key)
+	// A temporary file may still show that the client has the version. Without one the verdicts agree.
+	return t.protectFromSaveStep(client, key, shown)
 }
 
 // deleteVersion deletes the live file at key.

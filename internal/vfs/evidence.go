@@ -61,7 +61,7 @@ func (t *transaction) checkSave(save overwrite) (check saveCheck, err error) {
 	if version.GetIsTombstone() {
 		version = conflict.GetReplaced(version, t.NewAuthor(save.client.User, save.client.GUID))
 	}
-	if version == nil || namespace.IsEphemeral(save.key.Name) || v.haveSameData(version, save.incoming) {
+	if version == nil || namespace.IsEphemeral(save.key.Name) || t.isReturn(save) || v.haveSameData(version, save.incoming) {
 		// The save may continue a version that it has removed from the name.
 		check.found, err = v.findOwnRecord(t.View, save.key, save.client, replica.GetLastLive(save.shown.Version))
 		return check, err
@@ -100,6 +100,12 @@ func (t *transaction) checkSave(save overwrite) (check saveCheck, err error) {
 	check.evidence.Content, err = t.getOrigin(request)
 	check.verdict = conflict.ClassifySave(check.evidence)
 	return check, err
+}
+
+// isReturn reports whether save undoes a user's rename. Any edit since was checked under the other name.
+func (t *transaction) isReturn(save overwrite) bool {
+	destination := save.shown.Version.GetMovedTo()
+	return destination != nil && namespace.NewKey(destination.DirectoryId, destination.Name) == save.sourceKey && !t.isRenameAside(save.key, save.sourceKey)
 }
 
 func (v *Volume) describeHandle(draft *record.Draft, replaced *record.Version) conflict.HandleState {

@@ -22,6 +22,7 @@ type fileHandle struct {
 	wasCreated bool
 	// openedKey is the name that the client asked for. The file may have been renamed since.
 	openedKey namespace.Key
+	openTime  time.Time
 
 	// previousStream differs from stream until a rename of the stream is saved. Guarded by node.operationLock.
 	previousStream string
@@ -52,7 +53,7 @@ type fileHandle struct {
 
 // newFileHandle opens the node at key. The caller has locked its directory.
 func (v *Volume) newFileHandle(client Client, key namespace.Key, name, stream string, opened *record.Version) *fileHandle {
-	h := &fileHandle{volume: v, node: v.acquireFile(key, name), client: client, openedKey: key, stream: stream, previousStream: stream, opened: opened}
+	h := &fileHandle{volume: v, node: v.acquireFile(key, name), client: client, openedKey: key, openTime: v.now(), stream: stream, previousStream: stream, opened: opened}
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
 	h.node.handles = append(h.node.handles, h)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"sitefs/internal/conflict"
 	"sitefs/internal/namespace"
@@ -227,7 +228,7 @@ func (h *fileHandle) planRepeatedRead(plan *readPlan, found deviceRecord, source
 	}
 	_, lock := h.volume.locks.find(plan.key, h.client)
 	isFirstUnderLock := lock != nil && lock.Document == ""
-	needsRenewal := !found.isLocalAndOwn() || h.volume.getAge(loaded.Time) > refreshInterval
+	needsRenewal := !found.isLocalAndOwn() || source.withheld != nil || h.volume.getAge(loaded.Time) > refreshInterval
 	if plan.needsSync || plan.isLargestRead || isFirstUnderLock || needsRenewal {
 		loaded.SaveId = source.version.SaveId
 		loaded.DataId = source.version.DataId
@@ -259,7 +260,8 @@ func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found dev
 		Lock:                h.volume.describeLockAtRead(plan.key, h.client, source),
 		HoldsOtherVersion:   h.holdsOtherVersion(source),
 		FollowsNotification: h.followsNotification(view, source),
-		WasWithheld:         found.Record.GetWithheldDataId() == namespace.GetDataID(source.version),
+		WasWithheld:         found.IsSameDevice && found.Record.WithheldDataId == namespace.GetDataID(source.version),
+		ReopenDelay:         h.openTime.Sub(time.Unix(0, found.Record.GetTime())),
 	}
 	switch effect := conflict.ClassifyRead(evidence); {
 	case effect == conflict.ReadLoads:

@@ -63,7 +63,9 @@ type deviceRecord struct {
 
 func (r deviceRecord) isLocalAndOwn() bool { return r.IsSameDevice && r.IsSameSite }
 
-func (r deviceRecord) hasLoadedFile() bool { return r.Record != nil && !r.Record.IsNewFile }
+func (r deviceRecord) hasLoadedFile() bool {
+	return r.state == conflict.RecordLost || r.Record != nil && !r.Record.IsNewFile
+}
 
 // isSameMachine includes a machine that has a new client GUID, as after a reboot.
 func (r deviceRecord) isSameMachine() bool { return r.IsSameDevice || r.IsSameSite && r.IsSameAddress }

@@ -80,7 +80,7 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 	if namespace.IsDeletedName(target.name) {
 		err = t.protectFromDelete(h.client, sourceKey, source)
 	} else if isBackupRename(sourceKey, target.key) {
-		err = t.protectFromBackup(h.client, sourceKey, source)
+		err = t.protectFromSaveStep(h.client, sourceKey, source)
 	}
 	if err != nil {
 		return err

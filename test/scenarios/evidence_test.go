@@ -1,8 +1,10 @@
 package scenarios
 
 import (
+	"errors"
 	"strconv"
 
+	"sitefs/internal/journal"
 	"sitefs/internal/namespace"
 	"sitefs/internal/replica"
 	"sitefs/internal/vfs"
@@ -19,6 +21,17 @@ func (g *gateway) runEvidenceCommand(user client, command string, arguments []st
 			result = strconv.FormatBool(shown.Version.GetPossiblyOverwrittenSaveId() != 0)
 			return err
 		})
+	case "fill-journal": // Also its reserve.
+		g.injectFault("fill-disk", "")
+		for size := 64 << 10; size > 0 && err == nil; {
+			err = g.site.Replica.Update(replica.AllDirectories, func(t *replica.Transaction) error {
+				t.PutLocal([]byte("z"), make([]byte, size))
+				return nil
+			})
+			if errors.Is(err, journal.ErrFull) {
+				size, err = size/2, nil
+			}
+		}
 	case "read-prefix":
 		err = user.withHandle(name, vfs.OpenOptions{}, &vfs.DataOptions{}, func(handle vfs.Handle) error {
 			_, err := user.readRange(handle, 0, c.parseNumber(arguments[1]))
