@@ -73,7 +73,7 @@ func summarizeVersions(header *record.EntryHeader) (summaries []*record.Version)
 	for _, version := range retention.ListVersions(header) {
 		summary := &record.Version{
 			SaveId: version.SaveId, IsTombstone: version.IsTombstone, User: version.User, Site: version.Site, Author: version.Author,
-			MovedTo: version.MovedTo, PossiblyOverwrittenSaveId: version.PossiblyOverwrittenSaveId,
+			ConflictOf: version.ConflictOf, MovedTo: version.MovedTo, PossiblyOverwrittenSaveId: version.PossiblyOverwrittenSaveId,
 		}
 		if history.ContinuesHistory(version) {
 			summary.MovedFrom = version.MovedFrom

@@ -92,7 +92,10 @@ func (s *successorSearch) visitName(ctx context.Context, key namespace.Key, sinc
 // endsFile reports whether next does not continue the file of version. A tombstone has the file's last
 // state, but is not stored if a new file follows at once.
 func endsFile(version, next *record.Version) bool {
-	return version.IsTombstone || !next.IsTombstone && next.Metadata.GetFileId() != version.Metadata.GetFileId()
+	if next.IsTombstone {
+		return version.IsTombstone || next.Replaced == nil
+	}
+	return version.IsTombstone || next.Metadata.GetFileId() != version.Metadata.GetFileId()
 }
 
 // listCurrentDescriptors returns the descriptors, stored or inherited, of successors.

@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
@@ -92,7 +93,11 @@ func (r *Reader) describeNameDirectory(virtualPath string) vfs.Info {
 func (r *Reader) openNameDirectory(ctx context.Context, h *handle, child *Child) (err error) {
 	var successors []Successor
 	for _, file := range child.Files {
-		added, err := r.ListSuccessors(ctx, newVersion(file.DirectoryId, file.Version))
+		head := newVersion(file.DirectoryId, file.Version)
+		if replica.GetLastLive(file.Version) == nil {
+			head.Time = time.Time{} // A collector has stripped the tombstone, so only older objects have an ACL.
+		}
+		added, err := r.ListSuccessors(ctx, head)
 		if err != nil {
 			return err
 		}
@@ -108,11 +113,7 @@ func (r *Reader) openNameDirectory(ctx context.Context, h *handle, child *Child)
 		}
 		h.currentDescriptors = append(h.currentDescriptors, descriptor)
 	}
-	if len(h.currentDescriptors) == 0 {
-		return vfs.ErrNotFound
-	}
 	h.info = r.describeNameDirectory(h.path)
-	h.info.SecurityDescriptor = h.currentDescriptors[0]
 	h.list = func(ctx context.Context) ([]vfs.Info, error) { return r.listNameDirectory(ctx, h.path, child) }
 	return nil
 }
@@ -141,8 +142,11 @@ func getListedName(child *Child) string {
 		return child.Directories[0].Name
 	}
 	for _, file := range child.Files {
-		if version := file.Version; replica.GetLastLive(version) != nil && !isSaveStep(version) {
-			return version.Name
+		creationTime := namespace.ConvertFromFileTime(replica.GetLastLive(file.Version).GetMetadata().GetCreationTime())
+		isFromOtherPath := file.Parent.HasLeftPath && !file.Parent.endsAfter(creationTime)
+		isFence := file.Version.SaveTime == 0
+		if !isFromOtherPath && !isFence && !isSaveStep(file.Version) {
+			return file.Version.Name
 		}
 	}
 	return ""

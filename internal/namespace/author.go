@@ -43,6 +43,9 @@ func IsHandoff(replaced, successor *record.Version) bool {
 	if IsLive(successor) && successor.SaveId == replaced.SaveId {
 		return false
 	}
+	if replaced.ConflictOf != "" && successor.ConflictOf != "" {
+		return true // A gateway superseded the conflict copy. Its author never wrote to that name.
+	}
 	author := GetAuthor(replaced)
 	// A rename carries the author of its content, so a colleague can replace one of an author's files with another.
 	isReplacedByAuthor := successor.User == author.User && successor.Site == author.Site

@@ -17,6 +17,7 @@ import (
 //
 //	x  a tombstone            2  from a second device    @  at a second site
 //	1  written in format 1    <  it carries a's data     !  it marks its predecessor as possibly overwritten
+//	#  a conflict copy
 //
 // "=" repeats the previous object, and the version "^" repeats the previous head.
 func parseObjects(text string) (objects []Object) {
@@ -51,6 +52,8 @@ func parseVersion(text string, saveID uint64) *record.Version {
 		switch flag {
 		case 'x':
 			version.IsTombstone = true
+		case '#':
+			version.ConflictOf = "plan"
 		case '2':
 			version.Author.DeviceId = 2
 		case '@':
@@ -84,6 +87,7 @@ func TestSelectKept(t *testing.T) {
 		"replaced by a save in history":   {"a b+a a", Policy{}, "kk."},
 		"continued in the next object":    {"a a+a", Policy{}, ".."},
 		"a colleague renames over it":     {"a b<", Policy{}, "kk"},
+		"a superseded conflict copy":      {"a# a# a", Policy{}, "kk."},
 		"fences":                          {"a = b = b", Policy{}, "kkk.."},
 		"a save that lost a race":         {"a b+^ a", Policy{}, ".k."},
 		"format 1, one user and site":     {"a1 a1", Policy{}, ".."},
