@@ -21,6 +21,8 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Snapshots](snapshots.md)
 - [Garbage collection](garbage-collection.md)
 - [History and restore](history-and-restore.md)
+- [Retention that does not guess](retention.md)
+- [Raising the format in a mixed fleet](format-upgrade.md)
 - [Import](import.md)
 
 ## Between offices
