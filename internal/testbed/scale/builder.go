@@ -12,6 +12,7 @@ import (
 	"sitefs/internal/feed"
 	"sitefs/internal/index"
 	"sitefs/internal/kv"
+	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
@@ -63,6 +64,7 @@ func (b *builder) applyGenerated(ctx context.Context, generate func(ctx context.
 	for offset := range padding {
 		padding[offset] = &record.Batch{Sequence: uint64(offset + 1)}
 	}
+	padding[0].Submissions = []*record.Submission{{Records: []*record.Record{namespace.NewFormatVersionRecord()}}}
 	err := b.index.ApplyBatches(ctx, padding, nil)
 	if err != nil {
 		return err

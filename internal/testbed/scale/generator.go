@@ -194,14 +194,18 @@ func (m *recordMaker) makeDirectoryRecord(directory *treeDirectory) *record.Reco
 func (m *recordMaker) makeOutcomeRecord(file treeFile, generation uint64) *record.Record {
 	saveTime := m.generateTime()
 	metadata, user := m.makeMetadata(file.directory.projectIndex, false, saveTime)
-	return &record.Record{Kind: &record.Record_Outcome{Outcome: &record.Entry{
+	entry := &record.Entry{
 		DirectoryId: file.directory.id, Generation: generation, Etag: hex.EncodeToString(m.generateBytes(16)),
 		VersionId: strings.ReplaceAll(base64.RawURLEncoding.EncodeToString(m.generateBytes(24)), "-", "."),
 		Version: &record.Version{
 			SaveId: m.random.Uint64() >> 1, Name: file.name, Site: cluster.FormatSiteName(m.random.IntN(14)), User: user, SaveTime: saveTime,
 			Metadata: metadata, Content: &record.Content{Size: file.size, Hash: m.generateBytes(32)},
 		},
-	}}}
+	}
+	var clientGUID [16]byte // Each user has one device.
+	copy(clientGUID[:], user)
+	entry.Version.Author = namespace.NewAuthor(user, clientGUID, entry.Version.Site)
+	return &record.Record{Kind: &record.Record_Outcome{Outcome: entry}}
 }
 
 // makeSaveRecords returns the intent and the outcome of one save.

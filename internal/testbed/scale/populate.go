@@ -57,7 +57,7 @@ func PopulateVolume(ctx context.Context, options PopulateOptions) (report *Repor
 		}
 		return report, err
 	}
-	if end.Position > 0 {
+	if end.Position > 1 { // Batch 1 selects the format version.
 		return nil, fmt.Errorf("the feed of bucket %q ends at position %d, expected a volume that no gateway has used", options.Store.Bucket, end.Position)
 	}
 	if err := os.Mkdir(options.Directory, 0o700); err != nil {
