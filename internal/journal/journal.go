@@ -42,6 +42,7 @@ const (
 	KindContent
 	KindContentData
 	KindUploadedPack
+	KindPins
 )
 
 // Record is the unit of Append.
