@@ -51,8 +51,6 @@ func (c conflict) getRank() int {
 	return 0
 }
 
-func formatID(id uint64) string { return fmt.Sprintf("%016x", id) }
-
 // hashName derives an ID that is the same at every site.
 func hashName(key namespace.Key, number uint64) uint64 {
 	hash := sha256.Sum256(fmt.Appendf(nil, "%x/%x/%s", key.DirectoryID, number, key.Name))
@@ -134,7 +132,7 @@ func (s *Service) describeCopy(key namespace.Key) (item conflict, err error) {
 		}
 		original, err := view.Lookup(namespace.NewKey(key.DirectoryID, version.ConflictOf))
 		item = conflict{key: key, saveID: version.SaveId, Conflict: api.Conflict{
-			ID: formatID(hashName(key, version.SaveId)), Kind: api.KindConflictCopy,
+			ID: api.FormatID(hashName(key, version.SaveId)), Kind: api.KindConflictCopy,
 			Path: view.GetChildPath(key.DirectoryID, version.ConflictOf), CopyPath: view.GetChildPath(key.DirectoryID, version.Name),
 			Time: time.Unix(0, version.SaveTime), User: version.User, Site: version.Site, Size: namespace.DataSize(version), Original: api.NewVersion(original.Version),
 		}}
@@ -145,7 +143,7 @@ func (s *Service) describeCopy(key namespace.Key) (item conflict, err error) {
 
 func (s *Service) describeReport(report *record.Report, cutOffSaves []vfs.CutOffSave) conflict {
 	item := conflict{report: report, Conflict: api.Conflict{
-		ID: formatID(report.Id), Kind: cmp.Or(reportKinds[report.Kind], "unknown"), Time: time.Unix(0, report.Time), User: report.User, Site: report.Site,
+		ID: api.FormatID(report.Id), Kind: cmp.Or(reportKinds[report.Kind], "unknown"), Time: time.Unix(0, report.Time), User: report.User, Site: report.Site,
 		Size: namespace.DataSize(report.Version), Detail: report.Detail, IsRecoverable: namespace.IsLive(report.Version),
 	}}
 	if index := slices.IndexFunc(cutOffSaves, func(save vfs.CutOffSave) bool { return save.ID == report.Id }); index >= 0 {

@@ -115,7 +115,7 @@ func (s *Service) collectStore(m httpserver.Metrics) {
 	uploadedBytes, downloadedBytes := s.config.Traffic.GetTotals()
 	m.AddCounter("uploaded_bytes", "Payload sent to the store and the sequencers.", float64(uploadedBytes))
 	m.AddCounter("downloaded_bytes", "Payload received from the store and the sequencers.", float64(downloadedBytes))
-	for operation, counts := range s.config.Traffic.Bucket.Counts() {
+	for operation, counts := range s.config.StoreRequests.Counts() {
 		m.AddCounter("store_requests", "Requests to the store.", float64(counts.RequestCount), "operation", string(operation))
 		m.AddCounter("store_failures", "Requests to the store without a definite answer.", float64(counts.FailureCount), "operation", string(operation))
 	}

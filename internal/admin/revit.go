@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"sitefs/internal/admin/api"
 	"sitefs/internal/admin/webhook"
 	"sitefs/internal/namespace"
 	"sitefs/internal/replica"
@@ -88,7 +89,7 @@ func (s *Service) checkCentralModel(event replica.Event) {
 	if s.centralModels.add(key, text) {
 		s.config.Logger.Warn("two sites write one Revit central model", "path", path, "first_site", before.Site, "second_site", after.Site)
 		day := uint64(saveTime.Unix()) / uint64(modelWarningLifetime.Seconds())
-		s.notifier.SendOnce(webhook.Event{ID: formatID(hashName(key, day)), Type: webhook.TypeCentralModel, Path: path, Text: text})
+		s.notifier.SendOnce(webhook.Event{ID: api.FormatID(hashName(key, day)), Type: webhook.TypeCentralModel, Path: path, Text: text})
 	}
 }
 

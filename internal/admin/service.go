@@ -21,7 +21,9 @@ import (
 	"sitefs/internal/admin/monitor"
 	"sitefs/internal/admin/webhook"
 	"sitefs/internal/blocklist"
+	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
+	"sitefs/internal/platform/bandwidth"
 	"sitefs/internal/record"
 	"sitefs/internal/site"
 	"sitefs/internal/smb"
@@ -45,7 +47,8 @@ type Config struct {
 	SiteName, Release, StateDirectory string
 	Site                              *site.Site
 	FileServer                        FileServer
-	Traffic                           *monitor.Traffic
+	Traffic                           *bandwidth.Traffic
+	StoreRequests                     *objectstore.Counter
 	Audit                             *audit.Log
 	BlockList                         *blocklist.List
 	WebhookURL                        string

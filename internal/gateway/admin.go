@@ -20,8 +20,8 @@ func (g *gateway) getAdminConfig(release string) admin.Config {
 		sharePaths[share.Name] = share.Path
 	}
 	return admin.Config{
-		SiteName: c.Site, Release: release, StateDirectory: c.StateDirectory, Site: g.site, FileServer: g.fileServer, Traffic: g.traffic, Audit: g.audit,
-		BlockList: g.blockList, SharePaths: sharePaths,
+		SiteName: c.Site, Release: release, StateDirectory: c.StateDirectory, Site: g.site, FileServer: g.fileServer, Audit: g.audit,
+		BlockList: g.blockList, SharePaths: sharePaths, Traffic: g.bucket.Limits().Traffic, StoreRequests: g.requests,
 		WebhookURL: c.Admin.WebhookURL, MaxBacklogAge: time.Duration(c.Admin.MaxBacklogAge), HTTP: getHTTPConfig(c, c.Admin.Listen, g.logger), Logger: g.logger,
 	}
 }

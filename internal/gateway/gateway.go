@@ -14,7 +14,6 @@ import (
 
 	"sitefs/internal/admin"
 	"sitefs/internal/admin/audit"
-	"sitefs/internal/admin/monitor"
 	"sitefs/internal/blocklist"
 	"sitefs/internal/config"
 	"sitefs/internal/feed"
@@ -45,7 +44,7 @@ type gateway struct {
 	site          *site.Site
 	fileServer    *fileServer
 	relays        *relay.Client
-	traffic       *monitor.Traffic
+	requests      *objectstore.Counter
 	audit         *audit.Log
 	blockList     *blocklist.List
 	admin         *admin.Service
@@ -152,9 +151,9 @@ func (g *gateway) openSite(isNew bool) (err error) {
 	if !c.Feed.DisableDelegation {
 		bucket = g.relays.WrapBucket(bucket, c.Store.Prefix)
 	}
-	g.traffic, g.audit = monitor.NewTraffic(bucket), audit.New(filepath.Join(c.StateDirectory, "audit"), int64(c.Log.AuditMaxSize), g.logger)
+	g.requests, g.audit = objectstore.NewCounter(objectstore.GuardPuts(bucket)), audit.New(filepath.Join(c.StateDirectory, "audit"), int64(c.Log.AuditMaxSize), g.logger)
 	g.closers = append(g.closers, g.relays, g.audit)
-	siteConfig := site.Config{Runtime: platform.System{}, Logger: g.logger, Name: c.Site, Bucket: g.traffic.Bucket, Prefix: c.Store.Prefix}
+	siteConfig := site.Config{Runtime: platform.System{}, Logger: g.logger, Name: c.Site, Bucket: g.requests, Prefix: c.Store.Prefix}
 	siteConfig.VFS.Audit = g.audit.AddEvent
 	// g.admin is set before the site runs.
 	siteConfig.OnBatches = func(batches []*record.Batch) { g.admin.ObserveBatches(batches) }
@@ -166,9 +165,6 @@ func (g *gateway) openSite(isNew bool) (err error) {
 	siteConfig.Cache.MaxCacheBytes, siteConfig.Cache.MaxJournalBytes = int64(c.Cache.MaxSize), int64(c.Journal.MaxSize)
 	siteConfig.Cache.MaxJournalRecords = c.Journal.MaxRecords
 	siteConfig.Feed = feedConfig
-	for index, dialer := range siteConfig.Feed.Sequencers {
-		siteConfig.Feed.Sequencers[index] = g.traffic.WrapDialer(dialer)
-	}
 	if err := g.openDisks(&siteConfig); err != nil {
 		return err
 	}

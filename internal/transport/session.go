@@ -142,6 +142,7 @@ func (s *Session) peekSendable(now time.Duration) *outgoingMessage {
 func (s *Session) takeShards(f *frame, maxCount int, countRepairs func(dataCount int) int, now time.Duration) shardRun {
 	run := s.outbox.take(maxCount, countRepairs)
 	run.fillFrame(f)
+	s.limits.Traffic.AddSent(len(f.data))
 	s.pauseUntil(now + bandwidth.Consume(s.limits.Upload, len(f.data)))
 	return run
 }
@@ -192,6 +193,7 @@ func (s *Session) handleFrame(f *frame, now time.Duration) error {
 	if f.frameType != frameShards {
 		return nil
 	}
+	s.limits.Traffic.AddReceived(len(f.data))
 	// The peer keeps to the limit by itself. A longer delay means that other traffic shares it.
 	s.peerPauseEndTime = now + bandwidth.Consume(s.limits.Download, len(f.data)) - checkInterval
 	message, isComplete, err := s.inbox.addShards(f)

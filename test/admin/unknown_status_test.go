@@ -3,6 +3,8 @@ package admin
 import (
 	"bytes"
 	"os"
+	"regexp"
+	"strconv"
 	"testing"
 
 	"github.com/cloudsoda/go-smb2"
@@ -70,4 +72,31 @@ func TestTwoGatewaysWithOneNameAreDetected(t *testing.T) {
 	require.Contains(t, f.requireExit(3, 0, "doctor"), "also named site01")
 	f.waitUntil("the other site's view", func() bool { return query[api.Status](f, 1, "status").Sites[0].HasSeveralGateways })
 	require.Contains(t, f.requireExit(3, 1, "status"), "Several running gateways are named site01")
+}
+
+// getMetric returns a metric of site01 that has no labels.
+func (f *fixture) getMetric(name string) float64 {
+	_, metrics := f.sendRequest(0, "GET /metrics", "", "Authorization", "Bearer "+f.readToken(0, api.MetricsTokenFileName))
+	match := regexp.MustCompile(`\n` + name + ` (.*)`).FindStringSubmatch(metrics)
+	require.NotNil(f.t, match, name)
+	value, err := strconv.ParseFloat(match[1], 64)
+	require.NoError(f.t, err)
+	return value
+}
+
+func TestNothingIsUploadedWhileTheStoreIsDown(t *testing.T) {
+	const sizeBytes, uploadedBytes, errorCount = 3 << 20, "sitefs_uploaded_bytes_total", "sitefs_upload_errors_total"
+	f := newFixture(t, 1)
+	f.Apply(cluster.Kill, "store1")
+	f.connect(0, "alice").save("large", generateContent(sizeBytes), "small", generateContent(sizeBytes/6))
+	f.waitUntil("the outage", func() bool { return !query[api.Transfers](f, 0, "transfers").IsStoreReachable })
+	f.waitUntil("retries that send no content", func() bool {
+		bytesBefore, errorsBefore := f.getMetric(uploadedBytes), f.getMetric(errorCount)
+		f.waitUntil("three retries", func() bool { return f.getMetric(errorCount) >= errorsBefore+3 })
+		return f.getMetric(uploadedBytes)-bytesBefore < sizeBytes/12
+	})
+	before := f.getMetric(uploadedBytes)
+	f.Apply(cluster.Start, "store1")
+	f.requireExit(0, 0, "drain")
+	require.Greater(t, f.getMetric(uploadedBytes), before+sizeBytes)
 }

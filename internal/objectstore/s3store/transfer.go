@@ -125,7 +125,9 @@ type requestBody struct {
 
 func (b *requestBody) Read(buffer []byte) (int, error) {
 	b.transfer.recordProgress()
-	return b.transfer.readBody(b.ReadCloser, buffer, b.transfer.endpoint.limits.Upload)
+	byteCount, err := b.transfer.readBody(b.ReadCloser, buffer, b.transfer.endpoint.limits.Upload)
+	b.transfer.endpoint.limits.Traffic.AddSent(byteCount)
+	return byteCount, err
 }
 
 type responseBody struct {
@@ -137,6 +139,7 @@ func (b *responseBody) Read(buffer []byte) (int, error) {
 	byteCount, err := b.transfer.readBody(b.ReadCloser, buffer, b.transfer.endpoint.limits.Download)
 	if byteCount > 0 {
 		b.transfer.recordReceive()
+		b.transfer.endpoint.limits.Traffic.AddReceived(byteCount)
 	}
 	return byteCount, err
 }

@@ -1,4 +1,4 @@
-// Package bandwidth limits the traffic of a site. Its store requests and its sessions with sequencers
+// Package bandwidth limits and counts the traffic of a site. Its store requests and its sessions with sequencers
 // and relays share one limiter for each direction.
 package bandwidth
 
@@ -15,12 +15,16 @@ const (
 	maxPriorityDebt = 2 * time.Second
 )
 
-// Limits holds nil for an unlimited direction.
-type Limits struct{ Upload, Download *rate.Limiter }
+// Limits is what a site's connections share.
+type Limits struct {
+	// Upload and Download are nil if unlimited.
+	Upload, Download *rate.Limiter
+	Traffic          *Traffic
+}
 
 // NewLimits returns new limiters. A rate of 0 means unlimited.
 func NewLimits(uploadBytesPerSecond, downloadBytesPerSecond int64) Limits {
-	return Limits{newLimiter(uploadBytesPerSecond), newLimiter(downloadBytesPerSecond)}
+	return Limits{newLimiter(uploadBytesPerSecond), newLimiter(downloadBytesPerSecond), &Traffic{}}
 }
 
 func newLimiter(bytesPerSecond int64) *rate.Limiter {

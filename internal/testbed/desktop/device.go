@@ -131,23 +131,28 @@ func (h rawHandle) commitEdit(document editSet) editSet {
 }
 
 // readOnNotification watches the document's directory with a buffer of bufferBytes while colleague saves an edit.
-// It reads the document after each notification, until it has that edit, which it returns.
+// It reads the edited document just after its notification, and returns it.
 func (d *device) readOnNotification(bufferBytes uint32, colleague *editor) editSet {
 	const outputBufferLengthOffset = 4
 	directory := d.openRaw(path.Dir(d.cell.filePath), security.FileReadData)
 	defer directory.Socket.Close()
 	request := smbtest.NewChangeNotify(directory.id)
 	wire.PutUint32(request.Body, outputBufferLengthOffset, bufferBytes)
-	directory.Send(request)
-	for directory.Receive()[0].Status != wire.StatusPending {
-		directory.Send(request)
-	}
-	expectedSize := int64(len(d.cell.encode(colleague.saveEdit().document)))
-	for {
-		directory.ReceiveFinal(1)
-		if info, err := d.share.Stat(d.cell.filePath); err == nil && info.Size() == expectedSize && d.scanDocument() == colleague.document {
-			return colleague.document
+	// watch takes the notifications that the server has queued, and leaves a request pending.
+	watch := func() {
+		for directory.Send(request); directory.Receive()[0].Status != wire.StatusPending; {
+			directory.Send(request)
 		}
-		directory.Send(request)
 	}
+	watch()
+	expectedSize := int64(len(d.cell.encode(colleague.saveEdit().document)))
+	d.cell.check(workload.WaitForSize(d.cell.ctx, d.client, d.cell.filePath, expectedSize, arrivalTimeout))
+	// The first notification may be about another file, with the document's still to come.
+	directory.ReceiveFinal(1)
+	workload.Sleep(d.cell.ctx, pollInterval)
+	watch()
+	if document := d.scanDocument(); document != colleague.document {
+		d.cell.abort("a read after the notification returned the version with edits %b, expected %b", document, colleague.document)
+	}
+	return colleague.document
 }
