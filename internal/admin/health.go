@@ -42,7 +42,7 @@ func (s *Service) listChecks() []api.Check {
 		display.FormatCount(backlog.PendingCount, "change"), display.FormatBytes(backlog.PendingBytes))
 	add("store", s.site.Monitor.IsReachable(), "the store answers", "the store is unreachable, so uncached files cannot be read%s", formatCause(s.site.Monitor.LastError()))
 	add("feed", s.site.Feed.IsCurrent(), "other sites' changes are arriving", "the gateway is behind the feed, so files may be stale")
-	recordCount := s.site.Journal.GetLiveRecordCount()
+	recordCount := max(s.site.Journal.GetLiveRecordCount(), s.site.Volume.GetBacklogRecordCount())
 	journalShare := max(float64(space.JournalBytes)/float64(space.MaxJournalBytes), float64(recordCount)/float64(space.MaxJournalRecords))
 	add("journal", journalShare < maxJournalShare, "the journal has free space", "the journal is at %s and %d of %d records, and saves are refused when it is full",
 		display.FormatUsage(space.JournalBytes, space.MaxJournalBytes), recordCount, space.MaxJournalRecords)

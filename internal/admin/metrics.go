@@ -129,6 +129,9 @@ func (s *Service) collectSMB(m httpserver.Metrics) {
 	m.AddCounter("smb_sent_bytes", "Bytes to clients.", float64(smb.SentBytes))
 	m.AddCounter("smb_failed_logons", "Refused logons.", float64(smb.FailedLogons))
 	m.AddCounter("smb_refused_connections", "Connections dropped at a limit.", float64(smb.RefusedConnections))
+	m.AddCounter("smb_evicted_connections", "Unresponsive connections closed to free memory.", float64(smb.EvictedConnections))
+	m.AddGauge("smb_state_bytes", "Estimated memory of sessions, handles, locks, watchers and pipes.", float64(smb.StateBytes))
+	m.AddCounter("smb_quota_refusals", "Requests beyond a user's share of that memory or of the connections.", float64(smb.QuotaRefusals))
 	m.AddCounter("smb_protocol_errors", "Malformed messages and wrong signatures.", float64(smb.ProtocolErrors))
 	for command, count := range smb.Requests {
 		m.AddCounter("smb_requests", "SMB requests.", float64(count), "command", command)

@@ -41,6 +41,9 @@ func (c *Cache) CheckSpace() error {
 	return nil
 }
 
+// GetMaxJournalRecords returns Config.MaxJournalRecords.
+func (c *Cache) GetMaxJournalRecords() int64 { return c.config.MaxJournalRecords }
+
 func (c *Cache) getJournalBytes() int64 {
 	recordBytes := c.config.Journal.GetLiveDataBytes()
 	c.mu.Lock()

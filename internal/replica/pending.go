@@ -62,6 +62,7 @@ type pendingChanges struct {
 	// operation may have been retired.
 	lastOperationIDs keyTree[uint64]
 	localBytes       int64
+	memory           backlogMemory
 }
 
 func newPendingChanges() *pendingChanges {
@@ -87,6 +88,7 @@ func (p *pendingChanges) visitAll(visit func(pendingChange) bool) {
 
 func (p *pendingChanges) add(change pendingChange) {
 	p.byID.set(change.Id, change)
+	p.memory.add(change.Change, 1)
 	if file := change.GetFile(); file != nil {
 		key := GetKey(file)
 		p.queues.set(key, insertChange(p.queues.get(key), change.Change))
@@ -99,6 +101,7 @@ func (p *pendingChanges) add(change pendingChange) {
 
 func (p *pendingChanges) remove(change pendingChange) {
 	p.byID.delete(change.Id)
+	p.memory.add(change.Change, -1)
 	if file := change.GetFile(); file != nil {
 		key := GetKey(file)
 		if queue := deleteChange(p.queues.get(key), change.Id); len(queue) > 0 {

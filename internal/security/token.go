@@ -47,6 +47,9 @@ func (t *Token) Contains(sid SID) bool {
 	return ok
 }
 
+// CountMembers returns the number of SIDs that the token contains.
+func (t *Token) CountMembers() int { return len(t.members) }
+
 // HasPrivilege reports whether the token holds privilege.
 func (t *Token) HasPrivilege(privilege Privileges) bool { return t.Privileges&privilege != 0 }
 

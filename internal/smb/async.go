@@ -19,13 +19,19 @@ const (
 	maxAsyncBytes = 1024 * creditSize
 )
 
-// admitExchange waits for capacity and makes x the inline exchange.
+// waitForCapacity returns when the connection may start another request, or is closed.
+func (c *connection) waitForCapacity() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.detachedBytes > c.server.payload.getPipelineBytes() && !c.isClosed {
+		c.capacityFreed.Wait()
+	}
+}
+
+// admitExchange makes x the inline exchange.
 func (c *connection) admitExchange(x *exchange) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for c.detachedBytes > maxDetachedBytes && !c.isClosed {
-		c.capacityFreed.Wait()
-	}
 	if c.isClosed {
 		return net.ErrClosed
 	}
@@ -70,15 +76,20 @@ func (c *connection) detachLocked(x *exchange) {
 	}
 	c.inline = nil
 	c.detached[x] = struct{}{}
-	c.detachedBytes += x.payloadBytes
+	c.addDetachedBytesLocked(x.payloadBytes)
 	x.interimTimer = time.AfterFunc(interimDelay, x.sendInterimIfSlow)
 	c.server.goroutines.Go(c.readRequests)
 }
 
-// setPayloadBytesLocked changes what x counts against maxDetachedBytes.
+func (c *connection) addDetachedBytesLocked(size int) {
+	c.detachedBytes += size
+	c.server.payload.detachedBytes.Add(int64(size))
+}
+
+// setPayloadBytesLocked changes what x counts in waitForCapacity.
 func (c *connection) setPayloadBytesLocked(x *exchange, size int) {
 	if c.inline != x {
-		c.detachedBytes += size - x.payloadBytes
+		c.addDetachedBytesLocked(size - x.payloadBytes)
 		c.capacityFreed.Signal()
 	}
 	x.payloadBytes = size
@@ -97,9 +108,11 @@ func (c *connection) finishExchange(x *exchange) (isStillReader bool) {
 		c.asyncBytes -= x.asyncBytes
 	}
 	c.mu.Unlock()
+	x.releaseBuffers()
 	c.server.buffers.put(x.frameBuffer)
 	c.server.buffers.put(x.outputBuffer)
 	if !isStillReader {
+		x.waitMemory.Release()
 		x.interimTimer.Stop() // Its function may be running, so x is not reused.
 		return false
 	}
@@ -150,8 +163,16 @@ func (x *exchange) registerWait() bool {
 		if c.asyncBytes+size > maxAsyncBytes {
 			return false
 		}
+		if x.waitMemory.Account = x.session.memory.Account; !x.waitMemory.Add(waitingRequestBytes + len(x.members)*memberBytes) {
+			return false
+		}
 		x.asyncBytes, c.asyncBytes = size, c.asyncBytes+size
 	}
+	// The wait has no bound, so the buffers move from the payload budget to the user's account.
+	if !x.waitMemory.Add(int(x.bufferBytes)) {
+		return false
+	}
+	x.releaseBuffers()
 	c.setPayloadBytesLocked(x, 0)
 	c.markStartedLocked(x)
 	c.detachLocked(x)

@@ -21,13 +21,16 @@ func computeSizeClass(size int) int {
 	return max(bits.Len(uint(max(size-bufferSlack, 1)-1)), minBufferShift) - minBufferShift
 }
 
+// computeBufferSize returns the length of the buffer that get returns for size.
+func computeBufferSize(size int) int { return 1<<(computeSizeClass(size)+minBufferShift) + bufferSlack }
+
 // get returns a buffer whose length is at least size, which is at most 1<<maxBufferShift.
 func (p *bufferPool) get(size int) *[]byte {
 	class := computeSizeClass(size)
 	if buffer, ok := p.classes[class].Get().(*[]byte); ok {
 		return buffer
 	}
-	buffer := make([]byte, 1<<(class+minBufferShift)+bufferSlack)
+	buffer := make([]byte, computeBufferSize(size))
 	return &buffer
 }
 

@@ -42,8 +42,13 @@ type Config struct {
 	// TraceRequests logs every request with its parameters and status, without file content.
 	TraceRequests bool
 
-	// MaxConnections limits open connections (default 8192).
+	// MaxConnections limits open connections (default 8192). Users share it by the rule of package quota.
 	MaxConnections int
+	// MaxPayloadBytes limits the buffers of all requests in progress (default 384 MiB, at least 64 MiB).
+	MaxPayloadBytes int64
+	// MaxStateBytes limits the memory of all sessions, trees, handles, locks, watchers, pipes and waiting
+	// requests (default 512 MiB). Users share it by the rule of package quota.
+	MaxStateBytes int64
 	// MaxOpensPerSession limits the handles of one session.
 	MaxOpensPerSession int
 	// MaxFailedLogons limits wrong passwords per minute for one user from one address (default 10).
@@ -71,6 +76,8 @@ const (
 	// maxPayloadSize is the negotiated limit of one transaction.
 	maxPayloadSize = 8 << 20
 	maxFrameSize   = maxPayloadSize + creditSize
+	// minPayloadBudget holds the largest frame together with a reply that grows through every buffer size.
+	minPayloadBudget = 64 << 20
 	// maxTransferSize is that of one read or write. Larger requests were slower (journal/smb-signing.md).
 	maxTransferSize = 1 << 20
 	// maxLogonFrameSize applies until a session exists. It holds the largest security token.
@@ -95,6 +102,8 @@ func (c *Config) applyDefaults() {
 		c.IsBlocked = func(*security.Token) bool { return false }
 	}
 	c.MaxConnections = cmp.Or(c.MaxConnections, 8192)
+	c.MaxPayloadBytes = max(cmp.Or(c.MaxPayloadBytes, 384<<20), minPayloadBudget)
+	c.MaxStateBytes = cmp.Or(c.MaxStateBytes, 512<<20)
 	c.LogonTimeout = cmp.Or(c.LogonTimeout, 30*time.Second)
 }
 

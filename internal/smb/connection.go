@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"maps"
 	"net"
@@ -16,14 +15,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sitefs/internal/smb/quota"
 	"sitefs/internal/smb/smbcrypto"
 )
 
 const (
 	transportHeaderSize = 4
 	readBufferSize      = 8 << 10
-	// maxDetachedBytes bounds the payload of a connection's running requests. Beyond it the reader waits.
-	maxDetachedBytes = 128 << 20
 )
 
 // errProtocol marks a message that ends its connection.
@@ -39,6 +37,14 @@ type connection struct {
 	logger       *slog.Logger
 	context      context.Context
 	cancel       context.CancelFunc
+	// openContext ends at abort, which may be long before the reading goroutine ends context.
+	openContext context.Context
+	cancelOpen  context.CancelFunc
+	// slot counts the connection for its first user.
+	slot quota.Reservation
+	// bufferBytes is the sum of exchange.bufferBytes. growingExchangeCount counts the exchanges that wait for a second large buffer.
+	bufferBytes, growingExchangeCount atomic.Int64
+	readProgress, writeProgress       progressCounter
 	// reader belongs to the goroutine in readRequests whose exchange is not detached.
 	reader *bufio.Reader
 	// negotiated is nil until NEGOTIATE succeeds. No request is detached before a session exists.
@@ -90,6 +96,7 @@ func newConnection(server *Server, id uint64, accepted net.Conn) *connection {
 	c.reader = bufio.NewReaderSize(c.socket, readBufferSize)
 	c.address, _, _ = net.SplitHostPort(accepted.RemoteAddr().String())
 	c.context, c.cancel = context.WithCancel(context.Background())
+	c.openContext, c.cancelOpen = context.WithCancel(c.context)
 	c.capacityFreed.L = &c.mu
 	c.logonTimer = time.AfterFunc(server.config.LogonTimeout, c.abort)
 	return c
@@ -126,15 +133,22 @@ func (c *connection) readExchange() (*exchange, error) {
 		return nil, fmt.Errorf("%w: frame of %d bytes, expected 4 to %d", errProtocol, size, limit)
 	}
 	_, _ = c.reader.Discard(transportHeaderSize) // The bytes are buffered.
-	buffer := c.server.buffers.get(int(size) + smbcrypto.TransformSlack)
-	if _, err := io.ReadFull(c.reader, (*buffer)[:size]); err != nil {
-		return nil, err
-	}
-	c.server.counters.receivedBytes.Add(uint64(size))
+	c.waitForCapacity()
 	x := c.server.exchanges.Get().(*exchange)
-	x.connection, x.frameBuffer, x.frame = c, buffer, (*buffer)[:size]
-	x.hasBacklog = c.reader.Buffered() > 0
-	return x, c.admitExchange(x)
+	x.connection = c
+	if x.frameBuffer = x.acquireBuffer(int(size) + smbcrypto.TransformSlack); x.frameBuffer == nil {
+		return nil, net.ErrClosed
+	}
+	x.frame = (*x.frameBuffer)[:size]
+	if err = c.readProgress.transfer(x.frame, c.readFull); err == nil {
+		c.server.counters.receivedBytes.Add(uint64(size))
+		x.hasBacklog = c.reader.Buffered() > 0
+		err = c.admitExchange(x)
+	}
+	if err != nil {
+		x.releaseBuffers()
+	}
+	return x, err
 }
 
 // executeExchange confines a panic to the connection whose message caused it.
@@ -164,11 +178,13 @@ func (c *connection) abort() {
 	c.capacityFreed.Broadcast()
 	c.mu.Unlock()
 	c.socket.Close()
+	c.cancelOpen()
 }
 
 // release ends the sessions that have no other channel.
 func (c *connection) release() {
 	c.cancel()
+	c.slot.Release()
 	c.mu.Lock()
 	channels := slices.Collect(maps.Values(c.channels))
 	c.logonTimer.Stop()
@@ -195,6 +211,11 @@ func (c *connection) addChannel(added channel) bool {
 	defer c.mu.Unlock()
 	if c.isClosed || len(c.channels) >= maxSessionsPerConnection {
 		return false
+	}
+	if !c.isAuthenticated.Load() {
+		if c.slot.Account = c.server.connectionQuota.GetAccount(added.session.user); !c.slot.Add(1) {
+			return false
+		}
 	}
 	c.channels[added.session.id] = added
 	c.logonTimer.Stop()

@@ -15,11 +15,7 @@ var structureSizes = [wire.CommandCount]uint16{
 	wire.CommandSetInfo: 33, wire.CommandOplockBreak: 24,
 }
 
-const (
-	leaseAcknowledgementSize = 36
-	// maxListingReservation bounds the buffer reserved for a listing: clients ask for far more than most need.
-	maxListingReservation = 1 << 20
-)
+const leaseAcknowledgementSize = 36
 
 func (x *exchange) getBody() []byte { return x.current.message[wire.HeaderSize:] }
 
@@ -142,7 +138,9 @@ func (x *exchange) dispatchInSession() wire.Status {
 	if max(requestSize, replySize) > uint64(c.getCreditCharge(&x.current.header))*creditSize {
 		return wire.StatusInvalidParameter
 	}
-	x.reserveLargeReply(command, int(min(replySize, maxPayloadSize)))
+	if !x.reserveLargeReply(command, int(min(replySize, maxPayloadSize))) {
+		return wire.StatusInsufficientResources
+	}
 	x.request.IsRelated, x.request.FileID = x.chain.hasFileID, x.chain.fileID
 	status := x.dispatchOnTree(tree)
 	x.chain.fileID, x.chain.hasFileID = x.request.FileID, x.request.FileID != wire.FileID{}
@@ -155,14 +153,15 @@ func isAllowedAfterExpiry(command wire.Command, body []byte) bool {
 	return command == wire.CommandClose || command == wire.CommandLock && wire.Uint32(body, firstLockFlagsOffset)&flagUnlock != 0
 }
 
-func (x *exchange) reserveLargeReply(command wire.Command, replySize int) {
+func (x *exchange) reserveLargeReply(command wire.Command, replySize int) bool {
 	const fixedPartSize = 16
 	switch command {
 	case wire.CommandRead:
-		x.reserveReply(fixedPartSize + replySize)
+		return x.reserveReply(fixedPartSize + min(replySize, maxTransferSize))
 	case wire.CommandQueryDirectory:
-		x.reserveReply(fixedPartSize + min(replySize, maxListingReservation))
+		return x.reserveReply(fixedPartSize + min(replySize, files.MaxListingSize))
 	}
+	return true
 }
 
 func (x *exchange) dispatchOnTree(tree *tree) wire.Status {

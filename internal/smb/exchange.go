@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sitefs/internal/smb/files"
+	"sitefs/internal/smb/quota"
 	"sitefs/internal/smb/smbcrypto"
 	"sitefs/internal/smb/wire"
 )
@@ -44,12 +45,15 @@ type exchange struct {
 	// cipher and encryptedSessionID are set if the frame was encrypted.
 	cipher             *smbcrypto.Cipher
 	encryptedSessionID uint64
-	outputBuffer       *[]byte
-	output             []byte
-	replies            []pendingReply
-	isGranting         bool
-	slowDuration       time.Duration
-	chain              compoundChain
+	// bufferBytes counts the buffers from acquireBuffer, and largeBufferBytes those that hold the payloadBudget.
+	bufferBytes, largeBufferBytes int64
+	waitMemory                    quota.Reservation
+	outputBuffer                  *[]byte
+	output                        []byte
+	replies                       []pendingReply
+	isGranting                    bool
+	slowDuration                  time.Duration
+	chain                         compoundChain
 	memberState
 }
 
@@ -175,7 +179,9 @@ func (x *exchange) executeMember(current *member) error {
 	if server.isTracing.Load() {
 		startedAt = time.Now()
 	}
-	x.reserveReply(0)
+	if !x.reserveReply(0) {
+		return x.fatalError
+	}
 	status := x.dispatch()
 	if x.waitContext != nil {
 		current.cancel()
@@ -192,5 +198,5 @@ func (x *exchange) executeMember(current *member) error {
 	if header.Command != wire.CommandCancel {
 		x.appendReply(status)
 	}
-	return nil
+	return x.fatalError
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"sitefs/internal/smb/auth"
+	"sitefs/internal/smb/quota"
 	"sitefs/internal/smb/rpc"
 	"sitefs/internal/smb/wire"
 )
@@ -19,9 +20,20 @@ type pipeTable struct {
 	mu     sync.Mutex
 	pipes  map[uint64]*rpc.Pipe
 	lastID uint64
+	memory *quota.Reservation
 }
 
-func newPipeTable() *pipeTable { return &pipeTable{pipes: map[uint64]*rpc.Pipe{}} }
+func newPipeTable(memory *quota.Reservation) *pipeTable {
+	return &pipeTable{pipes: map[uint64]*rpc.Pipe{}, memory: memory}
+}
+
+// updateReservation accounts for what a command has added to pipe or taken from it.
+func (t *pipeTable) updateReservation(pipe *rpc.Pipe, previousBytes int) {
+	if !t.memory.Add(pipe.GetBufferedBytes() - previousBytes) {
+		pipe.Disconnect()
+		t.memory.Add(-previousBytes)
+	}
+}
 
 func (s *Server) newPipeService() *rpc.Service {
 	config := rpc.Config{
@@ -62,8 +74,11 @@ func (x *exchange) executePipeCommand(table *pipeTable) wire.Status {
 	if pipe == nil {
 		return wire.StatusFileClosed
 	}
+	defer table.updateReservation(pipe, pipe.GetBufferedBytes())
 	switch command {
 	case wire.CommandClose:
+		pipe.Disconnect()
+		table.memory.Add(-pipeBytes)
 		delete(table.pipes, x.request.FileID.Volatile)
 		x.request.Reply = wire.AppendZeros(wire.AppendUint16(x.request.Reply, 60), 58)
 	case wire.CommandFlush:
@@ -96,7 +111,7 @@ func (x *exchange) openPipe(table *pipeTable) wire.Status {
 	if pipe == nil {
 		return wire.StatusObjectNameNotFound
 	}
-	if len(table.pipes) >= maxPipesPerTree {
+	if len(table.pipes) >= maxPipesPerTree || !table.memory.Add(pipeBytes) {
 		return wire.StatusInsufficientResources
 	}
 	table.lastID++

@@ -1,6 +1,8 @@
 package smb
 
 import (
+	"net"
+
 	"sitefs/internal/smb/smbcrypto"
 	"sitefs/internal/smb/wire"
 )
@@ -27,8 +29,9 @@ type pendingReply struct {
 }
 
 // reserveReply points x.request.Reply at the output buffer, so that a body of up to bodySize bytes is
-// written in place. A compound whose replies outgrow one frame is answered in several.
-func (x *exchange) reserveReply(bodySize int) {
+// written in place. A compound whose replies outgrow one frame is answered in several. It reports false,
+// and sets fatalError, if the connection closed during the wait for a buffer.
+func (x *exchange) reserveReply(bodySize int) bool {
 	size := wire.HeaderSize + max(bodySize, minReplyCapacity) + replyTrailerSize
 	if len(x.output)+size > maxFrameSize {
 		x.flushReplies()
@@ -38,15 +41,19 @@ func (x *exchange) reserveReply(bodySize int) {
 		usedSize = len(x.output)
 	}
 	if usedSize+size > cap(x.output) {
-		pool := &x.connection.server.buffers
-		buffer := pool.get(usedSize + size)
+		buffer := x.acquireBuffer(usedSize + size)
+		if buffer == nil {
+			x.fatalError = net.ErrClosed
+			return false
+		}
 		copy(*buffer, x.output[:min(usedSize, len(x.output))])
-		pool.put(x.outputBuffer)
+		x.connection.server.buffers.put(x.outputBuffer)
 		x.outputBuffer, x.output = buffer, *buffer
 	}
 	x.output = x.output[:usedSize]
 	bodyOffset := usedSize + wire.HeaderSize
 	x.request.Reply = x.output[bodyOffset : bodyOffset : cap(x.output)-replyTrailerSize]
+	return true
 }
 
 // buildReplyHeader grants credits, unless the interim reply already did.
@@ -78,7 +85,9 @@ func (x *exchange) appendReply(status wire.Status) {
 		body = append(body, errorBody...)
 	}
 	if &body[0] != &x.output[:cap(x.output)][len(x.output)+wire.HeaderSize] { // The handler outgrew the buffer.
-		x.reserveReply(len(body))
+		if !x.reserveReply(len(body)) {
+			return
+		}
 		body = append(x.request.Reply, body...)
 	}
 	header, offset := x.buildReplyHeader(status), len(x.output)

@@ -51,7 +51,7 @@ func (c *connection) send(frame []byte, cipher *smbcrypto.Cipher) {
 }
 
 func (c *connection) write(frame []byte) {
-	if _, err := c.socket.Write(frame); err != nil {
+	if err := c.writeProgress.transfer(frame, c.socket.Write); err != nil {
 		c.abort()
 		return
 	}
@@ -67,7 +67,9 @@ func (c *connection) queueBreak(sessionID uint64, body []byte, cipher *smbcrypto
 		return false
 	}
 	c.breaks = append(c.breaks, &breakNotification{encodeFrame(header, body), cipher, slices.Clone(c.granting)})
-	c.server.goroutines.Go(c.flushBreaks)
+	if len(c.breaks) == 1 { // Whatever writes an earlier break continues with this one.
+		c.server.goroutines.Go(c.flushBreaks)
+	}
 	return true
 }
 

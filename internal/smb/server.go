@@ -19,8 +19,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"sitefs/internal/smb/auth"
 	"sitefs/internal/smb/files"
+	"sitefs/internal/smb/quota"
 	"sitefs/internal/smb/rpc"
 )
 
@@ -28,17 +31,20 @@ const acceptRetryDelay = 100 * time.Millisecond
 
 // Server serves the configured shares. It is safe for concurrent use.
 type Server struct {
-	config        Config
-	authenticator *auth.Authenticator
-	files         *files.Server
-	pipes         *rpc.Service
-	buffers       bufferPool
-	exchanges     sync.Pool
-	counters      counters
-	isTracing     atomic.Bool
-	goroutines    sync.WaitGroup
-	closeOnce     sync.Once
-	stalls        stallMonitor
+	config                      Config
+	authenticator               *auth.Authenticator
+	files                       *files.Server
+	pipes                       *rpc.Service
+	buffers                     bufferPool
+	payload                     payloadBudget
+	stateQuota, connectionQuota quota.Pool
+	closed                      chan struct{}
+	exchanges                   sync.Pool
+	counters                    counters
+	isTracing                   atomic.Bool
+	goroutines                  sync.WaitGroup
+	closeOnce                   sync.Once
+	stalls                      stallMonitor
 	// blockedThreadCount counts the threads in a system call on a socket.
 	blockedThreadCount atomic.Int32
 
@@ -71,6 +77,10 @@ func NewServer(config Config) (*Server, error) {
 			FileSystem: config.FileSystem, Logger: config.Logger, UnflushedWritesPath: config.UnflushedWritesPath,
 			MaxOpensPerSession: config.MaxOpensPerSession, BreakTimeout: config.BreakTimeout,
 		}),
+		payload:         payloadBudget{limitBytes: config.MaxPayloadBytes, largeBuffers: semaphore.NewWeighted(config.MaxPayloadBytes)},
+		stateQuota:      quota.Pool{Limit: config.MaxStateBytes},
+		connectionQuota: quota.Pool{Limit: int64(config.MaxConnections) + 1}, // Rounds a half up.
+		closed:          make(chan struct{}),
 		connections:     map[*connection]struct{}{},
 		unauthenticated: map[*connection]struct{}{},
 		sessions:        map[uint64]*session{},
@@ -85,7 +95,9 @@ func NewServer(config Config) (*Server, error) {
 func (s *Server) Serve(listener net.Listener) error {
 	defer listener.Close()
 	s.mu.Lock()
-	s.listeners = append(s.listeners, listener)
+	if s.listeners = append(s.listeners, listener); len(s.listeners) == 1 {
+		go s.watchProgress()
+	}
 	s.mu.Unlock()
 	for !s.hasClosed() {
 		socket, err := listener.Accept()
@@ -150,6 +162,7 @@ func (s *Server) Close() error {
 	s.closeOnce.Do(func() {
 		s.mu.Lock()
 		s.isClosed = true
+		close(s.closed)
 		listeners, connections := s.listeners, slices.Collect(maps.Keys(s.connections))
 		s.mu.Unlock()
 		for _, listener := range listeners {

@@ -8,6 +8,7 @@ import (
 
 	"sitefs/internal/security"
 	"sitefs/internal/smb/files"
+	"sitefs/internal/smb/quota"
 	"sitefs/internal/smb/smbcrypto"
 	"sitefs/internal/smb/wire"
 )
@@ -24,6 +25,7 @@ type session struct {
 	cipher          *smbcrypto.Cipher // Nil if the client cannot encrypt.
 	requiresSigning bool
 	files           *files.Session
+	memory          quota.Reservation
 
 	logon                        atomic.Pointer[logon]
 	hasEncrypted, isMultichannel atomic.Bool
@@ -76,6 +78,10 @@ func (s *session) end(reason files.EndReason) {
 	for _, c := range s.connections {
 		c.removeChannel(s.id)
 	}
+	for _, connected := range s.trees {
+		connected.memory.Release()
+	}
+	s.memory.Release()
 	s.hasEnded, s.connections, s.trees = true, nil, nil
 	s.mu.Unlock()
 	s.files.End(reason)

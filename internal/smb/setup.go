@@ -180,14 +180,18 @@ func (x *exchange) createSession(setup *sessionSetup, result *auth.Result) wire.
 	if previous := c.server.findSession(wire.Uint64(body, 16)); previous != nil && previous.user == created.user {
 		previous.end(files.EndConnectionLost)
 	}
+	created.memory.Account = c.server.stateQuota.GetAccount(created.user)
+	if !created.memory.Add(sessionBytes + result.Token.CountMembers()*tokenMemberBytes) {
+		return wire.StatusInsufficientResources
+	}
 	transactSize, transferSize := negotiated.getPayloadLimits()
 	created.files = c.server.files.NewSession(files.Identity{
-		Connection: created, SessionID: created.id, Dialect: negotiated.dialect,
+		Connection: created, SessionID: created.id, Dialect: negotiated.dialect, Memory: created.memory.Account,
 		Client:          vfs.Client{GUID: negotiated.clientGUID, User: result.Token.Name, Address: c.address},
 		MaxTransactSize: transactSize, MaxReadSize: transferSize, MaxWriteSize: transferSize,
 	})
 	if status := created.addConnection(c, created.signer); status != wire.StatusSuccess {
-		created.files.End(files.EndLogoff)
+		created.end(files.EndLogoff)
 		return status
 	}
 	if c.server.config.IsBlocked(result.Token) { // A concurrent EndBlockedSessions may have missed the session.

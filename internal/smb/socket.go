@@ -19,6 +19,7 @@ type socket = io.ReadWriteCloser
 
 // selectSocket takes over accepted. The caller holds s.mu.
 func (s *Server) selectSocket(accepted net.Conn) socket {
+	limitUnsentBytes(accepted)
 	if len(s.connections) >= maxBlockingSocketCount {
 		return polledSocket{accepted}
 	}

@@ -66,6 +66,20 @@ func newSocket(accepted net.Conn, blockedThreadCount *atomic.Int32) socket {
 	return s
 }
 
+// limitUnsentBytes keeps a client that does not read from filling the whole send buffer in the kernel.
+// It does not limit the bytes in flight. A failure leaves the kernel's own limit.
+func limitUnsentBytes(accepted net.Conn) {
+	tcp, isTCP := accepted.(*net.TCPConn)
+	if !isTCP {
+		return
+	}
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = controlDescriptor(raw, func(descriptor int) error {
+			return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxTransferSize)
+		})
+	}
+}
+
 func controlDescriptor(raw syscall.RawConn, action func(descriptor int) error) (err error) {
 	controlErr := raw.Control(func(descriptor uintptr) { err = action(int(descriptor)) })
 	return errors.Join(controlErr, err)

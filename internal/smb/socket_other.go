@@ -8,3 +8,5 @@ import (
 )
 
 func newSocket(accepted net.Conn, _ *atomic.Int32) socket { return polledSocket{accepted} }
+
+func limitUnsentBytes(net.Conn) {}

@@ -20,6 +20,12 @@ type Statistics struct {
 	ReceivedBytes, SentBytes uint64
 	FailedLogons             uint64
 	RefusedConnections       uint64
+	// EvictedConnections counts the unresponsive connections that were closed to free memory.
+	EvictedConnections uint64
+	// StateBytes is the used part of Config.MaxStateBytes.
+	StateBytes int64
+	// QuotaRefusals counts the requests beyond a user's share of that memory or of the connections.
+	QuotaRefusals int64
 	// ProtocolErrors counts malformed messages and wrong signatures.
 	ProtocolErrors uint64
 	// UnknownRequests counts what clients asked for and the server lacks, by keys such as
@@ -34,6 +40,7 @@ type counters struct {
 	requests                                         [wire.CommandCount]atomic.Uint64
 	receivedBytes, sentBytes                         atomic.Uint64
 	failedLogons, refusedConnections, protocolErrors atomic.Uint64
+	evictedConnections                               atomic.Uint64
 
 	mu      sync.Mutex
 	unknown map[string]uint64
@@ -53,7 +60,12 @@ func (c *counters) countUnknown(key string) {
 
 // GetStatistics returns the current gauges and counters.
 func (s *Server) GetStatistics() Statistics {
+	stateBytes, stateRefusals := s.stateQuota.GetUsage()
+	_, connectionRefusals := s.connectionQuota.GetUsage()
 	statistics := Statistics{
+		StateBytes:         stateBytes,
+		QuotaRefusals:      stateRefusals + connectionRefusals,
+		EvictedConnections: s.counters.evictedConnections.Load(),
 		Requests:           map[string]uint64{},
 		ReceivedBytes:      s.counters.receivedBytes.Load(),
 		SentBytes:          s.counters.sentBytes.Load(),

@@ -5,6 +5,7 @@ import (
 
 	"sitefs/internal/security"
 	"sitefs/internal/smb/files"
+	"sitefs/internal/smb/quota"
 	"sitefs/internal/smb/wire"
 )
 
@@ -23,9 +24,12 @@ type tree struct {
 	files              *files.Tree
 	pipes              *pipeTable
 	requiresEncryption bool
+	// memory includes the pipes.
+	memory quota.Reservation
 }
 
 func (t *tree) disconnect() {
+	t.memory.Release()
 	if t.files != nil {
 		t.files.Disconnect()
 	}
@@ -43,7 +47,7 @@ func (s *session) addTree(added *tree) (uint32, wire.Status) {
 	if s.hasEnded {
 		return 0, wire.StatusUserSessionDeleted
 	}
-	if len(s.trees) >= maxTreesPerSession || s.lastTreeID == ^uint32(0)-1 {
+	if len(s.trees) >= maxTreesPerSession || s.lastTreeID == ^uint32(0)-1 || !added.memory.Add(treeBytes) {
 		return 0, wire.StatusInsufficientResources
 	}
 	s.lastTreeID++
@@ -71,12 +75,12 @@ func (x *exchange) connectTree() wire.Status {
 	if x.connection.negotiated.dialect == wire.Dialect311 && !isProtected {
 		return wire.StatusAccessDenied
 	}
-	connected := &tree{}
+	connected := &tree{memory: quota.Reservation{Account: x.session.memory.Account}}
 	shareType, flags, maximalAccess := uint16(shareTypeDisk), uint32(shareFlagNoCaching), uint32(security.FileAllAccess)
 	var status wire.Status
 	switch share := x.connection.server.config.findShare(name); {
 	case strings.EqualFold(name, pipeShareName):
-		shareType, connected.pipes = shareTypePipe, newPipeTable()
+		shareType, connected.pipes = shareTypePipe, newPipeTable(&connected.memory)
 	case share == nil:
 		return wire.StatusBadNetworkName
 	case share.RequireEncryption && x.session.cipher == nil:

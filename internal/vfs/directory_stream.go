@@ -28,6 +28,9 @@ func (h *directoryHandle) editStreams(edit func(streams []*record.InlineStream, 
 	if name == "" {
 		return ErrIsDirectory
 	}
+	if err := h.volume.WaitForBacklog(context.Background(), h.client, false); err != nil {
+		return err
+	}
 	return h.update(func(t *transaction, directory *record.Directory) error {
 		streams, err := edit(slices.Clone(directory.Streams), findInlineStream(directory.Streams, name))
 		if err != nil || slices.Equal(streams, directory.Streams) {

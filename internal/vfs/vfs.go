@@ -60,6 +60,9 @@ type FileSystem interface {
 	RecordNotification(client Client, path string)
 	// RecordConnection starts to fetch what the client's user has loaded in other offices. It does not block.
 	RecordConnection(client Client)
+	// WaitForBacklog returns once the client's user may add an unstored change, or fails with ErrDiskFull.
+	// A file server calls it before it changes a name or metadata. beginsSave is set for creating and overwriting.
+	WaitForBacklog(ctx context.Context, client Client, beginsSave bool) error
 	// Space returns the capacity and free space to report to clients.
 	Space() (totalBytes, freeBytes int64)
 }

@@ -149,7 +149,10 @@ func (h *fileHandle) modify(start, end int64, change func(*workingCopy, segment,
 			return err
 		}
 		h.recordWrite(working, s.index < 0, byteRange{start, end})
-		if err = translateError(change(working, s, stream)); err != nil {
+		if err = h.volume.WaitForBacklog(context.Background(), h.client, false); err == nil {
+			err = translateError(change(working, s, stream))
+		}
+		if err != nil {
 			working.refusal.recordFailure(stream, start, end, err)
 		}
 		return err

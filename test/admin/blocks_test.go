@@ -14,13 +14,11 @@ import (
 	"sitefs/internal/testbed/cluster"
 )
 
-var malloryCredentials = smbtest.Credentials{User: "mallory", NTHash: auth.HashPassword(password)}
-
 func (f *fixture) requireLogonStatus(siteIndex int, expected wire.Status) {
 	f.t.Helper()
 	client := smbtest.Dial(f.t, f.Description().Sites[siteIndex].SMBAddress)
 	client.Negotiate()
-	require.Equal(f.t, expected, client.LogOn(malloryCredentials, smbtest.LogonOptions{}))
+	require.Equal(f.t, expected, client.LogOn(smbtest.Credentials{User: "mallory", NTHash: auth.HashPassword(password)}, smbtest.LogonOptions{}))
 }
 
 // The steps are those under "Ransomware" in docs/operations.md.
@@ -31,7 +29,7 @@ func TestRansomwareProcedure(t *testing.T) {
 	f.connect(1, "mallory").waitForContent("plan", "drawing", "notes", "minutes")
 	startTime := time.Now()
 	f.connect(1, "mallory").save("plan", "encrypted")
-	writer := smbtest.Connect(t, f.Description().Sites[1].SMBAddress, malloryCredentials, f.Description().Share)
+	writer := f.connectRaw(1, "mallory")
 	file := writer.Call(smbtest.NewCreate(smbtest.Create{Name: "notes", Access: security.FileModify, Disposition: smbtest.DispositionOpen})).FileID()
 	require.Equal(t, wire.StatusSuccess, writer.Call(smbtest.NewWrite(file, 0, []byte("enc"))).Status)
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"sitefs/internal/security"
+	"sitefs/internal/smb/quota"
 	"sitefs/internal/smb/wire"
 	"sitefs/internal/vfs"
 )
@@ -67,6 +68,8 @@ type Identity struct {
 	SessionID  uint64
 	Dialect    wire.Dialect
 	Client     vfs.Client
+	// Memory is the user's account for the memory of handles, locks and watchers.
+	Memory *quota.Account
 	// MaxTransactSize, MaxReadSize and MaxWriteSize are the negotiated limits in bytes.
 	MaxTransactSize, MaxReadSize, MaxWriteSize uint32
 }

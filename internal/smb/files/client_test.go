@@ -8,6 +8,7 @@ import (
 
 	"sitefs/internal/security"
 	"sitefs/internal/smb/files/fscc"
+	"sitefs/internal/smb/quota"
 	"sitefs/internal/smb/wire"
 	"sitefs/internal/vfs"
 )
@@ -40,6 +41,7 @@ func newTestClient(t testing.TB, server *Server, user string, groups ...security
 func (c *testClient) connect(share Share) {
 	c.session = c.server.NewSession(Identity{
 		Connection: c, Dialect: wire.Dialect311, Client: c.client, MaxTransactSize: 1 << 20, MaxReadSize: 1 << 20, MaxWriteSize: 1 << 20,
+		Memory: (&quota.Pool{Limit: 1 << 30}).GetAccount(c.token.User),
 	})
 	var status wire.Status
 	c.tree, _, status = c.session.ConnectTree(share)

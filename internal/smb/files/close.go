@@ -149,6 +149,7 @@ func (s *Server) finishClose(o *open, work closeWork, isAbort bool) error {
 	n.broadcast()
 	n.mu.Unlock()
 	s.nodes.release(n)
+	o.memory.Release()
 	return err
 }
 

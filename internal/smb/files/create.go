@@ -8,6 +8,7 @@ import (
 	"sitefs/internal/security"
 	"sitefs/internal/smb/files/fscc"
 	"sitefs/internal/smb/files/names"
+	"sitefs/internal/smb/quota"
 	"sitefs/internal/smb/wire"
 	"sitefs/internal/vfs"
 )
@@ -97,8 +98,10 @@ func (s *Server) executeCreate(request *Request) wire.Status {
 func (c *creation) openName() (*open, wire.Status) {
 	s := c.server
 	removalCount := s.nodes.removalCount.Load()
-	handle, status := c.openHandle()
+	memory := &quota.Reservation{Account: c.request.getIdentity().Memory}
+	handle, status := c.openHandleWithin(memory)
 	if status != wire.StatusSuccess {
+		memory.Release()
 		return nil, status
 	}
 	id := s.lastOpenID.Add(1)
@@ -107,7 +110,7 @@ func (c *creation) openName() (*open, wire.Status) {
 		client: c.client, token: c.request.Token, access: c.access, shareAccess: c.shareAccess, leaseKey: c.leaseKey,
 		isDirectory: c.info.IsDirectory && c.name.Stream == "", isNamedStream: c.name.Stream != "",
 		hasBackupIntent: c.hasBackupIntent(), isHistory: c.history != nil, openedAt: time.Now(), wasCreated: c.action == createActionCreated,
-		mayOverwrite: c.maximalAccess&security.FileWriteData != 0, requestedPath: c.getLeasePath(),
+		mayOverwrite: c.maximalAccess&security.FileWriteData != 0, requestedPath: c.getLeasePath(), memory: memory,
 	}
 	o.mode.Store(c.options & modeOptions)
 	nodeID := handle.Node()
@@ -118,6 +121,7 @@ func (c *creation) openName() (*open, wire.Status) {
 	n := s.nodes.acquire(nodeID)
 	if status = c.waitForAdmission(n, o, removalCount); status != wire.StatusSuccess {
 		s.nodes.release(n)
+		memory.Release()
 		s.discardHandle(handle)
 		return nil, status
 	}
@@ -216,6 +220,11 @@ func (c *creation) checkExisting(handle vfs.Handle) wire.Status {
 	if isDirectory && c.options&optionDeleteOnClose != 0 {
 		c.isNonEmptyDirectory = c.server.checkEmpty(handle) != wire.StatusSuccess
 	}
+	if c.isOverwrite() || c.options&optionDeleteOnClose != 0 {
+		if err := c.server.fileSystem.WaitForBacklog(c.request.Context, c.client, c.isOverwrite()); err != nil {
+			return c.server.convertError(err)
+		}
+	}
 	return c.checkAccess(path, c.isOverwrite())
 }
 
@@ -239,6 +248,9 @@ func (c *creation) admitOpen(n *node, o *open, removalCount uint64) wire.Status 
 	}
 	if s.nodes.mayBeRemoved(n, removalCount) {
 		return wire.StatusRetry
+	}
+	if !o.isDirectory && !n.hasCapacityFor(o.token.User) {
+		return wire.StatusTooManyOpenedFiles
 	}
 	if o.stream = n.findStream(c.name.Stream); o.stream == nil {
 		o.stream = &stream{name: c.name.Stream}

@@ -20,6 +20,9 @@ const (
 // maxListPageSize bounds the entries that one List call holds in memory.
 const maxListPageSize = 1024
 
+// MaxListingSize bounds the output of one QUERY_DIRECTORY. Clients ask for far more than most listings need.
+const MaxListingSize = 1 << 20
+
 // search is the position of a directory enumeration. It is a name, so that creating and deleting files
 // meanwhile neither repeats nor skips another entry.
 type search struct {
@@ -89,7 +92,7 @@ func (s *Server) executeQueryDirectory(request *Request, o *open) wire.Status {
 	start := request.beginOutput()
 	l := listing{
 		chain: fscc.Chain{Buffer: request.Reply, Alignment: 8}, layout: layout,
-		end: start + int(maxLength), isSingleEntry: flags&searchSingleEntry != 0,
+		end: start + int(min(maxLength, MaxListingSize)), isSingleEntry: flags&searchSingleEntry != 0,
 	}
 	saved := *o.search
 	err := s.fillListing(request, o, &l)

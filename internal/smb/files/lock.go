@@ -92,6 +92,7 @@ func (o *open) unlockRanges(request *Request, elements []byte) wire.Status {
 		case !o.releaseLock(request, lock):
 			return wire.StatusRangeNotLocked
 		}
+		o.memory.Add(-lockBytes)
 	}
 	return wire.StatusSuccess
 }
@@ -132,6 +133,9 @@ func (s *Server) lockRanges(request *Request, o *open, elements []byte, isPinned
 			return s.convertError(err)
 		}
 	}
+	if !o.memory.Add(len(locks) * lockBytes) {
+		return wire.StatusInsufficientResources
+	}
 	status := retryAfterChange(request, o, func() wire.Status {
 		switch {
 		case o.stream.locks.Len()+len(locks) > maxLocksPerStream:
@@ -149,6 +153,9 @@ func (s *Server) lockRanges(request *Request, o *open, elements []byte, isPinned
 		}
 		return wire.StatusLockNotGranted
 	})
+	if status != wire.StatusSuccess {
+		o.memory.Add(-len(locks) * lockBytes)
+	}
 	if status == wire.StatusFileClosed || status == wire.StatusNetworkNameDeleted {
 		return wire.StatusRangeNotLocked
 	}

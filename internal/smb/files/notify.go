@@ -33,6 +33,8 @@ type watcher struct {
 	mu       sync.Mutex
 	buffered notification
 	requests []*notifyRequest
+	// reservedBytes is the part of open.memory that buffered takes.
+	reservedBytes int
 	// endStatus, if not zero, completes every later request.
 	endStatus wire.Status
 }
@@ -153,6 +155,7 @@ func (w *watcher) removeRequest(request *notifyRequest) bool {
 
 // completeOldestRequest hands the buffered changes, if any, to a waiting request. The caller holds mu.
 func (w *watcher) completeOldestRequest() {
+	defer w.updateReservation()
 	if len(w.requests) == 0 || len(w.buffered.changes) == 0 && w.buffered.status == wire.StatusSuccess {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"sitefs/internal/security"
 	"sitefs/internal/smb/files/fscc"
 	"sitefs/internal/smb/files/names"
+	"sitefs/internal/smb/quota"
 	"sitefs/internal/smb/wire"
 	"sitefs/internal/vfs"
 )
@@ -45,6 +46,8 @@ type open struct {
 	openedAt      time.Time
 	requestedPath string
 
+	// memory includes the locks and the watcher.
+	memory       *quota.Reservation
 	requests     sync.WaitGroup
 	requestCount atomic.Int32
 	position     atomic.Uint64

@@ -63,6 +63,7 @@ func NewServer(config Config) *Server {
 		clients:            map[[16]byte][]*Session{},
 		descriptors:        newDescriptorCache(),
 	}
+	s.watchers.startTask = s.startTask
 	// A random start keeps a durable handle from before a restart from naming a new open.
 	s.lastOpenID.Store(rand.Uint64() >> 12)
 	s.unflushedWrites.load(config.UnflushedWritesPath, readBootID(), s.logger)
@@ -141,7 +142,23 @@ func (s *Server) Execute(request *Request) wire.Status {
 	if request.Command != wire.CommandClose {
 		defer o.release()
 	}
+	if request.changesMetadata() {
+		if err := s.fileSystem.WaitForBacklog(request.Context, o.client, false); err != nil {
+			return s.convertError(err)
+		}
+	}
 	return command.execute(s, request, o)
+}
+
+// changesMetadata excludes changes of data, which the file system must refuse itself, so that it does
+// not save the file without them.
+func (r *Request) changesMetadata() bool {
+	body := r.getBody()
+	if r.Command == wire.CommandIoctl {
+		return wire.Uint32(body, 4) == controlSetSparse
+	}
+	changesSize := body[2] == infoFile && (body[3] == classEndOfFile || body[3] == classAllocation)
+	return r.Command == wire.CommandSetInfo && !changesSize
 }
 
 func (r *Request) getBody() []byte { return r.Message[wire.HeaderSize:] }

@@ -1,10 +1,13 @@
 package files
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/time/rate"
 
 	"sitefs/internal/smb/files/names"
 )
@@ -44,6 +47,13 @@ type change struct {
 	isRemote       bool
 }
 
+func (c change) getMemoryBytes() int { return changeBytes + len(c.path) }
+
+// isInterestedIn reports whether w asked for entry, whose path is relative to the watched directory.
+func (w *watcher) isInterestedIn(entry change) bool {
+	return w.filter&entry.filter != 0 && (w.isRecursive || !strings.Contains(entry.path, "/"))
+}
+
 func getNameFilter(isDirectory bool) uint32 {
 	if isDirectory {
 		return filterDirectoryName
@@ -53,23 +63,28 @@ func getNameFilter(isDirectory bool) uint32 {
 
 // watcherTable finds the watchers of a change by the folded paths of its ancestors.
 type watcherTable struct {
-	count       atomic.Int64
-	mu          sync.RWMutex
-	byDirectory map[string][]*watcher
+	count        atomic.Int64
+	mu           sync.RWMutex
+	byDirectory  map[string]*watcherGroup
+	startTask    func(func())
+	batchLimiter *rate.Limiter
 }
 
 func (t *watcherTable) add(w *watcher) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.byDirectory == nil {
-		t.byDirectory = map[string][]*watcher{}
+		t.byDirectory = map[string]*watcherGroup{}
+		t.batchLimiter = rate.NewLimiter(batchesPerSecond, maxImmediateWatcherCount)
 	}
 	t.insertLocked(w)
 }
 
 func (t *watcherTable) insertLocked(w *watcher) {
 	w.key = names.Fold(w.open.handle.Path())
-	t.byDirectory[w.key] = append(t.byDirectory[w.key], w)
+	group := cmp.Or(t.byDirectory[w.key], &watcherGroup{})
+	group.watchers = append(group.watchers, w)
+	t.byDirectory[w.key] = group
 	t.count.Add(1)
 }
 
@@ -80,14 +95,17 @@ func (t *watcherTable) remove(w *watcher) {
 }
 
 func (t *watcherTable) removeLocked(w *watcher) {
-	watchers := t.byDirectory[w.key]
-	switch index := slices.Index(watchers, w); {
+	group := t.byDirectory[w.key]
+	if group == nil {
+		return
+	}
+	switch index := slices.Index(group.watchers, w); {
 	case index < 0:
 		return
-	case len(watchers) == 1:
+	case len(group.watchers) == 1:
 		delete(t.byDirectory, w.key)
 	default:
-		t.byDirectory[w.key] = slices.Delete(watchers, index, index+1)
+		group.watchers = slices.Delete(group.watchers, index, index+1)
 	}
 	t.count.Add(-1)
 }
@@ -96,9 +114,9 @@ func (t *watcherTable) removeLocked(w *watcher) {
 func (t *watcherTable) listLocked(directory string) []*watcher {
 	var found []*watcher
 	prefix := names.Fold(directory)
-	for key, watchers := range t.byDirectory {
+	for key, group := range t.byDirectory {
 		if rest, ok := strings.CutPrefix(key, prefix); ok && (prefix == "" || rest == "" || rest[0] == '/') {
-			found = append(found, watchers...)
+			found = append(found, group.watchers...)
 		}
 	}
 	return found
@@ -126,10 +144,8 @@ func (t *watcherTable) publish(changes ...change) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	for depth := 1; ; depth++ {
-		for _, w := range t.byDirectory[key] {
-			if w.filter&changes[0].filter != 0 && (depth == 1 || w.isRecursive) {
-				w.addChanges(makeRelative(changes, depth)...)
-			}
+		if group := t.byDirectory[key]; group != nil {
+			t.publishToGroup(group, makeRelative(changes, depth))
 		}
 		if key == "" {
 			return

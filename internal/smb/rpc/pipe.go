@@ -76,8 +76,18 @@ func (p *Pipe) Write(data []byte) bool {
 		}
 		p.partialPDU = p.partialPDU[size:]
 	}
+	p.partialPDU = slices.Concat(p.partialPDU) // Frees the consumed bytes.
 	return true
 }
+
+// GetBufferedBytes returns the memory of the incomplete request and the unread replies.
+func (p *Pipe) GetBufferedBytes() int {
+	const replyOverheadBytes = 64
+	return cap(p.partialPDU) + cap(p.stub) + p.unreadSize + len(p.replies)*replyOverheadBytes
+}
+
+// Disconnect discards the buffers and makes later writes fail.
+func (p *Pipe) Disconnect() { *p = Pipe{isBroken: true} }
 
 // Read returns up to limit bytes of the next reply fragment, and whether that fragment has more.
 func (p *Pipe) Read(limit int) (data []byte, hasMore bool) {

@@ -45,7 +45,7 @@ func (t *Table) TryLock(locks []Lock) bool {
 	for _, lock := range locks {
 		for _, held := range t.locks {
 			if held.overlaps(lock) && (lock.IsExclusive || held.IsExclusive && held.Owner != lock.Owner) {
-				t.locks = t.locks[:originalCount]
+				t.shrink(t.locks[:originalCount])
 				return false
 			}
 		}
@@ -59,7 +59,7 @@ func (t *Table) TryLock(locks []Lock) bool {
 func (t *Table) Unlock(owner, offset, length uint64) bool {
 	for _, isExclusive := range [...]bool{true, false} {
 		if index := slices.Index(t.locks, Lock{owner, offset, length, isExclusive}); index >= 0 {
-			t.locks = slices.Delete(t.locks, index, index+1)
+			t.shrink(slices.Delete(t.locks, index, index+1))
 			return true
 		}
 	}
@@ -68,7 +68,15 @@ func (t *Table) Unlock(owner, offset, length uint64) bool {
 
 // UnlockAll removes the locks of owner.
 func (t *Table) UnlockAll(owner uint64) {
-	t.locks = slices.DeleteFunc(t.locks, func(held Lock) bool { return held.Owner == owner })
+	t.shrink(slices.DeleteFunc(t.locks, func(held Lock) bool { return held.Owner == owner }))
+}
+
+// shrink keeps remaining, and frees its capacity if most of that is unused.
+func (t *Table) shrink(remaining []Lock) {
+	const retainedCapacity = 8
+	if t.locks = remaining; cap(remaining) > 3*len(remaining)+retainedCapacity {
+		t.locks = slices.Concat(remaining)
+	}
 }
 
 // AllowsAccess reports whether owner may read or write the range. A shared lock forbids writing even to

@@ -1,0 +1,131 @@
+package admin
+
+import (
+	"flag"
+	"fmt"
+	"net"
+	"regexp"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/admin/api"
+	"sitefs/internal/security"
+	"sitefs/internal/smb/smbtest"
+	"sitefs/internal/smb/wire"
+	"sitefs/internal/testbed/cluster"
+)
+
+const maxResidentBytes = 2 << 30
+
+var maxJournalRecords = flag.Int("max-records", 100_000, "journal.max_records in TestBacklogOfNamespaceChangesIsBounded")
+
+func (f *fixture) readMetric(name string) float64 {
+	_, metrics := f.sendRequest(0, "GET /metrics", "", "Authorization", "Bearer "+f.readToken(0, api.AdminTokenFileName))
+	value, err := strconv.ParseFloat(regexp.MustCompile(`(?m)^` + name + ` (.*)`).FindStringSubmatch(metrics)[1], 64)
+	require.NoError(f.t, err)
+	return value
+}
+
+func (f *fixture) requireMemoryWithinLimit(description string) {
+	residentBytes := int(f.readMetric("process_resident_memory_bytes"))
+	f.t.Logf("%s: %d MiB resident", description, residentBytes>>20)
+	require.Less(f.t, residentBytes, maxResidentBytes)
+}
+
+// An office has about 150 workstations, of which up to 30 suspend during a copy.
+func TestTenOfficesOfClientsFitOneGateway(t *testing.T) {
+	const clientCount, stalledCount, handleCount, watcherCount, readSize = 1500, 300, 30, 4, 1 << 20
+	f := newFixture(t, 1)
+	alice := f.connect(0, "alice")
+	for index := range handleCount {
+		alice.save(fmt.Sprint("project/model", index), string(make([]byte, readSize)))
+	}
+	clients, files := make([]*smbtest.Client, clientCount), make([]wire.FileID, clientCount)
+	for index := range clients {
+		client := f.connectRaw(0, []string{"alice", "mallory"}[index%2])
+		openForReading := func(name string) wire.FileID {
+			reply := client.Call(smbtest.NewCreate(smbtest.Create{Name: name, Access: security.FileGenericRead, Disposition: smbtest.DispositionOpen}))
+			require.Equal(t, wire.StatusSuccess, reply.Status)
+			return reply.FileID()
+		}
+		for fileIndex := range handleCount {
+			files[index] = openForReading(fmt.Sprint(`project\model`, fileIndex))
+		}
+		for range watcherCount {
+			client.Send(smbtest.NewChangeNotify(openForReading("project")))
+			require.Equal(t, wire.StatusPending, client.Receive()[0].Status)
+		}
+		clients[index] = client
+	}
+	f.requireMemoryWithinLimit("idle clients")
+	for index, client := range clients[:stalledCount] {
+		require.NoError(t, client.Socket.(*net.TCPConn).SetReadBuffer(64<<10))
+		for range 32 {
+			client.Send(smbtest.NewRead(files[index], 0, readSize))
+		}
+	}
+	f.waitUntil("unresponsive clients are disconnected", func() bool { return f.readMetric("sitefs_smb_evicted_connections_total") > 0 })
+	f.requireMemoryWithinLimit("stalled readers")
+	alice.save("project/plan", string(make([]byte, readSize)))
+	require.Equal(t, wire.StatusSuccess, clients[clientCount-1].ReceiveFinal(1)[0].Status)
+}
+
+func TestBacklogOfNamespaceChangesIsBounded(t *testing.T) {
+	const clientCount, optionDeleteOnClose, classRename, classExtendedAttributes = 16, 0x1000, 10, 15
+	newOpen := func(name string, options uint32) smbtest.Request {
+		return smbtest.NewCreate(smbtest.Create{Name: name, Access: security.FileModify, Disposition: smbtest.DispositionOpenIf, Options: options})
+	}
+	newSetInfo := func(class uint8, fields ...any) smbtest.Request {
+		return smbtest.NewSetInfo(smbtest.PreviousFile, 1, class, 0, smbtest.Encode(fields...)).Related()
+	}
+	closeRequest := smbtest.NewClose(smbtest.PreviousFile).Related()
+	for kind, buildChange := range map[string]func(previousName, name string) []smbtest.Request{
+		"mkdir": func(_, name string) []smbtest.Request {
+			return []smbtest.Request{newOpen(name, smbtest.OptionDirectory)}
+		},
+		"delete": func(_, name string) []smbtest.Request {
+			return []smbtest.Request{newOpen(name, 0), closeRequest, newOpen(name, optionDeleteOnClose)}
+		},
+		"rename": func(previousName, name string) []smbtest.Request {
+			return []smbtest.Request{newOpen(previousName, 0), newSetInfo(classRename, [16]byte{}, uint32(2*len(name)), wire.AppendUTF16(nil, name))}
+		},
+		"extended attributes": func(_, name string) []smbtest.Request {
+			return []smbtest.Request{newOpen(name, smbtest.OptionDirectory), newSetInfo(classExtendedAttributes, []byte{5: 1}, uint16(60000), []byte{0: 'A', 60001: 0})}
+		},
+	} {
+		t.Run(kind, func(t *testing.T) {
+			f := newFixture(t, 1, fmt.Sprint("journal.max_records = ", *maxJournalRecords))
+			f.Apply(cluster.Partition, f.Description().Sites[0].Name)
+			var acceptedCount atomic.Int64
+			var group sync.WaitGroup
+			for clientIndex := range clientCount {
+				client := f.connectRaw(0, "mallory")
+				group.Go(func() {
+					for index := 0; acceptedCount.Add(1) < int64(*maxJournalRecords); index++ {
+						for _, reply := range client.CallCompound(append(buildChange(fmt.Sprint(clientIndex, index), fmt.Sprint(clientIndex, index+1)), closeRequest)...) {
+							if reply.Status != wire.StatusSuccess {
+								assert.Equal(t, wire.StatusDiskFull, reply.Status)
+								return
+							}
+						}
+					}
+				})
+			}
+			group.Wait()
+			pendingCount := query[api.Transfers](f, 0, "transfers").PendingCount
+			f.requireMemoryWithinLimit(fmt.Sprintf("%d operations, %d unstored changes", acceptedCount.Load(), pendingCount))
+			require.Less(t, pendingCount, int64(*maxJournalRecords*2/5))
+			f.connect(0, "alice").save("project/plan", "drawing")
+
+			f.Apply(cluster.Heal, f.Description().Sites[0].Name)
+			f.requireExit(0, 0, "drain")
+			f.connect(0, "mallory").save("project/notes", "minutes")
+			f.requireMemoryWithinLimit("stored")
+		})
+	}
+}
