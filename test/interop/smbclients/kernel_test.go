@@ -84,6 +84,16 @@ func TestLinuxKernelClient(t *testing.T) {
 	require.NotContains(t, runGuestWithSites(t, 2, "testdata/guest.sh"), "CIFS: VFS:", "the kernel logged an error")
 }
 
+func TestLinuxKernelClientTakesTurns(t *testing.T) {
+	t.Parallel()
+	for _, program := range []string{"sqlite", "git"} {
+		t.Run(program, func(t *testing.T) {
+			t.Parallel()
+			runGuestWithSites(t, 3, "testdata/"+program+"_in_turns.sh")
+		})
+	}
+}
+
 // The guest requests each fault over HTTP, between two writes to an open file.
 func TestLinuxKernelClientAfterDiscardedWrites(t *testing.T) {
 	sites := launchSites(t, 1)
