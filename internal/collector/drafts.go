@@ -10,9 +10,20 @@ import (
 	"sitefs/internal/record"
 )
 
-// visitDrafts calls visit with the listed versions and the current object of each draft, which may be newer.
-func (c *Collector) visitDrafts(ctx context.Context, visit func(ctx context.Context, versions []objectstore.ObjectInfo, current history.StoredEntry) error) error {
+// storedDraft is one key under record.DraftPrefix. current may be newer than the listed versions.
+type storedDraft struct {
+	versions []objectstore.ObjectInfo
+	current  history.StoredEntry
+	// isReported means that a report keeps every version. A gateway that was taken for lost may still write it.
+	isReported bool
+}
+
+func (c *Collector) visitDrafts(ctx context.Context, visit func(context.Context, storedDraft) error) error {
 	const maxConcurrency = 32 // With more, VisitKeys expects a hexadecimal digit after the prefix.
+	isReported, err := c.listReportedKeys()
+	if err != nil {
+		return err
+	}
 	return objectstore.VisitKeys(ctx, c.config.Runtime, c.config.Store, record.DraftPrefix, min(c.config.Concurrency, maxConcurrency), func(ctx context.Context, versions []objectstore.ObjectInfo) error {
 		current, err := history.ReadEntry(ctx, c.config.Store, versions[0].Key, "")
 		if errors.Is(err, objectstore.ErrNotFound) {
@@ -21,22 +32,29 @@ func (c *Collector) visitDrafts(ctx context.Context, visit func(ctx context.Cont
 		if err != nil {
 			return err
 		}
-		return visit(ctx, versions, current)
+		return visit(ctx, storedDraft{versions, current, isReported[versions[0].Key]})
 	})
 }
 
 // keepDraftPacks removes the packs that drafts name from the plan. It must precede the scan of the
 // entries, because a draft is removed only after its content is in one.
 func (c *Collector) keepDraftPacks(ctx context.Context) error {
-	return c.visitDrafts(ctx, func(_ context.Context, _ []objectstore.ObjectInfo, current history.StoredEntry) error {
-		return c.keepPacks(listPackIDs(current.Header))
+	return c.visitDrafts(ctx, func(ctx context.Context, draft storedDraft) error {
+		if err := c.keepPacks(listPackIDs(draft.current.Header)); err != nil || !draft.isReported {
+			return err
+		}
+		return c.keepNamedPacks(ctx, draft.versions)
 	})
 }
 
 // deleteOldDrafts deletes the superseded states of each draft. The tombstone of a removed draft stays for
 // the retention period, because it is what makes a delayed first put fail.
 func (c *Collector) deleteOldDrafts(ctx context.Context) error {
-	return c.visitDrafts(ctx, func(ctx context.Context, versions []objectstore.ObjectInfo, current history.StoredEntry) error {
+	return c.visitDrafts(ctx, func(ctx context.Context, draft storedDraft) error {
+		if draft.isReported {
+			return nil
+		}
+		versions, current := draft.versions, draft.current
 		isExpired := current.VersionID == versions[0].VersionID && current.Header.Head.IsTombstone && versions[0].LastModified.Before(c.cutoff)
 		if !isExpired {
 			versions = versions[1:]

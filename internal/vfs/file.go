@@ -49,6 +49,7 @@ type fileHandle struct {
 	// lostWriteErr is set when another handle's refused save took this handle's writes with it.
 	lostWriteErr error
 	reads        readProgress
+	partialRead  partialReadState
 }
 
 // newFileHandle opens the node at key. The caller has locked its directory.

@@ -27,12 +27,11 @@ type readProgress struct {
 	// nextCheckBytes is the size of ranges at which a read can next change the records.
 	nextCheckBytes      int64
 	followsNotification bool
-	streamed            *streamedVersion
 }
 
 // trackRead updates the client's load record before the data of a read is returned.
 func (h *fileHandle) trackRead(ctx context.Context, offset, length int64) error {
-	if err := h.noteStreamedRead(ctx, length); err != nil {
+	if err := h.checkPartialRead(ctx, offset, length); err != nil {
 		return err
 	}
 	source, readBytes := h.countRead(offset, length)
@@ -69,7 +68,7 @@ func (h *fileHandle) countRead(offset, length int64) (source *snapshot, readByte
 		return nil, 0
 	}
 	if progress.saveID != source.version.SaveId || !progress.hasStarted {
-		*progress = readProgress{hasStarted: true, saveID: source.version.SaveId, streamed: progress.streamed}
+		*progress = readProgress{hasStarted: true, saveID: source.version.SaveId}
 	}
 	if progress.nextCheckBytes > size && !slices.Contains(file.partialReaders, h) {
 		return nil, 0

@@ -23,6 +23,8 @@ type selection struct {
 	// predecessor is that cached version, and predecessorKey the name that the file had then.
 	predecessor    *snapshot
 	predecessorKey namespace.Key
+	// partialReaders are the users who have read part of a later version than predecessor.
+	partialReaders []string
 
 	key namespace.Key
 	// served is set if the name's state must record the chosen version.
@@ -43,7 +45,7 @@ func (h *fileHandle) OpenData(ctx context.Context, options DataOptions) error {
 	}
 	if s.uncached != nil {
 		defer v.config.Cache.Release(s.uncached.Content)
-		s.mayFetch, s.prefersCached = false, !v.waitForHead(ctx, s.key, s.uncached.Content)
+		s.mayFetch, s.prefersCached = false, !v.waitForHead(ctx, s)
 		if err := ctx.Err(); err != nil {
 			return err
 		}

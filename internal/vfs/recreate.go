@@ -77,6 +77,7 @@ func (v *Volume) takeDelete(client Client, key namespace.Key) *record.Draft {
 	v.config.Cache.Retain(deleted.version.Content)
 	version := namespace.CopyVersion(deleted.version)
 	version.Author = namespace.GetAuthor(deleted.version)
+	version.DataId = namespace.GetDataID(deleted.version)
 	version.SaveId, version.SaveTime = platform.NewID(v.config.Runtime), v.now().UnixNano()
 	return &record.Draft{Id: version.SaveId, DirectoryId: key.DirectoryID, Version: version, Base: deleted.version}
 }
@@ -122,6 +123,18 @@ func (v *Volume) undoDelete(ctx context.Context, working *workingCopy) error {
 		return err
 	}
 	return v.restoreDurably(ctx, deleted)
+}
+
+// undoDeleteIfRefused precedes the removal of the handle's file, which is how applications clean up after
+// a refused write. It needs the operationLock.
+func (h *fileHandle) undoDeleteIfRefused(ctx context.Context) (err error) {
+	for _, working := range h.node.listDirtyCopies() {
+		if working.isNew && working.refusal.err != nil {
+			err = errors.Join(err, h.volume.undoDelete(ctx, working))
+			h.volume.arrivals.add(h.openedKey, time.Time{}, true) // Its event follows that of the removal.
+		}
+	}
+	return err
 }
 
 // restoreDurably undoes the delete of deleted, which may be nil, and releases its content.

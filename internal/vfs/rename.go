@@ -173,6 +173,9 @@ func (h *fileHandle) Remove(ctx context.Context) error {
 		if h.getStream() != "" {
 			return h.removeStream(ctx)
 		}
+		if err := h.undoDeleteIfRefused(ctx); err != nil {
+			return err
+		}
 		needsSync := false
 		err := h.volume.updateNode(h.node, func(t *transaction) (err error) {
 			needsSync, err = t.removeFile(h)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -111,6 +112,7 @@ func (v *Volume) chooseVersion(s *selection, state *record.NameState, shown repl
 	case hasFallback && s.mayFetch:
 		v.config.Cache.Retain(head.Content)
 		s.uncached, s.predecessor, s.predecessorKey = head, &snapshot{version: served, withheld: head}, s.key
+		s.partialReaders = listPartialReaders(state)
 		return nil
 	case s.prefersCached && (served == nil || s.key != s.predecessorKey) && !v.config.Cache.IsCached(head.Content):
 		v.counters.oldVersionOpens.Add(1)
@@ -128,18 +130,22 @@ func (v *Volume) chooseVersion(s *selection, state *record.NameState, shown repl
 	return v.newSnapshot(state, shown)
 }
 
-// waitForHead fetches head. It reports whether to serve head although the fetch is incomplete.
-func (v *Volume) waitForHead(ctx context.Context, key namespace.Key, head *record.Content) (mustStream bool) {
+// waitForHead fetches s.uncached. It reports whether to serve it although the fetch is incomplete.
+func (v *Volume) waitForHead(ctx context.Context, s *selection) (mustStream bool) {
+	key, head := s.key, s.uncached.Content
 	if !v.config.IsStoreReachable() {
 		return false
 	}
 	v.prefetcher.Add(key, head.GetSize())
-	if v.arrivals.hasGrace(key, v.now()) {
+	attemptCount := maxAwaitedAttempts
+	if len(s.partialReaders) > 0 {
+		attemptCount = 1 // It only has to notice an outage.
+	} else if v.arrivals.hasGrace(key, v.now()) {
 		v.fetchWithin(ctx, head, graceFetchTimeout)
 		return false
 	}
 	// Counting attempts, and not time, keeps a pause of the process from ending the wait.
-	for range maxAwaitedAttempts {
+	for range attemptCount {
 		if !v.fetchWithin(ctx, head, outageFetchTimeout) || !v.config.IsStoreReachable() {
 			return false
 		}
@@ -171,11 +177,11 @@ func (h *fileHandle) recordUse(ctx context.Context, s *selection) {
 		v.config.MarkUsed(s.key.ObjectKey())
 	}
 	switch {
+	case s.served == nil && s.prefersCached && slices.Contains(s.partialReaders, h.client.User):
+		h.setPartialRead(partialReadState{hasReadStart: v.config.Runtime.NewEvent()})
 	case s.served == nil:
 	case s.uncached != nil && !s.prefersCached && !v.config.Cache.IsCached(s.served.Content):
-		h.node.mu.Lock()
-		defer h.node.mu.Unlock()
-		h.reads.streamed = &streamedVersion{key: s.key, version: s.served}
+		h.setPartialRead(partialReadState{headKey: &s.key})
 	default:
 		v.recordServed(ctx, s.key, s.served)
 	}
@@ -197,33 +203,8 @@ func (v *Volume) recordServed(ctx context.Context, key namespace.Key, served *re
 	})
 }
 
-// streamedVersion is a head that a handle opened while it was being fetched. Its cached predecessor
-// stays the version served until a client is given bytes of the head.
-type streamedVersion struct {
-	key     namespace.Key
-	version *record.Version
-}
-
-// noteStreamedRead records a streamed version as served before a read of length bytes returns.
-func (h *fileHandle) noteStreamedRead(ctx context.Context, length int64) error {
-	h.node.mu.Lock()
-	streamed := h.reads.streamed
-	h.node.mu.Unlock()
-	if streamed == nil || length == 0 {
-		return nil
-	}
-	h.volume.recordServed(ctx, streamed.key, streamed.version)
-	err := h.volume.syncRecords(ctx)
-	if err == nil {
-		h.node.mu.Lock()
-		h.reads.streamed = nil
-		h.node.mu.Unlock()
-	}
-	return err
-}
-
-// noteRemoteVersion starts the fetch of a new version of a recently used name.
-func (v *Volume) noteRemoteVersion(key namespace.Key, before, after *record.Version) error {
+// prefetchRemoteVersion starts the fetch of a new version of a recently used name.
+func (v *Volume) prefetchRemoteVersion(key namespace.Key, before, after *record.Version) error {
 	if before.GetSaveId() == after.GetSaveId() {
 		return nil
 	}
