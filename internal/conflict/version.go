@@ -57,7 +57,8 @@ func IsRedundantBackup(backup, successor *record.Version) bool {
 // old content of successor's file. hasLoadedFile says that the client's device has loaded that file.
 func DiscardsBackup(backup, successor *record.Version, hasLoadedFile bool) bool {
 	// Two devices that each write "x.new" and rename it to "x" differ only in that from two that keep backups.
-	return followsBackup(backup, successor) && (hasBackupName(backup) || hasLoadedFile)
+	isEditingSuccessor := hasLoadedFile && successor.GetSaveTime() > backup.SaveTime
+	return followsBackup(backup, successor) && (hasBackupName(backup) || isEditingSuccessor)
 }
 
 func hasBackupName(version *record.Version) bool { return version.RenamedFrom != "" }

@@ -47,7 +47,7 @@ func TestDiscardsBackup(t *testing.T) {
 		"save through a fixed name":  {backup, later, false, false},
 		"own save to a backup name":  {&record.Version{Site: "A", SaveTime: 2, RenamedFrom: "x.dwg"}, later, false, true},
 		"successor is not known yet": {backup, &record.Version{Site: "B", SaveTime: 1}, true, false},
-		"stored before its rename":   {&record.Version{Site: "A", SaveTime: 4, WasStoredWhenRenamed: true}, later, true, true},
+		"stored before its rename":   {&record.Version{Site: "A", SaveTime: 4, RenamedFrom: "x.dwg", WasStoredWhenRenamed: true}, later, true, true},
 		"no successor":               {backup, nil, true, false},
 	} {
 		assert.Equal(t, test.expected, DiscardsBackup(test.replaced, test.incoming, test.hasLoadedFile), name)

@@ -84,6 +84,8 @@ func (t *transaction) recordSave(check saveCheck, version *record.Version) error
 	case check.sourceRecord.state == conflict.RecordOther && !t.isRenameAside(check.sourceKey, check.key):
 		saved = check.sourceRecord.Record // An editor that follows the rename still has the older version.
 		saved.LineId = 0
+	default:
+		saved.IsNewFile = !check.sourceRecord.hasLoadedFile()
 	}
 	return t.putLoadRecord(check.key, check.client, saved)
 }
@@ -133,7 +135,8 @@ func (t *transaction) announceCopy(directoryID uint64, name string) error {
 }
 
 // protectFromSaveStep runs before a save takes the live file at key from its name. The rest of that save
-// may never come, so it is judged now, by its temporary file if it has one.
+// may never come. If the file is not stored yet, the rest may also find another office's version in its
+// place. So the save is judged now, by its temporary file if it has one.
 func (t *transaction) protectFromSaveStep(client Client, key namespace.Key, shown replica.Node) error {
 	save := overwrite{client: client, key: key, shown: shown}
 	if temporaryKey, exists := t.volume.temporaryFiles.get(client, key.DirectoryID, t.volume.now()); exists {
@@ -154,11 +157,16 @@ func (t *transaction) protectFromSaveStep(client Client, key namespace.Key, show
 
 // protectFromDelete runs before the live file at key is deleted.
 func (t *transaction) protectFromDelete(client Client, key namespace.Key, shown replica.Node) error {
-	if verdict, err := t.checkDelete(client, key, shown); err != nil || verdict != conflict.VerdictDiverged {
+	verdict, err := t.checkDelete(client, key, shown)
+	if err != nil {
 		return err
 	}
-	// A temporary file may still show that the client has the version. Without one the verdicts agree.
-	return t.protectFromSaveStep(client, key, shown)
+	temporaryKey, hasTemporary := t.volume.temporaryFiles.get(client, key.DirectoryID, t.volume.now())
+	isSaveStep := hasTemporary && temporaryKey != key
+	if isSaveStep && (verdict == conflict.VerdictDiverged || shown.IsPending && shown.Version.ConflictOf == "") {
+		return t.protectFromSaveStep(client, key, shown)
+	}
+	return t.applyVerdict(verdict, key)
 }
 
 // deleteVersion deletes the live file at key.

@@ -79,7 +79,7 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 	}
 	if namespace.IsDeletedName(target.name) {
 		err = t.protectFromDelete(h.client, sourceKey, source)
-	} else if isBackupRename(sourceKey, target.key) {
+	} else if isBackupRename(sourceKey, target.key) || source.IsPending && t.isRenameAside(sourceKey, target.key) {
 		err = t.protectFromSaveStep(h.client, sourceKey, source)
 	}
 	if err != nil {
