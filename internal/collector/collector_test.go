@@ -13,6 +13,7 @@ import (
 	"sitefs/internal/history"
 	"sitefs/internal/index"
 	"sitefs/internal/kv"
+	"sitefs/internal/loads"
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
@@ -275,5 +276,23 @@ func TestOpenFileKeepsItsVersionInACopyOfTheBucket(t *testing.T) {
 		requireCounts(f, newConfig(f), 0, 0, 0)
 		f.Cache.Release(copied)
 		requireCounts(f, newConfig(f), 1, 1, 0)
+	})
+}
+
+func TestCleanupExpiresLoadRecords(t *testing.T) {
+	storedtest.RunTest(t, func(t *testing.T, f fixture) {
+		for range 2 {
+			f.SaveFile("a", nil)
+			passRetention()
+		}
+		require.Len(t, f.ListVersions(loads.Prefix), 2)
+		countBatchesAfter := func(age time.Duration) int {
+			run := New(newConfig(f))
+			run.startTime = time.Now().Add(age)
+			require.NoError(t, run.cleanUp(t.Context()))
+			return len(f.ListVersions(loads.Prefix))
+		}
+		require.Equal(t, 1, countBatchesAfter(loads.Lifetime))
+		require.Zero(t, countBatchesAfter(minLoadBatchAge))
 	})
 }

@@ -229,7 +229,7 @@ func (x *PathDirectories) GetDirectoryIds() []uint64 {
 type LocatedLoadRecord struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	DirectoryId uint64                 `protobuf:"fixed64,1,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
-	// XXH64 of the directory's folded path when the record was made.
+	// XXH64 of the folded names from the directory up to the root, each followed by "/", when the record was made.
 	PathHash uint64 `protobuf:"fixed64,2,opt,name=path_hash,json=pathHash,proto3" json:"path_hash,omitempty"`
 	// Folded.
 	Name          string      `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`

@@ -3,6 +3,8 @@ package vfs
 import (
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"sitefs/internal/conflict"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
@@ -82,7 +84,7 @@ func (t *transaction) recordSave(check saveCheck, version *record.Version) error
 	case check.shown.Version.GetIsRenamed() && t.volume.haveSameData(last, version):
 		return nil // The file was renamed away and back.
 	case check.sourceRecord.state == conflict.RecordOther && !t.isRenameAside(check.sourceKey, check.key):
-		saved = check.sourceRecord.Record // An editor that follows the rename still has the older version.
+		saved = proto.CloneOf(check.sourceRecord.Record) // An editor that follows the rename still has the older version.
 		saved.LineId = 0
 	default:
 		saved.IsNewFile = !check.sourceRecord.hasLoadedFile()

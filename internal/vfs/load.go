@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"sitefs/internal/conflict"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
@@ -218,17 +220,19 @@ func (h *fileHandle) planRead(view *replica.View, key namespace.Key, source *sna
 
 // planRepeatedRead handles a read of the data that found names. Most need no write.
 func (h *fileHandle) planRepeatedRead(plan *readPlan, found deviceRecord, source *snapshot, readBytes int64) {
-	loaded := found.Record
-	if loaded.PartialBytes >= max(1, readBytes) {
-		plan.nextCheckBytes = loaded.PartialBytes + 1
-	} else if loaded.PartialBytes != 0 {
-		plan.isLargestRead = true
-		loaded.PartialBytes = 0
+	if partialBytes := found.Record.PartialBytes; partialBytes >= max(1, readBytes) {
+		plan.nextCheckBytes = partialBytes + 1
+	} else {
+		plan.isLargestRead = partialBytes != 0
 	}
 	_, lock := h.volume.locks.find(plan.key, h.client)
 	isFirstUnderLock := lock != nil && lock.Document == ""
-	needsRenewal := !found.isLocalAndOwn() || source.withheld != nil || h.volume.getAge(loaded.Time) > refreshInterval
+	needsRenewal := !found.isLocalAndOwn() || source.withheld != nil || h.volume.getAge(found.Record.Time) > refreshInterval
 	if plan.needsSync || plan.isLargestRead || isFirstUnderLock || needsRenewal {
+		loaded := proto.CloneOf(found.Record)
+		if plan.isLargestRead {
+			loaded.PartialBytes = 0
+		}
 		loaded.SaveId = source.version.SaveId
 		loaded.DataId = source.version.DataId
 		loaded.SaveTime = source.version.SaveTime
@@ -268,7 +272,7 @@ func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found dev
 		plan.isLargestRead = true
 		setPrevious(plan.loaded, found.Record)
 	case effect == conflict.ReadEndsLine && found.Record.GetLineId() != 0:
-		plan.loaded = found.Record
+		plan.loaded = proto.CloneOf(found.Record)
 		plan.loaded.LineId = 0
 	case !evidence.IsLoad:
 		plan.nextCheckBytes = loadBytes

@@ -32,9 +32,19 @@ func makeLoadKey(key namespace.Key, client Client) []byte {
 	return append(makeUserPrefix(key, client.User), client.GUID[:]...)
 }
 
+// hashDirectoryPath is part of the format of a LoadBatch.
 func hashDirectoryPath(view *replica.View, directoryID uint64) uint64 {
-	path, _ := view.GetPath(directoryID) // An unknown directory has no files to confuse with the root's.
-	return xxhash.Sum64String(namespace.FoldName(path))
+	digest := xxhash.New()
+	for depth := 0; directoryID != namespace.RootID && depth < MaxPathDepth; depth++ {
+		directory, _ := view.GetDirectory(directoryID)
+		if directory == nil {
+			return 0 // It has been removed.
+		}
+		_, _ = digest.WriteString(namespace.FoldName(directory.Name))
+		_, _ = digest.WriteString("/")
+		directoryID = directory.ParentId
+	}
+	return digest.Sum64()
 }
 
 func newLoadRecord(version *record.Version) *record.LoadRecord {
@@ -55,7 +65,8 @@ func (v *Volume) namesVersion(loaded *record.LoadRecord, version *record.Version
 		v.isSameContent(loaded.Content, version.Content)
 }
 
-// deviceRecord is the load record that applies to a device, and what it says about one version.
+// deviceRecord is the load record that applies to a device, and what it says about one version. The
+// record is shared.
 type deviceRecord struct {
 	conflict.Candidate
 	state conflict.RecordState
@@ -127,7 +138,7 @@ func isWrittenBy(version *record.Version, client Client) bool {
 // listCandidates returns the records that conflict.SelectRecord could choose. A device that has loaded
 // version here costs one lookup.
 func (v *Volume) listCandidates(view *replica.View, key namespace.Key, client Client, version *record.Version) ([]conflict.Candidate, error) {
-	own, err := getRecord[record.LoadRecord](view, makeLoadKey(key, client))
+	own, err := getSharedRecord[record.LoadRecord](v, view, makeLoadKey(key, client))
 	if err != nil {
 		return nil, err
 	}
@@ -142,7 +153,7 @@ func (v *Volume) listCandidates(view *replica.View, key namespace.Key, client Cl
 
 // listPathCandidates returns the user's records of the file in each directory that has had its path.
 func (v *Volume) listPathCandidates(view *replica.View, key namespace.Key, client Client, version *record.Version) ([]conflict.Candidate, error) {
-	directories, err := getRecord[record.PathDirectories](view, makeLocalKey(pathTable, hashDirectoryPath(view, key.DirectoryID)))
+	directories, err := getSharedRecord[record.PathDirectories](v, view, makeLocalKey(pathTable, hashDirectoryPath(view, key.DirectoryID)))
 	if err != nil {
 		return nil, err
 	}
@@ -180,24 +191,25 @@ func (t *transaction) putLoadRecord(key namespace.Key, client Client, loaded *re
 	loaded.Time = t.volume.now().UnixNano()
 	loaded.Address = client.Address
 	t.putRecord(makeLoadKey(key, client), loaded)
+	if strings.HasSuffix(key.Name, ".tmp") {
+		return nil // Each save makes new ones, which would crowd the documents out of the bucket.
+	}
 	located := &record.LocatedLoadRecord{
 		DirectoryId: key.DirectoryID, PathHash: hashDirectoryPath(t.View, key.DirectoryID), Name: key.Name, ClientGuid: client.GUID[:], Record: loaded,
 	}
-	if !strings.HasSuffix(key.Name, ".tmp") { // Each save makes new ones, which would crowd out the documents.
-		t.onCommit(func() { t.volume.config.Loads.Add(client.User, located) })
-	}
+	t.onCommit(func() { t.volume.config.Loads.Add(client.User, located) })
 	return t.addPathDirectory(located.PathHash, key.DirectoryID)
 }
 
 // addPathDirectory records that the directory has or had the path. It writes at most once a day.
 func (t *transaction) addPathDirectory(pathHash, directoryID uint64) error {
 	localKey := makeLocalKey(pathTable, pathHash)
-	directories, err := getRecord[record.PathDirectories](t.View, localKey)
+	directories, err := getSharedRecord[record.PathDirectories](t.volume, t.View, localKey)
 	ids := directories.GetDirectoryIds()
 	if err != nil || slices.Contains(ids, directoryID) && t.volume.getAge(directories.Time) < refreshInterval {
 		return err
 	}
-	ids = append(slices.DeleteFunc(ids, func(id uint64) bool { return id == directoryID }), directoryID)
+	ids = append(slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return id == directoryID }), directoryID)
 	t.putRecord(localKey, &record.PathDirectories{Time: t.volume.now().UnixNano(), DirectoryIds: ids[max(0, len(ids)-maxPathDirectoryCount):]})
 	return nil
 }

@@ -88,9 +88,11 @@ func (h *fileHandle) attach(s *selection) error {
 		if err != nil {
 			return err
 		}
-		state, err := getNameState(view, s.key)
+		state, err := getSharedRecord[record.NameState](v, view, makeLocalKey(nameTable, s.key.DirectoryID, s.key.Name))
 		if err != nil {
 			return err
+		} else if state == nil {
+			state = &record.NameState{}
 		}
 		if file.isDetached {
 			if s.options.Write {

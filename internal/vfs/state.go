@@ -79,6 +79,23 @@ func getRecord[T any, P messagePointer[T]](view *replica.View, key []byte) (P, e
 	return decodeRecord[T, P](key, value)
 }
 
+// getSharedRecord is getRecord for a record that many opens read. The caller must not modify the result.
+func getSharedRecord[T any, P messagePointer[T]](v *Volume, view *replica.View, key []byte) (P, error) {
+	value, err := view.GetLocal(key)
+	if err != nil || len(value) == 0 {
+		return nil, err
+	}
+	if decoded, isCached := v.decodedRecords.Get(&value[0]); isCached {
+		return decoded.(P), nil
+	}
+	const decodedBytesPerByte = 4
+	message, err := decodeRecord[T, P](key, value)
+	if err == nil {
+		v.decodedRecords.Set(&value[0], message, decodedBytesPerByte*len(value))
+	}
+	return message, err
+}
+
 // scanRecords calls visit for each record with prefix. The key is valid only during the call.
 func scanRecords[T any, P messagePointer[T]](view *replica.View, prefix []byte, visit func(key []byte, message P)) error {
 	return scanRecordsIf(view, prefix, func(_, _ []byte) bool { return true }, visit)

@@ -11,6 +11,7 @@ import (
 	"sitefs/internal/cache"
 	"sitefs/internal/conflict"
 	"sitefs/internal/journal"
+	"sitefs/internal/kv"
 	"sitefs/internal/loads"
 	"sitefs/internal/namespace"
 	"sitefs/internal/pin"
@@ -61,6 +62,9 @@ type Volume struct {
 	// aliases, like the location of nodes, change only in transaction effects, so any view may read them.
 	aliases map[namespace.Key]*record.DirectoryAlias
 
+	// decodedRecords is keyed by the first byte of a value of the local state. Those are immutable.
+	decodedRecords kv.Cache[*byte, any]
+
 	// tableMu guards the tables of open nodes and node.referenceCount.
 	tableMu     platform.Mutex
 	files       map[uint64]map[string]*node // By directory ID and folded name.
@@ -105,6 +109,7 @@ func New(config Config) (*Volume, error) {
 		draftsByClient:   draftIndex{copies: map[Client][]*workingCopy{}},
 		deletedFiles:     deletedFileTable{expiries: newTimerQueue[*deletedFile](config.Runtime, recreateTimeout), byKey: map[namespace.Key]*deletedFile{}},
 		background:       platform.NewGroup(config.Runtime),
+		decodedRecords:   kv.Cache[*byte, any]{MaxBytes: 8 << 20},
 		comparisonPermit: platform.NewSemaphore(config.Runtime, 1),
 		aliases:          map[namespace.Key]*record.DirectoryAlias{},
 		files:            map[uint64]map[string]*node{},
