@@ -106,6 +106,7 @@ func CopyVersion(version *record.Version) *record.Version {
 		SaveId: version.SaveId, Name: version.Name, IsTombstone: version.IsTombstone, Site: version.Site, User: version.User,
 		SaveTime: version.SaveTime, Metadata: version.Metadata, Content: version.Content, Streams: version.Streams,
 		Replaced: version.Replaced, RenamedFrom: version.RenamedFrom, WasStoredWhenRenamed: version.WasStoredWhenRenamed,
+		IsDataReverted: version.IsDataReverted, PreviousNames: version.PreviousNames, Predecessors: version.Predecessors,
 		ConflictOf: version.ConflictOf, IsRenamed: version.IsRenamed,
 		Author: version.Author, MovedTo: version.MovedTo, MovedFrom: version.MovedFrom,
 		DataId: version.DataId, LineId: version.LineId, PossiblyOverwrittenSaveId: version.PossiblyOverwrittenSaveId,

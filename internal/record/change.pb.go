@@ -176,8 +176,15 @@ type FileChange struct {
 	BaseWasLive bool `protobuf:"varint,9,opt,name=base_was_live,json=baseWasLive,proto3" json:"base_was_live,omitempty"`
 	// The entry's generation when the change was accepted. Only later ones can hold this save.
 	SeenGeneration uint64 `protobuf:"varint,10,opt,name=seen_generation,json=seenGeneration,proto3" json:"seen_generation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Identifies the user and device that made the change. 0 if it is not ordered with any other.
+	ClientId uint64 `protobuf:"fixed64,50,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	// The data ID and the streams of the version that the name showed. A data ID of 0 means base_save_id.
+	BaseDataId  uint64    `protobuf:"fixed64,51,opt,name=base_data_id,json=baseDataId,proto3" json:"base_data_id,omitempty"`
+	BaseStreams []*Stream `protobuf:"bytes,52,rep,name=base_streams,json=baseStreams,proto3" json:"base_streams,omitempty"`
+	// The change lost a race. It is not shown, and only has to reach the name's history.
+	IsSuperseded  bool `protobuf:"varint,53,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileChange) Reset() {
@@ -273,6 +280,34 @@ func (x *FileChange) GetSeenGeneration() uint64 {
 	return 0
 }
 
+func (x *FileChange) GetClientId() uint64 {
+	if x != nil {
+		return x.ClientId
+	}
+	return 0
+}
+
+func (x *FileChange) GetBaseDataId() uint64 {
+	if x != nil {
+		return x.BaseDataId
+	}
+	return 0
+}
+
+func (x *FileChange) GetBaseStreams() []*Stream {
+	if x != nil {
+		return x.BaseStreams
+	}
+	return nil
+}
+
+func (x *FileChange) GetIsSuperseded() bool {
+	if x != nil {
+		return x.IsSuperseded
+	}
+	return false
+}
+
 // LocalWrite is a journal record that sets or deletes a key of the gateway's local state.
 type LocalWrite struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -342,7 +377,7 @@ const file_change_proto_rawDesc = "" +
 	"\x04file\x18\x05 \x01(\v2\x19.sitefs.record.FileChangeH\x00R\x04file\x12T\n" +
 	"\x13directory_operation\x18\x06 \x01(\v2!.sitefs.record.DirectoryOperationH\x00R\x12directoryOperation\x12/\n" +
 	"\x06report\x18\a \x01(\v2\x15.sitefs.record.ReportH\x00R\x06reportB\x06\n" +
-	"\x04kind\"\xff\x02\n" +
+	"\x04kind\"\x9d\x04\n" +
 	"\n" +
 	"FileChange\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x120\n" +
@@ -355,7 +390,12 @@ const file_change_proto_rawDesc = "" +
 	"\aattempt\x18\b \x01(\v2\x15.sitefs.record.IntentR\aattempt\x12\"\n" +
 	"\rbase_was_live\x18\t \x01(\bR\vbaseWasLive\x12'\n" +
 	"\x0fseen_generation\x18\n" +
-	" \x01(\x04R\x0eseenGeneration\"4\n" +
+	" \x01(\x04R\x0eseenGeneration\x12\x1b\n" +
+	"\tclient_id\x182 \x01(\x06R\bclientId\x12 \n" +
+	"\fbase_data_id\x183 \x01(\x06R\n" +
+	"baseDataId\x128\n" +
+	"\fbase_streams\x184 \x03(\v2\x15.sitefs.record.StreamR\vbaseStreams\x12#\n" +
+	"\ris_superseded\x185 \x01(\bR\fisSuperseded\"4\n" +
 	"\n" +
 	"LocalWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -382,6 +422,7 @@ var file_change_proto_goTypes = []any{
 	(*Report)(nil),             // 4: sitefs.record.Report
 	(*Version)(nil),            // 5: sitefs.record.Version
 	(*Intent)(nil),             // 6: sitefs.record.Intent
+	(*Stream)(nil),             // 7: sitefs.record.Stream
 }
 var file_change_proto_depIdxs = []int32{
 	1, // 0: sitefs.record.Change.file:type_name -> sitefs.record.FileChange
@@ -389,11 +430,12 @@ var file_change_proto_depIdxs = []int32{
 	4, // 2: sitefs.record.Change.report:type_name -> sitefs.record.Report
 	5, // 3: sitefs.record.FileChange.version:type_name -> sitefs.record.Version
 	6, // 4: sitefs.record.FileChange.attempt:type_name -> sitefs.record.Intent
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 5: sitefs.record.FileChange.base_streams:type_name -> sitefs.record.Stream
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_change_proto_init() }

@@ -158,9 +158,11 @@ func (x *Location) GetIsAdopted() bool {
 
 // Stream is a named stream. Streams follow the file's data in Content, in list order.
 type Stream struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Size  int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	// Random at each write of the stream. Two streams with one name, size and write ID are equal.
+	WriteId       uint64 `protobuf:"fixed64,50,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +211,13 @@ func (x *Stream) GetSize() int64 {
 	return 0
 }
 
+func (x *Stream) GetWriteId() uint64 {
+	if x != nil {
+		return x.WriteId
+	}
+	return 0
+}
+
 // Metadata describes a file or directory. Times are 100-nanosecond intervals since 1601.
 type Metadata struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -224,6 +233,11 @@ type Metadata struct {
 	AttributesStamp int64 `protobuf:"varint,9,opt,name=attributes_stamp,json=attributesStamp,proto3" json:"attributes_stamp,omitempty"`
 	// Of two concurrent values of security_descriptor, the higher stamp wins.
 	SecurityStamp int64 `protobuf:"varint,10,opt,name=security_stamp,json=securityStamp,proto3" json:"security_stamp,omitempty"`
+	// The file ID of the file that this one continues, after saves by temporary file and rename. 0 means file_id.
+	DocumentId uint64 `protobuf:"fixed64,50,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
+	// Only in a change, never in the index: the values that this one was derived from, oldest first,
+	// starting with the last stored one. Empty if the attributes and the descriptor are unchanged.
+	Ancestors     []*Metadata `protobuf:"bytes,51,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +340,20 @@ func (x *Metadata) GetSecurityStamp() int64 {
 		return x.SecurityStamp
 	}
 	return 0
+}
+
+func (x *Metadata) GetDocumentId() uint64 {
+	if x != nil {
+		return x.DocumentId
+	}
+	return 0
+}
+
+func (x *Metadata) GetAncestors() []*Metadata {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
 }
 
 // Author is a user on one device at one site.
@@ -443,6 +471,60 @@ func (x *FileName) GetName() string {
 	return ""
 }
 
+// PutReference identifies the put of a name that follows base_generation.
+type PutReference struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the directory of the version that refers to it.
+	Name           string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	BaseGeneration uint64 `protobuf:"varint,2,opt,name=base_generation,json=baseGeneration,proto3" json:"base_generation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PutReference) Reset() {
+	*x = PutReference{}
+	mi := &file_entry_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutReference) ProtoMessage() {}
+
+func (x *PutReference) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutReference.ProtoReflect.Descriptor instead.
+func (*PutReference) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PutReference) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PutReference) GetBaseGeneration() uint64 {
+	if x != nil {
+		return x.BaseGeneration
+	}
+	return 0
+}
+
 // Version is one save or delete of a file name.
 type Version struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -486,13 +568,19 @@ type Version struct {
 	LineId uint64 `protobuf:"fixed64,61,opt,name=line_id,json=lineId,proto3" json:"line_id,omitempty"`
 	// The save ID of the version that this one replaced, if its client may not have edited that version.
 	PossiblyOverwrittenSaveId uint64 `protobuf:"fixed64,62,opt,name=possibly_overwritten_save_id,json=possiblyOverwrittenSaveId,proto3" json:"possibly_overwritten_save_id,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The data was written, but equals what its writer had opened. It gives way to any racing change.
+	IsDataReverted bool `protobuf:"varint,50,opt,name=is_data_reverted,json=isDataReverted,proto3" json:"is_data_reverted,omitempty"`
+	// Only in a change, never in the index: the names that the file has left since it was last stored.
+	PreviousNames []*FileName `protobuf:"bytes,51,rep,name=previous_names,json=previousNames,proto3" json:"previous_names,omitempty"`
+	// Only in an outcome, never in the index: it applies after these puts are decided, or together with them.
+	Predecessors  []*PutReference `protobuf:"bytes,52,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_entry_proto_msgTypes[6]
+	mi := &file_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +592,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[6]
+	mi := &file_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +605,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{6}
+	return file_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Version) GetSaveId() uint64 {
@@ -660,6 +748,27 @@ func (x *Version) GetPossiblyOverwrittenSaveId() uint64 {
 	return 0
 }
 
+func (x *Version) GetIsDataReverted() bool {
+	if x != nil {
+		return x.IsDataReverted
+	}
+	return false
+}
+
+func (x *Version) GetPreviousNames() []*FileName {
+	if x != nil {
+		return x.PreviousNames
+	}
+	return nil
+}
+
+func (x *Version) GetPredecessors() []*PutReference {
+	if x != nil {
+		return x.Predecessors
+	}
+	return nil
+}
+
 // Entry is the stored head of one file name, as the feed and the index carry it.
 type Entry struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -680,7 +789,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_entry_proto_msgTypes[7]
+	mi := &file_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +801,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[7]
+	mi := &file_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +814,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{7}
+	return file_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Entry) GetDirectoryId() uint64 {
@@ -781,7 +890,7 @@ type EntryHeader struct {
 
 func (x *EntryHeader) Reset() {
 	*x = EntryHeader{}
-	mi := &file_entry_proto_msgTypes[8]
+	mi := &file_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +902,7 @@ func (x *EntryHeader) String() string {
 func (*EntryHeader) ProtoMessage() {}
 
 func (x *EntryHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[8]
+	mi := &file_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +915,7 @@ func (x *EntryHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryHeader.ProtoReflect.Descriptor instead.
 func (*EntryHeader) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{8}
+	return file_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EntryHeader) GetDirectoryId() uint64 {
@@ -886,7 +995,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_entry_proto_msgTypes[9]
+	mi := &file_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +1007,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[9]
+	mi := &file_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1020,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{9}
+	return file_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Manifest) GetHash() []byte {
@@ -959,7 +1068,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_entry_proto_msgTypes[10]
+	mi := &file_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1080,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[10]
+	mi := &file_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1093,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{10}
+	return file_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Chunk) GetHash() []byte {
@@ -1044,10 +1153,11 @@ const file_entry_proto_rawDesc = "" +
 	"\n" +
 	"version_id\x18\x02 \x01(\tR\tversionId\x12\x1d\n" +
 	"\n" +
-	"is_adopted\x18\x03 \x01(\bR\tisAdopted\"0\n" +
+	"is_adopted\x18\x03 \x01(\bR\tisAdopted\"K\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x03R\x04size\"\xfd\x02\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x19\n" +
+	"\bwrite_id\x182 \x01(\x06R\awriteId\"\xd5\x03\n" +
 	"\bMetadata\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\x06R\x06fileId\x12\x1e\n" +
 	"\n" +
@@ -1064,14 +1174,20 @@ const file_entry_proto_rawDesc = "" +
 	"\x13extended_attributes\x18\b \x01(\fR\x12extendedAttributes\x12)\n" +
 	"\x10attributes_stamp\x18\t \x01(\x03R\x0fattributesStamp\x12%\n" +
 	"\x0esecurity_stamp\x18\n" +
-	" \x01(\x03R\rsecurityStamp\"M\n" +
+	" \x01(\x03R\rsecurityStamp\x12\x1f\n" +
+	"\vdocument_id\x182 \x01(\x06R\n" +
+	"documentId\x125\n" +
+	"\tancestors\x183 \x03(\v2\x17.sitefs.record.MetadataR\tancestors\"M\n" +
 	"\x06Author\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\x06R\bdeviceId\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\"A\n" +
 	"\bFileName\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x92\x06\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"K\n" +
+	"\fPutReference\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
+	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\"\xbd\a\n" +
 	"\aVersion\x12\x17\n" +
 	"\asave_id\x18\x01 \x01(\x06R\x06saveId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1096,7 +1212,10 @@ const file_entry_proto_rawDesc = "" +
 	"moved_from\x18* \x01(\v2\x17.sitefs.record.FileNameR\tmovedFrom\x12\x17\n" +
 	"\adata_id\x18< \x01(\x06R\x06dataId\x12\x17\n" +
 	"\aline_id\x18= \x01(\x06R\x06lineId\x12?\n" +
-	"\x1cpossibly_overwritten_save_id\x18> \x01(\x06R\x19possiblyOverwrittenSaveId\"\xf1\x01\n" +
+	"\x1cpossibly_overwritten_save_id\x18> \x01(\x06R\x19possiblyOverwrittenSaveId\x12(\n" +
+	"\x10is_data_reverted\x182 \x01(\bR\x0eisDataReverted\x12>\n" +
+	"\x0eprevious_names\x183 \x03(\v2\x17.sitefs.record.FileNameR\rpreviousNames\x12?\n" +
+	"\fpredecessors\x184 \x03(\v2\x1b.sitefs.record.PutReferenceR\fpredecessors\"\xf1\x01\n" +
 	"\x05Entry\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x120\n" +
 	"\aversion\x18\x02 \x01(\v2\x16.sitefs.record.VersionR\aversion\x12\x1e\n" +
@@ -1146,41 +1265,45 @@ func file_entry_proto_rawDescGZIP() []byte {
 	return file_entry_proto_rawDescData
 }
 
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_entry_proto_goTypes = []any{
-	(*Content)(nil),     // 0: sitefs.record.Content
-	(*Location)(nil),    // 1: sitefs.record.Location
-	(*Stream)(nil),      // 2: sitefs.record.Stream
-	(*Metadata)(nil),    // 3: sitefs.record.Metadata
-	(*Author)(nil),      // 4: sitefs.record.Author
-	(*FileName)(nil),    // 5: sitefs.record.FileName
-	(*Version)(nil),     // 6: sitefs.record.Version
-	(*Entry)(nil),       // 7: sitefs.record.Entry
-	(*EntryHeader)(nil), // 8: sitefs.record.EntryHeader
-	(*Manifest)(nil),    // 9: sitefs.record.Manifest
-	(*Chunk)(nil),       // 10: sitefs.record.Chunk
+	(*Content)(nil),      // 0: sitefs.record.Content
+	(*Location)(nil),     // 1: sitefs.record.Location
+	(*Stream)(nil),       // 2: sitefs.record.Stream
+	(*Metadata)(nil),     // 3: sitefs.record.Metadata
+	(*Author)(nil),       // 4: sitefs.record.Author
+	(*FileName)(nil),     // 5: sitefs.record.FileName
+	(*PutReference)(nil), // 6: sitefs.record.PutReference
+	(*Version)(nil),      // 7: sitefs.record.Version
+	(*Entry)(nil),        // 8: sitefs.record.Entry
+	(*EntryHeader)(nil),  // 9: sitefs.record.EntryHeader
+	(*Manifest)(nil),     // 10: sitefs.record.Manifest
+	(*Chunk)(nil),        // 11: sitefs.record.Chunk
 }
 var file_entry_proto_depIdxs = []int32{
 	1,  // 0: sitefs.record.Content.location:type_name -> sitefs.record.Location
-	3,  // 1: sitefs.record.Version.metadata:type_name -> sitefs.record.Metadata
-	0,  // 2: sitefs.record.Version.content:type_name -> sitefs.record.Content
-	2,  // 3: sitefs.record.Version.streams:type_name -> sitefs.record.Stream
-	6,  // 4: sitefs.record.Version.replaced:type_name -> sitefs.record.Version
-	4,  // 5: sitefs.record.Version.author:type_name -> sitefs.record.Author
-	5,  // 6: sitefs.record.Version.moved_to:type_name -> sitefs.record.FileName
-	5,  // 7: sitefs.record.Version.moved_from:type_name -> sitefs.record.FileName
-	6,  // 8: sitefs.record.Entry.version:type_name -> sitefs.record.Version
-	6,  // 9: sitefs.record.EntryHeader.head:type_name -> sitefs.record.Version
-	6,  // 10: sitefs.record.EntryHeader.history:type_name -> sitefs.record.Version
-	9,  // 11: sitefs.record.EntryHeader.manifests:type_name -> sitefs.record.Manifest
-	6,  // 12: sitefs.record.EntryHeader.parent:type_name -> sitefs.record.Version
-	10, // 13: sitefs.record.Manifest.chunks:type_name -> sitefs.record.Chunk
-	1,  // 14: sitefs.record.Manifest.adopted:type_name -> sitefs.record.Location
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	3,  // 1: sitefs.record.Metadata.ancestors:type_name -> sitefs.record.Metadata
+	3,  // 2: sitefs.record.Version.metadata:type_name -> sitefs.record.Metadata
+	0,  // 3: sitefs.record.Version.content:type_name -> sitefs.record.Content
+	2,  // 4: sitefs.record.Version.streams:type_name -> sitefs.record.Stream
+	7,  // 5: sitefs.record.Version.replaced:type_name -> sitefs.record.Version
+	4,  // 6: sitefs.record.Version.author:type_name -> sitefs.record.Author
+	5,  // 7: sitefs.record.Version.moved_to:type_name -> sitefs.record.FileName
+	5,  // 8: sitefs.record.Version.moved_from:type_name -> sitefs.record.FileName
+	5,  // 9: sitefs.record.Version.previous_names:type_name -> sitefs.record.FileName
+	6,  // 10: sitefs.record.Version.predecessors:type_name -> sitefs.record.PutReference
+	7,  // 11: sitefs.record.Entry.version:type_name -> sitefs.record.Version
+	7,  // 12: sitefs.record.EntryHeader.head:type_name -> sitefs.record.Version
+	7,  // 13: sitefs.record.EntryHeader.history:type_name -> sitefs.record.Version
+	10, // 14: sitefs.record.EntryHeader.manifests:type_name -> sitefs.record.Manifest
+	7,  // 15: sitefs.record.EntryHeader.parent:type_name -> sitefs.record.Version
+	11, // 16: sitefs.record.Manifest.chunks:type_name -> sitefs.record.Chunk
+	1,  // 17: sitefs.record.Manifest.adopted:type_name -> sitefs.record.Location
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -1194,7 +1317,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -91,6 +91,8 @@ const (
 	Report_KIND_DAMAGED_CONTENT Report_Kind = 20
 	// A file in the state directory of site was missing or corrupt.
 	Report_KIND_DAMAGED_STATE Report_Kind = 21
+	// Racing changes of a security descriptor could not both apply.
+	Report_KIND_ACCESS_CONFLICT Report_Kind = 50
 )
 
 // Enum value maps for Report_Kind.
@@ -104,6 +106,7 @@ var (
 		4:  "KIND_DAMAGED_SAVE",
 		20: "KIND_DAMAGED_CONTENT",
 		21: "KIND_DAMAGED_STATE",
+		50: "KIND_ACCESS_CONFLICT",
 	}
 	Report_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":          0,
@@ -114,6 +117,7 @@ var (
 		"KIND_DAMAGED_SAVE":         4,
 		"KIND_DAMAGED_CONTENT":      20,
 		"KIND_DAMAGED_STATE":        21,
+		"KIND_ACCESS_CONFLICT":      50,
 	}
 )
 
@@ -657,6 +661,10 @@ type Intent struct {
 	// Empty if the key is expected to be absent.
 	ExpectedEtag   string `protobuf:"bytes,3,opt,name=expected_etag,json=expectedEtag,proto3" json:"expected_etag,omitempty"`
 	BaseGeneration uint64 `protobuf:"varint,4,opt,name=base_generation,json=baseGeneration,proto3" json:"base_generation,omitempty"`
+	// Set by the apply function: the outcome that closes this intent once its predecessors are decided.
+	DeferredOutcome *Entry `protobuf:"bytes,50,opt,name=deferred_outcome,json=deferredOutcome,proto3" json:"deferred_outcome,omitempty"`
+	// Set by the apply function: the folded names in the same directory whose outcomes wait for this put.
+	SuccessorNames []string `protobuf:"bytes,51,rep,name=successor_names,json=successorNames,proto3" json:"successor_names,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -719,14 +727,31 @@ func (x *Intent) GetBaseGeneration() uint64 {
 	return 0
 }
 
+func (x *Intent) GetDeferredOutcome() *Entry {
+	if x != nil {
+		return x.DeferredOutcome
+	}
+	return nil
+}
+
+func (x *Intent) GetSuccessorNames() []string {
+	if x != nil {
+		return x.SuccessorNames
+	}
+	return nil
+}
+
 // MetadataChange changes a live file without a put. Attributes and security merge by stamp. Times
 // and the spelling of name apply only if save_id is still the head's.
 type MetadataChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DirectoryId   uint64                 `protobuf:"fixed64,1,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	SaveId        uint64                 `protobuf:"fixed64,3,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"`
-	Metadata      *Metadata              `protobuf:"bytes,4,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	DirectoryId uint64                 `protobuf:"fixed64,1,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	SaveId      uint64                 `protobuf:"fixed64,3,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"`
+	Metadata    *Metadata              `protobuf:"bytes,4,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// The change may have been applied before, so it must not repeat a grant.
+	MayBeRepeated bool   `protobuf:"varint,50,opt,name=may_be_repeated,json=mayBeRepeated,proto3" json:"may_be_repeated,omitempty"`
+	User          string `protobuf:"bytes,51,opt,name=user,proto3" json:"user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -787,6 +812,20 @@ func (x *MetadataChange) GetMetadata() *Metadata {
 		return x.Metadata
 	}
 	return nil
+}
+
+func (x *MetadataChange) GetMayBeRepeated() bool {
+	if x != nil {
+		return x.MayBeRepeated
+	}
+	return false
+}
+
+func (x *MetadataChange) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
 }
 
 // Directory is the state of one directory.
@@ -1076,7 +1115,11 @@ type DirectoryOperation struct {
 	NeverMerge bool   `protobuf:"varint,9,opt,name=never_merge,json=neverMerge,proto3" json:"never_merge,omitempty"`
 	User       string `protobuf:"bytes,10,opt,name=user,proto3" json:"user,omitempty"`
 	// Unix nanoseconds.
-	Time          int64 `protobuf:"varint,11,opt,name=time,proto3" json:"time,omitempty"`
+	Time int64 `protobuf:"varint,11,opt,name=time,proto3" json:"time,omitempty"`
+	// For set-metadata: the folded names of the streams that it writes or removes.
+	ChangedStreams []string `protobuf:"bytes,50,rep,name=changed_streams,json=changedStreams,proto3" json:"changed_streams,omitempty"`
+	// See MetadataChange.
+	MayBeRepeated bool `protobuf:"varint,51,opt,name=may_be_repeated,json=mayBeRepeated,proto3" json:"may_be_repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1186,6 +1229,20 @@ func (x *DirectoryOperation) GetTime() int64 {
 		return x.Time
 	}
 	return 0
+}
+
+func (x *DirectoryOperation) GetChangedStreams() []string {
+	if x != nil {
+		return x.ChangedStreams
+	}
+	return nil
+}
+
+func (x *DirectoryOperation) GetMayBeRepeated() bool {
+	if x != nil {
+		return x.MayBeRepeated
+	}
+	return false
 }
 
 // Report is something an administrator should review. It stays until it is dismissed.
@@ -1616,17 +1673,21 @@ const file_feed_proto_rawDesc = "" +
 	"version_id\x18\x02 \x01(\tR\tversionId\x12#\n" +
 	"\rlast_modified\x18\x03 \x01(\x03R\flastModified\x12!\n" +
 	"\fdirectory_id\x18\x04 \x01(\x06R\vdirectoryId\x12\x12\n" +
-	"\x04name\x18\x05 \x01(\tR\x04name\"\x8d\x01\n" +
+	"\x04name\x18\x05 \x01(\tR\x04name\"\xf7\x01\n" +
 	"\x06Intent\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
 	"\rexpected_etag\x18\x03 \x01(\tR\fexpectedEtag\x12'\n" +
-	"\x0fbase_generation\x18\x04 \x01(\x04R\x0ebaseGeneration\"\x95\x01\n" +
+	"\x0fbase_generation\x18\x04 \x01(\x04R\x0ebaseGeneration\x12?\n" +
+	"\x10deferred_outcome\x182 \x01(\v2\x14.sitefs.record.EntryR\x0fdeferredOutcome\x12'\n" +
+	"\x0fsuccessor_names\x183 \x03(\tR\x0esuccessorNames\"\xd1\x01\n" +
 	"\x0eMetadataChange\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
 	"\asave_id\x18\x03 \x01(\x06R\x06saveId\x123\n" +
-	"\bmetadata\x18\x04 \x01(\v2\x17.sitefs.record.MetadataR\bmetadata\"\xec\x02\n" +
+	"\bmetadata\x18\x04 \x01(\v2\x17.sitefs.record.MetadataR\bmetadata\x12&\n" +
+	"\x0fmay_be_repeated\x182 \x01(\bR\rmayBeRepeated\x12\x12\n" +
+	"\x04user\x183 \x01(\tR\x04user\"\xec\x02\n" +
 	"\tDirectory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x06R\bparentId\x12\x12\n" +
@@ -1653,7 +1714,7 @@ const file_feed_proto_rawDesc = "" +
 	"\bmoved_by\x18\x06 \x01(\tR\amovedBy\"6\n" +
 	"\fInlineStream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x8a\x04\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xdb\x04\n" +
 	"\x12DirectoryOperation\x12:\n" +
 	"\x04kind\x18\x01 \x01(\x0e2&.sitefs.record.DirectoryOperation.KindR\x04kind\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\x06R\voperationId\x12!\n" +
@@ -1667,13 +1728,15 @@ const file_feed_proto_rawDesc = "" +
 	"neverMerge\x12\x12\n" +
 	"\x04user\x18\n" +
 	" \x01(\tR\x04user\x12\x12\n" +
-	"\x04time\x18\v \x01(\x03R\x04time\"b\n" +
+	"\x04time\x18\v \x01(\x03R\x04time\x12'\n" +
+	"\x0fchanged_streams\x182 \x03(\tR\x0echangedStreams\x12&\n" +
+	"\x0fmay_be_repeated\x183 \x01(\bR\rmayBeRepeated\"b\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_MAKE\x10\x01\x12\r\n" +
 	"\tKIND_MOVE\x10\x02\x12\x0f\n" +
 	"\vKIND_REMOVE\x10\x03\x12\x15\n" +
-	"\x11KIND_SET_METADATA\x10\x04\"\x88\x04\n" +
+	"\x11KIND_SET_METADATA\x10\x04\"\xa2\x04\n" +
 	"\x06Report\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.sitefs.record.Report.KindR\x04kind\x12\x12\n" +
@@ -1684,7 +1747,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x04name\x18\a \x01(\tR\x04name\x12\x16\n" +
 	"\x06detail\x18\b \x01(\tR\x06detail\x120\n" +
 	"\aversion\x18\t \x01(\v2\x16.sitefs.record.VersionR\aversion\x12?\n" +
-	"\x0fdamaged_content\x18\x14 \x01(\v2\x16.sitefs.record.ContentR\x0edamagedContent\"\xbf\x01\n" +
+	"\x0fdamaged_content\x18\x14 \x01(\v2\x16.sitefs.record.ContentR\x0edamagedContent\"\xd9\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_VOID_MOVE\x10\x01\x12\x1d\n" +
@@ -1694,7 +1757,8 @@ const file_feed_proto_rawDesc = "" +
 	"\x11KIND_CUT_OFF_SAVE\x10\x03\x12\x15\n" +
 	"\x11KIND_DAMAGED_SAVE\x10\x04\x12\x18\n" +
 	"\x14KIND_DAMAGED_CONTENT\x10\x14\x12\x16\n" +
-	"\x12KIND_DAMAGED_STATE\x10\x15\"\xb1\x03\n" +
+	"\x12KIND_DAMAGED_STATE\x10\x15\x12\x18\n" +
+	"\x14KIND_ACCESS_CONFLICT\x102\"\xb1\x03\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
@@ -1776,21 +1840,22 @@ var file_feed_proto_depIdxs = []int32{
 	5,  // 9: sitefs.record.Record.imported_object:type_name -> sitefs.record.ImportedObject
 	16, // 10: sitefs.record.Record.collection:type_name -> sitefs.record.Collection
 	17, // 11: sitefs.record.Record.collected_tombstone:type_name -> sitefs.record.CollectedTombstone
-	18, // 12: sitefs.record.MetadataChange.metadata:type_name -> sitefs.record.Metadata
-	18, // 13: sitefs.record.Directory.metadata:type_name -> sitefs.record.Metadata
-	10, // 14: sitefs.record.Directory.streams:type_name -> sitefs.record.InlineStream
-	0,  // 15: sitefs.record.DirectoryOperation.kind:type_name -> sitefs.record.DirectoryOperation.Kind
-	18, // 16: sitefs.record.DirectoryOperation.metadata:type_name -> sitefs.record.Metadata
-	10, // 17: sitefs.record.DirectoryOperation.streams:type_name -> sitefs.record.InlineStream
-	1,  // 18: sitefs.record.Report.kind:type_name -> sitefs.record.Report.Kind
-	19, // 19: sitefs.record.Report.version:type_name -> sitefs.record.Version
-	20, // 20: sitefs.record.Report.damaged_content:type_name -> sitefs.record.Content
-	14, // 21: sitefs.record.SiteStatus.details:type_name -> sitefs.record.SiteDetails
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	15, // 12: sitefs.record.Intent.deferred_outcome:type_name -> sitefs.record.Entry
+	18, // 13: sitefs.record.MetadataChange.metadata:type_name -> sitefs.record.Metadata
+	18, // 14: sitefs.record.Directory.metadata:type_name -> sitefs.record.Metadata
+	10, // 15: sitefs.record.Directory.streams:type_name -> sitefs.record.InlineStream
+	0,  // 16: sitefs.record.DirectoryOperation.kind:type_name -> sitefs.record.DirectoryOperation.Kind
+	18, // 17: sitefs.record.DirectoryOperation.metadata:type_name -> sitefs.record.Metadata
+	10, // 18: sitefs.record.DirectoryOperation.streams:type_name -> sitefs.record.InlineStream
+	1,  // 19: sitefs.record.Report.kind:type_name -> sitefs.record.Report.Kind
+	19, // 20: sitefs.record.Report.version:type_name -> sitefs.record.Version
+	20, // 21: sitefs.record.Report.damaged_content:type_name -> sitefs.record.Content
+	14, // 22: sitefs.record.SiteStatus.details:type_name -> sitefs.record.SiteDetails
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
