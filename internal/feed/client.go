@@ -31,6 +31,7 @@ type StateMachine interface {
 // Index reads the state that the StateMachine has applied.
 type Index interface {
 	GetEntry(key namespace.Key) (*record.Entry, error)
+	GetDeferredOutcome(key namespace.Key) *record.Entry
 	ListOpenIntents() ([]*record.Intent, error)
 }
 

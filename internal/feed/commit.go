@@ -32,14 +32,16 @@ const (
 // happen. A nil result means that the local index is past the intent's base generation; the
 // index shows who won.
 func (c *Client) CommitEntry(ctx context.Context, put EntryPut) error {
-	_, err := c.CommitChain(ctx, put)
-	return err
+	if _, err := c.CommitChain(ctx, put); err != nil {
+		return err
+	}
+	return c.progress.WaitUntil(ctx, func() bool { return c.config.Index.GetDeferredOutcome(getIntentKey(put.Intent)) == nil })
 }
 
 // CommitChain is like CommitEntry for puts of distinct keys, each of which is attempted only after
 // the previous one has won. It costs one round trip to a sequencer. The local index is past the
-// base generations of the first decidedCount puts. If that is not all, the last of them is not the
-// indexed head, and the others have either not happened or may still happen.
+// base generations of the first decidedCount puts, or has deferred their outcomes. If that is not all,
+// the last of them has lost, and the others have either not happened or may still happen.
 func (c *Client) CommitChain(ctx context.Context, puts ...EntryPut) (decidedCount int, err error) {
 	pending := &chain{index: c.config.Index, puts: puts}
 	for _, put := range puts {
@@ -82,8 +84,11 @@ func (p *chain) getRemaining() []EntryPut { return p.puts[p.decidedCount:] }
 func (p *chain) isDone() bool {
 	for !p.hasLost && p.err == nil && p.decidedCount < len(p.puts) {
 		intent := p.puts[p.decidedCount].Intent
-		var entry *record.Entry
-		if entry, p.err = p.index.GetEntry(getIntentKey(intent)); entry.GetGeneration() <= intent.BaseGeneration {
+		entry := p.index.GetDeferredOutcome(getIntentKey(intent))
+		if entry == nil {
+			entry, p.err = p.index.GetEntry(getIntentKey(intent))
+		}
+		if entry.GetGeneration() <= intent.BaseGeneration {
 			return p.err != nil
 		}
 		p.hasLost = entry.Version.GetSaveId() != p.headers[p.decidedCount].Head.SaveId

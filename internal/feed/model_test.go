@@ -66,6 +66,8 @@ func (m *model) GetEntry(key namespace.Key) (*record.Entry, error) {
 	return m.entries[key], nil
 }
 
+func (m *model) GetDeferredOutcome(namespace.Key) *record.Entry { return nil }
+
 func (m *model) ListOpenIntents() ([]*record.Intent, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -123,14 +123,24 @@ func (c *Client) selectDueIntents(intents []*record.Intent, previous map[intentI
 	watched := make(map[intentID]*watchedIntent, len(intents))
 	var due []*watchedIntent
 	for _, intent := range intents {
+		if intent.DeferredOutcome != nil { // Resolving its predecessors closes it.
+			continue
+		}
 		watch := previous[getIntentID(intent)]
 		isNew := watch == nil || watch.readTime.Sub(now) > 2*delay // The clock may have been set back.
 		if isNew {
 			watch = &watchedIntent{Intent: intent, fenceTime: now.Add(c.tuning.FenceDelay)}
 		}
+		// A stored change that waits for this put has to appear within 30 seconds, even without it.
+		if deadline := now.Add(2 * delay); len(intent.SuccessorNames) > 0 && deadline.Before(watch.fenceTime) && !watch.isResolving.Load() {
+			watch.fenceTime = deadline
+		}
 		watched[getIntentID(intent)] = watch
 		if isDue := !isNew && !now.Before(watch.readTime) && !watch.isResolving.Load() && len(due) < maxDueCount; isNew || isDue {
 			watch.readTime = now.Add(delay + drawDuration(c.runtime, delay*3/5))
+			if now.Before(watch.fenceTime) && watch.fenceTime.Before(watch.readTime) {
+				watch.readTime = watch.fenceTime.Add(drawDuration(c.runtime, delay/5))
+			}
 			if isDue {
 				due = append(due, watch)
 			}

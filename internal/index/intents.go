@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"sitefs/internal/kv"
+	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 )
 
@@ -45,7 +46,19 @@ func (rows intentRows) applyChanges(changed intentRows) {
 	}
 }
 
-// ListOpenIntents returns the intents whose outcome has not arrived.
+// GetDeferredOutcome returns the outcome at key that waits for its predecessors, or nil.
+func (x *Index) GetDeferredOutcome(key namespace.Key) *record.Entry {
+	x.mu.RLock()
+	row := x.view.intents[string(x.view.formatNameKey(tableIntents, key))]
+	x.mu.RUnlock()
+	if row == nil {
+		return nil
+	}
+	intent, _ := decodeMessage[record.Intent](nil, row) // ListOpenIntents reports a damaged row.
+	return intent.DeferredOutcome
+}
+
+// ListOpenIntents returns the intents whose outcome has not arrived or is deferred.
 func (x *Index) ListOpenIntents() (intents []*record.Intent, err error) {
 	x.mu.RLock()
 	rows := maps.Clone(x.view.intents)

@@ -1,6 +1,10 @@
 package namespace
 
-import "sitefs/internal/record"
+import (
+	"google.golang.org/protobuf/proto"
+
+	"sitefs/internal/record"
+)
 
 func isValidName(directoryID uint64, name string) bool {
 	return directoryID != 0 && ValidateName(name) == nil
@@ -14,9 +18,15 @@ func (a applier) applyIntent(intent *record.Intent) {
 	if a.GetEntry(key).GetGeneration() > intent.BaseGeneration {
 		return
 	}
-	if open := a.GetIntent(key); open == nil || open.BaseGeneration < intent.BaseGeneration {
-		a.PutIntent(key, intent)
+	open := a.GetIntent(key)
+	if open != nil && open.BaseGeneration >= intent.BaseGeneration {
+		return
 	}
+	if open != nil {
+		intent = proto.CloneOf(intent)
+		intent.DeferredOutcome, intent.SuccessorNames = open.DeferredOutcome, open.SuccessorNames
+	}
+	a.PutIntent(key, intent)
 }
 
 func (a applier) applyOutcome(outcome *record.Entry) {
@@ -28,14 +38,35 @@ func (a applier) applyOutcome(outcome *record.Entry) {
 	if outcome.Generation <= old.GetGeneration() || old == nil && a.mayPrecedeCollectedTombstone(key, outcome) {
 		return
 	}
-	entry := replaceVersion(outcome, outcome.Version, a.sequence)
-	isFence := old != nil && old.Version.SaveId == outcome.Version.SaveId && old.Version.IsTombstone == outcome.Version.IsTombstone
+	if deferred := a.GetIntent(key).GetDeferredOutcome(); deferred != nil {
+		if outcome.Generation > deferred.Generation { // A repair has repeated the put.
+			a.releaseOutcomes(key.DirectoryID, a.installOutcome(key, outcome)...)
+		}
+		return
+	}
+	if !repeatsHead(outcome, old) && a.deferOutcome(key, outcome) {
+		a.releaseOutcomes(key.DirectoryID, key.Name)
+		return
+	}
+	a.releaseOutcomes(key.DirectoryID, a.installOutcome(key, outcome)...)
+}
+
+// repeatsHead reports whether outcome stores the head of old again, as a fence does.
+func repeatsHead(outcome, old *record.Entry) bool {
+	return old != nil && old.Version.SaveId == outcome.Version.SaveId && old.Version.IsTombstone == outcome.Version.IsTombstone
+}
+
+// installOutcome makes outcome the entry of key, and returns the folded names whose outcomes waited for it.
+func (a applier) installOutcome(key Key, outcome *record.Entry) (successorNames []string) {
+	old := a.GetEntry(key)
+	entry := replaceVersion(outcome, CopyVersion(outcome.Version), a.sequence)
+	entry.Version.Predecessors = nil
+	isFence := repeatsHead(outcome, old)
 	switch {
 	case isFence:
-		entry.Version, entry.Sequence = CopyVersion(outcome.Version), old.Sequence
+		entry.Sequence = old.Sequence
 		entry.Version.Name, entry.Version.Metadata = old.Version.Name, old.Version.Metadata
 	case IsLive(old.GetVersion()) && IsLive(outcome.Version):
-		entry.Version = CopyVersion(outcome.Version)
 		entry.Version.Metadata = MergeMetadata(outcome.Version.Metadata, old.Version.Metadata)
 	}
 	if IsLive(entry.Version) && !IsLive(old.GetVersion()) {
@@ -45,10 +76,12 @@ func (a applier) applyOutcome(outcome *record.Entry) {
 	a.PutEntry(key, entry)
 	if intent := a.GetIntent(key); intent != nil && intent.BaseGeneration < entry.Generation {
 		a.PutIntent(key, nil)
+		successorNames = intent.SuccessorNames
 	}
 	if old != nil && old.Generation == 0 {
 		a.supersedeAdoption(old, isFence || outcome.ParentSaveId == old.Version.SaveId)
 	}
+	return successorNames
 }
 
 func (a applier) applyMetadataChange(change *record.MetadataChange) {

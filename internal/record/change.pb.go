@@ -182,7 +182,12 @@ type FileChange struct {
 	BaseDataId  uint64    `protobuf:"fixed64,51,opt,name=base_data_id,json=baseDataId,proto3" json:"base_data_id,omitempty"`
 	BaseStreams []*Stream `protobuf:"bytes,52,rep,name=base_streams,json=baseStreams,proto3" json:"base_streams,omitempty"`
 	// The change lost a race. It is not shown, and only has to reach the name's history.
-	IsSuperseded  bool `protobuf:"varint,53,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	IsSuperseded bool `protobuf:"varint,53,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	// The data ID and content hash of the version that the writer opened, if the new content has its size.
+	OpenedDataId uint64 `protobuf:"fixed64,54,opt,name=opened_data_id,json=openedDataId,proto3" json:"opened_data_id,omitempty"`
+	OpenedHash   []byte `protobuf:"bytes,55,opt,name=opened_hash,json=openedHash,proto3" json:"opened_hash,omitempty"`
+	// The number of conflicts that the change has won without being stored.
+	RebaseCount   uint32 `protobuf:"varint,56,opt,name=rebase_count,json=rebaseCount,proto3" json:"rebase_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +313,27 @@ func (x *FileChange) GetIsSuperseded() bool {
 	return false
 }
 
+func (x *FileChange) GetOpenedDataId() uint64 {
+	if x != nil {
+		return x.OpenedDataId
+	}
+	return 0
+}
+
+func (x *FileChange) GetOpenedHash() []byte {
+	if x != nil {
+		return x.OpenedHash
+	}
+	return nil
+}
+
+func (x *FileChange) GetRebaseCount() uint32 {
+	if x != nil {
+		return x.RebaseCount
+	}
+	return 0
+}
+
 // LocalWrite is a journal record that sets or deletes a key of the gateway's local state.
 type LocalWrite struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -377,7 +403,7 @@ const file_change_proto_rawDesc = "" +
 	"\x04file\x18\x05 \x01(\v2\x19.sitefs.record.FileChangeH\x00R\x04file\x12T\n" +
 	"\x13directory_operation\x18\x06 \x01(\v2!.sitefs.record.DirectoryOperationH\x00R\x12directoryOperation\x12/\n" +
 	"\x06report\x18\a \x01(\v2\x15.sitefs.record.ReportH\x00R\x06reportB\x06\n" +
-	"\x04kind\"\x9d\x04\n" +
+	"\x04kind\"\x87\x05\n" +
 	"\n" +
 	"FileChange\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x120\n" +
@@ -395,7 +421,11 @@ const file_change_proto_rawDesc = "" +
 	"\fbase_data_id\x183 \x01(\x06R\n" +
 	"baseDataId\x128\n" +
 	"\fbase_streams\x184 \x03(\v2\x15.sitefs.record.StreamR\vbaseStreams\x12#\n" +
-	"\ris_superseded\x185 \x01(\bR\fisSuperseded\"4\n" +
+	"\ris_superseded\x185 \x01(\bR\fisSuperseded\x12$\n" +
+	"\x0eopened_data_id\x186 \x01(\x06R\fopenedDataId\x12\x1f\n" +
+	"\vopened_hash\x187 \x01(\fR\n" +
+	"openedHash\x12!\n" +
+	"\frebase_count\x188 \x01(\rR\vrebaseCount\"4\n" +
 	"\n" +
 	"LocalWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +

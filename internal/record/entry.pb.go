@@ -237,9 +237,11 @@ type Metadata struct {
 	DocumentId uint64 `protobuf:"fixed64,50,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
 	// Only in a change, never in the index: the values that this one was derived from, oldest first,
 	// starting with the last stored one. Empty if the attributes and the descriptor are unchanged.
-	Ancestors     []*Metadata `protobuf:"bytes,51,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ancestors []*Metadata `protobuf:"bytes,51,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	// CRC-32 of the last DACLs that the file had before, which an application may have copied to a temporary file.
+	ReplacedDaclHashes []uint32 `protobuf:"fixed32,52,rep,packed,name=replaced_dacl_hashes,json=replacedDaclHashes,proto3" json:"replaced_dacl_hashes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -352,6 +354,13 @@ func (x *Metadata) GetDocumentId() uint64 {
 func (x *Metadata) GetAncestors() []*Metadata {
 	if x != nil {
 		return x.Ancestors
+	}
+	return nil
+}
+
+func (x *Metadata) GetReplacedDaclHashes() []uint32 {
+	if x != nil {
+		return x.ReplacedDaclHashes
 	}
 	return nil
 }
@@ -568,10 +577,13 @@ type Version struct {
 	LineId uint64 `protobuf:"fixed64,61,opt,name=line_id,json=lineId,proto3" json:"line_id,omitempty"`
 	// The save ID of the version that this one replaced, if its client may not have edited that version.
 	PossiblyOverwrittenSaveId uint64 `protobuf:"fixed64,62,opt,name=possibly_overwritten_save_id,json=possiblyOverwrittenSaveId,proto3" json:"possibly_overwritten_save_id,omitempty"`
-	// The data was written, but equals what its writer had opened. It gives way to any racing change.
-	IsDataReverted bool `protobuf:"varint,50,opt,name=is_data_reverted,json=isDataReverted,proto3" json:"is_data_reverted,omitempty"`
+	// Set if the data was written, but equals what its writer had opened: the data IDs of the opened and of
+	// the replaced version. This version gives way to any racing change of those.
+	UneditedDataIds []uint64 `protobuf:"fixed64,50,rep,packed,name=unedited_data_ids,json=uneditedDataIds,proto3" json:"unedited_data_ids,omitempty"`
 	// Only in a change, never in the index: the names that the file has left since it was last stored.
 	PreviousNames []*FileName `protobuf:"bytes,51,rep,name=previous_names,json=previousNames,proto3" json:"previous_names,omitempty"`
+	// Only in a change, never in the index: this name or one of previous_names has stored the file ID.
+	HasStoredFileId bool `protobuf:"varint,53,opt,name=has_stored_file_id,json=hasStoredFileId,proto3" json:"has_stored_file_id,omitempty"`
 	// Only in an outcome, never in the index: it applies after these puts are decided, or together with them.
 	Predecessors  []*PutReference `protobuf:"bytes,52,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -748,11 +760,11 @@ func (x *Version) GetPossiblyOverwrittenSaveId() uint64 {
 	return 0
 }
 
-func (x *Version) GetIsDataReverted() bool {
+func (x *Version) GetUneditedDataIds() []uint64 {
 	if x != nil {
-		return x.IsDataReverted
+		return x.UneditedDataIds
 	}
-	return false
+	return nil
 }
 
 func (x *Version) GetPreviousNames() []*FileName {
@@ -760,6 +772,13 @@ func (x *Version) GetPreviousNames() []*FileName {
 		return x.PreviousNames
 	}
 	return nil
+}
+
+func (x *Version) GetHasStoredFileId() bool {
+	if x != nil {
+		return x.HasStoredFileId
+	}
+	return false
 }
 
 func (x *Version) GetPredecessors() []*PutReference {
@@ -1157,7 +1176,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x19\n" +
-	"\bwrite_id\x182 \x01(\x06R\awriteId\"\xd5\x03\n" +
+	"\bwrite_id\x182 \x01(\x06R\awriteId\"\x87\x04\n" +
 	"\bMetadata\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\x06R\x06fileId\x12\x1e\n" +
 	"\n" +
@@ -1177,7 +1196,8 @@ const file_entry_proto_rawDesc = "" +
 	" \x01(\x03R\rsecurityStamp\x12\x1f\n" +
 	"\vdocument_id\x182 \x01(\x06R\n" +
 	"documentId\x125\n" +
-	"\tancestors\x183 \x03(\v2\x17.sitefs.record.MetadataR\tancestors\"M\n" +
+	"\tancestors\x183 \x03(\v2\x17.sitefs.record.MetadataR\tancestors\x120\n" +
+	"\x14replaced_dacl_hashes\x184 \x03(\aR\x12replacedDaclHashes\"M\n" +
 	"\x06Author\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\x06R\bdeviceId\x12\x12\n" +
@@ -1187,7 +1207,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"K\n" +
 	"\fPutReference\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
-	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\"\xbd\a\n" +
+	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\"\xec\a\n" +
 	"\aVersion\x12\x17\n" +
 	"\asave_id\x18\x01 \x01(\x06R\x06saveId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1212,9 +1232,10 @@ const file_entry_proto_rawDesc = "" +
 	"moved_from\x18* \x01(\v2\x17.sitefs.record.FileNameR\tmovedFrom\x12\x17\n" +
 	"\adata_id\x18< \x01(\x06R\x06dataId\x12\x17\n" +
 	"\aline_id\x18= \x01(\x06R\x06lineId\x12?\n" +
-	"\x1cpossibly_overwritten_save_id\x18> \x01(\x06R\x19possiblyOverwrittenSaveId\x12(\n" +
-	"\x10is_data_reverted\x182 \x01(\bR\x0eisDataReverted\x12>\n" +
-	"\x0eprevious_names\x183 \x03(\v2\x17.sitefs.record.FileNameR\rpreviousNames\x12?\n" +
+	"\x1cpossibly_overwritten_save_id\x18> \x01(\x06R\x19possiblyOverwrittenSaveId\x12*\n" +
+	"\x11unedited_data_ids\x182 \x03(\x06R\x0funeditedDataIds\x12>\n" +
+	"\x0eprevious_names\x183 \x03(\v2\x17.sitefs.record.FileNameR\rpreviousNames\x12+\n" +
+	"\x12has_stored_file_id\x185 \x01(\bR\x0fhasStoredFileId\x12?\n" +
 	"\fpredecessors\x184 \x03(\v2\x1b.sitefs.record.PutReferenceR\fpredecessors\"\xf1\x01\n" +
 	"\x05Entry\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x120\n" +

@@ -17,7 +17,7 @@ import (
 // SaveFile gives a name a new version with the name, user, author, metadata, content and streams of draft.
 // A nonzero save ID or save time in draft is kept, so that a recovered save keeps its identity.
 func (t *Transaction) SaveFile(directoryID uint64, draft *record.Version) (*record.Version, error) {
-	file := &record.FileChange{DirectoryId: directoryID, Version: &record.Version{
+	file := &record.FileChange{DirectoryId: directoryID, ClientId: getClientID(namespace.GetAuthor(draft)), Version: &record.Version{
 		SaveId: draft.SaveId, SaveTime: draft.SaveTime,
 		Name: draft.Name, User: draft.User, Author: draft.Author, Metadata: draft.Metadata, Content: draft.Content, Streams: draft.Streams,
 		DataId: draft.DataId, LineId: draft.LineId,
@@ -63,7 +63,7 @@ func (t *Transaction) RenameFile(source namespace.Key, directoryID uint64, name 
 		// A backup is dated after its source, so that clock skew cannot make an earlier backup win.
 		version.SaveTime = max(t.replica.config.Runtime.Now().UnixNano(), node.Version.SaveTime+1)
 	}
-	destinationID, err := t.stageFile(&record.FileChange{DirectoryId: directoryID, Version: version})
+	destinationID, err := t.stageFile(&record.FileChange{DirectoryId: directoryID, ClientId: getClientID(actor), Version: version})
 	if err != nil {
 		return nil, err
 	}
@@ -171,7 +171,10 @@ func newConflictVersion(version *record.Version, name, originalName string, file
 }
 
 func newTombstone(key namespace.Key, replaced *record.Version, actor *record.Author) *record.FileChange {
-	return &record.FileChange{DirectoryId: key.DirectoryID, Version: &record.Version{Name: replaced.Name, User: actor.User, Author: actor, IsTombstone: true, Replaced: replaced}}
+	return &record.FileChange{
+		DirectoryId: key.DirectoryID, ClientId: getClientID(actor),
+		Version: &record.Version{Name: replaced.Name, User: actor.User, Author: actor, IsTombstone: true, Replaced: replaced},
+	}
 }
 
 func (t *Transaction) lookupFile(key namespace.Key) (Node, error) {

@@ -56,6 +56,8 @@ type pendingChanges struct {
 	byID *orderedMap[uint64, pendingChange]
 	// queues holds the changes of each file name.
 	queues keyTree[[]*record.Change]
+	// byClient holds the members of queues that have a client ID.
+	byClient *orderedMap[clientPosition, *record.Change]
 	// operations holds the operations on each directory ID.
 	operations map[uint64][]*record.Change
 	// lastOperationIDs holds, for each name, the last directory operation that took or left it. The
@@ -69,6 +71,7 @@ func newPendingChanges() *pendingChanges {
 	return &pendingChanges{
 		byID:             newOrderedMap[uint64, pendingChange](cmp.Less, 0),
 		queues:           newKeyTree[[]*record.Change](),
+		byClient:         newOrderedMap[clientPosition, *record.Change](clientPosition.isLess, 0),
 		operations:       map[uint64][]*record.Change{},
 		lastOperationIDs: newKeyTree[uint64](),
 	}
@@ -93,6 +96,9 @@ func (p *pendingChanges) add(change pendingChange) {
 		key := GetKey(file)
 		p.queues.set(key, insertChange(p.queues.get(key), change.Change))
 		p.localBytes += getLocalSize(file)
+		if file.ClientId != 0 {
+			p.byClient.set(getClientPosition(change.Change), change.Change)
+		}
 	}
 	if operation := change.GetDirectoryOperation(); operation != nil {
 		p.operations[operation.DirectoryId] = insertChange(p.operations[operation.DirectoryId], change.Change)
@@ -110,6 +116,7 @@ func (p *pendingChanges) remove(change pendingChange) {
 			p.queues.delete(key)
 		}
 		p.localBytes -= getLocalSize(file)
+		p.byClient.delete(getClientPosition(change.Change))
 	}
 	if operation := change.GetDirectoryOperation(); operation != nil {
 		id := operation.DirectoryId

@@ -16,7 +16,8 @@ import (
 type Observer interface {
 	// OnChangeAdded reports a new pending change, or a new form of one.
 	OnChangeAdded(change *record.Change)
-	OnChangeRetired(id uint64)
+	// OnChangeRemoved reports that change was retired or, unless isRetired, replaced by a new form.
+	OnChangeRemoved(change *record.Change, isRetired bool)
 	// OnHeadChanged reports a new stored head at a name that has pending changes.
 	OnHeadChanged(key namespace.Key)
 }
@@ -32,9 +33,9 @@ func (r *Replica) SetObserver(observer Observer) {
 	})
 }
 
-// GetQueue returns the pending changes of key, oldest first.
+// GetQueue returns the pending changes of key, oldest first. The caller must not modify the slice.
 func (v *View) GetQueue(key namespace.Key) []*record.Change {
-	return slices.Clone(v.replica.pending.queues.get(key))
+	return slices.Clip(v.replica.pending.queues.get(key))
 }
 
 // GetChange returns a pending change, or nil if it has been retired.
@@ -163,7 +164,7 @@ func (r *Reconciliation) Relocate(changes []*record.Change) error {
 		change = r.Modify(change)
 		file := change.GetFile()
 		file.Version = newConflictVersion(file.Version, name, originalName, fileID)
-		file.SeenGeneration = entry.GetGeneration()
+		file.SeenGeneration, file.ClientId = entry.GetGeneration(), 0
 		if index == 0 {
 			// With no base, any live file at the new name counts as a conflict.
 			setBase(file, nil, entry)

@@ -156,6 +156,7 @@ func (r *Replica) replayChanges() error {
 func (r *Replica) orderBatches() {
 	r.pending.byID.orderBatch()
 	r.pending.queues.orderBatch()
+	r.pending.byClient.orderBatch()
 	r.pending.lastOperationIDs.orderBatch()
 	r.overlay.byName.orderBatch()
 	r.local.recent.values.orderBatch()

@@ -127,8 +127,8 @@ func (t *Transaction) commit(merge *Event) error {
 		for _, change := range t.changes {
 			r.observer.OnChangeAdded(change)
 		}
-		for _, id := range t.retiredIDs {
-			r.observer.OnChangeRetired(id)
+		for _, change := range removed {
+			r.observer.OnChangeRemoved(change.Change, t.GetChange(change.Id) == nil)
 		}
 	}
 	return err

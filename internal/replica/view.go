@@ -85,6 +85,11 @@ func (v *View) GetEntry(key namespace.Key) (*record.Entry, error) {
 	return v.replica.config.Index.GetEntry(key)
 }
 
+// GetDeferredOutcome returns the next head of key if it is stored but waits for its predecessors, or nil.
+func (v *View) GetDeferredOutcome(key namespace.Key) *record.Entry {
+	return v.replica.config.Index.GetDeferredOutcome(key)
+}
+
 // combine puts the pending changes of key on top of its indexed entry and directory.
 func (v *View) combine(key namespace.Key, entry *record.Entry, directory *record.Directory, locate func(*record.Entry) *record.Version) Node {
 	r := v.replica

@@ -46,33 +46,38 @@ func (f *flights) get(changeID uint64) []feed.EntryPut {
 	return f.chains[changeID]
 }
 
-// findChain returns puts in flight that, if they all win, store every pending prerequisite of
-// changes. It returns nil if there are none such, or if changes are not to be stored now anyway.
-func (u *upload) findChain(r *replica.Reconciliation, changes []*record.Change) ([]feed.EntryPut, error) {
+// planChainedPut returns the step that stores changes behind the puts of their prerequisites, or nil.
+func (u *upload) planChainedPut(r *replica.Reconciliation, changes []*record.Change, entry *record.Entry) (step, error) {
 	last := getLastVersion(changes)
-	if last.IsTombstone || namespace.IsTemporary(last.Name) || isMetadataOnly(changes) || countFitting(changes) < len(changes) ||
-		u.task.lane.isBacklog || !u.config.Feed.ShouldChain() {
+	// A backlog needs throughput, not latency, but the successors of a rename would each wait a round trip.
+	isUrgent := !last.IsTombstone && !u.task.isBacklog() || u.scheduler.hasSuccessors(u.task.key)
+	isPut := !isMetadataOnly(changes) && needsPut(changes, entry)
+	if !isUrgent || !isPut || namespace.IsTemporary(last.Name) || !u.config.Feed.ShouldChain() {
 		return nil, nil
 	}
-	if changes[0].GetFile().IsConflictCopy && last.ConflictOf != "" { // A duplicate is retired once it is ready.
+	chain, err := u.findChain(r, changes)
+	if chain == nil {
+		return nil, err
+	}
+	return u.newPutStep(r, changes, entry, chain...)
+}
+
+// findChain returns puts in flight that, if they all win, store every pending prerequisite of changes, or nil.
+func (u *upload) findChain(r *replica.Reconciliation, changes []*record.Change) ([]feed.EntryPut, error) {
+	if last := getLastVersion(changes); changes[0].GetFile().IsConflictCopy && last.ConflictOf != "" { // A duplicate is retired once it is ready.
 		if competing, err := r.FindCompetingCopies(u.task.key, last); err != nil || competing.HasSameSave {
 			return nil, err
 		}
 	}
 	var chain []feed.EntryPut
-	for _, change := range changes {
-		for _, id := range change.PrerequisiteIds {
-			if prerequisite := r.GetChange(id); prerequisite == nil || slices.Contains(changes, prerequisite) {
-				continue
-			}
-			puts := u.flights.get(id)
-			if len(puts) == 0 {
-				return nil, nil
-			}
-			for _, put := range puts {
-				if !slices.ContainsFunc(chain, func(other feed.EntryPut) bool { return other.Intent == put.Intent }) {
-					chain = append(chain, put)
-				}
+	for _, prerequisite := range listPendingPrerequisites(r, changes) {
+		puts := u.flights.get(prerequisite.Id)
+		if len(puts) == 0 {
+			return nil, nil
+		}
+		for _, put := range puts {
+			if !slices.ContainsFunc(chain, func(other feed.EntryPut) bool { return other.Intent == put.Intent }) {
+				chain = append(chain, put)
 			}
 		}
 	}
@@ -82,7 +87,7 @@ func (u *upload) findChain(r *replica.Reconciliation, changes []*record.Change) 
 	for _, put := range chain {
 		// A decided put is retired or replanned at once, which wakes this name again.
 		key := namespace.NewKey(put.Intent.DirectoryId, put.Intent.Name)
-		if entry, err := r.GetEntry(key); err != nil || entry.GetGeneration() > put.Intent.BaseGeneration || key == u.task.key || put.IsBackground {
+		if entry, err := r.GetEntry(key); err != nil || entry.GetGeneration() > put.Intent.BaseGeneration || key == u.task.key {
 			return nil, err
 		}
 	}
@@ -96,6 +101,7 @@ func (u *upload) commit(changes []*record.Change, predecessors []feed.EntryPut, 
 	defer u.flights.set(changes, nil)
 	u.scheduler.wakeDependents(changes)
 	_, err := u.config.Feed.CommitChain(u.runContext, chain...)
+	u.scheduler.wakeDependents(changes) // The outcome may be deferred, which does not retire changes.
 	return err
 }
 
@@ -111,7 +117,7 @@ func (u *upload) announce(intent *record.Intent, changes []*record.Change) {
 	for _, change := range changes {
 		sizeBytes += getVersion(change).Content.GetSize()
 	}
-	if sizeBytes <= maxAnnouncedBytes && !u.task.lane.isBacklog {
+	if sizeBytes <= maxAnnouncedBytes && !u.task.isBacklog() {
 		u.config.Feed.AnnounceIntent(intent)
 	}
 }

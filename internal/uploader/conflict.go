@@ -86,9 +86,6 @@ func hidesBackup(head *record.Version, queue []*record.Change) bool {
 	if !namespace.IsBackupTombstone(head) || head.SaveId == first.BaseSaveId || first.IsConflictCopy || namespace.IsEphemeral(head.Name) {
 		return false
 	}
-	isSave := func(change *record.Change) bool {
-		return !getVersion(change).IsTombstone && !change.GetFile().IsMetadataOnly
-	}
 	return slices.ContainsFunc(queue, isSave) && replica.IsConflictingHead(head.Replaced, queue)
 }
 

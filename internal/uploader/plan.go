@@ -53,13 +53,14 @@ func (u *upload) plan(r *replica.Reconciliation) (step, error) {
 	if count := countThroughSave(queue, entry.GetVersion().GetSaveId()); count > 0 {
 		return u.newFinishStep(queue[:count], entry), nil
 	}
-	if attempted := listUndecided(queue, entry); attempted != nil {
-		// The attempt can still commit, so it is finished with the same saves. If it was chained, the
-		// puts before it may have lost.
-		if u.countReady(r, attempted) < len(attempted) {
-			return nil, nil
+	if r.GetDeferredOutcome(u.task.key) != nil { // OnHeadChanged follows.
+		return nil, nil
+	}
+	if attempted := listAttempted(queue); attempted != nil && !isDecided(attempted, entry) {
+		if u.countReady(r, attempted) == len(attempted) {
+			return u.newPutStep(r, attempted, entry)
 		}
-		return u.newPutStep(r, attempted, entry)
+		return u.planChainedPut(r, attempted, entry)
 	}
 	if next, err := u.planUncertain(r, queue, entry); next != nil || err != nil {
 		return next, err
@@ -77,16 +78,41 @@ func (u *upload) plan(r *replica.Reconciliation) (step, error) {
 	if hidesBackup(entry.GetVersion(), queue) {
 		return u.planBackupConflict(r, queue[0], entry)
 	}
-	if readyCount < len(queue) {
-		if chain, err := u.findChain(r, queue); err != nil {
-			return nil, err
-		} else if chain != nil {
-			return u.newPutStep(r, queue, entry, chain...)
+	return u.planPut(r, queue, readyCount, entry)
+}
+
+// planPut stores as much of queue as is due. Only the first readyCount changes have their prerequisites stored.
+func (u *upload) planPut(r *replica.Reconciliation, queue []*record.Change, readyCount int, entry *record.Entry) (step, error) {
+	inOrderCount, blocker, err := u.countInOrder(r, queue)
+	if err != nil {
+		return nil, err
+	}
+	if readyCount == len(queue) && !needsPut(queue, entry) {
+		inOrderCount, blocker = len(queue), nil
+	}
+	if blocker != nil && inOrderCount > 0 && !isTransient(u.task.key.Name) {
+		if isAttempted, err := u.attemptGroup(r, queue, inOrderCount, entry); isAttempted || err != nil {
+			return replan, err
 		}
 	}
-	changes := u.selectPrefix(queue, readyCount, entry)
+	if blocker != nil {
+		u.awaitPredecessor(queue[inOrderCount:], blocker)
+	}
+	changes := u.selectPrefix(queue, inOrderCount, blocker != nil, entry)
+	if len(changes) > readyCount {
+		if next, err := u.planChainedPut(r, changes, entry); next != nil || err != nil {
+			return next, err
+		}
+		changes = u.selectPrefix(queue, readyCount, false, entry)
+	}
 	switch {
+	case len(changes) == 0 && blocker != nil:
+		return u.newPrefetchStep(queue, entry), nil
 	case len(changes) == 0:
+		return nil, nil
+	case len(changes) < len(queue) && isDestinationAttempted(r, queue[len(changes)]):
+		// Later changes may already count on the name's absence. The attempt can still lose, which wakes nobody here.
+		u.scheduler.wakeAfter(u.task.job, displacedHold)
 		return nil, nil
 	case isMetadataOnly(changes):
 		return u.newMetadataStep(changes), nil
@@ -95,17 +121,6 @@ func (u *upload) plan(r *replica.Reconciliation) (step, error) {
 		return replan, nil
 	}
 	return u.newPutStep(r, changes, entry)
-}
-
-func hasAttempt(change *record.Change) bool { return change.GetFile().Attempt != nil }
-
-// listUndecided returns the prefix of queue whose put was attempted against entry, or nil.
-func listUndecided(queue []*record.Change, entry *record.Entry) []*record.Change {
-	index := slices.IndexFunc(queue, hasAttempt)
-	if index < 0 || entry.GetGeneration() > queue[index].GetFile().Attempt.BaseGeneration {
-		return nil
-	}
-	return queue[:index+1]
 }
 
 // planUncertain settles whether earlier puts stored some of queue. It returns nil once none did.
@@ -138,7 +153,7 @@ func (u *upload) awaitDirectory(r *replica.Reconciliation, id uint64) (bool, err
 func (u *upload) countReady(r *replica.Reconciliation, changes []*record.Change) int {
 	for index, change := range changes {
 		for _, id := range slices.Backward(change.PrerequisiteIds) {
-			if prerequisite := r.GetChange(id); prerequisite != nil && !slices.Contains(changes[:index], prerequisite) {
+			if prerequisite := getPendingPrerequisite(r, change, id); prerequisite != nil && !slices.Contains(changes[:index], prerequisite) {
 				u.scheduler.wakeAfterChange(newJob(changes[len(changes)-1]), prerequisite)
 				return index
 			}
@@ -211,4 +226,10 @@ func getVersion(change *record.Change) *record.Version { return change.GetFile()
 
 func getLastVersion(changes []*record.Change) *record.Version {
 	return getVersion(changes[len(changes)-1])
+}
+
+func isTombstone(change *record.Change) bool { return getVersion(change).IsTombstone }
+
+func isSave(change *record.Change) bool {
+	return !isTombstone(change) && !change.GetFile().IsMetadataOnly
 }

@@ -26,6 +26,8 @@ type entryBuilder struct {
 	*upload
 	header  *record.EntryHeader
 	payload []byte
+	// predecessors are the puts that must appear before this one.
+	predecessors []*record.PutReference
 	// deltaBase is the stored content that new content probably shares chunks with.
 	deltaBase *record.Content
 	// contents parallels header.Manifests.
@@ -35,37 +37,43 @@ type entryBuilder struct {
 }
 
 // newPutStep returns the step that stores changes as the successor of entry, which may be nil.
-// Its put is made only if the puts of predecessors win.
-func (u *upload) newPutStep(r *replica.Reconciliation, changes []*record.Change, entry *record.Entry, predecessors ...feed.EntryPut) (step, error) {
+// Its put is made only if the puts of chain win.
+func (u *upload) newPutStep(r *replica.Reconciliation, changes []*record.Change, entry *record.Entry, chain ...feed.EntryPut) (step, error) {
 	key := u.task.key
 	directoryPath, err := r.GetPath(key.DirectoryID)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	name := getLastVersion(changes).Name
+	intent, last := newIntent(changes, entry), changes[len(changes)-1]
 	header := &record.EntryHeader{
 		DirectoryId: key.DirectoryID, Generation: entry.GetGeneration() + 1, Nonce: u.config.Runtime.Uint64(),
-		ParentSaveId: entry.GetVersion().GetSaveId(), Path: path.Join(directoryPath, name),
+		ParentSaveId: entry.GetVersion().GetSaveId(), Path: path.Join(directoryPath, intent.Name),
 	}
 	if entry.GetGeneration() == 0 { // Above any generation that a collected tombstone of the key had.
 		header.Generation = u.config.Replica.Position() + 1
 	}
-	intent := &record.Intent{DirectoryId: key.DirectoryID, Name: name, ExpectedEtag: entry.GetEtag(), BaseGeneration: entry.GetGeneration()}
+	predecessors, err := u.listPredecessors(r, changes)
+	if err != nil {
+		return nil, err
+	}
+	if !hasAttempt(last) && u.areContentsReady(changes) { // The successors of changes can start at once.
+		r.Modify(last).GetFile().Attempt = intent
+	}
 	return func(ctx context.Context) error {
 		u.announce(intent, changes)
-		builder := &entryBuilder{upload: u, header: header}
+		builder := &entryBuilder{upload: u, header: header, predecessors: predecessors}
 		object, err := builder.encodeObject(ctx, changes, entry)
 		if err != nil {
 			return err
 		}
-		if isCurrent, err := u.recordAttempt(changes[len(changes)-1].Id, intent); !isCurrent || err != nil {
+		if isCurrent, err := u.recordAttempt(last.Id, intent); !isCurrent || err != nil {
 			return err
 		}
 		u.lastVerifiedID = 0
 		u.putCount.Add(1)
-		err = u.commit(changes, predecessors, feed.EntryPut{
+		err = u.commit(changes, chain, feed.EntryPut{
 			Intent: intent, Key: key.ObjectKey(), Object: object,
-			CopiedContents: builder.copied, IsBackground: u.task.lane.isBacklog,
+			CopiedContents: builder.copied, IsBackground: u.task.isBacklog(),
 			NewPackID: u.config.Cache.FindOnlyNewPack(getLastVersion(changes).Content),
 		})
 		if errors.Is(err, feed.ErrSourceMissing) {
@@ -119,7 +127,7 @@ func (b *entryBuilder) build(ctx context.Context, changes []*record.Change, entr
 	if err != nil {
 		return err
 	}
-	b.header.Head = head
+	b.header.Head, head.Predecessors = head, b.predecessors
 	for _, version := range listHistory(changes) {
 		if version, err = b.addVersion(ctx, applyPendingMetadata(version, changes)); err != nil {
 			return err
@@ -177,13 +185,9 @@ func (b *entryBuilder) addVersion(ctx context.Context, version *record.Version) 
 		return stored, nil
 	}
 	if index < 0 {
-		manifest, payload, err := b.prepare(ctx, content, b.deltaBase, b.payload)
-		// The garbage collector does not know the changes on an old disk, so their bases can be gone.
-		if errors.Is(err, cache.ErrDamaged) && content.LocalId != 0 || errors.Is(err, objectstore.ErrNotFound) {
-			err = errors.Join(err, b.dropDamaged(version, err))
-		}
+		manifest, payload, err := b.prepareSave(ctx, version, b.deltaBase, b.payload)
 		if err != nil {
-			return nil, fmt.Errorf("prepare content of %q: %w", version.Name, err)
+			return nil, err
 		}
 		index, b.payload = len(b.contents), payload
 		b.contents, b.header.Manifests = append(b.contents, content), append(b.header.Manifests, manifest)
@@ -191,6 +195,19 @@ func (b *entryBuilder) addVersion(ctx context.Context, version *record.Version) 
 	b.recordManifest(content, b.header.Manifests[index])
 	stored.Content = &record.Content{Size: content.Size, Hash: b.header.Manifests[index].Hash}
 	return stored, nil
+}
+
+// prepareSave is prepare for the content of a pending save, which it drops if the content is lost.
+func (u *upload) prepareSave(ctx context.Context, version *record.Version, deltaBase *record.Content, payload []byte) (*record.Manifest, []byte, error) {
+	manifest, payload, err := u.prepare(ctx, version.Content, deltaBase, payload)
+	// The garbage collector does not know the changes on an old disk, so their bases can be gone.
+	if errors.Is(err, cache.ErrDamaged) && version.Content.LocalId != 0 || errors.Is(err, objectstore.ErrNotFound) {
+		err = errors.Join(err, u.dropDamaged(version, err))
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("prepare content of %q: %w", version.Name, err)
+	}
+	return manifest, payload, nil
 }
 
 func (u *upload) prepare(ctx context.Context, content, deltaBase *record.Content, payload []byte) (*record.Manifest, []byte, error) {
@@ -254,7 +271,7 @@ func (u *upload) promote(local, stored *record.Content) error {
 	manifest := u.manifests[local.LocalId]
 	clear(u.manifests)
 	err := u.config.Cache.Promote(local, manifest, stored.Location)
-	if !u.task.lane.isBacklog {
+	if !u.task.isBacklog() {
 		u.config.Cache.PrefetchManifest(stored)
 	}
 	return err

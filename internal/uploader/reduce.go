@@ -27,8 +27,8 @@ const (
 )
 
 // selectPrefix returns the changes of queue to store in one put now. Only the first readyCount
-// have their prerequisites stored.
-func (u *upload) selectPrefix(queue []*record.Change, readyCount int, entry *record.Entry) []*record.Change {
+// may be stored. isBlockedByOrder means that the next one waits for a predecessor, not for a prerequisite.
+func (u *upload) selectPrefix(queue []*record.Change, readyCount int, isBlockedByOrder bool, entry *record.Entry) []*record.Change {
 	count := readyCount
 	isFull := false
 	if limit := countFitting(queue); limit < count {
@@ -44,26 +44,46 @@ func (u *upload) selectPrefix(queue []*record.Change, readyCount int, entry *rec
 		}
 		count--
 	}
-	// A tombstone goes with its replacement, unless a directory operation between them waits for it.
-	for count > 0 && getVersion(queue[count-1]).IsTombstone && !u.scheduler.hasDependents(queue[count-1]) {
+	for count > 0 && isTombstone(queue[count-1]) && !u.mustStoreAlone(queue[count-1], isBlockedByOrder && !isFull) { // A tombstone goes with its replacement.
 		count--
 	}
-	if count == 0 || isFull || !getVersion(queue[count]).IsTombstone {
+	if count == 0 || isFull || !isTombstone(queue[count]) {
 		return queue[:count]
 	}
-	isNeeded := slices.ContainsFunc(queue[:count], u.scheduler.hasDependents) || !getVersion(last).IsTombstone
+	if !isTransient(getVersion(last).Name) && u.scheduler.isBlocking(queue[:count]) {
+		return queue[:count]
+	}
+	isNeeded := slices.ContainsFunc(queue[:count], u.scheduler.hasDependents) || !isTombstone(last) || u.scheduler.isBlocking(queue[:count])
 	if !isNeeded || u.hold(queue[0], displacedHold) {
 		return nil
 	}
 	return queue[:count]
 }
 
+// mustStoreAlone reports whether a change between tombstone and its replacement cannot wait for that replacement.
+func (u *upload) mustStoreAlone(tombstone *record.Change, isBlockedByOrder bool) bool {
+	return u.scheduler.hasDependents(tombstone) || isBlockedByOrder && !u.hold(tombstone, tombstoneHold)
+}
+
 func (u *upload) getTombstoneHold(tombstone *record.Change) time.Duration {
-	lastUse := u.scheduler.getTemporaryUseTime(u.task.key.DirectoryID)
-	if !isTransient(getVersion(tombstone).Name) && time.Unix(0, tombstone.AcceptTime).Sub(lastUse).Abs() < midSaveHold && !u.scheduler.hasDependents(tombstone) {
+	hasSuccessors := u.scheduler.hasSuccessors(u.task.key)
+	if hasSuccessors && !isSaveStep(tombstone) {
+		return 0
+	}
+	if hasSuccessors || u.scheduler.hasDependents(tombstone) || isTransient(getVersion(tombstone).Name) {
+		return tombstoneHold
+	}
+	if lastUse := u.scheduler.getTemporaryUseTime(u.task.key.DirectoryID); time.Unix(0, tombstone.AcceptTime).Sub(lastUse).Abs() < midSaveHold {
 		return midSaveHold
 	}
 	return tombstoneHold
+}
+
+// isSaveStep reports whether change renames a file to a backup or temporary name, which a replacement usually follows.
+func isSaveStep(change *record.Change) bool {
+	version := getVersion(change)
+	destination := version.MovedTo.GetName()
+	return namespace.IsBackupTombstone(version) || namespace.IsTemporary(destination) && !namespace.IsDeletedName(destination)
 }
 
 // holdTemporary returns queue, or nil while it is a temporary file that may still go away.

@@ -3,8 +3,6 @@ package uploader
 import (
 	"container/list"
 	"context"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/google/btree"
@@ -70,6 +68,9 @@ type task struct {
 	cancelStep context.CancelFunc
 }
 
+// isBacklog reports whether throughput matters more to the task than latency.
+func (t *task) isBacklog() bool { return t.lane.isBacklog }
+
 type timer struct {
 	deadline time.Time
 	number   uint64
@@ -79,8 +80,8 @@ type timer struct {
 // taskPlanner makes the first plan of a task without blocking. It returns the rest of the task, or nil.
 type taskPlanner func(context.Context, *task) (run func())
 
-// scheduler decides which targets have a task. Recent changes run in lanes of their own, so that a
-// backlog never delays a new save. It implements replica.Observer.
+// scheduler decides which targets have a task. A recent change overtakes the backlog only while a lane
+// for recent changes has capacity. Otherwise it waits behind the whole backlog. It implements replica.Observer.
 type scheduler struct {
 	runtime                     platform.Runtime
 	planTask                    taskPlanner
@@ -94,10 +95,7 @@ type scheduler struct {
 	recentTaskCounts                                               map[uint64]int
 	// unplanned holds the started tasks that await their first plan.
 	unplanned []*task
-	// temporaryUseTimes holds when each directory last got a temporary name.
-	temporaryUseTimes map[uint64]time.Time
-	// dependents holds the jobs that wait for each change.
-	dependents map[uint64][]job
+	waitState
 	timers     *btree.BTreeG[timer]
 	timerCount uint64
 }
@@ -105,8 +103,8 @@ type scheduler struct {
 func newScheduler(runtime platform.Runtime, planTask taskPlanner) *scheduler {
 	return &scheduler{
 		runtime: runtime, planTask: planTask, group: platform.NewGroup(runtime), timersChanged: platform.NewSignal(runtime),
-		tasks: map[target]*task{}, recentTaskCounts: map[uint64]int{}, dependents: map[uint64][]job{},
-		tasksStarted: platform.NewSignal(runtime), temporaryUseTimes: map[uint64]time.Time{},
+		tasks: map[target]*task{}, recentTaskCounts: map[uint64]int{},
+		tasksStarted: platform.NewSignal(runtime), waitState: newWaitState(),
 		// The small backlog lane covers the bandwidth-delay product of 500 Mbit/s at 500 ms.
 		recentSmall:  lane{freeBytes: 16 << 20},
 		recentLarge:  lane{freeBytes: 8 * smallFileBytes},
@@ -182,84 +180,6 @@ func (s *scheduler) wakeAfter(job job, delay time.Duration) {
 	if first, _ := s.timers.Min(); first.number == s.timerCount {
 		s.timersChanged.Broadcast()
 	}
-}
-
-// wakeAfterChange schedules dependent again once prerequisite is retired.
-func (s *scheduler) wakeAfterChange(dependent job, prerequisite *record.Change) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	dependents := s.dependents[prerequisite.Id]
-	if !slices.ContainsFunc(dependents, func(other job) bool { return other.target == dependent.target }) {
-		s.dependents[prerequisite.Id] = append(dependents, dependent)
-	}
-	if len(dependents) == 0 { // Having a dependent shortens the holds on prerequisite.
-		s.schedule(newJob(prerequisite), false)
-	}
-}
-
-// wakeDependents schedules the jobs that wait for changes, which they continue to wait for.
-func (s *scheduler) wakeDependents(changes []*record.Change) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, change := range changes {
-		for _, dependent := range s.dependents[change.Id] {
-			s.schedule(dependent, false)
-		}
-	}
-}
-
-func (s *scheduler) hasDependents(change *record.Change) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return len(s.dependents[change.Id]) > 0
-}
-
-// OnChangeAdded implements replica.Observer.
-func (s *scheduler) OnChangeAdded(change *record.Change) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.recordTemporaryUse(change)
-	s.schedule(newJob(change), change.GetFile().GetIsConflictCopy())
-}
-
-// recordTemporaryUse notes the creation of a temporary file or directory.
-func (s *scheduler) recordTemporaryUse(change *record.Change) {
-	file, operation := change.GetFile(), change.GetDirectoryOperation()
-	if file.GetVersion().GetIsTombstone() || !namespace.IsTemporary(file.GetVersion().GetName()+operation.GetName()) {
-		return
-	}
-	now := time.Unix(0, change.AcceptTime)
-	if len(s.temporaryUseTimes)%1024 == 1023 {
-		maps.DeleteFunc(s.temporaryUseTimes, func(_ uint64, used time.Time) bool { return now.Sub(used) > 2*midSaveHold })
-	}
-	s.temporaryUseTimes[max(file.GetDirectoryId(), operation.GetParentId())] = now
-}
-
-func (s *scheduler) getTemporaryUseTime(directoryID uint64) time.Time {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.temporaryUseTimes[directoryID]
-}
-
-// OnChangeRetired implements replica.Observer.
-func (s *scheduler) OnChangeRetired(id uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, dependent := range s.dependents[id] {
-		s.schedule(dependent, false)
-	}
-	delete(s.dependents, id)
-}
-
-// OnHeadChanged implements replica.Observer. The remote version stays hidden until the conflict is
-// resolved, so the name goes first.
-func (s *scheduler) OnHeadChanged(key namespace.Key) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if task := s.tasks[target{key: key}]; task != nil && task.cancelStep != nil {
-		task.cancelStep()
-	}
-	s.schedule(job{target: target{key: key}}, true)
 }
 
 // prioritize moves the queued tasks of keys to the front.

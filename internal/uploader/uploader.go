@@ -59,6 +59,8 @@ type Uploader struct {
 	started platform.Event
 
 	putCount, conflictCount, errorCount atomic.Int64
+	// lastWarningTime is when logRetry last warned, in Unix nanoseconds.
+	lastWarningTime atomic.Int64
 }
 
 // step is the network I/O that a plan asks for. Its context also ends when the name's stored head
@@ -68,8 +70,11 @@ type step func(ctx context.Context) error
 // replan is the step of a plan that only changed pending state.
 func replan(context.Context) error { return nil }
 
-// permanentErrorDelay is the retry interval after an error that needs an administrator.
-const permanentErrorDelay = 30 * time.Second
+const (
+	// permanentErrorDelay is the retry interval after an error that needs an administrator.
+	permanentErrorDelay  = 30 * time.Second
+	retryWarningInterval = 30 * time.Second
+)
 
 // New returns an Uploader that is not running.
 func New(config Config) *Uploader {
@@ -178,12 +183,23 @@ func (u *upload) runSteps(next *plannedStep) {
 		case errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, objectstore.ErrAccessDenied) || errors.Is(err, record.ErrCorrupt):
 			u.errorCount.Add(1)
 			u.config.Logger.Error("upload failed", "name", task.key.Name, "retry_after", permanentErrorDelay, "error", err)
+			u.scheduler.markFailed(task.key)
 			u.scheduler.wakeAfter(task.job, permanentErrorDelay)
 			return
 		default:
-			u.errorCount.Add(1)
-			u.config.Logger.Debug("upload will be retried", "name", task.key.Name, "error", err)
+			u.logRetry(err)
 			_ = backoff.Sleep(ctx, u.config.Runtime)
 		}
 	}
+}
+
+// logRetry logs a failure that may be temporary. An outage fails every task, so at most one failure per
+// retryWarningInterval is a warning.
+func (u *upload) logRetry(err error) {
+	level := slog.LevelDebug
+	now, lastTime := u.config.Runtime.Now().UnixNano(), u.lastWarningTime.Load()
+	if time.Duration(now-lastTime).Abs() >= retryWarningInterval && u.lastWarningTime.CompareAndSwap(lastTime, now) {
+		level = slog.LevelWarn
+	}
+	u.config.Logger.Log(u.runContext, level, "upload failed and will be retried", "name", u.task.key.Name, "error_count", u.errorCount.Add(1), "error", err)
 }

@@ -58,6 +58,7 @@ func (u *upload) hasBlockedPrerequisite(r *replica.Reconciliation, change *recor
 		for queue[len(queue)-1] != prerequisite && getLastVersion(queue).IsTombstone {
 			queue = queue[:len(queue)-1]
 		}
-		return u.countReady(r, queue) < len(queue)
+		inOrderCount, _, _ := u.countInOrder(r, queue)
+		return min(inOrderCount, u.countReady(r, queue)) < len(queue)
 	})
 }

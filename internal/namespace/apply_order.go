@@ -1,0 +1,83 @@
+package namespace
+
+import (
+	"cmp"
+	"slices"
+
+	"sitefs/internal/record"
+)
+
+// A gateway makes the puts of one client's changes in parallel, so their outcomes reach the feed in
+// any order. Each names the puts that precede it, and is deferred until those are decided. Outcomes
+// that precede each other apply together.
+//
+// Invariant: a deferred outcome is held by the open intent of its name, and it waits, directly or
+// through other deferred outcomes, for an open intent that has none. Resolving that intent releases it.
+
+// deferOutcome stores outcome in the intent of key, unless all of its predecessors are decided.
+func (a applier) deferOutcome(key Key, outcome *record.Entry) (isDeferred bool) {
+	predecessors := a.listUndecidedPredecessors(outcome)
+	if len(predecessors) == 0 {
+		return false
+	}
+	for _, predecessor := range predecessors {
+		// The predecessor's own intent may not be sequenced yet, and never will be if its gateway has died.
+		intent := a.copyOrCreateIntent(key.DirectoryID, predecessor)
+		intent.SuccessorNames = append(slices.Clip(intent.SuccessorNames), key.Name)
+		a.PutIntent(NewKey(key.DirectoryID, predecessor.Name), intent)
+	}
+	intent := a.copyOrCreateIntent(key.DirectoryID, &record.PutReference{Name: outcome.Version.Name, BaseGeneration: a.GetEntry(key).GetGeneration()})
+	intent.DeferredOutcome = outcome
+	a.PutIntent(key, intent)
+	return true
+}
+
+// copyOrCreateIntent returns an intent that stays open at least until put is decided.
+func (a applier) copyOrCreateIntent(directoryID uint64, put *record.PutReference) *record.Intent {
+	key := NewKey(directoryID, put.Name)
+	open := cmp.Or(a.GetIntent(key), &record.Intent{Name: put.Name, ExpectedEtag: a.GetEntry(key).GetEtag()})
+	return &record.Intent{
+		DirectoryId: directoryID, Name: open.Name, ExpectedEtag: open.ExpectedEtag, BaseGeneration: max(open.BaseGeneration, put.BaseGeneration),
+		DeferredOutcome: open.DeferredOutcome, SuccessorNames: open.SuccessorNames,
+	}
+}
+
+func (a applier) listUndecidedPredecessors(outcome *record.Entry) (puts []*record.PutReference) {
+	for _, put := range outcome.Version.Predecessors {
+		if isValidName(outcome.DirectoryId, put.GetName()) && a.GetEntry(NewKey(outcome.DirectoryId, put.Name)).GetGeneration() <= put.BaseGeneration {
+			puts = append(puts, put)
+		}
+	}
+	return puts
+}
+
+// releaseOutcomes applies the deferred outcomes of foldedNames that no longer have to wait, and then
+// those that waited for them.
+func (a applier) releaseOutcomes(directoryID uint64, foldedNames ...string) {
+	for queue := slices.Clone(foldedNames); len(queue) > 0; queue = queue[1:] {
+		for _, outcome := range a.listReleasable(Key{directoryID, queue[0]}) {
+			queue = append(queue, a.installOutcome(GetEntryKey(outcome), outcome)...)
+		}
+	}
+}
+
+// listReleasable returns the deferred outcome of key and all that it waits for, or nil if one of those
+// puts has no outcome yet.
+func (a applier) listReleasable(key Key) (outcomes []*record.Entry) {
+	isListed := map[Key]bool{key: true}
+	for queue := []Key{key}; len(queue) > 0; queue = queue[1:] {
+		outcome := a.GetIntent(queue[0]).GetDeferredOutcome()
+		if outcome == nil {
+			return nil
+		}
+		outcomes = append(outcomes, outcome)
+		for _, put := range a.listUndecidedPredecessors(outcome) {
+			if predecessor := NewKey(key.DirectoryID, put.Name); !isListed[predecessor] {
+				isListed[predecessor] = true
+				queue = append(queue, predecessor)
+			}
+		}
+	}
+	slices.Reverse(outcomes)
+	return outcomes
+}

@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"cmp"
+	"hash/fnv"
+
+	"sitefs/internal/record"
+)
+
+// clientPosition sorts the changes of one client in one directory together, newest first.
+type clientPosition struct{ directoryID, clientID, changeID uint64 }
+
+func getClientPosition(change *record.Change) clientPosition {
+	return clientPosition{change.GetFile().DirectoryId, change.GetFile().ClientId, change.Id}
+}
+
+func (p clientPosition) isLess(other clientPosition) bool {
+	return cmp.Or(cmp.Compare(p.directoryID, other.directoryID), cmp.Compare(p.clientID, other.clientID), cmp.Compare(other.changeID, p.changeID)) < 0
+}
+
+// getClientID returns the FileChange.client_id of actor.
+func getClientID(actor *record.Author) uint64 {
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(actor.GetUser()))
+	return cmp.Or(hash.Sum64()^actor.GetDeviceId(), 1)
+}
+
+// VisitPredecessors calls visit for the earlier pending changes that the client of change made in its
+// directory, newest first, until it returns false.
+func (v *View) VisitPredecessors(change *record.Change, visit func(*record.Change) bool) {
+	first := getClientPosition(change)
+	first.changeID--
+	v.replica.pending.byClient.visitFrom(first, func(position clientPosition, predecessor *record.Change) bool {
+		return position.directoryID == first.directoryID && position.clientID == first.clientID && visit(predecessor)
+	})
+}

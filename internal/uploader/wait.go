@@ -1,0 +1,191 @@
+package uploader
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
+	"sitefs/internal/replica"
+)
+
+// waitState holds what targets wait for while they have no task. It is guarded by scheduler.mu, and is
+// independent of the order in which the scheduler starts tasks.
+type waitState struct {
+	// dependents holds the jobs that wait for the retirement of each change.
+	dependents map[uint64][]job
+	// successors holds the jobs that wait for the next attempt at each name.
+	successors map[namespace.Key][]successor
+	// preparedIDs holds the changes whose content has been transferred ahead of their put.
+	preparedIDs map[uint64]bool
+	// failedKeys holds the names whose upload needs an administrator. Later changes do not wait for them.
+	failedKeys map[namespace.Key]bool
+	// temporaryUseTimes holds when each directory last got a temporary name.
+	temporaryUseTimes map[uint64]time.Time
+}
+
+// successor is a job whose change must not appear before a change of another name.
+type successor struct {
+	job
+	// blockerID is the change that it waits for.
+	blockerID uint64
+	// endsHold is set if the other name should be stored at once, rather than held.
+	endsHold bool
+}
+
+func newWaitState() waitState {
+	return waitState{
+		dependents: map[uint64][]job{}, successors: map[namespace.Key][]successor{}, preparedIDs: map[uint64]bool{},
+		failedKeys: map[namespace.Key]bool{}, temporaryUseTimes: map[uint64]time.Time{},
+	}
+}
+
+// wakeAfterName schedules waiter again once the pending changes at the name of blocker differ.
+func (s *scheduler) wakeAfterName(waiter successor, blocker *record.Change) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	key := replica.GetKey(blocker.GetFile())
+	if slices.Contains(s.successors[key], waiter) {
+		return
+	}
+	s.successors[key] = append(s.successors[key], waiter)
+	s.schedule(newJob(blocker), false)
+}
+
+// wakeSuccessors needs s.mu.
+func (s *scheduler) wakeSuccessors(key namespace.Key) {
+	for _, waiter := range s.successors[key] {
+		s.schedule(waiter.job, false)
+	}
+	delete(s.successors, key)
+}
+
+// hasSuccessors reports whether holding the changes of key would delay a save.
+func (s *scheduler) hasSuccessors(key namespace.Key) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(s.successors[key], func(waiter successor) bool { return waiter.endsHold })
+}
+
+// isBlocking reports whether a successor waits for one of changes, a prefix of a queue.
+func (s *scheduler) isBlocking(changes []*record.Change) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last := changes[len(changes)-1]
+	return slices.ContainsFunc(s.successors[replica.GetKey(last.GetFile())], func(waiter successor) bool { return waiter.blockerID <= last.Id })
+}
+
+func (s *scheduler) markPrepared(change *record.Change) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.preparedIDs[change.Id] = true
+}
+
+func (s *scheduler) isPrepared(change *record.Change) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.preparedIDs[change.Id]
+}
+
+// markFailed lets later changes overtake those of key, until one of these is retired.
+func (s *scheduler) markFailed(key namespace.Key) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.failedKeys[key] = true
+	s.wakeSuccessors(key)
+}
+
+func (s *scheduler) hasFailed(key namespace.Key) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.failedKeys[key]
+}
+
+// wakeAfterChange schedules dependent again once prerequisite is retired.
+func (s *scheduler) wakeAfterChange(dependent job, prerequisite *record.Change) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	dependents := s.dependents[prerequisite.Id]
+	if !slices.ContainsFunc(dependents, func(other job) bool { return other.target == dependent.target }) {
+		s.dependents[prerequisite.Id] = append(dependents, dependent)
+	}
+	if len(dependents) == 0 { // Having a dependent shortens the holds on prerequisite.
+		s.schedule(newJob(prerequisite), false)
+	}
+}
+
+// wakeDependents schedules the jobs that wait for changes, which they continue to wait for.
+func (s *scheduler) wakeDependents(changes []*record.Change) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, change := range changes {
+		for _, dependent := range s.dependents[change.Id] {
+			s.schedule(dependent, false)
+		}
+	}
+}
+
+func (s *scheduler) hasDependents(change *record.Change) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.dependents[change.Id]) > 0
+}
+
+// OnChangeAdded implements replica.Observer.
+func (s *scheduler) OnChangeAdded(change *record.Change) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.recordTemporaryUse(change)
+	// Other outcomes may wait for an attempted put, also after a restart.
+	added, file := newJob(change), change.GetFile()
+	s.schedule(added, file.GetIsConflictCopy() || file.GetAttempt() != nil)
+	s.wakeSuccessors(added.key)
+}
+
+// recordTemporaryUse records the creation of a temporary file or directory.
+func (s *scheduler) recordTemporaryUse(change *record.Change) {
+	file, operation := change.GetFile(), change.GetDirectoryOperation()
+	if file.GetVersion().GetIsTombstone() || !namespace.IsTemporary(file.GetVersion().GetName()+operation.GetName()) {
+		return
+	}
+	now := time.Unix(0, change.AcceptTime)
+	if len(s.temporaryUseTimes)%1024 == 1023 {
+		maps.DeleteFunc(s.temporaryUseTimes, func(_ uint64, used time.Time) bool { return now.Sub(used) > 2*midSaveHold })
+	}
+	s.temporaryUseTimes[max(file.GetDirectoryId(), operation.GetParentId())] = now
+}
+
+func (s *scheduler) getTemporaryUseTime(directoryID uint64) time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.temporaryUseTimes[directoryID]
+}
+
+// OnChangeRemoved implements replica.Observer.
+func (s *scheduler) OnChangeRemoved(change *record.Change, isRetired bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	key := newJob(change).key
+	s.wakeSuccessors(key)
+	if !isRetired {
+		return
+	}
+	for _, dependent := range s.dependents[change.Id] {
+		s.schedule(dependent, false)
+	}
+	delete(s.dependents, change.Id)
+	delete(s.preparedIDs, change.Id)
+	delete(s.failedKeys, key)
+}
+
+// OnHeadChanged implements replica.Observer. The remote version stays hidden until the conflict is
+// resolved, so the name goes first.
+func (s *scheduler) OnHeadChanged(key namespace.Key) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if task := s.tasks[target{key: key}]; task != nil && task.cancelStep != nil {
+		task.cancelStep()
+	}
+	s.schedule(job{target: target{key: key}}, true)
+}
