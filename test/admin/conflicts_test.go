@@ -16,7 +16,7 @@ import (
 	"sitefs/internal/testbed/cluster"
 )
 
-func findConflict(t *testing.T, conflicts []api.Conflict, path string) api.Conflict {
+func findConflict(t testing.TB, conflicts []api.Conflict, path string) api.Conflict {
 	index := slices.IndexFunc(conflicts, func(conflict api.Conflict) bool { return conflict.Path == path })
 	require.GreaterOrEqual(t, index, 0, "%q is not in %v", path, conflicts)
 	return conflicts[index]

@@ -25,6 +25,7 @@ const (
 	recordsDirectory = "records"
 	// conflictsFileName, in recordsDirectory, holds what the release listed as conflicts.
 	conflictsFileName = "conflicts.json"
+	baseLifetime      = 30 * 24 * time.Hour
 	patchOffset       = 1 << 20
 )
 
@@ -148,40 +149,55 @@ func (f *fixture) requirePendingMetadata(siteIndex int) {
 
 func TestRecordsOfAReleaseStillApply(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, archive fs.FS) {
-		encoded, err := fs.ReadFile(archive, path.Join(recordsDirectory, conflictsFileName))
-		if errors.Is(err, fs.ErrNotExist) {
+		if _, err := fs.Stat(archive, recordsDirectory); errors.Is(err, fs.ErrNotExist) {
 			t.Skipf("this release's fixture has no %s directory", recordsDirectory)
 		}
-		var conflicts []api.Conflict
-		require.NoError(t, errors.Join(err, json.Unmarshal(encoded, &conflicts)))
-		f := newFixture(t, 2)
-		f.restoreDisks(archive, recordsDirectory)
-		f.Apply(cluster.Start, "site01")
-		f.requirePendingMetadata(0)
-		require.Contains(t, f.requireExit(0, 0, "pin"), "metadata/tagged")
-
-		f.Apply(cluster.Start, "store1", "sequencer1", "sequencer2", "site02")
-		f.requireExit(0, 0, "drain")
-		f.requirePendingMetadata(1)
-		listed := query[[]api.Conflict](f, 0, "conflicts")
-		for _, name := range []string{"reports/collides", "reports/by mallory", "reports/cut-off"} {
-			require.Equal(t, findConflict(t, conflicts, name).ID, findConflict(t, listed, name).ID)
-		}
-		f.requireExit(0, 0, "conflicts", "recover", findConflict(t, conflicts, "reports/overwritten").ID)
-		f.requireExit(0, 0, "conflicts", "recover", findConflict(t, listed, "reports/cut-off").ID)
-		f.requireExit(0, 0, "conflicts", "recover", findConflict(t, listed, "metadata/cut-off").ID)
-		mallory := f.connect(1, "mallory")
-		mallory.waitForContent("reports/overwritten (recovered)", "the second", "reports/cut-off (recovered)", "half", "metadata/cut-off (recovered)", "half",
-			"reports/collides", "by mallory", "reports/collides (conflict site01)", "by alice")
-
-		// Without its bases the gateway would treat these files alike.
-		editor := f.connectRaw(0, "alice")
-		for _, name := range []string{"current", "stale", "locked.dwg"} {
-			saveRaw(t, editor, `bases\`+name, "by alice")
-			mallory.waitForContent("bases/"+name, "by alice")
-		}
-		mallory.waitForContent("bases/stale (conflict site02)", "by mallory", "bases/locked (conflict site02).dwg", "by mallory")
-		f.connect(0, "mallory").waitForNames("bases", "current", "locked (conflict site02).dwg", "locked.dwg", "locked.dwl", "stale", "stale (conflict site02)")
-		f.requireExit(0, 1, "verify", "--read-content")
+		newFixture(t, 2).requireRecords(archive)
 	})
+}
+
+// The bases in an archive expire, so this test lets the release write new ones.
+func TestFreshRecordsOfAReleaseStillApply(t *testing.T) {
+	f, directory := newFixture(t, 2), t.TempDir()
+	launchFixture(t, cluster.Options{NoDelay: true, SiteCount: 2, GatewayBinary: buildFormat1Release(t)}).writeRecords(filepath.Join(directory, recordsDirectory))
+	f.requireRecords(os.DirFS(directory))
+}
+
+// requireRecords starts the cluster from the disks that writeRecords left in archive, and checks everything on them.
+func (f *fixture) requireRecords(archive fs.FS) {
+	t := f.t
+	encoded, err := fs.ReadFile(archive, path.Join(recordsDirectory, conflictsFileName))
+	var conflicts []api.Conflict
+	require.NoError(t, errors.Join(err, json.Unmarshal(encoded, &conflicts)))
+	f.restoreDisks(archive, recordsDirectory)
+	f.Apply(cluster.Start, "site01")
+	f.requirePendingMetadata(0)
+	require.Contains(t, f.requireExit(0, 0, "pin"), "metadata/tagged")
+
+	f.Apply(cluster.Start, "store1", "sequencer1", "sequencer2", "site02")
+	f.requireExit(0, 0, "drain")
+	f.requirePendingMetadata(1)
+	listed := query[[]api.Conflict](f, 0, "conflicts")
+	for _, name := range []string{"reports/collides", "reports/by mallory", "reports/cut-off"} {
+		require.Equal(t, findConflict(t, conflicts, name).ID, findConflict(t, listed, name).ID)
+	}
+	f.requireExit(0, 0, "conflicts", "recover", findConflict(t, conflicts, "reports/overwritten").ID)
+	f.requireExit(0, 0, "conflicts", "recover", findConflict(t, listed, "reports/cut-off").ID)
+	f.requireExit(0, 0, "conflicts", "recover", findConflict(t, listed, "metadata/cut-off").ID)
+	mallory := f.connect(1, "mallory")
+	mallory.waitForContent("reports/overwritten (recovered)", "the second", "reports/cut-off (recovered)", "half", "metadata/cut-off (recovered)", "half",
+		"reports/collides", "by mallory", "reports/collides (conflict site01)", "by alice")
+	f.requireExit(0, 1, "verify", "--read-content")
+
+	if time.Since(conflicts[0].Time) > baseLifetime {
+		return
+	}
+	// Without its bases the gateway would treat these files alike.
+	editor := f.connectRaw(0, "alice")
+	for _, name := range []string{"current", "stale", "locked.dwg"} {
+		saveRaw(t, editor, `bases\`+name, "by alice")
+		mallory.waitForContent("bases/"+name, "by alice")
+	}
+	mallory.waitForContent("bases/stale (conflict site02)", "by mallory", "bases/locked (conflict site02).dwg", "by mallory")
+	f.connect(0, "mallory").waitForNames("bases", "current", "locked (conflict site02).dwg", "locked.dwg", "locked.dwl", "stale", "stale (conflict site02)")
 }

@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -26,21 +27,26 @@ func buildFormat1Release(t *testing.T) string {
 	if exec.Command("git", "cat-file", "-e", format1Release).Run() != nil {
 		t.Skipf("the repository lacks commit %s, and SITEFS_RELEASE_BINARY is not set", format1Release)
 	}
-	directory := t.TempDir()
-	const script = `git -C ../.. archive "$1" | tar -x -C "$2" && go build -C "$2" -trimpath ./cmd/sitefs`
-	output, err := exec.Command("sh", "-c", script, "sh", format1Release, directory).CombinedOutput()
+	output, err := compileFormat1Release()
 	require.NoError(t, err, "%s", output)
-	return filepath.Join(directory, "sitefs")
+	return filepath.Join(binaryDirectory, format1Release, "sitefs")
+}
+
+var compileFormat1Release = sync.OnceValues(func() ([]byte, error) {
+	const script = `mkdir "$2" && git -C ../.. archive "$1" | tar -x -C "$2" && go build -C "$2" -trimpath ./cmd/sitefs`
+	return exec.Command("sh", "-c", script, "sh", format1Release, filepath.Join(binaryDirectory, format1Release)).CombinedOutput()
+})
+
+// installBinary makes binary the program of the commands and nodes that start through link from now on.
+func installBinary(t *testing.T, binary, link string) {
+	require.NoError(t, os.RemoveAll(link))
+	require.NoError(t, os.Symlink(binary, link))
 }
 
 func TestFleetUpgradesOneOfficeAtATime(t *testing.T) {
 	t.Parallel()
 	oldBinary, newBinary, link := buildFormat1Release(t), filepath.Join(binaryDirectory, "sitefs"), filepath.Join(t.TempDir(), "sitefs")
-	// install selects the program of the commands and gateways that start from now on.
-	install := func(binary string) {
-		require.NoError(t, os.RemoveAll(link))
-		require.NoError(t, os.Symlink(binary, link))
-	}
+	install := func(binary string) { installBinary(t, binary, link) }
 	install(oldBinary)
 	f := launchFixture(t, cluster.Options{NoDelay: true, SiteCount: 3, GatewayBinary: link})
 	restart := func(name string) {

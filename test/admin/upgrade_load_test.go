@@ -1,0 +1,56 @@
+package admin
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"sitefs/internal/admin/api"
+	"sitefs/internal/testbed/checker"
+	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/testbed/workload"
+)
+
+func TestPromisesHoldDuringARollingUpgrade(t *testing.T) {
+	t.Parallel()
+	const stageDuration = 5 * time.Second
+	nodes := []string{"site01", "sequencer1", "site02", "sequencer2", "site03"}
+	link := filepath.Join(t.TempDir(), "sitefs")
+	installBinary(t, buildFormat1Release(t), link)
+	f := launchFixture(t, cluster.Options{Profile: "trio", GatewayBinary: link})
+	profile, err := cluster.LookupProfile("firm")
+	require.NoError(t, err)
+	load := workload.NewOptions(profile, len(f.Description().Sites))
+	load.Duration = time.Duration(len(nodes)+3) * stageDuration
+	load.SessionsPerSite, load.ProjectCount, load.FilesPerProject = 4, 3, 5
+
+	var history *checker.History
+	var recording errgroup.Group
+	recording.Go(func() (err error) {
+		history, err = checker.Record(t.Context(), f.Description(), checker.Options{Load: load})
+		return err
+	})
+	installBinary(t, filepath.Join(binaryDirectory, "sitefs"), link)
+	var restarts []checker.Fault
+	for _, node := range nodes {
+		time.Sleep(stageDuration)
+		startTime := time.Now()
+		f.Apply(cluster.Kill, node)
+		f.Apply(cluster.Start, node)
+		restarts = append(restarts, checker.Fault{Node: node, Action: string(cluster.Kill), Start: startTime, End: time.Now()})
+		for _, site := range query[api.Status](f, 0, "status").Sites {
+			require.False(t, site.HasDifferentDigest, "%s after the upgrade of %s", site.Name, node)
+		}
+	}
+	require.NoError(t, recording.Wait())
+	history.HasFaultLog, history.Faults = true, restarts
+	result := checker.Check(history)
+	result.WriteText(t.Output())
+	require.NoError(t, result.Err())
+	require.NotEmpty(t, query[[]api.Conflict](f, 0, "conflicts"), "no saves collided")
+	f.waitUntil("format version 2", func() bool { return query[api.Status](f, 0, "status").FormatVersion == 2 })
+	f.requireExit(0, 0, "verify", "--read-content")
+}
