@@ -20,7 +20,7 @@ const (
 
 // GetPathStatus says whether a path is stored, and which sites have seen a file's current version.
 func (s *Service) GetPathStatus(_ context.Context, request api.PathRequest) (api.PathStatus, error) {
-	path, err := api.ParsePath(request.Path)
+	path, err := s.parseStoredPath(request.Path)
 	if err != nil {
 		return api.PathStatus{}, err
 	}
@@ -179,4 +179,13 @@ func (s *Service) GetTransfers(ctx context.Context, _ api.Empty) (api.Transfers,
 		return nil
 	})
 	return transfers, err
+}
+
+// parseStoredPath parses a path as users see it, and returns it as it is stored.
+func (s *Service) parseStoredPath(text string) (string, error) {
+	path, err := api.ParsePath(text)
+	if err != nil {
+		return "", err
+	}
+	return s.site.Volume.GetStoredPath(path)
 }

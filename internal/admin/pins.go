@@ -21,7 +21,7 @@ func (s *Service) ListPins(ctx context.Context, _ api.Empty) ([]api.Pin, error) 
 
 // AddPin keeps a path in this site's cache. It refuses a pin that the cache cannot hold.
 func (s *Service) AddPin(ctx context.Context, request api.PathRequest) (api.Result, error) {
-	path, err := api.ParsePath(request.Path)
+	path, err := s.parseStoredPath(request.Path)
 	if err != nil {
 		return api.Result{}, err
 	}
@@ -59,7 +59,7 @@ func sumPinnedBytes(pins []api.Pin) (totalBytes int64) {
 
 // RemovePin lets the cache evict a pinned path again.
 func (s *Service) RemovePin(ctx context.Context, request api.PathRequest) (api.Result, error) {
-	path, err := api.ParsePath(request.Path)
+	path, err := s.parseStoredPath(request.Path)
 	if err == nil {
 		err = convertNotFound(s.site.Pins.Remove(ctx, path))
 	}

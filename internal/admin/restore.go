@@ -96,7 +96,7 @@ func (s *Service) newRestoreJob(request api.RestoreRequest, onItem func(api.Rest
 }
 
 func (s *Service) parseRestoreRequest(request api.RestoreRequest) (_ api.RestoreRequest, err error) {
-	if request.Path, err = api.ParsePath(request.Path); err != nil {
+	if request.Path, err = s.parseStoredPath(request.Path); err != nil {
 		return request, err
 	}
 	if request.VersionID != "" {

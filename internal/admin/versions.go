@@ -13,7 +13,7 @@ import (
 
 // ListVersions returns the last 1,000 saves and deletes of a file, and its older retained versions, newest first.
 func (s *Service) ListVersions(ctx context.Context, request api.PathRequest) ([]api.Version, error) {
-	path, err := api.ParsePath(request.Path)
+	path, err := s.parseStoredPath(request.Path)
 	if err != nil {
 		return nil, err
 	}

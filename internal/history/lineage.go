@@ -130,7 +130,11 @@ func (r *Reader) ResolvePath(path string) ([]*Child, error) {
 		return components, err
 	}
 	for name := range strings.SplitSeq(path, "/") {
-		child, err := r.lookupChild(components[len(components)-1].Directories, namespace.FoldName(name))
+		parents := components[len(components)-1].Directories
+		child, err := r.lookupChild(parents, namespace.FoldName(name))
+		if unescaped := namespace.UnescapeName(name); err == nil && unescaped != name && !child.Exists() {
+			child, err = r.lookupChild(parents, namespace.FoldName(unescaped))
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"unicode"
 	"unicode/utf8"
 )
 
@@ -62,10 +63,21 @@ func FoldName(name string) string {
 
 // foldUnicode folds a name that has no uppercase ASCII letters.
 func foldUnicode(name string) string {
+	table, runes := loadRuneProperties(), decomposeName(name, &unicode.RangeTable{})
+	for index, character := range runes {
+		if character < 'a' || character >= utf8.RuneSelf {
+			runes[index] = cmp.Or(table[character].folded, character)
+		}
+	}
+	return string(runes)
+}
+
+// decomposeName returns the canonical decomposition of name, except for the characters in kept.
+func decomposeName(name string, kept *unicode.RangeTable) []rune {
 	table := loadRuneProperties()
 	runes := make([]rune, 0, 64)
 	for _, character := range name {
-		if character < utf8.RuneSelf {
+		if character < utf8.RuneSelf || unicode.Is(kept, character) {
 			runes = append(runes, character)
 		} else if decomposition := table[character].decomposition; decomposition != nil {
 			runes = append(runes, decomposition...)
@@ -82,12 +94,7 @@ func foldUnicode(name string) string {
 			runes[index-1], runes[index] = runes[index], runes[index-1]
 		}
 	}
-	for index, character := range runes {
-		if character < 'a' || character >= utf8.RuneSelf {
-			runes[index] = cmp.Or(table[character].folded, character)
-		}
-	}
-	return string(runes)
+	return runes
 }
 
 // appendHangulDecomposition appends the jamo of a Hangul syllable, and any other character as it is.

@@ -45,7 +45,9 @@ type LoadRecord struct {
 	// See Version.data_id.
 	DataId uint64 `protobuf:"fixed64,13,opt,name=data_id,json=dataId,proto3" json:"data_id,omitempty"`
 	// The device wrote the version, and any before it in its line, without loading the file.
-	IsNewFile     bool `protobuf:"varint,14,opt,name=is_new_file,json=isNewFile,proto3" json:"is_new_file,omitempty"`
+	IsNewFile bool `protobuf:"varint,14,opt,name=is_new_file,json=isNewFile,proto3" json:"is_new_file,omitempty"`
+	// If the device saved the version to a path that is not ASCII, a hash of how it spelled that path.
+	SpellingHash  uint64 `protobuf:"fixed64,30,opt,name=spelling_hash,json=spellingHash,proto3" json:"spelling_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +171,13 @@ func (x *LoadRecord) GetIsNewFile() bool {
 		return x.IsNewFile
 	}
 	return false
+}
+
+func (x *LoadRecord) GetSpellingHash() uint64 {
+	if x != nil {
+		return x.SpellingHash
+	}
+	return 0
 }
 
 // PathDirectories is a value of a gateway's local state: the directories that had a path when load
@@ -363,7 +372,7 @@ var File_load_proto protoreflect.FileDescriptor
 const file_load_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xd4\x03\n" +
+	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xf9\x03\n" +
 	"\n" +
 	"LoadRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
@@ -379,7 +388,8 @@ const file_load_proto_rawDesc = "" +
 	"\rpartial_bytes\x18\v \x01(\x03R\fpartialBytes\x12(\n" +
 	"\x10withheld_data_id\x18\f \x01(\x06R\x0ewithheldDataId\x12\x17\n" +
 	"\adata_id\x18\r \x01(\x06R\x06dataId\x12\x1e\n" +
-	"\vis_new_file\x18\x0e \x01(\bR\tisNewFileJ\x04\b\x03\x10\x04\"J\n" +
+	"\vis_new_file\x18\x0e \x01(\bR\tisNewFile\x12#\n" +
+	"\rspelling_hash\x18\x1e \x01(\x06R\fspellingHashJ\x04\b\x03\x10\x04\"J\n" +
 	"\x0fPathDirectories\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12#\n" +
 	"\rdirectory_ids\x18\x02 \x03(\x06R\fdirectoryIds\"\xbb\x01\n" +

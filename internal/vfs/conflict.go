@@ -18,6 +18,10 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	v := t.volume
 	check, err := t.checkSave(save)
 	if err == nil {
+		if v.replacesOtherSpelling(&check) {
+			check.verdict = conflict.VerdictDiverged
+			check.found = deviceRecord{} // The record is about the other file.
+		}
 		err = t.applyVerdict(check.verdict, save.key)
 	}
 	if err != nil {
@@ -58,7 +62,7 @@ func (check *saveCheck) findContinuedLine() (lineID uint64) {
 	case check.found.state == conflict.RecordCurrent, check.found.state == conflict.RecordOther && hasDiverged:
 		lineID = check.found.Record.LineId
 	}
-	if hasDiverged && lineID == namespace.GetLineID(check.replaced.version) {
+	if hasDiverged && lineID != 0 && lineID == namespace.GetLineID(check.replaced.version) {
 		return 0 // The line has forked.
 	}
 	return lineID
@@ -68,6 +72,7 @@ func (check *saveCheck) findContinuedLine() (lineID uint64) {
 func (t *transaction) recordSave(check saveCheck, version *record.Version) error {
 	saved, earlier := newLoadRecord(version), check.found.Record
 	saved.PartialBytes = -1
+	saved.SpellingHash = check.spelling.requested
 	if earlier != nil {
 		saved.PartialBytes = earlier.PartialBytes
 	}

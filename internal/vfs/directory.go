@@ -171,7 +171,11 @@ func (h *directoryHandle) Remove(ctx context.Context) error {
 
 func (h *directoryHandle) List(afterName string, limit int) (children []Info, err error) {
 	err = h.volume.read(func(view *replica.View) error {
-		children, err = h.volume.listChildren(view, view.ResolveDirectoryID(h.opened.Id), namespace.FoldName(afterName), limit)
+		id := view.ResolveDirectoryID(h.opened.Id)
+		children, err = h.volume.listChildren(view, id, namespace.FoldName(afterName), limit)
+		for index := 0; index < len(children) && err == nil; index++ {
+			err = h.volume.addDerivedInfo(view, id, &children[index])
+		}
 		return err
 	})
 	return children, err

@@ -17,9 +17,10 @@ const maxAwaitedBytes = 8 << 20
 
 // overwrite is a save that gives a name new content.
 type overwrite struct {
-	client Client
-	key    namespace.Key
-	shown  replica.Node
+	client   Client
+	key      namespace.Key
+	shown    replica.Node
+	spelling pathSpelling
 	// incoming is nil if the save has only made its backup so far.
 	incoming *record.Version
 	// A save by a working copy has a draft, and a save by a rename has a sourceKey.

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,7 +29,8 @@ type fileHandle struct {
 	previousStream string
 
 	// The other fields are guarded by node.mu.
-	stream string
+	stream   string
+	spelling pathSpelling
 	// opened describes the file once its name shows nothing else. It may be nil.
 	opened *record.Version
 	// The handle reads working if that is set, else pinned. It holds a reference to each.
@@ -52,9 +54,10 @@ type fileHandle struct {
 	partialRead  partialReadState
 }
 
-// newFileHandle opens the node at key. The caller has locked its directory.
-func (v *Volume) newFileHandle(client Client, key namespace.Key, name, stream string, opened *record.Version) *fileHandle {
-	h := &fileHandle{volume: v, node: v.acquireFile(key, name), client: client, openedKey: key, openTime: v.now(), stream: stream, previousStream: stream, opened: opened}
+// newFileHandle opens the node at target. The caller has locked its directory.
+func (v *Volume) newFileHandle(client Client, target location, stream string, opened *record.Version) *fileHandle {
+	name := cmp.Or(opened.GetName(), target.name)
+	h := &fileHandle{volume: v, node: v.acquireFile(target.key, name), client: client, openedKey: target.key, spelling: target.spelling, openTime: v.now(), stream: stream, previousStream: stream, opened: opened}
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
 	h.node.handles = append(h.node.handles, h)

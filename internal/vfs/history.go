@@ -46,6 +46,10 @@ func (v *Volume) listVersionTimes(ctx context.Context, path string) ([]time.Time
 }
 
 func (v *Volume) openHistory(ctx context.Context, path string, options OpenOptions) (Handle, error) {
+	path, err := v.GetStoredPath(path)
+	if err != nil {
+		return nil, err
+	}
 	handle, err := v.config.History.Open(ctx, v, path, options)
 	return handle, translateError(err)
 }

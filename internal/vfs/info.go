@@ -28,9 +28,15 @@ func (v *Volume) Stat(client Client, path string) (info Info, err error) {
 		if info, exists = describeName(target.shown, v.findFile(target.key)); !exists {
 			return ErrNotFound
 		}
-		return nil
+		return v.addDerivedInfo(view, target.key.DirectoryID, &info)
 	})
 	return info, err
+}
+
+// addDerivedInfo completes the description of an entry of parentID with what is not stored.
+func (v *Volume) addDerivedInfo(view *replica.View, parentID uint64, info *Info) (err error) {
+	info.ListedName, err = v.getListedName(view, parentID, info.Name)
+	return err
 }
 
 // describeName describes what a name shows, with the unsaved changes of file, which may be nil.

@@ -36,8 +36,9 @@ type node struct {
 	lastVersion *record.Version
 
 	// mu guards the lists, and the fields of their elements that are documented so.
-	mu      sync.Mutex
-	handles []*fileHandle
+	mu             sync.Mutex
+	handles        []*fileHandle
+	writerSpelling pathSpelling
 	// copies has several elements only if a remote version arrived while a working copy was open.
 	copies     []*workingCopy
 	exclusions []*exclusion

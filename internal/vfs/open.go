@@ -104,9 +104,9 @@ func (v *Volume) openLocation(client Client, target location, options OpenOption
 	case target.shown.Directory != nil:
 		return v.newDirectoryHandle(client, target.shown.Directory, options.Stream)
 	case namespace.IsLive(target.shown.Version):
-		return v.newFileHandle(client, target.key, target.shown.Version.Name, options.Stream, target.shown.Version)
+		return v.newFileHandle(client, target, options.Stream, target.shown.Version)
 	case v.findFile(target.key).hasDirtyCopy():
-		return v.newFileHandle(client, target.key, target.name, options.Stream, nil)
+		return v.newFileHandle(client, target, options.Stream, nil)
 	}
 	return nil
 }
@@ -172,7 +172,7 @@ func (t *transaction) createFile(client Client, target location, options OpenOpt
 	if err := t.takeLock(client, target.key, true); err != nil {
 		return nil, err
 	}
-	h := v.newFileHandle(client, target.key, target.name, options.Stream, nil)
+	h := v.newFileHandle(client, target, options.Stream, nil)
 	metadata := v.newMetadata(options)
 	metadata.FileId = platform.NewID(v.config.Runtime)
 	working := v.newEmptyCopy(h.node, v.newSnapshot(state, target.shown), metadata)
@@ -188,6 +188,7 @@ func (t *transaction) createFile(client Client, target location, options OpenOpt
 		if options.Stream != "" {
 			working.streams = []*record.Stream{{Name: options.Stream}}
 		}
+		h.node.writerSpelling = h.spelling
 		working.addWriter(h)
 	})
 	return h, nil

@@ -11,11 +11,9 @@ import (
 
 // location is a resolved path.
 type location struct {
-	// key is zero for the root.
-	key namespace.Key
-	// name is the last component as the client spelled it.
-	name  string
-	shown replica.Node
+	// child is the last component. Its key is zero for the root.
+	child
+	spelling pathSpelling
 	// usedAliases lists the aliases that the path crossed before its client was admitted to them.
 	usedAliases []namespace.Key
 }
@@ -47,17 +45,17 @@ func validateStreamName(name string) error {
 func (v *Volume) resolvePath(view *replica.View, client Client, path string, isForSave bool) (location, error) {
 	if path == "" {
 		root, err := view.GetDirectory(namespace.RootID)
-		return location{shown: replica.Node{Directory: root}}, err
+		return location{child: child{shown: replica.Node{Directory: root}}}, err
 	}
 	var result location
 	for parentID := namespace.RootID; ; parentID = result.shown.Directory.Id {
-		var isParent bool
+		name, rest, isParent := strings.Cut(path, "/")
 		var err error
-		result.name, path, isParent = strings.Cut(path, "/")
-		result.key = namespace.NewKey(parentID, result.name)
-		if result.shown, err = view.Lookup(result.key); err != nil {
+		if result.child, err = v.resolveName(view, parentID, name); err != nil {
 			return result, err
 		}
+		result.spelling.addName(name, result.child)
+		path = rest
 		if alias := v.findAlias(view, result.key); alias != nil && !result.shown.IsLive() {
 			if err := followAlias(view, alias, client, isParent && isForSave, &result); err != nil {
 				return result, err
@@ -70,6 +68,23 @@ func (v *Volume) resolvePath(view *replica.View, client Client, path string, isF
 			return result, ErrPathNotFound
 		}
 	}
+}
+
+// GetStoredPath replaces each name in path that is only listed, not stored, by the stored one.
+func (v *Volume) GetStoredPath(path string) (string, error) {
+	names := strings.Split(path, "/")
+	err := v.read(func(view *replica.View) error {
+		for index, parentID := 0, namespace.RootID; index < len(names) && parentID != 0; index++ {
+			found, err := v.resolveName(view, parentID, names[index])
+			if err != nil {
+				return err
+			}
+			names[index] = found.name
+			parentID = found.shown.Directory.GetId()
+		}
+		return nil
+	})
+	return strings.Join(names, "/"), err
 }
 
 func getDirectoryPath(view *replica.View, directory *record.Directory) string {

@@ -96,7 +96,8 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 	if target.key == sourceKey {
 		_, err = rename()
 	} else {
-		renamed, err = t.overwrite(overwrite{client: h.client, key: target.key, shown: target.shown, incoming: source.Version, sourceKey: sourceKey}, rename)
+		save := overwrite{client: h.client, key: target.key, shown: target.shown, spelling: target.spelling, incoming: source.Version, sourceKey: sourceKey}
+		renamed, err = t.overwrite(save, rename)
 		if replaced := v.findFile(target.key); err == nil && replaced != nil && (namespace.IsLive(target.shown.Version) || replaced.hasDirtyCopy()) {
 			_, err = t.detachNode(h.client, replaced, target.shown.Version)
 		}
@@ -110,7 +111,7 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 	t.onCommit(func() {
 		v.moveFile(file, target.key, target.name)
 		if renamed != nil {
-			v.followRename(file, source.Version, renamed)
+			v.followRename(file, source.Version, renamed, target.spelling)
 		}
 	})
 	if renamed == nil {
@@ -130,10 +131,11 @@ func (v *Volume) findPredecessor(shown *record.Version) *record.Version {
 }
 
 // followRename points the node's handles and copies of source at the version under the new name.
-func (v *Volume) followRename(file *node, source *record.Version, renamed *snapshot) {
+func (v *Volume) followRename(file *node, source *record.Version, renamed *snapshot, spelling pathSpelling) {
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	for _, handle := range file.handles {
+		handle.spelling = spelling
 		handle.beforeRename = cmp.Or(handle.beforeRename, handle.getSnapshot())
 	}
 	for _, working := range file.copies {

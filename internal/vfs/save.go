@@ -116,5 +116,6 @@ func (t *transaction) saveFile(draft *record.Draft) (*snapshot, error) {
 		version.Name, version.Metadata = shown.Version.Name, withContentTimes(shown.Version.Metadata, version.Metadata)
 	}
 	save := overwrite{client: decodeClient(draft.Client), key: key, shown: shown, incoming: version, draft: draft}
+	save.spelling = t.volume.findFile(key).getWriterSpelling()
 	return t.overwrite(save, func() (*record.Version, error) { return t.SaveFile(key.DirectoryID, version) })
 }

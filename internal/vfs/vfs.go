@@ -174,6 +174,8 @@ type Handle interface {
 // Info describes a file or directory.
 type Info struct {
 	Name string
+	// ListedName is the name to show to clients, which opens the same file. Only Stat and the List of a live directory set it.
+	ListedName string
 	// FileID is unique, at least 2^32 except for the root, and stable across renames and restarts.
 	FileID      uint64
 	IsDirectory bool

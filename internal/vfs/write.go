@@ -166,6 +166,7 @@ func (h *fileHandle) recordWrite(working *workingCopy, isData bool, written byte
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
 	working.addWriter(h)
+	h.node.writerSpelling = h.spelling
 	working.useTime = writeTime
 	h.guardWrite(working, written.start, written.end, writeTime)
 	working.isDataModified = working.isDataModified || isData

@@ -109,12 +109,13 @@ func (c *creation) createName() (vfs.Handle, wire.Status) {
 		return nil, wire.StatusRetry
 	}
 	c.action = createActionCreated
+	storedPath := handle.Path()
 	if c.isNewFile {
 		c.info = vfs.Info{IsDirectory: options.Directory}
-		s.watchers.publish(change{action: actionAdded, filter: getNameFilter(options.Directory), path: c.path})
+		s.watchers.publish(change{action: actionAdded, filter: getNameFilter(options.Directory), path: storedPath})
 	}
 	if c.name.Stream != "" {
-		s.watchers.publish(change{action: actionAddedStream, filter: filterStreamName, path: c.path + ":" + c.name.Stream})
+		s.watchers.publish(change{action: actionAddedStream, filter: filterStreamName, path: storedPath + ":" + c.name.Stream})
 	}
 	return handle, wire.StatusSuccess
 }

@@ -3,6 +3,7 @@ package files
 import (
 	"strings"
 
+	"sitefs/internal/namespace"
 	"sitefs/internal/security"
 	"sitefs/internal/smb/files/fscc"
 	"sitefs/internal/smb/files/names"
@@ -118,6 +119,7 @@ func (s *Server) fillListing(request *Request, o *open, l *listing) error {
 	search := o.search
 	if name, isLiteral := search.pattern.GetLiteral(); isLiteral && !search.isExhausted && !o.isPreviousVersion() {
 		info, err := s.fileSystem.Stat(o.client, names.Join(o.handle.Path(), name))
+		info.Name = info.ListedName
 		search.isExhausted = err != nil || l.addEntry(&info)
 		return ignoreNotFound(err)
 	}
@@ -141,10 +143,14 @@ func (s *Server) fillListing(request *Request, o *open, l *listing) error {
 			return err
 		}
 		for index := range page {
+			storedName := page[index].Name
+			if page[index].Name = page[index].ListedName; o.isPreviousVersion() {
+				page[index].Name = namespace.EscapeName(storedName, 1)
+			}
 			if search.pattern.Match(page[index].Name) && !l.addEntry(&page[index]) {
 				return nil
 			}
-			search.lastName = page[index].Name
+			search.lastName = storedName
 		}
 		search.isExhausted = len(page) < pageSize
 	}

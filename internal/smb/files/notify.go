@@ -108,7 +108,7 @@ func (s *Server) appendNotification(request *Request, o *open, result notificati
 	for _, entry := range result.changes {
 		chain.BeginEntry()
 		nameStart := len(chain.Buffer) + 8
-		chain.Buffer = names.AppendPath(wire.AppendUint64(chain.Buffer, uint64(entry.action)), entry.path)
+		chain.Buffer = names.AppendPath(wire.AppendUint64(chain.Buffer, uint64(entry.action)), names.GetListedPath(entry.path))
 		wire.PutUint32(chain.Buffer, nameStart-4, uint32(len(chain.Buffer)-nameStart))
 	}
 	request.Reply = wire.AppendZeros(chain.Buffer, (start-len(chain.Buffer))&3)

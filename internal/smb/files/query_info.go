@@ -1,6 +1,9 @@
 package files
 
 import (
+	"cmp"
+
+	"sitefs/internal/namespace"
 	"sitefs/internal/security"
 	"sitefs/internal/smb/files/fscc"
 	"sitefs/internal/smb/files/names"
@@ -102,6 +105,8 @@ func (s *Server) queryFile(request *Request, o *open, class uint8, maxLength uin
 	switch {
 	case status != wire.StatusSuccess:
 		return status
+	case class == classAlternateName:
+		return s.queryAlternateName(request, o, file.Name)
 	case class == classFullEA:
 		return o.queryExtendedAttributes(request, file.ExtendedAttributes, int(maxLength))
 	case class == classStream && o.isNamedStream:
@@ -112,6 +117,22 @@ func (s *Server) queryFile(request *Request, o *open, class uint8, maxLength uin
 		file.Size, file.IsDirectory = base.Size, base.IsDirectory
 	}
 	request.Reply = o.appendFileInformation(request.Reply, class, &file)
+	return wire.StatusSuccess
+}
+
+// queryAlternateName appends the file's 8.3 name, provided that it opens the file (MS-FSA 2.1.5.12.4).
+func (s *Server) queryAlternateName(request *Request, o *open, name string) wire.Status {
+	if o.getRelativePath() == "" {
+		return wire.StatusObjectNameNotFound
+	}
+	shortName := namespace.DeriveShortName(name)
+	if shortName != name {
+		found, err := s.fileSystem.Stat(o.client, names.Join(names.GetParent(o.handle.Path()), shortName))
+		if err != nil || found.Name != name {
+			return cmp.Or(s.convertError(err), wire.StatusObjectNameNotFound)
+		}
+	}
+	request.Reply = appendCountedPath(request.Reply, shortName)
 	return wire.StatusSuccess
 }
 
@@ -140,9 +161,6 @@ func (o *open) appendFileInformation(buffer []byte, class uint8, file *fileStatu
 			buffer = o.appendFileInformation(buffer, part, file)
 		}
 		return appendCountedPath(buffer, "/"+o.getDisplayPath(file))
-	case classAlternateName:
-		// No 8.3 names are generated. The name itself is the only other name that opens the file.
-		return appendCountedPath(buffer, file.Name)
 	case classNormalizedName:
 		return appendCountedPath(buffer, o.getDisplayPath(file))
 	case classStream:

@@ -123,6 +123,15 @@ func TrimDirectory(path, directory string) (string, bool) {
 	return rest, true
 }
 
+// GetListedPath returns a stored path as listings show it, unless another entry has that name.
+func GetListedPath(path string) string {
+	components := strings.Split(path, "/")
+	for index, component := range components {
+		components[index] = namespace.EscapeName(namespace.ParseVariantName(component), 1)
+	}
+	return strings.Join(components, "/")
+}
+
 // AppendPath appends a vfs path as UTF-16 with backslashes.
 func AppendPath(buffer []byte, path string) []byte {
 	return wire.AppendUTF16(buffer, strings.ReplaceAll(path, "/", `\`))

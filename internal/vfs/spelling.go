@@ -1,0 +1,147 @@
+package vfs
+
+import (
+	"cmp"
+	"hash/crc64"
+	"strings"
+
+	"sitefs/internal/namespace"
+	"sitefs/internal/replica"
+)
+
+// This file maps between the names that clients use and those that are stored. See journal/names.md.
+
+// maxShortNameScanCount bounds the entries that one lookup of a short name reads under the shared lock.
+const maxShortNameScanCount = 4096
+
+// child is the result of looking up one name.
+type child struct {
+	key namespace.Key
+	// name is the one to store: the client's spelling, unescaped or with a variant's suffix.
+	name  string
+	shown replica.Node
+	// storedName is that of the file or directory at key, or empty if there is none.
+	storedName string
+}
+
+func (v *Volume) lookUpChild(view *replica.View, parentID uint64, name string) (found child, err error) {
+	found = child{key: namespace.NewKey(parentID, name), name: name}
+	switch found.shown, err = view.Lookup(found.key); {
+	case found.shown.Directory != nil:
+		found.storedName = found.shown.Directory.Name
+	case found.shown.IsLive():
+		found.storedName = found.shown.Version.Name
+	default:
+		if file := v.findFile(found.key); file.hasDirtyCopy() {
+			found.storedName = file.name
+		}
+	}
+	return found, err
+}
+
+// resolveVariant looks name up, or its variant if that exists or a distinct name has the folded form.
+func (v *Volume) resolveVariant(view *replica.View, parentID uint64, name string) (child, error) {
+	found, err := v.lookUpChild(view, parentID, name)
+	if found.storedName == name {
+		return found, err
+	}
+	isTaken := found.storedName != "" && namespace.AreDistinctNames(name, found.storedName)
+	// Most absent names are ASCII, and are spared the second lookup unless their tombstone is not.
+	isASCII := namespace.IsASCII(name) && namespace.IsASCII(found.shown.Version.GetName())
+	mayHaveBeenTaken := found.storedName == "" && !isASCII
+	if err != nil || !isTaken && !mayHaveBeenTaken {
+		return found, err
+	}
+	variant, err := v.lookUpChild(view, parentID, namespace.FormatVariantName(name))
+	if isTaken || variant.storedName != "" {
+		return variant, err
+	}
+	return found, err
+}
+
+// resolveName is resolveVariant, and also finds an existing name by its escaped or short form.
+func (v *Volume) resolveName(view *replica.View, parentID uint64, name string) (child, error) {
+	found, err := v.resolveVariant(view, parentID, name)
+	if err != nil || found.storedName != "" {
+		return found, err
+	}
+	var aliased child
+	if unescaped := namespace.UnescapeName(name); unescaped != name {
+		aliased, err = v.resolveVariant(view, parentID, unescaped)
+	} else if namespace.MayBeDerivedShortName(name) {
+		aliased, err = v.resolveShortName(view, parentID, name)
+	}
+	if aliased.storedName != "" {
+		return aliased, err
+	}
+	return found, err
+}
+
+// resolveShortName finds nothing if two entries have the short name.
+func (v *Volume) resolveShortName(view *replica.View, parentID uint64, shortName string) (child, error) {
+	children, err := v.listChildren(view, parentID, "", maxShortNameScanCount)
+	var matches []string
+	for _, info := range children {
+		if strings.EqualFold(namespace.DeriveShortName(info.Name), shortName) {
+			matches = append(matches, info.Name)
+		}
+	}
+	if len(matches) != 1 {
+		return child{}, err
+	}
+	return v.lookUpChild(view, parentID, matches[0])
+}
+
+// getListedName returns the name by which Windows can open the entry storedName, preferably the one that
+// its creator used.
+func (v *Volume) getListedName(view *replica.View, parentID uint64, storedName string) (string, error) {
+	for markerCount := 1; ; markerCount++ {
+		for _, name := range [...]string{namespace.ParseVariantName(storedName), storedName} {
+			if name = namespace.EscapeName(name, markerCount); name == storedName {
+				return name, nil
+			}
+			if namespace.ValidateName(name) != nil { // The markers make it too long.
+				return namespace.DeriveShortName(storedName), nil
+			}
+			if found, err := v.resolveName(view, parentID, name); err != nil || found.storedName == storedName {
+				return name, err
+			}
+		}
+	}
+}
+
+// pathSpelling holds hashes of a path as a client spelled it and as it is stored. They differ if Windows
+// would take these for two paths. Both are 0 for an ASCII path, which has no such other spelling.
+type pathSpelling struct{ requested, stored uint64 }
+
+// addName extends the path by name, which resolved to found.
+func (s *pathSpelling) addName(name string, found child) {
+	if namespace.IsASCII(name) {
+		return
+	}
+	table, storedName := crc64.MakeTable(crc64.ECMA), namespace.ParseVariantName(cmp.Or(found.storedName, found.name))
+	s.requested = crc64.Update(s.requested, table, []byte(namespace.FoldLikeWindows(namespace.ParseVariantName(name))+"/"))
+	s.stored = crc64.Update(s.stored, table, []byte(namespace.FoldLikeWindows(storedName)+"/"))
+}
+
+// replacesOtherSpelling reports whether a save replaces content that the client has not loaded and that
+// was written through another spelling. The client may be copying two files that were distinct at their source.
+func (v *Volume) replacesOtherSpelling(check *saveCheck) bool {
+	if check.spelling.requested == 0 || check.shown.Version.GetIsRenamed() || namespace.IsEphemeral(check.key.Name) {
+		return false
+	}
+	replaced := v.findPredecessor(check.shown.Version) // Some tools delete a file before they write it.
+	losesData := replaced != nil && !check.evidence.KeepsOtherBytes && !v.haveSameData(replaced, check.incoming)
+	isOtherSpelling := check.spelling.requested != cmp.Or(check.found.Record.GetSpellingHash(), check.spelling.stored)
+	return losesData && isOtherSpelling && !check.found.hasLoadedFile()
+}
+
+// getWriterSpelling returns the spelling of the handle that last wrote the file, which may be nil.
+func (n *node) getWriterSpelling() pathSpelling {
+	if n == nil {
+		return pathSpelling{}
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.writerSpelling
+}
