@@ -24,6 +24,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Retention that does not guess](retention.md)
 - [Raising the format in a mixed fleet](format-upgrade.md)
 - [Import](import.md)
+- [Damage, repair and copies of the bucket](damage.md)
 
 ## Between offices
 

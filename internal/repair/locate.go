@@ -55,7 +55,7 @@ func (r *Repairer) findAdoptedEntry(plainKey string) (*record.Entry, error) {
 	if imported != nil {
 		return r.config.Index.GetEntry(namespace.NewKey(imported.DirectoryId, imported.Name))
 	}
-	names, directoryID := strings.Split(plainKey, "/"), uint64(namespace.RootID)
+	names, directoryID := strings.Split(plainKey, "/"), namespace.RootID
 	for _, name := range names[:len(names)-1] {
 		directory, err := r.config.Index.GetSubdirectory(namespace.NewKey(directoryID, name))
 		if directory == nil {

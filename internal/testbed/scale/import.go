@@ -113,7 +113,7 @@ func (d *deployment) measureImport(ctx context.Context, name string, expected im
 
 // runImport runs `sitefs import` at the first site and returns its summary.
 func (d *deployment) runImport(ctx context.Context) (progress importer.Progress, err error) {
-	command := d.NewProductCommand(ctx, "import", "--json", "--config", d.Description().Sites[0].ConfigFile)
+	command := d.NewProductCommand(ctx, "import", "--ignore-mtime", "--json", "--config", d.Description().Sites[0].ConfigFile)
 	var diagnostics bytes.Buffer
 	command.Stderr = &diagnostics
 	output, err := command.Output()
