@@ -41,6 +41,9 @@ var (
 	ErrDamaged = errors.New("local content is damaged")
 )
 
+// DefaultInlineBytes is the default of Config.InlineBytes.
+const DefaultInlineBytes = 1 << 20
+
 // DefaultMaxJournalRecords is the default of Config.MaxJournalRecords.
 const DefaultMaxJournalRecords = 1_000_000
 
@@ -95,7 +98,7 @@ func (c *Config) applyDefaults() {
 	c.MaxCacheBytes, c.MaxJournalBytes = cmp.Or(c.MaxCacheBytes, 64<<30), cmp.Or(c.MaxJournalBytes, 64<<30)
 	c.MaxJournalRecords = cmp.Or(c.MaxJournalRecords, DefaultMaxJournalRecords)
 	c.MinFreeBytes, c.MaxBufferBytes = cmp.Or(c.MinFreeBytes, 256<<20), cmp.Or(c.MaxBufferBytes, 64<<20)
-	c.InlineBytes, c.ChunkBytes = cmp.Or(c.InlineBytes, 1<<20), cmp.Or(c.ChunkBytes, chunker.DefaultAverageBytes)
+	c.InlineBytes, c.ChunkBytes = cmp.Or(c.InlineBytes, DefaultInlineBytes), cmp.Or(c.ChunkBytes, chunker.DefaultAverageBytes)
 	c.PackBytes, c.FetchBytes = cmp.Or(c.PackBytes, 4<<20), cmp.Or(c.FetchBytes, 1<<20)
 	c.TransferWindowBytes = cmp.Or(c.TransferWindowBytes, 32<<20)
 	c.ReuseInterval, c.SyncInterval = cmp.Or(c.ReuseInterval, time.Minute), cmp.Or(c.SyncInterval, 250*time.Millisecond)

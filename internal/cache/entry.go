@@ -9,6 +9,7 @@ import (
 	"sitefs/internal/cache/chunker"
 	"sitefs/internal/cache/slab"
 	"sitefs/internal/objectstore"
+	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
 )
 
@@ -17,11 +18,11 @@ func (c *Cache) loadEntry(ctx context.Context, content *record.Content) (*flight
 	if content.Location == nil || content.Location.IsAdopted {
 		return nil, fmt.Errorf("content %x of %d bytes has no entry object: %w", content.Hash, content.Size, ErrUnavailable)
 	}
-	f := c.requestEntry(content)
+	f := c.requestEntry(content, priority.GetWorkBytes(ctx))
 	return f, c.observeError(content, c.waitForFlight(ctx, f))
 }
 
-func (c *Cache) requestEntry(content *record.Content) *flight {
+func (c *Cache) requestEntry(content *record.Content, workBytes int64) *flight {
 	location := content.Location
 	key := makeItemKey("e", slices.Concat(content.Hash, []byte(location.VersionId+"\x00"+location.Key)), uint64(content.Size))
 	c.mu.Lock()
@@ -38,7 +39,7 @@ func (c *Cache) requestEntry(content *record.Content) *flight {
 			defer cancel()
 			var items []slab.Item
 			err := objectstore.ReadWithFallback(ctx, c.config.Runtime, c.config.Store, location.Key, location.VersionId, IsStoredDamage, func(versionID string) (err error) {
-				items, err = c.fetchEntry(f, content, versionID)
+				items, err = c.fetchEntry(f, content, workBytes, versionID)
 				return err
 			})
 			c.finishFlight(f, []slab.Key{key}, items, err)
@@ -47,9 +48,9 @@ func (c *Cache) requestEntry(content *record.Content) *flight {
 	return f
 }
 
-func (c *Cache) fetchEntry(f *flight, content *record.Content, versionID string) (items []slab.Item, err error) {
+func (c *Cache) fetchEntry(f *flight, content *record.Content, workBytes int64, versionID string) (items []slab.Item, err error) {
 	epoch := c.holdEpoch.Load()
-	err = c.getObject(c.config.Store, content.Location.Key, objectstore.GetOptions{VersionID: versionID}, func(object objectstore.Object) error {
+	err = c.getObject(priority.AddWork(c.lifetime, workBytes), c.config.Store, content.Location.Key, objectstore.GetOptions{VersionID: versionID}, func(object objectstore.Object) error {
 		header, payload, err := record.DecodeEntryObject(object.Body)
 		if err != nil {
 			return err

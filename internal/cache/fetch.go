@@ -11,6 +11,7 @@ import (
 	"sitefs/internal/cache/slab"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
+	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
 )
 
@@ -80,11 +81,11 @@ func (c *Cache) waitForFlight(ctx context.Context, f *flight) error {
 }
 
 // getObject retries a GET until verify accepts the response. Its errors match ErrUnavailable.
-func (c *Cache) getObject(store objectstore.Store, key string, options objectstore.GetOptions, verify func(objectstore.Object) error) error {
+func (c *Cache) getObject(ctx context.Context, store objectstore.Store, key string, options objectstore.GetOptions, verify func(objectstore.Object) error) error {
 	backoff, startTime := platform.Backoff{Minimum: 10 * time.Millisecond, Maximum: 500 * time.Millisecond}, c.config.Runtime.Now()
 	for attemptCount, corruptCount := 1, 0; ; attemptCount++ {
-		ctx, cancel := c.config.Runtime.WithTimeout(c.lifetime, transferTimeout)
-		object, err := store.Get(ctx, key, options)
+		attemptCtx, cancel := c.config.Runtime.WithTimeout(ctx, transferTimeout)
+		object, err := store.Get(attemptCtx, key, options)
 		cancel()
 		if err == nil {
 			c.fetchedBytes.Add(int64(len(object.Body)))
@@ -94,7 +95,7 @@ func (c *Cache) getObject(store objectstore.Store, key string, options objectsto
 			corruptCount++
 		}
 		isExhausted := corruptCount == maxCorruptResponses || attemptCount > 2 && c.config.Runtime.Now().Sub(startTime).Abs() > retryTimeout
-		if isExhausted || objectstore.IsClassified(err) || !c.config.IsStoreReachable() || backoff.Sleep(c.lifetime, c.config.Runtime) != nil {
+		if isExhausted || objectstore.IsClassified(err) || !c.config.IsStoreReachable() || backoff.Sleep(ctx, c.config.Runtime) != nil {
 			return fmt.Errorf("%w: get %q: %w", ErrUnavailable, key, err)
 		}
 	}
@@ -105,6 +106,8 @@ type chunkRequest struct {
 	*flight
 	members []*record.Chunk
 	size    int64
+	// workBytes is the transfer that the request is part of.
+	workBytes int64
 }
 
 func (r *chunkRequest) canAppend(chunk *record.Chunk, maxBytes int64) bool {
@@ -114,10 +117,7 @@ func (r *chunkRequest) canAppend(chunk *record.Chunk, maxBytes int64) bool {
 
 // requestChunks returns a flight for each of the chunks at indexes. windowBytes, if not nil, is the
 // part of the download window that the caller holds. It is released as the requests end.
-func (c *Cache) requestChunks(v *view, indexes []int, windowBytes *int64) []*flight {
-	if len(indexes) == 0 {
-		return nil
-	}
+func (c *Cache) requestChunks(v *view, indexes []int, workBytes int64, windowBytes *int64) []*flight {
 	var requests []*chunkRequest
 	maxBytes := c.config.FetchBytes
 	if windowBytes != nil {
@@ -129,7 +129,7 @@ func (c *Cache) requestChunks(v *view, indexes []int, windowBytes *int64) []*fli
 		key, chunk := v.getChunkKey(index), v.chunks[index]
 		if c.flights[key] == nil {
 			if len(requests) == 0 || !requests[len(requests)-1].canAppend(chunk, maxBytes) {
-				requests = append(requests, &chunkRequest{flight: c.newFlight()})
+				requests = append(requests, &chunkRequest{flight: c.newFlight(), workBytes: workBytes})
 			}
 			request := requests[len(requests)-1]
 			request.members, request.size = append(request.members, chunk), request.size+chunk.StoredSize
@@ -180,7 +180,7 @@ func (c *Cache) runChunkRequest(manifest *record.Manifest, request *chunkRequest
 	if manifest.Adopted != nil {
 		store, key, options.VersionID = c.config.Bucket, manifest.Adopted.Key, manifest.Adopted.VersionId
 	}
-	err := c.getObject(store, key, options, func(object objectstore.Object) (err error) {
+	err := c.getObject(priority.AddWork(c.lifetime, request.workBytes), store, key, options, func(object objectstore.Object) (err error) {
 		if int64(len(object.Body)) != request.size || manifest.Adopted != nil && object.Size != manifest.Size {
 			return fmt.Errorf("received %d of %d bytes, expected %d: %w", len(object.Body), object.Size, request.size, record.ErrCorrupt)
 		}

@@ -13,6 +13,7 @@ import (
 	"sitefs/internal/journal"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
+	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
 )
 
@@ -50,6 +51,7 @@ type packWriter struct {
 
 	// remainingBytes of the content follow the last added piece.
 	remainingBytes int64
+	startedBytes   int64
 	current        *pack
 }
 
@@ -89,9 +91,12 @@ func (w *packWriter) startUpload() error {
 	if err := c.uploadWindow.acquire(w.ctx, int64(len(full.body)), w.remainingBytes); err != nil {
 		return err
 	}
+	// How much of the content is new is not known in advance, so a long upload yields more as it goes.
+	ctx := priority.AddWork(w.ctx, w.startedBytes)
+	w.startedBytes += int64(len(full.body))
 	w.startTask(func() error {
 		startTime := c.config.Runtime.Now()
-		if err := c.uploadPack(w.ctx, full); err != nil {
+		if err := c.uploadPack(ctx, full); err != nil {
 			return err
 		}
 		c.mu.Lock()

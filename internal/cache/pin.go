@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"sitefs/internal/cache/slab"
+	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
 )
 
@@ -39,7 +40,7 @@ func (c *Cache) Pin(ctx context.Context, name string, content *record.Content) e
 		}
 		c.requestWork(&c.isSyncNeeded)
 	}
-	return c.Fetch(ctx, content)
+	return c.Fetch(priority.AddWork(ctx, priority.BackgroundBytes), content)
 }
 
 // Unpin removes the pin name, if it exists.

@@ -29,6 +29,14 @@ func (c *Cache) FindOnlyNewPack(content *record.Content) []byte {
 	return nil
 }
 
+// StartFetch starts to download content whose manifest AcceptEntryObject has cached, so that the download
+// overlaps the put of its entry.
+func (c *Cache) StartFetch(content *record.Content) {
+	if v := c.findView(content); v != nil && content.Size > c.config.InlineBytes && content.Size <= c.config.MaxCacheBytes/8 {
+		c.startTask(func() { _ = c.fetchRange(c.lifetime, v, 0, content.Size) }) // The prefetch of the version retries.
+	}
+}
+
 // ExpectPack delays the fetches of a pack until AcceptPack has cached it, or for at most pushTimeout.
 func (c *Cache) ExpectPack(packID []byte) {
 	arrived := c.config.Runtime.NewEvent()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
 )
 
@@ -78,7 +79,10 @@ func (c *Cache) readView(ctx context.Context, v *view, buffer []byte, offset int
 			missing = append(missing, index)
 		}
 	}
-	flights := c.requestChunks(v, missing, nil)
+	var flights []*flight
+	if len(missing) > 0 {
+		flights = c.requestChunks(v, missing, v.getRunBytes(), nil)
+	}
 	c.advanceReadAhead(v, offset, end, len(missing) > 0)
 	for position, index := range missing {
 		if err := c.waitForFlight(ctx, flights[position]); err != nil {
@@ -89,6 +93,14 @@ func (c *Cache) readView(ctx context.Context, v *view, buffer []byte, offset int
 		c.missBytes.Add(int64(len(target)))
 	}
 	return nil
+}
+
+// getRunBytes returns how much the sequential reader has read. The longer it has been reading, the more
+// it yields the link.
+func (v *view) getRunBytes() int64 {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.runEnd - v.runStart
 }
 
 // advanceReadAhead records a read of [start, end), and extends the range that is fetched in advance
@@ -124,12 +136,12 @@ func (c *Cache) runReadAhead(v *view) {
 		first, end := v.nextIndex, v.findBatchEnd(v.nextIndex, v.endIndex, c.config.FetchBytes)
 		v.nextIndex = end
 		v.isRunning = first < end && c.lifetime.Err() == nil && c.config.IsStoreReachable()
-		isRunning := v.isRunning
+		isRunning, workBytes := v.isRunning, v.offsets[end]-v.runStart
 		v.mu.Unlock()
 		if !isRunning {
 			return
 		}
-		_, _ = c.prefetchChunks(c.lifetime, v, first, end, 0) // A reader that needs the chunks retries.
+		_, _ = c.prefetchChunks(priority.AddWork(c.lifetime, workBytes), v, first, end, v.manifest.Size-v.offsets[first]) // A reader that needs the chunks retries.
 	}
 }
 
@@ -156,7 +168,7 @@ func (c *Cache) prefetchChunks(ctx context.Context, v *view, first, end int, rem
 	if err := c.downloadWindow.acquire(ctx, size, remainingBytes); err != nil {
 		return nil, err
 	}
-	return c.requestChunks(v, missing, &size), nil
+	return c.requestChunks(v, missing, priority.GetWorkBytes(ctx), &size), nil
 }
 
 // Fetch brings all of content into the cache, as far as the cache can hold it.
@@ -197,6 +209,13 @@ func (c *Cache) chooseRequestBytes(fetchBytes int64) int64 {
 }
 
 func (c *Cache) fetchRange(ctx context.Context, v *view, start, end int64) error {
+	missingBytes := int64(0)
+	for index := v.findChunk(start); v.offsets[index] < end; index++ {
+		if !c.items.Contains(v.getChunkKey(index)) {
+			missingBytes += v.chunks[index].StoredSize
+		}
+	}
+	ctx = priority.AddWork(ctx, missingBytes)
 	var pending []*flight
 	for first, limit := v.findChunk(start), v.findChunk(end-1)+1; first < limit || len(pending) > 0; {
 		// A finished flight holds its bytes, so it is dropped as soon as possible.
@@ -208,7 +227,7 @@ func (c *Cache) fetchRange(ctx context.Context, v *view, start, end int64) error
 			continue
 		}
 		batchEnd := v.findBatchEnd(first, limit, c.chooseRequestBytes(end-start))
-		flights, err := c.prefetchChunks(ctx, v, first, batchEnd, end-v.offsets[first])
+		flights, err := c.prefetchChunks(ctx, v, first, batchEnd, min(missingBytes, end-v.offsets[first]))
 		if err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 	"sitefs/internal/cache/chunker"
 	"sitefs/internal/cache/slab"
 	"sitefs/internal/objectstore"
+	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
 )
 
@@ -39,7 +40,7 @@ func (c *Cache) FetchManifest(ctx context.Context, content *record.Content) (*re
 	if content.Location.IsAdopted {
 		return &record.Manifest{Hash: content.Hash, Size: content.Size, Adopted: content.Location}, nil
 	}
-	f := c.requestEntry(content)
+	f := c.requestEntry(content, priority.BackgroundBytes)
 	if err := c.waitForFlight(ctx, f); err != nil {
 		return nil, err
 	}
@@ -71,7 +72,7 @@ func (c *Cache) RebuildManifest(content *record.Content) (manifest *record.Manif
 // returns an error of IsStoredDamage if damage remains. Of an adopted object it only checks the size.
 func (c *Cache) RepairPacks(ctx context.Context, manifest *record.Manifest) (remainingDamage error) {
 	if adopted := manifest.Adopted; adopted != nil {
-		return c.getObject(c.config.Bucket, adopted.Key, objectstore.GetOptions{VersionID: adopted.VersionId, Length: 1}, func(object objectstore.Object) error {
+		return c.getObject(c.lifetime, c.config.Bucket, adopted.Key, objectstore.GetOptions{VersionID: adopted.VersionId, Length: 1}, func(object objectstore.Object) error {
 			if object.Size != manifest.Size {
 				return fmt.Errorf("%w: it has %d bytes, expected %d", record.ErrCorrupt, object.Size, manifest.Size)
 			}

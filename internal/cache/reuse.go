@@ -44,7 +44,7 @@ func (c *Cache) loadBases(ctx context.Context, local *localContent, deltaBase *r
 		}
 		v := c.findView(stored)
 		if isSpeculative && v != nil && !c.isExact(v, stored) {
-			bases.unconfirmed = append(bases.unconfirmed, unconfirmedView{v, c.requestEntry(stored)})
+			bases.unconfirmed = append(bases.unconfirmed, unconfirmedView{v, c.requestEntry(stored, 0)})
 		} else if v, err = c.loadExactView(ctx, stored); errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, record.ErrCorrupt) {
 			continue // The content is uploaded without this base's help.
 		} else if err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"sitefs/internal/cache/slab"
 	"sitefs/internal/platform"
+	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
 )
 
@@ -198,7 +199,7 @@ func (w *WorkingCopy) streamSelected(ctx context.Context) error {
 	c, s := w.cache, w.stream
 	selected, windowBytes := s.selected, int64(len(packMagic))+s.selectedBytes
 	s.selected, s.selectedBytes = nil, 0
-	if err := c.uploadWindow.acquire(ctx, windowBytes, math.MaxInt64); err != nil {
+	if err := c.uploadWindow.acquire(ctx, windowBytes, math.MaxInt64/2); err != nil {
 		return err
 	}
 	defer func() { c.uploadWindow.release(windowBytes, 0) }()
@@ -222,7 +223,7 @@ func (w *WorkingCopy) streamSelected(ctx context.Context) error {
 	s.packs, windowBytes = append(s.packs, sent), windowBytes-int64(len(full.body))
 	c.startTask(func() {
 		defer sent.done.Set()
-		if err := c.uploadPack(c.lifetime, full); err != nil {
+		if err := c.uploadPack(priority.AddWork(c.lifetime, selected[0].parts[0].offset), full); err != nil {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			sent.err, s.isStopped = err, true

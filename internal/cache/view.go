@@ -170,7 +170,7 @@ func (c *Cache) loadExactView(ctx context.Context, content *record.Content) (*vi
 // that keeps its predecessor as a backup then needs no extra round trip (journal/full-sizes.md).
 func (c *Cache) PrefetchManifest(content *record.Content) {
 	if content.GetSize() > c.config.InlineBytes && content.Location != nil && !content.Location.IsAdopted && !c.isExact(c.findView(content), content) {
-		c.requestEntry(content)
+		c.requestEntry(content, 0)
 	}
 }
 

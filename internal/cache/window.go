@@ -8,11 +8,12 @@ import (
 	"time"
 
 	"sitefs/internal/platform"
+	"sitefs/internal/platform/priority"
 )
 
 // targetRequestDuration is the time above which requests are queueing on a slow link, so that the
 // window shrinks.
-const targetRequestDuration = time.Second
+const targetRequestDuration = 4 * time.Second
 
 // transferWindow limits the bulk bytes in flight in one direction, which bounds their memory and the
 // queue that other traffic meets. The transfer with the fewest remaining bytes goes first: a save
@@ -35,8 +36,9 @@ func newTransferWindow(runtime platform.Runtime, maxBytes int64) *transferWindow
 	return &transferWindow{runtime: runtime, maxBytes: maxBytes, limitBytes: maxBytes}
 }
 
-// acquire admits size bytes of a transfer that has remainingBytes to go.
+// acquire admits size bytes of a transfer that has remainingBytes to go, besides the work of ctx.
 func (w *transferWindow) acquire(ctx context.Context, size, remainingBytes int64) error {
+	remainingBytes += priority.GetWorkBytes(ctx)
 	waiter := &windowWaiter{size, remainingBytes, w.runtime.NewEvent()}
 	w.mu.Lock()
 	index := sort.Search(len(w.waiters), func(index int) bool { return w.waiters[index].remainingBytes > remainingBytes })

@@ -13,9 +13,10 @@ import (
 
 // peer is the sequencer's side of one gateway's session. Its fields are guarded by Sequencer.mu.
 type peer struct {
-	sessionID uint64
-	site      string
-	lanes     [laneCount]*lane
+	sessionID    uint64
+	site         string
+	acceptsPacks bool
+	lanes        [laneCount]*lane
 	// wakeUp is broadcast when there may be something to send on the control lane.
 	wakeUp       *platform.Signal
 	requestTime  time.Time
@@ -77,7 +78,7 @@ func (s *Sequencer) attachLane(hello *feedpb.Hello, l *lane) (*peer, error) {
 	index := slices.IndexFunc(s.peers, func(p *peer) bool { return p.sessionID == hello.SessionId })
 	if index < 0 {
 		index, s.peers = len(s.peers), append(s.peers, &peer{
-			sessionID: hello.SessionId, site: hello.Site, wakeUp: platform.NewSignal(s.runtime), requestTime: s.runtime.Now(),
+			sessionID: hello.SessionId, site: hello.Site, acceptsPacks: hello.AcceptsPacks, wakeUp: platform.NewSignal(s.runtime), requestTime: s.runtime.Now(),
 			interests: interestSet{capacity: 2 * interestCapacity},
 		})
 	}

@@ -28,6 +28,8 @@ type PackReceiver interface {
 	ExpectPack(packID []byte)
 	// AcceptPack receives a pack object and chunks in it. Both are empty if the push was given up.
 	AcceptPack(packID, object []byte, chunks []*record.Chunk) error
+	// StartFetch starts to download the rest of the content of a pushed entry object. It does not block.
+	StartFetch(content *record.Content)
 }
 
 // pushObject sends the object of put, which arrived from origin on source, to the other gateways
@@ -58,8 +60,11 @@ func (s *Sequencer) pushObject(ctx context.Context, origin *peer, source *lane, 
 			continue
 		}
 		delivery := &feedpb.Delivery{EntryObject: put.Object}
-		// A pack takes the background lane, so that it delays no small save.
-		if pack != nil && usesKey && p.lanes[backgroundLane] != nil && p.pushBytes[backgroundLane]+packBytes <= maxQueuedPushBytes {
+		if usesKey && laneIndex != backgroundLane && namesPacks(header) {
+			delivery.FetchedContent = header.Head.Content
+		}
+		// A pack takes the background lane, so that it leaves the room of small saves.
+		if pack != nil && usesKey && p.acceptsPacks && p.lanes[backgroundLane] != nil && p.pushBytes[backgroundLane]+packBytes <= maxQueuedPushBytes {
 			p.pushBytes[backgroundLane] += packBytes
 			delivery.AnnouncedPackId, packReceivers = pack.Id, append(packReceivers, p)
 		}

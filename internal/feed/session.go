@@ -104,6 +104,7 @@ func (c *Client) dialLanes(ctx context.Context, s *session) error {
 			s.lanes[index] = &lane{conn}
 			return s.lanes[index].send(dialCtx, &feedpb.Hello{
 				ProtocolVersion: protocolVersion, SessionId: sessionID, Lane: uint32(index), Site: c.config.Site, VolumeId: c.config.VolumeID,
+				AcceptsPacks: c.config.Packs != nil && !c.tuning.DisablePackPush,
 			})
 		})
 	}
@@ -183,6 +184,9 @@ func (c *Client) receiveDeliveries(s *session, bodyLane *lane) error {
 			c.counters.pushedObjects.Add(1)
 			c.counters.pushedBytes.Add(uint64(len(object)))
 			c.config.OnEntryObject(object)
+			if delivery.FetchedContent != nil && c.config.Packs != nil {
+				c.config.Packs.StartFetch(delivery.FetchedContent)
+			}
 			if isTracing(c.logger) {
 				header, _, _ := record.DecodeEntryHeader(object)
 				Trace(c.logger, StageContentCached, header.GetHead().GetSaveId())

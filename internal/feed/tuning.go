@@ -32,6 +32,8 @@ type Tuning struct {
 	// submission counts a third, and a pipelined one four thirds. Default 30.
 	AppendsPerSecond int `toml:"appends_per_second"`
 
+	// DisablePackPush makes the gateway fetch every pack, which moves that traffic to its relay.
+	DisablePackPush bool `toml:"-"`
 	// HeartbeatInterval is the time between a gateway's heartbeats. A sequencer that is silent or
 	// blocked for five intervals is abandoned. Default 100 ms.
 	HeartbeatInterval time.Duration `toml:"-"`

@@ -17,5 +17,7 @@ func newRelayClient(c *config.Config, bucket *s3store.Store, volumeID uint64, lo
 	if err != nil {
 		return nil, feed.ClientConfig{}, err
 	}
-	return client, feed.ClientConfig{Tuning: c.Feed.Tuning, VolumeID: volumeID, Sequencers: client.Sequencers()}, nil
+	tuning := c.Feed.Tuning
+	tuning.DisablePackPush = len(c.Feed.Relays) > 0
+	return client, feed.ClientConfig{Tuning: tuning, VolumeID: volumeID, Sequencers: client.Sequencers()}, nil
 }

@@ -61,3 +61,8 @@ func GetDataID(version *record.Version) uint64 {
 func GetLineID(version *record.Version) uint64 {
 	return cmp.Or(version.GetLineId(), GetDataID(version))
 }
+
+// GetAuthorKey identifies the user and the device of version, for sharing a link fairly.
+func GetAuthorKey(version *record.Version) string {
+	return string(binary.BigEndian.AppendUint64([]byte(version.GetUser()), version.GetAuthor().GetDeviceId()))
+}

@@ -34,6 +34,25 @@ func NewMonitor(store Store, runtime platform.Runtime) *Monitor {
 	return monitor
 }
 
+type monitorKey struct{}
+
+// Get lets the store report progress before a long read ends.
+func (m *Monitor) Get(ctx context.Context, key string, options GetOptions) (Object, error) {
+	return m.Store.Get(context.WithValue(ctx, monitorKey{}, m), key, options)
+}
+
+// ReportProgress tells the Monitor of a read, if it has one, that the store has answered, although the
+// answer is still crossing the link.
+func ReportProgress(ctx context.Context) {
+	if m, ok := ctx.Value(monitorKey{}).(*Monitor); ok {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if !m.silentSince.IsZero() {
+			m.silentSince = m.runtime.Now()
+		}
+	}
+}
+
 // IsReachable returns false once no request has had a response for 3 seconds although some were
 // sent, and true again after the next response. Denied access counts as no response.
 func (m *Monitor) IsReachable() bool { return m.GetSilence() < unreachableAfter }

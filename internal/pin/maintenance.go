@@ -13,6 +13,7 @@ import (
 
 	"sitefs/internal/namespace"
 	"sitefs/internal/platform"
+	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
@@ -117,7 +118,7 @@ func (p *Set) updatePin(ctx context.Context, key namespace.Key) error {
 	case content == nil:
 		return contents.Unpin(name)
 	}
-	if err := contents.Fetch(ctx, content); err != nil {
+	if err := contents.Fetch(priority.AddWork(ctx, priority.BackgroundBytes), content); err != nil {
 		return err
 	}
 	return contents.Pin(ctx, name, content)

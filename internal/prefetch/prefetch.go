@@ -7,74 +7,53 @@ import (
 
 	"sitefs/internal/namespace"
 	"sitefs/internal/platform"
+	"sitefs/internal/platform/priority"
 )
 
-const (
-	// MaxSmallFileBytes is the size up to which a file uses the queue of small files.
-	MaxSmallFileBytes = 1 << 20
-	// maxQueuedCount bounds the queues. A name that does not fit is fetched when it is opened.
-	maxQueuedCount   = 1 << 14
-	smallWorkerCount = 16
-	largeWorkerCount = 2
-)
+// maxQueuedCount bounds the queue. A name that does not fit is fetched when it is opened.
+const maxQueuedCount = 1 << 14
 
-// Scheduler has separate queues, so that large files do not delay small ones.
+// Scheduler runs the fetches fairly between the authors of their versions, so that one author's bulk
+// change does not delay another's save.
 type Scheduler struct {
+	runtime  platform.Runtime
 	lifetime context.Context
 	workers  *platform.Group
 	fetch    func(context.Context, namespace.Key)
 
-	mu           sync.Mutex
-	small, large queue
-	isQueued     map[namespace.Key]bool
-}
-
-type queue struct {
-	keys            []namespace.Key
-	idleWorkerCount int
+	mu       sync.Mutex
+	queue    priority.Queue[namespace.Key]
+	isQueued map[namespace.Key]bool
 }
 
 // NewScheduler returns a Scheduler that calls fetch from tasks in workers, until lifetime ends.
-func NewScheduler(lifetime context.Context, workers *platform.Group, fetch func(context.Context, namespace.Key)) *Scheduler {
-	return &Scheduler{
-		lifetime: lifetime, workers: workers, fetch: fetch, isQueued: map[namespace.Key]bool{},
-		small: queue{idleWorkerCount: smallWorkerCount}, large: queue{idleWorkerCount: largeWorkerCount},
-	}
+func NewScheduler(lifetime context.Context, runtime platform.Runtime, workers *platform.Group, fetch func(context.Context, namespace.Key)) *Scheduler {
+	return &Scheduler{runtime: runtime, lifetime: lifetime, workers: workers, fetch: fetch, isQueued: map[namespace.Key]bool{}}
 }
 
 // Add queues a fetch of key, unless one is queued already. It does not block.
-func (s *Scheduler) Add(key namespace.Key, sizeBytes int64) {
-	selected := &s.small
-	if sizeBytes > MaxSmallFileBytes {
-		selected = &s.large
-	}
+func (s *Scheduler) Add(key namespace.Key, author string, sizeBytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.isQueued[key] || len(s.isQueued) >= maxQueuedCount || s.lifetime.Err() != nil {
+	if s.isQueued[key] || len(s.isQueued) >= maxQueuedCount {
 		return
 	}
 	s.isQueued[key] = true
-	selected.keys = append(selected.keys, key)
-	if selected.idleWorkerCount > 0 {
-		selected.idleWorkerCount--
+	s.queue.Add(author, sizeBytes, s.runtime.Now(), key)
+	s.startFetches()
+}
+
+// startFetches requires mu.
+func (s *Scheduler) startFetches() {
+	for job := s.queue.Start(); job != nil && s.lifetime.Err() == nil; job = s.queue.Start() {
+		delete(s.isQueued, job.Value)
 		s.workers.Go(func() error {
-			for key, ok := s.takeNext(selected); ok; key, ok = s.takeNext(selected) {
-				s.fetch(s.lifetime, key)
-			}
+			s.fetch(priority.AddWork(s.lifetime, job.OtherWorkBytes), job.Value)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.queue.Remove(job)
+			s.startFetches()
 			return nil
 		})
 	}
-}
-
-// takeNext returns false, and frees the worker, if source is empty.
-func (s *Scheduler) takeNext(source *queue) (key namespace.Key, ok bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(source.keys) == 0 {
-		source.idleWorkerCount++
-		return key, false
-	}
-	key, source.keys = source.keys[0], source.keys[1:]
-	delete(s.isQueued, key)
-	return key, true
 }

@@ -85,6 +85,9 @@ func (s *Server) handleRequest(stream *transport.Stream) error {
 		response.Error = strings.ToValidUTF8(fmt.Sprint(err), "?")
 		object.Body = nil
 	}
+	if len(object.Body) == 0 { // A mere result delays nothing.
+		request.WorkBytes = 0
+	}
 	message, err := encodeMessage(response, object.Body)
 	if err != nil {
 		return err
@@ -117,9 +120,13 @@ func (s *Server) execute(ctx context.Context, request *relaypb.Request, body []b
 	ctx, cancel := cancelWhen(ctx, func() bool { return min(time.Since(startTime), s.monitor.GetSilence()) > maxStoreSilence })
 	defer cancel()
 	delay := hedgeDelay + time.Duration(int64(len(body))+request.Length)*time.Second/hedgeBytesPerSecond
-	return objectstore.Hedge(ctx, platform.System{}, delay, func(ctx context.Context) (objectstore.Object, error) {
+	object, err := objectstore.Hedge(ctx, platform.System{}, delay, func(ctx context.Context) (objectstore.Object, error) {
 		return sendToStore(ctx, s.monitor, request, body)
 	})
+	if errors.Is(err, context.Canceled) {
+		err = fmt.Errorf("the store has been silent for %s", maxStoreSilence)
+	}
+	return object, err
 }
 
 func sendToStore(ctx context.Context, bucket objectstore.Store, request *relaypb.Request, body []byte) (object objectstore.Object, err error) {

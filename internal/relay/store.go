@@ -85,7 +85,15 @@ func (s *relayedStore) sendUntilRelayed(ctx context.Context, request *relaypb.Re
 
 func sendToRelay(ctx context.Context, session *transport.Session, request *relaypb.Request, body []byte) (objectstore.Object, error) {
 	stream := session.OpenStream(serviceContent, false)
-	sessionCtx, cancel := cancelWhen(ctx, func() bool { return !session.Statistics().IsResponsive })
+	startTime := time.Now()
+	sessionCtx, cancel := cancelWhen(ctx, func() bool {
+		link := session.Statistics()
+		// By now the relay would have given the request back if the store were silent.
+		if link.IsResponsive && time.Since(startTime) > 2*maxStoreSilence+link.RoundTrip {
+			objectstore.ReportProgress(ctx)
+		}
+		return !link.IsResponsive
+	})
 	defer cancel()
 	context.AfterFunc(sessionCtx, func() { _ = stream.Close() })
 	response := &relaypb.Response{}

@@ -4,16 +4,12 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"sitefs/internal/platform/priority"
 )
 
-const (
-	// A message lets later ones overtake it for a time that grows with the work that it belongs to, up
-	// to maxSlack. That is shortest first, with ageing.
-	slackBytesPerSecond = 4 << 20
-	maxSlack            = 20 * time.Second
-	// maxInteractiveBytes is the most work of a message that is not bulk traffic.
-	maxInteractiveBytes = 3 << 20
-)
+// maxInteractiveBytes is the most work of a message that is not bulk traffic.
+const maxInteractiveBytes = 3 << 20
 
 type shardState uint8
 
@@ -89,7 +85,7 @@ func (o *outbox) add(message *outgoingMessage, workBytes int64, now time.Duratio
 	message.header.id, message.header.sizeBytes = o.nextID, uint64(len(message.data))
 	o.nextID++
 	if !message.isControl() { // Control messages keep the deadline 0, and their order.
-		message.deadline = 1 + now + min(time.Duration(float64(workBytes)/slackBytesPerSecond*float64(time.Second)), maxSlack)
+		message.deadline = 1 + now + priority.GetSlack(workBytes)
 		message.isBulk = workBytes > maxInteractiveBytes
 	}
 	o.unfinished = append(o.unfinished, message)

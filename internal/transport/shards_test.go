@@ -85,11 +85,11 @@ func TestOutboxServesControlThenLeastWorkWithAgeing(t *testing.T) {
 		out.add(&outgoingMessage{header: messageHeader{flags: flags}, data: []byte(name)}, workBytes, now)
 	}
 	add("aged backlog", 0, priority.BackgroundBytes, 0)
-	add("backlog", 0, priority.BackgroundBytes, maxSlack)
-	add("large", 0, 50<<20, maxSlack+time.Second)
-	add("small", 0, 0, maxSlack+2*time.Second)
-	add("first control", flagControl, 1<<20, maxSlack+3*time.Second)
-	add("second control", flagControl, 0, maxSlack+3*time.Second)
+	add("backlog", 0, priority.BackgroundBytes, priority.MaxSlack)
+	add("large", 0, 50<<20, priority.MaxSlack+time.Second)
+	add("small", 0, 0, priority.MaxSlack+2*time.Second)
+	add("first control", flagControl, 1<<20, priority.MaxSlack+3*time.Second)
+	add("second control", flagControl, 0, priority.MaxSlack+3*time.Second)
 	var order []string
 	for out.peek() != nil {
 		order = append(order, string(out.take(1, func(int) int { return 0 }).block.message.data))

@@ -3,7 +3,6 @@ package vfs
 import (
 	"sitefs/internal/cache"
 	"sitefs/internal/namespace"
-	"sitefs/internal/prefetch"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
@@ -47,7 +46,7 @@ func (v *Volume) newBaseLister(file *node) cache.BaseLister {
 		})
 		var largeCount, totalBytes int64
 		for _, base := range bases {
-			if base.GetSize() > prefetch.MaxSmallFileBytes {
+			if base.GetSize() > cache.DefaultInlineBytes {
 				largeCount, totalBytes = largeCount+1, totalBytes+base.Size
 			}
 		}

@@ -136,7 +136,7 @@ func (v *Volume) waitForHead(ctx context.Context, s *selection) (mustStream bool
 	if !v.config.IsStoreReachable() {
 		return false
 	}
-	v.prefetcher.Add(key, head.GetSize())
+	v.prefetcher.Add(key, "", head.GetSize())
 	attemptCount := maxAwaitedAttempts
 	if len(s.partialReaders) > 0 {
 		attemptCount = 1 // It only has to notice an outage.
@@ -246,7 +246,7 @@ func (v *Volume) prefetchRemoteVersion(key namespace.Key, before, after *record.
 		}
 		v.config.MarkUsed(key.ObjectKey()) // A restart forgets which files to ask pushes for.
 	}
-	v.prefetcher.Add(key, after.Content.GetSize())
+	v.prefetcher.Add(key, namespace.GetAuthorKey(after), after.Content.GetSize())
 	return err
 }
 

@@ -85,7 +85,7 @@ func (v *Volume) retryPrefetch(_ context.Context, key namespace.Key) (isDone boo
 		return false
 	}
 	if state, head, err := v.getServedAndHead(key); err == nil && namespace.IsLive(head) && state.Served.GetSaveId() != head.SaveId {
-		v.prefetcher.Add(key, head.Content.GetSize())
+		v.prefetcher.Add(key, namespace.GetAuthorKey(head), head.Content.GetSize())
 	}
 	return true
 }

@@ -119,7 +119,7 @@ func New(config Config) (*Volume, error) {
 		prefetchRetries:  newTimerQueue[namespace.Key](config.Runtime, prefetchRetryInterval),
 	}
 	v.lifetime, v.stopLifetime = config.Runtime.WithCancel(context.Background())
-	v.prefetcher = prefetch.NewScheduler(v.lifetime, v.background, v.fetchHead)
+	v.prefetcher = prefetch.NewScheduler(v.lifetime, config.Runtime, v.background, v.fetchHead)
 	for _, step := range []func() error{v.loadAliases, v.loadLocks, v.finishMerges, v.retainCutOffSaves, v.loadInterruptedSaves} {
 		if err := step(); err != nil {
 			v.stopLifetime()

@@ -78,6 +78,7 @@ type Store struct {
 	limits         bandwidth.Limits
 	endpoints      []*endpoint
 	preferredIndex atomic.Int64
+	partSizer      partSizer
 }
 
 // New returns a Store. It sends no request, so it succeeds while the bucket is unreachable.

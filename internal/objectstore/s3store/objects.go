@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -55,8 +56,8 @@ func (s *Store) putObject(ctx context.Context, key string, body []byte, metadata
 	return newVersion(output.ETag, output.VersionId), nil
 }
 
-// Get implements objectstore.Store.
-func (s *Store) Get(ctx context.Context, key string, options objectstore.GetOptions) (objectstore.Object, error) {
+// getPart makes one request.
+func (s *Store) getPart(ctx context.Context, key string, options objectstore.GetOptions) (objectstore.Object, error) {
 	input := s3.GetObjectInput{Bucket: &s.config.Bucket, Key: &key, VersionId: omitEmpty(options.VersionID)}
 	switch {
 	case options.Offset < 0 || options.Length < 0:
@@ -66,12 +67,14 @@ func (s *Store) Get(ctx context.Context, key string, options objectstore.GetOpti
 	case options.Offset > 0:
 		input.Range = new(fmt.Sprintf("bytes=%d-", options.Offset))
 	}
+	startTime := time.Now()
 	object, err := sendRequest(ctx, s, repeatable, func(client *s3.Client) (objectstore.Object, error) {
 		output, err := client.GetObject(ctx, &input)
 		if err != nil {
 			return objectstore.Object{}, err
 		}
 		defer output.Body.Close()
+		objectstore.ReportProgress(ctx)
 		return readObject(output, options)
 	})
 	if getStatusCode(err) == http.StatusMethodNotAllowed && options.VersionID != "" { // A delete marker.
@@ -81,6 +84,7 @@ func (s *Store) Get(ctx context.Context, key string, options objectstore.GetOpti
 	if err != nil {
 		return objectstore.Object{}, fmt.Errorf("get %q: %w", key, err)
 	}
+	s.partSizer.addSample(len(object.Body), time.Since(startTime))
 	return object, nil
 }
 

@@ -245,3 +245,6 @@ func NewTCPProbe(address string) func(context.Context) error {
 func NewHTTPProbe(url string) func(context.Context) error {
 	return func(ctx context.Context) error { return FetchJSON(ctx, url, nil) }
 }
+
+// GetLink returns the link of the site with index siteIndex, for other traffic to share.
+func (c *Cluster) GetLink(siteIndex int) link.Carrier { return c.gateways[siteIndex].siteLink }

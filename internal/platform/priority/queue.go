@@ -1,0 +1,120 @@
+package priority
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/google/btree"
+)
+
+const (
+	// Work lets later work overtake it for a time that grows with its size, up to MaxSlack.
+	slackBytesPerSecond = 4 << 20
+	MaxSlack            = 20 * time.Second
+
+	// A running job counts for its size, within these bounds. The transfer windows bound a large one's bytes.
+	minCostBytes, maxCostBytes = 64 << 10, 2 << 20
+	// capacityBytes covers the bandwidth-delay product of 500 Mbit/s at 500 ms.
+	capacityBytes = 32 << 20
+	// An owner with less than guaranteedBytes running may use a reserve of another capacityBytes, so that
+	// its job does not wait for those of a bulk copy to end.
+	guaranteedBytes = 2 * maxCostBytes
+)
+
+// GetSlack returns for how long later work may overtake workBytes. That is shortest first, with ageing.
+func GetSlack(workBytes int64) time.Duration {
+	return time.Duration(min(float64(workBytes)/slackBytesPerSecond, MaxSlack.Seconds()) * float64(time.Second))
+}
+
+// Queue decides which transfers in one direction run. It is fair between owners, and serves each owner's
+// jobs shortest first with ageing. The zero value is empty. It is not safe for concurrent use.
+type Queue[T any] struct {
+	owners map[string]*owner[T]
+	// waiting has the owners with queued jobs, in the order of their turns.
+	waiting      []*owner[T]
+	runningBytes int64
+	jobCount     uint64
+}
+
+type owner[T any] struct {
+	name   string
+	queued *btree.BTreeG[*Job[T]]
+	// workBytes is the size of the owner's queued and running jobs, and runningBytes the cost of the latter.
+	workBytes, runningBytes int64
+}
+
+// Job is a queued or running transfer.
+type Job[T any] struct {
+	Value T
+	// OtherWorkBytes is what its owner had besides it when it started.
+	OtherWorkBytes int64
+	IsRunning      bool
+
+	owner     *owner[T]
+	sizeBytes int64
+	deadline  time.Time
+	number    uint64
+}
+
+func (j *Job[T]) getCostBytes() int64 { return min(j.sizeBytes, maxCostBytes) }
+
+// Add queues a transfer of sizeBytes that has been due since dueTime.
+func (q *Queue[T]) Add(ownerName string, sizeBytes int64, dueTime time.Time, value T) *Job[T] {
+	o := q.owners[ownerName]
+	if o == nil {
+		o = &owner[T]{name: ownerName, queued: btree.NewWithFreeListG(16, func(a, b *Job[T]) bool {
+			return cmp.Or(a.deadline.Compare(b.deadline), cmp.Compare(a.number, b.number)) < 0
+		}, btree.NewFreeListG[*Job[T]](0))}
+		if q.owners == nil {
+			q.owners = map[string]*owner[T]{}
+		}
+		q.owners[ownerName] = o
+	}
+	if o.queued.Len() == 0 {
+		q.waiting = append(q.waiting, o)
+	}
+	q.jobCount++
+	job := &Job[T]{Value: value, owner: o, sizeBytes: max(sizeBytes, minCostBytes), deadline: dueTime.Add(GetSlack(sizeBytes)), number: q.jobCount}
+	o.queued.ReplaceOrInsert(job)
+	o.workBytes += job.sizeBytes
+	return job
+}
+
+// Start returns the next job that may run, or nil. It is that of the owner with the least running.
+func (q *Queue[T]) Start() *Job[T] {
+	if len(q.waiting) == 0 || q.runningBytes >= 2*capacityBytes {
+		return nil
+	}
+	o := slices.MinFunc(q.waiting, func(a, b *owner[T]) int { return cmp.Compare(a.runningBytes, b.runningBytes) })
+	if q.runningBytes >= capacityBytes && o.runningBytes >= guaranteedBytes {
+		return nil
+	}
+	job, _ := o.queued.DeleteMin()
+	if q.removeWaiting(o); o.queued.Len() > 0 {
+		q.waiting = append(q.waiting, o)
+	}
+	job.IsRunning, job.OtherWorkBytes = true, o.workBytes-job.sizeBytes
+	o.runningBytes += job.getCostBytes()
+	q.runningBytes += job.getCostBytes()
+	return job
+}
+
+// Remove ends a queued or running job.
+func (q *Queue[T]) Remove(job *Job[T]) {
+	o := job.owner
+	if job.IsRunning {
+		o.runningBytes -= job.getCostBytes()
+		q.runningBytes -= job.getCostBytes()
+	} else if o.queued.Delete(job); o.queued.Len() == 0 {
+		q.removeWaiting(o)
+	}
+	if o.workBytes -= job.sizeBytes; o.workBytes == 0 {
+		delete(q.owners, o.name)
+	}
+}
+
+func (q *Queue[T]) removeWaiting(o *owner[T]) {
+	index := slices.Index(q.waiting, o)
+	q.waiting = slices.Delete(q.waiting, index, index+1)
+}

@@ -1,0 +1,149 @@
+//go:build interop && linux
+
+package wan_test
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/testbed/clustertest"
+	"sitefs/internal/testbed/workload"
+)
+
+func TestSavesCrossAfterAPathDies(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		options cluster.Options
+		action  cluster.Action
+		nodes   []string
+	}{
+		"all flows dropped":              {cluster.Options{}, cluster.DropFlows, []string{farName}},
+		"idle flows dropped without UDP": {cluster.Options{IsUDPBlocked: true}, cluster.DropIdleFlows, []string{farName}},
+		"all flows dropped without UDP":  {cluster.Options{IsUDPBlocked: true}, cluster.DropFlows, []string{farName}},
+		"all flows dropped, bucket only": {cluster.Options{NoSequencer: true}, cluster.DropFlows, []string{farName}},
+		"UDP blocked":                    {cluster.Options{}, cluster.BlockUDP, []string{farName}},
+		"silent store node":              {cluster.Options{}, cluster.Partition, []string{"store1"}},
+		"silent sequencer":               {cluster.Options{}, cluster.Pause, []string{"sequencer1"}},
+		"both sequencers silent":         {cluster.Options{}, cluster.Partition, []string{"sequencer1", "sequencer2"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := launchSites(t, test.options)
+			requireSavesCross(t, c, farIndex, 900_000, 900_000, 2<<20)
+			time.Sleep(3 * time.Second) // The connections become idle.
+			c.Apply(test.action, test.nodes...)
+			t.Log("from the far site:", requireSavesCross(t, c, farIndex, 900_000, 900_000, 900_000, 6<<20))
+			t.Log("to the far site:", requireSavesCross(t, c, nearIndex, 900_000, 6<<20))
+		})
+	}
+}
+
+func TestBulkTrafficDoesNotDelayAColleaguesSave(t *testing.T) {
+	t.Parallel()
+	// Each kind of bulk traffic needs over a minute of the far site's link.
+	const bitsPerSecond, bulkBytes = 20e6, 180 << 20
+	for name, test := range map[string]struct {
+		sourceIndex int
+		start       func(*testing.T, *clustertest.Cluster)
+	}{
+		"copy of large files": {farIndex, func(t *testing.T, c *clustertest.Cluster) { copyTree(t, c, farIndex, 30, bulkBytes/30) }},
+		"copy of a tree":      {farIndex, func(t *testing.T, c *clustertest.Cluster) { copyTree(t, c, farIndex, 1500, bulkBytes/1500) }},
+		"cold reads":          {nearIndex, func(t *testing.T, c *clustertest.Cluster) { startColdReads(t, c, 3, bulkBytes/3) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := launchSites(t, cluster.Options{AdjustLink: setFarLink(bitsPerSecond, 250*time.Millisecond, 0.001)})
+			test.start(t, c)
+			t.Log("small:", requireSavesCross(t, c, test.sourceIndex, 200_000), "large:", requireSavesCross(t, c, test.sourceIndex, 3<<20))
+			counters := c.GetLink(farIndex).Counters()
+			require.Less(t, counters.SentBytes+counters.ReceivedBytes, int64(bulkBytes/2), "the saves waited for the bulk traffic")
+		})
+	}
+}
+
+func copyTree(t testing.TB, c *clustertest.Cluster, siteIndex, fileCount int, sizeBytes int64) {
+	const filesPerDirectory = 10
+	client := c.NewClient(siteIndex)
+	for index := range fileCount {
+		directory := fmt.Sprint("project/", index/filesPerDirectory)
+		if index%filesPerDirectory == 0 {
+			makeDirectory(t, client, directory)
+		}
+		saveFile(t, client, fmt.Sprint(directory, "/sheet", index, ".pdf"), sizeBytes)
+	}
+}
+
+// storeColdFiles returns the paths of files that the far site lists and has not cached.
+func storeColdFiles(t testing.TB, c *clustertest.Cluster, fileCount int, sizeBytes int64) (paths []string) {
+	for index := range fileCount {
+		path := fmt.Sprint("model", index, ".rvt")
+		saveFile(t, c.NewClient(nearIndex), path, sizeBytes)
+		require.NoError(t, workload.WaitForSize(t.Context(), c.NewClient(farIndex), path, sizeBytes, setUpTimeout))
+		paths = append(paths, path)
+	}
+	return paths
+}
+
+func startColdReads(t testing.TB, c *clustertest.Cluster, fileCount int, sizeBytes int64) {
+	var readers sync.WaitGroup
+	t.Cleanup(readers.Wait)
+	for _, path := range storeColdFiles(t, c, fileCount, sizeBytes) {
+		readers.Go(func() {
+			if err := readFile(t.Context(), c, farIndex, path); t.Context().Err() == nil {
+				assert.NoError(t, err)
+			}
+		})
+	}
+	startBytes := c.GetLink(farIndex).Counters().ReceivedBytes
+	require.Eventually(t, func() bool { return c.GetLink(farIndex).Counters().ReceivedBytes > startBytes+sizeBytes/8 }, setUpTimeout, 10*time.Millisecond)
+}
+
+func TestDependentDirectoryOperationsArePipelined(t *testing.T) {
+	t.Parallel()
+	c := launchSites(t, cluster.Options{})
+	client, directory := c.NewClient(farIndex), path.Clean(strings.Repeat("d/", 160)) // 40 s at one round trip each.
+	makeDirectory(t, client, directory)
+	content := saveFile(t, client, directory+"/plan.dwg", 1000)
+	require.NoError(t, workload.WaitForContent(t.Context(), c.NewClient(nearIndex), directory+"/plan.dwg", content, workload.VisibilityTimeout))
+}
+
+func TestGatewaysWorkThroughAProxy(t *testing.T) {
+	var tunneledPorts sync.Map
+	proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		target, err := net.Dial("tcp", request.Host) // The namespace has no other hosts.
+		if err != nil {
+			http.Error(response, err.Error(), http.StatusBadGateway)
+			return
+		}
+		defer target.Close()
+		tunneledPorts.Store(request.URL.Port(), true)
+		if client, _, err := http.NewResponseController(response).Hijack(); assert.NoError(t, err) {
+			defer client.Close()
+			go func() { _, _ = io.Copy(target, client) }()
+			_, _ = io.Copy(client, io.MultiReader(strings.NewReader("HTTP/1.1 200 OK\r\n\r\n"), target))
+		}
+	}))
+	proxy.Start()
+	defer proxy.Close()
+	t.Setenv("HTTPS_PROXY", proxy.URL)
+	t.Setenv("NO_PROXY", "localhost")
+	c := launchSites(t, cluster.Options{})
+	t.Log(requireSavesCross(t, c, farIndex, 200_000, 6<<20), requireSavesCross(t, c, nearIndex, 200_000, 6<<20))
+	for _, address := range c.Description().Sequencers {
+		_, port, _ := net.SplitHostPort(address)
+		_, isTunneled := tunneledPorts.Load(port)
+		require.True(t, isTunneled, "no connection to the sequencer at %s used the proxy", address)
+	}
+}
