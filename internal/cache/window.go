@@ -18,6 +18,7 @@ const targetRequestDuration = 4 * time.Second
 // transferWindow limits the bulk bytes in flight in one direction, which bounds their memory and the
 // queue that other traffic meets. The transfer with the fewest remaining bytes goes first: a save
 // overtakes a backlog, and the files of a backlog finish, and leave the journal, one after another.
+// A transfer that would fit in the window by itself may exceed it by half, and so waits for no other.
 type transferWindow struct {
 	runtime  platform.Runtime
 	maxBytes int64
@@ -79,8 +80,16 @@ func (w *transferWindow) hasShrunk() bool {
 	return w.limitBytes <= w.maxBytes*3/4
 }
 
+func (w *transferWindow) hasRoom(waiter *windowWaiter) bool {
+	limitBytes := w.limitBytes
+	if waiter.remainingBytes <= w.limitBytes {
+		limitBytes += w.maxBytes / 2
+	}
+	return w.usedBytes == 0 || w.usedBytes+waiter.size <= limitBytes
+}
+
 func (w *transferWindow) admitWaiters() {
-	for len(w.waiters) > 0 && (w.usedBytes == 0 || w.usedBytes+w.waiters[0].size <= w.limitBytes) {
+	for len(w.waiters) > 0 && w.hasRoom(w.waiters[0]) {
 		w.usedBytes += w.waiters[0].size
 		w.waiters[0].admitted.Set()
 		w.waiters = w.waiters[1:]

@@ -1,15 +1,20 @@
 package transport
 
 import (
+	"cmp"
+	"math/bits"
 	"slices"
-	"sort"
-	"time"
-
-	"sitefs/internal/platform/priority"
 )
 
-// maxInteractiveBytes is the most work of a message that is not bulk traffic.
-const maxInteractiveBytes = 3 << 20
+const (
+	// A message's rank is the binary logarithm of the work that it belongs to, up to maxRankedBytes. The
+	// lowest rank goes first, and control messages have rank 0.
+	maxRankedBytes = 256 << 20
+	// Every ageingPeriod-th turn goes to the oldest message instead, so that none starves.
+	ageingPeriod = 16
+	// maxInteractiveBytes is the most work of a message that is not bulk traffic.
+	maxInteractiveBytes = 3 << 20
+)
 
 type shardState uint8
 
@@ -24,17 +29,18 @@ const (
 // outbox holds a session's messages until the peer has them, and chooses what to send next.
 type outbox struct {
 	nextID uint64
-	// queue has the messages with queued shards, by deadline.
+	// queue has the messages with queued shards, by rank and then by ID.
 	queue []*outgoingMessage
+	turn  uint
 	// unfinished is in ID order. Its first message is never finished.
 	unfinished []*outgoingMessage
 }
 
 type outgoingMessage struct {
-	header   messageHeader
-	data     []byte
-	deadline time.Duration
-	isBulk   bool
+	header messageHeader
+	data   []byte
+	rank   int
+	isBulk bool
 	// blocks has the blocks that have been started, and queuedBlocks those with queued shards.
 	blocks, queuedBlocks   []*outgoingBlock
 	acknowledgedBlockCount int
@@ -80,12 +86,12 @@ func (r shardRun) fillFrame(f *frame) {
 }
 
 // add queues message, which belongs to workBytes of other work.
-func (o *outbox) add(message *outgoingMessage, workBytes int64, now time.Duration) {
+func (o *outbox) add(message *outgoingMessage, workBytes int64) {
 	workBytes += int64(len(message.data))
 	message.header.id, message.header.sizeBytes = o.nextID, uint64(len(message.data))
 	o.nextID++
-	if !message.isControl() { // Control messages keep the deadline 0, and their order.
-		message.deadline = 1 + now + priority.GetSlack(workBytes)
+	if !message.isControl() {
+		message.rank = 1 + bits.Len64(uint64(min(workBytes, maxRankedBytes)))
 		message.isBulk = workBytes > maxInteractiveBytes
 	}
 	o.unfinished = append(o.unfinished, message)
@@ -97,9 +103,13 @@ func (o *outbox) enqueue(message *outgoingMessage) {
 		return
 	}
 	message.isQueued = true
-	index := sort.Search(len(o.queue), func(index int) bool { return o.queue[index].deadline > message.deadline })
+	index, _ := slices.BinarySearchFunc(o.queue, message, func(a, b *outgoingMessage) int {
+		return cmp.Or(cmp.Compare(a.rank, b.rank), compareIDs(a, b))
+	})
 	o.queue = slices.Insert(o.queue, index, message)
 }
+
+func compareIDs(a, b *outgoingMessage) int { return cmp.Compare(a.header.id, b.header.id) }
 
 func (o *outbox) dequeue(message *outgoingMessage) {
 	if message.isQueued {
@@ -109,18 +119,24 @@ func (o *outbox) dequeue(message *outgoingMessage) {
 	}
 }
 
-// peek returns the most urgent message with queued shards, or nil.
+// peek returns the message whose turn it is, or nil.
 func (o *outbox) peek() *outgoingMessage {
 	if len(o.queue) == 0 {
 		return nil
 	}
+	if o.isAgeingTurn() && !o.queue[0].isControl() {
+		return slices.MinFunc(o.queue, compareIDs)
+	}
 	return o.queue[0]
 }
+
+func (o *outbox) isAgeingTurn() bool { return o.turn%ageingPeriod == ageingPeriod-1 }
 
 // take returns up to maxCount shards of the message that peek returns. If that starts a block,
 // countRepairs says how many repair shards it gets.
 func (o *outbox) take(maxCount int, countRepairs func(dataCount int) int) shardRun {
-	message := o.queue[0]
+	message := o.peek()
+	o.turn++
 	if len(message.queuedBlocks) == 0 {
 		message.startBlock(countRepairs)
 	}

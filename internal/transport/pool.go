@@ -131,7 +131,10 @@ func (p *connectionPool) dispatch(now time.Duration) (nextTime time.Duration) {
 	s := p.session
 	for message := s.peekSendable(now); message != nil; message = s.peekSendable(now) {
 		c := p.selectConnection(message.isBulk, now)
-		if c == nil && p.countResponsive() == 0 {
+		if c == nil && s.outbox.isAgeingTurn() { // A reserved connection may take a smaller message.
+			s.outbox.turn++
+			continue
+		} else if c == nil && p.countResponsive() == 0 {
 			return never
 		} else if c == nil {
 			return now + fullInterval

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"net"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -30,7 +29,7 @@ func TestEveryLossPatternDeliversTheMessageOnce(t *testing.T) {
 		expected := newRandomBytes(rapid.IntRange(0, 200_000).Draw(t, "size"))
 		repairCount := rapid.IntRange(0, 4).Draw(t, "repair count")
 		out, in := outbox{}, inbox{messages: map[uint64]*incomingMessage{}}
-		out.add(&outgoingMessage{data: expected}, 0, 0)
+		out.add(&outgoingMessage{data: expected}, 0)
 		deliveryCount := 0
 		for out.peek() != nil {
 			run := out.take(rapid.IntRange(1, maxFrameShards).Draw(t, "run length"), func(int) int { return repairCount })
@@ -56,7 +55,7 @@ func TestRepairShardsReplaceARetransmission(t *testing.T) {
 	const dataCount, repairCount = 10, 2
 	expected := newRandomBytes(dataCount*fullShardBytes - 7)
 	out, in := outbox{}, inbox{messages: map[uint64]*incomingMessage{}}
-	out.add(&outgoingMessage{data: expected}, 0, 0)
+	out.add(&outgoingMessage{data: expected}, 0)
 	var actual []byte
 	for index := range dataCount + repairCount {
 		if run := out.take(1, func(int) int { return repairCount }); index == 3 || index == dataCount-1 {
@@ -79,22 +78,34 @@ func TestRepairCountFollowsLoss(t *testing.T) {
 	}
 }
 
-func TestOutboxServesControlThenLeastWorkWithAgeing(t *testing.T) {
+func TestOutboxServesControlThenLeastWork(t *testing.T) {
 	var out outbox
-	add := func(name string, flags uint64, workBytes int64, now time.Duration) {
-		out.add(&outgoingMessage{header: messageHeader{flags: flags}, data: []byte(name)}, workBytes, now)
+	add := func(name string, flags uint64, workBytes int64) {
+		out.add(&outgoingMessage{header: messageHeader{flags: flags}, data: []byte(name)}, workBytes)
 	}
-	add("aged backlog", 0, priority.BackgroundBytes, 0)
-	add("backlog", 0, priority.BackgroundBytes, priority.MaxSlack)
-	add("large", 0, 50<<20, priority.MaxSlack+time.Second)
-	add("small", 0, 0, priority.MaxSlack+2*time.Second)
-	add("first control", flagControl, 1<<20, priority.MaxSlack+3*time.Second)
-	add("second control", flagControl, 0, priority.MaxSlack+3*time.Second)
+	add("first backlog", 0, 2*priority.BackgroundBytes)
+	add("second backlog", 0, priority.BackgroundBytes)
+	add("large", 0, 50<<20)
+	add("small", 0, 0)
+	add("first control", flagControl, 1<<20)
+	add("second control", flagControl, 0)
 	var order []string
 	for out.peek() != nil {
 		order = append(order, string(out.take(1, func(int) int { return 0 }).block.message.data))
 	}
-	require.Equal(t, []string{"first control", "second control", "aged backlog", "small", "large", "backlog"}, order)
+	require.Equal(t, []string{"first control", "second control", "small", "large", "first backlog", "second backlog"}, order)
+}
+
+func TestOldestMessageDoesNotStarve(t *testing.T) {
+	var out outbox
+	backlog := &outgoingMessage{data: make([]byte, 10*fullShardBytes)}
+	out.add(backlog, priority.BackgroundBytes)
+	for range 10 * ageingPeriod {
+		require.True(t, backlog.isQueued)
+		out.add(&outgoingMessage{}, 0)
+		out.take(1, func(int) int { return 0 })
+	}
+	require.False(t, backlog.isQueued)
 }
 
 func TestPacketWindowRefusesReplays(t *testing.T) {
@@ -119,7 +130,7 @@ func FuzzReceiveFrames(f *testing.F) {
 		s, c := newSession(sessionKeys{}, bandwidth.Limits{}), &connection{conn: tls.Client(nil, nil)}
 		s.accept, s.pool.connections = func(*Stream) {}, []*connection{c}
 		s.udp.socket, s.udp.peer, s.udp.isUsable = &socket{}, &net.UDPAddr{}, isUDP
-		s.outbox.add(&outgoingMessage{data: make([]byte, 10_000)}, 0, 0)
+		s.outbox.add(&outgoingMessage{data: make([]byte, 10_000)}, 0)
 		for index, data := range [][]byte{first, second, third} {
 			s.schedule(&datagramBatch{messages: newMessages()})
 			var err error

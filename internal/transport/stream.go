@@ -88,7 +88,7 @@ func (t *Stream) Send(ctx context.Context, data []byte) error {
 		message.header.sequence = t.nextSequence
 		t.nextSequence++
 		t.untransmitted = append(t.untransmitted, message)
-		s.outbox.add(message, priority.GetWorkBytes(ctx), s.getTime())
+		s.outbox.add(message, priority.GetWorkBytes(ctx))
 	}
 	s.mu.Unlock()
 	s.wakeSender()
@@ -167,7 +167,7 @@ func (t *Stream) Close() error {
 		delete(s.streams, t.id)
 	}
 	if !isUnknownToPeer {
-		s.outbox.add(&outgoingMessage{header: messageHeader{streamID: t.id, sequence: t.transmittedCount, flags: flagClose}}, 0, 0)
+		s.outbox.add(&outgoingMessage{header: messageHeader{streamID: t.id, sequence: t.transmittedCount, flags: flagClose}}, 0)
 		s.wakeSender()
 	}
 	return nil

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// Work lets later work overtake it for a time that grows with its size, up to MaxSlack.
+	// Work lets later work overtake it for a time that grows with its size, up to maxSlack.
 	slackBytesPerSecond = 4 << 20
-	MaxSlack            = 20 * time.Second
+	maxSlack            = 20 * time.Second
 
 	// A running job counts for its size, within these bounds. The transfer windows bound a large one's bytes.
 	minCostBytes, maxCostBytes = 64 << 10, 2 << 20
@@ -22,9 +22,9 @@ const (
 	guaranteedBytes = 2 * maxCostBytes
 )
 
-// GetSlack returns for how long later work may overtake workBytes. That is shortest first, with ageing.
-func GetSlack(workBytes int64) time.Duration {
-	return time.Duration(min(float64(workBytes)/slackBytesPerSecond, MaxSlack.Seconds()) * float64(time.Second))
+// getSlack returns for how long later work may overtake workBytes. That is shortest first, with ageing.
+func getSlack(workBytes int64) time.Duration {
+	return time.Duration(min(float64(workBytes)/slackBytesPerSecond, maxSlack.Seconds()) * float64(time.Second))
 }
 
 // Queue decides which transfers in one direction run. It is fair between owners, and serves each owner's
@@ -75,7 +75,7 @@ func (q *Queue[T]) Add(ownerName string, sizeBytes int64, dueTime time.Time, val
 		q.waiting = append(q.waiting, o)
 	}
 	q.jobCount++
-	job := &Job[T]{Value: value, owner: o, sizeBytes: max(sizeBytes, minCostBytes), deadline: dueTime.Add(GetSlack(sizeBytes)), number: q.jobCount}
+	job := &Job[T]{Value: value, owner: o, sizeBytes: max(sizeBytes, minCostBytes), deadline: dueTime.Add(getSlack(sizeBytes)), number: q.jobCount}
 	o.queued.ReplaceOrInsert(job)
 	o.workBytes += job.sizeBytes
 	return job

@@ -60,7 +60,7 @@ func TestOneOwnersJobsGoShortestFirstWithAgeing(t *testing.T) {
 	q.Add("ana", 1<<30, now, "large")
 	q.Remove(q.Add("ana", 1, now, "removed"))
 	q.Add("ana", 1, now.Add(time.Second), "small")
-	q.Add("ana", 1<<30, now.Add(-MaxSlack), "aged")
+	q.Add("ana", 1<<30, now.Add(-maxSlack), "aged")
 	var order []string
 	for _, job := range startAll(&q) {
 		order = append(order, job.Value)

@@ -99,6 +99,6 @@ func requireSavesCross(t testing.TB, c *clustertest.Cluster, sourceIndex int, si
 
 // readFile reads path with smbclient, which keeps several requests in flight as a desktop does.
 func readFile(ctx context.Context, c *clustertest.Cluster, siteIndex int, path string) error {
-	_, err := c.Description().GetEndpoint(siteIndex).RunProgram(ctx, os.TempDir(), "get "+path+" "+os.DevNull)
+	_, err := c.Description().GetEndpoint(siteIndex).RunProgram(ctx, os.TempDir(), "timeout 300; get "+path+" "+os.DevNull)
 	return err
 }

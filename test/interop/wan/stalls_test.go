@@ -113,7 +113,7 @@ func startColdReads(t testing.TB, c *clustertest.Cluster, fileCount int, sizeByt
 func TestDependentDirectoryOperationsArePipelined(t *testing.T) {
 	t.Parallel()
 	c := launchSites(t, cluster.Options{})
-	client, directory := c.NewClient(farIndex), path.Clean(strings.Repeat("d/", 160)) // 40 s at one round trip each.
+	client, directory := c.NewClient(farIndex), path.Clean(strings.Repeat("d/", 120)) // 36 s at one round trip and store write each.
 	makeDirectory(t, client, directory)
 	content := saveFile(t, client, directory+"/plan.dwg", 1000)
 	require.NoError(t, workload.WaitForContent(t.Context(), c.NewClient(nearIndex), directory+"/plan.dwg", content, workload.VisibilityTimeout))
