@@ -11,6 +11,9 @@ const (
 
 	// sampleDuration is the shortest span of packets whose delivery rate says more than jitter does.
 	sampleDuration = 24 * time.Millisecond
+	minSampleBytes = 8 * fullShardBytes
+	// One sample lowers the rate to no less than minDecreaseFactor of it, so only lasting evidence lowers it far.
+	minDecreaseFactor = 0.88
 	// A probe sends at probeGain times the rate for probeDuration, with padding if there is no data.
 	probeGain                          = 2
 	probeDuration                      = 30 * time.Millisecond
@@ -32,7 +35,8 @@ const (
 
 // rateSample describes a span of packets that were sent without a pause.
 type rateSample struct {
-	sendRate, receiveRate float64
+	// sendRate is below pacedRate if the sending host could not keep up.
+	pacedRate, sendRate, receiveRate float64
 	// queueDelay is the one-way delay of the last packet, above the least seen recently.
 	queueDelay time.Duration
 	isProbe    bool
@@ -65,7 +69,9 @@ func (c *rateController) isNearPeak() bool { return c.rate >= 0.8*c.peakRate }
 // startProbe schedules the next probe. jitter, from 0 to 1, separates the probes of sessions on one link.
 func (c *rateController) startProbe(now time.Duration, jitter float64) {
 	c.nextProbeTime = now + time.Duration(float64(c.probeInterval)*(1+jitter))
-	c.probeInterval = min(2*c.probeInterval, maxProbeInterval)
+	if c.isNearPeak() {
+		c.probeInterval = min(2*c.probeInterval, maxProbeInterval)
+	}
 	c.probeBaseRate = c.rate
 	c.peakRate *= 0.95 // A link that has become slower is believed after some probes.
 }
@@ -75,7 +81,7 @@ func (c *rateController) addSample(sample rateSample, roundTrip, now time.Durati
 	c.peakRate = max(c.peakRate, deliveryRate)
 	switch {
 	case sample.isProbe:
-		c.setRate(max(deliveryRate, 0.9*c.rate), now)
+		c.setRate(max(deliveryRate, minDecreaseFactor*c.probeBaseRate), now)
 		if hasFoundCapacity := deliveryRate > 1.3*c.probeBaseRate; hasFoundCapacity {
 			c.nextProbeTime = now + probeDuration
 			c.probeInterval = minProbeInterval
@@ -83,13 +89,14 @@ func (c *rateController) addSample(sample rateSample, roundTrip, now time.Durati
 	case sample.queueDelay < maxJitter:
 		// The rate returns quickly to the peak, and passes it slowly.
 		c.setRate(max(c.rate, min(1.25*deliveryRate, 1.03*c.peakRate)), now)
+	case sample.sendRate < 0.7*sample.pacedRate && sample.receiveRate > 0.8*sample.sendRate: // The host was the limit.
 	default:
 		// With a queue, the receive rate is this sender's share. Correcting the queue over two round
 		// trips keeps the loop stable although its feedback is one round trip old.
 		queuedBytes := sample.receiveRate * sample.queueDelay.Seconds()
 		targetBytes := max(c.peakRate*targetQueueDelay.Seconds(), minTargetQueueBytes)
 		rate := sample.receiveRate + (targetBytes-queuedBytes)/(2*(roundTrip+sampleDuration)).Seconds()
-		c.setRate((c.rate+min(rate, 1.03*c.peakRate))/2, now)
+		c.setRate(max((c.rate+min(rate, 1.03*c.peakRate))/2, minDecreaseFactor*c.rate), now)
 	}
 }
 

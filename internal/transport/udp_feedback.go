@@ -18,8 +18,8 @@ type udpSender struct {
 
 	roundTrip, queueDelay        time.Duration
 	minRoundTrip, minOneWayDelay windowedMinimum
-	// sampleStart is where the next rate sample begins.
-	sampleStart deliveryPoint
+	// The next rate sample runs from sampleStart, so far to lastPoint.
+	sampleStart, lastPoint deliveryPoint
 }
 
 type sentPacket struct {
@@ -27,6 +27,7 @@ type sentPacket struct {
 	sendTime    time.Duration
 	sizeBytes   int
 	burstNumber uint64
+	pacedRate   float64
 	// sentBytes counts all packets up to this one.
 	sentBytes uint64
 	// isProbe marks a packet that tests the path or its rate, and whose loss says nothing else.
@@ -124,16 +125,26 @@ func (p *udpPath) measureDelivery(packet sentPacket, f *frame, now time.Duration
 
 	start := u.sampleStart
 	sendSpan, receiveSpan := end.sendTime-start.sendTime, end.receiveTime-start.receiveTime
-	if start.burstNumber != end.burstNumber {
+	hasPaused := hasLinkPaused(u.lastPoint, end, packet.pacedRate)
+	u.lastPoint = end
+	if start.burstNumber != end.burstNumber || hasPaused {
 		u.sampleStart = end
-	} else if max(sendSpan, receiveSpan) >= sampleDuration {
+	} else if max(sendSpan, receiveSpan) >= sampleDuration && end.sentBytes-start.sentBytes >= minSampleBytes {
 		u.sampleStart = end
 		p.controller.addSample(rateSample{
 			sendRate:    float64(end.sentBytes-start.sentBytes) / max(sendSpan, time.Microsecond).Seconds(),
 			receiveRate: float64(end.receivedBytes-start.receivedBytes) / max(receiveSpan, time.Microsecond).Seconds(),
-			queueDelay:  u.queueDelay, isProbe: packet.isProbe,
+			queueDelay:  u.queueDelay, pacedRate: packet.pacedRate, isProbe: packet.isProbe,
 		}, u.roundTrip, now)
 	}
+}
+
+// hasLinkPaused reports whether delivery stopped between two points, as it does on a radio link or a
+// busy virtual router. Such a gap says nothing about the link's rate.
+func hasLinkPaused(previous, next deliveryPoint, rate float64) bool {
+	const minPause, minSlowdown = 8 * time.Millisecond, 8
+	gap := (next.receiveTime - previous.receiveTime) - (next.sendTime - previous.sendTime)
+	return gap > minPause && gap.Seconds()*rate > minSlowdown*float64(next.sentBytes-previous.sentBytes)
 }
 
 // checkTimeout fails the path if packets have been unacknowledged for too long, and returns when to check again.

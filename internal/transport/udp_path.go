@@ -124,7 +124,6 @@ func (p *udpPath) addPacedPackets(batch *datagramBatch, now time.Duration) (next
 	if hasKeptQueue := now-p.burstStartTime > time.Second && p.sender.queueDelay > maxJitter; hasKeptQueue {
 		s.pauseUntil(now + drainDuration - time.Duration(time.Now().UnixNano())%drainInterval)
 	}
-	countRepairs := func(dataCount int) int { return countRepairShards(dataCount, p.controller.lossRate) }
 	for batch.count < batchSize {
 		message := s.peekSendable(now)
 		if message == nil && !isProbing {
@@ -139,7 +138,12 @@ func (p *udpPath) addPacedPackets(batch *datagramBatch, now time.Duration) (next
 		}
 		f, packet := s.newFrame(framePing), sentPacket{sendTime: now, isProbe: isProbing}
 		if f.data = padding[:]; message != nil {
-			packet.run = s.takeShards(f, 1, countRepairs, now)
+			packet.run = s.takeShards(f, 1, func(dataCount int) int {
+				if message.rank == getRank(maxRankedBytes) { // Repair would cost more time than a retransmission.
+					return 0
+				}
+				return countRepairShards(dataCount, p.controller.lossRate)
+			}, now)
 		}
 		p.addPacket(batch, f, packet)
 		p.nextPingTime = now + idlePingInterval
@@ -186,6 +190,7 @@ func (p *udpPath) addPacket(batch *datagramBatch, f *frame, packet sentPacket) {
 	message.Buffers[0] = appendFrame(p.session.keys.appendHeader(message.Buffers[0][:0], p.sender.getNextNumber()), f)
 	packet.sizeBytes = len(message.Buffers[0]) - datagramHeaderBytes + datagramOverheadBytes
 	packet.burstNumber = p.burstNumber
+	packet.pacedRate = p.controller.rate
 	p.creditBytes -= float64(packet.sizeBytes)
 	p.sender.add(packet)
 }
