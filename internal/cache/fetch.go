@@ -139,6 +139,7 @@ func (c *Cache) requestChunks(v *view, indexes []int, workBytes int64, windowByt
 	}
 	c.mu.Unlock()
 	for _, request := range requests {
+		v.requestedBytes.Add(request.size)
 		if windowBytes != nil {
 			*windowBytes -= request.size
 		}

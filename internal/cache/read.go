@@ -81,7 +81,7 @@ func (c *Cache) readView(ctx context.Context, v *view, buffer []byte, offset int
 	}
 	var flights []*flight
 	if len(missing) > 0 {
-		flights = c.requestChunks(v, missing, v.getRunBytes(), nil)
+		flights = c.requestChunks(v, missing, v.requestedBytes.Load(), nil)
 	}
 	c.advanceReadAhead(v, offset, end, len(missing) > 0)
 	for position, index := range missing {
@@ -93,14 +93,6 @@ func (c *Cache) readView(ctx context.Context, v *view, buffer []byte, offset int
 		c.missBytes.Add(int64(len(target)))
 	}
 	return nil
-}
-
-// getRunBytes returns how much the sequential reader has read. The longer it has been reading, the more
-// it yields the link.
-func (v *view) getRunBytes() int64 {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return v.runEnd - v.runStart
 }
 
 // advanceReadAhead records a read of [start, end), and extends the range that is fetched in advance
@@ -136,12 +128,12 @@ func (c *Cache) runReadAhead(v *view) {
 		first, end := v.nextIndex, v.findBatchEnd(v.nextIndex, v.endIndex, c.config.FetchBytes)
 		v.nextIndex = end
 		v.isRunning = first < end && c.lifetime.Err() == nil && c.config.IsStoreReachable()
-		isRunning, workBytes := v.isRunning, v.offsets[end]-v.runStart
+		isRunning := v.isRunning
 		v.mu.Unlock()
 		if !isRunning {
 			return
 		}
-		_, _ = c.prefetchChunks(priority.AddWork(c.lifetime, workBytes), v, first, end, v.manifest.Size-v.offsets[first]) // A reader that needs the chunks retries.
+		_, _ = c.prefetchChunks(priority.AddWork(c.lifetime, v.requestedBytes.Load()), v, first, end, v.manifest.Size-v.offsets[first]) // A reader that needs the chunks retries.
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sitefs/internal/feed/feedpb"
+	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
@@ -60,9 +61,6 @@ func (s *Sequencer) pushObject(ctx context.Context, origin *peer, source *lane, 
 			continue
 		}
 		delivery := &feedpb.Delivery{EntryObject: put.Object}
-		if usesKey && laneIndex != backgroundLane && namesPacks(header) {
-			delivery.FetchedContent = header.Head.Content
-		}
 		// A pack takes the background lane, so that it leaves the room of small saves.
 		if pack != nil && usesKey && p.acceptsPacks && p.lanes[backgroundLane] != nil && p.pushBytes[backgroundLane]+packBytes <= maxQueuedPushBytes {
 			p.pushBytes[backgroundLane] += packBytes
@@ -136,5 +134,18 @@ func (c *Client) receivePack(delivery *feedpb.Delivery) {
 		if err := c.config.Packs.AcceptPack(pack.Id, pack.Object, pack.Chunks); err != nil {
 			c.logger.Warn("a pushed pack was not cached", "error", err)
 		}
+	}
+}
+
+// fetchIfUsed starts the download of the packs of a pushed entry object, if this site uses its file.
+func (c *Client) fetchIfUsed(header *record.EntryHeader) {
+	if c.config.Packs == nil || !namesPacks(header) {
+		return
+	}
+	c.mu.Lock()
+	endTime, _ := c.interests.get(hashInterest(namespace.NewKey(header.DirectoryId, header.Head.GetName()).ObjectKey()))
+	c.mu.Unlock()
+	if endTime.After(c.runtime.Now()) {
+		c.config.Packs.StartFetch(header.Head.GetContent())
 	}
 }

@@ -184,12 +184,11 @@ func (c *Client) receiveDeliveries(s *session, bodyLane *lane) error {
 			c.counters.pushedObjects.Add(1)
 			c.counters.pushedBytes.Add(uint64(len(object)))
 			c.config.OnEntryObject(object)
-			if delivery.FetchedContent != nil && c.config.Packs != nil {
-				c.config.Packs.StartFetch(delivery.FetchedContent)
-			}
-			if isTracing(c.logger) {
-				header, _, _ := record.DecodeEntryHeader(object)
+			if header, _, err := record.DecodeEntryHeader(object); err == nil {
 				Trace(c.logger, StageContentCached, header.GetHead().GetSaveId())
+				if bodyLane == s.lanes[foregroundLane] {
+					c.fetchIfUsed(header)
+				}
 			}
 		}
 		if delivery.FailedCommitId != 0 {

@@ -1,28 +1,22 @@
 package uploader
 
 import (
-	"container/list"
 	"context"
+	"strconv"
 	"time"
 
 	"github.com/google/btree"
 
+	"sitefs/internal/cache"
 	"sitefs/internal/namespace"
 	"sitefs/internal/platform"
+	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
 
-const (
-	// smallFileBytes separates the small lanes from the large ones.
-	smallFileBytes = 1 << 20
-	// minimumCostBytes is what a task costs a lane, however little content it has.
-	minimumCostBytes = 64 << 10
-	// recentAge is how long after its acknowledgement a change may overtake the backlog.
-	recentAge = 5 * time.Second
-	// maxRecentTasksPerDirectory keeps a tree copy from filling the lanes for recent changes.
-	maxRecentTasksPerDirectory = 16
-)
+// smallFileBytes is the largest content that an entry object holds itself.
+const smallFileBytes = cache.DefaultInlineBytes
 
 // target is a file name or, if changeID is nonzero, one directory operation or report.
 type target struct {
@@ -30,17 +24,20 @@ type target struct {
 	changeID uint64
 }
 
-// job is a target with what the scheduler needs to choose its lane.
+// job is a target with what the scheduler needs to give it its turn.
 type job struct {
 	target
+	// author identifies the user and the device that made the change.
+	author     string
 	sizeBytes  int64
 	acceptTime time.Time
 }
 
 func newJob(change *record.Change) job {
-	result := job{target: target{changeID: change.Id}, acceptTime: time.Unix(0, change.AcceptTime)}
+	result := job{target: target{changeID: change.Id}, author: change.GetDirectoryOperation().GetUser(), acceptTime: time.Unix(0, change.AcceptTime)}
 	if file := change.GetFile(); file != nil {
 		result.target = target{key: replica.GetKey(file)}
+		result.author = file.Version.User + " " + strconv.FormatUint(file.ClientId, 16)
 		if content := file.Version.Content; content.GetLocalId() != 0 || content.GetSize() <= smallFileBytes {
 			result.sizeBytes = content.GetSize()
 		}
@@ -48,28 +45,19 @@ func newJob(change *record.Change) job {
 	return result
 }
 
-func (j job) getCostBytes() int64 { return min(max(j.sizeBytes, minimumCostBytes), smallFileBytes) }
-
-// lane bounds the cost of the tasks that run in it.
-type lane struct {
-	freeBytes int64
-	isBacklog bool
-	queue     list.List
-}
-
 // task is a job that is queued or running.
 type task struct {
 	job
-	lane *lane
-	// element is the task's position in the queue of its lane, or nil while it runs.
-	element *list.Element
+	turn *priority.Job[*task]
+	// isRecent is set if the change was urgent, or younger than recentAge, when it was queued.
+	isRecent bool
 	// rerun is the job to schedule when the task ends, if its target changed since its last plan.
 	rerun      *job
 	cancelStep context.CancelFunc
 }
 
 // isBacklog reports whether throughput matters more to the task than latency.
-func (t *task) isBacklog() bool { return t.lane.isBacklog }
+func (t *task) isBacklog() bool { return !t.isRecent || t.turn.OtherWorkBytes > maxInteractiveBytes }
 
 type timer struct {
 	deadline time.Time
@@ -80,19 +68,17 @@ type timer struct {
 // taskPlanner makes the first plan of a task without blocking. It returns the rest of the task, or nil.
 type taskPlanner func(context.Context, *task) (run func())
 
-// scheduler decides which targets have a task. A recent change overtakes the backlog only while a lane
-// for recent changes has capacity. Otherwise it waits behind the whole backlog. It implements replica.Observer.
+// scheduler decides which targets have a task, fairly between authors. It implements replica.Observer.
 type scheduler struct {
 	runtime                     platform.Runtime
 	planTask                    taskPlanner
 	group                       *platform.Group
 	timersChanged, tasksStarted *platform.Signal
 
-	mu                                                             platform.Mutex
-	ctx                                                            context.Context
-	tasks                                                          map[target]*task
-	recentSmall, recentLarge, backlogSmall, backlogLarge, feedOnly lane
-	recentTaskCounts                                               map[uint64]int
+	mu    platform.Mutex
+	ctx   context.Context
+	tasks map[target]*task
+	queue fairQueue
 	// unplanned holds the started tasks that await their first plan.
 	unplanned []*task
 	waitState
@@ -103,14 +89,8 @@ type scheduler struct {
 func newScheduler(runtime platform.Runtime, planTask taskPlanner) *scheduler {
 	return &scheduler{
 		runtime: runtime, planTask: planTask, group: platform.NewGroup(runtime), timersChanged: platform.NewSignal(runtime),
-		tasks: map[target]*task{}, recentTaskCounts: map[uint64]int{},
+		tasks: map[target]*task{}, queue: fairQueue{bursts: map[string]burst{}},
 		tasksStarted: platform.NewSignal(runtime), waitState: newWaitState(),
-		// The small backlog lane covers the bandwidth-delay product of 500 Mbit/s at 500 ms.
-		recentSmall:  lane{freeBytes: 16 << 20},
-		recentLarge:  lane{freeBytes: 8 * smallFileBytes},
-		backlogSmall: lane{freeBytes: 32 << 20, isBacklog: true},
-		backlogLarge: lane{freeBytes: 16 * smallFileBytes, isBacklog: true},
-		feedOnly:     lane{freeBytes: 2048 * minimumCostBytes, isBacklog: true},
 		timers: btree.NewG(16, func(a, b timer) bool {
 			return a.deadline.Before(b.deadline) || a.deadline.Equal(b.deadline) && a.number < b.number
 		}),
@@ -187,7 +167,7 @@ func (s *scheduler) prioritize(keys []namespace.Key) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, key := range keys {
-		if task := s.tasks[target{key: key}]; task != nil && task.element != nil {
+		if task := s.tasks[target{key: key}]; task != nil && !task.turn.IsRunning {
 			s.schedule(job{target: task.target}, true)
 		}
 	}
@@ -206,65 +186,37 @@ func (s *scheduler) schedule(job job, isUrgent bool) {
 	if s.ctx.Err() != nil {
 		return
 	}
-	isRecent := isUrgent || s.runtime.Now().Sub(job.acceptTime) < recentAge
-	recent, backlog := &s.recentSmall, &s.backlogSmall
-	if job.changeID != 0 {
-		isRecent, backlog = false, &s.feedOnly
-	} else if job.sizeBytes > smallFileBytes {
-		recent, backlog = &s.recentLarge, &s.backlogLarge
-	}
-	canOvertake := isRecent && recent.freeBytes >= job.getCostBytes() && (isUrgent || s.recentTaskCounts[job.key.DirectoryID] < maxRecentTasksPerDirectory)
 	if existing := s.tasks[job.target]; existing != nil {
-		if existing.element == nil {
+		if existing.turn.IsRunning {
 			existing.rerun = &job
 			return
 		}
-		if !canOvertake && !isUrgent {
+		// A new save takes its name out of the backlog, but repeating it does not cost the name its turn.
+		if isNewSave := !existing.isRecent && isRecent(job, s.runtime.Now()); !isUrgent && !isNewSave {
 			return
 		}
-		existing.lane.queue.Remove(existing.element)
+		s.queue.Remove(existing.turn)
 	}
-	added := &task{job: job, lane: backlog}
+	added := &task{job: job}
 	s.tasks[job.target] = added
-	switch {
-	case canOvertake:
-		added.lane = recent
-		s.recentTaskCounts[job.key.DirectoryID]++
-		s.start(added)
-	case isUrgent:
-		added.element = backlog.queue.PushFront(added)
-	default:
-		added.element = backlog.queue.PushBack(added)
-	}
-	s.startQueued(backlog)
+	s.queue.add(added, isUrgent, s.runtime.Now())
+	s.startQueued()
 }
 
-func (s *scheduler) startQueued(lane *lane) {
-	for lane.queue.Len() > 0 && lane.freeBytes > 0 && s.ctx.Err() == nil {
-		next := lane.queue.Remove(lane.queue.Front()).(*task)
-		next.element = nil
-		s.start(next)
+func (s *scheduler) startQueued() {
+	for turn := s.queue.Start(); turn != nil; turn = s.queue.Start() {
+		s.unplanned = append(s.unplanned, turn.Value)
+		s.tasksStarted.Broadcast()
 	}
-}
-
-func (s *scheduler) start(task *task) {
-	task.lane.freeBytes -= task.getCostBytes()
-	s.unplanned = append(s.unplanned, task)
-	s.tasksStarted.Broadcast()
 }
 
 func (s *scheduler) finish(task *task) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.tasks, task.target)
-	task.lane.freeBytes += task.getCostBytes()
-	if directoryID := task.key.DirectoryID; !task.lane.isBacklog {
-		if s.recentTaskCounts[directoryID]--; s.recentTaskCounts[directoryID] == 0 {
-			delete(s.recentTaskCounts, directoryID)
-		}
-	}
+	s.queue.Remove(task.turn)
 	if task.rerun != nil {
 		s.schedule(*task.rerun, false)
 	}
-	s.startQueued(task.lane)
+	s.startQueued()
 }

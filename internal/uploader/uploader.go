@@ -19,6 +19,7 @@ import (
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
+	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
@@ -34,7 +35,7 @@ type Config struct {
 	// MinCopiedBytes is the size from which having the sequencer copy stored content beats uploading
 	// it again. Default 4 KiB.
 	MinCopiedBytes int64
-	// BacklogBytes, if set, replaces the bound on the small files of a backlog that upload at once.
+	// BacklogBytes, if set, replaces the bound on the files that upload at once.
 	BacklogBytes int64
 }
 
@@ -82,7 +83,7 @@ func New(config Config) *Uploader {
 	u := &Uploader{config: config, payloads: new(sync.Pool), flights: flights{chains: map[uint64][]feed.EntryPut{}}}
 	u.payloads.New = func() any { return new([]byte) }
 	u.scheduler, u.started = newScheduler(config.Runtime, u.planTask), config.Runtime.NewEvent()
-	u.scheduler.backlogSmall.freeBytes = cmp.Or(config.BacklogBytes, u.scheduler.backlogSmall.freeBytes)
+	u.scheduler.queue.CapacityBytes = config.BacklogBytes
 	return u
 }
 
@@ -135,7 +136,7 @@ type plannedStep struct {
 
 // planTask is the scheduler's taskPlanner.
 func (u *Uploader) planTask(ctx context.Context, task *task) (run func()) {
-	upload := &upload{Uploader: u, task: task, runContext: ctx}
+	upload := &upload{Uploader: u, task: task, runContext: priority.AddWork(ctx, task.turn.OtherWorkBytes)}
 	first := upload.planStep()
 	if first == nil {
 		return nil

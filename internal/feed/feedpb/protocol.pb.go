@@ -422,10 +422,8 @@ type Delivery struct {
 	// A pack that entry_object names. A later Delivery on the background lane has it.
 	AnnouncedPackId []byte `protobuf:"bytes,3,opt,name=announced_pack_id,json=announcedPackId,proto3" json:"announced_pack_id,omitempty"`
 	Pack            *Pack  `protobuf:"bytes,4,opt,name=pack,proto3" json:"pack,omitempty"`
-	// The head content of entry_object, if the gateway uses the file and should start to fetch its packs.
-	FetchedContent *record.Content `protobuf:"bytes,5,opt,name=fetched_content,json=fetchedContent,proto3" json:"fetched_content,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Delivery) Reset() {
@@ -482,13 +480,6 @@ func (x *Delivery) GetAnnouncedPackId() []byte {
 func (x *Delivery) GetPack() *Pack {
 	if x != nil {
 		return x.Pack
-	}
-	return nil
-}
-
-func (x *Delivery) GetFetchedContent() *record.Content {
-	if x != nil {
-		return x.FetchedContent
 	}
 	return nil
 }
@@ -592,13 +583,12 @@ const file_protocol_proto_rawDesc = "" +
 	"\x06intent\x18\x01 \x01(\v2\x15.sitefs.record.IntentR\x06intent\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\fR\x06object\x12?\n" +
 	"\x0fcopied_contents\x18\x03 \x03(\v2\x16.sitefs.record.ContentR\x0ecopiedContents\x12\x1e\n" +
-	"\vnew_pack_id\x18\x04 \x01(\fR\tnewPackId\"\xeb\x01\n" +
+	"\vnew_pack_id\x18\x04 \x01(\fR\tnewPackId\"\xaa\x01\n" +
 	"\bDelivery\x12!\n" +
 	"\fentry_object\x18\x01 \x01(\fR\ventryObject\x12(\n" +
 	"\x10failed_commit_id\x18\x02 \x01(\x06R\x0efailedCommitId\x12*\n" +
 	"\x11announced_pack_id\x18\x03 \x01(\fR\x0fannouncedPackId\x12%\n" +
-	"\x04pack\x18\x04 \x01(\v2\x11.sitefs.feed.PackR\x04pack\x12?\n" +
-	"\x0ffetched_content\x18\x05 \x01(\v2\x16.sitefs.record.ContentR\x0efetchedContent\"\\\n" +
+	"\x04pack\x18\x04 \x01(\v2\x11.sitefs.feed.PackR\x04pack\"\\\n" +
 	"\x04Pack\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\fR\x06object\x12,\n" +
@@ -637,13 +627,12 @@ var file_protocol_proto_depIdxs = []int32{
 	8,  // 3: sitefs.feed.Put.intent:type_name -> sitefs.record.Intent
 	9,  // 4: sitefs.feed.Put.copied_contents:type_name -> sitefs.record.Content
 	6,  // 5: sitefs.feed.Delivery.pack:type_name -> sitefs.feed.Pack
-	9,  // 6: sitefs.feed.Delivery.fetched_content:type_name -> sitefs.record.Content
-	10, // 7: sitefs.feed.Pack.chunks:type_name -> sitefs.record.Chunk
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	10, // 6: sitefs.feed.Pack.chunks:type_name -> sitefs.record.Chunk
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_protocol_proto_init() }

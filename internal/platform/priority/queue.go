@@ -15,11 +15,11 @@ const (
 
 	// A running job counts for its size, within these bounds. The transfer windows bound a large one's bytes.
 	minCostBytes, maxCostBytes = 64 << 10, 2 << 20
-	// capacityBytes covers the bandwidth-delay product of 500 Mbit/s at 500 ms.
-	capacityBytes = 32 << 20
-	// An owner with less than guaranteedBytes running may use a reserve of another capacityBytes, so that
-	// its job does not wait for those of a bulk copy to end.
-	guaranteedBytes = 2 * maxCostBytes
+	// defaultCapacityBytes covers the bandwidth-delay product of 500 Mbit/s at 500 ms.
+	defaultCapacityBytes = 32 << 20
+	// An owner that runs less than the capacity divided by guaranteeDivisor may use a reserve as large as
+	// the capacity, so that its job does not wait for those of a bulk copy to end.
+	guaranteeDivisor = 8
 )
 
 // getSlack returns for how long later work may overtake workBytes. That is shortest first, with ageing.
@@ -30,6 +30,9 @@ func getSlack(workBytes int64) time.Duration {
 // Queue decides which transfers in one direction run. It is fair between owners, and serves each owner's
 // jobs shortest first with ageing. The zero value is empty. It is not safe for concurrent use.
 type Queue[T any] struct {
+	// CapacityBytes, if set, replaces the default bound on the cost of the running jobs.
+	CapacityBytes int64
+
 	owners map[string]*owner[T]
 	// waiting has the owners with queued jobs, in the order of their turns.
 	waiting      []*owner[T]
@@ -81,13 +84,22 @@ func (q *Queue[T]) Add(ownerName string, sizeBytes int64, dueTime time.Time, val
 	return job
 }
 
+// GetWorkBytes returns the size of an owner's queued and running jobs.
+func (q *Queue[T]) GetWorkBytes(ownerName string) int64 {
+	if o := q.owners[ownerName]; o != nil {
+		return o.workBytes
+	}
+	return 0
+}
+
 // Start returns the next job that may run, or nil. It is that of the owner with the least running.
 func (q *Queue[T]) Start() *Job[T] {
+	capacityBytes := cmp.Or(q.CapacityBytes, defaultCapacityBytes)
 	if len(q.waiting) == 0 || q.runningBytes >= 2*capacityBytes {
 		return nil
 	}
 	o := slices.MinFunc(q.waiting, func(a, b *owner[T]) int { return cmp.Compare(a.runningBytes, b.runningBytes) })
-	if q.runningBytes >= capacityBytes && o.runningBytes >= guaranteedBytes {
+	if q.runningBytes >= capacityBytes && o.runningBytes >= capacityBytes/guaranteeDivisor {
 		return nil
 	}
 	job, _ := o.queued.DeleteMin()

@@ -22,8 +22,8 @@ func TestSaveDoesNotWaitForAnotherOwnersCopy(t *testing.T) {
 			q.Add("ana", sizeBytes, time.Unix(0, 0), "copy")
 		}
 		copies := startAll(&q)
-		require.EqualValues(t, capacityBytes, int64(len(copies))*copies[0].getCostBytes())
-		require.Greater(t, copies[0].OtherWorkBytes, int64(capacityBytes))
+		require.EqualValues(t, defaultCapacityBytes, int64(len(copies))*copies[0].getCostBytes())
+		require.Greater(t, copies[0].OtherWorkBytes, int64(defaultCapacityBytes))
 		save := q.Add("ben", 50<<20, time.Unix(1000, 0), "save")
 		require.Equal(t, []*Job[string]{save}, startAll(&q))
 		require.Zero(t, save.OtherWorkBytes)
@@ -51,7 +51,7 @@ func TestManyOwnersAreBounded(t *testing.T) {
 	for index := range 1000 {
 		q.Add(fmt.Sprint(index), maxCostBytes, time.Time{}, index)
 	}
-	require.Len(t, startAll(&q), 2*capacityBytes/maxCostBytes)
+	require.Len(t, startAll(&q), 2*defaultCapacityBytes/maxCostBytes)
 }
 
 func TestOneOwnersJobsGoShortestFirstWithAgeing(t *testing.T) {

@@ -1,0 +1,64 @@
+package uploader
+
+import (
+	"maps"
+	"time"
+
+	"sitefs/internal/platform/priority"
+)
+
+const (
+	// recentAge is how long after its acknowledgement a change does not count as backlog.
+	recentAge = 5 * time.Second
+	// A burst is one author's changes with gaps of less than burstGap, such as a save or a copy of a tree.
+	burstGap = time.Second
+	// maxInteractiveBytes is the most other work in a burst that is not bulk traffic.
+	maxInteractiveBytes = 4 << 20
+	// burstPruneInterval is the number of bursts after which the ended ones are forgotten.
+	burstPruneInterval = 1024
+)
+
+// fairQueue shares the link between authors. An author has three shares: one for its backlog, and two
+// for bursts. So a save overtakes the author's own backlog, and a copy that the author made before it.
+type fairQueue struct {
+	priority.Queue[*task]
+	bursts     map[string]burst
+	burstCount int
+}
+
+type burst struct {
+	owner          string
+	lastAcceptTime time.Time
+}
+
+func isRecent(job job, now time.Time) bool { return now.Sub(job.acceptTime) < recentAge }
+
+func (q *fairQueue) add(added *task, isUrgent bool, now time.Time) {
+	added.isRecent = isUrgent || isRecent(added.job, now)
+	owner := "backlog " + added.author
+	if isUrgent {
+		owner = "urgent"
+	} else if added.isRecent {
+		owner = q.extendBurst(added.job, now)
+	}
+	added.turn = q.Add(owner, added.sizeBytes, added.acceptTime, added)
+}
+
+// extendBurst returns the share of the burst that job belongs to.
+func (q *fairQueue) extendBurst(job job, now time.Time) (owner string) {
+	current := q.bursts[job.author]
+	if job.acceptTime.Sub(current.lastAcceptTime) >= burstGap {
+		current.owner = "first " + job.author
+		if other := "second " + job.author; q.GetWorkBytes(other) < q.GetWorkBytes(current.owner) {
+			current.owner = other
+		}
+		if q.burstCount++; q.burstCount%burstPruneInterval == 0 {
+			maps.DeleteFunc(q.bursts, func(_ string, ended burst) bool { return now.Sub(ended.lastAcceptTime) > recentAge })
+		}
+	}
+	if job.acceptTime.After(current.lastAcceptTime) {
+		current.lastAcceptTime = job.acceptTime
+	}
+	q.bursts[job.author] = current
+	return current.owner
+}

@@ -1,0 +1,30 @@
+package uploader
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSavesOvertakeACopyAndABacklog(t *testing.T) {
+	q, now := fairQueue{bursts: map[string]burst{}}, time.Unix(1e9, 0)
+	add := func(author string, age time.Duration) *task {
+		added := &task{job: job{author: author, sizeBytes: 700_000, acceptTime: now.Add(-age)}}
+		for q.add(added, false, now); q.Start() != nil; {
+		}
+		return added
+	}
+	for range 1000 {
+		now = now.Add(10 * time.Millisecond)
+		add("ana", time.Hour)
+		add("ana", 0)
+	}
+	require.False(t, add("ana", 0).turn.IsRunning, "the copy overtook itself")
+	colleague := add("ben", 0)
+	now = now.Add(burstGap)
+	for _, save := range []*task{colleague, add("ana", 0)} {
+		require.True(t, save.turn.IsRunning)
+		require.False(t, save.isBacklog())
+	}
+}
