@@ -15,6 +15,8 @@ const (
 	notificationWindow = 2 * time.Second
 	// recordStoreBound is how long a connected gateway may take to store the record of a load.
 	recordStoreBound = 20 * time.Second
+	// recordFetchBound is how long it may take to fetch the records of a user who connects.
+	recordFetchBound = 3 * time.Second
 )
 
 // lockFileNames maps each of sharedNames to the lock file of its application.
@@ -28,8 +30,8 @@ type client struct {
 	isKnown map[*content]bool
 	// isScanned holds the contents that the user's device has read in a way that must not count as a load.
 	isScanned map[*content]bool
-	// loadedDirectoryID is the directory of the file that the user last loaded.
-	loadedDirectoryID uint64
+	// isLoadedName holds the folded names, without a directory, of the files that the user's device has read.
+	isLoadedName map[string]bool
 	// sequence is nil until the user first changes a file in orderedDirectory.
 	sequence *changeSequence
 }
@@ -37,7 +39,7 @@ type client struct {
 func (g *gatewayMachine) newClient(number int) *client {
 	identity := vfs.Client{User: fmt.Sprintf("user%d", number), Address: fmt.Sprintf("192.0.2.%d", number)}
 	identity.GUID[0] = byte(number)
-	return &client{gatewayMachine: g, identity: identity, isKnown: map[*content]bool{}, isScanned: map[*content]bool{}}
+	return &client{gatewayMachine: g, identity: identity, isKnown: map[*content]bool{}, isScanned: map[*content]bool{}, isLoadedName: map[string]bool{}}
 }
 
 // interruptions holds what can happen between a load and a save. Each returns the client that saves.
@@ -72,7 +74,7 @@ func (c *client) scanAfterNotification(opened *openDocument) *client {
 // readInBackground reads name from the user's device, and returns the contents that the gateway may have sent.
 func (c *client) readInBackground(name string) map[*content]bool {
 	c.trace("%s scans %q", c.identity.User, name)
-	scanner := &client{gatewayMachine: c.gatewayMachine, identity: c.identity, isKnown: map[*content]bool{}}
+	scanner := &client{gatewayMachine: c.gatewayMachine, identity: c.identity, isKnown: map[*content]bool{}, isLoadedName: c.isLoadedName}
 	_, _ = scanner.load(name) // load checks the result.
 	maps.Copy(c.isScanned, scanner.isKnown)
 	return scanner.isKnown
@@ -96,6 +98,11 @@ func (c *client) travel(opened *openDocument) *client {
 	visitor.gatewayMachine = drawElement(c.simulation, c.gateways...)
 	departure := c.scheduler.Now()
 	c.scheduler.Sleep(recordStoreBound)
+	_ = visitor.call(&visitor, func(s *session) error { // A gateway that is down is not healthy.
+		s.site.Volume.RecordConnection(s.identity)
+		return nil
+	})
+	c.scheduler.Sleep(recordFetchBound)
 	isConnected := c.requestFaultRate == 0 && c.isHealthySince(departure) && visitor.isHealthySince(departure)
 	opened.mayLackRecord = opened.mayLackRecord || !isConnected || c.diskHistory != opened.diskHistory
 	opened.diskHistory = visitor.diskHistory

@@ -35,6 +35,7 @@ type collectorMachine struct {
 
 // addCollectors gives some seeds one collector, and a few seeds two that compete.
 func (s *simulation) addCollectors() {
+	s.handoffRetention = drawElement(s, 0, 0, time.Millisecond)
 	for number := range drawElement(s, 0, 0, 0, 1, 1, 2) {
 		m := &collectorMachine{machine: s.newMachine(fmt.Sprintf("collector%d", number+1), 5*time.Millisecond), workspace: kv.NewMemory()}
 		// A collector whose clock is behind deletes nothing.
@@ -98,7 +99,8 @@ func (m *collectorMachine) collect(owner *process, workspace kv.Store) error {
 		feedConfig.Sequencers = append(feedConfig.Sequencers, dialer{owner, sequencer})
 	}
 	config := collector.Config{
-		Runtime: owner, Logger: owner.logger, Store: store, Index: state, Feed: feed.NewClient(feedConfig), KV: workspace, Retention: m.retention,
+		Runtime: owner, Logger: owner.logger, Store: store, Index: state, Feed: feed.NewClient(feedConfig), KV: workspace,
+		Retention: m.retention, HandoffRetention: m.handoffRetention,
 		WaitTimeout: 15 * time.Second, MinPackAge: minPackAge, SnapshotRetention: m.maintenance.SnapshotRetention, Concurrency: 4,
 	}
 	// Two gateways with one site name rely on the timeout being longer than any outage.

@@ -65,7 +65,7 @@ func (q *changeSequence) applyChange(s *session) error {
 		state[index] = held
 		q.states = append(q.states, state)
 	}
-	s.beforeCommit = nil
+	s.beforeCommit, s.hasTemporaryFile = nil, false
 	switch {
 	case state[source] == nil || s.drawChance(0.4):
 		setFile(source, s.newContent(state[source]))

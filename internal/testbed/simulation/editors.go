@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"errors"
-	"path"
 	"slices"
 	"time"
 
@@ -29,7 +28,6 @@ func (c *client) sleepThinkTime() {
 // load reads name. The content is nil if the name is absent.
 func (c *client) load(name string) (loaded *content, err error) {
 	err = c.call(c, func(s *session) (err error) {
-		c.loadedDirectoryID = s.resolveDirectory(path.Dir(name))
 		loaded, err = s.readChecked(name)
 		return err
 	})
@@ -54,22 +52,32 @@ func (c *client) saveEdit(opened *openDocument) error {
 func (c *client) saveEditInStyle(opened *openDocument, style func(save) error) error {
 	name, loaded := opened.name, opened.loaded
 	saved := c.newContent(loaded)
+	saved.name = name
 	opened.loaded = saved
 	start, earlier := c.scheduler.Now(), c.observed[name]
 	c.model.gapCounts[name]++
+	isAheadOfGateway := false
 	err := c.write(func(s *session) error {
 		// An old disk or another gateway that has not caught up cannot date the save after its parent.
 		mayLag := c.diskNumber != opened.diskNumber || opened.hasTravelled
-		saved.isAheadOfGateway = mayLag && loaded != nil && !slices.ContainsFunc(s.listContents(name), func(shown *content) bool {
+		isAheadOfGateway = mayLag && loaded != nil && !slices.ContainsFunc(s.listContents(name), func(shown *content) bool {
 			return shown == loaded || shown.descendsFrom(loaded)
 		})
+		if isAheadOfGateway && opened.hasTravelled { // To the sites, the two saves are a race that either may win.
+			saved.parent = nil
+		}
 		isBlind := loaded == nil || opened.mayLackRecord || c.undetectableRestoreCount != opened.undetectableRestoreCount
+		if isBlind {
+			for known := range c.isKnown {
+				known.mayLookCurrent = true
+			}
+		}
 		return style(save{s, name, saved, isBlind})
 	})
 	if err == nil && c.scheduler.Now()-start < maxHiddenGap {
 		c.model.gapCounts[name]--
 	}
-	if err == nil && !saved.isAheadOfGateway && slices.Contains(fixedNames, name) {
+	if err == nil && !isAheadOfGateway && slices.Contains(fixedNames, name) {
 		c.checkOrder(name, earlier, saved)
 		c.observed[name] = append(c.observed[name], saved)
 	}

@@ -77,6 +77,9 @@ func (s *simulation) findDivergence() error {
 		if !g.site.Monitor.IsReachable() {
 			return fmt.Errorf("%s counts the store as unreachable", g.name)
 		}
+		if version := g.site.Index.FormatVersion(); version != namespace.FormatVersion {
+			return fmt.Errorf("%s is at format version %d", g.name, version)
+		}
 		if count := g.site.GetBacklog().PendingCount; count > 0 {
 			return fmt.Errorf("%s has %d pending changes", g.name, count)
 		}

@@ -122,7 +122,7 @@ func (s *simulation) checkFixedName(header *record.EntryHeader, head *content) {
 		}
 		return
 	}
-	if head.saveTime = header.Head.SaveTime; head.parent != nil && head.saveTime <= head.parent.saveTime && !s.hasLostDisk && !head.isAheadOfGateway {
+	if head.saveTime = header.Head.SaveTime; head.parent != nil && head.saveTime <= head.parent.saveTime && !s.hasLostDisk {
 		s.fail("%v at %q is dated before %v, which it was edited from", head, header.Path, head.parent)
 	}
 }
@@ -164,7 +164,7 @@ func (g *gatewayMachine) checkFileIDs(tree map[string]vfs.Info) {
 	names := map[uint64]string{}
 	for _, name := range slices.Sorted(maps.Keys(tree)) {
 		id := tree[name].FileID
-		if other, isUsed := names[id]; isUsed && isEnabled("identity") {
+		if other, isUsed := names[id]; isUsed && !g.startsInFormat1() && isEnabled("identity") {
 			g.fail("%q and %q both have file ID %x at %s", other, name, id, g.name)
 		}
 		names[id] = name

@@ -25,7 +25,15 @@ type content struct {
 	origin *gatewayMachine
 	author author
 	// parent is what the editor had loaded.
-	parent *content
+	parent   *content
+	children []*content
+	// name is the file that an editor saved the content to, or empty.
+	name string
+	// mayLookCurrent is set if a device that had read the content saved when its gateway may have had no
+	// record of an older version.
+	mayLookCurrent bool
+	// formerNames holds the folded names, without a directory, that the content was renamed from.
+	formerNames []string
 	// localGateways holds the gateways whose clients wrote or renamed the content. It never arrives at
 	// those, so the arrival window does not protect it there.
 	localGateways []*gatewayMachine
@@ -50,8 +58,6 @@ type content struct {
 	// mayBeReplayed is set if a restored disk may hold the save as pending, and wasReplayed once that disk
 	// has stored it as a new file.
 	mayBeReplayed, wasReplayed bool
-	// isAheadOfGateway is set if the gateway had not received the parent when it accepted the save.
-	isAheadOfGateway bool
 	// saveTime is the time of the version that was stored under a fixed name, or 0.
 	saveTime int64
 	// headCount is the number of entry objects whose current version is this content.
@@ -167,6 +173,7 @@ func (c *client) newContent(parent *content) *content {
 	if parent != nil {
 		copy(data[:len(data)/2], parent.data)
 		parent.successors = append(parent.successors, created)
+		parent.children = append(parent.children, created)
 		c.recordReplacement(parent, created)
 		created.documents = slices.Clone(parent.documents)
 	}

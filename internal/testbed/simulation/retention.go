@@ -28,31 +28,58 @@ func (c *client) recordReplacement(replaced, replacement *content) {
 	}
 }
 
+// listOwnEdits returns saved and the contents with which its author replaced it. One of them must be kept.
+func listOwnEdits(saved *content) []*content {
+	return listReachable(saved, func(replaced *content) []*content { return replaced.ownSuccessors })
+}
+
+// listEdits is listOwnEdits with the edits of other authors, for when handoff versions have expired.
+func listEdits(saved *content) []*content {
+	return listReachable(saved, func(replaced *content) []*content { return slices.Concat(replaced.ownSuccessors, replaced.children) })
+}
+
 // checkRetention checks, after the last collection, that no author's last edit was discarded: each
 // acknowledged save is in a file or in a file's history, unless its own author replaced or deleted it.
 // It does not matter what the client that replaced it had read.
+//
+// If handoff versions have expired, that still holds for an edit that nobody built on, as long as its file
+// exists: it must have been marked as possibly overwritten.
 func (s *simulation) checkRetention(isVisible map[*content]bool) error {
 	if !isEnabled("retention") {
 		return nil
 	}
+	haveHandoffsExpired := s.handoffRetention > 0 && len(s.collectors) > 0
+	listCandidates := listOwnEdits
+	if haveHandoffsExpired {
+		listCandidates = listEdits
+	}
+	isRetained := map[*content]bool{}
+	isKept := func(c *content) bool {
+		mayHaveExpired := haveHandoffsExpired && !s.needsMark(c)
+		return isVisible[c] || isRetained[c] || c.isDeletedByAuthor || c.isLostWithDisk || mayHaveExpired
+	}
 	newest := s.gateways[len(s.gateways)-1]
 	return newest.call(newest.newClient(readerNumber), func(reader *session) error {
-		isRetained := map[*content]bool{}
-		isKept := func(c *content) bool { return isVisible[c] || isRetained[c] || c.isDeletedByAuthor || c.isLostWithDisk }
 		for _, saved := range slices.Backward(s.model.contents[1:]) {
-			edits := listReachable(saved, func(replaced *content) []*content { return replaced.ownSuccessors })
+			edits := listCandidates(saved)
 			if !saved.isAcknowledged || slices.ContainsFunc(edits, isKept) {
 				continue
 			}
 			index := slices.IndexFunc(edits, reader.isInHistory)
 			if index < 0 {
-				return fmt.Errorf("the edit %v of %s at %s is in no file and no retained version", saved, saved.author.user, saved.origin.name)
+				return fmt.Errorf("the edit %v of %s at %s is in no file and no retained version (handoff versions expired: %t)", saved, saved.author.user, saved.origin.name, haveHandoffsExpired)
 			}
 			isRetained[edits[index]] = true
 			s.result.RetainedEditCount++
 		}
 		return nil
 	})
+}
+
+// needsMark reports whether a save that replaced c without building on it or copying it had to mark it, at
+// a name that has existed ever since.
+func (s *simulation) needsMark(c *content) bool {
+	return !s.startsInFormat1() && !c.mayLookCurrent && slices.Contains(sharedNames, c.name) && s.model.gapCounts[c.name] == 0
 }
 
 // isInHistory reports whether the history of some name lists expected, and fails the run if it cannot be read there.

@@ -28,7 +28,7 @@ type ruleProbe struct {
 }
 
 var ruleProbes = []ruleProbe{
-	{"evidence", probeLinesOfEdits}, {"acl", probeCopyAccess}, {"hidden", probeEndlessFlushes}, {"hidden", probeIdleWriter}, {"hidden", probeLostDraft},
+	{"lines", probeLinesOfEdits}, {"acl", probeCopyAccess}, {"hidden", probeEndlessFlushes}, {"hidden", probeIdleWriter}, {"hidden", probeLostDraft},
 }
 
 // run creates probedName, and calls the probe with clients of two gateways that both show it.

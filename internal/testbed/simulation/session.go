@@ -85,8 +85,9 @@ func (s *session) readHandle(handle vfs.Handle, pause time.Duration) (*content, 
 	firstCount, err := handle.ReadAt(s.ctx, data[:info.Size/2], 0)
 	// The gateway counts a read whose reply is lost, but must not count one that it refused. After a
 	// failed sync it cannot know whether the record of the read has reached the disk.
-	if err == nil || s.process.isDead || errors.Is(err, syscall.EIO) {
+	if mayBeRecorded := err == nil || s.process.isDead || errors.Is(err, syscall.EIO); mayBeRecorded && loaded != nil {
 		s.isKnown[loaded] = true
+		s.isLoadedName[foldBaseName(handle.Path())] = true
 	}
 	if err != nil {
 		return nil, err
@@ -165,19 +166,30 @@ func (s *session) rename(source, destination string, replace bool) error {
 		s.beforeCommit()
 	}
 	s.trace("%s renames %q %v to %q %v", s.identity.User, source, s.listContents(source), destination, s.listContents(destination))
+	for _, replaced := range s.listExistingContents(destination) {
+		// Old content of the renamed file is a backup, whatever its name.
+		replaced.isDeleted = replaced.isDeleted || replace && slices.Contains(replaced.formerNames, foldBaseName(source))
+	}
 	for _, moved := range s.listExistingContents(source) {
 		// A backup may be dropped, and its content be under no name until its conflict copy is stored.
 		moved.mayBeHidden = moved.mayBeHidden || isBackupRename(source, destination)
-		moved.localGateways = append(moved.localGateways, s.gatewayMachine)
+		s.recordRename(moved, source)
 	}
 	err := s.withHandle(source, vfs.OpenOptions{}, func(handle vfs.Handle) error { return handle.Rename(s.ctx, destination, replace) })
 	// Another version can arrive at source while the rename waits.
 	if shown := s.lookUp(destination); err == nil && shown.IsPending && namespace.IsLive(shown.Version) {
 		if moved := s.getLastLiveContent(shown); moved != nil {
-			moved.localGateways = append(moved.localGateways, s.gatewayMachine)
+			s.recordRename(moved, source)
 		}
 	}
 	return err
+}
+
+func (s *session) recordRename(moved *content, source string) {
+	moved.localGateways = append(moved.localGateways, s.gatewayMachine)
+	if !s.hasTemporaryFile { // The steps of a save excuse no loss.
+		moved.formerNames = append(moved.formerNames, foldBaseName(source))
+	}
 }
 
 func isBackupRename(source, destination string) bool {
@@ -193,8 +205,9 @@ func (s *session) remove(name string) error {
 	}
 	if s.exists(name) {
 		for _, deleted := range s.listContents(name) {
-			// Deleting a conflict copy does not make another.
-			deleted.isDeleted = deleted.isDeleted || s.mayReplace(deleted, true) || isConflictCopy(name)
+			// Deleting a conflict copy, or the backup of a file that the user has loaded, makes no copy.
+			isBackup := slices.ContainsFunc(deleted.formerNames, func(former string) bool { return s.isLoadedName[former] })
+			deleted.isDeleted = deleted.isDeleted || s.mayReplace(deleted, true) || isConflictCopy(name) || isBackup
 			deleted.isDeletedByAuthor = deleted.isDeletedByAuthor || deleted.author == s.getAuthor()
 		}
 		if s.beforeRemove != nil {
@@ -296,21 +309,11 @@ func (s *session) getLastLiveContent(node replica.Node) *content {
 	return s.model.getVersionContent(replica.GetLastLive(node.Version))
 }
 
-// getContentAt returns the last live content at key, following directory merges.
-func (s *session) getContentAt(key namespace.Key) (found *content) {
-	_ = s.site.Replica.Read(func(view *replica.View) error {
-		node, err := view.Lookup(key)
-		found = s.getLastLiveContent(node)
-		return err
-	})
-	return found
-}
-
 // mayReplace reports whether the promises let this client replace shown without a conflict copy. A blind
 // client, which has not loaded the file, may also replace what has not just arrived.
 func (s *session) mayReplace(shown *content, isBlind bool) bool {
 	isLocal := slices.Contains(shown.localGateways, s.gatewayMachine)
-	if s.isKnown[shown] || isLocal && !s.checksEvidence() {
+	if s.isKnown[shown] {
 		return true
 	}
 	return isBlind && (isLocal || s.isScanned[shown] || shown.isSettled(s.scheduler.Now()))

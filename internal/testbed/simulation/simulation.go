@@ -7,7 +7,6 @@
 package simulation
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -17,7 +16,6 @@ import (
 
 	"sitefs/internal/feed"
 	"sitefs/internal/maintenance"
-	"sitefs/internal/objectstore"
 	"sitefs/internal/objectstore/memstore"
 	"sitefs/internal/testbed/simulation/scheduler"
 )
@@ -78,6 +76,10 @@ type simulation struct {
 	requestFaultRate float64
 	// interruptionRate is the share of edits with an interruption, and of those with a lock file.
 	interruptionRate float64
+	// upgradeTime is when the last gateway counts as upgraded, or 0.
+	upgradeTime time.Duration
+	// handoffRetention is the collectors' retention period for handoff versions, or 0 for the default.
+	handoffRetention time.Duration
 	// afterPut, if not nil, runs after each put of a save at a fixed name.
 	afterPut func()
 	// isWorking is set during the first phase.
@@ -114,17 +116,6 @@ func Run(options Options) (Result, error) {
 		err = fmt.Errorf("seed %d: %w", options.Seed, err)
 	}
 	return result, err
-}
-
-func (s *simulation) createVolume() error {
-	process, isCreated := s.scheduler.NewProcess(0), false
-	process.Go(func() {
-		if _, err := feed.OpenVolume(context.Background(), process, objectstore.WithPrefix(s.bucket, storePrefix)); err != nil {
-			s.scheduler.Fail(err)
-		}
-		isCreated = true
-	})
-	return s.scheduler.Run(func() bool { return isCreated })
 }
 
 func (s *simulation) addMachines() {

@@ -101,6 +101,9 @@ func (c storeClient) List(ctx context.Context, options objectstore.ListOptions) 
 }
 
 func (c storeClient) ListVersions(ctx context.Context, options objectstore.ListOptions) (objectstore.Page, error) {
+	if c.process.machine.delaysUpgrade(options) {
+		return objectstore.Page{}, objectstore.ErrAccessDenied
+	}
 	return sendRequest(ctx, c.process, func() (objectstore.Page, error) {
 		return c.process.machine.bucket.ListVersions(context.Background(), options)
 	})

@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"path"
-	"slices"
 	"strings"
 
-	"sitefs/internal/namespace"
 	"sitefs/internal/vfs"
 )
 
@@ -27,10 +25,8 @@ var saveStyles = []func(save) error{
 
 // claimShown records that the save is entitled to replace what its name holds now.
 func (s save) claimShown() {
-	loadedKey := namespace.NewKey(s.loadedDirectoryID, path.Base(s.name))
 	contents := s.listContents(s.name)
 	last := s.getLastLiveContent(s.lookUp(s.name))
-	isBlind := s.isBlind || !s.checksEvidence() && len(contents) > 0 && !slices.Contains(contents, s.getContentAt(loadedKey))
 	// The arrival window can end between the two renames of a blind client's save.
 	if s.isBlind && last != nil && last == s.renamedAside && last.isSettled(s.scheduler.Now()) {
 		contents = append(contents, last)
@@ -40,7 +36,7 @@ func (s save) claimShown() {
 			continue
 		}
 		s.recordReplacement(replaced, s.content)
-		if s.mayReplace(replaced, isBlind) {
+		if s.mayReplace(replaced, s.isBlind) {
 			replaced.successors = append(replaced.successors, s.content)
 		}
 		if s.descriptor != nil { // A save continues whichever file has the name.

@@ -11,5 +11,3 @@ var enabledChecks = os.Getenv("SIMULATE")
 func isEnabled(group string) bool {
 	return enabledChecks == "all" || strings.Contains(enabledChecks, group)
 }
-
-func (s *simulation) checksEvidence() bool { return isEnabled("evidence") }

@@ -49,7 +49,7 @@ var themes = []theme{accessTheme, streamTheme, directoryOrderTheme}
 func (s *simulation) drawOperations() []func(*client) error {
 	operations := []func(*client) error{drawElement(s, clientOperations...)}
 	share := 0.5
-	if drawn := drawElement(s, themes...); s.drawChance(0.4) && isEnabled(drawn.name) {
+	if drawn := drawElement(s, themes...); s.drawChance(0.4) && isEnabled(drawn.name) && !s.startsInFormat1() {
 		if err := s.setUpTheme(drawn); err != nil {
 			s.fail("set up %q: %w", drawn.directory, err)
 		}
@@ -77,9 +77,7 @@ func (s *simulation) setUpTheme(drawn theme) error {
 func (s *simulation) runWorkload() {
 	s.waitUntil(time.Minute, func() bool { return !s.hasGateway(func(g *gatewayMachine) bool { return g.site == nil }) })
 	operations := s.drawOperations()
-	if rate := drawElement(s, 0, 0.2, 0.6); isEnabled("evidence") {
-		s.interruptionRate = rate
-	}
+	s.interruptionRate = drawElement(s, 0, 0.2, 0.6)
 	runtime := s.scheduler.NewProcess(0)
 	runtime.Go(s.injectFaults)
 	clients := platform.NewGroup(runtime)
