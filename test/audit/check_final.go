@@ -81,32 +81,28 @@ func (c *checker) checkFinalVersion(file *fileHistory, version uint64) {
 	}
 }
 
-// checkConflictCopy looks for another site's change that is neither an ancestor nor a descendant of the copied save.
-// Without one, only a stale create or the loss of a gateway's disk can explain the copy.
+// checkConflictCopy looks for another client's change that is neither an ancestor nor a descendant of the copied save.
+// Without one, only the loss of a gateway's disk can explain the copy.
 func (c *checker) checkConflictCopy(file *fileHistory, name string, copied *operation) {
 	c.counts["conflict copies"]++
 	ancestors := file.getCausalHistory(copied.Version)
 	descendants := map[uint64]bool{copied.Version: true}
-	isBaseLost, hasStaleCreate := false, false
+	isBaseLost := false
 	for _, change := range file.changes {
 		descendants[change.Version] = descendants[change.Version] ||
 			slices.ContainsFunc(file.predecessors[change.Version], func(parent uint64) bool { return descendants[parent] })
-		if change.Site != copied.Site && change.Result != resultExists && !ancestors[change.Version] && !descendants[change.Version] {
+		isSameClient := change.Site == copied.Site && change.Session == copied.Session
+		if !isSameClient && change.Result != resultExists && !ancestors[change.Version] && !descendants[change.Version] {
 			return
 		}
-		hasStaleCreate = hasStaleCreate || file.isStaleCreate(change, copied)
 		isBaseLost = isBaseLost || (change != copied && descendants[change.Version] && c.spansDiskLoss(change)) ||
 			(change.Version > copied.Version && change.Style == styleCreate && c.faults.lostDisk(change.Site, time.Time{}, change.End))
 	}
 	switch {
-	case hasStaleCreate:
-		c.counts["conflict copies of deleted content, by a create with an older base"]++
 	case isBaseLost:
 		c.counts["stated limit: extra copy by a client whose base may have been lost with a disk"]++
 	case c.mayBeRestoredAsPending(copied):
 		c.counts["stated limit: extra copy of a save that was pending on a restored disk"]++
-	case slices.ContainsFunc(file.changes, func(change *operation) bool { return c.hasBaseBeforeCollectedTombstone(file, change, copied) }):
-		c.counts["stated limit: extra copy by a client whose base precedes a collected tombstone"]++
 	default:
 		c.addViolation(ruleFalseConflict, "%q holds %v", name, copied)
 	}

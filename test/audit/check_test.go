@@ -80,6 +80,8 @@ func TestCheckHistory(t *testing.T) {
 	oldLoad.Session, firstCreate.Session, secondCreate.Session = 1, 2, 1
 	firstCreate.Style, secondCreate.Style = styleCreate, styleCreate
 	createdTwice := []operation{oldLoad, deletion, firstCreate, newOperation(kindDelete, "b", 60, resultOK, 4, 3), secondCreate}
+	colleagueEdit := newSave("a", 12, 3, 1)
+	colleagueEdit.Session = 2
 	cases := []struct {
 		name         string
 		operations   []operation
@@ -126,8 +128,9 @@ func TestCheckHistory(t *testing.T) {
 		{name: "copy although the disk was never restored", operations: laterEdits, faults: newFault("a", actionSnapshot, 11, 11), final: tree{testFile: 3, copyOfA: 2}, expectedRule: ruleFalseConflict},
 		{name: "copy by a create after a lost disk", operations: []operation{deletion, creation}, faults: newFault("a", "empty-disk", 30, 31), final: tree{testFile: 3, copyOfA: 1}},
 		{name: "copy by a create", operations: []operation{deletion, creation}, final: tree{testFile: 3, copyOfA: 1}, expectedRule: ruleFalseConflict},
-		{name: "copy after a collected tombstone", operations: createdTwice, faults: newFault("collector", actionGC, 30, 40), final: tree{testFile: 5, copyOfB: 3}},
-		{name: "copy after a collection while the name existed", operations: createdTwice, faults: newFault("collector", actionGC, 53, 57), final: tree{testFile: 5, copyOfB: 3}, expectedRule: ruleFalseConflict},
+		{name: "copy of deleted content by a create with an older load", operations: createdTwice, final: tree{testFile: 5, copyOfB: 3}, expectedRule: ruleFalseConflict},
+		{name: "colleagues both kept", operations: []operation{edit, colleagueEdit}, final: tree{testFile: 3, copyOfA: 2}},
+		{name: "colleague overwritten", operations: []operation{edit, colleagueEdit}, final: tree{testFile: 3}, expectedRule: ruleLostEdit},
 		{name: "loser of a collision stays shown", operations: []operation{edit, collidingEdit, newRead("c", 12, 2), newRead("c", 13, 3), newRead("a", 50, 2)}, final: tree{testFile: 3, copyOfA: 2}, expectedRule: ruleStale},
 		{name: "gap of an interrupted save", operations: []operation{interruptedSave, newSave("a", 12, 3, 2, 1), newOperation(kindRead, "b", 13, resultNotFound, 0)}, faults: newFault("a", "kill", 10, 11), final: tree{testFile: 3}},
 		{name: "gap long after the retry", operations: []operation{interruptedSave, newSave("a", 12, 3, 2, 1), newOperation(kindRead, "b", 90, resultNotFound, 0)}, faults: newFault("a", "kill", 10, 11), final: tree{testFile: 3}, expectedRule: ruleVanished},
@@ -148,59 +151,6 @@ func TestCheckHistory(t *testing.T) {
 			}
 			if err := result.write(io.Discard); (err != nil) != (each.expectedRule != "") {
 				t.Errorf("write returned %v for the rules %q", err, expected)
-			}
-		})
-	}
-}
-
-// TestCopyOfDeletedContent checks histories in which session 1 of site a creates the name as version 9 after a delete.
-func TestCopyOfDeletedContent(t *testing.T) {
-	setSession := func(session int, record operation) operation {
-		record.Session = session
-		return record
-	}
-	newCreate := func(site string, session int, result string, version uint64) operation {
-		create := setSession(session, newOperation(kindSave, site, 72, result, version))
-		create.Style = styleCreate
-		return create
-	}
-	newDelete := func(site string, parent uint64) operation {
-		return newOperation(kindDelete, site, 20, resultOK, 4, parent)
-	}
-	creation, oldLoad := newCreate("a", 1, resultOK, 9), setSession(1, newRead("a", 2, 1))
-	remoteEdit, localEdit, onlyEdit := newSave("b", 10, 2, 1), setSession(2, newSave("a", 12, 3, 2)), setSession(2, newSave("a", 12, 3, 1))
-	slowOldLoad := setSession(3, newRead("a", 9, 1))
-	slowOldLoad.End = getTime(13)
-	cases := []struct {
-		name        string
-		operations  []operation
-		copied      operation
-		isPermitted bool
-	}{
-		{"base before a remote save", []operation{oldLoad, remoteEdit, localEdit, newDelete("b", 3), creation}, localEdit, true},
-		{"base before a remote save, local delete", []operation{oldLoad, remoteEdit, localEdit, newDelete("a", 3), creation}, localEdit, true},
-		{"base before the deleted remote save", []operation{oldLoad, remoteEdit, newRead("a", 11, 2), newDelete("b", 2), creation}, remoteEdit, true},
-		{"inherited base before a remote save", []operation{slowOldLoad, remoteEdit, newRead("a", 11, 2), newDelete("b", 2), creation}, remoteEdit, true},
-		{"inherited base is the deleted version", []operation{setSession(3, oldLoad), remoteEdit, localEdit, newDelete("b", 3), creation}, localEdit, false},
-		{"loaded the deleted version", []operation{oldLoad, remoteEdit, localEdit, setSession(1, newRead("a", 13, 3)), newDelete("b", 3), creation}, localEdit, false},
-		{"loaded the deleted remote version", []operation{oldLoad, remoteEdit, setSession(1, newRead("a", 11, 2)), newDelete("b", 2), creation}, remoteEdit, false},
-		{"saved the deleted version", []operation{oldLoad, remoteEdit, setSession(1, localEdit), newDelete("b", 3), creation}, localEdit, false},
-		{"only local saves since the base", []operation{oldLoad, onlyEdit, newDelete("b", 3), creation}, onlyEdit, false},
-		{"same session ID at another site", []operation{setSession(1, newRead("b", 2, 1)), remoteEdit, localEdit, newDelete("b", 3), creation}, localEdit, false},
-		{"session not recorded", []operation{remoteEdit, localEdit, newDelete("b", 3), setSession(0, creation)}, localEdit, false},
-		{"copy of the deleted version's parent", []operation{oldLoad, remoteEdit, localEdit, newDelete("b", 3), creation}, remoteEdit, false},
-		{"older base of a refused create", []operation{setSession(3, oldLoad), remoteEdit, localEdit, newDelete("b", 3), creation, newCreate("a", 3, resultExists, 10)}, localEdit, false},
-		{"refused create at another site", []operation{remoteEdit, localEdit, newDelete("b", 3), creation, newCreate("c", 1, resultExists, 10)}, localEdit, false},
-	}
-	for _, each := range cases {
-		t.Run(each.name, func(t *testing.T) {
-			final := map[string]uint64{testFile: 9, "project/plan (conflict " + each.copied.Site + ").dwg": each.copied.Version}
-			var expected []string
-			if !each.isPermitted {
-				expected = []string{ruleFalseConflict}
-			}
-			if result := checkTestHistory(each.operations, nil, final, nil); !slices.Equal(slices.Collect(maps.Keys(result.violations)), expected) {
-				t.Errorf("violations are %v, expected the rules %q", result.violations, expected)
 			}
 		})
 	}

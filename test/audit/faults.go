@@ -10,7 +10,6 @@ const (
 	actionPartition = "partition"
 	actionSnapshot  = "snapshot-disk"
 	actionOldDisk   = "old-disk"
-	actionGC        = "gc"
 	// faultMargin widens each logged fault, for clock differences and for requests that were in flight.
 	faultMargin = time.Second
 	// storeDelay is how long a connected site may take to store a save before a lost disk takes it along.

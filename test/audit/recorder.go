@@ -31,8 +31,8 @@ type site struct {
 	fileLocks sync.Map
 }
 
-// fileLocks keep one site's clients from overwriting each other or violating each other's share modes,
-// which the promises leave to applications. Nothing is locked between sites.
+// fileLocks keep one site's clients from violating each other's share modes, and from deleting each
+// other's unread saves, which are then only retained. Nothing is locked between sites.
 type fileLocks struct {
 	edit   sync.Mutex
 	access sync.RWMutex

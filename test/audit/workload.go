@@ -183,7 +183,7 @@ func (w *workload) browseProject(chosen *project, at *site, session *client) {
 	}
 }
 
-// editFile edits a document that no other client of the site is editing, or else creates a file.
+// editFile edits a document, or else creates a file.
 func (w *workload) editFile(chosen *project, at *site, session *client) {
 	for attemptCount := 0; attemptCount < 8 && rand.N(20) > 0; attemptCount++ {
 		if w.tryEdit(at, session, drawSkewed(chosen.documents)) {
@@ -197,11 +197,12 @@ func (w *workload) editFile(chosen *project, at *site, session *client) {
 
 // tryEdit loads the document, then deletes or saves it. It reports whether it sent a change.
 func (w *workload) tryEdit(at *site, session *client, edited *document) bool {
-	locks := at.getLocks(edited.file)
-	if !locks.edit.TryLock() {
-		return false
+	if locks := at.getLocks(edited.file); isDeletable(edited.file) {
+		if !locks.edit.TryLock() {
+			return false
+		}
+		defer locks.edit.Unlock()
 	}
-	defer locks.edit.Unlock()
 	if edited.takesTurns {
 		if !edited.turn.TryLock() {
 			return false

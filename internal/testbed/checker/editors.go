@@ -30,19 +30,20 @@ type document struct {
 	// isSerialized documents have one editor at a time across all sites, who saves
 	// only after loading the latest version. They must never get a conflict copy.
 	isSerialized bool
-	// latestVersion of a serialized document is guarded by editorLocks[0].
+	// latestVersion of a serialized document is guarded by its editor lock.
 	latestVersion uint64
-	// editorLocks allow one editor per site, because clients of one site overwrite each other by design.
-	editorLocks []sync.Mutex
+	// editorLocks holds a *sync.Mutex for each client, or one for all clients of a serialized document.
+	editorLocks sync.Map
 	// saveLocks keep a site's readers away from its own save, as an application's share mode would.
 	saveLocks []sync.RWMutex
 }
 
-func (d *document) getEditorLock(siteIndex int) *sync.Mutex {
+func (d *document) getEditorLock(client *smbclient.Client) *sync.Mutex {
 	if d.isSerialized {
-		return &d.editorLocks[0]
+		client = nil
 	}
-	return &d.editorLocks[siteIndex]
+	lock, _ := d.editorLocks.LoadOrStore(client, &sync.Mutex{})
+	return lock.(*sync.Mutex)
 }
 
 func (r *recorder) seedDocuments(ctx context.Context) {
@@ -53,7 +54,7 @@ func (r *recorder) seedDocuments(ctx context.Context) {
 		for fileIndex := range r.options.Load.FilesPerProject {
 			d := &document{
 				style: workload.PickRandom(r.options.Load.Styles), project: &r.projects[projectIndex], isSerialized: (projectIndex+fileIndex)%2 == 1,
-				editorLocks: make([]sync.Mutex, len(r.editors)), saveLocks: make([]sync.RWMutex, len(r.editors)),
+				saveLocks: make([]sync.RWMutex, len(r.editors)),
 			}
 			d.path = path.Join(d.project.Directory, fmt.Sprintf("file%03d%s", fileIndex, d.style.Extension()))
 			r.documents[projectIndex] = append(r.documents[projectIndex], d)
@@ -103,13 +104,13 @@ func (r *recorder) runEditor(ctx, arrivalContext context.Context) {
 
 // tryEdit loads a document, closes it, waits and saves it. It returns false if it did not save.
 func (r *recorder) tryEdit(ctx, arrivalContext context.Context, d *document, siteIndex int) bool {
-	lock := d.getEditorLock(siteIndex)
+	client := r.editors.PickClient(siteIndex)
+	lock := d.getEditorLock(client)
 	if !lock.TryLock() {
 		return false
 	}
 	defer lock.Unlock()
-	client := r.editors.PickClient(siteIndex)
-	loaded := r.recordRead(ctx, client, siteIndex, d.path)
+	loaded := r.readDocument(ctx, client, siteIndex, d)
 	if loaded.Outcome != OutcomeOK || (d.isSerialized && loaded.Version != d.latestVersion) {
 		return false
 	}
@@ -120,8 +121,15 @@ func (r *recorder) tryEdit(ctx, arrivalContext context.Context, d *document, sit
 		workload.Sleep(arrivalContext, drawEditingTime())
 	}
 	r.saveUntilAcknowledged(ctx, client, siteIndex, d, loaded.Version)
-	r.recordRead(ctx, r.readers.PickClient(siteIndex), siteIndex, d.path)
+	r.readDocument(ctx, r.readers.PickClient(siteIndex), siteIndex, d)
 	return true
+}
+
+// readDocument waits for a colleague's save to end, and reads the document.
+func (r *recorder) readDocument(ctx context.Context, client *smbclient.Client, siteIndex int, d *document) Operation {
+	d.saveLocks[siteIndex].RLock()
+	defer d.saveLocks[siteIndex].RUnlock()
+	return r.recordRead(ctx, client, siteIndex, d.path)
 }
 
 // drawEditingTime mixes immediate saves, short edits, and edits that outlast the gateway's 30 s arrival window.
