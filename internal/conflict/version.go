@@ -25,8 +25,10 @@ func GetReplaced(shown *record.Version, saver *record.Author) *record.Version {
 	if shown.Site != saver.Site || !namespace.IsHandoff(shown.Replaced, shown) {
 		return nil
 	}
+	deleter := namespace.GetAuthor(shown)
+	isOwnDelete := deleter.User == saver.User && (deleter.DeviceId == saver.DeviceId || deleter.DeviceId == 0)
 	// A colleague's save that has renamed the version aside will delete it without another check.
-	if shown.User == saver.User || shown.IsRenamed {
+	if isOwnDelete || shown.IsRenamed {
 		return shown.Replaced
 	}
 	return nil

@@ -19,6 +19,7 @@ func TestGetReplaced(t *testing.T) {
 		isReplaced bool
 	}{
 		"own delete":                   {&record.Version{User: "ana", Site: "A"}, true},
+		"delete on another device":     {&record.Version{User: "ana", Site: "A", Author: &record.Author{User: "ana", Site: "A", DeviceId: 2}}, false},
 		"colleague's rename":           {&record.Version{User: "cy", Site: "A", IsRenamed: true}, true},
 		"backup in another office":     {&record.Version{User: "cy", Site: "B", IsRenamed: true, RenamedFrom: "x.dwg"}, true},
 		"colleague's delete":           {&record.Version{User: "cy", Site: "A"}, false},

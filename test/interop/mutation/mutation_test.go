@@ -71,7 +71,7 @@ var mutations = map[string][]edit{
 		{"uploader/plan.go", "!isMetadataOnly(queue) && replica.IsConflictingHead", "false && replica.IsConflictingHead"},
 	},
 	"a save is checked against the version that it removed": {
-		{"conflict/version.go", "if shown.User == saver.User || shown.IsRenamed {", "if false {"},
+		{"conflict/version.go", "if isOwnDelete || shown.IsRenamed {", "if false {"},
 	},
 	"a save is later than every version seen": {
 		{"replica/files.go", "latestTime+1", "latestTime*0"},
