@@ -170,10 +170,18 @@ func (t *transaction) protectFromDelete(client Client, key namespace.Key, shown 
 	}
 	temporaryKey, hasTemporary := t.volume.temporaryFiles.get(client, key.DirectoryID, t.volume.now())
 	isSaveStep := hasTemporary && temporaryKey != key
-	if isSaveStep && (verdict == conflict.VerdictDiverged || shown.IsPending && shown.Version.ConflictOf == "") {
-		return t.protectFromSaveStep(client, key, shown)
+	if !isSaveStep {
+		return t.applyVerdict(verdict, key)
 	}
-	return t.applyVerdict(verdict, key)
+	isUnstoredFile := shown.IsPending && shown.Version.ConflictOf == ""
+	if verdict != conflict.VerdictDiverged && !isUnstoredFile {
+		return nil
+	}
+	// The save may be making room for its own backup, and then does not replace this file.
+	if isBackup, err := t.isBackupOfLoadedFile(client, key.DirectoryID, shown.Version); err != nil || isBackup {
+		return err
+	}
+	return t.protectFromSaveStep(client, key, shown)
 }
 
 // deleteVersion deletes the live file at key.
