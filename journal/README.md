@@ -11,6 +11,8 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [The local view and the uploader](local-view-and-uploader.md)
 - [Leases must not delay a save or hide a reload](leases-and-publication.md)
 - [Working copies and syncs](working-copies.md)
+- [Drafts: what other offices may see](drafts.md)
+- [One client and the journal](journal-shares.md)
 - [Reads in an outage](outage-reads.md)
 
 ## Storage

@@ -111,6 +111,15 @@ Median latency of a 64 KiB save in ms, in alternating runs, at a load average ne
 | `BenchmarkSave`, tmpfs | 1.39, 1.38, 1.37, 1.27, 1.32 | 1.46, 1.46, 1.37, 1.28, 1.29 |
 | `bench --suites local`, whose client has no lease and so no record | 9.24 (9.07 to 9.70) | 9.57 (8.49 to 10.3) |
 
+### Without a lease, and after a power loss
+
+A `nolease` mount sends no durable reconnect, and its reopen looks like any new open, so the option rejected above was built after all, as a wrapper of the handle: the open succeeds,
+and its writes fail. On Linux 6.1 both later `fsync` calls fail, the file stays `abcd`, and a new open works. Exempting a handle that first reads or writes offset 0 was rejected,
+because many formats write their header last. So an application that really starts again, in place and without a lease, gets one needless error.
+
+Syncing each record would add a sync to every save. Treating every crash as a power loss would fail the flushed logs that now survive a kill. So records are synced within 50 ms,
+one marker per client is synced first, and a changed boot ID makes that client's prompt reopens suspect. The test replaces the file with its synced state; no real power was cut.
+
 ## Flushed data that a delete discards
 
 Flushed data hides another site's concurrent save, and only a rename onto the file and a delete discard it. Both were

@@ -60,9 +60,12 @@ An open of a head over 16 MiB gave up the cached version after 6 s, before it ha
 Review rejected it: a copy program that resumes after the failed read would join half of each version, a wrong answer in place of an error.
 Waiting for the whole fetch would keep both promises, but SMB clients time out. So an open waits 24 s at any size, and the fallback ends at the first read that returns bytes.
 
+That broke the outage promise for exactly the files that take longest to fetch. Holding the first read until the fetch is complete keeps every promise, but a 10 GiB model would
+block a client for minutes. Now the fallback lasts until the head is cached, and the objection above is met directly: the name's state lists the users who were given part of the head,
+and their reads of the fallback fail until one starts at offset 0. The price is that such a user can see the start of the new version, an error, and then the whole old one.
+
 ## Still open
 
-- A head that an open has awaited for 24 s is streamed, and its first read ends the fallback.
 - The first sync of a file read with parallel requests follows the request for its last byte, which need not finish last.
 
 ## Possibly-overwritten reports

@@ -114,7 +114,7 @@ func (v *Volume) publishEvent(build func(*replica.View) Event) {
 
 func (v *Volume) applyFileEvent(change replica.Event, isBulk bool) error {
 	key, before, after := change.Key, change.OldVersion, change.Version
-	// The arrival is noted first, so that a client that reacts to the event finds it.
+	// The arrival is recorded first, so that a client that reacts to the event finds it.
 	err := v.prefetchRemoteVersion(key, before, after)
 	if isBulk && !v.isFileOpen(key) {
 		return err

@@ -120,9 +120,13 @@ func (v *Volume) createName(ctx context.Context, client Client, path string, key
 		v.publishEarlierDrafts(ctx, client, key.DirectoryID, nil, triggerLaterChange)
 	} else {
 		deleted = v.takeDelete(client, key)
-		if err := v.requireSpace(); err != nil {
-			return nil, errors.Join(err, v.restoreDurably(ctx, deleted))
-		}
+		err = v.requireSpace()
+	}
+	if err == nil {
+		err = v.WaitForBacklog(ctx, client, deleted == nil)
+	}
+	if err != nil {
+		return nil, errors.Join(err, v.restoreDurably(ctx, deleted))
 	}
 	err = v.updateIn(scope, func(t *transaction) error {
 		target, err := v.resolvePath(t.View, client, path, true)

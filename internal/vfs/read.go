@@ -34,7 +34,7 @@ type selection struct {
 func (h *fileHandle) OpenData(ctx context.Context, options DataOptions) error {
 	v := h.volume
 	options.Write = options.Write || options.Truncate
-	if options.Truncate {
+	if options.Truncate && !h.wasCreated { // Open has begun that save, and a refusal now would leave it empty.
 		if err := v.requireSpace(); err != nil {
 			return err
 		}

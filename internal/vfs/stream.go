@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -15,7 +16,7 @@ func (h *fileHandle) openStream(ctx context.Context, shouldCreate bool) error {
 	if !shouldCreate {
 		return ErrNotFound
 	}
-	if err := h.volume.requireSpace(); err != nil {
+	if err := cmp.Or(h.volume.requireSpace(), h.volume.WaitForBacklog(ctx, h.client, true)); err != nil {
 		return err
 	}
 	return h.runExclusive(ctx, func() error {

@@ -94,9 +94,6 @@ func (c *creation) createName() (vfs.Handle, wire.Status) {
 		return nil, status
 	}
 	c.request.Exchange.PrepareToBlock()
-	if err := s.fileSystem.WaitForBacklog(c.request.Context, c.client, true); err != nil {
-		return nil, s.convertError(err)
-	}
 	handle, err := s.fileSystem.Open(c.request.Context, c.client, c.path, options)
 	if errors.Is(err, vfs.ErrExists) {
 		return nil, wire.StatusRetry

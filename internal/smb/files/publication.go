@@ -2,7 +2,7 @@ package files
 
 import "time"
 
-// A version is cut when a written handle closes. A client with handle caching holds that CLOSE back, so
+// A version is made when a written handle closes. A client with handle caching holds that CLOSE back, so
 // the server takes handle caching away on its own initiative. Write caching is harmless without it,
 // because a client sends its data before it closes. See journal/leases-and-publication.md.
 const (
