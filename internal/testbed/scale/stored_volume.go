@@ -152,8 +152,10 @@ func (d *deployment) putVersion(ctx context.Context, file storedFile, version *r
 	}
 	if version.SaveTime = time.Now().Add(-firstVersionAge).UnixNano(); parent != nil {
 		version.SaveTime = time.Now().Add(-secondVersionAge).UnixNano()
+		// With another author, gc would retain the first version.
+		version.User, version.Site, version.Author = parent.Version.User, parent.Version.Site, parent.Version.Author
 	}
-	if file.isConflict() {
+	if isLast := parent != nil || !file.isRevised(); isLast && file.isConflict() {
 		version.ConflictOf = "Original of " + file.name
 	}
 	var payload []byte
