@@ -54,6 +54,7 @@ func printStatus(output *textOutput, status api.Status) {
 		}
 	}
 	output.printLine("")
+	output.printLine("Link of %s: %s.", status.Site, status.Link.Describe())
 	isHealthy := true
 	for _, check := range status.Checks {
 		if !check.IsHealthy {

@@ -25,6 +25,7 @@ import (
 	"sitefs/internal/platform"
 	"sitefs/internal/platform/bandwidth"
 	"sitefs/internal/record"
+	"sitefs/internal/relay"
 	"sitefs/internal/site"
 	"sitefs/internal/smb"
 	"sitefs/internal/vfs"
@@ -47,6 +48,7 @@ type Config struct {
 	SiteName, Release, StateDirectory string
 	Site                              *site.Site
 	FileServer                        FileServer
+	Relays                            *relay.Client
 	Traffic                           *bandwidth.Traffic
 	StoreRequests                     *objectstore.Counter
 	Audit                             *audit.Log

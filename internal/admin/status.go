@@ -32,7 +32,7 @@ func (s *Service) GetStatus(context.Context, api.Empty) (api.Status, error) {
 	return api.Status{
 		Site: s.config.SiteName, Checks: s.listChecks(), Sites: sites,
 		ConflictCount: int(s.conflictCount.Load()), Warnings: append(s.centralModels.listWarnings(), s.listFormatWarnings()...),
-		FormatVersion: s.site.Index.FormatVersion(),
+		FormatVersion: s.site.Index.FormatVersion(), Link: api.NewLink(s.config.Relays.GetContentLink()),
 	}, err
 }
 

@@ -2,11 +2,11 @@ package doctor
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"sitefs/internal/admin/api"
 	"sitefs/internal/config"
 	"sitefs/internal/platform"
 	"sitefs/internal/platform/bandwidth"
@@ -58,13 +58,13 @@ func waitForRoundTrips(ctx context.Context, session *transport.Session, count in
 	}
 }
 
-func describeLink(address string, link transport.Statistics, isMeasured bool) Finding {
-	detail := fmt.Sprintf("%s accepts this site's secret; round trip %v", address, link.RoundTrip.Round(100*time.Microsecond))
-	if !link.UsesUDP {
-		return newProblem(SeverityWarning, "allow UDP to that address and port, without a proxy", "%s; TCP only, so saves are slower under packet loss", detail)
-	}
+func describeLink(address string, statistics transport.Statistics, isMeasured bool) Finding {
+	link := api.NewLink(address, statistics)
 	if !isMeasured {
-		return newPass("%s; UDP", detail)
+		link.LossRate = nil
 	}
-	return newPass("%s; UDP; loss %.2f%%; upload %.0f Mbit/s", detail, 100*link.LossRate, 8*link.BytesPerSecond/1e6)
+	if !statistics.UsesUDP {
+		return newProblem(SeverityWarning, "allow UDP to that address and port, without a proxy", "%s; without UDP, saves are slower under packet loss", link.Describe())
+	}
+	return newPass("%s", link.Describe())
 }

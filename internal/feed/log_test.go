@@ -59,7 +59,7 @@ func TestCatchUpUsesSegmentsAndSurvivesDamagedOnes(t *testing.T) {
 
 func TestUnreadableBatchStopsTheFollower(t *testing.T) {
 	newerFormat := record.Encode(&record.Batch{Sequence: 4})
-	newerFormat[4]++
+	newerFormat[4] = 0xff
 	checksumOffset := len(newerFormat) - 4
 	binary.LittleEndian.PutUint32(newerFormat[checksumOffset:], crc32.Checksum(newerFormat[:checksumOffset], crc32.MakeTable(crc32.Castagnoli)))
 	for expected, object := range map[error][]byte{

@@ -48,6 +48,8 @@ type Result struct {
 
 // Status describes all sites as one gateway knows them.
 type Status struct {
+	// Link is that of the answering site.
+	Link Link `json:"link"`
 	// Site is the answering site.
 	Site   string  `json:"site"`
 	Checks []Check `json:"checks"`

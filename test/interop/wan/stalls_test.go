@@ -147,3 +147,23 @@ func TestGatewaysWorkThroughAProxy(t *testing.T) {
 		require.True(t, isTunneled, "no connection to the sequencer at %s used the proxy", address)
 	}
 }
+
+func TestDoctorAndStatusNameTheTransport(t *testing.T) {
+	t.Parallel()
+	c := launchSites(t, cluster.Options{})
+	requireOutput := func(command, pattern string) {
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			output, _ := c.NewProductCommand(t.Context(), command, "--config", c.Description().Sites[farIndex].ConfigFile).CombinedOutput()
+			assert.Regexp(collect, pattern, string(output))
+		}, time.Minute, 100*time.Millisecond)
+	}
+	for _, command := range []string{"doctor", "status"} {
+		requireOutput(command, `UDP to \S+, round trip 2\d\d.\d ms, loss [\d.]+%, upload capacity [\d.]+ Mbit/s`)
+	}
+	c.Apply(cluster.BlockUDP, farName)
+	for _, command := range []string{"doctor", "status"} {
+		requireOutput(command, `TCP to \S+, round trip 2\d\d.\d ms`)
+	}
+	c.Apply(cluster.Kill, "sequencer1", "sequencer2")
+	requireOutput("status", "directly to the bucket")
+}
