@@ -139,7 +139,7 @@ func (c *Client) receivePack(delivery *feedpb.Delivery) {
 
 // fetchIfUsed starts the download of the packs of a pushed entry object, if this site uses its file.
 func (c *Client) fetchIfUsed(header *record.EntryHeader) {
-	if c.config.Packs == nil || !namesPacks(header) {
+	if c.config.Packs == nil || !namespace.IsLive(header.Head) || !namesPacks(header) {
 		return
 	}
 	c.mu.Lock()
