@@ -40,6 +40,10 @@ Entries describe the code as it was when they were written. [The manual](../READ
 
 - [Checking the SMB server without Windows or macOS](smb-client-compatibility.md)
 - [Open state of the SMB server](smb-open-state.md)
+- [Names that Windows tells apart](names.md)
+- [Directory times](directory-times.md)
+- [Gateway-wide limits on clients](smb-memory.md)
+- [Blocking a user](blocking-users.md)
 - [How an SMB connection executes requests](smb-request-execution.md)
 - [SMB signing](smb-signing.md)
 - [Speed in the office](in-office-speed.md)

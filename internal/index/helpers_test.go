@@ -23,7 +23,7 @@ type fixture struct {
 }
 
 func openFixture(t *testing.T, database kv.Store, store objectstore.Store) fixture {
-	opened, err := Open(Config{Runtime: platform.System{}, KV: database, Store: store, ShardBytes: 512})
+	opened, err := Open(Config{Runtime: platform.System{}, KV: database, Store: store, ShardBytes: 512, DerivesDirectoryTimes: true})
 	require.NoError(t, err)
 	return fixture{Follower{opened}, t}
 }

@@ -31,6 +31,8 @@ type Config struct {
 	// DisableSnapshotPacing writes snapshots three times as fast, but slows the lookups of the same process.
 	// Set it in a program that serves no clients. See journal/snapshots.md.
 	DisableSnapshotPacing bool
+	// DerivesDirectoryTimes enables GetDirectoryTimes, which only a gateway needs. It adds a pass over each loaded snapshot.
+	DerivesDirectoryTimes bool
 
 	minParentReadCount int // Tests lower it.
 }
@@ -51,9 +53,10 @@ type Index struct {
 // view is the published state.
 type view struct {
 	rowReader
-	snapshot    *sharedSnapshot
-	checkpoint  *record.Checkpoint
-	directories kv.Cache[uint64, *record.Directory]
+	snapshot       *sharedSnapshot
+	checkpoint     *record.Checkpoint
+	directories    kv.Cache[uint64, *record.Directory]
+	directoryTimes kv.Cache[uint64, namespace.DirectoryTimes]
 	// names includes absent names. One request looks the same name up several times.
 	names         kv.Cache[namespace.Key, nameRows]
 	descriptorIDs kv.Cache[string, uint64]
@@ -65,6 +68,7 @@ type view struct {
 func newView(slot slot) *view {
 	view := &view{liveDirectories: new(liveDirectorySet)}
 	view.names.MaxBytes = 8 << 20
+	view.directoryTimes.MaxBytes = 8 << 20
 	view.rowReader = rowReader{slot, func(key []byte) ([]byte, error) { return view.snapshot.Get(key) }, new(kv.Cache[uint64, []byte])}
 	return view
 }
@@ -82,8 +86,12 @@ func Open(config Config) (*Index, error) {
 	if view.intents, err = readIntentRows(config.KV, slot); err != nil {
 		return nil, err
 	}
+	x := &Index{config: config, view: view}
+	if err := x.upgradeDirectoryTimes(checkpoint.Position, slot); err != nil {
+		return nil, err
+	}
 	view.snapshot, view.checkpoint = newSharedSnapshot(config.KV.NewSnapshot()), checkpoint
-	return &Index{config: config, view: view}, nil
+	return x, nil
 }
 
 func readState(reader kv.Reader) (*record.Checkpoint, slot, error) {

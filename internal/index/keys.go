@@ -34,6 +34,9 @@ const (
 // inactive slot, so that one write switches to it. The other keys are local to a gateway.
 const (
 	firstSlot = 'A'
+	// directoryTimesPrefix and a directory ID: its times. The prefix alone: directoryTimesFormat.
+	directoryTimesPrefix = 'e'
+	directoryTimesFormat = 1
 	// changeLogPrefix and a position: the digest there, and the keys of the rows that its batch changed.
 	changeLogPrefix = 'l'
 	// stateKey holds a record.IndexState.

@@ -152,7 +152,10 @@ func (x *Index) loadLayers(ctx context.Context, snapshot *record.Snapshot, targe
 	if err == nil && !bytes.Equal(actual, snapshot.Checkpoint.Digest) {
 		return fmt.Errorf("%w: digest is %x, expected %x", record.ErrCorrupt, actual, snapshot.Checkpoint.Digest)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return x.estimateDirectoryTimes(ctx, target)
 }
 
 func (x *Index) loadShard(ctx context.Context, key string, shard *record.SnapshotShard, target slot) error {

@@ -39,6 +39,11 @@ type transaction struct {
 	directories        map[uint64]*DirectoryEffect
 	changedEntries     []*EntryEffect
 	changedDirectories []*DirectoryEffect
+	// timeChanges is nil unless Config.DerivesDirectoryTimes is set.
+	timeChanges map[uint64][]directoryTimeChange
+	// batchTime and moveTimes, by operation ID, are those of the batch being applied.
+	batchTime int64
+	moveTimes map[uint64]int64
 	// isLarge means that names are read in parallel, and parentReadCount counts the parents read with them.
 	isLarge         bool
 	parentReadCount int
@@ -52,6 +57,9 @@ func newTransaction(config Config, view *view) *transaction {
 		childCountChanges: map[uint64]int{}, directories: map[uint64]*DirectoryEffect{},
 	}
 	t.rowReader = rowReader{view.slot, func(key []byte) ([]byte, error) { return t.loadRow(key).value, nil }, view.descriptors}
+	if config.DerivesDirectoryTimes {
+		t.timeChanges = map[uint64][]directoryTimeChange{}
+	}
 	t.encoder = encoder{t.findOrAddDescriptor}
 	return t
 }
@@ -131,6 +139,7 @@ func (t *transaction) GetEntry(key namespace.Key) *record.Entry { return t.loadN
 func (t *transaction) PutEntry(key namespace.Key, entry *record.Entry) {
 	name := t.loadName(key)
 	old := t.replaceEntry(name, entry)
+	t.addTimeChange(key.DirectoryID, namespace.GetEntryChangeTime(old.GetVersion(), entry.Version), false)
 	// Descriptor IDs are assigned in feed order, however late the entry is encoded.
 	for version, depth := entry.Version, 0; version != nil && depth <= maxReplacedDepth; version, depth = version.Replaced, depth+1 {
 		t.findOrAddNameDescriptor(name, version.Metadata.GetSecurityDescriptor())
@@ -193,6 +202,7 @@ func (t *transaction) PutDirectory(directory *record.Directory) {
 	if effect.New = directory; old == effect.Old {
 		t.changedDirectories = append(t.changedDirectories, effect)
 	}
+	t.addDirectoryTimeChanges(old, directory)
 	if isLinked(old) {
 		t.setChildRow(t.loadName(namespace.NewKey(old.ParentId, old.Name)), rowValue{})
 	}

@@ -31,6 +31,7 @@ type Update struct {
 	index        *Index
 	checkpoint   *record.Checkpoint
 	changedNames []namespace.Key
+	timeChanges  map[uint64][]directoryTimeChange
 	// intents holds the changed rows, or after a snapshot all of them.
 	intents intentRows
 	// isLarge means that the rows were read in parallel, and parentReadCount counts those of parents.
@@ -67,13 +68,16 @@ func (x *Index) Prepare(batches []*record.Batch, lastHash []byte) (*Update, erro
 	if x.prepareErr = runInGroups(x.config.Runtime, transaction.writes, transaction.encodeWrites); x.prepareErr != nil {
 		return nil, x.prepareErr
 	}
+	var writes kv.Batch
+	if x.prepareErr = transaction.writeDirectoryTimes(&writes); x.prepareErr != nil {
+		return nil, x.prepareErr
+	}
 	update, description := &Update{index: x, checkpoint: checkpoint}, platform.NewGroup(x.config.Runtime)
 	if transaction.isLarge { // The remaining steps are sequential, and wait for the disk.
 		description.Go(func() error { transaction.describeUpdate(update); return nil })
 	} else {
 		transaction.describeUpdate(update)
 	}
-	var writes kv.Batch
 	checkpoint.Position, checkpoint.Digest = transaction.sequence, transaction.finish(&writes, current)
 	if err := errors.Join(x.commit(&writes, checkpoint, x.view.slot), description.Wait()); err != nil {
 		return nil, err
@@ -89,6 +93,7 @@ func (t *transaction) describeUpdate(update *Update) {
 		effect.OldVersion, effect.NewVersion = namespace.LocateVersion(effect.Old), namespace.LocateVersion(effect.New)
 	}
 	update.changedNames, update.intents = t.listChangedNames(), t.listChangedIntents()
+	update.timeChanges = t.timeChanges
 	update.isLarge, update.parentReadCount = t.isLarge, t.parentReadCount
 }
 
@@ -96,6 +101,7 @@ func (t *transaction) applyBatches(batches []*record.Batch) error {
 	waitForPrefetch := t.startPrefetch(listMentions(batches))
 	for index := 0; index < len(batches) && t.err == nil; index++ {
 		t.sequence = batches[index].Sequence
+		t.beginBatchTimes(batches[index])
 		t.keepError(namespace.Apply(t, batches[index]))
 	}
 	waitForPrefetch()
@@ -127,6 +133,9 @@ func (u *Update) Publish() {
 		if old := effect.Old; old != nil {
 			x.view.directories.Remove(old.Id)
 		}
+	}
+	for id := range u.timeChanges {
+		x.view.directoryTimes.Remove(id)
 	}
 	for _, key := range u.changedNames {
 		x.view.names.Remove(key)

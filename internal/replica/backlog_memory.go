@@ -8,7 +8,7 @@ import (
 
 // changeOverheadBytes is the memory of a pending change apart from its variable-length metadata: its
 // messages, its journal records, and its entries in the replica and the uploader.
-const changeOverheadBytes = 2800
+const changeOverheadBytes = 2700
 
 // backlogMemory estimates the memory of the pending changes.
 type backlogMemory struct {
@@ -19,7 +19,7 @@ type backlogMemory struct {
 // add counts change if sign is 1, and stops counting it if sign is -1.
 func (m *backlogMemory) add(change *record.Change, sign int64) {
 	version, operation := change.GetFile().GetVersion(), change.GetDirectoryOperation()
-	sizeBytes := changeOverheadBytes
+	sizeBytes := 0
 	for _, metadata := range [...]*record.Metadata{version.GetMetadata(), version.GetReplaced().GetMetadata(), operation.GetMetadata()} {
 		sizeBytes += len(metadata.GetSecurityDescriptor()) + len(metadata.GetExtendedAttributes())
 	}
@@ -29,6 +29,7 @@ func (m *backlogMemory) add(change *record.Change, sign int64) {
 	for _, stream := range GetLastLive(version).GetStreams() {
 		sizeBytes += len(stream.Name)
 	}
+	sizeBytes = changeOverheadBytes + sizeBytes*3/2 // With the allocator's rounding and fragmentation.
 	if m.bytesByUser == nil {
 		m.bytesByUser = map[string]int64{}
 	}

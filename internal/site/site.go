@@ -139,6 +139,7 @@ func (s *Site) openStorage() (err error) {
 		return fmt.Errorf("open cache: %w", err)
 	}
 	c.Index.Runtime, c.Index.Logger, c.Index.Store = c.Runtime, c.Logger, s.Store
+	c.Index.DerivesDirectoryTimes = true
 	if s.Index, err = index.Open(c.Index); err != nil {
 		return fmt.Errorf("open index: %w", err)
 	}

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -67,7 +68,7 @@ func (h *directoryHandle) Info() (info Info, err error) {
 			directory = h.opened
 		}
 		info = describeDirectory(directory)
-		return err
+		return cmp.Or(err, addDirectoryTimes(view, &info))
 	})
 	info.SelectStream(h.getStream())
 	return info, err
@@ -108,10 +109,19 @@ func (h *directoryHandle) SetMetadata(ctx context.Context, change MetadataChange
 		return err
 	}
 	return h.updateDurably(ctx, func(t *transaction, directory *record.Directory) error {
-		metadata := change.applyTo(directory.Metadata)
-		if proto.Equal(metadata, directory.Metadata) {
+		current := directory.Metadata
+		// Once a client sets any time, the stored times apply, so they must start from the derived ones.
+		if cmp.Or(change.CreationTime, change.AccessTime, change.WriteTime, change.ChangeTime) != nil {
+			shown := describeDirectory(directory)
+			if err := addDirectoryTimes(t.View, &shown); err != nil {
+				return err
+			}
+			current = MetadataChange{AccessTime: &shown.AccessTime, WriteTime: &shown.WriteTime, ChangeTime: &shown.ChangeTime}.applyTo(current)
+		}
+		if proto.Equal(change.applyTo(current), current) {
 			return nil
 		}
+		metadata := change.withChangeTime(h.volume.now()).applyTo(current)
 		h.emit(t, EventMetadataChanged, directory)
 		return t.SetDirectoryMetadata(directory.Id, metadata, directory.Streams, h.client.User)
 	})

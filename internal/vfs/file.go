@@ -205,6 +205,13 @@ func (t *transaction) setFileMetadata(h *fileHandle, change MetadataChange) (isJ
 	file.mu.Lock()
 	dirty := file.getDirtyCopy()
 	isNew := dirty != nil && dirty.isNew
+	current := shown.Version.GetMetadata()
+	if dirty != nil {
+		current = dirty.metadata
+	}
+	if !proto.Equal(change.applyTo(current), current) {
+		change = change.withChangeTime(t.volume.now())
+	}
 	file.mu.Unlock()
 	if dirty == nil && !namespace.IsLive(shown.Version) && !file.isDetached {
 		return false, ErrNotFound

@@ -36,7 +36,10 @@ func (v *Volume) Stat(client Client, path string) (info Info, err error) {
 // addDerivedInfo completes the description of an entry of parentID with what is not stored.
 func (v *Volume) addDerivedInfo(view *replica.View, parentID uint64, info *Info) (err error) {
 	info.ListedName, err = v.getListedName(view, parentID, info.Name)
-	return err
+	if err != nil || !info.IsDirectory {
+		return err
+	}
+	return addDirectoryTimes(view, info)
 }
 
 // describeName describes what a name shows, with the unsaved changes of file, which may be nil.
@@ -139,6 +142,14 @@ func (change MetadataChange) validate() error {
 		}
 	}
 	return validateMetadataSize(change.SecurityDescriptor)
+}
+
+// withChangeTime returns change, which also sets the change time to now unless the client controls it.
+func (change MetadataChange) withChangeTime(now time.Time) MetadataChange {
+	if change.ChangeTime == nil && !change.KeepChangeTime {
+		change.ChangeTime = new(toFileTime(now))
+	}
+	return change
 }
 
 // applyTo returns a changed copy of metadata.

@@ -178,6 +178,7 @@ func (t *transaction) createFile(client Client, target location, options OpenOpt
 	}
 	h := v.newFileHandle(client, target, options.Stream, nil)
 	metadata := v.newMetadata(options)
+	t.addTimeChange(target.key.DirectoryID, namespace.DirectoryTimes{LastEntryTime: metadata.CreationTime})
 	metadata.FileId = platform.NewID(v.config.Runtime)
 	working := v.newEmptyCopy(h.node, v.newSnapshot(state, target.shown), metadata)
 	t.beginRecreate(working, deleted)

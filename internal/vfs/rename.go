@@ -87,10 +87,17 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 	}
 	rename := func() (*record.Version, error) {
 		version, err := t.RenameFile(sourceKey, target.key.DirectoryID, target.name, t.NewAuthor(h.client.User, h.client.GUID))
-		if predecessor := v.findPredecessor(target.shown.Version); err == nil && predecessor != nil {
+		if err != nil {
+			return nil, err
+		}
+		// namespace.GetEntryChangeTime recognizes a rename by this time.
+		if version.Metadata.ChangeTime = namespace.ConvertToFileTime(version.SaveTime); target.key == sourceKey {
+			version.Metadata.ChangeTime = toFileTime(v.now())
+		}
+		if predecessor := v.findPredecessor(target.shown.Version); predecessor != nil {
 			version.Metadata.CreationTime = predecessor.Metadata.GetCreationTime() // It is staged, not yet shared.
 		}
-		return version, err
+		return version, nil
 	}
 	var renamed *snapshot
 	if target.key == sourceKey {

@@ -30,6 +30,7 @@ const (
 	lockTable    = 'l' // Directory ID, user, folded name: HeldLock.
 	lossTable    = 'm' // Zero: BaseLoss.
 	nameTable    = 'n' // Directory ID, folded name: NameState.
+	timeTable    = 't' // Directory ID: namespace.DirectoryTimes.
 	// Package pin reads 'p'.
 )
 
@@ -123,7 +124,7 @@ func scanRecordsIf[T any, P messagePointer[T]](view *replica.View, prefix []byte
 // PutLocal also requires the scope of key.
 func (t *transaction) PutLocal(key, value []byte) {
 	switch key[0] {
-	case loadTable, lockTable, nameTable:
+	case loadTable, lockTable, nameTable, timeTable:
 		_ = t.RequireScope(binary.BigEndian.Uint64(key[1:]))
 	case pathTable: // A path has one directory at a time.
 	case flushedTable, deletedTable: // A draft belongs to one node.

@@ -204,6 +204,8 @@ type MetadataChange struct {
 	SecurityDescriptor                              []byte
 	ExtendedAttributes                              *[]byte
 	KeepWriteTime                                   *bool
+	// KeepChangeTime keeps this change from setting ChangeTime to the current time.
+	KeepChangeTime bool
 }
 
 // EventKind is the kind of an Event.

@@ -126,6 +126,7 @@ func New(config Config) (*Volume, error) {
 			return nil, fmt.Errorf("open volume: %w", err)
 		}
 	}
+	config.Replica.Subscribe(v.advanceTimesForLateArrivals)
 	config.Replica.Subscribe(v.applyRemoteEvents)
 	return v, nil
 }
@@ -201,8 +202,9 @@ type transaction struct {
 	*replica.Transaction
 	volume *Volume
 	// usedKeys are the names to pass to MarkUsed after the commit.
-	usedKeys []namespace.Key
-	events   []queuedEvent
+	usedKeys    []namespace.Key
+	events      []queuedEvent
+	timeChanges map[uint64]namespace.DirectoryTimes
 	// origins and mayCompare are set by updateWithComparison.
 	origins    map[comparisonKey]conflict.Origin
 	mayCompare bool
@@ -221,6 +223,9 @@ func (v *Volume) updateIn(scope uint64, change func(*transaction) error) error {
 	err := v.config.Replica.Update(scope, func(inner *replica.Transaction) error {
 		t = &transaction{Transaction: inner, volume: v}
 		err := change(t)
+		if err == nil {
+			err = t.writeDirectoryTimes()
+		}
 		if len(t.events) > 0 {
 			t.onCommit(func() { v.events.add(t.events) })
 		}

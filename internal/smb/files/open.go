@@ -55,6 +55,8 @@ type open struct {
 	mode atomic.Uint32
 	// isArchiveChecked and hasUnreportedWrite belong to finishWrite and reportWrite.
 	isArchiveChecked, hasUnreportedWrite atomic.Bool
+	// keepsChangeTime is Open.UserSetChangeTime of MS-FSA.
+	keepsChangeTime atomic.Bool
 
 	// tree changes only while the open belongs to no session, under node.mu. It is nil when disconnected.
 	tree *Tree

@@ -129,12 +129,17 @@ func (s *Server) finishWrite(ctx context.Context, o *open, writeError error) wir
 	if writeError != nil || o.isArchiveChecked.Swap(true) {
 		return s.convertError(writeError)
 	}
+	return s.convertError(o.setArchiveAttribute(ctx))
+}
+
+// setArchiveAttribute marks a changed file for incremental backups.
+func (o *open) setArchiveAttribute(ctx context.Context) error {
 	info, err := o.handle.Info()
 	if err == nil && !info.IsDirectory && info.Attributes&fscc.AttributeArchive == 0 {
 		attributes := info.Attributes | fscc.AttributeArchive
-		err = o.handle.SetMetadata(ctx, vfs.MetadataChange{Attributes: &attributes})
+		err = o.handle.SetMetadata(ctx, vfs.MetadataChange{Attributes: &attributes, KeepChangeTime: true})
 	}
-	return s.convertError(err)
+	return err
 }
 
 // recordModification breaks the caches of other clients after o has changed the content.

@@ -150,6 +150,9 @@ func (s *Server) renameFile(request *Request, o *open, newPath string, mayReplac
 		s.watchers.publish(change{action: actionRemoved, filter: filterFileName, path: newPath})
 	}
 	s.watchers.publishRename(oldPath, newPath, o.isDirectory, false)
+	if info.Attributes&fscc.AttributeArchive == 0 {
+		_ = o.setArchiveAttribute(request.Context) // The rename has happened, and must be reported so.
+	}
 	return wire.StatusSuccess
 }
 

@@ -55,10 +55,14 @@ func (s *Server) executeSetInfo(request *Request, o *open) wire.Status {
 }
 
 func (s *Server) setMetadata(request *Request, o *open, update vfs.MetadataChange, filter uint32) wire.Status {
+	update.KeepChangeTime = o.keepsChangeTime.Load()
 	if err := o.handle.SetMetadata(request.Context, update); err != nil {
 		return s.convertError(err)
 	}
 	s.publishModification(o, filter)
+	if filter&(filterEA|filterSecurity) != 0 {
+		return s.convertError(o.setArchiveAttribute(request.Context))
+	}
 	return wire.StatusSuccess
 }
 
@@ -80,6 +84,9 @@ func (s *Server) setBasic(request *Request, o *open, input []byte) wire.Status {
 		if value > 0 {
 			*times[index] = &value
 			filter |= timeFilter
+		}
+		if times[index] == &update.ChangeTime && value != 0 {
+			o.keepsChangeTime.Store(value != timeThaw)
 		}
 		if timeFilter == filterLastWrite && value != 0 {
 			update.KeepWriteTime = new(value != timeThaw)

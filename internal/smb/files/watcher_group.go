@@ -72,12 +72,17 @@ func (t *watcherTable) deliverQueuedChanges(group *watcherGroup) {
 		t.mu.RLock()
 		watchers := slices.Clone(group.watchers)
 		t.mu.RUnlock()
+		// Larger batches would add more than a second to the round.
+		maxChangeCount := changesPerBatch * batchesPerSecond / max(1, len(watchers))
 		for _, w := range watchers {
 			selected = selected[:0]
 			if !hasOverflowed {
 				selected = slices.DeleteFunc(append(selected, changes...), func(entry change) bool { return !w.isInterestedIn(entry) })
 			}
 			if len(selected) > 0 || hasOverflowed {
+				if len(selected) > maxChangeCount {
+					selected = selected[:0]
+				}
 				w.addChanges(selected...)
 				t.waitForNextBatch(1 + len(selected)/changesPerBatch)
 			}

@@ -42,10 +42,16 @@ func TestManyWatchersGetPacedBatches(t *testing.T) {
 			require.Equal(t, expected, actual)
 		}
 
-		for index := range 400 {
-			writer.save(fmt.Sprint(strings.Repeat("n", 200), index), "content")
+		// The first burst exceeds a batch, and the second the queue.
+		for _, nameLength := range []int{1, 200} {
+			for index := range 100 + 2*nameLength {
+				writer.save(fmt.Sprint(strings.Repeat("n", nameLength), index), "content")
+			}
+			time.Sleep(3 * time.Second)
+			result := roots[watcherCount-1].watch()
+			synctest.Wait()
+			require.Len(t, result, 1, "the last watcher has not been notified")
+			require.Empty(t, <-result, "an overflow names no file")
 		}
-		time.Sleep(time.Minute)
-		require.Empty(t, <-roots[0].watch(), "an overflow names no file")
 	})
 }

@@ -109,6 +109,12 @@ func (s *simulation) checkFinalState() error {
 		if err != nil {
 			return fmt.Errorf("P1: %w: read the tree at %s: %w", errTreesDiffer, g.name, err)
 		}
+		for name, info := range tree {
+			if info.IsDirectory { // Each site derives these from what it has seen. The digest covers the stored times.
+				info.WriteTime, info.AccessTime, info.ChangeTime = 0, 0, 0
+				tree[name] = info
+			}
+		}
 		if expected == nil {
 			expected = tree
 		}

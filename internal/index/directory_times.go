@@ -1,0 +1,213 @@
+package index
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+
+	"sitefs/internal/kv"
+	"sitefs/internal/namespace"
+	"sitefs/internal/platform"
+	"sitefs/internal/record"
+)
+
+// A directory's namespace.DirectoryTimes are written together with the shared rows that they derive from,
+// but are no part of the digest or of a snapshot.
+
+// directoryTimeChange is an entry change or, if isSet, the setting of a write time.
+type directoryTimeChange struct {
+	fileTime int64
+	isSet    bool
+}
+
+func formatDirectoryTimesKey(id uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{directoryTimesPrefix}, id)
+}
+
+// GetDirectoryTimes returns the times that the feed has given to a directory.
+func (x *Index) GetDirectoryTimes(id uint64) (namespace.DirectoryTimes, error) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if times, isCached := x.view.directoryTimes.Get(id); isCached {
+		return times, nil
+	}
+	row, err := x.view.snapshot.Get(formatDirectoryTimesKey(id))
+	times := namespace.DecodeDirectoryTimes(row)
+	if err == nil {
+		x.view.directoryTimes.Set(id, times, len(row))
+	}
+	return times, err
+}
+
+func (t *transaction) addTimeChange(id uint64, fileTime int64, isSet bool) {
+	if fileTime != 0 && t.timeChanges != nil {
+		t.timeChanges[id] = append(t.timeChanges[id], directoryTimeChange{fileTime, isSet})
+	}
+}
+
+// beginBatchTimes reads the times that the rows of batch will lack.
+func (t *transaction) beginBatchTimes(batch *record.Batch) {
+	t.batchTime, t.moveTimes = batch.Time, map[uint64]int64{}
+	for _, submission := range batch.Submissions {
+		for _, change := range submission.GetRecords() {
+			if operation := change.GetDirectoryOperation(); operation.GetKind() == record.DirectoryOperation_KIND_MOVE {
+				t.moveTimes[operation.OperationId] = operation.Time
+			}
+		}
+	}
+	if batch.Sequence == 1 { // The root has no record of its creation.
+		t.addTimeChange(namespace.RootID, namespace.ConvertToFileTime(batch.Time), false)
+	}
+}
+
+// addDirectoryTimeChanges accounts for the replacement of old, which may be nil, by directory.
+func (t *transaction) addDirectoryTimeChanges(old, directory *record.Directory) {
+	fileTime := namespace.ConvertToFileTime(cmp.Or(directory.RemovalTime, t.moveTimes[directory.LastMoveId], t.batchTime))
+	switch {
+	case old == nil:
+		fileTime = cmp.Or(directory.Metadata.GetCreationTime(), fileTime)
+	case old.ParentId != directory.ParentId:
+		t.addTimeChange(old.ParentId, fileTime, false)
+	case old.Name == directory.Name && old.IsRemoved == directory.IsRemoved:
+		t.addTimeChange(directory.Id, namespace.GetWriteTimeSetTime(old, directory), true)
+		return
+	}
+	t.addTimeChange(directory.ParentId, fileTime, false)
+}
+
+func (t *transaction) writeDirectoryTimes(writes *kv.Batch) error {
+	ids := slices.Sorted(maps.Keys(t.timeChanges))
+	rows := make([]cachedRow, len(ids))
+	for index, id := range ids {
+		rows[index].key = formatDirectoryTimesKey(id)
+	}
+	err := runInGroups(t.runtime, rows, func(group []cachedRow) error {
+		for index, row := range group {
+			stored, err := t.stored.Get(row.key)
+			if err != nil {
+				return err
+			}
+			times := namespace.DecodeDirectoryTimes(stored)
+			for _, change := range t.timeChanges[binary.BigEndian.Uint64(row.key[1:])] {
+				if change.isSet {
+					times.SetTime = change.fileTime
+				} else {
+					times.AddEntryChange(change.fileTime)
+				}
+			}
+			group[index].value = times.Encode()
+		}
+		return nil
+	})
+	for _, row := range rows {
+		writes.Set(row.key, row.value)
+	}
+	return err
+}
+
+// upgradeDirectoryTimes estimates the times in an index that an earlier release wrote without them.
+func (x *Index) upgradeDirectoryTimes(position uint64, slot slot) error {
+	marker, err := x.config.KV.Get([]byte{directoryTimesPrefix})
+	if marker != nil || err != nil || !x.config.DerivesDirectoryTimes {
+		return err
+	}
+	if position > 0 {
+		x.config.Logger.Info("deriving directory times from the index")
+		if err := x.estimateDirectoryTimes(context.Background(), slot); err != nil {
+			return err
+		}
+	}
+	var writes kv.Batch
+	writes.Set([]byte{directoryTimesPrefix}, []byte{directoryTimesFormat})
+	return x.config.KV.Write(&writes)
+}
+
+// timeEstimate is a contribution to the times of one directory.
+type timeEstimate struct {
+	directoryID uint64
+	directoryTimeChange
+}
+
+// estimateDirectoryTimes raises the times to what the rows of slot suggest, for changes that this index
+// has not applied one by one. Rows do not say when a name was created, so every save counts.
+func (x *Index) estimateDirectoryTimes(ctx context.Context, slot slot) error {
+	if !x.config.DerivesDirectoryTimes {
+		return nil
+	}
+	rows := &rowReader{slot, x.config.KV.Get, new(kv.Cache[uint64, []byte])}
+	var estimates [256][]timeEstimate // By the first byte of the ID, which bounds the maps below.
+	addEstimate := func(id uint64, fileTime int64, isSet bool) {
+		estimates[id>>56] = append(estimates[id>>56], timeEstimate{id, directoryTimeChange{fileTime, isSet}})
+	}
+	err := x.scanPrefix(slot.formatTableKey(tableDirectories), func(key, row []byte) error {
+		directory, err := rows.decodeDirectory(binary.BigEndian.Uint64(key[2:]), row)
+		metadata := directory.GetMetadata()
+		if directory.GetRemovalTime() != 0 {
+			addEstimate(directory.ParentId, namespace.ConvertToFileTime(directory.RemovalTime), false)
+		} else {
+			addEstimate(directory.GetParentId(), metadata.GetCreationTime(), false)
+		}
+		if metadata.GetAttributesStamp() != 0 && metadata.WriteTime != metadata.CreationTime {
+			addEstimate(directory.Id, namespace.ConvertToFileTime(metadata.AttributesStamp), true)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return platform.ForEach(ctx, x.config.Runtime, len(estimates), verifyConcurrency, func(_ context.Context, firstByte int) error {
+		return x.estimateTimesInRange(rows, byte(firstByte), estimates[firstByte])
+	})
+}
+
+// estimateTimesInRange writes the times of the directories whose IDs start with firstByte.
+func (x *Index) estimateTimesInRange(rows *rowReader, firstByte byte, estimates []timeEstimate) error {
+	timesByID := map[uint64]namespace.DirectoryTimes{}
+	addChange := func(id uint64, change directoryTimeChange) {
+		added := namespace.DirectoryTimes{FirstEntryTime: change.fileTime, LastEntryTime: change.fileTime}
+		if change.isSet {
+			added = namespace.DirectoryTimes{SetTime: change.fileTime}
+		}
+		timesByID[id] = timesByID[id].Merge(added)
+	}
+	for _, estimate := range estimates {
+		addChange(estimate.directoryID, estimate.directoryTimeChange)
+	}
+	addEntry := func(rowKey, row []byte) error {
+		if parseSubdirectory(row) != 0 {
+			return nil
+		}
+		key := parseNameKey(rowKey)
+		entry, err := rows.decodeEntry(key, row)
+		addChange(key.DirectoryID, directoryTimeChange{fileTime: namespace.ConvertToFileTime(entry.GetVersion().GetSaveTime())})
+		return err
+	}
+	err := errors.Join(
+		x.scanPrefix(append(rows.formatTableKey(tableChildren), firstByte), addEntry),
+		x.scanPrefix(append(rows.formatTableKey(tableTombstones), firstByte), addEntry),
+		x.scanPrefix([]byte{directoryTimesPrefix, firstByte}, func(key, row []byte) error {
+			id := binary.BigEndian.Uint64(key[1:])
+			timesByID[id] = timesByID[id].Merge(namespace.DecodeDirectoryTimes(row))
+			return nil
+		}))
+	if err != nil || len(timesByID) == 0 {
+		return err
+	}
+	var writes kv.Batch
+	for _, id := range slices.Sorted(maps.Keys(timesByID)) {
+		writes.Set(formatDirectoryTimesKey(id), timesByID[id].Encode())
+	}
+	return x.config.KV.Write(&writes)
+}
+
+// scanPrefix visits the stored keys with prefix, published or not, until the first error.
+func (x *Index) scanPrefix(prefix []byte, visit func(key, row []byte) error) (err error) {
+	scanErr := x.config.KV.Scan(prefix, kv.PrefixEnd(prefix), func(key, row []byte) bool {
+		err = visit(key, row)
+		return err == nil
+	})
+	return errors.Join(err, scanErr)
+}

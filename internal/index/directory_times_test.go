@@ -1,0 +1,48 @@
+package index
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/kv"
+	"sitefs/internal/namespace"
+	"sitefs/internal/platform"
+	"sitefs/internal/record"
+)
+
+func TestDirectoryTimesSurviveRestartsUpgradesAndSnapshots(t *testing.T) {
+	const changedID, copiedID, deleteTime, copiedWriteTime = 2, 1 << 62, 4000, 7
+	withTime := func(saveTime int64, change *record.Record) *record.Record {
+		change.GetOutcome().Version.SaveTime = saveTime
+		return change
+	}
+	records := []*record.Record{
+		newMake(changedID, root, "changed"), newMake(copiedID, root, "copied"),
+		wrapOperation(&record.DirectoryOperation{
+			Kind: record.DirectoryOperation_KIND_SET_METADATA, DirectoryId: copiedID, Metadata: &record.Metadata{WriteTime: copiedWriteTime, AttributesStamp: 2000},
+		}),
+		withTime(1000, newSave(copiedID, "a", 1, 1)), // Saved before the time was set, and stored after it.
+		withTime(3000, newSave(changedID, "a", 1, 2)), withTime(deleteTime, newDelete(changedID, "a", 2)),
+	}
+	current := newFixture(t)
+	current.applyRecords(records...)
+	withoutTimes, err := Open(Config{Runtime: platform.System{}, KV: kv.NewMemory(), Store: current.config.Store})
+	require.NoError(t, err)
+	released := fixture{Follower{withoutTimes}, t}
+	released.applyRecords(records...)
+	released.writeSnapshot()
+	joined := openFixture(t, kv.NewMemory(), current.config.Store)
+	require.NoError(t, joined.LoadSnapshot(t.Context()))
+
+	for name, f := range map[string]fixture{
+		"running": current, "restarted": openFixture(t, current.config.KV, nil), "upgraded": openFixture(t, released.config.KV, nil), "joined": joined,
+	} {
+		require.Equal(t, released.Digest(), f.Digest(), name)
+		for id, expected := range map[uint64]int64{changedID: namespace.ConvertToFileTime(deleteTime), copiedID: copiedWriteTime} {
+			times, err := f.GetDirectoryTimes(id)
+			require.NoError(t, err)
+			require.Equal(t, expected, times.DeriveTime(copiedWriteTime), name)
+		}
+	}
+}
