@@ -149,7 +149,7 @@ func deployTwoSites(t *testing.T, program, policyPath string) {
 	waitForShare(t, london, func(share *smb2.Share) error { return share.WriteFile("plan.dwg", []byte("second"), 0o644) })
 	gateway.run(program, "drain", "--config", "london.toml")
 	// The store's clock is read in whole seconds, so the version is not old at once.
-	for deadline := time.Now().Add(time.Minute); strings.Contains(string(collector.run(program, "gc", "--config", "london.toml", "--force", "--retention", "0.001s")), "Deleted 0 versions"); {
+	for deadline := time.Now().Add(time.Minute); strings.Contains(string(collector.run(program, "gc", "--config", "london.toml", "--force", "--retention", "0.001s", "--handoff-retention", "0.001s")), "Deleted 0 versions"); {
 		require.True(t, time.Now().Before(deadline), "gc deleted no version")
 	}
 	gateway.run(program, "verify", "--config", "london.toml", "--read-content")
