@@ -7,12 +7,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"sitefs/internal/security"
 	"sitefs/internal/smb/smbtest"
 	"sitefs/internal/smb/wire"
+	"sitefs/internal/vfs"
 )
 
 func measureLiveBytes() int64 {
@@ -98,6 +100,19 @@ func TestWatchersOverflowAtTheUserQuota(t *testing.T) {
 		callSuccessfully(t, other, smbtest.NewClose(callSuccessfully(t, other, newOpen(fmt.Sprint(index))).FileID()))
 	}
 	require.Equal(t, wire.StatusNotifyEnumDir, client.Call(smbtest.NewChangeNotify(root)).Status)
+}
+
+func TestListingsOfHistoryCountAgainstTheUserQuota(t *testing.T) {
+	server := startServer(t, Config{MaxStateBytes: 64 << 10})
+	client := server.connect()
+	for index := range 60 {
+		callSuccessfully(t, client, smbtest.NewClose(callSuccessfully(t, client, newOpen(fmt.Sprint(index))).FileID()))
+	}
+	require.Eventually(t, func() bool { // History shows the files once they are stored.
+		list, closeRequest := smbtest.NewQueryDirectory(smbtest.PreviousFile, 1, "*").Related(), smbtest.NewClose(smbtest.PreviousFile).Related()
+		replies := client.CallCompound(newReadOpen(vfs.VersionsDirectoryName), list, closeRequest)
+		return replies[0].Status == wire.StatusSuccess && replies[1].Status == wire.StatusInsufficientResources
+	}, time.Minute, 10*time.Millisecond)
 }
 
 func TestOneUserCannotTakeEveryConnection(t *testing.T) {

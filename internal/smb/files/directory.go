@@ -85,6 +85,11 @@ func (s *Server) executeQueryDirectory(request *Request, o *open) wire.Status {
 	}
 	o.cursorMu.Lock()
 	defer o.cursorMu.Unlock()
+	if o.search == nil && o.isPreviousVersion() {
+		if status := s.reserveHistoryListing(o); status != wire.StatusSuccess {
+			return status
+		}
+	}
 	if o.search == nil || flags&(searchReopen|searchRestart) != 0 && pattern != "" {
 		o.search = &search{pattern: names.NewPattern(pattern)}
 	} else if flags&(searchReopen|searchRestart) != 0 {

@@ -1,6 +1,8 @@
 package files
 
 import (
+	"math"
+
 	"sitefs/internal/security"
 	"sitefs/internal/smb/quota"
 	"sitefs/internal/smb/wire"
@@ -11,10 +13,11 @@ import (
 const (
 	handleBytes = 2 << 10
 	// writerBytes is added for a working copy, and searchBytes for the longest pattern of a directory.
-	writerBytes = 8 << 10
-	searchBytes = 4 << 10
-	streamBytes = 128
-	lockBytes   = 128
+	writerBytes       = 8 << 10
+	searchBytes       = 4 << 10
+	streamBytes       = 128
+	lockBytes         = 128
+	historyEntryBytes = 512
 	// changeBytes is a buffered change of a watcher, without its path.
 	changeBytes = 64
 )
@@ -62,6 +65,17 @@ func (c *creation) openHandleWithin(reservation *quota.Reservation) (vfs.Handle,
 		return nil, wire.StatusInsufficientResources
 	}
 	return handle, status
+}
+
+// reserveHistoryListing accounts for the whole listing that the handle of a previous version keeps. Only
+// closing the handle frees it, so a refusal does that.
+func (s *Server) reserveHistoryListing(o *open) wire.Status {
+	children, err := o.handle.List("", math.MaxInt)
+	if err == nil && !o.memory.Add(len(children)*historyEntryBytes) {
+		s.startTask(func() { s.abortOpen(o) })
+		return wire.StatusInsufficientResources
+	}
+	return s.convertError(err)
 }
 
 // updateReservation accounts for the buffered changes, or replaces them by an overflow. The caller holds mu.

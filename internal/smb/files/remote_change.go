@@ -19,7 +19,7 @@ func (s *Server) handleEvent(event vfs.Event) {
 	if n := s.nodes.find(event.Node); event.Node != 0 && n != nil {
 		s.invalidateNode(n, event.Kind)
 	}
-	entry := change{filter: getNameFilter(event.IsDirectory), path: event.Path, isRemote: true}
+	entry := change{filter: getNameFilter(event.IsDirectory), path: event.Path}
 	switch event.Kind {
 	case vfs.EventAdded:
 		entry.action = actionAdded
@@ -33,7 +33,7 @@ func (s *Server) handleEvent(event vfs.Event) {
 		if event.IsDirectory {
 			s.startTask(func() { s.invalidateDescendants(event.Path, vfs.EventRenamed) })
 		}
-		s.watchers.publishRename(event.OldPath, event.Path, event.IsDirectory, true)
+		s.watchers.publishRename(event.OldPath, event.Path, event.IsDirectory)
 		return
 	case vfs.EventRescan:
 		s.startTask(func() {

@@ -12,7 +12,7 @@ import (
 
 func TestManyWatchersGetPacedBatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const watcherCount, saveCount = 2000, 20
+		const watcherCount, saveCount = 2000, 16 // The most that one batch names for so many watchers.
 		server := startServers(t, 1)[0]
 		writer, reader := newTestClient(t, server, "alice"), newTestClient(t, server, "bob")
 		writer.open("project", forDirectory).close()

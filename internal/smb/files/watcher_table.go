@@ -44,7 +44,6 @@ const (
 type change struct {
 	action, filter uint32
 	path           string
-	isRemote       bool
 }
 
 func (c change) getMemoryBytes() int { return changeBytes + len(c.path) }
@@ -169,7 +168,7 @@ func makeRelative(changes []change, componentCount int) []change {
 }
 
 // publishRename reports a rename within one directory as a pair, and a move as a removal and an addition.
-func (t *watcherTable) publishRename(oldPath, newPath string, isDirectory, isRemote bool) {
+func (t *watcherTable) publishRename(oldPath, newPath string, isDirectory bool) {
 	if t.count.Load() == 0 {
 		return
 	}
@@ -178,11 +177,11 @@ func (t *watcherTable) publishRename(oldPath, newPath string, isDirectory, isRem
 	}
 	filter := getNameFilter(isDirectory)
 	if names.IsEqual(names.GetParent(oldPath), names.GetParent(newPath)) {
-		t.publish(change{actionRenamedFrom, filter, oldPath, isRemote}, change{actionRenamedTo, filter, newPath, isRemote})
+		t.publish(change{actionRenamedFrom, filter, oldPath}, change{actionRenamedTo, filter, newPath})
 		return
 	}
-	t.publish(change{actionRemoved, filter, oldPath, isRemote})
-	t.publish(change{actionAdded, filter, newPath, isRemote})
+	t.publish(change{actionRemoved, filter, oldPath})
+	t.publish(change{actionAdded, filter, newPath})
 }
 
 // publishModification reports a change of the metadata of o that matches filter.
