@@ -31,6 +31,17 @@ wait_until 30 has_content /second/marker saved
 exec 3<&-
 wait_until 2 has_content /second/plan "a longer version 7"
 
+echo "step: earlier versions, also of a deleted directory"
+has_version() { grep -qx "$2" "$1"/*; } # The sendfile of cat into a pipe hangs in the guest for a file without a lease.
+wait_until 30 has_version /second/.sitefs-versions/plan "version 3"
+mkdir -p /first/project/drawings
+echo deleted >/first/project/drawings/site.dwg
+wait_until 30 has_content /second/project/drawings/site.dwg deleted
+rm -r /first/project
+wait_until 30 has_version /second/.sitefs-versions/project/drawings/site.dwg deleted
+cp -r /second/.sitefs-versions/project /second/recovered
+has_version /second/recovered/drawings/site.dwg deleted
+
 echo "step: large copy"
 dd if=/dev/urandom of=/tmp/large bs=1M count=64
 cp /tmp/large /first/large
