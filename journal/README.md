@@ -54,12 +54,14 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Following the manual as a new user](installation.md)
 - [Monitoring without shared clocks or connections](monitoring.md)
 - [Commands at millions of files](commands-at-scale.md)
+- [Status that claims only what is known](status-and-dashboard.md)
 
 ## Testing
 
 - [The deterministic simulation](simulation.md)
 - [Simulation speed](simulation-speed.md)
 - [The independent audit](audit.md)
+- [The desktop matrix](desktop-matrix.md)
 - [The testbed's instruments](testbed.md)
 - [The stand-in store](stand-in-store.md)
 - [Assumptions about S3, SMB and libraries](assumptions.md)

@@ -96,6 +96,17 @@ var staleEditorBehaviors = []behavior{
 		c.connect(bob, otherSite).editDocument()
 	}, doNothing)},
 	{name: "stale-by-two-versions", expected: expectCopy, run: newStaleSave(func(c *cell, _ *editor) { c.connect(carol, homeSite).editDocument() }), applications: applicationsWithoutHandle},
+	{name: "stale-after-own-tag", expected: expectCopy, run: newStaleSave(func(_ *cell, stale *editor) { stale.tagDocument() })},
+	{name: "stale-after-colleague-tags", expected: expectCopy, run: newStaleSave(func(c *cell, _ *editor) { c.connect(carol, homeSite).tagDocument() })},
+	{name: "stale-database-handle", expected: expectCopy, applications: []application{database}, formats: []format{formatPages, formatLog}, run: func(c *cell) {
+		stale := c.connect(alice, homeSite).openRaw(c.filePath, readWriteAccess)
+		stale.writeEdit(firstVersion)
+		current := c.connect(bob, otherSite).openRaw(c.filePath, readWriteAccess)
+		current.writeEdit(firstVersion)
+		current.close()
+		c.sleep(recentArrivalDelay)
+		stale.close()
+	}},
 	{name: "travels-to-third-office", expected: expectCopy, run: newStaleSave(func(_ *cell, stale *editor) { stale.reconnectAs(stale.relocate(thirdSite)) })},
 	{name: "travels-to-colleague", expected: expectCopy, run: newStaleSave(func(_ *cell, stale *editor) { stale.reconnectAs(stale.relocate(otherSite)) })},
 	{name: "new-address", expected: expectCopy, run: newStaleSave(func(_ *cell, stale *editor) { stale.reconnectAs(stale.relocate(homeSite)) })},

@@ -89,6 +89,12 @@ var turnBehaviors = []behavior{
 			colleague.editDocument()
 		}
 	}},
+	{name: "turns-on-two-computers", expected: expectNoConflict, run: func(c *cell) {
+		computers := []*device{c.connect(alice, homeSite), c.connect(alice, thirdSite)}
+		for turn := range turnCount {
+			computers[turn%len(computers)].editDocument()
+		}
+	}},
 	{name: "turns-after-gateway-replaced", expected: expectNoConflict, environment: replacedGateway, run: func(c *cell) {
 		computer := c.connect(alice, homeSite)
 		computer.editDocument()
@@ -115,6 +121,10 @@ var turnBehaviors = []behavior{
 			handle.close()
 		}
 	}},
+	{name: "saves-under-new-name", expected: expectNoConflict, run: newStaleSave(func(c *cell, stale *editor) {
+		stale.close().filePath = path.Join(path.Dir(c.filePath), "option B"+c.application.extension)
+		c.documentPaths[stale.filePath] = true
+	})},
 	{name: "colleague-only-tags", expected: expectNoConflict, run: newSoleEditor(func(c *cell, _ *editor) { c.connect(bob, otherSite).tagDocument() })},
 	{name: "colleague-only-views", expected: expectNoConflict, run: newSoleEditor(func(c *cell, _ *editor) { c.connect(bob, otherSite).openDocument().close() })},
 	{name: "colleague-saves-unchanged", expected: expectNoConflict, run: newStaleSaveAfter(func(c *cell, _ *editor) { c.connect(bob, otherSite).openDocument().save().close() }, doNothing)},
