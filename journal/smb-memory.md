@@ -30,7 +30,8 @@ It now refuses data itself, and the SMB layer refuses names and metadata, early 
 | Rename | 167,000 | 1,233 MiB |
 | mkdir with 60 KB of extended attributes | 14,000 | 1,840 MiB |
 
-The last row was too close to 2 GiB, so variable-length metadata now counts one and a half times.
+The last row was too close to 2 GiB, so variable-length metadata now counts one and a half times: 9,600 were accepted, in 1,496 MiB.
+Scattered one-byte writes take 80 bytes of extents each and hardly any journal space, so extents have a limit of their own.
 
 **Watchers.** Moving the fan-out to another goroutine would still wake 2,000 requests for each change, on the processors that the save needs. So a crowded directory's changes are queued once,
 and delivered in batches at a fixed rate. Up to 32 watchers are notified at once, as before.

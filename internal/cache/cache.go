@@ -156,6 +156,8 @@ type Cache struct {
 	// Invariant: sealedBytes <= reservedBytes, the total size of the blobs.
 	reservedBytes, sealedBytes int64
 	accounts                   map[Writer]*account
+	// extentCount counts the extents of all working copies and local contents.
+	extentCount atomic.Int64
 	// removableFiles are blob files to remove once the journal is synced.
 	removableFiles []uint64
 	// edits are the contents that have a base and are not promoted.

@@ -83,6 +83,7 @@ func (c *Cache) releaseLocal(localID uint64) (wasLocal bool) {
 		if isFree = local.referenceCount <= 0 && !c.isRecovering; isFree {
 			delete(c.contents, localID)
 			c.endUpload(local)
+			c.extentCount.Add(-int64(len(local.extents)))
 			c.chargeAccount(local.account, -1, 0, -1)
 		}
 	}
@@ -97,6 +98,7 @@ func (c *Cache) releaseLocal(localID uint64) (wasLocal bool) {
 
 // addContent requires c.mu.
 func (c *Cache) addContent(local *localContent) {
+	c.extentCount.Add(int64(len(local.extents)))
 	c.contents[local.id] = local
 	if slices.ContainsFunc(local.extents, func(part extent) bool { return part.base != nil }) {
 		c.edits = append(c.edits, local)

@@ -143,3 +143,23 @@ func TestOpenLogGrowsToTenTimesTheJournal(t *testing.T) {
 	last := site.seal(working)
 	site.restart(last).assertContent(last, data)
 }
+
+func TestScatteredWritesAreRefusedAtTheExtentLimit(t *testing.T) {
+	const recordCount = 100
+	site := newTestSite(t, newTestStore(), Config{MaxJournalRecords: recordCount})
+	working := site.NewWorkingCopy(nil)
+	var err error
+	for offset := int64(0); err == nil; offset += 2 {
+		require.Less(t, offset, int64(recordCount*extentsPerRecord))
+		err = working.WriteAt(t.Context(), []byte{1}, offset)
+	}
+	require.ErrorIs(t, err, ErrJournalFull)
+	fragmented := site.seal(working)
+	ordinary, err := site.trySave("architect", makeData(2, 50_000))
+	require.NoError(t, err)
+	working.Close()
+	site.Release(fragmented)
+	site.Release(ordinary)
+	require.NoError(t, site.tasks.Wait())
+	require.Zero(t, site.extentCount.Load())
+}

@@ -34,6 +34,8 @@ type WorkingCopy struct {
 	writing []*blob
 	// account is nil, or is charged for new blobs and contents.
 	account *account
+	// countedExtents is the copy's part of Cache.extentCount.
+	countedExtents int
 	// lastRecord is nil, or describes the copy except in the ranges of changed.
 	lastRecord *contentRecord
 	changed    []byteRange
@@ -103,7 +105,11 @@ func (w *WorkingCopy) modify(ctx context.Context, offset, length int64, action f
 	if w.setModifying(true) {
 		return fs.ErrClosed
 	}
-	err := action()
+	err := w.checkFragmentation(length)
+	if err == nil {
+		err = action()
+		w.countExtents()
+	}
 	if w.setModifying(false) {
 		w.free()
 	}
@@ -374,6 +380,7 @@ func (w *WorkingCopy) Close() {
 
 func (w *WorkingCopy) free() {
 	w.resize(0)
+	w.countExtents()
 	c := w.cache
 	c.mu.Lock()
 	defer c.mu.Unlock()
