@@ -1,0 +1,92 @@
+//go:build interop && linux
+
+package wan_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/platform/bandwidth"
+	"sitefs/internal/platform/priority"
+	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/testbed/link"
+	"sitefs/internal/testbed/workload"
+	"sitefs/internal/transport"
+)
+
+// BenchmarkTransport sends what one site receives at peak over the 250 ms link, without the rest of the
+// product, and reports percentiles of the time above the floor.
+func BenchmarkTransport(b *testing.B) {
+	for _, path := range []string{"udp", "tcp"} {
+		for _, lossRate := range []float64{0, 0.001, 0.01} {
+			b.Run(fmt.Sprint(path, "-loss-", lossRate), func(b *testing.B) { measureTransport(b, path == "tcp", lossRate) })
+		}
+	}
+}
+
+func measureTransport(b *testing.B, isUDPBlocked bool, lossRate float64) {
+	const secret, filesPerSecond, packBytes, warmUp, duration = "0123456789abcdef", 14, 4 << 20, 10 * time.Second, time.Minute
+	profile, err := cluster.LookupProfile("wan")
+	require.NoError(b, err)
+	config := profile.ComputeLinkConfig(farIndex, 2)
+	config.LossRate = lossRate
+	carrier, err := link.NewPacketLink(config)
+	require.NoError(b, err)
+	defer carrier.Close()
+	carrier.SetUDPBlocked(isUDPBlocked)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(b, err)
+	// The server closes each stream when its only message has arrived.
+	go func() {
+		_ = transport.Serve(b.Context(), listener, secret, func(context.Context, *transport.Stream) error { return nil }, slog.New(slog.DiscardHandler))
+	}()
+	path, err := carrier.AddPath(listener.Addr().String(), false)
+	require.NoError(b, err)
+	client, err := transport.NewClient(path.Address(), secret, bandwidth.NewLimits(0, 0))
+	require.NoError(b, err)
+	defer client.Close()
+	session, err := client.Connect(b.Context())
+	require.NoError(b, err)
+
+	var mu sync.Mutex
+	samples, pack, startTime := map[string][]time.Duration{}, make([]byte, packBytes), time.Now()
+	ctx, cancel := context.WithTimeout(b.Context(), warmUp+duration)
+	defer cancel()
+	workload.RunOpenLoop(ctx, filesPerSecond, func(scheduledAt time.Time) {
+		sizeBytes := workload.NewOptions(profile, 1).DrawFileSize()
+		var messages sync.WaitGroup
+		for offset := int64(0); offset < sizeBytes; offset += packBytes {
+			messages.Go(func() {
+				stream := session.OpenStream(0, false)
+				defer stream.Close()
+				assert.NoError(b, stream.Send(priority.AddWork(b.Context(), offset), pack[:min(sizeBytes-offset, packBytes)]))
+				_, err := stream.Receive()
+				assert.ErrorIs(b, err, io.EOF)
+			})
+		}
+		messages.Wait()
+		excess := time.Since(scheduledAt) - config.RoundTrip - config.ComputeTransmitTime(sizeBytes)
+		mu.Lock()
+		defer mu.Unlock()
+		if scheduledAt.Sub(startTime) > warmUp {
+			samples["all"] = append(samples["all"], excess)
+			if sizeBytes <= workload.SmallFileBytes {
+				samples["small"] = append(samples["small"], excess)
+			}
+		}
+	})
+	for name, durations := range samples {
+		summary := workload.Summarize(durations)
+		b.ReportMetric(summary.P90, "ms-p90-"+name)
+		b.ReportMetric(summary.P99, "ms-p99-"+name)
+	}
+}
