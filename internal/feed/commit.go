@@ -58,7 +58,7 @@ func (c *Client) CommitChain(ctx context.Context, puts ...EntryPut) (decidedCoun
 		}
 		s := c.getActiveSession()
 		if s == nil || delegationCount >= maxDelegations || !c.canDelegate(pending.getRemaining()) {
-			if err := c.commitDirectly(ctx, pending); err != nil {
+			if err := c.commitDirectly(ctx, pending, s == nil && delegationCount < maxDelegations); err != nil {
 				return pending.decidedCount, err
 			}
 		} else if isSessionAtFault := c.delegateCommit(ctx, s, pending); !isSessionAtFault {
@@ -190,8 +190,9 @@ func (c *Client) failCommit(s *session, commitID uint64) {
 	}
 }
 
-// commitDirectly does the work of a sequencer from this gateway.
-func (c *Client) commitDirectly(ctx context.Context, pending *chain) error {
+// commitDirectly does the work of a sequencer from this gateway. With prefersSequencer, it stops before the
+// puts if one has become available.
+func (c *Client) commitDirectly(ctx context.Context, pending *chain, prefersSequencer bool) error {
 	first := pending.decidedCount
 	puts := slices.Clone(pending.getRemaining())
 	var intents []*record.Record
@@ -205,6 +206,9 @@ func (c *Client) commitDirectly(ctx context.Context, pending *chain) error {
 	}
 	if err := c.Publish(ctx, intents...); err != nil || pending.isDone() || pending.decidedCount != first {
 		return err
+	}
+	if prefersSequencer && c.isDelegating() && c.canDelegate(puts) {
+		return nil
 	}
 	var outcomes []*record.Record
 	for index, put := range puts {

@@ -16,7 +16,10 @@ import (
 // minDirectDuration is how long a direct request runs before a relay that has become usable takes it over.
 const minDirectDuration = time.Second
 
-var errDeclined = errors.New("the relay declined the request")
+var (
+	errDeclined = errors.New("the relay declined the request")
+	errSilent   = errors.New("the relay is silent")
+)
 
 // WrapBucket returns bucket with its content requests sent through the relays. prefix is that of the volume.
 func (c *Client) WrapBucket(bucket objectstore.Store, prefix string) objectstore.Store {
@@ -44,7 +47,7 @@ func (s *relayedStore) Put(ctx context.Context, key string, body []byte, conditi
 	return object.Version, err
 }
 
-// send tries each relay at most once, and uses the store directly while none is usable.
+// send passes over each relay that fails, and uses the store directly while none is usable.
 func (s *relayedStore) send(ctx context.Context, request *relaypb.Request, body []byte) (objectstore.Object, error) {
 	c := s.client
 	request.VolumeId, request.WorkBytes = c.config.VolumeID, priority.GetWorkBytes(ctx)
@@ -62,6 +65,9 @@ func (s *relayedStore) send(ctx context.Context, request *relaypb.Request, body 
 		}
 		if err == nil || objectstore.IsClassified(err) || ctx.Err() != nil {
 			return object, err
+		}
+		if errors.Is(err, errSilent) { // It is selected again only once it answers.
+			continue
 		}
 		tried = append(tried, r)
 		if previous := r.failureTime.Swap(new(time.Now())); previous == nil || time.Since(*previous) > time.Minute {
@@ -108,7 +114,7 @@ func sendToRelay(ctx context.Context, session *transport.Session, request *relay
 	case err != nil && ctx.Err() != nil:
 		err = ctx.Err()
 	case err != nil && sessionCtx.Err() != nil:
-		err = errors.New("the relay is silent")
+		err = errSilent
 	case err != nil:
 	case response.Status == relaypb.Response_STATUS_OK:
 		version := objectstore.Version{ETag: response.Etag, VersionID: response.VersionId}

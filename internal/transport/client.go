@@ -21,7 +21,9 @@ const (
 	roundTripPerConnection = 6 * time.Millisecond
 	minConnectionCount     = 2
 	maxConnectionCount     = 32
-	redialInterval         = 500 * time.Millisecond
+	// BBR needs fewer, and each keeps a better estimate of its rate if it carries more.
+	maxBBRConnectionCount = 12
+	redialInterval        = 500 * time.Millisecond
 )
 
 // hello is the first bytes that a client sends on a connection.
@@ -44,7 +46,7 @@ type Client struct {
 
 // dialState is how far a client is with repairing the paths of a session.
 type dialState struct {
-	dialCount                    int
+	dialCount, maxCount          int
 	nextDialTime, nextRebindTime time.Duration
 }
 
@@ -95,7 +97,11 @@ func (c *Client) Connect(ctx context.Context) (*Session, error) {
 	}
 	s := newSession(keys, c.limits)
 	s.client = c
+	s.dialState.maxCount = maxConnectionCount
 	if !network.IsProxied(c.address) {
+		if network.SelectBBR(conn.NetConn()) {
+			s.dialState.maxCount = maxBBRConnectionCount
+		}
 		s.udp.peer = net.UDPAddrFromAddrPort(conn.RemoteAddr().(*net.TCPAddr).AddrPort())
 	}
 	s.start(conn, handshakeDuration)
@@ -163,7 +169,7 @@ func (c *Client) repairPaths(s *Session, now time.Duration) {
 	expectedCount := minConnectionCount
 	isUDPExpected := udp.isUsable || udp.peer != nil && now-udp.failureTime < retryDelay
 	if roundTrip := s.pool.minRoundTrip.get(); !isUDPExpected && roundTrip > maxLocalRoundTrip {
-		expectedCount = min(reservedStride+int(roundTrip/roundTripPerConnection), maxConnectionCount)
+		expectedCount = min(reservedStride+int(roundTrip/roundTripPerConnection), state.maxCount)
 	}
 	missingCount := expectedCount - s.pool.countResponsive() - state.dialCount
 	if missingCount <= 0 || now < state.nextDialTime || len(s.pool.connections) >= 3*expectedCount && s.pool.countResponsive() > 0 {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 )
 
 // protocolName is the ALPN name of this version of the wire format.
@@ -50,11 +51,15 @@ type frame struct {
 	// In a frameAcknowledgement, number is the highest packet number received or, on a connection, the
 	// count of frames received. pauseMicroseconds asks the peer to keep to a download limit.
 	number, pauseMicroseconds uint64
-	// On the UDP path it also has when that packet arrived and the bytes received until then. Its data
-	// is a packetWindow.
+	// It also has when that arrived. On the UDP path it has the bytes received until then, and its data is
+	// a packetWindow.
 	receiveMicroseconds, receivedBytes uint64
 
 	data []byte
+}
+
+func (f *frame) getReceiveTime() time.Duration {
+	return time.Duration(f.receiveMicroseconds) * time.Microsecond
 }
 
 // listFields returns the varints of the frame's type in wire order, in storage.

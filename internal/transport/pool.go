@@ -25,6 +25,8 @@ const (
 	// maxRepeatedShards is the size up to which a control message goes on two connections, so that a
 	// retransmission on one does not delay the messages after it.
 	maxRepeatedShards = 4
+	// unlimitedRate is the pool's rate while it knows of no queue.
+	unlimitedRate = 20e9 / 8
 )
 
 // connectionPool sends a session's shards over TLS connections. Session.mu guards it.
@@ -35,6 +37,9 @@ type connectionPool struct {
 	roundTrip    time.Duration
 	minRoundTrip windowedMinimum
 	sendTime     time.Duration
+	// pacer keeps the connections together from overflowing the bottleneck's queue. Each keeps the rate of
+	// its best moment, and those add up to more than the link has.
+	pacer pacer
 }
 
 type connection struct {
@@ -58,8 +63,8 @@ type connection struct {
 }
 
 type sentFrame struct {
+	departure
 	run       shardRun
-	sendTime  time.Duration
 	sizeBytes int
 }
 
@@ -102,7 +107,7 @@ func (p *connectionPool) sendFrame(c *connection, f *frame, run shardRun, now ti
 		c.progressTime = now
 	}
 	sizeBytes := c.queueFrame(f)
-	c.inFlight = append(c.inFlight, sentFrame{run, now, sizeBytes})
+	c.inFlight = append(c.inFlight, sentFrame{p.pacer.recordDeparture(sizeBytes, false, now), run, sizeBytes})
 	c.inFlightBytes += sizeBytes
 	c.sendableBytes -= sizeBytes
 	p.sendTime = now
@@ -130,6 +135,9 @@ func (p *connectionPool) checkConnections(now time.Duration) {
 func (p *connectionPool) dispatch(now time.Duration) (nextTime time.Duration) {
 	s := p.session
 	for message := s.peekSendable(now); message != nil; message = s.peekSendable(now) {
+		if nextTime := p.pacer.getNextTime(1, now); nextTime > now && !message.isControl() {
+			return nextTime
+		}
 		c := p.selectConnection(message.isBulk, now)
 		if c == nil && s.outbox.isAgeingTurn() { // A reserved connection may take a smaller message.
 			s.outbox.turn++
@@ -148,6 +156,7 @@ func (p *connectionPool) dispatch(now time.Duration) (nextTime time.Duration) {
 		}, now)
 		p.sendFrame(c, f, run, now)
 	}
+	p.pacer.endBurst(now)
 	return never
 }
 
@@ -239,7 +248,9 @@ func (p *connectionPool) receive(c *connection, data []byte) error {
 	}
 	if f.frameType != frameAcknowledgement {
 		c.receivedCount++
-		c.queueFrame(s.newAcknowledgement(c.receivedCount, now))
+		acknowledgement := s.newAcknowledgement(c.receivedCount, now)
+		acknowledgement.receiveMicroseconds = uint64(now.Microseconds())
+		c.queueFrame(acknowledgement)
 		return nil
 	}
 	count := f.number - c.acknowledgedCount
@@ -251,6 +262,9 @@ func (p *connectionPool) receive(c *connection, data []byte) error {
 		c.inFlightBytes -= sent.sizeBytes
 		p.roundTrip = smoothDuration(p.roundTrip, min(now-sent.sendTime, 2*p.roundTrip+minStallTimeout))
 		p.minRoundTrip.add(now-sent.sendTime, now)
+		if sample, ok := p.pacer.recordDelivery(delivery{sent.departure, f.getReceiveTime(), sent.sentBytes}, now); ok {
+			p.pacer.addPoolSample(sample)
+		}
 	}
 	c.inFlight = slices.Delete(c.inFlight, 0, int(count))
 	c.acknowledgedCount, c.progressTime = f.number, now

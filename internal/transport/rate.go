@@ -6,6 +6,8 @@ import "time"
 const (
 	initialRate = 16e6 / 8
 	minRate     = 256e3 / 8
+	// minPoolRate keeps the slow start of new connections from passing for the rate of the link.
+	minPoolRate = 200e6 / 8
 	// maxProbedRate bounds what probes cost. Real traffic can raise the rate further.
 	maxProbedRate = 1e9 / 8
 
@@ -70,7 +72,7 @@ func (c *rateController) isNearPeak() bool { return c.rate >= 0.8*c.peakRate }
 func (c *rateController) startProbe(now time.Duration, jitter float64) {
 	c.nextProbeTime = now + time.Duration(float64(c.probeInterval)*(1+jitter))
 	if c.isNearPeak() {
-		c.probeInterval = min(2*c.probeInterval, maxProbeInterval)
+		c.probeInterval = min(4*c.probeInterval, maxProbeInterval)
 	}
 	c.probeBaseRate = c.rate
 	c.peakRate *= 0.95 // A link that has become slower is believed after some probes.
@@ -97,6 +99,24 @@ func (c *rateController) addSample(sample rateSample, roundTrip, now time.Durati
 		targetBytes := max(c.peakRate*targetQueueDelay.Seconds(), minTargetQueueBytes)
 		rate := sample.receiveRate + (targetBytes-queuedBytes)/(2*(roundTrip+sampleDuration)).Seconds()
 		c.setRate(max((c.rate+min(rate, 1.03*c.peakRate))/2, minDecreaseFactor*c.rate), now)
+	}
+}
+
+// addPoolSample is addSample for TCP connections, which share the link with other traffic by themselves.
+// Once they have built a queue, they are held to the highest rate that the link has recently delivered.
+func (c *rateController) addPoolSample(sample rateSample) {
+	// A full queue stops growing, and TCP hides its drops, so a send rate would pass for a delivery rate.
+	const decayFactor = 0.995
+	hasQueue := sample.queueDelay > 2*targetQueueDelay
+	if !hasQueue || sample.receiveRate < 0.8*sample.sendRate {
+		c.peakRate = max(c.peakRate, min(sample.sendRate, sample.receiveRate))
+	} else if sample.sendRate > 0.9*c.peakRate {
+		c.peakRate *= decayFactor
+	}
+	if hasQueue {
+		c.rate = max(min(c.rate, c.peakRate), minPoolRate)
+	} else if sample.queueDelay < targetQueueDelay {
+		c.rate = max(c.rate, 1.05*min(sample.sendRate, sample.receiveRate))
 	}
 }
 

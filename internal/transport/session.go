@@ -61,8 +61,8 @@ func newSession(keys sessionKeys, limits bandwidth.Limits) *Session {
 		inbox: inbox{messages: map[uint64]*incomingMessage{}}, streams: map[uint64]*Stream{},
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
-	s.udp = udpPath{session: s, controller: newRateController()}
-	s.pool.session = s
+	s.udp = udpPath{session: s, pacer: pacer{rateController: newRateController()}}
+	s.pool = connectionPool{session: s, pacer: pacer{rateController: rateController{rate: unlimitedRate}}}
 	return s
 }
 
@@ -257,7 +257,7 @@ func (s *Session) Statistics() Statistics {
 	statistics := Statistics{UsesUDP: s.udp.isUsable, ConnectionCount: len(s.pool.connections), RoundTrip: s.pool.minRoundTrip.get()}
 	if s.udp.isUsable {
 		statistics.RoundTrip = s.udp.sender.minRoundTrip.get()
-		statistics.LossRate, statistics.BytesPerSecond = s.udp.controller.lossRate, s.udp.controller.rate
+		statistics.LossRate, statistics.BytesPerSecond = s.udp.pacer.lossRate, s.udp.pacer.rate
 	}
 	statistics.IsResponsive = s.ctx.Err() == nil && s.getTime()-s.receiveTime < idlePingInterval+2*minStallTimeout+statistics.RoundTrip/2
 	return statistics

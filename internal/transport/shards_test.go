@@ -144,7 +144,7 @@ func FuzzReceiveFrames(f *testing.F) {
 			}
 			require.LessOrEqual(t, s.inbox.incompleteBytes, uint64(maxIncompleteBytes))
 			require.GreaterOrEqual(t, min(s.udp.sender.inFlightBytes, c.inFlightBytes), 0)
-			require.GreaterOrEqual(t, s.udp.controller.rate, minRate)
+			require.GreaterOrEqual(t, s.udp.pacer.rate, minRate)
 		}
 	})
 }

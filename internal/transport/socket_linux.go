@@ -38,7 +38,7 @@ func getReceiveAge(control []byte) time.Duration {
 
 // getSendableBytes returns how much conn would put on the link within about unsentDuration.
 func getSendableBytes(conn net.Conn) int {
-	const unsentDuration, extraSegmentCount = 8 * time.Millisecond, 2
+	const unsentDuration, extraSegmentCount = 16 * time.Millisecond, 6
 	sendableBytes := maxConnectionBufferBytes
 	network.ControlSocket(conn, func(descriptor int) {
 		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {

@@ -12,8 +12,6 @@ const (
 	// A receiver acknowledges after acknowledgementCount packets, or acknowledgementInterval after it last did.
 	acknowledgementCount    = 32
 	acknowledgementInterval = 2 * time.Millisecond
-	// maxBurstDuration is how much sending the pacer makes up for after a late wake-up.
-	maxBurstDuration = 3 * time.Millisecond
 	// idlePingInterval keeps an idle path measured, and open in firewalls.
 	idlePingInterval = 500 * time.Millisecond
 	// A path that does not work is tried at intervals of a quarter of the time since it failed.
@@ -35,16 +33,10 @@ type udpPath struct {
 	isUsable                  bool
 	failureTime, nextPingTime time.Duration
 
-	controller rateController
-	// creditBytes may be sent now. It was last raised at creditTime.
-	creditBytes              float64
-	creditTime, probeEndTime time.Duration
-	// A burst is a series of packets that only the pacer has delayed.
-	burstNumber    uint64
-	burstStartTime time.Duration
-
-	sender   udpSender
-	receiver udpReceiver
+	pacer        pacer
+	probeEndTime time.Duration
+	sender       udpSender
+	receiver     udpReceiver
 }
 
 // udpReceiver is what the next acknowledgement reports.
@@ -90,8 +82,8 @@ func (p *udpPath) fillBatch(batch *datagramBatch, now time.Duration) (nextTime t
 			ping.data = padding[:]
 			p.nextPingTime = now + min(max((now-p.failureTime)/4, minRetryInterval), maxRetryInterval)
 		}
-		p.addPacket(batch, ping, sentPacket{sendTime: now, isProbe: !p.isUsable})
-		p.endBurst(now)
+		p.addPacket(batch, ping, shardRun{}, !p.isUsable, now)
+		p.pacer.endBurst(now)
 	}
 	return min(nextTime, p.nextPingTime)
 }
@@ -106,7 +98,7 @@ func (p *udpPath) addAcknowledgement(batch *datagramBatch, now time.Duration) (n
 	}
 	f := p.session.newAcknowledgement(r.window.highest, now)
 	f.receiveMicroseconds, f.receivedBytes, f.data = uint64(r.highestReceiveTime.Microseconds()), r.receivedBytes, r.window.bits[:]
-	p.addPacket(batch, f, sentPacket{sendTime: now, isResolved: true})
+	p.addPacket(batch, f, shardRun{}, false, now)
 	r.unacknowledgedCount = 0
 	r.nextAcknowledgeTime = now + acknowledgementInterval
 	return never
@@ -115,39 +107,37 @@ func (p *udpPath) addAcknowledgement(batch *datagramBatch, now time.Duration) (n
 func (p *udpPath) addPacedPackets(batch *datagramBatch, now time.Duration) (nextTime time.Duration) {
 	s := p.session
 	isProbing := p.updateProbe(now)
-	rate := p.controller.rate
+	gain := 1.0
 	if isProbing {
-		rate *= probeGain
+		gain = probeGain
 	}
-	p.creditBytes = min(p.creditBytes+rate*(now-p.creditTime).Seconds(), max(rate*maxBurstDuration.Seconds(), 2*maxDatagramBytes))
-	p.creditTime = now
-	if hasKeptQueue := now-p.burstStartTime > time.Second && p.sender.queueDelay > maxJitter; hasKeptQueue {
+	if hasKeptQueue := now-p.pacer.burstStartTime > time.Second && p.pacer.queueDelay > maxJitter; hasKeptQueue {
 		s.pauseUntil(now + drainDuration - time.Duration(time.Now().UnixNano())%drainInterval)
 	}
 	for batch.count < batchSize {
 		message := s.peekSendable(now)
 		if message == nil && !isProbing {
-			p.endBurst(now)
+			p.pacer.endBurst(now)
 			return never
 		}
-		if p.creditBytes <= 0 {
-			return now + max(time.Duration(-p.creditBytes/rate*float64(time.Second)), maxBurstDuration/6)
+		if nextTime := p.pacer.getNextTime(gain, now); nextTime > now {
+			return nextTime
 		}
 		if p.isWindowFull() && (message == nil || !message.isControl()) {
 			return never // An acknowledgement wakes the sender.
 		}
-		f, packet := s.newFrame(framePing), sentPacket{sendTime: now, isProbe: isProbing}
+		f, run := s.newFrame(framePing), shardRun{}
 		if f.data = padding[:]; message != nil {
-			packet.run = s.takeShards(f, 1, func(dataCount int) int {
+			run = s.takeShards(f, 1, func(dataCount int) int {
 				if message.rank == getRank(maxRankedBytes) { // Repair would cost more time than a retransmission.
 					return 0
 				}
-				return countRepairShards(dataCount, p.controller.lossRate)
+				return countRepairShards(dataCount, p.pacer.lossRate)
 			}, now)
 		}
-		p.addPacket(batch, f, packet)
+		p.addPacket(batch, f, run, isProbing, now)
 		p.nextPingTime = now + idlePingInterval
-		if message != nil && packet.run.block.dataCount > 1 {
+		if message != nil && run.block.dataCount > 1 {
 			p.nextPingTime = now + p.sender.getReorderWindow() + time.Millisecond // Its acknowledgement reveals a lost tail.
 		}
 	}
@@ -157,42 +147,34 @@ func (p *udpPath) addPacedPackets(batch *datagramBatch, now time.Duration) (next
 // isWindowFull bounds what is sent while no acknowledgements arrive.
 func (p *udpPath) isWindowFull() bool {
 	duration := p.sender.minRoundTrip.get()*3/2 + 150*time.Millisecond
-	return float64(p.sender.inFlightBytes) > p.controller.rate*duration.Seconds()+16*maxDatagramBytes
+	return float64(p.sender.inFlightBytes) > p.pacer.rate*duration.Seconds()+16*maxDatagramBytes
 }
 
 // updateProbe starts or ends a probe, and reports whether one is in progress.
 func (p *udpPath) updateProbe(now time.Duration) bool {
-	c := &p.controller
+	c := &p.pacer
 	// A sender that keeps a queue measures its share all the time.
-	isSaturated := now-p.burstStartTime > sampleDuration && p.sender.queueDelay > maxJitter && p.session.outbox.peek() != nil
+	isSaturated := now-p.pacer.burstStartTime > sampleDuration && p.pacer.queueDelay > maxJitter && p.session.outbox.peek() != nil
 	switch {
 	case p.probeEndTime != 0 && now >= p.probeEndTime:
 		p.probeEndTime = 0
-		p.endBurst(now)
+		p.pacer.endBurst(now)
 	case p.probeEndTime == 0 && now >= c.nextProbeTime && !isSaturated && c.rate < p.session.getMaxProbedRate():
 		c.startProbe(now, rand.Float64())
 		p.probeEndTime = now + probeDuration
-		p.creditBytes, p.creditTime = 1, now
-		p.endBurst(now)
+		c.creditBytes, c.creditTime = 1, now
+		p.pacer.endBurst(now)
 	}
 	return p.probeEndTime != 0
 }
 
-func (p *udpPath) endBurst(now time.Duration) {
-	p.burstNumber++
-	p.burstStartTime = now
-}
-
-func (p *udpPath) addPacket(batch *datagramBatch, f *frame, packet sentPacket) {
+func (p *udpPath) addPacket(batch *datagramBatch, f *frame, run shardRun, isProbe bool, now time.Duration) {
 	message := &batch.messages[batch.count]
 	batch.count++
 	message.Addr = p.peer
 	message.Buffers[0] = appendFrame(p.session.keys.appendHeader(message.Buffers[0][:0], p.sender.getNextNumber()), f)
-	packet.sizeBytes = len(message.Buffers[0]) - datagramHeaderBytes + datagramOverheadBytes
-	packet.burstNumber = p.burstNumber
-	packet.pacedRate = p.controller.rate
-	p.creditBytes -= float64(packet.sizeBytes)
-	p.sender.add(packet)
+	sizeBytes := len(message.Buffers[0]) - datagramHeaderBytes + datagramOverheadBytes
+	p.sender.add(sentPacket{p.pacer.recordDeparture(sizeBytes, isProbe, now), run, sizeBytes, f.frameType == frameAcknowledgement})
 }
 
 // receive handles an authentic datagram from sender.
