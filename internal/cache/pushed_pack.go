@@ -32,7 +32,10 @@ func (c *Cache) FindOnlyNewPack(content *record.Content) []byte {
 // StartFetch starts to download content whose manifest AcceptEntryObject has cached, so that the download
 // overlaps the put of its entry.
 func (c *Cache) StartFetch(content *record.Content) {
-	if v := c.findView(content); v != nil && content.Size > c.config.InlineBytes && content.Size <= c.config.MaxCacheBytes/8 {
+	if content.GetSize() <= c.config.InlineBytes || content.Size > c.config.MaxCacheBytes/8 {
+		return
+	}
+	if v := c.findView(content); v != nil {
 		c.startTask(func() { _ = c.fetchRange(c.lifetime, v, 0, content.Size) }) // The prefetch of the version retries.
 	}
 }
