@@ -70,7 +70,7 @@ func (c *centralModels) listWarnings() []string {
 
 // checkCentralModel warns if a new version of a model's file follows a recent one from another site.
 func (s *Service) checkCentralModel(event replica.Event) {
-	before, after := replica.GetLastLive(event.OldVersion), event.Version
+	before, after := namespace.GetLastLive(event.OldVersion), event.Version
 	saveTime := time.Unix(0, after.SaveTime)
 	if before == nil || before.Site == after.Site || before.Content.GetLocation().GetIsAdopted() ||
 		saveTime.Sub(time.Unix(0, before.SaveTime)) > sharedWriteInterval || time.Since(saveTime) > modelWarningLifetime {

@@ -9,7 +9,6 @@ import (
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/record"
-	"sitefs/internal/replica"
 	"sitefs/internal/retention"
 )
 
@@ -73,7 +72,8 @@ func summarizeVersions(header *record.EntryHeader) (summaries []*record.Version)
 	for _, version := range retention.ListVersions(header) {
 		summary := &record.Version{
 			SaveId: version.SaveId, IsTombstone: version.IsTombstone, User: version.User, Site: version.Site, Author: version.Author,
-			ConflictOf: version.ConflictOf, MovedTo: version.MovedTo, PossiblyOverwrittenSaveId: version.PossiblyOverwrittenSaveId,
+			FollowsHandoff: version.FollowsHandoff,
+			ConflictOf:     version.ConflictOf, MovedTo: version.MovedTo, PossiblyOverwrittenSaveId: version.PossiblyOverwrittenSaveId,
 		}
 		if history.ContinuesHistory(version) {
 			summary.MovedFrom = version.MovedFrom
@@ -96,7 +96,7 @@ func listMoveSources(object retention.Object) (sources []namespace.Key) {
 // They keep a file's retained versions connected to its current name and ACL.
 func (c *Collector) markMoveTargets(ctx context.Context, source, destination namespace.Key, objects []retention.Object) error {
 	entry, err := c.config.Index.GetEntry(source)
-	if err != nil || replica.GetLastLive(entry.GetVersion()) == nil {
+	if err != nil || namespace.GetLastLive(entry.GetVersion()) == nil {
 		return err
 	}
 	return objectstore.VisitVersions(ctx, c.config.Runtime, c.config.Store, source.ObjectKey(), func(keys [][]objectstore.ObjectInfo) error {

@@ -69,7 +69,7 @@ func (s *successorSearch) visitName(ctx context.Context, key namespace.Key, sinc
 	for _, change := range pending {
 		versions = append(versions, change.GetFile().Version)
 	}
-	hasFile = slices.ContainsFunc(versions, func(version *record.Version) bool { return replica.GetLastLive(version) != nil })
+	hasFile = slices.ContainsFunc(versions, func(version *record.Version) bool { return namespace.GetLastLive(version) != nil })
 	s.hasFile[key] = hasFile
 	for index, version := range versions {
 		isLast := index == len(versions)-1 || index == storedCount-1
@@ -82,7 +82,7 @@ func (s *successorSearch) visitName(ctx context.Context, key namespace.Key, sinc
 				return false, err
 			}
 		}
-		if last := replica.GetLastLive(version); last != nil && !isFollowed {
+		if last := namespace.GetLastLive(version); last != nil && !isFollowed {
 			s.successors = append(s.successors, Successor{key.DirectoryID, last.Metadata, isLast})
 		}
 	}

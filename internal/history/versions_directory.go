@@ -94,7 +94,7 @@ func (r *Reader) openNameDirectory(ctx context.Context, h *handle, child *Child)
 	var successors []Successor
 	for _, file := range child.Files {
 		head := newVersion(file.DirectoryId, file.Version)
-		if replica.GetLastLive(file.Version) == nil {
+		if namespace.GetLastLive(file.Version) == nil {
 			head.Time = time.Time{} // A collector has stripped the tombstone, so only older objects have an ACL.
 		}
 		added, err := r.ListSuccessors(ctx, head)
@@ -142,7 +142,7 @@ func getListedName(child *Child) string {
 		return child.Directories[0].Name
 	}
 	for _, file := range child.Files {
-		creationTime := namespace.ConvertFromFileTime(replica.GetLastLive(file.Version).GetMetadata().GetCreationTime())
+		creationTime := namespace.ConvertFromFileTime(namespace.GetLastLive(file.Version).GetMetadata().GetCreationTime())
 		isFromOtherPath := file.Parent.HasLeftPath && !file.Parent.endsAfter(creationTime)
 		isFence := file.Version.SaveTime == 0
 		if !isFromOtherPath && !isFence && !isSaveStep(file.Version) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"sitefs/internal/feed"
+	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
@@ -59,7 +60,7 @@ func (u objectUpdate) succeedHead(head *record.Version) *record.Version {
 	version.SaveTime = max(version.SaveTime, head.GetSaveTime()+1)
 	if namespace.IsLive(head) {
 		modified := version.Metadata.WriteTime
-		version.Name, version.ConflictOf, version.Metadata = head.Name, head.ConflictOf, namespace.MergeMetadata(head.Metadata, nil)
+		version.Name, version.ConflictOf, version.Metadata = head.Name, head.ConflictOf, merge.CopyMetadata(head.Metadata)
 		version.Metadata.WriteTime, version.Metadata.ChangeTime = modified, modified
 	}
 	return version
@@ -71,8 +72,8 @@ func (u objectUpdate) storeConflictCopy(ctx context.Context, entry *record.Entry
 	for number := 1; ; {
 		version := namespace.CopyVersion(head)
 		version.Name, version.ConflictOf, version.RenamedFrom, version.WasStoredWhenRenamed = namespace.ConflictName(head.Name, head.Site, number), head.Name, "", false
-		version.Metadata = namespace.MergeMetadata(head.Metadata, nil)
-		version.Metadata.FileId = platform.NewID(platform.System{})
+		version.Metadata = merge.CopyMetadata(head.Metadata)
+		version.Metadata.FileId, version.Metadata.DocumentId = platform.NewID(platform.System{}), 0
 		existing, err := u.index.GetEntry(namespace.NewKey(u.directoryID, version.Name))
 		switch {
 		case err != nil || namespace.IsLive(existing.GetVersion()) && existing.Version.SaveId == head.SaveId:

@@ -21,17 +21,22 @@ func fillRandomly(random *rand.Rand, message protoreflect.Message, depth int) {
 	for index := range message.Descriptor().Fields().Len() {
 		field := message.Descriptor().Fields().Get(index)
 		text, number := texts[random.IntN(len(texts))], numbers[random.IntN(len(numbers))]
+		scalar := map[protoreflect.Kind]any{
+			protoreflect.BoolKind: true, protoreflect.StringKind: text, protoreflect.BytesKind: []byte(text), protoreflect.Int64Kind: number,
+			protoreflect.Uint64Kind: uint64(number), protoreflect.Fixed64Kind: uint64(number),
+			protoreflect.Uint32Kind: uint32(number), protoreflect.Fixed32Kind: uint32(number),
+		}[field.Kind()]
+		isRecursive := field.Message() == message.Descriptor()
 		switch name := field.Name(); {
-		case random.IntN(4) == 0 || name == "local_id" || name == "parent_save_id" || name == "replaced" && depth > 2:
+		case random.IntN(4) == 0 || name == "local_id" || name == "parent_save_id" || isRecursive && depth > 2:
+		case field.IsList() && scalar != nil:
+			message.Mutable(field).List().Append(protoreflect.ValueOf(scalar))
 		case field.IsList():
 			fillRandomly(random, message.Mutable(field).List().AppendMutable().Message(), depth+1)
 		case field.Message() != nil:
 			fillRandomly(random, message.Mutable(field).Message(), depth+1)
 		default:
-			message.Set(field, protoreflect.ValueOf(map[protoreflect.Kind]any{
-				protoreflect.BoolKind: true, protoreflect.StringKind: text, protoreflect.BytesKind: []byte(text), protoreflect.Int64Kind: number,
-				protoreflect.Uint64Kind: uint64(number), protoreflect.Fixed64Kind: uint64(number), protoreflect.Uint32Kind: uint32(number),
-			}[field.Kind()]))
+			message.Set(field, protoreflect.ValueOf(scalar))
 		}
 	}
 }

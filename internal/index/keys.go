@@ -18,6 +18,7 @@ const (
 	tableDescriptorIDs = 'h' // SHA-256 of a security descriptor: its ID. The empty hash holds the last ID.
 	tableIntents       = 'i' // Name key: open intent.
 	tableConflicts     = 'k' // Name key of a live conflict copy: empty.
+	tableFileLocations = 'm' // ID of a renamed file or document: its name key.
 	tableOperations    = 'o' // ID of a directory move, removal or void make: empty.
 	tableReports       = 'r' // Report ID: report.
 	tableDescriptors   = 's' // Descriptor ID: security descriptor.

@@ -11,7 +11,9 @@ import (
 type State interface {
 	GetFormatVersion() uint32
 	SetFormatVersion(version uint32)
-	GetEntry(key Key) *record.Entry
+	FileReader
+	// PutFileLocation deletes if location is the zero Key.
+	PutFileLocation(id uint64, location Key)
 	PutEntry(key Key, entry *record.Entry)
 	DeleteTombstone(key Key)
 	GetCollection() *record.Collection

@@ -50,11 +50,9 @@ func (a applier) applyDirectoryOperation(operation *record.DirectoryOperation) {
 			a.PutDirectory(directory)
 		}
 	case record.DirectoryOperation_KIND_SET_METADATA:
-		hasNewerAttributes := operation.Metadata.GetAttributesStamp() > directory.Metadata.GetAttributesStamp()
-		directory.Metadata = MergeMetadata(directory.Metadata, operation.Metadata)
-		if hasNewerAttributes {
-			copyTimes(directory.Metadata, operation.Metadata)
-			directory.Streams = operation.Streams
+		directory, isExact := ChangeDirectoryMetadata(directory, operation)
+		if !isExact {
+			a.reportAccessConflict(directory.ParentId, directory.Name, a.site, operation.User, directory.Metadata)
 		}
 		a.PutDirectory(directory)
 	}

@@ -3,6 +3,7 @@ package namespace
 import (
 	"google.golang.org/protobuf/proto"
 
+	"sitefs/internal/merge"
 	"sitefs/internal/record"
 )
 
@@ -59,15 +60,10 @@ func repeatsHead(outcome, old *record.Entry) bool {
 // installOutcome makes outcome the entry of key, and returns the folded names whose outcomes waited for it.
 func (a applier) installOutcome(key Key, outcome *record.Entry) (successorNames []string) {
 	old := a.GetEntry(key)
-	entry := replaceVersion(outcome, CopyVersion(outcome.Version), a.sequence)
-	entry.Version.Predecessors = nil
 	isFence := repeatsHead(outcome, old)
-	switch {
-	case isFence:
+	entry := replaceVersion(outcome, a.mergeHead(key, outcome.Version, old.GetVersion(), isFence), a.sequence)
+	if isFence {
 		entry.Sequence = old.Sequence
-		entry.Version.Name, entry.Version.Metadata = old.Version.Name, old.Version.Metadata
-	case IsLive(old.GetVersion()) && IsLive(outcome.Version):
-		entry.Version.Metadata = MergeMetadata(outcome.Version.Metadata, old.Version.Metadata)
 	}
 	if IsLive(entry.Version) && !IsLive(old.GetVersion()) {
 		a.reviveDirectory(key.DirectoryID)
@@ -84,22 +80,48 @@ func (a applier) installOutcome(key Key, outcome *record.Entry) (successorNames 
 	return successorNames
 }
 
+// mergeHead returns the form of head, which follows old or repeats it, that the state keeps.
+func (a applier) mergeHead(key Key, head, old *record.Version, isRepeated bool) *record.Version {
+	switch {
+	case isRepeated && GetLastLive(head) != nil && GetLastLive(old) != nil && (IsLive(head) || a.GetFormatVersion() >= FormatVersion2):
+		head = WithMetadata(head, GetLastLive(old).Metadata)
+	case a.GetFormatVersion() >= FormatVersion2:
+		head = a.resolveHead(key, head, old)
+	case IsLive(head) && IsLive(old):
+		head = WithMetadata(head, merge.ByStamp(head.Metadata, old.Metadata))
+	}
+	if head = dropChangeFields(head); isRepeated {
+		head.Name = old.Name
+	}
+	return head
+}
+
+// dropChangeFields returns a copy of version without the fields that only the apply function needs.
+func dropChangeFields(version *record.Version) *record.Version {
+	if version == nil {
+		return nil
+	}
+	version = CopyVersion(version)
+	version.Predecessors, version.PreviousNames, version.HasStoredFileId = nil, nil, false
+	version.Replaced = dropChangeFields(version.Replaced)
+	return version
+}
+
 func (a applier) applyMetadataChange(change *record.MetadataChange) {
 	if !isValidName(change.GetDirectoryId(), change.GetName()) || change.Metadata == nil {
 		return
 	}
-	key := NewKey(change.DirectoryId, change.Name)
-	old := a.GetEntry(key)
-	if !IsLive(old.GetVersion()) {
-		return
+	for _, key := range a.listMetadataTargets(NewKey(change.DirectoryId, change.Name), change.Metadata) {
+		// A deleted file gets the change too, because a racing save can bring it back.
+		old := a.GetEntry(key)
+		version, isExact := ChangeMetadata(GetLastLive(old.Version), change)
+		if old.Version.IsTombstone {
+			version = WithMetadata(old.Version, version.Metadata)
+		} else if !isExact {
+			a.reportAccessConflict(key.DirectoryID, version.Name, a.site, "", version.Metadata)
+		}
+		a.PutEntry(key, replaceVersion(old, version, old.Sequence))
 	}
-	version := CopyVersion(old.Version)
-	version.Metadata = MergeMetadata(old.Version.Metadata, change.Metadata)
-	if change.SaveId == version.SaveId {
-		version.Name = change.Name
-		copyTimes(version.Metadata, change.Metadata)
-	}
-	a.PutEntry(key, replaceVersion(old, version, old.Sequence))
 }
 
 func replaceVersion(entry *record.Entry, version *record.Version, sequence uint64) *record.Entry {
@@ -107,28 +129,4 @@ func replaceVersion(entry *record.Entry, version *record.Version, sequence uint6
 		DirectoryId: entry.DirectoryId, Version: version, Generation: entry.Generation,
 		Etag: entry.Etag, VersionId: entry.VersionId, Sequence: sequence,
 	}
-}
-
-// MergeMetadata returns a copy of base with the attribute group and the security group of other
-// where other has the higher stamp. Either argument may be nil.
-func MergeMetadata(base, other *record.Metadata) *record.Metadata {
-	attributes, security := base, base
-	if other.GetAttributesStamp() > base.GetAttributesStamp() {
-		attributes = other
-	}
-	if other.GetSecurityStamp() > base.GetSecurityStamp() {
-		security = other
-	}
-	merged := &record.Metadata{
-		FileId:     base.GetFileId(),
-		Attributes: attributes.GetAttributes(), ExtendedAttributes: attributes.GetExtendedAttributes(), AttributesStamp: attributes.GetAttributesStamp(),
-		SecurityDescriptor: security.GetSecurityDescriptor(), SecurityStamp: security.GetSecurityStamp(),
-	}
-	copyTimes(merged, base)
-	return merged
-}
-
-func copyTimes(destination, source *record.Metadata) {
-	destination.CreationTime, destination.AccessTime = source.GetCreationTime(), source.GetAccessTime()
-	destination.WriteTime, destination.ChangeTime = source.GetWriteTime(), source.GetChangeTime()
 }

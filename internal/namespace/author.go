@@ -46,6 +46,9 @@ func IsHandoff(replaced, successor *record.Version) bool {
 	if replaced.ConflictOf != "" && successor.ConflictOf != "" {
 		return true // A gateway superseded the conflict copy. Its author never wrote to that name.
 	}
+	if successor.FollowsHandoff {
+		return true
+	}
 	author := GetAuthor(replaced)
 	// A rename carries the author of its content, so a colleague can replace one of an author's files with another.
 	isReplacedByAuthor := successor.User == author.User && successor.Site == author.Site

@@ -13,6 +13,14 @@ import (
 // IsLive reports whether version is neither nil nor a tombstone.
 func IsLive(version *record.Version) bool { return version != nil && !version.IsTombstone }
 
+// GetLastLive returns version or, for a tombstone, the version it replaced.
+func GetLastLive(version *record.Version) *record.Version {
+	if version.GetIsTombstone() {
+		return version.Replaced
+	}
+	return version
+}
+
 // IsLater orders versions by save time, then site, then save ID.
 func IsLater(a, b *record.Version) bool {
 	return cmp.Or(cmp.Compare(a.GetSaveTime(), b.GetSaveTime()), cmp.Compare(a.GetSite(), b.GetSite()),
@@ -106,7 +114,7 @@ func CopyVersion(version *record.Version) *record.Version {
 		SaveId: version.SaveId, Name: version.Name, IsTombstone: version.IsTombstone, Site: version.Site, User: version.User,
 		SaveTime: version.SaveTime, Metadata: version.Metadata, Content: version.Content, Streams: version.Streams,
 		Replaced: version.Replaced, RenamedFrom: version.RenamedFrom, WasStoredWhenRenamed: version.WasStoredWhenRenamed,
-		UneditedDataIds: version.UneditedDataIds, HasStoredFileId: version.HasStoredFileId,
+		FollowsHandoff: version.FollowsHandoff, UneditedDataIds: version.UneditedDataIds, HasStoredFileId: version.HasStoredFileId,
 		PreviousNames: version.PreviousNames, Predecessors: version.Predecessors,
 		ConflictOf: version.ConflictOf, IsRenamed: version.IsRenamed,
 		Author: version.Author, MovedTo: version.MovedTo, MovedFrom: version.MovedFrom,

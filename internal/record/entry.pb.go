@@ -585,9 +585,11 @@ type Version struct {
 	// Only in a change, never in the index: this name or one of previous_names has stored the file ID.
 	HasStoredFileId bool `protobuf:"varint,53,opt,name=has_stored_file_id,json=hasStoredFileId,proto3" json:"has_stored_file_id,omitempty"`
 	// Only in an outcome, never in the index: it applies after these puts are decided, or together with them.
-	Predecessors  []*PutReference `protobuf:"bytes,52,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Predecessors []*PutReference `protobuf:"bytes,52,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
+	// Another author removed the previous version, and that tombstone may never have been stored.
+	FollowsHandoff bool `protobuf:"varint,54,opt,name=follows_handoff,json=followsHandoff,proto3" json:"follows_handoff,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
@@ -786,6 +788,13 @@ func (x *Version) GetPredecessors() []*PutReference {
 		return x.Predecessors
 	}
 	return nil
+}
+
+func (x *Version) GetFollowsHandoff() bool {
+	if x != nil {
+		return x.FollowsHandoff
+	}
+	return false
 }
 
 // Entry is the stored head of one file name, as the feed and the index carry it.
@@ -1207,7 +1216,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"K\n" +
 	"\fPutReference\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
-	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\"\xec\a\n" +
+	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\"\x95\b\n" +
 	"\aVersion\x12\x17\n" +
 	"\asave_id\x18\x01 \x01(\x06R\x06saveId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1236,7 +1245,8 @@ const file_entry_proto_rawDesc = "" +
 	"\x11unedited_data_ids\x182 \x03(\x06R\x0funeditedDataIds\x12>\n" +
 	"\x0eprevious_names\x183 \x03(\v2\x17.sitefs.record.FileNameR\rpreviousNames\x12+\n" +
 	"\x12has_stored_file_id\x185 \x01(\bR\x0fhasStoredFileId\x12?\n" +
-	"\fpredecessors\x184 \x03(\v2\x1b.sitefs.record.PutReferenceR\fpredecessors\"\xf1\x01\n" +
+	"\fpredecessors\x184 \x03(\v2\x1b.sitefs.record.PutReferenceR\fpredecessors\x12'\n" +
+	"\x0ffollows_handoff\x186 \x01(\bR\x0efollowsHandoff\"\xf1\x01\n" +
 	"\x05Entry\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x120\n" +
 	"\aversion\x18\x02 \x01(\v2\x16.sitefs.record.VersionR\aversion\x12\x1e\n" +

@@ -750,8 +750,7 @@ type MetadataChange struct {
 	SaveId      uint64                 `protobuf:"fixed64,3,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"`
 	Metadata    *Metadata              `protobuf:"bytes,4,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	// The change may have been applied before, so it must not repeat a grant.
-	MayBeRepeated bool   `protobuf:"varint,50,opt,name=may_be_repeated,json=mayBeRepeated,proto3" json:"may_be_repeated,omitempty"`
-	User          string `protobuf:"bytes,51,opt,name=user,proto3" json:"user,omitempty"`
+	MayBeRepeated bool `protobuf:"varint,50,opt,name=may_be_repeated,json=mayBeRepeated,proto3" json:"may_be_repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -819,13 +818,6 @@ func (x *MetadataChange) GetMayBeRepeated() bool {
 		return x.MayBeRepeated
 	}
 	return false
-}
-
-func (x *MetadataChange) GetUser() string {
-	if x != nil {
-		return x.User
-	}
-	return ""
 }
 
 // Directory is the state of one directory.
@@ -1680,14 +1672,13 @@ const file_feed_proto_rawDesc = "" +
 	"\rexpected_etag\x18\x03 \x01(\tR\fexpectedEtag\x12'\n" +
 	"\x0fbase_generation\x18\x04 \x01(\x04R\x0ebaseGeneration\x12?\n" +
 	"\x10deferred_outcome\x182 \x01(\v2\x14.sitefs.record.EntryR\x0fdeferredOutcome\x12'\n" +
-	"\x0fsuccessor_names\x183 \x03(\tR\x0esuccessorNames\"\xd1\x01\n" +
+	"\x0fsuccessor_names\x183 \x03(\tR\x0esuccessorNames\"\xbd\x01\n" +
 	"\x0eMetadataChange\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
 	"\asave_id\x18\x03 \x01(\x06R\x06saveId\x123\n" +
 	"\bmetadata\x18\x04 \x01(\v2\x17.sitefs.record.MetadataR\bmetadata\x12&\n" +
-	"\x0fmay_be_repeated\x182 \x01(\bR\rmayBeRepeated\x12\x12\n" +
-	"\x04user\x183 \x01(\tR\x04user\"\xec\x02\n" +
+	"\x0fmay_be_repeated\x182 \x01(\bR\rmayBeRepeated\"\xec\x02\n" +
 	"\tDirectory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x06R\bparentId\x12\x12\n" +

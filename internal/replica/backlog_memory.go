@@ -3,6 +3,7 @@ package replica
 import (
 	"sync/atomic"
 
+	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 )
 
@@ -26,7 +27,7 @@ func (m *backlogMemory) add(change *record.Change, sign int64) {
 	for _, stream := range operation.GetStreams() {
 		sizeBytes += len(stream.Name) + len(stream.Data)
 	}
-	for _, stream := range GetLastLive(version).GetStreams() {
+	for _, stream := range namespace.GetLastLive(version).GetStreams() {
 		sizeBytes += len(stream.Name)
 	}
 	sizeBytes = changeOverheadBytes + sizeBytes*3/2 // With the allocator's rounding and fragmentation.

@@ -3,7 +3,11 @@ package replica
 import (
 	"fmt"
 	"io/fs"
+	"slices"
 
+	"google.golang.org/protobuf/proto"
+
+	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
@@ -25,8 +29,8 @@ func (t *Transaction) MakeDirectory(parentID uint64, name string, metadata *reco
 }
 
 func (t *Transaction) stageMake(id, parentID uint64, name string, metadata *record.Metadata, user string) {
-	metadata = stampMetadata(metadata, nil, 0)
-	metadata.FileId = id
+	metadata = merge.Derive(metadata, nil, 0)
+	metadata.FileId, metadata.DocumentId = id, 0
 	operation := &record.DirectoryOperation{Kind: record.DirectoryOperation_KIND_MAKE, DirectoryId: id, ParentId: parentID, Name: name, Metadata: metadata, User: user}
 	t.stageOperation(operation, t.listDestinationPrerequisites(parentID, name)...)
 }
@@ -83,12 +87,25 @@ func (t *Transaction) SetDirectoryMetadata(id uint64, metadata *record.Metadata,
 	if previous == nil {
 		previous = &record.Metadata{}
 	}
-	metadata = stampMetadata(metadata, previous, now)
+	metadata = merge.Derive(metadata, previous, now)
 	metadata.AttributesStamp = max(now, previous.AttributesStamp+1) // It also covers times and streams.
+	metadata.Ancestors = merge.AppendAncestor(previous.Ancestors, previous)
 	t.stageOperation(&record.DirectoryOperation{
 		Kind: record.DirectoryOperation_KIND_SET_METADATA, DirectoryId: directory.Id, Metadata: metadata, Streams: streams, User: user,
+		ChangedStreams: listChangedStreams(directory.Streams, streams),
 	})
 	return nil
+}
+
+// listChangedStreams returns the folded names of the streams that differ between before and after.
+func listChangedStreams(before, after []*record.InlineStream) (names []string) {
+	for _, stream := range slices.Concat(before, after) {
+		isEqual := func(other *record.InlineStream) bool { return proto.Equal(stream, other) }
+		if !slices.ContainsFunc(before, isEqual) || !slices.ContainsFunc(after, isEqual) {
+			names = append(names, namespace.FoldName(stream.Name))
+		}
+	}
+	return names
 }
 
 func (t *Transaction) requireDirectory(id uint64) (*record.Directory, error) {

@@ -1,29 +1,50 @@
 package replica
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"io/fs"
 	"slices"
+	"time"
 
-	"google.golang.org/protobuf/proto"
-
+	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
 )
 
+const (
+	// maxSaveGap is how long after removing a file an application may put its temporary file in its place.
+	maxSaveGap = time.Minute
+	// maxPreviousNameCount bounds Version.previous_names. A file whose stored name is dropped gets a new file ID.
+	maxPreviousNameCount = 8
+)
+
 // SaveFile gives a name a new version with the name, user, author, metadata, content and streams of draft.
-// A nonzero save ID or save time in draft is kept, so that a recovered save keeps its identity.
+// A nonzero save ID or save time in draft is kept, so that a recovered save keeps its identity. The caller
+// may edit the result until the transaction commits.
 func (t *Transaction) SaveFile(directoryID uint64, draft *record.Version) (*record.Version, error) {
-	file := &record.FileChange{DirectoryId: directoryID, ClientId: getClientID(namespace.GetAuthor(draft)), Version: &record.Version{
+	return t.SaveEdit(directoryID, draft, nil, namespace.GetAuthor(draft))
+}
+
+// SaveEdit is SaveFile for a draft that actor made by writing to the version opened, which may be nil.
+func (t *Transaction) SaveEdit(directoryID uint64, draft, opened *record.Version, actor *record.Author) (*record.Version, error) {
+	file := &record.FileChange{DirectoryId: directoryID, ClientId: getClientID(actor), Version: &record.Version{
 		SaveId: draft.SaveId, SaveTime: draft.SaveTime,
 		Name: draft.Name, User: draft.User, Author: draft.Author, Metadata: draft.Metadata, Content: draft.Content, Streams: draft.Streams,
 		DataId: draft.DataId, LineId: draft.LineId,
 	}}
-	_, err := t.stageFile(file)
+	t.setOpened(file, opened)
+	_, err := t.stageFile(file, nil)
 	return file.Version, err
+}
+
+// setOpened lets the uploader, which hashes the content anyway, find out that file changes no data.
+func (t *Transaction) setOpened(file *record.FileChange, opened *record.Version) {
+	if namespace.IsLive(opened) && opened.Content.GetSize() == file.Version.Content.GetSize() && namespace.DataSize(opened) == namespace.DataSize(file.Version) {
+		file.OpenedDataId = namespace.GetDataID(opened)
+		file.OpenedHash = t.replica.config.Cache.GetHash(opened.Content)
+	}
 }
 
 // NewAuthor returns the author for user at this site. clientGUID is zero for an administrator.
@@ -37,41 +58,98 @@ func (t *Transaction) DeleteFile(key namespace.Key, actor *record.Author) error 
 	if err != nil {
 		return err
 	}
-	_, err = t.stageFile(newTombstone(key, node.Version, actor))
+	_, err = t.stageFile(newTombstone(key, node.Version, actor), nil)
 	return err
 }
 
-// RenameFile moves the file at source to name in directoryID, replacing any file there.
+// RenameFile moves the file at source to name in directoryID, replacing any file there. The caller may edit
+// the result until the transaction commits.
 func (t *Transaction) RenameFile(source namespace.Key, directoryID uint64, name string, actor *record.Author) (*record.Version, error) {
+	source.DirectoryID = t.ResolveDirectoryID(source.DirectoryID)
+	destination := namespace.NewKey(t.ResolveDirectoryID(directoryID), name)
 	node, err := t.lookupFile(source)
 	if err != nil {
 		return nil, err
 	}
-	isSameDirectory := t.ResolveDirectoryID(directoryID) == t.ResolveDirectoryID(source.DirectoryID)
-	if isSameDirectory && namespace.FoldName(name) == source.Name {
+	if destination == source {
 		return t.stageMetadata(source, node.Version, name, node.Version.Metadata)
 	}
-	version := &record.Version{
-		Name: name, User: actor.User, Author: namespace.GetAuthor(node.Version),
-		Metadata: node.Version.Metadata, Content: node.Version.Content, Streams: node.Version.Streams,
+	version := t.newRenamedVersion(source, node, destination)
+	version.Name, version.User = name, actor.User
+	file := &record.FileChange{DirectoryId: destination.DirectoryID, ClientId: getClientID(actor), Version: version}
+	previous := node.Version.Metadata
+	original, err := t.findSavedOriginal(source, destination)
+	if err != nil {
+		return nil, err
 	}
-	if !node.IsPending || !namespace.IsTemporary(source.Name) {
-		version.MovedFrom = &record.FileName{DirectoryId: t.ResolveDirectoryID(source.DirectoryID), Name: node.Version.Name}
+	if original != nil {
+		previous = original.Metadata
+		version.Metadata = merge.Continue(version.Metadata, previous)
+		if !version.HasStoredFileId {
+			t.setOpened(file, original)
+		}
 	}
-	if isSameDirectory && namespace.IsBackupName(namespace.FoldName(name), source.Name) {
-		version.RenamedFrom, version.WasStoredWhenRenamed = source.Name, !node.IsPending
-		// A backup is dated after its source, so that clock skew cannot make an earlier backup win.
-		version.SaveTime = max(t.replica.config.Runtime.Now().UnixNano(), node.Version.SaveTime+1)
-	}
-	destinationID, err := t.stageFile(&record.FileChange{DirectoryId: directoryID, ClientId: getClientID(actor), Version: version})
+	destinationID, err := t.stageFile(file, previous)
 	if err != nil {
 		return nil, err
 	}
 	tombstone := newTombstone(source, node.Version, actor)
-	tombstone.Version.MovedTo = &record.FileName{DirectoryId: t.ResolveDirectoryID(directoryID), Name: name}
-	tombstone.IsRenameSource, tombstone.Version.IsRenamed, tombstone.Version.RenamedFrom = true, true, version.RenamedFrom
-	_, err = t.stageFile(tombstone, destinationID)
+	tombstone.IsRenameSource = true
+	tombstone.Version.IsRenamed = true
+	tombstone.Version.RenamedFrom = version.RenamedFrom
+	tombstone.Version.MovedTo = &record.FileName{DirectoryId: destination.DirectoryID, Name: name}
+	_, err = t.stageFile(tombstone, nil, destinationID)
 	return version, err
+}
+
+func (t *Transaction) newRenamedVersion(source namespace.Key, node Node, destination namespace.Key) *record.Version {
+	shown := node.Version
+	sourceName := &record.FileName{DirectoryId: source.DirectoryID, Name: shown.Name}
+	version := &record.Version{
+		Author: namespace.GetAuthor(shown), Metadata: shown.Metadata, Content: shown.Content, Streams: shown.Streams,
+		PreviousNames: append(slices.Clone(shown.PreviousNames), sourceName), HasStoredFileId: shown.HasStoredFileId || !node.IsPending,
+	}
+	if len(version.PreviousNames) > maxPreviousNameCount {
+		version.PreviousNames = slices.Delete(version.PreviousNames, 1, 2)
+	}
+	if version.HasStoredFileId || shown.MovedFrom != nil || !namespace.IsTemporary(source.Name) {
+		version.MovedFrom = sourceName
+	}
+	if source.DirectoryID == destination.DirectoryID && namespace.IsBackupName(destination.Name, source.Name) {
+		version.RenamedFrom, version.WasStoredWhenRenamed = source.Name, !node.IsPending
+		// A backup is dated after its source, so that clock skew cannot make an earlier backup win.
+		version.SaveTime = max(t.replica.config.Runtime.Now().UnixNano(), shown.SaveTime+1)
+	}
+	return version
+}
+
+// findSavedOriginal returns the file that a rename continues, because it is the last step of a save by
+// temporary file, or nil if the rename puts another file at destination.
+func (t *Transaction) findSavedOriginal(source, destination namespace.Key) (*record.Version, error) {
+	directory, err := t.GetDirectory(source.DirectoryID)
+	if err != nil {
+		return nil, err
+	}
+	// Not every application uses a name that looks temporary, but each renames its file right after writing it.
+	queue := t.GetQueue(source)
+	isJustCreated := len(queue) > 0 && len(queue[len(queue)-1].GetFile().Version.PreviousNames) == 0 &&
+		slices.ContainsFunc(queue, func(change *record.Change) bool { return !change.GetFile().BaseWasLive })
+	isTemporary := namespace.IsTemporary(source.Name) || namespace.IsTemporary(directory.GetName())
+	if !isTemporary && (!isJustCreated || source.DirectoryID != destination.DirectoryID) {
+		return nil, nil
+	}
+	node, err := t.Lookup(destination)
+	original := namespace.GetLastLive(node.Version)
+	if err != nil || original == nil {
+		return nil, err
+	}
+	if node.Version.IsTombstone && t.replica.config.Runtime.Now().Sub(time.Unix(0, node.Version.SaveTime)) > maxSaveGap {
+		return nil, nil
+	}
+	if !isTemporary && !merge.HaveSameDACL(queue[len(queue)-1].GetFile().Version.Metadata, original.Metadata) {
+		return nil, nil
+	}
+	return original, nil
 }
 
 // SetFileMetadata replaces the metadata of the file at key without a new save.
@@ -85,89 +163,10 @@ func (t *Transaction) SetFileMetadata(key namespace.Key, metadata *record.Metada
 }
 
 func (t *Transaction) stageMetadata(key namespace.Key, shown *record.Version, name string, metadata *record.Metadata) (*record.Version, error) {
-	version := proto.CloneOf(shown)
-	version.Name, version.Metadata = name, metadata
-	_, err := t.stageFile(&record.FileChange{DirectoryId: key.DirectoryID, Version: version, IsMetadataOnly: true})
+	version := namespace.WithMetadata(shown, metadata)
+	version.Name = name
+	_, err := t.stageFile(&record.FileChange{DirectoryId: key.DirectoryID, Version: version, IsMetadataOnly: true}, nil)
 	return version, err
-}
-
-// CopyAside makes a conflict copy of the last live content of key, unless one exists, and returns
-// its name. A later write to key in this transaction is stored after the copy.
-func (t *Transaction) CopyAside(key namespace.Key) (string, error) {
-	key.DirectoryID = t.ResolveDirectoryID(key.DirectoryID)
-	node, err := t.Lookup(key)
-	if err != nil {
-		return "", err
-	}
-	version := GetLastLive(node.Version)
-	if version == nil {
-		return "", fmt.Errorf("copy %q aside: %w", key.Name, fs.ErrNotExist)
-	}
-	name, changeID, err := t.stageConflictCopy(key.DirectoryID, version)
-	if t.copyIDs == nil {
-		t.copyIDs = map[namespace.Key]uint64{}
-	}
-	t.copyIDs[key] = changeID
-	return name, err
-}
-
-// AddConflictCopy makes a conflict copy of a version that has been replaced already, unless one exists,
-// and returns its name. The caller retains the version's content.
-func (t *Transaction) AddConflictCopy(directoryID uint64, version *record.Version) (string, error) {
-	name, _, err := t.stageConflictCopy(directoryID, version)
-	return name, err
-}
-
-// stageConflictCopy returns the name of the conflict copy of version, and the ID of the change that
-// stores it or 0 if it is stored already.
-func (t *Transaction) stageConflictCopy(directoryID uint64, version *record.Version) (string, uint64, error) {
-	name, node, err := t.findConflictName(directoryID, version.Name, version, true)
-	if err != nil || node.IsLive() {
-		return name, getLastID(t.replica.pending.queues.get(namespace.NewKey(directoryID, name))), err
-	}
-	fileID := platform.NewID(t.replica.config.Runtime)
-	changeID, err := t.stageFile(&record.FileChange{DirectoryId: directoryID, Version: newConflictVersion(version, name, version.Name, fileID), IsConflictCopy: true})
-	return name, changeID, err
-}
-
-// findConflictName returns the first conflict name of originalName that holds version or is free.
-func (t *Transaction) findConflictName(directoryID uint64, originalName string, version *record.Version, acceptPending bool) (string, Node, error) {
-	freeName := ""
-	for number := 1; ; number++ {
-		name := namespace.ConflictName(originalName, version.Site, number)
-		key := namespace.NewKey(directoryID, name)
-		node, err := t.Lookup(key)
-		if err != nil {
-			return "", Node{}, err
-		}
-		queue := t.replica.pending.queues.get(key)
-		isPending := queue != nil
-		// A tombstone in the queue could be waiting for the very change that would wait for the copy.
-		canWait := acceptPending && !slices.ContainsFunc(queue, func(change *record.Change) bool { return change.GetFile().Version.IsTombstone })
-		// Equal bytes are not enough: version may be that copy renamed back, with its tombstone to come.
-		holdsVersion := namespace.IsLive(node.Version) && node.Version.SaveId == version.SaveId
-		if holdsVersion && node.Directory == nil && (canWait || !isPending) {
-			return name, node, nil
-		}
-		// A directory operation on the name could likewise be waiting for that change.
-		if freeName == "" && !node.IsLive() && !isPending && !t.replica.pending.hasOperationOnName(key) {
-			freeName = name
-		}
-		// A deleted copy frees its name, but the search goes on: a later number may hold version.
-		if node.Version == nil && node.Directory == nil && freeName != "" {
-			return freeName, Node{}, nil
-		}
-	}
-}
-
-func newConflictVersion(version *record.Version, name, originalName string, fileID uint64) *record.Version {
-	version = proto.CloneOf(version)
-	version.Name, version.ConflictOf = name, originalName
-	version.RenamedFrom, version.WasStoredWhenRenamed = "", false
-	if version.Metadata != nil {
-		version.Metadata.FileId = fileID
-	}
-	return version
 }
 
 func newTombstone(key namespace.Key, replaced *record.Version, actor *record.Author) *record.FileChange {
@@ -185,8 +184,9 @@ func (t *Transaction) lookupFile(key namespace.Key) (Node, error) {
 	return node, err
 }
 
-// stageFile completes file from what its name shows, and stages it.
-func (t *Transaction) stageFile(file *record.FileChange, prerequisiteIDs ...uint64) (uint64, error) {
+// stageFile completes file from what its name shows, and stages it. previous is the metadata that the
+// change derives from. If it is nil, that is the metadata of the shown file, provided it is the same file.
+func (t *Transaction) stageFile(file *record.FileChange, previous *record.Metadata, prerequisiteIDs ...uint64) (uint64, error) {
 	r := t.replica
 	file.DirectoryId = t.ResolveDirectoryID(file.DirectoryId)
 	key, version := GetKey(file), file.Version
@@ -194,46 +194,61 @@ func (t *Transaction) stageFile(file *record.FileChange, prerequisiteIDs ...uint
 	if err != nil {
 		return 0, err
 	}
-	shown := t.combine(key, entry, nil, namespace.LocateVersion).Version
-	latestTime := max(shown.GetSaveTime(), entry.GetVersion().GetSaveTime())
-	if queue := r.pending.queues.get(key); len(queue) > 0 {
-		latestTime = max(latestTime, queue[len(queue)-1].GetFile().Version.SaveTime)
+	queue := r.pending.queues.get(key)
+	node, err := t.showFile(key, entry, namespace.LocateVersion)
+	if err != nil {
+		return 0, err
 	}
-	setBase(file, shown, entry)
+	if !node.IsPending {
+		t.Supersede(queue)
+	}
+	setBase(file, node.Version)
+	file.SeenGeneration = entry.GetGeneration()
 	now := r.config.Runtime.Now().UnixNano()
 	if !file.IsMetadataOnly && !file.IsConflictCopy {
+		latestTime := entry.GetVersion().GetSaveTime()
+		if len(queue) > 0 {
+			latestTime = max(latestTime, queue[len(queue)-1].GetFile().Version.SaveTime)
+		}
 		if version.SaveId == 0 {
 			version.SaveId = platform.NewID(r.config.Runtime)
 		}
 		version.Site = r.config.Site
 		version.SaveTime = max(cmp.Or(version.SaveTime, now), latestTime+1)
+		if removed := node.Version.GetReplaced(); node.IsPending && namespace.IsHandoff(removed, node.Version) {
+			version.FollowsHandoff = !namespace.IsHandoff(removed, version)
+		}
 	}
 	if !version.IsTombstone {
-		version.Metadata = stampMetadata(version.Metadata, GetLastLive(shown).GetMetadata(), now)
+		t.deriveMetadata(version, previous, namespace.GetLastLive(node.Version), entry)
+		t.restrictStagedCopy(key, version)
 	}
 	prerequisiteIDs = append(prerequisiteIDs, t.copyIDs[key], r.pending.getMakeID(key.DirectoryID), r.pending.lastOperationIDs.get(key))
 	return t.stageChange(&record.Change{Kind: &record.Change_File{File: file}}, prerequisiteIDs...), nil
 }
 
-func setBase(file *record.FileChange, shown *record.Version, entry *record.Entry) {
-	file.BaseSaveId, file.BaseWasLive = shown.GetSaveId(), namespace.IsLive(shown)
-	file.SeenGeneration = entry.GetGeneration()
+// deriveMetadata records in version what a merge needs to know about the origin of its metadata and its file
+// ID. shown is the last live version of its name, and entry the stored head.
+func (t *Transaction) deriveMetadata(version *record.Version, previous *record.Metadata, shown *record.Version, entry *record.Entry) {
+	id := version.Metadata.GetFileId()
+	if previous == nil && shown != nil && shown.Metadata.GetFileId() == id {
+		previous = shown.Metadata
+		version.PreviousNames = shown.PreviousNames
+		version.HasStoredFileId = shown.HasStoredFileId || namespace.GetLastLive(entry.GetVersion()).GetMetadata().GetFileId() == id
+	}
+	documentID := merge.GetDocumentID(previous)
+	if t.FormatVersion() < namespace.FormatVersion2 { // Its stamps belong to the name, not to the file.
+		previous = shown.GetMetadata()
+	}
+	version.Metadata = merge.Derive(version.Metadata, previous, t.replica.config.Runtime.Now().UnixNano())
+	if version.Metadata.DocumentId = documentID; documentID == id {
+		version.Metadata.DocumentId = 0
+	}
 }
 
-// stampMetadata returns next with the stamps of previous, raised for each group that differs. An
-// unchanged group keeps its stamp, so that a concurrent change to it at another site survives.
-func stampMetadata(next, previous *record.Metadata, now int64) *record.Metadata {
-	stamped := &record.Metadata{}
-	proto.Merge(stamped, next)
-	stamped.AttributesStamp, stamped.SecurityStamp = previous.GetAttributesStamp(), previous.GetSecurityStamp()
-	if previous == nil {
-		return stamped
-	}
-	if stamped.Attributes != previous.Attributes || !bytes.Equal(stamped.ExtendedAttributes, previous.ExtendedAttributes) {
-		stamped.AttributesStamp = max(now, previous.AttributesStamp+1)
-	}
-	if !bytes.Equal(stamped.SecurityDescriptor, previous.SecurityDescriptor) {
-		stamped.SecurityStamp = max(now, previous.SecurityStamp+1)
-	}
-	return stamped
+func setBase(file *record.FileChange, base *record.Version) {
+	file.BaseSaveId = base.GetSaveId()
+	file.BaseWasLive = namespace.IsLive(base)
+	file.BaseDataId = base.GetDataId()
+	file.BaseStreams = base.GetStreams()
 }

@@ -86,7 +86,7 @@ func (r *Replica) overlayOperation(change *record.Change) error {
 	case record.DirectoryOperation_KIND_REMOVE:
 		next.IsRemoved = true
 	case record.DirectoryOperation_KIND_SET_METADATA:
-		next.Metadata, next.Streams = operation.Metadata, operation.Streams
+		next, _ = namespace.ChangeDirectoryMetadata(current, operation)
 	}
 	if operation.Kind != record.DirectoryOperation_KIND_SET_METADATA {
 		r.pending.recordNameUse(namespace.GetDirectoryKey(next), change.Id)

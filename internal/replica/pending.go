@@ -56,6 +56,8 @@ type pendingChanges struct {
 	byID *orderedMap[uint64, pendingChange]
 	// queues holds the changes of each file name.
 	queues keyTree[[]*record.Change]
+	// superseded holds the changes of each name that have lost a race. They are not in queues.
+	superseded keyTree[[]*record.Change]
 	// byClient holds the members of queues that have a client ID.
 	byClient *orderedMap[clientPosition, *record.Change]
 	// operations holds the operations on each directory ID.
@@ -71,6 +73,7 @@ func newPendingChanges() *pendingChanges {
 	return &pendingChanges{
 		byID:             newOrderedMap[uint64, pendingChange](cmp.Less, 0),
 		queues:           newKeyTree[[]*record.Change](),
+		superseded:       newKeyTree[[]*record.Change](),
 		byClient:         newOrderedMap[clientPosition, *record.Change](clientPosition.isLess, 0),
 		operations:       map[uint64][]*record.Change{},
 		lastOperationIDs: newKeyTree[uint64](),
@@ -89,12 +92,19 @@ func (p *pendingChanges) visitAll(visit func(pendingChange) bool) {
 	p.byID.visitFrom(0, func(_ uint64, change pendingChange) bool { return visit(change) })
 }
 
+func (p *pendingChanges) selectLists(file *record.FileChange) keyTree[[]*record.Change] {
+	if file.IsSuperseded {
+		return p.superseded
+	}
+	return p.queues
+}
+
 func (p *pendingChanges) add(change pendingChange) {
 	p.byID.set(change.Id, change)
 	p.memory.add(change.Change, 1)
 	if file := change.GetFile(); file != nil {
-		key := GetKey(file)
-		p.queues.set(key, insertChange(p.queues.get(key), change.Change))
+		key, lists := GetKey(file), p.selectLists(file)
+		lists.set(key, insertChange(lists.get(key), change.Change))
 		p.localBytes += getLocalSize(file)
 		if file.ClientId != 0 {
 			p.byClient.set(getClientPosition(change.Change), change.Change)
@@ -109,11 +119,11 @@ func (p *pendingChanges) remove(change pendingChange) {
 	p.byID.delete(change.Id)
 	p.memory.add(change.Change, -1)
 	if file := change.GetFile(); file != nil {
-		key := GetKey(file)
-		if queue := deleteChange(p.queues.get(key), change.Id); len(queue) > 0 {
-			p.queues.set(key, queue)
+		key, lists := GetKey(file), p.selectLists(file)
+		if queue := deleteChange(lists.get(key), change.Id); len(queue) > 0 {
+			lists.set(key, queue)
 		} else {
-			p.queues.delete(key)
+			lists.delete(key)
 		}
 		p.localBytes -= getLocalSize(file)
 		p.byClient.delete(getClientPosition(change.Change))
@@ -129,7 +139,7 @@ func (p *pendingChanges) remove(change pendingChange) {
 	}
 }
 
-// recordNameUse notes that the directory operation changeID took or left key.
+// recordNameUse records that the directory operation changeID took or left key.
 func (p *pendingChanges) recordNameUse(key namespace.Key, changeID uint64) {
 	p.lastOperationIDs.set(key, max(changeID, p.lastOperationIDs.get(key)))
 }

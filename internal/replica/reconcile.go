@@ -4,10 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"sitefs/internal/namespace"
-	"sitefs/internal/platform"
 	"sitefs/internal/record"
 )
 
@@ -101,77 +98,54 @@ func (r *Reconciliation) listTargets() (keys []namespace.Key, directoryIDs []uin
 	return keys, slices.Compact(directoryIDs)
 }
 
-// Modify stages a new form of a pending change and returns it for the caller to edit.
-func (r *Reconciliation) Modify(change *record.Change) *record.Change {
-	change = proto.CloneOf(change)
-	r.changes = append(r.changes, change)
-	return change
-}
-
-// ListDependents returns the pending changes that wait for one of changes. It needs the scope AllDirectories.
-func (r *Reconciliation) ListDependents(changes []*record.Change) (dependents []*record.Change) {
-	r.replica.pending.visitAll(func(pending pendingChange) bool {
-		if slices.ContainsFunc(changes, func(change *record.Change) bool { return slices.Contains(pending.PrerequisiteIds, change.Id) }) {
-			dependents = append(dependents, pending.Change)
-		}
-		return true
-	})
-	return dependents
-}
-
-// Retire removes changes that are stored or void.
+// Retire removes changes that are stored or have no effect.
 func (r *Reconciliation) Retire(changes ...*record.Change) {
 	for _, change := range changes {
 		r.retiredIDs = append(r.retiredIDs, change.Id)
 	}
 }
 
-// Rebase makes the queue that starts with first a successor of head. With keepHead, it first makes
-// a conflict copy of head, which the queue then waits for.
-func (r *Reconciliation) Rebase(first *record.Change, head *record.Version, keepHead bool) error {
-	first = r.Modify(first)
-	file := first.GetFile()
-	file.BaseSaveId = head.SaveId
-	if !keepHead {
-		return nil
+// Rebase makes queue a successor of head, which the merge lets it replace.
+func (r *Reconciliation) Rebase(queue []*record.Change, head *record.Version) *record.Change {
+	first := r.Modify(queue[0])
+	setBase(first.GetFile(), head)
+	first.GetFile().OpenedHash = nil
+	return first
+}
+
+// RebaseAfterCopy is Rebase for a head that needs a conflict copy, which queue then waits for.
+func (r *Reconciliation) RebaseAfterCopy(queue []*record.Change, head *record.Version) error {
+	winner, err := r.Lookup(GetKey(queue[0].GetFile()))
+	if err != nil {
+		return err
 	}
-	_, copyID, err := r.stageConflictCopy(file.DirectoryId, GetLastLive(head))
+	first := r.Rebase(queue, head)
+	first.GetFile().RebaseCount++
+	_, copyID, err := r.stageConflictCopy(first.GetFile().DirectoryId, namespace.GetLastLive(head), winner.Version)
 	if copyID != 0 {
 		first.PrerequisiteIds = append(first.PrerequisiteIds, copyID)
 	}
 	return err
 }
 
-// Relocate turns changes, a prefix of a queue that ends with a live version, into a conflict copy.
-// They keep their IDs, so whatever waited for them now waits for the copy.
-func (r *Reconciliation) Relocate(changes []*record.Change) error {
-	first, last := changes[0].GetFile(), changes[len(changes)-1].GetFile().Version
-	originalName := last.Name
-	if first.IsConflictCopy {
-		originalName = first.Version.ConflictOf
-	}
-	name, _, err := r.findConflictName(first.DirectoryId, originalName, last, false)
+// SaveOverShown makes combined, the result of Replica.Combine, the successor of the live file that key shows.
+func (r *Reconciliation) SaveOverShown(key namespace.Key, combined *record.Version) error {
+	shown, err := r.lookupFile(key)
 	if err != nil {
 		return err
 	}
-	key := namespace.NewKey(first.DirectoryId, name)
-	entry, err := r.GetEntry(key)
-	if err != nil {
-		return err
-	}
-	fileID := platform.NewID(r.replica.config.Runtime)
-	for index, change := range changes {
-		change = r.Modify(change)
-		file := change.GetFile()
-		file.Version = newConflictVersion(file.Version, name, originalName, fileID)
-		file.SeenGeneration, file.ClientId = entry.GetGeneration(), 0
-		if index == 0 {
-			// With no base, any live file at the new name counts as a conflict.
-			setBase(file, nil, entry)
-			file.IsConflictCopy, file.IsMetadataOnly = true, false
-		}
-	}
-	return nil
+	combined.Metadata = shown.Version.Metadata
+	_, err = r.stageFile(&record.FileChange{DirectoryId: key.DirectoryID, Version: combined}, nil)
+	return err
+}
+
+// SaveOverEntry is SaveOverShown for the stored head of a name whose queue this transaction empties.
+func (r *Reconciliation) SaveOverEntry(entry *record.Entry, combined *record.Version) error {
+	combined.Metadata, combined.HasStoredFileId = entry.Version.Metadata, true
+	file := &record.FileChange{DirectoryId: entry.DirectoryId, Version: combined}
+	_, err := r.stageFile(file, combined.Metadata)
+	setBase(file, entry.Version)
+	return err
 }
 
 // RecoverDirectory returns nil if the directory id exists in the feed. Otherwise it returns the
@@ -189,58 +163,6 @@ func (r *Reconciliation) RecoverDirectory(id uint64) (*record.Change, error) {
 	}
 	r.stageMake(id, namespace.RootID, fmt.Sprintf("recovered %016x", id), nil, "")
 	return r.changes[len(r.changes)-1], nil
-}
-
-// CompetingCopies describes the other conflict names of a pending conflict copy. Sites that each claim
-// the first name not known to hold another save agree on one copy.
-type CompetingCopies struct {
-	// HasSameSave is set if one has stored the copy's save.
-	HasSameSave bool
-	// HasEarlierPending is set if this site is still claiming an earlier name, and HasEarlierUnused if
-	// an earlier name is free.
-	HasEarlierPending, HasEarlierUnused bool
-}
-
-// FindCompetingCopies looks at the other conflict names of version, the copy at key.
-func (v *View) FindCompetingCopies(key namespace.Key, version *record.Version) (competing CompetingCopies, err error) {
-	getKey := func(number int) namespace.Key {
-		return namespace.NewKey(key.DirectoryID, namespace.ConflictName(version.ConflictOf, version.Site, number))
-	}
-	isEarlier := true
-	for number := 1; ; number++ {
-		if getKey(number) == key {
-			isEarlier = false
-			continue
-		}
-		if v.replica.pending.hasOperationOnName(getKey(number)) {
-			continue
-		}
-		node, err := v.Lookup(getKey(number))
-		if err != nil || node.Version == nil && node.Directory == nil {
-			competing.HasEarlierUnused = competing.HasEarlierUnused || isEarlier
-			return competing, err
-		}
-		if kept, err := v.getKeptVersion(getKey(number), node); err != nil || namespace.IsLive(kept) && kept.SaveId == version.SaveId {
-			return CompetingCopies{HasSameSave: err == nil}, err
-		}
-		// A fence or a delete leaves a tombstone, which another site would claim.
-		isFree := !node.IsLive() && v.replica.pending.queues.get(getKey(number)) == nil
-		competing.HasEarlierUnused = competing.HasEarlierUnused || isEarlier && isFree
-		competing.HasEarlierPending = competing.HasEarlierPending || isEarlier && node.IsPending && node.Version.ConflictOf != ""
-	}
-}
-
-// getKeptVersion returns the stored head of key, which shows node, unless a pending change may replace
-// it. A pending conflict copy gives way to the head that it hides.
-func (v *View) getKeptVersion(key namespace.Key, node Node) (*record.Version, error) {
-	if !node.IsPending {
-		return node.Version, nil
-	}
-	entry, err := v.GetEntry(key)
-	if queue := v.GetQueue(key); len(queue) > 0 && queue[0].GetFile().IsConflictCopy && IsConflictingHead(entry.GetVersion(), queue) {
-		return entry.Version, nil
-	}
-	return nil, err
 }
 
 // CancelRenameSource keeps a file under its old name when the change destinationID, which renamed

@@ -147,6 +147,9 @@ func (r *Replica) replayChanges() error {
 	}
 	r.config.Journal.Retire(supersededIDs...)
 	for _, id := range slices.Sorted(maps.Keys(changes)) {
+		if file := changes[id].GetFile(); file != nil {
+			r.pending.restoreQueueInvariant(file)
+		}
 		r.pending.add(changes[id])
 		visitContents(changes[id].Change, r.config.Cache.Retain)
 	}
@@ -156,6 +159,7 @@ func (r *Replica) replayChanges() error {
 func (r *Replica) orderBatches() {
 	r.pending.byID.orderBatch()
 	r.pending.queues.orderBatch()
+	r.pending.superseded.orderBatch()
 	r.pending.byClient.orderBatch()
 	r.pending.lastOperationIDs.orderBatch()
 	r.overlay.byName.orderBatch()

@@ -12,5 +12,5 @@ func (v *View) GetLastStoredContent(key namespace.Key) (*record.Content, error) 
 	if entry == nil {
 		return nil, err
 	}
-	return GetLastLive(namespace.LocateVersion(entry)).GetContent(), err
+	return namespace.GetLastLive(namespace.LocateVersion(entry)).GetContent(), err
 }

@@ -82,6 +82,13 @@ func (t *Transaction) stageChange(change *record.Change, prerequisiteIDs ...uint
 	return change.Id
 }
 
+// Modify stages a new form of a pending change and returns it for the caller to edit.
+func (t *Transaction) Modify(change *record.Change) *record.Change {
+	change = proto.CloneOf(change)
+	t.changes = append(t.changes, change)
+	return change
+}
+
 func (t *Transaction) isEmpty() bool {
 	return len(t.changes)+len(t.retiredIDs)+len(t.localWrites)+len(t.effects) == 0
 }

@@ -32,14 +32,6 @@ type Node struct {
 // IsLive reports whether the name shows a file or a directory.
 func (n Node) IsLive() bool { return n.Directory != nil || namespace.IsLive(n.Version) }
 
-// GetLastLive returns version or, for a tombstone, the version it replaced.
-func GetLastLive(version *record.Version) *record.Version {
-	if version.GetIsTombstone() {
-		return version.Replaced
-	}
-	return version
-}
-
 // View reads the local view. It is valid only during the callback that received it.
 type View struct {
 	replica *Replica
@@ -60,7 +52,7 @@ func (v *View) Lookup(key namespace.Key) (Node, error) {
 			return Node{}, err
 		}
 	}
-	return v.combine(key, entry, directory, v.replica.locateCachedVersion), nil
+	return v.showName(key, entry, directory, v.replica.locateCachedVersion)
 }
 
 func (r *Replica) locateCachedVersion(entry *record.Entry) *record.Version {
@@ -90,25 +82,16 @@ func (v *View) GetDeferredOutcome(key namespace.Key) *record.Entry {
 	return v.replica.config.Index.GetDeferredOutcome(key)
 }
 
-// combine puts the pending changes of key on top of its indexed entry and directory.
-func (v *View) combine(key namespace.Key, entry *record.Entry, directory *record.Directory, locate func(*record.Entry) *record.Version) Node {
+// showName puts the pending changes of key on top of its indexed entry and directory.
+func (v *View) showName(key namespace.Key, entry *record.Entry, directory *record.Directory, locate func(*record.Entry) *record.Version) (Node, error) {
 	r := v.replica
-	var node Node
-	queue := r.pending.queues.get(key)
-	if hidesEntry(queue, entry) {
-		last := queue[len(queue)-1].GetFile().Version
-		node = Node{Version: last, IsPending: true, ArrivedRecently: r.isRecentConflictCopy(queue[0], last)}
-	} else if entry != nil {
-		// Pending saves may have hidden the entry until their delete, however long ago it arrived.
-		isRecent := entry.Sequence > r.arrivals.settledPosition || len(queue) > 0
-		node = Node{Version: locate(entry), ArrivedRecently: isRecent, Sequence: entry.Sequence}
-	}
+	node, err := v.showFile(key, entry, locate)
 	if local := r.overlay.byName.get(key); local != nil {
 		node.Directory = local
 	} else if directory != nil && r.overlay.byID[directory.Id] == nil && !namespace.IsLive(node.Version) {
 		node.Directory = directory
 	}
-	return node
+	return node, err
 }
 
 // GetDirectory returns a live directory, or nil.
@@ -192,7 +175,11 @@ func (v *View) List(directoryID uint64, afterName string, limit int) ([]Node, er
 			if len(localNames) > 0 && localNames[0] == afterName {
 				localNames = localNames[1:]
 			}
-			if node := v.combine(namespace.Key{DirectoryID: directoryID, Name: afterName}, entry, directory, namespace.LocateVersion); node.IsLive() {
+			node, err := v.showName(namespace.Key{DirectoryID: directoryID, Name: afterName}, entry, directory, namespace.LocateVersion)
+			if err != nil {
+				return nil, err
+			}
+			if node.IsLive() {
 				nodes = append(nodes, node)
 			}
 		}

@@ -176,6 +176,9 @@ func (d *Descriptor) Encode() []byte {
 
 func (e *ACE) size() int { return aceHeaderSize + len(e.SID) + len(e.Opaque) }
 
+// CanEncode reports whether the list, which may be nil, fits its 16-bit size field.
+func (a *ACL) CanEncode() bool { return a.size() <= maxACLSize }
+
 func (a *ACL) size() int {
 	if a == nil {
 		return 0

@@ -51,7 +51,7 @@ func (s *Site) finishStart(ctx context.Context) error {
 // another head by now. On an old disk they were stored long ago, and would hide their successors.
 func (s *Site) waitForSupersededSaves(ctx context.Context) error {
 	runtime := s.config.Runtime
-	keys, err := s.Replica.FilterSuperseded(s.Replica.ListPendingKeys())
+	keys, err := s.Replica.FilterRacing(s.Replica.ListPendingKeys())
 	for deadline := runtime.Now().Add(supersededTimeout); err == nil && len(keys) > 0; {
 		if !s.Monitor.IsReachable() || runtime.Now().After(deadline) {
 			s.config.Logger.Warn("serving pending saves whose names have changed in the store", "name_count", len(keys))
@@ -59,7 +59,7 @@ func (s *Site) waitForSupersededSaves(ctx context.Context) error {
 		}
 		s.Uploader.Prioritize(keys)
 		if err = platform.Sleep(ctx, runtime, readyCheckInterval); err == nil {
-			keys, err = s.Replica.FilterSuperseded(keys)
+			keys, err = s.Replica.FilterRacing(keys)
 		}
 	}
 	return err

@@ -76,16 +76,23 @@ func listPendingPrerequisites(r *replica.Reconciliation, changes []*record.Chang
 	return prerequisites
 }
 
-// isDestinationAttempted reports whether change is the tombstone of a rename whose destination is being put.
+// isDestinationAttempted reports whether change is the tombstone of a rename whose destination is being put,
+// together with all that it waits for.
 func isDestinationAttempted(r *replica.Reconciliation, change *record.Change) bool {
-	destination := getPendingDestination(r, change)
-	return destination != nil && slices.Contains(listAttempted(r.GetQueue(replica.GetKey(destination.GetFile()))), destination)
-}
-
-// getPendingDestination returns the other half of the rename that left the tombstone change, or nil.
-func getPendingDestination(r *replica.Reconciliation, change *record.Change) *record.Change {
-	if !change.GetFile().IsRenameSource {
-		return nil
+	destination := r.GetPendingDestination(change)
+	if destination == nil {
+		return false
 	}
-	return r.GetChange(change.PrerequisiteIds[0])
+	for awaited, index := []*record.Change{destination}, 0; index < len(awaited); index++ {
+		file := awaited[index].GetFile()
+		if file == nil {
+			return false
+		}
+		attempted := listAttempted(r.GetQueue(replica.GetKey(file)))
+		if !slices.Contains(attempted, awaited[index]) || len(awaited) > maxGroupNames*maxSavesPerPut {
+			return false
+		}
+		awaited = append(awaited, listPendingPrerequisites(r, attempted)...)
+	}
+	return true
 }

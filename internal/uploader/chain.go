@@ -51,7 +51,7 @@ func (u *upload) planChainedPut(r *replica.Reconciliation, changes []*record.Cha
 	last := getLastVersion(changes)
 	// A backlog needs throughput, not latency, but the successors of a rename would each wait a round trip.
 	isUrgent := !last.IsTombstone && !u.task.isBacklog() || u.scheduler.hasSuccessors(u.task.key)
-	isPut := !isMetadataOnly(changes) && needsPut(changes, entry)
+	isPut := !replica.IsMetadataOnly(changes) && needsPut(changes, entry)
 	if !isUrgent || !isPut || namespace.IsTemporary(last.Name) || !u.config.Feed.ShouldChain() {
 		return nil, nil
 	}
@@ -65,7 +65,7 @@ func (u *upload) planChainedPut(r *replica.Reconciliation, changes []*record.Cha
 // findChain returns puts in flight that, if they all win, store every pending prerequisite of changes, or nil.
 func (u *upload) findChain(r *replica.Reconciliation, changes []*record.Change) ([]feed.EntryPut, error) {
 	if last := getLastVersion(changes); changes[0].GetFile().IsConflictCopy && last.ConflictOf != "" { // A duplicate is retired once it is ready.
-		if competing, err := r.FindCompetingCopies(u.task.key, last); err != nil || competing.HasSameSave {
+		if competing, err := r.FindCompetingCopies(u.task.key, last); err != nil || competing.IsRedundant {
 			return nil, err
 		}
 	}

@@ -8,7 +8,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"sitefs/internal/conflict"
 	"sitefs/internal/history"
+	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
@@ -22,86 +24,149 @@ const (
 	// A conflict copy waits for those with earlier names, which may be large, for a bounded time.
 	copyNameWait         = 100 * time.Millisecond
 	maxCopyNameWaitCount = 150
+	// maxRebaseCount is how often a save may win a conflict without being stored. A site whose round trip is
+	// longer than the interval between other sites' saves would otherwise lose every put.
+	maxRebaseCount = 2
 )
 
-// relocate turns changes into a conflict copy.
-func (u *upload) relocate(r *replica.Reconciliation, changes []*record.Change) (step, error) {
+func (u *upload) moveToConflictName(r *replica.Reconciliation, changes []*record.Change) (step, error) {
 	u.lastVerifiedID = 0
-	return replan, r.Relocate(changes)
+	return replan, r.MoveToConflictName(changes)
 }
 
-// planConflict resolves changes, which end with a live version, against a head that another gateway
-// stored. It does so whether or not they are ready, so that both contents become visible in time.
-func (u *upload) planConflict(r *replica.Reconciliation, changes []*record.Change, isReady bool, entry *record.Entry) (step, error) {
-	first, local, head := changes[0], getLastVersion(changes), namespace.LocateVersion(entry)
+// supersede lets the stored head keep the name against queue.
+func (u *upload) supersede(r *replica.Reconciliation, queue []*record.Change, entry *record.Entry) (step, error) {
+	race, _ := replica.FindRace(queue, entry)
+	if next, err := u.planStreamTransfer(r, race.Base, getLastVersion(queue), entry.Version); next != nil || err != nil {
+		return next, err
+	}
+	end := len(queue) - 1
+	saves := listSinceTombstone(queue[:end])
+	if !namespace.IsBackupTombstone(getLastVersion(queue)) || !slices.ContainsFunc(saves, writesData) {
+		r.Supersede(queue)
+		return replan, nil
+	}
+	// Only a backup would hold the last of saves, and the next save discards it.
+	r.Supersede(slices.Concat(queue[:end-len(saves)], queue[end:]))
+	return u.moveToConflictName(r, saves)
+}
+
+func writesData(change *record.Change) bool { return isSave(change) && getVersion(change).DataId == 0 }
+
+// listSinceTombstone returns the longest suffix of changes that has no tombstone.
+func listSinceTombstone(changes []*record.Change) []*record.Change {
+	start := len(changes)
+	for start > 0 && !isTombstone(changes[start-1]) {
+		start--
+	}
+	return changes[start:]
+}
+
+// planRace carries out the merge of queue with a head that another gateway stored. It does so whether or not
+// queue is ready, so that the remote change becomes visible in time.
+func (u *upload) planRace(r *replica.Reconciliation, queue []*record.Change, isReady bool, entry *record.Entry, race merge.Race) (next step, mayPut bool, err error) {
+	head, last := namespace.LocateVersion(entry), queue[len(queue)-1].GetFile()
+	if queue[0].GetFile().IsConflictCopy && !last.Version.IsTombstone {
+		if head.IsTombstone {
+			return nil, true, nil
+		}
+		// A conflict copy never merges, because the competing file may be about to go away.
+		next, err = u.planConflict(r, queue, entry, race)
+		return next, false, err
+	}
+	local, next := u.addHash(last, head)
+	if next != nil {
+		return next, false, nil
+	}
 	// Equal bytes count as one file only if the local ones directly replace the head and then stay.
-	// A conflict copy never merges, because the competing copy may be about to go away.
-	isLive := func(change *record.Change) bool { return !getVersion(change).IsTombstone }
-	isNextPut := isReady || !slices.ContainsFunc(changes[:len(changes)-1], isLive)
-	if !first.GetFile().IsConflictCopy && isNextPut {
-		hashed, next := u.addHash(local, head)
-		if next != nil {
-			return next, nil
-		}
-		if namespace.HaveSameContent(hashed, head) {
-			return replan, r.Rebase(first, head, false)
-		}
+	isNextPut := isReady || !slices.ContainsFunc(queue[:len(queue)-1], func(change *record.Change) bool { return !isTombstone(change) })
+	race.HasEqualContent = isNextPut && namespace.HaveSameContent(local, head)
+	race.Local.UneditedDataIDs = replica.ListUneditedDataIDs(last, local.Content.GetHash())
+	result := merge.Content(race)
+	if result.Outcome == merge.KeepLocal {
+		next, err = u.planStreamTransfer(r, race.Base, head, local)
 	}
-	localWins := !first.GetFile().IsConflictCopy && namespace.IsLater(local, head)
-	winner, loser := head, local
-	if localWins {
-		winner, loser = local, head
+	if next != nil || err != nil {
+		return next, false, err
 	}
-	keepLoser := !namespace.IsEphemeral(local.Name)
-	if loser.WasStoredWhenRenamed && loser.RenamedFrom == winner.RenamedFrom {
+	switch result.Outcome {
+	case merge.KeepLocal:
+		if head.IsTombstone {
+			return nil, true, nil
+		}
+		r.Rebase(queue, head)
+		next = replan
+	case merge.KeepRemote:
+		next, err = u.supersede(r, queue, entry)
+	case merge.Combine:
+		next = u.newCombineStep(queue, head, result, func(r *replica.Reconciliation) error {
+			return u.assignName(r, queue, head, result.Data, false)
+		})
+	case merge.KeepBoth:
+		next, err = u.planConflict(r, queue, entry, race)
+	}
+	return next, false, err
+}
+
+// planConflict gives the name to the later of two edits, the last of queue and the head of entry, and makes
+// the other a conflict copy.
+func (u *upload) planConflict(r *replica.Reconciliation, queue []*record.Change, entry *record.Entry, race merge.Race) (step, error) {
+	first, local, head := queue[0].GetFile(), getLastVersion(queue), namespace.LocateVersion(entry)
+	mayWin := !first.IsConflictCopy && first.RebaseCount < maxRebaseCount
+	winningSide, winner, loser := merge.Remote, head, local
+	if head.IsTombstone || mayWin && race.IsLocalLater {
+		winningSide, winner, loser = merge.Local, local, head
+	}
+	needsCopy := !namespace.IsEphemeral(local.Name)
+	if source := conflict.GetRenameSource(entry.DirectoryId, loser); isBackupRace(entry.DirectoryId, winner, loser) {
 		// They are backups, rather than plain renames, only if the source name was saved again.
-		source, err := r.Lookup(namespace.Key{DirectoryID: entry.DirectoryId, Name: loser.RenamedFrom})
-		if err != nil || !namespace.IsLive(source.Version) && u.hold(changes[len(changes)-1], tombstoneHold) {
+		successor, err := r.Lookup(source)
+		if err != nil || !namespace.IsLive(successor.Version) && u.hold(queue[len(queue)-1], tombstoneHold) {
 			return nil, err
 		}
-		keepLoser = keepLoser && !namespace.IsLive(source.Version)
+		needsCopy = needsCopy && !conflict.IsRedundantBackup(loser, successor.Version)
 	}
-	if keepLoser && !u.isHeadConfirmed {
+	if needsCopy && !u.isHeadConfirmed {
 		return u.newConfirmStep(entry), nil
 	}
 	u.isHeadConfirmed = false
-	if keepLoser && !first.GetFile().IsConflictCopy {
-		u.conflictCount.Add(1)
-		u.config.Logger.Info("conflict", "name", local.Name, "winning_site", winner.Site, "losing_site", loser.Site)
+	resolve := func(r *replica.Reconciliation) error {
+		if needsCopy && !first.IsConflictCopy {
+			u.conflictCount.Add(1)
+			u.config.Logger.Info("conflict", "name", local.Name, "winning_site", winner.Site, "losing_site", loser.Site)
+		}
+		return u.assignName(r, queue, head, winningSide, needsCopy)
 	}
+	if result := merge.Streams(race, winningSide); !head.IsTombstone && result.Outcome == merge.Combine {
+		return u.newCombineStep(queue, head, result, resolve), nil
+	}
+	return replan, resolve(r)
+}
+
+// assignName lets the data of winningSide, queue or head, have the name. With needsCopy, the other becomes a conflict copy.
+func (u *upload) assignName(r *replica.Reconciliation, queue []*record.Change, head *record.Version, winningSide merge.Side, needsCopy bool) error {
 	switch {
-	case localWins:
-		return replan, r.Rebase(first, head, keepLoser)
-	case keepLoser || !isReady:
-		return u.relocate(r, changes)
+	case winningSide == merge.Local && needsCopy:
+		return r.RebaseAfterCopy(queue, head)
+	case winningSide == merge.Local:
+		r.Rebase(queue, head).GetFile().RebaseCount++
+	case needsCopy:
+		_, err := u.moveToConflictName(r, queue)
+		return err
+	default:
+		r.Supersede(queue)
 	}
-	r.Retire(changes...)
-	return replan, nil
+	return nil
 }
 
-// hidesBackup reports whether head is what another site's unfinished save left of a version that the
-// saves of queue were not based on.
-func hidesBackup(head *record.Version, queue []*record.Change) bool {
-	first := queue[0].GetFile()
-	if !namespace.IsBackupTombstone(head) || head.SaveId == first.BaseSaveId || first.IsConflictCopy || namespace.IsEphemeral(head.Name) {
-		return false
-	}
-	return slices.ContainsFunc(queue, isSave) && replica.IsConflictingHead(head.Replaced, queue)
-}
-
-// planBackupConflict keeps the version that hidesBackup has found as a conflict copy.
-func (u *upload) planBackupConflict(r *replica.Reconciliation, first *record.Change, entry *record.Entry) (step, error) {
-	if !u.isHeadConfirmed {
-		return u.newConfirmStep(entry), nil
-	}
-	u.isHeadConfirmed = false
-	u.conflictCount.Add(1)
-	return replan, r.Rebase(first, namespace.LocateVersion(entry), true)
+// isBackupRace reports whether both versions were renamed from one name, and loser is in its history.
+func isBackupRace(directoryID uint64, winner, loser *record.Version) bool {
+	return loser.WasStoredWhenRenamed && conflict.GetRenameSource(directoryID, loser) == conflict.GetRenameSource(directoryID, winner)
 }
 
 // planCopyName reports whether queue may be stored at its name. A conflict copy may not if its save
 // has a copy already, nor for a while if an earlier name could still turn out to hold one.
-func (u *upload) planCopyName(r *replica.Reconciliation, queue []*record.Change, readyCount int) (next step, mayClaim bool, err error) {
+func (u *upload) planCopyName(r *replica.Reconciliation, queue []*record.Change, readyCount int, entry *record.Entry) (next step, mayClaim bool, err error) {
 	last := queue[len(queue)-1]
 	if !queue[0].GetFile().IsConflictCopy || getVersion(last).ConflictOf == "" || getVersion(last).IsTombstone || last.GetFile().IsMetadataOnly {
 		return nil, true, nil
@@ -110,11 +175,14 @@ func (u *upload) planCopyName(r *replica.Reconciliation, queue []*record.Change,
 	switch {
 	case err != nil:
 		return nil, false, err
-	case competing.HasSameSave && readyCount == len(queue):
+	case (competing.IsRedundant || replica.CoversCopy(entry.GetVersion(), getVersion(last))) && readyCount == len(queue):
 		r.Retire(queue...)
 		return replan, false, nil
-	case competing.HasEarlierUnused:
-		next, err = u.relocate(r, queue)
+	case replica.CoversCopy(entry.GetVersion(), getVersion(last)):
+		return nil, false, nil
+	case queue[0].GetFile().BaseWasLive: // It supersedes the copy at its name.
+	case competing.HasEarlierFree:
+		next, err = u.moveToConflictName(r, queue)
 		return next, false, err
 	case competing.HasEarlierPending && u.copyNameWaitCount < maxCopyNameWaitCount:
 		if u.copyNameWaitCount++; !u.config.Feed.IsCurrent() { // An outage does not count.
@@ -141,10 +209,12 @@ func (u *upload) newConfirmStep(entry *record.Entry) step {
 	}
 }
 
-// addHash returns local with its content hash if it could equal head, or the step that computes it.
-func (u *upload) addHash(local, head *record.Version) (*record.Version, step) {
-	content := local.Content
-	if len(content.Hash) > 0 || content.Size != head.Content.GetSize() {
+// addHash returns the version of file, with its content hash if it could equal head or the version that
+// its writer opened. Otherwise it returns the step that computes the hash.
+func (u *upload) addHash(file *record.FileChange, head *record.Version) (*record.Version, step) {
+	local, content := file.Version, file.Version.Content
+	mayBeEqual := len(file.OpenedHash) > 0 || namespace.IsLive(head) && content.GetSize() == head.Content.GetSize()
+	if local.IsTombstone || len(content.GetHash()) > 0 || !mayBeEqual {
 		return local, nil
 	}
 	if manifest, ok := u.manifests[content.LocalId]; ok {
@@ -157,7 +227,7 @@ func (u *upload) addHash(local, head *record.Version) (*record.Version, step) {
 		defer cancel()
 		// Equal content shares every chunk with head, so this uploads nothing. Content that fails here
 		// counts as different, which keeps both.
-		if _, _, err := u.prepare(ctx, content, head.Content, nil); err != nil {
+		if _, _, err := u.prepare(ctx, content, namespace.GetLastLive(head).GetContent(), nil); err != nil {
 			u.recordManifest(content, nil)
 		}
 		return nil

@@ -37,7 +37,7 @@ func (q *fairQueue) add(added *task, isUrgent bool, now time.Time) {
 	added.isRecent = isUrgent || isRecent(added.job, now)
 	owner := "backlog " + added.author
 	if isUrgent {
-		owner = "urgent"
+		owner = "urgent " + added.author
 	} else if added.isRecent {
 		owner = q.extendBurst(added.job, now)
 	}

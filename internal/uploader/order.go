@@ -44,8 +44,8 @@ func (u *upload) findPredecessor(r *replica.Reconciliation, change *record.Chang
 		}
 		queue := r.GetQueue(key)
 		attempted := listAttempted(queue)
-		lineage, _ := replica.SplitLineage(queue, entry)
-		if attempted == nil && isNeverVisible(earlier, change, queue, entry) || u.scheduler.hasFailed(key) || replica.IsVoidDelete(lineage, entry) {
+		isOvertaken := awaitsSuperseded(r, earlier) || u.scheduler.hasFailed(key)
+		if isOvertaken || attempted == nil && isNeverVisible(earlier, change, queue, entry) {
 			return true
 		}
 		result.change = earlier
@@ -119,7 +119,7 @@ func (u *upload) newPrefetchStep(queue []*record.Change, entry *record.Entry) st
 		return nil
 	}
 	return func(ctx context.Context) error {
-		deltaBase := replica.GetLastLive(namespace.LocateVersion(entry)).GetContent()
+		deltaBase := namespace.GetLastLive(namespace.LocateVersion(entry)).GetContent()
 		_, _, err := u.prepareSave(ctx, getVersion(queue[index]), deltaBase, nil)
 		if err == nil {
 			u.scheduler.markPrepared(queue[index])

@@ -15,7 +15,7 @@ type upload struct {
 	task *task
 	// runContext outlives a change of the head, which a commit itself causes.
 	runContext context.Context
-	// lastVerifiedID is the last change of a lineage whose saves the key's stored versions are known not to hold, or 0.
+	// lastVerifiedID is the last change of a queue whose saves the key's stored versions are known not to hold, or 0.
 	lastVerifiedID uint64
 	// hasCopyFailed is set once the source of a copy was missing, after which the cache supplies it.
 	hasCopyFailed bool
@@ -32,20 +32,26 @@ func (u *upload) plan(r *replica.Reconciliation) (step, error) {
 	if u.task.changeID != 0 {
 		return u.planFeedRecord(r)
 	}
-	pending := r.GetQueue(u.task.key)
-	if len(pending) == 0 {
-		return nil, nil
+	if next := u.planSupersededMetadata(r); next != nil {
+		return next, nil
 	}
+	queue := r.GetQueue(u.task.key)
 	entry, err := r.GetEntry(u.task.key)
 	if err != nil {
 		return nil, err
 	}
-	queue, laterChanges := replica.SplitLineage(pending, entry)
-	if isVoid(r, queue, entry) {
-		if r.Retire(queue...); len(laterChanges) == 0 {
-			return nil, nil
+	if len(queue) > 0 {
+		if next, err := u.planQueue(r, queue, entry); next != nil || err != nil || listAttempted(queue) != nil {
+			return next, err
 		}
-		return replan, nil
+	}
+	return u.planSupersededSaves(r, entry)
+}
+
+func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, entry *record.Entry) (step, error) {
+	if hasNoEffect(r, queue, entry) {
+		r.Retire(queue...)
+		return nil, nil
 	}
 	if isPresent, err := u.awaitDirectory(r, u.task.key.DirectoryID); !isPresent {
 		return nil, err
@@ -65,18 +71,17 @@ func (u *upload) plan(r *replica.Reconciliation) (step, error) {
 	if next, err := u.planUncertain(r, queue, entry); next != nil || err != nil {
 		return next, err
 	}
-	if replica.IsVoidDelete(queue, entry) {
-		return u.planVoidDelete(r, queue, laterChanges)
+	if replica.IsOverridden(queue, entry) {
+		return u.supersede(r, queue, entry)
 	}
 	readyCount := u.countReady(r, queue)
-	if next, mayClaim, err := u.planCopyName(r, queue, readyCount); !mayClaim {
+	if next, mayClaim, err := u.planCopyName(r, queue, readyCount, entry); !mayClaim {
 		return next, err
 	}
-	if !isMetadataOnly(queue) && replica.IsConflictingHead(entry.GetVersion(), queue) {
-		return u.planConflict(r, queue, readyCount == len(queue), entry)
-	}
-	if hidesBackup(entry.GetVersion(), queue) {
-		return u.planBackupConflict(r, queue[0], entry)
+	if race, exists := replica.FindRace(queue, entry); exists {
+		if next, mayPut, err := u.planRace(r, queue, readyCount == len(queue), entry, race); !mayPut {
+			return next, err
+		}
 	}
 	return u.planPut(r, queue, readyCount, entry)
 }
@@ -114,8 +119,8 @@ func (u *upload) planPut(r *replica.Reconciliation, queue []*record.Change, read
 		// Later changes may already count on the name's absence. The attempt can still lose, which wakes nobody here.
 		u.scheduler.wakeAfter(u.task.job, displacedHold)
 		return nil, nil
-	case isMetadataOnly(changes):
-		return u.newMetadataStep(changes), nil
+	case replica.IsMetadataOnly(changes):
+		return u.newMetadataStep(r, changes, false), nil
 	case !needsPut(changes, entry):
 		r.Retire(changes...)
 		return replan, nil
@@ -129,7 +134,7 @@ func (u *upload) planUncertain(r *replica.Reconciliation, queue []*record.Change
 	first := queue[0].GetFile()
 	isUncertain := attemptIndex >= 0 || r.WasReplayed(queue[0].Id) || first.IsConflictCopy
 	hasUnseenVersions := entry.GetGeneration() > first.SeenGeneration && entry.Version.SaveId != first.BaseSaveId
-	if isUncertain && hasUnseenVersions && queue[0].Id > u.lastVerifiedID && !isMetadataOnly(queue) {
+	if isUncertain && hasUnseenVersions && queue[0].Id > u.lastVerifiedID && !replica.IsMetadataOnly(queue) {
 		return func(context.Context) error { return u.verifyNotStored(queue, entry) }, nil
 	}
 	if attemptIndex >= 0 {
@@ -149,17 +154,20 @@ func (u *upload) awaitDirectory(r *replica.Reconciliation, id uint64) (bool, err
 }
 
 // countReady returns the length of the longest prefix of changes whose prerequisites are stored or
-// in that prefix, and waits for a prerequisite of the next change.
+// in that prefix, and waits for those of the other changes.
 func (u *upload) countReady(r *replica.Reconciliation, changes []*record.Change) int {
+	count := len(changes)
 	for index, change := range changes {
 		for _, id := range slices.Backward(change.PrerequisiteIds) {
 			if prerequisite := getPendingPrerequisite(r, change, id); prerequisite != nil && !slices.Contains(changes[:index], prerequisite) {
 				u.scheduler.wakeAfterChange(newJob(changes[len(changes)-1]), prerequisite)
-				return index
+				if count = min(count, index); change.GetFile() == nil { // A removal waits for every file of its directory.
+					break
+				}
 			}
 		}
 	}
-	return len(changes)
+	return count
 }
 
 // countThroughSave returns the length of the prefix of queue that ends with saveID, or 0.
@@ -169,19 +177,15 @@ func countThroughSave(queue []*record.Change, saveID uint64) int {
 	})
 }
 
-func isMetadataOnly(changes []*record.Change) bool {
-	return !slices.ContainsFunc(changes, func(change *record.Change) bool { return !change.GetFile().IsMetadataOnly })
-}
-
 // needsPut reports whether changes have any effect on entry or its history.
 func needsPut(changes []*record.Change, entry *record.Entry) bool {
-	return !getLastVersion(changes).IsTombstone || namespace.IsLive(entry.GetVersion()) || len(listHistory(changes)) > 0
+	return !getLastVersion(changes).IsTombstone || namespace.IsLive(entry.GetVersion()) || len(listHistory(changes, getLastVersion(changes))) > 0
 }
 
-// isVoid reports whether queue creates and removes a name that was never stored, and waits for nothing
+// hasNoEffect reports whether queue creates and removes a name that was never stored, and waits for nothing
 // but the creation of its directory. Office for Mac moves the original through a temporary directory,
 // and the new content must not wait a round trip for that.
-func isVoid(r *replica.Reconciliation, queue []*record.Change, entry *record.Entry) bool {
+func hasNoEffect(r *replica.Reconciliation, queue []*record.Change, entry *record.Entry) bool {
 	if entry != nil || needsPut(queue, entry) || slices.ContainsFunc(queue, hasAttempt) {
 		return false
 	}
@@ -198,26 +202,45 @@ func isVoid(r *replica.Reconciliation, queue []*record.Change, entry *record.Ent
 	return true
 }
 
-// listHistory returns the saves before the head of changes that are worth keeping. Those of
-// temporary and lock files are not, nor is content that a rename took to another name for good.
-func listHistory(changes []*record.Change) []*record.Version {
-	head := getLastVersion(changes)
-	if isTransient(head.Name) {
-		return nil
-	}
-	var history []*record.Version
-	for _, change := range changes {
-		file := change.GetFile()
-		switch {
-		case file.IsRenameSource && head.IsTombstone && !namespace.IsBackupTombstone(file.Version):
-			if last := len(history) - 1; last >= 0 && history[last].SaveId == file.BaseSaveId {
-				history = history[:last]
-			}
-		case !file.Version.IsTombstone && !file.IsMetadataOnly && file.Version.SaveId != head.SaveId:
-			history = append(history, file.Version)
+// listHistory returns the saves of changes that an entry object with head has to keep, oldest first.
+func listHistory(changes []*record.Change, head *record.Version) (history []*record.Version) {
+	for index, change := range changes {
+		version, successor := getVersion(change), head
+		if !isSave(change) || version.SaveId == head.GetSaveId() {
+			continue
+		}
+		later := changes[index+1:]
+		if next := slices.IndexFunc(later, func(change *record.Change) bool { return !change.GetFile().IsMetadataOnly }); next >= 0 {
+			successor = getVersion(later[next])
+		}
+		if belongsInHistory(version, successor, getLastVersion(changes)) {
+			history = append(history, applyPendingMetadata(version, changes))
 		}
 	}
 	return history
+}
+
+// belongsInHistory reports whether version, which successor replaced before it was stored, is stored anyway.
+// last is the latest pending version of its name.
+func belongsInHistory(version, successor, last *record.Version) bool {
+	isTemporary := namespace.IsTemporary(version.Name)
+	switch {
+	case namespace.IsEphemeral(version.Name):
+		return false
+	case version.PossiblyOverwrittenSaveId != 0:
+		return true
+	case successor.GetIsRenamed():
+		// The content lives on at another name. History needs it here as a link between two renames, or as
+		// an earlier version of a file that has been saved again.
+		isEarlierVersion := !last.IsTombstone || namespace.IsBackupTombstone(successor)
+		return version.MovedFrom != nil || isEarlierVersion && !isTemporary
+	case isTemporary:
+		// A document can have such a name. Stored content that another author renamed is retained at the source.
+		author := namespace.GetAuthor(version)
+		isRetainedAtSource := version.Content.GetLocalId() == 0 && (version.User != author.User || version.Site != author.Site)
+		return !isRetainedAtSource && namespace.IsHandoff(version, successor)
+	}
+	return true
 }
 
 func isTransient(name string) bool { return namespace.IsTemporary(name) || namespace.IsEphemeral(name) }

@@ -14,6 +14,7 @@ import (
 
 	"sitefs/internal/cache"
 	"sitefs/internal/feed"
+	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
@@ -26,8 +27,6 @@ type entryBuilder struct {
 	*upload
 	header  *record.EntryHeader
 	payload []byte
-	// predecessors are the puts that must appear before this one.
-	predecessors []*record.PutReference
 	// deltaBase is the stored content that new content probably shares chunks with.
 	deltaBase *record.Content
 	// contents parallels header.Manifests.
@@ -40,19 +39,12 @@ type entryBuilder struct {
 // Its put is made only if the puts of chain win.
 func (u *upload) newPutStep(r *replica.Reconciliation, changes []*record.Change, entry *record.Entry, chain ...feed.EntryPut) (step, error) {
 	key := u.task.key
-	directoryPath, err := r.GetPath(key.DirectoryID)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	intent, last := newIntent(changes, entry), changes[len(changes)-1]
+	header, err := u.newHeader(r, intent.Name, entry)
+	if err != nil {
 		return nil, err
 	}
-	intent, last := newIntent(changes, entry), changes[len(changes)-1]
-	header := &record.EntryHeader{
-		DirectoryId: key.DirectoryID, Generation: entry.GetGeneration() + 1, Nonce: u.config.Runtime.Uint64(),
-		ParentSaveId: entry.GetVersion().GetSaveId(), Path: path.Join(directoryPath, intent.Name),
-	}
-	if entry.GetGeneration() == 0 { // Above any generation that a collected tombstone of the key had.
-		header.Generation = u.config.Replica.Position() + 1
-	}
-	predecessors, err := u.listPredecessors(r, changes)
+	head, err := u.newHead(r, changes, entry)
 	if err != nil {
 		return nil, err
 	}
@@ -61,8 +53,8 @@ func (u *upload) newPutStep(r *replica.Reconciliation, changes []*record.Change,
 	}
 	return func(ctx context.Context) error {
 		u.announce(intent, changes)
-		builder := &entryBuilder{upload: u, header: header, predecessors: predecessors}
-		object, err := builder.encodeObject(ctx, changes, entry)
+		builder := &entryBuilder{upload: u, header: header}
+		object, err := builder.encodeObject(func() error { return builder.build(ctx, head, changes, entry) })
 		if err != nil {
 			return err
 		}
@@ -84,13 +76,76 @@ func (u *upload) newPutStep(r *replica.Reconciliation, changes []*record.Change,
 	}, nil
 }
 
+// newHeader returns the header, still without versions, of the object that follows entry.
+func (u *upload) newHeader(r *replica.Reconciliation, name string, entry *record.Entry) (*record.EntryHeader, error) {
+	directoryID := u.task.key.DirectoryID
+	directoryPath, err := r.GetPath(directoryID)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	header := &record.EntryHeader{
+		DirectoryId: directoryID, Generation: entry.GetGeneration() + 1, Nonce: u.config.Runtime.Uint64(),
+		ParentSaveId: entry.GetVersion().GetSaveId(), Path: path.Join(directoryPath, name),
+	}
+	if entry.GetGeneration() == 0 { // Above any generation that a collected tombstone of the key had.
+		header.Generation = u.config.Replica.Position() + 1
+	}
+	return header, nil
+}
+
+// newHead returns the last version of changes with what the apply function needs to order and merge it.
+func (u *upload) newHead(r *replica.Reconciliation, changes []*record.Change, entry *record.Entry) (head *record.Version, err error) {
+	head = proto.CloneOf(r.ResolveNames(getLastVersion(changes)))
+	if head.Predecessors, err = u.listPredecessors(r, changes); err != nil || head.IsTombstone {
+		return head, err
+	}
+	if r.FormatVersion() < namespace.FormatVersion2 {
+		u.resolveForFormat1(head.Metadata, changes[0].GetFile(), entry.GetVersion())
+		return head, nil
+	}
+	if head.HasStoredFileId {
+		return head, nil
+	}
+	// Each previous name costs a row in the index, and most are temporary files that were never stored. One
+	// that is stored after its rename leaves the file ID to the destination.
+	head.PreviousNames = slices.DeleteFunc(head.PreviousNames, func(name *record.FileName) bool {
+		key := namespace.NewKey(name.DirectoryId, name.Name)
+		previous, err := r.GetEntry(key)
+		return err == nil && previous == nil && namespace.IsTemporary(name.Name) && listAttempted(r.GetQueue(key)) == nil
+	})
+	later := r.GetQueue(u.task.key)[len(changes):]
+	mayBeRenamed := len(later) > 0 && later[0].GetFile().IsRenameSource || r.WasReplayed(changes[0].Id) // The disk may be an old copy.
+	if mayBeRenamed && namespace.IsTemporary(head.Name) {
+		head.Metadata.FileId = platform.NewID(u.config.Runtime)
+	}
+	return head, nil
+}
+
+// resolveForFormat1 does for metadata what the apply function of format version 1 does not. first is the first
+// change of the put, and stored the head that it replaces.
+func (u *upload) resolveForFormat1(metadata *record.Metadata, first *record.FileChange, stored *record.Version) {
+	switch {
+	case namespace.IsLive(stored) && !first.BaseWasLive:
+		// The stored file is unrelated, so its attributes and ACL must not carry over.
+		metadata.AttributesStamp = max(metadata.AttributesStamp, stored.Metadata.GetAttributesStamp())
+		metadata.SecurityStamp = max(metadata.SecurityStamp, stored.Metadata.GetSecurityStamp())
+	case stored.GetIsTombstone() && first.BaseWasLive && stored.Replaced.GetMetadata().GetFileId() == metadata.FileId:
+		// Another site may have renamed the file away, and the file ID went with it.
+		metadata.FileId = platform.NewID(u.config.Runtime)
+	}
+}
+
 // recordAttempt journals the put that ends with changeID, unless the head has changed since intent.
 func (u *upload) recordAttempt(changeID uint64, intent *record.Intent) (isCurrent bool, err error) {
 	err = u.reconcile(func(r *replica.Reconciliation) error {
 		entry, err := r.GetEntry(u.task.key)
 		change := r.GetChange(changeID)
-		isCurrent = err == nil && entry.GetGeneration() == intent.BaseGeneration
-		if isCurrent && change.GetFile().Attempt == nil {
+		isCurrent = err == nil && entry.GetGeneration() == intent.BaseGeneration && !change.GetFile().IsSuperseded
+		if !isCurrent || hasAttempt(change) {
+			return err
+		}
+		// A delete since the plan may have made the view show the remote change.
+		if isCurrent = !replica.IsOverridden(r.GetQueue(u.task.key), entry); isCurrent {
 			r.Modify(change).GetFile().Attempt = intent
 		}
 		return err
@@ -101,11 +156,11 @@ func (u *upload) recordAttempt(changeID uint64, intent *record.Intent) (isCurren
 	return true, u.config.Replica.SyncInBackground(u.runContext)
 }
 
-func (b *entryBuilder) encodeObject(ctx context.Context, changes []*record.Change, entry *record.Entry) ([]byte, error) {
+func (b *entryBuilder) encodeObject(build func() error) ([]byte, error) {
 	buffer := b.payloads.Get().(*[]byte)
 	defer b.payloads.Put(buffer)
 	b.payload = (*buffer)[:0]
-	if err := b.build(ctx, changes, entry); err != nil {
+	if err := build(); err != nil {
 		return nil, err
 	}
 	object := record.EncodeEntryObject(b.header, b.payload)
@@ -113,43 +168,44 @@ func (b *entryBuilder) encodeObject(ctx context.Context, changes []*record.Chang
 	return object, nil
 }
 
-func (b *entryBuilder) build(ctx context.Context, changes []*record.Change, entry *record.Entry) error {
-	var stored *record.Version
-	if entry != nil {
-		stored = namespace.LocateVersion(entry)
-	}
+// build makes head, the last version of changes, the successor of entry.
+func (b *entryBuilder) build(ctx context.Context, head *record.Version, changes []*record.Change, entry *record.Entry) error {
+	stored := namespace.LocateVersion(entry)
 	if namespace.IsLive(stored) {
 		stored = applyPendingMetadata(stored, changes)
-		b.header.Parent = stored
 	}
-	b.deltaBase = replica.GetLastLive(stored).GetContent()
-	head, err := b.addVersion(ctx, getLastVersion(changes))
-	if err != nil {
+	if err := b.addVersions(ctx, head, listHistory(changes, head), stored); err != nil {
 		return err
 	}
-	b.header.Head, head.Predecessors = head, b.predecessors
-	for _, version := range listHistory(changes) {
-		if version, err = b.addVersion(ctx, applyPendingMetadata(version, changes)); err != nil {
+	head = b.header.Head
+	if !changes[0].GetFile().IsConflictCopy { // A queue wins a conflict by its last save, which may come in a later put.
+		head.SaveTime = max(head.SaveTime, stored.GetSaveTime()+1)
+	}
+	switch history := b.header.History; {
+	case !head.IsTombstone:
+		head.UneditedDataIds = replica.ListUneditedDataIDs(changes[len(changes)-1].GetFile(), head.Content.Hash)
+	case len(history) > 0:
+		head.Replaced = history[len(history)-1]
+	default:
+		head.Replaced = namespace.GetLastLive(stored)
+	}
+	return nil
+}
+
+// addVersions fills in the versions of the object that follows the head stored.
+func (b *entryBuilder) addVersions(ctx context.Context, head *record.Version, history []*record.Version, stored *record.Version) (err error) {
+	if namespace.IsLive(stored) {
+		b.header.Parent = stored
+	}
+	b.deltaBase = namespace.GetLastLive(stored).GetContent()
+	if b.header.Head, err = b.addVersion(ctx, head); err != nil {
+		return err
+	}
+	for _, version := range history {
+		if version, err = b.addVersion(ctx, version); err != nil {
 			return err
 		}
 		b.header.History = append(b.header.History, version)
-	}
-	first := changes[0].GetFile()
-	if !first.IsConflictCopy { // A queue wins a conflict by its last save, which may come in a later put.
-		head.SaveTime = max(head.SaveTime, stored.GetSaveTime()+1)
-	}
-	switch {
-	case head.IsTombstone && len(b.header.History) > 0:
-		head.Replaced = b.header.History[len(b.header.History)-1]
-	case head.IsTombstone:
-		head.Replaced = replica.GetLastLive(stored)
-	case namespace.IsLive(stored) && !first.BaseWasLive:
-		// The stored file is unrelated, so its attributes and ACL must not carry over.
-		head.Metadata.AttributesStamp = max(head.Metadata.AttributesStamp, stored.Metadata.GetAttributesStamp())
-		head.Metadata.SecurityStamp = max(head.Metadata.SecurityStamp, stored.Metadata.GetSecurityStamp())
-	case stored.GetIsTombstone() && first.BaseWasLive && stored.Replaced.GetMetadata().GetFileId() == head.Metadata.FileId:
-		// Another site may have renamed the file away, and the file ID went with it.
-		head.Metadata.FileId = platform.NewID(b.config.Runtime)
 	}
 	return nil
 }
@@ -159,10 +215,8 @@ func (b *entryBuilder) build(ctx context.Context, changes []*record.Change, entr
 func applyPendingMetadata(version *record.Version, changes []*record.Change) *record.Version {
 	for _, change := range slices.Backward(changes) {
 		if file := change.GetFile(); file.IsMetadataOnly && file.Version.SaveId == version.SaveId {
-			metadata := namespace.MergeMetadata(file.Version.Metadata, version.Metadata)
-			version = namespace.CopyVersion(version)
-			version.Metadata = metadata
-			break
+			metadata, _ := merge.Metadata(file.Version.Metadata, version.Metadata, false)
+			return namespace.WithMetadata(version, metadata)
 		}
 	}
 	return version
@@ -234,14 +288,16 @@ func (u *upload) dropDamaged(version *record.Version, cause error) error {
 			Id: version.SaveId, Kind: record.Report_KIND_DAMAGED_SAVE, User: version.User, DirectoryId: u.task.key.DirectoryID, Name: version.Name, Detail: cause.Error(),
 		})
 		var dropped *record.FileChange // The first of consecutive dropped changes passes its base on.
-		for _, change := range r.GetQueue(u.task.key) {
+		for _, change := range slices.Concat(r.GetQueue(u.task.key), r.GetSuperseded(u.task.key)) {
 			if getVersion(change).SaveId == version.SaveId {
 				dropped = cmp.Or(dropped, change.GetFile())
 				r.Retire(change)
 				r.CancelRenameSource(change.Id)
 			} else if dropped != nil {
 				file := r.Modify(change).GetFile()
-				file.BaseSaveId, file.BaseWasLive, dropped = dropped.BaseSaveId, dropped.BaseWasLive, nil
+				file.BaseSaveId, file.BaseWasLive = dropped.BaseSaveId, dropped.BaseWasLive
+				file.BaseDataId, file.BaseStreams = dropped.BaseDataId, dropped.BaseStreams
+				dropped = nil
 			}
 		}
 		return nil

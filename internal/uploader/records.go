@@ -3,6 +3,8 @@ package uploader
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
@@ -14,6 +16,10 @@ func (u *upload) planFeedRecord(r *replica.Reconciliation) (step, error) {
 		return nil, nil
 	}
 	operation := change.GetDirectoryOperation()
+	if operation.GetKind() == record.DirectoryOperation_KIND_SET_METADATA && r.WasReplayed(change.Id) {
+		operation = proto.CloneOf(operation)
+		operation.MayBeRepeated = true
+	}
 	published := &record.Record{Kind: &record.Record_DirectoryOperation{DirectoryOperation: operation}}
 	if operation == nil {
 		published.Kind = &record.Record_Report{Report: change.GetReport()}
@@ -33,10 +39,12 @@ func (u *upload) planFeedRecord(r *replica.Reconciliation) (step, error) {
 	}, nil
 }
 
-// newMetadataStep returns the step that publishes the net effect of metadata-only changes.
-func (u *upload) newMetadataStep(changes []*record.Change) step {
-	version := getLastVersion(changes)
-	change := &record.MetadataChange{DirectoryId: u.task.key.DirectoryID, Name: version.Name, SaveId: version.SaveId, Metadata: version.Metadata}
+// newMetadataStep returns the step that publishes the net effect of metadata-only changes. wasAttempted
+// says that a put may have stored them.
+func (u *upload) newMetadataStep(r *replica.Reconciliation, changes []*record.Change, wasAttempted bool) step {
+	last := changes[len(changes)-1]
+	change := replica.NewMetadataChange(last.GetFile())
+	change.MayBeRepeated = wasAttempted || r.WasReplayed(last.Id)
 	return func(context.Context) error {
 		if err := u.publish(&record.Record{Kind: &record.Record_MetadataChange{MetadataChange: change}}); err != nil {
 			return err

@@ -39,7 +39,9 @@ func (u *upload) selectPrefix(queue []*record.Change, readyCount int, isBlockedB
 		if !getVersion(last).IsTombstone {
 			return u.holdTemporary(queue)
 		}
-		if !needsPut(queue, entry) || !u.hold(last, u.getTombstoneHold(last)) {
+		// A name that is absent anyway has no gap to hide.
+		isAbsentTemporary := !namespace.IsLive(entry.GetVersion()) && isTransient(u.task.key.Name)
+		if !needsPut(queue, entry) || isAbsentTemporary || !u.hold(last, u.getTombstoneHold(last)) {
 			return queue
 		}
 		count--
@@ -113,7 +115,7 @@ func (u *upload) hold(change *record.Change, duration time.Duration) bool {
 
 // countFitting returns the length of the longest prefix of queue that fits one entry object.
 func countFitting(queue []*record.Change) int {
-	if isTransient(getVersion(queue[0]).Name) {
+	if last := getLastVersion(queue); isTransient(last.Name) && len(listHistory(queue, last)) == 0 {
 		return len(queue) // Only the head is stored.
 	}
 	saveCount, inlineBytes := 0, int64(0)

@@ -141,6 +141,11 @@ func (s *scheduler) OnChangeAdded(change *record.Change) {
 	added, file := newJob(change), change.GetFile()
 	s.schedule(added, file.GetIsConflictCopy() || file.GetAttempt() != nil)
 	s.wakeSuccessors(added.key)
+	if file.GetIsSuperseded() { // See awaitsSuperseded.
+		for _, dependent := range s.dependents[change.Id] {
+			s.wakeSuccessors(dependent.key)
+		}
+	}
 }
 
 // recordTemporaryUse records the creation of a temporary file or directory.

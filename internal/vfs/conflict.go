@@ -58,6 +58,7 @@ func (check *saveCheck) findContinuedLine() (lineID uint64) {
 		if !check.draft.IsNew && isWrittenBy(check.draft.Base, check.client) {
 			lineID = namespace.GetLineID(check.draft.Base)
 		}
+	case check.shown.Version.GetIsTombstone() && !isWrittenBy(check.shown.Version, check.client): // It may be a new file.
 	case !check.found.isSameMachine():
 	case check.found.state == conflict.RecordCurrent, check.found.state == conflict.RecordOther && hasDiverged:
 		lineID = check.found.Record.LineId
@@ -76,7 +77,7 @@ func (t *transaction) recordSave(check saveCheck, version *record.Version) error
 	if earlier != nil {
 		saved.PartialBytes = earlier.PartialBytes
 	}
-	switch last := replica.GetLastLive(check.shown.Version); {
+	switch last := namespace.GetLastLive(check.shown.Version); {
 	case check.isOwnEdit():
 		saved.LineId = namespace.GetLineID(version)
 		saved.IsNewFile = !check.found.hasLoadedFile() && !check.evidence.KeepsOtherBytes
@@ -120,7 +121,7 @@ func (t *transaction) applyVerdict(verdict conflict.Verdict, key namespace.Key) 
 	if verdict != conflict.VerdictDiverged {
 		return nil
 	}
-	name, err := t.CopyAside(key)
+	name, err := t.CopyShown(key)
 	if err != nil {
 		return err
 	}

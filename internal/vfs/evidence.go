@@ -64,7 +64,7 @@ func (t *transaction) checkSave(save overwrite) (check saveCheck, err error) {
 	}
 	if version == nil || namespace.IsEphemeral(save.key.Name) || t.isReturn(save) || v.haveSameData(version, save.incoming) {
 		// The save may continue a version that it has removed from the name.
-		check.found, err = v.findOwnRecord(t.View, save.key, save.client, replica.GetLastLive(save.shown.Version))
+		check.found, err = v.findOwnRecord(t.View, save.key, save.client, namespace.GetLastLive(save.shown.Version))
 		return check, err
 	}
 	state, err := getNameState(t.View, save.key)

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
@@ -135,15 +136,15 @@ func (h *fileHandle) describe() (info Info, hasStream bool, err error) {
 
 // describePinned describes version with the changes of metadata since it was opened.
 func describePinned(version, shown *record.Version) Info {
-	if !namespace.IsLive(shown) || shown.Metadata.GetFileId() != version.Metadata.GetFileId() {
+	if !namespace.IsLive(shown) || !merge.IsSameDocument(shown.Metadata, version.Metadata) {
 		return describeVersion(version)
 	}
 	if shown.SaveId == version.SaveId {
 		return describeVersion(shown)
 	}
-	version = namespace.CopyVersion(version)
-	version.Metadata = withContentTimes(shown.Metadata, version.Metadata)
-	return describeVersion(version)
+	metadata := withContentTimes(shown.Metadata, version.Metadata)
+	metadata.FileId = version.Metadata.FileId
+	return describeVersion(namespace.WithMetadata(version, metadata))
 }
 
 func (h *fileHandle) List(string, int) ([]Info, error) { return nil, ErrNotDirectory }

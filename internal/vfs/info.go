@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
@@ -51,7 +52,12 @@ func describeName(shown replica.Node, file *node) (info Info, exists bool) {
 		file.mu.Lock()
 		defer file.mu.Unlock()
 		if working := file.getDirtyCopy(); working != nil {
-			return working.describe(shown.Version), true
+			info = working.describe(shown.Version)
+			// Another site may have renamed the file, and the file ID went with it.
+			if !working.isNew && !merge.IsSameDocument(shown.Version.GetMetadata(), working.base.version.Metadata) {
+				info.FileID = namespace.DeriveFileID(info.FileID, file.key)
+			}
+			return info, true
 		}
 	}
 	if !namespace.IsLive(shown.Version) {

@@ -11,7 +11,6 @@ import (
 	"sitefs/internal/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
-	"sitefs/internal/replica"
 )
 
 // Some applications save by deleting the document and creating it again. If the new file is refused,
@@ -154,7 +153,7 @@ func (t *transaction) restoreDeleted(deleted *record.Draft) error {
 	}
 	entry, err := t.GetEntry(key) // A pending tombstone can hide it.
 	isLater := func(head *record.Version) bool {
-		live := replica.GetLastLive(head)
+		live := namespace.GetLastLive(head)
 		return live.GetSaveId() != deleted.Base.SaveId && live.GetSaveTime() > deleted.Base.SaveTime
 	}
 	if err != nil || isLater(shown.Version) || isLater(entry.GetVersion()) {

@@ -134,7 +134,7 @@ func (v *Volume) findPredecessor(shown *record.Version) *record.Version {
 	if shown.GetIsTombstone() && v.getAge(shown.SaveTime).Abs() > tunnelInterval {
 		return nil
 	}
-	return replica.GetLastLive(shown)
+	return namespace.GetLastLive(shown)
 }
 
 // followRename points the node's handles and copies of source at the version under the new name.

@@ -1,9 +1,11 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
+	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
@@ -112,10 +114,19 @@ func (t *transaction) saveFile(draft *record.Draft) (*snapshot, error) {
 		version.DataId = namespace.GetDataID(draft.Base)
 		version.LineId = draft.Base.LineId
 	}
-	if !draft.IsNew && namespace.IsLive(shown.Version) {
-		version.Name, version.Metadata = shown.Version.Name, withContentTimes(shown.Version.Metadata, version.Metadata)
+	var opened *record.Version
+	if !draft.IsNew {
+		opened = cmp.Or(draft.FirstBase, draft.Base)
+		current := namespace.GetLastLive(shown.Version)
+		// Format 1 cannot tell a save by temporary file from another file that took the name.
+		mayBeSameFile := namespace.IsLive(shown.Version) && t.FormatVersion() < namespace.FormatVersion2
+		if mayBeSameFile || merge.IsSameDocument(current.GetMetadata(), draft.Base.GetMetadata()) {
+			version.Name, version.Metadata = current.Name, withContentTimes(current.Metadata, version.Metadata)
+		}
 	}
 	save := overwrite{client: decodeClient(draft.Client), key: key, shown: shown, incoming: version, draft: draft}
 	save.spelling = t.volume.findFile(key).getWriterSpelling()
-	return t.overwrite(save, func() (*record.Version, error) { return t.SaveFile(key.DirectoryID, version) })
+	return t.overwrite(save, func() (*record.Version, error) {
+		return t.SaveEdit(key.DirectoryID, version, opened, t.NewAuthor(save.client.User, save.client.GUID))
+	})
 }

@@ -25,7 +25,7 @@ type snapshot struct {
 
 // newSnapshot describes the last live version of shown. That version may be nil.
 func (v *Volume) newSnapshot(state *record.NameState, shown replica.Node) *snapshot {
-	s := &snapshot{version: replica.GetLastLive(shown.Version), sequence: shown.Sequence}
+	s := &snapshot{version: namespace.GetLastLive(shown.Version), sequence: shown.Sequence}
 	if shown.Version.GetIsTombstone() && !namespace.IsBackupTombstone(shown.Version) {
 		s.tombstone = shown.Version
 	}

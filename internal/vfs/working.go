@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sitefs/internal/cache"
+	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 )
@@ -136,7 +137,7 @@ func (w *workingCopy) removeWriters(writers []*fileHandle) {
 func (w *workingCopy) describe(shown *record.Version) Info {
 	metadata := w.metadata
 	name := w.node.name
-	if !w.isNew && namespace.IsLive(shown) && shown.Metadata.GetFileId() == metadata.FileId {
+	if !w.isNew && namespace.IsLive(shown) && merge.IsSameDocument(shown.Metadata, w.base.version.Metadata) {
 		name, metadata = shown.Name, shown.Metadata
 	}
 	info := describeMetadata(name, metadata)

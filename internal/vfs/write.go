@@ -60,7 +60,7 @@ func (w *workingCopy) setSegmentSize(s segment, size int64) {
 		return
 	}
 	streams := slices.Clone(w.streams)
-	streams[s.index] = &record.Stream{Name: streams[s.index].Name, Size: size}
+	streams[s.index] = &record.Stream{Name: streams[s.index].Name, Size: size, WriteId: streams[s.index].WriteId}
 	w.setLayout(w.dataSize, streams)
 }
 
@@ -170,6 +170,10 @@ func (h *fileHandle) recordWrite(working *workingCopy, isData bool, written byte
 	working.useTime = writeTime
 	h.guardWrite(working, written.start, written.end, writeTime)
 	working.isDataModified = working.isDataModified || isData
+	if s, err := working.findSegment(h.stream); err == nil && s.index >= 0 {
+		working.streams = slices.Clone(working.streams)
+		working.streams[s.index] = &record.Stream{Name: working.streams[s.index].Name, Size: s.size, WriteId: h.volume.config.Runtime.Uint64()}
+	}
 	if !h.keepWriteTime {
 		working.metadata.WriteTime, working.metadata.ChangeTime = now, now
 	}

@@ -97,6 +97,7 @@ func TestHistoryKeepsTheLastACLOfEachVersion(t *testing.T) {
 	asOf := time.Now()
 	for _, name := range names[:3] {
 		alice.save("new.tmp", "public")
+		setTrustee(t, aliceRaw, "new.tmp", security.Everyone)
 		alice.run(func(share *smb2.Share) error { return errors.Join(share.Remove(name), share.Rename("new.tmp", name)) })
 	}
 	alice.run(func(share *smb2.Share) error { return errors.Join(share.Remove("deleted"), share.RemoveAll("private")) })

@@ -57,7 +57,7 @@ func (j *Job) restoreFile(ctx context.Context, t task) (api.RestoreItem, error) 
 		draft.Name = child.Files[0].Version.Name
 	}
 	// The last known ACLs of the name and of the file also bind, so that access that was revoked stays revoked.
-	for _, successor := range append(successors, history.Successor{Metadata: replica.GetLastLive(child.Files[0].Version).GetMetadata()}) {
+	for _, successor := range append(successors, history.Successor{Metadata: namespace.GetLastLive(child.Files[0].Version).GetMetadata()}) {
 		descriptor, isNarrowed, err := intersectDescriptors(draft.Metadata.SecurityDescriptor, successor.Metadata.GetSecurityDescriptor())
 		if err != nil {
 			return item, skipError(err.Error())

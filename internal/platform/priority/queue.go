@@ -94,7 +94,7 @@ func (q *Queue[T]) GetWorkBytes(ownerName string) int64 {
 
 // Start returns the next job that may run, or nil. It is that of the owner with the least running.
 func (q *Queue[T]) Start() *Job[T] {
-	capacityBytes := cmp.Or(q.CapacityBytes, defaultCapacityBytes)
+	capacityBytes := max(cmp.Or(q.CapacityBytes, defaultCapacityBytes), minCostBytes)
 	if len(q.waiting) == 0 || q.runningBytes >= 2*capacityBytes {
 		return nil
 	}

@@ -94,6 +94,10 @@ func (m *machine) observePut(objectKey string, body []byte) {
 	}
 	// If the writer never returned, every edit must still be under some name.
 	if previous != nil {
+		// A device that saves a name twice replaces its own first content, also where that has become a conflict copy.
+		if header.Head.ConflictOf != "" && header.Parent.GetConflictOf() != "" && head != previous {
+			previous.isDeleted = previous.isDeleted || namespace.IsSameAuthor(namespace.GetAuthor(header.Head), namespace.GetAuthor(header.Parent))
+		}
 		if previous.headCount--; previous.headCount == 0 && len(previous.successors) == 0 && !previous.isExcused() && !previous.mayBeHidden {
 			m.fail("P2: the put of %v at %q left %v under no name in the store", head, header.Path, previous)
 		}
@@ -152,7 +156,8 @@ func (g *gatewayMachine) hidesHead(key namespace.Key) (isHidden bool) {
 		if queue := view.GetQueue(key); len(queue) > 0 {
 			shown, _ := view.Lookup(key)
 			entry, _ := view.GetEntry(key)
-			isHidden = shown.IsPending && namespace.IsLive(shown.Version) && replica.IsConflictingHead(entry.GetVersion(), queue)
+			_, isRacing := replica.FindRace(queue, entry)
+			isHidden = shown.IsPending && namespace.IsLive(shown.Version) && namespace.IsLive(entry.GetVersion()) && isRacing
 		}
 		return nil
 	})

@@ -306,7 +306,7 @@ func (s *session) resolveDirectory(name string) uint64 {
 }
 
 func (s *session) getLastLiveContent(node replica.Node) *content {
-	return s.model.getVersionContent(replica.GetLastLive(node.Version))
+	return s.model.getVersionContent(namespace.GetLastLive(node.Version))
 }
 
 // mayReplace reports whether the promises let this client replace shown without a conflict copy. A blind

@@ -40,20 +40,21 @@ var mutations = map[string][]edit{
 				"if outcomes = append(outcomes, newOutcomeRecord(head)); false {"},
 	},
 	"a remotely changed name goes to the front of the upload queue": {
-		{"uploader/scheduler.go", "s.schedule(job{target: target{key: key}}, true)", "s.schedule(job{target: target{key: key}}, false)"},
+		{"uploader/wait.go", "s.schedule(job{target: target{key: key}}, true)", "s.schedule(job{target: target{key: key}}, false)"},
 	},
 	"a lost disk is noticed": {
 		{"site/disk.go", "s.Volume.RecordBaseLoss(ctx, lastUseTime)", "error(nil)"},
 	},
 	"an attempt is journaled": {
-		{"uploader/put.go", "r.Modify(change).GetFile().Attempt = intent", "_ = change"},
+		{"replica/replica.go", "r.pending.restoreQueueInvariant(file)", "file.Attempt = nil"},
+		{"uploader/plan.go", "attemptIndex >= 0 || r.WasReplayed", "r.WasReplayed"},
 	},
 	"a conflict copy is stored first": {
 		{"replica/files.go", "t.copyIDs[key], ", ""},
 		{"replica/reconcile.go", "if copyID != 0 {", "if copyID != 0 && false {"},
 	},
 	"a tombstone waits for the destination of its rename": {
-		{"replica/files.go", "t.stageFile(tombstone, destinationID)", "t.stageFile(tombstone, destinationID*0)"},
+		{"replica/files.go", "t.stageFile(tombstone, nil, destinationID)", "t.stageFile(tombstone, nil, destinationID*0)"},
 	},
 	"a tombstone goes with its replacement": {
 		{"uploader/reduce.go", "	count := readyCount\n", "	if readyCount > 0 && getVersion(queue[0]).IsTombstone {\nreturn queue[:1]\n}\ncount := readyCount\n"},
@@ -68,7 +69,7 @@ var mutations = map[string][]edit{
 		{"vfs/conflict.go", "err = t.applyVerdict(check.verdict, save.key)", "_ = check"},
 	},
 	"conflicts are checked at upload": {
-		{"uploader/plan.go", "!isMetadataOnly(queue) && replica.IsConflictingHead", "false && replica.IsConflictingHead"},
+		{"uploader/plan.go", "replica.FindRace(queue, entry); exists", "replica.FindRace(queue, entry); false && exists"},
 	},
 	"a save is checked against the version that it removed": {
 		{"conflict/version.go", "if isOwnDelete || shown.IsRenamed {", "if false {"},
@@ -99,7 +100,7 @@ var mutations = map[string][]edit{
 		{"cache/blob.go", "b.syncErr = b.writer.Sync()", "b.syncErr = nil"},
 	},
 	"a delete stays void after the remote save is deleted": {
-		{"replica/lineage.go", "return isNewHead(entry, lineage) && ", "return false && "},
+		{"merge/file.go", "case local.IsDeleted && hasRemoteEdit:", "case local.IsDeleted && hasRemoteEdit && !remote.IsDeleted:"},
 	},
 	"the local state is synced": {
 		{"replica/local.go", "r.config.State.Sync()", "error(nil)"},

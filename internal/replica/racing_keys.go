@@ -16,9 +16,9 @@ func (r *Replica) ListPendingKeys() (keys []namespace.Key) {
 	return keys
 }
 
-// FilterSuperseded returns those of keys whose pending changes hide a head, live or deleted, that is
+// FilterRacing returns those of keys whose pending changes hide a head, live or deleted, that is
 // neither their base nor one of them.
-func (r *Replica) FilterSuperseded(keys []namespace.Key) (superseded []namespace.Key, err error) {
+func (r *Replica) FilterRacing(keys []namespace.Key) (racing []namespace.Key, err error) {
 	for _, key := range keys {
 		err := r.Read(func(view *View) error {
 			queue := r.pending.queues.get(key)
@@ -27,7 +27,7 @@ func (r *Replica) FilterSuperseded(keys []namespace.Key) (superseded []namespace
 				return err
 			}
 			if isNewHead(entry, queue) {
-				superseded = append(superseded, key)
+				racing = append(racing, key)
 			}
 			return nil
 		})
@@ -35,5 +35,5 @@ func (r *Replica) FilterSuperseded(keys []namespace.Key) (superseded []namespace
 			return nil, err
 		}
 	}
-	return superseded, nil
+	return racing, nil
 }

@@ -96,3 +96,20 @@ func (r *Reconciliation) mergeDirectory(makeChange *record.Change, target *recor
 	r.PutLocal(binary.BigEndian.AppendUint64([]byte(mergedDirectoryPrefix), sourceID), binary.BigEndian.AppendUint64(nil, target.Id))
 	r.merge = &Event{Kind: EventMerge, OldDirectory: r.replica.overlay.byID[sourceID], Directory: target}
 }
+
+// ResolveNames returns a copy of version whose links to other names do not refer to merged directories.
+func (v *View) ResolveNames(version *record.Version) *record.Version {
+	resolve := func(name *record.FileName) *record.FileName {
+		if id := v.ResolveDirectoryID(name.GetDirectoryId()); id != name.GetDirectoryId() {
+			return &record.FileName{DirectoryId: id, Name: name.Name}
+		}
+		return name
+	}
+	version = namespace.CopyVersion(version)
+	version.MovedFrom, version.MovedTo = resolve(version.MovedFrom), resolve(version.MovedTo)
+	version.PreviousNames = slices.Clone(version.PreviousNames)
+	for index, name := range version.PreviousNames {
+		version.PreviousNames[index] = resolve(name)
+	}
+	return version
+}

@@ -1,0 +1,135 @@
+package namespace
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"sitefs/internal/merge"
+	"sitefs/internal/record"
+)
+
+// FileReader is the part of the shared state that Resolve reads.
+type FileReader interface {
+	GetEntry(key Key) *record.Entry
+	// GetFileLocation returns the name that a rename has moved a file ID to, or the zero Key.
+	GetFileLocation(id uint64) Key
+}
+
+// Resolution is the merge of a change's metadata and identity with the shared state.
+type Resolution struct {
+	Metadata *record.Metadata
+	// Holder is the name that stores the file ID of Metadata, or the zero Key if the ID is new.
+	Holder Key
+	// HasAccessConflict is set if the descriptor grants less than racing changes intended.
+	HasAccessConflict bool
+}
+
+// Resolve merges version, a live change of key, with what other sites have done to its file under any
+// name. The apply function stores the result, and the local view shows it until then.
+func Resolve(state FileReader, key Key, version *record.Version) Resolution {
+	result := Resolution{Metadata: version.Metadata}
+	id := version.Metadata.GetFileId()
+	claim := merge.Claim{WasStored: version.HasStoredFileId}
+	mergeStored := func(name Key) {
+		stored := getStoredMetadata(state, name)
+		if !merge.IsSameDocument(version.Metadata, stored) {
+			return
+		}
+		merged, isExact := merge.Metadata(result.Metadata, stored, false)
+		result.Metadata = merged
+		result.HasAccessConflict = result.HasAccessConflict || !isExact
+	}
+	for _, name := range ListNames(key, version) {
+		mergeStored(name)
+		if stored := getStoredMetadata(state, name); !claim.IsHeld && stored != nil && stored.FileId == id {
+			claim.IsHeld = true
+			result.Holder = name
+		}
+	}
+	if !claim.IsHeld {
+		location := state.GetFileLocation(id)
+		if claim.IsTaken = location != (Key{}); claim.IsTaken {
+			mergeStored(location)
+		}
+	}
+	if !merge.KeepsFileID(claim) {
+		result.Metadata = ReplaceFileID(state, key, result.Metadata)
+	}
+	return result
+}
+
+// ListNames returns key and the names that the file of version has left.
+func ListNames(key Key, version *record.Version) []Key {
+	names := []Key{key}
+	for _, previous := range version.PreviousNames {
+		if name := NewKey(previous.GetDirectoryId(), previous.GetName()); !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func getStoredMetadata(state FileReader, key Key) *record.Metadata {
+	return GetLastLive(state.GetEntry(key).GetVersion()).GetMetadata()
+}
+
+// ReplaceFileID returns the metadata of the file at key once its ID has gone to another name. The new ID is
+// the same at every site, and in the local view.
+func ReplaceFileID(state FileReader, key Key, metadata *record.Metadata) *record.Metadata {
+	replaced := merge.CopyMetadata(metadata)
+	replaced.DocumentId = merge.GetDocumentID(metadata)
+	replaced.Ancestors = metadata.GetAncestors()
+	for {
+		replaced.FileId = DeriveFileID(replaced.FileId, key)
+		if location := state.GetFileLocation(replaced.FileId); location == (Key{}) || location == key {
+			return replaced
+		}
+	}
+}
+
+// DeriveFileID returns a pseudo-random ID in the range of platform.NewID.
+func DeriveFileID(id uint64, key Key) uint64 {
+	input := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, id), key.DirectoryID)
+	hash := sha256.Sum256(append(input, key.Name...))
+	return binary.BigEndian.Uint64(hash[:])>>1 | 1<<32
+}
+
+// ChangeMetadata returns stored, a live version, with the attributes and the descriptor of change merged in.
+// isExact is that of merge.Metadata.
+func ChangeMetadata(stored *record.Version, change *record.MetadataChange) (changed *record.Version, isExact bool) {
+	changed = CopyVersion(stored)
+	changed.Metadata, isExact = mergeIntoStored(stored.Metadata, change.Metadata, change.MayBeRepeated)
+	if change.SaveId == stored.SaveId && FoldName(change.Name) == FoldName(stored.Name) {
+		changed.Name = change.Name
+		merge.CopyTimes(changed.Metadata, change.Metadata)
+	}
+	return changed, isExact
+}
+
+// mergeIntoStored is merge.Metadata for a change that leaves the identity and the times of stored alone.
+func mergeIntoStored(stored, change *record.Metadata, mayBeRepeated bool) (merged *record.Metadata, isExact bool) {
+	merged, isExact = merge.Metadata(change, stored, mayBeRepeated)
+	return merge.ByStamp(stored, merged), isExact
+}
+
+// ChangeDirectoryMetadata returns directory after a set-metadata operation. isExact is that of merge.Metadata.
+func ChangeDirectoryMetadata(directory *record.Directory, operation *record.DirectoryOperation) (changed *record.Directory, isExact bool) {
+	changed = CopyDirectory(directory)
+	changed.Metadata, isExact = mergeIntoStored(directory.Metadata, operation.Metadata, operation.MayBeRepeated)
+	isLater := operation.Metadata.GetAttributesStamp() > directory.Metadata.GetAttributesStamp()
+	if isLater {
+		merge.CopyTimes(changed.Metadata, operation.Metadata)
+	}
+	switch isFormat1 := len(operation.Metadata.GetAncestors()) == 0; {
+	case isFormat1 && isLater:
+		changed.Streams = operation.Streams
+	case !isFormat1 && (isLater || !operation.MayBeRepeated):
+		isChanged := func(stream *record.InlineStream) bool {
+			return slices.Contains(operation.ChangedStreams, FoldName(stream.GetName()))
+		}
+		written := slices.DeleteFunc(slices.Clone(operation.Streams), func(stream *record.InlineStream) bool { return !isChanged(stream) })
+		changed.Streams = append(slices.DeleteFunc(slices.Clone(directory.Streams), isChanged), written...)
+	}
+	return changed, isExact
+}

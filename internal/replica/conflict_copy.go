@@ -1,0 +1,268 @@
+package replica
+
+import (
+	"fmt"
+	"io/fs"
+	"slices"
+	"sort"
+
+	"sitefs/internal/conflict"
+	"sitefs/internal/merge"
+	"sitefs/internal/namespace"
+	"sitefs/internal/platform"
+	"sitefs/internal/record"
+)
+
+// scannedCopyCount is the number of conflict names at each end of a file's series that a search reads.
+const scannedCopyCount = 16
+
+// CopyShown makes a conflict copy of the last live content of key, unless one exists, and returns
+// its name. A later write to key in this transaction is stored after the copy, and limits its access rights.
+func (t *Transaction) CopyShown(key namespace.Key) (string, error) {
+	key.DirectoryID = t.ResolveDirectoryID(key.DirectoryID)
+	node, err := t.Lookup(key)
+	if err != nil {
+		return "", err
+	}
+	version := namespace.GetLastLive(node.Version)
+	if version == nil {
+		return "", fmt.Errorf("make a conflict copy of %q: %w", key.Name, fs.ErrNotExist)
+	}
+	name, changeID, err := t.stageConflictCopy(key.DirectoryID, version, version)
+	if t.copyIDs == nil {
+		t.copyIDs = map[namespace.Key]uint64{}
+	}
+	t.copyIDs[key] = changeID
+	return name, err
+}
+
+// restrictStagedCopy limits the copy that CopyShown has staged for key to the access that winner grants.
+func (t *Transaction) restrictStagedCopy(key namespace.Key, winner *record.Version) {
+	for _, change := range t.changes {
+		if change.Id == t.copyIDs[key] {
+			restrictAccess(change.GetFile().Version.Metadata, winner)
+		}
+	}
+}
+
+func restrictAccess(metadata *record.Metadata, winner *record.Version) {
+	metadata.SecurityDescriptor = merge.Restrict(metadata.SecurityDescriptor, namespace.GetLastLive(winner).GetMetadata().GetSecurityDescriptor())
+}
+
+// AddConflictCopy makes a conflict copy of a version that has been replaced already, unless one exists,
+// and returns its name. The caller retains the version's content.
+func (t *Transaction) AddConflictCopy(directoryID uint64, version *record.Version) (string, error) {
+	current, err := t.Lookup(namespace.NewKey(directoryID, version.Name))
+	if err != nil {
+		return "", err
+	}
+	name, _, err := t.stageConflictCopy(directoryID, version, current.Version)
+	return name, err
+}
+
+// stageConflictCopy returns the name of the conflict copy of version, which loses its name to winner, and the
+// ID of the change that stores it or 0 if it is stored already.
+func (t *Transaction) stageConflictCopy(directoryID uint64, version, winner *record.Version) (string, uint64, error) {
+	copied := newConflictVersion(version, version.Name, winner, platform.NewID(t.replica.config.Runtime))
+	// A tombstone in a queue could be waiting for the very change that would wait for the copy.
+	canJoin := func(queue []*record.Change) bool { return !slices.ContainsFunc(queue, isTombstone) }
+	target, err := t.findConflictName(directoryID, copied, canJoin)
+	if err != nil || target.covers(copied) {
+		return target.name, getLastID(target.queue), err
+	}
+	copied.Name = target.name
+	changeID, err := t.stageFile(&record.FileChange{DirectoryId: directoryID, Version: copied, IsConflictCopy: true}, nil)
+	return target.name, changeID, err
+}
+
+func isTombstone(change *record.Change) bool { return change.GetFile().Version.IsTombstone }
+
+// newConflictVersion returns version as a new file, which grants only what winner grants too. The caller names it.
+func newConflictVersion(version *record.Version, originalName string, winner *record.Version, fileID uint64) *record.Version {
+	version = namespace.CopyVersion(version)
+	version.ConflictOf = originalName
+	version.RenamedFrom, version.WasStoredWhenRenamed = "", false
+	version.PreviousNames, version.HasStoredFileId = nil, false
+	if version.Metadata != nil {
+		version.Metadata = merge.CopyMetadata(version.Metadata)
+		version.Metadata.FileId, version.Metadata.DocumentId = fileID, 0
+		restrictAccess(version.Metadata, winner)
+	}
+	return version
+}
+
+// conflictName is one name in the series of a file's conflict copies from one site.
+type conflictName struct {
+	Node
+	name  string
+	key   namespace.Key
+	queue []*record.Change
+	// hasOperation is set if a pending directory operation takes or leaves the name.
+	hasOperation bool
+}
+
+func (n conflictName) isUnused() bool {
+	return n.Version == nil && n.Directory == nil && !n.hasOperation
+}
+
+func (n conflictName) isFree() bool { return !n.IsLive() && n.queue == nil && !n.hasOperation }
+
+func (n conflictName) covers(copied *record.Version) bool {
+	return n.Directory == nil && CoversCopy(n.Version, copied)
+}
+
+// CoversCopy reports whether existing makes the conflict copy copied redundant. Equal bytes are not enough:
+// copied may be existing renamed back, with its tombstone to come.
+func CoversCopy(existing, copied *record.Version) bool {
+	return namespace.IsLive(existing) && (existing.SaveId == copied.SaveId || existing.ConflictOf != "" && conflict.SupersedesCopy(existing, copied))
+}
+
+// listConflictNames returns the series of names for copied, up to the first unused one. Of a long series it
+// returns both ends, because racing sites only compete for the first free name and for the latest copies.
+func (v *View) listConflictNames(directoryID uint64, copied *record.Version) (names []conflictName, err error) {
+	lookUp := func(number int) conflictName {
+		result := conflictName{name: namespace.ConflictName(copied.ConflictOf, copied.Site, number)}
+		if result.key = namespace.NewKey(directoryID, result.name); err == nil {
+			result.Node, err = v.Lookup(result.key)
+			result.queue = v.replica.pending.queues.get(result.key)
+			result.hasOperation = v.replica.pending.hasOperationOnName(result.key)
+		}
+		return result
+	}
+	for number := 1; ; number++ {
+		if number == scannedCopyCount+1 {
+			limit := number
+			for !lookUp(limit).isUnused() {
+				limit *= 2
+			}
+			number = max(number, sort.Search(limit, func(index int) bool { return lookUp(index + 1).isUnused() })-scannedCopyCount)
+		}
+		next := lookUp(number)
+		if next.key.Name == namespace.FoldName(copied.ConflictOf) { // A name at the length limit can be its own conflict name.
+			continue
+		}
+		if names = append(names, next); next.isUnused() {
+			return names, err
+		}
+	}
+}
+
+// findConflictName returns the name that has a copy from the same line of edits as copied, or else the first
+// free one. A name with pending changes qualifies only if canJoin accepts them.
+func (v *View) findConflictName(directoryID uint64, copied *record.Version, canJoin func([]*record.Change) bool) (conflictName, error) {
+	names, err := v.listConflictNames(directoryID, copied)
+	hasLine := func(name conflictName) bool {
+		// The collector of format 1 would not retain the superseded copy.
+		isSuperseded := v.FormatVersion() >= namespace.FormatVersion2 && conflict.SupersedesCopy(copied, name.Version)
+		isAvailable := !name.hasOperation && (name.queue == nil || canJoin(name.queue))
+		return isAvailable && (isSuperseded || name.covers(copied))
+	}
+	if index := slices.IndexFunc(names, func(name conflictName) bool { return hasLine(name) && name.covers(copied) }); index >= 0 {
+		return names[index], err
+	}
+	if index := slices.IndexFunc(names, hasLine); index >= 0 {
+		return names[index], err
+	}
+	return names[slices.IndexFunc(names, conflictName.isFree)], err
+}
+
+// MoveToConflictName turns changes, which end with a live version, into a conflict copy. They keep their
+// IDs, so whatever waited for them now waits for the copy.
+func (r *Reconciliation) MoveToConflictName(changes []*record.Change) error {
+	first, last := changes[0].GetFile(), changes[len(changes)-1].GetFile().Version
+	originalName := last.Name
+	if first.IsConflictCopy {
+		originalName = first.Version.ConflictOf
+	}
+	winner, err := r.GetEntry(namespace.NewKey(first.DirectoryId, originalName))
+	if err != nil {
+		return err
+	}
+	fileID := platform.NewID(r.replica.config.Runtime)
+	copied := newConflictVersion(last, originalName, nil, fileID)
+	canJoin := func(queue []*record.Change) bool {
+		isOlder := getLastID(queue) < changes[0].Id && !CoversCopy(queue[len(queue)-1].GetFile().Version, copied)
+		return isOlder && !slices.ContainsFunc(queue, isTombstone)
+	}
+	target, err := r.findConflictName(first.DirectoryId, copied, canJoin)
+	if err != nil {
+		return err
+	}
+	entry, err := r.GetEntry(target.key)
+	if err != nil {
+		return err
+	}
+	// With no base, any live file at the new name counts as a race.
+	var base *record.Version
+	if target.IsLive() && !target.covers(copied) {
+		base = target.Version
+	}
+	for index, change := range changes {
+		r.keepMetadataChange(change)
+		file := r.Modify(change).GetFile()
+		file.Version = newConflictVersion(file.Version, originalName, winner.GetVersion(), fileID)
+		file.Version.Name = target.name
+		file.SeenGeneration = entry.GetGeneration()
+		file.ClientId, file.IsSuperseded, file.Attempt, file.OpenedHash = 0, false, nil, nil
+		if index == 0 {
+			setBase(file, base)
+			file.IsConflictCopy, file.IsMetadataOnly = true, false
+		}
+	}
+	return nil
+}
+
+// keepMetadataChange lets a change of attributes or access rights reach its file, although change leaves the name.
+func (r *Reconciliation) keepMetadataChange(change *record.Change) {
+	if file := change.GetFile(); file.IsMetadataOnly && len(file.Version.Metadata.GetAncestors()) > 0 {
+		kept := &record.FileChange{DirectoryId: file.DirectoryId, Version: file.Version, IsMetadataOnly: true, IsSuperseded: true}
+		r.stageChange(&record.Change{Kind: &record.Change_File{File: kept}})
+	}
+}
+
+// CompetingCopies describes the other conflict names of a pending conflict copy. Sites that each claim
+// the first name not known to hold another save agree on one copy.
+type CompetingCopies struct {
+	// IsRedundant is set if one has stored the copy's save, or a later one of its line of edits.
+	IsRedundant bool
+	// HasEarlierPending is set if this site is still claiming an earlier name, and HasEarlierFree if
+	// an earlier name is free.
+	HasEarlierPending, HasEarlierFree bool
+}
+
+// FindCompetingCopies looks at the other conflict names of copied, the pending copy at key.
+func (v *View) FindCompetingCopies(key namespace.Key, copied *record.Version) (competing CompetingCopies, err error) {
+	names, err := v.listConflictNames(key.DirectoryID, copied)
+	if err != nil {
+		return competing, err
+	}
+	ownIndex := slices.IndexFunc(names, func(name conflictName) bool { return name.key == key })
+	for index, name := range names {
+		if index == ownIndex || name.hasOperation {
+			continue
+		}
+		kept, err := v.getKeptVersion(name)
+		if err != nil || CoversCopy(kept, copied) {
+			return CompetingCopies{IsRedundant: err == nil}, err
+		}
+		// A short series ends before key if a name in between has become unused.
+		if isEarlier := index < ownIndex || ownIndex < 0 && len(names) <= scannedCopyCount; isEarlier {
+			competing.HasEarlierFree = competing.HasEarlierFree || name.isFree()
+			competing.HasEarlierPending = competing.HasEarlierPending || name.IsPending && name.Version.ConflictOf != ""
+		}
+	}
+	return competing, nil
+}
+
+// getKeptVersion returns the stored head of name, unless a pending change may replace it. A pending
+// conflict copy gives way to the head that it hides.
+func (v *View) getKeptVersion(name conflictName) (*record.Version, error) {
+	if !name.IsPending {
+		return name.Version, nil
+	}
+	entry, err := v.GetEntry(name.key)
+	if name.queue[0].GetFile().IsConflictCopy && isNewHead(entry, name.queue) {
+		return entry.Version, nil
+	}
+	return nil, err
+}

@@ -1,0 +1,86 @@
+package uploader
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"sitefs/internal/merge"
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
+	"sitefs/internal/replica"
+)
+
+// newCombineStep returns the step that saves the combination of queue and head, in one transaction with resolve.
+func (u *upload) newCombineStep(queue []*record.Change, head *record.Version, result merge.Result, resolve func(*replica.Reconciliation) error) step {
+	return func(ctx context.Context) error {
+		return u.combine(ctx, getLastVersion(queue), head, result, func(combined *record.Version) error {
+			return u.reconcile(func(r *replica.Reconciliation) error {
+				entry, err := r.GetEntry(u.task.key)
+				if err != nil || entry.GetVersion().GetSaveId() != head.SaveId || !slices.Equal(r.GetQueue(u.task.key), queue) {
+					return err
+				}
+				if err := resolve(r); err != nil {
+					return err
+				}
+				if result.Data == merge.Local {
+					return r.SaveOverShown(u.task.key, combined)
+				}
+				return r.SaveOverEntry(entry, combined)
+			})
+		})
+	}
+}
+
+// planStreamTransfer handles a race in which one side renamed the file and the other wrote named streams.
+// It returns the step that gives those to the file under its new name, or nil if it has them.
+func (u *upload) planStreamTransfer(r *replica.Reconciliation, base merge.State, written, tombstone *record.Version) (step, error) {
+	if !namespace.IsLive(written) || tombstone.MovedTo == nil {
+		return nil, nil
+	}
+	key := namespace.NewKey(tombstone.MovedTo.DirectoryId, tombstone.MovedTo.Name)
+	renamed, err := r.Lookup(key)
+	if err != nil || !namespace.IsLive(renamed.Version) {
+		return nil, err
+	}
+	race := replica.NewRace(nil, written, renamed.Version)
+	race.Base = base
+	result := merge.Streams(race, merge.Remote)
+	if result.Outcome != merge.Combine {
+		return nil, nil
+	}
+	runIfUnchanged := func(run func(*replica.Reconciliation) error) error {
+		return u.config.Replica.ReconcileIn(key.DirectoryID, func(r *replica.Reconciliation) error {
+			current, err := r.Lookup(key)
+			if err != nil || current.Version.GetSaveId() != renamed.Version.SaveId || current.IsPending != renamed.IsPending {
+				return err
+			}
+			return run(r)
+		})
+	}
+	return func(ctx context.Context) error {
+		var retained *record.Content
+		err := runIfUnchanged(func(*replica.Reconciliation) error {
+			retained = renamed.Version.Content
+			u.config.Cache.Retain(retained)
+			return nil
+		})
+		if retained == nil {
+			return err
+		}
+		defer u.config.Cache.Release(retained)
+		return u.combine(ctx, written, renamed.Version, result, func(combined *record.Version) error {
+			return runIfUnchanged(func(r *replica.Reconciliation) error { return r.SaveOverShown(key, combined) })
+		})
+	}, nil
+}
+
+// combine calls save with the version that result, a merge of local and remote, asks for.
+func (u *upload) combine(ctx context.Context, local, remote *record.Version, result merge.Result, save func(*record.Version) error) error {
+	combined, err := u.config.Replica.Combine(ctx, local, remote, result)
+	if err != nil {
+		return fmt.Errorf("combine the streams of %q: %w", remote.Name, err)
+	}
+	defer u.config.Cache.Release(combined.Content)
+	return save(combined)
+}

@@ -1,0 +1,148 @@
+package uploader
+
+import (
+	"context"
+	"slices"
+
+	"sitefs/internal/feed"
+	"sitefs/internal/history"
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
+	"sitefs/internal/replica"
+)
+
+// Superseded changes have lost a race, and clients may have read the winner since, so none may become the
+// head. What remains of them is their changes of metadata, and their saves as history.
+
+// planSupersededMetadata returns the step that publishes the first superseded change of metadata, or nil.
+func (u *upload) planSupersededMetadata(r *replica.Reconciliation) step {
+	superseded := r.GetSuperseded(u.task.key)
+	index := slices.IndexFunc(superseded, func(change *record.Change) bool { return change.GetFile().IsMetadataOnly })
+	if index < 0 {
+		return nil
+	}
+	return u.newMetadataStep(r, superseded[index:index+1], listAttempted(superseded) != nil)
+}
+
+// planSupersededSaves stores and retires the other superseded changes. The name has no attempt.
+func (u *upload) planSupersededSaves(r *replica.Reconciliation, entry *record.Entry) (step, error) {
+	superseded := r.GetSuperseded(u.task.key)
+	if len(superseded) == 0 {
+		return nil, nil
+	}
+	// The dependents of a save that was renamed away wait until its content is stored under some name.
+	if index := slices.IndexFunc(superseded, func(change *record.Change) bool { return r.GetPendingDestination(change) != nil }); index >= 0 {
+		start := index - len(listSinceTombstone(superseded[:index]))
+		if start == 0 {
+			return u.awaitDestination(r, superseded[:index], superseded[index])
+		}
+		superseded = superseded[:start]
+	}
+	superseded = superseded[:countFitting(superseded)]
+	saves := listHistory(superseded, entry.GetVersion())
+	if len(saves) == 0 || entry == nil {
+		r.Retire(superseded...)
+		return replan, nil
+	}
+	header, err := u.newHeader(r, entry.Version.Name, entry)
+	return func(ctx context.Context) error {
+		if isStored, err := u.storeHistory(ctx, header, saves, entry); !isStored {
+			return err
+		}
+		return u.retire(superseded)
+	}, err
+}
+
+// awaitDestination waits for the rename of saves that left tombstone. If that in turn waits for them, as in a
+// swap of two names, they become a conflict copy.
+func (u *upload) awaitDestination(r *replica.Reconciliation, saves []*record.Change, tombstone *record.Change) (step, error) {
+	destination := r.GetPendingDestination(tombstone)
+	if len(saves) > 0 && dependsOn(r, destination, saves) {
+		return u.moveToConflictName(r, saves)
+	}
+	u.scheduler.wakeAfterChange(u.task.job, destination)
+	return nil, nil
+}
+
+// dependsOn reports whether start waits, directly or not, for one of targets.
+func dependsOn(r *replica.Reconciliation, start *record.Change, targets []*record.Change) bool {
+	isVisited := map[*record.Change]bool{nil: true}
+	for queue := []*record.Change{start}; len(queue) > 0; queue = queue[1:] {
+		change := queue[0]
+		if slices.Contains(targets, change) {
+			return true
+		}
+		if !isVisited[change] {
+			isVisited[change] = true
+			queue = append(queue, listAwaited(r, change)...)
+		}
+	}
+	return false
+}
+
+// listAwaited returns the changes that change directly waits for. Elements may be nil.
+func listAwaited(r *replica.Reconciliation, change *record.Change) (awaited []*record.Change) {
+	file := change.GetFile()
+	if file.GetIsSuperseded() {
+		for _, other := range r.GetSuperseded(replica.GetKey(file)) {
+			awaited = append(awaited, r.GetPendingDestination(other))
+		}
+		return awaited
+	}
+	for _, id := range change.PrerequisiteIds {
+		awaited = append(awaited, r.GetChange(id))
+	}
+	if file == nil {
+		return awaited
+	}
+	queue := r.GetQueue(replica.GetKey(file))
+	index := slices.Index(queue, change)
+	awaited = slices.Concat(awaited, queue[max(index-1, 0):index], listAttempted(queue))
+	r.VisitPredecessors(change, func(earlier *record.Change) bool {
+		if awaitsSuperseded(r, earlier) {
+			return true
+		}
+		awaited = append(awaited, earlier)
+		return false
+	})
+	return awaited
+}
+
+// awaitsSuperseded reports whether change has a superseded prerequisite. Later changes overtake it, because
+// one of them may store the content that it waits for.
+func awaitsSuperseded(r *replica.Reconciliation, change *record.Change) bool {
+	return slices.ContainsFunc(change.PrerequisiteIds, func(id uint64) bool { return r.GetChange(id).GetFile().GetIsSuperseded() })
+}
+
+// storeHistory puts an object that repeats the head of entry, with saves as its history.
+func (u *upload) storeHistory(ctx context.Context, header *record.EntryHeader, saves []*record.Version, entry *record.Entry) (isStored bool, err error) {
+	builder := &entryBuilder{upload: u, header: header}
+	head := namespace.LocateVersion(entry)
+	object, err := builder.encodeObject(func() error { return builder.addVersions(ctx, head, saves, head) })
+	if err == nil {
+		err = u.config.Replica.SyncInBackground(u.runContext)
+	}
+	if err != nil {
+		return false, err
+	}
+	u.putCount.Add(1)
+	intent := &record.Intent{DirectoryId: entry.DirectoryId, Name: entry.Version.Name, ExpectedEtag: entry.Etag, BaseGeneration: entry.Generation}
+	put := feed.EntryPut{Intent: intent, Key: u.task.key.ObjectKey(), Object: object, CopiedContents: builder.copied, IsBackground: true}
+	if err := u.config.Feed.CommitEntry(u.runContext, put); err != nil {
+		return false, err
+	}
+	// The index cannot tell this put from a fence.
+	err = u.config.Replica.Read(func(view *replica.View) (err error) {
+		entry, err = view.GetEntry(u.task.key)
+		return err
+	})
+	if err != nil {
+		return false, err
+	}
+	for stored, err := range history.ReadEntries(u.runContext, u.config.Runtime, u.config.Store, u.task.key, entry.GetVersionId()) {
+		if err != nil || stored.Header.Generation <= header.Generation {
+			return err == nil && stored.Header.Nonce == header.Nonce, err
+		}
+	}
+	return false, nil
+}
