@@ -187,3 +187,19 @@ func TestVersionsAreRestored(t *testing.T) {
 	require.Contains(t, f.confirm("tbody tr:nth-last-child(3) button"), "Restored")
 	require.NoError(t, workload.WaitForContent(t.Context(), f.remote, path, []byte("333"), timeout))
 }
+
+func TestASilentSiteIsShownAsUnknown(t *testing.T) {
+	f := newFixture(t)
+	f.save(f.remote, "p/plan", "remote")
+	f.waitForContent("p/plan", "remote")
+	f.cluster.Apply(cluster.Kill, "site02", "site01")
+	f.cluster.Apply(cluster.Start, "site01")
+	f.logIn(readToken(t, f.cluster.Description().Sites[0]))
+	row := evaluate[string](f.browser, `document.querySelector("#sites tbody tr:last-child").innerText`)
+	require.Regexp(t, `(?s)site02.*unknown\s+last reported at`, row)
+	require.NotContains(t, row, "none")
+
+	require.NoError(t, f.cluster.NewClient(0).Run(t.Context(), timeout, func(share *smb2.Share) error { return share.Rename("p", "q") }))
+	f.runCommand("drain")
+	require.Contains(t, f.visit("/file?path=q/plan"), "not yet confirmed by site02")
+}
