@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"sitefs/internal/cache/chunker"
@@ -52,6 +53,7 @@ type packWriter struct {
 	// remainingBytes of the content follow the last added piece.
 	remainingBytes int64
 	startedBytes   int64
+	reportedBytes  atomic.Int64
 	current        *pack
 }
 
@@ -92,7 +94,7 @@ func (w *packWriter) startUpload() error {
 		return err
 	}
 	// How much of the content is new is not known in advance, so a long upload yields more as it goes.
-	ctx := priority.AddWork(w.ctx, w.startedBytes)
+	ctx, isLast := priority.AddWork(w.ctx, w.startedBytes), w.remainingBytes == 0
 	w.startedBytes += int64(len(full.body))
 	w.startTask(func() error {
 		startTime := c.config.Runtime.Now()
@@ -103,6 +105,9 @@ func (w *packWriter) startUpload() error {
 		w.local.uploadedChunks = append(w.local.uploadedChunks, full.chunks...)
 		c.mu.Unlock()
 		c.journalUploadedPack(w.local, full.chunks, startTime)
+		if !isLast {
+			w.reportPack(full.chunks)
+		}
 		return nil
 	})
 	return nil

@@ -2,11 +2,13 @@ package cache
 
 import (
 	"bytes"
+	"context"
 	"time"
 
 	"sitefs/internal/cache/chunker"
 	"sitefs/internal/cache/slab"
 	"sitefs/internal/platform"
+	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
 )
 
@@ -29,14 +31,39 @@ func (c *Cache) FindOnlyNewPack(content *record.Content) []byte {
 	return nil
 }
 
-// StartFetch starts to download content whose manifest AcceptEntryObject has cached, so that the download
-// overlaps the put of its entry.
-func (c *Cache) StartFetch(content *record.Content) {
-	if content.GetSize() <= c.config.InlineBytes || content.Size > c.config.MaxCacheBytes/8 {
+// StartFetch starts to download chunks of a version that another site is storing, which follow
+// precedingBytes of others.
+func (c *Cache) StartFetch(chunks []*record.Chunk, precedingBytes int64) {
+	manifest := &record.Manifest{Hash: chunker.HashContent(chunks), Chunks: chunks, Size: sumChunkBytes(chunks)}
+	if manifest.Size == 0 || chunker.ValidateManifest(manifest) != nil || precedingBytes+manifest.Size > c.config.MaxCacheBytes/8 {
 		return
 	}
-	if v := c.findView(content); v != nil {
-		c.startTask(func() { _ = c.fetchRange(c.lifetime, v, 0, content.Size) }) // The prefetch of the version retries.
+	c.startTask(func() { // The prefetch of the version retries after an error.
+		_ = c.fetchRange(priority.AddWork(c.lifetime, precedingBytes), c.buildView(slab.Key{}, manifest, nil), 0, manifest.Size)
+	})
+}
+
+func sumChunkBytes(chunks []*record.Chunk) (sizeBytes int64) {
+	for _, chunk := range chunks {
+		sizeBytes += chunk.Size
+	}
+	return sizeBytes
+}
+
+type packObserverKey struct{}
+
+// PackObserver receives the chunks of a stored pack, and the bytes of those before it. It must not block.
+type PackObserver func(chunks []*record.Chunk, precedingBytes int64)
+
+// WithPackObserver returns a context whose Prepare calls observe for each pack but the last.
+func WithPackObserver(ctx context.Context, observe PackObserver) context.Context {
+	return context.WithValue(ctx, packObserverKey{}, observe)
+}
+
+func (w *packWriter) reportPack(chunks []*record.Chunk) {
+	if observe, ok := w.ctx.Value(packObserverKey{}).(PackObserver); ok {
+		sizeBytes := sumChunkBytes(chunks)
+		observe(chunks, w.reportedBytes.Add(sizeBytes)-sizeBytes)
 	}
 }
 

@@ -292,5 +292,6 @@ func (w *packWriter) adoptPack(sent *streamedPack) error {
 		return errStreamedPackExpired
 	}
 	c.journalUploadedPack(local, sent.chunks, sent.startTime)
+	w.reportPack(sent.chunks)
 	return nil
 }

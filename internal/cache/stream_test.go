@@ -248,3 +248,16 @@ func TestReadWaitsForAnAnnouncedPack(t *testing.T) {
 		})
 	}
 }
+
+func TestAnotherSiteFetchesThePacksBeforeTheEntryExists(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, expected := newTestStore(), makeData(1, streamedFileBytes)
+		writer, reader := newTestSite(t, store, Config{}), newTestSite(t, store, Config{})
+		content := writer.save(nil, expected, 0)
+		_, _, err := writer.Prepare(WithPackObserver(t.Context(), reader.StartFetch), content, nil, nil)
+		requireNoError(t, err)
+		synctest.Wait()
+		assertAtMost(t, "bytes left to fetch", streamedFileBytes-reader.Statistics().FetchedBytes, 2*reader.config.PackBytes)
+		reader.assertContent(writer.upload(content, nil), expected)
+	})
+}

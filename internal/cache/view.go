@@ -64,7 +64,7 @@ func makeViewKey(content *record.Content) slab.Key {
 	return makeItemKey("m", content.Hash, uint64(content.Size))
 }
 
-func (c *Cache) newView(key slab.Key, manifest *record.Manifest, location *record.Location) *view {
+func (c *Cache) buildView(key slab.Key, manifest *record.Manifest, location *record.Location) *view {
 	v := &view{key: key, manifest: manifest, location: location, chunks: manifest.Chunks}
 	if manifest.Adopted != nil {
 		v.chunks = nil
@@ -78,6 +78,12 @@ func (c *Cache) newView(key slab.Key, manifest *record.Manifest, location *recor
 	for index, chunk := range v.chunks {
 		v.offsets[index+1] = v.offsets[index] + chunk.Size
 	}
+	return v
+}
+
+// newView builds a view that findView then returns.
+func (c *Cache) newView(key slab.Key, manifest *record.Manifest, location *record.Location) *view {
+	v := c.buildView(key, manifest, location)
 	v.touchTime.Store(c.config.Runtime.Now().UnixNano())
 	c.mu.Lock()
 	defer c.mu.Unlock()

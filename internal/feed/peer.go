@@ -120,6 +120,7 @@ func (s *Sequencer) receiveRequests(ctx context.Context, p *peer, l *lane) error
 			return err
 		}
 		s.updatePeer(p, request)
+		s.forwardPacks(ctx, p, request.StoredPacks)
 		s.appender.hintPosition(request.Position)
 		if len(request.Submissions)+len(request.Intents) == 0 {
 			continue

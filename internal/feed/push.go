@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"sitefs/internal/feed/feedpb"
-	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
@@ -29,8 +28,8 @@ type PackReceiver interface {
 	ExpectPack(packID []byte)
 	// AcceptPack receives a pack object and chunks in it. Both are empty if the push was given up.
 	AcceptPack(packID, object []byte, chunks []*record.Chunk) error
-	// StartFetch starts to download the rest of the content of a pushed entry object. It does not block.
-	StartFetch(content *record.Content)
+	// StartFetch starts to download chunks, which follow precedingBytes of their file. It does not block.
+	StartFetch(chunks []*record.Chunk, precedingBytes int64)
 }
 
 // pushObject sends the object of put, which arrived from origin on source, to the other gateways
@@ -134,18 +133,5 @@ func (c *Client) receivePack(delivery *feedpb.Delivery) {
 		if err := c.config.Packs.AcceptPack(pack.Id, pack.Object, pack.Chunks); err != nil {
 			c.logger.Warn("a pushed pack was not cached", "error", err)
 		}
-	}
-}
-
-// fetchIfUsed starts the download of the packs of a pushed entry object, if this site uses its file.
-func (c *Client) fetchIfUsed(header *record.EntryHeader) {
-	if c.config.Packs == nil || !namespace.IsLive(header.Head) || !namesPacks(header) {
-		return
-	}
-	c.mu.Lock()
-	endTime, _ := c.interests.get(hashInterest(namespace.NewKey(header.DirectoryId, header.Head.GetName()).ObjectKey()))
-	c.mu.Unlock()
-	if endTime.After(c.runtime.Now()) {
-		c.config.Packs.StartFetch(header.Head.GetContent())
 	}
 }

@@ -106,11 +106,18 @@ func (c *Client) Close() (err error) {
 	return err
 }
 
-// failurePenalty is how long a relay that gave a request back is not used.
-const failurePenalty = 3 * time.Second
+const (
+	// failurePenalty is how long a relay that gave a request back is not used.
+	failurePenalty = 3 * time.Second
+	// After maxFailedRoutes for one request, the cause is probably common to all relays.
+	maxFailedRoutes = 2
+)
 
 // selectRoute returns the first usable route that is not excluded, with its session, or nil.
 func (c *Client) selectRoute(excluded []*route) (*route, *transport.Session) {
+	if len(excluded) >= maxFailedRoutes {
+		return nil, nil
+	}
 	for _, r := range c.routes {
 		failureTime, session := r.failureTime.Load(), r.Session()
 		hasFailed := failureTime != nil && time.Since(*failureTime) < failurePenalty || slices.Contains(excluded, r)

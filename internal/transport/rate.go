@@ -20,6 +20,7 @@ const (
 	probeGain                          = 2
 	probeDuration                      = 30 * time.Millisecond
 	minProbeInterval, maxProbeInterval = time.Second, time.Hour
+	freeProbeInterval                  = 3 * time.Second
 
 	// A queue delay under maxJitter counts as an empty queue.
 	maxJitter = 5 * time.Millisecond
@@ -53,7 +54,7 @@ type rateController struct {
 	// lossRate is a moving average of the random loss.
 	lossRate float64
 
-	nextProbeTime, probeInterval time.Duration
+	lastProbeTime, nextProbeTime, probeInterval time.Duration
 	// probeBaseRate is the rate when the last probe started.
 	probeBaseRate float64
 
@@ -68,12 +69,19 @@ func newRateController() rateController {
 
 func (c *rateController) isNearPeak() bool { return c.rate >= 0.8*c.peakRate }
 
+// isProbeDue reports whether to probe now, with queuedBytes to send. A probe that needs no padding is free.
+func (c *rateController) isProbeDue(queuedBytes int, now time.Duration) bool {
+	isFree := float64(queuedBytes) >= probeGain*c.rate*probeDuration.Seconds()
+	return now >= c.nextProbeTime || isFree && now >= c.lastProbeTime+freeProbeInterval
+}
+
 // startProbe schedules the next probe. jitter, from 0 to 1, separates the probes of sessions on one link.
 func (c *rateController) startProbe(now time.Duration, jitter float64) {
 	c.nextProbeTime = now + time.Duration(float64(c.probeInterval)*(1+jitter))
 	if c.isNearPeak() {
 		c.probeInterval = min(4*c.probeInterval, maxProbeInterval)
 	}
+	c.lastProbeTime = now
 	c.probeBaseRate = c.rate
 	c.peakRate *= 0.95 // A link that has become slower is believed after some probes.
 }

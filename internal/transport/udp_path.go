@@ -153,13 +153,17 @@ func (p *udpPath) isWindowFull() bool {
 // updateProbe starts or ends a probe, and reports whether one is in progress.
 func (p *udpPath) updateProbe(now time.Duration) bool {
 	c := &p.pacer
+	queuedBytes := 0
+	if message := p.session.outbox.peek(); message != nil {
+		queuedBytes = max(len(message.data)-len(message.blocks)*maxDataShards*fullShardBytes, 1)
+	}
 	// A sender that keeps a queue measures its share all the time.
-	isSaturated := now-p.pacer.burstStartTime > sampleDuration && p.pacer.queueDelay > maxJitter && p.session.outbox.peek() != nil
+	isSaturated := now-p.pacer.burstStartTime > sampleDuration && p.pacer.queueDelay > maxJitter && queuedBytes > 0
 	switch {
 	case p.probeEndTime != 0 && now >= p.probeEndTime:
 		p.probeEndTime = 0
 		p.pacer.endBurst(now)
-	case p.probeEndTime == 0 && now >= c.nextProbeTime && !isSaturated && c.rate < p.session.getMaxProbedRate():
+	case p.probeEndTime == 0 && c.isProbeDue(queuedBytes, now) && !isSaturated && c.rate < p.session.getMaxProbedRate():
 		c.startProbe(now, rand.Float64())
 		p.probeEndTime = now + probeDuration
 		c.creditBytes, c.creditTime = 1, now

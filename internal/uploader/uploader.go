@@ -136,6 +136,11 @@ type plannedStep struct {
 
 // planTask is the scheduler's taskPlanner.
 func (u *Uploader) planTask(ctx context.Context, task *task) (run func()) {
+	if !task.isBacklog() {
+		ctx = cache.WithPackObserver(ctx, func(chunks []*record.Chunk, precedingBytes int64) {
+			u.config.Feed.AnnouncePack(task.key.ObjectKey(), chunks, precedingBytes)
+		})
+	}
 	upload := &upload{Uploader: u, task: task, runContext: priority.AddWork(ctx, task.turn.OtherWorkBytes)}
 	first := upload.planStep()
 	if first == nil {

@@ -121,7 +121,8 @@ type Request struct {
 	// Intents to sequence ahead of their commits.
 	Intents []*record.Intent `protobuf:"bytes,5,rep,name=intents,proto3" json:"intents,omitempty"`
 	// Hashes of the entry keys and directory prefixes whose entry objects the gateway asks for.
-	Interests     []uint64 `protobuf:"fixed64,6,rep,packed,name=interests,proto3" json:"interests,omitempty"`
+	Interests     []uint64      `protobuf:"fixed64,6,rep,packed,name=interests,proto3" json:"interests,omitempty"`
+	StoredPacks   []*StoredPack `protobuf:"bytes,7,rep,name=stored_packs,json=storedPacks,proto3" json:"stored_packs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +199,76 @@ func (x *Request) GetInterests() []uint64 {
 	return nil
 }
 
+func (x *Request) GetStoredPacks() []*StoredPack {
+	if x != nil {
+		return x.StoredPacks
+	}
+	return nil
+}
+
+// StoredPack lists chunks that are in the store, of a version that is not yet.
+type StoredPack struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hash of the file's entry key.
+	Interest uint64          `protobuf:"fixed64,1,opt,name=interest,proto3" json:"interest,omitempty"`
+	Chunks   []*record.Chunk `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	// What was announced of the version before.
+	PrecedingBytes int64 `protobuf:"varint,3,opt,name=preceding_bytes,json=precedingBytes,proto3" json:"preceding_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *StoredPack) Reset() {
+	*x = StoredPack{}
+	mi := &file_protocol_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredPack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredPack) ProtoMessage() {}
+
+func (x *StoredPack) ProtoReflect() protoreflect.Message {
+	mi := &file_protocol_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredPack.ProtoReflect.Descriptor instead.
+func (*StoredPack) Descriptor() ([]byte, []int) {
+	return file_protocol_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StoredPack) GetInterest() uint64 {
+	if x != nil {
+		return x.Interest
+	}
+	return 0
+}
+
+func (x *StoredPack) GetChunks() []*record.Chunk {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
+func (x *StoredPack) GetPrecedingBytes() int64 {
+	if x != nil {
+		return x.PrecedingBytes
+	}
+	return 0
+}
+
 // Response is a message from the sequencer on the control lane.
 type Response struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -215,7 +286,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_protocol_proto_msgTypes[2]
+	mi := &file_protocol_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -227,7 +298,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_protocol_proto_msgTypes[2]
+	mi := &file_protocol_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -240,7 +311,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_protocol_proto_rawDescGZIP(), []int{2}
+	return file_protocol_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Response) GetSequencerId() uint64 {
@@ -292,7 +363,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_protocol_proto_msgTypes[3]
+	mi := &file_protocol_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +375,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_protocol_proto_msgTypes[3]
+	mi := &file_protocol_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +388,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_protocol_proto_rawDescGZIP(), []int{3}
+	return file_protocol_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Commit) GetId() uint64 {
@@ -356,7 +427,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_protocol_proto_msgTypes[4]
+	mi := &file_protocol_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +439,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_protocol_proto_msgTypes[4]
+	mi := &file_protocol_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +452,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_protocol_proto_rawDescGZIP(), []int{4}
+	return file_protocol_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Put) GetIntent() *record.Intent {
@@ -420,15 +491,16 @@ type Delivery struct {
 	// A Commit that the sequencer gave up. Its puts may or may not have happened.
 	FailedCommitId uint64 `protobuf:"fixed64,2,opt,name=failed_commit_id,json=failedCommitId,proto3" json:"failed_commit_id,omitempty"`
 	// A pack that entry_object names. A later Delivery on the background lane has it.
-	AnnouncedPackId []byte `protobuf:"bytes,3,opt,name=announced_pack_id,json=announcedPackId,proto3" json:"announced_pack_id,omitempty"`
-	Pack            *Pack  `protobuf:"bytes,4,opt,name=pack,proto3" json:"pack,omitempty"`
+	AnnouncedPackId []byte      `protobuf:"bytes,3,opt,name=announced_pack_id,json=announcedPackId,proto3" json:"announced_pack_id,omitempty"`
+	Pack            *Pack       `protobuf:"bytes,4,opt,name=pack,proto3" json:"pack,omitempty"`
+	StoredPack      *StoredPack `protobuf:"bytes,5,opt,name=stored_pack,json=storedPack,proto3" json:"stored_pack,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_protocol_proto_msgTypes[5]
+	mi := &file_protocol_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +512,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_protocol_proto_msgTypes[5]
+	mi := &file_protocol_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +525,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_protocol_proto_rawDescGZIP(), []int{5}
+	return file_protocol_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Delivery) GetEntryObject() []byte {
@@ -484,6 +556,13 @@ func (x *Delivery) GetPack() *Pack {
 	return nil
 }
 
+func (x *Delivery) GetStoredPack() *StoredPack {
+	if x != nil {
+		return x.StoredPack
+	}
+	return nil
+}
+
 // Pack is a pack object and the chunks that a pushed manifest has in it. It has only its ID if the
 // sequencer could not read it.
 type Pack struct {
@@ -497,7 +576,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_protocol_proto_msgTypes[6]
+	mi := &file_protocol_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +588,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_protocol_proto_msgTypes[6]
+	mi := &file_protocol_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +601,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_protocol_proto_rawDescGZIP(), []int{6}
+	return file_protocol_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Pack) GetId() []byte {
@@ -559,14 +638,20 @@ const file_protocol_proto_rawDesc = "" +
 	"\x04lane\x18\x03 \x01(\rR\x04lane\x12\x12\n" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x1b\n" +
 	"\tvolume_id\x18\x05 \x01(\x06R\bvolumeId\x12#\n" +
-	"\raccepts_packs\x18\x06 \x01(\bR\facceptsPacks\"\xf9\x01\n" +
+	"\raccepts_packs\x18\x06 \x01(\bR\facceptsPacks\"\xb5\x02\n" +
 	"\aRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12#\n" +
 	"\ris_subscribed\x18\x02 \x01(\bR\fisSubscribed\x12!\n" +
 	"\fis_heartbeat\x18\x03 \x01(\bR\visHeartbeat\x12;\n" +
 	"\vsubmissions\x18\x04 \x03(\v2\x19.sitefs.record.SubmissionR\vsubmissions\x12/\n" +
 	"\aintents\x18\x05 \x03(\v2\x15.sitefs.record.IntentR\aintents\x12\x1c\n" +
-	"\tinterests\x18\x06 \x03(\x06R\tinterests\"\x9c\x01\n" +
+	"\tinterests\x18\x06 \x03(\x06R\tinterests\x12:\n" +
+	"\fstored_packs\x18\a \x03(\v2\x17.sitefs.feed.StoredPackR\vstoredPacks\"\x7f\n" +
+	"\n" +
+	"StoredPack\x12\x1a\n" +
+	"\binterest\x18\x01 \x01(\x06R\binterest\x12,\n" +
+	"\x06chunks\x18\x02 \x03(\v2\x14.sitefs.record.ChunkR\x06chunks\x12'\n" +
+	"\x0fpreceding_bytes\x18\x03 \x01(\x03R\x0eprecedingBytes\"\x9c\x01\n" +
 	"\bResponse\x12!\n" +
 	"\fsequencer_id\x18\x01 \x01(\x06R\vsequencerId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1d\n" +
@@ -583,12 +668,14 @@ const file_protocol_proto_rawDesc = "" +
 	"\x06intent\x18\x01 \x01(\v2\x15.sitefs.record.IntentR\x06intent\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\fR\x06object\x12?\n" +
 	"\x0fcopied_contents\x18\x03 \x03(\v2\x16.sitefs.record.ContentR\x0ecopiedContents\x12\x1e\n" +
-	"\vnew_pack_id\x18\x04 \x01(\fR\tnewPackId\"\xaa\x01\n" +
+	"\vnew_pack_id\x18\x04 \x01(\fR\tnewPackId\"\xe4\x01\n" +
 	"\bDelivery\x12!\n" +
 	"\fentry_object\x18\x01 \x01(\fR\ventryObject\x12(\n" +
 	"\x10failed_commit_id\x18\x02 \x01(\x06R\x0efailedCommitId\x12*\n" +
 	"\x11announced_pack_id\x18\x03 \x01(\fR\x0fannouncedPackId\x12%\n" +
-	"\x04pack\x18\x04 \x01(\v2\x11.sitefs.feed.PackR\x04pack\"\\\n" +
+	"\x04pack\x18\x04 \x01(\v2\x11.sitefs.feed.PackR\x04pack\x128\n" +
+	"\vstored_pack\x18\x05 \x01(\v2\x17.sitefs.feed.StoredPackR\n" +
+	"storedPack\"\\\n" +
 	"\x04Pack\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\fR\x06object\x12,\n" +
@@ -606,33 +693,37 @@ func file_protocol_proto_rawDescGZIP() []byte {
 	return file_protocol_proto_rawDescData
 }
 
-var file_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_protocol_proto_goTypes = []any{
 	(*Hello)(nil),             // 0: sitefs.feed.Hello
 	(*Request)(nil),           // 1: sitefs.feed.Request
-	(*Response)(nil),          // 2: sitefs.feed.Response
-	(*Commit)(nil),            // 3: sitefs.feed.Commit
-	(*Put)(nil),               // 4: sitefs.feed.Put
-	(*Delivery)(nil),          // 5: sitefs.feed.Delivery
-	(*Pack)(nil),              // 6: sitefs.feed.Pack
-	(*record.Submission)(nil), // 7: sitefs.record.Submission
-	(*record.Intent)(nil),     // 8: sitefs.record.Intent
-	(*record.Content)(nil),    // 9: sitefs.record.Content
+	(*StoredPack)(nil),        // 2: sitefs.feed.StoredPack
+	(*Response)(nil),          // 3: sitefs.feed.Response
+	(*Commit)(nil),            // 4: sitefs.feed.Commit
+	(*Put)(nil),               // 5: sitefs.feed.Put
+	(*Delivery)(nil),          // 6: sitefs.feed.Delivery
+	(*Pack)(nil),              // 7: sitefs.feed.Pack
+	(*record.Submission)(nil), // 8: sitefs.record.Submission
+	(*record.Intent)(nil),     // 9: sitefs.record.Intent
 	(*record.Chunk)(nil),      // 10: sitefs.record.Chunk
+	(*record.Content)(nil),    // 11: sitefs.record.Content
 }
 var file_protocol_proto_depIdxs = []int32{
-	7,  // 0: sitefs.feed.Request.submissions:type_name -> sitefs.record.Submission
-	8,  // 1: sitefs.feed.Request.intents:type_name -> sitefs.record.Intent
-	4,  // 2: sitefs.feed.Commit.puts:type_name -> sitefs.feed.Put
-	8,  // 3: sitefs.feed.Put.intent:type_name -> sitefs.record.Intent
-	9,  // 4: sitefs.feed.Put.copied_contents:type_name -> sitefs.record.Content
-	6,  // 5: sitefs.feed.Delivery.pack:type_name -> sitefs.feed.Pack
-	10, // 6: sitefs.feed.Pack.chunks:type_name -> sitefs.record.Chunk
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	8,  // 0: sitefs.feed.Request.submissions:type_name -> sitefs.record.Submission
+	9,  // 1: sitefs.feed.Request.intents:type_name -> sitefs.record.Intent
+	2,  // 2: sitefs.feed.Request.stored_packs:type_name -> sitefs.feed.StoredPack
+	10, // 3: sitefs.feed.StoredPack.chunks:type_name -> sitefs.record.Chunk
+	5,  // 4: sitefs.feed.Commit.puts:type_name -> sitefs.feed.Put
+	9,  // 5: sitefs.feed.Put.intent:type_name -> sitefs.record.Intent
+	11, // 6: sitefs.feed.Put.copied_contents:type_name -> sitefs.record.Content
+	7,  // 7: sitefs.feed.Delivery.pack:type_name -> sitefs.feed.Pack
+	2,  // 8: sitefs.feed.Delivery.stored_pack:type_name -> sitefs.feed.StoredPack
+	10, // 9: sitefs.feed.Pack.chunks:type_name -> sitefs.record.Chunk
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_protocol_proto_init() }
@@ -646,7 +737,7 @@ func file_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_protocol_proto_rawDesc), len(file_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
