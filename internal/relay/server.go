@@ -10,10 +10,13 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"sitefs/internal/feed"
 	"sitefs/internal/index"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
+	"sitefs/internal/platform/bandwidth"
 	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
 	"sitefs/internal/relay/relaypb"
@@ -24,6 +27,8 @@ const (
 	// A store request is repeated beside itself after hedgeDelay and the time for its bytes at hedgeBytesPerSecond.
 	hedgeDelay          = 120 * time.Millisecond
 	hedgeBytesPerSecond = 20 << 20
+	// Repetitions have a budget, because they would otherwise triple the load on a store that is slow from load.
+	hedgeBudgetBytesPerSecond, hedgeBudgetBytes = 2 << 20, 32 << 20
 	// maxStoreSilence is how long the store may answer nothing before a relay gives its requests back.
 	maxStoreSilence = time.Second
 	// maxBodyBytes leaves room for the header in one message.
@@ -46,14 +51,15 @@ type ServerConfig struct {
 type Server struct {
 	ServerConfig
 	// Counter counts the relayed requests.
-	Counter *objectstore.Counter
-	monitor *objectstore.Monitor
+	Counter     *objectstore.Counter
+	monitor     *objectstore.Monitor
+	hedgeBudget *rate.Limiter
 }
 
 // NewServer returns a Server.
 func NewServer(config ServerConfig) *Server {
 	counter := objectstore.NewCounter(config.Bucket)
-	return &Server{config, counter, objectstore.NewMonitor(counter, platform.System{})}
+	return &Server{config, counter, objectstore.NewMonitor(counter, platform.System{}), rate.NewLimiter(hedgeBudgetBytesPerSecond, hedgeBudgetBytes)}
 }
 
 // Serve answers gateways until ctx ends, and closes listener.
@@ -119,8 +125,12 @@ func (s *Server) execute(ctx context.Context, request *relaypb.Request, body []b
 	startTime := time.Now()
 	ctx, cancel := cancelWhen(ctx, func() bool { return min(time.Since(startTime), s.monitor.GetSilence()) > maxStoreSilence })
 	defer cancel()
-	delay := hedgeDelay + time.Duration(int64(len(body))+request.Length)*time.Second/hedgeBytesPerSecond
+	sizeBytes := len(body) + int(request.Length)
+	delay := hedgeDelay + time.Duration(sizeBytes)*time.Second/hedgeBytesPerSecond
 	object, err := objectstore.Hedge(ctx, platform.System{}, delay, func(ctx context.Context) (objectstore.Object, error) {
+		if objectstore.GetAttemptIndex(ctx) > 0 && !s.hedgeBudget.AllowN(time.Now(), max(sizeBytes, bandwidth.QuantumBytes)) {
+			return objectstore.Object{}, errors.New("the budget for repeated requests is spent")
+		}
 		return sendToStore(ctx, s.monitor, request, body)
 	})
 	if errors.Is(err, context.Canceled) {
