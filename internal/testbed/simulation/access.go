@@ -23,7 +23,7 @@ const (
 var privateNames = []string{protectedDirectory + "/p.docx", protectedDirectory + "/q.docx", protectedDirectory + "/r.docx"}
 
 var accessTheme = theme{
-	name: "acl", directory: protectedDirectory,
+	directory: protectedDirectory,
 	setUp: func(s *session) error {
 		return errors.Join(s.createDocument(contractName), s.createDocument(privateNames[0]), s.createDocument(privateNames[1]))
 	},
@@ -96,6 +96,7 @@ func (s *session) createDocument(name string) error {
 		created.addPrincipal()
 	}
 	saved := s.newContent(nil)
+	saved.name = name
 	saved.documents = []*document{created}
 	s.descriptor = encodeDescriptor(created.principals...)
 	return save{s, name, saved, true}.writeInPlace()

@@ -3,6 +3,10 @@ package simulation
 import (
 	"path"
 	"slices"
+	"strings"
+
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
 )
 
 // Each user has files of its own in orderedDirectory, as a database has its journal and a repository its references.
@@ -11,7 +15,7 @@ const orderedDirectory = "ordered"
 var orderedSuffixes = [...]string{".db", ".db-journal", ".ref"}
 
 var directoryOrderTheme = theme{
-	name: "order", directory: orderedDirectory,
+	directory:  orderedDirectory,
 	setUp:      func(*session) error { return nil },
 	operations: []func(*client) error{(*client).changeInOrder},
 }
@@ -28,6 +32,8 @@ type changeSequence struct {
 	states []directoryState
 	// hasFailed is set after a change whose outcome the client never learned.
 	hasFailed bool
+	// wasFenced is set once another gateway has given up waiting for one of the puts.
+	wasFenced bool
 }
 
 func (q *changeSequence) getName(index int) string {
@@ -80,6 +86,24 @@ func (q *changeSequence) applyChange(s *session) error {
 	return s.renameOnto(q.getName(source), q.getName(destination))
 }
 
+func (m *model) observeFence(header *record.EntryHeader) {
+	isFence := header.Head.SaveId == header.ParentSaveId || header.ParentSaveId == 0 && namespace.GetLastLive(header.Head) == nil
+	for _, sequence := range m.sequences {
+		sequence.wasFenced = sequence.wasFenced || isFence && strings.HasPrefix(header.Head.Name, sequence.writer.identity.User+".")
+	}
+}
+
+// permits reports whether a site whose last change in order led to state may show shown. New files are stored
+// in parallel, and P3 requires a stored one to appear even if the put before it was fenced.
+func (q *changeSequence) permits(state, shown directoryState) bool {
+	for index, expected := range state {
+		if mayBeNew := expected == nil && q.wasFenced; !mayBeNew && shown[index] != expected {
+			return false
+		}
+	}
+	return true
+}
+
 // checkDirectoryOrder checks that the gateway shows a prefix of each other gateway's client's changes.
 func (g *gatewayMachine) checkDirectoryOrder() {
 	if g.site == nil || g.mayStop {
@@ -93,7 +117,7 @@ func (g *gatewayMachine) checkDirectoryOrder() {
 		for index := range shown {
 			shown[index] = g.model.getVersionContent(lookUpPath(g.site, sequence.getName(index)).Version)
 		}
-		if !slices.Contains(sequence.states, shown) {
+		if !slices.ContainsFunc(sequence.states, func(state directoryState) bool { return sequence.permits(state, shown) }) {
 			g.fail("%s shows the files of %s as %v, expected one of %v", g.name, sequence.writer.identity.User, shown, sequence.states)
 		}
 	}

@@ -34,9 +34,6 @@ func (u *hiddenUpdate) isHidden(now time.Duration) bool {
 
 // updateExclusively rewrites a file in several flushed steps, as a database or a write-through copy does.
 func (c *client) updateExclusively() error {
-	if !isEnabled("hidden") {
-		return nil
-	}
 	name, usesLock := drawElement(c.simulation, sharedNames...), c.drawChance(0.5)
 	return c.write(func(s *session) error {
 		update := &hiddenUpdate{process: s.process}

@@ -75,6 +75,7 @@ func (m *machine) observePut(objectKey string, body []byte) {
 		return
 	}
 	m.checkPacks(header)
+	m.model.observeFence(header)
 	if header.Head.IsTombstone {
 		m.model.tombstoneGenerations[namespace.NewKey(header.DirectoryId, header.Head.Name)] = header.Generation
 	}
@@ -94,9 +95,8 @@ func (m *machine) observePut(objectKey string, body []byte) {
 	}
 	// If the writer never returned, every edit must still be under some name.
 	if previous != nil {
-		// A device that saves a name twice replaces its own first content, also where that has become a conflict copy.
-		if header.Head.ConflictOf != "" && header.Parent.GetConflictOf() != "" && head != previous {
-			previous.isDeleted = previous.isDeleted || namespace.IsSameAuthor(namespace.GetAuthor(header.Head), namespace.GetAuthor(header.Parent))
+		if head != nil && isConflictCopy(header.Path) && head.overwritesOwnSave(previous) {
+			previous.successors = append(previous.successors, head)
 		}
 		if previous.headCount--; previous.headCount == 0 && len(previous.successors) == 0 && !previous.isExcused() && !previous.mayBeHidden {
 			m.fail("P2: the put of %v at %q left %v under no name in the store", head, header.Path, previous)
@@ -169,7 +169,7 @@ func (g *gatewayMachine) checkFileIDs(tree map[string]vfs.Info) {
 	names := map[uint64]string{}
 	for _, name := range slices.Sorted(maps.Keys(tree)) {
 		id := tree[name].FileID
-		if other, isUsed := names[id]; isUsed && !g.startsInFormat1() && isEnabled("identity") {
+		if other, isUsed := names[id]; isUsed && !g.startsInFormat1() {
 			g.fail("%q and %q both have file ID %x at %s", other, name, id, g.name)
 		}
 		names[id] = name

@@ -75,6 +75,13 @@ func (c *content) descendsFrom(ancestor *content) bool {
 	return c.parent != nil && (c.parent == ancestor || c.parent.descendsFrom(ancestor))
 }
 
+// overwritesOwnSave reports whether c comes from a later save of the name of earlier, by the same user and
+// without a load. That replaces earlier also where it has become a conflict copy.
+func (c *content) overwritesOwnSave(earlier *content) bool {
+	isLaterSave := c.number > earlier.number && c.author.user == earlier.author.user && foldBaseName(c.name) == foldBaseName(earlier.name)
+	return isLaterSave && (c.parent == nil || c.parent.overwritesOwnSave(earlier))
+}
+
 // recordPut records that the entry object of key holds the content.
 func (c *content) recordPut(key namespace.Key, now time.Duration) {
 	if !c.isStored {

@@ -26,8 +26,8 @@ func (s *simulation) runProbe() error {
 		probe = probeBacklog
 	case draw == 1 || draw == 2:
 		probe = probeLostPut
-	case draw < 3+len(ruleProbes) && draw > 0 && !s.gateways[0].hasSmallCache && !s.gateways[1].hasSmallCache && isEnabled(ruleProbes[draw-3].name):
-		return ruleProbes[draw-3].run(s.gateways[0].newClient(readerNumber+1), s.gateways[1].newClient(readerNumber+2))
+	case draw >= 3 && draw < 3+len(ruleProbes):
+		return s.runRuleProbe(ruleProbes[draw-3])
 	default:
 		return nil
 	}

@@ -45,9 +45,6 @@ func listEdits(saved *content) []*content {
 // If handoff versions have expired, that still holds for an edit that nobody built on, as long as its file
 // exists: it must have been marked as possibly overwritten.
 func (s *simulation) checkRetention(isVisible map[*content]bool) error {
-	if !isEnabled("retention") {
-		return nil
-	}
 	haveHandoffsExpired := s.handoffRetention > 0 && len(s.collectors) > 0
 	listCandidates := listOwnEdits
 	if haveHandoffsExpired {

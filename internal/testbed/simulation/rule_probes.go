@@ -22,22 +22,19 @@ const (
 	flushStoreBound = 8 * time.Second
 )
 
-type ruleProbe struct {
-	name  string
-	probe func(first, second *client) error
-}
+var ruleProbes = []func(first, second *client) error{probeLinesOfEdits, probeCopyAccess, probeEndlessFlushes, probeIdleWriter, probeLostDraft}
 
-var ruleProbes = []ruleProbe{
-	{"lines", probeLinesOfEdits}, {"acl", probeCopyAccess}, {"hidden", probeEndlessFlushes}, {"hidden", probeIdleWriter}, {"hidden", probeLostDraft},
-}
-
-// run creates probedName, and calls the probe with clients of two gateways that both show it.
-func (p ruleProbe) run(first, second *client) error {
+// runRuleProbe creates probedName, and calls probe with clients of two gateways that both show it.
+func (s *simulation) runRuleProbe(probe func(first, second *client) error) error {
+	first, second := s.gateways[0].newClient(readerNumber+1), s.gateways[1].newClient(readerNumber+2)
+	if first.hasSmallCache || second.hasSmallCache { // Its journal may refuse the probe's saves.
+		return nil
+	}
 	err := first.write(func(s *session) error {
 		return errors.Join(s.makeDirectory(probeDirectory), s.createDocument(probedName))
 	})
 	if err = errors.Join(err, first.waitForConvergence()); err == nil {
-		err = p.probe(first, second)
+		err = probe(first, second)
 	}
 	if err != nil {
 		return fmt.Errorf("probe: %w", err)

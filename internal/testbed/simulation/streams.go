@@ -19,8 +19,8 @@ const (
 var streamNames = []string{"com.apple.metadata", "Zone.Identifier"}
 
 var streamTheme = theme{
-	name: "streams", directory: taggedDirectory,
-	setUp: func(s *session) error { return s.writeFile(photoName, s.newContent(nil)) },
+	directory: taggedDirectory,
+	setUp:     func(s *session) error { return s.writeFile(photoName, s.newContent(nil)) },
 	operations: []func(*client) error{
 		(*client).tagPhoto, (*client).tagPhoto, (*client).editPhoto, (*client).tagAnyFile, (*client).tagAnyFile, (*client).tagAnyFile, (*client).viewFile,
 		(*client).editShared, (*client).editInTurn, (*client).editAndRemove,

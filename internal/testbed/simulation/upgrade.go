@@ -14,7 +14,7 @@ import (
 // createVolume creates a volume in the newest format. A few seeds start in format 1, and
 // their gateways raise the format after upgradeTime.
 func (s *simulation) createVolume() error {
-	if s.drawChance(0.1) && isEnabled("upgrade") {
+	if s.drawChance(0.1) {
 		s.upgradeTime = s.drawDuration(time.Second, 40*time.Second)
 		volume := record.Encode(&feedpb.Volume{FormatVersion: namespace.FormatVersion1, Id: 1})
 		_, err := s.bucket.Put(context.Background(), storePrefix+"volume", volume, objectstore.Condition{})

@@ -36,7 +36,6 @@ var clientOperations = []func(*client) error{
 
 // theme is a set of operations that only matter when they race each other, so a seed has all of them or none.
 type theme struct {
-	name string
 	// setUp creates directory and the files in it.
 	directory  string
 	setUp      func(*session) error
@@ -49,7 +48,7 @@ var themes = []theme{accessTheme, streamTheme, directoryOrderTheme}
 func (s *simulation) drawOperations() []func(*client) error {
 	operations := []func(*client) error{drawElement(s, clientOperations...)}
 	share := 0.5
-	if drawn := drawElement(s, themes...); s.drawChance(0.4) && isEnabled(drawn.name) && !s.startsInFormat1() {
+	if drawn := drawElement(s, themes...); s.drawChance(0.4) && (drawn.directory != taggedDirectory || isEnabled("streams")) && !s.startsInFormat1() {
 		if err := s.setUpTheme(drawn); err != nil {
 			s.fail("set up %q: %w", drawn.directory, err)
 		}
@@ -124,7 +123,9 @@ func (s *session) drawPath(isDirectory bool) string {
 	}
 	tree := map[string]vfs.Info{}
 	_ = s.listTree(workDirectory, tree)
-	s.checkFileIDs(tree)
+	if isEnabled("identity") {
+		s.checkFileIDs(tree)
+	}
 	maps.DeleteFunc(tree, func(_ string, info vfs.Info) bool { return info.IsDirectory != isDirectory })
 	if len(tree) == 0 {
 		return workDirectory
@@ -161,7 +162,9 @@ func (c *client) editAnyFile() error {
 
 func (c *client) createFile() error {
 	return c.write(func(s *session) error {
-		return drawElement(c.simulation, save.writeInPlace, save.renameOver)(save{s, s.drawNewPath(fileNames), c.newContent(nil), true})
+		style, name, saved := drawElement(c.simulation, save.writeInPlace, save.renameOver), s.drawNewPath(fileNames), c.newContent(nil)
+		saved.name = name
+		return style(save{s, name, saved, true})
 	})
 }
 
