@@ -17,6 +17,7 @@ import (
 	"sitefs/internal/security"
 	"sitefs/internal/smb/smbtest"
 	"sitefs/internal/smb/wire"
+	"sitefs/internal/testbed/cluster"
 )
 
 // readVersions returns the contents that the user may read in one directory beneath .sitefs-versions.
@@ -184,4 +185,31 @@ func TestHistoryFollowsRenamesAndMoves(t *testing.T) {
 	alice.waitForContent("tower/drawings/draft", "one", "tower/unchanged", "same", newPath, "three")
 	alice.waitForNames("tower", "drawings", "unchanged")
 	require.Contains(t, f.requireExit(0, 0, "restore", "tower", "--at", firstTime), "Restored 0 files")
+}
+
+func TestChangesInAnOutageKeepHandoffsAndRevocations(t *testing.T) {
+	f := newFixture(t, 1)
+	alice, mallory := f.connect(0, "alice"), f.connect(0, "mallory")
+	mallory.save("first", "secret", "report", "renamed aside")
+	f.requireExit(0, 0, "drain")
+	f.Apply(cluster.Partition, "site01")
+	mallory.save("plan", "replaced", "E2024001", "deleted")
+	mallory.rename("report", "report.tmp")
+	alice.waitForContent("first", "secret", "plan", "replaced", "E2024001", "deleted", "report.tmp", "renamed aside")
+	alice.save("first", "second", "plan", "current")
+	alice.run(func(share *smb2.Share) error {
+		return errors.Join(share.Remove("E2024001"), share.Remove("report.tmp"))
+	})
+	alice.rename("first", "second.tmp")
+	alice.rename("second.tmp", "third")
+	setTrustee(t, f.connectRaw(0, "alice"), "third", security.DeriveUserSID("alice"))
+	f.Apply(cluster.Heal, "site01")
+	f.requireExit(0, 0, "drain")
+	f.collectAll()
+	f.collectAll()
+
+	for name, expected := range map[string]string{"plan": "replaced", "E2024001": "deleted", "report.tmp": "renamed aside", "first": "secret", "third": "secret"} {
+		require.Contains(t, alice.readVersions(".sitefs-versions/"+name), expected, name)
+	}
+	require.Empty(t, mallory.readVersions(".sitefs-versions/first"))
 }
