@@ -67,6 +67,7 @@ func TestFleetUpgradesOneOfficeAtATime(t *testing.T) {
 	restart("site01")
 	alice := f.connect(0, "alice")
 	alice.waitForContent("p/plan", "by mallory")
+	f.requireExit(0, 0, "pin", "p")
 	alice.save("p/plan", "draft")
 	f.requireExit(0, 0, "drain")
 	alice.save("p/plan", "final")
@@ -89,7 +90,10 @@ func TestFleetUpgradesOneOfficeAtATime(t *testing.T) {
 	time.Sleep(2 * time.Second) // The retention of the collections below, and the resolution of the store's clock.
 	install(oldBinary)
 	require.Contains(t, f.requireExit(6, 1, "gc", "--retention", "1s", "--force"), "upgrade sitefs")
+	restart("site01") // A drained gateway can still return to the old release.
+	alice.waitForContent("q/renamed", "final")
 	install(newBinary)
+	restart("site01")
 	require.Contains(t, f.requireExit(2, 0, "gc", "--release", "q", "--older-than", "30d"), "format version 1")
 
 	restart("site02")
