@@ -170,7 +170,7 @@ func TestHistoryFollowsRenamesAndMoves(t *testing.T) {
 
 	const newPath = "archive/tower 2026/plan"
 	require.Contains(t, readPreviousVersions(t, raw, newPath, newPath), "one")
-	require.Contains(t, readPreviousVersions(t, raw, "", `tower\drawings\draft`), "one")
+	require.Contains(t, readPreviousVersions(t, raw, "", `tower\unchanged`), "same")
 	require.NotContains(t, alice.readVersions(".sitefs-versions/tower/plan"), "three")
 	versions := query[[]api.Version](f, 0, "versions", newPath)
 	require.Len(t, versions, 4)
