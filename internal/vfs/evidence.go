@@ -191,5 +191,5 @@ func (t *transaction) isBackupOfLoadedFile(client Client, directoryID uint64, ve
 		return false, err
 	}
 	found, err := t.volume.findRecord(t.View, source, client, &snapshot{version: original.Version})
-	return conflict.DiscardsBackup(version, original.Version, found.hasLoadedFile()), err
+	return conflict.DiscardsBackup(version, original.Version, found.hasLoadedFile() && found.state != conflict.RecordLost), err
 }
