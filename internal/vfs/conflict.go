@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"fmt"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -32,8 +33,9 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	if err != nil || namespace.IsEphemeral(save.key.Name) {
 		return &snapshot{version: version}, err
 	}
-	if check.isOwnEdit() { // The version is staged, not yet shared.
-		version.LineId = check.findContinuedLine()
+	isOtherFile := save.draft == nil && !t.isRenameAside(save.key, save.sourceKey) && !strings.HasPrefix(save.sourceKey.Name, save.key.Name)
+	if check.isOwnEdit() && !isOtherFile {
+		version.LineId = check.findContinuedLine() // The version is staged, not yet shared.
 	}
 	if check.replaced != nil && check.verdict != conflict.VerdictDiverged {
 		t.markIfAmbiguous(check, version)

@@ -99,20 +99,24 @@ func (h *fileHandle) saveDraft(ctx context.Context, working *workingCopy, draft 
 	})
 }
 
-// saveFile checks draft for a conflict and saves it. It needs no operationLock.
-func (t *transaction) saveFile(draft *record.Draft) (*snapshot, error) {
+// saveFile checks draft for a conflict and saves it. It returns the next base of the draft's working copy,
+// and needs no operationLock.
+func (t *transaction) saveFile(draft *record.Draft) (base *snapshot, err error) {
 	version := namespace.CopyVersion(draft.Version)
 	key := namespace.NewKey(t.ResolveDirectoryID(draft.DirectoryId), version.Name)
+	if !draft.IsNew && !draft.IsDataModified {
+		version.DataId = namespace.GetDataID(draft.Base)
+		version.LineId = draft.Base.LineId
+		if key, err = t.followRemoteRenames(key, draft.Base); err != nil {
+			return nil, err
+		}
+	}
 	shown, err := t.Lookup(key)
 	if err != nil {
 		return nil, err
 	}
 	if isRedundant, err := t.isRedundantWrite(draft, shown.Version); isRedundant || err != nil {
 		return &snapshot{version: draft.Base}, err
-	}
-	if !draft.IsNew && !draft.IsDataModified {
-		version.DataId = namespace.GetDataID(draft.Base)
-		version.LineId = draft.Base.LineId
 	}
 	var opened *record.Version
 	if !draft.IsNew {
@@ -124,9 +128,19 @@ func (t *transaction) saveFile(draft *record.Draft) (*snapshot, error) {
 			version.Name, version.Metadata = current.Name, withContentTimes(current.Metadata, version.Metadata)
 		}
 	}
-	save := overwrite{client: decodeClient(draft.Client), key: key, shown: shown, incoming: version, draft: draft}
+	merged := version
+	if !draft.IsNew && !isSameVersion(draft.Base, shown.Version) {
+		if merged, err = t.mergeWithShown(draft.Base, version, shown.Version); merged == nil {
+			return &snapshot{version: version}, err
+		}
+	}
+	save := overwrite{client: decodeClient(draft.Client), key: key, shown: shown, incoming: merged, draft: draft}
 	save.spelling = t.volume.findFile(key).getWriterSpelling()
-	return t.overwrite(save, func() (*record.Version, error) {
-		return t.SaveEdit(key.DirectoryID, version, opened, t.NewAuthor(save.client.User, save.client.GUID))
+	base, err = t.overwrite(save, func() (*record.Version, error) {
+		return t.SaveEdit(key.DirectoryID, merged, opened, t.NewAuthor(save.client.User, save.client.GUID))
 	})
+	if merged != version {
+		base = &snapshot{version: version} // The working copy lacks the other side's parts.
+	}
+	return base, err
 }

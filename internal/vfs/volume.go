@@ -205,6 +205,8 @@ type transaction struct {
 	usedKeys    []namespace.Key
 	events      []queuedEvent
 	timeChanges map[uint64]namespace.DirectoryTimes
+	// ownedContents are released when the transaction has ended.
+	ownedContents []*record.Content
 	// origins and mayCompare are set by updateWithComparison.
 	origins    map[comparisonKey]conflict.Origin
 	mayCompare bool
@@ -220,9 +222,11 @@ func (v *Volume) update(change func(*transaction) error) error {
 // updateIn is update for a change to the files of one directory. See replica.Transaction.RequireScope.
 func (v *Volume) updateIn(scope uint64, change func(*transaction) error) error {
 	var t *transaction
+	var ownedContents []*record.Content
 	err := v.config.Replica.Update(scope, func(inner *replica.Transaction) error {
 		t = &transaction{Transaction: inner, volume: v}
 		err := change(t)
+		ownedContents = append(ownedContents, t.ownedContents...)
 		if err == nil {
 			err = t.writeDirectoryTimes()
 		}
@@ -231,6 +235,9 @@ func (v *Volume) updateIn(scope uint64, change func(*transaction) error) error {
 		}
 		return err
 	})
+	for _, content := range ownedContents {
+		v.config.Cache.Release(content)
+	}
 	if err == nil {
 		for _, key := range t.usedKeys {
 			v.config.MarkUsed(key.ObjectKey())
