@@ -40,12 +40,15 @@ type LoadRecord struct {
 	LineId uint64 `protobuf:"fixed64,10,opt,name=line_id,json=lineId,proto3" json:"line_id,omitempty"`
 	// How much the device read at its last load, if that was less than half. -1 if it has read nothing.
 	PartialBytes int64 `protobuf:"varint,11,opt,name=partial_bytes,json=partialBytes,proto3" json:"partial_bytes,omitempty"`
-	// The data ID of the newer version in whose place the gateway served this one.
+	// The data ID of the newer version in whose place the gateway served this one, and when it last did.
 	WithheldDataId uint64 `protobuf:"fixed64,12,opt,name=withheld_data_id,json=withheldDataId,proto3" json:"withheld_data_id,omitempty"`
+	WithheldTime   int64  `protobuf:"varint,61,opt,name=withheld_time,json=withheldTime,proto3" json:"withheld_time,omitempty"`
 	// See Version.data_id.
 	DataId uint64 `protobuf:"fixed64,13,opt,name=data_id,json=dataId,proto3" json:"data_id,omitempty"`
 	// The device wrote the version, and any before it in its line, without loading the file.
 	IsNewFile bool `protobuf:"varint,14,opt,name=is_new_file,json=isNewFile,proto3" json:"is_new_file,omitempty"`
+	// The data ID of a newer version that the device has read, probably in the background.
+	ScannedDataId uint64 `protobuf:"fixed64,60,opt,name=scanned_data_id,json=scannedDataId,proto3" json:"scanned_data_id,omitempty"`
 	// If the device saved the version to a path that is not ASCII, a hash of how it spelled that path.
 	SpellingHash  uint64 `protobuf:"fixed64,30,opt,name=spelling_hash,json=spellingHash,proto3" json:"spelling_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -159,6 +162,13 @@ func (x *LoadRecord) GetWithheldDataId() uint64 {
 	return 0
 }
 
+func (x *LoadRecord) GetWithheldTime() int64 {
+	if x != nil {
+		return x.WithheldTime
+	}
+	return 0
+}
+
 func (x *LoadRecord) GetDataId() uint64 {
 	if x != nil {
 		return x.DataId
@@ -171,6 +181,13 @@ func (x *LoadRecord) GetIsNewFile() bool {
 		return x.IsNewFile
 	}
 	return false
+}
+
+func (x *LoadRecord) GetScannedDataId() uint64 {
+	if x != nil {
+		return x.ScannedDataId
+	}
+	return 0
 }
 
 func (x *LoadRecord) GetSpellingHash() uint64 {
@@ -372,7 +389,7 @@ var File_load_proto protoreflect.FileDescriptor
 const file_load_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xf9\x03\n" +
+	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xc6\x04\n" +
 	"\n" +
 	"LoadRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
@@ -386,9 +403,11 @@ const file_load_proto_rawDesc = "" +
 	"\aline_id\x18\n" +
 	" \x01(\x06R\x06lineId\x12#\n" +
 	"\rpartial_bytes\x18\v \x01(\x03R\fpartialBytes\x12(\n" +
-	"\x10withheld_data_id\x18\f \x01(\x06R\x0ewithheldDataId\x12\x17\n" +
+	"\x10withheld_data_id\x18\f \x01(\x06R\x0ewithheldDataId\x12#\n" +
+	"\rwithheld_time\x18= \x01(\x03R\fwithheldTime\x12\x17\n" +
 	"\adata_id\x18\r \x01(\x06R\x06dataId\x12\x1e\n" +
-	"\vis_new_file\x18\x0e \x01(\bR\tisNewFile\x12#\n" +
+	"\vis_new_file\x18\x0e \x01(\bR\tisNewFile\x12&\n" +
+	"\x0fscanned_data_id\x18< \x01(\x06R\rscannedDataId\x12#\n" +
 	"\rspelling_hash\x18\x1e \x01(\x06R\fspellingHashJ\x04\b\x03\x10\x04\"J\n" +
 	"\x0fPathDirectories\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12#\n" +

@@ -174,7 +174,7 @@ func (t *transaction) checkDelete(client Client, key namespace.Key, shown replic
 		return verdict, nil
 	}
 	found, err := t.volume.findRecord(t.View, key, client, deleted)
-	evidence.WasRead = found.state.HasVersion()
+	evidence.WasRead = found.state.HasVersion() || found.Record.GetScannedDataId() == namespace.GetDataID(deleted.version)
 	if err == nil {
 		evidence.DiscardsBackup, err = t.isBackupOfLoadedFile(client, key.DirectoryID, deleted.version)
 	}

@@ -213,7 +213,10 @@ func (h *fileHandle) planRead(view *replica.View, key namespace.Key, source *sna
 	if err != nil || plan.loaded == nil {
 		return plan, err
 	}
-	plan.loaded.WithheldDataId = cmp.Or(namespace.GetDataID(source.withheld), plan.loaded.WithheldDataId)
+	if source.withheld != nil {
+		plan.loaded.WithheldDataId = namespace.GetDataID(source.withheld)
+		plan.loaded.WithheldTime = h.volume.now().UnixNano()
+	}
 	plan.encodedRecord, err = view.GetLocal(makeLoadKey(key, h.client))
 	return plan, err
 }
@@ -264,16 +267,17 @@ func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found dev
 		HoldsOtherVersion:   h.holdsOtherVersion(source),
 		FollowsNotification: h.followsNotification(view, source),
 		WasWithheld:         found.IsSameDevice && found.Record.WithheldDataId == namespace.GetDataID(source.version),
-		ReopenDelay:         h.openTime.Sub(time.Unix(0, found.Record.GetTime())),
+		ReopenDelay:         h.openTime.Sub(time.Unix(0, found.Record.GetWithheldTime())),
 	}
 	switch effect := conflict.ClassifyRead(evidence); {
 	case effect == conflict.ReadLoads:
 		plan.loaded = newLoadRecord(source.version)
 		plan.isLargestRead = true
 		setPrevious(plan.loaded, found.Record)
-	case effect == conflict.ReadEndsLine && found.Record.GetLineId() != 0:
+	case effect == conflict.ReadEndsLine && found.Record != nil:
 		plan.loaded = proto.CloneOf(found.Record)
 		plan.loaded.LineId = 0
+		plan.loaded.ScannedDataId = namespace.GetDataID(source.version)
 	case !evidence.IsLoad:
 		plan.nextCheckBytes = loadBytes
 	}

@@ -61,8 +61,8 @@ func setPrevious(loaded, earlier *record.LoadRecord) {
 }
 
 func (v *Volume) namesVersion(loaded *record.LoadRecord, version *record.Version) bool {
-	return loaded.SaveId == version.SaveId || cmp.Or(loaded.DataId, loaded.SaveId) == namespace.GetDataID(version) ||
-		v.isSameContent(loaded.Content, version.Content)
+	hasSameID := loaded.SaveId == version.SaveId || cmp.Or(loaded.DataId, loaded.SaveId) == namespace.GetDataID(version)
+	return hasSameID || v.isSameContent(loaded.Content, version.Content)
 }
 
 // deviceRecord is the load record that applies to a device, and what it says about one version. The
