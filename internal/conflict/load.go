@@ -56,12 +56,16 @@ const (
 
 // ClassifyRead returns the effect of a read.
 func ClassifyRead(evidence ReadEvidence) ReadEffect {
-	isEditingOtherVersion := evidence.Lock == LockOlder || evidence.HoldsOtherVersion
+	// An old lock file alone is not certain, because a crash may have left it.
+	isEditingOtherVersion := evidence.HoldsOtherVersion || evidence.Lock == LockOlder && evidence.FollowsNotification
 	if !evidence.IsLoad || isEditingOtherVersion {
 		return ReadIgnored
 	}
-	if evidence.Lock == LockCurrent {
+	switch evidence.Lock {
+	case LockCurrent:
 		return ReadLoads
+	case LockOlder:
+		return ReadEndsLine
 	}
 	// A user who opened the file after this version was saved, and did not retry, believes that they have it.
 	acceptedOlderVersion := evidence.WasWithheld && evidence.ReopenDelay > maxReopenDelay

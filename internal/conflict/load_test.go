@@ -22,6 +22,7 @@ func TestClassifyRead(t *testing.T) {
 	}{
 		{ReadEvidence{IsLoad: true}, ReadLoads},
 		{ReadEvidence{Lock: LockCurrent}, ReadIgnored},
+		{ReadEvidence{IsLoad: true, Lock: LockOlder}, ReadEndsLine},
 		{ReadEvidence{IsLoad: true, Lock: LockOlder, FollowsNotification: true}, ReadIgnored},
 		{ReadEvidence{IsLoad: true, Lock: LockCurrent, HoldsOtherVersion: true}, ReadIgnored},
 		{ReadEvidence{IsLoad: true, FollowsNotification: true}, ReadEndsLine},
