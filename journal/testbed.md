@@ -69,6 +69,29 @@ Tuned SeaweedFS had a p99 of 3.9 s with the profile's 12 Zipf directories and 2.
 
 The Go SMB client keeps one request in flight, and read a large signed file from Samba at 152 MiB/s where `smbclient` reached 403 MiB/s. Large transfers are therefore measured with both.
 
+### On packet links
+
+`wan` with three sites, start-to-open over all saves, with BBR and large buffers. One 20 s run each, about 850 samples, on a machine with 32 cores and a load
+average of 45 to 130. That separates only settings that differ by a large factor.
+
+| Peer | Setting | p50 | p99 |
+|---|---|---|---|
+| rclone | **As on `trio`** (chosen) | 1.4 s | 5.6 s |
+| | 500 ms directory cache and attribute timeout | 2.0 s | 27 s |
+| | 20 ms write-back, multipart uploads from 20 MiB, 16 at once | 1.6 s | 6.5 s |
+| | 8 read streams of 2 MiB, multipart uploads from 10 MiB | 1.7 s | requests failed after 2 minutes |
+| SeaweedFS | **As on `trio`** (chosen): 2 MiB chunks, 128 readers and writers | 1.2 s | 3.4 s |
+| | 1 MiB chunks | 1.3 s | 4.9 s |
+| Syncthing, a folder per project | 8 connections, no puller delay | 2.7 s | 16 s |
+| | **8 connections, 100 ms puller delay** (chosen) | 1.6 s | 5.2 s |
+| | 8 connections, 300 ms puller delay | 2.0 s | 8.9 s |
+| | 1 connection, 100 ms puller delay | 3.3 s | 12 s |
+
+One loop per Syncthing folder both scans and pulls, so the puller delay probably helps by letting scans run.
+
+**A mistake in the set-up.** Syncthing's two links were first joined by an undelayed `link.Link`. Its fixed 256 KiB receive buffer held one direction of each connection to
+10 Mbit/s at 250 ms, which `ss -ti` showed as `rwnd_limited`. A plain TCP proxy replaced it before the runs above.
+
 ## What the checker found
 
 `firm` on the busy machine. No run lost an edit, reordered versions or returned a wrong byte.

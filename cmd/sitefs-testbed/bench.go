@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -23,6 +24,7 @@ type benchFlags struct {
 	profile, baselineBinary, outputDirectory   string
 	peers, suites, variants, sequencerVariants []string
 	localPattern                               string
+	siteCount                                  int
 	asJSON, skipSitefs                         bool
 }
 
@@ -35,6 +37,7 @@ func newBenchCommand() *cobra.Command {
 deployment. The peers need smbd, pdbedit, fusermount3, rclone, minio, syncthing and weed in PATH,
 and the rewrite and local suites need smbclient.`,
 		Example: `  sitefs-testbed bench --output results
+  unshare --net sitefs-testbed bench --profile wan --sites 3 --suites save-to-open --no-sitefs --peers rclone-tuned
   sitefs-testbed bench --peers samba --suites local
   sitefs-testbed bench --peers= --suites save-to-open --baseline old/sitefs --variant 'small-cache:cache.max_size = "64MiB"'`,
 		Args: cobra.NoArgs,
@@ -42,6 +45,7 @@ and the rewrite and local suites need smbclient.`,
 	}
 	flags := command.Flags()
 	flags.StringVar(&f.profile, "profile", "trio", "sites, links and load")
+	flags.IntVar(&f.siteCount, "sites", 0, "number of sites (default: the profile's)")
 	flags.StringSliceVar(&f.peers, "peers", bench.ListPeerNames(), "peers to run")
 	flags.StringSliceVar(&f.suites, "suites", nil, "save-to-open, lost-edits, rewrite, local (default: all)")
 	flags.IntVar(&f.options.RoundCount, "rounds", 3, "runs of each system")
@@ -59,6 +63,7 @@ and the rewrite and local suites need smbclient.`,
 	flags.BoolVar(&f.skipSitefs, "no-sitefs", false, "leave out the system \"sitefs\"")
 	flags.StringVar(&f.outputDirectory, "output", "", "directory for bench.txt, bench.json and bench.svg")
 	flags.BoolVar(&f.asJSON, "json", false, "print the result as JSON")
+	addLinkFlags(flags, &f.product)
 	addProductFlags(flags, &f.product)
 	return command
 }
@@ -69,6 +74,8 @@ func (f *benchFlags) runBenchmark(command *cobra.Command) (err error) {
 	if options.Profile, err = cluster.LookupProfile(f.profile); err != nil {
 		return err
 	}
+	options.Profile.SiteCount = cmp.Or(f.siteCount, options.Profile.SiteCount)
+	options.AdjustLink = f.product.AdjustLink
 	if options.Local.Pattern, err = regexp.Compile(f.localPattern); err != nil {
 		return fmt.Errorf("--local-operations: %w", err)
 	}
@@ -108,6 +115,7 @@ func (f *benchFlags) listSystems() (systems []bench.System, err error) {
 	if f.baselineBinary != "" {
 		systems = append(systems, bench.NewSitefsSystem("baseline", cluster.Options{
 			GatewayBinary: f.baselineBinary, NoSequencer: f.product.NoSequencer, RemoteDirectory: f.product.RemoteDirectory, Logger: f.product.Logger,
+			AdjustLink: f.product.AdjustLink, IsUDPBlocked: f.product.IsUDPBlocked,
 		}))
 	}
 	var names []string

@@ -15,7 +15,7 @@ func newBenchMergeCommand() *cobra.Command {
 	var outputDirectory string
 	command := &cobra.Command{
 		Use:   "bench-merge BENCH.JSON...",
-		Short: "Combine the results of bench runs, such as one round on each of several machines",
+		Short: "Combine the results of bench runs, such as one of each system or one on each of several machines",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			merged := &bench.Result{}
@@ -32,9 +32,14 @@ func newBenchMergeCommand() *cobra.Command {
 					return fmt.Errorf("%s: %w", path, err)
 				}
 			}
+			if outputDirectory != "" {
+				if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
+					return err
+				}
+			}
 			return errors.Join(printVerdict(command.OutOrStdout(), merged, false), writeBenchFiles(merged, outputDirectory))
 		},
 	}
-	command.Flags().StringVar(&outputDirectory, "output", "", "existing directory for bench.txt, bench.json and bench.svg")
+	command.Flags().StringVar(&outputDirectory, "output", "", "directory for bench.txt, bench.json and bench.svg")
 	return command
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/testbed/link"
 	"sitefs/internal/testbed/workload"
 )
 
@@ -39,6 +40,8 @@ type Options struct {
 	// Directory must exist. Each deployment gets a subdirectory, which is removed afterwards.
 	Directory string
 	Profile   cluster.Profile
+	// AdjustLink, if set, changes each link of a peer. A sitefs system has its own.
+	AdjustLink func(*link.Config)
 	// Systems are compared with the first of them.
 	Systems    []System
 	Suites     []Suite
@@ -74,6 +77,7 @@ type Note struct {
 
 // Result holds every run.
 type Result struct {
+	// Profile is the profile's name and what the options changed in it.
 	Profile      string        `json:"profile"`
 	CPUCount     int           `json:"cpu_count"`
 	Systems      []string      `json:"systems"`
@@ -113,6 +117,9 @@ func (o Options) validate() error {
 	if slices.ContainsFunc(o.Local.ClientCounts, func(count int) bool { return count < 1 }) {
 		return fmt.Errorf("client counts are %v, expected at least 1 each", o.Local.ClientCounts)
 	}
+	if config := o.computeFirstLinkConfig(); !config.HasPackets && config.LossRate != 0 {
+		return fmt.Errorf("profile %q has no packets to lose, expected the profile wan", o.Profile.Name)
+	}
 	for _, suite := range o.Suites {
 		if !slices.Contains(ListSuites(), suite) {
 			return fmt.Errorf("suite is %q, expected one of %v", suite, ListSuites())
@@ -132,6 +139,27 @@ func (o Options) validate() error {
 	return nil
 }
 
+func (o Options) computeFirstLinkConfig() link.Config {
+	config := o.Profile.ComputeLinkConfig(0, o.Profile.SiteCount)
+	if o.AdjustLink != nil {
+		o.AdjustLink(&config)
+	}
+	return config
+}
+
+// describeProfile returns equal text for the results that can be merged.
+func (o Options) describeProfile() string {
+	text := fmt.Sprintf("%s, %d sites", o.Profile.Name, o.Profile.SiteCount)
+	config := o.computeFirstLinkConfig()
+	if config.HasPackets {
+		text += fmt.Sprintf(", %.3g%% loss", 100*config.LossRate)
+	}
+	if config.HasPackets && config.HasBurstLoss {
+		text += " in bursts"
+	}
+	return text
+}
+
 // selectSuites returns the requested local suite, or the requested suites between sites, that system can run.
 func (o Options) selectSuites(system System, isLocal bool) []Suite {
 	if (isLocal && !system.hasLocal) || (!isLocal && !system.hasSites) {
@@ -145,7 +173,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	result := &Result{Profile: options.Profile.Name, CPUCount: runtime.NumCPU(), LoadReports: map[string][]*workload.Report{}}
+	result := &Result{Profile: options.describeProfile(), CPUCount: runtime.NumCPU(), LoadReports: map[string][]*workload.Report{}}
 	for _, system := range options.Systems {
 		result.Systems = append(result.Systems, system.Name)
 	}
@@ -171,6 +199,8 @@ func (t *trial) runSuites(ctx context.Context, suites []Suite) (err error) {
 		return err
 	}
 	defer t.Stop()
+	t.adjustLink = t.options.AdjustLink
+	t.projectCount = t.options.buildLoadOptions().ProjectCount
 	profile := t.options.Profile
 	if t.suite == SuiteLocal {
 		profile.SiteCount = 1

@@ -26,7 +26,13 @@ type Deployment struct {
 	Description cluster.Description
 	directory   string
 	ports       cluster.PortAllocator
-	links       []*link.Link
+	links       []link.Carrier
+	// adjustLink, if set, changes each site's link.
+	adjustLink func(*link.Config)
+	// hasTunedTCP is set by tuneTCP.
+	hasTunedTCP bool
+	// projectCount is the number of the load's directories in loadDirectory.
+	projectCount int
 	// serverProcessID is the SMB server of the first site.
 	serverProcessID int
 	// invalidateCaches, if set, makes the sites look at the store again. It stands in for a long cache expiry.
@@ -121,13 +127,19 @@ func (d *Deployment) AddSites(profile cluster.Profile) error {
 	d.Description = cluster.Description{Share: cluster.ShareName, User: currentUser.Username, Password: rand.Text(), Profile: profile.Name}
 	for siteIndex := range profile.SiteCount {
 		config := profile.ComputeLinkConfig(siteIndex, profile.SiteCount)
-		siteLink, err := link.New(config)
+		if d.adjustLink != nil {
+			d.adjustLink(&config)
+		}
+		if d.hasTunedTCP {
+			config.CongestionControl, config.MaxWindowBytes = "bbr", tunedBufferBytes
+		}
+		siteLink, err := link.NewCarrier(config)
 		if err != nil {
 			return err
 		}
 		d.addCleanup(siteLink.Close)
 		d.links = append(d.links, siteLink)
-		countersAddress, err := d.serveHTTP(http.HandlerFunc(link.NewCountersHandler(siteLink)))
+		countersAddress, err := d.serveHTTP(link.NewCountersHandler(siteLink))
 		if err != nil {
 			return err
 		}
@@ -145,7 +157,7 @@ func (d *Deployment) AddSites(profile cluster.Profile) error {
 
 // addRoute returns the address at which a site reaches targetAddress through its link.
 func (d *Deployment) addRoute(siteIndex int, targetAddress string) (string, error) {
-	route, err := d.links[siteIndex].AddRoute("127.0.0.1:0", targetAddress)
+	route, err := d.links[siteIndex].AddPath(targetAddress, false)
 	if err != nil {
 		return "", err
 	}

@@ -8,7 +8,7 @@ import (
 	"sitefs/internal/testbed/workload"
 )
 
-// AppendRounds adds the runs of other to r as later rounds. r may be the zero value.
+// AppendRounds adds the runs of other to r as later rounds of their systems. r may be the zero value.
 func (r *Result) AppendRounds(other *Result) error {
 	if len(other.Measurements) == 0 {
 		return errors.New("the result has no measurements")
@@ -19,16 +19,16 @@ func (r *Result) AppendRounds(other *Result) error {
 	if other.Profile != r.Profile || other.CPUCount != r.CPUCount {
 		return fmt.Errorf("the result is of profile %q on %d CPUs, expected %q on %d", other.Profile, other.CPUCount, r.Profile, r.CPUCount)
 	}
-	roundCount := 0
+	roundCounts := map[string]int{}
 	for _, measurement := range r.Measurements {
-		roundCount = max(roundCount, measurement.Round)
+		roundCounts[measurement.System] = max(roundCounts[measurement.System], measurement.Round)
 	}
 	for _, measurement := range other.Measurements {
-		measurement.Round += roundCount
+		measurement.Round += roundCounts[measurement.System]
 		r.Measurements = append(r.Measurements, measurement)
 	}
 	for _, note := range other.Notes {
-		note.Round += roundCount
+		note.Round += roundCounts[note.System]
 		r.Notes = append(r.Notes, note)
 	}
 	for _, system := range other.Systems {

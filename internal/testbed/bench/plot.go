@@ -18,9 +18,9 @@ func computeX(milliseconds float64) float64 {
 	return plotLeft + decadeWidth*min(4, max(0, math.Log10(milliseconds)-1))
 }
 
-// RenderPlot returns an SVG image of each round's warm start-to-open p50 and p99, or nil if none was measured.
+// RenderPlot returns an SVG image of each round's start-to-open p50 and p99, or nil if none was measured.
 func (r *Result) RenderPlot() []byte {
-	systems := slices.DeleteFunc(slices.Clone(r.Systems), func(system string) bool { return len(r.selectRuns(SuiteSaveToOpen, metricWarmP99, system)) == 0 })
+	systems := slices.DeleteFunc(slices.Clone(r.Systems), func(system string) bool { return len(r.selectRuns(SuiteSaveToOpen, metricStartToOpenP99, system)) == 0 })
 	if len(systems) == 0 {
 		return nil
 	}
@@ -29,7 +29,7 @@ func (r *Result) RenderPlot() []byte {
 	fmt.Fprintf(&svg, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="13">
 <rect width="100%%" height="100%%" fill="white"/>
 <text x="16" y="24" font-size="16" font-weight="bold">From the start of a save until another office has read it</text>
-<text x="16" y="44" fill="#555">Profile %s, small warm files. One line per run, from p50 (open circle) to p99 (filled). Labels: median p99.</text>
+<text x="16" y="44" fill="#555">Profile %s, all saves. One line per run, from p50 (open circle) to p99 (filled). Labels: median p99.</text>
 `, plotWidth, bottom+36, html.EscapeString(r.Profile))
 	for decade, label := range []string{"10 ms", "100 ms", "1 s", "10 s", "100 s"} {
 		fmt.Fprintf(&svg, `<path d="M%[1]d %[2]dV%[3]d" stroke="#ddd"/><text x="%[1]d" y="%[4]d" text-anchor="middle">%[5]s</text>`+"\n",
@@ -50,7 +50,7 @@ func (r *Result) RenderPlot() []byte {
 }
 
 func (r *Result) renderRow(svg *strings.Builder, system, color string, centerY int) {
-	tails, medians := r.selectRuns(SuiteSaveToOpen, metricWarmP99, system), r.selectRuns(SuiteSaveToOpen, metricWarmP50, system)
+	tails, medians := r.selectRuns(SuiteSaveToOpen, metricStartToOpenP99, system), r.selectRuns(SuiteSaveToOpen, metricStartToOpenP50, system)
 	for index, tail := range tails {
 		median := medians[slices.IndexFunc(medians, func(m Measurement) bool { return m.Round == tail.Round })]
 		y := float64(centerY) + (float64(index)-float64(len(tails)-1)/2)*24/float64(len(tails))

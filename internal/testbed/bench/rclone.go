@@ -50,7 +50,7 @@ func startRclone(ctx context.Context, d *Deployment, profile cluster.Profile, is
 	if err != nil {
 		return err
 	}
-	storeAddress, err := d.serveHTTP(newCountingProxy(access.Addresses[0], profile.StoreLatency))
+	storeAddress, err := d.serveHTTP(newCountingProxy(access.Addresses[0], store.Config{Latency: profile.StoreLatency, HasLatencyTail: profile.HasRealisticStore}))
 	if err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func startRclone(ctx context.Context, d *Deployment, profile cluster.Profile, is
 }
 
 // newCountingProxy gives another S3 server the stand-in store's added latency and request counts.
-func newCountingProxy(targetAddress string, latency time.Duration) http.Handler {
+func newCountingProxy(targetAddress string, config store.Config) http.Handler {
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: targetAddress})
 	proxy.Transport = &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute, DisableCompression: true}
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
@@ -114,7 +114,7 @@ func newCountingProxy(targetAddress string, latency time.Duration) http.Handler 
 			counts[strings.ToLower(request.Method)]++
 		}
 		mu.Unlock()
-		time.Sleep(latency)
+		time.Sleep(config.DrawLatency())
 		proxy.ServeHTTP(response, request)
 	})
 }

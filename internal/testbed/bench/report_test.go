@@ -9,7 +9,7 @@ import (
 func newExampleResult() *Result {
 	result := &Result{Profile: "trio", Systems: []string{"sitefs", "a<b"}}
 	for round, value := range []float64{300, 200, 250} {
-		for _, metric := range []string{metricWarmP50, metricWarmP99, metricFloorP99} {
+		for _, metric := range []string{metricStartToOpenP50, metricStartToOpenP99, metricFloorP99} {
 			result.Measurements = append(result.Measurements,
 				Measurement{SuiteSaveToOpen, metric, "sitefs", round, value, false},
 				Measurement{SuiteSaveToOpen, metric, "a<b", round, 30000, true})

@@ -16,20 +16,29 @@ import (
 
 // Metrics that the plot shows.
 const (
-	metricWarmP50  = "warm start-to-open p50, ms"
-	metricWarmP99  = "warm start-to-open p99, ms"
-	metricFloorP99 = "floor p99, ms"
+	metricStartToOpenP50 = "start-to-open p50, ms"
+	metricStartToOpenP99 = "start-to-open p99, ms"
+	metricFloorP99       = "floor p99, ms"
 )
 
 const mebibyte = 1 << 20
 
-// measureSaveToOpen compares from the start of a save, because some peers upload before they acknowledge.
-func (t *trial) measureSaveToOpen(ctx context.Context) error {
-	options := workload.NewOptions(t.options.Profile, len(t.Description.Sites))
-	options.Duration, options.Styles, options.PollImmediately = t.options.LoadDuration, []workload.SaveStyle{workload.StyleRename}, true
-	if count := t.options.ProjectCount; count != 0 {
+// loadDirectory holds the projects of SuiteSaveToOpen.
+const loadDirectory = "load"
+
+func (o Options) buildLoadOptions() workload.Options {
+	options := workload.NewOptions(o.Profile, o.Profile.SiteCount)
+	options.RootDirectory = loadDirectory
+	options.Duration, options.Styles, options.PollImmediately = o.LoadDuration, []workload.SaveStyle{workload.StyleRename}, true
+	if count := o.ProjectCount; count != 0 {
 		options.ProjectCount, options.FilesPerProject = count, max(1, options.ProjectCount*options.FilesPerProject/count)
 	}
+	return options
+}
+
+// measureSaveToOpen compares from the start of a save, because some peers upload before they acknowledge.
+func (t *trial) measureSaveToOpen(ctx context.Context) error {
+	options := t.options.buildLoadOptions()
 	options.OnSeeded = t.keepCachesFresh(ctx)
 	defer options.OnSeeded()
 	report, err := workload.Run(ctx, t.Description, options)
@@ -41,11 +50,12 @@ func (t *trial) measureSaveToOpen(ctx context.Context) error {
 		t.addNote(err, false)
 	}
 	for _, row := range []struct{ label, metric string }{
-		{"warm start-to-open", workload.MetricStartToOpen + "_warm_small"},
-		{"cold start-to-open", workload.MetricStartToOpen + "_cold_small"},
+		{"start-to-open", workload.MetricStartToOpen},
+		{"small warm start-to-open", workload.MetricStartToOpen + "_warm_small"},
+		{"small cold start-to-open", workload.MetricStartToOpen + "_cold_small"},
 		{"save-to-open", workload.MetricSaveToOpen},
-		{"acknowledgement", workload.MetricAcknowledgement + "_small"},
-		{"floor", workload.MetricFloor + "_small"},
+		{"small acknowledgement", workload.MetricAcknowledgement + "_small"},
+		{"floor", workload.MetricFloor},
 	} {
 		if summary := report.Latencies[row.metric]; summary.Count > 0 {
 			isProbe, timeout := strings.HasSuffix(row.label, "open"), float64(workload.VisibilityTimeout.Milliseconds())
@@ -53,6 +63,8 @@ func (t *trial) measureSaveToOpen(ctx context.Context) error {
 			t.addBoundedValue(row.label+" p99, ms", summary.P99, isProbe && summary.P99 >= timeout)
 		}
 	}
+	t.addValue("start-to-open samples", float64(report.Latencies[workload.MetricStartToOpen].Count))
+	t.addValue("edits that failed to open or save", float64(report.Latencies[workload.MetricArrivalLag].Count-report.SaveCount))
 	saveCount := float64(max(report.SaveCount, 1))
 	t.addValue("sent per save, KiB", float64(report.Usage.SumLinks().SentBytes)/saveCount/1024)
 	t.addValue("received per save, KiB", float64(report.Usage.SumLinks().ReceivedBytes)/saveCount/1024)

@@ -69,6 +69,11 @@ func LookupPeer(name string) (System, error) {
 		return System{}, fmt.Errorf("peer is %q, expected one of %s", name, strings.Join(ListPeerNames(), ", "))
 	}
 	system.start = func(ctx context.Context, d *Deployment, profile cluster.Profile) error {
+		if isTuned && system.hasSites && profile.HasPacketLinks {
+			if err := d.tuneTCP(); err != nil {
+				return err
+			}
+		}
 		if err := d.AddSites(profile); err != nil {
 			return err
 		}

@@ -30,6 +30,8 @@ type Config struct {
 	MaxQueueDelay time.Duration
 	// CongestionControl is that of the TCP sockets that select none. Default: cubic.
 	CongestionControl string
+	// MaxWindowBytes limits the TCP receive window. Default: that of Debian's stock settings.
+	MaxWindowBytes int
 }
 
 func (c Config) validate() error {

@@ -63,7 +63,7 @@ func NewPacketLink(config Config) (_ *PacketLink, err error) {
 		return nil, err
 	}
 	l := &PacketLink{config: config, flows: map[flowKey]*flowState{}}
-	if l.device, l.prefix, err = openTunnel(config.CongestionControl); err != nil {
+	if l.device, l.prefix, err = openTunnel(config); err != nil {
 		return nil, fmt.Errorf("create a packet link, which needs Linux and root or `unshare --map-root-user --net`: %w", err)
 	}
 	deliver := func(packet []byte) { _, _ = l.device.Write(packet) } // A failure is a lost packet.

@@ -22,7 +22,7 @@ const (
 )
 
 // openTunnel creates a TUN device with a route for one /24. Both disappear when it is closed.
-func openTunnel(congestionControl string) (device io.ReadWriteCloser, prefix [4]byte, err error) {
+func openTunnel(config Config) (device io.ReadWriteCloser, prefix [4]byte, err error) {
 	for index := range maxTunnels {
 		tunnel := &netlink.Tuntap{
 			LinkAttrs: netlink.LinkAttrs{Name: fmt.Sprintf("sitefs%d", index)},
@@ -35,7 +35,7 @@ func openTunnel(congestionControl string) (device io.ReadWriteCloser, prefix [4]
 			break
 		}
 		prefix = [4]byte{198, byte(18 + index>>8), byte(index), 0}
-		if err := configureTunnel(tunnel, prefix, cmp.Or(congestionControl, "cubic")); err != nil {
+		if err := configureTunnel(tunnel, prefix, config); err != nil {
 			return nil, prefix, errors.Join(err, tunnel.Fds[0].Close())
 		}
 		return tunnel.Fds[0], prefix, nil
@@ -43,7 +43,7 @@ func openTunnel(congestionControl string) (device io.ReadWriteCloser, prefix [4]
 	return nil, prefix, err
 }
 
-func configureTunnel(tunnel *netlink.Tuntap, prefix [4]byte, congestionControl string) error {
+func configureTunnel(tunnel *netlink.Tuntap, prefix [4]byte, config Config) error {
 	return errors.Join(
 		netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}}), // It is down in a new network namespace.
 		netlink.LinkSetTxQLen(tunnel, deviceQueueLength),
@@ -51,7 +51,7 @@ func configureTunnel(tunnel *netlink.Tuntap, prefix [4]byte, congestionControl s
 		netlink.LinkSetUp(tunnel),
 		netlink.RouteAdd(&netlink.Route{
 			LinkIndex: tunnel.Index, Scope: unix.RT_SCOPE_LINK, Dst: &net.IPNet{IP: prefix[:], Mask: net.CIDRMask(24, 32)},
-			Src: loopbackAddress[:], Congctl: congestionControl, Window: stockWindowBytes,
+			Src: loopbackAddress[:], Congctl: cmp.Or(config.CongestionControl, "cubic"), Window: cmp.Or(config.MaxWindowBytes, stockWindowBytes),
 		}),
 	)
 }

@@ -7,6 +7,6 @@ import (
 	"io"
 )
 
-func openTunnel(string) (io.ReadWriteCloser, [4]byte, error) {
+func openTunnel(Config) (io.ReadWriteCloser, [4]byte, error) {
 	return nil, [4]byte{}, errors.ErrUnsupported
 }

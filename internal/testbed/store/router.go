@@ -106,7 +106,7 @@ func (s *server) handleRequest(writer http.ResponseWriter, request *s3Request, s
 	case selected.requestType == "put" && isConditional && rand.Float64() < faults.ConflictRate:
 		return errConditionalConflict
 	}
-	latency := s.config.drawLatency() + time.Duration(faults.LatencyMilliseconds)*time.Millisecond
+	latency := s.config.DrawLatency() + time.Duration(faults.LatencyMilliseconds)*time.Millisecond
 	if rand.Float64() < faults.SlowRate {
 		latency += time.Second
 	}
@@ -120,7 +120,8 @@ func (s *server) handleRequest(writer http.ResponseWriter, request *s3Request, s
 	return selected.handle(writer, request)
 }
 
-func (c *Config) drawLatency() time.Duration {
+// DrawLatency returns the added latency of one request.
+func (c *Config) DrawLatency() time.Duration {
 	if !c.HasLatencyTail {
 		return c.Latency
 	}

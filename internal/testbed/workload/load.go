@@ -175,6 +175,9 @@ func (r *run) saveFile(ctx context.Context, file *loadFile, siteIndex int) (save
 	saved.acknowledgedAt = saved.startedAt.Add(result.Duration)
 	if err := result.getError(); err != nil {
 		r.addViolation(ctx, ViolationError, siteIndex, file.path, fmt.Errorf("save in style %s: %w", file.style, err))
+		for range len(file.project.SiteIndexes) - 1 { // Each probe counts as a timeout, so that failing cannot improve the percentiles.
+			r.recorder.addSample(MetricStartToOpen, max(result.Duration, VisibilityTimeout))
+		}
 		return save{}, false
 	}
 	file.markSeen(siteIndex, saved.version)

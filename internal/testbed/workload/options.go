@@ -23,6 +23,8 @@ type Options struct {
 	Styles []SaveStyle
 	// Each project is a directory that SitesPerProject sites work in.
 	ProjectCount, FilesPerProject, SitesPerProject int
+	// RootDirectory, if set, is the top-level directory of the projects. Default: a new one.
+	RootDirectory string
 	// NewFileFraction of the saves create a file, which is cold at every other site.
 	NewFileFraction float64
 	// PollImmediately polls from the acknowledgement on, instead of from the

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -20,17 +21,22 @@ type Project struct {
 	SiteIndexes []int
 }
 
-// CreateProjects creates the project directories under a new top-level
+// FormatProjectDirectory returns the path of the project with the zero-based index.
+func FormatProjectDirectory(root string, index int) string {
+	return path.Join(root, fmt.Sprintf("project%03d", index))
+}
+
+// CreateProjects creates the project directories under a top-level
 // directory and waits until every site shows them.
 func CreateProjects(ctx context.Context, sessions Sessions, options Options, namePrefix string) ([]Project, error) {
-	root := fmt.Sprintf("%s-%s-%04x", namePrefix, time.Now().UTC().Format("20060102-150405"), rand.IntN(1<<16))
+	root := cmp.Or(options.RootDirectory, fmt.Sprintf("%s-%s-%04x", namePrefix, time.Now().UTC().Format("20060102-150405"), rand.IntN(1<<16)))
 	var projects []Project
 	for index := range options.ProjectCount {
 		// The first member rotates, so that the busiest projects do not all belong to one site.
 		firstSite := index % len(sessions)
 		otherSites := slices.DeleteFunc(rand.Perm(len(sessions)), func(siteIndex int) bool { return siteIndex == firstSite })
 		project := Project{
-			Directory:   path.Join(root, fmt.Sprintf("project%03d", index)),
+			Directory:   FormatProjectDirectory(root, index),
 			SiteIndexes: append([]int{firstSite}, otherSites...)[:min(options.SitesPerProject, len(sessions))],
 		}
 		projects = append(projects, project)
