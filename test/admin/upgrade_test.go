@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -70,6 +71,20 @@ func TestFleetUpgradesOneOfficeAtATime(t *testing.T) {
 	f.requireExit(0, 0, "pin", "p")
 	alice.save("p/plan", "draft")
 	f.requireExit(0, 0, "drain")
+	mallory.save("notes", "first")
+	alice.waitForContent("notes", "first")
+	mallory.save("notes", "the second")
+	alice.waitForContent("notes", "the second")
+	alice.save("notes", "based on either")
+	f.waitUntil("format version 1 still reports an ambiguous save", func() bool {
+		return slices.ContainsFunc(query[[]api.Conflict](f, 1, "conflicts"), func(item api.Conflict) bool {
+			return item.Path == "notes" && item.Kind == api.KindPossiblyOverwritten
+		})
+	})
+	f.requireExit(2, 0, "conflicts", "dismiss")
+	require.Contains(t, f.requireExit(0, 0, "conflicts", "dismiss", "--possibly-overwritten-before", "1h"), "Dismissed 0 reports")
+	f.requireExit(0, 0, "conflicts", "dismiss", "--possibly-overwritten-before", "0s")
+	f.waitForConflicts(1, 0)
 	alice.save("p/plan", "final")
 	alice.run(func(share *smb2.Share) error { return share.Rename("p", "q") })
 	alice.run(func(share *smb2.Share) error { return share.Rename("q/plan", "q/renamed") })
