@@ -253,6 +253,9 @@ func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found dev
 		// Any read makes a first record, and another device's newer one says nothing about this device.
 		plan.loaded = newLoadRecord(source.version)
 		plan.isLargestRead = true
+		if h.followsNotification(view, source) {
+			setPrevious(plan.loaded, nil) // It does not show that the user has seen the version.
+		}
 		return nil
 	}
 	if precedesRecord { // A slow reader of an old version does not move the record back.

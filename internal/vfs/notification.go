@@ -10,6 +10,9 @@ import (
 	"sitefs/internal/replica"
 )
 
+// anyPath is the path under which a client's latest notification is repeated.
+const anyPath = "*"
+
 type notificationKey struct {
 	guid       [16]byte
 	user, path string
@@ -31,6 +34,7 @@ func (v *Volume) RecordNotification(client Client, path string) {
 		n.current, n.previous, n.rotationTime = map[notificationKey]time.Time{}, n.current, now
 	}
 	n.current[key] = now
+	n.current[notificationKey{client.GUID, client.User, anyPath}] = now
 }
 
 func (n *notificationTimes) isRecent(client Client, foldedPath string, now time.Time) bool {
@@ -43,8 +47,12 @@ func (n *notificationTimes) isRecent(client Client, foldedPath string, now time.
 // followsNotification reports whether the client was notified about source shortly before this call or
 // an earlier one, so that it also covers a long read.
 func (h *fileHandle) followsNotification(view *replica.View, source *snapshot) bool {
-	n, now, path := &h.volume.notifications, h.volume.now(), namespace.FoldName(h.getPath(view))
-	wasNotified := n.isRecent(h.client, path, now)
+	n, now := &h.volume.notifications, h.volume.now()
+	var path string
+	if n.isRecent(h.client, anyPath, now) { // Most first reads need no path.
+		path = namespace.FoldName(h.getPath(view))
+	}
+	wasNotified := path != "" && n.isRecent(h.client, path, now)
 	// A notification that names no file is about the versions that have just arrived.
 	for !wasNotified && source.isRecent && path != "" {
 		path = path[:max(0, strings.LastIndexByte(path, '/'))]
