@@ -61,9 +61,7 @@ func Restrict(descriptor, limit []byte) []byte {
 	result := *parsed
 	result.DACL = intersectDACLs(parsed.DACL, parsedLimit.DACL)
 	// An owner may rewrite the DACL, unless that has an entry for OwnerRights.
-	const ownerAccess = security.ReadControl | security.WriteDAC
-	owner := security.NewToken("", parsed.Owner, "")
-	if security.ComputeMaximalAccess(parsedLimit, owner, false)&ownerAccess != ownerAccess {
+	if parsed.Owner != parsedLimit.Owner {
 		result.DACL = &security.ACL{Entries: addEntry(listEntries(result.DACL), security.ACE{SID: security.OwnerRights})}
 	}
 	restricted, _ := encodeDescriptor(result)

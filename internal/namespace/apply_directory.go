@@ -30,6 +30,9 @@ func (a applier) applyDirectoryOperation(operation *record.DirectoryOperation) {
 	if operation.GetDirectoryId() == 0 {
 		return
 	}
+	if id := operation.RequiredDirectoryId; id != 0 && a.GetDirectory(id) == nil {
+		return
+	}
 	directory := a.GetDirectory(operation.DirectoryId)
 	if directory == nil {
 		if operation.Kind == record.DirectoryOperation_KIND_MAKE && a.isValidDestination(operation) &&

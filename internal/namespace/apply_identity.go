@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"fmt"
 	"slices"
 
 	"sitefs/internal/merge"
@@ -36,6 +35,12 @@ func (a applier) resolveHead(key Key, head, old *record.Version) *record.Version
 	result := Resolve(a, key, live)
 	if result.HasAccessConflict {
 		a.reportAccessConflict(key.DirectoryID, head.Name, head.Site, head.User, result.Metadata)
+	}
+	// A change of metadata that shares a put with a save or a delete also follows a racing rename.
+	if result.Holder == (Key{}) && len(live.Metadata.Ancestors) > 0 && !head.IsRenamed {
+		if renamed := a.GetFileLocation(live.Metadata.FileId); renamed != (Key{}) && renamed != key {
+			a.changeMetadata(renamed, &record.MetadataChange{Metadata: live.Metadata, MayBeRepeated: true})
+		}
 	}
 	isMoved := result.Holder != Key{} && result.Holder != key
 	if head.IsTombstone && result.Holder != key { // The ID belongs to the name that the file was renamed to, if any.
@@ -85,12 +90,16 @@ func (a applier) listMetadataTargets(key Key, metadata *record.Metadata) []Key {
 		return []Key{key}
 	}
 	stored := getStoredMetadata(a, key)
-	if stored != nil && stored.FileId == metadata.FileId {
+	if stored != nil && stored.FileId == merge.GetDocumentID(metadata) {
 		return []Key{key}
 	}
 	candidates := []Key{key, a.GetFileLocation(metadata.FileId)}
-	if !isLive || !merge.IsSameDocument(stored, metadata) {
-		candidates = append(candidates, a.GetFileLocation(getDocumentLocationID(metadata)))
+	if renamed := a.GetFileLocation(getDocumentLocationID(metadata)); renamed != (Key{}) {
+		// The source of a rename is the same file until its tombstone arrives. A racing save makes it another one.
+		isSource := HaveSameContent(a.GetEntry(key).GetVersion(), a.GetEntry(renamed).GetVersion()) && candidates[1] != key
+		if isSource || !isLive || !merge.IsSameDocument(stored, metadata) {
+			candidates = append(candidates, renamed)
+		}
 	}
 	slices.SortFunc(candidates, CompareKeys)
 	return slices.DeleteFunc(slices.Compact(candidates), func(candidate Key) bool {
@@ -102,6 +111,6 @@ func (a applier) reportAccessConflict(directoryID uint64, name, site, user strin
 	id := merge.GetDocumentID(metadata) // A file has one such report at a time.
 	a.PutReport(id, &record.Report{
 		Id: id, Kind: record.Report_KIND_ACCESS_CONFLICT, Site: site, User: user, Time: metadata.SecurityStamp, DirectoryId: directoryID, Name: name,
-		Detail: fmt.Sprintf("%q and another site changed the access rights at once, so only what both grant is granted", site),
+		Detail: "two sites changed the access rights at once, so only what both grant is granted",
 	})
 }

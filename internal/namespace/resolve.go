@@ -30,27 +30,27 @@ type Resolution struct {
 func Resolve(state FileReader, key Key, version *record.Version) Resolution {
 	result := Resolution{Metadata: version.Metadata}
 	id := version.Metadata.GetFileId()
-	claim := merge.Claim{WasStored: version.HasStoredFileId}
-	mergeStored := func(name Key) {
-		stored := getStoredMetadata(state, name)
-		if !merge.IsSameDocument(version.Metadata, stored) {
-			return
-		}
-		merged, isExact := merge.Metadata(result.Metadata, stored, false)
-		result.Metadata = merged
-		result.HasAccessConflict = result.HasAccessConflict || !isExact
-	}
+	// Races can leave one document under several names. The source is the one that version derives from.
+	var source, location Key
 	for _, name := range ListNames(key, version) {
-		mergeStored(name)
-		if stored := getStoredMetadata(state, name); !claim.IsHeld && stored != nil && stored.FileId == id {
-			claim.IsHeld = true
+		stored := getStoredMetadata(state, name)
+		if stored != nil && stored.FileId == id {
 			result.Holder = name
 		}
+		if merge.IsSameDocument(version.Metadata, stored) && (source == Key{} || result.Holder == name) {
+			source = name
+		}
 	}
+	claim := merge.Claim{IsHeld: result.Holder != Key{}, WasStored: version.HasStoredFileId}
 	if !claim.IsHeld {
-		location := state.GetFileLocation(id)
-		if claim.IsTaken = location != (Key{}); claim.IsTaken {
-			mergeStored(location)
+		location = state.GetFileLocation(id)
+		claim.IsTaken = location != Key{}
+	}
+	for _, name := range [...]Key{source, location} {
+		if name != (Key{}) && merge.IsSameDocument(version.Metadata, getStoredMetadata(state, name)) {
+			merged, isExact := merge.Metadata(result.Metadata, getStoredMetadata(state, name), false)
+			result.Metadata = merged
+			result.HasAccessConflict = result.HasAccessConflict || !isExact
 		}
 	}
 	if !merge.KeepsFileID(claim) {
@@ -59,15 +59,12 @@ func Resolve(state FileReader, key Key, version *record.Version) Resolution {
 	return result
 }
 
-// ListNames returns key and the names that the file of version has left.
-func ListNames(key Key, version *record.Version) []Key {
-	names := []Key{key}
+// ListNames returns the names that the file of version has left, oldest first, and then key.
+func ListNames(key Key, version *record.Version) (names []Key) {
 	for _, previous := range version.PreviousNames {
-		if name := NewKey(previous.GetDirectoryId(), previous.GetName()); !slices.Contains(names, name) {
-			names = append(names, name)
-		}
+		names = append(names, NewKey(previous.GetDirectoryId(), previous.GetName()))
 	}
-	return names
+	return append(names, key)
 }
 
 func getStoredMetadata(state FileReader, key Key) *record.Metadata {

@@ -1112,8 +1112,10 @@ type DirectoryOperation struct {
 	ChangedStreams []string `protobuf:"bytes,50,rep,name=changed_streams,json=changedStreams,proto3" json:"changed_streams,omitempty"`
 	// See MetadataChange.
 	MayBeRepeated bool `protobuf:"varint,51,opt,name=may_be_repeated,json=mayBeRepeated,proto3" json:"may_be_repeated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The operation was published behind the make of this directory, and is skipped if that has not created it.
+	RequiredDirectoryId uint64 `protobuf:"fixed64,52,opt,name=required_directory_id,json=requiredDirectoryId,proto3" json:"required_directory_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DirectoryOperation) Reset() {
@@ -1235,6 +1237,13 @@ func (x *DirectoryOperation) GetMayBeRepeated() bool {
 		return x.MayBeRepeated
 	}
 	return false
+}
+
+func (x *DirectoryOperation) GetRequiredDirectoryId() uint64 {
+	if x != nil {
+		return x.RequiredDirectoryId
+	}
+	return 0
 }
 
 // Report is something an administrator should review. It stays until it is dismissed.
@@ -1705,7 +1714,7 @@ const file_feed_proto_rawDesc = "" +
 	"\bmoved_by\x18\x06 \x01(\tR\amovedBy\"6\n" +
 	"\fInlineStream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xdb\x04\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x8f\x05\n" +
 	"\x12DirectoryOperation\x12:\n" +
 	"\x04kind\x18\x01 \x01(\x0e2&.sitefs.record.DirectoryOperation.KindR\x04kind\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\x06R\voperationId\x12!\n" +
@@ -1721,7 +1730,8 @@ const file_feed_proto_rawDesc = "" +
 	" \x01(\tR\x04user\x12\x12\n" +
 	"\x04time\x18\v \x01(\x03R\x04time\x12'\n" +
 	"\x0fchanged_streams\x182 \x03(\tR\x0echangedStreams\x12&\n" +
-	"\x0fmay_be_repeated\x183 \x01(\bR\rmayBeRepeated\"b\n" +
+	"\x0fmay_be_repeated\x183 \x01(\bR\rmayBeRepeated\x122\n" +
+	"\x15required_directory_id\x184 \x01(\x06R\x13requiredDirectoryId\"b\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_MAKE\x10\x01\x12\r\n" +

@@ -180,6 +180,12 @@ func (r *Reconciliation) MoveToConflictName(changes []*record.Change) error {
 	}
 	fileID := platform.NewID(r.replica.config.Runtime)
 	copied := newConflictVersion(last, originalName, nil, fileID)
+	hasOtherAuthor := func(change *record.Change) bool {
+		return !namespace.IsSameAuthor(namespace.GetAuthor(change.GetFile().Version), namespace.GetAuthor(last))
+	}
+	if slices.ContainsFunc(changes, hasOtherAuthor) { // A put of only some changes must not supersede a copy either.
+		copied.LineId = 0
+	}
 	canJoin := func(queue []*record.Change) bool {
 		isOlder := getLastID(queue) < changes[0].Id && !CoversCopy(queue[len(queue)-1].GetFile().Version, copied)
 		return isOlder && !slices.ContainsFunc(queue, isTombstone)
@@ -198,7 +204,7 @@ func (r *Reconciliation) MoveToConflictName(changes []*record.Change) error {
 		base = target.Version
 	}
 	for index, change := range changes {
-		r.keepMetadataChange(change)
+		r.keepEffectOnName(change)
 		file := r.Modify(change).GetFile()
 		file.Version = newConflictVersion(file.Version, originalName, winner.GetVersion(), fileID)
 		file.Version.Name = target.name
@@ -212,11 +218,17 @@ func (r *Reconciliation) MoveToConflictName(changes []*record.Change) error {
 	return nil
 }
 
-// keepMetadataChange lets a change of attributes or access rights reach its file, although change leaves the name.
-func (r *Reconciliation) keepMetadataChange(change *record.Change) {
-	if file := change.GetFile(); file.IsMetadataOnly && len(file.Version.Metadata.GetAncestors()) > 0 {
-		kept := &record.FileChange{DirectoryId: file.DirectoryId, Version: file.Version, IsMetadataOnly: true, IsSuperseded: true}
-		r.stageChange(&record.Change{Kind: &record.Change_File{File: kept}})
+// keepEffectOnName lets a change of metadata still reach its file, and a rename still take the file ID,
+// although change leaves the name.
+func (r *Reconciliation) keepEffectOnName(change *record.Change) {
+	file := change.GetFile()
+	kept := &record.Change{Kind: &record.Change_File{File: &record.FileChange{
+		DirectoryId: file.DirectoryId, Version: file.Version, IsMetadataOnly: file.IsMetadataOnly, IsRenameSource: file.IsRenameSource, IsSuperseded: true,
+	}}}
+	if destination := r.GetPendingDestination(change); destination != nil {
+		r.stageChange(kept, destination.Id)
+	} else if file.IsMetadataOnly && len(file.Version.Metadata.GetAncestors()) > 0 {
+		r.stageChange(kept)
 	}
 }
 

@@ -25,30 +25,30 @@ func (v *View) ListMergedDirectoryIDs() []uint64 {
 }
 
 // CompleteMake handles a make that the feed has applied. If it created the directory, it is
-// retired. If it was void, the pending changes inside move to the directory that has the name, or,
+// retired. If the name was taken, the pending changes inside move to the directory that has the name, or,
 // where that would be wrong, the make stays pending to be published again.
-func (r *Reconciliation) CompleteMake(change *record.Change) error {
+func (r *Reconciliation) CompleteMake(change *record.Change) (isCreated bool, err error) {
 	index, operation := r.replica.config.Index, change.GetDirectoryOperation()
 	created, err := index.GetDirectory(operation.DirectoryId)
 	if err != nil {
-		return err
+		return false, err
 	}
 	if created != nil {
 		r.Retire(change)
-		return nil
+		return true, nil
 	}
 	existing, err := index.GetSubdirectory(namespace.NewKey(operation.ParentId, operation.Name))
 	if err != nil {
-		return err
+		return false, err
 	}
 	if existing == nil || !r.canMerge(operation.DirectoryId, existing.Id) {
 		retry := r.Modify(change).GetDirectoryOperation()
 		retry.NeverMerge, retry.OperationId = true, platform.NewID(r.replica.config.Runtime)
-		return nil
+		return false, nil
 	}
 	r.Retire(change)
 	r.mergeDirectory(change, existing)
-	return nil
+	return false, nil
 }
 
 // canMerge reports whether sourceID still has the name it was made with and its pending changes

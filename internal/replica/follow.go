@@ -48,7 +48,9 @@ func (r *Replica) LoadSnapshot(ctx context.Context) error {
 	update.Publish()
 	r.emit(Event{Kind: EventRescan})
 	r.pending.queues.visitAll(func(item keyed[[]*record.Change]) bool {
-		r.notifyHeadChanged(item.key)
+		if entry, err := r.config.Index.GetEntry(item.key); err != nil || entry.GetVersion().GetSaveId() != item.value[0].GetFile().BaseSaveId {
+			r.notifyHeadChanged(item.key)
+		}
 		return true
 	})
 	return r.rebuildOverlay()

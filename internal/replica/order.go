@@ -3,6 +3,8 @@ package replica
 import (
 	"cmp"
 	"hash/fnv"
+	"math"
+	"slices"
 
 	"sitefs/internal/record"
 )
@@ -28,9 +30,23 @@ func getClientID(actor *record.Author) uint64 {
 // VisitPredecessors calls visit for the earlier pending changes that the client of change made in its
 // directory, newest first, until it returns false.
 func (v *View) VisitPredecessors(change *record.Change, visit func(*record.Change) bool) {
+	v.visitClientChanges(change, change.Id-1, visit)
+}
+
+// ListClientChanges returns the latest limit pending changes that the client of change made in its directory, oldest first.
+func (v *View) ListClientChanges(change *record.Change, limit int) (changes []*record.Change) {
+	v.visitClientChanges(change, math.MaxUint64, func(other *record.Change) bool {
+		changes = append(changes, other)
+		return len(changes) < limit
+	})
+	slices.Reverse(changes)
+	return changes
+}
+
+func (v *View) visitClientChanges(change *record.Change, lastID uint64, visit func(*record.Change) bool) {
 	first := getClientPosition(change)
-	first.changeID--
-	v.replica.pending.byClient.visitFrom(first, func(position clientPosition, predecessor *record.Change) bool {
-		return position.directoryID == first.directoryID && position.clientID == first.clientID && visit(predecessor)
+	first.changeID = lastID
+	v.replica.pending.byClient.visitFrom(first, func(position clientPosition, other *record.Change) bool {
+		return position.directoryID == first.directoryID && position.clientID == first.clientID && visit(other)
 	})
 }

@@ -41,6 +41,10 @@ func newIntent(changes []*record.Change, entry *record.Entry) *record.Intent {
 	}
 }
 
+func isAttempted(r *replica.Reconciliation, change *record.Change) bool {
+	return slices.Contains(listAttempted(r.GetQueue(replica.GetKey(change.GetFile()))), change)
+}
+
 // isDeferred reports whether the put of change has succeeded, and its outcome waits for its predecessors.
 func isDeferred(r *replica.Reconciliation, change *record.Change) bool {
 	key := replica.GetKey(change.GetFile())

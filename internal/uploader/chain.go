@@ -55,22 +55,23 @@ func (u *upload) planChainedPut(r *replica.Reconciliation, changes []*record.Cha
 	if !isUrgent || !isPut || namespace.IsTemporary(last.Name) || !u.config.Feed.ShouldChain() {
 		return nil, nil
 	}
-	chain, err := u.findChain(r, changes)
+	chain, err := u.findChain(r, changes, entry)
 	if chain == nil {
 		return nil, err
 	}
 	return u.newPutStep(r, changes, entry, chain...)
 }
 
-// findChain returns puts in flight that, if they all win, store every pending prerequisite of changes, or nil.
-func (u *upload) findChain(r *replica.Reconciliation, changes []*record.Change) ([]feed.EntryPut, error) {
+// findChain returns puts in flight that, if they all win, store all that changes have to wait for, or nil.
+func (u *upload) findChain(r *replica.Reconciliation, changes []*record.Change, entry *record.Entry) ([]feed.EntryPut, error) {
 	if last := getLastVersion(changes); changes[0].GetFile().IsConflictCopy && last.ConflictOf != "" { // A duplicate is retired once it is ready.
 		if competing, err := r.FindCompetingCopies(u.task.key, last); err != nil || competing.IsRedundant {
 			return nil, err
 		}
 	}
 	var chain []feed.EntryPut
-	for _, prerequisite := range listPendingPrerequisites(r, changes) {
+	for _, prerequisite := range slices.Concat(listUnstoredPredecessors(r, changes, entry), listPendingPrerequisites(r, changes)) {
+		u.scheduler.wakeAfterChange(newJob(changes[len(changes)-1]), prerequisite)
 		puts := u.flights.get(prerequisite.Id)
 		if len(puts) == 0 {
 			return nil, nil

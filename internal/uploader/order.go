@@ -111,6 +111,24 @@ func (u *upload) awaitPredecessor(changes []*record.Change, blocker *record.Chan
 	u.scheduler.wakeAfterName(successor{newJob(changes[len(changes)-1]), blocker.Id, endsHold}, blocker)
 }
 
+// listUnstoredPredecessors returns the attempted changes that must be stored before the put of changes is made.
+// Deferral alone breaks the order if the gateway is cut off between two puts, because a stored change has to
+// appear within 30 seconds. That is accepted for a new name and in bulk, where waiting would be too slow.
+func listUnstoredPredecessors(r *replica.Reconciliation, changes []*record.Change, entry *record.Entry) (unstored []*record.Change) {
+	if !namespace.IsLive(entry.GetVersion()) || isTransient(entry.Version.Name) {
+		return nil
+	}
+	const bulkChangeCount = 16
+	pending := r.ListClientChanges(changes[0], bulkChangeCount)
+	if len(pending) == bulkChangeCount {
+		return nil
+	}
+	return slices.DeleteFunc(pending, func(earlier *record.Change) bool {
+		isOrdered := earlier.Id < changes[0].Id && !isTransient(getVersion(earlier).Name)
+		return !isOrdered || !isAttempted(r, earlier) || isDeferred(r, earlier)
+	})
+}
+
 // newPrefetchStep returns the step that transfers the content of the next save in queue while its put
 // waits for a predecessor, or nil if there is nothing to transfer.
 func (u *upload) newPrefetchStep(queue []*record.Change, entry *record.Entry) step {
@@ -154,7 +172,7 @@ type groupMember struct {
 // attemptGroup handles a client that alternates between names. Storing its changes one at a time would
 // cost a round trip for each repetition of a name. So this records an attempt for more than the first
 // inOrderCount changes of queue, and for those of other names between them, which then appear together.
-func (u *upload) attemptGroup(r *replica.Reconciliation, queue []*record.Change, inOrderCount int, entry *record.Entry) (isAttempted bool, err error) {
+func (u *upload) attemptGroup(r *replica.Reconciliation, queue []*record.Change, inOrderCount int, entry *record.Entry) (isGrouped bool, err error) {
 	for count := len(u.selectPrefix(queue, len(queue), false, entry)); count > inOrderCount; count /= 2 {
 		members, err := u.collectGroup(r, queue[count-1])
 		if err != nil {

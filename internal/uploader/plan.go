@@ -96,7 +96,7 @@ func (u *upload) planPut(r *replica.Reconciliation, queue []*record.Change, read
 		inOrderCount, blocker = len(queue), nil
 	}
 	if blocker != nil && inOrderCount > 0 && !isTransient(u.task.key.Name) {
-		if isAttempted, err := u.attemptGroup(r, queue, inOrderCount, entry); isAttempted || err != nil {
+		if isGrouped, err := u.attemptGroup(r, queue, inOrderCount, entry); isGrouped || err != nil {
 			return replan, err
 		}
 	}
@@ -124,6 +124,10 @@ func (u *upload) planPut(r *replica.Reconciliation, queue []*record.Change, read
 	case !needsPut(changes, entry):
 		r.Retire(changes...)
 		return replan, nil
+	}
+	if unstored := listUnstoredPredecessors(r, changes, entry); len(unstored) > 0 {
+		u.scheduler.wakeAfterChange(newJob(changes[len(changes)-1]), unstored[0])
+		return u.planChainedPut(r, changes, entry)
 	}
 	return u.newPutStep(r, changes, entry)
 }

@@ -2,41 +2,108 @@ package uploader
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
 
+// maxRecordsPerStep bounds the directory operations that are published together.
+const maxRecordsPerStep = 1024
+
 // planFeedRecord plans a directory operation or a report, which exist only in the feed.
 func (u *upload) planFeedRecord(r *replica.Reconciliation) (step, error) {
 	change := r.GetChange(u.task.changeID)
-	if change == nil || u.countReady(r, []*record.Change{change}) == 0 {
+	if change == nil || u.scheduler.isClaimed(change) || u.countReady(r, []*record.Change{change}) == 0 {
 		return nil, nil
 	}
-	operation := change.GetDirectoryOperation()
-	if operation.GetKind() == record.DirectoryOperation_KIND_SET_METADATA && r.WasReplayed(change.Id) {
-		operation = proto.CloneOf(operation)
-		operation.MayBeRepeated = true
-	}
-	published := &record.Record{Kind: &record.Record_DirectoryOperation{DirectoryOperation: operation}}
-	if operation == nil {
-		published.Kind = &record.Record_Report{Report: change.GetReport()}
-	} else if operation.ParentId != 0 {
-		if isPresent, err := u.awaitDirectory(r, operation.ParentId); !isPresent {
+	if parentID := change.GetDirectoryOperation().GetParentId(); parentID != 0 {
+		if isPresent, err := u.awaitDirectory(r, parentID); !isPresent {
 			return nil, err
 		}
 	}
+	changes := u.listPipelined(r, change)
+	records := newFeedRecords(r, changes)
+	u.scheduler.claim(changes[1:])
 	return func(context.Context) error {
-		if err := u.publish(published); err != nil {
+		defer u.scheduler.unclaim(changes[1:])
+		if err := u.publish(records...); err != nil {
 			return err
 		}
-		if operation.GetKind() != record.DirectoryOperation_KIND_MAKE {
-			return u.retire([]*record.Change{change})
-		}
-		return u.config.Replica.Reconcile(func(r *replica.Reconciliation) error { return r.CompleteMake(change) })
+		return u.completeRecords(changes)
 	}, nil
+}
+
+// listPipelined returns first and the directory operations that wait only for it or for each other. The
+// feed keeps the order of one gateway's records, so they need not wait for a round trip each.
+func (u *upload) listPipelined(r *replica.Reconciliation, first *record.Change) []*record.Change {
+	changes := []*record.Change{first}
+	if r.FormatVersion() < namespace.FormatVersion2 {
+		return changes
+	}
+	for candidateIDs := u.scheduler.listDependentRecords(first); len(candidateIDs) > 0 && len(changes) < maxRecordsPerStep; {
+		slices.Sort(candidateIDs) // Prerequisites have lower IDs.
+		candidate := r.GetChange(candidateIDs[0])
+		candidateIDs = candidateIDs[1:min(len(candidateIDs), maxRecordsPerStep)]
+		if candidate != nil && !slices.Contains(changes, candidate) && !u.scheduler.isClaimed(candidate) && canFollow(r, candidate, changes) {
+			changes = append(changes, candidate)
+			candidateIDs = append(candidateIDs, u.scheduler.listDependentRecords(candidate)...)
+		}
+	}
+	return changes
+}
+
+// canFollow reports whether operation waits for nothing but published.
+func canFollow(r *replica.Reconciliation, operation *record.Change, published []*record.Change) bool {
+	if parentID := operation.GetDirectoryOperation().GetParentId(); parentID != 0 {
+		if _, err := r.GetPath(parentID); err != nil { // Its own task recovers the parent.
+			return false
+		}
+	}
+	isUnpublished := func(prerequisite *record.Change) bool { return !slices.Contains(published, prerequisite) }
+	return !slices.ContainsFunc(listPendingPrerequisites(r, []*record.Change{operation}), isUnpublished)
+}
+
+// newFeedRecords returns the records of changes. A make has no effect if another site has made the same
+// directory, and then neither have the records after it, which are planned again.
+func newFeedRecords(r *replica.Reconciliation, changes []*record.Change) (records []*record.Record) {
+	var lastMadeID uint64
+	for _, change := range changes {
+		operation := proto.CloneOf(change.GetDirectoryOperation())
+		if operation == nil {
+			records = append(records, &record.Record{Kind: &record.Record_Report{Report: change.GetReport()}})
+			continue
+		}
+		operation.MayBeRepeated = r.WasReplayed(change.Id)
+		operation.RequiredDirectoryId = lastMadeID
+		if operation.Kind == record.DirectoryOperation_KIND_MAKE {
+			lastMadeID = operation.DirectoryId
+		}
+		records = append(records, &record.Record{Kind: &record.Record_DirectoryOperation{DirectoryOperation: operation}})
+	}
+	return records
+}
+
+// completeRecords retires the published changes up to the first make that did not create its directory.
+func (u *upload) completeRecords(changes []*record.Change) error {
+	for _, change := range changes {
+		isApplied := true
+		err := u.config.Replica.Reconcile(func(r *replica.Reconciliation) (err error) {
+			if change.GetDirectoryOperation().GetKind() == record.DirectoryOperation_KIND_MAKE {
+				isApplied, err = r.CompleteMake(change)
+			} else {
+				r.Retire(change)
+			}
+			return err
+		})
+		if err != nil || !isApplied {
+			return err
+		}
+	}
+	return nil
 }
 
 // newMetadataStep returns the step that publishes the net effect of metadata-only changes. wasAttempted
@@ -53,10 +120,10 @@ func (u *upload) newMetadataStep(r *replica.Reconciliation, changes []*record.Ch
 	}
 }
 
-// publish sends a record once the change behind it is durable here.
-func (u *upload) publish(published *record.Record) error {
+// publish sends records once the changes behind them are durable here.
+func (u *upload) publish(records ...*record.Record) error {
 	if err := u.config.Replica.SyncInBackground(u.runContext); err != nil {
 		return err
 	}
-	return u.config.Feed.Publish(u.runContext, published)
+	return u.config.Feed.Publish(u.runContext, records...)
 }

@@ -19,6 +19,8 @@ type waitState struct {
 	successors map[namespace.Key][]successor
 	// preparedIDs holds the changes whose content has been transferred ahead of their put.
 	preparedIDs map[uint64]bool
+	// claimedIDs holds the directory operations that the task of an earlier one is publishing.
+	claimedIDs map[uint64]bool
 	// failedKeys holds the names whose upload needs an administrator. Later changes do not wait for them.
 	failedKeys map[namespace.Key]bool
 	// temporaryUseTimes holds when each directory last got a temporary name.
@@ -37,7 +39,7 @@ type successor struct {
 func newWaitState() waitState {
 	return waitState{
 		dependents: map[uint64][]job{}, successors: map[namespace.Key][]successor{}, preparedIDs: map[uint64]bool{},
-		failedKeys: map[namespace.Key]bool{}, temporaryUseTimes: map[uint64]time.Time{},
+		claimedIDs: map[uint64]bool{}, failedKeys: map[namespace.Key]bool{}, temporaryUseTimes: map[uint64]time.Time{},
 	}
 }
 
@@ -86,6 +88,42 @@ func (s *scheduler) isPrepared(change *record.Change) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.preparedIDs[change.Id]
+}
+
+// listDependentRecords returns the IDs of the directory operations that are known to wait for prerequisite.
+func (s *scheduler) listDependentRecords(prerequisite *record.Change) (ids []uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, dependent := range s.dependents[prerequisite.Id] {
+		if dependent.changeID != 0 {
+			ids = append(ids, dependent.changeID)
+		}
+	}
+	return ids
+}
+
+func (s *scheduler) claim(changes []*record.Change) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, change := range changes {
+		s.claimedIDs[change.Id] = true
+	}
+}
+
+// unclaim gives changes their own tasks again.
+func (s *scheduler) unclaim(changes []*record.Change) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, change := range changes {
+		delete(s.claimedIDs, change.Id)
+		s.schedule(newJob(change), false)
+	}
+}
+
+func (s *scheduler) isClaimed(change *record.Change) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.claimedIDs[change.Id]
 }
 
 // markFailed lets later changes overtake those of key, until one of these is retired.

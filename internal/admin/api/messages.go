@@ -234,6 +234,7 @@ const (
 	KindCutOffSave          = "cut_off_save"
 	KindDamagedSave         = "damaged_save"
 	KindDamagedContent      = "damaged_content"
+	KindAccessConflict      = "access_conflict"
 	KindDamagedState        = "damaged_state"
 )
 
