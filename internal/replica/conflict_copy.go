@@ -114,7 +114,11 @@ func (n conflictName) covers(copied *record.Version) bool {
 // CoversCopy reports whether existing makes the conflict copy copied redundant. Equal bytes are not enough:
 // copied may be existing renamed back, with its tombstone to come.
 func CoversCopy(existing, copied *record.Version) bool {
-	return namespace.IsLive(existing) && (existing.SaveId == copied.SaveId || existing.ConflictOf != "" && conflict.SupersedesCopy(existing, copied))
+	if !namespace.IsLive(existing) {
+		return false
+	}
+	isInHistory := copied.Content.GetLocalId() == 0
+	return existing.SaveId == copied.SaveId || isInHistory && existing.ConflictOf != "" && conflict.SupersedesCopy(existing, copied)
 }
 
 // listConflictNames returns the series of names for copied, up to the first unused one. Of a long series it
@@ -277,4 +281,17 @@ func (v *View) getKeptVersion(name conflictName) (*record.Version, error) {
 		return entry.Version, nil
 	}
 	return nil, err
+}
+
+// RemoveDuplicateCopies leaves only the first of the stored conflict copies that hold the save of copied. One
+// site can supersede a copy with a save while another, which has not seen that copy, gives the save a new name.
+func (r *Reconciliation) RemoveDuplicateCopies(directoryID uint64, copied *record.Version) error {
+	names, err := r.listConflictNames(directoryID, copied)
+	names = slices.DeleteFunc(names, func(name conflictName) bool {
+		return name.IsPending || name.Version.GetSaveId() != copied.SaveId || name.Version.ConflictOf == ""
+	})
+	for index := 1; index < len(names) && err == nil; index++ {
+		err = r.DeleteFile(names[index].key, namespace.GetAuthor(copied))
+	}
+	return err
 }

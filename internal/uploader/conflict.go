@@ -118,13 +118,12 @@ func (u *upload) planConflict(r *replica.Reconciliation, queue []*record.Change,
 		winningSide, winner, loser = merge.Local, local, head
 	}
 	needsCopy := !namespace.IsEphemeral(local.Name)
-	if source := conflict.GetRenameSource(entry.DirectoryId, loser); isBackupRace(entry.DirectoryId, winner, loser) {
-		// They are backups, rather than plain renames, only if the source name was saved again.
-		successor, err := r.Lookup(source)
-		if err != nil || !namespace.IsLive(successor.Version) && u.hold(queue[len(queue)-1], tombstoneHold) {
+	if loser.RenamedFrom != "" && loser.RenamedFrom == winner.RenamedFrom {
+		isRedundant, err := isRedundantBackup(r, entry.DirectoryId, loser, winningSide == merge.Remote)
+		if err != nil || !isRedundant && u.hold(queue[len(queue)-1], tombstoneHold) { // Its save may be about to finish.
 			return nil, err
 		}
-		needsCopy = needsCopy && !conflict.IsRedundantBackup(loser, successor.Version)
+		needsCopy = needsCopy && !isRedundant
 	}
 	if needsCopy && !u.isHeadConfirmed {
 		return u.newConfirmStep(entry), nil
@@ -159,9 +158,17 @@ func (u *upload) assignName(r *replica.Reconciliation, queue []*record.Change, h
 	return nil
 }
 
-// isBackupRace reports whether both versions were renamed from one name, and loser is in its history.
-func isBackupRace(directoryID uint64, winner, loser *record.Version) bool {
-	return loser.WasStoredWhenRenamed && conflict.GetRenameSource(directoryID, loser) == conflict.GetRenameSource(directoryID, winner)
+// isRedundantBackup reports whether backup, which loses its name to another backup of the same file, is old
+// content that the file's history holds or, with isLocal, will hold.
+func isRedundantBackup(r *replica.Reconciliation, directoryID uint64, backup *record.Version, isLocal bool) (bool, error) {
+	source := conflict.GetRenameSource(directoryID, backup)
+	successor, err := r.Lookup(source)
+	if err != nil || !conflict.IsRedundantBackup(backup, successor.Version) {
+		return false, err
+	}
+	entry, err := r.GetEntry(source)
+	isSaveStored := entry.GetVersion().GetSite() == backup.Site && entry.Version.SaveTime >= backup.SaveTime
+	return backup.WasStoredWhenRenamed || isLocal || isSaveStored, err
 }
 
 // planCopyName reports whether queue may be stored at its name. A conflict copy may not if its save

@@ -310,7 +310,10 @@ func (u *upload) newFinishStep(changes []*record.Change, entry *record.Entry) st
 		if err := u.promote(getLastVersion(changes).Content, namespace.LocateVersion(entry).Content); err != nil {
 			u.config.Logger.Warn("stored content was not kept in the cache", "name", entry.Version.Name, "error", err)
 		}
-		return u.retire(changes)
+		if err := u.retire(changes); err != nil || entry.Version.ConflictOf == "" {
+			return err
+		}
+		return u.reconcile(func(r *replica.Reconciliation) error { return r.RemoveDuplicateCopies(entry.DirectoryId, entry.Version) })
 	}
 }
 
