@@ -172,11 +172,18 @@ type groupMember struct {
 // attemptGroup handles a client that alternates between names. Storing its changes one at a time would
 // cost a round trip for each repetition of a name. So this records an attempt for more than the first
 // inOrderCount changes of queue, and for those of other names between them, which then appear together.
-func (u *upload) attemptGroup(r *replica.Reconciliation, queue []*record.Change, inOrderCount int, entry *record.Entry) (isGrouped bool, err error) {
+func (u *upload) attemptGroup(r *replica.Reconciliation, queue []*record.Change, inOrderCount int, entry *record.Entry) (next step, isGrouped bool, err error) {
 	for count := len(u.selectPrefix(queue, len(queue), false, entry)); count > inOrderCount; count /= 2 {
 		members, err := u.collectGroup(r, queue[count-1])
 		if err != nil {
-			return false, err
+			return nil, false, err
+		}
+		// Names that each stored one change while the other's put is in flight would never form a group.
+		for _, member := range members {
+			if attempted := listAttempted(r.GetQueue(member.key)); attempted != nil && precedes(r, attempted, queue[0]) {
+				u.awaitPredecessor(queue, attempted[0])
+				return nil, true, nil
+			}
 		}
 		if members == nil || slices.ContainsFunc(members, func(member *groupMember) bool { return !u.canAttempt(r, member, members) }) {
 			continue
@@ -185,9 +192,14 @@ func (u *upload) attemptGroup(r *replica.Reconciliation, queue []*record.Change,
 			last := member.changes[len(member.changes)-1]
 			r.Modify(last).GetFile().Attempt = newIntent(member.changes, member.entry)
 		}
-		return true, nil
+		return replan, true, nil
 	}
-	return false, nil
+	return nil, false, nil
+}
+
+// precedes reports whether the put of attempted completes without change.
+func precedes(r *replica.Reconciliation, attempted []*record.Change, change *record.Change) bool {
+	return attempted[len(attempted)-1].Id < change.Id && len(listPendingPrerequisites(r, attempted)) == 0
 }
 
 // collectGroup returns the unattempted changes that must not appear after last, or nil if they have too many names.

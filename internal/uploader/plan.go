@@ -96,8 +96,8 @@ func (u *upload) planPut(r *replica.Reconciliation, queue []*record.Change, read
 		inOrderCount, blocker = len(queue), nil
 	}
 	if blocker != nil && inOrderCount > 0 && !isTransient(u.task.key.Name) {
-		if isGrouped, err := u.attemptGroup(r, queue, inOrderCount, entry); isGrouped || err != nil {
-			return replan, err
+		if next, isGrouped, err := u.attemptGroup(r, queue, inOrderCount, entry); isGrouped || err != nil {
+			return next, err
 		}
 	}
 	if blocker != nil {

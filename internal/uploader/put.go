@@ -313,7 +313,9 @@ func (u *upload) newFinishStep(changes []*record.Change, entry *record.Entry) st
 		if err := u.retire(changes); err != nil || entry.Version.ConflictOf == "" {
 			return err
 		}
-		return u.reconcile(func(r *replica.Reconciliation) error { return r.RemoveDuplicateCopies(entry.DirectoryId, entry.Version) })
+		return u.reconcile(func(r *replica.Reconciliation) error {
+			return r.RemoveDuplicateCopies(entry.DirectoryId, entry.Version)
+		})
 	}
 }
 

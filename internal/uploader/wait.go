@@ -147,6 +147,9 @@ func (s *scheduler) wakeAfterChange(dependent job, prerequisite *record.Change) 
 	dependents := s.dependents[prerequisite.Id]
 	if !slices.ContainsFunc(dependents, func(other job) bool { return other.target == dependent.target }) {
 		s.dependents[prerequisite.Id] = append(dependents, dependent)
+		if prerequisite.GetFile().GetIsSuperseded() { // See awaitsSuperseded.
+			s.wakeSuccessors(dependent.key)
+		}
 	}
 	if len(dependents) == 0 { // Having a dependent shortens the holds on prerequisite.
 		s.schedule(newJob(prerequisite), false)
