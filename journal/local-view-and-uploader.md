@@ -42,7 +42,7 @@ close would cost three puts per save against a target of 1.5.
 
 **A delete that a remote save has overtaken is void by derivation, not by a mark.** A mark would be a journal write on the
 feed's path, which a full disk can refuse and a crash can separate from the index update, and existing journals have none.
-The view and the uploader at first derived it separately, and disagreed in four faults. Both now use `replica/lineage.go`; `void-deletes.md` has the design.
+The view and the uploader at first derived it separately, and disagreed in four faults. `void-deletes.md` has the first shared design, and `three-way-merge.md` the current one.
 
 **A conflict copy polls for earlier names.** A wake-up at the earlier change's retirement misses its move to another
 name, and the limit of 15 connected seconds would need a clock that outlives the task and stops in an outage. That is more state than the poll,

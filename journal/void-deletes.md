@@ -1,5 +1,7 @@
 # Deletes that a remote save makes void
 
+[The three-way merge](three-way-merge.md) has since replaced this design.
+
 ## Problem
 
 A remote save survives a pending delete, and the view shows it at once. The audit found a site that showed its own save, deleted it, showed

@@ -58,14 +58,31 @@ func Restrict(descriptor, limit []byte) []byte {
 	if parsed == nil || parsedLimit == nil || bytes.Equal(descriptor, limit) {
 		return descriptor
 	}
+	hasOtherOwner := parsed.Owner != parsedLimit.Owner
+	if hasOtherOwner {
+		expandOwnerRights(parsed)
+		expandOwnerRights(parsedLimit)
+	}
 	result := *parsed
 	result.DACL = intersectDACLs(parsed.DACL, parsedLimit.DACL)
 	// An owner may rewrite the DACL, unless that has an entry for OwnerRights.
-	if parsed.Owner != parsedLimit.Owner {
+	if hasOtherOwner {
 		result.DACL = &security.ACL{Entries: addEntry(listEntries(result.DACL), security.ACE{SID: security.OwnerRights})}
 	}
 	restricted, _ := encodeDescriptor(result)
 	return restricted
+}
+
+// expandOwnerRights names the owner in the entries for OwnerRights, which then survive a change of owner.
+func expandOwnerRights(descriptor *security.Descriptor) {
+	if descriptor.DACL == nil || descriptor.Owner == "" {
+		return
+	}
+	for index := range descriptor.DACL.Entries {
+		if entry := &descriptor.DACL.Entries[index]; entry.SID == security.OwnerRights {
+			entry.SID = descriptor.Owner
+		}
+	}
 }
 
 // parseDescriptor returns nil if encoded is absent or malformed.
@@ -263,8 +280,7 @@ func intersectGrants(a, b security.ACE) security.ACE {
 	const restrictingFlags = security.ACEInheritOnly | security.ACENoPropagate
 	flags := a.Flags&b.Flags | (a.Flags|b.Flags)&restrictingFlags
 	areGrants := a.Type == security.ACEAllow && b.Type == security.ACEAllow
-	// The two lists may have different owners.
-	haveCommonUsers := (a.SID == b.SID || isUniversal(b.SID)) && a.SID != security.OwnerRights
+	haveCommonUsers := a.SID == b.SID || isUniversal(b.SID)
 	appliesToNothing := flags&(security.ACEInheritOnly|inheritFlags) == security.ACEInheritOnly
 	if !areGrants || !haveCommonUsers || appliesToNothing {
 		return security.ACE{}

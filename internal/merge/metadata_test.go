@@ -42,13 +42,13 @@ func TestDescriptors(t *testing.T) {
 	}
 }
 
-func drawDescriptor(t *rapid.T, owners ...security.SID) []byte {
+func drawDescriptor(t *rapid.T, trustees []security.SID, owners ...security.SID) []byte {
 	entries := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) security.ACE {
 		return security.ACE{
 			Type:  rapid.SampledFrom([]uint8{security.ACEAllow, security.ACEAllow, security.ACEDeny}).Draw(t, "type"),
 			Flags: rapid.SampledFrom([]uint8{0, security.ACEInherited, inheritFlags, inheritFlags | security.ACEInheritOnly}).Draw(t, "flags"),
 			Mask:  rapid.SampledFrom([]uint32{security.FileReadData, security.FileWriteData, security.GenericAll}).Draw(t, "mask"),
-			SID:   rapid.SampledFrom([]security.SID{alice, bob, staff, security.Everyone}).Draw(t, "trustee"),
+			SID:   rapid.SampledFrom(append(trustees, alice, bob, staff, security.Everyone)).Draw(t, "trustee"),
 		}
 	}), 0, 4).Draw(t, "entries")
 	if rapid.Bool().Draw(t, "is canonical") {
@@ -63,7 +63,8 @@ func computeAccess(descriptor []byte, user, group security.SID) uint32 {
 
 func TestRestrictGrantsOnlyWhatBothGrant(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		descriptor, limit := drawDescriptor(t, alice, bob), drawDescriptor(t, alice, bob)
+		owner := []security.SID{security.OwnerRights}
+		descriptor, limit := drawDescriptor(t, owner, alice, bob), drawDescriptor(t, owner, alice, bob)
 		for _, user := range []security.SID{alice, bob, carol} {
 			for _, group := range []security.SID{"", staff} {
 				allowed := computeAccess(descriptor, user, group) & computeAccess(limit, user, group)
@@ -75,7 +76,7 @@ func TestRestrictGrantsOnlyWhatBothGrant(t *testing.T) {
 
 func TestDescriptorsLoseNoRevocation(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		base, local, remote := drawDescriptor(t, carol), drawDescriptor(t, carol), drawDescriptor(t, carol)
+		base, local, remote := drawDescriptor(t, nil, carol), drawDescriptor(t, nil, carol), drawDescriptor(t, nil, carol)
 		merged, _ := Descriptors(base, local, remote)
 		for _, user := range []security.SID{alice, bob, carol} {
 			revoked := computeAccess(base, user, "") &^ (computeAccess(local, user, "") & computeAccess(remote, user, ""))

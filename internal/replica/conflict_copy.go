@@ -118,14 +118,18 @@ func CoversCopy(existing, copied *record.Version) bool {
 		return false
 	}
 	isInHistory := copied.Content.GetLocalId() == 0
-	return existing.SaveId == copied.SaveId || isInHistory && existing.ConflictOf != "" && conflict.SupersedesCopy(existing, copied)
+	return namespace.GetDataID(existing) == namespace.GetDataID(copied) || isInHistory && existing.ConflictOf != "" && conflict.SupersedesCopy(existing, copied)
 }
 
 // listConflictNames returns the series of names for copied, up to the first unused one. Of a long series it
 // returns both ends, because racing sites only compete for the first free name and for the latest copies.
 func (v *View) listConflictNames(directoryID uint64, copied *record.Version) (names []conflictName, err error) {
+	site := copied.Site
+	if copied.DataId != 0 { // Tagging a file does not make its data another site's.
+		site = namespace.GetAuthor(copied).Site
+	}
 	lookUp := func(number int) conflictName {
-		result := conflictName{name: namespace.ConflictName(copied.ConflictOf, copied.Site, number)}
+		result := conflictName{name: namespace.ConflictName(copied.ConflictOf, site, number)}
 		if result.key = namespace.NewKey(directoryID, result.name); err == nil {
 			result.Node, err = v.Lookup(result.key)
 			result.queue = v.replica.pending.queues.get(result.key)

@@ -73,7 +73,7 @@ type Replica struct {
 	arrivals arrivalWindow
 	// firstNewChangeID is the lowest ID assigned since the uploader started.
 	firstNewChangeID uint64
-	// mergedDirectories maps the ID of a void make to the directory that it merged into.
+	// mergedDirectories maps the ID of a make whose name was taken to the directory that it merged into.
 	mergedDirectories map[uint64]uint64
 	// undeliveredMoves maps the old names of directories that the feed has moved to their OldDirectory,
 	// until the listeners have had the event.

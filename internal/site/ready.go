@@ -10,8 +10,8 @@ import (
 const (
 	// readyCheckInterval is the time between a starting gateway's checks of the store and its pending saves.
 	readyCheckInterval = 200 * time.Millisecond
-	// supersededTimeout bounds the wait for pending saves that turn out to need a long upload.
-	supersededTimeout = 20 * time.Second
+	// racingSaveTimeout bounds the wait for pending saves that turn out to need a long upload.
+	racingSaveTimeout = 20 * time.Second
 )
 
 // WaitReady returns once the site may answer clients: it has caught up with the feed, or the store
@@ -26,7 +26,7 @@ func (s *Site) WaitReady(ctx context.Context) error {
 		return nil
 	}
 	defer s.Volume.SuspendGrace()
-	return s.waitForSupersededSaves(ctx)
+	return s.waitForRacingSaves(ctx)
 }
 
 // finishStart sets hasStarted once the site has caught up or the store is unreachable.
@@ -47,12 +47,12 @@ func (s *Site) finishStart(ctx context.Context) error {
 	return nil
 }
 
-// waitForSupersededSaves waits until the uploader has examined the pending saves whose names have
+// waitForRacingSaves waits until the uploader has examined the pending saves whose names have
 // another head by now. On an old disk they were stored long ago, and would hide their successors.
-func (s *Site) waitForSupersededSaves(ctx context.Context) error {
+func (s *Site) waitForRacingSaves(ctx context.Context) error {
 	runtime := s.config.Runtime
 	keys, err := s.Replica.FilterRacing(s.Replica.ListPendingKeys())
-	for deadline := runtime.Now().Add(supersededTimeout); err == nil && len(keys) > 0; {
+	for deadline := runtime.Now().Add(racingSaveTimeout); err == nil && len(keys) > 0; {
 		if !s.Monitor.IsReachable() || runtime.Now().After(deadline) {
 			s.config.Logger.Warn("serving pending saves whose names have changed in the store", "name_count", len(keys))
 			return nil

@@ -127,6 +127,7 @@ func (u *upload) planPut(r *replica.Reconciliation, queue []*record.Change, read
 	}
 	if unstored := listUnstoredPredecessors(r, changes, entry); len(unstored) > 0 {
 		u.scheduler.wakeAfterChange(newJob(changes[len(changes)-1]), unstored[0])
+		u.awaitPredecessor(changes, unstored[0]) // Its attempt may lose.
 		return u.planChainedPut(r, changes, entry)
 	}
 	return u.newPutStep(r, changes, entry)

@@ -13,6 +13,7 @@ import (
 
 	"sitefs/internal/admin/api"
 	"sitefs/internal/history"
+	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
@@ -58,11 +59,11 @@ func (j *Job) restoreFile(ctx context.Context, t task) (api.RestoreItem, error) 
 	}
 	// The last known ACLs of the name and of the file also bind, so that access that was revoked stays revoked.
 	for _, successor := range append(successors, history.Successor{Metadata: namespace.GetLastLive(child.Files[0].Version).GetMetadata()}) {
-		descriptor, isNarrowed, err := intersectDescriptors(draft.Metadata.SecurityDescriptor, successor.Metadata.GetSecurityDescriptor())
-		if err != nil {
-			return item, skipError(err.Error())
+		past, current := draft.Metadata.SecurityDescriptor, successor.Metadata.GetSecurityDescriptor()
+		if merge.HaveSameDACL(draft.Metadata, successor.Metadata) {
+			continue
 		}
-		if draft.Metadata.SecurityDescriptor = descriptor; isNarrowed {
+		if draft.Metadata.SecurityDescriptor = merge.Restrict(past, current); len(past) > 0 && len(current) > 0 {
 			item.Detail = "its ACL has changed since, so it grants only what both ACLs grant"
 		}
 	}
