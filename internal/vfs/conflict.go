@@ -42,7 +42,11 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 		t.scheduleReview(check)
 	}
 	saved := &snapshot{version: version, localSaveTime: v.now().UnixNano()}
-	t.putNameState(save.key, &record.NameState{LocalSaveId: version.SaveId, LocalSaveTime: saved.localSaveTime, Served: version})
+	state := &record.NameState{LocalSaveId: version.SaveId, LocalSaveTime: saved.localSaveTime, Served: version}
+	if err := t.keepArrival(save, state); err != nil {
+		return nil, err
+	}
+	t.putNameState(save.key, state)
 	if !namespace.IsTemporary(save.key.Name) {
 		t.usedKeys = append(t.usedKeys, save.key)
 	} else if save.draft != nil {
@@ -50,6 +54,19 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	}
 	t.onCommit(func() { v.config.Pins.RecordChange(save.key) })
 	return saved, t.recordSave(check, version)
+}
+
+// keepArrival records in next that save only adds named streams to data that has just arrived.
+func (t *transaction) keepArrival(save overwrite, next *record.NameState) error {
+	if save.draft == nil || save.draft.IsDataModified {
+		return nil
+	}
+	state, err := getNameState(t.View, save.key)
+	if t.volume.newSnapshot(state, save.shown).isRecentArrival {
+		next.RecentSaveId = next.LocalSaveId
+		next.RecentUntil = next.LocalSaveTime + int64(replica.ArrivalWindow)
+	}
+	return err
 }
 
 // findContinuedLine returns the ID of the device's own line of edits that the save certainly continues, or 0.

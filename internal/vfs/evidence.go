@@ -168,7 +168,7 @@ func (t *transaction) checkDelete(client Client, key namespace.Key, shown replic
 		return conflict.VerdictCurrent, err
 	}
 	deleted := t.volume.newSnapshot(state, shown)
-	evidence := conflict.DeleteEvidence{ArrivedRecently: deleted.isRecent && !deleted.isLocalSave(), IsConflictCopy: deleted.version.ConflictOf != ""}
+	evidence := conflict.DeleteEvidence{ArrivedRecently: deleted.isRecentArrival, IsConflictCopy: deleted.version.ConflictOf != ""}
 	// The other facts can only prevent a copy, and cost lookups for each file of a tree.
 	if verdict := conflict.ClassifyDelete(evidence); verdict != conflict.VerdictDiverged {
 		return verdict, nil

@@ -15,8 +15,9 @@ type snapshot struct {
 	localSaveTime int64
 	// sequence is the feed position at which version arrived, or 0.
 	sequence uint64
-	// isRecent is set if version had been visible here for less than replica.ArrivalWindow.
-	isRecent bool
+	// isRecent is set if version had been visible here for less than replica.ArrivalWindow, and
+	// isRecentArrival if its data also came from another gateway.
+	isRecent, isRecentArrival bool
 	// tombstone is set if version was deleted, or renamed other than to a backup name.
 	tombstone *record.Version
 	// withheld is the newer version in whose place version is served, or nil.
@@ -29,17 +30,18 @@ func (v *Volume) newSnapshot(state *record.NameState, shown replica.Node) *snaps
 	if shown.Version.GetIsTombstone() && !namespace.IsBackupTombstone(shown.Version) {
 		s.tombstone = shown.Version
 	}
-	switch {
-	case s.version == nil:
-	case s.version.SaveId == state.LocalSaveId:
-		s.localSaveTime = state.LocalSaveTime
-		s.isRecent = v.getAge(s.localSaveTime).Abs() < replica.ArrivalWindow
-	default:
-		// A local change hides when the version arrived, so coverShownVersion has recorded that.
-		wasCoveredWhileRecent := state.RecentSaveId == s.version.SaveId && v.now().UnixNano() < state.RecentUntil
-		isRemoteBackup := namespace.IsBackupTombstone(shown.Version) && shown.Version.Site != v.config.Replica.Site()
-		s.isRecent = wasCoveredWhileRecent || shown.ArrivedRecently && (namespace.IsLive(shown.Version) || isRemoteBackup)
+	if s.version == nil {
+		return s
 	}
+	// A local change hides when the data arrived, so it has recorded that.
+	s.isRecentArrival = state.RecentSaveId == s.version.SaveId && v.now().UnixNano() < state.RecentUntil
+	if s.version.SaveId == state.LocalSaveId {
+		s.localSaveTime = state.LocalSaveTime
+	} else if shown.ArrivedRecently {
+		isRemoteBackup := namespace.IsBackupTombstone(shown.Version) && shown.Version.Site != v.config.Replica.Site()
+		s.isRecentArrival = s.isRecentArrival || namespace.IsLive(shown.Version) || isRemoteBackup
+	}
+	s.isRecent = s.isRecentArrival || s.isLocalSave() && v.getAge(s.localSaveTime).Abs() < replica.ArrivalWindow
 	return s
 }
 
