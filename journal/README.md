@@ -5,6 +5,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 
 ## Conflicts and the local view
 
+- [Conflict verdicts and load records](conflict-verdicts.md)
 - [Detecting stale editors](base-versions.md)
 - [Bases after a lost disk](lost-bases.md)
 - [Deletes that a remote save makes void](void-deletes.md), replaced by [one three-way merge](three-way-merge.md)

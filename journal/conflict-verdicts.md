@@ -1,0 +1,88 @@
+# Conflict verdicts and load records
+
+## Problem
+
+In 18 of 41 modelled desktop behaviors a colleague's edit left the share with neither copy nor report, while offices that took turns collected both.
+On [the desktop matrix](desktop-matrix.md), f44568d lost 829 edits, missed 198 copies and made 509 needless ones. One function both guessed what a client had edited and decided whether
+the replaced content survived. Its [epochs](base-versions.md) made all saves of one office equal, and its bases belonged to one gateway, one directory ID and one address.
+
+## Design
+
+[Retention](retention.md) now keeps every version that another author replaced, so the guess decides only whether there is also a copy.
+`conflict.ClassifySave`, `ClassifyDelete` and `ClassifyRead` are pure, and `vfs` gathers their facts. Epochs are gone: a record names a version's data, whose ID a tag does not change.
+A load record has the key and the field numbers of the old base, so old state directories need no conversion.
+
+## What each rule gains
+
+Each row is one run of the 1,625 cells, with one change to the same build. No run lost an edit or made a needless report, because no rule affects retention.
+
+| Change | Lost edits | Missing copies | Needless copies |
+|---|---|---|---|
+| None | 0 | 0 | 20 |
+| Colleagues in one office never conflict | 0 | 153 | 20 |
+| Records are not stored in the bucket | 0 | 81 | 20 |
+| Records are inherited only at the same address | 0 | 54 | 20 |
+| No copy without a record in the first 30 s | 0 | 27 | 17 |
+| Records are not found through a directory's former path | 0 | 24 | 20 |
+| A read after a notification is a load | 0 | 8 | 17 |
+| Lock files are ignored | 0 | 4 | 12 |
+| Any read is a load | 0 | 4 | 20 |
+| Open handles are ignored | 0 | 2 | 20 |
+| No review after the acknowledgement | 0 | 2 | 20 |
+| Content never shows the older version | 0 | 0 | 20 |
+| A load counts after the gateway served the older version | 0 | 0 | 20 |
+| Rewriting a lock file renews it | 0 | 0 | 12 |
+| Appends, pages and shared working copies are ordinary overwrites | 0 | 0 | 29 |
+| Deleting a conflict copy is like any delete | 0 | 0 | 29 |
+| Only equal content shows the newer version | 0 | 0 | 30 |
+| A load is 15/16 of the file | 0 | 0 | 58 |
+| Only known names are backups | 0 | 0 | 107 |
+| Every ambiguous save makes a copy | 0 | 0 | 307 |
+| No lines of edits | 0 | 0 | 335 |
+
+Three rows look free or better, and were not taken:
+
+- Content that shows the older version matters in cells that also accept a retained version. Of the cells that need no copy, 59 got a permitted one without the rule, and 129 to 146 in three runs with it.
+- The served-version rule matters only for an application with neither handle nor lock file, whose cell also accepts a retained version. A scenario covers it.
+- No application in the matrix rewrites its lock file while it runs. One that does makes the same requests as a restart after a crash, and a missing copy is the worse error.
+
+The 20 were 8 from such overwritten lock files, 6 from unstored backups that raced in an outage, 3 from a blind save that also replaced a backup with an unknown name,
+and 3 from an editor that reloads on notification and saves by deleting. The last were fixed afterwards.
+
+## Records in the bucket
+
+| Option | Verdict |
+|---|---|
+| In the change feed | Every office would apply every read, and snapshots would hold them. Not built |
+| One object per user, merged by conditional put | One GET, but about 1 MB rewritten for each batch. Not built |
+| One batch per site, for all its users | Fewest puts, but fetching one user needs an index or every batch. Not built |
+| A ring of 32 batches per user and site | Chosen. Size is bounded without a scan or a compaction, and one listing finds what changed |
+
+A site makes at most one put a second, 86,400 a day, however many users it has. With 150 busy users a record therefore waits about 3 minutes, which is less than a journey.
+The queue is in memory: a durable one would add a write to every load, for records that are needed only if the gateway crashes and the user then travels.
+
+Records stay keyed by directory ID, because a path would lose them at a rename. One more record per directory, written daily, maps its path to the IDs that it has had.
+
+Two rules are stricter than "inherit the user's latest", because offices share accounts. A record from this office outranks another device's from elsewhere.
+And another device's record from elsewhere may cause a copy but never prevents one.
+
+## Not waiting
+
+An acknowledgement never waits for the link. If the user's records are still being fetched, the save is judged without them and reviewed when they arrive.
+That is safe only because the replaced version is retained, so its copy can be made late. The same goes for the comparison of an ambiguous save over 8 MiB, which turn-taking makes all day.
+Its mark then stays even if the content would have cleared it. A save that would otherwise get a copy does wait for the comparison, for at most 3 s, because a copy cannot be withdrawn.
+
+The comparison is a patience diff over at most about 16,000 content-defined chunks, trimmed to bytes. The old one compared sets of chunks, so two editors that re-encoded a file alike looked like one building on the other.
+Now every changed range of the newer version must be intact. "Any range of the older is intact" was rejected for the other direction: a user name in a header returns at every turn.
+
+## Wrong guesses
+
+- *Content renamed from the same name is a backup.* The simulation publishes drafts by renaming, and 16 of 2,000 seeds lost a copy even when the new draft had to be created within 15 s.
+  A backup now needs a device that has loaded the file it backs up. One that writes `x.new` and renames it has not.
+- *After the gateway serves an old version, the next load is a scanner's.* A load run made one needless copy in 1,400 saves, probably from a client that polled for the new version. A retry within 5 s now counts.
+- *A save can be judged at its last step.* If it renames an unstored version aside, another office's version can take the name before that step, and the first was never checked: 2 of 4,000 seeds.
+- *A version under any tombstone still counts.* Database journals and Git's lock files then conflict with their predecessors. It counts only if this save, or a colleague's in progress, removed it.
+- *A discounted read leaves the line of edits certain.* If the read was a real reload, the next copy superseded one that it did not contain. Such a read now ends the line.
+- *Records in the bucket make [lost-disk handling](lost-bases.md) unnecessary.* The last ones are never there, nor any from an older release. It stays, for devices without a record.
+
+Git writes `COMMIT_EDITMSG` without reading it, exactly like a stale editor, so it is a disposable file.
