@@ -43,7 +43,7 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	}
 	saved := &snapshot{version: version, localSaveTime: v.now().UnixNano()}
 	state := &record.NameState{LocalSaveId: version.SaveId, LocalSaveTime: saved.localSaveTime, Served: version}
-	if err := t.keepArrival(save, state); err != nil {
+	if err := t.inheritArrival(save, state); err != nil {
 		return nil, err
 	}
 	t.putNameState(save.key, state)
@@ -56,8 +56,8 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	return saved, t.recordSave(check, version)
 }
 
-// keepArrival records in next that save only adds named streams to data that has just arrived.
-func (t *transaction) keepArrival(save overwrite, next *record.NameState) error {
+// inheritArrival records in next that save only adds named streams to data that has just arrived.
+func (t *transaction) inheritArrival(save overwrite, next *record.NameState) error {
 	if save.draft == nil || save.draft.IsDataModified {
 		return nil
 	}
@@ -208,7 +208,7 @@ func (t *transaction) protectFromDelete(client Client, key namespace.Key, shown 
 func (t *transaction) deleteVersion(client Client, key namespace.Key, shown replica.Node) error {
 	err := t.protectFromDelete(client, key, shown)
 	if err == nil {
-		err = t.vacateName(client, key, shown, false)
+		err = t.recordRemoval(client, key, shown, false)
 	}
 	if err != nil {
 		return err
@@ -216,17 +216,17 @@ func (t *transaction) deleteVersion(client Client, key namespace.Key, shown repl
 	return t.DeleteFile(key, t.NewAuthor(client.User, client.GUID))
 }
 
-// vacateName is coverShownVersion for a version that leaves the name. Unless that is a step of a
+// recordRemoval is preserveArrival for a version that leaves the name. Unless that is a step of a
 // save, the version must not be served again.
-func (t *transaction) vacateName(client Client, key namespace.Key, shown replica.Node, isRenameAside bool) error {
+func (t *transaction) recordRemoval(client Client, key namespace.Key, shown replica.Node, isRenameAside bool) error {
 	t.onCommit(func() { t.volume.config.Pins.RecordChange(key) })
 	isSaveStep := t.volume.temporaryFiles.recordRemoval(client, key, t.volume.now()) || isRenameAside
-	return t.coverShownVersion(key, shown, !isSaveStep)
+	return t.preserveArrival(key, shown, !isSaveStep)
 }
 
-// coverShownVersion runs before a local change puts a pending record over the shown version without
+// preserveArrival runs before a local change puts a pending record over the shown version without
 // new content. It remembers that the version has just arrived, which the view then no longer says.
-func (t *transaction) coverShownVersion(key namespace.Key, shown replica.Node, forgetsServed bool) error {
+func (t *transaction) preserveArrival(key namespace.Key, shown replica.Node, forgetsServed bool) error {
 	if namespace.IsEphemeral(key.Name) {
 		return nil
 	}

@@ -232,7 +232,7 @@ func (t *transaction) setFileMetadata(h *fileHandle, change MetadataChange) (isJ
 		}
 		if isJournaled = !proto.Equal(metadata, shown.Version.Metadata); isJournaled {
 			key := file.getKey(t.View)
-			if err := t.coverShownVersion(key, shown, false); err != nil {
+			if err := t.preserveArrival(key, shown, false); err != nil {
 				return false, err
 			}
 			if err := t.SetFileMetadata(key, metadata); err != nil {

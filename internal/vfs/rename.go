@@ -122,9 +122,9 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 		}
 	})
 	if renamed == nil {
-		err = t.coverShownVersion(sourceKey, source, false)
+		err = t.preserveArrival(sourceKey, source, false)
 	} else {
-		err = t.vacateName(h.client, sourceKey, source, t.isRenameAside(sourceKey, target.key))
+		err = t.recordRemoval(h.client, sourceKey, source, t.isRenameAside(sourceKey, target.key))
 	}
 	return errors.Join(err, t.releaseLock(h.client, sourceKey))
 }
