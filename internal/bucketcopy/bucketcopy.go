@@ -2,13 +2,15 @@
 // every object a new version ID.
 //
 // An adopted object has no hash. In the original bucket, any other version of its key has other bytes
-// and must never be served in its place. In a copy, the oldest version is the copied one.
+// and must never be served in its place. In a copy, the copied version is the one with the imported ETag
+// or, if ETags cannot be compared, the oldest one.
 package bucketcopy
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"sitefs/internal/index"
@@ -20,7 +22,7 @@ import (
 )
 
 const (
-	// originKey holds the version ID that volumeKey, which is written once, has in the original bucket.
+	// originKey holds the version ID and the ETag that volumeKey, which is written once, has in the original bucket.
 	originKey = "origin"
 	volumeKey = "volume"
 	// sampleCount files are checked before a bucket is recorded as the original.
@@ -31,6 +33,9 @@ const (
 // bucket of an earlier release, until a gateway finds that it is the original.
 type Origin struct {
 	IsOriginal, IsCopy bool
+	// PreservesETags means that volumeKey has its original ETag, so in both buckets an ETag is a function
+	// of the bytes. With SSE-KMS, for example, it is not.
+	PreservesETags bool
 	// Time is when the volume was created or copied.
 	Time time.Time
 }
@@ -54,6 +59,7 @@ func ReadOrigin(ctx context.Context, store objectstore.Store) (Origin, error) {
 	}
 	origin.IsOriginal = original.VersionId == volume.VersionID
 	origin.IsCopy = !origin.IsOriginal
+	origin.PreservesETags = IsSameETag(original.EtagHash, HashETag(volume.ETag))
 	return origin, nil
 }
 
@@ -79,7 +85,7 @@ func (b *Bucket) Get(ctx context.Context, key string, options objectstore.GetOpt
 		if options.VersionID == "" || !errors.Is(err, objectstore.ErrNotFound) {
 			return object, err
 		}
-		if copiedID, err = b.findCopiedID(ctx, key, options.VersionID, err); err != nil {
+		if copiedID, err = b.findCopiedID(ctx, key, options, err); err != nil {
 			return object, err
 		}
 		b.copiedIDs.Set(adopted, copiedID, len(key)+2*len(copiedID))
@@ -88,8 +94,8 @@ func (b *Bucket) Get(ctx context.Context, key string, options objectstore.GetOpt
 	return b.Store.Get(ctx, key, options)
 }
 
-// findCopiedID returns notFoundErr if no version of key can be a copy of versionID.
-func (b *Bucket) findCopiedID(ctx context.Context, key, versionID string, notFoundErr error) (string, error) {
+// findCopiedID returns notFoundErr if no version of key can be a copy of options.VersionID.
+func (b *Bucket) findCopiedID(ctx context.Context, key string, options objectstore.GetOptions, notFoundErr error) (string, error) {
 	origin, originErr := ReadOrigin(ctx, objectstore.WithPrefix(b.Store, b.Prefix))
 	imported, indexErr := b.Index.GetImportedObject(key)
 	if err := errors.Join(originErr, indexErr); err != nil {
@@ -98,17 +104,26 @@ func (b *Bucket) findCopiedID(ctx context.Context, key, versionID string, notFou
 	if origin.IsOriginal {
 		return "", notFoundErr
 	}
-	if imported != nil && imported.VersionId != versionID {
+	versions, err := objectstore.ListKeyVersions(ctx, b.Runtime, b.Store, key)
+	if err != nil {
+		return "", err
+	}
+	for _, version := range slices.Backward(versions) {
+		if IsSameETag(options.ETagHash, HashETag(version.ETag)) {
+			return version.VersionID, nil
+		}
+	}
+	if imported != nil && imported.VersionId != options.VersionID {
 		// A later version was imported. Unless it was written after the copy, it is the one that was copied.
 		if _, err := b.Store.Get(ctx, key, objectstore.GetOptions{VersionID: imported.VersionId, Length: 1}); err != nil {
 			return "", err
 		}
 	}
-	oldestID, err := objectstore.FindOldestVersionID(ctx, b.Runtime, b.Store, key)
-	if err == nil && oldestID == imported.GetVersionId() {
-		return "", notFoundErr
+	oldest := versions[len(versions)-1]
+	if oldest.VersionID == imported.GetVersionId() || origin.HasOtherBytes(options.ETagHash, HashETag(oldest.ETag)) {
+		return "", fmt.Errorf("the key was overwritten between its import and the copy of the bucket: %w", notFoundErr)
 	}
-	return oldestID, err
+	return oldest.VersionID, nil
 }
 
 // RecordOrigin writes originKey if it is missing. The index must have caught up: the bucket is a copy
@@ -138,6 +153,7 @@ func (b *Bucket) RecordOrigin(ctx context.Context) error {
 	original := &record.Location{Key: volumeKey}
 	if 2*missingCount <= len(locations) {
 		original.VersionId = volume.VersionID
+		original.EtagHash = HashETag(volume.ETag)
 	}
 	if _, err := store.Put(ctx, originKey, record.Encode(original), objectstore.Condition{IfAbsent: true}); !errors.Is(err, objectstore.ErrPreconditionFailed) {
 		return err

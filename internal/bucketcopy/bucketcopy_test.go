@@ -61,6 +61,7 @@ func TestOtherVersionOfAnAdoptedKeyIsNeverServed(t *testing.T) {
 		"original": func(f storedtest.Fixture) {
 			require.NoError(f.T, f.Store.Delete(f.T.Context(), "adopted", f.ListVersions("adopted")[1].VersionID))
 		},
+		"copy made without a later import": storedtest.Fixture.ReplaceByCopy,
 		"copy made after a later import": func(f storedtest.Fixture) {
 			f.Publish(&record.Record{Kind: &record.Record_ImportedObject{ImportedObject: &record.ImportedObject{
 				Key: "adopted", VersionId: f.ListVersions("adopted")[0].VersionID, DirectoryId: namespace.RootID, Name: "later",
@@ -75,8 +76,40 @@ func TestOtherVersionOfAnAdoptedKeyIsNeverServed(t *testing.T) {
 				loseVersion(f)
 				_, err := f.ReadFile("adopted")
 				require.ErrorIs(t, err, objectstore.ErrNotFound)
+				content := f.GetEntry("adopted").Version.Content
+				_, err = storedtest.OpenVolume(t, f.Store).ReadAdopted(t.Context(), &record.Manifest{Size: content.Size, Adopted: content.Location}, 0, 1)
+				require.ErrorIs(t, err, objectstore.ErrNotFound)
 			})
 		})
+	}
+}
+
+func TestRepeatedBackupServesTheImportedVersion(t *testing.T) {
+	storedtest.RunTest(t, func(_ *testing.T, f storedtest.Fixture) {
+		f.AdoptObject("adopted", []byte("plain"))
+		f.RewriteObject("adopted", storedtest.FlipByte)
+		f.ReplaceByCopy()
+		f.RewriteObject("adopted", storedtest.FlipByte) // Only the second of three versions has the imported bytes.
+		f.RewriteObject("adopted", storedtest.FlipByte)
+		f.RequireContent("adopted", []byte("plain"))
+	})
+}
+
+func TestOnlyComparableETagsShowOtherBytes(t *testing.T) {
+	for _, test := range []struct {
+		imported, copied         string
+		preservesETags, expected bool
+	}{
+		{"aa", "bb", true, true},
+		{"aa", `"aa"`, true, false},
+		{"aa", "bb", false, false},
+		{"aa-2", "bb", true, false},
+		{"aa", "bb-2", true, false},
+		{"aa-2", "bb-2", true, false},
+		{"", "bb", true, false},
+	} {
+		origin := bucketcopy.Origin{PreservesETags: test.preservesETags}
+		require.Equal(t, test.expected, origin.HasOtherBytes(bucketcopy.HashETag(test.imported), bucketcopy.HashETag(test.copied)), "%+v", test)
 	}
 }
 

@@ -180,6 +180,7 @@ func (c *Cache) runChunkRequest(manifest *record.Manifest, request *chunkRequest
 	options := objectstore.GetOptions{Offset: request.members[0].Offset, Length: request.size}
 	if manifest.Adopted != nil {
 		store, key, options.VersionID = c.config.Bucket, manifest.Adopted.Key, manifest.Adopted.VersionId
+		options.ETagHash = manifest.Adopted.EtagHash
 	}
 	err := c.getObject(priority.AddWork(c.lifetime, request.workBytes), store, key, options, func(object objectstore.Object) (err error) {
 		if int64(len(object.Body)) != request.size || manifest.Adopted != nil && object.Size != manifest.Size {

@@ -72,7 +72,7 @@ func (c *Cache) RebuildManifest(content *record.Content) (manifest *record.Manif
 // returns an error of IsStoredDamage if damage remains. Of an adopted object it only checks the size.
 func (c *Cache) RepairPacks(ctx context.Context, manifest *record.Manifest) (remainingDamage error) {
 	if adopted := manifest.Adopted; adopted != nil {
-		return c.getObject(c.lifetime, c.config.Bucket, adopted.Key, objectstore.GetOptions{VersionID: adopted.VersionId, Length: 1}, func(object objectstore.Object) error {
+		return c.getObject(c.lifetime, c.config.Bucket, adopted.Key, objectstore.GetOptions{VersionID: adopted.VersionId, ETagHash: adopted.EtagHash, Length: 1}, func(object objectstore.Object) error {
 			if object.Size != manifest.Size {
 				return fmt.Errorf("%w: it has %d bytes, expected %d", record.ErrCorrupt, object.Size, manifest.Size)
 			}

@@ -117,6 +117,7 @@ type Collector struct {
 	// condemnation holds the limits that the next collection publishes.
 	condemnation *record.Collection
 	history      *history.Reader
+	isBucketCopy bool
 
 	mu       sync.Mutex
 	progress Progress

@@ -265,6 +265,21 @@ func TestCachedManifestOfACollectedVersionIsNotReused(t *testing.T) {
 	})
 }
 
+func TestTombstoneFromBeforeACopyIsCollected(t *testing.T) {
+	storedtest.RunTest(t, func(t *testing.T, f fixture) {
+		f.SaveFile("a", storedtest.GenerateData(1, largeBytes))
+		f.SaveFile("b", []byte("live"))
+		f.RemovePath("a")
+		f.ReplaceByCopy()
+		passRetention()
+		requireCounts(f, newConfig(f), 0, 1, 1)
+		require.Nil(t, f.GetEntry("a"))
+		requireStored(f, "b", []byte("live"))
+		f.SaveFile("a", []byte("again"))
+		requireStored(f, "a", []byte("again"))
+	})
+}
+
 func TestOpenFileKeepsItsVersionInACopyOfTheBucket(t *testing.T) {
 	storedtest.RunTest(t, func(t *testing.T, f fixture) {
 		f.SaveFile("a", storedtest.GenerateData(1, largeBytes))

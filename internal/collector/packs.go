@@ -22,10 +22,13 @@ func (c *Collector) collectPacks(ctx context.Context) error {
 	var hasPlan atomic.Bool
 	err := c.visitKeys(ctx, record.PackPrefix, func(_ context.Context, versions []objectstore.ObjectInfo) error {
 		pack := versions[0]
-		if len(versions) > 1 || pack.IsDeleteMarker || !pack.LastModified.Before(cutoff) {
+		if !pack.LastModified.Before(cutoff) {
 			return nil
 		}
 		hasPlan.Store(true)
+		if err := c.planSupersededVersions(versions); err != nil {
+			return err
+		}
 		return c.setRow(tablePacks+pack.Key, &record.CondemnedVersion{VersionId: pack.VersionID, Size: pack.Size})
 	})
 	if err != nil || !hasPlan.Load() {
@@ -52,6 +55,9 @@ func (c *Collector) collectPacks(ctx context.Context) error {
 		return err
 	}
 	c.setPhase(PhaseDeletePacks)
+	if err := c.deleteSupersededVersions(ctx, holds); err != nil {
+		return err
+	}
 	return c.visitPlan(ctx, tablePacks, func(ctx context.Context, objectKey string, value []byte) error {
 		if holds[record.HashHold(objectKey, "")] {
 			c.updateProgress(func(progress *Progress) { progress.HeldCount++ })
@@ -61,15 +67,19 @@ func (c *Collector) collectPacks(ctx context.Context) error {
 		if err := record.Decode(value, pack); err != nil {
 			return err
 		}
-		if err := c.deleteVersion(ctx, objectKey, pack.VersionId); err != nil {
-			return err
-		}
-		c.updateProgress(func(progress *Progress) {
-			progress.PackCount++
-			progress.DeletedBytes += pack.Size
-		})
-		return nil
+		return c.deletePackVersion(ctx, objectKey, pack)
 	}, nil)
+}
+
+func (c *Collector) deletePackVersion(ctx context.Context, objectKey string, pack *record.CondemnedVersion) error {
+	if err := c.deleteVersion(ctx, objectKey, pack.VersionId); err != nil {
+		return err
+	}
+	c.updateProgress(func(progress *Progress) {
+		progress.PackCount++
+		progress.DeletedBytes += pack.Size
+	})
+	return nil
 }
 
 // keepNamedPacks removes the packs that versions name from the plan. An unreadable version could
@@ -92,23 +102,30 @@ func (c *Collector) keepNamedPacks(ctx context.Context, versions []objectstore.O
 		if err != nil {
 			return err
 		}
-		if err := c.keepPacks(summary.PackIds); err != nil {
+		for _, packID := range summary.PackIds {
+			if err := errors.Join(c.removePlanRow(tablePacks, packID), c.checkSupersededPack(ctx, version, packID)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// keepPacks removes every version of the packs from the plan.
+func (c *Collector) keepPacks(packIDs [][]byte) error {
+	for _, packID := range packIDs {
+		if err := errors.Join(c.removePlanRow(tablePacks, packID), c.removePlanRow(tableSuperseded, packID)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *Collector) keepPacks(packIDs [][]byte) error {
-	for _, packID := range packIDs {
-		key := tablePacks + record.FormatPackKey(packID)
-		row, err := c.config.KV.Get([]byte(key))
-		if row != nil {
-			err = c.setRow(key, nil)
-		}
-		if err != nil {
-			return err
-		}
+func (c *Collector) removePlanRow(table string, packID []byte) error {
+	key := table + record.FormatPackKey(packID)
+	row, err := c.config.KV.Get([]byte(key))
+	if row != nil {
+		err = c.setRow(key, nil)
 	}
-	return nil
+	return err
 }

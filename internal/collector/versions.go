@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"google.golang.org/protobuf/proto"
+
 	"sitefs/internal/bucketcopy"
 	"sitefs/internal/feed"
 	"sitefs/internal/namespace"
@@ -18,8 +20,13 @@ import (
 // and removes the tombstones that are that old from the shared state.
 func (c *Collector) collectVersions(ctx context.Context) error {
 	c.setPhase(PhaseFindVersions)
+	origin, err := bucketcopy.ReadOrigin(ctx, c.config.Store)
+	if err != nil {
+		return err
+	}
+	c.isBucketCopy = origin.IsCopy
 	var hasPlan atomic.Bool
-	err := c.visitKeys(ctx, record.EntryPrefix, func(ctx context.Context, versions []objectstore.ObjectInfo) error {
+	err = c.visitKeys(ctx, record.EntryPrefix, func(ctx context.Context, versions []objectstore.ObjectInfo) error {
 		plan, err := c.planEntry(ctx, versions)
 		if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, record.ErrCorrupt) {
 			c.config.Logger.Warn("keeping every version of an unreadable entry", "error", err)
@@ -70,6 +77,11 @@ func (c *Collector) planEntry(ctx context.Context, versions []objectstore.Object
 	entry, err := c.config.Index.GetEntry(key)
 	if err != nil || entry == nil && !summary.IsTombstone {
 		return nil, err
+	}
+	// A copy has new version IDs. No two objects of a key have the same generation.
+	if c.isBucketCopy && entry != nil && entry.Generation == summary.Generation {
+		entry = proto.CloneOf(entry)
+		entry.VersionId = head.VersionID
 	}
 	plan := &record.CondemnedEntry{DirectoryId: key.DirectoryID, Name: summary.Name}
 	isRetained, err := c.selectRetained(ctx, key, versions, keptCount)
@@ -145,10 +157,6 @@ func (c *Collector) deleteVersions(ctx context.Context, holds holdSet) error {
 	if err != nil {
 		return err
 	}
-	origin, err := bucketcopy.ReadOrigin(ctx, objectstore.WithRetries(c.config.Store, c.config.Runtime))
-	if err != nil {
-		return err
-	}
 	var mu sync.Mutex
 	var removals []*record.Record
 	deleteEntry := func(ctx context.Context, objectKey string, value []byte) error {
@@ -157,7 +165,7 @@ func (c *Collector) deleteVersions(ctx context.Context, holds holdSet) error {
 			return err
 		}
 		isComplete, err := c.deleteOldestVersions(ctx, objectKey, plan, func(versionID string) bool {
-			return isReported[objectKey] || holds[record.HashHold(objectKey, versionID)] || origin.IsCopy && holds[record.HashHold(objectKey, "")]
+			return isReported[objectKey] || holds[record.HashHold(objectKey, versionID)] || c.isBucketCopy && holds[record.HashHold(objectKey, "")]
 		})
 		if isComplete && plan.TombstoneGeneration != 0 {
 			mu.Lock()

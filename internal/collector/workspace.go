@@ -17,9 +17,10 @@ import (
 
 // A key of Config.KV is a table byte and an object key. Only summaries outlive a run.
 const (
-	tableEntries   = "e" // record.CondemnedEntry.
-	tablePacks     = "p" // record.CondemnedVersion.
-	tableSummaries = "s" // With a zero byte and the version ID: record.EntrySummary.
+	tableEntries    = "e" // record.CondemnedEntry.
+	tablePacks      = "p" // record.CondemnedVersion.
+	tableSuperseded = "q" // record.SupersededPack.
+	tableSummaries  = "s" // With a zero byte and the version ID: record.EntrySummary.
 )
 
 // planPageSize bounds the rows of a plan that are in memory.
@@ -92,6 +93,7 @@ func (c *Collector) loadSummary(ctx context.Context, object objectstore.ObjectIn
 	c.updateProgress(func(progress *Progress) { progress.ReadCount++ })
 	header := stored.Header
 	summary = &record.EntrySummary{DirectoryId: header.DirectoryId, Name: header.Head.GetName(), IsTombstone: header.Head.GetIsTombstone()}
+	summary.Generation = header.Generation
 	summary.PackIds = listPackIDs(header)
 	summary.ParentSaveId, summary.Versions = header.ParentSaveId, summarizeVersions(header)
 	return summary, c.setRow(key, summary)

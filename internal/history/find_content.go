@@ -13,7 +13,7 @@ import (
 // findContent returns objectstore.ErrNotFound unless a reader would find an object for stored content.
 func (r *Reader) findContent(ctx context.Context, content *record.Content) error {
 	location := content.Location
-	firstByte := objectstore.GetOptions{VersionID: location.GetVersionId(), Length: 1}
+	firstByte := objectstore.GetOptions{VersionID: location.GetVersionId(), ETagHash: location.GetEtagHash(), Length: 1}
 	if location.GetIsAdopted() {
 		_, err := r.config.Bucket.Get(ctx, location.Key, firstByte)
 		return err

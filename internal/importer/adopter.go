@@ -36,8 +36,7 @@ type adopter struct {
 	index        *index.Index
 	client       *feed.Client
 	listingStart time.Time
-	// isBucketCopy means that objects which were imported in another bucket have new version IDs.
-	isBucketCopy bool
+	origin       bucketcopy.Origin
 	records      []*record.Record
 	// publishes runs one group at a time, which keeps a directory ahead of its files.
 	publishes, updates *errgroup.Group
@@ -80,7 +79,7 @@ func (a *adopter) readOrigin(ctx context.Context) error {
 		return err
 	}
 	origin, err := bucketcopy.ReadOrigin(ctx, objectstore.WithPrefix(a.config.Bucket, a.config.Prefix))
-	a.isBucketCopy = origin.IsCopy
+	a.origin = origin
 	return err
 }
 
@@ -202,7 +201,7 @@ func newVersion(parent targetDirectory, name string, object objectstore.ObjectIn
 		Metadata: newMetadata(saveID, attributeArchive, parent.fileDescriptor, object.LastModified),
 		Content: &record.Content{
 			Size: object.Size, Hash: namespace.HashAdoptedContent(object.Key, object.VersionID),
-			Location: &record.Location{Key: object.Key, VersionId: object.VersionID, IsAdopted: true},
+			Location: &record.Location{Key: object.Key, VersionId: object.VersionID, IsAdopted: true, EtagHash: bucketcopy.HashETag(object.ETag)},
 		},
 	}
 }
@@ -223,10 +222,17 @@ func (a *adopter) findImported(key namespace.Key, objectKey string) (*record.Imp
 
 // isCopiedVersion reports whether object, whose key was imported before, is only the copy of what was
 // imported. Taking it for a new write would undo every later edit and delete of the file.
-func (a *adopter) isCopiedVersion(object listedObject, entry *record.Entry) bool {
+func (a *adopter) isCopiedVersion(object listedObject, imported *record.ImportedObject, entry *record.Entry) bool {
+	if !a.origin.IsCopy {
+		return false
+	}
+	etagHash := bucketcopy.HashETag(object.ETag)
+	if bucketcopy.IsSameETag(imported.EtagHash, etagHash) {
+		return true
+	}
 	content := entry.GetVersion().GetContent()
 	hasOtherSize := content.GetLocation().GetKey() == object.Key && content.Size != object.Size
-	return a.isBucketCopy && !object.hasOlderVersion && !hasOtherSize
+	return !object.hasOlderVersion && !hasOtherSize && !a.origin.HasOtherBytes(imported.EtagHash, etagHash)
 }
 
 func (a *adopter) adoptObject(ctx context.Context, parent targetDirectory, name string, object listedObject) (err error) {
@@ -238,7 +244,7 @@ func (a *adopter) adoptObject(ctx context.Context, parent targetDirectory, name 
 		}
 	}
 	// A resumed listing may be older than another run's import.
-	if imported != nil && (imported.VersionId == object.VersionID || a.isCopiedVersion(object, entry) ||
+	if imported != nil && (imported.VersionId == object.VersionID || a.isCopiedVersion(object, imported, entry) ||
 		imported.LastModified > max(a.listingStart.UnixNano(), object.LastModified.UnixNano())) {
 		a.unchangedCount.Add(1)
 		return nil

@@ -54,19 +54,20 @@ func addObject(batch *kv.Batch, object listedObject) {
 	}
 	// An object that was written before versioning has the version ID "null".
 	batch.Set(append(append(key, 0, rank), object.Key...),
-		fmt.Appendf(nil, "%d %d %s %t %s", object.Size, object.LastModified.UnixNano(), object.StorageClass, object.hasOlderVersion, cmp.Or(object.VersionID, "null")))
+		fmt.Appendf(nil, "%d %d %s %t %s %s", object.Size, object.LastModified.UnixNano(), object.StorageClass, object.hasOlderVersion, object.ETag, cmp.Or(object.VersionID, "null")))
 }
 
 func parseObject(key, value string) (object listedObject, err error) {
 	_, rankedKey, _ := strings.Cut(key, "\x00")
-	fields := strings.SplitN(value, " ", 5)
-	if len(fields) != 5 || rankedKey == "" {
+	fields := strings.SplitN(value, " ", 6)
+	if len(fields) != 6 || rankedKey == "" {
 		return object, fmt.Errorf("inventory row %q is malformed; remove the work directory", key)
 	}
 	size, sizeErr := strconv.ParseInt(fields[0], 10, 64)
 	modified, timeErr := strconv.ParseInt(fields[1], 10, 64)
 	object.ObjectInfo = objectstore.ObjectInfo{Key: rankedKey[1:], Size: size, LastModified: time.Unix(0, modified), StorageClass: fields[2]}
-	object.hasOlderVersion, object.VersionID = fields[3] == "true", fields[4]
+	object.hasOlderVersion = fields[3] == "true"
+	object.Version = objectstore.Version{ETag: fields[4], VersionID: fields[5]}
 	return object, cmp.Or(sizeErr, timeErr)
 }
 

@@ -15,11 +15,11 @@ import (
 // that has the fields, counted from 1, and a protobuf message with only those. Part 0 ends the list.
 
 func listVersionParts(version *record.Version) []proto.Message {
-	parts := []proto.Message{version, version.Metadata, version.Content}
+	parts := append(make([]proto.Message, 0, 4), version, version.Metadata, version.Content)
 	for _, stream := range version.Streams {
 		parts = append(parts, stream)
 	}
-	return parts
+	return append(parts, version.Content.GetLocation())
 }
 
 func listDirectoryParts(directory *record.Directory) []proto.Message {

@@ -7,7 +7,7 @@ func DescribeAdoption(entry *record.Entry) *record.ImportedObject {
 	location := entry.Version.Content.GetLocation()
 	return &record.ImportedObject{
 		Key: location.GetKey(), VersionId: location.GetVersionId(), LastModified: entry.Version.SaveTime,
-		DirectoryId: entry.DirectoryId, Name: entry.Version.Name,
+		DirectoryId: entry.DirectoryId, Name: entry.Version.Name, EtagHash: location.GetEtagHash(),
 	}
 }
 

@@ -7,8 +7,8 @@ import (
 	"sitefs/internal/platform"
 )
 
-// FindOldestVersionID returns ErrNotFound if key has no version other than delete markers.
-func FindOldestVersionID(ctx context.Context, runtime platform.Runtime, store Store, key string) (versionID string, err error) {
+// ListKeyVersions returns the versions of key other than delete markers, newest first, or ErrNotFound.
+func ListKeyVersions(ctx context.Context, runtime platform.Runtime, store Store, key string) (versions []Version, err error) {
 	for options, hasMore := (ListOptions{Prefix: key}), true; hasMore; {
 		var page Page
 		err := Retry(ctx, runtime, func(ctx context.Context) (err error) {
@@ -16,7 +16,7 @@ func FindOldestVersionID(ctx context.Context, runtime platform.Runtime, store St
 			return err
 		})
 		if err != nil {
-			return "", fmt.Errorf("list the versions of %q: %w", key, err)
+			return nil, fmt.Errorf("list the versions of %q: %w", key, err)
 		}
 		options.PageToken = page.NextPageToken
 		hasMore = options.PageToken != ""
@@ -24,14 +24,23 @@ func FindOldestVersionID(ctx context.Context, runtime platform.Runtime, store St
 			if object.Key != key {
 				hasMore = false
 			} else if !object.IsDeleteMarker {
-				versionID = object.VersionID
+				versions = append(versions, object.Version)
 			}
 		}
 	}
-	if versionID == "" {
-		return "", fmt.Errorf("%q has no version: %w", key, ErrNotFound)
+	if len(versions) == 0 {
+		return nil, fmt.Errorf("%q has no version: %w", key, ErrNotFound)
 	}
-	return versionID, nil
+	return versions, nil
+}
+
+// FindOldestVersionID returns the ID of the last of ListKeyVersions.
+func FindOldestVersionID(ctx context.Context, runtime platform.Runtime, store Store, key string) (string, error) {
+	versions, err := ListKeyVersions(ctx, runtime, store, key)
+	if err != nil {
+		return "", err
+	}
+	return versions[len(versions)-1].VersionID, nil
 }
 
 // ReadWithFallback calls read with versionID and, while isMiss holds for the error, with the other

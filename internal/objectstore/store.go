@@ -58,6 +58,8 @@ type GetOptions struct {
 	VersionID string
 	Offset    int64
 	Length    int64 // 0 reads to the end. A range that extends past the end is shortened.
+	// ETagHash, unless 0, is the record.Location's of VersionID. Only a bucketcopy.Bucket uses it.
+	ETagHash uint32
 }
 
 // Object is the result of a Get.

@@ -301,6 +301,7 @@ type EntrySummary struct {
 	ParentSaveId uint64                 `protobuf:"fixed64,40,opt,name=parent_save_id,json=parentSaveId,proto3" json:"parent_save_id,omitempty"`
 	// The fields that retention reads, oldest first. A summary without any is read again.
 	Versions      []*Version `protobuf:"bytes,41,rep,name=versions,proto3" json:"versions,omitempty"`
+	Generation    uint64     `protobuf:"varint,42,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +378,13 @@ func (x *EntrySummary) GetVersions() []*Version {
 	return nil
 }
 
+func (x *EntrySummary) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // CondemnedEntry is what a collector plans to delete of one name.
 type CondemnedEntry struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -448,6 +456,60 @@ func (x *CondemnedEntry) GetTombstoneGeneration() uint64 {
 	return 0
 }
 
+// SupersededPack is a pack with several versions, of which a collector plans to delete the noncurrent ones.
+type SupersededPack struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if the current version is a delete marker.
+	CurrentVersionId string              `protobuf:"bytes,1,opt,name=current_version_id,json=currentVersionId,proto3" json:"current_version_id,omitempty"`
+	Versions         []*CondemnedVersion `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SupersededPack) Reset() {
+	*x = SupersededPack{}
+	mi := &file_collection_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SupersededPack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SupersededPack) ProtoMessage() {}
+
+func (x *SupersededPack) ProtoReflect() protoreflect.Message {
+	mi := &file_collection_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SupersededPack.ProtoReflect.Descriptor instead.
+func (*SupersededPack) Descriptor() ([]byte, []int) {
+	return file_collection_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SupersededPack) GetCurrentVersionId() string {
+	if x != nil {
+		return x.CurrentVersionId
+	}
+	return ""
+}
+
+func (x *SupersededPack) GetVersions() []*CondemnedVersion {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 // CondemnedVersion is one version of an object that a collector plans to delete.
 type CondemnedVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -459,7 +521,7 @@ type CondemnedVersion struct {
 
 func (x *CondemnedVersion) Reset() {
 	*x = CondemnedVersion{}
-	mi := &file_collection_proto_msgTypes[6]
+	mi := &file_collection_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +533,7 @@ func (x *CondemnedVersion) String() string {
 func (*CondemnedVersion) ProtoMessage() {}
 
 func (x *CondemnedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[6]
+	mi := &file_collection_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +546,7 @@ func (x *CondemnedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CondemnedVersion.ProtoReflect.Descriptor instead.
 func (*CondemnedVersion) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{6}
+	return file_collection_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CondemnedVersion) GetVersionId() string {
@@ -528,19 +590,25 @@ const file_collection_proto_rawDesc = "" +
 	"\x0fAcknowledgement\x12)\n" +
 	"\x10drained_sequence\x18\x01 \x01(\x04R\x0fdrainedSequence\x12\x14\n" +
 	"\x05holds\x18\x02 \x03(\x06R\x05holds\x128\n" +
-	"\x18supported_format_version\x18( \x01(\rR\x16supportedFormatVersion\"\xdd\x01\n" +
+	"\x18supported_format_version\x18( \x01(\rR\x16supportedFormatVersion\"\xfd\x01\n" +
 	"\fEntrySummary\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
 	"\fis_tombstone\x18\x03 \x01(\bR\visTombstone\x12\x19\n" +
 	"\bpack_ids\x18\x04 \x03(\fR\apackIds\x12$\n" +
 	"\x0eparent_save_id\x18( \x01(\x06R\fparentSaveId\x122\n" +
-	"\bversions\x18) \x03(\v2\x16.sitefs.record.VersionR\bversions\"\xb7\x01\n" +
+	"\bversions\x18) \x03(\v2\x16.sitefs.record.VersionR\bversions\x12\x1e\n" +
+	"\n" +
+	"generation\x18* \x01(\x04R\n" +
+	"generation\"\xb7\x01\n" +
 	"\x0eCondemnedEntry\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12;\n" +
 	"\bversions\x18\x03 \x03(\v2\x1f.sitefs.record.CondemnedVersionR\bversions\x121\n" +
-	"\x14tombstone_generation\x18\x04 \x01(\x04R\x13tombstoneGeneration\"E\n" +
+	"\x14tombstone_generation\x18\x04 \x01(\x04R\x13tombstoneGeneration\"{\n" +
+	"\x0eSupersededPack\x12,\n" +
+	"\x12current_version_id\x18\x01 \x01(\tR\x10currentVersionId\x12;\n" +
+	"\bversions\x18\x02 \x03(\v2\x1f.sitefs.record.CondemnedVersionR\bversions\"E\n" +
 	"\x10CondemnedVersion\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x12\x12\n" +
@@ -558,7 +626,7 @@ func file_collection_proto_rawDescGZIP() []byte {
 	return file_collection_proto_rawDescData
 }
 
-var file_collection_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_collection_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_collection_proto_goTypes = []any{
 	(*Collection)(nil),         // 0: sitefs.record.Collection
 	(*Release)(nil),            // 1: sitefs.record.Release
@@ -566,20 +634,22 @@ var file_collection_proto_goTypes = []any{
 	(*Acknowledgement)(nil),    // 3: sitefs.record.Acknowledgement
 	(*EntrySummary)(nil),       // 4: sitefs.record.EntrySummary
 	(*CondemnedEntry)(nil),     // 5: sitefs.record.CondemnedEntry
-	(*CondemnedVersion)(nil),   // 6: sitefs.record.CondemnedVersion
-	(*FileName)(nil),           // 7: sitefs.record.FileName
-	(*Version)(nil),            // 8: sitefs.record.Version
+	(*SupersededPack)(nil),     // 6: sitefs.record.SupersededPack
+	(*CondemnedVersion)(nil),   // 7: sitefs.record.CondemnedVersion
+	(*FileName)(nil),           // 8: sitefs.record.FileName
+	(*Version)(nil),            // 9: sitefs.record.Version
 }
 var file_collection_proto_depIdxs = []int32{
 	1, // 0: sitefs.record.Collection.release:type_name -> sitefs.record.Release
-	7, // 1: sitefs.record.Release.scopes:type_name -> sitefs.record.FileName
-	8, // 2: sitefs.record.EntrySummary.versions:type_name -> sitefs.record.Version
-	6, // 3: sitefs.record.CondemnedEntry.versions:type_name -> sitefs.record.CondemnedVersion
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	8, // 1: sitefs.record.Release.scopes:type_name -> sitefs.record.FileName
+	9, // 2: sitefs.record.EntrySummary.versions:type_name -> sitefs.record.Version
+	7, // 3: sitefs.record.CondemnedEntry.versions:type_name -> sitefs.record.CondemnedVersion
+	7, // 4: sitefs.record.SupersededPack.versions:type_name -> sitefs.record.CondemnedVersion
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_collection_proto_init() }
@@ -594,7 +664,7 @@ func file_collection_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_collection_proto_rawDesc), len(file_collection_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

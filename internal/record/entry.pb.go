@@ -100,7 +100,9 @@ type Location struct {
 	VersionId string                 `protobuf:"bytes,2,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// The object is a plain file and key is relative to the bucket. Otherwise it is an entry object
 	// and key is relative to the sitefs prefix.
-	IsAdopted     bool `protobuf:"varint,3,opt,name=is_adopted,json=isAdopted,proto3" json:"is_adopted,omitempty"`
+	IsAdopted bool `protobuf:"varint,3,opt,name=is_adopted,json=isAdopted,proto3" json:"is_adopted,omitempty"`
+	// Of an adopted object: identifies its ETag, to recognize it in a copy of the bucket. 0 if unknown.
+	EtagHash      uint32 `protobuf:"fixed32,40,opt,name=etag_hash,json=etagHash,proto3" json:"etag_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +156,13 @@ func (x *Location) GetIsAdopted() bool {
 		return x.IsAdopted
 	}
 	return false
+}
+
+func (x *Location) GetEtagHash() uint32 {
+	if x != nil {
+		return x.EtagHash
+	}
+	return 0
 }
 
 // Stream is a named stream. Streams follow the file's data in Content, in list order.
@@ -1175,13 +1184,14 @@ const file_entry_proto_rawDesc = "" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x123\n" +
 	"\blocation\x18\x03 \x01(\v2\x17.sitefs.record.LocationR\blocation\x12\x19\n" +
-	"\blocal_id\x18\x04 \x01(\x06R\alocalId\"Z\n" +
+	"\blocal_id\x18\x04 \x01(\x06R\alocalId\"w\n" +
 	"\bLocation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x02 \x01(\tR\tversionId\x12\x1d\n" +
 	"\n" +
-	"is_adopted\x18\x03 \x01(\bR\tisAdopted\"K\n" +
+	"is_adopted\x18\x03 \x01(\bR\tisAdopted\x12\x1b\n" +
+	"\tetag_hash\x18( \x01(\aR\betagHash\"K\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x19\n" +

@@ -580,9 +580,11 @@ type ImportedObject struct {
 	Key       string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	VersionId string `protobuf:"bytes,2,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// Unix nanoseconds on the store's clock.
-	LastModified  int64  `protobuf:"varint,3,opt,name=last_modified,json=lastModified,proto3" json:"last_modified,omitempty"`
-	DirectoryId   uint64 `protobuf:"fixed64,4,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
-	Name          string `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
+	LastModified int64  `protobuf:"varint,3,opt,name=last_modified,json=lastModified,proto3" json:"last_modified,omitempty"`
+	DirectoryId  uint64 `protobuf:"fixed64,4,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	Name         string `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
+	// See Location.etag_hash.
+	EtagHash      uint32 `protobuf:"fixed32,40,opt,name=etag_hash,json=etagHash,proto3" json:"etag_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -650,6 +652,13 @@ func (x *ImportedObject) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *ImportedObject) GetEtagHash() uint32 {
+	if x != nil {
+		return x.EtagHash
+	}
+	return 0
 }
 
 // Intent announces a conditional put. It is open until the entry's generation exceeds
@@ -1667,14 +1676,15 @@ const file_feed_proto_rawDesc = "" +
 	"collection\x18\x1e \x01(\v2\x19.sitefs.record.CollectionH\x00R\n" +
 	"collection\x12T\n" +
 	"\x13collected_tombstone\x18\x1f \x01(\v2!.sitefs.record.CollectedTombstoneH\x00R\x12collectedTombstoneB\x06\n" +
-	"\x04kind\"\x9d\x01\n" +
+	"\x04kind\"\xba\x01\n" +
 	"\x0eImportedObject\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x02 \x01(\tR\tversionId\x12#\n" +
 	"\rlast_modified\x18\x03 \x01(\x03R\flastModified\x12!\n" +
 	"\fdirectory_id\x18\x04 \x01(\x06R\vdirectoryId\x12\x12\n" +
-	"\x04name\x18\x05 \x01(\tR\x04name\"\xf7\x01\n" +
+	"\x04name\x18\x05 \x01(\tR\x04name\x12\x1b\n" +
+	"\tetag_hash\x18( \x01(\aR\betagHash\"\xf7\x01\n" +
 	"\x06Intent\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +

@@ -125,7 +125,7 @@ func isAdjacent(first, second *record.Chunk) bool {
 // ReadAdopted reads at most length bytes of the plain object of manifest, and checks its size.
 func (v *Volume) ReadAdopted(ctx context.Context, manifest *record.Manifest, offset, length int64) ([]byte, error) {
 	location := manifest.Adopted
-	object, err := v.Bucket.Get(ctx, location.Key, objectstore.GetOptions{VersionID: location.VersionId, Offset: offset, Length: length})
+	object, err := v.Bucket.Get(ctx, location.Key, objectstore.GetOptions{VersionID: location.VersionId, ETagHash: location.EtagHash, Offset: offset, Length: length})
 	if err == nil && object.Size != manifest.Size {
 		err = fmt.Errorf("%w: it has %d bytes, expected %d", record.ErrCorrupt, object.Size, manifest.Size)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sitefs/internal/bucketcopy"
 	"sitefs/internal/kv"
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
@@ -121,7 +122,8 @@ func (f Fixture) AdoptObject(key string, data []byte) {
 	version, err := f.Store.Put(f.T.Context(), key, data, objectstore.Condition{})
 	require.NoError(f.T, err)
 	content := &record.Content{
-		Size: int64(len(data)), Hash: namespace.HashAdoptedContent(key, version.VersionID), Location: &record.Location{Key: key, VersionId: version.VersionID, IsAdopted: true},
+		Size: int64(len(data)), Hash: namespace.HashAdoptedContent(key, version.VersionID),
+		Location: &record.Location{Key: key, VersionId: version.VersionID, IsAdopted: true, EtagHash: bucketcopy.HashETag(version.ETag)},
 	}
 	id := rand.Uint64()
 	f.Publish(&record.Record{Kind: &record.Record_Adoption{Adoption: &record.Entry{
