@@ -22,12 +22,23 @@ func IsStoredDamage(err error) bool {
 	return errors.Is(err, record.ErrCorrupt) || errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, objectstore.ErrInvalidRange)
 }
 
-// observeError returns err, the final result of a read of stored content.
+// StoredDamageError is an error of IsStoredDamage with the content whose read it ended.
+type StoredDamageError struct {
+	error
+	Content *record.Content
+}
+
+func (e *StoredDamageError) Unwrap() error { return e.error }
+
+// observeError returns err, the final result of a read of stored content, as a StoredDamageError if it is one.
 func (c *Cache) observeError(content *record.Content, err error) error {
-	if err != nil && c.config.OnStoredDamage != nil && IsStoredDamage(err) {
+	if err == nil || !IsStoredDamage(err) {
+		return err
+	}
+	if c.config.OnStoredDamage != nil {
 		c.config.OnStoredDamage(content, err)
 	}
-	return err
+	return &StoredDamageError{err, content}
 }
 
 // HasManifest reports whether the manifest of stored content is cached, as it is if any of it was used.

@@ -178,10 +178,8 @@ func (r *Repairer) reportFailures(ctx context.Context, reports []*record.Report)
 		if err != nil {
 			return err
 		}
-		if !hasContent(entry.Version, failure.content) {
-			if _, err := r.config.Cache.FetchManifest(ctx, failure.content); errors.Is(err, objectstore.ErrNotFound) {
-				continue // The version has expired.
-			}
+		if r.hasExpiredAt(ctx, entry, failure.content) {
+			continue
 		}
 		r.config.Logger.Error("stored content is damaged", "path", r.getPath(entry.DirectoryId, entry.Version.Name), "error", failure.cause)
 		if len(reports)+len(records) < MaxReportCount {
@@ -190,6 +188,20 @@ func (r *Repairer) reportFailures(ctx context.Context, reports []*record.Report)
 		}
 	}
 	return r.config.Feed.Publish(ctx, records...)
+}
+
+// HasExpired reports whether stored content is an earlier version whose entry object is gone. No site repairs that.
+func (r *Repairer) HasExpired(ctx context.Context, content *record.Content) (bool, error) {
+	entry, err := r.findEntry(content.Location)
+	return err == nil && r.hasExpiredAt(ctx, entry, content), err
+}
+
+func (r *Repairer) hasExpiredAt(ctx context.Context, entry *record.Entry, content *record.Content) bool {
+	if hasContent(entry.Version, content) {
+		return false
+	}
+	_, err := r.config.Cache.FetchManifest(ctx, content)
+	return errors.Is(err, objectstore.ErrNotFound)
 }
 
 // handleReport tries a repair, unless this site has made the same attempt before or has nothing to offer.

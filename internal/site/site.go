@@ -168,8 +168,9 @@ func (s *Site) openSynchronization() {
 	s.Maintenance = maintenance.New(c.Maintenance)
 	c.Uploader.Runtime, c.Uploader.Logger, c.Uploader.Store = c.Runtime, c.Logger, s.Store
 	c.Uploader.Replica, c.Uploader.Cache, c.Uploader.Feed = s.Replica, s.Cache, s.Feed
-	s.Uploader = uploader.New(c.Uploader)
 	s.repairer = repair.New(repair.Config{Runtime: c.Runtime, Logger: c.Logger, Site: c.Name, Index: s.Index, Cache: s.Cache, Replica: s.Replica, Feed: s.Feed})
+	c.Uploader.HasExpired = s.repairer.HasExpired
+	s.Uploader = uploader.New(c.Uploader)
 }
 
 func (s *Site) openVolume() (err error) {

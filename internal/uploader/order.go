@@ -152,7 +152,8 @@ func (u *upload) isContentReady(change *record.Change) bool {
 	if content.GetSize() == 0 || content.Location.GetIsAdopted() {
 		return true
 	}
-	if content.Size <= smallFileBytes && (content.LocalId != 0 || u.shouldCopy(content)) {
+	isSmallAndLocal := content.Size <= smallFileBytes && content.LocalId != 0 && u.config.Cache.IsCached(content)
+	if isSmallAndLocal || u.shouldCopy(content) {
 		return true
 	}
 	return content.Size <= maxRehashedBytes && u.scheduler.isPrepared(change)

@@ -2,7 +2,6 @@ package uploader
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,11 +11,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"sitefs/internal/cache"
 	"sitefs/internal/feed"
 	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
-	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
@@ -251,14 +248,11 @@ func (b *entryBuilder) addVersion(ctx context.Context, version *record.Version) 
 	return stored, nil
 }
 
-// prepareSave is prepare for the content of a pending save, which it drops if the content is lost.
+// prepareSave is prepare for the content of a pending save, which it reports if the content is damaged.
 func (u *upload) prepareSave(ctx context.Context, version *record.Version, deltaBase *record.Content, payload []byte) (*record.Manifest, []byte, error) {
 	manifest, payload, err := u.prepare(ctx, version.Content, deltaBase, payload)
-	// The garbage collector does not know the changes on an old disk, so their bases can be gone.
-	if errors.Is(err, cache.ErrDamaged) && version.Content.LocalId != 0 || errors.Is(err, objectstore.ErrNotFound) {
-		err = errors.Join(err, u.dropDamaged(version, err))
-	}
 	if err != nil {
+		err = errors.Join(err, u.handleDamage(ctx, version, err))
 		return nil, nil, fmt.Errorf("prepare content of %q: %w", version.Name, err)
 	}
 	return manifest, payload, nil
@@ -277,31 +271,6 @@ func (u *upload) recordManifest(content *record.Content, manifest *record.Manife
 		u.manifests = map[uint64]*record.Manifest{}
 	}
 	u.manifests[content.LocalId] = manifest
-}
-
-// dropDamaged reports a save whose journaled bytes are corrupt and removes it from its queue, so
-// that the other saves of the name can be stored.
-func (u *upload) dropDamaged(version *record.Version, cause error) error {
-	u.config.Logger.Error("journaled content is damaged", "name", version.Name, "user", version.User, "error", cause)
-	return u.config.Replica.Reconcile(func(r *replica.Reconciliation) error {
-		r.Report(&record.Report{
-			Id: version.SaveId, Kind: record.Report_KIND_DAMAGED_SAVE, User: version.User, DirectoryId: u.task.key.DirectoryID, Name: version.Name, Detail: cause.Error(),
-		})
-		var dropped *record.FileChange // The first of consecutive dropped changes passes its base on.
-		for _, change := range slices.Concat(r.GetQueue(u.task.key), r.GetSuperseded(u.task.key)) {
-			if getVersion(change).SaveId == version.SaveId {
-				dropped = cmp.Or(dropped, change.GetFile())
-				r.Retire(change)
-				r.CancelRenameSource(change.Id)
-			} else if dropped != nil {
-				file := r.Modify(change).GetFile()
-				file.BaseSaveId, file.BaseWasLive = dropped.BaseSaveId, dropped.BaseWasLive
-				file.BaseDataId, file.BaseStreams = dropped.BaseDataId, dropped.BaseStreams
-				dropped = nil
-			}
-		}
-		return nil
-	})
 }
 
 // newFinishStep returns the step that retires changes, whose last save is the head of entry.

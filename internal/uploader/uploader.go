@@ -32,6 +32,8 @@ type Config struct {
 	Feed    *feed.Client
 	Store   objectstore.Store
 	Logger  *slog.Logger
+	// HasExpired reports whether stored content that could not be read is beyond repair.
+	HasExpired func(context.Context, *record.Content) (bool, error)
 	// MinCopiedBytes is the size from which having the sequencer copy stored content beats uploading
 	// it again. Default 4 KiB.
 	MinCopiedBytes int64
@@ -186,7 +188,7 @@ func (u *upload) runSteps(next *plannedStep) {
 		switch {
 		case err == nil || wasCanceled:
 			backoff.Reset()
-		case errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, objectstore.ErrAccessDenied) || errors.Is(err, record.ErrCorrupt):
+		case cache.IsStoredDamage(err) || errors.Is(err, objectstore.ErrAccessDenied):
 			u.errorCount.Add(1)
 			u.config.Logger.Error("upload failed", "name", task.key.Name, "retry_after", permanentErrorDelay, "error", err)
 			u.scheduler.markFailed(task.key)

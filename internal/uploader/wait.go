@@ -23,8 +23,15 @@ type waitState struct {
 	claimedIDs map[uint64]bool
 	// failedKeys holds the names whose upload needs an administrator. Later changes do not wait for them.
 	failedKeys map[namespace.Key]bool
+	// damageTimes holds when each save first failed because its stored base is damaged.
+	damageTimes map[saveReference]time.Time
 	// temporaryUseTimes holds when each directory last got a temporary name.
 	temporaryUseTimes map[uint64]time.Time
+}
+
+type saveReference struct {
+	key    namespace.Key
+	saveID uint64
 }
 
 // successor is a job whose change must not appear before a change of another name.
@@ -39,7 +46,8 @@ type successor struct {
 func newWaitState() waitState {
 	return waitState{
 		dependents: map[uint64][]job{}, successors: map[namespace.Key][]successor{}, preparedIDs: map[uint64]bool{},
-		claimedIDs: map[uint64]bool{}, failedKeys: map[namespace.Key]bool{}, temporaryUseTimes: map[uint64]time.Time{},
+		claimedIDs: map[uint64]bool{}, failedKeys: map[namespace.Key]bool{},
+		damageTimes: map[saveReference]time.Time{}, temporaryUseTimes: map[uint64]time.Time{},
 	}
 }
 
@@ -140,6 +148,17 @@ func (s *scheduler) hasFailed(key namespace.Key) bool {
 	return s.failedKeys[key]
 }
 
+// recordDamage returns how long a save has waited for a repair.
+func (s *scheduler) recordDamage(key namespace.Key, saveID uint64, now time.Time) (waitDuration time.Duration, isFirstFailure bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if firstTime, exists := s.damageTimes[saveReference{key, saveID}]; exists {
+		return now.Sub(firstTime), false
+	}
+	s.damageTimes[saveReference{key, saveID}] = now
+	return 0, true
+}
+
 // wakeAfterChange schedules dependent again once prerequisite is retired.
 func (s *scheduler) wakeAfterChange(dependent job, prerequisite *record.Change) {
 	s.mu.Lock()
@@ -223,6 +242,9 @@ func (s *scheduler) OnChangeRemoved(change *record.Change, isRetired bool) {
 	delete(s.dependents, change.Id)
 	delete(s.preparedIDs, change.Id)
 	delete(s.failedKeys, key)
+	if file := change.GetFile(); !file.GetIsMetadataOnly() {
+		delete(s.damageTimes, saveReference{key, file.GetVersion().GetSaveId()})
+	}
 }
 
 // OnHeadChanged implements replica.Observer. The remote version stays hidden until the conflict is

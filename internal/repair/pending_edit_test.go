@@ -1,0 +1,93 @@
+package repair_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/objectstore"
+	"sitefs/internal/record"
+	"sitefs/internal/stored/storedtest"
+	"sitefs/internal/vfs"
+)
+
+// editDamagedFile makes editor change a part of a file whose other bytes no running site has. It returns the
+// edited content, and a function that repairs the bucket.
+func editDamagedFile(writer, editor fixture, sizeBytes int, damage func(f fixture, key string)) (edited []byte, repairObject func()) {
+	ctx := writer.T.Context()
+	edited = storedtest.GenerateData(1, sizeBytes)
+	writer.SaveFile("plan", edited)
+	writer.Stop()
+	time.Sleep(time.Minute)
+	key := slices.Concat(editor.ListVersions(record.PackPrefix), editor.ListVersions(record.EntryPrefix))[0].Key
+	intact, err := editor.Store.Get(ctx, key, objectstore.GetOptions{})
+	require.NoError(editor.T, err)
+	damage(editor, key)
+	handle := editor.Open("plan", vfs.OpenOptions{})
+	require.NoError(editor.T, handle.OpenData(ctx, vfs.DataOptions{Write: true}))
+	require.NoError(editor.T, handle.WriteAt(ctx, []byte("edit"), 1000))
+	require.NoError(editor.T, handle.Close(ctx))
+	copy(edited[1000:], "edit")
+	return edited, func() {
+		_, err := editor.Store.Put(ctx, key, intact.Body, objectstore.Condition{})
+		require.NoError(editor.T, err)
+	}
+}
+
+// saveWithoutDrain checks that a save of editor reaches reader, although other changes stay pending.
+func saveWithoutDrain(editor, reader fixture, name string) {
+	ctx := editor.T.Context()
+	handle := editor.Open(name, vfs.OpenOptions{Create: true})
+	require.NoError(editor.T, handle.OpenData(ctx, vfs.DataOptions{Write: true, Truncate: true}))
+	require.NoError(editor.T, handle.WriteAt(ctx, []byte("whole"), 0))
+	require.NoError(editor.T, handle.Close(ctx))
+	reader.RequireContent(name, []byte("whole"))
+}
+
+func TestEditOfDamagedContentWaitsForTheRepair(t *testing.T) {
+	for name, damage := range map[string]func(fixture, string){
+		"missing": fixture.DeleteObject,
+		"corrupt": func(f fixture, key string) {
+			intactID := f.ListVersions(key)[0].VersionID
+			f.RewriteObject(key, func(body []byte) []byte { return body[:4] })
+			require.NoError(f.T, f.Store.Delete(f.T.Context(), key, intactID))
+		},
+	} {
+		for _, sizeBytes := range []int{100 << 10, 2 << 20} {
+			t.Run(fmt.Sprint(name, sizeBytes), func(t *testing.T) {
+				t.Parallel()
+				runWithSites(t, func(t *testing.T, writer, editor, reader fixture) {
+					edited, repairObject := editDamagedFile(writer, editor, sizeBytes, damage)
+					saveWithoutDrain(editor, reader, "next")
+					require.Contains(t, listReportedNames(reader), "plan")
+					waiting, _, err := reader.Index.SelectReports(func(report *record.Report) bool { return report.User == "ana" })
+					require.NoError(t, err)
+					require.Len(t, waiting, 1)
+					saveWithoutDrain(editor, reader, "later")
+
+					repairObject()
+					require.Empty(t, listReportedNames(reader))
+					reader.RequireContent("plan", edited)
+				})
+			})
+		}
+	}
+}
+
+func TestSaveOverAWaitingEditIsStoredAtOnce(t *testing.T) {
+	runWithSites(t, func(t *testing.T, writer, editor, reader fixture) {
+		_, repairObject := editDamagedFile(writer, editor, 2<<20, fixture.DeleteObject)
+		time.Sleep(time.Minute)
+		saveWithoutDrain(editor, reader, "plan")
+
+		repairObject()
+		time.Sleep(time.Minute)
+		reader.RequireContent("plan", []byte("whole"))
+		timeline, err := reader.History.ReadTimeline(t.Context(), reader.GetEntry("plan"), time.Time{})
+		require.NoError(t, err)
+		require.Len(t, timeline.Versions, 3)
+	})
+}
