@@ -38,6 +38,14 @@ func newRangeWriter(write func(rawHandle, editSet) editSet) func(*device) {
 	}
 }
 
+// crashBeforeColleagueEdits returns alice's editor, which ended without deleting its lock file before bob edited the document.
+func (c *cell) crashBeforeColleagueEdits() *editor {
+	crashed := c.connect(alice, homeSite).openDocument()
+	crashed.closeHandle()
+	c.connect(bob, otherSite).editDocument()
+	return crashed
+}
+
 // turnBehaviors have no collision: each edit is made to the newest version.
 var turnBehaviors = []behavior{
 	{name: "turns", expected: expectNoConflict, run: newTurns(otherSite, (*device).editDocument), formats: append([]format{formatUpgraded}, defaultFormats...)},
@@ -76,12 +84,9 @@ var turnBehaviors = []behavior{
 		}
 		d.editDocument()
 	}), formats: []format{formatCompressed}},
-	{name: "turns-after-crash", expected: expectNoConflict, run: func(c *cell) {
-		crashed := c.connect(alice, homeSite).openDocument()
-		crashed.closeHandle() // Its lock file stays.
-		c.connect(bob, otherSite).editDocument()
-		crashed.editDocument()
-	}},
+	{name: "turns-after-crash", expected: expectNoConflict, run: func(c *cell) { c.crashBeforeColleagueEdits().close().editDocument() }},
+	// A lock file that was never deleted counts as held, because running applications also rewrite theirs.
+	{name: "turns-under-own-stale-lock", expected: expectCopyOrRetained, run: func(c *cell) { c.crashBeforeColleagueEdits().editDocument() }},
 	{name: "turns-while-traveling", expected: expectNoConflict, run: func(c *cell) {
 		laptop, colleague := c.connect(alice, homeSite), c.connect(bob, otherSite)
 		for _, siteIndex := range []int{homeSite, thirdSite, homeSite} {
