@@ -43,3 +43,9 @@ history of a project that is moved under the path later.
 - **Previous Versions have whole seconds.** A retained version that is replaced within its second takes an earlier one. Doing that for every version
   would show ransomware's first write in the snapshot from before it.
 - **`.sitefs-versions` is arranged by name, not by time.** Past 30 days the tree at an instant is mostly gaps, and a user looks for one file.
+
+## Names with very many versions
+
+Listings stopped at 10,000 objects, which a file that is flushed every 5 s reaches in two working days. A retained version behind them was kept but not offered.
+A link from each object to the previous handoff would skip the rest, but needs a new field in every index row and does not cover existing objects.
+So a listing reads all headers and drops the middle of each author's run as it goes. A scan that times out continues in the background, and a new head is joined to the cached list.

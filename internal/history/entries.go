@@ -27,20 +27,29 @@ type StoredEntry struct {
 	Header *record.EntryHeader
 	// LastModified is on the store's clock.
 	LastModified time.Time
+	// pageToken starts a listing of versions at or before this one.
+	pageToken string
 }
 
 // ReadEntries yields the retained versions of the entry object of key, newest first, starting at
 // versionID. That version is read before any listing, since callers often need no other. After an
 // error that matches record.ErrCorrupt the sequence can continue.
 func ReadEntries(ctx context.Context, runtime platform.Runtime, store objectstore.Store, key namespace.Key, versionID string) iter.Seq2[StoredEntry, error] {
+	return readEntriesFromPage(ctx, runtime, store, key, versionID, "")
+}
+
+// readEntriesFromPage is ReadEntries with the StoredEntry.pageToken of versionID.
+func readEntriesFromPage(ctx context.Context, runtime platform.Runtime, store objectstore.Store, key namespace.Key, versionID, pageToken string) iter.Seq2[StoredEntry, error] {
 	objectKey := key.ObjectKey()
 	return func(yield func(StoredEntry, error) bool) {
+		options := objectstore.ListOptions{Prefix: objectKey, PageToken: pageToken}
 		yieldVersions := func(versionIDs []string) bool {
 			entries, errs := make([]StoredEntry, len(versionIDs)), make([]error, len(versionIDs))
 			group := platform.NewGroup(runtime)
 			for index, id := range versionIDs {
 				group.Go(func() error {
 					entries[index], errs[index] = ReadEntry(ctx, store, objectKey, id)
+					entries[index].pageToken = options.PageToken
 					return nil
 				})
 			}
@@ -57,7 +66,7 @@ func ReadEntries(ctx context.Context, runtime platform.Runtime, store objectstor
 			return
 		}
 		isOlder, parallelCount := false, minParallelReadCount
-		for options := (objectstore.ListOptions{Prefix: objectKey}); ; {
+		for {
 			page, err := store.ListVersions(ctx, options)
 			if err != nil {
 				yield(StoredEntry{}, fmt.Errorf("list versions of %q: %w", objectKey, err))
@@ -101,6 +110,6 @@ func ReadEntry(ctx context.Context, store objectstore.Store, objectKey, versionI
 		if err != nil {
 			return StoredEntry{}, fmt.Errorf("decode %q version %q: %w", objectKey, versionID, err)
 		}
-		return StoredEntry{object.Version, header, object.LastModified}, nil
+		return StoredEntry{Version: object.Version, Header: header, LastModified: object.LastModified}, nil
 	}
 }

@@ -19,8 +19,9 @@ const (
 	maxFileTimeCount = 250
 	// maxChangeTimeCount bounds those of a directory, for the last changes and for the starts of deletions.
 	maxChangeTimeCount = 32
-	// maxVisitedNameCount bounds the search of a subtree for changes.
-	maxVisitedNameCount = 50_000
+	// The search of a subtree for changes ends once it has passed both minVisitedNameCount and searchTimeout.
+	minVisitedNameCount = 50_000
+	searchTimeout       = 3 * time.Second
 	// deletionInterval separates two deletions, each of which may remove any number of files.
 	deletionInterval = time.Minute
 	// A directory also offers each recent full hour and midnight (UTC).
@@ -98,7 +99,11 @@ func (r *Reader) listChangeTimes(root Lineage) (changeTimes, deletionTimes []tim
 			deletionTimes = append(deletionTimes, second)
 		}
 	}
-	for queue, visitedCount := []Lineage{root}, 0; len(queue) > 0 && visitedCount < maxVisitedNameCount; queue = queue[1:] {
+	deadline := r.config.Runtime.Now().Add(searchTimeout)
+	for queue, visitedCount := []Lineage{root}, 0; len(queue) > 0; queue = queue[1:] {
+		if visitedCount >= minVisitedNameCount && r.config.Runtime.Now().After(deadline) {
+			break // The hourly and daily times cover the rest.
+		}
 		children, err := r.ListChildren(queue[0])
 		if err != nil {
 			return nil, nil, err

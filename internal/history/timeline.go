@@ -124,7 +124,7 @@ func buildTimeline(entry *record.Entry, list objectList, cutoff time.Time, retai
 	for _, object := range list.objects {
 		header := object.Header
 		// A rebuilt fence names no parent.
-		precedesGap := newer.GetParentSaveId() != 0 && header.Head.SaveId != newer.ParentSaveId && header.Head.SaveId != newer.Head.SaveId
+		precedesGap := !object.isSuccessorOmitted && newer.GetParentSaveId() != 0 && header.Head.SaveId != newer.ParentSaveId && header.Head.SaveId != newer.Head.SaveId
 		isRecent = isRecent && !precedesGap
 		for _, version := range slices.Backward(retention.ListVersions(header)) {
 			item := b.add(namespace.LocateVersion(&record.Entry{DirectoryId: header.DirectoryId, Version: version, VersionId: object.VersionID}), isRecent)

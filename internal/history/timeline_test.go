@@ -22,7 +22,11 @@ func newObject(parent *record.Version, versions ...*record.Version) StoredEntry 
 }
 
 func newTimeline(cutoff time.Time, retained map[uint64]retention.Handoff, objects ...StoredEntry) Timeline {
-	return buildTimeline(&record.Entry{Generation: 9, Version: objects[0].Header.Head}, objectList{objects, true}, cutoff, retained)
+	list := objectList{hasAllObjects: true}
+	for _, object := range objects {
+		list.addOlder(listedObject{StoredEntry: object}, cutoff)
+	}
+	return buildTimeline(&record.Entry{Generation: 9, Version: objects[0].Header.Head}, list, cutoff, retained)
 }
 
 func TestEachVersionHasATimeThatSelectsIt(t *testing.T) {
