@@ -115,8 +115,7 @@ func (c *creation) openName() (*open, wire.Status) {
 	o.mode.Store(c.options & modeOptions)
 	nodeID := handle.Node()
 	if o.isPreviousVersion() {
-		// A previous version shares no state with the current file, or with its other opens.
-		nodeID = vfs.NodeID(^id)
+		nodeID = c.selectHistoryNode(id)
 	}
 	n := s.nodes.acquire(nodeID)
 	if status = c.waitForAdmission(n, o, removalCount); status != wire.StatusSuccess {

@@ -161,6 +161,10 @@ func (c *creation) grantCaching(o *open, mayCache bool) {
 	granted := cachingNone
 	if mayCache && !o.isPreviousVersion() {
 		granted = o.limitCaching(requested)
+	} else if mayCache && c.isVersionsPath() {
+		// The content never changes, and unlike a snapshot it has its own path. Without read caching,
+		// sendfile into a pipe can hang in the Linux 6.1 client. A cached handle would outlive a revocation.
+		granted = requested & cachingRead
 	}
 	if !o.leaseKey.isSet && granted == cachingNone {
 		return

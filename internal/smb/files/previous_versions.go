@@ -35,3 +35,14 @@ func (c *creation) computeCurrentAccess(path string) uint32 {
 	}
 	return access
 }
+
+// selectHistoryNode returns the node for the open of a previous version. It shares no state with the current
+// file or with other opens, except with those of the same path in vfs.VersionsDirectoryName under its lease.
+func (c *creation) selectHistoryNode(openID uint64) vfs.NodeID {
+	if c.leaseKey.isSet && c.isVersionsPath() {
+		if l := c.server.leases.get(c.leaseKey); l != nil && names.IsEqual(*l.path.Load(), c.getLeasePath()) {
+			return l.node.id
+		}
+	}
+	return vfs.NodeID(^openID)
+}

@@ -32,8 +32,13 @@ exec 3<&-
 wait_until 2 has_content /second/plan "a longer version 7"
 
 echo "step: earlier versions, also of a deleted directory"
-has_version() { grep -qx "$2" "$1"/*; } # The sendfile of cat into a pipe hangs in the guest for a file without a lease.
+has_version() { cat "$1"/* | grep -x "$2" >/dev/null; } # The sendfile of cat into a pipe hangs unless the file has a read lease.
 wait_until 30 has_version /second/.sitefs-versions/plan "version 3"
+for file in /second/.sitefs-versions/plan/*; do
+	exec 3<"$file" # A second open must not cost the first its lease.
+	has_content "$file" "$(head <&3)"
+	exec 3<&-
+done
 mkdir -p /first/project/drawings
 echo deleted >/first/project/drawings/site.dwg
 wait_until 30 has_content /second/project/drawings/site.dwg deleted
