@@ -20,4 +20,15 @@ Three cases shaped the record:
   compares milliseconds does not see. Now any late change advances it by up to 2 s. That step has its own field: as an ordinary change it would override a time that a copy tool sets next.
 
 The price is that offices need not show equal times. The simulation compared them, and now compares only the stored ones.
-A snapshot has no derived rows, so loading one takes a further pass over the entries. Its cost at 55 million files has not been measured.
+A snapshot has no derived rows, so loading one takes a further pass over the entries.
+
+| 3 million files, `GOMAXPROCS=4`, one run each on a busy machine | Elapsed | Processor | Times 55/3 |
+|---|---|---|---|
+| Decode each row; divide the work by the first byte of the directory ID | 6.7 s | 7.7 s | 123 s elapsed, which would miss the 5 minutes for a new site on 2 cores |
+| Parse only the save time; ranges of 2,048 directories | 1.3 s | 4.1 s | 24 s elapsed, 76 core-seconds |
+
+The pass now costs as much as verifying the digest. It still precedes the first start after an upgrade: in the background it would race the feed for the same rows.
+At first it ignored moves of directories, so an office that caught up by snapshot kept the old times of both parents.
+
+A replacement for the simulation's comparison was tried: no child is created after its directory's write time. It failed in 8 of 300 seeds, and is not an invariant
+when a site with a slow clock renames or moves a file.

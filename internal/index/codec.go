@@ -70,6 +70,21 @@ func (d *decoder) readEntry(key namespace.Key) *record.Entry {
 	return entry
 }
 
+// parseSaveTime returns the save time in the row of an entry, without decoding what follows it.
+func parseSaveTime(key namespace.Key, row []byte) (int64, error) {
+	p := parser{data: row}
+	for range 4 { // The kind, generation, sequence and flags.
+		p.readUvarint()
+	}
+	for range 2 { // The site and user.
+		p.readRaw(p.readUvarint())
+	}
+	p.readSpelling(key.Name)
+	p.readFixed() // The save ID.
+	saveTime := int64(p.readFixed())
+	return saveTime, p.err
+}
+
 func (e encoder) appendVersion(row []byte, version *record.Version, foldedName string, depth int) []byte {
 	content, location := version.Content, version.Content.GetLocation()
 	flags := selectFlag(version.IsTombstone, flagTombstone) | selectFlag(version.Metadata != nil, flagMetadata) |

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	"sitefs/internal/kv"
@@ -125,6 +126,9 @@ func (x *Index) upgradeDirectoryTimes(position uint64, slot slot) error {
 	return x.config.KV.Write(&writes)
 }
 
+// directoriesPerRange is the unit of parallel work in estimateDirectoryTimes, however the IDs are distributed.
+const directoriesPerRange = 2048
+
 // timeEstimate is a contribution to the times of one directory.
 type timeEstimate struct {
 	directoryID uint64
@@ -137,10 +141,27 @@ func (x *Index) estimateDirectoryTimes(ctx context.Context, slot slot) error {
 	if !x.config.DerivesDirectoryTimes {
 		return nil
 	}
+	estimates, firstIDs, err := x.listSubdirectoryEstimates(slot)
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(estimates, func(a, b timeEstimate) int { return cmp.Compare(a.directoryID, b.directoryID) })
+	return platform.ForEach(ctx, x.config.Runtime, len(firstIDs), verifyConcurrency, func(_ context.Context, index int) error {
+		lastID := uint64(math.MaxUint64)
+		if index+1 < len(firstIDs) {
+			lastID = firstIDs[index+1] - 1
+		}
+		return x.estimateTimesInRange(slot, firstIDs[index], lastID, estimates)
+	})
+}
+
+// listSubdirectoryEstimates returns what the rows of directories suggest, and the first ID of each range
+// of directoriesPerRange directories.
+func (x *Index) listSubdirectoryEstimates(slot slot) (estimates []timeEstimate, firstIDs []uint64, _ error) {
 	rows := &rowReader{slot, x.config.KV.Get, new(kv.Cache[uint64, []byte])}
-	var estimates [256][]timeEstimate // By the first byte of the ID, which bounds the maps below.
+	firstIDs, directoryCount := []uint64{0}, 0
 	addEstimate := func(id uint64, fileTime int64, isSet bool) {
-		estimates[id>>56] = append(estimates[id>>56], timeEstimate{id, directoryTimeChange{fileTime, isSet}})
+		estimates = append(estimates, timeEstimate{id, directoryTimeChange{fileTime, isSet}})
 	}
 	err := x.scanPrefix(slot.formatTableKey(tableDirectories), func(key, row []byte) error {
 		directory, err := rows.decodeDirectory(binary.BigEndian.Uint64(key[2:]), row)
@@ -150,21 +171,27 @@ func (x *Index) estimateDirectoryTimes(ctx context.Context, slot slot) error {
 		} else {
 			addEstimate(directory.GetParentId(), metadata.GetCreationTime(), false)
 		}
+		if directory.GetMoveTime() != 0 {
+			addEstimate(directory.ParentId, namespace.ConvertToFileTime(directory.MoveTime), false)
+		}
 		if metadata.GetAttributesStamp() != 0 && metadata.WriteTime != metadata.CreationTime {
 			addEstimate(directory.Id, namespace.ConvertToFileTime(metadata.AttributesStamp), true)
 		}
+		if directoryCount++; directoryCount%directoriesPerRange == 0 {
+			firstIDs = append(firstIDs, directory.GetId())
+		}
 		return err
 	})
-	if err != nil {
+	moveErr := x.scanPrefix(slot.formatTableKey(tableFormerLocations), func(key, row []byte) error {
+		move, err := decodeMessage[record.FormerLocation](key, row)
+		addEstimate(move.GetParentId(), namespace.ConvertToFileTime(move.GetEndTime()), false)
 		return err
-	}
-	return platform.ForEach(ctx, x.config.Runtime, len(estimates), verifyConcurrency, func(_ context.Context, firstByte int) error {
-		return x.estimateTimesInRange(rows, byte(firstByte), estimates[firstByte])
 	})
+	return estimates, firstIDs, errors.Join(err, moveErr)
 }
 
-// estimateTimesInRange writes the times of the directories whose IDs start with firstByte.
-func (x *Index) estimateTimesInRange(rows *rowReader, firstByte byte, estimates []timeEstimate) error {
+// estimateTimesInRange writes the times of the directories from firstID to lastID. estimates are sorted by ID.
+func (x *Index) estimateTimesInRange(slot slot, firstID, lastID uint64, estimates []timeEstimate) error {
 	timesByID := map[uint64]namespace.DirectoryTimes{}
 	addChange := func(id uint64, change directoryTimeChange) {
 		added := namespace.DirectoryTimes{FirstEntryTime: change.fileTime, LastEntryTime: change.fileTime}
@@ -173,7 +200,11 @@ func (x *Index) estimateTimesInRange(rows *rowReader, firstByte byte, estimates 
 		}
 		timesByID[id] = timesByID[id].Merge(added)
 	}
-	for _, estimate := range estimates {
+	start, _ := slices.BinarySearchFunc(estimates, firstID, func(estimate timeEstimate, id uint64) int { return cmp.Compare(estimate.directoryID, id) })
+	for _, estimate := range estimates[start:] {
+		if estimate.directoryID > lastID {
+			break
+		}
 		addChange(estimate.directoryID, estimate.directoryTimeChange)
 	}
 	addEntry := func(rowKey, row []byte) error {
@@ -181,14 +212,18 @@ func (x *Index) estimateTimesInRange(rows *rowReader, firstByte byte, estimates 
 			return nil
 		}
 		key := parseNameKey(rowKey)
-		entry, err := rows.decodeEntry(key, row)
-		addChange(key.DirectoryID, directoryTimeChange{fileTime: namespace.ConvertToFileTime(entry.GetVersion().GetSaveTime())})
+		saveTime, err := parseSaveTime(key, row)
+		addChange(key.DirectoryID, directoryTimeChange{fileTime: namespace.ConvertToFileTime(saveTime)})
 		return err
 	}
+	scanTable := func(table []byte, visit func(key, row []byte) error) error {
+		formatKey := func(id uint64) []byte { return binary.BigEndian.AppendUint64(slices.Clip(table), id) }
+		return x.scanRange(formatKey(firstID), kv.PrefixEnd(formatKey(lastID)), visit)
+	}
 	err := errors.Join(
-		x.scanPrefix(append(rows.formatTableKey(tableChildren), firstByte), addEntry),
-		x.scanPrefix(append(rows.formatTableKey(tableTombstones), firstByte), addEntry),
-		x.scanPrefix([]byte{directoryTimesPrefix, firstByte}, func(key, row []byte) error {
+		scanTable(slot.formatTableKey(tableChildren), addEntry),
+		scanTable(slot.formatTableKey(tableTombstones), addEntry),
+		scanTable([]byte{directoryTimesPrefix}, func(key, row []byte) error {
 			id := binary.BigEndian.Uint64(key[1:])
 			timesByID[id] = timesByID[id].Merge(namespace.DecodeDirectoryTimes(row))
 			return nil
@@ -203,9 +238,13 @@ func (x *Index) estimateTimesInRange(rows *rowReader, firstByte byte, estimates 
 	return x.config.KV.Write(&writes)
 }
 
-// scanPrefix visits the stored keys with prefix, published or not, until the first error.
-func (x *Index) scanPrefix(prefix []byte, visit func(key, row []byte) error) (err error) {
-	scanErr := x.config.KV.Scan(prefix, kv.PrefixEnd(prefix), func(key, row []byte) bool {
+func (x *Index) scanPrefix(prefix []byte, visit func(key, row []byte) error) error {
+	return x.scanRange(prefix, kv.PrefixEnd(prefix), visit)
+}
+
+// scanRange visits the stored keys from start to before end, published or not, until the first error.
+func (x *Index) scanRange(start, end []byte, visit func(key, row []byte) error) (err error) {
+	scanErr := x.config.KV.Scan(start, end, func(key, row []byte) bool {
 		err = visit(key, row)
 		return err == nil
 	})

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,5 +45,31 @@ func TestDirectoryTimesSurviveRestartsUpgradesAndSnapshots(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, expected, times.DeriveTime(copiedWriteTime), name)
 		}
+	}
+}
+
+func TestSnapshotGivesTimesToEveryRangeAndToBothParentsOfAMove(t *testing.T) {
+	const sourceID, targetID, movedID, lastID, moveTime = 2, 3, 4, 2*directoriesPerRange + 10, 1 << 40
+	source := newFixture(t)
+	source.applyRecords(namespace.NewFormatVersionRecord())
+	records := []*record.Record{newMake(sourceID, root, "source"), newMake(targetID, root, "target"), newMake(movedID, sourceID, "project")}
+	for id := uint64(movedID + 1); id <= lastID; id++ {
+		save := newSave(id, "plan", 1, id)
+		save.GetOutcome().Version.SaveTime = int64(1000 * id)
+		records = append(records, newMake(id, root, fmt.Sprint(id)), save)
+	}
+	source.applyRecords(append(records, wrapOperation(&record.DirectoryOperation{
+		Kind: record.DirectoryOperation_KIND_MOVE, OperationId: 1, DirectoryId: movedID, ParentId: targetID, Name: "project", Time: moveTime,
+	}))...)
+	source.writeSnapshot()
+	joined := openFixture(t, kv.NewMemory(), source.config.Store)
+	require.NoError(t, joined.LoadSnapshot(t.Context()))
+	for id := uint64(sourceID); id <= lastID; id++ {
+		expected, err := source.GetDirectoryTimes(id)
+		require.NoError(t, err)
+		actual, err := joined.GetDirectoryTimes(id)
+		require.NoError(t, err)
+		require.Equal(t, expected.LastEntryTime, actual.LastEntryTime, id)
+		require.Equal(t, id < movedID, actual.LastEntryTime == namespace.ConvertToFileTime(moveTime), id)
 	}
 }
