@@ -37,3 +37,5 @@ Scattered one-byte writes take 80 bytes of extents each and hardly any journal s
 and delivered in batches at a fixed rate. Up to 32 watchers are notified at once, as before.
 At first a large batch only counted for more of that rate. At 130 saves a second the batches then grew until 2,000 watchers got 285 replies in 6 s,
 so a batch that would lengthen the round by a second now becomes an overflow.
+
+**All at once.** A full backlog of mkdirs alone had 1,443 MiB resident. With 341 MiB of counted watchers and 300 stalled readers on top, the peak was 1,621 MiB, far below the sum of the budgets.

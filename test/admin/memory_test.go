@@ -20,9 +20,10 @@ import (
 	"sitefs/internal/testbed/cluster"
 )
 
-const maxResidentBytes = 2 << 30
+// A gateway stays within maxResidentBytes with one budget full, and within maxSaturatedBytes with all of them.
+const maxResidentBytes, maxSaturatedBytes = 2 << 30, 3 << 30
 
-var maxJournalRecords = flag.Int("max-records", 100_000, "journal.max_records in TestBacklogOfNamespaceChangesIsBounded")
+var maxJournalRecords = flag.Int("max-records", 100_000, "journal.max_records in the tests that fill the backlog")
 
 func (f *fixture) readMetric(name string) float64 {
 	_, metrics := f.sendRequest(0, "GET /metrics", "", "Authorization", "Bearer "+f.readToken(0, api.AdminTokenFileName))
@@ -37,9 +38,26 @@ func (f *fixture) requireMemoryWithinLimit(description string) {
 	require.Less(f.t, residentBytes, maxResidentBytes)
 }
 
+const readSize = 1 << 20
+
+// stallReaders has each client request its file repeatedly without receiving, until one is disconnected.
+func (f *fixture) stallReaders(clients []*smbtest.Client, files []wire.FileID) (peakResidentBytes int) {
+	for index, client := range clients {
+		require.NoError(f.t, client.Socket.(*net.TCPConn).SetReadBuffer(64<<10))
+		for range 32 {
+			client.Send(smbtest.NewRead(files[index], 0, readSize))
+		}
+	}
+	f.waitUntil("unresponsive clients are disconnected", func() bool {
+		peakResidentBytes = max(peakResidentBytes, int(f.readMetric("process_resident_memory_bytes")))
+		return f.readMetric("sitefs_smb_evicted_connections_total") > 0
+	})
+	return peakResidentBytes
+}
+
 // An office has about 150 workstations, of which up to 30 suspend during a copy.
 func TestTenOfficesOfClientsFitOneGateway(t *testing.T) {
-	const clientCount, stalledCount, handleCount, watcherCount, readSize = 1500, 300, 30, 4, 1 << 20
+	const clientCount, stalledCount, handleCount, watcherCount = 1500, 300, 30, 4
 	f := newFixture(t, 1)
 	alice := f.connect(0, "alice")
 	for index := range handleCount {
@@ -63,13 +81,7 @@ func TestTenOfficesOfClientsFitOneGateway(t *testing.T) {
 		clients[index] = client
 	}
 	f.requireMemoryWithinLimit("idle clients")
-	for index, client := range clients[:stalledCount] {
-		require.NoError(t, client.Socket.(*net.TCPConn).SetReadBuffer(64<<10))
-		for range 32 {
-			client.Send(smbtest.NewRead(files[index], 0, readSize))
-		}
-	}
-	f.waitUntil("unresponsive clients are disconnected", func() bool { return f.readMetric("sitefs_smb_evicted_connections_total") > 0 })
+	f.stallReaders(clients[:stalledCount], files)
 	f.requireMemoryWithinLimit("stalled readers")
 	alice.save("project/plan", string(make([]byte, readSize)))
 	require.Equal(t, wire.StatusSuccess, clients[clientCount-1].ReceiveFinal(1)[0].Status)
@@ -128,4 +140,53 @@ func TestBacklogOfNamespaceChangesIsBounded(t *testing.T) {
 			f.requireMemoryWithinLimit("stored")
 		})
 	}
+}
+
+func TestAllBudgetsFullAtOnce(t *testing.T) {
+	const stalledCount, writerCount, watchersPerClient = 300, 16, 500
+	f := newFixture(t, 1, fmt.Sprint("journal.max_records = ", *maxJournalRecords))
+	f.connect(0, "alice").save("project/model", string(make([]byte, readSize)))
+	newOpen := func(name string) smbtest.Request {
+		return smbtest.NewCreate(smbtest.Create{Name: name, Access: security.FileGenericRead, Disposition: smbtest.DispositionOpen})
+	}
+	clients, files := make([]*smbtest.Client, stalledCount+1), make([]wire.FileID, stalledCount+1)
+	for index := range clients {
+		clients[index] = f.connectRaw(0, []string{"alice", "mallory"}[index%2])
+		files[index] = clients[index].RequireSuccess(newOpen(`project\model`)).FileID()
+	}
+
+	f.Apply(cluster.Partition, f.Description().Sites[0].Name)
+	var group sync.WaitGroup
+	for clientIndex, client := range clients[:writerCount] {
+		group.Go(func() {
+			status := wire.StatusSuccess
+			for index := 0; status == wire.StatusSuccess && index < *maxJournalRecords; index++ {
+				create := smbtest.Create{Name: fmt.Sprint(clientIndex, index), Access: security.FileModify, Disposition: smbtest.DispositionOpenIf, Options: smbtest.OptionDirectory}
+				status = client.CallCompound(smbtest.NewCreate(create), smbtest.NewClose(smbtest.PreviousFile).Related())[0].Status
+			}
+			assert.Equal(t, wire.StatusDiskFull, status)
+		})
+	}
+	group.Wait()
+	f.requireMemoryWithinLimit("full backlog")
+
+	for _, client := range clients[:stalledCount] {
+		group.Go(func() {
+			for range watchersPerClient {
+				reply := client.Call(newOpen("project"))
+				if reply.Status != wire.StatusSuccess {
+					return
+				}
+				client.Send(smbtest.NewChangeNotify(reply.FileID()))
+				client.Receive()
+			}
+		})
+	}
+	group.Wait()
+	require.Positive(t, f.readMetric("sitefs_smb_quota_refusals_total"))
+	stateBytes := int(f.readMetric("sitefs_smb_state_bytes"))
+	peakBytes := f.stallReaders(clients[:stalledCount], files)
+	t.Logf("%d MiB of client state, peak of %d MiB resident", stateBytes>>20, peakBytes>>20)
+	require.Less(t, peakBytes, maxSaturatedBytes)
+	require.Len(t, clients[stalledCount].RequireSuccess(smbtest.NewRead(files[stalledCount], 0, 4096)).ReadData(), 4096)
 }
