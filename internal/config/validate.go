@@ -122,7 +122,8 @@ func (s *SMB) validate(v *validator) {
 	}
 	v.require(len(s.Users) > 0 || s.Keytab != "", "smb.keytab", s.Keytab, "a keytab file (--keytab) or at least one [[smb.users]] table (--user), so that someone can log on")
 	_, sidErr := security.ParseSID(s.DomainSID)
-	v.require(s.DomainSID == "" || sidErr == nil, "smb.domain_sid", s.DomainSID, "a SID such as S-1-5-21-1-2-3")
+	v.require(s.DomainSID == "" || sidErr == nil && strings.Count(s.DomainSID, "-") == 6, "smb.domain_sid", s.DomainSID, "a SID such as S-1-5-21-1-2-3, without an account's last number")
+	v.require(len([]rune(s.DomainName)) <= 15, "smb.domain_name", s.DomainName, "a NetBIOS name of at most 15 characters, such as CORP")
 	userNames := map[string]bool{"": true}
 	for _, user := range s.Users {
 		name := namespace.FoldName(user.Name)
