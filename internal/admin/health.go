@@ -53,6 +53,7 @@ func (s *Service) listChecks() []api.Check {
 	add("damage", damagedCount == 0, "the disk has damaged nothing", "this gateway's disk has %s of damage; see `sitefs conflicts`", display.FormatCount(damagedCount, "report"))
 	add("content", damagedContentCount == 0, "no stored content is known to be damaged",
 		"the bucket has %s of damage that no gateway has repaired; see `sitefs conflicts`", display.FormatCount(damagedContentCount, "report"))
+	checks = append(checks, s.getLifecycleCheck())
 	add(api.SiteNameCheck, !s.sites.HasSeveralGateways(s.config.SiteName), "no other gateway is known to use this site's name",
 		"another running gateway is also named %s, so the status and the stored drafts of the two are mixed up", s.config.SiteName)
 	add(servingCheck, s.config.FileServer.IsServing(), "clients can connect", "the share is closed: the gateway is starting or was drained")

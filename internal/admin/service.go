@@ -59,6 +59,8 @@ type Config struct {
 	Logger                            *slog.Logger
 	// SharePaths maps the name of each share to its directory.
 	SharePaths map[string]string
+	// CheckLifecycle returns an error that wraps objectstore.ErrUnsupportedStore if a lifecycle rule endangers the volume.
+	CheckLifecycle func(context.Context) error
 }
 
 // Service is the admin interface of one gateway.
@@ -79,6 +81,8 @@ type Service struct {
 	conflictsChanged                                 atomic.Bool
 	conflictCount, damagedCount, damagedContentCount atomic.Int64
 	isRestoring                                      atomic.Bool
+	// lifecycleProblem is nil unless the last answer to Config.CheckLifecycle was an error.
+	lifecycleProblem atomic.Pointer[string]
 }
 
 // Listen binds the admin address. The caller passes the site's batches to ObserveBatches.
@@ -130,7 +134,7 @@ func (s *Service) addRoutes() {
 
 // Run serves and watches until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
-	return platform.RunTasks(ctx, platform.System{}, s.server.Run, s.notifier.Run, s.config.Audit.Run, s.watchHealth, s.watchConflicts, s.takeSamples, s.watchBlocks)
+	return platform.RunTasks(ctx, platform.System{}, s.server.Run, s.notifier.Run, s.config.Audit.Run, s.watchHealth, s.watchLifecycle, s.watchConflicts, s.takeSamples, s.watchBlocks)
 }
 
 // repeat calls step after each interval until ctx ends.

@@ -86,12 +86,12 @@ func (c bucketChecker) checkLifecycle(ctx context.Context) Finding {
 		return c.newRequestProblem(err)
 	}
 	if err := s3store.CheckLifecycleRules(rules, c.settings.Prefix); err != nil {
-		return newProblem(SeverityError, "remove the rule or change its prefix", "%v", err)
+		return newProblem(SeverityError, "let only `sitefs gc` expire old versions", "%v", err)
 	}
 	for _, rule := range rules {
 		if rule.ExpiresNoncurrent {
-			return newProblem(SeverityWarning, "remove the rule and let `sitefs gc` expire old versions",
-				"rule %q expires noncurrent versions under %q after %d days, which shortens history and can destroy imported files", rule.ID, rule.Prefix, rule.NoncurrentDays)
+			return newProblem(SeverityWarning, "remove the rule if files under its prefix were imported",
+				"rule %q expires noncurrent versions under %q after %d days, which can destroy imported files", rule.ID, rule.Prefix, rule.NoncurrentDays)
 		}
 	}
 	return newPass("none endangers the volume")

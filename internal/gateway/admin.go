@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"log/slog"
 	"time"
 
@@ -23,5 +24,6 @@ func (g *gateway) getAdminConfig(release string) admin.Config {
 		SiteName: c.Site, Release: release, StateDirectory: c.StateDirectory, Site: g.site, FileServer: g.fileServer, Audit: g.audit,
 		BlockList: g.blockList, SharePaths: sharePaths, Traffic: g.bucket.Limits().Traffic, StoreRequests: g.requests, Relays: g.relays,
 		WebhookURL: c.Admin.WebhookURL, MaxBacklogAge: time.Duration(c.Admin.MaxBacklogAge), HTTP: getHTTPConfig(c, c.Admin.Listen, g.logger), Logger: g.logger,
+		CheckLifecycle: func(ctx context.Context) error { return checkLifecycle(ctx, g.bucket, c.Store.Prefix) },
 	}
 }

@@ -37,6 +37,9 @@ func CreateVolume(ctx context.Context, configuration *config.Config) (feed.Volum
 func CheckVolume(ctx context.Context, configuration *config.Config) (feed.Volume, error) {
 	return withBucket(ctx, configuration, func(ctx context.Context, bucket *s3store.Store, store objectstore.Store) (feed.Volume, error) {
 		id, err := checkStore(ctx, configuration, bucket, store)
+		if err == nil {
+			err = checkLifecycle(ctx, bucket, configuration.Store.Prefix)
+		}
 		return feed.Volume{ID: id}, err
 	})
 }
@@ -70,14 +73,17 @@ func prepareBucket(ctx context.Context, bucket *s3store.Store, prefix string) er
 	if err := refuseObjectLock(ctx, bucket); err != nil {
 		return err
 	}
-	rules, err := bucket.GetLifecycleRules(ctx)
-	if err != nil {
-		return err
-	}
-	if err := s3store.CheckLifecycleRules(rules, prefix); err != nil || status == "Enabled" {
+	if err := checkLifecycle(ctx, bucket, prefix); err != nil || status == "Enabled" {
 		return err
 	}
 	return bucket.EnableVersioning(ctx)
+}
+
+func checkLifecycle(ctx context.Context, bucket *s3store.Store, prefix string) error {
+	return objectstore.Retry(ctx, platform.System{}, func(ctx context.Context) error {
+		rules, err := bucket.GetLifecycleRules(ctx)
+		return cmp.Or(err, s3store.CheckLifecycleRules(rules, prefix))
+	})
 }
 
 // refuseObjectLock passes if the policy, like that of earlier releases, does not allow the check.

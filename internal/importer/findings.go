@@ -2,7 +2,6 @@ package importer
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"sitefs/internal/objectstore/s3store"
@@ -51,12 +50,12 @@ func (m *Importer) CheckLifecycleRules(rules []s3store.LifecycleRule) error {
 		if danger != "" {
 			m.reportFinding(FindingDangerousRule, rule.ID, "prefix %q: %s", rule.Prefix, danger)
 			dangerousIDs = append(dangerousIDs, rule.ID)
-		} else if !isInsideVolume && slices.ContainsFunc(slices.Concat(rule.CurrentStorageClasses, rule.NoncurrentStorageClasses), s3store.IsArchiveClass) {
+		} else if !isInsideVolume && rule.ArchivesObjects() {
 			m.reportFinding(FindingArchivingRule, rule.ID, "prefix %q: files that it archives cannot be read until they are restored", rule.Prefix)
 		}
 	}
 	if len(dangerousIDs) > 0 {
-		return fmt.Errorf("lifecycle rules %q can destroy files: remove them, or limit them to noncurrent versions under %q", dangerousIDs, m.config.Prefix)
+		return fmt.Errorf("lifecycle rules %q can destroy files: remove them, and let `sitefs gc` expire old versions", dangerousIDs)
 	}
 	return nil
 }

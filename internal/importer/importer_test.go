@@ -260,9 +260,10 @@ func TestLifecycleRules(t *testing.T) {
 		{s3store.LifecycleRule{Prefix: ".s", ExpiresCurrent: true}, []FindingKind{FindingDangerousRule}},
 		{s3store.LifecycleRule{CurrentStorageClasses: []string{"GLACIER"}}, []FindingKind{FindingDangerousRule}},
 		{s3store.LifecycleRule{Prefix: "projects/", CurrentStorageClasses: []string{"GLACIER"}}, []FindingKind{FindingArchivingRule}},
-		{s3store.LifecycleRule{Prefix: prefix, ExpiresNoncurrent: true}, nil},
+		{s3store.LifecycleRule{Prefix: prefix, ExpiresNoncurrent: true}, []FindingKind{FindingDangerousRule}},
 		{s3store.LifecycleRule{CurrentStorageClasses: []string{"GLACIER_IR"}}, nil},
-		{s3store.LifecycleRule{NoncurrentStorageClasses: []string{"DEEP_ARCHIVE"}}, []FindingKind{FindingArchivingRule}},
+		{s3store.LifecycleRule{NoncurrentStorageClasses: []string{"DEEP_ARCHIVE"}}, []FindingKind{FindingDangerousRule}},
+		{s3store.LifecycleRule{Prefix: "projects/", NoncurrentStorageClasses: []string{"DEEP_ARCHIVE"}}, []FindingKind{FindingArchivingRule}},
 	} {
 		var kinds []FindingKind
 		importer := New(Config{Prefix: prefix, OnFinding: func(finding Finding) { kinds = append(kinds, finding.Kind) }})

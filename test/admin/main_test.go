@@ -23,7 +23,6 @@ import (
 
 	"sitefs/internal/admin/api"
 	"sitefs/internal/admin/webhook"
-	"sitefs/internal/objectstore"
 	"sitefs/internal/objectstore/s3store"
 	"sitefs/internal/smb/auth"
 	"sitefs/internal/testbed/cluster"
@@ -151,7 +150,7 @@ func (f *fixture) sendRequestTo(address, endpoint, body string, headers ...strin
 	return reply.StatusCode, string(data)
 }
 
-func (f *fixture) openBucket() objectstore.Store {
+func (f *fixture) openBucket() *s3store.Store {
 	access := f.Store()
 	return storetest.NewClient(f.t, s3store.Config{
 		Endpoints: []string{"http://" + access.Addresses[0]}, Region: "us-east-1", Bucket: access.Bucket, PathStyle: true,

@@ -13,18 +13,25 @@ func IsArchiveClass(storageClass string) bool {
 	return storageClass == "GLACIER" || storageClass == "DEEP_ARCHIVE"
 }
 
-// EndangersVolume reports whether the rule can expire or archive a current object under prefix.
+// EndangersVolume reports whether the rule can expire or archive any version of an object under prefix.
+// Noncurrent versions hold the retained versions of files, some of them without a time limit.
 func (r LifecycleRule) EndangersVolume(prefix string) bool {
 	overlaps := strings.HasPrefix(r.Prefix, prefix) || strings.HasPrefix(prefix, r.Prefix)
-	return overlaps && (r.ExpiresCurrent || slices.ContainsFunc(r.CurrentStorageClasses, IsArchiveClass))
+	return overlaps && (r.ExpiresCurrent || r.ExpiresNoncurrent || r.ArchivesObjects())
 }
 
-// CheckLifecycleRules returns an error that wraps objectstore.ErrUnsupportedStore if a rule expires
-// or archives current objects under prefix.
+// ArchivesObjects reports whether the rule moves current or noncurrent versions to an archive class.
+func (r LifecycleRule) ArchivesObjects() bool {
+	return slices.ContainsFunc(slices.Concat(r.CurrentStorageClasses, r.NoncurrentStorageClasses), IsArchiveClass)
+}
+
+// CheckLifecycleRules returns an error that wraps objectstore.ErrUnsupportedStore if a rule endangers
+// the volume under prefix.
 func CheckLifecycleRules(rules []LifecycleRule, prefix string) error {
 	for _, rule := range rules {
 		if rule.EndangersVolume(prefix) {
-			return fmt.Errorf("%w: lifecycle rule %q expires or archives current objects under %q", objectstore.ErrUnsupportedStore, rule.ID, prefix)
+			return fmt.Errorf("%w: lifecycle rule %q expires or archives current or noncurrent versions under %q, which hold files and their retained versions: remove it, or limit it to other prefixes",
+				objectstore.ErrUnsupportedStore, rule.ID, prefix)
 		}
 	}
 	return nil
