@@ -70,19 +70,20 @@ func (d *decoder) readEntry(key namespace.Key) *record.Entry {
 	return entry
 }
 
-// parseSaveTime returns the save time in the row of an entry, without decoding what follows it.
-func parseSaveTime(key namespace.Key, row []byte) (int64, error) {
+// parseLastSave returns the sequence and save time in the row of an entry, without decoding what follows them.
+func parseLastSave(key namespace.Key, row []byte) (sequence uint64, saveTime int64, _ error) {
 	p := parser{data: row}
-	for range 4 { // The kind, generation, sequence and flags.
-		p.readUvarint()
+	for range 3 { // The kind, generation and sequence.
+		sequence = p.readUvarint()
 	}
-	for range 2 { // The site and user.
+	p.readUvarint() // The flags.
+	for range 2 {   // The site and user.
 		p.readRaw(p.readUvarint())
 	}
 	p.readSpelling(key.Name)
 	p.readFixed() // The save ID.
-	saveTime := int64(p.readFixed())
-	return saveTime, p.err
+	saveTime = int64(p.readFixed())
+	return sequence, saveTime, p.err
 }
 
 func (e encoder) appendVersion(row []byte, version *record.Version, foldedName string, depth int) []byte {

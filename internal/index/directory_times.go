@@ -117,7 +117,7 @@ func (x *Index) upgradeDirectoryTimes(position uint64, slot slot) error {
 	}
 	if position > 0 {
 		x.config.Logger.Info("deriving directory times from the index")
-		if err := x.estimateDirectoryTimes(context.Background(), slot); err != nil {
+		if err := x.estimateDirectoryTimes(context.Background(), slot, position); err != nil {
 			return err
 		}
 	}
@@ -137,7 +137,8 @@ type timeEstimate struct {
 
 // estimateDirectoryTimes raises the times to what the rows of slot suggest, for changes that this index
 // has not applied one by one. Rows do not say when a name was created, so every save counts.
-func (x *Index) estimateDirectoryTimes(ctx context.Context, slot slot) error {
+// position is that of the state that clients may have seen.
+func (x *Index) estimateDirectoryTimes(ctx context.Context, slot slot, position uint64) error {
 	if !x.config.DerivesDirectoryTimes {
 		return nil
 	}
@@ -151,7 +152,7 @@ func (x *Index) estimateDirectoryTimes(ctx context.Context, slot slot) error {
 		if index+1 < len(firstIDs) {
 			lastID = firstIDs[index+1] - 1
 		}
-		return x.estimateTimesInRange(slot, firstIDs[index], lastID, estimates)
+		return x.estimateTimesInRange(slot, position, firstIDs[index], lastID, estimates)
 	})
 }
 
@@ -191,7 +192,7 @@ func (x *Index) listSubdirectoryEstimates(slot slot) (estimates []timeEstimate, 
 }
 
 // estimateTimesInRange writes the times of the directories from firstID to lastID. estimates are sorted by ID.
-func (x *Index) estimateTimesInRange(slot slot, firstID, lastID uint64, estimates []timeEstimate) error {
+func (x *Index) estimateTimesInRange(slot slot, position, firstID, lastID uint64, estimates []timeEstimate) error {
 	timesByID := map[uint64]namespace.DirectoryTimes{}
 	addChange := func(id uint64, change directoryTimeChange) {
 		added := namespace.DirectoryTimes{FirstEntryTime: change.fileTime, LastEntryTime: change.fileTime}
@@ -207,12 +208,16 @@ func (x *Index) estimateTimesInRange(slot slot, firstID, lastID uint64, estimate
 		}
 		addChange(estimate.directoryID, estimate.directoryTimeChange)
 	}
+	arrival := namespace.DirectoryTimes{LateArrivalTime: namespace.ConvertToFileTime(x.config.Runtime.Now().UnixNano())}
 	addEntry := func(rowKey, row []byte) error {
 		if parseSubdirectory(row) != 0 {
 			return nil
 		}
 		key := parseNameKey(rowKey)
-		saveTime, err := parseSaveTime(key, row)
+		sequence, saveTime, err := parseLastSave(key, row)
+		if position > 0 && sequence > position { // The save may be older than a time that clients have seen.
+			timesByID[key.DirectoryID] = timesByID[key.DirectoryID].Merge(arrival)
+		}
 		addChange(key.DirectoryID, directoryTimeChange{fileTime: namespace.ConvertToFileTime(saveTime)})
 		return err
 	}

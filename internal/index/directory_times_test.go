@@ -12,19 +12,20 @@ import (
 	"sitefs/internal/record"
 )
 
+func setSaveTime(saveTime int64, change *record.Record) *record.Record {
+	change.GetOutcome().Version.SaveTime = saveTime
+	return change
+}
+
 func TestDirectoryTimesSurviveRestartsUpgradesAndSnapshots(t *testing.T) {
 	const changedID, copiedID, deleteTime, copiedWriteTime = 2, 1 << 62, 4000, 7
-	withTime := func(saveTime int64, change *record.Record) *record.Record {
-		change.GetOutcome().Version.SaveTime = saveTime
-		return change
-	}
 	records := []*record.Record{
 		newMake(changedID, root, "changed"), newMake(copiedID, root, "copied"),
 		wrapOperation(&record.DirectoryOperation{
 			Kind: record.DirectoryOperation_KIND_SET_METADATA, DirectoryId: copiedID, Metadata: &record.Metadata{WriteTime: copiedWriteTime, AttributesStamp: 2000},
 		}),
-		withTime(1000, newSave(copiedID, "a", 1, 1)), // Saved before the time was set, and stored after it.
-		withTime(3000, newSave(changedID, "a", 1, 2)), withTime(deleteTime, newDelete(changedID, "a", 2)),
+		setSaveTime(1000, newSave(copiedID, "a", 1, 1)), // Saved before the time was set, and stored after it.
+		setSaveTime(3000, newSave(changedID, "a", 1, 2)), setSaveTime(deleteTime, newDelete(changedID, "a", 2)),
 	}
 	current := newFixture(t)
 	current.applyRecords(records...)
@@ -71,5 +72,23 @@ func TestSnapshotGivesTimesToEveryRangeAndToBothParentsOfAMove(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected.LastEntryTime, actual.LastEntryTime, id)
 		require.Equal(t, id < movedID, actual.LastEntryTime == namespace.ConvertToFileTime(moveTime), id)
+	}
+}
+
+func TestOlderSaveInASnapshotAdvancesItsDirectory(t *testing.T) {
+	const changedID, unchangedID, seenTime = 2, 3, 5000
+	source := newFixture(t)
+	behind := openFixture(t, kv.NewMemory(), source.config.Store)
+	for _, f := range []fixture{source, behind} {
+		f.applyRecords(newMake(changedID, root, "changed"), newMake(unchangedID, root, "unchanged"),
+			setSaveTime(seenTime, newSave(changedID, "a", 1, 1)), setSaveTime(seenTime, newSave(unchangedID, "a", 1, 2)))
+	}
+	source.applyRecords(setSaveTime(1000, newSave(changedID, "older", 1, 3)))
+	source.writeSnapshot()
+	require.NoError(t, behind.LoadSnapshot(t.Context()))
+	for _, id := range []uint64{changedID, unchangedID} {
+		times, err := behind.GetDirectoryTimes(id)
+		require.NoError(t, err)
+		require.Equal(t, id == changedID, times.DeriveTime(0) > namespace.ConvertToFileTime(seenTime), id)
 	}
 }

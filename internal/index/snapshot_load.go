@@ -155,7 +155,7 @@ func (x *Index) loadLayers(ctx context.Context, snapshot *record.Snapshot, targe
 	if err != nil {
 		return err
 	}
-	return x.estimateDirectoryTimes(ctx, target)
+	return x.estimateDirectoryTimes(ctx, target, x.Position())
 }
 
 func (x *Index) loadShard(ctx context.Context, key string, shard *record.SnapshotShard, target slot) error {
