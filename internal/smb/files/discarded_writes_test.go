@@ -136,6 +136,17 @@ func TestEveryReconnectFailsAfterDiscardedWrites(t *testing.T) {
 	})
 }
 
+func TestReconnectMayOvertakeTheEndOfTheOldConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		alice := newTestClient(t, startServers(t, 1)[0], "alice")
+		file := alice.open("plan.dwg", forEditing.withLease(1).withContext(contextDurable, make([]byte, 16)))
+		oldSession := alice.session
+		time.AfterFunc(disconnectTimeout/10, func() { oldSession.End(EndConnectionLost) })
+		alice.connect(defaultShare)
+		alice.requireOpenStatus("plan.dwg", forReconnecting(file), wire.StatusSuccess)
+	})
+}
+
 func (f testFile) tryWrite(content string) wire.Status {
 	_, status := f.execute(wire.CommandWrite, encodeWrite(f.id, content))
 	return status

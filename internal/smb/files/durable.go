@@ -12,6 +12,8 @@ import (
 const (
 	defaultDurableTimeout = 60 * time.Second
 	maxDurableTimeout     = 300 * time.Second
+	// disconnectTimeout is how long a reconnect waits for the end of the connection that it has overtaken.
+	disconnectTimeout = 500 * time.Millisecond
 )
 
 // createKey identifies a version 2 durable request, so that its replay does not open the file twice.
@@ -77,6 +79,7 @@ func (s *Server) disconnectOpen(o *open) bool {
 		return false
 	}
 	o.state, o.tree = openDisconnected, nil
+	o.node.broadcast()
 	if l.isBreaking && l.findSession() == nil {
 		l.endBreak(l.state)
 	}
@@ -103,6 +106,7 @@ func (c *creation) reconnectDurable() wire.Status {
 	if o == nil {
 		return c.getFailedReconnectStatus(wire.Uint64(context, 0))
 	}
+	c.waitForDisconnect(o)
 	path := o.getRelativePath()
 	info, err := o.handle.Info()
 	if err != nil {
@@ -118,6 +122,24 @@ func (c *creation) reconnectDurable() wire.Status {
 	}
 	c.resumeOpen(o, &info, createActionOpened)
 	return wire.StatusSuccess
+}
+
+func (c *creation) waitForDisconnect(o *open) {
+	timeout := time.After(disconnectTimeout)
+	for {
+		o.node.mu.Lock()
+		state, changed := o.state, o.node.getChangeSignal()
+		o.node.mu.Unlock()
+		if state != openConnected && state != openDetached {
+			return
+		}
+		c.request.Exchange.PrepareToBlock()
+		select {
+		case <-changed:
+		case <-timeout:
+			return
+		}
+	}
 }
 
 // resumeOpen answers a reconnect or a replay, and then sends the break that o has missed. The caller
