@@ -47,7 +47,8 @@ Three rows look free or better, and were not taken:
 - No application in the matrix rewrites its lock file while it runs. One that does makes the same requests as a restart after a crash, and a missing copy is the worse error.
 
 The 20 were 8 from such overwritten lock files, 6 from unstored backups that raced in an outage, 3 from a blind save that also replaced a backup with an unknown name,
-and 3 from an editor that reloads on notification and saves by deleting. The last were fixed afterwards.
+and 3 from an editor that reloads on notification and saves by deleting. The last were fixed afterwards, and so was the race for known backup names.
+Six remain in the matrix, which now permits the first 8: each is a second copy, of a backup with an unknown name, in a real conflict.
 
 ## Records in the bucket
 

@@ -1,14 +1,9 @@
 package conflict
 
 import (
-	"time"
-
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 )
-
-// maxSaveStepDelay is how soon after renaming a document an application creates its successor.
-const maxSaveStepDelay = 15 * time.Second
 
 // GetReplaced returns the version that a save by saver replaces at a name that shows shown, or nil.
 // Applications remove a document before they put its successor there, so that can be a removed version.
@@ -46,26 +41,19 @@ func GetRenameSource(directoryID uint64, version *record.Version) namespace.Key 
 	return namespace.Key{}
 }
 
-// IsRedundantBackup reports whether backup is old content of the file at its GetRenameSource, which
-// now shows successor. Such content is in that file's history.
-func IsRedundantBackup(backup, successor *record.Version) bool {
-	// A file that was created at the name much later is another one, such as the next draft.
-	creationTime := namespace.ConvertFromFileTime(successor.GetMetadata().GetCreationTime())
-	continuesFile := creationTime.Sub(time.Unix(0, backup.SaveTime)) <= maxSaveStepDelay
-	return followsBackup(backup, successor) && (hasBackupName(backup) || continuesFile)
-}
-
 // DiscardsBackup reports whether a client that deletes backup, or renames successor onto it, only discards
 // old content of successor's file. hasLoadedFile says that the client's device has loaded that file.
 func DiscardsBackup(backup, successor *record.Version, hasLoadedFile bool) bool {
 	// Two devices that each write "x.new" and rename it to "x" differ only in that from two that keep backups.
 	isEditingSuccessor := hasLoadedFile && successor.GetSaveTime() > backup.SaveTime
-	return followsBackup(backup, successor) && (hasBackupName(backup) || isEditingSuccessor)
+	return IsRedundantBackup(backup, successor) && (hasBackupName(backup) || isEditingSuccessor)
 }
 
 func hasBackupName(version *record.Version) bool { return version.RenamedFrom != "" }
 
-func followsBackup(backup, successor *record.Version) bool {
+// IsRedundantBackup reports whether the save that made backup has finished, given that its GetRenameSource
+// now shows successor. The content of backup is then in that file's history.
+func IsRedundantBackup(backup, successor *record.Version) bool {
 	if !namespace.IsLive(successor) {
 		return false
 	}

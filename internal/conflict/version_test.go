@@ -2,7 +2,6 @@ package conflict
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -53,16 +52,6 @@ func TestDiscardsBackup(t *testing.T) {
 	} {
 		assert.Equal(t, test.expected, DiscardsBackup(test.replaced, test.incoming, test.hasLoadedFile), name)
 	}
-}
-
-func TestIsRedundantBackup(t *testing.T) {
-	createdAfter := func(delay time.Duration) *record.Version {
-		return &record.Version{Metadata: &record.Metadata{CreationTime: namespace.ConvertToFileTime(int64(delay))}}
-	}
-	assert.True(t, IsRedundantBackup(&record.Version{}, createdAfter(time.Second)))
-	assert.False(t, IsRedundantBackup(&record.Version{}, createdAfter(time.Minute)))
-	assert.True(t, IsRedundantBackup(&record.Version{RenamedFrom: "x.dwg"}, createdAfter(time.Minute)))
-	assert.False(t, IsRedundantBackup(&record.Version{RenamedFrom: "x.dwg"}, nil))
 }
 
 func TestSupersedesCopy(t *testing.T) {
