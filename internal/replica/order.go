@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 )
 
@@ -18,6 +19,13 @@ func getClientPosition(change *record.Change) clientPosition {
 
 func (p clientPosition) isLess(other clientPosition) bool {
 	return cmp.Or(cmp.Compare(p.directoryID, other.directoryID), cmp.Compare(p.clientID, other.clientID), cmp.Compare(other.changeID, p.changeID)) < 0
+}
+
+// IsMadeByAuthor reports whether the client that made the change file may be the author of its version.
+func IsMadeByAuthor(file *record.FileChange) bool {
+	version, author := file.Version, namespace.GetAuthor(file.Version)
+	isOtherDevice := file.ClientId != 0 && author.DeviceId != 0 && file.ClientId != getClientID(author)
+	return version.User == author.User && version.Site == author.Site && !isOtherDevice
 }
 
 // getClientID returns the FileChange.client_id of actor.

@@ -45,7 +45,8 @@ func (u *upload) findPredecessor(r *replica.Reconciliation, change *record.Chang
 		queue := r.GetQueue(key)
 		attempted := listAttempted(queue)
 		isOvertaken := awaitsSuperseded(r, earlier) || u.scheduler.hasFailed(key)
-		if isOvertaken || attempted == nil && isNeverVisible(earlier, change, queue, entry) {
+		isUnordered := slices.Contains(attempted, earlier) && storesOnlyHistory(attempted, entry)
+		if isOvertaken || isUnordered || attempted == nil && isNeverVisible(earlier, change, queue, entry) {
 			return true
 		}
 		result.change = earlier

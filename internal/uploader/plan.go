@@ -92,7 +92,7 @@ func (u *upload) planPut(r *replica.Reconciliation, queue []*record.Change, read
 	if err != nil {
 		return nil, err
 	}
-	if readyCount == len(queue) && !needsPut(queue, entry) {
+	if readyCount == len(queue) && (!needsPut(queue, entry) || storesOnlyHistory(queue, entry)) {
 		inOrderCount, blocker = len(queue), nil
 	}
 	if blocker != nil && inOrderCount > 0 && !isTransient(u.task.key.Name) {
@@ -187,6 +187,13 @@ func needsPut(changes []*record.Change, entry *record.Entry) bool {
 	return !getLastVersion(changes).IsTombstone || namespace.IsLive(entry.GetVersion()) || len(listHistory(changes, getLastVersion(changes))) > 0
 }
 
+// storesOnlyHistory reports whether one put stores queue, and leaves a transient name absent. No client sees
+// that put, so it has no order.
+func storesOnlyHistory(queue []*record.Change, entry *record.Entry) bool {
+	last := getLastVersion(queue)
+	return last.IsTombstone && isTransient(last.Name) && !namespace.IsLive(entry.GetVersion()) && countFitting(queue) == len(queue)
+}
+
 // hasNoEffect reports whether queue creates and removes a name that was never stored, and waits for nothing
 // but the creation of its directory. Office for Mac moves the original through a temporary directory,
 // and the new content must not wait a round trip for that.
@@ -218,16 +225,17 @@ func listHistory(changes []*record.Change, head *record.Version) (history []*rec
 		if next := slices.IndexFunc(later, func(change *record.Change) bool { return !change.GetFile().IsMetadataOnly }); next >= 0 {
 			successor = getVersion(later[next])
 		}
-		if belongsInHistory(version, successor, getLastVersion(changes)) {
+		if belongsInHistory(change.GetFile(), successor, getLastVersion(changes)) {
 			history = append(history, applyPendingMetadata(version, changes))
 		}
 	}
 	return history
 }
 
-// belongsInHistory reports whether version, which successor replaced before it was stored, is stored anyway.
+// belongsInHistory reports whether the save file, which successor replaced before it was stored, is stored anyway.
 // last is the latest pending version of its name.
-func belongsInHistory(version, successor, last *record.Version) bool {
+func belongsInHistory(file *record.FileChange, successor, last *record.Version) bool {
+	version := file.Version
 	isTemporary := namespace.IsTemporary(version.Name)
 	switch {
 	case namespace.IsEphemeral(version.Name):
@@ -241,8 +249,7 @@ func belongsInHistory(version, successor, last *record.Version) bool {
 		return version.MovedFrom != nil || isEarlierVersion && !isTemporary
 	case isTemporary:
 		// A document can have such a name. Stored content that another author renamed is retained at the source.
-		author := namespace.GetAuthor(version)
-		isRetainedAtSource := version.Content.GetLocalId() == 0 && (version.User != author.User || version.Site != author.Site)
+		isRetainedAtSource := version.Content.GetLocalId() == 0 && !replica.IsMadeByAuthor(file)
 		return !isRetainedAtSource && namespace.IsHandoff(version, successor)
 	}
 	return true

@@ -158,12 +158,16 @@ var saveStyles = map[string][]string{
 }
 
 func (c client) save(style, name string, data []byte) error {
-	directory, _ := path.Split(name)
-	replacer := strings.NewReplacer("{name}", name, "{stem}", strings.TrimSuffix(name, path.Ext(name)), "{directory}", directory)
 	if saveStyles[style] == nil {
 		return fmt.Errorf("unknown save style %q", style)
 	}
-	for _, step := range saveStyles[style] {
+	return c.runSaveSteps(saveStyles[style], name, data)
+}
+
+func (c client) runSaveSteps(steps []string, name string, data []byte) error {
+	directory, _ := path.Split(name)
+	replacer := strings.NewReplacer("{name}", name, "{stem}", strings.TrimSuffix(name, path.Ext(name)), "{directory}", directory)
+	for _, step := range steps {
 		fields := strings.Fields(step)
 		target := replacer.Replace(fields[1])
 		var err error

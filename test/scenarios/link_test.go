@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sitefs/internal/feed"
@@ -20,6 +21,8 @@ type link struct {
 	mu        sync.Mutex
 	faults    linkFaults
 	listCount int // Listings of entries/.
+
+	entryPutCount, entryGetCount atomic.Int64
 }
 
 type linkFaults struct {
@@ -71,6 +74,9 @@ func request[T any](ctx context.Context, s linkedStore, send func() (T, error)) 
 }
 
 func (s linkedStore) Put(ctx context.Context, key string, body []byte, condition objectstore.Condition) (objectstore.Version, error) {
+	if strings.Contains(key, "entries/") {
+		s.link.entryPutCount.Add(1)
+	}
 	return request(ctx, s, func() (objectstore.Version, error) {
 		var isRefused bool
 		s.link.change(func(faults *linkFaults) {
@@ -93,6 +99,9 @@ func (s linkedStore) Get(ctx context.Context, key string, options objectstore.Ge
 		if faults.refusesPackReads || faults.packReadDelay > 0 && platform.Sleep(ctx, platform.System{}, faults.packReadDelay) != nil {
 			return objectstore.Object{}, errLinkDown
 		}
+	}
+	if strings.Contains(key, "entries/") {
+		s.link.entryGetCount.Add(1)
 	}
 	return request(ctx, s, func() (objectstore.Object, error) { return s.bucket.Get(ctx, key, options) })
 }
