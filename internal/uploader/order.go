@@ -2,6 +2,7 @@ package uploader
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"sitefs/internal/namespace"
@@ -187,7 +188,11 @@ func (u *upload) attemptGroup(r *replica.Reconciliation, queue []*record.Change,
 				return nil, true, nil
 			}
 		}
-		if members == nil || slices.ContainsFunc(members, func(member *groupMember) bool { return !u.canAttempt(r, member, members) }) {
+		if members == nil {
+			continue
+		}
+		if index := slices.IndexFunc(members, func(member *groupMember) bool { return !u.canAttempt(r, member, members) }); index >= 0 {
+			u.awaitMember(r, members[index])
 			continue
 		}
 		for _, member := range members {
@@ -202,6 +207,18 @@ func (u *upload) attemptGroup(r *replica.Reconciliation, queue []*record.Change,
 // precedes reports whether the put of attempted completes without change.
 func precedes(r *replica.Reconciliation, attempted []*record.Change, change *record.Change) bool {
 	return attempted[len(attempted)-1].Id < change.Id && len(listPendingPrerequisites(r, attempted)) == 0
+}
+
+// awaitMember makes the task run again when member, which keeps its group from being attempted, may be ready.
+// Only the name with the group's first change forms it, and that need not be a direct successor of member.
+func (u *upload) awaitMember(r *replica.Reconciliation, member *groupMember) {
+	if member.key == u.task.key {
+		return
+	}
+	u.scheduler.wakeAfterName(successor{job: u.task.job, blockerID: math.MaxUint64}, member.changes[0])
+	for _, prerequisite := range listPendingPrerequisites(r, member.changes) {
+		u.scheduler.wakeAfterChange(u.task.job, prerequisite)
+	}
 }
 
 // collectGroup returns the unattempted changes that must not appear after last, or nil if they have too many names.
