@@ -64,6 +64,8 @@ func TestErrorsNameKeyAndValue(t *testing.T) {
 		{`"firm"`, "\"firm\"\nendpoints = [\"http://127.0.0.1:9\"]", []string{"store.endpoints", "allow_http"}},
 		{`"firm"`, `"firm"` + "\nprefix = '" + strings.Repeat("p", 1000) + "'", []string{"store.prefix", "at most 512 bytes"}},
 		{`\2027\`, `\..\`, []string{"smb.shares.path"}},
+		{"[cache]", "[smb]\ndomain_sid = 'S-1-5-21-1-2-3-500'\n[cache]", []string{"smb.domain_sid", "3-500"}},
+		{"[cache]", "[smb]\ndomain_name = 'corp.example.com'\n[cache]", []string{"smb.domain_name", "NetBIOS"}},
 		{"Projects", "ipc$", []string{"smb.shares.name"}},
 	} {
 		_, err := loadGateway(t, strings.Replace(validFile, test.original, test.replacement, 1))
