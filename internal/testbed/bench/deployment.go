@@ -95,15 +95,16 @@ func (d *Deployment) startProcess(ctx context.Context, name string, command *exe
 }
 
 // startMount runs a FUSE daemon and waits until mountPoint is mounted.
-func (d *Deployment) startMount(ctx context.Context, name, mountPoint string, command *exec.Cmd) (*cluster.Process, error) {
+func (d *Deployment) startMount(ctx context.Context, name, mountPoint string, command *exec.Cmd) error {
 	d.addCleanup(func() { _ = exec.Command("fusermount3", "-u", "-z", mountPoint).Run() })
-	return d.startProcess(ctx, name, command, func(context.Context) error {
+	_, err := d.startProcess(ctx, name, command, func(context.Context) error {
 		var inner, outer syscall.Stat_t
 		if syscall.Stat(mountPoint, &inner) != nil || syscall.Stat(d.directory, &outer) != nil || inner.Dev == outer.Dev {
 			return fmt.Errorf("%s is not mounted", mountPoint)
 		}
 		return nil
 	})
+	return err
 }
 
 // serveHTTP serves handler on a loopback address until Stop.

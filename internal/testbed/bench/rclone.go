@@ -12,7 +12,6 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"sitefs/internal/testbed/cluster"
@@ -55,7 +54,7 @@ func startRclone(ctx context.Context, d *Deployment, profile cluster.Profile, is
 		return err
 	}
 	d.Description.StoreAddresses, d.Description.StoreLatencyMilliseconds = []string{storeAddress}, profile.StoreLatency.Seconds()*1000
-	var mounts []*cluster.Process
+	controlAddresses := make([]string, len(d.Description.Sites))
 	for siteIndex, site := range d.Description.Sites {
 		endpoint, err := d.addRoute(siteIndex, storeAddress)
 		if err != nil {
@@ -65,25 +64,26 @@ func startRclone(ctx context.Context, d *Deployment, profile cluster.Profile, is
 		if err != nil {
 			return err
 		}
+		if err := d.reserveAddresses(&controlAddresses[siteIndex]); err != nil {
+			return err
+		}
 		command := exec.Command("rclone", "mount", ":s3:"+access.Bucket, mountPoint, "--config=", "--cache-dir="+mountPoint+".cache", "--vfs-cache-mode=full",
-			"--s3-provider=Minio", "--s3-endpoint=http://"+endpoint,
+			"--s3-provider=Minio", "--s3-endpoint=http://"+endpoint, "--rc", "--rc-addr="+controlAddresses[siteIndex],
 			"--s3-access-key-id="+access.AccessKey, "--s3-secret-access-key="+access.SecretKey)
 		if isTuned {
 			command.Args = append(command.Args, strings.Fields(rcloneTuning)...)
 		}
-		mount, err := d.startMount(ctx, site.Name+"-rclone", mountPoint, command)
-		if err != nil {
+		if err := d.startMount(ctx, site.Name+"-rclone", mountPoint, command); err != nil {
 			return err
 		}
-		mounts = append(mounts, mount)
 		if err := d.StartSamba(ctx, siteIndex, mountPoint, selectSambaTuning(isTuned)); err != nil {
 			return err
 		}
 	}
 	if !isTuned { // The default directory cache lasts five minutes.
 		d.invalidateCaches = func() {
-			for _, mount := range mounts {
-				mount.SendSignal(syscall.SIGHUP)
+			for _, address := range controlAddresses { // SIGHUP does not refresh a directory in which the site has made another.
+				_ = exec.CommandContext(ctx, "rclone", "rc", "--config=", "--url=http://"+address, "vfs/refresh", "recursive=true").Run()
 			}
 		}
 	}

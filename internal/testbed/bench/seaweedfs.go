@@ -36,7 +36,7 @@ func startSeaweedFS(ctx context.Context, d *Deployment, _ cluster.Profile, isTun
 		if isTuned {
 			command.Args = append(command.Args, strings.Fields(seaweedTuning)...)
 		}
-		if _, err := d.startMount(ctx, site.Name+"-weed", mountPoint, command); err != nil {
+		if err := d.startMount(ctx, site.Name+"-weed", mountPoint, command); err != nil {
 			return err
 		}
 		if err := d.StartSamba(ctx, siteIndex, mountPoint, selectSambaTuning(isTuned)); err != nil {
