@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -222,17 +223,21 @@ func (a *adopter) findImported(key namespace.Key, objectKey string) (*record.Imp
 
 // isCopiedVersion reports whether object, whose key was imported before, is only the copy of what was
 // imported. Taking it for a new write would undo every later edit and delete of the file.
-func (a *adopter) isCopiedVersion(object listedObject, imported *record.ImportedObject, entry *record.Entry) bool {
-	if !a.origin.IsCopy {
-		return false
+func (a *adopter) isCopiedVersion(ctx context.Context, object listedObject, imported *record.ImportedObject, entry *record.Entry) (bool, error) {
+	if !a.origin.IsCopy || imported == nil || imported.VersionId == object.VersionID {
+		return false, nil
 	}
 	etagHash := bucketcopy.HashETag(object.ETag)
-	if bucketcopy.IsSameETag(imported.EtagHash, etagHash) {
-		return true
+	if object.hasOlderVersion && bucketcopy.IsSameETag(imported.EtagHash, etagHash) { // A repeated backup has several versions.
+		versions, err := objectstore.ListKeyVersions(ctx, platform.System{}, a.config.Bucket, object.Key)
+		mayHaveOtherCopy := slices.ContainsFunc(versions, func(version objectstore.Version) bool {
+			return version.VersionID != object.VersionID && !a.origin.HasOtherBytes(etagHash, bucketcopy.HashETag(version.ETag))
+		})
+		return !mayHaveOtherCopy, err
 	}
 	content := entry.GetVersion().GetContent()
 	hasOtherSize := content.GetLocation().GetKey() == object.Key && content.Size != object.Size
-	return !object.hasOlderVersion && !hasOtherSize && !a.origin.HasOtherBytes(imported.EtagHash, etagHash)
+	return !object.hasOlderVersion && !hasOtherSize && !a.origin.HasOtherBytes(imported.EtagHash, etagHash), nil
 }
 
 func (a *adopter) adoptObject(ctx context.Context, parent targetDirectory, name string, object listedObject) (err error) {
@@ -243,8 +248,12 @@ func (a *adopter) adoptObject(ctx context.Context, parent targetDirectory, name 
 			return err
 		}
 	}
+	isCopied, err := a.isCopiedVersion(ctx, object, imported, entry)
+	if err != nil {
+		return err
+	}
 	// A resumed listing may be older than another run's import.
-	if imported != nil && (imported.VersionId == object.VersionID || a.isCopiedVersion(object, imported, entry) ||
+	if imported != nil && (imported.VersionId == object.VersionID || isCopied ||
 		imported.LastModified > max(a.listingStart.UnixNano(), object.LastModified.UnixNano())) {
 		a.unchangedCount.Add(1)
 		return nil

@@ -288,3 +288,33 @@ func TestInventoryKeepsUnversionedAndArchivedObjects(t *testing.T) {
 		return true
 	}))
 }
+
+func TestImportInACopyFindsOnlyTheKeysThatWereOverwritten(t *testing.T) {
+	runWithVolume(t, func(t *testing.T, v volume) {
+		v.putObject("edited", "first")
+		v.putObject("overwritten", "first")
+		v.runImport(v.newConfig())
+		v.saveFile("edited", "edit")
+		v.putObject("overwritten", "later")
+		time.Sleep(time.Minute)
+		page, err := v.bucket.ListVersions(t.Context(), objectstore.ListOptions{})
+		require.NoError(t, err)
+		for _, listed := range page.Objects {
+			if listed.IsLatest {
+				object, err := v.bucket.Get(t.Context(), listed.Key, objectstore.GetOptions{})
+				require.NoError(t, err)
+				if listed.Key == "edited" {
+					v.putObject(listed.Key, "from an earlier backup")
+				}
+				v.putObject(listed.Key, string(object.Body))
+			}
+			require.NoError(t, v.bucket.Delete(t.Context(), listed.Key, listed.VersionID))
+		}
+		require.EqualValues(t, 1, v.runImport(v.newConfig()).ChangedCount)
+		overwritten, err := v.index.GetEntry(namespace.NewKey(namespace.RootID, "overwritten"))
+		require.NoError(t, err)
+		object, err := v.bucket.Get(t.Context(), "overwritten", objectstore.GetOptions{VersionID: overwritten.Version.Content.Location.VersionId})
+		require.NoError(t, err)
+		require.Equal(t, "later", string(object.Body))
+	})
+}
