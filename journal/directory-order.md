@@ -31,3 +31,15 @@ Dependent directory operations are published in one submission. A make has no ef
 | A group may take a whole queue | It ended with the delete in the middle of a save, and exposed the gap |
 | A name that cannot form a group stores its first change | Two names took turns for ever, each while the other was in flight: 15 puts for 20 saves instead of 2 |
 | Order and prerequisites both point backwards, so they cannot form a cycle | A rename's source waits for a later destination once the first has lost a race: 1% of the seeds never converged |
+| A temporary name that is absent again never needs a put | It does when it holds a handoff version. Word's save waited for the original that it had moved aside, whose delete waited for the save, until a 1 s hold ended. With `firm`, p99 of small warm saves was 1,291-1,303 ms instead of 357-388 |
+| Waking direct successors is enough | Only a group's first name forms it. Three interleaved Word saves sometimes waited 2 s for a timer |
+
+That 1 s hold had two causes. On the simulated clock, with an 80 ms round trip (`test/scenarios/save_latency_test.go`), the slowest of four Word saves took:
+
+| Case | Fix | Before | After |
+|---|---|---|---|
+| Two devices of one user, 3 s apart | The document's history retains what another device moved aside, so the temporary name needs no put | 1,082 ms, 12 puts | 86 ms, 4 puts |
+| Two users, 20 ms apart, so the original is not stored yet | A put that leaves a temporary name absent has no order | 1,198 ms, 7 puts | 141 ms, 5 puts |
+
+Order costs CPU in a backlog: planning took 3.2 s of a profile of 32 saving clients, against 0.9 s without order. Skipping the search for predecessors of a held temporary file did not help
+(600 saves by rename took 6,852 plans instead of 6,373), and was dropped.
