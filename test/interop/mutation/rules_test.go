@@ -1,0 +1,180 @@
+//go:build interop
+
+package mutation
+
+// edit replaces the only occurrence of original in a file under internal/.
+type edit struct{ path, original, replacement string }
+
+var mutations = map[string][]edit{
+	"every put has an intent": {
+		{"namespace/apply.go", "a.applyIntent(kind.Intent)", "_ = kind"},
+	},
+	"content is synced before it is served": {
+		{"cache/read.go", "if !mayLackManifest && !c.items.HasUnsyncedItems() {", "if true {"},
+	},
+	"stored content is synced before its save is retired": {
+		{"cache/promote.go", "defer c.syncView(c.lifetime, v, content.LocalId)", ""},
+	},
+	"the head that a put lost to is published": {
+		{"feed/commit.go", "if outcomes = append(outcomes, newOutcomeRecord(head)); head.Version.SaveId != header.Head.SaveId {",
+			"if head.Version.SaveId != header.Head.SaveId {\nreturn errors.Join(c.publishOutcomes(ctx, outcomes...), c.progress.WaitUntil(ctx, pending.isDone))\n}\n" +
+				"if outcomes = append(outcomes, newOutcomeRecord(head)); false {"},
+	},
+	"a remotely changed name goes to the front of the upload queue": {
+		{"uploader/wait.go", "s.schedule(job{target: target{key: key}}, true)", "s.schedule(job{target: target{key: key}}, false)"},
+	},
+	"a lost disk is noticed": {
+		{"site/disk.go", "s.Volume.RecordBaseLoss(ctx, lastUseTime)", "error(nil)"},
+	},
+	"an attempt is journaled": {
+		{"replica/replica.go", "r.pending.restoreQueueInvariant(file)", "file.Attempt = nil"},
+		{"uploader/plan.go", "attemptIndex >= 0 || r.WasReplayed", "r.WasReplayed"},
+	},
+	"a conflict copy is stored first": {
+		{"replica/files.go", "t.copyIDs[key], ", ""},
+		{"replica/reconcile.go", "if copyID != 0 {", "if copyID != 0 && false {"},
+	},
+	"a tombstone waits for the destination of its rename": {
+		{"replica/files.go", "t.stageFile(tombstone, nil, destinationID)", "t.stageFile(tombstone, nil, destinationID*0)"},
+	},
+	"a tombstone goes with its replacement": {
+		{"uploader/reduce.go", "	count := readyCount\n", "	if readyCount > 0 && getVersion(queue[0]).IsTombstone {\nreturn queue[:1]\n}\ncount := readyCount\n"},
+	},
+	"writer IDs are random at each start": {
+		{"feed/publisher.go", "writerID: platform.NewID(client.runtime)", "writerID: uint64(client.config.Site[len(client.config.Site)-1])"},
+	},
+	"directory operations apply once": {
+		{"index/transaction.go", "AddOperationID(id uint64) bool {\n", "AddOperationID(id uint64) bool {\nif id != 0 {\nreturn true\n}\n"},
+	},
+	"conflicts are checked at acknowledgement": {
+		{"vfs/conflict.go", "err = t.applyVerdict(check.verdict, save.key)", "_ = check"},
+	},
+	"conflicts are checked at upload": {
+		{"uploader/plan.go", "replica.FindRace(queue, entry); exists", "replica.FindRace(queue, entry); false && exists"},
+	},
+	"a save is checked against the version that it removed": {
+		{"conflict/version.go", "if isOwnDelete || shown.IsRenamed {", "if false {"},
+	},
+	"a save is later than every version seen": {
+		{"replica/files.go", "latestTime+1", "latestTime*0"},
+	},
+	"a stored backup needs no copy": {
+		{"replica/files.go", "version.RenamedFrom, version.WasStoredWhenRenamed = source.Name, !node.IsPending", "_ = version"},
+	},
+	"a put waits for its directory": {
+		{"replica/files.go", "r.pending.getMakeID(key.DirectoryID), ", ""},
+		{"uploader/plan.go", "u.awaitDirectory(r, u.task.key.DirectoryID); !isPresent", "u.awaitDirectory(r, namespace.RootID); !isPresent"},
+	},
+	"a lost reply is recognized in the key's versions": {
+		{"uploader/plan.go", "if isUncertain && ", "if false && isUncertain && "},
+	},
+	"the floor is checked after a feed request": {
+		{"feed/floor.go", "if sequence <= floor.Position {", "if false {"},
+	},
+	"the journal is synced": {
+		{"journal/sync.go", "location.file.Sync()", "func() error { _ = location; return nil }()"},
+	},
+	"the journal's directory is synced": {
+		{"journal/sync.go", "if includesDirectory {", "if false {"},
+	},
+	"large content is synced": {
+		{"cache/blob.go", "b.syncErr = b.writer.Sync()", "b.syncErr = nil"},
+	},
+	"a delete stays void after the remote save is deleted": {
+		{"merge/file.go", "case local.IsDeleted && hasRemoteEdit:", "case local.IsDeleted && hasRemoteEdit && !remote.IsDeleted:"},
+	},
+	"the local state is synced": {
+		{"replica/local.go", "r.config.State.Sync()", "error(nil)"},
+	},
+	"a handoff version is retained": {
+		{"retention/retention.go", "if namespace.IsHandoff(replaced, successor) {", "if false && namespace.IsHandoff(replaced, successor) {"},
+	},
+	"another device is another author": {
+		{"namespace/author.go", " && a.GetDeviceId() == b.GetDeviceId()", ""},
+	},
+	"a colleague's rename onto a file is a handoff": {
+		{"namespace/author.go", "!isReplacedByAuthor ||", "false && !isReplacedByAuthor ||"},
+	},
+	"a possibly overwritten version is kept with its file": {
+		{"retention/retention.go", "isPossiblyOverwritten && !p.IsFileGone", "false"},
+	},
+	"an ambiguous save marks the replaced version": {
+		{"vfs/conflict.go", "version.PossiblyOverwrittenSaveId = replaced.SaveId", ""},
+	},
+	"a read after a notification is not a load": {
+		{"conflict/load.go", "if evidence.FollowsNotification ||", "if false ||"},
+	},
+	"a read under an older lock file is not a load": {
+		{"conflict/load.go", "evidence.Lock == LockOlder ||", ""},
+	},
+	"a new device inherits its user's load record": {
+		{"conflict/load.go", "return c.getRank() == 0 && c.NamesCurrentVersion", "return !c.IsSameDevice"},
+	},
+	"load records reach other sites": {
+		{"loads/fetch.go", "site, batch.Records)", "site, nil)"},
+	},
+	"a load record belongs to its path": {
+		{"vfs/load_record.go", "id != key.DirectoryID && err == nil {", "false {"},
+	},
+	"an append builds on the current version": {
+		{"conflict/verdict.go", "if updatesInPlace ||", "if false && updatesInPlace ||"},
+		{"conflict/verdict.go", "if evidence.Content == OriginNewer ||", "if false ||"},
+	},
+	"half of a file is a load": {
+		{"conflict/load.go", "halfBytes := (sizeBytes + 1) / 2", "halfBytes := sizeBytes"},
+	},
+	"a backup may have any name": {
+		{"conflict/version.go", "|| isEditingSuccessor)", "|| false && isEditingSuccessor)"},
+	},
+	"one line of edits has one conflict copy": {
+		{"replica/conflict_copy.go", "(isSuperseded || name.covers", "(false && isSuperseded || name.covers"},
+	},
+	"deleting a conflict copy makes no other": {
+		{"conflict/verdict.go", " && !evidence.IsConflictCopy", ""},
+	},
+	"a conflict copy grants only what the file grants": {
+		{"replica/conflict_copy.go", "metadata.SecurityDescriptor = merge.Restrict(", "_ = merge.Restrict("},
+	},
+	"racing ACL changes are merged": {
+		{"merge/metadata.go", "if len(bases) == 0 || haveSameDescriptor(local, remote) {", "if true {"},
+	},
+	"a copied descriptor is not a change": {
+		{"replica/files.go", "version.Metadata = merge.Continue(version.Metadata, previous)", ""},
+	},
+	"metadata stays with its file": {
+		{"merge/identity.go", " && GetDocumentID(a) == GetDocumentID(b)", ""},
+	},
+	"a rename takes the file ID from its source": {
+		{"namespace/apply_identity.go", "a.takeFileID(result.Holder)", ""},
+	},
+	"streams merge one by one": {
+		{"merge/file.go", "if race.Local.DocumentID != race.Remote.DocumentID {", "if true {"},
+	},
+	"a tag does not undo a delete": {
+		{"merge/file.go", "case remote.IsDeleted && !hasLocalEdit:", "case false:"},
+	},
+	"an outcome waits for the client's earlier changes": {
+		{"namespace/apply_order.go", "if len(predecessors) == 0 {", "if true {"},
+	},
+	"a put waits for the client's earlier attempts": {
+		{"uploader/order.go", "return p.change != nil && p.attempt == nil", "return false"},
+	},
+	"an exclusive update is hidden": {
+		{"vfs/publication_policy.go", "return s.isExcluded || ", "return "},
+	},
+	"a byte-range lock hides an update": {
+		{"vfs/exclusion.go", "return e.isShareMode || overlaps || isByHolder && e.isActive(now)", "return e.isShareMode || false && overlaps"},
+	},
+	"an idle writer's update is shown": {
+		{"vfs/exclusion.go", "return now.Sub(e.useTime).Abs() < hiddenTimeout", "return true"},
+	},
+	"a tag does not commit another handle's writes": {
+		{"vfs/stream_selection.go", "case len(others) == 0:", "case true:"},
+	},
+	"a file that is never idle is stored": {
+		{"vfs/publication_policy.go", "return !isBacklogged && s.age >= maxDraftAge", "return false"},
+	},
+	"hidden data is stored as a draft": {
+		{"drafts/drafts.go", "isDue = now.Sub(d.unstoredSince).Abs() >= storeDelay", ""},
+	},
+}

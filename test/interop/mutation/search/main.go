@@ -1,0 +1,31 @@
+// Search prints a seed that fails one of the simulation's checks. A panic does not count, because it
+// would not show that the checks detect a mutation. Unlike the testbed, it links only simulated packages,
+// so a mutant builds quickly.
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"strings"
+
+	"sitefs/internal/testbed/simulation"
+)
+
+const (
+	maxSeedCount = 40_000
+	workerCount  = 4
+)
+
+func main() {
+	ctx, cancel := context.WithCancel(context.Background())
+	simulation.RunSeeds(ctx, 1, maxSeedCount, workerCount, func(_ simulation.Result, err error) {
+		if err != nil && ctx.Err() == nil && !strings.Contains(err.Error(), "panic") {
+			fmt.Println(err)
+			cancel()
+		}
+	})
+	if ctx.Err() == nil {
+		log.Fatalf("none of %d seeds fails a check", maxSeedCount)
+	}
+}
