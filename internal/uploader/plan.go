@@ -216,7 +216,8 @@ func hasNoEffect(r *replica.Reconciliation, queue []*record.Change, entry *recor
 
 // listHistory returns the saves of changes that an entry object with head has to keep, oldest first.
 func listHistory(changes []*record.Change, head *record.Version) (history []*record.Version) {
-	for index, change := range changes {
+	nextStored := head
+	for index, change := range slices.Backward(changes) {
 		version, successor := getVersion(change), head
 		if !isSave(change) || version.SaveId == head.GetSaveId() {
 			continue
@@ -225,11 +226,22 @@ func listHistory(changes []*record.Change, head *record.Version) (history []*rec
 		if next := slices.IndexFunc(later, func(change *record.Change) bool { return !change.GetFile().IsMetadataOnly }); next >= 0 {
 			successor = getVersion(later[next])
 		}
-		if belongsInHistory(change.GetFile(), successor, getLastVersion(changes)) {
+		if belongsInHistory(change.GetFile(), successor, getLastVersion(changes)) || mayShowHandoff(change.GetFile(), nextStored) {
 			history = append(history, applyPendingMetadata(version, changes))
+			nextStored = version
 		}
 	}
+	slices.Reverse(history)
 	return history
+}
+
+// mayShowHandoff reports whether the collector needs the save file to tell who replaced the version before
+// it, because nextStored, which would follow that version otherwise, does not say the same.
+func mayShowHandoff(file *record.FileChange, nextStored *record.Version) bool {
+	version := file.Version
+	mayReplaceEdit := file.BaseWasLive || file.BaseSaveId != 0 && !namespace.IsTemporary(version.Name)
+	hasOtherAuthor := namespace.IsHandoff(version, nextStored)
+	return !namespace.IsEphemeral(version.Name) && (version.FollowsHandoff || mayReplaceEdit && hasOtherAuthor)
 }
 
 // belongsInHistory reports whether the save file, which successor replaced before it was stored, is stored anyway.
