@@ -79,7 +79,7 @@ func (s *session) writeSteps(handle vfs.Handle, previous *content, update *hidde
 		}
 		update.wasInterrupted = !update.isHidden(s.scheduler.Now())
 		update.lastWriteTime = start
-		if s.drawChance(0.2) && isEnabled("streams") {
+		if s.drawChance(0.2) {
 			colleague := *s
 			colleague.client = s.newClient(readerNumber)
 			_ = colleague.writeTag(handle.Path()) // Its failure does not concern the writer.

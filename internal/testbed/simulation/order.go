@@ -49,7 +49,7 @@ func (m *machine) checkHeadOrder(name string, previous, head *content) {
 		delete(order.successors, head)
 		head.wasReplayed = true
 	}
-	if isEnabled("streams") && previous == nil && slices.Contains(order.heads, head) && !head.wasReplayed && m.model.gapCounts[name] == 0 {
+	if previous == nil && slices.Contains(order.heads, head) && !head.wasReplayed && m.model.gapCounts[name] == 0 {
 		m.fail("P3: %v returned to %q after its removal was stored", head, name)
 	}
 	m.checkOrder(name, order.heads, head)

@@ -48,7 +48,7 @@ var themes = []theme{accessTheme, streamTheme, directoryOrderTheme}
 func (s *simulation) drawOperations() []func(*client) error {
 	operations := []func(*client) error{drawElement(s, clientOperations...)}
 	share := 0.5
-	if drawn := drawElement(s, themes...); s.drawChance(0.4) && (drawn.directory != taggedDirectory || isEnabled("streams")) && !s.startsInFormat1() {
+	if drawn := drawElement(s, themes...); s.drawChance(0.4) && !s.startsInFormat1() {
 		if err := s.setUpTheme(drawn); err != nil {
 			s.fail("set up %q: %w", drawn.directory, err)
 		}
@@ -123,9 +123,7 @@ func (s *session) drawPath(isDirectory bool) string {
 	}
 	tree := map[string]vfs.Info{}
 	_ = s.listTree(workDirectory, tree)
-	if isEnabled("identity") {
-		s.checkFileIDs(tree)
-	}
+	s.checkFileIDs(tree)
 	maps.DeleteFunc(tree, func(_ string, info vfs.Info) bool { return info.IsDirectory != isDirectory })
 	if len(tree) == 0 {
 		return workDirectory
