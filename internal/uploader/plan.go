@@ -241,7 +241,10 @@ func mayShowHandoff(file *record.FileChange, nextStored *record.Version) bool {
 	version := file.Version
 	mayReplaceEdit := file.BaseWasLive || file.BaseSaveId != 0 && !namespace.IsTemporary(version.Name)
 	hasOtherAuthor := namespace.IsHandoff(version, nextStored)
-	return !namespace.IsEphemeral(version.Name) && (version.FollowsHandoff || mayReplaceEdit && hasOtherAuthor)
+	if file.IsSuperseded || namespace.IsEphemeral(version.Name) {
+		return false
+	}
+	return version.FollowsHandoff || mayReplaceEdit && hasOtherAuthor
 }
 
 // belongsInHistory reports whether the save file, which successor replaced before it was stored, is stored anyway.
