@@ -2,9 +2,15 @@ package simulation
 
 import (
 	"context"
+	"fmt"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
+	"time"
 )
+
+// seedTimeout is in real time. A seed usually takes a tenth of a second.
+const seedTimeout = 2 * time.Minute
 
 // RunSeeds simulates seedCount seeds from firstSeed on workerCount goroutines, until ctx ends. It
 // calls report for each seed, one call at a time.
@@ -15,7 +21,7 @@ func RunSeeds(ctx context.Context, firstSeed, seedCount uint64, workerCount int,
 	for range workerCount {
 		workers.Go(func() {
 			for number := startedCount.Add(1); number <= seedCount && ctx.Err() == nil; number = startedCount.Add(1) {
-				result, err := Run(Options{Seed: firstSeed + number - 1})
+				result, err := runWithWatchdog(firstSeed + number - 1)
 				mu.Lock()
 				report(result, err)
 				mu.Unlock()
@@ -23,4 +29,14 @@ func RunSeeds(ctx context.Context, firstSeed, seedCount uint64, workerCount int,
 		})
 	}
 	workers.Wait()
+}
+
+// runWithWatchdog ends the program if a task loops without yielding, which the scheduler cannot interrupt.
+func runWithWatchdog(seed uint64) (Result, error) {
+	watchdog := time.AfterFunc(seedTimeout, func() {
+		debug.SetTraceback("all")
+		panic(fmt.Sprintf("seed %d is still running after %v", seed, seedTimeout))
+	})
+	defer watchdog.Stop()
+	return Run(Options{Seed: seed})
 }
