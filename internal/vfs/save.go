@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
@@ -70,6 +73,11 @@ func (n *node) locate(view *replica.View, draft *record.Draft) *record.Draft {
 // writes of writers, if any, and is otherwise the flushed draft.
 func (h *fileHandle) saveDraft(ctx context.Context, working *workingCopy, draft *record.Draft, writers []*fileHandle) error {
 	v, file := h.volume, h.node
+	if v.restoresData(ctx, draft) { // It is then merged like a write of named streams.
+		draft = proto.CloneOf(draft)
+		draft.IsDataModified = false
+		draft.Version.Author = namespace.GetAuthor(draft.Base)
+	}
 	return v.updateWithComparison(ctx, file, func(t *transaction) (err error) {
 		var saved *snapshot
 		if !file.isDetached {
@@ -97,6 +105,23 @@ func (h *fileHandle) saveDraft(ctx context.Context, working *workingCopy, draft 
 		t.endRecreate(working)
 		return nil
 	})
+}
+
+// restoresData reports whether the writes of draft have left its base's data as it was, as when a viewer
+// stamps a header and restores it. Larger writes are compared only if they race another change.
+func (v *Volume) restoresData(ctx context.Context, draft *record.Draft) bool {
+	const (
+		maxStampBytes = 64 << 10
+		// A client that restores bytes has read them, so they are cached.
+		readTimeout = 100 * time.Millisecond
+	)
+	size := namespace.DataSize(draft.Version)
+	if draft.IsNew || !draft.IsDataModified || size != namespace.DataSize(draft.Base) || size == 0 {
+		return false
+	}
+	ctx, cancel := v.config.Runtime.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	return v.config.Cache.RestoresBase(ctx, draft.Version.Content, draft.Base.Content, size, min(size/2, maxStampBytes))
 }
 
 // saveFile checks draft for a conflict and saves it. It returns the next base of the draft's working copy,
