@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 )
@@ -51,7 +52,11 @@ func (r *Replica) emitFileChange(key namespace.Key, before, after *record.Versio
 	if !namespace.IsLive(before) && !namespace.IsLive(after) {
 		return
 	}
-	if before.GetSaveId() != after.GetSaveId() || before.GetName() != after.GetName() || !proto.Equal(before.GetMetadata(), after.GetMetadata()) {
+	// Storing a change drops its ancestors, which clients cannot see.
+	hasSameMetadata := func() bool {
+		return proto.Equal(merge.CopyMetadata(before.GetMetadata()), merge.CopyMetadata(after.GetMetadata()))
+	}
+	if before.GetSaveId() != after.GetSaveId() || before.GetName() != after.GetName() || !hasSameMetadata() {
 		r.emit(Event{Kind: EventFile, Key: key, OldVersion: before, Version: after})
 	}
 }

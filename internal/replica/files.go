@@ -82,9 +82,9 @@ func (t *Transaction) RenameFile(source namespace.Key, directoryID uint64, name 
 	if err != nil {
 		return nil, err
 	}
-	if original != nil {
-		previous = original.Metadata
-		version.Metadata = merge.Continue(version.Metadata, previous)
+	// A DACL that the original never had belongs to another file, such as one that had the name a moment ago.
+	if continued := merge.Continue(version.Metadata, original.GetMetadata()); original != nil && merge.HaveSameDACL(continued, original.Metadata) {
+		previous, version.Metadata = original.Metadata, continued
 		if !version.HasStoredFileId {
 			t.setOpened(file, original)
 		}
@@ -144,9 +144,6 @@ func (t *Transaction) findSavedOriginal(source, destination namespace.Key) (*rec
 		return nil, err
 	}
 	if node.Version.IsTombstone && t.replica.config.Runtime.Now().Sub(time.Unix(0, node.Version.SaveTime)) > maxSaveGap {
-		return nil, nil
-	}
-	if !isTemporary && !merge.HaveSameDACL(queue[len(queue)-1].GetFile().Version.Metadata, original.Metadata) {
 		return nil, nil
 	}
 	return original, nil

@@ -68,7 +68,7 @@ func (u *upload) mustStoreAlone(tombstone *record.Change, isBlockedByOrder bool)
 }
 
 func (u *upload) getTombstoneHold(tombstone *record.Change) time.Duration {
-	hasSuccessors := u.scheduler.hasSuccessors(u.task.key)
+	hasSuccessors := u.scheduler.hasSuccessorsFrom(u.task.key, tombstone.Id)
 	if hasSuccessors && !isSaveStep(tombstone) {
 		return 0
 	}

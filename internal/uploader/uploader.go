@@ -96,6 +96,9 @@ func (u *Uploader) Run(ctx context.Context) error {
 	}
 	u.scheduler.run(ctx, func() {
 		u.config.Replica.SetObserver(observer{u.scheduler, u.config.Logger})
+		// A head may have arrived before there was an observer. The plan of its name meets the same error.
+		racing, _ := u.config.Replica.FilterRacing(u.config.Replica.ListPendingKeys())
+		u.scheduler.prioritize(racing)
 		u.isRunning.Store(true)
 		u.started.Set()
 	})

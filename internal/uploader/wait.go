@@ -72,10 +72,13 @@ func (s *scheduler) wakeSuccessors(key namespace.Key) {
 }
 
 // hasSuccessors reports whether holding the changes of key would delay a save.
-func (s *scheduler) hasSuccessors(key namespace.Key) bool {
+func (s *scheduler) hasSuccessors(key namespace.Key) bool { return s.hasSuccessorsFrom(key, 0) }
+
+// hasSuccessorsFrom is hasSuccessors for the changes from firstID on.
+func (s *scheduler) hasSuccessorsFrom(key namespace.Key, firstID uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.ContainsFunc(s.successors[key], func(waiter successor) bool { return waiter.endsHold })
+	return slices.ContainsFunc(s.successors[key], func(waiter successor) bool { return waiter.endsHold && waiter.blockerID >= firstID })
 }
 
 // isBlocking reports whether a successor waits for one of changes, a prefix of a queue.
