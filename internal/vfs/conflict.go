@@ -33,8 +33,7 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	if err != nil || namespace.IsEphemeral(save.key.Name) {
 		return &snapshot{version: version}, err
 	}
-	isOtherFile := save.draft == nil && !t.isRenameAside(save.key, save.sourceKey) && !strings.HasPrefix(save.sourceKey.Name, save.key.Name)
-	if check.isOwnEdit() && !isOtherFile {
+	if check.isOwnEdit() && !t.movesOtherFile(save) {
 		version.LineId = check.findContinuedLine() // The version is staged, not yet shared.
 	}
 	if check.replaced != nil && check.verdict != conflict.VerdictDiverged {
@@ -69,6 +68,12 @@ func (t *transaction) inheritArrival(save overwrite, next *record.NameState) err
 	return err
 }
 
+// movesOtherFile reports whether save renames a document, rather than a temporary file, onto the name.
+// That neither continues a line of edits there nor starts one.
+func (t *transaction) movesOtherFile(save overwrite) bool {
+	return save.draft == nil && !t.isRenameAside(save.key, save.sourceKey) && !strings.HasPrefix(save.sourceKey.Name, save.key.Name)
+}
+
 // findContinuedLine returns the ID of the device's own line of edits that the save certainly continues, or 0.
 func (check *saveCheck) findContinuedLine() (lineID uint64) {
 	hasDiverged := check.verdict == conflict.VerdictDiverged
@@ -98,7 +103,9 @@ func (t *transaction) recordSave(check saveCheck, version *record.Version) error
 	}
 	switch last := namespace.GetLastLive(check.shown.Version); {
 	case check.isOwnEdit():
-		saved.LineId = namespace.GetLineID(version)
+		if !t.movesOtherFile(check.overwrite) {
+			saved.LineId = namespace.GetLineID(version)
+		}
 		saved.IsNewFile = !check.found.hasLoadedFile() && !check.evidence.KeepsOtherBytes
 		if check.evidence.KeepsOtherBytes && check.found.state == conflict.RecordOther {
 			setPrevious(saved, earlier) // An append replaces nothing in an editor's memory.
