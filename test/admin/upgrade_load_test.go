@@ -37,8 +37,9 @@ func TestPromisesHoldDuringARollingUpgrade(t *testing.T) {
 	})
 	installBinary(t, filepath.Join(binaryDirectory, "sitefs"), link)
 	var restarts []checker.Fault
+	stages := time.Tick(stageDuration)
 	for _, node := range nodes {
-		time.Sleep(stageDuration)
+		<-stages
 		startTime := time.Now()
 		f.Apply(cluster.Kill, node)
 		f.Apply(cluster.Start, node)
