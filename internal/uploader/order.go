@@ -127,8 +127,15 @@ func listUnstoredPredecessors(r *replica.Reconciliation, changes []*record.Chang
 	}
 	return slices.DeleteFunc(pending, func(earlier *record.Change) bool {
 		isOrdered := earlier.Id < changes[0].Id && !isTransient(getVersion(earlier).Name)
-		return !isOrdered || !isAttempted(r, earlier) || isDeferred(r, earlier)
+		return !isOrdered || !isAttempted(r, earlier) || isDeferred(r, earlier) || awaitsChangeFrom(r, earlier, changes[0].Id)
 	})
+}
+
+// awaitsChangeFrom reports whether the attempted put of change has a prerequisite with an ID of at least firstID.
+// That is so for the source of a rename whose destination has lost its put, and waiting for it would be a cycle.
+func awaitsChangeFrom(r *replica.Reconciliation, change *record.Change, firstID uint64) bool {
+	attempted := listAttempted(r.GetQueue(replica.GetKey(change.GetFile())))
+	return slices.ContainsFunc(listPendingPrerequisites(r, attempted), func(prerequisite *record.Change) bool { return prerequisite.Id >= firstID })
 }
 
 // newPrefetchStep returns the step that transfers the content of the next save in queue while its put
