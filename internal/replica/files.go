@@ -89,6 +89,12 @@ func (t *Transaction) RenameFile(source namespace.Key, directoryID uint64, name 
 			t.setOpened(file, original)
 		}
 	}
+	replaced, err := t.Lookup(destination)
+	if err != nil {
+		return nil, err
+	}
+	// The version names the device that wrote its content, and not the one that renames it.
+	version.FollowsHandoff = namespace.IsLive(replaced.Version) && !namespace.IsHandoff(replaced.Version, version) && !namespace.IsSameAuthor(actor, version.Author)
 	destinationID, err := t.stageFile(file, previous)
 	if err != nil {
 		return nil, err
@@ -133,7 +139,9 @@ func (t *Transaction) findSavedOriginal(source, destination namespace.Key) (*rec
 	// Not every application uses a name that looks temporary, but each renames its file right after writing it.
 	queue := t.GetQueue(source)
 	isJustCreated := len(queue) > 0 && len(queue[len(queue)-1].GetFile().Version.PreviousNames) == 0 &&
-		slices.ContainsFunc(queue, func(change *record.Change) bool { return !change.GetFile().BaseWasLive })
+		slices.ContainsFunc(queue, func(change *record.Change) bool {
+			return !change.GetFile().BaseWasLive && !change.GetFile().IsConflictCopy
+		})
 	isTemporary := namespace.IsTemporary(source.Name) || namespace.IsTemporary(directory.GetName())
 	if !isTemporary && (!isJustCreated || source.DirectoryID != destination.DirectoryID) {
 		return nil, nil
