@@ -96,7 +96,6 @@ func (s *session) createDocument(name string) error {
 		created.addPrincipal()
 	}
 	saved := s.newContent(nil)
-	saved.name = name
 	saved.documents = []*document{created}
 	s.descriptor = encodeDescriptor(created.principals...)
 	return save{s, name, saved, true}.writeInPlace()

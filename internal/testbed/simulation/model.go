@@ -32,6 +32,8 @@ type content struct {
 	// mayLookCurrent is set if a device that had read the content saved when its gateway may have had no
 	// record of an older version.
 	mayLookCurrent bool
+	// authorNames holds the folded names, without a directory, to which its own user wrote or renamed the content.
+	authorNames []string
 	// formerNames holds the folded names, without a directory, that the content was renamed from.
 	formerNames []string
 	// localGateways holds the gateways whose clients wrote or renamed the content. It never arrives at
@@ -75,10 +77,11 @@ func (c *content) descendsFrom(ancestor *content) bool {
 	return c.parent != nil && (c.parent == ancestor || c.parent.descendsFrom(ancestor))
 }
 
-// overwritesOwnSave reports whether c comes from a later save of the name of earlier, by the same user and
-// without a load. That replaces earlier also where it has become a conflict copy.
+// overwritesOwnSave reports whether one user put earlier and then c at the same name, without a load in
+// between. That replaces earlier also where it has become a conflict copy.
 func (c *content) overwritesOwnSave(earlier *content) bool {
-	isLaterSave := c.number > earlier.number && c.author.user == earlier.author.user && foldBaseName(c.name) == foldBaseName(earlier.name)
+	hasSameName := slices.ContainsFunc(c.authorNames, func(name string) bool { return slices.Contains(earlier.authorNames, name) })
+	isLaterSave := c.number > earlier.number && c.author.user == earlier.author.user && hasSameName
 	return isLaterSave && (c.parent == nil || c.parent.overwritesOwnSave(earlier))
 }
 
@@ -141,12 +144,15 @@ type model struct {
 	tags          []*tag
 	sequences     []*changeSequence
 	deviceCount   int
+	// withheldLoads holds the users and names for which a gateway has served an older version than it listed.
+	withheldLoads map[[2]string]bool
 }
 
 func newModel() *model {
 	return &model{
 		contents: []*content{nil}, heads: map[string]*content{}, turns: map[string]*turn{}, tombstoneGenerations: map[namespace.Key]uint64{},
 		gapCounts: map[string]int{}, statuses: map[string]lastStatus{}, orders: map[string]*versionOrder{}, removalCounts: map[*gatewayMachine]int{},
+		withheldLoads: map[[2]string]bool{},
 	}
 }
 

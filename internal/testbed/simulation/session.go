@@ -81,6 +81,7 @@ func (s *session) readHandle(handle vfs.Handle, pause time.Duration) (*content, 
 		return nil, err
 	}
 	loaded := s.model.getContent(info.Size)
+	s.recordWithheldLoad(handle.Path(), loaded)
 	data := make([]byte, info.Size+1)
 	firstCount, err := handle.ReadAt(s.ctx, data[:info.Size/2], 0)
 	// The gateway counts a read whose reply is lost, but must not count one that it refused. After a
@@ -173,19 +174,22 @@ func (s *session) rename(source, destination string, replace bool) error {
 	for _, moved := range s.listExistingContents(source) {
 		// A backup may be dropped, and its content be under no name until its conflict copy is stored.
 		moved.mayBeHidden = moved.mayBeHidden || isBackupRename(source, destination)
-		s.recordRename(moved, source)
+		s.recordRename(moved, source, destination)
 	}
 	err := s.withHandle(source, vfs.OpenOptions{}, func(handle vfs.Handle) error { return handle.Rename(s.ctx, destination, replace) })
 	// Another version can arrive at source while the rename waits.
 	if shown := s.lookUp(destination); err == nil && shown.IsPending && namespace.IsLive(shown.Version) {
 		if moved := s.getLastLiveContent(shown); moved != nil {
-			s.recordRename(moved, source)
+			s.recordRename(moved, source, destination)
 		}
 	}
 	return err
 }
 
-func (s *session) recordRename(moved *content, source string) {
+func (s *session) recordRename(moved *content, source, destination string) {
+	if moved.author.user == s.identity.User {
+		moved.authorNames = append(moved.authorNames, foldBaseName(destination))
+	}
 	moved.localGateways = append(moved.localGateways, s.gatewayMachine)
 	if !s.hasTemporaryFile { // The steps of a save excuse no loss.
 		moved.formerNames = append(moved.formerNames, foldBaseName(source))

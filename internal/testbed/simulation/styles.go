@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 
 	"sitefs/internal/vfs"
@@ -25,6 +26,9 @@ var saveStyles = []func(save) error{
 
 // claimShown records that the save is entitled to replace what its name holds now.
 func (s save) claimShown() {
+	if name := foldBaseName(s.name); s.content.author.user == s.identity.User && !slices.Contains(s.content.authorNames, name) {
+		s.content.authorNames = append(s.content.authorNames, name)
+	}
 	contents := s.listContents(s.name)
 	last := s.getLastLiveContent(s.lookUp(s.name))
 	// The arrival window can end between the two renames of a blind client's save.

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"slices"
 
 	"sitefs/internal/vfs"
 )
@@ -13,8 +14,15 @@ type turn struct {
 	latest *content
 	// isTaken stays set for good after an edit whose outcome the client never learned.
 	isTaken bool
-	// hasLostBase is set if a gateway lost its disk during a turn, which permits a copy.
-	hasLostBase bool
+	// mayHaveCopy is set if a gateway lost its disk during a turn, or had served the editor an older version
+	// than it listed. It then cannot tell the editor's next load from a scanner's read.
+	mayHaveCopy bool
+}
+
+func (s *session) recordWithheldLoad(name string, served *content) {
+	if slices.Contains(turnNames, name) && served != s.getLastLiveContent(s.lookUp(name)) {
+		s.model.withheldLoads[[2]string{s.identity.User, name}] = true
+	}
 }
 
 // editInTurn edits a file that nobody else is editing, if the gateway shows its latest version.
@@ -37,7 +45,10 @@ func (c *client) editInTurn() error {
 	hasSaved := opened.loaded != turn.latest
 	turn.latest = opened.loaded
 	turn.isTaken = hasSaved && err != nil
-	turn.hasLostBase = turn.hasLostBase || hasSaved && c.diskHistory != opened.diskHistory
+	if load := [2]string{c.identity.User, name}; hasSaved {
+		turn.mayHaveCopy = turn.mayHaveCopy || c.diskHistory != opened.diskHistory || c.model.withheldLoads[load]
+		delete(c.model.withheldLoads, load)
+	}
 	return err
 }
 

@@ -160,9 +160,7 @@ func (c *client) editAnyFile() error {
 
 func (c *client) createFile() error {
 	return c.write(func(s *session) error {
-		style, name, saved := drawElement(c.simulation, save.writeInPlace, save.renameOver), s.drawNewPath(fileNames), c.newContent(nil)
-		saved.name = name
-		return style(save{s, name, saved, true})
+		return drawElement(c.simulation, save.writeInPlace, save.renameOver)(save{s, s.drawNewPath(fileNames), c.newContent(nil), true})
 	})
 }
 

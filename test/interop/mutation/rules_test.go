@@ -53,7 +53,7 @@ var mutations = map[string][]edit{
 		{"uploader/plan.go", "replica.FindRace(queue, entry); exists", "replica.FindRace(queue, entry); false && exists"},
 	},
 	"a save is checked against the version that it removed": {
-		{"conflict/version.go", "if isOwnDelete || shown.IsRenamed {", "if false {"},
+		{"conflict/version.go", "if isOwnDelete || shown.IsRenamed {", "if false && isOwnDelete {"},
 	},
 	"a save is later than every version seen": {
 		{"replica/files.go", "latestTime+1", "latestTime*0"},
@@ -105,7 +105,7 @@ var mutations = map[string][]edit{
 		{"conflict/load.go", "if evidence.FollowsNotification ||", "if false ||"},
 	},
 	"a read under an older lock file is not a load": {
-		{"conflict/load.go", "evidence.Lock == LockOlder ||", ""},
+		{"conflict/load.go", "case LockOlder:", "case -1:"},
 	},
 	"a new device inherits its user's load record": {
 		{"conflict/load.go", "return c.getRank() == 0 && c.NamesCurrentVersion", "return !c.IsSameDevice"},
@@ -139,7 +139,7 @@ var mutations = map[string][]edit{
 		{"merge/metadata.go", "if len(bases) == 0 || haveSameDescriptor(local, remote) {", "if true {"},
 	},
 	"a copied descriptor is not a change": {
-		{"replica/files.go", "version.Metadata = merge.Continue(version.Metadata, previous)", ""},
+		{"merge/metadata.go", "len(hashes) > 0 && slices.Contains(hashes,", "false && slices.Contains(hashes,"},
 	},
 	"metadata stays with its file": {
 		{"merge/identity.go", " && GetDocumentID(a) == GetDocumentID(b)", ""},
