@@ -117,7 +117,8 @@ func awaitsSuperseded(r *replica.Reconciliation, change *record.Change) bool {
 // storeHistory puts an object that repeats the head of entry, with saves as its history.
 func (u *upload) storeHistory(ctx context.Context, header *record.EntryHeader, saves []*record.Version, entry *record.Entry) (isStored bool, err error) {
 	builder := &entryBuilder{upload: u, header: header}
-	head := namespace.LocateVersion(entry)
+	head := namespace.CopyVersion(namespace.LocateVersion(entry))
+	head.FollowsHandoff = true // Its author may be that of the last save, but did not replace it.
 	object, err := builder.encodeObject(func() error { return builder.addVersions(ctx, head, saves, head) })
 	if err == nil {
 		err = u.config.Replica.SyncInBackground(u.runContext)
