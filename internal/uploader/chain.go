@@ -88,7 +88,7 @@ func (u *upload) findChain(r *replica.Reconciliation, changes []*record.Change, 
 	for _, put := range chain {
 		// A decided put is retired or replanned at once, which wakes this name again.
 		key := namespace.NewKey(put.Intent.DirectoryId, put.Intent.Name)
-		if entry, err := r.GetEntry(key); err != nil || entry.GetGeneration() > put.Intent.BaseGeneration || key == u.task.key {
+		if entry, err := r.GetEntry(key); err != nil || entry.GetGeneration() > put.Intent.BaseGeneration || r.GetDeferredOutcome(key) != nil || key == u.task.key {
 			return nil, err
 		}
 	}
