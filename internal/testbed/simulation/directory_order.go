@@ -87,7 +87,9 @@ func (q *changeSequence) applyChange(s *session) error {
 }
 
 func (m *model) observeFence(header *record.EntryHeader) {
-	isFence := header.Head.SaveId == header.ParentSaveId || header.ParentSaveId == 0 && namespace.GetLastLive(header.Head) == nil
+	key := namespace.NewKey(header.DirectoryId, header.Head.Name)
+	isFence := header.Head.SaveId == m.headSaveIDs[key] || namespace.GetLastLive(header.Head) == nil
+	m.headSaveIDs[key] = header.Head.SaveId
 	for _, sequence := range m.sequences {
 		sequence.wasFenced = sequence.wasFenced || isFence && strings.HasPrefix(header.Head.Name, sequence.writer.identity.User+".")
 	}
