@@ -94,7 +94,8 @@ func (t *Transaction) RenameFile(source namespace.Key, directoryID uint64, name 
 		return nil, err
 	}
 	// The version names the device that wrote its content, and not the one that renames it.
-	version.FollowsHandoff = namespace.IsLive(replaced.Version) && !namespace.IsHandoff(replaced.Version, version) && !namespace.IsSameAuthor(actor, version.Author)
+	hasOneAuthor := namespace.IsLive(replaced.Version) && namespace.IsSameAuthor(namespace.GetAuthor(replaced.Version), version.Author)
+	version.FollowsHandoff = hasOneAuthor && !namespace.IsSameAuthor(actor, version.Author)
 	destinationID, err := t.stageFile(file, previous)
 	if err != nil {
 		return nil, err

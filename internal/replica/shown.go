@@ -41,7 +41,9 @@ func (v *View) showFile(key namespace.Key, entry *record.Entry, locate func(*rec
 	queue := r.pending.queues.get(key)
 	if len(queue) > 0 && !IsOverridden(queue, entry) {
 		last, err := v.resolvePending(key, queue[len(queue)-1].GetFile().Version)
-		return Node{Version: last, IsPending: true, ArrivedRecently: r.isRecentConflictCopy(queue[0], last)}, err
+		// A pending write of named streams shows the data of the stored head.
+		hasRecentData := last.DataId != 0 && last.DataId == namespace.GetDataID(entry.GetVersion()) && entry.Sequence > r.arrivals.settledPosition
+		return Node{Version: last, IsPending: true, ArrivedRecently: hasRecentData || r.isRecentConflictCopy(queue[0], last)}, err
 	}
 	if entry == nil {
 		return Node{}, nil

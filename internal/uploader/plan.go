@@ -87,6 +87,9 @@ func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, en
 			return nil, err
 		}
 		isOnePut := min(readyCount, inOrderCount, countFitting(queue)) == len(queue)
+		if !isOnePut && supersedeLeadingStreamWrites(r, queue) {
+			return replan, nil
+		}
 		if next, mayPut, err := u.planRace(r, queue, isOnePut, entry, race); !mayPut {
 			return next, err
 		}
