@@ -40,7 +40,7 @@ func (v *View) showFile(key namespace.Key, entry *record.Entry, locate func(*rec
 	r := v.replica
 	queue := r.pending.queues.get(key)
 	if len(queue) > 0 && !IsOverridden(queue, entry) {
-		last, err := v.resolvePending(key, queue[len(queue)-1].GetFile().Version)
+		last, err := v.resolvePending(key, queue[len(queue)-1].GetFile().Version, isNewHead(entry, queue))
 		// A pending write of named streams shows the data of the stored head.
 		hasRecentData := last.DataId != 0 && last.DataId == namespace.GetDataID(entry.GetVersion()) && entry.Sequence > r.arrivals.settledPosition
 		return Node{Version: last, IsPending: true, ArrivedRecently: hasRecentData || r.isRecentConflictCopy(queue[0], last)}, err
@@ -63,13 +63,13 @@ func (v *View) showFile(key namespace.Key, entry *record.Entry, locate func(*rec
 }
 
 // resolvePending returns version, the last pending one of key, with the metadata that it will be stored with.
-func (v *View) resolvePending(key namespace.Key, version *record.Version) (*record.Version, error) {
+func (v *View) resolvePending(key namespace.Key, version *record.Version, isRacing bool) (*record.Version, error) {
 	if version.IsTombstone || v.FormatVersion() < namespace.FormatVersion2 {
 		return version, nil
 	}
 	version = v.ResolveNames(version)
 	reader := &fileReader{index: v.replica.config.Index, skipsLocations: true}
-	reader.skipsLocations = !version.HasStoredFileId && !hasLostFileID(reader, key, version)
+	reader.skipsLocations = !version.HasStoredFileId && !isRacing && !mayHaveLostFileID(reader, key, version)
 	result := namespace.Resolve(reader, key, version)
 	version.Metadata = result.Metadata
 	if version.HasStoredFileId = result.Holder != (namespace.Key{}); result.Holder == key {
@@ -78,10 +78,13 @@ func (v *View) resolvePending(key namespace.Key, version *record.Version) (*reco
 	return version, reader.err
 }
 
-// hasLostFileID reports whether an earlier save of version's new file was stored, and then renamed by another site.
-func hasLostFileID(reader *fileReader, key namespace.Key, version *record.Version) bool {
+// mayHaveLostFileID reports whether an earlier save of version's new file may have been stored, and then renamed by another site.
+func mayHaveLostFileID(reader *fileReader, key namespace.Key, version *record.Version) bool {
 	return slices.ContainsFunc(namespace.ListNames(key, version), func(name namespace.Key) bool {
 		stored := namespace.GetLastLive(reader.GetEntry(name).GetVersion()).GetMetadata()
+		if name != key {
+			return stored != nil
+		}
 		return merge.IsSameDocument(stored, version.Metadata) && stored.FileId == namespace.ReplaceFileID(reader, name, version.Metadata).FileId
 	})
 }
