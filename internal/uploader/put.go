@@ -108,7 +108,9 @@ func (u *upload) newHead(r *replica.Reconciliation, changes []*record.Change, en
 	head.PreviousNames = slices.DeleteFunc(head.PreviousNames, func(name *record.FileName) bool {
 		key := namespace.NewKey(name.DirectoryId, name.Name)
 		previous, err := r.GetEntry(key)
-		return err == nil && previous == nil && namespace.IsTemporary(name.Name) && listAttempted(r.GetQueue(key)) == nil
+		queue := r.GetQueue(key)
+		mayBeStored := listAttempted(queue) != nil || len(queue) > 0 && queue[0].GetFile().IsConflictCopy
+		return err == nil && previous == nil && namespace.IsTemporary(name.Name) && !mayBeStored
 	})
 	later := r.GetQueue(u.task.key)[len(changes):]
 	mayBeRenamed := len(later) > 0 && later[0].GetFile().IsRenameSource || r.WasReplayed(changes[0].Id) // The disk may be an old copy.
