@@ -93,11 +93,11 @@ func (m *machine) observePut(objectKey string, body []byte) {
 			m.fail("%v became the version of %q in the middle of a hidden update", head, header.Path)
 		}
 	}
+	if head != nil && isConflictCopy(header.Path) {
+		m.model.observeSupersededCopies(header, previous, head)
+	}
 	// If the writer never returned, every edit must still be under some name.
 	if previous != nil {
-		if head != nil && isConflictCopy(header.Path) && head.overwritesOwnSave(previous) {
-			previous.successors = append(previous.successors, head)
-		}
 		if previous.headCount--; previous.headCount == 0 && len(previous.successors) == 0 && !previous.isExcused() && !previous.mayBeHidden {
 			m.fail("P2: the put of %v at %q left %v under no name in the store", head, header.Path, previous)
 		}
@@ -114,6 +114,19 @@ func (m *machine) observePut(objectKey string, body []byte) {
 	if m.requestFaultRate <= maxFreshnessFaultRate {
 		storedAt := m.scheduler.Now()
 		m.scheduler.After(freshnessBound, func() { m.checkFreshness(header, storedAt) })
+	}
+}
+
+// observeSupersededCopies records which of the stored and unstored copies before head it was entitled to replace.
+func (m *model) observeSupersededCopies(header *record.EntryHeader, previous, head *content) {
+	superseded := []*content{previous}
+	for _, version := range header.History {
+		superseded = append(superseded, m.getVersionContent(version))
+	}
+	for _, copied := range superseded {
+		if copied != nil && head.overwritesOwnSave(copied) {
+			copied.successors = append(copied.successors, head)
+		}
 	}
 }
 

@@ -22,6 +22,11 @@ func TestSeedsKeepThePromises(t *testing.T) {
 	require.Positive(t, total.CollectedVersionCount)
 	require.Positive(t, total.CollectedPackCount)
 	require.Positive(t, total.CollectedTombstoneCount)
+	require.Positive(t, total.RetainedEditCount)
+	require.Positive(t, total.RevocationCount)
+	require.Positive(t, total.TagCount)
+	require.Positive(t, total.OrderedChangeCount)
+	require.Positive(t, total.HiddenUpdateCount)
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
