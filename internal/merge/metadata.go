@@ -197,7 +197,9 @@ func mergeSecurity(merged, local, remote *record.Metadata, mayBeSuccessor bool) 
 	if len(bases) == 0 || haveSameDescriptor(local, remote) {
 		return true
 	}
-	if mayBeSuccessor {
+	// A save carries a descriptor that an earlier change may have published, and another site changed since.
+	hasReplacedLocal := remote.SecurityStamp > local.SecurityStamp && slices.Contains(remote.ReplacedDaclHashes, hashDACL(local.SecurityDescriptor))
+	if mayBeSuccessor || hasReplacedLocal {
 		bases = append(bases, local)
 	}
 	// The true base is unknown, so the result may grant only what the merge from every candidate grants.

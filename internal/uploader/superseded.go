@@ -33,7 +33,11 @@ func supersedeLeadingStreamWrites(r *replica.Reconciliation, queue []*record.Cha
 	if count <= 0 || first.IsConflictCopy || !slices.ContainsFunc(queue[count:], writesData) {
 		return false
 	}
-	next := r.Modify(queue[count]).GetFile()
+	modified := r.Modify(queue[count])
+	for _, change := range queue[:count] { // One may be the conflict copy of an earlier head.
+		modified.PrerequisiteIds = append(modified.PrerequisiteIds, change.PrerequisiteIds...)
+	}
+	next := modified.GetFile()
 	next.BaseSaveId = first.BaseSaveId
 	next.BaseDataId = first.BaseDataId
 	next.BaseStreams = first.BaseStreams
