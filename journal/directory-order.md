@@ -20,6 +20,8 @@ is a rename to a backup or temporary name. Names that alternate are stored as a 
 A stored change must appear within 30 s, so a predecessor that never comes is fenced, and the order breaks. To keep that from databases and references, a put that replaces or
 deletes a live file is also chained behind its predecessors' puts. New names and bulk operations stay parallel.
 
+A chain of unstored renames of one file costs round trips for each link: 34,000 such changes drained at 62 a second. So the names after the third are skipped, and that one's removal is not ordered.
+
 Dependent directory operations are published in one submission. A make has no effect if another site has made the directory, so each operation names the last make before it and is skipped with it.
 
 ## Wrong guesses

@@ -43,5 +43,5 @@ the name after two lost puts, and its line of edits keeps one copy. The search f
 
 ## Costs
 
-A race with a tag costs one more put, for the history. Each new file ID costs the apply function one more read. A save by temporary file that does not copy the ACL keeps
-the document's explicit ACL, where NTFS would reset it. A revocation is lost if its file is replaced by another, and a third site's stale rename then brings the content back.
+A race with a tag costs one more put, for the history. Each new file ID costs the apply function one more read. A temporary file that has inherited the document's original ACL gets
+its current one, where NTFS would reset it. A revocation is lost if its file is replaced by another, and a third site's stale rename then brings the content back.

@@ -53,6 +53,9 @@ func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, en
 		r.Retire(queue...)
 		return nil, nil
 	}
+	if u.skipIntermediateName(r, queue, entry) {
+		return nil, nil
+	}
 	if isPresent, err := u.awaitDirectory(r, u.task.key.DirectoryID); !isPresent {
 		return nil, err
 	}

@@ -1,0 +1,41 @@
+package uploader
+
+import (
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
+	"sitefs/internal/replica"
+)
+
+// maxStoredRenameCount is the number of consecutive unstored renames of a file that are stored one by one.
+// Each costs round trips, because a source is removed only after its destination and before the next rename.
+const maxStoredRenameCount = 3
+
+// skipIntermediateName retires queue if it only passes a file on in a longer chain of renames, and links the
+// names before and after it. entry is the stored head of its name.
+func (u *upload) skipIntermediateName(r *replica.Reconciliation, queue []*record.Change, entry *record.Entry) (isSkipped bool) {
+	arrival, origin := queue[0], getVersion(queue[0]).MovedFrom
+	isInLongChain := len(queue) == 2 && origin != nil && len(getVersion(arrival).PreviousNames) > maxStoredRenameCount
+	if !isInLongChain || entry != nil || listAttempted(queue) != nil {
+		return false
+	}
+	destination := r.GetPendingDestination(queue[1])
+	sourceQueue := r.GetQueue(namespace.NewKey(origin.DirectoryId, origin.Name))
+	if destination == nil || destination.GetFile().IsSuperseded || len(sourceQueue) == 0 {
+		return false
+	}
+	// The tombstone will wait for a later change, so nothing may wait for the tombstone.
+	tombstone := sourceQueue[len(sourceQueue)-1]
+	if r.GetPendingDestination(tombstone) != arrival || hasAttempt(tombstone) || u.scheduler.hasDependents(tombstone) {
+		return false
+	}
+	if directoryID := u.task.key.DirectoryID; origin.DirectoryId != directoryID || destination.GetFile().DirectoryId != directoryID {
+		return false
+	}
+	tombstone = r.Modify(tombstone)
+	tombstone.PrerequisiteIds[0] = destination.Id
+	tombstone.GetFile().ClientId = 0
+	getVersion(tombstone).MovedTo = getVersion(queue[1]).MovedTo
+	getVersion(r.Modify(destination)).MovedFrom = origin
+	r.Retire(queue...)
+	return true
+}
