@@ -94,8 +94,12 @@ func (c *client) changeIdentity(opened *openDocument) *client {
 
 // travel moves the device to some gateway until the end of this edit.
 func (c *client) travel(opened *openDocument) *client {
+	return c.travelTo(drawElement(c.simulation, c.gateways...), opened)
+}
+
+func (c *client) travelTo(destination *gatewayMachine, opened *openDocument) *client {
 	visitor := *c
-	visitor.gatewayMachine = drawElement(c.simulation, c.gateways...)
+	visitor.gatewayMachine = destination
 	departure := c.scheduler.Now()
 	c.scheduler.Sleep(recordStoreBound)
 	_ = visitor.call(&visitor, func(s *session) error { // A gateway that is down is not healthy.

@@ -65,9 +65,16 @@ func (c *client) updateExclusively() error {
 	})
 }
 
-// writeSteps flushes a few intermediate contents, and writes a last one. A colleague may tag the file in between.
+// writeSteps flushes a few intermediate contents, and writes a last one. A colleague may tag the half-written file.
 func (s *session) writeSteps(handle vfs.Handle, previous *content, update *hiddenUpdate) error {
 	update.lastWriteTime = s.scheduler.Now()
+	colleague := *s
+	colleague.client = s.newClient(readerNumber)
+	s.beforeCommit = func() {
+		if s.drawChance(0.2) {
+			_ = colleague.writeTag(handle.Path()) // Its failure does not concern the writer.
+		}
+	}
 	for remainingCount := 1 + s.random.IntN(3); ; remainingCount-- {
 		step, start := s.newContent(previous), s.scheduler.Now()
 		if remainingCount == 0 {
@@ -79,11 +86,6 @@ func (s *session) writeSteps(handle vfs.Handle, previous *content, update *hidde
 		}
 		update.wasInterrupted = !update.isHidden(s.scheduler.Now())
 		update.lastWriteTime = start
-		if s.drawChance(0.2) {
-			colleague := *s
-			colleague.client = s.newClient(readerNumber)
-			_ = colleague.writeTag(handle.Path()) // Its failure does not concern the writer.
-		}
 		s.scheduler.Sleep(s.drawDuration(0, drawElement(s.simulation, 100*time.Millisecond, 3*time.Second, 6*time.Second, 25*time.Second)))
 		previous = step
 	}

@@ -22,7 +22,9 @@ const (
 	flushStoreBound = 8 * time.Second
 )
 
-var ruleProbes = []func(first, second *client) error{probeLinesOfEdits, probeCopyAccess, probeEndlessFlushes, probeIdleWriter, probeLostDraft}
+var ruleProbes = []func(first, second *client) error{
+	probeLinesOfEdits, probeTravel, probeCopyAccess, probeCopiedDescriptor, probeEndlessFlushes, probeIdleWriter, probeLostDraft,
+}
 
 // runRuleProbe creates probedName, and calls probe with clients of two gateways that both show it.
 func (s *simulation) runRuleProbe(probe func(first, second *client) error) error {
@@ -84,6 +86,52 @@ func probeLinesOfEdits(first, second *client) error {
 	return err
 }
 
+// probeTravel has a user take an open document to the office of a colleague who has saved it meanwhile.
+// The final check requires a conflict copy, although the arrival window has ended.
+func probeTravel(traveller, colleague *client) error {
+	carried, travellerErr := traveller.open(probedName)
+	edited, colleagueErr := colleague.open(probedName)
+	if err := errors.Join(travellerErr, colleagueErr, colleague.saveEditInStyle(edited, save.writeInPlace)); err != nil {
+		return err
+	}
+	traveller.scheduler.Sleep(arrivalWindow - recordStoreBound)
+	return traveller.travelTo(colleague.gatewayMachine, carried).saveEditInStyle(carried, save.renameOver)
+}
+
+// probeCopiedDescriptor revokes access after an application has copied the ACL for its temporary file.
+func probeCopiedDescriptor(editor, owner *client) error {
+	opened, err := editor.open(probedName)
+	if err != nil {
+		return err
+	}
+	principals := opened.loaded.documents[0].principals
+	if err := errors.Join(owner.restrictProbedFile(principals[0]), owner.waitForConvergence()); err != nil {
+		return err
+	}
+	return editor.saveEditInStyle(opened, func(attempt save) error {
+		attempt.descriptor = encodeDescriptor(principals...)
+		if err := attempt.renameAside(); err != nil {
+			return err
+		}
+		info, err := attempt.site.Volume.Stat(editor.identity, probedName)
+		return errors.Join(err, checkOnlyOwnerReads(info, principals))
+	})
+}
+
+func (c *client) restrictProbedFile(owner security.SID) error {
+	return c.write(func(s *session) error {
+		return s.setMetadata(probedName, vfs.MetadataChange{SecurityDescriptor: encodeDescriptor(owner)})
+	})
+}
+
+func checkOnlyOwnerReads(info vfs.Info, principals []security.SID) error {
+	descriptor, err := security.ParseDescriptor(info.SecurityDescriptor)
+	if err == nil && (canRead(descriptor, principals[1]) || !canRead(descriptor, principals[0])) {
+		return fmt.Errorf("%q does not grant access to exactly its owner after a revocation", info.Name)
+	}
+	return err
+}
+
 // probeCopyAccess has a save race a revocation and another save. Whichever loses, the revocation must
 // hold for the conflict copy.
 func probeCopyAccess(first, second *client) error {
@@ -96,17 +144,13 @@ func probeCopyAccess(first, second *client) error {
 	first.isFaulted = true
 	first.partition()
 	err := first.saveEditInStyle(firstDocument, save.writeInPlace)
-	err = errors.Join(err, second.write(func(s *session) error {
-		return s.setMetadata(probedName, vfs.MetadataChange{SecurityDescriptor: encodeDescriptor(principals[0])})
-	}))
+	err = errors.Join(err, second.restrictProbedFile(principals[0]))
 	err = errors.Join(err, second.saveEditInStyle(secondDocument, save.writeInPlace))
 	first.waitUntil(time.Minute, func() bool { return second.site.Replica.Statistics().PendingCount == 0 })
 	first.reconnect()
 	copies, listErr := first.listProbeCopies()
-	for name, info := range copies {
-		if descriptor, err := security.ParseDescriptor(info.SecurityDescriptor); err != nil || canRead(descriptor, principals[1]) || !canRead(descriptor, principals[0]) {
-			return fmt.Errorf("conflict copy %q does not grant exactly what both ACLs grant", name)
-		}
+	for _, name := range slices.Sorted(maps.Keys(copies)) {
+		err = errors.Join(err, checkOnlyOwnerReads(copies[name], principals))
 	}
 	return errors.Join(err, listErr)
 }

@@ -25,18 +25,18 @@ const maxSeedCount = 40_000
 func TestSimulationFailsWithoutEachRule(t *testing.T) {
 	repository, err := filepath.Abs("../../..")
 	require.NoError(t, err)
-	for rule, edits := range mutations {
+	for rule, mutation := range mutations {
 		t.Run(rule, func(t *testing.T) {
 			t.Parallel()
-			seed := findViolatingSeed(t, buildMutant(t, repository, edits))
+			seed := findViolatingSeed(t, buildMutant(t, repository, mutation.edits), mutation.expectedFailure)
 			_, err := simulation.Run(simulation.Options{Seed: seed})
 			require.NoError(t, err, "the seed also fails with the rule in place")
 		})
 	}
 }
 
-func findViolatingSeed(t *testing.T, program string) (seed uint64) {
-	command := exec.CommandContext(t.Context(), program)
+func findViolatingSeed(t *testing.T, program, expectedFailure string) (seed uint64) {
+	command := exec.CommandContext(t.Context(), program, expectedFailure)
 	command.Env = append(os.Environ(), "GOGC=1000") // Runs keep little, so collections would dominate.
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)

@@ -5,176 +5,191 @@ package mutation
 // edit replaces the only occurrence of original in a file under internal/.
 type edit struct{ path, original, replacement string }
 
-var mutations = map[string][]edit{
-	"every put has an intent": {
+// mutation removes one rule. Only a failure that matches the regular expression expectedFailure counts,
+// because any edit changes the order of events, and so may reveal some other fault.
+type mutation struct {
+	expectedFailure string
+	edits           []edit
+}
+
+const (
+	lostEdit     = "save .* is lost|under no name"
+	needlessCopy = "needless conflict copy|hold the same save"
+	wrongOrder   = "opposite of the order|went back from|after its removal"
+)
+
+var mutations = map[string]mutation{
+	"every put has an intent": {"no convergence|has generation", []edit{
 		{"namespace/apply.go", "a.applyIntent(kind.Intent)", "_ = kind"},
-	},
-	"content is synced before it is served": {
+	}},
+	"content is synced before it is served": {"P5", []edit{
 		{"cache/read.go", "if !mayLackManifest && !c.items.HasUnsyncedItems() {", "if true {"},
-	},
-	"stored content is synced before its save is retired": {
+	}},
+	"stored content is synced before its save is retired": {"P5", []edit{
 		{"cache/promote.go", "defer c.syncView(c.lifetime, v, content.LocalId)", ""},
-	},
-	"the head that a put lost to is published": {
+	}},
+	"the head that a put lost to is published": {"has generation|hides generation", []edit{
 		{"feed/commit.go", "if outcomes = append(outcomes, newOutcomeRecord(head)); head.Version.SaveId != header.Head.SaveId {",
 			"if head.Version.SaveId != header.Head.SaveId {\nreturn errors.Join(c.publishOutcomes(ctx, outcomes...), c.progress.WaitUntil(ctx, pending.isDone))\n}\n" +
 				"if outcomes = append(outcomes, newOutcomeRecord(head)); false {"},
-	},
-	"a remotely changed name goes to the front of the upload queue": {
+	}},
+	"a remotely changed name goes to the front of the upload queue": {"hides generation", []edit{
 		{"uploader/wait.go", "s.schedule(job{target: target{key: key}}, true)", "s.schedule(job{target: target{key: key}}, false)"},
-	},
-	"a lost disk is noticed": {
+	}},
+	"a lost disk is noticed": {lostEdit, []edit{
 		{"site/disk.go", "s.Volume.RecordBaseLoss(ctx, lastUseTime)", "error(nil)"},
-	},
-	"an attempt is journaled": {
+	}},
+	"an attempt is journaled": {needlessCopy + "|" + wrongOrder, []edit{
 		{"replica/replica.go", "r.pending.restoreQueueInvariant(file)", "file.Attempt = nil"},
 		{"uploader/plan.go", "attemptIndex >= 0 || r.WasReplayed", "r.WasReplayed"},
-	},
-	"a conflict copy is stored first": {
+	}},
+	"a conflict copy is stored first": {lostEdit, []edit{
 		{"replica/files.go", "t.copyIDs[key], ", ""},
 		{"replica/reconcile.go", "if copyID != 0 {", "if copyID != 0 && false {"},
-	},
-	"a tombstone waits for the destination of its rename": {
+	}},
+	"a tombstone waits for the destination of its rename": {lostEdit, []edit{
 		{"replica/files.go", "t.stageFile(tombstone, nil, destinationID)", "t.stageFile(tombstone, nil, destinationID*0)"},
-	},
-	"a tombstone goes with its replacement": {
+		{"replica/shown.go", "if !change.GetFile().IsRenameSource {", "if true {"},
+	}},
+	"a tombstone goes with its replacement": {"vanished", []edit{
 		{"uploader/reduce.go", "	count := readyCount\n", "	if readyCount > 0 && getVersion(queue[0]).IsTombstone {\nreturn queue[:1]\n}\ncount := readyCount\n"},
-	},
-	"writer IDs are random at each start": {
+	}},
+	"writer IDs are random at each start": {"no convergence", []edit{
 		{"feed/publisher.go", "writerID: platform.NewID(client.runtime)", "writerID: uint64(client.config.Site[len(client.config.Site)-1])"},
-	},
-	"directory operations apply once": {
+	}},
+	"directory operations apply once": {"", []edit{
 		{"index/transaction.go", "AddOperationID(id uint64) bool {\n", "AddOperationID(id uint64) bool {\nif id != 0 {\nreturn true\n}\n"},
-	},
-	"conflicts are checked at acknowledgement": {
+	}},
+	"conflicts are checked at acknowledgement": {lostEdit, []edit{
 		{"vfs/conflict.go", "err = t.applyVerdict(check.verdict, save.key)", "_ = check"},
-	},
-	"conflicts are checked at upload": {
+	}},
+	"conflicts are checked at upload": {lostEdit, []edit{
 		{"uploader/plan.go", "replica.FindRace(queue, entry); exists", "replica.FindRace(queue, entry); false && exists"},
-	},
-	"a save is checked against the version that it removed": {
+	}},
+	"a save is checked against the version that it removed": {lostEdit, []edit{
 		{"conflict/version.go", "if isOwnDelete || shown.IsRenamed {", "if false && isOwnDelete {"},
-	},
-	"a save is later than every version seen": {
+	}},
+	"a save is later than every version seen": {needlessCopy + "|is dated before", []edit{
 		{"replica/files.go", "latestTime+1", "latestTime*0"},
-	},
-	"a stored backup needs no copy": {
-		{"replica/files.go", "version.RenamedFrom, version.WasStoredWhenRenamed = source.Name, !node.IsPending", "_ = version"},
-	},
-	"a put waits for its directory": {
+	}},
+	"a stored backup needs no copy": {needlessCopy, []edit{
+		{"conflict/version.go", "if !namespace.IsLive(successor) {", "if true {"},
+	}},
+	"a put waits for its directory": {"one tree", []edit{
 		{"replica/files.go", "r.pending.getMakeID(key.DirectoryID), ", ""},
 		{"uploader/plan.go", "u.awaitDirectory(r, u.task.key.DirectoryID); !isPresent", "u.awaitDirectory(r, namespace.RootID); !isPresent"},
-	},
-	"a lost reply is recognized in the key's versions": {
+	}},
+	"a lost reply is recognized in the key's versions": {needlessCopy, []edit{
 		{"uploader/plan.go", "if isUncertain && ", "if false && isUncertain && "},
-	},
-	"the floor is checked after a feed request": {
+	}},
+	"the floor is checked after a feed request": {"hash chain|no convergence", []edit{
 		{"feed/floor.go", "if sequence <= floor.Position {", "if false {"},
-	},
-	"the journal is synced": {
+	}},
+	"the journal is synced": {lostEdit, []edit{
 		{"journal/sync.go", "location.file.Sync()", "func() error { _ = location; return nil }()"},
-	},
-	"the journal's directory is synced": {
+	}},
+	"the journal's directory is synced": {lostEdit, []edit{
 		{"journal/sync.go", "if includesDirectory {", "if false {"},
-	},
-	"large content is synced": {
+	}},
+	"large content is synced": {"P1", []edit{
 		{"cache/blob.go", "b.syncErr = b.writer.Sync()", "b.syncErr = nil"},
-	},
-	"a delete stays void after the remote save is deleted": {
+	}},
+	"a delete stays void after the remote save is deleted": {wrongOrder, []edit{
 		{"merge/file.go", "case local.IsDeleted && hasRemoteEdit:", "case local.IsDeleted && hasRemoteEdit && !remote.IsDeleted:"},
-	},
-	"the local state is synced": {
+	}},
+	"the local state is synced": {lostEdit + "|P5", []edit{
 		{"replica/local.go", "r.config.State.Sync()", "error(nil)"},
-	},
-	"a handoff version is retained": {
+	}},
+	"a handoff version is retained": {"no retained version", []edit{
 		{"retention/retention.go", "if namespace.IsHandoff(replaced, successor) {", "if false && namespace.IsHandoff(replaced, successor) {"},
-	},
-	"another device is another author": {
+	}},
+	"another device is another author": {"no retained version", []edit{
 		{"namespace/author.go", " && a.GetDeviceId() == b.GetDeviceId()", ""},
-	},
-	"a colleague's rename onto a file is a handoff": {
+	}},
+	"a colleague's rename onto a file is a handoff": {"no retained version", []edit{
 		{"namespace/author.go", "!isReplacedByAuthor ||", "false && !isReplacedByAuthor ||"},
-	},
-	"a possibly overwritten version is kept with its file": {
+		{"replica/files.go", "= hasOneAuthor &&", "= false && hasOneAuthor &&"},
+	}},
+	"a possibly overwritten version is kept with its file": {"no retained version", []edit{
 		{"retention/retention.go", "isPossiblyOverwritten && !p.IsFileGone", "false"},
-	},
-	"an ambiguous save marks the replaced version": {
+	}},
+	"an ambiguous save marks the replaced version": {"no retained version", []edit{
 		{"vfs/conflict.go", "version.PossiblyOverwrittenSaveId = replaced.SaveId", ""},
-	},
-	"a read after a notification is not a load": {
+	}},
+	"a read after a notification is not a load": {lostEdit, []edit{
 		{"conflict/load.go", "if evidence.FollowsNotification ||", "if false ||"},
-	},
-	"a read under an older lock file is not a load": {
+	}},
+	"a read under an older lock file is not a load": {lostEdit, []edit{
 		{"conflict/load.go", "case LockOlder:", "case -1:"},
-	},
-	"a new device inherits its user's load record": {
+	}},
+	"a new device inherits its user's load record": {needlessCopy + "|" + lostEdit, []edit{
 		{"conflict/load.go", "return c.getRank() == 0 && c.NamesCurrentVersion", "return !c.IsSameDevice"},
-	},
-	"load records reach other sites": {
+	}},
+	"load records reach other sites": {lostEdit, []edit{
 		{"loads/fetch.go", "site, batch.Records)", "site, nil)"},
-	},
-	"a load record belongs to its path": {
+	}},
+	"a load record belongs to its path": {lostEdit, []edit{
 		{"vfs/load_record.go", "id != key.DirectoryID && err == nil {", "false {"},
-	},
-	"an append builds on the current version": {
+	}},
+	"an append builds on the current version": {needlessCopy, []edit{
 		{"conflict/verdict.go", "if updatesInPlace ||", "if false && updatesInPlace ||"},
 		{"conflict/verdict.go", "if evidence.Content == OriginNewer ||", "if false ||"},
-	},
-	"half of a file is a load": {
+	}},
+	"half of a file is a load": {needlessCopy, []edit{
 		{"conflict/load.go", "halfBytes := (sizeBytes + 1) / 2", "halfBytes := sizeBytes"},
-	},
-	"a backup may have any name": {
+	}},
+	"a backup may have any name": {needlessCopy, []edit{
 		{"conflict/version.go", "|| isEditingSuccessor)", "|| false && isEditingSuccessor)"},
-	},
-	"one line of edits has one conflict copy": {
+	}},
+	"one line of edits has one conflict copy": {"lines of edits", []edit{
 		{"replica/conflict_copy.go", "(isSuperseded || name.covers", "(false && isSuperseded || name.covers"},
-	},
-	"deleting a conflict copy makes no other": {
+	}},
+	"deleting a conflict copy makes no other": {"copy has returned", []edit{
 		{"conflict/verdict.go", " && !evidence.IsConflictCopy", ""},
-	},
-	"a conflict copy grants only what the file grants": {
+	}},
+	"a conflict copy grants only what the file grants": {"exactly its owner", []edit{
 		{"replica/conflict_copy.go", "metadata.SecurityDescriptor = merge.Restrict(", "_ = merge.Restrict("},
-	},
-	"racing ACL changes are merged": {
+	}},
+	"racing ACL changes are merged": {"was undone", []edit{
 		{"merge/metadata.go", "if len(bases) == 0 || haveSameDescriptor(local, remote) {", "if true {"},
-	},
-	"a copied descriptor is not a change": {
+	}},
+	"a copied descriptor is not a change": {"exactly its owner", []edit{
 		{"merge/metadata.go", "len(hashes) > 0 && slices.Contains(hashes,", "false && slices.Contains(hashes,"},
-	},
-	"metadata stays with its file": {
+	}},
+	"metadata stays with its file": {"landed on another file", []edit{
 		{"merge/identity.go", " && GetDocumentID(a) == GetDocumentID(b)", ""},
-	},
-	"a rename takes the file ID from its source": {
+	}},
+	"a rename takes the file ID from its source": {"both have file ID", []edit{
 		{"namespace/apply_identity.go", "a.takeFileID(result.Holder)", ""},
-	},
-	"streams merge one by one": {
+	}},
+	"streams merge one by one": {`stream "`, []edit{
 		{"merge/file.go", "if race.Local.DocumentID != race.Remote.DocumentID {", "if true {"},
-	},
-	"a tag does not undo a delete": {
+	}},
+	"a tag does not undo a delete": {"after its removal", []edit{
 		{"merge/file.go", "case remote.IsDeleted && !hasLocalEdit:", "case false:"},
-	},
-	"an outcome waits for the client's earlier changes": {
+	}},
+	"an outcome waits for the client's earlier changes": {"shows the files of", []edit{
 		{"namespace/apply_order.go", "if len(predecessors) == 0 {", "if true {"},
-	},
-	"a put waits for the client's earlier attempts": {
+	}},
+	"a put waits for the client's earlier attempts": {"shows the files of", []edit{
 		{"uploader/order.go", "return p.change != nil && p.attempt == nil", "return false"},
-	},
-	"an exclusive update is hidden": {
+	}},
+	"an exclusive update is hidden": {"hidden update", []edit{
 		{"vfs/publication_policy.go", "return s.isExcluded || ", "return "},
-	},
-	"a byte-range lock hides an update": {
+	}},
+	"a byte-range lock hides an update": {"hidden update", []edit{
 		{"vfs/exclusion.go", "return e.isShareMode || overlaps || isByHolder && e.isActive(now)", "return e.isShareMode || false && overlaps"},
-	},
-	"an idle writer's update is shown": {
+	}},
+	"an idle writer's update is shown": {"flushed contents", []edit{
 		{"vfs/exclusion.go", "return now.Sub(e.useTime).Abs() < hiddenTimeout", "return true"},
-	},
-	"a tag does not commit another handle's writes": {
+	}},
+	"a tag does not commit another handle's writes": {"no client saved|under no name", []edit{
 		{"vfs/stream_selection.go", "case len(others) == 0:", "case true:"},
-	},
-	"a file that is never idle is stored": {
+	}},
+	"a file that is never idle is stored": {"flushed contents", []edit{
 		{"vfs/publication_policy.go", "return !isBacklogged && s.age >= maxDraftAge", "return false"},
-	},
-	"hidden data is stored as a draft": {
+	}},
+	"hidden data is stored as a draft": {"reported as a draft", []edit{
 		{"drafts/drafts.go", "isDue = now.Sub(d.unstoredSince).Abs() >= storeDelay", ""},
-	},
+	}},
 }

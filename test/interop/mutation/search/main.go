@@ -1,4 +1,4 @@
-// Search prints a seed that fails one of the simulation's checks. A panic does not count, because it
+// Search prints a seed that fails a check whose message matches its argument. A panic does not count, because it
 // would not show that the checks detect a mutation. Unlike the testbed, it links only simulated packages,
 // so a mutant builds quickly.
 package main
@@ -7,6 +7,8 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"os"
+	"regexp"
 	"strings"
 
 	"sitefs/internal/testbed/simulation"
@@ -18,14 +20,15 @@ const (
 )
 
 func main() {
+	expectedFailure := regexp.MustCompile(os.Args[1])
 	ctx, cancel := context.WithCancel(context.Background())
 	simulation.RunSeeds(ctx, 1, maxSeedCount, workerCount, func(_ simulation.Result, err error) {
-		if err != nil && ctx.Err() == nil && !strings.Contains(err.Error(), "panic") {
+		if err != nil && ctx.Err() == nil && expectedFailure.MatchString(err.Error()) && !strings.Contains(err.Error(), "panic") {
 			fmt.Println(err)
 			cancel()
 		}
 	})
 	if ctx.Err() == nil {
-		log.Fatalf("none of %d seeds fails a check", maxSeedCount)
+		log.Fatalf("none of %d seeds fails a check that matches %q", maxSeedCount, expectedFailure)
 	}
 }
