@@ -23,7 +23,8 @@ const (
 )
 
 var ruleProbes = []func(first, second *client) error{
-	probeLinesOfEdits, probeTravel, probeCopyAccess, probeCopiedDescriptor, probeEndlessFlushes, probeIdleWriter, probeLostDraft,
+	probeLinesOfEdits, probeTravel, probeReplacedDirectory, probeLostRecords, probeRepeatedMove,
+	probeCopyAccess, probeCopiedDescriptor, probeEndlessFlushes, probeIdleWriter, probeLostDraft,
 }
 
 // runRuleProbe creates probedName, and calls probe with clients of two gateways that both show it.
@@ -86,16 +87,71 @@ func probeLinesOfEdits(first, second *client) error {
 	return err
 }
 
-// probeTravel has a user take an open document to the office of a colleague who has saved it meanwhile.
-// The final check requires a conflict copy, although the arrival window has ended.
-func probeTravel(traveller, colleague *client) error {
-	carried, travellerErr := traveller.open(probedName)
+// saveStaleEdit has editor and colleague load probedName, calls interrupt, and has both save. The final check
+// requires a conflict copy, although the arrival window has ended. interrupt returns the editor's client.
+func saveStaleEdit(editor, colleague *client, interrupt func(*openDocument) (*client, error)) error {
 	edited, colleagueErr := colleague.open(probedName)
-	if err := errors.Join(travellerErr, colleagueErr, colleague.saveEditInStyle(edited, save.writeInPlace)); err != nil {
+	stale, editorErr := editor.open(probedName)
+	editor, err := interrupt(stale)
+	if err := errors.Join(colleagueErr, editorErr, err, colleague.saveEditInStyle(edited, save.writeInPlace)); err != nil {
 		return err
 	}
-	traveller.scheduler.Sleep(arrivalWindow - recordStoreBound)
-	return traveller.travelTo(colleague.gatewayMachine, carried).saveEditInStyle(carried, save.renameOver)
+	editor.scheduler.Sleep(arrivalWindow + flushStoreBound)
+	return editor.saveEditInStyle(stale, save.renameOver)
+}
+
+func probeTravel(traveller, colleague *client) error {
+	return saveStaleEdit(traveller, colleague, func(carried *openDocument) (*client, error) {
+		return traveller.travelTo(colleague.gatewayMachine, carried), nil
+	})
+}
+
+func probeReplacedDirectory(editor, colleague *client) error {
+	return saveStaleEdit(editor, colleague, func(*openDocument) (*client, error) {
+		return editor, colleague.write(func(s *session) error {
+			return errors.Join(s.rename(probeDirectory, "archive", false), s.makeDirectory(probeDirectory))
+		})
+	})
+}
+
+func probeLostRecords(editor, colleague *client) error {
+	return saveStaleEdit(editor, colleague, func(*openDocument) (*client, error) {
+		editor.restartFrom(nil)
+		return editor, editor.waitForConvergence()
+	})
+}
+
+// restartFrom restarts the gateway with the disks of restored, or with empty ones if that is nil.
+func (g *gatewayMachine) restartFrom(restored *backup) {
+	g.backup = restored
+	restart := g.replaceDisk()
+	restart()
+	g.reconnect()
+}
+
+// probeRepeatedMove has an old disk publish a directory's move again. That must not count as a second, racing move.
+func probeRepeatedMove(mover, other *client) error {
+	mover.isFaulted = true
+	mover.partition()
+	var directoryID uint64
+	err := mover.write(func(s *session) error {
+		directoryID = s.resolveDirectory(probeDirectory)
+		return s.rename(probeDirectory, "archive", false)
+	})
+	mover.backUp()
+	mover.reconnect()
+	err = errors.Join(err, mover.waitForConvergence())
+	mover.restartFrom(mover.backup)
+	if err := errors.Join(err, mover.waitForConvergence()); err != nil {
+		return err
+	}
+	reports, err := other.site.Index.ListReports()
+	for _, report := range reports {
+		if report.Kind == record.Report_KIND_VOID_MOVE && (report.DirectoryId == directoryID || report.Name == "archive") {
+			return fmt.Errorf("a move was applied twice: %s", report.Detail)
+		}
+	}
+	return err
 }
 
 // probeCopiedDescriptor revokes access after an application has copied the ACL for its temporary file.
@@ -200,10 +256,7 @@ func probeLostDraft(writer, other *client) error {
 	var hidden []*content
 	err := writer.flushRepeatedly(true, flushStoreBound, func(flushed []*content) error {
 		hidden = flushed
-		writer.backup = nil
-		restart := writer.replaceDisk()
-		restart()
-		writer.reconnect()
+		writer.restartFrom(nil)
 		return nil
 	})
 	if hidden == nil {

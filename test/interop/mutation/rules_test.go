@@ -57,7 +57,7 @@ var mutations = map[string]mutation{
 	"writer IDs are random at each start": {"no convergence", []edit{
 		{"feed/publisher.go", "writerID: platform.NewID(client.runtime)", "writerID: uint64(client.config.Site[len(client.config.Site)-1])"},
 	}},
-	"directory operations apply once": {"", []edit{
+	"directory operations apply once": {"applied twice", []edit{
 		{"index/transaction.go", "AddOperationID(id uint64) bool {\n", "AddOperationID(id uint64) bool {\nif id != 0 {\nreturn true\n}\n"},
 	}},
 	"conflicts are checked at acknowledgement": {lostEdit, []edit{
@@ -94,8 +94,9 @@ var mutations = map[string]mutation{
 	"large content is synced": {"P1", []edit{
 		{"cache/blob.go", "b.syncErr = b.writer.Sync()", "b.syncErr = nil"},
 	}},
-	"a delete stays void after the remote save is deleted": {wrongOrder, []edit{
-		{"merge/file.go", "case local.IsDeleted && hasRemoteEdit:", "case local.IsDeleted && hasRemoteEdit && !remote.IsDeleted:"},
+	"a delete yields to a remote save": {lostEdit, []edit{
+		{"merge/file.go", "case local.IsDeleted && hasRemoteEdit:", "case false:"},
+		{"merge/file.go", "assertKeepsEdits(race, result)", ""},
 	}},
 	"the local state is synced": {lostEdit + "|P5", []edit{
 		{"replica/local.go", "r.config.State.Sync()", "error(nil)"},
