@@ -20,8 +20,6 @@ import (
 	"sitefs/internal/testbed/simulation"
 )
 
-const maxSeedCount = 40_000
-
 func TestSimulationFailsWithoutEachRule(t *testing.T) {
 	repository, err := filepath.Abs("../../..")
 	require.NoError(t, err)
