@@ -75,7 +75,14 @@ func (h *fileHandle) commitWrites(ctx context.Context, working *workingCopy, isS
 	}
 	h.node.mu.Lock()
 	exclusions := working.listExclusions(isSelected, v.now())
+	var lostWriteErr error
+	for _, writer := range writers { // What it wrote after a rollback is only the end of its update.
+		lostWriteErr = cmp.Or(lostWriteErr, writer.lostWriteErr)
+	}
 	h.node.mu.Unlock()
+	if lostWriteErr != nil {
+		return lostWriteErr
+	}
 	if err := author.publishReplacedDraft(ctx, working, len(exclusions) > 0); err != nil {
 		return err
 	}
