@@ -79,8 +79,7 @@ func (u *upload) planRace(r *replica.Reconciliation, queue []*record.Change, isR
 		return next, false, nil
 	}
 	// Equal bytes count as one file only if the local ones directly replace the head and then stay.
-	isNextPut := isReady || !slices.ContainsFunc(queue[:len(queue)-1], func(change *record.Change) bool { return !isTombstone(change) })
-	race.HasEqualContent = isNextPut && namespace.HaveSameContent(local, head)
+	race.HasEqualContent = isReady && namespace.HaveSameContent(local, head)
 	race.Local.UneditedDataIDs = replica.ListUneditedDataIDs(last, local.Content.GetHash())
 	result := merge.Content(race)
 	if result.Outcome == merge.KeepLocal {
