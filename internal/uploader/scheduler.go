@@ -52,8 +52,9 @@ type task struct {
 	// isRecent is set if the change was urgent, or younger than recentAge, when it was queued.
 	isRecent bool
 	// rerun is the job to schedule when the task ends, if its target changed since its last plan.
-	rerun      *job
-	cancelStep context.CancelFunc
+	rerun         *job
+	isRerunUrgent bool
+	cancelStep    context.CancelFunc
 }
 
 // isBacklog reports whether throughput matters more to the task than latency.
@@ -189,6 +190,7 @@ func (s *scheduler) schedule(job job, isUrgent bool) {
 	if existing := s.tasks[job.target]; existing != nil {
 		if existing.turn.IsRunning {
 			existing.rerun = &job
+			existing.isRerunUrgent = existing.isRerunUrgent || isUrgent
 			return
 		}
 		// A new save takes its name out of the backlog, but repeating it does not cost the name its turn.
@@ -216,7 +218,7 @@ func (s *scheduler) finish(task *task) {
 	delete(s.tasks, task.target)
 	s.queue.Remove(task.turn)
 	if task.rerun != nil {
-		s.schedule(*task.rerun, false)
+		s.schedule(*task.rerun, task.isRerunUrgent)
 	}
 	s.startQueued()
 }
