@@ -34,6 +34,8 @@ func (t *Transaction) SaveEdit(directoryID uint64, draft, opened *record.Version
 		Name: draft.Name, User: draft.User, Author: draft.Author, Metadata: draft.Metadata, Content: draft.Content, Streams: draft.Streams,
 		DataId: draft.DataId, LineId: draft.LineId,
 	}}
+	// Another site may have moved the opened file away, and its ID with it.
+	file.Version.HasStoredFileId = namespace.IsLive(opened)
 	t.setOpened(file, opened)
 	_, err := t.stageFile(file, nil)
 	return file.Version, err
