@@ -61,6 +61,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 ## Testing
 
 - [The deterministic simulation](simulation.md)
+- [Simulating desktops](simulation-of-desktops.md)
 - [Simulation speed](simulation-speed.md)
 - [The independent audit](audit.md)
 - [The desktop matrix](desktop-matrix.md)

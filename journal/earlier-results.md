@@ -8,7 +8,8 @@ Comparisons between releases, and the commits behind the manual's results. [Perf
 | Result | Commit |
 |---|---|
 | Three offices against tuned rclone and SeaweedFS, 32 cores | `1cd797e` |
-| Simulation, seeds 1 to 1,200,000. Faults were found and fixed with the first million | `713e396` |
+| Simulation with desktops, seeds 1 to 1,000,000, and 55 mutations. Faults were found and fixed with seeds below 175,000 | `41f4e4e` |
+| Simulation without desktops, seeds 1 to 1,200,000, all of which passed. Faults were found and fixed with the first million | `713e396` |
 | History checker, one machine, 1,000 faults | `713e396` |
 | History checker, 13 machines | `a1ca933` |
 | Independent audit, 20 machines | `97b2546` |
