@@ -36,7 +36,7 @@ func echoMessages(ctx context.Context, stream *Stream) error {
 	}
 }
 
-func reserveAddress(t *testing.T) string {
+func reserveAddress(t testing.TB) string {
 	var ports cluster.PortAllocator
 	t.Cleanup(ports.Close)
 	address, err := ports.ReserveAddress("")
@@ -44,7 +44,7 @@ func reserveAddress(t *testing.T) string {
 	return address
 }
 
-func startServer(t *testing.T, handle func(context.Context, *Stream) error) (address string) {
+func startServer(t testing.TB, handle func(context.Context, *Stream) error) (address string) {
 	listener, err := net.Listen("tcp", reserveAddress(t))
 	require.NoError(t, err)
 	result := make(chan error)
@@ -53,7 +53,7 @@ func startServer(t *testing.T, handle func(context.Context, *Stream) error) (add
 	return listener.Addr().String()
 }
 
-func connect(t *testing.T, address string, limits bandwidth.Limits) *Session {
+func connect(t testing.TB, address string, limits bandwidth.Limits) *Session {
 	client, err := NewClient(address, testSecret, limits)
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, client.Close()) })
@@ -71,7 +71,7 @@ type testLink struct {
 	client atomic.Pointer[net.UDPAddr]
 }
 
-func startLink(t *testing.T, serverAddress string, config link.Config) *testLink {
+func startLink(t testing.TB, serverAddress string, config link.Config) *testLink {
 	config.MaxQueueDelay = 50 * time.Millisecond
 	l := &testLink{address: reserveAddress(t)}
 	proxy, err := link.New(config)
@@ -118,7 +118,7 @@ func (l *testLink) setFilter(filter func(clientPort int, datagram []byte) bool) 
 
 func (l *testLink) blockUDP() { l.setFilter(func(int, []byte) bool { return false }) }
 
-func waitForUDP(t *testing.T, session *Session, usesUDP bool) {
+func waitForUDP(t testing.TB, session *Session, usesUDP bool) {
 	require.Eventually(t, func() bool { return session.Statistics().UsesUDP == usesUDP }, testTimeout, time.Millisecond)
 }
 
@@ -128,7 +128,7 @@ func newRandomBytes(size int) []byte {
 	return data
 }
 
-func requireEcho(t *testing.T, session *Session, sizes ...int) {
+func requireEcho(t testing.TB, session *Session, sizes ...int) {
 	stream := session.OpenStream(0, false)
 	defer stream.Close()
 	for _, size := range sizes {
