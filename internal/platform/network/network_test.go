@@ -48,9 +48,10 @@ func TestDialPassesOverSilentAndRefusingAddresses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		expected, _ := net.Pipe()
 		dial := func(ctx context.Context, address string) (net.Conn, error) {
-			if address == "working" {
+			switch address {
+			case "working":
 				return expected, nil
-			} else if address == "silent" {
+			case "silent":
 				<-ctx.Done()
 			}
 			return nil, syscall.ECONNREFUSED
