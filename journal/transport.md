@@ -1,0 +1,52 @@
+# A transport for lossy links
+
+## Problem
+
+The 0.4 s of f44568d came from a proxy without packets. With the kernel's CUBIC, full file sizes and 0.1% loss, its p99 was over 30 s:
+each loss shrinks a window that takes many round trips to grow back, and most saves end during slow start.
+The store's sockets cannot be tuned, so both candidates end at a relay beside the bucket.
+
+Every figure here is one run. Those not marked idle are from a heavily loaded machine.
+
+## Candidates
+
+`wan`, five sites, 40 s, commit 6dab71a, two or three cases at once on an otherwise idle 32-core machine. Save-to-open p99 in ms.
+
+| Design | All | Small, warm | Small, cold | Large |
+|---|---|---|---|---|
+| Small parallel S3 requests, no relay | 6,517 | | | |
+| A pool of TLS connections, without a pacer | 3,431 | 3,036 | 2,777 | 5,624 |
+| Paced UDP with Reed-Solomon repair | 1,408 | 551 | 652 | 5,106 |
+| The same at 1% loss | 1,320 | 560 | 605 | 2,516 |
+
+UDP is the default, and the pool is its fallback. Both carry the same shards, so a message can change paths in flight.
+
+## The pool
+
+The transport alone, at 250 ms and 0.1% loss. p99 above the floor in ms, for all messages and for small ones.
+
+| Pacer | Connections | All | Small |
+|---|---|---|---|
+| None | 8, 16, 32, 64 | 715, 762, 763, 1,030 | 499, 550, 680, 969 |
+| Fixed at 460 Mbit/s | 16, 32 | 345, 396 | 335, 334 |
+| Adaptive | 16, 32 | 459, 886 | 338, 752 |
+| Adaptive, at most 16 ms unsent per connection (chosen) | 12 | 353 | 308 |
+
+We guessed that more connections would hide loss. They made it slower, and one pacer for all of them gained the most.
+
+## What failed
+
+- **Believing one rate sample.** A pause of the host or the link looked like a slow link, and the rate collapsed. Pauses are now detected, and one sample lowers the rate by at most 12%.
+- **Ageing by deadline** failed on slow links. Messages are now ranked by the logarithm of their work, and the oldest gets a sixteenth of the link.
+- **Frequent probes.** The saving site sent 1.36 bytes per byte saved. The probe interval now grows fourfold each time; the effect is not measured.
+- **Unlimited repeats of slow store requests.** In both runs on separate machines the stand-in store lost its quorum during the set-up, and 138 and 1 reads failed. Repeats now have a budget, so that they cannot add much to an overload; the effect is not measured.
+
+## Pack announcements
+
+A site that fetches each pack when it is stored overlaps its download with the upload. With 14 sites on separate machines,
+that took large saves from 4,300 to 2,461 ms at p99, and all saves from 1,462 to 1,313 ms.
+
+## Processor time
+
+`BenchmarkProcessorTime`, both ends together: 17.5 ms per MiB on UDP, a third of it in `sendmmsg`, and 4.9 ms on TCP.
+Not tried: UDP segmentation offload, and fewer acknowledgements on connections.
