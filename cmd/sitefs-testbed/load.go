@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/json"
 	"io"
+	"log/slog"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -81,6 +83,7 @@ func overrideIfSet[T any](flags *pflag.FlagSet, name string, destination *T, val
 func newLoadCommand() *cobra.Command {
 	var flags loadFlags
 	var asJSON bool
+	var probeLogPath string
 	var backlogMebibytes, readingMebibytes uint32
 	command := &cobra.Command{
 		Use:   "load --cluster FILE",
@@ -95,6 +98,14 @@ or a conflict copy appears.`,
 				return err
 			}
 			options.BacklogBytes, options.MaxReadingBytes = int64(backlogMebibytes)<<20, int64(readingMebibytes)<<20
+			if probeLogPath != "" {
+				probeLog, err := os.Create(probeLogPath)
+				if err != nil {
+					return err
+				}
+				defer probeLog.Close()
+				options.ProbeLogger = slog.New(slog.NewJSONHandler(probeLog, nil))
+			}
 			report, err := workload.Run(command.Context(), description, options)
 			if err != nil {
 				return err
@@ -105,6 +116,7 @@ or a conflict copy appears.`,
 	flags.register(command.Flags())
 	command.Flags().Uint32Var(&backlogMebibytes, "backlog", 0, "MiB to save at the farthest site first, which it uploads during the load")
 	command.Flags().Uint32Var(&readingMebibytes, "max-reading", 0, "MiB of concurrent reads of one file at one site from which a read draws another file (default: no limit)")
+	command.Flags().StringVar(&probeLogPath, "probe-log", "", "file that receives a line of JSON for each probe")
 	command.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
 	_ = command.MarkFlagRequired("cluster")
 	return command

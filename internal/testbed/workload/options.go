@@ -40,7 +40,8 @@ type Options struct {
 	BacklogBytes int64
 	// OnSeeded, if set, is called after the unmeasured set-up.
 	OnSeeded func()
-	Logger   *slog.Logger
+	// ProbeLogger receives one record for each probe.
+	Logger, ProbeLogger *slog.Logger
 }
 
 // NewOptions returns the load of profile for siteCount sites, with one-machine file sizes.
@@ -50,7 +51,7 @@ func NewOptions(profile cluster.Profile, siteCount int) Options {
 		ReadsPerSave: profile.ReadsPerSave, SessionsPerSite: profile.SessionsPerSite,
 		MeanFileBytes: profile.MeanFileBytes, HasSizeTail: profile.HasSizeTail, Styles: ListSaveStyles(),
 		ProjectCount: 4 * siteCount, FilesPerProject: 20, SitesPerProject: 3, NewFileFraction: 0.2,
-		Logger: slog.New(slog.DiscardHandler),
+		Logger: slog.New(slog.DiscardHandler), ProbeLogger: slog.New(slog.DiscardHandler),
 	}
 }
 

@@ -19,14 +19,16 @@ func ComputePollInterval(elapsed time.Duration) time.Duration {
 
 // ComputeFloor returns the physical minimum for sizeBytes to get from one site
 // to another through the store: half of each round trip, one store write, and
-// the bytes over both links.
+// the bytes over the slower link once.
 func ComputeFloor(description cluster.Description, sourceIndex, destinationIndex int, sizeBytes int64) time.Duration {
 	floor := time.Duration(description.StoreLatencyMilliseconds * float64(time.Millisecond))
+	var transmitTime time.Duration
 	for _, siteIndex := range []int{sourceIndex, destinationIndex} {
 		config := description.Sites[siteIndex].LinkConfig()
-		floor += config.RoundTrip/2 + config.ComputeTransmitTime(sizeBytes)
+		floor += config.RoundTrip / 2
+		transmitTime = max(transmitTime, config.ComputeTransmitTime(sizeBytes))
 	}
-	return floor
+	return floor + transmitTime
 }
 
 // HasFileSize reports whether filePath exists with sizeBytes bytes. It opens the
@@ -57,12 +59,16 @@ func (r *run) probeSave(ctx context.Context, saved save, siteIndex int, isWarm b
 			r.addViolation(ctx, ViolationMissing, siteIndex, file.path, fmt.Errorf("a stat did not find it after a remote save in style %s that took %s",
 				file.style, saved.acknowledgedAt.Sub(saved.startedAt).Round(time.Millisecond)))
 		}
+		polledAt := time.Now()
 		isVisible = poll.HasSize && r.readFile(ctx, request, file, siteIndex).Version == saved.version
 		readAt := time.Now()
 		elapsed := readAt.Sub(saved.acknowledgedAt)
 		if isVisible || elapsed > r.probeTimeout {
 			// A timeout enters the percentiles as a lower bound, so that it cannot improve them.
 			r.recorder.addProbe(saved, isWarm, readAt, floor, poll.PollPause)
+			r.options.ProbeLogger.Info("probe", "path", file.path, "style", file.style, "size_bytes", saved.version.SizeBytes, "is_warm", isWarm,
+				"is_measured", r.probeTimeout == VisibilityTimeout, "source", r.description.Sites[saved.siteIndex].Name, "destination", r.description.Sites[siteIndex].Name,
+				"save_ns", saved.acknowledgedAt.Sub(saved.startedAt), "save_to_stat_ns", polledAt.Sub(saved.acknowledgedAt), "save_to_open_ns", elapsed, "floor_ns", floor)
 			if elapsed <= r.probeTimeout {
 				return true
 			}

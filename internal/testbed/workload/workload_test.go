@@ -93,7 +93,7 @@ func TestComputeFloor(t *testing.T) {
 	description := cluster.Description{StoreLatencyMilliseconds: 30, Sites: []cluster.Site{
 		{RoundTripMilliseconds: 100, LinkBitsPerSecond: 8e6}, {RoundTripMilliseconds: 250, LinkBitsPerSecond: 4e6},
 	}}
-	if actual, expected := ComputeFloor(description, 0, 1, 500_000), (30+50+125+500+1000)*time.Millisecond; actual != expected {
+	if actual, expected := ComputeFloor(description, 0, 1, 500_000), (30+50+125+1000)*time.Millisecond; actual != expected {
 		t.Errorf("floor is %s, expected %s", actual, expected)
 	}
 }
