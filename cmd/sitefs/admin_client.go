@@ -11,7 +11,7 @@ import (
 // listAdminCommands returns the commands that talk to the running gateway.
 func listAdminCommands() []*cobra.Command {
 	return []*cobra.Command{
-		newStatusCommand(), newTransfersCommand(), newOpenFilesCommand(), newAuditCommand(), newTraceCommand(),
+		newStatusCommand(), newTransfersCommand(), newUnstoredCommand(), newOpenFilesCommand(), newAuditCommand(), newTraceCommand(),
 		newConflictsCommand(), newVersionsCommand(), newRestoreCommand(),
 		newPinCommand(), newUnpinCommand(), newDrainCommand(), newResumeCommand(), newRetireCommand(),
 		newBlockCommand(), newUnblockCommand(),

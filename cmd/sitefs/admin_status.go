@@ -137,12 +137,7 @@ func newTransfersCommand() *cobra.Command {
 			return runQuery(command, api.GetTransfers, api.Empty{}, func(output *textOutput, transfers api.Transfers) {
 				output.printLine("Upload %s, download %s. Unstored: %s, %s.", display.FormatRate(transfers.UploadBytesPerSecond),
 					display.FormatRate(transfers.DownloadBytesPerSecond), display.FormatCount(transfers.PendingCount, "change"), display.FormatBytes(transfers.PendingBytes))
-				if len(transfers.Oldest) > 0 {
-					output.printRow("AGE", "CHANGE", "SIZE", "USER", "PATH")
-				}
-				for _, change := range transfers.Oldest {
-					output.printRow(display.FormatSeconds(change.AgeSeconds), change.Kind, display.FormatBytes(change.Size), change.User, change.Path)
-				}
+				printPendingChanges(output, transfers.Oldest)
 			})
 		},
 	}

@@ -30,6 +30,7 @@ var reportKinds = map[record.Report_Kind]string{
 	record.Report_KIND_VOID_MOVE: api.KindVoidRename, record.Report_KIND_POSSIBLY_OVERWRITTEN: api.KindPossiblyOverwritten,
 	record.Report_KIND_ACCESS_CONFLICT: api.KindAccessConflict,
 	record.Report_KIND_DRAFT:           api.KindDraft,
+	record.Report_KIND_LOST_CHANGE:     api.KindLostChange,
 	record.Report_KIND_CUT_OFF_SAVE:    api.KindCutOffSave, record.Report_KIND_DAMAGED_SAVE: api.KindDamagedSave,
 	record.Report_KIND_DAMAGED_CONTENT: api.KindDamagedContent, record.Report_KIND_DAMAGED_STATE: api.KindDamagedState,
 }

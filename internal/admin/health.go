@@ -146,6 +146,7 @@ func (s *Service) updateAlert(state *alert, check api.Check) *alert {
 	next := &alert{isSent: true}
 	if check.Name == backlogCheck { // It is repeated each time the age of the oldest save has doubled.
 		event.Type, next.nextTime = webhook.TypeBacklog, now.Add(s.site.GetBacklog().OldestPendingAge)
+		event.Unstored = new(newUnstoredFiles(s.site.ListUnstoredFiles(), now))
 	}
 	s.config.Logger.Warn("health check fails", "check", check.Name, "detail", check.Detail)
 	s.notifier.Send(event)

@@ -5,12 +5,12 @@ import (
 	"math"
 	"net/http"
 	"slices"
-	"time"
 
 	"sitefs/internal/admin/api"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
+	"sitefs/internal/site"
 )
 
 const (
@@ -113,27 +113,6 @@ func (s *Service) addSightings(status *api.PathStatus, target location) error {
 	return err
 }
 
-func describeChange(view *replica.View, change *record.Change) api.PendingChange {
-	result := api.PendingChange{AgeSeconds: max(0, time.Since(time.Unix(0, change.AcceptTime)).Seconds())}
-	if file := change.GetFile(); file != nil {
-		result.Path, result.User, result.Kind = view.GetChildPath(file.DirectoryId, file.Version.Name), file.Version.User, "save"
-		switch {
-		case file.Version.IsTombstone:
-			result.Kind = "delete"
-		case file.IsMetadataOnly:
-			result.Kind = "metadata"
-		default:
-			result.Size = namespace.DataSize(file.Version)
-		}
-	} else if operation := change.GetDirectoryOperation(); operation != nil {
-		result.Path, _ = view.GetPath(operation.DirectoryId)
-		result.User, result.Kind = operation.User, "directory"
-	} else if report := change.GetReport(); report != nil {
-		result.Path, result.User, result.Kind = view.GetChildPath(report.DirectoryId, report.Name), report.User, "report"
-	}
-	return result
-}
-
 // listPendingWithin returns the IDs of the pending changes at or beneath path, and of its ancestors.
 func (s *Service) listPendingWithin(path string) (ids []uint64) {
 	var changes []*record.Change
@@ -144,7 +123,7 @@ func (s *Service) listPendingWithin(path string) (ids []uint64) {
 	for page := range slices.Chunk(changes, maxListedChangeCount) { // Saves wait for the lock.
 		_ = s.site.Replica.Read(func(view *replica.View) error {
 			for _, change := range page {
-				if changedPath := describeChange(view, change).Path; api.IsWithin(changedPath, path) || api.IsWithin(path, changedPath) {
+				if changedPath := site.DescribeChange(view, change).Path; api.IsWithin(changedPath, path) || api.IsWithin(path, changedPath) {
 					ids = append(ids, change.Id)
 				}
 			}
@@ -174,7 +153,7 @@ func (s *Service) GetTransfers(ctx context.Context, _ api.Empty) (api.Transfers,
 			transfers.OldestChangeID, transfers.NewestChangeID = changes[0].Id, changes[len(changes)-1].Id
 		}
 		for _, change := range changes[:min(len(changes), maxListedChangeCount)] {
-			transfers.Oldest = append(transfers.Oldest, describeChange(view, change))
+			transfers.Oldest = append(transfers.Oldest, newPendingChange(site.DescribeChange(view, change)))
 		}
 		return nil
 	})

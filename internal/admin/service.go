@@ -112,6 +112,7 @@ func (s *Service) addRoutes() {
 	httpserver.HandleEndpoint(s.server, api.GetSeries, s.GetSeries)
 	httpserver.HandleEndpoint(s.server, api.GetPathStatus, s.GetPathStatus)
 	httpserver.HandleEndpoint(s.server, api.GetTransfers, s.GetTransfers)
+	httpserver.HandleEndpoint(s.server, api.ListUnstoredFiles, s.ListUnstoredFiles)
 	httpserver.HandleEndpoint(s.server, api.ListOpenFiles, s.ListOpenFiles)
 	httpserver.HandleEndpoint(s.server, api.CloseOpenFile, s.CloseOpenFile)
 	httpserver.HandleEndpoint(s.server, api.SetTrace, s.SetTrace)

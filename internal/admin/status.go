@@ -14,6 +14,8 @@ import (
 	"sitefs/internal/record"
 )
 
+const unknownSiteFormat = "there is no site %q; `sitefs status` lists them"
+
 // GetDetails returns the figures that this site adds to its status records.
 func (s *Service) GetDetails() *record.SiteDetails {
 	space, sample := s.site.Cache.Statistics(), s.series.GetLast()
@@ -89,7 +91,7 @@ func (s *Service) RetireSite(ctx context.Context, request api.RetireRequest) (ap
 	}
 	index := slices.IndexFunc(statuses, func(status *record.SiteStatus) bool { return status.Site == request.Site })
 	if index < 0 {
-		return api.Result{}, api.Errorf(http.StatusNotFound, "there is no site %q; `sitefs status` lists them", request.Site)
+		return api.Result{}, api.Errorf(http.StatusNotFound, unknownSiteFormat, request.Site)
 	}
 	status := proto.CloneOf(statuses[index])
 	switch state, _ := s.sites.GetState(status); {
@@ -104,6 +106,9 @@ func (s *Service) RetireSite(ctx context.Context, request api.RetireRequest) (ap
 		return api.Result{}, err
 	}
 	if err := s.site.Drafts.ReportOrphans(ctx, status.Site); err != nil {
+		return api.Result{}, err
+	}
+	if err := s.site.ReportLostChanges(ctx, status.Site); err != nil {
 		return api.Result{}, err
 	}
 	status.IsRetired = true

@@ -170,6 +170,22 @@ func (s *Store) GetBacklog() (backlog Backlog) {
 	return backlog
 }
 
+// ListUnstored returns the drafts that are not in the bucket, as changes, oldest first.
+func (s *Store) ListUnstored() (changes []*record.Change) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, d := range s.tracked {
+		if d.current != nil && d.onStored == nil && !d.unstoredSince.IsZero() {
+			file := &record.FileChange{DirectoryId: d.current.DirectoryId, Version: d.current.Version}
+			changes = append(changes, &record.Change{Id: d.current.Id, AcceptTime: d.unstoredSince.UnixNano(), Kind: &record.Change_File{File: file}})
+		}
+	}
+	slices.SortFunc(changes, func(a, b *record.Change) int {
+		return cmp.Or(cmp.Compare(a.AcceptTime, b.AcceptTime), cmp.Compare(a.Id, b.Id))
+	})
+	return changes
+}
+
 // List returns the drafts that GetBacklog counts, in any order. The caller must not modify them.
 func (s *Store) List() (drafts []*record.Draft) {
 	s.mu.Lock()

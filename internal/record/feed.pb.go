@@ -93,6 +93,8 @@ const (
 	Report_KIND_DAMAGED_STATE Report_Kind = 21
 	// Racing changes of a security descriptor could not both apply.
 	Report_KIND_ACCESS_CONFLICT Report_Kind = 50
+	// The change of the file whose path is name was last known to be unstored on a lost disk.
+	Report_KIND_LOST_CHANGE Report_Kind = 80
 )
 
 // Enum value maps for Report_Kind.
@@ -107,6 +109,7 @@ var (
 		20: "KIND_DAMAGED_CONTENT",
 		21: "KIND_DAMAGED_STATE",
 		50: "KIND_ACCESS_CONFLICT",
+		80: "KIND_LOST_CHANGE",
 	}
 	Report_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":          0,
@@ -118,6 +121,7 @@ var (
 		"KIND_DAMAGED_CONTENT":      20,
 		"KIND_DAMAGED_STATE":        21,
 		"KIND_ACCESS_CONFLICT":      50,
+		"KIND_LOST_CHANGE":          80,
 	}
 )
 
@@ -1391,8 +1395,10 @@ type SiteStatus struct {
 	SupportedFormatVersion      uint32       `protobuf:"varint,9,opt,name=supported_format_version,json=supportedFormatVersion,proto3" json:"supported_format_version,omitempty"`
 	IsRetired                   bool         `protobuf:"varint,10,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
 	Details                     *SiteDetails `protobuf:"bytes,20,opt,name=details,proto3" json:"details,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// Only in the status object, never in the feed.
+	UnstoredFiles []*UnstoredChange `protobuf:"bytes,80,rep,name=unstored_files,json=unstoredFiles,proto3" json:"unstored_files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteStatus) Reset() {
@@ -1502,6 +1508,117 @@ func (x *SiteStatus) GetDetails() *SiteDetails {
 	return nil
 }
 
+func (x *SiteStatus) GetUnstoredFiles() []*UnstoredChange {
+	if x != nil {
+		return x.UnstoredFiles
+	}
+	return nil
+}
+
+// UnstoredChange describes an acknowledged change to an administrator.
+type UnstoredChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	User  string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	Kind  string                 `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	Size  int64                  `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	// Unix nanoseconds on the gateway's clock.
+	AcceptTime int64 `protobuf:"varint,5,opt,name=accept_time,json=acceptTime,proto3" json:"accept_time,omitempty"`
+	// Of a file's new version.
+	DirectoryId uint64 `protobuf:"fixed64,6,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	SaveTime    int64  `protobuf:"varint,7,opt,name=save_time,json=saveTime,proto3" json:"save_time,omitempty"`
+	// If set, the message stands for this many further files of user, and has no path.
+	OmittedCount  int64 `protobuf:"varint,8,opt,name=omitted_count,json=omittedCount,proto3" json:"omitted_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnstoredChange) Reset() {
+	*x = UnstoredChange{}
+	mi := &file_feed_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnstoredChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnstoredChange) ProtoMessage() {}
+
+func (x *UnstoredChange) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnstoredChange.ProtoReflect.Descriptor instead.
+func (*UnstoredChange) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *UnstoredChange) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *UnstoredChange) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *UnstoredChange) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *UnstoredChange) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *UnstoredChange) GetAcceptTime() int64 {
+	if x != nil {
+		return x.AcceptTime
+	}
+	return 0
+}
+
+func (x *UnstoredChange) GetDirectoryId() uint64 {
+	if x != nil {
+		return x.DirectoryId
+	}
+	return 0
+}
+
+func (x *UnstoredChange) GetSaveTime() int64 {
+	if x != nil {
+		return x.SaveTime
+	}
+	return 0
+}
+
+func (x *UnstoredChange) GetOmittedCount() int64 {
+	if x != nil {
+		return x.OmittedCount
+	}
+	return 0
+}
+
 // SiteDetails holds the figures that only administrators read.
 type SiteDetails struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
@@ -1520,13 +1637,17 @@ type SiteDetails struct {
 	SaveToVisibleP99Nanoseconds int64 `protobuf:"varint,11,opt,name=save_to_visible_p99_nanoseconds,json=saveToVisibleP99Nanoseconds,proto3" json:"save_to_visible_p99_nanoseconds,omitempty"`
 	// Identifies the list of blocked users that the gateway enforces. 0 if it has none.
 	BlockListDigest uint64 `protobuf:"fixed64,40,opt,name=block_list_digest,json=blockListDigest,proto3" json:"block_list_digest,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The member of a pair that made the status. Empty for a single gateway.
+	PairMember string `protobuf:"bytes,80,opt,name=pair_member,json=pairMember,proto3" json:"pair_member,omitempty"`
+	// Both members of the pair hold every acknowledged change.
+	IsProtected   bool `protobuf:"varint,81,opt,name=is_protected,json=isProtected,proto3" json:"is_protected,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteDetails) Reset() {
 	*x = SiteDetails{}
-	mi := &file_feed_proto_msgTypes[12]
+	mi := &file_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1659,7 @@ func (x *SiteDetails) String() string {
 func (*SiteDetails) ProtoMessage() {}
 
 func (x *SiteDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[12]
+	mi := &file_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1672,7 @@ func (x *SiteDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteDetails.ProtoReflect.Descriptor instead.
 func (*SiteDetails) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{12}
+	return file_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SiteDetails) GetRelease() string {
@@ -1636,6 +1757,20 @@ func (x *SiteDetails) GetBlockListDigest() uint64 {
 		return x.BlockListDigest
 	}
 	return 0
+}
+
+func (x *SiteDetails) GetPairMember() string {
+	if x != nil {
+		return x.PairMember
+	}
+	return ""
+}
+
+func (x *SiteDetails) GetIsProtected() bool {
+	if x != nil {
+		return x.IsProtected
+	}
+	return false
 }
 
 var File_feed_proto protoreflect.FileDescriptor
@@ -1747,7 +1882,7 @@ const file_feed_proto_rawDesc = "" +
 	"\tKIND_MAKE\x10\x01\x12\r\n" +
 	"\tKIND_MOVE\x10\x02\x12\x0f\n" +
 	"\vKIND_REMOVE\x10\x03\x12\x15\n" +
-	"\x11KIND_SET_METADATA\x10\x04\"\xa2\x04\n" +
+	"\x11KIND_SET_METADATA\x10\x04\"\xb8\x04\n" +
 	"\x06Report\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.sitefs.record.Report.KindR\x04kind\x12\x12\n" +
@@ -1758,7 +1893,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x04name\x18\a \x01(\tR\x04name\x12\x16\n" +
 	"\x06detail\x18\b \x01(\tR\x06detail\x120\n" +
 	"\aversion\x18\t \x01(\v2\x16.sitefs.record.VersionR\aversion\x12?\n" +
-	"\x0fdamaged_content\x18\x14 \x01(\v2\x16.sitefs.record.ContentR\x0edamagedContent\"\xd9\x01\n" +
+	"\x0fdamaged_content\x18\x14 \x01(\v2\x16.sitefs.record.ContentR\x0edamagedContent\"\xef\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_VOID_MOVE\x10\x01\x12\x1d\n" +
@@ -1769,7 +1904,8 @@ const file_feed_proto_rawDesc = "" +
 	"\x11KIND_DAMAGED_SAVE\x10\x04\x12\x18\n" +
 	"\x14KIND_DAMAGED_CONTENT\x10\x14\x12\x16\n" +
 	"\x12KIND_DAMAGED_STATE\x10\x15\x12\x18\n" +
-	"\x14KIND_ACCESS_CONFLICT\x102\"\xb1\x03\n" +
+	"\x14KIND_ACCESS_CONFLICT\x102\x12\x14\n" +
+	"\x10KIND_LOST_CHANGE\x10P\"\xf7\x03\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
@@ -1784,7 +1920,18 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"is_retired\x18\n" +
 	" \x01(\bR\tisRetired\x124\n" +
-	"\adetails\x18\x14 \x01(\v2\x1a.sitefs.record.SiteDetailsR\adetails\"\xae\x04\n" +
+	"\adetails\x18\x14 \x01(\v2\x1a.sitefs.record.SiteDetailsR\adetails\x12D\n" +
+	"\x0eunstored_files\x18P \x03(\v2\x1d.sitefs.record.UnstoredChangeR\runstoredFiles\"\xe6\x01\n" +
+	"\x0eUnstoredChange\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
+	"\x04kind\x18\x03 \x01(\tR\x04kind\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\x03R\x04size\x12\x1f\n" +
+	"\vaccept_time\x18\x05 \x01(\x03R\n" +
+	"acceptTime\x12!\n" +
+	"\fdirectory_id\x18\x06 \x01(\x06R\vdirectoryId\x12\x1b\n" +
+	"\tsave_time\x18\a \x01(\x03R\bsaveTime\x12#\n" +
+	"\romitted_count\x18\b \x01(\x03R\fomittedCount\"\xf2\x04\n" +
 	"\vSiteDetails\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12#\n" +
 	"\rjournal_bytes\x18\x02 \x01(\x03R\fjournalBytes\x12*\n" +
@@ -1799,7 +1946,10 @@ const file_feed_proto_rawDesc = "" +
 	"\x1bfeed_round_trip_nanoseconds\x18\n" +
 	" \x01(\x03R\x18feedRoundTripNanoseconds\x12D\n" +
 	"\x1fsave_to_visible_p99_nanoseconds\x18\v \x01(\x03R\x1bsaveToVisibleP99Nanoseconds\x12*\n" +
-	"\x11block_list_digest\x18( \x01(\x06R\x0fblockListDigestB\x18Z\x16sitefs/internal/recordb\x06proto3"
+	"\x11block_list_digest\x18( \x01(\x06R\x0fblockListDigest\x12\x1f\n" +
+	"\vpair_member\x18P \x01(\tR\n" +
+	"pairMember\x12!\n" +
+	"\fis_protected\x18Q \x01(\bR\visProtectedB\x18Z\x16sitefs/internal/recordb\x06proto3"
 
 var (
 	file_feed_proto_rawDescOnce sync.Once
@@ -1814,7 +1964,7 @@ func file_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_feed_proto_goTypes = []any{
 	(DirectoryOperation_Kind)(0), // 0: sitefs.record.DirectoryOperation.Kind
 	(Report_Kind)(0),             // 1: sitefs.record.Report.Kind
@@ -1830,43 +1980,45 @@ var file_feed_proto_goTypes = []any{
 	(*DirectoryOperation)(nil),   // 11: sitefs.record.DirectoryOperation
 	(*Report)(nil),               // 12: sitefs.record.Report
 	(*SiteStatus)(nil),           // 13: sitefs.record.SiteStatus
-	(*SiteDetails)(nil),          // 14: sitefs.record.SiteDetails
-	(*Entry)(nil),                // 15: sitefs.record.Entry
-	(*Collection)(nil),           // 16: sitefs.record.Collection
-	(*CollectedTombstone)(nil),   // 17: sitefs.record.CollectedTombstone
-	(*Metadata)(nil),             // 18: sitefs.record.Metadata
-	(*Version)(nil),              // 19: sitefs.record.Version
-	(*Content)(nil),              // 20: sitefs.record.Content
+	(*UnstoredChange)(nil),       // 14: sitefs.record.UnstoredChange
+	(*SiteDetails)(nil),          // 15: sitefs.record.SiteDetails
+	(*Entry)(nil),                // 16: sitefs.record.Entry
+	(*Collection)(nil),           // 17: sitefs.record.Collection
+	(*CollectedTombstone)(nil),   // 18: sitefs.record.CollectedTombstone
+	(*Metadata)(nil),             // 19: sitefs.record.Metadata
+	(*Version)(nil),              // 20: sitefs.record.Version
+	(*Content)(nil),              // 21: sitefs.record.Content
 }
 var file_feed_proto_depIdxs = []int32{
 	3,  // 0: sitefs.record.Batch.submissions:type_name -> sitefs.record.Submission
 	4,  // 1: sitefs.record.Submission.records:type_name -> sitefs.record.Record
 	6,  // 2: sitefs.record.Record.intent:type_name -> sitefs.record.Intent
-	15, // 3: sitefs.record.Record.outcome:type_name -> sitefs.record.Entry
+	16, // 3: sitefs.record.Record.outcome:type_name -> sitefs.record.Entry
 	7,  // 4: sitefs.record.Record.metadata_change:type_name -> sitefs.record.MetadataChange
 	11, // 5: sitefs.record.Record.directory_operation:type_name -> sitefs.record.DirectoryOperation
 	12, // 6: sitefs.record.Record.report:type_name -> sitefs.record.Report
 	13, // 7: sitefs.record.Record.site_status:type_name -> sitefs.record.SiteStatus
-	15, // 8: sitefs.record.Record.adoption:type_name -> sitefs.record.Entry
+	16, // 8: sitefs.record.Record.adoption:type_name -> sitefs.record.Entry
 	5,  // 9: sitefs.record.Record.imported_object:type_name -> sitefs.record.ImportedObject
-	16, // 10: sitefs.record.Record.collection:type_name -> sitefs.record.Collection
-	17, // 11: sitefs.record.Record.collected_tombstone:type_name -> sitefs.record.CollectedTombstone
-	15, // 12: sitefs.record.Intent.deferred_outcome:type_name -> sitefs.record.Entry
-	18, // 13: sitefs.record.MetadataChange.metadata:type_name -> sitefs.record.Metadata
-	18, // 14: sitefs.record.Directory.metadata:type_name -> sitefs.record.Metadata
+	17, // 10: sitefs.record.Record.collection:type_name -> sitefs.record.Collection
+	18, // 11: sitefs.record.Record.collected_tombstone:type_name -> sitefs.record.CollectedTombstone
+	16, // 12: sitefs.record.Intent.deferred_outcome:type_name -> sitefs.record.Entry
+	19, // 13: sitefs.record.MetadataChange.metadata:type_name -> sitefs.record.Metadata
+	19, // 14: sitefs.record.Directory.metadata:type_name -> sitefs.record.Metadata
 	10, // 15: sitefs.record.Directory.streams:type_name -> sitefs.record.InlineStream
 	0,  // 16: sitefs.record.DirectoryOperation.kind:type_name -> sitefs.record.DirectoryOperation.Kind
-	18, // 17: sitefs.record.DirectoryOperation.metadata:type_name -> sitefs.record.Metadata
+	19, // 17: sitefs.record.DirectoryOperation.metadata:type_name -> sitefs.record.Metadata
 	10, // 18: sitefs.record.DirectoryOperation.streams:type_name -> sitefs.record.InlineStream
 	1,  // 19: sitefs.record.Report.kind:type_name -> sitefs.record.Report.Kind
-	19, // 20: sitefs.record.Report.version:type_name -> sitefs.record.Version
-	20, // 21: sitefs.record.Report.damaged_content:type_name -> sitefs.record.Content
-	14, // 22: sitefs.record.SiteStatus.details:type_name -> sitefs.record.SiteDetails
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	20, // 20: sitefs.record.Report.version:type_name -> sitefs.record.Version
+	21, // 21: sitefs.record.Report.damaged_content:type_name -> sitefs.record.Content
+	15, // 22: sitefs.record.SiteStatus.details:type_name -> sitefs.record.SiteDetails
+	14, // 23: sitefs.record.SiteStatus.unstored_files:type_name -> sitefs.record.UnstoredChange
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -1896,7 +2048,7 @@ func file_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

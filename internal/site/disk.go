@@ -46,13 +46,9 @@ func (s *Site) checkDisk(ctx context.Context) error {
 	if err := s.Feed.WaitCaughtUp(ctx); err != nil {
 		return err
 	}
-	statuses, err := s.Index.ListSites()
+	last, err := s.getLastStatus(s.config.Name)
 	if err != nil {
 		return err
-	}
-	var last *record.SiteStatus
-	if index := slices.IndexFunc(statuses, func(status *record.SiteStatus) bool { return status.Site == s.config.Name }); index >= 0 {
-		last = statuses[index]
 	}
 	isReplaced, err := s.isDiskReplaced(ctx, last)
 	if isReplaced && err == nil {
@@ -75,7 +71,10 @@ func (s *Site) recoverFromDiskLoss(ctx context.Context, lastUseTime int64) error
 		return err
 	}
 	// The other disk's clients have seen its saves, also those stored without an outcome.
-	return s.Feed.RevealStoredPuts(ctx)
+	if err := s.Feed.RevealStoredPuts(ctx); err != nil {
+		return err
+	}
+	return s.ReportLostChanges(ctx, s.config.Name)
 }
 
 func (s *Site) isDiskReplaced(ctx context.Context, last *record.SiteStatus) (isReplaced bool, err error) {

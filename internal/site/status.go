@@ -2,7 +2,10 @@ package site
 
 import (
 	"context"
+	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
@@ -15,9 +18,20 @@ const (
 	StatusInterval = 15 * time.Second
 	// statusesPerObject is the number of status records for each write of the status object.
 	statusesPerObject = 4
+	// maxUnlistedAge is the age of a backlog from which every status writes the object.
+	maxUnlistedAge = 5 * time.Second
 )
 
-func (s *Site) getStatusKey() string { return "sites/" + s.config.Name }
+func formatStatusKey(siteName string) string { return "sites/" + siteName }
+
+// getLastStatus returns the named site's last status in the feed, or nil.
+func (s *Site) getLastStatus(siteName string) (*record.SiteStatus, error) {
+	statuses, err := s.Index.ListSites()
+	if index := slices.IndexFunc(statuses, func(status *record.SiteStatus) bool { return status.Site == siteName }); index >= 0 {
+		return statuses[index], err
+	}
+	return nil, err
+}
 
 // GetStatus describes the site as it is now.
 func (s *Site) GetStatus() *record.SiteStatus {
@@ -46,15 +60,17 @@ func (s *Site) PublishStatus(ctx context.Context) (*record.SiteStatus, error) {
 	return status, s.Feed.Publish(ctx, &record.Record{Kind: &record.Record_SiteStatus{SiteStatus: status}})
 }
 
-// publishStatuses also records the site's feed position in the bucket for the verifier.
+// publishStatuses also records the site's feed position and its unstored files in the bucket.
 func (s *Site) publishStatuses(ctx context.Context) error {
 	for count := 0; ctx.Err() == nil; count++ {
 		status, err := s.PublishStatus(ctx)
 		if err != nil {
 			return err
 		}
-		if count%statusesPerObject == 0 {
-			if _, err := s.Store.Put(ctx, s.getStatusKey(), record.Encode(status), objectstore.Condition{}); err != nil {
+		if count%statusesPerObject == 0 || status.OldestPendingAgeNanoseconds > int64(maxUnlistedAge) {
+			status = proto.CloneOf(status)
+			status.UnstoredFiles = s.ListUnstoredFiles()
+			if _, err := s.Store.Put(ctx, formatStatusKey(s.config.Name), record.Encode(status), objectstore.Condition{}); err != nil {
 				s.config.Logger.Debug("status object was not written", "error", err)
 			}
 		}

@@ -192,6 +192,8 @@ type PendingChange struct {
 	User       string  `json:"user"`
 	Size       int64   `json:"size"`
 	AgeSeconds float64 `json:"age_seconds"`
+	// OmittedCount, if set, means that the change stands for this many further files of User.
+	OmittedCount int64 `json:"omitted_count,omitempty"`
 }
 
 // OpenFile is an SMB handle.
@@ -236,6 +238,7 @@ const (
 	KindDamagedContent      = "damaged_content"
 	KindAccessConflict      = "access_conflict"
 	KindDamagedState        = "damaged_state"
+	KindLostChange          = "lost_change"
 )
 
 // Conflict is a conflict copy or a report that waits for an administrator.

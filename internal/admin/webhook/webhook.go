@@ -51,6 +51,8 @@ type Event struct {
 	Path     string        `json:"path,omitempty"`
 	Check    *api.Check    `json:"check,omitempty"`
 	Conflict *api.Conflict `json:"conflict,omitempty"`
+	// Unstored leaves the machine with a backlog event, in case the store and then the disk are lost.
+	Unstored *api.UnstoredFiles `json:"unstored,omitempty"`
 }
 
 // Config configures a Notifier.
