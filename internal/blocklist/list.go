@@ -10,19 +10,18 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
-	"os"
-	"path/filepath"
+	"math"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"sitefs/internal/objectstore"
+	"sitefs/internal/platform"
 	"sitefs/internal/record"
 	"sitefs/internal/security"
 )
@@ -35,27 +34,27 @@ var ErrNotBlocked = errors.New("not blocked")
 
 // List is safe for concurrent use.
 type List struct {
-	stateDirectory, site string
-	logger               *slog.Logger
+	disk   platform.Disk
+	site   string
+	logger *slog.Logger
 	// mu serializes changes of entries, which are ordered by key.
 	mu      sync.Mutex
 	entries atomic.Pointer[[]Entry]
 }
 
-// Open reads the copy in stateDirectory. A damaged copy counts as empty until Synchronize replaces it.
-func Open(stateDirectory, site string, logger *slog.Logger) (*List, error) {
+// Open reads the copy on disk. A damaged copy counts as empty until Synchronize replaces it.
+func Open(disk platform.Disk, site string, logger *slog.Logger) (*List, error) {
 	var entries []Entry
-	path := filepath.Join(stateDirectory, fileName)
-	encoded, err := os.ReadFile(path)
+	encoded, err := readFile(disk)
 	if err == nil {
 		entries, err = decodeEntries(encoded)
 	}
 	if errors.Is(err, record.ErrCorrupt) {
-		logger.Error("the list of blocked users is damaged, and will be read from the store", "path", path, "error", err)
+		logger.Error("the list of blocked users is damaged, and will be read from the store", "path", fileName, "error", err)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("read %s: %w", path, err)
+		return nil, fmt.Errorf("read %s: %w", fileName, err)
 	}
-	list := &List{stateDirectory: stateDirectory, site: site, logger: logger}
+	list := &List{disk: disk, site: site, logger: logger}
 	list.entries.Store(&entries)
 	return list, nil
 }
@@ -113,15 +112,26 @@ func (l *List) addEntries(added []Entry) ([]Entry, error) {
 	return slices.DeleteFunc(slices.Clone(merged), isKnown), l.writeFile(encoded)
 }
 
-func (l *List) writeFile(encoded []byte) error {
-	if err := renameio.WriteFile(filepath.Join(l.stateDirectory, fileName), encoded, 0o600); err != nil {
-		return err
+func readFile(disk platform.Disk) ([]byte, error) {
+	file, err := disk.Open(fileName)
+	if err != nil {
+		return nil, err
 	}
-	directory, err := os.Open(l.stateDirectory)
+	defer file.Close()
+	return io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
+}
+
+func (l *List) writeFile(encoded []byte) error {
+	const temporaryName = fileName + ".new"
+	file, err := l.disk.Create(temporaryName)
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	_, err = file.WriteAt(encoded, 0)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return errors.Join(l.disk.Rename(temporaryName, fileName), l.disk.SyncDirectory("."))
 }
 
 // Synchronize merges this copy with the bucket's, in both directions. It returns the entries that

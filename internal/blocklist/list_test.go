@@ -12,6 +12,7 @@ import (
 
 	"sitefs/internal/objectstore"
 	"sitefs/internal/objectstore/memstore"
+	"sitefs/internal/platform"
 	"sitefs/internal/record"
 	"sitefs/internal/security"
 )
@@ -22,7 +23,9 @@ var (
 )
 
 func openList(t *testing.T, stateDirectory string) *List {
-	list, err := Open(stateDirectory, "site", slog.New(slog.DiscardHandler))
+	disk, err := platform.OpenDirectory(stateDirectory)
+	require.NoError(t, err)
+	list, err := Open(disk, "site", slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	return list
 }
@@ -48,7 +51,8 @@ func TestNamesSelectUsers(t *testing.T) {
 }
 
 func TestCopiesConvergeOnTheLatestChange(t *testing.T) {
-	store, first, second := memstore.New(time.Now), openList(t, t.TempDir()), openList(t, t.TempDir())
+	firstDirectory := t.TempDir()
+	store, first, second := memstore.New(time.Now), openList(t, firstDirectory), openList(t, t.TempDir())
 	_, err := first.addEntries([]Entry{{User: "alice", IsBlocked: true, Time: time.Now().UTC().Add(time.Hour)}})
 	require.NoError(t, err)
 	require.NoError(t, second.SetBlocked("bob", true))
@@ -60,7 +64,7 @@ func TestCopiesConvergeOnTheLatestChange(t *testing.T) {
 	require.NotEqual(t, first.GetDigest(), second.GetDigest())
 	synchronizeLists(t, store, second, first, second)
 	require.False(t, first.IsBlocked(localAlice))
-	require.Equal(t, second.GetDigest(), openList(t, first.stateDirectory).GetDigest())
+	require.Equal(t, second.GetDigest(), openList(t, firstDirectory).GetDigest())
 }
 
 func TestDamagedCopyIsReplacedAndNewerFormatIsKept(t *testing.T) {

@@ -19,6 +19,7 @@ type Config struct {
 	Feed           Feed      `toml:"feed"`
 	Sequencer      Sequencer `toml:"sequencer"`
 	SMB            SMB       `toml:"smb"`
+	Pair           Pair      `toml:"pair"`
 	Journal        Journal   `toml:"journal"`
 	Cache          Cache     `toml:"cache"`
 	Index          Index     `toml:"index"`
@@ -118,6 +119,7 @@ func newDefaultConfig() *Config {
 		Store:          Store{Prefix: ".sitefs/"},
 		Sequencer:      Sequencer{Listen: ":7445"},
 		SMB:            SMB{Listen: ":445"},
+		Pair:           defaultPair,
 		Journal:        Journal{MaxSize: 100 * humanize.GiByte, MaxRecords: cache.DefaultMaxJournalRecords},
 		Cache:          Cache{MaxSize: 500 * humanize.GiByte},
 		Index:          Index{Memory: 256 * humanize.MiByte},

@@ -105,6 +105,7 @@ func (c *Config) ValidateGateway() error {
 	v.requireMinimum("cache.max_size", c.Cache.MaxSize, humanize.MiByte)
 	v.requireMinimum("index.memory", c.Index.Memory, 8*humanize.MiByte)
 	c.validateAdmin(&v)
+	c.validatePair(&v)
 	c.SMB.validate(&v)
 	return v.getError()
 }

@@ -41,6 +41,7 @@ type gateway struct {
 	bucket        *s3store.Store
 	store         objectstore.Store
 	identity      *identity
+	stateDisk     platform.Disk
 	site          *site.Site
 	fileServer    *fileServer
 	relays        *relay.Client
@@ -79,7 +80,7 @@ func (g *gateway) run(ctx context.Context, release string) (err error) {
 	if err := g.openSite(isNew); err != nil {
 		return err
 	}
-	if g.blockList, err = blocklist.Open(configuration.StateDirectory, configuration.Site, g.logger); err != nil {
+	if g.blockList, err = blocklist.Open(g.stateDisk, configuration.Site, g.logger); err != nil {
 		return err
 	}
 	if err := g.reportRebuiltFiles(ctx); err != nil {
@@ -189,6 +190,7 @@ func (g *gateway) openDisks(siteConfig *site.Config) (err error) {
 	}
 	siteConfig.Journal.Disk, err = platform.OpenDirectory(g.configuration.StateDirectory)
 	siteConfig.Cache.Disk = siteConfig.Journal.Disk
+	g.stateDisk = siteConfig.Journal.Disk
 	return err
 }
 

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"encoding/hex"
-	"path/filepath"
 
 	"sitefs/internal/security"
 	"sitefs/internal/smb"
@@ -17,7 +16,7 @@ func (g *gateway) getServerConfig() smb.Config {
 		KeytabPath: c.Keytab, Administrators: c.Administrators, BackupOperators: c.BackupOperators,
 		Domain:        security.Domain{Name: c.DomainName, SID: domainSID, ForestName: c.ForestName},
 		AllowUnsigned: c.AllowUnsigned, TraceRequests: c.TraceRequests, IsBlocked: g.blockList.IsBlocked,
-		UnflushedWritesPath: filepath.Join(g.configuration.StateDirectory, "unflushed-writes"),
+		StateDisk: g.stateDisk,
 	}
 	for _, share := range c.Shares {
 		serverConfig.Shares = append(serverConfig.Shares, smb.Share{Name: share.Name, Path: share.Path, ReadOnly: share.ReadOnly, RequireEncryption: share.RequireEncryption})

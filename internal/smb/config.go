@@ -2,12 +2,14 @@ package smb
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
 	"time"
 
+	"sitefs/internal/platform"
 	"sitefs/internal/security"
 	"sitefs/internal/smb/auth"
 	"sitefs/internal/vfs"
@@ -21,9 +23,11 @@ type Config struct {
 	// ServerGUID must be stable across restarts and different for each gateway.
 	ServerGUID [16]byte
 	Shares     []Share
-	// UnflushedWritesPath names the file that lists the opens with unflushed writes for the next process.
-	// If it is empty, the list is only in memory.
-	UnflushedWritesPath string
+	// StateDisk and BootSalt are those of files.Config.
+	StateDisk platform.Disk
+	BootSalt  string
+	// WaitUntilCurrent, if set, returns nil once no other server can have replaced this one. An error ends the connection.
+	WaitUntilCurrent func(context.Context) error
 
 	Users []auth.User
 	// KeytabPath enables Kerberos.

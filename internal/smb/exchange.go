@@ -167,6 +167,13 @@ func (c *connection) getCreditCharge(header *wire.Header) uint16 {
 	return max(header.CreditCharge, 1)
 }
 
+func (x *exchange) waitUntilCurrent() error {
+	if wait := x.connection.server.config.WaitUntilCurrent; wait != nil {
+		return wait(x.connection.context)
+	}
+	return nil
+}
+
 func (x *exchange) executeMember(current *member) error {
 	header, server := &current.header, x.connection.server
 	x.memberState = memberState{current: current, sessionID: header.SessionID, treeID: header.TreeID}
@@ -182,7 +189,13 @@ func (x *exchange) executeMember(current *member) error {
 	if !x.reserveReply(0) {
 		return x.fatalError
 	}
+	if err := x.waitUntilCurrent(); err != nil {
+		return err
+	}
 	status := x.dispatch()
+	if x.fatalError == nil { // A server that was replaced meanwhile must not confirm a write that its successor lacks.
+		x.fatalError = x.waitUntilCurrent()
+	}
 	if x.waitContext != nil {
 		current.cancel()
 	}

@@ -74,7 +74,7 @@ func NewServer(config Config) (*Server, error) {
 		config:        config,
 		authenticator: authenticator,
 		files: files.NewServer(files.Config{
-			FileSystem: config.FileSystem, Logger: config.Logger, UnflushedWritesPath: config.UnflushedWritesPath,
+			FileSystem: config.FileSystem, Logger: config.Logger, StateDisk: config.StateDisk, BootSalt: config.BootSalt,
 			MaxOpensPerSession: config.MaxOpensPerSession, BreakTimeout: config.BreakTimeout,
 		}),
 		payload:         payloadBudget{limitBytes: config.MaxPayloadBytes, largeBuffers: semaphore.NewWeighted(config.MaxPayloadBytes)},

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"time"
 
+	"sitefs/internal/platform"
 	"sitefs/internal/security"
 	"sitefs/internal/smb/quota"
 	"sitefs/internal/smb/wire"
@@ -19,9 +20,11 @@ import (
 type Config struct {
 	FileSystem vfs.FileSystem
 	Logger     *slog.Logger
-	// UnflushedWritesPath names the file that lists the opens with unflushed writes for the next process.
-	// If it is empty, the list is only in memory.
-	UnflushedWritesPath string
+	// StateDisk holds the list of opens with unflushed writes for the next process. If it is nil, the
+	// list is only in memory.
+	StateDisk platform.Disk
+	// BootSalt must change whenever StateDisk loses unsynced writes without a reboot.
+	BootSalt string
 	// MaxOpensPerSession limits the handles of one session.
 	MaxOpensPerSession int
 	// BreakTimeout limits the wait for the acknowledgement of a lease or oplock break.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sitefs/internal/platform"
 	"sitefs/internal/site/sitetest"
 	"sitefs/internal/smb/wire"
 )
@@ -29,19 +30,19 @@ func runWithEachFault(t *testing.T, test func(alice, bob *testClient, applyFault
 	for _, fault := range []string{"disconnect", "stop", "kill"} {
 		t.Run(fault, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				config := Config{FileSystem: sitetest.Start(t, 1)[0].Volume, UnflushedWritesPath: filepath.Join(t.TempDir(), "table")}
+				config, tablePath := newDurableConfig(t)
 				server := NewServer(config)
 				defer func() { server.Close() }()
 				alice, bob := newTestClient(t, server, "alice"), newTestClient(t, server, "bob")
 				alice.save("plan.dwg", "v1")
 				test(alice, bob, func() {
-					contentBeforeFault, err := os.ReadFile(config.UnflushedWritesPath)
+					contentBeforeFault, err := os.ReadFile(tablePath)
 					require.NoError(t, err)
 					alice.session.End(EndConnectionLost)
 					if fault != "disconnect" {
 						server.Close()
 						if fault == "kill" {
-							require.NoError(t, os.WriteFile(config.UnflushedWritesPath, contentBeforeFault, 0o600))
+							require.NoError(t, os.WriteFile(tablePath, contentBeforeFault, 0o600))
 						}
 						server = NewServer(config)
 						alice.server, bob.server = server, server
@@ -172,7 +173,7 @@ func TestReopenWithoutALeaseCannotSaveAMix(t *testing.T) {
 
 func TestReopenAfterAPowerLossThatTookTheRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		config := Config{FileSystem: sitetest.Start(t, 1)[0].Volume, UnflushedWritesPath: filepath.Join(t.TempDir(), "table")}
+		config, tablePath := newDurableConfig(t)
 		server := NewServer(config)
 		server.unflushedWrites.bootID[0]++
 		alice, bob := newTestClient(t, server, "alice"), newTestClient(t, server, "bob")
@@ -180,13 +181,13 @@ func TestReopenAfterAPowerLossThatTookTheRecord(t *testing.T) {
 			alice.save(name, "v1")
 		}
 		time.Sleep(2 * syncDelay)
-		syncedContent, err := os.ReadFile(config.UnflushedWritesPath)
+		syncedContent, err := os.ReadFile(tablePath)
 		require.NoError(t, err)
 		leased := alice.open("leased", forEditing.withLease(1))
 		leased.write("w")
 		alice.open("uncached", forReopening).write("w")
 		server.Close()
-		require.NoError(t, os.WriteFile(config.UnflushedWritesPath, syncedContent, 0o600))
+		require.NoError(t, os.WriteFile(tablePath, syncedContent, 0o600))
 
 		server = NewServer(config)
 		defer server.Close()
@@ -206,7 +207,9 @@ func TestReopenAfterAPowerLossThatTookTheRecord(t *testing.T) {
 
 func loadWriteTable(t *testing.T, path string) *writeTable {
 	table := &writeTable{}
-	table.load(path, readBootID(), slog.New(slog.DiscardHandler))
+	disk, err := platform.OpenDirectory(filepath.Dir(path))
+	require.NoError(t, err)
+	table.load(disk, readBootID(""), slog.New(slog.DiscardHandler))
 	t.Cleanup(table.close)
 	return table
 }
@@ -217,7 +220,7 @@ func TestWriteTableSkipsInvalidRecords(t *testing.T) {
 	damaged[30]++
 	newer[0]++
 	wire.PutUint32(newer, 60, crc32.Checksum(newer[:60], castagnoliTable))
-	path := filepath.Join(t.TempDir(), "table")
+	path := filepath.Join(t.TempDir(), writeTableFileName)
 	require.NoError(t, os.WriteFile(path, slices.Concat(damaged, newer, encodeRecord(3), encodeRecord(4)[:40]), 0o600))
 	loadWriteTable(t, path).add(&writeRecord{openID: 5})
 	table := loadWriteTable(t, path)
@@ -227,14 +230,16 @@ func TestWriteTableSkipsInvalidRecords(t *testing.T) {
 }
 
 func TestWriteTableWorksInMemoryWithoutItsFile(t *testing.T) {
-	table, record := loadWriteTable(t, t.TempDir()), &writeRecord{openID: 1}
+	path := filepath.Join(t.TempDir(), writeTableFileName)
+	require.NoError(t, os.Mkdir(path, 0o700))
+	table, record := loadWriteTable(t, path), &writeRecord{openID: 1}
 	table.add(record)
 	table.markDiscarded(record)
 	require.True(t, table.refuseReconnect(1, writerKey{}, [16]byte{}))
 }
 
 func TestWriteTableIsBounded(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "table")
+	path := filepath.Join(t.TempDir(), writeTableFileName)
 	table := loadWriteTable(t, path)
 	for openID := range uint64(maxWriteSlotCount + 10) {
 		table.add(&writeRecord{openID: openID, writer: writerKey{byte(openID), byte(openID >> 8)}})
@@ -243,4 +248,11 @@ func TestWriteTableIsBounded(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 4<<20, info.Size())
 	require.Len(t, loadWriteTable(t, path).byOpenID, maxDiscardedCount)
+}
+
+func newDurableConfig(t *testing.T) (config Config, tablePath string) {
+	directory := t.TempDir()
+	disk, err := platform.OpenDirectory(directory)
+	require.NoError(t, err)
+	return Config{FileSystem: sitetest.Start(t, 1)[0].Volume, StateDisk: disk}, filepath.Join(directory, writeTableFileName)
 }

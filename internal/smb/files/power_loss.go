@@ -23,13 +23,13 @@ const (
 	reopenWindow = time.Minute
 )
 
-// readBootID returns a value that changes when the page cache is lost.
-func readBootID() [16]byte {
+// readBootID returns a value that changes when the page cache is lost, and with salt.
+func readBootID(salt string) [16]byte {
 	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil { // Every crash then counts as a power loss.
 		id = time.Now().AppendFormat(nil, time.RFC3339Nano)
 	}
-	hash := sha256.Sum256(id)
+	hash := sha256.Sum256(append(id, salt...))
 	return [16]byte(hash[:])
 }
 

@@ -13,12 +13,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sitefs/internal/platform"
 	"sitefs/internal/smb/wire"
 	"sitefs/internal/vfs"
 )
 
 // The file format is in docs/format.md.
 const (
+	writeTableFileName = "unflushed-writes"
 	writeRecordVersion = 1
 	writeRecordSize    = 64
 	maxWriteSlotCount  = 1 << 16
@@ -80,7 +82,7 @@ func decodeWriteRecord(data []byte) *writeRecord {
 // power_loss.go covers the rest.
 type writeTable struct {
 	logger       *slog.Logger
-	file         *os.File // Nil if the table is only in memory.
+	file         platform.File // Nil if the table is only in memory.
 	logErrorOnce sync.Once
 	bootID       [16]byte
 
@@ -97,17 +99,21 @@ type writeTable struct {
 	isSyncScheduled atomic.Bool
 }
 
-// load reads the records that earlier servers left at path. Their unflushed writes have been discarded.
-func (t *writeTable) load(path string, bootID [16]byte, logger *slog.Logger) {
+// load reads the records that earlier servers left on disk. Their unflushed writes have been discarded.
+func (t *writeTable) load(disk platform.Disk, bootID [16]byte, logger *slog.Logger) {
 	t.logger, t.byOpenID, t.byWriter = logger, map[uint64]*writeRecord{}, map[writerKey][]*writeRecord{}
 	t.bootID, t.markers, t.suspects = bootID, map[vfs.Client]*clientMarker{}, map[writerKey]*suspectedClient{}
-	if path == "" {
+	if disk == nil {
 		return
 	}
 	var content []byte
 	var err error
-	if t.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err == nil {
-		content, err = io.ReadAll(io.LimitReader(t.file, maxWriteSlotCount*writeRecordSize))
+	if t.file, err = disk.Open(writeTableFileName); errors.Is(err, os.ErrNotExist) {
+		t.file, err = disk.Create(writeTableFileName)
+		err = errors.Join(err, disk.SyncDirectory("."))
+	}
+	if err == nil {
+		content, err = io.ReadAll(io.NewSectionReader(t.file, 0, maxWriteSlotCount*writeRecordSize))
 	}
 	if err == nil { // The records of a killed process become durable before its markers are dropped.
 		err = t.file.Sync()
@@ -130,7 +136,7 @@ func (t *writeTable) load(path string, bootID [16]byte, logger *slog.Logger) {
 		t.slotCount++
 	}
 	if invalidCount > 0 {
-		logger.Warn("dropped records of unflushed writes with a wrong checksum or version", "path", path, "count", invalidCount)
+		logger.Warn("dropped records of unflushed writes with a wrong checksum or version", "path", writeTableFileName, "count", invalidCount)
 	}
 	slices.SortStableFunc(t.discarded, func(a, b *writeRecord) int { return cmp.Compare(a.discardedAt, b.discardedAt) })
 	t.removeExpired()
