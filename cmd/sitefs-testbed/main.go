@@ -38,7 +38,7 @@ func newRootCommand() *cobra.Command {
 		newDesktopCommand(),
 		newBenchCommand(), newBenchMergeCommand(),
 		newDemoCommand(),
-		newLinkCommand(),
+		newLinkCommand(), newFailoverCommand(),
 		newStoreCommand(),
 		newSimulateCommand(),
 		newScaleBacklogCommand(),

@@ -35,7 +35,7 @@ func newRoute(toTarget, toClient *shaper, listenAddress, targetAddress string) (
 	}
 	route := &Route{toTarget: toTarget, toClient: toClient, listener: listener, targetAddress: targetAddress}
 	route.ctx, route.cancel = context.WithCancel(context.Background())
-	go route.acceptConnections()
+	go acceptConnections(route.ctx, listener, route.forwardConnection)
 	return route, nil
 }
 
@@ -78,14 +78,14 @@ func (r *Route) close() {
 	r.listener.Close()
 }
 
-func (r *Route) acceptConnections() {
-	for r.ctx.Err() == nil {
-		connection, err := r.listener.Accept()
+func acceptConnections(ctx context.Context, listener net.Listener, handle func(*net.TCPConn)) {
+	for ctx.Err() == nil {
+		connection, err := listener.Accept()
 		if err != nil {
 			time.Sleep(10 * time.Millisecond) // Closed, or out of file descriptors.
 			continue
 		}
-		go r.forwardConnection(connection.(*net.TCPConn))
+		go handle(connection.(*net.TCPConn))
 	}
 }
 

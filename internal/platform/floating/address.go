@@ -1,0 +1,90 @@
+// Package floating holds an IPv4 address that moves between the machines of one subnet.
+package floating
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"sitefs/internal/platform"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// lifetimeSeconds is how long the kernel keeps the address of a process that was killed or paused.
+	lifetimeSeconds = 3
+	renewalInterval = 500 * time.Millisecond
+)
+
+// FindInterface returns the interface that has another address in a subnet that contains address.
+func FindInterface(address netip.Addr) (netlink.Link, error) {
+	assigned, err := netlink.AddrList(nil, unix.AF_INET)
+	if err != nil {
+		return nil, fmt.Errorf("list the addresses of the network interfaces: %w", err)
+	}
+	ip := net.IP(address.AsSlice())
+	var subnets []netlink.Addr
+	for _, other := range assigned {
+		prefixBits, addressBits := other.Mask.Size()
+		switch {
+		case prefixBits == addressBits || !other.Contains(ip):
+		case other.IP.Equal(ip):
+			return nil, fmt.Errorf("floating address %s is this machine's own address, expected an unused one", address)
+		default:
+			subnets = append(subnets, other)
+		}
+	}
+	if len(subnets) == 0 {
+		return nil, fmt.Errorf("floating address %s is in the subnet of no network interface", address)
+	}
+	return netlink.LinkByIndex(subnets[0].LinkIndex)
+}
+
+// Hold assigns and announces address until ctx ends or waitUntilCurrent fails, and then removes it. That call
+// precedes each renewal, so that a process that resumes from a pause does not take the address from its successor.
+// onResult receives the result of each renewal. Failures are retried, since the network may be configured later.
+// It needs CAP_NET_ADMIN and CAP_NET_RAW.
+func Hold(ctx context.Context, address netip.Addr, waitUntilCurrent func(context.Context) error, onResult func(error)) {
+	// As a host address, it is never the source of this machine's own connections.
+	assignment := &netlink.Addr{IPNet: netlink.NewIPNet(address.AsSlice()), Broadcast: net.IPv4zero, ValidLft: lifetimeSeconds, PreferedLft: lifetimeSeconds}
+	var holder netlink.Link
+	defer func() {
+		if holder != nil {
+			_ = netlink.AddrDel(holder, assignment) // Otherwise it expires.
+		}
+	}()
+	for ; ctx.Err() == nil && waitUntilCurrent(ctx) == nil; _ = platform.Sleep(ctx, platform.System{}, renewalInterval) {
+		link, err := FindInterface(address)
+		if err == nil {
+			err = netlink.AddrReplace(link, assignment)
+		}
+		if err == nil {
+			holder = link
+			err = announceAddress(link.Attrs(), address)
+		}
+		onResult(err)
+	}
+}
+
+// announceAddress broadcasts an ARP announcement (RFC 5227), which updates the neighbors' caches.
+func announceAddress(link *netlink.LinkAttrs, address netip.Addr) error {
+	descriptor, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+	if err != nil {
+		return fmt.Errorf("open a packet socket, which needs CAP_NET_RAW: %w", err)
+	}
+	// Ethernet, IPv4, their address sizes, and the operation "request".
+	header := []byte{0, 1, 8, 0, 6, 4, 0, 1}
+	packet := slices.Concat(header, link.HardwareAddr, address.AsSlice(), make([]byte, 6), address.AsSlice())
+	broadcast := &unix.SockaddrLinklayer{
+		Protocol: binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, unix.ETH_P_ARP)),
+		Ifindex:  link.Index, Halen: 6, Addr: [8]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff},
+	}
+	return errors.Join(unix.Sendto(descriptor, packet, 0, broadcast), unix.Close(descriptor))
+}
