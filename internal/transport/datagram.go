@@ -13,8 +13,9 @@ const (
 	// A datagram starts with its session ID and packet number. The encrypted frame follows.
 	datagramHeaderBytes = 16
 	maxDatagramBytes    = 1452
+	tagBytes            = chacha20poly1305.Overhead
 	// datagramOverheadBytes is what a frame costs on the link: IPv4 and UDP headers, ours, and the tag.
-	datagramOverheadBytes = 28 + datagramHeaderBytes + chacha20poly1305.Overhead
+	datagramOverheadBytes = 28 + datagramHeaderBytes + tagBytes
 	windowPackets         = 1024
 )
 

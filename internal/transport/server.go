@@ -147,11 +147,11 @@ func (v *server) startSession(conn *tls.Conn, message hello, handshakeDuration t
 }
 
 // receiveDatagram never answers a datagram that it cannot authenticate.
-func (v *server) receiveDatagram(source *socket, datagram []byte, sender *net.UDPAddr, age time.Duration) {
+func (v *server) receiveDatagram(source *socket, datagram []byte, sender *net.UDPAddr, receiveTime time.Time) {
 	if len(datagram) < datagramHeaderBytes {
 		return
 	}
 	if s := v.findSession(binary.BigEndian.Uint64(datagram)); s != nil {
-		s.receiveDatagram(source, datagram, sender, age)
+		s.receiveDatagram(source, datagram, sender, receiveTime)
 	}
 }

@@ -90,7 +90,7 @@ func (s *Session) wakeSender() { notify(s.wakeUp) }
 
 // runSender makes every decision to send, and runs the timeouts.
 func (s *Session) runSender() {
-	batch, timer := datagramBatch{messages: newMessages()}, time.NewTimer(0)
+	batch, timer := datagramBatch{}, time.NewTimer(0)
 	for s.ctx.Err() == nil {
 		nextTime := s.schedule(&batch)
 		batch.flush(&s.keys)
@@ -109,8 +109,8 @@ func (s *Session) schedule(batch *datagramBatch) (nextTime time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.getTime()
-	if now >= s.nextCheckTime {
-		s.nextCheckTime = now + checkInterval
+	if now >= s.nextCheckTime-checkInterval { // An idle session checks when it wakes for a heartbeat.
+		s.nextCheckTime = now + checkInterval*3/2
 		if s.pool.checkConnections(now); len(s.pool.connections) == 0 {
 			s.closeLocked(fmt.Errorf("no response for %s", sessionTimeout))
 		} else if s.isClient() {
@@ -167,8 +167,7 @@ func (s *Session) newAcknowledgement(number uint64, now time.Duration) *frame {
 	return f
 }
 
-func (s *Session) receiveDatagram(source *socket, datagram []byte, sender *net.UDPAddr, age time.Duration) {
-	receiveTime := s.getTime() - age
+func (s *Session) receiveDatagram(source *socket, datagram []byte, sender *net.UDPAddr, receiveTime time.Time) {
 	number, body, isAuthentic := s.keys.open(datagram)
 	if !isAuthentic {
 		return
@@ -178,7 +177,7 @@ func (s *Session) receiveDatagram(source *socket, datagram []byte, sender *net.U
 	if s.ctx.Err() != nil {
 		return
 	}
-	if err := s.udp.receive(number, body, source, sender, receiveTime); err != nil {
+	if err := s.udp.receive(number, body, source, sender, receiveTime.Sub(s.startTime)); err != nil {
 		s.closeLocked(err)
 	}
 }

@@ -132,7 +132,7 @@ func FuzzReceiveFrames(f *testing.F) {
 		s.udp.socket, s.udp.peer, s.udp.isUsable = &socket{}, &net.UDPAddr{}, isUDP
 		s.outbox.add(&outgoingMessage{data: make([]byte, 10_000)}, 0)
 		for index, data := range [][]byte{first, second, third} {
-			s.schedule(&datagramBatch{messages: newMessages()})
+			s.schedule(&datagramBatch{})
 			var err error
 			if isUDP {
 				err = s.udp.receive(uint64(index+1), data, s.udp.socket, s.udp.peer, s.getTime())
@@ -147,4 +147,20 @@ func FuzzReceiveFrames(f *testing.F) {
 			require.GreaterOrEqual(t, s.udp.pacer.rate, minRate)
 		}
 	})
+}
+
+func TestMeasureSegments(t *testing.T) {
+	for _, test := range []struct {
+		sizes                        []int
+		expectedCount, expectedBytes int
+	}{
+		{[]int{9}, 1, 9},
+		{[]int{9, 9, 9}, 3, 27},
+		{[]int{9, 9, 4, 4}, 3, 22},
+		{[]int{9, 4, 9}, 2, 13},
+		{[]int{4, 9, 9}, 1, 4},
+	} {
+		count, sizeBytes := measureSegments(test.sizes)
+		require.Equal(t, [2]int{test.expectedCount, test.expectedBytes}, [2]int{count, sizeBytes}, "sizes %v", test.sizes)
+	}
 }

@@ -1,69 +1,81 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/net/ipv4"
 )
 
 const (
-	// batchSize is the most datagrams per system call.
-	batchSize         = 32
+	// batchSize full datagrams fit in maxSegmentedBytes, the most that one system call sends or receives.
+	batchSize         = 44
+	maxSegmentedBytes = 1<<16 - 1
+	readBatchSize     = 16
 	socketBufferBytes = 8 << 20
 )
 
 // socket reads and writes datagrams in batches, over IPv4 or IPv6.
 type socket struct {
-	conn    *net.UDPConn
-	batches *ipv4.PacketConn
+	conn *net.UDPConn
+	// canSegment means that the kernel cuts one write into datagrams of equal size.
+	canSegment bool
 }
 
 // listenUDP opens a socket at address, or at any port if that is nil, and calls receive for each
 // datagram until it is closed. The datagram is valid only during the call.
-func listenUDP(network string, address *net.UDPAddr, receive func(source *socket, datagram []byte, sender *net.UDPAddr, age time.Duration)) (*socket, error) {
+func listenUDP(network string, address *net.UDPAddr, receive func(source *socket, datagram []byte, sender *net.UDPAddr, receiveTime time.Time)) (*socket, error) {
 	conn, err := net.ListenUDP(network, address)
 	if err != nil {
 		return nil, err
 	}
-	configureUDP(conn)
-	s := &socket{conn, ipv4.NewPacketConn(conn)}
+	s := &socket{conn, configureUDP(conn)}
+	enableReceiveOffload(conn)
 	go func() {
-		messages := newMessages()
+		batches, messages := ipv4.NewPacketConn(conn), make([]ipv4.Message, readBatchSize)
 		for index := range messages {
-			messages[index].OOB = make([]byte, 64)
+			messages[index] = ipv4.Message{Buffers: [][]byte{make([]byte, maxSegmentedBytes)}, OOB: make([]byte, 64)}
 		}
 		for {
-			count, err := s.batches.ReadBatch(messages, 0)
+			count, err := batches.ReadBatch(messages, 0)
 			if errors.Is(err, net.ErrClosed) {
 				return
 			}
 			for _, message := range messages[:max(count, 0)] {
-				receive(s, message.Buffers[0][:message.N], message.Addr.(*net.UDPAddr), getReceiveAge(message.OOB[:message.NN]))
+				receiveTime, segmentBytes := parseControlMessages(message.OOB[:message.NN])
+				for datagram := range slices.Chunk(message.Buffers[0][:message.N], cmp.Or(segmentBytes, maxSegmentedBytes)) {
+					receive(s, datagram, message.Addr.(*net.UDPAddr), receiveTime)
+				}
 			}
 		}
 	}()
 	return s, nil
 }
 
-func newMessages() []ipv4.Message {
-	messages := make([]ipv4.Message, batchSize)
-	for index := range messages {
-		messages[index].Buffers = [][]byte{make([]byte, maxDatagramBytes)}
+// write sends data as consecutive datagrams of sizes. A failure is a loss, which the peer's acknowledgements reveal.
+func (s *socket) write(data []byte, sizes []int, peer *net.UDPAddr) {
+	for len(sizes) > 0 {
+		count, sizeBytes := measureSegments(sizes)
+		// A route refuses segmentation if its device cannot compute checksums, or if it needs fragments.
+		if isSent := s.canSegment && count > 1 && writeSegments(s.conn, data[:sizeBytes], sizes[0], peer) == nil; !isSent {
+			for datagram := range slices.Chunk(data[:sizeBytes], sizes[0]) {
+				_, _ = s.conn.WriteToUDP(datagram, peer)
+			}
+		}
+		data, sizes = data[sizeBytes:], sizes[count:]
 	}
-	return messages
 }
 
-// write sends messages. A failure is a loss, which the peer's acknowledgements reveal.
-func (s *socket) write(messages []ipv4.Message) {
-	for len(messages) > 0 {
-		count, err := s.batches.WriteBatch(messages, 0)
-		if err != nil {
-			return
-		}
-		messages = messages[count:]
+// measureSegments returns the longest prefix of sizes that are equal, except that the last may be smaller.
+func measureSegments(sizes []int) (count, sizeBytes int) {
+	for count < len(sizes) && sizes[count] <= sizes[0] && sizeBytes == count*sizes[0] {
+		sizeBytes += sizes[count]
+		count++
 	}
+	return count, sizeBytes
 }
 
 func (s *socket) close() {

@@ -3,12 +3,20 @@
 package transport
 
 import (
+	"errors"
 	"net"
 	"time"
 )
 
-func configureUDP(conn *net.UDPConn) { _ = conn.SetReadBuffer(socketBufferBytes / 2) }
+func configureUDP(conn *net.UDPConn) (canSegment bool) {
+	_ = conn.SetReadBuffer(socketBufferBytes / 2)
+	return false
+}
 
-func getReceiveAge([]byte) time.Duration { return 0 }
+func enableReceiveOffload(*net.UDPConn) {}
+
+func writeSegments(*net.UDPConn, []byte, int, *net.UDPAddr) error { return errors.ErrUnsupported }
+
+func parseControlMessages([]byte) (receiveTime time.Time, segmentBytes int) { return time.Now(), 0 }
 
 func getSendableBytes(net.Conn) int { return maxConnectionBufferBytes }

@@ -4,8 +4,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"time"
-
-	"golang.org/x/net/ipv4"
 )
 
 const (
@@ -49,20 +47,23 @@ type udpReceiver struct {
 
 // datagramBatch is datagrams that are built under Session.mu, and encrypted and written without it.
 type datagramBatch struct {
-	messages []ipv4.Message
-	count    int
-	socket   *socket
+	// data holds consecutive datagrams of sizes, each with room for its tag.
+	data   []byte
+	sizes  []int
+	socket *socket
+	peer   *net.UDPAddr
 }
 
+func (b *datagramBatch) hasRoom() bool { return len(b.sizes) < batchSize }
+
 func (b *datagramBatch) flush(keys *sessionKeys) {
-	if b.count == 0 {
-		return
+	offset := 0
+	for _, sizeBytes := range b.sizes {
+		keys.seal(b.data[offset : offset+sizeBytes-tagBytes])
+		offset += sizeBytes
 	}
-	for _, message := range b.messages[:b.count] {
-		message.Buffers[0] = keys.seal(message.Buffers[0])
-	}
-	b.socket.write(b.messages[:b.count])
-	b.count = 0
+	b.socket.write(b.data, b.sizes, b.peer)
+	b.data, b.sizes = b.data[:0], b.sizes[:0]
 }
 
 // fillBatch adds what is due to batch, and returns when to call it again.
@@ -70,12 +71,12 @@ func (p *udpPath) fillBatch(batch *datagramBatch, now time.Duration) (nextTime t
 	if p.peer == nil || p.socket == nil {
 		return never
 	}
-	batch.socket = p.socket
+	batch.socket, batch.peer = p.socket, p.peer
 	nextTime = min(p.checkTimeout(now), p.addAcknowledgement(batch, now))
 	if p.isUsable {
 		nextTime = min(nextTime, p.addPacedPackets(batch, now))
 	}
-	if now >= p.nextPingTime && batch.count < batchSize {
+	if now >= p.nextPingTime && batch.hasRoom() {
 		ping := p.session.newFrame(framePing)
 		p.nextPingTime = now + idlePingInterval
 		if !p.isUsable {
@@ -114,7 +115,7 @@ func (p *udpPath) addPacedPackets(batch *datagramBatch, now time.Duration) (next
 	if hasKeptQueue := now-p.pacer.burstStartTime > time.Second && p.pacer.queueDelay > maxJitter; hasKeptQueue {
 		s.pauseUntil(now + drainDuration - time.Duration(time.Now().UnixNano())%drainInterval)
 	}
-	for batch.count < batchSize {
+	for batch.hasRoom() {
 		message := s.peekSendable(now)
 		if message == nil && !isProbing {
 			p.pacer.endBurst(now)
@@ -173,11 +174,11 @@ func (p *udpPath) updateProbe(now time.Duration) bool {
 }
 
 func (p *udpPath) addPacket(batch *datagramBatch, f *frame, run shardRun, isProbe bool, now time.Duration) {
-	message := &batch.messages[batch.count]
-	batch.count++
-	message.Addr = p.peer
-	message.Buffers[0] = appendFrame(p.session.keys.appendHeader(message.Buffers[0][:0], p.sender.getNextNumber()), f)
-	sizeBytes := len(message.Buffers[0]) - datagramHeaderBytes + datagramOverheadBytes
+	start := len(batch.data)
+	batch.data = appendFrame(p.session.keys.appendHeader(batch.data, p.sender.getNextNumber()), f)
+	sizeBytes := len(batch.data) - start - datagramHeaderBytes + datagramOverheadBytes
+	batch.data = append(batch.data, make([]byte, tagBytes)...)
+	batch.sizes = append(batch.sizes, len(batch.data)-start)
 	p.sender.add(sentPacket{p.pacer.recordDeparture(sizeBytes, isProbe, now), run, sizeBytes, f.frameType == frameAcknowledgement})
 }
 
