@@ -86,7 +86,11 @@ func startLink(t testing.TB, serverAddress string, config link.Config) *testLink
 	t.Cleanup(func() { assert.NoError(t, conn.Close()) })
 	configureUDP(conn)
 	newPipe := func(getTarget func() *net.UDPAddr) *link.Pipe {
-		pipe, err := link.NewPipe(config, func(packet []byte) { _, _ = conn.WriteToUDP(packet, getTarget()) })
+		pipe, err := link.NewPipe(config, func(packets [][]byte) {
+			for _, packet := range packets {
+				_, _ = conn.WriteToUDP(packet, getTarget())
+			}
+		})
 		require.NoError(t, err)
 		t.Cleanup(pipe.Close)
 		return pipe

@@ -3,7 +3,6 @@ package link
 import (
 	"encoding/binary"
 	"fmt"
-	"io"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -11,9 +10,6 @@ import (
 )
 
 const (
-	packetBytes              = 1500
-	ipHeaderBytes            = 20
-	protocolTCP, protocolUDP = 6, 17
 	// Each route takes two addresses of the link's /24.
 	maxPacketRoutes = 127
 	// maxKeepAliveBytes is the largest packet that does not count as traffic of its flow.
@@ -28,7 +24,7 @@ var loopbackAddress = [4]byte{127, 0, 0, 1}
 // the alias .(2i+2), and a packet to either alias arrives at 127.0.0.1 from the other.
 type PacketLink struct {
 	config           Config
-	device           io.ReadWriteCloser
+	device           device
 	prefix           [4]byte
 	uplink, downlink *Pipe
 	isUDPBlocked     atomic.Bool
@@ -66,14 +62,13 @@ func NewPacketLink(config Config) (_ *PacketLink, err error) {
 	if l.device, l.prefix, err = openTunnel(config); err != nil {
 		return nil, fmt.Errorf("create a packet link, which needs Linux and root or `unshare --map-root-user --net`: %w", err)
 	}
-	deliver := func(packet []byte) { _, _ = l.device.Write(packet) } // A failure is a lost packet.
-	if l.uplink, err = NewPipe(config, deliver); err != nil {
+	if l.uplink, err = NewPipe(config, l.device.newWriter()); err != nil {
 		return nil, err
 	}
-	if l.downlink, err = NewPipe(config, deliver); err != nil {
+	if l.downlink, err = NewPipe(config, l.device.newWriter()); err != nil {
 		return nil, err
 	}
-	go l.readPackets()
+	go l.device.readPackets(l.forwardPacket)
 	return l, nil
 }
 
@@ -95,17 +90,10 @@ func (l *PacketLink) AddPath(targetAddress string, isInbound bool) (Path, error)
 	return route, nil
 }
 
-func (l *PacketLink) readPackets() {
-	buffer := make([]byte, packetBytes)
-	for {
-		size, err := l.device.Read(buffer)
-		if err != nil {
-			return
-		}
-		if pipe := l.selectPipe(buffer[:size]); pipe != nil {
-			reflectPacket(buffer[:size])
-			pipe.Send(buffer[:size])
-		}
+func (l *PacketLink) forwardPacket(packet []byte) {
+	if pipe := l.selectPipe(packet); pipe != nil {
+		reflectPacket(packet)
+		pipe.Send(packet)
 	}
 }
 
@@ -146,22 +134,9 @@ func (l *PacketLink) selectPipe(packet []byte) *Pipe {
 // reflectPacket rewrites a packet to an alias as one from the opposite alias to 127.0.0.1.
 func reflectPacket(packet []byte) {
 	addresses := packet[12:ipHeaderBytes]
-	previous := [8]byte(addresses)
-	copy(addresses, previous[4:])
+	copy(addresses, addresses[4:])
 	addresses[3] = (addresses[3] - 1) ^ 1 + 1
 	copy(addresses[4:], loopbackAddress[:])
-	transportOffset := ipHeaderBytes + 16
-	if packet[9] == protocolUDP {
-		transportOffset = ipHeaderBytes + 6
-	}
-	for _, offset := range [...]int{10, transportOffset} {
-		sum := uint32(^binary.BigEndian.Uint16(packet[offset:])) // The incremental update of RFC 1624.
-		for index := 0; index < len(previous); index += 2 {
-			sum += uint32(^binary.BigEndian.Uint16(previous[index:])) + uint32(binary.BigEndian.Uint16(addresses[index:]))
-		}
-		sum = sum>>16 + sum&0xffff
-		binary.BigEndian.PutUint16(packet[offset:], ^uint16(sum+sum>>16))
-	}
 }
 
 // DropFlows silently drops, from now on, the packets of every existing flow that has been idle for

@@ -31,8 +31,8 @@ type delayedPacket struct {
 	deliveryAt time.Time
 }
 
-// NewPipe returns a pipe that calls deliver, from one goroutine, with each packet that arrives.
-func NewPipe(config Config, deliver func(packet []byte)) (*Pipe, error) {
+// NewPipe returns a pipe that calls deliver, from one goroutine, with the packets that have arrived.
+func NewPipe(config Config, deliver func(packets [][]byte)) (*Pipe, error) {
 	timer, err := newPreciseTimer()
 	if err != nil {
 		return nil, err
@@ -40,9 +40,7 @@ func NewPipe(config Config, deliver func(packet []byte)) (*Pipe, error) {
 	p := &Pipe{config: config, timer: timer}
 	go func() {
 		for timer.wait() {
-			for _, packet := range p.takeDuePackets() {
-				deliver(packet.data)
-			}
+			deliver(p.takeDuePackets())
 		}
 	}()
 	return p, nil
@@ -82,7 +80,7 @@ func (p *Pipe) drawLoss() bool {
 	return isLost
 }
 
-func (p *Pipe) takeDuePackets() []delayedPacket {
+func (p *Pipe) takeDuePackets() [][]byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
@@ -92,7 +90,10 @@ func (p *Pipe) takeDuePackets() []delayedPacket {
 	} else {
 		p.timer.reset(max(p.inFlight[dueCount].deliveryAt.Sub(now), bulkWakeInterval))
 	}
-	due := p.inFlight[:dueCount]
+	due := make([][]byte, dueCount)
+	for index := range due {
+		due[index] = p.inFlight[index].data
+	}
 	p.inFlight = p.inFlight[dueCount:]
 	return due
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"os"
 
@@ -22,11 +21,11 @@ const (
 )
 
 // openTunnel creates a TUN device with a route for one /24. Both disappear when it is closed.
-func openTunnel(config Config) (device io.ReadWriteCloser, prefix [4]byte, err error) {
+func openTunnel(config Config) (_ device, prefix [4]byte, err error) {
 	for index := range maxTunnels {
 		tunnel := &netlink.Tuntap{
 			LinkAttrs: netlink.LinkAttrs{Name: fmt.Sprintf("sitefs%d", index)},
-			Mode:      netlink.TUNTAP_MODE_TUN, Flags: netlink.TUNTAP_NO_PI | netlink.TUNTAP_TUN_EXCL, Queues: 1, NonPersist: true,
+			Mode:      netlink.TUNTAP_MODE_TUN, Flags: netlink.TUNTAP_NO_PI | netlink.TUNTAP_VNET_HDR | netlink.TUNTAP_TUN_EXCL, Queues: 1, NonPersist: true,
 		}
 		if err = netlink.LinkAdd(tunnel); err != nil {
 			if _, lookupErr := netlink.LinkByName(tunnel.Name); lookupErr == nil {
@@ -36,11 +35,11 @@ func openTunnel(config Config) (device io.ReadWriteCloser, prefix [4]byte, err e
 		}
 		prefix = [4]byte{198, byte(18 + index>>8), byte(index), 0}
 		if err := configureTunnel(tunnel, prefix, config); err != nil {
-			return nil, prefix, errors.Join(err, tunnel.Fds[0].Close())
+			return device{}, prefix, errors.Join(err, tunnel.Fds[0].Close())
 		}
-		return tunnel.Fds[0], prefix, nil
+		return device{tunnel.Fds[0], enableOffloads(tunnel.Fds[0]) == nil}, prefix, nil
 	}
-	return nil, prefix, err
+	return device{}, prefix, err
 }
 
 func configureTunnel(tunnel *netlink.Tuntap, prefix [4]byte, config Config) error {
@@ -54,4 +53,15 @@ func configureTunnel(tunnel *netlink.Tuntap, prefix [4]byte, config Config) erro
 			Src: loopbackAddress[:], Congctl: cmp.Or(config.CongestionControl, "cubic"), Window: cmp.Or(config.MaxWindowBytes, stockWindowBytes),
 		}),
 	)
+}
+
+func enableOffloads(file *os.File) (err error) {
+	raw, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := raw.Control(func(descriptor uintptr) {
+		err = unix.IoctlSetInt(int(descriptor), unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_USO4|unix.TUN_F_USO6)
+	})
+	return errors.Join(controlErr, err)
 }

@@ -2,11 +2,8 @@
 
 package link
 
-import (
-	"errors"
-	"io"
-)
+import "errors"
 
-func openTunnel(Config) (io.ReadWriteCloser, [4]byte, error) {
-	return nil, [4]byte{}, errors.ErrUnsupported
+func openTunnel(Config) (device, [4]byte, error) {
+	return device{}, [4]byte{}, errors.ErrUnsupported
 }
