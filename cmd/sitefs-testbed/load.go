@@ -84,6 +84,7 @@ func newLoadCommand() *cobra.Command {
 	var flags loadFlags
 	var asJSON bool
 	var probeLogPath string
+	var bulkKind string
 	var backlogMebibytes, readingMebibytes uint32
 	command := &cobra.Command{
 		Use:   "load --cluster FILE",
@@ -106,6 +107,7 @@ or a conflict copy appears.`,
 				defer probeLog.Close()
 				options.ProbeLogger = slog.New(slog.NewJSONHandler(probeLog, nil))
 			}
+			options.Bulk = workload.BulkKind(bulkKind)
 			report, err := workload.Run(command.Context(), description, options)
 			if err != nil {
 				return err
@@ -115,6 +117,7 @@ or a conflict copy appears.`,
 	}
 	flags.register(command.Flags())
 	command.Flags().Uint32Var(&backlogMebibytes, "backlog", 0, "MiB to save at the farthest site first, which it uploads during the load")
+	command.Flags().StringVar(&bulkKind, "bulk", "", "traffic at the farthest site during the load: large-copy, tree-copy or cold-reads")
 	command.Flags().Uint32Var(&readingMebibytes, "max-reading", 0, "MiB of concurrent reads of one file at one site from which a read draws another file (default: no limit)")
 	command.Flags().StringVar(&probeLogPath, "probe-log", "", "file that receives a line of JSON for each probe")
 	command.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")

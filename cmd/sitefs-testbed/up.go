@@ -42,6 +42,7 @@ An existing DIRECTORY is resumed with its data, profile and site count.`,
 	flags.IntVar(&options.SiteCount, "sites", 0, "number of sites (default: the profile's)")
 	flags.IntVar(&options.StoreNodeCount, "store-nodes", 0, "1 or 3 (default 3)")
 	flags.BoolVar(&options.NoDelay, "no-delay", false, "remove link delays, rate caps and store latency")
+	flags.BoolVar(&options.HasProxy, "proxy", false, "wan: give each gateway an HTTPS_PROXY in its office, with stock TCP")
 	addLinkFlags(flags, &options)
 	addProductFlags(flags, &options)
 	_ = command.MarkFlagRequired("dir")
@@ -76,7 +77,8 @@ func newFaultCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "fault --dir DIRECTORY ACTION NAME",
 		Short: "Inject a fault into a running cluster, or end one",
-		Long: `NAME is a site (site01...), store1 to store3, sequencer1 or sequencer2. ACTION is one of:
+		Long: `NAME is a site (site01...), store1 to store3, store-leader, sequencer1, sequencer2 or
+active-sequencer. ACTION is one of:
 
   kill, start      SIGKILL; start returns when the node answers
   pause, resume    SIGSTOP and SIGCONT

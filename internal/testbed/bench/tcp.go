@@ -3,9 +3,10 @@ package bench
 import (
 	"context"
 	"fmt"
-	"io"
 	"net"
 	"os"
+
+	"sitefs/internal/testbed/link"
 )
 
 // tunedBufferBytes is four times the bandwidth-delay product of a 500 Mbit/s link with a round trip of 250 ms.
@@ -71,12 +72,5 @@ func forwardConnection(ctx context.Context, client net.Conn, targetAddress strin
 		return
 	}
 	defer target.Close()
-	ctx, cancel := context.WithCancel(ctx)
-	copyBytes := func(destination, source net.Conn) {
-		_, _ = io.Copy(destination, source)
-		cancel()
-	}
-	go copyBytes(client, target)
-	go copyBytes(target, client)
-	<-ctx.Done()
+	link.JoinConnections(ctx, client, target)
 }

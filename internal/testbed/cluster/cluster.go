@@ -33,6 +33,8 @@ type Options struct {
 	AdjustLink func(*link.Config)
 	// IsUDPBlocked starts every packet link with the fault BlockUDP.
 	IsUDPBlocked bool
+	// HasProxy sends the gateways' connections through a proxy at their end of the packet links.
+	HasProxy bool
 	// RemoteDirectory, if set, replaces Directory for the files of every node but the first gateway.
 	RemoteDirectory string
 	// BinaryDirectory holds sitefs and sitefs-testbed. It defaults to the directory of the running executable.
@@ -65,6 +67,7 @@ type Cluster struct {
 	directoryLock *os.File
 	ports         PortAllocator
 	controlServer *http.Server
+	proxyServer   *http.Server
 	// localLink carries the traffic among store nodes and sequencers, without delay.
 	localLink *link.Link
 
@@ -129,6 +132,11 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	}
 	if err := writeJSONFile(filepath.Join(c.options.Directory, stateFileName), c.state); err != nil {
 		return err
+	}
+	if c.options.HasProxy {
+		if err := c.startProxy(); err != nil {
+			return err
+		}
 	}
 	if err := startNodes(ctx, c.stores); err != nil {
 		return err
@@ -226,6 +234,9 @@ func (c *Cluster) Stop() {
 			group.Go(node.shutDown)
 		}
 		group.Wait()
+	}
+	if c.proxyServer != nil {
+		c.proxyServer.Close()
 	}
 	if c.localLink != nil {
 		c.localLink.Close()

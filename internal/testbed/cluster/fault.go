@@ -52,6 +52,10 @@ var packetLinkActions = map[Action]func(*link.PacketLink){
 
 // ApplyFault applies action to the node called name.
 func (c *Cluster) ApplyFault(ctx context.Context, action Action, name string) error {
+	name, err := c.resolveRole(ctx, name)
+	if err != nil {
+		return err
+	}
 	n := c.nodes[name]
 	if n == nil {
 		return fmt.Errorf("node is %q, expected one of %s", name, strings.Join(slices.Sorted(maps.Keys(c.nodes)), ", "))

@@ -31,12 +31,14 @@ type node struct {
 	name, directory string
 	logger          *slog.Logger
 	arguments       []string
+	environment     []string
 	probe           func(context.Context) error
 	// address is where other nodes reach this one.
 	address string
 	// siteLink is set for gateways only.
-	siteLink      link.Carrier
-	isPartitioned atomic.Bool
+	siteLink       link.Carrier
+	isPartitioned  atomic.Bool
+	isTunnelTarget atomic.Bool
 
 	// mu serializes the changes of process.
 	mu sync.Mutex
@@ -79,7 +81,9 @@ func (n *node) ensureProcess() (*Process, error) {
 	case process != nil:
 		return process, nil
 	}
-	process, err := StartProcess(exec.Command(n.arguments[0], n.arguments[1:]...), n.getPath(logFileName))
+	command := exec.Command(n.arguments[0], n.arguments[1:]...)
+	command.Env = append(command.Environ(), n.environment...)
+	process, err := StartProcess(command, n.getPath(logFileName))
 	if err != nil {
 		return nil, err
 	}

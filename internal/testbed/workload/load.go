@@ -67,13 +67,15 @@ func Run(ctx context.Context, description cluster.Description, options Options) 
 	if options.OnSeeded != nil {
 		options.OnSeeded()
 	}
-	if err := r.saveBacklog(ctx, findFarthestSite(description)); err != nil {
-		return nil, fmt.Errorf("save the backlog: %w", err)
+	stopBulkTraffic, err := r.startBulkTraffic(ctx)
+	if err != nil {
+		return nil, err
 	}
 	options.Logger.Info("measuring", "duration", options.Duration, "saves_per_second", options.SavesPerSecond)
 	meter := StartUsageMeter(ctx, description)
 	r.applyLoad(ctx)
 	usage := meter.Finish(ctx)
+	stopBulkTraffic()
 	r.checkFinalState(ctx)
 	if err := description.CheckForCrashes(ctx); err != nil {
 		r.recorder.addViolation(ViolationCrash, err)
@@ -123,8 +125,6 @@ type save struct {
 	version                   Version
 	siteIndex                 int
 	startedAt, acknowledgedAt time.Time
-	// isFromFarthestSite marks the saves that compete with a backlog, if there is one.
-	isFromFarthestSite bool
 }
 
 // editFile opens and saves the busy file at one site and probes it at the others.
@@ -167,7 +167,6 @@ func (r *run) saveFile(ctx context.Context, file *loadFile, siteIndex int) (save
 		}
 	}
 	saved := save{file: file, siteIndex: siteIndex, version: file.addVersion(r.options.DrawFileSize())}
-	saved.isFromFarthestSite = siteIndex == findFarthestSite(r.description)
 	request.Style, request.Version = file.style, saved.version
 	saved.startedAt = time.Now()
 	result := r.workers.callMethod(siteIndex, "Save", request)

@@ -21,6 +21,11 @@ func Write(ctx context.Context, client *smbclient.Client, filePath string, style
 	return client.Run(ctx, OperationTimeout, func(share *smb2.Share) error { return SaveFile(share, filePath, style, content) })
 }
 
+// writeVersion is Write without the whole content in memory.
+func writeVersion(ctx context.Context, client *smbclient.Client, filePath string, style SaveStyle, version Version) error {
+	return client.Run(ctx, OperationTimeout, func(share *smb2.Share) error { return saveContent(share, filePath, style, version) })
+}
+
 // Read opens filePath, reads all of it and closes it.
 func Read(ctx context.Context, client *smbclient.Client, filePath string) (content []byte, err error) {
 	err = client.Run(ctx, OperationTimeout, func(share *smb2.Share) (err error) {

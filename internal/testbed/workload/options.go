@@ -3,6 +3,7 @@ package workload
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"sitefs/internal/testbed/cluster"
@@ -38,6 +39,8 @@ type Options struct {
 	MaxReadingBytes int64
 	// BacklogBytes are saved at the farthest site just before the measurement, and upload during it.
 	BacklogBytes int64
+	// Bulk, if set, runs at the farthest site during the measurement.
+	Bulk BulkKind
 	// OnSeeded, if set, is called after the unmeasured set-up.
 	OnSeeded func()
 	// ProbeLogger receives one record for each probe.
@@ -77,6 +80,9 @@ func (o Options) Validate() error {
 		if isInRange := field.value >= field.minimum && field.value <= field.maximum; !isInRange {
 			return fmt.Errorf("%s is %v, expected %v to %v", field.name, field.value, field.minimum, field.maximum)
 		}
+	}
+	if o.Bulk != "" && !slices.Contains(bulkKinds, o.Bulk) {
+		return fmt.Errorf("bulk traffic is %q, expected one of %v", o.Bulk, bulkKinds)
 	}
 	for _, style := range o.Styles {
 		if style.Extension() == "" {

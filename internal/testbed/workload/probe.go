@@ -66,6 +66,7 @@ func (r *run) probeSave(ctx context.Context, saved save, siteIndex int, isWarm b
 		if isVisible || elapsed > r.probeTimeout {
 			// A timeout enters the percentiles as a lower bound, so that it cannot improve them.
 			r.recorder.addProbe(saved, isWarm, readAt, floor, poll.PollPause)
+			r.addFarthestSiteSample(saved, siteIndex, elapsed)
 			r.options.ProbeLogger.Info("probe", "path", file.path, "style", file.style, "size_bytes", saved.version.SizeBytes, "is_warm", isWarm,
 				"is_measured", r.probeTimeout == VisibilityTimeout, "source", r.description.Sites[saved.siteIndex].Name, "destination", r.description.Sites[siteIndex].Name,
 				"save_ns", saved.acknowledgedAt.Sub(saved.startedAt), "save_to_stat_ns", polledAt.Sub(saved.acknowledgedAt), "save_to_open_ns", elapsed, "floor_ns", floor)

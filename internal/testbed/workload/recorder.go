@@ -76,9 +76,6 @@ func (r *recorder) addProbe(saved save, isWarm bool, readAt time.Time, floor, po
 	r.addSample(MetricSaveToOpen+getSizeSuffix(saved.version), readAt.Sub(saved.acknowledgedAt))
 	r.addSample(MetricStartToOpen, readAt.Sub(saved.startedAt))
 	r.addSample(MetricFloor, floor)
-	if saved.isFromFarthestSite {
-		r.addSample(MetricFarthestSaveToOpen+suffix, readAt.Sub(saved.acknowledgedAt))
-	}
 	r.addSample(MetricStartToOpen+suffix, readAt.Sub(saved.startedAt))
 	r.addSample(MetricFloor+getSizeSuffix(saved.version), floor)
 	r.addSample(MetricPollPause, pollPause)

@@ -11,15 +11,17 @@ import (
 	"time"
 )
 
-// Keys of Report.Latencies. The first five take the suffix _small or _large;
+// Keys of Report.Latencies. The first six take the suffix _small or _large;
 // save-to-open and start-to-open take _warm or _cold before it.
 const (
 	// MetricAcknowledgement runs from a save's first request to its last response.
 	MetricAcknowledgement = "acknowledgement"
 	// MetricSaveToOpen runs from the acknowledgement until another site has read the whole file.
 	MetricSaveToOpen = "save_to_open"
-	// MetricFarthestSaveToOpen is save-to-open of the saves at the site farthest from the store.
-	MetricFarthestSaveToOpen = "farthest_site_save_to_open"
+	// MetricFromFarthestSite and MetricToFarthestSite are save-to-open of the saves and of the probes at the
+	// site farthest from the store.
+	MetricFromFarthestSite = "from_farthest_site"
+	MetricToFarthestSite   = "to_farthest_site"
 	// MetricStartToOpen is save-to-open plus the acknowledgement.
 	MetricStartToOpen = "start_to_open"
 	// MetricFloor is ComputeFloor of each probe.

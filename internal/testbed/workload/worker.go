@@ -8,8 +8,6 @@ import (
 	"net/rpc"
 	"time"
 
-	"github.com/cloudsoda/go-smb2"
-
 	"sitefs/internal/testbed/smbclient"
 )
 
@@ -107,9 +105,7 @@ func (w *Worker) runOperation(request Request, result *Result, operation func(*s
 // Save saves the content of request.Version.
 func (w *Worker) Save(request Request, result *Result) error {
 	return w.runOperation(request, result, func(client *smbclient.Client) error {
-		return client.Run(w.ctx, OperationTimeout, func(share *smb2.Share) error {
-			return saveContent(share, request.Path, request.Style, request.Version)
-		})
+		return writeVersion(w.ctx, client, request.Path, request.Style, request.Version)
 	})
 }
 

@@ -72,36 +72,3 @@ func BenchmarkCompetingDownload(b *testing.B) {
 		})
 	}
 }
-
-// BenchmarkSaveDuringBulkTraffic reports the slowest of five new files of each size.
-func BenchmarkSaveDuringBulkTraffic(b *testing.B) {
-	for _, test := range []struct {
-		name        string
-		sourceIndex int
-		start       func(*testing.B, *clustertest.Cluster)
-	}{
-		{"large-copy", farIndex, func(b *testing.B, c *clustertest.Cluster) { copyTree(b, c, farIndex, 60, 50<<20) }},
-		{"tree-copy", farIndex, func(b *testing.B, c *clustertest.Cluster) { copyTree(b, c, farIndex, 6000, 700_000) }},
-		{"cold-reads", nearIndex, func(b *testing.B, c *clustertest.Cluster) { startColdReads(b, c, 3, transferBytes/2) }},
-	} {
-		b.Run(test.name, func(b *testing.B) {
-			c := launchSites(b, cluster.Options{})
-			reportSaves := func(state string) {
-				for name, sizeBytes := range map[string]int64{"small": 200_000, "large": 6 << 20} {
-					var slowest time.Duration
-					for range 5 {
-						slowest = max(slowest, requireSavesCross(b, c, test.sourceIndex, sizeBytes))
-					}
-					b.ReportMetric(slowest.Seconds(), "s-"+name+"-"+state)
-				}
-			}
-			requireSavesCross(b, c, test.sourceIndex, 6<<20)
-			reportSaves("idle")
-			test.start(b, c)
-			before, startTime := c.GetLink(farIndex).Counters(), time.Now()
-			reportSaves("busy")
-			after := c.GetLink(farIndex).Counters()
-			reportLinkShare(b, c, max(after.SentBytes-before.SentBytes, after.ReceivedBytes-before.ReceivedBytes), time.Since(startTime), "%-link-busy")
-		})
-	}
-}

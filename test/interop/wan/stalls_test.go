@@ -4,10 +4,6 @@ package wan_test
 
 import (
 	"fmt"
-	"io"
-	"net"
-	"net/http"
-	"net/http/httptest"
 	"path"
 	"strings"
 	"sync"
@@ -35,7 +31,7 @@ func TestSavesCrossAfterAPathDies(t *testing.T) {
 		"all flows dropped, bucket only": {cluster.Options{NoSequencer: true}, cluster.DropFlows, []string{farName}},
 		"UDP blocked":                    {cluster.Options{}, cluster.BlockUDP, []string{farName}},
 		"silent store node":              {cluster.Options{}, cluster.Partition, []string{"store1"}},
-		"silent sequencer":               {cluster.Options{}, cluster.Pause, []string{"sequencer1"}},
+		"silent sequencer":               {cluster.Options{}, cluster.Pause, []string{cluster.ActiveSequencer}},
 		"both sequencers silent":         {cluster.Options{}, cluster.Partition, []string{"sequencer1", "sequencer2"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -120,31 +116,11 @@ func TestDependentDirectoryOperationsArePipelined(t *testing.T) {
 }
 
 func TestGatewaysWorkThroughAProxy(t *testing.T) {
-	var tunneledPorts sync.Map
-	proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		target, err := net.Dial("tcp", request.Host) // The namespace has no other hosts.
-		if err != nil {
-			http.Error(response, err.Error(), http.StatusBadGateway)
-			return
-		}
-		defer target.Close()
-		tunneledPorts.Store(request.URL.Port(), true)
-		if client, _, err := http.NewResponseController(response).Hijack(); assert.NoError(t, err) {
-			defer client.Close()
-			go func() { _, _ = io.Copy(target, client) }()
-			_, _ = io.Copy(client, io.MultiReader(strings.NewReader("HTTP/1.1 200 OK\r\n\r\n"), target))
-		}
-	}))
-	proxy.Start()
-	defer proxy.Close()
-	t.Setenv("HTTPS_PROXY", proxy.URL)
-	t.Setenv("NO_PROXY", "localhost")
-	c := launchSites(t, cluster.Options{})
+	t.Parallel()
+	c := launchSites(t, cluster.Options{HasProxy: true})
 	t.Log(requireSavesCross(t, c, farIndex, 200_000, 6<<20), requireSavesCross(t, c, nearIndex, 200_000, 6<<20))
-	for _, address := range c.Description().Sequencers {
-		_, port, _ := net.SplitHostPort(address)
-		_, isTunneled := tunneledPorts.Load(port)
-		require.True(t, isTunneled, "no connection to the sequencer at %s used the proxy", address)
+	for _, name := range []string{"sequencer1", "sequencer2", "store1"} {
+		require.True(t, c.IsTunnelTarget(name), "no connection to %s used the proxy", name)
 	}
 }
 
