@@ -112,6 +112,19 @@ func mergeContent(race Race) Result {
 	return Streams(race, Remote)
 }
 
+// CanReplace reports whether race.Local may become the head as it is. hasWonConflict says that the remote
+// data is kept elsewhere, or is not needed.
+func CanReplace(race Race, hasWonConflict bool) bool {
+	switch outcome := Content(race).Outcome; {
+	case !hasWonConflict:
+		return outcome == KeepLocal
+	case outcome == KeepBoth:
+		return race.Remote.IsDeleted || Streams(race, Local).Outcome == KeepLocal
+	default:
+		return outcome == KeepLocal || race.Local.IsDeleted
+	}
+}
+
 // Streams merges two live states, of which dataSide supplies the data. After KeepBoth, it gives the
 // side that keeps the name the streams of both.
 func Streams(race Race, dataSide Side) Result {

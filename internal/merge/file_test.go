@@ -54,6 +54,27 @@ func TestContent(t *testing.T) {
 	}
 }
 
+func TestCanReplace(t *testing.T) {
+	localEdit, remoteEdit, deleted := newState(2, nil), newState(3, nil), State{IsDeleted: true, DataID: 1}
+	tag, taggedEdit := newState(1, map[string]uint64{"tag": 1}), newState(3, map[string]uint64{"tag": 1})
+	for name, test := range map[string]struct {
+		local, remote                   State
+		expected, expectedAfterConflict bool
+	}{
+		"edit over delete":      {localEdit, deleted, true, true},
+		"edit over edit":        {localEdit, remoteEdit, false, true},
+		"edit over tagged edit": {localEdit, taggedEdit, false, false},
+		"edit over tag":         {localEdit, tag, false, false},
+		"delete over edit":      {deleted, remoteEdit, false, true},
+		"tag over edit":         {tag, remoteEdit, false, false},
+		"tag over delete":       {tag, deleted, false, false},
+	} {
+		race := Race{Base: newState(1, nil), Local: test.local, Remote: test.remote}
+		require.Equal(t, test.expected, CanReplace(race, false), name)
+		require.Equal(t, test.expectedAfterConflict, CanReplace(race, true), name)
+	}
+}
+
 // applyResult returns the state of the name after result, in which the later side wins a conflict.
 func applyResult(race Race, result Result) State {
 	if result.Outcome == KeepBoth {

@@ -218,6 +218,7 @@ func (r *Reconciliation) MoveToConflictName(changes []*record.Change) error {
 		file.Version.Name = target.name
 		file.SeenGeneration = entry.GetGeneration()
 		file.ClientId, file.IsSuperseded, file.Attempt, file.OpenedHash = 0, false, nil, nil
+		file.CannotBeHead = false
 		if index == 0 {
 			setBase(file, base)
 			file.IsConflictCopy, file.IsMetadataOnly = true, false

@@ -105,23 +105,15 @@ func (r *Reconciliation) Retire(changes ...*record.Change) {
 	}
 }
 
-// Rebase makes queue a successor of head, which the merge lets it replace.
-func (r *Reconciliation) Rebase(queue []*record.Change, head *record.Version) *record.Change {
-	first := r.Modify(queue[0])
-	setBase(first.GetFile(), head)
-	first.GetFile().OpenedHash = nil
-	return first
-}
-
 // RebaseAfterCopy is Rebase for a head that needs a conflict copy, which queue then waits for.
-func (r *Reconciliation) RebaseAfterCopy(queue []*record.Change, head *record.Version) error {
+func (r *Reconciliation) RebaseAfterCopy(queue []*record.Change, entry *record.Entry) error {
 	winner, err := r.Lookup(GetKey(queue[0].GetFile()))
 	if err != nil {
 		return err
 	}
-	first := r.Rebase(queue, head)
+	first := r.Rebase(queue, entry, true)
 	first.GetFile().RebaseCount++
-	_, copyID, err := r.stageConflictCopy(first.GetFile().DirectoryId, namespace.GetLastLive(head), winner.Version)
+	_, copyID, err := r.stageConflictCopy(first.GetFile().DirectoryId, namespace.GetLastLive(namespace.LocateVersion(entry)), winner.Version)
 	if copyID != 0 {
 		first.PrerequisiteIds = append(first.PrerequisiteIds, copyID)
 	}

@@ -78,7 +78,7 @@ func (u *upload) planRace(r *replica.Reconciliation, queue []*record.Change, isR
 	if next != nil {
 		return next, false, nil
 	}
-	// Equal bytes count as one file only if the local ones directly replace the head and then stay.
+	// Equal bytes count as one file only if no earlier change of queue has to be stored first.
 	race.HasEqualContent = isReady && namespace.HaveSameContent(local, head)
 	race.Local.UneditedDataIDs = replica.ListUneditedDataIDs(last, local.Content.GetHash())
 	result := merge.Content(race)
@@ -93,13 +93,18 @@ func (u *upload) planRace(r *replica.Reconciliation, queue []*record.Change, isR
 		if head.IsTombstone {
 			return nil, true, nil
 		}
-		r.Rebase(queue, head)
+		r.Rebase(queue, entry, false)
 		next = replan
 	case merge.KeepRemote:
 		next, err = u.supersede(r, queue, entry)
 	case merge.Combine:
 		next = u.newCombineStep(queue, head, result, func(r *replica.Reconciliation) error {
-			return u.assignName(r, queue, head, result.Data, false)
+			if result.Data == merge.Local {
+				r.Rebase(queue, entry, false).GetFile().RebaseCount++
+			} else {
+				r.Supersede(queue)
+			}
+			return nil
 		})
 	case merge.KeepBoth:
 		next, err = u.planConflict(r, queue, entry, race)
@@ -133,7 +138,7 @@ func (u *upload) planConflict(r *replica.Reconciliation, queue []*record.Change,
 			u.conflictCount.Add(1)
 			u.config.Logger.Info("conflict", "name", local.Name, "winning_site", winner.Site, "losing_site", loser.Site)
 		}
-		return u.assignName(r, queue, head, winningSide, needsCopy)
+		return u.assignName(r, queue, entry, winningSide, needsCopy)
 	}
 	if result := merge.Streams(race, winningSide); !head.IsTombstone && result.Outcome == merge.Combine {
 		return u.newCombineStep(queue, head, result, resolve), nil
@@ -141,13 +146,13 @@ func (u *upload) planConflict(r *replica.Reconciliation, queue []*record.Change,
 	return replan, resolve(r)
 }
 
-// assignName lets the data of winningSide, queue or head, have the name. With needsCopy, the other becomes a conflict copy.
-func (u *upload) assignName(r *replica.Reconciliation, queue []*record.Change, head *record.Version, winningSide merge.Side, needsCopy bool) error {
+// assignName lets the data of winningSide, queue or entry, have the name. With needsCopy, the other becomes a conflict copy.
+func (u *upload) assignName(r *replica.Reconciliation, queue []*record.Change, entry *record.Entry, winningSide merge.Side, needsCopy bool) error {
 	switch {
 	case winningSide == merge.Local && needsCopy:
-		return r.RebaseAfterCopy(queue, head)
+		return r.RebaseAfterCopy(queue, entry)
 	case winningSide == merge.Local:
-		r.Rebase(queue, head).GetFile().RebaseCount++
+		r.Rebase(queue, entry, true).GetFile().RebaseCount++
 	case needsCopy:
 		_, err := u.moveToConflictName(r, queue)
 		return err

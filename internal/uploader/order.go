@@ -270,7 +270,8 @@ func (u *upload) collectGroup(r *replica.Reconciliation, last *record.Change) (m
 // canAttempt reports whether the put of member needs no decision and waits for nothing outside members.
 func (u *upload) canAttempt(r *replica.Reconciliation, member *groupMember, members []*groupMember) bool {
 	queue, last := r.GetQueue(member.key), member.changes[len(member.changes)-1]
-	isRacing := member.entry.GetVersion().GetSaveId() != queue[0].GetFile().BaseSaveId || queue[0].GetFile().IsConflictCopy
+	isRacing := member.entry.GetVersion().GetSaveId() != queue[0].GetFile().BaseSaveId || queue[0].GetFile().IsConflictCopy ||
+		!replica.CanBeHead(queue, len(member.changes), member.entry)
 	isUnfinishedSave := isSaveStep(last) || !isTombstone(last) && namespace.IsTemporary(getVersion(last).Name)
 	if isRacing || isUnfinishedSave || listAttempted(queue) != nil || !u.areContentsReady(member.changes) {
 		return false

@@ -85,15 +85,7 @@ func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, en
 		return next, err
 	}
 	if race, exists := replica.FindRace(queue, entry); exists {
-		inOrderCount, _, err := u.countInOrder(r, queue)
-		if err != nil {
-			return nil, err
-		}
-		isOnePut := min(readyCount, inOrderCount, countFitting(queue)) == len(queue)
-		if !isOnePut && supersedeLeadingStreamWrites(r, queue) {
-			return replan, nil
-		}
-		if next, mayPut, err := u.planRace(r, queue, isOnePut, entry, race); !mayPut {
+		if next, mayPut, err := u.planRace(r, queue, readyCount == len(queue), entry, race); !mayPut {
 			return next, err
 		}
 	}
@@ -135,8 +127,10 @@ func (u *upload) planPut(r *replica.Reconciliation, queue []*record.Change, read
 	}
 	changes := u.selectPrefix(queue, inOrderCount, blocker != nil, entry)
 	if len(changes) > readyCount {
-		if next, err := u.planChainedPut(r, changes, entry); next != nil || err != nil {
-			return next, err
+		if replica.CanBeHead(queue, len(changes), entry) {
+			if next, err := u.planChainedPut(r, changes, entry); next != nil || err != nil {
+				return next, err
+			}
 		}
 		changes = u.selectPrefix(queue, readyCount, false, entry)
 	}
@@ -149,6 +143,9 @@ func (u *upload) planPut(r *replica.Reconciliation, queue []*record.Change, read
 		// Later changes may already count on the name's absence. The attempt can still lose, which wakes nobody here.
 		u.scheduler.wakeAfter(u.task.job, displacedHold)
 		return nil, nil
+	case !replica.CanBeHead(queue, len(changes), entry):
+		r.SupersedePrefix(queue, len(changes))
+		return replan, nil
 	case replica.IsMetadataOnly(changes):
 		return u.newMetadataStep(r, changes, false), nil
 	case !needsPut(changes, entry):

@@ -24,28 +24,6 @@ func (u *upload) planSupersededMetadata(r *replica.Reconciliation) step {
 	return u.newMetadataStep(r, superseded[index:index+1], listAttempted(superseded) != nil)
 }
 
-// supersedeLeadingStreamWrites supersedes the writes of named streams that precede an edit in a racing queue,
-// and reports whether there were any. Stored alone, they would bring back the data of the queue's base.
-// The changes after them have their streams too.
-func supersedeLeadingStreamWrites(r *replica.Reconciliation, queue []*record.Change) bool {
-	count := slices.IndexFunc(queue, func(change *record.Change) bool { return !isSave(change) || writesData(change) })
-	first := queue[0].GetFile()
-	if count <= 0 || first.IsConflictCopy || !slices.ContainsFunc(queue[count:], writesData) {
-		return false
-	}
-	modified := r.Modify(queue[count])
-	for _, change := range queue[:count] { // One may be the conflict copy of an earlier head.
-		modified.PrerequisiteIds = append(modified.PrerequisiteIds, change.PrerequisiteIds...)
-	}
-	next := modified.GetFile()
-	next.BaseSaveId = first.BaseSaveId
-	next.BaseDataId = first.BaseDataId
-	next.BaseStreams = first.BaseStreams
-	next.SeenGeneration = first.SeenGeneration
-	r.Supersede(queue[:count])
-	return true
-}
-
 // planSupersededSaves stores and retires the other superseded changes. The name has no attempt.
 func (u *upload) planSupersededSaves(r *replica.Reconciliation, entry *record.Entry) (step, error) {
 	superseded := r.GetSuperseded(u.task.key)
