@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -18,7 +20,8 @@ func newBlockCommand() *cobra.Command {
 		Use:   "block [USER]",
 		Short: "End a user's sessions and refuse new ones at every site, or list the blocks",
 		Long: `Block a user at every site, and wait until they have confirmed it. A name without a domain blocks
-the local user and every domain user of that name. Without USER, list the blocks.`,
+the local user and every domain user of that name. The exit code is 3 if no site knows such a user.
+Without USER, list the blocks.`,
 		Example: "  sitefs block mallory\n  sitefs block 'CORP\\mallory'\n  sitefs block",
 		Args:    cobra.MaximumNArgs(1),
 	})
@@ -49,15 +52,25 @@ func addBlockAction(endpoint api.Endpoint[api.UserRequest, api.Result], command 
 		if err != nil && !errors.Is(err, errProblems) {
 			return err
 		}
-		return errors.Join(err, printResult(command, blocks, func(output *textOutput) { printBlocks(output, blocks) }))
+		return errors.Join(err, checkUserIsKnown(blocks, arguments[0]), printResult(command, blocks, func(output *textOutput) { printBlocks(output, blocks) }))
 	}
 	return command
 }
 
-func printBlocks(output *textOutput, blocks api.Blocks) {
-	output.printRow("USER", "BLOCKED", "FROM SITE")
+// checkUserIsKnown returns an error if the block of user matches no user that any site knows.
+func checkUserIsKnown(blocks api.Blocks, user string) error {
 	for _, block := range blocks.Users {
-		output.printRow(block.User, display.FormatTime(block.Time), block.Site)
+		if block.User == strings.TrimSpace(user) && block.MatchedUser == "" {
+			return fmt.Errorf("%w: %s is blocked, but is no local user and has logged on at no confirming gateway since its start; compare the spelling with `sitefs audit`", errProblems, block.User)
+		}
+	}
+	return nil
+}
+
+func printBlocks(output *textOutput, blocks api.Blocks) {
+	output.printRow("USER", "MATCHES", "BLOCKED", "FROM SITE")
+	for _, block := range blocks.Users {
+		output.printRow(block.User, cmp.Or(block.MatchedUser, "no known user"), display.FormatTime(block.Time), block.Site)
 	}
 	if len(blocks.UnconfirmedSites) == 0 {
 		output.printLine("Every site has confirmed this list.")

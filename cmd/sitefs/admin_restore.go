@@ -141,4 +141,7 @@ func printRestoreSummary(output *textOutput, request api.RestoreRequest, counts 
 	output.printLine("%s %s (%s) as of %s. Directories made: %d, files deleted: %d, newer files kept: %d, skipped: %d.",
 		verb, display.FormatCount(counts.RestoredCount, "file"), display.FormatBytes(counts.RestoredBytes), display.FormatTime(request.At),
 		counts.DirectoryCount, counts.DeletedCount, counts.KeptCount, counts.SkippedCount)
+	if request.User != "" && counts.RestoredCount+counts.DirectoryCount+counts.DeletedCount+counts.SkippedCount == 0 {
+		output.printLine("No change by %s is left to undo. `sitefs audit` and `sitefs versions` show how the name is spelled.", request.User)
+	}
 }

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"sitefs/internal/admin/api"
 	"sitefs/internal/gateway"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/stored"
@@ -62,6 +64,20 @@ func newBucketCommand(command *cobra.Command, getTaskName func(arguments []strin
 		return errors.Join(run(c, workspace, arguments), workspace.Close(), c.outputErr)
 	}
 	return limitRetries(command)
+}
+
+// parsePathFlag returns the path within the volume that the value of a flag names, also if it was copied from a client.
+func parsePathFlag(command *cobra.Command, flagName string) (string, error) {
+	configuration, err := loadConfig(command)
+	if err != nil {
+		return "", err
+	}
+	// The index is not loaded yet. Spaces and apostrophes around a name are literal after a slash or before one.
+	path, err := api.SharePaths(configuration.SMB.GetSharePaths()).ResolvePath(command.Flag(flagName).Value.String(), func(string) bool { return false })
+	if err != nil {
+		return "", fmt.Errorf("%w: --%s: %w", errUsage, flagName, err)
+	}
+	return path, nil
 }
 
 // limitRetries makes command fail once the store has failed any one request for too long.

@@ -1,12 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
-	"path"
 	"path/filepath"
 	"strings"
 
@@ -33,7 +33,13 @@ A later run transfers only changes. Nothing that export did not write is replace
 	flags.StringVar(&options.Path, "path", "/", "the file or directory to export")
 	flags.BoolVar(&options.Deletes, "delete", false, "delete exported files that the volume no longer has, unless they were changed")
 	flags.BoolVar(&options.WritesSidecars, "sidecars", false, "write named streams as NAME:STREAM and security descriptors as NAME::security")
-	getTaskName := func(arguments []string) (string, error) { return formatExportName(options.Path, arguments[0]) }
+	getTaskName := func(arguments []string) (_ string, err error) {
+		options.Path = cmp.Or(options.Path, "/")
+		if options.Path, err = parsePathFlag(command, "path"); err != nil {
+			return "", err
+		}
+		return formatExportName(options.Path, arguments[0])
+	}
 	return newBucketCommand(command, getTaskName, func(c *bucketCommand, workspace *gateway.Workspace, arguments []string) error {
 		options.OnFinding = c.printFinding
 		run, err := workspace.NewExporter(c.Context(), options, arguments[0])
@@ -62,7 +68,7 @@ func formatExportName(volumePath, destination string) (name string, err error) {
 	if !strings.HasPrefix(destination, gateway.BucketScheme) {
 		destination, err = filepath.Abs(destination)
 	}
-	source := namespace.FoldName(path.Clean("/" + strings.ReplaceAll(volumePath, `\`, "/")))
+	source := namespace.FoldName("/" + volumePath)
 	hash := sha256.Sum256([]byte(source + "\x00" + strings.TrimRight(destination, "/")))
 	return fmt.Sprintf("export-%x", hash[:8]), err
 }

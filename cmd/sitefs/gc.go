@@ -8,7 +8,6 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/admin/api"
 	"sitefs/internal/collector"
 	"sitefs/internal/config"
 	"sitefs/internal/gateway"
@@ -17,7 +16,7 @@ import (
 
 func newGCCommand() *cobra.Command {
 	var options collector.Config
-	var retention, handoffRetention, timeout, releasePath, releaseAge string
+	var retention, handoffRetention, timeout, releaseAge string
 	var isForced bool
 	command := &cobra.Command{
 		Use:   "gc",
@@ -33,7 +32,7 @@ as possibly overwritten for as long as its file exists. --release deletes such v
 	flags := command.Flags()
 	flags.StringVar(&retention, "retention", "30d", "keep a version for this `duration` after it was replaced or deleted")
 	flags.StringVar(&handoffRetention, "handoff-retention", "400d", "keep a version for this `duration` if another author replaced or deleted it")
-	flags.StringVar(&releasePath, "release", "", "also delete the retained versions at or beneath this `path`")
+	flags.String("release", "", "also delete the retained versions at or beneath this `path`")
 	flags.StringVar(&releaseAge, "older-than", "", "release only the versions that were replaced or deleted this `duration` ago")
 	flags.StringVar(&timeout, "timeout", "1h", "wait this `duration` for the gateways to answer")
 	flags.BoolVar(&options.IsDryRun, "dry-run", false, "count what is past the retention period, and change nothing")
@@ -49,7 +48,7 @@ as possibly overwritten for as long as its file exists. --release deletes such v
 		err := errors.Join(parseRetention("--retention", retention, &options.Retention), parsePositiveDuration("--timeout", timeout, &options.WaitTimeout),
 			parseRetention("--handoff-retention", handoffRetention, &options.HandoffRetention))
 		if err == nil && (flags.Changed("release") || flags.Changed("older-than")) {
-			options.Release, err = parseRelease(releasePath, releaseAge, options.Retention)
+			options.Release, err = parseRelease(command, releaseAge, options.Retention)
 		}
 		return "gc", err
 	}
@@ -75,10 +74,10 @@ as possibly overwritten for as long as its file exists. --release deletes such v
 	})
 }
 
-func parseRelease(path, age string, retention time.Duration) (_ *collector.Release, err error) {
+func parseRelease(command *cobra.Command, age string, retention time.Duration) (_ *collector.Release, err error) {
 	release := &collector.Release{}
-	if release.Path, err = api.ParsePath(path); err != nil {
-		return nil, fmt.Errorf("%w: --release: %w", errUsage, err)
+	if release.Path, err = parsePathFlag(command, "release"); err != nil {
+		return nil, err
 	}
 	if err = parsePositiveDuration("--older-than", age, &release.MinAge); err == nil && release.MinAge < retention {
 		err = fmt.Errorf("%w: --older-than is %q, expected at least --retention, which keeps every version", errUsage, age)

@@ -51,7 +51,7 @@ func convertBlockError(err error) error {
 func (s *Service) ListBlocks(context.Context, api.Empty) (api.Blocks, error) {
 	blocks := api.Blocks{Users: []api.BlockedUser{}, UnconfirmedSites: []string{}}
 	for _, entry := range s.config.BlockList.ListBlocked() {
-		blocks.Users = append(blocks.Users, api.BlockedUser{User: entry.User, Time: entry.Time, Site: entry.Site})
+		blocks.Users = append(blocks.Users, api.BlockedUser{User: entry.User, Time: entry.Time, Site: entry.Site, MatchedUser: entry.MatchedUser})
 	}
 	digest := s.config.BlockList.GetDigest()
 	statuses, err := s.site.Index.ListSites()

@@ -11,6 +11,7 @@ import (
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 	"sitefs/internal/site"
+	"sitefs/internal/vfs"
 )
 
 const (
@@ -19,6 +20,7 @@ const (
 )
 
 // GetPathStatus says whether a path is stored, and which sites have seen a file's current version.
+// The result has its Path also if nothing exists there.
 func (s *Service) GetPathStatus(_ context.Context, request api.PathRequest) (api.PathStatus, error) {
 	path, err := s.parseStoredPath(request.Path)
 	if err != nil {
@@ -160,11 +162,20 @@ func (s *Service) GetTransfers(ctx context.Context, _ api.Empty) (api.Transfers,
 	return transfers, err
 }
 
-// parseStoredPath parses a path as users see it, and returns it as it is stored.
+// parseStoredPath parses a path as users see or paste it, and returns it as it is stored.
 func (s *Service) parseStoredPath(text string) (string, error) {
-	path, err := api.ParsePath(text)
+	path, err := s.config.SharePaths.ResolvePath(text, s.mayHaveExisted)
 	if err != nil {
 		return "", err
 	}
 	return s.site.Volume.GetStoredPath(path)
+}
+
+// mayHaveExisted returns false only if path has neither a file or directory nor a history.
+func (s *Service) mayHaveExisted(path string) bool {
+	if _, err := s.site.Volume.Stat(vfs.Client{}, path); err == nil {
+		return true
+	}
+	components, err := s.site.History.ResolvePath(path)
+	return err != nil || components[len(components)-1].Exists()
 }

@@ -57,8 +57,7 @@ type Config struct {
 	MaxBacklogAge                     time.Duration
 	HTTP                              httpserver.Config
 	Logger                            *slog.Logger
-	// SharePaths maps the name of each share to its directory.
-	SharePaths map[string]string
+	SharePaths                        api.SharePaths
 	// CheckLifecycle returns an error that wraps objectstore.ErrUnsupportedStore if a lifecycle rule endangers the volume.
 	CheckLifecycle func(context.Context) error
 }

@@ -31,6 +31,8 @@ type Entry struct {
 	IsBlocked bool      `json:"is_blocked"`
 	Time      time.Time `json:"time"`
 	Site      string    `json:"site"`
+	// MatchedUser is the name of a user, known to some site, to whom the entry applies. Empty suggests a misspelling.
+	MatchedUser string `json:"matched_user,omitempty"`
 }
 
 type document struct {
@@ -39,6 +41,11 @@ type document struct {
 }
 
 func (e Entry) getKey() string { return namespace.FoldName(e.User) }
+
+// formatPrecedence orders the entries of one user and time. A block is greater, and so is an entry with a match.
+func (e Entry) formatPrecedence() string {
+	return fmt.Sprint(e.IsBlocked, e.Site, e.User, e.MatchedUser)
+}
 
 // listTokenKeys returns the keys of the entries that apply to token.
 func listTokenKeys(token *security.Token) []string {
@@ -65,7 +72,7 @@ func mergeEntries(first, second []Entry) []Entry {
 		if order := cmp.Or(strings.Compare(a.getKey(), b.getKey()), b.Time.Compare(a.Time)); order != 0 {
 			return order
 		}
-		return strings.Compare(fmt.Sprint(b.IsBlocked, b.Site, b.User), fmt.Sprint(a.IsBlocked, a.Site, a.User)) // A block wins a tie.
+		return strings.Compare(b.formatPrecedence(), a.formatPrecedence())
 	})
 	return slices.CompactFunc(entries, func(a, b Entry) bool { return a.getKey() == b.getKey() })
 }

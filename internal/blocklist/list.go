@@ -40,6 +40,8 @@ type List struct {
 	// mu serializes changes of entries, which are ordered by key.
 	mu      sync.Mutex
 	entries atomic.Pointer[[]Entry]
+	// knownNames maps each key of the tokens that AddKnownUser has seen to the name of its user.
+	knownNames sync.Map
 }
 
 // Open reads the copy on disk. A damaged copy counts as empty until Synchronize replaces it.
@@ -59,10 +61,18 @@ func Open(disk platform.Disk, site string, logger *slog.Logger) (*List, error) {
 	return list, nil
 }
 
-// IsBlocked reports whether the user of token is blocked.
+// IsBlocked reports whether the user of token is blocked, and records that the user exists.
 func (l *List) IsBlocked(token *security.Token) bool {
+	l.AddKnownUser(token)
 	entries := *l.entries.Load()
 	return slices.ContainsFunc(listTokenKeys(token), func(key string) bool { return findEntry(entries, key).IsBlocked })
+}
+
+// AddKnownUser records that the user of token exists, for Entry.MatchedUser.
+func (l *List) AddKnownUser(token *security.Token) {
+	for _, key := range listTokenKeys(token) {
+		l.knownNames.LoadOrStore(key, token.Name)
+	}
 }
 
 // ListBlocked returns the current blocks, ordered by user.
@@ -103,6 +113,11 @@ func (l *List) addEntries(added []Entry) ([]Entry, error) {
 	defer l.mu.Unlock()
 	previous := *l.entries.Load()
 	merged := mergeEntries(previous, added)
+	for index, entry := range merged {
+		if name, isKnown := l.knownNames.Load(entry.getKey()); isKnown && entry.MatchedUser == "" {
+			merged[index].MatchedUser = name.(string)
+		}
+	}
 	encoded := encodeEntries(merged)
 	if bytes.Equal(encoded, encodeEntries(previous)) {
 		return nil, nil

@@ -50,6 +50,19 @@ func TestNamesSelectUsers(t *testing.T) {
 	}
 }
 
+func TestAnotherSiteConfirmsThatABlockedUserExists(t *testing.T) {
+	store, blocking, serving := memstore.New(time.Now), openList(t, t.TempDir()), openList(t, t.TempDir())
+	require.False(t, serving.IsBlocked(domainAlice))
+	require.NoError(t, blocking.SetBlocked("alice", true))
+	require.NoError(t, blocking.SetBlocked("allice", true))
+	synchronizeLists(t, store, blocking, serving)
+	require.NotEqual(t, blocking.GetDigest(), serving.GetDigest(), "the list is confirmed before its match has arrived")
+	synchronizeLists(t, store, blocking)
+	require.Equal(t, blocking.GetDigest(), serving.GetDigest())
+	blocks := blocking.ListBlocked()
+	require.Equal(t, []string{domainAlice.Name, ""}, []string{blocks[0].MatchedUser, blocks[1].MatchedUser})
+}
+
 func TestCopiesConvergeOnTheLatestChange(t *testing.T) {
 	firstDirectory := t.TempDir()
 	store, first, second := memstore.New(time.Now), openList(t, firstDirectory), openList(t, t.TempDir())

@@ -7,7 +7,9 @@ import (
 
 	"sitefs/internal/admin"
 	"sitefs/internal/admin/httpserver"
+	"sitefs/internal/blocklist"
 	"sitefs/internal/config"
+	"sitefs/internal/security"
 )
 
 func getHTTPConfig(c *config.Config, address string, logger *slog.Logger) httpserver.Config {
@@ -16,14 +18,21 @@ func getHTTPConfig(c *config.Config, address string, logger *slog.Logger) httpse
 
 func (g *gateway) getAdminConfig(release string) admin.Config {
 	c := g.configuration
-	sharePaths := map[string]string{}
-	for _, share := range c.SMB.Shares {
-		sharePaths[share.Name] = share.Path
-	}
 	return admin.Config{
 		SiteName: c.Site, Release: release, StateDirectory: c.StateDirectory, Site: g.site, FileServer: g.fileServer, Audit: g.audit,
-		BlockList: g.blockList, SharePaths: sharePaths, Traffic: g.bucket.Limits().Traffic, StoreRequests: g.requests, Relays: g.relays,
+		BlockList: g.blockList, SharePaths: c.SMB.GetSharePaths(), Traffic: g.bucket.Limits().Traffic, StoreRequests: g.requests, Relays: g.relays,
 		WebhookURL: c.Admin.WebhookURL, MaxBacklogAge: time.Duration(c.Admin.MaxBacklogAge), HTTP: getHTTPConfig(c, c.Admin.Listen, g.logger), Logger: g.logger,
 		CheckLifecycle: func(ctx context.Context) error { return checkLifecycle(ctx, g.bucket, c.Store.Prefix) },
 	}
+}
+
+func (g *gateway) openBlockList() (err error) {
+	c := g.configuration
+	if g.blockList, err = blocklist.Open(g.stateDisk, c.Site, g.logger); err != nil {
+		return err
+	}
+	for _, user := range c.SMB.Users {
+		g.blockList.AddKnownUser(&security.Token{Name: user.Name, User: security.DeriveUserSID(user.Name)})
+	}
+	return nil
 }

@@ -80,7 +80,7 @@ func (g *gateway) run(ctx context.Context, release string) (err error) {
 	if err := g.openSite(isNew); err != nil {
 		return err
 	}
-	if g.blockList, err = blocklist.Open(g.stateDisk, configuration.Site, g.logger); err != nil {
+	if err := g.openBlockList(); err != nil {
 		return err
 	}
 	if err := g.reportRebuiltFiles(ctx); err != nil {

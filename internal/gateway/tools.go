@@ -117,6 +117,12 @@ func (w *Workspace) NewCollector(collectorConfig collector.Config) (_ *collector
 		if err := cmp.Or(verifyVersioning(checkContext, w.bucket), refuseObjectLock(checkContext, w.bucket)); err != nil {
 			return err
 		}
+		// The policy of earlier releases does not allow this check.
+		if err := checkLifecycle(checkContext, w.bucket, w.configuration.Store.Prefix); errors.Is(err, objectstore.ErrAccessDenied) {
+			w.logger.Warn("lifecycle rules are not checked: allow s3:GetLifecycleConfiguration")
+		} else if err != nil {
+			return err
+		}
 		// Unlike the feed client, this refuses a damaged snapshot and a feed with a gap.
 		if err := volume.LoadSnapshot(ctx); err != nil {
 			return err

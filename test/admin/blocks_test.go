@@ -50,6 +50,8 @@ func TestRansomwareProcedure(t *testing.T) {
 	require.Empty(t, query[api.Blocks](f, 0, "block").Users)
 	f.requireExit(5, 0, "unblock", "mallory")
 	f.requireExit(2, 0, "block", "mallory@corp.test")
+	require.Contains(t, f.requireExit(3, 0, "block", "malory", "--timeout", timeout.String()), "compare the spelling")
+	require.Contains(t, f.requireExit(0, 1, "restore", "/", "--at", startTime.Format(time.RFC3339Nano), "--user", "malory"), "No change by malory")
 }
 
 func TestBlockWorksInAnOutageAndSurvivesRestarts(t *testing.T) {

@@ -26,6 +26,7 @@ func TestLifecycleRuleForNoncurrentVersionsIsRefused(t *testing.T) {
 	for _, arguments := range [][]string{
 		{"init", "--config", site.ConfigFile},
 		{"import", "--config", site.ConfigFile, "--work-directory", t.TempDir()},
+		{"gc", "--config", site.ConfigFile, "--work-directory", t.TempDir()},
 		{"join", "--config", filepath.Join(directory, "sitefs.toml"), "--from", site.ConfigFile, "--site", "oslo", "--state-directory", directory},
 	} {
 		output, err := f.NewProductCommand(t.Context(), arguments...).CombinedOutput()

@@ -26,4 +26,6 @@ type BlockedUser struct {
 	User string    `json:"user"`
 	Time time.Time `json:"time"`
 	Site string    `json:"site"`
+	// MatchedUser is a local user, or one who has logged on at some site, whom User matches. It is empty if there is none.
+	MatchedUser string `json:"matched_user"`
 }

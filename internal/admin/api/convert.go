@@ -2,7 +2,6 @@ package api
 
 import (
 	"fmt"
-	"net/http"
 	"strings"
 	"time"
 
@@ -27,23 +26,10 @@ func NewVersion(version *record.Version) *Version {
 // FormatID returns the form that the IDs of versions, conflicts and reports have in messages.
 func FormatID(id uint64) string { return fmt.Sprintf("%016x", id) }
 
-// ParsePath returns the slash-separated form of a path in a request. The root is "".
-func ParsePath(text string) (string, error) {
-	if text == "" {
-		return "", Errorf(http.StatusBadRequest, `path is empty, expected a path within the volume, or "/" for all of it`)
-	}
-	names := strings.FieldsFunc(text, func(character rune) bool { return character == '/' || character == '\\' })
-	for _, name := range names {
-		if err := namespace.ValidateName(name); err != nil {
-			return "", Errorf(http.StatusBadRequest, "path %q: %v", text, err)
-		}
-	}
-	return strings.Join(names, "/"), nil
-}
-
-// IsWithin reports whether path is ancestor or lies beneath it, as the volume compares names.
-func IsWithin(path, ancestor string) bool {
-	return ancestor == "" || strings.HasPrefix(namespace.FoldName(path)+"/", namespace.FoldName(ancestor)+"/")
+// IsSameUser reports whether name, as versions and audit records have it, is that of user. A user without
+// a domain stands for the local user and every domain user of that name.
+func IsSameUser(user, name string) bool {
+	return strings.EqualFold(user, name) || strings.EqualFold(user, name[strings.LastIndexByte(name, '\\')+1:])
 }
 
 // ListNotes returns what a list of versions should say about v besides its time, author and size.

@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -154,7 +153,7 @@ func (l *Log) Search(ctx context.Context, path, user string, limit int) ([]api.A
 		for number := len(lines) - 1; number >= 0 && len(records) < limit; number-- {
 			var record api.AuditRecord
 			// A crash can leave a partial line.
-			if json.Unmarshal(lines[number], &record) == nil && (user == "" || strings.EqualFold(user, record.User)) &&
+			if json.Unmarshal(lines[number], &record) == nil && (user == "" || api.IsSameUser(user, record.User)) &&
 				(api.IsWithin(record.Path, path) || api.IsWithin(record.OldPath, path)) {
 				records = append(records, record)
 			}

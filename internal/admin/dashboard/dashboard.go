@@ -4,7 +4,6 @@ package dashboard
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"embed"
 	"html/template"
@@ -44,7 +43,7 @@ type dashboard struct {
 	server     *httpserver.Server
 	sessions   *sessions
 	templates  *template.Template
-	sharePaths map[string]string
+	sharePaths api.SharePaths
 }
 
 // page is the data of a template. Each template uses some of the fields.
@@ -64,8 +63,8 @@ type page struct {
 	Versions     []api.Version
 }
 
-// AddRoutes serves the dashboard at the root of server. sharePaths maps the name of each share to its directory.
-func AddRoutes(server *httpserver.Server, siteName string, sharePaths map[string]string, backend Backend) {
+// AddRoutes serves the dashboard at the root of server.
+func AddRoutes(server *httpserver.Server, siteName string, sharePaths api.SharePaths, backend Backend) {
 	d := &dashboard{backend: backend, server: server, sessions: newSessions(siteName), sharePaths: sharePaths}
 	d.templates = template.Must(template.New("").Funcs(template.FuncMap{
 		"escape": display.Escape, "formatBytes": display.FormatBytes, "formatRate": display.FormatRate, "formatUsage": display.FormatUsage,
@@ -172,24 +171,19 @@ func (d *dashboard) loadOpenFiles(request *http.Request, data *page) error {
 	return err
 }
 
-// loadFile shows the first meaning of the pasted path that exists or has a history.
-func (d *dashboard) loadFile(request *http.Request, data *page) (firstErr error) {
+func (d *dashboard) loadFile(request *http.Request, data *page) error {
 	if data.Path == "" {
 		return nil
 	}
-	for _, candidate := range listPathCandidates(data.Path, d.sharePaths) {
-		status, err := d.backend.GetPathStatus(request.Context(), api.PathRequest{Path: candidate})
-		if err == nil {
-			data.PathStatus = &status
-		}
-		if !status.IsDirectory { // A file in a removed directory has versions but no status.
-			data.Versions, err = d.backend.ListVersions(request.Context(), api.PathRequest{Path: candidate})
-		}
-		if data.PathStatus != nil || err == nil {
-			data.Path = candidate
-			return err
-		}
-		firstErr = cmp.Or(firstErr, err)
+	status, err := d.backend.GetPathStatus(request.Context(), api.PathRequest{Path: data.Path})
+	if err == nil {
+		data.PathStatus = &status
 	}
-	return firstErr
+	if !status.IsDirectory { // A file in a removed directory has versions but no status.
+		data.Versions, err = d.backend.ListVersions(request.Context(), api.PathRequest{Path: data.Path})
+	}
+	if data.PathStatus != nil || err == nil {
+		data.Path = "/" + status.Path
+	}
+	return err
 }

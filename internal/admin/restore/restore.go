@@ -6,7 +6,6 @@ import (
 	"context"
 	"net/http"
 	"path"
-	"strings"
 	"sync"
 	"time"
 
@@ -165,7 +164,7 @@ func (j *Job) isMissing(lineage history.Lineage) bool {
 		(j.Request.User == "" || j.isUser(lineage[0].RemovedBy))
 }
 
-func (j *Job) isUser(name string) bool { return strings.EqualFold(name, j.Request.User) }
+func (j *Job) isUser(name string) bool { return api.IsSameUser(j.Request.User, name) }
 
 func (j *Job) runTask(ctx context.Context, t task) (err error) {
 	for !j.Request.DryRun && j.Replica.Statistics().PendingCount > maxPendingCount {
