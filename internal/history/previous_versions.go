@@ -24,12 +24,24 @@ const (
 	searchTimeout       = 3 * time.Second
 	// deletionInterval separates two deletions, each of which may remove any number of files.
 	deletionInterval = time.Minute
-	// A directory also offers each recent full hour and midnight (UTC).
-	hourlyTimeCount = 24
-	dailyTimeCount  = 30
 
 	requestTimeout      = 20 * time.Second
 	parallelLookupCount = 256
+)
+
+// timeSeries is the last count multiples of interval.
+type timeSeries struct {
+	interval time.Duration
+	count    int
+}
+
+const day = 24 * time.Hour
+
+var (
+	// Every directory offers regularTimes.
+	regularTimes = []timeSeries{{time.Hour, 24}, {day, 30}}
+	// fallbackTimes replace the changes that an incomplete search has missed, for as long as versions are retained.
+	fallbackTimes = []timeSeries{{time.Minute, 60}, {10 * time.Minute, 72}, {7 * day, 58}}
 )
 
 // ListVersionTimes implements vfs.History. It returns a whole second for each past version of a file.
@@ -40,7 +52,7 @@ func (r *Reader) ListVersionTimes(ctx context.Context, path string) (times []tim
 		return nil, err
 	}
 	if child := components[len(components)-1]; child.Directories.GetLive() != nil || len(child.Files) == 0 {
-		times, err = r.listDirectoryTimes(child.Directories)
+		times, err = r.listDirectoryTimes(path, child.Directories)
 	} else {
 		times, err = r.listFileTimes(ctx, components[len(components)-2].Directories, child)
 	}
@@ -68,8 +80,11 @@ func (r *Reader) listFileTimes(ctx context.Context, parents Lineage, child *Chil
 	return times, err
 }
 
-func (r *Reader) listDirectoryTimes(lineage Lineage) (times []time.Time, err error) {
-	changeTimes, deletionTimes, err := r.listChangeTimes(lineage)
+func (r *Reader) listDirectoryTimes(path string, lineage Lineage) (times []time.Time, err error) {
+	changeTimes, deletionTimes, isComplete, err := r.listChangeTimes(lineage)
+	if err != nil {
+		return nil, err
+	}
 	for index, instant := range deletionTimes {
 		isStart := index == len(deletionTimes)-1 || instant.Sub(deletionTimes[index+1]) > deletionInterval
 		if isStart && len(times) < maxChangeTimeCount {
@@ -77,22 +92,25 @@ func (r *Reader) listDirectoryTimes(lineage Lineage) (times []time.Time, err err
 		}
 	}
 	times = append(times, changeTimes[:min(len(changeTimes), maxChangeTimeCount)]...)
-	now := r.config.Runtime.Now()
-	for count := range time.Duration(hourlyTimeCount) {
-		times = append(times, now.Truncate(time.Hour).Add(-count*time.Hour))
+	offered, now := regularTimes, r.config.Runtime.Now()
+	if !isComplete {
+		r.config.Logger.Info("the subtree is too large to search for changes; Previous Versions offers regular times", "path", path)
+		offered = slices.Concat(regularTimes, fallbackTimes)
 	}
-	for count := range time.Duration(dailyTimeCount) {
-		times = append(times, now.Truncate(24*time.Hour).Add(-count*24*time.Hour))
+	for _, series := range offered {
+		for count := range time.Duration(series.count) {
+			times = append(times, now.Truncate(series.interval).Add(-count*series.interval))
+		}
 	}
 	return slices.DeleteFunc(times, func(instant time.Time) bool {
 		directory := lineage.GetAt(instant)
 		return directory == nil || directory.WasCreatedAfter(instant)
-	}), err
+	}), nil
 }
 
 // listChangeTimes returns, newest first, the whole seconds before the last change of each name in a subtree,
 // which it searches breadth first. deletionTimes are those of the deletes and directory moves among them.
-func (r *Reader) listChangeTimes(root Lineage) (changeTimes, deletionTimes []time.Time, err error) {
+func (r *Reader) listChangeTimes(root Lineage) (changeTimes, deletionTimes []time.Time, isComplete bool, err error) {
 	addChange := func(changeTime int64, isDeletion bool) {
 		second := time.Unix(0, changeTime-1).Truncate(time.Second)
 		if changeTimes = append(changeTimes, second); isDeletion {
@@ -102,11 +120,11 @@ func (r *Reader) listChangeTimes(root Lineage) (changeTimes, deletionTimes []tim
 	deadline := r.config.Runtime.Now().Add(searchTimeout)
 	for queue, visitedCount := []Lineage{root}, 0; len(queue) > 0; queue = queue[1:] {
 		if visitedCount >= minVisitedNameCount && r.config.Runtime.Now().After(deadline) {
-			break // The hourly and daily times cover the rest.
+			return sortTimes(changeTimes), sortTimes(deletionTimes), false, nil
 		}
 		children, err := r.ListChildren(queue[0])
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, false, err
 		}
 		visitedCount += len(children)
 		for _, child := range children {
@@ -125,7 +143,7 @@ func (r *Reader) listChangeTimes(root Lineage) (changeTimes, deletionTimes []tim
 			}
 		}
 	}
-	return sortTimes(changeTimes), sortTimes(deletionTimes), nil
+	return sortTimes(changeTimes), sortTimes(deletionTimes), true, nil
 }
 
 // openSnapshot completes h with what its path held at asOf.

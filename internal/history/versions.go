@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,8 @@ var ErrExpired = errors.New("the bucket no longer holds versions that old")
 type Config struct {
 	Runtime platform.Runtime
 	Index   *index.Index
+	// Only ListVersionTimes needs Logger.
+	Logger *slog.Logger
 	// Replica supplies the ACL changes that are not stored yet. Only Open and ListSuccessors need it.
 	Replica *replica.Replica
 	// Bucket is the whole bucket, and Store its part under the sitefs prefix.

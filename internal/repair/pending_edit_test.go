@@ -10,6 +10,7 @@ import (
 
 	"sitefs/internal/objectstore"
 	"sitefs/internal/record"
+	"sitefs/internal/replica"
 	"sitefs/internal/stored/storedtest"
 	"sitefs/internal/vfs"
 )
@@ -89,5 +90,52 @@ func TestSaveOverAWaitingEditIsStoredAtOnce(t *testing.T) {
 		timeline, err := reader.History.ReadTimeline(t.Context(), reader.GetEntry("plan"), time.Time{})
 		require.NoError(t, err)
 		require.Len(t, timeline.Versions, 3)
+	})
+}
+
+func TestEditIsRecoverableIfItsBaseIsNeverRepaired(t *testing.T) {
+	runWithSites(t, func(t *testing.T, writer, editor, reader fixture) {
+		const sizeBytes = 100 << 10
+		editDamagedFile(writer, editor, sizeBytes, fixture.DeleteObject)
+		time.Sleep(time.Minute)
+		saveWithoutDrain(editor, reader, "plan")
+		time.Sleep(time.Minute)
+		require.Zero(t, editor.Replica.Statistics().PendingCount)
+
+		saves, err := editor.Volume.ListCutOffSaves()
+		require.NoError(t, err)
+		require.Len(t, saves, 1)
+		path, err := editor.Volume.RecoverCutOffSave(t.Context(), saves[0].ID)
+		require.NoError(t, err)
+		expected := make([]byte, sizeBytes)
+		copy(expected[1000:], "edit")
+		reader.RequireContent(path, expected)
+		reader.RequireContent("plan", []byte("whole"))
+	})
+}
+
+func TestSalvageKeepsTheIntactChunksOfTheBase(t *testing.T) {
+	runWithSites(t, func(t *testing.T, writer, editor, _ fixture) {
+		edited, _ := editDamagedFile(writer, editor, 4<<20, func(f fixture, key string) { f.RewriteObject(key, storedtest.FlipByte) })
+		var content *record.Content
+		require.NoError(t, editor.Replica.Read(func(view *replica.View) error {
+			_, node, err := view.LookupPath("plan")
+			content = node.Version.GetContent()
+			return err
+		}))
+		salvaged, lostBytes, err := editor.Cache.Salvage(t.Context(), content)
+		require.NoError(t, err)
+		require.Positive(t, lostBytes)
+		require.Less(t, lostBytes, content.Size*3/4)
+		actual, differentCount := make([]byte, len(edited)), int64(0)
+		_, err = editor.Cache.ReadAt(t.Context(), salvaged, actual, 0)
+		require.NoError(t, err)
+		for index := range edited {
+			if actual[index] != edited[index] {
+				differentCount++
+			}
+		}
+		require.LessOrEqual(t, differentCount, lostBytes)
+		require.Equal(t, "edit", string(actual[1000:1004]))
 	})
 }

@@ -170,6 +170,9 @@ func (s *Site) openSynchronization() {
 	c.Uploader.Replica, c.Uploader.Cache, c.Uploader.Feed = s.Replica, s.Cache, s.Feed
 	s.repairer = repair.New(repair.Config{Runtime: c.Runtime, Logger: c.Logger, Site: c.Name, Index: s.Index, Cache: s.Cache, Replica: s.Replica, Feed: s.Feed})
 	c.Uploader.HasExpired = s.repairer.HasExpired
+	c.Uploader.KeepDamagedEdit = func(ctx context.Context, directoryID uint64, edit *record.Version) error {
+		return s.Volume.KeepDamagedEdit(ctx, directoryID, edit) // The volume is opened later.
+	}
 	s.Uploader = uploader.New(c.Uploader)
 }
 
@@ -177,7 +180,7 @@ func (s *Site) openVolume() (err error) {
 	c := s.config
 	c.VFS.Runtime, c.VFS.Logger, c.VFS.Replica, c.VFS.Cache = c.Runtime, c.Logger, s.Replica, s.Cache
 	c.VFS.IsStoreReachable, c.VFS.IsIndexRebuilding, c.VFS.MarkUsed = s.Monitor.IsReachable, s.isRebuilding.Load, s.Feed.MarkUsed
-	s.History = history.NewReader(history.Config{Runtime: c.Runtime, Replica: s.Replica, Index: s.Index, Bucket: s.plainObjects, Store: s.Store})
+	s.History = history.NewReader(history.Config{Runtime: c.Runtime, Logger: c.Logger, Replica: s.Replica, Index: s.Index, Bucket: s.plainObjects, Store: s.Store})
 	s.Pins, err = pin.Open(pin.Config{Runtime: c.Runtime, Logger: c.Logger, Journal: s.Journal, Replica: s.Replica, Cache: s.Cache})
 	if err != nil {
 		return err

@@ -39,14 +39,19 @@ const (
 	awaitRepair damageAction = iota
 	// awaitRepairAsHistory supersedes the save, so that the rest of its queue can be stored.
 	awaitRepairAsHistory
+	// salvageEdit replaces the save by a cut-off save that has its own bytes.
+	salvageEdit
 	dropSave
 )
 
 func selectDamageAction(evidence damageEvidence) damageAction {
 	hasRenameTimedOut := !evidence.hasOwnBytes && evidence.waitDuration >= renameRepairTimeout
 	hasHistoryTimedOut := evidence.isSuperseded && evidence.waitDuration >= historyRepairTimeout
+	isBeyondRepair := evidence.hasBaseExpired || hasRenameTimedOut || hasHistoryTimedOut
 	switch {
-	case evidence.hasBaseExpired, hasRenameTimedOut, hasHistoryTimedOut:
+	case isBeyondRepair && evidence.hasOwnBytes:
+		return salvageEdit
+	case isBeyondRepair:
 		return dropSave
 	case evidence.blocksReplacement:
 		return awaitRepairAsHistory
@@ -56,11 +61,12 @@ func selectDamageAction(evidence damageEvidence) damageAction {
 
 // handleDamage reports the pending save version if cause, the error of preparing it, is damage.
 func (u *upload) handleDamage(ctx context.Context, version *record.Version, cause error) error {
+	dropVersion := func(r *replica.Reconciliation) error {
+		u.dropDamaged(r, version, cause)
+		return nil
+	}
 	if errors.Is(cause, cache.ErrDamaged) && version.Content.LocalId != 0 {
-		return u.config.Replica.Reconcile(func(r *replica.Reconciliation) error {
-			u.dropDamaged(r, version, cause)
-			return nil
-		})
+		return u.config.Replica.Reconcile(dropVersion)
 	}
 	damage, isStoredDamage := errors.AsType[*cache.StoredDamageError](cause)
 	if !isStoredDamage {
@@ -71,21 +77,21 @@ func (u *upload) handleDamage(ctx context.Context, version *record.Version, caus
 		return err
 	}
 	waitDuration, isFirstFailure := u.scheduler.recordDamage(u.task.key, version.SaveId, u.config.Runtime.Now())
-	return u.config.Replica.Reconcile(func(r *replica.Reconciliation) error {
+	var action damageAction
+	err = u.config.Replica.Reconcile(func(r *replica.Reconciliation) error {
 		queue := r.GetQueue(u.task.key)
 		count := countThroughSave(queue, version.SaveId)
-		action := selectDamageAction(damageEvidence{
+		action = selectDamageAction(damageEvidence{
 			hasBaseExpired: hasBaseExpired, hasOwnBytes: version.Content.LocalId != 0, waitDuration: waitDuration,
 			isSuperseded: count == 0, blocksReplacement: count > 0 && startsWithReplacement(queue[count:]),
 		})
 		if action == dropSave {
-			u.dropDamaged(r, version, cause)
-			return nil
+			return dropVersion(r)
 		}
 		if action == awaitRepairAsHistory {
 			removeSave(r, queue, version.SaveId, func(change *record.Change) { r.Supersede([]*record.Change{change}) })
 		}
-		if isFirstFailure { // A repairer dismisses the report.
+		if isFirstFailure && action != salvageEdit { // A repairer dismisses the report.
 			r.Report(&record.Report{
 				Id: ^version.SaveId, Kind: record.Report_KIND_DAMAGED_CONTENT, User: version.User, DirectoryId: u.task.key.DirectoryID, Name: version.Name,
 				DamagedContent: damage.Content, Detail: "an unstored save waits for the repair: " + cause.Error(),
@@ -93,6 +99,13 @@ func (u *upload) handleDamage(ctx context.Context, version *record.Version, caus
 		}
 		return nil
 	})
+	if err != nil || action != salvageEdit {
+		return err
+	}
+	if err := u.config.KeepDamagedEdit(ctx, u.task.key.DirectoryID, version); err != nil {
+		return err
+	}
+	return u.config.Replica.Reconcile(dropVersion)
 }
 
 // startsWithReplacement reports whether changes replace or delete the file before them, rather than rename it.

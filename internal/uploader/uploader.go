@@ -34,6 +34,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// HasExpired reports whether stored content that could not be read is beyond repair.
 	HasExpired func(context.Context, *record.Content) (bool, error)
+	// KeepDamagedEdit durably keeps the readable bytes of a pending save that cannot be stored.
+	KeepDamagedEdit func(ctx context.Context, directoryID uint64, edit *record.Version) error
 	// MinCopiedBytes is the size from which having the sequencer copy stored content beats uploading
 	// it again. Default 4 KiB.
 	MinCopiedBytes int64

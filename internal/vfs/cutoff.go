@@ -6,14 +6,17 @@ import (
 	"strconv"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"sitefs/internal/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
 
-// CutOffSave is the state of a file when its writer disconnected before flushing or closing it. It
-// is probably incomplete. It is kept until it is recovered or discarded, or for 30 days, and leaves the
+// CutOffSave is the state of a file when its writer disconnected before flushing or closing it, or an
+// edit of a damaged file. It is probably incomplete.
+// It is kept until it is recovered or discarded, or for 30 days, and leaves the
 // journal once it is stored as a draft.
 type CutOffSave struct {
 	// ID is also the ID of the report about it.
@@ -41,16 +44,36 @@ func (h *fileHandle) keepCutOffSave(ctx context.Context, working *workingCopy) e
 		}
 		draft := h.node.locate(t.View, draft)
 		draft.Base = nil
-		t.putRecord(makeLocalKey(cutOffTable, draft.Id), draft)
-		t.Report(&record.Report{
-			Id: draft.Id, Kind: record.Report_KIND_CUT_OFF_SAVE, User: h.client.User, DirectoryId: draft.DirectoryId, Name: h.node.name,
-			Detail: fmt.Sprintf("the client disconnected with unflushed writes; the gateway keeps the file's %d bytes for recovery", working.dataSize),
-		})
-		t.onCommit(func() {
-			v.archiveCutOffSave(draft)
-			v.counters.cutOffSaves.Add(1)
-		})
+		t.addCutOffSave(draft, h.client.User, fmt.Sprintf("the client disconnected with unflushed writes; the gateway keeps the file's %d bytes for recovery", working.dataSize))
 		return nil
+	})
+}
+
+// KeepDamagedEdit durably keeps what is readable of a pending save, whose stored base is damaged, as a cut-off save.
+func (v *Volume) KeepDamagedEdit(ctx context.Context, directoryID uint64, edit *record.Version) error {
+	content, lostBytes, err := v.config.Cache.Salvage(ctx, edit.Content)
+	if err != nil {
+		return err
+	}
+	defer v.config.Cache.Release(content)
+	metadata := proto.CloneOf(edit.Metadata)
+	metadata.DocumentId = 0
+	metadata.Ancestors = nil
+	draft := &record.Draft{Id: platform.NewID(v.config.Runtime), DirectoryId: directoryID, Version: &record.Version{
+		Name: edit.Name, User: edit.User, Author: edit.Author, SaveTime: v.now().UnixNano(), Metadata: metadata, Content: content, Streams: edit.Streams,
+	}}
+	return v.updateDurably(ctx, func(t *transaction) error {
+		t.addCutOffSave(draft, edit.User, fmt.Sprintf("an edit of a damaged file; it has every written byte, and zeros for %d of its %d bytes", lostBytes, content.Size))
+		return nil
+	})
+}
+
+func (t *transaction) addCutOffSave(draft *record.Draft, user, detail string) {
+	t.putRecord(makeLocalKey(cutOffTable, draft.Id), draft)
+	t.Report(&record.Report{Id: draft.Id, Kind: record.Report_KIND_CUT_OFF_SAVE, User: user, DirectoryId: draft.DirectoryId, Name: draft.Version.Name, Detail: detail})
+	t.onCommit(func() {
+		t.volume.archiveCutOffSave(draft)
+		t.volume.counters.cutOffSaves.Add(1)
 	})
 }
 
