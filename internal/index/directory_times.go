@@ -117,7 +117,7 @@ func (x *Index) upgradeDirectoryTimes(position uint64, slot slot) error {
 	}
 	if position > 0 {
 		x.config.Logger.Info("deriving directory times from the index")
-		if err := x.estimateDirectoryTimes(context.Background(), slot, position); err != nil {
+		if err := x.estimateDirectoryTimes(context.Background(), slot, 0); err != nil {
 			return err
 		}
 	}
@@ -133,16 +133,18 @@ const directoriesPerRange = 2048
 type timeEstimate struct {
 	directoryID uint64
 	directoryTimeChange
+	// isUnseen means that clients have not seen the change, which may be older than a time that they have seen.
+	isUnseen bool
 }
 
 // estimateDirectoryTimes raises the times to what the rows of slot suggest, for changes that this index
 // has not applied one by one. Rows do not say when a name was created, so every save counts.
-// position is that of the state that clients may have seen.
+// position is that of the state in the other slot, which clients may have seen, or 0.
 func (x *Index) estimateDirectoryTimes(ctx context.Context, slot slot, position uint64) error {
 	if !x.config.DerivesDirectoryTimes {
 		return nil
 	}
-	estimates, firstIDs, err := x.listSubdirectoryEstimates(slot)
+	estimates, firstIDs, err := x.listSubdirectoryEstimates(slot, position)
 	if err != nil {
 		return err
 	}
@@ -158,11 +160,11 @@ func (x *Index) estimateDirectoryTimes(ctx context.Context, slot slot, position 
 
 // listSubdirectoryEstimates returns what the rows of directories suggest, and the first ID of each range
 // of directoriesPerRange directories.
-func (x *Index) listSubdirectoryEstimates(slot slot) (estimates []timeEstimate, firstIDs []uint64, _ error) {
+func (x *Index) listSubdirectoryEstimates(slot slot, position uint64) (estimates []timeEstimate, firstIDs []uint64, _ error) {
 	rows := &rowReader{slot, x.config.KV.Get, new(kv.Cache[uint64, []byte])}
 	firstIDs, directoryCount := []uint64{0}, 0
 	addEstimate := func(id uint64, fileTime int64, isSet bool) {
-		estimates = append(estimates, timeEstimate{id, directoryTimeChange{fileTime, isSet}})
+		estimates = append(estimates, timeEstimate{directoryID: id, directoryTimeChange: directoryTimeChange{fileTime, isSet}})
 	}
 	err := x.scanPrefix(slot.formatTableKey(tableDirectories), func(key, row []byte) error {
 		directory, err := rows.decodeDirectory(binary.BigEndian.Uint64(key[2:]), row)
@@ -188,7 +190,32 @@ func (x *Index) listSubdirectoryEstimates(slot slot) (estimates []timeEstimate, 
 		addEstimate(move.GetParentId(), namespace.ConvertToFileTime(move.GetEndTime()), false)
 		return err
 	})
-	return estimates, firstIDs, errors.Join(err, moveErr)
+	if position == 0 {
+		return estimates, firstIDs, errors.Join(err, moveErr)
+	}
+	unseen, unseenErr := x.listUnseenSubdirectoryChanges(slot)
+	return append(estimates, unseen...), firstIDs, errors.Join(err, moveErr, unseenErr)
+}
+
+// listUnseenSubdirectoryChanges returns the parents in which slot has other subdirectories than the
+// state that it replaces. Rows of directories have no feed position, so it compares them.
+func (x *Index) listUnseenSubdirectoryChanges(slot slot) (estimates []timeEstimate, _ error) {
+	rows := &rowReader{slot, x.config.KV.Get, new(kv.Cache[uint64, []byte])}
+	seenRows := &rowReader{slot.getOther(), x.config.KV.Get, new(kv.Cache[uint64, []byte])}
+	err := x.scanPrefix(slot.formatTableKey(tableDirectories), func(key, row []byte) error {
+		id := binary.BigEndian.Uint64(key[2:])
+		directory, err := rows.decodeDirectory(id, row)
+		seen, seenErr := seenRows.getDirectory(id)
+		hasSameName := seen.GetParentId() == directory.GetParentId() && seen.GetName() == directory.GetName()
+		if !hasSameName || seen.GetIsRemoved() != directory.GetIsRemoved() {
+			estimates = append(estimates, timeEstimate{directoryID: directory.GetParentId(), isUnseen: true})
+			if seen != nil {
+				estimates = append(estimates, timeEstimate{directoryID: seen.ParentId, isUnseen: true})
+			}
+		}
+		return errors.Join(err, seenErr)
+	})
+	return estimates, err
 }
 
 // estimateTimesInRange writes the times of the directories from firstID to lastID. estimates are sorted by ID.
@@ -201,14 +228,17 @@ func (x *Index) estimateTimesInRange(slot slot, position, firstID, lastID uint64
 		}
 		timesByID[id] = timesByID[id].Merge(added)
 	}
+	arrival := namespace.DirectoryTimes{LateArrivalTime: namespace.ConvertToFileTime(x.config.Runtime.Now().UnixNano())}
 	start, _ := slices.BinarySearchFunc(estimates, firstID, func(estimate timeEstimate, id uint64) int { return cmp.Compare(estimate.directoryID, id) })
 	for _, estimate := range estimates[start:] {
 		if estimate.directoryID > lastID {
 			break
 		}
 		addChange(estimate.directoryID, estimate.directoryTimeChange)
+		if estimate.isUnseen {
+			timesByID[estimate.directoryID] = timesByID[estimate.directoryID].Merge(arrival)
+		}
 	}
-	arrival := namespace.DirectoryTimes{LateArrivalTime: namespace.ConvertToFileTime(x.config.Runtime.Now().UnixNano())}
 	addEntry := func(rowKey, row []byte) error {
 		if parseSubdirectory(row) != 0 {
 			return nil

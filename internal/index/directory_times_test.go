@@ -92,3 +92,34 @@ func TestOlderSaveInASnapshotAdvancesItsDirectory(t *testing.T) {
 		require.Equal(t, id == changedID, times.DeriveTime(0) > namespace.ConvertToFileTime(seenTime), id)
 	}
 }
+
+func TestOlderSubdirectoryChangeInASnapshotAdvancesItsParent(t *testing.T) {
+	const unchangedID, makeID, removeID, renameID, sourceID, targetID, childOffset, seenTime = 2, 3, 4, 5, 6, 7, 100, 5000
+	source := newFixture(t)
+	behind := openFixture(t, kv.NewMemory(), source.config.Store)
+	for _, f := range []fixture{source, behind} {
+		for id := uint64(unchangedID); id <= targetID; id++ {
+			f.applyRecords(newMake(id, root, fmt.Sprint(id)), newMake(id+childOffset, id, "child"), setSaveTime(seenTime, newSave(id, "a", 1, id)))
+		}
+	}
+	newOperation := func(kind record.DirectoryOperation_Kind, id, parentID uint64) *record.Record {
+		return wrapOperation(&record.DirectoryOperation{Kind: kind, OperationId: id, DirectoryId: id + childOffset, ParentId: parentID, Name: "other", Time: 1000})
+	}
+	source.applyRecords(newMake(2*childOffset, makeID, "made"), newOperation(record.DirectoryOperation_KIND_REMOVE, removeID, 0),
+		newOperation(record.DirectoryOperation_KIND_MOVE, renameID, renameID), newOperation(record.DirectoryOperation_KIND_MOVE, sourceID, targetID))
+	source.writeSnapshot()
+	getShownTimes := func() map[uint64]int64 {
+		shown := map[uint64]int64{}
+		for id := uint64(unchangedID); id <= targetID; id++ {
+			times, err := behind.GetDirectoryTimes(id)
+			require.NoError(t, err)
+			shown[id] = times.DeriveTime(0)
+		}
+		return shown
+	}
+	before := getShownTimes()
+	require.NoError(t, behind.LoadSnapshot(t.Context()))
+	for id, shown := range getShownTimes() {
+		require.Equal(t, id != unchangedID, shown > before[id], id)
+	}
+}
