@@ -22,6 +22,7 @@ func newVerifyCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	command.Flags().BoolVar(&options.ReadsContent, "read-content", false, "download and hash every current file")
+	command.Flags().BoolVar(&options.ChecksCopyability, "for-copy", false, "also find the imported files that a copy of the bucket would lack")
 	command.Flags().BoolVar(&repairs, "repair", false, "report the findings to the gateways, which restore what they have cached")
 	getTaskName := func([]string) (string, error) { return "verify", nil }
 	return newBucketCommand(command, getTaskName, func(c *bucketCommand, workspace *gateway.Workspace, _ []string) error {

@@ -91,7 +91,7 @@ func (v *Verifier) checkFile(ctx context.Context, node stored.Node) error {
 	source, versionID, err := v.findHeader(ctx, entry)
 	kind := KindEntry
 	if err == nil {
-		kind, err = KindContent, v.checkContent(ctx, namespace.LocateVersion(entry).Content, source)
+		kind, err = KindContent, v.checkContent(ctx, node.Path, namespace.LocateVersion(entry).Content, source)
 	}
 	if stored.IsDamage(err) {
 		err = v.addSuspect(suspect{Finding: stored.Finding{Kind: kind, Subject: node.Path, Detail: err.Error()}, Key: key, Generation: entry.Generation})
@@ -144,9 +144,14 @@ func checkHeader(entry *record.Entry, object history.StoredEntry) (*record.Manif
 	return nil, nil
 }
 
-func (v *Verifier) checkContent(ctx context.Context, content *record.Content, source stored.Source) (err error) {
+func (v *Verifier) checkContent(ctx context.Context, path string, content *record.Content, source stored.Source) (err error) {
 	if source.Manifest == nil {
 		if source, err = v.volume.LoadSource(ctx, content); err != nil {
+			return err
+		}
+	}
+	if adopted := source.Manifest.Adopted; adopted != nil && v.config.ChecksCopyability {
+		if err := v.checkCopyability(ctx, path, adopted); err != nil {
 			return err
 		}
 	}
@@ -176,6 +181,27 @@ func (v *Verifier) checkContent(ctx context.Context, content *record.Content, so
 		if size := int64(binary.BigEndian.Uint64(row)); size < expectedSize {
 			return fmt.Errorf("%w: %s has %d bytes, expected at least %d", record.ErrCorrupt, key, size, expectedSize)
 		}
+	}
+	return nil
+}
+
+// checkCopyability reports an adopted version that is not current, since a copy has only current versions.
+// It compares version IDs, so it also finds the overwrites that a copy cannot recognize by size or ETag.
+func (v *Verifier) checkCopyability(ctx context.Context, path string, adopted *record.Location) error {
+	current, err := v.volume.Bucket.Get(ctx, adopted.Key, objectstore.GetOptions{Length: 1})
+	isDeleted := errors.Is(err, objectstore.ErrNotFound)
+	if !isDeleted && (err != nil || current.VersionID == adopted.VersionId) {
+		return err
+	}
+	// If this bucket is a copy itself, the imported version has another ID here.
+	imported, err := v.volume.Bucket.Get(ctx, adopted.Key, objectstore.GetOptions{VersionID: adopted.VersionId, ETagHash: adopted.EtagHash, Length: 1})
+	switch {
+	case err != nil:
+		return fmt.Errorf("read imported object %q version %q: %w", adopted.Key, adopted.VersionId, err)
+	case isDeleted:
+		v.report(KindImport, path, "key %q was deleted, so a copy would lack this file: remove the delete marker, or save the file again", adopted.Key)
+	case imported.VersionID != current.VersionID:
+		v.report(KindImport, path, "key %q was overwritten, so a copy would have other bytes: run `sitefs import`, and if this finding stays, save the file again", adopted.Key)
 	}
 	return nil
 }

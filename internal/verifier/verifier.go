@@ -25,6 +25,7 @@ const (
 	KindSite     = "site"
 	KindEntry    = "entry"
 	KindContent  = "content"
+	KindImport   = "import"
 )
 
 // Requests for headers are bound by their latency. A read of content holds up to 8 MiB.
@@ -41,6 +42,8 @@ type Config struct {
 	KV kv.Store
 	// ReadsContent selects reading and hashing every current file, instead of only locating it.
 	ReadsContent bool
+	// ChecksCopyability selects reporting the imported files that a copy of the bucket would lack.
+	ChecksCopyability bool
 	// OnFinding is called by one task at a time.
 	OnFinding func(stored.Finding)
 }

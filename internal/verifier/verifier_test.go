@@ -161,3 +161,28 @@ func TestGatewaysReplaceADamagedSnapshot(t *testing.T) {
 		})
 	}
 }
+
+func TestImportedFilesThatACopyWouldLackAreFound(t *testing.T) {
+	for _, isCopy := range []bool{false, true} {
+		storedtest.RunTest(t, func(t *testing.T, f fixture) {
+			for _, key := range []string{"current", "deleted", "overwritten"} {
+				f.AdoptObject(key, []byte("plain"))
+			}
+			if isCopy {
+				f.ReplaceByCopy()
+			}
+			f.RenamePath("overwritten", "renamed")
+			f.RewriteObject("overwritten", storedtest.FlipByte)
+			require.NoError(t, f.Store.Delete(t.Context(), "deleted", ""))
+			findings, _ := verifyBucket(t, f.Store, false)
+			require.Empty(t, findings)
+
+			var subjects []string
+			require.NoError(t, New(Config{
+				Volume: storedtest.OpenVolume(t, f.Store), Replayed: storedtest.OpenVolume(t, f.Store), KV: kv.NewMemory(), ChecksCopyability: true,
+				OnFinding: func(finding stored.Finding) { subjects = append(subjects, finding.Kind+" "+finding.Subject) },
+			}).Run(t.Context()))
+			require.ElementsMatch(t, []string{"import deleted", "import renamed"}, subjects)
+		})
+	}
+}
