@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sort"
@@ -16,8 +17,8 @@ import (
 const targetRequestDuration = 4 * time.Second
 
 // transferWindow limits the bulk bytes in flight in one direction, which bounds their memory and the
-// queue that other traffic meets. The transfer with the fewest remaining bytes goes first: a save
-// overtakes a backlog, and the files of a backlog finish, and leave the journal, one after another.
+// queue that other traffic meets. The lowest rank of remaining work goes first, and then the earliest deadline:
+// a save overtakes a backlog, and the files of a backlog finish, and leave the journal, in their order.
 // A transfer that would fit in the window by itself may exceed it by half, and so waits for no other.
 type transferWindow struct {
 	runtime  platform.Runtime
@@ -25,12 +26,17 @@ type transferWindow struct {
 
 	mu                    sync.Mutex
 	usedBytes, limitBytes int64
-	waiters               []*windowWaiter // By remainingBytes, then by arrival.
+	waiters               []*windowWaiter // By rank, deadline and arrival.
 }
 
 type windowWaiter struct {
 	size, remainingBytes int64
+	deadline             int64
 	admitted             platform.Event
+}
+
+func (w *windowWaiter) precedes(other *windowWaiter) bool {
+	return cmp.Or(cmp.Compare(priority.GetRank(w.remainingBytes), priority.GetRank(other.remainingBytes)), cmp.Compare(w.deadline, other.deadline)) < 0
 }
 
 func newTransferWindow(runtime platform.Runtime, maxBytes int64) *transferWindow {
@@ -40,9 +46,9 @@ func newTransferWindow(runtime platform.Runtime, maxBytes int64) *transferWindow
 // acquire admits size bytes of a transfer that has remainingBytes to go, besides the work of ctx.
 func (w *transferWindow) acquire(ctx context.Context, size, remainingBytes int64) error {
 	remainingBytes += priority.GetWorkBytes(ctx)
-	waiter := &windowWaiter{size, remainingBytes, w.runtime.NewEvent()}
+	waiter := &windowWaiter{size, remainingBytes, priority.GetDeadline(ctx), w.runtime.NewEvent()}
 	w.mu.Lock()
-	index := sort.Search(len(w.waiters), func(index int) bool { return w.waiters[index].remainingBytes > remainingBytes })
+	index := sort.Search(len(w.waiters), func(index int) bool { return waiter.precedes(w.waiters[index]) })
 	w.waiters = slices.Insert(w.waiters, index, waiter)
 	w.admitWaiters()
 	w.mu.Unlock()

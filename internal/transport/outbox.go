@@ -2,21 +2,17 @@ package transport
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
+
+	"sitefs/internal/platform/priority"
 )
 
 const (
-	// A message's rank is the binary logarithm of the work that it belongs to, up to maxRankedBytes. The
-	// lowest rank goes first, and control messages have rank 0.
-	maxRankedBytes = 128 << 20
 	// Every ageingPeriod-th turn goes to the oldest message instead, so that none starves.
 	ageingPeriod = 16
 	// maxInteractiveBytes is the most work of a message that is not bulk traffic.
 	maxInteractiveBytes = 3 << 20
 )
-
-func getRank(workBytes int64) int { return 1 + bits.Len64(uint64(min(workBytes, maxRankedBytes))) }
 
 type shardState uint8
 
@@ -41,7 +37,7 @@ type outbox struct {
 type outgoingMessage struct {
 	header messageHeader
 	data   []byte
-	rank   int
+	rank   int // 0 for a control message.
 	isBulk bool
 	// blocks has the blocks that have been started, and queuedBlocks those with queued shards.
 	blocks, queuedBlocks   []*outgoingBlock
@@ -93,7 +89,7 @@ func (o *outbox) add(message *outgoingMessage, workBytes int64) {
 	message.header.id, message.header.sizeBytes = o.nextID, uint64(len(message.data))
 	o.nextID++
 	if !message.isControl() {
-		message.rank = getRank(workBytes)
+		message.rank = priority.GetRank(workBytes)
 		message.isBulk = workBytes > maxInteractiveBytes
 	}
 	o.unfinished = append(o.unfinished, message)

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"time"
+
+	"sitefs/internal/platform/priority"
 )
 
 const (
@@ -130,7 +132,7 @@ func (p *udpPath) addPacedPackets(batch *datagramBatch, now time.Duration) (next
 		f, run := s.newFrame(framePing), shardRun{}
 		if f.data = padding[:]; message != nil {
 			run = s.takeShards(f, 1, func(dataCount int) int {
-				if message.rank == getRank(maxRankedBytes) { // Repair would cost more time than a retransmission.
+				if message.rank == priority.GetRank(priority.MaxRankedBytes) { // Repair would cost more time than a retransmission.
 					return 0
 				}
 				return countRepairShards(dataCount, p.pacer.lossRate)

@@ -19,7 +19,6 @@ import (
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
-	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
@@ -148,7 +147,7 @@ func (u *Uploader) planTask(ctx context.Context, task *task) (run func()) {
 			u.config.Feed.AnnouncePack(task.key.ObjectKey(), chunks, precedingBytes)
 		})
 	}
-	upload := &upload{Uploader: u, task: task, runContext: priority.AddWork(ctx, task.turn.OtherWorkBytes)}
+	upload := &upload{Uploader: u, task: task, runContext: task.turn.NewContext(ctx)}
 	first := upload.planStep()
 	if first == nil {
 		return nil

@@ -2,6 +2,8 @@ package priority
 
 import (
 	"cmp"
+	"context"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -20,7 +22,12 @@ const (
 	// An owner that runs less than the capacity divided by guaranteeDivisor may use a reserve as large as
 	// the capacity, so that its job does not wait for those of a bulk copy to end.
 	guaranteeDivisor = 8
+	// magnitudeBits is the binary logarithm of the factor between two magnitudes of work.
+	magnitudeBits = 3
 )
+
+// getMagnitude returns the order of magnitude of workBytes.
+func getMagnitude(workBytes int64) int { return bits.Len64(uint64(workBytes)) / magnitudeBits }
 
 // getSlack returns for how long later work may overtake workBytes. That is shortest first, with ageing.
 func getSlack(workBytes int64) time.Duration {
@@ -37,7 +44,9 @@ type Queue[T any] struct {
 	// waiting has the owners with queued jobs, in the order of their turns.
 	waiting      []*owner[T]
 	runningBytes int64
-	jobCount     uint64
+	// runningBytesUpTo[m] is the cost of the running jobs whose magnitude is at most m.
+	runningBytesUpTo [64/magnitudeBits + 1]int64
+	jobCount         uint64
 }
 
 type owner[T any] struct {
@@ -61,6 +70,11 @@ type Job[T any] struct {
 }
 
 func (j *Job[T]) getCostBytes() int64 { return min(j.sizeBytes, maxCostBytes) }
+
+// NewContext returns a context whose requests have the priority of the running job.
+func (j *Job[T]) NewContext(ctx context.Context) context.Context {
+	return context.WithValue(AddWork(ctx, j.OtherWorkBytes), deadlineKey{}, j.deadline.UnixNano())
+}
 
 // Add queues a transfer of sizeBytes that has been due since dueTime.
 func (q *Queue[T]) Add(ownerName string, sizeBytes int64, dueTime time.Time, value T) *Job[T] {
@@ -94,12 +108,13 @@ func (q *Queue[T]) GetWorkBytes(ownerName string) int64 {
 
 // Start returns the next job that may run, or nil. It is that of the owner with the least running.
 func (q *Queue[T]) Start() *Job[T] {
-	capacityBytes := max(cmp.Or(q.CapacityBytes, defaultCapacityBytes), minCostBytes)
-	if len(q.waiting) == 0 || q.runningBytes >= 2*capacityBytes {
-		return nil
+	var o *owner[T]
+	for _, candidate := range q.waiting {
+		if (o == nil || candidate.runningBytes < o.runningBytes) && q.mayStart(candidate) {
+			o = candidate
+		}
 	}
-	o := slices.MinFunc(q.waiting, func(a, b *owner[T]) int { return cmp.Compare(a.runningBytes, b.runningBytes) })
-	if q.runningBytes >= capacityBytes && o.runningBytes >= capacityBytes/guaranteeDivisor {
+	if o == nil {
 		return nil
 	}
 	job, _ := o.queued.DeleteMin()
@@ -107,17 +122,32 @@ func (q *Queue[T]) Start() *Job[T] {
 		q.waiting = append(q.waiting, o)
 	}
 	job.IsRunning, job.OtherWorkBytes = true, o.workBytes-job.sizeBytes
-	o.runningBytes += job.getCostBytes()
-	q.runningBytes += job.getCostBytes()
+	q.addRunningBytes(job, job.getCostBytes())
 	return job
+}
+
+func (q *Queue[T]) mayStart(o *owner[T]) bool {
+	capacityBytes := max(cmp.Or(q.CapacityBytes, defaultCapacityBytes), minCostBytes)
+	isBelowGuarantee := o.runningBytes < capacityBytes/guaranteeDivisor
+	// The large transfers of many owners can hold the whole reserve for minutes, so they do not count
+	// against work of a smaller magnitude.
+	hasReserve := q.runningBytes < 2*capacityBytes || q.runningBytesUpTo[getMagnitude(o.workBytes)] < capacityBytes/2
+	return q.runningBytes < capacityBytes || isBelowGuarantee && hasReserve
+}
+
+func (q *Queue[T]) addRunningBytes(job *Job[T], costBytes int64) {
+	job.owner.runningBytes += costBytes
+	q.runningBytes += costBytes
+	for magnitude := getMagnitude(job.OtherWorkBytes + job.sizeBytes); magnitude < len(q.runningBytesUpTo); magnitude++ {
+		q.runningBytesUpTo[magnitude] += costBytes
+	}
 }
 
 // Remove ends a queued or running job.
 func (q *Queue[T]) Remove(job *Job[T]) {
 	o := job.owner
 	if job.IsRunning {
-		o.runningBytes -= job.getCostBytes()
-		q.runningBytes -= job.getCostBytes()
+		q.addRunningBytes(job, -job.getCostBytes())
 	} else if o.queued.Delete(job); o.queued.Len() == 0 {
 		q.removeWaiting(o)
 	}

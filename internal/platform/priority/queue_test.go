@@ -30,6 +30,18 @@ func TestSaveDoesNotWaitForAnotherOwnersCopy(t *testing.T) {
 	}
 }
 
+func TestSaveDoesNotWaitForTheBacklogsOfManyOwners(t *testing.T) {
+	for _, sizeBytes := range []int64{1, 6 << 20} {
+		var q Queue[string]
+		for index := range 150 {
+			q.Add(fmt.Sprint(index), 200<<20, time.Unix(0, 0), "backlog")
+		}
+		startAll(&q)
+		save := q.Add("ben", sizeBytes, time.Unix(1000, 0), "save")
+		require.Equal(t, []*Job[string]{save}, startAll(&q))
+	}
+}
+
 func TestOwnersShareTheCapacity(t *testing.T) {
 	var q Queue[string]
 	var running []*Job[string]
