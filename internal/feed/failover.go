@@ -10,8 +10,8 @@ import (
 const (
 	// connectGracePeriod is how long a starting gateway waits for a sequencer before it uses the bucket.
 	connectGracePeriod = 1500 * time.Millisecond
-	// unhealthyTimeouts is how many fail-over timeouts a gateway stays with a blocked sequencer if
-	// there is no other. The usual cause is the store itself, which going direct would not avoid.
+	// unhealthyTimeouts is how many fail-over timeouts a gateway stays with a blocked or silent sequencer if
+	// there is no other. The usual cause is the store or the site's own link, which going direct would not avoid.
 	unhealthyTimeouts = 4
 	// A fail-over sends every commit in flight again, which can overload the next sequencer, while the
 	// abandoned one falls idle and looks healthy. So a sequencer that is abandoned repeatedly is avoided for
@@ -87,7 +87,8 @@ func (c *Client) selectSequencer() {
 		}
 		if !isWithin(c.runtime, s.responseTime, timeout) {
 			s.isHealthy = false
-		} else if s == c.active && isWithin(c.runtime, s.healthyTime, unhealthyTimeouts*timeout) {
+		}
+		if s == c.active && isWithin(c.runtime, s.healthyTime, unhealthyTimeouts*timeout) {
 			fallback = s
 		}
 		if appendCount := c.follower.countRecentAppends(s.sequencerID); s.isHealthy && !c.isPenalized(s) && appendCount > bestAppendCount {

@@ -116,6 +116,25 @@ func TestFailover(t *testing.T) {
 	}
 }
 
+func TestCommitOutlastsABriefSilenceOfTheLink(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		c.addSequencers(2)
+		s := c.addSites(250)[0]
+		c.check(s.save("first", "data"))
+		before := s.Statistics()
+		s.isCutFromPeers.Store(true)
+		time.AfterFunc(time.Second, func() {
+			if actual := s.Statistics().ActiveSequencer; actual != before.ActiveSequencer {
+				c.Errorf("the site uses sequencer %d, expected %d", actual, before.ActiveSequencer)
+			}
+			s.isCutFromPeers.Store(false)
+		})
+		startTime := time.Now()
+		c.check(s.save("second", "data"))
+		c.checkMaximum([]time.Duration{time.Since(startTime)}, 1400*time.Millisecond)
+	})
+}
+
 func TestSequencersThatKeepBlockingAreAvoided(t *testing.T) {
 	runCluster(t, func(c *cluster) {
 		c.addSequencers(2)

@@ -93,6 +93,9 @@ func TestSessionReplacesADroppedUDPFlow(t *testing.T) {
 	droppedPort := l.client.Load().Port
 	l.setFilter(func(clientPort int, _ []byte) bool { return clientPort != droppedPort })
 	l.route.SetPartitioned(true)
+	session.mu.Lock()
+	session.pool.roundTrip = time.Minute // The new flow must not wait for the silent connections' timeout.
+	session.mu.Unlock()
 	requireEcho(t, session, 100_000)
 }
 

@@ -85,6 +85,11 @@ func (p *udpPath) handleAcknowledgement(f *frame, now time.Duration) error {
 	if isBroken {
 		p.fail(now)
 	}
+	if p.isUsable && !wasUsable { // Whatever dropped the previous flow may have dropped the connections too.
+		for _, c := range p.session.pool.connections {
+			p.session.pool.releaseShards(c)
+		}
+	}
 	if p.isUsable != wasUsable || p.session.outbox.peek() != nil {
 		p.session.wakeSender()
 	}
