@@ -64,6 +64,8 @@ type Config struct {
 	// OnStoredDamage receives stored content whose read failed with IsStoredDamage. It must not block, and may be nil.
 	OnStoredDamage func(*record.Content, error)
 	Logger         *slog.Logger
+	// Observer, which may be nil, is told of changes to the cached content.
+	Observer slab.Observer
 
 	// MaxCacheBytes limits cached content and MaxJournalBytes local content. Default 64 GiB each.
 	MaxCacheBytes, MaxJournalBytes int64
@@ -194,9 +196,7 @@ func Open(config Config) (*Cache, error) {
 		expectedPacks: map[string]platform.Event{},
 	}
 	var err error
-	c.items, err = slab.Open(slab.Config{Runtime: config.Runtime, Disk: config.Disk, KV: config.KV, Logger: config.Logger, Directory: "cache",
-		MaxBytes: config.MaxCacheBytes, FileBytes: min(64<<20, config.MaxCacheBytes/32+1), ReuseInterval: config.ReuseInterval})
-	if err != nil {
+	if c.items, err = openItems(config); err != nil {
 		return nil, err
 	}
 	if c.blobFiles, err = blockfile.OpenDirectory(config.Disk, "blobs"); err != nil {
@@ -207,6 +207,13 @@ func Open(config Config) (*Cache, error) {
 	}
 	c.lifetime, c.endLifetime = config.Runtime.WithCancel(context.Background())
 	return c, nil
+}
+
+func openItems(config Config) (*slab.Store, error) {
+	return slab.Open(slab.Config{
+		Runtime: config.Runtime, Disk: config.Disk, KV: config.KV, Logger: config.Logger, Directory: "cache", Observer: config.Observer,
+		MaxBytes: config.MaxCacheBytes, FileBytes: min(64<<20, config.MaxCacheBytes/32+1), ReuseInterval: config.ReuseInterval,
+	})
 }
 
 // Run evicts, syncs cached content and removes released files until ctx ends.

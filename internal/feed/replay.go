@@ -59,6 +59,20 @@ func (l *Log) Replay(ctx context.Context, state StateMachine, lastPosition uint6
 	return l.checkEnd(ctx, chain.Position)
 }
 
+// CatchUp is Replay that loads a snapshot if state is behind the floor.
+func (l *Log) CatchUp(ctx context.Context, state StateMachine, lastPosition uint64) error {
+	for {
+		err := l.Replay(ctx, state, lastPosition)
+		if !errors.Is(err, ErrTrimmed) {
+			return err
+		}
+		position := state.Position()
+		if loadErr := state.LoadSnapshot(ctx); loadErr != nil || state.Position() == position {
+			return errors.Join(fmt.Errorf("no snapshot covers the trimmed feed: %w", err), loadErr)
+		}
+	}
+}
+
 // checkEnd returns ErrBrokenChain if the batch after position is missing although a later batch was
 // written after it.
 func (l *Log) checkEnd(ctx context.Context, position uint64) error {

@@ -20,6 +20,7 @@ import (
 	"sitefs/internal/kv"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/objectstore/s3store"
+	"sitefs/internal/pair"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
 	"sitefs/internal/relay"
@@ -37,10 +38,13 @@ const maxDeniedRetryInterval = 10 * time.Second
 // gateway is one start of a gateway.
 type gateway struct {
 	configuration *config.Config
+	release       string
 	logger        *slog.Logger
 	bucket        *s3store.Store
 	store         objectstore.Store
 	identity      *identity
+	member        *pair.Member // nil for a single gateway.
+	term          pair.Term
 	stateDisk     platform.Disk
 	site          *site.Site
 	fileServer    *fileServer
@@ -58,7 +62,7 @@ type gateway struct {
 	rebuiltNames []string
 }
 
-func (g *gateway) run(ctx context.Context, release string) (err error) {
+func (g *gateway) run(ctx context.Context) (err error) {
 	configuration := g.configuration
 	if err := configuration.ValidateGateway(); err != nil {
 		return err
@@ -77,7 +81,39 @@ func (g *gateway) run(ctx context.Context, release string) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := g.openSite(isNew); err != nil {
+	siteConfig, err := g.newSiteConfig(isNew)
+	if err != nil {
+		return err
+	}
+	return platform.RunTasks(ctx, platform.System{}, g.relays.Run, func(ctx context.Context) (err error) {
+		if configuration.Pair.IsEnabled() {
+			return g.runMember(ctx, siteConfig)
+		}
+		return g.runSingle(ctx, siteConfig)
+	})
+}
+
+func (g *gateway) runSingle(ctx context.Context, siteConfig site.Config) error {
+	disk, directory, err := pair.Detach(platform.System{}, siteConfig.Cache.Disk)
+	if err != nil {
+		return err
+	}
+	if siteConfig.State, err = g.openLocalState(directory); err != nil {
+		return err
+	}
+	siteConfig.Journal.Disk, siteConfig.Cache.Disk = disk, disk
+	return g.serve(ctx, pair.Term{Site: siteConfig})
+}
+
+// serve opens the site and answers its clients until ctx ends. A single gateway has one term, with only a site.
+func (g *gateway) serve(ctx context.Context, term pair.Term) (err error) {
+	if term.Site.CheckVolume != nil { // The site's monitor learns from this first request whether the store is reachable.
+		term.Site.CheckVolume = g.retryWhileDenied(func(ctx context.Context) error { return g.checkVolume(ctx, g.site.Store) })
+	}
+	g.term, g.stateDisk = term, term.Site.Journal.Disk
+	g.site, err = site.Open(term.Site)
+	defer func() { err = errors.Join(err, g.site.Close()) }()
+	if err != nil {
 		return err
 	}
 	if err := g.openBlockList(); err != nil {
@@ -86,15 +122,15 @@ func (g *gateway) run(ctx context.Context, release string) (err error) {
 	if err := g.reportRebuiltFiles(ctx); err != nil {
 		return err
 	}
-	if g.fileServer, err = newFileServer(g.getServerConfig(), configuration.SMB.Listen); err != nil {
+	if g.fileServer, err = newFileServer(g.getServerConfig(), g.configuration.SMB.Listen); err != nil {
 		return err
 	}
-	if g.admin, err = admin.Listen(g.getAdminConfig(release)); err != nil {
+	if g.admin, err = admin.Listen(g.getAdminConfig(g.release)); err != nil {
 		return err
 	}
 	// The site outlives the server, whose handles close through it.
 	siteContext, stopSite := context.WithCancel(context.WithoutCancel(ctx))
-	return platform.RunTasks(ctx, platform.System{}, g.admin.Run, g.relays.Run,
+	return platform.RunTasks(ctx, platform.System{}, g.admin.Run,
 		func(context.Context) error { return g.site.Run(siteContext) },
 		func(ctx context.Context) error {
 			defer stopSite()
@@ -106,7 +142,7 @@ func (g *gateway) run(ctx context.Context, release string) (err error) {
 // waitReady also reads the blocks that were made while the gateway was stopped.
 func (g *gateway) waitReady(ctx context.Context) error {
 	err := g.site.WaitReady(ctx)
-	if err == nil && g.site.Monitor.IsReachable() {
+	if err == nil && g.site.Monitor.IsReachable() && !g.term.Site.Membership.IsCurrent {
 		g.admin.SynchronizeBlocks(ctx)
 	}
 	return err
@@ -142,11 +178,11 @@ func (g *gateway) openStateDirectory(ctx context.Context) (isNew bool, err error
 	return true, writeIdentity(directory, g.identity)
 }
 
-func (g *gateway) openSite(isNew bool) (err error) {
+func (g *gateway) newSiteConfig(isNew bool) (_ site.Config, err error) {
 	c := g.configuration
 	var feedConfig feed.ClientConfig
 	if g.relays, feedConfig, err = newRelayClient(c, g.bucket, g.identity.VolumeID, g.logger); err != nil {
-		return err
+		return site.Config{}, err
 	}
 	var bucket objectstore.Store = g.bucket
 	if !c.Feed.DisableDelegation {
@@ -160,38 +196,25 @@ func (g *gateway) openSite(isNew bool) (err error) {
 	siteConfig.OnBatches = func(batches []*record.Batch) { g.admin.ObserveBatches(batches) }
 	siteConfig.GetDetails = func() *record.SiteDetails { return g.admin.GetDetails() }
 	if !isNew {
-		siteConfig.CheckVolume = g.retryWhileDenied(g.checkVolume)
+		siteConfig.CheckVolume = g.retryWhileDenied(func(ctx context.Context) error { return g.checkVolume(ctx, g.store) })
 		siteConfig.CheckConditions = g.retryWhileDenied(func(ctx context.Context) error { return verifyBucket(ctx, g.bucket, g.store) })
 	}
 	siteConfig.Cache.MaxCacheBytes, siteConfig.Cache.MaxJournalBytes = int64(c.Cache.MaxSize), int64(c.Journal.MaxSize)
 	siteConfig.Cache.MaxJournalRecords = c.Journal.MaxRecords
 	siteConfig.Feed = feedConfig
-	if err := g.openDisks(&siteConfig); err != nil {
-		return err
+	if siteConfig.Index.KV, err = g.openKeyValueStore("index", int64(c.Index.Memory)); err != nil {
+		return siteConfig, err
 	}
-	g.site, err = site.Open(siteConfig)
-	g.closers = append(g.closers, g.site)
-	return err
+	if siteConfig.Cache.KV, err = g.openKeyValueStore("cache-index", cacheIndexMemoryBytes); err != nil {
+		return siteConfig, err
+	}
+	siteConfig.Cache.Disk, err = platform.OpenDirectory(c.StateDirectory)
+	return siteConfig, err
 }
 
-func (g *gateway) openDisks(siteConfig *site.Config) (err error) {
-	for _, store := range []struct {
-		name        string
-		memoryBytes int64
-		target      *kv.Store
-	}{
-		{"index", int64(g.configuration.Index.Memory), &siteConfig.Index.KV},
-		{"state", stateMemoryBytes, &siteConfig.State},
-		{"cache-index", cacheIndexMemoryBytes, &siteConfig.Cache.KV},
-	} {
-		if *store.target, err = g.openKeyValueStore(store.name, store.memoryBytes); err != nil {
-			return err
-		}
-	}
-	siteConfig.Journal.Disk, err = platform.OpenDirectory(g.configuration.StateDirectory)
-	siteConfig.Cache.Disk = siteConfig.Journal.Disk
-	g.stateDisk = siteConfig.Journal.Disk
-	return err
+// openLocalState opens the store in a directory of the state directory.
+func (g *gateway) openLocalState(directory string) (kv.Store, error) {
+	return g.openKeyValueStore(filepath.Join(directory, "state"), stateMemoryBytes)
 }
 
 // retryWhileDenied makes denied access an outage for check, as it is for a running gateway. Otherwise
@@ -212,9 +235,8 @@ func (g *gateway) retryWhileDenied(check func(context.Context) error) func(conte
 	}
 }
 
-func (g *gateway) checkVolume(ctx context.Context) error {
-	// The site's store has the monitor, which learns from this first request whether the store is reachable.
-	volume, err := readVolume(ctx, g.configuration, g.site.Store)
+func (g *gateway) checkVolume(ctx context.Context, store objectstore.Store) error {
+	volume, err := readVolume(ctx, g.configuration, store)
 	if err == nil && volume.ID != g.identity.VolumeID {
 		err = fmt.Errorf("%w: bucket %q holds volume %016x, expected %016x, the volume of state_directory %q",
 			ErrWrongVolume, g.configuration.Store.Bucket, volume.ID, g.identity.VolumeID, g.configuration.StateDirectory)

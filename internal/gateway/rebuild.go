@@ -33,8 +33,8 @@ func Run(ctx context.Context, configuration *config.Config, release string, logg
 	isRebuilt := map[string]bool{}
 	for damagedName := ""; ; {
 		runContext, stop := context.WithCancelCause(ctx)
-		g := &gateway{configuration: configuration, logger: logger.With("site", configuration.Site), stop: stop, damagedStoreName: damagedName}
-		err := g.run(runContext, release)
+		g := &gateway{configuration: configuration, release: release, logger: logger.With("site", configuration.Site), stop: stop, damagedStoreName: damagedName}
+		err := g.run(runContext)
 		stop(err)
 		damage, isDamaged := errors.AsType[*storeDamage](context.Cause(runContext))
 		if !isDamaged || ctx.Err() != nil {
@@ -73,6 +73,7 @@ func (g *gateway) reportRebuiltFiles(ctx context.Context) error {
 			return err
 		}
 	}
+	g.rebuiltNames = nil
 	return nil
 }
 

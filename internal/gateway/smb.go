@@ -16,7 +16,7 @@ func (g *gateway) getServerConfig() smb.Config {
 		KeytabPath: c.Keytab, Administrators: c.Administrators, BackupOperators: c.BackupOperators,
 		Domain:        security.Domain{Name: c.DomainName, SID: domainSID, ForestName: c.ForestName},
 		AllowUnsigned: c.AllowUnsigned, TraceRequests: c.TraceRequests, IsBlocked: g.blockList.IsBlocked,
-		StateDisk: g.stateDisk,
+		StateDisk: g.stateDisk, BootSalt: g.term.ID, WaitUntilCurrent: g.term.WaitUntilCurrent,
 	}
 	for _, share := range c.Shares {
 		serverConfig.Shares = append(serverConfig.Shares, smb.Share{Name: share.Name, Path: share.Path, ReadOnly: share.ReadOnly, RequireEncryption: share.RequireEncryption})

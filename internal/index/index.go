@@ -33,6 +33,8 @@ type Config struct {
 	DisableSnapshotPacing bool
 	// DerivesDirectoryTimes enables GetDirectoryTimes, which only a gateway needs. It adds a pass over each loaded snapshot.
 	DerivesDirectoryTimes bool
+	// Replicate, which may be nil, is told of each update, which is prepared once wait has returned. A snapshot has no batches.
+	Replicate func(position uint64, batches []*record.Batch, lastHash []byte) (wait func() error)
 
 	minParentReadCount int // Tests lower it.
 }
@@ -78,6 +80,9 @@ func Open(config Config) (*Index, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.ShardBytes = cmp.Or(config.ShardBytes, 4<<20)
 	config.minParentReadCount = cmp.Or(config.minParentReadCount, minParentReadCount)
+	if config.Replicate == nil {
+		config.Replicate = func(uint64, []*record.Batch, []byte) func() error { return func() error { return nil } }
+	}
 	checkpoint, slot, err := readState(config.KV)
 	if err != nil {
 		return nil, err

@@ -103,6 +103,9 @@ func (x *Index) PrepareSnapshot(ctx context.Context) (*Update, error) {
 	if err := x.loadLayers(ctx, snapshot.Snapshot, target); err != nil {
 		return nil, errors.Join(fmt.Errorf("load the snapshot at position %d: %w", snapshot.Position(), err), x.discardSlot(target))
 	}
+	if err := x.config.Replicate(snapshot.Position(), nil, nil)(); err != nil {
+		return nil, err
+	}
 	var writes kv.Batch
 	intents, err := readIntentRows(x.config.KV, target)
 	if err := errors.Join(err, x.clearSlot(&writes, x.view.slot)); err != nil {

@@ -54,6 +54,7 @@ func (x *Index) Prepare(batches []*record.Batch, lastHash []byte) (*Update, erro
 			return nil, fmt.Errorf("feed batch has sequence %d, expected %d", batch.Sequence, expected)
 		}
 	}
+	waitForStandby := x.config.Replicate(batches[len(batches)-1].Sequence, batches, lastHash)
 	transaction := newTransaction(x.config, x.view)
 	// After an error, the descriptor caches may hold IDs that were not stored.
 	if x.prepareErr = transaction.applyBatches(batches); x.prepareErr != nil {
@@ -81,6 +82,9 @@ func (x *Index) Prepare(batches []*record.Batch, lastHash []byte) (*Update, erro
 	checkpoint.Position, checkpoint.Digest = transaction.sequence, transaction.finish(&writes, current)
 	if err := errors.Join(x.commit(&writes, checkpoint, x.view.slot), description.Wait()); err != nil {
 		return nil, err
+	}
+	if x.prepareErr = waitForStandby(); x.prepareErr != nil {
+		return nil, x.prepareErr
 	}
 	return update, nil
 }

@@ -62,6 +62,12 @@ func Decode(data []byte, message proto.Message) error {
 	return err
 }
 
+// DecodePrefix is Decode for a frame that other bytes may follow.
+func DecodePrefix(data []byte, message proto.Message) error {
+	_, err := decodeFrame(data, message)
+	return err
+}
+
 func decodeFrame(data []byte, message proto.Message) (frameBytes int64, err error) {
 	if len(data) < frameHeaderBytes {
 		return frameHeaderBytes + frameTrailerBytes, ErrTruncated

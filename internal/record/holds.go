@@ -6,12 +6,13 @@ import (
 	"fmt"
 )
 
-// The prefixes of the objects that hold content, and of the gateways' acknowledgements.
+// The prefixes of the objects that hold content, of the gateways' acknowledgements, and of the records of pairs.
 const (
 	EntryPrefix           = "entries/"
 	DraftPrefix           = "drafts/"
 	PackPrefix            = "packs/"
 	AcknowledgementPrefix = "gateways/"
+	PairPrefix            = "pairs/"
 )
 
 // FormatPackKey returns the object key of a pack.

@@ -35,7 +35,7 @@ func (s *Site) registerDisk(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	key := fmt.Sprintf("%s%s/%s", record.AcknowledgementPrefix, s.config.Name, id)
+	key := s.formatAcknowledgementKey(cmp.Or(s.config.Membership.DiskID, string(id)))
 	s.acknowledgementKey = key
 	if registered, err := s.getState(registrationKey); string(registered) == key || err != nil {
 		return err
@@ -50,13 +50,19 @@ func (s *Site) registerDisk(ctx context.Context) error {
 	return s.setState(registrationKey, []byte(key))
 }
 
-// acknowledgeCollections answers each collection once the changes from before it are stored.
+func (s *Site) formatAcknowledgementKey(diskID string) string {
+	return fmt.Sprintf("%s%s/%s", record.AcknowledgementPrefix, s.config.Name, diskID)
+}
+
+// acknowledgeCollections answers each collection once the changes from before it are stored. It also answers for
+// a standby with the same journal. Collectors wait for any other member, which may have changes of its own.
 func (s *Site) acknowledgeCollections(ctx context.Context) error {
 	if err := s.Feed.WaitCaughtUp(ctx); err != nil {
 		return err
 	}
 	var acknowledgedSequence uint64
 	var writeTime time.Time
+	var standby, acknowledgedStandby Disk
 	for platform.Sleep(ctx, s.config.Runtime, time.Second) == nil {
 		collection, err := s.Index.GetCollection()
 		if err != nil {
@@ -64,31 +70,44 @@ func (s *Site) acknowledgeCollections(ctx context.Context) error {
 		}
 		sequence, now := s.Replica.Statistics().DrainedSequence, s.config.Runtime.Now()
 		isAnswerDue := acknowledgedSequence < collection.GetSequence() && collection.Sequence <= sequence
+		if s.config.Membership.GetStandby != nil {
+			standby = s.config.Membership.GetStandby()
+			isAnswerDue = isAnswerDue || standby.ID != "" && standby != acknowledgedStandby
+		}
 		if !isAnswerDue && now.Sub(writeTime).Abs() < acknowledgementRenewal {
 			continue
 		}
-		if err := s.writeAcknowledgement(ctx, sequence); err != nil {
+		if err := s.writeAcknowledgements(ctx, sequence, standby); err != nil {
 			s.config.Logger.Debug("acknowledgement was not written", "error", err)
 			continue
 		}
-		acknowledgedSequence, writeTime = sequence, now
+		acknowledgedSequence, acknowledgedStandby, writeTime = sequence, standby, now
 	}
 	return nil
 }
 
-func (s *Site) writeAcknowledgement(ctx context.Context, drainedSequence uint64) error {
+func (s *Site) writeAcknowledgements(ctx context.Context, drainedSequence uint64, standby Disk) error {
+	if standby.ID != "" { // First, so that an upgraded primary does not raise the format above that of its standby.
+		if err := s.writeAcknowledgement(ctx, s.formatAcknowledgementKey(standby.ID), drainedSequence, standby.SupportedFormatVersion); err != nil {
+			return err
+		}
+	}
+	return s.writeAcknowledgement(ctx, s.acknowledgementKey, drainedSequence, namespace.FormatVersion)
+}
+
+func (s *Site) writeAcknowledgement(ctx context.Context, key string, drainedSequence uint64, formatVersion uint32) error {
 	ctx, cancel := s.config.Runtime.WithTimeout(ctx, acknowledgementTimeout)
 	defer cancel()
 	// The condition keeps a delayed put from replacing a later one.
-	previous, err := s.Store.Get(ctx, s.acknowledgementKey, objectstore.GetOptions{Length: 1})
+	previous, err := s.Store.Get(ctx, key, objectstore.GetOptions{Length: 1})
 	if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
 		return err
 	}
-	body := record.Encode(&record.Acknowledgement{DrainedSequence: drainedSequence, Holds: s.Cache.ListHolds(), SupportedFormatVersion: namespace.FormatVersion})
+	body := record.Encode(&record.Acknowledgement{DrainedSequence: drainedSequence, Holds: s.Cache.ListHolds(), SupportedFormatVersion: formatVersion})
 	// A crash must not bring back a change or a hold that the acknowledgement omits.
 	if err := s.Replica.Sync(ctx); err != nil {
 		return err
 	}
-	_, err = s.Store.Put(ctx, s.acknowledgementKey, body, objectstore.ExpectETag(previous.ETag))
+	_, err = s.Store.Put(ctx, key, body, objectstore.ExpectETag(previous.ETag))
 	return err
 }

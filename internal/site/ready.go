@@ -22,7 +22,9 @@ func (s *Site) WaitReady(ctx context.Context) error {
 		return err
 	}
 	if !s.disk.hasCheckEnded.Load() {
-		s.config.Logger.Warn("serving the durable state while catching up", "position", s.Index.Position())
+		if !s.config.Membership.IsCurrent {
+			s.config.Logger.Warn("serving the durable state while catching up", "position", s.Index.Position())
+		}
 		return nil
 	}
 	defer s.Volume.SuspendGrace()
@@ -31,7 +33,7 @@ func (s *Site) WaitReady(ctx context.Context) error {
 
 // finishStart sets hasStarted once the site has caught up or the store is unreachable.
 func (s *Site) finishStart(ctx context.Context) error {
-	for isChecked := false; !isChecked; {
+	for isChecked := s.config.Membership.IsCurrent; !isChecked; {
 		isChecked = platform.WaitTimeout(ctx, s.config.Runtime, s.disk.isChecked, readyCheckInterval)
 		if ctx.Err() != nil {
 			return ctx.Err()

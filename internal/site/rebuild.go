@@ -21,7 +21,7 @@ const rebuildKey = "\x00index-rebuild"
 func (s *Site) recoverUnlessRebuilding() error {
 	s.isRecovered = s.config.Runtime.NewEvent()
 	marker, err := s.getState(rebuildKey)
-	if s.isRebuilding.Store(marker != nil || s.Index.Position() == 0); err != nil || marker != nil {
+	if s.isRebuilding.Store(marker != nil || s.Index.Position() == 0 || s.config.Membership.IsIndexBehind); err != nil || marker != nil {
 		return err
 	}
 	if s.isRebuilding.Load() {

@@ -47,6 +47,7 @@ type Config struct {
 	// status. They are called only during Run, must not block, and may be nil.
 	OnBatches  func([]*record.Batch)
 	GetDetails func() *record.SiteDetails
+	Membership Membership
 
 	Journal journal.Config
 	Cache   cache.Config
@@ -108,7 +109,10 @@ func Open(config Config) (*Site, error) {
 	if err := s.reportJournalDamage(context.Background()); err != nil {
 		return s, err
 	}
-	return s, s.recoverUnlessRebuilding()
+	if err := s.recoverUnlessRebuilding(); err != nil || config.Membership.OnOpened == nil {
+		return s, err
+	}
+	return s, config.Membership.OnOpened(s)
 }
 
 // Close releases what Open has opened. Call it after Run has returned, and before closing the key-value stores.
@@ -118,6 +122,9 @@ func (s *Site) Close() (err error) {
 	}
 	if s.Journal != nil {
 		err = errors.Join(err, s.Journal.Close())
+	}
+	if s.config.Membership.OnClosed != nil {
+		s.config.Membership.OnClosed()
 	}
 	if s.Index != nil {
 		err = errors.Join(err, s.Index.Close())
@@ -138,10 +145,8 @@ func (s *Site) openStorage() (err error) {
 	if s.Cache, err = cache.Open(c.Cache); err != nil {
 		return fmt.Errorf("open cache: %w", err)
 	}
-	c.Index.Runtime, c.Index.Logger, c.Index.Store = c.Runtime, c.Logger, s.Store
-	c.Index.DerivesDirectoryTimes = true
-	if s.Index, err = index.Open(c.Index); err != nil {
-		return fmt.Errorf("open index: %w", err)
+	if s.Index, err = openIndex(c, s.Store); err != nil {
+		return err
 	}
 	s.plainObjects.Index = s.Index
 	s.Replica, err = replica.Open(replica.Config{
@@ -150,6 +155,16 @@ func (s *Site) openStorage() (err error) {
 		HoldsArrivals:   func() bool { return !s.disk.hasCheckEnded.Load() }, // Until then, bases may be missing unnoticed.
 	})
 	return err
+}
+
+func openIndex(c Config, store objectstore.Store) (*index.Index, error) {
+	c.Index.Runtime, c.Index.Logger, c.Index.Store = c.Runtime, c.Logger, store
+	c.Index.DerivesDirectoryTimes, c.Index.Replicate = true, c.Membership.ReplicateFeed
+	opened, err := index.Open(c.Index)
+	if err != nil {
+		return nil, fmt.Errorf("open index: %w", err)
+	}
+	return opened, nil
 }
 
 func (s *Site) openSynchronization() {
@@ -201,12 +216,20 @@ func (s *Site) Run(ctx context.Context) error {
 	defer s.Journal.WaitForSyncs()
 	return platform.RunTasks(ctx, s.config.Runtime,
 		s.Cache.Run, s.Replica.Run, s.Volume.Run, s.Pins.Run, runAfter(s.checkDisk, s.publishStatuses), s.Maintenance.Run, s.finishRebuild,
-		runAfter(s.config.CheckVolume, runAfter(s.registerDisk, s.useVolume)), s.acknowledgeCollections,
+		s.joinVolume, s.acknowledgeCollections,
 		runAfter(s.Feed.WaitCaughtUp, s.raiseFormatVersion),
 		runAfter(s.isRecovered.Wait, s.finishStart),
 		s.repairer.Run, s.recordOrigin,
-		runAfter(s.config.CheckConditions, runAfter(s.isRecovered.Wait, s.Uploader.Run)),
+		s.uploadChanges,
 	)
+}
+
+func (s *Site) joinVolume(ctx context.Context) error {
+	return runAfter(s.config.CheckVolume, runAfter(s.registerDisk, s.useVolume))(ctx)
+}
+
+func (s *Site) uploadChanges(ctx context.Context) error {
+	return runAfter(s.config.CheckConditions, runAfter(s.isRecovered.Wait, s.Uploader.Run))(ctx)
 }
 
 // useVolume runs the tasks that need a checked volume and a registered disk.

@@ -82,16 +82,7 @@ func (v *Volume) LoadSnapshot(ctx context.Context) error {
 
 // CatchUp applies the feed to its end. After damage, the index is at the last intact batch.
 func (v *Volume) CatchUp(ctx context.Context) error {
-	for {
-		err := v.Log.Replay(ctx, index.Follower{Index: v.Index}, math.MaxUint64)
-		if !errors.Is(err, feed.ErrTrimmed) {
-			return err
-		}
-		position := v.Index.Position()
-		if loadErr := v.LoadSnapshot(ctx); loadErr != nil || v.Index.Position() == position {
-			return errors.Join(fmt.Errorf("no snapshot covers the trimmed feed: %w", err), loadErr)
-		}
-	}
+	return v.Log.CatchUp(ctx, index.Follower{Index: v.Index}, math.MaxUint64)
 }
 
 // ApplyUnpublishedSaves adds the saves whose gateway died between its put and the outcome. The index

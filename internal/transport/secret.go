@@ -58,3 +58,13 @@ func newTLSConfig(secret string) (*tls.Config, error) {
 		},
 	}, nil
 }
+
+// NewPeerTLSConfig returns a configuration for either side of another protocol between the holders of secret.
+// purpose keeps its key apart from that of the feed, even if the secrets are equal.
+func NewPeerTLSConfig(purpose, secret, protocol string) (*tls.Config, error) {
+	config, err := newTLSConfig(purpose + "\x00" + secret)
+	if err == nil {
+		config.NextProtos = []string{protocol}
+	}
+	return config, err
+}

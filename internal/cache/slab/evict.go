@@ -136,7 +136,7 @@ func (s *Store) listMembers(fileID uint64, isRequired map[Key]bool) (members []m
 	var pinErr error
 	isListed := map[Key]bool{}
 	err = s.scanPrefix(makeKey(tableMembers, nil, fileID), func(_, value []byte) bool {
-		for _, key := range splitKeys(value) {
+		for _, key := range SplitKeys(value) {
 			if found, exists := s.getLocation(key); exists && found.fileID == fileID && !isListed[key] {
 				pinCount, err := s.getPinCount(key)
 				members, isListed[key], pinErr = append(members, member{key, found, pinCount > 0 || isRequired[key]}), true, errors.Join(pinErr, err)

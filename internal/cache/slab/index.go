@@ -102,7 +102,8 @@ func (s *Store) scanPrefix(prefix []byte, visit func(key, value []byte) bool) er
 	return s.config.KV.Scan(prefix, kv.PrefixEnd(prefix), visit)
 }
 
-func splitKeys(joined []byte) []Key {
+// SplitKeys reverses JoinKeys.
+func SplitKeys(joined []byte) []Key {
 	keys := make([]Key, len(joined)/len(Key{}))
 	for index := range keys {
 		copy(keys[index][:], joined[index*len(Key{}):])
@@ -110,7 +111,8 @@ func splitKeys(joined []byte) []Key {
 	return keys
 }
 
-func joinKeys(keys []Key) []byte {
+// JoinKeys concatenates keys.
+func JoinKeys(keys []Key) []byte {
 	joined := make([]byte, 0, len(keys)*len(Key{}))
 	for _, key := range keys {
 		joined = append(joined, key[:]...)

@@ -10,7 +10,7 @@ import (
 func (s *Store) SetPin(name string, keys []Key) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	pinKey, joined := makeKey(tablePin, []byte(name)), joinKeys(keys)
+	pinKey, joined := makeKey(tablePin, []byte(name)), JoinKeys(keys)
 	previous, err := s.config.KV.Get(pinKey)
 	if err != nil || bytes.Equal(previous, joined) {
 		return err
@@ -19,7 +19,7 @@ func (s *Store) SetPin(name string, keys []Key) error {
 	for _, key := range keys {
 		changes[key]++
 	}
-	for _, key := range splitKeys(previous) {
+	for _, key := range SplitKeys(previous) {
 		changes[key]--
 	}
 	var batch kv.Batch
@@ -41,6 +41,9 @@ func (s *Store) SetPin(name string, keys []Key) error {
 		batch.Set(pinKey, joined)
 	} else {
 		batch.Delete(pinKey)
+	}
+	if s.config.Observer != nil {
+		defer s.config.Observer.OnPinChanged(name)
 	}
 	return s.config.KV.Write(&batch)
 }

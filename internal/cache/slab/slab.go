@@ -35,7 +35,7 @@ type FileItem struct {
 	Checksums blockfile.Checksums
 }
 
-// Config configures a Store. Every field is required.
+// Config configures a Store. Every field but Observer is required.
 type Config struct {
 	Runtime   platform.Runtime
 	Disk      platform.Disk
@@ -46,6 +46,7 @@ type Config struct {
 	MaxBytes, FileBytes int64
 	// ReuseInterval separates two uses of an item. Reads within it are one use.
 	ReuseInterval time.Duration
+	Observer      Observer
 }
 
 // Statistics is a snapshot of a Store's counters.
@@ -167,6 +168,7 @@ func (s *Store) recordUse(key Key, found location) {
 	if current, exists := s.getLocation(key); exists {
 		var batch kv.Batch
 		current.isReused = true
+		s.reportUse(key)
 		batch.Set(makeKey(tableLocation, key[:]), current.encode())
 		_ = s.config.KV.Write(&batch) // A failing index is reported by Sync.
 	}
@@ -217,6 +219,7 @@ func (s *Store) appendItems(target queue, items []Item) error {
 		s.growFile(&batch, &file.queuedFile, int64(len(data)))
 		file.isDirty = true
 	}
+	defer s.reportAdded(located)
 	return errors.Join(err, s.commit(&batch))
 }
 
@@ -253,7 +256,7 @@ func (s *Store) indexItems(batch *kv.Batch, fileID uint64, items []FileItem) {
 		batch.Set(makeKey(tableLocation, item.Key[:]), added.encode())
 	}
 	s.unsynced.add(keys)
-	batch.Set(makeKey(tableMembers, nil, fileID, uint64(items[0].Offset)), joinKeys(keys))
+	batch.Set(makeKey(tableMembers, nil, fileID, uint64(items[0].Offset)), JoinKeys(keys))
 }
 
 // Adopt adds items, of which there is at least one, by linking the synced file that holds them.
@@ -269,6 +272,7 @@ func (s *Store) Adopt(path string, size int64, items []FileItem) error {
 	var batch kv.Batch
 	s.enqueueFile(&batch, queueProbation, fileID, size)
 	s.indexItems(&batch, fileID, items)
+	defer s.reportAdded(items)
 	return s.commit(&batch)
 }
 

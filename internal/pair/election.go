@@ -1,0 +1,326 @@
+package pair
+
+import (
+	"time"
+
+	"sitefs/internal/pair/pairpb"
+)
+
+// This file decides roles. It performs no I/O.
+
+const (
+	heartbeatInterval = 200 * time.Millisecond
+	// leaseDuration is how long after sending a heartbeat that its standby has received a primary may answer
+	// clients. A longer gap in a member's own execution counts as a pause.
+	leaseDuration = 1500 * time.Millisecond
+	// takeoverTimeout is the silence after which a member acts without its peer. It exceeds leaseDuration.
+	takeoverTimeout = 1700 * time.Millisecond
+	// storeTimeout is the silence of the store after which a member that needs no permission goes on without it.
+	storeTimeout = 2 * time.Second
+	// uncertaintyTimeout is the silence of both the peer and the store after which a standby must assume that
+	// the primary has gone on alone without recording it.
+	uncertaintyTimeout = 5 * time.Second
+	// restartTimeout is how long a member that was not running leaves such a primary to update the record.
+	restartTimeout = 10 * time.Second
+	// A primary without a standby rewrites the record every renewalInterval, and counts as lost after orphanTimeout.
+	renewalInterval = time.Minute
+	orphanTimeout   = 3 * renewalInterval
+)
+
+// Role is what a member does.
+type Role string
+
+// The values are part of the protocol.
+const (
+	// RolePrimary serves clients.
+	RolePrimary Role = "primary"
+	// RoleStandby receives the primary's writes.
+	RoleStandby Role = "standby"
+	// RoleWaiting has a copy that nothing writes to.
+	RoleWaiting Role = "waiting"
+	// RoleCandidate is recording in the bucket that it will serve.
+	RoleCandidate Role = "candidate"
+	// RoleRecovering uploads saves that the primary may lack, and serves no client.
+	RoleRecovering Role = "recovering"
+)
+
+const (
+	standingStale     = pairpb.Standing_STANDING_STALE
+	standingCurrent   = pairpb.Standing_STANDING_CURRENT
+	standingUncertain = pairpb.Standing_STANDING_UNCERTAIN
+	standingSole      = pairpb.Standing_STANDING_SOLE
+)
+
+// action is a transition of a member.
+type action string
+
+const (
+	actionNone action = ""
+	// actionClaim starts or updates a conditional put of the record that names this member.
+	actionClaim action = "claim"
+	// actionWithdraw abandons that put.
+	actionWithdraw action = "withdraw"
+	actionServe    action = "serve"
+	actionRecover  action = "recover"
+	// actionStop closes the site in order, with its last writes on both disks.
+	actionStop action = "stop"
+	// actionAbort fails the syncs that wait for the standby, and closes the site.
+	actionAbort action = "abort"
+	// actionRequireStandby makes syncs wait for the standby even after its session has ended.
+	actionRequireStandby action = "require the standby"
+	actionServeAlone     action = "serve alone"
+	actionMarkStale      action = "mark the copy as stale"
+	actionMarkUncertain  action = "mark the copy as uncertain"
+)
+
+// facts is what a member knows. Nothing in it was observed before the member's last pause.
+type facts struct {
+	self *pairpb.Announcement
+	// peer is nil unless it has confirmed a heartbeat of the last leaseDuration. hasMetPeer says that it has at any time.
+	peer        *pairpb.Announcement
+	hasMetPeer  bool
+	peerSilence time.Duration
+	// leaseExpiry, on the clock of now, is the earliest time at which the peer can count this member as lost.
+	leaseExpiry, now time.Duration
+
+	// record is nil until it has been read, and empty if the bucket has none. isNewSite then says that no
+	// gateway has registered for the site.
+	record    *pairpb.Record
+	isNewSite bool
+	// isRecordSettled says that no put of this member can still replace record.
+	isRecordSettled bool
+	// recordAge is for how long successive reads have returned record.
+	recordAge    time.Duration
+	storeSilence time.Duration
+
+	// isForced says that an administrator has ordered a takeover.
+	isForced bool
+	// hasFailed says that the member is leaving because of an error, and cannot rely on its disk.
+	hasFailed bool
+	// claimID is the timeline that a candidate proposes.
+	claimID uint64
+	// synchronousSessionNumber is that of the primary's session if its standby has a whole copy, and otherwise 0.
+	synchronousSessionNumber uint64
+	// isStopping follows actionStop and actionAbort, and isAborted the latter.
+	isStopping, isAborted bool
+}
+
+func (f facts) getRecordedTimeline() *pairpb.Timeline {
+	return history(f.record.GetHistory()).getLast()
+}
+
+func (f facts) isRecordedPrimary() bool { return f.getRecordedTimeline().GetMember() == f.self.Member }
+
+func (f facts) getPeerRole() Role { return Role(f.peer.GetRole()) }
+
+// isPeerPassive reports whether the peer is known to neither serve nor be about to.
+func (f facts) isPeerPassive() bool {
+	return f.peer != nil && f.getPeerRole() != RolePrimary && f.getPeerRole() != RoleCandidate
+}
+
+// isSuperseded reports whether the peer has started to serve on a timeline that this member's copy lacks.
+func (f facts) isSuperseded() bool {
+	own := f.self.Copy.History
+	isRecorded := !f.isRecordedPrimary() && history(f.record.GetHistory()).supersedes(own)
+	isAnnounced := f.getPeerRole() == RolePrimary && history(f.peer.Copy.History).supersedes(own)
+	return isRecorded || isAnnounced
+}
+
+// decideAction returns the member's next transition.
+func decideAction(f facts) action {
+	if f.hasFailed && Role(f.self.Role) != RolePrimary && Role(f.self.Role) != RoleRecovering {
+		return actionNone
+	}
+	switch Role(f.self.Role) {
+	case RolePrimary:
+		return decideAsPrimary(f)
+	case RoleWaiting:
+		return decideWhileWaiting(f)
+	case RoleCandidate:
+		return decideAsCandidate(f)
+	case RoleRecovering:
+		if !f.isStopping && (f.self.IsLeaving || decidePermission(f) != permissionNone) {
+			return actionStop
+		}
+	case RoleStandby:
+		// The primary then needs no put to go on. If it leaves too, both copies stay current.
+		if f.self.IsLeaving && f.self.Copy.Standing != standingStale && !f.peer.GetIsLeaving() {
+			return actionMarkStale
+		}
+	}
+	return actionNone
+}
+
+func decideAsPrimary(f facts) action {
+	own := f.self.Copy
+	isStandbyRequired := own.Standing == standingCurrent
+	hasLostStandby := isStandbyRequired && f.synchronousSessionNumber != own.SessionNumber
+	isHandoverDue := f.peer.GetRequestsHandover() && f.self.UnprotectedReason == ""
+	switch {
+	case f.isAborted:
+		return actionNone
+	case f.isSuperseded() || f.hasFailed:
+		return actionAbort
+	case !f.isStopping && (f.self.IsLeaving || isHandoverDue):
+		return actionStop
+	case hasLostStandby:
+		return decideWithoutStandby(f)
+	case !isStandbyRequired && f.synchronousSessionNumber != 0:
+		return actionRequireStandby
+	}
+	return actionNone
+}
+
+// decideWithoutStandby lets a primary acknowledge saves alone once its former standby cannot take over.
+func decideWithoutStandby(f facts) action {
+	hasPeerLeftSession := f.isPeerPassive() && f.peer.Copy.Standing == standingStale && f.peer.Copy.SessionNumber == f.self.Copy.SessionNumber
+	isRecordedAlone := f.isRecordSettled && f.getRecordedTimeline().GetId() == getTimeline(f.self.Copy).Id && f.record.SessionNumber == 0
+	switch {
+	case hasPeerLeftSession || isRecordedAlone:
+		return actionServeAlone
+	case f.storeSilence < storeTimeout:
+		return actionNone
+	case !f.hasMetPeer: // The standby may have taken over during a pause.
+		return actionAbort
+	}
+	return actionServeAlone // P5. If the standby reaches the store, both serve.
+}
+
+func decideWhileWaiting(f facts) action {
+	own := f.self.Copy
+	hasLostBoth := min(f.peerSilence, f.storeSilence) >= uncertaintyTimeout
+	switch {
+	case own.Standing != standingStale && f.isSuperseded():
+		return actionMarkStale
+	case f.self.IsLeaving:
+		return actionNone
+	case own.Standing == standingCurrent && hasLostBoth:
+		return actionMarkUncertain
+	case decidePermission(f) != permissionNone:
+		return actionClaim
+	case needsRecovery(f):
+		return actionRecover
+	}
+	return actionNone
+}
+
+func decideAsCandidate(f facts) action {
+	switch {
+	case f.getRecordedTimeline().GetId() == f.claimID && !f.self.IsLeaving:
+		return actionServe
+	case decideWhileWaiting(f) != actionClaim:
+		return actionWithdraw
+	case decidePermission(f) == permissionUnconditional && f.storeSilence >= storeTimeout:
+		return actionServe
+	}
+	return actionClaim
+}
+
+// permission says on what condition a member may start to serve.
+type permission int
+
+const (
+	permissionNone permission = iota
+	// permissionIfRecorded needs a successful put over the record that the decision was based on.
+	permissionIfRecorded
+	// permissionUnconditional holds also if the store is unreachable.
+	permissionUnconditional
+)
+
+func decidePermission(f facts) permission {
+	if f.peer != nil {
+		return decidePermissionWithPeer(f)
+	}
+	own := f.self.Copy
+	hasRecordedStandby := f.record.GetSessionNumber() != 0
+	// An old image of the primary's disk says that it serves alone, while its standby has every save.
+	isOldImage := f.isRecordedPrimary() && hasRecordedStandby && isRecordAhead(f.record, own)
+	switch {
+	case f.peerSilence < takeoverTimeout:
+		return permissionNone
+	case f.isForced, own.Standing == standingSole && !isOldImage:
+		return permissionUnconditional
+	case f.isNewSite, f.isRecordedPrimary() && !hasRecordedStandby: // The peer has no better copy.
+		return permissionIfRecorded
+	case !hasRecordedStandby || own.Standing == standingStale || isRecordAhead(f.record, own):
+		return permissionNone
+	case own.Standing == standingUncertain && !f.isRecordedPrimary():
+		return permissionNone
+	case f.hasMetPeer || f.recordAge >= restartTimeout:
+		return permissionIfRecorded
+	}
+	return permissionNone
+}
+
+func decidePermissionWithPeer(f facts) permission {
+	isPeerIdle := f.getPeerRole() == RoleWaiting || f.getPeerRole() == RoleRecovering
+	isSuccessor := f.peer.IsLeaving && isSuperset(f.self.Copy, f.peer.Copy)
+	if isPeerIdle && (isSuccessor || outranks(f.self, f.peer)) {
+		return permissionUnconditional
+	}
+	return permissionNone
+}
+
+// needsRecovery reports whether a member that may not serve has saves that nobody else may upload.
+func needsRecovery(f facts) bool {
+	own := f.self.Copy
+	switch {
+	case own.IsDrained || len(own.History) == 0:
+		return false
+	case f.peer != nil:
+		return f.getPeerRole() == RolePrimary && !history(f.peer.Copy.History).containsCopy(own)
+	case f.peerSilence < restartTimeout || f.recordAge < restartTimeout:
+		return false
+	}
+	isMissingFromSuccessor := f.isSuperseded() && !history(f.record.History).containsCopy(own)
+	// A primary that runs and reaches the store would have dropped a silent standby from the record, or renewed it.
+	isPrimaryLost := f.record.SessionNumber != 0 || f.recordAge >= orphanTimeout
+	return isMissingFromSuccessor || isPrimaryLost
+}
+
+// chooseEpoch returns the epoch of a claim. A restart keeps it, so that a member which is cut off cannot overtake its successor.
+func chooseEpoch(f facts) uint64 {
+	own := getTimeline(f.self.Copy).GetEpoch()
+	highest := max(own, f.getRecordedTimeline().GetEpoch(), getTimeline(f.peer.GetCopy()).GetEpoch())
+	if f.self.Copy.Standing == standingSole && own == highest {
+		return own
+	}
+	return highest + 1
+}
+
+// computeLeaseExpiry returns the time until which a primary may answer clients.
+func computeLeaseExpiry(f facts) time.Duration {
+	hasLookedForSuccessor := f.record != nil || f.hasMetPeer || f.storeSilence >= storeTimeout
+	switch {
+	case f.self.Copy.Standing == standingSole && hasLookedForSuccessor:
+		return f.now + leaseDuration
+	case f.isPeerPassive():
+		return f.leaseExpiry
+	}
+	return 0
+}
+
+// needsSession reports whether a primary should start to replicate to its peer.
+func needsSession(f facts) bool {
+	isPeerReady := f.getPeerRole() == RoleWaiting && !f.peer.IsLeaving && history(f.self.Copy.History).mayReplaceCopy(f.peer.Copy)
+	return isPeerReady && f.self.Copy.Standing == standingSole && !f.isStopping
+}
+
+// hasFollowedPrimary reports whether a candidate has everything that clients saw until moments ago.
+func hasFollowedPrimary(f facts) bool {
+	own := f.self.Copy
+	return own.IsContinuous && own.Standing == standingCurrent && f.hasMetPeer && f.peerSilence < restartTimeout
+}
+
+// isHandoverComplete reports whether the peer no longer needs to hear from a member that is stopping.
+func isHandoverComplete(f facts) bool {
+	return f.peer == nil || f.peer.IsLeaving || f.getPeerRole() == RolePrimary && f.peer.Copy.Standing == standingSole
+}
+
+// needsForce reports whether a member would not serve however long it waited.
+func needsForce(f facts) bool {
+	isIdle := Role(f.self.Role) == RoleWaiting || Role(f.self.Role) == RoleRecovering
+	hasAskedStore := f.record != nil || f.storeSilence >= storeTimeout
+	f.recordAge = restartTimeout
+	return isIdle && f.peerSilence >= takeoverTimeout+fastPollInterval && hasAskedStore && decidePermission(f) == permissionNone
+}

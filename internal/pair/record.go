@@ -1,0 +1,166 @@
+package pair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"sitefs/internal/objectstore"
+	"sitefs/internal/pair/pairpb"
+	"sitefs/internal/platform"
+	"sitefs/internal/record"
+)
+
+const (
+	recordRequestTimeout = 4 * time.Second
+	// A member reads the record every slowPollInterval, which also keeps a connection to the store open,
+	// and every fastPollInterval while it may have to act on it.
+	slowPollInterval = 5 * time.Second
+	fastPollInterval = 500 * time.Millisecond
+)
+
+// recordState is what a member knows of the bucket's record. Times are since the start of its process.
+type recordState struct {
+	// value is nil until the record has been read.
+	value     *pairpb.Record
+	etag      string
+	isNewSite bool
+	// Each request from firstSeenAt to lastSeenAt has returned value.
+	firstSeenAt, lastSeenAt time.Duration
+	// hasOpenPut says that a put which expects openPutETag may still succeed.
+	hasOpenPut  bool
+	openPutETag string
+	// isSilent says that no request has succeeded since one was sent at silentSince.
+	isSilent    bool
+	silentSince time.Duration
+}
+
+// claim is a candidate's proposal. It is valid only against the record that it was decided on.
+type claim struct {
+	history history
+	basis   *pairpb.Record
+}
+
+// getDesiredRecord returns what this member has to put over the known record, or nil. It requires mu.
+func (m *Member) getDesiredRecord() *pairpb.Record {
+	known := m.record.value
+	switch {
+	case known == nil:
+		return nil
+	case m.role == RoleCandidate && m.claim.basis == known:
+		return &pairpb.Record{History: m.claim.history}
+	case m.role != RolePrimary:
+		return nil
+	}
+	f, own := m.gatherFacts(), m.state.Copy
+	desired := &pairpb.Record{History: own.History}
+	if own.Standing == standingCurrent && f.synchronousSessionNumber == own.SessionNumber {
+		desired.SessionNumber = own.SessionNumber
+	}
+	isRecorded := f.isRecordSettled && f.getRecordedTimeline().GetId() == getTimeline(own).Id && known.SessionNumber == desired.SessionNumber
+	isRenewalDue := desired.SessionNumber == 0 && f.recordAge >= renewalInterval
+	if f.isAborted || f.isSuperseded() || isRecorded && !isRenewalDue {
+		return nil
+	}
+	return desired
+}
+
+// isRecordUrgent requires mu.
+func (m *Member) isRecordUrgent() bool {
+	known, own := m.record.value, m.state.Copy
+	if m.role == RoleStandby && own.Standing == standingCurrent {
+		return known.GetSessionNumber() != own.SessionNumber || history(known.History).getLast().GetId() != getTimeline(own).Id
+	}
+	return known == nil || m.role == RoleWaiting && m.getTime()-m.peer.heardAt < 2*restartTimeout
+}
+
+// synchronizeRecord reads and writes the record until ctx ends.
+func (m *Member) synchronizeRecord(ctx context.Context) error {
+	for mustRead := true; ctx.Err() == nil; {
+		err := m.requestRecord(ctx, mustRead)
+		if mustRead = err != nil; errors.Is(err, objectstore.ErrPreconditionFailed) {
+			continue
+		} else if err != nil {
+			m.logger.Debug("a request for the pair's record failed", "error", err)
+			_ = platform.Sleep(ctx, m.runtime, heartbeatInterval)
+			continue
+		}
+		endTime := m.getTime()
+		_ = m.waitUntil(ctx, func() bool {
+			elapsed := m.getTime() - endTime
+			return elapsed >= slowPollInterval || elapsed >= fastPollInterval && m.isRecordUrgent() || m.getDesiredRecord() != nil
+		})
+	}
+	return nil
+}
+
+// requestRecord puts the desired record, or reads the record if there is none or mustRead is set.
+func (m *Member) requestRecord(ctx context.Context, mustRead bool) (err error) {
+	ctx, cancel := m.runtime.WithTimeout(ctx, recordRequestTimeout)
+	defer cancel()
+	m.mu.Lock()
+	state, startTime := &m.record, m.getTime()
+	result := recordState{etag: state.etag}
+	if !mustRead {
+		result.value = m.getDesiredRecord()
+	}
+	if result.value != nil {
+		state.hasOpenPut = true
+		state.openPutETag = state.etag
+	}
+	if !state.isSilent {
+		state.isSilent = true
+		state.silentSince = startTime
+	}
+	m.mu.Unlock()
+	if result.value != nil {
+		result.value.Nonce = m.runtime.Uint64()
+		var version objectstore.Version
+		version, err = m.store.Put(ctx, record.PairPrefix+m.config.Site.Name, record.Encode(result.value), objectstore.ExpectETag(result.etag))
+		result.etag = version.ETag
+	} else {
+		result, err = m.readRecord(ctx)
+	}
+	if err == nil {
+		m.update(func() { m.acceptRecord(result, startTime) })
+	}
+	return err
+}
+
+// acceptRecord takes the result of a request that was sent at startTime. It requires mu.
+func (m *Member) acceptRecord(result recordState, startTime time.Duration) {
+	state := &m.record
+	followsFailure := state.silentSince != startTime
+	state.isSilent = false
+	state.hasOpenPut = state.hasOpenPut && state.openPutETag == result.etag
+	if startTime < m.runningSince {
+		return // The response may have waited during a pause.
+	}
+	state.lastSeenAt = m.getTime()
+	state.isNewSite = result.isNewSite
+	if state.value == nil || state.etag != result.etag || followsFailure {
+		state.value = result.value
+		state.etag = result.etag
+		state.firstSeenAt = state.lastSeenAt
+	}
+}
+
+func (m *Member) readRecord(ctx context.Context) (recordState, error) {
+	key := record.PairPrefix + m.config.Site.Name
+	object, err := m.store.Get(ctx, key, objectstore.GetOptions{})
+	result := recordState{value: &pairpb.Record{}, etag: object.ETag}
+	if errors.Is(err, objectstore.ErrNotFound) {
+		page, err := m.store.List(ctx, objectstore.ListOptions{Prefix: record.AcknowledgementPrefix + m.config.Site.Name + "/", MaxKeys: 1})
+		result.isNewSite = len(page.Objects) == 0
+		return result, err
+	} else if err != nil {
+		return result, err
+	}
+	if err := record.Decode(object.Body, result.value); errors.Is(err, record.ErrNewerFormat) {
+		return result, fmt.Errorf("decode %s: %w", key, err)
+	} else if err != nil {
+		result.value = &pairpb.Record{} // It permits no takeover, and the primary replaces it.
+	}
+	return result, nil
+}

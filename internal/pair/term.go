@@ -1,0 +1,248 @@
+package pair
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"sitefs/internal/cache/slab"
+	"sitefs/internal/pair/pairpb"
+	"sitefs/internal/platform"
+	"sitefs/internal/site"
+)
+
+// A standby that fails each session is retried less and less often, because each attempt copies the backlog.
+const (
+	minSessionInterval = 500 * time.Millisecond
+	maxSessionInterval = 20 * time.Second
+)
+
+// activity is one run of the site on the member's copy: a term as primary, or a recovery.
+type activity struct {
+	// ctx ends when the site must close.
+	ctx  context.Context
+	stop context.CancelFunc
+	// The remaining fields belong to a term.
+	mirror       *mirror
+	itemSender   *itemSender
+	sessionTasks *platform.Group
+	// leaseExpiry is the member's time until which it may answer clients.
+	leaseExpiry atomic.Int64
+
+	// Guarded by Member.mu. items is nil unless the site is open.
+	items           *slab.Store
+	isAborted       bool
+	sessionCount    uint64
+	nextSessionTime time.Duration
+	sessionBackoff  platform.Backoff
+}
+
+// getSession returns nil unless a session is open.
+func (a *activity) getSession() *session {
+	if a == nil || a.mirror == nil {
+		return nil
+	}
+	return a.mirror.getSession()
+}
+
+func (a *activity) getSynchronousSessionNumber() uint64 {
+	if s := a.getSession(); s != nil && s.isComplete.Load() {
+		return s.number
+	}
+	return 0
+}
+
+// abort requires Member.mu.
+func (a *activity) abort() {
+	a.isAborted = true
+	a.leaseExpiry.Store(0)
+	a.stop()
+	if s := a.mirror.session.Load(); s != nil {
+		s.release(ErrNotPrimary)
+	}
+}
+
+// newSiteConfig returns the configuration of the site on the member's copy.
+func (m *Member) newSiteConfig() (config site.Config, disk slotDisk, err error) {
+	state := m.getState()
+	active, _ := getSlots(state)
+	config, disk = m.config.Site, slotDisk{m.config.Disk, active}
+	config.Journal.Disk, config.Cache.Disk = disk, disk
+	config.Membership = site.Membership{DiskID: state.DiskId, IsIndexBehind: state.Copy.IsIndexBehind}
+	config.State, err = m.openStore(active)
+	return config, disk, err
+}
+
+// startActivity gives the member role until run has returned.
+func (m *Member) startActivity(a *activity, role Role, run func(context.Context) error) {
+	a.ctx, a.stop = m.runtime.WithCancel(context.Background())
+	m.update(func() {
+		m.role = role
+		m.activity = a
+	})
+	m.runtime.Go(func() {
+		err := run(a.ctx)
+		a.stop()
+		if !errors.Is(err, ErrNotPrimary) {
+			m.fail(err)
+		}
+		m.becomeWaiting()
+	})
+}
+
+// beginTimeline must precede the first write of the site.
+func (m *Member) beginTimeline(timelines history, standing pairpb.Standing) error {
+	return m.changeState(func(state *pairpb.MemberState) {
+		state.Copy = &pairpb.Copy{History: timelines, Standing: standing, HasServedAlone: true, IsIndexBehind: state.Copy.IsIndexBehind}
+	})
+}
+
+// startTerm makes a candidate the primary.
+func (m *Member) startTerm(f facts) error {
+	config, disk, err := m.newSiteConfig()
+	if err == nil {
+		err = m.beginTimeline(m.claim.history, standingSole)
+	}
+	if err != nil {
+		return err
+	}
+	a := &activity{
+		mirror:     &mirror{disk: disk, state: config.State, feed: &m.feed, openFiles: map[string]*sharedFile{}},
+		itemSender: &itemSender{changed: platform.NewSignal(m.runtime)}, sessionTasks: platform.NewGroup(m.runtime),
+		sessionBackoff: platform.Backoff{Minimum: minSessionInterval, Maximum: maxSessionInterval},
+	}
+	config.State = mirroredState{config.State, a.mirror}
+	config.Journal.Disk = mirroredDisk{disk, a.mirror}
+	config.Cache.Disk = config.Journal.Disk
+	config.Cache.Observer = a.itemSender
+	config.Membership.IsCurrent = hasFollowedPrimary(f)
+	config.Membership.ReplicateFeed = a.mirror.replicateFeed
+	config.Membership.GetStandby = m.getCurrentStandby
+	config.Membership.OnOpened = func(opened *site.Site) error { return m.enableSessions(a, opened) }
+	config.Membership.OnClosed = func() { m.disableSessions(a) }
+	term := Term{ID: strconv.FormatUint(f.claimID, 16), Site: config, WaitUntilCurrent: func(ctx context.Context) error { return m.waitForLease(ctx, a) }}
+	if predecessor := getTimeline(f.self.Copy).GetMember(); predecessor != "" && predecessor != m.config.Member {
+		m.update(func() { m.takeoverCount++ })
+	}
+	m.startActivity(a, RolePrimary, func(ctx context.Context) error { return m.config.Serve(ctx, term) })
+	return nil
+}
+
+func (m *Member) enableSessions(a *activity, opened *site.Site) error {
+	a.mirror.feedPosition = opened.Index.Position()
+	m.update(func() { a.items = opened.Cache.Items() })
+	if !m.getState().Copy.IsIndexBehind {
+		return nil
+	}
+	return m.changeCopy(func(c *pairpb.Copy) { c.IsIndexBehind = false }) // The site has recorded it.
+}
+
+func (m *Member) disableSessions(a *activity) {
+	m.update(func() {
+		if a.items = nil; m.outbound != nil && a.sessionCount > 0 {
+			m.outbound.close(ErrNotPrimary)
+		}
+	})
+	_ = a.sessionTasks.Wait() // dialPeer reports the link's error.
+}
+
+// maintainTerm renews the primary's lease, and starts a session if the peer is ready for one.
+func (m *Member) maintainTerm(f facts) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	a, l := m.activity, m.outbound
+	if a == nil || a.isAborted {
+		return
+	}
+	a.leaseExpiry.Store(int64(computeLeaseExpiry(f)))
+	isLinkUnused := l != nil && !l.hasSession
+	if !needsSession(f) || !isLinkUnused || a.items == nil || f.now < a.nextSessionTime {
+		return
+	}
+	if f.now >= a.nextSessionTime+maxSessionInterval {
+		a.sessionBackoff.Reset()
+	}
+	l.hasSession = true
+	a.sessionCount++
+	a.nextSessionTime = f.now + a.sessionBackoff.Next(m.runtime)
+	s, items := &session{link: l, number: a.sessionCount, released: m.runtime.NewEvent()}, a.items
+	m.logger.Info("copying the journal to the standby", "peer", f.peer.Member)
+	l.startTask(a.sessionTasks, func() error {
+		files, err := a.mirror.beginSession(s, f.self.Copy.History)
+		if err == nil {
+			err = a.mirror.completeSession(s, files)
+		}
+		if m.factsChanged.Broadcast(); err != nil {
+			return err
+		}
+		return a.itemSender.run(l, items)
+	})
+}
+
+func (m *Member) waitForLease(ctx context.Context, a *activity) error {
+	hasLease := func() bool { return int64(m.getTime()) < a.leaseExpiry.Load() }
+	for !hasLease() {
+		if a.ctx.Err() != nil {
+			return ErrNotPrimary
+		}
+		if err := m.decided.WaitUntil(ctx, func() bool { return hasLease() || a.ctx.Err() != nil }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// requireStandby precedes the put that lets the standby take over.
+func (m *Member) requireStandby(s *session) error {
+	if !s.require() {
+		return nil
+	}
+	return m.changeCopy(func(c *pairpb.Copy) {
+		c.Standing = standingCurrent
+		c.SessionNumber = s.number
+		c.HasServedAlone = false
+	})
+}
+
+// releaseStandby records that this copy has saves of its own before it lets a sync return.
+func (m *Member) releaseStandby(s *session) error {
+	m.logger.Warn("serving without a standby: new saves exist on one disk until they are stored", "cause", s.link.getError())
+	err := m.changeCopy(func(c *pairpb.Copy) {
+		c.Standing = standingSole
+		c.HasServedAlone = true
+	})
+	s.release(err)
+	return err
+}
+
+// getCurrentStandby is site.Membership.GetStandby.
+func (m *Member) getCurrentStandby() (standby site.Disk) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if peer := m.getPeer(); Role(peer.GetRole()) == RoleStandby && m.activity.getSynchronousSessionNumber() != 0 {
+		standby = site.Disk{ID: peer.DiskId, SupportedFormatVersion: peer.SupportedFormatVersion}
+	}
+	return standby
+}
+
+// startRecovery uploads the changes of a copy that the primary may lack.
+func (m *Member) startRecovery() error {
+	m.startActivity(&activity{}, RoleRecovering, func(ctx context.Context) error {
+		own := m.getState().Copy
+		config, _, err := m.newSiteConfig()
+		if err == nil {
+			err = m.beginTimeline(extendHistory(own, platform.NewID(m.runtime), m.config.Member, getTimeline(own).Epoch), standingStale)
+		}
+		if err == nil {
+			err = site.Drain(ctx, config)
+		}
+		if err != nil || ctx.Err() != nil {
+			return err
+		}
+		m.logger.Info("every save of this member is stored")
+		return m.changeCopy(func(c *pairpb.Copy) { c.IsDrained = true })
+	})
+	return nil
+}
