@@ -30,6 +30,10 @@ type changeSequence struct {
 	disk   acknowledgingDisk
 	// states holds every state that the changes have led through. Other sites may show only these.
 	states []directoryState
+	// lastDeleted holds, for each absent file whose last change was a delete, the content that it had.
+	lastDeleted directoryState
+	// restored is the state that the save in progress leads to if it fails, because it creates a deleted file again.
+	restored *directoryState
 	// hasFailed is set after a change whose outcome the client never learned.
 	hasFailed bool
 	// wasFenced is set once another gateway has given up waiting for one of the puts.
@@ -56,7 +60,7 @@ func (c *client) changeInOrder() error {
 			if err := sequence.applyChange(s); err != nil || s.process.isDead {
 				return err
 			}
-			sequence.hasFailed = false
+			sequence.hasFailed, sequence.restored = false, nil
 			s.result.OrderedChangeCount++
 		}
 		return nil
@@ -68,16 +72,22 @@ func (q *changeSequence) applyChange(s *session) error {
 	state := q.states[len(q.states)-1]
 	source, destination := s.random.IntN(len(state)), s.random.IntN(len(state))
 	setFile := func(index int, held *content) {
-		state[index] = held
+		state[index], q.lastDeleted[index] = held, nil
 		q.states = append(q.states, state)
 	}
 	s.beforeCommit, s.hasTemporaryFile = nil, false
 	switch {
 	case state[source] == nil || s.drawChance(0.4):
+		if deleted := q.lastDeleted[source]; deleted != nil {
+			q.restored = new(state)
+			q.restored[source] = deleted
+		}
 		setFile(source, s.newContent(state[source]))
 		return drawElement(s.simulation, save.writeInPlace, save.writeInPlace, save.renameOver)(save{s, q.getName(source), state[source], true})
 	case source == destination || s.drawChance(0.5):
+		deleted := state[source]
 		setFile(source, nil)
+		q.lastDeleted[source] = deleted
 		return s.remove(q.getName(source))
 	}
 	// A rename changes two names, and the destination is first.
@@ -119,7 +129,8 @@ func (g *gatewayMachine) checkDirectoryOrder() {
 		for index := range shown {
 			shown[index] = g.model.getVersionContent(lookUpPath(g.site, sequence.getName(index)).Version)
 		}
-		if !slices.ContainsFunc(sequence.states, func(state directoryState) bool { return sequence.permits(state, shown) }) {
+		isRestored := sequence.restored != nil && shown == *sequence.restored
+		if !isRestored && !slices.ContainsFunc(sequence.states, func(state directoryState) bool { return sequence.permits(state, shown) }) {
 			g.fail("%s shows the files of %s as %v, expected one of %v", g.name, sequence.writer.identity.User, shown, sequence.states)
 		}
 	}
