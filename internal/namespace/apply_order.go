@@ -72,7 +72,8 @@ func (a applier) listReleasable(key Key) (outcomes []*record.Entry) {
 		}
 		outcomes = append(outcomes, outcome)
 		for _, put := range a.listUndecidedPredecessors(outcome) {
-			if predecessor := NewKey(key.DirectoryID, put.Name); !isListed[predecessor] {
+			// A put without an open intent has been decided, and its tombstone collected since.
+			if predecessor := NewKey(key.DirectoryID, put.Name); !isListed[predecessor] && a.GetIntent(predecessor) != nil {
 				isListed[predecessor] = true
 				queue = append(queue, predecessor)
 			}

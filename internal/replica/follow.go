@@ -128,6 +128,7 @@ func (r *Replica) invalidatesOverlay(effect index.DirectoryEffect) bool {
 
 func (r *Replica) notifyHeadChanged(key namespace.Key) {
 	if r.observer != nil {
-		r.observer.OnHeadChanged(key)
+		entry, err := r.config.Index.GetEntry(key) // The plan of the name meets the same error.
+		r.observer.OnHeadChanged(key, err != nil || isNewHead(entry, r.pending.queues.get(key)))
 	}
 }

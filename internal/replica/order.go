@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"hash/fnv"
 	"math"
-	"slices"
 
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
@@ -41,14 +40,9 @@ func (v *View) VisitPredecessors(change *record.Change, visit func(*record.Chang
 	v.visitClientChanges(change, change.Id-1, visit)
 }
 
-// ListClientChanges returns the latest limit pending changes that the client of change made in its directory, oldest first.
-func (v *View) ListClientChanges(change *record.Change, limit int) (changes []*record.Change) {
-	v.visitClientChanges(change, math.MaxUint64, func(other *record.Change) bool {
-		changes = append(changes, other)
-		return len(changes) < limit
-	})
-	slices.Reverse(changes)
-	return changes
+// VisitClientChanges is VisitPredecessors for change itself and the client's later changes too.
+func (v *View) VisitClientChanges(change *record.Change, visit func(*record.Change) bool) {
+	v.visitClientChanges(change, math.MaxUint64, visit)
 }
 
 func (v *View) visitClientChanges(change *record.Change, lastID uint64, visit func(*record.Change) bool) {

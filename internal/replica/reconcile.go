@@ -15,8 +15,9 @@ type Observer interface {
 	OnChangeAdded(change *record.Change)
 	// OnChangeRemoved reports that change was retired or, unless isRetired, replaced by a new form.
 	OnChangeRemoved(change *record.Change, isRetired bool)
-	// OnHeadChanged reports a new stored head at a name that has pending changes.
-	OnHeadChanged(key namespace.Key)
+	// OnHeadChanged reports a new stored head at a name that has pending changes. isRacing means that it
+	// is neither their base nor one of them.
+	OnHeadChanged(key namespace.Key, isRacing bool)
 }
 
 // SetObserver installs observer and reports every pending change to it, oldest first.

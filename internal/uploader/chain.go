@@ -70,8 +70,7 @@ func (u *upload) findChain(r *replica.Reconciliation, changes []*record.Change, 
 		}
 	}
 	var chain []feed.EntryPut
-	for _, prerequisite := range slices.Concat(listUnstoredPredecessors(r, changes, entry), listPendingPrerequisites(r, changes)) {
-		u.scheduler.wakeAfterChange(newJob(changes[len(changes)-1]), prerequisite)
+	for _, prerequisite := range slices.Concat(u.listUnstoredPredecessors(r, changes), listPendingPrerequisites(r, changes)) {
 		puts := u.flights.get(prerequisite.Id)
 		if len(puts) == 0 {
 			return nil, nil

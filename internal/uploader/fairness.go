@@ -18,6 +18,17 @@ const (
 	burstPruneInterval = 1024
 )
 
+// urgency says why a job must not wait behind its author's backlog.
+type urgency int
+
+const (
+	urgencyNone urgency = iota
+	// urgencyAwaited means that other changes or outcomes may wait for the job.
+	urgencyAwaited
+	// urgencyRacing means that the job's changes hide another site's version.
+	urgencyRacing
+)
+
 // fairQueue shares the link between authors. An author has three shares: one for its backlog, and two
 // for bursts. So a save overtakes the author's own backlog, and a copy that the author made before it.
 type fairQueue struct {
@@ -33,13 +44,18 @@ type burst struct {
 
 func isRecent(job job, now time.Time) bool { return now.Sub(job.acceptTime) < recentAge }
 
-func (q *fairQueue) add(added *task, isUrgent bool, now time.Time) {
-	added.isRecent = isUrgent || isRecent(added.job, now)
-	owner := "backlog " + added.author
-	if isUrgent {
+func (q *fairQueue) add(added *task, now time.Time) {
+	added.isRecent = added.urgency != urgencyNone || isRecent(added.job, now)
+	var owner string
+	switch {
+	case added.urgency == urgencyRacing:
+		owner = "racing"
+	case added.urgency == urgencyAwaited:
 		owner = "urgent " + added.author
-	} else if added.isRecent {
+	case added.isRecent:
 		owner = q.extendBurst(added.job, now)
+	default:
+		owner = "backlog " + added.author
 	}
 	added.turn = q.Add(owner, added.sizeBytes, added.acceptTime, added)
 }

@@ -47,7 +47,7 @@ func (u *upload) findPredecessor(r *replica.Reconciliation, change *record.Chang
 		attempted := listAttempted(queue)
 		isOvertaken := awaitsSuperseded(r, earlier) || u.scheduler.hasFailed(key)
 		isUnordered := slices.Contains(attempted, earlier) && storesOnlyHistory(attempted, entry)
-		if isOvertaken || isUnordered || attempted == nil && isNeverVisible(earlier, change, queue, entry) {
+		if isOvertaken || isUnordered || attempted == nil && isRemovedTransient(earlier, queue, entry) {
 			return true
 		}
 		result.change = earlier
@@ -59,19 +59,11 @@ func (u *upload) findPredecessor(r *replica.Reconciliation, change *record.Chang
 	return result, err
 }
 
-// isNeverVisible reports whether other sites need not see earlier, a change in queue, before successor,
-// because its name is absent in entry and is absent again by then.
-func isNeverVisible(earlier, successor *record.Change, queue []*record.Change, entry *record.Entry) bool {
-	index := slices.IndexFunc(queue, func(change *record.Change) bool { return change.Id >= earlier.Id && isTombstone(change) })
-	if index < 0 || namespace.IsLive(entry.GetVersion()) {
-		return false
-	}
-	if isTransient(getVersion(earlier).Name) {
-		return true
-	}
-	removal := queue[index]
-	isRemovedByThen := removal.Id < successor.Id || slices.Contains(removal.PrerequisiteIds, successor.Id)
-	return isRemovedByThen && !needsPut(queue[:index+1], entry)
+// isRemovedTransient reports whether change, a member of queue, belongs to a transient name that is absent in
+// entry and has been removed again. Other sites need not see it.
+func isRemovedTransient(change *record.Change, queue []*record.Change, entry *record.Entry) bool {
+	isRemoval := func(other *record.Change) bool { return other.Id >= change.Id && isTombstone(other) }
+	return !namespace.IsLive(entry.GetVersion()) && slices.ContainsFunc(queue, isRemoval) && isTransient(getVersion(change).Name)
 }
 
 // listPredecessors returns the attempted puts that directly precede changes.
@@ -111,31 +103,6 @@ func (u *upload) awaitPredecessor(changes []*record.Change, blocker *record.Chan
 		endsHold = hasSave && last.RenamedFrom == ""
 	}
 	u.scheduler.wakeAfterName(successor{newJob(changes[len(changes)-1]), blocker.Id, endsHold}, blocker)
-}
-
-// listUnstoredPredecessors returns the attempted changes that must be stored before the put of changes is made.
-// Deferral alone breaks the order if the gateway is cut off between two puts, because a stored change has to
-// appear within 30 seconds. That is accepted for a new name and in bulk, where waiting would be too slow.
-func listUnstoredPredecessors(r *replica.Reconciliation, changes []*record.Change, entry *record.Entry) (unstored []*record.Change) {
-	if !namespace.IsLive(entry.GetVersion()) || isTransient(entry.Version.Name) {
-		return nil
-	}
-	const bulkChangeCount = 16
-	pending := r.ListClientChanges(changes[0], bulkChangeCount)
-	if len(pending) == bulkChangeCount {
-		return nil
-	}
-	return slices.DeleteFunc(pending, func(earlier *record.Change) bool {
-		isOrdered := earlier.Id < changes[0].Id && !isTransient(getVersion(earlier).Name)
-		return !isOrdered || !isAttempted(r, earlier) || isDeferred(r, earlier) || awaitsChangeFrom(r, earlier, changes[0].Id)
-	})
-}
-
-// awaitsChangeFrom reports whether the attempted put of change has a prerequisite with an ID of at least firstID.
-// That is so for the source of a rename whose destination has lost its put, and waiting for it would be a cycle.
-func awaitsChangeFrom(r *replica.Reconciliation, change *record.Change, firstID uint64) bool {
-	attempted := listAttempted(r.GetQueue(replica.GetKey(change.GetFile())))
-	return slices.ContainsFunc(listPendingPrerequisites(r, attempted), func(prerequisite *record.Change) bool { return prerequisite.Id >= firstID })
 }
 
 // newPrefetchStep returns the step that transfers the content of the next save in queue while its put
@@ -258,10 +225,6 @@ func (u *upload) collectGroup(r *replica.Reconciliation, last *record.Change) (m
 			if earlier.isBlocking() {
 				required = append(required, earlier.change)
 			}
-		}
-		// A save that the group shows must not outlast a removal that isNeverVisible has skipped.
-		if next := len(member.changes); next < len(queue) && queue[next].Id < last.Id {
-			required = append(required, queue[next])
 		}
 	}
 	return members, nil

@@ -56,6 +56,10 @@ func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, en
 	if u.skipIntermediateName(r, queue, entry) {
 		return nil, nil
 	}
+	if count := countRenamedNewFile(r, queue, entry); count > 0 {
+		r.Retire(queue[:count]...)
+		return replan, nil
+	}
 	if isPresent, err := u.awaitDirectory(r, u.task.key.DirectoryID); !isPresent {
 		return nil, err
 	}
@@ -66,7 +70,7 @@ func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, en
 		return nil, nil
 	}
 	if attempted := listAttempted(queue); attempted != nil && !isDecided(attempted, entry) {
-		if u.countReady(r, attempted) == len(attempted) {
+		if isReady := u.countReady(r, attempted) == len(attempted); !u.awaitUnstoredPredecessors(r, attempted) && isReady {
 			return u.newPutStep(r, attempted, entry)
 		}
 		return u.planChainedPut(r, attempted, entry)
@@ -127,6 +131,7 @@ func (u *upload) planPut(r *replica.Reconciliation, queue []*record.Change, read
 	}
 	changes := u.selectPrefix(queue, inOrderCount, blocker != nil, entry)
 	if len(changes) > readyCount {
+		u.awaitUnstoredPredecessors(r, changes)
 		if replica.CanBeHead(queue, len(changes), entry) {
 			if next, err := u.planChainedPut(r, changes, entry); next != nil || err != nil {
 				return next, err
@@ -152,10 +157,11 @@ func (u *upload) planPut(r *replica.Reconciliation, queue []*record.Change, read
 		r.Retire(changes...)
 		return replan, nil
 	}
-	if unstored := listUnstoredPredecessors(r, changes, entry); len(unstored) > 0 {
-		u.scheduler.wakeAfterChange(newJob(changes[len(changes)-1]), unstored[0])
-		u.awaitPredecessor(changes, unstored[0]) // Its attempt may lose.
-		return u.planChainedPut(r, changes, entry)
+	if u.awaitUnstoredPredecessors(r, changes) {
+		if next, err := u.planChainedPut(r, changes, entry); next != nil || err != nil {
+			return next, err
+		}
+		return u.newPrefetchStep(changes, entry), nil
 	}
 	return u.newPutStep(r, changes, entry)
 }

@@ -1,6 +1,8 @@
 package uploader
 
 import (
+	"slices"
+
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
@@ -38,4 +40,24 @@ func (u *upload) skipIntermediateName(r *replica.Reconciliation, queue []*record
 	getVersion(r.Modify(destination)).MovedFrom = origin
 	r.Retire(queue...)
 	return true
+}
+
+// countRenamedNewFile returns the length of the prefix of queue that writes a new file and renames it as its
+// client's next change in the directory, or 0. The destination stores the file, so the prefix needs no put.
+func countRenamedNewFile(r *replica.Reconciliation, queue []*record.Change, entry *record.Entry) int {
+	count, first := slices.IndexFunc(queue, isTombstone)+1, queue[0].GetFile()
+	isNewFile := !first.BaseWasLive && !first.IsConflictCopy && len(first.Version.PreviousNames) == 0
+	if count < 2 || !isNewFile || isTransient(first.Version.Name) || listAttempted(queue) != nil || needsPut(queue[:count], entry) {
+		return 0
+	}
+	tombstone, isNextChange := queue[count-1], true
+	r.VisitPredecessors(tombstone, func(earlier *record.Change) bool {
+		isOtherFile := !slices.Contains(queue[:count], earlier) && earlier != r.GetPendingDestination(tombstone)
+		isNextChange = earlier.Id < queue[0].Id || !isOtherFile || isTransient(getVersion(earlier).Name)
+		return isNextChange && earlier.Id > queue[0].Id
+	})
+	if _, isRacing := replica.FindRace(queue, entry); isRacing || !isNextChange {
+		return 0
+	}
+	return count
 }

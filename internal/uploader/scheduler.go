@@ -48,13 +48,14 @@ func newJob(change *record.Change) job {
 // task is a job that is queued or running.
 type task struct {
 	job
-	turn *priority.Job[*task]
+	turn    *priority.Job[*task]
+	urgency urgency
 	// isRecent is set if the change was urgent, or younger than recentAge, when it was queued.
 	isRecent bool
 	// rerun is the job to schedule when the task ends, if its target changed since its last plan.
-	rerun         *job
-	isRerunUrgent bool
-	cancelStep    context.CancelFunc
+	rerun        *job
+	rerunUrgency urgency
+	cancelStep   context.CancelFunc
 }
 
 // isBacklog reports whether throughput matters more to the task than latency.
@@ -147,7 +148,7 @@ func (s *scheduler) fireTimers() time.Duration {
 		if first.deadline.After(now) {
 			return first.deadline.Sub(now)
 		}
-		s.schedule(first.job, false)
+		s.schedule(first.job, urgencyNone)
 	}
 	return time.Hour
 }
@@ -169,7 +170,7 @@ func (s *scheduler) prioritize(keys []namespace.Key) {
 	defer s.mu.Unlock()
 	for _, key := range keys {
 		if task := s.tasks[target{key: key}]; task != nil && !task.turn.IsRunning {
-			s.schedule(job{target: task.target}, true)
+			s.schedule(job{target: task.target}, urgencyRacing)
 		}
 	}
 }
@@ -183,25 +184,25 @@ func (s *scheduler) newStepContext(ctx context.Context, task *task) (context.Con
 	return ctx, task.cancelStep
 }
 
-func (s *scheduler) schedule(job job, isUrgent bool) {
+func (s *scheduler) schedule(job job, level urgency) {
 	if s.ctx.Err() != nil {
 		return
 	}
 	if existing := s.tasks[job.target]; existing != nil {
 		if existing.turn.IsRunning {
 			existing.rerun = &job
-			existing.isRerunUrgent = existing.isRerunUrgent || isUrgent
+			existing.rerunUrgency = max(existing.rerunUrgency, level)
 			return
 		}
 		// A new save takes its name out of the backlog, but repeating it does not cost the name its turn.
-		if isNewSave := !existing.isRecent && isRecent(job, s.runtime.Now()); !isUrgent && !isNewSave {
+		if isNewSave := !existing.isRecent && isRecent(job, s.runtime.Now()); level <= existing.urgency && !isNewSave {
 			return
 		}
 		s.queue.Remove(existing.turn)
 	}
-	added := &task{job: job}
+	added := &task{job: job, urgency: level}
 	s.tasks[job.target] = added
-	s.queue.add(added, isUrgent, s.runtime.Now())
+	s.queue.add(added, s.runtime.Now())
 	s.startQueued()
 }
 
@@ -218,7 +219,7 @@ func (s *scheduler) finish(task *task) {
 	delete(s.tasks, task.target)
 	s.queue.Remove(task.turn)
 	if task.rerun != nil {
-		s.schedule(*task.rerun, task.isRerunUrgent)
+		s.schedule(*task.rerun, task.rerunUrgency)
 	}
 	s.startQueued()
 }

@@ -3,6 +3,7 @@ package uploader
 import (
 	"context"
 	"slices"
+	"time"
 
 	"sitefs/internal/feed"
 	"sitefs/internal/history"
@@ -13,6 +14,9 @@ import (
 
 // Superseded changes have lost a race, and clients may have read the winner since, so none may become the
 // head. What remains of them is their changes of metadata, and their saves as history.
+
+// cycleSearchInterval is how often superseded saves look for a cycle, which a race at any other name can close.
+const cycleSearchInterval = 2 * time.Second
 
 // planSupersededMetadata returns the step that publishes the first superseded change of metadata, or nil.
 func (u *upload) planSupersededMetadata(r *replica.Reconciliation) step {
@@ -57,47 +61,29 @@ func (u *upload) planSupersededSaves(r *replica.Reconciliation, entry *record.En
 // swap of two names, they become a conflict copy.
 func (u *upload) awaitDestination(r *replica.Reconciliation, saves []*record.Change, tombstone *record.Change) (step, error) {
 	destination := r.GetPendingDestination(tombstone)
-	if len(saves) > 0 && dependsOn(r, destination, saves) {
+	isOwnSave := func(change *record.Change) bool { return slices.Contains(saves, change) }
+	if len(saves) > 0 && canReach(destination, isOwnSave, func(change *record.Change) []*record.Change { return u.listAwaited(r, change) }) {
 		return u.moveToConflictName(r, saves)
 	}
 	u.scheduler.wakeAfterChange(u.task.job, destination)
+	u.scheduler.wakeAfter(u.task.job, cycleSearchInterval)
 	return nil, nil
 }
 
-// dependsOn reports whether start waits, directly or not, for one of targets.
-func dependsOn(r *replica.Reconciliation, start *record.Change, targets []*record.Change) bool {
-	isVisited := map[*record.Change]bool{nil: true}
-	for queue := []*record.Change{start}; len(queue) > 0; queue = queue[1:] {
-		change := queue[0]
-		if slices.Contains(targets, change) {
-			return true
-		}
-		if !isVisited[change] {
-			isVisited[change] = true
-			queue = append(queue, listAwaited(r, change)...)
-		}
-	}
-	return false
-}
-
 // listAwaited returns the changes that change directly waits for. Elements may be nil.
-func listAwaited(r *replica.Reconciliation, change *record.Change) (awaited []*record.Change) {
+func (u *upload) listAwaited(r *replica.Reconciliation, change *record.Change) (awaited []*record.Change) {
 	file := change.GetFile()
 	if file.GetIsSuperseded() {
 		for _, other := range r.GetSuperseded(replica.GetKey(file)) {
-			awaited = append(awaited, r.GetPendingDestination(other))
+			if awaited = append(awaited, r.GetPendingDestination(other)); other.Id < change.Id {
+				awaited = append(awaited, other)
+			}
 		}
+		return append(awaited, listAttempted(r.GetQueue(replica.GetKey(file)))...)
+	}
+	if awaited = listRequired(r, change); file == nil {
 		return awaited
 	}
-	for _, id := range change.PrerequisiteIds {
-		awaited = append(awaited, r.GetChange(id))
-	}
-	if file == nil {
-		return awaited
-	}
-	queue := r.GetQueue(replica.GetKey(file))
-	index := slices.Index(queue, change)
-	awaited = slices.Concat(awaited, queue[max(index-1, 0):index], listAttempted(queue))
 	r.VisitPredecessors(change, func(earlier *record.Change) bool {
 		if awaitsSuperseded(r, earlier) {
 			return true
@@ -105,7 +91,7 @@ func listAwaited(r *replica.Reconciliation, change *record.Change) (awaited []*r
 		awaited = append(awaited, earlier)
 		return false
 	})
-	return awaited
+	return append(awaited, u.listUnstoredPredecessors(r, []*record.Change{change})...)
 }
 
 // awaitsSuperseded reports whether change has a superseded prerequisite. Later changes overtake it, because

@@ -60,13 +60,13 @@ func (s *scheduler) wakeAfterName(waiter successor, blocker *record.Change) {
 		return
 	}
 	s.successors[key] = append(s.successors[key], waiter)
-	s.schedule(newJob(blocker), false)
+	s.schedule(newJob(blocker), urgencyNone)
 }
 
 // wakeSuccessors needs s.mu.
 func (s *scheduler) wakeSuccessors(key namespace.Key) {
 	for _, waiter := range s.successors[key] {
-		s.schedule(waiter.job, false)
+		s.schedule(waiter.job, urgencyNone)
 	}
 	delete(s.successors, key)
 }
@@ -127,7 +127,7 @@ func (s *scheduler) unclaim(changes []*record.Change) {
 	defer s.mu.Unlock()
 	for _, change := range changes {
 		delete(s.claimedIDs, change.Id)
-		s.schedule(newJob(change), false)
+		s.schedule(newJob(change), urgencyNone)
 	}
 }
 
@@ -174,18 +174,21 @@ func (s *scheduler) wakeAfterChange(dependent job, prerequisite *record.Change) 
 		}
 	}
 	if len(dependents) == 0 { // Having a dependent shortens the holds on prerequisite.
-		s.schedule(newJob(prerequisite), false)
+		s.schedule(newJob(prerequisite), urgencyNone)
 	}
 }
 
-// wakeDependents schedules the jobs that wait for changes, which they continue to wait for.
+// wakeDependents schedules the jobs that wait for changes, a prefix of a queue, or for their name.
 func (s *scheduler) wakeDependents(changes []*record.Change) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, change := range changes {
 		for _, dependent := range s.dependents[change.Id] {
-			s.schedule(dependent, false)
+			s.schedule(dependent, urgencyNone)
 		}
+	}
+	for _, waiter := range s.successors[replica.GetKey(changes[0].GetFile())] {
+		s.schedule(waiter.job, urgencyNone)
 	}
 }
 
@@ -202,7 +205,11 @@ func (s *scheduler) OnChangeAdded(change *record.Change) {
 	s.recordTemporaryUse(change)
 	// Other outcomes may wait for an attempted put, also after a restart.
 	added, file := newJob(change), change.GetFile()
-	s.schedule(added, file.GetIsConflictCopy() || file.GetAttempt() != nil)
+	if file.GetIsConflictCopy() || file.GetAttempt() != nil {
+		s.schedule(added, urgencyAwaited)
+	} else {
+		s.schedule(added, urgencyNone)
+	}
 	s.wakeSuccessors(added.key)
 	if file.GetIsSuperseded() { // See awaitsSuperseded.
 		for _, dependent := range s.dependents[change.Id] {
@@ -240,7 +247,7 @@ func (s *scheduler) OnChangeRemoved(change *record.Change, isRetired bool) {
 		return
 	}
 	for _, dependent := range s.dependents[change.Id] {
-		s.schedule(dependent, false)
+		s.schedule(dependent, urgencyNone)
 	}
 	delete(s.dependents, change.Id)
 	delete(s.preparedIDs, change.Id)
@@ -250,13 +257,17 @@ func (s *scheduler) OnChangeRemoved(change *record.Change, isRetired bool) {
 	}
 }
 
-// OnHeadChanged implements replica.Observer. The remote version stays hidden until the conflict is
-// resolved, so the name goes first.
-func (s *scheduler) OnHeadChanged(key namespace.Key) {
+// OnHeadChanged implements replica.Observer. A racing version stays hidden until the conflict is
+// resolved, so its name goes first.
+func (s *scheduler) OnHeadChanged(key namespace.Key, isRacing bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if task := s.tasks[target{key: key}]; task != nil && task.cancelStep != nil {
 		task.cancelStep()
 	}
-	s.schedule(job{target: target{key: key}}, true)
+	level := urgencyAwaited
+	if isRacing {
+		level = urgencyRacing
+	}
+	s.schedule(job{target: target{key: key}}, level)
 }

@@ -3,10 +3,6 @@ package simulation
 import (
 	"path"
 	"slices"
-	"strings"
-
-	"sitefs/internal/namespace"
-	"sitefs/internal/record"
 )
 
 // Each user has files of its own in orderedDirectory, as a database has its journal and a repository its references.
@@ -36,8 +32,8 @@ type changeSequence struct {
 	restored *directoryState
 	// hasFailed is set after a change whose outcome the client never learned.
 	hasFailed bool
-	// wasFenced is set once another gateway has given up waiting for one of the puts.
-	wasFenced bool
+	// shownIndexes holds, for each other gateway's process, the lowest index in states that it can have reached.
+	shownIndexes map[*process]int
 }
 
 func (q *changeSequence) getName(index int) string {
@@ -47,7 +43,7 @@ func (q *changeSequence) getName(index int) string {
 // changeInOrder makes a few changes, each after the previous one was acknowledged.
 func (c *client) changeInOrder() error {
 	if c.sequence == nil {
-		c.sequence = &changeSequence{writer: *c, disk: c.getCurrentDisk(), states: []directoryState{{}}}
+		c.sequence = &changeSequence{writer: *c, disk: c.getCurrentDisk(), states: []directoryState{{}}, shownIndexes: map[*process]int{}}
 		c.model.sequences = append(c.model.sequences, c.sequence)
 	}
 	sequence := c.sequence
@@ -96,27 +92,7 @@ func (q *changeSequence) applyChange(s *session) error {
 	return s.renameOnto(q.getName(source), q.getName(destination))
 }
 
-func (m *model) observeFence(header *record.EntryHeader) {
-	key := namespace.NewKey(header.DirectoryId, header.Head.Name)
-	isFence := header.Head.SaveId == m.headSaveIDs[key] || namespace.GetLastLive(header.Head) == nil
-	m.headSaveIDs[key] = header.Head.SaveId
-	for _, sequence := range m.sequences {
-		sequence.wasFenced = sequence.wasFenced || isFence && strings.HasPrefix(header.Head.Name, sequence.writer.identity.User+".")
-	}
-}
-
-// permits reports whether a site whose last change in order led to state may show shown. New files are stored
-// in parallel, and P3 requires a stored one to appear even if the put before it was fenced.
-func (q *changeSequence) permits(state, shown directoryState) bool {
-	for index, expected := range state {
-		if mayBeNew := expected == nil && q.wasFenced; !mayBeNew && shown[index] != expected {
-			return false
-		}
-	}
-	return true
-}
-
-// checkDirectoryOrder checks that the gateway shows a prefix of each other gateway's client's changes.
+// checkDirectoryOrder checks that the gateway shows a growing prefix of each other gateway's client's changes.
 func (g *gatewayMachine) checkDirectoryOrder() {
 	if g.site == nil || g.mayStop {
 		return
@@ -129,9 +105,11 @@ func (g *gatewayMachine) checkDirectoryOrder() {
 		for index := range shown {
 			shown[index] = g.model.getVersionContent(lookUpPath(g.site, sequence.getName(index)).Version)
 		}
-		isRestored := sequence.restored != nil && shown == *sequence.restored
-		if !isRestored && !slices.ContainsFunc(sequence.states, func(state directoryState) bool { return sequence.permits(state, shown) }) {
-			g.fail("%s shows the files of %s as %v, expected one of %v", g.name, sequence.writer.identity.User, shown, sequence.states)
+		permitted := sequence.states[sequence.shownIndexes[g.process]:]
+		if index := slices.Index(permitted, shown); index >= 0 {
+			sequence.shownIndexes[g.process] += index
+		} else if sequence.restored == nil || shown != *sequence.restored {
+			g.fail("%s shows the files of %s as %v, expected one of %v", g.name, sequence.writer.identity.User, shown, permitted)
 		}
 	}
 }

@@ -75,7 +75,6 @@ func (m *machine) observePut(objectKey string, body []byte) {
 		return
 	}
 	m.checkPacks(header)
-	m.model.observeFence(header)
 	if header.Head.IsTombstone {
 		m.model.tombstoneGenerations[namespace.NewKey(header.DirectoryId, header.Head.Name)] = header.Generation
 	}

@@ -127,8 +127,6 @@ type model struct {
 	contents []*content
 	// heads holds the current content of each entry object.
 	heads map[string]*content
-	// headSaveIDs holds the save ID of the last put at each name.
-	headSaveIDs map[namespace.Key]uint64
 	// tombstoneGenerations holds the generation of the last tombstone that was stored at each name.
 	tombstoneGenerations map[namespace.Key]uint64
 	// orders holds the order of the contents of each fixed name.
@@ -154,7 +152,7 @@ func newModel() *model {
 	return &model{
 		contents: []*content{nil}, heads: map[string]*content{}, turns: map[string]*turn{}, tombstoneGenerations: map[namespace.Key]uint64{},
 		gapCounts: map[string]int{}, statuses: map[string]lastStatus{}, orders: map[string]*versionOrder{}, removalCounts: map[*gatewayMachine]int{},
-		withheldLoads: map[[2]string]bool{}, headSaveIDs: map[namespace.Key]uint64{},
+		withheldLoads: map[[2]string]bool{},
 	}
 }
 

@@ -34,7 +34,7 @@ var mutations = map[string]mutation{
 				"if outcomes = append(outcomes, newOutcomeRecord(head)); false {"},
 	}},
 	"a remotely changed name goes to the front of the upload queue": {"hides generation", []edit{
-		{"uploader/wait.go", "s.schedule(job{target: target{key: key}}, true)", "s.schedule(job{target: target{key: key}}, false)"},
+		{"uploader/wait.go", "level = urgencyRacing", "level = urgencyNone"},
 	}},
 	"a lost disk is noticed": {lostEdit, []edit{
 		{"site/disk.go", "s.Volume.RecordBaseLoss(ctx, lastUseTime)", "error(nil)"},

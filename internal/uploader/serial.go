@@ -1,0 +1,98 @@
+package uploader
+
+import (
+	"slices"
+
+	"sitefs/internal/record"
+	"sitefs/internal/replica"
+)
+
+// Deferring outcomes does not keep the order if the gateway is cut off between two parallel puts: the missing one
+// is fenced, because the stored one has to appear within 30 seconds. So a put is also made only after the client's
+// earlier changes in the directory are stored, except in bulk, where that would be too slow.
+
+const (
+	// bulkChangeCount is the number of a client's pending changes in a directory from which their puts are parallel.
+	bulkChangeCount = 16
+	// bulkTotalChangeCount is the same with the changes of transient names counted too.
+	bulkTotalChangeCount = 4 * bulkChangeCount
+)
+
+// listSerialChanges returns the pending changes that the client of change made in its directory, newest first and
+// without those of transient names, or nil in bulk.
+func listSerialChanges(r *replica.Reconciliation, change *record.Change) (pending []*record.Change, isBulk bool) {
+	totalCount := 0
+	r.VisitClientChanges(change, func(other *record.Change) bool {
+		if totalCount++; !isTransient(getVersion(other).Name) {
+			pending = append(pending, other)
+		}
+		isBulk = len(pending) == bulkChangeCount || totalCount == bulkTotalChangeCount
+		return !isBulk
+	})
+	if isBulk {
+		return nil, true
+	}
+	return pending, false
+}
+
+// listUnstoredPredecessors returns the changes that must be stored before the put of changes is made.
+func (u *upload) listUnstoredPredecessors(r *replica.Reconciliation, changes []*record.Change) (unstored []*record.Change) {
+	if isTransient(getLastVersion(changes).Name) {
+		return nil
+	}
+	for index, change := range changes {
+		if index > 0 && change.GetFile().ClientId == changes[index-1].GetFile().ClientId {
+			continue
+		}
+		pending, _ := listSerialChanges(r, change)
+		for _, earlier := range pending {
+			isUnstored := earlier.Id < changes[0].Id && !isDeferred(r, earlier)
+			if isUnstored && !u.scheduler.hasFailed(replica.GetKey(earlier.GetFile())) && !mayAwaitChangeFrom(r, earlier, changes[0].Id) {
+				unstored = append(unstored, earlier)
+			}
+		}
+	}
+	return unstored
+}
+
+// awaitUnstoredPredecessors reports whether changes have any, and then makes the task run again when one advances.
+func (u *upload) awaitUnstoredPredecessors(r *replica.Reconciliation, changes []*record.Change) bool {
+	unstored := u.listUnstoredPredecessors(r, changes)
+	for _, earlier := range unstored {
+		u.awaitPredecessor(changes, earlier)
+	}
+	return len(unstored) > 0
+}
+
+// mayAwaitChangeFrom reports whether the put of change may have a direct or indirect prerequisite with an ID of at
+// least firstID, which therefore must not wait for it. The source of a rename whose destination lost a race does.
+func mayAwaitChangeFrom(r *replica.Reconciliation, change *record.Change, firstID uint64) bool {
+	isLater := func(awaited *record.Change) bool { return awaited.Id >= firstID || awaited.GetFile().GetIsSuperseded() }
+	return canReach(change, isLater, func(dependent *record.Change) []*record.Change { return listRequired(r, dependent) })
+}
+
+// listRequired returns the prerequisites of change, and the changes of its name that are stored before or with it.
+func listRequired(r *replica.Reconciliation, change *record.Change) []*record.Change {
+	required := listPendingPrerequisites(r, []*record.Change{change})
+	if change.GetFile() == nil {
+		return required
+	}
+	queue := r.GetQueue(replica.GetKey(change.GetFile()))
+	index := slices.Index(queue, change)
+	return slices.Concat(required, queue[max(index-1, 0):index], listAttempted(queue))
+}
+
+// canReach reports whether start, or a change that listNext leads to, satisfies isTarget. It skips nil changes.
+func canReach(start *record.Change, isTarget func(*record.Change) bool, listNext func(*record.Change) []*record.Change) bool {
+	isVisited := map[*record.Change]bool{nil: true}
+	for queue := []*record.Change{start}; len(queue) > 0; queue = queue[1:] {
+		if change := queue[0]; !isVisited[change] {
+			if isTarget(change) {
+				return true
+			}
+			isVisited[change] = true
+			queue = append(queue, listNext(change)...)
+		}
+	}
+	return false
+}
