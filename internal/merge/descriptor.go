@@ -3,7 +3,6 @@ package merge
 import (
 	"bytes"
 	"cmp"
-	"hash/crc32"
 	"slices"
 
 	"sitefs/internal/security"
@@ -16,37 +15,6 @@ const (
 	// domainUsersRID is the relative identifier of the group that holds every user of a domain.
 	domainUsersRID = 513
 )
-
-// Descriptors merges two changes of the encoded security descriptor base, entry by entry. If a grant by one
-// side would undo a revocation by the other, the result grants only what both grant, and isExact is false.
-func Descriptors(base, local, remote []byte) (merged []byte, isExact bool) {
-	switch {
-	case bytes.Equal(remote, base):
-		return local, true
-	case bytes.Equal(local, base), bytes.Equal(local, remote):
-		return remote, true
-	}
-	parsedBase, parsedLocal, parsedRemote := parseDescriptor(base), parseDescriptor(local), parseDescriptor(remote)
-	if parsedBase == nil || parsedLocal == nil || parsedRemote == nil { // An imported file has no descriptor of its own.
-		return Restrict(remote, local), false
-	}
-	dacl, isExact := mergeDACLs(parsedBase.DACL, parsedLocal.DACL, parsedRemote.DACL)
-	result := *parsedRemote
-	result.DACL = dacl
-	result.Control = mergeBits(parsedBase.Control, parsedLocal.Control, parsedRemote.Control)
-	if parsedRemote.Owner == parsedBase.Owner {
-		result.Owner = parsedLocal.Owner
-	}
-	if parsedRemote.Group == parsedBase.Group {
-		result.Group = parsedLocal.Group
-	}
-	if isSameACL(parsedRemote.SACL, parsedBase.SACL) {
-		result.SACL = parsedLocal.SACL
-	}
-	keepsLocalOwner := parsedLocal.Owner == parsedBase.Owner || parsedLocal.Owner == result.Owner
-	merged, isComplete := encodeDescriptor(result)
-	return merged, isExact && keepsLocalOwner && isComplete
-}
 
 // Restrict returns descriptor without the access that limit does not grant. If either is absent, which
 // means inherited, there is nothing to compare, and it returns the other.
@@ -107,7 +75,12 @@ func encodeDACL(encoded []byte) []byte {
 	return encoded
 }
 
-func hashDACL(encoded []byte) uint32 { return crc32.ChecksumIEEE(encodeDACL(encoded)) }
+func parseDACL(encoded []byte) *security.ACL {
+	if descriptor := parseDescriptor(encoded); descriptor != nil {
+		return descriptor.DACL
+	}
+	return nil
+}
 
 // replaceDACL returns descriptor with the DACL of source.
 func replaceDACL(descriptor, source []byte) []byte {
@@ -183,40 +156,6 @@ func isUniversal(sid security.SID) bool {
 	return slices.Contains([]security.SID{security.Everyone, security.Network, security.AuthenticatedUsers, security.Users}, sid)
 }
 
-// isKnownToOverlap reports whether some user is both a and b. Other group memberships are unknown here.
-func isKnownToOverlap(a, b security.SID) bool {
-	holdsAllUsers := func(sid security.SID) bool {
-		_, relativeID := sid.Split()
-		return isUniversal(sid) || relativeID == domainUsersRID
-	}
-	return a == b || holdsAllUsers(a) || holdsAllUsers(b)
-}
-
-func mergeDACLs(base, local, remote *security.ACL) (merged *security.ACL, isExact bool) {
-	switch {
-	case isSameACL(remote, base):
-		return local, true
-	case isSameACL(local, base), isSameACL(local, remote):
-		return remote, true
-	}
-	localEntries, remoteEntries := listEntries(local), listEntries(remote)
-	baseMasks, localMasks, remoteMasks := sumMasks(listEntries(base)), sumMasks(localEntries), sumMasks(remoteEntries)
-	// Sorting changes the meaning of a list that is not in the canonical order.
-	isCanonical := slices.IsSortedFunc(localEntries, compareCanonically) && slices.IsSortedFunc(remoteEntries, compareCanonically)
-	if !isCanonical || undoesRevocation(baseMasks, localMasks, remoteMasks) || undoesRevocation(baseMasks, remoteMasks, localMasks) {
-		return intersectDACLs(remote, local), false
-	}
-	merged = &security.ACL{}
-	for _, entry := range slices.Concat(remoteEntries, localEntries) {
-		key := withMask(entry, 0)
-		if mask := mergeBits(baseMasks[key], localMasks[key], remoteMasks[key]); mask != 0 || entry.SID == security.OwnerRights {
-			merged.Entries = addEntry(merged.Entries, withMask(entry, mask))
-		}
-	}
-	slices.SortStableFunc(merged.Entries, compareCanonically)
-	return merged, true
-}
-
 // listGains returns, as entries, the rights that after allows or no longer denies in comparison with before.
 func listGains(before, after map[security.ACE]uint32) (gains []security.ACE) {
 	for entry, mask := range after {
@@ -230,20 +169,6 @@ func listGains(before, after map[security.ACE]uint32) (gains []security.ACE) {
 		}
 	}
 	return gains
-}
-
-// undoesRevocation reports whether granting gives somebody a right that revoking has taken from them.
-func undoesRevocation(base, granting, revoking map[security.ACE]uint32) bool {
-	revocations, extraRights := listGains(revoking, base), sumMasks(listGains(revoking, granting))
-	for _, grant := range listGains(base, granting) {
-		rights := grant.Mask & extraRights[withMask(grant, 0)] // A grant that both sides made undoes nothing.
-		for _, revocation := range revocations {
-			if rights&revocation.Mask != 0 && isKnownToOverlap(grant.SID, revocation.SID) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // intersectDACLs returns a list that grants no token more than either a or b does.

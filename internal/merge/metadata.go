@@ -8,13 +8,10 @@ import (
 )
 
 // Metadata has two groups of fields, each with a stamp that rises at every change of the group: the
-// attributes with the extended attributes, and the security descriptor. The base of a merge is in
+// attributes with the extended attributes, and the security descriptor. The base of a merge of attributes is in
 // Metadata.ancestors. There can be several, because some of a site's changes may have been stored already.
 
-const (
-	maxAncestorCount     = 8
-	maxReplacedDACLCount = 8
-)
+const maxAncestorCount = 8
 
 // CopyMetadata returns a shallow copy of metadata, which may be nil, without its ancestors.
 func CopyMetadata(metadata *record.Metadata) *record.Metadata {
@@ -22,6 +19,13 @@ func CopyMetadata(metadata *record.Metadata) *record.Metadata {
 	CopyTimes(copied, metadata)
 	copyAttributes(copied, metadata)
 	copySecurity(copied, metadata)
+	return copied
+}
+
+// CopyForIndex returns the form of metadata that the shared state keeps.
+func CopyForIndex(metadata *record.Metadata) *record.Metadata {
+	copied := CopyMetadata(metadata)
+	trimAccessChanges(copied, maxStoredAccessChangeCount)
 	return copied
 }
 
@@ -42,7 +46,8 @@ func copyAttributes(destination, source *record.Metadata) {
 func copySecurity(destination, source *record.Metadata) {
 	destination.SecurityDescriptor = source.GetSecurityDescriptor()
 	destination.SecurityStamp = source.GetSecurityStamp()
-	destination.ReplacedDaclHashes = source.GetReplacedDaclHashes()
+	destination.AccessChanges = source.GetAccessChanges()
+	destination.UnlistedAccessStamp = source.GetUnlistedAccessStamp()
 }
 
 func haveSameAttributes(a, b *record.Metadata) bool {
@@ -55,7 +60,7 @@ func haveSameDescriptor(a, b *record.Metadata) bool {
 
 // HaveSameDACL reports whether a and b differ at most in their owner, group and SACL.
 func HaveSameDACL(a, b *record.Metadata) bool {
-	return bytes.Equal(encodeDACL(a.GetSecurityDescriptor()), encodeDACL(b.GetSecurityDescriptor()))
+	return haveSameDescriptor(a, b) || bytes.Equal(encodeDACL(a.GetSecurityDescriptor()), encodeDACL(b.GetSecurityDescriptor()))
 }
 
 // HaveSameStamps reports whether a and b are the same state of one file's attributes and descriptor.
@@ -79,7 +84,9 @@ func Derive(next, previous *record.Metadata, now int64) *record.Metadata {
 	}
 	if !haveSameDescriptor(next, previous) {
 		derived.SecurityStamp = max(now, previous.SecurityStamp+1)
-		recordReplacedDACL(derived, previous)
+		derived.UnlistedAccessStamp = getUnlistedStamp(previous)
+		derived.AccessChanges = append(slices.Clip(previous.AccessChanges), newAccessChange(previous.SecurityDescriptor, derived.SecurityDescriptor, derived.SecurityStamp))
+		trimAccessChanges(derived, maxPendingAccessChangeCount)
 	}
 	if derived.Ancestors = previous.Ancestors; !HaveSameStamps(derived, previous) {
 		derived.Ancestors = AppendAncestor(previous.Ancestors, previous)
@@ -89,7 +96,7 @@ func Derive(next, previous *record.Metadata, now int64) *record.Metadata {
 
 // AppendAncestor returns ancestors followed by latest. The first one is never dropped, because it is stored.
 func AppendAncestor(ancestors []*record.Metadata, latest *record.Metadata) []*record.Metadata {
-	ancestor := &record.Metadata{SecurityDescriptor: latest.SecurityDescriptor, SecurityStamp: latest.SecurityStamp}
+	ancestor := &record.Metadata{SecurityStamp: latest.SecurityStamp}
 	copyAttributes(ancestor, latest)
 	if ancestors = append(slices.Clone(ancestors), ancestor); len(ancestors) > maxAncestorCount {
 		return slices.Delete(ancestors, 1, 2)
@@ -97,30 +104,18 @@ func AppendAncestor(ancestors []*record.Metadata, latest *record.Metadata) []*re
 	return ancestors
 }
 
-// recordReplacedDACL adds the DACLs that replaced has and had to those that metadata had.
-func recordReplacedDACL(metadata, replaced *record.Metadata) {
-	var hashes []uint32
-	current := hashDACL(metadata.SecurityDescriptor)
-	for _, hash := range slices.Concat([]uint32{hashDACL(replaced.SecurityDescriptor)}, metadata.ReplacedDaclHashes, replaced.ReplacedDaclHashes) {
-		if hash != current && !slices.Contains(hashes, hash) {
-			hashes = append(hashes, hash)
-		}
-	}
-	metadata.ReplacedDaclHashes = hashes[:min(len(hashes), maxReplacedDACLCount)]
-}
-
 // Continue returns the metadata of a temporary file that replaces original in a save. An application
 // copies the DACL to its temporary file, so one that original had earlier is not a change.
 func Continue(temporary, original *record.Metadata) *record.Metadata {
 	continued := CopyMetadata(temporary)
-	if hashes := original.GetReplacedDaclHashes(); len(hashes) > 0 && slices.Contains(hashes, hashDACL(continued.SecurityDescriptor)) {
+	if len(original.GetAccessChanges()) > 0 && !haveSameDescriptor(temporary, original) && isEarlierDACL(continued.SecurityDescriptor, original) {
 		continued.SecurityDescriptor = replaceDACL(continued.SecurityDescriptor, original.SecurityDescriptor)
 	}
 	return continued
 }
 
 // ByStamp returns a copy of local with each group of remote that has a higher stamp. It is the whole
-// merge of format version 1, and of a local change that has no ancestors.
+// merge of format version 1.
 func ByStamp(local, remote *record.Metadata) *record.Metadata {
 	merged := CopyMetadata(local)
 	if remote.GetAttributesStamp() > local.GetAttributesStamp() {
@@ -137,13 +132,16 @@ func ByStamp(local, remote *record.Metadata) *record.Metadata {
 // says that remote may be a successor of local.
 func Metadata(local, remote *record.Metadata, mayBeRepeated bool) (merged *record.Metadata, isExact bool) {
 	merged = ByStamp(local, remote)
-	if len(local.GetAncestors()) == 0 || remote == nil {
+	if local == nil || remote == nil {
 		return merged, true
+	}
+	isExact = mergeSecurity(merged, local, remote)
+	if len(local.Ancestors) == 0 {
+		return merged, isExact
 	}
 	if isSuccessor := mayBeRepeated && remote.AttributesStamp >= local.AttributesStamp; !isSuccessor {
 		mergeAttributes(merged, local, remote)
 	}
-	isExact = mergeSecurity(merged, local, remote, mayBeRepeated && remote.SecurityStamp >= local.SecurityStamp)
 	switch index := slices.IndexFunc(local.Ancestors, func(ancestor *record.Metadata) bool { return HaveSameStamps(ancestor, remote) }); {
 	case HaveSameStamps(merged, remote): // Everything is stored.
 	case index >= 0:
@@ -154,17 +152,18 @@ func Metadata(local, remote *record.Metadata, mayBeRepeated bool) (merged *recor
 	return merged, isExact
 }
 
-// listBases returns the ancestors of local that remote may descend from, in the group whose stamp getStamp
-// returns. It returns none unless both sides have changed that group.
-func listBases(local, remote *record.Metadata, getStamp func(*record.Metadata) int64) (bases []*record.Metadata) {
-	if getStamp(local) == getStamp(local.Ancestors[0]) {
+// listBases returns the ancestors of local that the attributes of remote may descend from. It returns none
+// unless both sides have changed their attributes.
+func listBases(local, remote *record.Metadata) (bases []*record.Metadata) {
+	if local.AttributesStamp == local.Ancestors[0].GetAttributesStamp() {
 		return nil
 	}
 	for _, ancestor := range local.Ancestors {
-		if getStamp(ancestor) == getStamp(remote) {
+		stamp := ancestor.GetAttributesStamp()
+		if stamp == remote.AttributesStamp {
 			return nil
 		}
-		if getStamp(ancestor) < getStamp(remote) && getStamp(ancestor) != getStamp(local) {
+		if stamp < remote.AttributesStamp && stamp != local.AttributesStamp {
 			bases = append(bases, ancestor)
 		}
 	}
@@ -173,7 +172,7 @@ func listBases(local, remote *record.Metadata, getStamp func(*record.Metadata) i
 
 // mergeAttributes merges each attribute bit by itself, and the extended attributes as a whole.
 func mergeAttributes(merged, local, remote *record.Metadata) {
-	bases := listBases(local, remote, (*record.Metadata).GetAttributesStamp)
+	bases := listBases(local, remote)
 	if len(bases) == 0 || haveSameAttributes(local, remote) {
 		return
 	}
@@ -187,33 +186,7 @@ func mergeAttributes(merged, local, remote *record.Metadata) {
 	}
 }
 
-func mergeBits[T uint16 | uint32](base, local, remote T) T {
+func mergeBits(base, local, remote uint32) uint32 {
 	changed := base ^ local
 	return local&changed | remote&^changed
-}
-
-func mergeSecurity(merged, local, remote *record.Metadata, mayBeSuccessor bool) (isExact bool) {
-	bases := listBases(local, remote, (*record.Metadata).GetSecurityStamp)
-	if len(bases) == 0 || haveSameDescriptor(local, remote) {
-		return true
-	}
-	// A save carries a descriptor that an earlier change may have published, and another site changed since.
-	hasReplacedLocal := remote.SecurityStamp > local.SecurityStamp && slices.Contains(remote.ReplacedDaclHashes, hashDACL(local.SecurityDescriptor))
-	if mayBeSuccessor || hasReplacedLocal {
-		bases = append(bases, local)
-	}
-	// The true base is unknown, so the result may grant only what the merge from every candidate grants.
-	isExact = true
-	for index, base := range bases {
-		descriptor, isBaseExact := Descriptors(base.SecurityDescriptor, local.SecurityDescriptor, remote.SecurityDescriptor)
-		if index > 0 && !bytes.Equal(descriptor, merged.SecurityDescriptor) {
-			descriptor, isBaseExact = Restrict(descriptor, merged.SecurityDescriptor), false
-		}
-		merged.SecurityDescriptor = descriptor
-		isExact = isExact && isBaseExact
-	}
-	merged.SecurityStamp = max(local.SecurityStamp, remote.SecurityStamp) + 1
-	recordReplacedDACL(merged, local)
-	recordReplacedDACL(merged, remote)
-	return isExact
 }

@@ -24,6 +24,13 @@ func encodeGrants(trustees ...security.SID) []byte {
 	return descriptor.Encode()
 }
 
+// mergeChanges merges two changes of the descriptor base.
+func mergeChanges(base, local, remote []byte) (descriptor []byte, isExact bool) {
+	previous := &record.Metadata{SecurityDescriptor: base}
+	merged, isExact := Metadata(Derive(&record.Metadata{SecurityDescriptor: local}, previous, 1), Derive(&record.Metadata{SecurityDescriptor: remote}, previous, 2), false)
+	return merged.SecurityDescriptor, isExact
+}
+
 func TestDescriptors(t *testing.T) {
 	for name, test := range map[string]struct {
 		base, local, remote, expected []byte
@@ -36,7 +43,7 @@ func TestDescriptors(t *testing.T) {
 		"private file and a grant": {encodeGrants(security.Users), encodeGrants(alice), encodeGrants(security.Users, bob), encodeGrants(alice), false},
 		"imported file":            {nil, encodeGrants(alice, bob), encodeGrants(alice, carol), encodeGrants(alice), false},
 	} {
-		merged, isExact := Descriptors(test.base, test.local, test.remote)
+		merged, isExact := mergeChanges(test.base, test.local, test.remote)
 		require.Equal(t, parseDescriptor(test.expected), parseDescriptor(merged), name)
 		require.Equal(t, test.isExact, isExact, name)
 	}
@@ -77,7 +84,7 @@ func TestRestrictGrantsOnlyWhatBothGrant(t *testing.T) {
 func TestDescriptorsLoseNoRevocation(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		base, local, remote := drawDescriptor(t, nil, carol), drawDescriptor(t, nil, carol), drawDescriptor(t, nil, carol)
-		merged, _ := Descriptors(base, local, remote)
+		merged, _ := mergeChanges(base, local, remote)
 		for _, user := range []security.SID{alice, bob, carol} {
 			revoked := computeAccess(base, user, "") &^ (computeAccess(local, user, "") & computeAccess(remote, user, ""))
 			require.Zero(t, computeAccess(merged, user, "")&revoked)
@@ -110,6 +117,76 @@ func TestMetadata(t *testing.T) {
 		merged, _ := Metadata(test.local, test.remote, test.mayBeRepeated)
 		require.Equal(t, parseDescriptor(encodeGrants(test.expected...)), parseDescriptor(merged.SecurityDescriptor), name)
 		require.GreaterOrEqual(t, merged.SecurityStamp, max(test.local.SecurityStamp, test.remote.SecurityStamp), name)
+	}
+}
+
+func listTrustees(metadata *record.Metadata) (trustees []security.SID) {
+	for _, entry := range parseDACL(metadata.SecurityDescriptor).Entries {
+		trustees = append(trustees, entry.SID)
+	}
+	return trustees
+}
+
+// Any state can be changed, or merged with any other, however stale. Each trustee is granted once.
+func TestMergesInAnyOrderKeepEveryChange(t *testing.T) {
+	type state struct {
+		metadata         *record.Metadata
+		granted, revoked []security.SID
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		states := []state{{metadata: setGrants(nil, 0, alice, bob, carol), granted: []security.SID{alice, bob, carol}}}
+		for step := range uint32(30) {
+			next := rapid.SampledFrom(states).Draw(t, "state")
+			trustees, now := listTrustees(next.metadata), rapid.Int64Range(0, 5).Draw(t, "time")
+			switch kind := rapid.IntRange(0, 3).Draw(t, "kind"); {
+			case kind == 0:
+				added := security.NewSID(5, 21, step)
+				next.metadata = setGrants(next.metadata, now, append(trustees, added)...)
+				next.granted = append(slices.Clip(next.granted), added)
+			case kind == 1 && len(trustees) > 0:
+				index := rapid.IntRange(0, len(trustees)-1).Draw(t, "revoked")
+				next.revoked = append(slices.Clip(next.revoked), trustees[index])
+				next.metadata = setGrants(next.metadata, now, slices.Delete(trustees, index, index+1)...)
+			default:
+				other := rapid.SampledFrom(states).Draw(t, "other")
+				merged, isExact := Metadata(next.metadata, CopyForIndex(other.metadata), false)
+				require.True(t, isExact)
+				require.ElementsMatch(t, listTrustees(merged), listTrustees(Continue(other.metadata, merged)))
+				next = state{merged, slices.Concat(next.granted, other.granted), slices.Concat(next.revoked, other.revoked)}
+			}
+			expected := slices.Compact(slices.Sorted(slices.Values(next.granted)))
+			expected = slices.DeleteFunc(expected, func(trustee security.SID) bool { return slices.Contains(next.revoked, trustee) })
+			require.ElementsMatch(t, expected, listTrustees(next.metadata))
+			states = append(states, next)
+		}
+	})
+}
+
+func TestMergeAfterChangesHaveLeftTheList(t *testing.T) {
+	base := setGrants(nil, 0, alice, bob)
+	granted := setGrants(base, 1, alice, bob, carol)
+	latest, trustees := setGrants(granted, 2, alice), []security.SID{alice}
+	for index := range uint32(2 * maxStoredAccessChangeCount) {
+		trustees = append(trustees, security.NewSID(5, 21, index))
+		latest = setGrants(latest, 3, trustees...)
+	}
+	stored := CopyForIndex(latest)
+	require.Len(t, stored.AccessChanges, maxStoredAccessChangeCount)
+	for name, test := range map[string]struct {
+		local, remote *record.Metadata
+		expected      []security.SID
+		isExact       bool
+	}{
+		"many unstored changes": {latest, CopyForIndex(granted), trustees, true},
+		"a repeated change":     {latest, stored, trustees, true},
+		"the next change":       {setGrants(stored, 4, trustees[1:]...), stored, trustees[1:], true},
+		"a stale save":          {CopyForIndex(granted), stored, trustees, true},
+		"a stale grant":         {granted, stored, []security.SID{alice}, false},
+		"a stale revocation":    {setGrants(base, 1, bob), stored, nil, false},
+	} {
+		merged, isExact := Metadata(test.local, test.remote, false)
+		require.Equal(t, test.expected, listTrustees(merged), name)
+		require.Equal(t, test.isExact, isExact, name)
 	}
 }
 

@@ -48,7 +48,7 @@ func (a applier) resolveHead(key Key, head, old *record.Version) *record.Version
 	} else if isMoved {
 		a.takeFileID(result.Holder)
 	}
-	metadata := merge.CopyMetadata(result.Metadata)
+	metadata := merge.CopyForIndex(result.Metadata)
 	a.forgetLocations(key, old, metadata)
 	if len(head.PreviousNames) > 0 {
 		a.PutFileLocation(metadata.FileId, key)

@@ -107,7 +107,7 @@ func ChangeMetadata(stored *record.Version, change *record.MetadataChange) (chan
 // mergeIntoStored is merge.Metadata for a change that leaves the identity and the times of stored alone.
 func mergeIntoStored(stored, change *record.Metadata, mayBeRepeated bool) (merged *record.Metadata, isExact bool) {
 	merged, isExact = merge.Metadata(change, stored, mayBeRepeated)
-	return merge.ByStamp(stored, merged), isExact
+	return merge.CopyForIndex(merge.ByStamp(stored, merged)), isExact
 }
 
 // ChangeDirectoryMetadata returns directory after a set-metadata operation. isExact is that of merge.Metadata.

@@ -244,13 +244,15 @@ type Metadata struct {
 	SecurityStamp int64 `protobuf:"varint,10,opt,name=security_stamp,json=securityStamp,proto3" json:"security_stamp,omitempty"`
 	// The file ID of the file that this one continues, after saves by temporary file and rename. 0 means file_id.
 	DocumentId uint64 `protobuf:"fixed64,50,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
-	// Only in a change, never in the index: the values that this one was derived from, oldest first,
-	// starting with the last stored one. Empty if the attributes and the descriptor are unchanged.
+	// Only in a change, never in the index: the attributes and stamps that this one was derived from, oldest
+	// first, starting with the last stored one. Empty if the attributes and the descriptor are unchanged.
 	Ancestors []*Metadata `protobuf:"bytes,51,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
-	// CRC-32 of the last DACLs that the file had before, which an application may have copied to a temporary file.
-	ReplacedDaclHashes []uint32 `protobuf:"fixed32,52,rep,packed,name=replaced_dacl_hashes,json=replacedDaclHashes,proto3" json:"replaced_dacl_hashes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The latest changes that security_descriptor results from, ordered by stamp, then by descriptor hash.
+	AccessChanges []*AccessChange `protobuf:"bytes,53,rep,name=access_changes,json=accessChanges,proto3" json:"access_changes,omitempty"`
+	// Changes with a stamp up to this one may be missing from access_changes.
+	UnlistedAccessStamp int64 `protobuf:"varint,54,opt,name=unlisted_access_stamp,json=unlistedAccessStamp,proto3" json:"unlisted_access_stamp,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -367,11 +369,160 @@ func (x *Metadata) GetAncestors() []*Metadata {
 	return nil
 }
 
-func (x *Metadata) GetReplacedDaclHashes() []uint32 {
+func (x *Metadata) GetAccessChanges() []*AccessChange {
 	if x != nil {
-		return x.ReplacedDaclHashes
+		return x.AccessChanges
 	}
 	return nil
+}
+
+func (x *Metadata) GetUnlistedAccessStamp() int64 {
+	if x != nil {
+		return x.UnlistedAccessStamp
+	}
+	return 0
+}
+
+// AccessChange is one change of a security descriptor by a client. stamp and descriptor_hash identify it.
+type AccessChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Stamp int64                  `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// CRC-32 of the old descriptor followed by the new one.
+	DescriptorHash uint32 `protobuf:"fixed32,2,opt,name=descriptor_hash,json=descriptorHash,proto3" json:"descriptor_hash,omitempty"`
+	// Bits 0 to 15 are the control flags, and bits 16 to 19 the owner, group, SACL and DACL.
+	ChangedParts  uint32          `protobuf:"varint,3,opt,name=changed_parts,json=changedParts,proto3" json:"changed_parts,omitempty"`
+	Rights        []*RightsChange `protobuf:"bytes,4,rep,name=rights,proto3" json:"rights,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccessChange) Reset() {
+	*x = AccessChange{}
+	mi := &file_entry_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessChange) ProtoMessage() {}
+
+func (x *AccessChange) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
+func (*AccessChange) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AccessChange) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *AccessChange) GetDescriptorHash() uint32 {
+	if x != nil {
+		return x.DescriptorHash
+	}
+	return 0
+}
+
+func (x *AccessChange) GetChangedParts() uint32 {
+	if x != nil {
+		return x.ChangedParts
+	}
+	return 0
+}
+
+func (x *AccessChange) GetRights() []*RightsChange {
+	if x != nil {
+		return x.Rights
+	}
+	return nil
+}
+
+// RightsChange holds the rights that a change gave or took through one DACL entry. Removing a denial gives them.
+type RightsChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// CRC-32 of a descriptor that has only that entry, with a mask of 0.
+	EntryHash uint32 `protobuf:"fixed32,1,opt,name=entry_hash,json=entryHash,proto3" json:"entry_hash,omitempty"`
+	// CRC-32 of the entry's SID, or 0 for a group that holds all users.
+	TrusteeHash   uint32 `protobuf:"fixed32,2,opt,name=trustee_hash,json=trusteeHash,proto3" json:"trustee_hash,omitempty"`
+	GainedMask    uint32 `protobuf:"varint,3,opt,name=gained_mask,json=gainedMask,proto3" json:"gained_mask,omitempty"`
+	LostMask      uint32 `protobuf:"varint,4,opt,name=lost_mask,json=lostMask,proto3" json:"lost_mask,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RightsChange) Reset() {
+	*x = RightsChange{}
+	mi := &file_entry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RightsChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RightsChange) ProtoMessage() {}
+
+func (x *RightsChange) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RightsChange.ProtoReflect.Descriptor instead.
+func (*RightsChange) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RightsChange) GetEntryHash() uint32 {
+	if x != nil {
+		return x.EntryHash
+	}
+	return 0
+}
+
+func (x *RightsChange) GetTrusteeHash() uint32 {
+	if x != nil {
+		return x.TrusteeHash
+	}
+	return 0
+}
+
+func (x *RightsChange) GetGainedMask() uint32 {
+	if x != nil {
+		return x.GainedMask
+	}
+	return 0
+}
+
+func (x *RightsChange) GetLostMask() uint32 {
+	if x != nil {
+		return x.LostMask
+	}
+	return 0
 }
 
 // Author is a user on one device at one site.
@@ -387,7 +538,7 @@ type Author struct {
 
 func (x *Author) Reset() {
 	*x = Author{}
-	mi := &file_entry_proto_msgTypes[4]
+	mi := &file_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +550,7 @@ func (x *Author) String() string {
 func (*Author) ProtoMessage() {}
 
 func (x *Author) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[4]
+	mi := &file_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +563,7 @@ func (x *Author) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Author.ProtoReflect.Descriptor instead.
 func (*Author) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{4}
+	return file_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Author) GetUser() string {
@@ -447,7 +598,7 @@ type FileName struct {
 
 func (x *FileName) Reset() {
 	*x = FileName{}
-	mi := &file_entry_proto_msgTypes[5]
+	mi := &file_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +610,7 @@ func (x *FileName) String() string {
 func (*FileName) ProtoMessage() {}
 
 func (x *FileName) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[5]
+	mi := &file_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +623,7 @@ func (x *FileName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileName.ProtoReflect.Descriptor instead.
 func (*FileName) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{5}
+	return file_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FileName) GetDirectoryId() uint64 {
@@ -501,7 +652,7 @@ type PutReference struct {
 
 func (x *PutReference) Reset() {
 	*x = PutReference{}
-	mi := &file_entry_proto_msgTypes[6]
+	mi := &file_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +664,7 @@ func (x *PutReference) String() string {
 func (*PutReference) ProtoMessage() {}
 
 func (x *PutReference) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[6]
+	mi := &file_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +677,7 @@ func (x *PutReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutReference.ProtoReflect.Descriptor instead.
 func (*PutReference) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{6}
+	return file_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PutReference) GetName() string {
@@ -603,7 +754,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_entry_proto_msgTypes[7]
+	mi := &file_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +766,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[7]
+	mi := &file_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +779,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{7}
+	return file_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Version) GetSaveId() uint64 {
@@ -826,7 +977,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_entry_proto_msgTypes[8]
+	mi := &file_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +989,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[8]
+	mi := &file_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +1002,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{8}
+	return file_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Entry) GetDirectoryId() uint64 {
@@ -927,7 +1078,7 @@ type EntryHeader struct {
 
 func (x *EntryHeader) Reset() {
 	*x = EntryHeader{}
-	mi := &file_entry_proto_msgTypes[9]
+	mi := &file_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1090,7 @@ func (x *EntryHeader) String() string {
 func (*EntryHeader) ProtoMessage() {}
 
 func (x *EntryHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[9]
+	mi := &file_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1103,7 @@ func (x *EntryHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryHeader.ProtoReflect.Descriptor instead.
 func (*EntryHeader) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{9}
+	return file_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EntryHeader) GetDirectoryId() uint64 {
@@ -1032,7 +1183,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_entry_proto_msgTypes[10]
+	mi := &file_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1195,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[10]
+	mi := &file_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1208,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{10}
+	return file_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Manifest) GetHash() []byte {
@@ -1105,7 +1256,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_entry_proto_msgTypes[11]
+	mi := &file_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1268,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[11]
+	mi := &file_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1281,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{11}
+	return file_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Chunk) GetHash() []byte {
@@ -1195,7 +1346,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x19\n" +
-	"\bwrite_id\x182 \x01(\x06R\awriteId\"\x87\x04\n" +
+	"\bwrite_id\x182 \x01(\x06R\awriteId\"\xd3\x04\n" +
 	"\bMetadata\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\x06R\x06fileId\x12\x1e\n" +
 	"\n" +
@@ -1215,8 +1366,21 @@ const file_entry_proto_rawDesc = "" +
 	" \x01(\x03R\rsecurityStamp\x12\x1f\n" +
 	"\vdocument_id\x182 \x01(\x06R\n" +
 	"documentId\x125\n" +
-	"\tancestors\x183 \x03(\v2\x17.sitefs.record.MetadataR\tancestors\x120\n" +
-	"\x14replaced_dacl_hashes\x184 \x03(\aR\x12replacedDaclHashes\"M\n" +
+	"\tancestors\x183 \x03(\v2\x17.sitefs.record.MetadataR\tancestors\x12B\n" +
+	"\x0eaccess_changes\x185 \x03(\v2\x1b.sitefs.record.AccessChangeR\raccessChanges\x122\n" +
+	"\x15unlisted_access_stamp\x186 \x01(\x03R\x13unlistedAccessStampJ\x04\b4\x105\"\xa7\x01\n" +
+	"\fAccessChange\x12\x14\n" +
+	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12'\n" +
+	"\x0fdescriptor_hash\x18\x02 \x01(\aR\x0edescriptorHash\x12#\n" +
+	"\rchanged_parts\x18\x03 \x01(\rR\fchangedParts\x123\n" +
+	"\x06rights\x18\x04 \x03(\v2\x1b.sitefs.record.RightsChangeR\x06rights\"\x8e\x01\n" +
+	"\fRightsChange\x12\x1d\n" +
+	"\n" +
+	"entry_hash\x18\x01 \x01(\aR\tentryHash\x12!\n" +
+	"\ftrustee_hash\x18\x02 \x01(\aR\vtrusteeHash\x12\x1f\n" +
+	"\vgained_mask\x18\x03 \x01(\rR\n" +
+	"gainedMask\x12\x1b\n" +
+	"\tlost_mask\x18\x04 \x01(\rR\blostMask\"M\n" +
 	"\x06Author\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\x06R\bdeviceId\x12\x12\n" +
@@ -1306,45 +1470,49 @@ func file_entry_proto_rawDescGZIP() []byte {
 	return file_entry_proto_rawDescData
 }
 
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_entry_proto_goTypes = []any{
 	(*Content)(nil),      // 0: sitefs.record.Content
 	(*Location)(nil),     // 1: sitefs.record.Location
 	(*Stream)(nil),       // 2: sitefs.record.Stream
 	(*Metadata)(nil),     // 3: sitefs.record.Metadata
-	(*Author)(nil),       // 4: sitefs.record.Author
-	(*FileName)(nil),     // 5: sitefs.record.FileName
-	(*PutReference)(nil), // 6: sitefs.record.PutReference
-	(*Version)(nil),      // 7: sitefs.record.Version
-	(*Entry)(nil),        // 8: sitefs.record.Entry
-	(*EntryHeader)(nil),  // 9: sitefs.record.EntryHeader
-	(*Manifest)(nil),     // 10: sitefs.record.Manifest
-	(*Chunk)(nil),        // 11: sitefs.record.Chunk
+	(*AccessChange)(nil), // 4: sitefs.record.AccessChange
+	(*RightsChange)(nil), // 5: sitefs.record.RightsChange
+	(*Author)(nil),       // 6: sitefs.record.Author
+	(*FileName)(nil),     // 7: sitefs.record.FileName
+	(*PutReference)(nil), // 8: sitefs.record.PutReference
+	(*Version)(nil),      // 9: sitefs.record.Version
+	(*Entry)(nil),        // 10: sitefs.record.Entry
+	(*EntryHeader)(nil),  // 11: sitefs.record.EntryHeader
+	(*Manifest)(nil),     // 12: sitefs.record.Manifest
+	(*Chunk)(nil),        // 13: sitefs.record.Chunk
 }
 var file_entry_proto_depIdxs = []int32{
 	1,  // 0: sitefs.record.Content.location:type_name -> sitefs.record.Location
 	3,  // 1: sitefs.record.Metadata.ancestors:type_name -> sitefs.record.Metadata
-	3,  // 2: sitefs.record.Version.metadata:type_name -> sitefs.record.Metadata
-	0,  // 3: sitefs.record.Version.content:type_name -> sitefs.record.Content
-	2,  // 4: sitefs.record.Version.streams:type_name -> sitefs.record.Stream
-	7,  // 5: sitefs.record.Version.replaced:type_name -> sitefs.record.Version
-	4,  // 6: sitefs.record.Version.author:type_name -> sitefs.record.Author
-	5,  // 7: sitefs.record.Version.moved_to:type_name -> sitefs.record.FileName
-	5,  // 8: sitefs.record.Version.moved_from:type_name -> sitefs.record.FileName
-	5,  // 9: sitefs.record.Version.previous_names:type_name -> sitefs.record.FileName
-	6,  // 10: sitefs.record.Version.predecessors:type_name -> sitefs.record.PutReference
-	7,  // 11: sitefs.record.Entry.version:type_name -> sitefs.record.Version
-	7,  // 12: sitefs.record.EntryHeader.head:type_name -> sitefs.record.Version
-	7,  // 13: sitefs.record.EntryHeader.history:type_name -> sitefs.record.Version
-	10, // 14: sitefs.record.EntryHeader.manifests:type_name -> sitefs.record.Manifest
-	7,  // 15: sitefs.record.EntryHeader.parent:type_name -> sitefs.record.Version
-	11, // 16: sitefs.record.Manifest.chunks:type_name -> sitefs.record.Chunk
-	1,  // 17: sitefs.record.Manifest.adopted:type_name -> sitefs.record.Location
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	4,  // 2: sitefs.record.Metadata.access_changes:type_name -> sitefs.record.AccessChange
+	5,  // 3: sitefs.record.AccessChange.rights:type_name -> sitefs.record.RightsChange
+	3,  // 4: sitefs.record.Version.metadata:type_name -> sitefs.record.Metadata
+	0,  // 5: sitefs.record.Version.content:type_name -> sitefs.record.Content
+	2,  // 6: sitefs.record.Version.streams:type_name -> sitefs.record.Stream
+	9,  // 7: sitefs.record.Version.replaced:type_name -> sitefs.record.Version
+	6,  // 8: sitefs.record.Version.author:type_name -> sitefs.record.Author
+	7,  // 9: sitefs.record.Version.moved_to:type_name -> sitefs.record.FileName
+	7,  // 10: sitefs.record.Version.moved_from:type_name -> sitefs.record.FileName
+	7,  // 11: sitefs.record.Version.previous_names:type_name -> sitefs.record.FileName
+	8,  // 12: sitefs.record.Version.predecessors:type_name -> sitefs.record.PutReference
+	9,  // 13: sitefs.record.Entry.version:type_name -> sitefs.record.Version
+	9,  // 14: sitefs.record.EntryHeader.head:type_name -> sitefs.record.Version
+	9,  // 15: sitefs.record.EntryHeader.history:type_name -> sitefs.record.Version
+	12, // 16: sitefs.record.EntryHeader.manifests:type_name -> sitefs.record.Manifest
+	9,  // 17: sitefs.record.EntryHeader.parent:type_name -> sitefs.record.Version
+	13, // 18: sitefs.record.Manifest.chunks:type_name -> sitefs.record.Chunk
+	1,  // 19: sitefs.record.Manifest.adopted:type_name -> sitefs.record.Location
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -1358,7 +1526,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -152,10 +152,10 @@ var mutations = map[string]mutation{
 		{"replica/conflict_copy.go", "metadata.SecurityDescriptor = merge.Restrict(", "_ = merge.Restrict("},
 	}},
 	"racing ACL changes are merged": {"was undone", []edit{
-		{"merge/metadata.go", "if len(bases) == 0 || haveSameDescriptor(local, remote) {", "if true {"},
+		{"merge/access.go", "case includesLocal && includesRemote:", "case true:"},
 	}},
 	"a copied descriptor is not a change": {"exactly its owner", []edit{
-		{"merge/metadata.go", "len(hashes) > 0 && slices.Contains(hashes,", "false && slices.Contains(hashes,"},
+		{"merge/metadata.go", "&& isEarlierDACL(", "&& false && isEarlierDACL("},
 	}},
 	"metadata stays with its file": {"landed on another file", []edit{
 		{"merge/identity.go", " && GetDocumentID(a) == GetDocumentID(b)", ""},

@@ -1,0 +1,135 @@
+package merge
+
+import (
+	"slices"
+
+	"sitefs/internal/record"
+	"sitefs/internal/security"
+)
+
+// Invariant: a right that only one side grants is in the merged DACL only if that side lists a change that
+// granted it, the other side has not seen that change, and has not revoked the right meanwhile. So no stale
+// or repeated descriptor undoes a revocation, even one that is no longer listed.
+
+// accessSide is one of two descriptors that each result from changes that the other lacks.
+type accessSide struct {
+	*security.Descriptor
+	entries []security.ACE
+	masks   map[security.ACE]uint32
+	// listed holds all of its changes, exclusive those that the other side does not list, and unseen those
+	// of exclusive that the other side cannot have dropped from its list.
+	listed, exclusive, unseen accessChanges
+}
+
+func newAccessSide(own, other *record.Metadata) accessSide {
+	side := accessSide{Descriptor: parseDescriptor(own.SecurityDescriptor), entries: listEntries(parseDACL(own.SecurityDescriptor)), listed: own.AccessChanges}
+	side.masks = sumMasks(side.entries)
+	side.exclusive = side.listed.subtract(other.AccessChanges)
+	side.unseen = side.exclusive.selectAfter(getUnlistedStamp(other))
+	return side
+}
+
+// mergeSecurity gives merged, the result of ByStamp, the descriptor that has the changes of both local and remote.
+// isExact is false if that grants only what both grant, or drops a change of the owner.
+func mergeSecurity(merged, local, remote *record.Metadata) (isExact bool) {
+	switch includesLocal, includesRemote := includesAccessChanges(remote, local), includesAccessChanges(local, remote); {
+	case includesLocal && includesRemote:
+		return true
+	case includesLocal:
+		copySecurity(merged, remote)
+		return true
+	case includesRemote:
+		copySecurity(merged, local)
+		merged.SecurityStamp = max(local.SecurityStamp, remote.SecurityStamp+1)
+		return true
+	}
+	localSide, remoteSide := newAccessSide(local, remote), newAccessSide(remote, local)
+	merged.SecurityStamp = max(local.SecurityStamp, remote.SecurityStamp) + 1
+	merged.UnlistedAccessStamp = max(getUnlistedStamp(local), getUnlistedStamp(remote))
+	merged.AccessChanges = slices.Concat(remoteSide.listed, localSide.exclusive)
+	slices.SortFunc(merged.AccessChanges, compareAccessChanges)
+	if haveSameDescriptor(local, remote) || localSide.Descriptor == nil || remoteSide.Descriptor == nil {
+		merged.SecurityDescriptor = Restrict(remote.SecurityDescriptor, local.SecurityDescriptor)
+		return haveSameDescriptor(local, remote)
+	}
+	merged.SecurityDescriptor, isExact = mergeDescriptors(localSide, remoteSide)
+	return isExact
+}
+
+func mergeDescriptors(local, remote accessSide) (merged []byte, isExact bool) {
+	localParts, remoteParts := local.exclusive.sumParts(), remote.exclusive.sumParts()
+	onlyLocalParts := localParts &^ remoteParts
+	result := *remote.Descriptor
+	result.DACL, isExact = mergeDACLs(local, remote)
+	result.Control = local.Control&uint16(onlyLocalParts) | remote.Control&^uint16(onlyLocalParts)
+	if onlyLocalParts&partOwner != 0 {
+		result.Owner = local.Owner
+	}
+	if onlyLocalParts&partGroup != 0 {
+		result.Group = local.Group
+	}
+	if onlyLocalParts&partSACL != 0 {
+		result.SACL = local.SACL
+	}
+	keepsLocalOwner := localParts&partOwner == 0 || local.Owner == result.Owner
+	merged, isComplete := encodeDescriptor(result)
+	return merged, isExact && keepsLocalOwner && isComplete
+}
+
+func mergeDACLs(local, remote accessSide) (merged *security.ACL, isExact bool) {
+	localGrants, isLocalExact := findNewGrants(local, remote)
+	remoteGrants, isRemoteExact := findNewGrants(remote, local)
+	if !isLocalExact || !isRemoteExact {
+		return intersectDACLs(remote.DACL, local.DACL), false
+	}
+	merged = &security.ACL{}
+	hasLocalMasks, hasRemoteMasks := true, true
+	for _, entry := range slices.Concat(remote.entries, local.entries) {
+		key := withMask(entry, 0)
+		grantedMask := localGrants[key] | remoteGrants[key]
+		mask := local.masks[key]&remote.masks[key] | grantedMask
+		if isDenial(entry) {
+			mask = (local.masks[key] | remote.masks[key]) &^ grantedMask
+		}
+		if mask != 0 || entry.SID == security.OwnerRights {
+			merged.Entries = addEntry(merged.Entries, withMask(entry, mask))
+		}
+		hasLocalMasks = hasLocalMasks && mask == local.masks[key]
+		hasRemoteMasks = hasRemoteMasks && mask == remote.masks[key]
+	}
+	switch {
+	case isSameACL(local.DACL, remote.DACL), hasRemoteMasks && local.exclusive.sumParts()&partDACL == 0:
+		return remote.DACL, true
+	case hasLocalMasks && remote.exclusive.sumParts()&partDACL == 0:
+		return local.DACL, true
+	case !slices.IsSortedFunc(local.entries, compareCanonically), !slices.IsSortedFunc(remote.entries, compareCanonically):
+		// Sorting changes the meaning of a list that is not in the canonical order.
+		return intersectDACLs(remote.DACL, local.DACL), false
+	}
+	slices.SortStableFunc(merged.Entries, compareCanonically)
+	return merged, true
+}
+
+// findNewGrants returns the rights that only granting has and that the merge keeps, by entry. isExact is false if
+// one would undo a revocation by other, or if no listed change explains a right that only granting has.
+func findNewGrants(granting, other accessSide) (grants map[security.ACE]uint32, isExact bool) {
+	grants = map[security.ACE]uint32{}
+	for _, extra := range listGains(other.masks, granting.masks) {
+		entryHash, trusteeHash := hashEntry(extra), hashTrustee(extra.SID)
+		grantedMask, _ := granting.unseen.sumEntryRights(entryHash)
+		_, racingRevokedMask := other.exclusive.sumEntryRights(entryHash)
+		_, everRevokedMask := other.listed.sumEntryRights(entryHash)
+		// Group memberships are unknown here, except that some groups hold all users.
+		_, overlappingRevokedMask := other.exclusive.sumRights(func(rights *record.RightsChange) bool {
+			return rights.GetTrusteeHash() == trusteeHash || rights.GetTrusteeHash() == allUsersHash || trusteeHash == allUsersHash
+		})
+		keptMask := extra.Mask & grantedMask &^ racingRevokedMask
+		undoesRevocation := keptMask&overlappingRevokedMask != 0
+		isUnexplained := extra.Mask&^(keptMask|everRevokedMask) != 0
+		if undoesRevocation || isUnexplained {
+			return nil, false
+		}
+		grants[withMask(extra, 0)] = keptMask
+	}
+	return grants, true
+}

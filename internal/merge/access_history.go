@@ -1,0 +1,165 @@
+package merge
+
+import (
+	"cmp"
+	"hash/crc32"
+	"slices"
+
+	"sitefs/internal/record"
+	"sitefs/internal/security"
+)
+
+// Metadata.access_changes lists the changes that a security descriptor results from, by ascending stamp. A merge
+// therefore knows which changes each side has seen, however often and by whatever path a change arrives.
+
+const (
+	// maxPendingAccessChangeCount bounds the list in a pending change, and maxStoredAccessChangeCount in the index.
+	maxPendingAccessChangeCount = 1024
+	maxStoredAccessChangeCount  = 32
+	// maxRightsPerAccessChange bounds the average number of entries that the changes of a full list alter.
+	maxRightsPerAccessChange = 16
+	// allUsersHash is the RightsChange.trustee_hash of every group that holds all users.
+	allUsersHash = 0
+)
+
+// The bits of AccessChange.changed_parts. The low 16 are those of the descriptor's control flags.
+const (
+	partOwner = 1 << (16 + iota)
+	partGroup
+	partSACL
+	partDACL
+)
+
+// newAccessChange describes the step between two encoded descriptors.
+func newAccessChange(before, after []byte, stamp int64) *record.AccessChange {
+	change := &record.AccessChange{Stamp: stamp, DescriptorHash: crc32.ChecksumIEEE(slices.Concat(before, after)), Rights: listRightsChanges(before, after)}
+	old, next := cmp.Or(parseDescriptor(before), &security.Descriptor{}), cmp.Or(parseDescriptor(after), &security.Descriptor{})
+	change.ChangedParts = uint32(old.Control ^ next.Control)
+	for part, isChanged := range map[uint32]bool{
+		partOwner: old.Owner != next.Owner, partGroup: old.Group != next.Group,
+		partSACL: !isSameACL(old.SACL, next.SACL), partDACL: !isSameACL(old.DACL, next.DACL),
+	} {
+		if isChanged {
+			change.ChangedParts |= part
+		}
+	}
+	return change
+}
+
+// listRightsChanges compares the DACLs of two encoded descriptors. An absent descriptor is inherited, and may
+// grant anything, so it counts as having no DACL.
+func listRightsChanges(before, after []byte) (changes []*record.RightsChange) {
+	beforeMasks, afterMasks := sumMasks(listEntries(parseDACL(before))), sumMasks(listEntries(parseDACL(after)))
+	for _, entry := range listGains(beforeMasks, afterMasks) {
+		changes = append(changes, &record.RightsChange{EntryHash: hashEntry(entry), TrusteeHash: hashTrustee(entry.SID), GainedMask: entry.Mask})
+	}
+	for _, entry := range listGains(afterMasks, beforeMasks) {
+		changes = append(changes, &record.RightsChange{EntryHash: hashEntry(entry), TrusteeHash: hashTrustee(entry.SID), LostMask: entry.Mask})
+	}
+	slices.SortFunc(changes, func(a, b *record.RightsChange) int {
+		return cmp.Or(cmp.Compare(a.EntryHash, b.EntryHash), cmp.Compare(a.GainedMask, b.GainedMask))
+	})
+	return changes
+}
+
+func hashEntry(entry security.ACE) uint32 {
+	descriptor := security.Descriptor{DACL: &security.ACL{Entries: []security.ACE{withMask(entry, 0)}}}
+	return crc32.ChecksumIEEE(descriptor.Encode())
+}
+
+func hashTrustee(sid security.SID) uint32 {
+	if _, relativeID := sid.Split(); isUniversal(sid) || relativeID == domainUsersRID {
+		return allUsersHash
+	}
+	return crc32.ChecksumIEEE([]byte(sid))
+}
+
+// accessChanges is a part of Metadata.access_changes.
+type accessChanges []*record.AccessChange
+
+func compareAccessChanges(a, b *record.AccessChange) int {
+	return cmp.Or(cmp.Compare(a.GetStamp(), b.GetStamp()), cmp.Compare(a.GetDescriptorHash(), b.GetDescriptorHash()))
+}
+
+func (c accessChanges) contains(change *record.AccessChange) bool {
+	_, isFound := slices.BinarySearchFunc(c, change, compareAccessChanges)
+	return isFound
+}
+
+func (c accessChanges) subtract(other accessChanges) accessChanges {
+	return slices.DeleteFunc(slices.Clone(c), other.contains)
+}
+
+func (c accessChanges) selectAfter(stamp int64) accessChanges {
+	return slices.DeleteFunc(slices.Clone(c), func(change *record.AccessChange) bool { return change.GetStamp() <= stamp })
+}
+
+func (c accessChanges) sumParts() (parts uint32) {
+	for _, change := range c {
+		parts |= change.GetChangedParts()
+	}
+	return parts
+}
+
+// sumRights returns the rights that any of the changes has given, and taken, through the selected entries.
+func (c accessChanges) sumRights(isSelected func(*record.RightsChange) bool) (gainedMask, lostMask uint32) {
+	for _, change := range c {
+		for _, rights := range change.GetRights() {
+			if isSelected(rights) {
+				gainedMask |= rights.GetGainedMask()
+				lostMask |= rights.GetLostMask()
+			}
+		}
+	}
+	return gainedMask, lostMask
+}
+
+func (c accessChanges) sumEntryRights(entryHash uint32) (gainedMask, lostMask uint32) {
+	return c.sumRights(func(rights *record.RightsChange) bool { return rights.GetEntryHash() == entryHash })
+}
+
+// getUnlistedStamp returns the stamp up to which the descriptor of metadata can result from unlisted changes.
+func getUnlistedStamp(metadata *record.Metadata) int64 {
+	if len(metadata.AccessChanges) == 0 { // Format version 1 lists none.
+		return metadata.SecurityStamp
+	}
+	return metadata.UnlistedAccessStamp
+}
+
+// includesAccessChanges reports whether the descriptor of a results from every change that the one of b does.
+func includesAccessChanges(a, b *record.Metadata) bool {
+	listed := accessChanges(a.AccessChanges)
+	for _, change := range b.AccessChanges {
+		isPending := len(b.Ancestors) > 0 && change.GetStamp() > b.Ancestors[0].GetSecurityStamp()
+		wasListed := !isPending && change.GetStamp() <= getUnlistedStamp(a)
+		if !wasListed && !listed.contains(change) {
+			return false
+		}
+	}
+	unlistedStamp := getUnlistedStamp(b)
+	return unlistedStamp <= getUnlistedStamp(a) || slices.ContainsFunc(listed, func(change *record.AccessChange) bool { return change.GetStamp() == unlistedStamp })
+}
+
+// trimAccessChanges drops the oldest changes of metadata beyond maxCount, but never the latest.
+func trimAccessChanges(metadata *record.Metadata, maxCount int) {
+	changes, rightsCount := metadata.AccessChanges, 0
+	for index, change := range slices.Backward(changes) {
+		rightsCount += len(change.GetRights())
+		count := len(changes) - index
+		if count > 1 && (count > maxCount || rightsCount > maxCount*maxRightsPerAccessChange) {
+			metadata.UnlistedAccessStamp = max(metadata.UnlistedAccessStamp, change.GetStamp())
+			metadata.AccessChanges = changes[index+1:]
+			return
+		}
+	}
+}
+
+// isEarlierDACL reports whether the changes of current explain every difference between its DACL and the one
+// of descriptor. That holds for each DACL that any site has shown for the file, stored or not.
+func isEarlierDACL(descriptor []byte, current *record.Metadata) bool {
+	differences := listRightsChanges(descriptor, current.SecurityDescriptor)
+	return len(differences) > 0 && !slices.ContainsFunc(differences, func(difference *record.RightsChange) bool {
+		gainedMask, lostMask := accessChanges(current.AccessChanges).sumEntryRights(difference.EntryHash)
+		return difference.GainedMask&^gainedMask != 0 || difference.LostMask&^lostMask != 0
+	})
+}
