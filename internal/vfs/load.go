@@ -202,8 +202,8 @@ func (h *fileHandle) planRead(view *replica.View, key namespace.Key, source *sna
 		return plan, err
 	}
 	// The record of the version served shares this sync, and so does a colleague's save, which is visible
-	// before it is durable.
-	plan.needsSync = found.Record.GetSaveId() != source.version.SaveId ||
+	// before it is durable. A device that lost its own record would later inherit a newer one.
+	plan.needsSync = !found.isLocalAndOwn() || found.Record.GetSaveId() != source.version.SaveId ||
 		source.withheld != nil && found.Record.GetWithheldDataId() != namespace.GetDataID(source.withheld)
 	if found.NamesCurrentVersion {
 		h.planRepeatedRead(&plan, found, source, readBytes)

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,10 +12,13 @@ import (
 // Most applications take a document from its name before they put the new content there. If the
 // gateway is killed in between, the document must stay readable in an outage, unlike a deleted one.
 
-// temporaryFiles holds the last temporary file of each client, until it leaves its name.
+// maxTemporaryFileCount bounds the saves that one client is known to have in progress.
+const maxTemporaryFileCount = 16
+
+// temporaryFiles holds the last temporary files of each client, oldest first, until they leave their names.
 type temporaryFiles struct {
 	mu    sync.Mutex
-	files map[Client]temporaryFile
+	files map[Client][]temporaryFile
 }
 
 type temporaryFile struct {
@@ -22,40 +26,58 @@ type temporaryFile struct {
 	saveTime time.Time
 }
 
+func (f temporaryFile) isAbandoned(now time.Time) bool { return now.Sub(f.saveTime) >= maxRetryDelay }
+
 func (f *temporaryFiles) add(client Client, key namespace.Key, now time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.files == nil {
-		f.files = map[Client]temporaryFile{}
+		f.files = map[Client][]temporaryFile{}
 	}
-	if len(f.files)%1024 == 1023 { // Temporary files that were left behind.
-		maps.DeleteFunc(f.files, func(_ Client, file temporaryFile) bool { return now.Sub(file.saveTime) >= maxRetryDelay })
+	if len(f.files)%1024 == 1023 {
+		maps.DeleteFunc(f.files, func(_ Client, files []temporaryFile) bool { return files[len(files)-1].isAbandoned(now) })
 	}
-	f.files[client] = temporaryFile{key, now}
+	f.removeLocked(client, key)
+	files := append(f.files[client], temporaryFile{key, now})
+	f.files[client] = files[max(0, len(files)-maxTemporaryFileCount):]
 }
 
-// get returns the temporary file that client has recently written in a directory.
+// get returns the temporary file that client has most recently written in a directory.
 func (f *temporaryFiles) get(client Client, directoryID uint64, now time.Time) (key namespace.Key, exists bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	file := f.files[client]
-	return file.key, file.isPendingIn(directoryID, now)
+	return f.getLocked(client, directoryID, now)
 }
 
-func (f temporaryFile) isPendingIn(directoryID uint64, now time.Time) bool {
-	return f.key.DirectoryID == directoryID && now.Sub(f.saveTime) < maxRetryDelay
+func (f *temporaryFiles) getLocked(client Client, directoryID uint64, now time.Time) (key namespace.Key, exists bool) {
+	for _, file := range slices.Backward(f.files[client]) {
+		if file.key.DirectoryID == directoryID && !file.isAbandoned(now) {
+			return file.key, true
+		}
+	}
+	return key, false
 }
 
-// recordRemoval reports whether the client's removal of key makes way for its temporary file.
+func (f *temporaryFiles) removeLocked(client Client, key namespace.Key) (wasListed bool) {
+	files := f.files[client]
+	remaining := slices.DeleteFunc(files, func(file temporaryFile) bool { return file.key == key })
+	if len(remaining) == 0 {
+		delete(f.files, client)
+	} else {
+		f.files[client] = remaining
+	}
+	return len(remaining) < len(files)
+}
+
+// recordRemoval reports whether the client's removal of key makes way for a temporary file of its own.
 func (f *temporaryFiles) recordRemoval(client Client, key namespace.Key, now time.Time) (isSaveStep bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	file := f.files[client]
-	if file.key == key {
-		delete(f.files, client)
+	if f.removeLocked(client, key) {
 		return false
 	}
-	return file.isPendingIn(key.DirectoryID, now)
+	_, isSaveStep = f.getLocked(client, key.DirectoryID, now)
+	return isSaveStep
 }
 
 func isBackupRename(source, target namespace.Key) bool {
