@@ -14,7 +14,8 @@ import (
 )
 
 func newSimulateCommand() *cobra.Command {
-	var firstSeed, seedCount uint64
+	var options simulation.Options
+	var seedCount uint64
 	var workerCount, maxFailureCount int
 	var shouldTrace bool
 	command := &cobra.Command{
@@ -25,7 +26,8 @@ func newSimulateCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			output := command.OutOrStdout()
 			if shouldTrace {
-				_, err := simulation.Run(simulation.Options{Seed: firstSeed, Trace: output})
+				options.Trace = output
+				_, err := simulation.Run(options)
 				return err
 			}
 			if os.Getenv("GOGC") == "" {
@@ -35,7 +37,7 @@ func newSimulateCommand() *cobra.Command {
 			defer cancel()
 			var total simulation.Result
 			start, runCount, failureCount := time.Now(), 0, 0
-			simulation.RunSeeds(ctx, firstSeed, seedCount, workerCount, func(result simulation.Result, err error) {
+			simulation.RunSeeds(ctx, options, seedCount, workerCount, func(result simulation.Result, err error) {
 				total.Add(result)
 				runCount++
 				if err != nil {
@@ -52,7 +54,8 @@ func newSimulateCommand() *cobra.Command {
 			return command.Context().Err()
 		},
 	}
-	command.Flags().Uint64Var(&firstSeed, "seed", 1, "first seed")
+	command.Flags().BoolVar(&options.HasPairs, "pairs", false, "give offices two gateways, with splits between them and takeovers")
+	command.Flags().Uint64Var(&options.Seed, "seed", 1, "first seed")
 	command.Flags().Uint64Var(&seedCount, "count", 10_000, "number of seeds")
 	command.Flags().IntVar(&workerCount, "workers", runtime.GOMAXPROCS(0), "seeds to run at once")
 	command.Flags().IntVar(&maxFailureCount, "max-failures", 20, "stop after this many failed seeds")

@@ -12,18 +12,26 @@ import (
 type disks struct {
 	files                    *memdisk.Disk
 	index, state, cacheIndex *kv.Memory
+	// alternateState is the second local state of a member of a pair.
+	alternateState *kv.Memory
 }
 
-func newDisks() disks { return disks{memdisk.New(), kv.NewMemory(), kv.NewMemory(), kv.NewMemory()} }
+func newDisks() disks {
+	return disks{memdisk.New(), kv.NewMemory(), kv.NewMemory(), kv.NewMemory(), kv.NewMemory()}
+}
 
 // clone returns the disks as the next process finds them. The key-value stores buffer writes in
 // memory, so a crash can lose their unsynced writes too.
 func (d disks) clone(s *simulation, isPowerLoss bool) disks {
-	cloned := disks{d.files.Clone(), d.index.Clone(), d.state.Clone(), d.cacheIndex.Clone()}
+	cloned := disks{d.files.Clone(), d.index.Clone(), d.state.Clone(), d.cacheIndex.Clone(), d.alternateState.Clone()}
 	if isPowerLoss {
 		cloned.files = d.files.CloneAfterPowerLoss(s.random)
 	}
-	for _, store := range []*kv.Memory{cloned.index, cloned.state, cloned.cacheIndex} {
+	stores := []*kv.Memory{cloned.index, cloned.state, cloned.cacheIndex}
+	if s.options.HasPairs {
+		stores = append(stores, cloned.alternateState)
+	}
+	for _, store := range stores {
 		if s.drawChance(0.7) {
 			store.Crash()
 		}

@@ -57,13 +57,19 @@ func (g *gatewayMachine) isBackupOutdated() bool {
 	return !hasSharedName && !last.wasReordered && last.time > scheduler.Epoch.Add(g.backup.time+g.clockOffset).UnixNano()
 }
 
-// replaceDisk loses the saves that the gateway has not stored.
-func (g *gatewayMachine) replaceDisk() func() {
+// restoreDisks kills the gateway, and gives it the disks of its backup or empty ones.
+func (g *gatewayMachine) restoreDisks() {
 	g.kill(true)
 	g.disks = newDisks()
 	if g.backup != nil {
 		g.disks = g.backup.clone(g.simulation, false)
 		g.disks.files.SetCapacity(diskCapacityBytes)
+	}
+}
+
+// replaceDisk loses the saves that the gateway has not stored.
+func (g *gatewayMachine) replaceDisk() func() {
+	if g.restoreDisks(); g.backup != nil {
 		g.model.forgetUnstoredOrder(g)
 		if g.hasRestoredBackup = true; !g.isBackupOutdated() {
 			g.undetectableRestoreCount++

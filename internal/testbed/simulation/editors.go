@@ -194,7 +194,7 @@ func (s *session) rewrite(handle vfs.Handle, saved *content, shouldFlush bool) e
 // abandonSave disconnects in the middle of a save. No site may ever show the partial bytes.
 func (c *client) abandonSave() error {
 	return c.write(func(s *session) error {
-		handle, err := s.site.Volume.Open(s.ctx, c.identity, drawElement(c.simulation, sharedNames...), vfs.OpenOptions{})
+		handle, err := s.openHandle(drawElement(c.simulation, sharedNames...), vfs.OpenOptions{})
 		if err != nil {
 			return err
 		}

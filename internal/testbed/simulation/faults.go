@@ -50,10 +50,13 @@ func (s *simulation) injectFaults() {
 		}
 	}
 	meanInterval := drawElement(s, 2*time.Second, 8*time.Second)
+	enabledMemberFaults := s.drawMemberFaults()
 	for s.isWorking && len(enabledFaults) > 0 {
 		if g := drawElement(s, s.gateways...); len(s.sequencers) > 0 && s.drawChance(0.25) {
 			sequencer := drawElement(s, s.sequencers...)
 			injectFault(sequencer.machine, sequencer, drawElement(s, sequencerFaults...))
+		} else if g.pair != nil {
+			g.pair.injectFault(enabledMemberFaults)
 		} else if s.drawChance(0.2) {
 			g.backUp()
 		} else {
@@ -157,9 +160,11 @@ func (g *gatewayMachine) failSync() func() {
 
 func (g *gatewayMachine) fillDisk() func() {
 	g.disks.files.SetCapacity(g.disks.files.UsedBytes() + g.random.Int64N(2000))
+	g.isDiskFull = true
 	clear(g.isCached)
 	return func() {
 		g.disks.files.SetCapacity(diskCapacityBytes)
+		g.isDiskFull = false
 		g.diskFreedAt = g.scheduler.Now()
 		clear(g.isCached)
 	}

@@ -74,6 +74,9 @@ func (s *simulation) findDivergence() error {
 		if g.site == nil {
 			return fmt.Errorf("%s is not ready", g.name)
 		}
+		if err := g.findUnprotectedPair(); err != nil {
+			return err
+		}
 		if !g.site.Monitor.IsReachable() {
 			return fmt.Errorf("%s counts the store as unreachable", g.name)
 		}

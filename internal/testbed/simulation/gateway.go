@@ -21,6 +21,12 @@ type gatewayMachine struct {
 	maxSyncDuration time.Duration
 	hasSmallCache   bool
 	diskHistory
+	isDiskFull bool
+	// run is the body of each process, and onKilled, which may be nil, follows its death.
+	run      func(*process, site.Config) error
+	onKilled func()
+	// pair is set for an office with two members. It has no disks or processes of its own.
+	pair *officePair
 	// adjustConfig, if not nil, changes the configuration of each new process.
 	adjustConfig func(*site.Config)
 	// isResolverDisabled is set by probeLostPut. The gateway then cannot learn of other names than the probed one.
@@ -30,9 +36,6 @@ type gatewayMachine struct {
 	site *site.Site
 	// writeLock admits one writing client at a time, as share modes would.
 	writeLock *platform.Semaphore
-	// createCounts counts the starts and ends of the creations of each folded file name, so it is odd
-	// while such a file is incomplete.
-	createCounts map[string]int
 	// observed holds the contents that clients have read or saved at each fixed name.
 	observed map[string][]*content
 	// isCached is set for each fixed name that was read, unless it was then found deleted by another site.
@@ -50,13 +53,19 @@ type gatewayMachine struct {
 	mayStop bool
 }
 
-func (s *simulation) addGateway(name, siteName string) *gatewayMachine {
+func (s *simulation) newGateway(name, siteName string) *gatewayMachine {
 	g := &gatewayMachine{
 		machine:  s.newMachine(name, drawElement(s, 5*time.Millisecond, 50*time.Millisecond, 125*time.Millisecond)),
 		siteName: siteName, disks: newDisks(), hasSmallCache: s.drawChance(0.2),
 		maxSyncDuration: drawElement(s, time.Millisecond, 30*time.Millisecond),
 		observed:        map[string][]*content{}, isCached: map[string]bool{},
 	}
+	g.run = g.runSite
+	return g
+}
+
+func (s *simulation) addGateway(name, siteName string) *gatewayMachine {
+	g := s.newGateway(name, siteName)
 	s.gateways = append(s.gateways, g)
 	g.start()
 	return g
@@ -67,23 +76,14 @@ func (g *gatewayMachine) start() {
 		g.kill(false)
 	}
 	started := g.startProcess()
-	g.writeLock, g.createCounts, g.mayStop = platform.NewSemaphore(started, 1), map[string]int{}, false
+	g.writeLock, started.createCounts, g.mayStop = platform.NewSemaphore(started, 1), map[string]int{}, false
 	config := g.newSiteConfig(started)
 	started.Go(func() {
-		opened, err := site.Open(config)
-		if err == nil {
-			started.Go(func() {
-				if opened.WaitReady(started.ctx) == nil && !started.isDead {
-					g.trace("ready")
-					g.site = opened
-				}
-			})
-			err = opened.Run(started.ctx)
-		}
+		err := g.run(started, config)
 		if started.isDead {
 			return
 		}
-		if !g.mayStop && !errors.Is(err, journal.ErrFull) {
+		if wasStopped := err == nil && started.runContext.Err() != nil; !wasStopped && !g.mayStop && !errors.Is(err, journal.ErrFull) {
 			g.fail("%s stopped: %v", g.name, err)
 		}
 		g.trace("exited: %v", err)
@@ -94,6 +94,20 @@ func (g *gatewayMachine) start() {
 			g.start()
 		}
 	})
+}
+
+func (g *gatewayMachine) runSite(owner *process, config site.Config) error {
+	opened, err := site.Open(config)
+	if err != nil {
+		return err
+	}
+	owner.Go(func() {
+		if opened.WaitReady(owner.ctx) == nil && !owner.isDead {
+			g.trace("ready")
+			g.site = opened
+		}
+	})
+	return opened.Run(owner.ctx)
 }
 
 func (g *gatewayMachine) newSiteConfig(owner *process) site.Config {
@@ -142,6 +156,9 @@ func (g *gatewayMachine) newSiteConfig(owner *process) site.Config {
 func (g *gatewayMachine) kill(isPowerLoss bool) {
 	g.process.kill(!isPowerLoss)
 	g.site, g.disks = nil, g.disks.clone(g.simulation, isPowerLoss)
+	if g.onKilled != nil {
+		g.onKilled()
+	}
 }
 
 // call runs operation in the gateway's process. It fails if the process dies first.

@@ -24,6 +24,8 @@ type machine struct {
 	// repairedAt is when the machine last recovered from a fault.
 	repairedAt time.Duration
 	process    *process
+	// uplink is the link to the store that the members of a pair share.
+	uplink *machine
 }
 
 // process is one life of a gateway or sequencer. After its death its tasks unwind on their own
@@ -38,11 +40,20 @@ type process struct {
 	connections []*connection
 	// deniedName is the file that a share mode or a byte-range lock keeps clients from reading.
 	deniedName string
+	// createCounts counts the starts and ends of the creations of each folded file name, so it is odd
+	// while such a file is incomplete.
+	createCounts map[string]int
+	// stop ends runContext, which asks a member of a pair to exit in order.
+	runContext context.Context
+	stop       context.CancelFunc
+	// term is set for the process of an office with a pair.
+	term *term
 }
 
 func (m *machine) startProcess() *process {
 	started := &process{Process: m.scheduler.NewProcess(m.clockOffset), machine: m, logger: m.logger.With("machine", m.name)}
 	started.ctx, started.cancel = started.WithCancel(context.Background())
+	started.runContext, started.stop = started.WithCancel(started.ctx)
 	m.process = started
 	return started
 }
@@ -63,6 +74,11 @@ func (p *process) kill(resetConnections bool) {
 // isHealthySince reports whether the machine has had no fault since start.
 func (m *machine) isHealthySince(start time.Duration) bool {
 	return !m.isFaulted && m.repairedAt <= start
+}
+
+// isCutOff reports whether the machine cannot reach the store and the sequencers.
+func (m *machine) isCutOff() bool {
+	return m.isPartitioned || m.uplink != nil && m.uplink.isPartitioned
 }
 
 func (m *machine) drawDelay() time.Duration {

@@ -15,10 +15,12 @@ import (
 // retransmissionInterval is how often a message that met a partition is sent again.
 const retransmissionInterval = 2 * time.Second
 
-// connection is one end of a simulated TCP connection between a gateway and a sequencer.
+// connection is one end of a simulated TCP connection.
 type connection struct {
 	owner *process
 	peer  *connection
+	// localNetwork is set if the ends are the members of a pair.
+	localNetwork *machine
 	// inFlight holds what this end has sent. A nil message is the end of the stream.
 	inFlight     [][]byte
 	lastArrival  time.Duration
@@ -39,7 +41,7 @@ func (d dialer) Dial(ctx context.Context, _ bool) (feed.Conn, error) {
 	if err := platform.Sleep(ctx, d.source, 2*source.drawDelay()); err != nil {
 		return nil, err
 	}
-	if source.isPartitioned || d.target.isPartitioned {
+	if source.isCutOff() || d.target.isCutOff() {
 		return nil, errors.Join(errTimeout, platform.Sleep(ctx, d.source, requestTimeout))
 	}
 	target, sequencer := d.target.process, d.target.sequencer
@@ -73,8 +75,22 @@ func (c *connection) transmit(message []byte) {
 	source := c.owner.machine
 	now := source.scheduler.Now()
 	c.inFlight = append(c.inFlight, message)
-	c.lastArrival = max(c.lastArrival, now+source.drawDelay()+c.peer.owner.machine.linkDelay)
+	c.lastArrival = max(c.lastArrival, now+c.drawDelay())
 	source.scheduler.After(c.lastArrival-now, c.deliver)
+}
+
+func (c *connection) drawDelay() time.Duration {
+	if c.localNetwork != nil {
+		return c.localNetwork.drawDelay()
+	}
+	return c.owner.machine.drawDelay() + c.peer.owner.machine.linkDelay
+}
+
+func (c *connection) isInterrupted() bool {
+	if c.localNetwork != nil {
+		return c.localNetwork.isPartitioned
+	}
+	return c.owner.machine.isCutOff() || c.peer.owner.machine.isCutOff()
 }
 
 // deliver hands the oldest message in flight to the peer.
@@ -83,7 +99,7 @@ func (c *connection) deliver() {
 	if c.peer.isClosed || c.peer.owner.isDead {
 		return
 	}
-	if source.isPartitioned || c.peer.owner.machine.isPartitioned {
+	if c.isInterrupted() {
 		source.scheduler.After(retransmissionInterval, c.deliver)
 		return
 	}

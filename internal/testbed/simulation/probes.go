@@ -20,6 +20,9 @@ const (
 
 // runProbe runs a probe in a few seeds, between the first two gateways.
 func (s *simulation) runProbe() error {
+	if s.options.HasPairs { // The other probes restart gateways.
+		return s.runPairProbe()
+	}
 	var probe func(loser, winner *client) error
 	switch draw := s.random.IntN(128); {
 	case draw == 0 && !s.gateways[0].hasSmallCache:

@@ -45,7 +45,7 @@ func (s *session) withHandle(name string, options vfs.OpenOptions, use func(vfs.
 	if s.process.isDead {
 		return errGatewayDown
 	}
-	handle, err := s.site.Volume.Open(s.ctx, s.identity, name, options)
+	handle, err := s.openHandle(name, options)
 	if err != nil {
 		return err
 	}
@@ -54,7 +54,7 @@ func (s *session) withHandle(name string, options vfs.OpenOptions, use func(vfs.
 
 // readFile returns the content of name.
 func (s *session) readFile(name string, pause time.Duration) (loaded *content, err error) {
-	createCount := s.createCounts[foldBaseName(name)]
+	createCount := s.process.createCounts[foldBaseName(name)]
 	err = s.withHandle(name, vfs.OpenOptions{}, func(handle vfs.Handle) error {
 		if err := handle.OpenData(s.ctx, vfs.DataOptions{}); err != nil {
 			return err
@@ -63,7 +63,7 @@ func (s *session) readFile(name string, pause time.Duration) (loaded *content, e
 		return err
 	})
 	// As on any file server, clients of one site see a new file grow.
-	if createCount%2 == 1 || createCount != s.createCounts[foldBaseName(name)] {
+	if createCount%2 == 1 || createCount != s.process.createCounts[foldBaseName(name)] {
 		return nil, errors.New("the file was being created")
 	}
 	if errors.Is(err, errTornRead) {
@@ -113,7 +113,7 @@ func (s *session) writeFile(name string, saved *content) error {
 	beginCreation := func() {
 		if !isCreating && !s.process.isDead {
 			isCreating = true
-			s.createCounts[foldBaseName(name)]++
+			s.process.createCounts[foldBaseName(name)]++
 		}
 	}
 	if !s.exists(name) { // The new file is visible before Open returns.
@@ -129,7 +129,7 @@ func (s *session) writeFile(name string, saved *content) error {
 		return s.writeHandle(handle, saved, s.drawChance(0.5))
 	})
 	if isCreating && !s.process.isDead {
-		s.createCounts[foldBaseName(name)]++
+		s.process.createCounts[foldBaseName(name)]++
 	}
 	s.acknowledge(saved, err)
 	return err

@@ -29,6 +29,8 @@ const (
 // Options selects a run.
 type Options struct {
 	Seed uint64
+	// HasPairs gives the first office, and some others, two members.
+	HasPairs bool
 	// Trace, if not nil, receives the operations, the faults and the sites' logs.
 	Trace io.Writer
 }
@@ -38,11 +40,15 @@ type Result struct {
 	StepCount, SaveCount, ReadCount, FaultCount, ConflictCopyCount, TrimmedBatchCount   int64
 	CollectedVersionCount, CollectedPackCount, CollectedTombstoneCount                  int64
 	RetainedEditCount, RevocationCount, TagCount, OrderedChangeCount, HiddenUpdateCount int64
+	// SplitCount counts the times that a member of a pair served without saves of its peer.
+	TakeoverCount, SplitCount int64
 }
 
 // Add adds the counts of other.
 func (r *Result) Add(other Result) {
 	r.StepCount += other.StepCount
+	r.TakeoverCount += other.TakeoverCount
+	r.SplitCount += other.SplitCount
 	r.SaveCount += other.SaveCount
 	r.ReadCount += other.ReadCount
 	r.FaultCount += other.FaultCount
@@ -133,7 +139,11 @@ func (s *simulation) addMachines() {
 	}
 	for number := range drawElement(s, 2, 2, 3, 3, 4) {
 		siteName := fmt.Sprintf("site%d", number+1)
-		if number > 0 && s.drawChance(0.03) {
+		if s.options.HasPairs && (number == 0 || s.drawChance(0.3)) {
+			s.addPair(fmt.Sprintf("gateway%d", number+1), siteName)
+			continue
+		}
+		if number > 0 && s.drawChance(0.03) && !s.options.HasPairs {
 			siteName = "site1"
 		}
 		s.addGateway(fmt.Sprintf("gateway%d", number+1), siteName)
@@ -162,6 +172,10 @@ func (s *simulation) stop() {
 	s.options.Trace, s.isWorking, s.isStopped = nil, false, true
 	for _, gateway := range s.gateways {
 		gateway.process.kill(false)
+		if gateway.pair != nil {
+			gateway.pair.members[0].process.kill(false)
+			gateway.pair.members[1].process.kill(false)
+		}
 	}
 	for _, sequencer := range s.sequencers {
 		sequencer.process.kill(false)

@@ -11,7 +11,7 @@ import (
 
 func TestSeedsKeepThePromises(t *testing.T) {
 	var total Result
-	RunSeeds(t.Context(), 1, 400, runtime.GOMAXPROCS(0), func(result Result, err error) {
+	RunSeeds(t.Context(), Options{Seed: 1}, 400, runtime.GOMAXPROCS(0), func(result Result, err error) {
 		assert.NoError(t, err)
 		total.Add(result)
 	})
@@ -31,12 +31,23 @@ func TestSeedsKeepThePromises(t *testing.T) {
 
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(20) {
+		hasPairs := seed%5 == 0
 		var first, second strings.Builder
-		expected, _ := Run(Options{Seed: seed, Trace: &first})
-		actual, _ := Run(Options{Seed: seed, Trace: &second})
+		expected, _ := Run(Options{Seed: seed, HasPairs: hasPairs, Trace: &first})
+		actual, _ := Run(Options{Seed: seed, HasPairs: hasPairs, Trace: &second})
 		require.Equal(t, expected, actual, "seed %d", seed)
 		require.Equal(t, first.String(), second.String(), "seed %d", seed)
-		untraced, _ := Run(Options{Seed: seed})
+		untraced, _ := Run(Options{Seed: seed, HasPairs: hasPairs})
 		require.Equal(t, expected, untraced, "seed %d", seed)
 	}
+}
+
+func TestPairsKeepThePromises(t *testing.T) {
+	var total Result
+	RunSeeds(t.Context(), Options{Seed: 1, HasPairs: true}, 60, runtime.GOMAXPROCS(0), func(result Result, err error) {
+		assert.NoError(t, err)
+		total.Add(result)
+	})
+	require.Positive(t, total.TakeoverCount)
+	require.Positive(t, total.SplitCount)
 }

@@ -30,7 +30,7 @@ func sendRequest[T any](ctx context.Context, sender *process, execute func() (T,
 		return zero, errors.Join(err, errTimeout)
 	}
 	requestDelay := m.drawDelay()
-	isRejected, isRequestLost, isReplyLost := false, m.isPartitioned, false
+	isRejected, isRequestLost, isReplyLost := false, m.isCutOff(), false
 	if m.drawChance(m.requestFaultRate) {
 		switch m.random.IntN(5) {
 		case 0:
@@ -56,7 +56,7 @@ func sendRequest[T any](ctx context.Context, sender *process, execute func() (T,
 				reply, replyError = execute()
 			}
 			m.scheduler.After(m.drawDelay(), func() {
-				if !isReplyLost && !m.isPartitioned {
+				if !isReplyLost && !m.isCutOff() {
 					result, err = reply, replyError
 					finished.Set()
 				}

@@ -35,5 +35,5 @@ func (s *simulation) startsInFormat1() bool { return s.upgradeTime > 0 }
 // delaysUpgrade reports whether a listing must fail because it would show that every gateway is upgraded.
 func (m *machine) delaysUpgrade(options objectstore.ListOptions) bool {
 	return m.scheduler.Now() < m.upgradeTime && options.Prefix == record.AcknowledgementPrefix &&
-		m.hasGateway(func(g *gatewayMachine) bool { return g.machine == m })
+		m.hasGateway(func(g *gatewayMachine) bool { return g.machine == m || m.uplink != nil })
 }

@@ -20,21 +20,25 @@ import (
 	"sitefs/internal/testbed/simulation"
 )
 
+// pairRulePrefix starts the name of a rule whose simulation has pairs.
+const pairRulePrefix = "pair: "
+
 func TestSimulationFailsWithoutEachRule(t *testing.T) {
 	repository, err := filepath.Abs("../../..")
 	require.NoError(t, err)
 	for rule, mutation := range mutations {
 		t.Run(rule, func(t *testing.T) {
 			t.Parallel()
-			seed := findViolatingSeed(t, buildMutant(t, repository, mutation.edits), mutation.expectedFailure)
-			_, err := simulation.Run(simulation.Options{Seed: seed})
+			hasPairs := strings.HasPrefix(rule, pairRulePrefix)
+			seed := findViolatingSeed(t, buildMutant(t, repository, mutation.edits), mutation.expectedFailure, hasPairs)
+			_, err := simulation.Run(simulation.Options{Seed: seed, HasPairs: hasPairs})
 			require.NoError(t, err, "the seed also fails with the rule in place")
 		})
 	}
 }
 
-func findViolatingSeed(t *testing.T, program, expectedFailure string) (seed uint64) {
-	command := exec.CommandContext(t.Context(), program, expectedFailure)
+func findViolatingSeed(t *testing.T, program, expectedFailure string, hasPairs bool) (seed uint64) {
+	command := exec.CommandContext(t.Context(), program, expectedFailure, strconv.FormatBool(hasPairs))
 	command.Env = append(os.Environ(), "GOGC=1000") // Runs keep little, so collections would dominate.
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)

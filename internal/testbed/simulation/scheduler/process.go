@@ -33,6 +33,9 @@ func (p *Process) SetPaused(isPaused bool) {
 	}
 }
 
+// IsPaused returns the argument of the last SetPaused.
+func (p *Process) IsPaused() bool { return p.isPaused }
+
 // Now implements platform.Runtime.
 func (p *Process) Now() time.Time { return Epoch.Add(p.scheduler.now + p.clockOffset) }
 

@@ -1,4 +1,5 @@
-// Search prints a seed that fails a check whose message matches its argument. A panic does not count, because it
+// Search prints a seed that fails a check whose message matches its first argument. The second says
+// whether offices have pairs. A panic does not count, because it
 // would not show that the checks detect a mutation. Unlike the testbed, it links only simulated packages,
 // so a mutant builds quickly.
 package main
@@ -22,7 +23,7 @@ const (
 func main() {
 	expectedFailure := regexp.MustCompile(os.Args[1])
 	ctx, cancel := context.WithCancel(context.Background())
-	simulation.RunSeeds(ctx, 1, maxSeedCount, workerCount, func(_ simulation.Result, err error) {
+	simulation.RunSeeds(ctx, simulation.Options{Seed: 1, HasPairs: os.Args[2] == "true"}, maxSeedCount, workerCount, func(_ simulation.Result, err error) {
 		if err != nil && ctx.Err() == nil && expectedFailure.MatchString(err.Error()) && !strings.Contains(err.Error(), "panic") {
 			fmt.Println(err)
 			cancel()

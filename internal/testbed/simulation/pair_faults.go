@@ -1,0 +1,157 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"sitefs/internal/pair"
+)
+
+const (
+	// takeoverBound is how soon an office accepts saves again after one fault.
+	takeoverBound   = 5 * time.Second
+	minStoreSilence = 1500 * time.Millisecond
+)
+
+var memberFaults = []fault[*memberMachine]{
+	{"partition", (*memberMachine).partition},
+	{"pause", (*memberMachine).pause},
+	{"crash", func(m *memberMachine) func() { return m.scheduleCrash(false) }},
+	{"power loss", func(m *memberMachine) func() { return m.scheduleCrash(true) }},
+	{"failing sync", (*memberMachine).failSync},
+	{"full disk", (*memberMachine).fillDisk},
+	{"lost index", (*memberMachine).loseIndex},
+	{"old or empty disk", (*memberMachine).replaceMemberDisk},
+	{"old or empty disk", (*memberMachine).replaceMemberDisk},
+	{"orderly restart", (*memberMachine).restartInOrder},
+	{"handover", func(m *memberMachine) func() { return m.requestTakeover(false) }},
+	{"forced takeover", func(m *memberMachine) func() { return m.requestTakeover(true) }},
+	{"split", func(m *memberMachine) func() { return partitionLink(m.pair.network) }},
+	{"outage", func(m *memberMachine) func() { return partitionLink(m.pair.uplink) }},
+	{"outage", func(m *memberMachine) func() { return partitionLink(m.pair.uplink) }},
+	{"isolation", func(m *memberMachine) func() {
+		partitionLink(m.pair.network)
+		return m.partition()
+	}},
+	{"power loss of the office", func(m *memberMachine) func() {
+		injectFault(m.peer.machine, m.peer, fault[*memberMachine]{"power loss", (*memberMachine).cutPower})
+		return m.cutPower()
+	}},
+}
+
+// drawMemberFaults returns a seed's own subset of memberFaults.
+func (s *simulation) drawMemberFaults() []fault[*memberMachine] {
+	if !s.options.HasPairs {
+		return nil
+	}
+	enabled := slices.DeleteFunc(slices.Clone(memberFaults), func(fault[*memberMachine]) bool { return s.drawChance(0.6) })
+	return append(enabled, drawElement(s, memberFaults...))
+}
+
+func (p *officePair) injectFault(enabled []fault[*memberMachine]) {
+	m := drawElement(p.simulation, p.members[:]...)
+	if p.drawChance(0.15) {
+		m.backUp()
+		return
+	}
+	wasHealthy := !p.office.isFaulted && p.office.findUnprotectedPair() == nil
+	start, injected := p.scheduler.Now(), drawElement(p.simulation, enabled...)
+	injectFault(m.machine, m, injected)
+	p.updateOfficeFaults()
+	if isDown := m.process.isDead || m.process.IsPaused() || m.process.runContext.Err() != nil; wasHealthy && isDown && p.requestFaultRate == 0 {
+		p.scheduler.After(takeoverBound, func() { p.checkTakeover(m, start) })
+	}
+}
+
+// checkTakeover checks that the peer of failed, which has been down since start, serves alone.
+func (p *officePair) checkTakeover(failed *memberMachine, start time.Duration) {
+	isOnlyFault := failed.repairedAt <= start && failed.peer.isHealthySince(start) && p.network.isHealthySince(start) && p.uplink.isHealthySince(start)
+	if isOnlyFault && !p.isStopped && failed.peer.term == nil {
+		p.fail("%s does not serve %v after %s failed", failed.peer.name, takeoverBound, failed.name)
+	}
+}
+
+// partitionLink starts a fault of link, which has its own repair.
+func partitionLink(link *machine) (repair func()) {
+	injectFault(link, link, fault[*machine]{"partition", (*machine).partition})
+	return func() {}
+}
+
+func (m *memberMachine) cutPower() func() {
+	m.kill(true)
+	return m.start
+}
+
+func (m *memberMachine) replaceMemberDisk() func() {
+	m.restoreDisks()
+	m.observeDiskLoss()
+	return m.start
+}
+
+// restartInOrder stops the process as a service manager does. It is restarted a second after its exit.
+func (m *memberMachine) restartInOrder() func() {
+	m.process.stop()
+	return func() {}
+}
+
+// requestTakeover gives the administrator's command, and forces it only if the member says that it needs that.
+func (m *memberMachine) requestTakeover(isForced bool) func() {
+	member, owner := m.member, m.process
+	ctx, cancel := owner.WithCancel(owner.ctx)
+	if member != nil {
+		owner.Go(func() {
+			err := member.TakeOver(ctx, false)
+			if errors.Is(err, pair.ErrNeedsForce) && isForced {
+				m.pair.maySplit = true
+				err = member.TakeOver(ctx, true)
+			}
+			m.trace("takeover command: %v", err)
+		})
+	}
+	return cancel
+}
+
+// runPairProbe runs probeForcedTakeover in a few seeds.
+func (s *simulation) runPairProbe() error {
+	office := s.gateways[0]
+	if !s.drawChance(0.05) || office.hasSmallCache || s.gateways[1].hasSmallCache {
+		return nil
+	}
+	return s.runRuleProbe(probeForcedTakeover)
+}
+
+// probeForcedTakeover destroys a primary during an outage. Its standby must wait for the command, and then
+// serve both a stored file that only the primary had read, and an unstored save.
+func probeForcedTakeover(user, remote *client) error {
+	const unstoredName = probeDirectory + "/unstored.dwg"
+	p := user.pair
+	if err := errors.Join(remote.editWhileOpen(probedName), p.waitForConvergence()); err != nil {
+		return err
+	}
+	stored, err := user.load(probedName)
+	p.scheduler.Sleep(time.Second)
+	p.uplink.isFaulted = true
+	p.uplink.partition()
+	defer p.uplink.reconnect()
+	unstored := user.newContent(nil)
+	if err := errors.Join(err, user.write(func(s *session) error { return s.writeFile(unstoredName, unstored) })); err != nil {
+		return err
+	}
+	primary := p.lastServer
+	primary.backup = nil
+	defer primary.replaceMemberDisk()()
+	if p.waitUntil(p.drawDuration(takeoverBound, 3*takeoverBound), func() bool { return user.site != nil }) {
+		return fmt.Errorf("%s took over without the store or a command", primary.peer.name)
+	}
+	defer primary.peer.requestTakeover(true)()
+	p.waitUntil(takeoverBound, func() bool { return user.site != nil })
+	for index, name := range []string{probedName, unstoredName} {
+		expected := []*content{stored, unstored}[index]
+		if loaded, err := user.load(name); loaded != expected {
+			return errors.Join(err, fmt.Errorf("P4, P5: %q has %v after a forced takeover, expected %v", name, loaded, expected))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,119 @@
+package simulation
+
+import (
+	"context"
+	"strings"
+
+	"sitefs/internal/objectstore"
+	"sitefs/internal/record"
+)
+
+// A pair may serve from a copy that lacks acknowledged saves only after two faults at once: the primary lost both
+// its peer and the store, a disk was replaced while the other member was away, or an administrator forced a
+// takeover. The office then counts as restored from an old disk, except that no save is excused. A save is
+// excused only if every disk that had it is lost.
+
+// replicationHistory is what has happened to an office since it was last protected.
+type replicationHistory struct {
+	// maySplit is set by the events above.
+	maySplit   bool
+	lastServer *memberMachine
+	// isReplicated holds the contents that were acknowledged when the office was last protected.
+	isReplicated map[*content]bool
+}
+
+// memberHistory is the same for one member.
+type memberHistory struct {
+	// isBehind is set once the peer has served unprotected, and hasLostCopy once the member's disk was replaced.
+	isBehind, hasLostCopy bool
+	// hasOwnSaves is set once the member has served unprotected.
+	hasOwnSaves bool
+}
+
+// observeStatus records what a serving member says. If it wrongly says that the office is protected, no check is relaxed.
+func (p *officePair) observeStatus(m *memberMachine) {
+	if !m.member.GetStatus().IsProtected {
+		p.maySplit = p.maySplit || !m.hasRecordAccess()
+		m.hasOwnSaves = true
+		m.peer.isBehind = true
+		return
+	}
+	if m.peer.member == nil || m.peer.process.IsPaused() || !m.peer.member.GetStatus().IsProtected { // m has not noticed yet.
+		return
+	}
+	p.maySplit = false
+	m.memberHistory, m.peer.memberHistory = memberHistory{}, memberHistory{}
+	for _, c := range p.model.contents[1:] {
+		if c.isAcknowledged && !c.isStored {
+			p.isReplicated[c] = true
+		}
+	}
+}
+
+// observeService runs when m gets clients, and before each of its responses.
+func (p *officePair) observeService(m *memberMachine) {
+	p.observeStatus(m)
+	if !m.isBehind || !p.maySplit {
+		return
+	}
+	m.trace("serves without saves of its peer")
+	m.isBehind = false
+	p.result.SplitCount++
+	g := p.office
+	g.backup = &backup{contentCount: len(p.model.contents)}
+	p.model.forgetUnstoredOrder(g)
+	g.undetectableRestoreCount++
+	g.diskNumber++
+	p.hasLostDisk, p.hasRestoredBackup = true, true
+	clear(g.observed)
+	clear(g.isCached)
+}
+
+// observeDiskLoss runs after m has got an old or empty disk.
+func (m *memberMachine) observeDiskLoss() {
+	p := m.pair
+	p.maySplit = true
+	m.isBehind, m.hasLostCopy = true, true
+	if !m.hasOwnSaves && !m.peer.hasLostCopy {
+		return
+	}
+	p.office.diskNumber++
+	p.hasLostDisk = true
+	for _, c := range p.model.contents[1:] {
+		isOnPeer := p.isReplicated[c] && !m.peer.hasLostCopy
+		c.isLostWithDisk = c.isLostWithDisk || c.origin == p.office && !c.isStored && !isOnPeer
+	}
+}
+
+// recordWatcher is a member's store.
+type recordWatcher struct {
+	objectstore.Store
+	member *memberMachine
+}
+
+func (w recordWatcher) Get(ctx context.Context, key string, options objectstore.GetOptions) (_ objectstore.Object, err error) {
+	defer w.startRequest(key)(&err)
+	return w.Store.Get(ctx, key, options)
+}
+
+func (w recordWatcher) Put(ctx context.Context, key string, body []byte, condition objectstore.Condition) (_ objectstore.Version, err error) {
+	defer w.startRequest(key)(&err)
+	return w.Store.Put(ctx, key, body, condition)
+}
+
+func (w recordWatcher) startRequest(key string) (finish func(*error)) {
+	m, isRecord := w.member, strings.HasPrefix(key, storePrefix+record.PairPrefix)
+	if isRecord && m.recordSilentSince == 0 {
+		m.recordSilentSince = m.scheduler.Now()
+	}
+	return func(err *error) {
+		if isRecord && *err == nil {
+			m.recordSilentSince = 0
+		}
+	}
+}
+
+// hasRecordAccess is false from shortly before the member may count the store as unreachable.
+func (m *memberMachine) hasRecordAccess() bool {
+	return m.recordSilentSince == 0 || m.scheduler.Now()-m.recordSilentSince < minStoreSilence
+}
