@@ -16,6 +16,15 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "Health check {{ $labels.check }} fails at {{ $labels.instance }}"}
+      - alert: SitefsPairNeedsTakeover
+        expr: sitefs_pair_needs_force == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot take over by itself; see sitefs pair status"}
+      - alert: SitefsPairTookOver
+        expr: increase(sitefs_pair_takeovers_total[15m]) > 0
+        labels: {severity: info}
+        annotations: {summary: "{{ $labels.instance }} has taken over its office"}
       - alert: SitefsSavesRefused
         expr: increase(sitefs_refused_saves_total[10m]) > 0
         labels: {severity: critical}

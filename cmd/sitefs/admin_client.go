@@ -14,7 +14,7 @@ func listAdminCommands() []*cobra.Command {
 		newStatusCommand(), newTransfersCommand(), newUnstoredCommand(), newOpenFilesCommand(), newAuditCommand(), newTraceCommand(),
 		newConflictsCommand(), newVersionsCommand(), newRestoreCommand(),
 		newPinCommand(), newUnpinCommand(), newDrainCommand(), newResumeCommand(), newRetireCommand(),
-		newBlockCommand(), newUnblockCommand(),
+		newBlockCommand(), newUnblockCommand(), newPairCommand(),
 	}
 }
 

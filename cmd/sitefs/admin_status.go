@@ -39,7 +39,12 @@ With PATH, the exit code is 3 if this gateway holds unstored changes at or benea
 }
 
 func printStatus(output *textOutput, status api.Status) {
-	output.printRow("SITE", "STATE", "OLDEST UNSTORED", "BACKLOG", "FEED LAG", "JOURNAL", "CACHE", "UP", "DOWN", "RELEASE", "REPORT AGE")
+	if len(status.Sites) == 0 && status.Pair != nil {
+		output.printLine("%s is %s.", status.Site, status.Pair.Describe())
+		output.printLine("Only the primary shows the other sites.")
+		return
+	}
+	output.printRow("SITE", "STATE", "OLDEST UNSTORED", "BACKLOG", "FEED LAG", "JOURNAL", "CACHE", "UP", "DOWN", "RELEASE", "REPORT AGE", "PAIR")
 	var notes []string
 	for _, site := range status.Sites {
 		printSite(output, site)
@@ -55,6 +60,9 @@ func printStatus(output *textOutput, status api.Status) {
 	}
 	output.printLine("")
 	output.printLine("Link of %s: %s.", status.Site, status.Link.Describe())
+	if status.Pair != nil && status.Pair.GetCheck().IsHealthy {
+		output.printLine("%s is %s.", status.Site, status.Pair.Describe())
+	}
 	isHealthy := true
 	for _, check := range status.Checks {
 		if !check.IsHealthy {
@@ -87,16 +95,17 @@ func printSite(output *textOutput, site api.Site) {
 		display.FormatUsage(site.JournalBytes, site.MaxJournalBytes), display.FormatUsage(site.CacheBytes, site.MaxCacheBytes),
 		display.FormatRate(site.UploadBytesPerSecond), display.FormatRate(site.DownloadBytesPerSecond),
 	}
-	reportAge := "-"
+	reportAge, protection := "-", "-"
 	switch {
 	case site.IsReportCurrent:
 		reportAge = display.FormatSeconds(site.ReportAgeSeconds)
+		protection = site.Protection
 	case site.State == api.SiteRetired:
 		figures = slices.Repeat([]any{"-"}, len(figures))
 	default:
 		figures = slices.Repeat([]any{unknown}, len(figures))
 	}
-	output.printRow(slices.Concat([]any{site.Name, site.State}, figures, []any{site.Release, reportAge})...)
+	output.printRow(slices.Concat([]any{site.Name, site.State}, figures, []any{site.Release, reportAge, protection})...)
 }
 
 func runPathStatus(command *cobra.Command, path string) error {

@@ -14,7 +14,7 @@ import (
 func newDoctorCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "doctor",
-		Short:   "Check the bucket, permissions, clock, disk and sequencers",
+		Short:   "Check the bucket, permissions, clock, disk, sequencers and pair",
 		Long:    "Check this site's environment and say how to fix each problem. The exit code is 3 after an error, and 0 after warnings.",
 		Example: "  sitefs doctor\n  sitefs doctor --json",
 		Args:    cobra.NoArgs,
@@ -30,7 +30,7 @@ func newDoctorCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			findings = append(findings, checkSiteName(command)...)
+			findings = append(findings, doctor.CheckGateway(configuration, fetchOptionalStatus(command))...)
 			err = printResult(command, findings, func(output *textOutput) {
 				for _, finding := range findings {
 					output.printRow(finding.Severity, finding.Check, finding.Detail)
@@ -47,22 +47,14 @@ func newDoctorCommand() *cobra.Command {
 	}
 }
 
-// checkSiteName asks the gateway, if it is running, whether another one uses its name.
-func checkSiteName(command *cobra.Command) (findings []doctor.Finding) {
+// fetchOptionalStatus returns the zero value if the gateway is not running.
+func fetchOptionalStatus(command *cobra.Command) api.Status {
 	client, err := newAdminClient(command)
 	if err != nil {
-		return nil
+		return api.Status{}
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), 5*time.Second)
 	defer cancel()
 	status, _ := api.GetStatus.Call(ctx, client, api.Empty{})
-	for _, check := range status.Checks {
-		if check.Name == api.SiteNameCheck && !check.IsHealthy {
-			findings = append(findings, doctor.Finding{
-				Check: check.Name, Severity: doctor.SeverityError, Detail: check.Detail,
-				Fix: "drain and stop one of them, then give it another site name and an empty state_directory",
-			})
-		}
-	}
-	return findings
+	return status
 }

@@ -107,6 +107,7 @@ func collectSettings(command *cobra.Command) (settings config.Settings, err erro
 			return nil, fmt.Errorf("%w: --site is %q, expected a name other than that of --from; to replace that gateway, copy its file", errUsage, site)
 		}
 		settings.Set("smb.server_name", nil) // It names the other site's host.
+		settings.Set("pair", nil)
 	}
 	command.Flags().Visit(func(flag *pflag.Flag) {
 		key, isSetting := settingFlags[flag.Name]

@@ -54,6 +54,9 @@ func (s *Service) listChecks() []api.Check {
 	add("content", damagedContentCount == 0, "no stored content is known to be damaged",
 		"the bucket has %s of damage that no gateway has repaired; see `sitefs conflicts`", display.FormatCount(damagedContentCount, "report"))
 	checks = append(checks, s.getLifecycleCheck())
+	if pair := s.getPairStatus(); pair != nil {
+		checks = append(checks, pair.GetCheck())
+	}
 	add(api.SiteNameCheck, !s.sites.HasSeveralGateways(s.config.SiteName), "no other gateway is known to use this site's name",
 		"another running gateway is also named %s, so the status and the stored drafts of the two are mixed up", s.config.SiteName)
 	add(servingCheck, s.config.FileServer.IsServing(), "clients can connect", "the share is closed: the gateway is starting or was drained")
@@ -95,8 +98,10 @@ func (s *Service) listDifferingSites() (names []string) {
 	return names
 }
 
-func (s *Service) listFailedChecks() (names []string) {
-	for _, check := range s.listChecks() {
+func (s *Service) listFailedChecks() []string { return listFailedNames(s.listChecks()) }
+
+func listFailedNames(checks []api.Check) (names []string) {
+	for _, check := range checks {
 		if !check.IsHealthy {
 			names = append(names, check.Name)
 		}

@@ -7,11 +7,16 @@ import (
 	"sitefs/internal/admin/httpserver"
 )
 
-func (s *Service) collectMetrics(m httpserver.Metrics) {
-	m.AddGauge("build_info", "Always 1.", 1, "release", s.config.Release, "site", s.config.SiteName)
-	for _, check := range s.listChecks() {
+func collectHealth(m httpserver.Metrics, siteName, release string, checks []api.Check) {
+	m.AddGauge("build_info", "Always 1.", 1, "release", release, "site", siteName)
+	for _, check := range checks {
 		m.AddBoolean("check_healthy", "Whether a health check passes.", check.IsHealthy, "check", check.Name)
 	}
+}
+
+func (s *Service) collectMetrics(m httpserver.Metrics) {
+	collectHealth(m, s.config.SiteName, s.config.Release, s.listChecks())
+	collectPair(m, s.getPairStatus())
 	s.saveToVisible.Collect(m)
 	m.AddGauge("conflicts", "Unresolved conflict copies and reports of all sites.", float64(s.conflictCount.Load()))
 	m.AddGauge("shared_central_models", "Revit central models that two sites wrote in the last day.", float64(len(s.centralModels.listWarnings())))

@@ -58,6 +58,9 @@ type Config struct {
 	HTTP                              httpserver.Config
 	Logger                            *slog.Logger
 	SharePaths                        api.SharePaths
+	// Pair is nil for a single gateway, which EnablePair restarts as a member of the pair in its configuration file.
+	Pair       PairMember
+	EnablePair func() error
 	// CheckLifecycle returns an error that wraps objectstore.ErrUnsupportedStore if a lifecycle rule endangers the volume.
 	CheckLifecycle func(context.Context) error
 }
@@ -101,6 +104,7 @@ func Listen(config Config) (_ *Service, err error) {
 		return nil, err
 	}
 	s.addRoutes()
+	s.addSingleGatewayRoutes()
 	dashboard.AddRoutes(s.server, config.SiteName, config.SharePaths, s)
 	s.site.Replica.Subscribe(s.observeEvents)
 	return s, nil

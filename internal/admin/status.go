@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -19,7 +20,9 @@ const unknownSiteFormat = "there is no site %q; `sitefs status` lists them"
 // GetDetails returns the figures that this site adds to its status records.
 func (s *Service) GetDetails() *record.SiteDetails {
 	space, sample := s.site.Cache.Statistics(), s.series.GetLast()
+	pair := cmp.Or(s.getPairStatus(), &api.PairStatus{})
 	return &record.SiteDetails{
+		PairMember: pair.Member, IsProtected: pair.IsProtected,
 		Release: s.config.Release, FailedChecks: s.listFailedChecks(), SessionCount: int64(s.config.FileServer.GetServer().GetStatistics().SessionCount),
 		JournalBytes: space.JournalBytes, MaxJournalBytes: space.MaxJournalBytes, CacheBytes: space.CacheBytes, MaxCacheBytes: space.MaxCacheBytes,
 		UploadBytesPerSecond: sample.UploadBytesPerSecond, DownloadBytesPerSecond: sample.DownloadBytesPerSecond,
@@ -32,7 +35,7 @@ func (s *Service) GetDetails() *record.SiteDetails {
 func (s *Service) GetStatus(context.Context, api.Empty) (api.Status, error) {
 	sites, err := s.listSites()
 	return api.Status{
-		Site: s.config.SiteName, Checks: s.listChecks(), Sites: sites,
+		Site: s.config.SiteName, Checks: s.listChecks(), Sites: sites, Pair: s.getPairStatus(),
 		ConflictCount: int(s.conflictCount.Load()), Warnings: append(s.centralModels.listWarnings(), s.listFormatWarnings()...),
 		FormatVersion: s.site.Index.FormatVersion(), Link: api.NewLink(s.config.Relays.GetContentLink()),
 	}, err
@@ -76,7 +79,7 @@ func (s *Service) describeSite(status *record.SiteStatus) api.Site {
 		UploadBytesPerSecond: details.GetUploadBytesPerSecond(), DownloadBytesPerSecond: details.GetDownloadBytesPerSecond(),
 		SessionCount: details.GetSessionCount(), SaveToVisibleP99Seconds: time.Duration(details.GetSaveToVisibleP99Nanoseconds()).Seconds(),
 		SupportedFormatVersion: status.SupportedFormatVersion, HasDifferentDigest: s.hasDifferentDigest(status),
-		FailedChecks: append([]string{}, details.GetFailedChecks()...),
+		FailedChecks: append([]string{}, details.GetFailedChecks()...), Protection: getProtection(details), ServingMember: details.GetPairMember(),
 	}
 }
 

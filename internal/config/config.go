@@ -13,6 +13,9 @@ import (
 
 // Config is the whole file. docs/configuration.md describes each key.
 type Config struct {
+	// Path is the file that Load read.
+	Path string `toml:"-"`
+
 	Site           string    `toml:"site"`
 	StateDirectory string    `toml:"state_directory"`
 	Store          Store     `toml:"store"`

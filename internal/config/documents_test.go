@@ -13,7 +13,7 @@ import (
 
 func listKeys(prefix string, table reflect.Type) (keys []string) {
 	for _, field := range reflect.VisibleFields(table) {
-		name, fieldType := field.Tag.Get("toml"), field.Type
+		name, fieldType := strings.TrimSuffix(field.Tag.Get("toml"), ",omitempty"), field.Type
 		if name == "" || name == "-" {
 			continue
 		}

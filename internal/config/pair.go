@@ -11,7 +11,7 @@ type Pair struct {
 	Listen          string `toml:"listen"`
 	Peer            string `toml:"peer"`
 	Secret          string `toml:"secret"`
-	FloatingAddress string `toml:"floating_address"`
+	FloatingAddress string `toml:"floating_address,omitempty"`
 }
 
 // DefaultPairPort is the port of the link between the members.

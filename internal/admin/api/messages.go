@@ -59,6 +59,8 @@ type Status struct {
 	// Warnings lists the Revit central models that two sites wrote in the last day, and the gateways to upgrade.
 	Warnings      []string `json:"warnings"`
 	FormatVersion uint32   `json:"format_version"`
+	// Pair is nil for a single gateway. A member that is not serving has no Sites.
+	Pair *PairStatus `json:"pair,omitempty"`
 }
 
 // Check is one health check of the answering site.
@@ -112,6 +114,9 @@ type Site struct {
 	ReportAgeSeconds float64 `json:"report_age_seconds"`
 	// HasSeveralGateways means that more than one running gateway uses Name.
 	HasSeveralGateways bool `json:"has_several_gateways"`
+	// Protection is one of the Protection constants. ServingMember is empty for a single gateway.
+	Protection    string `json:"protection"`
+	ServingMember string `json:"serving_member,omitempty"`
 }
 
 // Sample describes the interval that ends at Time.

@@ -12,6 +12,8 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -33,6 +35,8 @@ const (
 // Config configures a Server.
 type Config struct {
 	Listen string
+	// Parent, if set, replaces Listen. During Run, it passes on all its requests except those under api.PairPath.
+	Parent *Server
 	// CertificateFile and KeyFile, if set, make the server speak HTTPS.
 	CertificateFile, KeyFile string
 	// TokenDirectory holds the token files. Missing ones are created.
@@ -50,6 +54,10 @@ type Server struct {
 	listener                 net.Listener
 	routes                   *http.ServeMux
 	adminToken, metricsToken token
+
+	child atomic.Pointer[child]
+	// childRequests is read-locked by each request that a child serves.
+	childRequests sync.RWMutex
 }
 
 // Listen binds the address. Requests wait until Run is called.
@@ -61,7 +69,9 @@ func Listen(config Config) (_ *Server, err error) {
 	if s.metricsToken, err = loadToken(config, api.MetricsTokenFileName); err != nil {
 		return nil, err
 	}
-	if s.listener, err = listen(config); err != nil {
+	if config.Parent != nil {
+		s.listener = config.Parent.listener
+	} else if s.listener, err = listen(config); err != nil {
 		return nil, fmt.Errorf("open the admin interface: %w", err)
 	}
 	registry := prometheus.NewRegistry()
@@ -103,8 +113,12 @@ func (s *Server) IsAdminToken(candidate string) bool { return s.adminToken.match
 
 // Run serves until ctx ends, which also cancels the requests in progress.
 func (s *Server) Run(ctx context.Context) error {
+	if s.config.Parent != nil {
+		return s.runAsChild(ctx)
+	}
 	server := &http.Server{
-		Handler:           addSecurityHeaders(http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(s.routes, maxRequestBytes))),
+		ConnContext:       addConnection,
+		Handler:           addSecurityHeaders(http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(http.HandlerFunc(s.routeRequest), maxRequestBytes))),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,

@@ -159,7 +159,7 @@ func deployTwoSites(t *testing.T, program, policyPath string) {
 	require.NoError(t, json.Unmarshal(gateway.run(program, "doctor", "--config", "paris.toml", "--json"), &findings))
 	require.Len(t, findings, 10)
 	for _, finding := range findings {
-		assert.True(t, finding.Severity == doctor.SeverityOK || finding.Check == "disk", "%+v", finding)
+		assert.True(t, finding.Severity == doctor.SeverityOK || finding.Check == "disk" || finding.Check == "pair" && finding.Severity == doctor.SeverityWarning, "%+v", finding)
 	}
 }
 

@@ -1,0 +1,91 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+
+	"sitefs/internal/admin/api"
+	"sitefs/internal/admin/httpserver"
+	"sitefs/internal/record"
+)
+
+// PairMember is the gateway's membership of a pair.
+type PairMember interface {
+	GetStatus() api.PairStatus
+	// TakeOver returns once this member's share is open.
+	TakeOver(ctx context.Context, isForced bool) error
+}
+
+// ListenForMember returns the admin interface that member has in every role. While it serves, it is the
+// httpserver.Config.Parent of a Service.
+func ListenForMember(config httpserver.Config, siteName, release string, member PairMember) (*httpserver.Server, error) {
+	listChecks := func() []api.Check { return []api.Check{member.GetStatus().GetCheck()} }
+	config.ListFailedChecks = func() []string { return listFailedNames(listChecks()) }
+	config.CollectMetrics = func(m httpserver.Metrics) {
+		collectHealth(m, siteName, release, listChecks())
+		collectPair(m, new(member.GetStatus()))
+	}
+	server, err := httpserver.Listen(config)
+	if err != nil {
+		return nil, err
+	}
+	httpserver.HandleEndpoint(server, api.GetPairStatus, func(context.Context, api.Empty) (api.PairStatus, error) { return member.GetStatus(), nil })
+	httpserver.HandleEndpoint(server, api.GetStatus, func(context.Context, api.Empty) (api.Status, error) {
+		status := member.GetStatus()
+		return api.Status{Site: siteName, Pair: &status, Checks: []api.Check{status.GetCheck()}, Sites: []api.Site{}, Warnings: []string{}}, nil
+	})
+	httpserver.HandleEndpoint(server, api.TakeOver, func(ctx context.Context, request api.TakeoverRequest) (api.Result, error) {
+		config.Logger.Info("an administrator requested a takeover", "is_forced", request.Force)
+		return api.Result{Message: "This member serves site " + siteName + "."}, member.TakeOver(ctx, request.Force)
+	})
+	server.HandlePublic("/", func(writer http.ResponseWriter, _ *http.Request) {
+		httpserver.WriteError(writer, api.Errorf(http.StatusConflict, "this member of the pair is not serving: use the primary, which `sitefs pair status` names"))
+	})
+	return server, nil
+}
+
+// addSingleGatewayRoutes answers the endpoints of pairs, which reach a Service only if it has no parent.
+func (s *Service) addSingleGatewayRoutes() {
+	httpserver.HandleEndpoint(s.server, api.EnablePair, func(context.Context, api.Empty) (api.Result, error) {
+		if err := s.config.EnablePair(); err != nil {
+			return api.Result{}, api.Errorf(http.StatusBadRequest, "%v", err)
+		}
+		return s.recordAction("enable_pair", "", "The gateway restarts as the first member of a pair.")
+	})
+	for _, pattern := range []string{string(api.GetPairStatus), string(api.TakeOver)} {
+		s.server.Handle(pattern, func(writer http.ResponseWriter, _ *http.Request) {
+			httpserver.WriteError(writer, api.Errorf(http.StatusConflict, "site %s has a single gateway; `sitefs pair add` adds a second", s.config.SiteName))
+		})
+	}
+}
+
+// getPairStatus returns nil for a single gateway.
+func (s *Service) getPairStatus() *api.PairStatus {
+	if s.config.Pair == nil {
+		return nil
+	}
+	return new(s.config.Pair.GetStatus())
+}
+
+func getProtection(details *record.SiteDetails) string {
+	switch {
+	case details.GetPairMember() == "":
+		return api.ProtectionSingle
+	case details.IsProtected:
+		return api.ProtectionProtected
+	}
+	return api.ProtectionUnprotected
+}
+
+func collectPair(m httpserver.Metrics, status *api.PairStatus) {
+	m.AddBoolean("protected", "Whether two disks hold every acknowledged save.", status != nil && status.IsProtected)
+	if status == nil {
+		return
+	}
+	m.AddGauge("pair_info", "Always 1.", 1, "member", status.Member, "role", status.Role)
+	m.AddBoolean("pair_serving", "Whether this member's share is open.", status.IsServing)
+	m.AddBoolean("pair_needs_force", "Whether this member waits for an administrator before it serves.", status.NeedsForce)
+	m.AddGauge("pair_lag_bytes", "Bytes that the primary has yet to send to the other member.", float64(status.LagBytes))
+	m.AddCounter("pair_sent_bytes", "Bytes sent to the other member.", float64(status.SentBytes))
+	m.AddCounter("pair_takeovers", "Times that this member took over.", float64(status.TakeoverCount))
+}
