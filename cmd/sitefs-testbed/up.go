@@ -41,6 +41,7 @@ An existing DIRECTORY is resumed with its data, profile and site count.`,
 	flags.StringVar(&options.Profile, "profile", "", "trio (default), firm, firm-slow, global, or wan, which needs root")
 	flags.IntVar(&options.SiteCount, "sites", 0, "number of sites (default: the profile's)")
 	flags.IntVar(&options.StoreNodeCount, "store-nodes", 0, "1 or 3 (default 3)")
+	flags.BoolVar(&options.HasPairs, "pairs", false, "give every site two gateways, such as site01a and site01b")
 	flags.BoolVar(&options.NoDelay, "no-delay", false, "remove link delays, rate caps and store latency")
 	flags.BoolVar(&options.HasProxy, "proxy", false, "wan: give each gateway an HTTPS_PROXY in its office, with stock TCP")
 	addLinkFlags(flags, &options)
@@ -77,15 +78,20 @@ func newFaultCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "fault --dir DIRECTORY ACTION NAME",
 		Short: "Inject a fault into a running cluster, or end one",
-		Long: `NAME is a site (site01...), store1 to store3, store-leader, sequencer1, sequencer2 or
+		Long: `NAME is a site (site01...), a member of a pair (site01a...), store1 to store3, store-leader, sequencer1, sequencer2 or
 active-sequencer. ACTION is one of:
 
   kill, start      SIGKILL; start returns when the node answers
+  stop             SIGTERM
   pause, resume    SIGSTOP and SIGCONT
   partition, heal  cut the node from all other nodes, but not a site from its clients
   snapshot-disk    save a copy of the node's disk
   old-disk         kill the node and start it from that copy
   empty-disk       kill the node and start it without its data
+
+A paired site's name selects both members. Its partition leaves them joined. With pairs:
+
+  split, rejoin    cut only the link between the two members
 
 For a site of the wan profile:
 

@@ -87,8 +87,12 @@ func (f *fixture) waitUntil(description string, isDone func() bool) {
 
 // runCommand runs sitefs at a site and returns its standard output, standard error and exit code.
 func (f *fixture) runCommand(siteIndex int, arguments ...string) (output, diagnostics string, exitCode int) {
+	return f.runCommandWith(f.GetServingGateway(siteIndex).ConfigFile, arguments...)
+}
+
+func (f *fixture) runCommandWith(configFile string, arguments ...string) (output, diagnostics string, exitCode int) {
 	var stdout, stderr strings.Builder
-	command := f.NewProductCommand(f.t.Context(), append(arguments, "--config", f.Description().Sites[siteIndex].ConfigFile)...)
+	command := f.NewProductCommand(f.t.Context(), append(arguments, "--config", configFile)...)
 	command.Stdout, command.Stderr = &stdout, &stderr
 	_ = command.Run()
 	return stdout.String(), stderr.String(), command.ProcessState.ExitCode()

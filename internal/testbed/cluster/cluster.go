@@ -27,6 +27,8 @@ type Options struct {
 	SiteCount      int
 	StoreNodeCount int
 	NoSequencer    bool
+	// HasPairs gives every site two gateways. An existing Directory keeps its own setting.
+	HasPairs bool
 	// NoDelay removes the profile's link delays, rate caps and store latency.
 	NoDelay bool
 	// AdjustLink, if set, changes each site's link.
@@ -73,6 +75,8 @@ type Cluster struct {
 
 	stores, sequencers, gateways []*node
 	nodes                        map[string]*node
+	pairs                        map[string]*pairedSite
+	siteLinks                    []link.Carrier
 
 	// partitionMutex serializes partitions and heals.
 	partitionMutex sync.Mutex
@@ -89,7 +93,7 @@ func Launch(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{options: options, directoryLock: directoryLock, nodes: map[string]*node{}}
+	c := &Cluster{options: options, directoryLock: directoryLock, nodes: map[string]*node{}, pairs: map[string]*pairedSite{}}
 	if err := c.start(ctx); err != nil {
 		c.Stop()
 		return nil, err
@@ -147,6 +151,9 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := startNodes(ctx, c.sequencers); err != nil {
 		return err
 	}
+	if err := c.startFirstMembers(ctx); err != nil {
+		return err
+	}
 	if err := startNodes(ctx, c.gateways); err != nil {
 		return err
 	}
@@ -174,7 +181,7 @@ func (c *Cluster) initializeVolume(ctx context.Context) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	config := c.buildGatewayConfig(c.description.Sites[0], filepath.Join(directory, dataDirectoryName), c.storeEndpoints, nil)
+	config := c.buildGatewayConfig(FormatSiteName(0), c.GetServingGateway(0), filepath.Join(directory, dataDirectoryName), c.storeEndpoints, nil)
 	configPath := filepath.Join(directory, configFileName)
 	if err := writeConfigFile(configPath, config, c.options.GatewayConfig); err != nil {
 		return err
@@ -237,6 +244,14 @@ func (c *Cluster) Stop() {
 	}
 	if c.proxyServer != nil {
 		c.proxyServer.Close()
+	}
+	for _, p := range c.pairs {
+		if p.failover != nil {
+			p.failover.Close()
+		}
+	}
+	for _, siteLink := range c.siteLinks {
+		siteLink.Close()
 	}
 	if c.localLink != nil {
 		c.localLink.Close()

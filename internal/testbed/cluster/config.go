@@ -42,21 +42,21 @@ func (c *Cluster) buildSequencerConfig(listenAddress string, storeAddresses []st
 	}
 }
 
-func (c *Cluster) buildGatewayConfig(site Site, stateDirectory string, storeAddresses, sequencerAddresses []string) table {
+func (c *Cluster) buildGatewayConfig(siteName string, gateway Gateway, stateDirectory string, storeAddresses, sequencerAddresses []string) table {
 	passwordHash := auth.HashPassword(c.state.Password)
 	return table{
-		"site":            site.Name,
+		"site":            siteName,
 		"state_directory": stateDirectory,
 		"store":           c.buildStoreConfig(storeAddresses),
 		"feed":            table{"sequencers": sequencerAddresses, "secret": c.state.FeedSecret},
 		"smb": table{
-			"listen": site.SMBAddress,
+			"listen": gateway.SMBAddress,
 			"shares": tableArray{table{"name": ShareName, "path": "/"}},
 			"users":  tableArray{table{"name": UserName, "nt_hash": hex.EncodeToString(passwordHash[:])}},
 		},
 		"journal": table{"max_size": "10GiB"},
 		"cache":   table{"max_size": "10GiB"},
-		"admin":   table{"listen": site.AdminAddress},
+		"admin":   table{"listen": gateway.AdminAddress},
 	}
 }
 

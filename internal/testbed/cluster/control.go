@@ -36,9 +36,9 @@ func (c *Cluster) startControlServer() error {
 			http.Error(response, err.Error(), http.StatusInternalServerError)
 		}
 	})
-	for index, gateway := range c.gateways {
-		path := "/links/" + gateway.name
-		mux.HandleFunc("GET "+prefix+path, link.NewCountersHandler(gateway.siteLink))
+	for index, siteLink := range c.siteLinks {
+		path := "/links/" + FormatSiteName(index)
+		mux.HandleFunc("GET "+prefix+path, link.NewCountersHandler(siteLink))
 		c.description.Sites[index].LinkCountersURL = c.description.ControlURL + path
 	}
 	c.controlServer = &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}

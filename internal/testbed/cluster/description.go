@@ -43,6 +43,16 @@ type Site struct {
 	WorkerAddress string `json:"worker_address,omitempty"`
 	// LinkCountersURL returns the site's link.Counters.
 	LinkCountersURL string `json:"link_counters_url,omitempty"`
+	// Members is set for a pair. SMBAddress then leads to the one that serves, and AdminAddress and ConfigFile are the first one's.
+	Members []Gateway `json:"members,omitempty"`
+}
+
+// Gateway is one gateway process.
+type Gateway struct {
+	Name         string `json:"name"`
+	SMBAddress   string `json:"smb_address"`
+	AdminAddress string `json:"admin_address"`
+	ConfigFile   string `json:"config_file"`
 }
 
 // LinkConfig returns the site's link, or the zero value if it is not described.

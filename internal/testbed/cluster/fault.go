@@ -16,7 +16,8 @@ type Action string
 
 // The actions of ApplyFault.
 const (
-	// Kill sends SIGKILL. Start returns when the node answers.
+	// Kill sends SIGKILL. Stop sends SIGTERM first. Start returns when the node answers.
+	Stop  Action = "stop"
 	Kill  Action = "kill"
 	Start Action = "start"
 	// Pause sends SIGSTOP and Resume sends SIGCONT.
@@ -25,6 +26,9 @@ const (
 	// Partition cuts a node from all other nodes, but not a gateway from its clients.
 	Partition Action = "partition"
 	Heal      Action = "heal"
+	// Split cuts only the link between the members of a pair. Rejoin restores it, as Heal does.
+	Split  Action = "split"
+	Rejoin Action = "rejoin"
 	// SnapshotDisk saves a copy of the node's disk. OldDisk restarts the node from that copy.
 	SnapshotDisk Action = "snapshot-disk"
 	OldDisk      Action = "old-disk"
@@ -56,33 +60,48 @@ func (c *Cluster) ApplyFault(ctx context.Context, action Action, name string) er
 	if err != nil {
 		return err
 	}
+	if p := c.pairs[name]; p != nil {
+		return c.applyPairFault(ctx, action, p)
+	}
 	n := c.nodes[name]
 	if n == nil {
 		return fmt.Errorf("node is %q, expected one of %s", name, strings.Join(slices.Sorted(maps.Keys(c.nodes)), ", "))
 	}
+	return c.applyNodeFault(ctx, action, n)
+}
+
+func (c *Cluster) applyNodeFault(ctx context.Context, action Action, n *node) error {
 	n.logger.Debug("fault", "action", action)
 	switch action {
 	case Kill:
 		n.kill()
+	case Stop:
+		n.stop()
 	case Start:
 		return n.start(ctx)
 	case Pause, Resume:
 		return n.setPaused(action == Pause)
 	case Partition, Heal:
 		c.setPartitioned(n, action == Partition)
+		c.setSplit(n, action == Partition)
+	case Split, Rejoin:
+		if !c.state.HasPairs || n.siteLink == nil {
+			return fmt.Errorf("%s needs a pair, and %s is not in one", action, n.name)
+		}
+		c.setSplit(n, action == Split)
 	case SnapshotDisk:
 		return n.snapshotDisk(ctx)
 	case OldDisk, EmptyDisk:
-		return n.replaceDisk(ctx, action == OldDisk)
+		return replaceDisks(ctx, []*node{n}, action == OldDisk)
 	default:
 		apply := packetLinkActions[action]
 		if apply == nil {
-			return fmt.Errorf("action is %q, expected kill, start, pause, resume, partition, heal, snapshot-disk, old-disk, empty-disk or one of %v",
+			return fmt.Errorf("action is %q, expected kill, stop, start, pause, resume, partition, heal, split, rejoin, snapshot-disk, old-disk, empty-disk or one of %v",
 				action, slices.Sorted(maps.Keys(packetLinkActions)))
 		}
 		packetLink, ok := n.siteLink.(*link.PacketLink)
 		if !ok {
-			return fmt.Errorf("%s needs a site of the wan profile, and %s is not one", action, name)
+			return fmt.Errorf("%s needs a site of the wan profile, and %s is not one", action, n.name)
 		}
 		apply(packetLink)
 	}

@@ -40,6 +40,9 @@ type node struct {
 	isPartitioned  atomic.Bool
 	isTunnelTarget atomic.Bool
 
+	// isSplit cuts a member off from the other member of its pair.
+	isSplit atomic.Bool
+
 	// mu serializes the changes of process.
 	mu sync.Mutex
 	// process is nil after the testbed has ended it.
@@ -52,7 +55,7 @@ type node struct {
 func (n *node) getPath(name string) string { return filepath.Join(n.directory, name) }
 
 func (n *node) hasFault() bool {
-	return n.process.Load() == nil || n.isPaused.Load() || n.isPartitioned.Load()
+	return n.process.Load() == nil || n.isPaused.Load() || n.isPartitioned.Load() || n.isSplit.Load()
 }
 
 // start starts the process unless it runs, and waits until it answers.
@@ -114,12 +117,16 @@ func (n *node) checkForCrash() error {
 	return errors.Join(n.crashes...)
 }
 
-func (n *node) kill() {
+func (n *node) kill() { n.endProcess((*Process).Kill) }
+
+func (n *node) stop() { n.endProcess((*Process).Stop) }
+
+func (n *node) endProcess(end func(*Process)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.recordCrash()
 	if process := n.process.Swap(nil); process != nil {
-		process.Kill()
+		end(process)
 	}
 }
 
@@ -129,9 +136,6 @@ func (n *node) shutDown() {
 	n.isShutDown = true
 	if process := n.process.Swap(nil); process != nil {
 		process.Stop()
-	}
-	if n.siteLink != nil {
-		n.siteLink.Close()
 	}
 }
 
@@ -167,22 +171,32 @@ func (n *node) snapshotDisk(ctx context.Context) error {
 	return copyDirectory(ctx, n.getPath(dataDirectoryName), n.getPath(snapshotDirectoryName))
 }
 
-// replaceDisk kills the node and starts it with an empty data directory or with a copy of its snapshot.
+// replaceDisks kills the nodes and starts each with an empty data directory or with a copy of its snapshot.
+func replaceDisks(ctx context.Context, nodes []*node, useSnapshot bool) error {
+	for _, n := range nodes {
+		if _, err := os.Stat(n.getPath(snapshotDirectoryName)); useSnapshot && err != nil {
+			return fmt.Errorf("%s has no disk snapshot; use %s first: %w", n.name, SnapshotDisk, err)
+		}
+	}
+	for _, n := range nodes {
+		n.kill()
+	}
+	for _, n := range nodes {
+		if err := n.replaceDisk(ctx, useSnapshot); err != nil {
+			return err
+		}
+	}
+	return startNodes(ctx, nodes)
+}
+
 func (n *node) replaceDisk(ctx context.Context, useSnapshot bool) error {
-	if _, err := os.Stat(n.getPath(snapshotDirectoryName)); useSnapshot && err != nil {
-		return fmt.Errorf("%s has no disk snapshot; use %s first: %w", n.name, SnapshotDisk, err)
-	}
-	n.kill()
-	err := os.RemoveAll(n.getPath(dataDirectoryName))
-	if err == nil && useSnapshot {
-		err = copyDirectory(ctx, n.getPath(snapshotDirectoryName), n.getPath(dataDirectoryName))
-	} else if err == nil {
-		err = os.Mkdir(n.getPath(dataDirectoryName), 0o700)
-	}
-	if err != nil {
+	if err := os.RemoveAll(n.getPath(dataDirectoryName)); err != nil {
 		return err
 	}
-	return n.start(ctx)
+	if useSnapshot {
+		return copyDirectory(ctx, n.getPath(snapshotDirectoryName), n.getPath(dataDirectoryName))
+	}
+	return os.Mkdir(n.getPath(dataDirectoryName), 0o700)
 }
 
 // copyDirectory uses cp because os.CopyFS loses permissions and sparseness.

@@ -23,6 +23,7 @@ type state struct {
 	Profile        string `json:"profile"`
 	SiteCount      int    `json:"site_count"`
 	StoreNodeCount int    `json:"store_node_count"`
+	HasPairs       bool   `json:"has_pairs,omitempty"`
 	Password       string `json:"password"`
 	StoreSecretKey string `json:"store_secret_key"`
 	FeedSecret     string `json:"feed_secret"`
@@ -37,7 +38,7 @@ func loadState(options Options) (state, Profile, error) {
 	err := readJSONFile(path, &saved)
 	if errors.Is(err, fs.ErrNotExist) {
 		saved = state{
-			FormatVersion: stateFormatVersion, StoreNodeCount: cmp.Or(options.StoreNodeCount, 3),
+			FormatVersion: stateFormatVersion, StoreNodeCount: cmp.Or(options.StoreNodeCount, 3), HasPairs: options.HasPairs,
 			Password: rand.Text(), StoreSecretKey: rand.Text(), FeedSecret: rand.Text() + rand.Text(),
 			Addresses: map[string]string{},
 		}
@@ -57,6 +58,8 @@ func loadState(options Options) (state, Profile, error) {
 		err = fmt.Errorf("site count is %d, expected 1 to %d", saved.SiteCount, maxSiteCount)
 	case saved.StoreNodeCount != 1 && saved.StoreNodeCount != 3:
 		err = fmt.Errorf("store node count is %d, expected 1 or 3", saved.StoreNodeCount)
+	case options.HasPairs && !saved.HasPairs:
+		err = fmt.Errorf("%s was created without pairs", options.Directory)
 	case options.StoreNodeCount != 0 && options.StoreNodeCount != saved.StoreNodeCount:
 		err = fmt.Errorf("store node count is %d, but %s was created with %d", options.StoreNodeCount, options.Directory, saved.StoreNodeCount)
 	}

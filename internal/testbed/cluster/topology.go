@@ -51,7 +51,7 @@ func (c *Cluster) buildTopology() (err error) {
 		}
 	}
 	for index := range c.state.SiteCount {
-		if err := c.addGateway(index); err != nil {
+		if err := c.addSite(index); err != nil {
 			return err
 		}
 	}
@@ -66,7 +66,7 @@ func FormatSiteName(siteIndex int) string { return fmt.Sprintf("site%02d", siteI
 
 func (c *Cluster) addNode(name string, group *[]*node) (*node, error) {
 	n := &node{name: name, directory: filepath.Join(c.options.Directory, name), logger: c.options.Logger.With("node", name)}
-	if c.options.RemoteDirectory != "" && name != FormatSiteName(0) {
+	if c.options.RemoteDirectory != "" && strings.TrimRight(name, "ab") != FormatSiteName(0) {
 		n.directory = filepath.Join(c.options.RemoteDirectory, name)
 	}
 	c.nodes[name] = n
@@ -179,11 +179,7 @@ func (c *Cluster) addSequencer(name string) error {
 	return writeConfigFile(n.getPath(configFileName), c.buildSequencerConfig(n.address, storeAddresses), c.options.SequencerConfig)
 }
 
-func (c *Cluster) addGateway(siteIndex int) error {
-	n, err := c.addNode(FormatSiteName(siteIndex), &c.gateways)
-	if err != nil {
-		return err
-	}
+func (c *Cluster) addSite(siteIndex int) error {
 	linkConfig := c.profile.ComputeLinkConfig(siteIndex, c.state.SiteCount)
 	if c.options.AdjustLink != nil {
 		c.options.AdjustLink(&linkConfig)
@@ -195,30 +191,45 @@ func (c *Cluster) addGateway(siteIndex int) error {
 	if err != nil {
 		return err
 	}
-	n.siteLink = siteLink
+	c.siteLinks = append(c.siteLinks, siteLink)
 	if packetLink, ok := siteLink.(*link.PacketLink); ok {
 		packetLink.SetUDPBlocked(c.options.IsUDPBlocked)
 	}
-	site := Site{
-		Name: n.name, SMBAddress: n.address, ConfigFile: n.getPath(configFileName),
-		RoundTripMilliseconds: linkConfig.RoundTrip.Seconds() * 1000, LinkBitsPerSecond: linkConfig.BitsPerSecond,
+	c.description.Sites = append(c.description.Sites, Site{
+		Name: FormatSiteName(siteIndex), RoundTripMilliseconds: linkConfig.RoundTrip.Seconds() * 1000, LinkBitsPerSecond: linkConfig.BitsPerSecond,
+	})
+	site := &c.description.Sites[siteIndex]
+	if c.state.HasPairs {
+		return c.addPair(site, siteLink)
 	}
-	if site.AdminAddress, err = c.reserveAddress(n.name + "/admin"); err != nil {
-		return err
+	gateway, err := c.addGateway(site.Name, site.Name, siteLink, nil)
+	site.SMBAddress, site.AdminAddress, site.ConfigFile = gateway.SMBAddress, gateway.AdminAddress, gateway.ConfigFile
+	c.nodes[site.Name].probe = c.description.NewShareProbe(siteIndex)
+	return err
+}
+
+func (c *Cluster) addGateway(siteName, name string, siteLink link.Carrier, extraConfig table) (Gateway, error) {
+	n, err := c.addNode(name, &c.gateways)
+	if err != nil {
+		return Gateway{}, err
+	}
+	n.siteLink = siteLink
+	gateway := Gateway{Name: name, SMBAddress: n.address, ConfigFile: n.getPath(configFileName)}
+	if gateway.AdminAddress, err = c.reserveAddress(name + "/admin"); err != nil {
+		return Gateway{}, err
 	}
 	storeAddresses, err := c.addRoutes(n, c.stores, c.storeEndpoints)
 	if err != nil {
-		return err
+		return Gateway{}, err
 	}
 	sequencerAddresses, err := c.addRoutes(n, c.sequencers, c.description.Sequencers)
 	if err != nil {
-		return err
+		return Gateway{}, err
 	}
-	c.description.Sites = append(c.description.Sites, site)
-	n.arguments = []string{c.options.GatewayBinary, "gateway", "--config", site.ConfigFile}
-	n.probe = c.description.NewShareProbe(siteIndex)
-	config := c.buildGatewayConfig(site, n.getPath(dataDirectoryName), storeAddresses, sequencerAddresses)
-	return writeConfigFile(site.ConfigFile, config, c.options.GatewayConfig)
+	n.arguments = []string{c.options.GatewayBinary, "gateway", "--config", gateway.ConfigFile}
+	config := c.buildGatewayConfig(siteName, gateway, n.getPath(dataDirectoryName), storeAddresses, sequencerAddresses)
+	mergeTables(config, extraConfig)
+	return gateway, writeConfigFile(gateway.ConfigFile, config, c.options.GatewayConfig)
 }
 
 // NewShareProbe returns a probe that logs on to a site and mounts its share.
@@ -247,4 +258,4 @@ func NewHTTPProbe(url string) func(context.Context) error {
 }
 
 // GetLink returns the link of the site with index siteIndex, for other traffic to share.
-func (c *Cluster) GetLink(siteIndex int) link.Carrier { return c.gateways[siteIndex].siteLink }
+func (c *Cluster) GetLink(siteIndex int) link.Carrier { return c.siteLinks[siteIndex] }

@@ -61,9 +61,13 @@ func compareRoundTrips(a, b cluster.Site) int {
 	return cmp.Compare(a.RoundTripMilliseconds, b.RoundTripMilliseconds)
 }
 
+func findSiteIndex(sites []cluster.Site, site cluster.Site) int {
+	return slices.IndexFunc(sites, func(other cluster.Site) bool { return other.Name == site.Name })
+}
+
 // findFarthestSite returns the index of the site with the longest round trip to the store.
 func findFarthestSite(description cluster.Description) int {
-	return slices.Index(description.Sites, slices.MaxFunc(description.Sites, compareRoundTrips))
+	return findSiteIndex(description.Sites, slices.MaxFunc(description.Sites, compareRoundTrips))
 }
 
 // addFarthestSiteSample records a probe a second time if it crossed the link that bulk traffic uses.
@@ -158,7 +162,7 @@ func (r *run) copyFiles(ctx context.Context, siteIndex int, layout copyLayout, b
 // measurement, and returns their versions by path once siteIndex lists them.
 func (r *run) storeColdFiles(ctx context.Context, siteIndex int) (map[string]Version, error) {
 	sites := r.description.Sites
-	writer, directory := r.sessions.PickClient(slices.Index(sites, slices.MinFunc(sites, compareRoundTrips))), fmt.Sprintf("archive-%08x", rand.Uint32())
+	writer, directory := r.sessions.PickClient(findSiteIndex(sites, slices.MinFunc(sites, compareRoundTrips))), fmt.Sprintf("archive-%08x", rand.Uint32())
 	if err := CreateDirectories(ctx, writer, directory); err != nil {
 		return nil, err
 	}

@@ -6,11 +6,7 @@ package wan_test
 import (
 	"context"
 	"crypto/rand"
-	"fmt"
 	"os"
-	"os/exec"
-	"runtime"
-	"syscall"
 	"testing"
 	"time"
 
@@ -30,30 +26,12 @@ const (
 	nearIndex, farIndex = 0, 1
 	farName             = "site02"
 
-	namespaceVariable = "SITEFS_TEST_IN_NAMESPACE"
-	setUpTimeout      = 3 * time.Minute
+	setUpTimeout = 3 * time.Minute
 )
 
 var binaryDirectory string
 
-func TestMain(m *testing.M) {
-	if os.Getenv(namespaceVariable) != "" {
-		os.Exit(clustertest.RunMain(m, &binaryDirectory))
-	}
-	command := exec.Command(os.Args[0], os.Args[1:]...)
-	command.Env, command.Stdout, command.Stderr = append(os.Environ(), namespaceVariable+"=1"), os.Stdout, os.Stderr
-	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL}
-	if os.Geteuid() != 0 {
-		command.SysProcAttr.Cloneflags |= syscall.CLONE_NEWUSER
-		command.SysProcAttr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
-		command.SysProcAttr.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
-	}
-	runtime.LockOSThread() // The parent-death signal follows the starting thread.
-	if err := command.Run(); err != nil {
-		fmt.Fprintln(os.Stderr, "run the tests in a network namespace:", err)
-		os.Exit(1)
-	}
-}
+func TestMain(m *testing.M) { os.Exit(clustertest.RunMainInNamespace(m, &binaryDirectory)) }
 
 func launchSites(t testing.TB, options cluster.Options) *clustertest.Cluster {
 	options.Profile, options.SiteCount, options.BinaryDirectory = "wan", 2, binaryDirectory
