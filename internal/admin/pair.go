@@ -78,12 +78,11 @@ func getProtection(details *record.SiteDetails) string {
 }
 
 func collectPair(m httpserver.Metrics, status *api.PairStatus) {
-	m.AddBoolean("protected", "Whether two disks hold every acknowledged save.", status != nil && status.IsProtected)
 	if status == nil {
-		return
+		status = &api.PairStatus{Role: api.ProtectionSingle}
 	}
+	m.AddBoolean("protected", "Whether two disks hold every acknowledged save.", status.IsProtected)
 	m.AddGauge("pair_info", "Always 1.", 1, "member", status.Member, "role", status.Role)
-	m.AddBoolean("pair_serving", "Whether this member's share is open.", status.IsServing)
 	m.AddBoolean("pair_needs_force", "Whether this member waits for an administrator before it serves.", status.NeedsForce)
 	m.AddGauge("pair_lag_bytes", "Bytes that the primary has yet to send to the other member.", float64(status.LagBytes))
 	m.AddCounter("pair_sent_bytes", "Bytes sent to the other member.", float64(status.SentBytes))
