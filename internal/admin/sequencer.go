@@ -21,6 +21,7 @@ func ListenForSequencer(config httpserver.Config, server *relay.Server) (*httpse
 		m.AddCounter("relay_requests", "Store requests made for gateways.", float64(gets.RequestCount+puts.RequestCount))
 		m.AddCounter("relay_read_bytes", "Content read for gateways.", float64(gets.BodyBytes))
 		m.AddCounter("relay_written_bytes", "Packs written for gateways.", float64(puts.BodyBytes))
+		m.AddCounter("relay_pushed_bytes", "Packs pushed to gateways.", float64(server.PushedBytes.Load()))
 		if sequencer == nil {
 			return
 		}

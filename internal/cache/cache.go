@@ -172,7 +172,7 @@ type Cache struct {
 	prehashers *lru.Map[uint64, *prehasher]
 	flights    map[slab.Key]*flight
 	holds      map[holdKey]hold
-	// expectedPacks has an event for each pack that a sequencer has announced and not delivered yet.
+	// expectedPacks has an event for each pack that a relay is pushing.
 	expectedPacks map[string]platform.Event
 	// pendingPins maps pin names to local content that is not promoted yet.
 	pendingPins map[string]uint64

@@ -170,8 +170,7 @@ func (c *Cache) runChunkRequest(manifest *record.Manifest, request *chunkRequest
 	for index, chunk := range request.members {
 		keys[index] = slab.Key(chunk.Hash)
 	}
-	c.waitForPushedPack(request.members[0].PackId)
-	if c.readCachedChunks(request) {
+	if c.readCachedChunks(request) || c.waitForPushedPack(request.members[0].PackId) && c.readCachedChunks(request) {
 		c.finishFlight(request.flight, keys, nil, nil)
 		return 0
 	}

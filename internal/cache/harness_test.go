@@ -44,6 +44,7 @@ func (s *testStore) Get(ctx context.Context, key string, options objectstore.Get
 }
 
 func (s *testStore) Put(ctx context.Context, key string, body []byte, condition objectstore.Condition) (objectstore.Version, error) {
+	objectstore.ReportSent(ctx)
 	if s.beforePut != nil {
 		if err := s.beforePut(); err != nil {
 			return objectstore.Version{}, err

@@ -30,6 +30,8 @@ type localContent struct {
 	recordIDs []journal.ID
 	// uploadedChunks are in packs that earlier attempts of Prepare stored.
 	uploadedChunks []*record.Chunk
+	// streamedChunks has one chunk of each streamed pack that a Prepare has adopted, which may not be stored.
+	streamedChunks []*record.Chunk
 	// draftChunks were uploaded for a draft of the same working copy.
 	draftChunks []*record.Chunk
 	// stream has packs that were sent before the first Prepare, which adopts them.

@@ -14,7 +14,6 @@ import (
 	"sitefs/internal/journal"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
-	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
 )
 
@@ -42,6 +41,20 @@ func (p *pack) addChunk(chunk *record.Chunk, data []byte) {
 	p.body, p.chunks = chunker.AppendChunk(p.body, data, chunk), append(p.chunks, chunk)
 }
 
+// packUpload is the put of a pack.
+type packUpload struct {
+	chunks    []*record.Chunk
+	sizeBytes int64
+	startTime time.Time
+	// sent is set once the pack has left for a relay, or its put has ended.
+	sent     platform.Event
+	isStored atomic.Bool
+}
+
+func (c *Cache) newPackUpload(full *pack) *packUpload {
+	return &packUpload{chunks: full.chunks, sizeBytes: int64(len(full.body)), startTime: c.config.Runtime.Now(), sent: c.config.Runtime.NewEvent()}
+}
+
 // packWriter uploads the chunks of one content, several packs at a time.
 type packWriter struct {
 	cache   *Cache
@@ -53,7 +66,7 @@ type packWriter struct {
 	// remainingBytes of the content follow the last added piece.
 	remainingBytes int64
 	startedBytes   int64
-	reportedBytes  atomic.Int64
+	started        []*packUpload
 	current        *pack
 }
 
@@ -93,21 +106,16 @@ func (w *packWriter) startUpload() error {
 	if err := c.uploadWindow.acquire(w.ctx, int64(len(full.body)), w.remainingBytes); err != nil {
 		return err
 	}
-	// How much of the content is new is not known in advance, so a long upload yields more as it goes.
-	ctx, isLast := priority.AddWork(w.ctx, w.startedBytes), w.remainingBytes == 0
-	w.startedBytes += int64(len(full.body))
+	upload := c.newPackUpload(full)
+	ctx := w.addUpload(upload)
 	w.startTask(func() error {
-		startTime := c.config.Runtime.Now()
-		if err := c.uploadPack(ctx, full); err != nil {
+		if err := c.uploadPack(ctx, full, upload); err != nil {
 			return err
 		}
 		c.mu.Lock()
 		w.local.uploadedChunks = append(w.local.uploadedChunks, full.chunks...)
 		c.mu.Unlock()
-		c.journalUploadedPack(w.local, full.chunks, startTime)
-		if !isLast {
-			w.reportPack(full.chunks)
-		}
+		c.journalUploadedPack(w.local, full.chunks, upload.startTime)
 		return nil
 	})
 	return nil
@@ -125,24 +133,47 @@ func (w *packWriter) startTask(task func() error) {
 	})
 }
 
-// finish uploads the last pack unless splitErr is set, and waits for all uploads.
-func (w *packWriter) finish(splitErr error) error {
+// finish uploads the last pack unless splitErr is set, and waits for all uploads. Meanwhile it calls onSent
+// if all packs have been sent and some are not known to be stored.
+func (w *packWriter) finish(splitErr error, onSent func(pendingPackIDs [][]byte)) error {
 	defer w.cancel()
 	if splitErr == nil && w.current != nil {
 		w.remainingBytes = 0
 		splitErr = w.startUpload()
 	}
+	if splitErr == nil {
+		if packIDs := w.waitUntilSent(); len(packIDs) > 0 {
+			onSent(packIDs)
+		}
+	}
 	return cmp.Or(w.uploads.Wait(), splitErr, w.ctx.Err())
 }
 
+// waitUntilSent returns the packs that are not known to be stored, or nil after a failure.
+func (w *packWriter) waitUntilSent() (pendingPackIDs [][]byte) {
+	for _, upload := range w.started {
+		if upload.sent.Wait(w.ctx) != nil {
+			return nil
+		}
+	}
+	for _, upload := range w.started {
+		if !upload.isStored.Load() {
+			pendingPackIDs = append(pendingPackIDs, upload.chunks[0].PackId)
+		}
+	}
+	return pendingPackIDs
+}
+
 // uploadPack stores full, and releases its size, which the caller holds, to the upload window.
-func (c *Cache) uploadPack(ctx context.Context, full *pack) error {
-	key, startTime := record.FormatPackKey(full.id), c.config.Runtime.Now()
-	err := c.putPack(ctx, key, full.body)
-	c.uploadWindow.release(int64(len(full.body)), c.measureSuccess(startTime, err))
+func (c *Cache) uploadPack(ctx context.Context, full *pack, upload *packUpload) error {
+	defer upload.sent.Set()
+	key := record.FormatPackKey(full.id)
+	err := c.putPack(objectstore.WithSentObserver(ctx, upload.sent.Set), key, full.body)
+	c.uploadWindow.release(int64(len(full.body)), c.measureSuccess(upload.startTime, err))
 	if err != nil {
 		return fmt.Errorf("put %q: %w", key, err)
 	}
+	upload.isStored.Store(true)
 	c.uploadedBytes.Add(int64(len(full.body)))
 	return nil
 }

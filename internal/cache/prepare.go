@@ -15,6 +15,54 @@ import (
 // content, the chunks that neither its own bases nor deltaBase have are uploaded in packs. After an
 // error, the next call resumes the upload.
 func (c *Cache) Prepare(ctx context.Context, content, deltaBase *record.Content, payload []byte) (*record.Manifest, []byte, error) {
+	return c.prepare(ctx, content, deltaBase, payload, nil)
+}
+
+// PendingPacks are packs of a manifest that have been sent to a relay, but may not be stored. No entry that
+// names them may be put until Wait has returned nil, or the relay has confirmed them.
+type PendingPacks struct {
+	IDs  [][]byte
+	done platform.Event
+	err  error
+}
+
+// Wait returns the result of the upload.
+func (p *PendingPacks) Wait(ctx context.Context) error {
+	if err := p.done.Wait(ctx); err != nil {
+		return err
+	}
+	return p.err
+}
+
+// PrepareUntilSent is like Prepare, but may return as soon as the last pack has left. The upload then
+// continues under ctx, and pending is not nil.
+func (c *Cache) PrepareUntilSent(ctx context.Context, content, deltaBase *record.Content, payload []byte) (manifest *record.Manifest, _ []byte, pending *PendingPacks, err error) {
+	if content.GetSize() <= c.config.InlineBytes {
+		manifest, payload, err = c.Prepare(ctx, content, deltaBase, payload)
+		return manifest, payload, nil, err
+	}
+	hasResult := c.config.Runtime.NewEvent()
+	c.config.Runtime.Go(func() {
+		finalManifest, finalPayload, finalErr := c.prepare(ctx, content, deltaBase, payload, func(sent *record.Manifest, packIDs [][]byte) {
+			manifest, pending = sent, &PendingPacks{IDs: packIDs, done: c.config.Runtime.NewEvent()}
+			hasResult.Set()
+		})
+		if pending != nil {
+			pending.err = finalErr
+			pending.done.Set()
+			return
+		}
+		manifest, payload, err = finalManifest, finalPayload, finalErr
+		hasResult.Set()
+	})
+	_ = hasResult.Wait(context.Background()) // The task follows ctx.
+	return manifest, payload, pending, err
+}
+
+// sentObserver receives the final manifest of an upload whose packs have all been sent, at most once.
+type sentObserver func(manifest *record.Manifest, pendingPackIDs [][]byte)
+
+func (c *Cache) prepare(ctx context.Context, content, deltaBase *record.Content, payload []byte, onSent sentObserver) (*record.Manifest, []byte, error) {
 	if content.GetLocation().GetIsAdopted() {
 		return &record.Manifest{Hash: content.Hash, Size: content.Size, Adopted: content.Location}, payload, nil
 	}
@@ -46,17 +94,17 @@ func (c *Cache) Prepare(ctx context.Context, content, deltaBase *record.Content,
 		if err != nil {
 			return nil, payload, err
 		}
-		manifest, newPayload, err := c.prepareLocal(ctx, local, bases, payload)
+		manifest, newPayload, err := c.prepareLocal(ctx, local, bases, payload, onSent)
 		if err != nil {
 			return nil, payload, err
 		}
-		if c.confirmBases(ctx, bases) {
+		if c.confirmBases(ctx, bases, manifest) {
 			return manifest, newPayload, nil
 		}
 	}
 }
 
-func (c *Cache) prepareLocal(ctx context.Context, local *localContent, bases baseSet, payload []byte) (*record.Manifest, []byte, error) {
+func (c *Cache) prepareLocal(ctx context.Context, local *localContent, bases baseSet, payload []byte, onSent sentObserver) (*record.Manifest, []byte, error) {
 	manifest := &record.Manifest{Size: local.extents.getSize()}
 	source := &splitter{cache: c, extents: local.extents, zeroChunks: map[int64]*record.Chunk{}, prehashed: c.listPrehashedChunks(local)}
 	// known has the chunks that need not be stored again.
@@ -78,9 +126,16 @@ func (c *Cache) prepareLocal(ctx context.Context, local *localContent, bases bas
 		}
 		packs := c.newPackWriter(ctx, local)
 		packs.adoptStream(known)
-		store, finish = packs.addPiece, packs.finish
+		store = packs.addPiece
+		finish = func(err error) error {
+			return packs.finish(err, func(packIDs [][]byte) {
+				if onSent != nil && c.confirmBases(ctx, bases, manifest) {
+					onSent(manifest, packIDs)
+				}
+			})
+		}
 	}
-	err := finish(source.split(ctx, func(next piece) error {
+	err := source.split(ctx, func(next piece) error {
 		key := slab.Key(next.chunk.Hash)
 		if next.data != nil || next.isPrehashed {
 			checksums[key] = next.checksums
@@ -95,11 +150,11 @@ func (c *Cache) prepareLocal(ctx context.Context, local *localContent, bases bas
 			return err
 		}
 		return store(next)
-	}))
-	if err != nil {
+	})
+	manifest.Hash = chunker.HashContent(manifest.Chunks)
+	if err := finish(err); err != nil {
 		return nil, nil, err
 	}
-	manifest.Hash = chunker.HashContent(manifest.Chunks)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	local.hash, local.checksums = manifest.Hash, checksums

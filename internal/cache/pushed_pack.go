@@ -1,97 +1,56 @@
 package cache
 
 import (
-	"bytes"
 	"context"
-	"time"
 
 	"sitefs/internal/cache/chunker"
 	"sitefs/internal/cache/slab"
-	"sitefs/internal/platform"
 	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
 )
 
-// pushTimeout is how long after its announcement the fetches of a pack wait for its push.
-const pushTimeout = 750 * time.Millisecond
-
-// FindOnlyNewPack returns the ID of the pack that Prepare uploaded for content, or nil unless there is
-// exactly one.
-func (c *Cache) FindOnlyNewPack(content *record.Content) []byte {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	local := c.contents[content.GetLocalId()]
-	if local == nil || len(local.uploadedChunks) == 0 {
-		return nil
-	}
-	// The chunks of a pack are adjacent.
-	if first, last := local.uploadedChunks[0], local.uploadedChunks[len(local.uploadedChunks)-1]; bytes.Equal(first.PackId, last.PackId) {
-		return first.PackId
-	}
-	return nil
-}
-
-// StartFetch starts to download chunks of a version that another site is storing, which follow
-// precedingBytes of others.
-func (c *Cache) StartFetch(chunks []*record.Chunk, precedingBytes int64) {
-	manifest := &record.Manifest{Hash: chunker.HashContent(chunks), Chunks: chunks, Size: sumChunkBytes(chunks)}
-	if manifest.Size == 0 || chunker.ValidateManifest(manifest) != nil || precedingBytes+manifest.Size > c.config.MaxCacheBytes/8 {
-		return
-	}
-	c.startTask(func() { // The prefetch of the version retries after an error.
-		_ = c.fetchRange(priority.AddWork(c.lifetime, precedingBytes), c.buildView(slab.Key{}, manifest, nil), 0, manifest.Size)
-	})
-}
-
-func sumChunkBytes(chunks []*record.Chunk) (sizeBytes int64) {
-	for _, chunk := range chunks {
-		sizeBytes += chunk.Size
-	}
-	return sizeBytes
-}
-
 type packObserverKey struct{}
 
-// PackObserver receives the chunks of a stored pack, and the bytes of those before it. It must not block.
-type PackObserver func(chunks []*record.Chunk, precedingBytes int64)
+// PackObserver receives the chunks of a pack, with its priority in ctx. endOffset is the size of this and
+// the preceding packs. Unless isStored, the put is in progress. It must not block.
+type PackObserver func(ctx context.Context, chunks []*record.Chunk, endOffset int64, isStored bool)
 
-// WithPackObserver returns a context whose Prepare calls observe for each pack but the last.
+// WithPackObserver returns a context whose Prepare calls observe for each new pack.
 func WithPackObserver(ctx context.Context, observe PackObserver) context.Context {
 	return context.WithValue(ctx, packObserverKey{}, observe)
 }
 
-func (w *packWriter) reportPack(chunks []*record.Chunk) {
-	if observe, ok := w.ctx.Value(packObserverKey{}).(PackObserver); ok {
-		sizeBytes := sumChunkBytes(chunks)
-		observe(chunks, w.reportedBytes.Add(sizeBytes)-sizeBytes)
+// addUpload makes upload one of the content's packs, and returns the context with its priority. How much of the
+// content is new is not known in advance, so a long upload yields more as it goes.
+func (w *packWriter) addUpload(upload *packUpload) context.Context {
+	ctx := priority.AddWork(w.ctx, w.startedBytes)
+	w.started = append(w.started, upload)
+	w.startedBytes += upload.sizeBytes
+	if observe, ok := ctx.Value(packObserverKey{}).(PackObserver); ok {
+		observe(ctx, upload.chunks, w.startedBytes, upload.isStored.Load())
 	}
+	return ctx
 }
 
-// ExpectPack delays the fetches of a pack until AcceptPack has cached it, or for at most pushTimeout.
-func (c *Cache) ExpectPack(packID []byte) {
-	arrived := c.config.Runtime.NewEvent()
+// GetMaxPushedBytes returns how much of one version may be pushed.
+func (c *Cache) GetMaxPushedBytes() int64 { return c.config.MaxCacheBytes / 8 }
+
+// ExpectPack delays the fetches of a pack until release is called.
+func (c *Cache) ExpectPack(packID []byte) (release func()) {
+	released := c.config.Runtime.NewEvent()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.expectedPacks[string(packID)] != nil {
-		return
-	}
-	c.expectedPacks[string(packID)] = arrived
-	c.config.Runtime.Go(func() {
-		platform.WaitTimeout(c.lifetime, c.config.Runtime, arrived, pushTimeout)
+	c.expectedPacks[string(packID)] = released
+	return func() {
 		c.mu.Lock()
+		defer c.mu.Unlock()
 		delete(c.expectedPacks, string(packID))
-		c.mu.Unlock()
-		arrived.Set()
-	})
+		released.Set()
+	}
 }
 
 // AcceptPack verifies and caches chunks, which are in the pack object.
-func (c *Cache) AcceptPack(packID, object []byte, chunks []*record.Chunk) error {
-	defer func() {
-		if arrived := c.findExpectedPack(packID); arrived != nil {
-			arrived.Set()
-		}
-	}()
+func (c *Cache) AcceptPack(object []byte, chunks []*record.Chunk) error {
 	items := make([]slab.Item, len(chunks))
 	for index, chunk := range chunks {
 		data, err := chunker.DecodeChunk(object, 0, chunk)
@@ -104,14 +63,9 @@ func (c *Cache) AcceptPack(packID, object []byte, chunks []*record.Chunk) error 
 	return nil
 }
 
-func (c *Cache) findExpectedPack(packID []byte) platform.Event {
+func (c *Cache) waitForPushedPack(packID []byte) (wasExpected bool) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.expectedPacks[string(packID)]
-}
-
-func (c *Cache) waitForPushedPack(packID []byte) {
-	if arrived := c.findExpectedPack(packID); arrived != nil {
-		_ = arrived.Wait(c.lifetime) // The fetch that follows fails too.
-	}
+	released := c.expectedPacks[string(packID)]
+	c.mu.Unlock()
+	return released != nil && released.Wait(c.lifetime) == nil
 }

@@ -57,10 +57,22 @@ func (c *Cache) loadBases(ctx context.Context, local *localContent, deltaBase *r
 	return bases, nil
 }
 
-func (c *Cache) confirmBases(ctx context.Context, bases baseSet) bool {
+// confirmBases reports whether the cached manifests that manifest takes chunks from are those in the store.
+func (c *Cache) confirmBases(ctx context.Context, bases baseSet, manifest *record.Manifest) bool {
 	return !slices.ContainsFunc(bases.unconfirmed, func(assumed unconfirmedView) bool {
+		if !haveCommonPack(assumed.view.manifest, manifest) {
+			return false
+		}
 		return c.waitForFlight(ctx, assumed.entry) != nil || !proto.Equal(assumed.view.manifest, assumed.entry.view.manifest)
 	})
+}
+
+func haveCommonPack(first, second *record.Manifest) bool {
+	isInFirst := map[string]bool{}
+	for _, chunk := range first.Chunks {
+		isInFirst[string(chunk.PackId)] = true
+	}
+	return slices.ContainsFunc(second.Chunks, func(chunk *record.Chunk) bool { return isInFirst[string(chunk.PackId)] })
 }
 
 // collectStoredChunks returns the chunks that local need not upload.

@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"time"
 
 	"sitefs/internal/cache/slab"
 	"sitefs/internal/platform"
@@ -17,8 +16,6 @@ import (
 // A stream uploads the prehashed chunks of a working copy while it is still being written. Nothing
 // names its packs until a Prepare adopts them, so the collector removes those of an abandoned file.
 // Each offset is sent at most once, which bounds the waste by the size of the file.
-
-var errStreamedPackExpired = errors.New("a garbage collection may have condemned a streamed pack")
 
 // BaseLister returns the contents that a file may turn out to be a new version of. If isComplete is
 // false, the file is not streamed, because the store could already have most of it.
@@ -45,10 +42,9 @@ type stream struct {
 
 // streamedPack is a pack whose put has started.
 type streamedPack struct {
-	chunks []*record.Chunk
-	// holdEpoch, sealCount and startTime are from before the put.
+	*packUpload
+	// holdEpoch and sealCount are from before the put.
 	holdEpoch, sealCount uint64
-	startTime            time.Time
 	done                 platform.Event
 	// err is guarded by stream.mu.
 	err error
@@ -210,10 +206,7 @@ func (w *WorkingCopy) streamSelected(ctx context.Context) error {
 		}
 	}
 	c.mu.Lock()
-	sent := &streamedPack{
-		chunks: full.chunks, holdEpoch: c.holdEpoch.Load(), sealCount: c.sealCount,
-		startTime: c.config.Runtime.Now(), done: c.config.Runtime.NewEvent(),
-	}
+	sent := &streamedPack{packUpload: c.newPackUpload(full), holdEpoch: c.holdEpoch.Load(), sealCount: c.sealCount, done: c.config.Runtime.NewEvent()}
 	c.mu.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -223,7 +216,7 @@ func (w *WorkingCopy) streamSelected(ctx context.Context) error {
 	s.packs, windowBytes = append(s.packs, sent), windowBytes-int64(len(full.body))
 	c.startTask(func() {
 		defer sent.done.Set()
-		if err := c.uploadPack(priority.AddWork(c.lifetime, selected[0].parts[0].offset), full); err != nil {
+		if err := c.uploadPack(priority.AddWork(c.lifetime, selected[0].parts[0].offset), full, sent.packUpload); err != nil {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			sent.err, s.isStopped = err, true
@@ -260,7 +253,7 @@ func (w *packWriter) adoptStream(known map[slab.Key]*record.Chunk) {
 	w.local.stream = nil
 	c.mu.Unlock()
 	for _, sent := range s.stop() {
-		if sent.holdEpoch != c.holdEpoch.Load() {
+		if !w.holdPack(sent) {
 			continue
 		}
 		for _, chunk := range sent.chunks {
@@ -268,30 +261,40 @@ func (w *packWriter) adoptStream(known map[slab.Key]*record.Chunk) {
 				known[key] = chunk
 			}
 		}
-		w.startTask(func() error { return w.adoptPack(sent) })
+		w.addUpload(sent.packUpload)
+		if sent.isStored.Load() { // It may be old enough for the collector, so its hold is journaled before any entry names it.
+			w.recordStreamedPack(sent)
+			continue
+		}
+		w.startTask(func() error {
+			if err := sent.done.Wait(w.ctx); err != nil {
+				return err
+			}
+			if sent.err == nil {
+				w.recordStreamedPack(sent)
+			}
+			return sent.err
+		})
 	}
 }
 
-// adoptPack makes ListHolds list sent. If a ListHolds has omitted it since its put began, the collector
-// may delete it, and the next Prepare uploads its chunks again.
-func (w *packWriter) adoptPack(sent *streamedPack) error {
-	c, local := w.cache, w.local
-	if err := sent.done.Wait(w.ctx); err != nil {
-		return err
-	}
-	if sent.err != nil {
-		return sent.err
-	}
+// holdPack makes ListHolds list sent. It reports false if a ListHolds has omitted it since its put began,
+// because the collector may then delete it.
+func (w *packWriter) holdPack(sent *streamedPack) bool {
+	c := w.cache
 	c.mu.Lock()
-	isExpired := sent.holdEpoch != c.holdEpoch.Load()
-	if !isExpired {
-		local.uploadedChunks, local.uploadNumber = append(local.uploadedChunks, sent.chunks...), min(local.uploadNumber, sent.sealCount)
+	defer c.mu.Unlock()
+	if sent.holdEpoch != c.holdEpoch.Load() {
+		return false
 	}
+	w.local.streamedChunks = append(w.local.streamedChunks, sent.chunks[0])
+	return true
+}
+
+func (w *packWriter) recordStreamedPack(sent *streamedPack) {
+	c, local := w.cache, w.local
+	c.mu.Lock()
+	local.uploadedChunks, local.uploadNumber = append(local.uploadedChunks, sent.chunks...), min(local.uploadNumber, sent.sealCount)
 	c.mu.Unlock()
-	if isExpired {
-		return errStreamedPackExpired
-	}
 	c.journalUploadedPack(local, sent.chunks, sent.startTime)
-	w.reportPack(sent.chunks)
-	return nil
 }

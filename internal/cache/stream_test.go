@@ -1,12 +1,15 @@
 package cache
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/stretchr/testify/assert"
 
 	"sitefs/internal/objectstore"
 	"sitefs/internal/record"
@@ -151,7 +154,7 @@ func TestAdoptedPacksAreHeldAndSurviveARestart(t *testing.T) {
 }
 
 func TestPrepareWaitsForStreamedPacksInFlight(t *testing.T) {
-	for name, expectedErr := range map[string]error{"stored": nil, "refused": objectstore.ErrAccessDenied, "collected": errStreamedPackExpired} {
+	for name, expectedErr := range map[string]error{"stored": nil, "refused": objectstore.ErrAccessDenied, "collected": nil} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				store, expected, released := newTestStore(), makeData(1, streamedFileBytes), make(chan struct{})
@@ -218,7 +221,8 @@ func TestRecoveredContentIsStreamedUntilPrepare(t *testing.T) {
 }
 
 func TestReadWaitsForAnAnnouncedPack(t *testing.T) {
-	for name, expectedWait := range map[string]time.Duration{"pushed": pushTimeout / 2, "corrupt": pushTimeout / 2, "lost": pushTimeout} {
+	const expectedWait = time.Second
+	for _, name := range []string{"pushed", "corrupt", "lost"} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				store, expected := newTestStore(), makeData(1, 6000)
@@ -231,10 +235,10 @@ func TestReadWaitsForAnAnnouncedPack(t *testing.T) {
 				if name == "corrupt" {
 					object.Body = makeData(2, len(object.Body))
 				}
-				reader.ExpectPack(packID)
+				time.AfterFunc(expectedWait, reader.ExpectPack(packID))
 				if name != "lost" {
-					time.AfterFunc(expectedWait, func() {
-						if err := reader.AcceptPack(packID, object.Body, v.chunks); (err != nil) != (name == "corrupt") {
+					time.AfterFunc(expectedWait/2, func() {
+						if err := reader.AcceptPack(object.Body, v.chunks); (err != nil) != (name == "corrupt") {
 							t.Errorf("AcceptPack returned %v", err)
 						}
 					})
@@ -248,16 +252,31 @@ func TestReadWaitsForAnAnnouncedPack(t *testing.T) {
 		})
 	}
 }
-
-func TestAnotherSiteFetchesThePacksBeforeTheEntryExists(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		store, expected := newTestStore(), makeData(1, streamedFileBytes)
-		writer, reader := newTestSite(t, store, Config{}), newTestSite(t, store, Config{})
-		content := writer.save(nil, expected, 0)
-		_, _, err := writer.Prepare(WithPackObserver(t.Context(), reader.StartFetch), content, nil, nil)
-		requireNoError(t, err)
-		synctest.Wait()
-		assertAtMost(t, "bytes left to fetch", streamedFileBytes-reader.Statistics().FetchedBytes, 2*reader.config.PackBytes)
-		reader.assertContent(writer.upload(content, nil), expected)
-	})
+func TestPrepareUntilSentNamesEveryUnstoredPack(t *testing.T) {
+	for name, expectedErr := range map[string]error{"stored": nil, "refused": objectstore.ErrAccessDenied} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store, released := newTestStore(), make(chan struct{})
+				store.beforePut = func() error {
+					<-released
+					return expectedErr
+				}
+				site := newStreamingSite(t, store)
+				content := site.sealAndClose(site.writeSlowly(makeData(1, streamedFileBytes), listBases()))
+				var announced []*record.Chunk
+				ctx := WithPackObserver(t.Context(), func(_ context.Context, chunks []*record.Chunk, _ int64, isStored bool) {
+					assert.False(t, isStored)
+					announced = append(announced, chunks...)
+				})
+				manifest, _, pending, err := site.PrepareUntilSent(ctx, content, nil, nil)
+				requireNoError(t, err)
+				assert.Equal(t, manifest.Chunks, announced)
+				for _, chunk := range manifest.Chunks {
+					assert.Contains(t, pending.IDs, chunk.PackId)
+				}
+				close(released)
+				requireError(t, pending.Wait(t.Context()), expectedErr)
+			})
+		})
+	}
 }

@@ -1,63 +1,111 @@
 package feed
 
 import (
-	"bytes"
 	"context"
-
-	"google.golang.org/protobuf/proto"
+	"path"
 
 	"sitefs/internal/feed/feedpb"
-	"sitefs/internal/namespace"
+	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
 )
 
-// The sites that use a large file fetch each pack of its new version as soon as that is stored, so the
-// file crosses both links at once. Chunks are addressed by hash, so nothing becomes visible early.
+// A gateway announces each pack as its upload starts. The sequencer has the relays of the interested sites
+// push it, so a large file crosses both links at once. Chunks are addressed by hash, so nothing becomes
+// visible early, and a pack that is not pushed is fetched.
 
 // maxUnsentPacks bounds the announcements that wait for a session. Later ones are dropped.
 const maxUnsentPacks = 256
 
-// AnnouncePack tells the sites that use the file at objectKey about stored chunks of its next version,
-// which follow precedingBytes of others. It does not block.
-func (c *Client) AnnouncePack(objectKey string, chunks []*record.Chunk, precedingBytes int64) {
+// RelayClient is a gateway's access to the relays.
+type RelayClient interface {
+	// GetRoute returns the session that carries content now, or nil. It does not block.
+	GetRoute() *feedpb.Route
+	// ReceivePushes passes the packs that relays push to handler, until ctx ends.
+	ReceivePushes(ctx context.Context, handler PushHandler) error
+}
+
+// PushHandler has the functions to call when a relay starts to push a pack, and if that arrives. They have
+// the contracts of PackReceiver.
+type PushHandler struct {
+	Expect func(pack *feedpb.Pack) (release func())
+	Accept func(object []byte, chunks []*record.Chunk) error
+}
+
+// Relays is a sequencer's access to the relays.
+type Relays interface {
+	// PushPack has the relay of destination push pack, which the gateway of source is uploading.
+	PushPack(ctx context.Context, pack *feedpb.Pack, source, destination *feedpb.Route) error
+	// WaitForPack returns nil only once the pack, which the gateway of source is uploading, is in the store.
+	WaitForPack(ctx context.Context, packID []byte, source *feedpb.Route) error
+}
+
+// PackReceiver takes the packs that relays push.
+type PackReceiver interface {
+	// GetMaxPushedBytes returns how much of one version it takes.
+	GetMaxPushedBytes() int64
+	// ExpectPack says that an AcceptPack will probably precede the call of release. It does not block.
+	ExpectPack(packID []byte) (release func())
+	// AcceptPack receives a pack object and chunks in it, which are not verified.
+	AcceptPack(object []byte, chunks []*record.Chunk) error
+}
+
+// AnnouncePack offers the chunks of one pack of the next version at objectKey to other sites, with the priority
+// of ctx. endOffset is the size of this and the preceding packs. It does not block.
+func (c *Client) AnnouncePack(ctx context.Context, objectKey string, chunks []*record.Chunk, endOffset int64, isStored bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if s := c.active; s != nil && !c.tuning.DisableDelegation && len(s.unsentPacks) < maxUnsentPacks {
-		s.unsentPacks = append(s.unsentPacks, &feedpb.StoredPack{Interest: hashInterest(objectKey), Chunks: chunks, PrecedingBytes: precedingBytes})
+		s.unsentPacks = append(s.unsentPacks, &feedpb.Pack{
+			FileInterest: hashInterest(objectKey), DirectoryInterest: hashInterest(path.Dir(objectKey)),
+			Chunks: chunks, EndOffset: endOffset, WorkBytes: priority.GetWorkBytes(ctx), IsStored: isStored,
+		})
 		c.outgoing.Broadcast()
 	}
 }
 
-func (s *Sequencer) forwardPacks(ctx context.Context, origin *peer, packs []*feedpb.StoredPack) {
+// describeRoute tells the sequencer where, and how much, to push. The caller holds mu.
+func (c *Client) describeRoute(request *feedpb.Request) {
+	if c.config.Relays == nil || c.config.Packs == nil {
+		return
+	}
+	request.Route = c.config.Relays.GetRoute()
+	request.FilePushBytes = c.config.Packs.GetMaxPushedBytes()
+	request.DirectoryPushBytes = min(request.FilePushBytes, c.pushBudget.getBalanceBytes(c.runtime.Now()))
+}
+
+func (s *Sequencer) forwardPacks(ctx context.Context, origin *peer, packs []*feedpb.Pack) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, pack := range packs {
-		sizeBytes := proto.Size(pack)
 		for _, p := range s.peers {
-			hasRoom := p.lanes[foregroundLane] != nil && p.pushBytes[foregroundLane]+sizeBytes <= maxQueuedPushBytes
-			if p != origin && hasRoom && s.hasInterest(p, pack.Interest, fileInterestAge) {
-				p.pushBytes[foregroundLane] += sizeBytes
-				s.startPush(ctx, p, foregroundLane, &feedpb.Delivery{StoredPack: pack}, sizeBytes)
+			source, destination := origin.route, p.route
+			isReachable := s.relays != nil && destination != nil && (source != nil || pack.IsStored)
+			usesFile := pack.EndOffset <= p.filePushBytes && s.hasInterest(p, pack.FileInterest, fileInterestAge)
+			usesDirectory := pack.EndOffset <= p.directoryPushBytes && s.hasInterest(p, pack.DirectoryInterest, directoryInterestAge)
+			if p == origin || !isReachable || !usesFile && !usesDirectory {
+				continue
 			}
+			s.runtime.Go(func() {
+				if s.relays.PushPack(ctx, pack, source, destination) != nil {
+					s.counters.droppedPushes.Add(1)
+				}
+			})
 		}
 	}
 }
 
-// fetchIfUsed starts the download of the chunks of pack, if this site uses their file.
-func (c *Client) fetchIfUsed(pack *feedpb.StoredPack) {
+func (c *Client) receivePushes(ctx context.Context) error {
+	return c.config.Relays.ReceivePushes(ctx, PushHandler{c.expectPack, c.config.Packs.AcceptPack})
+}
+
+func (c *Client) expectPack(pack *feedpb.Pack) (release func()) {
+	last := pack.Chunks[len(pack.Chunks)-1]
+	sizeBytes, now := last.Offset+last.StoredSize, c.runtime.Now()
+	c.counters.pushedBytes.Add(uint64(sizeBytes))
 	c.mu.Lock()
-	endTime, _ := c.interests.get(pack.Interest)
+	if endTime, _ := c.interests.get(pack.FileInterest); endTime.Before(now) {
+		c.pushBudget.charge(pack.FileInterest, sizeBytes, pack.EndOffset, now)
+	}
 	c.mu.Unlock()
-	if c.config.Packs != nil && endTime.After(c.runtime.Now()) {
-		c.config.Packs.StartFetch(pack.Chunks, pack.PrecedingBytes)
-	}
-}
-
-// fetchHeadIfUsed is fetchIfUsed for the head of a pushed entry object.
-func (c *Client) fetchHeadIfUsed(header *record.EntryHeader) {
-	for _, manifest := range header.Manifests {
-		if bytes.Equal(manifest.Hash, header.Head.GetContent().GetHash()) && namesPacks(header) {
-			c.fetchIfUsed(&feedpb.StoredPack{Interest: hashInterest(namespace.NewKey(header.DirectoryId, header.Head.Name).ObjectKey()), Chunks: manifest.Chunks})
-		}
-	}
+	return c.config.Packs.ExpectPack(last.PackId)
 }

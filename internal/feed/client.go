@@ -49,7 +49,8 @@ type ClientConfig struct {
 	// OnEntryObject, if set, receives the entry objects that a sequencer pushes. Their puts may yet
 	// fail, so only their content, which is addressed by hash, may be used.
 	OnEntryObject func(object []byte)
-	// Packs, if set, receives the packs that a sequencer pushes.
+	// Packs receives the packs that Relays push, if both are set.
+	Relays RelayClient
 	Packs  PackReceiver
 	Logger *slog.Logger
 	Tuning Tuning
@@ -73,11 +74,12 @@ type Client struct {
 	// outgoing is broadcast when there is something to send to a sequencer.
 	outgoing *platform.Signal
 
-	mu        sync.Mutex
-	sessions  []*session // By index of config.Sequencers; nil while disconnected.
-	active    *session   // The sequencer in use; nil in bucket-only mode.
-	penalties []penalty  // By sequencer index.
-	interests interestSet
+	mu         sync.Mutex
+	sessions   []*session // By index of config.Sequencers; nil while disconnected.
+	active     *session   // The sequencer in use; nil in bucket-only mode.
+	penalties  []penalty  // By sequencer index.
+	interests  interestSet
+	pushBudget pushBudget
 	// outcomeTimes holds when each unsequenced outcome of a direct put was published, oldest first.
 	outcomeTimes []time.Time
 }
@@ -95,6 +97,7 @@ func NewClient(config ClientConfig) *Client {
 		bucket: b, config: config, log: newLog(b), processID: platform.NewID(runtime), startTime: runtime.Now(),
 		progress: platform.NewSignal(runtime), outgoing: platform.NewSignal(runtime),
 		sessions: make([]*session, len(config.Sequencers)), penalties: make([]penalty, len(config.Sequencers)), interests: interestSet{capacity: interestCapacity},
+		pushBudget: newPushBudget(),
 	}
 	c.commitWaiters = platform.NewPoller(c.progress)
 	c.publisher = newPublisher(c)
@@ -113,6 +116,9 @@ func (c *Client) Run(ctx context.Context) error {
 	}
 	if len(c.config.Sequencers) > 0 {
 		tasks = append(tasks, c.watchSessions)
+	}
+	if c.config.Relays != nil && c.config.Packs != nil {
+		tasks = append(tasks, c.receivePushes)
 	}
 	return platform.RunTasks(ctx, c.runtime, tasks...)
 }

@@ -52,6 +52,9 @@ func (c *Client) CommitChain(ctx context.Context, puts ...EntryPut) (decidedCoun
 		pending.headers = append(pending.headers, header)
 		c.markDirectoryUsed(put)
 	}
+	if err := c.commitEarly(ctx, pending); err != nil {
+		return 0, err
+	}
 	for delegationCount := 0; !pending.isDone(); delegationCount++ {
 		if err := c.waitToStartPut(ctx); err != nil {
 			return pending.decidedCount, err
@@ -144,18 +147,25 @@ func (c *Client) AnnounceIntent(intent *record.Intent) {
 	}
 }
 
+// newCommit returns the message for the remaining puts, without an ID.
+func (c *Client) newCommit(pending *chain) *feedpb.Commit {
+	commit := &feedpb.Commit{Position: c.config.State.Position()}
+	for index, put := range pending.getRemaining() {
+		commit.Puts = append(commit.Puts, &feedpb.Put{Intent: put.Intent, Object: put.Object, CopiedContents: put.CopiedContents})
+		Trace(c.logger, StageSent, pending.headers[pending.decidedCount+index].Head.SaveId)
+	}
+	return commit
+}
+
 // delegateCommit hands the remaining puts to s and waits until they are decided or in doubt. It
 // reports whether the session was abandoned, in which case another sequencer may do better.
 func (c *Client) delegateCommit(ctx context.Context, s *session, pending *chain) (isAbandoned bool) {
 	puts := pending.getRemaining()
-	commit, laneIndex := &feedpb.Commit{Id: platform.NewID(c.runtime), Position: c.config.State.Position()}, foregroundLane
+	commit, laneIndex := c.newCommit(pending), foregroundLane
+	commit.Id = platform.NewID(c.runtime)
 	if puts[0].IsBackground {
 		laneIndex = backgroundLane
 		ctx = priority.AddWork(ctx, priority.BackgroundBytes)
-	}
-	for index, put := range puts {
-		commit.Puts = append(commit.Puts, &feedpb.Put{Intent: put.Intent, Object: put.Object, CopiedContents: put.CopiedContents, NewPackId: put.NewPackID})
-		Trace(c.logger, StageSent, pending.headers[pending.decidedCount+index].Head.SaveId)
 	}
 	c.counters.delegatedPuts.Add(uint64(len(puts)))
 	c.mu.Lock()

@@ -9,7 +9,7 @@ import (
 	"sitefs/internal/platform"
 )
 
-const protocolVersion = 2
+const protocolVersion = 3
 
 // Conn is an authenticated and reliable exchange of messages. A control connection keeps their order.
 // On the others, small messages overtake large ones, except that the gateway's first arrives first. Any

@@ -74,12 +74,12 @@ func (s *Sequencer) receiveCommits(ctx context.Context, p *peer, l *lane) error 
 		}
 		var puts []EntryPut
 		for _, put := range commit.Puts {
-			puts = append(puts, EntryPut{Intent: put.Intent, Key: getIntentKey(put.Intent).ObjectKey(), Object: put.Object, CopiedContents: put.CopiedContents, NewPackID: put.NewPackId})
+			puts = append(puts, EntryPut{Intent: put.Intent, Key: getIntentKey(put.Intent).ObjectKey(), Object: put.Object, CopiedContents: put.CopiedContents, PendingPackIDs: put.PendingPackIds})
 		}
 		sizeBytes := int64(minCommitBytes + sumObjectBytes(puts))
 		activeBytes.Add(sizeBytes)
 		s.runtime.Go(func() {
-			if err := s.executeCommit(ctx, p, l, puts, commit.Position); err != nil && ctx.Err() == nil {
+			if err := s.executeCommit(ctx, p, l, puts, commit.Position); err != nil && ctx.Err() == nil && commit.Id != 0 {
 				s.counters.failedCommits.Add(1)
 				s.logger.Info("returning a commit to its gateway", "site", p.site, "error", err)
 				_ = l.send(ctx, &feedpb.Delivery{FailedCommitId: commit.Id})
@@ -117,6 +117,9 @@ func (s *Sequencer) executeCommit(ctx context.Context, p *peer, l *lane, puts []
 		}
 	}
 	for index, put := range puts {
+		if err := s.waitForPacks(commitCtx, p, put.PendingPackIDs); err != nil {
+			return err
+		}
 		shared, isOwner := s.claimPut(put, headers[index])
 		if isOwner {
 			shared.hasWon, shared.outcome, shared.err = s.executePut(commitCtx, put, headers[index], receipts[index], senderPosition)

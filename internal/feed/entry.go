@@ -27,8 +27,10 @@ type EntryPut struct {
 	// CopiedContents are stored contents, located in entry objects, that the header of Object names
 	// but has no manifest for. Their manifests and inline chunks are added beside the store.
 	CopiedContents []*record.Content
-	// NewPackID is the pack with all new chunks of the head, or nil. The sequencer pushes it too.
-	NewPackID []byte
+	// PendingPackIDs are packs that Object names, and that have been sent to a relay. They are known to
+	// be stored only once WaitForPacks has returned nil.
+	PendingPackIDs [][]byte
+	WaitForPacks   func(context.Context) error
 	// IsBackground marks part of a backlog, which must not delay new saves.
 	IsBackground bool
 }

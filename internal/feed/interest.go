@@ -39,7 +39,7 @@ func (c *Client) listInterests() []uint64 {
 	})
 }
 
-// MarkUsed asks the sequencer to push the small entry objects that other sites store at objectKey.
+// MarkUsed asks the sequencer to push the versions that other sites store at objectKey.
 // It does not block.
 func (c *Client) MarkUsed(objectKey string) { c.addInterest(hashInterest(objectKey), fileInterestAge) }
 
@@ -62,6 +62,7 @@ func (c *Client) addInterest(interest uint64, age time.Duration) {
 		return
 	}
 	c.interests.set(interest, endTime)
+	c.pushBudget.refund(interest)
 	for _, session := range c.sessions {
 		if session != nil && len(session.unsentInterests) < 4*interestCapacity {
 			session.unsentInterests = append(session.unsentInterests, interest)

@@ -13,10 +13,9 @@ import (
 
 // peer is the sequencer's side of one gateway's session. Its fields are guarded by Sequencer.mu.
 type peer struct {
-	sessionID    uint64
-	site         string
-	acceptsPacks bool
-	lanes        [laneCount]*lane
+	sessionID uint64
+	site      string
+	lanes     [laneCount]*lane
 	// wakeUp is broadcast when there may be something to send on the control lane.
 	wakeUp       *platform.Signal
 	requestTime  time.Time
@@ -27,6 +26,9 @@ type peer struct {
 	sentPosition uint64
 	interests    interestSet
 	pushBytes    [laneCount]int // Waiting to be sent.
+	// These are from the last request.
+	route                             *feedpb.Route
+	filePushBytes, directoryPushBytes int64
 }
 
 // Serve handles one connection of a gateway until it fails or ctx ends, and closes it. Commits that
@@ -78,7 +80,7 @@ func (s *Sequencer) attachLane(hello *feedpb.Hello, l *lane) (*peer, error) {
 	index := slices.IndexFunc(s.peers, func(p *peer) bool { return p.sessionID == hello.SessionId })
 	if index < 0 {
 		index, s.peers = len(s.peers), append(s.peers, &peer{
-			sessionID: hello.SessionId, site: hello.Site, acceptsPacks: hello.AcceptsPacks, wakeUp: platform.NewSignal(s.runtime), requestTime: s.runtime.Now(),
+			sessionID: hello.SessionId, site: hello.Site, wakeUp: platform.NewSignal(s.runtime), requestTime: s.runtime.Now(),
 			interests: interestSet{capacity: 2 * interestCapacity},
 		})
 	}
@@ -120,7 +122,7 @@ func (s *Sequencer) receiveRequests(ctx context.Context, p *peer, l *lane) error
 			return err
 		}
 		s.updatePeer(p, request)
-		s.forwardPacks(ctx, p, request.StoredPacks)
+		s.forwardPacks(ctx, p, request.Packs)
 		s.appender.hintPosition(request.Position)
 		if len(request.Submissions)+len(request.Intents) == 0 {
 			continue
@@ -143,6 +145,7 @@ func (s *Sequencer) updatePeer(p *peer, request *feedpb.Request) {
 		s.subscribed.Broadcast()
 	}
 	p.requestTime, p.isSubscribed, p.sentPosition = s.runtime.Now(), request.IsSubscribed, max(p.sentPosition, request.Position)
+	p.route, p.filePushBytes, p.directoryPushBytes = request.Route, request.FilePushBytes, request.DirectoryPushBytes
 	for _, interest := range request.Interests {
 		p.interests.set(interest, p.requestTime)
 	}

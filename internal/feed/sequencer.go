@@ -25,8 +25,10 @@ type SequencerConfig struct {
 	Store   objectstore.Store
 	// VolumeID, if set, makes the sequencer refuse the gateways of other volumes.
 	VolumeID uint64
-	Logger   *slog.Logger
-	Tuning   Tuning
+	// Relays, if set, push packs and confirm them.
+	Relays Relays
+	Logger *slog.Logger
+	Tuning Tuning
 }
 
 // Sequencer appends gateways' submissions to the feed, makes their entry puts beside the store, and
@@ -34,6 +36,7 @@ type SequencerConfig struct {
 type Sequencer struct {
 	*bucket
 	volumeID uint64
+	relays   Relays
 	appender *appender
 	counters sequencerCounters
 	// subscribed is broadcast when a gateway subscribes.
@@ -53,7 +56,7 @@ type sequencerCounters struct {
 func NewSequencer(config SequencerConfig) *Sequencer {
 	b := newBucket(config.Runtime, config.Store, config.Logger, config.Tuning, getSequencerPolicy())
 	s := &Sequencer{
-		bucket: b, volumeID: config.VolumeID, subscribed: platform.NewSignal(config.Runtime),
+		bucket: b, volumeID: config.VolumeID, relays: config.Relays, subscribed: platform.NewSignal(config.Runtime),
 		intents: recentMap[intentID, sequencedIntent]{capacity: recentIntentCapacity},
 		puts:    recentMap[putID, *sharedPut]{capacity: recentIntentCapacity},
 	}

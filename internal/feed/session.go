@@ -35,7 +35,7 @@ type session struct {
 	activationCount int
 	unsentInterests []uint64
 	unsentIntents   []*record.Intent
-	unsentPacks     []*feedpb.StoredPack
+	unsentPacks     []*feedpb.Pack
 	// failedCommits has an entry for each commit in flight, which is true once it has failed.
 	failedCommits map[uint64]bool
 }
@@ -105,7 +105,6 @@ func (c *Client) dialLanes(ctx context.Context, s *session) error {
 			s.lanes[index] = &lane{conn}
 			return s.lanes[index].send(dialCtx, &feedpb.Hello{
 				ProtocolVersion: protocolVersion, SessionId: sessionID, Lane: uint32(index), Site: c.config.Site, VolumeId: c.config.VolumeID,
-				AcceptsPacks: c.config.Packs != nil && !c.tuning.DisablePackPush,
 			})
 		})
 	}
@@ -123,7 +122,8 @@ func (c *Client) sendRequests(ctx context.Context, s *session) error {
 		request.IsHeartbeat, s.isHeartbeatDue = s.isHeartbeatDue, false
 		request.IsSubscribed, request.Interests, request.Intents = c.active == s, s.unsentInterests, s.unsentIntents
 		s.unsentInterests, s.unsentIntents = nil, nil
-		request.StoredPacks, s.unsentPacks = s.unsentPacks, nil
+		request.Packs, s.unsentPacks = s.unsentPacks, nil
+		c.describeRoute(request)
 		if activationCount != s.activationCount {
 			activationCount, sentNumber, request.IsHeartbeat = s.activationCount, 0, true
 		}
@@ -134,7 +134,7 @@ func (c *Client) sendRequests(ctx context.Context, s *session) error {
 		if count := len(request.Submissions); count > 0 {
 			sentNumber = request.Submissions[count-1].Number
 		}
-		if !request.IsHeartbeat && len(request.Submissions)+len(request.Interests)+len(request.Intents)+len(request.StoredPacks) == 0 {
+		if !request.IsHeartbeat && len(request.Submissions)+len(request.Interests)+len(request.Intents)+len(request.Packs) == 0 {
 			_ = wakeUp.Wait(ctx) // The loop's condition sees the error.
 			continue
 		}
@@ -181,19 +181,12 @@ func (c *Client) receiveDeliveries(s *session, bodyLane *lane) error {
 		if err := bodyLane.receive(delivery); err != nil {
 			return err
 		}
-		c.receivePack(delivery)
-		if delivery.StoredPack != nil {
-			c.fetchIfUsed(delivery.StoredPack)
-		}
 		if object := delivery.EntryObject; len(object) > 0 && c.config.OnEntryObject != nil {
 			c.counters.pushedObjects.Add(1)
 			c.counters.pushedBytes.Add(uint64(len(object)))
 			c.config.OnEntryObject(object)
 			if header, _, err := record.DecodeEntryHeader(object); err == nil {
 				Trace(c.logger, StageContentCached, header.GetHead().GetSaveId())
-				if bodyLane == s.lanes[foregroundLane] {
-					c.fetchHeadIfUsed(header)
-				}
 			}
 		}
 		if delivery.FailedCommitId != 0 {

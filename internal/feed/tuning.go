@@ -12,10 +12,12 @@ type Tuning struct {
 	DisableDelegation bool `toml:"disable_delegation"`
 	// DisablePush stops the gateway from asking for the entry objects of the files it uses.
 	DisablePush bool `toml:"disable_push"`
-	// DisableDirectoryPush stops it from asking for every small file in the directories it saves in.
+	// DisableDirectoryPush stops it from asking for the other files in the directories it saves in.
 	DisableDirectoryPush bool `toml:"disable_directory_push"`
 	// DisableEarlyIntent stops the gateway from sending an intent ahead of its entry object.
 	DisableEarlyIntent bool `toml:"disable_early_intent"`
+	// DisableEarlyCommit makes the gateway send an entry object only once it knows that its packs are stored.
+	DisableEarlyCommit bool `toml:"disable_early_commit"`
 	// DisableChains makes a put wait for the outcome of the put that it depends on.
 	DisableChains bool `toml:"disable_chains"`
 	// DisableCopies makes the gateway upload the content of a renamed small file again.
@@ -32,8 +34,6 @@ type Tuning struct {
 	// submission counts a third, and a pipelined one four thirds. Default 30.
 	AppendsPerSecond int `toml:"appends_per_second"`
 
-	// DisablePackPush makes the gateway fetch every pack, which moves that traffic to its relay.
-	DisablePackPush bool `toml:"-"`
 	// HeartbeatInterval is the time between a gateway's heartbeats. A sequencer that is silent or
 	// blocked for five intervals is abandoned. Default 100 ms.
 	HeartbeatInterval time.Duration `toml:"-"`

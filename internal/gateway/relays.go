@@ -17,7 +17,5 @@ func newRelayClient(c *config.Config, bucket *s3store.Store, volumeID uint64, lo
 	if err != nil {
 		return nil, feed.ClientConfig{}, err
 	}
-	tuning := c.Feed.Tuning
-	tuning.DisablePackPush = len(c.Feed.Relays) > 0
-	return client, feed.ClientConfig{Tuning: tuning, VolumeID: volumeID, Sequencers: client.Sequencers()}, nil
+	return client, feed.ClientConfig{Tuning: c.Feed.Tuning, VolumeID: volumeID, Sequencers: client.Sequencers(), Relays: client}, nil
 }

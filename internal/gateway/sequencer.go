@@ -42,15 +42,14 @@ func serveGateways(ctx context.Context, configuration *config.Config, isSequence
 	}
 	defer listener.Close()
 	logger.Info("listening for gateways", "address", listener.Addr().String())
-	relayConfig := relay.ServerConfig{Secret: configuration.Sequencer.Secret, Bucket: bucket, Prefix: configuration.Store.Prefix, VolumeID: volumeID, Logger: logger}
+	relayServer := relay.NewServer(relay.ServerConfig{Secret: configuration.Sequencer.Secret, Bucket: bucket, Prefix: configuration.Store.Prefix, VolumeID: volumeID, Logger: logger})
 	var tasks []func(context.Context) error
 	if isSequencer {
-		relayConfig.Sequencer = feed.NewSequencer(feed.SequencerConfig{
-			Runtime: platform.System{}, Store: store, VolumeID: volumeID, Logger: logger, Tuning: configuration.Feed.Tuning,
+		relayServer.Sequencer = feed.NewSequencer(feed.SequencerConfig{
+			Runtime: platform.System{}, Store: store, VolumeID: volumeID, Relays: relayServer, Logger: logger, Tuning: configuration.Feed.Tuning,
 		})
-		tasks = append(tasks, relayConfig.Sequencer.Run)
+		tasks = append(tasks, relayServer.Sequencer.Run)
 	}
-	relayServer := relay.NewServer(relayConfig)
 	tasks = append(tasks, func(ctx context.Context) error { return relayServer.Serve(ctx, listener) })
 	if address := configuration.Admin.SequencerListen; address != "" {
 		server, err := admin.ListenForSequencer(getHTTPConfig(configuration, address, logger), relayServer)

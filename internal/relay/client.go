@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"sitefs/internal/feed"
+	"sitefs/internal/feed/feedpb"
 	"sitefs/internal/platform"
 	"sitefs/internal/platform/bandwidth"
 	"sitefs/internal/transport"
@@ -42,6 +43,8 @@ type route struct {
 	*transport.Client
 	// failureTime is when it last gave a request back.
 	failureTime atomic.Pointer[time.Time]
+	// subscription is nil unless a stream of pushes is open.
+	subscription atomic.Pointer[feedpb.Route]
 }
 
 // NewClient returns a Client. It does not connect.

@@ -6,6 +6,8 @@
 package relay
 
 import (
+	"context"
+
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -16,12 +18,17 @@ import (
 const (
 	serviceFeed transport.Service = iota
 	serviceContent
+	servicePush
+	servicePeer
 )
 
-// encodeMessage returns the length of header as a varint, header and body.
-func encodeMessage(header proto.Message, body []byte) ([]byte, error) {
+// sendMessage sends the length of header as a varint, header and body.
+func sendMessage(ctx context.Context, stream *transport.Stream, header proto.Message, body []byte) error {
 	encoded, err := proto.Marshal(header)
-	return append(protowire.AppendBytes(nil, encoded), body...), err
+	if err != nil {
+		return err
+	}
+	return stream.Send(ctx, append(protowire.AppendBytes(nil, encoded), body...))
 }
 
 // receiveMessage decodes the next message of stream into header, and returns its body.

@@ -8,6 +8,8 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -54,16 +56,32 @@ type Server struct {
 	Counter     *objectstore.Counter
 	monitor     *objectstore.Monitor
 	hedgeBudget *rate.Limiter
+	// PushedBytes counts the packs pushed to gateways.
+	PushedBytes atomic.Int64
+
+	id           uint64
+	uploads      uploadTable
+	peerWarnings rate.Sometimes
+
+	mu          sync.Mutex
+	subscribers map[uint64]*subscriber
+	// peers has the other relays, by address.
+	peers map[string]*transport.Client
 }
 
 // NewServer returns a Server.
 func NewServer(config ServerConfig) *Server {
 	counter := objectstore.NewCounter(config.Bucket)
-	return &Server{config, counter, objectstore.NewMonitor(counter, platform.System{}), rate.NewLimiter(hedgeBudgetBytesPerSecond, hedgeBudgetBytes)}
+	return &Server{
+		ServerConfig: config, Counter: counter, monitor: objectstore.NewMonitor(counter, platform.System{}), hedgeBudget: rate.NewLimiter(hedgeBudgetBytesPerSecond, hedgeBudgetBytes),
+		id: platform.NewID(platform.System{}), uploads: uploadTable{byKey: map[string]*upload{}}, subscribers: map[uint64]*subscriber{}, peers: map[string]*transport.Client{},
+		peerWarnings: rate.Sometimes{Interval: time.Minute},
+	}
 }
 
 // Serve answers gateways until ctx ends, and closes listener.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	defer s.closePeers()
 	return transport.Serve(ctx, listener, s.Secret, s.handleStream, s.Logger)
 }
 
@@ -71,6 +89,10 @@ func (s *Server) handleStream(ctx context.Context, stream *transport.Stream) err
 	switch {
 	case stream.Service() == serviceContent:
 		return s.handleRequest(stream)
+	case stream.Service() == servicePush:
+		return s.handleSubscription(stream)
+	case stream.Service() == servicePeer:
+		return s.handlePeerRequest(stream)
 	case stream.Service() == serviceFeed && s.Sequencer != nil:
 		return s.Sequencer.Serve(ctx, stream)
 	}
@@ -84,6 +106,10 @@ func (s *Server) handleRequest(stream *transport.Stream) error {
 		return err
 	}
 	object, err := s.execute(stream.Context(), request, body)
+	return sendResponse(stream, object, err, request.WorkBytes)
+}
+
+func sendResponse(stream *transport.Stream, object objectstore.Object, err error, workBytes int64) error {
 	response := &relaypb.Response{
 		Status: getStatus(object, err), Etag: object.ETag, VersionId: object.VersionID, Size: object.Size, LastModified: object.LastModified.UnixNano(),
 	}
@@ -92,13 +118,9 @@ func (s *Server) handleRequest(stream *transport.Stream) error {
 		object.Body = nil
 	}
 	if len(object.Body) == 0 { // A mere result delays nothing.
-		request.WorkBytes = 0
+		workBytes = 0
 	}
-	message, err := encodeMessage(response, object.Body)
-	if err != nil {
-		return err
-	}
-	return stream.Send(priority.AddWork(stream.Context(), request.WorkBytes), message)
+	return sendMessage(priority.AddWork(stream.Context(), workBytes), stream, response, object.Body)
 }
 
 func getStatus(object objectstore.Object, err error) relaypb.Response_Status {
@@ -115,12 +137,24 @@ func getStatus(object objectstore.Object, err error) relaypb.Response_Status {
 	return relaypb.Response_STATUS_FAILED
 }
 
-func (s *Server) execute(ctx context.Context, request *relaypb.Request, body []byte) (objectstore.Object, error) {
-	if request.VolumeId != s.VolumeID {
-		return objectstore.Object{}, fmt.Errorf("volume ID is %016x, expected %016x: the buckets or prefixes differ", request.VolumeId, s.VolumeID)
+func (s *Server) checkVolume(volumeID uint64) error {
+	if volumeID != s.VolumeID {
+		return fmt.Errorf("volume ID is %016x, expected %016x: the buckets or prefixes differ", volumeID, s.VolumeID)
+	}
+	return nil
+}
+
+func (s *Server) execute(ctx context.Context, request *relaypb.Request, body []byte) (_ objectstore.Object, err error) {
+	if err := s.checkVolume(request.VolumeId); err != nil {
+		return objectstore.Object{}, err
 	}
 	if !isRelayed(s.Prefix, request) {
 		return objectstore.Object{}, fmt.Errorf("key %q does not hold content", request.Key)
+	}
+	if request.IsPut {
+		finish := s.uploads.start(request.Key, body)
+		// A pack's key is random, so only another attempt of the same upload can have created it.
+		defer func() { finish(err == nil || errors.Is(err, objectstore.ErrPreconditionFailed)) }()
 	}
 	startTime := time.Now()
 	ctx, cancel := cancelWhen(ctx, func() bool { return min(time.Since(startTime), s.monitor.GetSilence()) > maxStoreSilence })

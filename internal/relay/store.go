@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform/priority"
 	"sitefs/internal/relay/relaypb"
@@ -59,12 +61,15 @@ func (s *relayedStore) send(ctx context.Context, request *relaypb.Request, body 
 			}
 			continue
 		}
-		object, err := sendToRelay(ctx, session, request, body)
+		object, err := sendToRelay(ctx, session, serviceContent, request, body)
+		if err == nil {
+			return object, nil
+		}
 		if errors.Is(err, errDeclined) {
 			break
 		}
-		if err == nil || objectstore.IsClassified(err) || ctx.Err() != nil {
-			return object, err
+		if objectstore.IsClassified(err) || ctx.Err() != nil {
+			return object, fmt.Errorf("relay %q: %w", request.Key, err)
 		}
 		if errors.Is(err, errSilent) { // It is selected again only once it answers.
 			continue
@@ -89,8 +94,8 @@ func (s *relayedStore) sendUntilRelayed(ctx context.Context, request *relaypb.Re
 	return object, err == nil || directCtx.Err() == nil || ctx.Err() != nil, err
 }
 
-func sendToRelay(ctx context.Context, session *transport.Session, request *relaypb.Request, body []byte) (objectstore.Object, error) {
-	stream := session.OpenStream(serviceContent, false)
+func sendToRelay(ctx context.Context, session *transport.Session, service transport.Service, request proto.Message, body []byte) (objectstore.Object, error) {
+	stream := session.OpenStream(service, false)
 	startTime := time.Now()
 	sessionCtx, cancel := cancelWhen(ctx, func() bool {
 		link := session.Statistics()
@@ -103,11 +108,9 @@ func sendToRelay(ctx context.Context, session *transport.Session, request *relay
 	defer cancel()
 	context.AfterFunc(sessionCtx, func() { _ = stream.Close() })
 	response := &relaypb.Response{}
-	message, err := encodeMessage(request, body)
+	err := sendMessage(sessionCtx, stream, request, body)
 	if err == nil {
-		err = stream.Send(sessionCtx, message)
-	}
-	if err == nil {
+		objectstore.ReportSent(ctx)
 		body, err = receiveMessage(stream, response)
 	}
 	switch {
@@ -122,7 +125,7 @@ func sendToRelay(ctx context.Context, session *transport.Session, request *relay
 	default:
 		err = cmp.Or(statusErrors[response.Status], errors.New(response.Error))
 	}
-	return objectstore.Object{}, fmt.Errorf("relay %q: %w", request.Key, err)
+	return objectstore.Object{}, err
 }
 
 var statusErrors = map[relaypb.Response_Status]error{

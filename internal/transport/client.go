@@ -36,6 +36,9 @@ type hello struct {
 
 // Client keeps one Session with a server. It is safe for concurrent use.
 type Client struct {
+	// IsLocal, if set before Connect, selects TCP without a proxy, which is cheaper within a data center.
+	IsLocal bool
+
 	address string
 	config  *tls.Config
 	limits  bandwidth.Limits
@@ -98,7 +101,7 @@ func (c *Client) Connect(ctx context.Context) (*Session, error) {
 	s := newSession(keys, c.limits)
 	s.client = c
 	s.dialState.maxCount = maxConnectionCount
-	if !network.IsProxied(c.address) {
+	if !c.IsLocal && !network.IsProxied(c.address) {
 		if network.SelectBBR(conn.NetConn()) {
 			s.dialState.maxCount = maxBBRConnectionCount
 		}
@@ -120,7 +123,12 @@ func (c *Client) Close() error {
 func (c *Client) dial(ctx context.Context, sessionID uint64) (conn *tls.Conn, handshakeDuration time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	socket, err := network.DialThroughProxy(ctx, c.address)
+	var socket net.Conn
+	if c.IsLocal {
+		socket, err = new(net.Dialer).DialContext(ctx, "tcp", c.address)
+	} else {
+		socket, err = network.DialThroughProxy(ctx, c.address)
+	}
 	if err != nil {
 		return nil, 0, err
 	}

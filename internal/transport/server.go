@@ -115,6 +115,7 @@ func (v *server) startSession(conn *tls.Conn, message hello, handshakeDuration t
 		return err
 	}
 	s := newSession(keys, bandwidth.NewLimits(max(message.DownloadBytesPerSecond, 0), 0))
+	s.localAddress = conn.LocalAddr().String()
 	s.accept = func(stream *Stream) {
 		v.handlers.Go(func() {
 			defer stream.Close()

@@ -33,12 +33,13 @@ type Session struct {
 	startTime time.Time
 	// limits apply to what this end sends (Upload) and receives (Download).
 	limits bandwidth.Limits
-	// A client has a client, and a server has accept.
-	client *Client
-	accept func(*Stream)
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	wakeUp chan struct{}
+	// A client has a client, and a server has accept and localAddress.
+	client       *Client
+	accept       func(*Stream)
+	localAddress string
+	ctx          context.Context
+	cancel       context.CancelCauseFunc
+	wakeUp       chan struct{}
 
 	mu           sync.Mutex
 	outbox       outbox

@@ -64,6 +64,9 @@ func (s *Session) addStream(id uint64) *Stream {
 // Service returns what the client opened the stream for.
 func (t *Stream) Service() Service { return t.service }
 
+// LocalAddress returns the address at which a server accepted the session.
+func (t *Stream) LocalAddress() string { return t.session.localAddress }
+
 // Context returns a context that ends when either end closes the stream, or the session ends.
 func (t *Stream) Context() context.Context { return t.ctx }
 

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"sitefs/internal/cache"
 	"sitefs/internal/feed"
 	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
@@ -30,6 +31,9 @@ type entryBuilder struct {
 	contents []*record.Content
 	// copied are the contents that the sequencer adds to the object.
 	copied []*record.Content
+	// With allowsPendingPacks, the object is complete while pendingPacks are still being stored.
+	allowsPendingPacks bool
+	pendingPacks       *cache.PendingPacks
 }
 
 // newPutStep returns the step that stores changes as the successor of entry, which may be nil.
@@ -60,11 +64,11 @@ func (u *upload) newPutStep(r *replica.Reconciliation, changes []*record.Change,
 		}
 		u.lastVerifiedID = 0
 		u.putCount.Add(1)
-		err = u.commit(changes, chain, feed.EntryPut{
-			Intent: intent, Key: key.ObjectKey(), Object: object,
-			CopiedContents: builder.copied, IsBackground: u.task.isBacklog(),
-			NewPackID: u.config.Cache.FindOnlyNewPack(getLastVersion(changes).Content),
-		})
+		put := feed.EntryPut{Intent: intent, Key: key.ObjectKey(), Object: object, CopiedContents: builder.copied, IsBackground: u.task.isBacklog()}
+		if packs := builder.pendingPacks; packs != nil {
+			put.PendingPackIDs, put.WaitForPacks = packs.IDs, packs.Wait
+		}
+		err = u.commit(changes, chain, put)
 		if errors.Is(err, feed.ErrSourceMissing) {
 			u.hasCopyFailed = true
 			return nil
@@ -173,7 +177,9 @@ func (b *entryBuilder) build(ctx context.Context, head *record.Version, changes 
 	if namespace.IsLive(stored) {
 		stored = applyPendingMetadata(stored, changes)
 	}
-	if err := b.addVersions(ctx, head, listHistory(changes, head), stored); err != nil {
+	history := listHistory(changes, head)
+	b.allowsPendingPacks = len(history) == 0 && !b.task.isBacklog() // Other versions would reuse only stored chunks of the head.
+	if err := b.addVersions(ctx, head, history, stored); err != nil {
 		return err
 	}
 	head = b.header.Head
@@ -238,7 +244,7 @@ func (b *entryBuilder) addVersion(ctx context.Context, version *record.Version) 
 		return stored, nil
 	}
 	if index < 0 {
-		manifest, payload, err := b.prepareSave(ctx, version, b.deltaBase, b.payload)
+		manifest, payload, err := b.prepareVersion(ctx, version)
 		if err != nil {
 			return nil, err
 		}
@@ -250,14 +256,26 @@ func (b *entryBuilder) addVersion(ctx context.Context, version *record.Version) 
 	return stored, nil
 }
 
-// prepareSave is prepare for the content of a pending save, which it reports if the content is damaged.
+func (b *entryBuilder) prepareVersion(ctx context.Context, version *record.Version) (manifest *record.Manifest, payload []byte, err error) {
+	if !b.allowsPendingPacks {
+		return b.prepareSave(ctx, version, b.deltaBase, b.payload)
+	}
+	manifest, payload, b.pendingPacks, err = b.config.Cache.PrepareUntilSent(ctx, version.Content, b.deltaBase, b.payload)
+	return manifest, payload, b.checkPrepared(ctx, version, err)
+}
+
+// prepareSave is prepare for the content of a pending save.
 func (u *upload) prepareSave(ctx context.Context, version *record.Version, deltaBase *record.Content, payload []byte) (*record.Manifest, []byte, error) {
 	manifest, payload, err := u.prepare(ctx, version.Content, deltaBase, payload)
-	if err != nil {
-		err = errors.Join(err, u.handleDamage(ctx, version, err))
-		return nil, nil, fmt.Errorf("prepare content of %q: %w", version.Name, err)
+	return manifest, payload, u.checkPrepared(ctx, version, err)
+}
+
+// checkPrepared wraps the error, if any, of preparing version, which it reports if the content is damaged.
+func (u *upload) checkPrepared(ctx context.Context, version *record.Version, err error) error {
+	if err == nil {
+		return nil
 	}
-	return manifest, payload, nil
+	return fmt.Errorf("prepare content of %q: %w", version.Name, errors.Join(err, u.handleDamage(ctx, version, err)))
 }
 
 func (u *upload) prepare(ctx context.Context, content, deltaBase *record.Content, payload []byte) (*record.Manifest, []byte, error) {

@@ -143,8 +143,8 @@ type plannedStep struct {
 // planTask is the scheduler's taskPlanner.
 func (u *Uploader) planTask(ctx context.Context, task *task) (run func()) {
 	if !task.isBacklog() {
-		ctx = cache.WithPackObserver(ctx, func(chunks []*record.Chunk, precedingBytes int64) {
-			u.config.Feed.AnnouncePack(task.key.ObjectKey(), chunks, precedingBytes)
+		ctx = cache.WithPackObserver(ctx, func(ctx context.Context, chunks []*record.Chunk, endOffset int64, isStored bool) {
+			u.config.Feed.AnnouncePack(ctx, task.key.ObjectKey(), chunks, endOffset, isStored)
 		})
 	}
 	upload := &upload{Uploader: u, task: task, runContext: task.turn.NewContext(ctx)}

@@ -103,8 +103,7 @@ func startCluster(t *testing.T, hasSequencer bool) *cluster {
 		t.Fatal(err)
 	}
 	if hasSequencer {
-		// Scripts rely on large content reaching a site only by its own fetches, so no pack is pushed.
-		c.sequencerLink.faults.refusesPackReads = true
+		// Scripts rely on large content reaching a site only by its own fetches, so there are no relays.
 		store := objectstore.WithPrefix(linkedStore{&c.sequencerLink, c.bucket, ctx}, bucketPrefix)
 		c.sequencer = feed.NewSequencer(feed.SequencerConfig{Runtime: platform.System{}, Store: store, Logger: c.newLogger("sequencer")})
 		c.tasks.Go(func() { _ = c.sequencer.Run(ctx) })

@@ -68,21 +68,3 @@ func TestOnlyNewChunksAreStreamed(t *testing.T) {
 		}
 	})
 }
-
-func TestDeltaIsPushedOnlyToSitesThatUseTheFile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, data := startCluster(t, true), generateRandomBytes(1, 3*mebibyte)
-		c.sequencerLink.change(func(faults *linkFaults) { faults.refusesPackReads = false })
-		c.requireNoError(c.gateways[0].getClient("user").write("f", data))
-		c.waitUntilConverged()
-		c.gateways[1].assertBytes("f", data)
-		c.runScript("wait 1s; B refuse-pack-reads; C write g v1")
-		data = slices.Insert(data, mebibyte, generateRandomBytes(2, 100_000)...)
-		c.requireNoError(c.gateways[0].getClient("user").write("f", data))
-		c.runScript("wait 5s")
-		c.gateways[1].assertBytes("f", data)
-		if pushedBytes := c.gateways[2].site.Feed.Statistics().PushedBytes; pushedBytes >= 100_000 {
-			t.Fatalf("a site that uses only the directory was pushed %d bytes, expected the manifest only", pushedBytes)
-		}
-	})
-}

@@ -31,7 +31,6 @@ type Hello struct {
 	Site            string                 `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
 	// 0 if unknown.
 	VolumeId      uint64 `protobuf:"fixed64,5,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	AcceptsPacks  bool   `protobuf:"varint,6,opt,name=accepts_packs,json=acceptsPacks,proto3" json:"accepts_packs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,13 +100,6 @@ func (x *Hello) GetVolumeId() uint64 {
 	return 0
 }
 
-func (x *Hello) GetAcceptsPacks() bool {
-	if x != nil {
-		return x.AcceptsPacks
-	}
-	return false
-}
-
 // Request is a message from the gateway on the control lane.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -121,10 +113,15 @@ type Request struct {
 	// Intents to sequence ahead of their commits.
 	Intents []*record.Intent `protobuf:"bytes,5,rep,name=intents,proto3" json:"intents,omitempty"`
 	// Hashes of the entry keys and directory prefixes whose entry objects the gateway asks for.
-	Interests     []uint64      `protobuf:"fixed64,6,rep,packed,name=interests,proto3" json:"interests,omitempty"`
-	StoredPacks   []*StoredPack `protobuf:"bytes,7,rep,name=stored_packs,json=storedPacks,proto3" json:"stored_packs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Interests []uint64 `protobuf:"fixed64,6,rep,packed,name=interests,proto3" json:"interests,omitempty"`
+	Packs     []*Pack  `protobuf:"bytes,7,rep,name=packs,proto3" json:"packs,omitempty"`
+	// Unset while the gateway uses no relay.
+	Route *Route `protobuf:"bytes,8,opt,name=route,proto3" json:"route,omitempty"`
+	// How much of a version to push if the gateway uses its file, and if it only saves in its directory.
+	FilePushBytes      int64 `protobuf:"varint,9,opt,name=file_push_bytes,json=filePushBytes,proto3" json:"file_push_bytes,omitempty"`
+	DirectoryPushBytes int64 `protobuf:"varint,10,opt,name=directory_push_bytes,json=directoryPushBytes,proto3" json:"directory_push_bytes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -199,39 +196,59 @@ func (x *Request) GetInterests() []uint64 {
 	return nil
 }
 
-func (x *Request) GetStoredPacks() []*StoredPack {
+func (x *Request) GetPacks() []*Pack {
 	if x != nil {
-		return x.StoredPacks
+		return x.Packs
 	}
 	return nil
 }
 
-// StoredPack lists chunks that are in the store, of a version that is not yet.
-type StoredPack struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The hash of the file's entry key.
-	Interest uint64          `protobuf:"fixed64,1,opt,name=interest,proto3" json:"interest,omitempty"`
-	Chunks   []*record.Chunk `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`
-	// What was announced of the version before.
-	PrecedingBytes int64 `protobuf:"varint,3,opt,name=preceding_bytes,json=precedingBytes,proto3" json:"preceding_bytes,omitempty"`
+func (x *Request) GetRoute() *Route {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
+func (x *Request) GetFilePushBytes() int64 {
+	if x != nil {
+		return x.FilePushBytes
+	}
+	return 0
+}
+
+func (x *Request) GetDirectoryPushBytes() int64 {
+	if x != nil {
+		return x.DirectoryPushBytes
+	}
+	return 0
+}
+
+// Route is a gateway's session with the relay that carries its content.
+type Route struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RelayId uint64                 `protobuf:"fixed64,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	// The relay's own end of the session, which other relays connect to.
+	Address        string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	SubscriptionId uint64 `protobuf:"fixed64,3,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
-func (x *StoredPack) Reset() {
-	*x = StoredPack{}
+func (x *Route) Reset() {
+	*x = Route{}
 	mi := &file_protocol_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *StoredPack) String() string {
+func (x *Route) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*StoredPack) ProtoMessage() {}
+func (*Route) ProtoMessage() {}
 
-func (x *StoredPack) ProtoReflect() protoreflect.Message {
+func (x *Route) ProtoReflect() protoreflect.Message {
 	mi := &file_protocol_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -243,30 +260,120 @@ func (x *StoredPack) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use StoredPack.ProtoReflect.Descriptor instead.
-func (*StoredPack) Descriptor() ([]byte, []int) {
+// Deprecated: Use Route.ProtoReflect.Descriptor instead.
+func (*Route) Descriptor() ([]byte, []int) {
 	return file_protocol_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *StoredPack) GetInterest() uint64 {
+func (x *Route) GetRelayId() uint64 {
 	if x != nil {
-		return x.Interest
+		return x.RelayId
 	}
 	return 0
 }
 
-func (x *StoredPack) GetChunks() []*record.Chunk {
+func (x *Route) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Route) GetSubscriptionId() uint64 {
+	if x != nil {
+		return x.SubscriptionId
+	}
+	return 0
+}
+
+// Pack describes a pack of a version that is not stored yet.
+type Pack struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hashes of the file's entry key and of its directory prefix.
+	FileInterest      uint64 `protobuf:"fixed64,1,opt,name=file_interest,json=fileInterest,proto3" json:"file_interest,omitempty"`
+	DirectoryInterest uint64 `protobuf:"fixed64,2,opt,name=directory_interest,json=directoryInterest,proto3" json:"directory_interest,omitempty"`
+	// At least one.
+	Chunks []*record.Chunk `protobuf:"bytes,3,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	// The size of this and the preceding packs of the version.
+	EndOffset int64 `protobuf:"varint,4,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	// The other work that the pack belongs to, which decides its priority.
+	WorkBytes int64 `protobuf:"varint,5,opt,name=work_bytes,json=workBytes,proto3" json:"work_bytes,omitempty"`
+	// Otherwise it is on its way to the gateway's relay.
+	IsStored      bool `protobuf:"varint,6,opt,name=is_stored,json=isStored,proto3" json:"is_stored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pack) Reset() {
+	*x = Pack{}
+	mi := &file_protocol_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pack) ProtoMessage() {}
+
+func (x *Pack) ProtoReflect() protoreflect.Message {
+	mi := &file_protocol_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pack.ProtoReflect.Descriptor instead.
+func (*Pack) Descriptor() ([]byte, []int) {
+	return file_protocol_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Pack) GetFileInterest() uint64 {
+	if x != nil {
+		return x.FileInterest
+	}
+	return 0
+}
+
+func (x *Pack) GetDirectoryInterest() uint64 {
+	if x != nil {
+		return x.DirectoryInterest
+	}
+	return 0
+}
+
+func (x *Pack) GetChunks() []*record.Chunk {
 	if x != nil {
 		return x.Chunks
 	}
 	return nil
 }
 
-func (x *StoredPack) GetPrecedingBytes() int64 {
+func (x *Pack) GetEndOffset() int64 {
 	if x != nil {
-		return x.PrecedingBytes
+		return x.EndOffset
 	}
 	return 0
+}
+
+func (x *Pack) GetWorkBytes() int64 {
+	if x != nil {
+		return x.WorkBytes
+	}
+	return 0
+}
+
+func (x *Pack) GetIsStored() bool {
+	if x != nil {
+		return x.IsStored
+	}
+	return false
 }
 
 // Response is a message from the sequencer on the control lane.
@@ -286,7 +393,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_protocol_proto_msgTypes[3]
+	mi := &file_protocol_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +405,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_protocol_proto_msgTypes[3]
+	mi := &file_protocol_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +418,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_protocol_proto_rawDescGZIP(), []int{3}
+	return file_protocol_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Response) GetSequencerId() uint64 {
@@ -353,8 +460,9 @@ func (x *Response) GetRefusal() string {
 // one won.
 type Commit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Puts  []*Put                 `protobuf:"bytes,2,rep,name=puts,proto3" json:"puts,omitempty"`
+	// 0 if the gateway need not know of a failure.
+	Id   uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Puts []*Put `protobuf:"bytes,2,rep,name=puts,proto3" json:"puts,omitempty"`
 	// The last batch that the gateway had applied.
 	Position      uint64 `protobuf:"varint,10,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -363,7 +471,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_protocol_proto_msgTypes[4]
+	mi := &file_protocol_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +483,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_protocol_proto_msgTypes[4]
+	mi := &file_protocol_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +496,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_protocol_proto_rawDescGZIP(), []int{4}
+	return file_protocol_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Commit) GetId() uint64 {
@@ -419,15 +527,15 @@ type Put struct {
 	Object []byte                 `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
 	// Stored contents whose manifests and inline chunks are to be copied into object.
 	CopiedContents []*record.Content `protobuf:"bytes,3,rep,name=copied_contents,json=copiedContents,proto3" json:"copied_contents,omitempty"`
-	// The pack that holds all new chunks of the head, if there is only one.
-	NewPackId     []byte `protobuf:"bytes,4,opt,name=new_pack_id,json=newPackId,proto3" json:"new_pack_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Packs that object names, and that may not be stored yet. They were sent to the gateway's relay.
+	PendingPackIds [][]byte `protobuf:"bytes,4,rep,name=pending_pack_ids,json=pendingPackIds,proto3" json:"pending_pack_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_protocol_proto_msgTypes[5]
+	mi := &file_protocol_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +547,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_protocol_proto_msgTypes[5]
+	mi := &file_protocol_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +560,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_protocol_proto_rawDescGZIP(), []int{5}
+	return file_protocol_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Put) GetIntent() *record.Intent {
@@ -476,9 +584,9 @@ func (x *Put) GetCopiedContents() []*record.Content {
 	return nil
 }
 
-func (x *Put) GetNewPackId() []byte {
+func (x *Put) GetPendingPackIds() [][]byte {
 	if x != nil {
-		return x.NewPackId
+		return x.PendingPackIds
 	}
 	return nil
 }
@@ -490,17 +598,13 @@ type Delivery struct {
 	EntryObject []byte `protobuf:"bytes,1,opt,name=entry_object,json=entryObject,proto3" json:"entry_object,omitempty"`
 	// A Commit that the sequencer gave up. Its puts may or may not have happened.
 	FailedCommitId uint64 `protobuf:"fixed64,2,opt,name=failed_commit_id,json=failedCommitId,proto3" json:"failed_commit_id,omitempty"`
-	// A pack that entry_object names. A later Delivery on the background lane has it.
-	AnnouncedPackId []byte      `protobuf:"bytes,3,opt,name=announced_pack_id,json=announcedPackId,proto3" json:"announced_pack_id,omitempty"`
-	Pack            *Pack       `protobuf:"bytes,4,opt,name=pack,proto3" json:"pack,omitempty"`
-	StoredPack      *StoredPack `protobuf:"bytes,5,opt,name=stored_pack,json=storedPack,proto3" json:"stored_pack,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_protocol_proto_msgTypes[6]
+	mi := &file_protocol_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +616,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_protocol_proto_msgTypes[6]
+	mi := &file_protocol_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +629,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_protocol_proto_rawDescGZIP(), []int{6}
+	return file_protocol_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Delivery) GetEntryObject() []byte {
@@ -542,116 +646,44 @@ func (x *Delivery) GetFailedCommitId() uint64 {
 	return 0
 }
 
-func (x *Delivery) GetAnnouncedPackId() []byte {
-	if x != nil {
-		return x.AnnouncedPackId
-	}
-	return nil
-}
-
-func (x *Delivery) GetPack() *Pack {
-	if x != nil {
-		return x.Pack
-	}
-	return nil
-}
-
-func (x *Delivery) GetStoredPack() *StoredPack {
-	if x != nil {
-		return x.StoredPack
-	}
-	return nil
-}
-
-// Pack is a pack object and the chunks that a pushed manifest has in it. It has only its ID if the
-// sequencer could not read it.
-type Pack struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Object        []byte                 `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
-	Chunks        []*record.Chunk        `protobuf:"bytes,3,rep,name=chunks,proto3" json:"chunks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Pack) Reset() {
-	*x = Pack{}
-	mi := &file_protocol_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Pack) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Pack) ProtoMessage() {}
-
-func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_protocol_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Pack.ProtoReflect.Descriptor instead.
-func (*Pack) Descriptor() ([]byte, []int) {
-	return file_protocol_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Pack) GetId() []byte {
-	if x != nil {
-		return x.Id
-	}
-	return nil
-}
-
-func (x *Pack) GetObject() []byte {
-	if x != nil {
-		return x.Object
-	}
-	return nil
-}
-
-func (x *Pack) GetChunks() []*record.Chunk {
-	if x != nil {
-		return x.Chunks
-	}
-	return nil
-}
-
 var File_protocol_proto protoreflect.FileDescriptor
 
 const file_protocol_proto_rawDesc = "" +
 	"\n" +
 	"\x0eprotocol.proto\x12\vsitefs.feed\x1a\ventry.proto\x1a\n" +
-	"feed.proto\"\xbb\x01\n" +
+	"feed.proto\"\x96\x01\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x02 \x01(\x06R\tsessionId\x12\x12\n" +
 	"\x04lane\x18\x03 \x01(\rR\x04lane\x12\x12\n" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x1b\n" +
-	"\tvolume_id\x18\x05 \x01(\x06R\bvolumeId\x12#\n" +
-	"\raccepts_packs\x18\x06 \x01(\bR\facceptsPacks\"\xb5\x02\n" +
+	"\tvolume_id\x18\x05 \x01(\x06R\bvolumeId\"\xa6\x03\n" +
 	"\aRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12#\n" +
 	"\ris_subscribed\x18\x02 \x01(\bR\fisSubscribed\x12!\n" +
 	"\fis_heartbeat\x18\x03 \x01(\bR\visHeartbeat\x12;\n" +
 	"\vsubmissions\x18\x04 \x03(\v2\x19.sitefs.record.SubmissionR\vsubmissions\x12/\n" +
 	"\aintents\x18\x05 \x03(\v2\x15.sitefs.record.IntentR\aintents\x12\x1c\n" +
-	"\tinterests\x18\x06 \x03(\x06R\tinterests\x12:\n" +
-	"\fstored_packs\x18\a \x03(\v2\x17.sitefs.feed.StoredPackR\vstoredPacks\"\x7f\n" +
+	"\tinterests\x18\x06 \x03(\x06R\tinterests\x12'\n" +
+	"\x05packs\x18\a \x03(\v2\x11.sitefs.feed.PackR\x05packs\x12(\n" +
+	"\x05route\x18\b \x01(\v2\x12.sitefs.feed.RouteR\x05route\x12&\n" +
+	"\x0ffile_push_bytes\x18\t \x01(\x03R\rfilePushBytes\x120\n" +
+	"\x14directory_push_bytes\x18\n" +
+	" \x01(\x03R\x12directoryPushBytes\"e\n" +
+	"\x05Route\x12\x19\n" +
+	"\brelay_id\x18\x01 \x01(\x06R\arelayId\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12'\n" +
+	"\x0fsubscription_id\x18\x03 \x01(\x06R\x0esubscriptionId\"\xe3\x01\n" +
+	"\x04Pack\x12#\n" +
+	"\rfile_interest\x18\x01 \x01(\x06R\ffileInterest\x12-\n" +
+	"\x12directory_interest\x18\x02 \x01(\x06R\x11directoryInterest\x12,\n" +
+	"\x06chunks\x18\x03 \x03(\v2\x14.sitefs.record.ChunkR\x06chunks\x12\x1d\n" +
 	"\n" +
-	"StoredPack\x12\x1a\n" +
-	"\binterest\x18\x01 \x01(\x06R\binterest\x12,\n" +
-	"\x06chunks\x18\x02 \x03(\v2\x14.sitefs.record.ChunkR\x06chunks\x12'\n" +
-	"\x0fpreceding_bytes\x18\x03 \x01(\x03R\x0eprecedingBytes\"\x9c\x01\n" +
+	"end_offset\x18\x04 \x01(\x03R\tendOffset\x12\x1d\n" +
+	"\n" +
+	"work_bytes\x18\x05 \x01(\x03R\tworkBytes\x12\x1b\n" +
+	"\tis_stored\x18\x06 \x01(\bR\bisStored\"\x9c\x01\n" +
 	"\bResponse\x12!\n" +
 	"\fsequencer_id\x18\x01 \x01(\x06R\vsequencerId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1d\n" +
@@ -663,23 +695,15 @@ const file_protocol_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
 	"\x04puts\x18\x02 \x03(\v2\x10.sitefs.feed.PutR\x04puts\x12\x1a\n" +
 	"\bposition\x18\n" +
-	" \x01(\x04R\bposition\"\xad\x01\n" +
+	" \x01(\x04R\bposition\"\xb7\x01\n" +
 	"\x03Put\x12-\n" +
 	"\x06intent\x18\x01 \x01(\v2\x15.sitefs.record.IntentR\x06intent\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\fR\x06object\x12?\n" +
-	"\x0fcopied_contents\x18\x03 \x03(\v2\x16.sitefs.record.ContentR\x0ecopiedContents\x12\x1e\n" +
-	"\vnew_pack_id\x18\x04 \x01(\fR\tnewPackId\"\xe4\x01\n" +
+	"\x0fcopied_contents\x18\x03 \x03(\v2\x16.sitefs.record.ContentR\x0ecopiedContents\x12(\n" +
+	"\x10pending_pack_ids\x18\x04 \x03(\fR\x0ependingPackIds\"W\n" +
 	"\bDelivery\x12!\n" +
 	"\fentry_object\x18\x01 \x01(\fR\ventryObject\x12(\n" +
-	"\x10failed_commit_id\x18\x02 \x01(\x06R\x0efailedCommitId\x12*\n" +
-	"\x11announced_pack_id\x18\x03 \x01(\fR\x0fannouncedPackId\x12%\n" +
-	"\x04pack\x18\x04 \x01(\v2\x11.sitefs.feed.PackR\x04pack\x128\n" +
-	"\vstored_pack\x18\x05 \x01(\v2\x17.sitefs.feed.StoredPackR\n" +
-	"storedPack\"\\\n" +
-	"\x04Pack\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
-	"\x06object\x18\x02 \x01(\fR\x06object\x12,\n" +
-	"\x06chunks\x18\x03 \x03(\v2\x14.sitefs.record.ChunkR\x06chunksB\x1dZ\x1bsitefs/internal/feed/feedpbb\x06proto3"
+	"\x10failed_commit_id\x18\x02 \x01(\x06R\x0efailedCommitIdB\x1dZ\x1bsitefs/internal/feed/feedpbb\x06proto3"
 
 var (
 	file_protocol_proto_rawDescOnce sync.Once
@@ -697,12 +721,12 @@ var file_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_protocol_proto_goTypes = []any{
 	(*Hello)(nil),             // 0: sitefs.feed.Hello
 	(*Request)(nil),           // 1: sitefs.feed.Request
-	(*StoredPack)(nil),        // 2: sitefs.feed.StoredPack
-	(*Response)(nil),          // 3: sitefs.feed.Response
-	(*Commit)(nil),            // 4: sitefs.feed.Commit
-	(*Put)(nil),               // 5: sitefs.feed.Put
-	(*Delivery)(nil),          // 6: sitefs.feed.Delivery
-	(*Pack)(nil),              // 7: sitefs.feed.Pack
+	(*Route)(nil),             // 2: sitefs.feed.Route
+	(*Pack)(nil),              // 3: sitefs.feed.Pack
+	(*Response)(nil),          // 4: sitefs.feed.Response
+	(*Commit)(nil),            // 5: sitefs.feed.Commit
+	(*Put)(nil),               // 6: sitefs.feed.Put
+	(*Delivery)(nil),          // 7: sitefs.feed.Delivery
 	(*record.Submission)(nil), // 8: sitefs.record.Submission
 	(*record.Intent)(nil),     // 9: sitefs.record.Intent
 	(*record.Chunk)(nil),      // 10: sitefs.record.Chunk
@@ -711,19 +735,17 @@ var file_protocol_proto_goTypes = []any{
 var file_protocol_proto_depIdxs = []int32{
 	8,  // 0: sitefs.feed.Request.submissions:type_name -> sitefs.record.Submission
 	9,  // 1: sitefs.feed.Request.intents:type_name -> sitefs.record.Intent
-	2,  // 2: sitefs.feed.Request.stored_packs:type_name -> sitefs.feed.StoredPack
-	10, // 3: sitefs.feed.StoredPack.chunks:type_name -> sitefs.record.Chunk
-	5,  // 4: sitefs.feed.Commit.puts:type_name -> sitefs.feed.Put
-	9,  // 5: sitefs.feed.Put.intent:type_name -> sitefs.record.Intent
-	11, // 6: sitefs.feed.Put.copied_contents:type_name -> sitefs.record.Content
-	7,  // 7: sitefs.feed.Delivery.pack:type_name -> sitefs.feed.Pack
-	2,  // 8: sitefs.feed.Delivery.stored_pack:type_name -> sitefs.feed.StoredPack
-	10, // 9: sitefs.feed.Pack.chunks:type_name -> sitefs.record.Chunk
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	3,  // 2: sitefs.feed.Request.packs:type_name -> sitefs.feed.Pack
+	2,  // 3: sitefs.feed.Request.route:type_name -> sitefs.feed.Route
+	10, // 4: sitefs.feed.Pack.chunks:type_name -> sitefs.record.Chunk
+	6,  // 5: sitefs.feed.Commit.puts:type_name -> sitefs.feed.Put
+	9,  // 6: sitefs.feed.Put.intent:type_name -> sitefs.record.Intent
+	11, // 7: sitefs.feed.Put.copied_contents:type_name -> sitefs.record.Content
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_protocol_proto_init() }

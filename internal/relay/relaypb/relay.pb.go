@@ -10,6 +10,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
+	feedpb "sitefs/internal/feed/feedpb"
 	sync "sync"
 	unsafe "unsafe"
 )
@@ -261,11 +262,281 @@ func (x *Response) GetLastModified() int64 {
 	return 0
 }
 
+// Subscription is a gateway's only message on a stream of pushes.
+type Subscription struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId      uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Subscription) Reset() {
+	*x = Subscription{}
+	mi := &file_relay_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Subscription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Subscription) ProtoMessage() {}
+
+func (x *Subscription) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
+func (*Subscription) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Subscription) GetVolumeId() uint64 {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
+}
+
+// Push is a relay's message on that stream. One has the route. Each pack has two: a notice, and one
+// that the pack's bytes follow.
+type Push struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Route         *feedpb.Route          `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	Pack          *feedpb.Pack           `protobuf:"bytes,2,opt,name=pack,proto3" json:"pack,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Push) Reset() {
+	*x = Push{}
+	mi := &file_relay_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Push) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Push) ProtoMessage() {}
+
+func (x *Push) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Push.ProtoReflect.Descriptor instead.
+func (*Push) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Push) GetRoute() *feedpb.Route {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
+func (x *Push) GetPack() *feedpb.Pack {
+	if x != nil {
+		return x.Pack
+	}
+	return nil
+}
+
+// PeerRequest is the only message of a sequencer or relay on a stream to another. A Response answers it.
+type PeerRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The relay that the sender means. An address can lead to another.
+	RelayId uint64 `protobuf:"fixed64,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*PeerRequest_ReadPackId
+	//	*PeerRequest_ConfirmPackId
+	//	*PeerRequest_Push
+	Kind          isPeerRequest_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerRequest) Reset() {
+	*x = PeerRequest{}
+	mi := &file_relay_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerRequest) ProtoMessage() {}
+
+func (x *PeerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerRequest.ProtoReflect.Descriptor instead.
+func (*PeerRequest) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PeerRequest) GetRelayId() uint64 {
+	if x != nil {
+		return x.RelayId
+	}
+	return 0
+}
+
+func (x *PeerRequest) GetKind() isPeerRequest_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *PeerRequest) GetReadPackId() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerRequest_ReadPackId); ok {
+			return x.ReadPackId
+		}
+	}
+	return nil
+}
+
+func (x *PeerRequest) GetConfirmPackId() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerRequest_ConfirmPackId); ok {
+			return x.ConfirmPackId
+		}
+	}
+	return nil
+}
+
+func (x *PeerRequest) GetPush() *PushOrder {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerRequest_Push); ok {
+			return x.Push
+		}
+	}
+	return nil
+}
+
+type isPeerRequest_Kind interface {
+	isPeerRequest_Kind()
+}
+
+type PeerRequest_ReadPackId struct {
+	// Reads a pack that a gateway is sending to this relay.
+	ReadPackId []byte `protobuf:"bytes,2,opt,name=read_pack_id,json=readPackId,proto3,oneof"`
+}
+
+type PeerRequest_ConfirmPackId struct {
+	// Succeeds once this relay has stored the pack.
+	ConfirmPackId []byte `protobuf:"bytes,3,opt,name=confirm_pack_id,json=confirmPackId,proto3,oneof"`
+}
+
+type PeerRequest_Push struct {
+	Push *PushOrder `protobuf:"bytes,4,opt,name=push,proto3,oneof"`
+}
+
+func (*PeerRequest_ReadPackId) isPeerRequest_Kind() {}
+
+func (*PeerRequest_ConfirmPackId) isPeerRequest_Kind() {}
+
+func (*PeerRequest_Push) isPeerRequest_Kind() {}
+
+// PushOrder asks a relay to push a pack to one of its gateways.
+type PushOrder struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	SubscriptionId uint64                 `protobuf:"fixed64,1,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
+	Pack           *feedpb.Pack           `protobuf:"bytes,2,opt,name=pack,proto3" json:"pack,omitempty"`
+	Source         *feedpb.Route          `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PushOrder) Reset() {
+	*x = PushOrder{}
+	mi := &file_relay_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PushOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PushOrder) ProtoMessage() {}
+
+func (x *PushOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PushOrder.ProtoReflect.Descriptor instead.
+func (*PushOrder) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PushOrder) GetSubscriptionId() uint64 {
+	if x != nil {
+		return x.SubscriptionId
+	}
+	return 0
+}
+
+func (x *PushOrder) GetPack() *feedpb.Pack {
+	if x != nil {
+		return x.Pack
+	}
+	return nil
+}
+
+func (x *PushOrder) GetSource() *feedpb.Route {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
 var File_relay_proto protoreflect.FileDescriptor
 
 const file_relay_proto_rawDesc = "" +
 	"\n" +
-	"\vrelay.proto\x12\fsitefs.relay\"\xbd\x01\n" +
+	"\vrelay.proto\x12\fsitefs.relay\x1a\x0eprotocol.proto\"\xbd\x01\n" +
 	"\aRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x15\n" +
@@ -289,7 +560,23 @@ const file_relay_proto_rawDesc = "" +
 	"\tSTATUS_OK\x10\x01\x12\x14\n" +
 	"\x10STATUS_NOT_FOUND\x10\x02\x12\x1e\n" +
 	"\x1aSTATUS_PRECONDITION_FAILED\x10\x03\x12\x13\n" +
-	"\x0fSTATUS_DECLINED\x10\x04B\x1fZ\x1dsitefs/internal/relay/relaypbb\x06proto3"
+	"\x0fSTATUS_DECLINED\x10\x04\"+\n" +
+	"\fSubscription\x12\x1b\n" +
+	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\"W\n" +
+	"\x04Push\x12(\n" +
+	"\x05route\x18\x01 \x01(\v2\x12.sitefs.feed.RouteR\x05route\x12%\n" +
+	"\x04pack\x18\x02 \x01(\v2\x11.sitefs.feed.PackR\x04pack\"\xad\x01\n" +
+	"\vPeerRequest\x12\x19\n" +
+	"\brelay_id\x18\x01 \x01(\x06R\arelayId\x12\"\n" +
+	"\fread_pack_id\x18\x02 \x01(\fH\x00R\n" +
+	"readPackId\x12(\n" +
+	"\x0fconfirm_pack_id\x18\x03 \x01(\fH\x00R\rconfirmPackId\x12-\n" +
+	"\x04push\x18\x04 \x01(\v2\x17.sitefs.relay.PushOrderH\x00R\x04pushB\x06\n" +
+	"\x04kind\"\x87\x01\n" +
+	"\tPushOrder\x12'\n" +
+	"\x0fsubscription_id\x18\x01 \x01(\x06R\x0esubscriptionId\x12%\n" +
+	"\x04pack\x18\x02 \x01(\v2\x11.sitefs.feed.PackR\x04pack\x12*\n" +
+	"\x06source\x18\x03 \x01(\v2\x12.sitefs.feed.RouteR\x06sourceB\x1fZ\x1dsitefs/internal/relay/relaypbb\x06proto3"
 
 var (
 	file_relay_proto_rawDescOnce sync.Once
@@ -304,19 +591,30 @@ func file_relay_proto_rawDescGZIP() []byte {
 }
 
 var file_relay_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_relay_proto_goTypes = []any{
 	(Response_Status)(0), // 0: sitefs.relay.Response.Status
 	(*Request)(nil),      // 1: sitefs.relay.Request
 	(*Response)(nil),     // 2: sitefs.relay.Response
+	(*Subscription)(nil), // 3: sitefs.relay.Subscription
+	(*Push)(nil),         // 4: sitefs.relay.Push
+	(*PeerRequest)(nil),  // 5: sitefs.relay.PeerRequest
+	(*PushOrder)(nil),    // 6: sitefs.relay.PushOrder
+	(*feedpb.Route)(nil), // 7: sitefs.feed.Route
+	(*feedpb.Pack)(nil),  // 8: sitefs.feed.Pack
 }
 var file_relay_proto_depIdxs = []int32{
 	0, // 0: sitefs.relay.Response.status:type_name -> sitefs.relay.Response.Status
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	7, // 1: sitefs.relay.Push.route:type_name -> sitefs.feed.Route
+	8, // 2: sitefs.relay.Push.pack:type_name -> sitefs.feed.Pack
+	6, // 3: sitefs.relay.PeerRequest.push:type_name -> sitefs.relay.PushOrder
+	8, // 4: sitefs.relay.PushOrder.pack:type_name -> sitefs.feed.Pack
+	7, // 5: sitefs.relay.PushOrder.source:type_name -> sitefs.feed.Route
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_relay_proto_init() }
@@ -324,13 +622,18 @@ func file_relay_proto_init() {
 	if File_relay_proto != nil {
 		return
 	}
+	file_relay_proto_msgTypes[4].OneofWrappers = []any{
+		(*PeerRequest_ReadPackId)(nil),
+		(*PeerRequest_ConfirmPackId)(nil),
+		(*PeerRequest_Push)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_relay_proto_rawDesc), len(file_relay_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   2,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -139,6 +139,7 @@ func (g *gatewayMachine) newSiteConfig(owner *process) site.Config {
 	if len(g.collectors) > 0 {
 		config.Cache.MaxResumeAge = maxResumeAge
 	}
+	config.Feed.Relays = relays{owner}
 	config.Feed.Tuning, config.Maintenance, config.Index.ShardBytes = g.tuning, g.maintenance, 512
 	for _, sequencer := range g.sequencers {
 		config.Feed.Sequencers = append(config.Feed.Sequencers, dialer{owner, sequencer})

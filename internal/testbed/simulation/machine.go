@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"sitefs/internal/feed/feedpb"
 	"sitefs/internal/testbed/simulation/scheduler"
 )
 
@@ -26,6 +27,8 @@ type machine struct {
 	process    *process
 	// uplink is the link to the store that the members of a pair share.
 	uplink *machine
+	// receivePush is nil until a gateway has subscribed.
+	receivePush func(pack *feedpb.Pack, body []byte)
 }
 
 // process is one life of a gateway or sequencer. After its death its tasks unwind on their own

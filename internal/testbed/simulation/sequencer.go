@@ -15,7 +15,7 @@ type sequencerMachine struct {
 func (m *sequencerMachine) start() {
 	started := m.startProcess()
 	sequencer := feed.NewSequencer(feed.SequencerConfig{
-		Runtime: started, Store: objectstore.WithPrefix(storeClient{started}, storePrefix), Logger: started.logger, Tuning: m.tuning,
+		Runtime: started, Store: objectstore.WithPrefix(storeClient{started}, storePrefix), Relays: relays{started}, Logger: started.logger, Tuning: m.tuning,
 	})
 	m.sequencer = sequencer
 	started.Go(func() {

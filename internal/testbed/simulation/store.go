@@ -71,6 +71,7 @@ func sendRequest[T any](ctx context.Context, sender *process, execute func() (T,
 
 func (c storeClient) Put(ctx context.Context, key string, body []byte, condition objectstore.Condition) (objectstore.Version, error) {
 	m, body := c.process.machine, slices.Clone(body)
+	objectstore.ReportSent(ctx)
 	return sendRequest(ctx, c.process, func() (objectstore.Version, error) {
 		version, err := m.bucket.Put(context.Background(), key, body, condition)
 		if err == nil {

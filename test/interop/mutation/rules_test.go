@@ -22,6 +22,12 @@ var mutations = map[string]mutation{
 	"every put has an intent": {"no convergence|has generation", []edit{
 		{"namespace/apply.go", "a.applyIntent(kind.Intent)", "_ = kind"},
 	}},
+	"an early commit waits for its packs": {"names the deleted pack", []edit{
+		{"feed/delegate.go", "s.waitForPacks(commitCtx, p, put.PendingPackIDs)", "error(nil)"},
+	}},
+	"a commit waits for its packs": {"names the deleted pack", []edit{
+		{"feed/early_commit.go", "put.WaitForPacks(ctx)", "error(nil)"},
+	}},
 	"content is synced before it is served": {"P5", []edit{
 		{"cache/read.go", "if !mayLackManifest && !c.items.HasUnsyncedItems() {", "if true {"},
 	}},

@@ -1,0 +1,56 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"slices"
+)
+
+// A gateway learns that a pack is stored one round trip after the relay does. So it sends an early commit right
+// behind its last pack, and the sequencer asks the relay. The ordinary commit follows in any case, and shares
+// the early one's puts if those were made.
+
+func hasPendingPacks(put EntryPut) bool { return len(put.PendingPackIDs) > 0 }
+
+// commitEarly returns nil once the packs of all undecided puts of pending are stored.
+func (c *Client) commitEarly(ctx context.Context, pending *chain) error {
+	if !slices.ContainsFunc(pending.puts, hasPendingPacks) {
+		return nil
+	}
+	if err := c.waitToStartPut(ctx); err != nil {
+		return err
+	}
+	if s := c.getActiveSession(); s != nil && !c.tuning.DisableEarlyCommit && !pending.isDone() && c.canDelegate(pending.getRemaining()) {
+		commit := c.newCommit(pending)
+		for index, put := range pending.getRemaining() {
+			commit.Puts[index].PendingPackIds = put.PendingPackIDs
+		}
+		c.runtime.Go(func() { _ = s.lanes[foregroundLane].send(ctx, commit) }) // The ordinary commit meets the same error.
+	}
+	for index, put := range pending.puts {
+		if !hasPendingPacks(put) {
+			continue
+		}
+		// The outcome of the early commit can overtake the relay's response, and cancel the upload.
+		if err := put.WaitForPacks(ctx); err != nil && !pending.isDone() && index >= pending.decidedCount {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForPacks returns nil once the relay of origin has confirmed that the packs are stored.
+func (s *Sequencer) waitForPacks(ctx context.Context, origin *peer, packIDs [][]byte) error {
+	for _, packID := range packIDs {
+		s.mu.Lock()
+		route := origin.route
+		s.mu.Unlock()
+		if s.relays == nil {
+			return errors.New("no relay can confirm a pack")
+		}
+		if err := s.relays.WaitForPack(ctx, packID, route); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"sitefs/internal/feed/feedpb"
+	"sitefs/internal/objectstore"
+	"sitefs/internal/platform/bandwidth"
+	"sitefs/internal/record"
+	"sitefs/internal/relay/relaypb"
+	"sitefs/internal/transport"
+)
+
+// peerRequestTimeout covers the wait of a pack for a slow uplink.
+const peerRequestTimeout = 30 * time.Second
+
+// PushPack implements feed.Relays.
+func (s *Server) PushPack(ctx context.Context, pack *feedpb.Pack, source, destination *feedpb.Route) error {
+	order := &relaypb.PushOrder{SubscriptionId: destination.SubscriptionId, Pack: pack, Source: source}
+	_, err := s.callPeer(ctx, destination, &relaypb.PeerRequest{Kind: &relaypb.PeerRequest_Push{Push: order}})
+	return err
+}
+
+// WaitForPack implements feed.Relays.
+func (s *Server) WaitForPack(ctx context.Context, packID []byte, source *feedpb.Route) error {
+	_, err := s.callPeer(ctx, source, &relaypb.PeerRequest{Kind: &relaypb.PeerRequest_ConfirmPackId{ConfirmPackId: packID}})
+	return err
+}
+
+// callPeer executes request at the relay of route, which may be this one, and returns the body of the response.
+func (s *Server) callPeer(ctx context.Context, route *feedpb.Route, request *relaypb.PeerRequest) ([]byte, error) {
+	if route == nil {
+		return nil, errors.New("the gateway uses no relay")
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerRequestTimeout)
+	defer cancel()
+	if request.RelayId = route.RelayId; route.RelayId == s.id {
+		return s.executeForPeer(ctx, request)
+	}
+	session, err := s.connectToPeer(ctx, route.Address)
+	if err != nil {
+		s.peerWarnings.Do(func() { s.Logger.Warn("cannot reach another relay; large files cross more slowly", "error", err) })
+		return nil, err
+	}
+	object, err := sendToRelay(ctx, session, servicePeer, request, nil)
+	return object.Body, err
+}
+
+func (s *Server) connectToPeer(ctx context.Context, address string) (_ *transport.Session, err error) {
+	s.mu.Lock()
+	peer := s.peers[address]
+	if peer == nil {
+		if peer, err = transport.NewClient(address, s.Secret, bandwidth.Limits{}); err == nil {
+			peer.IsLocal = true
+			s.peers[address] = peer
+		}
+	}
+	s.mu.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	return peer.Connect(ctx)
+}
+
+func (s *Server) closePeers() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, peer := range s.peers {
+		_ = peer.Close() // It returns no error.
+	}
+}
+
+func (s *Server) handlePeerRequest(stream *transport.Stream) error {
+	request := &relaypb.PeerRequest{}
+	if _, err := receiveMessage(stream, request); err != nil {
+		return err
+	}
+	body, err := s.executeForPeer(stream.Context(), request)
+	return sendResponse(stream, objectstore.Object{Body: body}, err, 0)
+}
+
+func (s *Server) executeForPeer(ctx context.Context, request *relaypb.PeerRequest) ([]byte, error) {
+	if request.RelayId != s.id {
+		return nil, fmt.Errorf("relay ID is %016x, expected %016x", request.RelayId, s.id)
+	}
+	switch kind := request.Kind.(type) {
+	case *relaypb.PeerRequest_ReadPackId:
+		body, err := s.uploads.waitForPack(ctx, s.formatPackKey(kind.ReadPackId), true)
+		if err == nil && body == nil {
+			return s.readStoredPack(ctx, kind.ReadPackId)
+		}
+		return body, err
+	case *relaypb.PeerRequest_ConfirmPackId:
+		return s.uploads.waitForPack(ctx, s.formatPackKey(kind.ConfirmPackId), false)
+	case *relaypb.PeerRequest_Push:
+		return nil, s.executePush(ctx, kind.Push)
+	}
+	return nil, errors.New("the kind of the request is unknown")
+}
+
+func (s *Server) formatPackKey(packID []byte) string { return s.Prefix + record.FormatPackKey(packID) }
+
+func (s *Server) readStoredPack(ctx context.Context, packID []byte) ([]byte, error) {
+	object, err := s.execute(ctx, &relaypb.Request{VolumeId: s.VolumeID, Key: s.formatPackKey(packID)}, nil)
+	return object.Body, err
+}

@@ -1,0 +1,82 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"sitefs/internal/feed/feedpb"
+	"sitefs/internal/platform"
+	"sitefs/internal/platform/priority"
+	"sitefs/internal/relay/relaypb"
+	"sitefs/internal/transport"
+)
+
+// maxQueuedPushBytes bounds the packs that wait for one gateway's link. Those of more work than
+// maxQueuedPushBytes get half of it, so a long transfer leaves room for short ones.
+const maxQueuedPushBytes = 64 << 20
+
+// subscriber is a gateway's stream of pushes.
+type subscriber struct {
+	stream      *transport.Stream
+	queuedBytes atomic.Int64
+}
+
+func (s *Server) handleSubscription(stream *transport.Stream) error {
+	subscription := &relaypb.Subscription{}
+	if _, err := receiveMessage(stream, subscription); err != nil {
+		return err
+	}
+	if err := s.checkVolume(subscription.VolumeId); err != nil {
+		return err
+	}
+	route := &feedpb.Route{RelayId: s.id, Address: stream.LocalAddress(), SubscriptionId: platform.NewID(platform.System{})}
+	s.mu.Lock()
+	s.subscribers[route.SubscriptionId] = &subscriber{stream: stream}
+	s.mu.Unlock()
+	err := sendMessage(stream.Context(), stream, &relaypb.Push{Route: route}, nil)
+	if err == nil {
+		<-stream.Context().Done()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.subscribers, route.SubscriptionId)
+	return err
+}
+
+// executePush sends the notice only once it has the pack, because the gateway's readers then wait for that.
+func (s *Server) executePush(ctx context.Context, order *relaypb.PushOrder) error {
+	s.mu.Lock()
+	target := s.subscribers[order.SubscriptionId]
+	s.mu.Unlock()
+	if target == nil || len(order.Pack.GetChunks()) == 0 {
+		return errors.New("the subscription has ended, or the pack has no chunks")
+	}
+	body, err := s.readOrderedPack(ctx, order)
+	if err != nil {
+		return err
+	}
+	limitBytes := int64(maxQueuedPushBytes)
+	if order.Pack.WorkBytes > maxQueuedPushBytes {
+		limitBytes /= 2
+	}
+	defer target.queuedBytes.Add(-int64(len(body)))
+	if queuedBytes := target.queuedBytes.Add(int64(len(body))); queuedBytes > limitBytes {
+		return fmt.Errorf("%d bytes are queued for the gateway, expected at most %d", queuedBytes, limitBytes)
+	}
+	push := &relaypb.Push{Pack: order.Pack}
+	if err := sendMessage(target.stream.Context(), target.stream, push, nil); err != nil {
+		return err
+	}
+	s.PushedBytes.Add(int64(len(body)))
+	return sendMessage(priority.AddWork(target.stream.Context(), order.Pack.WorkBytes), target.stream, push, body)
+}
+
+func (s *Server) readOrderedPack(ctx context.Context, order *relaypb.PushOrder) ([]byte, error) {
+	packID := order.Pack.Chunks[0].PackId
+	if order.Pack.IsStored {
+		return s.readStoredPack(ctx, packID)
+	}
+	return s.callPeer(ctx, order.Source, &relaypb.PeerRequest{Kind: &relaypb.PeerRequest_ReadPackId{ReadPackId: packID}})
+}
