@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
@@ -9,61 +8,31 @@ import (
 	"sitefs/internal/record"
 )
 
-// CountKeptBytes returns how many of the first sizeBytes of base were not written again in content, which
-// was sealed from a working copy of base. It reads no bytes.
-func (c *Cache) CountKeptBytes(content, base *record.Content, sizeBytes int64) (keptBytes int64) {
-	c.visitExtents(content, base, sizeBytes, func(_ extent, partKeptBytes int64) { keptBytes += partKeptBytes })
-	return keptBytes
+// ReadCachedAt fills buffer from offset of content, and reports whether it could do so without the store.
+func (c *Cache) ReadCachedAt(content *record.Content, buffer []byte, offset int64) bool {
+	extents := extentList{{size: content.GetSize(), base: c.findStored(content)}}
+	if local := c.acquireLocal(content); local != nil {
+		defer c.releaseLocal(local.id)
+		extents = local.extents
+	} else if extents[0].base == nil {
+		return false
+	}
+	end := offset + int64(len(buffer))
+	parts := extents.getRange(offset, end)
+	return end <= content.Size && c.areExtentsCached(parts) && c.readExtentsNow(parts, buffer) == nil
 }
 
-// RestoresBase reports whether a few writes to the first sizeBytes of base have left them as they were in
-// content. It reads only the written ranges, and returns false if they exceed maxWrittenBytes or a read fails.
-func (c *Cache) RestoresBase(ctx context.Context, content, base *record.Content, sizeBytes, maxWrittenBytes int64) bool {
-	var written []extent
-	writtenBytes := sizeBytes
-	c.visitExtents(content, base, sizeBytes, func(part extent, keptBytes int64) {
-		if keptBytes == part.size {
-			writtenBytes -= keptBytes
-		} else {
-			written = append(written, part)
-		}
-	})
-	return writtenBytes <= maxWrittenBytes && !slices.ContainsFunc(written, func(part extent) bool {
-		before, after := make([]byte, part.size), make([]byte, part.size)
-		_, baseErr := c.ReadAt(ctx, base, before, part.offset)
-		_, err := c.ReadAt(ctx, content, after, part.offset)
-		return baseErr != nil || err != nil || !bytes.Equal(before, after)
+func (c *Cache) areExtentsCached(parts extentList) bool {
+	return !slices.ContainsFunc(parts, func(part extent) bool {
+		return part.base != nil && (part.base.LocalId != 0 || !c.isRangeCached(part.base, part.sourceOffset, part.sourceOffset+part.size))
 	})
 }
 
-// visitExtents calls visit for each extent in the first sizeBytes of content, with the number of its bytes
-// that come from the same offset of base.
-func (c *Cache) visitExtents(content, base *record.Content, sizeBytes int64, visit func(part extent, keptBytes int64)) {
-	local := c.acquireLocal(content)
-	if local == nil {
-		return
-	}
-	defer c.releaseLocal(local.id)
-	var baseExtents extentList
-	if localBase := c.acquireLocal(base); localBase != nil {
-		defer c.releaseLocal(localBase.id)
-		baseExtents = localBase.extents
-	}
-	baseHash := c.GetHash(base)
-	for _, part := range local.extents.getRange(0, sizeBytes) {
-		if len(baseHash) > 0 && bytes.Equal(part.base.GetHash(), baseHash) && part.sourceOffset == part.offset {
-			visit(part, part.size)
-			continue
-		}
-		var keptBytes int64
-		for _, basePart := range baseExtents.getRange(part.offset, part.getEnd()) {
-			hasSameSource := basePart.blob == part.blob && basePart.base == part.base && !part.isZero()
-			if hasSameSource && basePart.sourceOffset-basePart.offset == part.sourceOffset-part.offset {
-				keptBytes += basePart.size
-			}
-		}
-		visit(part, keptBytes)
-	}
+// readExtentsNow is readExtents, except that it fails instead of waiting for a chunk that was just evicted.
+func (c *Cache) readExtentsNow(parts extentList, buffer []byte) error {
+	ctx, cancel := c.config.Runtime.WithCancel(context.Background())
+	cancel()
+	return c.readExtents(ctx, parts, buffer)
 }
 
 // ComputeHash is GetHash, except that it reads local content that is not promoted yet.

@@ -2,7 +2,6 @@ package cache
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"fmt"
 
@@ -130,19 +129,14 @@ func (c *Cache) copyChunks(local *localContent, v *view, indexes []int, lastItem
 // readVerifiedChunk returns nil if the chunk is cached, needs the store or does not have the manifest's hash.
 func (c *Cache) readVerifiedChunk(local *localContent, v *view, index int) []byte {
 	parts := local.extents.getRange(v.offsets[index], v.offsets[index+1])
-	for _, part := range parts {
-		if part.base != nil && (part.base.LocalId != 0 || !c.isRangeCached(part.base, part.sourceOffset, part.sourceOffset+part.size)) {
-			return nil
-		}
+	if !c.areExtentsCached(parts) {
+		return nil
 	}
 	if c.items.Contains(v.getChunkKey(index)) { // Read-ahead has brought it meanwhile.
 		return nil
 	}
 	data := c.buffers.get(v.chunks[index].Size)
-	// The context is canceled, so that a chunk which was evicted meanwhile cannot make Promote wait.
-	ctx, cancel := c.config.Runtime.WithCancel(context.Background())
-	cancel()
-	if c.readExtents(ctx, parts, data) != nil {
+	if c.readExtentsNow(parts, data) != nil {
 		return nil
 	}
 	c.mu.Lock()

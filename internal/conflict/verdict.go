@@ -82,6 +82,9 @@ type SaveEvidence struct {
 	DiscardsBackup bool
 	// ArrivedRecently is set if this office has shown the current version for less than 30 seconds.
 	ArrivedRecently bool
+	// IsOtherSpelling is set if the device has not loaded the file, and the current version was written through
+	// a path that Windows would tell from that of the save.
+	IsOtherSpelling bool
 }
 
 // ClassifySave returns the verdict on a save. It panics if evidence violates its invariants.
@@ -91,6 +94,10 @@ func ClassifySave(evidence SaveEvidence) Verdict {
 		panic(fmt.Sprintf("evidence %+v describes both a rename and a write", evidence))
 	}
 
+	// The client may be copying two files that were distinct at their source.
+	if evidence.IsOtherSpelling && !evidence.KeepsOtherBytes {
+		return VerdictDiverged
+	}
 	// An append or a page of a database carries the rest of the working copy's version along.
 	updatesInPlace := evidence.KeepsOtherBytes && evidence.Handle == HandleCurrent
 	// Such handles read each other's writes, as on any file server.

@@ -18,6 +18,8 @@ func TestClassifySave(t *testing.T) {
 		"outdated handle writes the newer":     {SaveEvidence{Handle: HandleOutdated, Content: OriginNewer}, VerdictCurrent},
 		"backup":                               {SaveEvidence{Record: RecordOther, DiscardsBackup: true}, VerdictCurrent},
 		"opened under a new lock file":         {SaveEvidence{Record: RecordBoth, Lock: LockCurrent}, VerdictCurrent},
+		"another spelling":                     {SaveEvidence{Record: RecordCurrent, IsOtherSpelling: true}, VerdictDiverged},
+		"append through another spelling":      {SaveEvidence{Handle: HandleCurrent, KeepsOtherBytes: true, IsOtherSpelling: true}, VerdictCurrent},
 		"older version":                        {SaveEvidence{Record: RecordOther}, VerdictDiverged},
 		"older version through a new handle":   {SaveEvidence{Record: RecordOther, Handle: HandleCurrent}, VerdictDiverged},
 		"lost record":                          {SaveEvidence{Record: RecordLost}, VerdictDiverged},

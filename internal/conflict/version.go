@@ -29,44 +29,19 @@ func GetReplaced(shown *record.Version, saver *record.Author) *record.Version {
 	return nil
 }
 
-// GetRenameSource returns the name that version, which is in directoryID, was renamed from unmodified.
-// It returns the zero key for any other version. Format 1 has the source only for known backup names.
-func GetRenameSource(directoryID uint64, version *record.Version) namespace.Key {
-	if name := version.GetRenamedFrom(); name != "" {
-		return namespace.Key{DirectoryID: directoryID, Name: name}
-	}
-	if source := version.GetMovedFrom(); source != nil && version.ConflictOf == "" {
-		return namespace.NewKey(source.DirectoryId, source.Name)
-	}
-	return namespace.Key{}
-}
+// maxLineLength bounds the saves in a line of edits. Its first line ID is random, so two lines overlap with
+// a probability of 2^-39.
+const maxLineLength = 1 << 24
 
-// DiscardsBackup reports whether a client that deletes backup, or renames successor onto it, only discards
-// old content of successor's file. hasLoadedFile says that the client's device has loaded that file.
-func DiscardsBackup(backup, successor *record.Version, hasLoadedFile bool) bool {
-	// Two devices that each write "x.new" and rename it to "x" differ only in that from two that keep backups.
-	isEditingSuccessor := hasLoadedFile && successor.GetSaveTime() > backup.SaveTime
-	return IsRedundantBackup(backup, successor) && (hasBackupName(backup) || isEditingSuccessor)
-}
-
-func hasBackupName(version *record.Version) bool { return version.RenamedFrom != "" }
-
-// IsRedundantBackup reports whether the save that made backup has finished, given that its GetRenameSource
-// now shows successor. The content of backup is then in that file's history.
-func IsRedundantBackup(backup, successor *record.Version) bool {
-	if !namespace.IsLive(successor) {
-		return false
-	}
-	return backup.WasStoredWhenRenamed || successor.Site == backup.Site || successor.SaveTime > backup.SaveTime
+// IsLaterInLine reports whether the save with lineID continues, directly or not, the one with earlierLineID.
+func IsLaterInLine(lineID, earlierLineID uint64) bool {
+	distance := lineID - earlierLineID
+	return distance > 0 && distance < maxLineLength
 }
 
 // SupersedesCopy reports whether a conflict copy of version may replace the conflict copy existing,
 // because version continues the same line of edits. A copy that was saved or renamed has no ConflictOf.
 func SupersedesCopy(version, existing *record.Version) bool {
-	if !namespace.IsLive(existing) || existing.ConflictOf == "" {
-		return false
-	}
-	// The save time of a version that only changed named streams does not date its data.
-	hasLaterData := version.DataId == 0 && version.SaveTime > existing.SaveTime
-	return hasLaterData && version.LineId == namespace.GetLineID(existing)
+	isUnchangedCopy := namespace.IsLive(existing) && existing.ConflictOf != ""
+	return isUnchangedCopy && version.LineId != 0 && IsLaterInLine(version.LineId, namespace.GetLineID(existing))
 }

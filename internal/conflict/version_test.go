@@ -1,11 +1,11 @@
 package conflict
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
-	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 )
 
@@ -30,43 +30,22 @@ func TestGetReplaced(t *testing.T) {
 	}
 }
 
-func TestGetRenameSource(t *testing.T) {
-	source := &record.FileName{DirectoryId: 7, Name: "X.dwg"}
-	assert.Equal(t, namespace.Key{DirectoryID: 1, Name: "x.dwg"}, GetRenameSource(1, &record.Version{RenamedFrom: "x.dwg"}))
-	assert.Equal(t, namespace.Key{DirectoryID: 7, Name: "x.dwg"}, GetRenameSource(1, &record.Version{MovedFrom: source}))
-	assert.Zero(t, GetRenameSource(1, &record.Version{MovedFrom: source, ConflictOf: "x.old"}))
-}
-
-func TestDiscardsBackup(t *testing.T) {
-	backup, later := &record.Version{Site: "A", SaveTime: 2}, &record.Version{Site: "B", SaveTime: 3}
-	for name, test := range map[string]struct {
-		replaced, incoming      *record.Version
-		hasLoadedFile, expected bool
-	}{
-		"any name":                   {backup, later, true, true},
-		"save through a fixed name":  {backup, later, false, false},
-		"own save to a backup name":  {&record.Version{Site: "A", SaveTime: 2, RenamedFrom: "x.dwg"}, later, false, true},
-		"successor is not known yet": {backup, &record.Version{Site: "B", SaveTime: 1}, true, false},
-		"stored before its rename":   {&record.Version{Site: "A", SaveTime: 4, RenamedFrom: "x.dwg", WasStoredWhenRenamed: true}, later, true, true},
-		"no successor":               {backup, nil, true, false},
-	} {
-		assert.Equal(t, test.expected, DiscardsBackup(test.replaced, test.incoming, test.hasLoadedFile), name)
-	}
-}
-
 func TestSupersedesCopy(t *testing.T) {
-	first, second := &record.Version{SaveId: 1, SaveTime: 5, ConflictOf: "x"}, &record.Version{SaveId: 2, SaveTime: 6, LineId: 1}
+	const firstID = math.MaxUint64 - 2
+	first, third := &record.Version{SaveId: firstID, ConflictOf: "x"}, &record.Version{SaveId: 1 << 40, SaveTime: 6, LineId: firstID + 2}
 	for name, test := range map[string]struct {
 		version, existing *record.Version
 		expected          bool
 	}{
-		"next save":       {second, first, true},
-		"later save":      {second, &record.Version{SaveId: 3, SaveTime: 5, LineId: 1, ConflictOf: "x"}, true},
-		"earlier save":    {second, &record.Version{SaveId: 3, SaveTime: 7, LineId: 1, ConflictOf: "x"}, false},
-		"another line":    {&record.Version{SaveId: 2, SaveTime: 6}, first, false},
-		"only a tag":      {&record.Version{SaveId: 3, SaveTime: 6, LineId: 1, DataId: 2}, first, false},
-		"copy was edited": {second, &record.Version{SaveId: 1, SaveTime: 5}, false},
-		"no copy":         {second, nil, false},
+		"copy of the first save":     {third, first, true},
+		"copy of the second save":    {third, &record.Version{SaveTime: 7, LineId: firstID + 1, ConflictOf: "x"}, true},
+		"copy of a later save":       {third, &record.Version{SaveTime: 5, LineId: 1, ConflictOf: "x"}, false},
+		"line ID wraps around":       {&record.Version{LineId: 1}, first, true},
+		"two successors of one save": {third, &record.Version{SaveTime: 5, LineId: third.LineId, ConflictOf: "x"}, false},
+		"another line":               {&record.Version{LineId: 1 << 50}, first, false},
+		"first of another line":      {&record.Version{SaveId: firstID + 1}, first, false},
+		"copy was edited":            {third, &record.Version{SaveId: firstID}, false},
+		"no copy":                    {third, nil, false},
 	} {
 		assert.Equal(t, test.expected, SupersedesCopy(test.version, test.existing), name)
 	}

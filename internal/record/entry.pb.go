@@ -732,8 +732,8 @@ type Version struct {
 	// The save ID of the version whose data this one has, if it changed only other parts. Read it with
 	// namespace.GetDataID.
 	DataId uint64 `protobuf:"fixed64,60,opt,name=data_id,json=dataId,proto3" json:"data_id,omitempty"`
-	// The data ID of the first in a series of saves by one device, each of which continues the one before.
-	// It stays with the data. Read it with namespace.GetLineID.
+	// In a series of saves by one device, each of which continues the one before: the data ID of the first, plus
+	// the number of saves since. It is 0 in the first, and stays with the data. Read it with namespace.GetLineID.
 	LineId uint64 `protobuf:"fixed64,61,opt,name=line_id,json=lineId,proto3" json:"line_id,omitempty"`
 	// The save ID of the version that this one replaced, if its client may not have edited that version.
 	PossiblyOverwrittenSaveId uint64 `protobuf:"fixed64,62,opt,name=possibly_overwritten_save_id,json=possiblyOverwrittenSaveId,proto3" json:"possibly_overwritten_save_id,omitempty"`

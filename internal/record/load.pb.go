@@ -50,7 +50,9 @@ type LoadRecord struct {
 	// The data ID of a newer version that the device has read, probably in the background.
 	ScannedDataId uint64 `protobuf:"fixed64,60,opt,name=scanned_data_id,json=scannedDataId,proto3" json:"scanned_data_id,omitempty"`
 	// If the device saved the version to a path that is not ASCII, a hash of how it spelled that path.
-	SpellingHash  uint64 `protobuf:"fixed64,30,opt,name=spelling_hash,json=spellingHash,proto3" json:"spelling_hash,omitempty"`
+	SpellingHash uint64 `protobuf:"fixed64,30,opt,name=spelling_hash,json=spellingHash,proto3" json:"spelling_hash,omitempty"`
+	// With line_id: identifies the process of the gateway, and the period in which the device used no other.
+	VisitId       int64 `protobuf:"fixed64,15,opt,name=visit_id,json=visitId,proto3" json:"visit_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +195,13 @@ func (x *LoadRecord) GetScannedDataId() uint64 {
 func (x *LoadRecord) GetSpellingHash() uint64 {
 	if x != nil {
 		return x.SpellingHash
+	}
+	return 0
+}
+
+func (x *LoadRecord) GetVisitId() int64 {
+	if x != nil {
+		return x.VisitId
 	}
 	return 0
 }
@@ -389,7 +398,7 @@ var File_load_proto protoreflect.FileDescriptor
 const file_load_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xc6\x04\n" +
+	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xe1\x04\n" +
 	"\n" +
 	"LoadRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
@@ -408,7 +417,8 @@ const file_load_proto_rawDesc = "" +
 	"\adata_id\x18\r \x01(\x06R\x06dataId\x12\x1e\n" +
 	"\vis_new_file\x18\x0e \x01(\bR\tisNewFile\x12&\n" +
 	"\x0fscanned_data_id\x18< \x01(\x06R\rscannedDataId\x12#\n" +
-	"\rspelling_hash\x18\x1e \x01(\x06R\fspellingHashJ\x04\b\x03\x10\x04\"J\n" +
+	"\rspelling_hash\x18\x1e \x01(\x06R\fspellingHash\x12\x19\n" +
+	"\bvisit_id\x18\x0f \x01(\x10R\avisitIdJ\x04\b\x03\x10\x04\"J\n" +
 	"\x0fPathDirectories\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12#\n" +
 	"\rdirectory_ids\x18\x02 \x03(\x06R\fdirectoryIds\"\xbb\x01\n" +

@@ -333,7 +333,9 @@ type Draft struct {
 	// The working copy was saved, or written by another client, while the writing handle was open.
 	IsBaseShared bool `protobuf:"varint,60,opt,name=is_base_shared,json=isBaseShared,proto3" json:"is_base_shared,omitempty"`
 	// The version that the working copy was opened on, if it has been saved since.
-	FirstBase     *Version `protobuf:"bytes,61,opt,name=first_base,json=firstBase,proto3" json:"first_base,omitempty"`
+	FirstBase *Version `protobuf:"bytes,61,opt,name=first_base,json=firstBase,proto3" json:"first_base,omitempty"`
+	// How much of the data of base was not written.
+	KeptBytes     int64 `protobuf:"varint,62,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +440,142 @@ func (x *Draft) GetFirstBase() *Version {
 	return nil
 }
 
+func (x *Draft) GetKeptBytes() int64 {
+	if x != nil {
+		return x.KeptBytes
+	}
+	return 0
+}
+
+// SaveReview is an acknowledged save whose verdict waits for more evidence.
+type SaveReview struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	SaveId      uint64                 `protobuf:"fixed64,1,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"`
+	DirectoryId uint64                 `protobuf:"fixed64,2,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	Client      *ClientIdentity        `protobuf:"bytes,3,opt,name=client,proto3" json:"client,omitempty"`
+	// Only the content and the streams.
+	Saved    *Version `protobuf:"bytes,4,opt,name=saved,proto3" json:"saved,omitempty"`
+	Replaced *Version `protobuf:"bytes,5,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	// The user's load records from other sites were not fetched yet.
+	AwaitsRecords bool `protobuf:"varint,6,opt,name=awaits_records,json=awaitsRecords,proto3" json:"awaits_records,omitempty"`
+	// The load record that the save was judged by, if any, and what was known about it.
+	Record        *LoadRecord `protobuf:"bytes,7,opt,name=record,proto3" json:"record,omitempty"`
+	IsSameDevice  bool        `protobuf:"varint,8,opt,name=is_same_device,json=isSameDevice,proto3" json:"is_same_device,omitempty"`
+	IsSameSite    bool        `protobuf:"varint,9,opt,name=is_same_site,json=isSameSite,proto3" json:"is_same_site,omitempty"`
+	NamesReplaced bool        `protobuf:"varint,10,opt,name=names_replaced,json=namesReplaced,proto3" json:"names_replaced,omitempty"`
+	// The client had opened replaced under a lock file.
+	IsLockCurrent bool `protobuf:"varint,11,opt,name=is_lock_current,json=isLockCurrent,proto3" json:"is_lock_current,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SaveReview) Reset() {
+	*x = SaveReview{}
+	mi := &file_local_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SaveReview) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SaveReview) ProtoMessage() {}
+
+func (x *SaveReview) ProtoReflect() protoreflect.Message {
+	mi := &file_local_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SaveReview.ProtoReflect.Descriptor instead.
+func (*SaveReview) Descriptor() ([]byte, []int) {
+	return file_local_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SaveReview) GetSaveId() uint64 {
+	if x != nil {
+		return x.SaveId
+	}
+	return 0
+}
+
+func (x *SaveReview) GetDirectoryId() uint64 {
+	if x != nil {
+		return x.DirectoryId
+	}
+	return 0
+}
+
+func (x *SaveReview) GetClient() *ClientIdentity {
+	if x != nil {
+		return x.Client
+	}
+	return nil
+}
+
+func (x *SaveReview) GetSaved() *Version {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
+}
+
+func (x *SaveReview) GetReplaced() *Version {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
+}
+
+func (x *SaveReview) GetAwaitsRecords() bool {
+	if x != nil {
+		return x.AwaitsRecords
+	}
+	return false
+}
+
+func (x *SaveReview) GetRecord() *LoadRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *SaveReview) GetIsSameDevice() bool {
+	if x != nil {
+		return x.IsSameDevice
+	}
+	return false
+}
+
+func (x *SaveReview) GetIsSameSite() bool {
+	if x != nil {
+		return x.IsSameSite
+	}
+	return false
+}
+
+func (x *SaveReview) GetNamesReplaced() bool {
+	if x != nil {
+		return x.NamesReplaced
+	}
+	return false
+}
+
+func (x *SaveReview) GetIsLockCurrent() bool {
+	if x != nil {
+		return x.IsLockCurrent
+	}
+	return false
+}
+
 // DirectoryAlias keeps the old name of a remotely renamed directory usable.
 type DirectoryAlias struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -454,7 +592,7 @@ type DirectoryAlias struct {
 
 func (x *DirectoryAlias) Reset() {
 	*x = DirectoryAlias{}
-	mi := &file_local_proto_msgTypes[5]
+	mi := &file_local_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +604,7 @@ func (x *DirectoryAlias) String() string {
 func (*DirectoryAlias) ProtoMessage() {}
 
 func (x *DirectoryAlias) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[5]
+	mi := &file_local_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +617,7 @@ func (x *DirectoryAlias) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryAlias.ProtoReflect.Descriptor instead.
 func (*DirectoryAlias) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{5}
+	return file_local_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DirectoryAlias) GetTime() int64 {
@@ -529,7 +667,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_local_proto_msgTypes[6]
+	mi := &file_local_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +679,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[6]
+	mi := &file_local_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +692,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{6}
+	return file_local_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Pin) GetDirectoryId() uint64 {
@@ -581,7 +719,7 @@ type PinList struct {
 
 func (x *PinList) Reset() {
 	*x = PinList{}
-	mi := &file_local_proto_msgTypes[7]
+	mi := &file_local_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +731,7 @@ func (x *PinList) String() string {
 func (*PinList) ProtoMessage() {}
 
 func (x *PinList) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[7]
+	mi := &file_local_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +744,7 @@ func (x *PinList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinList.ProtoReflect.Descriptor instead.
 func (*PinList) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{7}
+	return file_local_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PinList) GetPins() []*Pin {
@@ -620,7 +758,8 @@ var File_local_proto protoreflect.FileDescriptor
 
 const file_local_proto_rawDesc = "" +
 	"\n" +
-	"\vlocal.proto\x12\rsitefs.record\x1a\ventry.proto\"R\n" +
+	"\vlocal.proto\x12\rsitefs.record\x1a\ventry.proto\x1a\n" +
+	"load.proto\"R\n" +
 	"\x0eClientIdentity\x12\x12\n" +
 	"\x04guid\x18\x01 \x01(\fR\x04guid\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -642,7 +781,7 @@ const file_local_proto_rawDesc = "" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x125\n" +
 	"\x06client\x18\x02 \x01(\v2\x1d.sitefs.record.ClientIdentityR\x06client\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1a\n" +
-	"\bdocument\x18< \x01(\tR\bdocument\"\x9b\x03\n" +
+	"\bdocument\x18< \x01(\tR\bdocument\"\xba\x03\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x120\n" +
@@ -654,8 +793,25 @@ const file_local_proto_rawDesc = "" +
 	"\x10is_data_modified\x18\b \x01(\bR\x0eisDataModified\x12$\n" +
 	"\x0eis_base_shared\x18< \x01(\bR\fisBaseShared\x125\n" +
 	"\n" +
-	"first_base\x18= \x01(\v2\x16.sitefs.record.VersionR\tfirstBaseJ\x04\b\t\x10\n" +
-	"\"\xb1\x01\n" +
+	"first_base\x18= \x01(\v2\x16.sitefs.record.VersionR\tfirstBase\x12\x1d\n" +
+	"\n" +
+	"kept_bytes\x18> \x01(\x03R\tkeptBytesJ\x04\b\t\x10\n" +
+	"\"\xd2\x03\n" +
+	"\n" +
+	"SaveReview\x12\x17\n" +
+	"\asave_id\x18\x01 \x01(\x06R\x06saveId\x12!\n" +
+	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x125\n" +
+	"\x06client\x18\x03 \x01(\v2\x1d.sitefs.record.ClientIdentityR\x06client\x12,\n" +
+	"\x05saved\x18\x04 \x01(\v2\x16.sitefs.record.VersionR\x05saved\x122\n" +
+	"\breplaced\x18\x05 \x01(\v2\x16.sitefs.record.VersionR\breplaced\x12%\n" +
+	"\x0eawaits_records\x18\x06 \x01(\bR\rawaitsRecords\x121\n" +
+	"\x06record\x18\a \x01(\v2\x19.sitefs.record.LoadRecordR\x06record\x12$\n" +
+	"\x0eis_same_device\x18\b \x01(\bR\fisSameDevice\x12 \n" +
+	"\fis_same_site\x18\t \x01(\bR\n" +
+	"isSameSite\x12%\n" +
+	"\x0enames_replaced\x18\n" +
+	" \x01(\bR\rnamesReplaced\x12&\n" +
+	"\x0fis_lock_current\x18\v \x01(\bR\risLockCurrent\"\xb1\x01\n" +
 	"\x0eDirectoryAlias\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x06R\bparentId\x12\x12\n" +
@@ -680,32 +836,38 @@ func file_local_proto_rawDescGZIP() []byte {
 	return file_local_proto_rawDescData
 }
 
-var file_local_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_local_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_local_proto_goTypes = []any{
 	(*ClientIdentity)(nil), // 0: sitefs.record.ClientIdentity
 	(*NameState)(nil),      // 1: sitefs.record.NameState
 	(*BaseLoss)(nil),       // 2: sitefs.record.BaseLoss
 	(*HeldLock)(nil),       // 3: sitefs.record.HeldLock
 	(*Draft)(nil),          // 4: sitefs.record.Draft
-	(*DirectoryAlias)(nil), // 5: sitefs.record.DirectoryAlias
-	(*Pin)(nil),            // 6: sitefs.record.Pin
-	(*PinList)(nil),        // 7: sitefs.record.PinList
-	(*Version)(nil),        // 8: sitefs.record.Version
+	(*SaveReview)(nil),     // 5: sitefs.record.SaveReview
+	(*DirectoryAlias)(nil), // 6: sitefs.record.DirectoryAlias
+	(*Pin)(nil),            // 7: sitefs.record.Pin
+	(*PinList)(nil),        // 8: sitefs.record.PinList
+	(*Version)(nil),        // 9: sitefs.record.Version
+	(*LoadRecord)(nil),     // 10: sitefs.record.LoadRecord
 }
 var file_local_proto_depIdxs = []int32{
-	8, // 0: sitefs.record.NameState.served:type_name -> sitefs.record.Version
-	0, // 1: sitefs.record.HeldLock.client:type_name -> sitefs.record.ClientIdentity
-	8, // 2: sitefs.record.Draft.version:type_name -> sitefs.record.Version
-	0, // 3: sitefs.record.Draft.client:type_name -> sitefs.record.ClientIdentity
-	8, // 4: sitefs.record.Draft.base:type_name -> sitefs.record.Version
-	8, // 5: sitefs.record.Draft.first_base:type_name -> sitefs.record.Version
-	0, // 6: sitefs.record.DirectoryAlias.clients:type_name -> sitefs.record.ClientIdentity
-	6, // 7: sitefs.record.PinList.pins:type_name -> sitefs.record.Pin
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	9,  // 0: sitefs.record.NameState.served:type_name -> sitefs.record.Version
+	0,  // 1: sitefs.record.HeldLock.client:type_name -> sitefs.record.ClientIdentity
+	9,  // 2: sitefs.record.Draft.version:type_name -> sitefs.record.Version
+	0,  // 3: sitefs.record.Draft.client:type_name -> sitefs.record.ClientIdentity
+	9,  // 4: sitefs.record.Draft.base:type_name -> sitefs.record.Version
+	9,  // 5: sitefs.record.Draft.first_base:type_name -> sitefs.record.Version
+	0,  // 6: sitefs.record.SaveReview.client:type_name -> sitefs.record.ClientIdentity
+	9,  // 7: sitefs.record.SaveReview.saved:type_name -> sitefs.record.Version
+	9,  // 8: sitefs.record.SaveReview.replaced:type_name -> sitefs.record.Version
+	10, // 9: sitefs.record.SaveReview.record:type_name -> sitefs.record.LoadRecord
+	0,  // 10: sitefs.record.DirectoryAlias.clients:type_name -> sitefs.record.ClientIdentity
+	7,  // 11: sitefs.record.PinList.pins:type_name -> sitefs.record.Pin
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_local_proto_init() }
@@ -714,13 +876,14 @@ func file_local_proto_init() {
 		return
 	}
 	file_entry_proto_init()
+	file_load_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_local_proto_rawDesc), len(file_local_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

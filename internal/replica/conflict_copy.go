@@ -66,7 +66,7 @@ func (t *Transaction) stageConflictCopy(directoryID uint64, version, winner *rec
 	copied := newConflictVersion(version, version.Name, winner, platform.NewID(t.replica.config.Runtime))
 	// A tombstone in a queue could be waiting for the very change that would wait for the copy.
 	canJoin := func(queue []*record.Change) bool { return !slices.ContainsFunc(queue, isTombstone) }
-	target, err := t.findConflictName(directoryID, copied, canJoin)
+	target, err := t.findConflictName(directoryID, copied, nil, canJoin)
 	if err != nil || target.covers(copied) {
 		return target.name, getLastID(target.queue), err
 	}
@@ -123,7 +123,7 @@ func CoversCopy(existing, copied *record.Version) bool {
 
 // listConflictNames returns the series of names for copied, up to the first unused one. Of a long series it
 // returns both ends, because racing sites only compete for the first free name and for the latest copies.
-func (v *View) listConflictNames(directoryID uint64, copied *record.Version) (names []conflictName, err error) {
+func (v *View) listConflictNames(directoryID uint64, copied *record.Version, skippedKeys ...namespace.Key) (names []conflictName, err error) {
 	site := copied.Site
 	if copied.DataId != 0 { // Tagging a file does not make its data another site's.
 		site = namespace.GetAuthor(copied).Site
@@ -146,7 +146,8 @@ func (v *View) listConflictNames(directoryID uint64, copied *record.Version) (na
 			number = max(number, sort.Search(limit, func(index int) bool { return lookUp(index + 1).isUnused() })-scannedCopyCount)
 		}
 		next := lookUp(number)
-		if next.key.Name == namespace.FoldName(copied.ConflictOf) { // A name at the length limit can be its own conflict name.
+		// A name at the length limit can be its own conflict name.
+		if next.key.Name == namespace.FoldName(copied.ConflictOf) || slices.Contains(skippedKeys, next.key) {
 			continue
 		}
 		if names = append(names, next); next.isUnused() {
@@ -156,22 +157,42 @@ func (v *View) listConflictNames(directoryID uint64, copied *record.Version) (na
 }
 
 // findConflictName returns the name that has a copy from the same line of edits as copied, or else the first
-// free one. A name with pending changes qualifies only if canJoin accepts them.
-func (v *View) findConflictName(directoryID uint64, copied *record.Version, canJoin func([]*record.Change) bool) (conflictName, error) {
-	names, err := v.listConflictNames(directoryID, copied)
+// free one. A name with pending changes qualifies only if canJoin accepts them, or they are the moving ones.
+func (t *Transaction) findConflictName(directoryID uint64, copied *record.Version, moving []*record.Change, canJoin func([]*record.Change) bool) (conflictName, error) {
+	var stagedKeys []namespace.Key // The view lacks the other copies of this transaction.
+	for _, change := range t.changes {
+		if change.GetFile().GetIsConflictCopy() && t.GetChange(change.Id) == nil {
+			stagedKeys = append(stagedKeys, GetKey(change.GetFile()))
+		}
+	}
+	names, err := t.listConflictNames(directoryID, copied, stagedKeys...)
+	if err != nil {
+		return conflictName{}, err
+	}
+	// A copy that has lost its name to an earlier one of its line supersedes that, as the other sites will.
+	if index := slices.IndexFunc(names, func(name conflictName) bool { return moving != nil && slices.Equal(name.queue, moving) }); index >= 0 {
+		entry, err := t.GetEntry(names[index].key)
+		if err != nil || t.maySupersedeCopy(copied, entry.GetVersion()) {
+			return conflictName{Node: Node{Version: entry.GetVersion()}, name: names[index].name, key: names[index].key}, err
+		}
+	}
 	hasLine := func(name conflictName) bool {
-		// The collector of format 1 would not retain the superseded copy.
-		isSuperseded := v.FormatVersion() >= namespace.FormatVersion2 && conflict.SupersedesCopy(copied, name.Version)
+		isSuperseded := t.maySupersedeCopy(copied, name.Version)
 		isAvailable := !name.hasOperation && (name.queue == nil || canJoin(name.queue))
 		return isAvailable && (isSuperseded || name.covers(copied))
 	}
 	if index := slices.IndexFunc(names, func(name conflictName) bool { return hasLine(name) && name.covers(copied) }); index >= 0 {
-		return names[index], err
+		return names[index], nil
 	}
 	if index := slices.IndexFunc(names, hasLine); index >= 0 {
-		return names[index], err
+		return names[index], nil
 	}
-	return names[slices.IndexFunc(names, conflictName.isFree)], err
+	return names[slices.IndexFunc(names, conflictName.isFree)], nil
+}
+
+func (v *View) maySupersedeCopy(copied, existing *record.Version) bool {
+	// The collector of format 1 would not retain the superseded copy.
+	return v.FormatVersion() >= namespace.FormatVersion2 && conflict.SupersedesCopy(copied, existing)
 }
 
 // MoveToConflictName turns changes, which end with a live version, into a conflict copy. They keep their
@@ -188,17 +209,14 @@ func (r *Reconciliation) MoveToConflictName(changes []*record.Change) error {
 	}
 	fileID := platform.NewID(r.replica.config.Runtime)
 	copied := newConflictVersion(last, originalName, nil, fileID)
-	hasOtherAuthor := func(change *record.Change) bool {
-		return !namespace.IsSameAuthor(namespace.GetAuthor(change.GetFile().Version), namespace.GetAuthor(last))
-	}
-	if slices.ContainsFunc(changes, hasOtherAuthor) { // A put of only some changes must not supersede a copy either.
+	if !haveOneAuthor(changes) { // A put of only some changes must not supersede a copy either.
 		copied.LineId = 0
 	}
 	canJoin := func(queue []*record.Change) bool {
 		isOlder := getLastID(queue) < changes[0].Id && !CoversCopy(queue[len(queue)-1].GetFile().Version, copied)
 		return isOlder && !slices.ContainsFunc(queue, isTombstone)
 	}
-	target, err := r.findConflictName(first.DirectoryId, copied, canJoin)
+	target, err := r.findConflictName(first.DirectoryId, copied, changes, canJoin)
 	if err != nil {
 		return err
 	}
@@ -227,6 +245,12 @@ func (r *Reconciliation) MoveToConflictName(changes []*record.Change) error {
 	return nil
 }
 
+func haveOneAuthor(changes []*record.Change) bool {
+	return !slices.ContainsFunc(changes, func(change *record.Change) bool {
+		return !namespace.IsSameAuthor(namespace.GetAuthor(change.GetFile().Version), namespace.GetAuthor(changes[0].GetFile().Version))
+	})
+}
+
 // keepEffectOnName lets a change of metadata still reach its file, and a rename still take the file ID,
 // although change leaves the name.
 func (r *Reconciliation) keepEffectOnName(change *record.Change) {
@@ -247,7 +271,7 @@ type CompetingCopies struct {
 	// IsRedundant is set if one has stored the copy's save, or a later one of its line of edits.
 	IsRedundant bool
 	// HasEarlierPending is set if this site is still claiming an earlier name, and HasEarlierFree if
-	// an earlier name is free.
+	// an earlier name is free or has stored a copy that this one supersedes.
 	HasEarlierPending, HasEarlierFree bool
 }
 
@@ -268,7 +292,8 @@ func (v *View) FindCompetingCopies(key namespace.Key, copied *record.Version) (c
 		}
 		// A short series ends before key if a name in between has become unused.
 		if isEarlier := index < ownIndex || ownIndex < 0 && len(names) <= scannedCopyCount; isEarlier {
-			competing.HasEarlierFree = competing.HasEarlierFree || name.isFree()
+			hasLine := name.queue == nil && haveOneAuthor(v.GetQueue(key)) && v.maySupersedeCopy(copied, name.Version)
+			competing.HasEarlierFree = competing.HasEarlierFree || name.isFree() || hasLine
 			competing.HasEarlierPending = competing.HasEarlierPending || name.IsPending && name.Version.ConflictOf != ""
 		}
 	}
@@ -288,12 +313,12 @@ func (v *View) getKeptVersion(name conflictName) (*record.Version, error) {
 	return nil, err
 }
 
-// RemoveDuplicateCopies leaves only the first of the stored conflict copies that hold the save of copied. One
+// RemoveDuplicateCopies leaves only the first of the stored conflict copies that hold the data of copied. One
 // site can supersede a copy with a save while another, which has not seen that copy, gives the save a new name.
 func (r *Reconciliation) RemoveDuplicateCopies(directoryID uint64, copied *record.Version) error {
 	names, err := r.listConflictNames(directoryID, copied)
 	names = slices.DeleteFunc(names, func(name conflictName) bool {
-		return name.IsPending || name.Version.GetSaveId() != copied.SaveId || name.Version.ConflictOf == ""
+		return name.IsPending || namespace.GetDataID(name.Version) != namespace.GetDataID(copied) || name.Version.ConflictOf == ""
 	})
 	for index := 1; index < len(names) && err == nil; index++ {
 		err = r.DeleteFile(names[index].key, namespace.GetAuthor(copied))

@@ -79,7 +79,7 @@ func FindRetained(objects []Object, policy Policy) map[uint64]Handoff {
 		}
 		for _, successor := range object.Versions {
 			if namespace.IsHandoff(replaced, successor) {
-				retain(replaced.SaveId, false)
+				retain(replaced.SaveId, repeatsParent && replaced.DataId == 0) // Nobody has built on an edit that lost.
 			}
 			if successor.PossiblyOverwrittenSaveId != 0 {
 				retain(successor.PossiblyOverwrittenSaveId, true)

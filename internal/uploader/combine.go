@@ -70,6 +70,10 @@ func (u *upload) planStreamTransfer(r *replica.Reconciliation, base merge.State,
 		}
 		defer u.config.Cache.Release(retained)
 		return u.combine(ctx, written, renamed.Version, result, func(combined *record.Version) error {
+			// A backup stays one.
+			combined.RenamedFrom = renamed.Version.RenamedFrom
+			combined.WasStoredWhenRenamed = renamed.Version.WasStoredWhenRenamed
+			combined.MovedFrom = renamed.Version.MovedFrom
 			return runIfUnchanged(func(r *replica.Reconciliation) error { return r.SaveOverShown(key, combined) })
 		})
 	}, nil

@@ -122,7 +122,7 @@ func (u *upload) planConflict(r *replica.Reconciliation, queue []*record.Change,
 		winningSide, winner, loser = merge.Local, local, head
 	}
 	needsCopy := !namespace.IsEphemeral(local.Name)
-	if loser.RenamedFrom != "" && loser.RenamedFrom == winner.RenamedFrom {
+	if conflict.AreRacingBackups(entry.DirectoryId, loser, winner) {
 		isRedundant, err := isRedundantBackup(r, entry.DirectoryId, loser, winningSide == merge.Remote)
 		if err != nil || !isRedundant && u.hold(queue[len(queue)-1], tombstoneHold) { // Its save may be about to finish.
 			return nil, err

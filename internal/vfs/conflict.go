@@ -1,8 +1,9 @@
 package vfs
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,11 +20,10 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	v := t.volume
 	check, err := t.checkSave(save)
 	if err == nil {
-		if v.replacesOtherSpelling(&check) {
-			check.verdict = conflict.VerdictDiverged
-			check.found = deviceRecord{} // The record is about the other file.
-		}
 		err = t.applyVerdict(check.verdict, save.key)
+	}
+	if err == nil {
+		err = t.protectRemoved(save)
 	}
 	if err != nil {
 		return nil, err
@@ -33,12 +33,11 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	if err != nil || namespace.IsEphemeral(save.key.Name) {
 		return &snapshot{version: version}, err
 	}
-	if check.isOwnEdit() && !t.movesOtherFile(save) {
-		version.LineId = check.findContinuedLine() // The version is staged, not yet shared.
-	}
+	visitID := v.visits.recordSave(save.client, v.now())
+	version.LineId = cmp.Or(t.continueLine(&check, visitID), version.LineId) // The version is staged, not yet shared.
 	if check.replaced != nil && check.verdict != conflict.VerdictDiverged {
 		t.markIfAmbiguous(check, version)
-		t.scheduleReview(check)
+		t.scheduleReview(&check, version.SaveId)
 	}
 	saved := &snapshot{version: version, localSaveTime: v.now().UnixNano()}
 	state := &record.NameState{LocalSaveId: version.SaveId, LocalSaveTime: saved.localSaveTime, Served: version}
@@ -52,7 +51,7 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 		v.temporaryFiles.add(save.client, save.key, v.now())
 	}
 	t.onCommit(func() { v.config.Pins.RecordChange(save.key) })
-	return saved, t.recordSave(check, version)
+	return saved, t.recordSave(check, version, visitID)
 }
 
 // inheritArrival records in next that save only adds named streams to data that has just arrived.
@@ -68,33 +67,8 @@ func (t *transaction) inheritArrival(save overwrite, next *record.NameState) err
 	return err
 }
 
-// movesOtherFile reports whether save renames a document, rather than a temporary file, onto the name.
-// That neither continues a line of edits there nor starts one.
-func (t *transaction) movesOtherFile(save overwrite) bool {
-	return save.draft == nil && !t.isRenameAside(save.key, save.sourceKey) && !strings.HasPrefix(save.sourceKey.Name, save.key.Name)
-}
-
-// findContinuedLine returns the ID of the device's own line of edits that the save certainly continues, or 0.
-func (check *saveCheck) findContinuedLine() (lineID uint64) {
-	hasDiverged := check.verdict == conflict.VerdictDiverged
-	switch {
-	case check.evidence.Handle == conflict.HandleOutdated:
-		if !check.draft.IsNew && isWrittenBy(check.draft.Base, check.client) {
-			lineID = namespace.GetLineID(check.draft.Base)
-		}
-	case check.shown.Version.GetIsTombstone() && !isWrittenBy(check.shown.Version, check.client): // It may be a new file.
-	case !check.found.isSameMachine():
-	case check.found.state == conflict.RecordCurrent, check.found.state == conflict.RecordOther && hasDiverged:
-		lineID = check.found.Record.LineId
-	}
-	if hasDiverged && lineID != 0 && lineID == namespace.GetLineID(check.replaced.version) {
-		return 0 // The line has forked.
-	}
-	return lineID
-}
-
 // recordSave makes the device's load record name version, as far as the save shows that the device has it.
-func (t *transaction) recordSave(check saveCheck, version *record.Version) error {
+func (t *transaction) recordSave(check saveCheck, version *record.Version, visitID int64) error {
 	saved, earlier := newLoadRecord(version), check.found.Record
 	saved.PartialBytes = -1
 	saved.SpellingHash = check.spelling.requested
@@ -103,7 +77,8 @@ func (t *transaction) recordSave(check saveCheck, version *record.Version) error
 	}
 	switch last := namespace.GetLastLive(check.shown.Version); {
 	case check.isOwnEdit():
-		if !t.movesOtherFile(check.overwrite) {
+		if !t.movesOtherFile(&check) {
+			saved.VisitId = visitID
 			saved.LineId = namespace.GetLineID(version)
 		}
 		saved.IsNewFile = !check.found.hasLoadedFile() && !check.evidence.KeepsOtherBytes
@@ -127,7 +102,7 @@ func (t *transaction) recordSave(check saveCheck, version *record.Version) error
 // markIfAmbiguous records in version that it may have overwritten another author's edit.
 func (t *transaction) markIfAmbiguous(check saveCheck, version *record.Version) {
 	replaced := check.replaced.version
-	if check.verdict != conflict.VerdictAmbiguous || isWrittenBy(replaced, check.client) {
+	if check.verdict != conflict.VerdictAmbiguous || namespace.IsSameAuthor(replaced.Author, t.NewAuthor(check.client.User, check.client.GUID)) {
 		return
 	}
 	version.PossiblyOverwrittenSaveId = replaced.SaveId
@@ -152,6 +127,20 @@ func (t *transaction) applyVerdict(verdict conflict.Verdict, key namespace.Key) 
 		return err
 	}
 	return t.announceCopy(key.DirectoryID, name)
+}
+
+// copyReplaced makes a conflict copy of a version that has lost its name, unless the name has its data again.
+func (t *transaction) copyReplaced(directoryID uint64, replaced *record.Version) error {
+	directoryID = t.ResolveDirectoryID(directoryID)
+	shown, err := t.Lookup(namespace.NewKey(directoryID, replaced.Name))
+	if err != nil || t.volume.haveSameData(shown.Version, replaced) {
+		return err
+	}
+	name, err := t.AddConflictCopy(directoryID, replaced)
+	if err != nil {
+		return err
+	}
+	return t.announceCopy(directoryID, name)
 }
 
 // announceCopy tells clients of a conflict copy that the transaction has staged.
@@ -228,7 +217,7 @@ func (t *transaction) deleteVersion(client Client, key namespace.Key, shown repl
 func (t *transaction) recordRemoval(client Client, key namespace.Key, shown replica.Node, isRenameAside bool) error {
 	t.onCommit(func() { t.volume.config.Pins.RecordChange(key) })
 	isSaveStep := t.volume.temporaryFiles.recordRemoval(client, key, t.volume.now()) || isRenameAside
-	return t.preserveArrival(key, shown, !isSaveStep)
+	return errors.Join(t.rememberRemoval(client, key, shown), t.preserveArrival(key, shown, !isSaveStep))
 }
 
 // preserveArrival runs before a local change puts a pending record over the shown version without

@@ -52,8 +52,7 @@ func (check *saveCheck) isOwnEdit() bool {
 func (t *transaction) checkSave(save overwrite) (check saveCheck, err error) {
 	v := t.volume
 	check.overwrite = save
-	isRename := save.sourceKey != namespace.Key{}
-	if isRename {
+	if save.sourceKey != (namespace.Key{}) {
 		if check.sourceRecord, err = v.findRecord(t.View, save.sourceKey, save.client, &snapshot{version: save.incoming}); err != nil {
 			return check, err
 		}
@@ -65,42 +64,62 @@ func (t *transaction) checkSave(save overwrite) (check saveCheck, err error) {
 	if version == nil || namespace.IsEphemeral(save.key.Name) || t.isReturn(save) || v.haveSameData(version, save.incoming) {
 		// The save may continue a version that it has removed from the name.
 		check.found, err = v.findOwnRecord(t.View, save.key, save.client, namespace.GetLastLive(save.shown.Version))
-		return check, err
+		if err != nil || !v.replacesOtherSpelling(&check) {
+			return check, err
+		}
 	}
 	state, err := getNameState(t.View, save.key)
 	if err != nil {
 		return check, err
 	}
 	check.replaced = v.newSnapshot(state, save.shown)
-	if check.found, err = v.findRecord(t.View, save.key, save.client, check.replaced); err != nil {
-		return check, err
+	err = t.judgeReplacement(&check)
+	return check, err
+}
+
+// judgeReplacement completes check, which has a replaced version.
+func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
+	v, version := t.volume, check.replaced.version
+	if check.found, err = v.findRecord(t.View, check.key, check.client, check.replaced); err != nil {
+		return err
 	}
 	check.evidence = conflict.SaveEvidence{
 		Record:          check.found.state,
-		Handle:          v.describeHandle(save.draft, version),
-		Lock:            v.describeLockAtSave(save.key, save.client, check.replaced, check.found),
-		ArrivedRecently: check.replaced.isRecent || save.draft.GetWasBaseRecent(),
+		Handle:          v.describeHandle(check.draft, version),
+		Lock:            v.describeLockAtSave(check.key, check.client, check.replaced, check.found),
+		ArrivedRecently: check.replaced.isRecent || check.draft.GetWasBaseRecent(),
+		IsOtherSpelling: v.replacesOtherSpelling(check),
 	}
 	if check.evidence.Handle == conflict.HandleCurrent && check.found.state != conflict.RecordCurrent {
-		size := namespace.DataSize(version)
-		check.evidence.KeepsOtherBytes = conflict.KeepsOtherBytes(v.config.Cache.CountKeptBytes(save.incoming.Content, save.draft.Base.Content, size), size)
+		check.evidence.KeepsOtherBytes = !check.draft.IsDataModified || conflict.KeepsOtherBytes(check.draft.KeptBytes, namespace.DataSize(version))
 	}
-	if isRename && save.sourceKey == conflict.GetRenameSource(save.key.DirectoryID, version) {
-		check.evidence.DiscardsBackup = conflict.DiscardsBackup(version, save.incoming, check.sourceRecord.hasLoadedFile())
+	if check.sourceKey != (namespace.Key{}) && check.sourceKey == conflict.GetRenameSource(check.key.DirectoryID, version) {
+		check.evidence.DiscardsBackup = conflict.DiscardsBackup(conflict.BackupEvidence{
+			Backup: version, Successor: check.incoming,
+			HasLoadedFile: check.sourceRecord.hasLoadedFile(), RenamesOthersSave: !isWrittenBy(check.incoming, check.client),
+		})
 	}
-	if check.verdict = conflict.ClassifySave(check.evidence); check.verdict == conflict.VerdictCurrent || save.incoming == nil {
-		return check, nil
+	check.verdict = conflict.ClassifySave(check.evidence)
+	if check.evidence.IsOtherSpelling && check.verdict == conflict.VerdictDiverged {
+		check.found = deviceRecord{} // The record is about the other file.
+		return nil
+	}
+	if check.verdict == conflict.VerdictCurrent || check.incoming == nil {
+		return nil
 	}
 
-	request := check.newComparison()
+	request := newComparison(check.incoming, version, check.found)
+	if check.evidence.Handle == conflict.HandleOutdated {
+		request.older = getData(check.draft.Base)
+	}
 	// Offices that take turns make ambiguous saves all day. A copy can still be added later, but not withdrawn.
 	if check.verdict == conflict.VerdictAmbiguous && max(request.saved.size, request.older.size, request.newer.size) > maxAwaitedBytes {
 		check.isComparisonDeferred = request.older.isKnown()
-		return check, nil
+		return nil
 	}
 	check.evidence.Content, err = t.getOrigin(request)
 	check.verdict = conflict.ClassifySave(check.evidence)
-	return check, err
+	return err
 }
 
 // isReturn reports whether save undoes a user's rename. Any edit since was checked under the other name.
@@ -121,14 +140,11 @@ func (v *Volume) describeHandle(draft *record.Draft, replaced *record.Version) c
 	return conflict.HandleCurrent
 }
 
-// newComparison compares the save with the replaced version and the other one that the device may have.
-func (check *saveCheck) newComparison() *comparison {
-	replaced, loaded := check.replaced.version, check.found.Record
-	request := &comparison{key: comparisonKey{check.incoming.SaveId, replaced.SaveId}, saved: getData(check.incoming), newer: getData(replaced)}
-	switch {
-	case check.evidence.Handle == conflict.HandleOutdated:
-		request.older = getData(check.draft.Base)
-	case check.found.NamesCurrentVersion:
+// newComparison compares saved with replaced and with the other version that the device with found may have.
+func newComparison(saved, replaced *record.Version, found deviceRecord) *comparison {
+	request := &comparison{key: comparisonKey{saved.SaveId, replaced.SaveId}, saved: getData(saved), newer: getData(replaced)}
+	switch loaded := found.Record; {
+	case found.NamesCurrentVersion:
 		request.older = contentPrefix{loaded.Previous, loaded.Previous.GetSize() - loaded.PreviousStreamBytes}
 	case loaded != nil:
 		request.older = contentPrefix{loaded.Content, loaded.Content.GetSize() - loaded.StreamBytes}
@@ -190,6 +206,11 @@ func (t *transaction) isBackupOfLoadedFile(client Client, directoryID uint64, ve
 	if err != nil || !namespace.IsLive(original.Version) {
 		return false, err
 	}
+	wasReplacedByRenamer := original.Version.User == version.User && original.Version.Site == version.Site
+	if !wasReplacedByRenamer && version.RenamedFrom == "" && !conflict.IsDerivedName(namespace.NewKey(directoryID, version.Name), source) {
+		return false, nil // A user has moved the file here.
+	}
 	found, err := t.volume.findRecord(t.View, source, client, &snapshot{version: original.Version})
-	return conflict.DiscardsBackup(version, original.Version, found.hasLoadedFile() && found.state != conflict.RecordLost), err
+	hasLoadedFile := found.hasLoadedFile() && found.state != conflict.RecordLost
+	return conflict.DiscardsBackup(conflict.BackupEvidence{Backup: version, Successor: original.Version, HasLoadedFile: hasLoadedFile}), err
 }

@@ -39,9 +39,11 @@ type fileHandle struct {
 	pinned  *snapshot
 	// beforeRename is what the handle read under openedKey, if the file has been renamed since.
 	beforeRename *snapshot
-	// joinedSaveID is the base of working when the handle joined it. Until then it is the latest version
+	// Until the handle joins a working copy, joinedSaveID is the latest version
 	// that this site's working copies have made of pinned, which is the only one that the handle may join.
 	joinedSaveID uint64
+	// joinedDataIDs are those of the base and the draft of working when the handle joined it.
+	joinedDataIDs [2]uint64
 
 	cacheKey      [16]byte
 	canWrite      bool

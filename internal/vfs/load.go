@@ -130,6 +130,8 @@ type readPlan struct {
 	// loaded, if not nil, replaces that record.
 	loaded    *record.LoadRecord
 	needsSync bool
+	// bindsLock is set for the first load under a lock file that is newer than the version.
+	bindsLock bool
 	// isLargestRead is set if the device has not read more of the version before.
 	isLargestRead  bool
 	nextCheckBytes int64
@@ -171,7 +173,9 @@ func (t *transaction) applyReadPlan(client Client, plan readPlan) error {
 	if plan.loaded == nil {
 		return nil
 	}
-	t.bindLock(plan.key, client)
+	if plan.bindsLock {
+		t.bindLock(plan.key, client)
+	}
 	return t.putLoadRecord(plan.key, client, plan.loaded)
 }
 
@@ -205,6 +209,7 @@ func (h *fileHandle) planRead(view *replica.View, key namespace.Key, source *sna
 	// before it is durable. A device that lost its own record would later inherit a newer one.
 	plan.needsSync = !found.isLocalAndOwn() || found.Record.GetSaveId() != source.version.SaveId ||
 		source.withheld != nil && found.Record.GetWithheldDataId() != namespace.GetDataID(source.withheld)
+	plan.bindsLock = h.volume.describeLockAtRead(key, h.client, source) == conflict.LockCurrent
 	if found.NamesCurrentVersion {
 		h.planRepeatedRead(&plan, found, source, readBytes)
 	} else {
@@ -228,10 +233,8 @@ func (h *fileHandle) planRepeatedRead(plan *readPlan, found deviceRecord, source
 	} else {
 		plan.isLargestRead = partialBytes != 0
 	}
-	_, lock := h.volume.locks.find(plan.key, h.client)
-	isFirstUnderLock := lock != nil && lock.Document == ""
 	needsRenewal := !found.isLocalAndOwn() || source.withheld != nil || h.volume.getAge(found.Record.Time) > refreshInterval
-	if plan.needsSync || plan.isLargestRead || isFirstUnderLock || needsRenewal {
+	if plan.needsSync || plan.isLargestRead || plan.bindsLock || needsRenewal {
 		loaded := proto.CloneOf(found.Record)
 		if plan.isLargestRead {
 			loaded.PartialBytes = 0

@@ -215,7 +215,10 @@ func (t *transaction) addPathDirectory(pathHash, directoryID uint64) error {
 }
 
 // RecordConnection implements FileSystem.
-func (v *Volume) RecordConnection(client Client) { v.config.Loads.RequestFetch(client.User) }
+func (v *Volume) RecordConnection(client Client) {
+	v.visits.recordConnection(client, v.now())
+	v.config.Loads.RequestFetch(client.User)
+}
 
 // ImportLoadRecords is a loads.Importer. Records of this site can be from a disk that it has lost.
 func (v *Volume) ImportLoadRecords(user, site string, records []*record.LocatedLoadRecord) error {

@@ -127,7 +127,7 @@ func predatesVersion(lock *record.HeldLock, s *snapshot) bool {
 	return lock.Position < s.sequence
 }
 
-// describeLockAtRead is for a client that has not loaded source before.
+// describeLockAtRead returns conflict.LockOlder if the application has opened the document before this read.
 func (v *Volume) describeLockAtRead(key namespace.Key, client Client, source *snapshot) conflict.LockState {
 	switch _, lock := v.locks.find(key, client); {
 	case lock == nil:

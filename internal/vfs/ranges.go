@@ -1,6 +1,9 @@
 package vfs
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // maxRangeCount bounds a rangeSet. Beyond it, add merges the new range with a neighbor.
 const maxRangeCount = 4096
@@ -57,4 +60,11 @@ func (s rangeSet) countBytes() (count int64) {
 		count += r.end - r.start
 	}
 	return count
+}
+
+// clip returns a copy of the part of s below size.
+func (s rangeSet) clip(size int64) rangeSet {
+	clipped := slices.Clone(s)
+	clipped.remove(size, math.MaxInt64)
+	return clipped
 }

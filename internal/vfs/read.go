@@ -246,7 +246,10 @@ func (h *fileHandle) readWorkingCopy(ctx context.Context, working *workingCopy, 
 	}
 	if content != nil {
 		defer h.volume.config.Cache.Release(content)
-		return h.volume.readSegment(ctx, content, s, buffer, offset)
+		if count, err = h.volume.readSegment(ctx, content, s, buffer, offset); err == nil && stream == "" {
+			working.rememberHeader(content, offset, buffer[:count])
+		}
+		return count, err
 	}
 	err = h.runExclusive(ctx, func() error {
 		s, err := working.findSegment(stream)

@@ -2,93 +2,128 @@ package vfs
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"sitefs/internal/conflict"
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
 
 // A review repeats the verdict on an acknowledged save, with the evidence that the acknowledgement did not
-// wait for: the user's records from other offices, and the comparison of a large file. A restart
-// abandons it, and the replaced version is then only retained.
+// wait for: the user's records from other offices, and the comparison of a large file. Its record in
+// reviewTable commits with the save, and retains the content of the replaced version.
 
-// maxReviewCount bounds the reviews that wait for the end of an outage.
-const maxReviewCount = 4096
+// reviewDelay is the time before each attempt at a review.
+const reviewDelay = 100 * time.Millisecond
 
-func (t *transaction) scheduleReview(check saveCheck) {
-	v := t.volume
-	withOtherRecord := check.evidence
-	withOtherRecord.Record = conflict.RecordOther
-	mayHaveTravelled := !check.found.IsSameDevice && conflict.ClassifySave(withOtherRecord) == conflict.VerdictDiverged
-	if !mayHaveTravelled && !check.isComparisonDeferred {
+// reviewQueues holds the IDs of the reviews. Each queue runs one at a time, and an outage blocks only fetching.
+type reviewQueues struct{ fetching, comparing *timerQueue[uint64] }
+
+func (v *Volume) loadReviews() error {
+	return v.read(func(view *replica.View) error {
+		return scanRecords(view, []byte{reviewTable}, func(_ []byte, review *record.SaveReview) { v.queueReview(review) })
+	})
+}
+
+func (v *Volume) queueReview(review *record.SaveReview) {
+	v.config.Cache.Retain(review.Replaced.Content)
+	if review.AwaitsRecords {
+		v.reviews.fetching.add(review.SaveId)
+	} else {
+		v.reviews.comparing.add(review.SaveId)
+	}
+}
+
+// scheduleReview records a review of the save saveID, if further evidence could show that it has diverged.
+func (t *transaction) scheduleReview(check *saveCheck, saveID uint64) {
+	evidence, found := check.evidence, check.found
+	evidence.Record = conflict.RecordOther
+	mayHaveTravelled := !found.IsSameDevice && conflict.ClassifySave(evidence) == conflict.VerdictDiverged
+	awaitsRecords := mayHaveTravelled && t.volume.config.Loads.RequestFetch(check.client.User)
+	if !awaitsRecords && !check.isComparisonDeferred {
 		return
 	}
-	t.onCommit(func() {
-		awaitsRecords := mayHaveTravelled && v.config.Loads.RequestFetch(check.client.User)
-		if !awaitsRecords && !check.isComparisonDeferred || v.counters.reviews.Load() >= maxReviewCount {
-			return
-		}
-		v.counters.reviews.Add(1)
-		v.config.Cache.Retain(check.replaced.version.Content)
-		v.background.Go(func() error {
-			defer v.counters.reviews.Add(-1)
-			defer v.config.Cache.Release(check.replaced.version.Content)
-			if err := v.reviewSave(v.lifetime, check, awaitsRecords); err != nil && v.lifetime.Err() == nil {
-				v.config.Logger.Warn("cannot review a save for a conflict", "name", check.key.Name, "error", err)
-			}
+	review := &record.SaveReview{
+		SaveId: saveID, DirectoryId: check.key.DirectoryID, Client: encodeClient(check.client), AwaitsRecords: awaitsRecords,
+		Saved: &record.Version{Content: check.incoming.Content, Streams: check.incoming.Streams}, Replaced: check.replaced.version,
+		Record: found.Record, IsSameDevice: found.IsSameDevice, IsSameSite: found.IsSameSite, NamesReplaced: found.NamesCurrentVersion,
+		IsLockCurrent: evidence.Lock == conflict.LockCurrent,
+	}
+	t.putRecord(makeLocalKey(reviewTable, saveID), review)
+	t.onCommit(func() { t.volume.queueReview(review) })
+}
+
+func (v *Volume) runReview(ctx context.Context, saveID uint64) (isDone bool) {
+	var review *record.SaveReview
+	err := v.read(func(view *replica.View) (err error) {
+		review, err = getRecord[record.SaveReview](view, makeLocalKey(reviewTable, saveID))
+		return err
+	})
+	if review != nil {
+		err = v.reviewSave(ctx, review)
+	}
+	if errors.Is(err, ErrDiskFull) {
+		return false
+	}
+	if err != nil && ctx.Err() == nil {
+		v.config.Logger.Warn("the review of a save waits for the next start", "name", review.GetReplaced().GetName(), "error", err)
+	}
+	return true
+}
+
+func (v *Volume) reviewSave(ctx context.Context, review *record.SaveReview) error {
+	found, err := v.selectReviewedRecord(ctx, review)
+	if err != nil {
+		return err
+	}
+	// A save with any other evidence for or against it has no review.
+	evidence := conflict.SaveEvidence{Record: found.state}
+	if review.IsLockCurrent {
+		evidence.Lock = conflict.LockCurrent
+	}
+	if conflict.ClassifySave(evidence) != conflict.VerdictCurrent {
+		evidence.Content = v.findOrigin(ctx, newComparison(review.Saved, review.Replaced, found))
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	// No sync is needed, because a crash repeats the review.
+	return v.updateIn(review.DirectoryId, func(t *transaction) error {
+		t.PutLocal(makeLocalKey(reviewTable, review.SaveId), nil)
+		t.onCommit(func() { v.config.Cache.Release(review.Replaced.Content) })
+		if conflict.ClassifySave(evidence) != conflict.VerdictDiverged {
 			return nil
-		})
+		}
+		return t.copyReplaced(review.DirectoryId, review.Replaced)
 	})
 }
 
-func (v *Volume) reviewSave(ctx context.Context, check saveCheck, awaitsRecords bool) error {
-	if awaitsRecords {
-		if err := v.addFetchedRecords(ctx, &check); err != nil {
-			return err
-		}
-	}
-	if conflict.ClassifySave(check.evidence) == conflict.VerdictCurrent {
-		return nil
-	}
-	if err := v.comparisonPermit.Acquire(ctx); err != nil {
-		return err
-	}
-	check.evidence.Content = v.findOrigin(ctx, check.newComparison())
-	v.comparisonPermit.Release()
-	if conflict.ClassifySave(check.evidence) != conflict.VerdictDiverged || ctx.Err() != nil {
-		return nil
-	}
-	return v.updateDurably(ctx, func(t *transaction) error {
-		shown, err := t.Lookup(check.key)
-		if err != nil || v.haveSameData(shown.Version, check.replaced.version) {
-			return err
-		}
-		directoryID := t.ResolveDirectoryID(check.key.DirectoryID)
-		name, err := t.AddConflictCopy(directoryID, check.replaced.version)
-		if err != nil {
-			return err
-		}
-		return t.announceCopy(directoryID, name)
-	})
-}
-
-// addFetchedRecords selects the device's record again. The save has changed the local records, so of
+// selectReviewedRecord selects the device's record again. The save has changed the local records, so of
 // those only the one that it was judged by counts.
-func (v *Volume) addFetchedRecords(ctx context.Context, check *saveCheck) error {
-	if err := v.config.Loads.WaitFetched(ctx, check.client.User); err != nil {
-		return err
-	}
-	return v.read(func(view *replica.View) error {
-		check.key.DirectoryID = view.ResolveDirectoryID(check.key.DirectoryID)
-		candidates, err := v.listPathCandidates(view, check.key, check.client, check.replaced.version)
-		candidates = slices.DeleteFunc(candidates, func(candidate conflict.Candidate) bool {
-			return candidate.IsSameSite || candidate.Record.SaveTime > check.replaced.version.SaveTime
-		})
-		if check.found.Record != nil {
-			candidates = append(candidates, check.found.Candidate)
+func (v *Volume) selectReviewedRecord(ctx context.Context, review *record.SaveReview) (found deviceRecord, err error) {
+	client, replaced := decodeClient(review.Client), review.Replaced
+	var candidates []conflict.Candidate
+	if review.AwaitsRecords {
+		v.config.Loads.RequestFetch(client.User)
+		if err := v.config.Loads.WaitFetched(ctx, client.User); err != nil {
+			return found, err
 		}
-		check.found = describeRecord(conflict.SelectRecord(candidates), check.client, check.replaced.version)
-		check.evidence.Record = check.found.state
-		return err
-	})
+		err = v.read(func(view *replica.View) (err error) {
+			candidates, err = v.listPathCandidates(view, namespace.NewKey(view.ResolveDirectoryID(review.DirectoryId), replaced.Name), client, replaced)
+			return err
+		})
+		candidates = slices.DeleteFunc(candidates, func(candidate conflict.Candidate) bool {
+			return candidate.IsSameSite || candidate.Record.SaveTime > replaced.SaveTime
+		})
+	}
+	if review.Record != nil {
+		candidates = append(candidates, conflict.Candidate{
+			Record: review.Record, NamesCurrentVersion: review.NamesReplaced,
+			IsSameDevice: review.IsSameDevice, IsSameSite: review.IsSameSite, IsSameAddress: review.Record.Address == client.Address,
+		})
+	}
+	return describeRecord(conflict.SelectRecord(candidates), client, replaced), err
 }

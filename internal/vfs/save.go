@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -36,9 +35,10 @@ func (h *fileHandle) seal(ctx context.Context, working *workingCopy, isSelected 
 	return &record.Draft{
 		Id: id, Client: encodeClient(h.client), IsBaseShared: h.sharesWrites(working), FirstBase: working.getEarlierBase(),
 		Base: working.base.version, WasBaseRecent: working.base.isRecent, IsNew: working.isNew, IsDataModified: isDataModified,
+		KeptBytes: working.countKeptBytes(),
 		// The save ID and time are fixed here, so that recovery repeats the same save.
 		Version: &record.Version{
-			SaveId: id, SaveTime: v.now().UnixNano(), User: h.client.User, Author: author,
+			SaveId: id, SaveTime: max(v.now().UnixNano(), working.base.version.GetSaveTime()+1), User: h.client.User, Author: author,
 			Metadata: sealed.Metadata, Content: sealed.Content, Streams: sealed.Streams,
 		},
 	}, nil
@@ -48,7 +48,7 @@ func (h *fileHandle) seal(ctx context.Context, working *workingCopy, isSelected 
 // The caller holds node.mu.
 func (h *fileHandle) sharesWrites(working *workingCopy) bool {
 	hasOtherWriter := slices.ContainsFunc(working.writers, func(writer *fileHandle) bool { return writer.client != h.client && writer.stream == "" })
-	return hasOtherWriter || working.base.version.GetSaveId() != h.joinedSaveID
+	return hasOtherWriter || !slices.Contains(h.joinedDataIDs[:], namespace.GetDataID(working.base.version))
 }
 
 // getEarlierBase returns firstBase unless that is still the base. The caller holds node.mu.
@@ -65,7 +65,7 @@ func (n *node) locate(view *replica.View, draft *record.Draft) *record.Draft {
 	version.Name = n.name
 	return &record.Draft{
 		Id: draft.Id, DirectoryId: n.getKey(view).DirectoryID, Version: version, Client: draft.Client, IsBaseShared: draft.IsBaseShared, FirstBase: draft.FirstBase,
-		Base: draft.Base, WasBaseRecent: draft.WasBaseRecent, IsNew: draft.IsNew, IsDataModified: draft.IsDataModified,
+		Base: draft.Base, WasBaseRecent: draft.WasBaseRecent, IsNew: draft.IsNew, IsDataModified: draft.IsDataModified, KeptBytes: draft.KeptBytes,
 	}
 }
 
@@ -73,7 +73,7 @@ func (n *node) locate(view *replica.View, draft *record.Draft) *record.Draft {
 // writes of writers, if any, and is otherwise the flushed draft.
 func (h *fileHandle) saveDraft(ctx context.Context, working *workingCopy, draft *record.Draft, writers []*fileHandle) error {
 	v, file := h.volume, h.node
-	if v.restoresData(ctx, draft) { // It is then merged like a write of named streams.
+	if v.restoresData(working, draft) { // It is then merged like a write of named streams.
 		draft = proto.CloneOf(draft)
 		draft.IsDataModified = false
 		draft.Version.Author = namespace.GetAuthor(draft.Base)
@@ -105,23 +105,6 @@ func (h *fileHandle) saveDraft(ctx context.Context, working *workingCopy, draft 
 		t.endRecreate(working)
 		return nil
 	})
-}
-
-// restoresData reports whether the writes of draft have left its base's data as it was, as when a viewer
-// stamps a header and restores it. Larger writes are compared only if they race another change.
-func (v *Volume) restoresData(ctx context.Context, draft *record.Draft) bool {
-	const (
-		maxStampBytes = 64 << 10
-		// A client that restores bytes has read them, so they are cached.
-		readTimeout = 100 * time.Millisecond
-	)
-	size := namespace.DataSize(draft.Version)
-	if draft.IsNew || !draft.IsDataModified || size != namespace.DataSize(draft.Base) || size == 0 {
-		return false
-	}
-	ctx, cancel := v.config.Runtime.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	return v.config.Cache.RestoresBase(ctx, draft.Version.Content, draft.Base.Content, size, min(size/2, maxStampBytes))
 }
 
 // saveFile checks draft for a conflict and saves it. It returns the next base of the draft's working copy,

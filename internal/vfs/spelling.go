@@ -125,13 +125,13 @@ func (s *pathSpelling) addName(name string, found child) {
 }
 
 // replacesOtherSpelling reports whether a save replaces content that the client has not loaded and that
-// was written through another spelling. The client may be copying two files that were distinct at their source.
+// was written through another spelling.
 func (v *Volume) replacesOtherSpelling(check *saveCheck) bool {
 	if check.spelling.requested == 0 || check.shown.Version.GetIsRenamed() || namespace.IsEphemeral(check.key.Name) {
 		return false
 	}
 	replaced := v.findPredecessor(check.shown.Version) // Some tools delete a file before they write it.
-	losesData := replaced != nil && !check.evidence.KeepsOtherBytes && !v.haveSameData(replaced, check.incoming)
+	losesData := replaced != nil && !v.haveSameData(replaced, check.incoming)
 	isOtherSpelling := check.spelling.requested != cmp.Or(check.found.Record.GetSpellingHash(), check.spelling.stored)
 	return losesData && isOtherSpelling && !check.found.hasLoadedFile()
 }

@@ -31,6 +31,7 @@ const (
 	lossTable    = 'm' // Zero: BaseLoss.
 	nameTable    = 'n' // Directory ID, folded name: NameState.
 	timeTable    = 't' // Directory ID: namespace.DirectoryTimes.
+	reviewTable  = 'v' // Save ID: SaveReview.
 	// Package pin reads 'p'.
 )
 
@@ -128,6 +129,7 @@ func (t *transaction) PutLocal(key, value []byte) {
 		_ = t.RequireScope(binary.BigEndian.Uint64(key[1:]))
 	case pathTable: // A path has one directory at a time.
 	case flushedTable, deletedTable: // A draft belongs to one node.
+	case reviewTable: // A review belongs to one save.
 	default:
 		_ = t.RequireScope(replica.AllDirectories)
 	}

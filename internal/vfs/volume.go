@@ -56,8 +56,6 @@ type Volume struct {
 	lifetime     context.Context
 	stopLifetime context.CancelFunc
 	background   *platform.Group
-	// comparisonPermit keeps the reviews of saves to one core.
-	comparisonPermit *platform.Semaphore
 
 	// aliases, like the location of nodes, change only in transaction effects, so any view may read them.
 	aliases map[namespace.Key]*record.DirectoryAlias
@@ -76,6 +74,9 @@ type Volume struct {
 	locks          heldLocks
 	temporaryFiles temporaryFiles
 	recentDeletes  recentDeletes
+	removals       removalTable
+	visits         visitTable
+	reviews        reviewQueues
 	flushedCopies  *timerQueue[*workingCopy]
 	draftsByClient draftIndex
 	deletedFiles   deletedFileTable
@@ -110,7 +111,9 @@ func New(config Config) (*Volume, error) {
 		deletedFiles:     deletedFileTable{expiries: newTimerQueue[*deletedFile](config.Runtime, recreateTimeout), byKey: map[namespace.Key]*deletedFile{}},
 		background:       platform.NewGroup(config.Runtime),
 		decodedRecords:   kv.Cache[*byte, any]{MaxBytes: 8 << 20},
-		comparisonPermit: platform.NewSemaphore(config.Runtime, 1),
+		removals:         removalTable{expiries: newTimerQueue[*removal](config.Runtime, removalLifetime)},
+		visits:           visitTable{byMachine: map[machineKey]visit{}},
+		reviews:          reviewQueues{newTimerQueue[uint64](config.Runtime, reviewDelay), newTimerQueue[uint64](config.Runtime, reviewDelay)},
 		aliases:          map[namespace.Key]*record.DirectoryAlias{},
 		files:            map[uint64]map[string]*node{},
 		directories:      map[uint64]*node{},
@@ -120,7 +123,7 @@ func New(config Config) (*Volume, error) {
 	}
 	v.lifetime, v.stopLifetime = config.Runtime.WithCancel(context.Background())
 	v.prefetcher = prefetch.NewScheduler(v.lifetime, config.Runtime, v.background, v.fetchHead)
-	for _, step := range []func() error{v.loadAliases, v.loadLocks, v.finishMerges, v.retainCutOffSaves, v.loadInterruptedSaves} {
+	for _, step := range []func() error{v.loadAliases, v.loadLocks, v.finishMerges, v.retainCutOffSaves, v.loadInterruptedSaves, v.loadReviews} {
 		if err := step(); err != nil {
 			v.stopLifetime()
 			return nil, fmt.Errorf("open volume: %w", err)
@@ -139,6 +142,9 @@ func (v *Volume) Run(ctx context.Context) error {
 		func(ctx context.Context) error { return v.unrecoveredSaves.run(ctx, v.retryRecovery) },
 		func(ctx context.Context) error { return v.deletedFiles.expiries.run(ctx, v.expireDelete) },
 		func(ctx context.Context) error { return v.prefetchRetries.run(ctx, v.retryPrefetch) },
+		func(ctx context.Context) error { return v.removals.expiries.run(ctx, v.expireRemoval) },
+		func(ctx context.Context) error { return v.reviews.fetching.run(ctx, v.runReview) },
+		func(ctx context.Context) error { return v.reviews.comparing.run(ctx, v.runReview) },
 		v.resumePrefetches, v.expireRecords)
 	v.stopLifetime()
 	return errors.Join(err, v.background.Wait())
@@ -174,8 +180,6 @@ type Statistics struct {
 
 type counters struct {
 	openNodes, saves, staleOperations, possiblyOverwritten, refusedSaves, cutOffSaves, oldVersionOpens atomic.Int64
-	// reviews counts the saves whose review has not ended.
-	reviews atomic.Int64
 }
 
 // Statistics returns the current counts.

@@ -39,6 +39,9 @@ type workingCopy struct {
 	dataSize       int64
 	streams        []*record.Stream // Copied on write.
 	isDataModified bool
+	// Invariant: while isDataModified is set, written covers every byte of the base's data that has changed.
+	written rangeSet
+	header  headerRead
 	// writers lists the handles with writes since the last flush or version.
 	writers []*fileHandle
 	// flushed is the draft: durable, but not a version yet. The copy retains its content.
@@ -115,7 +118,7 @@ func (v *Volume) releaseCopy(working *workingCopy) {
 // joinCopy makes h use working. The caller holds node.mu.
 func (h *fileHandle) joinCopy(working *workingCopy) {
 	h.working = working
-	h.joinedSaveID = working.base.version.GetSaveId()
+	h.joinedDataIDs = [...]uint64{namespace.GetDataID(working.base.version), working.flushed.GetVersion().GetSaveId()}
 	working.referenceCount++
 }
 

@@ -51,6 +51,9 @@ func (w *workingCopy) findSegment(name string) (segment, error) {
 func (w *workingCopy) setLayout(dataSize int64, streams []*record.Stream) {
 	w.node.mu.Lock()
 	defer w.node.mu.Unlock()
+	if dataSize < w.dataSize {
+		w.markWritten(dataSize, w.dataSize)
+	}
 	w.dataSize, w.streams = dataSize, streams
 }
 
@@ -169,7 +172,9 @@ func (h *fileHandle) recordWrite(working *workingCopy, isData bool, written byte
 	h.node.writerSpelling = h.spelling
 	working.useTime = writeTime
 	h.guardWrite(working, written.start, written.end, writeTime)
-	working.isDataModified = working.isDataModified || isData
+	if isData {
+		working.markWritten(written.start, written.end)
+	}
 	if s, err := working.findSegment(h.stream); err == nil && s.index >= 0 {
 		working.streams = slices.Clone(working.streams)
 		working.streams[s.index] = &record.Stream{Name: working.streams[s.index].Name, Size: s.size, WriteId: h.volume.config.Runtime.Uint64()}

@@ -1,0 +1,74 @@
+package conflict
+
+import (
+	"path"
+	"strings"
+	"unicode"
+
+	"sitefs/internal/merge"
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
+)
+
+// GetRenameSource returns the name that version, which is in directoryID, was renamed from unmodified.
+// It returns the zero key for any other version. Format 1 has the source only for known backup names.
+func GetRenameSource(directoryID uint64, version *record.Version) namespace.Key {
+	if name := version.GetRenamedFrom(); name != "" {
+		return namespace.Key{DirectoryID: directoryID, Name: name}
+	}
+	if source := version.GetMovedFrom(); source != nil && version.ConflictOf == "" {
+		return namespace.NewKey(source.DirectoryId, source.Name)
+	}
+	return namespace.Key{}
+}
+
+// IsDerivedName reports whether name is beside original and contains the words of its stem, as the name
+// of an application's backup does.
+func IsDerivedName(name, original namespace.Key) bool {
+	joinWords := func(text string) string {
+		return " " + strings.Join(strings.FieldsFunc(text, func(r rune) bool { return !unicode.In(r, unicode.Letter, unicode.Number) }), " ") + " "
+	}
+	stem := strings.TrimSuffix(original.Name, path.Ext(original.Name))
+	return name.DirectoryID == original.DirectoryID && strings.Contains(joinWords(name.Name), joinWords(stem))
+}
+
+// BackupEvidence holds the facts about a version that has a GetRenameSource, and that a client deletes or
+// renames that source onto.
+type BackupEvidence struct {
+	// Successor is what the source shows now.
+	Backup, Successor *record.Version
+	// HasLoadedFile is set if the client's device has loaded some version at the source, and RenamesOthersSave
+	// if it renames a Successor that another device wrote.
+	HasLoadedFile, RenamesOthersSave bool
+}
+
+// DiscardsBackup reports whether the client only discards old content of the successor's file.
+func DiscardsBackup(evidence BackupEvidence) bool {
+	backup, successor := evidence.Backup, evidence.Successor
+	// Two devices that each write "x.new" and rename it to "x" do neither of these.
+	continuesFile := evidence.HasLoadedFile || evidence.RenamesOthersSave && merge.IsSameDocument(backup.Metadata, successor.GetMetadata())
+	// The save time of a version that only changed named streams does not date its rename.
+	wasSavedSince := successor.GetSaveTime() > backup.SaveTime || backup.DataId != 0
+	return IsRedundantBackup(backup, successor) && (hasBackupName(backup) || continuesFile && wasSavedSince)
+}
+
+func hasBackupName(version *record.Version) bool { return version.RenamedFrom != "" }
+
+// AreRacingBackups reports whether a and b, which two sites have put at one name in directoryID, are both
+// backups of one file.
+func AreRacingBackups(directoryID uint64, a, b *record.Version) bool {
+	source := GetRenameSource(directoryID, a)
+	if source == (namespace.Key{}) || source != GetRenameSource(directoryID, b) {
+		return false
+	}
+	return hasBackupName(a) || merge.IsSameDocument(a.Metadata, b.Metadata) && IsDerivedName(namespace.NewKey(directoryID, a.Name), source)
+}
+
+// IsRedundantBackup reports whether the save that made backup has finished, given that its GetRenameSource
+// now shows successor. The content of backup is then in that file's history.
+func IsRedundantBackup(backup, successor *record.Version) bool {
+	if !namespace.IsLive(successor) {
+		return false
+	}
+	return backup.WasStoredWhenRenamed || successor.Site == backup.Site || successor.SaveTime > backup.SaveTime
+}

@@ -1,0 +1,97 @@
+package vfs
+
+import (
+	"strings"
+	"sync"
+	"time"
+
+	"sitefs/internal/conflict"
+	"sitefs/internal/namespace"
+)
+
+// A save supersedes the conflict copy of an earlier one only if it certainly continues that. A load record
+// shows this only while it is known to be the machine's latest: the machine may have loaded another version
+// at another gateway, or at this one before its disk was restored. So a line of edits ends with its visit.
+
+// minAbsence is the least time in which a machine can connect to another gateway, load a file and return.
+const minAbsence = 15 * time.Second
+
+// visit is a period in which a machine has used only this process.
+type visit struct {
+	id           int64
+	lastSaveTime time.Time
+}
+
+type machineKey struct{ user, address string }
+
+type visitTable struct {
+	mu        sync.Mutex
+	byMachine map[machineKey]visit
+}
+
+// recordSave returns the ID of the client's current visit, which is not 0.
+func (t *visitTable) recordSave(client Client, now time.Time) int64 {
+	key := machineKey{client.User, client.Address}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	current, exists := t.byMachine[key]
+	if !exists {
+		current.id = now.UnixNano()
+	}
+	t.byMachine[key] = visit{current.id, now}
+	return current.id
+}
+
+func (t *visitTable) recordConnection(client Client, now time.Time) {
+	key := machineKey{client.User, client.Address}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now.Sub(t.byMachine[key].lastSaveTime).Abs() >= minAbsence {
+		delete(t.byMachine, key)
+	}
+}
+
+// movesOtherFile reports whether a save renames a document, rather than a temporary file, onto the name.
+// That neither continues a line of edits there nor starts one.
+func (t *transaction) movesOtherFile(check *saveCheck) bool {
+	if check.draft != nil {
+		return false
+	}
+	hasTemporaryName := t.isRenameAside(check.key, check.sourceKey) || strings.HasPrefix(check.sourceKey.Name, check.key.Name)
+	return !hasTemporaryName || isBackupRename(check.key, check.sourceKey) || check.sourceRecord.hasLoadedFile()
+}
+
+// mayStartNewFile reports whether the name was vacated by something other than a step of this save.
+func (t *transaction) mayStartNewFile(check *saveCheck) bool {
+	tombstone := check.shown.Version
+	if !tombstone.GetIsTombstone() {
+		return false
+	}
+	if destination := tombstone.MovedTo; destination != nil {
+		key := namespace.NewKey(destination.DirectoryId, destination.Name)
+		if !t.isRenameAside(check.key, key) && !conflict.IsDerivedName(key, check.key) {
+			return true
+		}
+	}
+	return !isWrittenBy(tombstone, check.client)
+}
+
+// continueLine returns the Version.line_id of a save in the visit visitID, or 0 if it starts a line.
+func (t *transaction) continueLine(check *saveCheck, visitID int64) uint64 {
+	previous := check.found.Record
+	isLatestOwnSave := previous.GetLineId() != 0 && previous.VisitId == visitID
+	if !isLatestOwnSave || !check.isOwnEdit() || t.movesOtherFile(check) {
+		return 0
+	}
+	hasDiverged := check.verdict == conflict.VerdictDiverged
+	hasOnlyPrevious := check.found.state == conflict.RecordCurrent || check.found.state == conflict.RecordOther && hasDiverged
+	continuesPrevious := hasOnlyPrevious && !t.mayStartNewFile(check)
+	if check.evidence.Handle == conflict.HandleOutdated {
+		continuesPrevious = !check.draft.IsNew && t.volume.namesVersion(previous, check.draft.Base)
+	}
+	hasForked := hasDiverged && conflict.IsLaterInLine(namespace.GetLineID(check.replaced.version), previous.LineId)
+	if !continuesPrevious || hasForked {
+		return 0
+	}
+	return previous.LineId + 1
+}
