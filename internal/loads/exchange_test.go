@@ -105,7 +105,7 @@ func TestPutRateDoesNotGrowWithUsers(t *testing.T) {
 			require.NoError(t, err)
 			return len(page.Objects)
 		}
-		assert.LessOrEqual(t, countPutsAfter(time.Minute), 60)
+		assert.LessOrEqual(t, countPutsAfter(time.Minute), 12)
 		assert.Equal(t, 150, countPutsAfter(time.Hour))
 	})
 }

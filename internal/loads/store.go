@@ -17,8 +17,10 @@ import (
 const (
 	// batchDelay is how long a user's records accumulate before they are stored.
 	batchDelay = 5 * time.Second
-	// putInterval separates a site's puts, so that their cost does not grow with its users.
-	putInterval = time.Second
+	// A site's puts are further apart the more users wait, so that a busy site adds only 3% to the puts of its saves.
+	minPutInterval     = time.Second
+	maxPutInterval     = 5 * time.Second
+	putIntervalPerUser = 100 * time.Millisecond
 	// maxUnstoredCount bounds the memory that an outage takes. One user gets as many as fill a ring.
 	maxUnstoredCount = 1 << 16
 )
@@ -57,10 +59,11 @@ func (e *Exchange) storeBatches(ctx context.Context) error {
 			return false
 		}
 		user = e.storeQueue[0]
-		delay = batchDelay - runtime.Now().Sub(user.queueTime).Abs()
+		putInterval := min(max(time.Duration(len(e.storeQueue))*putIntervalPerUser, minPutInterval), maxPutInterval)
+		delay = max(batchDelay-runtime.Now().Sub(user.queueTime).Abs(), putInterval)
 		return true
 	}
-	for e.waitUntil(ctx, e.storeRequested, selectFirst) == nil && platform.Sleep(ctx, runtime, max(delay, putInterval)) == nil {
+	for e.waitUntil(ctx, e.storeRequested, selectFirst) == nil && platform.Sleep(ctx, runtime, delay) == nil {
 		storedCount, err := e.storeBatch(ctx, user)
 		if err != nil && ctx.Err() == nil {
 			e.logFailure("load records were not stored", user, err)
