@@ -223,14 +223,14 @@ func TestLargeUpdatesGiveTheDigestOfSmallOnes(t *testing.T) {
 			large.applyBatches(batches...)
 			synctest.Wait() // For the scan of the directories.
 			require.Equal(t, small.Digest(), large.Digest())
-			stored, err := readIntentRows(large.config.KV, large.view.slot)
+			stored, err := readIntentRows(large.config.KV, large.published.Load().slot)
 			require.NoError(t, err)
 			require.NotEmpty(t, stored)
-			require.Equal(t, stored, large.view.intents)
+			require.Equal(t, stored, large.published.Load().intents)
 		}
-		require.NotEmpty(t, large.view.liveDirectories.sortedIDs.Load())
-		require.NotEmpty(t, large.view.liveDirectories.removedIDs)
+		require.NotEmpty(t, large.published.Load().liveDirectories.sortedIDs.Load())
+		require.NotEmpty(t, large.published.Load().liveDirectories.removedIDs)
 		large.applyRecords(newSave(root, "small update", 1, 1))
-		require.Nil(t, large.view.liveDirectories.sortedIDs.Load())
+		require.Nil(t, large.published.Load().liveDirectories.sortedIDs.Load())
 	})
 }

@@ -44,7 +44,7 @@ func fillRandomly(random *rand.Rand, message protoreflect.Message, depth int) {
 func newTestTransaction(t testing.TB) *transaction {
 	opened, err := Open(Config{KV: kv.NewMemory()})
 	require.NoError(t, err)
-	return newTransaction(opened.config, opened.view)
+	return newTransaction(opened.config, opened.published.Load())
 }
 
 func TestRowsKeepEveryField(t *testing.T) {

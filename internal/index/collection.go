@@ -7,9 +7,9 @@ import (
 
 // GetCollection returns the last garbage collection that was started, or nil.
 func (x *Index) GetCollection() (*record.Collection, error) {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	return getMessage[record.Collection](&x.view.rowReader, x.view.formatTableKey(tableCollection))
+	return readPublished(x, func(v *view) (*record.Collection, error) {
+		return getMessage[record.Collection](&v.rowReader, v.formatTableKey(tableCollection))
+	})
 }
 
 func (t *transaction) GetCollection() *record.Collection {

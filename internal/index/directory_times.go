@@ -30,17 +30,17 @@ func formatDirectoryTimesKey(id uint64) []byte {
 
 // GetDirectoryTimes returns the times that the feed has given to a directory.
 func (x *Index) GetDirectoryTimes(id uint64) (namespace.DirectoryTimes, error) {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	if times, isCached := x.view.directoryTimes.Get(id); isCached {
+	if times, isCached := x.published.Load().directoryTimes.Get(id); isCached {
 		return times, nil
 	}
-	row, err := x.view.snapshot.Get(formatDirectoryTimesKey(id))
-	times := namespace.DecodeDirectoryTimes(row)
-	if err == nil {
-		x.view.directoryTimes.Set(id, times, len(row))
-	}
-	return times, err
+	return readPublished(x, func(v *view) (namespace.DirectoryTimes, error) {
+		row, err := v.snapshot.Get(formatDirectoryTimesKey(id))
+		times := namespace.DecodeDirectoryTimes(row)
+		if err == nil {
+			v.directoryTimes.fill(v, id, id, times, len(row))
+		}
+		return times, err
+	})
 }
 
 func (t *transaction) addTimeChange(id uint64, fileTime int64, isSet bool) {

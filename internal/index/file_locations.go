@@ -8,9 +8,7 @@ import (
 
 // GetFileLocation returns the name that a rename has moved a file ID to, or the zero Key.
 func (x *Index) GetFileLocation(id uint64) (namespace.Key, error) {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	return x.view.getFileLocation(id)
+	return readPublished(x, func(v *view) (namespace.Key, error) { return v.getFileLocation(id) })
 }
 
 func (r *rowReader) getFileLocation(id uint64) (namespace.Key, error) {

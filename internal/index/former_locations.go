@@ -2,9 +2,8 @@ package index
 
 import (
 	"encoding/binary"
-	"errors"
+	"math"
 
-	"sitefs/internal/kv"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 )
@@ -16,18 +15,12 @@ func (t *transaction) PutFormerLocation(location *record.FormerLocation) {
 
 // ListFormerLocations returns the moves and renames of directories away from key or, if its name is
 // empty, away from any name in its directory.
-func (x *Index) ListFormerLocations(key namespace.Key) (locations []*record.FormerLocation, err error) {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	prefix := x.view.formatNameKey(tableFormerLocations, key)
-	if key.Name != "" {
-		prefix = append(prefix, 0)
-	}
-	scanErr := x.view.snapshot.Scan(prefix, kv.PrefixEnd(prefix), func(rowKey, row []byte) bool {
-		var location *record.FormerLocation
-		location, err = decodeMessage[record.FormerLocation](rowKey, row)
-		locations = append(locations, location)
-		return err == nil
+func (x *Index) ListFormerLocations(key namespace.Key) ([]*record.FormerLocation, error) {
+	return readPublished(x, func(v *view) ([]*record.FormerLocation, error) {
+		prefix := v.formatNameKey(tableFormerLocations, key)
+		if key.Name != "" {
+			prefix = append(prefix, 0)
+		}
+		return listRows(v, prefix, prefix, math.MaxInt, decodeMessage[record.FormerLocation])
 	})
-	return locations, errors.Join(err, scanErr)
 }

@@ -6,10 +6,10 @@ package index
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"sitefs/internal/kv"
 	"sitefs/internal/namespace"
@@ -45,34 +45,11 @@ type Index struct {
 	// prepareErr is the error of a failed write, after which the index must be opened again.
 	prepareErr error
 
-	// scanMu is held shared by table scans, which run without mu. Only Close waits for them.
-	scanMu sync.RWMutex
-	// mu is held shared for the whole of any other read, so that the caches of view match its snapshot.
-	mu   sync.RWMutex
-	view *view
-}
-
-// view is the published state.
-type view struct {
-	rowReader
-	snapshot       *sharedSnapshot
-	checkpoint     *record.Checkpoint
-	directories    kv.Cache[uint64, *record.Directory]
-	directoryTimes kv.Cache[uint64, namespace.DirectoryTimes]
-	// names includes absent names. One request looks the same name up several times.
-	names         kv.Cache[namespace.Key, nameRows]
-	descriptorIDs kv.Cache[string, uint64]
-	// intents is nil once the index is closed.
-	intents         intentRows
-	liveDirectories *liveDirectorySet
-}
-
-func newView(slot slot) *view {
-	view := &view{liveDirectories: new(liveDirectorySet)}
-	view.names.MaxBytes = 8 << 20
-	view.directoryTimes.MaxBytes = 8 << 20
-	view.rowReader = rowReader{slot, func(key []byte) ([]byte, error) { return view.snapshot.Get(key) }, new(kv.Cache[uint64, []byte])}
-	return view
+	// mu orders the changes of published with new references to its snapshot. No I/O happens under it.
+	mu        sync.RWMutex
+	published atomic.Pointer[view]
+	// readersMu is held shared by the calls of readPublished, which only Close waits for.
+	readersMu sync.RWMutex
 }
 
 // Open opens the index in config.KV. An empty store is the empty namespace at position 0.
@@ -87,15 +64,15 @@ func Open(config Config) (*Index, error) {
 	if err != nil {
 		return nil, err
 	}
-	view := newView(slot)
-	if view.intents, err = readIntentRows(config.KV, slot); err != nil {
+	intents, err := readIntentRows(config.KV, slot)
+	if err != nil {
 		return nil, err
 	}
-	x := &Index{config: config, view: view}
+	x := &Index{config: config}
 	if err := x.upgradeDirectoryTimes(checkpoint.Position, slot); err != nil {
 		return nil, err
 	}
-	view.snapshot, view.checkpoint = newSharedSnapshot(config.KV.NewSnapshot()), checkpoint
+	x.published.Store(newEmptyView(slot, intents).derive(config.KV.NewSnapshot(), checkpoint))
 	return x, nil
 }
 
@@ -135,30 +112,22 @@ func (x *Index) commit(batch *kv.Batch, checkpoint *record.Checkpoint, slot slot
 
 // Close releases the index. Later reads fail.
 func (x *Index) Close() error {
-	x.scanMu.Lock()
-	defer x.scanMu.Unlock()
 	x.mu.Lock()
-	defer x.mu.Unlock()
-	snapshot := x.view.snapshot
-	x.view.snapshot, x.view.intents = newSharedSnapshot(closedSnapshot{}), nil
-	x.view.names.Clear()
-	return snapshot.Close()
+	last := x.published.Load()
+	closed := newEmptyView(last.slot, nil)
+	closed.checkpoint = last.checkpoint
+	x.published.Store(closed)
+	x.mu.Unlock()
+	x.readersMu.Lock()
+	defer x.readersMu.Unlock()
+	if last.snapshot == nil {
+		return nil
+	}
+	return last.snapshot.Close()
 }
-
-var errClosed = errors.New("index is closed")
-
-type closedSnapshot struct{}
-
-func (closedSnapshot) Get([]byte) ([]byte, error)                       { return nil, errClosed }
-func (closedSnapshot) Scan(_, _ []byte, _ func(_, _ []byte) bool) error { return errClosed }
-func (closedSnapshot) Close() error                                     { return nil }
 
 // Checkpoint returns the published position, with its batch hash and digest.
-func (x *Index) Checkpoint() *record.Checkpoint {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	return x.view.checkpoint
-}
+func (x *Index) Checkpoint() *record.Checkpoint { return x.published.Load().checkpoint }
 
 // Position returns the sequence of the last published batch.
 func (x *Index) Position() uint64 { return x.Checkpoint().Position }

@@ -49,7 +49,8 @@ func (rows intentRows) applyChanges(changed intentRows) {
 // GetDeferredOutcome returns the outcome at key that waits for its predecessors, or nil.
 func (x *Index) GetDeferredOutcome(key namespace.Key) *record.Entry {
 	x.mu.RLock()
-	row := x.view.intents[string(x.view.formatNameKey(tableIntents, key))]
+	published := x.published.Load()
+	row := published.intents[string(published.formatNameKey(tableIntents, key))]
 	x.mu.RUnlock()
 	if row == nil {
 		return nil
@@ -61,7 +62,7 @@ func (x *Index) GetDeferredOutcome(key namespace.Key) *record.Entry {
 // ListOpenIntents returns the intents whose outcome has not arrived or is deferred.
 func (x *Index) ListOpenIntents() (intents []*record.Intent, err error) {
 	x.mu.RLock()
-	rows := maps.Clone(x.view.intents)
+	rows := maps.Clone(x.published.Load().intents)
 	x.mu.RUnlock()
 	if rows == nil {
 		return nil, errClosed

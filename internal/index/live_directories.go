@@ -32,10 +32,10 @@ func (s *liveDirectorySet) contains(id uint64) (isLive bool) {
 
 // updateLiveDirectories follows the publication of update. The caller holds mu.
 func (x *Index) updateLiveDirectories(update *Update) {
-	set := x.view.liveDirectories
+	set := x.published.Load().liveDirectories
 	switch {
 	case !update.isLarge && set.parentReadCount > 0:
-		x.view.liveDirectories = new(liveDirectorySet)
+		x.published.Load().liveDirectories = new(liveDirectorySet)
 	case set.removedIDs != nil:
 		for _, effect := range update.Directories {
 			if effect.New.IsRemoved {

@@ -1,30 +1,18 @@
 package index
 
 import (
-	"errors"
-	"fmt"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
 
-	"sitefs/internal/kv"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 )
 
-// Child is a live file or a live directory. Exactly one of Entry and Directory is set.
-type Child struct {
-	FoldedName string
-	Entry      *record.Entry
-	Directory  *record.Directory
-}
-
 // LastApplied returns the number of the last submission of writerID that applied. After a read
 // error it returns 0, which only makes the writer submit again.
 func (x *Index) LastApplied(writerID uint64) uint64 {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	number, err := x.view.getNumber(x.view.formatIDKey(tableWriters, writerID))
+	number, err := readPublished(x, func(v *view) (uint64, error) { return v.getNumber(v.formatIDKey(tableWriters, writerID)) })
 	if err != nil {
 		x.config.Logger.Error("cannot read the writers table", "writer", writerID, "error", err)
 	}
@@ -33,80 +21,57 @@ func (x *Index) LastApplied(writerID uint64) uint64 {
 
 // GetEntry returns the live entry or tombstone at key, or nil. The caller must not modify it.
 func (x *Index) GetEntry(key namespace.Key) (*record.Entry, error) {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	name, err := x.view.getCachedName(key)
+	name, err := x.getCachedName(key)
 	return name.entry, err
 }
 
-func (v *view) getCachedName(key namespace.Key) (nameRows, error) {
-	if name, isCached := v.names.Get(key); isCached {
+func (x *Index) getCachedName(key namespace.Key) (nameRows, error) {
+	if name, isCached := x.published.Load().names.Get(key); isCached {
 		return name, nil
 	}
-	name, sizeBytes, err := v.getName(key)
-	if err == nil {
-		key.Name = strings.Clone(key.Name) // It may be part of a long path.
-		v.names.Set(key, name, sizeBytes)
-	}
-	return name, err
+	return readPublished(x, func(v *view) (nameRows, error) {
+		name, err := v.getName(key)
+		if err == nil {
+			key.Name = strings.Clone(key.Name) // It may be part of a long path.
+			v.names.fill(v, key.DirectoryID, key, name, name.sizeBytes)
+		}
+		return name, err
+	})
 }
 
 // GetDirectory returns a live or removed directory, or nil.
 func (x *Index) GetDirectory(id uint64) (*record.Directory, error) {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	return x.view.getCachedDirectory(id)
+	if directory, isCached := x.published.Load().directories.Get(id); isCached {
+		return directory, nil
+	}
+	return readPublished(x, func(v *view) (*record.Directory, error) { return v.getCachedDirectory(id) })
 }
 
 func (v *view) getCachedDirectory(id uint64) (*record.Directory, error) {
-	if directory, _ := v.directories.Get(id); directory != nil {
+	if directory, isCached := v.directories.Get(id); isCached && v.directories.isCurrent(id, v.checkpoint.Position) {
 		return directory, nil
 	}
 	directory, err := v.getDirectory(id)
-	if directory != nil {
+	if err == nil {
 		const messageOverheadBytes = 300
-		v.directories.Set(id, directory, proto.Size(directory)+messageOverheadBytes)
+		v.directories.fill(v, id, id, directory, proto.Size(directory)+messageOverheadBytes)
 	}
 	return directory, err
 }
 
 // GetSubdirectory returns the live directory at key, or nil.
 func (x *Index) GetSubdirectory(key namespace.Key) (*record.Directory, error) {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	name, err := x.view.getCachedName(key)
-	if name.subdirectoryID == 0 || err != nil {
-		return nil, err
-	}
-	return x.view.getCachedDirectory(name.subdirectoryID)
-}
-
-// ListChildren returns at most limit live children whose folded names follow afterFoldedName.
-func (x *Index) ListChildren(directoryID uint64, afterFoldedName string, limit int) ([]Child, error) {
-	if limit <= 0 {
-		return nil, nil
-	}
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	view := x.view
-	start := append(view.formatNameKey(tableChildren, namespace.Key{DirectoryID: directoryID, Name: afterFoldedName}), 0)
-	var children []Child
-	var err error
-	scanErr := view.snapshot.Scan(start, kv.PrefixEnd(start[:nameOffset]), func(rowKey, row []byte) bool {
-		key := parseNameKey(rowKey)
-		child := Child{FoldedName: key.Name}
-		if id := parseSubdirectory(row); id == 0 {
-			child.Entry, err = view.decodeEntry(key, row)
-		} else if child.Directory, err = view.getCachedDirectory(id); err == nil && child.Directory == nil {
-			err = fmt.Errorf("%w: index has no directory %x", record.ErrCorrupt, id)
+	for {
+		published := x.published.Load()
+		name, err := x.getCachedName(key)
+		if name.subdirectoryID == 0 || err != nil {
+			return nil, err
 		}
-		children = append(children, child)
-		return err == nil && len(children) < limit
-	})
-	if err = errors.Join(err, scanErr); err != nil {
-		return nil, err
+		// Both rows must be of one state.
+		if directory, err := x.GetDirectory(name.subdirectoryID); err != nil || x.published.Load() == published {
+			return directory, err
+		}
 	}
-	return children, nil
 }
 
 type messagePointer[T any] interface {
@@ -130,9 +95,9 @@ func getMessage[T any, P messagePointer[T]](rows *rowReader, key []byte) (P, err
 
 // GetImportedObject returns the record of a plain key, or nil.
 func (x *Index) GetImportedObject(key string) (*record.ImportedObject, error) {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	return getMessage[record.ImportedObject](&x.view.rowReader, append(x.view.formatTableKey(tableImports), key...))
+	return readPublished(x, func(v *view) (*record.ImportedObject, error) {
+		return getMessage[record.ImportedObject](&v.rowReader, append(v.formatTableKey(tableImports), key...))
+	})
 }
 
 // ListReports returns the reports that have not been dismissed.

@@ -35,28 +35,30 @@ func (r *rowReader) getDescriptor(id uint64) ([]byte, error) {
 	return descriptor, nil
 }
 
-// nameRows is what the children and tombstones tables hold for one name. Either field may be zero.
+// nameRows is what the children and tombstones tables hold for one name. It may be in neither.
 type nameRows struct {
 	entry          *record.Entry
 	subdirectoryID uint64
+	// sizeBytes is the approximate memory use.
+	sizeBytes int
 }
 
-// getName also returns the approximate memory use of the result.
-func (r *rowReader) getName(key namespace.Key) (name nameRows, sizeBytes int, err error) {
+func (r *rowReader) getName(key namespace.Key) (name nameRows, err error) {
 	row, err := r.getRow(r.formatNameKey(tableChildren, key))
 	if name.subdirectoryID = parseSubdirectory(row); err == nil && (row == nil || name.subdirectoryID != 0) {
 		row, err = r.getRow(r.formatNameKey(tableTombstones, key))
 	}
-	if row == nil || err != nil {
-		return name, len(key.Name), err
+	if name.sizeBytes = len(key.Name) + len(row); row == nil || err != nil {
+		return name, err
 	}
 	const entryOverheadBytes = 800
 	name.entry, err = r.decodeEntry(key, row)
-	return name, len(key.Name) + len(row) + entryOverheadBytes, err
+	name.sizeBytes += entryOverheadBytes
+	return name, err
 }
 
 func (r *rowReader) getEntry(key namespace.Key) (*record.Entry, error) {
-	name, _, err := r.getName(key)
+	name, err := r.getName(key)
 	return name.entry, err
 }
 

@@ -3,49 +3,46 @@ package index
 import (
 	"errors"
 	"fmt"
-	"sync/atomic"
 
 	"sitefs/internal/kv"
 )
 
-// sharedSnapshot is a snapshot that closes with its last reference.
-type sharedSnapshot struct {
-	kv.Snapshot
-	referenceCount atomic.Int64
-}
-
-func newSharedSnapshot(snapshot kv.Snapshot) *sharedSnapshot {
-	return (&sharedSnapshot{Snapshot: snapshot}).addReference()
-}
-
-func (s *sharedSnapshot) addReference() *sharedSnapshot {
-	s.referenceCount.Add(1)
-	return s
-}
-
-// Close releases one reference.
-func (s *sharedSnapshot) Close() error {
-	if s.referenceCount.Add(-1) > 0 {
-		return nil
-	}
-	return s.Snapshot.Close()
-}
-
-// scanTable visits a whole table of the published state. It reads through a view of its own, because
-// Publish runs with every client excluded and must not wait for a scan (journal/scale-tree-and-global.md).
-func scanTable(x *Index, table byte, visit func(pinned *view, key, row []byte) error) (err error) {
-	x.scanMu.RLock()
-	defer x.scanMu.RUnlock()
-	x.mu.RLock()
-	pinned := newView(x.view.slot)
-	pinned.snapshot = x.view.snapshot.addReference()
-	x.mu.RUnlock()
-	prefix := pinned.formatTableKey(table)
-	scanErr := pinned.snapshot.Scan(prefix, kv.PrefixEnd(prefix), func(key, row []byte) bool {
-		err = visit(pinned, key, row)
+// scanRows visits the rows from start to the end of prefix, until visit fails or returns errStopScan.
+func (v *view) scanRows(prefix, start []byte, visit func(key, row []byte) error) (err error) {
+	scanErr := v.snapshot.Scan(start, kv.PrefixEnd(prefix), func(key, row []byte) bool {
+		err = visit(key, row)
 		return err == nil
 	})
-	if err = errors.Join(err, scanErr, pinned.snapshot.Close()); err != nil {
+	if errors.Is(err, errStopScan) {
+		return scanErr
+	}
+	return errors.Join(err, scanErr)
+}
+
+var errStopScan = errors.New("scan is complete")
+
+// listRows decodes at most limit rows from start to the end of prefix.
+func listRows[T any](v *view, prefix, start []byte, limit int, decode func(key, row []byte) (T, error)) (items []T, err error) {
+	err = v.scanRows(prefix, start, func(key, row []byte) error {
+		item, err := decode(key, row)
+		if items = append(items, item); err == nil && len(items) >= limit {
+			return errStopScan
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return items, nil
+}
+
+// scanTable visits a whole table of the published state.
+func scanTable(x *Index, table byte, visit func(pinned *view, key, row []byte) error) error {
+	_, err := readPublished(x, func(pinned *view) (struct{}, error) {
+		prefix := pinned.formatTableKey(table)
+		return struct{}{}, pinned.scanRows(prefix, prefix, func(key, row []byte) error { return visit(pinned, key, row) })
+	})
+	if err != nil {
 		return fmt.Errorf("list index table %q: %w", table, err)
 	}
 	return nil

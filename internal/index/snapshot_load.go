@@ -98,7 +98,7 @@ func (x *Index) PrepareSnapshot(ctx context.Context) (*Update, error) {
 	if snapshot.Position() <= x.Position() {
 		return nil, ErrNoSnapshot
 	}
-	start, target := x.config.Runtime.Now(), x.view.getOther()
+	start, target := x.config.Runtime.Now(), x.published.Load().getOther()
 	x.config.Logger.Info("loading a snapshot", "position", snapshot.Position(), "bytes", countStoredBytes(snapshot.Layers))
 	if err := x.loadLayers(ctx, snapshot.Snapshot, target); err != nil {
 		return nil, errors.Join(fmt.Errorf("load the snapshot at position %d: %w", snapshot.Position(), err), x.discardSlot(target))
@@ -108,7 +108,7 @@ func (x *Index) PrepareSnapshot(ctx context.Context) (*Update, error) {
 	}
 	var writes kv.Batch
 	intents, err := readIntentRows(x.config.KV, target)
-	if err := errors.Join(err, x.clearSlot(&writes, x.view.slot)); err != nil {
+	if err := errors.Join(err, x.clearSlot(&writes, x.published.Load().slot)); err != nil {
 		return nil, err
 	}
 	writes.DeleteRange(formatChangeLogKey(0), formatChangeLogKey(snapshot.Position()))

@@ -31,7 +31,9 @@ type Update struct {
 	index        *Index
 	checkpoint   *record.Checkpoint
 	changedNames []namespace.Key
-	timeChanges  map[uint64][]directoryTimeChange
+	// cachedNames holds the new rows of those changedNames that were in the cache.
+	cachedNames map[namespace.Key]nameRows
+	timeChanges map[uint64][]directoryTimeChange
 	// intents holds the changed rows, or after a snapshot all of them.
 	intents intentRows
 	// isLarge means that the rows were read in parallel, and parentReadCount counts those of parents.
@@ -44,7 +46,8 @@ func (x *Index) Prepare(batches []*record.Batch, lastHash []byte) (*Update, erro
 	if x.prepareErr != nil {
 		return nil, x.prepareErr
 	}
-	current := x.view.checkpoint
+	published := x.published.Load()
+	current := published.checkpoint
 	if len(batches) == 0 {
 		return &Update{index: x, checkpoint: current}, nil
 	}
@@ -55,7 +58,7 @@ func (x *Index) Prepare(batches []*record.Batch, lastHash []byte) (*Update, erro
 		}
 	}
 	waitForStandby := x.config.Replicate(batches[len(batches)-1].Sequence, batches, lastHash)
-	transaction := newTransaction(x.config, x.view)
+	transaction := newTransaction(x.config, published)
 	// After an error, the descriptor caches may hold IDs that were not stored.
 	if x.prepareErr = transaction.applyBatches(batches); x.prepareErr != nil {
 		return nil, x.prepareErr
@@ -80,9 +83,10 @@ func (x *Index) Prepare(batches []*record.Batch, lastHash []byte) (*Update, erro
 		transaction.describeUpdate(update)
 	}
 	checkpoint.Position, checkpoint.Digest = transaction.sequence, transaction.finish(&writes, current)
-	if err := errors.Join(x.commit(&writes, checkpoint, x.view.slot), description.Wait()); err != nil {
+	if err := errors.Join(x.commit(&writes, checkpoint, published.slot), description.Wait()); err != nil {
 		return nil, err
 	}
+	update.rereadCachedNames(published)
 	if x.prepareErr = waitForStandby(); x.prepareErr != nil {
 		return nil, x.prepareErr
 	}
@@ -120,33 +124,58 @@ func copyValues[T any](pointers []*T) []T {
 	return values
 }
 
-// Publish makes the update visible. It waits only for the reads in progress, and not for table scans.
+// rereadCachedNames keeps the names in use cached, because the caller of Publish looks them up under its lock.
+func (u *Update) rereadCachedNames(published *view) {
+	stored := rowReader{published.slot, u.index.config.KV.Get, published.descriptors}
+	u.cachedNames = map[namespace.Key]nameRows{}
+	for _, key := range u.changedNames {
+		_, isRead := u.cachedNames[key]
+		if _, isCached := published.names.Get(key); isCached && !isRead {
+			if name, err := stored.getName(key); err == nil { // The next reader meets the error again.
+				u.cachedNames[key] = name
+			}
+		}
+	}
+}
+
+// Publish makes the update visible. It waits for no read.
 func (u *Update) Publish() {
 	x := u.index
-	snapshot := newSharedSnapshot(x.config.KV.NewSnapshot())
-	x.mu.Lock()
-	previous := x.view.snapshot
-	if u.IsSnapshot {
-		x.view = newView(x.view.getOther())
-		x.view.intents = u.intents
-	} else {
-		x.view.intents.applyChanges(u.intents)
+	previous := x.published.Load()
+	if previous.snapshot == nil {
+		return // The index is closed.
 	}
-	x.view.snapshot, x.view.checkpoint = snapshot, u.checkpoint
+	defer x.releaseView(previous)
+	if u.IsSnapshot {
+		previous = newEmptyView(previous.getOther(), intentRows{})
+	}
+	next := previous.derive(x.config.KV.NewSnapshot(), u.checkpoint)
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	next.intents.applyChanges(u.intents)
+	// A cache hit takes no lock. So old rows go before the position advances, and new ones come after it.
+	u.invalidateCaches(next)
+	x.published.Store(next)
+	for key, name := range u.cachedNames {
+		next.names.fill(next, key.DirectoryID, key, name, name.sizeBytes)
+	}
+	x.updateLiveDirectories(u)
+}
+
+func (u *Update) invalidateCaches(next *view) {
 	for _, effect := range u.Directories {
-		if old := effect.Old; old != nil {
-			x.view.directories.Remove(old.Id)
+		for _, directory := range [...]*record.Directory{effect.Old, effect.New} {
+			if directory != nil {
+				next.directories.invalidate(next, directory.Id, directory.Id)
+				next.pages.recordChange(next, directory.ParentId)
+			}
 		}
 	}
 	for id := range u.timeChanges {
-		x.view.directoryTimes.Remove(id)
+		next.directoryTimes.invalidate(next, id, id)
 	}
 	for _, key := range u.changedNames {
-		x.view.names.Remove(key)
-	}
-	x.updateLiveDirectories(u)
-	x.mu.Unlock()
-	if err := previous.Close(); err != nil {
-		x.config.Logger.Error("cannot release the previous index state", "error", err)
+		next.names.invalidate(next, key.DirectoryID, key)
+		next.pages.recordChange(next, key.DirectoryID)
 	}
 }

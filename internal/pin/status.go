@@ -57,6 +57,7 @@ func (p *Set) walkPin(ctx context.Context, pin *record.Pin, visit func(namespace
 	for stack := []namespace.Key{{DirectoryID: pin.DirectoryId}}; len(stack) > 0 && ctx.Err() == nil; {
 		cursor := stack[len(stack)-1]
 		stack = stack[:len(stack)-1]
+		p.config.Replica.PreloadChildren(cursor.DirectoryID, cursor.Name, pinPageSize)
 		var page []replica.Node
 		err := p.config.Replica.Read(func(view *replica.View) (err error) {
 			page, err = view.List(cursor.DirectoryID, cursor.Name, pinPageSize)

@@ -29,6 +29,8 @@ type localState struct {
 	store kv.Store
 	// recent takes the writes. A checkpoint moves the immutable frozen to the store.
 	recent, frozen *writeSet
+	// checkpointCount is the number of checkpoints that have begun.
+	checkpointCount uint64
 	// values caches the store, absent keys included.
 	values kv.Cache[string, []byte]
 	// retainedIDs holds the journal record of each irreplaceable key in the store. Only checkpoints use it.
@@ -194,6 +196,7 @@ func (r *Replica) checkpointLocalState(ctx context.Context) error {
 		local.frozen, local.recent = local.recent, local.frozen
 	}
 	writes := local.frozen
+	local.checkpointCount++
 	r.unlockAll()
 	if writes.values.getCount() == 0 {
 		return nil

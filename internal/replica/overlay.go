@@ -96,30 +96,22 @@ func (r *Replica) overlayOperation(change *record.Change) error {
 }
 
 // rebuildOverlay recomputes the whole overlay and emits an event for each directory that changes.
-// It visits every pending change, so it runs only when a remote move or removal affects them.
+// It visits every pending directory operation, so it runs only when a remote move or removal affects them.
 func (r *Replica) rebuildOverlay() error {
 	previous := r.overlay.byID
 	r.overlay = newDirectoryOverlay()
 	occupiedIDs := map[uint64]bool{}
-	var err error
-	r.pending.visitAll(func(change pendingChange) bool {
-		if change.GetDirectoryOperation() != nil {
-			err = r.overlayOperation(change.Change)
+	for _, change := range r.pending.listOperations() {
+		if err := r.overlayOperation(change); err != nil {
+			return err
 		}
-		return err == nil
-	})
-	if err != nil {
-		return err
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.overlay.byID)) {
 		r.overlay.set(id, r.overlay.byID[id])
 	}
-	r.pending.queues.visitAll(func(item keyed[[]*record.Change]) bool {
-		if namespace.IsLive(item.value[len(item.value)-1].GetFile().Version) {
-			occupiedIDs[item.key.DirectoryID] = true
-		}
-		return true
-	})
+	for id, exists := r.pending.findOccupiedDirectory(0); exists; id, exists = r.pending.findOccupiedDirectory(id + 1) {
+		occupiedIDs[id] = true
+	}
 	r.overlay.byName.visitAll(func(item keyed[*record.Directory]) bool {
 		occupiedIDs[item.key.DirectoryID] = true
 		return true
@@ -134,6 +126,7 @@ func (r *Replica) rebuildOverlay() error {
 	for _, id := range slices.Compact(ids) {
 		before := previous[id]
 		if before == nil {
+			var err error
 			if before, err = r.config.Index.GetDirectory(id); err != nil {
 				return err
 			}

@@ -92,6 +92,25 @@ func (p *pendingChanges) visitAll(visit func(pendingChange) bool) {
 	p.byID.visitFrom(0, func(_ uint64, change pendingChange) bool { return visit(change) })
 }
 
+// listOperations returns the directory operations, oldest first.
+func (p *pendingChanges) listOperations() (changes []*record.Change) {
+	for _, operations := range p.operations {
+		changes = append(changes, operations...)
+	}
+	slices.SortFunc(changes, func(a, b *record.Change) int { return cmp.Compare(a.Id, b.Id) })
+	return changes
+}
+
+// findOccupiedDirectory returns the first directory from firstID on that has a pending live file.
+func (p *pendingChanges) findOccupiedDirectory(firstID uint64) (id uint64, exists bool) {
+	p.queues.visitFrom(namespace.Key{DirectoryID: firstID}, func(key namespace.Key, queue []*record.Change) bool {
+		id = key.DirectoryID
+		exists = namespace.IsLive(queue[len(queue)-1].GetFile().Version)
+		return !exists
+	})
+	return id, exists
+}
+
 func (p *pendingChanges) selectLists(file *record.FileChange) keyTree[[]*record.Change] {
 	if file.IsSuperseded {
 		return p.superseded

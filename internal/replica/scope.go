@@ -100,15 +100,6 @@ func (r *Replica) Read(read func(*View) error) error {
 	}
 }
 
-// Preload calls read, whose view may change between two of its calls, only to fill the caches. A
-// following Read then does no disk I/O while commits wait for it.
-func (r *Replica) Preload(read func(*View)) {
-	if r.writerMu.TryRLock() {
-		defer r.writerMu.RUnlock()
-		read(&View{replica: r})
-	}
-}
-
 func (v *View) runRead(read func(*View) error) error {
 	r := v.replica
 	if v.heldLock = v.requiredLock; v.heldLock != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"sitefs/internal/index"
 	"sitefs/internal/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
@@ -153,7 +154,7 @@ func (v *View) List(directoryID uint64, afterName string, limit int) ([]Node, er
 	var nodes []Node
 	// Pending deletes can hide any number of indexed children, so pages grow until one is visible.
 	for pageSize := limit; len(nodes) < limit; pageSize = max(limit, min(2*pageSize, 4096)) {
-		children, err := v.replica.config.Index.ListChildren(directoryID, afterName, pageSize)
+		children, err := v.replica.config.Index.ListSharedChildren(directoryID, afterName, pageSize)
 		if err != nil {
 			return nil, err
 		}
@@ -161,13 +162,13 @@ func (v *View) List(directoryID uint64, afterName string, limit int) ([]Node, er
 		nodes = slices.Grow(nodes, min(limit-len(nodes), len(children)+len(localNames)))
 		// Each source is complete for the first pageSize names of the merged order.
 		for range pageSize {
-			var entry *record.Entry
-			var directory *record.Directory
+			var child index.Child
 			switch {
 			case len(nodes) == limit || len(children) == 0 && len(localNames) == 0:
 				return nodes, nil
 			case len(localNames) == 0 || len(children) > 0 && children[0].FoldedName <= localNames[0]:
-				afterName, entry, directory = children[0].FoldedName, children[0].Entry, children[0].Directory
+				child = children[0]
+				afterName = child.FoldedName
 				children = children[1:]
 			default:
 				afterName = localNames[0]
@@ -175,7 +176,8 @@ func (v *View) List(directoryID uint64, afterName string, limit int) ([]Node, er
 			if len(localNames) > 0 && localNames[0] == afterName {
 				localNames = localNames[1:]
 			}
-			node, err := v.showName(namespace.Key{DirectoryID: directoryID, Name: afterName}, entry, directory, namespace.LocateVersion)
+			locate := func(*record.Entry) *record.Version { return child.Version }
+			node, err := v.showName(namespace.Key{DirectoryID: directoryID, Name: afterName}, child.Entry, child.Directory, locate)
 			if err != nil {
 				return nil, err
 			}

@@ -147,6 +147,7 @@ func (u *Uploader) planTask(ctx context.Context, task *task) (run func()) {
 			u.config.Feed.AnnouncePack(ctx, task.key.ObjectKey(), chunks, endOffset, isStored)
 		})
 	}
+	u.config.Replica.PreloadName(task.key)
 	upload := &upload{Uploader: u, task: task, runContext: task.turn.NewContext(ctx)}
 	first := upload.planStep()
 	if first == nil {

@@ -180,9 +180,11 @@ func (h *directoryHandle) Remove(ctx context.Context) error {
 }
 
 func (h *directoryHandle) List(afterName string, limit int) (children []Info, err error) {
+	afterName = namespace.FoldName(afterName)
+	h.volume.preloadChildren(h.opened.Id, afterName, limit)
 	err = h.volume.read(func(view *replica.View) error {
 		id := view.ResolveDirectoryID(h.opened.Id)
-		children, err = h.volume.listChildren(view, id, namespace.FoldName(afterName), limit)
+		children, err = h.volume.listChildren(view, id, afterName, limit)
 		for index := 0; index < len(children) && err == nil; index++ {
 			err = h.volume.addDerivedInfo(view, id, &children[index])
 		}

@@ -84,6 +84,7 @@ func (v *Volume) advanceTimesForLateArrivals(events []replica.Event) {
 	for _, id := range slices.Sorted(maps.Keys(arrivalTimes)) {
 		var times namespace.DirectoryTimes
 		var isLocalLast bool
+		v.preloadDirectoryTimes(id)
 		err := v.read(func(view *replica.View) (err error) {
 			times, isLocalLast, err = getDirectoryTimes(view, id)
 			return err

@@ -119,6 +119,7 @@ func (v *Volume) applyFileEvent(change replica.Event, isBulk bool) error {
 	if isBulk && !v.isFileOpen(key) {
 		return err
 	}
+	v.config.Replica.PreloadAncestors(key.DirectoryID)
 	v.publishEvent(func(view *replica.View) Event {
 		event := Event{Kind: EventMetadataChanged, Node: v.findFile(key).getID()}
 		name := after.GetName()

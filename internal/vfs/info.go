@@ -20,6 +20,7 @@ func (v *Volume) Stat(client Client, path string) (info Info, err error) {
 	if err := validatePath(path); err != nil {
 		return Info{}, err
 	}
+	v.preloadPath(path)
 	err = v.read(func(view *replica.View) error {
 		target, err := v.resolvePath(view, client, path, false)
 		if err != nil {

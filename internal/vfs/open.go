@@ -41,12 +41,9 @@ type openHandle interface {
 }
 
 func (v *Volume) openExisting(client Client, path string, options OpenOptions) (handle openHandle, target location, err error) {
-	if options.Create || options.IsForSave { // A new name is in no cache.
-		v.config.Replica.Preload(func(view *replica.View) {
-			if likely, err := v.resolvePath(view, client, path, true); err == nil {
-				_, _ = getNameState(view, likely.key)
-			}
-		})
+	if key := v.preloadPath(path); options.Create || options.IsForSave {
+		v.preloadNameState(key)
+		v.preloadDirectoryTimes(key.DirectoryID)
 	}
 	err = v.read(func(view *replica.View) (err error) {
 		if target, err = v.resolvePath(view, client, path, options.Create || options.IsForSave); err != nil {

@@ -39,6 +39,7 @@ func (h *fileHandle) OpenData(ctx context.Context, options DataOptions) error {
 			return err
 		}
 	}
+	h.preloadRecords()
 	s := &selection{options: options, mayFetch: !options.Truncate}
 	if err := h.attach(s); err != nil {
 		return err

@@ -209,6 +209,7 @@ func (v *Volume) prefetchRemoteVersion(key namespace.Key, before, after *record.
 		return nil
 	}
 	v.config.Pins.RecordChange(key)
+	v.preloadNameState(key)
 	var state *record.NameState
 	var isPinned bool
 	err := v.read(func(view *replica.View) (err error) {

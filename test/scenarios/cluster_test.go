@@ -55,6 +55,8 @@ type gateway struct {
 	clock   skewedClock
 	disks   diskSet
 	backup  diskSet
+	// adjustConfig, if not nil, runs before each start.
+	adjustConfig func(*site.Config)
 
 	// site is nil while no process runs.
 	site        *site.Site
@@ -149,6 +151,9 @@ func (g *gateway) open() context.Context {
 		config.Feed.Sequencers = []feed.Dialer{sequencerDialer{store, func(conn feed.Conn) {
 			c.tasks.Go(func() { _ = c.sequencer.Serve(c.ctx, conn) })
 		}}}
+	}
+	if g.adjustConfig != nil {
+		g.adjustConfig(&config)
 	}
 	opened, err := site.Open(config)
 	if err != nil {
