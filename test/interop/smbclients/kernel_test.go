@@ -3,12 +3,15 @@
 package smbclients
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -16,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/testbed/clustertest"
 	"sitefs/internal/testbed/link"
 )
 
@@ -94,7 +98,6 @@ func TestLinuxKernelClientTakesTurns(t *testing.T) {
 	}
 }
 
-// The guest requests each fault over HTTP, between two writes to an open file.
 func TestLinuxKernelClientAfterDiscardedWrites(t *testing.T) {
 	sites := launchSites(t, 1)
 	site := sites.Description().Sites[0]
@@ -112,16 +115,41 @@ func TestLinuxKernelClientAfterDiscardedWrites(t *testing.T) {
 	}
 	require.NoError(t, startProxy())
 	defer func() { proxy.Close() }()
-	control := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == "/disconnect" {
+	runDiscardedWrites(t, sites.Description(), proxyAddress, map[string]func() error{
+		"disconnect": func() error {
 			proxy.Close()
-			assert.NoError(t, startProxy())
-			return
+			return startProxy()
+		},
+		"kill": func() error {
+			return errors.Join(sites.ApplyFault(t.Context(), cluster.Kill, site.Name), sites.ApplyFault(t.Context(), cluster.Start, site.Name))
+		},
+	})
+}
+
+func TestLinuxKernelClientAcrossTakeovers(t *testing.T) {
+	t.Parallel()
+	sites := clustertest.Launch(t, cluster.Options{BinaryDirectory: binaryDirectory, SiteCount: 1, StoreNodeCount: 1, NoDelay: true, HasPairs: true})
+	replacePrimary := func(action cluster.Action) func() error {
+		return func() error {
+			primary := sites.GetServingGateway(0).Name
+			return errors.Join(sites.ApplyFault(t.Context(), action, primary), sites.ApplyFault(t.Context(), cluster.EmptyDisk, primary))
 		}
-		assert.NoError(t, sites.ApplyFault(t.Context(), cluster.Kill, site.Name))
-		assert.NoError(t, sites.ApplyFault(t.Context(), cluster.Start, site.Name))
+	}
+	runDiscardedWrites(t, sites.Description(), sites.Description().Sites[0].SMBAddress, map[string]func() error{
+		"handover": replacePrimary(cluster.Stop), "takeover": replacePrimary(cluster.Kill),
+	})
+}
+
+// runDiscardedWrites lets the guest request each of faults over HTTP, between two writes to an open file.
+func runDiscardedWrites(t *testing.T, description cluster.Description, smbAddress string, faults map[string]func() error) {
+	control := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if applyFault := faults[request.URL.Path[1:]]; applyFault != nil {
+			assert.NoError(t, applyFault())
+		} else {
+			fmt.Fprintln(response, strings.Join(slices.Sorted(maps.Keys(faults)), " "))
+		}
 	}))
 	defer control.Close()
 	const forwardingFormat = ",guestfwd=tcp:10.0.2.100:445-cmd:/bin/busybox nc 127.0.0.1 %s,guestfwd=tcp:10.0.2.101:80-cmd:/bin/busybox nc 127.0.0.1 %s"
-	runGuest(t, sites.Description(), "testdata/discarded_writes.sh", fmt.Sprintf(forwardingFormat, getPort(proxyAddress), getPort(control.Listener.Addr().String())))
+	runGuest(t, description, "testdata/discarded_writes.sh", fmt.Sprintf(forwardingFormat, getPort(smbAddress), getPort(control.Listener.Addr().String())))
 }

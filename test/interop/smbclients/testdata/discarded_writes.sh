@@ -1,6 +1,6 @@
 #!/bin/busybox sh
 # shellcheck shell=dash disable=SC2154,SC2164 # init.sh sets $credentials and the errexit option.
-# The guest's part of TestLinuxKernelClientAfterDiscardedWrites.
+# The guest's part of runDiscardedWrites.
 mount -t cifs //10.0.2.100/files /first -o "ip=10.0.2.100,vers=3.1.1,$credentials"
 # A second client, without a cache, reads what the gateway has.
 mount -t cifs //10.0.2.100/files /second -o "ip=10.0.2.100,vers=3.1.1,nosharesock,nolease,cache=none,actimeo=0,$credentials"
@@ -39,7 +39,8 @@ write_around_fault() {
 	write_blocks B
 }
 
-for fault in disconnect kill; do
+faults=$(wget -qO- http://10.0.2.101/)
+for fault in $faults; do
 	name=$fault
 	write_blocks a b c d >"/second/$name"
 	exec 3<>"/first/$name"
