@@ -1,20 +1,26 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"sitefs/internal/admin/api"
 	"sitefs/internal/admin/display"
 	"sitefs/internal/config"
+	"sitefs/internal/platform"
 	"sitefs/internal/platform/floating"
 )
+
+const restartTimeout = 2 * time.Minute
 
 func newPairCommand() *cobra.Command {
 	command := &cobra.Command{Use: "pair", Short: "Add a second gateway to this office, show the pair, or take over", Args: cobra.NoArgs, RunE: runPairStatus}
@@ -125,6 +131,11 @@ func planPair(ownAddress, newAddress, floatingAddress string) (first, second con
 	if ownHost == newHost && ownPort == newPort {
 		return first, second, fmt.Errorf("HOST is %q, expected a machine other than this one", newAddress)
 	}
+	listener, err := net.Listen("tcp", first.Listen)
+	if err != nil { // The gateway would not survive its restart.
+		return first, second, fmt.Errorf("choose another port with --own-address: %w", err)
+	}
+	defer listener.Close()
 	if address, parseErr := netip.ParseAddr(floatingAddress); parseErr == nil { // config.AddPair refuses an invalid one.
 		_, err = floating.FindInterface(address)
 	}
@@ -138,6 +149,8 @@ func enablePair(command *cobra.Command, outputPath, peerAddress string) error {
 		result.Message = "The gateway does not answer. It becomes the first member of the pair at its next start."
 	} else if err != nil {
 		return fmt.Errorf("both configuration files are written, but the gateway needs a restart: %w", err)
+	} else if err := waitForRestart(command); err != nil {
+		return fmt.Errorf("the gateway has not restarted as a member after %s; see its log: %w", restartTimeout, err)
 	}
 	result.Path = outputPath
 	return printResult(command, result, func(output *textOutput) {
@@ -146,4 +159,18 @@ func enablePair(command *cobra.Command, outputPath, peerAddress string) error {
 		output.printLine("Move %s, which holds secrets, to %s. There, run:", outputPath, peerHost)
 		output.printLine("  install -m 640 -g sitefs FILE /etc/sitefs/sitefs.toml && systemctl enable --now sitefs-gateway")
 	})
+}
+
+func waitForRestart(command *cobra.Command) error {
+	ctx, cancel := context.WithTimeout(command.Context(), restartTimeout)
+	defer cancel()
+	for {
+		status, err := callGateway(command, api.GetPairStatus, api.Empty{})
+		if status.IsServing {
+			return nil
+		}
+		if sleepErr := platform.Sleep(ctx, platform.System{}, minPollInterval); sleepErr != nil {
+			return cmp.Or(err, sleepErr)
+		}
+	}
 }

@@ -3,9 +3,12 @@ package admin
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"sitefs/internal/admin/api"
 	"sitefs/internal/admin/httpserver"
+	"sitefs/internal/admin/webhook"
+	"sitefs/internal/platform"
 	"sitefs/internal/record"
 )
 
@@ -42,6 +45,25 @@ func ListenForMember(config httpserver.Config, siteName, release string, member 
 		httpserver.WriteError(writer, api.Errorf(http.StatusConflict, "this member of the pair is not serving: use the primary, which `sitefs pair status` names"))
 	})
 	return server, nil
+}
+
+// SendMemberAlerts tells the webhook, until ctx ends, when member waits for a forced takeover, since no
+// Service runs then, and when the pair is protected again.
+func SendMemberAlerts(ctx context.Context, config webhook.Config, member PairMember) error {
+	notifier, isSent := webhook.New(config), false
+	return platform.RunTasks(ctx, platform.System{}, notifier.Run, func(ctx context.Context) error {
+		return repeat(ctx, time.Second, func() {
+			status := member.GetStatus()
+			if status.NeedsForce && !isSent || status.IsProtected && isSent {
+				isSent = !isSent
+				event := webhook.Event{Type: webhook.TypeCheckPassed, Check: new(status.GetCheck()), Text: config.Site + ": " + status.Describe()}
+				if isSent {
+					event.Type = webhook.TypeCheckFailed
+				}
+				notifier.Send(event)
+			}
+		})
+	})
 }
 
 // addSingleGatewayRoutes answers the endpoints of pairs, which reach a Service only if it has no parent.

@@ -18,12 +18,18 @@ func getHTTPConfig(c *config.Config, address string, logger *slog.Logger) httpse
 
 func (g *gateway) getAdminConfig(release string) admin.Config {
 	c := g.configuration
-	return admin.Config{
+	adminConfig := admin.Config{
 		SiteName: c.Site, Release: release, StateDirectory: c.StateDirectory, Site: g.site, FileServer: g.fileServer, Audit: g.audit,
 		BlockList: g.blockList, SharePaths: c.SMB.GetSharePaths(), Traffic: g.bucket.Limits().Traffic, StoreRequests: g.requests, Relays: g.relays,
 		WebhookURL: c.Admin.WebhookURL, MaxBacklogAge: time.Duration(c.Admin.MaxBacklogAge), HTTP: getHTTPConfig(c, c.Admin.Listen, g.logger), Logger: g.logger,
 		CheckLifecycle: func(ctx context.Context) error { return checkLifecycle(ctx, g.bucket, c.Store.Prefix) },
+		EnablePair:     g.enablePair,
 	}
+	if g.member != nil {
+		adminConfig.Pair = g.member
+		adminConfig.HTTP.Parent = g.member.server
+	}
+	return adminConfig
 }
 
 func (g *gateway) openBlockList() (err error) {

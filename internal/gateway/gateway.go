@@ -43,7 +43,7 @@ type gateway struct {
 	bucket        *s3store.Store
 	store         objectstore.Store
 	identity      *identity
-	member        *pair.Member // nil for a single gateway.
+	member        *pairMember // nil for a single gateway.
 	term          pair.Term
 	stateDisk     platform.Disk
 	site          *site.Site
@@ -132,6 +132,12 @@ func (g *gateway) serve(ctx context.Context, term pair.Term) (err error) {
 	siteContext, stopSite := context.WithCancel(context.WithoutCancel(ctx))
 	return platform.RunTasks(ctx, platform.System{}, g.admin.Run,
 		func(context.Context) error { return g.site.Run(siteContext) },
+		func(context.Context) error {
+			if g.member != nil { // The floating address outlives the server too, so that clients see their connections close.
+				g.member.followFileServer(siteContext, g.fileServer)
+			}
+			return nil
+		},
 		func(ctx context.Context) error {
 			defer stopSite()
 			return g.fileServer.run(ctx, g.waitReady)

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"net"
 
+	"sitefs/internal/admin"
+	"sitefs/internal/admin/webhook"
 	"sitefs/internal/pair"
+	"sitefs/internal/platform"
 	"sitefs/internal/site"
 )
 
@@ -25,7 +28,7 @@ func (g *gateway) runMember(ctx context.Context, siteConfig site.Config) error {
 	// Clients must see one server.
 	sharedGUID := sha256.Sum256(fmt.Appendf(nil, "%016x/%s", g.identity.VolumeID, g.identity.Site))
 	g.identity.ServerGUID = sharedGUID[:len(g.identity.ServerGUID)]
-	g.member, err = pair.Open(pair.Config{
+	member, err := pair.Open(pair.Config{
 		Site: siteConfig, Member: c.Member, Disk: siteConfig.Cache.Disk, OpenState: g.openLocalState,
 		Dial:  func(ctx context.Context) (pair.Conn, error) { return link.dial(ctx, c.Peer) },
 		Serve: g.serve,
@@ -33,14 +36,22 @@ func (g *gateway) runMember(ctx context.Context, siteConfig site.Config) error {
 	if err != nil {
 		return err
 	}
+	g.member = &pairMember{member: member, config: c, logger: g.logger}
+	httpConfig := getHTTPConfig(g.configuration, g.configuration.Admin.Listen, g.logger)
+	if g.member.server, err = admin.ListenForMember(httpConfig, g.identity.Site, g.release, g.member); err != nil {
+		return err
+	}
+	sendAlerts := func(ctx context.Context) error {
+		return admin.SendMemberAlerts(ctx, webhook.Config{URL: g.configuration.Admin.WebhookURL, Site: g.identity.Site, Logger: g.logger}, g.member)
+	}
 	// The links outlive the member, which hands over through them.
 	linkContext, stopLinks := context.WithCancel(context.WithoutCancel(ctx))
 	linksEnded := make(chan struct{})
 	go func() {
 		defer close(linksEnded)
-		link.serve(linkContext, listener, g.member.Accept)
+		link.serve(linkContext, listener, member.Accept)
 	}()
-	err = g.member.Run(ctx)
+	err = platform.RunTasks(ctx, platform.System{}, member.Run, g.member.server.Run, sendAlerts)
 	stopLinks()
 	<-linksEnded
 	return err

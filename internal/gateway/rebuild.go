@@ -36,6 +36,12 @@ func Run(ctx context.Context, configuration *config.Config, release string, logg
 		g := &gateway{configuration: configuration, release: release, logger: logger.With("site", configuration.Site), stop: stop, damagedStoreName: damagedName}
 		err := g.run(runContext)
 		stop(err)
+		if addition, isAdded := errors.AsType[*pairAddition](context.Cause(runContext)); isAdded && ctx.Err() == nil {
+			g.logger.Info(addition.Error(), "peer", addition.pair.Peer)
+			configuration.Pair = addition.pair
+			damagedName = ""
+			continue
+		}
 		damage, isDamaged := errors.AsType[*storeDamage](context.Cause(runContext))
 		if !isDamaged || ctx.Err() != nil {
 			return err

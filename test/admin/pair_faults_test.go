@@ -112,7 +112,7 @@ func TestPairLosesNoSave(t *testing.T) {
 		"Splits":         "split site01, saves, rejoin site01, protected, takeover site01a, protected, partition site01a, serves site01b, heal site01a",
 		"RollingRestart": "stop site01b, serves site01a, start site01b, stop site01a, serves site01b, start site01a, takeover site01a",
 		"BothCrash":      "kill site01, start site01, protected, stop site01, start site01",
-		"StoreOutage":    "partition site01, protected, empty-disk site01a, serves site01b, protected, stop site01b, serves site01a, empty-disk site01b, protected, heal site01",
+		"StoreOutage":    "partition site01, snapshot-disk site01, protected, old-disk site01a, serves site01b, protected, stop site01b, serves site01a, old-disk site01b, protected, heal site01",
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newPairFixture(t)
