@@ -89,6 +89,17 @@ func (s *Service) getPairStatus() *api.PairStatus {
 	return new(s.config.Pair.GetStatus())
 }
 
+// watchProtection tells the other sites of each change ahead of the next regular status.
+func (s *Service) watchProtection(ctx context.Context) error {
+	wasProtected := false
+	return repeat(ctx, time.Second, func() {
+		if status := s.getPairStatus(); status != nil && status.IsProtected != wasProtected && s.site.Monitor.IsReachable() {
+			wasProtected = status.IsProtected
+			s.reportStatus(ctx)
+		}
+	})
+}
+
 func getProtection(details *record.SiteDetails) string {
 	switch {
 	case details.GetPairMember() == "":

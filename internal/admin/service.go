@@ -138,7 +138,7 @@ func (s *Service) addRoutes() {
 
 // Run serves and watches until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
-	return platform.RunTasks(ctx, platform.System{}, s.server.Run, s.notifier.Run, s.config.Audit.Run, s.watchHealth, s.watchLifecycle, s.watchConflicts, s.takeSamples, s.watchBlocks)
+	return platform.RunTasks(ctx, platform.System{}, s.server.Run, s.notifier.Run, s.config.Audit.Run, s.watchHealth, s.watchLifecycle, s.watchConflicts, s.takeSamples, s.watchBlocks, s.watchProtection)
 }
 
 // repeat calls step after each interval until ctx ends.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"syscall"
 )
 
 // Ports come from below the ephemeral range, so that no outgoing connection
@@ -43,6 +44,9 @@ func (a *PortAllocator) tryReserve(address string) error {
 	if err != nil {
 		return err
 	}
+	// A child that is forked meanwhile would keep the port bound until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	socket, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return errors.Join(err, reservation.Close())
