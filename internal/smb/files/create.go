@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"sitefs/internal/namespace"
 	"sitefs/internal/security"
 	"sitefs/internal/smb/files/fscc"
 	"sitefs/internal/smb/files/names"
@@ -391,7 +392,9 @@ func (c *creation) connectOpen(o *open) wire.Status {
 		c.grantCaching(o, mayCache)
 	}
 	c.grantDurability(o)
-	if o.isModified {
+	if o.isModified && c.isNewFile && namespace.IsTemporary(c.info.Name) {
+		s.recordTemporaryFile(o)
+	} else if o.isModified {
 		s.recordUnflushedWrite(o)
 	}
 	o.node.broadcast()

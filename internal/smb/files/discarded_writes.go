@@ -27,10 +27,23 @@ func computeWriterKey(client vfs.Client, path string) writerKey {
 // recordUnflushedWrite precedes the response to each change of the content through o. The caller holds node.mu.
 func (s *Server) recordUnflushedWrite(o *open) {
 	o.lastWriteSequence = o.node.writeSequence.Add(1)
-	if o.writeRecord != nil {
-		return
+	if o.writeRecord == nil {
+		s.addWriteRecord(o)
 	}
-	s.unflushedWrites.markClient(o.client)
+	o.marker.makeDurable()
+}
+
+// recordTemporaryFile is recordUnflushedWrite for the creation of a temporary file. Until its first write
+// there is nothing to lose and no earlier version to mix with, so the marker's sync overlaps that round trip.
+func (s *Server) recordTemporaryFile(o *open) {
+	o.lastWriteSequence = o.node.writeSequence.Add(1)
+	if s.addWriteRecord(o); !o.marker.isDurable.Load() {
+		s.startTask(o.marker.makeDurable)
+	}
+}
+
+func (s *Server) addWriteRecord(o *open) {
+	o.marker = s.unflushedWrites.useMarker(o.client)
 	o.writeRecord = &writeRecord{
 		openID: o.id.Persistent, leaseKey: o.leaseKey.key, writer: computeWriterKey(o.client, o.getClientPath()), isUncached: o.lease == nil && !o.leaseKey.isSet,
 	}

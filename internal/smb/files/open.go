@@ -79,6 +79,7 @@ type open struct {
 	wasCreated             bool
 	// writeRecord is set while the open has unflushed writes, the last of which has lastWriteSequence.
 	writeRecord       *writeRecord
+	marker            *clientMarker
 	lastWriteSequence uint64
 
 	// cursorMu guards the enumeration state.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sitefs/internal/vfs"
@@ -35,7 +36,9 @@ func readBootID(salt string) [16]byte {
 
 // clientMarker is the durable record that a client is writing.
 type clientMarker struct {
-	writeOnce sync.Once
+	// makeDurable writes and syncs the marker once. Concurrent calls wait for that.
+	makeDurable func()
+	isDurable   atomic.Bool
 	// isUsed is set by each new record, and cleared after markerTimeout. Guarded by writeTable.mu.
 	isUsed bool
 }
@@ -47,25 +50,29 @@ type suspectedClient struct {
 	isReopened map[writerKey]bool
 }
 
-// markClient returns once the client's marker is durable.
-func (t *writeTable) markClient(client vfs.Client) {
+// useMarker returns the marker for a new record of client.
+func (t *writeTable) useMarker(client vfs.Client) *clientMarker {
 	if t.file == nil {
-		return
+		return &clientMarker{makeDurable: func() {}}
 	}
 	t.mu.Lock()
+	defer t.mu.Unlock()
 	marker := t.markers[client]
 	if marker == nil {
 		marker = &clientMarker{}
+		marker.makeDurable = sync.OnceFunc(func() { t.writeMarker(client, marker) })
 		t.markers[client] = marker
 	}
 	marker.isUsed = true
-	t.mu.Unlock()
-	marker.writeOnce.Do(func() {
-		record := &writeRecord{state: clientWriting, openID: rand.Uint64(), leaseKey: t.bootID, writer: computeWriterKey(client, "")}
-		t.add(record)
-		t.logError(t.file.Sync())
-		t.scheduleMarkerExpiry(client, marker, record)
-	})
+	return marker
+}
+
+func (t *writeTable) writeMarker(client vfs.Client, marker *clientMarker) {
+	record := &writeRecord{state: clientWriting, openID: rand.Uint64(), leaseKey: t.bootID, writer: computeWriterKey(client, "")}
+	t.add(record)
+	t.logError(t.file.Sync())
+	t.scheduleMarkerExpiry(client, marker, record)
+	marker.isDurable.Store(true)
 }
 
 func (t *writeTable) scheduleMarkerExpiry(client vfs.Client, marker *clientMarker, record *writeRecord) {

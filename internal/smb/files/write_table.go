@@ -24,6 +24,8 @@ const (
 	writeRecordVersion = 1
 	writeRecordSize    = 64
 	maxWriteSlotCount  = 1 << 16
+	// initialWriteSlotCount slots are written at once, since the sync of an overwrite needs no file system commit.
+	initialWriteSlotCount = 1 << 10
 	// maxDiscardedCount leaves half of the slots for open files.
 	maxDiscardedCount = maxWriteSlotCount / 2
 	// discardedWritesTimeout covers a laptop that sleeps over a weekend.
@@ -114,6 +116,9 @@ func (t *writeTable) load(disk platform.Disk, bootID [16]byte, logger *slog.Logg
 	}
 	if err == nil {
 		content, err = io.ReadAll(io.NewSectionReader(t.file, 0, maxWriteSlotCount*writeRecordSize))
+	}
+	if paddingBytes := initialWriteSlotCount*writeRecordSize - len(content); err == nil && paddingBytes > 0 {
+		_, _ = t.file.WriteAt(make([]byte, paddingBytes), int64(len(content))) // Without it, slots are appended.
 	}
 	if err == nil { // The records of a killed process become durable before its markers are dropped.
 		err = t.file.Sync()
