@@ -28,12 +28,16 @@ const (
 	SuiteLostEdits Suite = "lost-edits"
 	// SuiteRewrite inserts 1% into a warm 100 MiB file.
 	SuiteRewrite Suite = "rewrite"
+	// SuiteContention is the load of SuiteSaveToOpen beside large reads and large saves at a 4-core gateway. Only sitefs runs it.
+	SuiteContention Suite = "contention"
 	// SuiteLocal measures operations within one site.
 	SuiteLocal Suite = "local"
 )
 
 // ListSuites returns every suite.
-func ListSuites() []Suite { return []Suite{SuiteSaveToOpen, SuiteLostEdits, SuiteRewrite, SuiteLocal} }
+func ListSuites() []Suite {
+	return []Suite{SuiteSaveToOpen, SuiteLostEdits, SuiteRewrite, SuiteContention, SuiteLocal}
+}
 
 // Options configures Run.
 type Options struct {
@@ -165,7 +169,9 @@ func (o Options) selectSuites(system System, isLocal bool) []Suite {
 	if (isLocal && !system.hasLocal) || (!isLocal && !system.hasSites) {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(o.Suites), func(suite Suite) bool { return (suite == SuiteLocal) != isLocal })
+	return slices.DeleteFunc(slices.Clone(o.Suites), func(suite Suite) bool {
+		return (suite == SuiteLocal) != isLocal || suite == SuiteContention && !system.IsSitefs
+	})
 }
 
 // Run runs every suite on every system that supports it, RoundCount times.
@@ -209,7 +215,8 @@ func (t *trial) runSuites(ctx context.Context, suites []Suite) (err error) {
 		return err
 	}
 	runners := map[Suite]func(context.Context) error{
-		SuiteSaveToOpen: t.measureSaveToOpen, SuiteLostEdits: t.countLostEdits, SuiteRewrite: t.measureRewrite, SuiteLocal: t.measureLocalOperations,
+		SuiteSaveToOpen: t.measureSaveToOpen, SuiteLostEdits: t.countLostEdits, SuiteRewrite: t.measureRewrite,
+		SuiteContention: t.measureContention, SuiteLocal: t.measureLocalOperations,
 	}
 	for _, t.suite = range suites {
 		t.options.Logger.Info("running", "round", t.round, "system", t.system.Name, "suite", t.suite)
