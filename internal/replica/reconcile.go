@@ -106,6 +106,24 @@ func (r *Reconciliation) Retire(changes ...*record.Change) {
 	}
 }
 
+// RetireRedundantCopy retires queue, a conflict copy whose last save has a copy already. Its other saves return
+// to the history of the original name.
+func (r *Reconciliation) RetireRedundantCopy(queue []*record.Change) {
+	copied := queue[len(queue)-1].GetFile().Version
+	for _, change := range queue {
+		file := change.GetFile()
+		if getLocalSize(file) == 0 || namespace.GetDataID(file.Version) == namespace.GetDataID(copied) {
+			r.Retire(change)
+			continue
+		}
+		file = r.Modify(change).GetFile()
+		file.Version.Name = copied.ConflictOf
+		file.Version.ConflictOf = ""
+		file.IsConflictCopy = false
+		markSuperseded(file)
+	}
+}
+
 // RebaseAfterCopy is Rebase for a head that needs a conflict copy, which queue then waits for.
 func (r *Reconciliation) RebaseAfterCopy(queue []*record.Change, entry *record.Entry) error {
 	winner, err := r.Lookup(GetKey(queue[0].GetFile()))

@@ -187,7 +187,7 @@ func (u *upload) planCopyName(r *replica.Reconciliation, queue []*record.Change,
 	case err != nil:
 		return nil, false, err
 	case (competing.IsRedundant || replica.CoversCopy(entry.GetVersion(), getVersion(last))) && readyCount == len(queue):
-		r.Retire(queue...)
+		r.RetireRedundantCopy(queue)
 		return replan, false, nil
 	case replica.CoversCopy(entry.GetVersion(), getVersion(last)):
 		return nil, false, nil

@@ -274,10 +274,10 @@ func mayShowHandoff(file *record.FileChange, nextStored *record.Version) bool {
 	version := file.Version
 	mayReplaceEdit := file.BaseWasLive || file.BaseSaveId != 0 && !namespace.IsTemporary(version.Name)
 	hasOtherAuthor := namespace.IsHandoff(version, nextStored)
-	if file.IsSuperseded || namespace.IsEphemeral(version.Name) {
+	if namespace.IsEphemeral(version.Name) {
 		return false
 	}
-	return version.FollowsHandoff || mayReplaceEdit && hasOtherAuthor
+	return version.FollowsHandoff || !file.IsSuperseded && mayReplaceEdit && hasOtherAuthor
 }
 
 // belongsInHistory reports whether the save file, which successor replaced before it was stored, is stored anyway.

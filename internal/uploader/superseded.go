@@ -43,10 +43,21 @@ func (u *upload) planSupersededSaves(r *replica.Reconciliation, entry *record.En
 		superseded = superseded[:start]
 	}
 	superseded = superseded[:countFitting(superseded)]
+	if copies := listAwaitedCopies(r, superseded); len(copies) > 0 {
+		u.scheduler.wakeAfterChange(u.task.job, copies[0])
+		u.scheduler.wakeAfter(u.task.job, cycleSearchInterval) // The copy may be superseded too, which wakes nobody here.
+		return nil, nil
+	}
 	saves := listHistory(superseded, entry.GetVersion())
-	if len(saves) == 0 || entry == nil {
+	if len(saves) == 0 {
 		r.Retire(superseded...)
 		return replan, nil
+	}
+	if entry == nil { // The collector has removed the name, so it has no history.
+		for !isSave(superseded[len(superseded)-1]) {
+			superseded = superseded[:len(superseded)-1]
+		}
+		return u.moveToConflictName(r, superseded)
 	}
 	header, err := u.newHeader(r, entry.Version.Name, entry)
 	return func(ctx context.Context) error {
@@ -55,6 +66,15 @@ func (u *upload) planSupersededSaves(r *replica.Reconciliation, entry *record.En
 		}
 		return u.retire(superseded)
 	}, err
+}
+
+// listAwaitedCopies returns the pending conflict copies of what superseded replaced. The dependents of
+// superseded count on those being stored.
+func listAwaitedCopies(r *replica.Reconciliation, superseded []*record.Change) []*record.Change {
+	return slices.DeleteFunc(listPendingPrerequisites(r, superseded), func(prerequisite *record.Change) bool {
+		file := prerequisite.GetFile()
+		return !file.GetIsConflictCopy() || file.IsSuperseded
+	})
 }
 
 // awaitDestination waits for the rename of saves that left tombstone. If that in turn waits for them, as in a
@@ -79,7 +99,7 @@ func (u *upload) listAwaited(r *replica.Reconciliation, change *record.Change) (
 				awaited = append(awaited, other)
 			}
 		}
-		return append(awaited, listAttempted(r.GetQueue(replica.GetKey(file)))...)
+		return slices.Concat(awaited, listAttempted(r.GetQueue(replica.GetKey(file))), listAwaitedCopies(r, r.GetSuperseded(replica.GetKey(file))))
 	}
 	if awaited = listRequired(r, change); file == nil {
 		return awaited
