@@ -68,6 +68,12 @@ func HaveSameStamps(a, b *record.Metadata) bool {
 	return a.GetAttributesStamp() == b.GetAttributesStamp() && a.GetSecurityStamp() == b.GetSecurityStamp()
 }
 
+// Includes reports whether stored has the changes of change, or later ones.
+func Includes(stored, change *record.Metadata) bool {
+	merged, _ := Metadata(change, stored, true)
+	return HaveSameStamps(merged, stored)
+}
+
 // Derive returns next as a local change of previous, which is nil for a new file, at the time now.
 func Derive(next, previous *record.Metadata, now int64) *record.Metadata {
 	derived := CopyMetadata(next)

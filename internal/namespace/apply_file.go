@@ -111,18 +111,15 @@ func (a applier) applyMetadataChange(change *record.MetadataChange) {
 	if !isValidName(change.GetDirectoryId(), change.GetName()) || change.Metadata == nil {
 		return
 	}
-	for _, key := range a.listMetadataTargets(NewKey(change.DirectoryId, change.Name), change.Metadata) {
+	for _, key := range a.listMetadataTargets(NewKey(change.DirectoryId, change.Name), change) {
 		a.changeMetadata(key, change)
 	}
 }
 
-// changeMetadata applies change to the file at key. A deleted file gets it too, because a racing save can bring it back.
 func (a applier) changeMetadata(key Key, change *record.MetadataChange) {
 	old := a.GetEntry(key)
-	version, isExact := ChangeMetadata(GetLastLive(old.Version), change)
-	if old.Version.IsTombstone {
-		version = WithMetadata(old.Version, version.Metadata)
-	} else if !isExact {
+	version, isExact := ChangeMetadata(old.Version, change)
+	if !isExact {
 		a.reportAccessConflict(key.DirectoryID, version.Name, a.site, "", version.Metadata)
 	}
 	a.PutEntry(key, replaceVersion(old, version, old.Sequence))

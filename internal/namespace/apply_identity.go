@@ -36,15 +36,9 @@ func (a applier) resolveHead(key Key, head, old *record.Version) *record.Version
 	if result.HasAccessConflict {
 		a.reportAccessConflict(key.DirectoryID, head.Name, head.Site, head.User, result.Metadata)
 	}
-	// A change of metadata that shares a put with a save or a delete also follows a racing rename.
-	if result.Holder == (Key{}) && len(live.Metadata.Ancestors) > 0 && !head.IsRenamed {
-		if renamed := a.GetFileLocation(live.Metadata.FileId); renamed != (Key{}) && renamed != key {
-			a.changeMetadata(renamed, &record.MetadataChange{Metadata: live.Metadata, MayBeRepeated: true})
-		}
-	}
 	isMoved := result.Holder != Key{} && result.Holder != key
 	if head.IsTombstone && result.Holder != key { // The ID belongs to the name that the file was renamed to, if any.
-		result.Metadata = ReplaceFileID(a, key, result.Metadata)
+		result.Metadata = ReplaceFileID(a, key, live.SaveId, result.Metadata)
 	} else if isMoved {
 		a.takeFileID(result.Holder)
 	}
@@ -63,7 +57,8 @@ func (a applier) resolveHead(key Key, head, old *record.Version) *record.Version
 // takeFileID gives the source of a rename another ID. Its tombstone comes later, or never if a save races it.
 func (a applier) takeFileID(source Key) {
 	entry := a.GetEntry(source)
-	metadata := ReplaceFileID(a, source, GetLastLive(entry.Version).Metadata)
+	live := GetLastLive(entry.Version)
+	metadata := ReplaceFileID(a, source, live.SaveId, live.Metadata)
 	a.PutEntry(source, replaceVersion(entry, WithMetadata(entry.Version, metadata), entry.Sequence))
 }
 
@@ -80,31 +75,43 @@ func (a applier) forgetLocations(key Key, old *record.Version, metadata *record.
 	}
 }
 
-// listMetadataTargets returns the names that now have the file that a metadata change of key was made to.
-func (a applier) listMetadataTargets(key Key, metadata *record.Metadata) []Key {
-	isLive := IsLive(a.GetEntry(key).GetVersion())
+// listMetadataTargets returns the names that now have the file that change, of the name key, was made to.
+func (a applier) listMetadataTargets(key Key, change *record.MetadataChange) (targets []Key) {
+	head, metadata := a.GetEntry(key).GetVersion(), change.Metadata
 	if a.GetFormatVersion() < FormatVersion2 {
-		if !isLive {
+		if !IsLive(head) {
 			return nil
 		}
 		return []Key{key}
 	}
-	stored := getStoredMetadata(a, key)
-	if stored != nil && stored.FileId == merge.GetDocumentID(metadata) {
-		return []Key{key}
-	}
-	candidates := []Key{key, a.GetFileLocation(metadata.FileId)}
-	if renamed := a.GetFileLocation(getDocumentLocationID(metadata)); renamed != (Key{}) {
-		// The source of a rename is the same file until its tombstone arrives. A racing save makes it another one.
-		isSource := HaveSameContent(a.GetEntry(key).GetVersion(), a.GetEntry(renamed).GetVersion()) && candidates[1] != key
-		if isSource || !isLive || !merge.IsSameDocument(stored, metadata) {
-			candidates = append(candidates, renamed)
+	if AppliesToName(change, head) {
+		targets = append(targets, key)
+		if hasOriginalID := metadata.DocumentId == 0 && GetLastLive(head).Metadata.FileId == metadata.FileId; hasOriginalID {
+			return targets
 		}
 	}
-	slices.SortFunc(candidates, CompareKeys)
-	return slices.DeleteFunc(slices.Compact(candidates), func(candidate Key) bool {
-		return candidate == Key{} || !merge.IsSameDocument(getStoredMetadata(a, candidate), metadata)
-	})
+	location := a.GetFileLocation(metadata.FileId)
+	for _, name := range ListNames(location, change.PreviousNames) {
+		if stored := getStoredMetadata(a, name); stored != nil && stored.FileId == metadata.FileId {
+			targets = append(targets, name)
+		}
+	}
+	if renamed := a.GetFileLocation(getDocumentLocationID(metadata)); renamed != key && merge.IsSameDocument(getStoredMetadata(a, renamed), metadata) {
+		// The source of a rename is the same file until its tombstone arrives. A racing save makes it another one.
+		isSource := HaveSameContent(head, a.GetEntry(renamed).Version) && location != key
+		hasLeftKey := !IsLive(head) || !merge.IsSameDocument(head.Metadata, metadata)
+		if isSource || hasLeftKey && (a.isRacing(key, change) || a.isRacing(renamed, change)) {
+			targets = append(targets, renamed)
+		}
+	}
+	slices.SortFunc(targets, CompareKeys)
+	return slices.Compact(targets)
+}
+
+// isRacing reports whether another site has stored a version at key since change was accepted.
+func (a applier) isRacing(key Key, change *record.MetadataChange) bool {
+	entry := a.GetEntry(key)
+	return entry.GetSequence() > change.SeenSequence && entry.Version.Site != a.site
 }
 
 func (a applier) reportAccessConflict(directoryID uint64, name, site, user string, metadata *record.Metadata) {

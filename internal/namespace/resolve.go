@@ -32,7 +32,7 @@ func Resolve(state FileReader, key Key, version *record.Version) Resolution {
 	id := version.Metadata.GetFileId()
 	// Races can leave one document under several names. The source is the one that version derives from.
 	var source, location Key
-	for _, name := range ListNames(key, version) {
+	for _, name := range ListNames(key, version.PreviousNames) {
 		stored := getStoredMetadata(state, name)
 		if stored != nil && stored.FileId == id {
 			result.Holder = name
@@ -47,38 +47,42 @@ func Resolve(state FileReader, key Key, version *record.Version) Resolution {
 		claim.IsTaken = location != Key{}
 	}
 	for _, name := range [...]Key{source, location} {
-		if name != (Key{}) && merge.IsSameDocument(version.Metadata, getStoredMetadata(state, name)) {
+		if merge.IsSameDocument(version.Metadata, getStoredMetadata(state, name)) {
 			merged, isExact := merge.Metadata(result.Metadata, getStoredMetadata(state, name), false)
 			result.Metadata = merged
 			result.HasAccessConflict = result.HasAccessConflict || !isExact
 		}
 	}
 	if !merge.KeepsFileID(claim) {
-		result.Metadata = ReplaceFileID(state, key, result.Metadata)
+		result.Metadata = ReplaceFileID(state, key, version.SaveId, result.Metadata)
 	}
 	return result
 }
 
-// ListNames returns the names that the file of version has left, oldest first, and then key.
-func ListNames(key Key, version *record.Version) (names []Key) {
-	for _, previous := range version.PreviousNames {
+// ListNames returns the keys of previousNames, and then key.
+func ListNames(key Key, previousNames []*record.FileName) (names []Key) {
+	for _, previous := range previousNames {
 		names = append(names, NewKey(previous.GetDirectoryId(), previous.GetName()))
 	}
 	return append(names, key)
 }
 
+// getStoredMetadata returns the metadata of the last live version of key, which may be the zero Key, or nil.
 func getStoredMetadata(state FileReader, key Key) *record.Metadata {
+	if key == (Key{}) {
+		return nil
+	}
 	return GetLastLive(state.GetEntry(key).GetVersion()).GetMetadata()
 }
 
-// ReplaceFileID returns the metadata of the file at key once its ID has gone to another name. The new ID is
-// the same at every site, and in the local view.
-func ReplaceFileID(state FileReader, key Key, metadata *record.Metadata) *record.Metadata {
+// ReplaceFileID returns the metadata of the version saveID at key once its file ID has gone to another name.
+// The new ID is the same at every site and in the local view, and no other version derives it.
+func ReplaceFileID(state FileReader, key Key, saveID uint64, metadata *record.Metadata) *record.Metadata {
 	replaced := merge.CopyMetadata(metadata)
 	replaced.DocumentId = merge.GetDocumentID(metadata)
 	replaced.Ancestors = metadata.GetAncestors()
 	for {
-		replaced.FileId = DeriveFileID(replaced.FileId, key)
+		replaced.FileId = DeriveFileID(replaced.FileId^saveID, key)
 		if location := state.GetFileLocation(replaced.FileId); location == (Key{}) || location == key {
 			return replaced
 		}
@@ -92,10 +96,20 @@ func DeriveFileID(id uint64, key Key) uint64 {
 	return binary.BigEndian.Uint64(hash[:])>>1 | 1<<32
 }
 
-// ChangeMetadata returns stored, a live version, with the attributes and the descriptor of change merged in.
-// isExact is that of merge.Metadata.
+// AppliesToName reports whether change is one of stored, the head of its name.
+func AppliesToName(change *record.MetadataChange, stored *record.Version) bool {
+	metadata := GetLastLive(stored).GetMetadata()
+	return merge.IsSameDocument(metadata, change.Metadata) && (!change.HasLeftName || metadata.FileId == change.Metadata.FileId)
+}
+
+// ChangeMetadata returns stored with the attributes and the descriptor of change merged in. A deleted file gets
+// them too, because a racing save can bring it back. isExact is that of merge.Metadata.
 func ChangeMetadata(stored *record.Version, change *record.MetadataChange) (changed *record.Version, isExact bool) {
 	changed = CopyVersion(stored)
+	if stored.IsTombstone {
+		changed.Replaced, _ = ChangeMetadata(stored.Replaced, change)
+		return changed, true
+	}
 	changed.Metadata, isExact = mergeIntoStored(stored.Metadata, change.Metadata, change.MayBeRepeated)
 	if change.SaveId == stored.SaveId && FoldName(change.Name) == FoldName(stored.Name) {
 		changed.Name = change.Name

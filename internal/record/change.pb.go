@@ -190,7 +190,9 @@ type FileChange struct {
 	RebaseCount uint32 `protobuf:"varint,56,opt,name=rebase_count,json=rebaseCount,proto3" json:"rebase_count,omitempty"`
 	// The version lacks a part of a remote head that its queue was merged with, so a put that leaves later changes
 	// of the queue must not end with it.
-	CannotBeHead  bool `protobuf:"varint,70,opt,name=cannot_be_head,json=cannotBeHead,proto3" json:"cannot_be_head,omitempty"`
+	CannotBeHead bool `protobuf:"varint,70,opt,name=cannot_be_head,json=cannotBeHead,proto3" json:"cannot_be_head,omitempty"`
+	// See MetadataChange.has_left_name.
+	HasLeftName   bool `protobuf:"varint,71,opt,name=has_left_name,json=hasLeftName,proto3" json:"has_left_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +346,13 @@ func (x *FileChange) GetCannotBeHead() bool {
 	return false
 }
 
+func (x *FileChange) GetHasLeftName() bool {
+	if x != nil {
+		return x.HasLeftName
+	}
+	return false
+}
+
 // LocalWrite is a journal record that sets or deletes a key of the gateway's local state.
 type LocalWrite struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -413,7 +422,7 @@ const file_change_proto_rawDesc = "" +
 	"\x04file\x18\x05 \x01(\v2\x19.sitefs.record.FileChangeH\x00R\x04file\x12T\n" +
 	"\x13directory_operation\x18\x06 \x01(\v2!.sitefs.record.DirectoryOperationH\x00R\x12directoryOperation\x12/\n" +
 	"\x06report\x18\a \x01(\v2\x15.sitefs.record.ReportH\x00R\x06reportB\x06\n" +
-	"\x04kind\"\xad\x05\n" +
+	"\x04kind\"\xd1\x05\n" +
 	"\n" +
 	"FileChange\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x120\n" +
@@ -436,7 +445,8 @@ const file_change_proto_rawDesc = "" +
 	"\vopened_hash\x187 \x01(\fR\n" +
 	"openedHash\x12!\n" +
 	"\frebase_count\x188 \x01(\rR\vrebaseCount\x12$\n" +
-	"\x0ecannot_be_head\x18F \x01(\bR\fcannotBeHead\"4\n" +
+	"\x0ecannot_be_head\x18F \x01(\bR\fcannotBeHead\x12\"\n" +
+	"\rhas_left_name\x18G \x01(\bR\vhasLeftName\"4\n" +
 	"\n" +
 	"LocalWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +

@@ -762,8 +762,14 @@ type MetadataChange struct {
 	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	SaveId      uint64                 `protobuf:"fixed64,3,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"`
 	Metadata    *Metadata              `protobuf:"bytes,4,opt,name=metadata,proto3" json:"metadata,omitempty"`
-	// The change may have been applied before, so it must not repeat a grant.
+	// The change may have been applied before, so it gives way to later changes of the attributes.
 	MayBeRepeated bool `protobuf:"varint,50,opt,name=may_be_repeated,json=mayBeRepeated,proto3" json:"may_be_repeated,omitempty"`
+	// Version.previous_names of the changed file.
+	PreviousNames []*FileName `protobuf:"bytes,51,rep,name=previous_names,json=previousNames,proto3" json:"previous_names,omitempty"`
+	// The feed position when the change was accepted.
+	SeenSequence uint64 `protobuf:"varint,52,opt,name=seen_sequence,json=seenSequence,proto3" json:"seen_sequence,omitempty"`
+	// The site has stored its later changes of the name, so the name gets this one only if it holds the file ID.
+	HasLeftName   bool `protobuf:"varint,53,opt,name=has_left_name,json=hasLeftName,proto3" json:"has_left_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -829,6 +835,27 @@ func (x *MetadataChange) GetMetadata() *Metadata {
 func (x *MetadataChange) GetMayBeRepeated() bool {
 	if x != nil {
 		return x.MayBeRepeated
+	}
+	return false
+}
+
+func (x *MetadataChange) GetPreviousNames() []*FileName {
+	if x != nil {
+		return x.PreviousNames
+	}
+	return nil
+}
+
+func (x *MetadataChange) GetSeenSequence() uint64 {
+	if x != nil {
+		return x.SeenSequence
+	}
+	return 0
+}
+
+func (x *MetadataChange) GetHasLeftName() bool {
+	if x != nil {
+		return x.HasLeftName
 	}
 	return false
 }
@@ -1826,13 +1853,16 @@ const file_feed_proto_rawDesc = "" +
 	"\rexpected_etag\x18\x03 \x01(\tR\fexpectedEtag\x12'\n" +
 	"\x0fbase_generation\x18\x04 \x01(\x04R\x0ebaseGeneration\x12?\n" +
 	"\x10deferred_outcome\x182 \x01(\v2\x14.sitefs.record.EntryR\x0fdeferredOutcome\x12'\n" +
-	"\x0fsuccessor_names\x183 \x03(\tR\x0esuccessorNames\"\xbd\x01\n" +
+	"\x0fsuccessor_names\x183 \x03(\tR\x0esuccessorNames\"\xc6\x02\n" +
 	"\x0eMetadataChange\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
 	"\asave_id\x18\x03 \x01(\x06R\x06saveId\x123\n" +
 	"\bmetadata\x18\x04 \x01(\v2\x17.sitefs.record.MetadataR\bmetadata\x12&\n" +
-	"\x0fmay_be_repeated\x182 \x01(\bR\rmayBeRepeated\"\xec\x02\n" +
+	"\x0fmay_be_repeated\x182 \x01(\bR\rmayBeRepeated\x12>\n" +
+	"\x0eprevious_names\x183 \x03(\v2\x17.sitefs.record.FileNameR\rpreviousNames\x12#\n" +
+	"\rseen_sequence\x184 \x01(\x04R\fseenSequence\x12\"\n" +
+	"\rhas_left_name\x185 \x01(\bR\vhasLeftName\"\xec\x02\n" +
 	"\tDirectory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x06R\bparentId\x12\x12\n" +
@@ -1986,8 +2016,9 @@ var file_feed_proto_goTypes = []any{
 	(*Collection)(nil),           // 17: sitefs.record.Collection
 	(*CollectedTombstone)(nil),   // 18: sitefs.record.CollectedTombstone
 	(*Metadata)(nil),             // 19: sitefs.record.Metadata
-	(*Version)(nil),              // 20: sitefs.record.Version
-	(*Content)(nil),              // 21: sitefs.record.Content
+	(*FileName)(nil),             // 20: sitefs.record.FileName
+	(*Version)(nil),              // 21: sitefs.record.Version
+	(*Content)(nil),              // 22: sitefs.record.Content
 }
 var file_feed_proto_depIdxs = []int32{
 	3,  // 0: sitefs.record.Batch.submissions:type_name -> sitefs.record.Submission
@@ -2004,21 +2035,22 @@ var file_feed_proto_depIdxs = []int32{
 	18, // 11: sitefs.record.Record.collected_tombstone:type_name -> sitefs.record.CollectedTombstone
 	16, // 12: sitefs.record.Intent.deferred_outcome:type_name -> sitefs.record.Entry
 	19, // 13: sitefs.record.MetadataChange.metadata:type_name -> sitefs.record.Metadata
-	19, // 14: sitefs.record.Directory.metadata:type_name -> sitefs.record.Metadata
-	10, // 15: sitefs.record.Directory.streams:type_name -> sitefs.record.InlineStream
-	0,  // 16: sitefs.record.DirectoryOperation.kind:type_name -> sitefs.record.DirectoryOperation.Kind
-	19, // 17: sitefs.record.DirectoryOperation.metadata:type_name -> sitefs.record.Metadata
-	10, // 18: sitefs.record.DirectoryOperation.streams:type_name -> sitefs.record.InlineStream
-	1,  // 19: sitefs.record.Report.kind:type_name -> sitefs.record.Report.Kind
-	20, // 20: sitefs.record.Report.version:type_name -> sitefs.record.Version
-	21, // 21: sitefs.record.Report.damaged_content:type_name -> sitefs.record.Content
-	15, // 22: sitefs.record.SiteStatus.details:type_name -> sitefs.record.SiteDetails
-	14, // 23: sitefs.record.SiteStatus.unstored_files:type_name -> sitefs.record.UnstoredChange
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	20, // 14: sitefs.record.MetadataChange.previous_names:type_name -> sitefs.record.FileName
+	19, // 15: sitefs.record.Directory.metadata:type_name -> sitefs.record.Metadata
+	10, // 16: sitefs.record.Directory.streams:type_name -> sitefs.record.InlineStream
+	0,  // 17: sitefs.record.DirectoryOperation.kind:type_name -> sitefs.record.DirectoryOperation.Kind
+	19, // 18: sitefs.record.DirectoryOperation.metadata:type_name -> sitefs.record.Metadata
+	10, // 19: sitefs.record.DirectoryOperation.streams:type_name -> sitefs.record.InlineStream
+	1,  // 20: sitefs.record.Report.kind:type_name -> sitefs.record.Report.Kind
+	21, // 21: sitefs.record.Report.version:type_name -> sitefs.record.Version
+	22, // 22: sitefs.record.Report.damaged_content:type_name -> sitefs.record.Content
+	15, // 23: sitefs.record.SiteStatus.details:type_name -> sitefs.record.SiteDetails
+	14, // 24: sitefs.record.SiteStatus.unstored_files:type_name -> sitefs.record.UnstoredChange
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }

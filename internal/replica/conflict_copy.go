@@ -232,7 +232,9 @@ func (r *Reconciliation) MoveToConflictName(changes []*record.Change) error {
 	for index, change := range changes {
 		r.keepEffectOnName(change)
 		file := r.Modify(change).GetFile()
-		file.Version = newConflictVersion(file.Version, originalName, winner.GetVersion(), fileID)
+		// Different files that had the name in turn stay different, or their ACLs would merge.
+		copyID := namespace.DeriveFileID(fileID^merge.GetDocumentID(file.Version.Metadata), target.key)
+		file.Version = newConflictVersion(file.Version, originalName, winner.GetVersion(), copyID)
 		file.Version.Name = target.name
 		file.SeenGeneration = entry.GetGeneration()
 		file.ClientId, file.IsSuperseded, file.Attempt, file.OpenedHash = 0, false, nil, nil

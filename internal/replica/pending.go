@@ -58,6 +58,8 @@ type pendingChanges struct {
 	queues keyTree[[]*record.Change]
 	// superseded holds the changes of each name that have lost a race. They are not in queues.
 	superseded keyTree[[]*record.Change]
+	// renames holds, by file ID, the last change of each queue whose file has come from another name.
+	renames *orderedMap[uint64, []*record.Change]
 	// byClient holds the members of queues that have a client ID.
 	byClient *orderedMap[clientPosition, *record.Change]
 	// operations holds the operations on each directory ID.
@@ -74,6 +76,7 @@ func newPendingChanges() *pendingChanges {
 		byID:             newOrderedMap[uint64, pendingChange](cmp.Less, 0),
 		queues:           newKeyTree[[]*record.Change](),
 		superseded:       newKeyTree[[]*record.Change](),
+		renames:          newOrderedMap[uint64, []*record.Change](cmp.Less, 0),
 		byClient:         newOrderedMap[clientPosition, *record.Change](clientPosition.isLess, 0),
 		operations:       map[uint64][]*record.Change{},
 		lastOperationIDs: newKeyTree[uint64](),
@@ -111,19 +114,29 @@ func (p *pendingChanges) findOccupiedDirectory(firstID uint64) (id uint64, exist
 	return id, exists
 }
 
-func (p *pendingChanges) selectLists(file *record.FileChange) keyTree[[]*record.Change] {
+// updateList replaces the queue, or the list of superseded changes, that file belongs to.
+func (p *pendingChanges) updateList(file *record.FileChange, update func([]*record.Change) []*record.Change) {
+	key, lists := GetKey(file), p.queues
 	if file.IsSuperseded {
-		return p.superseded
+		lists = p.superseded
 	}
-	return p.queues
+	before := lists.get(key)
+	after := update(before)
+	if len(after) > 0 {
+		lists.set(key, after)
+	} else {
+		lists.delete(key)
+	}
+	if !file.IsSuperseded {
+		p.updateRenames(before, after)
+	}
 }
 
 func (p *pendingChanges) add(change pendingChange) {
 	p.byID.set(change.Id, change)
 	p.memory.add(change.Change, 1)
 	if file := change.GetFile(); file != nil {
-		key, lists := GetKey(file), p.selectLists(file)
-		lists.set(key, insertChange(lists.get(key), change.Change))
+		p.updateList(file, func(changes []*record.Change) []*record.Change { return insertChange(changes, change.Change) })
 		p.localBytes += getLocalSize(file)
 		if file.ClientId != 0 {
 			p.byClient.set(getClientPosition(change.Change), change.Change)
@@ -138,12 +151,7 @@ func (p *pendingChanges) remove(change pendingChange) {
 	p.byID.delete(change.Id)
 	p.memory.add(change.Change, -1)
 	if file := change.GetFile(); file != nil {
-		key, lists := GetKey(file), p.selectLists(file)
-		if queue := deleteChange(lists.get(key), change.Id); len(queue) > 0 {
-			lists.set(key, queue)
-		} else {
-			lists.delete(key)
-		}
+		p.updateList(file, func(changes []*record.Change) []*record.Change { return deleteChange(changes, change.Id) })
 		p.localBytes -= getLocalSize(file)
 		p.byClient.delete(getClientPosition(change.Change))
 	}

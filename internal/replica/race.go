@@ -85,11 +85,6 @@ func IsMetadataOnly(changes []*record.Change) bool {
 	return !slices.ContainsFunc(changes, func(change *record.Change) bool { return !change.GetFile().IsMetadataOnly })
 }
 
-// NewMetadataChange returns the feed record of a metadata-only change.
-func NewMetadataChange(file *record.FileChange) *record.MetadataChange {
-	return &record.MetadataChange{DirectoryId: file.DirectoryId, Name: file.Version.Name, SaveId: file.Version.SaveId, Metadata: file.Version.Metadata}
-}
-
 // GetSuperseded returns the changes of key that lost a race and have yet to reach its history, oldest
 // first. The caller must not modify the slice.
 func (v *View) GetSuperseded(key namespace.Key) []*record.Change {

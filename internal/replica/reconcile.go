@@ -99,13 +99,6 @@ func (r *Reconciliation) listTargets() (keys []namespace.Key, directoryIDs []uin
 	return keys, slices.Compact(directoryIDs)
 }
 
-// Retire removes changes that are stored or have no effect.
-func (r *Reconciliation) Retire(changes ...*record.Change) {
-	for _, change := range changes {
-		r.retiredIDs = append(r.retiredIDs, change.Id)
-	}
-}
-
 // RetireRedundantCopy retires queue, a conflict copy whose last save has a copy already. Its other saves return
 // to the history of the original name.
 func (r *Reconciliation) RetireRedundantCopy(queue []*record.Change) {

@@ -160,6 +160,7 @@ func (r *Replica) orderBatches() {
 	r.pending.byID.orderBatch()
 	r.pending.queues.orderBatch()
 	r.pending.superseded.orderBatch()
+	r.pending.renames.orderBatch()
 	r.pending.byClient.orderBatch()
 	r.pending.lastOperationIDs.orderBatch()
 	r.overlay.byName.orderBatch()

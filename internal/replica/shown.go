@@ -40,7 +40,10 @@ func (v *View) showFile(key namespace.Key, entry *record.Entry, locate func(*rec
 	r := v.replica
 	queue := r.pending.queues.get(key)
 	if len(queue) > 0 && !IsOverridden(queue, entry) {
-		last, err := v.resolvePending(key, queue[len(queue)-1].GetFile().Version, isNewHead(entry, queue))
+		last, err := v.resolvePending(key, queue[len(queue)-1], isNewHead(entry, queue))
+		if err != nil {
+			return Node{}, err
+		}
 		// A pending write of named streams shows the data of the stored head.
 		hasRecentData := last.DataId != 0 && last.DataId == namespace.GetDataID(entry.GetVersion()) && entry.Sequence > r.arrivals.settledPosition
 		return Node{Version: last, IsPending: true, ArrivedRecently: hasRecentData || r.isRecentConflictCopy(queue[0], last)}, err
@@ -49,21 +52,21 @@ func (v *View) showFile(key namespace.Key, entry *record.Entry, locate func(*rec
 		return Node{}, nil
 	}
 	node := Node{Version: locate(entry), ArrivedRecently: entry.Sequence > r.arrivals.settledPosition, Sequence: entry.Sequence}
-	superseded := r.pending.superseded.get(key)
-	if len(superseded)+len(queue) == 0 {
-		return node, nil
-	}
 	// Pending saves may have hidden the entry until their delete, however long ago it arrived.
 	node.ArrivedRecently = node.ArrivedRecently || !IsMetadataOnly(queue)
-	reader := &fileReader{index: r.config.Index}
-	for _, change := range slices.Concat(superseded, queue) {
-		node.Version = v.applyOverridden(reader, change, node.Version)
+	for _, changes := range [...][]*record.Change{r.pending.superseded.get(key), queue} {
+		for _, change := range changes {
+			node.Version = v.applyOverridden(change, node.Version)
+		}
 	}
-	return node, reader.err
+	var err error
+	node.Version, err = v.yieldFileID(key, node.Version, 0)
+	return node, err
 }
 
-// resolvePending returns version, the last pending one of key, with the metadata that it will be stored with.
-func (v *View) resolvePending(key namespace.Key, version *record.Version, isRacing bool) (*record.Version, error) {
+// resolvePending returns the version of last, the last pending change of key, with the metadata that it will be stored with.
+func (v *View) resolvePending(key namespace.Key, last *record.Change, isRacing bool) (*record.Version, error) {
+	version := last.GetFile().Version
 	if version.IsTombstone || v.FormatVersion() < namespace.FormatVersion2 {
 		return version, nil
 	}
@@ -71,35 +74,39 @@ func (v *View) resolvePending(key namespace.Key, version *record.Version, isRaci
 	reader := &fileReader{index: v.replica.config.Index, skipsLocations: true}
 	reader.skipsLocations = !version.HasStoredFileId && !isRacing && !mayHaveLostFileID(reader, key, version)
 	result := namespace.Resolve(reader, key, version)
+	if reader.err != nil {
+		return nil, reader.err
+	}
+	var renameID uint64
+	if len(version.PreviousNames) > 0 && result.Metadata.GetFileId() == version.Metadata.GetFileId() {
+		renameID = last.Id
+	}
 	version.Metadata = result.Metadata
 	if version.HasStoredFileId = result.Holder != (namespace.Key{}); result.Holder == key {
 		version.PreviousNames = nil
 	}
-	return version, reader.err
+	return v.yieldFileID(key, version, renameID)
 }
 
 // mayHaveLostFileID reports whether an earlier save of version's new file may have been stored, and then renamed by another site.
 func mayHaveLostFileID(reader *fileReader, key namespace.Key, version *record.Version) bool {
-	return slices.ContainsFunc(namespace.ListNames(key, version), func(name namespace.Key) bool {
-		stored := namespace.GetLastLive(reader.GetEntry(name).GetVersion()).GetMetadata()
+	return slices.ContainsFunc(namespace.ListNames(key, version.PreviousNames), func(name namespace.Key) bool {
+		live := namespace.GetLastLive(reader.GetEntry(name).GetVersion())
+		stored := live.GetMetadata()
 		if name != key {
 			return stored != nil
 		}
-		return merge.IsSameDocument(stored, version.Metadata) && stored.FileId == namespace.ReplaceFileID(reader, name, version.Metadata).FileId
+		return merge.IsSameDocument(stored, version.Metadata) && stored.FileId == namespace.ReplaceFileID(reader, name, live.SaveId, version.Metadata).FileId
 	})
 }
 
-// applyOverridden returns stored with the effects that change has although it does not become the head.
-func (v *View) applyOverridden(reader *fileReader, change *record.Change, stored *record.Version) *record.Version {
-	file := change.GetFile()
-	if !namespace.IsLive(stored) {
+// applyOverridden returns stored with the effect that change has although it does not become the head.
+func (v *View) applyOverridden(change *record.Change, stored *record.Version) *record.Version {
+	if !change.GetFile().IsMetadataOnly {
 		return stored
 	}
-	if file.IsMetadataOnly && merge.IsSameDocument(file.Version.Metadata, stored.Metadata) {
-		stored, _ = namespace.ChangeMetadata(stored, NewMetadataChange(file))
-	}
-	if v.GetPendingDestination(change) != nil && file.Version.Replaced.Metadata.GetFileId() == stored.Metadata.GetFileId() {
-		stored = namespace.WithMetadata(stored, namespace.ReplaceFileID(reader, GetKey(file), stored.Metadata))
+	if metadataChange := v.NewMetadataChange(change); namespace.AppliesToName(metadataChange, stored) {
+		stored, _ = namespace.ChangeMetadata(stored, metadataChange)
 	}
 	return stored
 }

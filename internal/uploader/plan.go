@@ -81,9 +81,6 @@ func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, en
 	if replica.IsOverridden(queue, entry) {
 		return u.supersede(r, queue, entry)
 	}
-	if count := countOrphanedMetadata(queue); count > 0 {
-		return u.newMetadataStep(r, queue[:count], false), nil
-	}
 	readyCount := u.countReady(r, queue)
 	if next, mayClaim, err := u.planCopyName(r, queue, readyCount, entry); !mayClaim {
 		return next, err
@@ -94,22 +91,6 @@ func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, en
 		}
 	}
 	return u.planPut(r, queue, readyCount, entry)
-}
-
-// countOrphanedMetadata returns the number of leading metadata changes of queue if another file then takes the
-// name, and otherwise 0. No put would carry them, but a racing rename may have kept their file.
-func countOrphanedMetadata(queue []*record.Change) int {
-	count := slices.IndexFunc(queue, func(change *record.Change) bool { return !change.GetFile().IsMetadataOnly })
-	isOtherFile := func(change *record.Change) bool {
-		return isSave(change) && getVersion(change).Metadata.GetFileId() != getVersion(queue[0]).Metadata.GetFileId()
-	}
-	if count <= 0 || len(getVersion(queue[count-1]).Metadata.GetAncestors()) == 0 || queue[count].GetFile().IsRenameSource {
-		return 0
-	}
-	if !slices.ContainsFunc(queue, isOtherFile) {
-		return 0
-	}
-	return count
 }
 
 // planPut stores as much of queue as is due. Only the first readyCount changes have their prerequisites stored.

@@ -106,17 +106,24 @@ func (u *upload) completeRecords(changes []*record.Change) error {
 	return nil
 }
 
-// newMetadataStep returns the step that publishes the net effect of metadata-only changes. wasAttempted
-// says that a put may have stored them.
+// newMetadataStep returns the step that publishes the net effect of those leading metadata-only changes that
+// have one file ID. wasAttempted says that a put may have stored them.
 func (u *upload) newMetadataStep(r *replica.Reconciliation, changes []*record.Change, wasAttempted bool) step {
+	fileID := getVersion(changes[0]).Metadata.GetFileId()
+	if count := slices.IndexFunc(changes, func(change *record.Change) bool { return getVersion(change).Metadata.GetFileId() != fileID }); count > 0 {
+		changes = changes[:count]
+	}
 	last := changes[len(changes)-1]
-	change := replica.NewMetadataChange(last.GetFile())
-	change.MayBeRepeated = wasAttempted || r.WasReplayed(last.Id)
+	change := r.NewMetadataChange(last)
+	change.MayBeRepeated = change.MayBeRepeated || wasAttempted || r.WasReplayed(last.Id)
 	return func(context.Context) error {
 		if err := u.publish(&record.Record{Kind: &record.Record_MetadataChange{MetadataChange: change}}); err != nil {
 			return err
 		}
-		return u.retire(changes)
+		return u.reconcile(func(r *replica.Reconciliation) error {
+			r.RetirePublished(changes...)
+			return nil
+		})
 	}
 }
 

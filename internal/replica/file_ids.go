@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"cmp"
+
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
+)
+
+// The apply function keeps stored file IDs unique, and namespace.Resolve gives a pending version only an ID that
+// is new or that one of its names stores. So an ID can repeat only through a pending rename.
+//
+// Invariant: of the names that have one file ID, only that of the latest pending rename shows it.
+
+// getRenamedFileID returns the ID of the file that queue ends with if that has come from another name, or 0.
+func getRenamedFileID(queue []*record.Change) uint64 {
+	if len(queue) == 0 {
+		return 0
+	}
+	last := queue[len(queue)-1].GetFile().Version
+	if len(last.PreviousNames) == 0 {
+		return 0
+	}
+	return last.Metadata.GetFileId()
+}
+
+// updateRenames brings p.renames in line with a queue that was before and is now after.
+func (p *pendingChanges) updateRenames(before, after []*record.Change) {
+	if id := getRenamedFileID(before); id != 0 {
+		if renames := deleteChange(p.renames.get(id), getLastID(before)); len(renames) > 0 {
+			p.renames.set(id, renames)
+		} else {
+			p.renames.delete(id)
+		}
+	}
+	if id := getRenamedFileID(after); id != 0 {
+		p.renames.set(id, insertChange(p.renames.get(id), after[len(after)-1]))
+	}
+}
+
+// yieldFileID returns shown, the version of key, with another file ID if a pending rename takes its own. renameID is
+// the change that brings shown from another name, or 0.
+func (v *View) yieldFileID(key namespace.Key, shown *record.Version, renameID uint64) (*record.Version, error) {
+	for _, rename := range v.replica.pending.renames.get(shown.Metadata.GetFileId()) {
+		file := rename.GetFile()
+		if rename.Id <= renameID || v.FormatVersion() < namespace.FormatVersion2 {
+			continue
+		}
+		destination := GetKey(file)
+		if destination == key {
+			continue
+		}
+		reader := &fileReader{index: v.replica.config.Index}
+		resolution := namespace.Resolve(reader, destination, v.ResolveNames(file.Version))
+		if reader.err != nil {
+			return nil, reader.err
+		}
+		if resolution.Metadata.FileId == shown.Metadata.FileId {
+			yielded := namespace.WithMetadata(shown, namespace.ReplaceFileID(reader, key, shown.SaveId, shown.Metadata))
+			yielded.HasStoredFileId = false
+			yielded, err := v.yieldFileID(key, yielded, 0)
+			return yielded, cmp.Or(reader.err, err)
+		}
+	}
+	return shown, nil
+}
