@@ -24,17 +24,26 @@ type directoryTimeChange struct {
 	isSet    bool
 }
 
-func formatDirectoryTimesKey(id uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{directoryTimesPrefix}, id)
+func formatDirectoryTimesKey(prefix byte, id uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefix}, id)
 }
 
 // GetDirectoryTimes returns the times that the feed has given to a directory.
 func (x *Index) GetDirectoryTimes(id uint64) (namespace.DirectoryTimes, error) {
+	times, err := x.getAppliedTimes(id)
+	if err != nil || !x.upgrade.isComplete.Load() {
+		return times, err
+	}
+	earlier, err := x.getUpgradeTimes(id)
+	return times.Merge(earlier), err
+}
+
+func (x *Index) getAppliedTimes(id uint64) (namespace.DirectoryTimes, error) {
 	if times, isCached := x.published.Load().directoryTimes.Get(id); isCached {
 		return times, nil
 	}
 	return readPublished(x, func(v *view) (namespace.DirectoryTimes, error) {
-		row, err := v.snapshot.Get(formatDirectoryTimesKey(id))
+		row, err := v.snapshot.Get(formatDirectoryTimesKey(directoryTimesPrefix, id))
 		times := namespace.DecodeDirectoryTimes(row)
 		if err == nil {
 			v.directoryTimes.fill(v, id, id, times, len(row))
@@ -83,7 +92,7 @@ func (t *transaction) writeDirectoryTimes(writes *kv.Batch) error {
 	ids := slices.Sorted(maps.Keys(t.timeChanges))
 	rows := make([]cachedRow, len(ids))
 	for index, id := range ids {
-		rows[index].key = formatDirectoryTimesKey(id)
+		rows[index].key = formatDirectoryTimesKey(directoryTimesPrefix, id)
 	}
 	err := runInGroups(t.runtime, rows, func(group []cachedRow) error {
 		for index, row := range group {
@@ -109,23 +118,6 @@ func (t *transaction) writeDirectoryTimes(writes *kv.Batch) error {
 	return err
 }
 
-// upgradeDirectoryTimes estimates the times in an index that an earlier release wrote without them.
-func (x *Index) upgradeDirectoryTimes(position uint64, slot slot) error {
-	marker, err := x.config.KV.Get([]byte{directoryTimesPrefix})
-	if marker != nil || err != nil || !x.config.DerivesDirectoryTimes {
-		return err
-	}
-	if position > 0 {
-		x.config.Logger.Info("deriving directory times from the index")
-		if err := x.estimateDirectoryTimes(context.Background(), slot, 0); err != nil {
-			return err
-		}
-	}
-	var writes kv.Batch
-	writes.Set([]byte{directoryTimesPrefix}, []byte{directoryTimesFormat})
-	return x.config.KV.Write(&writes)
-}
-
 // directoriesPerRange is the unit of parallel work in estimateDirectoryTimes, however the IDs are distributed.
 const directoriesPerRange = 2048
 
@@ -137,36 +129,46 @@ type timeEstimate struct {
 	isUnseen bool
 }
 
-// estimateDirectoryTimes raises the times to what the rows of slot suggest, for changes that this index
+// estimationPass holds the parameters of estimateDirectoryTimes.
+type estimationPass struct {
+	reader kv.Reader
+	slot   slot
+	// seenPosition is that of the state in the other slot, which clients may have seen, or 0.
+	seenPosition uint64
+	// prefix is that of the rows to write.
+	prefix      byte
+	concurrency int
+}
+
+// estimateDirectoryTimes raises the times to what the rows of a slot suggest, for changes that this index
 // has not applied one by one. Rows do not say when a name was created, so every save counts.
-// position is that of the state in the other slot, which clients may have seen, or 0.
-func (x *Index) estimateDirectoryTimes(ctx context.Context, slot slot, position uint64) error {
+func (x *Index) estimateDirectoryTimes(ctx context.Context, pass estimationPass) error {
 	if !x.config.DerivesDirectoryTimes {
 		return nil
 	}
-	estimates, firstIDs, err := x.listSubdirectoryEstimates(slot, position)
+	estimates, firstIDs, err := pass.listSubdirectoryEstimates()
 	if err != nil {
 		return err
 	}
 	slices.SortFunc(estimates, func(a, b timeEstimate) int { return cmp.Compare(a.directoryID, b.directoryID) })
-	return platform.ForEach(ctx, x.config.Runtime, len(firstIDs), verifyConcurrency, func(_ context.Context, index int) error {
+	return platform.ForEach(ctx, x.config.Runtime, len(firstIDs), pass.concurrency, func(_ context.Context, index int) error {
 		lastID := uint64(math.MaxUint64)
 		if index+1 < len(firstIDs) {
 			lastID = firstIDs[index+1] - 1
 		}
-		return x.estimateTimesInRange(slot, position, firstIDs[index], lastID, estimates)
+		return x.estimateTimesInRange(pass, firstIDs[index], lastID, estimates)
 	})
 }
 
 // listSubdirectoryEstimates returns what the rows of directories suggest, and the first ID of each range
 // of directoriesPerRange directories.
-func (x *Index) listSubdirectoryEstimates(slot slot, position uint64) (estimates []timeEstimate, firstIDs []uint64, _ error) {
-	rows := &rowReader{slot, x.config.KV.Get, new(kv.Cache[uint64, []byte])}
+func (p estimationPass) listSubdirectoryEstimates() (estimates []timeEstimate, firstIDs []uint64, _ error) {
+	rows := &rowReader{p.slot, p.reader.Get, new(kv.Cache[uint64, []byte])}
 	firstIDs, directoryCount := []uint64{0}, 0
 	addEstimate := func(id uint64, fileTime int64, isSet bool) {
 		estimates = append(estimates, timeEstimate{directoryID: id, directoryTimeChange: directoryTimeChange{fileTime, isSet}})
 	}
-	err := x.scanPrefix(slot.formatTableKey(tableDirectories), func(key, row []byte) error {
+	err := p.scanPrefix(p.slot.formatTableKey(tableDirectories), func(key, row []byte) error {
 		directory, err := rows.decodeDirectory(binary.BigEndian.Uint64(key[2:]), row)
 		metadata := directory.GetMetadata()
 		if directory.GetRemovalTime() != 0 {
@@ -185,24 +187,24 @@ func (x *Index) listSubdirectoryEstimates(slot slot, position uint64) (estimates
 		}
 		return err
 	})
-	moveErr := x.scanPrefix(slot.formatTableKey(tableFormerLocations), func(key, row []byte) error {
+	moveErr := p.scanPrefix(p.slot.formatTableKey(tableFormerLocations), func(key, row []byte) error {
 		move, err := decodeMessage[record.FormerLocation](key, row)
 		addEstimate(move.GetParentId(), namespace.ConvertToFileTime(move.GetEndTime()), false)
 		return err
 	})
-	if position == 0 {
+	if p.seenPosition == 0 {
 		return estimates, firstIDs, errors.Join(err, moveErr)
 	}
-	unseen, unseenErr := x.listUnseenSubdirectoryChanges(slot)
+	unseen, unseenErr := p.listUnseenSubdirectoryChanges()
 	return append(estimates, unseen...), firstIDs, errors.Join(err, moveErr, unseenErr)
 }
 
 // listUnseenSubdirectoryChanges returns the parents in which slot has other subdirectories than the
 // state that it replaces. Rows of directories have no feed position, so it compares them.
-func (x *Index) listUnseenSubdirectoryChanges(slot slot) (estimates []timeEstimate, _ error) {
-	rows := &rowReader{slot, x.config.KV.Get, new(kv.Cache[uint64, []byte])}
-	seenRows := &rowReader{slot.getOther(), x.config.KV.Get, new(kv.Cache[uint64, []byte])}
-	err := x.scanPrefix(slot.formatTableKey(tableDirectories), func(key, row []byte) error {
+func (p estimationPass) listUnseenSubdirectoryChanges() (estimates []timeEstimate, _ error) {
+	rows := &rowReader{p.slot, p.reader.Get, new(kv.Cache[uint64, []byte])}
+	seenRows := &rowReader{p.slot.getOther(), p.reader.Get, new(kv.Cache[uint64, []byte])}
+	err := p.scanPrefix(p.slot.formatTableKey(tableDirectories), func(key, row []byte) error {
 		id := binary.BigEndian.Uint64(key[2:])
 		directory, err := rows.decodeDirectory(id, row)
 		seen, seenErr := seenRows.getDirectory(id)
@@ -219,7 +221,7 @@ func (x *Index) listUnseenSubdirectoryChanges(slot slot) (estimates []timeEstima
 }
 
 // estimateTimesInRange writes the times of the directories from firstID to lastID. estimates are sorted by ID.
-func (x *Index) estimateTimesInRange(slot slot, position, firstID, lastID uint64, estimates []timeEstimate) error {
+func (x *Index) estimateTimesInRange(pass estimationPass, firstID, lastID uint64, estimates []timeEstimate) error {
 	timesByID := map[uint64]namespace.DirectoryTimes{}
 	addChange := func(id uint64, change directoryTimeChange) {
 		added := namespace.DirectoryTimes{FirstEntryTime: change.fileTime, LastEntryTime: change.fileTime}
@@ -245,7 +247,7 @@ func (x *Index) estimateTimesInRange(slot slot, position, firstID, lastID uint64
 		}
 		key := parseNameKey(rowKey)
 		sequence, saveTime, err := parseLastSave(key, row)
-		if position > 0 && sequence > position { // The save may be older than a time that clients have seen.
+		if pass.seenPosition > 0 && sequence > pass.seenPosition { // The save may be older than a time that clients have seen.
 			timesByID[key.DirectoryID] = timesByID[key.DirectoryID].Merge(arrival)
 		}
 		addChange(key.DirectoryID, directoryTimeChange{fileTime: namespace.ConvertToFileTime(saveTime)})
@@ -253,12 +255,12 @@ func (x *Index) estimateTimesInRange(slot slot, position, firstID, lastID uint64
 	}
 	scanTable := func(table []byte, visit func(key, row []byte) error) error {
 		formatKey := func(id uint64) []byte { return binary.BigEndian.AppendUint64(slices.Clip(table), id) }
-		return x.scanRange(formatKey(firstID), kv.PrefixEnd(formatKey(lastID)), visit)
+		return pass.scanRange(formatKey(firstID), kv.PrefixEnd(formatKey(lastID)), visit)
 	}
 	err := errors.Join(
-		scanTable(slot.formatTableKey(tableChildren), addEntry),
-		scanTable(slot.formatTableKey(tableTombstones), addEntry),
-		scanTable([]byte{directoryTimesPrefix}, func(key, row []byte) error {
+		scanTable(pass.slot.formatTableKey(tableChildren), addEntry),
+		scanTable(pass.slot.formatTableKey(tableTombstones), addEntry),
+		scanTable([]byte{pass.prefix}, func(key, row []byte) error {
 			id := binary.BigEndian.Uint64(key[1:])
 			timesByID[id] = timesByID[id].Merge(namespace.DecodeDirectoryTimes(row))
 			return nil
@@ -268,18 +270,18 @@ func (x *Index) estimateTimesInRange(slot slot, position, firstID, lastID uint64
 	}
 	var writes kv.Batch
 	for _, id := range slices.Sorted(maps.Keys(timesByID)) {
-		writes.Set(formatDirectoryTimesKey(id), timesByID[id].Encode())
+		writes.Set(formatDirectoryTimesKey(pass.prefix, id), timesByID[id].Encode())
 	}
 	return x.config.KV.Write(&writes)
 }
 
-func (x *Index) scanPrefix(prefix []byte, visit func(key, row []byte) error) error {
-	return x.scanRange(prefix, kv.PrefixEnd(prefix), visit)
+func (p estimationPass) scanPrefix(prefix []byte, visit func(key, row []byte) error) error {
+	return p.scanRange(prefix, kv.PrefixEnd(prefix), visit)
 }
 
-// scanRange visits the stored keys from start to before end, published or not, until the first error.
-func (x *Index) scanRange(start, end []byte, visit func(key, row []byte) error) (err error) {
-	scanErr := x.config.KV.Scan(start, end, func(key, row []byte) bool {
+// scanRange visits the keys from start to before end until the first error.
+func (p estimationPass) scanRange(start, end []byte, visit func(key, row []byte) error) (err error) {
+	scanErr := p.reader.Scan(start, end, func(key, row []byte) bool {
 		err = visit(key, row)
 		return err == nil
 	})

@@ -36,9 +36,16 @@ func TestDirectoryTimesSurviveRestartsUpgradesAndSnapshots(t *testing.T) {
 	released.writeSnapshot()
 	joined := openFixture(t, kv.NewMemory(), current.config.Store)
 	require.NoError(t, joined.LoadSnapshot(t.Context()))
+	openFixture(t, released.config.KV, nil) // The first process ends before its upgrade.
+	upgraded := openFixture(t, released.config.KV, nil)
+	incomplete, err := upgraded.GetDirectoryTimes(changedID)
+	require.NoError(t, err)
+	require.Zero(t, incomplete)
+	require.NoError(t, upgraded.UpgradeDirectoryTimes(t.Context()))
 
 	for name, f := range map[string]fixture{
-		"running": current, "restarted": openFixture(t, current.config.KV, nil), "upgraded": openFixture(t, released.config.KV, nil), "joined": joined,
+		"running": current, "restarted": openFixture(t, current.config.KV, nil), "joined": joined,
+		"upgraded": upgraded, "upgraded and restarted": openFixture(t, released.config.KV, nil),
 	} {
 		require.Equal(t, released.Digest(), f.Digest(), name)
 		for id, expected := range map[uint64]int64{changedID: namespace.ConvertToFileTime(deleteTime), copiedID: copiedWriteTime} {

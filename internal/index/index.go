@@ -44,11 +44,12 @@ type Index struct {
 	config Config
 	// prepareErr is the error of a failed write, after which the index must be opened again.
 	prepareErr error
+	upgrade    timesUpgrade
 
 	// mu orders the changes of published with new references to its snapshot. No I/O happens under it.
 	mu        sync.RWMutex
 	published atomic.Pointer[view]
-	// readersMu is held shared by the calls of readPublished, which only Close waits for.
+	// readersMu is held shared by the calls of visitPublished, which only Close waits for.
 	readersMu sync.RWMutex
 }
 
@@ -69,7 +70,7 @@ func Open(config Config) (*Index, error) {
 		return nil, err
 	}
 	x := &Index{config: config}
-	if err := x.upgradeDirectoryTimes(checkpoint.Position, slot); err != nil {
+	if err := x.openTimesUpgrade(checkpoint.Position); err != nil {
 		return nil, err
 	}
 	x.published.Store(newEmptyView(slot, intents).derive(config.KV.NewSnapshot(), checkpoint))

@@ -38,6 +38,8 @@ const (
 	// directoryTimesPrefix and a directory ID: its times. The prefix alone: directoryTimesFormat.
 	directoryTimesPrefix = 'e'
 	directoryTimesFormat = 1
+	// upgradeTimesPrefix is directoryTimesPrefix for the changes that an earlier release applied.
+	upgradeTimesPrefix = 'f'
 	// changeLogPrefix and a position: the digest there, and the keys of the rows that its batch changed.
 	changeLogPrefix = 'l'
 	// stateKey holds a record.IndexState.

@@ -38,9 +38,9 @@ func listRows[T any](v *view, prefix, start []byte, limit int, decode func(key, 
 
 // scanTable visits a whole table of the published state.
 func scanTable(x *Index, table byte, visit func(pinned *view, key, row []byte) error) error {
-	_, err := readPublished(x, func(pinned *view) (struct{}, error) {
+	err := x.visitPublished(func(pinned *view) error {
 		prefix := pinned.formatTableKey(table)
-		return struct{}{}, pinned.scanRows(prefix, prefix, func(key, row []byte) error { return visit(pinned, key, row) })
+		return pinned.scanRows(prefix, prefix, func(key, row []byte) error { return visit(pinned, key, row) })
 	})
 	if err != nil {
 		return fmt.Errorf("list index table %q: %w", table, err)

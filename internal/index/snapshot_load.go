@@ -158,7 +158,7 @@ func (x *Index) loadLayers(ctx context.Context, snapshot *record.Snapshot, targe
 	if err != nil {
 		return err
 	}
-	return x.estimateDirectoryTimes(ctx, target, x.Position())
+	return x.estimateDirectoryTimes(ctx, estimationPass{x.config.KV, target, x.Position(), directoryTimesPrefix, verifyConcurrency})
 }
 
 func (x *Index) loadShard(ctx context.Context, key string, shard *record.SnapshotShard, target slot) error {

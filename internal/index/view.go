@@ -66,13 +66,22 @@ func (s *sharedSnapshot) Close() error {
 
 var errClosed = errors.New("index is closed")
 
-// readPublished calls read with the published view, whose snapshot stays open meanwhile.
+// readPublished is visitPublished for a read with a result.
 func readPublished[T any](x *Index, read func(*view) (T, error)) (result T, err error) {
+	err = x.visitPublished(func(v *view) error {
+		result, err = read(v)
+		return err
+	})
+	return result, err
+}
+
+// visitPublished calls read with the published view, whose snapshot stays open meanwhile.
+func (x *Index) visitPublished(read func(*view) error) error {
 	x.mu.RLock()
 	published := x.published.Load()
 	if published.snapshot == nil {
 		x.mu.RUnlock()
-		return result, errClosed
+		return errClosed
 	}
 	published.snapshot.referenceCount.Add(1)
 	x.readersMu.RLock()

@@ -219,7 +219,7 @@ func (s *Site) Run(ctx context.Context) error {
 		s.joinVolume, s.acknowledgeCollections,
 		runAfter(s.Feed.WaitCaughtUp, s.raiseFormatVersion),
 		runAfter(s.isRecovered.Wait, s.finishStart),
-		s.repairer.Run, s.recordOrigin,
+		s.repairer.Run, s.recordOrigin, s.Index.UpgradeDirectoryTimes,
 		s.uploadChanges,
 	)
 }
