@@ -8,6 +8,9 @@ import (
 	"sitefs/internal/platform"
 )
 
+// minSleepDuration lets the items of a busy queue share a wake-up, which costs more than their callbacks.
+const minSleepDuration = 50 * time.Millisecond
+
 // timerQueue passes each added item to a callback after a fixed delay. It costs nothing while empty.
 type timerQueue[T any] struct {
 	runtime platform.Runtime
@@ -48,7 +51,8 @@ func (q *timerQueue[T]) run(ctx context.Context, expire func(context.Context, T)
 		return true
 	}
 	for ctx.Err() == nil && q.added.WaitUntil(ctx, takeNext) == nil {
-		if remaining := min(q.delay, next.deadline.Sub(q.runtime.Now())); remaining > 0 && platform.Sleep(ctx, q.runtime, remaining) != nil {
+		remaining := min(q.delay, next.deadline.Sub(q.runtime.Now()))
+		if remaining > 0 && platform.Sleep(ctx, q.runtime, max(remaining, minSleepDuration)) != nil {
 			break
 		}
 		if !expire(ctx, next.item) {
