@@ -38,7 +38,6 @@ func readAndClose(client *smbtest.Client, reply smbtest.Reply) string {
 
 // setTrustee gives one trustee full control of name, and nobody else any access.
 func setTrustee(t testing.TB, client *smbtest.Client, name string, trustee security.SID) {
-	const infoTypeSecurity = 3
 	entry := security.ACE{Flags: security.ACEObjectInherit, Mask: security.FileAllAccess, SID: trustee}
 	descriptor := security.Descriptor{Control: security.ControlDACLPresent | security.ControlDACLProtected, DACL: &security.ACL{Entries: []security.ACE{entry}}}
 	file := client.Call(smbtest.NewCreate(smbtest.Create{Name: name, Access: security.WriteDAC, Disposition: smbtest.DispositionOpen})).FileID()
