@@ -40,11 +40,17 @@ Commands have many retry loops, so the bound is beneath them all: the S3 client 
 
 A wrong guess: one put would replace a missing entry object. The feed client answers the failed condition with a fence of its own, so it takes two.
 
+An edit of a part of a damaged file was first dropped after a day, with a report. Its own bytes are intact, so it is now kept, with zeros for the rest.
+A conflict copy would put bytes that nobody saved on the share; a cut-off save leaves that to the administrator.
+
 ## Copies
 
 Rewriting every location would take a put per file. Readers instead try the current and then the oldest version, and the content hash decides. A put whose ETag fails
 is repeated against the current one if generation and save ID match. Adopted objects have no hash, and in the original bucket a fallback would serve another write of the same size,
 so the object `origin` tells the two apart. Import needs it too: in a copy it would take every key for newly written, undoing edits and deletes.
+
+A copy cannot tell a same-size overwrite if ETags are not comparable. Hashing at import would read the whole bucket, and a sample would prove nothing and not cover
+earlier imports. The original knows by version ID, so `verify --for-copy` asks there.
 
 A backup of a busy volume, with the feed copied first, had 98 findings and none after `verify --repair`.
 

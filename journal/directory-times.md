@@ -30,6 +30,7 @@ A snapshot has no derived rows, so loading one takes a further pass over the ent
 The pass now costs as much as verifying the digest. It still precedes the first start after an upgrade: in the background it would race the feed for the same rows.
 At first it ignored moves of directories, so an office that caught up by snapshot kept the old times of both parents.
 It also missed a save that was older than the time already shown, so a directory with entries after the old position now gets the time of the load.
+Rows of directories have no position, so they are compared with those of the replaced state: one lookup per directory, and none for a new site.
 
 A replacement for the simulation's comparison was tried: no child is created after its directory's write time. It failed in 8 of 300 seeds, and is not an invariant
 when a site with a slow clock renames or moves a file.

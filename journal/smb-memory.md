@@ -39,3 +39,14 @@ At first a large batch only counted for more of that rate. At 130 saves a second
 so a batch that would lengthen the round by a second now becomes an overflow.
 
 **All at once.** A full backlog of mkdirs alone had 1,443 MiB resident. With 341 MiB of counted watchers and 300 stalled readers on top, the peak was 1,621 MiB, far below the sum of the budgets.
+
+**One limit over all budgets.** That run had a small index and no scattered writes. With both, the peak was 2,043 MiB, and the collector took most of the processors.
+
+| Option | Verdict |
+|---|---|
+| Smaller fixed budgets | Their sum must leave room for 384 MiB of index caches, so every outage would hold half as many saves, although the budgets are hardly ever full together. Not built |
+| One pool of estimates | Misses whatever nobody counts, and the estimates are up to three times too high. Not built |
+| **The budgets as they are, and a share of the measured free heap for each user** | Chosen: 1,817 MiB. It costs one atomic load per check |
+
+Refusing everybody at a threshold would let one client stop the office, so the rule is that of the other pools: those who hold most go first.
+The measure is that of the last collection, so after memory is freed, an idle gateway can go on refusing them for up to two minutes.

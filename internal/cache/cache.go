@@ -71,6 +71,8 @@ type Config struct {
 	MaxCacheBytes, MaxJournalBytes int64
 	// MaxJournalRecords bounds the memory of a backlog of small files.
 	MaxJournalRecords int64
+	// HasMemoryFor, if not nil, reports whether the process can let one user or file hold heldBytes of that memory.
+	HasMemoryFor func(heldBytes int64) bool
 	// MinFreeBytes of the disk are left to the index and the journal's records. Default 256 MiB.
 	MinFreeBytes int64
 	// InlineBytes is the largest content inside an entry object or a journal record. Default 1 MiB.

@@ -8,6 +8,8 @@ const (
 	extentsPerRecord = 8
 	// A working copy with up to unfragmentedExtentCount extents is never refused.
 	unfragmentedExtentCount = 16
+	// extentMemoryBytes includes the copy in sealed content.
+	extentMemoryBytes = 80
 )
 
 // countExtents brings Cache.extentCount up to date after a modification.
@@ -21,7 +23,8 @@ func (w *WorkingCopy) countExtents() {
 // checkFragmentation refuses to write length bytes unless the extents that remain free would hold a sealed copy of w.
 func (w *WorkingCopy) checkFragmentation(length int64) error {
 	ownCount, freeCount := int64(len(w.extents)), w.cache.config.MaxJournalRecords*extentsPerRecord-w.cache.extentCount.Load()
-	if length > 0 && ownCount > max(unfragmentedExtentCount, freeCount) {
+	isWithinLimits := ownCount <= freeCount && w.cache.HasMemoryFor(ownCount*extentMemoryBytes)
+	if length > 0 && ownCount > unfragmentedExtentCount && !isWithinLimits {
 		return fmt.Errorf("write to a file of %d extents with %d more free: %w", ownCount, freeCount, ErrJournalFull)
 	}
 	return nil

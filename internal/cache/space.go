@@ -41,6 +41,11 @@ func (c *Cache) CheckSpace() error {
 	return nil
 }
 
+// HasMemoryFor returns the result of Config.HasMemoryFor, or true without one.
+func (c *Cache) HasMemoryFor(heldBytes int64) bool {
+	return c.config.HasMemoryFor == nil || c.config.HasMemoryFor(heldBytes)
+}
+
 // GetMaxJournalRecords returns Config.MaxJournalRecords.
 func (c *Cache) GetMaxJournalRecords() int64 { return c.config.MaxJournalRecords }
 

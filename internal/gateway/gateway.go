@@ -52,6 +52,7 @@ type gateway struct {
 	requests      *objectstore.Counter
 	audit         *audit.Log
 	blockList     *blocklist.List
+	memory        memoryMonitor
 	admin         *admin.Service
 	closers       []io.Closer
 
@@ -67,7 +68,9 @@ func (g *gateway) run(ctx context.Context) (err error) {
 	if err := configuration.ValidateGateway(); err != nil {
 		return err
 	}
-	limitMemory(max(baseMemoryBytes, configuration.Journal.MaxRecords*recordMemoryBytes) + int64(configuration.Index.Memory))
+	memoryBytes := max(baseMemoryBytes, configuration.Journal.MaxRecords*recordMemoryBytes) + int64(configuration.Index.Memory)
+	limitMemory(memoryBytes)
+	watchMemory := func(ctx context.Context) error { return g.memory.run(ctx, memoryBytes, g.logger) }
 	defer func() {
 		for _, closer := range slices.Backward(g.closers) {
 			err = errors.Join(err, closer.Close())
@@ -85,7 +88,7 @@ func (g *gateway) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	return platform.RunTasks(ctx, platform.System{}, g.relays.Run, func(ctx context.Context) (err error) {
+	return platform.RunTasks(ctx, platform.System{}, g.relays.Run, watchMemory, func(ctx context.Context) (err error) {
 		if configuration.Pair.IsEnabled() {
 			return g.runMember(ctx, siteConfig)
 		}
@@ -207,6 +210,7 @@ func (g *gateway) newSiteConfig(isNew bool) (_ site.Config, err error) {
 	}
 	siteConfig.Cache.MaxCacheBytes, siteConfig.Cache.MaxJournalBytes = int64(c.Cache.MaxSize), int64(c.Journal.MaxSize)
 	siteConfig.Cache.MaxJournalRecords = c.Journal.MaxRecords
+	siteConfig.Cache.HasMemoryFor = g.memory.hasMemoryFor
 	siteConfig.Feed = feedConfig
 	if siteConfig.Index.KV, err = g.openKeyValueStore("index", int64(c.Index.Memory)); err != nil {
 		return siteConfig, err

@@ -15,7 +15,7 @@ func (g *gateway) getServerConfig() smb.Config {
 		FileSystem: g.site.Volume, ServerName: c.ServerName, ServerGUID: [16]byte(g.identity.ServerGUID), Logger: g.logger,
 		KeytabPath: c.Keytab, Administrators: c.Administrators, BackupOperators: c.BackupOperators,
 		Domain:        security.Domain{Name: c.DomainName, SID: domainSID, ForestName: c.ForestName},
-		AllowUnsigned: c.AllowUnsigned, TraceRequests: c.TraceRequests, IsBlocked: g.blockList.IsBlocked,
+		AllowUnsigned: c.AllowUnsigned, TraceRequests: c.TraceRequests, IsBlocked: g.blockList.IsBlocked, HasMemoryFor: g.memory.hasMemoryFor,
 		StateDisk: g.stateDisk, BootSalt: g.term.ID, WaitUntilCurrent: g.term.WaitUntilCurrent,
 	}
 	for _, share := range c.Shares {

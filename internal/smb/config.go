@@ -53,6 +53,8 @@ type Config struct {
 	// MaxStateBytes limits the memory of all sessions, trees, handles, locks, watchers, pipes and waiting
 	// requests (default 512 MiB). Users share it by the rule of package quota.
 	MaxStateBytes int64
+	// HasMemoryFor, if not nil, reports whether the process can let one user hold heldBytes of MaxStateBytes.
+	HasMemoryFor func(heldBytes int64) bool
 	// MaxOpensPerSession limits the handles of one session.
 	MaxOpensPerSession int
 	// MaxFailedLogons limits wrong passwords per minute for one user from one address (default 10).

@@ -78,7 +78,7 @@ func NewServer(config Config) (*Server, error) {
 			MaxOpensPerSession: config.MaxOpensPerSession, BreakTimeout: config.BreakTimeout,
 		}),
 		payload:         payloadBudget{limitBytes: config.MaxPayloadBytes, largeBuffers: semaphore.NewWeighted(config.MaxPayloadBytes)},
-		stateQuota:      quota.Pool{Limit: config.MaxStateBytes},
+		stateQuota:      quota.Pool{Limit: config.MaxStateBytes, MayHold: config.HasMemoryFor},
 		connectionQuota: quota.Pool{Limit: int64(config.MaxConnections) + 1}, // Rounds a half up.
 		closed:          make(chan struct{}),
 		connections:     map[*connection]struct{}{},

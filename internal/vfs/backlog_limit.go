@@ -45,9 +45,9 @@ func (v *Volume) isWithinBacklogShare(user string, beginsSave bool) bool {
 	}
 	usedBytes := v.config.Replica.GetBacklogMemoryBytes()
 	limitBytes := v.config.Cache.GetMaxJournalRecords() * backlogBytesPerRecord
-	if usedBytes < limitBytes*percent/100 {
+	if usedBytes < limitBytes*percent/100 && v.config.Cache.HasMemoryFor(usedBytes) {
 		return true
 	}
 	ownBytes := v.config.Replica.GetUserBacklogMemoryBytes(user)
-	return ownBytes < (limitBytes-(usedBytes-ownBytes))*percent/100
+	return ownBytes < (limitBytes-(usedBytes-ownBytes))*percent/100 && v.config.Cache.HasMemoryFor(ownBytes)
 }

@@ -20,10 +20,9 @@ import (
 	"sitefs/internal/testbed/cluster"
 )
 
-// A gateway stays within maxResidentBytes with one budget full, and within maxSaturatedBytes with all of them.
-const maxResidentBytes, maxSaturatedBytes = 2 << 30, 3 << 30
+const maxResidentBytes, minJournalRecords = 2 << 30, 100_000
 
-var maxJournalRecords = flag.Int("max-records", 100_000, "journal.max_records in the tests that fill the backlog")
+var maxJournalRecords = flag.Int("max-records", minJournalRecords, "journal.max_records in the tests that fill the backlog")
 
 func (f *fixture) readMetric(name string) float64 {
 	_, metrics := f.sendRequest(0, "GET /metrics", "", "Authorization", "Bearer "+f.readToken(0, api.AdminTokenFileName))
@@ -38,7 +37,7 @@ func (f *fixture) requireMemoryWithinLimit(description string) {
 	require.Less(f.t, residentBytes, maxResidentBytes)
 }
 
-const readSize = 1 << 20
+const readSize, classExtendedAttributes = 1 << 20, 15
 
 // stallReaders has each client request its file repeatedly without receiving, until one is disconnected.
 func (f *fixture) stallReaders(clients []*smbtest.Client, files []wire.FileID) (peakResidentBytes int) {
@@ -88,7 +87,7 @@ func TestTenOfficesOfClientsFitOneGateway(t *testing.T) {
 }
 
 func TestBacklogOfNamespaceChangesIsBounded(t *testing.T) {
-	const clientCount, optionDeleteOnClose, classRename, classExtendedAttributes = 16, 0x1000, 10, 15
+	const clientCount, optionDeleteOnClose, classRename = 16, 0x1000, 10
 	newOpen := func(name string, options uint32) smbtest.Request {
 		return smbtest.NewCreate(smbtest.Create{Name: name, Access: security.FileModify, Disposition: smbtest.DispositionOpenIf, Options: options})
 	}
@@ -96,6 +95,9 @@ func TestBacklogOfNamespaceChangesIsBounded(t *testing.T) {
 		return smbtest.NewSetInfo(smbtest.PreviousFile, 1, class, 0, smbtest.Encode(fields...)).Related()
 	}
 	closeRequest := smbtest.NewClose(smbtest.PreviousFile).Related()
+	setLargeAttribute := func(_, name string) []smbtest.Request {
+		return []smbtest.Request{newOpen(name, smbtest.OptionDirectory), newSetInfo(classExtendedAttributes, []byte{5: 1}, uint16(60000), []byte{0: 'A', 60001: 0})}
+	}
 	for kind, buildChange := range map[string]func(previousName, name string) []smbtest.Request{
 		"mkdir": func(_, name string) []smbtest.Request {
 			return []smbtest.Request{newOpen(name, smbtest.OptionDirectory)}
@@ -103,16 +105,21 @@ func TestBacklogOfNamespaceChangesIsBounded(t *testing.T) {
 		"delete": func(_, name string) []smbtest.Request {
 			return []smbtest.Request{newOpen(name, 0), closeRequest, newOpen(name, optionDeleteOnClose)}
 		},
-		"rename": func(previousName, name string) []smbtest.Request {
-			return []smbtest.Request{newOpen(previousName, 0), newSetInfo(classRename, [16]byte{}, uint32(2*len(name)), wire.AppendUTF16(nil, name))}
+		"rename": func(previousName, name string) []smbtest.Request { // The renames of an unstored file would replace each other.
+			return []smbtest.Request{newOpen(previousName, smbtest.OptionDirectory), newSetInfo(classRename, [16]byte{}, uint32(2*len(name)), wire.AppendUTF16(nil, name))}
 		},
-		"extended attributes": func(_, name string) []smbtest.Request {
-			return []smbtest.Request{newOpen(name, smbtest.OptionDirectory), newSetInfo(classExtendedAttributes, []byte{5: 1}, uint16(60000), []byte{0: 'A', 60001: 0})}
-		},
+		"extended attributes": setLargeAttribute,
 	} {
 		t.Run(kind, func(t *testing.T) {
 			f := newFixture(t, 1, fmt.Sprint("journal.max_records = ", *maxJournalRecords))
 			f.Apply(cluster.Partition, f.Description().Sites[0].Name)
+			if *maxJournalRecords == minJournalRecords { // For speed, a few large changes take most of the user's share.
+				client := f.connectRaw(0, "mallory")
+				for index := range 850 {
+					replies := client.CallCompound(append(setLargeAttribute("", fmt.Sprint("large", index)), closeRequest)...)
+					require.Equal(t, wire.StatusSuccess, replies[1].Status)
+				}
+			}
 			var acceptedCount atomic.Int64
 			var group sync.WaitGroup
 			for clientIndex := range clientCount {
@@ -131,6 +138,7 @@ func TestBacklogOfNamespaceChangesIsBounded(t *testing.T) {
 			group.Wait()
 			pendingCount := query[api.Transfers](f, 0, "transfers").PendingCount
 			f.requireMemoryWithinLimit(fmt.Sprintf("%d operations, %d unstored changes", acceptedCount.Load(), pendingCount))
+			require.Less(t, acceptedCount.Load(), int64(*maxJournalRecords), "no change was refused")
 			require.Less(t, pendingCount, int64(*maxJournalRecords*2/5))
 			f.connect(0, "alice").save("project/plan", "drawing")
 
@@ -139,6 +147,35 @@ func TestBacklogOfNamespaceChangesIsBounded(t *testing.T) {
 			f.connect(0, "mallory").save("project/notes", "minutes")
 			f.requireMemoryWithinLimit("stored")
 		})
+	}
+}
+
+// fillIndexCache stores more incompressible extended attributes than index.memory, and reads them.
+func (f *fixture) fillIndexCache(client *smbtest.Client) {
+	const directoryCount, attributeBytes = 6000, 60000
+	for _, isWriting := range []bool{true, false} {
+		for index := range directoryCount {
+			create := smbtest.Create{Name: fmt.Sprint("indexed", index), Access: security.FileModify, Disposition: smbtest.DispositionOpenIf, Options: smbtest.OptionDirectory}
+			directory := client.RequireSuccess(smbtest.NewCreate(create)).FileID()
+			if isWriting {
+				attribute := smbtest.Encode([]byte{5: 1}, uint16(attributeBytes), []byte("A\x00"+generateContent(attributeBytes)))
+				client.RequireSuccess(smbtest.NewSetInfo(directory, 1, classExtendedAttributes, 0, attribute))
+			}
+			client.RequireSuccess(smbtest.NewClose(directory))
+		}
+		f.requireExit(0, 0, "drain")
+	}
+}
+
+// fragmentFile writes every other byte of a new file, until that is refused.
+func fragmentFile(client *smbtest.Client, name string) {
+	file := client.RequireSuccess(smbtest.NewCreate(smbtest.Create{Name: name, Access: security.FileModify, Disposition: smbtest.DispositionOpenIf})).FileID()
+	writes := make([]smbtest.Request, 32)
+	for offset, status := uint64(0), wire.StatusSuccess; status == wire.StatusSuccess; status = client.CallCompound(writes...)[0].Status {
+		for index := range writes {
+			offset += 2
+			writes[index] = smbtest.NewWrite(file, offset, []byte{1})
+		}
 	}
 }
 
@@ -155,8 +192,16 @@ func TestAllBudgetsFullAtOnce(t *testing.T) {
 		files[index] = clients[index].RequireSuccess(newOpen(`project\model`)).FileID()
 	}
 
-	f.Apply(cluster.Partition, f.Description().Sites[0].Name)
 	var group sync.WaitGroup
+	if *maxJournalRecords > minJournalRecords { // These take minutes.
+		f.fillIndexCache(clients[0])
+		for index, client := range clients[:writerCount] {
+			group.Go(func() { fragmentFile(client, fmt.Sprint("fragmented", index)) })
+		}
+		group.Wait()
+		f.requireMemoryWithinLimit("full index cache and extents")
+	}
+	f.Apply(cluster.Partition, f.Description().Sites[0].Name)
 	for clientIndex, client := range clients[:writerCount] {
 		group.Go(func() {
 			status := wire.StatusSuccess
@@ -187,6 +232,6 @@ func TestAllBudgetsFullAtOnce(t *testing.T) {
 	stateBytes := int(f.readMetric("sitefs_smb_state_bytes"))
 	peakBytes := f.stallReaders(clients[:stalledCount], files)
 	t.Logf("%d MiB of client state, peak of %d MiB resident", stateBytes>>20, peakBytes>>20)
-	require.Less(t, peakBytes, maxSaturatedBytes)
+	require.Less(t, peakBytes, maxResidentBytes)
 	require.Len(t, clients[stalledCount].RequireSuccess(smbtest.NewRead(files[stalledCount], 0, 4096)).ReadData(), 4096)
 }

@@ -10,9 +10,11 @@ import (
 	"sitefs/internal/security"
 )
 
-// Pool is one limited resource. Limit must be set before use.
+// Pool is one limited resource. Limit and MayHold must be set before use.
 type Pool struct {
-	Limit              int64
+	Limit int64
+	// MayHold, if not nil, further limits the amount that one user holds.
+	MayHold            func(amount int64) bool
 	used, refusedCount atomic.Int64
 	accounts           sync.Map // security.SID to *Account.
 }
@@ -34,7 +36,7 @@ func (p *Pool) GetUsage() (used, refusedCount int64) { return p.used.Load(), p.r
 
 func (a *Account) add(amount int64) bool {
 	held, free := a.used.Add(amount), a.pool.Limit-a.pool.used.Add(amount)
-	if amount > 0 && held > free {
+	if amount > 0 && (held > free || a.pool.MayHold != nil && !a.pool.MayHold(held)) {
 		a.add(-amount)
 		a.pool.refusedCount.Add(1)
 		return false

@@ -1,0 +1,34 @@
+package gateway
+
+import (
+	"math"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/security"
+	"sitefs/internal/smb/quota"
+)
+
+func TestLowMemoryRefusesOnlyTheUsersWhoHoldMost(t *testing.T) {
+	const freeBytes = 64 << 20
+	var monitor memoryMonitor
+	pool := quota.Pool{Limit: 1 << 30, MayHold: monitor.hasMemoryFor}
+	large := quota.Reservation{Account: pool.GetAccount(security.DeriveUserSID("large"))}
+	small := quota.Reservation{Account: pool.GetAccount(security.DeriveUserSID("small"))}
+	runtime.GC()
+	limitBytes := monitor.takeSample(math.MaxInt64) + reservedMemoryBytes + freeBytes
+	require.True(t, large.Add(freeBytes))
+
+	allocation := make([]byte, freeBytes)
+	runtime.GC()
+	monitor.takeSample(limitBytes)
+	require.False(t, large.Add(1))
+	require.True(t, small.Add(minUserMemoryBytes))
+	runtime.KeepAlive(allocation)
+
+	runtime.GC()
+	monitor.takeSample(limitBytes)
+	require.True(t, large.Add(1))
+}
