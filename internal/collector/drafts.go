@@ -47,12 +47,26 @@ func (c *Collector) keepDraftPacks(ctx context.Context) error {
 	})
 }
 
+// dismissIfRemoved dismisses the report that a draft's gateway was lost if that gateway has removed the draft since.
+func (c *Collector) dismissIfRemoved(ctx context.Context, draft storedDraft) error {
+	if !draft.current.Header.Head.IsTombstone {
+		return nil
+	}
+	reports, err := c.config.Index.ListReports()
+	for _, report := range reports {
+		if report.Kind == record.Report_KIND_DRAFT && report.Version.GetContent().GetLocation().GetKey() == draft.versions[0].Key {
+			return c.config.Feed.Publish(ctx, &record.Record{Kind: &record.Record_DismissedReportId{DismissedReportId: report.Id}})
+		}
+	}
+	return err
+}
+
 // deleteOldDrafts deletes the superseded states of each draft. The tombstone of a removed draft stays for
 // the retention period, because it is what makes a delayed first put fail.
 func (c *Collector) deleteOldDrafts(ctx context.Context) error {
 	return c.visitDrafts(ctx, func(ctx context.Context, draft storedDraft) error {
 		if draft.isReported {
-			return nil
+			return c.dismissIfRemoved(ctx, draft)
 		}
 		versions, current := draft.versions, draft.current
 		isExpired := current.VersionID == versions[0].VersionID && current.Header.Head.IsTombstone && versions[0].LastModified.Before(c.cutoff)
