@@ -258,5 +258,9 @@ func setBase(file *record.FileChange, base *record.Version) {
 	file.BaseSaveId = base.GetSaveId()
 	file.BaseWasLive = namespace.IsLive(base)
 	file.BaseDataId = base.GetDataId()
+	if deleted := base.GetReplaced(); deleted != nil && file.Version.DataId == namespace.GetDataID(deleted) {
+		// Undoing a delete is no edit, so it gives way to one.
+		base, file.BaseDataId = deleted, file.Version.DataId
+	}
 	file.BaseStreams = base.GetStreams()
 }

@@ -54,12 +54,16 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	return saved, t.recordSave(check, version, visitID)
 }
 
-// inheritArrival records in next that save only adds named streams to data that has just arrived.
+// inheritArrival records in next that save only adds named streams to data that has just arrived, or that
+// is not cached and so still needs its fallback.
 func (t *transaction) inheritArrival(save overwrite, next *record.NameState) error {
 	if save.draft == nil || save.draft.IsDataModified {
 		return nil
 	}
 	state, err := getNameState(t.View, save.key)
+	if state.GetServed() != nil && !t.volume.config.Cache.IsCached(next.Served.Content) {
+		next.Served = state.Served
+	}
 	if t.volume.newSnapshot(state, save.shown).isRecentArrival {
 		next.RecentSaveId = next.LocalSaveId
 		next.RecentUntil = next.LocalSaveTime + int64(replica.ArrivalWindow)

@@ -14,6 +14,8 @@ import (
 // selection is the progress of choosing the version behind a handle.
 type selection struct {
 	options DataOptions
+	// isNamedStream is set if the handle is not for the file's data.
+	isNamedStream bool
 	// mayFetch allows attach to return with uncached set, and nothing attached.
 	mayFetch bool
 	// uncached is a head, with retained content, that has a cached predecessor.
@@ -40,7 +42,7 @@ func (h *fileHandle) OpenData(ctx context.Context, options DataOptions) error {
 		}
 	}
 	h.preloadRecords()
-	s := &selection{options: options, mayFetch: !options.Truncate}
+	s := &selection{options: options, isNamedStream: h.getStream() != "", mayFetch: !options.Truncate}
 	if err := h.attach(s); err != nil {
 		return err
 	}
@@ -161,7 +163,7 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 	case dirty != nil && !needsCopy && dirty.flushed != nil:
 		h.joinedSaveID = dirty.base.version.GetSaveId()
 		return nil, &snapshot{version: dirty.flushed.Version}, nil
-	case dirty != nil && (needsCopy || dirty.isNew || !namespace.IsLive(shown.Version)) && isOwnLineage(dirty.base):
+	case dirty != nil && (needsCopy || dirty.isNew || file.isDetached) && isOwnLineage(dirty.base):
 		return dirty, nil, nil
 	case namespace.IsLive(shown.Version):
 		if chosen = h.volume.chooseVersion(s, state, shown); chosen == nil {

@@ -148,15 +148,8 @@ func (v *Volume) restoreDurably(ctx context.Context, deleted *record.Draft) erro
 func (t *transaction) restoreDeleted(deleted *record.Draft) error {
 	key := namespace.NewKey(t.ResolveDirectoryID(deleted.DirectoryId), deleted.Version.Name)
 	shown, err := t.Lookup(key)
-	if err != nil || shown.IsLive() {
-		return err
-	}
-	entry, err := t.GetEntry(key) // A pending tombstone can hide it.
-	isLater := func(head *record.Version) bool {
-		live := namespace.GetLastLive(head)
-		return live.GetSaveId() != deleted.Base.SaveId && live.GetSaveTime() > deleted.Base.SaveTime
-	}
-	if err != nil || isLater(shown.Version) || isLater(entry.GetVersion()) {
+	isLastContent := namespace.GetDataID(shown.Version.GetReplaced()) == deleted.Version.DataId
+	if err != nil || shown.IsLive() || !isLastContent {
 		return err
 	}
 	state, err := getNameState(t.View, key)

@@ -103,7 +103,8 @@ func (v *Volume) SuspendGrace() {
 func (v *Volume) chooseVersion(s *selection, state *record.NameState, shown replica.Node) *snapshot {
 	head, served := shown.Version, state.Served
 	isServed := served != nil && served.SaveId == head.SaveId
-	hasFallback := served != nil && !isServed && (s.mayFetch || s.prefersCached) && !v.config.Cache.IsCached(head.Content)
+	isOwnStream := s.isNamedStream && state.LocalSaveId == head.SaveId
+	hasFallback := served != nil && !isServed && !isOwnStream && (s.mayFetch || s.prefersCached) && !v.config.Cache.IsCached(head.Content)
 	if hasFallback && s.uncached != nil && namespace.IsLater(s.uncached, served) && v.config.Cache.IsCached(s.uncached.Content) {
 		served, s.served = s.uncached, s.uncached // The next version arrived during the fetch.
 	}
