@@ -18,9 +18,11 @@ func containsCollection(batch *record.Batch) bool {
 }
 
 func namesPacks(header *record.EntryHeader) bool {
-	return slices.ContainsFunc(header.Manifests, func(manifest *record.Manifest) bool {
-		return slices.ContainsFunc(manifest.Chunks, func(chunk *record.Chunk) bool { return len(chunk.PackId) > 0 })
-	})
+	return slices.ContainsFunc(header.Manifests, hasPackChunk)
+}
+
+func hasPackChunk(manifest *record.Manifest) bool {
+	return slices.ContainsFunc(manifest.Chunks, func(chunk *record.Chunk) bool { return len(chunk.PackId) > 0 })
 }
 
 // mayHaveCollectionAfter reports whether a batch after position holds a collection, or was skipped.

@@ -156,7 +156,7 @@ func (c *Client) resolveIntent(ctx context.Context, watch *watchedIntent, reques
 	}
 	getHead := c.readSupersedingHead
 	if !c.runtime.Now().Before(watch.fenceTime) && c.IsCurrent() {
-		getHead = c.fenceEntry
+		getHead = c.completeOrFence
 	}
 	head := c.findClosingHead(ctx, watch.Intent, getHead)
 	requestPermits.Release()
@@ -213,7 +213,7 @@ func (c *Client) fenceEntry(ctx context.Context, intent *record.Intent) (*record
 			return namespace.NewEntry(header, object.ETag, object.VersionID), nil
 		}
 		isExpected := err == nil && object.ETag == intent.ExpectedEtag
-		if !isExpected && (err == nil || errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, record.ErrCorrupt)) {
+		if !isExpected && (err == nil || isMissingOrCorrupt(err)) {
 			header, payload, err = c.rebuildEntry(ctx, intent)
 		}
 		if err != nil {
@@ -229,6 +229,10 @@ func (c *Client) fenceEntry(ctx context.Context, intent *record.Intent) (*record
 			return nil, fmt.Errorf("fence %s: %w", key.ObjectKey(), err)
 		}
 	}
+}
+
+func isMissingOrCorrupt(err error) bool {
+	return errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, record.ErrCorrupt)
 }
 
 // rebuildEntry returns the indexed state of a key whose current object is absent, damaged or not
@@ -249,10 +253,7 @@ func (c *Client) rebuildEntry(ctx context.Context, intent *record.Intent) (*reco
 		header.Manifests = []*record.Manifest{{Hash: content.Hash, Size: content.Size, Adopted: content.Location}}
 	case entry.Generation > 0:
 		// If the indexed version is unreadable too, the name keeps its metadata and its reads fail.
-		isMiss := func(err error) bool {
-			return errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, record.ErrCorrupt)
-		}
-		err := objectstore.ReadWithFallback(ctx, c.runtime, c.store, key.ObjectKey(), entry.VersionId, isMiss, func(versionID string) error {
+		err := objectstore.ReadWithFallback(ctx, c.runtime, c.store, key.ObjectKey(), entry.VersionId, isMissingOrCorrupt, func(versionID string) error {
 			_, stored, storedPayload, err := c.readEntryObject(ctx, key.ObjectKey(), versionID)
 			if err != nil {
 				return err
@@ -263,7 +264,7 @@ func (c *Client) rebuildEntry(ctx context.Context, intent *record.Intent) (*reco
 			header, payload = stored, storedPayload
 			return nil
 		})
-		if err != nil && !isMiss(err) {
+		if err != nil && !isMissingOrCorrupt(err) {
 			return nil, nil, err
 		}
 	}

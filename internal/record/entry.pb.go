@@ -646,8 +646,13 @@ type PutReference struct {
 	// In the directory of the version that refers to it.
 	Name           string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	BaseGeneration uint64 `protobuf:"varint,2,opt,name=base_generation,json=baseGeneration,proto3" json:"base_generation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If object_size is nonzero, the inline payload of the entry object that holds this message embeds the
+	// put's whole object, and anybody may make the put.
+	ExpectedEtag  string `protobuf:"bytes,3,opt,name=expected_etag,json=expectedEtag,proto3" json:"expected_etag,omitempty"`
+	ObjectOffset  uint32 `protobuf:"varint,4,opt,name=object_offset,json=objectOffset,proto3" json:"object_offset,omitempty"`
+	ObjectSize    uint32 `protobuf:"varint,5,opt,name=object_size,json=objectSize,proto3" json:"object_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutReference) Reset() {
@@ -690,6 +695,27 @@ func (x *PutReference) GetName() string {
 func (x *PutReference) GetBaseGeneration() uint64 {
 	if x != nil {
 		return x.BaseGeneration
+	}
+	return 0
+}
+
+func (x *PutReference) GetExpectedEtag() string {
+	if x != nil {
+		return x.ExpectedEtag
+	}
+	return ""
+}
+
+func (x *PutReference) GetObjectOffset() uint32 {
+	if x != nil {
+		return x.ObjectOffset
+	}
+	return 0
+}
+
+func (x *PutReference) GetObjectSize() uint32 {
+	if x != nil {
+		return x.ObjectSize
 	}
 	return 0
 }
@@ -1065,7 +1091,7 @@ type EntryHeader struct {
 	// Earlier saves that share this put, oldest first.
 	History      []*Version `protobuf:"bytes,5,rep,name=history,proto3" json:"history,omitempty"`
 	ParentSaveId uint64     `protobuf:"fixed64,6,opt,name=parent_save_id,json=parentSaveId,proto3" json:"parent_save_id,omitempty"`
-	// One for each distinct content of head and history.
+	// One for each distinct content of head and history, and those of embedded objects that name packs.
 	Manifests []*Manifest `protobuf:"bytes,7,rep,name=manifests,proto3" json:"manifests,omitempty"`
 	// The path when saved, for disaster recovery.
 	Path string `protobuf:"bytes,8,opt,name=path,proto3" json:"path,omitempty"`
@@ -1387,10 +1413,14 @@ const file_entry_proto_rawDesc = "" +
 	"\x04site\x18\x03 \x01(\tR\x04site\"A\n" +
 	"\bFileName\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"K\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xb6\x01\n" +
 	"\fPutReference\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
-	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\"\x95\b\n" +
+	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\x12#\n" +
+	"\rexpected_etag\x18\x03 \x01(\tR\fexpectedEtag\x12#\n" +
+	"\robject_offset\x18\x04 \x01(\rR\fobjectOffset\x12\x1f\n" +
+	"\vobject_size\x18\x05 \x01(\rR\n" +
+	"objectSize\"\x95\b\n" +
 	"\aVersion\x12\x17\n" +
 	"\asave_id\x18\x01 \x01(\x06R\x06saveId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +

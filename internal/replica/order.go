@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"hash/fnv"
-	"math"
 
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
@@ -37,15 +36,11 @@ func getClientID(actor *record.Author) uint64 {
 // VisitPredecessors calls visit for the earlier pending changes that the client of change made in its
 // directory, newest first, until it returns false.
 func (v *View) VisitPredecessors(change *record.Change, visit func(*record.Change) bool) {
-	v.visitClientChanges(change, change.Id-1, visit)
+	v.VisitClientChanges(change, change.Id-1, visit)
 }
 
-// VisitClientChanges is VisitPredecessors for change itself and the client's later changes too.
-func (v *View) VisitClientChanges(change *record.Change, visit func(*record.Change) bool) {
-	v.visitClientChanges(change, math.MaxUint64, visit)
-}
-
-func (v *View) visitClientChanges(change *record.Change, lastID uint64, visit func(*record.Change) bool) {
+// VisitClientChanges is VisitPredecessors for the changes up to lastID.
+func (v *View) VisitClientChanges(change *record.Change, lastID uint64, visit func(*record.Change) bool) {
 	first := getClientPosition(change)
 	first.changeID = lastID
 	v.replica.pending.byClient.visitFrom(first, func(position clientPosition, other *record.Change) bool {

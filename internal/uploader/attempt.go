@@ -41,8 +41,14 @@ func newIntent(changes []*record.Change, entry *record.Entry) *record.Intent {
 	}
 }
 
-func isAttempted(r *replica.Reconciliation, change *record.Change) bool {
-	return slices.Contains(listAttempted(r.GetQueue(replica.GetKey(change.GetFile()))), change)
+// renewAttempt returns the attempt that follows the lost one of attempted, or nil unless entry is only a fence.
+// A put of other changes could belong before and after the puts that were attempted behind the lost one.
+func renewAttempt(attempted []*record.Change, entry *record.Entry) *record.Intent {
+	_, isRacing := replica.FindRace(attempted, entry)
+	if isRacing || attempted[0].GetFile().IsConflictCopy || replica.IsMetadataOnly(attempted) {
+		return nil
+	}
+	return newIntent(attempted, entry)
 }
 
 // isDeferred reports whether the put of change has succeeded, and its outcome waits for its predecessors.

@@ -94,12 +94,15 @@ func (u *upload) findChain(r *replica.Reconciliation, changes []*record.Change, 
 	return chain, nil
 }
 
-// commit stores put, the put of changes, if every put of predecessors wins.
-func (u *upload) commit(changes []*record.Change, predecessors []feed.EntryPut, put feed.EntryPut) error {
+// commit stores put, the put of changes, if every put of predecessors wins. With isChainable, other
+// puts may be chained behind it.
+func (u *upload) commit(changes []*record.Change, predecessors []feed.EntryPut, isChainable bool, put feed.EntryPut) error {
 	chain := append(slices.Clip(predecessors), put)
-	u.flights.set(changes, chain)
-	defer u.flights.set(changes, nil)
-	u.scheduler.wakeDependents(changes)
+	if isChainable {
+		u.flights.set(changes, chain)
+		defer u.flights.set(changes, nil)
+		u.scheduler.wakeDependents(changes)
+	}
 	_, err := u.config.Feed.CommitChain(u.runContext, chain...)
 	u.scheduler.wakeDependents(changes) // The outcome may be deferred, which does not retire changes.
 	return err

@@ -33,6 +33,8 @@ const (
 // for bursts. So a save overtakes the author's own backlog, and a copy that the author made before it.
 type fairQueue struct {
 	priority.Queue[*task]
+	// racing has a capacity of its own, so that its tasks never wait for an upload to end.
+	racing     priority.Queue[*task]
 	bursts     map[string]burst
 	burstCount int
 }
@@ -48,16 +50,31 @@ func (q *fairQueue) add(added *task, now time.Time) {
 	added.isRecent = added.urgency != urgencyNone || isRecent(added.job, now)
 	var owner string
 	switch {
-	case added.urgency == urgencyRacing:
-		owner = "racing"
-	case added.urgency == urgencyAwaited:
+	case added.urgency != urgencyNone:
 		owner = "urgent " + added.author
 	case added.isRecent:
 		owner = q.extendBurst(added.job, now)
 	default:
 		owner = "backlog " + added.author
 	}
-	added.turn = q.Add(owner, added.sizeBytes, added.acceptTime, added)
+	added.turn = q.selectQueue(added).Add(owner, added.sizeBytes, added.acceptTime, added)
+}
+
+func (q *fairQueue) remove(removed *task) { q.selectQueue(removed).Remove(removed.turn) }
+
+// startNext returns the next job that may run, or nil.
+func (q *fairQueue) startNext() *priority.Job[*task] {
+	if turn := q.racing.Start(); turn != nil {
+		return turn
+	}
+	return q.Start()
+}
+
+func (q *fairQueue) selectQueue(queued *task) *priority.Queue[*task] {
+	if queued.urgency == urgencyRacing {
+		return &q.racing
+	}
+	return &q.Queue
 }
 
 // extendBurst returns the share of the burst that job belongs to.

@@ -2,7 +2,6 @@ package uploader
 
 import (
 	"context"
-	"math"
 	"slices"
 
 	"sitefs/internal/namespace"
@@ -15,12 +14,8 @@ import (
 // per file. It waits until they have been attempted, and names them in Version.predecessors, so that
 // namespace.Apply defers its outcome. journal/directory-order.md has the alternatives.
 
-const (
-	// maxGroupNames bounds the names whose puts appear together.
-	maxGroupNames = 64
-	// maxRehashedBytes bounds the content that is hashed again between an attempt and its put.
-	maxRehashedBytes = 64 << 20
-)
+// maxRehashedBytes bounds the content that is hashed again between an attempt and its put.
+const maxRehashedBytes = 64 << 20
 
 // predecessor is the change that has to appear directly before another, at a different name.
 type predecessor struct {
@@ -137,116 +132,4 @@ func (u *upload) isContentReady(change *record.Change) bool {
 
 func (u *upload) areContentsReady(changes []*record.Change) bool {
 	return !slices.ContainsFunc(changes, func(change *record.Change) bool { return !u.isContentReady(change) })
-}
-
-// groupMember is the prefix of one name's queue that a group stores.
-type groupMember struct {
-	key     namespace.Key
-	entry   *record.Entry
-	changes []*record.Change
-}
-
-// attemptGroup handles a client that alternates between names. Storing its changes one at a time would
-// cost a round trip for each repetition of a name. So this records an attempt for more than the first
-// inOrderCount changes of queue, and for those of other names between them, which then appear together.
-func (u *upload) attemptGroup(r *replica.Reconciliation, queue []*record.Change, inOrderCount int, entry *record.Entry) (next step, isGrouped bool, err error) {
-	for count := len(u.selectPrefix(queue, len(queue), false, entry)); count > inOrderCount; count /= 2 {
-		members, err := u.collectGroup(r, queue[count-1])
-		if err != nil {
-			return nil, false, err
-		}
-		// Names that each stored one change while the other's put is in flight would never form a group.
-		for _, member := range members {
-			if attempted := listAttempted(r.GetQueue(member.key)); attempted != nil && precedes(r, attempted, queue[0]) {
-				u.awaitPredecessor(queue, attempted[0])
-				return nil, true, nil
-			}
-		}
-		if members == nil {
-			continue
-		}
-		if index := slices.IndexFunc(members, func(member *groupMember) bool { return !u.canAttempt(r, member, members) }); index >= 0 {
-			u.awaitMember(r, members[index])
-			continue
-		}
-		for _, member := range members {
-			last := member.changes[len(member.changes)-1]
-			r.Modify(last).GetFile().Attempt = newIntent(member.changes, member.entry)
-		}
-		return replan, true, nil
-	}
-	return nil, false, nil
-}
-
-// precedes reports whether the put of attempted completes without change.
-func precedes(r *replica.Reconciliation, attempted []*record.Change, change *record.Change) bool {
-	return attempted[len(attempted)-1].Id < change.Id && len(listPendingPrerequisites(r, attempted)) == 0
-}
-
-// awaitMember makes the task run again when member, which keeps its group from being attempted, may be ready.
-// Only the name with the group's first change forms it, and that need not be a direct successor of member.
-func (u *upload) awaitMember(r *replica.Reconciliation, member *groupMember) {
-	if member.key == u.task.key {
-		return
-	}
-	u.scheduler.wakeAfterName(successor{job: u.task.job, blockerID: math.MaxUint64}, member.changes[0])
-	for _, prerequisite := range listPendingPrerequisites(r, member.changes) {
-		u.scheduler.wakeAfterChange(u.task.job, prerequisite)
-	}
-}
-
-// collectGroup returns the unattempted changes that must not appear after last, or nil if they have too many names.
-func (u *upload) collectGroup(r *replica.Reconciliation, last *record.Change) (members []*groupMember, err error) {
-	for required := []*record.Change{last}; len(required) > 0; required = required[1:] {
-		key := replica.GetKey(required[0].GetFile())
-		index := slices.IndexFunc(members, func(member *groupMember) bool { return member.key == key })
-		if index < 0 {
-			entry, err := r.GetEntry(key)
-			if err != nil || len(members) == maxGroupNames {
-				return nil, err
-			}
-			index = len(members)
-			members = append(members, &groupMember{key: key, entry: entry})
-		}
-		member, queue := members[index], r.GetQueue(key)
-		count := slices.Index(queue, required[0]) + 1
-		if isTombstone(required[0]) { // A tombstone goes with its replacement.
-			count = min(count+1, len(queue))
-		}
-		if count > countFitting(queue) {
-			return nil, nil
-		}
-		for len(member.changes) < count {
-			member.changes = queue[:len(member.changes)+1]
-			earlier, err := u.findPredecessor(r, member.changes[len(member.changes)-1])
-			if err != nil {
-				return nil, err
-			}
-			if earlier.isBlocking() {
-				required = append(required, earlier.change)
-			}
-		}
-	}
-	return members, nil
-}
-
-// canAttempt reports whether the put of member needs no decision and waits for nothing outside members.
-func (u *upload) canAttempt(r *replica.Reconciliation, member *groupMember, members []*groupMember) bool {
-	queue, last := r.GetQueue(member.key), member.changes[len(member.changes)-1]
-	isRacing := member.entry.GetVersion().GetSaveId() != queue[0].GetFile().BaseSaveId || queue[0].GetFile().IsConflictCopy ||
-		!replica.CanBeHead(queue, len(member.changes), member.entry)
-	isUnfinishedSave := isSaveStep(last) || !isTombstone(last) && namespace.IsTemporary(getVersion(last).Name)
-	if isRacing || isUnfinishedSave || listAttempted(queue) != nil || !u.areContentsReady(member.changes) {
-		return false
-	}
-	for _, prerequisite := range listPendingPrerequisites(r, member.changes) {
-		// A member that others wait for waits for none itself, which rules out cycles.
-		isIndependentMember := func(other *groupMember) bool {
-			return slices.Contains(other.changes, prerequisite) && len(listPendingPrerequisites(r, other.changes)) == 0
-		}
-		if !slices.ContainsFunc(members, isIndependentMember) {
-			return false
-		}
-	}
-	return true
 }

@@ -157,7 +157,7 @@ func (u *upload) planUncertain(r *replica.Reconciliation, queue []*record.Change
 		return func(context.Context) error { return u.verifyNotStored(queue, entry) }, nil
 	}
 	if attemptIndex >= 0 {
-		r.Modify(queue[attemptIndex]).GetFile().Attempt = nil
+		r.Modify(queue[attemptIndex]).GetFile().Attempt = renewAttempt(queue[:attemptIndex+1], entry)
 		return replan, nil
 	}
 	return nil, nil

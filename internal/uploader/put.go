@@ -49,6 +49,10 @@ func (u *upload) newPutStep(r *replica.Reconciliation, changes []*record.Change,
 	if err != nil {
 		return nil, err
 	}
+	embedded, err := u.planEmbeddedPuts(r, changes)
+	if err != nil || len(embedded) > 0 && len(chain) > 0 { // It would embed the puts of chain too.
+		return nil, err
+	}
 	if !hasAttempt(last) && u.areContentsReady(changes) { // The successors of changes can start at once.
 		r.Modify(last).GetFile().Attempt = intent
 	}
@@ -56,6 +60,9 @@ func (u *upload) newPutStep(r *replica.Reconciliation, changes []*record.Change,
 		u.announce(intent, changes)
 		builder := &entryBuilder{upload: u, header: header}
 		object, err := builder.encodeObject(func() error { return builder.build(ctx, head, changes, entry) })
+		if err == nil {
+			object, err = embedPuts(ctx, object, embedded)
+		}
 		if err != nil {
 			return err
 		}
@@ -68,12 +75,7 @@ func (u *upload) newPutStep(r *replica.Reconciliation, changes []*record.Change,
 		if packs := builder.pendingPacks; packs != nil {
 			put.PendingPackIDs, put.WaitForPacks = packs.IDs, packs.Wait
 		}
-		err = u.commit(changes, chain, put)
-		if errors.Is(err, feed.ErrSourceMissing) {
-			u.hasCopyFailed = true
-			return nil
-		}
-		return err
+		return u.commit(changes, chain, len(embedded) == 0, put)
 	}, nil
 }
 

@@ -198,7 +198,7 @@ func (s *scheduler) schedule(job job, level urgency) {
 		if isNewSave := !existing.isRecent && isRecent(job, s.runtime.Now()); level <= existing.urgency && !isNewSave {
 			return
 		}
-		s.queue.Remove(existing.turn)
+		s.queue.remove(existing)
 	}
 	added := &task{job: job, urgency: level}
 	s.tasks[job.target] = added
@@ -207,7 +207,7 @@ func (s *scheduler) schedule(job job, level urgency) {
 }
 
 func (s *scheduler) startQueued() {
-	for turn := s.queue.Start(); turn != nil; turn = s.queue.Start() {
+	for turn := s.queue.startNext(); turn != nil; turn = s.queue.startNext() {
 		s.unplanned = append(s.unplanned, turn.Value)
 		s.tasksStarted.Broadcast()
 	}
@@ -217,7 +217,7 @@ func (s *scheduler) finish(task *task) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.tasks, task.target)
-	s.queue.Remove(task.turn)
+	s.queue.remove(task)
 	if task.rerun != nil {
 		s.schedule(*task.rerun, task.rerunUrgency)
 	}

@@ -1,6 +1,7 @@
 package uploader
 
 import (
+	"math"
 	"slices"
 
 	"sitefs/internal/record"
@@ -12,42 +13,49 @@ import (
 // earlier changes in the directory are stored, except in bulk, where that would be too slow.
 
 const (
-	// bulkChangeCount is the number of a client's pending changes in a directory from which their puts are parallel.
-	bulkChangeCount = 16
-	// bulkTotalChangeCount is the same with the changes of transient names counted too.
-	bulkTotalChangeCount = 4 * bulkChangeCount
+	// bulkNameCount is the number of names with pending changes of one client in a directory from which their puts
+	// are parallel. Transient names do not count.
+	bulkNameCount = 16
+	// The search for those names ends after these numbers of earlier and later changes.
+	maxEarlierChangeCount = 4 * bulkNameCount * maxSavesPerPut
+	maxLaterChangeCount   = 4 * bulkNameCount
 )
 
-// listSerialChanges returns the pending changes that the client of change made in its directory, newest first and
-// without those of transient names, or nil in bulk.
-func listSerialChanges(r *replica.Reconciliation, change *record.Change) (pending []*record.Change, isBulk bool) {
-	totalCount := 0
-	r.VisitClientChanges(change, func(other *record.Change) bool {
-		if totalCount++; !isTransient(getVersion(other).Name) {
-			pending = append(pending, other)
+// listSerialPredecessors returns the last change before firstID of the client of change at each name that is not
+// transient, or nil if that client is changing the directory in bulk.
+func listSerialPredecessors(r *replica.Reconciliation, change *record.Change, firstID uint64) (predecessors []*record.Change) {
+	var names []string
+	remainingCount := maxEarlierChangeCount
+	visit := func(other *record.Change) bool {
+		if name := getVersion(other).Name; !slices.Contains(names, name) && !isTransient(name) {
+			if names = append(names, name); other.Id < firstID {
+				predecessors = append(predecessors, other)
+			}
 		}
-		isBulk = len(pending) == bulkChangeCount || totalCount == bulkTotalChangeCount
-		return !isBulk
-	})
-	if isBulk {
-		return nil, true
+		remainingCount--
+		return len(names) < bulkNameCount && remainingCount > 0
 	}
-	return pending, false
+	if r.VisitClientChanges(change, firstID-1, visit); len(names) > 0 {
+		remainingCount = maxLaterChangeCount
+		r.VisitClientChanges(change, math.MaxUint64, visit)
+	}
+	if len(names) >= bulkNameCount {
+		return nil
+	}
+	return predecessors
 }
 
 // listUnstoredPredecessors returns the changes that must be stored before the put of changes is made.
 func (u *upload) listUnstoredPredecessors(r *replica.Reconciliation, changes []*record.Change) (unstored []*record.Change) {
-	if isTransient(getLastVersion(changes).Name) {
+	if entry, _ := r.GetEntry(replica.GetKey(changes[0].GetFile())); storesOnlyHistory(changes, entry) { // Its plan reports an error.
 		return nil
 	}
 	for index, change := range changes {
 		if index > 0 && change.GetFile().ClientId == changes[index-1].GetFile().ClientId {
 			continue
 		}
-		pending, _ := listSerialChanges(r, change)
-		for _, earlier := range pending {
-			isUnstored := earlier.Id < changes[0].Id && !isDeferred(r, earlier)
-			if isUnstored && !u.scheduler.hasFailed(replica.GetKey(earlier.GetFile())) && !mayAwaitChangeFrom(r, earlier, changes[0].Id) {
+		for _, earlier := range slices.Backward(listSerialPredecessors(r, change, changes[0].Id)) {
+			if !isDeferred(r, earlier) && !u.scheduler.hasFailed(replica.GetKey(earlier.GetFile())) && !mayAwaitChangeFrom(r, earlier, changes[0].Id) {
 				unstored = append(unstored, earlier)
 			}
 		}

@@ -193,6 +193,8 @@ func (u *upload) runSteps(next *plannedStep) {
 		switch {
 		case err == nil || wasCanceled:
 			backoff.Reset()
+		case errors.Is(err, feed.ErrSourceMissing):
+			u.hasCopyFailed = true
 		case cache.IsStoredDamage(err) || errors.Is(err, objectstore.ErrAccessDenied):
 			u.errorCount.Add(1)
 			u.config.Logger.Error("upload failed", "name", task.key.Name, "retry_after", permanentErrorDelay, "error", err)

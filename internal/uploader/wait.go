@@ -19,6 +19,8 @@ type waitState struct {
 	successors map[namespace.Key][]successor
 	// preparedIDs holds the changes whose content has been transferred ahead of their put.
 	preparedIDs map[uint64]bool
+	// blockedTimes holds when each tombstone was first next in order, and its replacement was not.
+	blockedTimes map[uint64]time.Time
 	// claimedIDs holds the directory operations that the task of an earlier one is publishing.
 	claimedIDs map[uint64]bool
 	// failedKeys holds the names whose upload needs an administrator. Later changes do not wait for them.
@@ -46,7 +48,7 @@ type successor struct {
 func newWaitState() waitState {
 	return waitState{
 		dependents: map[uint64][]job{}, successors: map[namespace.Key][]successor{}, preparedIDs: map[uint64]bool{},
-		claimedIDs: map[uint64]bool{}, failedKeys: map[namespace.Key]bool{},
+		claimedIDs: map[uint64]bool{}, failedKeys: map[namespace.Key]bool{}, blockedTimes: map[uint64]time.Time{},
 		damageTimes: map[saveReference]time.Time{}, temporaryUseTimes: map[uint64]time.Time{},
 	}
 }
@@ -87,6 +89,16 @@ func (s *scheduler) isBlocking(changes []*record.Change) bool {
 	defer s.mu.Unlock()
 	last := changes[len(changes)-1]
 	return slices.ContainsFunc(s.successors[replica.GetKey(last.GetFile())], func(waiter successor) bool { return waiter.blockerID <= last.Id })
+}
+
+// recordBlocked returns the time of its first call for tombstone.
+func (s *scheduler) recordBlocked(tombstone *record.Change, now time.Time) time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.blockedTimes[tombstone.Id].IsZero() {
+		s.blockedTimes[tombstone.Id] = now
+	}
+	return s.blockedTimes[tombstone.Id]
 }
 
 func (s *scheduler) markPrepared(change *record.Change) {
@@ -251,6 +263,7 @@ func (s *scheduler) OnChangeRemoved(change *record.Change, isRetired bool) {
 	}
 	delete(s.dependents, change.Id)
 	delete(s.preparedIDs, change.Id)
+	delete(s.blockedTimes, change.Id)
 	delete(s.failedKeys, key)
 	if file := change.GetFile(); !file.GetIsMetadataOnly() {
 		delete(s.damageTimes, saveReference{key, file.GetVersion().GetSaveId()})

@@ -1,0 +1,87 @@
+package feed
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
+)
+
+// An entry object can embed the puts of its predecessors. If their gateway is cut off, a resolver makes those
+// puts instead of fencing them, so all of them appear together.
+
+// EmbedPuts returns the entry object with puts, which are in its directory and are to be made in that order.
+func EmbedPuts(object []byte, puts []EntryPut) ([]byte, error) {
+	if len(puts) == 0 {
+		return object, nil
+	}
+	header, payload, err := record.DecodeEntryObject(object)
+	if err != nil {
+		return nil, err
+	}
+	head := header.Head
+	payload = slices.Clip(payload)
+	for _, put := range puts {
+		embedded, _, err := record.DecodeEntryHeader(put.Object)
+		if err != nil {
+			return nil, err
+		}
+		for _, manifest := range embedded.Manifests {
+			if hasPackChunk(manifest) { // The collector must know of its packs once the outer object is stored.
+				header.Manifests = append(header.Manifests, manifest)
+			}
+		}
+		head.Predecessors = slices.DeleteFunc(head.Predecessors, func(reference *record.PutReference) bool { return reference.Name == put.Intent.Name })
+		head.Predecessors = append(head.Predecessors, &record.PutReference{
+			Name: put.Intent.Name, BaseGeneration: put.Intent.BaseGeneration, ExpectedEtag: put.Intent.ExpectedEtag,
+			ObjectOffset: uint32(len(payload)), ObjectSize: uint32(len(put.Object)),
+		})
+		payload = append(payload, put.Object...)
+	}
+	return record.EncodeEntryObject(header, payload), nil
+}
+
+// EmbedsPut reports whether the object of outcome, which may be nil, embeds a put for intent.
+func EmbedsPut(outcome *record.Entry, intent *record.Intent) bool {
+	return slices.ContainsFunc(outcome.GetVersion().GetPredecessors(), func(reference *record.PutReference) bool {
+		isSameBase := reference.ObjectSize > 0 && reference.BaseGeneration == intent.BaseGeneration
+		return isSameBase && namespace.NewKey(outcome.DirectoryId, reference.Name) == getIntentKey(intent)
+	})
+}
+
+// completeOrFence is fenceEntry, after making the put for intent if a deferred outcome embeds one.
+func (c *Client) completeOrFence(ctx context.Context, intent *record.Intent) (*record.Entry, error) {
+	intents, err := c.config.Index.ListOpenIntents()
+	if err != nil {
+		return nil, fmt.Errorf("list open intents: %w", err)
+	}
+	if index := slices.IndexFunc(intents, func(open *record.Intent) bool { return EmbedsPut(open.DeferredOutcome, intent) }); index >= 0 {
+		// Damage must not keep the intent open for ever.
+		if err := c.commitEmbeddedPuts(ctx, intents[index].DeferredOutcome); err != nil && !isMissingOrCorrupt(err) {
+			return nil, err
+		}
+	}
+	return c.fenceEntry(ctx, intent)
+}
+
+func (c *Client) commitEmbeddedPuts(ctx context.Context, outcome *record.Entry) error {
+	_, _, payload, err := c.readEntryObject(ctx, namespace.GetEntryKey(outcome).ObjectKey(), outcome.VersionId)
+	if err != nil {
+		return err
+	}
+	var puts []EntryPut
+	for _, reference := range outcome.Version.Predecessors {
+		end := int(reference.ObjectOffset) + int(reference.ObjectSize)
+		if end > len(payload) {
+			return fmt.Errorf("%w: the embedded object of %q ends at %d, beyond the payload's %d bytes", record.ErrCorrupt, reference.Name, end, len(payload))
+		}
+		if reference.ObjectSize > 0 {
+			intent := &record.Intent{DirectoryId: outcome.DirectoryId, Name: reference.Name, BaseGeneration: reference.BaseGeneration, ExpectedEtag: reference.ExpectedEtag}
+			puts = append(puts, EntryPut{Intent: intent, Key: getIntentKey(intent).ObjectKey(), Object: payload[reference.ObjectOffset:end]})
+		}
+	}
+	_, err = c.CommitChain(ctx, puts...)
+	return err
+}

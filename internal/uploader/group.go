@@ -1,0 +1,247 @@
+package uploader
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"sitefs/internal/cache"
+	"sitefs/internal/feed"
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
+	"sitefs/internal/replica"
+)
+
+const (
+	// maxGroupNames bounds the names whose puts appear together.
+	maxGroupNames = 64
+	// maxEmbeddedBytes bounds the inline content of a group whose first put embeds the others.
+	maxEmbeddedBytes = bulkNameCount * smallFileBytes
+)
+
+// groupMember is the prefix of one name's queue that a group stores.
+type groupMember struct {
+	key     namespace.Key
+	entry   *record.Entry
+	changes []*record.Change
+}
+
+// attemptGroup handles a client that alternates between names. Storing its changes one at a time would
+// cost a round trip for each repetition of a name. So this records an attempt for more than the first
+// inOrderCount changes of queue, and for those of other names between them, which then appear together.
+func (u *upload) attemptGroup(r *replica.Reconciliation, queue []*record.Change, inOrderCount int, entry *record.Entry) (next step, isGrouped bool, err error) {
+	for count := len(u.selectPrefix(queue, len(queue), false, entry)); count > inOrderCount; count = (count + inOrderCount) / 2 {
+		members, err := u.collectGroup(r, queue[count-1])
+		if err != nil {
+			return nil, false, err
+		}
+		// Names that each stored one change while the other's put is in flight would never form a group.
+		for _, member := range members {
+			if attempted := listAttempted(r.GetQueue(member.key)); attempted != nil && precedes(r, attempted, queue[0]) {
+				u.awaitPredecessor(queue, attempted[0])
+				return nil, true, nil
+			}
+		}
+		if members == nil || exceedsEmbeddedBytes(members) {
+			continue
+		}
+		if index := slices.IndexFunc(members, func(member *groupMember) bool { return !u.canAttempt(r, member, members) }); index >= 0 {
+			u.awaitMember(r, members[index])
+			continue
+		}
+		for _, member := range members {
+			last := member.changes[len(member.changes)-1]
+			r.Modify(last).GetFile().Attempt = newIntent(member.changes, member.entry)
+		}
+		return replan, true, nil
+	}
+	return nil, false, nil
+}
+
+// precedes reports whether the put of attempted completes without change.
+func precedes(r *replica.Reconciliation, attempted []*record.Change, change *record.Change) bool {
+	return attempted[len(attempted)-1].Id < change.Id && len(listPendingPrerequisites(r, attempted)) == 0
+}
+
+// awaitMember makes the task run again when member, which keeps its group from being attempted, may be ready.
+// Only the name with the group's first change forms it, and that need not be a direct successor of member.
+func (u *upload) awaitMember(r *replica.Reconciliation, member *groupMember) {
+	if member.key == u.task.key {
+		return
+	}
+	u.scheduler.wakeAfterName(successor{job: u.task.job, blockerID: math.MaxUint64}, member.changes[0])
+	for _, prerequisite := range listPendingPrerequisites(r, member.changes) {
+		u.scheduler.wakeAfterChange(u.task.job, prerequisite)
+	}
+}
+
+// collectGroup returns the unattempted changes that must not appear after last, or nil if they have too many names.
+func (u *upload) collectGroup(r *replica.Reconciliation, last *record.Change) (members []*groupMember, err error) {
+	for required := []*record.Change{last}; len(required) > 0; required = required[1:] {
+		key := replica.GetKey(required[0].GetFile())
+		index := slices.IndexFunc(members, func(member *groupMember) bool { return member.key == key })
+		if index < 0 {
+			entry, err := r.GetEntry(key)
+			if err != nil || len(members) == maxGroupNames {
+				return nil, err
+			}
+			index = len(members)
+			members = append(members, &groupMember{key: key, entry: entry})
+		}
+		member, queue := members[index], r.GetQueue(key)
+		count := slices.Index(queue, required[0]) + 1
+		if isTombstone(required[0]) { // A tombstone goes with its replacement.
+			count = min(count+1, len(queue))
+		}
+		if count > countFitting(queue) {
+			return nil, nil
+		}
+		for len(member.changes) < count {
+			member.changes = queue[:len(member.changes)+1]
+			earlier, err := u.findPredecessor(r, member.changes[len(member.changes)-1])
+			if err != nil {
+				return nil, err
+			}
+			if earlier.isBlocking() {
+				required = append(required, earlier.change)
+			}
+		}
+	}
+	return members, nil
+}
+
+// canAttempt reports whether the put of member needs no decision and waits for nothing outside members.
+func (u *upload) canAttempt(r *replica.Reconciliation, member *groupMember, members []*groupMember) bool {
+	queue, last := r.GetQueue(member.key), member.changes[len(member.changes)-1]
+	isRacing := member.entry.GetVersion().GetSaveId() != queue[0].GetFile().BaseSaveId || queue[0].GetFile().IsConflictCopy ||
+		!replica.CanBeHead(queue, len(member.changes), member.entry)
+	isUnfinishedSave := isSaveStep(last) || !isTombstone(last) && namespace.IsTemporary(getVersion(last).Name)
+	if isRacing || isUnfinishedSave || listAttempted(queue) != nil || !u.areContentsReady(member.changes) {
+		return false
+	}
+	for _, prerequisite := range listPendingPrerequisites(r, member.changes) {
+		// A member that others wait for waits for none itself, which rules out cycles.
+		isIndependentMember := func(other *groupMember) bool {
+			return slices.Contains(other.changes, prerequisite) && len(listPendingPrerequisites(r, other.changes)) == 0
+		}
+		if !slices.ContainsFunc(members, isIndependentMember) {
+			return false
+		}
+	}
+	return true
+}
+
+// exceedsEmbeddedBytes reports whether members are few enough for one object to embed them, but too large.
+func exceedsEmbeddedBytes(members []*groupMember) bool {
+	var inlineBytes int64
+	for _, member := range members {
+		for _, change := range member.changes {
+			if size := getVersion(change).Content.GetSize(); isSave(change) && size <= smallFileBytes {
+				inlineBytes += size
+			}
+		}
+	}
+	return len(members) <= bulkNameCount && inlineBytes > maxEmbeddedBytes
+}
+
+// No order of a group's puts shows only states that the client has had. So the first one embeds the entry objects
+// of the others, and whoever would fence one of those makes their puts instead.
+//
+// Invariant: the other puts start only once the feed has the outcome of the first, so that no gateway sees one of
+// their intents without it.
+
+// listEmbeddedMembers returns the puts that the put of changes has to embed, in an order that their prerequisites
+// permit. It returns nil unless that is the first put of a group.
+func (u *upload) listEmbeddedMembers(r *replica.Reconciliation, changes []*record.Change) ([]*groupMember, error) {
+	if !hasAttempt(changes[len(changes)-1]) || r.FormatVersion() < namespace.FormatVersion2 {
+		return nil, nil
+	}
+	members, isGroup := []*groupMember{{key: u.task.key, changes: changes}}, false
+	for index := 0; index < len(members); index++ {
+		for _, change := range members[index].changes {
+			earlier, err := u.findPredecessor(r, change)
+			if err != nil || len(members) > bulkNameCount {
+				return nil, err
+			}
+			if earlier.attempt == nil {
+				continue
+			}
+			key := replica.GetKey(earlier.change.GetFile())
+			isGroup = isGroup || key == u.task.key
+			if !slices.ContainsFunc(members, func(member *groupMember) bool { return member.key == key }) {
+				members = append(members, &groupMember{key: key, changes: listAttempted(r.GetQueue(key))})
+			}
+		}
+	}
+	embedsOwnPut := func(member *groupMember) bool {
+		return feed.EmbedsPut(r.GetDeferredOutcome(member.key), getAttempt(changes))
+	}
+	if !isGroup || slices.ContainsFunc(members, embedsOwnPut) {
+		return nil, nil
+	}
+	return sortUnstoredMembers(r, members[1:], changes)
+}
+
+// sortUnstoredMembers returns those of members that can be put after first, each after its prerequisites.
+func sortUnstoredMembers(r *replica.Reconciliation, members []*groupMember, first []*record.Change) (sorted []*groupMember, err error) {
+	stored := slices.Clone(first)
+	isUnstored := func(change *record.Change) bool { return !slices.Contains(stored, change) }
+	isReady := func(member *groupMember) bool {
+		return !slices.ContainsFunc(listPendingPrerequisites(r, member.changes), isUnstored)
+	}
+	for index := slices.IndexFunc(members, isReady); index >= 0; index = slices.IndexFunc(members, isReady) {
+		member := members[index]
+		if member.entry, err = r.GetEntry(member.key); err != nil {
+			return nil, err
+		}
+		if r.GetDeferredOutcome(member.key) == nil && !isDecided(member.changes, member.entry) {
+			sorted = append(sorted, member)
+			stored = append(stored, member.changes...)
+		}
+		members = slices.Delete(members, index, index+1)
+	}
+	return sorted, nil
+}
+
+// putBuilder builds a put that has been planned.
+type putBuilder func(context.Context) (feed.EntryPut, error)
+
+// planEmbeddedPuts returns a builder for each of listEmbeddedMembers.
+func (u *upload) planEmbeddedPuts(r *replica.Reconciliation, changes []*record.Change) (builders []putBuilder, err error) {
+	members, err := u.listEmbeddedMembers(r, changes)
+	for _, member := range members {
+		// The task counts as backlog, and copies nothing, so the object needs no help from this gateway.
+		other := &upload{Uploader: u.Uploader, task: &task{job: newJob(member.changes[0])}, runContext: u.runContext, hasCopyFailed: true}
+		intent := getAttempt(member.changes)
+		header, err := other.newHeader(r, intent.Name, member.entry)
+		if err != nil {
+			return nil, err
+		}
+		head, err := other.newHead(r, member.changes, member.entry)
+		if err != nil {
+			return nil, err
+		}
+		builders = append(builders, func(ctx context.Context) (feed.EntryPut, error) {
+			builder := &entryBuilder{upload: other, header: header}
+			object, err := builder.encodeObject(func() error { return builder.build(ctx, head, member.changes, member.entry) })
+			return feed.EntryPut{Intent: intent, Object: object}, err
+		})
+	}
+	return builders, err
+}
+
+// embedPuts returns object with the puts of builders.
+func embedPuts(ctx context.Context, object []byte, builders []putBuilder) ([]byte, error) {
+	var puts []feed.EntryPut
+	for _, build := range builders {
+		put, err := build(ctx)
+		if cache.IsStoredDamage(err) { // Later changes overtake a put that waits for a repair.
+			break
+		}
+		if err != nil {
+			return nil, err
+		}
+		puts = append(puts, put)
+	}
+	return feed.EmbedPuts(object, puts)
+}
