@@ -58,7 +58,9 @@ func isNewHead(entry *record.Entry, queue []*record.Change) bool {
 		return false
 	}
 	// The fence of an absent key is a tombstone without a time, and a conflict copy has no base.
-	if head.IsTombstone && (head.SaveTime == 0 || entry.Generation <= first.SeenGeneration) {
+	// The collector replaces an old tombstone by one without content.
+	isCollected := head.Replaced == nil && !first.BaseWasLive
+	if head.IsTombstone && (head.SaveTime == 0 || isCollected || entry.Generation <= first.SeenGeneration) {
 		return false
 	}
 	return !slices.ContainsFunc(queue, func(change *record.Change) bool { return change.GetFile().Version.SaveId == head.SaveId })
