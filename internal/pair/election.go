@@ -22,6 +22,8 @@ const (
 	uncertaintyTimeout = 5 * time.Second
 	// restartTimeout is how long a member that was not running leaves such a primary to update the record.
 	restartTimeout = 10 * time.Second
+	// diskStallTimeout is how long a primary waits for its own disk before it leaves the office to its standby.
+	diskStallTimeout = 10 * time.Second
 	// A primary without a standby rewrites the record every renewalInterval, and counts as lost after orphanTimeout.
 	renewalInterval = time.Minute
 	orphanTimeout   = 3 * renewalInterval
@@ -101,6 +103,9 @@ type facts struct {
 	claimID uint64
 	// synchronousSessionNumber is that of the primary's session if its standby has a whole copy, and otherwise 0.
 	synchronousSessionNumber uint64
+	// diskStall is for how long the primary's disk has been in a sync that the standby's has finished.
+	diskStall     time.Duration
+	hasSyncFailed bool
 	// isStopping follows actionStop and actionAbort, and isAborted the latter.
 	isStopping, isAborted bool
 }
@@ -156,10 +161,12 @@ func decideAsPrimary(f facts) action {
 	isStandbyRequired := own.Standing == standingCurrent
 	hasLostStandby := isStandbyRequired && f.synchronousSessionNumber != own.SessionNumber
 	isHandoverDue := f.peer.GetRequestsHandover() && f.self.UnprotectedReason == ""
+	isDiskFaulty := f.hasSyncFailed || f.diskStall >= diskStallTimeout
+	canStandbyTakeOver := f.self.UnprotectedReason == "" && f.storeSilence < storeTimeout
 	switch {
 	case f.isAborted:
 		return actionNone
-	case f.isSuperseded() || f.hasFailed:
+	case f.isSuperseded(), f.hasFailed, isDiskFaulty && canStandbyTakeOver:
 		return actionAbort
 	case !f.isStopping && (f.self.IsLeaving || isHandoverDue):
 		return actionStop

@@ -76,7 +76,7 @@ type request struct {
 	link *link
 	// done is set by the response or by the end of the link.
 	done       platform.Event
-	isAnswered bool
+	isAnswered atomic.Bool
 	response   []byte
 }
 
@@ -150,7 +150,7 @@ func (l *link) completeRequest(requestID uint64, response []byte) {
 	defer l.mu.Unlock()
 	if r := l.requests[requestID]; r != nil {
 		delete(l.requests, requestID)
-		r.isAnswered = true
+		r.isAnswered.Store(true)
 		r.response = slices.Clone(response)
 		r.done.Set()
 	}
@@ -166,7 +166,7 @@ func (r *request) wait(timeout time.Duration) error {
 
 // waitForLink is wait for as long as the link lasts.
 func (r *request) waitForLink() error {
-	if _ = r.done.Wait(context.Background()); !r.isAnswered {
+	if _ = r.done.Wait(context.Background()); !r.isAnswered.Load() {
 		return errLinkClosed
 	}
 	return nil

@@ -158,6 +158,9 @@ func (m *Member) runElection(ctx context.Context) {
 			m.maintainTerm(f)
 		}
 		m.decided.Broadcast()
+		if f.self.IsLeaving && f.self.Copy.Standing == standingStale {
+			m.leaveSession()
+		}
 		if isActive := Role(f.self.Role) == RolePrimary || Role(f.self.Role) == RoleRecovering; isActive || !f.self.IsLeaving {
 			leaveDeadline = m.getTime() + handoverTimeout
 		} else if (isHandoverComplete(f) || m.getTime() >= leaveDeadline) && m.leaveSession() {
@@ -234,6 +237,10 @@ func (m *Member) gatherFacts() facts {
 		f.isStopping = a.ctx.Err() != nil
 		f.isAborted = a.isAborted
 		f.synchronousSessionNumber = a.getSynchronousSessionNumber()
+	}
+	if m.role == RolePrimary {
+		f.diskStall, f.hasSyncFailed = m.activity.mirror.getDiskHealth(m.runtime.Now())
+		f.diskStall = min(f.diskStall, now-m.runningSince)
 	}
 	return f
 }

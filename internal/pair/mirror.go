@@ -4,6 +4,8 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"syscall"
+	"time"
 
 	"sitefs/internal/kv"
 	"sitefs/internal/pair/pairpb"
@@ -33,6 +35,9 @@ type mirror struct {
 
 	mu        sync.Mutex
 	openFiles map[string]*sharedFile
+	// localSyncs has the start time of each running sync of this member's disk, by its request to the standby.
+	localSyncs    map[*request]time.Time
+	hasSyncFailed bool
 }
 
 // getSession returns nil unless a session is open.
@@ -49,29 +54,66 @@ func (m *mirror) send(queue priority, header *pairpb.Header, body ...[]byte) {
 	}
 }
 
-// startSync sends a request to the standby. The result blocks until the caller may count it as done.
-func (m *mirror) startSync(queue priority, header *pairpb.Header, body ...[]byte) (wait func() error) {
+// standbySync is a sync that has been sent to a synchronous standby. The zero value stands for none.
+type standbySync struct {
+	session *session
+	request *request
+	timeout time.Duration
+}
+
+func (m *mirror) startSync(queue priority, header *pairpb.Header, body ...[]byte) standbySync {
 	s := m.session.Load()
 	if s == nil {
-		return skipWait
+		return standbySync{}
 	}
-	sent := s.link.sendRequest(queue, header, body...)
-	if !s.isSynchronous.Load() {
-		return skipWait // The request precedes KIND_COMPLETE, which waits for it.
-	}
-	return func() error {
-		timeout := syncTimeout
-		if queue == priorityBlob {
-			timeout = bulkTimeout
-		}
-		if sent.wait(timeout) != nil {
-			return s.waitForRelease()
-		}
-		return nil
+	switch sent := s.link.sendRequest(queue, header, body...); {
+	case !s.isSynchronous.Load():
+		return standbySync{} // The request precedes KIND_COMPLETE, which waits for it.
+	case queue == priorityBlob:
+		return standbySync{s, sent, bulkTimeout}
+	default:
+		return standbySync{s, sent, syncTimeout}
 	}
 }
 
-func skipWait() error { return nil }
+// wait returns nil once the standby has confirmed the sync, or cannot take over without it.
+func (s standbySync) wait() error {
+	if s.session == nil || s.request.wait(s.timeout) == nil {
+		return nil
+	}
+	return s.session.waitForRelease()
+}
+
+// syncBoth syncs the local disk while the standby syncs its own.
+func (m *mirror) syncBoth(syncLocal func() error, remote standbySync) error {
+	if remote.session == nil {
+		return syncLocal()
+	}
+	m.mu.Lock()
+	m.localSyncs[remote.request] = remote.session.link.runtime.Now()
+	m.mu.Unlock()
+	err := syncLocal()
+	m.mu.Lock()
+	delete(m.localSyncs, remote.request)
+	m.hasSyncFailed = m.hasSyncFailed || err != nil && !errors.Is(err, syscall.ENOSPC)
+	m.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return remote.wait()
+}
+
+// getDiskHealth returns the duration of the longest running sync that the standby's disk has finished.
+func (m *mirror) getDiskHealth(now time.Time) (stall time.Duration, hasFailed bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for remote, startTime := range m.localSyncs {
+		if remote.isAnswered.Load() {
+			stall = max(stall, now.Sub(startTime))
+		}
+	}
+	return stall, m.hasSyncFailed
+}
 
 // replicateFeed is site.Membership.ReplicateFeed.
 func (m *mirror) replicateFeed(position uint64, batches []*record.Batch, lastHash []byte) (wait func() error) {
@@ -80,7 +122,7 @@ func (m *mirror) replicateFeed(position uint64, batches []*record.Batch, lastHas
 	defer m.feedMu.Unlock()
 	m.feedPosition = position
 	m.feed.add(position, len(batches), encoded)
-	return m.startSync(priorityJournal, &pairpb.Header{Kind: pairpb.Header_KIND_UPDATE_FEED}, encoded)
+	return m.startSync(priorityJournal, &pairpb.Header{Kind: pairpb.Header_KIND_UPDATE_FEED}, encoded).wait
 }
 
 // mirroredState is the local state of a primary.
@@ -102,13 +144,5 @@ func (s mirroredState) Write(batch *kv.Batch) error {
 func (s mirroredState) Ingest(batch *kv.Batch) error { return s.Write(batch) }
 
 func (s mirroredState) Sync() error {
-	return syncBoth(s.Store.Sync, s.mirror.startSync(priorityJournal, &pairpb.Header{Kind: pairpb.Header_KIND_SYNC_STATE}))
-}
-
-// syncBoth syncs the local disk while the standby syncs its own.
-func syncBoth(syncLocal, waitForStandby func() error) error {
-	if err := syncLocal(); err != nil {
-		return err
-	}
-	return waitForStandby()
+	return s.mirror.syncBoth(s.Store.Sync, s.mirror.startSync(priorityJournal, &pairpb.Header{Kind: pairpb.Header_KIND_SYNC_STATE}))
 }

@@ -131,7 +131,7 @@ func (d mirroredDisk) SyncDirectory(name string) error {
 	if !isReplicatedDirectory(name) {
 		return syncLocal()
 	}
-	return syncBoth(syncLocal, d.mirror.startSync(getPriority(name), &pairpb.Header{Kind: pairpb.Header_KIND_SYNC_DIRECTORY, Name: name}))
+	return d.mirror.syncBoth(syncLocal, d.mirror.startSync(getPriority(name), &pairpb.Header{Kind: pairpb.Header_KIND_SYNC_DIRECTORY, Name: name}))
 }
 
 type mirroredFile struct {
@@ -185,13 +185,13 @@ func (f *mirroredFile) StartWriteback(offset, length int64) {
 }
 
 func (f *mirroredFile) Sync() error {
-	waitForStandby := skipWait
+	var remote standbySync
 	f.shared.mu.Lock()
 	if name := f.shared.name; name != "" {
-		waitForStandby = f.mirror.startSync(f.shared.priority, &pairpb.Header{Kind: pairpb.Header_KIND_SYNC_FILE, Name: name})
+		remote = f.mirror.startSync(f.shared.priority, &pairpb.Header{Kind: pairpb.Header_KIND_SYNC_FILE, Name: name})
 	}
 	f.shared.mu.Unlock()
-	return syncBoth(f.File.Sync, waitForStandby)
+	return f.mirror.syncBoth(f.File.Sync, remote)
 }
 
 func (f *mirroredFile) Close() error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -18,9 +19,8 @@ import (
 // one with the primary's writes is still heard on the other.
 
 const (
-	dialTimeout = 2 * time.Second
-	// linkTimeout ends a connection that is silent although the other is not.
-	linkTimeout = 30 * time.Second
+	dialTimeout         = 2 * time.Second
+	linkWarningInterval = 30 * time.Second
 )
 
 // peerState is what the heartbeats have told a member. Times are since the start of its process.
@@ -56,26 +56,27 @@ func (m *Member) getPeer() *pairpb.Announcement {
 	return m.peer.announcement
 }
 
+// sendHeartbeat does nothing while an aborted term is closing, which a stalled disk can delay for ever.
 func (m *Member) sendHeartbeat(l *link) {
 	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.activity != nil && m.activity.isAborted {
+		return
+	}
 	m.lastHeartbeatTime = max(m.getTime(), m.lastHeartbeatTime+1)
 	heartbeat := &pairpb.Heartbeat{
 		Announcement: m.getAnnouncement(), Sent: &pairpb.Timestamp{ProcessId: m.processID, Nanoseconds: int64(m.lastHeartbeatTime)}, Echo: m.peer.sent,
 	}
-	m.mu.Unlock()
 	l.send(priorityControl, &pairpb.Header{Kind: pairpb.Header_KIND_HEARTBEAT}, marshal(heartbeat))
 }
 
-// sendHeartbeats returns an error once the peer or l, whose last message came at receivedAt, is silent.
-func (m *Member) sendHeartbeats(l *link, receivedAt *atomic.Int64) error {
-	for startTime := m.getTime(); l.ctx.Err() == nil; {
+// sendHeartbeats returns an error once l is silent. waitingSince is when its receiver began to wait for a message.
+func (m *Member) sendHeartbeats(l *link, waitingSince *atomic.Int64) error {
+	for l.ctx.Err() == nil {
 		changed := m.announcementChanged.Next()
 		m.sendHeartbeat(l)
 		platform.WaitTimeout(l.ctx, m.runtime, changed, heartbeatInterval)
-		m.mu.Lock()
-		now, heardAt := m.getTime(), max(startTime, m.peer.heardAt)
-		m.mu.Unlock()
-		if now-heardAt >= leaseDuration || now-time.Duration(receivedAt.Load()) >= linkTimeout {
+		if m.getTime()-time.Duration(waitingSince.Load()) >= leaseDuration {
 			return errors.New("the peer is silent")
 		}
 	}
@@ -129,23 +130,23 @@ func (m *Member) receiveHeartbeat(body []byte) error {
 
 // runLink exchanges heartbeats and passes other requests to handle, until the link fails.
 func (m *Member) runLink(l *link, handle func(*pairpb.Header, []byte) error) error {
-	var receivedAt atomic.Int64
-	receivedAt.Store(int64(m.getTime()))
+	var waitingSince atomic.Int64
+	waitingSince.Store(math.MaxInt64)
 	tasks := platform.NewGroup(m.runtime)
 	l.startTask(tasks, l.sendQueued)
-	l.startTask(tasks, func() error { return m.sendHeartbeats(l, &receivedAt) })
+	l.startTask(tasks, func() error { return m.sendHeartbeats(l, &waitingSince) })
 	l.startTask(tasks, func() error { return m.runtime.NewEvent().Wait(l.ctx) }) // Only Close ends a blocked Send.
 	l.startTask(tasks, func() error {
 		for isIdentified := false; ; isIdentified = true {
+			waitingSince.Store(int64(m.getTime()))
 			message, err := l.conn.Receive()
-			if err != nil {
+			if waitingSince.Store(math.MaxInt64); err != nil {
 				return err
 			}
 			header, body, err := decodeMessage(message)
 			switch {
 			case err != nil:
 			case header.Kind == pairpb.Header_KIND_HEARTBEAT:
-				receivedAt.Store(int64(m.getTime()))
 				err = m.receiveHeartbeat(body)
 			case !isIdentified:
 				err = fmt.Errorf("the first message has kind %s, expected a heartbeat", header.Kind)
@@ -186,7 +187,7 @@ func (m *Member) dialPeer(ctx context.Context) error {
 		m.mu.Lock()
 		if ctx.Err() == nil && (m.peer.lastError == nil || m.peer.confirmedAt > m.lastLinkWarningTime) {
 			m.logger.Warn("no connection to the peer", "error", err)
-			m.lastLinkWarningTime = m.getTime() + linkTimeout
+			m.lastLinkWarningTime = m.getTime() + linkWarningInterval
 		}
 		m.outbound = nil
 		m.peer.lastError = err

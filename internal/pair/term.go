@@ -109,7 +109,7 @@ func (m *Member) startTerm(f facts) error {
 		return err
 	}
 	a := &activity{
-		mirror:     &mirror{disk: disk, state: config.State, feed: &m.feed, openFiles: map[string]*sharedFile{}},
+		mirror:     &mirror{disk: disk, state: config.State, feed: &m.feed, openFiles: map[string]*sharedFile{}, localSyncs: map[*request]time.Time{}},
 		itemSender: &itemSender{changed: platform.NewSignal(m.runtime)}, sessionTasks: platform.NewGroup(m.runtime),
 		sessionBackoff: platform.Backoff{Minimum: minSessionInterval, Maximum: maxSessionInterval},
 	}

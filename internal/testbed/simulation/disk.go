@@ -45,6 +45,9 @@ func (g *gatewayMachine) onDiskOperation(owner *process, isSync bool) error {
 	if isSync {
 		g.scheduler.Sleep(g.drawDuration(100*time.Microsecond, g.maxSyncDuration))
 	}
+	for isSync && g.isDiskStalled && !owner.isDead {
+		g.scheduler.Sleep(100 * time.Millisecond)
+	}
 	if owner.isDead {
 		return nil
 	}

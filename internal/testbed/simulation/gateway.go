@@ -21,7 +21,7 @@ type gatewayMachine struct {
 	maxSyncDuration time.Duration
 	hasSmallCache   bool
 	diskHistory
-	isDiskFull bool
+	isDiskFull, isDiskStalled bool
 	// run is the body of each process, and onKilled, which may be nil, follows its death.
 	run      func(*process, site.Config) error
 	onKilled func()

@@ -29,7 +29,7 @@ func (u *hiddenUpdate) isHidden(now time.Duration) bool {
 	if u == nil || u.wasInterrupted {
 		return false
 	}
-	return u.isComplete || !u.process.isDead && now-u.lastWriteTime < maxHiddenIdleTime
+	return u.isComplete || !u.process.isDead && !u.process.isReplaced && now-u.lastWriteTime < maxHiddenIdleTime
 }
 
 // updateExclusively rewrites a file in several flushed steps, as a database or a write-through copy does.

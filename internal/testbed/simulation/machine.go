@@ -51,6 +51,8 @@ type process struct {
 	stop       context.CancelFunc
 	// term is set for the process of an office with a pair.
 	term *term
+	// isReplaced is set once the other member has opened the site, which disconnects this term's writers.
+	isReplaced bool
 }
 
 func (m *machine) startProcess() *process {

@@ -121,6 +121,7 @@ func (c pairConnection) Send(messages [][]byte) (err error) {
 
 // serve does for a term what package gateway does.
 func (m *memberMachine) serve(ctx context.Context, owner *process, started pair.Term) (err error) {
+	m.replacePeer()
 	opened, err := site.Open(started.Site)
 	defer func() {
 		if !owner.isDead { // The clients of a dead process go on with its copy of the disks.
@@ -144,6 +145,12 @@ func (m *memberMachine) serve(ctx context.Context, owner *process, started pair.
 		}
 		return nil
 	})
+}
+
+func (m *memberMachine) replacePeer() {
+	if m.peer.term != nil && !m.process.isDead {
+		m.peer.term.process.isReplaced = true
+	}
 }
 
 func (m *memberMachine) beginTerm(opened *site.Site, started pair.Term) *term {
@@ -201,6 +208,8 @@ func (p *officePair) watch() {
 		for _, m := range p.members {
 			if m.term != nil && !m.process.IsPaused() {
 				p.observeStatus(m)
+			} else if m.member != nil && !m.process.IsPaused() && m.member.GetStatus().Role == pair.RoleRecovering {
+				m.replacePeer()
 			}
 		}
 	}

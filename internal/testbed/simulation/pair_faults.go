@@ -21,6 +21,7 @@ var memberFaults = []fault[*memberMachine]{
 	{"crash", func(m *memberMachine) func() { return m.scheduleCrash(false) }},
 	{"power loss", func(m *memberMachine) func() { return m.scheduleCrash(true) }},
 	{"failing sync", (*memberMachine).failSync},
+	{"stalled disk", (*memberMachine).stallDisk},
 	{"full disk", (*memberMachine).fillDisk},
 	{"lost index", (*memberMachine).loseIndex},
 	{"old or empty disk", (*memberMachine).replaceMemberDisk},
@@ -82,6 +83,11 @@ func partitionLink(link *machine) (repair func()) {
 func (m *memberMachine) cutPower() func() {
 	m.kill(true)
 	return m.start
+}
+
+func (m *memberMachine) stallDisk() func() {
+	m.isDiskStalled = true
+	return func() { m.isDiskStalled = false }
 }
 
 func (m *memberMachine) replaceMemberDisk() func() {
