@@ -20,6 +20,7 @@ const (
 	tableConflicts     = 'k' // Name key of a live conflict copy: empty.
 	tableFileLocations = 'm' // ID of a renamed file or document: its name key.
 	tableOperations    = 'o' // ID of a directory move, removal or void make: empty.
+	tableRevocations   = 'q' // ID of a replaced file, or of a document at a name: its last access rights.
 	tableReports       = 'r' // Report ID: report.
 	tableDescriptors   = 's' // Descriptor ID: security descriptor.
 	tableTombstones    = 't' // Name key: tombstone.

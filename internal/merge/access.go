@@ -133,3 +133,11 @@ func findNewGrants(granting, other accessSide) (grants map[security.ACE]uint32, 
 	}
 	return grants, true
 }
+
+// LacksRevocation reports whether other lists a revocation that metadata has not seen. Either may be nil.
+func LacksRevocation(metadata, other *record.Metadata) bool {
+	return slices.ContainsFunc(other.GetAccessChanges(), func(change *record.AccessChange) bool {
+		isSeen := change.GetStamp() <= metadata.GetUnlistedAccessStamp() || accessChanges(metadata.GetAccessChanges()).contains(change)
+		return !isSeen && slices.ContainsFunc(change.GetRights(), func(rights *record.RightsChange) bool { return rights.GetLostMask() != 0 })
+	})
+}

@@ -14,6 +14,7 @@ type State interface {
 	FileReader
 	// PutFileLocation deletes if location is the zero Key.
 	PutFileLocation(id uint64, location Key)
+	PutRevocations(id uint64, metadata *record.Metadata)
 	PutEntry(key Key, entry *record.Entry)
 	DeleteTombstone(key Key)
 	GetCollection() *record.Collection

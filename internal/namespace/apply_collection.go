@@ -28,7 +28,7 @@ func (a applier) applyCollectedTombstone(collected *record.CollectedTombstone) {
 	if !entry.GetVersion().GetIsTombstone() || entry.Generation != collected.Generation || a.GetIntent(key) != nil {
 		return
 	}
-	a.forgetLocations(key, entry.Version, nil)
+	a.releaseFile(key, entry.Version, nil)
 	a.DeleteTombstone(key)
 	if entry.Generation > collection.CollectedGeneration {
 		collection = proto.CloneOf(collection)

@@ -111,9 +111,15 @@ func (a applier) applyMetadataChange(change *record.MetadataChange) {
 	if !isValidName(change.GetDirectoryId(), change.GetName()) || change.Metadata == nil {
 		return
 	}
-	for _, key := range a.listMetadataTargets(NewKey(change.DirectoryId, change.Name), change) {
+	name := NewKey(change.DirectoryId, change.Name)
+	var holder *record.Metadata
+	for _, key := range a.listMetadataTargets(name, change) {
 		a.changeMetadata(key, change)
+		if changed := getStoredMetadata(a, key); changed.FileId == change.Metadata.FileId {
+			holder = changed
+		}
 	}
+	a.keepRevocations(name, change.Metadata, holder)
 }
 
 func (a applier) changeMetadata(key Key, change *record.MetadataChange) {

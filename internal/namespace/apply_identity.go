@@ -29,7 +29,7 @@ func WithMetadata(version *record.Version, metadata *record.Metadata) *record.Ve
 func (a applier) resolveHead(key Key, head, old *record.Version) *record.Version {
 	live := GetLastLive(head)
 	if live.GetMetadata() == nil {
-		a.forgetLocations(key, old, nil)
+		a.releaseFile(key, old, nil)
 		return head
 	}
 	result := Resolve(a, key, live)
@@ -43,7 +43,7 @@ func (a applier) resolveHead(key Key, head, old *record.Version) *record.Version
 		a.takeFileID(result.Holder)
 	}
 	metadata := merge.CopyForIndex(result.Metadata)
-	a.forgetLocations(key, old, metadata)
+	a.releaseFile(key, old, metadata)
 	if len(head.PreviousNames) > 0 {
 		a.PutFileLocation(metadata.FileId, key)
 	}
@@ -62,12 +62,13 @@ func (a applier) takeFileID(source Key) {
 	a.PutEntry(source, replaceVersion(entry, WithMetadata(entry.Version, metadata), entry.Sequence))
 }
 
-// forgetLocations removes the locations that point to key for old, unless they still hold for metadata.
-func (a applier) forgetLocations(key Key, old *record.Version, metadata *record.Metadata) {
+// releaseFile runs when old leaves key, which then has metadata or nothing. It removes the locations that no longer hold.
+func (a applier) releaseFile(key Key, old *record.Version, metadata *record.Metadata) {
 	oldMetadata := GetLastLive(old).GetMetadata()
 	if oldMetadata == nil {
 		return
 	}
+	a.keepRevocations(key, oldMetadata, metadata)
 	for _, getID := range []func(*record.Metadata) uint64{(*record.Metadata).GetFileId, getDocumentLocationID} {
 		if id := getID(oldMetadata); id != getID(metadata) && a.GetFileLocation(id) == key {
 			a.PutFileLocation(id, Key{})

@@ -14,6 +14,8 @@ type FileReader interface {
 	GetEntry(key Key) *record.Entry
 	// GetFileLocation returns the name that a rename has moved a file ID to, or the zero Key.
 	GetFileLocation(id uint64) Key
+	// GetRevocations returns the last access rights of a file that has left the state, or nil.
+	GetRevocations(id uint64) *record.Metadata
 }
 
 // Resolution is the merge of a change's metadata and identity with the shared state.
@@ -32,7 +34,8 @@ func Resolve(state FileReader, key Key, version *record.Version) Resolution {
 	id := version.Metadata.GetFileId()
 	// Races can leave one document under several names. The source is the one that version derives from.
 	var source, location Key
-	for _, name := range ListNames(key, version.PreviousNames) {
+	names := ListNames(key, version.PreviousNames)
+	for _, name := range names {
 		stored := getStoredMetadata(state, name)
 		if stored != nil && stored.FileId == id {
 			result.Holder = name
@@ -52,6 +55,9 @@ func Resolve(state FileReader, key Key, version *record.Version) Resolution {
 			result.Metadata = merged
 			result.HasAccessConflict = result.HasAccessConflict || !isExact
 		}
+	}
+	if !claim.IsHeld {
+		result.Metadata = applyKeptRevocations(state, names, result.Metadata, claim.WasStored || version.Metadata.GetDocumentId() != 0)
 	}
 	if !merge.KeepsFileID(claim) {
 		result.Metadata = ReplaceFileID(state, key, version.SaveId, result.Metadata)

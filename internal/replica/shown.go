@@ -3,9 +3,9 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"sitefs/internal/index"
-	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 )
@@ -15,7 +15,7 @@ import (
 // fileReader is a namespace.FileReader on the index. It keeps its first error.
 type fileReader struct {
 	index *index.Index
-	// skipsLocations saves the one read that no cache serves.
+	// skipsLocations saves the reads by file ID, which no cache serves.
 	skipsLocations bool
 	err            error
 }
@@ -35,12 +35,21 @@ func (f *fileReader) GetFileLocation(id uint64) namespace.Key {
 	return location
 }
 
+func (f *fileReader) GetRevocations(id uint64) *record.Metadata {
+	if f.skipsLocations {
+		return nil
+	}
+	metadata, err := f.index.GetRevocations(id)
+	f.err = cmp.Or(f.err, err)
+	return metadata
+}
+
 // showFile merges the pending changes of key with entry, its stored head.
 func (v *View) showFile(key namespace.Key, entry *record.Entry, locate func(*record.Entry) *record.Version) (Node, error) {
 	r := v.replica
 	queue := r.pending.queues.get(key)
 	if len(queue) > 0 && !IsOverridden(queue, entry) {
-		last, err := v.resolvePending(key, queue[len(queue)-1], isNewHead(entry, queue))
+		last, err := v.resolvePending(key, queue[len(queue)-1])
 		if err != nil {
 			return Node{}, err
 		}
@@ -65,14 +74,14 @@ func (v *View) showFile(key namespace.Key, entry *record.Entry, locate func(*rec
 }
 
 // resolvePending returns the version of last, the last pending change of key, with the metadata that it will be stored with.
-func (v *View) resolvePending(key namespace.Key, last *record.Change, isRacing bool) (*record.Version, error) {
+func (v *View) resolvePending(key namespace.Key, last *record.Change) (*record.Version, error) {
 	version := last.GetFile().Version
 	if version.IsTombstone || v.FormatVersion() < namespace.FormatVersion2 {
 		return version, nil
 	}
 	version = v.ResolveNames(version)
-	reader := &fileReader{index: v.replica.config.Index, skipsLocations: true}
-	reader.skipsLocations = !version.HasStoredFileId && !isRacing && !mayHaveLostFileID(reader, key, version)
+	reader := &fileReader{index: v.replica.config.Index}
+	reader.skipsLocations = v.isUnsharedFile(reader, key, last, version)
 	result := namespace.Resolve(reader, key, version)
 	if reader.err != nil {
 		return nil, reader.err
@@ -88,15 +97,15 @@ func (v *View) resolvePending(key namespace.Key, last *record.Change, isRacing b
 	return v.yieldFileID(key, version, renameID)
 }
 
-// mayHaveLostFileID reports whether an earlier save of version's new file may have been stored, and then renamed by another site.
-func mayHaveLostFileID(reader *fileReader, key namespace.Key, version *record.Version) bool {
-	return slices.ContainsFunc(namespace.ListNames(key, version.PreviousNames), func(name namespace.Key) bool {
-		live := namespace.GetLastLive(reader.GetEntry(name).GetVersion())
-		stored := live.GetMetadata()
-		if name != key {
-			return stored != nil
-		}
-		return merge.IsSameDocument(stored, version.Metadata) && stored.FileId == namespace.ReplaceFileID(reader, name, live.SaveId, version.Metadata).FileId
+// isUnsharedFile reports whether no other site can know the file ID of version, which change gives to key.
+func (v *View) isUnsharedFile(reader *fileReader, key namespace.Key, change *record.Change, version *record.Version) bool {
+	// An older change may come from a restored disk, or precede a tombstone that has been collected.
+	const maxAge = 2 * time.Second
+	if version.HasStoredFileId || v.replica.config.Runtime.Now().Sub(time.Unix(0, change.AcceptTime)).Abs() > maxAge {
+		return false
+	}
+	return !slices.ContainsFunc(namespace.ListNames(key, version.PreviousNames), func(name namespace.Key) bool {
+		return reader.GetEntry(name).GetSequence() > change.AcceptSequence
 	})
 }
 

@@ -1,0 +1,47 @@
+package namespace
+
+import (
+	"sitefs/internal/merge"
+	"sitefs/internal/record"
+)
+
+// A site that was cut off can bring a file back after another file has taken its name, or after its tombstone
+// was collected. So the revocations of a file outlive it, under its file ID and under its document and name.
+
+func getDocumentNameID(metadata *record.Metadata, key Key) uint64 {
+	return ^DeriveFileID(merge.GetDocumentID(metadata), key)
+}
+
+// keepRevocations stores the revocations of metadata, a state of the file at key, unless successor has them.
+// Either may be nil.
+func (a applier) keepRevocations(key Key, metadata, successor *record.Metadata) {
+	if !merge.IsSameDocument(metadata, successor) {
+		successor = nil
+	}
+	if !merge.LacksRevocation(successor, metadata) {
+		return
+	}
+	for _, id := range [...]uint64{metadata.FileId, getDocumentNameID(metadata, key)} {
+		merged, _ := merge.Metadata(metadata, a.GetRevocations(id), true)
+		a.PutRevocations(id, merge.CopyForIndex(merged))
+	}
+}
+
+// applyKeptRevocations returns metadata, whose file ID is stored at none of names, without what has been revoked
+// since. mayHaveOtherID says that its document may have been stored under another file ID.
+func applyKeptRevocations(state FileReader, names []Key, metadata *record.Metadata, mayHaveOtherID bool) *record.Metadata {
+	metadata = mergeKept(metadata, state.GetRevocations(metadata.GetFileId()))
+	for _, name := range names {
+		if mayHaveOtherID && !merge.IsSameDocument(metadata, getStoredMetadata(state, name)) {
+			metadata = mergeKept(metadata, state.GetRevocations(getDocumentNameID(metadata, name)))
+		}
+	}
+	return metadata
+}
+
+func mergeKept(metadata, kept *record.Metadata) *record.Metadata {
+	if merge.IsSameDocument(metadata, kept) && merge.LacksRevocation(metadata, kept) {
+		metadata, _ = merge.Metadata(metadata, kept, false)
+	}
+	return metadata
+}
