@@ -125,6 +125,13 @@ func (c *client) saveProtected() error {
 	if err != nil || opened.loaded == nil {
 		return err
 	}
+	// An application may read the ACL when it loads the file, or when it saves it.
+	var loadedDescriptor []byte
+	if site := c.site; site != nil && opened.name == contractName && c.drawChance(0.5) {
+		info, _ := site.Volume.Stat(c.identity, opened.name)
+		loadedDescriptor = info.SecurityDescriptor
+	}
+	loadingProcess := c.process
 	c.sleepThinkTime()
 	return c.saveEditInStyle(opened, func(attempt save) error {
 		info, err := attempt.site.Volume.Stat(c.identity, opened.name)
@@ -132,9 +139,39 @@ func (c *client) saveProtected() error {
 			return err
 		}
 		attempt.descriptor = info.SecurityDescriptor
+		if loadedDescriptor != nil && attempt.process == loadingProcess {
+			attempt.descriptor = loadedDescriptor
+		}
 		attempt.claimShown()
-		return drawElement(c.simulation, save.writeInPlace, save.renameOver, save.renameAside, save.deleteThenRename, save.keepBackup)(attempt)
+		err = drawElement(c.simulation, save.writeInPlace, save.renameOver, save.renameAside, save.deleteThenRename, save.keepBackup)(attempt)
+		if err == nil && c.isContinuous(opened.name) {
+			attempt.checkCopiedDescriptor(info.SecurityDescriptor)
+		}
+		return err
 	})
+}
+
+// isContinuous reports whether name has always had one file. Saves by rename continue it, whatever ID they give it,
+// unless one left the name absent.
+func (s *simulation) isContinuous(name string) bool {
+	return name == contractName && s.model.gapCounts[name] == 0
+}
+
+// checkCopiedDescriptor checks that the save has not restored access that its file had lost in current, the
+// descriptor at the start of the save.
+func (s save) checkCopiedDescriptor(current []byte) {
+	info, err := s.site.Volume.Stat(s.identity, s.name)
+	copied, copiedErr := security.ParseDescriptor(s.descriptor)
+	before, beforeErr := security.ParseDescriptor(current)
+	after, afterErr := security.ParseDescriptor(info.SecurityDescriptor)
+	if errors.Join(err, copiedErr, beforeErr, afterErr) != nil { // parseOwnDescriptor checks that there is one.
+		return
+	}
+	for _, entry := range copied.DACL.Entries {
+		if canRead(after, entry.SID) && !canRead(before, entry.SID) {
+			s.fail("a temporary file installed a stale DACL: %v may read %q again at %s", entry.SID, s.name, s.gatewayMachine.name)
+		}
+	}
 }
 
 // changeAccess revokes one principal's access to a file, or grants it to a new one.
@@ -201,10 +238,8 @@ func (s *simulation) checkFinalAccess(tree map[string]vfs.Info) error {
 		if err != nil {
 			return err
 		}
-		// Saves by rename continue the file, whatever ID they give it, unless one left the name absent.
-		isContinuous := name == contractName && s.model.gapCounts[name] == 0
 		for _, revoked := range s.model.revocations {
-			isSameFile := revoked.fileID == tree[name].FileID || isContinuous && revoked.name == name
+			isSameFile := revoked.fileID == tree[name].FileID || s.isContinuous(name) && revoked.name == name
 			if isSameFile && !revoked.disk.isLost() && canRead(descriptor, revoked.principal) {
 				return fmt.Errorf("a revocation at %q was undone: %v may read %q", revoked.name, revoked.principal, name)
 			}
