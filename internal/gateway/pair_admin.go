@@ -74,13 +74,18 @@ func (p *pairMember) followFileServer(ctx context.Context, server *fileServer) {
 	case <-server.ready:
 	case <-ctx.Done():
 	}
-	floating.Hold(ctx, netip.MustParseAddr(p.config.FloatingAddress), server.config.WaitUntilCurrent, func(err error) {
-		if err == nil {
-			p.floatingAddressError.Store(nil)
-		} else if p.floatingAddressError.Swap(new(err.Error())) == nil {
-			p.logger.Error("cannot hold pair.floating_address", "address", p.config.FloatingAddress, "error", err)
-		}
+	floating.Hold(ctx, floating.Config{
+		Address: netip.MustParseAddr(p.config.FloatingAddress), Disk: server.config.StateDisk,
+		WaitUntilCurrent: server.config.WaitUntilCurrent, OnResult: p.setFloatingAddressError,
 	})
+}
+
+func (p *pairMember) setFloatingAddressError(err error) {
+	if err == nil {
+		p.floatingAddressError.Store(nil)
+	} else if p.floatingAddressError.Swap(new(err.Error())) == nil {
+		p.logger.Error("cannot hold pair.floating_address", "address", p.config.FloatingAddress, "error", err)
+	}
 }
 
 // pairAddition is the cause with which a single gateway stops in order to restart as a member.

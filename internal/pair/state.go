@@ -26,7 +26,7 @@ const (
 // The rest of a state directory can be rebuilt, or belongs to one machine.
 var (
 	replicatedDirectories = []string{"journal", "journal-mirror", blobDirectory}
-	replicatedRootFiles   = []string{"unflushed-writes", "blocked-users.json", "blocked-users.json.new"}
+	replicatedRootFiles   = []string{"unflushed-writes", "blocked-users.json", "blocked-users.json.new", "connections"}
 )
 
 func isReplicatedFile(name string) bool {

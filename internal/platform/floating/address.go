@@ -21,6 +21,8 @@ const (
 	// lifetimeSeconds is how long the kernel keeps the address of a process that was killed or paused.
 	lifetimeSeconds = 3
 	renewalInterval = 500 * time.Millisecond
+	// maxResetCount allows for lost packets.
+	maxResetCount = 6
 )
 
 // FindInterface returns the interface that has another address in a subnet that contains address.
@@ -47,20 +49,28 @@ func FindInterface(address netip.Addr) (netlink.Link, error) {
 	return netlink.LinkByIndex(subnets[0].LinkIndex)
 }
 
-// Hold assigns and announces address until ctx ends or waitUntilCurrent fails, and then removes it. That call
-// precedes each renewal, so that a process that resumes from a pause does not take the address from its successor.
-// onResult receives the result of each renewal. Failures are retried, since the network may be configured later.
+// Config holds the dependencies of Hold.
+type Config struct {
+	Address netip.Addr
+	// Disk must reach the next holder of Address.
+	Disk platform.Disk
+	// WaitUntilCurrent precedes each renewal, so that a process that resumes from a pause does not take
+	// Address from its successor.
+	WaitUntilCurrent func(context.Context) error
+	// OnResult receives the result of each renewal. Failures are retried, since the network may be configured later.
+	OnResult func(error)
+}
+
+// Hold assigns and announces the address until ctx ends or WaitUntilCurrent fails, and then removes it.
 // It needs CAP_NET_ADMIN and CAP_NET_RAW.
-func Hold(ctx context.Context, address netip.Addr, waitUntilCurrent func(context.Context) error, onResult func(error)) {
+func Hold(ctx context.Context, config Config) {
+	address := config.Address
 	// As a host address, it is never the source of this machine's own connections.
 	assignment := &netlink.Addr{IPNet: netlink.NewIPNet(address.AsSlice()), Broadcast: net.IPv4zero, ValidLft: lifetimeSeconds, PreferedLft: lifetimeSeconds}
+	table := connectionTable{disk: config.Disk, address: address}
+	previousConnections, resetCount := table.readPredecessor(), 0
 	var holder netlink.Link
-	defer func() {
-		if holder != nil {
-			_ = netlink.AddrDel(holder, assignment) // Otherwise it expires.
-		}
-	}()
-	for ; ctx.Err() == nil && waitUntilCurrent(ctx) == nil; _ = platform.Sleep(ctx, platform.System{}, renewalInterval) {
+	for ctx.Err() == nil && config.WaitUntilCurrent(ctx) == nil {
 		link, err := FindInterface(address)
 		if err == nil {
 			err = netlink.AddrReplace(link, assignment)
@@ -69,7 +79,16 @@ func Hold(ctx context.Context, address netip.Addr, waitUntilCurrent func(context
 			holder = link
 			err = announceAddress(link.Attrs(), address)
 		}
-		onResult(err)
+		if err == nil && resetCount < maxResetCount {
+			resetCount++
+			err = resetConnections(address, previousConnections)
+		}
+		config.OnResult(err)
+		_ = table.recordConnections() // The journal reports a full or failing disk.
+		_ = platform.Sleep(ctx, platform.System{}, renewalInterval)
+	}
+	if holder != nil {
+		_ = netlink.AddrDel(holder, assignment) // Otherwise it expires.
 	}
 }
 

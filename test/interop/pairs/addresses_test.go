@@ -4,7 +4,9 @@
 package pairs
 
 import (
+	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -89,7 +91,7 @@ func (m machine) addMachine(bridge, address string) machine {
 }
 
 func formatClientScript(commands string) string {
-	return "smbclient //files.test/files --configfile /dev/null --user ana --use-kerberos=off --timeout 2 --command '" + commands + "'"
+	return "smbclient //files.test/files --configfile /dev/null --user ana --use-kerberos=off --option lockdirectory=$PWD --timeout 2 --command '" + commands + "'"
 }
 
 // office has the members SUBNET.2 and SUBNET.3, and a workstation.
@@ -167,7 +169,14 @@ func TestFloatingAddressFollowsThePrimary(t *testing.T) {
 	o := newOffice(t, "192.0.2", "192.0.2.10 files.test", "--floating-address 192.0.2.10")
 	o.losePowerInTurn()
 
+	idle, err := net.Dial("tcp", "192.0.2.10:445")
+	require.NoError(t, err)
+	defer idle.Close()
+	require.NoError(t, errors.Join(idle.(*net.TCPConn).SetKeepAlive(false), idle.SetDeadline(time.Now().Add(timeout))))
+	o.members[1].repeatUntilSuccess(fmt.Sprintf("find state -name connections -exec od -An -tx1 {} + | tr -d ' \n' | grep 01bd%04x", idle.LocalAddr().(*net.TCPAddr).Port))
 	o.gateways[0].SendSignal(syscall.SIGSTOP)
+	_, err = idle.Read(make([]byte, 1))
+	require.ErrorIs(t, err, syscall.ECONNRESET, "a client that sends nothing must learn of the takeover")
 	o.requireShareReturns()
 	o.members[0].repeatUntilSuccess("! " + hasAddress)
 	o.gateways[0].SendSignal(syscall.SIGCONT)

@@ -51,7 +51,7 @@ for fault in $faults; do
 	write_blocks a b c d >"/second/$fault-without-lease"
 	exec 6<>"/second/$fault-without-lease"
 	write_blocks A >&6
-	apply_fault $fault
+	apply_fault "$fault"
 
 	check_equal "the result of the remaining writes" "$(write_and_sync B) $(write_and_sync C) $(write_and_sync D)" "error error error"
 	exec 3>&-
@@ -60,9 +60,11 @@ for fault in $faults; do
 	check_equal "content after a new open" "$(read_blocks)" Ebcd
 
 	name=$fault-flushed
-	check_equal "the result of the remaining write" "$(write_and_sync B 3>&4)" ok
+	result=$(write_and_sync B 3>&4)
 	exec 4>&- 5>&-
-	check_equal content "$(read_blocks)" AB
+	expected="ok AB"
+	[ "$fault" != takeover ] || expected="error A" # As after a power loss, the record of a later write may be missing.
+	check_equal "the result of the remaining write, and the content" "$result $(read_blocks)" "$expected"
 
 	name=$fault-without-lease
 	check_equal "the result of the remaining writes" "$(write_and_sync B 3>&6) $(write_and_sync C 3>&6)" "error error"
@@ -76,7 +78,7 @@ for fault in $faults; do
 
 	name=$fault-without-fsync
 	write_blocks a b c d >"/second/$name"
-	check_equal "the result of dd" "$(write_around_fault $fault | dd "of=/first/$name" bs=4096 conv=notrunc status=none && echo ok || echo error)" error
+	check_equal "the result of dd" "$(write_around_fault "$fault" | dd "of=/first/$name" bs=4096 conv=notrunc status=none && echo ok || echo error)" error
 	sleep 1 # The kernel can defer the CLOSE.
 	check_equal content "$(read_blocks)" abcd
 	write_blocks G >"/first/$name.tmp"
