@@ -69,7 +69,7 @@ func (c *client) saveEditInStyle(opened *openDocument, style func(save) error) e
 		isBlind := loaded == nil || opened.mayLackRecord || c.undetectableRestoreCount != opened.undetectableRestoreCount
 		if isBlind {
 			for known := range c.isKnown {
-				known.mayLookCurrent = true
+				known.mayLookCurrent = known.mayLookCurrent || known.name == name
 			}
 		}
 		return style(save{s, name, saved, isBlind})

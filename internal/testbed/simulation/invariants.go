@@ -92,8 +92,8 @@ func (m *machine) observePut(objectKey string, body []byte) {
 			m.fail("%v became the version of %q in the middle of a hidden update", head, header.Path)
 		}
 	}
-	if head != nil && isConflictCopy(header.Path) {
-		m.model.observeSupersededCopies(header, previous, head)
+	if isConflictCopy(header.Path) {
+		m.model.observeSupersededCopies(header, previous)
 	}
 	// If the writer never returned, every edit must still be under some name.
 	if previous != nil {
@@ -116,16 +116,22 @@ func (m *machine) observePut(objectKey string, body []byte) {
 	}
 }
 
-// observeSupersededCopies records which of the stored and unstored copies before head it was entitled to replace.
-func (m *model) observeSupersededCopies(header *record.EntryHeader, previous, head *content) {
+// observeSupersededCopies records which of the stored and unstored copies in a put at a conflict name the
+// later ones were entitled to replace.
+func (m *model) observeSupersededCopies(header *record.EntryHeader, previous *content) {
 	superseded := []*content{previous}
-	for _, version := range header.History {
-		superseded = append(superseded, m.getVersionContent(version))
-	}
-	for _, copied := range superseded {
-		if copied != nil && head.overwritesOwnSave(copied) {
-			copied.successors = append(copied.successors, head)
+	for _, version := range append(header.History, header.Head) {
+		next := m.getVersionContent(version)
+		for _, copied := range superseded {
+			if copied == nil || next == nil {
+				continue
+			}
+			copied.wasSupersededAsCopy = copied.wasSupersededAsCopy || version.ConflictOf != "" && next != copied
+			if next.overwritesOwnSave(copied) {
+				copied.successors = append(copied.successors, next)
+			}
 		}
+		superseded = append(superseded, next)
 	}
 }
 

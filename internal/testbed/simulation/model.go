@@ -24,6 +24,8 @@ type content struct {
 	data   []byte
 	origin *gatewayMachine
 	author author
+	// address is that of the author's machine, which a new client GUID need not change.
+	address string
 	// parent is what the editor had loaded.
 	parent   *content
 	children []*content
@@ -51,6 +53,8 @@ type content struct {
 	successors []*content
 	// ownSuccessors holds the contents with which the author replaced this one, so that it need not be retained.
 	ownSuccessors []*content
+	// wasSupersededAsCopy is set if a gateway has replaced the content's conflict copy, which must then be retained.
+	wasSupersededAsCopy bool
 	// documents holds the protected documents whose ACL a file with this content may have.
 	documents []*document
 	// update is set if the content is an intermediate state of a hidden update.
@@ -77,11 +81,12 @@ func (c *content) descendsFrom(ancestor *content) bool {
 	return c.parent != nil && (c.parent == ancestor || c.parent.descendsFrom(ancestor))
 }
 
-// overwritesOwnSave reports whether one user put earlier and then c at the same name, without a load in
+// overwritesOwnSave reports whether one user on one machine put earlier and then c at the same name, without a load in
 // between. That replaces earlier also where it has become a conflict copy.
 func (c *content) overwritesOwnSave(earlier *content) bool {
 	hasSameName := slices.ContainsFunc(c.authorNames, func(name string) bool { return slices.Contains(earlier.authorNames, name) })
-	isLaterSave := c.number > earlier.number && c.author.user == earlier.author.user && hasSameName
+	isSameMachine := c.author.user == earlier.author.user && c.origin == earlier.origin && c.address == earlier.address
+	isLaterSave := c.number > earlier.number && isSameMachine && hasSameName
 	return isLaterSave && (c.parent == nil || c.parent.overwritesOwnSave(earlier))
 }
 
@@ -182,7 +187,7 @@ func (c *client) newContent(parent *content) *content {
 		panic("the workload made more contents than sizes can tell apart")
 	}
 	data := c.drawBytes(number, drawElement(c.simulation, 0, 0, 0, 1, 3))
-	created := &content{number: number, data: data, origin: c.gatewayMachine, author: c.getAuthor(), parent: parent, localGateways: []*gatewayMachine{c.gatewayMachine}}
+	created := &content{number: number, data: data, origin: c.gatewayMachine, author: c.getAuthor(), address: c.identity.Address, parent: parent, localGateways: []*gatewayMachine{c.gatewayMachine}}
 	if parent != nil {
 		copy(data[:len(data)/2], parent.data)
 		parent.successors = append(parent.successors, created)

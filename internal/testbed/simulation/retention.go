@@ -59,6 +59,9 @@ func (s *simulation) checkRetention(isVisible map[*content]bool) error {
 	return newest.call(newest.newClient(readerNumber), func(reader *session) error {
 		for _, saved := range slices.Backward(s.model.contents[1:]) {
 			edits := listCandidates(saved)
+			if saved.wasSupersededAsCopy && !haveHandoffsExpired {
+				edits = edits[:1]
+			}
 			if !saved.isAcknowledged || slices.ContainsFunc(edits, isKept) {
 				continue
 			}
