@@ -223,9 +223,6 @@ func (t *Transaction) stageFile(file *record.FileChange, previous *record.Metada
 		}
 		version.Site = r.config.Site
 		version.SaveTime = max(cmp.Or(version.SaveTime, now), latestTime+1)
-		if removed := node.Version.GetReplaced(); node.IsPending && namespace.IsHandoff(removed, node.Version) {
-			version.FollowsHandoff = !namespace.IsHandoff(removed, version)
-		}
 	}
 	if !version.IsTombstone {
 		t.deriveMetadata(version, previous, namespace.GetLastLive(node.Version), entry)

@@ -228,62 +228,6 @@ func hasNoEffect(r *replica.Reconciliation, queue []*record.Change, entry *recor
 	return true
 }
 
-// listHistory returns the saves of changes that an entry object with head has to keep, oldest first.
-func listHistory(changes []*record.Change, head *record.Version) (history []*record.Version) {
-	nextStored := head
-	for index, change := range slices.Backward(changes) {
-		version, successor := getVersion(change), head
-		if !isSave(change) || version.SaveId == head.GetSaveId() {
-			continue
-		}
-		later := changes[index+1:]
-		if next := slices.IndexFunc(later, func(change *record.Change) bool { return !change.GetFile().IsMetadataOnly }); next >= 0 {
-			successor = getVersion(later[next])
-		}
-		if belongsInHistory(change.GetFile(), successor, getLastVersion(changes)) || mayShowHandoff(change.GetFile(), nextStored) {
-			history = append(history, applyPendingMetadata(version, changes))
-			nextStored = version
-		}
-	}
-	slices.Reverse(history)
-	return history
-}
-
-// mayShowHandoff reports whether the collector needs the save file to tell who replaced the version before
-// it, because nextStored, which would follow that version otherwise, does not say the same.
-func mayShowHandoff(file *record.FileChange, nextStored *record.Version) bool {
-	version := file.Version
-	mayReplaceEdit := file.BaseWasLive || file.BaseSaveId != 0 && !namespace.IsTemporary(version.Name)
-	hasOtherAuthor := namespace.IsHandoff(version, nextStored)
-	if namespace.IsEphemeral(version.Name) {
-		return false
-	}
-	return version.FollowsHandoff || !file.IsSuperseded && mayReplaceEdit && hasOtherAuthor
-}
-
-// belongsInHistory reports whether the save file, which successor replaced before it was stored, is stored anyway.
-// last is the latest pending version of its name.
-func belongsInHistory(file *record.FileChange, successor, last *record.Version) bool {
-	version := file.Version
-	isTemporary := namespace.IsTemporary(version.Name) && last.IsTombstone
-	switch {
-	case namespace.IsEphemeral(version.Name):
-		return false
-	case version.PossiblyOverwrittenSaveId != 0:
-		return true
-	case successor.GetIsRenamed():
-		// The content lives on at another name. History needs it here as a link between two renames, or as
-		// an earlier version of a file that has been saved again.
-		isEarlierVersion := !last.IsTombstone || namespace.IsBackupTombstone(successor)
-		return version.MovedFrom != nil || isEarlierVersion && !isTemporary
-	case isTemporary:
-		// A document can have such a name. Stored content that another author renamed is retained at the source.
-		isRetainedAtSource := version.Content.GetLocalId() == 0 && !replica.IsMadeByAuthor(file)
-		return !isRetainedAtSource && namespace.IsHandoff(version, successor)
-	}
-	return true
-}
-
 func isTransient(name string) bool { return namespace.IsTemporary(name) || namespace.IsEphemeral(name) }
 
 func getVersion(change *record.Change) *record.Version { return change.GetFile().Version }

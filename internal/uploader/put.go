@@ -185,6 +185,7 @@ func (b *entryBuilder) build(ctx context.Context, head *record.Version, changes 
 		return err
 	}
 	head = b.header.Head
+	markHandoffs(stored, append(slices.Clip(b.header.History), head), changes)
 	if !changes[0].GetFile().IsConflictCopy { // A queue wins a conflict by its last save, which may come in a later put.
 		head.SaveTime = max(head.SaveTime, stored.GetSaveTime()+1)
 	}

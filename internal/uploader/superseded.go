@@ -48,8 +48,7 @@ func (u *upload) planSupersededSaves(r *replica.Reconciliation, entry *record.En
 		u.scheduler.wakeAfter(u.task.job, cycleSearchInterval) // The copy may be superseded too, which wakes nobody here.
 		return nil, nil
 	}
-	saves := listHistory(superseded, entry.GetVersion())
-	if len(saves) == 0 {
+	if len(listHistory(superseded, entry.GetVersion())) == 0 {
 		r.Retire(superseded...)
 		return replan, nil
 	}
@@ -61,7 +60,7 @@ func (u *upload) planSupersededSaves(r *replica.Reconciliation, entry *record.En
 	}
 	header, err := u.newHeader(r, entry.Version.Name, entry)
 	return func(ctx context.Context) error {
-		if isStored, err := u.storeHistory(ctx, header, saves, entry); !isStored {
+		if isStored, err := u.storeHistory(ctx, header, superseded, entry); !isStored {
 			return err
 		}
 		return u.retire(superseded)
@@ -120,12 +119,16 @@ func awaitsSuperseded(r *replica.Reconciliation, change *record.Change) bool {
 	return slices.ContainsFunc(change.PrerequisiteIds, func(id uint64) bool { return r.GetChange(id).GetFile().GetIsSuperseded() })
 }
 
-// storeHistory puts an object that repeats the head of entry, with saves as its history.
-func (u *upload) storeHistory(ctx context.Context, header *record.EntryHeader, saves []*record.Version, entry *record.Entry) (isStored bool, err error) {
+// storeHistory puts an object that repeats the head of entry, with the saves of superseded as its history.
+func (u *upload) storeHistory(ctx context.Context, header *record.EntryHeader, superseded []*record.Change, entry *record.Entry) (isStored bool, err error) {
 	builder := &entryBuilder{upload: u, header: header}
 	head := namespace.CopyVersion(namespace.LocateVersion(entry))
 	head.FollowsHandoff = true // Its author may be that of the last save, but did not replace it.
-	object, err := builder.encodeObject(func() error { return builder.addVersions(ctx, head, saves, head) })
+	object, err := builder.encodeObject(func() error {
+		err := builder.addVersions(ctx, head, listHistory(superseded, head), head)
+		markHandoffs(nil, header.History, superseded)
+		return err
+	})
 	if err == nil {
 		err = u.config.Replica.SyncInBackground(u.runContext)
 	}

@@ -1,0 +1,40 @@
+package uploader
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
+)
+
+func TestMarkHandoffs(t *testing.T) {
+	// Each word is a change by user a or b after a version of a. The put omits those in parentheses.
+	for sequence, expected := range map[string][]bool{
+		"a":               {false},
+		"(a) a":           {false},
+		"(b) a":           {true},
+		"(b) (b) a":       {true},
+		"(a) (b) a":       {false},
+		"a (b) (a) a a":   {false, true, false},
+		"b (a) b (b) b a": {true, true, false, true},
+	} {
+		stored := []*record.Version{{User: "a"}}
+		var changes []*record.Change
+		for index, word := range strings.Fields(sequence) {
+			version := &record.Version{SaveId: uint64(index + 1), User: strings.Trim(word, "()")}
+			changes = append(changes, &record.Change{Kind: &record.Change_File{File: &record.FileChange{Version: version}}})
+			if word == version.User {
+				stored = append(stored, version)
+			}
+		}
+		markHandoffs(stored[0], stored[1:], changes)
+		var actual []bool
+		for index, version := range stored[1:] {
+			actual = append(actual, namespace.IsHandoff(stored[index], version))
+		}
+		assert.Equal(t, expected, actual, sequence)
+	}
+}
