@@ -92,6 +92,7 @@ func (m *machine) observePut(objectKey string, body []byte) {
 			m.fail("%v became the version of %q in the middle of a hidden update", head, header.Path)
 		}
 	}
+	m.model.observeKnownReplacement(header, previous)
 	if isConflictCopy(header.Path) {
 		m.model.observeSupersededCopies(header, previous)
 	}
@@ -113,6 +114,20 @@ func (m *machine) observePut(objectKey string, body []byte) {
 	if m.requestFaultRate <= maxFreshnessFaultRate {
 		storedAt := m.scheduler.Now()
 		m.scheduler.After(freshnessBound, func() { m.checkFreshness(header, storedAt) })
+	}
+}
+
+// observeKnownReplacement is save.claimShown for a content that returned to its name while the save was
+// in progress, after the client last looked.
+func (m *model) observeKnownReplacement(header *record.EntryHeader, previous *content) {
+	version := append(header.History, header.Head)[0]
+	next := m.getVersionContent(version)
+	if next == nil || !next.wasKnown[previous] || version.ConflictOf != "" || version.MovedFrom != nil || header.Parent.GetMovedFrom() == nil {
+		return
+	}
+	previous.successors = append(previous.successors, next)
+	if previous.author == next.author {
+		previous.ownSuccessors = append(previous.ownSuccessors, next)
 	}
 }
 

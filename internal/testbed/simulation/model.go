@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -29,6 +30,8 @@ type content struct {
 	// parent is what the editor had loaded.
 	parent   *content
 	children []*content
+	// wasKnown is the client.isKnown of the writer when it began to write.
+	wasKnown map[*content]bool
 	// name is the file that an editor saved the content to, or empty.
 	name string
 	// mayLookCurrent is set if a device that had read the content saved when its gateway may have had no
@@ -195,6 +198,7 @@ func (c *client) newContent(parent *content) *content {
 		c.recordReplacement(parent, created)
 		created.documents = slices.Clone(parent.documents)
 	}
+	created.wasKnown = maps.Clone(c.isKnown)
 	c.isKnown[created] = true
 	c.model.contents = append(c.model.contents, created)
 	return created

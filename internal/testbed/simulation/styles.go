@@ -7,8 +7,11 @@ import (
 	"slices"
 	"strings"
 
+	"sitefs/internal/namespace"
 	"sitefs/internal/vfs"
 )
+
+const unlistedBackupExtension = ".previous"
 
 // save is one application's attempt to put content at a name.
 type save struct {
@@ -110,7 +113,10 @@ func (s save) keepBackup() error {
 // keepUnlistedBackup renames the file onto its last backup, whose name no rule knows.
 func (s save) keepUnlistedBackup() error {
 	return s.replaceWith(s.getTemporaryName("new"), func() error {
-		return s.rename(s.name, strings.TrimSuffix(s.name, path.Ext(s.name))+".previous", true)
+		if s.site.Index.FormatVersion() == namespace.FormatVersion1 {
+			s.model.turns[s.name].mayHaveBackupCopy = true
+		}
+		return s.rename(s.name, strings.TrimSuffix(s.name, path.Ext(s.name))+unlistedBackupExtension, true)
 	})
 }
 
