@@ -23,14 +23,16 @@ const (
 
 // requestPolicy says when a slow request is duplicated and how quickly a failed one is repeated.
 type requestPolicy struct {
-	minHedgeDelay  time.Duration
+	minHedgeDelay time.Duration
+	// hedgesEarly repeats the slowest of the ordinary requests too, and not only those that hang.
+	hedgesEarly    bool
 	bytesPerSecond int // The expected transfer rate, which extends the hedge delay.
 	maxBackoff     time.Duration
 }
 
 // getSequencerPolicy suits a process beside the store, where a duplicate costs no office bandwidth.
 func getSequencerPolicy() requestPolicy {
-	return requestPolicy{minHedgeDelay: 100 * time.Millisecond, bytesPerSecond: 20 << 20, maxBackoff: 200 * time.Millisecond}
+	return requestPolicy{minHedgeDelay: 40 * time.Millisecond, hedgesEarly: true, bytesPerSecond: 20 << 20, maxBackoff: 200 * time.Millisecond}
 }
 
 func getGatewayPolicy() requestPolicy {
@@ -45,7 +47,7 @@ type bucket struct {
 	tuning  Tuning
 	policy  requestPolicy
 
-	latency      atomic.Int64 // Moving average, in nanoseconds.
+	latency      latencyEstimator
 	failureCount atomic.Uint64
 	hedgeCount   atomic.Uint64
 }
@@ -57,15 +59,7 @@ func newBucket(runtime platform.Runtime, store objectstore.Store, logger *slog.L
 	return &bucket{runtime: runtime, store: store, logger: logger, tuning: tuning.withDefaults(), policy: policy}
 }
 
-func (b *bucket) getLatency() time.Duration { return time.Duration(b.latency.Load()) }
-
-// observeLatency limits the weight of an outlier, so that one stall does not postpone hedging.
-func (b *bucket) observeLatency(sample time.Duration) {
-	if average := b.getLatency(); average > 0 {
-		sample = average + (min(sample, 3*average)-average)/8
-	}
-	b.latency.Store(int64(max(sample, time.Millisecond)))
-}
+func (b *bucket) getLatency() time.Duration { return b.latency.getMean() }
 
 // put may return ErrPreconditionFailed because an earlier attempt of the same call succeeded.
 func (b *bucket) put(ctx context.Context, key string, body []byte, condition objectstore.Condition) (objectstore.Version, error) {
@@ -103,7 +97,11 @@ func request[T any](ctx context.Context, b *bucket, key string, sizeBytes int, a
 	if b.tuning.DisableHedging {
 		return retryRequest(ctx, b, key, sizeBytes, attempt)
 	}
-	delay := max(b.policy.minHedgeDelay, 3*b.getLatency()) + getTransferTime(sizeBytes, b.policy.bytesPerSecond)
+	delay := maxHedgeMultiple * b.getLatency()
+	if b.policy.hedgesEarly {
+		delay = b.latency.getHedgeDelay()
+	}
+	delay = max(b.policy.minHedgeDelay, delay) + getTransferTime(sizeBytes, b.policy.bytesPerSecond)
 	return objectstore.Hedge(ctx, b.runtime, delay, func(ctx context.Context) (T, error) {
 		if objectstore.GetAttemptIndex(ctx) > 0 {
 			b.hedgeCount.Add(1)
@@ -124,8 +122,11 @@ func retryRequest[T any](ctx context.Context, b *bucket, key string, sizeBytes i
 		cancel()
 		if err == nil || objectstore.IsClassified(err) && !errors.Is(err, objectstore.ErrAccessDenied) {
 			b.failureCount.Store(0)
-			b.observeLatency(b.runtime.Now().Sub(start))
+			b.latency.addSample(b.runtime.Now().Sub(start))
 			return value, err
+		}
+		if wasOvertaken := ctx.Err() != nil && objectstore.GetAttemptIndex(ctx) == 0; wasOvertaken && b.policy.hedgesEarly {
+			b.latency.addSample(b.runtime.Now().Sub(start))
 		}
 		if ctx.Err() == nil && b.failureCount.Add(1)%warnAfterFailures == 8 {
 			b.logger.Warn("store requests are failing and will be retried", "key", key, "error", err)

@@ -19,6 +19,7 @@ import (
 	"sitefs/internal/objectstore/memstore"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
+	"sitefs/internal/testbed/store"
 )
 
 var errInjected = errors.New("injected failure")
@@ -26,13 +27,14 @@ var errInjected = errors.New("injected failure")
 // cluster runs clients and sequencers on the virtual clock of testing/synctest.
 type cluster struct {
 	*testing.T
-	ctx          context.Context
-	tasks        sync.WaitGroup
-	store        *memstore.Store
-	storeLatency time.Duration
-	storeJitter  time.Duration
-	tuning       Tuning
-	sequencers   []*sequencerNode
+	ctx            context.Context
+	tasks          sync.WaitGroup
+	store          *memstore.Store
+	storeLatency   time.Duration
+	hasLatencyTail bool
+	storeJitter    time.Duration
+	tuning         Tuning
+	sequencers     []*sequencerNode
 	// faultPercent of store requests fail before they are executed, and as many after.
 	faultPercent atomic.Int32
 	deniesDelete bool
@@ -105,7 +107,7 @@ func sendRequest[T any](ctx context.Context, n *node, operation, key string, exe
 	c.mu.Lock()
 	c.requestCounts[operation+" "+strings.Split(key, "/")[0]]++
 	c.mu.Unlock()
-	time.Sleep(n.roundTrip/2 + c.storeLatency + rand.N(c.storeJitter+1))
+	time.Sleep(n.roundTrip/2 + (&store.Config{Latency: c.storeLatency, HasLatencyTail: c.hasLatencyTail}).DrawLatency() + rand.N(c.storeJitter+1))
 	if rand.Int32N(100) < c.faultPercent.Load() {
 		return result, errInjected
 	}

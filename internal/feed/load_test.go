@@ -74,6 +74,21 @@ func TestOneSequencerCarriesThePeakWithinTheRequestBudget(t *testing.T) {
 	}
 }
 
+func TestLatencyTailIsCutWithinTheRequestBudget(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		c.hasLatencyTail = true
+		c.addSequencers(2)
+		saveCount, latencies := c.runLoad(c.addSites(2), 100, 40*time.Second)
+		// It is 254 ms with one append at a time, and hedges only for requests that hang.
+		if p90 := latencies[len(latencies)*9/10]; p90 > 225*time.Millisecond {
+			c.Errorf("p90 is %s, expected at most 225ms", p90)
+		}
+		if counts := c.takeRequestCounts(); (counts["put feed"]+counts["put entries"])*10 > saveCount*18 {
+			c.Errorf("requests for %d saves: %v", saveCount, counts)
+		}
+	})
+}
+
 func TestBucketOnlyModeCarriesThePeak(t *testing.T) {
 	for _, deniesDelete := range []bool{false, true} {
 		runCluster(t, func(c *cluster) {

@@ -17,6 +17,8 @@ const (
 	fullCostSubmissions = 3
 	// pipelinedCostSubmissions keeps a slow store under 1.5 puts per save, for about 6 ms per append.
 	pipelinedCostSubmissions = 4
+	// tailCostSubmissions spaces the appends to a store with a latency tail so that the pipeline is seldom full.
+	tailCostSubmissions = 2
 	// contentionWindow is how long after a lost sequence a sequencer appends one batch at a time.
 	contentionWindow = 2 * time.Second
 )
@@ -77,10 +79,15 @@ func (p *pipeline) getPacingDelay() time.Duration {
 	return p.debt - appendBurst*p.getInterval()
 }
 
+// hasSlowTail reports whether waiting for the append in flight would often take long.
+func (p *pipeline) hasSlowTail() bool {
+	return p.latency.hasTail() && p.getLatency() > p.getInterval()/2
+}
+
 func (p *pipeline) canStart() bool {
 	limit := maxAppendsInFlight
 	// With a fast store, waiting for the append in flight takes no longer than pacing, and saves puts.
-	isStoreFast := p.getLatency() < 3*p.getInterval()/2
+	isStoreFast := p.getLatency() < 3*p.getInterval()/2 && !p.hasSlowTail()
 	if p.tuning.DisablePipelining || isStoreFast || isWithin(p.runtime, p.lossTime, contentionWindow) {
 		limit = 1
 	}
@@ -114,6 +121,9 @@ func (p *pipeline) startAppend(ctx context.Context) {
 	cost := min(len(batch.Submissions), fullCostSubmissions)
 	if len(p.flights) > 1 { // A pipelined batch is small because it did not wait, not because the load is light.
 		cost = pipelinedCostSubmissions
+	}
+	if p.hasSlowTail() {
+		cost = tailCostSubmissions
 	}
 	p.debt += p.getInterval() / fullCostSubmissions * time.Duration(cost)
 	ctx, flight.cancel = p.runtime.WithCancel(ctx)

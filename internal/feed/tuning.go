@@ -23,7 +23,7 @@ type Tuning struct {
 	// DisableCopies makes the gateway upload the content of a renamed small file again.
 	DisableCopies bool `toml:"disable_copies"`
 	// DisablePipelining makes a sequencer wait for each feed put before it starts the next, even
-	// if the store takes more than 1.5 append intervals (50 ms by default).
+	// if the store takes more than 1.5 append intervals (50 ms by default) or has a latency tail.
 	DisablePipelining bool `toml:"disable_pipelining"`
 	// DisableHedging stops the duplication of slow store requests.
 	DisableHedging bool `toml:"disable_hedging"`
@@ -31,7 +31,8 @@ type Tuning struct {
 	// the latency path, and removes the assumption that clocks advance while a process is paused.
 	DisableFloorLease bool `toml:"disable_floor_lease"`
 	// AppendsPerSecond limits a sequencer's mean rate of feed puts under load. A batch of one
-	// submission counts a third, and a pipelined one four thirds. Default 30.
+	// submission counts a third, and a pipelined one four thirds. With a latency tail, each counts two thirds.
+	// Default 30.
 	AppendsPerSecond int `toml:"appends_per_second"`
 
 	// HeartbeatInterval is the time between a gateway's heartbeats. A sequencer that is silent or
