@@ -25,6 +25,8 @@ const (
 	// maxRepeatedShards is the size up to which a control message goes on two connections, so that a
 	// retransmission on one does not delay the messages after it.
 	maxRepeatedShards = 4
+	// On a local link, an acknowledgement waits for another frame to send, the next check or maxUnreportedFrames.
+	maxUnreportedFrames = 64
 	// unlimitedRate is the pool's rate while it knows of no queue.
 	unlimitedRate = 20e9 / 8
 )
@@ -34,9 +36,9 @@ type connectionPool struct {
 	session     *Session
 	connections []*connection
 	// roundTrip is a moving average from queueing a frame until its acknowledgement.
-	roundTrip    time.Duration
-	minRoundTrip windowedMinimum
-	sendTime     time.Duration
+	roundTrip              time.Duration
+	minRoundTrip           windowedMinimum
+	sendTime, nextPingTime time.Duration
 	// pacer keeps the connections together from overflowing the bottleneck's queue. Each keeps the rate of
 	// its best moment, and those add up to more than the link has.
 	pacer pacer
@@ -53,6 +55,9 @@ type connection struct {
 	inFlight                         []sentFrame
 	inFlightBytes                    int
 	acknowledgedCount, receivedCount uint64
+	// reportedCount is the last receivedCount that was acknowledged. The last frame arrived at receiveTime.
+	reportedCount uint64
+	receiveTime   time.Duration
 	// progressTime is when a frame was last acknowledged, or was queued while none was in flight.
 	progressTime time.Duration
 	// isStalled means that the shards in flight were given to other connections.
@@ -111,11 +116,32 @@ func (p *connectionPool) sendFrame(c *connection, f *frame, run shardRun, now ti
 	c.inFlightBytes += sizeBytes
 	c.sendableBytes -= sizeBytes
 	p.sendTime = now
+	p.acknowledgeFrames(c, now)
+}
+
+func (p *connectionPool) acknowledgeFrames(c *connection, now time.Duration) {
+	if c.reportedCount < c.receivedCount {
+		c.reportedCount = c.receivedCount
+		acknowledgement := p.session.newAcknowledgement(c.receivedCount, now)
+		acknowledgement.receiveMicroseconds = uint64(c.receiveTime.Microseconds())
+		c.queueFrame(acknowledgement)
+	}
+}
+
+// isLocal reports whether the link is so short that the pool only saves processor time.
+func (p *connectionPool) isLocal() bool {
+	roundTrip := p.minRoundTrip.get()
+	return roundTrip > 0 && roundTrip <= maxLocalRoundTrip
 }
 
 // checkConnections pings idle connections, and gives up on silent ones.
 func (p *connectionPool) checkConnections(now time.Duration) {
+	if now >= p.nextPingTime && len(p.connections) > 0 { // Only a ping is always acknowledged at once.
+		p.nextPingTime = now + connectionPingInterval/2
+		p.sendFrame(p.connections[len(p.connections)-1], p.session.newFrame(framePing), shardRun{}, now)
+	}
 	for _, c := range slices.Backward(p.connections) {
+		p.acknowledgeFrames(c, now)
 		silence := now - c.progressTime
 		switch isOnlyPathIdle := !p.session.udp.isUsable && now-p.sendTime > idlePingInterval; {
 		case len(c.inFlight) == 0:
@@ -161,6 +187,7 @@ func (p *connectionPool) dispatch(now time.Duration) (nextTime time.Duration) {
 }
 
 // selectConnection returns the connection with the least in flight among those that can send a shard, or nil.
+// On a local link it returns the first of those, so that a message takes one write.
 func (p *connectionPool) selectConnection(isBulk bool, now time.Duration) *connection {
 	for {
 		var best *connection
@@ -172,14 +199,17 @@ func (p *connectionPool) selectConnection(isBulk bool, now time.Duration) *conne
 			responsiveCount++
 			isReserved := isBulk && responsiveCount%reservedStride == 2
 			isFull := now < c.sendableUntil && c.sendableBytes < fullShardBytes
-			if !isReserved && !isFull && (best == nil || c.inFlightBytes < best.inFlightBytes) {
+			if !isReserved && !isFull && (best == nil || c.inFlightBytes < best.inFlightBytes && !p.isLocal()) {
 				best = c
 			}
 		}
 		if best == nil || now < best.sendableUntil {
 			return best
 		}
-		best.sendableBytes = getSendableBytes(best.conn.NetConn()) - len(best.buffer) - best.writingBytes
+		if best.sendableBytes = maxConnectionBufferBytes; !p.isLocal() {
+			best.sendableBytes = getSendableBytes(best.conn.NetConn())
+		}
+		best.sendableBytes -= len(best.buffer) + best.writingBytes
 		best.sendableUntil = now + fullInterval
 	}
 }
@@ -248,9 +278,10 @@ func (p *connectionPool) receive(c *connection, data []byte) error {
 	}
 	if f.frameType != frameAcknowledgement {
 		c.receivedCount++
-		acknowledgement := s.newAcknowledgement(c.receivedCount, now)
-		acknowledgement.receiveMicroseconds = uint64(now.Microseconds())
-		c.queueFrame(acknowledgement)
+		c.receiveTime = now
+		if !p.isLocal() || f.frameType == framePing || c.receivedCount-c.reportedCount >= maxUnreportedFrames || now < s.peerPauseEndTime {
+			p.acknowledgeFrames(c, now)
+		}
 		return nil
 	}
 	count := f.number - c.acknowledgedCount
@@ -262,7 +293,7 @@ func (p *connectionPool) receive(c *connection, data []byte) error {
 		c.inFlightBytes -= sent.sizeBytes
 		p.roundTrip = smoothDuration(p.roundTrip, min(now-sent.sendTime, 2*p.roundTrip+minStallTimeout))
 		p.minRoundTrip.add(now-sent.sendTime, now)
-		if sample, ok := p.pacer.recordDelivery(delivery{sent.departure, f.getReceiveTime(), sent.sentBytes}, now); ok {
+		if sample, ok := p.pacer.recordDelivery(delivery{sent.departure, f.getReceiveTime(), sent.sentBytes}, now); ok && !p.isLocal() {
 			p.pacer.addPoolSample(sample)
 		}
 	}

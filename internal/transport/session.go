@@ -89,7 +89,17 @@ func notify(channel chan struct{}) {
 
 func (s *Session) wakeSender() { notify(s.wakeUp) }
 
-// runSender makes every decision to send, and runs the timeouts.
+// startSending gives a new message to the connections at once if it can. The caller holds mu.
+func (s *Session) startSending() {
+	if !s.udp.isUsable {
+		s.pool.dispatch(s.getTime())
+	}
+	if s.outbox.peek() != nil {
+		s.wakeSender()
+	}
+}
+
+// runSender paces what is sent, and runs the timeouts.
 func (s *Session) runSender() {
 	batch, timer := datagramBatch{}, time.NewTimer(0)
 	for s.ctx.Err() == nil {

@@ -92,9 +92,9 @@ func (t *Stream) Send(ctx context.Context, data []byte) error {
 		t.nextSequence++
 		t.untransmitted = append(t.untransmitted, message)
 		s.outbox.add(message, priority.GetWorkBytes(ctx))
+		s.startSending()
 	}
 	s.mu.Unlock()
-	s.wakeSender()
 	select {
 	case <-isTransmitted:
 		return nil
@@ -171,7 +171,7 @@ func (t *Stream) Close() error {
 	}
 	if !isUnknownToPeer {
 		s.outbox.add(&outgoingMessage{header: messageHeader{streamID: t.id, sequence: t.transmittedCount, flags: flagClose}}, 0)
-		s.wakeSender()
+		s.startSending()
 	}
 	return nil
 }
