@@ -176,6 +176,8 @@ type Cache struct {
 	holds      map[holdKey]hold
 	// expectedPacks has an event for each pack that a relay is pushing.
 	expectedPacks map[string]platform.Event
+	// pendingPacks has the uploads that only wait for responses, by local ID.
+	pendingPacks map[uint64]*PendingPacks
 	// pendingPins maps pin names to local content that is not promoted yet.
 	pendingPins map[string]uint64
 }
@@ -195,7 +197,7 @@ func Open(config Config) (*Cache, error) {
 		prehashers: lru.New[uint64, *prehasher](maxPrehashedChunks, nil),
 		views:      lru.New[slab.Key, *view](maxViewCost, nil), flights: map[slab.Key]*flight{}, holds: map[holdKey]hold{},
 		accounts:      map[Writer]*account{},
-		expectedPacks: map[string]platform.Event{},
+		expectedPacks: map[string]platform.Event{}, pendingPacks: map[uint64]*PendingPacks{},
 	}
 	var err error
 	if c.items, err = openItems(config); err != nil {

@@ -18,50 +18,6 @@ func (c *Cache) Prepare(ctx context.Context, content, deltaBase *record.Content,
 	return c.prepare(ctx, content, deltaBase, payload, nil)
 }
 
-// PendingPacks are packs of a manifest that have been sent to a relay, but may not be stored. No entry that
-// names them may be put until Wait has returned nil, or the relay has confirmed them.
-type PendingPacks struct {
-	IDs  [][]byte
-	done platform.Event
-	err  error
-}
-
-// Wait returns the result of the upload.
-func (p *PendingPacks) Wait(ctx context.Context) error {
-	if err := p.done.Wait(ctx); err != nil {
-		return err
-	}
-	return p.err
-}
-
-// PrepareUntilSent is like Prepare, but may return as soon as the last pack has left. The upload then
-// continues under ctx, and pending is not nil.
-func (c *Cache) PrepareUntilSent(ctx context.Context, content, deltaBase *record.Content, payload []byte) (manifest *record.Manifest, _ []byte, pending *PendingPacks, err error) {
-	if content.GetSize() <= c.config.InlineBytes {
-		manifest, payload, err = c.Prepare(ctx, content, deltaBase, payload)
-		return manifest, payload, nil, err
-	}
-	hasResult := c.config.Runtime.NewEvent()
-	c.config.Runtime.Go(func() {
-		finalManifest, finalPayload, finalErr := c.prepare(ctx, content, deltaBase, payload, func(sent *record.Manifest, packIDs [][]byte) {
-			manifest, pending = sent, &PendingPacks{IDs: packIDs, done: c.config.Runtime.NewEvent()}
-			hasResult.Set()
-		})
-		if pending != nil {
-			pending.err = finalErr
-			pending.done.Set()
-			return
-		}
-		manifest, payload, err = finalManifest, finalPayload, finalErr
-		hasResult.Set()
-	})
-	_ = hasResult.Wait(context.Background()) // The task follows ctx.
-	return manifest, payload, pending, err
-}
-
-// sentObserver receives the final manifest of an upload whose packs have all been sent, at most once.
-type sentObserver func(manifest *record.Manifest, pendingPackIDs [][]byte)
-
 func (c *Cache) prepare(ctx context.Context, content, deltaBase *record.Content, payload []byte, onSent sentObserver) (*record.Manifest, []byte, error) {
 	if content.GetLocation().GetIsAdopted() {
 		return &record.Manifest{Hash: content.Hash, Size: content.Size, Adopted: content.Location}, payload, nil

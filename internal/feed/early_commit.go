@@ -12,7 +12,7 @@ import (
 
 func hasPendingPacks(put EntryPut) bool { return len(put.PendingPackIDs) > 0 }
 
-// commitEarly returns nil once the packs of all undecided puts of pending are stored.
+// commitEarly returns nil once the packs of all puts of pending are stored.
 func (c *Client) commitEarly(ctx context.Context, pending *chain) error {
 	if !slices.ContainsFunc(pending.puts, hasPendingPacks) {
 		return nil
@@ -27,12 +27,11 @@ func (c *Client) commitEarly(ctx context.Context, pending *chain) error {
 		}
 		c.runtime.Go(func() { _ = s.lanes[foregroundLane].send(ctx, commit) }) // The ordinary commit meets the same error.
 	}
-	for index, put := range pending.puts {
+	for _, put := range pending.puts {
 		if !hasPendingPacks(put) {
 			continue
 		}
-		// The outcome of the early commit can overtake the relay's response, and cancel the upload.
-		if err := put.WaitForPacks(ctx); err != nil && !pending.isDone() && index >= pending.decidedCount {
+		if err := put.WaitForPacks(ctx); err != nil {
 			return err
 		}
 	}

@@ -109,11 +109,12 @@ func (u *upload) newPrefetchStep(queue []*record.Change, entry *record.Entry) st
 	}
 	return func(ctx context.Context) error {
 		deltaBase := namespace.GetLastLive(namespace.LocateVersion(entry)).GetContent()
-		_, _, err := u.prepareSave(ctx, getVersion(queue[index]), deltaBase, nil)
+		version := getVersion(queue[index])
+		_, _, _, err := u.config.Cache.PrepareUntilSent(ctx, version.Content, deltaBase, nil)
 		if err == nil {
 			u.scheduler.markPrepared(queue[index])
 		}
-		return err
+		return u.checkPrepared(ctx, version, err)
 	}
 }
 
