@@ -20,7 +20,7 @@ const maxUnsentPacks = 256
 type RelayClient interface {
 	// GetRoute returns the session that carries content now, or nil. It does not block.
 	GetRoute() *feedpb.Route
-	// ReceivePushes passes the packs that relays push to handler, until ctx ends.
+	// ReceivePushes passes what relays push to handler, until ctx ends.
 	ReceivePushes(ctx context.Context, handler PushHandler) error
 }
 
@@ -29,12 +29,16 @@ type RelayClient interface {
 type PushHandler struct {
 	Expect func(pack *feedpb.Pack) (release func())
 	Accept func(object []byte, chunks []*record.Chunk) error
+	// AcceptEntryObject is like ClientConfig.OnEntryObject.
+	AcceptEntryObject func(object []byte)
 }
 
 // Relays is a sequencer's access to the relays.
 type Relays interface {
 	// PushPack has the relay of destination push pack, which the gateway of source is uploading.
 	PushPack(ctx context.Context, pack *feedpb.Pack, source, destination *feedpb.Route) error
+	// PushEntryObject has the relay of destination push object, with the priority of ctx.
+	PushEntryObject(ctx context.Context, object []byte, destination *feedpb.Route) error
 	// WaitForPack returns nil only once the pack, which the gateway of source is uploading, is in the store.
 	WaitForPack(ctx context.Context, packID []byte, source *feedpb.Route) error
 }
@@ -95,7 +99,7 @@ func (s *Sequencer) forwardPacks(ctx context.Context, origin *peer, packs []*fee
 }
 
 func (c *Client) receivePushes(ctx context.Context) error {
-	return c.config.Relays.ReceivePushes(ctx, PushHandler{c.expectPack, c.config.Packs.AcceptPack})
+	return c.config.Relays.ReceivePushes(ctx, PushHandler{c.expectPack, c.config.Packs.AcceptPack, c.acceptEntryObject})
 }
 
 func (c *Client) expectPack(pack *feedpb.Pack) (release func()) {

@@ -42,15 +42,18 @@ func (s *Sequencer) pushObject(ctx context.Context, origin *peer, source *lane, 
 			continue
 		}
 		p.pushBytes[laneIndex] += sizeBytes
-		s.startPush(ctx, p, laneIndex, &feedpb.Delivery{EntryObject: put.Object}, sizeBytes)
+		s.startPush(ctx, p, laneIndex, put.Object)
 	}
 }
 
-// startPush sends delivery, whose sizeBytes the caller has added to p.pushBytes. The caller holds mu.
-func (s *Sequencer) startPush(ctx context.Context, p *peer, laneIndex int, delivery *feedpb.Delivery, sizeBytes int) {
-	l := p.lanes[laneIndex]
+// startPush sends object, whose size the caller has added to p.pushBytes. The caller holds mu.
+func (s *Sequencer) startPush(ctx context.Context, p *peer, laneIndex int, object []byte) {
+	sizeBytes := len(object)
+	l, route := p.lanes[laneIndex], p.route
 	s.runtime.Go(func() {
-		if l.send(ctx, delivery) == nil {
+		// The gateway's relay schedules its downlink, and relays add capacity.
+		isRelayed := s.relays != nil && route != nil && s.relays.PushEntryObject(ctx, object, route) == nil
+		if isRelayed || l.send(ctx, &feedpb.Delivery{EntryObject: object}) == nil {
 			s.counters.pushedObjects.Add(1)
 			s.counters.pushedBytes.Add(uint64(sizeBytes))
 		}
@@ -58,4 +61,17 @@ func (s *Sequencer) startPush(ctx context.Context, p *peer, laneIndex int, deliv
 		defer s.mu.Unlock()
 		p.pushBytes[laneIndex] -= sizeBytes
 	})
+}
+
+func (c *Client) acceptEntryObject(object []byte) {
+	if len(object) == 0 || c.config.OnEntryObject == nil {
+		return
+	}
+	c.counters.pushedObjects.Add(1)
+	c.counters.pushedBytes.Add(uint64(len(object)))
+	c.config.OnEntryObject(object)
+	if isTracing(c.logger) {
+		header, _, _ := record.DecodeEntryHeader(object) // OnEntryObject has reported an error.
+		Trace(c.logger, StageContentCached, header.GetHead().GetSaveId())
+	}
 }

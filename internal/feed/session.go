@@ -181,14 +181,7 @@ func (c *Client) receiveDeliveries(s *session, bodyLane *lane) error {
 		if err := bodyLane.receive(delivery); err != nil {
 			return err
 		}
-		if object := delivery.EntryObject; len(object) > 0 && c.config.OnEntryObject != nil {
-			c.counters.pushedObjects.Add(1)
-			c.counters.pushedBytes.Add(uint64(len(object)))
-			c.config.OnEntryObject(object)
-			if header, _, err := record.DecodeEntryHeader(object); err == nil {
-				Trace(c.logger, StageContentCached, header.GetHead().GetSaveId())
-			}
-		}
+		c.acceptEntryObject(delivery.EntryObject)
 		if delivery.FailedCommitId != 0 {
 			c.failCommit(s, delivery.FailedCommitId)
 		}

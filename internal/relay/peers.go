@@ -9,6 +9,7 @@ import (
 	"sitefs/internal/feed/feedpb"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform/bandwidth"
+	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
 	"sitefs/internal/relay/relaypb"
 	"sitefs/internal/transport"
@@ -20,32 +21,39 @@ const peerRequestTimeout = 30 * time.Second
 // PushPack implements feed.Relays.
 func (s *Server) PushPack(ctx context.Context, pack *feedpb.Pack, source, destination *feedpb.Route) error {
 	order := &relaypb.PushOrder{SubscriptionId: destination.SubscriptionId, Pack: pack, Source: source}
-	_, err := s.callPeer(ctx, destination, &relaypb.PeerRequest{Kind: &relaypb.PeerRequest_Push{Push: order}})
+	_, err := s.callPeer(ctx, destination, &relaypb.PeerRequest{Kind: &relaypb.PeerRequest_Push{Push: order}}, nil)
+	return err
+}
+
+// PushEntryObject implements feed.Relays.
+func (s *Server) PushEntryObject(ctx context.Context, object []byte, destination *feedpb.Route) error {
+	order := &relaypb.PushOrder{SubscriptionId: destination.SubscriptionId, WorkBytes: priority.GetWorkBytes(ctx)}
+	_, err := s.callPeer(ctx, destination, &relaypb.PeerRequest{Kind: &relaypb.PeerRequest_Push{Push: order}}, object)
 	return err
 }
 
 // WaitForPack implements feed.Relays.
 func (s *Server) WaitForPack(ctx context.Context, packID []byte, source *feedpb.Route) error {
-	_, err := s.callPeer(ctx, source, &relaypb.PeerRequest{Kind: &relaypb.PeerRequest_ConfirmPackId{ConfirmPackId: packID}})
+	_, err := s.callPeer(ctx, source, &relaypb.PeerRequest{Kind: &relaypb.PeerRequest_ConfirmPackId{ConfirmPackId: packID}}, nil)
 	return err
 }
 
 // callPeer executes request at the relay of route, which may be this one, and returns the body of the response.
-func (s *Server) callPeer(ctx context.Context, route *feedpb.Route, request *relaypb.PeerRequest) ([]byte, error) {
+func (s *Server) callPeer(ctx context.Context, route *feedpb.Route, request *relaypb.PeerRequest, body []byte) ([]byte, error) {
 	if route == nil {
 		return nil, errors.New("the gateway uses no relay")
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerRequestTimeout)
 	defer cancel()
 	if request.RelayId = route.RelayId; route.RelayId == s.id {
-		return s.executeForPeer(ctx, request)
+		return s.executeForPeer(ctx, request, body)
 	}
 	session, err := s.connectToPeer(ctx, route.Address)
 	if err != nil {
 		s.peerWarnings.Do(func() { s.Logger.Warn("cannot reach another relay; large files cross more slowly", "error", err) })
 		return nil, err
 	}
-	object, err := sendToRelay(ctx, session, servicePeer, request, nil)
+	object, err := sendToRelay(ctx, session, servicePeer, request, body)
 	return object.Body, err
 }
 
@@ -75,14 +83,15 @@ func (s *Server) closePeers() {
 
 func (s *Server) handlePeerRequest(stream *transport.Stream) error {
 	request := &relaypb.PeerRequest{}
-	if _, err := receiveMessage(stream, request); err != nil {
+	body, err := receiveMessage(stream, request)
+	if err != nil {
 		return err
 	}
-	body, err := s.executeForPeer(stream.Context(), request)
+	body, err = s.executeForPeer(stream.Context(), request, body)
 	return sendResponse(stream, objectstore.Object{Body: body}, err, 0)
 }
 
-func (s *Server) executeForPeer(ctx context.Context, request *relaypb.PeerRequest) ([]byte, error) {
+func (s *Server) executeForPeer(ctx context.Context, request *relaypb.PeerRequest, body []byte) ([]byte, error) {
 	if request.RelayId != s.id {
 		return nil, fmt.Errorf("relay ID is %016x, expected %016x", request.RelayId, s.id)
 	}
@@ -96,7 +105,7 @@ func (s *Server) executeForPeer(ctx context.Context, request *relaypb.PeerReques
 	case *relaypb.PeerRequest_ConfirmPackId:
 		return s.uploads.waitForPack(ctx, s.formatPackKey(kind.ConfirmPackId), false)
 	case *relaypb.PeerRequest_Push:
-		return nil, s.executePush(ctx, kind.Push)
+		return nil, s.executePush(ctx, kind.Push, body)
 	}
 	return nil, errors.New("the kind of the request is unknown")
 }

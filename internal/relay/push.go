@@ -46,12 +46,15 @@ func (s *Server) handleSubscription(stream *transport.Stream) error {
 }
 
 // executePush sends the notice only once it has the pack, because the gateway's readers then wait for that.
-func (s *Server) executePush(ctx context.Context, order *relaypb.PushOrder) error {
+func (s *Server) executePush(ctx context.Context, order *relaypb.PushOrder, entryObject []byte) error {
 	s.mu.Lock()
 	target := s.subscribers[order.SubscriptionId]
 	s.mu.Unlock()
-	if target == nil || len(order.Pack.GetChunks()) == 0 {
-		return errors.New("the subscription has ended, or the pack has no chunks")
+	if target == nil {
+		return errors.New("the subscription has ended")
+	}
+	if len(order.Pack.GetChunks()) == 0 {
+		return sendMessage(priority.AddWork(target.stream.Context(), order.WorkBytes), target.stream, &relaypb.Push{}, entryObject)
 	}
 	body, err := s.readOrderedPack(ctx, order)
 	if err != nil {
@@ -78,5 +81,5 @@ func (s *Server) readOrderedPack(ctx context.Context, order *relaypb.PushOrder) 
 	if order.Pack.IsStored {
 		return s.readStoredPack(ctx, packID)
 	}
-	return s.callPeer(ctx, order.Source, &relaypb.PeerRequest{Kind: &relaypb.PeerRequest_ReadPackId{ReadPackId: packID}})
+	return s.callPeer(ctx, order.Source, &relaypb.PeerRequest{Kind: &relaypb.PeerRequest_ReadPackId{ReadPackId: packID}}, nil)
 }

@@ -36,6 +36,7 @@ func subscribeClient(t *testing.T, bucket objectstore.Store, address string) (ob
 				events <- string(object)
 				return nil
 			},
+			AcceptEntryObject: func(object []byte) { events <- string(object) },
 		}), context.Canceled)
 	})
 	require.Eventually(t, func() bool { return client.GetRoute() != nil }, time.Minute, time.Millisecond)
@@ -69,6 +70,8 @@ func TestPackIsPushedOnArrivalAndConfirmedOnlyOnceStored(t *testing.T) {
 					_, address = startRelay(t, bucket, testVolumeID)
 				}
 				_, destination, events := subscribeClient(t, bucket, address)
+				require.NoError(t, sequencer.PushEntryObject(t.Context(), []byte("entry"), destination))
+				require.Equal(t, "entry", <-events)
 				pack := &feedpb.Pack{Chunks: []*record.Chunk{{PackId: testPackID}}}
 				requirePush := func() {
 					require.NoError(t, sequencer.PushPack(t.Context(), pack, source, destination))

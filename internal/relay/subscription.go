@@ -59,8 +59,12 @@ func (c *Client) subscribe(ctx context.Context, r *route, session *transport.Ses
 		if err != nil {
 			return err
 		}
-		if len(push.Pack.GetChunks()) == 0 {
+		if push.Route != nil {
 			r.subscription.Store(push.Route)
+			continue
+		}
+		if len(push.Pack.GetChunks()) == 0 {
+			handler.AcceptEntryObject(body)
 			continue
 		}
 		packID := string(push.Pack.Chunks[0].PackId)

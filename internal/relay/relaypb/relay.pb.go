@@ -308,7 +308,7 @@ func (x *Subscription) GetVolumeId() uint64 {
 }
 
 // Push is a relay's message on that stream. One has the route. Each pack has two: a notice, and one
-// that the pack's bytes follow.
+// that the pack's bytes follow. An entry object follows an empty one.
 type Push struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Route         *feedpb.Route          `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -471,14 +471,16 @@ func (*PeerRequest_ConfirmPackId) isPeerRequest_Kind() {}
 
 func (*PeerRequest_Push) isPeerRequest_Kind() {}
 
-// PushOrder asks a relay to push a pack to one of its gateways.
+// PushOrder asks a relay to push a pack, or the entry object that follows the request, to one of its gateways.
 type PushOrder struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	SubscriptionId uint64                 `protobuf:"fixed64,1,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
 	Pack           *feedpb.Pack           `protobuf:"bytes,2,opt,name=pack,proto3" json:"pack,omitempty"`
 	Source         *feedpb.Route          `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of an entry object.
+	WorkBytes     int64 `protobuf:"varint,4,opt,name=work_bytes,json=workBytes,proto3" json:"work_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PushOrder) Reset() {
@@ -532,6 +534,13 @@ func (x *PushOrder) GetSource() *feedpb.Route {
 	return nil
 }
 
+func (x *PushOrder) GetWorkBytes() int64 {
+	if x != nil {
+		return x.WorkBytes
+	}
+	return 0
+}
+
 var File_relay_proto protoreflect.FileDescriptor
 
 const file_relay_proto_rawDesc = "" +
@@ -572,11 +581,13 @@ const file_relay_proto_rawDesc = "" +
 	"readPackId\x12(\n" +
 	"\x0fconfirm_pack_id\x18\x03 \x01(\fH\x00R\rconfirmPackId\x12-\n" +
 	"\x04push\x18\x04 \x01(\v2\x17.sitefs.relay.PushOrderH\x00R\x04pushB\x06\n" +
-	"\x04kind\"\x87\x01\n" +
+	"\x04kind\"\xa6\x01\n" +
 	"\tPushOrder\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x06R\x0esubscriptionId\x12%\n" +
 	"\x04pack\x18\x02 \x01(\v2\x11.sitefs.feed.PackR\x04pack\x12*\n" +
-	"\x06source\x18\x03 \x01(\v2\x12.sitefs.feed.RouteR\x06sourceB\x1fZ\x1dsitefs/internal/relay/relaypbb\x06proto3"
+	"\x06source\x18\x03 \x01(\v2\x12.sitefs.feed.RouteR\x06source\x12\x1d\n" +
+	"\n" +
+	"work_bytes\x18\x04 \x01(\x03R\tworkBytesB\x1fZ\x1dsitefs/internal/relay/relaypbb\x06proto3"
 
 var (
 	file_relay_proto_rawDescOnce sync.Once
