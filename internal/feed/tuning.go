@@ -20,7 +20,7 @@ type Tuning struct {
 	DisableEarlyCommit bool `toml:"disable_early_commit"`
 	// DisableChains makes a put wait for the outcome of the put that it depends on.
 	DisableChains bool `toml:"disable_chains"`
-	// DisableCopies makes the gateway upload the content of a renamed small file again.
+	// DisableCopies makes the gateway upload the manifest and inline content of a renamed file again.
 	DisableCopies bool `toml:"disable_copies"`
 	// DisablePipelining makes a sequencer wait for each feed put before it starts the next, even
 	// if the store takes more than 1.5 append intervals (50 ms by default) or has a latency tail.
