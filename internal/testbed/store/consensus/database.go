@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 	"google.golang.org/protobuf/proto"
 )
@@ -33,9 +34,25 @@ type Database struct {
 	snapshotPath string
 }
 
+// sparseFileSystem does not preallocate. On tmpfs, that stops all writes while it clears each new log's 70 MiB.
+type sparseFileSystem struct{ vfs.FS }
+
+type sparseFile struct{ vfs.File }
+
+func (s sparseFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := s.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	return sparseFile{file}, nil
+}
+
+func (sparseFile) Preallocate(_, _ int64) error { return nil }
+
 // OpenDatabase opens or creates the database in directory.
 func OpenDatabase(directory string, logger *slog.Logger) (*Database, error) {
 	options := &pebble.Options{
+		FS:                          sparseFileSystem{vfs.Default},
 		FormatMajorVersion:          pebble.FormatColumnarBlocks,
 		CacheSize:                   384 << 20, // Includes the memtables.
 		MemTableSize:                64 << 20,
