@@ -91,7 +91,7 @@ type facts struct {
 	isNewSite bool
 	// isRecordSettled says that no put of this member can still replace record.
 	isRecordSettled bool
-	// recordAge is for how long successive reads have returned record.
+	// recordAge is for how long successive reads have returned record since the peer was last heard.
 	recordAge    time.Duration
 	storeSilence time.Duration
 
@@ -276,7 +276,7 @@ func needsRecovery(f facts) bool {
 		return false
 	case f.peer != nil:
 		return f.getPeerRole() == RolePrimary && !history(f.peer.Copy.History).containsCopy(own)
-	case f.peerSilence < restartTimeout || f.recordAge < restartTimeout:
+	case f.recordAge < restartTimeout:
 		return false
 	}
 	isMissingFromSuccessor := f.isSuperseded() && !history(f.record.History).containsCopy(own)

@@ -225,7 +225,7 @@ func (m *Member) gatherFacts() facts {
 	}
 	if f.record != nil {
 		f.isNewSite = m.record.isNewSite
-		f.recordAge = m.record.lastSeenAt - m.record.firstSeenAt
+		f.recordAge = m.record.lastSeenAt - max(m.record.firstSeenAt, m.peer.heardAt)
 	}
 	if m.record.isSilent {
 		f.storeSilence = now - max(m.record.silentSince, m.runningSince)

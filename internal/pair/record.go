@@ -59,7 +59,7 @@ func (m *Member) getDesiredRecord() *pairpb.Record {
 		desired.SessionNumber = own.SessionNumber
 	}
 	isRecorded := f.isRecordSettled && f.getRecordedTimeline().GetId() == getTimeline(own).Id && known.SessionNumber == desired.SessionNumber
-	isRenewalDue := desired.SessionNumber == 0 && f.recordAge >= renewalInterval
+	isRenewalDue := desired.SessionNumber == 0 && f.now-m.record.firstSeenAt >= renewalInterval
 	if f.isAborted || f.isSuperseded() || isRecorded && !isRenewalDue {
 		return nil
 	}

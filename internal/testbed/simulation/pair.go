@@ -121,7 +121,9 @@ func (c pairConnection) Send(messages [][]byte) (err error) {
 
 // serve does for a term what package gateway does.
 func (m *memberMachine) serve(ctx context.Context, owner *process, started pair.Term) (err error) {
-	m.replacePeer()
+	if !owner.isDead {
+		m.observeOpening()
+	}
 	opened, err := site.Open(started.Site)
 	defer func() {
 		if !owner.isDead { // The clients of a dead process go on with its copy of the disks.
@@ -145,12 +147,6 @@ func (m *memberMachine) serve(ctx context.Context, owner *process, started pair.
 		}
 		return nil
 	})
-}
-
-func (m *memberMachine) replacePeer() {
-	if m.peer.term != nil && !m.process.isDead {
-		m.peer.term.process.isReplaced = true
-	}
 }
 
 func (m *memberMachine) beginTerm(opened *site.Site, started pair.Term) *term {
@@ -209,7 +205,7 @@ func (p *officePair) watch() {
 			if m.term != nil && !m.process.IsPaused() {
 				p.observeStatus(m)
 			} else if m.member != nil && !m.process.IsPaused() && m.member.GetStatus().Role == pair.RoleRecovering {
-				m.replacePeer()
+				m.observeOpening()
 			}
 		}
 	}

@@ -60,13 +60,28 @@ func (p *officePair) observeService(m *memberMachine) {
 	m.isBehind = false
 	p.result.SplitCount++
 	g := p.office
-	g.backup = &backup{contentCount: len(p.model.contents)}
-	p.model.forgetUnstoredOrder(g)
+	p.allowReplay()
 	g.undetectableRestoreCount++
-	g.diskNumber++
-	p.hasLostDisk, p.hasRestoredBackup = true, true
 	clear(g.observed)
 	clear(g.isCached)
+}
+
+// observeOpening runs when m opens the site on its copy, to serve or to upload it.
+func (m *memberMachine) observeOpening() {
+	if m.peer.term != nil {
+		m.peer.term.process.isReplaced = true
+	}
+	if m.isBehind && m.pair.maySplit {
+		m.pair.allowReplay()
+	}
+}
+
+// allowReplay lets the office upload what an old disk would.
+func (p *officePair) allowReplay() {
+	p.office.backup = &backup{contentCount: len(p.model.contents)}
+	p.model.forgetUnstoredOrder(p.office)
+	p.office.diskNumber++
+	p.hasLostDisk, p.hasRestoredBackup = true, true
 }
 
 // observeDiskLoss runs after m has got an old or empty disk.
