@@ -22,10 +22,12 @@ var errEndpointUnresponsive = errors.New("the endpoint stopped responding")
 // endpoint is the HTTP client of one server. It fails all requests at once if the server stops
 // responding, which a request that is still draining a large send buffer could not detect itself.
 type endpoint struct {
-	client       *s3.Client
-	transport    *http.Transport
-	limits       bandwidth.Limits
-	stallTimeout time.Duration
+	client    *s3.Client
+	transport *http.Transport
+	// unpooledTransport opens a connection for each request.
+	unpooledTransport *http.Transport
+	limits            bandwidth.Limits
+	stallTimeout      time.Duration
 	// With several endpoints, alternative is the next one and baseURL is set.
 	alternative *endpoint
 	baseURL     *url.URL
@@ -63,6 +65,8 @@ func newEndpoint(tlsConfig *tls.Config, limits bandwidth.Limits, stallTimeout ti
 			ReadBufferSize:      32 << 10,
 		},
 	}
+	e.unpooledTransport = e.transport.Clone()
+	e.unpooledTransport.DisableKeepAlives = true
 	e.recordReceive()
 	return e
 }
@@ -74,7 +78,7 @@ func (e *endpoint) Do(request *http.Request) (*http.Response, error) {
 	if request.Body != nil && request.Body != http.NoBody {
 		request.Body = &requestBody{request.Body, active}
 	}
-	response, err := e.transport.RoundTrip(request)
+	response, err := e.selectTransport(request, time.Duration(active.allowance.Load())).RoundTrip(request)
 	if err != nil {
 		active.finish()
 		return nil, err
@@ -82,6 +86,17 @@ func (e *endpoint) Do(request *http.Request) (*http.Response, error) {
 	active.recordReceive()
 	response.Body = &responseBody{response.Body, active}
 	return response, nil
+}
+
+// selectTransport gives a request that may be silent for a long allowance a new connection if it goes through a
+// proxy. That acknowledges keep-alive probes and data even if its own connection to the server is dead.
+func (e *endpoint) selectTransport(request *http.Request, allowance time.Duration) *http.Transport {
+	if allowance > e.stallTimeout {
+		if proxy, _ := e.transport.Proxy(request); proxy != nil { // RoundTrip reports the error.
+			return e.unpooledTransport
+		}
+	}
+	return e.transport
 }
 
 func (e *endpoint) recordReceive() { e.lastReceiveTime.Store(new(time.Now())) }

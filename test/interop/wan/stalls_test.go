@@ -29,6 +29,8 @@ func TestSavesCrossAfterAPathDies(t *testing.T) {
 		"idle flows dropped without UDP": {cluster.Options{IsUDPBlocked: true}, cluster.DropIdleFlows, []string{farName}},
 		"all flows dropped without UDP":  {cluster.Options{IsUDPBlocked: true}, cluster.DropFlows, []string{farName}},
 		"all flows dropped, bucket only": {cluster.Options{NoSequencer: true}, cluster.DropFlows, []string{farName}},
+		"all flows dropped, proxy":       {cluster.Options{HasProxy: true}, cluster.DropFlows, []string{farName}},
+		"silent store leader":            {cluster.Options{}, cluster.Pause, []string{cluster.StoreLeader}},
 		"UDP blocked":                    {cluster.Options{}, cluster.BlockUDP, []string{farName}},
 		"silent store node":              {cluster.Options{}, cluster.Partition, []string{"store1"}},
 		"silent sequencer":               {cluster.Options{}, cluster.Pause, []string{cluster.ActiveSequencer}},
@@ -113,6 +115,30 @@ func TestDependentDirectoryOperationsArePipelined(t *testing.T) {
 	makeDirectory(t, client, directory)
 	content := saveFile(t, client, directory+"/plan.dwg", 1000)
 	require.NoError(t, workload.WaitForContent(t.Context(), c.NewClient(nearIndex), directory+"/plan.dwg", content, workload.VisibilityTimeout))
+}
+
+func TestContendedFileDoesNotStarveTheFarSite(t *testing.T) {
+	t.Parallel()
+	c := launchSites(t, cluster.Options{})
+	near, far := c.NewClient(nearIndex), c.NewClient(farIndex)
+	ticker := time.NewTicker(time.Second / 17)
+	defer ticker.Stop()
+	var lastFarContent []byte
+	for range 100 {
+		<-ticker.C
+		saveFile(t, near, "state.json", 8<<10)
+		lastFarContent = saveFile(t, far, "state.json", 8<<10)
+	}
+	// The near site goes on saving several times in each round trip of the far one.
+	reader := c.NewClient(nearIndex)
+	require.NoError(t, workload.WaitUntil(t.Context(), workload.VisibilityTimeout, func() error {
+		for range 17 {
+			<-ticker.C
+			saveFile(t, near, "state.json", 8<<10)
+		}
+		_, err := workload.FindContents(t.Context(), reader, "", lastFarContent)
+		return err
+	}))
 }
 
 func TestGatewaysWorkThroughAProxy(t *testing.T) {
