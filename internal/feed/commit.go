@@ -161,10 +161,10 @@ func (c *Client) newCommit(pending *chain) *feedpb.Commit {
 // reports whether the session was abandoned, in which case another sequencer may do better.
 func (c *Client) delegateCommit(ctx context.Context, s *session, pending *chain) (isAbandoned bool) {
 	puts := pending.getRemaining()
-	commit, laneIndex := c.newCommit(pending), foregroundLane
+	commit := c.newCommit(pending)
 	commit.Id = platform.NewID(c.runtime)
 	if puts[0].IsBackground {
-		laneIndex = backgroundLane
+		commit.IsBackground = true
 		ctx = priority.AddWork(ctx, priority.BackgroundBytes)
 	}
 	c.counters.delegatedPuts.Add(uint64(len(puts)))
@@ -175,7 +175,7 @@ func (c *Client) delegateCommit(ctx context.Context, s *session, pending *chain)
 	ctx, cancel := c.runtime.WithCancel(ctx)
 	defer cancel()
 	c.runtime.Go(func() {
-		if s.lanes[laneIndex].send(ctx, commit) != nil && ctx.Err() == nil {
+		if s.streams[objectStream].send(ctx, commit) != nil && ctx.Err() == nil {
 			s.close()
 		}
 		if platform.Sleep(ctx, c.runtime, delegationTimeout) == nil {

@@ -27,28 +27,26 @@ type Dialer interface {
 	Dial(ctx context.Context, isControl bool) (Conn, error)
 }
 
-// A session has one connection per lane. The sequencer bounds each by itself, so that a backlog cannot
-// use up the room of new saves.
+// A session has two streams. The transport orders the messages of both by their priority.
 const (
-	controlLane    = iota // Heartbeats, submissions and batches.
-	foregroundLane        // Entry objects.
-	backgroundLane        // Entry objects of a backlog.
-	laneCount
+	controlStream = iota // Heartbeats, submissions and batches.
+	objectStream         // Entry objects.
+	streamCount
 )
 
-// lane is a Conn that carries protocol messages.
-type lane struct{ conn Conn }
+// stream is a Conn that carries protocol messages.
+type stream struct{ conn Conn }
 
-func (l *lane) send(ctx context.Context, message proto.Message) error {
+func (s *stream) send(ctx context.Context, message proto.Message) error {
 	data, err := proto.Marshal(message)
 	if err != nil {
 		return fmt.Errorf("encode %T: %w", message, err)
 	}
-	return l.conn.Send(ctx, data)
+	return s.conn.Send(ctx, data)
 }
 
-func (l *lane) receive(message proto.Message) error {
-	data, err := l.conn.Receive()
+func (s *stream) receive(message proto.Message) error {
+	data, err := s.conn.Receive()
 	if err != nil {
 		return err
 	}

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// The commits in progress from one connection are bounded, and the connection waits beyond that.
-	maxLaneCommitBytes = 32 << 20
+	// The commits in progress from one gateway are bounded, and its stream waits beyond that. The gateway's own
+	// scheduler gives a backlog less, so this delays no new save.
+	maxActiveCommitBytes = 96 << 20
 	// minCommitBytes is what each commit counts for at least, which bounds their number.
 	minCommitBytes = 16 << 10
 	commitTimeout  = 30 * time.Second
@@ -64,30 +65,33 @@ func (s *Sequencer) enqueueRecord(change *record.Record) *receipt {
 	return s.appender.enqueue(&record.Submission{Records: []*record.Record{change}})
 }
 
-func (s *Sequencer) receiveCommits(ctx context.Context, p *peer, l *lane) error {
+func (s *Sequencer) receiveCommits(ctx context.Context, p *peer, gateway *stream) error {
 	var activeBytes atomic.Int64
 	finished := platform.NewSignal(s.runtime)
 	for {
 		commit := &feedpb.Commit{}
-		if err := l.receive(commit); err != nil {
+		if err := gateway.receive(commit); err != nil {
 			return err
 		}
 		var puts []EntryPut
 		for _, put := range commit.Puts {
-			puts = append(puts, EntryPut{Intent: put.Intent, Key: getIntentKey(put.Intent).ObjectKey(), Object: put.Object, CopiedContents: put.CopiedContents, PendingPackIDs: put.PendingPackIds})
+			puts = append(puts, EntryPut{
+				Intent: put.Intent, Key: getIntentKey(put.Intent).ObjectKey(), Object: put.Object,
+				CopiedContents: put.CopiedContents, PendingPackIDs: put.PendingPackIds, IsBackground: commit.IsBackground,
+			})
 		}
 		sizeBytes := int64(minCommitBytes + sumObjectBytes(puts))
 		activeBytes.Add(sizeBytes)
 		s.runtime.Go(func() {
-			if err := s.executeCommit(ctx, p, l, puts, commit.Position); err != nil && ctx.Err() == nil && commit.Id != 0 {
+			if err := s.executeCommit(ctx, p, puts, commit.Position); err != nil && ctx.Err() == nil && commit.Id != 0 {
 				s.counters.failedCommits.Add(1)
 				s.logger.Info("returning a commit to its gateway", "site", p.site, "error", err)
-				_ = l.send(ctx, &feedpb.Delivery{FailedCommitId: commit.Id})
+				_ = gateway.send(ctx, &feedpb.Delivery{FailedCommitId: commit.Id})
 			}
 			activeBytes.Add(-sizeBytes)
 			finished.Broadcast()
 		})
-		if err := finished.WaitUntil(ctx, func() bool { return activeBytes.Load() < maxLaneCommitBytes }); err != nil {
+		if err := finished.WaitUntil(ctx, func() bool { return activeBytes.Load() < maxActiveCommitBytes }); err != nil {
 			return err
 		}
 	}
@@ -95,7 +99,7 @@ func (s *Sequencer) receiveCommits(ctx context.Context, p *peer, l *lane) error 
 
 // executeCommit sequences the intents, makes the puts in order and queues their outcomes. The
 // gateway learns of success from the feed.
-func (s *Sequencer) executeCommit(ctx context.Context, p *peer, l *lane, puts []EntryPut, senderPosition uint64) error {
+func (s *Sequencer) executeCommit(ctx context.Context, p *peer, puts []EntryPut, senderPosition uint64) error {
 	headers, intents := make([]*record.EntryHeader, len(puts)), make([]*record.Intent, len(puts))
 	for index, put := range puts {
 		var err error
@@ -113,7 +117,7 @@ func (s *Sequencer) executeCommit(ctx context.Context, p *peer, l *lane, puts []
 	receipts := s.sequenceIntents(intents)
 	for index, put := range puts {
 		if s.isNewPut(put, headers[index]) && len(put.CopiedContents) == 0 {
-			s.pushObject(ctx, p, l, put, headers[index])
+			s.pushObject(ctx, p, put, headers[index])
 		}
 	}
 	for index, put := range puts {

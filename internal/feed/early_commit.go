@@ -25,7 +25,7 @@ func (c *Client) commitEarly(ctx context.Context, pending *chain) error {
 		for index, put := range pending.getRemaining() {
 			commit.Puts[index].PendingPackIds = put.PendingPackIDs
 		}
-		c.runtime.Go(func() { _ = s.lanes[foregroundLane].send(ctx, commit) }) // The ordinary commit meets the same error.
+		c.runtime.Go(func() { _ = s.streams[objectStream].send(ctx, commit) }) // The ordinary commit meets the same error.
 	}
 	for _, put := range pending.puts {
 		if !hasPendingPacks(put) {

@@ -15,8 +15,8 @@ import (
 type peer struct {
 	sessionID uint64
 	site      string
-	lanes     [laneCount]*lane
-	// wakeUp is broadcast when there may be something to send on the control lane.
+	streams   [streamCount]*stream
+	// wakeUp is broadcast when there may be something to send on the control stream.
 	wakeUp       *platform.Signal
 	requestTime  time.Time
 	isSubscribed bool
@@ -25,7 +25,7 @@ type peer struct {
 	// sentPosition is the last batch that the gateway has or has been sent.
 	sentPosition uint64
 	interests    interestSet
-	pushBytes    [laneCount]int // Waiting to be sent.
+	pushBytes    int // Waiting to be sent.
 	// These are from the last request.
 	route                             *feedpb.Route
 	filePushBytes, directoryPushBytes int64
@@ -37,27 +37,27 @@ func (s *Sequencer) Serve(ctx context.Context, conn Conn) error {
 	connCtx, cancel := s.runtime.WithCancel(ctx)
 	defer cancel()
 	closeOnCancel(connCtx, s.runtime, conn)
-	l, hello := &lane{conn}, &feedpb.Hello{}
-	if err := l.receive(hello); err != nil {
+	gateway, hello := &stream{conn}, &feedpb.Hello{}
+	if err := gateway.receive(hello); err != nil {
 		return err
 	}
-	p, err := s.attachLane(hello, l)
+	p, err := s.attachStream(hello, gateway)
 	if err != nil {
-		if hello.Lane == controlLane {
-			_ = l.send(ctx, &feedpb.Response{Refusal: err.Error()})
+		if hello.Stream == controlStream {
+			_ = gateway.send(ctx, &feedpb.Response{Refusal: err.Error()})
 		} else {
 			_, _ = conn.Receive() // Closing now could end the session before the gateway has the reason.
 		}
 		return fmt.Errorf("refuse site %q: %w", hello.Site, err)
 	}
 	defer s.closePeer(p)
-	if hello.Lane != controlLane {
-		return s.receiveCommits(ctx, p, l)
+	if hello.Stream != controlStream {
+		return s.receiveCommits(ctx, p, gateway)
 	}
 	s.logger.Info("gateway connected", "site", p.site)
 	err = platform.RunTasks(connCtx, s.runtime,
-		func(ctx context.Context) error { return s.receiveRequests(ctx, p, l) },
-		func(ctx context.Context) error { return s.sendResponses(ctx, p, l) },
+		func(ctx context.Context) error { return s.receiveRequests(ctx, p, gateway) },
+		func(ctx context.Context) error { return s.sendResponses(ctx, p, gateway) },
 		func(ctx context.Context) error {
 			defer cancel() // Closes the connection, which ends the other tasks.
 			return s.watchPeer(ctx, p)
@@ -66,14 +66,14 @@ func (s *Sequencer) Serve(ctx context.Context, conn Conn) error {
 	return err
 }
 
-func (s *Sequencer) attachLane(hello *feedpb.Hello, l *lane) (*peer, error) {
+func (s *Sequencer) attachStream(hello *feedpb.Hello, gateway *stream) (*peer, error) {
 	switch {
 	case hello.ProtocolVersion != protocolVersion:
 		return nil, fmt.Errorf("protocol version is %d, expected %d", hello.ProtocolVersion, protocolVersion)
 	case hello.VolumeId != 0 && s.volumeID != 0 && hello.VolumeId != s.volumeID:
 		return nil, fmt.Errorf("volume ID is %016x, expected %016x: the buckets or prefixes differ", hello.VolumeId, s.volumeID)
-	case hello.Lane >= laneCount:
-		return nil, fmt.Errorf("lane is %d, expected less than %d", hello.Lane, laneCount)
+	case hello.Stream >= streamCount:
+		return nil, fmt.Errorf("stream is %d, expected less than %d", hello.Stream, streamCount)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -85,21 +85,21 @@ func (s *Sequencer) attachLane(hello *feedpb.Hello, l *lane) (*peer, error) {
 		})
 	}
 	p := s.peers[index]
-	if p.lanes[hello.Lane] != nil {
-		return nil, fmt.Errorf("lane %d is already connected", hello.Lane)
+	if p.streams[hello.Stream] != nil {
+		return nil, fmt.Errorf("stream %d is already connected", hello.Stream)
 	}
-	p.lanes[hello.Lane] = l
+	p.streams[hello.Stream] = gateway
 	return p, nil
 }
 
 func (s *Sequencer) closePeer(p *peer) {
 	s.mu.Lock()
 	s.peers = slices.DeleteFunc(s.peers, func(other *peer) bool { return other == p })
-	lanes := p.lanes
+	streams := p.streams
 	s.mu.Unlock()
-	for _, l := range lanes {
-		if l != nil {
-			_ = l.conn.Close()
+	for _, attached := range streams {
+		if attached != nil {
+			_ = attached.conn.Close()
 		}
 	}
 }
@@ -115,10 +115,10 @@ func (s *Sequencer) watchPeer(ctx context.Context, p *peer) error {
 	return errors.New("no heartbeat for " + timeout.String())
 }
 
-func (s *Sequencer) receiveRequests(ctx context.Context, p *peer, l *lane) error {
+func (s *Sequencer) receiveRequests(ctx context.Context, p *peer, gateway *stream) error {
 	for {
 		request := &feedpb.Request{}
-		if err := l.receive(request); err != nil {
+		if err := gateway.receive(request); err != nil {
 			return err
 		}
 		s.updatePeer(p, request)
@@ -166,7 +166,7 @@ func (s *Sequencer) wakeSubscribers() {
 	}
 }
 
-func (s *Sequencer) sendResponses(ctx context.Context, p *peer, l *lane) error {
+func (s *Sequencer) sendResponses(ctx context.Context, p *peer, gateway *stream) error {
 	for {
 		var response *feedpb.Response
 		if err := p.wakeUp.WaitUntil(ctx, func() bool {
@@ -175,7 +175,7 @@ func (s *Sequencer) sendResponses(ctx context.Context, p *peer, l *lane) error {
 		}); err != nil {
 			return err
 		}
-		if err := l.send(ctx, response); err != nil {
+		if err := gateway.send(ctx, response); err != nil {
 			return err
 		}
 	}

@@ -17,9 +17,9 @@ var errRefused = errors.New("the sequencer refused the session")
 
 // session is a gateway's connection to one sequencer.
 type session struct {
-	index int
-	lanes [laneCount]*lane
-	close context.CancelFunc
+	index   int
+	streams [streamCount]*stream
+	close   context.CancelFunc
 
 	// The remaining fields are guarded by Client.mu.
 	sequencerID uint64
@@ -61,25 +61,21 @@ func (c *Client) runSession(ctx context.Context, index int) (wasHealthy bool, er
 	ctx, cancel := c.runtime.WithCancel(ctx)
 	defer cancel()
 	s := &session{index: index, close: cancel, isAbandoned: true, isHeartbeatDue: true, failedCommits: map[uint64]bool{}}
-	if err := c.dialLanes(ctx, s); err != nil {
+	if err := c.dialStreams(ctx, s); err != nil {
 		return false, err
 	}
 	c.mu.Lock()
 	s.startTime, s.unsentInterests, c.sessions[index] = c.runtime.Now(), c.listInterests(), s
 	c.mu.Unlock()
 
-	tasks := []func(context.Context) error{
+	err = platform.RunTasks(ctx, c.runtime,
 		func(ctx context.Context) error { return c.sendRequests(ctx, s) },
 		func(context.Context) error { return c.receiveResponses(s) },
+		func(context.Context) error { return c.receiveDeliveries(s) },
 		func(ctx context.Context) error {
 			defer cancel() // Closes the connections, which ends the other tasks.
 			return c.runtime.NewEvent().Wait(ctx)
-		},
-	}
-	for _, bodyLane := range s.lanes[foregroundLane:] {
-		tasks = append(tasks, func(context.Context) error { return c.receiveDeliveries(s, bodyLane) })
-	}
-	err = platform.RunTasks(ctx, c.runtime, tasks...)
+		})
 
 	c.mu.Lock()
 	c.sessions[index], s.isAbandoned, wasHealthy = nil, true, !s.healthyTime.IsZero()
@@ -89,22 +85,22 @@ func (c *Client) runSession(ctx context.Context, index int) (wasHealthy bool, er
 	return wasHealthy, err
 }
 
-// dialLanes opens the connections of s, which are closed when ctx ends.
-func (c *Client) dialLanes(ctx context.Context, s *session) error {
+// dialStreams opens the connections of s, which are closed when ctx ends.
+func (c *Client) dialStreams(ctx context.Context, s *session) error {
 	dialCtx, cancel := c.runtime.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	sessionID := platform.NewID(c.runtime)
 	group := platform.NewGroup(c.runtime)
-	for index := range s.lanes {
+	for index := range s.streams {
 		group.Go(func() error {
-			conn, err := c.config.Sequencers[s.index].Dial(dialCtx, index == controlLane)
+			conn, err := c.config.Sequencers[s.index].Dial(dialCtx, index == controlStream)
 			if err != nil {
 				return err
 			}
 			closeOnCancel(ctx, c.runtime, conn)
-			s.lanes[index] = &lane{conn}
-			return s.lanes[index].send(dialCtx, &feedpb.Hello{
-				ProtocolVersion: protocolVersion, SessionId: sessionID, Lane: uint32(index), Site: c.config.Site, VolumeId: c.config.VolumeID,
+			s.streams[index] = &stream{conn}
+			return s.streams[index].send(dialCtx, &feedpb.Hello{
+				ProtocolVersion: protocolVersion, SessionId: sessionID, Stream: uint32(index), Site: c.config.Site, VolumeId: c.config.VolumeID,
 			})
 		})
 	}
@@ -138,7 +134,7 @@ func (c *Client) sendRequests(ctx context.Context, s *session) error {
 			_ = wakeUp.Wait(ctx) // The loop's condition sees the error.
 			continue
 		}
-		if err := s.lanes[controlLane].send(ctx, request); err != nil {
+		if err := s.streams[controlStream].send(ctx, request); err != nil {
 			return err
 		}
 	}
@@ -148,7 +144,7 @@ func (c *Client) sendRequests(ctx context.Context, s *session) error {
 func (c *Client) receiveResponses(s *session) error {
 	for {
 		response := &feedpb.Response{}
-		if err := s.lanes[controlLane].receive(response); err != nil {
+		if err := s.streams[controlStream].receive(response); err != nil {
 			return err
 		}
 		if response.Refusal != "" {
@@ -175,10 +171,10 @@ func (c *Client) receiveResponses(s *session) error {
 	}
 }
 
-func (c *Client) receiveDeliveries(s *session, bodyLane *lane) error {
+func (c *Client) receiveDeliveries(s *session) error {
 	for {
 		delivery := &feedpb.Delivery{}
-		if err := bodyLane.receive(delivery); err != nil {
+		if err := s.streams[objectStream].receive(delivery); err != nil {
 			return err
 		}
 		c.acceptEntryObject(delivery.EntryObject)

@@ -27,7 +27,7 @@ type Hello struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	SessionId       uint64                 `protobuf:"fixed64,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
-	Lane            uint32                 `protobuf:"varint,3,opt,name=lane,proto3" json:"lane,omitempty"`
+	Stream          uint32                 `protobuf:"varint,3,opt,name=stream,proto3" json:"stream,omitempty"`
 	Site            string                 `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
 	// 0 if unknown.
 	VolumeId      uint64 `protobuf:"fixed64,5,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
@@ -79,9 +79,9 @@ func (x *Hello) GetSessionId() uint64 {
 	return 0
 }
 
-func (x *Hello) GetLane() uint32 {
+func (x *Hello) GetStream() uint32 {
 	if x != nil {
-		return x.Lane
+		return x.Stream
 	}
 	return 0
 }
@@ -100,7 +100,7 @@ func (x *Hello) GetVolumeId() uint64 {
 	return 0
 }
 
-// Request is a message from the gateway on the control lane.
+// Request is a message from the gateway on the control stream.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last batch that the gateway has received.
@@ -376,7 +376,7 @@ func (x *Pack) GetIsStored() bool {
 	return false
 }
 
-// Response is a message from the sequencer on the control lane.
+// Response is a message from the sequencer on the control stream.
 type Response struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	SequencerId uint64                 `protobuf:"fixed64,1,opt,name=sequencer_id,json=sequencerId,proto3" json:"sequencer_id,omitempty"`
@@ -456,7 +456,7 @@ func (x *Response) GetRefusal() string {
 	return ""
 }
 
-// Commit is a message from the gateway on a body lane. Each put is attempted only if the previous
+// Commit is a message from the gateway on the object stream. Each put is attempted only if the previous
 // one won.
 type Commit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -464,7 +464,9 @@ type Commit struct {
 	Id   uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Puts []*Put `protobuf:"bytes,2,rep,name=puts,proto3" json:"puts,omitempty"`
 	// The last batch that the gateway had applied.
-	Position      uint64 `protobuf:"varint,10,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint64 `protobuf:"varint,10,opt,name=position,proto3" json:"position,omitempty"`
+	// The puts are part of a backlog.
+	IsBackground  bool `protobuf:"varint,3,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,6 +520,13 @@ func (x *Commit) GetPosition() uint64 {
 		return x.Position
 	}
 	return 0
+}
+
+func (x *Commit) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
 }
 
 // Put is one conditional put of an entry object.
@@ -591,7 +600,7 @@ func (x *Put) GetPendingPackIds() [][]byte {
 	return nil
 }
 
-// Delivery is a message from the sequencer on a body lane.
+// Delivery is a message from the sequencer on the object stream.
 type Delivery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An entry object that another site is storing.
@@ -651,12 +660,12 @@ var File_protocol_proto protoreflect.FileDescriptor
 const file_protocol_proto_rawDesc = "" +
 	"\n" +
 	"\x0eprotocol.proto\x12\vsitefs.feed\x1a\ventry.proto\x1a\n" +
-	"feed.proto\"\x96\x01\n" +
+	"feed.proto\"\x9a\x01\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
-	"session_id\x18\x02 \x01(\x06R\tsessionId\x12\x12\n" +
-	"\x04lane\x18\x03 \x01(\rR\x04lane\x12\x12\n" +
+	"session_id\x18\x02 \x01(\x06R\tsessionId\x12\x16\n" +
+	"\x06stream\x18\x03 \x01(\rR\x06stream\x12\x12\n" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x1b\n" +
 	"\tvolume_id\x18\x05 \x01(\x06R\bvolumeId\"\xa6\x03\n" +
 	"\aRequest\x12\x1a\n" +
@@ -690,12 +699,13 @@ const file_protocol_proto_rawDesc = "" +
 	"\n" +
 	"is_healthy\x18\x03 \x01(\bR\tisHealthy\x12\x18\n" +
 	"\abatches\x18\x04 \x03(\fR\abatches\x12\x18\n" +
-	"\arefusal\x18\x05 \x01(\tR\arefusal\"Z\n" +
+	"\arefusal\x18\x05 \x01(\tR\arefusal\"\x7f\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
 	"\x04puts\x18\x02 \x03(\v2\x10.sitefs.feed.PutR\x04puts\x12\x1a\n" +
 	"\bposition\x18\n" +
-	" \x01(\x04R\bposition\"\xb7\x01\n" +
+	" \x01(\x04R\bposition\x12#\n" +
+	"\ris_background\x18\x03 \x01(\bR\fisBackground\"\xb7\x01\n" +
 	"\x03Put\x12-\n" +
 	"\x06intent\x18\x01 \x01(\v2\x15.sitefs.record.IntentR\x06intent\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\fR\x06object\x12?\n" +
