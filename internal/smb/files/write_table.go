@@ -159,11 +159,13 @@ func (t *writeTable) close() {
 			t.writeSlot(record.slotIndex, make([]byte, writeRecordSize))
 		}
 	}
-	t.logError(errors.Join(t.file.Sync(), t.file.Close()))
+	t.logError(t.file.Sync())
+	t.logErrorOnce.Do(func() {}) // Timers outlive the table, and then find the file closed.
+	_ = t.file.Close()
 }
 
 func (t *writeTable) logError(err error) {
-	if err != nil && !errors.Is(err, os.ErrClosed) { // Timers outlive the table.
+	if err != nil {
 		t.logErrorOnce.Do(func() {
 			t.logger.Error("cannot record unflushed writes, so a restart may discard them without an error to the client", "error", err)
 		})
