@@ -215,6 +215,8 @@ func decideAsCandidate(f facts) action {
 	switch {
 	case f.getRecordedTimeline().GetId() == f.claimID && !f.self.IsLeaving:
 		return actionServe
+	case decideWhileWaiting(f) == actionMarkUncertain:
+		return actionMarkUncertain
 	case decideWhileWaiting(f) != actionClaim:
 		return actionWithdraw
 	case decidePermission(f) == permissionUnconditional && f.storeSilence >= storeTimeout:

@@ -189,6 +189,9 @@ func (m *Member) startAction(next action, f facts) (finish func() error) {
 	}
 	switch current := m.activity; next {
 	case actionClaim:
+		if m.role == RoleWaiting {
+			m.record.openPutTime = f.now
+		}
 		m.role = RoleCandidate
 		m.claim = claim{extendHistory(m.state.Copy, cmp.Or(f.claimID, platform.NewID(m.runtime)), m.config.Member, chooseEpoch(f)), f.record}
 	case actionWithdraw:
@@ -221,14 +224,11 @@ func (m *Member) gatherFacts() facts {
 		self: m.getAnnouncement(), peer: m.getPeer(), hasMetPeer: m.peer.confirmedAt > m.runningSince,
 		peerSilence: now - max(m.peer.heardAt, m.runningSince), leaseExpiry: m.peer.confirmedAt + leaseDuration, now: now,
 		record: m.record.value, isRecordSettled: m.record.value != nil && !m.record.hasOpenPut,
-		isForced: m.forceRequestCount > 0, hasFailed: m.failure != nil,
+		isForced: m.forceRequestCount > 0, hasFailed: m.failure != nil, storeSilence: m.getStoreSilence(),
 	}
 	if f.record != nil {
 		f.isNewSite = m.record.isNewSite
 		f.recordAge = m.record.lastSeenAt - max(m.record.firstSeenAt, m.peer.heardAt)
-	}
-	if m.record.isSilent {
-		f.storeSilence = now - max(m.record.silentSince, m.runningSince)
 	}
 	if m.role == RoleCandidate {
 		f.claimID = m.claim.history.getLast().Id

@@ -14,6 +14,10 @@ import (
 
 const (
 	recordRequestTimeout = 4 * time.Second
+	// hedgeInterval keeps one lost request from looking like an outage.
+	hedgeInterval = 600 * time.Millisecond
+	// putAllowance is how much longer a store that answers reads may fail puts before it counts as silent.
+	putAllowance = time.Second
 	// A member reads the record every slowPollInterval, which also keeps a connection to the store open,
 	// and every fastPollInterval while it may have to act on it.
 	slowPollInterval = 5 * time.Second
@@ -28,9 +32,9 @@ type recordState struct {
 	isNewSite bool
 	// Each request from firstSeenAt to lastSeenAt has returned value.
 	firstSeenAt, lastSeenAt time.Duration
-	// hasOpenPut says that a put which expects openPutETag may still succeed.
+	// hasOpenPut says that a put which expects etag may still succeed. The first was sent at openPutTime.
 	hasOpenPut  bool
-	openPutETag string
+	openPutTime time.Duration
 	// isSilent says that no request has succeeded since one was sent at silentSince.
 	isSilent    bool
 	silentSince time.Duration
@@ -77,9 +81,19 @@ func (m *Member) isRecordUrgent() bool {
 
 // synchronizeRecord reads and writes the record until ctx ends.
 func (m *Member) synchronizeRecord(ctx context.Context) error {
+	requests := platform.NewGroup(m.runtime)
 	for mustRead := true; ctx.Err() == nil; {
-		err := m.requestRecord(ctx, mustRead)
-		if mustRead = err != nil; errors.Is(err, objectstore.ErrPreconditionFailed) {
+		var err error
+		done, isRead := m.runtime.NewEvent(), mustRead
+		requests.Go(func() error {
+			defer done.Set()
+			err = m.requestRecord(ctx, isRead)
+			return nil
+		})
+		if mustRead = false; !platform.WaitTimeout(ctx, m.runtime, done, hedgeInterval) {
+			continue
+		}
+		if mustRead = err != nil && !isRead; errors.Is(err, objectstore.ErrPreconditionFailed) {
 			continue
 		} else if err != nil {
 			m.logger.Debug("a request for the pair's record failed", "error", err)
@@ -92,7 +106,19 @@ func (m *Member) synchronizeRecord(ctx context.Context) error {
 			return elapsed >= slowPollInterval || elapsed >= fastPollInterval && m.isRecordUrgent() || m.getDesiredRecord() != nil
 		})
 	}
-	return nil
+	return requests.Wait()
+}
+
+// getStoreSilence requires mu.
+func (m *Member) getStoreSilence() (silence time.Duration) {
+	now := m.getTime()
+	if m.record.isSilent {
+		silence = now - max(m.record.silentSince, m.runningSince)
+	}
+	if m.record.hasOpenPut && (m.role == RolePrimary || m.role == RoleCandidate) {
+		silence = max(silence, now-max(m.record.openPutTime, m.runningSince)-putAllowance)
+	}
+	return silence
 }
 
 // requestRecord puts the desired record, or reads the record if there is none or mustRead is set.
@@ -101,13 +127,13 @@ func (m *Member) requestRecord(ctx context.Context, mustRead bool) (err error) {
 	defer cancel()
 	m.mu.Lock()
 	state, startTime := &m.record, m.getTime()
-	result := recordState{etag: state.etag}
+	knownETag, result := state.etag, recordState{}
 	if !mustRead {
 		result.value = m.getDesiredRecord()
 	}
-	if result.value != nil {
+	if result.value != nil && !state.hasOpenPut {
 		state.hasOpenPut = true
-		state.openPutETag = state.etag
+		state.openPutTime = startTime
 	}
 	if !state.isSilent {
 		state.isSilent = true
@@ -117,29 +143,29 @@ func (m *Member) requestRecord(ctx context.Context, mustRead bool) (err error) {
 	if result.value != nil {
 		result.value.Nonce = m.runtime.Uint64()
 		var version objectstore.Version
-		version, err = m.store.Put(ctx, record.PairPrefix+m.config.Site.Name, record.Encode(result.value), objectstore.ExpectETag(result.etag))
+		version, err = m.store.Put(ctx, record.PairPrefix+m.config.Site.Name, record.Encode(result.value), objectstore.ExpectETag(knownETag))
 		result.etag = version.ETag
 	} else {
 		result, err = m.readRecord(ctx)
 	}
 	if err == nil {
-		m.update(func() { m.acceptRecord(result, startTime) })
+		m.update(func() { m.acceptRecord(result, startTime, knownETag) })
 	}
 	return err
 }
 
-// acceptRecord takes the result of a request that was sent at startTime. It requires mu.
-func (m *Member) acceptRecord(result recordState, startTime time.Duration) {
+// acceptRecord takes the result of a request that was sent at startTime, when the record had knownETag. It requires mu.
+func (m *Member) acceptRecord(result recordState, startTime time.Duration, knownETag string) {
 	state := &m.record
-	followsFailure := state.silentSince != startTime
+	followsOutage := state.isSilent && m.getTime()-state.silentSince >= storeTimeout
 	state.isSilent = false
-	state.hasOpenPut = state.hasOpenPut && state.openPutETag == result.etag
-	if startTime < m.runningSince {
-		return // The response may have waited during a pause.
+	if startTime < m.runningSince || knownETag != state.etag {
+		return // The response may have waited during a pause, or have been overtaken.
 	}
+	state.hasOpenPut = state.hasOpenPut && state.etag == result.etag
 	state.lastSeenAt = m.getTime()
 	state.isNewSite = result.isNewSite
-	if state.value == nil || state.etag != result.etag || followsFailure {
+	if state.value == nil || state.etag != result.etag || followsOutage {
 		state.value = result.value
 		state.etag = result.etag
 		state.firstSeenAt = state.lastSeenAt

@@ -54,7 +54,7 @@ func (c *client) saveEditInStyle(opened *openDocument, style func(save) error) e
 	saved := c.newContent(loaded)
 	saved.name = name
 	opened.loaded = saved
-	start, earlier := c.scheduler.Now(), c.observed[name]
+	start, earlier, restoreCount := c.scheduler.Now(), c.observed[name], c.undetectableRestoreCount
 	c.model.gapCounts[name]++
 	isAheadOfGateway := false
 	err := c.write(func(s *session) error {
@@ -78,7 +78,7 @@ func (c *client) saveEditInStyle(opened *openDocument, style func(save) error) e
 		c.model.gapCounts[name]--
 	}
 	if err == nil && !isAheadOfGateway && slices.Contains(fixedNames, name) {
-		c.checkOrder(name, earlier, saved)
+		c.checkOrder(name, c.dropIfSplit(earlier, restoreCount), saved)
 		c.observed[name] = append(c.observed[name], saved)
 	}
 	return err

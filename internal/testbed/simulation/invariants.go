@@ -33,7 +33,9 @@ func (s *session) readChecked(name string) (*content, error) {
 	start, earlier, wasCached := s.scheduler.Now(), s.observed[name], s.isCached[name]
 	pause := drawElement(s.simulation, 0, 0, 0, time.Second)
 	removalCount := s.model.removalCounts[s.gatewayMachine]
+	restoreCount := s.undetectableRestoreCount
 	loaded, err := s.readFile(name, pause)
+	earlier = s.dropIfSplit(earlier, restoreCount)
 	if s.process.isDead {
 		return nil, errGatewayDown
 	}

@@ -23,6 +23,8 @@ type officePair struct {
 	members [2]*memberMachine
 	// network has the faults of the link between the members, and uplink those of the office's link to the store.
 	network, uplink *machine
+	// refusesPuts makes the store refuse to change the pair's record, although it can be read.
+	refusesPuts bool
 	replicationHistory
 }
 
@@ -35,8 +37,8 @@ type memberMachine struct {
 	member *pair.Member
 	term   *term
 	memberHistory
-	// recordSilentSince is 0 if the last request for the pair's record succeeded.
-	recordSilentSince time.Duration
+	// These are 0 if the store answered the last get or put of the pair's record.
+	getSilentSince, putSilentSince time.Duration
 }
 
 func (s *simulation) addPair(name, siteName string) {

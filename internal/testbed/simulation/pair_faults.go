@@ -32,6 +32,10 @@ var memberFaults = []fault[*memberMachine]{
 	{"split", func(m *memberMachine) func() { return partitionLink(m.pair.network) }},
 	{"outage", func(m *memberMachine) func() { return partitionLink(m.pair.uplink) }},
 	{"outage", func(m *memberMachine) func() { return partitionLink(m.pair.uplink) }},
+	{"refused puts", func(m *memberMachine) func() {
+		injectFault(m.pair.uplink, m.pair, fault[*officePair]{"refused puts", (*officePair).refusePuts})
+		return func() {}
+	}},
 	{"isolation", func(m *memberMachine) func() {
 		partitionLink(m.pair.network)
 		return m.partition()
@@ -78,6 +82,11 @@ func (p *officePair) checkTakeover(failed *memberMachine, start time.Duration) {
 func partitionLink(link *machine) (repair func()) {
 	injectFault(link, link, fault[*machine]{"partition", (*machine).partition})
 	return func() {}
+}
+
+func (p *officePair) refusePuts() func() {
+	p.refusesPuts = true
+	return func() { p.refusesPuts = false }
 }
 
 func (m *memberMachine) cutPower() func() {

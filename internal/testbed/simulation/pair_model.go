@@ -2,9 +2,12 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"strings"
+	"time"
 
 	"sitefs/internal/objectstore"
+	"sitefs/internal/platform"
 	"sitefs/internal/record"
 )
 
@@ -66,6 +69,14 @@ func (p *officePair) observeService(m *memberMachine) {
 	clear(g.isCached)
 }
 
+// dropIfSplit returns what the office had shown at the start of a request, unless both members have served since.
+func (g *gatewayMachine) dropIfSplit(shown []*content, restoreCount int) []*content {
+	if g.pair != nil && g.undetectableRestoreCount != restoreCount {
+		return nil
+	}
+	return shown
+}
+
 // observeOpening runs when m opens the site on its copy, to serve or to upload it.
 func (m *memberMachine) observeOpening() {
 	if m.peer.term != nil {
@@ -107,28 +118,34 @@ type recordWatcher struct {
 }
 
 func (w recordWatcher) Get(ctx context.Context, key string, options objectstore.GetOptions) (_ objectstore.Object, err error) {
-	defer w.startRequest(key)(&err)
+	defer w.startRequest(key, &w.member.getSilentSince)(&err)
 	return w.Store.Get(ctx, key, options)
 }
 
 func (w recordWatcher) Put(ctx context.Context, key string, body []byte, condition objectstore.Condition) (_ objectstore.Version, err error) {
-	defer w.startRequest(key)(&err)
+	defer w.startRequest(key, &w.member.putSilentSince)(&err)
+	if w.member.pair.refusesPuts && strings.HasPrefix(key, storePrefix+record.PairPrefix) {
+		return objectstore.Version{}, errors.Join(errUnavailable, platform.Sleep(ctx, w.member.process, w.member.linkDelay))
+	}
 	return w.Store.Put(ctx, key, body, condition)
 }
 
-func (w recordWatcher) startRequest(key string) (finish func(*error)) {
-	m, isRecord := w.member, strings.HasPrefix(key, storePrefix+record.PairPrefix)
-	if isRecord && m.recordSilentSince == 0 {
-		m.recordSilentSince = m.scheduler.Now()
+func (w recordWatcher) startRequest(key string, silentSince *time.Duration) (finish func(*error)) {
+	isRecord := strings.HasPrefix(key, storePrefix+record.PairPrefix)
+	if isRecord && *silentSince == 0 {
+		*silentSince = w.member.scheduler.Now()
 	}
 	return func(err *error) {
-		if isRecord && *err == nil {
-			m.recordSilentSince = 0
+		if isRecord && (*err == nil || objectstore.IsClassified(*err)) {
+			*silentSince = 0
 		}
 	}
 }
 
 // hasRecordAccess is false from shortly before the member may count the store as unreachable.
 func (m *memberMachine) hasRecordAccess() bool {
-	return m.recordSilentSince == 0 || m.scheduler.Now()-m.recordSilentSince < minStoreSilence
+	isRecent := func(silentSince time.Duration) bool {
+		return silentSince == 0 || m.scheduler.Now()-silentSince < minStoreSilence
+	}
+	return isRecent(m.getSilentSince) && isRecent(m.putSilentSince)
 }

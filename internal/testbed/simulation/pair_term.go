@@ -31,11 +31,15 @@ func (t *term) runRequest(request func() error) error {
 	t.requestCount++
 	err := request()
 	t.requestCount--
+	start := t.owner.scheduler.Now()
 	if t.waitUntilCurrent(t.process.ctx) != nil && !t.process.isDead {
 		t.owner.endTerm()
 	}
 	if t.process.isDead {
 		return errGatewayDown
+	}
+	if wait := t.owner.scheduler.Now() - start; wait > takeoverBound && t.owner.isHealthySince(start) {
+		t.owner.fail("P5: %s withheld a response for %v although it had no fault", t.owner.name, wait)
 	}
 	t.owner.pair.observeService(t.owner)
 	return err
