@@ -43,24 +43,19 @@ func EmbedPuts(object []byte, puts []EntryPut) ([]byte, error) {
 	return record.EncodeEntryObject(header, payload), nil
 }
 
-// EmbedsPut reports whether the object of outcome, which may be nil, embeds a put for intent.
-func EmbedsPut(outcome *record.Entry, intent *record.Intent) bool {
-	return slices.ContainsFunc(outcome.GetVersion().GetPredecessors(), func(reference *record.PutReference) bool {
-		isSameBase := reference.ObjectSize > 0 && reference.BaseGeneration == intent.BaseGeneration
-		return isSameBase && namespace.NewKey(outcome.DirectoryId, reference.Name) == getIntentKey(intent)
-	})
-}
-
 // completeOrFence is fenceEntry, after making the put for intent if a deferred outcome embeds one.
 func (c *Client) completeOrFence(ctx context.Context, intent *record.Intent) (*record.Entry, error) {
 	intents, err := c.config.Index.ListOpenIntents()
 	if err != nil {
 		return nil, fmt.Errorf("list open intents: %w", err)
 	}
-	if index := slices.IndexFunc(intents, func(open *record.Intent) bool { return EmbedsPut(open.DeferredOutcome, intent) }); index >= 0 {
-		// Damage must not keep the intent open for ever.
-		if err := c.commitEmbeddedPuts(ctx, intents[index].DeferredOutcome); err != nil && !isMissingOrCorrupt(err) {
-			return nil, err
+	if index := slices.IndexFunc(intents, func(open *record.Intent) bool { return namespace.EmbedsPut(open.DeferredOutcome, getIntentKey(intent)) }); index >= 0 {
+		// A put can lose to a tombstone that the collector has emptied, and is then made again.
+		for range 2 {
+			err := c.commitEmbeddedPuts(ctx, intents[index].DeferredOutcome)
+			if err != nil && !isMissingOrCorrupt(err) { // Damage must not keep the intent open for ever.
+				return nil, err
+			}
 		}
 	}
 	return c.fenceEntry(ctx, intent)
@@ -77,11 +72,35 @@ func (c *Client) commitEmbeddedPuts(ctx context.Context, outcome *record.Entry) 
 		if end > len(payload) {
 			return fmt.Errorf("%w: the embedded object of %q ends at %d, beyond the payload's %d bytes", record.ErrCorrupt, reference.Name, end, len(payload))
 		}
-		if reference.ObjectSize > 0 {
-			intent := &record.Intent{DirectoryId: outcome.DirectoryId, Name: reference.Name, BaseGeneration: reference.BaseGeneration, ExpectedEtag: reference.ExpectedEtag}
-			puts = append(puts, EntryPut{Intent: intent, Key: getIntentKey(intent).ObjectKey(), Object: payload[reference.ObjectOffset:end]})
+		if reference.ObjectSize == 0 {
+			continue
 		}
+		put, err := c.newEmbeddedPut(outcome.DirectoryId, reference, payload[reference.ObjectOffset:end])
+		if err != nil {
+			return err
+		}
+		puts = append(puts, put)
 	}
 	_, err = c.CommitChain(ctx, puts...)
 	return err
+}
+
+// newEmbeddedPut returns the put of object. One that creates a file follows whatever empty entry its name has now.
+func (c *Client) newEmbeddedPut(directoryID uint64, reference *record.PutReference, object []byte) (EntryPut, error) {
+	intent := &record.Intent{DirectoryId: directoryID, Name: reference.Name, BaseGeneration: reference.BaseGeneration, ExpectedEtag: reference.ExpectedEtag}
+	put := EntryPut{Intent: intent, Key: getIntentKey(intent).ObjectKey(), Object: object}
+	entry, err := c.config.Index.GetEntry(getIntentKey(intent))
+	if err != nil || !namespace.IsEmpty(entry) || entry.GetGeneration() == intent.BaseGeneration {
+		return put, err
+	}
+	header, payload, err := record.DecodeEntryObject(object)
+	if err != nil || header.Parent != nil {
+		return put, err
+	}
+	intent.BaseGeneration = entry.GetGeneration()
+	intent.ExpectedEtag = entry.GetEtag()
+	header.Generation = max(entry.GetGeneration(), c.config.State.Position()) + 1
+	header.ParentSaveId = entry.GetVersion().GetSaveId()
+	put.Object = record.EncodeEntryObject(header, payload)
+	return put, nil
 }

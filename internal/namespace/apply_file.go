@@ -70,10 +70,7 @@ func (a applier) installOutcome(key Key, outcome *record.Entry) (successorNames 
 		a.displaceDirectory(key)
 	}
 	a.PutEntry(key, entry)
-	if intent := a.GetIntent(key); intent != nil && intent.BaseGeneration < entry.Generation {
-		a.PutIntent(key, nil)
-		successorNames = intent.SuccessorNames
-	}
+	successorNames = a.closeIntent(key, entry, old)
 	if old != nil && old.Generation == 0 {
 		a.supersedeAdoption(old, isFence || outcome.ParentSaveId == old.Version.SaveId)
 	}

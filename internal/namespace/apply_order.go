@@ -37,18 +37,52 @@ func (a applier) copyOrCreateIntent(directoryID uint64, put *record.PutReference
 	key := NewKey(directoryID, put.Name)
 	open := cmp.Or(a.GetIntent(key), &record.Intent{Name: put.Name, ExpectedEtag: a.GetEntry(key).GetEtag()})
 	return &record.Intent{
-		DirectoryId: directoryID, Name: open.Name, ExpectedEtag: open.ExpectedEtag, BaseGeneration: max(open.BaseGeneration, put.BaseGeneration),
+		DirectoryId: directoryID, Name: open.Name, ExpectedEtag: open.ExpectedEtag, BaseGeneration: max(open.BaseGeneration, put.BaseGeneration, a.GetEntry(key).GetGeneration()),
 		DeferredOutcome: open.DeferredOutcome, SuccessorNames: open.SuccessorNames,
 	}
 }
 
 func (a applier) listUndecidedPredecessors(outcome *record.Entry) (puts []*record.PutReference) {
 	for _, put := range outcome.Version.Predecessors {
-		if isValidName(outcome.DirectoryId, put.GetName()) && a.GetEntry(NewKey(outcome.DirectoryId, put.Name)).GetGeneration() <= put.BaseGeneration {
+		if !isValidName(outcome.DirectoryId, put.GetName()) {
+			continue
+		}
+		// An embedded put is made again if it has only lost to the collector.
+		entry := a.GetEntry(NewKey(outcome.DirectoryId, put.Name))
+		if entry.GetGeneration() <= put.BaseGeneration || put.ObjectSize > 0 && IsEmpty(entry) {
 			puts = append(puts, put)
 		}
 	}
 	return puts
+}
+
+// EmbedsPut reports whether the object of outcome, which may be nil, embeds a put of key.
+func EmbedsPut(outcome *record.Entry, key Key) bool {
+	return slices.ContainsFunc(outcome.GetVersion().GetPredecessors(), func(put *record.PutReference) bool {
+		return put.ObjectSize > 0 && NewKey(outcome.DirectoryId, put.Name) == key
+	})
+}
+
+// IsEmpty reports whether entry has no file, live or deleted: it is nil, the fence of an absent key, or a tombstone
+// whose content the collector has dropped.
+func IsEmpty(entry *record.Entry) bool { return GetLastLive(entry.GetVersion()) == nil }
+
+// closeIntent closes the intent of key if entry, which follows old, decides it, and returns the folded names whose
+// outcomes waited for it. If the collector has only emptied a tombstone, those may go on waiting.
+func (a applier) closeIntent(key Key, entry, old *record.Entry) (successorNames []string) {
+	intent := a.GetIntent(key)
+	if intent == nil || intent.BaseGeneration >= entry.Generation {
+		return nil
+	}
+	var next *record.Intent
+	isFence := entry.Version.SaveTime == 0 || repeatsHead(entry, old) && IsEmpty(old)
+	if IsEmpty(entry) && !isFence && len(intent.SuccessorNames) > 0 {
+		next = &record.Intent{
+			DirectoryId: key.DirectoryID, Name: intent.Name, ExpectedEtag: entry.Etag, BaseGeneration: entry.Generation, SuccessorNames: intent.SuccessorNames,
+		}
+	}
+	a.PutIntent(key, next)
+	return intent.SuccessorNames
 }
 
 // releaseOutcomes applies the deferred outcomes of foldedNames that no longer have to wait, and then
@@ -72,7 +106,7 @@ func (a applier) listReleasable(key Key) (outcomes []*record.Entry) {
 		}
 		outcomes = append(outcomes, outcome)
 		for _, put := range a.listUndecidedPredecessors(outcome) {
-			// A put without an open intent has been decided, and its tombstone collected since.
+			// A put without an open intent has been fenced, or its tombstone has been collected since.
 			if predecessor := NewKey(key.DirectoryID, put.Name); !isListed[predecessor] && a.GetIntent(predecessor) != nil {
 				isListed[predecessor] = true
 				queue = append(queue, predecessor)

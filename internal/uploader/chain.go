@@ -111,7 +111,7 @@ func (u *upload) commit(changes []*record.Change, predecessors []feed.EntryPut, 
 // shouldCopy reports whether the sequencer should take content from the entry object that holds it.
 func (u *upload) shouldCopy(content *record.Content) bool {
 	isInEntryObject := content.LocalId == 0 && content.Location != nil && !content.Location.IsAdopted
-	return isInEntryObject && content.Size >= u.config.MinCopiedBytes && !u.hasCopyFailed && u.config.Feed.ShouldCopy()
+	return isInEntryObject && content.Size >= u.config.MinCopiedBytes && !u.hasCopyFailed && !u.isEmbedded && u.config.Feed.ShouldCopy()
 }
 
 // announce lets the intent become durable while the entry object is prepared and sent.

@@ -2,6 +2,7 @@ package uploader
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 
@@ -174,7 +175,7 @@ func (u *upload) listEmbeddedMembers(r *replica.Reconciliation, changes []*recor
 		}
 	}
 	embedsOwnPut := func(member *groupMember) bool {
-		return feed.EmbedsPut(r.GetDeferredOutcome(member.key), getAttempt(changes))
+		return namespace.EmbedsPut(r.GetDeferredOutcome(member.key), u.task.key)
 	}
 	if !isGroup || slices.ContainsFunc(members, embedsOwnPut) {
 		return nil, nil
@@ -210,8 +211,8 @@ type putBuilder func(context.Context) (feed.EntryPut, error)
 func (u *upload) planEmbeddedPuts(r *replica.Reconciliation, changes []*record.Change) (builders []putBuilder, err error) {
 	members, err := u.listEmbeddedMembers(r, changes)
 	for _, member := range members {
-		// The task counts as backlog, and copies nothing, so the object needs no help from this gateway.
-		other := &upload{Uploader: u.Uploader, task: &task{job: newJob(member.changes[0])}, runContext: u.runContext, hasCopyFailed: true}
+		// The task counts as backlog, so it stores its packs first.
+		other := &upload{Uploader: u.Uploader, task: &task{job: newJob(member.changes[0])}, runContext: u.runContext, isEmbedded: true}
 		intent := getAttempt(member.changes)
 		header, err := other.newHeader(r, intent.Name, member.entry)
 		if err != nil {
@@ -235,7 +236,7 @@ func embedPuts(ctx context.Context, object []byte, builders []putBuilder) ([]byt
 	var puts []feed.EntryPut
 	for _, build := range builders {
 		put, err := build(ctx)
-		if cache.IsStoredDamage(err) { // Later changes overtake a put that waits for a repair.
+		if cache.IsStoredDamage(err) || errors.Is(err, cache.ErrDamaged) { // Its own task handles that.
 			break
 		}
 		if err != nil {

@@ -19,6 +19,8 @@ type upload struct {
 	lastVerifiedID uint64
 	// hasCopyFailed is set once the source of a copy was missing, after which the cache supplies it.
 	hasCopyFailed bool
+	// isEmbedded is set if the task of another name only builds the put. Its changes can be retired meanwhile.
+	isEmbedded bool
 	// isHeadConfirmed is set once the bucket's head has been compared with the index in this conflict.
 	isHeadConfirmed   bool
 	copyNameWaitCount int
@@ -125,7 +127,7 @@ func (u *upload) planPut(r *replica.Reconciliation, queue []*record.Change, read
 		return u.newPrefetchStep(queue, entry), nil
 	case len(changes) == 0:
 		return nil, nil
-	case len(changes) < len(queue) && isDestinationAttempted(r, queue[len(changes)]):
+	case len(changes) < len(queue) && isTransient(u.task.key.Name) && isDestinationAttempted(r, queue[len(changes)]):
 		// Later changes may already count on the name's absence. The attempt can still lose, which wakes nobody here.
 		u.scheduler.wakeAfter(u.task.job, displacedHold)
 		return nil, nil

@@ -275,8 +275,8 @@ func (u *upload) prepareSave(ctx context.Context, version *record.Version, delta
 
 // checkPrepared wraps the error, if any, of preparing version, which it reports if the content is damaged.
 func (u *upload) checkPrepared(ctx context.Context, version *record.Version, err error) error {
-	if err == nil {
-		return nil
+	if err == nil || u.isEmbedded {
+		return err
 	}
 	return fmt.Errorf("prepare content of %q: %w", version.Name, errors.Join(err, u.handleDamage(ctx, version, err)))
 }

@@ -76,7 +76,10 @@ func (u *upload) awaitUnstoredPredecessors(r *replica.Reconciliation, changes []
 // least firstID, which therefore must not wait for it. The source of a rename whose destination lost a race does.
 func mayAwaitChangeFrom(r *replica.Reconciliation, change *record.Change, firstID uint64) bool {
 	isLater := func(awaited *record.Change) bool { return awaited.Id >= firstID || awaited.GetFile().GetIsSuperseded() }
-	return canReach(change, isLater, func(dependent *record.Change) []*record.Change { return listRequired(r, dependent) })
+	hasLaterPrerequisite := func(dependent *record.Change) bool {
+		return slices.ContainsFunc(listPendingPrerequisites(r, []*record.Change{dependent}), isLater)
+	}
+	return canReach(change, hasLaterPrerequisite, func(dependent *record.Change) []*record.Change { return listRequired(r, dependent) })
 }
 
 // listRequired returns the prerequisites of change, and the changes of its name that are stored before or with it.
