@@ -225,7 +225,7 @@ func (t *Transaction) stageFile(file *record.FileChange, previous *record.Metada
 		version.SaveTime = max(cmp.Or(version.SaveTime, now), latestTime+1)
 	}
 	if !version.IsTombstone {
-		t.deriveMetadata(version, previous, namespace.GetLastLive(node.Version), entry)
+		t.deriveMetadata(version, previous, node.Version, entry)
 		t.restrictStagedCopy(key, version)
 	}
 	prerequisiteIDs = append(prerequisiteIDs, t.copyIDs[key], r.pending.getMakeID(key.DirectoryID), r.pending.lastOperationIDs.get(key))
@@ -233,10 +233,15 @@ func (t *Transaction) stageFile(file *record.FileChange, previous *record.Metada
 }
 
 // deriveMetadata records in version what a merge needs to know about the origin of its metadata and its file
-// ID. shown is the last live version of its name, and entry the stored head.
-func (t *Transaction) deriveMetadata(version *record.Version, previous *record.Metadata, shown *record.Version, entry *record.Entry) {
-	id := version.Metadata.GetFileId()
-	if previous == nil && shown != nil && shown.Metadata.GetFileId() == id {
+// ID. base is what its name shows, and entry the stored head.
+func (t *Transaction) deriveMetadata(version *record.Version, previous *record.Metadata, base *record.Version, entry *record.Entry) {
+	id, shown := version.Metadata.GetFileId(), namespace.GetLastLive(base)
+	isUndelete := previous == nil && base.GetIsTombstone() && merge.IsSameDocument(shown.GetMetadata(), version.Metadata)
+	if isUndelete { // Its metadata is old rather than changed, and another site may have moved its ID meanwhile.
+		previous = version.Metadata
+		version.PreviousNames = shown.PreviousNames
+		version.HasStoredFileId = true
+	} else if previous == nil && shown != nil && shown.Metadata.GetFileId() == id {
 		previous = shown.Metadata
 		version.PreviousNames = shown.PreviousNames
 		version.HasStoredFileId = shown.HasStoredFileId || namespace.GetLastLive(entry.GetVersion()).GetMetadata().GetFileId() == id

@@ -71,5 +71,11 @@ func (r *Reconciliation) SupersedePrefix(queue []*record.Change, count int) {
 	file.BaseStreams = first.BaseStreams
 	file.SeenGeneration = first.SeenGeneration
 	file.RebaseCount = first.RebaseCount
-	r.Supersede(prefix)
+	r.Supersede(prefix[:count-1])
+	last := r.Modify(prefix[count-1])
+	markSuperseded(last.GetFile())
+	// Whatever waits for the prefix counts on its data being under a name.
+	if namespace.GetDataID(file.Version) == namespace.GetDataID(last.GetFile().Version) {
+		last.PrerequisiteIds = append(last.PrerequisiteIds, next.Id)
+	}
 }

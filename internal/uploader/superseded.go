@@ -42,12 +42,12 @@ func (u *upload) planSupersededSaves(r *replica.Reconciliation, entry *record.En
 		}
 		superseded = superseded[:start]
 	}
-	superseded = superseded[:countFitting(superseded)]
-	if copies := listAwaitedCopies(r, superseded); len(copies) > 0 {
-		u.scheduler.wakeAfterChange(u.task.job, copies[0])
-		u.scheduler.wakeAfter(u.task.job, cycleSearchInterval) // The copy may be superseded too, which wakes nobody here.
+	if holders := listAwaitedHolders(r, superseded); len(holders) > 0 {
+		u.scheduler.wakeAfterChange(u.task.job, holders[0])
+		u.scheduler.wakeAfter(u.task.job, cycleSearchInterval) // The holder may be superseded too, which wakes nobody here.
 		return nil, nil
 	}
+	superseded = superseded[:countFitting(superseded)]
 	if len(listHistory(superseded, entry.GetVersion())) == 0 {
 		r.Retire(superseded...)
 		return replan, nil
@@ -67,12 +67,15 @@ func (u *upload) planSupersededSaves(r *replica.Reconciliation, entry *record.En
 	}, err
 }
 
-// listAwaitedCopies returns the pending conflict copies of what superseded replaced. The dependents of
-// superseded count on those being stored.
-func listAwaitedCopies(r *replica.Reconciliation, superseded []*record.Change) []*record.Change {
+// listAwaitedHolders returns the pending changes that keep data under a name on behalf of superseded, whose
+// dependents count on that: conflict copies of what they replaced, and a later version with their own data.
+func listAwaitedHolders(r *replica.Reconciliation, superseded []*record.Change) []*record.Change {
 	return slices.DeleteFunc(listPendingPrerequisites(r, superseded), func(prerequisite *record.Change) bool {
 		file := prerequisite.GetFile()
-		return !file.GetIsConflictCopy() || file.IsSuperseded
+		if file == nil || file.IsSuperseded {
+			return true
+		}
+		return !file.IsConflictCopy && replica.GetKey(file) != replica.GetKey(superseded[0].GetFile())
 	})
 }
 
@@ -98,7 +101,7 @@ func (u *upload) listAwaited(r *replica.Reconciliation, change *record.Change) (
 				awaited = append(awaited, other)
 			}
 		}
-		return slices.Concat(awaited, listAttempted(r.GetQueue(replica.GetKey(file))), listAwaitedCopies(r, r.GetSuperseded(replica.GetKey(file))))
+		return slices.Concat(awaited, listAttempted(r.GetQueue(replica.GetKey(file))), listAwaitedHolders(r, r.GetSuperseded(replica.GetKey(file))))
 	}
 	if awaited = listRequired(r, change); file == nil {
 		return awaited

@@ -99,3 +99,29 @@ func BenchmarkVolume(b *testing.B) {
 		return errors.Join(owner.write(temporaryName, fmt.Appendf(data[:4090:4090], "%06d", id)), owner.rename(temporaryName, names[id%fileCount]))
 	})
 }
+
+// BenchmarkStoredSave measures uncontended saves. Each client has a directory, and waits until its save is stored.
+func BenchmarkStoredSave(b *testing.B) {
+	s := startBenchmarkSite(b)
+	var lastID atomic.Int64
+	for _, style := range []string{"truncate", "word", "autocad"} {
+		b.Run(style, func(b *testing.B) {
+			b.ReportAllocs()
+			b.SetParallelism(32)
+			b.RunParallel(func(iterations *testing.PB) {
+				directory := fmt.Sprint(lastID.Add(1))
+				user, name := client{b.Context(), s.Volume, vfs.Client{User: directory}}, directory+"/plan.dwg"
+				err := errors.Join(user.makeDirectory(directory, nil), user.write(name, nil))
+				for err == nil && iterations.Next() {
+					for start := time.Now(); s.Replica.Statistics().OldestPendingAge > time.Since(start); {
+						time.Sleep(50 * time.Millisecond)
+					}
+					err = user.save(style, name, fmt.Appendf(make([]byte, 4090, 4096), "%06d", lastID.Add(1)))
+				}
+				if err != nil {
+					b.Error(err)
+				}
+			})
+		})
+	}
+}

@@ -77,6 +77,7 @@ func (j *Job) restoreFile(ctx context.Context, t task) (api.RestoreItem, error) 
 func NewDraft(version *record.Version, name string) *record.Version {
 	metadata := &record.Metadata{}
 	proto.Merge(metadata, version.Metadata)
+	metadata.DocumentId = 0
 	metadata.FileId, metadata.ChangeTime = platform.NewID(platform.System{}), namespace.ConvertToFileTime(time.Now().UnixNano())
 	return &record.Version{Name: name, User: api.AdministratorName, Metadata: metadata, Content: version.Content, Streams: version.Streams}
 }
