@@ -23,7 +23,9 @@ const (
 	maxConnectionCount     = 32
 	// BBR needs fewer, and each keeps a better estimate of its rate if it carries more.
 	maxBBRConnectionCount = 12
-	redialInterval        = 500 * time.Millisecond
+	// A proxy sends with its own TCP, which carries about 3 Mbit/s per connection at 250 ms and 0.1% loss.
+	proxiedConnectionFactor = 3
+	redialInterval          = 500 * time.Millisecond
 )
 
 // hello is the first bytes that a client sends on a connection.
@@ -101,7 +103,8 @@ func (c *Client) Connect(ctx context.Context) (*Session, error) {
 	s := newSession(keys, c.limits)
 	s.client = c
 	s.dialState.maxCount = maxConnectionCount
-	if !c.IsLocal && !network.IsProxied(c.address) {
+	s.pool.isProxied = !c.IsLocal && network.IsProxied(c.address)
+	if !c.IsLocal && !s.pool.isProxied {
 		if network.SelectBBR(conn.NetConn()) {
 			s.dialState.maxCount = maxBBRConnectionCount
 		}
@@ -178,6 +181,9 @@ func (c *Client) repairPaths(s *Session, now time.Duration) {
 	isUDPExpected := udp.isUsable || udp.peer != nil && now-udp.failureTime < retryDelay
 	if roundTrip := s.pool.minRoundTrip.get(); !isUDPExpected && roundTrip > maxLocalRoundTrip {
 		expectedCount = min(reservedStride+int(roundTrip/roundTripPerConnection), state.maxCount)
+		if s.pool.isProxied {
+			expectedCount *= proxiedConnectionFactor
+		}
 	}
 	missingCount := expectedCount - s.pool.countResponsive() - state.dialCount
 	if missingCount <= 0 || now < state.nextDialTime || len(s.pool.connections) >= 3*expectedCount && s.pool.countResponsive() > 0 {

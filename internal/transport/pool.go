@@ -16,6 +16,8 @@ const (
 	frameLengthBytes = 2
 	// maxConnectionBufferBytes bounds what is committed to one connection ahead of the link.
 	maxConnectionBufferBytes = 256 << 10
+	// maxProxiedBytes bounds what is in flight on a connection whose queue a proxy hides.
+	maxProxiedBytes = 96 << 10
 	// fullInterval is how long a connection that could send nothing is not asked again.
 	fullInterval = time.Millisecond
 	// connectionPingInterval finds the idle connections that a firewall has dropped.
@@ -35,6 +37,8 @@ const (
 type connectionPool struct {
 	session     *Session
 	connections []*connection
+	// isProxied is set only at a client.
+	isProxied bool
 	// roundTrip is a moving average from queueing a frame until its acknowledgement.
 	roundTrip              time.Duration
 	minRoundTrip           windowedMinimum
@@ -210,6 +214,9 @@ func (p *connectionPool) selectConnection(isBulk bool, now time.Duration) *conne
 			best.sendableBytes = getSendableBytes(best.conn.NetConn())
 		}
 		best.sendableBytes -= len(best.buffer) + best.writingBytes
+		if p.isProxied {
+			best.sendableBytes = min(best.sendableBytes, maxProxiedBytes-best.inFlightBytes)
+		}
 		best.sendableUntil = now + fullInterval
 	}
 }

@@ -216,7 +216,7 @@ func (s *Session) handleFrame(f *frame, now time.Duration) error {
 func (s *Session) addConnection(conn *tls.Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ctx.Err() != nil || len(s.pool.connections) >= 4*maxConnectionCount {
+	if s.ctx.Err() != nil || len(s.pool.connections) >= 4*proxiedConnectionFactor*maxConnectionCount {
 		_ = conn.NetConn().Close()
 		return
 	}
