@@ -207,7 +207,7 @@ func (x *exchange) sendInterim() {
 	header := x.buildReplyHeader(wire.StatusPending)
 	x.isAsync = true
 	header.Flags, header.AsyncID = header.Flags&^wire.FlagRelated|wire.FlagAsync, header.MessageID
-	x.connection.send(encodeFrame(header, []byte(errorBody)), x.cipher)
+	x.connection.send(encodeFrame(header, []byte(errorBody)), x.cipher, x.bulk)
 }
 
 // cancelRequest executes CANCEL. A request's async ID is its message ID.

@@ -48,6 +48,7 @@ type exchange struct {
 	// bufferBytes counts the buffers from acquireBuffer, and largeBufferBytes those that hold the payloadBudget.
 	bufferBytes, largeBufferBytes int64
 	waitMemory                    quota.Reservation
+	bulk                          bulkPermit
 	outputBuffer                  *[]byte
 	output                        []byte
 	replies                       []pendingReply

@@ -84,7 +84,7 @@ func (c *connection) negotiateFromSMB1(message []byte) error {
 		return fmt.Errorf("%w: the client offers only SMB1", errProtocol)
 	}
 	header := wire.Header{Command: wire.CommandNegotiate, Credits: credits, Flags: wire.FlagResponse}
-	c.send(encodeFrame(header, c.server.appendNegotiateResponse(nil, result, nil)), nil)
+	c.send(encodeFrame(header, c.server.appendNegotiateResponse(nil, result, nil)), nil, bulkPermit{})
 	return nil
 }
 

@@ -126,7 +126,7 @@ func (x *exchange) flushReplies() {
 			reply.onEncoded(message)
 		}
 	}
-	x.connection.send(x.output[x.replies[0].offset-framePrefixSize:], x.cipher)
+	x.connection.send(x.output[x.replies[0].offset-framePrefixSize:], x.cipher, x.bulk)
 	clear(x.replies)
 	x.replies = x.replies[:0]
 	x.releaseBreaks()

@@ -41,10 +41,14 @@ func sealFrame(frame []byte, cipher *smbcrypto.Cipher) []byte {
 }
 
 // send writes the breaks that are due and then frame, whose messages start at framePrefixSize. A
-// failure aborts the connection.
-func (c *connection) send(frame []byte, cipher *smbcrypto.Cipher) {
+// failure aborts the connection. It releases permit.
+func (c *connection) send(frame []byte, cipher *smbcrypto.Cipher, permit bulkPermit) {
 	frame = sealFrame(frame, cipher)
-	c.writeMu.Lock()
+	defer permit.release()
+	if !c.writeMu.TryLock() {
+		permit.release() // The client is slower than the gateway.
+		c.writeMu.Lock()
+	}
 	defer c.writeMu.Unlock()
 	c.writeBreaks()
 	c.write(frame)

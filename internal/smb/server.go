@@ -37,6 +37,7 @@ type Server struct {
 	pipes                       *rpc.Service
 	buffers                     bufferPool
 	payload                     payloadBudget
+	bulkPermits                 *semaphore.Weighted
 	stateQuota, connectionQuota quota.Pool
 	closed                      chan struct{}
 	exchanges                   sync.Pool
@@ -77,6 +78,7 @@ func NewServer(config Config) (*Server, error) {
 			FileSystem: config.FileSystem, Logger: config.Logger, StateDisk: config.StateDisk, BootSalt: config.BootSalt,
 			MaxOpensPerSession: config.MaxOpensPerSession, BreakTimeout: config.BreakTimeout,
 		}),
+		bulkPermits:     semaphore.NewWeighted(bulkCapacity),
 		payload:         payloadBudget{limitBytes: config.MaxPayloadBytes, largeBuffers: semaphore.NewWeighted(config.MaxPayloadBytes)},
 		stateQuota:      quota.Pool{Limit: config.MaxStateBytes, MayHold: config.HasMemoryFor},
 		connectionQuota: quota.Pool{Limit: int64(config.MaxConnections) + 1}, // Rounds a half up.

@@ -55,6 +55,9 @@ type Exchange interface {
 	// for the network. The connection keeps serving other requests, and sends an interim reply if
 	// the request turns out to be slow.
 	PrepareToBlock()
+	// AcquireBulkPermit follows PrepareToBlock in a request that is part of a large transfer. It waits
+	// until few enough of those run that the other requests find a free processor.
+	AcquireBulkPermit()
 	// GoAsync announces a wait of unbounded length: a break, a lock or a change notification. The
 	// connection sends the interim reply now and keeps serving other requests. The context ends when
 	// the client cancels the request or the connection is lost. A status other than success means

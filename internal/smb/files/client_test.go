@@ -49,6 +49,7 @@ func (c *testClient) connect(share Share) {
 }
 
 func (c *testClient) SendBreak(_ uint64, body []byte) { c.breaks <- body }
+func (c *testClient) AcquireBulkPermit()              {}
 func (c *testClient) HoldBreaks()                     {}
 func (c *testClient) PrepareToBlock()                 {}
 

@@ -14,6 +14,9 @@ const (
 	// maxFileOffset is the largest file size of NTFS, beyond which an offset is an invalid parameter.
 	maxFileOffset         = 0xFFFFFFF0000
 	writeFlagWriteThrough = 1
+	// A read of minBulkLength bytes from minBulkOffset on is part of a large transfer.
+	minBulkOffset = 1 << 20
+	minBulkLength = 64 << 10
 	// offsetEndOfFile appends.
 	offsetEndOfFile = ^uint64(0)
 )
@@ -55,6 +58,9 @@ func (s *Server) executeRead(request *Request, o *open) wire.Status {
 	count := 0
 	if length > 0 {
 		request.Exchange.PrepareToBlock()
+		if offset >= minBulkOffset && length >= minBulkLength {
+			request.Exchange.AcquireBulkPermit()
+		}
 		var err error
 		if count, err = o.handle.ReadAt(request.Context, reply[dataStart:dataStart+int(length)], int64(offset)); err != nil {
 			return s.convertError(err)
