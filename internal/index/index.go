@@ -73,7 +73,9 @@ func Open(config Config) (*Index, error) {
 	if err := x.openTimesUpgrade(checkpoint.Position); err != nil {
 		return nil, err
 	}
-	x.published.Store(newEmptyView(slot, intents).derive(config.KV.NewSnapshot(), checkpoint))
+	opened := newEmptyView(slot).derive(config.KV.NewSnapshot(), checkpoint)
+	opened.applyIntents(intents)
+	x.published.Store(opened)
 	return x, nil
 }
 
@@ -115,7 +117,8 @@ func (x *Index) commit(batch *kv.Batch, checkpoint *record.Checkpoint, slot slot
 func (x *Index) Close() error {
 	x.mu.Lock()
 	last := x.published.Load()
-	closed := newEmptyView(last.slot, nil)
+	closed := newEmptyView(last.slot)
+	closed.intents = nil
 	closed.checkpoint = last.checkpoint
 	x.published.Store(closed)
 	x.mu.Unlock()

@@ -38,25 +38,28 @@ func (t *transaction) listChangedIntents() intentRows {
 	return changed
 }
 
-func (rows intentRows) applyChanges(changed intentRows) {
+// applyIntents needs Index.mu exclusively.
+func (s *slotState) applyIntents(changed intentRows) {
 	for key, row := range changed {
-		if rows[key] = row; row == nil {
-			delete(rows, key)
+		name := parseNameKey([]byte(key))
+		delete(s.deferredOutcomes, name)
+		if row == nil {
+			delete(s.intents, key)
+			continue
+		}
+		s.intents[key] = row
+		if intent, _ := decodeMessage[record.Intent](nil, row); intent.DeferredOutcome != nil { // ListOpenIntents reports a damaged row.
+			s.deferredOutcomes[name] = intent.DeferredOutcome
 		}
 	}
 }
 
 // GetDeferredOutcome returns the outcome at key that waits for its predecessors, or nil.
+// The caller must not modify it.
 func (x *Index) GetDeferredOutcome(key namespace.Key) *record.Entry {
 	x.mu.RLock()
-	published := x.published.Load()
-	row := published.intents[string(published.formatNameKey(tableIntents, key))]
-	x.mu.RUnlock()
-	if row == nil {
-		return nil
-	}
-	intent, _ := decodeMessage[record.Intent](nil, row) // ListOpenIntents reports a damaged row.
-	return intent.DeferredOutcome
+	defer x.mu.RUnlock()
+	return x.published.Load().deferredOutcomes[key]
 }
 
 // ListOpenIntents returns the intents whose outcome has not arrived or is deferred.

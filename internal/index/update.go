@@ -147,12 +147,12 @@ func (u *Update) Publish() {
 	}
 	defer x.releaseView(previous)
 	if u.IsSnapshot {
-		previous = newEmptyView(previous.getOther(), intentRows{})
+		previous = newEmptyView(previous.getOther())
 	}
 	next := previous.derive(x.config.KV.NewSnapshot(), u.checkpoint)
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	next.intents.applyChanges(u.intents)
+	next.applyIntents(u.intents)
 	// A cache hit takes no lock. So old rows go before the position advances, and new ones come after it.
 	u.invalidateCaches(next)
 	x.published.Store(next)

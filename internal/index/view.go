@@ -29,14 +29,15 @@ type slotState struct {
 	names         rowCache[namespace.Key, nameRows]
 	pages         rowCache[pageKey, page]
 	descriptorIDs kv.Cache[string, uint64]
-	// intents is guarded by Index.mu. It is nil once the index is closed.
-	intents         intentRows
-	liveDirectories *liveDirectorySet
+	// intents and the deferredOutcomes among them are guarded by Index.mu. intents is nil once the index is closed.
+	intents          intentRows
+	deferredOutcomes map[namespace.Key]*record.Entry
+	liveDirectories  *liveDirectorySet
 }
 
 // newEmptyView returns a view of slot that has no snapshot, and is only good for derive.
-func newEmptyView(slot slot, intents intentRows) *view {
-	state := &slotState{intents: intents, liveDirectories: new(liveDirectorySet)}
+func newEmptyView(slot slot) *view {
+	state := &slotState{intents: intentRows{}, deferredOutcomes: map[namespace.Key]*record.Entry{}, liveDirectories: new(liveDirectorySet)}
 	state.names.MaxBytes = 8 << 20
 	state.pages.MaxBytes = 16 << 20
 	state.directoryTimes.MaxBytes = 8 << 20
