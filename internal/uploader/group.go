@@ -152,9 +152,9 @@ func exceedsEmbeddedBytes(members []*groupMember) bool {
 // their intents without it.
 
 // listEmbeddedMembers returns the puts that the put of changes has to embed, in an order that their prerequisites
-// permit. It returns nil unless that is the first put of a group.
+// permit. It returns nil unless that is the first put of a group, and its client is not in bulk.
 func (u *upload) listEmbeddedMembers(r *replica.Reconciliation, changes []*record.Change) ([]*groupMember, error) {
-	if !hasAttempt(changes[len(changes)-1]) || r.FormatVersion() < namespace.FormatVersion2 {
+	if !hasAttempt(changes[len(changes)-1]) || r.FormatVersion() < namespace.FormatVersion2 || nameSet(nil).isBulk(r, changes[0]) {
 		return nil, nil
 	}
 	members, isGroup := []*groupMember{{key: u.task.key, changes: changes}}, false

@@ -21,25 +21,41 @@ const (
 	maxLaterChangeCount   = 4 * bulkNameCount
 )
 
+// nameSet collects the names of changes that are not transient.
+type nameSet []string
+
+func (s *nameSet) add(change *record.Change) (isAdded bool) {
+	name := getVersion(change).Name
+	if isAdded = !slices.Contains(*s, name) && !isTransient(name); isAdded {
+		*s = append(*s, name)
+	}
+	return isAdded
+}
+
+// isBulk reports whether s and the latest changes of the client of change have bulkNameCount names.
+func (s nameSet) isBulk(r *replica.Reconciliation, change *record.Change) bool {
+	remainingCount := maxLaterChangeCount
+	r.VisitClientChanges(change, math.MaxUint64, func(other *record.Change) bool {
+		s.add(other)
+		remainingCount--
+		return len(s) < bulkNameCount && remainingCount > 0
+	})
+	return len(s) >= bulkNameCount
+}
+
 // listSerialPredecessors returns the last change before firstID of the client of change at each name that is not
 // transient, or nil if that client is changing the directory in bulk.
 func listSerialPredecessors(r *replica.Reconciliation, change *record.Change, firstID uint64) (predecessors []*record.Change) {
-	var names []string
+	var names nameSet
 	remainingCount := maxEarlierChangeCount
-	visit := func(other *record.Change) bool {
-		if name := getVersion(other).Name; !slices.Contains(names, name) && !isTransient(name) {
-			if names = append(names, name); other.Id < firstID {
-				predecessors = append(predecessors, other)
-			}
+	r.VisitClientChanges(change, firstID-1, func(other *record.Change) bool {
+		if names.add(other) {
+			predecessors = append(predecessors, other)
 		}
 		remainingCount--
 		return len(names) < bulkNameCount && remainingCount > 0
-	}
-	if r.VisitClientChanges(change, firstID-1, visit); len(names) > 0 {
-		remainingCount = maxLaterChangeCount
-		r.VisitClientChanges(change, math.MaxUint64, visit)
-	}
-	if len(names) >= bulkNameCount {
+	})
+	if len(names) == 0 || names.isBulk(r, change) {
 		return nil
 	}
 	return predecessors
