@@ -43,3 +43,8 @@ close the kernel defers while it keeps the lease, showed the other site's save a
 
 The test first took 350 s. Each 64 KiB write waited about 60 ms, and 140 s remained after replacing the `nc` proxy between guest and
 gateway, which does not set `TCP_NODELAY`.
+
+## Domain information against a Samba member server
+
+With rpcclient, a gateway and a Samba 4.17 member of one domain agree on `dsroledominfo`, `lsaquery` for the primary domain, `lookupsids` and `lookupnames` for the user who is logged on.
+Only the gateway answers `lsaquery 12`. Only Samba has `lsaquery 6`, `enumtrust`, the `samr` pipe and the domain member bit of `srvinfo`. Whether Explorer needs one of those is not known.

@@ -152,7 +152,7 @@ func (s *Service) removeReports(ctx context.Context, items ...conflict) error {
 	}
 	for _, item := range items {
 		if item.Kind == api.KindDraft {
-			if err := s.site.Drafts.RemoveReported(ctx, item.report); err != nil {
+			if err := s.runWithStore(ctx, func(ctx context.Context) error { return s.site.Drafts.RemoveReported(ctx, item.report) }); err != nil {
 				return err
 			}
 		}

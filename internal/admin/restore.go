@@ -129,7 +129,7 @@ func (s *Service) runRestore(ctx context.Context, job *restore.Job) error {
 	if err := s.waitUntilStored(ctx, s.listPendingWithin(job.Request.Path)); err != nil {
 		return err
 	}
-	return job.Run(ctx)
+	return s.runWithStore(ctx, job.Run)
 }
 
 // waitUntilStored returns when none of the changes is pending, or the store is unreachable.

@@ -3,6 +3,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,8 +32,12 @@ import (
 	"sitefs/internal/vfs"
 )
 
-// storeTimeout bounds a request that needs the store.
-const storeTimeout = 20 * time.Second
+const (
+	// storeTimeout bounds a request that needs the store.
+	storeTimeout = 20 * time.Second
+	// outageTimeout bounds how long a longer task waits for an unreachable store.
+	outageTimeout = 10 * time.Second
+)
 
 // FileServer is the gateway's SMB service.
 type FileServer interface {
@@ -172,6 +177,29 @@ func (s *Service) publish(ctx context.Context, changes ...*record.Record) error 
 func (s *Service) requireStore() error {
 	if !s.site.Monitor.IsReachable() {
 		return api.Errorf(http.StatusServiceUnavailable, "this needs the store, which is unreachable")
+	}
+	return nil
+}
+
+// runWithStore runs task, which may retry, and ends it once the store has been unreachable for outageTimeout.
+func (s *Service) runWithStore(ctx context.Context, task func(context.Context) error) error {
+	if err := s.requireStore(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	reachableTime := time.Now()
+	go func() {
+		_ = repeat(ctx, time.Second, func() {
+			if err := s.requireStore(); err == nil {
+				reachableTime = time.Now()
+			} else if time.Since(reachableTime) >= outageTimeout {
+				cancel(err)
+			}
+		})
+	}()
+	if err := task(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	return nil
 }

@@ -105,13 +105,10 @@ func (s *Service) RetireSite(ctx context.Context, request api.RetireRequest) (ap
 		return api.Result{}, api.Errorf(http.StatusConflict, "site %q last reported %s that only it holds: start and drain it, or use --force",
 			status.Site, display.FormatCount(status.PendingCount, "unstored change"))
 	}
-	if err := s.requireStore(); err != nil {
-		return api.Result{}, err
-	}
-	if err := s.site.Drafts.ReportOrphans(ctx, status.Site); err != nil {
-		return api.Result{}, err
-	}
-	if err := s.site.ReportLostChanges(ctx, status.Site); err != nil {
+	err = s.runWithStore(ctx, func(ctx context.Context) error {
+		return cmp.Or(s.site.Drafts.ReportOrphans(ctx, status.Site), s.site.ReportLostChanges(ctx, status.Site))
+	})
+	if err != nil {
 		return api.Result{}, err
 	}
 	status.IsRetired = true

@@ -160,3 +160,10 @@ func TestANewerFormatStopsTheGatewayAndDamagesNothing(t *testing.T) {
 	f.requireExit(0, 0, "drain", "--timeout", time.Minute.String())
 	alice.waitForContent("stored", "1", "pending", "2")
 }
+
+func TestRetireGivesUpIfTheStoreStopsAnswering(t *testing.T) {
+	f := newFixture(t, 2)
+	f.waitUntil("the first site knows the second", func() bool { return len(query[api.Status](f, 0, "status").Sites) == 2 })
+	f.Apply(cluster.Partition, "site01")
+	require.Contains(t, f.requireExit(1, 0, "retire", "site02", "--force"), "unreachable")
+}
