@@ -55,8 +55,8 @@ func OpenDatabase(directory string, logger *slog.Logger) (*Database, error) {
 		FS:                          sparseFileSystem{vfs.Default},
 		FormatMajorVersion:          pebble.FormatColumnarBlocks,
 		CacheSize:                   384 << 20, // Includes the memtables.
-		MemTableSize:                64 << 20,
-		MemTableStopWritesThreshold: 4,
+		MemTableSize:                16 << 20,  // Writes wait while one is allocated.
+		MemTableStopWritesThreshold: 16,
 		L0StopWritesThreshold:       100,
 		LBaseMaxBytes:               1 << 30,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
