@@ -40,6 +40,8 @@ type flight struct {
 	err        error
 	chunks     map[slab.Key][]byte
 	view       *view // Only for an entry object.
+	// packID is the pack that the flight reads, if any. Guarded by Cache.mu.
+	packID []byte
 }
 
 func (f *flight) getChunk(key slab.Key) []byte {
@@ -127,12 +129,14 @@ func (c *Cache) requestChunks(v *view, indexes []int, workBytes int64, windowByt
 	c.mu.Lock()
 	for position, index := range indexes {
 		key, chunk := v.getChunkKey(index), v.chunks[index]
-		if c.flights[key] == nil {
+		// Another manifest can have the chunk in a pack that is gone.
+		if shared := c.flights[key]; shared == nil || !bytes.Equal(shared.packID, chunk.PackId) {
 			if len(requests) == 0 || !requests[len(requests)-1].canAppend(chunk, maxBytes) {
 				requests = append(requests, &chunkRequest{flight: c.newFlight(), workBytes: workBytes})
 			}
 			request := requests[len(requests)-1]
 			request.members, request.size = append(request.members, chunk), request.size+chunk.StoredSize
+			request.flight.packID = chunk.PackId
 			c.flights[key] = request.flight
 		}
 		flights[position] = c.flights[key]

@@ -25,6 +25,7 @@ type testStore struct {
 	isUnreachable atomic.Bool
 	getCount      atomic.Int64
 	beforePut     func() error
+	beforeGet     func()
 	afterGet      func(*objectstore.Object)
 }
 
@@ -36,6 +37,9 @@ func (s *testStore) Get(ctx context.Context, key string, options objectstore.Get
 		return objectstore.Object{}, ctx.Err()
 	}
 	s.getCount.Add(1)
+	if s.beforeGet != nil {
+		s.beforeGet()
+	}
 	object, err := s.Store.Get(ctx, key, options)
 	if err == nil && s.afterGet != nil {
 		s.afterGet(&object)

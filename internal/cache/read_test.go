@@ -141,3 +141,19 @@ func TestPrefetchedManifestIsPreparedWithoutTheStore(t *testing.T) {
 		}
 	})
 }
+
+func TestReadDoesNotShareTheFetchOfACollectedPack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, data := newTestStore(), makeData(1, largeBytes)
+		collected, reader := newTestSite(t, store, Config{}).publish(data), newTestSite(t, store, Config{})
+		deletePacks(t, store, listPacks(t, store))
+		data = append(data, "edit"...)
+		current := newTestSite(t, store, Config{}).publish(data)
+		store.beforeGet = func() { time.Sleep(10 * time.Millisecond) }
+		var readers sync.WaitGroup
+		readers.Go(func() { _, _ = reader.read(collected) })
+		time.Sleep(time.Millisecond)
+		reader.assertContent(current, data)
+		readers.Wait()
+	})
+}
