@@ -49,3 +49,24 @@ func TestDraftOfALostGatewayIsKeptUntilItIsDismissed(t *testing.T) {
 		require.Empty(t, f.ListVersions(record.DraftPrefix))
 	})
 }
+
+func TestReportOfADraftIsDismissedOnceItsGatewayHasRemovedIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sites := storedtest.StartSites(t, 2)
+		f, writer := sites[0], sites[1]
+		handle := writer.Open("a", vfs.OpenOptions{Create: true})
+		require.NoError(t, handle.OpenData(t.Context(), vfs.DataOptions{Write: true, DeniesReaders: true}))
+		require.NoError(t, handle.WriteAt(t.Context(), []byte("data"), 0))
+		require.NoError(t, handle.Flush(t.Context()))
+		time.Sleep(6 * time.Second)
+		require.NoError(t, f.Drafts.ReportOrphans(t.Context(), writer.GetStatus().Site))
+		require.NoError(t, handle.Close(t.Context()))
+		passRetention()
+		for _, expectedCount := range []int{1, 0} {
+			reports, err := f.Index.ListReports()
+			require.NoError(t, err)
+			require.Len(t, reports, expectedCount)
+			requireCounts(f, newConfig(f), 0, 0, 0)
+		}
+	})
+}

@@ -260,9 +260,8 @@ func setBase(file *record.FileChange, base *record.Version) {
 	file.BaseSaveId = base.GetSaveId()
 	file.BaseWasLive = namespace.IsLive(base)
 	file.BaseDataId = base.GetDataId()
-	if deleted := base.GetReplaced(); deleted != nil && file.Version.DataId == namespace.GetDataID(deleted) {
-		// Undoing a delete is no edit, so it gives way to one.
-		base, file.BaseDataId = deleted, file.Version.DataId
+	if deleted := base.GetReplaced(); deleted != nil { // Undoing a delete is no edit, so it gives way to one.
+		file.BaseDataId = namespace.GetDataID(deleted)
 	}
 	file.BaseStreams = base.GetStreams()
 }

@@ -80,7 +80,7 @@ func (s linkedStore) Put(ctx context.Context, key string, body []byte, condition
 	return request(ctx, s, func() (objectstore.Version, error) {
 		var isRefused bool
 		s.link.change(func(faults *linkFaults) {
-			isRefused = faults.refusesPuts
+			isRefused = faults.refusesPuts || faults.isPartitioned
 			if isEntry := strings.Contains(key, "entries/"); isEntry && faults.failedPutCount > 0 {
 				isRefused, faults.failedPutCount = true, faults.failedPutCount-1
 			} else if isEntry && faults.partitionsAfterPut {
