@@ -66,9 +66,10 @@ func Resolve(state FileReader, key Key, version *record.Version) Resolution {
 }
 
 // ListNames returns the keys of previousNames, and then key.
-func ListNames(key Key, previousNames []*record.FileName) (names []Key) {
+func ListNames(key Key, previousNames []*record.FileName) []Key {
+	names := make([]Key, 0, len(previousNames)+1)
 	for _, previous := range previousNames {
-		names = append(names, NewKey(previous.GetDirectoryId(), previous.GetName()))
+		names = append(names, GetNameKey(previous))
 	}
 	return append(names, key)
 }

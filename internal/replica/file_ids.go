@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 
+	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 )
@@ -63,4 +64,14 @@ func (v *View) yieldFileID(key namespace.Key, shown *record.Version, renameID ui
 		}
 	}
 	return shown, nil
+}
+
+// renewTemporaryFileID runs before file, a replayed change, joins its queue. The disk may be an old copy, whose
+// temporary file has been renamed since, and the shared state does not record where the ID of such a file went.
+// salt differs for each replay.
+func renewTemporaryFileID(file *record.FileChange, salt uint64) {
+	if version := file.Version; version.Metadata != nil && !version.HasStoredFileId && namespace.IsTemporary(version.Name) {
+		version.Metadata.DocumentId = merge.GetDocumentID(version.Metadata)
+		version.Metadata.FileId = namespace.DeriveFileID(version.Metadata.FileId^salt, GetKey(file))
+	}
 }

@@ -146,9 +146,11 @@ func (r *Replica) replayChanges() error {
 		return err
 	}
 	r.config.Journal.Retire(supersededIDs...)
+	salt := uint64(r.config.Runtime.Now().UnixNano())
 	for _, id := range slices.Sorted(maps.Keys(changes)) {
 		if file := changes[id].GetFile(); file != nil {
 			r.pending.restoreQueueInvariant(file)
+			renewTemporaryFileID(file, salt)
 		}
 		r.pending.add(changes[id])
 		visitContents(changes[id].Change, r.config.Cache.Retain)

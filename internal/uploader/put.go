@@ -119,7 +119,7 @@ func (u *upload) newHead(r *replica.Reconciliation, changes []*record.Change, en
 		return err == nil && previous == nil && namespace.IsTemporary(name.Name) && !mayBeStored
 	})
 	later := r.GetQueue(u.task.key)[len(changes):]
-	mayBeRenamed := len(later) > 0 && later[0].GetFile().IsRenameSource || r.WasReplayed(changes[0].Id) // The disk may be an old copy.
+	mayBeRenamed := len(later) > 0 && later[0].GetFile().IsRenameSource
 	if mayBeRenamed && namespace.IsTemporary(head.Name) {
 		head.Metadata.FileId = platform.NewID(u.config.Runtime)
 	}
