@@ -27,21 +27,23 @@ func (a applier) keepRevocations(key Key, metadata, successor *record.Metadata) 
 	}
 }
 
-// applyKeptRevocations returns metadata, whose file ID is stored at none of names, without what has been revoked
-// since. mayHaveOtherID says that its document may have been stored under another file ID.
-func applyKeptRevocations(state FileReader, names []Key, metadata *record.Metadata, mayHaveOtherID bool) *record.Metadata {
-	metadata = mergeKept(metadata, state.GetRevocations(metadata.GetFileId()))
+// applyRevocations returns metadata, whose file ID is stored at none of names, without what has been revoked at
+// any of them. mayHaveOtherID says that its document may have been stored under another file ID.
+func applyRevocations(state FileReader, names []Key, metadata *record.Metadata, mayHaveOtherID bool) *record.Metadata {
+	metadata = mergeIfRevoking(metadata, state.GetRevocations(metadata.GetFileId()))
 	for _, name := range names {
-		if mayHaveOtherID && !merge.IsSameDocument(metadata, getStoredMetadata(state, name)) {
-			metadata = mergeKept(metadata, state.GetRevocations(getDocumentNameID(metadata, name)))
+		stored := getStoredMetadata(state, name)
+		if mayHaveOtherID && !merge.IsSameDocument(metadata, stored) {
+			stored = state.GetRevocations(getDocumentNameID(metadata, name))
 		}
+		metadata = mergeIfRevoking(metadata, stored)
 	}
 	return metadata
 }
 
-func mergeKept(metadata, kept *record.Metadata) *record.Metadata {
-	if merge.IsSameDocument(metadata, kept) && merge.LacksRevocation(metadata, kept) {
-		metadata, _ = merge.Metadata(metadata, kept, false)
+func mergeIfRevoking(metadata, other *record.Metadata) *record.Metadata {
+	if merge.IsSameDocument(metadata, other) && merge.LacksRevocation(metadata, other) {
+		metadata, _ = merge.Metadata(metadata, other, false)
 	}
 	return metadata
 }

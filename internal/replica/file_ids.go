@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"time"
 
 	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
@@ -66,12 +67,12 @@ func (v *View) yieldFileID(key namespace.Key, shown *record.Version, renameID ui
 	return shown, nil
 }
 
-// renewTemporaryFileID runs before file, a replayed change, joins its queue. The disk may be an old copy, whose
-// temporary file has been renamed since, and the shared state does not record where the ID of such a file went.
-// salt differs for each replay.
-func renewTemporaryFileID(file *record.FileChange, salt uint64) {
-	if version := file.Version; version.Metadata != nil && !version.HasStoredFileId && namespace.IsTemporary(version.Name) {
-		version.Metadata.DocumentId = merge.GetDocumentID(version.Metadata)
-		version.Metadata.FileId = namespace.DeriveFileID(version.Metadata.FileId^salt, GetKey(file))
+// RenewTemporaryFileID modifies version, which an earlier process has journaled, if it is a new temporary file. The
+// disk may be an old copy, and the shared state does not record where a rename has taken the ID of such a file.
+// All versions of the file get the same ID for one startTime.
+func RenewTemporaryFileID(directoryID uint64, version *record.Version, startTime time.Time) {
+	if metadata := version.Metadata; metadata != nil && !version.HasStoredFileId && namespace.IsTemporary(version.Name) {
+		metadata.DocumentId = merge.GetDocumentID(metadata)
+		metadata.FileId = namespace.DeriveFileID(metadata.FileId^uint64(startTime.UnixNano()), namespace.NewKey(directoryID, version.Name))
 	}
 }

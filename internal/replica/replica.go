@@ -146,11 +146,11 @@ func (r *Replica) replayChanges() error {
 		return err
 	}
 	r.config.Journal.Retire(supersededIDs...)
-	salt := uint64(r.config.Runtime.Now().UnixNano())
+	startTime := r.config.Runtime.Now()
 	for _, id := range slices.Sorted(maps.Keys(changes)) {
 		if file := changes[id].GetFile(); file != nil {
 			r.pending.restoreQueueInvariant(file)
-			renewTemporaryFileID(file, salt)
+			RenewTemporaryFileID(file.DirectoryId, file.Version, startTime)
 		}
 		r.pending.add(changes[id])
 		visitContents(changes[id].Change, r.config.Cache.Retain)
