@@ -95,7 +95,7 @@ member's file, and restarts the gateway in place, which disconnects its clients 
 			if err := config.AddPair(configuration.Path, first, outputPath, second); err != nil {
 				return err
 			}
-			return enablePair(command, outputPath, first.Peer)
+			return enablePair(command, outputPath, first)
 		},
 	}
 	flags := command.Flags()
@@ -143,7 +143,7 @@ func planPair(ownAddress, newAddress, floatingAddress string) (first, second con
 	return first, second, err
 }
 
-func enablePair(command *cobra.Command, outputPath, peerAddress string) error {
+func enablePair(command *cobra.Command, outputPath string, pair config.Pair) error {
 	result, err := callGateway(command, api.EnablePair, api.Empty{})
 	if errors.Is(err, api.ErrUnreachable) {
 		result.Message = "The gateway does not answer. It becomes the first member of the pair at its next start."
@@ -154,10 +154,13 @@ func enablePair(command *cobra.Command, outputPath, peerAddress string) error {
 	}
 	result.Path = outputPath
 	return printResult(command, result, func(output *textOutput) {
-		peerHost, _ := splitPairAddress(peerAddress)
+		peerHost, _ := splitPairAddress(pair.Peer)
 		output.printLine("%s", result.Message)
 		output.printLine("Move %s, which holds secrets, to %s. There, run:", outputPath, peerHost)
 		output.printLine("  install -m 640 -g sitefs FILE /etc/sitefs/sitefs.toml && systemctl enable --now sitefs-gateway")
+		if pair.FloatingAddress != "" {
+			output.printLine("The floating address needs the drop-in floating-address.conf on both machines; see docs/pairs.md.")
+		}
 	})
 }
 

@@ -38,7 +38,7 @@ func checkProtection(pair config.Pair, status *api.PairStatus) Finding {
 	case status == nil:
 		return newProblem(SeverityError, "start or restart the gateway", "unprotected: member %s is not running", pair.Member)
 	case status.FloatingAddressError != "":
-		return newProblem(SeverityError, "give the gateway CAP_NET_ADMIN and CAP_NET_RAW, as the packaged service does", "%s", status.Describe())
+		return newProblem(SeverityError, "install floating-address.conf as docs/pairs.md says, and restart the gateway", "%s", status.Describe())
 	case status.IsProtected:
 		return newPass("%s", status.Describe())
 	case status.PeerRole == "":

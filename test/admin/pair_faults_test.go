@@ -207,3 +207,14 @@ func TestMemberThatMissedSavesDoesNotAnswer(t *testing.T) {
 	f.Apply(cluster.Start, memberB)
 	require.NoError(t, workload.WaitForContent(t.Context(), editor.client, "plan.dwg", []byte("new"), 0))
 }
+
+func TestPairThatLostBothDisksServesWhatIsStored(t *testing.T) {
+	f := newPairFixture(t)
+	f.Apply(cluster.SnapshotDisk, "site01")
+	f.connect(0, "alice").save("plan.dwg", "stored")
+	f.connect(1, "alice").waitForContent("plan.dwg", "stored")
+	for _, action := range []cluster.Action{cluster.OldDisk, cluster.EmptyDisk} {
+		f.Apply(action, "site01")
+		require.NoError(t, workload.WaitForContent(t.Context(), f.connect(0, "alice").client, "plan.dwg", []byte("stored"), 0))
+	}
+}
