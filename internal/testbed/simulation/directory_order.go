@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"path"
 	"slices"
 )
@@ -90,6 +91,31 @@ func (q *changeSequence) applyChange(s *session) error {
 	setFile(destination, state[source])
 	setFile(source, nil)
 	return s.renameOnto(q.getName(source), q.getName(destination))
+}
+
+// probeInterruptedBacklog cuts a gateway off while it stores one client's backlog, until its intents are fenced.
+// It leaves the verdict to checkDirectoryOrder and checkFreshness.
+func probeInterruptedBacklog(writer, _ *client) error {
+	err := errors.Join(writer.write(func(s *session) error { return s.makeDirectory(orderedDirectory) }), writer.waitForConvergence())
+	disconnect := func() {
+		writer.afterOrderedPut, writer.isFaulted = nil, true
+		writer.partition()
+	}
+	disconnect()
+	for range 5 {
+		err = errors.Join(err, writer.changeInOrder())
+	}
+	remainingPutCount := 1 + writer.random.IntN(4)
+	writer.afterOrderedPut = func() {
+		if remainingPutCount--; remainingPutCount == 0 {
+			disconnect()
+		}
+	}
+	writer.reconnect()
+	writer.scheduler.Sleep(freshnessBound + flushStoreBound)
+	writer.afterOrderedPut = nil
+	writer.reconnect()
+	return err
 }
 
 // checkDirectoryOrder checks that the gateway shows a growing prefix of each other gateway's client's changes.

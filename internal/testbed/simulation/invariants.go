@@ -113,6 +113,9 @@ func (m *machine) observePut(objectKey string, body []byte) {
 			m.afterPut()
 		}
 	}
+	if m.afterOrderedPut != nil && strings.HasPrefix(header.Path, orderedDirectory+"/") {
+		m.afterOrderedPut()
+	}
 	if m.requestFaultRate <= maxFreshnessFaultRate {
 		storedAt := m.scheduler.Now()
 		m.scheduler.After(freshnessBound, func() { m.checkFreshness(header, storedAt) })

@@ -24,7 +24,7 @@ const (
 
 var ruleProbes = []func(first, second *client) error{
 	probeLinesOfEdits, probeTravel, probeReplacedDirectory, probeLostRecords, probeRepeatedMove,
-	probeCopyAccess, probeCopiedDescriptor, probeEndlessFlushes, probeIdleWriter, probeLostDraft,
+	probeCopyAccess, probeCopiedDescriptor, probeEndlessFlushes, probeIdleWriter, probeLostDraft, probeInterruptedBacklog,
 }
 
 // runRuleProbe creates probedName, and calls probe with clients of two gateways that both show it.

@@ -88,6 +88,8 @@ type simulation struct {
 	handoffRetention time.Duration
 	// afterPut, if not nil, runs after each put of a save at a fixed name.
 	afterPut func()
+	// afterOrderedPut, if not nil, runs after each put in orderedDirectory.
+	afterOrderedPut func()
 	// isWorking is set during the first phase.
 	isWorking bool
 	isStopped bool

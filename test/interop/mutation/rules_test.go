@@ -178,6 +178,12 @@ var mutations = map[string]mutation{
 	"an outcome waits for the client's earlier changes": {"shows the files of", []edit{
 		{"namespace/apply_order.go", "if len(predecessors) == 0 {", "if true {"},
 	}},
+	"a resolver makes an embedded put instead of fencing it": {"shows the files of", []edit{
+		{"feed/resolver.go", "getHead = c.completeOrFence", "getHead = c.fenceEntry"},
+	}},
+	"a put waits until the client's earlier changes are stored": {"shows the files of", []edit{
+		{"uploader/serial.go", "unstored = append(unstored, earlier)", ""},
+	}},
 	"a put waits for the client's earlier attempts": {"shows the files of", []edit{
 		{"uploader/order.go", "return p.change != nil && p.attempt == nil", "return false"},
 	}},
