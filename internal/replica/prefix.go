@@ -54,6 +54,23 @@ func (r *Reconciliation) Rebase(queue []*record.Change, entry *record.Entry, has
 	return first
 }
 
+// RetirePrefix retires the first count changes of queue, which need no put. The next one gets their base.
+func (r *Reconciliation) RetirePrefix(queue []*record.Change, count int) {
+	if count < len(queue) {
+		inheritBase(r.Modify(queue[count]).GetFile(), queue[0].GetFile())
+	}
+	r.Retire(queue[:count]...)
+}
+
+func inheritBase(file, first *record.FileChange) {
+	file.BaseSaveId = first.BaseSaveId
+	file.BaseWasLive = first.BaseWasLive
+	file.BaseDataId = first.BaseDataId
+	file.BaseStreams = first.BaseStreams
+	file.SeenGeneration = first.SeenGeneration
+	file.RebaseCount = first.RebaseCount
+}
+
 // SupersedePrefix takes the first count changes out of queue. The next one gets their base and prerequisites.
 func (r *Reconciliation) SupersedePrefix(queue []*record.Change, count int) {
 	prefix, next := queue[:count], r.Modify(queue[count])
@@ -64,13 +81,8 @@ func (r *Reconciliation) SupersedePrefix(queue []*record.Change, count int) {
 			}
 		}
 	}
-	first, file := prefix[0].GetFile(), next.GetFile()
-	file.BaseSaveId = first.BaseSaveId
-	file.BaseWasLive = first.BaseWasLive
-	file.BaseDataId = first.BaseDataId
-	file.BaseStreams = first.BaseStreams
-	file.SeenGeneration = first.SeenGeneration
-	file.RebaseCount = first.RebaseCount
+	file := next.GetFile()
+	inheritBase(file, prefix[0].GetFile())
 	r.Supersede(prefix[:count-1])
 	last := r.Modify(prefix[count-1])
 	markSuperseded(last.GetFile())

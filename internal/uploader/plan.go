@@ -59,7 +59,7 @@ func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, en
 		return nil, nil
 	}
 	if count := countRenamedNewFile(r, queue, entry); count > 0 {
-		r.Retire(queue[:count]...)
+		r.RetirePrefix(queue, count)
 		return replan, nil
 	}
 	if isPresent, err := u.awaitDirectory(r, u.task.key.DirectoryID); !isPresent {
@@ -137,7 +137,7 @@ func (u *upload) planPut(r *replica.Reconciliation, queue []*record.Change, read
 	case replica.IsMetadataOnly(changes):
 		return u.newMetadataStep(r, changes, false), nil
 	case !needsPut(changes, entry):
-		r.Retire(changes...)
+		r.RetirePrefix(queue, len(changes))
 		return replan, nil
 	}
 	if u.awaitUnstoredPredecessors(r, changes) {
