@@ -35,6 +35,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Ordering the feed without a leader](feed-ordering.md)
 - [Save-to-open between offices](save-to-open.md)
 - [A transport for lossy links](transport.md)
+- [Large files across both links at once](cut-through.md)
 - [Delta upload and bulk transfer](delta-upload.md)
 - [Sending packs before the uploader asks for them](streaming.md)
 - [Stall detection in the S3 client](s3-client.md)

@@ -44,9 +44,9 @@ We guessed that more connections would hide loss. They made it slower, and one p
 ## Pack announcements
 
 A site that fetches each pack when it is stored overlaps its download with the upload. With 14 sites on separate machines,
-that took large saves from 4,300 to 2,461 ms at p99, and all saves from 1,462 to 1,313 ms.
+that took large saves from 4,300 to 2,461 ms at p99, and all saves from 1,462 to 1,313 ms. [Pushes by the relays](cut-through.md) replaced it.
 
 ## Processor time
 
-`BenchmarkProcessorTime`, both ends together: 17.5 ms per MiB on UDP, a third of it in `sendmmsg`, and 4.9 ms on TCP.
-Not tried: UDP segmentation offload, and fewer acknowledgements on connections.
+`BenchmarkProcessorTime`, both ends together, three runs each: 18.2 to 19.2 ms per MiB on UDP, a third of it in `sendmmsg`, and 8.5 to 10.0 ms with segmentation offload.
+TCP takes 4.4 to 7.1 ms. The link emulator splits and merges the same runs of datagrams, since its system call per packet took a whole core for five sites.

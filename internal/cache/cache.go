@@ -176,6 +176,7 @@ type Cache struct {
 	holds      map[holdKey]hold
 	// expectedPacks has an event for each pack that a relay is pushing.
 	expectedPacks map[string]platform.Event
+	pushWaiters   []*pushWaiter
 	// pendingPacks has the uploads that only wait for responses, by local ID.
 	pendingPacks map[uint64]*PendingPacks
 	// pendingPins maps pin names to local content that is not promoted yet.

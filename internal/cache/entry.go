@@ -22,6 +22,48 @@ func (c *Cache) loadEntry(ctx context.Context, content *record.Content) (*flight
 	return f, c.observeError(content, c.waitForFlight(ctx, f))
 }
 
+// loadEntryOrPush is loadEntry for a reader. It also returns when a push brings all of content, as one does
+// that packet loss has delayed beyond its outcome.
+func (c *Cache) loadEntryOrPush(ctx context.Context, content *record.Content) (*flight, error) {
+	ctx, cancel := c.config.Runtime.WithCancel(ctx)
+	defer cancel()
+	waiter := &pushWaiter{viewKey: makeViewKey(content), cancel: cancel}
+	c.mu.Lock()
+	c.pushWaiters = append(c.pushWaiters, waiter)
+	c.mu.Unlock()
+	loaded, err := c.loadEntry(ctx, content)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.pushWaiters = slices.DeleteFunc(c.pushWaiters, func(other *pushWaiter) bool { return other == waiter })
+	if waiter.pushed != nil {
+		return waiter.pushed, nil
+	}
+	return loaded, err
+}
+
+// pushWaiter is a call of loadEntryOrPush. Cache.mu guards it.
+type pushWaiter struct {
+	viewKey slab.Key
+	cancel  context.CancelFunc
+	pushed  *flight
+}
+
+// wakePushWaiters receives all chunks of manifest.
+func (c *Cache) wakePushWaiters(viewKey slab.Key, manifest *record.Manifest, items []slab.Item) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, waiter := range c.pushWaiters {
+		if waiter.viewKey != viewKey {
+			continue
+		}
+		waiter.pushed = &flight{view: c.buildView(viewKey, manifest, nil), chunks: map[slab.Key][]byte{}}
+		for _, item := range items {
+			waiter.pushed.chunks[item.Key] = item.Data
+		}
+		waiter.cancel()
+	}
+}
+
 func (c *Cache) requestEntry(content *record.Content, workBytes int64) *flight {
 	location := content.Location
 	key := makeItemKey("e", slices.Concat(content.Hash, []byte(location.VersionId+"\x00"+location.Key)), uint64(content.Size))
@@ -120,6 +162,9 @@ func (c *Cache) AcceptEntryObject(object []byte) error {
 	items, err := decodeInlineChunks(manifest, payload)
 	if err != nil {
 		return err
+	}
+	if len(items) == len(manifest.Chunks) {
+		defer c.wakePushWaiters(makeViewKey(content), manifest, slices.Clone(items))
 	}
 	items = c.omitCached(items)
 	if c.findView(content) == nil {

@@ -136,7 +136,7 @@ func (c *Cache) requestChunks(v *view, indexes []int, workBytes int64, windowByt
 			}
 			request := requests[len(requests)-1]
 			request.members, request.size = append(request.members, chunk), request.size+chunk.StoredSize
-			request.flight.packID = chunk.PackId
+			request.packID = chunk.PackId
 			c.flights[key] = request.flight
 		}
 		flights[position] = c.flights[key]

@@ -51,7 +51,7 @@ func (c *Cache) readStored(ctx context.Context, content *record.Content, buffer 
 }
 
 func (c *Cache) readThroughEntry(ctx context.Context, content *record.Content, buffer []byte, offset int64) error {
-	loaded, err := c.loadEntry(ctx, content)
+	loaded, err := c.loadEntryOrPush(ctx, content)
 	if err != nil {
 		return err
 	}
@@ -173,7 +173,7 @@ func (c *Cache) Fetch(ctx context.Context, content *record.Content) error {
 		if !errors.Is(err, errEntryNeeded) {
 			return c.observeError(stored, err)
 		}
-		loaded, err := c.loadEntry(ctx, stored)
+		loaded, err := c.loadEntryOrPush(ctx, stored)
 		if err != nil {
 			return err
 		}

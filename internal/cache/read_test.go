@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+
 	"sitefs/internal/objectstore"
 	"sitefs/internal/record"
 )
@@ -155,5 +157,20 @@ func TestReadDoesNotShareTheFetchOfACollectedPack(t *testing.T) {
 		time.Sleep(time.Millisecond)
 		reader.assertContent(current, data)
 		readers.Wait()
+	})
+}
+
+func TestLatePushEndsTheWaitForAFetch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pushDelay = 100 * time.Millisecond
+		store, expected := newTestStore(), makeData(1, 1000)
+		stored, reader := newTestSite(t, store, Config{}).publish(expected), newTestSite(t, store, Config{})
+		object, err := store.Get(t.Context(), stored.Location.Key, objectstore.GetOptions{})
+		requireNoError(t, err)
+		store.afterGet = func(*objectstore.Object) { <-t.Context().Done() }
+		time.AfterFunc(pushDelay, func() { assert.NoError(t, reader.AcceptEntryObject(object.Body)) })
+		startTime := time.Now()
+		reader.assertContent(stored, expected)
+		assert.Equal(t, pushDelay, time.Since(startTime))
 	})
 }
