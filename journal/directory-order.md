@@ -17,8 +17,22 @@ and a SELECT there undid the commit. The order must not cost a round trip per fi
 A put starts once its predecessors have a journaled attempt. Large content is uploaded while it waits. A later save ends the hold of a delete at once, unless the delete
 is a rename to a backup or temporary name. Names that alternate are stored as a group, whose outcomes wait for each other and so apply together.
 
-A stored change must appear within 30 s, so a predecessor that never comes is fenced, and the order breaks. To keep that from databases and references, a put that replaces or
-deletes a live file is also chained behind its predecessors' puts. New names and bulk operations stay parallel.
+## Fences
+
+A stored change must appear within 30 s, so a predecessor that never comes is fenced, and deferral alone would break the order.
+
+| Option | Verdict |
+|---|---|
+| Chain only puts that replace or delete a file | The first design. A new file appeared early after a fence, and the simulation had to permit so much that a late delete passed too |
+| Do not fence; or put the earlier head back | Not built. A stored change would not appear, and would be only history if its gateway were lost |
+| Serial puts, and no groups | Built and dropped. Three interleaved saves exposed their gaps, and took 2,080 ms instead of at most 560 |
+| Serial puts, and a group's first put embeds the objects of the others | Chosen. Whoever would fence one of them makes their puts instead |
+
+A group's other puts start once the first has an outcome, which costs a group one more round trip and stores its inline content twice. All this applies below 16 pending names,
+so a database with a long backlog is covered. In bulk, puts stay parallel and a fence can still break the order: serial puts would take the 5 to 42 minutes above.
+Embedding in bulk was a mistake that took 44% of the uploader's processor time with 32 saving clients.
+
+## Renames and directories
 
 A chain of unstored renames of one file costs round trips for each link: 34,000 such changes drained at 62 a second. So the names after the third are skipped, and that one's removal is not ordered.
 
@@ -28,7 +42,9 @@ Dependent directory operations are published in one submission. A make has no ef
 
 | Guess | What happened |
 |---|---|
-| A file that is created and renamed away before its put needs no order | Its save was put after all, to release another change, and appeared early |
+| A file that is created and renamed away before its put can be skipped | That was a prediction, and a group put it after all. It caused nearly all of the 104 real order failures in a million seeds. Now it is retired at once, or is an ordinary change |
+| A fenced put can be planned afresh | It took later changes too, and so belonged both before and after its successor. It is repeated with the same changes |
+| Only a fence or a race decides a put against its gateway | So does the collector, when it empties a tombstone |
 | A predecessor is decided once its name's generation differs | The collector removed the tombstone, and the generation fell to 0 |
 | A group may take a whole queue | It ended with the delete in the middle of a save, and exposed the gap |
 | A name that cannot form a group stores its first change | Two names took turns for ever, each while the other was in flight: 15 puts for 20 saves instead of 2 |

@@ -29,9 +29,12 @@ func isDecided(attempted []*record.Change, entry *record.Entry) bool {
 	return entry.GetGeneration() > getAttempt(attempted).BaseGeneration
 }
 
-// hasLost reports whether the put of attempted is decided, and its version is not the head.
-func hasLost(attempted []*record.Change, entry *record.Entry) bool {
-	return isDecided(attempted, entry) && entry.Version.SaveId != getLastVersion(attempted).SaveId
+// getCurrentAttempt returns the attempt of attempted, or the one that will follow it if its put has lost, or nil.
+func getCurrentAttempt(attempted []*record.Change, entry *record.Entry) *record.Intent {
+	if isDecided(attempted, entry) && entry.Version.SaveId != getLastVersion(attempted).SaveId {
+		return renewAttempt(attempted, entry)
+	}
+	return getAttempt(attempted)
 }
 
 func newIntent(changes []*record.Change, entry *record.Entry) *record.Intent {
@@ -84,25 +87,4 @@ func listPendingPrerequisites(r *replica.Reconciliation, changes []*record.Chang
 		}
 	}
 	return prerequisites
-}
-
-// isDestinationAttempted reports whether change is the tombstone of a rename whose destination is being put,
-// together with all that it waits for.
-func isDestinationAttempted(r *replica.Reconciliation, change *record.Change) bool {
-	destination := r.GetPendingDestination(change)
-	if destination == nil {
-		return false
-	}
-	for awaited, index := []*record.Change{destination}, 0; index < len(awaited); index++ {
-		file := awaited[index].GetFile()
-		if file == nil {
-			return false
-		}
-		attempted := listAttempted(r.GetQueue(replica.GetKey(file)))
-		if !slices.Contains(attempted, awaited[index]) || len(awaited) > maxGroupNames*maxSavesPerPut {
-			return false
-		}
-		awaited = append(awaited, listPendingPrerequisites(r, attempted)...)
-	}
-	return true
 }

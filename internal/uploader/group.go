@@ -195,7 +195,8 @@ func sortUnstoredMembers(r *replica.Reconciliation, members []*groupMember, firs
 		if member.entry, err = r.GetEntry(member.key); err != nil {
 			return nil, err
 		}
-		if r.GetDeferredOutcome(member.key) == nil && !isDecided(member.changes, member.entry) {
+		isHead := member.entry.GetVersion().GetSaveId() == getLastVersion(member.changes).SaveId
+		if r.GetDeferredOutcome(member.key) == nil && !isHead {
 			sorted = append(sorted, member)
 			stored = append(stored, member.changes...)
 		}
@@ -213,7 +214,7 @@ func (u *upload) planEmbeddedPuts(r *replica.Reconciliation, changes []*record.C
 	for _, member := range members {
 		// The task counts as backlog, so it stores its packs first.
 		other := &upload{Uploader: u.Uploader, task: &task{job: newJob(member.changes[0])}, runContext: u.runContext, isEmbedded: true}
-		intent := getAttempt(member.changes)
+		intent := newIntent(member.changes, member.entry)
 		header, err := other.newHeader(r, intent.Name, member.entry)
 		if err != nil {
 			return nil, err

@@ -46,8 +46,8 @@ func (u *upload) findPredecessor(r *replica.Reconciliation, change *record.Chang
 			return true
 		}
 		result.change = earlier
-		if slices.Contains(attempted, earlier) && !hasLost(attempted, entry) {
-			result.attempt = getAttempt(attempted)
+		if slices.Contains(attempted, earlier) {
+			result.attempt = getCurrentAttempt(attempted, entry)
 		}
 		return false
 	})

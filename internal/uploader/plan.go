@@ -127,10 +127,6 @@ func (u *upload) planPut(r *replica.Reconciliation, queue []*record.Change, read
 		return u.newPrefetchStep(queue, entry), nil
 	case len(changes) == 0:
 		return nil, nil
-	case len(changes) < len(queue) && isTransient(u.task.key.Name) && isDestinationAttempted(r, queue[len(changes)]):
-		// Later changes may already count on the name's absence. The attempt can still lose, which wakes nobody here.
-		u.scheduler.wakeAfter(u.task.job, displacedHold)
-		return nil, nil
 	case !replica.CanBeHead(queue, len(changes), entry):
 		r.SupersedePrefix(queue, len(changes))
 		return replan, nil
