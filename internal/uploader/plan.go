@@ -55,7 +55,7 @@ func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, en
 		r.Retire(queue...)
 		return nil, nil
 	}
-	if u.skipIntermediateName(r, queue, entry) {
+	if u.awaitDestinationOnly(r, queue, entry) || u.skipIntermediateName(r, queue, entry) {
 		return nil, nil
 	}
 	if count := countRenamedNewFile(r, queue, entry); count > 0 {

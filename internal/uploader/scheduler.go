@@ -31,6 +31,8 @@ type job struct {
 	author     string
 	sizeBytes  int64
 	acceptTime time.Time
+	// awaitsRetirementOnly marks a dependent that has no use for the progress of its prerequisite.
+	awaitsRetirementOnly bool
 }
 
 func newJob(change *record.Change) job {
@@ -157,8 +159,13 @@ func (s *scheduler) fireTimers() time.Duration {
 func (s *scheduler) wakeAfter(job job, delay time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.addTimer(job, s.runtime.Now().Add(delay))
+}
+
+// addTimer needs s.mu.
+func (s *scheduler) addTimer(job job, deadline time.Time) {
 	s.timerCount++
-	s.timers.ReplaceOrInsert(timer{s.runtime.Now().Add(delay), s.timerCount, job})
+	s.timers.ReplaceOrInsert(timer{deadline, s.timerCount, job})
 	if first, _ := s.timers.Min(); first.number == s.timerCount {
 		s.timersChanged.Broadcast()
 	}

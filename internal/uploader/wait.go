@@ -179,7 +179,9 @@ func (s *scheduler) wakeAfterChange(dependent job, prerequisite *record.Change) 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	dependents := s.dependents[prerequisite.Id]
-	if !slices.ContainsFunc(dependents, func(other job) bool { return other.target == dependent.target }) {
+	if index := slices.IndexFunc(dependents, func(other job) bool { return other.target == dependent.target }); index >= 0 {
+		dependents[index].awaitsRetirementOnly = dependent.awaitsRetirementOnly
+	} else {
 		s.dependents[prerequisite.Id] = append(dependents, dependent)
 		if prerequisite.GetFile().GetIsSuperseded() { // See awaitsSuperseded.
 			s.wakeSuccessors(dependent.key)
@@ -196,7 +198,9 @@ func (s *scheduler) wakeDependents(changes []*record.Change) {
 	defer s.mu.Unlock()
 	for _, change := range changes {
 		for _, dependent := range s.dependents[change.Id] {
-			s.schedule(dependent, urgencyNone)
+			if !dependent.awaitsRetirementOnly {
+				s.schedule(dependent, urgencyNone)
+			}
 		}
 	}
 	for _, waiter := range s.successors[replica.GetKey(changes[0].GetFile())] {
@@ -219,7 +223,7 @@ func (s *scheduler) OnChangeAdded(change *record.Change) {
 	added, file := newJob(change), change.GetFile()
 	if file.GetIsConflictCopy() || file.GetAttempt() != nil {
 		s.schedule(added, urgencyAwaited)
-	} else {
+	} else if len(s.dependents[change.Id]) > 0 || !isNewTemporary(change) || !s.deferFirstPlan(added) {
 		s.schedule(added, urgencyNone)
 	}
 	s.wakeSuccessors(added.key)
