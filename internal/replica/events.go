@@ -45,6 +45,7 @@ func (r *Replica) Subscribe(listener func([]Event)) {
 
 func (r *Replica) emit(event Event) {
 	r.events = append(r.events, event)
+	r.queuedEventCount.Store(int64(len(r.events)))
 	r.eventsReady.Broadcast()
 }
 
@@ -79,6 +80,7 @@ func (r *Replica) deliverEvents(ctx context.Context) error {
 		r.writerMu.Lock()
 		events, listeners := r.events, r.listeners
 		r.events = nil
+		r.queuedEventCount.Store(0)
 		r.writerMu.Unlock()
 		r.eventsTaken.Broadcast()
 		if len(events) > 0 {

@@ -20,11 +20,7 @@ func (r *Replica) LastApplied(writerID uint64) uint64 { return r.config.Index.La
 
 // ApplyBatches makes batches durable in the index, then visible.
 func (r *Replica) ApplyBatches(ctx context.Context, batches []*record.Batch, lastHash []byte) error {
-	err := r.eventsTaken.WaitUntil(ctx, func() bool {
-		r.writerMu.Lock()
-		defer r.writerMu.Unlock()
-		return len(r.events) <= maxQueuedEventCount
-	})
+	err := r.eventsTaken.WaitUntil(ctx, func() bool { return r.queuedEventCount.Load() <= maxQueuedEventCount })
 	if err != nil {
 		return err
 	}

@@ -63,6 +63,8 @@ type Replica struct {
 	observer  Observer
 	listeners []func([]Event)
 	events    []Event
+	// queuedEventCount is the length of events after the last addition or delivery. It needs no lock.
+	queuedEventCount atomic.Int64
 
 	// Reading the fields below needs mu or writerMu. Writing them, or publishing the index, needs both
 	// exclusively, except that pending file changes and local state have locks of their own inside mu.

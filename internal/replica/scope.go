@@ -71,30 +71,29 @@ func (t *Transaction) checkScope() error {
 	return t.scopeErr
 }
 
-// LockDirectory excludes, until the Read ends, the transactions that may depend on the files of a
-// directory. The callback must return an error at once, and is then called again.
+// LockDirectory excludes, until the read ends, the transactions that may depend on the files of a
+// directory. The callback must return an error at once, and is then called again as by ReadIn.
 func (v *View) LockDirectory(id uint64) error {
-	r := v.replica
-	v.requiredLock = r.getDirectoryLock(v.ResolveDirectoryID(id))
-	if v.heldLock == nil && r.writerMu.TryRLock() { // Waiting here would invert the lock order.
-		if v.requiredLock.TryRLock() {
-			v.heldLock = v.requiredLock
-		} else {
-			r.writerMu.RUnlock()
-		}
-	}
-	if v.heldLock != v.requiredLock {
+	if v.requiredLock = v.replica.getDirectoryLock(v.ResolveDirectoryID(id)); v.heldLock != v.requiredLock {
 		return errOutOfScope
 	}
 	return nil
 }
 
-// Read calls read under a shared lock. The callback must not block, and must retain any content
-// that it uses later.
-func (r *Replica) Read(read func(*View) error) error {
-	view := &View{replica: r}
+// Read calls read while no transaction becomes visible. The callback must not block, and must retain any
+// content that it uses later.
+func (r *Replica) Read(read func(*View) error) error { return (&View{replica: r}).retryRead(read) }
+
+// ReadIn is Read for the files of one directory, and neither waits for nor delays the transactions of others.
+// Like those, it sees no directory change, but the files of other directories may. Before it uses a
+// directory's files, the callback calls LockDirectory, for which likelyDirectoryID only saves a second call.
+func (r *Replica) ReadIn(likelyDirectoryID uint64, read func(*View) error) error {
+	return (&View{replica: r, requiredLock: r.getDirectoryLock(likelyDirectoryID)}).retryRead(read)
+}
+
+func (v *View) retryRead(read func(*View) error) error {
 	for {
-		if err := view.runRead(read); !errors.Is(err, errOutOfScope) {
+		if err := v.runRead(read); !errors.Is(err, errOutOfScope) {
 			return err
 		}
 	}
@@ -102,17 +101,15 @@ func (r *Replica) Read(read func(*View) error) error {
 
 func (v *View) runRead(read func(*View) error) error {
 	r := v.replica
-	if v.heldLock = v.requiredLock; v.heldLock != nil {
+	if v.heldLock = v.requiredLock; v.heldLock == nil {
+		r.mu.RLock()
+		defer r.mu.RUnlock()
+	} else {
 		r.writerMu.RLock()
+		defer r.writerMu.RUnlock()
 		v.heldLock.RLock()
+		defer v.heldLock.RUnlock()
 	}
-	r.mu.RLock()
-	defer func() {
-		if r.mu.RUnlock(); v.heldLock != nil {
-			v.heldLock.RUnlock()
-			r.writerMu.RUnlock()
-		}
-	}()
 	if r.syncFailure != nil {
 		return r.syncFailure
 	}

@@ -52,7 +52,7 @@ func (h *directoryHandle) WasCreated() bool      { return h.wasCreated }
 func (h *directoryHandle) HasOutdatedBase() bool { return false }
 
 func (h *directoryHandle) Path() (path string) {
-	_ = h.volume.read(func(view *replica.View) (err error) {
+	_ = h.volume.readIn(h.opened.Id, func(view *replica.View) (err error) {
 		if path, err = view.GetPath(h.opened.Id); err != nil {
 			path = getDirectoryPath(view, h.opened)
 		}
@@ -62,7 +62,7 @@ func (h *directoryHandle) Path() (path string) {
 }
 
 func (h *directoryHandle) Info() (info Info, err error) {
-	err = h.volume.read(func(view *replica.View) error {
+	err = h.volume.readIn(h.opened.Id, func(view *replica.View) error {
 		directory, err := view.GetDirectory(h.opened.Id)
 		if directory == nil {
 			directory = h.opened
@@ -182,8 +182,11 @@ func (h *directoryHandle) Remove(ctx context.Context) error {
 func (h *directoryHandle) List(afterName string, limit int) (children []Info, err error) {
 	afterName = namespace.FoldName(afterName)
 	h.volume.preloadChildren(h.opened.Id, afterName, limit)
-	err = h.volume.read(func(view *replica.View) error {
+	err = h.volume.readIn(h.opened.Id, func(view *replica.View) error {
 		id := view.ResolveDirectoryID(h.opened.Id)
+		if err := view.LockDirectory(id); err != nil {
+			return err
+		}
 		children, err = h.volume.listChildren(view, id, afterName, limit)
 		for index := 0; index < len(children) && err == nil; index++ {
 			err = h.volume.addDerivedInfo(view, id, &children[index])

@@ -71,7 +71,7 @@ func (h *fileHandle) Node() NodeID     { return h.node.id }
 func (h *fileHandle) WasCreated() bool { return h.wasCreated }
 
 func (h *fileHandle) Path() (path string) {
-	_ = h.volume.read(func(view *replica.View) error {
+	_ = h.volume.readNode(h.node, func(view *replica.View) error {
 		path = h.getPath(view)
 		return nil
 	})
@@ -106,7 +106,7 @@ func (h *fileHandle) Info() (Info, error) {
 }
 
 func (h *fileHandle) describe() (info Info, hasStream bool, err error) {
-	err = h.volume.read(func(view *replica.View) error {
+	err = h.volume.readNode(h.node, func(view *replica.View) error {
 		shown, err := h.node.lookup(view)
 		if err != nil {
 			return err

@@ -20,9 +20,8 @@ func (v *Volume) Stat(client Client, path string) (info Info, err error) {
 	if err := validatePath(path); err != nil {
 		return Info{}, err
 	}
-	v.preloadPath(path)
-	err = v.read(func(view *replica.View) error {
-		target, err := v.resolvePath(view, client, path, false)
+	err = v.readIn(v.preloadPath(path).DirectoryID, func(view *replica.View) error {
+		target, err := v.resolveAndLock(view, client, path, false)
 		if err != nil {
 			return err
 		}

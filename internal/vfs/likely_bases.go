@@ -19,7 +19,8 @@ const (
 // the files that it could be renamed over.
 func (v *Volume) newBaseLister(file *node) cache.BaseLister {
 	return func() (bases []*record.Content, isComplete bool) {
-		err := v.read(func(view *replica.View) error {
+		var listedID uint64
+		err := v.readNode(file, func(view *replica.View) error {
 			key := file.getKey(view)
 			stored, err := view.GetLastStoredContent(key)
 			if err != nil || file.isDetached {
@@ -30,20 +31,25 @@ func (v *Volume) newBaseLister(file *node) cache.BaseLister {
 				bases = append(bases, change.GetFile().Version.Content)
 			}
 			directory, err := view.GetDirectory(key.DirectoryID)
-			var siblings []replica.Node
-			switch {
-			case err != nil:
-			case namespace.IsTemporary(directory.GetName()):
-				siblings, err = view.List(directory.ParentId, "", maxExaminedNameCount)
-			case namespace.IsTemporary(key.Name):
-				siblings, err = view.List(key.DirectoryID, "", maxExaminedNameCount)
+			if namespace.IsTemporary(directory.GetName()) {
+				listedID = directory.ParentId
+			} else if namespace.IsTemporary(key.Name) {
+				listedID = key.DirectoryID
 			}
-			for _, sibling := range siblings {
-				bases = append(bases, sibling.Version.GetContent())
-			}
-			isComplete = len(siblings) < maxExaminedNameCount
+			isComplete = true
 			return err
 		})
+		if err == nil && listedID != 0 {
+			v.config.Replica.PreloadChildren(listedID, "", maxExaminedNameCount)
+			err = v.readIn(listedID, func(view *replica.View) error {
+				siblings, err := view.List(listedID, "", maxExaminedNameCount)
+				for _, sibling := range siblings {
+					bases = append(bases, sibling.Version.GetContent())
+				}
+				isComplete = len(siblings) < maxExaminedNameCount
+				return err
+			})
+		}
 		var largeCount, totalBytes int64
 		for _, base := range bases {
 			if base.GetSize() > cache.DefaultInlineBytes {

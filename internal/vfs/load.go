@@ -141,7 +141,7 @@ type readPlan struct {
 func (h *fileHandle) recordRead(ctx context.Context, source *snapshot, readBytes int64) (plan readPlan, err error) {
 	v := h.volume
 	var wasRenamed bool
-	err = v.read(func(view *replica.View) (err error) {
+	err = v.readNode(h.node, func(view *replica.View) (err error) {
 		plan, err = h.planRead(view, h.node.getKey(view), source, readBytes)
 		wasRenamed = h.getOpenedKey(view) != plan.key
 		return err

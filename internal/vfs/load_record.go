@@ -248,7 +248,7 @@ func (v *Volume) ImportLoadRecords(user, site string, records []*record.LocatedL
 
 func (h *fileHandle) HasOutdatedBase() (isOutdated bool) {
 	v := h.volume
-	err := v.read(func(view *replica.View) error {
+	err := v.readNode(h.node, func(view *replica.View) error {
 		key := h.node.getKey(view)
 		shown, err := h.node.lookup(view)
 		if err != nil || !namespace.IsLive(shown.Version) {

@@ -41,21 +41,17 @@ type openHandle interface {
 }
 
 func (v *Volume) openExisting(client Client, path string, options OpenOptions) (handle openHandle, target location, err error) {
-	if key := v.preloadPath(path); options.Create || options.IsForSave {
+	key := v.preloadPath(path)
+	if options.Create || options.IsForSave {
 		v.preloadNameState(key)
 		v.preloadDirectoryTimes(key.DirectoryID)
 	}
-	err = v.read(func(view *replica.View) (err error) {
-		if target, err = v.resolvePath(view, client, path, options.Create || options.IsForSave); err != nil {
+	err = v.readIn(key.DirectoryID, func(view *replica.View) (err error) {
+		if target, err = v.resolveAndLock(view, client, path, options.Create || options.IsForSave); err != nil {
 			return err
 		}
 		if !target.shown.IsLive() && !v.findFile(target.key).hasDirtyCopy() {
 			return ErrNotFound
-		}
-		if target.shown.Directory == nil {
-			if err := view.LockDirectory(target.key.DirectoryID); err != nil {
-				return err
-			}
 		}
 		if handle = v.openLocation(client, target, options); handle == nil {
 			return ErrNotFound

@@ -70,6 +70,15 @@ func (v *Volume) resolvePath(view *replica.View, client Client, path string, isF
 	}
 }
 
+// resolveAndLock is resolvePath in a read, followed by View.LockDirectory of the parent.
+func (v *Volume) resolveAndLock(view *replica.View, client Client, path string, isForSave bool) (location, error) {
+	target, err := v.resolvePath(view, client, path, isForSave)
+	if err != nil {
+		return target, err
+	}
+	return target, view.LockDirectory(target.key.DirectoryID)
+}
+
 // GetStoredPath replaces each name in path that is only listed, not stored, by the stored one.
 func (v *Volume) GetStoredPath(path string) (string, error) {
 	names := strings.Split(path, "/")

@@ -18,7 +18,7 @@ const timerLockTimeout = 10 * time.Millisecond
 // getDraftState describes the draft of working, or the one that a flush would make of an unflushed copy.
 func (v *Volume) getDraftState(working *workingCopy) (state draftState) {
 	file, now := working.node, v.now()
-	_ = v.read(func(view *replica.View) error {
+	_ = v.readNode(file, func(view *replica.View) error {
 		state.isJournal, state.isDatabase = v.findTransactionRole(file)
 		state.queuedVersionCount = len(view.GetQueue(file.getKey(view)))
 		return nil

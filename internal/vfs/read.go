@@ -82,11 +82,8 @@ func (h *fileHandle) joinWithoutFetch() (*workingCopy, error) {
 // attach gives the handle a version or a working copy.
 func (h *fileHandle) attach(s *selection) error {
 	v, file := h.volume, h.node
-	return v.read(func(view *replica.View) error {
+	return v.readNode(file, func(view *replica.View) error {
 		s.key = file.getKey(view)
-		if err := view.LockDirectory(s.key.DirectoryID); err != nil {
-			return err
-		}
 		shown, err := file.lookup(view)
 		if err != nil {
 			return err

@@ -200,6 +200,21 @@ func (v *Volume) read(visit func(*replica.View) error) error {
 	return translateError(v.config.Replica.Read(visit))
 }
 
+// readIn is read as by replica.Replica.ReadIn.
+func (v *Volume) readIn(likelyDirectoryID uint64, visit func(*replica.View) error) error {
+	return translateError(v.config.Replica.ReadIn(likelyDirectoryID, visit))
+}
+
+// readNode is readIn with the directory of file locked.
+func (v *Volume) readNode(file *node, visit func(*replica.View) error) error {
+	return v.readIn(file.directoryID.Load(), func(view *replica.View) error {
+		if err := view.LockDirectory(file.directoryID.Load()); err != nil {
+			return err
+		}
+		return visit(view)
+	})
+}
+
 // transaction adds effects in memory and events to a replica transaction. Both happen only if it
 // commits, before any other task can see its changes.
 type transaction struct {
