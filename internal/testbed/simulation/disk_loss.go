@@ -21,6 +21,8 @@ type diskHistory struct {
 	diskNumber int
 	// undetectableRestoreCount counts the replacements that leave the gateway unaware of lost bases.
 	undetectableRestoreCount int
+	// splitCount counts the times that a member of a pair served without saves and loads of its peer.
+	splitCount int
 }
 
 // lastStatus is a site's last status in the feed.

@@ -16,6 +16,8 @@ type openDocument struct {
 	// diskHistory is that of the editor's gateway at the load, or when the editor arrived there.
 	diskHistory
 	hasLockFile bool
+	// isLoadReplicated is set if the office was a protected pair at the load.
+	isLoadReplicated bool
 	// hasTravelled is set once the editor has moved to another gateway, and mayLackRecord if that one
 	// need not know what the editor has loaded.
 	hasTravelled, mayLackRecord bool
@@ -41,6 +43,7 @@ func (c *client) load(name string) (loaded *content, err error) {
 func (c *client) open(name string) (opened *openDocument, err error) {
 	opened = &openDocument{name: name, diskHistory: c.diskHistory}
 	opened.loaded, err = c.load(name)
+	opened.isLoadReplicated = c.pair != nil && c.findUnprotectedPair() == nil
 	return opened, err
 }
 
@@ -54,7 +57,7 @@ func (c *client) saveEditInStyle(opened *openDocument, style func(save) error) e
 	saved := c.newContent(loaded)
 	saved.name = name
 	opened.loaded = saved
-	start, earlier, restoreCount := c.scheduler.Now(), c.observed[name], c.undetectableRestoreCount
+	start, earlier, splitCount := c.scheduler.Now(), c.observed[name], c.splitCount
 	c.model.gapCounts[name]++
 	isAheadOfGateway := false
 	err := c.write(func(s *session) error {
@@ -66,7 +69,8 @@ func (c *client) saveEditInStyle(opened *openDocument, style func(save) error) e
 		if isAheadOfGateway && opened.hasTravelled { // To the sites, the two saves are a race that either may win.
 			saved.parent = nil
 		}
-		isBlind := loaded == nil || opened.mayLackRecord || c.undetectableRestoreCount != opened.undetectableRestoreCount
+		mayLackLoad := c.splitCount != opened.splitCount && (!opened.isLoadReplicated || opened.hasTravelled)
+		isBlind := loaded == nil || mayLackLoad || opened.mayLackRecord || c.undetectableRestoreCount != opened.undetectableRestoreCount
 		if isBlind {
 			for known := range c.isKnown {
 				known.mayLookCurrent = known.mayLookCurrent || known.name == name
@@ -78,7 +82,7 @@ func (c *client) saveEditInStyle(opened *openDocument, style func(save) error) e
 		c.model.gapCounts[name]--
 	}
 	if err == nil && !isAheadOfGateway && slices.Contains(fixedNames, name) {
-		c.checkOrder(name, c.dropIfSplit(earlier, restoreCount), saved)
+		c.checkOrder(name, c.dropIfSplit(earlier, splitCount), saved)
 		c.observed[name] = append(c.observed[name], saved)
 	}
 	return err

@@ -33,9 +33,9 @@ func (s *session) readChecked(name string) (*content, error) {
 	start, earlier, wasCached := s.scheduler.Now(), s.observed[name], s.isCached[name]
 	pause := drawElement(s.simulation, 0, 0, 0, time.Second)
 	removalCount := s.model.removalCounts[s.gatewayMachine]
-	restoreCount := s.undetectableRestoreCount
+	splitCount := s.splitCount
 	loaded, err := s.readFile(name, pause)
-	earlier = s.dropIfSplit(earlier, restoreCount)
+	earlier = s.dropIfSplit(earlier, splitCount)
 	if s.process.isDead {
 		return nil, errGatewayDown
 	}

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -126,47 +125,4 @@ func (m *memberMachine) requestTakeover(isForced bool) func() {
 		})
 	}
 	return cancel
-}
-
-// runPairProbe runs probeForcedTakeover in a few seeds.
-func (s *simulation) runPairProbe() error {
-	office := s.gateways[0]
-	if !s.drawChance(0.05) || office.hasSmallCache || s.gateways[1].hasSmallCache {
-		return nil
-	}
-	return s.runRuleProbe(probeForcedTakeover)
-}
-
-// probeForcedTakeover destroys a primary during an outage. Its standby must wait for the command, and then
-// serve both a stored file that only the primary had read, and an unstored save.
-func probeForcedTakeover(user, remote *client) error {
-	const unstoredName = probeDirectory + "/unstored.dwg"
-	p := user.pair
-	if err := errors.Join(remote.editWhileOpen(probedName), p.waitForConvergence()); err != nil {
-		return err
-	}
-	stored, err := user.load(probedName)
-	p.scheduler.Sleep(time.Second)
-	p.uplink.isFaulted = true
-	p.uplink.partition()
-	defer p.uplink.reconnect()
-	unstored := user.newContent(nil)
-	if err := errors.Join(err, user.write(func(s *session) error { return s.writeFile(unstoredName, unstored) })); err != nil {
-		return err
-	}
-	primary := p.lastServer
-	primary.backup = nil
-	defer primary.replaceMemberDisk()()
-	if p.waitUntil(p.drawDuration(takeoverBound, 3*takeoverBound), func() bool { return user.site != nil }) {
-		return fmt.Errorf("%s took over without the store or a command", primary.peer.name)
-	}
-	defer primary.peer.requestTakeover(true)()
-	p.waitUntil(takeoverBound, func() bool { return user.site != nil })
-	for index, name := range []string{probedName, unstoredName} {
-		expected := []*content{stored, unstored}[index]
-		if loaded, err := user.load(name); loaded != expected {
-			return errors.Join(err, fmt.Errorf("P4, P5: %q has %v after a forced takeover, expected %v", name, loaded, expected))
-		}
-	}
-	return nil
 }

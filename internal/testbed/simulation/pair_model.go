@@ -64,14 +64,16 @@ func (p *officePair) observeService(m *memberMachine) {
 	p.result.SplitCount++
 	g := p.office
 	p.allowReplay()
-	g.undetectableRestoreCount++
+	if g.splitCount++; m.hasLostCopy {
+		g.undetectableRestoreCount++
+	}
 	clear(g.observed)
 	clear(g.isCached)
 }
 
 // dropIfSplit returns what the office had shown at the start of a request, unless both members have served since.
-func (g *gatewayMachine) dropIfSplit(shown []*content, restoreCount int) []*content {
-	if g.pair != nil && g.undetectableRestoreCount != restoreCount {
+func (g *gatewayMachine) dropIfSplit(shown []*content, splitCount int) []*content {
+	if g.splitCount != splitCount {
 		return nil
 	}
 	return shown
@@ -81,6 +83,11 @@ func (g *gatewayMachine) dropIfSplit(shown []*content, restoreCount int) []*cont
 func (m *memberMachine) observeOpening() {
 	if m.peer.term != nil {
 		m.peer.term.process.isReplaced = true
+	}
+	since := m.scheduler.Now() - takeoverBound
+	isPeerUsable := !m.peer.isBehind && m.peer.isHealthySince(since) && m.pair.network.isHealthySince(since)
+	if (m.hasLostCopy || m.peer.hasLostCopy) && !isPeerUsable {
+		m.pair.maySplit = true
 	}
 	if m.isBehind && m.pair.maySplit {
 		m.pair.allowReplay()
@@ -98,7 +105,6 @@ func (p *officePair) allowReplay() {
 // observeDiskLoss runs after m has got an old or empty disk.
 func (m *memberMachine) observeDiskLoss() {
 	p := m.pair
-	p.maySplit = true
 	m.isBehind, m.hasLostCopy = true, true
 	if !m.hasOwnSaves && !m.peer.hasLostCopy {
 		return

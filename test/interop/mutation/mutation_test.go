@@ -20,16 +20,17 @@ import (
 	"sitefs/internal/testbed/simulation"
 )
 
-// pairRulePrefix starts the name of a rule whose simulation has pairs.
-const pairRulePrefix = "pair: "
-
 func TestSimulationFailsWithoutEachRule(t *testing.T) {
+	checkMutations(t, mutations, false)
+	checkMutations(t, pairMutations, true)
+}
+
+func checkMutations(t *testing.T, mutations map[string]mutation, hasPairs bool) {
 	repository, err := filepath.Abs("../../..")
 	require.NoError(t, err)
 	for rule, mutation := range mutations {
 		t.Run(rule, func(t *testing.T) {
 			t.Parallel()
-			hasPairs := strings.HasPrefix(rule, pairRulePrefix)
 			seed := findViolatingSeed(t, buildMutant(t, repository, mutation.edits), mutation.expectedFailure, hasPairs)
 			_, err := simulation.Run(simulation.Options{Seed: seed, HasPairs: hasPairs})
 			require.NoError(t, err, "the seed also fails with the rule in place")
