@@ -11,7 +11,7 @@ import (
 
 // getPriority keeps the operations on one directory in order, which is all that platform.Disk promises.
 func getPriority(name string) priority {
-	if variant != "one-queue" && (name == blobDirectory || path.Dir(name) == blobDirectory) {
+	if name == blobDirectory || path.Dir(name) == blobDirectory {
 		return priorityBlob
 	}
 	return priorityJournal
@@ -153,7 +153,7 @@ func (f *mirroredFile) send(header *pairpb.Header, body []byte) {
 // WriteAt blocks only while the link is maxQueuedBytes behind, as a disk does whose write cache is full.
 func (f *mirroredFile) WriteAt(data []byte, offset int64) (int, error) {
 	count, err := f.File.WriteAt(data, offset)
-	if s := f.mirror.getSession(); s != nil && (variant != "at-close" || f.shared.priority != priorityBlob) {
+	if s := f.mirror.getSession(); s != nil {
 		for chunk := range slices.Chunk(data[:count], chunkBytes) {
 			f.send(&pairpb.Header{Kind: pairpb.Header_KIND_WRITE, Offset: offset}, chunk)
 			offset += int64(len(chunk))
@@ -185,16 +185,6 @@ func (f *mirroredFile) StartWriteback(offset, length int64) {
 }
 
 func (f *mirroredFile) Sync() error {
-	if variant == "serial" {
-		if err := f.File.Sync(); err != nil {
-			return err
-		}
-	}
-	if s := f.mirror.getSession(); s != nil && variant == "at-close" && f.shared.priority == priorityBlob {
-		if err := s.copyFile(f.shared, f.File); err != nil {
-			s.link.close(err)
-		}
-	}
 	var remote standbySync
 	f.shared.mu.Lock()
 	if name := f.shared.name; name != "" {

@@ -78,9 +78,6 @@ func (r *receiver) changeFile(header *pairpb.Header, body []byte) error {
 	}
 	switch header.Kind {
 	case pairpb.Header_KIND_SYNC_FILE:
-		if variant == "memory" {
-			r.link.sendResponse(header.RequestId, nil)
-		}
 		r.startSync(header, func() error { return errors.Join(file.Sync(), file.Close()) })
 		return nil
 	case pairpb.Header_KIND_START_WRITEBACK:
