@@ -13,8 +13,12 @@ import (
 	"sitefs/internal/record"
 )
 
-// scannedCopyCount is the number of conflict names at each end of a file's series that a search reads.
-const scannedCopyCount = 16
+const (
+	// scannedCopyCount is the number of conflict names at each end of a file's series that a search reads.
+	scannedCopyCount = 16
+	// duplicateScanCount replaces it in the search that runs only once for each stored copy.
+	duplicateScanCount = 256
+)
 
 // CopyShown makes a conflict copy of the last live content of key, unless one exists, and returns
 // its name. A later write to key in this transaction is stored after the copy, and limits its access rights.
@@ -122,8 +126,8 @@ func CoversCopy(existing, copied *record.Version) bool {
 }
 
 // listConflictNames returns the series of names for copied, up to the first unused one. Of a long series it
-// returns both ends, because racing sites only compete for the first free name and for the latest copies.
-func (v *View) listConflictNames(directoryID uint64, copied *record.Version, skippedKeys ...namespace.Key) (names []conflictName, err error) {
+// returns endCount at each end, because racing sites only compete for the first free name and for the latest copies.
+func (v *View) listConflictNames(directoryID uint64, copied *record.Version, endCount int, skippedKeys ...namespace.Key) (names []conflictName, err error) {
 	site := copied.Site
 	if copied.DataId != 0 { // Tagging a file does not make its data another site's.
 		site = namespace.GetAuthor(copied).Site
@@ -138,12 +142,12 @@ func (v *View) listConflictNames(directoryID uint64, copied *record.Version, ski
 		return result
 	}
 	for number := 1; ; number++ {
-		if number == scannedCopyCount+1 {
+		if number == endCount+1 {
 			limit := number
 			for !lookUp(limit).isUnused() {
 				limit *= 2
 			}
-			number = max(number, sort.Search(limit, func(index int) bool { return lookUp(index + 1).isUnused() })-scannedCopyCount)
+			number = max(number, sort.Search(limit, func(index int) bool { return lookUp(index + 1).isUnused() })-endCount)
 		}
 		next := lookUp(number)
 		// A name at the length limit can be its own conflict name.
@@ -165,7 +169,7 @@ func (t *Transaction) findConflictName(directoryID uint64, copied *record.Versio
 			stagedKeys = append(stagedKeys, GetKey(change.GetFile()))
 		}
 	}
-	names, err := t.listConflictNames(directoryID, copied, stagedKeys...)
+	names, err := t.listConflictNames(directoryID, copied, scannedCopyCount, stagedKeys...)
 	if err != nil {
 		return conflictName{}, err
 	}
@@ -279,7 +283,7 @@ type CompetingCopies struct {
 
 // FindCompetingCopies looks at the other conflict names of copied, the pending copy at key.
 func (v *View) FindCompetingCopies(key namespace.Key, copied *record.Version) (competing CompetingCopies, err error) {
-	names, err := v.listConflictNames(key.DirectoryID, copied)
+	names, err := v.listConflictNames(key.DirectoryID, copied, scannedCopyCount)
 	if err != nil {
 		return competing, err
 	}
@@ -318,7 +322,7 @@ func (v *View) getKeptVersion(name conflictName) (*record.Version, error) {
 // RemoveDuplicateCopies leaves only the first of the stored conflict copies that hold the data of copied. One
 // site can supersede a copy with a save while another, which has not seen that copy, gives the save a new name.
 func (r *Reconciliation) RemoveDuplicateCopies(directoryID uint64, copied *record.Version) error {
-	names, err := r.listConflictNames(directoryID, copied)
+	names, err := r.listConflictNames(directoryID, copied, duplicateScanCount)
 	names = slices.DeleteFunc(names, func(name conflictName) bool {
 		return name.IsPending || namespace.GetDataID(name.Version) != namespace.GetDataID(copied) || name.Version.ConflictOf == ""
 	})
