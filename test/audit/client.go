@@ -26,6 +26,7 @@ type client struct {
 	address    string
 	cluster    *clusterDescription
 	id         int
+	user       string
 	guid       [16]byte
 	connection net.Conn
 	share      *smb2.Share
@@ -39,7 +40,7 @@ func (c *client) connect(ctx context.Context) error {
 	}
 	dialer := smb2.Dialer{
 		Negotiator: smb2.Negotiator{RequireMessageSigning: true, ClientGuid: c.guid},
-		Initiator:  &smb2.NTLMInitiator{User: c.cluster.User, Password: c.cluster.Password},
+		Initiator:  &smb2.NTLMInitiator{User: c.user, Password: c.cluster.Password},
 	}
 	session, err := dialer.DialConn(ctx, connection, c.address)
 	if err == nil {

@@ -47,7 +47,7 @@ const (
 type operation struct {
 	Kind, Site, File, Result string
 	Start, End               time.Time
-	// Session identifies the SMB client GUID within Site, from 1. All sessions have the same user and address.
+	// Session identifies the SMB client GUID within Site, from 1. All sessions have the same address.
 	Session int `json:",omitzero"`
 	// Version is the version read, or the new ID of a save or delete. It exceeds all of Parents.
 	Version uint64 `json:",omitzero"`

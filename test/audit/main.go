@@ -37,6 +37,7 @@ func newRecordCommand() *cobra.Command {
 	flags.DurationVar(&options.settleTimeout, "settle-timeout", time.Minute, "time after the load in which all sites must agree")
 	flags.Float64Var(&options.saveRate, "rate", 100, "saves per second, each with 10 reads or listings")
 	flags.IntVar(&options.sessionCount, "sessions", 150, "SMB sessions per site")
+	flags.StringVar(&options.userPrefix, "user-prefix", "", "log session N on as this prefix and N, with the cluster's password")
 	flags.IntVar(&options.meanSize, "mean-size", 64<<10, "mean file size in bytes")
 	flags.IntVar(&options.bulkCount, "large-directory-files", 20000, "files in the directory that is renamed halfway")
 	flags.StringVar(&options.fillSite, "fill-site", "", "site whose journal is filled; cut it off for that interval")

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -53,12 +54,15 @@ type recorder struct {
 	operations []operation
 }
 
-func newRecorder(cluster *clusterDescription, sessionCount int) *recorder {
+func newRecorder(cluster *clusterDescription, sessionCount int, userPrefix string) *recorder {
 	r := &recorder{rootDirectory: "audit-" + cryptorand.Text()[:8]}
 	for _, described := range cluster.Sites {
 		added := &site{name: described.Name, idleClients: make(chan *client, sessionCount)}
 		for index := range sessionCount {
-			session := &client{address: described.SMBAddress, cluster: cluster, id: index + 1}
+			session := &client{address: described.SMBAddress, cluster: cluster, id: index + 1, user: cluster.User}
+			if userPrefix != "" {
+				session.user = userPrefix + strconv.Itoa(session.id)
+			}
 			_, _ = cryptorand.Read(session.guid[:])
 			added.idleClients <- session
 		}

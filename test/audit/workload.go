@@ -25,7 +25,7 @@ type workloadOptions struct {
 	duration, maxEditTime, settleTimeout time.Duration
 	saveRate                             float64
 	sessionCount, meanSize, bulkCount    int
-	fillSite                             string
+	userPrefix, fillSite                 string
 	fillAfter, fillFor                   time.Duration
 	journalBytes                         int
 }
@@ -58,7 +58,7 @@ type workload struct {
 }
 
 func newWorkload(cluster *clusterDescription, options workloadOptions) *workload {
-	w := &workload{recorder: newRecorder(cluster, options.sessionCount), workloadOptions: options}
+	w := &workload{recorder: newRecorder(cluster, options.sessionCount, options.userPrefix), workloadOptions: options}
 	styles := []string{styleRename, styleInPlace, styleBackup, styleRename, styleDelete, styleFlush, styleRename}
 	for projectIndex := range projectsPerSite * len(w.sites) {
 		added := &project{directory: fmt.Sprintf("project%02d", projectIndex)}
