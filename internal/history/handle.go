@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"sitefs/internal/namespace"
@@ -14,7 +13,13 @@ import (
 	"sitefs/internal/vfs"
 )
 
-const listTimeout = 30 * time.Second
+const (
+	listTimeout = 30 * time.Second
+	// maxListingCount bounds the directories that are being listed at once, and cachedNameCount the names
+	// that all handles keep between two requests.
+	maxListingCount = 8
+	cachedNameCount = 200_000
+)
 
 // handle is a vfs.HistoryHandle.
 type handle struct {
@@ -25,9 +30,8 @@ type handle struct {
 	// node holds the streams. It is zero in a directory beneath vfs.VersionsDirectoryName.
 	node               replica.Node
 	currentDescriptors [][]byte
-	// list is set for a directory. children is its result, sorted by folded name.
-	list     func(context.Context) ([]vfs.Info, error)
-	children atomic.Pointer[[]vfs.Info]
+	// list is set for a directory.
+	list func(context.Context) ([]vfs.Info, error)
 }
 
 // Open implements vfs.History.
@@ -85,25 +89,52 @@ func (h *handle) List(afterName string, limit int) ([]vfs.Info, error) {
 	if h.list == nil {
 		return nil, vfs.ErrNotDirectory
 	}
-	compareName := func(info vfs.Info, name string) int {
-		return strings.Compare(namespace.FoldName(info.Name), namespace.FoldName(name))
+	children, err := h.getChildren()
+	if err != nil {
+		return nil, fmt.Errorf("list the history of %q: %w", h.path, err)
 	}
-	if h.children.Load() == nil {
-		ctx, cancel := h.reader.config.Runtime.WithTimeout(context.Background(), listTimeout)
-		defer cancel()
-		children, err := h.list(ctx)
-		if err != nil {
-			return nil, fmt.Errorf("list the history of %q: %w", h.path, err)
-		}
-		slices.SortFunc(children, func(a, b vfs.Info) int { return compareName(a, b.Name) })
-		h.children.Store(&children)
-	}
-	children := *h.children.Load()
 	start, isListed := slices.BinarySearchFunc(children, afterName, compareName)
 	if isListed {
 		start++
 	}
 	return slices.Clone(children[start:][:max(0, min(limit, len(children)-start))]), nil
+}
+
+func compareName(info vfs.Info, name string) int {
+	return strings.Compare(namespace.FoldName(info.Name), namespace.FoldName(name))
+}
+
+// getChildren returns the result of h.list, sorted by folded name.
+func (h *handle) getChildren() ([]vfs.Info, error) {
+	r := h.reader
+	r.mu.Lock()
+	cached := r.listings.Get(h)
+	r.mu.Unlock()
+	if cached != nil {
+		return *cached, nil
+	}
+	ctx, cancel := r.config.Runtime.WithTimeout(context.Background(), listTimeout)
+	defer cancel()
+	if err := r.listingPermits.Acquire(ctx); err != nil {
+		return nil, err
+	}
+	defer r.listingPermits.Release()
+	children, err := h.list(ctx)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(children, func(a, b vfs.Info) int { return compareName(a, b.Name) })
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.listings.Put(h, &children, min(int64(len(children))+1, cachedNameCount/2)) // A larger directory must not be listed for each request.
+	return children, nil
+}
+
+func (h *handle) Close(context.Context) error {
+	h.reader.mu.Lock()
+	defer h.reader.mu.Unlock()
+	h.reader.listings.Remove(h)
+	return nil
 }
 
 func (h *handle) ListVersionTimes(ctx context.Context) ([]time.Time, error) {
@@ -128,8 +159,7 @@ func (h *handle) ZeroRange(context.Context, int64, int64) error         { return
 func (h *handle) LockRange(uint64, uint64)                              {}
 func (h *handle) UnlockRange(context.Context, uint64, uint64)           {}
 func (h *handle) Flush(context.Context) error                           { return nil }
-func (h *handle) Close(context.Context) error                           { return nil }
-func (h *handle) Abort(context.Context) error                           { return nil }
+func (h *handle) Abort(ctx context.Context) error                       { return h.Close(ctx) }
 func (h *handle) CopyRange(context.Context, vfs.Handle, int64, int64, int64) error {
 	return vfs.ErrReadOnly
 }

@@ -22,6 +22,8 @@ const (
 	// The search of a subtree for changes ends once it has passed both minVisitedNameCount and searchTimeout.
 	minVisitedNameCount = 50_000
 	searchTimeout       = 3 * time.Second
+	// maxSearchCount bounds the searches that run at once. One that waits for searchTimeout is skipped.
+	maxSearchCount = 2
 	// deletionInterval separates two deletions, each of which may remove any number of files.
 	deletionInterval = time.Minute
 
@@ -52,7 +54,7 @@ func (r *Reader) ListVersionTimes(ctx context.Context, path string) (times []tim
 		return nil, err
 	}
 	if child := components[len(components)-1]; child.Directories.GetLive() != nil || len(child.Files) == 0 {
-		times, err = r.listDirectoryTimes(path, child.Directories)
+		times, err = r.listDirectoryTimes(ctx, path, child.Directories)
 	} else {
 		times, err = r.listFileTimes(ctx, components[len(components)-2].Directories, child)
 	}
@@ -80,8 +82,8 @@ func (r *Reader) listFileTimes(ctx context.Context, parents Lineage, child *Chil
 	return times, err
 }
 
-func (r *Reader) listDirectoryTimes(path string, lineage Lineage) (times []time.Time, err error) {
-	changeTimes, deletionTimes, isComplete, err := r.listChangeTimes(lineage)
+func (r *Reader) listDirectoryTimes(ctx context.Context, path string, lineage Lineage) (times []time.Time, err error) {
+	changeTimes, deletionTimes, isComplete, err := r.listChangeTimes(ctx, lineage)
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +96,7 @@ func (r *Reader) listDirectoryTimes(path string, lineage Lineage) (times []time.
 	times = append(times, changeTimes[:min(len(changeTimes), maxChangeTimeCount)]...)
 	offered, now := regularTimes, r.config.Runtime.Now()
 	if !isComplete {
-		r.config.Logger.Info("the subtree is too large to search for changes; Previous Versions offers regular times", "path", path)
+		r.config.Logger.Info("the search for changes is incomplete; Previous Versions offers regular times", "path", path)
 		offered = slices.Concat(regularTimes, fallbackTimes)
 	}
 	for _, series := range offered {
@@ -110,7 +112,13 @@ func (r *Reader) listDirectoryTimes(path string, lineage Lineage) (times []time.
 
 // listChangeTimes returns, newest first, the whole seconds before the last change of each name in a subtree,
 // which it searches breadth first. deletionTimes are those of the deletes and directory moves among them.
-func (r *Reader) listChangeTimes(root Lineage) (changeTimes, deletionTimes []time.Time, isComplete bool, err error) {
+func (r *Reader) listChangeTimes(ctx context.Context, root Lineage) (changeTimes, deletionTimes []time.Time, isComplete bool, err error) {
+	ctx, cancel := r.config.Runtime.WithTimeout(ctx, searchTimeout)
+	defer cancel()
+	if r.searchPermits.Acquire(ctx) != nil {
+		return nil, nil, false, nil
+	}
+	defer r.searchPermits.Release()
 	addChange := func(changeTime int64, isDeletion bool) {
 		second := time.Unix(0, changeTime-1).Truncate(time.Second)
 		if changeTimes = append(changeTimes, second); isDeletion {

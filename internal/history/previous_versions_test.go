@@ -46,7 +46,7 @@ func TestIncompleteSearchOffersATimeShortlyBeforeAnyChange(t *testing.T) {
 	reader := NewReader(Config{Runtime: clock, Index: state, Logger: slog.New(slog.NewTextHandler(&log, nil))})
 	times, err := reader.ListVersionTimes(t.Context(), "")
 	require.NoError(t, err)
-	require.Contains(t, log.String(), "too large")
+	require.Contains(t, log.String(), "incomplete")
 	require.LessOrEqual(t, len(times), 2*maxFileTimeCount)
 	for age, maxDistance := range map[time.Duration]time.Duration{5 * time.Minute: time.Minute, 3 * time.Hour: 10 * time.Minute, 390 * day: 7 * day} {
 		changeTime := clock.now.Add(-age)

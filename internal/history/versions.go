@@ -17,6 +17,7 @@ import (
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 	"sitefs/internal/retention"
+	"sitefs/internal/vfs"
 )
 
 // ErrExpired means that the bucket no longer holds the versions that were asked for.
@@ -36,19 +37,25 @@ type Config struct {
 
 // Reader finds past states of the stored tree. It is safe for concurrent use.
 type Reader struct {
-	config Config
+	config                        Config
+	listingPermits, searchPermits *platform.Semaphore
 
 	mu sync.Mutex
 	// objects holds the entry objects of the names that were listed, because Explorer lists the versions
 	// of a file and then opens each.
 	objects *lru.Map[listID, *objectList]
+	// listings holds the children of the directory handles that were listed last.
+	listings *lru.Map[*handle, *[]vfs.Info]
 	// isScanning is set while a scan that timed out continues in the background.
 	isScanning atomic.Bool
 }
 
 // NewReader returns a Reader.
 func NewReader(config Config) *Reader {
-	return &Reader{config: config, objects: lru.New[listID, *objectList](cachedObjectCount, nil)}
+	return &Reader{
+		config: config, objects: lru.New[listID, *objectList](cachedObjectCount, nil), listings: lru.New[*handle, *[]vfs.Info](cachedNameCount, nil),
+		listingPermits: platform.NewSemaphore(config.Runtime, maxListingCount), searchPermits: platform.NewSemaphore(config.Runtime, maxSearchCount),
+	}
 }
 
 // ReadTimeline returns the versions of entry, which may be nil, back to the one that was current at since.

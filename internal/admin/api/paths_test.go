@@ -41,7 +41,7 @@ func TestResolvePastedPath(t *testing.T) {
 }
 
 func TestAmbiguousOrEmptyPathIsRefused(t *testing.T) {
-	for _, text := range []string{``, `""`, `Z:\`, `Z:\absent`, `"\\gateway\projects\..\other"`} {
+	for _, text := range []string{``, `""`, `Z:\`, `Z:\absent`, `"\\gateway\projects\..\plan"`} {
 		_, err := resolveTestPath(text)
 		require.Error(t, err, text)
 	}
