@@ -2,9 +2,7 @@ package replica
 
 import (
 	"cmp"
-	"time"
 
-	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 )
@@ -65,14 +63,4 @@ func (v *View) yieldFileID(key namespace.Key, shown *record.Version, renameID ui
 		}
 	}
 	return shown, nil
-}
-
-// RenewTemporaryFileID modifies version, which an earlier process has journaled, if it is a new temporary file. The
-// disk may be an old copy, and the shared state does not record where a rename has taken the ID of such a file.
-// All versions of the file get the same ID for one startTime.
-func RenewTemporaryFileID(directoryID uint64, version *record.Version, startTime time.Time) {
-	if metadata := version.Metadata; metadata != nil && !version.HasStoredFileId && namespace.IsTemporary(version.Name) {
-		metadata.DocumentId = merge.GetDocumentID(metadata)
-		metadata.FileId = namespace.DeriveFileID(metadata.FileId^uint64(startTime.UnixNano()), namespace.NewKey(directoryID, version.Name))
-	}
 }

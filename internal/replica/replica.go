@@ -148,11 +148,9 @@ func (r *Replica) replayChanges() error {
 		return err
 	}
 	r.config.Journal.Retire(supersededIDs...)
-	startTime := r.config.Runtime.Now()
 	for _, id := range slices.Sorted(maps.Keys(changes)) {
 		if file := changes[id].GetFile(); file != nil {
 			r.pending.restoreQueueInvariant(file)
-			RenewTemporaryFileID(file.DirectoryId, file.Version, startTime)
 		}
 		r.pending.add(changes[id])
 		visitContents(changes[id].Change, r.config.Cache.Retain)

@@ -99,9 +99,10 @@ func (v *View) resolvePending(key namespace.Key, last *record.Change) (*record.V
 
 // isUnsharedFile reports whether no other site can know the file ID of version, which change gives to key.
 func (v *View) isUnsharedFile(reader *fileReader, key namespace.Key, change *record.Change, version *record.Version) bool {
-	// An older change may come from a restored disk, or precede a tombstone that has been collected.
+	// An older change may precede a tombstone that has been collected.
 	const maxAge = 2 * time.Second
-	if version.HasStoredFileId || v.replica.config.Runtime.Now().Sub(time.Unix(0, change.AcceptTime)).Abs() > maxAge {
+	mayBeFromOldDisk := v.replica.firstNewChangeID == 0 || v.WasReplayed(change.Id)
+	if version.HasStoredFileId || mayBeFromOldDisk || v.replica.config.Runtime.Now().Sub(time.Unix(0, change.AcceptTime)).Abs() > maxAge {
 		return false
 	}
 	return !slices.ContainsFunc(namespace.ListNames(key, version.PreviousNames), func(name namespace.Key) bool {

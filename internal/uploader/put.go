@@ -104,24 +104,6 @@ func (u *upload) newHead(r *replica.Reconciliation, changes []*record.Change, en
 	}
 	if r.FormatVersion() < namespace.FormatVersion2 {
 		u.resolveForFormat1(head.Metadata, changes[0].GetFile(), entry.GetVersion())
-		return head, nil
-	}
-	if head.HasStoredFileId {
-		return head, nil
-	}
-	// Each previous name costs a row in the index, and most are temporary files that were never stored. One
-	// that is stored after its rename leaves the file ID to the destination.
-	head.PreviousNames = slices.DeleteFunc(head.PreviousNames, func(name *record.FileName) bool {
-		key := namespace.NewKey(name.DirectoryId, name.Name)
-		previous, err := r.GetEntry(key)
-		queue := r.GetQueue(key)
-		mayBeStored := listAttempted(queue) != nil || len(queue) > 0 && queue[0].GetFile().IsConflictCopy
-		return err == nil && previous == nil && namespace.IsTemporary(name.Name) && !mayBeStored
-	})
-	later := r.GetQueue(u.task.key)[len(changes):]
-	mayBeRenamed := len(later) > 0 && later[0].GetFile().IsRenameSource
-	if mayBeRenamed && namespace.IsTemporary(head.Name) {
-		head.Metadata.FileId = platform.NewID(u.config.Runtime)
 	}
 	return head, nil
 }

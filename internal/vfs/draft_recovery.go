@@ -49,11 +49,6 @@ func (v *Volume) RecoverFlushedDrafts() error {
 		return slices.ContainsFunc(v.loadedDeletes, func(deleted *record.Draft) bool { return deleted.Id == draft.Version.Metadata.GetFileId() })
 	})
 	defer func() { v.loadedDrafts = nil }()
-	for _, draft := range v.loadedDrafts {
-		if draft.IsNew {
-			replica.RenewTemporaryFileID(draft.DirectoryId, draft.Version, v.now())
-		}
-	}
 	return v.recoverSaves(flushedTable, v.loadedDrafts)
 }
 
