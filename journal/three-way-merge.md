@@ -44,4 +44,4 @@ the name after two lost puts, and its line of edits keeps one copy. The search f
 ## Costs
 
 A race with a tag costs one more put, for the history. Each new file ID costs the apply function one more read. A temporary file that has inherited the document's original ACL gets
-its current one, where NTFS would reset it. A revocation is lost if its file is replaced by another, and a third site's stale rename then brings the content back.
+its current one, where NTFS would reset it. [A later entry](file-identity.md) replaces the merge of descriptors and the care for file IDs.

@@ -144,17 +144,12 @@ func (c *client) saveProtected() error {
 		}
 		attempt.claimShown()
 		err = drawElement(c.simulation, save.writeInPlace, save.renameOver, save.renameAside, save.deleteThenRename, save.keepBackup)(attempt)
-		if err == nil && c.isContinuous(opened.name) {
+		// The count includes this save until it has ended.
+		if isContinuous := opened.name == contractName && c.model.gapCounts[contractName] == 1; err == nil && isContinuous {
 			attempt.checkCopiedDescriptor(info.SecurityDescriptor)
 		}
 		return err
 	})
-}
-
-// isContinuous reports whether name has always had one file. Saves by rename continue it, whatever ID they give it,
-// unless one left the name absent.
-func (s *simulation) isContinuous(name string) bool {
-	return name == contractName && s.model.gapCounts[name] == 0
 }
 
 // checkCopiedDescriptor checks that the save has not restored access that its file had lost in current, the
@@ -238,8 +233,10 @@ func (s *simulation) checkFinalAccess(tree map[string]vfs.Info) error {
 		if err != nil {
 			return err
 		}
+		// Saves by rename continue the file, whatever ID they give it, unless one left the name absent.
+		isContinuous := name == contractName && s.model.gapCounts[name] == 0
 		for _, revoked := range s.model.revocations {
-			isSameFile := revoked.fileID == tree[name].FileID || s.isContinuous(name) && revoked.name == name
+			isSameFile := revoked.fileID == tree[name].FileID || isContinuous && revoked.name == name
 			if isSameFile && !revoked.disk.isLost() && canRead(descriptor, revoked.principal) {
 				return fmt.Errorf("a revocation at %q was undone: %v may read %q", revoked.name, revoked.principal, name)
 			}

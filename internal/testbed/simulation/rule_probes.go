@@ -25,6 +25,7 @@ const (
 var ruleProbes = []func(first, second *client) error{
 	probeLinesOfEdits, probeTravel, probeReplacedDirectory, probeLostRecords, probeRepeatedMove,
 	probeCopyAccess, probeCopiedDescriptor, probeEndlessFlushes, probeIdleWriter, probeLostDraft, probeInterruptedBacklog,
+	probeReturningFile, probeLongQueue, probeCopyOfTwoFiles,
 }
 
 // runRuleProbe creates probedName, and calls probe with clients of two gateways that both show it.

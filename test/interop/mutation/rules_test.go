@@ -160,7 +160,7 @@ var mutations = map[string]mutation{
 	"racing ACL changes are merged": {"was undone", []edit{
 		{"merge/access.go", "case includesLocal && includesRemote:", "case true:"},
 	}},
-	"a copied descriptor is not a change": {"exactly its owner", []edit{
+	"a copied descriptor is not a change": {"installed a stale DACL", []edit{
 		{"merge/metadata.go", "&& isEarlierDACL(", "&& false && isEarlierDACL("},
 	}},
 	"metadata stays with its file": {"landed on another file", []edit{
@@ -168,6 +168,21 @@ var mutations = map[string]mutation{
 	}},
 	"a rename takes the file ID from its source": {"both have file ID", []edit{
 		{"namespace/apply_identity.go", "a.takeFileID(result.Holder)", ""},
+	}},
+	"a pending rename takes the file ID from other names": {"both have file ID", []edit{
+		{"replica/file_ids.go", "if resolution.Metadata.FileId == shown", "if false && resolution.Metadata.FileId == shown"},
+	}},
+	"a change of metadata that no put carries is published": {"was undone", []edit{
+		{"replica/retire.go", "if r.needsPublication(file) {", "if false {"},
+	}},
+	"a revocation outlives its file": {"renamed.dwg.* exactly its owner", []edit{
+		{"namespace/revocations.go", "if !merge.LacksRevocation(successor, metadata) {", "if true {"},
+	}},
+	"a put ends only with a merged version": {"merged stream .* vanished", []edit{
+		{"replica/prefix.go", "if IsMetadataOnly(queue[count:]) {", "if true {"},
+	}},
+	"two files in one conflict copy stay different": {"landed on another file", []edit{
+		{"replica/conflict_copy.go", "fileID^merge.GetDocumentID(file.Version.Metadata)", "fileID"},
 	}},
 	"streams merge one by one": {`stream "`, []edit{
 		{"merge/file.go", "if race.Local.DocumentID != race.Remote.DocumentID {", "if true {"},
