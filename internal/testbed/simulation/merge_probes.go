@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"sitefs/internal/security"
 	"sitefs/internal/vfs"
 )
 
@@ -44,20 +45,66 @@ func (g *gatewayMachine) waitUntilStored() error {
 
 // probeReturningFile renames a file at a site that is cut off, while another revokes access to it and replaces it.
 func probeReturningFile(renamer, owner *client) error {
-	principals := owner.model.documents[len(owner.model.documents)-1].principals
-	if _, err := owner.open(probedName); err != nil {
+	opened, err := owner.open(probedName)
+	if err != nil {
 		return err
 	}
-	err := renamer.runWhileCutOff(func(s *session) error { return s.rename(probedName, renamedProbeName, false) }, func() error {
-		return errors.Join(owner.restrictProbedFile(principals[0]), owner.writeAndStore(func(s *session) error {
-			return errors.Join(s.remove(probedName), s.createDocument(probedName))
-		}))
+	principals := opened.loaded.documents[0].principals
+	err = renamer.runWhileCutOff((*session).renameProbedFile, func() error {
+		return owner.writeAndStore(func(s *session) error { return s.revokeAndReplace(principals[0]) })
 	})
-	if err := errors.Join(err, owner.waitForConvergence()); err != nil {
+	return errors.Join(err, owner.checkRenamedFileAccess(principals))
+}
+
+func (c *client) checkRenamedFileAccess(principals []security.SID) error {
+	if err := c.waitForConvergence(); err != nil {
 		return err
 	}
-	info, err := owner.site.Volume.Stat(owner.identity, renamedProbeName)
+	info, err := c.site.Volume.Stat(c.identity, renamedProbeName)
 	return errors.Join(err, checkOnlyOwnerReads(info, principals))
+}
+
+// probeReducedRevocation is probeReturningFile with the other site cut off, so that one put stores all of its changes.
+func probeReducedRevocation(owner, renamer *client) error {
+	opened, err := owner.open(probedName)
+	if err != nil {
+		return err
+	}
+	principals := opened.loaded.documents[0].principals
+	err = owner.runWhileCutOff(func(s *session) error { return s.revokeAndReplace(principals[0]) }, func() error { return renamer.writeAndStore((*session).renameProbedFile) })
+	return errors.Join(err, owner.checkRenamedFileAccess(principals))
+}
+
+func (s *session) revokeAndReplace(owner security.SID) error {
+	return errors.Join(s.setMetadata(probedName, vfs.MetadataChange{SecurityDescriptor: encodeDescriptor(owner)}), s.remove(probedName), s.createDocument(probedName))
+}
+
+func (s *session) renameProbedFile() error { return s.rename(probedName, renamedProbeName, false) }
+
+// probePendingRename has a save arrive at the source of a rename that is not stored yet.
+func probePendingRename(renamer, editor *client) error {
+	opened, err := editor.open(probedName)
+	if err != nil {
+		return err
+	}
+	err = renamer.runWhileCutOff((*session).renameProbedFile, func() error {
+		return errors.Join(editor.saveEditInStyle(opened, save.writeInPlace), editor.waitUntilStored())
+	})
+	return errors.Join(err, renamer.checkUntilStored(func() error {
+		tree := map[string]vfs.Info{}
+		err := renamer.call(renamer, func(s *session) error { return s.listTree(probeDirectory, tree) })
+		renamer.checkFileIDs(tree)
+		return err
+	}))
+}
+
+// checkUntilStored calls check repeatedly while the gateway has pending changes, and returns its first error.
+func (g *gatewayMachine) checkUntilStored(check func() error) (err error) {
+	for deadline := g.scheduler.Now() + freshnessBound; err == nil && g.site.GetBacklog().PendingCount > 0 && g.scheduler.Now() < deadline; {
+		g.scheduler.Sleep(5 * time.Millisecond)
+		err = check()
+	}
+	return err
 }
 
 // saveRepeatedly saves multiplePutSaveCount successive edits of last at probedName.
@@ -78,14 +125,13 @@ func probeLongQueue(editor, tagger *client) error {
 	err = editor.runWhileCutOff(func(s *session) error { return s.saveRepeatedly(opened.loaded) }, func() error {
 		return tagger.writeAndStore(func(s *session) error { return s.writeTag(probedName) })
 	})
-	for deadline := editor.scheduler.Now() + freshnessBound; err == nil && editor.site.GetBacklog().PendingCount > 0 && editor.scheduler.Now() < deadline; {
-		editor.scheduler.Sleep(10 * time.Millisecond)
-		var info vfs.Info
-		if info, err = tagger.site.Volume.Stat(tagger.identity, probedName); err == nil && len(info.Streams) == 0 {
+	return errors.Join(err, editor.checkUntilStored(func() error {
+		info, err := tagger.site.Volume.Stat(tagger.identity, probedName)
+		if err == nil && len(info.Streams) == 0 {
 			return fmt.Errorf("a merged stream of %q vanished at %s", probedName, tagger.name)
 		}
-	}
-	return err
+		return err
+	}))
 }
 
 // probeCopyOfTwoFiles has a save race a long queue in which another file takes the name.

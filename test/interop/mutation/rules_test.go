@@ -172,7 +172,7 @@ var mutations = map[string]mutation{
 	"a pending rename takes the file ID from other names": {"both have file ID", []edit{
 		{"replica/file_ids.go", "if resolution.Metadata.FileId == shown", "if false && resolution.Metadata.FileId == shown"},
 	}},
-	"a change of metadata that no put carries is published": {"was undone", []edit{
+	"a change of metadata that no put carries is published": {"was undone|renamed.dwg.* exactly its owner", []edit{
 		{"replica/retire.go", "if r.needsPublication(file) {", "if false {"},
 	}},
 	"a revocation outlives its file": {"renamed.dwg.* exactly its owner", []edit{
