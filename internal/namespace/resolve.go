@@ -57,7 +57,7 @@ func Resolve(state FileReader, key Key, version *record.Version) Resolution {
 		}
 	}
 	if !claim.IsHeld {
-		result.Metadata = applyRevocations(state, names, result.Metadata, claim.WasStored || version.Metadata.GetDocumentId() != 0)
+		result.Metadata = applyRevocations(state, names, result.Metadata)
 	}
 	if !merge.KeepsFileID(claim) {
 		result.Metadata = ReplaceFileID(state, key, version.SaveId, result.Metadata)

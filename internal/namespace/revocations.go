@@ -28,12 +28,12 @@ func (a applier) keepRevocations(key Key, metadata, successor *record.Metadata) 
 }
 
 // applyRevocations returns metadata, whose file ID is stored at none of names, without what has been revoked at
-// any of them. mayHaveOtherID says that its document may have been stored under another file ID.
-func applyRevocations(state FileReader, names []Key, metadata *record.Metadata, mayHaveOtherID bool) *record.Metadata {
+// any of them.
+func applyRevocations(state FileReader, names []Key, metadata *record.Metadata) *record.Metadata {
 	metadata = mergeIfRevoking(metadata, state.GetRevocations(metadata.GetFileId()))
 	for _, name := range names {
 		stored := getStoredMetadata(state, name)
-		if mayHaveOtherID && !merge.IsSameDocument(metadata, stored) {
+		if !merge.IsSameDocument(metadata, stored) {
 			stored = state.GetRevocations(getDocumentNameID(metadata, name))
 		}
 		metadata = mergeIfRevoking(metadata, stored)

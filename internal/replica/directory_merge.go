@@ -74,7 +74,12 @@ func (r *Reconciliation) mergeDirectory(makeChange *record.Change, target *recor
 	pending, sourceID := r.replica.pending, makeChange.GetDirectoryOperation().DirectoryId
 	pending.queues.visitDirectory(sourceID, "", func(_ namespace.Key, queue []*record.Change) bool {
 		for _, change := range queue {
-			r.Modify(change).GetFile().DirectoryId = target.Id
+			file := r.Modify(change).GetFile()
+			file.DirectoryId = target.Id
+			// This is a rename, and a put that knows only the old directory may claim the file ID too.
+			if version := file.Version; !version.IsTombstone && len(version.PreviousNames) == 0 {
+				version.PreviousNames = []*record.FileName{{DirectoryId: sourceID, Name: version.Name}}
+			}
 		}
 		return true
 	})

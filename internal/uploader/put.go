@@ -105,12 +105,6 @@ func (u *upload) newHead(r *replica.Reconciliation, changes []*record.Change, en
 	if r.FormatVersion() < namespace.FormatVersion2 {
 		u.resolveForFormat1(head.Metadata, changes[0].GetFile(), entry.GetVersion())
 	}
-	// The put of a rename may have named this directory by its ID from before a merge. A previous name makes the
-	// apply function record where the file ID is.
-	isRenamed := slices.ContainsFunc(r.GetQueue(u.task.key)[len(changes):], func(change *record.Change) bool { return change.GetFile().IsRenameSource })
-	if isRenamed && len(head.PreviousNames) == 0 && !head.HasStoredFileId {
-		head.PreviousNames = []*record.FileName{{DirectoryId: u.task.key.DirectoryID, Name: head.Name}}
-	}
 	return head, nil
 }
 

@@ -71,7 +71,9 @@ func probeReducedRevocation(owner, renamer *client) error {
 		return err
 	}
 	principals := opened.loaded.documents[0].principals
-	err = owner.runWhileCutOff(func(s *session) error { return s.revokeAndReplace(principals[0]) }, func() error { return renamer.writeAndStore((*session).renameProbedFile) })
+	err = owner.runWhileCutOff(func(s *session) error { // The revocation waits behind the put of the save.
+		return errors.Join(save{s, probedName, s.newContent(opened.loaded), false}.writeInPlace(), s.revokeAndReplace(principals[0]))
+	}, func() error { return renamer.writeAndStore((*session).renameProbedFile) })
 	return errors.Join(err, owner.checkRenamedFileAccess(principals))
 }
 

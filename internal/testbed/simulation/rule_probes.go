@@ -25,7 +25,7 @@ const (
 var ruleProbes = []func(first, second *client) error{
 	probeLinesOfEdits, probeTravel, probeReplacedDirectory, probeLostRecords, probeRepeatedMove,
 	probeCopyAccess, probeCopiedDescriptor, probeEndlessFlushes, probeIdleWriter, probeLostDraft, probeInterruptedBacklog,
-	probeReturningFile, probeLongQueue, probeCopyOfTwoFiles,
+	probeReturningFile, probeReducedRevocation, probePendingRename, probeLongQueue, probeCopyOfTwoFiles,
 }
 
 // runRuleProbe creates probedName, and calls probe with clients of two gateways that both show it.
