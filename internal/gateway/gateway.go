@@ -114,6 +114,9 @@ func (g *gateway) serve(ctx context.Context, term pair.Term) (err error) {
 		term.Site.CheckVolume = g.retryWhileDenied(func(ctx context.Context) error { return g.checkVolume(ctx, g.site.Store) })
 	}
 	g.term, g.stateDisk = term, term.Site.Journal.Disk
+	// g.admin is set before the site runs. A member that only uploads its saves has none.
+	term.Site.OnBatches = func(batches []*record.Batch) { g.admin.ObserveBatches(batches) }
+	term.Site.GetDetails = func() *record.SiteDetails { return g.admin.GetDetails() }
 	g.site, err = site.Open(term.Site)
 	defer func() { err = errors.Join(err, g.site.Close()) }()
 	if err != nil {
@@ -201,9 +204,6 @@ func (g *gateway) newSiteConfig(isNew bool) (_ site.Config, err error) {
 	g.closers = append(g.closers, g.relays, g.audit)
 	siteConfig := site.Config{Runtime: platform.System{}, Logger: g.logger, Name: c.Site, Bucket: g.requests, Prefix: c.Store.Prefix}
 	siteConfig.VFS.Audit = g.audit.AddEvent
-	// g.admin is set before the site runs.
-	siteConfig.OnBatches = func(batches []*record.Batch) { g.admin.ObserveBatches(batches) }
-	siteConfig.GetDetails = func() *record.SiteDetails { return g.admin.GetDetails() }
 	if !isNew {
 		siteConfig.CheckVolume = g.retryWhileDenied(func(ctx context.Context) error { return g.checkVolume(ctx, g.store) })
 		siteConfig.CheckConditions = g.retryWhileDenied(func(ctx context.Context) error { return verifyBucket(ctx, g.bucket, g.store) })

@@ -3,6 +3,8 @@ package admin
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sitefs/internal/admin/api"
+	"sitefs/internal/admin/webhook"
 	"sitefs/internal/testbed/cluster"
 	"sitefs/internal/testbed/smbclient"
 	"sitefs/internal/testbed/workload"
@@ -217,4 +220,19 @@ func TestPairThatLostBothDisksServesWhatIsStored(t *testing.T) {
 		f.Apply(action, "site01")
 		require.NoError(t, workload.WaitForContent(t.Context(), f.connect(0, "alice").client, "plan.dwg", []byte("stored"), 0))
 	}
+}
+
+func TestStandbyThatLostPeerAndStoreUploadsWithoutServing(t *testing.T) {
+	f := newPairFixture(t)
+	f.Apply(cluster.Partition, "site01")
+	f.connect(0, "alice").save("plan.dwg", "unstored")
+	f.Apply(cluster.Kill, memberA)
+	f.waitUntil("the standby is uncertain", func() bool {
+		log, err := os.ReadFile(filepath.Join(filepath.Dir(f.getMember(memberB).ConfigFile), "log"))
+		return err == nil && strings.Contains(string(log), "mark the copy as uncertain")
+	})
+	require.Contains(t, f.listEvents(webhook.TypeCheckFailed)[0].Text, "takeover --force")
+	f.Apply(cluster.Heal, "site01")
+	f.connect(1, "alice").waitForContent("plan.dwg", "unstored")
+	require.True(t, f.getPairStatus(memberB).NeedsForce)
 }

@@ -106,10 +106,19 @@ func (c *Cluster) GetServingGateway(siteIndex int) Gateway {
 func (c *Cluster) applyPairFault(ctx context.Context, action Action, p *pairedSite) (err error) {
 	switch action {
 	case Start:
-		return startNodes(ctx, p.members)
+		err = startNodes(ctx, p.members)
 	case OldDisk, EmptyDisk:
-		return replaceDisks(ctx, p.members, action == OldDisk)
+		err = replaceDisks(ctx, p.members, action == OldDisk)
+	default:
+		return c.applyMemberFaults(ctx, action, p)
 	}
+	if process := p.members[0].process.Load(); err == nil && process != nil {
+		err = process.WaitUntilReady(ctx, startTimeout, p.shareProbe)
+	}
+	return err
+}
+
+func (c *Cluster) applyMemberFaults(ctx context.Context, action Action, p *pairedSite) (err error) {
 	for _, member := range p.members {
 		switch action {
 		case Partition:
