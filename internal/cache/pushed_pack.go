@@ -15,6 +15,8 @@ type packObserverKey struct{}
 // the preceding packs. Unless isStored, the put is in progress. It must not block.
 type PackObserver func(ctx context.Context, chunks []*record.Chunk, endOffset int64, isStored bool)
 
+func ignorePack(context.Context, []*record.Chunk, int64, bool) {}
+
 // WithPackObserver returns a context whose Prepare calls observe for each new pack.
 func WithPackObserver(ctx context.Context, observe PackObserver) context.Context {
 	return context.WithValue(ctx, packObserverKey{}, observe)

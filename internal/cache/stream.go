@@ -23,6 +23,7 @@ type BaseLister func() (bases []*record.Content, isComplete bool)
 
 type stream struct {
 	listBases BaseLister
+	observe   PackObserver
 	// resumedChunks were uploaded by an earlier process.
 	resumedChunks []*record.Chunk
 
@@ -54,8 +55,10 @@ type streamedPack struct {
 func (c *Cache) EnableStreaming() { c.isStreamingEnabled.Store(true) }
 
 // AllowStreaming lets a large copy upload its new chunks behind the writer. It must precede the first
-// write. listBases is called at most once, with no lock held.
-func (w *WorkingCopy) AllowStreaming(listBases BaseLister) { w.stream = &stream{listBases: listBases} }
+// write. listBases is called at most once, and observe for each pack, with no lock held.
+func (w *WorkingCopy) AllowStreaming(listBases BaseLister, observe PackObserver) {
+	w.stream = &stream{listBases: listBases, observe: observe}
+}
 
 // GetUnsentBytes returns how much of local content is in no uploaded pack, and 0 for other content.
 func (c *Cache) GetUnsentBytes(content *record.Content) int64 {
@@ -75,7 +78,7 @@ func (c *Cache) GetUnsentBytes(content *record.Content) int64 {
 // StreamContent streams local content until Prepare takes over or stop is called.
 func (c *Cache) StreamContent(content *record.Content, listBases BaseLister) (stop func()) {
 	w := c.NewWorkingCopy(content)
-	w.AllowStreaming(listBases)
+	w.AllowStreaming(listBases, ignorePack)
 	c.mu.Lock()
 	local := c.contents[content.GetLocalId()]
 	isIdle := local != nil && local.preparing == nil
@@ -216,7 +219,10 @@ func (w *WorkingCopy) streamSelected(ctx context.Context) error {
 	s.packs, windowBytes = append(s.packs, sent), windowBytes-int64(len(full.body))
 	c.startTask(func() {
 		defer sent.done.Set()
-		if err := c.uploadPack(priority.AddWork(c.lifetime, selected[0].parts[0].offset), full, sent.packUpload); err != nil {
+		offset := selected[0].parts[0].offset
+		ctx := priority.AddWork(c.lifetime, offset)
+		s.observe(ctx, sent.chunks, offset+sent.sizeBytes, false)
+		if err := c.uploadPack(ctx, full, sent.packUpload); err != nil {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			sent.err, s.isStopped = err, true

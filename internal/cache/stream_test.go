@@ -30,7 +30,7 @@ func listBases(bases ...*record.Content) BaseLister {
 // writeSlowly writes data in order, and lets the cache's tasks finish or block after each write.
 func (s *testSite) writeSlowly(data []byte, bases BaseLister) *WorkingCopy {
 	working := s.NewWorkingCopy(nil)
-	working.AllowStreaming(bases)
+	working.AllowStreaming(bases, ignorePack)
 	s.overwriteSlowly(working, data)
 	return working
 }

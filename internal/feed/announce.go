@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"path"
+	"slices"
 
 	"sitefs/internal/feed/feedpb"
 	"sitefs/internal/platform/priority"
@@ -13,8 +14,11 @@ import (
 // push it, so a large file crosses both links at once. Chunks are addressed by hash, so nothing becomes
 // visible early, and a pack that is not pushed is fetched.
 
-// maxUnsentPacks bounds the announcements that wait for a session. Later ones are dropped.
-const maxUnsentPacks = 256
+const (
+	// maxUnsentPacks bounds the announcements that wait for a session. Later ones are dropped.
+	maxUnsentPacks     = 256
+	pushedPackCapacity = 4096
+)
 
 // RelayClient is a gateway's access to the relays.
 type RelayClient interface {
@@ -80,22 +84,34 @@ func (c *Client) describeRoute(request *feedpb.Request) {
 func (s *Sequencer) forwardPacks(ctx context.Context, origin *peer, packs []*feedpb.Pack) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, pack := range packs {
+	for _, pack := range slices.DeleteFunc(packs, func(pack *feedpb.Pack) bool { return len(pack.Chunks) == 0 }) {
 		for _, p := range s.peers {
-			source, destination := origin.route, p.route
-			isReachable := s.relays != nil && destination != nil && (source != nil || pack.IsStored)
+			isReachable := s.relays != nil && p.route != nil && (origin.route != nil || pack.IsStored)
 			usesFile := pack.EndOffset <= p.filePushBytes && s.hasInterest(p, pack.FileInterest, fileInterestAge)
 			usesDirectory := pack.EndOffset <= p.directoryPushBytes && s.hasInterest(p, pack.DirectoryInterest, directoryInterestAge)
-			if p == origin || !isReachable || !usesFile && !usesDirectory {
-				continue
+			pushedInterest, _ := p.pushedPacks.get(string(pack.Chunks[0].PackId))
+			if gateway := p.streams[objectStream]; pushedInterest != 0 && pushedInterest != pack.FileInterest && gateway != nil {
+				p.pushedPacks.set(string(pack.Chunks[0].PackId), pack.FileInterest)
+				s.runtime.Go(func() { _ = gateway.send(ctx, &feedpb.Delivery{RenamedPack: pack}) }) // It only corrects a budget.
+			} else if pushedInterest == 0 && p != origin && isReachable && (usesFile || usesDirectory) {
+				s.startPackPush(ctx, pack, origin.route, p)
 			}
-			s.runtime.Go(func() {
-				if s.relays.PushPack(ctx, pack, source, destination) != nil {
-					s.counters.droppedPushes.Add(1)
-				}
-			})
 		}
 	}
+}
+
+// startPackPush requires mu.
+func (s *Sequencer) startPackPush(ctx context.Context, pack *feedpb.Pack, source *feedpb.Route, p *peer) {
+	packID, destination := string(pack.Chunks[0].PackId), p.route
+	p.pushedPacks.set(packID, pack.FileInterest)
+	s.runtime.Go(func() {
+		if s.relays.PushPack(ctx, pack, source, destination) != nil {
+			s.counters.droppedPushes.Add(1)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			p.pushedPacks.set(packID, 0)
+		}
+	})
 }
 
 func (c *Client) receivePushes(ctx context.Context) error {
@@ -103,13 +119,19 @@ func (c *Client) receivePushes(ctx context.Context) error {
 }
 
 func (c *Client) expectPack(pack *feedpb.Pack) (release func()) {
-	last := pack.Chunks[len(pack.Chunks)-1]
-	sizeBytes, now := last.Offset+last.StoredSize, c.runtime.Now()
-	c.counters.pushedBytes.Add(uint64(sizeBytes))
+	c.counters.pushedBytes.Add(uint64(pack.GetSizeBytes()))
+	c.chargePack(pack, false)
+	return c.config.Packs.ExpectPack(pack.Chunks[0].PackId)
+}
+
+// chargePack counts a pushed pack against the budget, unless the site uses its file.
+func (c *Client) chargePack(pack *feedpb.Pack, wasCharged bool) {
 	c.mu.Lock()
-	if endTime, _ := c.interests.get(pack.FileInterest); endTime.Before(now) {
-		c.pushBudget.charge(pack.FileInterest, sizeBytes, pack.EndOffset, now)
+	defer c.mu.Unlock()
+	if wasCharged {
+		c.pushBudget.credit(pack.GetSizeBytes())
 	}
-	c.mu.Unlock()
-	return c.config.Packs.ExpectPack(last.PackId)
+	if endTime, _ := c.interests.get(pack.FileInterest); endTime.Before(c.runtime.Now()) {
+		c.pushBudget.charge(pack.FileInterest, pack.GetSizeBytes(), pack.EndOffset, c.runtime.Now())
+	}
 }

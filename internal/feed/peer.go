@@ -26,6 +26,8 @@ type peer struct {
 	sentPosition uint64
 	interests    interestSet
 	pushBytes    int // Waiting to be sent.
+	// pushedPacks has the file interest under which each recent pack was pushed, by ID, or 0 if that failed.
+	pushedPacks recentMap[string, uint64]
 	// These are from the last request.
 	route                             *feedpb.Route
 	filePushBytes, directoryPushBytes int64
@@ -81,7 +83,7 @@ func (s *Sequencer) attachStream(hello *feedpb.Hello, gateway *stream) (*peer, e
 	if index < 0 {
 		index, s.peers = len(s.peers), append(s.peers, &peer{
 			sessionID: hello.SessionId, site: hello.Site, wakeUp: platform.NewSignal(s.runtime), requestTime: s.runtime.Now(),
-			interests: interestSet{capacity: 2 * interestCapacity},
+			interests: interestSet{capacity: 2 * interestCapacity}, pushedPacks: recentMap[string, uint64]{capacity: pushedPackCapacity},
 		})
 	}
 	p := s.peers[index]

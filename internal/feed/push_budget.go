@@ -37,10 +37,12 @@ func (b *pushBudget) charge(interest uint64, sizeBytes, endOffset int64, now tim
 	b.unopenedBytes.set(interest, endOffset)
 }
 
+func (b *pushBudget) credit(sizeBytes int64) { b.spentBytes = max(b.spentBytes-sizeBytes, 0) }
+
 // refund records that the site has opened a file.
 func (b *pushBudget) refund(interest uint64) {
 	if sizeBytes, _ := b.unopenedBytes.get(interest); sizeBytes > 0 {
-		b.spentBytes = max(b.spentBytes-pushRefundFactor*sizeBytes, 0)
+		b.credit(pushRefundFactor * sizeBytes)
 		b.unopenedBytes.set(interest, 0)
 	}
 }

@@ -178,6 +178,9 @@ func (c *Client) receiveDeliveries(s *session) error {
 			return err
 		}
 		c.acceptEntryObject(delivery.EntryObject)
+		if delivery.RenamedPack != nil {
+			c.chargePack(delivery.RenamedPack, true)
+		}
 		if delivery.FailedCommitId != 0 {
 			c.failCommit(s, delivery.FailedCommitId)
 		}

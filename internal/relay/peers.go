@@ -97,11 +97,7 @@ func (s *Server) executeForPeer(ctx context.Context, request *relaypb.PeerReques
 	}
 	switch kind := request.Kind.(type) {
 	case *relaypb.PeerRequest_ReadPackId:
-		body, err := s.uploads.waitForPack(ctx, s.formatPackKey(kind.ReadPackId), true)
-		if err == nil && body == nil {
-			return s.readStoredPack(ctx, kind.ReadPackId)
-		}
-		return body, err
+		return s.uploads.waitForPack(ctx, s.formatPackKey(kind.ReadPackId), true)
 	case *relaypb.PeerRequest_ConfirmPackId:
 		return s.uploads.waitForPack(ctx, s.formatPackKey(kind.ConfirmPackId), false)
 	case *relaypb.PeerRequest_Push:

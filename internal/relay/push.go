@@ -56,7 +56,7 @@ func (s *Server) executePush(ctx context.Context, order *relaypb.PushOrder, entr
 	if len(order.Pack.GetChunks()) == 0 {
 		return sendMessage(priority.AddWork(target.stream.Context(), order.WorkBytes), target.stream, &relaypb.Push{}, entryObject)
 	}
-	body, err := s.readOrderedPack(ctx, order)
+	body, err := s.waitForArrival(ctx, order)
 	if err != nil {
 		return err
 	}
@@ -64,9 +64,14 @@ func (s *Server) executePush(ctx context.Context, order *relaypb.PushOrder, entr
 	if order.Pack.WorkBytes > maxQueuedPushBytes {
 		limitBytes /= 2
 	}
-	defer target.queuedBytes.Add(-int64(len(body)))
-	if queuedBytes := target.queuedBytes.Add(int64(len(body))); queuedBytes > limitBytes {
+	defer target.queuedBytes.Add(-order.Pack.GetSizeBytes())
+	if queuedBytes := target.queuedBytes.Add(order.Pack.GetSizeBytes()); queuedBytes > limitBytes {
 		return fmt.Errorf("%d bytes are queued for the gateway, expected at most %d", queuedBytes, limitBytes)
+	}
+	if len(body) == 0 {
+		if body, err = s.readStoredPack(ctx, order.Pack.Chunks[0].PackId); err != nil {
+			return err
+		}
 	}
 	push := &relaypb.Push{Pack: order.Pack}
 	if err := sendMessage(target.stream.Context(), target.stream, push, nil); err != nil {
@@ -76,10 +81,11 @@ func (s *Server) executePush(ctx context.Context, order *relaypb.PushOrder, entr
 	return sendMessage(priority.AddWork(target.stream.Context(), order.Pack.WorkBytes), target.stream, push, body)
 }
 
-func (s *Server) readOrderedPack(ctx context.Context, order *relaypb.PushOrder) ([]byte, error) {
+// waitForArrival returns the ordered pack, or nothing if it is stored already.
+func (s *Server) waitForArrival(ctx context.Context, order *relaypb.PushOrder) ([]byte, error) {
 	packID := order.Pack.Chunks[0].PackId
 	if order.Pack.IsStored {
-		return s.readStoredPack(ctx, packID)
+		return nil, nil
 	}
 	return s.callPeer(ctx, order.Source, &relaypb.PeerRequest{Kind: &relaypb.PeerRequest_ReadPackId{ReadPackId: packID}}, nil)
 }

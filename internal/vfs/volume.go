@@ -39,6 +39,8 @@ type Config struct {
 	IsIndexRebuilding func() bool
 	// MarkUsed receives the entry key of each file that a client opens or saves. It must not block.
 	MarkUsed func(objectKey string)
+	// AnnouncePack, if set, is a cache.PackObserver for the packs of files that are still being written.
+	AnnouncePack func(ctx context.Context, objectKey string, chunks []*record.Chunk, endOffset int64, isStored bool)
 	// History serves OpenOptions.AsOf and Handle.ListVersionTimes.
 	History History
 	// Audit receives every change that a local client makes, in order. It must not block.

@@ -17,6 +17,7 @@ type workingCopy struct {
 	node *node
 	// listLikelyBases keeps content from streaming chunks that the store has.
 	listLikelyBases cache.BaseLister
+	announcePack    cache.PackObserver
 
 	// Guarded by node.operationLock.
 	content *cache.WorkingCopy
@@ -59,7 +60,7 @@ type workingCopy struct {
 
 // newWorkingCopy takes over one reference to file. The caller holds file.mu.
 func (v *Volume) newWorkingCopy(file *node, base *snapshot) *workingCopy {
-	working := &workingCopy{node: file, base: base, firstBase: base.version, listLikelyBases: v.newBaseLister(file)}
+	working := &workingCopy{node: file, base: base, firstBase: base.version, listLikelyBases: v.newBaseLister(file), announcePack: v.newPackAnnouncer(file)}
 	v.config.Cache.Retain(base.version.Content)
 	working.reset(v.config.Cache, base.version)
 	file.copies = append(file.copies, working)
@@ -68,7 +69,7 @@ func (v *Volume) newWorkingCopy(file *node, base *snapshot) *workingCopy {
 
 // newEmptyCopy returns a copy that is not in file.copies yet.
 func (v *Volume) newEmptyCopy(file *node, predecessor *snapshot, metadata *record.Metadata) *workingCopy {
-	working := &workingCopy{node: file, base: predecessor, isNew: true, listLikelyBases: v.newBaseLister(file)}
+	working := &workingCopy{node: file, base: predecessor, isNew: true, listLikelyBases: v.newBaseLister(file), announcePack: v.newPackAnnouncer(file)}
 	working.reset(v.config.Cache, &record.Version{Metadata: metadata})
 	return working
 }
@@ -79,7 +80,7 @@ func (w *workingCopy) reset(contents *cache.Cache, version *record.Version) {
 		w.content.Close()
 	}
 	w.content, w.refusal = contents.NewWorkingCopy(version.Content), refusal{}
-	w.content.AllowStreaming(w.listLikelyBases)
+	w.content.AllowStreaming(w.listLikelyBases, w.announcePack)
 	w.metadata, w.dataSize, w.streams = cloneMetadata(version.Metadata), namespace.DataSize(version), version.Streams
 }
 

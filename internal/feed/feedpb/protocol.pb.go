@@ -607,8 +607,10 @@ type Delivery struct {
 	EntryObject []byte `protobuf:"bytes,1,opt,name=entry_object,json=entryObject,proto3" json:"entry_object,omitempty"`
 	// A Commit that the sequencer gave up. Its puts may or may not have happened.
 	FailedCommitId uint64 `protobuf:"fixed64,2,opt,name=failed_commit_id,json=failedCommitId,proto3" json:"failed_commit_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A pack that was pushed when its file had another name.
+	RenamedPack   *Pack `protobuf:"bytes,3,opt,name=renamed_pack,json=renamedPack,proto3" json:"renamed_pack,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Delivery) Reset() {
@@ -653,6 +655,13 @@ func (x *Delivery) GetFailedCommitId() uint64 {
 		return x.FailedCommitId
 	}
 	return 0
+}
+
+func (x *Delivery) GetRenamedPack() *Pack {
+	if x != nil {
+		return x.RenamedPack
+	}
+	return nil
 }
 
 var File_protocol_proto protoreflect.FileDescriptor
@@ -710,10 +719,11 @@ const file_protocol_proto_rawDesc = "" +
 	"\x06intent\x18\x01 \x01(\v2\x15.sitefs.record.IntentR\x06intent\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\fR\x06object\x12?\n" +
 	"\x0fcopied_contents\x18\x03 \x03(\v2\x16.sitefs.record.ContentR\x0ecopiedContents\x12(\n" +
-	"\x10pending_pack_ids\x18\x04 \x03(\fR\x0ependingPackIds\"W\n" +
+	"\x10pending_pack_ids\x18\x04 \x03(\fR\x0ependingPackIds\"\x8d\x01\n" +
 	"\bDelivery\x12!\n" +
 	"\fentry_object\x18\x01 \x01(\fR\ventryObject\x12(\n" +
-	"\x10failed_commit_id\x18\x02 \x01(\x06R\x0efailedCommitIdB\x1dZ\x1bsitefs/internal/feed/feedpbb\x06proto3"
+	"\x10failed_commit_id\x18\x02 \x01(\x06R\x0efailedCommitId\x124\n" +
+	"\frenamed_pack\x18\x03 \x01(\v2\x11.sitefs.feed.PackR\vrenamedPackB\x1dZ\x1bsitefs/internal/feed/feedpbb\x06proto3"
 
 var (
 	file_protocol_proto_rawDescOnce sync.Once
@@ -751,11 +761,12 @@ var file_protocol_proto_depIdxs = []int32{
 	6,  // 5: sitefs.feed.Commit.puts:type_name -> sitefs.feed.Put
 	9,  // 6: sitefs.feed.Put.intent:type_name -> sitefs.record.Intent
 	11, // 7: sitefs.feed.Put.copied_contents:type_name -> sitefs.record.Content
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	3,  // 8: sitefs.feed.Delivery.renamed_pack:type_name -> sitefs.feed.Pack
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_protocol_proto_init() }

@@ -452,7 +452,7 @@ type isPeerRequest_Kind interface {
 }
 
 type PeerRequest_ReadPackId struct {
-	// Reads a pack that a gateway is sending to this relay.
+	// Reads a pack that a gateway is sending to this relay. The body is empty once it is stored.
 	ReadPackId []byte `protobuf:"bytes,2,opt,name=read_pack_id,json=readPackId,proto3,oneof"`
 }
 

@@ -1,0 +1,36 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cloudsoda/go-smb2"
+	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/testbed/clustertest"
+	"sitefs/internal/testbed/workload"
+)
+
+func TestLargeFileReachesAnotherSiteOnceAndWhileItIsWritten(t *testing.T) {
+	t.Parallel()
+	const sizeBytes = 24 << 20
+	ctx, content := t.Context(), workload.NewVersion(sizeBytes).GenerateContent()
+	running := clustertest.Launch(t, cluster.Options{BinaryDirectory: binaryDirectory, StoreNodeCount: 1})
+	writer, reader := running.NewClient(0), running.NewClient(1)
+	getReceivedBytes := func(siteIndex int) int64 { return running.GetLink(siteIndex).Counters().ReceivedBytes }
+	require.NoError(t, workload.Write(ctx, reader, "notes", workload.StyleInPlace, []byte("text")))
+	require.NoError(t, workload.WaitForContent(ctx, writer, "notes", []byte("text"), time.Minute))
+	require.NoError(t, writer.Run(ctx, 2*time.Minute, func(share *smb2.Share) error {
+		file, err := share.Create("model.tmp")
+		require.NoError(t, err)
+		_, err = file.Write(content)
+		require.NoError(t, err)
+		require.Eventually(t, func() bool { return getReceivedBytes(1) > sizeBytes/2 }, 20*time.Second, 10*time.Millisecond)
+		require.NoError(t, file.Close())
+		return share.Rename("model.tmp", "model.pln")
+	}))
+	require.NoError(t, workload.WaitForContent(ctx, reader, "model.pln", content, time.Minute))
+	require.Less(t, getReceivedBytes(1), int64(sizeBytes*3/2))
+	require.Less(t, getReceivedBytes(2), int64(sizeBytes/8), "a site that does not work in the directory")
+}
