@@ -122,15 +122,16 @@ func (m *collectorMachine) collect(owner *process, workspace kv.Store) error {
 	return errors.Join(err, runErr)
 }
 
+func (s *simulation) areCollectorsIdle() bool {
+	return !slices.ContainsFunc(s.collectors, func(m *collectorMachine) bool { return m.isRunning || m.isFaulted })
+}
+
 // collectFinally runs one collection without faults, so that the final check reads what it leaves.
 func (s *simulation) collectFinally() error {
-	isIdle := func() bool {
-		return !slices.ContainsFunc(s.collectors, func(m *collectorMachine) bool { return m.isRunning || m.isFaulted })
-	}
-	if len(s.collectors) > 0 && s.waitUntil(finalCollectionTimeout, isIdle) {
+	if len(s.collectors) > 0 && s.waitUntil(finalCollectionTimeout, s.areCollectorsIdle) {
 		s.collectors[0].start()
 	}
-	if !s.waitUntil(finalCollectionTimeout, isIdle) {
+	if !s.waitUntil(finalCollectionTimeout, s.areCollectorsIdle) {
 		return fmt.Errorf("a collector is still running after %v", finalCollectionTimeout)
 	}
 	return nil

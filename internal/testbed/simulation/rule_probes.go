@@ -215,6 +215,9 @@ func probeCopyAccess(first, second *client) error {
 // flushRepeatedly flushes a new content to probedName twice a second for duration, and calls check with
 // those contents while the file is still open.
 func (c *client) flushRepeatedly(deniesReaders bool, duration time.Duration, check func(flushed []*content) error) error {
+	// Without a sequencer a collector may be appending to the feed, and its exit is a failover.
+	c.waitUntil(finalCollectionTimeout, c.areCollectorsIdle)
+	c.scheduler.Sleep(freshnessBound)
 	return c.write(func(s *session) error {
 		return s.withHandle(probedName, vfs.OpenOptions{}, func(handle vfs.Handle) error {
 			latest, err := s.loadForWriting(handle, vfs.DataOptions{Write: true, DeniesReaders: deniesReaders})
