@@ -34,7 +34,7 @@ Embedding in bulk was a mistake that took 44% of the uploader's processor time w
 
 ## Renames and directories
 
-A chain of unstored renames of one file costs round trips for each link: 34,000 such changes drained at 62 a second. So the names after the third are skipped, and that one's removal is not ordered.
+A chain of unstored renames of one file costs round trips for each link: 34,000 such changes drained at 62 a second. So in bulk the names after the third are skipped, and that one's removal is not ordered.
 
 Dependent directory operations are published in one submission. A make has no effect if another site has made the directory, so each operation names the last make before it and is skipped with it.
 

@@ -64,6 +64,9 @@ func (a applier) installOutcome(key Key, outcome *record.Entry) (successorNames 
 	entry := replaceVersion(outcome, a.mergeHead(key, outcome.Version, old.GetVersion(), isFence), a.sequence)
 	if isFence {
 		entry.Sequence = old.Sequence
+	} else if old == nil && IsEmpty(entry) && a.GetFormatVersion() >= FormatVersion2 {
+		// A collected tombstone returns if a put meets its object. That is no change of the name.
+		entry.Sequence = 0
 	}
 	if IsLive(entry.Version) && !IsLive(old.GetVersion()) {
 		a.reviveDirectory(key.DirectoryID)

@@ -58,8 +58,7 @@ func isNewHead(entry *record.Entry, queue []*record.Change) bool {
 		return false
 	}
 	// The fence of an absent key is a tombstone without a time, and a conflict copy has no base.
-	// A tombstone that had left the index returns if a put meets it before the collector has deleted its object.
-	isCollected := head.Replaced == nil && first.BaseSaveId == 0 && entry.Generation <= queue[0].AcceptSequence
+	isCollected := head.Replaced == nil && entry.Sequence == 0 && !first.BaseWasLive
 	if head.IsTombstone && (head.SaveTime == 0 || isCollected || entry.Generation <= first.SeenGeneration) {
 		return false
 	}

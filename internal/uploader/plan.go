@@ -196,7 +196,9 @@ func countThroughSave(queue []*record.Change, saveID uint64) int {
 
 // needsPut reports whether changes have any effect on entry or its history.
 func needsPut(changes []*record.Change, entry *record.Entry) bool {
-	return !getLastVersion(changes).IsTombstone || namespace.IsLive(entry.GetVersion()) || len(listHistory(changes, getLastVersion(changes))) > 0
+	// Another site has deleted the base too, and may undo that. Clients here have seen a later save.
+	outdatesBase := changes[0].GetFile().BaseWasLive && slices.ContainsFunc(changes, isSave)
+	return outdatesBase || !getLastVersion(changes).IsTombstone || namespace.IsLive(entry.GetVersion()) || len(listHistory(changes, getLastVersion(changes))) > 0
 }
 
 // storesOnlyHistory reports whether one put stores queue, and leaves a transient name absent. No client sees

@@ -13,11 +13,12 @@ import (
 const maxStoredRenameCount = 3
 
 // skipIntermediateName retires queue if it only passes a file on in a longer chain of renames, and links the
-// names before and after it. entry is the stored head of its name.
+// names before and after it. entry is the stored head of its name. The removal of the name before it loses its
+// order, so this is only for bulk.
 func (u *upload) skipIntermediateName(r *replica.Reconciliation, queue []*record.Change, entry *record.Entry) (isSkipped bool) {
 	arrival, origin := queue[0], getVersion(queue[0]).MovedFrom
 	isInLongChain := len(queue) == 2 && origin != nil && len(getVersion(arrival).PreviousNames) > maxStoredRenameCount
-	if !isInLongChain || entry != nil || listAttempted(queue) != nil {
+	if !isInLongChain || entry != nil || listAttempted(queue) != nil || !nameSet(nil).isBulk(r, arrival) {
 		return false
 	}
 	destination := r.GetPendingDestination(queue[1])

@@ -106,6 +106,11 @@ func (u *upload) listAwaited(r *replica.Reconciliation, change *record.Change) (
 	if awaited = listRequired(r, change); file == nil {
 		return awaited
 	}
+	// A tombstone goes with its replacement.
+	queue := r.GetQueue(replica.GetKey(file))
+	if next := slices.Index(queue, change) + 1; isTombstone(change) && next < len(queue) && !hasAttempt(change) && !u.scheduler.hasDependents(change) {
+		awaited = append(awaited, listPendingPrerequisites(r, queue[next:next+1])...)
+	}
 	r.VisitPredecessors(change, func(earlier *record.Change) bool {
 		if awaitsSuperseded(r, earlier) {
 			return true
