@@ -26,6 +26,7 @@ var ruleProbes = []func(first, second *client) error{
 	probeLinesOfEdits, probeTravel, probeReplacedDirectory, probeLostRecords, probeRepeatedMove,
 	probeCopyAccess, probeCopiedDescriptor, probeEndlessFlushes, probeIdleWriter, probeLostDraft, probeInterruptedBacklog,
 	probeReturningFile, probeReducedRevocation, probePendingRename, probeLongQueue, probeCopyOfTwoFiles,
+	probeReturnFromTravel, probeArrivalInMidSave, probeScanUnderOlderLock,
 }
 
 // runRuleProbe creates probedName, and calls probe with clients of two gateways that both show it.

@@ -149,7 +149,16 @@ var mutations = map[string]mutation{
 		{"conflict/backup.go", "|| continuesFile &&", "|| false && continuesFile &&"},
 	}},
 	"one line of edits has one conflict copy": {"lines of edits", []edit{
-		{"replica/conflict_copy.go", "(isSuperseded || name.covers", "(false && isSuperseded || name.covers"},
+		{"replica/conflict_copy.go", "&& conflict.SupersedesCopy(copied, existing)", "&& false"},
+	}},
+	"a line of edits ends when its machine may have been away": {lostEdit, []edit{
+		{"vfs/line.go", "delete(t.byMachine, key)", ""},
+	}},
+	"a save is checked against the unstored version that it removed": {lostEdit, []edit{
+		{"vfs/conflict.go", "err = t.protectRemoved(save)", ""},
+	}},
+	"a lock file does not vouch for a later version": {"neither a mark", []edit{
+		{"vfs/load.go", "if plan.bindsLock {", "if true {"},
 	}},
 	"deleting a conflict copy makes no other": {"copy has returned", []edit{
 		{"conflict/verdict.go", " && !evidence.IsConflictCopy", ""},
