@@ -93,7 +93,7 @@ func (a applier) listMetadataTargets(key Key, change *record.MetadataChange) (ta
 	}
 	location := a.GetFileLocation(metadata.FileId)
 	for _, name := range ListNames(location, change.PreviousNames) {
-		if stored := getStoredMetadata(a, name); stored != nil && stored.FileId == metadata.FileId {
+		if stored := getStoredMetadata(a, name); merge.IsSameDocument(stored, metadata) && stored.FileId == metadata.FileId {
 			targets = append(targets, name)
 		}
 	}

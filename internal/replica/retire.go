@@ -50,11 +50,11 @@ func (r *Reconciliation) needsPublication(file *record.FileChange) bool {
 	if err != nil {
 		return true
 	}
-	if entry == nil {
-		isNewFile := len(version.PreviousNames) == 0 && !version.HasStoredFileId
-		return !isNewFile
+	isNewFile := len(version.PreviousNames) == 0 && !version.HasStoredFileId
+	if isNewFile && entry.GetGeneration() == file.SeenGeneration { // No put has stored it.
+		return false
 	}
-	stored := entry.Version.Metadata
+	stored := entry.GetVersion().GetMetadata()
 	return stored.GetFileId() != version.Metadata.FileId || !merge.Includes(stored, version.Metadata)
 }
 
