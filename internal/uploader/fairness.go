@@ -51,11 +51,11 @@ func (q *fairQueue) add(added *task, now time.Time) {
 	var owner string
 	switch {
 	case added.urgency != urgencyNone:
-		owner = "urgent " + added.author
+		owner = "urgent " + added.formatAuthor()
 	case added.isRecent:
 		owner = q.extendBurst(added.job, now)
 	default:
-		owner = "backlog " + added.author
+		owner = "backlog " + added.formatAuthor()
 	}
 	added.turn = q.selectQueue(added).Add(owner, added.sizeBytes, added.acceptTime, added)
 }
@@ -79,10 +79,11 @@ func (q *fairQueue) selectQueue(queued *task) *priority.Queue[*task] {
 
 // extendBurst returns the share of the burst that job belongs to.
 func (q *fairQueue) extendBurst(job job, now time.Time) (owner string) {
-	current := q.bursts[job.author]
+	author := job.formatAuthor()
+	current := q.bursts[author]
 	if job.acceptTime.Sub(current.lastAcceptTime) >= burstGap {
-		current.owner = "first " + job.author
-		if other := "second " + job.author; q.GetWorkBytes(other) < q.GetWorkBytes(current.owner) {
+		current.owner = "first " + author
+		if other := "second " + author; q.GetWorkBytes(other) < q.GetWorkBytes(current.owner) {
 			current.owner = other
 		}
 		if q.burstCount++; q.burstCount%burstPruneInterval == 0 {
@@ -92,6 +93,6 @@ func (q *fairQueue) extendBurst(job job, now time.Time) (owner string) {
 	if job.acceptTime.After(current.lastAcceptTime) {
 		current.lastAcceptTime = job.acceptTime
 	}
-	q.bursts[job.author] = current
+	q.bursts[author] = current
 	return current.owner
 }

@@ -10,7 +10,7 @@ import (
 func TestSavesOvertakeACopyAndABacklog(t *testing.T) {
 	q, now := fairQueue{bursts: map[string]burst{}}, time.Unix(1e9, 0)
 	add := func(author string, age time.Duration) *task {
-		added := &task{job: job{author: author, sizeBytes: 700_000, acceptTime: now.Add(-age)}}
+		added := &task{job: job{user: author, sizeBytes: 700_000, acceptTime: now.Add(-age)}}
 		for q.add(added, now); q.Start() != nil; {
 		}
 		return added

@@ -31,6 +31,9 @@ type groupMember struct {
 // cost a round trip for each repetition of a name. So this records an attempt for more than the first
 // inOrderCount changes of queue, and for those of other names between them, which then appear together.
 func (u *upload) attemptGroup(r *replica.Reconciliation, queue []*record.Change, inOrderCount int, entry *record.Entry) (next step, isGrouped bool, err error) {
+	if spansTooManyNames(r, queue[inOrderCount-1], queue[inOrderCount]) {
+		return nil, false, nil
+	}
 	for count := len(u.selectPrefix(queue, len(queue), false, entry)); count > inOrderCount; count = (count + inOrderCount) / 2 {
 		members, err := u.collectGroup(r, queue[count-1])
 		if err != nil {
@@ -57,6 +60,19 @@ func (u *upload) attemptGroup(r *replica.Reconciliation, queue []*record.Change,
 		return replan, true, nil
 	}
 	return nil, false, nil
+}
+
+// spansTooManyNames reports whether one client has changed more names between first and last than a group can have.
+// It costs far less than collectGroup.
+func spansTooManyNames(r *replica.Reconciliation, first, last *record.Change) bool {
+	names := map[string]bool{}
+	r.VisitPredecessors(last, func(earlier *record.Change) bool {
+		if name := getVersion(earlier).Name; !isTransient(name) {
+			names[name] = true
+		}
+		return earlier.Id > first.Id && len(names) <= maxGroupNames
+	})
+	return len(names) > maxGroupNames
 }
 
 // precedes reports whether the put of attempted completes without change.

@@ -2,7 +2,7 @@ package uploader
 
 import (
 	"context"
-	"strconv"
+	"encoding/binary"
 	"time"
 
 	"github.com/google/btree"
@@ -27,8 +27,9 @@ type target struct {
 // job is a target with what the scheduler needs to give it its turn.
 type job struct {
 	target
-	// author identifies the user and the device that made the change.
-	author     string
+	// user and clientID identify the user and the device that made the change.
+	user       string
+	clientID   uint64
 	sizeBytes  int64
 	acceptTime time.Time
 	// awaitsRetirementOnly marks a dependent that has no use for the progress of its prerequisite.
@@ -36,15 +37,20 @@ type job struct {
 }
 
 func newJob(change *record.Change) job {
-	result := job{target: target{changeID: change.Id}, author: change.GetDirectoryOperation().GetUser(), acceptTime: time.Unix(0, change.AcceptTime)}
+	result := job{target: target{changeID: change.Id}, user: change.GetDirectoryOperation().GetUser(), acceptTime: time.Unix(0, change.AcceptTime)}
 	if file := change.GetFile(); file != nil {
 		result.target = target{key: replica.GetKey(file)}
-		result.author = file.Version.User + " " + strconv.FormatUint(file.ClientId, 16)
+		result.user = file.Version.User
+		result.clientID = file.ClientId
 		if content := file.Version.Content; content.GetLocalId() != 0 || content.GetSize() <= smallFileBytes {
 			result.sizeBytes = content.GetSize()
 		}
 	}
 	return result
+}
+
+func (j job) formatAuthor() string {
+	return j.user + string(binary.BigEndian.AppendUint64(nil, j.clientID))
 }
 
 // task is a job that is queued or running.
