@@ -41,7 +41,14 @@ func (c *Client) listInterests() []uint64 {
 
 // MarkUsed asks the sequencer to push the versions that other sites store at objectKey.
 // It does not block.
-func (c *Client) MarkUsed(objectKey string) { c.addInterest(hashInterest(objectKey), fileInterestAge) }
+func (c *Client) MarkUsed(objectKey string) {
+	if c.addInterest(hashInterest(objectKey), fileInterestAge) {
+		c.outgoing.Broadcast()
+	}
+}
+
+// MarkSaved is MarkUsed without a message of its own. It goes with the save's intent or the next heartbeat.
+func (c *Client) MarkSaved(objectKey string) { c.addInterest(hashInterest(objectKey), fileInterestAge) }
 
 // markDirectoryUsed asks for pushes of the whole directory of put. A save shows that the site works
 // there. A read does not: counting reads doubled the egress.
@@ -51,15 +58,15 @@ func (c *Client) markDirectoryUsed(put EntryPut) {
 	}
 }
 
-func (c *Client) addInterest(interest uint64, age time.Duration) {
+func (c *Client) addInterest(interest uint64, age time.Duration) (isQueued bool) {
 	if c.tuning.DisablePush || c.config.OnEntryObject == nil || len(c.sessions) == 0 {
-		return
+		return false
 	}
 	endTime := c.runtime.Now().Add(age)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if previous, isCurrent := c.interests.current[interest]; isCurrent && endTime.Sub(previous).Abs() < interestRefreshInterval {
-		return
+		return false
 	}
 	c.interests.set(interest, endTime)
 	c.pushBudget.refund(interest)
@@ -68,7 +75,7 @@ func (c *Client) addInterest(interest uint64, age time.Duration) {
 			session.unsentInterests = append(session.unsentInterests, interest)
 		}
 	}
-	c.outgoing.Broadcast()
+	return true
 }
 
 // hasInterest reports whether p stated interest less than age ago. The caller holds mu.

@@ -195,6 +195,7 @@ func (s *Site) openVolume() (err error) {
 	c := s.config
 	c.VFS.Runtime, c.VFS.Logger, c.VFS.Replica, c.VFS.Cache = c.Runtime, c.Logger, s.Replica, s.Cache
 	c.VFS.IsStoreReachable, c.VFS.IsIndexRebuilding, c.VFS.MarkUsed = s.Monitor.IsReachable, s.isRebuilding.Load, s.Feed.MarkUsed
+	c.VFS.MarkSaved = s.Feed.MarkSaved
 	c.VFS.AnnouncePack = s.Feed.AnnouncePack
 	s.History = history.NewReader(history.Config{Runtime: c.Runtime, Logger: c.Logger, Replica: s.Replica, Index: s.Index, Bucket: s.plainObjects, Store: s.Store})
 	s.Pins, err = pin.Open(pin.Config{Runtime: c.Runtime, Logger: c.Logger, Journal: s.Journal, Replica: s.Replica, Cache: s.Cache})

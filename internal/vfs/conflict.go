@@ -46,7 +46,7 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	}
 	t.putNameState(save.key, state)
 	if !namespace.IsTemporary(save.key.Name) {
-		t.usedKeys = append(t.usedKeys, save.key)
+		t.savedKeys = append(t.savedKeys, save.key)
 	} else if save.draft != nil {
 		v.temporaryFiles.add(save.client, save.key, v.now())
 	}

@@ -174,7 +174,7 @@ func (h *fileHandle) recordUse(ctx context.Context, s *selection) {
 	if h.getStream() != "" {
 		return // File browsers open the streams of every file that they list.
 	}
-	if !namespace.IsTemporary(s.key.Name) {
+	if !h.wasCreated && !namespace.IsTemporary(s.key.Name) {
 		v.config.MarkUsed(s.key.ObjectKey())
 	}
 	switch {

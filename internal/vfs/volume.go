@@ -37,8 +37,8 @@ type Config struct {
 	IsStoreReachable func() bool
 	// IsIndexRebuilding reports whether the index may be older than what clients have seen. It must not block.
 	IsIndexRebuilding func() bool
-	// MarkUsed receives the entry key of each file that a client opens or saves. It must not block.
-	MarkUsed func(objectKey string)
+	// MarkUsed and MarkSaved receive the entry key of each file that a client opens and saves. They must not block.
+	MarkUsed, MarkSaved func(objectKey string)
 	// AnnouncePack, if set, is a cache.PackObserver for the packs of files that are still being written.
 	AnnouncePack func(ctx context.Context, objectKey string, chunks []*record.Chunk, endOffset int64, isStored bool)
 	// History serves OpenOptions.AsOf and Handle.ListVersionTimes.
@@ -99,6 +99,9 @@ var _ FileSystem = (*Volume)(nil)
 func New(config Config) (*Volume, error) {
 	if config.IsStoreReachable == nil {
 		config.IsStoreReachable = func() bool { return true }
+	}
+	if config.MarkSaved == nil {
+		config.MarkSaved = func(string) {}
 	}
 	if config.MarkUsed == nil {
 		config.MarkUsed = func(string) {}
@@ -222,8 +225,8 @@ func (v *Volume) readNode(file *node, visit func(*replica.View) error) error {
 type transaction struct {
 	*replica.Transaction
 	volume *Volume
-	// usedKeys are the names to pass to MarkUsed after the commit.
-	usedKeys    []namespace.Key
+	// savedKeys are the names to pass to MarkSaved after the commit.
+	savedKeys   []namespace.Key
 	events      []queuedEvent
 	timeChanges map[uint64]namespace.DirectoryTimes
 	// ownedContents are released when the transaction has ended.
@@ -260,8 +263,8 @@ func (v *Volume) updateIn(scope uint64, change func(*transaction) error) error {
 		v.config.Cache.Release(content)
 	}
 	if err == nil {
-		for _, key := range t.usedKeys {
-			v.config.MarkUsed(key.ObjectKey())
+		for _, key := range t.savedKeys {
+			v.config.MarkSaved(key.ObjectKey())
 		}
 	}
 	v.events.deliver(v.config.Audit)
