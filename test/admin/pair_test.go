@@ -3,8 +3,8 @@ package admin
 import (
 	"encoding/json"
 	"os"
-	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -119,9 +119,7 @@ func TestSecondMemberJoinsARunningSite(t *testing.T) {
 	require.NoError(t, err)
 	replacer := strings.NewReplacer(first.SMBAddress, second.SMBAddress, first.AdminAddress, second.AdminAddress, f.getStatePath(0, ""), filepath.Join(directory, "data"))
 	require.NoError(t, os.WriteFile(second.ConfigFile, []byte(replacer.Replace(string(written))), 0o600))
-	process, err := cluster.StartProcess(exec.Command(filepath.Join(binaryDirectory, "sitefs"), "gateway", "--config", second.ConfigFile), filepath.Join(directory, "log"))
-	require.NoError(t, err)
-	defer process.Kill()
+	f.startGateway(second.ConfigFile)
 	f.requireExit(0, 0, "pair", "status", "--wait", timeout.String())
 
 	f.Apply(cluster.Partition, "site01")
@@ -129,4 +127,31 @@ func TestSecondMemberJoinsARunningSite(t *testing.T) {
 	f.Apply(cluster.Kill, "site01")
 	f.Apply(cluster.Heal, "site01")
 	f.connect(1, "alice").waitForContent("before.txt", "before", "alone.txt", "alone", "unstored.txt", "unstored")
+}
+
+func TestMisconfiguredMemberIsRefused(t *testing.T) {
+	f := newPairFixture(t)
+	path := f.getMember(memberB).ConfigFile
+	original, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for _, mistake := range []struct{ pattern, replacement, expectedReason string }{
+		{`(secret = '\w+)site01'`, "$1'", "pair.secret"},
+		{"member = 'site01b'", "member = 'site01a'", "pair.member"},
+	} {
+		f.Apply(cluster.Kill, memberB)
+		require.NoError(t, os.WriteFile(path, regexp.MustCompile(mistake.pattern).ReplaceAll(original, []byte(mistake.replacement)), 0o600))
+		process := f.startGateway(path)
+		f.waitUntil("the primary names "+mistake.expectedReason, func() bool { return strings.Contains(f.getPairStatus(memberA).Reason, mistake.expectedReason) })
+		f.connectToMember(memberA).save("plan.dwg", mistake.expectedReason)
+		require.False(t, f.getPairStatus(memberB).IsServing)
+		process.Kill()
+	}
+}
+
+// startGateway runs a gateway that the cluster does not know.
+func (f *fixture) startGateway(configFile string) *cluster.Process {
+	process, err := cluster.StartProcess(f.NewProductCommand(f.t.Context(), "gateway", "--config", configFile), filepath.Join(filepath.Dir(configFile), "log"))
+	require.NoError(f.t, err)
+	f.t.Cleanup(process.Kill)
+	return process
 }
