@@ -189,6 +189,7 @@ func (s *session) loadForWriting(handle vfs.Handle, options vfs.DataOptions) (*c
 // rewrite replaces the data of an open file with saved.
 func (s *session) rewrite(handle vfs.Handle, saved *content, shouldFlush bool) error {
 	s.trace("%s writes %v through its open handle", s.identity.User, saved)
+	s.recordOwnSave(handle.Path(), saved)
 	if err := handle.Truncate(s.ctx, int64(len(saved.data))); err != nil {
 		return err
 	}

@@ -41,6 +41,8 @@ type content struct {
 	authorNames []string
 	// formerNames holds the folded names, without a directory, that the content was renamed from.
 	formerNames []string
+	// wasMoved is set once a user has renamed the content in a way that no save does.
+	wasMoved bool
 	// localGateways holds the gateways whose clients wrote or renamed the content. It never arrives at
 	// those, so the arrival window does not protect it there.
 	localGateways []*gatewayMachine
@@ -154,13 +156,15 @@ type model struct {
 	deviceCount   int
 	// withheldLoads holds the users and names for which a gateway has served an older version than it listed.
 	withheldLoads map[[2]string]bool
+	// lastSaves holds what each user last wrote to each folded path.
+	lastSaves map[[2]string]*content
 }
 
 func newModel() *model {
 	return &model{
 		contents: []*content{nil}, heads: map[string]*content{}, turns: map[string]*turn{}, tombstoneGenerations: map[namespace.Key]uint64{},
 		gapCounts: map[string]int{}, statuses: map[string]lastStatus{}, orders: map[string]*versionOrder{}, removalCounts: map[*gatewayMachine]int{},
-		withheldLoads: map[[2]string]bool{},
+		withheldLoads: map[[2]string]bool{}, lastSaves: map[[2]string]*content{},
 	}
 }
 

@@ -192,6 +192,7 @@ func (s *session) recordRename(moved *content, source, destination string) {
 	}
 	moved.localGateways = append(moved.localGateways, s.gatewayMachine)
 	if !s.hasTemporaryFile { // The steps of a save excuse no loss.
+		moved.wasMoved = moved.wasMoved || !namespace.IsTemporary(path.Base(destination))
 		moved.formerNames = append(moved.formerNames, foldBaseName(source))
 	}
 }

@@ -27,11 +27,26 @@ var saveStyles = []func(save) error{
 	save.writeInPlace, save.renameOver, save.deleteThenRename, save.deleteThenCreate, save.keepBackup, save.renameAside, save.swapThroughDirectory,
 }
 
+// recordOwnSave records that the client puts saved at name, if it wrote that. A save without a load continues
+// the machine's previous save of the name, also if that has lost a race or its conflict copy is not stored yet.
+func (s *session) recordOwnSave(name string, saved *content) {
+	if saved.author.user != s.identity.User || slices.Contains(saved.authorNames, foldBaseName(name)) {
+		return
+	}
+	saved.authorNames = append(saved.authorNames, foldBaseName(name))
+	if len(saved.authorNames) > 1 { // It is a rename.
+		return
+	}
+	key := [2]string{s.identity.User, namespace.FoldName(name)}
+	if previous := s.model.lastSaves[key]; previous != nil && !previous.wasMoved && saved.overwritesOwnSave(previous) {
+		previous.successors = append(previous.successors, saved)
+	}
+	s.model.lastSaves[key] = saved
+}
+
 // claimShown records that the save is entitled to replace what its name holds now.
 func (s save) claimShown() {
-	if name := foldBaseName(s.name); s.content.author.user == s.identity.User && !slices.Contains(s.content.authorNames, name) {
-		s.content.authorNames = append(s.content.authorNames, name)
-	}
+	s.recordOwnSave(s.name, s.content)
 	contents := s.listContents(s.name)
 	last := s.getLastLiveContent(s.lookUp(s.name))
 	// The arrival window can end between the two renames of a blind client's save.
