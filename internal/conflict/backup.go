@@ -55,13 +55,17 @@ func DiscardsBackup(evidence BackupEvidence) bool {
 func hasBackupName(version *record.Version) bool { return version.RenamedFrom != "" }
 
 // AreRacingBackups reports whether a and b, which two sites have put at one name in directoryID, are both
-// backups of one file.
-func AreRacingBackups(directoryID uint64, a, b *record.Version) bool {
-	source := GetRenameSource(directoryID, a)
+// backups of one file. successor is what the GetRenameSource of a shows.
+func AreRacingBackups(directoryID uint64, a, b, successor *record.Version) bool {
+	key, source := namespace.NewKey(directoryID, a.Name), GetRenameSource(directoryID, a)
 	if source == (namespace.Key{}) || source != GetRenameSource(directoryID, b) {
 		return false
 	}
-	return hasBackupName(a) || merge.IsSameDocument(a.Metadata, b.Metadata) && IsDerivedName(namespace.NewKey(directoryID, a.Name), source)
+	// Two saves that each rename "x.new" to "x" continue the document x, which the next "x.new" is not.
+	staysAtSource := merge.IsSameDocument(a.Metadata, b.Metadata) && merge.IsSameDocument(a.Metadata, namespace.GetLastLive(successor).GetMetadata())
+	hasOtherPurpose := namespace.IsTemporary(source.Name) || namespace.IsTemporary(key.Name) ||
+		namespace.IsBackupName(source.Name, key.Name) || strings.Contains(key.Name, namespace.ConflictMarker)
+	return hasBackupName(a) || staysAtSource && IsDerivedName(key, source) && !hasOtherPurpose
 }
 
 // IsRedundantBackup reports whether the save that made backup has finished, given that its GetRenameSource

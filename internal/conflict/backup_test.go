@@ -58,13 +58,17 @@ func TestAreRacingBackups(t *testing.T) {
 		a, b     *record.Version
 		expected bool
 	}{
-		"known name":     {&record.Version{RenamedFrom: "x.dwg"}, &record.Version{RenamedFrom: "x.dwg"}, true},
-		"derived name":   {newBackup("x.cdr", "old x.cdr", 7), newBackup("x.cdr", "old x.cdr", 7), true},
-		"two new files":  {newBackup("x.new", "x", 7), newBackup("x.new", "x", 8), false},
-		"unrelated name": {newBackup("draft", "final", 7), newBackup("draft", "final", 7), false},
-		"two sources":    {newBackup("x.a", "x.old", 7), newBackup("x.b", "x.old", 7), false},
-		"no renames":     {&record.Version{}, &record.Version{}, false},
+		"known name":             {&record.Version{RenamedFrom: "x.dwg"}, &record.Version{RenamedFrom: "x.dwg"}, true},
+		"derived name":           {newBackup("x.cdr", "old x.cdr", 7), newBackup("x.cdr", "old x.cdr", 7), true},
+		"two new files":          {newBackup("x.new", "x", 7), newBackup("x.new", "x", 8), false},
+		"saves through one name": {newBackup("x.new", "x", 8), newBackup("x.new", "x", 8), false},
+		"temporary source":       {newBackup("x.tmp", "x.rvt", 7), newBackup("x.tmp", "x.rvt", 7), false},
+		"restored backups":       {newBackup("x.bak", "x.dwg", 7), newBackup("x.bak", "x.dwg", 7), false},
+		"conflict name":          {newBackup("x", "x (conflict a)", 7), newBackup("x", "x (conflict a)", 7), false},
+		"unrelated name":         {newBackup("draft", "final", 7), newBackup("draft", "final", 7), false},
+		"two sources":            {newBackup("x.a", "x.old", 7), newBackup("x.b", "x.old", 7), false},
+		"no renames":             {&record.Version{}, &record.Version{}, false},
 	} {
-		assert.Equal(t, test.expected, AreRacingBackups(1, test.a, test.b), name)
+		assert.Equal(t, test.expected, AreRacingBackups(1, test.a, test.b, &record.Version{Metadata: &record.Metadata{FileId: 7}}), name)
 	}
 }

@@ -92,9 +92,12 @@ func ConflictDirectoryName(name, site string, number int) string {
 	return truncateToCodeUnits(name, MaxNameLength-countCodeUnits(suffix)) + suffix
 }
 
+// ConflictMarker begins the suffix of a conflict name.
+const ConflictMarker = " (conflict"
+
 func formatConflictSuffix(site string, number int) string {
 	const maxSiteLength = 64
-	suffix := " (conflict"
+	suffix := ConflictMarker
 	if ValidateName(site) == nil {
 		suffix += " " + truncateToCodeUnits(site, maxSiteLength)
 	}

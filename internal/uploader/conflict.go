@@ -124,9 +124,9 @@ func (u *upload) planConflict(r *replica.Reconciliation, queue []*record.Change,
 		winningSide, winner, loser = merge.Local, local, head
 	}
 	needsCopy := !namespace.IsEphemeral(local.Name)
-	if conflict.AreRacingBackups(entry.DirectoryId, loser, winner) {
-		isRedundant, err := isRedundantBackup(r, entry.DirectoryId, loser, winningSide == merge.Remote)
-		if err != nil || !isRedundant && u.hold(queue[len(queue)-1], tombstoneHold) { // Its save may be about to finish.
+	if conflict.GetRenameSource(entry.DirectoryId, loser).DirectoryID == entry.DirectoryId {
+		isBackup, isRedundant, err := classifyBackup(r, entry.DirectoryId, loser, winner, winningSide == merge.Remote)
+		if err != nil || isBackup && !isRedundant && u.hold(queue[len(queue)-1], tombstoneHold) { // Its save may be about to finish.
 			return nil, err
 		}
 		needsCopy = needsCopy && !isRedundant
@@ -164,17 +164,18 @@ func (u *upload) assignName(r *replica.Reconciliation, queue []*record.Change, e
 	return nil
 }
 
-// isRedundantBackup reports whether backup, which loses its name to another backup of the same file, is old
+// classifyBackup reports whether loser and winner are backups of one file, and whether loser is then old
 // content that the file's history holds or, with isLocal, will hold.
-func isRedundantBackup(r *replica.Reconciliation, directoryID uint64, backup *record.Version, isLocal bool) (bool, error) {
-	source := conflict.GetRenameSource(directoryID, backup)
+func classifyBackup(r *replica.Reconciliation, directoryID uint64, loser, winner *record.Version, isLocal bool) (isBackup, isRedundant bool, err error) {
+	source := conflict.GetRenameSource(directoryID, loser)
 	successor, err := r.Lookup(source)
-	if err != nil || !conflict.IsRedundantBackup(backup, successor.Version) {
-		return false, err
+	isBackup = err == nil && conflict.AreRacingBackups(directoryID, loser, winner, successor.Version)
+	if !isBackup || !conflict.IsRedundantBackup(loser, successor.Version) {
+		return isBackup, false, err
 	}
 	entry, err := r.GetEntry(source)
-	isSaveStored := entry.GetVersion().GetSite() == backup.Site && entry.Version.SaveTime >= backup.SaveTime
-	return backup.WasStoredWhenRenamed || isLocal || isSaveStored, err
+	isSaveStored := entry.GetVersion().GetSite() == loser.Site && entry.Version.SaveTime >= loser.SaveTime
+	return true, loser.WasStoredWhenRenamed || isLocal || isSaveStored, err
 }
 
 // planCopyName reports whether queue may be stored at its name. A conflict copy may not if its save

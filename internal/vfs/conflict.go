@@ -33,7 +33,10 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	if err != nil || namespace.IsEphemeral(save.key.Name) {
 		return &snapshot{version: version}, err
 	}
-	visitID := v.visits.recordSave(save.client, v.now())
+	var visitID int64
+	if !t.isRecovery { // On an old copy of the disk, the save may have been continued already.
+		visitID = v.visits.recordSave(save.client, v.now())
+	}
 	version.LineId = cmp.Or(t.continueLine(&check, visitID), version.LineId) // The version is staged, not yet shared.
 	if check.replaced != nil && check.verdict != conflict.VerdictDiverged {
 		t.markIfAmbiguous(check, version)

@@ -91,6 +91,7 @@ func (v *Volume) recoverSave(save interruptedSave) error {
 		if save.table == deletedTable {
 			return t.restoreDeleted(save.draft)
 		}
+		t.isRecovery = true
 		_, err := t.saveFile(save.draft)
 		return err
 	})

@@ -206,11 +206,11 @@ func (t *transaction) isBackupOfLoadedFile(client Client, directoryID uint64, ve
 	if err != nil || !namespace.IsLive(original.Version) {
 		return false, err
 	}
-	wasReplacedByRenamer := original.Version.User == version.User && original.Version.Site == version.Site
-	if !wasReplacedByRenamer && version.RenamedFrom == "" && !conflict.IsDerivedName(namespace.NewKey(directoryID, version.Name), source) {
-		return false, nil // A user has moved the file here.
-	}
 	found, err := t.volume.findRecord(t.View, source, client, &snapshot{version: original.Version})
+	hasRenamersSave := original.Version.User == version.User && original.Version.Site == version.Site && found.state.HasVersion()
+	if !hasRenamersSave && version.RenamedFrom == "" && !conflict.IsDerivedName(namespace.NewKey(directoryID, version.Name), source) {
+		return false, err // A user has moved the file here.
+	}
 	hasLoadedFile := found.hasLoadedFile() && found.state != conflict.RecordLost
 	return conflict.DiscardsBackup(conflict.BackupEvidence{Backup: version, Successor: original.Version, HasLoadedFile: hasLoadedFile}), err
 }

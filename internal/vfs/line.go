@@ -76,10 +76,10 @@ func (t *transaction) mayStartNewFile(check *saveCheck) bool {
 	return !isWrittenBy(tombstone, check.client)
 }
 
-// continueLine returns the Version.line_id of a save in the visit visitID, or 0 if it starts a line.
+// continueLine returns the Version.line_id of a save in the visit visitID, if any, or 0 if it starts a line.
 func (t *transaction) continueLine(check *saveCheck, visitID int64) uint64 {
 	previous := check.found.Record
-	isLatestOwnSave := previous.GetLineId() != 0 && previous.VisitId == visitID
+	isLatestOwnSave := previous.GetLineId() != 0 && visitID != 0 && previous.VisitId == visitID
 	if !isLatestOwnSave || !check.isOwnEdit() || t.movesOtherFile(check) {
 		return 0
 	}
@@ -90,7 +90,8 @@ func (t *transaction) continueLine(check *saveCheck, visitID int64) uint64 {
 		continuesPrevious = !check.draft.IsNew && t.volume.namesVersion(previous, check.draft.Base)
 	}
 	hasForked := hasDiverged && conflict.IsLaterInLine(namespace.GetLineID(check.replaced.version), previous.LineId)
-	if !continuesPrevious || hasForked {
+	wasWrittenEarlier := check.draft == nil && check.sourceRecord.Record.Time < previous.Time
+	if !continuesPrevious || hasForked || wasWrittenEarlier {
 		return 0
 	}
 	return previous.LineId + 1

@@ -263,6 +263,10 @@ func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found dev
 	}
 	if precedesRecord { // A slow reader of an old version does not move the record back.
 		if shown, err := view.Lookup(plan.key); err != nil || shown.Version.GetSaveId() != source.version.SaveId {
+			if found.Record.LineId != 0 { // The next save may continue what it reads.
+				plan.loaded = proto.CloneOf(found.Record)
+				plan.loaded.LineId = 0
+			}
 			return err
 		}
 	}

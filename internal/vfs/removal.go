@@ -75,7 +75,8 @@ func (t *transaction) protectRemoved(save overwrite) error {
 		return nil
 	}
 	check.draft, check.sourceKey = nil, namespace.Key{} // They relate to the version that took the name.
-	if err := t.judgeReplacement(&check); err != nil || check.verdict != conflict.VerdictDiverged {
+	// The version has raced another, so it needs a copy unless the save is known to build on it.
+	if err := t.judgeReplacement(&check); err != nil || check.verdict == conflict.VerdictCurrent {
 		return err
 	}
 	return t.copyReplaced(save.key.DirectoryID, version)

@@ -234,6 +234,8 @@ type transaction struct {
 	// origins and mayCompare are set by updateWithComparison.
 	origins    map[comparisonKey]conflict.Origin
 	mayCompare bool
+	// isRecovery is set if the transaction repeats a save of an earlier process.
+	isRecovery bool
 }
 
 func (t *transaction) onCommit(effect func()) { t.OnCommit(effect) }
