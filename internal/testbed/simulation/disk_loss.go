@@ -79,6 +79,7 @@ func (g *gatewayMachine) replaceDisk() func() {
 	}
 	g.diskNumber++
 	g.hasLostDisk = true
+	g.model.diskLossTimes = append(g.model.diskLossTimes, g.scheduler.Now())
 	clear(g.observed)
 	clear(g.isCached)
 	g.model.excuseUnstored(g)

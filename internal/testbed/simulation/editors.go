@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -161,8 +162,11 @@ func (c *client) editWhileOpen(name string) error {
 				return err
 			}
 			c.sleepThinkTime()
-			if c.drawChance(c.interruptionRate) { // The open handle shows that this is not a load.
-				c.readInBackground(name)
+			if c.drawChance(c.interruptionRate) {
+				// The open handle shows that this is not a load, unless it has ended with its process.
+				if scanned := c.readInBackground(name); s.process.isDead {
+					maps.Copy(c.isKnown, scanned)
+				}
 			}
 			saved = c.newContent(loaded)
 			return s.rewrite(handle, saved, c.drawChance(0.5))

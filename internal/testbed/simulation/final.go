@@ -178,10 +178,17 @@ func (s *simulation) checkConflictCopies(tree map[string]vfs.Info) error {
 			}
 			identity += fmt.Sprintf(" %x", entry.Version.SaveId)
 		}
-		if other := copyNames[identity]; other != "" {
+		if other := copyNames[identity]; other != "" && !s.model.wasDiskLostAfterPuts(other, name) {
 			return fmt.Errorf("conflict copies %q and %q hold the same save", other, name)
 		}
 		copyNames[identity] = name
 	}
 	return nil
+}
+
+// wasDiskLostAfterPuts reports whether a disk was lost soon after the later put at two conflict names. The
+// change that replaces or removes a duplicate may then have been on it.
+func (m *model) wasDiskLostAfterPuts(firstName, secondName string) bool {
+	putTime := max(m.copyPutTimes[firstName], m.copyPutTimes[secondName])
+	return slices.ContainsFunc(m.diskLossTimes, func(lossTime time.Duration) bool { return lossTime >= putTime && lossTime-putTime < freshnessBound })
 }

@@ -156,6 +156,9 @@ type model struct {
 	deviceCount   int
 	// withheldLoads holds the users and names for which a gateway has served an older version than it listed.
 	withheldLoads map[[2]string]bool
+	// copyPutTimes holds the time of the last put at each conflict name, and diskLossTimes that of each lost disk.
+	copyPutTimes  map[string]time.Duration
+	diskLossTimes []time.Duration
 	// lastSaves holds what each user last wrote to each folded path.
 	lastSaves map[[2]string]*content
 }
@@ -165,6 +168,7 @@ func newModel() *model {
 		contents: []*content{nil}, heads: map[string]*content{}, turns: map[string]*turn{}, tombstoneGenerations: map[namespace.Key]uint64{},
 		gapCounts: map[string]int{}, statuses: map[string]lastStatus{}, orders: map[string]*versionOrder{}, removalCounts: map[*gatewayMachine]int{},
 		withheldLoads: map[[2]string]bool{}, lastSaves: map[[2]string]*content{},
+		copyPutTimes: map[string]time.Duration{},
 	}
 }
 
