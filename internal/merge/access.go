@@ -141,3 +141,17 @@ func LacksRevocation(metadata, other *record.Metadata) bool {
 		return !isSeen && slices.ContainsFunc(change.GetRights(), func(rights *record.RightsChange) bool { return rights.GetLostMask() != 0 })
 	})
 }
+
+// ApplyRevocations returns metadata with the revocations of other, if that is a state of the same document. Other
+// changes do not apply, because other may have become a separate file.
+func ApplyRevocations(metadata, other *record.Metadata) *record.Metadata {
+	if !IsSameDocument(metadata, other) || !LacksRevocation(metadata, other) {
+		return metadata
+	}
+	merged, _ := Metadata(metadata, other, false)
+	restricted := CopyMetadata(metadata)
+	copySecurity(restricted, merged)
+	restricted.Ancestors = metadata.Ancestors
+	restricted.SecurityDescriptor = Restrict(metadata.SecurityDescriptor, merged.SecurityDescriptor)
+	return restricted
+}

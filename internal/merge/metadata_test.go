@@ -190,6 +190,12 @@ func TestMergeAfterChangesHaveLeftTheList(t *testing.T) {
 	}
 }
 
+func TestApplyRevocationsGrantsNothing(t *testing.T) {
+	base := setGrants(nil, 0, alice, bob)
+	require.Equal(t, []security.SID{alice}, listTrustees(ApplyRevocations(base, setGrants(base, 1, alice, carol))))
+	require.Same(t, base, ApplyRevocations(base, setGrants(base, 1, alice, bob, carol)))
+}
+
 func TestAttributesMergeByBit(t *testing.T) {
 	base := &record.Metadata{Attributes: 0b0011}
 	local := Derive(&record.Metadata{Attributes: 0b0110}, base, 1)

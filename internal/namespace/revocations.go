@@ -30,20 +30,17 @@ func (a applier) keepRevocations(key Key, metadata, successor *record.Metadata) 
 // applyRevocations returns metadata, whose file ID is stored at none of names, without what has been revoked at
 // any of them.
 func applyRevocations(state FileReader, names []Key, metadata *record.Metadata) *record.Metadata {
-	metadata = mergeIfRevoking(metadata, state.GetRevocations(metadata.GetFileId()))
+	metadata = merge.ApplyRevocations(metadata, state.GetRevocations(metadata.GetFileId()))
 	for _, name := range names {
-		stored := getStoredMetadata(state, name)
+		version := GetLastLive(state.GetEntry(name).GetVersion())
+		if isBackup := version.GetRenamedFrom() != ""; isBackup { // Each save replaces it with a separate file.
+			continue
+		}
+		stored := version.GetMetadata()
 		if !merge.IsSameDocument(metadata, stored) {
 			stored = state.GetRevocations(getDocumentNameID(metadata, name))
 		}
-		metadata = mergeIfRevoking(metadata, stored)
-	}
-	return metadata
-}
-
-func mergeIfRevoking(metadata, other *record.Metadata) *record.Metadata {
-	if merge.IsSameDocument(metadata, other) && merge.LacksRevocation(metadata, other) {
-		metadata, _ = merge.Metadata(metadata, other, false)
+		metadata = merge.ApplyRevocations(metadata, stored)
 	}
 	return metadata
 }

@@ -234,7 +234,7 @@ func (r *Reconciliation) MoveToConflictName(changes []*record.Change) error {
 		base = target.Version
 	}
 	for index, change := range changes {
-		r.keepEffectOnName(change)
+		r.keepMetadataChange(change)
 		file := r.Modify(change).GetFile()
 		// Different files that had the name in turn stay different, or their ACLs would merge.
 		copyID := namespace.DeriveFileID(fileID^merge.GetDocumentID(file.Version.Metadata), target.key)
@@ -257,17 +257,14 @@ func haveOneAuthor(changes []*record.Change) bool {
 	})
 }
 
-// keepEffectOnName lets a change of metadata still reach its file, and a rename still take the file ID,
-// although change leaves the name.
-func (r *Reconciliation) keepEffectOnName(change *record.Change) {
-	file := change.GetFile()
-	kept := &record.Change{Kind: &record.Change_File{File: &record.FileChange{
-		DirectoryId: file.DirectoryId, Version: file.Version, IsMetadataOnly: file.IsMetadataOnly, IsRenameSource: file.IsRenameSource, IsSuperseded: true,
-	}}}
-	if destination := r.GetPendingDestination(change); destination != nil {
-		r.stageChange(kept, destination.Id)
-	} else if file.IsMetadataOnly && len(file.Version.Metadata.GetAncestors()) > 0 {
+// keepMetadataChange lets change, if it is one of metadata, still reach its file although it leaves the name.
+func (r *Reconciliation) keepMetadataChange(change *record.Change) {
+	if file := change.GetFile(); file.IsMetadataOnly && len(file.Version.Metadata.GetAncestors()) > 0 {
+		kept := &record.Change{Kind: &record.Change_File{File: &record.FileChange{
+			DirectoryId: file.DirectoryId, Version: file.Version, IsMetadataOnly: true, IsSuperseded: true,
+		}}}
 		r.stageChange(kept)
+		kept.AcceptSequence = change.AcceptSequence
 	}
 }
 
