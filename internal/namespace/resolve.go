@@ -56,7 +56,7 @@ func Resolve(state FileReader, key Key, version *record.Version) Resolution {
 			result.HasAccessConflict = result.HasAccessConflict || !isExact
 		}
 	}
-	if !claim.IsHeld {
+	if isHeldByDocument := claim.IsHeld && source == result.Holder; !isHeldByDocument { // A temporary file can hold the ID.
 		result.Metadata = applyRevocations(state, names, result.Metadata)
 	}
 	if !merge.KeepsFileID(claim) {

@@ -27,7 +27,7 @@ func (a applier) keepRevocations(key Key, metadata, successor *record.Metadata) 
 	}
 }
 
-// applyRevocations returns metadata, whose file ID is stored at none of names, without what has been revoked at
+// applyRevocations returns metadata, whose document has its file ID at none of names, without what has been revoked at
 // any of them.
 func applyRevocations(state FileReader, names []Key, metadata *record.Metadata) *record.Metadata {
 	metadata = merge.ApplyRevocations(metadata, state.GetRevocations(metadata.GetFileId()))
