@@ -48,7 +48,8 @@ Three rows look free or better, and were not taken:
 
 The 20 were 8 from such overwritten lock files, 6 from unstored backups that raced in an outage, 3 from a blind save that also replaced a backup with an unknown name,
 and 3 from an editor that reloads on notification and saves by deleting. The last were fixed afterwards, and so was the race for known backup names.
-Six remain in the matrix, which now permits the first 8: each is a second copy, of a backup with an unknown name, in a real conflict.
+The matrix now permits the first 8. The other six, second copies of a backup with an unknown name, went with two rules that use the document ID:
+a blind save that renames a colleague's version onto a backup of the same document (3), and two racing backups of one document (3).
 
 ## Records in the bucket
 
@@ -59,7 +60,8 @@ Six remain in the matrix, which now permits the first 8: each is a second copy, 
 | One batch per site, for all its users | Fewest puts, but fetching one user needs an index or every batch. Not built |
 | A ring of 32 batches per user and site | Chosen. Size is bounded without a scan or a compaction, and one listing finds what changed |
 
-A site makes at most one put a second, 86,400 a day, however many users it has. With 150 busy users a record therefore waits about 3 minutes, which is less than a journey.
+A site first made one put a second, which by calculation adds 0.14 puts to each save of `firm` and misses its 1.5. The interval now grows to 5 s with the users who wait, which adds 0.03.
+With 150 busy users a record therefore waits 12.5 minutes instead of 2.5, still less than a journey. If it is late, the replaced version is retained and marked rather than copied.
 The queue is in memory: a durable one would add a write to every load, for records that are needed only if the gateway crashes and the user then travels.
 
 Records stay keyed by directory ID, because a path would lose them at a rename. One more record per directory, written daily, maps its path to the IDs that it has had.
@@ -75,6 +77,24 @@ Its mark then stays even if the content would have cleared it. A save that would
 
 The comparison is a patience diff over at most about 16,000 content-defined chunks, trimmed to bytes. The old one compared sets of chunks, so two editors that re-encoded a file alike looked like one building on the other.
 Now every changed range of the newer version must be intact. "Any range of the older is intact" was rejected for the other direction: a user name in a header returns at every turn.
+
+## What a million seeds found
+
+157 of the 910 failures at `41f4e4e` were verdicts or retention. Most had evidence that was derived late from state that a race, a restart or an eviction could change.
+
+| Evidence was | Failure | It is now |
+|---|---|---|
+| Any first read binds a lock file | A scanner's read vouched for a version that arrived after the lock: 51 of 55 missing marks | Only a lock that is newer than the version |
+| Saves of a line are ordered by time | A put raises a save's time, so a copy went back to an ancestor | The line ID counts the saves. A list of ancestors would have cost each index row 8 bytes a save |
+| The device's record names its last save | It had loaded elsewhere, or on a lost disk, and superseded an unrelated copy | A line ends with the gateway's process, and at a connection over 15 s after a save. Ending it at every connection would give `smbclient` a copy per save |
+| Kept and restored bytes, from the extents of two contents | After a restart or a promotion an append was an overwrite. The comparison also waited up to 100 ms for the store | The working copy's written ranges, its first small read, and the cache |
+| The version under the tombstone | A remote version takes the name in mid-save | The removed version is remembered for a minute, whatever the temporary name |
+| Two special cases keep the save that shows a handoff | Three orders of changes lost an edit | One pass over the reduced changes at the put |
+| Reviews in memory, at most 4,096 | A restart dropped them | A record that commits with the save |
+
+The first rule for racing backups, one source and one document, also matched two saves through `x.tmp`, and the next sweep found the missing copy.
+The document must now still be at the source. Three classes were the oracle's: it did not know a save through an open handle as its author's, a scan after the handle's process had died,
+or a file that a rename brought back in mid-save.
 
 ## Wrong guesses
 
