@@ -67,13 +67,14 @@ func (s *Store) getPart(ctx context.Context, key string, options objectstore.Get
 	case options.Offset > 0:
 		input.Range = new(fmt.Sprintf("bytes=%d-", options.Offset))
 	}
-	startTime := time.Now()
+	var headerTime time.Time
 	object, err := sendRequest(ctx, s, repeatable, func(client *s3.Client) (objectstore.Object, error) {
 		output, err := client.GetObject(ctx, &input)
 		if err != nil {
 			return objectstore.Object{}, err
 		}
 		defer output.Body.Close()
+		headerTime = time.Now()
 		objectstore.ReportProgress(ctx)
 		return readObject(output, options)
 	})
@@ -84,7 +85,7 @@ func (s *Store) getPart(ctx context.Context, key string, options objectstore.Get
 	if err != nil {
 		return objectstore.Object{}, fmt.Errorf("get %q: %w", key, err)
 	}
-	s.partSizer.addSample(len(object.Body), time.Since(startTime))
+	s.partSizer.addSample(len(object.Body), time.Since(headerTime))
 	return object, nil
 }
 

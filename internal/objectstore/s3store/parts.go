@@ -14,19 +14,21 @@ import (
 )
 
 // The store's TCP halves its rate at each lost packet, so on a long link one connection carries a few
-// Mbit/s. A ranged read is therefore split into parts that one connection delivers in partDuration.
+// Mbit/s. A ranged read is therefore split into parts that one connection delivers in partDuration, which
+// is about what a download window takes on a full link.
 const (
-	partDuration     = 1500 * time.Millisecond
-	minReadPartBytes = 192 << 10
+	partDuration     = 400 * time.Millisecond
+	minReadPartBytes = 128 << 10
 	maxReadPartCount = 32
 )
 
 // partSizer learns what one connection delivers. Its zero value splits nothing.
 type partSizer struct{ partBytes atomic.Int64 }
 
+// addSample takes the duration of a response body, so that the store's own latency splits nothing.
 func (p *partSizer) addSample(sizeBytes int, duration time.Duration) {
 	if sizeBytes < minReadPartBytes/2 {
-		return // Its duration is mostly the round trip.
+		return // It says little about a connection's rate.
 	}
 	sample := int64(float64(sizeBytes) * partDuration.Seconds() / max(duration, time.Millisecond).Seconds())
 	// The harmonic mean follows slow requests, which decide when a read ends.
