@@ -36,6 +36,8 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Ordering the feed without a leader](feed-ordering.md)
 - [Save-to-open between offices](save-to-open.md)
 - [A transport for lossy links](transport.md)
+- [Sharing a link fairly](fair-scheduling.md)
+- [No request waits on a dead path](dead-paths.md)
 - [Large files across both links at once](cut-through.md)
 - [Delta upload and bulk transfer](delta-upload.md)
 - [Sending packs before the uploader asks for them](streaming.md)
@@ -69,6 +71,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [The independent audit](audit.md)
 - [The desktop matrix](desktop-matrix.md)
 - [The testbed's instruments](testbed.md)
+- [Packet links](packet-links.md)
 - [The stand-in store](stand-in-store.md)
 - [Assumptions about S3, SMB and libraries](assumptions.md)
 

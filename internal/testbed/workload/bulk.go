@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/testbed/smbclient"
 )
 
 // BulkKind is a kind of traffic at the farthest site that competes with the load.
@@ -125,10 +126,16 @@ func (r *run) startBulkTraffic(ctx context.Context) (stop func(), err error) {
 
 // copyFiles saves the files of layout in a new top-level directory, from one new device.
 func (r *run) copyFiles(ctx context.Context, siteIndex int, layout copyLayout, bytesPerSecond rate.Limit) error {
-	client, root := r.description.NewClient(siteIndex), fmt.Sprintf("copy-%08x", rand.Uint32())
-	defer client.Close()
-	if err := CreateDirectories(ctx, client, root); err != nil {
+	device, root := r.description.NewClient(siteIndex), fmt.Sprintf("copy-%08x", rand.Uint32())
+	defer device.Close()
+	if err := CreateDirectories(ctx, device, root); err != nil {
 		return err
+	}
+	idleClients := make(chan *smbclient.Client, copyThreadCount) // One connection of this client carries only 200 MB/s.
+	for range copyThreadCount {
+		client := device.Relocate(r.description.GetEndpoint(siteIndex).Address)
+		defer client.Close()
+		idleClients <- client
 	}
 	var fileCount, copiedBytes atomic.Int64
 	limiter := rate.NewLimiter(bytesPerSecond, int(slices.Max(layout.fileSizes)))
@@ -137,6 +144,8 @@ func (r *run) copyFiles(ctx context.Context, siteIndex int, layout copyLayout, b
 	for index := int64(0); index < layout.directoryCount && threadContext.Err() == nil; index++ {
 		directory := fmt.Sprintf("%s/%05d", root, index)
 		threads.Go(func() error {
+			client := <-idleClients
+			defer func() { idleClients <- client }()
 			if err := CreateDirectories(threadContext, client, directory); err != nil {
 				return err
 			}

@@ -139,6 +139,10 @@ func TestContendedFileDoesNotStarveTheFarSite(t *testing.T) {
 		_, err := workload.FindContents(t.Context(), reader, "", lastFarContent)
 		return err
 	}))
+	// A copy for each lost put made the search for a free conflict name take most of the far site's time.
+	entries, err := workload.List(t.Context(), reader, "")
+	require.NoError(t, err)
+	require.LessOrEqual(t, len(entries), 5)
 }
 
 func TestGatewaysWorkThroughAProxy(t *testing.T) {

@@ -1,0 +1,40 @@
+# Sharing a link fairly
+
+## Problem
+
+f44568d had lanes for recent small and large changes, each with a cap, and a FIFO for the rest. One user's copy filled the lanes, and colleagues' saves then took 34 to 85 s.
+Read-ahead outranked prefetch, so two cold reads delayed a warm 6 MiB file by 45 s.
+
+## Choice
+
+More lanes or higher caps would only move the point of overflow. Instead `priority.Queue` decides which files run, in turns between their authors, and each request carries one number:
+the work that it belongs to. The transfer windows, the relay and the transport all serve the lowest binary logarithm of that number first.
+The limits that remain bound memory. Each leaves room that bulk traffic cannot use.
+
+On 100 Mbit/s proxy links with a 100 ms store, one run each on a busy machine, in seconds:
+
+| A colleague's save, during | Idle | Slowest |
+|---|---|---|
+| A copy of 150 files of 8 MiB: 64 KiB, 2 MiB | 0.54, 1.09 | 0.60, 1.52 |
+| A copy of 2,500 files of 512 KiB: 64 KiB, 2 MiB | 0.53, 1.09 | 1.00, 1.71 |
+| Two cold reads of 350 MiB: 6 MiB | 1.44 | 1.78 |
+
+## What failed
+
+- **Comparing work exactly.** Shortest remaining work first looks optimal, but each later file of a shrinking backlog starts with less other work than the one before. The window served the copy in reverse,
+  and since one directory's files appear in order, 121 of those 150 files stayed pending for over a minute on a full link. Colleagues' saves were fast, so no check failed.
+  With ranks, and the queue's deadline within a rank, the same backlog fell by 22 or 23 files every 15 s.
+- **One reserve for all owners.** Large files of 32 users, as after an outage, filled it, and a save waited for one of them to end. This was found by reading.
+  Running work of a larger magnitude now does not count against a job.
+- **A separate feed stream for backlogs** decided nothing once the transport ordered messages, and was removed.
+- **A backlog from many devices.** The testbed's `--backlog` used a new device for each directory, so it measured 300 users and not one copy.
+
+## A contended file
+
+Three sites that each saved one file 17 times a second starved the far site, which spent 75% of its CPU time in scanning the conflict copies.
+One line of edits now has one copy, and a search reads only both ends of a long series. After 120 s of that load there were 14 files, and the last save was stored in 0.8 s.
+
+## Dependent directory operations
+
+Each waited for the one before, so 128 nested directories took 34 s. The feed keeps the order of one gateway's records, so up to 1,024 now go together.
+If another site has made the same directory, the records after that one have no effect and are planned again.
