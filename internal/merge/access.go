@@ -138,8 +138,19 @@ func findNewGrants(granting, other accessSide) (grants map[security.ACE]uint32, 
 func LacksRevocation(metadata, other *record.Metadata) bool {
 	return slices.ContainsFunc(other.GetAccessChanges(), func(change *record.AccessChange) bool {
 		isSeen := change.GetStamp() <= metadata.GetUnlistedAccessStamp() || accessChanges(metadata.GetAccessChanges()).contains(change)
-		return !isSeen && slices.ContainsFunc(change.GetRights(), func(rights *record.RightsChange) bool { return rights.GetLostMask() != 0 })
+		return !isSeen && isRevocation(change)
 	})
+}
+
+// HasOwnRevocation reports whether metadata lists a revocation that was made under its present file ID.
+func HasOwnRevocation(metadata *record.Metadata) bool {
+	return slices.ContainsFunc(metadata.GetAccessChanges(), func(change *record.AccessChange) bool {
+		return change.GetFileId() == metadata.FileId && isRevocation(change)
+	})
+}
+
+func isRevocation(change *record.AccessChange) bool {
+	return slices.ContainsFunc(change.GetRights(), func(rights *record.RightsChange) bool { return rights.GetLostMask() != 0 })
 }
 
 // ApplyRevocations returns metadata with the revocations of other, if that is a state of the same document. Other

@@ -30,9 +30,12 @@ const (
 	partDACL
 )
 
-// newAccessChange describes the step between two encoded descriptors.
-func newAccessChange(before, after []byte, stamp int64) *record.AccessChange {
-	change := &record.AccessChange{Stamp: stamp, DescriptorHash: crc32.ChecksumIEEE(slices.Concat(before, after)), Rights: listRightsChanges(before, after)}
+// newAccessChange describes the step from the encoded descriptor before to that of changed.
+func newAccessChange(before []byte, changed *record.Metadata) *record.AccessChange {
+	after := changed.SecurityDescriptor
+	change := &record.AccessChange{
+		Stamp: changed.SecurityStamp, DescriptorHash: crc32.ChecksumIEEE(slices.Concat(before, after)), Rights: listRightsChanges(before, after), FileId: changed.FileId,
+	}
 	old, next := cmp.Or(parseDescriptor(before), &security.Descriptor{}), cmp.Or(parseDescriptor(after), &security.Descriptor{})
 	change.ChangedParts = uint32(old.Control ^ next.Control)
 	for part, isChanged := range map[uint32]bool{

@@ -91,7 +91,7 @@ func Derive(next, previous *record.Metadata, now int64) *record.Metadata {
 	if !haveSameDescriptor(next, previous) {
 		derived.SecurityStamp = max(now, previous.SecurityStamp+1)
 		derived.UnlistedAccessStamp = getUnlistedStamp(previous)
-		derived.AccessChanges = append(slices.Clip(previous.AccessChanges), newAccessChange(previous.SecurityDescriptor, derived.SecurityDescriptor, derived.SecurityStamp))
+		derived.AccessChanges = append(slices.Clip(previous.AccessChanges), newAccessChange(previous.SecurityDescriptor, derived))
 		trimAccessChanges(derived, maxPendingAccessChangeCount)
 	}
 	if derived.Ancestors = previous.Ancestors; !HaveSameStamps(derived, previous) {

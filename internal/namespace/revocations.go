@@ -18,7 +18,9 @@ func (a applier) keepRevocations(key Key, metadata, successor *record.Metadata) 
 	if !merge.IsSameDocument(metadata, successor) {
 		successor = nil
 	}
-	if !merge.LacksRevocation(successor, metadata) {
+	// A stale change at other names finds a revocation only by its file ID.
+	losesFileID := successor.GetFileId() != metadata.GetFileId() && merge.HasOwnRevocation(metadata)
+	if !losesFileID && !merge.LacksRevocation(successor, metadata) {
 		return
 	}
 	for _, id := range [...]uint64{metadata.FileId, getDocumentNameID(metadata, key)} {

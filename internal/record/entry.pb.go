@@ -390,8 +390,10 @@ type AccessChange struct {
 	// CRC-32 of the old descriptor followed by the new one.
 	DescriptorHash uint32 `protobuf:"fixed32,2,opt,name=descriptor_hash,json=descriptorHash,proto3" json:"descriptor_hash,omitempty"`
 	// Bits 0 to 15 are the control flags, and bits 16 to 19 the owner, group, SACL and DACL.
-	ChangedParts  uint32          `protobuf:"varint,3,opt,name=changed_parts,json=changedParts,proto3" json:"changed_parts,omitempty"`
-	Rights        []*RightsChange `protobuf:"bytes,4,rep,name=rights,proto3" json:"rights,omitempty"`
+	ChangedParts uint32          `protobuf:"varint,3,opt,name=changed_parts,json=changedParts,proto3" json:"changed_parts,omitempty"`
+	Rights       []*RightsChange `protobuf:"bytes,4,rep,name=rights,proto3" json:"rights,omitempty"`
+	// The file ID at the time of the change.
+	FileId        uint64 `protobuf:"fixed64,5,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,6 +454,13 @@ func (x *AccessChange) GetRights() []*RightsChange {
 		return x.Rights
 	}
 	return nil
+}
+
+func (x *AccessChange) GetFileId() uint64 {
+	if x != nil {
+		return x.FileId
+	}
+	return 0
 }
 
 // RightsChange holds the rights that a change gave or took through one DACL entry. Removing a denial gives them.
@@ -1394,12 +1403,13 @@ const file_entry_proto_rawDesc = "" +
 	"documentId\x125\n" +
 	"\tancestors\x183 \x03(\v2\x17.sitefs.record.MetadataR\tancestors\x12B\n" +
 	"\x0eaccess_changes\x185 \x03(\v2\x1b.sitefs.record.AccessChangeR\raccessChanges\x122\n" +
-	"\x15unlisted_access_stamp\x186 \x01(\x03R\x13unlistedAccessStampJ\x04\b4\x105\"\xa7\x01\n" +
+	"\x15unlisted_access_stamp\x186 \x01(\x03R\x13unlistedAccessStampJ\x04\b4\x105\"\xc0\x01\n" +
 	"\fAccessChange\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12'\n" +
 	"\x0fdescriptor_hash\x18\x02 \x01(\aR\x0edescriptorHash\x12#\n" +
 	"\rchanged_parts\x18\x03 \x01(\rR\fchangedParts\x123\n" +
-	"\x06rights\x18\x04 \x03(\v2\x1b.sitefs.record.RightsChangeR\x06rights\"\x8e\x01\n" +
+	"\x06rights\x18\x04 \x03(\v2\x1b.sitefs.record.RightsChangeR\x06rights\x12\x17\n" +
+	"\afile_id\x18\x05 \x01(\x06R\x06fileId\"\x8e\x01\n" +
 	"\fRightsChange\x12\x1d\n" +
 	"\n" +
 	"entry_hash\x18\x01 \x01(\aR\tentryHash\x12!\n" +

@@ -185,7 +185,7 @@ var mutations = map[string]mutation{
 		{"replica/retire.go", "if r.needsPublication(file) {", "if false {"},
 	}},
 	"a revocation outlives its file": {"renamed.dwg.* exactly its owner", []edit{
-		{"namespace/revocations.go", "if !merge.LacksRevocation(successor, metadata) {", "if true {"},
+		{"namespace/revocations.go", "if !losesFileID &&", "if true || !losesFileID &&"},
 	}},
 	"a put ends only with a merged version": {"merged stream .* vanished", []edit{
 		{"replica/prefix.go", "if IsMetadataOnly(queue[count:]) {", "if true {"},
