@@ -55,6 +55,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [SMB signing](smb-signing.md)
 - [Speed in the office](in-office-speed.md)
 - [Parallel saves](parallel-saves.md)
+- [Reads, locks and the gateway's own load](reads-and-locks.md)
 
 ## Operation
 

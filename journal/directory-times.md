@@ -27,7 +27,7 @@ A snapshot has no derived rows, so loading one takes a further pass over the ent
 | Decode each row; divide the work by the first byte of the directory ID | 6.7 s | 7.7 s | 123 s elapsed, which would miss the 5 minutes for a new site on 2 cores |
 | Parse only the save time; ranges of 2,048 directories | 1.3 s | 4.1 s | 24 s elapsed, 76 core-seconds |
 
-The pass now costs as much as verifying the digest. It still precedes the first start after an upgrade: in the background it would race the feed for the same rows.
+The pass now costs as much as verifying the digest. After an upgrade it runs on one core while the gateway serves, and writes rows of its own, because it would race the feed for the same ones.
 At first it ignored moves of directories, so an office that caught up by snapshot kept the old times of both parents.
 It also missed a save that was older than the time already shown, so a directory with entries after the old position now gets the time of the load.
 Rows of directories have no position, so they are compared with those of the replaced state: one lookup per directory, and none for a new site.

@@ -47,7 +47,7 @@ and the rewrite and local suites need smbclient.`,
 	flags.StringVar(&f.profile, "profile", "trio", "sites, links and load")
 	flags.IntVar(&f.siteCount, "sites", 0, "number of sites (default: the profile's)")
 	flags.StringSliceVar(&f.peers, "peers", bench.ListPeerNames(), "peers to run")
-	flags.StringSliceVar(&f.suites, "suites", nil, "save-to-open, lost-edits, rewrite, local (default: all)")
+	flags.StringSliceVar(&f.suites, "suites", nil, "save-to-open, lost-edits, rewrite, contention, local (default: all)")
 	flags.IntVar(&f.options.RoundCount, "rounds", 3, "runs of each system")
 	flags.DurationVar(&f.options.LoadDuration, "duration", 30*time.Second, "length of the save-to-open load")
 	flags.IntVar(&f.options.ProjectCount, "projects", 0, "directories that the load's files are spread over (default: 4 per site)")
