@@ -137,6 +137,37 @@ func TestEveryOperationFailsInTurn(t *testing.T) {
 	}
 }
 
+func TestPowerLossWhileRecoveringFromAFailedSync(t *testing.T) {
+	disk := memdisk.New()
+	opened := mustOpen(t, disk)
+	replacedID := commitRecord(t, opened, "replaced")
+	allowed := []map[ID]string{readState(t, opened)}
+	_, err := opened.Append(makeRecord("replacement"))
+	requireNoError(t, err)
+	opened.Retire(replacedID)
+	disk.SetHook(func(operation memdisk.Operation, _ string) error {
+		if operation == memdisk.OperationSync {
+			return syscall.EIO
+		}
+		return nil
+	})
+	if err := opened.Sync(t.Context()); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("Sync returned %v, expected EIO", err)
+	}
+	restarted := disk.Clone()
+	allowed = append(allowed, readState(t, mustOpen(t, disk.Clone())), map[ID]string{})
+	maps.Copy(allowed[2], allowed[0])
+	maps.Copy(allowed[2], allowed[1])
+	for index, wasReached := int64(0), func() bool { return true }; wasReached(); index++ {
+		interrupted := restarted.Clone()
+		wasReached = failOperation(interrupted, index, syscall.EROFS)
+		_, _ = openJournal(interrupted)
+		for seed := range uint64(20) {
+			assertRecovered(t, interrupted.CloneAfterPowerLoss(rand.NewPCG(seed, 0)), allowed)
+		}
+	}
+}
+
 func TestCrashDuringRecovery(t *testing.T) {
 	for seed := range uint64(30) {
 		random, original := rand.New(rand.NewPCG(seed, 0)), memdisk.New()

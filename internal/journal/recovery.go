@@ -308,8 +308,30 @@ func (r *recovery) listCandidateIDs(endID ID) []ID {
 	return ids
 }
 
+// rewriteUnprovenFrames writes the frames that are not known to be durable again, in place. After a failed fdatasync
+// their pages count as clean, and the next segment's start makes their retirements final.
+func (r *recovery) rewriteUnprovenFrames() error {
+	for _, scanned := range r.frames {
+		if scanned.kind != frameGroup || scanned.number <= r.durableNumber {
+			continue
+		}
+		data := make([]byte, scanned.endOffset-scanned.gapOffset)
+		_, err := scanned.segment.file.ReadAt(data, scanned.gapOffset)
+		if err == nil {
+			_, err = scanned.segment.file.WriteAt(data, scanned.gapOffset)
+		}
+		if err != nil && !errors.Is(classifyWriteError(err), ErrFull) && !errors.Is(err, io.EOF) {
+			return err
+		}
+	}
+	return nil
+}
+
 // resumeWriting makes the recovered state durable and starts a new segment.
 func (r *recovery) resumeWriting(rewrittenIDs []ID) error {
+	if err := r.rewriteUnprovenFrames(); err != nil {
+		return err
+	}
 	if err := r.syncFiles(r.segments[r.firstScanned:], true); err != nil {
 		return err
 	}
