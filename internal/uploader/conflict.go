@@ -116,9 +116,11 @@ func (u *upload) planRace(r *replica.Reconciliation, queue []*record.Change, isR
 // the other a conflict copy.
 func (u *upload) planConflict(r *replica.Reconciliation, queue []*record.Change, entry *record.Entry, race merge.Race) (step, error) {
 	first, local, head := queue[0].GetFile(), getLastVersion(queue), namespace.LocateVersion(entry)
-	// Only an old copy of the disk can lack a save that the same device made at this site.
-	isFromOldDisk := r.WasReplayed(queue[len(queue)-1].Id) && namespace.IsSameAuthor(namespace.GetAuthor(local), namespace.GetAuthor(head))
-	mayWin := !isFromOldDisk && !first.IsConflictCopy && first.RebaseCount < maxRebaseCount
+	// Only an old copy of the disk can lack a save that the same device made at this site, and its own saves may
+	// have been stored, replaced and collected.
+	hasSameAuthor := namespace.IsSameAuthor(namespace.GetAuthor(local), namespace.GetAuthor(head))
+	mayBeOutdated := r.WasReplayed(queue[0].Id) && (hasSameAuthor || u.isHistoryIncomplete)
+	mayWin := !mayBeOutdated && !first.IsConflictCopy && first.RebaseCount < maxRebaseCount
 	winningSide, winner, loser := merge.Remote, head, local
 	if head.IsTombstone || mayWin && race.IsLocalLater {
 		winningSide, winner, loser = merge.Local, local, head

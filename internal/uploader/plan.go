@@ -17,6 +17,8 @@ type upload struct {
 	runContext context.Context
 	// lastVerifiedID is the last change of a queue whose saves the key's stored versions are known not to hold, or 0.
 	lastVerifiedID uint64
+	// isHistoryIncomplete is set if that search ended before the queue's base, as when the collector has deleted versions.
+	isHistoryIncomplete bool
 	// hasCopyFailed is set once the source of a copy was missing, after which the cache supplies it.
 	hasCopyFailed bool
 	// isEmbedded is set if the task of another name only builds the put. Its changes can be retired meanwhile.
@@ -120,7 +122,7 @@ func (u *upload) planPut(r *replica.Reconciliation, queue []*record.Change, read
 				return next, err
 			}
 		}
-		changes = u.selectPrefix(queue, readyCount, false, entry)
+		changes = u.selectPrefix(queue, readyCount, u.awaitsOwnTombstone(r, queue, readyCount), entry)
 	}
 	switch {
 	case len(changes) == 0 && blocker != nil:

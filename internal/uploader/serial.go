@@ -98,6 +98,18 @@ func mayAwaitChangeFrom(r *replica.Reconciliation, change *record.Change, firstI
 	return canReach(change, hasLaterPrerequisite, func(dependent *record.Change) []*record.Change { return listRequired(r, dependent) })
 }
 
+// awaitsOwnTombstone reports whether a prerequisite of queue[index] waits for the tombstone before it, which then
+// has to be stored without its replacement.
+func (u *upload) awaitsOwnTombstone(r *replica.Reconciliation, queue []*record.Change, index int) bool {
+	if index == 0 || !isTombstone(queue[index-1]) || !u.scheduler.isBlocking(queue[:index]) {
+		return false
+	}
+	isOwnTombstone := func(change *record.Change) bool { return change == queue[index-1] }
+	return slices.ContainsFunc(listPendingPrerequisites(r, queue[index:index+1]), func(prerequisite *record.Change) bool {
+		return canReach(prerequisite, isOwnTombstone, func(change *record.Change) []*record.Change { return u.listAwaited(r, change) })
+	})
+}
+
 // listRequired returns the prerequisites of change, and the changes of its name that are stored before or with it.
 func listRequired(r *replica.Reconciliation, change *record.Change) []*record.Change {
 	required := listPendingPrerequisites(r, []*record.Change{change})

@@ -17,7 +17,7 @@ const maxVerifiedVersions = 1024
 // for saves of queue whose put committed without this gateway learning of it. It retires those.
 func (u *upload) verifyNotStored(queue []*record.Change, entry *record.Entry) error {
 	first := queue[0].GetFile()
-	versionCount := 0
+	versionCount, hasReachedBase := 0, false
 	for stored, err := range history.ReadEntries(u.runContext, u.config.Runtime, u.config.Store, u.task.key, entry.VersionId) {
 		if errors.Is(err, record.ErrCorrupt) {
 			continue
@@ -35,10 +35,12 @@ func (u *upload) verifyNotStored(queue []*record.Change, entry *record.Entry) er
 			}
 		}
 		versionCount++
-		if header.ParentSaveId == first.BaseSaveId || header.Generation <= first.SeenGeneration+1 || versionCount == maxVerifiedVersions {
+		hasReachedBase = header.ParentSaveId == first.BaseSaveId || header.Generation <= first.SeenGeneration+1
+		if hasReachedBase || versionCount == maxVerifiedVersions {
 			break
 		}
 	}
+	u.isHistoryIncomplete = !hasReachedBase
 	u.lastVerifiedID = queue[len(queue)-1].Id
 	return nil
 }

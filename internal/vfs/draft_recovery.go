@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
@@ -92,9 +93,25 @@ func (v *Volume) recoverSave(save interruptedSave) error {
 			return t.restoreDeleted(save.draft)
 		}
 		t.isRecovery = true
-		_, err := t.saveFile(save.draft)
-		return err
+		return t.recoverDraft(save.draft)
 	})
+}
+
+// recoverDraft saves draft, or makes it a conflict copy if another edit has taken its name since it was flushed.
+func (t *transaction) recoverDraft(draft *record.Draft) error {
+	directoryID, version := t.ResolveDirectoryID(draft.DirectoryId), namespace.CopyVersion(draft.Version)
+	shown, err := t.Lookup(namespace.NewKey(directoryID, version.Name))
+	if err != nil {
+		return err
+	}
+	hasOtherEdit := namespace.IsLive(shown.Version) && !t.volume.haveSameData(shown.Version, draft.Base) && !t.volume.haveSameData(shown.Version, version)
+	if hasOtherEdit && draft.IsDataModified && shown.Version.SaveTime > version.SaveTime && !namespace.IsEphemeral(version.Name) {
+		version.Site = t.volume.config.Replica.Site()
+		_, err = t.AddConflictCopy(directoryID, version)
+	} else {
+		_, err = t.saveFile(draft)
+	}
+	return err
 }
 
 func (v *Volume) retryRecovery(_ context.Context, save interruptedSave) (isDone bool) {
