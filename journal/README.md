@@ -39,6 +39,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Sharing a link fairly](fair-scheduling.md)
 - [No request waits on a dead path](dead-paths.md)
 - [Large files across both links at once](cut-through.md)
+- [Small files as differences](small-deltas.md)
 - [Delta upload and bulk transfer](delta-upload.md)
 - [Sending packs before the uploader asks for them](streaming.md)
 - [Stall detection in the S3 client](s3-client.md)

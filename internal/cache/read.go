@@ -299,3 +299,17 @@ func (c *Cache) visitStoredRanges(content *record.Content, visit func(stored *re
 	}
 	return nil
 }
+
+// ReadCached returns all of content, or nil if that needs the store.
+func (c *Cache) ReadCached(ctx context.Context, content *record.Content) []byte {
+	if !c.IsCached(content) {
+		return nil
+	}
+	ctx, cancel := c.config.Runtime.WithCancel(ctx)
+	cancel() // A chunk that is evicted meanwhile is not waited for.
+	data := make([]byte, content.Size)
+	if count, _ := c.ReadAt(ctx, content, data, 0); count < len(data) {
+		return nil
+	}
+	return data
+}

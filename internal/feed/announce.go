@@ -33,16 +33,16 @@ type RelayClient interface {
 type PushHandler struct {
 	Expect func(pack *feedpb.Pack) (release func())
 	Accept func(object []byte, chunks []*record.Chunk) error
-	// AcceptEntryObject is like ClientConfig.OnEntryObject.
-	AcceptEntryObject func(object []byte)
+	// AcceptEntry receives an entry object or its delta.
+	AcceptEntry func(entry *feedpb.Delivery)
 }
 
 // Relays is a sequencer's access to the relays.
 type Relays interface {
 	// PushPack has the relay of destination push pack, which the gateway of source is uploading.
 	PushPack(ctx context.Context, pack *feedpb.Pack, source, destination *feedpb.Route) error
-	// PushEntryObject has the relay of destination push object, with the priority of ctx.
-	PushEntryObject(ctx context.Context, object []byte, destination *feedpb.Route) error
+	// PushEntry has the relay of destination push an entry object or its delta, with the priority of ctx.
+	PushEntry(ctx context.Context, entry *feedpb.Delivery, destination *feedpb.Route) error
 	// WaitForPack returns nil only once the pack, which the gateway of source is uploading, is in the store.
 	WaitForPack(ctx context.Context, packID []byte, source *feedpb.Route) error
 }
@@ -115,7 +115,7 @@ func (s *Sequencer) startPackPush(ctx context.Context, pack *feedpb.Pack, source
 }
 
 func (c *Client) receivePushes(ctx context.Context) error {
-	return c.config.Relays.ReceivePushes(ctx, PushHandler{c.expectPack, c.config.Packs.AcceptPack, c.acceptEntryObject})
+	return c.config.Relays.ReceivePushes(ctx, PushHandler{c.expectPack, c.config.Packs.AcceptPack, c.acceptEntry})
 }
 
 func (c *Client) expectPack(pack *feedpb.Pack) (release func()) {

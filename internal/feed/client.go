@@ -49,6 +49,8 @@ type ClientConfig struct {
 	// OnEntryObject, if set, receives the entry objects that a sequencer pushes. Their puts may yet
 	// fail, so only their content, which is addressed by hash, may be used.
 	OnEntryObject func(object []byte)
+	// ReadCached, if set, returns the bytes of stored content, or nil if they are not all cached.
+	ReadCached func(context.Context, *record.Content) []byte
 	// Packs receives the packs that Relays push, if both are set.
 	Relays RelayClient
 	Packs  PackReceiver
@@ -66,6 +68,8 @@ type Client struct {
 	follower  *follower
 	publisher *publisher
 	counters  clientCounters
+
+	isEncodingDelta atomic.Bool
 
 	// progress is broadcast when batches are applied, a commit fails or a session changes state.
 	progress *platform.Signal

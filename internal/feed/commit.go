@@ -50,6 +50,7 @@ func (c *Client) CommitChain(ctx context.Context, puts ...EntryPut) (decidedCoun
 			return 0, err
 		}
 		pending.headers = append(pending.headers, header)
+		pending.deltas = append(pending.deltas, c.encodeDelta(ctx, put, header))
 		c.markDirectoryUsed(put)
 	}
 	if err := c.commitEarly(ctx, pending); err != nil {
@@ -64,7 +65,7 @@ func (c *Client) CommitChain(ctx context.Context, puts ...EntryPut) (decidedCoun
 			if err := c.commitDirectly(ctx, pending, s == nil && delegationCount < maxDelegations); err != nil {
 				return pending.decidedCount, err
 			}
-		} else if isSessionAtFault := c.delegateCommit(ctx, s, pending); !isSessionAtFault {
+		} else if isSessionAtFault := c.delegateCommit(ctx, s, pending); !isSessionAtFault && !pending.dropDeltas() {
 			delegationCount = maxDelegations
 		}
 	}
@@ -76,6 +77,7 @@ type chain struct {
 	index        Index
 	puts         []EntryPut
 	headers      []*record.EntryHeader
+	deltas       [][]byte // Nil for a put that is sent whole.
 	decidedCount int
 	hasLost      bool
 	err          error
@@ -151,7 +153,11 @@ func (c *Client) AnnounceIntent(intent *record.Intent) {
 func (c *Client) newCommit(pending *chain) *feedpb.Commit {
 	commit := &feedpb.Commit{Position: c.config.State.Position()}
 	for index, put := range pending.getRemaining() {
-		commit.Puts = append(commit.Puts, &feedpb.Put{Intent: put.Intent, Object: put.Object, CopiedContents: put.CopiedContents})
+		message := &feedpb.Put{Intent: put.Intent, Delta: pending.deltas[pending.decidedCount+index], CopiedContents: put.CopiedContents}
+		if message.Delta == nil {
+			message.Object = put.Object
+		}
+		commit.Puts = append(commit.Puts, message)
 		Trace(c.logger, StageSent, pending.headers[pending.decidedCount+index].Head.SaveId)
 	}
 	return commit

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sitefs/internal/delta"
 	"sitefs/internal/feed/feedpb"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
@@ -76,11 +77,16 @@ func (s *Sequencer) receiveCommits(ctx context.Context, p *peer, gateway *stream
 		var puts []EntryPut
 		for _, put := range commit.Puts {
 			puts = append(puts, EntryPut{
-				Intent: put.Intent, Key: getIntentKey(put.Intent).ObjectKey(), Object: put.Object,
+				Intent: put.Intent, Key: getIntentKey(put.Intent).ObjectKey(), Object: put.Object, delta: put.Delta,
 				CopiedContents: put.CopiedContents, PendingPackIDs: put.PendingPackIds, IsBackground: commit.IsBackground,
 			})
 		}
 		sizeBytes := int64(minCommitBytes + sumObjectBytes(puts))
+		for _, put := range puts {
+			if len(put.delta) > 0 {
+				sizeBytes += delta.MaxContentBytes
+			}
+		}
 		activeBytes.Add(sizeBytes)
 		s.runtime.Go(func() {
 			if err := s.executeCommit(ctx, p, puts, commit.Position); err != nil && ctx.Err() == nil && commit.Id != 0 {
@@ -101,16 +107,22 @@ func (s *Sequencer) receiveCommits(ctx context.Context, p *peer, gateway *stream
 // gateway learns of success from the feed.
 func (s *Sequencer) executeCommit(ctx context.Context, p *peer, puts []EntryPut, senderPosition uint64) error {
 	headers, intents := make([]*record.EntryHeader, len(puts)), make([]*record.Intent, len(puts))
-	for index, put := range puts {
+	commitCtx, cancel := s.runtime.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	for index := range puts {
+		put := &puts[index]
 		var err error
+		if len(put.delta) > 0 {
+			if put.Object, err = s.decodeDelta(commitCtx, put.delta); err != nil {
+				return err
+			}
+		}
 		if headers[index], err = put.decodeHeader(); err != nil {
 			return err
 		}
 		intents[index] = put.Intent
 		Trace(s.logger, StageReceived, headers[index].Head.SaveId)
 	}
-	commitCtx, cancel := s.runtime.WithTimeout(ctx, commitTimeout)
-	defer cancel()
 	if err := s.appender.waitForCapacity(commitCtx); err != nil {
 		return err
 	}

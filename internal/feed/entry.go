@@ -33,6 +33,9 @@ type EntryPut struct {
 	WaitForPacks   func(context.Context) error
 	// IsBackground marks part of a backlog, which must not delay new saves.
 	IsBackground bool
+
+	// delta is what a sequencer has received instead of Object.
+	delta []byte
 }
 
 func getIntentKey(intent *record.Intent) namespace.Key {

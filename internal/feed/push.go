@@ -4,6 +4,8 @@ import (
 	"context"
 	"path"
 
+	"google.golang.org/protobuf/proto"
+
 	"sitefs/internal/feed/feedpb"
 	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
@@ -20,8 +22,7 @@ const (
 // pushObject sends the object of put, which arrived from origin, to the other gateways
 // that use its file. That need not wait for the put, because content is addressed by hash.
 func (s *Sequencer) pushObject(ctx context.Context, origin *peer, put EntryPut, header *record.EntryHeader) {
-	sizeBytes := len(put.Object)
-	if sizeBytes > maxPushedObjectBytes {
+	if len(put.Object) > maxPushedObjectBytes {
 		return
 	}
 	keyInterest, directoryInterest := hashInterest(put.Key), hashInterest(path.Dir(put.Key))
@@ -38,23 +39,27 @@ func (s *Sequencer) pushObject(ctx context.Context, origin *peer, put EntryPut, 
 		if p == origin || p.streams[objectStream] == nil || !usesKey && !usesDirectory {
 			continue
 		}
-		if p.pushBytes+sizeBytes > limitBytes {
+		delivery := &feedpb.Delivery{EntryObject: put.Object}
+		if usesKey && len(put.delta) > 0 {
+			delivery = &feedpb.Delivery{EntryDelta: put.delta}
+		}
+		if p.pushBytes+proto.Size(delivery) > limitBytes {
 			s.counters.droppedPushes.Add(1)
 			continue
 		}
-		p.pushBytes += sizeBytes
-		s.startPush(ctx, p, put.Object)
+		s.startPush(ctx, p, delivery)
 	}
 }
 
-// startPush sends object, whose size the caller has added to p.pushBytes. The caller holds mu.
-func (s *Sequencer) startPush(ctx context.Context, p *peer, object []byte) {
-	sizeBytes := len(object)
+// startPush requires mu.
+func (s *Sequencer) startPush(ctx context.Context, p *peer, delivery *feedpb.Delivery) {
+	sizeBytes := proto.Size(delivery)
+	p.pushBytes += sizeBytes
 	gateway, route := p.streams[objectStream], p.route
 	s.runtime.Go(func() {
 		// The gateway's relay schedules its downlink, and relays add capacity.
-		isRelayed := s.relays != nil && route != nil && s.relays.PushEntryObject(ctx, object, route) == nil
-		if isRelayed || gateway.send(ctx, &feedpb.Delivery{EntryObject: object}) == nil {
+		isRelayed := s.relays != nil && route != nil && s.relays.PushEntry(ctx, delivery, route) == nil
+		if isRelayed || gateway.send(ctx, delivery) == nil {
 			s.counters.pushedObjects.Add(1)
 			s.counters.pushedBytes.Add(uint64(sizeBytes))
 		}
@@ -64,12 +69,16 @@ func (s *Sequencer) startPush(ctx context.Context, p *peer, object []byte) {
 	})
 }
 
-func (c *Client) acceptEntryObject(object []byte) {
+func (c *Client) acceptEntry(delivery *feedpb.Delivery) {
+	object := delivery.GetEntryObject()
+	if len(delivery.GetEntryDelta()) > 0 {
+		object = c.decodePushedDelta(context.Background(), delivery.EntryDelta)
+	}
 	if len(object) == 0 || c.config.OnEntryObject == nil {
 		return
 	}
 	c.counters.pushedObjects.Add(1)
-	c.counters.pushedBytes.Add(uint64(len(object)))
+	c.counters.pushedBytes.Add(uint64(proto.Size(delivery)))
 	c.config.OnEntryObject(object)
 	if isTracing(c.logger) {
 		header, _, _ := record.DecodeEntryHeader(object) // OnEntryObject has reported an error.

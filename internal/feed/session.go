@@ -177,7 +177,7 @@ func (c *Client) receiveDeliveries(s *session) error {
 		if err := s.streams[objectStream].receive(delivery); err != nil {
 			return err
 		}
-		c.acceptEntryObject(delivery.EntryObject)
+		c.acceptEntry(delivery)
 		if delivery.RenamedPack != nil {
 			c.chargePack(delivery.RenamedPack, true)
 		}

@@ -21,39 +21,39 @@ const peerRequestTimeout = 30 * time.Second
 // PushPack implements feed.Relays.
 func (s *Server) PushPack(ctx context.Context, pack *feedpb.Pack, source, destination *feedpb.Route) error {
 	order := &relaypb.PushOrder{SubscriptionId: destination.SubscriptionId, Pack: pack, Source: source}
-	_, err := s.callPeer(ctx, destination, &relaypb.PeerRequest{Kind: &relaypb.PeerRequest_Push{Push: order}}, nil)
+	_, err := s.callPeer(ctx, destination, &relaypb.PeerRequest{Kind: &relaypb.PeerRequest_Push{Push: order}})
 	return err
 }
 
-// PushEntryObject implements feed.Relays.
-func (s *Server) PushEntryObject(ctx context.Context, object []byte, destination *feedpb.Route) error {
-	order := &relaypb.PushOrder{SubscriptionId: destination.SubscriptionId, WorkBytes: priority.GetWorkBytes(ctx)}
-	_, err := s.callPeer(ctx, destination, &relaypb.PeerRequest{Kind: &relaypb.PeerRequest_Push{Push: order}}, object)
+// PushEntry implements feed.Relays.
+func (s *Server) PushEntry(ctx context.Context, entry *feedpb.Delivery, destination *feedpb.Route) error {
+	order := &relaypb.PushOrder{SubscriptionId: destination.SubscriptionId, Entry: entry, WorkBytes: priority.GetWorkBytes(ctx)}
+	_, err := s.callPeer(ctx, destination, &relaypb.PeerRequest{Kind: &relaypb.PeerRequest_Push{Push: order}})
 	return err
 }
 
 // WaitForPack implements feed.Relays.
 func (s *Server) WaitForPack(ctx context.Context, packID []byte, source *feedpb.Route) error {
-	_, err := s.callPeer(ctx, source, &relaypb.PeerRequest{Kind: &relaypb.PeerRequest_ConfirmPackId{ConfirmPackId: packID}}, nil)
+	_, err := s.callPeer(ctx, source, &relaypb.PeerRequest{Kind: &relaypb.PeerRequest_ConfirmPackId{ConfirmPackId: packID}})
 	return err
 }
 
 // callPeer executes request at the relay of route, which may be this one, and returns the body of the response.
-func (s *Server) callPeer(ctx context.Context, route *feedpb.Route, request *relaypb.PeerRequest, body []byte) ([]byte, error) {
+func (s *Server) callPeer(ctx context.Context, route *feedpb.Route, request *relaypb.PeerRequest) ([]byte, error) {
 	if route == nil {
 		return nil, errors.New("the gateway uses no relay")
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerRequestTimeout)
 	defer cancel()
 	if request.RelayId = route.RelayId; route.RelayId == s.id {
-		return s.executeForPeer(ctx, request, body)
+		return s.executeForPeer(ctx, request)
 	}
 	session, err := s.connectToPeer(ctx, route.Address)
 	if err != nil {
 		s.peerWarnings.Do(func() { s.Logger.Warn("cannot reach another relay; large files cross more slowly", "error", err) })
 		return nil, err
 	}
-	object, err := sendToRelay(ctx, session, servicePeer, request, body)
+	object, err := sendToRelay(ctx, session, servicePeer, request, nil)
 	return object.Body, err
 }
 
@@ -83,15 +83,14 @@ func (s *Server) closePeers() {
 
 func (s *Server) handlePeerRequest(stream *transport.Stream) error {
 	request := &relaypb.PeerRequest{}
-	body, err := receiveMessage(stream, request)
-	if err != nil {
+	if _, err := receiveMessage(stream, request); err != nil {
 		return err
 	}
-	body, err = s.executeForPeer(stream.Context(), request, body)
+	body, err := s.executeForPeer(stream.Context(), request)
 	return sendResponse(stream, objectstore.Object{Body: body}, err, 0)
 }
 
-func (s *Server) executeForPeer(ctx context.Context, request *relaypb.PeerRequest, body []byte) ([]byte, error) {
+func (s *Server) executeForPeer(ctx context.Context, request *relaypb.PeerRequest) ([]byte, error) {
 	if request.RelayId != s.id {
 		return nil, fmt.Errorf("relay ID is %016x, expected %016x", request.RelayId, s.id)
 	}
@@ -101,7 +100,7 @@ func (s *Server) executeForPeer(ctx context.Context, request *relaypb.PeerReques
 	case *relaypb.PeerRequest_ConfirmPackId:
 		return s.uploads.waitForPack(ctx, s.formatPackKey(kind.ConfirmPackId), false)
 	case *relaypb.PeerRequest_Push:
-		return nil, s.executePush(ctx, kind.Push, body)
+		return nil, s.executePush(ctx, kind.Push)
 	}
 	return nil, errors.New("the kind of the request is unknown")
 }

@@ -46,7 +46,7 @@ func (s *Server) handleSubscription(stream *transport.Stream) error {
 }
 
 // executePush sends the notice only once it has the pack, because the gateway's readers then wait for that.
-func (s *Server) executePush(ctx context.Context, order *relaypb.PushOrder, entryObject []byte) error {
+func (s *Server) executePush(ctx context.Context, order *relaypb.PushOrder) error {
 	s.mu.Lock()
 	target := s.subscribers[order.SubscriptionId]
 	s.mu.Unlock()
@@ -54,7 +54,7 @@ func (s *Server) executePush(ctx context.Context, order *relaypb.PushOrder, entr
 		return errors.New("the subscription has ended")
 	}
 	if len(order.Pack.GetChunks()) == 0 {
-		return sendMessage(priority.AddWork(target.stream.Context(), order.WorkBytes), target.stream, &relaypb.Push{}, entryObject)
+		return sendMessage(priority.AddWork(target.stream.Context(), order.WorkBytes), target.stream, &relaypb.Push{Entry: order.Entry}, nil)
 	}
 	body, err := s.waitForArrival(ctx, order)
 	if err != nil {
@@ -87,5 +87,5 @@ func (s *Server) waitForArrival(ctx context.Context, order *relaypb.PushOrder) (
 	if order.Pack.IsStored {
 		return nil, nil
 	}
-	return s.callPeer(ctx, order.Source, &relaypb.PeerRequest{Kind: &relaypb.PeerRequest_ReadPackId{ReadPackId: packID}}, nil)
+	return s.callPeer(ctx, order.Source, &relaypb.PeerRequest{Kind: &relaypb.PeerRequest_ReadPackId{ReadPackId: packID}})
 }

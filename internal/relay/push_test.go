@@ -36,7 +36,7 @@ func subscribeClient(t *testing.T, bucket objectstore.Store, address string) (ob
 				events <- string(object)
 				return nil
 			},
-			AcceptEntryObject: func(object []byte) { events <- string(object) },
+			AcceptEntry: func(entry *feedpb.Delivery) { events <- string(entry.EntryObject) },
 		}), context.Canceled)
 	})
 	require.Eventually(t, func() bool { return client.GetRoute() != nil }, time.Minute, time.Millisecond)
@@ -70,7 +70,7 @@ func TestPackIsPushedOnArrivalAndConfirmedOnlyOnceStored(t *testing.T) {
 					_, address = startRelay(t, bucket, testVolumeID)
 				}
 				_, destination, events := subscribeClient(t, bucket, address)
-				require.NoError(t, sequencer.PushEntryObject(t.Context(), []byte("entry"), destination))
+				require.NoError(t, sequencer.PushEntry(t.Context(), &feedpb.Delivery{EntryObject: []byte("entry")}, destination))
 				require.Equal(t, "entry", <-events)
 				pack := &feedpb.Pack{Chunks: []*record.Chunk{{PackId: testPackID}}}
 				requirePush := func() {

@@ -64,7 +64,7 @@ func (c *Client) subscribe(ctx context.Context, r *route, session *transport.Ses
 			continue
 		}
 		if len(push.Pack.GetChunks()) == 0 {
-			handler.AcceptEntryObject(body)
+			handler.AcceptEntry(push.Entry)
 			continue
 		}
 		packID := string(push.Pack.Chunks[0].PackId)

@@ -176,7 +176,7 @@ func (s *Site) openSynchronization() {
 			c.Logger.Warn("pushed content was not cached", "error", err)
 		}
 	}
-	c.Feed.Packs = s.Cache
+	c.Feed.Packs, c.Feed.ReadCached = s.Cache, s.Cache.ReadCached
 	s.Feed = feed.NewClient(c.Feed)
 	c.Maintenance.Runtime, c.Maintenance.Logger, c.Maintenance.Site = c.Runtime, c.Logger, c.Name
 	c.Maintenance.Index, c.Maintenance.Feed, c.Maintenance.Store = s.Index, s.Feed, s.Store

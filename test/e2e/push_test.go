@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cloudsoda/go-smb2"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"sitefs/internal/testbed/cluster"
@@ -33,4 +35,29 @@ func TestLargeFileReachesAnotherSiteOnceAndWhileItIsWritten(t *testing.T) {
 	require.NoError(t, workload.WaitForContent(ctx, reader, "model.pln", content, time.Minute))
 	require.Less(t, getReceivedBytes(1), int64(sizeBytes*3/2))
 	require.Less(t, getReceivedBytes(2), int64(sizeBytes/8), "a site that does not work in the directory")
+}
+
+func TestSmallEditCrossesBothLinksAsADelta(t *testing.T) {
+	t.Parallel()
+	const sizeBytes = 600_000
+	ctx := t.Context()
+	running := clustertest.Launch(t, cluster.Options{BinaryDirectory: binaryDirectory, SiteCount: 2, StoreNodeCount: 1})
+	writer, reader := running.NewClient(0), running.NewClient(1)
+	for _, style := range workload.ListSaveStyles() {
+		path, content := "plan"+style.Extension(), workload.NewVersion(sizeBytes).GenerateContent()
+		measureSave := func() (sentBytes, receivedBytes int64) {
+			sentBytes, receivedBytes = running.GetLink(0).Counters().SentBytes, running.GetLink(1).Counters().ReceivedBytes
+			content = slices.Insert(content, sizeBytes/3, workload.NewVersion(sizeBytes/100).GenerateContent()...)
+			require.NoError(t, workload.Write(ctx, writer, path, style, content))
+			require.NoError(t, workload.WaitForContent(ctx, reader, path, content, time.Minute))
+			return running.GetLink(0).Counters().SentBytes - sentBytes, running.GetLink(1).Counters().ReceivedBytes - receivedBytes
+		}
+		measureSave()
+		// The reader's interest in the file reaches the sequencer before this directory does.
+		require.NoError(t, workload.CreateDirectories(ctx, reader, string(style)))
+		require.NoError(t, workload.WaitForSize(ctx, writer, string(style), 0, time.Minute))
+		sentBytes, receivedBytes := measureSave()
+		t.Logf("%s: %d bytes sent, %d received", style, sentBytes, receivedBytes)
+		assert.Less(t, max(sentBytes, receivedBytes), int64(sizeBytes/10), style)
+	}
 }

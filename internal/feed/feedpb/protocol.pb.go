@@ -538,8 +538,10 @@ type Put struct {
 	CopiedContents []*record.Content `protobuf:"bytes,3,rep,name=copied_contents,json=copiedContents,proto3" json:"copied_contents,omitempty"`
 	// Packs that object names, and that may not be stored yet. They were sent to the gateway's relay.
 	PendingPackIds [][]byte `protobuf:"bytes,4,rep,name=pending_pack_ids,json=pendingPackIds,proto3" json:"pending_pack_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set instead of object. See package delta.
+	Delta         []byte `protobuf:"bytes,5,opt,name=delta,proto3" json:"delta,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Put) Reset() {
@@ -600,6 +602,13 @@ func (x *Put) GetPendingPackIds() [][]byte {
 	return nil
 }
 
+func (x *Put) GetDelta() []byte {
+	if x != nil {
+		return x.Delta
+	}
+	return nil
+}
+
 // Delivery is a message from the sequencer on the object stream.
 type Delivery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -608,7 +617,9 @@ type Delivery struct {
 	// A Commit that the sequencer gave up. Its puts may or may not have happened.
 	FailedCommitId uint64 `protobuf:"fixed64,2,opt,name=failed_commit_id,json=failedCommitId,proto3" json:"failed_commit_id,omitempty"`
 	// A pack that was pushed when its file had another name.
-	RenamedPack   *Pack `protobuf:"bytes,3,opt,name=renamed_pack,json=renamedPack,proto3" json:"renamed_pack,omitempty"`
+	RenamedPack *Pack `protobuf:"bytes,3,opt,name=renamed_pack,json=renamedPack,proto3" json:"renamed_pack,omitempty"`
+	// Set instead of entry_object.
+	EntryDelta    []byte `protobuf:"bytes,4,opt,name=entry_delta,json=entryDelta,proto3" json:"entry_delta,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +675,13 @@ func (x *Delivery) GetRenamedPack() *Pack {
 	return nil
 }
 
+func (x *Delivery) GetEntryDelta() []byte {
+	if x != nil {
+		return x.EntryDelta
+	}
+	return nil
+}
+
 var File_protocol_proto protoreflect.FileDescriptor
 
 const file_protocol_proto_rawDesc = "" +
@@ -714,16 +732,19 @@ const file_protocol_proto_rawDesc = "" +
 	"\x04puts\x18\x02 \x03(\v2\x10.sitefs.feed.PutR\x04puts\x12\x1a\n" +
 	"\bposition\x18\n" +
 	" \x01(\x04R\bposition\x12#\n" +
-	"\ris_background\x18\x03 \x01(\bR\fisBackground\"\xb7\x01\n" +
+	"\ris_background\x18\x03 \x01(\bR\fisBackground\"\xcd\x01\n" +
 	"\x03Put\x12-\n" +
 	"\x06intent\x18\x01 \x01(\v2\x15.sitefs.record.IntentR\x06intent\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\fR\x06object\x12?\n" +
 	"\x0fcopied_contents\x18\x03 \x03(\v2\x16.sitefs.record.ContentR\x0ecopiedContents\x12(\n" +
-	"\x10pending_pack_ids\x18\x04 \x03(\fR\x0ependingPackIds\"\x8d\x01\n" +
+	"\x10pending_pack_ids\x18\x04 \x03(\fR\x0ependingPackIds\x12\x14\n" +
+	"\x05delta\x18\x05 \x01(\fR\x05delta\"\xae\x01\n" +
 	"\bDelivery\x12!\n" +
 	"\fentry_object\x18\x01 \x01(\fR\ventryObject\x12(\n" +
 	"\x10failed_commit_id\x18\x02 \x01(\x06R\x0efailedCommitId\x124\n" +
-	"\frenamed_pack\x18\x03 \x01(\v2\x11.sitefs.feed.PackR\vrenamedPackB\x1dZ\x1bsitefs/internal/feed/feedpbb\x06proto3"
+	"\frenamed_pack\x18\x03 \x01(\v2\x11.sitefs.feed.PackR\vrenamedPack\x12\x1f\n" +
+	"\ventry_delta\x18\x04 \x01(\fR\n" +
+	"entryDeltaB\x1dZ\x1bsitefs/internal/feed/feedpbb\x06proto3"
 
 var (
 	file_protocol_proto_rawDescOnce sync.Once

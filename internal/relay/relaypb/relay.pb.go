@@ -308,11 +308,12 @@ func (x *Subscription) GetVolumeId() uint64 {
 }
 
 // Push is a relay's message on that stream. One has the route. Each pack has two: a notice, and one
-// that the pack's bytes follow. An entry object follows an empty one.
+// that the pack's bytes follow.
 type Push struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Route         *feedpb.Route          `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
 	Pack          *feedpb.Pack           `protobuf:"bytes,2,opt,name=pack,proto3" json:"pack,omitempty"`
+	Entry         *feedpb.Delivery       `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +358,13 @@ func (x *Push) GetRoute() *feedpb.Route {
 func (x *Push) GetPack() *feedpb.Pack {
 	if x != nil {
 		return x.Pack
+	}
+	return nil
+}
+
+func (x *Push) GetEntry() *feedpb.Delivery {
+	if x != nil {
+		return x.Entry
 	}
 	return nil
 }
@@ -471,14 +479,15 @@ func (*PeerRequest_ConfirmPackId) isPeerRequest_Kind() {}
 
 func (*PeerRequest_Push) isPeerRequest_Kind() {}
 
-// PushOrder asks a relay to push a pack, or the entry object that follows the request, to one of its gateways.
+// PushOrder asks a relay to push a pack or an entry to one of its gateways.
 type PushOrder struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	SubscriptionId uint64                 `protobuf:"fixed64,1,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
 	Pack           *feedpb.Pack           `protobuf:"bytes,2,opt,name=pack,proto3" json:"pack,omitempty"`
 	Source         *feedpb.Route          `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
-	// Of an entry object.
-	WorkBytes     int64 `protobuf:"varint,4,opt,name=work_bytes,json=workBytes,proto3" json:"work_bytes,omitempty"`
+	// Of entry.
+	WorkBytes     int64            `protobuf:"varint,4,opt,name=work_bytes,json=workBytes,proto3" json:"work_bytes,omitempty"`
+	Entry         *feedpb.Delivery `protobuf:"bytes,5,opt,name=entry,proto3" json:"entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +550,13 @@ func (x *PushOrder) GetWorkBytes() int64 {
 	return 0
 }
 
+func (x *PushOrder) GetEntry() *feedpb.Delivery {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
 var File_relay_proto protoreflect.FileDescriptor
 
 const file_relay_proto_rawDesc = "" +
@@ -571,23 +587,25 @@ const file_relay_proto_rawDesc = "" +
 	"\x1aSTATUS_PRECONDITION_FAILED\x10\x03\x12\x13\n" +
 	"\x0fSTATUS_DECLINED\x10\x04\"+\n" +
 	"\fSubscription\x12\x1b\n" +
-	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\"W\n" +
+	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\"\x84\x01\n" +
 	"\x04Push\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.sitefs.feed.RouteR\x05route\x12%\n" +
-	"\x04pack\x18\x02 \x01(\v2\x11.sitefs.feed.PackR\x04pack\"\xad\x01\n" +
+	"\x04pack\x18\x02 \x01(\v2\x11.sitefs.feed.PackR\x04pack\x12+\n" +
+	"\x05entry\x18\x03 \x01(\v2\x15.sitefs.feed.DeliveryR\x05entry\"\xad\x01\n" +
 	"\vPeerRequest\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\x06R\arelayId\x12\"\n" +
 	"\fread_pack_id\x18\x02 \x01(\fH\x00R\n" +
 	"readPackId\x12(\n" +
 	"\x0fconfirm_pack_id\x18\x03 \x01(\fH\x00R\rconfirmPackId\x12-\n" +
 	"\x04push\x18\x04 \x01(\v2\x17.sitefs.relay.PushOrderH\x00R\x04pushB\x06\n" +
-	"\x04kind\"\xa6\x01\n" +
+	"\x04kind\"\xd3\x01\n" +
 	"\tPushOrder\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x06R\x0esubscriptionId\x12%\n" +
 	"\x04pack\x18\x02 \x01(\v2\x11.sitefs.feed.PackR\x04pack\x12*\n" +
 	"\x06source\x18\x03 \x01(\v2\x12.sitefs.feed.RouteR\x06source\x12\x1d\n" +
 	"\n" +
-	"work_bytes\x18\x04 \x01(\x03R\tworkBytesB\x1fZ\x1dsitefs/internal/relay/relaypbb\x06proto3"
+	"work_bytes\x18\x04 \x01(\x03R\tworkBytes\x12+\n" +
+	"\x05entry\x18\x05 \x01(\v2\x15.sitefs.feed.DeliveryR\x05entryB\x1fZ\x1dsitefs/internal/relay/relaypbb\x06proto3"
 
 var (
 	file_relay_proto_rawDescOnce sync.Once
@@ -604,28 +622,31 @@ func file_relay_proto_rawDescGZIP() []byte {
 var file_relay_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_relay_proto_goTypes = []any{
-	(Response_Status)(0), // 0: sitefs.relay.Response.Status
-	(*Request)(nil),      // 1: sitefs.relay.Request
-	(*Response)(nil),     // 2: sitefs.relay.Response
-	(*Subscription)(nil), // 3: sitefs.relay.Subscription
-	(*Push)(nil),         // 4: sitefs.relay.Push
-	(*PeerRequest)(nil),  // 5: sitefs.relay.PeerRequest
-	(*PushOrder)(nil),    // 6: sitefs.relay.PushOrder
-	(*feedpb.Route)(nil), // 7: sitefs.feed.Route
-	(*feedpb.Pack)(nil),  // 8: sitefs.feed.Pack
+	(Response_Status)(0),    // 0: sitefs.relay.Response.Status
+	(*Request)(nil),         // 1: sitefs.relay.Request
+	(*Response)(nil),        // 2: sitefs.relay.Response
+	(*Subscription)(nil),    // 3: sitefs.relay.Subscription
+	(*Push)(nil),            // 4: sitefs.relay.Push
+	(*PeerRequest)(nil),     // 5: sitefs.relay.PeerRequest
+	(*PushOrder)(nil),       // 6: sitefs.relay.PushOrder
+	(*feedpb.Route)(nil),    // 7: sitefs.feed.Route
+	(*feedpb.Pack)(nil),     // 8: sitefs.feed.Pack
+	(*feedpb.Delivery)(nil), // 9: sitefs.feed.Delivery
 }
 var file_relay_proto_depIdxs = []int32{
 	0, // 0: sitefs.relay.Response.status:type_name -> sitefs.relay.Response.Status
 	7, // 1: sitefs.relay.Push.route:type_name -> sitefs.feed.Route
 	8, // 2: sitefs.relay.Push.pack:type_name -> sitefs.feed.Pack
-	6, // 3: sitefs.relay.PeerRequest.push:type_name -> sitefs.relay.PushOrder
-	8, // 4: sitefs.relay.PushOrder.pack:type_name -> sitefs.feed.Pack
-	7, // 5: sitefs.relay.PushOrder.source:type_name -> sitefs.feed.Route
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	9, // 3: sitefs.relay.Push.entry:type_name -> sitefs.feed.Delivery
+	6, // 4: sitefs.relay.PeerRequest.push:type_name -> sitefs.relay.PushOrder
+	8, // 5: sitefs.relay.PushOrder.pack:type_name -> sitefs.feed.Pack
+	7, // 6: sitefs.relay.PushOrder.source:type_name -> sitefs.feed.Route
+	9, // 7: sitefs.relay.PushOrder.entry:type_name -> sitefs.feed.Delivery
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_relay_proto_init() }

@@ -51,8 +51,10 @@ func (r relays) PushPack(ctx context.Context, pack *feedpb.Pack, _, destination 
 	return err
 }
 
-// PushEntryObject leaves the push to the sequencer's own connection.
-func (relays) PushEntryObject(context.Context, []byte, *feedpb.Route) error { return errUnavailable }
+// PushEntry leaves the push to the sequencer's own connection.
+func (relays) PushEntry(context.Context, *feedpb.Delivery, *feedpb.Route) error {
+	return errUnavailable
+}
 
 func (r relays) WaitForPack(ctx context.Context, packID []byte, _ *feedpb.Route) error {
 	_, err := r.readPack(ctx, packID)
