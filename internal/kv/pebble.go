@@ -205,6 +205,9 @@ func (r pebbleReader) Get(key []byte) ([]byte, error) {
 }
 
 func (r pebbleReader) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	if len(start) == 0 { // Pebble's checks under the race detector panic on an empty bound.
+		start = nil
+	}
 	iterator, err := r.reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {
 		return err
