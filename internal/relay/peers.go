@@ -15,8 +15,14 @@ import (
 	"sitefs/internal/transport"
 )
 
-// peerRequestTimeout covers the wait of a pack for a slow uplink.
-const peerRequestTimeout = 30 * time.Second
+const (
+	// peerRequestTimeout covers the wait of a pack for a slow uplink.
+	peerRequestTimeout = 30 * time.Second
+	peerConnectTimeout = time.Second
+	peerRetryInterval  = 20 * time.Second
+)
+
+var errPeerUnreachable = errors.New("the relay was recently unreachable")
 
 // PushPack implements feed.Relays.
 func (s *Server) PushPack(ctx context.Context, pack *feedpb.Pack, source, destination *feedpb.Route) error {
@@ -48,29 +54,57 @@ func (s *Server) callPeer(ctx context.Context, route *feedpb.Route, request *rel
 	if request.RelayId = route.RelayId; route.RelayId == s.id {
 		return s.executeForPeer(ctx, request)
 	}
-	session, err := s.connectToPeer(ctx, route.Address)
+	session, err := s.connectToPeer(ctx, route)
 	if err != nil {
-		s.peerWarnings.Do(func() { s.Logger.Warn("cannot reach another relay; large files cross more slowly", "error", err) })
 		return nil, err
 	}
 	object, err := sendToRelay(ctx, session, servicePeer, request, nil)
 	return object.Body, err
 }
 
-func (s *Server) connectToPeer(ctx context.Context, address string) (_ *transport.Session, err error) {
-	s.mu.Lock()
-	peer := s.peers[address]
-	if peer == nil {
-		if peer, err = transport.NewClient(address, s.Secret, bandwidth.Limits{}); err == nil {
-			peer.IsLocal = true
-			s.peers[address] = peer
-		}
-	}
-	s.mu.Unlock()
+// peer is another relay. Server.mu guards its fields.
+type peer struct {
+	*transport.Client
+	// The process with failedID was not reached at failureTime.
+	failedID    uint64
+	failureTime time.Time
+}
+
+// connectToPeer fails at once after a recent failure, so that a firewall between relays does not delay every push.
+func (s *Server) connectToPeer(ctx context.Context, route *feedpb.Route) (*transport.Session, error) {
+	p, err := s.findPeer(route)
 	if err != nil {
 		return nil, err
 	}
-	return peer.Connect(ctx)
+	connectCtx, cancel := context.WithTimeout(ctx, peerConnectTimeout)
+	defer cancel()
+	session, err := p.Connect(connectCtx)
+	if err != nil && ctx.Err() == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		p.failedID, p.failureTime = route.RelayId, time.Now()
+		s.peerWarnings.Do(func() { s.Logger.Warn("cannot reach another relay; large files cross more slowly", "error", err) })
+	}
+	return session, err
+}
+
+func (s *Server) findPeer(route *feedpb.Route) (*peer, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p := s.peers[route.Address]
+	if p == nil {
+		client, err := transport.NewClient(route.Address, s.Secret, bandwidth.Limits{})
+		if err != nil {
+			return nil, err
+		}
+		client.IsLocal = true
+		p = &peer{Client: client}
+		s.peers[route.Address] = p
+	}
+	if p.failedID == route.RelayId && time.Since(p.failureTime) < peerRetryInterval {
+		return nil, errPeerUnreachable
+	}
+	return p, nil
 }
 
 func (s *Server) closePeers() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"testing"
 	"time"
@@ -102,4 +103,15 @@ func TestPackIsPushedOnArrivalAndConfirmedOnlyOnceStored(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestUnreachableRelayDelaysOnlyTheFirstPush(t *testing.T) {
+	t.Parallel()
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	sequencer, _ := startRelay(t, memstore.New(time.Now), testVolumeID)
+	route := &feedpb.Route{RelayId: 1, Address: silent.Addr().String()}
+	require.ErrorIs(t, sequencer.PushEntry(t.Context(), &feedpb.Delivery{}, route), context.DeadlineExceeded)
+	require.ErrorIs(t, sequencer.PushEntry(t.Context(), &feedpb.Delivery{}, route), errPeerUnreachable)
 }

@@ -66,7 +66,7 @@ type Server struct {
 	mu          sync.Mutex
 	subscribers map[uint64]*subscriber
 	// peers has the other relays, by address.
-	peers map[string]*transport.Client
+	peers map[string]*peer
 }
 
 // NewServer returns a Server.
@@ -74,7 +74,7 @@ func NewServer(config ServerConfig) *Server {
 	counter := objectstore.NewCounter(config.Bucket)
 	return &Server{
 		ServerConfig: config, Counter: counter, monitor: objectstore.NewMonitor(counter, platform.System{}), hedgeBudget: rate.NewLimiter(hedgeBudgetBytesPerSecond, hedgeBudgetBytes),
-		id: platform.NewID(platform.System{}), uploads: uploadTable{byKey: map[string]*upload{}}, subscribers: map[uint64]*subscriber{}, peers: map[string]*transport.Client{},
+		id: platform.NewID(platform.System{}), uploads: uploadTable{byKey: map[string]*upload{}}, subscribers: map[uint64]*subscriber{}, peers: map[string]*peer{},
 		peerWarnings: rate.Sometimes{Interval: time.Minute},
 	}
 }
