@@ -2,14 +2,10 @@ package cache
 
 import (
 	"context"
-	"time"
 
 	"sitefs/internal/cache/slab"
 	"sitefs/internal/platform"
 )
-
-// standbySyncInterval is long because no client waits for a standby's cache, and every save waits for its disk.
-const standbySyncInterval = 2 * time.Second
 
 // Items returns the cached chunks and manifests, for copying them to a Standby.
 func (c *Cache) Items() *slab.Store { return c.items }
@@ -40,7 +36,7 @@ func (s *Standby) MakeSpace(sizeBytes int64) {
 
 // Run evicts and syncs until ctx ends.
 func (s *Standby) Run(ctx context.Context) error {
-	for c := s.cache; c.waitForWork(ctx, &c.isSyncNeeded); _ = platform.Sleep(ctx, c.config.Runtime, standbySyncInterval) {
+	for c := s.cache; c.waitForWork(ctx, &c.isSyncNeeded); _ = platform.Sleep(ctx, c.config.Runtime, c.config.SyncInterval) {
 		if c.isEvictionDue.Swap(false) {
 			c.evictItems(2*c.config.MinFreeBytes, true)
 		}

@@ -106,8 +106,9 @@ type facts struct {
 	// diskStall is for how long the primary's disk has been in a sync that the standby's has finished.
 	diskStall     time.Duration
 	hasSyncFailed bool
-	// isStopping follows actionStop and actionAbort, and isAborted the latter.
-	isStopping, isAborted bool
+	// isStopping follows actionStop and actionAbort. hasResigned says that no further sync will succeed, so the
+	// end of the session must not make the standby stale.
+	isStopping, hasResigned bool
 }
 
 func (f facts) getRecordedTimeline() *pairpb.Timeline {
@@ -164,7 +165,7 @@ func decideAsPrimary(f facts) action {
 	isDiskFaulty := f.hasSyncFailed || f.diskStall >= diskStallTimeout
 	canStandbyTakeOver := f.self.UnprotectedReason == "" && f.storeSilence < storeTimeout
 	switch {
-	case f.isAborted:
+	case f.hasResigned:
 		return actionNone
 	case f.isSuperseded(), f.hasFailed, isDiskFaulty && canStandbyTakeOver:
 		return actionAbort

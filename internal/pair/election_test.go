@@ -71,6 +71,7 @@ func TestDecideAction(t *testing.T) {
 		{"record names a successor", actionAbort, []change{peerDown, setRecord(secondHistory, 0)}},
 		{"peer announces that it has taken over", actionAbort, []change{storeDown, setPeerRole(RolePrimary), func(f *facts) { f.peer.Copy.History = secondHistory }}},
 		{"primary is stopping", actionStop, []change{leave}},
+		{"its site has closed the session", actionNone, []change{peerDown, setRecord(firstHistory, 0), func(f *facts) { f.hasResigned = true }}},
 		{"standby asks for a handover", actionStop, []change{func(f *facts) { f.peer.RequestsHandover = true }}},
 		{"the same while it is behind", actionNone, []change{func(f *facts) { f.peer.RequestsHandover, f.self.UnprotectedReason = true, "behind" }}},
 		{"primary's disk stalls", actionAbort, []change{func(f *facts) { f.diskStall = diskStallTimeout }}},

@@ -88,7 +88,8 @@ func outranks(member, peer *pairpb.Announcement) bool {
 		compareBooleans(own.Standing == standingSole, other.Standing == standingSole),
 		compareBooleans(!own.IsDrained, !other.IsDrained),
 		compareBooleans(!own.IsIndexBehind, !other.IsIndexBehind),
-		compareBooleans(own.IsContinuous, other.IsContinuous), // The primary has just failed or handed over.
+		compareBooleans(own.IsContinuous, other.IsContinuous),                                                         // The primary has just failed or handed over.
+		compareBooleans(getTimeline(own).GetMember() == member.Member, getTimeline(other).GetMember() == peer.Member), // Its cache is newer.
 		cmp.Compare(peer.Member, member.Member),
 	) > 0
 }

@@ -235,7 +235,7 @@ func (m *Member) gatherFacts() facts {
 	}
 	if a := m.activity; a != nil {
 		f.isStopping = a.ctx.Err() != nil
-		f.isAborted = a.isAborted
+		f.hasResigned = a.isAborted || a.isClosed
 		f.synchronousSessionNumber = a.getSynchronousSessionNumber()
 	}
 	if m.role == RolePrimary {

@@ -107,6 +107,7 @@ func (m *testMember) serve(ctx context.Context, term Term) (err error) {
 		})
 	}
 	m.site.Store(nil)
+	defer time.Sleep(heartbeatInterval) // The store may answer before a term has ended.
 	return errors.Join(err, opened.Close())
 }
 

@@ -64,7 +64,7 @@ func (m *Member) getDesiredRecord() *pairpb.Record {
 	}
 	isRecorded := f.isRecordSettled && f.getRecordedTimeline().GetId() == getTimeline(own).Id && known.SessionNumber == desired.SessionNumber
 	isRenewalDue := desired.SessionNumber == 0 && f.now-m.record.firstSeenAt >= renewalInterval
-	if f.isAborted || f.isSuperseded() || isRecorded && !isRenewalDue {
+	if f.hasResigned || f.isSuperseded() || isRecorded && !isRenewalDue {
 		return nil
 	}
 	return desired

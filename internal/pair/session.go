@@ -19,7 +19,9 @@ const (
 	// copyQueueBytes is how far the initial copy runs ahead of the link.
 	copyQueueBytes = 1 << 20
 	// copySyncBytes of a file are copied between two syncs, so that none takes long.
-	copySyncBytes = 32 << 20
+	copySyncBytes = 16 << 20
+	// maxCopySyncCount of those syncs run while the copy goes on.
+	maxCopySyncCount = 8
 )
 
 // session is the replication to one standby over one link. It copies everything while it repeats new writes,
@@ -30,6 +32,8 @@ type session struct {
 	// Syncs wait for the standby once isSynchronous is set. isComplete follows when the standby has a whole copy.
 	isSynchronous, isComplete atomic.Bool
 	uncopiedBytes             atomic.Int64
+	// copySyncs are the unconfirmed syncs of the initial copy, oldest first.
+	copySyncs []*request
 
 	// released is set, after releaseErr, once the standby cannot take over or this member has been replaced.
 	released   platform.Event
@@ -108,6 +112,9 @@ func (m *mirror) completeSession(s *session, files []*sharedFile) error {
 			}
 		}
 	}
+	if err := s.waitForCopySyncs(0); err != nil {
+		return err
+	}
 	if err := m.copyState(s); err != nil {
 		return fmt.Errorf("copy the local state: %w", err)
 	}
@@ -177,15 +184,18 @@ func (s *session) copyFile(file *sharedFile, opened platform.File) error {
 }
 
 func (s *session) syncCopiedFile(file *sharedFile) error {
-	var sent *request
 	_ = file.visitName(func(name string) error {
-		sent = s.link.sendRequest(file.priority, &pairpb.Header{Kind: pairpb.Header_KIND_SYNC_FILE, Name: name})
+		s.copySyncs = append(s.copySyncs, s.link.sendRequest(file.priority, &pairpb.Header{Kind: pairpb.Header_KIND_SYNC_FILE, Name: name}))
 		return nil
 	})
-	if sent == nil {
-		return nil
+	return s.waitForCopySyncs(maxCopySyncCount)
+}
+
+func (s *session) waitForCopySyncs(remainingCount int) (err error) {
+	for ; len(s.copySyncs) > remainingCount && err == nil; s.copySyncs = s.copySyncs[1:] {
+		err = s.copySyncs[0].wait(bulkTimeout)
 	}
-	return sent.wait(bulkTimeout)
+	return err
 }
 
 func (m *mirror) copyState(s *session) (err error) {

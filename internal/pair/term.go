@@ -32,11 +32,11 @@ type activity struct {
 	leaseExpiry atomic.Int64
 
 	// Guarded by Member.mu. items is nil unless the site is open.
-	items           *slab.Store
-	isAborted       bool
-	sessionCount    uint64
-	nextSessionTime time.Duration
-	sessionBackoff  platform.Backoff
+	items               *slab.Store
+	isAborted, isClosed bool
+	sessionCount        uint64
+	nextSessionTime     time.Duration
+	sessionBackoff      platform.Backoff
 }
 
 // getSession returns nil unless a session is open.
@@ -141,6 +141,7 @@ func (m *Member) enableSessions(a *activity, opened *site.Site) error {
 
 func (m *Member) disableSessions(a *activity) {
 	m.update(func() {
+		a.isClosed = true
 		if a.items = nil; m.outbound != nil && a.sessionCount > 0 {
 			m.outbound.close(ErrNotPrimary)
 		}

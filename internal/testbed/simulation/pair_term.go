@@ -50,7 +50,10 @@ func (t *term) abortHandles(ctx context.Context) {
 		t.owner.scheduler.Sleep(10 * time.Millisecond)
 	}
 	for _, handle := range t.handles {
-		_ = handle.Abort(ctx) // Nobody receives the error.
+		// A disconnect just after a create leaves an empty file, as on any server. The model has no such content.
+		if info, _ := handle.Info(); !handle.WasCreated() || info.Size > 0 {
+			_ = handle.Abort(ctx) // Nobody receives the error.
+		}
 	}
 }
 
