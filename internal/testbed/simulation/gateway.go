@@ -136,7 +136,7 @@ func (g *gatewayMachine) newSiteConfig(owner *process) site.Config {
 		config.Cache.MaxCacheBytes, config.Cache.MaxJournalBytes = 16<<10, 16<<10
 	}
 	config.Uploader.MinCopiedBytes = 1
-	if len(g.collectors) > 0 {
+	if len(g.collectors) > 0 || g.uplink != nil { // The first process of a member precedes the collectors, and reopens its journal.
 		config.Cache.MaxResumeAge = maxResumeAge
 	}
 	config.Feed.Relays = relays{owner}

@@ -124,7 +124,7 @@ func (c pairConnection) Send(messages [][]byte) (err error) {
 // serve does for a term what package gateway does.
 func (m *memberMachine) serve(ctx context.Context, owner *process, started pair.Term) (err error) {
 	if !owner.isDead {
-		m.observeOpening()
+		m.observeOpening(true)
 	}
 	opened, err := site.Open(started.Site)
 	defer func() {
@@ -207,7 +207,7 @@ func (p *officePair) watch() {
 			if m.term != nil && !m.process.IsPaused() {
 				p.observeStatus(m)
 			} else if m.member != nil && !m.process.IsPaused() && m.member.GetStatus().Role == pair.RoleRecovering {
-				m.observeOpening()
+				m.observeOpening(false)
 			}
 		}
 	}

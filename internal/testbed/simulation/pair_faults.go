@@ -60,7 +60,7 @@ func (p *officePair) injectFault(enabled []fault[*memberMachine]) {
 		m.backUp()
 		return
 	}
-	wasHealthy := !p.office.isFaulted && p.office.findUnprotectedPair() == nil
+	wasHealthy := !p.office.isFaulted && p.office.site != nil && p.office.findUnprotectedPair() == nil
 	start, injected := p.scheduler.Now(), drawElement(p.simulation, enabled...)
 	injectFault(m.machine, m, injected)
 	p.updateOfficeFaults()

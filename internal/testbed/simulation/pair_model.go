@@ -19,8 +19,10 @@ import (
 // replicationHistory is what has happened to an office since it was last protected.
 type replicationHistory struct {
 	// maySplit is set by the events above.
-	maySplit   bool
-	lastServer *memberMachine
+	maySplit bool
+	// hasOpenedSplit is set from the opening of a copy that lacks saves until the office next gets clients.
+	hasOpenedSplit bool
+	lastServer     *memberMachine
 	// isReplicated holds the contents that were acknowledged when the office was last protected.
 	isReplicated map[*content]bool
 }
@@ -56,9 +58,10 @@ func (p *officePair) observeStatus(m *memberMachine) {
 // observeService runs when m gets clients, and before each of its responses.
 func (p *officePair) observeService(m *memberMachine) {
 	p.observeStatus(m)
-	if !m.isBehind || !p.maySplit {
+	if isSplit := m.isBehind && p.maySplit; !isSplit && !m.pair.hasOpenedSplit {
 		return
 	}
+	m.pair.hasOpenedSplit = false
 	m.trace("serves without saves of its peer")
 	m.isBehind = false
 	p.result.SplitCount++
@@ -80,7 +83,7 @@ func (g *gatewayMachine) dropIfSplit(shown []*content, splitCount int) []*conten
 }
 
 // observeOpening runs when m opens the site on its copy, to serve or to upload it.
-func (m *memberMachine) observeOpening() {
+func (m *memberMachine) observeOpening(isServing bool) {
 	if m.peer.term != nil {
 		m.peer.term.process.isReplaced = true
 	}
@@ -91,6 +94,7 @@ func (m *memberMachine) observeOpening() {
 	}
 	if m.isBehind && m.pair.maySplit {
 		m.pair.allowReplay()
+		m.pair.hasOpenedSplit = m.pair.hasOpenedSplit || isServing
 	}
 }
 
