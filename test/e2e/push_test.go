@@ -41,7 +41,8 @@ func TestSmallEditCrossesBothLinksAsADelta(t *testing.T) {
 	t.Parallel()
 	const sizeBytes = 600_000
 	ctx := t.Context()
-	running := clustertest.Launch(t, cluster.Options{BinaryDirectory: binaryDirectory, SiteCount: 2, StoreNodeCount: 1})
+	// A site fetches a version whose outcome overtakes its push, as it can if the store has no latency.
+	running := clustertest.Launch(t, cluster.Options{BinaryDirectory: binaryDirectory, Profile: "firm-slow", SiteCount: 2, StoreNodeCount: 1})
 	writer, reader := running.NewClient(0), running.NewClient(1)
 	for _, style := range workload.ListSaveStyles() {
 		path, content := "plan"+style.Extension(), workload.NewVersion(sizeBytes).GenerateContent()
