@@ -16,8 +16,6 @@ const (
 	busyRequestCount   = 32
 	busyInterval       = 200 * time.Millisecond
 	maxBackgroundDelay = 5 * time.Millisecond
-	// mirrorRoundCount consecutive rounds share one write to the mirror, which would otherwise delay each.
-	mirrorRoundCount = 8
 )
 
 // syncRound is one fdatasync and its waiters.
@@ -189,7 +187,6 @@ func (j *Journal) runRound(round *syncRound) (next *syncRound) {
 		collected = j.collectSegments()
 	}
 	round.err = cmp.Or(j.failure, err)
-	isMirrorDue := j.statistics.SyncCount%mirrorRoundCount == 0 || len(collected) > 0
 	j.runningSync = nil
 	next = j.promoteNextRound()
 	j.mu.Unlock()
@@ -197,9 +194,7 @@ func (j *Journal) runRound(round *syncRound) (next *syncRound) {
 	if next == nil && round.err == nil {
 		_ = j.flushBuffer() // The repeat frame. The next Sync reports a lasting error.
 	}
-	if next == nil || isMirrorDue {
-		j.writeMirrors()
-	}
+	j.writeMirrors()
 	if len(collected) > 0 {
 		j.config.Runtime.Go(func() { j.deleteSegments(collected) })
 	}
