@@ -212,6 +212,17 @@ func (c *Cache) findStored(content *record.Content) *record.Content {
 	return stored
 }
 
+// ResolveAlias returns the stored form of local content that has left the journal, which stays readable once
+// its alias is evicted. It returns any other content itself.
+func (c *Cache) ResolveAlias(content *record.Content) *record.Content {
+	if local := c.acquireLocal(content); local != nil {
+		c.releaseLocal(local.id)
+	} else if stored := c.findStored(content); stored != nil {
+		return stored
+	}
+	return content
+}
+
 // requireStored is findStored for content that is not in the journal.
 func (c *Cache) requireStored(content *record.Content) (*record.Content, error) {
 	if stored := c.findStored(content); stored != nil {

@@ -108,6 +108,10 @@ func (v *Volume) chooseVersion(s *selection, state *record.NameState, shown repl
 	if hasFallback && s.uncached != nil && namespace.IsLater(s.uncached, served) && v.config.Cache.IsCached(s.uncached.Content) {
 		served, s.served = s.uncached, s.uncached // The next version arrived during the fetch.
 	}
+	if hasFallback {
+		served = namespace.CopyVersion(served)
+		served.Content = v.config.Cache.ResolveAlias(served.Content)
+	}
 	hasFallback = hasFallback && v.config.Cache.IsCached(served.Content)
 	switch {
 	case hasFallback && s.mayFetch:
