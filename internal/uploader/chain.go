@@ -49,8 +49,12 @@ func (f *flights) get(changeID uint64) []feed.EntryPut {
 // planChainedPut returns the step that stores changes behind the puts of their prerequisites, or nil.
 func (u *upload) planChainedPut(r *replica.Reconciliation, changes []*record.Change, entry *record.Entry) (step, error) {
 	last := getLastVersion(changes)
-	// A backlog needs throughput, not latency, but the successors of a rename would each wait a round trip.
-	isUrgent := !last.IsTombstone && !u.task.isBacklog() || u.scheduler.hasSuccessors(u.task.key)
+	// A chain sends its first puts again. A backlog needs throughput, not latency, but the successors of a rename
+	// would each wait a round trip.
+	isUrgent := !last.IsTombstone || u.scheduler.hasSuccessors(u.task.key)
+	if u.task.isBacklog() {
+		isUrgent = u.scheduler.hasSuccessors(u.task.key) && len(listPendingPrerequisites(r, changes)) > 0
+	}
 	isPut := !replica.IsMetadataOnly(changes) && needsPut(changes, entry)
 	if !isUrgent || !isPut || namespace.IsTemporary(last.Name) || !u.config.Feed.ShouldChain() {
 		return nil, nil

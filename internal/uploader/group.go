@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"sitefs/internal/cache"
 	"sitefs/internal/feed"
@@ -16,6 +17,8 @@ import (
 const (
 	// maxGroupNames bounds the names whose puts appear together.
 	maxGroupNames = 64
+	// groupTimeout bounds how long the tombstone in a save waits for a group, not counting an outage.
+	groupTimeout = 20 * time.Second
 	// maxEmbeddedBytes bounds the inline content of a group whose first put embeds the others.
 	maxEmbeddedBytes = bulkNameCount * smallFileBytes
 )
@@ -51,6 +54,10 @@ func (u *upload) attemptGroup(r *replica.Reconciliation, queue []*record.Change,
 		}
 		if index := slices.IndexFunc(members, func(member *groupMember) bool { return !u.canAttempt(r, member, members) }); index >= 0 {
 			u.awaitMember(r, members[index])
+			hidesGap := count == inOrderCount+1 && isTombstone(queue[inOrderCount-1])
+			if hidesGap && u.willAdvance(r, members[index], members) && u.holdForGroup(queue[inOrderCount-1]) {
+				return nil, true, nil
+			}
 			continue
 		}
 		for _, member := range members {
@@ -78,6 +85,31 @@ func spansTooManyNames(r *replica.Reconciliation, first, last *record.Change) bo
 // precedes reports whether the put of attempted completes without change.
 func precedes(r *replica.Reconciliation, attempted []*record.Change, change *record.Change) bool {
 	return attempted[len(attempted)-1].Id < change.Id && len(listPendingPrerequisites(r, attempted)) == 0
+}
+
+// willAdvance reports whether member waits for something that does not need the group of members: its own
+// put, a prerequisite outside the group, or the decision of a conflict.
+func (u *upload) willAdvance(r *replica.Reconciliation, member *groupMember, members []*groupMember) bool {
+	queue := r.GetQueue(member.key)
+	if _, isRacing := replica.FindRace(queue, member.entry); isRacing && namespace.IsLive(member.entry.Version) {
+		return true
+	}
+	isInGroup := func(change *record.Change) bool {
+		return slices.ContainsFunc(members, func(other *groupMember) bool { return slices.Contains(other.changes, change) })
+	}
+	isOwnChange := func(change *record.Change) bool { return slices.Contains(r.GetQueue(u.task.key), change) }
+	awaited := slices.Concat(listAttempted(queue), slices.DeleteFunc(listPendingPrerequisites(r, member.changes), isInGroup))
+	return len(awaited) > 0 && !slices.ContainsFunc(awaited, func(change *record.Change) bool { return u.awaits(r, change, isOwnChange) })
+}
+
+// holdForGroup reports whether tombstone may go on waiting for a group, and then makes the task run again.
+func (u *upload) holdForGroup(tombstone *record.Change) bool {
+	now := u.config.Runtime.Now()
+	if now.Sub(u.scheduler.recordBlocked(tombstone, now, !u.config.Feed.IsCurrent())).Abs() >= groupTimeout {
+		return false
+	}
+	u.scheduler.wakeAfter(u.task.job, cycleSearchInterval)
+	return true
 }
 
 // awaitMember makes the task run again when member, which keeps its group from being attempted, may be ready.

@@ -64,11 +64,7 @@ func (u *upload) selectPrefix(queue []*record.Change, readyCount int, isBlockedB
 
 // mustStoreAlone reports whether a change between tombstone and its replacement cannot wait for that replacement.
 func (u *upload) mustStoreAlone(tombstone *record.Change, isBlockedByOrder bool) bool {
-	if u.scheduler.hasDependents(tombstone) {
-		return true
-	}
-	// The hold gives a group time to form, so it must not have passed in a backlog.
-	return isBlockedByOrder && !u.holdFrom(tombstone, u.scheduler.recordBlocked(tombstone, u.config.Runtime.Now()), tombstoneHold)
+	return u.scheduler.hasDependents(tombstone) || isBlockedByOrder && !u.hold(tombstone, tombstoneHold)
 }
 
 func (u *upload) getTombstoneHold(tombstone *record.Change) time.Duration {
@@ -109,12 +105,7 @@ func (u *upload) holdTemporary(queue []*record.Change) []*record.Change {
 
 // hold reports whether change is younger than duration, and then wakes its name at that age.
 func (u *upload) hold(change *record.Change, duration time.Duration) bool {
-	return u.holdFrom(change, time.Unix(0, change.AcceptTime), duration)
-}
-
-// holdFrom is hold with the age counted from start.
-func (u *upload) holdFrom(change *record.Change, start time.Time, duration time.Duration) bool {
-	age := u.config.Runtime.Now().Sub(start)
+	age := u.config.Runtime.Now().Sub(time.Unix(0, change.AcceptTime))
 	if age < 0 || age >= duration { // A negative age means that the clock was set back.
 		return false
 	}

@@ -106,7 +106,7 @@ func (u *upload) awaitsOwnTombstone(r *replica.Reconciliation, queue []*record.C
 	}
 	isOwnTombstone := func(change *record.Change) bool { return change == queue[index-1] }
 	return slices.ContainsFunc(listPendingPrerequisites(r, queue[index:index+1]), func(prerequisite *record.Change) bool {
-		return canReach(prerequisite, isOwnTombstone, func(change *record.Change) []*record.Change { return u.listAwaited(r, change) })
+		return u.awaits(r, prerequisite, isOwnTombstone)
 	})
 }
 
@@ -119,6 +119,11 @@ func listRequired(r *replica.Reconciliation, change *record.Change) []*record.Ch
 	queue := r.GetQueue(replica.GetKey(change.GetFile()))
 	index := slices.Index(queue, change)
 	return slices.Concat(required, queue[max(index-1, 0):index], listAttempted(queue))
+}
+
+// awaits reports whether start, or a change that it waits for directly or not, satisfies isTarget.
+func (u *upload) awaits(r *replica.Reconciliation, start *record.Change, isTarget func(*record.Change) bool) bool {
+	return canReach(start, isTarget, func(change *record.Change) []*record.Change { return u.listAwaited(r, change) })
 }
 
 // canReach reports whether start, or a change that listNext leads to, satisfies isTarget. It skips nil changes.

@@ -84,7 +84,7 @@ func listAwaitedHolders(r *replica.Reconciliation, superseded []*record.Change) 
 func (u *upload) awaitDestination(r *replica.Reconciliation, saves []*record.Change, tombstone *record.Change) (step, error) {
 	destination := r.GetPendingDestination(tombstone)
 	isOwnSave := func(change *record.Change) bool { return slices.Contains(saves, change) }
-	if len(saves) > 0 && canReach(destination, isOwnSave, func(change *record.Change) []*record.Change { return u.listAwaited(r, change) }) {
+	if len(saves) > 0 && u.awaits(r, destination, isOwnSave) {
 		return u.moveToConflictName(r, saves)
 	}
 	u.scheduler.wakeAfterChange(u.task.job, destination)

@@ -19,7 +19,7 @@ type waitState struct {
 	successors map[namespace.Key][]successor
 	// preparedIDs holds the changes whose content has been transferred ahead of their put.
 	preparedIDs map[uint64]bool
-	// blockedTimes holds when each tombstone was first next in order, and its replacement was not.
+	// blockedTimes holds when each tombstone began to wait for the group of its replacement.
 	blockedTimes map[uint64]time.Time
 	// claimedIDs holds the directory operations that the task of an earlier one is publishing.
 	claimedIDs map[uint64]bool
@@ -91,11 +91,11 @@ func (s *scheduler) isBlocking(changes []*record.Change) bool {
 	return slices.ContainsFunc(s.successors[replica.GetKey(last.GetFile())], func(waiter successor) bool { return waiter.blockerID <= last.Id })
 }
 
-// recordBlocked returns the time of its first call for tombstone.
-func (s *scheduler) recordBlocked(tombstone *record.Change, now time.Time) time.Time {
+// recordBlocked returns the time of its first call for tombstone, or of the last with shouldRestart.
+func (s *scheduler) recordBlocked(tombstone *record.Change, now time.Time, shouldRestart bool) time.Time {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.blockedTimes[tombstone.Id].IsZero() {
+	if shouldRestart || s.blockedTimes[tombstone.Id].IsZero() {
 		s.blockedTimes[tombstone.Id] = now
 	}
 	return s.blockedTimes[tombstone.Id]
