@@ -113,14 +113,19 @@ func (g *gatewayMachine) scheduleCrash(isPowerLoss bool) func() {
 
 func (g *gatewayMachine) restartWhilePartitioned() func() {
 	repair, killed := g.partition(), g.process
+	isRepaired := false
 	g.scheduler.After(g.drawDuration(0, 5*time.Second), func() {
-		if g.isPartitioned && !killed.isDead {
+		haveFaultsEnded := isRepaired && !g.isWorking // A later partition belongs to a probe.
+		if g.isPartitioned && !killed.isDead && !haveFaultsEnded {
 			g.trace("restarted")
 			g.kill(g.drawChance(0.5))
 			g.start()
 		}
 	})
-	return repair
+	return func() {
+		isRepaired = true
+		repair()
+	}
 }
 
 // crashAfterRead kills the gateway soon after its next read of a fixed name, restarts it in an outage,
