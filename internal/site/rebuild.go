@@ -11,6 +11,7 @@ import (
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
+	"sitefs/internal/vfs"
 )
 
 // rebuildKey is in the local state from the moment an empty index is opened until it has caught up.
@@ -72,5 +73,7 @@ func (s *Site) findStoredDraft(ctx context.Context, draft *record.Draft) (isStor
 		return false, err
 	}
 	timeline, err := s.History.ReadTimeline(ctx, entry, time.Unix(0, draft.Version.SaveTime-1))
-	return slices.ContainsFunc(timeline.Versions, func(version history.Version) bool { return version.SaveId == draft.Version.SaveId }), err
+	return slices.ContainsFunc(timeline.Versions, func(version history.Version) bool {
+		return version.SaveId == draft.Version.SaveId || version.SaveId == vfs.GetMergedSaveID(draft.Version)
+	}), err
 }

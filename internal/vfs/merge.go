@@ -31,10 +31,13 @@ func (t *transaction) mergeWithShown(base, local, shown *record.Version) (*recor
 		return nil, err
 	}
 	t.ownedContents = append(t.ownedContents, combined.Content)
-	// Recovery must repeat the same save, and the working copy keeps local, whose bytes differ.
-	combined.SaveId = local.SaveId + 1
+	combined.SaveId = GetMergedSaveID(local)
 	return combined, nil
 }
+
+// GetMergedSaveID returns the save ID of draft if it is merged with a remote change. Recovery must repeat
+// the same save, and the working copy keeps draft, whose bytes differ.
+func GetMergedSaveID(draft *record.Version) uint64 { return draft.SaveId + 1 }
 
 // followRemoteRenames returns the name that the file of base has now, or key if it has none.
 func (t *transaction) followRemoteRenames(key namespace.Key, base *record.Version) (namespace.Key, error) {
