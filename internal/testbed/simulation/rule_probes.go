@@ -20,6 +20,7 @@ const (
 	probedName     = probeDirectory + "/section.dwg"
 	// flushStoreBound is the 5 s in which flushed data starts for the store, and the time to get there.
 	flushStoreBound = 8 * time.Second
+	flushInterval   = 500 * time.Millisecond
 )
 
 var ruleProbes = []func(first, second *client) error{
@@ -223,10 +224,12 @@ func (c *client) flushRepeatedly(deniesReaders bool, duration time.Duration, che
 		return s.withHandle(probedName, vfs.OpenOptions{}, func(handle vfs.Handle) error {
 			latest, err := s.loadForWriting(handle, vfs.DataOptions{Write: true, DeniesReaders: deniesReaders})
 			var flushed []*content
-			for end := c.scheduler.Now() + duration; err == nil && c.scheduler.Now() <= end; c.scheduler.Sleep(500 * time.Millisecond) {
+			// A pause in the middle of a write does not count, since unflushed writes may delay a version.
+			for elapsed := time.Duration(0); err == nil && elapsed < max(duration, flushInterval); elapsed += flushInterval {
 				latest = c.newContent(latest)
 				flushed = append(flushed, latest)
 				err = s.rewrite(handle, latest, true)
+				c.scheduler.Sleep(flushInterval)
 			}
 			if err != nil {
 				return err
