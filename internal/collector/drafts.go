@@ -5,7 +5,10 @@ import (
 	"errors"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"sitefs/internal/history"
+	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/record"
 )
@@ -47,18 +50,33 @@ func (c *Collector) keepDraftPacks(ctx context.Context) error {
 	})
 }
 
-// dismissIfRemoved dismisses the report that a draft's gateway was lost if that gateway has removed the draft since.
-func (c *Collector) dismissIfRemoved(ctx context.Context, draft storedDraft) error {
-	if !draft.current.Header.Head.IsTombstone {
-		return nil
-	}
+// updateDraftReports handles the reports of drafts whose gateway was not lost after all. It dismisses those of
+// removed drafts, and points the others to the current state.
+func (c *Collector) updateDraftReports(ctx context.Context) error {
 	reports, err := c.config.Index.ListReports()
+	if err != nil {
+		return err
+	}
+	var records []*record.Record
 	for _, report := range reports {
-		if report.Kind == record.Report_KIND_DRAFT && report.Version.GetContent().GetLocation().GetKey() == draft.versions[0].Key {
-			return c.config.Feed.Publish(ctx, &record.Record{Kind: &record.Record_DismissedReportId{DismissedReportId: report.Id}})
+		location := report.Version.GetContent().GetLocation()
+		if report.Kind != record.Report_KIND_DRAFT || location == nil {
+			continue
+		}
+		current, err := history.ReadEntry(ctx, c.config.Store, location.Key, "")
+		if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+			return err
+		}
+		if head := current.Header.GetHead(); !namespace.IsLive(head) {
+			records = append(records, &record.Record{Kind: &record.Record_DismissedReportId{DismissedReportId: report.Id}})
+		} else if current.VersionID != location.VersionId {
+			report = proto.CloneOf(report)
+			report.Version = head
+			head.Content.Location = &record.Location{Key: location.Key, VersionId: current.VersionID}
+			records = append(records, &record.Record{Kind: &record.Record_Report{Report: report}})
 		}
 	}
-	return err
+	return c.config.Feed.Publish(ctx, records...)
 }
 
 // deleteOldDrafts deletes the superseded states of each draft. The tombstone of a removed draft stays for
@@ -66,7 +84,7 @@ func (c *Collector) dismissIfRemoved(ctx context.Context, draft storedDraft) err
 func (c *Collector) deleteOldDrafts(ctx context.Context) error {
 	return c.visitDrafts(ctx, func(ctx context.Context, draft storedDraft) error {
 		if draft.isReported {
-			return c.dismissIfRemoved(ctx, draft)
+			return nil
 		}
 		versions, current := draft.versions, draft.current
 		isExpired := current.VersionID == versions[0].VersionID && current.Header.Head.IsTombstone && versions[0].LastModified.Before(c.cutoff)
