@@ -11,7 +11,8 @@ const (
 	// readyCheckInterval is the time between a starting gateway's checks of the store and its pending saves.
 	readyCheckInterval = 200 * time.Millisecond
 	// racingSaveTimeout bounds the wait for pending saves that turn out to need a long upload.
-	racingSaveTimeout = 20 * time.Second
+	racingSaveTimeout  = 20 * time.Second
+	undoDeletesTimeout = 10 * time.Second
 )
 
 // WaitReady returns once the site may answer clients: it has caught up with the feed, or the store
@@ -47,6 +48,15 @@ func (s *Site) finishStart(ctx context.Context) error {
 	}
 	s.hasStarted.Set()
 	return nil
+}
+
+// waitForUndoneDeletes keeps the uploader from storing the delete of an interrupted save by itself. The wait
+// is bounded, because the check of the disk may need journal space that only uploads free.
+func (s *Site) waitForUndoneDeletes(ctx context.Context) error {
+	if s.isRecovered.Wait(ctx) == nil {
+		platform.WaitTimeout(ctx, s.config.Runtime, s.hasStarted, undoDeletesTimeout)
+	}
+	return ctx.Err()
 }
 
 // waitForRacingSaves waits until the uploader has examined the pending saves whose names have

@@ -231,7 +231,7 @@ func (s *Site) joinVolume(ctx context.Context) error {
 }
 
 func (s *Site) uploadChanges(ctx context.Context) error {
-	return runAfter(s.config.CheckConditions, runAfter(s.isRecovered.Wait, s.Uploader.Run))(ctx)
+	return runAfter(s.config.CheckConditions, runAfter(s.waitForUndoneDeletes, s.Uploader.Run))(ctx)
 }
 
 // useVolume runs the tasks that need a checked volume and a registered disk.

@@ -144,12 +144,12 @@ func (v *Volume) restoreDurably(ctx context.Context, deleted *record.Draft) erro
 	return errors.Join(v.recoverSaves(deletedTable, []*record.Draft{deleted}), v.sync(ctx))
 }
 
-// restoreDeleted saves the version of deleted again, unless the name has had other content since.
+// restoreDeleted saves the version of deleted again, unless another site has changed the name since.
 func (t *transaction) restoreDeleted(deleted *record.Draft) error {
 	key := namespace.NewKey(t.ResolveDirectoryID(deleted.DirectoryId), deleted.Version.Name)
 	shown, err := t.Lookup(key)
 	isLastContent := namespace.GetDataID(shown.Version.GetReplaced()) == deleted.Version.DataId
-	if err != nil || shown.IsLive() || !isLastContent {
+	if err != nil || shown.IsLive() || !isLastContent || shown.Version.Site != t.volume.config.Replica.Site() {
 		return err
 	}
 	state, err := getNameState(t.View, key)
