@@ -54,7 +54,7 @@ func (c *Collector) keepDraftPacks(ctx context.Context) error {
 // removed drafts, and points the others to the current state.
 func (c *Collector) updateDraftReports(ctx context.Context) error {
 	reports, err := c.config.Index.ListReports()
-	if err != nil {
+	if err != nil || c.config.IsDryRun {
 		return err
 	}
 	var records []*record.Record
