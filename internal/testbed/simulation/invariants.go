@@ -128,7 +128,11 @@ func (m *machine) observePut(objectKey string, body []byte) {
 func (m *model) observeKnownReplacement(header *record.EntryHeader, previous *content) {
 	version := append(header.History, header.Head)[0]
 	next := m.getVersionContent(version)
-	if next == nil || !next.wasKnown[previous] || version.ConflictOf != "" || version.MovedFrom != nil || header.Parent.GetMovedFrom() == nil {
+	if next == nil || previous == nil || version.ConflictOf != "" || version.MovedFrom != nil || header.Parent.GetMovedFrom() == nil {
+		return
+	}
+	isBlindOverLocal := next.parent == nil && slices.Contains(previous.localGateways, next.origin)
+	if !next.wasKnown[previous] && !isBlindOverLocal {
 		return
 	}
 	previous.successors = append(previous.successors, next)
