@@ -29,12 +29,13 @@ One edit is exempt: in `second-program-saves`, the user's own edit in a second p
 | f44568d, a retained version | 153 | 324 | | 9 | 0 |
 | f44568d, no conflict | 456 | 0 | 0 | 219 | 112 |
 | **f44568d** | 1,652 | 829 | 198 | 498 | 112 |
-| **With retention, verdicts and the merge** | 1,652 | 0 | 0 | 6 | 0 |
+| With retention, verdicts and the merge | 1,652 | 0 | 0 | 6 | 0 |
+| **And backups recognized by their document ID** | 1,652 | 0 | 0 | 0 | 0 |
 
 f44568d marks no version as retained. So its lost edits include those that it reported as possibly overwritten, which it kept until the report was dismissed,
 and those that a user deleted on purpose. Its needless copies and reports differed by 2 between runs.
 
-The 6 that remain are `outage` and `saves-over-recent` with `coreldraw`, whose backup name the gateway does not know. Both are real collisions, in which the backup gets a copy beside the document's.
+The 6 were `outage` and `saves-over-recent` with `coreldraw`, whose backup name the gateway does not know. Both are real collisions, in which the backup got a copy beside the document's.
 
 ## Wrong guesses
 

@@ -321,7 +321,12 @@ func (v *View) getKeptVersion(name conflictName) (*record.Version, error) {
 func (r *Reconciliation) RemoveDuplicateCopies(directoryID uint64, copied *record.Version) error {
 	names, err := r.listConflictNames(directoryID, copied, duplicateScanCount)
 	names = slices.DeleteFunc(names, func(name conflictName) bool {
-		return name.IsPending || namespace.GetDataID(name.Version) != namespace.GetDataID(copied) || name.Version.ConflictOf == ""
+		isStored := !name.IsPending
+		if name.IsPending && slices.Contains(r.retiredIDs, getLastID(name.queue)) {
+			entry, _ := r.GetEntry(name.key) // Lookup has just read it.
+			isStored = entry.GetVersion().GetSaveId() == name.Version.SaveId
+		}
+		return !isStored || namespace.GetDataID(name.Version) != namespace.GetDataID(copied) || name.Version.ConflictOf == ""
 	})
 	for index := 1; index < len(names) && err == nil; index++ {
 		err = r.DeleteFile(names[index].key, namespace.GetAuthor(copied))

@@ -64,7 +64,8 @@ func markHandoffs(previous *record.Version, stored []*record.Version, changes []
 		if len(stored) == 0 || stored[0].SaveId != getVersion(change).SaveId {
 			continue
 		}
-		if namespace.IsHandoff(previous, replacement) && !namespace.IsHandoff(previous, stored[0]) {
+		// The index of format 1 lacks the device that the collector reads, so the mark is set even if it seems redundant.
+		if replacement != getVersion(change) && namespace.IsHandoff(previous, replacement) {
 			stored[0].FollowsHandoff = true
 		}
 		previous = stored[0]

@@ -25,7 +25,7 @@ func TestMarkHandoffs(t *testing.T) {
 		var changes []*record.Change
 		for index, word := range strings.Fields(sequence) {
 			version := &record.Version{SaveId: uint64(index + 1), User: strings.Trim(word, "()")}
-			changes = append(changes, &record.Change{Kind: &record.Change_File{File: &record.FileChange{Version: version}}})
+			changes = append(changes, newFileChange(version))
 			if word == version.User {
 				stored = append(stored, version)
 			}
@@ -37,4 +37,16 @@ func TestMarkHandoffs(t *testing.T) {
 		}
 		assert.Equal(t, expected, actual, sequence)
 	}
+}
+
+func TestHandoffOfAFormat1RowIsMarked(t *testing.T) {
+	author := &record.Author{User: "a", DeviceId: 1}
+	row, inObject := &record.Version{SaveId: 1, User: "a"}, &record.Version{SaveId: 1, User: "a", Author: author}
+	tombstone, head := &record.Version{SaveId: 2, User: "b", IsTombstone: true}, &record.Version{SaveId: 3, User: "a", Author: author}
+	markHandoffs(row, []*record.Version{head}, []*record.Change{newFileChange(tombstone), newFileChange(head)})
+	assert.True(t, namespace.IsHandoff(inObject, head))
+}
+
+func newFileChange(version *record.Version) *record.Change {
+	return &record.Change{Kind: &record.Change_File{File: &record.FileChange{Version: version}}}
 }

@@ -284,10 +284,11 @@ func (u *upload) newFinishStep(changes []*record.Change, entry *record.Entry) st
 		if err := u.promote(getLastVersion(changes).Content, namespace.LocateVersion(entry).Content); err != nil {
 			u.config.Logger.Warn("stored content was not kept in the cache", "name", entry.Version.Name, "error", err)
 		}
-		if err := u.retire(changes); err != nil || entry.Version.ConflictOf == "" {
-			return err
+		if entry.Version.ConflictOf == "" {
+			return u.retire(changes)
 		}
 		return u.reconcile(func(r *replica.Reconciliation) error {
+			r.Retire(changes...) // After a crash in between, nothing would look for duplicates.
 			return r.RemoveDuplicateCopies(entry.DirectoryId, entry.Version)
 		})
 	}
