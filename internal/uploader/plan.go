@@ -77,6 +77,7 @@ func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, en
 		if isReady := u.countReady(r, attempted) == len(attempted); !u.awaitUnstoredPredecessors(r, attempted) && isReady {
 			return u.newPutStep(r, attempted, entry)
 		}
+		u.breakOrderCycle(r, attempted, listPendingPrerequisites(r, attempted))
 		return u.planChainedPut(r, attempted, entry)
 	}
 	if next, err := u.planUncertain(r, queue, entry); next != nil || err != nil {

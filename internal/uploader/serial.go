@@ -110,6 +110,33 @@ func (u *upload) awaitsOwnTombstone(r *replica.Reconciliation, queue []*record.C
 	})
 }
 
+// breakOrderCycle takes prerequisites, and what they require, out of their clients' order if that makes them wait
+// for dependents, as it can after a lost race. The search is repeated, because a race wakes no other name.
+func (u *upload) breakOrderCycle(r *replica.Reconciliation, dependents, prerequisites []*record.Change) {
+	if len(prerequisites) == 0 {
+		return
+	}
+	u.scheduler.wakeAfter(u.task.job, cycleSearchInterval)
+	awaitsOrder := func(change *record.Change) bool {
+		file := change.GetFile()
+		return file.GetClientId() != 0 && !slices.Contains(listAttempted(r.GetQueue(replica.GetKey(file))), change)
+	}
+	isDependent := func(change *record.Change) bool { return slices.Contains(dependents, change) }
+	var cyclic []*record.Change
+	collect := func(change *record.Change) bool {
+		if awaitsOrder(change) && !slices.Contains(cyclic, change) && u.awaits(r, change, isDependent) {
+			cyclic = append(cyclic, change)
+		}
+		return false
+	}
+	for _, prerequisite := range prerequisites {
+		canReach(prerequisite, collect, func(change *record.Change) []*record.Change { return listRequired(r, change) })
+	}
+	for _, change := range cyclic {
+		r.Modify(change).GetFile().ClientId = 0
+	}
+}
+
 // listRequired returns the prerequisites of change, and the changes of its name that are stored before or with it.
 func listRequired(r *replica.Reconciliation, change *record.Change) []*record.Change {
 	required := listPendingPrerequisites(r, []*record.Change{change})

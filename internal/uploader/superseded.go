@@ -44,7 +44,7 @@ func (u *upload) planSupersededSaves(r *replica.Reconciliation, entry *record.En
 	}
 	if holders := listAwaitedHolders(r, superseded); len(holders) > 0 {
 		u.scheduler.wakeAfterChange(u.task.job, holders[0])
-		u.scheduler.wakeAfter(u.task.job, cycleSearchInterval) // The holder may be superseded too, which wakes nobody here.
+		u.breakOrderCycle(r, superseded, holders)
 		return nil, nil
 	}
 	superseded = superseded[:countFitting(superseded)]
