@@ -8,22 +8,22 @@ import (
 
 // GetFileLocation returns the name that a rename has moved a file ID to, or the zero Key.
 func (x *Index) GetFileLocation(id uint64) (namespace.Key, error) {
-	return readPublished(x, func(v *view) (namespace.Key, error) { return v.getFileLocation(id) })
+	row, err := x.getFileRow(fileRowKey{tableFileLocations, id})
+	return decodeFileLocation(row), err
 }
 
-func (r *rowReader) getFileLocation(id uint64) (namespace.Key, error) {
+func decodeFileLocation(row []byte) namespace.Key {
 	const idBytes = 8
-	row, err := r.getRow(r.formatIDKey(tableFileLocations, id))
 	if len(row) < idBytes {
-		return namespace.Key{}, err
+		return namespace.Key{}
 	}
-	return namespace.Key{DirectoryID: binary.BigEndian.Uint64(row), Name: string(row[idBytes:])}, err
+	return namespace.Key{DirectoryID: binary.BigEndian.Uint64(row), Name: string(row[idBytes:])}
 }
 
 func (t *transaction) GetFileLocation(id uint64) namespace.Key {
-	location, err := t.getFileLocation(id)
+	row, err := t.getRow(t.formatIDKey(tableFileLocations, id))
 	t.keepError(err)
-	return location
+	return decodeFileLocation(row)
 }
 
 func (t *transaction) PutFileLocation(id uint64, location namespace.Key) {

@@ -4,15 +4,15 @@ import "sitefs/internal/record"
 
 // GetRevocations returns the access rights that namespace.Apply has kept under id, or nil.
 func (x *Index) GetRevocations(id uint64) (*record.Metadata, error) {
-	return readPublished(x, func(v *view) (*record.Metadata, error) { return v.getRevocations(id) })
-}
-
-func (r *rowReader) getRevocations(id uint64) (*record.Metadata, error) {
-	return getMessage[record.Metadata](r, r.formatIDKey(tableRevocations, id))
+	row, err := x.getFileRow(fileRowKey{tableRevocations, id})
+	if row == nil || err != nil {
+		return nil, err
+	}
+	return decodeMessage[record.Metadata](nil, row)
 }
 
 func (t *transaction) GetRevocations(id uint64) *record.Metadata {
-	metadata, err := t.getRevocations(id)
+	metadata, err := getMessage[record.Metadata](&t.rowReader, t.formatIDKey(tableRevocations, id))
 	t.keepError(err)
 	return metadata
 }

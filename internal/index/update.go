@@ -28,9 +28,10 @@ type Update struct {
 	Entries     []EntryEffect
 	Directories []DirectoryEffect
 
-	index        *Index
-	checkpoint   *record.Checkpoint
-	changedNames []namespace.Key
+	index           *Index
+	checkpoint      *record.Checkpoint
+	changedNames    []namespace.Key
+	changedFileRows []fileRowKey
 	// cachedNames holds the new rows of those changedNames that were in the cache.
 	cachedNames map[namespace.Key]nameRows
 	timeChanges map[uint64][]directoryTimeChange
@@ -101,7 +102,7 @@ func (t *transaction) describeUpdate(update *Update) {
 		effect.OldVersion, effect.NewVersion = namespace.LocateVersion(effect.Old), namespace.LocateVersion(effect.New)
 	}
 	update.changedNames, update.intents = t.listChangedNames(), t.listChangedIntents()
-	update.timeChanges = t.timeChanges
+	update.timeChanges, update.changedFileRows = t.timeChanges, t.listChangedFileRows()
 	update.isLarge, update.parentReadCount = t.isLarge, t.parentReadCount
 }
 
@@ -170,6 +171,9 @@ func (u *Update) invalidateCaches(next *view) {
 				next.pages.recordChange(next, directory.ParentId)
 			}
 		}
+	}
+	for _, key := range u.changedFileRows {
+		next.fileRows.invalidate(next, key.id, key)
 	}
 	for id := range u.timeChanges {
 		next.directoryTimes.invalidate(next, id, id)

@@ -28,6 +28,7 @@ type slotState struct {
 	// names includes absent names. One request looks the same name up several times.
 	names         rowCache[namespace.Key, nameRows]
 	pages         rowCache[pageKey, page]
+	fileRows      rowCache[fileRowKey, []byte]
 	descriptorIDs kv.Cache[string, uint64]
 	// intents and the deferredOutcomes among them are guarded by Index.mu. intents is nil once the index is closed.
 	intents          intentRows
@@ -39,6 +40,7 @@ type slotState struct {
 func newEmptyView(slot slot) *view {
 	state := &slotState{intents: intentRows{}, deferredOutcomes: map[namespace.Key]*record.Entry{}, liveDirectories: new(liveDirectorySet)}
 	state.names.MaxBytes = 8 << 20
+	state.fileRows.MaxBytes = 8 << 20
 	state.pages.MaxBytes = 16 << 20
 	state.directoryTimes.MaxBytes = 8 << 20
 	return &view{rowReader: rowReader{slot: slot, descriptors: new(kv.Cache[uint64, []byte])}, slotState: state}
@@ -101,7 +103,7 @@ func (x *Index) releaseView(released *view) {
 // directoryBucketCount is the number of classes of directories whose changes a rowCache tells apart.
 const directoryBucketCount = 1 << 12
 
-// rowCache holds decoded rows of the published view. Each belongs to a directory.
+// rowCache holds rows of the published view. Each belongs to a directory; fileRows passes a file ID as directoryID.
 type rowCache[K comparable, V any] struct {
 	kv.Cache[K, V]
 	// mu makes fill and invalidate atomic.

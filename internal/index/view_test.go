@@ -7,6 +7,7 @@ import (
 
 	"sitefs/internal/kv"
 	"sitefs/internal/namespace"
+	"sitefs/internal/record"
 )
 
 // interruptedStore calls interrupt once, during the next read of a snapshot.
@@ -68,4 +69,27 @@ func TestReadThatOverlapsAnUpdateCachesNoOldRow(t *testing.T) {
 		require.True(t, seesUpdate(f), "%s, after the update", name)
 		require.True(t, seesUpdate(f), "%s, from the cache", name)
 	}
+}
+
+func TestCachedFileRowsFollowUpdates(t *testing.T) {
+	const fileID = 77
+	f := newFixture(t)
+	requireLocation := func(expected namespace.Key) {
+		location, err := f.GetFileLocation(fileID)
+		require.NoError(t, err)
+		require.Equal(t, expected, location)
+	}
+	f.applyRecords(namespace.NewFormatVersionRecord())
+	requireLocation(namespace.Key{})
+	rename := newSave(root, "new", 1, 1)
+	rename.GetOutcome().Version.Metadata.FileId = fileID
+	rename.GetOutcome().Version.PreviousNames = []*record.FileName{{DirectoryId: root, Name: "old"}}
+	f.applyRecords(rename)
+	requireLocation(namespace.NewKey(root, "new"))
+	f.applyRecords(newSave(root, "new", 2, 2))
+	requireLocation(namespace.Key{})
+
+	transaction := newTransaction(f.config, f.published.Load())
+	transaction.PutRevocations(fileID, &record.Metadata{FileId: fileID})
+	require.Equal(t, []fileRowKey{{tableRevocations, fileID}}, transaction.listChangedFileRows())
 }

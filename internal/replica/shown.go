@@ -15,7 +15,7 @@ import (
 // fileReader is a namespace.FileReader on the index. It keeps its first error.
 type fileReader struct {
 	index *index.Index
-	// skipsLocations saves the reads by file ID, which no cache serves.
+	// skipsLocations saves the reads by file ID, which miss the cache for a new file.
 	skipsLocations bool
 	err            error
 }
