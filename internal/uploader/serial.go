@@ -144,7 +144,7 @@ func listRequired(r *replica.Reconciliation, change *record.Change) []*record.Ch
 		return required
 	}
 	queue := r.GetQueue(replica.GetKey(change.GetFile()))
-	index := slices.Index(queue, change)
+	index := max(slices.Index(queue, change), 0) // A superseded change is in no queue.
 	return slices.Concat(required, queue[max(index-1, 0):index], listAttempted(queue))
 }
 
