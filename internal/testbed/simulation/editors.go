@@ -17,7 +17,7 @@ type openDocument struct {
 	// diskHistory is that of the editor's gateway at the load, or when the editor arrived there.
 	diskHistory
 	hasLockFile bool
-	// isLoadReplicated is set if the office was a protected pair at the load.
+	// isLoadReplicated is set if the office was a protected pair when it recorded a load or a save of the document.
 	isLoadReplicated bool
 	// hasTravelled is set once the editor has moved to another gateway, and mayLackRecord if that one
 	// need not know what the editor has loaded.
@@ -44,7 +44,7 @@ func (c *client) load(name string) (loaded *content, err error) {
 func (c *client) open(name string) (opened *openDocument, err error) {
 	opened = &openDocument{name: name, diskHistory: c.diskHistory}
 	opened.loaded, err = c.load(name)
-	opened.isLoadReplicated = c.pair != nil && c.findUnprotectedPair() == nil
+	opened.isLoadReplicated = opened.loaded != nil && c.isProtectedPair()
 	return opened, err
 }
 
@@ -79,6 +79,7 @@ func (c *client) saveEditInStyle(opened *openDocument, style func(save) error) e
 		}
 		return style(save{s, name, saved, isBlind})
 	})
+	opened.isLoadReplicated = opened.isLoadReplicated || err == nil && c.isProtectedPair()
 	if err == nil && c.scheduler.Now()-start < maxHiddenGap {
 		c.model.gapCounts[name]--
 	}

@@ -231,6 +231,10 @@ func (p *officePair) updateOfficeFaults() {
 	}
 }
 
+func (g *gatewayMachine) isProtectedPair() bool {
+	return g.pair != nil && g.findUnprotectedPair() == nil
+}
+
 // findUnprotectedPair returns an error unless each member of g, if it has any, says that the office is protected.
 func (g *gatewayMachine) findUnprotectedPair() error {
 	if g.pair == nil {
