@@ -95,6 +95,10 @@ func (s *session) readHandle(handle vfs.Handle, pause time.Duration) (*content, 
 	}
 	s.scheduler.Sleep(pause)
 	secondCount, err := handle.ReadAt(s.ctx, data[firstCount:], int64(firstCount))
+	// A file that was being created may have been completed during the pause.
+	if final, _ := handle.Info(); err == nil && final.Size != info.Size && s.model.getContent(final.Size) != nil {
+		s.isKnown[s.model.getContent(final.Size)] = true
+	}
 	if err != nil || s.process.isDead {
 		return nil, errors.Join(err, errGatewayDown)
 	}
