@@ -47,6 +47,15 @@ func TestHandoffOfAFormat1RowIsMarked(t *testing.T) {
 	assert.True(t, namespace.IsHandoff(inObject, head))
 }
 
+func TestLacksEarlierSaves(t *testing.T) {
+	first, second := &record.Version{SaveId: 1, ConflictOf: "x"}, &record.Version{SaveId: 2, ConflictOf: "x"}
+	copies := []*record.Change{newFileChange(first), newFileChange(second)}
+	assert.True(t, lacksEarlierSaves(nil, copies))
+	assert.False(t, lacksEarlierSaves([]*record.Version{first}, copies))
+	assert.False(t, lacksEarlierSaves(nil, copies[1:]))
+	assert.False(t, lacksEarlierSaves(nil, append(copies, newFileChange(&record.Version{SaveId: 3}))), "only this site can store its own save")
+}
+
 func newFileChange(version *record.Version) *record.Change {
 	return &record.Change{Kind: &record.Change_File{File: &record.FileChange{Version: version}}}
 }

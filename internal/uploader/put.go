@@ -13,8 +13,10 @@ import (
 
 	"sitefs/internal/cache"
 	"sitefs/internal/feed"
+	"sitefs/internal/history"
 	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
+	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
@@ -287,8 +289,17 @@ func (u *upload) newFinishStep(changes []*record.Change, entry *record.Entry) st
 		if entry.Version.ConflictOf == "" {
 			return u.retire(changes)
 		}
+		var storedHistory []*record.Version
+		if len(changes) > 1 {
+			stored, err := history.ReadEntry(u.runContext, u.config.Store, u.task.key.ObjectKey(), entry.VersionId)
+			if err == nil {
+				storedHistory = stored.Header.History
+			} else if !errors.Is(err, objectstore.ErrNotFound) && !errors.Is(err, record.ErrCorrupt) {
+				return err
+			}
+		}
 		return u.reconcile(func(r *replica.Reconciliation) error {
-			r.Retire(changes...) // After a crash in between, nothing would look for duplicates.
+			retireStored(r, changes, storedHistory) // After a crash in between, nothing would look for duplicates.
 			return r.RemoveDuplicateCopies(entry.DirectoryId, entry.Version)
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"sitefs/internal/history"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
+	"sitefs/internal/replica"
 )
 
 // maxVerifiedVersions bounds the search for a save. Beyond it the save counts as not stored, which
@@ -31,7 +32,10 @@ func (u *upload) verifyNotStored(queue []*record.Change, entry *record.Entry) er
 		}
 		for _, version := range slices.Backward(header.History) {
 			if count := countThroughSave(queue, version.SaveId); count > 0 {
-				return u.retire(queue[:count])
+				return u.reconcile(func(r *replica.Reconciliation) error {
+					retireStored(r, queue[:count], header.History)
+					return nil
+				})
 			}
 		}
 		versionCount++
@@ -43,4 +47,22 @@ func (u *upload) verifyNotStored(queue []*record.Change, entry *record.Entry) er
 	u.isHistoryIncomplete = !hasReachedBase
 	u.lastVerifiedID = queue[len(queue)-1].Id
 	return nil
+}
+
+// retireStored retires changes, whose last save is in an entry object with storedHistory.
+func retireStored(r *replica.Reconciliation, changes []*record.Change, storedHistory []*record.Version) {
+	if lacksEarlierSaves(storedHistory, changes) {
+		r.RetireRedundantCopy(changes)
+	} else {
+		r.Retire(changes...)
+	}
+}
+
+// lacksEarlierSaves reports whether another site stored the last of changes without the others. It can,
+// because a conflict copy keeps its save ID.
+func lacksEarlierSaves(storedHistory []*record.Version, changes []*record.Change) bool {
+	isMissing := func(change *record.Change) bool {
+		return isSave(change) && !slices.ContainsFunc(storedHistory, func(stored *record.Version) bool { return stored.SaveId == getVersion(change).SaveId })
+	}
+	return getLastVersion(changes).ConflictOf != "" && slices.ContainsFunc(changes[:len(changes)-1], isMissing)
 }
