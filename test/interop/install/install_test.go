@@ -157,7 +157,7 @@ func deployTwoSites(t *testing.T, program, policyPath string) {
 
 	var findings []doctor.Finding
 	require.NoError(t, json.Unmarshal(gateway.run(program, "doctor", "--config", "paris.toml", "--json"), &findings))
-	require.Len(t, findings, 10)
+	require.Len(t, findings, 11)
 	for _, finding := range findings {
 		assert.True(t, finding.Severity == doctor.SeverityOK || finding.Check == "disk" || finding.Check == "pair" && finding.Severity == doctor.SeverityWarning, "%+v", finding)
 	}
