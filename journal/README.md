@@ -65,6 +65,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Monitoring without shared clocks or connections](monitoring.md)
 - [Commands at millions of files](commands-at-scale.md)
 - [Status that claims only what is known](status-and-dashboard.md)
+- [Operating and checking pairs](operating-pairs.md)
 
 ## Testing
 
