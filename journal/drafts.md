@@ -39,6 +39,7 @@ unreachable. The restored content raced a real edit as if it were new data, so i
 ## Costs and what stays
 
 - Random 4 KiB writes change 64 KiB chunks. A 128 MiB database that took 4 MiB/s of them put about 2 GiB in the store in a minute, where it used to store nothing until it was closed.
+  Storing it every 5 s would still send 1.4 GiB, by calculation, so the remedy is a format for differences within a chunk.
 - A hidden flush takes its turn in the directory's order when it is published, so the client's later changes can appear before it. Holding those back would have no bound.
 - Two files that one client flushes alternately more than once a second can appear a few seconds out of order.
 - A kill between the delete and the create leaves the file deleted, with its history.

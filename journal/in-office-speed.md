@@ -74,3 +74,28 @@ Even without uploads and syncs the gateway stayed below Samba, which runs a proc
 and replaces the volume's `CombiningLock` and `inspect`.
 
 Stat, reads, tree copies and the idle gateway are in [smb-request-execution.md](smb-request-execution.md).
+
+## The cost of ordering, drafts and the new transport
+
+After f44568d, these raised the gateway's CPU time per save 1.4 to 1.6 times and a save's latency 1.15 to 1.2 times. Of the added CPU time, 40% was the uploader's plans and 45% the pool of TCP connections.
+Embedded puts then brought it to 2.4 to 3 times with 32 clients.
+
+Whole runs of the suite differ by up to 40% on a virtual machine, and the first on a new one also pays for its first use of each page. So each build below ran in a cluster of its own,
+all at once, and took turns in slices of at most 1 s. Figures are medians over the rounds; ratios are to f44568d.
+
+| Change | Alone | Rounds |
+|---|---|---|
+| A client in bulk embeds no puts of its group | CPU per save with 32 clients: 2.4 to 3 times before, 1.5 after | separate runs |
+| [Reads lock one directory](reads-and-locks.md) | 32 clients: 2,564 to 2,951 saves/s; f44568d made 3,031 | 7 |
+| A save's interest in its directory goes with its intent, not in a message of its own | Empty create: p50 1.28 to 1.14 times, CPU 1.53 to 1.33 | 31 |
+| A new temporary name gets no plan until a change waits for it | 4 of 14 plans per save. One client: p50 1.11 to 1.08 times, CPU 1.37 to 1.34. Nothing with 32 | 41 |
+| One timer for many handles; deferred outcomes decoded once; the sync of a new temporary file's marker overlaps its writes | Not timed alone | |
+
+| Tried and not kept | Result |
+|---|---|
+| Profile-guided optimisation; `GOGC=800` | No change of p50 |
+| Writing the journal's mirror once in 8 syncs | 2,955 against 2,951 saves/s |
+| No marker syncs at all, as a bound | No change for one client |
+
+One client's save remains 0.3 to 0.45 ms slower, and no part of that is large: 48 µs for directory times, 39 for the mirror, then larger index rows, drafts and verdicts.
+The remaining extra CPU time is the pool's acknowledgements and wake-ups, and the plans' walk over a client's pending changes (`VisitClientChanges`, 70% of planning with 32 clients).

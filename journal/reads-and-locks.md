@@ -19,6 +19,9 @@ the 30 ms between feed batches, which are the ones that matter. So 4,096 classes
 The same test validates cached pages of listings, so a repeated listing of 5,000 names takes 9.5 ms against f44568d's 17.1.
 
 A stat and a cached read pay for the second, cached walk of their path with under 3% of their time, which is within the noise.
+With 32 clients saving, reads that lock one directory instead of the replica raised the rate from 2,564 to 2,951 saves/s.
+
+Rows by file ID are cached too. A listing reads three for each pending name, which was a fifth of a gateway's CPU time in an outage. The gain was not timed.
 
 Still under a lock that feed batches wait for: the scans of load records at a first read or a save, lookups in a transaction of rows that its open did not read,
 the expiry of records, and the start of a journal segment. Administrative reads still take `Replica.mu`.
