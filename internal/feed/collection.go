@@ -25,9 +25,16 @@ func hasPackChunk(manifest *record.Manifest) bool {
 	return slices.ContainsFunc(manifest.Chunks, func(chunk *record.Chunk) bool { return len(chunk.PackId) > 0 })
 }
 
-// mayHaveCollectionAfter reports whether a batch after position holds a collection, or was skipped.
-func (a *appender) mayHaveCollectionAfter(position uint64) bool {
+// setObservedPosition records in head, which may be nil, that its put or read began after position was applied.
+func setObservedPosition(head *record.Entry, position uint64) {
+	if head != nil {
+		head.Sequence = position + 1
+	}
+}
+
+// getCollectionPosition returns the last batch that holds a collection, or was skipped.
+func (a *appender) getCollectionPosition() uint64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.collectionPosition > position
+	return a.collectionPosition
 }

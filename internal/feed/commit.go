@@ -230,7 +230,9 @@ func (c *Client) commitDirectly(ctx context.Context, pending *chain, prefersSequ
 	for index, put := range puts {
 		header := pending.headers[first+index]
 		Trace(c.logger, StageIntentDurable, header.Head.SaveId)
+		position := c.config.State.Position()
 		head, err := c.putOrRepair(ctx, put, header)
+		setObservedPosition(head, position)
 		if err != nil {
 			return err
 		}

@@ -181,7 +181,8 @@ func (s *Sequencer) executePut(ctx context.Context, put EntryPut, header *record
 	if err := intent.wait(ctx); err != nil {
 		return false, nil, err
 	}
-	if mayNamePacks && s.appender.mayHaveCollectionAfter(senderPosition) {
+	collectionPosition := s.appender.getCollectionPosition()
+	if mayNamePacks && collectionPosition > senderPosition {
 		return false, nil, errCollectionIntervened
 	}
 	Trace(s.logger, StageIntentDurable, header.Head.SaveId)
@@ -193,5 +194,6 @@ func (s *Sequencer) executePut(ctx context.Context, put EntryPut, header *record
 	if head.Generation <= put.Intent.BaseGeneration {
 		return false, nil, fmt.Errorf("%s has generation %d, expected more than %d", put.Key, head.Generation, put.Intent.BaseGeneration)
 	}
+	setObservedPosition(head, max(senderPosition, collectionPosition))
 	return head.Version.SaveId == header.Head.SaveId, s.enqueueRecord(newOutcomeRecord(head)), nil
 }

@@ -167,7 +167,9 @@ func (c *Client) resolveIntent(ctx context.Context, watch *watchedIntent, reques
 func (c *Client) findClosingHead(ctx context.Context, intent *record.Intent, getHead func(context.Context, *record.Intent) (*record.Entry, error)) *record.Entry {
 	ctx, cancel := c.runtime.WithTimeout(ctx, 2*c.tuning.ResolveDelay)
 	defer cancel()
+	position := c.config.State.Position()
 	head, err := getHead(ctx, intent)
+	setObservedPosition(head, position)
 	if err != nil && ctx.Err() == nil {
 		c.logger.Warn("cannot resolve an intent; retrying later", "name", intent.Name, "error", err)
 	}

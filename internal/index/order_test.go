@@ -19,9 +19,8 @@ func newFixtureWithSuccessor(t *testing.T, predecessors ...*record.PutReference)
 
 func TestOutcomeDoesNotWaitAgainForACollectedPredecessor(t *testing.T) {
 	f := newFixtureWithSuccessor(t, &record.PutReference{Name: "deleted"}, &record.PutReference{Name: "late"})
-	f.applyRecords(newDelete(root, "deleted", 1),
-		&record.Record{Kind: &record.Record_Collection{Collection: &record.Collection{Id: 1}}},
-		&record.Record{Kind: &record.Record_CollectedTombstone{CollectedTombstone: &record.CollectedTombstone{DirectoryId: root, Name: "deleted", Generation: 1}}})
+	f.applyRecords(newDelete(root, "deleted", 1))
+	f.applyRecords(newCollection("deleted", 1)...)
 	require.Nil(t, f.getEntry(root, "deleted"))
 	require.Empty(t, f.listTree(root, ""))
 	f.applyRecords(newSave(root, "late", 5, 7))
@@ -38,4 +37,26 @@ func TestOutcomeWaitsForAnEmbeddedPutThatLostToTheCollectorUntilItIsFenced(t *te
 	require.Empty(t, f.listTree(root, ""))
 	applyEmptyTombstone(2)
 	require.Equal(t, []string{"next=9"}, f.listTree(root, ""))
+}
+
+func TestLateIntentAndOutcomeDoNotBringBackACollectedFile(t *testing.T) {
+	f := newFixture(t)
+	f.applyRecords(namespace.NewFormatVersionRecord(), newSave(root, "f", 1, 7), newDelete(root, "f", 2))
+	f.applyRecords(newCollection("f", 2)...)
+	late := newSave(root, "f", 1, 7)
+	late.GetOutcome().Sequence = 2
+	f.applyRecords(newIntent(root, "f", 0), late)
+	require.Empty(t, f.listTree(root, ""))
+	current := newSave(root, "f", 1, 8)
+	current.GetOutcome().Sequence = 3
+	f.applyRecords(current)
+	require.Equal(t, []string{"f=8"}, f.listTree(root, ""))
+}
+
+// newCollection returns the records of a collection that removes the tombstone of name.
+func newCollection(name string, generation uint64) []*record.Record {
+	return []*record.Record{
+		{Kind: &record.Record_Collection{Collection: &record.Collection{Id: 1}}},
+		{Kind: &record.Record_CollectedTombstone{CollectedTombstone: &record.CollectedTombstone{DirectoryId: root, Name: name, Generation: generation}}},
+	}
 }

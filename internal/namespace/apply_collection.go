@@ -38,7 +38,10 @@ func (a applier) applyCollectedTombstone(collected *record.CollectedTombstone) {
 }
 
 // mayPrecedeCollectedTombstone reports whether outcome, at a key without an entry, could be a late
-// repeat from before a tombstone that has left the state. The first outcome of a put has an intent.
+// repeat from before a tombstone that has left the state. The first outcome of a put has an intent, but a late
+// intent can precede a late outcome. If a valid outcome is skipped, resolving its intent repeats it.
 func (a applier) mayPrecedeCollectedTombstone(key Key, outcome *record.Entry) bool {
-	return a.GetIntent(key) == nil && outcome.Generation <= a.GetCollection().GetCollectedGeneration()
+	collection := a.GetCollection()
+	precedesCollection := outcome.Sequence != 0 && outcome.Sequence <= collection.GetSequence() && a.GetFormatVersion() >= FormatVersion2
+	return outcome.Generation <= collection.GetCollectedGeneration() && (precedesCollection || a.GetIntent(key) == nil)
 }

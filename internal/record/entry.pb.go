@@ -1003,6 +1003,7 @@ type Entry struct {
 	Etag      string `protobuf:"bytes,4,opt,name=etag,proto3" json:"etag,omitempty"`
 	VersionId string `protobuf:"bytes,5,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// The feed sequence at which the head's save ID last changed. Set by the apply function.
+	// In an outcome, 0 or the successor of a batch that was in the feed when its put or read began.
 	Sequence uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The save ID of the head that this entry object replaced. The index may omit it.
 	ParentSaveId  uint64 `protobuf:"fixed64,7,opt,name=parent_save_id,json=parentSaveId,proto3" json:"parent_save_id,omitempty"`
