@@ -135,6 +135,8 @@ type Journal struct {
 	flushedNumber uint64
 
 	runningSync, nextSync *syncRound
+	// pipelinedSync is the last round that only waits for the replica of a ReplicatedFile.
+	pipelinedSync *syncRound
 	// requestTimes holds the times of the last calls of Sync that needed a round, by requestCount.
 	requestTimes [busyRequestCount]time.Time
 	requestCount uint64

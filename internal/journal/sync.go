@@ -18,14 +18,25 @@ const (
 	maxBackgroundDelay = 5 * time.Millisecond
 )
 
+// ReplicatedFile is a platform.File whose Sync also waits for another machine. The journal starts its next
+// fdatasync during that wait.
+type ReplicatedFile interface {
+	// SyncLocally, followed by waitForReplica unless that is nil, is Sync.
+	SyncLocally() (waitForReplica func() error, err error)
+}
+
 // syncRound is one fdatasync and its waiters.
 type syncRound struct {
 	// isRequested is false while the only waiters are those of SyncInBackground.
 	isRequested bool
 	// coveredNumber is the last frame that the round makes durable, or 0 until the round starts.
 	coveredNumber uint64
-	done          platform.Event
-	err           error
+	// statedNumber is Journal.statedNumber at its start.
+	statedNumber uint64
+	// isPipelined says that another task finishes the round, once the replica has confirmed it.
+	isPipelined bool
+	done        platform.Event
+	err         error
 }
 
 // Sync makes every earlier Append and Retire durable. Concurrent calls share one fdatasync. After a
@@ -48,10 +59,9 @@ func (j *Journal) syncFrames(ctx context.Context, isBackground bool) error {
 		return round.err
 	}
 	if !j.requestRound(round) {
-		if err := round.done.Wait(ctx); err != nil {
-			return err
-		}
-	} else if next := j.runRound(round); next != nil {
+		return round.wait(ctx)
+	}
+	if next := j.runRound(round); next != nil {
 		// One task runs the following rounds, so the disk is not idle while a waiter wakes.
 		j.config.Runtime.Go(func() {
 			for next != nil {
@@ -59,13 +69,26 @@ func (j *Journal) syncFrames(ctx context.Context, isBackground bool) error {
 			}
 		})
 	}
+	if round.isPipelined {
+		return round.wait(ctx)
+	}
 	return round.err
+}
+
+func (r *syncRound) wait(ctx context.Context) error {
+	if err := r.done.Wait(ctx); err != nil {
+		return err
+	}
+	return r.err
 }
 
 // selectRound returns the first round that covers the required frames, or nil if they are durable.
 func (j *Journal) selectRound() (*syncRound, error) {
 	if err := j.writeRetirements(); err != nil || j.durableNumber >= j.requiredNumber {
 		return nil, err
+	}
+	if pipelined := j.pipelinedSync; pipelined != nil && pipelined.coveredNumber >= j.requiredNumber {
+		return pipelined, nil
 	}
 	if running := j.runningSync; running != nil && (running.coveredNumber == 0 || running.coveredNumber >= j.requiredNumber) {
 		return running, nil
@@ -107,7 +130,7 @@ func (j *Journal) promoteNextRound() *syncRound {
 // WaitForSyncs returns once the syncs that callers of Sync have abandoned are over.
 func (j *Journal) WaitForSyncs() {
 	j.mu.Lock()
-	last := j.runningSync
+	last := cmp.Or(j.runningSync, j.pipelinedSync)
 	if j.nextSync != nil && j.nextSync.isRequested {
 		last = j.nextSync
 	}
@@ -153,22 +176,24 @@ func (j *Journal) writeRetirements() error {
 // runRound syncs everything written so far, and returns the round that the caller must run next, if any.
 func (j *Journal) runRound(round *syncRound) (next *syncRound) {
 	j.mu.Lock()
-	var dirtySegments, collected []*segment
+	var dirtySegments []*segment
 	for _, location := range j.segments {
 		if location.isDirty {
 			dirtySegments, location.isDirty = append(dirtySegments, location), false
 		}
 	}
-	statedNumber, isDirectoryDirty, err := j.statedNumber, j.isDirectoryDirty, j.failure
+	isDirectoryDirty, err := j.isDirectoryDirty, j.failure
+	round.statedNumber = j.statedNumber
 	round.coveredNumber, j.isDirectoryDirty = j.writtenNumber, false
 	j.mu.Unlock()
 
 	var syncErr error
+	var replicaWaits []func() error
 	if err == nil {
 		err = j.flushBuffer()
 	}
 	if err == nil {
-		syncErr = j.syncFiles(dirtySegments, isDirectoryDirty)
+		replicaWaits, syncErr = j.syncFilesLocally(dirtySegments, isDirectoryDirty)
 	}
 
 	j.mu.Lock()
@@ -181,36 +206,90 @@ func (j *Journal) runRound(round *syncRound) (next *syncRound) {
 		for _, location := range dirtySegments {
 			location.isDirty = true
 		}
-	case j.failure == nil:
-		j.provenNumber, j.durableNumber = statedNumber, round.coveredNumber
+	case len(replicaWaits) > 0 || j.pipelinedSync != nil:
+		j.pipelineRound(round, replicaWaits)
+	}
+	j.runningSync = nil
+	if next = j.promoteNextRound(); round.isPipelined {
+		j.mu.Unlock()
+	} else {
+		j.finishRoundAndUnlock(round, err)
+	}
+	return next
+}
+
+// pipelineRound finishes round after the replica has confirmed it and the earlier rounds. It requires mu.
+func (j *Journal) pipelineRound(round *syncRound, replicaWaits []func() error) {
+	previous := j.pipelinedSync
+	j.pipelinedSync = round
+	round.isPipelined = true
+	j.config.Runtime.Go(func() {
+		err := waitForAll(replicaWaits)
+		if previous != nil {
+			_ = previous.done.Wait(context.Background()) // Its error is in j.failure.
+		}
+		j.mu.Lock()
+		if err != nil {
+			j.failure = fmt.Errorf("sync journal: %w", err)
+		}
+		if j.pipelinedSync == round {
+			j.pipelinedSync = nil
+		}
+		j.finishRoundAndUnlock(round, nil)
+	})
+}
+
+// finishRoundAndUnlock counts the frames of round as durable unless it has failed, and wakes its waiters.
+func (j *Journal) finishRoundAndUnlock(round *syncRound, writeErr error) {
+	var collected []*segment
+	if round.err = cmp.Or(j.failure, writeErr); round.err == nil {
+		j.provenNumber, j.durableNumber = round.statedNumber, round.coveredNumber
 		j.writeRepeat()
 		collected = j.collectSegments()
 	}
-	round.err = cmp.Or(j.failure, err)
-	j.runningSync = nil
-	next = j.promoteNextRound()
+	isIdle := j.runningSync == nil
 	j.mu.Unlock()
 	round.done.Set()
-	if next == nil && round.err == nil {
+	if isIdle && round.err == nil {
 		_ = j.flushBuffer() // The repeat frame. The next Sync reports a lasting error.
 	}
 	j.writeMirrors()
 	if len(collected) > 0 {
 		j.config.Runtime.Go(func() { j.deleteSegments(collected) })
 	}
-	return next
 }
 
 func (j *Journal) syncFiles(segments []*segment, includesDirectory bool) error {
+	replicaWaits, err := j.syncFilesLocally(segments, includesDirectory)
+	return cmp.Or(err, waitForAll(replicaWaits))
+}
+
+func (j *Journal) syncFilesLocally(segments []*segment, includesDirectory bool) (replicaWaits []func() error, err error) {
 	for _, location := range segments {
-		if err := location.file.Sync(); err != nil {
-			return err
+		var wait func() error
+		if replicated, ok := location.file.(ReplicatedFile); ok {
+			wait, err = replicated.SyncLocally()
+		} else {
+			err = location.file.Sync()
+		}
+		if err != nil {
+			return nil, err
+		}
+		if wait != nil {
+			replicaWaits = append(replicaWaits, wait)
 		}
 	}
 	if includesDirectory {
-		return j.config.Disk.SyncDirectory(j.config.Directory)
+		err = j.config.Disk.SyncDirectory(j.config.Directory)
 	}
-	return nil
+	return replicaWaits, err
+}
+
+func waitForAll(waits []func() error) (err error) {
+	for _, wait := range waits {
+		err = cmp.Or(err, wait())
+	}
+	return err
 }
 
 // writeRepeat states on disk which frames are durable, so that damage in the last synced frames is

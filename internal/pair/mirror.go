@@ -86,6 +86,14 @@ func (s standbySync) wait() error {
 
 // syncBoth syncs the local disk while the standby syncs its own.
 func (m *mirror) syncBoth(syncLocal func() error, remote standbySync) error {
+	if err := m.watchLocalSync(syncLocal, remote); err != nil {
+		return err
+	}
+	return remote.wait()
+}
+
+// watchLocalSync runs syncLocal, and records it for getDiskHealth.
+func (m *mirror) watchLocalSync(syncLocal func() error, remote standbySync) error {
 	if remote.session == nil {
 		return syncLocal()
 	}
@@ -97,10 +105,7 @@ func (m *mirror) syncBoth(syncLocal func() error, remote standbySync) error {
 	delete(m.localSyncs, remote.request)
 	m.hasSyncFailed = m.hasSyncFailed || err != nil && !errors.Is(err, syscall.ENOSPC)
 	m.mu.Unlock()
-	if err != nil {
-		return err
-	}
-	return remote.wait()
+	return err
 }
 
 // getDiskHealth returns the duration of the longest running sync that the standby's disk has finished.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"sitefs/internal/journal"
 	"sitefs/internal/pair/pairpb"
 	"sitefs/internal/platform"
 )
@@ -184,14 +185,24 @@ func (f *mirroredFile) StartWriteback(offset, length int64) {
 	f.File.StartWriteback(offset, length)
 }
 
-func (f *mirroredFile) Sync() error {
-	var remote standbySync
-	f.shared.mu.Lock()
-	if name := f.shared.name; name != "" {
+func (f *mirroredFile) startStandbySync() (remote standbySync) {
+	_ = f.shared.visitName(func(name string) error {
 		remote = f.mirror.startSync(f.shared.priority, &pairpb.Header{Kind: pairpb.Header_KIND_SYNC_FILE, Name: name})
+		return nil
+	})
+	return remote
+}
+
+func (f *mirroredFile) Sync() error { return f.mirror.syncBoth(f.File.Sync, f.startStandbySync()) }
+
+var _ journal.ReplicatedFile = (*mirroredFile)(nil)
+
+func (f *mirroredFile) SyncLocally() (waitForReplica func() error, err error) {
+	remote := f.startStandbySync()
+	if remote.session != nil {
+		waitForReplica = remote.wait
 	}
-	f.shared.mu.Unlock()
-	return f.mirror.syncBoth(f.File.Sync, remote)
+	return waitForReplica, f.mirror.watchLocalSync(f.File.Sync, remote)
 }
 
 func (f *mirroredFile) Close() error {
