@@ -22,14 +22,11 @@ const (
 
 func main() {
 	expectedFailure := regexp.MustCompile(os.Args[1])
-	ctx, cancel := context.WithCancel(context.Background())
-	simulation.RunSeeds(ctx, simulation.Options{Seed: 1, HasPairs: os.Args[2] == "true"}, maxSeedCount, workerCount, func(_ simulation.Result, err error) {
-		if err != nil && ctx.Err() == nil && expectedFailure.MatchString(err.Error()) && !strings.Contains(err.Error(), "panic") {
+	simulation.RunSeeds(context.Background(), simulation.Options{Seed: 1, HasPairs: os.Args[2] == "true"}, maxSeedCount, workerCount, func(_ simulation.Result, err error) {
+		if err != nil && expectedFailure.MatchString(err.Error()) && !strings.Contains(err.Error(), "panic") {
 			fmt.Println(err)
-			cancel()
+			os.Exit(0) // Another seed of a mutant may never end.
 		}
 	})
-	if ctx.Err() == nil {
-		log.Fatalf("none of %d seeds fails a check that matches %q", maxSeedCount, expectedFailure)
-	}
+	log.Fatalf("none of %d seeds fails a check that matches %q", maxSeedCount, expectedFailure)
 }
