@@ -37,8 +37,10 @@ We guessed that more connections would hide loss. They made it slower, and one p
 ## What failed
 
 - **Believing one rate sample.** A pause of the host or the link looked like a slow link, and the rate collapsed. Pauses are now detected, and one sample lowers the rate by at most 12%.
+- **Lowering the peak rate at every probe.** The share of a queue is a fraction of the peak, so behind other traffic each lowered the other. Beside two CUBIC uploads
+  (`BenchmarkTransport/udp-beside-cubic`, two runs) the rate sank to about 7 MB/s, below the 10 offered, and the run did not finish. The peak now decays only while bursts find the queue empty: 12 to 29 MB/s, and a p99 of 119 ms above the floor for small files.
 - **Ageing by deadline** failed on slow links. Messages are now ranked by the logarithm of their work, and the oldest gets a sixteenth of the link.
-- **Frequent probes.** The saving site sent 1.36 bytes per byte saved. The probe interval now grows fourfold each time; the effect is not measured.
+- **Frequent probes.** The saving site sent 1.36 bytes per byte saved. The probe interval now grows fourfold each time, and three later runs sent 1.15 to 1.24.
 - **Unlimited repeats of slow store requests.** In both runs on separate machines the stand-in store lost its quorum during the set-up, and 138 and 1 reads failed. Repeats now have a budget, so that they cannot add much to an overload; the effect is not measured.
 
 ## Pack announcements

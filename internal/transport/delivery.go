@@ -73,6 +73,9 @@ func (p *pacer) recordDelivery(end delivery, now time.Duration) (sample rateSamp
 	start, hasPaused := p.sampleStart, hasLinkPaused(p.lastDelivery, end)
 	sendSpan, receiveSpan := end.sendTime-start.sendTime, end.receiveTime-start.receiveTime
 	p.lastDelivery = end
+	if start.burstNumber != end.burstNumber {
+		p.backgroundDelay += (p.queueDelay - p.backgroundDelay) / 32
+	}
 	if start.burstNumber != end.burstNumber || hasPaused {
 		p.sampleStart = end
 	} else if max(sendSpan, receiveSpan) >= sampleDuration && end.sentBytes-start.sentBytes >= minSampleBytes {

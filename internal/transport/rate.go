@@ -51,6 +51,8 @@ type rateController struct {
 	rate float64
 	// peakRate is the highest recent delivery rate: the link's capacity without other traffic.
 	peakRate float64
+	// backgroundDelay is a moving average of the queue delay at the start of a burst.
+	backgroundDelay time.Duration
 	// lossRate is a moving average of the random loss.
 	lossRate float64
 
@@ -83,7 +85,11 @@ func (c *rateController) startProbe(now time.Duration, jitter float64) {
 	}
 	c.lastProbeTime = now
 	c.probeBaseRate = c.rate
-	c.peakRate *= 0.95 // A link that has become slower is believed after some probes.
+	// A link that has become slower is believed after some probes. Behind the queue of other traffic, a lower
+	// peak would lower this sender's share, and that the peak again.
+	if c.backgroundDelay < maxJitter {
+		c.peakRate *= 0.95
+	}
 }
 
 func (c *rateController) addSample(sample rateSample, roundTrip, now time.Duration) {

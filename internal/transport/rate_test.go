@@ -66,3 +66,15 @@ func TestOnlyHeavyLossLowersTheRate(t *testing.T) {
 		assert.Greater(t, c.rate, 0.4*testCapacity, "packets sent before a reduction caused another")
 	}
 }
+
+func TestPeakRateDecaysOnlyWhileTheQueueIsEmpty(t *testing.T) {
+	for backgroundDelay, isKept := range map[time.Duration]bool{0: false, 4 * targetQueueDelay: true} {
+		p := pacer{rateController: rateController{rate: testCapacity, peakRate: testCapacity}}
+		p.minOneWayDelay.add(0, 0)
+		for number := range uint64(20) {
+			p.recordDelivery(delivery{departure: departure{sentBytes: number, burstNumber: number}, receiveTime: backgroundDelay}, 0)
+		}
+		p.startProbe(0, 0)
+		assert.Equal(t, isKept, p.peakRate == testCapacity, backgroundDelay)
+	}
+}

@@ -8,6 +8,8 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"sync"
 	"testing"
 	"time"
@@ -24,21 +26,24 @@ import (
 )
 
 // BenchmarkTransport sends what one site receives at peak over the 250 ms link, without the rest of the
-// product, and reports percentiles of the time above the floor.
+// product, and reports percentiles of the time above the floor. The last case shares a 40 ms link.
 func BenchmarkTransport(b *testing.B) {
 	for _, path := range []string{"udp", "tcp"} {
 		for _, lossRate := range []float64{0, 0.001, 0.01} {
-			b.Run(fmt.Sprint(path, "-loss-", lossRate), func(b *testing.B) { measureTransport(b, path == "tcp", lossRate) })
+			b.Run(fmt.Sprint(path, "-loss-", lossRate), func(b *testing.B) {
+				measureTransport(b, path == "tcp", false, func(config *link.Config) { config.LossRate = lossRate })
+			})
 		}
 	}
+	b.Run("udp-beside-cubic", func(b *testing.B) { measureTransport(b, false, true, setFarLink(500e6, 40*time.Millisecond, 0)) })
 }
 
-func measureTransport(b *testing.B, isUDPBlocked bool, lossRate float64) {
+func measureTransport(b *testing.B, isUDPBlocked, hasCompetitors bool, adjustLink func(*link.Config)) {
 	const secret, filesPerSecond, packBytes, warmUp, duration = "0123456789abcdef", 14, 4 << 20, 10 * time.Second, time.Minute
 	profile, err := cluster.LookupProfile("wan")
 	require.NoError(b, err)
 	config := profile.ComputeLinkConfig(farIndex, 2)
-	config.LossRate = lossRate
+	adjustLink(&config)
 	carrier, err := link.NewPacketLink(config)
 	require.NoError(b, err)
 	defer carrier.Close()
@@ -57,6 +62,9 @@ func measureTransport(b *testing.B, isUDPBlocked bool, lossRate float64) {
 	session, err := client.Connect(b.Context())
 	require.NoError(b, err)
 
+	if hasCompetitors {
+		startUploads(b, carrier)
+	}
 	var mu sync.Mutex
 	samples, pack, startTime := map[string][]time.Duration{}, make([]byte, packBytes), time.Now()
 	ctx, cancel := context.WithTimeout(b.Context(), warmUp+duration)
@@ -88,5 +96,26 @@ func measureTransport(b *testing.B, isUDPBlocked bool, lossRate float64) {
 		summary := workload.Summarize(durations)
 		b.ReportMetric(summary.P90, "ms-p90-"+name)
 		b.ReportMetric(summary.P99, "ms-p99-"+name)
+	}
+}
+
+// startUploads fills the uplink's queue with two CUBIC connections until the benchmark ends.
+func startUploads(b *testing.B, carrier *link.PacketLink) {
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		_, _ = workload.NewVersion(1 << 40).WriteTo(response)
+	}))
+	b.Cleanup(server.Close)
+	b.Cleanup(server.CloseClientConnections)
+	path, err := carrier.AddPath(server.Listener.Addr().String(), true)
+	require.NoError(b, err)
+	for range 2 {
+		request, err := http.NewRequestWithContext(b.Context(), http.MethodGet, "http://"+path.Address(), nil)
+		require.NoError(b, err)
+		go func() {
+			if response, err := new(http.Transport).RoundTrip(request); assert.NoError(b, err) {
+				defer response.Body.Close()
+				_, _ = io.Copy(io.Discard, response.Body)
+			}
+		}()
 	}
 }
