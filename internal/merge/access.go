@@ -153,10 +153,10 @@ func isRevocation(change *record.AccessChange) bool {
 	return slices.ContainsFunc(change.GetRights(), func(rights *record.RightsChange) bool { return rights.GetLostMask() != 0 })
 }
 
-// ApplyRevocations returns metadata with the revocations of other, if that is a state of the same document. Other
-// changes do not apply, because other may have become a separate file.
+// ApplyRevocations returns metadata with the revocations of other, which may be nil. Its other changes do not
+// apply, because it may have become a separate file.
 func ApplyRevocations(metadata, other *record.Metadata) *record.Metadata {
-	if !IsSameDocument(metadata, other) || !LacksRevocation(metadata, other) {
+	if !LacksRevocation(metadata, other) {
 		return metadata
 	}
 	merged, _ := Metadata(metadata, other, false)

@@ -93,7 +93,10 @@ func (a applier) listMetadataTargets(key Key, change *record.MetadataChange) (ta
 	}
 	location := a.GetFileLocation(metadata.FileId)
 	for _, name := range ListNames(location, change.PreviousNames) {
-		if stored := getStoredMetadata(a, name); merge.IsSameDocument(stored, metadata) && stored.FileId == metadata.FileId {
+		stored := getStoredMetadata(a, name)
+		// A change of a temporary file is none of the document that it has joined since.
+		hasJoinedDocument := stored.GetDocumentId() != 0 && !merge.IsSameDocument(stored, metadata)
+		if stored != nil && stored.FileId == metadata.FileId && !hasJoinedDocument {
 			targets = append(targets, name)
 		}
 	}

@@ -57,7 +57,7 @@ func Resolve(state FileReader, key Key, version *record.Version) Resolution {
 		}
 	}
 	if isHeldByDocument := claim.IsHeld && source == result.Holder; !isHeldByDocument { // A temporary file can hold the ID.
-		result.Metadata = applyRevocations(state, names, result.Metadata)
+		result.Metadata = applyRevocations(state, names, merge.ApplyRevocations(result.Metadata, getStoredMetadata(state, location)))
 	}
 	if !merge.KeepsFileID(claim) {
 		result.Metadata = ReplaceFileID(state, key, version.SaveId, result.Metadata)

@@ -80,7 +80,7 @@ func (t *Transaction) RenameFile(source namespace.Key, directoryID uint64, name 
 	version.Name, version.User = name, actor.User
 	file := &record.FileChange{DirectoryId: destination.DirectoryID, ClientId: getClientID(actor), Version: version}
 	previous := node.Version.Metadata
-	original, err := t.findSavedOriginal(source, destination)
+	original, err := t.findSavedOriginal(source, destination, node.Version.SaveTime)
 	if err != nil {
 		return nil, err
 	}
@@ -133,8 +133,8 @@ func (t *Transaction) newRenamedVersion(source namespace.Key, node Node, destina
 }
 
 // findSavedOriginal returns the file that a rename continues, because it is the last step of a save by
-// temporary file, or nil if the rename puts another file at destination.
-func (t *Transaction) findSavedOriginal(source, destination namespace.Key) (*record.Version, error) {
+// temporary file, or nil if the rename puts another file at destination. writeTime is the save time of source.
+func (t *Transaction) findSavedOriginal(source, destination namespace.Key, writeTime int64) (*record.Version, error) {
 	directory, err := t.GetDirectory(source.DirectoryID)
 	if err != nil {
 		return nil, err
@@ -154,7 +154,9 @@ func (t *Transaction) findSavedOriginal(source, destination namespace.Key) (*rec
 	if err != nil || original == nil {
 		return nil, err
 	}
-	if node.Version.IsTombstone && t.replica.config.Runtime.Now().Sub(time.Unix(0, node.Version.SaveTime)) > maxSaveGap {
+	isRecent := t.replica.config.Runtime.Now().Sub(time.Unix(0, node.Version.SaveTime)) <= maxSaveGap
+	isStalledSave := time.Duration(node.Version.SaveTime-writeTime).Abs() <= maxSaveGap
+	if node.Version.IsTombstone && !isRecent && !isStalledSave {
 		return nil, nil
 	}
 	return original, nil

@@ -86,8 +86,11 @@ func (r *Reconciliation) SupersedePrefix(queue []*record.Change, count int) {
 	r.Supersede(prefix[:count-1])
 	last := r.Modify(prefix[count-1])
 	markSuperseded(last.GetFile())
-	// Whatever waits for the prefix counts on its data being under a name.
+	// Whatever waits for the prefix counts on its data being under a name, unless that is only a backup.
 	if namespace.GetDataID(file.Version) == namespace.GetDataID(last.GetFile().Version) {
 		last.PrerequisiteIds = append(last.PrerequisiteIds, next.Id)
+	} else if destination := r.GetPendingDestination(queue[count]); destination != nil && !namespace.IsBackupTombstone(file.Version) {
+		tombstone := &record.FileChange{DirectoryId: file.DirectoryId, Version: file.Version, IsRenameSource: true, IsSuperseded: true}
+		r.stageChange(&record.Change{Kind: &record.Change_File{File: tombstone}}, destination.Id)
 	}
 }

@@ -30,6 +30,13 @@ func FindRace(queue []*record.Change, entry *record.Entry) (race merge.Race, exi
 			race.Base = describeState(file.Version)
 		}
 	}
+	for _, change := range queue {
+		for _, stream := range change.GetFile().Version.Streams {
+			if name := namespace.FoldName(stream.Name); stream.WriteId != 0 && stream.WriteId == race.Remote.Streams[name].GetWriteId() {
+				race.Base.Streams[name] = stream
+			}
+		}
+	}
 	return race, true
 }
 
@@ -59,7 +66,8 @@ func isNewHead(entry *record.Entry, queue []*record.Change) bool {
 	}
 	// The fence of an absent key is a tombstone without a time, and a conflict copy has no base.
 	isCollected := head.Replaced == nil && entry.Sequence == 0 && !first.BaseWasLive
-	if head.IsTombstone && (head.SaveTime == 0 || isCollected || entry.Generation <= first.SeenGeneration) {
+	wasShown := entry.Generation <= first.SeenGeneration && !first.BaseWasLive
+	if head.IsTombstone && (head.SaveTime == 0 || isCollected || wasShown) {
 		return false
 	}
 	return !slices.ContainsFunc(queue, func(change *record.Change) bool { return change.GetFile().Version.SaveId == head.SaveId })
