@@ -175,6 +175,9 @@ func (g *gatewayMachine) call(caller *client, operation func(*session) error) er
 		finished.Set()
 	})
 	if finished.Wait(opened.ctx) != nil || opened.process.isDead {
+		if opened.beingRead != nil && g.pair != nil { // A dead member's read returns only after its timeouts, too late for readHandle.
+			caller.isKnown[opened.beingRead] = true
+		}
 		return errGatewayDown
 	}
 	return err

@@ -28,6 +28,8 @@ type session struct {
 	site      *site.Site
 	ctx       context.Context
 	writeLock *platform.Semaphore
+	// beingRead is the content of a first read that has not returned.
+	beingRead *content
 	// renamedAside is what the save in progress has moved from its name to one that it will delete.
 	renamedAside *content
 	// hasTemporaryFile is set once the save in progress has written its content to another name.
@@ -83,7 +85,9 @@ func (s *session) readHandle(handle vfs.Handle, pause time.Duration) (*content, 
 	loaded := s.model.getContent(info.Size)
 	s.recordWithheldLoad(handle.Path(), loaded)
 	data := make([]byte, info.Size+1)
+	s.beingRead = loaded
 	firstCount, err := handle.ReadAt(s.ctx, data[:info.Size/2], 0)
+	s.beingRead = nil
 	// The gateway counts a read whose reply is lost, but must not count one that it refused. After a
 	// failed sync it cannot know whether the record of the read has reached the disk.
 	if mayBeRecorded := err == nil || s.process.isDead || errors.Is(err, syscall.EIO); mayBeRecorded && loaded != nil {
