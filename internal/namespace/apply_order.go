@@ -76,7 +76,8 @@ func (a applier) closeIntent(key Key, entry, old *record.Entry) (successorNames 
 	}
 	var next *record.Intent
 	isFence := entry.Version.SaveTime == 0 || repeatsHead(entry, old) && IsEmpty(old)
-	if IsEmpty(entry) && !isFence && len(intent.SuccessorNames) > 0 {
+	isAwaited := len(intent.SuccessorNames) > 0 && intent.DeferredOutcome == nil
+	if isAwaited && IsEmpty(entry) && !isFence {
 		next = &record.Intent{
 			DirectoryId: key.DirectoryID, Name: intent.Name, ExpectedEtag: entry.Etag, BaseGeneration: entry.Generation, SuccessorNames: intent.SuccessorNames,
 		}
