@@ -67,7 +67,7 @@ func (c *client) saveEditInStyle(opened *openDocument, style func(save) error) e
 		isAheadOfGateway = mayLag && loaded != nil && !slices.ContainsFunc(s.listContents(name), func(shown *content) bool {
 			return shown == loaded || shown.descendsFrom(loaded)
 		})
-		if isAheadOfGateway && opened.hasTravelled { // To the sites, the two saves are a race that either may win.
+		if isAheadOfGateway { // To the sites, the two saves are a race that either may win.
 			saved.parent = nil
 		}
 		mayLackLoad := c.splitCount != opened.splitCount && (!opened.isLoadReplicated || opened.hasTravelled)
