@@ -32,6 +32,9 @@ A group's other puts start once the first has an outcome, which costs a group on
 so a database with a long backlog is covered. In bulk, puts stay parallel and a fence can still break the order: serial puts would take the 5 to 42 minutes above.
 Embedding in bulk was a mistake that took 44% of the uploader's processor time with 32 saving clients.
 
+The tombstone in a save waits while its group can still form, up to 20 s outside outages. A fixed 2 s passed in any backlog; counted from the tombstone's turn, it cost 2 s for each of
+many deleted and recreated files. If no group forms, a rename to a backup or temporary name gives up its order, and only a plain delete is stored alone.
+
 ## Renames and directories
 
 A chain of unstored renames of one file costs round trips for each link: 34,000 such changes drained at 62 a second. So in bulk the names after the third are skipped, and that one's removal is not ordered.

@@ -118,7 +118,7 @@ func (u *upload) planPut(r *replica.Reconciliation, queue []*record.Change, read
 	changes := u.selectPrefix(queue, inOrderCount, blocker != nil, entry)
 	if len(changes) > readyCount {
 		u.awaitUnstoredPredecessors(r, changes)
-		if replica.CanBeHead(queue, len(changes), entry) {
+		if replica.CanBeHead(queue, len(changes), entry) && !opensSaveGap(queue, len(changes)) {
 			if next, err := u.planChainedPut(r, changes, entry); next != nil || err != nil {
 				return next, err
 			}
@@ -130,6 +130,10 @@ func (u *upload) planPut(r *replica.Reconciliation, queue []*record.Change, read
 		return u.newPrefetchStep(queue, entry), nil
 	case len(changes) == 0:
 		return nil, nil
+	case opensSaveGap(queue, len(changes)):
+		// No group can hide the gap, so later changes overtake the tombstone, which goes with its replacement.
+		r.Modify(queue[len(changes)-1]).GetFile().ClientId = 0
+		return replan, nil
 	case !replica.CanBeHead(queue, len(changes), entry):
 		r.SupersedePrefix(queue, len(changes))
 		return replan, nil

@@ -64,7 +64,7 @@ func (u *upload) selectPrefix(queue []*record.Change, readyCount int, isBlockedB
 
 // mustStoreAlone reports whether a change between tombstone and its replacement cannot wait for that replacement.
 func (u *upload) mustStoreAlone(tombstone *record.Change, isBlockedByOrder bool) bool {
-	return u.scheduler.hasDependents(tombstone) || isBlockedByOrder && !u.hold(tombstone, tombstoneHold)
+	return u.scheduler.hasDependents(tombstone) || isBlockedByOrder && tombstone.GetFile().ClientId != 0 && !u.hold(tombstone, tombstoneHold)
 }
 
 func (u *upload) getTombstoneHold(tombstone *record.Change) time.Duration {
@@ -86,6 +86,15 @@ func isSaveStep(change *record.Change) bool {
 	version := getVersion(change)
 	destination := version.MovedTo.GetName()
 	return namespace.IsBackupTombstone(version) || namespace.IsTemporary(destination) && !namespace.IsDeletedName(destination)
+}
+
+// opensSaveGap reports whether the first count changes of queue end with an ordered step of a save that the next finishes.
+func opensSaveGap(queue []*record.Change, count int) bool {
+	if count == len(queue) {
+		return false
+	}
+	change, replacement := queue[count-1], queue[count]
+	return isSaveStep(change) && change.GetFile().ClientId != 0 && time.Duration(replacement.AcceptTime-change.AcceptTime) < midSaveHold
 }
 
 // holdTemporary returns queue, or nil while it is a temporary file that may still go away.
