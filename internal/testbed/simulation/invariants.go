@@ -97,7 +97,9 @@ func (m *machine) observePut(objectKey string, body []byte) {
 	m.model.observeKnownReplacement(header, previous)
 	if isConflictCopy(header.Path) {
 		m.model.observeSupersededCopies(header, previous)
-		m.model.copyPutTimes[header.Path] = m.scheduler.Now()
+		if head != previous { // A fence is not that site's put.
+			m.model.copyPutTimes[header.Path] = m.scheduler.Now()
+		}
 	}
 	// If the writer never returned, every edit must still be under some name.
 	if previous != nil {
