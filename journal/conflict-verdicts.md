@@ -62,7 +62,8 @@ a blind save that renames a colleague's version onto a backup of the same docume
 
 A site first made one put a second, which by calculation adds 0.14 puts to each save of `firm` and misses its 1.5. The interval now grows to 5 s with the users who wait, which adds 0.03.
 With 150 busy users a record therefore waits 12.5 minutes instead of 2.5, still less than a journey. If it is late, the replaced version is retained and marked rather than copied.
-The queue is in memory: a durable one would add a write to every load, for records that are needed only if the gateway crashes and the user then travels.
+The queue is in memory, because a durable one would add a write to every load. A crash then lost records, and a traveller a copy. So the gateway notes once a minute how far it has stored,
+and a start scans its records for later ones.
 
 Records stay keyed by directory ID, because a path would lose them at a rename. One more record per directory, written daily, maps its path to the IDs that it has had.
 

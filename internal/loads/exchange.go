@@ -52,6 +52,8 @@ type Exchange struct {
 	storeQueue, fetchQueue []*userState
 	// unstoredCount is the total length of the users' unstored. Invariant: it is at most maxUnstoredCount.
 	unstoredCount int
+	// latestTime is that of the newest added record.
+	latestTime int64
 }
 
 type userState struct {

@@ -38,6 +38,20 @@ func (e *Exchange) Add(userName string, added *record.LocatedLoadRecord) {
 	}
 	user.unstored = append(user.unstored, added)
 	e.unstoredCount++
+	e.latestTime = max(e.latestTime, added.Record.Time)
+}
+
+// GetStoredTime returns a time before which every added record is stored, or 0 if none was added.
+func (e *Exchange) GetStoredTime() int64 {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	storedTime := e.latestTime
+	for _, user := range e.storeQueue {
+		for _, located := range user.unstored {
+			storedTime = min(storedTime, located.Record.Time)
+		}
+	}
+	return storedTime
 }
 
 // queueStore needs mu.
@@ -106,7 +120,7 @@ func (e *Exchange) storeBatch(ctx context.Context, user *userState) (int, error)
 }
 
 // extendBatch returns newest, or its successor if it is full, with as many of added as fit. A record
-// replaces an earlier one of the same file and device.
+// replaces an earlier one of the same file and device, but a restart can repeat it after a later one.
 func extendBatch(newest *record.LoadBatch, added []*record.LocatedLoadRecord) (batch *record.LoadBatch, addedCount int) {
 	batch = &record.LoadBatch{Number: newest.Number, Records: slices.Clone(newest.Records)}
 	if len(batch.Records) >= maxBatchRecordCount {
@@ -116,9 +130,14 @@ func extendBatch(newest *record.LoadBatch, added []*record.LocatedLoadRecord) (b
 		next := proto.CloneOf(added[addedCount])
 		next.Record.Content = identifyContent(next.Record.Content)
 		next.Record.Previous = identifyContent(next.Record.Previous)
-		batch.Records = append(slices.DeleteFunc(batch.Records, func(other *record.LocatedLoadRecord) bool {
+		index := slices.IndexFunc(batch.Records, func(other *record.LocatedLoadRecord) bool {
 			return other.DirectoryId == next.DirectoryId && other.Name == next.Name && bytes.Equal(other.ClientGuid, next.ClientGuid)
-		}), next)
+		})
+		if index < 0 {
+			batch.Records = append(batch.Records, next)
+		} else if other := batch.Records[index].Record; other.Time <= next.Record.Time || other.SaveTime < next.Record.SaveTime {
+			batch.Records[index] = next
+		}
 	}
 	return batch, addedCount
 }

@@ -191,14 +191,21 @@ func (t *transaction) putLoadRecord(key namespace.Key, client Client, loaded *re
 	loaded.Time = t.volume.now().UnixNano()
 	loaded.Address = client.Address
 	t.putRecord(makeLoadKey(key, client), loaded)
-	if strings.HasSuffix(key.Name, ".tmp") {
-		return nil // Each save makes new ones, which would crowd the documents out of the bucket.
+	if !isSharedWithSites(key) {
+		return nil
 	}
-	located := &record.LocatedLoadRecord{
-		DirectoryId: key.DirectoryID, PathHash: hashDirectoryPath(t.View, key.DirectoryID), Name: key.Name, ClientGuid: client.GUID[:], Record: loaded,
-	}
+	located := locateRecord(t.View, key, client, loaded)
 	t.onCommit(func() { t.volume.config.Loads.Add(client.User, located) })
 	return t.addPathDirectory(located.PathHash, key.DirectoryID)
+}
+
+// isSharedWithSites excludes temporary files. Each save makes new ones, which would crowd the documents out of the bucket.
+func isSharedWithSites(key namespace.Key) bool { return !strings.HasSuffix(key.Name, ".tmp") }
+
+func locateRecord(view *replica.View, key namespace.Key, client Client, loaded *record.LoadRecord) *record.LocatedLoadRecord {
+	return &record.LocatedLoadRecord{
+		DirectoryId: key.DirectoryID, PathHash: hashDirectoryPath(view, key.DirectoryID), Name: key.Name, ClientGuid: client.GUID[:], Record: loaded,
+	}
 }
 
 // addPathDirectory records that the directory has or had the path. It writes at most once a day.

@@ -30,6 +30,7 @@ const (
 	lockTable    = 'l' // Directory ID, user, folded name: HeldLock.
 	lossTable    = 'm' // Zero: BaseLoss.
 	nameTable    = 'n' // Directory ID, folded name: NameState.
+	sentTable    = 's' // Zero: big-endian Unix nanoseconds.
 	timeTable    = 't' // Directory ID: namespace.DirectoryTimes.
 	reviewTable  = 'v' // Save ID: SaveReview.
 	// Package pin reads 'p'.

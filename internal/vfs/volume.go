@@ -150,7 +150,7 @@ func (v *Volume) Run(ctx context.Context) error {
 		func(ctx context.Context) error { return v.removals.expiries.run(ctx, v.expireRemoval) },
 		func(ctx context.Context) error { return v.reviews.fetching.run(ctx, v.runReview) },
 		func(ctx context.Context) error { return v.reviews.comparing.run(ctx, v.runReview) },
-		v.resumePrefetches, v.expireRecords)
+		v.resumePrefetches, v.expireRecords, v.resendLoadRecords)
 	v.stopLifetime()
 	return errors.Join(err, v.background.Wait())
 }
