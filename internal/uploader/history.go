@@ -38,8 +38,8 @@ func belongsInHistory(file *record.FileChange, successor, last *record.Version) 
 		return true
 	case successor.GetIsRenamed():
 		// The content lives on at another name. History needs it here as a link between two renames, or as
-		// an earlier version of a file that has been saved again.
-		isEarlierVersion := !last.IsTombstone || namespace.IsBackupTombstone(successor)
+		// an earlier version of a file that has been saved again. A colleague's save that follows may mark it.
+		isEarlierVersion := !last.IsTombstone || namespace.IsBackupTombstone(successor) || namespace.IsHandoff(version, successor)
 		return version.MovedFrom != nil || isEarlierVersion && !isTemporary
 	case isTemporary:
 		// A document can have such a name. Stored content that another author renamed is retained at the source.

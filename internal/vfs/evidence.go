@@ -61,6 +61,15 @@ func (t *transaction) checkSave(save overwrite) (check saveCheck, err error) {
 	if version.GetIsTombstone() {
 		version = conflict.GetReplaced(version, t.NewAuthor(save.client.User, save.client.GUID))
 	}
+	if version != nil && !save.shown.IsPending && save.shown.Version.IsTombstone {
+		// A later file that was renamed away before it was stored leaves the earlier tombstone at the name.
+		own, err := getSharedRecord[record.LoadRecord](v, t.View, makeLoadKey(save.key, save.client))
+		if err != nil {
+			return check, err
+		} else if own.GetSaveTime() > save.shown.Version.SaveTime && !namespace.IsBackupTombstone(save.shown.Version) {
+			version = nil
+		}
+	}
 	if version == nil || namespace.IsEphemeral(save.key.Name) || t.isReturn(save) || v.haveSameData(version, save.incoming) {
 		// The save may continue a version that it has removed from the name.
 		check.found, err = v.findOwnRecord(t.View, save.key, save.client, namespace.GetLastLive(save.shown.Version))
@@ -90,7 +99,7 @@ func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
 		ArrivedRecently: check.replaced.isRecent || check.draft.GetWasBaseRecent(),
 		IsOtherSpelling: v.replacesOtherSpelling(check),
 	}
-	if check.evidence.Handle == conflict.HandleCurrent && check.found.state != conflict.RecordCurrent {
+	if check.evidence.Handle == conflict.HandleCurrent && (check.found.state != conflict.RecordCurrent || check.found.Record == nil) {
 		check.evidence.KeepsOtherBytes = !check.draft.IsDataModified || conflict.KeepsOtherBytes(check.draft.KeptBytes, namespace.DataSize(version))
 	}
 	if check.sourceKey != (namespace.Key{}) && check.sourceKey == conflict.GetRenameSource(check.key.DirectoryID, version) {

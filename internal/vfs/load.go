@@ -160,7 +160,7 @@ func (h *fileHandle) recordRead(ctx context.Context, source *snapshot, readBytes
 			if err != nil {
 				return err
 			}
-			return errors.Join(t.applyReadPlan(h.client, plan), t.recordOpenedName(h, source, readBytes))
+			return errors.Join(t.applyReadPlan(h.client, plan), t.recordOpenedName(h, source, readBytes, &plan))
 		})
 	}
 	if plan.needsSync || wasRenamed {
@@ -180,8 +180,9 @@ func (t *transaction) applyReadPlan(client Client, plan readPlan) error {
 }
 
 // recordOpenedName covers the name that h was opened by, if the file has another now. A colleague's
-// save renames the file aside, and the client will still save to the opened name.
-func (t *transaction) recordOpenedName(h *fileHandle, source *snapshot, readBytes int64) error {
+// save renames the file aside, and the client will still save to the opened name. It brings the next check of
+// current, the plan for the other name, forward if the opened name needs it.
+func (t *transaction) recordOpenedName(h *fileHandle, source *snapshot, readBytes int64, current *readPlan) error {
 	key := h.getOpenedKey(t.View)
 	h.node.mu.Lock()
 	source = cmp.Or(h.beforeRename, source)
@@ -193,6 +194,7 @@ func (t *transaction) recordOpenedName(h *fileHandle, source *snapshot, readByte
 	if err != nil {
 		return err
 	}
+	current.nextCheckBytes = min(current.nextCheckBytes, plan.nextCheckBytes)
 	return t.applyReadPlan(h.client, plan)
 }
 

@@ -153,7 +153,8 @@ func (v *Volume) describeLockAtSave(key namespace.Key, client Client, replaced *
 	delay := time.Duration(lock.Time - found.Record.GetTime())
 	followsLoad := delay >= 0 && delay < conflict.MaxLockDelay
 	// No read changes the record while the lock is bound.
-	if lock.Document != "" || followsLoad {
+	// The device may also have saved the version in another office, which the lock here knows nothing of.
+	if found.NamesCurrentVersion && (lock.Document != "" || followsLoad) {
 		return conflict.LockCurrent
 	}
 	return conflict.LockNone

@@ -75,9 +75,12 @@ func (t *transaction) protectRemoved(save overwrite) error {
 		return nil
 	}
 	check.draft, check.sourceKey = nil, namespace.Key{} // They relate to the version that took the name.
-	// The version has raced another, so it needs a copy unless the save is known to build on it.
 	if err := t.judgeReplacement(&check); err != nil || check.verdict == conflict.VerdictCurrent {
 		return err
+	}
+	// A version that has raced another needs a copy unless the save is known to build on it.
+	if hasRaced := namespace.IsLive(save.shown.Version); !hasRaced && check.verdict == conflict.VerdictAmbiguous {
+		return nil
 	}
 	return t.copyReplaced(save.key.DirectoryID, version)
 }
