@@ -11,7 +11,7 @@ The aims were: no save lost with one machine, service again in 5 s, at most 2 ms
 |---|---|---|
 | Journal records, applied by a running second site | No replay at a takeover | Every package that recovers from the journal needs a second, incremental path. Blobs, the overflow queue and `unflushed-writes` are not records |
 | Journal records, stored by a passive standby | Catch-up copies only live records | The journal must accept foreign IDs, and those three still need paths of their own |
-| **Disk operations**, below `platform.Disk` and `kv.Store` | The standby is a disk with the same contract, so a takeover is the crash recovery that the simulation already tests. The journal's write path is unchanged | Catch-up copies whole files. A takeover replays the backlog |
+| **Disk operations**, below `platform.Disk` and `kv.Store` | The standby is a disk with the same contract, so a takeover is the crash recovery that the simulation already tests. The journal's format is unchanged | Catch-up copies whole files. A takeover replays the backlog |
 
 Only the last was built. The index is not copied this way, because each short absence would cost a copy of the whole index. It gets the feed batches instead, before the primary shows them.
 A standby that followed the feed by itself could be a batch behind when an outage begins, and a version would go backwards. Cached content crosses the LAN, so a pair downloads nothing twice.
@@ -43,6 +43,9 @@ The round trip hides the rest there. With both members on one of those machines,
 So a pair adds one round trip and 0.3 to 1.4 ms. That is within 2 ms on a LAN whose round trip is under about 0.6 ms, which was not available to measure, and **a miss between these machines**.
 Confirming from memory saves 0.6 to 2 ms, but a power cut that also kills the primary's disk would lose saves. Parallel syncs gain about 0.5 ms on this fast disk, which is within the noise of the first table.
 Priorities and early sending each gain a factor of 5 to 10 in their column.
+
+Concurrent saves also queued behind a journal round that only waited for the standby. The next local sync now starts during that wait, and rounds finish in order.
+With 16 clients and about 180 saves a second on the two machines, the median fell from 10.6, 11.7 and 14.7 ms to 9.2, 8.1 and 11.3. A single gateway took 3.0, 2.7 and 2.4.
 
 Replaying the backlog is the price of the design. A handover took 0.4 s with 10,000 unstored files and 1.8 s with 100,000 (one run each, in memory, on a loaded machine).
 With the 2 s of an election, 5 s therefore holds up to about 150,000.
