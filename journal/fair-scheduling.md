@@ -29,6 +29,19 @@ On 100 Mbit/s proxy links with a 100 ms store, one run each on a busy machine, i
 - **A separate feed stream for backlogs** decided nothing once the transport ordered messages, and was removed.
 - **A backlog from many devices.** The testbed's `--backlog` used a new device for each directory, so it measured 300 users and not one copy.
 
+## On saturated processors
+
+The first measurement, at 8e68d5e, ran three five-site clusters with bulk traffic on 32 cores. Up to 96% of the processors were busy, and the host took up to 15%.
+
+| Traffic | p99 of all saves, s | Failed runs |
+|---|---|---|
+| Large copy | 21.3, 3.0, 8.0 | Two, with 18 and 2 probes over 30 s |
+| Tree copy | 8.6, 1.4, 2.8 | One, with 37 such probes and 5 reports of a needless conflict copy |
+| Cold reads | 20.3, 2.4, 3.8 | One, with 8 such probes |
+
+Large saves were late between sites that had no bulk traffic, and the copy used only 38 to 61% of its link. One cluster on 8 saturated cores behaved alike, with 2.0, 1.9 and 2.8 s during the large copy.
+The likely cause is that a late link emulator looks like a queue, so that senders slow down. With two clusters at once, every run passed.
+
 ## A contended file
 
 Three sites that each saved one file 17 times a second starved the far site, which spent 75% of its CPU time in scanning the conflict copies.
