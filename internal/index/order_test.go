@@ -23,7 +23,7 @@ func TestOutcomeDoesNotWaitAgainForACollectedPredecessor(t *testing.T) {
 	f.applyRecords(newCollection("deleted", 1)...)
 	require.Nil(t, f.getEntry(root, "deleted"))
 	require.Empty(t, f.listTree(root, ""))
-	f.applyRecords(newSave(root, "late", 5, 7))
+	f.applyRecords(newIntent(root, "deleted", 0), newSave(root, "late", 5, 7))
 	require.Equal(t, []string{"late=7", "next=9"}, f.listTree(root, ""))
 }
 

@@ -107,8 +107,9 @@ func (a applier) listReleasable(key Key) (outcomes []*record.Entry) {
 		}
 		outcomes = append(outcomes, outcome)
 		for _, put := range a.listUndecidedPredecessors(outcome) {
-			// A put without an open intent has been fenced, or its tombstone has been collected since.
-			if predecessor := NewKey(key.DirectoryID, put.Name); !isListed[predecessor] && a.GetIntent(predecessor) != nil {
+			// Once the intent that names the outcome has closed, the put only looks undecided.
+			predecessor := NewKey(key.DirectoryID, put.Name)
+			if !isListed[predecessor] && slices.Contains(a.GetIntent(predecessor).GetSuccessorNames(), queue[0].Name) {
 				isListed[predecessor] = true
 				queue = append(queue, predecessor)
 			}
