@@ -102,7 +102,8 @@ func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
 	if check.evidence.Handle == conflict.HandleCurrent && (check.found.state != conflict.RecordCurrent || check.found.Record == nil) {
 		check.evidence.KeepsOtherBytes = !check.draft.IsDataModified || conflict.KeepsOtherBytes(check.draft.KeptBytes, namespace.DataSize(version))
 	}
-	if check.sourceKey != (namespace.Key{}) && check.sourceKey == conflict.GetRenameSource(check.key.DirectoryID, version) {
+	hasSameSource := check.sourceKey != (namespace.Key{}) && check.sourceKey == conflict.GetRenameSource(check.key.DirectoryID, version)
+	if hasSameSource && !t.isRenameAside(check.key, check.sourceKey) { // A document is no backup of its temporary file.
 		check.evidence.DiscardsBackup = conflict.DiscardsBackup(conflict.BackupEvidence{
 			Backup: version, Successor: check.incoming,
 			HasLoadedFile: check.sourceRecord.hasLoadedFile(), RenamesOthersSave: !isWrittenBy(check.incoming, check.client),

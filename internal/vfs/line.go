@@ -58,7 +58,8 @@ func (t *transaction) movesOtherFile(check *saveCheck) bool {
 		return false
 	}
 	hasTemporaryName := t.isRenameAside(check.key, check.sourceKey) || strings.HasPrefix(check.sourceKey.Name, check.key.Name)
-	return !hasTemporaryName || isBackupRename(check.key, check.sourceKey) || check.sourceRecord.hasLoadedFile()
+	wasDocument := check.sourceRecord.hasLoadedFile() || check.incoming.MovedFrom != nil
+	return !hasTemporaryName || isBackupRename(check.key, check.sourceKey) || wasDocument
 }
 
 // mayStartNewFile reports whether the name was vacated by something other than a step of this save.

@@ -124,6 +124,9 @@ func predatesVersion(lock *record.HeldLock, s *snapshot) bool {
 	if s.isLocalSave() {
 		return lock.Time < s.localSaveTime
 	}
+	if isDraft := s.version.GetSite() == "" && s.sequence == 0; isDraft {
+		return lock.Time < s.version.GetSaveTime()
+	}
 	return lock.Position < s.sequence
 }
 
