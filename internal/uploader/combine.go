@@ -1,6 +1,7 @@
 package uploader
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -87,4 +88,44 @@ func (u *upload) combine(ctx context.Context, local, remote *record.Version, res
 	}
 	defer u.config.Cache.Release(combined.Content)
 	return save(combined)
+}
+
+// moveStreamsToHeadData lets the superseded save saveID reach the history without its lost base, if it wrote only
+// named streams. It then has those streams and the data of the head.
+func (u *upload) moveStreamsToHeadData(ctx context.Context, saveID uint64) (isMoved bool, err error) {
+	var change *record.Change
+	var head *record.Version
+	err = u.config.Replica.Read(func(view *replica.View) error {
+		superseded := view.GetSuperseded(u.task.key)
+		if count := countThroughSave(superseded, saveID); count > 0 {
+			change = superseded[count-1]
+		}
+		entry, err := view.GetEntry(u.task.key)
+		head = namespace.LocateVersion(entry)
+		return err
+	})
+	if err != nil || change == nil {
+		return false, err
+	}
+	file := change.GetFile()
+	hasBaseData := namespace.GetDataID(file.Version) == cmp.Or(file.BaseDataId, file.BaseSaveId)
+	if !hasBaseData || !merge.IsSameDocument(file.Version.Metadata, head.GetMetadata()) || file.BaseSaveId == head.SaveId {
+		return false, nil
+	}
+	result := merge.Result{Outcome: merge.Combine, Data: merge.Remote, Streams: map[string]merge.Side{}}
+	for _, stream := range file.Version.Streams {
+		if !slices.ContainsFunc(file.BaseStreams, func(base *record.Stream) bool { return base.WriteId == stream.WriteId }) {
+			result.Streams[namespace.FoldName(stream.Name)] = merge.Local
+		}
+	}
+	return true, u.combine(ctx, file.Version, head, result, func(combined *record.Version) error {
+		return u.reconcile(func(r *replica.Reconciliation) error {
+			combined.SaveId = saveID
+			combined.Site = file.Version.Site
+			modified := r.Modify(change).GetFile()
+			modified.BaseSaveId = head.SaveId
+			modified.Version = combined
+			return nil
+		})
+	})
 }

@@ -102,6 +102,9 @@ func (u *upload) handleDamage(ctx context.Context, version *record.Version, caus
 	if err != nil || action != salvageEdit {
 		return err
 	}
+	if isMoved, err := u.moveStreamsToHeadData(ctx, version.SaveId); isMoved || err != nil {
+		return err
+	}
 	if err := u.config.KeepDamagedEdit(ctx, u.task.key.DirectoryID, version); err != nil {
 		return err
 	}
