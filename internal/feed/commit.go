@@ -43,6 +43,11 @@ func (c *Client) CommitEntry(ctx context.Context, put EntryPut) error {
 // base generations of the first decidedCount puts, or has deferred their outcomes. If that is not all,
 // the last of them has lost, and the others have either not happened or may still happen.
 func (c *Client) CommitChain(ctx context.Context, puts ...EntryPut) (decidedCount int, err error) {
+	return c.commitChain(ctx, puts, 0)
+}
+
+// commitChain is CommitChain after delegationCount sequencer sessions have been tried.
+func (c *Client) commitChain(ctx context.Context, puts []EntryPut, delegationCount int) (decidedCount int, err error) {
 	pending := &chain{index: c.config.Index, puts: puts}
 	for _, put := range puts {
 		header, err := put.decodeHeader()
@@ -56,7 +61,7 @@ func (c *Client) CommitChain(ctx context.Context, puts ...EntryPut) (decidedCoun
 	if err := c.commitEarly(ctx, pending); err != nil {
 		return 0, err
 	}
-	for delegationCount := 0; !pending.isDone(); delegationCount++ {
+	for ; !pending.isDone(); delegationCount++ {
 		if err := c.waitToStartPut(ctx); err != nil {
 			return pending.decidedCount, err
 		}

@@ -81,7 +81,7 @@ func (c *Client) commitEmbeddedPuts(ctx context.Context, outcome *record.Entry) 
 		}
 		puts = append(puts, put)
 	}
-	_, err = c.CommitChain(ctx, puts...)
+	_, err = c.commitChain(ctx, puts, maxDelegations) // A stalled sequencer would use up the resolver's whole timeout.
 	return err
 }
 
