@@ -284,6 +284,9 @@ func (u *upload) recordManifest(content *record.Content, manifest *record.Manife
 func (u *upload) newFinishStep(changes []*record.Change, entry *record.Entry) step {
 	return func(context.Context) error {
 		if err := u.promote(getLastVersion(changes).Content, namespace.LocateVersion(entry).Content); err != nil {
+			if isOutage := errors.Is(err, cache.ErrUnavailable) && !cache.IsStoredDamage(err) && !objectstore.IsClassified(err); isOutage {
+				return err // The journal keeps the file readable until the store answers.
+			}
 			u.config.Logger.Warn("stored content was not kept in the cache", "name", entry.Version.Name, "error", err)
 		}
 		if entry.Version.ConflictOf == "" {
