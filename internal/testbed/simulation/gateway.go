@@ -175,7 +175,7 @@ func (g *gatewayMachine) call(caller *client, operation func(*session) error) er
 		finished.Set()
 	})
 	if finished.Wait(opened.ctx) != nil || opened.process.isDead {
-		if opened.beingRead != nil && g.pair != nil { // A dead member's read returns only after its timeouts, too late for readHandle.
+		if opened.beingRead != nil { // The read of a dead process returns too late for readHandle to tell a scanner's user.
 			caller.isKnown[opened.beingRead] = true
 		}
 		return errGatewayDown
