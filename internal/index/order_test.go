@@ -28,7 +28,10 @@ func TestOutcomeDoesNotWaitAgainForACollectedPredecessor(t *testing.T) {
 }
 
 func TestOutcomeWaitsForAnEmbeddedPutThatLostToTheCollectorUntilItIsFenced(t *testing.T) {
-	f := newFixtureWithSuccessor(t, &record.PutReference{Name: "embedded", ObjectSize: 1})
+	f := newFixtureWithSuccessor(t, &record.PutReference{Name: "embedded", ObjectSize: 1}, &record.PutReference{Name: "member", ObjectSize: 1})
+	member := newSave(root, "member", 1, 8)
+	member.GetOutcome().Version.Predecessors = []*record.PutReference{{Name: "embedded"}}
+	f.applyRecords(member)
 	applyEmptyTombstone := func(generation uint64) {
 		version := &record.Version{SaveId: 7, SaveTime: 1, Name: "embedded", IsTombstone: true}
 		f.applyRecords(&record.Record{Kind: &record.Record_Outcome{Outcome: &record.Entry{DirectoryId: root, Generation: generation, Version: version}}})
@@ -36,7 +39,7 @@ func TestOutcomeWaitsForAnEmbeddedPutThatLostToTheCollectorUntilItIsFenced(t *te
 	applyEmptyTombstone(1)
 	require.Empty(t, f.listTree(root, ""))
 	applyEmptyTombstone(2)
-	require.Equal(t, []string{"next=9"}, f.listTree(root, ""))
+	require.Equal(t, []string{"member=8", "next=9"}, f.listTree(root, ""))
 }
 
 func TestLateIntentAndOutcomeDoNotBringBackACollectedFile(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 // deferOutcome stores outcome in the intent of key, unless all of its predecessors are decided.
 func (a applier) deferOutcome(key Key, outcome *record.Entry) (isDeferred bool) {
 	predecessors := a.listUndecidedPredecessors(outcome)
-	if len(predecessors) == 0 {
+	if len(predecessors) == 0 && len(a.listEmbeddingKeys(key, outcome)) == 0 {
 		return false
 	}
 	for _, predecessor := range predecessors {
@@ -63,6 +63,20 @@ func EmbedsPut(outcome *record.Entry, key Key) bool {
 	})
 }
 
+// listEmbeddingKeys returns the names whose deferred outcomes embed the put of outcome at key. It applies only with
+// them, also if its own predecessor has lost to the collector.
+func (a applier) listEmbeddingKeys(key Key, outcome *record.Entry) (keys []Key) {
+	if len(outcome.Version.Predecessors) == 0 {
+		return nil
+	}
+	for _, name := range a.GetIntent(key).GetSuccessorNames() {
+		if successor := (Key{key.DirectoryID, name}); EmbedsPut(a.GetIntent(successor).GetDeferredOutcome(), key) {
+			keys = append(keys, successor)
+		}
+	}
+	return keys
+}
+
 // IsEmpty reports whether entry has no file, live or deleted: it is nil, the fence of an absent key, or a tombstone
 // whose content the collector has dropped.
 func IsEmpty(entry *record.Entry) bool { return GetLastLive(entry.GetVersion()) == nil }
@@ -106,12 +120,18 @@ func (a applier) listReleasable(key Key) (outcomes []*record.Entry) {
 			return nil
 		}
 		outcomes = append(outcomes, outcome)
+		awaited := a.listEmbeddingKeys(queue[0], outcome)
 		for _, put := range a.listUndecidedPredecessors(outcome) {
 			// Once the intent that names the outcome has closed, the put only looks undecided.
 			predecessor := NewKey(key.DirectoryID, put.Name)
-			if !isListed[predecessor] && slices.Contains(a.GetIntent(predecessor).GetSuccessorNames(), queue[0].Name) {
-				isListed[predecessor] = true
-				queue = append(queue, predecessor)
+			if slices.Contains(a.GetIntent(predecessor).GetSuccessorNames(), queue[0].Name) {
+				awaited = append(awaited, predecessor)
+			}
+		}
+		for _, other := range awaited {
+			if !isListed[other] {
+				isListed[other] = true
+				queue = append(queue, other)
 			}
 		}
 	}

@@ -200,7 +200,7 @@ var mutations = map[string]mutation{
 		{"merge/file.go", "case remote.IsDeleted && !hasLocalEdit:", "case false:"},
 	}},
 	"an outcome waits for the client's earlier changes": {"shows the files of", []edit{
-		{"namespace/apply_order.go", "if len(predecessors) == 0 {", "if true {"},
+		{"namespace/apply_order.go", "if len(predecessors) == 0 &&", "if true ||"},
 	}},
 	"a resolver makes an embedded put instead of fencing it": {"shows the files of", []edit{
 		{"feed/resolver.go", "getHead = c.completeOrFence", "getHead = c.fenceEntry"},
