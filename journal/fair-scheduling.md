@@ -36,11 +36,15 @@ The first measurement, at 8e68d5e, ran three five-site clusters with bulk traffi
 | Traffic | p99 of all saves, s | Failed runs |
 |---|---|---|
 | Large copy | 21.3, 3.0, 8.0 | Two, with 18 and 2 probes over 30 s |
-| Tree copy | 8.6, 1.4, 2.8 | One, with 37 such probes and 5 reports of a needless conflict copy |
+| Tree copy | 8.6, 1.4, 2.8 | One, with 37 such probes and one needless conflict copy |
 | Cold reads | 20.3, 2.4, 3.8 | One, with 8 such probes |
 
 Large saves were late between sites that had no bulk traffic, and the copy used only 38 to 61% of its link. One cluster on 8 saturated cores behaved alike, with 2.0, 1.9 and 2.8 s during the large copy.
 The likely cause is that a late link emulator looks like a queue, so that senders slow down. With two clusters at once, every run passed.
+
+To find that conflict copy, we ran the tree copy 34 times on 8 cores beside 12 busy loops. Four runs had one, each of a version of 1.6 to 9 MB. We first blamed the early commit, but the next editor's gateway
+had made the copy at acknowledgement. The likely cause is the rule that a read is no load if the device was served the previous version in its place over 5 s earlier. Later runs showed that rule
+firing, though none of those had a copy. It stays, because a late reload looks like a virus scanner's read. In two runs, a file was briefly absent at other sites after a delete-and-rename save that took 3 to 4 s.
 
 ## A contended file
 

@@ -30,5 +30,6 @@ Both collapse in the same way. The emulation is somewhat kinder; we did not trac
 
 - Before UDP segmentation offload, five sites saturated 8 cores: d954f75 had a p99 of 4.5 s there, and 1.1 to 2.1 s on 32.
 - A new virtual machine faults in its host at the first touch of each page. Write and delete a large file on tmpfs before the first run.
+- Three runs with a 40 GB backlog gave no result, because we ended them after 220 s. The copy then used one connection, which carried 200 MB/s on another machine.
 - The p99 over all saves is that of the few largest files that a run draws. Tuned rclone gave 4.1, 12.6 and 15.5 s on three 8-core machines, and 4.3 to 6.0 s on 32 cores.
   Tuned SeaweedFS gave 4.3, 7.7 and over 30 s, and tuned Syncthing 13.1, 17.0 and 24.4 s. The manual has the peers' runs on 32 cores.
