@@ -76,6 +76,17 @@ Two members have no majority, so the bucket is the third vote. No protocol can t
 Removing the wait for the record before a lone acknowledgement first took 3,551 seeds to detect, because the lease withholds most such responses anyway. Removing the replication of load records went
 undetected for thousands, because the bucket has them too. Each now has a probe, and each of the nine mutations fails within about a hundred seeds.
 
+## Last sweep
+
+At ea31128, on 300,000 seeds that no fix was made against:
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 50095513 | No takeover | The standby had joined during an outage, and the primary failed 0.2 s after it, before the record could name the standby. That needs the command |
+| 50139007 | Takeover over 5 s | In a volume's third second, the new primary waited for the feed, probably because an index at position 0 counts as lost |
+| 50175620 | A deleted edit has no copy | A fault of the check. The user's own save arrived while a request waited for the lease, after the check had noted what was being deleted |
+| 50274831 | A cached file is unreadable in an outage | A single gateway retired a stored save that it could not cache. Fixed in 6e18717 |
+
 ## Not built
 
 - A returning standby copies the whole backlog again. Linking the blobs that it still has would save that, but after a failed sync they can be readable and not durable.
