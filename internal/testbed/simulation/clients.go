@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"time"
 
@@ -64,7 +65,10 @@ func (c *client) scanAfterNotification(opened *openDocument) *client {
 	}
 	start := c.scheduler.Now()
 	c.site.Volume.RecordNotification(c.identity, opened.name)
-	if scanned := c.readInBackground(opened.name); c.scheduler.Now()-start >= notificationWindow {
+	scanned := c.readInBackground(opened.name)
+	// A server notifies a file's current path, so this was no notification if the path is a renamed directory's old one.
+	isOldPath := c.site != nil && path.Dir(opened.name) != "." && lookUpPath(c.site, path.Dir(opened.name)).Directory == nil
+	if isOldPath || c.scheduler.Now()-start >= notificationWindow {
 		maps.Copy(c.isKnown, scanned)
 	}
 	c.scheduler.Sleep(notificationWindow + time.Millisecond) // The user's own next read is a load.

@@ -187,8 +187,10 @@ func (s *simulation) checkConflictCopies(tree map[string]vfs.Info) error {
 }
 
 // wasDiskLostAfterPuts reports whether a disk was lost soon after the later put at two conflict names. The
-// change that replaces or removes a duplicate may then have been on it.
+// change that replaces or removes a duplicate may then have been on it. A put can arrive after its sender is gone.
 func (m *model) wasDiskLostAfterPuts(firstName, secondName string) bool {
 	putTime := max(m.copyPutTimes[firstName], m.copyPutTimes[secondName])
-	return slices.ContainsFunc(m.diskLossTimes, func(lossTime time.Duration) bool { return lossTime >= putTime && lossTime-putTime < freshnessBound })
+	return slices.ContainsFunc(m.diskLossTimes, func(lossTime time.Duration) bool {
+		return putTime-lossTime <= maxRequestDelay && lossTime-putTime < freshnessBound
+	})
 }
