@@ -322,7 +322,7 @@ func (r *Reconciliation) RemoveDuplicateCopies(directoryID uint64, copied *recor
 	names, err := r.listConflictNames(directoryID, copied, duplicateScanCount)
 	names = slices.DeleteFunc(names, func(name conflictName) bool {
 		isStored := !name.IsPending
-		if name.IsPending && slices.Contains(r.retiredIDs, getLastID(name.queue)) {
+		if name.IsPending { // It may be about to be retired, or have only changes of metadata left.
 			entry, _ := r.GetEntry(name.key) // Lookup has just read it.
 			isStored = entry.GetVersion().GetSaveId() == name.Version.SaveId
 		}

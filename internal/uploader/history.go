@@ -36,6 +36,8 @@ func belongsInHistory(file *record.FileChange, successor, last *record.Version) 
 		return false
 	case version.PossiblyOverwrittenSaveId != 0:
 		return true
+	case successor.GetIsTombstone() && successor.Replaced.GetSaveId() != version.SaveId:
+		return true // Among superseded changes, the tombstone of an earlier version can come later.
 	case successor.GetIsRenamed():
 		// The content lives on at another name. History needs it here as a link between two renames, or as
 		// an earlier version of a file that has been saved again. A colleague's save that follows may mark it.

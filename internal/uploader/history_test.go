@@ -47,6 +47,14 @@ func TestHandoffOfAFormat1RowIsMarked(t *testing.T) {
 	assert.True(t, namespace.IsHandoff(inObject, head))
 }
 
+func TestHistoryOmitsOnlyTheSaveThatATombstoneRenamed(t *testing.T) {
+	save := &record.Version{SaveId: 2, Name: "x"}
+	for renamedSaveID, expected := range map[uint64][]*record.Version{1: {save}, 2: nil} {
+		tombstone := &record.Version{SaveId: 3, Name: "x", IsTombstone: true, IsRenamed: true, Replaced: &record.Version{SaveId: renamedSaveID}}
+		assert.Equal(t, expected, listHistory([]*record.Change{newFileChange(save), newFileChange(tombstone)}, &record.Version{SaveId: 4}))
+	}
+}
+
 func TestLacksEarlierSaves(t *testing.T) {
 	first, second := &record.Version{SaveId: 1, ConflictOf: "x"}, &record.Version{SaveId: 2, ConflictOf: "x"}
 	copies := []*record.Change{newFileChange(first), newFileChange(second)}
