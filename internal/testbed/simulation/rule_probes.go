@@ -27,7 +27,7 @@ var ruleProbes = []func(first, second *client) error{
 	probeLinesOfEdits, probeTravel, probeReplacedDirectory, probeLostRecords, probeRepeatedMove,
 	probeCopyAccess, probeCopiedDescriptor, probeEndlessFlushes, probeIdleWriter, probeLostDraft, probeInterruptedBacklog,
 	probeReturningFile, probeReducedRevocation, probePendingRename, probeLongQueue, probeCopyOfTwoFiles,
-	probeReturnFromTravel, probeArrivalInMidSave, probeScanUnderOlderLock,
+	probeReturnFromTravel, probeArrivalInMidSave, probeScanUnderOlderLock, probeRenameByColleague,
 }
 
 // runRuleProbe creates probedName, and calls probe with clients of two gateways that both show it.
@@ -212,6 +212,17 @@ func probeCopyAccess(first, second *client) error {
 		err = errors.Join(err, checkOnlyOwnerReads(copies[name], principals))
 	}
 	return errors.Join(err, listErr)
+}
+
+// probeRenameByColleague has a colleague, who has loaded both, rename one of an author's files onto another. The
+// final check requires the replaced one to be retained.
+func probeRenameByColleague(author, colleague *client) error {
+	const source = probeDirectory + "/other.dwg"
+	err := author.write(func(s *session) error { return save{s, source, s.newContent(nil), true}.writeInPlace() })
+	err = errors.Join(err, author.waitForConvergence())
+	_, sourceErr := colleague.load(source)
+	_, destinationErr := colleague.load(probedName)
+	return errors.Join(err, sourceErr, destinationErr, colleague.write(func(s *session) error { return s.renameOnto(source, probedName) }))
 }
 
 // flushRepeatedly flushes a new content to probedName twice a second for duration, and calls check with
