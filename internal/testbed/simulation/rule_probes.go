@@ -259,7 +259,11 @@ func checkAnyStored(flushed []*content) error {
 
 // probeEndlessFlushes checks that a file which is never idle is stored.
 func probeEndlessFlushes(writer, _ *client) error {
-	return writer.flushRepeatedly(false, flushStoreBound, checkAnyStored)
+	return writer.flushRepeatedly(false, flushStoreBound, func(flushed []*content) error {
+		// Only a version from within flushStoreBound can hold a content before the last, however long its put takes.
+		writer.scheduler.Sleep(freshnessBound)
+		return checkAnyStored(flushed[:len(flushed)-1])
+	})
 }
 
 // probeIdleWriter checks that an application which keeps its file open all day does not hide its saves.
