@@ -222,7 +222,9 @@ func probeRenameByColleague(author, colleague *client) error {
 	err = errors.Join(err, author.waitForConvergence())
 	_, sourceErr := colleague.load(source)
 	_, destinationErr := colleague.load(probedName)
-	return errors.Join(err, sourceErr, destinationErr, colleague.write(func(s *session) error { return s.renameOnto(source, probedName) }))
+	err = errors.Join(err, sourceErr, destinationErr, colleague.writeAndStore(func(s *session) error { return s.renameOnto(source, probedName) }))
+	author.scheduler.Sleep(time.Minute) // The retention period passes.
+	return err
 }
 
 // flushRepeatedly flushes a new content to probedName twice a second for duration, and calls check with
