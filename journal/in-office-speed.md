@@ -99,3 +99,9 @@ all at once, and took turns in slices of at most 1 s. Figures are medians over t
 
 One client's save remains 0.3 to 0.45 ms slower, and no part of that is large: 48 µs for directory times, 39 for the mirror, then larger index rows, drafts and verdicts.
 The remaining extra CPU time is the pool's acknowledgements and wake-ups, and the plans' walk over a client's pending changes (`VisitClientChanges`, 70% of planning with 32 clients).
+
+That CPU time matters on saturated processors. With all 14 sites of `firm` and their clients on one 8-core machine, alternating, small warm save-to-open had a p99 of 1,981, 2,346 and 1,292 ms
+against f44568d's 978, 608 and 632, at 1.7 to 1.9 puts per save against 1.4 to 1.5. With a node killed it was 2.3 to 5.5 s in eight runs. No check failed.
+
+Copying a tree out takes twice as long as before. A build in which a first read does not wait for its load record's sync took 1.6 s against 5.2 (8 cores, three runs each).
+The wait stays, because a device that lost its record in a crash would later inherit a newer one, and its stale save would get no conflict copy.

@@ -67,12 +67,12 @@ awk -v label="$profile $variant" -v status=$status '
 	/^save to open warm small/ { warm = format_row() }
 	/^save to open cold small/ { cold = format_row() }
 	/^start to open warm small/ { start = format_row() }
-	/^farthest site save to open warm small/ { far_warm = format_row() }
-	/^farthest site save to open cold small/ { far_cold = format_row() }
+	/^from farthest site small/ { from_farthest = format_row() }
+	/^to farthest site small/ { to_farthest = format_row() }
 	/^acknowledgement small/ { acknowledgement = format_row() }
 	/^Store requests/ { puts = $(NF-1) }
 	/^Links per save/ { link = sprintf("%.0f/%.0f", $4, $7); use = $(NF-3) "/" $(NF-1) }
-	END { print label, "warm", warm, "cold", cold, "start", start, "far-warm", far_warm, "far-cold", far_cold, "ack", acknowledgement, "puts", puts, "KiB", link, "link", use, status ? "FAILED" : "ok" }
+	END { print label, "warm", warm, "cold", cold, "start", start, "from-farthest", from_farthest, "to-farthest", to_farthest, "ack", acknowledgement, "puts", puts, "KiB", link, "link", use, status ? "FAILED" : "ok" }
 ' "$directory/report"
 [ $status = 0 ] || tail -n 2 "$directory/report"
 [ "$variant" != stages ] || "$testbed" stages --dir "$directory/cluster" --last 15s
