@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"sitefs/internal/platform"
 )
 
 var (
@@ -93,11 +95,25 @@ func (m *Member) explainUnprotectedPrimary() string {
 	return ""
 }
 
+// refuseWhileCatchingUp returns ErrNotCurrent if this member is behind a primary that stays reachable. A primary
+// that has just died ends its session at once, but counts as reachable for up to leaseDuration.
+func (m *Member) refuseWhileCatchingUp(ctx context.Context) error {
+	for deadline := m.getTime() + takeoverTimeout; ; {
+		status := m.GetStatus()
+		if isBehind := status.Role != RolePrimary && status.PeerRole == RolePrimary && !status.IsProtected; !isBehind {
+			return nil
+		}
+		if m.getTime() >= deadline || platform.Sleep(ctx, m.runtime, heartbeatInterval) != nil {
+			return fmt.Errorf("%w: %s", ErrNotCurrent, status.Reason)
+		}
+	}
+}
+
 // TakeOver returns once this member is the primary. A reachable primary hands over. With isForced, the member
 // also serves in place of an unreachable one that may have newer saves, which that one uploads when it returns.
 func (m *Member) TakeOver(ctx context.Context, isForced bool) error {
-	if status := m.GetStatus(); status.Role != RolePrimary && status.PeerRole == RolePrimary && !status.IsProtected {
-		return fmt.Errorf("%w: %s", ErrNotCurrent, status.Reason)
+	if err := m.refuseWhileCatchingUp(ctx); err != nil {
+		return err
 	}
 	countRequest := func(difference int) {
 		m.update(func() {

@@ -107,13 +107,14 @@ func (e *editor) requireNothingLost() {
 }
 
 func TestPairLosesNoSave(t *testing.T) {
-	// Each step is "ACTION NODE", "serves MEMBER", "takeover MEMBER", "protected" or "saves". Saves must succeed after all but the first.
+	// Each step is "ACTION NODE", "serves MEMBER", "takeover MEMBER", "force MEMBER", "protected" or "saves". Saves must succeed after all but the first.
 	for name, steps := range map[string]string{
 		"EmptyDisks":     "kill site01a, serves site01b, empty-disk site01a, protected, empty-disk site01b, serves site01a",
 		"OldDisks":       "snapshot-disk site01, protected, old-disk site01a, serves site01b, protected, old-disk site01b, serves site01a",
 		"Pauses":         "pause site01a, serves site01b, resume site01a, protected, pause site01a, serves site01b, resume site01a",
 		"Splits":         "split site01, saves, rejoin site01, protected, takeover site01a, protected, partition site01a, serves site01b, heal site01a",
 		"RollingRestart": "stop site01b, serves site01a, start site01b, stop site01a, serves site01b, start site01a, takeover site01a",
+		"ForcedAtOnce":   "partition site01, kill site01a, force site01b, start site01a, heal site01",
 		"BothCrash":      "kill site01, start site01, protected, stop site01, start site01",
 		"StoreOutage":    "partition site01, snapshot-disk site01, protected, old-disk site01a, serves site01b, protected, stop site01b, serves site01a, old-disk site01b, protected, heal site01",
 	} {
@@ -125,6 +126,8 @@ func TestPairLosesNoSave(t *testing.T) {
 				switch action, node, _ := strings.Cut(step, " "); action {
 				case "takeover":
 					f.requireMemberExit(0, node, "pair", "takeover")
+				case "force":
+					f.requireMemberExit(0, node, "pair", "takeover", "--force")
 				case "serves":
 					f.waitUntilServing(node)
 				case "protected":
