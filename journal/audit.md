@@ -215,7 +215,7 @@ The store had a new leader 1.2 s into that 9 s partition, but one site's uploads
 
 ## Few files, many editors
 
-One run of `check` had lost a colliding save, and 24 more had not. With the `firm` rate on only 15 files at three sites, and six such clusters on each 8-core machine,
+One run of `check` had lost a colliding save, and 24 more had not. With the `firm` rate per site on only 15 files at three sites, and six such clusters on each 8-core machine,
 5 of about 60 runs lost one at `d954f75`. The simulation had found none of these causes: its users have one device and save one file at a time.
 
 | Finding | Cause | State |
@@ -223,8 +223,8 @@ One run of `check` had lost a colliding save, and 24 more had not. With the `fir
 | No copy, after a kill (2 runs) | A device's first load record was not synced if another device of the user had the same version. After the kill it inherited a newer one | Fixed; `shared_devices.txt` |
 | No copy, without a fault (2 runs) | Only a client's last temporary file was known, so one of two overlapping saves looked like a delete. Another site's version then arrived in its gap | Fixed; `shared_devices.txt` |
 | A copy went back to an ancestor (1 run) | Two sites superseded one copy with saves of one line | Fixed |
-| The gap of a save was visible (9 runs) | A backlog stored the tombstone without its replacement | Rarer: 1 run of 45 at `fda4dc3` |
-| One save had two copies | The search read only 16 names at each end of a series | Fixed. Another cause remains, probably a pending copy that hides the stored one: 2 runs of 45 |
+| The gap of a save was visible (9 runs) | A backlog stored the tombstone without its replacement | Fixed in three steps: 1 run of 45 at `fda4dc3`, none of 87 at `aca80b4` |
+| One save had two copies | The search read only 16 names at each end of a series | Fixed. Another cause remains, probably a pending copy that hides the stored one: 4 runs of 87 at `aca80b4` |
 | A file was unreadable in an outage (1 run of 45) | Its first read ever, of v1, ended after v2 had been opened, so v1 was not recorded as the fallback | Open |
 
 The first guess, that every loss needed the kill, was wrong: the fault log of the second kind had none between load and save.
@@ -236,3 +236,5 @@ A seventh version was a save that was still unstored after 11 s, one more than t
 
 The documented `check` with 1,000 faults overloads 8 cores (load average 60). At `649ef9c` it lost none of 54,669 saves, but showed three gaps, four duplicates,
 one needless copy that is not diagnosed, and 106 reads that waited over 6 s in an outage. A profile of a similar load had half of its time in listings of thousands of pending copies.
+At `aca80b4` the gaps and the slow reads were gone, but 1,399 reads were over 30 s stale. Nearly all were at two sites, and the one that was examined had just had
+two minutes of faults, so a backlog that hides other sites' versions is the first suspect. That is not diagnosed, and neither are two needless copies.

@@ -11,6 +11,7 @@ Comparisons between releases, and the commits behind the manual's results. [Perf
 | Three offices against tuned rclone and SeaweedFS, 32 cores | `1cd797e` |
 | Simulation with desktops, seeds 1 to 1,000,000, and 55 mutations. Faults were found and fixed with seeds below 175,000 | `41f4e4e` |
 | Simulation without desktops, seeds 1 to 1,200,000, all of which passed. Faults were found and fixed with the first million | `713e396` |
+| History checker and audit in the manual | `aca80b4` |
 | History checker, one machine, 1,000 faults | `713e396` |
 | History checker, 13 machines | `a1ca933` |
 | Independent audit, 20 machines | `97b2546` |
@@ -80,3 +81,25 @@ None of them drew a very popular file of over 100 MB. A run on 4-core machines d
 
 `global` does not fit one machine. On one 32-core machine all sites and sessions came up, but the load saturated the processor, half of it in the kernel.
 Acknowledgements passed 10 s and reads failed, and the run was stopped after 20 s.
+
+## History checks of the first release
+
+| Run | Faults | Acknowledged saves | Reads | Violations |
+|---|---|---|---|---|
+| One machine | 1,000 | 45,733 | 308,929 | None |
+| 13 separate machines, 235 s, 64 KiB mean | 18 real power losses, among them of the whole store and of all gateways, and 7 partitions | 25,056 | 202,784 | None |
+
+The audit's result is from one run of 290 s on 20 separate machines: 14 sites, 2,100 sessions, 26,890 acknowledged saves of 140 KiB on average
+after the set-up, and 274,639 reads. The sequencers had one core, half the recommended size. 47 faults hit gateways, store nodes and sequencers: kills, pauses, partitions,
+12 power losses, and old and empty disks. Two collections with a retention of 5 s deleted 1,281 versions; no pack was old enough. **There was no violation.**
+
+| Promise | Check | Result |
+|---|---|---|
+| P1 Durable | Every acknowledged or read version, or an edit of it, ends in the file or a conflict copy, unless a client loaded and deleted it | Holds. 67 saves, each under 10 s old and not yet read elsewhere, went with four gateways' disks |
+| P2 Both kept | The same for collisions, also after a lost disk | Holds |
+| No needless copy | Each copy has a collision, exists once and names its site | Holds for 2,515 copies. 11 keep deleted content from a stale create, and a lost disk permits 2 |
+| P3 Fresh, whole | Every byte is compared; no read is 30 s stale; no file vanishes; all sites end equal | Holds |
+| P3 Ordered | One order explains all edits and reads | Holds |
+| P4 Own saves | No read returns a version older than a change acknowledged at its site | Holds, also for 906 deletes |
+| P5 Outage | Used files stay readable, other reads fail in time, saves succeed until the journal is full | Holds; 248 of 256 MiB were accepted |
+| Directory rename | Every site shows it in 30 s, and every file and edit ends under the new name | Holds |
