@@ -38,8 +38,34 @@ The simulation runs neither the gateway's wiring nor real timing. These faults w
 | Separate machines | Catching up with 2.9 GB took over 55 s, since each file's sync was awaited before the next was read |
 | The race detector, which slows a close | A handover looped for two minutes: the closing primary dropped its standby, and then outranked it |
 | 98 random faults on one machine | After both members were killed the former standby served, and its cache lacked the last 2 s. Five reads failed in the next outage |
+| Separate machines, `aca80b4` | A forced takeover 1 s after a power loss was refused, because the dead primary still counted as reachable. The office waited 13.8 s, until that returned. Nothing was lost |
 
 The first run with a backlog was void. Its plan destroyed the primary at a fixed time, while the pair still reported that it was unprotected.
 
 With 86 faults of which two in five cut a member off from both its peer and the store, nothing was lost, but two saves that got no answer and were repeated at the other member became conflict copies.
 That is the price of letting both serve.
+
+## Runs on separate machines
+
+| Commit | Faults | Result |
+|---|---|---|
+| `9f956f8` | 8 power losses, a destroyed primary, a pause, a split, old and empty disks, an outage, two handovers | 7,316 saves, none lost. Takeovers 2.1 to 2.3 s, handovers up to 1.0 s. Three failed requests fell within a restart of both members, whose end had first been logged 1 s early |
+| `037226a` | An outage of 210 s, a backlog of 2.9 GiB, 3 power losses, 2 destroyed primaries | 9,827 saves, no violation, 2.1 to 2.6 s |
+| `b744443` | 29 random power losses | In the manual |
+| `aca80b4` | As at `037226a`, then a handover and an empty disk | 9,158 saves, none lost. It failed on the refused takeover above, and its one writer did not fill the journal in 85 s |
+| `0ccb078` | A shorter outage, with 145 s for that writer | In the manual |
+
+A catch-up with 2 to 3 GiB still takes about 47 s on these machines.
+
+The median acknowledgement of a small save under the `wan` load, in ms:
+
+| Set-up | Single | Pair |
+|---|---|---|
+| Separate machines, `88a01f7`, hosts on BBR | 12.6 | 37.6, 37.0 |
+| The same on CUBIC | 14.2 | 30.3 |
+| `c53e834`, with pipelined journal rounds, on CUBIC (the manual's table) | 12.2, 11.9, 12.3 | 29.8, 32.8, 31.0 |
+| Three sites on one 8-core machine, a fifth of the reads, state in memory, `f2ef1c4` | 7.0, 5.6, 8.2 | 19.6, 17.3, 18.2 |
+| The same on one shared disk | 10.6, 17.6, 7.0 | 60.8, 15.9, 47.4 |
+
+A trace of the first showed about 100 journal rounds a second, each waiting 1 ms for its own disk and 3 ms more for the standby. Three quarters of the clients' waiting was for the records of first reads.
+Queueing behind those rounds looked like the cause, but pipelining them gained nothing measurable. The rest of the difference is not explained.
