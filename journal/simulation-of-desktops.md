@@ -38,22 +38,34 @@ Failed seeds of 1,000 on the code of `f44568d`, with one group of checks at a ti
 One fault was made by a fix: superseding leading tags dropped their prerequisite, the conflict copy. The next run found it.
 The spinning seed stalled a whole run, because the scheduler only sees tasks that yield. A watchdog now names such a seed.
 
+## Sweeps
+
+| Commit | Seeds run | Failed |
+|---|---|---|
+| `41f4e4e` | 1,000,000 | 910 |
+| `f270f88` | 419,000 | at least 16 |
+| `8e68d5e` | 1,084,411 | 25 |
+| `19741cd` | 968,760 | 13 |
+| `8c4ca3b` | 1,051,771 | 8 |
+| `41fe884` | 1,000,000 | 9 |
+
+Of the 910, 240 were [directory order](directory-order.md), 405 were file IDs and ACLs, and 157 were [verdicts or retention](conflict-verdicts.md).
+The last round of fixes did not lower the rate: each removed one interleaving, and the next sweep found others.
+
 ## What is still open
 
-At `41f4e4e`, 910 of a million seeds fail. [The manual](../docs/testing.md#simulation) counts them by check. These are first diagnoses, from traces.
+[The manual](../docs/testing.md#simulation) lists the failures at `41fe884` by check. These are first diagnoses, from traces.
 
 | Seeds | Cause |
 |---|---|
-| 22190 | A temporary file copies a DACL that only the local view ever had. The rename then counts as another file, and installs that stale DACL |
-| 2516, 3704, 8850 | A revocation races renames of its file at two sites, or a rename and a replacement |
-| 6134, 18156 | Pending swaps of names that hold one document resolve to one file ID in the local view |
-| 42700, 71801, 112671 | A name is deleted and saved again while other names change, and its puts appear out of order with theirs |
-| 117385 | A remote version arrives as a gateway with a backlog starts, and its name still waits behind the backlog |
-| 137427 | A traveller's old record at another office continues a line of edits, and supersedes an unrelated copy |
-| 819709, 960783 | Another author replaces or deletes a save that never becomes a head, and it is not retained. The cause is not known |
-
-Most of those examined lie in the uploader's queues, where a merge decides on a whole queue and ordering then stores only a prefix, or in changes of two names.
-Each fix removed one interleaving. The rate fell from 0.45% to 0.09% and stayed there, which speaks for replacing those two mechanisms.
+| 100175017 | A put is chained behind a conflict copy whose put loses, and replaces the head before the copy is stored |
+| 100504464 | A conflict copy is renamed onto the original name, and a pending save that relied on that copy replaces it |
+| 100549900 | The conflict copy of a file with a temporary name, which was moved into a save's temporary directory, is never stored |
+| 100773042 | A delete removes another site's 11 s old file without a copy |
+| 100557487 | One user replaces an edit at another gateway, and it is not marked as possibly overwritten |
+| 100428927 | A slow resolver repeats an embedded put over a tombstone that the collector has emptied, after the group was applied. A renamed file returns. `completeOrFence` should check again that the embedding outcome is still deferred |
+| 100209851 | An attempted put of a tombstone stays pending. The cause is not known |
+| 100191526, 100576642 | A cached file is unreadable in an outage. The cause is not known |
 
 ## Where the oracle changed
 
@@ -64,7 +76,11 @@ Each fix removed one interleaving. The rate fell from 0.45% to 0.09% and stayed 
 | A traveller's save had to follow its parent at a gateway that had not received the parent | The two are a race |
 | Only an edit of a conflict copy's content could supersede it | So can a later save of that name by the same user without a load |
 | Turns never made a copy | One may after the gateway served the editor an older version, since the next load then looks like a scanner's read |
-| Every site showed a prefix of a client's changes | After a fence, a new file may be early. That is a stated limit |
+| Every site showed a prefix of a client's changes | The prefix must also never shrink. An exception for new files after a fence was withdrawn |
+| A file that is flushed without end was stored within 8 s | A version from those 8 s is stored within 30 s more. **This is too weak:** the flushes stop meanwhile, so an uploader that waits for them to stop would pass |
+| The flush probes started at any time, and counted pauses | They wait for idle collectors, and a pause in mid-write does not count |
+| An old disk could repeat a stored save only after the retention period | Also if the save was stored as a conflict copy, and its name was deleted since |
+| A save on an old disk had to follow a parent that the disk lacked | The two are a race |
 | Directory times were equal at all sites | Each site derives them |
 
 ## Mutations
