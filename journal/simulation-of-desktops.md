@@ -77,7 +77,7 @@ The last round of fixes did not lower the rate: each removed one interleaving, a
 | Only an edit of a conflict copy's content could supersede it | So can a later save of that name by the same user without a load |
 | Turns never made a copy | One may after the gateway served the editor an older version, since the next load then looks like a scanner's read |
 | Every site showed a prefix of a client's changes | The prefix must also never shrink. An exception for new files after a fence was withdrawn |
-| A file that is flushed without end was stored within 8 s | A version from those 8 s is stored within 30 s more. **This is too weak:** the flushes stop meanwhile, so an uploader that waits for them to stop would pass |
+| A file that is flushed without end was stored within 8 s | A version from those 8 s is stored within 30 s more, while the flushes continue. In the sweep at 41fe884 they stopped meanwhile, which is a weaker check |
 | The flush probes started at any time, and counted pauses | They wait for idle collectors, and a pause in mid-write does not count |
 | An old disk could repeat a stored save only after the retention period | Also if the save was stored as a conflict copy, and its name was deleted since |
 | A save on an old disk had to follow a parent that the disk lacked | The two are a race |

@@ -261,10 +261,9 @@ func checkAnyStored(flushed []*content) error {
 
 // probeEndlessFlushes checks that a file which is never idle is stored.
 func probeEndlessFlushes(writer, _ *client) error {
-	return writer.flushRepeatedly(false, flushStoreBound, func(flushed []*content) error {
-		// Only a version from within flushStoreBound can hold a content before the last, however long its put takes.
-		writer.scheduler.Sleep(freshnessBound)
-		return checkAnyStored(flushed[:len(flushed)-1])
+	return writer.flushRepeatedly(false, flushStoreBound+freshnessBound, func(flushed []*content) error {
+		// A version must exist within flushStoreBound, and its put must complete while the flushes continue.
+		return checkAnyStored(flushed[:flushStoreBound/flushInterval])
 	})
 }
 
