@@ -105,3 +105,23 @@ after the set-up, and 274,639 reads. The sequencers had one core, half the recom
 | P4 Own saves | No read returns a version older than a change acknowledged at its site | Holds, also for 906 deletes |
 | P5 Outage | Used files stay readable, other reads fail in time, saves succeed until the journal is full | Holds; 248 of 256 MiB were accepted |
 | Directory rename | Every site shows it in 30 s, and every file and edit ends under the new name | Holds |
+
+## Fourteen offices on separate machines and ideal links
+
+```sh
+sitefs-testbed load --cluster cluster.json --full-sizes --duration 45s --min-poll-interval 5ms
+```
+
+These figures are f44568d's. Each gateway had an 8-core virtual machine with a disk of 250 MB/s, which also ran its link and its `load-worker`. The three store nodes had 6 cores and kept their data in memory.
+The volume started empty. The mean file had 700, 627 and 585 KiB, and the busiest link was 12 to 22% used outwards and 23 to 38% inwards.
+
+| Three runs, ms | p50 | p99 | Maximum | Target for p99 |
+|---|---|---|---|---|
+| Small save-to-open, warm | 266, 280, 285 | 458, 617, 476 | 713, 1,100, 674 | 500: **missed** in one run, where store requests were slow |
+| Small save-to-open, cold | 281, 298, 287 | 621, 689, 584 | 901, 1,160, 732 | 1,000: met |
+| Large save-to-open, warm | 500, 510, 486 | 3,313, 2,221, 1,821 | 4,324, 4,091, 3,959 | |
+| Large save-to-open, cold | 678, 759, 665 | 1,662, 3,929, 1,606 | 3,482, 4,580, 1,730 | |
+| Small acknowledgement | 7.6, 7.2, 7.1 | 38, 35, 67 | 173, 146, 193 | 25: **missed**, beside large saves on the same machine |
+
+No save was late, wrong or missing. One run **failed** in its unmeasured set-up, where a 3.5 s stall of the store made four uncached reads fail.
+The runs have no very popular file of over 100 MB. Reads of one at 2.3 GiB/s saturate 4-core gateways, and small warm files then have a p99 of 3.7 s and a maximum of 29 s.
