@@ -8,6 +8,7 @@ Comparisons between releases, and the commits behind the manual's results. [Perf
 | Result | Commit |
 |---|---|
 | In the office, three offices and large transfers, alternating with f44568d | `9a0c25e` |
+| Fourteen offices on ideal links, and the `contention` suite | `bf9c795` |
 | Three offices against tuned rclone and SeaweedFS, 32 cores | `1cd797e` |
 | Simulation, seeds 100,000,001 to 101,000,000 | `41fe884` |
 | 76 mutations, all detected; the slowest at seed 3371 | `efb0d73` |
