@@ -82,6 +82,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 ## Results
 
 - [Baseline: the first complete version](baseline.md)
+- [Against the last release](against-the-last-release.md)
 - [Earlier results](earlier-results.md)
 - [The firm at full file sizes](full-sizes.md)
 - [A large tree, and 100 sites](scale-tree-and-global.md)

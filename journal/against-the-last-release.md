@@ -1,0 +1,75 @@
+# Against release f44568d
+
+[Performance](../docs/performance.md) has the methods and the current figures. These are the figures of f44568d in the same tables, and the differences.
+
+## Between offices, on lossy links
+
+| Case | All saves | Small, warm | Small, cold | Large | Target |
+|---|---|---|---|---|---|
+| f44568d, on 8 cores; 105, 20 and 19 probes timed out | over 30,000, 23,468, 21,244 | over 30,000, 20,760, 19,275 | over 30,000, 21,880, 19,466 | over 30,000 | |
+
+## Three offices, against the peers
+
+| | Cores | Start of save to open, warm, p99, ms | KiB sent per save | Of 36 collisions, those that lost an edit | Of 36 stale editors |
+|---|---|---|---|---|---|
+| f44568d | 8 | 206 (202-209) | 65 | 0 | 0 |
+
+At this light load sitefs makes 7.9 store requests per save, 3.0 of them puts, as f44568d does; tuned rclone makes 5.6 and 2.0.
+
+This is `bench --suites rewrite`. The sitefs column is from three rounds on 8 cores and tmpfs, alternating with f44568d, which took 0.51 s, 0.83 s and 1.18 MiB.
+
+## Fourteen offices
+
+`firm` alternated with f44568d. The other cases ran once, two at a time. A kill comes 5 s into a 12 s run, and the killed gateway had a load of its own, outside the measured projects.
+
+| Case | Warm | Cold | Target |
+|---|---|---|---|
+| `firm` with f44568d | 383, 345, 368 | 485, 494, 469 | |
+
+In `firm`, a save is acknowledged within 20 to 21 ms at p99 (target: 25, met; f44568d: 17 to 18). It takes 1.44, 1.52 and 1.43 puts, and 1.43 in `firm-slow`
+(target: 1.5, **missed** in one run; f44568d: 1.39 to 1.42). All sites together receive 149 to 177 KiB per save. A backlog is measured [on lossy links](../docs/performance.md#during-bulk-traffic).
+
+## Large transfers at 250 ms
+
+| `scale-cache`, three alternating runs on 8 cores and tmpfs | sitefs | f44568d |
+|---|---|---|
+| Cold sequential read of 512 MiB, share of the link, % | 96.6, 96.6, 96.8 | 93.4, 92.2, 93.4 |
+| A file's first cold 4 KiB read, ms | 596, 591, 589 | 585, 583, 581 |
+| The median of later ones, ms | 287, 289, 288 | 286, 288, 286 |
+
+f44568d, run alternately, took 0.2 to 0.3 s longer in every cell.
+
+## In the office
+
+`bin/sitefs-testbed bench --peers samba --baseline f44568d/bin/sitefs --suites local --remote-dir /dev/shm --local-tree "$(go env GOROOT)/src/crypto"`
+
+| Operation | sitefs | f44568d |
+|---|---|---|
+| Stat, 1 client, p50, ms | 0.27 (0.25-0.27) | 0.26 (0.25-0.27) |
+| Stat, 32 clients, p50, ms | 0.69 (0.69-0.72) | 0.69 (0.65-0.69) |
+| The same, CPU, µs | 137 (135-143) | 131 (126-133) |
+| Open and read 64 KiB, 1 client, p50, ms | 1.07 (1.00-1.10) | 1.00 (0.97-1.05) |
+| The same, 32 clients, p50, ms | 2.50 (2.45-2.56) | 2.39 (2.36-2.40) |
+| The same, CPU, µs | 549 (545-561) | 506 (504-514) |
+| Save 64 KiB, 1 client, p50, ms | 3.94 (3.85-4.05) | 3.45 (3.34-3.54) |
+| Save 64 KiB, 32 clients, p50, ms | 9.3 (9.2-9.7) | 9.6 (9.6-10.1) |
+| The same, saves/s | 3,122 (2,992-3,128) | 2,989 (2,943-3,000) |
+| The same, CPU, µs | 3,873 (3,809-4,025) | 2,716 (2,674-2,717) |
+| List 5,000 entries, p50, ms | 8.0 (7.9-8.7) | 13.4 (12.9-15.5) |
+| Create among 20,000, p50, ms | 1.17 (1.11-1.37) | 1.05 (0.96-1.07) |
+| smbclient get 256 MiB, signed, MiB/s | 898 (821-898) | 823 (810-850) |
+| smbclient put 256 MiB, signed, MiB/s | 788 (742-803) | 793 (731-800) |
+| The same, CPU, ms per MiB | 14.6 (14.3-15.1) | 6.8 (6.5-7.0) |
+| smbclient get 256 MiB, encrypted, MiB/s | 1,255 (1,243-1,326) | 1,243 (1,024-1,438) |
+| smbclient put 256 MiB, encrypted, MiB/s | 901 (886-934) | 808 (703-938) |
+| Copy in 1,168 files, s | 2.32 (2.22-2.42) | 2.24 (1.94-2.35) |
+| Copy them out, s | 2.43 (1.64-2.61) | 1.17 (1.17-1.20) |
+| Delete them, s | 0.87 (0.82-1.04) | 0.93 (0.79-1.03) |
+| Idle just after the start, % of a core | 7 (7-9) | 2 (1-2) |
+
+The target of no loss against f44568d is **missed**: one client's save takes 14% longer, a create 11%, a read 5 to 7% and copying out twice as long, and uploads take more CPU time.
+
+The lead of the transfers over Samba comes from negotiating HMAC-SHA256 and 1 MiB requests; Samba configured alike (`samba-tuned`) was level with f44568d. [Pairs](../docs/pairs.md) has the cost of a second member.
+
+At f44568d, a gateway saturates at about 4,100 saves/s of 64 KiB, with 128 clients. A 500 Mbit/s link carries 950 of those. A sequencer saturates at about 10,700, measured on 8 cores
+with a store that discards them (`BenchmarkSequencerSaturation`).
