@@ -30,7 +30,13 @@ const (
 	snapshotFileCount      = 200
 )
 
-var archivedNodes = []string{"site01", "site02", "store1"}
+// listArchivedNodes returns the store and the gateways of the first two sites.
+func (f *fixture) listArchivedNodes() []string {
+	if len(f.Description().Sites[0].Members) > 0 {
+		return []string{memberA, memberB, "site02a", "site02b", "store1"}
+	}
+	return []string{"site01", "site02", "store1"}
+}
 
 // generateText returns 2 MiB that compress well, and are large enough for packs and for a journal blob.
 func generateText(title string) string {
@@ -56,6 +62,9 @@ func TestWriteReleaseFixture(t *testing.T) {
 	options := cluster.Options{NoDelay: true, SiteCount: 2, GatewayBinary: filepath.Join(*releaseDirectory, "sitefs")}
 	stagingDirectory := t.TempDir()
 	launchFixture(t, options).writeRecords(filepath.Join(stagingDirectory, recordsDirectory))
+	pairOptions := options
+	pairOptions.HasPairs = true
+	launchFixture(t, pairOptions).writePair(filepath.Join(stagingDirectory, pairDirectory))
 	f := launchFixture(t, options)
 	alice, mallory := f.connect(0, "alice"), f.connect(1, "mallory")
 	f.writeStoredFiles(alice, mallory)
@@ -77,7 +86,7 @@ func TestWriteReleaseFixture(t *testing.T) {
 // copyDisks kills every node, and copies the disks of the gateways and the store into directory.
 func (f *fixture) copyDisks(directory string) {
 	f.Apply(cluster.Kill, "site01", "site02", "sequencer1", "sequencer2", "store1")
-	for _, node := range archivedNodes {
+	for _, node := range f.listArchivedNodes() {
 		require.NoError(f.t, os.CopyFS(filepath.Join(directory, node), os.DirFS(f.getDataDirectory(node))))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -95,8 +96,12 @@ func (f *fixture) writeReports(alice, mallory workstation) []api.Conflict {
 	f.requireExit(0, 1, "drain")
 	f.Apply(cluster.Heal, "site01")
 	f.requireExit(0, 0, "drain")
-	f.waitForConflicts(1, 4)
-	return f.waitForConflicts(0, 4)
+	expectedCount := 4
+	if query[api.Status](f, 0, "status").FormatVersion > 1 { // A possibly overwritten version is marked instead of reported.
+		expectedCount = 3
+	}
+	f.waitForConflicts(1, expectedCount)
+	return f.waitForConflicts(0, expectedCount)
 }
 
 // cutOffSave disconnects in the middle of a save, and waits until site01 holds expectedCount cut-off saves.
@@ -149,9 +154,7 @@ func (f *fixture) requirePendingMetadata(siteIndex int) {
 
 func TestRecordsOfAReleaseStillApply(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, archive fs.FS) {
-		if _, err := fs.Stat(archive, recordsDirectory); errors.Is(err, fs.ErrNotExist) {
-			t.Skipf("this release's fixture has no %s directory", recordsDirectory)
-		}
+		skipWithoutDirectory(t, archive, recordsDirectory)
 		newFixture(t, 2).requireRecords(archive)
 	})
 }
@@ -181,11 +184,16 @@ func (f *fixture) requireRecords(archive fs.FS) {
 	for _, name := range []string{"reports/collides", "reports/by mallory", "reports/cut-off"} {
 		require.Equal(t, findConflict(t, conflicts, name).ID, findConflict(t, listed, name).ID)
 	}
-	f.requireExit(0, 0, "conflicts", "recover", findConflict(t, conflicts, "reports/overwritten").ID)
+	mallory := f.connect(1, "mallory")
+	if slices.ContainsFunc(conflicts, func(item api.Conflict) bool { return item.Kind == api.KindPossiblyOverwritten }) {
+		f.requireExit(0, 0, "conflicts", "recover", findConflict(t, conflicts, "reports/overwritten").ID)
+		mallory.waitForContent("reports/overwritten (recovered)", "the second")
+	} else {
+		require.True(t, query[[]api.Version](f, 0, "versions", "reports/overwritten")[1].IsPossiblyOverwritten)
+	}
 	f.requireExit(0, 0, "conflicts", "recover", findConflict(t, listed, "reports/cut-off").ID)
 	f.requireExit(0, 0, "conflicts", "recover", findConflict(t, listed, "metadata/cut-off").ID)
-	mallory := f.connect(1, "mallory")
-	mallory.waitForContent("reports/overwritten (recovered)", "the second", "reports/cut-off (recovered)", "half", "metadata/cut-off (recovered)", "half",
+	mallory.waitForContent("reports/cut-off (recovered)", "half", "metadata/cut-off (recovered)", "half",
 		"reports/collides", "by mallory", "reports/collides (conflict site01)", "by alice")
 	f.requireExit(0, 1, "verify", "--read-content")
 

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"archive/zip"
+	"errors"
 	"io/fs"
 	"os"
 	"path"
@@ -31,6 +32,12 @@ func runForEachRelease(t *testing.T, test func(*testing.T, fs.FS)) {
 	}
 }
 
+func skipWithoutDirectory(t *testing.T, archive fs.FS, directory string) {
+	if _, err := fs.Stat(archive, directory); errors.Is(err, fs.ErrNotExist) {
+		t.Skipf("this release's fixture has no %s directory", directory)
+	}
+}
+
 // restoreDisk stops node and replaces its disk by directory of archive.
 func (f *fixture) restoreDisk(node string, archive fs.FS, directory string) {
 	f.Apply(cluster.Kill, node)
@@ -43,7 +50,7 @@ func (f *fixture) restoreDisk(node string, archive fs.FS, directory string) {
 // restoreDisks stops the sequencers, and restores the disks that copyDisks put into directory of archive.
 func (f *fixture) restoreDisks(archive fs.FS, directory string) {
 	f.Apply(cluster.Kill, "sequencer1", "sequencer2")
-	for _, node := range archivedNodes {
+	for _, node := range f.listArchivedNodes() {
 		f.restoreDisk(node, archive, path.Join(directory, node))
 	}
 }
