@@ -82,7 +82,7 @@ func mergeDACLs(local, remote accessSide) (merged *security.ACL, isExact bool) {
 	if !isLocalExact || !isRemoteExact {
 		return intersectDACLs(remote.DACL, local.DACL), false
 	}
-	merged = &security.ACL{}
+	var list entryList
 	hasLocalMasks, hasRemoteMasks := true, true
 	for _, entry := range slices.Concat(remote.entries, local.entries) {
 		key := withMask(entry, 0)
@@ -92,7 +92,7 @@ func mergeDACLs(local, remote accessSide) (merged *security.ACL, isExact bool) {
 			mask = (local.masks[key] | remote.masks[key]) &^ grantedMask
 		}
 		if mask != 0 || entry.SID == security.OwnerRights {
-			merged.Entries = addEntry(merged.Entries, withMask(entry, mask))
+			list.addEntry(withMask(entry, mask))
 		}
 		hasLocalMasks = hasLocalMasks && mask == local.masks[key]
 		hasRemoteMasks = hasRemoteMasks && mask == remote.masks[key]
@@ -106,23 +106,23 @@ func mergeDACLs(local, remote accessSide) (merged *security.ACL, isExact bool) {
 		// Sorting changes the meaning of a list that is not in the canonical order.
 		return intersectDACLs(remote.DACL, local.DACL), false
 	}
-	slices.SortStableFunc(merged.Entries, compareCanonically)
-	return merged, true
+	slices.SortStableFunc(list.entries, compareCanonically)
+	return &security.ACL{Entries: list.entries}, true
 }
 
 // findNewGrants returns the rights that only granting has and that the merge keeps, by entry. isExact is false if
 // one would undo a revocation by other, or if no listed change explains a right that only granting has.
 func findNewGrants(granting, other accessSide) (grants map[security.ACE]uint32, isExact bool) {
 	grants = map[security.ACE]uint32{}
+	unseen, racing, listed := granting.unseen.sumRights(), other.exclusive.sumRights(), other.listed.sumRights()
 	for _, extra := range listGains(other.masks, granting.masks) {
 		entryHash, trusteeHash := hashEntry(extra), hashTrustee(extra.SID)
-		grantedMask, _ := granting.unseen.sumEntryRights(entryHash)
-		_, racingRevokedMask := other.exclusive.sumEntryRights(entryHash)
-		_, everRevokedMask := other.listed.sumEntryRights(entryHash)
+		grantedMask, racingRevokedMask, everRevokedMask := unseen.gainedByEntry[entryHash], racing.lostByEntry[entryHash], listed.lostByEntry[entryHash]
 		// Group memberships are unknown here, except that some groups hold all users.
-		_, overlappingRevokedMask := other.exclusive.sumRights(func(rights *record.RightsChange) bool {
-			return rights.GetTrusteeHash() == trusteeHash || rights.GetTrusteeHash() == allUsersHash || trusteeHash == allUsersHash
-		})
+		overlappingRevokedMask := racing.lostByTrustee[trusteeHash] | racing.lostByTrustee[allUsersHash]
+		if trusteeHash == allUsersHash {
+			overlappingRevokedMask = racing.lostMask
+		}
 		keptMask := extra.Mask & grantedMask &^ racingRevokedMask
 		undoesRevocation := keptMask&overlappingRevokedMask != 0
 		isUnexplained := extra.Mask&^(keptMask|everRevokedMask) != 0

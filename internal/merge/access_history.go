@@ -104,21 +104,23 @@ func (c accessChanges) sumParts() (parts uint32) {
 	return parts
 }
 
-// sumRights returns the rights that any of the changes has given, and taken, through the selected entries.
-func (c accessChanges) sumRights(isSelected func(*record.RightsChange) bool) (gainedMask, lostMask uint32) {
-	for _, change := range c {
-		for _, rights := range change.GetRights() {
-			if isSelected(rights) {
-				gainedMask |= rights.GetGainedMask()
-				lostMask |= rights.GetLostMask()
-			}
-		}
-	}
-	return gainedMask, lostMask
+// rightsSums holds the rights that some changes have given and taken, by the hashes in RightsChange.
+type rightsSums struct {
+	gainedByEntry, lostByEntry, lostByTrustee map[uint32]uint32
+	lostMask                                  uint32
 }
 
-func (c accessChanges) sumEntryRights(entryHash uint32) (gainedMask, lostMask uint32) {
-	return c.sumRights(func(rights *record.RightsChange) bool { return rights.GetEntryHash() == entryHash })
+func (c accessChanges) sumRights() rightsSums {
+	sums := rightsSums{gainedByEntry: map[uint32]uint32{}, lostByEntry: map[uint32]uint32{}, lostByTrustee: map[uint32]uint32{}}
+	for _, change := range c {
+		for _, rights := range change.GetRights() {
+			sums.gainedByEntry[rights.GetEntryHash()] |= rights.GetGainedMask()
+			sums.lostByEntry[rights.GetEntryHash()] |= rights.GetLostMask()
+			sums.lostByTrustee[rights.GetTrusteeHash()] |= rights.GetLostMask()
+			sums.lostMask |= rights.GetLostMask()
+		}
+	}
+	return sums
 }
 
 // getUnlistedStamp returns the stamp up to which the descriptor of metadata can result from unlisted changes.
@@ -161,8 +163,9 @@ func trimAccessChanges(metadata *record.Metadata, maxCount int) {
 // of descriptor. That holds for each DACL that any site has shown for the file, stored or not.
 func isEarlierDACL(descriptor []byte, current *record.Metadata) bool {
 	differences := listRightsChanges(descriptor, current.SecurityDescriptor)
+	sums := accessChanges(current.AccessChanges).sumRights()
 	return len(differences) > 0 && !slices.ContainsFunc(differences, func(difference *record.RightsChange) bool {
-		gainedMask, lostMask := accessChanges(current.AccessChanges).sumEntryRights(difference.EntryHash)
+		gainedMask, lostMask := sums.gainedByEntry[difference.EntryHash], sums.lostByEntry[difference.EntryHash]
 		return difference.GainedMask&^gainedMask != 0 || difference.LostMask&^lostMask != 0
 	})
 }

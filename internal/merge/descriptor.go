@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sort"
 
 	"sitefs/internal/security"
 )
@@ -35,7 +36,11 @@ func Restrict(descriptor, limit []byte) []byte {
 	result.DACL = intersectDACLs(parsed.DACL, parsedLimit.DACL)
 	// An owner may rewrite the DACL, unless that has an entry for OwnerRights.
 	if hasOtherOwner {
-		result.DACL = &security.ACL{Entries: addEntry(listEntries(result.DACL), security.ACE{SID: security.OwnerRights})}
+		result.DACL = &security.ACL{Entries: listEntries(result.DACL)}
+		ownerEntry := security.ACE{SID: security.OwnerRights}
+		if _, exists := sumMasks(result.DACL.Entries)[ownerEntry]; !exists {
+			result.DACL.Entries = append(result.DACL.Entries, ownerEntry)
+		}
 	}
 	restricted, _ := encodeDescriptor(result)
 	return restricted
@@ -61,9 +66,10 @@ func parseDescriptor(encoded []byte) *security.Descriptor {
 
 // encodeDescriptor drops entries from the end of a DACL that is too large, which never grants more.
 func encodeDescriptor(descriptor security.Descriptor) (encoded []byte, isComplete bool) {
-	for isComplete = true; !descriptor.DACL.CanEncode(); isComplete = false {
+	if isComplete = descriptor.DACL.CanEncode(); !isComplete {
 		entries := descriptor.DACL.Entries
-		descriptor.DACL = &security.ACL{Entries: entries[:len(entries)-1]}
+		count := sort.Search(len(entries), func(index int) bool { return !(&security.ACL{Entries: entries[:index+1]}).CanEncode() })
+		descriptor.DACL = &security.ACL{Entries: entries[:count]}
 	}
 	return descriptor.Encode(), isComplete
 }
@@ -117,14 +123,27 @@ func withMask(entry security.ACE, mask uint32) security.ACE {
 	return entry
 }
 
-// addEntry adds the rights of added to the element of entries that differs only in its mask, or appends it.
-func addEntry(entries []security.ACE, added security.ACE) []security.ACE {
-	index := slices.IndexFunc(entries, func(entry security.ACE) bool { return withMask(added, entry.Mask) == entry })
-	if index < 0 {
-		return append(entries, added)
+// entryList builds a list in which no two entries differ only in their masks.
+type entryList struct {
+	entries []security.ACE
+	// indexes holds the index of each entry, keyed without its mask.
+	indexes map[security.ACE]int
+}
+
+// addEntry adds the rights of added to the entry that differs only in its mask, or appends it. It returns the entry's index.
+func (l *entryList) addEntry(added security.ACE) int {
+	key := withMask(added, 0)
+	index, exists := l.indexes[key]
+	if !exists {
+		if l.indexes == nil {
+			l.indexes = map[security.ACE]int{}
+		}
+		index = len(l.entries)
+		l.indexes[key] = index
+		l.entries = append(l.entries, key)
 	}
-	entries[index].Mask |= added.Mask
-	return entries
+	l.entries[index].Mask |= added.Mask
+	return index
 }
 
 // sumMasks maps each of entries, without its mask, to all of its rights.
@@ -169,46 +188,4 @@ func listGains(before, after map[security.ACE]uint32) (gains []security.ACE) {
 		}
 	}
 	return gains
-}
-
-// intersectDACLs returns a list that grants no token more than either a or b does.
-func intersectDACLs(a, b *security.ACL) *security.ACL {
-	if isSameACL(a, b) {
-		return a
-	}
-	var entries []security.ACE
-	firstEntries, secondEntries := listEntries(a), listEntries(b)
-	for _, entry := range slices.Concat(firstEntries, secondEntries) {
-		if isDenial(entry) {
-			entry.Flags &^= security.ACEInherited // It has to precede every grant.
-			entries = addEntry(entries, entry)
-		} else if entry.SID == security.OwnerRights {
-			entries = addEntry(entries, withMask(entry, 0))
-		}
-	}
-	for _, first := range firstEntries {
-		for _, second := range secondEntries {
-			if common := intersectGrants(first, second); common.Mask != 0 {
-				entries = addEntry(entries, common)
-			}
-		}
-	}
-	slices.SortStableFunc(entries, compareCanonically)
-	return &security.ACL{Entries: entries}
-}
-
-// intersectGrants returns the entry for what both a and b allow. Its mask is 0 if there is no such right.
-func intersectGrants(a, b security.ACE) security.ACE {
-	if isUniversal(a.SID) {
-		a.SID = b.SID
-	}
-	const restrictingFlags = security.ACEInheritOnly | security.ACENoPropagate
-	flags := a.Flags&b.Flags | (a.Flags|b.Flags)&restrictingFlags
-	areGrants := a.Type == security.ACEAllow && b.Type == security.ACEAllow
-	haveCommonUsers := a.SID == b.SID || isUniversal(b.SID)
-	appliesToNothing := flags&(security.ACEInheritOnly|inheritFlags) == security.ACEInheritOnly
-	if !areGrants || !haveCommonUsers || appliesToNothing {
-		return security.ACE{}
-	}
-	return security.ACE{Flags: flags, Mask: a.Mask & b.Mask, SID: a.SID}
 }
