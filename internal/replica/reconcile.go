@@ -68,7 +68,7 @@ func (r *Replica) ReconcileIn(scope uint64, reconcile func(*Reconciliation) erro
 }
 
 func (r *Replica) runReconciliation(reconciliation *Reconciliation, reconcile func(*Reconciliation) error) error {
-	if err := reconcile(reconciliation); err != nil || reconciliation.isEmpty() {
+	if err := reconcile(reconciliation); err != nil || reconciliation.IsEmpty() {
 		return err
 	}
 	capture, err := r.captureView(reconciliation.listTargets())
@@ -130,6 +130,16 @@ func (r *Reconciliation) RebaseAfterCopy(queue []*record.Change, entry *record.E
 		first.PrerequisiteIds = append(first.PrerequisiteIds, copyID)
 	}
 	return err
+}
+
+// RemovePrerequisite lets change be stored before prerequisiteID. The other IDs keep their indexes.
+func (r *Reconciliation) RemovePrerequisite(change *record.Change, prerequisiteID uint64) {
+	ids := r.Modify(change).PrerequisiteIds
+	for index, id := range ids {
+		if id == prerequisiteID {
+			ids[index] = 0
+		}
+	}
 }
 
 // SaveOverShown makes combined, the result of Replica.Combine, the successor of the live file that key shows.

@@ -89,7 +89,8 @@ func (t *Transaction) Modify(change *record.Change) *record.Change {
 	return change
 }
 
-func (t *Transaction) isEmpty() bool {
+// IsEmpty reports whether the transaction has staged nothing.
+func (t *Transaction) IsEmpty() bool {
 	return len(t.changes)+len(t.retiredIDs)+len(t.localWrites)+len(t.effects) == 0
 }
 
@@ -113,7 +114,7 @@ func (t *Transaction) runEffects() {
 
 // commit journals and applies the transaction, together with merge if that is not nil.
 func (t *Transaction) commit(merge *Event) error {
-	if err := t.checkScope(); err != nil || t.isEmpty() {
+	if err := t.checkScope(); err != nil || t.IsEmpty() {
 		return err
 	}
 	r := t.replica

@@ -83,13 +83,13 @@ func (u *upload) handleDamage(ctx context.Context, version *record.Version, caus
 		count := countThroughSave(queue, version.SaveId)
 		action = selectDamageAction(damageEvidence{
 			hasBaseExpired: hasBaseExpired, hasOwnBytes: version.Content.LocalId != 0, waitDuration: waitDuration,
-			isSuperseded: count == 0, blocksReplacement: count > 0 && startsWithReplacement(queue[count:]),
+			isSuperseded: count == 0, blocksReplacement: blocksReplacement(queue, version.SaveId),
 		})
 		if action == dropSave {
 			return dropVersion(r)
 		}
 		if action == awaitRepairAsHistory {
-			removeSave(r, queue, version.SaveId, func(change *record.Change) { r.Supersede([]*record.Change{change}) })
+			supersedeSave(r, queue, version.SaveId)
 		}
 		if isFirstFailure && action != salvageEdit { // A repairer dismisses the report.
 			r.Report(&record.Report{
@@ -111,12 +111,6 @@ func (u *upload) handleDamage(ctx context.Context, version *record.Version, caus
 	return u.config.Replica.Reconcile(dropVersion)
 }
 
-// startsWithReplacement reports whether changes replace or delete the file before them, rather than rename it.
-func startsWithReplacement(changes []*record.Change) bool {
-	index := slices.IndexFunc(changes, func(change *record.Change) bool { return !change.GetFile().IsMetadataOnly })
-	return index >= 0 && !changes[index].GetFile().IsRenameSource
-}
-
 // dropDamaged reports a save whose content is lost and retires it, so that the other saves of the name can be stored.
 func (u *upload) dropDamaged(r *replica.Reconciliation, version *record.Version, cause error) {
 	u.config.Logger.Error("journaled content is damaged", "name", version.Name, "user", version.User, "error", cause)
@@ -129,15 +123,19 @@ func (u *upload) dropDamaged(r *replica.Reconciliation, version *record.Version,
 	})
 }
 
-// removeSave calls remove for those of changes that have saveID, and gives their base to the next change.
+// removeSave calls remove for those of changes that have saveID, and gives their base and prerequisites to the next change.
 func removeSave(r *replica.Reconciliation, changes []*record.Change, saveID uint64, remove func(*record.Change)) {
 	var removed *record.FileChange // The first of consecutive ones.
+	var prerequisiteIDs []uint64
 	for _, change := range changes {
 		if getVersion(change).SaveId == saveID {
+			prerequisiteIDs = append(prerequisiteIDs, change.PrerequisiteIds...)
 			removed = cmp.Or(removed, change.GetFile())
 			remove(change)
 		} else if removed != nil {
-			file := r.Modify(change).GetFile()
+			next := r.Modify(change)
+			next.PrerequisiteIds = append(next.PrerequisiteIds, prerequisiteIDs...)
+			file := next.GetFile()
 			file.BaseSaveId, file.BaseWasLive = removed.BaseSaveId, removed.BaseWasLive
 			file.BaseDataId, file.BaseStreams = removed.BaseDataId, removed.BaseStreams
 			removed = nil

@@ -10,6 +10,7 @@ import (
 	"sitefs/internal/cache"
 	"sitefs/internal/feed"
 	"sitefs/internal/namespace"
+	"sitefs/internal/objectstore"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
@@ -285,7 +286,7 @@ func embedPuts(ctx context.Context, object []byte, builders []putBuilder) ([]byt
 	var puts []feed.EntryPut
 	for _, build := range builders {
 		put, err := build(ctx)
-		if cache.IsStoredDamage(err) || errors.Is(err, cache.ErrDamaged) { // Its own task handles that.
+		if cache.IsStoredDamage(err) || errors.Is(err, cache.ErrDamaged) || errors.Is(err, objectstore.ErrArchived) { // Its own task handles that.
 			break
 		}
 		if err != nil {

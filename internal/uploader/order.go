@@ -40,7 +40,7 @@ func (u *upload) findPredecessor(r *replica.Reconciliation, change *record.Chang
 		}
 		queue := r.GetQueue(key)
 		attempted := listAttempted(queue)
-		isOvertaken := awaitsSuperseded(r, earlier) || u.scheduler.hasFailed(key)
+		isOvertaken := awaitsSuperseded(r, earlier) || u.hasFailed(r, earlier)
 		isUnordered := slices.Contains(attempted, earlier) && storesOnlyHistory(attempted, entry)
 		if isOvertaken || isUnordered || attempted == nil && isRemovedTransient(earlier, queue, entry) {
 			return true

@@ -26,6 +26,10 @@ type upload struct {
 	// isHeadConfirmed is set once the bucket's head has been compared with the index in this conflict.
 	isHeadConfirmed   bool
 	copyNameWaitCount int
+	// failedSaveID is the save whose content the current step could not prepare, or 0.
+	failedSaveID uint64
+	// isolatedDenialCount is the count that minIsolatedDenialCount describes.
+	isolatedDenialCount int
 	// manifests holds the manifest of each local content that this task has prepared. It is nil for
 	// content that could not be hashed in time.
 	manifests map[uint64]*record.Manifest
@@ -44,18 +48,26 @@ func (u *upload) plan(r *replica.Reconciliation) (step, error) {
 	if err != nil {
 		return nil, err
 	}
+	var next step
 	if len(queue) > 0 {
-		if next, err := u.planQueue(r, queue, entry); next != nil || err != nil || listAttempted(queue) != nil {
-			return next, err
-		}
+		next, err = u.planQueue(r, queue, entry)
 	}
-	return u.planSupersededSaves(r, entry)
+	if next == nil && err == nil && listAttempted(queue) == nil {
+		next, err = u.planSupersededSaves(r, entry)
+	}
+	if next == nil && err == nil {
+		next = u.breakCycles(r)
+	}
+	return next, err
 }
 
 func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, entry *record.Entry) (step, error) {
 	if hasNoEffect(r, queue, entry) {
 		r.Retire(queue...)
 		return nil, nil
+	}
+	if u.bypassFailedPrerequisite(r, queue) {
+		return replan, nil
 	}
 	if u.awaitDestinationOnly(r, queue, entry) || u.skipIntermediateName(r, queue, entry) {
 		return nil, nil
@@ -77,7 +89,6 @@ func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, en
 		if isReady := u.countReady(r, attempted) == len(attempted); !u.awaitUnstoredPredecessors(r, attempted) && isReady {
 			return u.newPutStep(r, attempted, entry)
 		}
-		u.breakOrderCycle(r, attempted, listPendingPrerequisites(r, attempted))
 		return u.planChainedPut(r, attempted, entry)
 	}
 	if next, err := u.planUncertain(r, queue, entry); next != nil || err != nil {

@@ -262,6 +262,7 @@ func (u *upload) checkPrepared(ctx context.Context, version *record.Version, err
 	if err == nil || u.isEmbedded {
 		return err
 	}
+	u.failedSaveID = version.SaveId
 	return fmt.Errorf("prepare content of %q: %w", version.Name, errors.Join(err, u.handleDamage(ctx, version, err)))
 }
 

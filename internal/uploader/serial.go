@@ -71,7 +71,7 @@ func (u *upload) listUnstoredPredecessors(r *replica.Reconciliation, changes []*
 			continue
 		}
 		for _, earlier := range slices.Backward(listSerialPredecessors(r, change, changes[0].Id)) {
-			if !isDeferred(r, earlier) && !u.scheduler.hasFailed(replica.GetKey(earlier.GetFile())) && !mayAwaitChangeFrom(r, earlier, changes[0].Id) {
+			if !isDeferred(r, earlier) && !u.hasFailed(r, earlier) && !mayAwaitChangeFrom(r, earlier, changes[0].Id) {
 				unstored = append(unstored, earlier)
 			}
 		}
@@ -108,62 +108,4 @@ func (u *upload) awaitsOwnTombstone(r *replica.Reconciliation, queue []*record.C
 	return slices.ContainsFunc(listPendingPrerequisites(r, queue[index:index+1]), func(prerequisite *record.Change) bool {
 		return u.awaits(r, prerequisite, isOwnTombstone)
 	})
-}
-
-// breakOrderCycle takes prerequisites, and what they require, out of their clients' order if that makes them wait
-// for dependents, as it can after a lost race. The search is repeated, because a race wakes no other name.
-func (u *upload) breakOrderCycle(r *replica.Reconciliation, dependents, prerequisites []*record.Change) {
-	if len(prerequisites) == 0 {
-		return
-	}
-	u.scheduler.wakeAfter(u.task.job, cycleSearchInterval)
-	awaitsOrder := func(change *record.Change) bool {
-		file := change.GetFile()
-		return file.GetClientId() != 0 && !slices.Contains(listAttempted(r.GetQueue(replica.GetKey(file))), change)
-	}
-	isDependent := func(change *record.Change) bool { return slices.Contains(dependents, change) }
-	var cyclic []*record.Change
-	collect := func(change *record.Change) bool {
-		if awaitsOrder(change) && !slices.Contains(cyclic, change) && u.awaits(r, change, isDependent) {
-			cyclic = append(cyclic, change)
-		}
-		return false
-	}
-	for _, prerequisite := range prerequisites {
-		canReach(prerequisite, collect, func(change *record.Change) []*record.Change { return listRequired(r, change) })
-	}
-	for _, change := range cyclic {
-		r.Modify(change).GetFile().ClientId = 0
-	}
-}
-
-// listRequired returns the prerequisites of change, and the changes of its name that are stored before or with it.
-func listRequired(r *replica.Reconciliation, change *record.Change) []*record.Change {
-	required := listPendingPrerequisites(r, []*record.Change{change})
-	if change.GetFile() == nil {
-		return required
-	}
-	queue := r.GetQueue(replica.GetKey(change.GetFile()))
-	index := max(slices.Index(queue, change), 0) // A superseded change is in no queue.
-	return slices.Concat(required, queue[max(index-1, 0):index], listAttempted(queue))
-}
-
-// awaits reports whether start, or a change that it waits for directly or not, satisfies isTarget.
-func (u *upload) awaits(r *replica.Reconciliation, start *record.Change, isTarget func(*record.Change) bool) bool {
-	return canReach(start, isTarget, func(change *record.Change) []*record.Change { return u.listAwaited(r, change) })
-}
-
-// canReach reports whether start, or a change that listNext leads to, satisfies isTarget. It skips nil changes.
-func canReach(start *record.Change, isTarget func(*record.Change) bool, listNext func(*record.Change) []*record.Change) bool {
-	isVisited := map[*record.Change]bool{nil: true}
-	for queue := []*record.Change{start}; len(queue) > 0; queue = queue[1:] {
-		if change := queue[0]; !isVisited[change] {
-			if isTarget(change) {
-				return true
-			}
-			isVisited[change] = true
-			queue = append(queue, listNext(change)...)
-		}
-	}
-	return false
 }

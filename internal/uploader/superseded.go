@@ -3,7 +3,6 @@ package uploader
 import (
 	"context"
 	"slices"
-	"time"
 
 	"sitefs/internal/feed"
 	"sitefs/internal/history"
@@ -14,9 +13,6 @@ import (
 
 // Superseded changes have lost a race, and clients may have read the winner since, so none may become the
 // head. What remains of them is their changes of metadata, and their saves as history.
-
-// cycleSearchInterval is how often superseded saves look for a cycle, which a race at any other name can close.
-const cycleSearchInterval = 2 * time.Second
 
 // planSupersededMetadata returns the step that publishes the first superseded change of metadata, or nil.
 func (u *upload) planSupersededMetadata(r *replica.Reconciliation) step {
@@ -44,7 +40,6 @@ func (u *upload) planSupersededSaves(r *replica.Reconciliation, entry *record.En
 	}
 	if holders := listAwaitedHolders(r, superseded); len(holders) > 0 {
 		u.scheduler.wakeAfterChange(u.task.job, holders[0])
-		u.breakOrderCycle(r, superseded, holders)
 		return nil, nil
 	}
 	superseded = superseded[:countFitting(superseded)]
@@ -79,46 +74,22 @@ func listAwaitedHolders(r *replica.Reconciliation, superseded []*record.Change) 
 	})
 }
 
-// awaitDestination waits for the rename of saves that left tombstone. If that in turn waits for them, as in a
-// swap of two names, they become a conflict copy.
+// awaitDestination waits for the rename of saves that left tombstone. If that in turn waits for a superseded change
+// of this name, as in a swap of two names, saves become a conflict copy.
 func (u *upload) awaitDestination(r *replica.Reconciliation, saves []*record.Change, tombstone *record.Change) (step, error) {
+	if len(saves) == 0 {
+		r.Retire(tombstone)
+		return replan, nil
+	}
 	destination := r.GetPendingDestination(tombstone)
-	isOwnSave := func(change *record.Change) bool { return slices.Contains(saves, change) }
-	if len(saves) > 0 && u.awaits(r, destination, isOwnSave) {
+	isOwnChange := func(change *record.Change) bool {
+		return change.GetFile().GetIsSuperseded() && replica.GetKey(change.GetFile()) == u.task.key
+	}
+	if u.awaits(r, destination, isOwnChange) {
 		return u.moveToConflictName(r, saves)
 	}
 	u.scheduler.wakeAfterChange(u.task.job, destination)
-	u.scheduler.wakeAfter(u.task.job, cycleSearchInterval)
 	return nil, nil
-}
-
-// listAwaited returns the changes that change directly waits for. Elements may be nil.
-func (u *upload) listAwaited(r *replica.Reconciliation, change *record.Change) (awaited []*record.Change) {
-	file := change.GetFile()
-	if file.GetIsSuperseded() {
-		for _, other := range r.GetSuperseded(replica.GetKey(file)) {
-			if awaited = append(awaited, r.GetPendingDestination(other)); other.Id < change.Id {
-				awaited = append(awaited, other)
-			}
-		}
-		return slices.Concat(awaited, listAttempted(r.GetQueue(replica.GetKey(file))), listAwaitedHolders(r, r.GetSuperseded(replica.GetKey(file))))
-	}
-	if awaited = listRequired(r, change); file == nil {
-		return awaited
-	}
-	// A tombstone goes with its replacement.
-	queue := r.GetQueue(replica.GetKey(file))
-	if next := slices.Index(queue, change) + 1; isTombstone(change) && next < len(queue) && !hasAttempt(change) && !u.scheduler.hasDependents(change) {
-		awaited = append(awaited, listPendingPrerequisites(r, queue[next:next+1])...)
-	}
-	r.VisitPredecessors(change, func(earlier *record.Change) bool {
-		if awaitsSuperseded(r, earlier) {
-			return true
-		}
-		awaited = append(awaited, earlier)
-		return false
-	})
-	return append(awaited, u.listUnstoredPredecessors(r, []*record.Change{change})...)
 }
 
 // awaitsSuperseded reports whether change has a superseded prerequisite. Later changes overtake it, because

@@ -74,11 +74,7 @@ type step func(ctx context.Context) error
 // replan is the step of a plan that only changed pending state.
 func replan(context.Context) error { return nil }
 
-const (
-	// permanentErrorDelay is the retry interval after an error that needs an administrator.
-	permanentErrorDelay  = 30 * time.Second
-	retryWarningInterval = 30 * time.Second
-)
+const retryWarningInterval = 30 * time.Second
 
 // New returns an Uploader that is not running.
 func New(config Config) *Uploader {
@@ -181,9 +177,9 @@ func (u *upload) reconcile(change func(*replica.Reconciliation) error) error {
 
 // runSteps executes next and the steps of the following plans.
 func (u *upload) runSteps(next *plannedStep) {
-	ctx, task := u.runContext, u.task
 	backoff := platform.Backoff{Minimum: 20 * time.Millisecond, Maximum: 2 * time.Second}
 	for ; next != nil; next = u.planStep() {
+		u.failedSaveID = 0
 		err := next.err
 		if err == nil {
 			err = next.run(next.ctx)
@@ -195,15 +191,12 @@ func (u *upload) runSteps(next *plannedStep) {
 			backoff.Reset()
 		case errors.Is(err, feed.ErrSourceMissing):
 			u.hasCopyFailed = true
-		case cache.IsStoredDamage(err) || errors.Is(err, objectstore.ErrAccessDenied):
-			u.errorCount.Add(1)
-			u.config.Logger.Error("upload failed", "name", task.key.Name, "retry_after", permanentErrorDelay, "error", err)
-			u.scheduler.markFailed(task.key)
-			u.scheduler.wakeAfter(task.job, permanentErrorDelay)
+		case u.isPermanent(err):
+			u.handlePermanentError(err)
 			return
 		default:
 			u.logRetry(err)
-			_ = backoff.Sleep(ctx, u.config.Runtime)
+			_ = backoff.Sleep(u.runContext, u.config.Runtime)
 		}
 	}
 }

@@ -23,8 +23,10 @@ type waitState struct {
 	blockedTimes map[uint64]time.Time
 	// claimedIDs holds the directory operations that the task of an earlier one is publishing.
 	claimedIDs map[uint64]bool
-	// failedKeys holds the names whose upload needs an administrator. Later changes do not wait for them.
-	failedKeys map[namespace.Key]bool
+	// failedSaveIDs holds, by name, the save whose upload needs an administrator, or 0 if that is unknown.
+	failedSaveIDs map[namespace.Key]uint64
+	// cycleSearchTimes holds when each name last searched for a cycle.
+	cycleSearchTimes map[namespace.Key]time.Time
 	// damageTimes holds when each save first failed because its stored base is damaged.
 	damageTimes map[saveReference]time.Time
 	// temporaryUseTimes holds when each directory last got a temporary name.
@@ -48,8 +50,8 @@ type successor struct {
 func newWaitState() waitState {
 	return waitState{
 		dependents: map[uint64][]job{}, successors: map[namespace.Key][]successor{}, preparedIDs: map[uint64]bool{},
-		claimedIDs: map[uint64]bool{}, failedKeys: map[namespace.Key]bool{}, blockedTimes: map[uint64]time.Time{},
-		damageTimes: map[saveReference]time.Time{}, temporaryUseTimes: map[uint64]time.Time{},
+		claimedIDs: map[uint64]bool{}, failedSaveIDs: map[namespace.Key]uint64{}, blockedTimes: map[uint64]time.Time{},
+		damageTimes: map[saveReference]time.Time{}, temporaryUseTimes: map[uint64]time.Time{}, cycleSearchTimes: map[namespace.Key]time.Time{},
 	}
 }
 
@@ -149,18 +151,36 @@ func (s *scheduler) isClaimed(change *record.Change) bool {
 	return s.claimedIDs[change.Id]
 }
 
-// markFailed lets later changes overtake those of key, until one of these is retired.
-func (s *scheduler) markFailed(key namespace.Key) {
+// markFailed lets later changes overtake the save saveID of key, until a change of key is retired.
+func (s *scheduler) markFailed(key namespace.Key, saveID uint64) (isNew bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.failedKeys[key] = true
+	if previousID, exists := s.failedSaveIDs[key]; exists && previousID == saveID {
+		return false
+	}
+	s.failedSaveIDs[key] = saveID
 	s.wakeSuccessors(key)
+	return true
 }
 
-func (s *scheduler) hasFailed(key namespace.Key) bool {
+func (s *scheduler) getFailedSaveID(key namespace.Key) (saveID uint64, hasFailed bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.failedKeys[key]
+	saveID, hasFailed = s.failedSaveIDs[key]
+	return saveID, hasFailed
+}
+
+// startCycleSearch reports whether the name of searcher is due to search for a cycle, and then schedules its next search.
+func (s *scheduler) startCycleSearch(searcher job) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.runtime.Now()
+	if age := now.Sub(s.cycleSearchTimes[searcher.key]); age >= 0 && age < cycleSearchInterval/2 {
+		return false
+	}
+	s.cycleSearchTimes[searcher.key] = now
+	s.addTimer(searcher, now.Add(cycleSearchInterval))
+	return true
 }
 
 // recordDamage returns how long a save has waited for a repair.
@@ -259,6 +279,7 @@ func (s *scheduler) OnChangeRemoved(change *record.Change, isRetired bool) {
 	defer s.mu.Unlock()
 	key := newJob(change).key
 	s.wakeSuccessors(key)
+	delete(s.cycleSearchTimes, key)
 	if !isRetired {
 		return
 	}
@@ -268,7 +289,7 @@ func (s *scheduler) OnChangeRemoved(change *record.Change, isRetired bool) {
 	delete(s.dependents, change.Id)
 	delete(s.preparedIDs, change.Id)
 	delete(s.blockedTimes, change.Id)
-	delete(s.failedKeys, key)
+	delete(s.failedSaveIDs, key)
 	if file := change.GetFile(); !file.GetIsMetadataOnly() {
 		delete(s.damageTimes, saveReference{key, file.GetVersion().GetSaveId()})
 	}

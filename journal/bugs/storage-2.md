@@ -1,0 +1,7 @@
+# storage-2, storage-10: the wrong errors counted as permanent
+
+- **Found by** the model tester of storage. A tag on an archived file stopped its client's later saves for good. Credentials that were refused for 4 s let later changes overtake a large save.
+- **Cause:** Archived content counted as an outage, and every denial as permanent. A permanent error lifted only the order, and not the waits of a replacement, a rename or a conflict copy.
+- **Fix:** `uploader/failure.go`. Damage and archived content are permanent. So is a denied read, if the volume object is readable twice meanwhile. Denied puts are an outage. A failed save is superseded when a replacement is behind it, and no save waits for a failed prerequisite. The tombstone of a rename still waits, so the file keeps its old name at other sites.
+- **Test:** `TestUnreadableBaseBlocksNoOtherSave` and `TestRefusedCredentialsKeepTheOrderOfChanges`.
+- **Cost:** If the old name of such a renamed file is saved again, other sites have the file only in history until its content is readable.
