@@ -61,7 +61,14 @@ func CompareContents(saved, older, newer *io.SectionReader) (Origin, error) {
 		hasOlder, keptOfOlder := measureKeptSource(change, older.Size(), editsOfOlder)
 		hasNewer, keptOfNewer := measureKeptSource(hunk{source: change.target, target: change.source}, newer.Size(), editsOfNewer)
 		// In repetitive content both can seem intact, at different repetitions.
-		holdsEveryChange = holdsEveryChange && hasNewer && !hasOlder
+		holdsEveryChange = holdsEveryChange && hasNewer && !hasOlder && keptOfOlder == 0
+		if holdsEveryChange {
+			span, err := findEquivalentSpan(change, older, newer)
+			if err != nil {
+				return OriginUnknown, err
+			}
+			holdsEveryChange = len(listOverlappingHunks(editsOfNewer, span)) == 0
+		}
 		changedBytes += change.getSize()
 		olderBytes += keptOfOlder
 		newerBytes += keptOfNewer
@@ -73,6 +80,24 @@ func CompareContents(saved, older, newer *io.SectionReader) (Origin, error) {
 		return OriginOlder, nil
 	}
 	return OriginUnknown, nil
+}
+
+// findEquivalentSpan returns the range of target in which change could equally lie, with the context that
+// identifies it. A row that is inserted or removed among similar ones can be shifted as far as they are equal.
+func findEquivalentSpan(change hunk, source, target *io.SectionReader) (byteRange, error) {
+	span := change.target
+	if change.source.getSize() > 0 && change.target.getSize() > 0 {
+		return span, nil
+	}
+	m := newMatcher(source, target)
+	length := min(change.source.start, change.target.start)
+	leftBytes, leftErr := m.countEqualBytes(change.source.end-length, change.target.end-length, length, true)
+	length = min(source.Size()-change.source.end, target.Size()-change.target.end)
+	rightBytes, rightErr := m.countEqualBytes(change.source.start, change.target.start, length, false)
+	if leftBytes+rightBytes > 0 {
+		span = byteRange{span.start - leftBytes - contextBytes, min(span.end+rightBytes+contextBytes, target.Size())}
+	}
+	return span, errors.Join(leftErr, rightErr)
 }
 
 // measureKeptSource reports whether edits leave the source side of change and its context intact, and

@@ -117,3 +117,38 @@ func BenchmarkCompareContents(b *testing.B) {
 		})
 	}
 }
+
+// A hunk among similar rows has several equivalent positions, and none of them may hide an undone change.
+func TestStaleEditOfSimilarRowsIsNeverNewer(t *testing.T) {
+	edits := []func(rows []string, index int) []string{
+		func(rows []string, index int) []string { return slices.Delete(rows, index, index+1) },
+		func(rows []string, index int) []string {
+			return slices.Insert(rows, index, strings.Replace(rows[index], "0", "7", 1))
+		},
+		func(rows []string, index int) []string {
+			return slices.Replace(rows, index, index+1, strings.Replace(rows[index], "no", "yes", 1))
+		},
+	}
+	for _, format := range []string{
+		"D%03d,door,900,2100,oak veneer,FD30,satin stainless steel lever,no\r\n", "room %02d: no\n", "%02d no\n",
+		"  0\nLINE\n  8\nno\n 10\n%[1]d00.0\n 20\n0.0\n 11\n%[1]d00.0\n 21\n3000.0\n", strings.Repeat("no,", 90) + "%02d\n",
+	} {
+		for _, rowCount := range []int{3, 4, 7, 12} {
+			var rows []string
+			for index := range rowCount {
+				rows = append(rows, fmt.Sprintf(format, index))
+			}
+			var editedTexts []string
+			for index := range rowCount * len(edits) {
+				editedTexts = append(editedTexts, strings.Join(edits[index%len(edits)](slices.Clone(rows), index/len(edits)), ""))
+			}
+			for newerIndex, newer := range editedTexts {
+				for savedIndex, saved := range editedTexts {
+					origin, err := CompareContents(newReader([]byte(saved)), newReader([]byte(strings.Join(rows, ""))), newReader([]byte(newer)))
+					require.NoError(t, err)
+					assert.Equal(t, saved == newer, origin == OriginNewer, "%d rows of %.20q, edits %d and %d", rowCount, format, newerIndex, savedIndex)
+				}
+			}
+		}
+	}
+}
