@@ -139,6 +139,8 @@ type DeleteEvidence struct {
 	// ArrivedRecently is set if the version came from another office less than 30 seconds ago.
 	ArrivedRecently bool
 	IsConflictCopy  bool
+	// HasOtherVersion is set if the user has loaded another version of the name.
+	HasOtherVersion bool
 	// DiscardsBackup is the result of the function of that name.
 	DiscardsBackup bool
 }
@@ -148,6 +150,10 @@ type DeleteEvidence struct {
 func ClassifyDelete(evidence DeleteEvidence) Verdict {
 	if evidence.WasRead || evidence.DiscardsBackup {
 		return VerdictCurrent
+	}
+	// A later edit has superseded the conflict copy that the user has merged.
+	if evidence.IsConflictCopy && evidence.HasOtherVersion {
+		return VerdictDiverged
 	}
 	// The copy of a conflict copy would be recent too, so the file could never be deleted.
 	if evidence.ArrivedRecently && !evidence.IsConflictCopy {

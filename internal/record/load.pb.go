@@ -52,9 +52,13 @@ type LoadRecord struct {
 	// If the device saved the version to a path that is not ASCII, a hash of how it spelled that path.
 	SpellingHash uint64 `protobuf:"fixed64,30,opt,name=spelling_hash,json=spellingHash,proto3" json:"spelling_hash,omitempty"`
 	// With line_id: identifies the process of the gateway, and the period in which the device used no other.
-	VisitId       int64 `protobuf:"fixed64,15,opt,name=visit_id,json=visitId,proto3" json:"visit_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VisitId int64 `protobuf:"fixed64,15,opt,name=visit_id,json=visitId,proto3" json:"visit_id,omitempty"`
+	// The data ID of a version that the device made by a partial write or a rename, and may never have loaded.
+	UnloadedDataId uint64 `protobuf:"fixed64,70,opt,name=unloaded_data_id,json=unloadedDataId,proto3" json:"unloaded_data_id,omitempty"`
+	// That version was moved here by a step of a save, which has been judged against it.
+	IsRenamedAside bool `protobuf:"varint,71,opt,name=is_renamed_aside,json=isRenamedAside,proto3" json:"is_renamed_aside,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LoadRecord) Reset() {
@@ -204,6 +208,20 @@ func (x *LoadRecord) GetVisitId() int64 {
 		return x.VisitId
 	}
 	return 0
+}
+
+func (x *LoadRecord) GetUnloadedDataId() uint64 {
+	if x != nil {
+		return x.UnloadedDataId
+	}
+	return 0
+}
+
+func (x *LoadRecord) GetIsRenamedAside() bool {
+	if x != nil {
+		return x.IsRenamedAside
+	}
+	return false
 }
 
 // PathDirectories is a value of a gateway's local state: the directories that had a path when load
@@ -398,7 +416,7 @@ var File_load_proto protoreflect.FileDescriptor
 const file_load_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xe1\x04\n" +
+	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xb5\x05\n" +
 	"\n" +
 	"LoadRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
@@ -418,7 +436,9 @@ const file_load_proto_rawDesc = "" +
 	"\vis_new_file\x18\x0e \x01(\bR\tisNewFile\x12&\n" +
 	"\x0fscanned_data_id\x18< \x01(\x06R\rscannedDataId\x12#\n" +
 	"\rspelling_hash\x18\x1e \x01(\x06R\fspellingHash\x12\x19\n" +
-	"\bvisit_id\x18\x0f \x01(\x10R\avisitIdJ\x04\b\x03\x10\x04\"J\n" +
+	"\bvisit_id\x18\x0f \x01(\x10R\avisitId\x12(\n" +
+	"\x10unloaded_data_id\x18F \x01(\x06R\x0eunloadedDataId\x12(\n" +
+	"\x10is_renamed_aside\x18G \x01(\bR\x0eisRenamedAsideJ\x04\b\x03\x10\x04\"J\n" +
 	"\x0fPathDirectories\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12#\n" +
 	"\rdirectory_ids\x18\x02 \x03(\x06R\fdirectoryIds\"\xbb\x01\n" +

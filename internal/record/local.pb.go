@@ -335,7 +335,9 @@ type Draft struct {
 	// The version that the working copy was opened on, if it has been saved since.
 	FirstBase *Version `protobuf:"bytes,61,opt,name=first_base,json=firstBase,proto3" json:"first_base,omitempty"`
 	// How much of the data of base was not written.
-	KeptBytes     int64 `protobuf:"varint,62,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	KeptBytes int64 `protobuf:"varint,62,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	// An earlier base that the working copy's versions since, and this draft, have together rewritten.
+	RewrittenBase *Version `protobuf:"bytes,80,opt,name=rewritten_base,json=rewrittenBase,proto3" json:"rewritten_base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,6 +449,66 @@ func (x *Draft) GetKeptBytes() int64 {
 	return 0
 }
 
+func (x *Draft) GetRewrittenBase() *Version {
+	if x != nil {
+		return x.RewrittenBase
+	}
+	return nil
+}
+
+// VacatedName says which directory a user last renamed or removed from a name.
+type VacatedName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	DirectoryId   uint64                 `protobuf:"fixed64,2,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VacatedName) Reset() {
+	*x = VacatedName{}
+	mi := &file_local_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VacatedName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VacatedName) ProtoMessage() {}
+
+func (x *VacatedName) ProtoReflect() protoreflect.Message {
+	mi := &file_local_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VacatedName.ProtoReflect.Descriptor instead.
+func (*VacatedName) Descriptor() ([]byte, []int) {
+	return file_local_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *VacatedName) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *VacatedName) GetDirectoryId() uint64 {
+	if x != nil {
+		return x.DirectoryId
+	}
+	return 0
+}
+
 // SaveReview is an acknowledged save whose verdict waits for more evidence.
 type SaveReview struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -471,7 +533,7 @@ type SaveReview struct {
 
 func (x *SaveReview) Reset() {
 	*x = SaveReview{}
-	mi := &file_local_proto_msgTypes[5]
+	mi := &file_local_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +545,7 @@ func (x *SaveReview) String() string {
 func (*SaveReview) ProtoMessage() {}
 
 func (x *SaveReview) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[5]
+	mi := &file_local_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +558,7 @@ func (x *SaveReview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveReview.ProtoReflect.Descriptor instead.
 func (*SaveReview) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{5}
+	return file_local_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SaveReview) GetSaveId() uint64 {
@@ -592,7 +654,7 @@ type DirectoryAlias struct {
 
 func (x *DirectoryAlias) Reset() {
 	*x = DirectoryAlias{}
-	mi := &file_local_proto_msgTypes[6]
+	mi := &file_local_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +666,7 @@ func (x *DirectoryAlias) String() string {
 func (*DirectoryAlias) ProtoMessage() {}
 
 func (x *DirectoryAlias) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[6]
+	mi := &file_local_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +679,7 @@ func (x *DirectoryAlias) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryAlias.ProtoReflect.Descriptor instead.
 func (*DirectoryAlias) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{6}
+	return file_local_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DirectoryAlias) GetTime() int64 {
@@ -667,7 +729,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_local_proto_msgTypes[7]
+	mi := &file_local_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +741,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[7]
+	mi := &file_local_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +754,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{7}
+	return file_local_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Pin) GetDirectoryId() uint64 {
@@ -719,7 +781,7 @@ type PinList struct {
 
 func (x *PinList) Reset() {
 	*x = PinList{}
-	mi := &file_local_proto_msgTypes[8]
+	mi := &file_local_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +793,7 @@ func (x *PinList) String() string {
 func (*PinList) ProtoMessage() {}
 
 func (x *PinList) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[8]
+	mi := &file_local_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +806,7 @@ func (x *PinList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinList.ProtoReflect.Descriptor instead.
 func (*PinList) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{8}
+	return file_local_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PinList) GetPins() []*Pin {
@@ -781,7 +843,7 @@ const file_local_proto_rawDesc = "" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x125\n" +
 	"\x06client\x18\x02 \x01(\v2\x1d.sitefs.record.ClientIdentityR\x06client\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1a\n" +
-	"\bdocument\x18< \x01(\tR\bdocument\"\xba\x03\n" +
+	"\bdocument\x18< \x01(\tR\bdocument\"\xf9\x03\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x120\n" +
@@ -795,8 +857,12 @@ const file_local_proto_rawDesc = "" +
 	"\n" +
 	"first_base\x18= \x01(\v2\x16.sitefs.record.VersionR\tfirstBase\x12\x1d\n" +
 	"\n" +
-	"kept_bytes\x18> \x01(\x03R\tkeptBytesJ\x04\b\t\x10\n" +
-	"\"\xd2\x03\n" +
+	"kept_bytes\x18> \x01(\x03R\tkeptBytes\x12=\n" +
+	"\x0erewritten_base\x18P \x01(\v2\x16.sitefs.record.VersionR\rrewrittenBaseJ\x04\b\t\x10\n" +
+	"\"D\n" +
+	"\vVacatedName\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12!\n" +
+	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\"\xd2\x03\n" +
 	"\n" +
 	"SaveReview\x12\x17\n" +
 	"\asave_id\x18\x01 \x01(\x06R\x06saveId\x12!\n" +
@@ -836,38 +902,40 @@ func file_local_proto_rawDescGZIP() []byte {
 	return file_local_proto_rawDescData
 }
 
-var file_local_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_local_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_local_proto_goTypes = []any{
 	(*ClientIdentity)(nil), // 0: sitefs.record.ClientIdentity
 	(*NameState)(nil),      // 1: sitefs.record.NameState
 	(*BaseLoss)(nil),       // 2: sitefs.record.BaseLoss
 	(*HeldLock)(nil),       // 3: sitefs.record.HeldLock
 	(*Draft)(nil),          // 4: sitefs.record.Draft
-	(*SaveReview)(nil),     // 5: sitefs.record.SaveReview
-	(*DirectoryAlias)(nil), // 6: sitefs.record.DirectoryAlias
-	(*Pin)(nil),            // 7: sitefs.record.Pin
-	(*PinList)(nil),        // 8: sitefs.record.PinList
-	(*Version)(nil),        // 9: sitefs.record.Version
-	(*LoadRecord)(nil),     // 10: sitefs.record.LoadRecord
+	(*VacatedName)(nil),    // 5: sitefs.record.VacatedName
+	(*SaveReview)(nil),     // 6: sitefs.record.SaveReview
+	(*DirectoryAlias)(nil), // 7: sitefs.record.DirectoryAlias
+	(*Pin)(nil),            // 8: sitefs.record.Pin
+	(*PinList)(nil),        // 9: sitefs.record.PinList
+	(*Version)(nil),        // 10: sitefs.record.Version
+	(*LoadRecord)(nil),     // 11: sitefs.record.LoadRecord
 }
 var file_local_proto_depIdxs = []int32{
-	9,  // 0: sitefs.record.NameState.served:type_name -> sitefs.record.Version
+	10, // 0: sitefs.record.NameState.served:type_name -> sitefs.record.Version
 	0,  // 1: sitefs.record.HeldLock.client:type_name -> sitefs.record.ClientIdentity
-	9,  // 2: sitefs.record.Draft.version:type_name -> sitefs.record.Version
+	10, // 2: sitefs.record.Draft.version:type_name -> sitefs.record.Version
 	0,  // 3: sitefs.record.Draft.client:type_name -> sitefs.record.ClientIdentity
-	9,  // 4: sitefs.record.Draft.base:type_name -> sitefs.record.Version
-	9,  // 5: sitefs.record.Draft.first_base:type_name -> sitefs.record.Version
-	0,  // 6: sitefs.record.SaveReview.client:type_name -> sitefs.record.ClientIdentity
-	9,  // 7: sitefs.record.SaveReview.saved:type_name -> sitefs.record.Version
-	9,  // 8: sitefs.record.SaveReview.replaced:type_name -> sitefs.record.Version
-	10, // 9: sitefs.record.SaveReview.record:type_name -> sitefs.record.LoadRecord
-	0,  // 10: sitefs.record.DirectoryAlias.clients:type_name -> sitefs.record.ClientIdentity
-	7,  // 11: sitefs.record.PinList.pins:type_name -> sitefs.record.Pin
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 4: sitefs.record.Draft.base:type_name -> sitefs.record.Version
+	10, // 5: sitefs.record.Draft.first_base:type_name -> sitefs.record.Version
+	10, // 6: sitefs.record.Draft.rewritten_base:type_name -> sitefs.record.Version
+	0,  // 7: sitefs.record.SaveReview.client:type_name -> sitefs.record.ClientIdentity
+	10, // 8: sitefs.record.SaveReview.saved:type_name -> sitefs.record.Version
+	10, // 9: sitefs.record.SaveReview.replaced:type_name -> sitefs.record.Version
+	11, // 10: sitefs.record.SaveReview.record:type_name -> sitefs.record.LoadRecord
+	0,  // 11: sitefs.record.DirectoryAlias.clients:type_name -> sitefs.record.ClientIdentity
+	8,  // 12: sitefs.record.PinList.pins:type_name -> sitefs.record.Pin
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_local_proto_init() }
@@ -883,7 +951,7 @@ func file_local_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_local_proto_rawDesc), len(file_local_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,7 +17,7 @@ const (
 	// comparisonTimeout bounds the delay of an acknowledgement. Without a result, both versions are kept.
 	comparisonTimeout = 3 * time.Second
 	// maxComparisonCount bounds the retries of a transaction whose name keeps changing.
-	maxComparisonCount = 4
+	maxComparisonCount = 6
 )
 
 // contentPrefix is the first size bytes of content. It is unknown if content is nil or size is negative.
@@ -33,7 +33,10 @@ func getData(version *record.Version) contentPrefix {
 func (p contentPrefix) isKnown() bool { return p.content != nil && p.size >= 0 }
 
 // comparisonKey holds the save IDs of a comparison's saved and newer versions.
-type comparisonKey struct{ savedID, newerID uint64 }
+type comparisonKey struct {
+	savedID, newerID uint64
+	includesStreams  bool
+}
 
 // comparison asks for the origin of saved. If older is unknown, only equality with newer can show it.
 // As an error it ends a transaction, which must not read content.
@@ -49,9 +52,13 @@ func (c *comparison) canShowOrigin() bool { return c.older.isKnown() || c.saved.
 // updateWithComparison is updateNode for a change that may call getOrigin. It compares with no lock held
 // and calls change again.
 func (v *Volume) updateWithComparison(ctx context.Context, file *node, change func(*transaction) error) error {
+	return v.repeatWithComparison(ctx, func(change func(*transaction) error) error { return v.updateNode(file, change) }, change)
+}
+
+func (v *Volume) repeatWithComparison(ctx context.Context, update func(func(*transaction) error) error, change func(*transaction) error) error {
 	var origins map[comparisonKey]conflict.Origin
 	for {
-		err := v.updateNode(file, func(t *transaction) error {
+		err := update(func(t *transaction) error {
 			t.origins, t.mayCompare = origins, len(origins) < maxComparisonCount
 			return change(t)
 		})

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"sitefs/internal/conflict"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
@@ -19,8 +17,13 @@ import (
 func (t *transaction) overwrite(save overwrite, write func() (*record.Version, error)) (*snapshot, error) {
 	v := t.volume
 	check, err := t.checkSave(save)
-	if err == nil {
+	if err == nil && check.verdict == conflict.VerdictDiverged && check.rewritten != nil {
+		err = t.copyReplaced(save.key.DirectoryID, check.rewritten)
+	} else if err == nil {
 		err = t.applyVerdict(check.verdict, save.key)
+	}
+	if err == nil {
+		err = t.protectReplacedPath(save)
 	}
 	if err == nil {
 		err = t.protectRemoved(save)
@@ -37,14 +40,20 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	if !t.isRecovery { // On an old copy of the disk, the save may have been continued already.
 		visitID = v.visits.recordSave(save.client, v.now())
 	}
-	version.LineId = cmp.Or(t.continueLine(&check, visitID), version.LineId) // The version is staged, not yet shared.
+	lineID := t.continueLine(&check, visitID)
+	version.LineId = cmp.Or(lineID, version.LineId) // The version is staged, not yet shared.
+	if lineID != 0 && !check.found.IsSameDevice {
+		if err := t.endInheritedLine(&check); err != nil {
+			return nil, err
+		}
+	}
 	if check.replaced != nil && check.verdict != conflict.VerdictDiverged {
 		t.markIfAmbiguous(check, version)
 		t.scheduleReview(&check, version.SaveId)
 	}
-	saved := &snapshot{version: version, localSaveTime: v.now().UnixNano()}
+	saved := &snapshot{version: version, localSaveTime: v.now().UnixNano(), hasUnloadedData: check.classifyUnwrittenData() != conflict.VerdictCurrent}
 	state := &record.NameState{LocalSaveId: version.SaveId, LocalSaveTime: saved.localSaveTime, Served: version}
-	if err := t.inheritArrival(save, state); err != nil {
+	if err := t.inheritArrival(&check, state); err != nil {
 		return nil, err
 	}
 	t.putNameState(save.key, state)
@@ -54,62 +63,32 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 		v.temporaryFiles.add(save.client, save.key, v.now())
 	}
 	t.onCommit(func() { v.config.Pins.RecordChange(save.key) })
-	return saved, t.recordSave(check, version, visitID)
+	return saved, t.recordSave(&check, version, visitID)
 }
 
-// inheritArrival records in next that save only adds named streams to data that has just arrived, or that
+// inheritArrival records in next that save only renames, or adds named streams to, data that has just arrived, or that
 // is not cached and so still needs its fallback.
-func (t *transaction) inheritArrival(save overwrite, next *record.NameState) error {
-	if save.draft == nil || save.draft.IsDataModified {
+func (t *transaction) inheritArrival(save *saveCheck, next *record.NameState) error {
+	if save.draft.GetIsDataModified() {
 		return nil
 	}
-	state, err := getNameState(t.View, save.key)
+	state, err := getNameState(t.View, cmp.Or(save.sourceKey, save.key))
 	if state.GetServed() != nil && !t.volume.config.Cache.IsCached(next.Served.Content) {
 		next.Served = state.Served
 	}
-	if t.volume.newSnapshot(state, save.shown).isRecentArrival {
+	isJudgedRemoval := save.source != nil && namespace.IsDeletedName(save.key.Name)
+	if cmp.Or(save.source, t.volume.newSnapshot(state, save.shown)).isRecentArrival && !isJudgedRemoval {
 		next.RecentSaveId = next.LocalSaveId
 		next.RecentUntil = next.LocalSaveTime + int64(replica.ArrivalWindow)
 	}
 	return err
 }
 
-// recordSave makes the device's load record name version, as far as the save shows that the device has it.
-func (t *transaction) recordSave(check saveCheck, version *record.Version, visitID int64) error {
-	saved, earlier := newLoadRecord(version), check.found.Record
-	saved.PartialBytes = -1
-	saved.SpellingHash = check.spelling.requested
-	if earlier != nil {
-		saved.PartialBytes = earlier.PartialBytes
-	}
-	switch last := namespace.GetLastLive(check.shown.Version); {
-	case check.isOwnEdit():
-		if !t.movesOtherFile(&check) {
-			saved.VisitId = visitID
-			saved.LineId = namespace.GetLineID(version)
-		}
-		saved.IsNewFile = !check.found.hasLoadedFile() && !check.evidence.KeepsOtherBytes
-		if check.evidence.KeepsOtherBytes && check.found.state == conflict.RecordOther {
-			setPrevious(saved, earlier) // An append replaces nothing in an editor's memory.
-		}
-		t.bindLock(check.key, check.client)
-	case check.draft != nil:
-		return nil // Only named streams were written.
-	case check.shown.Version.GetIsRenamed() && t.volume.haveSameData(last, version):
-		return nil // The file was renamed away and back.
-	case check.sourceRecord.state == conflict.RecordOther && !t.isRenameAside(check.sourceKey, check.key):
-		saved = proto.CloneOf(check.sourceRecord.Record) // An editor that follows the rename still has the older version.
-		saved.LineId = 0
-	default:
-		saved.IsNewFile = !check.sourceRecord.hasLoadedFile()
-	}
-	return t.putLoadRecord(check.key, check.client, saved)
-}
-
 // markIfAmbiguous records in version that it may have overwritten another author's edit.
 func (t *transaction) markIfAmbiguous(check saveCheck, version *record.Version) {
-	replaced := check.replaced.version
-	if check.verdict != conflict.VerdictAmbiguous || namespace.IsSameAuthor(replaced.Author, t.NewAuthor(check.client.User, check.client.GUID)) {
+	replaced := cmp.Or(check.rewritten, check.replaced.version)
+	isOwnLocalSave := isOwnSave(replaced, check.client, check.found.Record) && replaced.Site == t.volume.config.Replica.Site()
+	if check.verdict != conflict.VerdictAmbiguous || isOwnLocalSave {
 		return
 	}
 	version.PossiblyOverwrittenSaveId = replaced.SaveId

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"slices"
 
 	"sitefs/internal/conflict"
@@ -33,6 +34,10 @@ type saveCheck struct {
 	overwrite
 	// replaced is nil, and verdict is conflict.VerdictCurrent, if the save replaces no data.
 	replaced *snapshot
+	// rewritten is set if replaced is only an intermediate state of this save, which began on that version.
+	rewritten *record.Version
+	// source describes incoming at sourceKey, for a rename.
+	source *snapshot
 	// found is about replaced, and sourceRecord about incoming at sourceKey.
 	found, sourceRecord deviceRecord
 	evidence            conflict.SaveEvidence
@@ -53,7 +58,10 @@ func (t *transaction) checkSave(save overwrite) (check saveCheck, err error) {
 	v := t.volume
 	check.overwrite = save
 	if save.sourceKey != (namespace.Key{}) {
-		if check.sourceRecord, err = v.findRecord(t.View, save.sourceKey, save.client, &snapshot{version: save.incoming}); err != nil {
+		if check.source, err = v.lookUpSnapshot(t.View, save.sourceKey); err != nil {
+			return check, err
+		}
+		if check.sourceRecord, err = v.findRecord(t.View, save.sourceKey, save.client, check.source); err != nil {
 			return check, err
 		}
 	}
@@ -82,16 +90,29 @@ func (t *transaction) checkSave(save overwrite) (check saveCheck, err error) {
 		return check, err
 	}
 	check.replaced = v.newSnapshot(state, save.shown)
-	err = t.judgeReplacement(&check)
+	if check.found, err = v.findRecord(t.View, check.key, check.client, check.replaced); err != nil {
+		return check, err
+	}
+	// The next save discards what the last one has moved aside. An editor that writes to that name does not.
+	isSaveStep := save.draft == nil && (check.source == nil || t.isRenameAside(save.sourceKey, save.key))
+	if !isSaveStep || !check.found.hasMovedAside(check.replaced.version) {
+		err = t.judgeReplacement(&check)
+	}
 	return check, err
 }
 
-// judgeReplacement completes check, which has a replaced version.
+func (v *Volume) lookUpSnapshot(view *replica.View, key namespace.Key) (*snapshot, error) {
+	shown, err := view.Lookup(key)
+	if err != nil {
+		return nil, err
+	}
+	state, err := getNameState(view, key)
+	return v.newSnapshot(state, shown), err
+}
+
+// judgeReplacement completes check, which has a replaced version and the record about it.
 func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
 	v, version := t.volume, check.replaced.version
-	if check.found, err = v.findRecord(t.View, check.key, check.client, check.replaced); err != nil {
-		return err
-	}
 	check.evidence = conflict.SaveEvidence{
 		Record:          check.found.state,
 		Handle:          v.describeHandle(check.draft, version),
@@ -99,8 +120,14 @@ func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
 		ArrivedRecently: check.replaced.isRecent || check.draft.GetWasBaseRecent(),
 		IsOtherSpelling: v.replacesOtherSpelling(check),
 	}
-	if check.evidence.Handle == conflict.HandleCurrent && (check.found.state != conflict.RecordCurrent || check.found.Record == nil) {
-		check.evidence.KeepsOtherBytes = !check.draft.IsDataModified || conflict.KeepsOtherBytes(check.draft.KeptBytes, namespace.DataSize(version))
+	writesReplaced := check.evidence.Handle == conflict.HandleCurrent || check.evidence.Handle == conflict.HandleShared
+	if writesReplaced && (check.found.state != conflict.RecordCurrent || check.found.Record == nil) {
+		check.evidence.KeepsOtherBytes = isPartialWrite(check.draft)
+		// Only the working copy retains local content, so after a crash the copy is of the intermediate state.
+		if base := check.draft.RewrittenBase; base != nil && (!t.isRecovery || base.Content.GetLocalId() == 0) {
+			check.rewritten = namespace.CopyVersion(base)
+			check.rewritten.Name = version.Name
+		}
 	}
 	hasSameSource := check.sourceKey != (namespace.Key{}) && check.sourceKey == conflict.GetRenameSource(check.key.DirectoryID, version)
 	if hasSameSource && !t.isRenameAside(check.key, check.sourceKey) { // A document is no backup of its temporary file.
@@ -118,7 +145,7 @@ func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
 		return nil
 	}
 
-	request := newComparison(check.incoming, version, check.found)
+	request := newComparison(check.incoming, cmp.Or(check.rewritten, version), check.found)
 	if check.evidence.Handle == conflict.HandleOutdated {
 		request.older = getData(check.draft.Base)
 	}
@@ -152,7 +179,7 @@ func (v *Volume) describeHandle(draft *record.Draft, replaced *record.Version) c
 
 // newComparison compares saved with replaced and with the other version that the device with found may have.
 func newComparison(saved, replaced *record.Version, found deviceRecord) *comparison {
-	request := &comparison{key: comparisonKey{saved.SaveId, replaced.SaveId}, saved: getData(saved), newer: getData(replaced)}
+	request := &comparison{key: comparisonKey{saved.SaveId, replaced.SaveId, false}, saved: getData(saved), newer: getData(replaced)}
 	switch loaded := found.Record; {
 	case found.NamesCurrentVersion:
 		request.older = contentPrefix{loaded.Previous, loaded.Previous.GetSize() - loaded.PreviousStreamBytes}
@@ -172,19 +199,32 @@ func (t *transaction) isRedundantWrite(draft *record.Draft, shown *record.Versio
 	if namespace.IsEphemeral(saved.Name) {
 		return !namespace.IsLive(shown), nil
 	}
-	for _, earlier := range []*record.Version{draft.Base, draft.FirstBase} {
-		if earlier == nil || !slices.Equal(describeStreams(earlier.Streams), describeStreams(saved.Streams)) {
-			continue
-		}
-		origin, err := t.getOrigin(&comparison{
-			key:   comparisonKey{saved.SaveId, earlier.SaveId},
-			saved: contentPrefix{saved.Content, saved.Content.GetSize()}, newer: contentPrefix{earlier.Content, earlier.Content.GetSize()},
-		})
-		if err != nil || origin == conflict.OriginNewer {
-			return err == nil, err
-		}
+	return t.hasEqualContent(saved, draft.Base)
+}
+
+// isOutdatedUndo reports whether draft restores what its handle opened by a partial write, although another
+// edit has the name by now. A viewer that restores its header does that, and so does a user's undo.
+func (t *transaction) isOutdatedUndo(draft *record.Draft, shown *record.Version) (bool, error) {
+	if draft.FirstBase == nil || !draft.IsDataModified || !isPartialWrite(draft) || !namespace.IsLive(shown) ||
+		t.volume.haveSameData(draft.Base, shown) || namespace.IsEphemeral(shown.Name) {
+		return false, nil
 	}
-	return false, nil
+	if isUndo, err := t.hasEqualContent(draft.Version, draft.FirstBase); !isUndo {
+		return false, err
+	}
+	isShown, err := t.hasEqualContent(draft.Version, shown)
+	return !isShown, err
+}
+
+func (t *transaction) hasEqualContent(saved, other *record.Version) (bool, error) {
+	if !slices.Equal(describeStreams(other.Streams), describeStreams(saved.Streams)) {
+		return false, nil
+	}
+	origin, err := t.getOrigin(&comparison{
+		key:   comparisonKey{saved.SaveId, other.SaveId, true},
+		saved: contentPrefix{saved.Content, saved.Content.GetSize()}, newer: contentPrefix{other.Content, other.Content.GetSize()},
+	})
+	return origin == conflict.OriginNewer, err
 }
 
 // checkDelete returns the verdict on client's delete of the live file at key.
@@ -195,16 +235,30 @@ func (t *transaction) checkDelete(client Client, key namespace.Key, shown replic
 	}
 	deleted := t.volume.newSnapshot(state, shown)
 	evidence := conflict.DeleteEvidence{ArrivedRecently: deleted.isRecentArrival, IsConflictCopy: deleted.version.ConflictOf != ""}
-	// The other facts can only prevent a copy, and cost lookups for each file of a tree.
-	if verdict := conflict.ClassifyDelete(evidence); verdict != conflict.VerdictDiverged {
+	// For any other file, the other facts can only prevent a copy, and cost lookups for each file of a tree.
+	if verdict := conflict.ClassifyDelete(evidence); verdict != conflict.VerdictDiverged && !evidence.IsConflictCopy {
 		return verdict, nil
 	}
 	found, err := t.volume.findRecord(t.View, key, client, deleted)
-	evidence.WasRead = found.state.HasVersion() || found.Record.GetScannedDataId() == namespace.GetDataID(deleted.version)
-	if err == nil {
+	evidence.HasOtherVersion = found.state == conflict.RecordOther
+	wasScanned := !evidence.IsConflictCopy && found.Record.GetScannedDataId() == namespace.GetDataID(deleted.version)
+	evidence.WasRead = found.state.HasVersion() || isWrittenBy(deleted.version, client) || wasScanned
+	if err == nil && found.hasMovedAside(deleted.version) {
+		evidence.DiscardsBackup, err = t.hasSuccessor(client, key.DirectoryID, deleted.version)
+	} else if err == nil {
 		evidence.DiscardsBackup, err = t.isBackupOfLoadedFile(client, key.DirectoryID, deleted.version)
 	}
 	return conflict.ClassifyDelete(evidence), err
+}
+
+// hasSuccessor reports whether the save that moved version aside, by itself or with its directory, has finished.
+func (t *transaction) hasSuccessor(client Client, directoryID uint64, version *record.Version) (bool, error) {
+	source := conflict.GetRenameSource(directoryID, version)
+	if source == (namespace.Key{}) || version.User != client.User {
+		return true, nil
+	}
+	successor, err := t.Lookup(source)
+	return successor.IsLive(), err
 }
 
 func (t *transaction) isBackupOfLoadedFile(client Client, directoryID uint64, version *record.Version) (bool, error) {
@@ -218,7 +272,13 @@ func (t *transaction) isBackupOfLoadedFile(client Client, directoryID uint64, ve
 	}
 	found, err := t.volume.findRecord(t.View, source, client, &snapshot{version: original.Version})
 	hasRenamersSave := original.Version.User == version.User && original.Version.Site == version.Site && found.state.HasVersion()
-	if !hasRenamersSave && version.RenamedFrom == "" && !conflict.IsDerivedName(namespace.NewKey(directoryID, version.Name), source) {
+	if hasRenamersSave && isWrittenBy(original.Version, client) && original.Version.SaveTime >= version.SaveTime {
+		return true, err // The client's own save has moved the version here, and was judged against it.
+	}
+	if hasRenamersSave { // Some applications keep their backups in another directory.
+		directoryID = source.DirectoryID
+	}
+	if version.RenamedFrom == "" && !conflict.IsDerivedName(namespace.NewKey(directoryID, version.Name), source) {
 		return false, err // A user has moved the file here.
 	}
 	hasLoadedFile := found.hasLoadedFile() && found.state != conflict.RecordLost

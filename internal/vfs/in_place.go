@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"sitefs/internal/cache"
+	"sitefs/internal/conflict"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 )
@@ -33,6 +35,70 @@ func (w *workingCopy) markWritten(start, end int64) {
 	}
 	w.isDataModified = true
 	w.written.add(start, end)
+	if w.patch != nil {
+		for _, unread := range w.patch.read.listGaps(start, end) {
+			w.patch.written.add(unread.start, unread.end)
+		}
+	}
+}
+
+// patch follows the writes of a working copy to a version that their client may not have loaded, across the
+// versions that flushes make of them. Each of those is a partial write, but together they can be a whole save.
+type patch struct {
+	// base has retained content.
+	base *record.Version
+	// written omits the ranges that were read between two writes and before their own, as a database's pages are.
+	written, read rangeSet
+}
+
+// trackPatch runs before the base of w changes, and starts, continues or ends its patch. It needs node.mu.
+func (w *workingCopy) trackPatch(contents *cache.Cache, hasUnloadedData bool) {
+	if hasUnloadedData && w.patch == nil {
+		contents.Retain(w.base.version.Content)
+		w.patch = &patch{base: w.base.version, written: slices.Clone(w.written)}
+	} else if !hasUnloadedData && w.patch != nil {
+		contents.Release(w.patch.base.Content)
+		w.patch = nil
+	}
+}
+
+// recordBaseRead returns the parts of a read that no write to w has covered. The rest says nothing about the
+// version that the writes replace. It needs node.mu.
+func (w *workingCopy) recordBaseRead(start, end int64) (ranges rangeSet) {
+	if w.isNew || !w.isDataModified && w.patch == nil {
+		return nil
+	}
+	var written rangeSet
+	if w.isDataModified {
+		written = w.written
+	}
+	gaps := written.listGaps(start, min(end, namespace.DataSize(w.base.version)))
+	if w.patch == nil {
+		return gaps
+	}
+	for _, gap := range gaps {
+		for _, unwritten := range w.patch.written.listGaps(gap.start, gap.end) {
+			ranges = append(ranges, unwritten)
+			w.patch.read.add(unwritten.start, unwritten.end)
+		}
+	}
+	return ranges
+}
+
+// getRewrittenBase returns the base once the writes no longer update it in place. p may be nil.
+func (p *patch) getRewrittenBase() *record.Version {
+	if p == nil {
+		return nil
+	}
+	if size := namespace.DataSize(p.base); conflict.KeepsOtherBytes(size-p.written.clip(size).countBytes(), size) {
+		return nil
+	}
+	return p.base
+}
+
+// isPartialWrite reports whether draft carries the data of its base along.
+func isPartialWrite(draft *record.Draft) bool {
+	return !draft.IsDataModified || draft.RewrittenBase == nil && conflict.KeepsOtherBytes(draft.KeptBytes, namespace.DataSize(draft.Base))
 }
 
 // countKeptBytes returns how much of the base's data has not been written since. It needs node.mu.

@@ -1,12 +1,14 @@
 package vfs
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"sitefs/internal/conflict"
 	"sitefs/internal/namespace"
+	"sitefs/internal/record"
 )
 
 // A save supersedes the conflict copy of an earlier one only if it certainly continues that. A load record
@@ -81,13 +83,17 @@ func (t *transaction) mayStartNewFile(check *saveCheck) bool {
 func (t *transaction) continueLine(check *saveCheck, visitID int64) uint64 {
 	previous := check.found.Record
 	isLatestOwnSave := previous.GetLineId() != 0 && visitID != 0 && previous.VisitId == visitID
-	if !isLatestOwnSave || !check.isOwnEdit() || t.movesOtherFile(check) {
+	// Two devices can share an address. Only a script that never loads the file continues under a new client GUID.
+	isSameEditor := check.found.IsSameDevice || previous.GetIsNewFile()
+	if !isLatestOwnSave || !isSameEditor || !check.isOwnEdit() || t.movesOtherFile(check) {
 		return 0
 	}
 	hasDiverged := check.verdict == conflict.VerdictDiverged
 	hasOnlyPrevious := check.found.state == conflict.RecordCurrent || check.found.state == conflict.RecordOther && hasDiverged
 	continuesPrevious := hasOnlyPrevious && !t.mayStartNewFile(check)
-	if check.evidence.Handle == conflict.HandleOutdated {
+	if previous.UnloadedDataId != 0 { // That save holds other data than the device's own, which only a partial write keeps.
+		continuesPrevious = previous.UnloadedDataId == namespace.GetDataID(check.draft.GetBase()) && isPartialWrite(check.draft)
+	} else if check.evidence.Handle == conflict.HandleOutdated {
 		continuesPrevious = !check.draft.IsNew && t.volume.namesVersion(previous, check.draft.Base)
 	}
 	hasForked := hasDiverged && conflict.IsLaterInLine(namespace.GetLineID(check.replaced.version), previous.LineId)
@@ -96,4 +102,14 @@ func (t *transaction) continueLine(check *saveCheck, visitID int64) uint64 {
 		return 0
 	}
 	return previous.LineId + 1
+}
+
+// endInheritedLine keeps the device whose line of edits the save has continued from continuing it too.
+func (t *transaction) endInheritedLine(check *saveCheck) error {
+	return scanRecords(t.View, makeUserPrefix(check.key, check.client.User), func(localKey []byte, loaded *record.LoadRecord) {
+		if loaded.LineId == check.found.Record.LineId {
+			loaded.LineId = 0
+			t.putRecord(slices.Clone(localKey), loaded)
+		}
+	})
 }

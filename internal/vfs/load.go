@@ -65,17 +65,25 @@ func (h *fileHandle) countRead(offset, length int64) (source *snapshot, readByte
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	source = h.getSnapshot()
-	size := namespace.DataSize(source.version)
-	if h.stream != "" || length == 0 && size > 0 || h.readsOwnWrites(source) {
+	if h.stream != "" || length == 0 && namespace.DataSize(source.version) > 0 {
 		return nil, 0
 	}
+	ranges := rangeSet{{offset, offset + length}}
+	if written := h.findWrittenCopy(source); written != nil {
+		if source, ranges = written.base, written.recordBaseRead(offset, offset+length); len(ranges) == 0 {
+			return nil, 0
+		}
+	}
+	size := namespace.DataSize(source.version)
 	if progress.saveID != source.version.SaveId || !progress.hasStarted {
 		*progress = readProgress{hasStarted: true, saveID: source.version.SaveId}
 	}
 	if progress.nextCheckBytes > size && !slices.Contains(file.partialReaders, h) {
 		return nil, 0
 	}
-	progress.ranges.add(offset, offset+length)
+	for _, read := range ranges {
+		progress.ranges.add(read.start, read.end)
+	}
 	if readBytes = progress.ranges.countBytes(); readBytes >= conflict.GetLoadBytes(size, 0) {
 		h.endPartialRead()
 	}
@@ -85,14 +93,18 @@ func (h *fileHandle) countRead(offset, length int64) (source *snapshot, readByte
 	return source, readBytes
 }
 
-// readsOwnWrites needs node.mu. Such a read says nothing about the version that the writes replace.
-func (h *fileHandle) readsOwnWrites(source *snapshot) bool {
-	if h.hasWritten || h.working != nil && h.working.isNew {
-		return true
+// findWrittenCopy returns the working copy whose writes by the client itself the handle may read, or nil.
+// It needs node.mu.
+func (h *fileHandle) findWrittenCopy(source *snapshot) *workingCopy {
+	if h.working != nil && (h.hasWritten || h.working.isNew) {
+		return h.working
 	}
 	dirty := h.node.getDirtyCopy()
 	isOwnFlush := dirty != nil && dirty.flushed != nil && dirty.flushedBy.client == h.client
-	return isOwnFlush && (h.working == dirty || source.version.SaveId == dirty.flushed.Version.SaveId)
+	if isOwnFlush && (h.working == dirty || source.version.SaveId == dirty.flushed.Version.SaveId) {
+		return dirty
+	}
+	return nil
 }
 
 // endPartialRead needs node.mu.
@@ -244,7 +256,7 @@ func (h *fileHandle) planRepeatedRead(plan *readPlan, found deviceRecord, source
 		loaded.SaveId = source.version.SaveId
 		loaded.DataId = source.version.DataId
 		loaded.SaveTime = source.version.SaveTime
-		if !found.isSameMachine() {
+		if !found.IsSameDevice {
 			loaded.LineId = 0
 		}
 		plan.loaded = loaded

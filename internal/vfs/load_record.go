@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/conflict"
 	"sitefs/internal/namespace"
@@ -20,6 +21,8 @@ import (
 const (
 	// maxPathDirectoryCount bounds the directories that are remembered for one path.
 	maxPathDirectoryCount = 4
+	// maxRelativePathCount bounds the ancestors from which a path is remembered too.
+	maxRelativePathCount = 3
 	// maxInheritedCount bounds the search among the records of an account that many machines share.
 	maxInheritedCount = 16
 )
@@ -32,20 +35,31 @@ func makeLoadKey(key namespace.Key, client Client) []byte {
 	return append(makeUserPrefix(key, client.User), client.GUID[:]...)
 }
 
-// hashDirectoryPath is part of the format of a LoadBatch.
-func hashDirectoryPath(view *replica.View, directoryID uint64) uint64 {
-	digest := xxhash.New()
-	for depth := 0; directoryID != namespace.RootID && depth < MaxPathDepth; depth++ {
+// listPathHashes returns the keys in pathTable of the path of directoryID, followed by the folded names, last first.
+// The first is that of the whole path, which is part of the format of a LoadBatch. The others start at the
+// nearest ancestors, so they outlast a rename of those.
+func listPathHashes(view *replica.View, directoryID uint64, names ...string) []uint64 {
+	digest, hashes := xxhash.New(), make([]uint64, 1, 1+maxRelativePathCount)
+	for _, name := range names {
+		_, _ = digest.WriteString(name + "/")
+	}
+	for depth := len(names); directoryID != namespace.RootID && depth < MaxPathDepth; depth++ {
+		if depth > 0 && depth <= maxRelativePathCount {
+			hashes = append(hashes, digest.Sum64()^directoryID)
+		}
 		directory, _ := view.GetDirectory(directoryID)
 		if directory == nil {
-			return 0 // It has been removed.
+			return hashes[:1] // It has been removed.
 		}
 		_, _ = digest.WriteString(namespace.FoldName(directory.Name))
 		_, _ = digest.WriteString("/")
 		directoryID = directory.ParentId
 	}
-	return digest.Sum64()
+	hashes[0] = digest.Sum64()
+	return hashes
 }
+
+func getRecordDataID(loaded *record.LoadRecord) uint64 { return cmp.Or(loaded.DataId, loaded.SaveId) }
 
 func newLoadRecord(version *record.Version) *record.LoadRecord {
 	return &record.LoadRecord{
@@ -61,7 +75,7 @@ func setPrevious(loaded, earlier *record.LoadRecord) {
 }
 
 func (v *Volume) namesVersion(loaded *record.LoadRecord, version *record.Version) bool {
-	hasSameID := loaded.SaveId == version.SaveId || cmp.Or(loaded.DataId, loaded.SaveId) == namespace.GetDataID(version)
+	hasSameID := loaded.SaveId == version.SaveId || getRecordDataID(loaded) == namespace.GetDataID(version)
 	return hasSameID || v.isSameContent(loaded.Content, version.Content)
 }
 
@@ -78,8 +92,10 @@ func (r deviceRecord) hasLoadedFile() bool {
 	return r.state == conflict.RecordLost || r.Record != nil && !r.Record.IsNewFile
 }
 
-// isSameMachine includes a machine that has a new client GUID, as after a reboot.
-func (r deviceRecord) isSameMachine() bool { return r.IsSameDevice || r.IsSameSite && r.IsSameAddress }
+// hasMovedAside reports whether a save of the device has moved version to this name, and was judged against it.
+func (r deviceRecord) hasMovedAside(version *record.Version) bool {
+	return r.Record.GetIsRenamedAside() && r.Record.UnloadedDataId == namespace.GetDataID(version)
+}
 
 // findRecord returns what the records of the file at key say about client and compared.
 func (v *Volume) findRecord(view *replica.View, key namespace.Key, client Client, compared *snapshot) (deviceRecord, error) {
@@ -87,7 +103,18 @@ func (v *Volume) findRecord(view *replica.View, key namespace.Key, client Client
 	if err != nil {
 		return deviceRecord{}, err
 	}
-	found := describeRecord(conflict.SelectRecord(candidates), client, compared.version)
+	return v.selectRecord(view, candidates, client, compared)
+}
+
+func (v *Volume) selectRecord(view *replica.View, candidates []conflict.Candidate, client Client, compared *snapshot) (deviceRecord, error) {
+	selected := conflict.SelectRecord(candidates)
+	// A device that has used the version in another office may still have the one that it used here.
+	isOtherLocalVersion := func(c conflict.Candidate) bool { return c.IsSameDevice && c.IsSameSite && !c.NamesCurrentVersion }
+	if index := slices.IndexFunc(candidates, isOtherLocalVersion); index >= 0 && selected.NamesCurrentVersion && !selected.IsSameSite {
+		selected.Record = proto.CloneOf(selected.Record)
+		setPrevious(selected.Record, candidates[index].Record)
+	}
+	found := describeRecord(selected, client, compared.version)
 	if found.state != conflict.RecordNone {
 		return found, nil
 	}
@@ -116,7 +143,7 @@ func newOwnCandidate(own *record.LoadRecord) conflict.Candidate {
 
 func describeRecord(selected conflict.Candidate, client Client, version *record.Version) deviceRecord {
 	found := deviceRecord{Candidate: selected}
-	hasVersion := selected.NamesCurrentVersion || isWrittenBy(version, client)
+	hasVersion := selected.NamesCurrentVersion || isOwnSave(version, client, selected.Record)
 	hasOtherVersion := selected.Record != nil && (!selected.NamesCurrentVersion || selected.Record.Previous != nil)
 	switch {
 	case hasVersion && hasOtherVersion:
@@ -127,6 +154,14 @@ func describeRecord(selected conflict.Candidate, client Client, version *record.
 		found.state = conflict.RecordOther
 	}
 	return found
+}
+
+// isOwnSave reports whether client wrote the whole of version to the name that it has. loaded, which may be nil,
+// is the client's record there.
+func isOwnSave(version *record.Version, client Client, loaded *record.LoadRecord) bool {
+	wasMoved := version.ConflictOf != "" || version.MovedFrom != nil && !namespace.IsTemporary(version.MovedFrom.Name)
+	mayHaveBeenMoved := version.DataId != 0 || version.User != client.User // A write of named streams drops MovedFrom.
+	return isWrittenBy(version, client) && !wasMoved && !mayHaveBeenMoved && loaded.GetUnloadedDataId() != version.SaveId
 }
 
 // isWrittenBy reports whether client wrote the data of version, in any office.
@@ -143,7 +178,7 @@ func (v *Volume) listCandidates(view *replica.View, key namespace.Key, client Cl
 		return nil, err
 	}
 	if own == nil || v.isExpired(own.Time) {
-		return v.listPathCandidates(view, key, client, version)
+		return v.listPathCandidates(view, key, listPathHashes(view, key.DirectoryID), client, version)
 	}
 	if v.namesVersion(own, version) {
 		return []conflict.Candidate{newOwnCandidate(own)}, nil
@@ -151,14 +186,20 @@ func (v *Volume) listCandidates(view *replica.View, key namespace.Key, client Cl
 	return v.scanCandidates(view, key, client, version, client.GUID[:]) // The device may have been away.
 }
 
-// listPathCandidates returns the user's records of the file in each directory that has had its path.
-func (v *Volume) listPathCandidates(view *replica.View, key namespace.Key, client Client, version *record.Version) ([]conflict.Candidate, error) {
-	directories, err := getSharedRecord[record.PathDirectories](v, view, makeLocalKey(pathTable, hashDirectoryPath(view, key.DirectoryID)))
-	if err != nil {
-		return nil, err
+// listPathCandidates returns the user's records of the file at key, and in each directory that has had the path
+// with pathHashes.
+func (v *Volume) listPathCandidates(view *replica.View, key namespace.Key, pathHashes []uint64, client Client, version *record.Version) ([]conflict.Candidate, error) {
+	var ids []uint64
+	for _, hash := range pathHashes {
+		directories, err := getSharedRecord[record.PathDirectories](v, view, makeLocalKey(pathTable, hash))
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, directories.GetDirectoryIds()...)
 	}
+	slices.Sort(ids)
 	candidates, err := v.scanCandidates(view, key, client, version, nil)
-	for _, id := range directories.GetDirectoryIds() {
+	for _, id := range slices.Compact(ids) {
 		if id = view.ResolveDirectoryID(id); id != key.DirectoryID && err == nil {
 			var former []conflict.Candidate
 			former, err = v.scanCandidates(view, namespace.Key{DirectoryID: id, Name: key.Name}, client, version, nil)
@@ -196,7 +237,7 @@ func (t *transaction) putLoadRecord(key namespace.Key, client Client, loaded *re
 	}
 	located := locateRecord(t.View, key, client, loaded)
 	t.onCommit(func() { t.volume.config.Loads.Add(client.User, located) })
-	return t.addPathDirectory(located.PathHash, key.DirectoryID)
+	return t.addPathDirectory(listPathHashes(t.View, key.DirectoryID), key.DirectoryID)
 }
 
 // isSharedWithSites excludes temporary files. Each save makes new ones, which would crowd the documents out of the bucket.
@@ -204,20 +245,25 @@ func isSharedWithSites(key namespace.Key) bool { return !strings.HasSuffix(key.N
 
 func locateRecord(view *replica.View, key namespace.Key, client Client, loaded *record.LoadRecord) *record.LocatedLoadRecord {
 	return &record.LocatedLoadRecord{
-		DirectoryId: key.DirectoryID, PathHash: hashDirectoryPath(view, key.DirectoryID), Name: key.Name, ClientGuid: client.GUID[:], Record: loaded,
+		DirectoryId: key.DirectoryID, PathHash: listPathHashes(view, key.DirectoryID)[0], Name: key.Name, ClientGuid: client.GUID[:], Record: loaded,
 	}
 }
 
 // addPathDirectory records that the directory has or had the path. It writes at most once a day.
-func (t *transaction) addPathDirectory(pathHash, directoryID uint64) error {
-	localKey := makeLocalKey(pathTable, pathHash)
-	directories, err := getSharedRecord[record.PathDirectories](t.volume, t.View, localKey)
-	ids := directories.GetDirectoryIds()
-	if err != nil || slices.Contains(ids, directoryID) && t.volume.getAge(directories.Time) < refreshInterval {
-		return err
+func (t *transaction) addPathDirectory(pathHashes []uint64, directoryID uint64) error {
+	for _, hash := range pathHashes {
+		localKey := makeLocalKey(pathTable, hash)
+		directories, err := getSharedRecord[record.PathDirectories](t.volume, t.View, localKey)
+		if err != nil {
+			return err
+		}
+		ids := directories.GetDirectoryIds()
+		if slices.Contains(ids, directoryID) && t.volume.getAge(directories.Time) < refreshInterval {
+			continue
+		}
+		ids = append(slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return id == directoryID }), directoryID)
+		t.putRecord(localKey, &record.PathDirectories{Time: t.volume.now().UnixNano(), DirectoryIds: ids[max(0, len(ids)-maxPathDirectoryCount):]})
 	}
-	ids = append(slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return id == directoryID }), directoryID)
-	t.putRecord(localKey, &record.PathDirectories{Time: t.volume.now().UnixNano(), DirectoryIds: ids[max(0, len(ids)-maxPathDirectoryCount):]})
 	return nil
 }
 
@@ -244,7 +290,7 @@ func (v *Volume) ImportLoadRecords(user, site string, records []*record.LocatedL
 				return err
 			}
 			t.putRecord(localKey, located.Record)
-			return t.addPathDirectory(located.PathHash, key.DirectoryID)
+			return t.addPathDirectory([]uint64{located.PathHash}, key.DirectoryID)
 		})
 		if err != nil {
 			return err

@@ -68,3 +68,13 @@ func (s rangeSet) clip(size int64) rangeSet {
 	clipped.remove(size, math.MaxInt64)
 	return clipped
 }
+
+// listGaps returns the parts of the range from start to end that s does not cover.
+func (s rangeSet) listGaps(start, end int64) (gaps rangeSet) {
+	for index := s.findFirst(start); index < len(s) && s[index].start < end; index++ {
+		gaps.add(start, s[index].start)
+		start = s[index].end
+	}
+	gaps.add(start, end)
+	return gaps
+}

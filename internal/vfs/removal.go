@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,18 +11,19 @@ import (
 	"sitefs/internal/replica"
 )
 
-// A save may begin by taking the document from its name, under any temporary name or none. If the document is
-// not stored yet and races another office's version, that version then takes the name. The save's last step
-// must still be judged against the version that it removed.
+// A save may begin by taking the document from its name, under any temporary name or none. Another version can
+// then take the name. The save's last step must still be judged against the version that it removed, by what
+// the device had loaded at the removal.
 
 // removalLifetime bounds the time between two steps of a save.
 const removalLifetime = time.Minute
 
-// removal is a colleague's unstored version that a client has taken from its name. It retains the content
+// removal is a version that a client has taken from its name, and may not have loaded. It retains the content
 // for removalLifetime.
 type removal struct {
 	removalKey
 	removed *snapshot
+	found   deviceRecord
 }
 
 type removalKey struct {
@@ -31,56 +33,83 @@ type removalKey struct {
 
 type removalTable struct {
 	expiries *timerQueue[*removal]
-	// latest maps a removalKey to a *removal.
-	latest sync.Map
+	// byKey maps a removalKey to a []*removal, which only transactions on its directory replace.
+	byKey sync.Map
+}
+
+func (r *removalTable) listRemovals(key removalKey) []*removal {
+	value, _ := r.byKey.Load(key)
+	removals, _ := value.([]*removal)
+	return removals
 }
 
 // rememberRemoval runs before client takes shown from key.
 func (t *transaction) rememberRemoval(client Client, key namespace.Key, shown replica.Node) error {
-	if !shown.IsPending || isWrittenBy(shown.Version, client) || namespace.IsEphemeral(key.Name) {
+	state, err := getNameState(t.View, key)
+	if err != nil || namespace.IsEphemeral(key.Name) {
+		return err
+	}
+	v := t.volume
+	added := &removal{removalKey: removalKey{client, key}, removed: v.newSnapshot(state, shown)}
+	if added.found, err = v.findRecord(t.View, key, client, added.removed); err != nil {
+		return err
+	}
+	// Users delete whole trees that they never opened.
+	isPlainDelete := added.found.state == conflict.RecordNone && !shown.IsPending && !added.removed.isRecent
+	if added.found.state == conflict.RecordCurrent || isPlainDelete || added.found.hasMovedAside(shown.Version) {
 		return nil
 	}
-	state, err := getNameState(t.View, key)
-	v := t.volume
-	added := &removal{removalKey{client, key}, v.newSnapshot(state, shown)}
 	t.onCommit(func() {
 		v.config.Cache.Retain(shown.Version.Content)
-		v.removals.latest.Store(added.removalKey, added)
+		v.removals.byKey.Store(added.removalKey, append(v.removals.listRemovals(added.removalKey), added))
 		v.removals.expiries.add(added)
 	})
-	return err
+	return nil
 }
 
 func (v *Volume) expireRemoval(_ context.Context, expired *removal) (isDone bool) {
 	// The transaction excludes a save that has found expired and is about to copy it.
 	_ = v.updateIn(expired.key.DirectoryID, func(*transaction) error {
-		v.removals.latest.CompareAndDelete(expired.removalKey, expired)
+		removals := v.removals.listRemovals(expired.removalKey)
+		if removals = removals[slices.Index(removals, expired)+1:]; len(removals) == 0 {
+			v.removals.byKey.Delete(expired.removalKey)
+		} else {
+			v.removals.byKey.Store(expired.removalKey, removals)
+		}
 		return nil
 	})
 	v.config.Cache.Release(expired.removed.version.Content)
 	return true
 }
 
-// protectRemoved judges save against the version that its client has removed, if the name has had another since.
+// protectRemoved judges save against the versions that its client has removed, if the name has had another since.
 func (t *transaction) protectRemoved(save overwrite) error {
 	v, key := t.volume, removalKey{save.client, save.key}
-	value, exists := v.removals.latest.Load(key)
-	if !exists {
+	removals := v.removals.listRemovals(key)
+	if len(removals) == 0 {
 		return nil
 	}
-	t.onCommit(func() { v.removals.latest.Delete(key) })
-	check := saveCheck{overwrite: save, replaced: value.(*removal).removed}
-	version := check.replaced.version
-	if v.haveSameData(version, namespace.GetLastLive(save.shown.Version)) || v.haveSameData(version, save.incoming) {
-		return nil
-	}
-	check.draft, check.sourceKey = nil, namespace.Key{} // They relate to the version that took the name.
-	if err := t.judgeReplacement(&check); err != nil || check.verdict == conflict.VerdictCurrent {
+	t.onCommit(func() { v.removals.byKey.Delete(key) })
+	// A version that has raced another needs a copy unless the save is known to build on it.
+	found, err := v.findOwnRecord(t.View, save.key, save.client, namespace.GetLastLive(save.shown.Version))
+	if err != nil {
 		return err
 	}
-	// A version that has raced another needs a copy unless the save is known to build on it.
-	if hasRaced := namespace.IsLive(save.shown.Version); !hasRaced && check.verdict == conflict.VerdictAmbiguous {
-		return nil
+	hasRaced := namespace.IsLive(save.shown.Version) && !found.state.HasVersion()
+	for _, r := range removals {
+		version := r.removed.version
+		if v.haveSameData(version, namespace.GetLastLive(save.shown.Version)) || v.haveSameData(version, save.incoming) {
+			continue
+		}
+		check := saveCheck{overwrite: save, replaced: r.removed, found: r.found}
+		check.draft, check.sourceKey = nil, namespace.Key{} // They relate to the version that took the name.
+		err := t.judgeReplacement(&check)
+		if err == nil && (check.verdict == conflict.VerdictDiverged || check.verdict == conflict.VerdictAmbiguous && hasRaced) {
+			err = t.copyReplaced(save.key.DirectoryID, version)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return t.copyReplaced(save.key.DirectoryID, version)
+	return nil
 }

@@ -112,7 +112,8 @@ func (v *Volume) selectReviewedRecord(ctx context.Context, review *record.SaveRe
 			return found, err
 		}
 		err = v.read(func(view *replica.View) (err error) {
-			candidates, err = v.listPathCandidates(view, namespace.NewKey(view.ResolveDirectoryID(review.DirectoryId), replaced.Name), client, replaced)
+			key := namespace.NewKey(view.ResolveDirectoryID(review.DirectoryId), replaced.Name)
+			candidates, err = v.listPathCandidates(view, key, listPathHashes(view, key.DirectoryID), client, replaced)
 			return err
 		})
 		candidates = slices.DeleteFunc(candidates, func(candidate conflict.Candidate) bool {

@@ -33,9 +33,9 @@ func (h *fileHandle) seal(ctx context.Context, working *workingCopy, isSelected 
 		author = namespace.GetAuthor(working.base.version)
 	}
 	return &record.Draft{
-		Id: id, Client: encodeClient(h.client), IsBaseShared: h.sharesWrites(working), FirstBase: working.getEarlierBase(),
+		Id: id, Client: encodeClient(h.client), IsBaseShared: h.sharesWrites(working), FirstBase: v.getEarlierBase(working),
 		Base: working.base.version, WasBaseRecent: working.base.isRecent, IsNew: working.isNew, IsDataModified: isDataModified,
-		KeptBytes: working.countKeptBytes(),
+		KeptBytes: working.countKeptBytes(), RewrittenBase: working.patch.getRewrittenBase(),
 		// The save ID and time are fixed here, so that recovery repeats the same save.
 		Version: &record.Version{
 			SaveId: id, SaveTime: max(v.now().UnixNano(), working.base.version.GetSaveTime()+1), User: h.client.User, Author: author,
@@ -51,9 +51,9 @@ func (h *fileHandle) sharesWrites(working *workingCopy) bool {
 	return hasOtherWriter || !slices.Contains(h.joinedDataIDs[:], namespace.GetDataID(working.base.version))
 }
 
-// getEarlierBase returns firstBase unless that is still the base. The caller holds node.mu.
-func (w *workingCopy) getEarlierBase() *record.Version {
-	if w.firstBase == w.base.version {
+// getEarlierBase returns firstBase unless the base still has its data. The caller holds node.mu.
+func (v *Volume) getEarlierBase(w *workingCopy) *record.Version {
+	if v.haveSameData(w.firstBase, w.base.version) {
 		return nil
 	}
 	return w.firstBase
@@ -66,6 +66,7 @@ func (n *node) locate(view *replica.View, draft *record.Draft) *record.Draft {
 	return &record.Draft{
 		Id: draft.Id, DirectoryId: n.getKey(view).DirectoryID, Version: version, Client: draft.Client, IsBaseShared: draft.IsBaseShared, FirstBase: draft.FirstBase,
 		Base: draft.Base, WasBaseRecent: draft.WasBaseRecent, IsNew: draft.IsNew, IsDataModified: draft.IsDataModified, KeptBytes: draft.KeptBytes,
+		RewrittenBase: draft.RewrittenBase,
 	}
 }
 
@@ -93,6 +94,9 @@ func (h *fileHandle) saveDraft(ctx context.Context, working *workingCopy, draft 
 				return // Detaching the file has released the flushed content.
 			} else if saved == nil {
 				saved = &snapshot{version: draft.Version}
+			}
+			if draft.IsDataModified {
+				working.trackPatch(v.config.Cache, saved.hasUnloadedData && !draft.IsBaseShared)
 			}
 			working.setBase(v.config.Cache, saved)
 			working.removeWriters(writers)
@@ -125,6 +129,12 @@ func (t *transaction) saveFile(draft *record.Draft) (base *snapshot, err error) 
 	}
 	if isRedundant, err := t.isRedundantWrite(draft, shown.Version); isRedundant || err != nil {
 		return &snapshot{version: draft.Base}, err
+	}
+	if isUndo, err := t.isOutdatedUndo(draft, shown.Version); err != nil {
+		return nil, err
+	} else if isUndo { // The other edit keeps the name.
+		version.Site = t.volume.config.Replica.Site()
+		return &snapshot{version: version}, t.copyReplaced(key.DirectoryID, version)
 	}
 	var opened *record.Version
 	if !draft.IsNew {

@@ -18,6 +18,8 @@ type snapshot struct {
 	// isRecent is set if version had been visible here for less than replica.ArrivalWindow, and
 	// isRecentArrival if its data also came from another gateway.
 	isRecent, isRecentArrival bool
+	// hasUnloadedData is set if version is a partial write to data that its writer may not have loaded.
+	hasUnloadedData bool
 	// tombstone is set if version was deleted, or renamed other than to a backup name.
 	tombstone *record.Version
 	// withheld is the newer version in whose place version is served, or nil.

@@ -53,7 +53,10 @@ func (v *Volume) resolveVariant(view *replica.View, parentID uint64, name string
 		return found, err
 	}
 	variant, err := v.lookUpChild(view, parentID, namespace.FormatVariantName(name))
-	if isTaken || variant.storedName != "" {
+	// A save that has taken the variant from its name must return to it, although the folded form is free.
+	wasVariant := variant.shown.Version != nil && (found.shown.Version == nil ||
+		namespace.AreDistinctNames(name, found.shown.Version.Name) || variant.shown.Version.SaveTime > found.shown.Version.SaveTime)
+	if isTaken || variant.storedName != "" || wasVariant {
 		return variant, err
 	}
 	return found, err

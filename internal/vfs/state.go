@@ -30,6 +30,7 @@ const (
 	lockTable    = 'l' // Directory ID, user, folded name: HeldLock.
 	lossTable    = 'm' // Zero: BaseLoss.
 	nameTable    = 'n' // Directory ID, folded name: NameState.
+	vacatedTable = 'o' // Parent ID, folded name, user: VacatedName.
 	sentTable    = 's' // Zero: big-endian Unix nanoseconds.
 	timeTable    = 't' // Directory ID: namespace.DirectoryTimes.
 	reviewTable  = 'v' // Save ID: SaveReview.
@@ -217,6 +218,7 @@ func (v *Volume) expireRecords(ctx context.Context) error {
 			expireTable[record.HeldLock](ctx, v, lockTable, 0),
 			expireTable[record.NameState](ctx, v, nameTable, 0),
 			expireTable[record.PathDirectories](ctx, v, pathTable, refreshInterval), // Its time trails those of the load records.
+			expireTable[record.VacatedName](ctx, v, vacatedTable, 0),
 			v.expireAliases(),
 			v.expireCutOffSaves(ctx),
 		} {

@@ -43,6 +43,7 @@ type workingCopy struct {
 	// Invariant: while isDataModified is set, written covers every byte of the base's data that has changed.
 	written rangeSet
 	header  headerRead
+	patch   *patch
 	// writers lists the handles with writes since the last flush or version.
 	writers []*fileHandle
 	// flushed is the draft: durable, but not a version yet. The copy retains its content.
@@ -90,6 +91,11 @@ func (w *workingCopy) setBase(contents *cache.Cache, base *snapshot) {
 		if h.working == nil && h.joinedSaveID == w.base.version.GetSaveId() {
 			h.joinedSaveID = base.version.SaveId
 		}
+		// A client's own save or rename is not a write that it shares with another.
+		isOwnChange := base.version.User == h.client.User && (base.version.MovedFrom != nil || isWrittenBy(base.version, h.client))
+		if h.working == w && isOwnChange && !h.sharesWrites(w) {
+			h.joinedDataIDs[0] = namespace.GetDataID(base.version)
+		}
 	}
 	contents.Retain(base.version.Content)
 	if !w.isNew {
@@ -106,6 +112,7 @@ func (v *Volume) releaseCopy(working *workingCopy) {
 	if isLast {
 		file.copies = slices.DeleteFunc(file.copies, func(other *workingCopy) bool { return other == working })
 		working.content.Close()
+		working.trackPatch(v.config.Cache, false)
 		if !working.isNew {
 			v.config.Cache.Release(working.base.version.Content)
 		}

@@ -2,7 +2,9 @@ package scenarios
 
 import (
 	"errors"
+	"slices"
 	"strconv"
+	"strings"
 
 	"sitefs/internal/journal"
 	"sitefs/internal/namespace"
@@ -13,6 +15,9 @@ import (
 func (g *gateway) runEvidenceCommand(user client, command string, arguments []string) (result string, err error) {
 	c, name := g.cluster, arguments[0]
 	switch command {
+	case "has-content": // Whether any file of the site has it.
+		contents, err := g.describeTree(g.getClient("observer"), "contents")
+		return strconv.FormatBool(slices.Contains(strings.Split(contents, ", "), name)), err
 	case "connect":
 		user.volume.RecordConnection(user.identity)
 	case "is-ambiguous": // Whether the last save of a name in the root marked a version as possibly overwritten.

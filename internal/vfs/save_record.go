@@ -1,0 +1,102 @@
+package vfs
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"sitefs/internal/conflict"
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
+)
+
+// This file turns saves into load records. Only a load, or a write of the whole file, shows which version a
+// device has. A partial write or a rename replaces nothing in an editor's memory, so it keeps the evidence.
+
+// recordSave updates the device's load record after the save that check describes has made version.
+func (t *transaction) recordSave(check *saveCheck, version *record.Version, visitID int64) (err error) {
+	saved := newLoadRecord(version)
+	saved.PartialBytes = -1
+	if check.found.Record != nil {
+		saved.PartialBytes = check.found.Record.PartialBytes
+	}
+	switch {
+	case check.isOwnEdit():
+		if verdict := check.classifyUnwrittenData(); verdict != conflict.VerdictCurrent {
+			saved = keepEvidence(saved, check.found, verdict)
+		} else {
+			saved.IsNewFile = !check.found.hasLoadedFile() && !check.evidence.KeepsOtherBytes
+			t.bindLock(check.key, check.client)
+		}
+		if !t.movesOtherFile(check) {
+			saved.VisitId, saved.LineId = visitID, namespace.GetLineID(version)
+		}
+	case check.draft != nil: // Only named streams were written.
+		if t.FormatVersion() >= namespace.FormatVersion2 || !check.found.NamesCurrentVersion {
+			return nil
+		}
+		saved = proto.CloneOf(check.found.Record) // Format 1 stores no data ID.
+		saved.SaveId, saved.DataId = version.SaveId, version.DataId
+	case check.shown.Version.GetIsRenamed() && t.volume.haveSameData(namespace.GetLastLive(check.shown.Version), version):
+		return nil // The file was renamed away and back.
+	default:
+		if saved, err = t.deriveRenameRecord(check, version, saved); err != nil {
+			return err
+		}
+	}
+	saved.SpellingHash = check.spelling.requested
+	return t.putLoadRecord(check.key, check.client, saved)
+}
+
+// classifyUnwrittenData returns the verdict on a save that would replace the data that this one leaves unwritten.
+func (check *saveCheck) classifyUnwrittenData() conflict.Verdict {
+	evidence := check.evidence
+	if !evidence.KeepsOtherBytes || namespace.DataSize(check.replaced.version) == 0 {
+		return conflict.VerdictCurrent
+	}
+	evidence.KeepsOtherBytes, evidence.IsOtherSpelling, evidence.Handle = false, false, conflict.HandleCurrent
+	return conflict.ClassifySave(evidence)
+}
+
+// deriveRenameRecord returns the record at the destination of a rename of data that the device did not write.
+// saved names version, the result of the rename.
+func (t *transaction) deriveRenameRecord(check *saveCheck, version *record.Version, saved *record.LoadRecord) (*record.LoadRecord, error) {
+	found, isAside := check.sourceRecord, t.isRenameAside(check.sourceKey, check.key)
+	// An editor may follow the rename with the version that it had at the source.
+	verdict := conflict.ClassifySave(conflict.SaveEvidence{Record: found.state, ArrivedRecently: check.source.isRecent})
+	if !isAside && !check.evidence.DiscardsBackup {
+		// Another may have the file that the destination held.
+		destination, err := t.volume.findRecord(t.View, check.key, check.client, &snapshot{version: version})
+		if err != nil {
+			return nil, err
+		}
+		if destination.Record != nil && !destination.NamesCurrentVersion && verdict != conflict.VerdictDiverged {
+			if verdict = conflict.VerdictDiverged; found.state.HasVersion() {
+				verdict = conflict.VerdictAmbiguous
+			}
+			found = destination
+		}
+	}
+	if verdict != conflict.VerdictCurrent {
+		saved = keepEvidence(saved, found, verdict)
+	}
+	saved.IsNewFile, saved.IsRenamedAside = !check.sourceRecord.hasLoadedFile(), isAside
+	return saved, nil
+}
+
+// keepEvidence returns a record by which a save over the version that saved names gets verdict, as found gave
+// it for that version's predecessor. It may modify saved.
+func keepEvidence(saved *record.LoadRecord, found deviceRecord, verdict conflict.Verdict) *record.LoadRecord {
+	kept := saved
+	switch {
+	case verdict == conflict.VerdictAmbiguous && found.NamesCurrentVersion:
+		kept.Previous, kept.PreviousStreamBytes = found.Record.Previous, found.Record.PreviousStreamBytes
+	case verdict == conflict.VerdictAmbiguous:
+		setPrevious(kept, found.Record)
+	case found.Record != nil:
+		kept = proto.CloneOf(found.Record)
+		kept.LineId, kept.IsRenamedAside = 0, false
+	default:
+		kept = &record.LoadRecord{Content: &record.Content{Size: -1}, PartialBytes: -1}
+	}
+	kept.UnloadedDataId = getRecordDataID(saved)
+	return kept
+}
