@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"time"
 
 	"sitefs/internal/objectstore"
@@ -95,10 +96,7 @@ func (b Bucket) MakeDirectory(ctx context.Context, path string) (isNew bool, err
 	if info, err := b.Stat(ctx, path+"/"); err != nil || info.Fingerprint != "" {
 		return false, err
 	}
-	err = retryRequest(ctx, func(ctx context.Context) error {
-		_, err := b.Store.Put(ctx, b.Prefix+path+"/", nil, objectstore.Condition{IfAbsent: true})
-		return err
-	})
+	_, err = b.Store.Upload(ctx, b.Prefix+path+"/", http.NoBody, 0, nil, objectstore.Condition{IfAbsent: true})
 	if errors.Is(err, objectstore.ErrPreconditionFailed) {
 		return false, nil
 	}

@@ -22,7 +22,7 @@ func (g *gateway) getAdminConfig(release string) admin.Config {
 		SiteName: c.Site, Release: release, StateDirectory: c.StateDirectory, Site: g.site, FileServer: g.fileServer, Audit: g.audit,
 		BlockList: g.blockList, SharePaths: c.SMB.GetSharePaths(), Traffic: g.bucket.Limits().Traffic, StoreRequests: g.requests, Relays: g.relays,
 		WebhookURL: c.Admin.WebhookURL, MaxBacklogAge: time.Duration(c.Admin.MaxBacklogAge), HTTP: getHTTPConfig(c, c.Admin.Listen, g.logger), Logger: g.logger,
-		CheckLifecycle: func(ctx context.Context) error { return checkLifecycle(ctx, g.bucket, c.Store.Prefix) },
+		CheckLifecycle: func(ctx context.Context) error { return checkVersionRetention(ctx, g.bucket, c.Store.Prefix) },
 		EnablePair:     g.enablePair,
 	}
 	if g.member != nil {

@@ -86,6 +86,14 @@ func checkLifecycle(ctx context.Context, bucket *s3store.Store, prefix string) e
 	})
 }
 
+// checkVersionRetention checks the bucket settings that can destroy versions while a gateway runs.
+func checkVersionRetention(ctx context.Context, bucket *s3store.Store, prefix string) error {
+	if err := verifyVersioning(ctx, bucket); err != nil {
+		return err
+	}
+	return checkLifecycle(ctx, bucket, prefix)
+}
+
 // refuseObjectLock passes if the policy, like that of earlier releases, does not allow the check.
 func refuseObjectLock(ctx context.Context, bucket *s3store.Store) error {
 	if err := objectstore.Retry(ctx, platform.System{}, bucket.CheckObjectLock); !errors.Is(err, objectstore.ErrAccessDenied) {

@@ -25,6 +25,10 @@ var (
 	ErrLocked = errors.New("the version is protected by Object Lock")
 )
 
+// ErrUnversioned means that a Put was refused, or stored without a version ID, because the bucket's versioning is
+// not enabled. It is not classified: callers treat it as an outage.
+var ErrUnversioned = errors.New("versioning is not enabled")
+
 // Store is one versioned bucket, or one prefix of it. Operations are linearizable per key. Each
 // call is one attempt, bounded by ctx; callers own retries.
 type Store interface {

@@ -44,7 +44,7 @@ func (p *conditionProbe) run(ctx context.Context) error {
 		return err
 	}
 	first := p.versions[0]
-	if first.VersionID == "" || first.VersionID == "null" {
+	if first.VersionID == "null" {
 		return fmt.Errorf("%w: versioning is not enabled", ErrUnsupportedStore)
 	}
 	if err := p.checkPut(ctx, ExpectETag(first.ETag), true, "If-Match with the current ETag"); err != nil {
@@ -70,12 +70,15 @@ func (p *conditionProbe) getBody(description string) []byte {
 
 func (p *conditionProbe) checkPut(ctx context.Context, condition Condition, expectSuccess bool, description string) error {
 	version, err := p.store.Put(ctx, p.key, p.getBody(description), condition)
-	if err == nil {
+	if err == nil || errors.Is(err, ErrUnversioned) {
+		version.VersionID = cmp.Or(version.VersionID, "null")
 		p.mu.Lock()
 		p.versions = append(p.versions, version)
 		p.mu.Unlock()
 	}
 	switch {
+	case errors.Is(err, ErrUnversioned):
+		return fmt.Errorf("%w: %w", ErrUnsupportedStore, err)
 	case err == nil && !expectSuccess:
 		return fmt.Errorf("%w: it accepted a put with %s", ErrUnsupportedStore, description)
 	case errors.Is(err, ErrPreconditionFailed) && expectSuccess:

@@ -62,6 +62,9 @@ func (s *relayedStore) send(ctx context.Context, request *relaypb.Request, body 
 			continue
 		}
 		object, err := sendToRelay(ctx, session, serviceContent, request, body)
+		if err == nil && request.IsPut && object.VersionID == "" { // A relay of an earlier release does not check that.
+			err = errors.New("the put returned no version ID")
+		}
 		if err == nil {
 			return object, nil
 		}

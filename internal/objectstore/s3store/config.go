@@ -79,6 +79,8 @@ type Store struct {
 	endpoints      []*endpoint
 	preferredIndex atomic.Int64
 	partSizer      partSizer
+	// unversionedPutCount counts the puts without a version ID since versioning was last confirmed.
+	unversionedPutCount atomic.Int64
 }
 
 // New returns a Store. It sends no request, so it succeeds while the bucket is unreachable.

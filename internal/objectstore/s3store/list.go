@@ -28,7 +28,11 @@ func (s *Store) List(ctx context.Context, options objectstore.ListOptions) (page
 		EncodingType:      types.EncodingTypeUrl, // XML cannot represent every key.
 	}
 	output, err := sendRequest(ctx, s, repeatable, func(client *s3.Client) (*s3.ListObjectsV2Output, error) {
-		return client.ListObjectsV2(ctx, &input)
+		output, err := client.ListObjectsV2(ctx, &input)
+		if err != nil {
+			return nil, err
+		}
+		return output, checkListing(output.IsTruncated, output.NextContinuationToken)
 	})
 	objectstore.RecordAttempt(ctx, objectstore.OperationList, options.Prefix, err)
 	if err != nil {
@@ -62,7 +66,11 @@ func (s *Store) ListVersions(ctx context.Context, options objectstore.ListOption
 		EncodingType:    types.EncodingTypeUrl,
 	}
 	output, err := sendRequest(ctx, s, repeatable, func(client *s3.Client) (*s3.ListObjectVersionsOutput, error) {
-		return client.ListObjectVersions(ctx, &input)
+		output, err := client.ListObjectVersions(ctx, &input)
+		if err != nil {
+			return nil, err
+		}
+		return output, checkListing(output.IsTruncated, output.NextKeyMarker)
 	})
 	objectstore.RecordAttempt(ctx, objectstore.OperationList, options.Prefix, err)
 	if err != nil {

@@ -2,6 +2,7 @@ package s3store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,7 +20,15 @@ import (
 
 // Put implements objectstore.Store. The server verifies a CRC-32 of body.
 func (s *Store) Put(ctx context.Context, key string, body []byte, condition objectstore.Condition) (objectstore.Version, error) {
-	return s.putObject(ctx, key, body, nil, condition)
+	if err := s.confirmVersioning(ctx); err != nil {
+		return objectstore.Version{}, fmt.Errorf("put %q: %w", key, err)
+	}
+	version, err := s.putObject(ctx, key, body, nil, condition)
+	if err == nil && cmp.Or(version.VersionID, nullVersionID) == nullVersionID {
+		s.unversionedPutCount.Add(1)
+		return objectstore.Version{}, fmt.Errorf("put %q returned no version ID: %w", key, cmp.Or(s.confirmVersioning(ctx), errIncompleteResponse))
+	}
+	return version, err
 }
 
 // formatCondition returns the values of If-None-Match and If-Match.
@@ -44,7 +53,11 @@ func (s *Store) putObject(ctx context.Context, key string, body []byte, metadata
 	input.IfNoneMatch, input.IfMatch = formatCondition(condition)
 	output, err := sendRequest(ctx, s, unrepeatable, func(client *s3.Client) (*s3.PutObjectOutput, error) {
 		input.Body = bytes.NewReader(body)
-		return client.PutObject(ctx, &input)
+		output, err := client.PutObject(ctx, &input)
+		if err != nil {
+			return nil, err
+		}
+		return output, checkETag(output.ETag)
 	})
 	objectstore.RecordAttempt(ctx, objectstore.OperationPut, key, err)
 	if errors.Is(err, objectstore.ErrNotFound) { // If-Match on a missing key.
@@ -74,6 +87,9 @@ func (s *Store) getPart(ctx context.Context, key string, options objectstore.Get
 			return objectstore.Object{}, err
 		}
 		defer output.Body.Close()
+		if err := checkETag(output.ETag); err != nil {
+			return objectstore.Object{}, err
+		}
 		headerTime = time.Now()
 		objectstore.ReportProgress(ctx)
 		return readObject(output, options)
@@ -99,7 +115,7 @@ func readObject(output *s3.GetObjectOutput, options objectstore.GetOptions) (obj
 		return objectstore.Object{}, fmt.Errorf("read the response body: %w", err)
 	}
 	object := objectstore.Object{
-		Version:      newVersion(output.ETag, output.VersionId),
+		Version:      newVersion(output.ETag, cmp.Or(output.VersionId, new(nullVersionID))),
 		Body:         body.Bytes(),
 		Size:         int64(body.Len()),
 		LastModified: aws.ToTime(output.LastModified),

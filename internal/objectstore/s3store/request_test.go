@@ -20,6 +20,7 @@ func TestRetrySucceedsWithAWrongLocalClock(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		serverTime := time.Now().Add(24 * time.Hour).UTC()
 		response.Header().Set("Date", serverTime.Format(http.TimeFormat))
+		response.Header().Set("ETag", `"etag"`)
 		signingTime, err := time.Parse("20060102T150405Z", request.Header.Get("X-Amz-Date"))
 		if err != nil || serverTime.Sub(signingTime).Abs() > 15*time.Minute {
 			http.Error(response, "<Error><Code>RequestTimeTooSkewed</Code></Error>", http.StatusForbidden)

@@ -67,6 +67,7 @@ func newTestStore(t *testing.T, config Config, handlers ...http.HandlerFunc) *St
 func respondOK(writer http.ResponseWriter, request *http.Request) {
 	_, _ = io.Copy(io.Discard, request.Body)
 	writer.Header().Set("ETag", `"etag"`)
+	writer.Header().Set("X-Amz-Version-Id", "version")
 }
 
 func respondNever(_ http.ResponseWriter, request *http.Request) {
@@ -97,12 +98,14 @@ func TestStallDetectionAndBandwidthLimits(t *testing.T) {
 	putSmall := func(store *Store) error { return putBytes(store, 100) }
 	putLarge := func(store *Store) error { return putBytes(store, 4<<20) }
 	sendSlowly := func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("ETag", `"etag"`)
 		for range 30 {
 			time.Sleep(2 * time.Second)
 			_, _ = writer.Write(make([]byte, 8192))
 		}
 	}
 	stallInBody := func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("ETag", `"etag"`)
 		_, _ = writer.Write(make([]byte, 65536))
 		respondNever(writer, request)
 	}
@@ -110,7 +113,10 @@ func TestStallDetectionAndBandwidthLimits(t *testing.T) {
 		respondOK(writer, request)
 		time.Sleep(30 * time.Second)
 	}
-	sendLarge := func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(make([]byte, 256<<10)) }
+	sendLarge := func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("ETag", `"etag"`)
+		_, _ = writer.Write(make([]byte, 256<<10))
+	}
 	completeSlowly := func(writer http.ResponseWriter, request *http.Request) {
 		respondOK(writer, request)
 		if query := request.URL.Query(); query.Has("uploads") {
@@ -118,7 +124,7 @@ func TestStallDetectionAndBandwidthLimits(t *testing.T) {
 		} else if request.Method == http.MethodPost {
 			_ = http.NewResponseController(writer).Flush()
 			time.Sleep(40 * time.Second)
-			_, _ = io.WriteString(writer, "<CompleteMultipartUploadResult></CompleteMultipartUploadResult>")
+			_, _ = io.WriteString(writer, "<CompleteMultipartUploadResult><ETag>etag</ETag></CompleteMultipartUploadResult>")
 		}
 	}
 	uploadParts := func(store *Store) error {

@@ -48,7 +48,11 @@ func (s *Store) ReadMetadata(ctx context.Context, key, versionID string) (map[st
 
 func (s *Store) headObject(ctx context.Context, key, versionID string) (*s3.HeadObjectOutput, error) {
 	output, err := sendRequest(ctx, s, repeatable, func(client *s3.Client) (*s3.HeadObjectOutput, error) {
-		return client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &s.config.Bucket, Key: &key, VersionId: omitEmpty(versionID)})
+		output, err := client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &s.config.Bucket, Key: &key, VersionId: omitEmpty(versionID)})
+		if err != nil {
+			return nil, err
+		}
+		return output, checkETag(output.ETag)
 	})
 	if getStatusCode(err) == http.StatusNotFound {
 		err = objectstore.ErrNotFound
@@ -76,7 +80,7 @@ func sendWithRetries[Output any](ctx context.Context, s *Store, send func(*s3.Cl
 	return retryUpload(ctx, func() (Output, error) { return sendRequest(ctx, s, unrepeatable, send) })
 }
 
-// Upload stores size bytes of content with user metadata, in parts if it is large. It retries.
+// Upload stores size bytes of content with user metadata, in parts if it is large. It retries, and needs no versioning.
 func (s *Store) Upload(ctx context.Context, key string, content io.Reader, size int64, metadata map[string]string, condition objectstore.Condition) (objectstore.Version, error) {
 	if size <= minPartBytes {
 		body := make([]byte, size)
@@ -99,7 +103,11 @@ func (s *Store) Upload(ctx context.Context, key string, content io.Reader, size 
 	var output *s3.CompleteMultipartUploadOutput
 	if input.MultipartUpload.Parts, err = s.uploadParts(ctx, key, upload.UploadId, content, size); err == nil {
 		output, err = sendWithRetries(ctx, s, func(client *s3.Client) (*s3.CompleteMultipartUploadOutput, error) {
-			return client.CompleteMultipartUpload(ctx, input)
+			output, err := client.CompleteMultipartUpload(ctx, input)
+			if err != nil {
+				return nil, err
+			}
+			return output, checkETag(output.ETag)
 		})
 	}
 	if err == nil {

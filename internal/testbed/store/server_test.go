@@ -94,9 +94,10 @@ func TestKeepsNullVersionAfterEnablingVersioning(t *testing.T) {
 	config.Bucket = "adopted"
 	client := storetest.NewClient(t, config)
 	expectError(t, errors.Join(client.CreateBucket(t.Context()), client.CreateBucket(t.Context())), nil)
-	putObject(t, client, "key", []byte("overwritten"))
-	if version := putObject(t, client, "key", []byte("unversioned")); version.VersionID != "" {
-		t.Fatalf("version ID is %q, expected none", version.VersionID)
+	for _, body := range []string{"overwritten", "unversioned"} {
+		if version, err := client.Upload(t.Context(), "key", bytes.NewReader([]byte(body)), int64(len(body)), nil, objectstore.Condition{}); err != nil || version.VersionID != "" {
+			t.Fatalf("version ID is %q with error %v, expected neither", version.VersionID, err)
+		}
 	}
 	expectError(t, objectstore.VerifyConditions(t.Context(), platform.System{}, client), objectstore.ErrUnsupportedStore)
 

@@ -1,0 +1,8 @@
+# assumptions-3: suspended versioning destroyed replaced versions
+
+- **Found by:** a model tester of the assumptions about S3.
+- **Symptom:** Running gateways overwrote `null` versions and reported healthy.
+- **Cause:** Versioning was checked only at a start.
+- **Fix:** After a put without a version ID, `s3store.Put` sends no other until `GetBucketVersioning` says Enabled. Callers see an outage. The `lifecycle` health check reads the versioning status too.
+- **Tests:** `TestPutsAreRefusedWhileVersioningIsSuspended`; `suspended_versioning_destroys_versions.py`.
+- **Cost and limits:** No save is stored while versioning is suspended. Each process's puts in flight at the suspension still become `null` versions. One more request per gateway and minute.
