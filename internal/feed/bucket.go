@@ -19,6 +19,8 @@ const (
 	minBytesPerSecond = 16 << 10
 	// warnAfterFailures is the number of consecutive failed attempts between two warnings.
 	warnAfterFailures = 64
+	// outageFailureCount consecutive failed attempts are an outage.
+	outageFailureCount = 3
 )
 
 // requestPolicy says when a slow request is duplicated and how quickly a failed one is repeated.
@@ -49,6 +51,7 @@ type bucket struct {
 
 	latency      latencyEstimator
 	failureCount atomic.Uint64
+	outageCount  atomic.Uint64
 	hedgeCount   atomic.Uint64
 }
 
@@ -128,12 +131,22 @@ func retryRequest[T any](ctx context.Context, b *bucket, key string, sizeBytes i
 		if wasOvertaken := ctx.Err() != nil && objectstore.GetAttemptIndex(ctx) == 0; wasOvertaken && b.policy.hedgesEarly {
 			b.latency.addSample(b.runtime.Now().Sub(start))
 		}
-		if ctx.Err() == nil && b.failureCount.Add(1)%warnAfterFailures == 8 {
-			b.logger.Warn("store requests are failing and will be retried", "key", key, "error", err)
+		if ctx.Err() == nil {
+			b.recordFailure(key, err)
 		}
 		if err := backoff.Sleep(ctx, b.runtime); err != nil {
 			return value, err
 		}
+	}
+}
+
+func (b *bucket) recordFailure(key string, err error) {
+	failureCount := b.failureCount.Add(1)
+	if failureCount == outageFailureCount {
+		b.outageCount.Add(1)
+	}
+	if failureCount%warnAfterFailures == 8 {
+		b.logger.Warn("store requests are failing and will be retried", "key", key, "error", err)
 	}
 }
 

@@ -56,6 +56,7 @@ type Log struct {
 	mu        sync.Mutex
 	floor     Cursor
 	floorTime time.Time // When the request that returned floor was started.
+	endLease  endLease
 }
 
 // NewLog returns the Log of store, for tools that neither follow the feed nor sequence it.
@@ -128,7 +129,7 @@ func (l *Log) encodeBatch(cursor Cursor, batch *record.Batch) *storedBatch {
 func (l *Log) putBatch(ctx context.Context, own *storedBatch) (winner *storedBatch, err error) {
 	key := formatBatchKey(own.Sequence)
 	for winner == nil {
-		_, err := l.put(ctx, key, own.object, objectstore.Condition{IfAbsent: true})
+		err := l.putAtEnd(ctx, own)
 		switch {
 		case err == nil:
 			winner, err = own, l.checkFloor(ctx, own.Sequence)
@@ -156,21 +157,30 @@ func (l *Log) Append(ctx context.Context, cursor Cursor, records ...*record.Reco
 	return winner.getCursor(), isOwn, nil
 }
 
-// FindEnd returns a cursor that was the end of the feed during the call. It lists nothing, and
-// makes a number of requests that is logarithmic in the length of the feed.
+// FindEnd returns a cursor that was the end of the feed during the call, beyond any gap. It makes one
+// listing for each gap and for the end, and a number of reads that is logarithmic in the length of the feed.
 func (l *Log) FindEnd(ctx context.Context) (Cursor, error) {
-	for {
-		cursor, err := l.searchEnd(ctx)
-		if !errors.Is(err, ErrTrimmed) {
+	for start := (Cursor{}); ; {
+		cursor, err := l.searchEnd(ctx, start)
+		if err == nil {
+			err = l.checkEnd(ctx, cursor.Position)
+		}
+		if gap, isGap := errors.AsType[*gapError](err); isGap {
+			start = gap.later
+		} else if !errors.Is(err, ErrTrimmed) {
 			return cursor, err
 		}
 	}
 }
 
-func (l *Log) searchEnd(ctx context.Context) (Cursor, error) {
+// searchEnd starts at the later of start and the floor.
+func (l *Log) searchEnd(ctx context.Context, start Cursor) (Cursor, error) {
 	cursor, err := l.ReadFloor(ctx)
 	if err != nil {
 		return Cursor{}, err
+	}
+	if start.Position > cursor.Position {
+		cursor = start
 	}
 	// A pipelined batch may lie beyond a gap, but its anchor does not.
 	for position, step, isGrowing := cursor.Position, uint64(1), true; step > 0; {

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -166,7 +165,7 @@ func (p *pipeline) restart(ctx context.Context, err error) error {
 	p.lostCount.Add(1)
 	p.flights, p.startedCount, p.lossTime, p.lossCount = nil, 0, p.runtime.Now(), p.lossCount+1
 	p.dropIfAbandoned()
-	if errors.Is(err, ErrTrimmed) || err == nil && p.lossCount > 1 {
+	if isBehindEnd(err) || err == nil && p.lossCount > 1 {
 		return p.catchUp(ctx)
 	}
 	return err

@@ -33,6 +33,9 @@ func (f *follower) readToEnd(ctx context.Context, trustsPushes bool) error {
 		isNew, err := f.acceptStored(ctx, batch)
 		return isNew || !trustsPushes, err
 	})
+	if err == nil {
+		err = f.confirmReceivedEnd(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -43,6 +46,17 @@ func (f *follower) readToEnd(ctx context.Context, trustsPushes bool) error {
 	f.mu.Unlock()
 	f.updateCurrent()
 	return nil
+}
+
+// confirmReceivedEnd fails if the received batches end at a gap that no sequencer fills from its memory.
+func (f *follower) confirmReceivedEnd(ctx context.Context) error {
+	log, position := f.client.log, f.getReceived().Position
+	log.renewEndLease(position)
+	err := log.confirmEnd(ctx, position)
+	if errors.Is(err, ErrBrokenChain) && waitUntil(ctx, f.runtime, f.changed, pushedPollInterval, func() bool { return f.getReceived().Position > position }) {
+		return nil
+	}
+	return err
 }
 
 // requestSnapshot has a snapshot loaded if the next batch is trimmed.

@@ -19,7 +19,7 @@ func (l *Log) HasTrimmed(ctx context.Context) (hasTrimmed bool, err error) {
 	}
 	err = l.listPages(ctx, l.store.ListVersions, batchPrefix, func(objects []objectstore.ObjectInfo) (bool, error) {
 		hasTrimmed = len(objects) > 0 && objects[0].Key <= formatBatchKey(floor.Position)
-		return false, nil
+		return len(objects) == 0, nil
 	})
 	return hasTrimmed, err
 }
@@ -71,31 +71,6 @@ func (l *Log) CatchUp(ctx context.Context, state StateMachine, lastPosition uint
 			return errors.Join(fmt.Errorf("no snapshot covers the trimmed feed: %w", err), loadErr)
 		}
 	}
-}
-
-// checkEnd returns ErrBrokenChain if the batch after position is missing although a later batch was
-// written after it.
-func (l *Log) checkEnd(ctx context.Context, position uint64) error {
-	options := objectstore.ListOptions{Prefix: batchPrefix, StartAfter: formatBatchKey(position + 1), MaxKeys: maxAppendsInFlight + 1}
-	page, err := request(ctx, l.bucket, batchPrefix, 0, func(ctx context.Context) (objectstore.Page, error) { return l.store.List(ctx, options) })
-	if err != nil || len(page.Objects) == 0 {
-		return err
-	}
-	object, err := l.get(ctx, page.Objects[len(page.Objects)-1].Key, objectstore.GetOptions{})
-	if err != nil {
-		return err
-	}
-	later, err := decodeBatch(object.Body)
-	if err != nil {
-		return fmt.Errorf("decode a batch after %s: %w", formatBatchKey(position+1), err)
-	}
-	if anchor, isPipelined := later.getAnchor(); isPipelined && anchor.Position <= position {
-		return nil
-	}
-	if next, err := l.readBatch(ctx, position+1); next != nil || err != nil {
-		return err
-	}
-	return fmt.Errorf("%w: %s is missing, but batch %d exists", ErrBrokenChain, formatBatchKey(position+1), later.Sequence)
 }
 
 // CheckBatches reads every batch object from the floor to end, ignoring the redundant segments, and

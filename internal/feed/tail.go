@@ -66,10 +66,20 @@ func (a *appender) catchUp(ctx context.Context) error {
 		readCount++
 		return readCount < maxRecentCount && batch.SequencerId != a.id, err
 	})
-	if errors.Is(err, ErrTrimmed) || err == nil && readCount == maxRecentCount {
+	if position, _ = a.getStatus(); err == nil && readCount < maxRecentCount {
+		a.renewEndLease(position)
+		err = a.confirmEnd(ctx, position)
+	}
+	if isBehindEnd(err) || err == nil && readCount == maxRecentCount {
 		return a.locateEnd(ctx)
 	}
 	return err
+}
+
+// isBehindEnd reports whether err means that the feed continues beyond batches that cannot be read.
+func isBehindEnd(err error) bool {
+	_, isGap := errors.AsType[*gapError](err)
+	return isGap || errors.Is(err, ErrTrimmed)
 }
 
 func (a *appender) locateEnd(ctx context.Context) error {

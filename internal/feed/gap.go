@@ -1,0 +1,146 @@
+package feed
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"sitefs/internal/objectstore"
+)
+
+// A missing batch is either the end of the feed or a gap. A batch that is appended in a gap forks the feed, and
+// only a listing tells the two apart. A process that has followed the end without interruption since its last
+// listing needs no other.
+const (
+	// endLeaseDuration, plus a multiple of the store latency, exceeds the interval between two polls.
+	endLeaseDuration = pushedPollInterval + time.Second
+	// maxListedBatchCount exceeds the number of batches that are appended during one request.
+	maxListedBatchCount = 256
+)
+
+// gapError means that the batch at sequence is missing although the feed continues at least to later.
+type gapError struct {
+	sequence uint64
+	later    Cursor
+}
+
+func (e *gapError) Error() string {
+	return fmt.Sprintf("%v: %s is missing, but batch %d was in the feed", ErrBrokenChain, formatBatchKey(e.sequence), e.later.Position)
+}
+
+func (e *gapError) Unwrap() error { return ErrBrokenChain }
+
+// endLease says that a missing batch after minPosition is the end of the feed.
+type endLease struct {
+	minPosition uint64
+	renewalTime time.Time
+	outageCount uint64 // Of the bucket, at the listing.
+}
+
+// hasEndLease reports whether the lease is valid and covers position. The caller holds mu.
+func (l *Log) hasEndLease(position uint64) bool {
+	lease, duration := l.endLease, endLeaseDuration+4*l.getLatency()
+	// The monotonic clock stops while a machine is suspended, so the wall clock is checked too.
+	return position >= lease.minPosition && lease.outageCount == l.outageCount.Load() &&
+		isWithin(l.runtime, lease.renewalTime, duration) && isWithin(l.runtime, lease.renewalTime.Round(0), duration)
+}
+
+// renewEndLease extends a valid lease. The caller has just found the end of the feed at position.
+func (l *Log) renewEndLease(position uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.hasEndLease(position) {
+		l.endLease.renewalTime = l.runtime.Now()
+	}
+}
+
+// confirmEnd is checkEnd without a request while the lease covers position.
+func (l *Log) confirmEnd(ctx context.Context, position uint64) error {
+	if withLock(&l.mu, func() bool { return l.hasEndLease(position) })() {
+		return nil
+	}
+	return l.checkEnd(ctx, position)
+}
+
+// checkEnd returns a *gapError if the batch after position is missing although a later batch was written after it.
+func (l *Log) checkEnd(ctx context.Context, position uint64) error {
+	lastSequence, isComplete, err := l.findLastSequence(ctx, position+1)
+	if err != nil {
+		return err
+	}
+	lease := endLease{minPosition: position, renewalTime: l.runtime.Now(), outageCount: l.outageCount.Load()}
+	if lastSequence != 0 {
+		later, err := l.readConfirmedCursor(ctx, lastSequence)
+		if err != nil {
+			return err
+		}
+		if later.Position > position {
+			if next, err := l.readBatch(ctx, position+1); err != nil {
+				return err
+			} else if next == nil {
+				return &gapError{position + 1, later}
+			}
+			lease.minPosition = later.Position
+		}
+	}
+	if isComplete {
+		l.mu.Lock()
+		l.endLease = lease
+		l.mu.Unlock()
+	}
+	return nil
+}
+
+// findLastSequence lists about maxListedBatchCount batches after sequence, and returns the last one or 0.
+// isComplete means that there are no more.
+func (l *Log) findLastSequence(ctx context.Context, sequence uint64) (lastSequence uint64, isComplete bool, err error) {
+	for token, listedCount := "", 0; !isComplete && listedCount < maxListedBatchCount; {
+		options := objectstore.ListOptions{Prefix: batchPrefix, StartAfter: formatBatchKey(sequence), PageToken: token, MaxKeys: maxListedBatchCount}
+		page, err := request(ctx, l.bucket, batchPrefix, 0, func(ctx context.Context) (objectstore.Page, error) { return l.store.List(ctx, options) })
+		if err != nil {
+			return 0, false, err
+		}
+		for _, object := range page.Objects {
+			if listed, err := strconv.ParseUint(strings.TrimPrefix(object.Key, batchPrefix), 10, 64); err == nil {
+				lastSequence, listedCount = listed, listedCount+1
+			}
+		}
+		token, isComplete = page.NextPageToken, page.NextPageToken == ""
+	}
+	return lastSequence, isComplete, nil
+}
+
+// readConfirmedCursor returns the cursor up to which the batch at sequence shows that the feed was contiguous.
+func (l *Log) readConfirmedCursor(ctx context.Context, sequence uint64) (Cursor, error) {
+	batch, err := l.readBatch(ctx, sequence)
+	if batch == nil {
+		return Cursor{}, err
+	}
+	if anchor, isPipelined := batch.getAnchor(); isPipelined {
+		return anchor, nil
+	}
+	return batch.getCursor(), nil
+}
+
+// putAtEnd creates the object of batch. Each attempt first confirms that its sequence is not in a gap, since
+// the retries can outlast an outage.
+func (l *Log) putAtEnd(ctx context.Context, batch *storedBatch) error {
+	key, position := formatBatchKey(batch.Sequence), batch.Sequence-1
+	if anchor, isPipelined := batch.getAnchor(); isPipelined {
+		position = anchor.Position
+	}
+	endErr, err := request(ctx, l.bucket, key, len(batch.object), func(ctx context.Context) (endErr, err error) {
+		if endErr = l.confirmEnd(ctx, position); endErr != nil {
+			return endErr, ctx.Err()
+		}
+		_, err = l.store.Put(ctx, key, batch.object, objectstore.Condition{IfAbsent: true})
+		return nil, err
+	})
+	if err == nil && endErr == nil {
+		l.renewEndLease(position)
+	}
+	return cmp.Or(err, endErr)
+}
