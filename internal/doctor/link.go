@@ -2,14 +2,16 @@ package doctor
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"sitefs/internal/admin/api"
 	"sitefs/internal/config"
+	"sitefs/internal/feed"
 	"sitefs/internal/platform"
-	"sitefs/internal/platform/bandwidth"
+	"sitefs/internal/relay"
 	"sitefs/internal/transport"
 )
 
@@ -17,19 +19,22 @@ import (
 const probeRoundTrips = 9
 
 // listLinkChecks returns a check for each sequencer and relay.
-func listLinkChecks(feed config.Feed, limits bandwidth.Limits) (checks []check) {
+func (c bucketChecker) listLinkChecks(settings config.Feed) (checks []check) {
 	var measuring sync.Mutex
-	for index, address := range slices.Concat(feed.Sequencers, feed.Relays) {
+	for index, address := range slices.Concat(settings.Sequencers, settings.Relays) {
 		name := "sequencer"
-		if index >= len(feed.Sequencers) {
+		if index >= len(settings.Sequencers) {
 			name = "relay"
 		}
 		checks = append(checks, check{name, func(ctx context.Context) Finding {
 			var session *transport.Session
-			client, err := transport.NewClient(address, feed.Secret, limits)
+			client, err := c.newRelayClient(ctx, address, settings.Secret)
 			if err == nil {
 				defer client.Close()
-				session, err = client.Connect(ctx)
+				session, err = client.ConnectPreferred(ctx)
+			}
+			if errors.Is(err, relay.ErrOtherBucket) {
+				return newProblem(SeverityError, "give it this gateway's [store] settings and restart it, or remove it from [feed]", "%v", err)
 			}
 			if err != nil {
 				return newProblem(SeverityError, "start or upgrade it, open its port, and give it the same secret as feed.secret", "%v", err)
@@ -43,6 +48,17 @@ func listLinkChecks(feed config.Feed, limits bandwidth.Limits) (checks []check) 
 		}})
 	}
 	return checks
+}
+
+// newRelayClient returns a client of address. Without a readable volume, which checkVolume reports, it checks only the link.
+func (c bucketChecker) newRelayClient(ctx context.Context, address, secret string) (*relay.Client, error) {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout/3)
+	defer cancel()
+	clientConfig := relay.ClientConfig{Relays: []string{address}, Secret: secret, Limits: c.bucket.Limits()}
+	if volume, err := feed.ReadVolume(ctx, platform.System{}, c.store); err == nil {
+		clientConfig.VolumeID, clientConfig.Bucket, clientConfig.Prefix = volume.ID, c.bucket, c.settings.Prefix
+	}
+	return relay.NewClient(clientConfig)
 }
 
 func waitForRoundTrips(ctx context.Context, session *transport.Session, count int) {

@@ -13,6 +13,7 @@ import (
 func newRelayClient(c *config.Config, bucket *s3store.Store, volumeID uint64, logger *slog.Logger) (*relay.Client, feed.ClientConfig, error) {
 	client, err := relay.NewClient(relay.ClientConfig{
 		Sequencers: c.Feed.Sequencers, Relays: c.Feed.Relays, Secret: c.Feed.Secret, Site: c.Site, VolumeID: volumeID, Limits: bucket.Limits(), Logger: logger,
+		Bucket: bucket, Prefix: c.Store.Prefix,
 	})
 	if err != nil {
 		return nil, feed.ClientConfig{}, err

@@ -13,6 +13,7 @@ import (
 
 	"sitefs/internal/feed"
 	"sitefs/internal/feed/feedpb"
+	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
 	"sitefs/internal/platform/bandwidth"
 	"sitefs/internal/transport"
@@ -26,8 +27,12 @@ type ClientConfig struct {
 	// Site decides which relay is preferred.
 	Site     string
 	VolumeID uint64
-	Limits   bandwidth.Limits
-	Logger   *slog.Logger
+	// Bucket is the whole bucket, and Prefix its part that holds the volume. If Bucket is set, only the servers
+	// that use it too are used.
+	Bucket objectstore.Store
+	Prefix string
+	Limits bandwidth.Limits
+	Logger *slog.Logger
 }
 
 // Client is one process's sessions with the sequencers and relays. It is safe for concurrent use.
@@ -41,6 +46,12 @@ type Client struct {
 // route is one sequencer or relay.
 type route struct {
 	*transport.Client
+	config *ClientConfig
+	// checking guards probedServerID and sharesBucket, the result of the last probe.
+	checking       *platform.Semaphore
+	probedServerID uint64
+	sharesBucket   bool
+	checkedSession atomic.Pointer[transport.Session]
 	// failureTime is when it last gave a request back.
 	failureTime atomic.Pointer[time.Time]
 	// subscription is nil unless a stream of pushes is open.
@@ -55,7 +66,7 @@ func NewClient(config ClientConfig) (*Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.routes = append(c.routes, &route{Client: client})
+		c.routes = append(c.routes, &route{Client: client, config: &c.config, checking: platform.NewSemaphore(platform.System{}, 1)})
 		if index >= len(config.Relays) {
 			c.sequencers = append(c.sequencers, c.routes[index])
 		}
@@ -73,6 +84,11 @@ func NewClient(config ClientConfig) (*Client, error) {
 
 // Sequencers returns a dialer for each of ClientConfig.Sequencers.
 func (c *Client) Sequencers() []feed.Dialer { return slices.Clone(c.sequencers) }
+
+// ConnectPreferred returns the session of the route that is preferred for content.
+func (c *Client) ConnectPreferred(ctx context.Context) (*transport.Session, error) {
+	return c.routes[0].Connect(ctx)
+}
 
 // Dial implements feed.Dialer.
 func (r *route) Dial(ctx context.Context, isControl bool) (feed.Conn, error) {

@@ -40,6 +40,13 @@ func (c *Client) ReceivePushes(ctx context.Context, handler feed.PushHandler) er
 	return ctx.Err()
 }
 
+// openSubscription returns a stream of pushes, which is closed when ctx ends.
+func (r *route) openSubscription(ctx context.Context, session *transport.Session) (*transport.Stream, error) {
+	stream := session.OpenStream(servicePush, false)
+	context.AfterFunc(ctx, func() { _ = stream.Close() })
+	return stream, sendMessage(ctx, stream, &relaypb.Subscription{VolumeId: r.config.VolumeID}, nil)
+}
+
 func (c *Client) subscribe(ctx context.Context, r *route, session *transport.Session, handler feed.PushHandler) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -47,9 +54,8 @@ func (c *Client) subscribe(ctx context.Context, r *route, session *transport.Ses
 	accepting.SetLimit(maxAcceptedPacks)
 	defer func() { _ = accepting.Wait() }() // Its tasks log their errors.
 	defer r.subscription.Store(nil)
-	stream := session.OpenStream(servicePush, false)
-	context.AfterFunc(ctx, func() { _ = stream.Close() })
-	if err := sendMessage(ctx, stream, &relaypb.Subscription{VolumeId: c.config.VolumeID}, nil); err != nil {
+	stream, err := r.openSubscription(ctx, session)
+	if err != nil {
 		return err
 	}
 	var expectations sync.Map // The context.CancelFunc of each expected pack, by ID.
