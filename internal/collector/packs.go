@@ -45,7 +45,10 @@ func (c *Collector) collectPacks(ctx context.Context) error {
 	if err := c.keepDraftPacks(ctx); err != nil {
 		return fmt.Errorf("no pack was deleted: %w", err)
 	}
-	if err := c.visitKeys(ctx, record.EntryPrefix, c.keepNamedPacks); err != nil {
+	if err = c.visitKeys(ctx, record.EntryPrefix, c.keepNamedPacks); err == nil {
+		err = c.keepPacksOfLiveFiles(ctx)
+	}
+	if err != nil {
 		if errors.Is(err, objectstore.ErrNotFound) { // Another collector would explain it.
 			err = errors.Join(err, c.confirmCollection(ctx, id))
 		}
@@ -101,6 +104,11 @@ func (c *Collector) keepNamedPacks(ctx context.Context, versions []objectstore.O
 		}
 		if err != nil {
 			return err
+		}
+		if version.IsLatest {
+			if err := c.setRow(tableListed+version.Key, &record.EntrySummary{Generation: summary.Generation}); err != nil {
+				return err
+			}
 		}
 		for _, packID := range summary.PackIds {
 			if err := errors.Join(c.removePlanRow(tablePacks, packID), c.checkSupersededPack(ctx, version, packID)); err != nil {

@@ -153,7 +153,7 @@ func (c *Collector) stripTombstone(ctx context.Context, entry *record.Entry) (*r
 }
 
 func (c *Collector) deleteVersions(ctx context.Context, holds holdSet) error {
-	isReported, err := c.listReportedKeys()
+	isReported, err := c.listKeysOfReportedFiles(ctx)
 	if err != nil {
 		return err
 	}
@@ -218,17 +218,4 @@ func (c *Collector) deleteOldestVersions(ctx context.Context, objectKey string, 
 		}
 	}
 	return true, nil
-}
-
-// listReportedKeys returns the object keys of which a report keeps every version.
-func (c *Collector) listReportedKeys() (map[string]bool, error) {
-	reports, err := c.config.Index.ListReports()
-	isReported := map[string]bool{}
-	for _, report := range reports {
-		if report.Version != nil {
-			isReported[report.Version.Content.GetLocation().GetKey()] = true
-			isReported[namespace.NewKey(report.DirectoryId, report.Name).ObjectKey()] = true
-		}
-	}
-	return isReported, err
 }

@@ -18,6 +18,8 @@ import (
 // A key of Config.KV is a table byte and an object key. Only summaries outlive a run.
 const (
 	tableEntries    = "e" // record.CondemnedEntry.
+	tableListed     = "l" // record.EntrySummary, with only the generation of the current object.
+	tableMissing    = "m" // record.Version, of a file whose entry object was not listed.
 	tablePacks      = "p" // record.CondemnedVersion.
 	tableSuperseded = "q" // record.SupersededPack.
 	tableSummaries  = "s" // With a zero byte and the version ID: record.EntrySummary.

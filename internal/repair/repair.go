@@ -80,13 +80,9 @@ func New(config Config) *Repairer {
 // same at every site. An empty site asks all sites to try a repair.
 func NewReport(site string, now time.Time, directoryID uint64, version *record.Version, detail string) *record.Record {
 	return &record.Record{Kind: &record.Record_Report{Report: &record.Report{
-		Id: getReportID(version.Content), Kind: record.Report_KIND_DAMAGED_CONTENT, Site: site, Time: now.UnixNano(),
+		Id: index.GetDamageReportID(version.Content), Kind: record.Report_KIND_DAMAGED_CONTENT, Site: site, Time: now.UnixNano(),
 		DirectoryId: directoryID, Name: version.Name, Detail: detail, DamagedContent: version.Content,
 	}}}
-}
-
-func getReportID(content *record.Content) uint64 {
-	return record.HashHold(content.Location.GetKey(), string(content.Hash))
 }
 
 func isDamageReport(report *record.Report) bool {
@@ -170,7 +166,7 @@ func (r *Repairer) reportFailures(ctx context.Context, reports []*record.Report)
 	r.mu.Unlock()
 	var records []*record.Record
 	for _, failure := range failures {
-		id := getReportID(failure.content)
+		id := index.GetDamageReportID(failure.content)
 		if slices.ContainsFunc(reports, func(report *record.Report) bool { return report.Id == id }) {
 			continue
 		}

@@ -1,0 +1,41 @@
+package collector
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/namespace"
+	"sitefs/internal/objectstore"
+	"sitefs/internal/record"
+	"sitefs/internal/stored/storedtest"
+)
+
+func TestMissingEntryObjectOfALiveFileKeepsEveryPack(t *testing.T) {
+	storedtest.RunTest(t, func(t *testing.T, f fixture) {
+		f.SaveFile("a", storedtest.GenerateData(1, largeBytes))
+		passRetention()
+		f.DeleteObject(storedtest.FormatObjectKey("a"))
+		_, err := runCollector(f, newConfig(f))
+		require.Len(t, f.ListVersions(record.PackPrefix), 1)
+		require.ErrorIs(t, err, objectstore.ErrNotFound)
+	})
+}
+
+func TestReportKeepsTheVersionsOfItsFileUnderEveryName(t *testing.T) {
+	for _, kind := range []record.Report_Kind{record.Report_KIND_DAMAGED_CONTENT, record.Report_KIND_DAMAGED_SAVE, record.Report_KIND_ACCESS_CONFLICT} {
+		storedtest.RunTest(t, func(t *testing.T, f fixture) {
+			saveTwice(f, "a.dwg")
+			f.RenamePath("a.dwg", "b.dwg")
+			f.RenamePath("b.dwg", "c.dwg")
+			f.SaveFile("c.dwg", []byte("third"))
+			f.Publish(&record.Record{Kind: &record.Record_Report{Report: &record.Report{Id: 1, Kind: kind, DirectoryId: namespace.RootID, Name: "c.dwg"}}})
+			passRetention()
+			requireCounts(f, newConfig(f), 0, 0, 0)
+			f.Publish(&record.Record{Kind: &record.Record_DismissedReportId{DismissedReportId: 1}})
+			_, err := runCollector(f, newConfig(f))
+			require.NoError(t, err)
+			require.Empty(t, f.ListVersions(record.PackPrefix))
+		})
+	}
+}
