@@ -3,7 +3,7 @@
 //
 // An adopted object has no hash. In the original bucket, any other version of its key has other bytes
 // and must never be served in its place. In a copy, the copied version is the one with the imported ETag
-// or, if ETags cannot be compared, the oldest one.
+// or, if ETags cannot be compared, the one that the last complete backup left.
 package bucketcopy
 
 import (
@@ -15,53 +15,9 @@ import (
 
 	"sitefs/internal/index"
 	"sitefs/internal/kv"
-	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
-	"sitefs/internal/record"
 )
-
-const (
-	// originKey holds the version ID and the ETag that volumeKey, which is written once, has in the original bucket.
-	originKey = "origin"
-	volumeKey = "volume"
-	// sampleCount files are checked before a bucket is recorded as the original.
-	sampleCount = 8
-)
-
-// Origin says whether a bucket is the one in which its volume was created. Neither flag is set in the
-// bucket of an earlier release, until a gateway finds that it is the original.
-type Origin struct {
-	IsOriginal, IsCopy bool
-	// PreservesETags means that volumeKey has its original ETag, so in both buckets an ETag is a function
-	// of the bytes. With SSE-KMS, for example, it is not.
-	PreservesETags bool
-	// Time is when the volume was created or copied.
-	Time time.Time
-}
-
-// ReadOrigin reads from store, which is under the sitefs prefix.
-func ReadOrigin(ctx context.Context, store objectstore.Store) (Origin, error) {
-	volume, err := store.Get(ctx, volumeKey, objectstore.GetOptions{})
-	if err != nil {
-		return Origin{}, err
-	}
-	origin, original := Origin{Time: volume.LastModified}, &record.Location{}
-	object, err := store.Get(ctx, originKey, objectstore.GetOptions{})
-	if errors.Is(err, objectstore.ErrNotFound) {
-		return origin, nil
-	}
-	if err == nil {
-		err = record.Decode(object.Body, original)
-	}
-	if err != nil {
-		return origin, fmt.Errorf("read %s: %w", originKey, err)
-	}
-	origin.IsOriginal = original.VersionId == volume.VersionID
-	origin.IsCopy = !origin.IsOriginal
-	origin.PreservesETags = IsSameETag(original.EtagHash, HashETag(volume.ETag))
-	return origin, nil
-}
 
 // Bucket is a whole bucket whose Get finds the adopted versions of plain keys in a copy too.
 type Bucket struct {
@@ -108,10 +64,13 @@ func (b *Bucket) findCopiedID(ctx context.Context, key string, options objectsto
 	if err != nil {
 		return "", err
 	}
-	for _, version := range slices.Backward(versions) {
-		if IsSameETag(options.ETagHash, HashETag(version.ETag)) {
-			return version.VersionID, nil
-		}
+	var importedTime time.Time
+	if imported.GetVersionId() == options.VersionID {
+		importedTime = time.Unix(0, imported.LastModified)
+	}
+	copied, isFound := origin.SelectCopiedVersion(versions, options.ETagHash, importedTime)
+	if IsSameETag(options.ETagHash, HashETag(copied.ETag)) {
+		return copied.VersionID, nil
 	}
 	if imported != nil && imported.VersionId != options.VersionID {
 		// A later version was imported. Unless it was written after the copy, it is the one that was copied.
@@ -119,61 +78,27 @@ func (b *Bucket) findCopiedID(ctx context.Context, key string, options objectsto
 			return "", err
 		}
 	}
-	oldest := versions[len(versions)-1]
-	if oldest.VersionID == imported.GetVersionId() || origin.HasOtherBytes(options.ETagHash, HashETag(oldest.ETag)) {
+	if !isFound || copied.VersionID == imported.GetVersionId() {
 		return "", fmt.Errorf("the key was overwritten between its import and the copy of the bucket: %w", notFoundErr)
 	}
-	return oldest.VersionID, nil
+	return copied.VersionID, nil
 }
 
-// RecordOrigin writes originKey if it is missing. The index must have caught up: the bucket is a copy
-// if it lacks most of a sample of the versions that the index names.
-func (b *Bucket) RecordOrigin(ctx context.Context) error {
-	store := objectstore.WithPrefix(b.Store, b.Prefix)
-	if _, err := store.Get(ctx, originKey, objectstore.GetOptions{}); !errors.Is(err, objectstore.ErrNotFound) {
-		return err
+// SelectCopiedVersion returns the one of a key's versions, which are newest first, that can be the copy of the
+// imported version with etagHash. importedTime is the LastModified of that version in the original, or zero.
+func (o Origin) SelectCopiedVersion(versions []objectstore.ObjectInfo, etagHash uint32, importedTime time.Time) (_ objectstore.ObjectInfo, isFound bool) {
+	// Some responses give times in whole seconds.
+	isAfter := func(a, b time.Time) bool { return a.Unix() > b.Unix() }
+	candidates := slices.DeleteFunc(slices.Clone(versions), func(version objectstore.ObjectInfo) bool { return !IsSameETag(etagHash, HashETag(version.ETag)) })
+	if len(candidates) == 0 {
+		candidates = slices.DeleteFunc(slices.Clone(versions), func(version objectstore.ObjectInfo) bool { return isAfter(importedTime, version.LastModified) })
 	}
-	volume, volumeErr := store.Get(ctx, volumeKey, objectstore.GetOptions{})
-	locations, sampleErr := b.sampleLocations(namespace.RootID, nil)
-	if err := errors.Join(volumeErr, sampleErr); err != nil {
-		return err
+	if len(candidates) == 0 {
+		return objectstore.ObjectInfo{}, false
 	}
-	missingCount := 0
-	for _, location := range locations {
-		source := store
-		if location.IsAdopted {
-			source = b.Store
-		}
-		if _, err := source.Get(ctx, location.Key, objectstore.GetOptions{VersionID: location.VersionId, Length: 1}); errors.Is(err, objectstore.ErrNotFound) {
-			missingCount++
-		} else if err != nil && !errors.Is(err, objectstore.ErrArchived) {
-			return err
-		}
+	selected := candidates[len(candidates)-1]
+	if index := slices.IndexFunc(candidates, func(version objectstore.ObjectInfo) bool { return !isAfter(version.LastModified, o.CompletionTime) }); index >= 0 {
+		selected = candidates[index]
 	}
-	original := &record.Location{Key: volumeKey}
-	if 2*missingCount <= len(locations) {
-		original.VersionId = volume.VersionID
-		original.EtagHash = HashETag(volume.ETag)
-	}
-	if _, err := store.Put(ctx, originKey, record.Encode(original), objectstore.Condition{IfAbsent: true}); !errors.Is(err, objectstore.ErrPreconditionFailed) {
-		return err
-	}
-	return nil
-}
-
-// sampleLocations appends those of files beneath directoryID, until there are sampleCount.
-func (b *Bucket) sampleLocations(directoryID uint64, locations []*record.Location) ([]*record.Location, error) {
-	const maxChildCount = 1024
-	children, err := b.Index.ListChildren(directoryID, "", maxChildCount)
-	for _, child := range children {
-		if err != nil || len(locations) == sampleCount {
-			break
-		}
-		if child.Directory != nil {
-			locations, err = b.sampleLocations(child.Directory.Id, locations)
-		} else if content := namespace.LocateVersion(child.Entry).GetContent(); content.GetSize() > 0 {
-			locations = append(locations, content.Location)
-		}
-	}
-	return locations, err
+	return selected, !o.HasOtherBytes(etagHash, HashETag(selected.ETag))
 }

@@ -132,10 +132,17 @@ func (b *bucket) addCopiedContents(ctx context.Context, put EntryPut) (EntryPut,
 	payload = slices.Clip(payload)
 	for _, content := range put.CopiedContents {
 		location := content.GetLocation()
-		_, source, sourcePayload, err := b.readEntryObject(ctx, location.GetKey(), location.GetVersionId())
-		if err == nil {
-			payload, err = copyManifest(header, payload, source, sourcePayload, content.Hash)
-		}
+		err := objectstore.ReadWithFallback(ctx, b.runtime, b.store, location.GetKey(), location.GetVersionId(), isMissingOrCorrupt, func(versionID string) error {
+			_, source, sourcePayload, err := b.readEntryObject(ctx, location.GetKey(), versionID)
+			if err != nil {
+				return err
+			}
+			extended, err := copyManifest(header, payload, source, sourcePayload, content.Hash)
+			if err == nil {
+				payload = extended
+			}
+			return err
+		})
 		if ctx.Err() != nil {
 			return put, ctx.Err()
 		}
@@ -151,7 +158,7 @@ func (b *bucket) addCopiedContents(ctx context.Context, put EntryPut) (EntryPut,
 func copyManifest(header *record.EntryHeader, payload []byte, source *record.EntryHeader, sourcePayload, hash []byte) ([]byte, error) {
 	index := slices.IndexFunc(source.Manifests, func(manifest *record.Manifest) bool { return bytes.Equal(manifest.Hash, hash) })
 	if index < 0 {
-		return nil, fmt.Errorf("no manifest has hash %x", hash)
+		return nil, fmt.Errorf("no manifest has hash %x: %w", hash, objectstore.ErrNotFound)
 	}
 	for _, chunk := range source.Manifests[index].Chunks {
 		if len(chunk.PackId) > 0 {

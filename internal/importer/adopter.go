@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -223,21 +222,21 @@ func (a *adopter) findImported(key namespace.Key, objectKey string) (*record.Imp
 
 // isCopiedVersion reports whether object, whose key was imported before, is only the copy of what was
 // imported. Taking it for a new write would undo every later edit and delete of the file.
-func (a *adopter) isCopiedVersion(ctx context.Context, object listedObject, imported *record.ImportedObject, entry *record.Entry) (bool, error) {
+func (a *adopter) isCopiedVersion(ctx context.Context, object listedObject, imported *record.ImportedObject, entry *record.Entry) (_ bool, err error) {
 	if !a.origin.IsCopy || imported == nil || imported.VersionId == object.VersionID {
 		return false, nil
 	}
-	etagHash := bucketcopy.HashETag(object.ETag)
-	if object.hasOlderVersion && bucketcopy.IsSameETag(imported.EtagHash, etagHash) { // A repeated backup has several versions.
-		versions, err := objectstore.ListKeyVersions(ctx, platform.System{}, a.config.Bucket, object.Key)
-		mayHaveOtherCopy := slices.ContainsFunc(versions, func(version objectstore.Version) bool {
-			return version.VersionID != object.VersionID && !a.origin.HasOtherBytes(etagHash, bucketcopy.HashETag(version.ETag))
-		})
-		return !mayHaveOtherCopy, err
+	if content := entry.GetVersion().GetContent(); content.GetLocation().GetKey() == object.Key && content.Size != object.Size {
+		return false, nil
 	}
-	content := entry.GetVersion().GetContent()
-	hasOtherSize := content.GetLocation().GetKey() == object.Key && content.Size != object.Size
-	return !object.hasOlderVersion && !hasOtherSize && !a.origin.HasOtherBytes(imported.EtagHash, etagHash), nil
+	versions := []objectstore.ObjectInfo{object.ObjectInfo}
+	if object.hasOlderVersion {
+		if versions, err = objectstore.ListKeyVersions(ctx, platform.System{}, a.config.Bucket, object.Key); err != nil {
+			return false, err
+		}
+	}
+	copied, isFound := a.origin.SelectCopiedVersion(versions, imported.EtagHash, time.Unix(0, imported.LastModified))
+	return isFound && copied.VersionID == object.VersionID, nil
 }
 
 func (a *adopter) adoptObject(ctx context.Context, parent targetDirectory, name string, object listedObject) (err error) {

@@ -318,3 +318,30 @@ func TestImportInACopyFindsOnlyTheKeysThatWereOverwritten(t *testing.T) {
 		require.Equal(t, "later", string(object.Body))
 	})
 }
+
+// replaceByCopy gives the current version of each key a new ID, and deletes the others.
+func (v volume) replaceByCopy() {
+	time.Sleep(time.Minute)
+	page, err := v.bucket.ListVersions(v.t.Context(), objectstore.ListOptions{})
+	require.NoError(v.t, err)
+	for _, listed := range page.Objects {
+		if listed.IsLatest {
+			object, err := v.bucket.Get(v.t.Context(), listed.Key, objectstore.GetOptions{})
+			require.NoError(v.t, err)
+			v.putObject(listed.Key, string(object.Body))
+		}
+		require.NoError(v.t, v.bucket.Delete(v.t.Context(), listed.Key, listed.VersionID))
+	}
+}
+
+func TestImportInACopyMakesAConflictCopyOfAnEarlierEdit(t *testing.T) {
+	runWithVolume(t, func(_ *testing.T, v volume) {
+		v.putObject("survey", "first")
+		v.runImport(v.newConfig())
+		v.saveFile("survey", "edit")
+		v.replaceByCopy()
+		v.putObject("survey", "second")
+		v.runImport(v.newConfig())
+		v.requireTree(map[string]string{"survey": "second", "survey (conflict oslo)": "edit"})
+	})
+}

@@ -3,12 +3,13 @@ package objectstore
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"sitefs/internal/platform"
 )
 
 // ListKeyVersions returns the versions of key other than delete markers, newest first, or ErrNotFound.
-func ListKeyVersions(ctx context.Context, runtime platform.Runtime, store Store, key string) (versions []Version, err error) {
+func ListKeyVersions(ctx context.Context, runtime platform.Runtime, store Store, key string) (versions []ObjectInfo, err error) {
 	for options, hasMore := (ListOptions{Prefix: key}), true; hasMore; {
 		var page Page
 		err := Retry(ctx, runtime, func(ctx context.Context) (err error) {
@@ -24,7 +25,7 @@ func ListKeyVersions(ctx context.Context, runtime platform.Runtime, store Store,
 			if object.Key != key {
 				hasMore = false
 			} else if !object.IsDeleteMarker {
-				versions = append(versions, object.Version)
+				versions = append(versions, object)
 			}
 		}
 	}
@@ -44,9 +45,8 @@ func FindOldestVersionID(ctx context.Context, runtime platform.Runtime, store St
 }
 
 // ReadWithFallback calls read with versionID and, while isMiss holds for the error, with the other
-// versions of key that can have the same content: the current one, which a fence or a repair wrote, and
-// the oldest one, which a copy of the bucket wrote. read must verify the content. If all miss, the
-// result is the first error.
+// versions of key: first the current one, which a fence or a repair wrote, then from the oldest on, since a
+// repeated copy of the bucket writes several. read must verify the content. If all miss, the result is the first error.
 func ReadWithFallback(ctx context.Context, runtime platform.Runtime, store Store, key, versionID string, isMiss func(error) bool, read func(versionID string) error) error {
 	firstErr := read(versionID)
 	if !isMiss(firstErr) || versionID == "" {
@@ -55,15 +55,17 @@ func ReadWithFallback(ctx context.Context, runtime platform.Runtime, store Store
 	if err := read(""); !isMiss(err) {
 		return err
 	}
-	oldestID, err := FindOldestVersionID(ctx, runtime, store, key)
-	if oldestID == versionID {
-		return firstErr
+	versions, err := ListKeyVersions(ctx, runtime, store, key)
+	if err != nil && !isMiss(err) {
+		return err
 	}
-	if err == nil {
-		err = read(oldestID)
+	for _, version := range slices.Backward(versions) {
+		if version.VersionID == versionID {
+			continue
+		}
+		if err := read(version.VersionID); !isMiss(err) {
+			return err
+		}
 	}
-	if isMiss(err) {
-		return firstErr
-	}
-	return err
+	return firstErr
 }

@@ -1,0 +1,7 @@
+# bucket-5: a directory made during a backup was restored without its ACL
+
+- **Found by:** a model tester of the bucket tools.
+- **Symptom:** Its files appeared in `/recovered <ID>`, open to every user.
+- **Cause:** The backup had entries that were newer than its feed.
+- **Fix:** The backup in `docs/backup.md` reads the bucket at one instant (`version_at`). See [bucket-1](bucket-1.md).
+- **Tests:** `restore_new_directory.py`.
