@@ -76,7 +76,7 @@ func NewServer(config Config) (*Server, error) {
 		authenticator: authenticator,
 		files: files.NewServer(files.Config{
 			FileSystem: config.FileSystem, Logger: config.Logger, StateDisk: config.StateDisk, BootSalt: config.BootSalt,
-			MaxOpensPerSession: config.MaxOpensPerSession, BreakTimeout: config.BreakTimeout,
+			MaxOpensPerSession: config.MaxOpensPerSession, BreakTimeout: config.BreakTimeout, MayLackPeerState: config.MayLackPeerState,
 		}),
 		bulkPermits:     semaphore.NewWeighted(bulkCapacity),
 		payload:         payloadBudget{limitBytes: config.MaxPayloadBytes, largeBuffers: semaphore.NewWeighted(config.MaxPayloadBytes)},
@@ -91,6 +91,11 @@ func NewServer(config Config) (*Server, error) {
 	server.exchanges.New = func() any { return new(exchange) }
 	server.isTracing.Store(config.TraceRequests)
 	return server, nil
+}
+
+// MergeUnflushedWrites is files.Server.MergeUnflushedWrites. It fails after Close.
+func (s *Server) MergeUnflushedWrites(content []byte) error {
+	return s.files.MergeUnflushedWrites(content)
 }
 
 // Serve accepts connections until Close, and then returns nil. It closes listener.

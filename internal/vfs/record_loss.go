@@ -28,8 +28,13 @@ func (v *Volume) RecordBaseLoss(ctx context.Context, lastUseTime int64) error {
 	return v.sync(ctx)
 }
 
-// getBaseLoss returns nil unless records were lost that would not have expired yet.
+// getBaseLoss returns nil unless records were lost that would not have expired yet. The records of a pair's
+// other member, which may still be serving, count as lost until they are merged.
 func (v *Volume) getBaseLoss(view *replica.View) (*record.BaseLoss, error) {
+	if v.config.MayLackPeerState != nil && v.config.MayLackPeerState() {
+		now := v.now().UnixNano()
+		return &record.BaseLoss{Time: now, LastUseTime: now}, nil
+	}
 	loss, err := getRecord[record.BaseLoss](view, makeLocalKey(lossTable, 0))
 	if loss == nil || v.isExpired(loss.Time) {
 		return nil, err

@@ -37,6 +37,9 @@ type Config struct {
 	IsStoreReachable func() bool
 	// IsIndexRebuilding reports whether the index may be older than what clients have seen. It must not block.
 	IsIndexRebuilding func() bool
+	// MayLackPeerState, if not nil, reports whether the other member of a pair may have load records that
+	// have not been merged. It must not block.
+	MayLackPeerState func() bool
 	// MarkUsed and MarkSaved receive the entry key of each file that a client opens and saves. They must not block.
 	MarkUsed, MarkSaved func(objectKey string)
 	// AnnouncePack, if set, is a cache.PackObserver for the packs of files that are still being written.

@@ -25,6 +25,9 @@ type Config struct {
 	StateDisk platform.Disk
 	// BootSalt must change whenever StateDisk loses unsynced writes without a reboot.
 	BootSalt string
+	// MayLackPeerState, if not nil, reports whether the other member of a pair may have records of unflushed
+	// writes that have not been passed to MergeUnflushedWrites. It must not block.
+	MayLackPeerState func() bool
 	// MaxOpensPerSession limits the handles of one session.
 	MaxOpensPerSession int
 	// BreakTimeout limits the wait for the acknowledgement of a lease or oplock break.

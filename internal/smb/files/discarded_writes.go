@@ -115,6 +115,8 @@ func (c *creation) refuseReopen(o *open) bool {
 	writer := computeWriterKey(c.client, c.getLeasePath())
 	if c.disposition == dispositionOpen && c.oplockLevel == oplockNone {
 		table.assumeDiscarded(c.client, &writeRecord{openID: c.server.lastOpenID.Add(1), writer: writer, isUncached: true})
+	} else {
+		table.recordNewOpen(c.client, writer)
 	}
 	if c.action == createActionOpened && !c.leaseKey.isSet && table.hasUncachedRecord(writer) {
 		o.handle = &reopenedHandle{Handle: o.handle, table: table, writer: writer}

@@ -100,14 +100,25 @@ func (t *writeTable) scheduleSync() {
 	}
 }
 
-// assumeDiscarded adds record, which describes a reopen, as discarded if a power loss may have taken the real one.
+// assumeDiscarded adds record, which describes a reopen, as discarded if a power loss may have taken the real one,
+// or the peer may have it.
 func (t *writeTable) assumeDiscarded(client vfs.Client, record *writeRecord) {
-	clientKey := computeWriterKey(client, "")
 	t.mu.Lock()
+	mayBeLost, mayBeAtPeer := t.recordSuspectedReopen(client, record.writer), t.peerWriters.recordOpen(client, record.writer)
+	isRecorded := len(t.byWriter[record.writer]) > 0 || t.byOpenID[record.openID] != nil
+	t.mu.Unlock()
+	if (mayBeLost || mayBeAtPeer) && !isRecorded {
+		t.add(record)
+		t.markDiscarded(record)
+	}
+}
+
+// recordSuspectedReopen reports whether client is suspected, and reopens the path of writer for the first time. It requires mu.
+func (t *writeTable) recordSuspectedReopen(client vfs.Client, writer writerKey) bool {
+	clientKey := computeWriterKey(client, "")
 	suspect := t.suspects[clientKey]
-	if suspect == nil || suspect.isReopened[record.writer] {
-		t.mu.Unlock()
-		return
+	if suspect == nil || suspect.isReopened[writer] {
+		return false
 	}
 	if suspect.isReopened == nil {
 		suspect.isReopened = map[writerKey]bool{}
@@ -120,11 +131,6 @@ func (t *writeTable) assumeDiscarded(client vfs.Client, record *writeRecord) {
 			}
 		})
 	}
-	suspect.isReopened[record.writer] = true
-	isRecorded := len(t.byWriter[record.writer]) > 0 || t.byOpenID[record.openID] != nil
-	t.mu.Unlock()
-	if !isRecorded {
-		t.add(record)
-		t.markDiscarded(record)
-	}
+	suspect.isReopened[writer] = true
+	return true
 }

@@ -98,6 +98,7 @@ type writeTable struct {
 	discarded       []*writeRecord
 	markers         map[vfs.Client]*clientMarker
 	suspects        map[writerKey]*suspectedClient
+	peerWriters     peerWriters
 	isSyncScheduled atomic.Bool
 }
 
@@ -260,7 +261,7 @@ func (t *writeTable) hasDiscardedWrites() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.removeExpired()
-	return len(t.byWriter) > 0 || len(t.suspects) > 0
+	return len(t.byWriter) > 0 || len(t.suspects) > 0 || t.peerWriters.areUnknown()
 }
 
 // refuseReconnect reports whether openID has a record, or another ended open of the same client cache has one.
