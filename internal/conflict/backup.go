@@ -76,3 +76,10 @@ func IsRedundantBackup(backup, successor *record.Version) bool {
 	}
 	return backup.WasStoredWhenRenamed || successor.Site == backup.Site || successor.SaveTime > backup.SaveTime
 }
+
+// FollowsBackup reports whether version, at the GetRenameSource of backup, ends the save that made backup or keeps its
+// edit from racing saves. Another site's save does neither.
+func FollowsBackup(backup, version *record.Version) bool {
+	isLaterAtSite := version.GetSite() == backup.Site && version.GetSaveTime() >= backup.SaveTime
+	return isLaterAtSite && (hasBackupName(backup) || namespace.IsLive(version) && !namespace.HaveSameContent(backup, version))
+}

@@ -81,6 +81,10 @@ func (c *Client) commitEmbeddedPuts(ctx context.Context, outcome *record.Entry) 
 		}
 		puts = append(puts, put)
 	}
+	// This follows the reads of the entries. Once the group has applied, an empty entry is a later delete.
+	if c.config.Index.GetDeferredOutcome(namespace.GetEntryKey(outcome)).GetGeneration() != outcome.Generation {
+		return nil
+	}
 	_, err = c.commitChain(ctx, puts, maxDelegations) // A stalled sequencer would use up the resolver's whole timeout.
 	return err
 }

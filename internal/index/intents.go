@@ -58,8 +58,21 @@ func (s *slotState) applyIntents(changed intentRows) {
 // The caller must not modify it.
 func (x *Index) GetDeferredOutcome(key namespace.Key) *record.Entry {
 	x.mu.RLock()
-	defer x.mu.RUnlock()
-	return x.published.Load().deferredOutcomes[key]
+	outcome := x.published.Load().deferredOutcomes[key]
+	x.mu.RUnlock()
+	return x.dropInstalledOutcome(outcome)
+}
+
+// dropInstalledOutcome returns outcome, or nil if it has been released. An intent that is based on the generation of
+// its deferred outcome stays open then, and its row still holds that outcome.
+func (x *Index) dropInstalledOutcome(outcome *record.Entry) *record.Entry {
+	if outcome == nil {
+		return nil
+	}
+	if entry, err := x.GetEntry(namespace.GetEntryKey(outcome)); err == nil && entry.GetGeneration() >= outcome.Generation {
+		return nil
+	}
+	return outcome
 }
 
 // ListOpenIntents returns the intents whose outcome has not arrived or is deferred.
@@ -75,6 +88,7 @@ func (x *Index) ListOpenIntents() (intents []*record.Intent, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("decode intent %q: %w", key, err)
 		}
+		intent.DeferredOutcome = x.dropInstalledOutcome(intent.DeferredOutcome)
 		intents = append(intents, intent)
 	}
 	return intents, nil

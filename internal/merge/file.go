@@ -19,6 +19,8 @@ type State struct {
 	IsDeleted bool
 	// IsBackedUp is set for a deleted file that was renamed to a backup name by a save that may never finish.
 	IsBackedUp bool
+	// IsRepeat is set if the data is that of an earlier save.
+	IsRepeat bool
 	// DocumentID is equal in two states of the same file. See GetDocumentID.
 	DocumentID uint64
 	// DataID identifies the write of the data. It is 0 if there is none, or if it is unknown.
@@ -33,6 +35,11 @@ type State struct {
 func (s State) editsData(base State) bool {
 	hasBaseData := s.DataID != 0 && s.DataID == base.DataID
 	return !hasBaseData && !slices.Contains(s.UneditedDataIDs, base.DataID)
+}
+
+// repeats reports whether s is a save of base as it was, which keeps the name against a rename to a deleted backup.
+func (s State) repeats(base State) bool {
+	return !s.IsDeleted && s.IsRepeat && s.DataID == base.DataID && maps.EqualFunc(s.Streams, base.Streams, isSameStream)
 }
 
 // Race is a local and a remote change of one name.
@@ -91,7 +98,9 @@ func mergeContent(race Race) Result {
 	case local.IsDeleted && hasRemoteEdit:
 		// That holds even if the edit has been deleted too, because local clients may have read it.
 		return Result{Outcome: KeepRemote}
-	case local.IsDeleted:
+	case local.IsBackedUp && remote.repeats(race.Base):
+		return Result{Outcome: KeepRemote}
+	case local.IsDeleted, remote.IsBackedUp && !hasRemoteEdit && local.repeats(race.Base):
 		return Result{Outcome: KeepLocal}
 	case remote.IsDeleted && !hasLocalEdit:
 		return Result{Outcome: KeepRemote}

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"path"
+	"slices"
 	"strings"
 
 	"sitefs/internal/record"
@@ -26,5 +27,5 @@ func IsBackupName(name, original string) bool {
 		return true
 	}
 	number, isRevit := strings.CutSuffix(rest, extension) // Revit inserts a number such as ".0001".
-	return isRevit && len(number) == 5 && number[0] == '.' && isDecimal(number[1:])
+	return isRevit && slices.Contains([]string{".rvt", ".rfa", ".rte", ".rft"}, extension) && len(number) == 5 && number[0] == '.' && isDecimal(number[1:])
 }

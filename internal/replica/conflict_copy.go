@@ -268,6 +268,17 @@ func (r *Reconciliation) keepMetadataChange(change *record.Change) {
 	}
 }
 
+// ListPendingCopies returns the unstored conflict copies of this site's saves of key.
+func (v *View) ListPendingCopies(key namespace.Key) (copies []*record.Version, err error) {
+	names, err := v.listConflictNames(key.DirectoryID, &record.Version{ConflictOf: key.Name, Site: v.replica.config.Site}, scannedCopyCount)
+	for _, name := range names {
+		if name.IsPending && name.Version.ConflictOf != "" {
+			copies = append(copies, name.Version)
+		}
+	}
+	return copies, err
+}
+
 // CompetingCopies describes the other conflict names of a pending conflict copy. Sites that each claim
 // the first name not known to hold another save agree on one copy.
 type CompetingCopies struct {

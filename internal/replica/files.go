@@ -60,7 +60,11 @@ func (t *Transaction) DeleteFile(key namespace.Key, actor *record.Author) error 
 	if err != nil {
 		return err
 	}
-	_, err = t.stageFile(newTombstone(key, node.Version, actor), nil)
+	holderIDs, err := t.secureRenameSource(key, node)
+	if err != nil {
+		return err
+	}
+	_, err = t.stageFile(newTombstone(key, node.Version, actor), nil, holderIDs...)
 	return err
 }
 

@@ -50,7 +50,7 @@ func describeState(version *record.Version) merge.State {
 	state := merge.State{
 		IsDeleted: !namespace.IsLive(version), IsBackedUp: namespace.IsBackupTombstone(version) && live != nil,
 		DocumentID: merge.GetDocumentID(live.GetMetadata()), DataID: namespace.GetDataID(live), UneditedDataIDs: live.GetUneditedDataIds(),
-		Streams: map[string]*record.Stream{},
+		IsRepeat: live.GetDataId() != 0, Streams: map[string]*record.Stream{},
 	}
 	for _, stream := range live.GetStreams() {
 		state.Streams[namespace.FoldName(stream.Name)] = stream

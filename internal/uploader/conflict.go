@@ -82,6 +82,10 @@ func (u *upload) planRace(r *replica.Reconciliation, queue []*record.Change, isR
 	race.HasEqualContent = isReady && namespace.HaveSameContent(local, head)
 	race.Local.UneditedDataIDs = replica.ListUneditedDataIDs(last, local.Content.GetHash())
 	result := merge.Content(race)
+	// If this save was the head before, repeating it would hide the later versions from the saves that are based on it.
+	if race.HasEqualContent && r.WasReplayed(queue[0].Id) && u.isHistoryIncomplete {
+		result = merge.Result{Outcome: merge.KeepRemote}
+	}
 	if result.Outcome == merge.KeepLocal {
 		next, err = u.planStreamTransfer(r, race.Base, head, local)
 	}
@@ -175,9 +179,22 @@ func classifyBackup(r *replica.Reconciliation, directoryID uint64, loser, winner
 	if !isBackup || !conflict.IsRedundantBackup(loser, successor.Version) {
 		return isBackup, false, err
 	}
+	if loser.WasStoredWhenRenamed || isLocal && loser.RenamedFrom != "" { // Its tombstone makes racing saves keep its edit.
+		return true, true, nil
+	}
 	entry, err := r.GetEntry(source)
-	isSaveStored := entry.GetVersion().GetSite() == loser.Site && entry.Version.SaveTime >= loser.SaveTime
-	return true, loser.WasStoredWhenRenamed || isLocal || isSaveStored, err
+	if err != nil {
+		return true, false, err
+	}
+	candidates := []*record.Version{entry.GetVersion()}
+	if isLocal {
+		copies, err := r.ListPendingCopies(source)
+		if err != nil {
+			return true, false, err
+		}
+		candidates = append(copies, successor.Version)
+	}
+	return true, slices.ContainsFunc(candidates, func(candidate *record.Version) bool { return conflict.FollowsBackup(loser, candidate) }), nil
 }
 
 // planCopyName reports whether queue may be stored at its name. A conflict copy may not if its save
