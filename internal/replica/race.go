@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -165,5 +164,5 @@ func ListUneditedDataIDs(file *record.FileChange, hash []byte) []uint64 {
 	if len(hash) == 0 || !slices.Equal(hash, file.OpenedHash) {
 		return nil
 	}
-	return slices.Compact([]uint64{file.OpenedDataId, cmp.Or(file.BaseDataId, file.BaseSaveId)})
+	return []uint64{file.OpenedDataId} // If its base is another version, it undoes that, which is an edit.
 }

@@ -126,7 +126,12 @@ func (u *upload) planConflict(r *replica.Reconciliation, queue []*record.Change,
 	mayBeOutdated := r.WasReplayed(queue[0].Id) && (hasSameAuthor || u.isHistoryIncomplete)
 	mayWin := !mayBeOutdated && !first.IsConflictCopy && first.RebaseCount < maxRebaseCount
 	winningSide, winner, loser := merge.Remote, head, local
-	if head.IsTombstone || mayWin && race.IsLocalLater {
+	isLocalPreferred := race.IsLocalLater
+	// An undo may be a viewer's that restores its header, so the other edit keeps the name.
+	if isRemoteUndo := len(race.Remote.UneditedDataIDs) > 0; isRemoteUndo != (len(race.Local.UneditedDataIDs) > 0) {
+		isLocalPreferred = isRemoteUndo
+	}
+	if head.IsTombstone || mayWin && isLocalPreferred {
 		winningSide, winner, loser = merge.Local, local, head
 	}
 	needsCopy := !namespace.IsEphemeral(local.Name)
