@@ -6,7 +6,10 @@ import (
 	"errors"
 	"slices"
 
+	"sitefs/internal/conflict"
+	"sitefs/internal/namespace"
 	"sitefs/internal/record"
+	"sitefs/internal/replica"
 )
 
 // This file turns unflushed writes into a draft or a version, or discards them. Except for Flush, its
@@ -104,7 +107,29 @@ func (h *fileHandle) commitWrites(ctx context.Context, working *workingCopy, isS
 	if isPublished {
 		return author.saveDraft(ctx, working, draft, writers)
 	}
+	if v.repeatsOutdatedData(ctx, working, draft) {
+		draft.IsDataModified, draft.Version.Author = false, namespace.GetAuthor(draft.Base)
+	}
 	return author.recordDraft(working, draft, writers, exclusions)
+}
+
+// repeatsOutdatedData reports whether the writes of draft have left the data of a base that is no longer shown.
+func (v *Volume) repeatsOutdatedData(ctx context.Context, working *workingCopy, draft *record.Draft) bool {
+	if draft.IsNew || !draft.IsDataModified || namespace.DataSize(draft.Version) != namespace.DataSize(draft.Base) {
+		return false
+	}
+	isOutdated := false
+	_ = v.readNode(working.node, func(view *replica.View) error { // After an error the draft counts as an edit.
+		shown, err := working.node.lookup(view)
+		isOutdated = err == nil && namespace.IsLive(shown.Version) && !v.haveSameData(draft.Base, shown.Version)
+		return err
+	})
+	if !isOutdated {
+		return false
+	}
+	ctx, cancel := v.config.Runtime.WithTimeout(ctx, comparisonTimeout)
+	defer cancel()
+	return v.restoresData(working, draft) || v.findOrigin(ctx, &comparison{saved: getData(draft.Version), newer: getData(draft.Base)}) == conflict.OriginNewer
 }
 
 // publishReplacedDraft runs before the handle's writes join the draft. Another client's draft needs its

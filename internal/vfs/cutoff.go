@@ -152,7 +152,7 @@ func (t *transaction) findRecoveryName(directoryID uint64, originalName string) 
 	for number := 2; ; number++ {
 		name := namespace.InsertSuffix(originalName, suffix)
 		key := namespace.NewKey(directoryID, name)
-		if shown, err := t.Lookup(key); err != nil || !shown.IsLive() && !t.volume.findFile(key).hasDirtyCopy() {
+		if shown, err := t.Lookup(key); err != nil || !shown.IsLive() && !t.volume.findFile(key).reservesName() {
 			return name, err
 		}
 		suffix = " (recovered " + strconv.Itoa(number) + ")"

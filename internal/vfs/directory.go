@@ -146,7 +146,7 @@ func (h *directoryHandle) Rename(ctx context.Context, newPath string, _ bool) er
 			return nil
 		}
 		isOwnName := target.shown.Directory.GetId() == directory.Id // Another spelling, or an alias.
-		if !isOwnName && (target.shown.IsLive() || v.findFile(target.key).hasDirtyCopy()) {
+		if !isOwnName && (target.shown.IsLive() || v.findFile(target.key).reservesName()) {
 			return ErrExists
 		}
 		t.removeAlias(target.key)
@@ -167,7 +167,7 @@ func (h *directoryHandle) Remove(ctx context.Context) error {
 		if directory.Id == namespace.RootID {
 			return fmt.Errorf("remove the root: %w", ErrReadOnly)
 		}
-		children, err := h.volume.listChildren(t.View, directory.Id, "", 1)
+		children, err := h.volume.listChildren(t.View, h.client, directory.Id, "", 1)
 		if err != nil {
 			return err
 		}
@@ -187,7 +187,7 @@ func (h *directoryHandle) List(afterName string, limit int) (children []Info, er
 		if err := view.LockDirectory(id); err != nil {
 			return err
 		}
-		children, err = h.volume.listChildren(view, id, afterName, limit)
+		children, err = h.volume.listChildren(view, h.client, id, afterName, limit)
 		for index := 0; index < len(children) && err == nil; index++ {
 			err = h.volume.addDerivedInfo(view, id, &children[index])
 		}
@@ -197,25 +197,28 @@ func (h *directoryHandle) List(afterName string, limit int) (children []Info, er
 }
 
 // listChildren merges the view's children with the files that have unsaved changes.
-func (v *Volume) listChildren(view *replica.View, directoryID uint64, afterName string, limit int) ([]Info, error) {
+func (v *Volume) listChildren(view *replica.View, client Client, directoryID uint64, afterName string, limit int) ([]Info, error) {
 	shownNodes, err := view.List(directoryID, afterName, limit)
 	if err != nil {
 		return nil, err
 	}
 	children := make([]Info, len(shownNodes))
 	for index, shown := range shownNodes {
-		children[index], _ = describeName(shown, nil)
+		children[index], _ = describeShown(shown)
 	}
 	for _, file := range v.listOpenChildren(directoryID) {
-		if file.key.Name <= afterName || !file.hasDirtyCopy() {
+		if file.key.Name <= afterName || len(file.listDirtyCopies()) == 0 {
 			continue
 		}
 		shown, err := view.Lookup(file.key)
 		if err != nil {
 			return nil, err
 		}
+		if v.findShownFile(file.key, shown.Version) != file {
+			continue
+		}
 		index, isListed := slices.BinarySearchFunc(children, file.key.Name, compareFoldedName)
-		if info, exists := describeName(shown, file); isListed && exists {
+		if info, exists := v.describeName(client, shown, file); isListed && exists {
 			children[index] = info
 		} else if exists {
 			children = slices.Insert(children, index, info)

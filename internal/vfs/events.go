@@ -95,6 +95,7 @@ func (v *Volume) applyRemoteEvents(events []replica.Event) {
 		case replica.EventMerge:
 			v.applyMergeEvent(event.OldDirectory, event.Directory)
 		case replica.EventRescan:
+			v.announceOpenFiles(v.listOpenFiles)
 			v.publishEvent(func(*replica.View) Event { return Event{Kind: EventRescan} })
 		}
 		if err != nil {
@@ -121,7 +122,8 @@ func (v *Volume) applyFileEvent(change replica.Event, isBulk bool) error {
 	}
 	v.config.Replica.PreloadAncestors(key.DirectoryID)
 	v.publishEvent(func(view *replica.View) Event {
-		event := Event{Kind: EventMetadataChanged, Node: v.findFile(key).getID()}
+		event := v.describeOpenFiles(view, key)
+		event.Kind = EventMetadataChanged
 		name := after.GetName()
 		switch {
 		case !namespace.IsLive(after):
@@ -137,6 +139,37 @@ func (v *Volume) applyFileEvent(change replica.Event, isBulk bool) error {
 		return event
 	})
 	return err
+}
+
+// describeOpenFiles returns an event with the effect of a remote change on the nodes of key, and records
+// that they have seen it. It uses the view, since a node may have been opened after the change.
+func (v *Volume) describeOpenFiles(view *replica.View, key namespace.Key) (event Event) {
+	for _, file := range v.listFiles(key) {
+		if shown, _ := file.lookup(view); namespace.IsLive(shown.Version) && event.Node == 0 {
+			event.Node, event.HasNewData = file.id, !v.haveSameData(file.setKnownVersion(shown.Version), shown.Version)
+		} else {
+			event.DisplacedNodes = append(event.DisplacedNodes, file.id)
+		}
+	}
+	return event
+}
+
+// announceOpenFiles queues an event for each listed file whose version has changed without one.
+func (v *Volume) announceOpenFiles(listFiles func() []*node) {
+	_ = v.read(func(view *replica.View) error {
+		for _, file := range listFiles() {
+			shown, _ := view.Lookup(file.key)
+			file.mu.Lock()
+			isChanged := shown.Version.GetSaveId() != file.knownVersion.GetSaveId()
+			file.mu.Unlock()
+			if isChanged {
+				event := v.describeOpenFiles(view, file.key)
+				event.Kind, event.Path = EventModified, view.GetChildPath(file.key.DirectoryID, file.name)
+				v.events.add([]queuedEvent{{Event: event}})
+			}
+		}
+		return nil
+	})
 }
 
 func (v *Volume) isFileOpen(key namespace.Key) (isOpen bool) {
@@ -186,5 +219,6 @@ func (v *Volume) applyMergeEvent(merged, target *record.Directory) {
 	})
 	v.updateRecords(func(t *transaction) error { return t.moveDirectoryRecords(merged.Id, target.Id) })
 	// The directory suddenly holds the other site's files.
-	v.publishEvent(func(*replica.View) Event { return Event{Kind: EventRescan} })
+	v.announceOpenFiles(func() []*node { return v.listOpenChildren(target.Id) })
+	v.publishEvent(func(*replica.View) Event { return Event{Kind: EventRescan, AreOpenFilesItemized: true} })
 }

@@ -57,10 +57,13 @@ type fileHandle struct {
 	partialRead  partialReadState
 }
 
-// newFileHandle opens the node at target. The caller has locked its directory.
-func (v *Volume) newFileHandle(client Client, target location, stream string, opened *record.Version) *fileHandle {
-	name := cmp.Or(opened.GetName(), target.name)
-	h := &fileHandle{volume: v, node: v.acquireFile(target.key, name), client: client, openedKey: target.key, spelling: target.spelling, openTime: v.now(), stream: stream, previousStream: stream, opened: opened}
+// newFileHandle opens file at target, or a new node if file is nil. The caller has locked the directory.
+func (v *Volume) newFileHandle(client Client, target location, stream string, file *node, opened *record.Version) *fileHandle {
+	file = v.acquireFile(file, target.key, cmp.Or(opened.GetName(), target.name), opened)
+	h := &fileHandle{volume: v, node: file, client: client, openedKey: target.key, spelling: target.spelling, openTime: v.now(), stream: stream, previousStream: stream}
+	if file.ownsVersion(opened) {
+		h.opened = opened
+	}
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
 	h.node.handles = append(h.node.handles, h)
@@ -113,13 +116,13 @@ func (h *fileHandle) describe() (info Info, hasStream bool, err error) {
 		}
 		h.node.mu.Lock()
 		defer h.node.mu.Unlock()
-		switch dirty := h.node.getDirtyCopy(); {
+		switch unsaved, hasUnsaved := h.volume.describeUnsaved(h.node, h.client, h.stream, shown.Version); {
 		case h.working != nil:
 			info = h.working.describe(shown.Version)
 		case h.pinned != nil:
 			info = describePinned(h.pinned.version, shown.Version)
-		case dirty != nil:
-			info = dirty.describe(shown.Version)
+		case hasUnsaved:
+			info = unsaved
 		case namespace.IsLive(shown.Version):
 			info = describeVersion(shown.Version)
 		case h.opened != nil:

@@ -56,7 +56,7 @@ func (v *Volume) openHistory(ctx context.Context, path string, options OpenOptio
 
 // DescribeNode describes a live file or directory.
 func DescribeNode(node replica.Node) Info {
-	info, _ := describeName(node, nil)
+	info, _ := describeShown(node)
 	return info
 }
 

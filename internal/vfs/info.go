@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
@@ -26,7 +25,7 @@ func (v *Volume) Stat(client Client, path string) (info Info, err error) {
 			return err
 		}
 		var exists bool
-		if info, exists = describeName(target.shown, v.findFile(target.key)); !exists {
+		if info, exists = v.describeName(client, target.shown, v.findShownFile(target.key, target.shown.Version)); !exists {
 			return ErrNotFound
 		}
 		return v.addDerivedInfo(view, target.key.DirectoryID, &info)
@@ -43,22 +42,49 @@ func (v *Volume) addDerivedInfo(view *replica.View, parentID uint64, info *Info)
 	return addDirectoryTimes(view, info)
 }
 
-// describeName describes what a name shows, with the unsaved changes of file, which may be nil.
-func describeName(shown replica.Node, file *node) (info Info, exists bool) {
-	if shown.Directory != nil {
-		return describeDirectory(shown.Directory), true
+// describeUnsaved describes a stream of file with its unsaved changes, if it has any that client sees. A client
+// that does not share the working copy reads no unflushed writes, so it gets neither their size nor their
+// times. It needs node.mu.
+func (v *Volume) describeUnsaved(file *node, client Client, stream string, shown *record.Version) (info Info, exists bool) {
+	working := v.findCurrentCopy(file, stream, shown, true)
+	if working == nil {
+		return Info{}, false
 	}
-	if file != nil {
+	isShared := slices.ContainsFunc(file.handles, func(h *fileHandle) bool { return h.working == working && h.client == client && h.isDataStream() })
+	if isShared || stream != "" || working.isNew && working.flushed == nil || !working.hasDataWriter() {
+		return working.describe(shown), true
+	}
+	if working = v.findCurrentCopy(file, stream, shown, false); working == nil {
+		return Info{}, false
+	}
+	info, committed := working.describe(shown), working.getCommitted()
+	if working.flushed == nil && !working.isNew && namespace.IsLive(shown) {
+		committed = shown
+	}
+	info.Size, info.WriteTime = namespace.DataSize(committed), committed.Metadata.GetWriteTime()
+	return info, true
+}
+
+// describeName describes what a name shows to client, with the unsaved changes of file, which may be nil.
+func (v *Volume) describeName(client Client, shown replica.Node, file *node) (info Info, exists bool) {
+	if file != nil && shown.Directory == nil {
+		isOwnVersion := namespace.IsLive(shown.Version) && file.ownsVersion(shown.Version)
 		file.mu.Lock()
 		defer file.mu.Unlock()
-		if working := file.getDirtyCopy(); working != nil {
-			info = working.describe(shown.Version)
+		if info, exists = v.describeUnsaved(file, client, "", shown.Version); exists {
 			// Another site may have renamed the file, and the file ID went with it.
-			if !working.isNew && !merge.IsSameDocument(shown.Version.GetMetadata(), working.base.version.Metadata) {
+			if !isOwnVersion && !file.getDirtyCopy().isNew {
 				info.FileID = namespace.DeriveFileID(info.FileID, file.key)
 			}
 			return info, true
 		}
+	}
+	return describeShown(shown)
+}
+
+func describeShown(shown replica.Node) (info Info, exists bool) {
+	if shown.Directory != nil {
+		return describeDirectory(shown.Directory), true
 	}
 	if !namespace.IsLive(shown.Version) {
 		return Info{}, false

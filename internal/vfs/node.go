@@ -13,7 +13,8 @@ import (
 	"sitefs/internal/replica"
 )
 
-// node is an open file or directory.
+// node is an open file or directory. The node of a file belongs to one document. After another site has
+// given its name to another document, both have a node with that key. See document.go.
 type node struct {
 	id NodeID
 	// referenceCount counts handles and working copies. Guarded by Volume.tableMu.
@@ -36,7 +37,10 @@ type node struct {
 	lastVersion *record.Version
 
 	// mu guards the lists, and the fields of their elements that are documented so.
-	mu             sync.Mutex
+	mu sync.Mutex
+	// knownVersion is the last version of the node's document that it has seen at its name. A new file has
+	// only its metadata. It is nil once another node has continued the document there.
+	knownVersion   *record.Version
 	handles        []*fileHandle
 	writerSpelling pathSpelling
 	// copies has several elements only if a remote version arrived while a working copy was open.
@@ -52,14 +56,6 @@ func (n *node) getKey(view *replica.View) namespace.Key {
 	return namespace.Key{DirectoryID: view.ResolveDirectoryID(n.key.DirectoryID), Name: n.key.Name}
 }
 
-// lookup returns what the file's name shows, or nothing for a detached file.
-func (n *node) lookup(view *replica.View) (replica.Node, error) {
-	if n.isDetached {
-		return replica.Node{}, nil
-	}
-	return view.Lookup(n.key)
-}
-
 // getDirtyCopy returns the newest working copy with changes that are in no version. The caller
 // holds n.mu.
 func (n *node) getDirtyCopy() *workingCopy {
@@ -71,31 +67,21 @@ func (n *node) getDirtyCopy() *workingCopy {
 	return nil
 }
 
-// hasDirtyCopy reports whether the file exists regardless of the view. The node may be nil.
-func (n *node) hasDirtyCopy() bool {
-	if n == nil {
-		return false
-	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.getDirtyCopy() != nil
-}
-
 func (v *Volume) newNode(key namespace.Key, name string) *node {
 	v.lastNodeID++
 	v.counters.openNodes.Add(1)
 	return &node{id: v.lastNodeID, key: key, name: name, operationLock: platform.NewSemaphore(v.config.Runtime, 1)}
 }
 
-// acquireFile returns the node at key with a new reference.
-func (v *Volume) acquireFile(key namespace.Key, name string) *node {
+// acquireFile returns file with a new reference. If file is nil or has been released, it makes a node for version.
+func (v *Volume) acquireFile(file *node, key namespace.Key, name string, version *record.Version) *node {
 	v.tableMu.Lock()
 	defer v.tableMu.Unlock()
-	file := v.files[key.DirectoryID][key.Name]
-	if file == nil {
+	if file == nil || file.referenceCount == 0 {
 		file = v.newNode(key, name)
-		v.insertFile(file)
+		file.knownVersion = version
 	}
+	v.insertFile(file)
 	file.referenceCount++
 	return file
 }
@@ -133,23 +119,32 @@ func (v *Volume) releaseNode(n *node) {
 	v.config.Cache.Release(n.lastVersion.GetContent())
 }
 
-// insertFile and deleteFile edit the table under tableMu. A node that insertFile displaces keeps
-// its key, so its working copies are still saved there, with a conflict copy if necessary.
+// insertFile and deleteFile edit the table under tableMu. insertFile makes file the last node of its key.
 func (v *Volume) insertFile(file *node) {
 	file.directoryID.Store(file.key.DirectoryID)
+	if files := v.files[file.key.DirectoryID][file.key.Name]; len(files) > 0 && files[len(files)-1] == file {
+		return
+	}
+	v.deleteFile(file)
 	siblings := v.files[file.key.DirectoryID]
 	if siblings == nil {
-		siblings = map[string]*node{}
+		siblings = map[string][]*node{}
 		v.files[file.key.DirectoryID] = siblings
 	}
-	siblings[file.key.Name] = file
+	siblings[file.key.Name] = append(slices.Clip(siblings[file.key.Name]), file)
 }
 
 func (v *Volume) deleteFile(file *node) {
-	if siblings := v.files[file.key.DirectoryID]; siblings[file.key.Name] == file {
-		if delete(siblings, file.key.Name); len(siblings) == 0 {
-			delete(v.files, file.key.DirectoryID)
-		}
+	siblings := v.files[file.key.DirectoryID]
+	files := siblings[file.key.Name]
+	switch index := slices.Index(files, file); {
+	case index < 0:
+	case len(files) > 1:
+		siblings[file.key.Name] = slices.Concat(files[:index], files[index+1:])
+	case len(siblings) > 1:
+		delete(siblings, file.key.Name)
+	default:
+		delete(v.files, file.key.DirectoryID)
 	}
 }
 
@@ -189,7 +184,8 @@ func (v *Volume) mergeNodes(oldID, newID uint64) {
 	}
 }
 
-func (v *Volume) findFile(key namespace.Key) *node {
+// listFiles returns the nodes with key. The caller must not modify the slice.
+func (v *Volume) listFiles(key namespace.Key) []*node {
 	v.tableMu.Lock()
 	defer v.tableMu.Unlock()
 	return v.files[key.DirectoryID][key.Name]
@@ -204,9 +200,9 @@ func (v *Volume) findDirectory(id uint64) *node {
 // listOpenChildren returns the open files of a directory, by folded name. The caller has a view.
 func (v *Volume) listOpenChildren(directoryID uint64) []*node {
 	v.tableMu.Lock()
-	files := slices.Collect(maps.Values(v.files[directoryID]))
+	files := slices.Concat(slices.Collect(maps.Values(v.files[directoryID]))...)
 	v.tableMu.Unlock()
-	slices.SortFunc(files, func(a, b *node) int { return cmp.Compare(a.key.Name, b.key.Name) })
+	slices.SortStableFunc(files, func(a, b *node) int { return cmp.Compare(a.key.Name, b.key.Name) })
 	return files
 }
 

@@ -50,8 +50,10 @@ func (v *Volume) openExisting(client Client, path string, options OpenOptions) (
 		if target, err = v.resolveAndLock(view, client, path, options.Create || options.IsForSave); err != nil {
 			return err
 		}
-		if !target.shown.IsLive() && !v.findFile(target.key).hasDirtyCopy() {
-			return ErrNotFound
+		if options.FollowsOwnTemporaryFile {
+			if target.child, err = v.findOwnTemporaryFile(view, client, target.child); err != nil {
+				return err
+			}
 		}
 		if handle = v.openLocation(client, target, options); handle == nil {
 			return ErrNotFound
@@ -93,13 +95,14 @@ func (h *fileHandle) updateRecords(change func(*transaction) error) {
 
 // openLocation returns nil if the name does not exist. For a file, the caller has locked its directory.
 func (v *Volume) openLocation(client Client, target location, options OpenOptions) openHandle {
-	switch {
-	case target.shown.Directory != nil:
+	if target.shown.Directory != nil {
 		return v.newDirectoryHandle(client, target.shown.Directory, options.Stream)
+	}
+	switch file := v.findShownFile(target.key, target.shown.Version); {
 	case namespace.IsLive(target.shown.Version):
-		return v.newFileHandle(client, target, options.Stream, target.shown.Version)
-	case v.findFile(target.key).hasDirtyCopy():
-		return v.newFileHandle(client, target, options.Stream, nil)
+		return v.newFileHandle(client, target, options.Stream, file, target.shown.Version)
+	case file != nil:
+		return v.newFileHandle(client, target, options.Stream, file, nil)
 	}
 	return nil
 }
@@ -126,7 +129,7 @@ func (v *Volume) createName(ctx context.Context, client Client, path string, key
 		if err != nil {
 			return err
 		}
-		if !target.shown.IsLive() && !v.findFile(target.key).hasDirtyCopy() {
+		if !target.shown.IsLive() && !v.findFile(target.key).reservesName() {
 			t.removeAlias(target.key)
 		}
 		if err := t.RequireScope(target.key.DirectoryID); err != nil { // A handle must not be made twice.
@@ -169,7 +172,7 @@ func (t *transaction) createFile(client Client, target location, options OpenOpt
 	if err := t.takeLock(client, target.key, true); err != nil {
 		return nil, err
 	}
-	h := v.newFileHandle(client, target, options.Stream, nil)
+	h := v.newFileHandle(client, target, options.Stream, nil, nil)
 	metadata := v.newMetadata(options)
 	t.addTimeChange(target.key.DirectoryID, namespace.DirectoryTimes{LastEntryTime: metadata.CreationTime})
 	metadata.FileId = platform.NewID(v.config.Runtime)
@@ -180,6 +183,7 @@ func (t *transaction) createFile(client Client, target location, options OpenOpt
 		v.retainNode(h.node)
 		h.node.mu.Lock()
 		defer h.node.mu.Unlock()
+		h.node.knownVersion = &record.Version{Metadata: metadata}
 		h.node.copies = append(h.node.copies, working)
 		h.joinCopy(working)
 		working.isDataModified = true

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -156,11 +157,14 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 		return h.pinned == nil || !h.reads.hasStarted || other.version.GetSaveId() == h.joinedSaveID || h.volume.haveSameData(other.version, h.pinned.version)
 	}
 	var chosen *snapshot
-	switch dirty := file.getDirtyCopy(); {
+	switch dirty := h.volume.findCurrentCopy(file, h.stream, shown.Version, needsCopy); {
 	case dirty != nil && !needsCopy && dirty.flushed != nil:
 		h.joinedSaveID = dirty.base.version.GetSaveId()
 		return nil, &snapshot{version: dirty.flushed.Version}, nil
 	case dirty != nil && (needsCopy || dirty.isNew || file.isDetached) && isOwnLineage(dirty.base):
+		if !dirty.hasVisibleData() && !dirty.hasDataWriter() {
+			dirty = cmp.Or(h.findSharedCopy(dirty.base.version), dirty)
+		}
 		return dirty, nil, nil
 	case namespace.IsLive(shown.Version):
 		if chosen = h.volume.chooseVersion(s, state, shown); chosen == nil {
@@ -172,6 +176,11 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 	if chosen == nil || !isOwnLineage(chosen) {
 		chosen, s.served = h.pinned, nil
 	}
+	if needsCopy {
+		if shared := h.findSharedCopy(chosen.version); shared != nil {
+			return shared, nil, nil
+		}
+	}
 	for _, working := range file.copies {
 		if needsCopy && !working.isNew && working.base.version.SaveId == chosen.version.SaveId {
 			return working, nil, nil
@@ -179,6 +188,36 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 	}
 	h.joinedSaveID = chosen.version.SaveId
 	return nil, chosen, nil
+}
+
+// findCurrentCopy returns the dirty copy of file that stands for a stream in place of shown, or nil. The
+// unchanged data of an outdated base never does. It needs node.mu.
+func (v *Volume) findCurrentCopy(file *node, stream string, shown *record.Version, includesUnflushed bool) *workingCopy {
+	dirty := file.getDirtyCopy()
+	if dirty == nil || stream != "" {
+		return dirty
+	}
+	for _, working := range slices.Backward(file.copies) {
+		if working.hasVisibleData() || includesUnflushed && working.hasDataWriter() {
+			return working
+		}
+	}
+	if namespace.IsLive(shown) && !v.haveSameData(dirty.base.version, shown) {
+		return nil
+	}
+	return dirty
+}
+
+// findSharedCopy returns the working copy through which other handles use the data of version, whatever its
+// named streams. It returns nil if there is none or h is for a named stream. It needs node.mu.
+func (h *fileHandle) findSharedCopy(version *record.Version) *workingCopy {
+	for _, working := range h.node.copies {
+		usesData := func(other *fileHandle) bool { return other.working == working && other.isDataStream() }
+		if h.isDataStream() && !working.isNew && h.volume.haveSameData(working.base.version, version) && slices.ContainsFunc(h.node.handles, usesData) {
+			return working
+		}
+	}
+	return nil
 }
 
 func (h *fileHandle) sharesCacheWith(other *fileHandle) bool {

@@ -54,7 +54,7 @@ func (h *fileHandle) resolveDestination(view *replica.View, newPath string, repl
 		return target, err
 	case target.shown.Directory != nil && replace:
 		return target, ErrIsDirectory
-	case !replace && (target.shown.IsLive() || h.volume.findFile(target.key).hasDirtyCopy()):
+	case !replace && (target.shown.IsLive() || h.volume.findFile(target.key).reservesName()):
 		return target, ErrExists
 	}
 	return target, nil
@@ -105,7 +105,7 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 	} else {
 		save := overwrite{client: h.client, key: target.key, shown: target.shown, spelling: target.spelling, incoming: source.Version, sourceKey: sourceKey}
 		renamed, err = t.overwrite(save, rename)
-		if replaced := v.findFile(target.key); err == nil && replaced != nil && (namespace.IsLive(target.shown.Version) || replaced.hasDirtyCopy()) {
+		if replaced := v.findShownFile(target.key, target.shown.Version); err == nil && replaced != nil {
 			_, err = t.detachNode(h.client, replaced, target.shown.Version)
 		}
 	}
@@ -124,6 +124,7 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 	if renamed == nil {
 		err = t.preserveArrival(sourceKey, source, false)
 	} else {
+		t.assignName(file, target.key, renamed.version)
 		err = t.recordRemoval(h.client, sourceKey, source, t.isRenameAside(sourceKey, target.key))
 	}
 	return errors.Join(err, t.releaseLock(h.client, sourceKey))
@@ -169,6 +170,9 @@ func (t *transaction) detachNode(client Client, file *node, lastVersion *record.
 		needsSync = needsSync || draft != nil || working.deleted != nil
 		t.removeDraft(working)
 		t.endRecreate(working)
+	}
+	if !file.ownsVersion(lastVersion) {
+		lastVersion = nil
 	}
 	t.onCommit(func() { t.volume.detachFile(file, lastVersion) })
 	return needsSync, nil

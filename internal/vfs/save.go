@@ -86,6 +86,9 @@ func (h *fileHandle) saveDraft(ctx context.Context, working *workingCopy, draft 
 				return err
 			}
 			t.emitLocal(h, &h.client, Event{Kind: EventModified, Path: h.getPath(t.View)})
+			if draft.IsDataModified && saved.version != draft.Base {
+				t.assignName(file, file.getKey(t.View), saved.version)
+			}
 		}
 		t.onCommit(func() {
 			file.mu.Lock()

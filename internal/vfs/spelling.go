@@ -32,7 +32,7 @@ func (v *Volume) lookUpChild(view *replica.View, parentID uint64, name string) (
 	case found.shown.IsLive():
 		found.storedName = found.shown.Version.Name
 	default:
-		if file := v.findFile(found.key); file.hasDirtyCopy() {
+		if file := v.findFile(found.key); file.reservesName() {
 			found.storedName = file.name
 		}
 	}
@@ -82,7 +82,7 @@ func (v *Volume) resolveName(view *replica.View, parentID uint64, name string) (
 
 // resolveShortName finds nothing if two entries have the short name.
 func (v *Volume) resolveShortName(view *replica.View, parentID uint64, shortName string) (child, error) {
-	children, err := v.listChildren(view, parentID, "", maxShortNameScanCount)
+	children, err := v.listChildren(view, Client{}, parentID, "", maxShortNameScanCount)
 	var matches []string
 	for _, info := range children {
 		if strings.EqualFold(namespace.DeriveShortName(info.Name), shortName) {

@@ -43,6 +43,11 @@ func (w *workingCopy) listWriters(isSelected streamFilter) []*fileHandle {
 	return slices.DeleteFunc(slices.Clone(w.writers), func(writer *fileHandle) bool { return !isSelected(writer.stream) })
 }
 
+// hasDataWriter reports whether the data has unflushed writes. It needs node.mu or the operationLock.
+func (w *workingCopy) hasDataWriter() bool {
+	return slices.ContainsFunc(w.writers, (*fileHandle).isDataStream)
+}
+
 // hasModifiedData reports whether the data that sealStreams returns differs from the base. It needs node.mu.
 func (w *workingCopy) hasModifiedData(isSelected streamFilter) bool {
 	if isSelected("") {

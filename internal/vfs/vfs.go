@@ -77,8 +77,8 @@ type Client struct {
 	Address string // Host without port.
 }
 
-// NodeID identifies a file or directory while any handle to it is open. It follows renames and
-// survives the replacement of the file by another site. All streams of a file share it.
+// NodeID identifies a file or directory while any handle to it is open. It follows local renames and
+// survives another site's save. Another file that takes the name has its own. All streams of a file share it.
 type NodeID uint64
 
 // OpenOptions controls FileSystem.Open.
@@ -93,6 +93,9 @@ type OpenOptions struct {
 	// IsForSave says that the client may create, write or delete the name. Like Create, it lets the
 	// client use the old path of a directory that another site renamed.
 	IsForSave bool
+	// FollowsOwnTemporaryFile opens the conflict copy of the client's temporary file if that has just lost
+	// its name to another site's, so that its save does not go on with the other site's content.
+	FollowsOwnTemporaryFile bool
 	// Attributes and SecurityDescriptor apply to a created file or directory.
 	Attributes         uint32
 	SecurityDescriptor []byte
@@ -232,6 +235,10 @@ type Event struct {
 	AreOpenFilesItemized bool
 	// Node is zero unless the file or directory is open at this site.
 	Node NodeID
+	// HasNewData means that another site has saved other data in the file of Node.
+	HasNewData bool
+	// DisplacedNodes are the other open files that once had Path.
+	DisplacedNodes []NodeID
 	// Origin is the handle that made the change, or nil if it came from another site, from conflict
 	// resolution or from an administrator.
 	Origin Handle

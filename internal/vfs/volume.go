@@ -70,7 +70,7 @@ type Volume struct {
 
 	// tableMu guards the tables of open nodes and node.referenceCount.
 	tableMu     platform.Mutex
-	files       map[uint64]map[string]*node // By directory ID and folded name.
+	files       map[uint64]map[string][]*node // By directory ID and folded name, last opened or saved last. Copied on write.
 	directories map[uint64]*node
 	lastNodeID  NodeID
 
@@ -123,7 +123,7 @@ func New(config Config) (*Volume, error) {
 		visits:           visitTable{byMachine: map[machineKey]visit{}},
 		reviews:          reviewQueues{newTimerQueue[uint64](config.Runtime, reviewDelay), newTimerQueue[uint64](config.Runtime, reviewDelay)},
 		aliases:          map[namespace.Key]*record.DirectoryAlias{},
-		files:            map[uint64]map[string]*node{},
+		files:            map[uint64]map[string][]*node{},
 		directories:      map[uint64]*node{},
 		flushedCopies:    newTimerQueue[*workingCopy](config.Runtime, idleInterval),
 		arrivals:         newArrivalTable(config.Runtime),

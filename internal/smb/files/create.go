@@ -159,7 +159,7 @@ func (c *creation) openHandle() (vfs.Handle, wire.Status) {
 		c.request.Exchange.PrepareToBlock()
 	}
 	options := vfs.OpenOptions{
-		Stream: c.name.Stream, AsOf: c.asOf, IsVersionsPath: isVersionsPath,
+		Stream: c.name.Stream, AsOf: c.asOf, IsVersionsPath: isVersionsPath, FollowsOwnTemporaryFile: true,
 		IsForSave: c.disposition != dispositionOpen || c.desiredAccess&(writeDataAccess|security.Delete) != 0,
 	}
 	handle, err := s.fileSystem.Open(c.request.Context, c.client, c.path, options)
@@ -258,7 +258,7 @@ func (c *creation) admitOpen(n *node, o *open, removalCount uint64) wire.Status 
 	if n.unnamed.isDeletePending || o.stream.isDeletePending {
 		return wire.StatusDeletePending
 	}
-	if status := c.checkLeaseKey(o.stream); status != wire.StatusSuccess {
+	if status := c.checkLeaseKey(n, o.stream); status != wire.StatusSuccess {
 		return status
 	}
 	if c.abortEarlierInstance(n) {

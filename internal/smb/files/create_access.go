@@ -86,7 +86,7 @@ func (c *creation) createName() (vfs.Handle, wire.Status) {
 	if _, status := fscc.ParseExtendedAttributes(c.extendedAttributes); status != wire.StatusSuccess {
 		return nil, status
 	}
-	if status := c.checkLeaseKey(nil); status != wire.StatusSuccess {
+	if status := c.checkLeaseKey(nil, nil); status != wire.StatusSuccess {
 		return nil, status
 	}
 	options, status := c.checkCreation()

@@ -47,6 +47,7 @@ type lease struct {
 	version uint8
 	node    *node
 	stream  *stream
+	fileID  uint64
 
 	// path is the name by which the client knows the file. Only the client's own rename changes it.
 	path atomic.Pointer[string]
@@ -124,15 +125,16 @@ func convertToCaching(oplockLevel uint8) caching {
 // attributeAccess is the access that breaks no oplock. ReadControl breaks no lease either.
 const attributeAccess = security.FileReadAttributes | security.FileWriteAttributes | security.Synchronize
 
-// checkLeaseKey rejects a lease key that is in use for another file. target is nil for a new file.
-func (c *creation) checkLeaseKey(target *stream) wire.Status {
+// checkLeaseKey rejects a lease key that is in use for another file. n and target are nil for a new file.
+func (c *creation) checkLeaseKey(n *node, target *stream) wire.Status {
 	if !c.leaseKey.isSet {
 		return wire.StatusSuccess
 	}
 	// After another site has deleted or renamed the file, the client uses its key for the new file of
-	// that name. That open succeeds without a lease.
+	// that name, or for the old file's new name. That open succeeds without a lease.
 	l := c.server.leases.get(c.leaseKey)
-	if l != nil && l.stream != target && !names.IsEqual(*l.path.Load(), c.getLeasePath()) {
+	isRenamedFile := l != nil && n != nil && l.node != n && l.fileID == c.info.FileID
+	if l != nil && l.stream != target && !isRenamedFile && !names.IsEqual(*l.path.Load(), c.getLeasePath()) {
 		return wire.StatusInvalidParameter
 	}
 	return wire.StatusSuccess
@@ -171,7 +173,7 @@ func (c *creation) grantCaching(o *open, mayCache bool) {
 	}
 	index := slices.IndexFunc(o.stream.leases, func(l *lease) bool { return l.isHeldBy(o) })
 	if index < 0 {
-		l := &lease{key: o.leaseKey, version: c.lease.version, node: o.node, stream: o.stream, state: granted, epoch: c.lease.epoch}
+		l := &lease{key: o.leaseKey, version: c.lease.version, node: o.node, stream: o.stream, fileID: c.info.FileID, state: granted, epoch: c.lease.epoch}
 		l.path.Store(new(c.getLeasePath()))
 		if l.key.isSet && !c.server.leases.add(l.key, l) {
 			return

@@ -13,11 +13,16 @@ const (
 // handleEvent applies a change that no SMB client of this server made. Local commands break leases and
 // notify watchers themselves, because they know more precisely what changed.
 func (s *Server) handleEvent(event vfs.Event) {
+	for _, id := range event.DisplacedNodes {
+		if n := s.nodes.find(id); n != nil {
+			s.invalidateNode(n, vfs.EventRemoved, false)
+		}
+	}
 	if event.Origin != nil {
 		return
 	}
 	if n := s.nodes.find(event.Node); event.Node != 0 && n != nil {
-		s.invalidateNode(n, event.Kind)
+		s.invalidateNode(n, event.Kind, event.HasNewData)
 	}
 	entry := change{filter: getNameFilter(event.IsDirectory), path: event.Path}
 	switch event.Kind {
@@ -51,15 +56,14 @@ func (s *Server) handleEvent(event vfs.Event) {
 
 func (s *Server) invalidateDescendants(directory string, kind vfs.EventKind) {
 	for _, n := range s.nodes.listDescendants(directory) {
-		s.invalidateNode(n, kind)
+		s.invalidateNode(n, kind, false)
 	}
 }
 
 // invalidateNode revokes all caching of n. It never waits for a client.
-func (s *Server) invalidateNode(n *node, kind vfs.EventKind) {
+func (s *Server) invalidateNode(n *node, kind vfs.EventKind, hasNewContent bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	hasNewContent := kind == vfs.EventModified || kind == vfs.EventAdded || kind == vfs.EventRescan
 	if hasNewContent && !n.isBusy {
 		// The pending delete was meant for the content that the other site has now replaced.
 		n.unnamed.isDeletePending = false
