@@ -35,14 +35,16 @@ type StoredEntry struct {
 // versionID. That version is read before any listing, since callers often need no other. After an
 // error that matches record.ErrCorrupt the sequence can continue.
 func ReadEntries(ctx context.Context, runtime platform.Runtime, store objectstore.Store, key namespace.Key, versionID string) iter.Seq2[StoredEntry, error] {
-	return readEntriesFromPage(ctx, runtime, store, key, versionID, "")
+	return readEntriesFromPage(ctx, runtime, store, key, versionID, 0, "")
 }
 
-// readEntriesFromPage is ReadEntries with the StoredEntry.pageToken of versionID.
-func readEntriesFromPage(ctx context.Context, runtime platform.Runtime, store objectstore.Store, key namespace.Key, versionID, pageToken string) iter.Seq2[StoredEntry, error] {
+// readEntriesFromPage is ReadEntries with the StoredEntry.pageToken of versionID. If the bucket lacks that ID, as
+// after damage and in a copy, it starts at the newest version whose generation is at most generation.
+func readEntriesFromPage(ctx context.Context, runtime platform.Runtime, store objectstore.Store, key namespace.Key, versionID string, generation uint64, pageToken string) iter.Seq2[StoredEntry, error] {
 	objectKey := key.ObjectKey()
 	return func(yield func(StoredEntry, error) bool) {
 		options := objectstore.ListOptions{Prefix: objectKey, PageToken: pageToken}
+		isStartMissing := false
 		yieldVersions := func(versionIDs []string) bool {
 			entries, errs := make([]StoredEntry, len(versionIDs)), make([]error, len(versionIDs))
 			group := platform.NewGroup(runtime)
@@ -55,8 +57,9 @@ func readEntriesFromPage(ctx context.Context, runtime platform.Runtime, store ob
 			}
 			_ = group.Wait()
 			for index, err := range errs {
-				// A version that is gone has expired.
-				if !errors.Is(err, objectstore.ErrNotFound) && !yield(entries[index], err) {
+				if errors.Is(err, objectstore.ErrNotFound) { // A listed version that is gone has expired.
+					isStartMissing = isStartMissing || versionIDs[index] == versionID
+				} else if isNewer := isStartMissing && entries[index].Header.GetGeneration() > generation; !isNewer && !yield(entries[index], err) {
 					return false
 				}
 			}
@@ -65,7 +68,7 @@ func readEntriesFromPage(ctx context.Context, runtime platform.Runtime, store ob
 		if !yieldVersions([]string{versionID}) {
 			return
 		}
-		isOlder, parallelCount := false, minParallelReadCount
+		isOlder, parallelCount := isStartMissing, minParallelReadCount
 		for {
 			page, err := store.ListVersions(ctx, options)
 			if err != nil {
@@ -97,6 +100,9 @@ func readEntriesFromPage(ctx context.Context, runtime platform.Runtime, store ob
 func ReadEntry(ctx context.Context, store objectstore.Store, objectKey, versionID string) (StoredEntry, error) {
 	for options := (objectstore.GetOptions{VersionID: versionID, Length: headerPrefixBytes}); ; options.Length *= 16 {
 		object, err := store.Get(ctx, objectKey, options)
+		if errors.Is(err, objectstore.ErrInvalidRange) {
+			err = fmt.Errorf("%w: the object is empty", record.ErrCorrupt)
+		}
 		if err != nil {
 			return StoredEntry{}, fmt.Errorf("read %q version %q: %w", objectKey, versionID, err)
 		}

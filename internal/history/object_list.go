@@ -140,11 +140,11 @@ func (r *Reader) extendList(ctx context.Context, list *objectList, query objectQ
 	if list.covers(query) {
 		return nil
 	}
-	startID, pageToken, isResumed := query.entry.VersionId, "", len(list.objects) > 0
+	startID, generation, pageToken, isResumed := query.entry.VersionId, query.entry.Generation, "", len(list.objects) > 0
 	if isResumed {
-		startID, pageToken = list.getOldest().VersionID, list.getOldest().pageToken
+		startID, generation, pageToken = list.getOldest().VersionID, list.getOldest().Header.Generation, list.getOldest().pageToken
 	}
-	for object, err := range readEntriesFromPage(ctx, r.config.Runtime, r.config.Store, query.id.key, startID, pageToken) {
+	for object, err := range readEntriesFromPage(ctx, r.config.Runtime, r.config.Store, query.id.key, startID, generation, pageToken) {
 		if errors.Is(err, record.ErrCorrupt) && list.describesNextObject() {
 			continue // Earlier versions are what a damaged file is restored from.
 		}

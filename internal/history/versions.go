@@ -69,6 +69,11 @@ func (r *Reader) ReadTimeline(ctx context.Context, entry *record.Entry, since ti
 	if err != nil {
 		return Timeline{}, err
 	}
+	if isDamaged, err := r.config.Index.HasDamageReport(entry); err != nil {
+		return Timeline{}, err
+	} else if isDamaged { // The report keeps the condemned versions, which are what the file is restored from.
+		collection = nil
+	}
 	id := listID{namespace.GetEntryKey(entry), collection.GetSequence()}
 	cutoff := time.Unix(0, collection.GetCutoffTime())
 	list, err := r.getObjects(ctx, objectQuery{id, entry, since, cutoff})
