@@ -2,6 +2,7 @@ package exporter
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,8 @@ import (
 )
 
 const (
+	// writeTokenName is the user metadata that holds FileInfo.WriteToken.
+	writeTokenName    = "sitefs-export"
 	compareRangeBytes = 8 << 20
 	// attemptsTimeout ends the retries of a request that the destination refuses for an unknown reason.
 	attemptsTimeout = 2 * time.Minute
@@ -44,7 +47,7 @@ func (b Bucket) Stat(ctx context.Context, path string) (info FileInfo, err error
 	err = retryRequest(ctx, func(ctx context.Context) error {
 		object, err := b.Store.Head(ctx, b.Prefix+path)
 		if err == nil {
-			info = FileInfo{Fingerprint: object.ETag, Size: object.Size, IsPlain: true}
+			info = FileInfo{Fingerprint: object.ETag, WriteToken: object.Metadata[writeTokenName], Size: object.Size, IsPlain: true}
 		} else if !errors.Is(err, objectstore.ErrNotFound) {
 			return err
 		}
@@ -74,13 +77,29 @@ func (b Bucket) Open(ctx context.Context, path string) (io.ReadCloser, error) {
 }
 
 // WriteFile implements Destination. The time is stored as rclone and s3fs read it.
-func (b Bucket) WriteFile(ctx context.Context, path, expectedFingerprint string, content io.Reader, size int64, modTime time.Time) (string, error) {
-	metadata := map[string]string{"mtime": fmt.Sprintf("%d.%09d", modTime.Unix(), modTime.Nanosecond())}
+func (b Bucket) WriteFile(ctx context.Context, path, expectedFingerprint string, content io.Reader, size int64, modTime time.Time, announce func(string) error) (string, error) {
+	writeToken := rand.Text()
+	if err := announce(writeToken); err != nil {
+		return "", err
+	}
+	metadata := map[string]string{"mtime": formatUnixTime(modTime), writeTokenName: writeToken}
 	version, err := b.Store.Upload(ctx, b.Prefix+path, content, size, metadata, objectstore.ExpectETag(expectedFingerprint))
 	if errors.Is(err, objectstore.ErrPreconditionFailed) {
+		if info, err := b.Stat(ctx, path); err != nil || info.WriteToken == writeToken { // An earlier attempt has committed.
+			return info.Fingerprint, err
+		}
 		err = errOccupied
 	}
 	return version.ETag, err
+}
+
+// formatUnixTime returns decimal seconds.
+func formatUnixTime(instant time.Time) string {
+	seconds, nanoseconds := instant.Unix(), instant.Nanosecond()
+	if seconds < 0 && nanoseconds > 0 {
+		return fmt.Sprintf("-%d.%09d", -seconds-1, int(time.Second)-nanoseconds)
+	}
+	return fmt.Sprintf("%d.%09d", seconds, nanoseconds)
 }
 
 // RemoveFile implements Destination.

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -58,10 +60,8 @@ func (d *Directory) Stat(_ context.Context, filePath string) (FileInfo, error) {
 	if err != nil {
 		return FileInfo{}, err
 	}
-	return FileInfo{
-		Fingerprint: fmt.Sprintf("%d %d %d", info.Mode().Type(), info.Size(), info.ModTime().UnixNano()),
-		Size:        info.Size(), IsPlain: info.Mode().IsRegular(), ModTime: info.ModTime(),
-	}, nil
+	fingerprint := fmt.Sprintf("%d %d %d", info.Mode().Type(), info.Size(), info.ModTime().UnixNano())
+	return FileInfo{Fingerprint: fingerprint, WriteToken: fingerprint, Size: info.Size(), IsPlain: info.Mode().IsRegular(), ModTime: info.ModTime()}, nil
 }
 
 // Open implements Destination.
@@ -70,7 +70,7 @@ func (d *Directory) Open(_ context.Context, filePath string) (io.ReadCloser, err
 }
 
 // WriteFile implements Destination.
-func (d *Directory) WriteFile(ctx context.Context, filePath, expectedFingerprint string, content io.Reader, size int64, modTime time.Time) (string, error) {
+func (d *Directory) WriteFile(ctx context.Context, filePath, expectedFingerprint string, content io.Reader, size int64, modTime time.Time, announce func(string) error) (string, error) {
 	// Each operation of a Root opens every directory of its path, so the parent is opened once.
 	parent, err := d.root.OpenRoot(path.Dir(filePath))
 	if err != nil {
@@ -87,9 +87,12 @@ func (d *Directory) WriteFile(ctx context.Context, filePath, expectedFingerprint
 	}
 	_, err = io.CopyN(file, content, size)
 	if err == nil {
-		err = errors.Join(d.root.Chtimes(temporaryPath, time.Time{}, modTime), file.Sync())
+		err = errors.Join(d.setModTime(temporaryPath, modTime), file.Sync())
 	}
 	written, writtenErr := d.Stat(ctx, temporaryPath)
+	if err == nil && writtenErr == nil {
+		err = announce(written.WriteToken)
+	}
 	current, currentErr := d.Stat(ctx, filePath)
 	if err = errors.Join(err, file.Close(), writtenErr, currentErr); err == nil && current.Fingerprint != expectedFingerprint {
 		err = errOccupied
@@ -103,8 +106,35 @@ func (d *Directory) WriteFile(ctx context.Context, filePath, expectedFingerprint
 	return written.Fingerprint, err
 }
 
+// setModTime is Chtimes for any year. Chtimes converts to 64-bit nanoseconds, which cover only 1678 to 2262.
+func (d *Directory) setModTime(filePath string, modTime time.Time) error {
+	parent, err := d.root.Open(path.Dir(filePath))
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	modified, err := unix.TimeToTimespec(modTime)
+	if err == nil {
+		err = unix.UtimesNanoAt(int(parent.Fd()), path.Base(filePath), []unix.Timespec{unix.NsecToTimespec(time.Now().UnixNano()), modified}, unix.AT_SYMLINK_NOFOLLOW)
+	}
+	return os.NewSyscallError("utimensat", err)
+}
+
+// refuseLinkedParent returns errOccupied if filePath leads through a symbolic link, which a Root follows within itself.
+func (d *Directory) refuseLinkedParent(filePath string) error {
+	for parent := path.Dir(filePath); parent != "."; parent = path.Dir(parent) {
+		if info, err := d.root.Lstat(parent); err == nil && info.Mode().Type() == fs.ModeSymlink {
+			return fmt.Errorf("%q is a symbolic link: %w", parent, errOccupied)
+		}
+	}
+	return nil
+}
+
 // RemoveFile implements Destination.
 func (d *Directory) RemoveFile(_ context.Context, filePath string) error {
+	if err := d.refuseLinkedParent(filePath); err != nil {
+		return err
+	}
 	return d.root.Remove(filePath)
 }
 
@@ -125,11 +155,14 @@ func (d *Directory) MakeDirectory(_ context.Context, directoryPath string) (isNe
 
 // SetDirectoryTime implements Destination.
 func (d *Directory) SetDirectoryTime(directoryPath string, modTime time.Time) error {
-	return d.root.Chtimes(directoryPath, time.Time{}, modTime)
+	return d.setModTime(directoryPath, modTime)
 }
 
 // RemoveDirectory implements Destination.
 func (d *Directory) RemoveDirectory(_ context.Context, directoryPath string) (isRemoved bool, err error) {
+	if err := d.refuseLinkedParent(directoryPath); err != nil {
+		return false, err
+	}
 	info, err := d.root.Lstat(directoryPath)
 	if err == nil && info.IsDir() {
 		err = d.root.Remove(directoryPath)

@@ -36,7 +36,9 @@ var errOccupied = errors.New("the destination has something else at this path, w
 type FileInfo struct {
 	// Fingerprint changes when the file does.
 	Fingerprint string
-	Size        int64
+	// WriteToken is the one that WriteFile announced, if that wrote the file.
+	WriteToken string
+	Size       int64
 	// IsPlain is false for a directory, a link or a device.
 	IsPlain bool
 	ModTime time.Time
@@ -48,8 +50,9 @@ type Destination interface {
 	ShortenName(name string) string
 	Stat(ctx context.Context, path string) (FileInfo, error)
 	Open(ctx context.Context, path string) (io.ReadCloser, error)
-	// WriteFile atomically replaces what has expectedFingerprint with size bytes of content.
-	WriteFile(ctx context.Context, path, expectedFingerprint string, content io.Reader, size int64, modTime time.Time) (fingerprint string, err error)
+	// WriteFile atomically replaces what has expectedFingerprint with size bytes of content. Before
+	// that can take effect, it passes the new file's WriteToken to announce.
+	WriteFile(ctx context.Context, path, expectedFingerprint string, content io.Reader, size int64, modTime time.Time, announce func(writeToken string) error) (fingerprint string, err error)
 	RemoveFile(ctx context.Context, path string) error
 	// NeedsParents reports whether a directory must be made before anything is written beneath it.
 	NeedsParents() bool
@@ -172,7 +175,7 @@ func (e *Exporter) Run(ctx context.Context) (err error) {
 func (e *Exporter) loadVolume(ctx context.Context) (err error) {
 	e.updateProgress(func(progress *Progress) { progress.Phase = "load" })
 	volume := e.config.Volume
-	for _, step := range []func(context.Context) error{volume.LoadSnapshot, volume.CatchUp, volume.ApplyUnpublishedSaves} {
+	for _, step := range []func(context.Context) error{volume.LoadSnapshot, volume.CatchUpWithSites, e.advancePosition, volume.ApplyUnpublishedSaves} {
 		if err := step(ctx); stored.IsDamage(err) {
 			e.isOutdated = true
 			_ = e.reportProblem(ctx, "/", fmt.Errorf("the exported tree may be out of date: %w", err))

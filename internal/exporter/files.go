@@ -92,13 +92,15 @@ func (e *Exporter) exportFile(ctx context.Context, file plainFile) error {
 	if err != nil {
 		return err
 	}
+	resolvePendingWrite(exported, info)
 	identity, isOwn := file.computeIdentity(), info.Fingerprint != "" && info.Fingerprint == exported.GetFingerprint()
 	isUnchanged := isOwn && bytes.Equal(identity, exported.Identity)
 	switch {
 	case isUnchanged:
 	case isOwn && !e.isOutdated || info.Fingerprint == "":
+		announce := func(writeToken string) error { return e.announceWrite(file.path, exported, writeToken, identity) }
 		err = e.readFile(ctx, file, func(content io.Reader) (err error) {
-			info.Fingerprint, err = e.config.Destination.WriteFile(ctx, file.path, info.Fingerprint, content, file.size, file.modTime)
+			info.Fingerprint, err = e.config.Destination.WriteFile(ctx, file.path, info.Fingerprint, content, file.size, file.modTime, announce)
 			return err
 		})
 	default:
@@ -115,7 +117,7 @@ func (e *Exporter) exportFile(ctx context.Context, file plainFile) error {
 			progress.WrittenBytes += file.size
 		}
 	})
-	if isOwn && isUnchanged {
+	if isOwn && isUnchanged && exported.PendingWriteToken == "" {
 		return nil
 	}
 	return e.setRecord(file.path, &record.ExportedPath{Identity: identity, Fingerprint: info.Fingerprint, PassId: e.passID})
@@ -138,8 +140,8 @@ func (e *Exporter) readFile(ctx context.Context, file plainFile, use func(io.Rea
 	return use(reader)
 }
 
-// checkEqual accepts a file that has no record only if it is exactly what export would write. An
-// interrupted run leaves such files, and so does losing the state.
+// checkEqual accepts a file that has no record only if it is exactly what export would write.
+// Losing the state leaves such files.
 func (e *Exporter) checkEqual(ctx context.Context, file plainFile, info FileInfo) error {
 	// Some file systems round times to two seconds.
 	if !info.IsPlain || info.Size != file.size || !info.ModTime.IsZero() && info.ModTime.Sub(file.modTime).Abs() > 2*time.Second {

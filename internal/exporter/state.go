@@ -4,11 +4,50 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 
+	"sitefs/internal/feed"
 	"sitefs/internal/kv"
 	"sitefs/internal/record"
 	"sitefs/internal/stored"
 )
+
+// positionKey has the highest feed position that was exported, as the Fingerprint of a record. No path starts with a colon.
+const positionKey = ":position"
+
+// advancePosition returns feed.ErrBrokenChain if an earlier run exported a later state than that of the index.
+func (e *Exporter) advancePosition(context.Context) error {
+	previous, err := e.getRecord(positionKey)
+	if err != nil || e.isOutdated {
+		return err
+	}
+	position := e.config.Volume.Index.Position()
+	if exported, _ := strconv.ParseUint(previous.GetFingerprint(), 10, 64); exported > position {
+		return fmt.Errorf("%w: an earlier run exported batch %d, but the feed ends at %d", feed.ErrBrokenChain, exported, position)
+	}
+	return e.setRecord(positionKey, &record.ExportedPath{Fingerprint: strconv.FormatUint(position, 10)})
+}
+
+// announceWrite durably records a write before it takes effect, so that a later run knows the file as its own.
+func (e *Exporter) announceWrite(path string, exported *record.ExportedPath, writeToken string, identity []byte) error {
+	err := e.setRecord(path, &record.ExportedPath{
+		Identity: exported.GetIdentity(), Fingerprint: exported.GetFingerprint(), PassId: e.passID, PendingWriteToken: writeToken, PendingIdentity: identity,
+	})
+	if err != nil {
+		return err
+	}
+	if err := e.config.State.Sync(); err != nil {
+		return fmt.Errorf("%w: sync: %w", errState, err)
+	}
+	return nil
+}
+
+// resolvePendingWrite updates exported, which may be nil, if info shows that its announced write took effect.
+func resolvePendingWrite(exported *record.ExportedPath, info FileInfo) {
+	if info.WriteToken != "" && info.WriteToken == exported.GetPendingWriteToken() {
+		exported.Fingerprint, exported.Identity = info.Fingerprint, exported.PendingIdentity
+	}
+}
 
 // getRecord returns nil if export has not written path.
 func (e *Exporter) getRecord(path string) (*record.ExportedPath, error) {
@@ -70,7 +109,7 @@ func (e *Exporter) removeObsolete(ctx context.Context) error {
 		path, exported := string(key), &record.ExportedPath{}
 		removeDirectories(func(directory string) bool { return path >= string(kv.PrefixEnd([]byte(directory+"/"))) })
 		switch err = errors.Join(err, ctx.Err(), record.Decode(value, exported)); {
-		case err != nil || exported.PassId == e.passID:
+		case err != nil || exported.PassId == e.passID || path == positionKey:
 		case exported.IsDirectory && deletes:
 			directories = append(directories, path)
 		case deletes:
@@ -95,15 +134,16 @@ func (e *Exporter) removeDirectory(ctx context.Context, path string) error {
 
 func (e *Exporter) removeFile(ctx context.Context, path string, exported *record.ExportedPath) error {
 	info, err := e.config.Destination.Stat(ctx, path)
-	switch {
+	switch resolvePendingWrite(exported, info); {
 	case err != nil:
 		return err
+	case info.Fingerprint == "":
 	case info.Fingerprint == exported.Fingerprint:
 		if err := e.config.Destination.RemoveFile(ctx, path); err != nil {
 			return err
 		}
 		e.updateProgress(func(progress *Progress) { progress.DeletedCount++ })
-	case info.Fingerprint != "":
+	default:
 		e.updateProgress(func(progress *Progress) {
 			progress.ProblemCount++
 			e.config.OnFinding(stored.Finding{Kind: KindOccupied, Subject: path, Detail: "the file was changed since it was exported, so it was not deleted"})

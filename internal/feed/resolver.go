@@ -190,6 +190,22 @@ func (c *Client) publishHeads(ctx context.Context, heads ...*record.Entry) {
 	}
 }
 
+// SupersedeEntry publishes an object of name with a generation above that of base, which may be nil. It puts a
+// fence if there is none.
+func (c *Client) SupersedeEntry(ctx context.Context, directoryID uint64, name string, base *record.Entry) error {
+	intent := &record.Intent{DirectoryId: directoryID, Name: name, ExpectedEtag: base.GetEtag(), BaseGeneration: base.GetGeneration()}
+	if err := c.Publish(ctx, newIntentRecord(intent)); err != nil {
+		return err
+	}
+	position := c.config.State.Position()
+	head, err := c.completeOrFence(ctx, intent)
+	if err != nil {
+		return err
+	}
+	setObservedPosition(head, position)
+	return c.Publish(ctx, newOutcomeRecord(head))
+}
+
 // readSupersedingHead returns the stored head if its generation exceeds the base of intent, and otherwise nil.
 func (c *Client) readSupersedingHead(ctx context.Context, intent *record.Intent) (*record.Entry, error) {
 	head, err := c.readHead(ctx, getIntentKey(intent).ObjectKey())

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"sitefs/internal/collector"
@@ -36,15 +35,17 @@ func (w *Workspace) NewVerifier(verifierConfig verifier.Config) (_ *verifier.Ver
 }
 
 func (w *Workspace) startRepairs(ctx context.Context, state *index.Index, repairs verifier.Repairs) error {
-	if repairs.NeedsSnapshot { // The index is then incomplete, and so the other findings are unreliable.
-		return maintenance.RequestFullSnapshot(ctx, state, w.store)
+	if repairs.NeedsSnapshot {
+		if err := maintenance.RequestFullSnapshot(ctx, state, w.store); err != nil || repairs.IsIndexUnreliable {
+			return err
+		}
 	}
 	client, err := w.newFeedClient("verify", state)
 	if err != nil {
 		return err
 	}
 	return runWithFeed(ctx, client, func(ctx context.Context) error {
-		return client.Publish(ctx, slices.Concat(repairs.Outcomes, repairs.Reports)...)
+		return repairs.Publish(ctx, client)
 	})
 }
 
@@ -123,11 +124,11 @@ func (w *Workspace) NewCollector(collectorConfig collector.Config) (_ *collector
 		} else if err != nil {
 			return err
 		}
-		// Unlike the feed client, this refuses a damaged snapshot and a feed with a gap.
+		// Unlike the feed client, this refuses a damaged snapshot and a feed that has lost its end.
 		if err := volume.LoadSnapshot(ctx); err != nil {
 			return err
 		}
-		if err := volume.CatchUp(ctx); err != nil {
+		if err := volume.CatchUpWithSites(ctx); err != nil {
 			return err
 		}
 		if collectorConfig.IsDryRun {

@@ -30,9 +30,12 @@ type ExportedPath struct {
 	// What the destination said about the path afterwards. Another value means that someone changed it.
 	Fingerprint string `protobuf:"bytes,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// The last pass that found the path in the volume.
-	PassId        uint64 `protobuf:"fixed64,4,opt,name=pass_id,json=passId,proto3" json:"pass_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PassId uint64 `protobuf:"fixed64,4,opt,name=pass_id,json=passId,proto3" json:"pass_id,omitempty"`
+	// A write that was about to replace the path. If the path has its token, it has pending_identity.
+	PendingWriteToken string `protobuf:"bytes,5,opt,name=pending_write_token,json=pendingWriteToken,proto3" json:"pending_write_token,omitempty"`
+	PendingIdentity   []byte `protobuf:"bytes,6,opt,name=pending_identity,json=pendingIdentity,proto3" json:"pending_identity,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ExportedPath) Reset() {
@@ -93,16 +96,32 @@ func (x *ExportedPath) GetPassId() uint64 {
 	return 0
 }
 
+func (x *ExportedPath) GetPendingWriteToken() string {
+	if x != nil {
+		return x.PendingWriteToken
+	}
+	return ""
+}
+
+func (x *ExportedPath) GetPendingIdentity() []byte {
+	if x != nil {
+		return x.PendingIdentity
+	}
+	return nil
+}
+
 var File_export_proto protoreflect.FileDescriptor
 
 const file_export_proto_rawDesc = "" +
 	"\n" +
-	"\fexport.proto\x12\rsitefs.record\"\x88\x01\n" +
+	"\fexport.proto\x12\rsitefs.record\"\xe3\x01\n" +
 	"\fExportedPath\x12!\n" +
 	"\fis_directory\x18\x01 \x01(\bR\visDirectory\x12\x1a\n" +
 	"\bidentity\x18\x02 \x01(\fR\bidentity\x12 \n" +
 	"\vfingerprint\x18\x03 \x01(\tR\vfingerprint\x12\x17\n" +
-	"\apass_id\x18\x04 \x01(\x06R\x06passIdB\x18Z\x16sitefs/internal/recordb\x06proto3"
+	"\apass_id\x18\x04 \x01(\x06R\x06passId\x12.\n" +
+	"\x13pending_write_token\x18\x05 \x01(\tR\x11pendingWriteToken\x12)\n" +
+	"\x10pending_identity\x18\x06 \x01(\fR\x0fpendingIdentityB\x18Z\x16sitefs/internal/recordb\x06proto3"
 
 var (
 	file_export_proto_rawDescOnce sync.Once

@@ -14,22 +14,22 @@ const listPageSize = 1024
 
 // findEntry returns the entry of the name that content at location belongs to. If the index has none,
 // the result has the object's key as its name.
-func (r *Repairer) findEntry(location *record.Location) (*record.Entry, error) {
-	find := r.findEntryByObjectKey
+func (r *Repairer) findEntry(location *record.Location) (entry *record.Entry, err error) {
 	if location.IsAdopted {
-		find = r.findAdoptedEntry
+		entry, err = r.findAdoptedEntry(location.Key)
+	} else {
+		entry, err = FindEntryByObjectKey(r.config.Index, location.Key)
 	}
-	entry, err := find(location.Key)
 	return cmp.Or(entry, &record.Entry{DirectoryId: namespace.RootID, Version: &record.Version{Name: location.Key}}), err
 }
 
-// findEntryByObjectKey searches one directory, because objectKey has only a hash of the name.
-func (r *Repairer) findEntryByObjectKey(objectKey string) (*record.Entry, error) {
+// FindEntryByObjectKey returns the entry of objectKey, or nil. It searches one directory, because objectKey has only a hash of the name.
+func FindEntryByObjectKey(state *index.Index, objectKey string) (*record.Entry, error) {
 	var directoryID uint64
-	if _, err := fmt.Sscanf(objectKey, record.EntryPrefix+"%16x/", &directoryID); err != nil {
-		return nil, fmt.Errorf("parse entry key %q: %w", objectKey, err)
+	if count, _ := fmt.Sscanf(objectKey, record.EntryPrefix+"%16x/", &directoryID); count == 0 {
+		return nil, nil
 	}
-	for _, list := range []func(uint64, string, int) ([]index.Child, error){r.config.Index.ListChildren, r.config.Index.ListTombstones} {
+	for _, list := range []func(uint64, string, int) ([]index.Child, error){state.ListChildren, state.ListTombstones} {
 		for afterName, hasMore := "", true; hasMore; {
 			children, err := list(directoryID, afterName, listPageSize)
 			if err != nil {

@@ -215,7 +215,14 @@ func (r *Repairer) handleReport(ctx context.Context, report *record.Report) (att
 	isAsked := report.Site == "" || report.Site == r.config.Site
 	mayHaveChunks := r.config.Cache.HasManifest(report.DamagedContent) || r.config.Cache.HasManifest(shown.GetContent())
 	if !isAsked && !mayHaveChunks {
-		return current, nil
+		// The blocks of an adopted object are cached under its key, which only the manifest of a renamed file names.
+		manifest, err := r.config.Cache.FetchManifest(ctx, report.DamagedContent)
+		if err != nil && !cache.IsStoredDamage(err) {
+			return current, err
+		}
+		if manifest.GetAdopted() == nil {
+			return current, nil
+		}
 	}
 	path := r.getPath(report.DirectoryId, report.Name)
 	if err := r.repairContent(ctx, report); cache.IsStoredDamage(err) {

@@ -135,3 +135,17 @@ func TestExpiredVersionIsNotDamage(t *testing.T) {
 		require.Empty(t, listReportedNames(reader))
 	})
 }
+
+func TestVanishedObjectOfARenamedImportIsRepaired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sites := storedtest.StartSites(t, 2)
+		holder, reader, data := sites[0], sites[1], []byte("imported")
+		holder.AdoptObject("plan.dwg", data)
+		holder.RequireContent("plan.dwg", data)
+		holder.RenamePath("plan.dwg", "tender.dwg")
+		holder.DeleteObject("plan.dwg")
+		_, err := reader.ReadFile("tender.dwg")
+		require.Error(t, err)
+		reader.RequireContent("tender.dwg", data)
+	})
+}

@@ -69,6 +69,7 @@ func (v *Verifier) checkFiles(ctx context.Context) error {
 		return nil
 	})
 	if err != nil {
+		v.repairs.IsIndexUnreliable = true
 		return v.reportDamage(KindSnapshot, "snapshots/latest", err)
 	}
 	workerCount := concurrency
@@ -225,15 +226,16 @@ func (v *Verifier) checkHeads(ctx context.Context) error {
 			return err
 		}
 		if head.IsDeleteMarker {
-			v.report(KindEntry, head.Key, "the current version is a delete marker, which sitefs never writes")
-			return nil
+			return v.reportWrongHead(ctx, head, "the current version is a delete marker, which sitefs never writes")
 		}
 		object, err := history.ReadEntry(ctx, v.volume.Store, head.Key, head.VersionID)
 		if errors.Is(err, objectstore.ErrNotFound) { // It was replaced and collected since the listing.
 			return nil
 		}
-		if err != nil {
-			return v.reportDamage(KindEntry, head.Key, err)
+		if stored.IsDamage(err) {
+			return v.reportWrongHead(ctx, head, "%v", err)
+		} else if err != nil {
+			return err
 		}
 		header := object.Header
 		key := namespace.NewKey(header.DirectoryId, header.Head.Name)

@@ -8,12 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"sitefs/internal/feed"
 	"sitefs/internal/index"
 	"sitefs/internal/kv"
-	"sitefs/internal/objectstore"
-	"sitefs/internal/platform"
 	"sitefs/internal/record"
 	"sitefs/internal/stored"
 )
@@ -62,8 +61,9 @@ type Progress struct {
 
 // Verifier is one run.
 type Verifier struct {
-	config Config
-	volume *stored.Volume
+	config         Config
+	volume         *stored.Volume
+	wrongHeadCount atomic.Int64
 
 	mu       sync.Mutex
 	progress Progress
@@ -121,7 +121,7 @@ func (v *Verifier) Run(ctx context.Context) error {
 
 func (v *Verifier) checkFeed(ctx context.Context) error {
 	// The statuses are read first, so that the feed must reach each of them.
-	statuses, err := v.readStatuses(ctx)
+	statuses, err := v.volume.ReadStatuses(ctx, func(key string, err error) { v.report(KindSite, key, "%v", err) })
 	if err != nil {
 		return err
 	}
@@ -133,6 +133,7 @@ func (v *Verifier) checkFeed(ctx context.Context) error {
 		return err
 	}
 	err = v.volume.CatchUp(ctx)
+	v.repairs.IsIndexUnreliable = v.repairs.IsIndexUnreliable || err != nil
 	end := v.volume.Index.Checkpoint()
 	v.updateProgress(func(progress *Progress) { progress.Position = end.Position })
 	if err == nil {
@@ -155,37 +156,10 @@ func (v *Verifier) compareSnapshot(ctx context.Context, snapshot *record.Checkpo
 		return nil
 	}
 	if position, digest := replayed.Index.GetDigest(); err == nil && position == snapshot.Position && !bytes.Equal(digest, snapshot.Digest) {
+		v.repairs.IsIndexUnreliable = true
 		v.report(KindSnapshot, "snapshots/latest", "the digest at position %d is %x, but the feed gives %x", position, snapshot.Digest, digest)
 	}
 	return err
-}
-
-func (v *Verifier) readStatuses(ctx context.Context) (statuses []*record.SiteStatus, err error) {
-	for options := (objectstore.ListOptions{Prefix: "sites/"}); ; {
-		var page objectstore.Page
-		err := objectstore.Retry(ctx, platform.System{}, func(ctx context.Context) (err error) {
-			page, err = v.volume.Store.List(ctx, options)
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
-		for _, listed := range page.Objects {
-			object, err := v.volume.Store.Get(ctx, listed.Key, objectstore.GetOptions{})
-			status := &record.SiteStatus{}
-			if err == nil {
-				err = record.Decode(object.Body, status)
-			}
-			if err == nil {
-				statuses = append(statuses, status)
-			} else if err := v.reportDamage(KindSite, listed.Key, err); err != nil {
-				return nil, err
-			}
-		}
-		if options.PageToken = page.NextPageToken; options.PageToken == "" {
-			return statuses, nil
-		}
-	}
 }
 
 func (v *Verifier) compareStatuses(statuses []*record.SiteStatus) error {
@@ -197,10 +171,11 @@ func (v *Verifier) compareStatuses(statuses []*record.SiteStatus) error {
 	for _, status := range append(published, statuses...) {
 		digest, digestErr := v.volume.Index.GetDigestAt(status.Sequence)
 		err = errors.Join(err, digestErr)
-		switch position := v.volume.Index.Position(); {
+		switch positionErr := v.volume.CheckPosition(status); {
 		case isSkipped[status.Site] || status.IsRetired:
-		case status.Sequence > position:
-			v.report(KindFeed, "feed/", "site %q has applied batch %d, but the feed ends at %d", status.Site, status.Sequence, position)
+		case positionErr != nil:
+			v.repairs.IsIndexUnreliable = true
+			v.report(KindFeed, "feed/", "%v", positionErr)
 		case digest != nil && len(status.Digest) > 0 && !bytes.Equal(digest, status.Digest):
 			v.report(KindSite, status.Site, "its digest at position %d is %x, expected %x", status.Sequence, status.Digest, digest)
 		default:

@@ -28,13 +28,20 @@ const (
 	abortTimeout      = 10 * time.Second
 )
 
+// ObjectHead describes an object, with its user metadata as ReadMetadata returns it.
+type ObjectHead struct {
+	objectstore.Version
+	Size     int64
+	Metadata map[string]string
+}
+
 // Head describes the current version of key.
-func (s *Store) Head(ctx context.Context, key string) (objectstore.ObjectInfo, error) {
+func (s *Store) Head(ctx context.Context, key string) (ObjectHead, error) {
 	output, err := s.headObject(ctx, key, "")
 	if err != nil {
-		return objectstore.ObjectInfo{}, err
+		return ObjectHead{}, err
 	}
-	return objectstore.ObjectInfo{Version: newVersion(output.ETag, output.VersionId), Key: key, Size: aws.ToInt64(output.ContentLength)}, nil
+	return ObjectHead{Version: newVersion(output.ETag, output.VersionId), Size: aws.ToInt64(output.ContentLength), Metadata: output.Metadata}, nil
 }
 
 // ReadMetadata returns the x-amz-meta headers of a version, by the rest of their names in lowercase.
@@ -56,6 +63,10 @@ func (s *Store) headObject(ctx context.Context, key, versionID string) (*s3.Head
 	})
 	if getStatusCode(err) == http.StatusNotFound {
 		err = objectstore.ErrNotFound
+	} else if getStatusCode(err) == http.StatusBadRequest { // Only the response to a GET has the reason.
+		if _, getErr := s.getPart(ctx, key, objectstore.GetOptions{VersionID: versionID, Length: 1}); errors.Is(getErr, objectstore.ErrAccessDenied) {
+			err = getErr
+		}
 	}
 	objectstore.RecordAttempt(ctx, objectstore.OperationGet, key, err)
 	if err != nil {
