@@ -89,6 +89,9 @@ func (c bucketChecker) checkLifecycle(ctx context.Context) Finding {
 		return newProblem(SeverityError, "let only `sitefs gc` expire old versions", "%v", err)
 	}
 	for _, rule := range rules {
+		if rule.HasUnknownTiers {
+			return newProblem(SeverityWarning, "allow s3:GetIntelligentTieringConfiguration", "rule %q uses Intelligent-Tiering, and these credentials cannot read whether that archives objects", rule.ID)
+		}
 		if rule.ExpiresNoncurrent {
 			return newProblem(SeverityWarning, "remove the rule if files under its prefix were imported",
 				"rule %q expires noncurrent versions under %q after %d days, which can destroy imported files", rule.ID, rule.Prefix, rule.NoncurrentDays)

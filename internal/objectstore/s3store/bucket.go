@@ -76,6 +76,8 @@ type LifecycleRule struct {
 	NoncurrentDays           int      // The age at which noncurrent versions expire.
 	CurrentStorageClasses    []string // The targets of transitions of current versions.
 	NoncurrentStorageClasses []string
+	// HasUnknownTiers means that the rule uses Intelligent-Tiering, whose configuration the credentials cannot read.
+	HasUnknownTiers bool
 }
 
 // GetLifecycleRules returns the bucket's enabled lifecycle rules.
@@ -94,7 +96,7 @@ func (s *Store) GetLifecycleRules(ctx context.Context) (rules []LifecycleRule, e
 			rules = append(rules, summarizeRule(rule))
 		}
 	}
-	return rules, nil
+	return s.addTieringRules(ctx, rules)
 }
 
 func summarizeRule(rule types.LifecycleRule) LifecycleRule {
