@@ -103,7 +103,11 @@ func (a *adopter) flushRecords(ctx context.Context) {
 	if records := a.records; ctx.Err() == nil {
 		a.records = nil
 		a.startTask(a.publishes, func() error {
-			if err := a.readWriteTimes(ctx, records); err != nil {
+			records, err := a.storeAtCollectedNames(ctx, records)
+			if err == nil {
+				err = a.readWriteTimes(ctx, records)
+			}
+			if err != nil {
 				return err
 			}
 			return a.client.Publish(ctx, records...)
@@ -261,7 +265,7 @@ func (a *adopter) adoptObject(ctx context.Context, parent targetDirectory, name 
 	if imported != nil {
 		a.changedCount.Add(1)
 		update.directoryID, update.version.Name = imported.DirectoryId, imported.Name
-		update.baseHash = namespace.HashAdoptedContent(object.Key, imported.VersionId)
+		update.baseHash, update.baseSaveID = namespace.HashAdoptedContent(object.Key, imported.VersionId), deriveID("save", imported.VersionId, object.Key)
 	} else if a.newCount.Add(1); entry.GetGeneration() == 0 {
 		a.addRecord(ctx, newAdoptionRecord(parent.id, update.version))
 		return nil

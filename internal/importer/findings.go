@@ -16,6 +16,7 @@ const (
 	FindingIllegalName   FindingKind = "illegal-name"
 	FindingKeyIsPrefix   FindingKind = "key-is-prefix"
 	FindingArchived      FindingKind = "archived"
+	FindingUnreadable    FindingKind = "unreadable"
 	FindingArchivingRule FindingKind = "archiving-lifecycle-rule"
 	FindingDangerousRule FindingKind = "dangerous-lifecycle-rule"
 )
@@ -31,6 +32,8 @@ type Finding struct {
 func (m *Importer) reportFinding(kind FindingKind, key, format string, arguments ...any) {
 	m.findingCount.Add(1)
 	if m.config.OnFinding != nil {
+		m.findingMu.Lock()
+		defer m.findingMu.Unlock()
 		m.config.OnFinding(Finding{kind, key, fmt.Sprintf(format, arguments...)})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"sitefs/internal/feed"
@@ -69,8 +70,10 @@ type Progress struct {
 
 // Importer is one run.
 type Importer struct {
-	config Config
-	phase  atomic.Value
+	// findingMu serializes the calls of Config.OnFinding.
+	findingMu sync.Mutex
+	config    Config
+	phase     atomic.Value
 
 	listedCount, listRequestCount, processedCount, processedBytes atomic.Int64
 	newCount, changedCount, unchangedCount, conflictCount         atomic.Int64

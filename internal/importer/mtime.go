@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"sitefs/internal/bucketcopy"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
@@ -29,10 +30,17 @@ func (m *Importer) readWriteTime(ctx context.Context, version *record.Version) e
 		return nil
 	}
 	var metadata map[string]string
-	err := objectstore.Retry(ctx, platform.System{}, func(ctx context.Context) (err error) {
-		metadata, err = m.config.ReadMetadata(ctx, version.Content.Location.Key, version.Content.Location.VersionId)
-		return err
+	store := objectstore.WithRetries(objectstore.WithPrefix(m.config.Bucket, m.config.Prefix), platform.System{})
+	err := bucketcopy.ReadPlainObject(ctx, store, func() error {
+		return objectstore.Retry(ctx, platform.System{}, func(ctx context.Context) (err error) {
+			metadata, err = m.config.ReadMetadata(ctx, version.Content.Location.Key, version.Content.Location.VersionId)
+			return err
+		})
 	})
+	if errors.Is(err, bucketcopy.ErrObjectDenied) {
+		m.reportFinding(FindingUnreadable, version.Content.Location.Key, "reads of the file fail, and its time is LastModified: %v", err)
+		return nil
+	}
 	if errors.Is(err, objectstore.ErrNotFound) { // It was removed since the listing.
 		return nil
 	}

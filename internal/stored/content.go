@@ -8,6 +8,7 @@ import (
 	"iter"
 	"slices"
 
+	"sitefs/internal/bucketcopy"
 	"sitefs/internal/cache/chunker"
 	"sitefs/internal/history"
 	"sitefs/internal/objectstore"
@@ -125,7 +126,11 @@ func isAdjacent(first, second *record.Chunk) bool {
 // ReadAdopted reads at most length bytes of the plain object of manifest, and checks its size.
 func (v *Volume) ReadAdopted(ctx context.Context, manifest *record.Manifest, offset, length int64) ([]byte, error) {
 	location := manifest.Adopted
-	object, err := v.Bucket.Get(ctx, location.Key, objectstore.GetOptions{VersionID: location.VersionId, ETagHash: location.EtagHash, Offset: offset, Length: length})
+	var object objectstore.Object
+	err := bucketcopy.ReadPlainObject(ctx, v.Store, func() (err error) {
+		object, err = v.Bucket.Get(ctx, location.Key, objectstore.GetOptions{VersionID: location.VersionId, ETagHash: location.EtagHash, Offset: offset, Length: length})
+		return err
+	})
 	if err == nil && object.Size != manifest.Size {
 		err = fmt.Errorf("%w: it has %d bytes, expected %d", record.ErrCorrupt, object.Size, manifest.Size)
 	}

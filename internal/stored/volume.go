@@ -68,7 +68,7 @@ func (v *Volume) Close() error { return v.Index.Close() }
 
 // IsDamage reports whether err means that something in the bucket is missing or wrong.
 func IsDamage(err error) bool {
-	return slices.ContainsFunc([]error{record.ErrCorrupt, objectstore.ErrNotFound, objectstore.ErrInvalidRange, objectstore.ErrArchived, feed.ErrBrokenChain, feed.ErrTrimmed},
+	return slices.ContainsFunc([]error{record.ErrCorrupt, objectstore.ErrNotFound, objectstore.ErrInvalidRange, objectstore.ErrArchived, bucketcopy.ErrObjectDenied, feed.ErrBrokenChain, feed.ErrTrimmed},
 		func(class error) bool { return errors.Is(err, class) })
 }
 

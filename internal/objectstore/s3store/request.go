@@ -81,6 +81,8 @@ func classifyError(err error) error {
 		class = objectstore.ErrNotFound
 	case isLockRefusal(err):
 		class = objectstore.ErrLocked
+	case code == "InvalidRequest" && strings.Contains(err.Error(), "stored using a form of Server Side Encryption"): // It needs an SSE-C key.
+		class = objectstore.ErrAccessDenied
 	case code == "InvalidObjectState":
 		class = objectstore.ErrArchived
 	case statusCode == http.StatusPreconditionFailed:
