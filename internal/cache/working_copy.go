@@ -339,6 +339,7 @@ func (w *WorkingCopy) sealExtents() (*record.Content, error) {
 	local.record.id = recordIDs[len(grown)]
 	var replacedIDs []journal.ID
 	var lastRecord *contentRecord
+	mayBeParent := len(local.extents) >= minParentExtentCount && (c.config.NeedsFormat1Records == nil || !c.config.NeedsFormat1Records())
 	c.mu.Lock()
 	for index, b := range grown {
 		replacedIDs = append(replacedIDs, c.markBlobSealed(b, recordIDs[index])...)
@@ -346,7 +347,7 @@ func (w *WorkingCopy) sealExtents() (*record.Content, error) {
 	if parent := local.record.parent; parent != nil {
 		parent.referenceCount++
 	}
-	if len(local.extents) >= minParentExtentCount {
+	if mayBeParent {
 		lastRecord = local.record
 		lastRecord.referenceCount++
 	}

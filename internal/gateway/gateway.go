@@ -179,15 +179,18 @@ func (g *gateway) openStateDirectory(ctx context.Context) (isNew bool, err error
 		if g.identity.Site != g.configuration.Site {
 			return false, fmt.Errorf("%w: site is %q, expected %q, the site of state_directory %q", config.ErrInvalid, g.configuration.Site, g.identity.Site, directory.Name())
 		}
-		return false, nil
+		return false, g.raiseStateVersion(directory)
 	}
 	g.logger.Info("joining the volume", "bucket", g.configuration.Store.Bucket)
 	volumeID, err := checkStore(ctx, g.configuration, g.bucket, g.store)
 	if err != nil {
 		return false, err
 	}
-	g.identity = &identity{FormatVersion: stateFormatVersion, VolumeID: volumeID, Site: g.configuration.Site, ServerGUID: []byte(rand.Text())[:16]}
-	return true, writeIdentity(directory, g.identity)
+	g.identity = &identity{FormatVersion: singleStateVersion, VolumeID: volumeID, Site: g.configuration.Site, ServerGUID: []byte(rand.Text())[:16]}
+	if err := writeIdentity(directory, g.identity); err != nil {
+		return true, err
+	}
+	return true, g.raiseStateVersion(directory)
 }
 
 func (g *gateway) newSiteConfig(isNew bool) (_ site.Config, err error) {

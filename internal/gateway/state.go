@@ -15,14 +15,19 @@ import (
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
+	"sitefs/internal/pair"
 	"sitefs/internal/record"
 )
 
 const (
 	identityFileName = "identity.json"
 	// identityCopyName holds the content of identityFileName, followed by its SHA-256.
-	identityCopyName   = "identity-copy"
-	stateFormatVersion = 1
+	identityCopyName = "identity-copy"
+	// A state directory has the lowest version whose releases all read it correctly. Those of singleStateVersion
+	// ignore the alternate slot of a pair's member, or discard its state unmerged.
+	singleStateVersion = 1
+	memberStateVersion = 2
+	stateFormatVersion = memberStateVersion
 )
 
 // identity ties a state directory to one volume and site.
@@ -107,6 +112,20 @@ func (g *gateway) loadIdentity(stateDirectory *os.File) (err error) {
 	}
 	if damagedName == identityFileName { // Earlier releases wrote no copy.
 		g.rebuiltNames = append(g.rebuiltNames, damagedName)
+	}
+	return writeIdentity(stateDirectory, g.identity)
+}
+
+// raiseStateVersion must precede the first write of a pair's member, or of a former one.
+func (g *gateway) raiseStateVersion(stateDirectory *os.File) error {
+	names, err := stateDirectory.Readdirnames(0)
+	if isMember := g.configuration.Pair.IsEnabled() || pair.IsMemberDirectory(names); err != nil || !isMember || g.identity.FormatVersion >= memberStateVersion {
+		return err
+	}
+	g.identity.FormatVersion = memberStateVersion
+	// Without its copy, a crash between the two writes does not look like damage.
+	if err := errors.Join(os.Remove(filepath.Join(stateDirectory.Name(), identityCopyName)), stateDirectory.Sync()); err != nil {
+		return err
 	}
 	return writeIdentity(stateDirectory, g.identity)
 }

@@ -20,12 +20,13 @@ const (
 	stateFileName   = "pair-state"
 	stateBlockBytes = 8 << 10
 
-	blobDirectory = "blobs"
+	blobDirectory          = "blobs"
+	journalMirrorDirectory = "journal-mirror"
 )
 
 // The rest of a state directory can be rebuilt, or belongs to one machine.
 var (
-	replicatedDirectories = []string{"journal", "journal-mirror", blobDirectory}
+	replicatedDirectories = []string{"journal", journalMirrorDirectory, blobDirectory}
 	replicatedRootFiles   = []string{"unflushed-writes", "blocked-users.json", "blocked-users.json.new", "connections"}
 )
 
@@ -185,11 +186,27 @@ func inspectSlots(runtime platform.Runtime, disk platform.Disk) (*pairpb.MemberS
 	return state, errors.Join(listErr, rootErr, alternateErr)
 }
 
+// IsMemberDirectory reports whether a state directory that lists names has belonged to a pair.
+func IsMemberDirectory(names []string) bool {
+	return slices.Contains(names, stateFileName) || slices.Contains(names, string(alternateSlot))
+}
+
+// hasFormat1Journal reports whether a release from before pairs has used the root slot. It writes no mirrors, whereas
+// a session creates them before it copies a record, and clear removes them after the records.
+func hasFormat1Journal(disk platform.Disk) (bool, error) {
+	names, err := rootSlot.listFiles(disk)
+	if err != nil || slices.ContainsFunc(names, func(name string) bool { return path.Dir(name) == journalMirrorDirectory }) {
+		return false, err
+	}
+	id, err := rootSlot.readNextRecordID(disk)
+	return id > 1, err
+}
+
 // Detach prepares a state directory, which may have belonged to a pair, for a single gateway. It returns
 // the disk of its journal and blobs, and the directory that holds its local state.
 func Detach(runtime platform.Runtime, disk platform.Disk) (_ platform.Disk, directory string, err error) {
 	names, err := disk.List(".")
-	if !slices.Contains(names, stateFileName) && !slices.Contains(names, string(alternateSlot)) {
+	if !IsMemberDirectory(names) {
 		return disk, string(rootSlot), err
 	}
 	state, err := loadState(runtime, disk)
@@ -216,6 +233,16 @@ func loadState(runtime platform.Runtime, disk platform.Disk) (*pairpb.MemberStat
 	if err != nil {
 		return nil, err
 	}
+	if state.UsesAlternateSlot && state.Copy.Standing == standingSole && !state.IsVersioned {
+		// The previous release let a drained former member return to one that knows only the root slot.
+		if wasRolledBack, err := hasFormat1Journal(disk); err != nil {
+			return nil, err
+		} else if wasRolledBack {
+			state.UsesAlternateSlot = false
+			state.Copy.History = history{{Id: platform.NewID(runtime), Member: getTimeline(state.Copy).GetMember(), Epoch: getTimeline(state.Copy).GetEpoch()}}
+		}
+	}
+	state.IsVersioned = true
 	active, _ := getSlots(state)
 	state.Copy.NextRecordId, err = active.readNextRecordID(disk)
 	return state, err

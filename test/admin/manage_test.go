@@ -149,7 +149,7 @@ func TestANewerFormatStopsTheGatewayAndDamagesNothing(t *testing.T) {
 
 	identityPath := f.getStatePath(0, "identity.json")
 	require.NoError(t, os.Rename(identityPath, identityPath+".saved"))
-	require.NoError(t, os.WriteFile(identityPath, []byte(`{"format_version": 2}`), 0o600))
+	require.NoError(t, os.WriteFile(identityPath, []byte(`{"format_version": 3}`), 0o600))
 	require.Contains(t, f.requireExit(6, 0, "gateway"), filepath.Base(identityPath))
 	require.NoError(t, os.Rename(identityPath+".saved", identityPath))
 

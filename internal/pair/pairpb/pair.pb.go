@@ -22,6 +22,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Health describes a resource that a primary needs.
+type Health int32
+
+const (
+	// It has changed recently, or the release does not report it.
+	Health_HEALTH_UNKNOWN Health = 0
+	Health_HEALTH_GOOD    Health = 1
+	Health_HEALTH_BAD     Health = 2
+)
+
+// Enum value maps for Health.
+var (
+	Health_name = map[int32]string{
+		0: "HEALTH_UNKNOWN",
+		1: "HEALTH_GOOD",
+		2: "HEALTH_BAD",
+	}
+	Health_value = map[string]int32{
+		"HEALTH_UNKNOWN": 0,
+		"HEALTH_GOOD":    1,
+		"HEALTH_BAD":     2,
+	}
+)
+
+func (x Health) Enum() *Health {
+	p := new(Health)
+	*p = x
+	return p
+}
+
+func (x Health) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Health) Descriptor() protoreflect.EnumDescriptor {
+	return file_pair_proto_enumTypes[0].Descriptor()
+}
+
+func (Health) Type() protoreflect.EnumType {
+	return &file_pair_proto_enumTypes[0]
+}
+
+func (x Health) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Health.Descriptor instead.
+func (Health) EnumDescriptor() ([]byte, []int) {
+	return file_pair_proto_rawDescGZIP(), []int{0}
+}
+
 // Standing is what a member knows about the age of its copy.
 type Standing int32
 
@@ -63,11 +114,11 @@ func (x Standing) String() string {
 }
 
 func (Standing) Descriptor() protoreflect.EnumDescriptor {
-	return file_pair_proto_enumTypes[0].Descriptor()
+	return file_pair_proto_enumTypes[1].Descriptor()
 }
 
 func (Standing) Type() protoreflect.EnumType {
-	return &file_pair_proto_enumTypes[0]
+	return &file_pair_proto_enumTypes[1]
 }
 
 func (x Standing) Number() protoreflect.EnumNumber {
@@ -76,7 +127,7 @@ func (x Standing) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Standing.Descriptor instead.
 func (Standing) EnumDescriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{0}
+	return file_pair_proto_rawDescGZIP(), []int{1}
 }
 
 type Header_Kind int32
@@ -119,6 +170,8 @@ const (
 	Header_KIND_CLEAR_PINS Header_Kind = 20
 	// size. Body: a pin's name of that size, and its keys.
 	Header_KIND_SET_PIN Header_Kind = 21
+	// name. Body: that part of the sender's state. It goes to a primary, outside of a session. Response: MergeResult.
+	Header_KIND_MERGE Header_Kind = 22
 )
 
 // Enum value maps for Header_Kind.
@@ -146,6 +199,7 @@ var (
 		19: "KIND_PUT_ITEM",
 		20: "KIND_CLEAR_PINS",
 		21: "KIND_SET_PIN",
+		22: "KIND_MERGE",
 	}
 	Header_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":      0,
@@ -170,6 +224,7 @@ var (
 		"KIND_PUT_ITEM":         19,
 		"KIND_CLEAR_PINS":       20,
 		"KIND_SET_PIN":          21,
+		"KIND_MERGE":            22,
 	}
 )
 
@@ -184,11 +239,11 @@ func (x Header_Kind) String() string {
 }
 
 func (Header_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_pair_proto_enumTypes[1].Descriptor()
+	return file_pair_proto_enumTypes[2].Descriptor()
 }
 
 func (Header_Kind) Type() protoreflect.EnumType {
-	return &file_pair_proto_enumTypes[1]
+	return &file_pair_proto_enumTypes[2]
 }
 
 func (x Header_Kind) Number() protoreflect.EnumNumber {
@@ -197,7 +252,7 @@ func (x Header_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Header_Kind.Descriptor instead.
 func (Header_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{8, 0}
+	return file_pair_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Timeline is one opening of the journal for writing.
@@ -280,6 +335,59 @@ func (x *Timeline) GetParentSessionNumber() uint64 {
 	return 0
 }
 
+// Session identifies a synchronous session.
+type Session struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TimelineId    uint64                 `protobuf:"fixed64,1,opt,name=timeline_id,json=timelineId,proto3" json:"timeline_id,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Session) Reset() {
+	*x = Session{}
+	mi := &file_pair_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Session) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Session) ProtoMessage() {}
+
+func (x *Session) ProtoReflect() protoreflect.Message {
+	mi := &file_pair_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Session.ProtoReflect.Descriptor instead.
+func (*Session) Descriptor() ([]byte, []int) {
+	return file_pair_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Session) GetTimelineId() uint64 {
+	if x != nil {
+		return x.TimelineId
+	}
+	return 0
+}
+
+func (x *Session) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // Copy describes a member's journal, blobs and local state.
 type Copy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -294,6 +402,10 @@ type Copy struct {
 	IsDrained bool `protobuf:"varint,5,opt,name=is_drained,json=isDrained,proto3" json:"is_drained,omitempty"`
 	// The index may be older than what the journal and clients have seen.
 	IsIndexBehind bool `protobuf:"varint,6,opt,name=is_index_behind,json=isIndexBehind,proto3" json:"is_index_behind,omitempty"`
+	// The copy has diverged from the primary's, which has not confirmed a merge of its local state.
+	HasUnmergedState bool `protobuf:"varint,9,opt,name=has_unmerged_state,json=hasUnmergedState,proto3" json:"has_unmerged_state,omitempty"`
+	// Set while the index is behind and no client has been served since this session of an earlier timeline.
+	LastServedSession *Session `protobuf:"bytes,10,opt,name=last_served_session,json=lastServedSession,proto3" json:"last_served_session,omitempty"`
 	// The remaining fields are valid only in the process that set them.
 	// The journal's next record ID, while nothing writes to the copy.
 	NextRecordId uint64 `protobuf:"varint,7,opt,name=next_record_id,json=nextRecordId,proto3" json:"next_record_id,omitempty"`
@@ -305,7 +417,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_pair_proto_msgTypes[1]
+	mi := &file_pair_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +429,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[1]
+	mi := &file_pair_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +442,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{1}
+	return file_pair_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Copy) GetHistory() []*Timeline {
@@ -375,6 +487,20 @@ func (x *Copy) GetIsIndexBehind() bool {
 	return false
 }
 
+func (x *Copy) GetHasUnmergedState() bool {
+	if x != nil {
+		return x.HasUnmergedState
+	}
+	return false
+}
+
+func (x *Copy) GetLastServedSession() *Session {
+	if x != nil {
+		return x.LastServedSession
+	}
+	return nil
+}
+
 func (x *Copy) GetNextRecordId() uint64 {
 	if x != nil {
 		return x.NextRecordId
@@ -396,13 +522,17 @@ type MemberState struct {
 	UsesAlternateSlot bool   `protobuf:"varint,1,opt,name=uses_alternate_slot,json=usesAlternateSlot,proto3" json:"uses_alternate_slot,omitempty"`
 	DiskId            string `protobuf:"bytes,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	Copy              *Copy  `protobuf:"bytes,3,opt,name=copy,proto3" json:"copy,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A release that keeps older ones out of a member's state directory has written this file.
+	IsVersioned bool `protobuf:"varint,4,opt,name=is_versioned,json=isVersioned,proto3" json:"is_versioned,omitempty"`
+	// The peer may have served clients, or be serving them, and its state has not been merged into the copy.
+	MayLackPeerState bool `protobuf:"varint,5,opt,name=may_lack_peer_state,json=mayLackPeerState,proto3" json:"may_lack_peer_state,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MemberState) Reset() {
 	*x = MemberState{}
-	mi := &file_pair_proto_msgTypes[2]
+	mi := &file_pair_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +544,7 @@ func (x *MemberState) String() string {
 func (*MemberState) ProtoMessage() {}
 
 func (x *MemberState) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[2]
+	mi := &file_pair_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +557,7 @@ func (x *MemberState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
 func (*MemberState) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{2}
+	return file_pair_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MemberState) GetUsesAlternateSlot() bool {
@@ -451,6 +581,20 @@ func (x *MemberState) GetCopy() *Copy {
 	return nil
 }
 
+func (x *MemberState) GetIsVersioned() bool {
+	if x != nil {
+		return x.IsVersioned
+	}
+	return false
+}
+
+func (x *MemberState) GetMayLackPeerState() bool {
+	if x != nil {
+		return x.MayLackPeerState
+	}
+	return false
+}
+
 // Record is the object pairs/<site>.
 type Record struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -466,7 +610,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_pair_proto_msgTypes[3]
+	mi := &file_pair_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +622,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[3]
+	mi := &file_pair_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +635,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{3}
+	return file_pair_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Record) GetHistory() []*Timeline {
@@ -529,13 +673,19 @@ type Announcement struct {
 	RequestsHandover       bool                   `protobuf:"varint,9,opt,name=requests_handover,json=requestsHandover,proto3" json:"requests_handover,omitempty"`
 	// From a primary: empty if the office is protected.
 	UnprotectedReason string `protobuf:"bytes,10,opt,name=unprotected_reason,json=unprotectedReason,proto3" json:"unprotected_reason,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The release knows KIND_MERGE.
+	AcceptsMerge bool `protobuf:"varint,11,opt,name=accepts_merge,json=acceptsMerge,proto3" json:"accepts_merge,omitempty"`
+	// The member has served alone, and the primary has not confirmed a merge of the files beside its journal.
+	HasUnmergedFiles bool   `protobuf:"varint,12,opt,name=has_unmerged_files,json=hasUnmergedFiles,proto3" json:"has_unmerged_files,omitempty"`
+	StoreAccess      Health `protobuf:"varint,13,opt,name=store_access,json=storeAccess,proto3,enum=sitefs.pair.Health" json:"store_access,omitempty"`
+	DiskSpace        Health `protobuf:"varint,14,opt,name=disk_space,json=diskSpace,proto3,enum=sitefs.pair.Health" json:"disk_space,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_pair_proto_msgTypes[4]
+	mi := &file_pair_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +697,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[4]
+	mi := &file_pair_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +710,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{4}
+	return file_pair_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Announcement) GetVolumeId() uint64 {
@@ -633,6 +783,34 @@ func (x *Announcement) GetUnprotectedReason() string {
 	return ""
 }
 
+func (x *Announcement) GetAcceptsMerge() bool {
+	if x != nil {
+		return x.AcceptsMerge
+	}
+	return false
+}
+
+func (x *Announcement) GetHasUnmergedFiles() bool {
+	if x != nil {
+		return x.HasUnmergedFiles
+	}
+	return false
+}
+
+func (x *Announcement) GetStoreAccess() Health {
+	if x != nil {
+		return x.StoreAccess
+	}
+	return Health_HEALTH_UNKNOWN
+}
+
+func (x *Announcement) GetDiskSpace() Health {
+	if x != nil {
+		return x.DiskSpace
+	}
+	return Health_HEALTH_UNKNOWN
+}
+
 // Timestamp is a time on the clock of one process.
 type Timestamp struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -645,7 +823,7 @@ type Timestamp struct {
 
 func (x *Timestamp) Reset() {
 	*x = Timestamp{}
-	mi := &file_pair_proto_msgTypes[5]
+	mi := &file_pair_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +835,7 @@ func (x *Timestamp) String() string {
 func (*Timestamp) ProtoMessage() {}
 
 func (x *Timestamp) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[5]
+	mi := &file_pair_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +848,7 @@ func (x *Timestamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timestamp.ProtoReflect.Descriptor instead.
 func (*Timestamp) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{5}
+	return file_pair_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Timestamp) GetProcessId() uint64 {
@@ -700,7 +878,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_pair_proto_msgTypes[6]
+	mi := &file_pair_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +890,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[6]
+	mi := &file_pair_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +903,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{6}
+	return file_pair_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Heartbeat) GetAnnouncement() *Announcement {
@@ -761,7 +939,7 @@ type FeedUpdate struct {
 
 func (x *FeedUpdate) Reset() {
 	*x = FeedUpdate{}
-	mi := &file_pair_proto_msgTypes[7]
+	mi := &file_pair_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +951,7 @@ func (x *FeedUpdate) String() string {
 func (*FeedUpdate) ProtoMessage() {}
 
 func (x *FeedUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[7]
+	mi := &file_pair_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +964,7 @@ func (x *FeedUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedUpdate.ProtoReflect.Descriptor instead.
 func (*FeedUpdate) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{7}
+	return file_pair_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FeedUpdate) GetPosition() uint64 {
@@ -810,6 +988,61 @@ func (x *FeedUpdate) GetLastHash() []byte {
 	return nil
 }
 
+// MergeResult answers KIND_MERGE.
+type MergeResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty on success.
+	Error []byte `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	// The primary has the item that the part begins, and needs no more of it.
+	IsKnown       bool `protobuf:"varint,2,opt,name=is_known,json=isKnown,proto3" json:"is_known,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeResult) Reset() {
+	*x = MergeResult{}
+	mi := &file_pair_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeResult) ProtoMessage() {}
+
+func (x *MergeResult) ProtoReflect() protoreflect.Message {
+	mi := &file_pair_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeResult.ProtoReflect.Descriptor instead.
+func (*MergeResult) Descriptor() ([]byte, []int) {
+	return file_pair_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MergeResult) GetError() []byte {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *MergeResult) GetIsKnown() bool {
+	if x != nil {
+		return x.IsKnown
+	}
+	return false
+}
+
 // Header starts each message of the link. The comments of the kinds name the fields and the body that they use.
 type Header struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -825,7 +1058,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_pair_proto_msgTypes[8]
+	mi := &file_pair_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +1070,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[8]
+	mi := &file_pair_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +1083,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{8}
+	return file_pair_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Header) GetKind() Header_Kind {
@@ -900,7 +1133,11 @@ const file_pair_proto_rawDesc = "" +
 	"\x06member\x18\x02 \x01(\tR\x06member\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12&\n" +
 	"\x0ffirst_record_id\x18\x04 \x01(\x04R\rfirstRecordId\x122\n" +
-	"\x15parent_session_number\x18\x05 \x01(\x04R\x13parentSessionNumber\"\xcd\x02\n" +
+	"\x15parent_session_number\x18\x05 \x01(\x04R\x13parentSessionNumber\"B\n" +
+	"\aSession\x12\x1f\n" +
+	"\vtimeline_id\x18\x01 \x01(\x06R\n" +
+	"timelineId\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xc1\x03\n" +
 	"\x04Copy\x12/\n" +
 	"\ahistory\x18\x01 \x03(\v2\x15.sitefs.pair.TimelineR\ahistory\x12%\n" +
 	"\x0esession_number\x18\x02 \x01(\x04R\rsessionNumber\x121\n" +
@@ -908,17 +1145,22 @@ const file_pair_proto_rawDesc = "" +
 	"\x10has_served_alone\x18\x04 \x01(\bR\x0ehasServedAlone\x12\x1d\n" +
 	"\n" +
 	"is_drained\x18\x05 \x01(\bR\tisDrained\x12&\n" +
-	"\x0fis_index_behind\x18\x06 \x01(\bR\risIndexBehind\x12$\n" +
+	"\x0fis_index_behind\x18\x06 \x01(\bR\risIndexBehind\x12,\n" +
+	"\x12has_unmerged_state\x18\t \x01(\bR\x10hasUnmergedState\x12D\n" +
+	"\x13last_served_session\x18\n" +
+	" \x01(\v2\x14.sitefs.pair.SessionR\x11lastServedSession\x12$\n" +
 	"\x0enext_record_id\x18\a \x01(\x04R\fnextRecordId\x12#\n" +
-	"\ris_continuous\x18\b \x01(\bR\fisContinuous\"}\n" +
+	"\ris_continuous\x18\b \x01(\bR\fisContinuous\"\xcf\x01\n" +
 	"\vMemberState\x12.\n" +
 	"\x13uses_alternate_slot\x18\x01 \x01(\bR\x11usesAlternateSlot\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\tR\x06diskId\x12%\n" +
-	"\x04copy\x18\x03 \x01(\v2\x11.sitefs.pair.CopyR\x04copy\"v\n" +
+	"\x04copy\x18\x03 \x01(\v2\x11.sitefs.pair.CopyR\x04copy\x12!\n" +
+	"\fis_versioned\x18\x04 \x01(\bR\visVersioned\x12-\n" +
+	"\x13may_lack_peer_state\x18\x05 \x01(\bR\x10mayLackPeerState\"v\n" +
 	"\x06Record\x12/\n" +
 	"\ahistory\x18\x01 \x03(\v2\x15.sitefs.pair.TimelineR\ahistory\x12%\n" +
 	"\x0esession_number\x18\x02 \x01(\x04R\rsessionNumber\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xe0\x02\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\x9f\x04\n" +
 	"\fAnnouncement\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x16\n" +
@@ -931,7 +1173,12 @@ const file_pair_proto_rawDesc = "" +
 	"is_leaving\x18\b \x01(\bR\tisLeaving\x12+\n" +
 	"\x11requests_handover\x18\t \x01(\bR\x10requestsHandover\x12-\n" +
 	"\x12unprotected_reason\x18\n" +
-	" \x01(\tR\x11unprotectedReason\"L\n" +
+	" \x01(\tR\x11unprotectedReason\x12#\n" +
+	"\raccepts_merge\x18\v \x01(\bR\facceptsMerge\x12,\n" +
+	"\x12has_unmerged_files\x18\f \x01(\bR\x10hasUnmergedFiles\x126\n" +
+	"\fstore_access\x18\r \x01(\x0e2\x13.sitefs.pair.HealthR\vstoreAccess\x122\n" +
+	"\n" +
+	"disk_space\x18\x0e \x01(\x0e2\x13.sitefs.pair.HealthR\tdiskSpace\"L\n" +
 	"\tTimestamp\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12 \n" +
@@ -944,14 +1191,17 @@ const file_pair_proto_rawDesc = "" +
 	"FeedUpdate\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12.\n" +
 	"\abatches\x18\x02 \x03(\v2\x14.sitefs.record.BatchR\abatches\x12\x1b\n" +
-	"\tlast_hash\x18\x03 \x01(\fR\blastHash\"\xda\x04\n" +
+	"\tlast_hash\x18\x03 \x01(\fR\blastHash\">\n" +
+	"\vMergeResult\x12\x14\n" +
+	"\x05error\x18\x01 \x01(\fR\x05error\x12\x19\n" +
+	"\bis_known\x18\x02 \x01(\bR\aisKnown\"\xea\x04\n" +
 	"\x06Header\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sitefs.pair.Header.KindR\x04kind\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x12\n" +
-	"\x04size\x18\x05 \x01(\x03R\x04size\"\xc2\x03\n" +
+	"\x04size\x18\x05 \x01(\x03R\x04size\"\xd2\x03\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_HEARTBEAT\x10\x01\x12\x11\n" +
@@ -977,7 +1227,14 @@ const file_pair_proto_rawDesc = "" +
 	"\x15KIND_OFFER_USED_ITEMS\x10\x12\x12\x11\n" +
 	"\rKIND_PUT_ITEM\x10\x13\x12\x13\n" +
 	"\x0fKIND_CLEAR_PINS\x10\x14\x12\x10\n" +
-	"\fKIND_SET_PIN\x10\x15*_\n" +
+	"\fKIND_SET_PIN\x10\x15\x12\x0e\n" +
+	"\n" +
+	"KIND_MERGE\x10\x16*=\n" +
+	"\x06Health\x12\x12\n" +
+	"\x0eHEALTH_UNKNOWN\x10\x00\x12\x0f\n" +
+	"\vHEALTH_GOOD\x10\x01\x12\x0e\n" +
+	"\n" +
+	"HEALTH_BAD\x10\x02*_\n" +
 	"\bStanding\x12\x12\n" +
 	"\x0eSTANDING_STALE\x10\x00\x12\x14\n" +
 	"\x10STANDING_CURRENT\x10\x01\x12\x16\n" +
@@ -996,38 +1253,44 @@ func file_pair_proto_rawDescGZIP() []byte {
 	return file_pair_proto_rawDescData
 }
 
-var file_pair_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_pair_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_pair_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_pair_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_pair_proto_goTypes = []any{
-	(Standing)(0),        // 0: sitefs.pair.Standing
-	(Header_Kind)(0),     // 1: sitefs.pair.Header.Kind
-	(*Timeline)(nil),     // 2: sitefs.pair.Timeline
-	(*Copy)(nil),         // 3: sitefs.pair.Copy
-	(*MemberState)(nil),  // 4: sitefs.pair.MemberState
-	(*Record)(nil),       // 5: sitefs.pair.Record
-	(*Announcement)(nil), // 6: sitefs.pair.Announcement
-	(*Timestamp)(nil),    // 7: sitefs.pair.Timestamp
-	(*Heartbeat)(nil),    // 8: sitefs.pair.Heartbeat
-	(*FeedUpdate)(nil),   // 9: sitefs.pair.FeedUpdate
-	(*Header)(nil),       // 10: sitefs.pair.Header
-	(*record.Batch)(nil), // 11: sitefs.record.Batch
+	(Health)(0),          // 0: sitefs.pair.Health
+	(Standing)(0),        // 1: sitefs.pair.Standing
+	(Header_Kind)(0),     // 2: sitefs.pair.Header.Kind
+	(*Timeline)(nil),     // 3: sitefs.pair.Timeline
+	(*Session)(nil),      // 4: sitefs.pair.Session
+	(*Copy)(nil),         // 5: sitefs.pair.Copy
+	(*MemberState)(nil),  // 6: sitefs.pair.MemberState
+	(*Record)(nil),       // 7: sitefs.pair.Record
+	(*Announcement)(nil), // 8: sitefs.pair.Announcement
+	(*Timestamp)(nil),    // 9: sitefs.pair.Timestamp
+	(*Heartbeat)(nil),    // 10: sitefs.pair.Heartbeat
+	(*FeedUpdate)(nil),   // 11: sitefs.pair.FeedUpdate
+	(*MergeResult)(nil),  // 12: sitefs.pair.MergeResult
+	(*Header)(nil),       // 13: sitefs.pair.Header
+	(*record.Batch)(nil), // 14: sitefs.record.Batch
 }
 var file_pair_proto_depIdxs = []int32{
-	2,  // 0: sitefs.pair.Copy.history:type_name -> sitefs.pair.Timeline
-	0,  // 1: sitefs.pair.Copy.standing:type_name -> sitefs.pair.Standing
-	3,  // 2: sitefs.pair.MemberState.copy:type_name -> sitefs.pair.Copy
-	2,  // 3: sitefs.pair.Record.history:type_name -> sitefs.pair.Timeline
-	3,  // 4: sitefs.pair.Announcement.copy:type_name -> sitefs.pair.Copy
-	6,  // 5: sitefs.pair.Heartbeat.announcement:type_name -> sitefs.pair.Announcement
-	7,  // 6: sitefs.pair.Heartbeat.sent:type_name -> sitefs.pair.Timestamp
-	7,  // 7: sitefs.pair.Heartbeat.echo:type_name -> sitefs.pair.Timestamp
-	11, // 8: sitefs.pair.FeedUpdate.batches:type_name -> sitefs.record.Batch
-	1,  // 9: sitefs.pair.Header.kind:type_name -> sitefs.pair.Header.Kind
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	3,  // 0: sitefs.pair.Copy.history:type_name -> sitefs.pair.Timeline
+	1,  // 1: sitefs.pair.Copy.standing:type_name -> sitefs.pair.Standing
+	4,  // 2: sitefs.pair.Copy.last_served_session:type_name -> sitefs.pair.Session
+	5,  // 3: sitefs.pair.MemberState.copy:type_name -> sitefs.pair.Copy
+	3,  // 4: sitefs.pair.Record.history:type_name -> sitefs.pair.Timeline
+	5,  // 5: sitefs.pair.Announcement.copy:type_name -> sitefs.pair.Copy
+	0,  // 6: sitefs.pair.Announcement.store_access:type_name -> sitefs.pair.Health
+	0,  // 7: sitefs.pair.Announcement.disk_space:type_name -> sitefs.pair.Health
+	8,  // 8: sitefs.pair.Heartbeat.announcement:type_name -> sitefs.pair.Announcement
+	9,  // 9: sitefs.pair.Heartbeat.sent:type_name -> sitefs.pair.Timestamp
+	9,  // 10: sitefs.pair.Heartbeat.echo:type_name -> sitefs.pair.Timestamp
+	14, // 11: sitefs.pair.FeedUpdate.batches:type_name -> sitefs.record.Batch
+	2,  // 12: sitefs.pair.Header.kind:type_name -> sitefs.pair.Header.Kind
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_pair_proto_init() }
@@ -1040,8 +1303,8 @@ func file_pair_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pair_proto_rawDesc), len(file_pair_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   9,
+			NumEnums:      3,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
