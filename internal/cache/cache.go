@@ -44,6 +44,9 @@ var (
 // DefaultInlineBytes is the default of Config.InlineBytes.
 const DefaultInlineBytes = 1 << 20
 
+// DefaultMinFreeBytes is the default of Config.MinFreeBytes.
+const DefaultMinFreeBytes = 256 << 20
+
 // DefaultMaxJournalRecords is the default of Config.MaxJournalRecords.
 const DefaultMaxJournalRecords = 1_000_000
 
@@ -103,7 +106,7 @@ func (c *Config) applyDefaults() {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.MaxCacheBytes, c.MaxJournalBytes = cmp.Or(c.MaxCacheBytes, 64<<30), cmp.Or(c.MaxJournalBytes, 64<<30)
 	c.MaxJournalRecords = cmp.Or(c.MaxJournalRecords, DefaultMaxJournalRecords)
-	c.MinFreeBytes, c.MaxBufferBytes = cmp.Or(c.MinFreeBytes, 256<<20), cmp.Or(c.MaxBufferBytes, 64<<20)
+	c.MinFreeBytes, c.MaxBufferBytes = cmp.Or(c.MinFreeBytes, DefaultMinFreeBytes), cmp.Or(c.MaxBufferBytes, 64<<20)
 	c.InlineBytes, c.ChunkBytes = cmp.Or(c.InlineBytes, DefaultInlineBytes), cmp.Or(c.ChunkBytes, chunker.DefaultAverageBytes)
 	c.PackBytes, c.FetchBytes = cmp.Or(c.PackBytes, 4<<20), cmp.Or(c.FetchBytes, 1<<20)
 	c.TransferWindowBytes = cmp.Or(c.TransferWindowBytes, 32<<20)

@@ -19,10 +19,12 @@ type fileServer struct {
 	ready  chan struct{}
 	failed chan error
 
-	// mu orders the changes of isServing, and guards isStopped.
+	// mu orders the changes of isServing, and guards isStopped and isClosed.
 	mu        sync.Mutex
 	isServing atomic.Bool
 	isStopped bool
+	// isClosed says that SetServing has closed server.
+	isClosed bool
 }
 
 // newFileServer checks the configuration, and does not listen yet.
@@ -52,6 +54,7 @@ func (f *fileServer) SetServing(ctx context.Context, isEnabled bool) error {
 		return nil
 	case !isEnabled:
 		f.isServing.Store(false)
+		f.isClosed = true
 		return f.GetServer().Close()
 	}
 	server, err := smb.NewServer(f.config)
@@ -59,7 +62,22 @@ func (f *fileServer) SetServing(ctx context.Context, isEnabled bool) error {
 		return err
 	}
 	f.server.Store(server)
+	f.isClosed = false
 	return f.listen()
+}
+
+// mergeUnflushedWrites also works while the share is closed, whose server has closed its table.
+func (f *fileServer) mergeUnflushedWrites(content []byte) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.isClosed {
+		return f.GetServer().MergeUnflushedWrites(content)
+	}
+	server, err := smb.NewServer(f.config)
+	if err != nil {
+		return err
+	}
+	return errors.Join(server.MergeUnflushedWrites(content), server.Close())
 }
 
 func (f *fileServer) listen() error {

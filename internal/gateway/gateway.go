@@ -97,14 +97,13 @@ func (g *gateway) run(ctx context.Context) (err error) {
 }
 
 func (g *gateway) runSingle(ctx context.Context, siteConfig site.Config) error {
-	disk, directory, err := pair.Detach(platform.System{}, siteConfig.Cache.Disk)
+	directory, err := pair.Detach(&siteConfig)
 	if err != nil {
 		return err
 	}
 	if siteConfig.State, err = g.openLocalState(directory); err != nil {
 		return err
 	}
-	siteConfig.Journal.Disk, siteConfig.Cache.Disk = disk, disk
 	return g.serve(ctx, pair.Term{Site: siteConfig})
 }
 
@@ -117,6 +116,7 @@ func (g *gateway) serve(ctx context.Context, term pair.Term) (err error) {
 	// g.admin is set before the site runs. A member that only uploads its saves has none.
 	term.Site.OnBatches = func(batches []*record.Batch) { g.admin.ObserveBatches(batches) }
 	term.Site.GetDetails = func() *record.SiteDetails { return g.admin.GetDetails() }
+	term.Site.Membership.MergeFile = g.mergePeerFile
 	g.site, err = site.Open(term.Site)
 	defer func() { err = errors.Join(err, g.site.Close()) }()
 	if err != nil {
@@ -140,7 +140,7 @@ func (g *gateway) serve(ctx context.Context, term pair.Term) (err error) {
 		func(context.Context) error { return g.site.Run(siteContext) },
 		func(context.Context) error {
 			if g.member != nil { // The floating address outlives the server too, so that clients see their connections close.
-				g.member.followFileServer(siteContext, g.fileServer)
+				g.member.followFileServer(siteContext, g.fileServer, term)
 			}
 			return nil
 		},

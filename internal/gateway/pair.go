@@ -16,6 +16,9 @@ import (
 // runMember serves the site for as long as this member of its pair is the primary.
 func (g *gateway) runMember(ctx context.Context, siteConfig site.Config) error {
 	c := g.configuration.Pair
+	if err := g.checkServerConfig(); err != nil {
+		return err
+	}
 	link, err := newPairLink(c.Secret, g.logger)
 	if err != nil {
 		return err
@@ -31,7 +34,7 @@ func (g *gateway) runMember(ctx context.Context, siteConfig site.Config) error {
 	member, err := pair.Open(pair.Config{
 		Site: siteConfig, Member: c.Member, Disk: siteConfig.Cache.Disk, OpenState: g.openLocalState,
 		Dial:  func(ctx context.Context) (pair.Conn, error) { return link.dial(ctx, c.Peer) },
-		Serve: g.serve,
+		Serve: g.serve, ProbesDisk: true,
 	})
 	if err != nil {
 		return err
@@ -54,5 +57,15 @@ func (g *gateway) runMember(ctx context.Context, siteConfig site.Config) error {
 	err = platform.RunTasks(ctx, platform.System{}, member.Run, g.member.server.Run, sendAlerts)
 	stopLinks()
 	<-linksEnded
+	return err
+}
+
+// mergePeerFile is site.Membership.MergeFile.
+func (g *gateway) mergePeerFile(name string, content []byte) error {
+	if name == site.PartUnflushedWrites {
+		return g.fileServer.mergeUnflushedWrites(content)
+	}
+	err := g.blockList.Merge(content)
+	g.fileServer.GetServer().EndBlockedSessions()
 	return err
 }

@@ -65,7 +65,7 @@ func (p *pairMember) TakeOver(ctx context.Context, isForced bool) error {
 }
 
 // followFileServer holds the floating address, if there is one, from when server is ready until ctx ends.
-func (p *pairMember) followFileServer(ctx context.Context, server *fileServer) {
+func (p *pairMember) followFileServer(ctx context.Context, server *fileServer, term pair.Term) {
 	p.fileServer.Store(server)
 	if p.config.FloatingAddress == "" {
 		return
@@ -76,7 +76,7 @@ func (p *pairMember) followFileServer(ctx context.Context, server *fileServer) {
 	}
 	floating.Hold(ctx, floating.Config{
 		Address: netip.MustParseAddr(p.config.FloatingAddress), Disk: server.config.StateDisk,
-		WaitUntilCurrent: server.config.WaitUntilCurrent, OnResult: p.setFloatingAddressError,
+		WaitUntilCurrent: term.WaitUntilCurrent, IsIsolated: term.IsIsolated, OnResult: p.setFloatingAddressError,
 	})
 }
 

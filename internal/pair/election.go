@@ -72,6 +72,7 @@ const (
 	actionRequireStandby action = "require the standby"
 	actionServeAlone     action = "serve alone"
 	actionMarkStale      action = "mark the copy as stale"
+	actionMarkMerged     action = "mark the peer's state as merged"
 	actionMarkUncertain  action = "mark the copy as uncertain"
 )
 
@@ -99,6 +100,10 @@ type facts struct {
 	isForced bool
 	// hasFailed says that the member is leaving because of an error, and cannot rely on its disk.
 	hasFailed bool
+	// hasNamesake says that the machine at the peer's address has this member's name.
+	hasNamesake bool
+	// mayLackPeerState is that of the MemberState.
+	mayLackPeerState bool
 	// claimID is the timeline that a candidate proposes.
 	claimID uint64
 	// synchronousSessionNumber is that of the primary's session if its standby has a whole copy, and otherwise 0.
@@ -161,7 +166,7 @@ func decideAsPrimary(f facts) action {
 	own := f.self.Copy
 	isStandbyRequired := own.Standing == standingCurrent
 	hasLostStandby := isStandbyRequired && f.synchronousSessionNumber != own.SessionNumber
-	isHandoverDue := f.peer.GetRequestsHandover() && f.self.UnprotectedReason == ""
+	isHandoverDue := f.peer.GetRequestsHandover() && f.self.UnprotectedReason == "" || isStandbyRequired && !hasLostStandby && isStandbyPreferred(f)
 	isDiskFaulty := f.hasSyncFailed || f.diskStall >= diskStallTimeout
 	canStandbyTakeOver := f.self.UnprotectedReason == "" && f.storeSilence < storeTimeout
 	switch {
@@ -175,8 +180,32 @@ func decideAsPrimary(f facts) action {
 		return decideWithoutStandby(f)
 	case !isStandbyRequired && f.synchronousSessionNumber != 0:
 		return actionRequireStandby
+	case f.mayLackPeerState && f.isPeerPassive() && history(own.History).mayDiscardCopy(f.peer):
+		return actionMarkMerged
 	}
 	return actionNone
+}
+
+// isStandbyPreferred reports whether the standby has something that the primary needs and lacks, and lacks nothing itself.
+func isStandbyPreferred(f facts) bool {
+	self, peer := f.self, f.peer
+	switch {
+	case f.getPeerRole() != RoleStandby || peer.IsLeaving || peer.Copy.Standing != standingCurrent || peer.Copy.IsIndexBehind:
+		return false
+	case self.Copy.IsIndexBehind: // An earlier release compares its index only with this one.
+		return peer.AcceptsMerge
+	case self.StoreAccess == healthBad && peer.StoreAccess == healthGood:
+		return peer.DiskSpace != healthBad
+	}
+	return self.DiskSpace == healthBad && peer.DiskSpace == healthGood && peer.StoreAccess == self.StoreAccess
+}
+
+// mayLackPeerState reports whether the peer may serve, or have served, clients that a candidate knows nothing of.
+func mayLackPeerState(f facts, claimed history) bool {
+	if f.peer != nil {
+		return !claimed.mayDiscardCopy(f.peer)
+	}
+	return f.mayLackPeerState || f.self.Copy.Standing != standingSole && !f.isNewSite
 }
 
 // decideWithoutStandby lets a primary acknowledge saves alone once its former standby cannot take over.
@@ -250,6 +279,8 @@ func decidePermission(f facts) permission {
 		return permissionNone
 	case f.isForced, own.Standing == standingSole && !isOldImage:
 		return permissionUnconditional
+	case f.hasNamesake: // The record may name that machine.
+		return permissionNone
 	case f.isNewSite, f.isRecordedPrimary() && !hasRecordedStandby: // The peer has no better copy.
 		return permissionIfRecorded
 	case !hasRecordedStandby || own.Standing == standingStale || isRecordAhead(f.record, own):
@@ -271,10 +302,12 @@ func decidePermissionWithPeer(f facts) permission {
 	return permissionNone
 }
 
-// needsRecovery reports whether a member that may not serve has saves that nobody else may upload.
+// needsRecovery reports whether a member that may not serve has saves that nobody else may upload, or state to merge.
 func needsRecovery(f facts) bool {
 	own := f.self.Copy
 	switch {
+	case own.HasUnmergedState && isMergingPrimary(f.peer):
+		return true
 	case own.IsDrained || len(own.History) == 0:
 		return false
 	case f.peer != nil:
@@ -295,6 +328,9 @@ func chooseEpoch(f facts) uint64 {
 	if f.self.Copy.Standing == standingSole && own == highest {
 		return own
 	}
+	if f.isForced && f.peer == nil { // The peer may have recorded a takeover that this member cannot read.
+		return highest + 2
+	}
 	return highest + 1
 }
 
@@ -310,9 +346,22 @@ func computeLeaseExpiry(f facts) time.Duration {
 	return 0
 }
 
+// findDepartedDiskID returns the disk of a peer that is stopping, cannot take over and has nothing of its own, or "".
+func findDepartedDiskID(f facts) string {
+	if f.isPeerPassive() && f.peer.IsLeaving && f.peer.Copy.Standing == standingStale && history(f.self.Copy.History).mayDiscardCopy(f.peer) {
+		return f.peer.DiskId
+	}
+	return ""
+}
+
+// isIsolated reports whether a primary would not know of a successor, or knows of one.
+func isIsolated(f facts) bool {
+	return f.isSuperseded() || !f.isPeerPassive() && f.storeSilence >= storeTimeout
+}
+
 // needsSession reports whether a primary should start to replicate to its peer.
 func needsSession(f facts) bool {
-	isPeerReady := f.getPeerRole() == RoleWaiting && !f.peer.IsLeaving && history(f.self.Copy.History).mayReplaceCopy(f.peer.Copy)
+	isPeerReady := f.getPeerRole() == RoleWaiting && !f.peer.IsLeaving && history(f.self.Copy.History).mayDiscardCopy(f.peer)
 	return isPeerReady && f.self.Copy.Standing == standingSole && !f.isStopping
 }
 

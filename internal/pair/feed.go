@@ -84,6 +84,8 @@ type feedFollower struct {
 	link    *link
 	storage *site.Standby
 	updated *platform.Signal
+	// awaitsPrimary says that clients may have seen batches beyond both this index and the primary's.
+	awaitsPrimary bool
 
 	mu              sync.Mutex
 	primaryPosition uint64
@@ -112,8 +114,12 @@ func (f *feedFollower) addUpdate(requestID uint64, encoded []byte) error {
 func (f *feedFollower) run() error {
 	for {
 		updated := f.updated.Next()
+		f.awaitsPrimary = f.awaitsPrimary && !f.member.hasPrimaryCaughtUp()
 		isCurrent, err := f.applyUpdates()
-		if err == nil && isCurrent {
+		if err == nil && isCurrent && f.awaitsPrimary {
+			platform.WaitTimeout(f.link.ctx, f.member.runtime, updated, heartbeatInterval)
+			err = f.link.ctx.Err()
+		} else if err == nil && isCurrent {
 			err = updated.Wait(f.link.ctx)
 		} else if err == nil {
 			err = f.catchUp()
@@ -122,6 +128,13 @@ func (f *feedFollower) run() error {
 			return err
 		}
 	}
+}
+
+func (m *Member) hasPrimaryCaughtUp() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	peer := m.peer.announcement
+	return Role(peer.GetRole()) == RolePrimary && !peer.Copy.IsIndexBehind
 }
 
 // applyUpdates applies the buffered batches and answers their requests, unless the buffer has a gap.
@@ -142,14 +155,14 @@ func (f *feedFollower) applyUpdates() (isCurrent bool, err error) {
 	for _, requestID := range requestIDs {
 		f.link.sendResponse(requestID, nil)
 	}
-	return true, f.recordIndexState(false)
+	return true, f.recordIndexState(f.awaitsPrimary)
 }
 
 func (f *feedFollower) applyBatches(batches []*record.Batch, lastHash []byte) error {
 	if len(batches) == 0 {
 		return nil
 	}
-	return f.storage.Index.ApplyBatches(f.link.ctx, batches, lastHash)
+	return f.storage.ApplyBatches(f.link.ctx, batches, lastHash)
 }
 
 func (f *feedFollower) recordIndexState(isBehind bool) error {

@@ -56,8 +56,40 @@ func (h history) containsCopy(c *pairpb.Copy) bool {
 	return isPrefix || hasOnlyUnacknowledgedTail
 }
 
+// findFork returns the timeline of h that follows the last one that c shares with it, or nil.
+func (h history) findFork(c *pairpb.Copy) *pairpb.Timeline {
+	for index := len(h) - 1; index > 0 && history(c.History).findTimeline(h[index]) < 0; index-- {
+		if history(c.History).findTimeline(h[index-1]) >= 0 {
+			return h[index]
+		}
+	}
+	return nil
+}
+
 // mayReplaceCopy reports whether overwriting c by a journal with history h loses no acknowledged save.
 func (h history) mayReplaceCopy(c *pairpb.Copy) bool { return c.IsDrained || h.containsCopy(c) }
+
+func isMergingPrimary(member *pairpb.Announcement) bool {
+	return Role(member.GetRole()) == RolePrimary && member.AcceptsMerge
+}
+
+// mayDiscardCopy reports whether a primary with history h, or the bucket, has all the state of member.
+func (h history) mayDiscardCopy(member *pairpb.Announcement) bool {
+	return h.mayReplaceCopy(member.Copy) && !member.Copy.HasUnmergedState && !member.HasUnmergedFiles
+}
+
+// findLastServedSession returns a session whose two members had every feed batch that c's clients have seen, or nil.
+func findLastServedSession(c *pairpb.Copy) *pairpb.Session {
+	if c.LastServedSession != nil || c.HasServedAlone || c.SessionNumber == 0 {
+		return c.LastServedSession
+	}
+	return &pairpb.Session{TimelineId: getTimeline(c).GetId(), Number: c.SessionNumber}
+}
+
+// hasIndexOf reports whether the index beside c has every feed batch that clients saw in session, which may be nil.
+func hasIndexOf(c *pairpb.Copy, session *pairpb.Session) bool {
+	return session != nil && !c.IsIndexBehind && getTimeline(c).GetId() == session.TimelineId && c.SessionNumber >= session.Number
+}
 
 // isSuperset is containsCopy for a copy that nobody writes.
 func isSuperset(c, other *pairpb.Copy) bool { return extendHistory(c, 0, "", 0).containsCopy(other) }

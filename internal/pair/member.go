@@ -40,6 +40,8 @@ type Config struct {
 	OpenState func(directory string) (kv.Store, error)
 	// Dial connects to the peer, which passes its end to Accept.
 	Dial func(context.Context) (Conn, error)
+	// ProbesDisk makes the member check its disk while no client uses it.
+	ProbesDisk bool
 	// Serve opens and runs the site, and answers clients, until ctx ends. It closes the site before it returns.
 	Serve func(ctx context.Context, term Term) error
 }
@@ -51,6 +53,8 @@ type Term struct {
 	Site site.Config
 	// WaitUntilCurrent must precede each request of a client. It blocks while the peer may have taken over.
 	WaitUntilCurrent func(context.Context) error
+	// IsIsolated reports whether the member reaches neither its peer nor the store, so that the peer may serve too.
+	IsIsolated func() bool
 }
 
 // Member is one of the two gateways of a site. It is safe for concurrent use.
@@ -86,8 +90,12 @@ type Member struct {
 	// The counts are of running calls of TakeOver.
 	handoverRequestCount, forceRequestCount int
 	takeoverCount                           int64
-	isLeaving                               bool
-	failure                                 error
+	termCount                               int
+	// areFilesMerged says that a primary has merged mergedRootFiles since this member's last term.
+	areFilesMerged         bool
+	storeAccess, diskSpace healthTracker
+	isLeaving              bool
+	failure                error
 }
 
 // Open reads or creates the member's state file. It does not use the network.
@@ -101,6 +109,9 @@ func Open(config Config) (_ *Member, err error) {
 	}
 	if m.state, err = loadState(runtime, config.Disk); err == nil && m.state.DiskId == "" {
 		m.state.DiskId, err = m.chooseDiskID()
+	}
+	if err == nil && len(m.state.Copy.History) > 0 && !m.state.Copy.IsIndexBehind {
+		m.state.Copy.IsIndexBehind, err = site.IsIndexLost(config.Site)
 	}
 	if err == nil { // A killed process may have left the file unsynced.
 		err = writeState(config.Disk, m.state)
@@ -133,7 +144,7 @@ func (m *Member) Run(ctx context.Context) error {
 		_ = m.waitUntil(ctx, func() bool { return m.isLeaving })
 		m.update(func() { m.isLeaving = true })
 	})
-	_ = platform.RunTasks(background, m.runtime, m.dialPeer, m.synchronizeRecord, m.detectPauses, func(ctx context.Context) error {
+	_ = platform.RunTasks(background, m.runtime, m.dialPeer, m.synchronizeRecord, m.detectPauses, m.mergeFiles, m.probeDisk, func(ctx context.Context) error {
 		defer stop()
 		m.runElection(ctx)
 		return nil
@@ -148,11 +159,15 @@ func (m *Member) runElection(ctx context.Context) {
 		changed := m.factsChanged.Next()
 		m.mu.Lock()
 		f := m.gatherFacts()
+		m.storeAccess.recordHealth(classifyStoreAccess(f), f.now)
 		next := decideAction(f)
 		finish := m.startAction(next, f)
 		m.mu.Unlock()
 		if finish != nil {
 			m.fail(finish())
+		}
+		if departedID := findDepartedDiskID(f); f.peer != nil && departedID != m.getState().DepartedDiskId {
+			_ = m.changeState(func(state *pairpb.MemberState) { state.DepartedDiskId = departedID }) // An error ends Run.
 		}
 		if next == actionNone && Role(f.self.Role) == RolePrimary {
 			m.maintainTerm(f)
@@ -200,7 +215,7 @@ func (m *Member) startAction(next action, f facts) (finish func() error) {
 		return func() error { return m.startTerm(f) }
 	case actionRecover:
 		m.role = RoleRecovering
-		return m.startRecovery
+		return func() error { return m.startRecovery(f) }
 	case actionStop:
 		current.stop()
 	case actionAbort:
@@ -209,6 +224,8 @@ func (m *Member) startAction(next action, f facts) (finish func() error) {
 		return func() error { return m.requireStandby(current.mirror.session.Load()) }
 	case actionServeAlone:
 		return func() error { return m.releaseStandby(current.mirror.session.Load()) }
+	case actionMarkMerged:
+		return func() error { return m.changeState(func(state *pairpb.MemberState) { state.MayLackPeerState = false }) }
 	case actionMarkStale:
 		return func() error { return m.changeCopy(func(c *pairpb.Copy) { c.Standing = standingStale }) }
 	case actionMarkUncertain:
@@ -225,6 +242,7 @@ func (m *Member) gatherFacts() facts {
 		peerSilence: now - max(m.peer.heardAt, m.runningSince), leaseExpiry: m.peer.confirmedAt + leaseDuration, now: now,
 		record: m.record.value, isRecordSettled: m.record.value != nil && !m.record.hasOpenPut,
 		isForced: m.forceRequestCount > 0, hasFailed: m.failure != nil, storeSilence: m.getStoreSilence(),
+		hasNamesake: m.peer.isNamesake, mayLackPeerState: m.state.MayLackPeerState,
 	}
 	if f.record != nil {
 		f.isNewSite = m.record.isNewSite
@@ -261,6 +279,7 @@ func (m *Member) checkForPause() (now time.Duration) {
 		m.logger.Warn("this process was paused", "duration", now-m.lastTickTime)
 		m.runningSince = now
 		m.record.value = nil
+		m.storeAccess = healthTracker{}
 	}
 	m.lastTickTime = now
 	return now
@@ -355,8 +374,8 @@ func (m *Member) becomeStandby(l *link, offered history) (unused slot, err error
 		switch {
 		case m.role != RoleWaiting || m.isLeaving:
 			err = fmt.Errorf("this member has role %q or is stopping, expected role %q", m.role, RoleWaiting)
-		case !offered.mayReplaceCopy(m.state.Copy):
-			err = fmt.Errorf("member %q has saves that the primary lacks", m.config.Member)
+		case !offered.mayReplaceCopy(m.state.Copy), m.peer.announcement.GetAcceptsMerge() && !offered.mayDiscardCopy(m.getAnnouncement()):
+			err = fmt.Errorf("member %q has state that the primary lacks", m.config.Member)
 		default:
 			m.role = RoleStandby
 			m.inbound = l

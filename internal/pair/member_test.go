@@ -78,6 +78,8 @@ type testMember struct {
 	member atomic.Pointer[Member]
 	site   atomic.Pointer[site.Site]
 	stop   func()
+	// isPeerCut and isStoreCut fail the member's connections to its peer and its requests to the store.
+	isPeerCut, isStoreCut atomic.Bool
 }
 
 func newTestPair(t *testing.T) (a, b *testMember) {
@@ -91,7 +93,7 @@ func newTestPair(t *testing.T) (a, b *testMember) {
 
 func newTestMember(name string, bucket objectstore.Store) *testMember {
 	m := &testMember{name: name, disk: memdisk.New(), states: map[string]kv.Store{".": kv.NewMemory(), "alternate": kv.NewMemory()}}
-	m.config = site.Config{Runtime: platform.System{}, Logger: slog.New(slog.DiscardHandler), Name: "london", Bucket: bucket}
+	m.config = site.Config{Runtime: platform.System{}, Logger: slog.New(slog.DiscardHandler), Name: "london", Bucket: partitionedStore{bucket, &m.isStoreCut}}
 	m.config.Cache.Disk, m.config.Cache.KV, m.config.Index.KV = m.disk, kv.NewMemory(), kv.NewMemory()
 	m.config.Journal.SegmentBytes, m.config.Cache.InlineBytes = 64<<10, 16<<10
 	m.config.CheckConditions = func(ctx context.Context) error { return platform.Sleep(ctx, platform.System{}, time.Hour) }
@@ -125,15 +127,16 @@ func (m *testMember) runUntilStopped(t *testing.T, run func(context.Context) err
 
 func (m *testMember) start(t *testing.T) {
 	member, err := Open(Config{
-		Site: m.config, Member: m.name, Disk: m.disk, Serve: m.serve,
+		Site: m.config, Member: m.name, Disk: m.disk, Serve: m.serve, ProbesDisk: true,
 		OpenState: func(directory string) (kv.Store, error) { return m.states[directory], nil },
 		Dial: func(context.Context) (Conn, error) {
 			peer := m.peer.member.Load()
-			if peer == nil {
+			isCut := func() bool { return m.isPeerCut.Load() || m.peer.isPeerCut.Load() || m.peer.member.Load() != peer }
+			if peer == nil || isCut() {
 				return nil, net.ErrClosed
 			}
 			client, server := newPipe()
-			go peer.Accept(t.Context(), stoppableConn{server, func() bool { return m.peer.member.Load() != peer }})
+			go peer.Accept(t.Context(), stoppableConn{server, isCut})
 			return client, nil
 		},
 	})
@@ -156,10 +159,10 @@ func (c stoppableConn) Send(messages [][]byte) error {
 }
 
 func (m *testMember) startSingle(t *testing.T) {
-	disk, directory, err := Detach(platform.System{}, m.disk)
-	require.NoError(t, err)
 	config := m.config
-	config.Journal.Disk, config.Cache.Disk, config.State = disk, disk, m.states[directory]
+	directory, err := Detach(&config)
+	require.NoError(t, err)
+	config.State = m.states[directory]
 	m.runUntilStopped(t, func(ctx context.Context) error { return m.serve(ctx, Term{Site: config}) })
 }
 

@@ -2,6 +2,7 @@ package pair
 
 import (
 	"errors"
+	"io/fs"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -103,7 +104,7 @@ func (m *mirror) watchLocalSync(syncLocal func() error, remote standbySync) erro
 	err := syncLocal()
 	m.mu.Lock()
 	delete(m.localSyncs, remote.request)
-	m.hasSyncFailed = m.hasSyncFailed || err != nil && !errors.Is(err, syscall.ENOSPC)
+	m.hasSyncFailed = m.hasSyncFailed || err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, fs.ErrClosed)
 	m.mu.Unlock()
 	return err
 }

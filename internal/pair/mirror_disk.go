@@ -1,9 +1,13 @@
 package pair
 
 import (
+	"errors"
+	"io/fs"
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 
 	"sitefs/internal/journal"
 	"sitefs/internal/pair/pairpb"
@@ -137,9 +141,9 @@ func (d mirroredDisk) SyncDirectory(name string) error {
 
 type mirroredFile struct {
 	platform.File
-	mirror  *mirror
-	shared  *sharedFile
-	release sync.Once
+	mirror   *mirror
+	shared   *sharedFile
+	isClosed atomic.Bool
 }
 
 // send completes header with the file's name.
@@ -193,7 +197,16 @@ func (f *mirroredFile) startStandbySync() (remote standbySync) {
 	return remote
 }
 
-func (f *mirroredFile) Sync() error { return f.mirror.syncBoth(f.File.Sync, f.startStandbySync()) }
+// syncLocalFile returns fs.ErrClosed for a sync that Close has overtaken, which is no failure of the disk.
+func (f *mirroredFile) syncLocalFile() error {
+	err := f.File.Sync()
+	if err != nil && f.isClosed.Load() && !errors.Is(err, syscall.EIO) {
+		return fs.ErrClosed
+	}
+	return err
+}
+
+func (f *mirroredFile) Sync() error { return f.mirror.syncBoth(f.syncLocalFile, f.startStandbySync()) }
 
 var _ journal.ReplicatedFile = (*mirroredFile)(nil)
 
@@ -202,10 +215,12 @@ func (f *mirroredFile) SyncLocally() (waitForReplica func() error, err error) {
 	if remote.session != nil {
 		waitForReplica = remote.wait
 	}
-	return waitForReplica, f.mirror.watchLocalSync(f.File.Sync, remote)
+	return waitForReplica, f.mirror.watchLocalSync(f.syncLocalFile, remote)
 }
 
 func (f *mirroredFile) Close() error {
-	f.release.Do(func() { f.mirror.releaseFile(f.shared) })
+	if !f.isClosed.Swap(true) {
+		f.mirror.releaseFile(f.shared)
+	}
 	return f.File.Close()
 }

@@ -33,6 +33,8 @@ type peerState struct {
 	confirmedAt time.Duration
 	// lastError is why the last connection to the peer failed.
 	lastError error
+	// isNamesake says that the last heartbeat came from another process with this member's name.
+	isNamesake bool
 }
 
 // getAnnouncement requires mu.
@@ -40,7 +42,8 @@ func (m *Member) getAnnouncement() *pairpb.Announcement {
 	announcement := &pairpb.Announcement{
 		VolumeId: m.config.Site.Feed.VolumeID, Site: m.config.Site.Name, Member: m.config.Member, DiskId: m.state.DiskId,
 		SupportedFormatVersion: namespace.FormatVersion, Role: string(m.role), Copy: m.state.Copy,
-		IsLeaving: m.isLeaving, RequestsHandover: m.handoverRequestCount > 0,
+		IsLeaving: m.isLeaving, RequestsHandover: m.handoverRequestCount > 0, AcceptsMerge: true, HasUnmergedFiles: m.hasUnmergedFiles(),
+		StoreAccess: m.storeAccess.getStableHealth(m.getTime()), DiskSpace: m.diskSpace.getStableHealth(m.getTime()),
 	}
 	if m.role == RolePrimary {
 		announcement.UnprotectedReason = m.explainUnprotectedPrimary()
@@ -102,11 +105,12 @@ func (m *Member) receiveHeartbeat(body []byte) error {
 	if err := proto.Unmarshal(body, &heartbeat); err != nil {
 		return err
 	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.peer.isNamesake = heartbeat.Announcement.GetMember() == m.config.Member && heartbeat.Sent.GetProcessId() != m.processID
 	if err := m.checkAnnouncement(heartbeat.Announcement); err != nil {
 		return err
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
 	isNewProcess := heartbeat.Sent.GetProcessId() != m.peer.sent.GetProcessId()
 	if !isNewProcess && heartbeat.Sent.GetNanoseconds() <= m.peer.sent.GetNanoseconds() {
 		return nil // The other connection was faster.

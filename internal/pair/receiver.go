@@ -29,6 +29,10 @@ type receiver struct {
 }
 
 func (r *receiver) handleMessage(header *pairpb.Header, body []byte) (err error) {
+	if header.Kind == pairpb.Header_KIND_MERGE {
+		r.member.queueMerge(r.link, header, body)
+		return nil
+	}
 	if isBegin := header.Kind == pairpb.Header_KIND_BEGIN; isBegin != (r.copy == nil) {
 		return newUnexpectedError(header)
 	}
@@ -141,6 +145,7 @@ func (r *receiver) beginSession(body []byte) (err error) {
 		return err
 	}
 	r.follower = &feedFollower{member: m, link: r.link, storage: r.storage, updated: platform.NewSignal(m.runtime), isBehind: true}
+	r.follower.awaitsPrimary = offered.IsIndexBehind && !hasIndexOf(m.getState().Copy, offered.LastServedSession)
 	r.items = &itemReceiver{link: r.link, cache: r.storage.Cache, added: platform.NewSignal(m.runtime)}
 	r.link.startTask(r.tasks, r.items.run)
 	r.link.startTask(r.tasks, func() error { return r.storage.Cache.Run(r.link.ctx) })
@@ -158,6 +163,7 @@ func (r *receiver) completeSession(header *pairpb.Header) error {
 	var replaced slot
 	err := r.member.changeState(func(state *pairpb.MemberState) {
 		replaced, _ = getSlots(state)
+		state.MayLackPeerState = false
 		state.UsesAlternateSlot = !state.UsesAlternateSlot
 		state.Copy = &pairpb.Copy{History: r.copy.History, SessionNumber: r.copy.SessionNumber, Standing: standingCurrent, IsIndexBehind: true, IsContinuous: true}
 	})

@@ -177,9 +177,13 @@ func (m *Member) readRecord(ctx context.Context) (recordState, error) {
 	object, err := m.store.Get(ctx, key, objectstore.GetOptions{})
 	result := recordState{value: &pairpb.Record{}, etag: object.ETag}
 	if errors.Is(err, objectstore.ErrNotFound) {
-		page, err := m.store.List(ctx, objectstore.ListOptions{Prefix: record.AcknowledgementPrefix + m.config.Site.Name + "/", MaxKeys: 1})
-		result.isNewSite = len(page.Objects) == 0
-		return result, err
+		for options := (objectstore.ListOptions{Prefix: record.AcknowledgementPrefix + m.config.Site.Name + "/", MaxKeys: 1}); ; {
+			page, err := m.store.List(ctx, options)
+			result.isNewSite, options.PageToken = len(page.Objects) == 0, page.NextPageToken
+			if err != nil || !result.isNewSite || options.PageToken == "" { // An empty page need not be the last.
+				return result, err
+			}
+		}
 	} else if err != nil {
 		return result, err
 	}

@@ -75,7 +75,7 @@ func (s *session) waitForRelease() error {
 }
 
 // beginSession creates every file on the standby, so that each later operation applies there, and returns them retained.
-func (m *mirror) beginSession(s *session, timelines history) (files []*sharedFile, err error) {
+func (m *mirror) beginSession(s *session, own *pairpb.Copy) (files []*sharedFile, err error) {
 	m.namespaceMu.Lock()
 	defer m.namespaceMu.Unlock()
 	m.stateMu.Lock()
@@ -86,7 +86,8 @@ func (m *mirror) beginSession(s *session, timelines history) (files []*sharedFil
 	if err != nil {
 		return nil, err
 	}
-	s.link.send(priorityControl, &pairpb.Header{Kind: pairpb.Header_KIND_BEGIN}, marshal(&pairpb.Copy{History: timelines, SessionNumber: s.number}))
+	offered := &pairpb.Copy{History: own.History, SessionNumber: s.number, IsIndexBehind: own.IsIndexBehind, LastServedSession: own.LastServedSession}
+	s.link.send(priorityControl, &pairpb.Header{Kind: pairpb.Header_KIND_BEGIN}, marshal(offered))
 	for _, name := range names {
 		s.link.send(getPriority(name), &pairpb.Header{Kind: pairpb.Header_KIND_CREATE, Name: name})
 		files = append(files, m.retainFile(name))

@@ -9,9 +9,11 @@ import (
 
 	"sitefs/internal/journal"
 	"sitefs/internal/kv"
+	"sitefs/internal/namespace"
 	"sitefs/internal/pair/pairpb"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
+	"sitefs/internal/site"
 )
 
 const (
@@ -74,12 +76,25 @@ func (s slot) listFiles(disk platform.Disk) (names []string, err error) {
 	return names, nil
 }
 
-// clear deletes the slot's files and its local state, without a sync.
-func (s slot) clear(disk platform.Disk, state kv.Store) error {
+func (s slot) removeFiles(disk platform.Disk) error {
 	names, err := s.listFiles(disk)
 	for _, name := range names {
 		err = errors.Join(err, disk.Remove(s.getPath(name)))
 	}
+	return err
+}
+
+// removeAbandonedFiles frees an unused slot. It does not create the alternate one, which shows that the member has been a standby.
+func (s slot) removeAbandonedFiles(disk platform.Disk) error {
+	if names, err := disk.List("."); !slices.Contains(names, string(alternateSlot)) {
+		return err
+	}
+	return s.removeFiles(disk)
+}
+
+// clear deletes the slot's files and its local state, without a sync.
+func (s slot) clear(disk platform.Disk, state kv.Store) error {
+	err := s.removeFiles(disk)
 	var batch kv.Batch
 	batch.DeleteRange([]byte{0}, []byte{0xff}) // Each key starts with a zero byte or a letter.
 	return errors.Join(err, state.Write(&batch))
@@ -202,24 +217,32 @@ func hasFormat1Journal(disk platform.Disk) (bool, error) {
 	return id > 1, err
 }
 
-// Detach prepares a state directory, which may have belonged to a pair, for a single gateway. It returns
-// the disk of its journal and blobs, and the directory that holds its local state.
-func Detach(runtime platform.Runtime, disk platform.Disk) (_ platform.Disk, directory string, err error) {
+// Detach prepares config.Cache.Disk, a state directory that may have belonged to a pair, for a single gateway. It sets
+// the disks and the membership of config, and returns the directory that holds the local state.
+func Detach(config *site.Config) (directory string, err error) {
+	runtime, disk := config.Runtime, config.Cache.Disk
+	config.Journal.Disk = disk
 	names, err := disk.List(".")
 	if !IsMemberDirectory(names) {
-		return disk, string(rootSlot), err
+		return string(rootSlot), err
 	}
 	state, err := loadState(runtime, disk)
 	if err != nil {
-		return nil, "", err
+		return "", err
 	}
 	last := getTimeline(state.Copy)
-	state.Copy = &pairpb.Copy{
-		History:  extendHistory(state.Copy, platform.NewID(runtime), last.GetMember(), last.GetEpoch()+1),
-		Standing: standingSole, HasServedAlone: true,
-	}
+	beginTimeline(state, extendHistory(state.Copy, platform.NewID(runtime), last.GetMember(), last.GetEpoch()+1), standingSole)
 	active, _ := getSlots(state)
-	return slotDisk{disk, active}, string(active), writeState(disk, state)
+	config.Journal.Disk, config.Cache.Disk = slotDisk{disk, active}, slotDisk{disk, active}
+	config.Membership = site.Membership{DiskID: state.DiskId, IsIndexBehind: state.Copy.IsIndexBehind}
+	config.Membership.OnRebuilt = func() error {
+		markIndexCurrent(state.Copy)
+		return writeState(disk, state)
+	}
+	// This gateway answers collectors for a standby that has nothing of its own.
+	departed := site.Disk{ID: state.DepartedDiskId, SupportedFormatVersion: namespace.FormatVersion}
+	config.Membership.GetStandby = func() site.Disk { return departed }
+	return string(active), writeState(disk, state)
 }
 
 // loadState reads the state file, or allocates it. The caller writes the result.

@@ -87,6 +87,10 @@ func (m *Member) explainUnprotectedPrimary() string {
 		return fmt.Sprintf("member %q is stopping", peer.Member)
 	case own.Standing != standingCurrent || m.activity.getSynchronousSessionNumber() != own.SessionNumber || peer.Copy.Standing != standingCurrent:
 		return describeCatchUp(peer.Member, Role(peer.Role))
+	case own.IsIndexBehind:
+		return fmt.Sprintf("member %q cannot serve until it has read its index from the bucket", m.config.Member)
+	case peer.StoreAccess == healthBad && m.storeAccess.getStableHealth(m.getTime()) == healthGood:
+		return fmt.Sprintf("member %q cannot take over, because it has no access to the store", peer.Member)
 	case peer.Copy.IsIndexBehind:
 		return fmt.Sprintf("member %q has every save, but is still reading its index from the bucket", peer.Member)
 	case isStoreReachable && m.record.value.GetSessionNumber() != own.SessionNumber:

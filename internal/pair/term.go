@@ -8,8 +8,11 @@ import (
 	"time"
 
 	"sitefs/internal/cache/slab"
+	"sitefs/internal/journal"
+	"sitefs/internal/namespace"
 	"sitefs/internal/pair/pairpb"
 	"sitefs/internal/platform"
+	"sitefs/internal/record"
 	"sitefs/internal/site"
 )
 
@@ -37,6 +40,8 @@ type activity struct {
 	sessionCount        uint64
 	nextSessionTime     time.Duration
 	sessionBackoff      platform.Backoff
+	acceptsMerges       bool
+	mergeRequests       []mergeRequest
 }
 
 // getSession returns nil unless a session is open.
@@ -71,6 +76,7 @@ func (m *Member) newSiteConfig() (config site.Config, disk slotDisk, err error) 
 	config, disk = m.config.Site, slotDisk{m.config.Disk, active}
 	config.Journal.Disk, config.Cache.Disk = disk, disk
 	config.Membership = site.Membership{DiskID: state.DiskId, IsIndexBehind: state.Copy.IsIndexBehind}
+	config.Membership.OnRebuilt = func() error { return m.changeCopy(markIndexCurrent) }
 	config.State, err = m.openStore(active)
 	return config, disk, err
 }
@@ -93,17 +99,24 @@ func (m *Member) startActivity(a *activity, role Role, run func(context.Context)
 }
 
 // beginTimeline must precede the first write of the site.
-func (m *Member) beginTimeline(timelines history, standing pairpb.Standing) error {
-	return m.changeState(func(state *pairpb.MemberState) {
-		state.Copy = &pairpb.Copy{History: timelines, Standing: standing, HasServedAlone: true, IsIndexBehind: state.Copy.IsIndexBehind}
-	})
+func beginTimeline(state *pairpb.MemberState, timelines history, standing pairpb.Standing) {
+	previous := state.Copy
+	state.Copy = &pairpb.Copy{History: timelines, Standing: standing, HasServedAlone: true, IsIndexBehind: previous.IsIndexBehind}
+	if previous.IsIndexBehind {
+		state.Copy.LastServedSession = findLastServedSession(previous)
+	}
 }
+
+func markIndexCurrent(c *pairpb.Copy) { c.IsIndexBehind, c.LastServedSession = false, nil }
 
 // startTerm makes a candidate the primary.
 func (m *Member) startTerm(f facts) error {
 	config, disk, err := m.newSiteConfig()
 	if err == nil {
-		err = m.beginTimeline(m.claim.history, standingSole)
+		err = m.changeState(func(state *pairpb.MemberState) {
+			beginTimeline(state, m.claim.history, standingSole)
+			state.MayLackPeerState = mayLackPeerState(f, m.claim.history)
+		})
 	}
 	if err != nil {
 		return err
@@ -122,21 +135,49 @@ func (m *Member) startTerm(f facts) error {
 	config.Membership.GetStandby = m.getCurrentStandby
 	config.Membership.OnOpened = func(opened *site.Site) error { return m.enableSessions(a, opened) }
 	config.Membership.OnClosed = func() { m.disableSessions(a) }
+	config.Membership.MayLackPeerState = func() bool { return m.getState().MayLackPeerState }
+	config.Membership.ReceiveState = func(ctx context.Context, merge site.MergeFunc) error { return m.receiveState(ctx, a, merge) }
 	term := Term{ID: strconv.FormatUint(f.claimID, 16), Site: config, WaitUntilCurrent: func(ctx context.Context) error { return m.waitForLease(ctx, a) }}
+	term.IsIsolated = func() bool {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		return isIsolated(m.gatherFacts())
+	}
+	m.update(func() {
+		m.termCount++
+		m.areFilesMerged = false
+	})
 	if predecessor := getTimeline(f.self.Copy).GetMember(); predecessor != "" && predecessor != m.config.Member {
 		m.update(func() { m.takeoverCount++ })
 	}
-	m.startActivity(a, RolePrimary, func(ctx context.Context) error { return m.config.Serve(ctx, term) })
+	m.startActivity(a, RolePrimary, func(ctx context.Context) error {
+		_, unused := getSlots(m.getState())
+		if err := unused.removeAbandonedFiles(m.config.Disk); err != nil {
+			m.logger.Warn("cannot delete an incomplete copy of the journal", "error", err)
+		}
+		return m.config.Serve(ctx, term)
+	})
 	return nil
 }
 
 func (m *Member) enableSessions(a *activity, opened *site.Site) error {
 	a.mirror.feedPosition = opened.Index.Position()
-	m.update(func() { a.items = opened.Cache.Items() })
-	if !m.getState().Copy.IsIndexBehind {
-		return nil
+	var inherited *record.Change
+	state := m.getState()
+	if state.MayLackPeerState {
+		inherited = opened.Replica.FindLastChange(journal.ID(getTimeline(state.Copy).FirstRecordId))
 	}
-	return m.changeCopy(func(c *pairpb.Copy) { c.IsIndexBehind = false }) // The site has recorded it.
+	if inherited != nil || opened.IsRebuilding() != state.Copy.IsIndexBehind {
+		err := m.changeCopy(func(c *pairpb.Copy) {
+			c.IsIndexBehind = opened.IsRebuilding()
+			getTimeline(c).InheritedChangeId, getTimeline(c).InheritedChangeTime = inherited.GetId(), inherited.GetAcceptTime()
+		})
+		if err != nil {
+			return err
+		}
+	}
+	m.update(func() { a.items = opened.Cache.Items() })
+	return nil
 }
 
 func (m *Member) disableSessions(a *activity) {
@@ -171,7 +212,7 @@ func (m *Member) maintainTerm(f facts) {
 	s, items := &session{link: l, number: a.sessionCount, released: m.runtime.NewEvent()}, a.items
 	m.logger.Info("copying the journal to the standby", "peer", f.peer.Member)
 	l.startTask(a.sessionTasks, func() error {
-		files, err := a.mirror.beginSession(s, f.self.Copy.History)
+		files, err := a.mirror.beginSession(s, m.getState().Copy)
 		if err == nil {
 			err = a.mirror.completeSession(s, files)
 		}
@@ -229,21 +270,46 @@ func (m *Member) getCurrentStandby() (standby site.Disk) {
 }
 
 // startRecovery uploads the changes of a copy that the primary may lack.
-func (m *Member) startRecovery() error {
+func (m *Member) startRecovery(f facts) error {
 	m.startActivity(&activity{}, RoleRecovering, func(ctx context.Context) error {
 		own := m.getState().Copy
 		config, _, err := m.newSiteConfig()
 		if err == nil {
-			err = m.beginTimeline(extendHistory(own, platform.NewID(m.runtime), m.config.Member, getTimeline(own).Epoch), standingStale)
+			err = m.changeState(func(state *pairpb.MemberState) {
+				beginTimeline(state, extendHistory(own, platform.NewID(m.runtime), m.config.Member, getTimeline(own).Epoch), standingStale)
+				state.Copy.HasUnmergedState = true
+			})
 		}
+		config.Membership.OnOpened = func(opened *site.Site) error { return retireTransientChanges(f, opened) }
+		isMerged := false
 		if err == nil {
-			err = site.Drain(ctx, config)
+			err = site.Drain(ctx, config, func(ctx context.Context, drained *site.Site) { isMerged = m.mergeIntoPrimary(ctx, drained.SendState) })
 		}
 		if err != nil || ctx.Err() != nil {
 			return err
 		}
-		m.logger.Info("every save of this member is stored")
-		return m.changeCopy(func(c *pairpb.Copy) { c.IsDrained = true })
+		m.logger.Info("every save of this member is stored", "is_merged", isMerged)
+		return m.changeCopy(func(c *pairpb.Copy) { c.IsDrained, c.HasUnmergedState = true, !isMerged })
 	})
 	return nil
+}
+
+// retireTransientChanges leaves the lock files and temporary files from before the fork to the successor. If its users
+// have deleted them it has stored nothing, so they would come back. A document can have a temporary name, so those
+// need a successor that is known to be alive.
+func retireTransientChanges(f facts, opened *site.Site) error {
+	successor, isAlive := history(f.record.GetHistory()), f.getPeerRole() == RolePrimary
+	if isAlive {
+		successor = f.peer.Copy.History
+	}
+	fork := successor.findFork(f.self.Copy)
+	err := opened.Replica.RetireQueues(func(last *record.Change) bool {
+		// Change IDs start again when a site opens without a backlog, and a clock can step back.
+		isInherited, version := last.Id <= fork.GetInheritedChangeId() && last.AcceptTime <= fork.GetInheritedChangeTime(), last.GetFile().Version
+		return isInherited && !version.IsTombstone && (namespace.IsEphemeral(version.Name) || isAlive && namespace.IsTemporary(version.Name))
+	})
+	if errors.Is(err, journal.ErrFull) { // Only the uploads can free the disk.
+		return nil
+	}
+	return err
 }

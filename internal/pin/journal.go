@@ -14,16 +14,17 @@ import (
 const format1Prefix = "p"
 
 // changePins replaces the pins by the result of change, durably.
-func (p *Set) changePins(ctx context.Context, change func(*replica.View, []*record.Pin) ([]*record.Pin, error)) error {
-	err := p.config.Replica.Read(func(view *replica.View) error {
+func (p *Set) changePins(ctx context.Context, change func(*replica.Transaction, []*record.Pin) ([]*record.Pin, error)) error {
+	err := p.config.Replica.Update(replica.AllDirectories, func(transaction *replica.Transaction) error {
+		transaction.AllowOverflow() // Removing a pin frees a full disk.
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		pins, err := change(view, sortPins(p.pins))
+		pins, err := change(transaction, sortPins(p.pins))
 		if err == nil {
 			err = p.appendRecord(pins)
 		}
 		if err == nil {
-			p.replacePins(view, pins)
+			p.replacePins(transaction.View, pins)
 		}
 		return err
 	})

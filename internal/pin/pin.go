@@ -132,25 +132,32 @@ func getPath(view *replica.View, pin *record.Pin) string {
 // Add pins the file at path, or all present and future files beneath it. It returns once the pin is
 // durable; List shows the progress of fetching. The error matches fs.ErrNotExist if path is absent.
 func (p *Set) Add(ctx context.Context, path string) error {
-	return p.changePins(ctx, func(view *replica.View, pins []*record.Pin) ([]*record.Pin, error) {
-		key, shown, err := view.LookupPath(path)
+	return p.changePins(ctx, func(transaction *replica.Transaction, pins []*record.Pin) ([]*record.Pin, error) {
+		key, shown, err := transaction.LookupPath(path)
 		switch {
 		case err != nil:
 			return nil, err
 		case !shown.IsLive():
 			return nil, fmt.Errorf("pin %q: %w", path, fs.ErrNotExist)
-		case shown.Directory != nil:
-			return append(pins, &record.Pin{DirectoryId: shown.Directory.Id}), nil
 		}
-		return append(pins, &record.Pin{DirectoryId: key.DirectoryID, Name: shown.Version.Name}), nil
+		pin := &record.Pin{DirectoryId: key.DirectoryID, Name: shown.Version.GetName()}
+		if shown.Directory != nil {
+			pin = &record.Pin{DirectoryId: shown.Directory.Id}
+		}
+		p.writeChangeTime(transaction, getKey(pin), pin)
+		return append(pins, pin), nil
 	})
 }
 
 // Remove removes the pin that List shows at path. The error matches fs.ErrNotExist if there is none.
 func (p *Set) Remove(ctx context.Context, path string) error {
-	return p.changePins(ctx, func(view *replica.View, pins []*record.Pin) ([]*record.Pin, error) {
+	return p.changePins(ctx, func(transaction *replica.Transaction, pins []*record.Pin) ([]*record.Pin, error) {
 		remaining := slices.DeleteFunc(pins, func(pin *record.Pin) bool {
-			return namespace.FoldName(getPath(view, pin)) == namespace.FoldName(path)
+			isRemoved := namespace.FoldName(getPath(transaction.View, pin)) == namespace.FoldName(path)
+			if isRemoved {
+				p.writeChangeTime(transaction, getKey(pin), nil)
+			}
+			return isRemoved
 		})
 		if len(remaining) == len(pins) {
 			return nil, fmt.Errorf("unpin %q: %w", path, fs.ErrNotExist)

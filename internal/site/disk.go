@@ -65,6 +65,16 @@ func (s *Site) checkDisk(ctx context.Context) error {
 	return nil
 }
 
+// checkDivergedDisk is checkDisk for Drain. The site's last status may be that of the peer, whose disk is not lost.
+func (s *Site) checkDivergedDisk(ctx context.Context) error {
+	if err := runAfter(s.Feed.WaitCaughtUp, s.Feed.RevealStoredPuts)(ctx); err != nil {
+		return cmp.Or(ctx.Err(), err)
+	}
+	s.disk.hasCheckEnded.Store(true)
+	s.disk.isChecked.Set()
+	return nil
+}
+
 func (s *Site) recoverFromDiskLoss(ctx context.Context, lastUseTime int64) error {
 	s.config.Logger.Warn("the state directory is new or an old copy: for 30 days, a save by a client that has not read the file since keeps a conflict copy")
 	if err := s.Volume.RecordBaseLoss(ctx, lastUseTime); err != nil {

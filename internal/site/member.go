@@ -29,6 +29,13 @@ type Membership struct {
 	// OnOpened ends a successful Open. OnClosed follows the last write to the journal.
 	OnOpened func(*Site) error
 	OnClosed func()
+	// OnRebuilt follows the catch-up of a site that was opened with IsRebuilding, and precedes its first client.
+	OnRebuilt func() error
+	// MayLackPeerState is vfs.Config.MayLackPeerState.
+	MayLackPeerState func() bool
+	// ReceiveState passes the parts of the peer's state to merge until ctx ends. MergeFile gets those that are files.
+	ReceiveState func(ctx context.Context, merge MergeFunc) error
+	MergeFile    func(name string, content []byte) error
 }
 
 // Disk is a gateway as collectors know it.
@@ -43,9 +50,9 @@ func ReadDiskID(state kv.Store) (string, error) {
 	return string(id), err
 }
 
-// Drain stores the pending changes of a disk whose site another gateway may be serving. It returns nil
-// when none is left or ctx has ended.
-func Drain(ctx context.Context, config Config) (err error) {
+// Drain stores the pending changes of a disk whose site another gateway may be serving. When none is left, it
+// calls onDrained and returns nil. It also returns nil if ctx ends.
+func Drain(ctx context.Context, config Config, onDrained func(context.Context, *Site)) (err error) {
 	s, err := Open(config)
 	defer func() { err = errors.Join(err, s.Close()) }()
 	if err != nil {
@@ -57,11 +64,14 @@ func Drain(ctx context.Context, config Config) (err error) {
 		for err == nil && s.GetBacklog().PendingCount > 0 {
 			err = platform.Sleep(ctx, config.Runtime, readyCheckInterval)
 		}
+		if err == nil {
+			onDrained(ctx, s)
+		}
 		stop()
 		return err
 	}
 	return platform.RunTasks(ctx, config.Runtime,
-		s.Cache.Run, s.Replica.Run, s.Volume.Run, s.checkDisk, s.finishRebuild, s.joinVolume, s.uploadChanges,
+		s.Cache.Run, s.Replica.Run, s.Volume.Run, s.checkDivergedDisk, s.finishRebuild, s.joinVolume, s.uploadChanges,
 		runAfter(s.isRecovered.Wait, runAfter(s.finishStart, waitUntilDrained)),
 	)
 }
@@ -71,6 +81,7 @@ type Standby struct {
 	Index index.Follower
 	Cache *cache.Standby
 	log   *feed.Log
+	disk  platform.Disk
 }
 
 // OpenStandby needs no journal and no local state in config.
@@ -85,7 +96,7 @@ func OpenStandby(c Config) (*Standby, error) {
 	if err != nil {
 		return nil, errors.Join(err, items.Items().Close())
 	}
-	return &Standby{index.Follower{Index: opened}, items, feed.NewLog(c.Runtime, store, c.Logger, c.Feed.Tuning)}, nil
+	return &Standby{index.Follower{Index: opened}, items, feed.NewLog(c.Runtime, store, c.Logger, c.Feed.Tuning), c.Cache.Disk}, nil
 }
 
 // CatchUp brings the index at least to position, from the bucket.
@@ -95,7 +106,14 @@ func (s *Standby) CatchUp(ctx context.Context, position uint64) error {
 			return err
 		}
 	}
+	defer func() { recordIndexPosition(s.disk, s.Index.Position()) }()
 	return s.log.CatchUp(ctx, s.Index, position)
+}
+
+// ApplyBatches applies the batches that follow the index's position.
+func (s *Standby) ApplyBatches(ctx context.Context, batches []*record.Batch, lastHash []byte) error {
+	defer func() { recordIndexPosition(s.disk, s.Index.Position()) }()
+	return s.Index.ApplyBatches(ctx, batches, lastHash)
 }
 
 // Close releases what OpenStandby has opened.

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -15,18 +16,38 @@ import (
 )
 
 // rebuildKey is in the local state from the moment an empty index is opened until it has caught up.
-// Until then the index may be older than what clients and the journal have seen.
+// Until then the index may be older than what clients and the journal have seen. The members of a pair share that state
+// but no index, so the value is the ID of the member's disk, or anyDiskMarker.
 const rebuildKey = "\x00index-rebuild"
+
+const anyDiskMarker = "\x01"
+
+// IsRebuilding reports whether the site needs the store before it can answer clients.
+func (s *Site) IsRebuilding() bool { return s.isRebuilding.Load() }
 
 // recoverUnlessRebuilding completes the recovery, or leaves that to finishRebuild.
 func (s *Site) recoverUnlessRebuilding() error {
 	s.isRecovered = s.config.Runtime.NewEvent()
 	marker, err := s.getState(rebuildKey)
-	if s.isRebuilding.Store(marker != nil || s.Index.Position() == 0 || s.config.Membership.IsIndexBehind); err != nil || marker != nil {
+	if err != nil {
 		return err
 	}
-	if s.isRebuilding.Load() {
-		return s.setState(rebuildKey, []byte{1})
+	ownMarker := cmp.Or(s.config.Membership.DiskID, anyDiskMarker)
+	isMarked := string(marker) == ownMarker || string(marker) == anyDiskMarker
+	position, reachedPosition := s.Index.Position(), readIndexPosition(s.config.Cache.Disk)
+	if s.isRebuilding.Store(isMarked || position < max(1, reachedPosition) || s.config.Membership.IsIndexBehind); s.IsRebuilding() {
+		if !isMarked {
+			err = s.setState(rebuildKey, []byte(ownMarker))
+		}
+		if err != nil || position == 0 || position >= reachedPosition {
+			return err
+		}
+		return s.ReportDamagedState(context.Background(), "index", "it had lost its last writes, which the gateway reads from the bucket again")
+	}
+	if marker != nil {
+		if err := s.writeState(rebuildKey, nil); err != nil {
+			return err
+		}
 	}
 	s.isRecovered.Set()
 	return s.Volume.RecoverFlushedDrafts()
@@ -49,6 +70,11 @@ func (s *Site) finishRebuild(ctx context.Context) error {
 	}
 	if err := s.setState(rebuildKey, nil); err != nil {
 		return err
+	}
+	if onRebuilt := s.config.Membership.OnRebuilt; onRebuilt != nil {
+		if err := onRebuilt(); err != nil {
+			return err
+		}
 	}
 	s.isRebuilding.Store(false)
 	s.isRecovered.Set()

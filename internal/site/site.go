@@ -210,7 +210,7 @@ func (s *Site) openVolume() (err error) {
 	}
 	c.VFS.Drafts = s.Drafts
 	s.loads = loads.NewExchange(loads.Config{Runtime: c.Runtime, Logger: c.Logger, Site: c.Name, Store: s.Store})
-	c.VFS.Loads = s.loads
+	c.VFS.Loads, c.VFS.MayLackPeerState = s.loads, c.Membership.MayLackPeerState
 	s.Volume, err = vfs.New(c.VFS)
 	return err
 }
@@ -224,7 +224,7 @@ func (s *Site) Run(ctx context.Context) error {
 		runAfter(s.Feed.WaitCaughtUp, s.raiseFormatVersion),
 		runAfter(s.isRecovered.Wait, s.finishStart),
 		s.repairer.Run, s.recordOrigin, s.Index.UpgradeDirectoryTimes,
-		s.uploadChanges,
+		s.uploadChanges, s.receiveState,
 	)
 }
 
@@ -264,6 +264,7 @@ func (r observedReplica) ApplyBatches(ctx context.Context, batches []*record.Bat
 	if err := r.Replica.ApplyBatches(ctx, batches, lastHash); err != nil {
 		return err
 	}
+	recordIndexPosition(r.site.config.Cache.Disk, r.Position())
 	r.site.repairer.ObserveBatches(batches)
 	if r.site.config.OnBatches != nil {
 		r.site.config.OnBatches(batches)

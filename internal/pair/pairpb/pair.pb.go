@@ -266,6 +266,9 @@ type Timeline struct {
 	FirstRecordId uint64 `protobuf:"varint,4,opt,name=first_record_id,json=firstRecordId,proto3" json:"first_record_id,omitempty"`
 	// Unless 0, the journal had every record that this session of the previous timeline acknowledged.
 	ParentSessionNumber uint64 `protobuf:"varint,5,opt,name=parent_session_number,json=parentSessionNumber,proto3" json:"parent_session_number,omitempty"`
+	// The ID and accept time of the newest pending change that a takeover found in the journal, or 0.
+	InheritedChangeId   uint64 `protobuf:"varint,6,opt,name=inherited_change_id,json=inheritedChangeId,proto3" json:"inherited_change_id,omitempty"`
+	InheritedChangeTime int64  `protobuf:"varint,7,opt,name=inherited_change_time,json=inheritedChangeTime,proto3" json:"inherited_change_time,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -331,6 +334,20 @@ func (x *Timeline) GetFirstRecordId() uint64 {
 func (x *Timeline) GetParentSessionNumber() uint64 {
 	if x != nil {
 		return x.ParentSessionNumber
+	}
+	return 0
+}
+
+func (x *Timeline) GetInheritedChangeId() uint64 {
+	if x != nil {
+		return x.InheritedChangeId
+	}
+	return 0
+}
+
+func (x *Timeline) GetInheritedChangeTime() int64 {
+	if x != nil {
+		return x.InheritedChangeTime
 	}
 	return 0
 }
@@ -526,8 +543,10 @@ type MemberState struct {
 	IsVersioned bool `protobuf:"varint,4,opt,name=is_versioned,json=isVersioned,proto3" json:"is_versioned,omitempty"`
 	// The peer may have served clients, or be serving them, and its state has not been merged into the copy.
 	MayLackPeerState bool `protobuf:"varint,5,opt,name=may_lack_peer_state,json=mayLackPeerState,proto3" json:"may_lack_peer_state,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The disk of a standby that was last heard while it stopped in order, with nothing that the copy lacks.
+	DepartedDiskId string `protobuf:"bytes,6,opt,name=departed_disk_id,json=departedDiskId,proto3" json:"departed_disk_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MemberState) Reset() {
@@ -593,6 +612,13 @@ func (x *MemberState) GetMayLackPeerState() bool {
 		return x.MayLackPeerState
 	}
 	return false
+}
+
+func (x *MemberState) GetDepartedDiskId() string {
+	if x != nil {
+		return x.DepartedDiskId
+	}
+	return ""
 }
 
 // Record is the object pairs/<site>.
@@ -1127,13 +1153,15 @@ const file_pair_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"pair.proto\x12\vsitefs.pair\x1a\n" +
-	"feed.proto\"\xa4\x01\n" +
+	"feed.proto\"\x88\x02\n" +
 	"\bTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\tR\x06member\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12&\n" +
 	"\x0ffirst_record_id\x18\x04 \x01(\x04R\rfirstRecordId\x122\n" +
-	"\x15parent_session_number\x18\x05 \x01(\x04R\x13parentSessionNumber\"B\n" +
+	"\x15parent_session_number\x18\x05 \x01(\x04R\x13parentSessionNumber\x12.\n" +
+	"\x13inherited_change_id\x18\x06 \x01(\x04R\x11inheritedChangeId\x122\n" +
+	"\x15inherited_change_time\x18\a \x01(\x03R\x13inheritedChangeTime\"B\n" +
 	"\aSession\x12\x1f\n" +
 	"\vtimeline_id\x18\x01 \x01(\x06R\n" +
 	"timelineId\x12\x16\n" +
@@ -1150,13 +1178,14 @@ const file_pair_proto_rawDesc = "" +
 	"\x13last_served_session\x18\n" +
 	" \x01(\v2\x14.sitefs.pair.SessionR\x11lastServedSession\x12$\n" +
 	"\x0enext_record_id\x18\a \x01(\x04R\fnextRecordId\x12#\n" +
-	"\ris_continuous\x18\b \x01(\bR\fisContinuous\"\xcf\x01\n" +
+	"\ris_continuous\x18\b \x01(\bR\fisContinuous\"\xf9\x01\n" +
 	"\vMemberState\x12.\n" +
 	"\x13uses_alternate_slot\x18\x01 \x01(\bR\x11usesAlternateSlot\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\tR\x06diskId\x12%\n" +
 	"\x04copy\x18\x03 \x01(\v2\x11.sitefs.pair.CopyR\x04copy\x12!\n" +
 	"\fis_versioned\x18\x04 \x01(\bR\visVersioned\x12-\n" +
-	"\x13may_lack_peer_state\x18\x05 \x01(\bR\x10mayLackPeerState\"v\n" +
+	"\x13may_lack_peer_state\x18\x05 \x01(\bR\x10mayLackPeerState\x12(\n" +
+	"\x10departed_disk_id\x18\x06 \x01(\tR\x0edepartedDiskId\"v\n" +
 	"\x06Record\x12/\n" +
 	"\ahistory\x18\x01 \x03(\v2\x15.sitefs.pair.TimelineR\ahistory\x12%\n" +
 	"\x0esession_number\x18\x02 \x01(\x04R\rsessionNumber\x12\x14\n" +

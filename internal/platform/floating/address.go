@@ -57,6 +57,9 @@ type Config struct {
 	// WaitUntilCurrent precedes each renewal, so that a process that resumes from a pause does not take
 	// Address from its successor.
 	WaitUntilCurrent func(context.Context) error
+	// IsIsolated, if not nil, suspends all but the first announcements, so that a machine whose network returns does
+	// not take the clients of its successor.
+	IsIsolated func() bool
 	// OnResult receives the result of each renewal. Failures are retried, since the network may be configured later.
 	OnResult func(error)
 }
@@ -77,6 +80,8 @@ func Hold(ctx context.Context, config Config) {
 		}
 		if err == nil {
 			holder = link
+		}
+		if err == nil && (resetCount < maxResetCount || config.IsIsolated == nil || !config.IsIsolated()) {
 			err = announceAddress(link.Attrs(), address)
 		}
 		if err == nil && resetCount < maxResetCount {
