@@ -15,6 +15,8 @@ import (
 
 	"sitefs/internal/kv"
 	"sitefs/internal/objectstore"
+	"sitefs/internal/pair/pairpb"
+	"sitefs/internal/platform"
 	"sitefs/internal/record"
 	"sitefs/internal/site"
 	"sitefs/internal/vfs"
@@ -360,5 +362,31 @@ func TestIndexThatLostItsLastWritesServesNothingInAnOutage(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, reports, 1)
 		require.Equal(t, record.Report_KIND_DAMAGED_STATE, reports[0].Kind)
+	})
+}
+
+func TestSavesOfARolledBackMemberAreKept(t *testing.T) {
+	runProtectedPair(t, func(t *testing.T, a, b *testMember) {
+		a.stop()
+		b.waitUntilServing(t)
+		b.stop()
+		state, err := readState(b.disk)
+		require.NoError(t, err)
+		require.NoError(t, writeState(b.disk, &pairpb.MemberState{UsesAlternateSlot: true, DiskId: state.DiskId, Copy: state.Copy}))
+
+		// The release from before pairs uses the root slot, and writes no mirrors.
+		config := b.config
+		config.Journal.Disk, config.State = b.disk, b.states["."]
+		config.CheckConditions = func(ctx context.Context) error { return platform.Sleep(ctx, platform.System{}, time.Hour) }
+		b.runUntilStopped(t, func(ctx context.Context) error { return b.serve(ctx, Term{Site: config}) })
+		saveFile(t, b.waitUntilServing(t), "unstored")
+		b.stop()
+		for _, name := range b.disk.FileNames() {
+			if strings.HasPrefix(name, "journal-mirror/") {
+				require.NoError(t, b.disk.Remove(name))
+			}
+		}
+		b.startSingle(t)
+		checkFile(t, b.waitUntilServing(t), "unstored")
 	})
 }

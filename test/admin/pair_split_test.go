@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/admin/api"
 	"sitefs/internal/replica"
 	"sitefs/internal/security"
 	"sitefs/internal/smb/auth"
