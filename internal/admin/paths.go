@@ -146,12 +146,12 @@ func (s *Service) GetTransfers(ctx context.Context, _ api.Empty) (api.Transfers,
 		PendingBytes: backlog.PendingBytes, CutOffSaveCount: len(cutOffSaves), Oldest: []api.PendingChange{},
 		WriterCount: len(slices.DeleteFunc(openFiles, func(file api.OpenFile) bool { return !file.IsWriter })),
 	}
-	flushed := s.site.Drafts.GetBacklog()
+	flushed, reviewCount := s.site.Drafts.GetBacklog(), s.site.Volume.CountReviews() // As in site.GetBacklog.
 	transfers.DraftCount = flushed.DraftCount
 	transfers.OldestFlushAgeSeconds = flushed.OldestUnstoredAge.Seconds()
 	_ = s.site.Replica.Read(func(view *replica.View) error {
 		changes := view.ListPending(math.MaxInt)
-		if transfers.PendingCount = flushed.DraftCount + int64(len(changes)); len(changes) > 0 {
+		if transfers.PendingCount = flushed.DraftCount + max(reviewCount, int64(len(changes))); len(changes) > 0 {
 			transfers.OldestChangeID, transfers.NewestChangeID = changes[0].Id, changes[len(changes)-1].Id
 		}
 		for _, change := range changes[:min(len(changes), maxListedChangeCount)] {
