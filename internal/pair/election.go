@@ -205,7 +205,8 @@ func mayLackPeerState(f facts, claimed history) bool {
 	if f.peer != nil {
 		return !claimed.mayDiscardCopy(f.peer)
 	}
-	return f.mayLackPeerState || f.self.Copy.Standing != standingSole && !f.isNewSite
+	isFirstTerm := f.isNewSite && len(f.self.Copy.History) == 0
+	return f.mayLackPeerState || f.self.Copy.Standing != standingSole && !isFirstTerm
 }
 
 // decideWithoutStandby lets a primary acknowledge saves alone once its former standby cannot take over.
