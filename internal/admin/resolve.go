@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"sitefs/internal/admin/api"
 	"sitefs/internal/admin/display"
 	"sitefs/internal/admin/restore"
+	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
@@ -54,8 +56,12 @@ func (s *Service) ResolveConflict(ctx context.Context, request api.ResolveReques
 		api.KeepBoth:     "Kept both %[1]s and %[2]s.",
 	}[request.Keep]
 	item, err := s.findConflict(request.ID, true)
+	var descriptor []byte
+	if err == nil && request.Keep == api.KeepCopy {
+		descriptor, err = s.restrictCopyAccess(ctx, item)
+	}
 	if err == nil {
-		err = s.changeFiles(ctx, func(r *replica.Reconciliation) error { return resolveCopy(r, item, request) })
+		err = s.changeFiles(ctx, func(r *replica.Reconciliation) error { return resolveCopy(r, item, request, descriptor) })
 	}
 	if err != nil {
 		return api.Result{}, err
@@ -63,7 +69,22 @@ func (s *Service) ResolveConflict(ctx context.Context, request api.ResolveReques
 	return s.recordAction("resolve_conflict", item.Path, format, item.Path, item.CopyPath)
 }
 
-func resolveCopy(r *replica.Reconciliation, item conflict, request api.ResolveRequest) error {
+// restrictCopyAccess returns the descriptor for the content of a conflict copy at the name of its original.
+func (s *Service) restrictCopyAccess(ctx context.Context, item conflict) ([]byte, error) {
+	var node replica.Node
+	if err := s.site.Replica.Read(func(view *replica.View) (err error) {
+		node, err = view.Lookup(item.key)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	// The latest possible time selects only current ACLs, which need no store.
+	replacement := &record.Version{Name: node.Version.GetConflictOf(), Metadata: node.Version.GetMetadata(), SaveTime: math.MaxInt64}
+	return s.site.History.RestrictFileAccess(ctx, item.key.DirectoryID, replacement)
+}
+
+// resolveCopy applies request. descriptor is the result of restrictCopyAccess.
+func resolveCopy(r *replica.Reconciliation, item conflict, request api.ResolveRequest, descriptor []byte) error {
 	node, err := r.Lookup(item.key)
 	if err != nil {
 		return err
@@ -86,7 +107,11 @@ func resolveCopy(r *replica.Reconciliation, item conflict, request api.ResolveRe
 	case original.Directory != nil:
 		err = api.Errorf(http.StatusConflict, "%s is now a directory", item.Path)
 	default:
-		_, err = r.RenameFile(item.key, item.key.DirectoryID, version.ConflictOf, actor)
+		if version, err = r.RenameFile(item.key, item.key.DirectoryID, version.ConflictOf, actor); err == nil {
+			restricted := merge.CopyMetadata(version.Metadata)
+			restricted.SecurityDescriptor = descriptor
+			version.Metadata = merge.Derive(restricted, version.Metadata, time.Now().UnixNano())
+		}
 	}
 	return err
 }
@@ -193,13 +218,19 @@ func (s *Service) recoverVersion(ctx context.Context, report *record.Report) (pa
 	if err := s.site.History.CheckStored(ctx, report.Version); err != nil {
 		return "", err
 	}
+	descriptor, err := s.site.History.RestrictFileAccess(ctx, report.DirectoryId, report.Version)
+	if err != nil {
+		return "", err
+	}
 	err = s.changeFiles(ctx, func(r *replica.Reconciliation) error {
 		for number, suffix := 2, " (recovered)"; ; number, suffix = number+1, fmt.Sprintf(" (recovered %d)", number) {
 			name := namespace.InsertSuffix(report.Name, suffix)
 			node, err := r.Lookup(namespace.NewKey(report.DirectoryId, name))
 			if err == nil && !node.IsLive() {
 				path = r.GetChildPath(report.DirectoryId, name)
-				_, err = r.SaveFile(report.DirectoryId, restore.NewDraft(report.Version, name))
+				draft := restore.NewDraft(report.Version, name)
+				draft.Metadata.SecurityDescriptor = descriptor
+				_, err = r.SaveFile(report.DirectoryId, draft)
 			}
 			if err != nil || path != "" {
 				return err

@@ -4,20 +4,25 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
 	"sitefs/internal/admin/api"
 	"sitefs/internal/admin/httpserver"
 	"sitefs/internal/admin/restore"
+	"sitefs/internal/namespace"
 	"sitefs/internal/platform"
+	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
 
 const (
 	progressInterval    = 250 * time.Millisecond
 	pendingPollInterval = 20 * time.Millisecond
+	damagePollInterval  = time.Second
 )
 
 // serveRestore streams JSON lines. A client that disconnects ends the restore.
@@ -126,10 +131,37 @@ func (s *Service) parseRestoreRequest(request api.RestoreRequest) (_ api.Restore
 
 // runRestore first lets this site store its changes beneath the path, since history is in the store.
 func (s *Service) runRestore(ctx context.Context, job *restore.Job) error {
-	if err := s.waitUntilStored(ctx, s.listPendingWithin(job.Request.Path)); err != nil {
-		return err
+	for changeIDs := s.listPendingWithin(job.Request.Path); ; {
+		var err error
+		job.DamageReports, _, err = s.site.Index.SelectReports(func(report *record.Report) bool { return report.Kind == record.Report_KIND_DAMAGED_CONTENT })
+		if err != nil {
+			return err
+		}
+		changeIDs = s.omitDamagedFiles(changeIDs, job.DamageReports)
+		waitContext, cancel := context.WithTimeout(ctx, damagePollInterval)
+		err = s.waitUntilStored(waitContext, changeIDs)
+		if cancel(); err == nil {
+			return s.runWithStore(ctx, job.Run)
+		}
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return err
+		}
 	}
-	return s.runWithStore(ctx, job.Run)
+}
+
+// omitDamagedFiles returns changeIDs without the changes of the files in reports, whose repair may never come.
+func (s *Service) omitDamagedFiles(changeIDs []uint64, reports []*record.Report) []uint64 {
+	isDamaged := map[uint64]bool{}
+	for _, report := range reports {
+		_ = s.site.Replica.Read(func(view *replica.View) error {
+			key := namespace.NewKey(report.DirectoryId, report.Name)
+			for _, change := range slices.Concat(view.GetQueue(key), view.GetSuperseded(key)) {
+				isDamaged[change.Id] = true
+			}
+			return nil
+		})
+	}
+	return slices.DeleteFunc(changeIDs, func(id uint64) bool { return isDamaged[id] })
 }
 
 // waitUntilStored returns when none of the changes is pending, or the store is unreachable.

@@ -131,7 +131,7 @@ func New(config Config) *Collector {
 	config.SnapshotRetention, config.Concurrency = cmp.Or(config.SnapshotRetention, 6*time.Hour), cmp.Or(config.Concurrency, 512)
 	config.Store = objectstore.WithRetries(config.Store, config.Runtime)
 	config.HandoffRetention = cmp.Or(config.HandoffRetention, retention.DefaultHandoffPeriod)
-	return &Collector{config: config, history: history.NewReader(history.Config{Index: config.Index})}
+	return &Collector{config: config, history: history.NewReader(history.Config{Runtime: config.Runtime, Index: config.Index, Store: config.Store})}
 }
 
 // Progress returns the counts so far. It may be called during a run.

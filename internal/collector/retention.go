@@ -52,7 +52,7 @@ func (c *Collector) selectRetained(ctx context.Context, key namespace.Key, versi
 			return nil, err
 		}
 	}
-	policy, err := c.history.GetPolicy(c.condemnation, key, objects)
+	policy, err := c.history.GetPolicy(ctx, c.condemnation, key, objects)
 	return retention.SelectKept(objects, policy), err
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/url"
+	"time"
 
 	"github.com/dustin/go-humanize"
 )
@@ -33,7 +34,7 @@ func (a *Admin) validateListener(v *validator, key, address string) {
 func (c *Config) validateAdmin(v *validator) {
 	a := &c.Admin
 	a.validateListener(v, "admin.listen", a.Listen)
-	v.require(a.MaxBacklogAge > 0, "admin.max_backlog_age", a.MaxBacklogAge, `a positive duration such as "5m"`)
+	v.require(a.MaxBacklogAge >= Duration(time.Second), "admin.max_backlog_age", a.MaxBacklogAge, `a duration of at least "1s", with quotes and a unit`)
 	v.requireMinimum("log.audit_max_size", c.Log.AuditMaxSize, 10*humanize.MiByte)
 	address, err := url.Parse(a.WebhookURL)
 	isValid := err == nil && address.Host != "" && (address.Scheme == "https" || address.Scheme == "http" && (a.AllowHTTP || isLoopback(address.Hostname())))

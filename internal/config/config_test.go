@@ -57,6 +57,7 @@ func TestErrorsNameKeyAndValue(t *testing.T) {
 	}{
 		{"max_size", "maxsize", []string{"line 7", `unknown key "cache.maxsize"`}},
 		{"1.5 TB", "1,5 TB", []string{"cache.max_size", `"1,5 TB"`, "500 GiB"}},
+		{"[cache]", "[admin]\nmax_backlog_age = 300\n[cache]", []string{"admin.max_backlog_age", "300", "unit"}},
 		{"1.5 TB", "3", []string{"cache.max_size", "at least 1.0 MiB"}},
 		{"200 Mbit/s", "200 MBps", []string{"store.upload_limit", "200 MBps"}},
 		{"São Paulo", "a/b", []string{`site is "a/b"`}},

@@ -2,7 +2,6 @@ package history
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
-	"sitefs/internal/security"
 )
 
 // Successor is a later state of the file that a version belongs to, or of a file that took one of its names.
@@ -18,8 +16,6 @@ import (
 type Successor struct {
 	DirectoryID uint64
 	Metadata    *record.Metadata
-	// IsLast means that no other file has had its name since.
-	IsLast bool
 }
 
 // ListSuccessors follows the file of version through its renames, also those that this site has not stored
@@ -27,7 +23,23 @@ type Successor struct {
 func (r *Reader) ListSuccessors(ctx context.Context, version Version) ([]Successor, error) {
 	search := successorSearch{Reader: r, hasFile: map[namespace.Key]bool{}}
 	_, err := search.visitName(ctx, version.getKey(), version.Time)
+	if err == nil {
+		err = search.visitDocument(ctx, version)
+	}
 	return search.successors, err
+}
+
+// visitDocument adds the successors of the document that a save moved to the temporary name of version.
+func (s *successorSearch) visitDocument(ctx context.Context, version Version) error {
+	arrival := namespace.GetLastLive(version.Version)
+	if arrival.GetMovedFrom() == nil {
+		return nil
+	}
+	directory, err := s.config.Index.GetDirectory(version.DirectoryID)
+	if err == nil && (namespace.IsTemporary(version.Name) || namespace.IsTemporary(directory.GetName())) {
+		_, err = s.visitName(ctx, namespace.GetNameKey(arrival.MovedFrom), time.Unix(0, arrival.SaveTime))
+	}
+	return err
 }
 
 type successorSearch struct {
@@ -77,20 +89,27 @@ func (s *successorSearch) visitName(ctx context.Context, key namespace.Key, sinc
 			continue
 		}
 		isFollowed := false
-		if version.MovedTo != nil && !namespace.IsBackupTombstone(version) {
+		if version.MovedTo != nil && !isBackupOfSave(versions[index:]) {
 			if isFollowed, err = s.visitName(ctx, namespace.GetNameKey(version.MovedTo), since); err != nil {
 				return false, err
 			}
 		}
 		if last := namespace.GetLastLive(version); last != nil && !isFollowed {
-			s.successors = append(s.successors, Successor{key.DirectoryID, last.Metadata, isLast})
+			s.successors = append(s.successors, Successor{key.DirectoryID, last.Metadata})
 		}
 	}
 	return hasFile, nil
 }
 
+// isBackupOfSave reports whether versions, oldest first, start with a rename to a backup name that a save
+// followed. The document then goes on at its name, and not at that of the backup.
+func isBackupOfSave(versions []*record.Version) bool {
+	const maxSaveDuration = time.Minute
+	return len(versions) > 1 && namespace.IsBackupTombstone(versions[0]) && time.Duration(versions[1].SaveTime-versions[0].SaveTime) <= maxSaveDuration
+}
+
 // endsFile reports whether next does not continue the file of version. A tombstone has the file's last
-// state, but is not stored if a new file follows at once.
+// state, but is not stored if it is a step of a save.
 func endsFile(version, next *record.Version) bool {
 	if next.IsTombstone {
 		return version.IsTombstone || next.Replaced == nil
@@ -100,63 +119,25 @@ func endsFile(version, next *record.Version) bool {
 
 // listCurrentDescriptors returns the descriptors, stored or inherited, of successors.
 func (r *Reader) listCurrentDescriptors(successors []Successor) (descriptors [][]byte, err error) {
-	for _, successor := range successors {
-		descriptor := successor.Metadata.GetSecurityDescriptor()
-		if len(descriptor) == 0 {
-			parent, parentErr := r.getCurrentDescriptor(successor.DirectoryID)
-			if descriptor, err = inheritDescriptor(parent, nil, false); parentErr != nil || err != nil {
-				return nil, errors.Join(parentErr, err)
+	err = r.config.Replica.Read(func(view *replica.View) error {
+		descriptors = nil
+		for _, successor := range successors {
+			descriptor, err := view.ResolveFileDescriptor(successor.DirectoryID, successor.Metadata)
+			if err != nil {
+				return err
 			}
+			descriptors = append(descriptors, descriptor)
 		}
-		descriptors = append(descriptors, descriptor)
-	}
-	return descriptors, nil
+		return nil
+	})
+	return descriptors, err
 }
 
 // getCurrentDescriptor returns the descriptor that a live or removed directory has at this site.
 func (r *Reader) getCurrentDescriptor(directoryID uint64) (descriptor []byte, err error) {
-	var ancestors []*record.Directory
 	err = r.config.Replica.Read(func(view *replica.View) (err error) {
-		ancestors, err = listAncestors(func(id uint64) (*record.Directory, error) {
-			if live, err := view.GetDirectory(id); live != nil || err != nil {
-				return live, err
-			}
-			return r.config.Index.GetDirectory(id)
-		}, directoryID)
+		descriptor, err = view.ResolveDirectoryDescriptor(directoryID)
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	return inheritAlongPath(ancestors)
-}
-
-// inheritAlongPath returns the descriptor of the last of directories, which start at the root.
-func inheritAlongPath(directories []*record.Directory) (descriptor []byte, err error) {
-	descriptor = security.NewDefaultDescriptor(true).Encode()
-	for _, directory := range directories {
-		if directory.Id == namespace.RootID && len(directory.Metadata.GetSecurityDescriptor()) == 0 {
-			continue
-		}
-		if descriptor, err = inheritDescriptor(descriptor, directory.Metadata, true); err != nil {
-			return nil, err
-		}
-	}
-	return descriptor, nil
-}
-
-// inheritDescriptor returns the descriptor in metadata or, if it stores none, the one that it inherits. The
-// file server would use the path's current ancestors, which need not include a removed or moved directory.
-func inheritDescriptor(encodedParent []byte, metadata *record.Metadata, isDirectory bool) ([]byte, error) {
-	if stored := metadata.GetSecurityDescriptor(); len(stored) > 0 {
-		return stored, nil
-	}
-	descriptor, err := security.ParseDescriptor(encodedParent)
-	if err == nil {
-		descriptor, err = security.Inherit(descriptor, nil, isDirectory, security.NewToken("", security.Administrators, security.Users))
-	}
-	if err != nil {
-		return nil, err
-	}
-	return descriptor.Encode(), nil
+	return descriptor, err
 }

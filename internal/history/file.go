@@ -96,34 +96,6 @@ func assignRestoreTimes(versions []FileVersion) {
 	}
 }
 
-// ContinuesHistory reports whether version was renamed from a name whose versions are its own earlier ones.
-// Those of a document do not belong to its backup.
-func ContinuesHistory(version *record.Version) bool {
-	source := namespace.FoldName(version.MovedFrom.GetName())
-	return source != "" && !namespace.IsBackupName(namespace.FoldName(version.Name), source)
-}
-
-// listFormerVersions returns the saves of a file under the name that it left with the rename arrival.
-func (r *Reader) listFormerVersions(ctx context.Context, arrival Version, since time.Time) ([]Version, error) {
-	timeline, err := r.readNameTimeline(ctx, namespace.GetNameKey(arrival.MovedFrom), since)
-	start := slices.IndexFunc(timeline.Versions, func(version Version) bool {
-		// The content identifies the renamed version if its site's clock was ahead.
-		return !version.IsTombstone && (!version.Time.After(arrival.Time) || namespace.HaveSameContent(version.Version, arrival.Version))
-	})
-	if err != nil || start < 0 {
-		return nil, err
-	}
-	var versions []Version
-	for _, version := range timeline.Versions[start:] {
-		if !version.IsTombstone {
-			versions = append(versions, version)
-		} else if !namespace.IsBackupTombstone(version.Version) {
-			break // Older versions belong to another file.
-		}
-	}
-	return versions, nil
-}
-
 // FindFileVersion returns the version of the file at the path of child that is listed with instant, or else
 // the one that it had then, under any name. The result is the zero value if there was no such file.
 func (r *Reader) FindFileVersion(ctx context.Context, parent *Directory, child *Child, instant time.Time) (Version, error) {

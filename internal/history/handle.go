@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
@@ -30,6 +31,8 @@ type handle struct {
 	// node holds the streams. It is zero in a directory beneath vfs.VersionsDirectoryName.
 	node               replica.Node
 	currentDescriptors [][]byte
+	// releaseContent is set for a file.
+	releaseContent func()
 	// list is set for a directory.
 	list func(context.Context) ([]vfs.Info, error)
 }
@@ -50,6 +53,9 @@ func (r *Reader) Open(ctx context.Context, volume *vfs.Volume, path string, opti
 	if err != nil {
 		return nil, err
 	}
+	if h.node.Version != nil {
+		h.releaseContent = volume.HoldContent(h.node.Version.Content)
+	}
 	return h, nil
 }
 
@@ -57,11 +63,11 @@ func (r *Reader) Open(ctx context.Context, volume *vfs.Volume, path string, opti
 func (r *Reader) openVersion(ctx context.Context, h *handle, version Version, ancestors []*record.Directory) error {
 	h.node = replica.Node{Version: version.Version}
 	h.info = vfs.DescribeNode(h.node)
-	parent, err := inheritAlongPath(ancestors)
+	parent, err := merge.InheritAlongPath(ancestors)
 	if err != nil {
 		return err
 	}
-	if h.info.SecurityDescriptor, err = inheritDescriptor(parent, version.Metadata, false); err != nil {
+	if h.info.SecurityDescriptor, err = merge.InheritDescriptor(parent, version.Metadata, false); err != nil {
 		return err
 	}
 	successors, err := r.ListSuccessors(ctx, version)
@@ -131,6 +137,9 @@ func (h *handle) getChildren() ([]vfs.Info, error) {
 }
 
 func (h *handle) Close(context.Context) error {
+	if h.releaseContent != nil {
+		h.releaseContent()
+	}
 	h.reader.mu.Lock()
 	defer h.reader.mu.Unlock()
 	h.reader.listings.Remove(h)

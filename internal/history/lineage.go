@@ -25,6 +25,8 @@ type Directory struct {
 	HasLeftPath bool
 	// startTime is that of the move that gave it its name, or 0. endTime is math.MaxInt64 while it has the path.
 	startTime, endTime int64
+	// parent is nil for the root.
+	parent *Directory
 }
 
 // IsLive reports whether the directory still has the path.
@@ -45,9 +47,9 @@ func (d *Directory) WasCreatedAfter(instant time.Time) bool {
 }
 
 // newSubdirectory returns the period of stored in d that ended with move, or its last one if move is nil.
-// It returns nil if d had left its path before that period.
+// It returns nil if d had left its path before that period, or lies beneath that period.
 func (d *Directory) newSubdirectory(stored *record.Directory, move *record.FormerLocation) *Directory {
-	result := &Directory{Directory: stored, Move: move, HasLeftPath: d.HasLeftPath || move != nil, startTime: stored.MoveTime, endTime: d.endTime}
+	result := &Directory{Directory: stored, Move: move, HasLeftPath: d.HasLeftPath || move != nil, startTime: stored.MoveTime, endTime: d.endTime, parent: d}
 	if move != nil {
 		result.Directory = namespace.CopyDirectory(stored)
 		result.ParentId, result.Name = move.ParentId, move.Name
@@ -58,7 +60,18 @@ func (d *Directory) newSubdirectory(stored *record.Directory, move *record.Forme
 	if d.HasLeftPath && result.startTime > d.endTime {
 		return nil
 	}
+	// Periods have the times of different sites, so two directories can each seem to have been in the other.
+	for ancestor := d; ancestor != nil; ancestor = ancestor.parent {
+		if ancestor.Id == result.Id && ancestor.startTime == result.startTime {
+			return nil
+		}
+	}
 	return result
+}
+
+// isFromOtherPath reports whether d was made after an ancestor had left the path.
+func (d *Directory) isFromOtherPath() bool {
+	return d.parent != nil && d.parent.HasLeftPath && d.WasCreatedAfter(time.Unix(0, d.parent.endTime))
 }
 
 // Lineage lists the directories that have had one path: the live one, if any, then those that were
@@ -82,6 +95,23 @@ func (l Lineage) GetAt(instant time.Time) *Directory {
 		}
 	}
 	return nil
+}
+
+// GetChildAt is GetAt among the directories that were in parent, which is nil for the root's lineage.
+func (l Lineage) GetChildAt(parent *Directory, instant time.Time) *Directory {
+	return l.selectChildren(parent).GetAt(instant)
+}
+
+// selectLastPeriods returns one period of each directory, which has the children of all the others. Otherwise a
+// lineage would double at each level whose directory has returned to its name.
+func (l Lineage) selectLastPeriods() (selected Lineage) {
+	isSelected := map[uint64]bool{}
+	for _, directory := range l {
+		if !isSelected[directory.Id] {
+			isSelected[directory.Id], selected = true, append(selected, directory)
+		}
+	}
+	return selected
 }
 
 // selectChildren returns the directories that were in parent, which is nil for the root's lineage.
@@ -145,7 +175,7 @@ func (r *Reader) ResolvePath(path string) ([]*Child, error) {
 
 func (r *Reader) lookupChild(parents Lineage, foldedName string) (*Child, error) {
 	child := &Child{FoldedName: foldedName}
-	for _, parent := range parents {
+	for _, parent := range parents.selectLastPeriods() {
 		key := namespace.Key{DirectoryID: parent.Id, Name: foldedName}
 		entry, err := r.config.Index.GetEntry(key)
 		if err != nil {
@@ -205,7 +235,7 @@ func (c *Child) add(parent *Directory, row index.Child, move *record.FormerLocat
 // ListChildren returns every name that the directories of parents hold or held, in order.
 func (r *Reader) ListChildren(parents Lineage) ([]*Child, error) {
 	children := map[string]*Child{}
-	for _, parent := range parents {
+	for _, parent := range parents.selectLastPeriods() {
 		add := func(row index.Child, move *record.FormerLocation) {
 			child := cmp.Or(children[row.FoldedName], &Child{FoldedName: row.FoldedName})
 			if child.add(parent, row, move); child.Exists() {

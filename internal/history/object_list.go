@@ -34,6 +34,10 @@ type objectQuery struct {
 	since, cutoff time.Time
 }
 
+func newObjectQuery(collection *record.Collection, entry *record.Entry, since time.Time) objectQuery {
+	return objectQuery{listID{namespace.GetEntryKey(entry), collection.GetSequence()}, entry, since, time.Unix(0, collection.GetCutoffTime())}
+}
+
 // objectList is the objects of one name, newest first and without their manifests. Beyond recentObjectCount
 // it keeps only the two ends of each run of one author's saves. A cached list is immutable.
 type objectList struct {

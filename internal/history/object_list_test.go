@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -98,5 +99,40 @@ func TestRetainedVersionsAreListedBehindAnyNumberOfSaves(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, saveID, found.GetSaveId())
 		}
+	})
+}
+
+// throttledStore fails every second listing and every second read.
+type throttledStore struct {
+	objectstore.Store
+	getCount, listCount atomic.Int64
+}
+
+var errSlowDown = errors.New("503 SlowDown")
+
+func (s *throttledStore) Get(ctx context.Context, key string, options objectstore.GetOptions) (objectstore.Object, error) {
+	if s.getCount.Add(1)%2 == 1 {
+		return objectstore.Object{}, errSlowDown
+	}
+	return s.Store.Get(ctx, key, options)
+}
+
+func (s *throttledStore) ListVersions(ctx context.Context, options objectstore.ListOptions) (objectstore.Page, error) {
+	if s.listCount.Add(1)%2 == 1 {
+		return objectstore.Page{}, errSlowDown
+	}
+	return s.Store.ListVersions(ctx, options)
+}
+
+func TestThrottledRequestsAreRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &remoteStore{Store: memstore.New(time.Now), objects: map[string]objectstore.Object{}}
+		store.addSaves(t, "ana", 4)
+		state, err := index.Open(index.Config{Runtime: platform.System{}, KV: kv.NewMemory(), Store: store})
+		require.NoError(t, err)
+		reader := NewReader(Config{Runtime: platform.System{}, Index: state, Store: &throttledStore{Store: store}})
+		timeline, err := reader.ReadTimeline(t.Context(), store.entry, time.Time{})
+		require.NoError(t, err)
+		require.Len(t, timeline.Versions, 4)
 	})
 }

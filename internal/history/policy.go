@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -13,9 +14,9 @@ import (
 const maxFollowedNameCount = 64
 
 // GetPolicy returns the limits that collection, which may be nil, sets for the objects of key.
-func (r *Reader) GetPolicy(collection *record.Collection, key namespace.Key, objects []retention.Object) (policy retention.Policy, err error) {
+func (r *Reader) GetPolicy(ctx context.Context, collection *record.Collection, key namespace.Key, objects []retention.Object) (policy retention.Policy, err error) {
 	policy.HandoffCutoff = time.Unix(0, collection.GetHandoffCutoffTime())
-	if policy.IsFileGone, err = r.isFileGone(key, objects, policy.HandoffCutoff); err != nil {
+	if policy.IsFileGone, err = r.isFileGone(ctx, collection, key, objects); err != nil {
 		return policy, err
 	}
 	isReleased, err := r.isInScope(key, collection.GetRelease().GetScopes())
@@ -25,23 +26,35 @@ func (r *Reader) GetPolicy(collection *record.Collection, key namespace.Key, obj
 	return policy, err
 }
 
-// isFileGone reports whether key, and every name that a file has moved to from there, was deleted by cutoff.
-func (r *Reader) isFileGone(key namespace.Key, objects []retention.Object, cutoff time.Time) (bool, error) {
+// isFileGone reports whether key, and every name that a file has moved to from there, was deleted by the
+// handoff cutoff of collection.
+func (r *Reader) isFileGone(ctx context.Context, collection *record.Collection, key namespace.Key, objects []retention.Object) (bool, error) {
 	keys := []namespace.Key{key}
-	addDestination := func(version *record.Version) {
-		if destination := version.GetMovedTo(); destination != nil && !slices.Contains(keys, namespace.GetNameKey(destination)) {
-			keys = append(keys, namespace.GetNameKey(destination))
+	addDestinations := func(versions ...*record.Version) {
+		for _, version := range versions {
+			if destination := version.GetMovedTo(); destination != nil && !slices.Contains(keys, namespace.GetNameKey(destination)) {
+				keys = append(keys, namespace.GetNameKey(destination))
+			}
 		}
 	}
 	for _, object := range objects {
-		addDestination(object.Head())
+		addDestinations(object.Versions...)
 	}
 	for index := 0; index < len(keys); index++ {
 		entry, err := r.config.Index.GetEntry(keys[index])
-		if err != nil || namespace.IsLive(entry.GetVersion()) || IsAfter(entry.GetVersion(), cutoff) {
+		if err != nil || namespace.IsLive(entry.GetVersion()) || IsAfter(entry.GetVersion(), time.Unix(0, collection.GetHandoffCutoffTime())) {
 			return false, err
 		}
-		addDestination(entry.GetVersion())
+		if addDestinations(entry.GetVersion()); index == 0 || entry == nil {
+			continue
+		}
+		list, err := r.getObjects(ctx, newObjectQuery(collection, entry, time.Time{}))
+		if err != nil || !list.hasAllObjects {
+			return false, err
+		}
+		for _, object := range list.objects {
+			addDestinations(retention.ListVersions(object.Header)...)
+		}
 	}
 	return true, nil
 }

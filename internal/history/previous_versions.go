@@ -163,7 +163,7 @@ func (r *Reader) openSnapshot(ctx context.Context, h *handle, asOf time.Time) er
 	var ancestors []*record.Directory
 	var parent *Directory
 	for _, component := range components[:len(components)-1] {
-		if parent = component.Directories.selectChildren(parent).GetAt(asOf); parent == nil {
+		if parent = component.Directories.GetChildAt(parent, asOf); parent == nil {
 			return vfs.ErrNotFound
 		}
 		ancestors = append(ancestors, parent.Directory)
@@ -178,11 +178,14 @@ func (r *Reader) openSnapshot(ctx context.Context, h *handle, asOf time.Time) er
 		return err
 	case version.Version != nil:
 		return r.openVersion(ctx, h, version, ancestors)
-	case directory == nil:
+	case directory == nil || directory.isFromOtherPath():
 		return vfs.ErrNotFound
 	}
 	h.list = func(ctx context.Context) ([]vfs.Info, error) { return r.listSnapshot(ctx, directory, asOf) }
-	h.node = replica.Node{Directory: directory.Directory}
+	h.node = replica.Node{Directory: namespace.CopyDirectory(directory.Directory)}
+	if directory.HasLeftPath {
+		h.node.Directory.Streams = nil // They are the current ones, which belong to another path.
+	}
 	h.info = vfs.DescribeNode(h.node)
 	// Explorer shows one previous version for each distinct write time.
 	h.info.WriteTime = namespace.ConvertToFileTime(asOf.UnixNano())
@@ -199,7 +202,7 @@ func (r *Reader) findSnapshotNode(ctx context.Context, parent *Directory, child 
 	if version := timeline.FindSnapshot(asOf); version.Version != nil {
 		return version, nil, nil
 	}
-	return Version{}, child.Directories.selectChildren(parent).GetAt(asOf), nil
+	return Version{}, child.Directories.GetChildAt(parent, asOf), nil
 }
 
 // findFormerSnapshot returns the version that listFileTimes offers for asOf, when the path held no file.

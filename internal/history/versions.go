@@ -52,6 +52,7 @@ type Reader struct {
 
 // NewReader returns a Reader.
 func NewReader(config Config) *Reader {
+	config.Bucket, config.Store = objectstore.WithLimitedRetries(config.Bucket, config.Runtime), objectstore.WithLimitedRetries(config.Store, config.Runtime)
 	return &Reader{
 		config: config, objects: lru.New[listID, *objectList](cachedObjectCount, nil), listings: lru.New[*handle, *[]vfs.Info](cachedNameCount, nil),
 		listingPermits: platform.NewSemaphore(config.Runtime, maxListingCount), searchPermits: platform.NewSemaphore(config.Runtime, maxSearchCount),
@@ -74,9 +75,8 @@ func (r *Reader) ReadTimeline(ctx context.Context, entry *record.Entry, since ti
 	} else if isDamaged { // The report keeps the condemned versions, which are what the file is restored from.
 		collection = nil
 	}
-	id := listID{namespace.GetEntryKey(entry), collection.GetSequence()}
-	cutoff := time.Unix(0, collection.GetCutoffTime())
-	list, err := r.getObjects(ctx, objectQuery{id, entry, since, cutoff})
+	query := newObjectQuery(collection, entry, since)
+	list, err := r.getObjects(ctx, query)
 	if err != nil {
 		return Timeline{}, err
 	}
@@ -84,8 +84,8 @@ func (r *Reader) ReadTimeline(ctx context.Context, entry *record.Entry, since ti
 	for index, object := range list.objects {
 		objects[index] = retention.Object{StoreTime: object.LastModified, ParentSaveID: object.Header.ParentSaveId, Versions: retention.ListVersions(object.Header)}
 	}
-	policy, err := r.GetPolicy(collection, id.key, objects)
-	return buildTimeline(entry, *list, cutoff, retention.FindRetained(objects, policy)), err
+	policy, err := r.GetPolicy(ctx, collection, query.id.key, objects)
+	return buildTimeline(entry, *list, query.cutoff, retention.FindRetained(objects, policy)), err
 }
 
 func (r *Reader) readNameTimeline(ctx context.Context, key namespace.Key, since time.Time) (Timeline, error) {
@@ -96,7 +96,8 @@ func (r *Reader) readNameTimeline(ctx context.Context, key namespace.Key, since 
 	return r.ReadTimeline(ctx, entry, since)
 }
 
-// CheckStored returns ErrExpired if the object that holds the content of a live version is gone.
+// CheckStored returns ErrExpired if the object that holds the content of a live version is gone, and an error that
+// matches record.ErrCorrupt if one of its packs is.
 func (r *Reader) CheckStored(ctx context.Context, version *record.Version) error {
 	content := version.GetContent()
 	if content.GetSize() == 0 {

@@ -22,12 +22,15 @@ import (
 
 // openVersionsPath completes h, whose path contains vfs.VersionsDirectoryName.
 func (r *Reader) openVersionsPath(ctx context.Context, h *handle) error {
-	directory, rest, _ := vfs.CutVersionsPath(h.path)
+	directory, rest, isFound := vfs.CutVersionsPath(h.path)
+	if !isFound {
+		return vfs.ErrNotFound
+	}
 	components, err := r.ResolvePath(path.Join(directory, rest))
 	if err != nil {
 		return err
 	}
-	if child := components[len(components)-1]; child.Exists() {
+	if child := omitOtherPaths(components[len(components)-1]); child.Exists() {
 		return r.openNameDirectory(ctx, h, child)
 	}
 	child := components[len(components)-2]
@@ -46,6 +49,12 @@ func (r *Reader) openVersionsPath(ctx context.Context, h *handle) error {
 		}
 	}
 	return vfs.ErrNotFound
+}
+
+// omitOtherPaths removes the directories that never had the path of child, and returns child.
+func omitOtherPaths(child *Child) *Child {
+	child.Directories = slices.DeleteFunc(child.Directories, (*Directory).isFromOtherPath)
+	return child
 }
 
 // nameVersions returns a distinct file name for each past save in versions, and "" for the others.
@@ -129,7 +138,7 @@ func (r *Reader) listNameDirectory(ctx context.Context, virtualPath string, chil
 	}
 	children, err := r.ListChildren(child.Directories)
 	for _, child := range children {
-		if name := getListedName(child); name != "" {
+		if name := getListedName(omitOtherPaths(child)); name != "" {
 			infos = append(infos, r.describeNameDirectory(path.Join(virtualPath, name)))
 		}
 	}

@@ -300,8 +300,10 @@ type EntrySummary struct {
 	PackIds      [][]byte               `protobuf:"bytes,4,rep,name=pack_ids,json=packIds,proto3" json:"pack_ids,omitempty"`
 	ParentSaveId uint64                 `protobuf:"fixed64,40,opt,name=parent_save_id,json=parentSaveId,proto3" json:"parent_save_id,omitempty"`
 	// The fields that retention reads, oldest first. A summary without any is read again.
-	Versions      []*Version `protobuf:"bytes,41,rep,name=versions,proto3" json:"versions,omitempty"`
-	Generation    uint64     `protobuf:"varint,42,opt,name=generation,proto3" json:"generation,omitempty"`
+	Versions   []*Version `protobuf:"bytes,41,rep,name=versions,proto3" json:"versions,omitempty"`
+	Generation uint64     `protobuf:"varint,42,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The result of retention.EndsFile. Unset in a summary that an older collector cached.
+	EndsFile      *bool `protobuf:"varint,30,opt,name=ends_file,json=endsFile,proto3,oneof" json:"ends_file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -383,6 +385,13 @@ func (x *EntrySummary) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *EntrySummary) GetEndsFile() bool {
+	if x != nil && x.EndsFile != nil {
+		return *x.EndsFile
+	}
+	return false
 }
 
 // CondemnedEntry is what a collector plans to delete of one name.
@@ -590,7 +599,7 @@ const file_collection_proto_rawDesc = "" +
 	"\x0fAcknowledgement\x12)\n" +
 	"\x10drained_sequence\x18\x01 \x01(\x04R\x0fdrainedSequence\x12\x14\n" +
 	"\x05holds\x18\x02 \x03(\x06R\x05holds\x128\n" +
-	"\x18supported_format_version\x18( \x01(\rR\x16supportedFormatVersion\"\xfd\x01\n" +
+	"\x18supported_format_version\x18( \x01(\rR\x16supportedFormatVersion\"\xad\x02\n" +
 	"\fEntrySummary\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -600,7 +609,10 @@ const file_collection_proto_rawDesc = "" +
 	"\bversions\x18) \x03(\v2\x16.sitefs.record.VersionR\bversions\x12\x1e\n" +
 	"\n" +
 	"generation\x18* \x01(\x04R\n" +
-	"generation\"\xb7\x01\n" +
+	"generation\x12 \n" +
+	"\tends_file\x18\x1e \x01(\bH\x00R\bendsFile\x88\x01\x01B\f\n" +
+	"\n" +
+	"_ends_file\"\xb7\x01\n" +
 	"\x0eCondemnedEntry\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12;\n" +
@@ -658,6 +670,7 @@ func file_collection_proto_init() {
 		return
 	}
 	file_entry_proto_init()
+	file_collection_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1107,7 +1107,10 @@ type EntryHeader struct {
 	Path string `protobuf:"bytes,8,opt,name=path,proto3" json:"path,omitempty"`
 	// The live head that this object replaced, located and with its last metadata. History needs it
 	// because neither an adopted version nor a MetadataChange is in any other entry object.
-	Parent        *Version `protobuf:"bytes,20,opt,name=parent,proto3" json:"parent,omitempty"`
+	Parent *Version `protobuf:"bytes,20,opt,name=parent,proto3" json:"parent,omitempty"`
+	// Deletes and renames that a later change of this put replaced, oldest first. Their replaced version has only
+	// its save ID and metadata. Only history and the collector read them.
+	Tombstones    []*Version `protobuf:"bytes,21,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1201,6 +1204,13 @@ func (x *EntryHeader) GetPath() string {
 func (x *EntryHeader) GetParent() *Version {
 	if x != nil {
 		return x.Parent
+	}
+	return nil
+}
+
+func (x *EntryHeader) GetTombstones() []*Version {
+	if x != nil {
+		return x.Tombstones
 	}
 	return nil
 }
@@ -1472,7 +1482,7 @@ const file_entry_proto_rawDesc = "" +
 	"\n" +
 	"version_id\x18\x05 \x01(\tR\tversionId\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12$\n" +
-	"\x0eparent_save_id\x18\a \x01(\x06R\fparentSaveId\"\xe5\x02\n" +
+	"\x0eparent_save_id\x18\a \x01(\x06R\fparentSaveId\"\x9d\x03\n" +
 	"\vEntryHeader\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x1e\n" +
 	"\n" +
@@ -1484,7 +1494,10 @@ const file_entry_proto_rawDesc = "" +
 	"\x0eparent_save_id\x18\x06 \x01(\x06R\fparentSaveId\x125\n" +
 	"\tmanifests\x18\a \x03(\v2\x17.sitefs.record.ManifestR\tmanifests\x12\x12\n" +
 	"\x04path\x18\b \x01(\tR\x04path\x12.\n" +
-	"\x06parent\x18\x14 \x01(\v2\x16.sitefs.record.VersionR\x06parent\"\x93\x01\n" +
+	"\x06parent\x18\x14 \x01(\v2\x16.sitefs.record.VersionR\x06parent\x126\n" +
+	"\n" +
+	"tombstones\x18\x15 \x03(\v2\x16.sitefs.record.VersionR\n" +
+	"tombstones\"\x93\x01\n" +
 	"\bManifest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12,\n" +
@@ -1547,13 +1560,14 @@ var file_entry_proto_depIdxs = []int32{
 	9,  // 15: sitefs.record.EntryHeader.history:type_name -> sitefs.record.Version
 	12, // 16: sitefs.record.EntryHeader.manifests:type_name -> sitefs.record.Manifest
 	9,  // 17: sitefs.record.EntryHeader.parent:type_name -> sitefs.record.Version
-	13, // 18: sitefs.record.Manifest.chunks:type_name -> sitefs.record.Chunk
-	1,  // 19: sitefs.record.Manifest.adopted:type_name -> sitefs.record.Location
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	9,  // 18: sitefs.record.EntryHeader.tombstones:type_name -> sitefs.record.Version
+	13, // 19: sitefs.record.Manifest.chunks:type_name -> sitefs.record.Chunk
+	1,  // 20: sitefs.record.Manifest.adopted:type_name -> sitefs.record.Location
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 )
@@ -23,6 +24,8 @@ type Object struct {
 	Versions []*record.Version
 	// IsMoveTarget is set if the file arrived in this object from a name that still has old versions.
 	IsMoveTarget bool
+	// EndsFile is the result of EndsFile.
+	EndsFile bool
 }
 
 // ListVersions returns the versions that would be lost with an entry object, oldest first.
@@ -30,7 +33,32 @@ func ListVersions(header *record.EntryHeader) (versions []*record.Version) {
 	if header.Parent.GetContent().GetLocation().GetIsAdopted() { // It has no entry object of its own.
 		versions = append(versions, header.Parent)
 	}
-	return append(append(versions, header.History...), header.Head)
+	tombstones := header.Tombstones
+	for _, save := range header.History {
+		for ; len(tombstones) > 0 && tombstones[0].SaveTime < save.SaveTime; tombstones = tombstones[1:] {
+			versions = append(versions, tombstones[0])
+		}
+		versions = append(versions, save)
+	}
+	return append(append(versions, tombstones...), header.Head)
+}
+
+// EndsFile reports whether an entry object is the only record of the next name or the last ACL of a file.
+func EndsFile(header *record.EntryHeader) bool {
+	previous := header.Parent
+	for _, version := range ListVersions(header) {
+		if version.IsTombstone {
+			return true
+		}
+		if last := previous.GetMetadata(); previous != nil && last.GetFileId() != version.Metadata.GetFileId() {
+			endsChangedACL := last.GetSecurityStamp() != 0 && !merge.IsSameDocument(last, version.Metadata)
+			if endsChangedACL || !merge.HaveSameDACL(last, version.Metadata) {
+				return true
+			}
+		}
+		previous = version
+	}
+	return false
 }
 
 // Head returns the version that the object gave to the name.
@@ -64,6 +92,7 @@ type Handoff struct {
 //
 // A head is judged only against the object that names it as its parent. The collector keeps that object
 // with every retained version, so a head whose successor is missing has been judged before and not retained.
+// An object that a repair rebuilt names no parent, and stands for the successor of the next older one.
 func FindRetained(objects []Object, policy Policy) map[uint64]Handoff {
 	retained := map[uint64]Handoff{}
 	for index, object := range objects {
@@ -74,10 +103,13 @@ func FindRetained(objects []Object, policy Policy) map[uint64]Handoff {
 		}
 		var replaced *record.Version
 		repeatsParent := object.Head().SaveId == object.ParentSaveID // It only adds saves that lost a race.
-		if older := objects[index+1:]; !repeatsParent && len(older) > 0 && older[0].Head().SaveId == object.ParentSaveID {
+		if older := objects[index+1:]; !repeatsParent && len(older) > 0 && (older[0].Head().SaveId == object.ParentSaveID || object.ParentSaveID == 0) {
 			replaced = older[0].Head()
 		}
 		for _, successor := range object.Versions {
+			if successor.IsTombstone && successor != object.Head() {
+				continue // The next version has FollowsHandoff in its place.
+			}
 			if namespace.IsHandoff(replaced, successor) {
 				retain(replaced.SaveId, repeatsParent && replaced.DataId == 0) // Nobody has built on an edit that lost.
 			}
@@ -105,8 +137,8 @@ func SelectKept(objects []Object, policy Policy) []bool {
 	}
 	hasOlderKept := false
 	for index, object := range slices.Backward(objects) {
-		// A tombstone has the ACL that the file ended with, or its next name. Access to older versions needs both.
-		endsKeptFile := hasOlderKept && object.Head().IsTombstone
+		// Access to older versions needs the ACL that their file ended with, and its next name.
+		endsKeptFile := hasOlderKept && (object.Head().IsTombstone || object.EndsFile)
 		isKept[index] = isKept[index] || endsKeptFile || object.IsMoveTarget
 		hasOlderKept = hasOlderKept || isKept[index]
 	}

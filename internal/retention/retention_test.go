@@ -130,3 +130,8 @@ func TestLaterCollectionKeepsWhatAnEarlierOneKept(t *testing.T) {
 		}
 	}
 }
+
+func TestRebuiltObjectRetainsTheVersionBeforeIt(t *testing.T) {
+	objects := []Object{{Versions: []*record.Version{{SaveId: 2, User: "ben"}}}, {Versions: []*record.Version{{SaveId: 1, User: "ana"}}}}
+	require.Contains(t, FindRetained(objects, Policy{}), uint64(1))
+}

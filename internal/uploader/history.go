@@ -2,7 +2,9 @@ package uploader
 
 import (
 	"slices"
+	"time"
 
+	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
@@ -39,16 +41,43 @@ func belongsInHistory(file *record.FileChange, successor, last *record.Version) 
 	case successor.GetIsTombstone() && successor.Replaced.GetSaveId() != version.SaveId:
 		return true // Among superseded changes, the tombstone of an earlier version can come later.
 	case successor.GetIsRenamed():
-		// The content lives on at another name. History needs it here as a link between two renames, or as
-		// an earlier version of a file that has been saved again. A colleague's save that follows may mark it.
-		isEarlierVersion := !last.IsTombstone || namespace.IsBackupTombstone(successor) || namespace.IsHandoff(version, successor)
+		// Only a save that lost a race here, or a new file that is renamed at once as in a save by temporary file, is left
+		// to its destination. History needs any other here: as the state of this name, or as a link between two renames.
+		isNewFile := !file.BaseWasLive && len(version.PreviousNames) == 0 && getLifetime(version, successor) < temporaryHold
+		isStoredAtDestination := !namespace.IsBackupTombstone(successor) && !isTransient(successor.MovedTo.GetName())
+		isEarlierVersion := !isNewFile && !file.IsSuperseded || !isStoredAtDestination || !last.IsTombstone || namespace.IsHandoff(version, successor)
 		return version.MovedFrom != nil || isEarlierVersion && !isTemporary
 	case isTemporary:
 		// A document can have such a name. Stored content that another author renamed is retained at the source.
 		isRetainedAtSource := version.Content.GetLocalId() == 0 && !replica.IsMadeByAuthor(file)
-		return !isRetainedAtSource && namespace.IsHandoff(version, successor)
+		outlastsSave := version.MovedFrom == nil && getLifetime(version, successor) >= midSaveHold
+		return outlastsSave || !isRetainedAtSource && namespace.IsHandoff(version, successor)
 	}
 	return true
+}
+
+func getLifetime(version, successor *record.Version) time.Duration {
+	return time.Duration(successor.GetSaveTime() - version.SaveTime)
+}
+
+// listTombstones returns the value of record.EntryHeader.Tombstones for a put of changes.
+func listTombstones(view *replica.View, changes []*record.Change) (tombstones []*record.Version) {
+	for index, change := range changes[:len(changes)-1] {
+		if isTombstone(change) && !isTransient(getVersion(change).Name) && !isGapInSave(change, changes[index+1]) {
+			tombstone := view.ResolveNames(getVersion(change))
+			tombstone.Replaced = &record.Version{SaveId: tombstone.Replaced.GetSaveId(), Metadata: merge.CopyForIndex(tombstone.Replaced.GetMetadata())}
+			tombstones = append(tombstones, tombstone)
+		}
+	}
+	return tombstones
+}
+
+// isGapInSave reports whether tombstone and replacement, the next change of its name, are steps of one save.
+func isGapInSave(tombstone, replacement *record.Change) bool {
+	removal, next := getVersion(tombstone), getVersion(replacement)
+	isByOneClient := tombstone.GetFile().ClientId == replacement.GetFile().ClientId && removal.User == next.User
+	isSameDocument := merge.IsSameDocument(removal.Replaced.GetMetadata(), next.Metadata)
+	return isByOneClient && getLifetime(removal, next) < midSaveHold && (!removal.IsRenamed || isSaveStep(tombstone) || isSameDocument)
 }
 
 // markHandoffs modifies stored, the versions that a put keeps of changes, which follow previous.

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -13,7 +14,6 @@ import (
 
 	"sitefs/internal/admin/api"
 	"sitefs/internal/history"
-	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
@@ -37,15 +37,16 @@ func isSkipped(err error) bool {
 // restoreFile returns an item without an action if the file is as it should be.
 func (j *Job) restoreFile(ctx context.Context, t task) (api.RestoreItem, error) {
 	parent, child := t.parent, t.child
-	current := child.GetEntry(parent.lineage.GetLive()).GetVersion()
+	entry := child.GetEntry(parent.lineage.GetLive())
+	current := entry.GetVersion()
 	item := api.RestoreItem{Path: path.Join(parent.path, child.Files[0].Version.Name)}
-	target, successors, err := j.findStoredTarget(ctx, t, current)
+	target, descriptor, err := j.findStoredTarget(ctx, t, entry)
 	switch {
 	case err != nil:
 		return item, err
 	case !namespace.IsLive(target) && !namespace.IsLive(current), target.GetSaveId() == current.GetSaveId(), namespace.HaveSameContent(target, current):
 		return item, nil
-	case !namespace.IsLive(target) && j.Request.User == "" && !j.Request.DeleteNewer:
+	case !namespace.IsLive(target) && !j.deletesFiles():
 		item.Action, item.Detail = api.ActionKeep, "it did not exist at that time"
 		return item, nil
 	case !namespace.IsLive(target):
@@ -57,15 +58,8 @@ func (j *Job) restoreFile(ctx context.Context, t task) (api.RestoreItem, error) 
 	if namespace.FoldName(target.Name) != child.FoldedName {
 		draft.Name = child.Files[0].Version.Name
 	}
-	// The last known ACLs of the name and of the file also bind, so that access that was revoked stays revoked.
-	for _, successor := range append(successors, history.Successor{Metadata: namespace.GetLastLive(child.Files[0].Version).GetMetadata()}) {
-		past, current := draft.Metadata.SecurityDescriptor, successor.Metadata.GetSecurityDescriptor()
-		if merge.HaveSameDACL(draft.Metadata, successor.Metadata) {
-			continue
-		}
-		if draft.Metadata.SecurityDescriptor = merge.Restrict(past, current); len(past) > 0 && len(current) > 0 {
-			item.Detail = "its ACL has changed since, so it grants only what both ACLs grant"
-		}
+	if draft.Metadata.SecurityDescriptor = descriptor; !bytes.Equal(descriptor, target.Metadata.GetSecurityDescriptor()) {
+		item.Detail = "its ACL has changed since, so it grants only what both ACLs grant"
 	}
 	if namespace.IsLive(current) {
 		draft.Metadata.FileId = cmp.Or(current.Metadata.GetFileId(), draft.Metadata.FileId)
@@ -82,26 +76,68 @@ func NewDraft(version *record.Version, name string) *record.Version {
 	return &record.Version{Name: name, User: api.AdministratorName, Metadata: metadata, Content: version.Content, Streams: version.Streams}
 }
 
-// findStoredTarget returns the version that the name should have, after checking that its content is stored,
-// and the last state of each name that its file has had since.
-func (j *Job) findStoredTarget(ctx context.Context, t task, current *record.Version) (_ *record.Version, successors []history.Successor, _ error) {
+// findStoredTarget is checkTarget with retries.
+func (j *Job) findStoredTarget(ctx context.Context, t task, current *record.Entry) (target *record.Version, descriptor []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, fileTimeout)
 	defer cancel()
 	for backoff := (platform.Backoff{Minimum: 50 * time.Millisecond, Maximum: 2 * time.Second}); ; {
-		target, err := j.findTarget(ctx, t)
-		if err == nil && namespace.IsLive(target.Version) && !namespace.HaveSameContent(target.Version, current) {
-			if successors, err = j.History.ListSuccessors(ctx, target); err == nil {
-				err = j.History.CheckStored(ctx, target.Version)
-			}
-		}
+		target, descriptor, err = j.checkTarget(ctx, t, current)
 		if err == nil || isSkipped(err) || objectstore.IsClassified(err) || backoff.Sleep(ctx, platform.System{}) != nil {
-			return target.Version, slices.DeleteFunc(successors, func(successor history.Successor) bool { return !successor.IsLast }), err
+			return target, descriptor, err
 		}
 	}
 }
 
+// checkTarget returns the version that the name should have instead of current, and the security descriptor for it.
+// It fails if that would leave the name, or a file that was moved there, without readable content.
+func (j *Job) checkTarget(ctx context.Context, t task, current *record.Entry) (_ *record.Version, descriptor []byte, _ error) {
+	target, err := j.findTarget(ctx, t)
+	switch {
+	case err != nil, namespace.HaveSameContent(target.Version, current.GetVersion()):
+	case namespace.IsLive(target.Version):
+		if descriptor, err = j.History.RestrictFileAccess(ctx, target.DirectoryID, target.Version, t.child.Files[0].Entry); err == nil {
+			err = j.checkReadable(ctx, target.Version)
+		}
+	case namespace.IsLive(current.GetVersion()) && j.deletesFiles():
+		err = j.checkOrigin(ctx, t, current)
+	}
+	return target.Version, descriptor, err
+}
+
+func (j *Job) deletesFiles() bool { return j.Request.User != "" || j.Request.DeleteNewer }
+
+// checkOrigin permits the deletion of current if its file is new, or if the job restores it at an earlier name.
+func (j *Job) checkOrigin(ctx context.Context, t task, current *record.Entry) error {
+	origin, err := j.History.FindOrigin(ctx, current, j.Request.At, func(version history.Version) bool { return !j.isUndone(version) })
+	if err != nil || origin.Version == nil {
+		return err
+	}
+	ancestors, err := j.History.ListAncestors(origin.DirectoryID)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(t.roots, func(root *history.Directory) bool { return containsDirectory(ancestors, root.Id) }) {
+		return skipError(fmt.Sprintf("it was moved here from %s; restore a directory that contains both paths", path.Join(joinNames(ancestors), origin.Name)))
+	}
+	return j.checkReadable(ctx, origin.Version)
+}
+
+func (j *Job) checkReadable(ctx context.Context, version *record.Version) error {
+	if slices.ContainsFunc(j.DamageReports, func(report *record.Report) bool {
+		return version.Content.GetSize() > 0 && bytes.Equal(report.DamagedContent.GetHash(), version.Content.Hash)
+	}) {
+		return skipError("the content of that version is reported as damaged")
+	}
+	return j.History.CheckStored(ctx, version)
+}
+
+// awaitsRepair reports whether pending is an edit that cannot be stored until its base is repaired.
+func (j *Job) awaitsRepair(pending *record.Version) bool {
+	return slices.ContainsFunc(j.DamageReports, func(report *record.Report) bool { return report.Id == ^pending.SaveId })
+}
+
 func (j *Job) findTarget(ctx context.Context, t task) (history.Version, error) {
-	parent := t.parent.lineage.GetAt(j.Request.At)
+	parent := t.parent.past
 	switch {
 	case j.Request.VersionID != "":
 		return j.findVersionByID(ctx, t.child)
@@ -129,45 +165,6 @@ func (j *Job) findVersionByID(ctx context.Context, child *history.Child) (histor
 	return versions[index].Version, nil
 }
 
-// findVersionBeforeUser returns the version before the user's last run of changes, which is the
-// head if they made none. It refuses to undo a change that someone else has saved over.
-func (j *Job) findVersionBeforeUser(ctx context.Context, child *history.Child) (history.Version, error) {
-	var head history.Version
-	for _, file := range child.Files {
-		if file.Parent.HasLeftPath && head.Version == nil {
-			return head, skipError("its directory has been moved; restore it at its current path")
-		} else if file.Parent.HasLeftPath {
-			continue
-		}
-		timeline, err := j.History.ReadTimeline(ctx, file.Entry, j.Request.At)
-		if err != nil {
-			return head, err
-		}
-		for _, version := range timeline.Versions {
-			if err := version.CheckCurrent(); err != nil {
-				return head, err
-			}
-			head = cmp.Or(head, version)
-			isRecent, isHeadByUser := version.Time.After(j.Request.At), j.isUser(head.User)
-			switch isUndone := isRecent && j.isUser(version.User); {
-			case isHeadByUser && !isUndone:
-				return version, nil
-			case !isRecent, head.User == api.AdministratorName: // An earlier restore has dealt with it.
-				return head, nil
-			case !isHeadByUser && isUndone:
-				return head, skipError(fmt.Sprintf("%s changed it after %s did", head.User, version.User))
-			}
-		}
-		if !timeline.IsComplete {
-			return head, history.ErrExpired
-		}
-	}
-	if j.isUser(head.GetUser()) {
-		return history.Version{}, nil
-	}
-	return head, nil
-}
-
 // replaceFile saves draft, or deletes the file if draft is nil, provided that the name still shows current.
 func (j *Job) replaceFile(parent *directory, child *history.Child, current, draft *record.Version) error {
 	if j.Request.DryRun {
@@ -186,7 +183,11 @@ func (j *Job) replaceFile(parent *directory, child *history.Child, current, draf
 		case err != nil:
 		case node.Directory != nil:
 			err = skipError("a directory has its name")
-		case node.IsPending || node.Version.GetSaveId() != current.GetSaveId():
+		case node.IsPending && j.Request.User == "" && j.awaitsRepair(node.Version) && draft != nil:
+			_, err = r.SaveFile(directoryID, draft) // The uploader keeps the edit as history or as a cut-off save.
+		case node.IsPending:
+			err = skipError("it has a change that is not stored yet")
+		case node.Version.GetSaveId() != current.GetSaveId():
 			err = skipError("it changed during the restore")
 		case draft == nil:
 			err = r.DeleteFile(key, r.NewAuthor(api.AdministratorName, [16]byte{}))

@@ -20,24 +20,31 @@ func (j *Job) selectDirectories(parent *directory, lineage history.Lineage, root
 			}
 			continue
 		}
-		if candidate != lineage.GetAt(j.Request.At) || candidate.ArrivedAfter(j.Request.At) || candidate.WasCreatedAfter(j.Request.At) {
+		if candidate != j.findPast(parent, lineage) || candidate.ArrivedAfter(j.Request.At) || candidate.WasCreatedAfter(j.Request.At) {
 			continue
 		}
 		ancestors, err := j.History.ListAncestors(candidate.Id)
 		if err != nil {
 			return nil, err
 		}
-		isWithinRoot := root != nil && !candidate.IsRemoved && slices.ContainsFunc(ancestors, func(ancestor *record.Directory) bool { return ancestor.Id == root.Id })
+		isWithinRoot := root != nil && !candidate.IsRemoved && containsDirectory(ancestors, root.Id)
 		if !isWithinRoot && j.Request.User == "" {
 			selected = append(selected, candidate)
 			continue
 		}
-		currentPath := ""
-		for _, ancestor := range ancestors {
-			currentPath = path.Join(currentPath, ancestor.Name)
-		}
-		detail := candidate.Move.MovedBy + " moved this directory, and its path is now " + currentPath
+		detail := candidate.Move.MovedBy + " moved this directory, and its path is now " + joinNames(ancestors)
 		visit(task{item: api.RestoreItem{Action: api.ActionKeep, Path: path.Join(parent.path, candidate.Name), Detail: detail}})
 	}
 	return selected, nil
+}
+
+func containsDirectory(directories []*record.Directory, id uint64) bool {
+	return slices.ContainsFunc(directories, func(directory *record.Directory) bool { return directory.Id == id })
+}
+
+func joinNames(directories []*record.Directory) (joined string) {
+	for _, directory := range directories {
+		joined = path.Join(joined, directory.Name)
+	}
+	return joined
 }

@@ -13,8 +13,10 @@ import (
 
 	"sitefs/internal/admin/api"
 	"sitefs/internal/history"
+	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/platform"
+	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
 
@@ -31,6 +33,8 @@ type Job struct {
 	History *history.Reader
 	Replica *replica.Replica
 	Request api.RestoreRequest
+	// DamageReports are the open reports of damaged content.
+	DamageReports []*record.Report
 	// OnItem is called, by one goroutine at a time, for each path that differs.
 	OnItem func(api.RestoreItem)
 
@@ -42,6 +46,8 @@ type Job struct {
 type task struct {
 	parent *directory
 	child  *history.Child
+	// roots holds the directories at Request.Path. It is empty in the task of that path itself.
+	roots history.Lineage
 	// isRequestedPath means that the versions under the file's earlier names count too.
 	isRequestedPath bool
 	// item, if it has an action, only needs to be reported.
@@ -93,7 +99,7 @@ func (j *Job) walkPath(ctx context.Context, visit func(task)) error {
 	}
 	var parent *directory
 	for _, component := range components[:len(components)-1] {
-		parent = j.newDirectory(parent, component.Directories)
+		parent = j.newDirectory(parent, component.Directories, true)
 	}
 	if j.Request.VersionID != "" && len(last.Files) == 0 {
 		return api.Errorf(http.StatusBadRequest, "%q is a directory, expected a file with version_id", j.Request.Path)
@@ -110,20 +116,23 @@ func (j *Job) walkPath(ctx context.Context, visit func(task)) error {
 			return err
 		}
 	}
-	return j.walkDirectory(ctx, parent, lineage, lineage.GetLive(), visit)
+	if len(lineage) == 0 {
+		return nil
+	}
+	root := j.newDirectory(parent, lineage, true)
+	return j.walkDirectory(ctx, root, lineage.GetLive(), func(t task) {
+		t.roots = lineage
+		visit(t)
+	})
 }
 
 // walkDirectory visits the tasks at and beneath the directories of one path. root is the live directory at
 // the path of the request, or nil. It reads only the index.
-func (j *Job) walkDirectory(ctx context.Context, parent *directory, lineage history.Lineage, root *history.Directory, visit func(task)) error {
-	if len(lineage) == 0 {
-		return ctx.Err()
-	}
-	current := j.newDirectory(parent, lineage)
-	if j.isMissing(lineage) {
+func (j *Job) walkDirectory(ctx context.Context, current *directory, root *history.Directory, visit func(task)) error {
+	if j.isMissing(current) {
 		visit(task{emptyDirectory: current})
 	}
-	children, err := j.History.ListChildren(lineage)
+	children, err := j.History.ListChildren(current.lineage)
 	if err != nil {
 		return err
 	}
@@ -132,10 +141,10 @@ func (j *Job) walkDirectory(ctx context.Context, parent *directory, lineage hist
 			visit(task{parent: current, child: child})
 		}
 		subdirectories, err := j.selectDirectories(current, child.Directories, root, visit)
-		if err == nil {
-			err = j.walkDirectory(ctx, current, subdirectories, root, visit)
+		if err == nil && len(subdirectories) > 0 {
+			err = j.walkDirectory(ctx, j.newDirectory(current, subdirectories, false), root, visit)
 		}
-		if err != nil {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 	}
@@ -154,12 +163,12 @@ func (j *Job) mayDiffer(parent *directory, child *history.Child) bool {
 		}
 	}
 	// A directory with older files may have been renamed to the path or away from it.
-	return parent.lineage.GetLive() != parent.lineage.GetAt(j.Request.At)
+	return parent.lineage.GetLive() != parent.past
 }
 
 // isMissing reports whether the request undoes the removal of a directory.
-func (j *Job) isMissing(lineage history.Lineage) bool {
-	past := lineage.GetAt(j.Request.At)
+func (j *Job) isMissing(d *directory) bool {
+	lineage, past := d.lineage, d.past
 	return lineage.GetLive() == nil && past != nil && !past.WasCreatedAfter(j.Request.At) &&
 		(j.Request.User == "" || j.isUser(lineage[0].RemovedBy))
 }
@@ -217,28 +226,46 @@ func (j *Job) recordItem(item api.RestoreItem) {
 // directory is a destination, which is made when it is first needed.
 type directory struct {
 	lineage history.Lineage
-	path    string
-	getID   func() (uint64, error)
+	// past is the directory whose files are restored here, or nil.
+	past  *history.Directory
+	path  string
+	getID func() (uint64, error)
 }
 
-func (j *Job) newDirectory(parent *directory, lineage history.Lineage) *directory {
+// findPast returns the directory of lineage that was in the past directory of parent at the time of the request.
+// Failing that, a live directory is restored where it is.
+func (j *Job) findPast(parent *directory, lineage history.Lineage) *history.Directory {
+	if parent == nil || parent.past == nil {
+		return lineage.GetLive()
+	}
+	return cmp.Or(lineage.GetChildAt(parent.past, j.Request.At), lineage.GetLive())
+}
+
+// newDirectory takes a lineage that is not empty. isRequested means that it is a component of Request.Path.
+func (j *Job) newDirectory(parent *directory, lineage history.Lineage, isRequested bool) *directory {
 	newest := lineage[0]
-	result := &directory{lineage: lineage, getID: func() (uint64, error) { return newest.Id, nil }}
+	result := &directory{lineage: lineage, past: j.findPast(parent, lineage), getID: func() (uint64, error) { return newest.Id, nil }}
+	if isRequested && result.past == nil {
+		result.past = lineage.GetAt(j.Request.At)
+	}
 	if parent != nil {
 		result.path = path.Join(parent.path, newest.Name)
 	}
 	if !newest.IsLive() {
-		result.getID = sync.OnceValues(func() (uint64, error) { return j.makeDirectory(parent, lineage) })
+		result.getID = sync.OnceValues(func() (uint64, error) { return j.makeDirectory(parent, cmp.Or(result.past, newest)) })
 	}
 	return result
 }
 
-func (j *Job) makeDirectory(parent *directory, lineage history.Lineage) (id uint64, err error) {
+func (j *Job) makeDirectory(parent *directory, past *history.Directory) (id uint64, err error) {
 	parentID, err := parent.getID()
 	if err != nil {
 		return 0, err
 	}
-	past := cmp.Or(lineage.GetAt(j.Request.At), lineage[0])
+	metadata := merge.CopyMetadata(past.Metadata)
+	if metadata.SecurityDescriptor, err = j.History.RestrictDirectoryAccess(past); err != nil {
+		return 0, err
+	}
 	isMade := false
 	err = j.Replica.Reconcile(func(r *replica.Reconciliation) error {
 		node, err := r.Lookup(namespace.NewKey(parentID, past.Name))
@@ -249,7 +276,7 @@ func (j *Job) makeDirectory(parent *directory, lineage history.Lineage) (id uint
 		case node.IsLive():
 			err = skipError("a file has the name of directory " + past.Name)
 		default:
-			id, err = r.MakeDirectory(parentID, past.Name, past.Metadata, api.AdministratorName)
+			id, err = r.MakeDirectory(parentID, past.Name, metadata, api.AdministratorName)
 			isMade = true
 		}
 		return err

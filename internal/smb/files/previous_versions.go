@@ -1,6 +1,8 @@
 package files
 
 import (
+	"strings"
+
 	"sitefs/internal/security"
 	"sitefs/internal/smb/files/names"
 	"sitefs/internal/vfs"
@@ -21,6 +23,9 @@ func (c *creation) isVersionsPath() bool {
 // computeCurrentAccess returns the rights on the file that a previous version belongs to, wherever it is now,
 // and on what has its path now. They limit the rights on the version, so that a revocation covers history.
 func (c *creation) computeCurrentAccess(path string) uint32 {
+	if directory, rest, _ := vfs.CutVersionsPath(path); c.isVersionsPath() {
+		path = strings.Trim(directory+"/"+rest, "/")
+	}
 	descriptor, status := c.server.loadDescriptor(c.client, path)
 	if status.IsError() {
 		return 0

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """`restore`, the documented remedy for a damaged file, hangs if a user of that site has edited the file in place.
 
-Needs curl. --control: nobody edits the damaged file. A restore that ends with any exit code passes.
+Needs curl. --control: nobody edits the damaged file.
 """
 import re, tomllib
 from operator_harness import *
@@ -35,7 +35,8 @@ def run_test(cluster):
     if not IS_CONTROL:
         bob.with_handle("model.rvt", lambda handle: bob.write(handle, b"edit", 1000), access=READ_WRITE)
     try:
-        cluster.run_command(1, "restore", "model.rvt", "--at", restore_time, timeout=150)
+        check_equal(cluster.run_command(1, "restore", "model.rvt", "--at", restore_time, timeout=150).returncode, 0, "the exit code")
+        check(wait_until(lambda: bob.read_label("model.rvt") == "intact"), "model.rvt has its intact version")
     except subprocess.TimeoutExpired as error:
         check(False, "the restore of one file ends within 150 s", f"output {error.stdout or ''!r}")
 

@@ -1,0 +1,98 @@
+package history
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"sitefs/internal/merge"
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
+)
+
+// This file follows a file backwards through its renames.
+
+// ContinuesHistory reports whether version was renamed from a name whose versions are its own earlier ones.
+// Those of a document do not belong to its backup.
+func ContinuesHistory(version *record.Version) bool {
+	source := namespace.FoldName(version.MovedFrom.GetName())
+	return source != "" && !namespace.IsBackupName(namespace.FoldName(version.Name), source)
+}
+
+// listFormerVersions returns the saves of a file under the name that it left with the rename arrival.
+func (r *Reader) listFormerVersions(ctx context.Context, arrival Version, since time.Time) ([]Version, error) {
+	timeline, err := r.readNameTimeline(ctx, namespace.GetNameKey(arrival.MovedFrom), since)
+	return listSavesOfFile(timeline.Versions[timeline.findRenamed(arrival):]), err
+}
+
+// findRenamed returns the index of the version that arrival was renamed from, or the number of versions.
+func (t Timeline) findRenamed(arrival Version) int {
+	// The content or the tombstone identifies the renamed version if its site's clock was ahead.
+	result := len(t.Versions)
+	for index, version := range t.Versions {
+		switch isEarlier := !version.Time.After(arrival.Time); {
+		case version.IsTombstone && namespace.GetNameKey(version.MovedTo) == arrival.getKey():
+			result = index + 1
+		case version.IsTombstone:
+		case namespace.HaveSameContent(version.Version, arrival.Version), isEarlier && result == len(t.Versions):
+			result = index
+		}
+		if !version.IsTombstone && !version.Time.After(arrival.Time) {
+			break
+		}
+	}
+	return result
+}
+
+// listSavesOfFile returns the saves among versions, newest first, that belong to the file of the first one.
+func listSavesOfFile(versions []Version) (saves []Version) {
+	for _, version := range versions {
+		if !version.IsTombstone {
+			saves = append(saves, version)
+		} else if len(saves) == 0 || !isGapInSave(version.Version, saves[len(saves)-1].Version) {
+			break
+		}
+	}
+	return saves
+}
+
+// isGapInSave reports whether next, the version after tombstone, finishes the save that left tombstone.
+func isGapInSave(tombstone, next *record.Version) bool {
+	return namespace.IsBackupTombstone(tombstone) || merge.IsSameDocument(tombstone.Replaced.GetMetadata(), next.Metadata)
+}
+
+// FindOrigin follows the file of entry back through the renames after since, and returns its newest version
+// under an earlier name that isSelected accepts, or the zero value. isSelected has to accept every version that
+// was saved by since. The error is ErrExpired if such a version may have been collected.
+func (r *Reader) FindOrigin(ctx context.Context, entry *record.Entry, since time.Time, isSelected func(Version) bool) (Version, error) {
+	collection, err := r.config.Index.GetCollection()
+	if err != nil {
+		return Version{}, err
+	}
+	timeline, err := r.ReadTimeline(ctx, entry, since)
+	if err != nil {
+		return Version{}, err
+	}
+	isFollowed := map[uint64]bool{}
+	for queue := listSavesOfFile(timeline.Versions); len(queue) > 0; queue = queue[1:] {
+		arrival := queue[0]
+		if arrival.MovedFrom == nil || !arrival.Time.After(since) || isFollowed[arrival.SaveId] {
+			continue
+		}
+		isFollowed[arrival.SaveId] = true
+		if timeline, err = r.readNameTimeline(ctx, namespace.GetNameKey(arrival.MovedFrom), since); err != nil {
+			return Version{}, err
+		}
+		former := listSavesOfFile(timeline.Versions[timeline.findRenamed(arrival):])
+		if index := slices.IndexFunc(former, isSelected); index >= 0 {
+			return former[index], former[index].CheckCurrent()
+		}
+		// A name that was never stored looks like one whose row was collected.
+		mayBeCollected := len(former) == 0 && since.Before(time.Unix(0, collection.GetCutoffTime()))
+		if _, err := timeline.Find(since); err != nil || mayBeCollected {
+			return Version{}, ErrExpired
+		}
+		queue = append(queue, former...)
+	}
+	return Version{}, nil
+}
