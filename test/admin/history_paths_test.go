@@ -13,6 +13,13 @@ import (
 	"sitefs/internal/smb/wire"
 )
 
+func (w workstation) remove(names ...string) {
+	w.t.Helper()
+	for _, name := range names {
+		w.run(func(share *smb2.Share) error { return share.RemoveAll(name) })
+	}
+}
+
 func TestVersionsPathNeedsTheACLOfTheNearestAncestor(t *testing.T) {
 	f := newFixture(t, 1)
 	alice, mallory := f.connect(0, "alice"), f.connect(0, "mallory")
