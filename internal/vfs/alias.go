@@ -1,11 +1,14 @@
 package vfs
 
 import (
+	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"sitefs/internal/conflict"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
@@ -13,6 +16,7 @@ import (
 
 // An alias is the old name of a directory that another site renamed. It is unlisted, and works only
 // for admitted clients: those that had a file open beneath it, or that saved by the old path.
+// It serves the saves of files. It cannot be listed, gets no new subdirectories, and gives way to a new name.
 
 func (v *Volume) loadAliases() error {
 	return v.read(func(view *replica.View) error {
@@ -43,8 +47,58 @@ func followAlias(view *replica.View, alias *record.DirectoryAlias, client Client
 		}
 		result.usedAliases = append(result.usedAliases, result.key)
 	}
-	result.shown.Directory, err = view.GetDirectory(alias.DirectoryId)
+	result.isAlias = true
+	if result.shown.Directory, err = view.GetDirectory(alias.DirectoryId); result.shown.Directory == nil {
+		result.shown.Directory = &record.Directory{Id: alias.DirectoryId, IsRemoved: true} // It may hold further aliases.
+	}
 	return err
+}
+
+// restrictOldPath keeps an open that is no step of a file's save from reaching a renamed directory.
+func (v *Volume) restrictOldPath(view *replica.View, client Client, target *location, options OpenOptions) error {
+	switch {
+	case !target.isOldPath:
+	case target.isAlias:
+		if options.Create || options.IsForCreate || options.IsForRemoval {
+			target.shown.Directory = nil
+		}
+	case options.Directory, target.shown.Directory != nil && len(target.usedAliases) > 0:
+		return ErrPathNotFound
+	case options.IsForRemoval && namespace.IsLive(target.shown.Version):
+		if isSaveStep, err := v.mayRemoveForSave(view, client, target.child); !isSaveStep {
+			return cmp.Or(err, ErrPathNotFound)
+		}
+	}
+	return nil
+}
+
+// mayRemoveForSave reports whether the client's delete or rename of a live file can be a step of a save.
+func (v *Volume) mayRemoveForSave(view *replica.View, client Client, file child) (bool, error) {
+	_, hasTemporary := v.temporaryFiles.get(client, file.key.DirectoryID, v.now())
+	if hasTemporary || namespace.IsEphemeral(file.key.Name) {
+		return true, nil
+	}
+	for _, key := range [...]namespace.Key{file.key, conflict.GetRenameSource(file.key.DirectoryID, file.shown.Version)} {
+		if found, err := v.findRecord(view, key, client, &snapshot{version: file.shown.Version}); err != nil || found.state != conflict.RecordNone {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// keepRemovedParent makes an alias of a removed directory if old paths lead through it.
+func (t *transaction) keepRemovedParent(removed *record.Directory) {
+	var parent *record.DirectoryAlias
+	for _, alias := range t.volume.aliases {
+		if alias.ParentId == removed.Id {
+			parent = cmp.Or(parent, &record.DirectoryAlias{ParentId: removed.ParentId, Name: namespace.FoldName(removed.Name), DirectoryId: removed.Id})
+			parent.Clients = append(parent.Clients, alias.Clients...)
+		}
+	}
+	if parent != nil {
+		slices.SortFunc(parent.Clients, func(a, b *record.ClientIdentity) int { return bytes.Compare(record.Encode(a), record.Encode(b)) })
+		t.putAlias(parent)
+	}
 }
 
 func (t *transaction) putAlias(alias *record.DirectoryAlias) {

@@ -22,6 +22,8 @@ type directoryHandle struct {
 	node       *node
 	client     Client
 	wasCreated bool
+	// hasOldPath is set if the directory was opened through an alias.
+	hasOldPath bool
 	// opened describes the directory once it has been removed.
 	opened   *record.Directory
 	isClosed atomic.Bool
@@ -131,9 +133,12 @@ func (h *directoryHandle) Rename(ctx context.Context, newPath string, _ bool) er
 	if err := validatePath(newPath); err != nil {
 		return err
 	}
+	if err := h.volume.protectReplacedTree(ctx, h.client, h.opened.Id, newPath); err != nil {
+		return err
+	}
 	return h.updateDurably(ctx, func(t *transaction, directory *record.Directory) error {
 		v := h.volume
-		target, err := v.resolvePath(t.View, h.client, newPath, true)
+		target, err := v.resolveNewName(t.View, h.client, newPath)
 		if err != nil {
 			return err
 		}
@@ -145,7 +150,7 @@ func (h *directoryHandle) Rename(ctx context.Context, newPath string, _ bool) er
 		if target.key == namespace.GetDirectoryKey(directory) && target.name == directory.Name {
 			return nil
 		}
-		isOwnName := target.shown.Directory.GetId() == directory.Id // Another spelling, or an alias.
+		isOwnName := target.shown.Directory.GetId() == directory.Id // Another spelling.
 		if !isOwnName && (target.shown.IsLive() || v.findFile(target.key).reservesName()) {
 			return ErrExists
 		}
@@ -155,6 +160,7 @@ func (h *directoryHandle) Rename(ctx context.Context, newPath string, _ bool) er
 		t.emitLocal(h, &h.client, Event{
 			Kind: EventRenamed, Path: t.GetChildPath(target.key.DirectoryID, target.name), OldPath: getDirectoryPath(t.View, directory), IsDirectory: true,
 		})
+		t.recordVacatedName(h.client, directory)
 		return t.MoveDirectory(directory.Id, target.key.DirectoryID, target.name, h.client.User)
 	})
 }
@@ -175,11 +181,16 @@ func (h *directoryHandle) Remove(ctx context.Context) error {
 			return ErrNotEmpty
 		}
 		h.emit(t, EventRemoved, directory)
+		t.recordVacatedName(h.client, directory)
+		t.keepRemovedParent(directory)
 		return t.RemoveDirectory(directory.Id, h.client.User)
 	})
 }
 
 func (h *directoryHandle) List(afterName string, limit int) (children []Info, err error) {
+	if h.hasOldPath { // A recursive delete of the old path would empty the renamed directory.
+		return nil, ErrPathNotFound
+	}
 	afterName = namespace.FoldName(afterName)
 	h.volume.preloadChildren(h.opened.Id, afterName, limit)
 	err = h.volume.readIn(h.opened.Id, func(view *replica.View) error {

@@ -185,6 +185,10 @@ func (v *Volume) applyDirectoryEvent(before, after *record.Directory) (err error
 	switch {
 	case after == nil:
 		event.Kind, after = EventRemoved, before
+		v.updateRecords(func(t *transaction) error {
+			t.keepRemovedParent(before)
+			return nil
+		})
 	case before == nil:
 		event.Kind = EventAdded
 	case before.ParentId != after.ParentId || before.Name != after.Name:

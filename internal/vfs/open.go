@@ -47,7 +47,7 @@ func (v *Volume) openExisting(client Client, path string, options OpenOptions) (
 		v.preloadDirectoryTimes(key.DirectoryID)
 	}
 	err = v.readIn(key.DirectoryID, func(view *replica.View) (err error) {
-		if target, err = v.resolveAndLock(view, client, path, options.Create || options.IsForSave); err != nil {
+		if target, err = v.resolveForOpen(view, client, path, options); err != nil {
 			return err
 		}
 		if options.FollowsOwnTemporaryFile {
@@ -96,7 +96,9 @@ func (h *fileHandle) updateRecords(change func(*transaction) error) {
 // openLocation returns nil if the name does not exist. For a file, the caller has locked its directory.
 func (v *Volume) openLocation(client Client, target location, options OpenOptions) openHandle {
 	if target.shown.Directory != nil {
-		return v.newDirectoryHandle(client, target.shown.Directory, options.Stream)
+		h := v.newDirectoryHandle(client, target.shown.Directory, options.Stream)
+		h.hasOldPath = target.isOldPath
+		return h
 	}
 	switch file := v.findShownFile(target.key, target.shown.Version); {
 	case namespace.IsLive(target.shown.Version):
@@ -125,7 +127,7 @@ func (v *Volume) createName(ctx context.Context, client Client, path string, key
 		return nil, errors.Join(err, v.restoreDurably(ctx, deleted))
 	}
 	err = v.updateIn(scope, func(t *transaction) error {
-		target, err := v.resolvePath(t.View, client, path, true)
+		target, err := v.resolveNewName(t.View, client, path)
 		if err != nil {
 			return err
 		}

@@ -16,6 +16,8 @@ type location struct {
 	spelling pathSpelling
 	// usedAliases lists the aliases that the path crossed before its client was admitted to them.
 	usedAliases []namespace.Key
+	// isAlias is set if the last component is an alias. isOldPath is set if any is, and no temporary name follows it.
+	isAlias, isOldPath bool
 }
 
 func validatePath(path string) error {
@@ -48,6 +50,7 @@ func (v *Volume) resolvePath(view *replica.View, client Client, path string, isF
 		return location{child: child{shown: replica.Node{Directory: root}}}, err
 	}
 	var result location
+	isParentRemoved := false
 	for parentID := namespace.RootID; ; parentID = result.shown.Directory.Id {
 		name, rest, isParent := strings.Cut(path, "/")
 		var err error
@@ -55,19 +58,45 @@ func (v *Volume) resolvePath(view *replica.View, client Client, path string, isF
 			return result, err
 		}
 		result.spelling.addName(name, result.child)
-		path = rest
+		path, result.isAlias = rest, false
 		if alias := v.findAlias(view, result.key); alias != nil && !result.shown.IsLive() {
 			if err := followAlias(view, alias, client, isParent && isForSave, &result); err != nil {
 				return result, err
 			}
 		}
+		if isParentRemoved && !result.isAlias {
+			return result, ErrPathNotFound
+		}
+		result.isOldPath = result.isAlias || result.isOldPath && !namespace.IsTemporary(name)
+		isParentRemoved = result.shown.Directory.GetIsRemoved()
 		if !isParent {
+			if isParentRemoved {
+				result.shown.Directory = nil
+			}
 			return result, nil
 		}
 		if result.shown.Directory == nil {
 			return result, ErrPathNotFound
 		}
 	}
+}
+
+// resolveNewName is resolvePath for a name that client is about to take. An alias does not occupy it.
+func (v *Volume) resolveNewName(view *replica.View, client Client, path string) (location, error) {
+	target, err := v.resolvePath(view, client, path, true)
+	if err == nil {
+		err = v.restrictOldPath(view, client, &target, OpenOptions{IsForCreate: true})
+	}
+	return target, err
+}
+
+// resolveForOpen is resolveAndLock for an open with options.
+func (v *Volume) resolveForOpen(view *replica.View, client Client, path string, options OpenOptions) (location, error) {
+	target, err := v.resolveAndLock(view, client, path, options.Create || options.IsForSave)
+	if err == nil {
+		err = v.restrictOldPath(view, client, &target, options)
+	}
+	return target, err
 }
 
 // resolveAndLock is resolvePath in a read, followed by View.LockDirectory of the parent.

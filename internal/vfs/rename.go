@@ -48,7 +48,7 @@ func (h *fileHandle) Rename(ctx context.Context, newPath string, replace bool) e
 }
 
 func (h *fileHandle) resolveDestination(view *replica.View, newPath string, replace bool) (location, error) {
-	target, err := h.volume.resolvePath(view, h.client, newPath, true)
+	target, err := h.volume.resolveNewName(view, h.client, newPath)
 	switch {
 	case err != nil || target.key == h.node.getKey(view):
 		return target, err

@@ -93,6 +93,9 @@ type OpenOptions struct {
 	// IsForSave says that the client may create, write or delete the name. Like Create, it lets the
 	// client use the old path of a directory that another site renamed.
 	IsForSave bool
+	// IsForCreate says that the client will take the name if it is absent, with Directory for a directory.
+	// IsForRemoval says that it will delete or rename it. An old path serves those only as steps of a file's save.
+	IsForCreate, IsForRemoval bool
 	// FollowsOwnTemporaryFile opens the conflict copy of the client's temporary file if that has just lost
 	// its name to another site's, so that its save does not go on with the other site's content.
 	FollowsOwnTemporaryFile bool

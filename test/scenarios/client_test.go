@@ -85,11 +85,11 @@ func (c client) update(name string, data []byte) error {
 }
 
 func (c client) rename(oldName, newName string) error {
-	return c.withHandle(oldName, vfs.OpenOptions{IsForSave: true}, nil, func(handle vfs.Handle) error { return handle.Rename(c.ctx, newName, true) })
+	return c.withHandle(oldName, vfs.OpenOptions{IsForSave: true, IsForRemoval: true}, nil, func(handle vfs.Handle) error { return handle.Rename(c.ctx, newName, true) })
 }
 
 func (c client) remove(name string) error {
-	return c.withHandle(name, vfs.OpenOptions{IsForSave: true}, nil, func(handle vfs.Handle) error { return handle.Remove(c.ctx) })
+	return c.withHandle(name, vfs.OpenOptions{IsForSave: true, IsForRemoval: true}, nil, func(handle vfs.Handle) error { return handle.Remove(c.ctx) })
 }
 
 func (c client) makeDirectory(name string, securityDescriptor []byte) error {

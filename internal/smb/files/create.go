@@ -160,7 +160,9 @@ func (c *creation) openHandle() (vfs.Handle, wire.Status) {
 	}
 	options := vfs.OpenOptions{
 		Stream: c.name.Stream, AsOf: c.asOf, IsVersionsPath: isVersionsPath, FollowsOwnTemporaryFile: true,
-		IsForSave: c.disposition != dispositionOpen || c.desiredAccess&(writeDataAccess|security.Delete) != 0,
+		IsForSave:   c.disposition != dispositionOpen || c.desiredAccess&(writeDataAccess|security.Delete) != 0,
+		IsForCreate: c.mayCreate(), Directory: c.mayCreate() && c.options&optionDirectory != 0,
+		IsForRemoval: c.disposition == dispositionOpen && c.desiredAccess&(writeDataAccess|security.Delete) == security.Delete,
 	}
 	handle, err := s.fileSystem.Open(c.request.Context, c.client, c.path, options)
 	c.history, _ = handle.(vfs.HistoryHandle)

@@ -160,7 +160,7 @@ func (s *Server) renameFile(request *Request, o *open, newPath string, mayReplac
 // and referenced, or nil if nothing is replaced.
 func (s *Server) reserveRenameTarget(request *Request, o *open, newPath string, mayReplace bool) (*node, wire.Status) {
 	removalCount := s.nodes.removalCount.Load()
-	target, err := s.fileSystem.Open(request.Context, o.client, newPath, vfs.OpenOptions{IsForSave: true})
+	target, err := s.fileSystem.Open(request.Context, o.client, newPath, vfs.OpenOptions{IsForSave: true, IsForCreate: true})
 	if err != nil {
 		return nil, s.convertError(ignoreNotFound(err))
 	}

@@ -1,0 +1,8 @@
+# conflicts-5, conflicts-16: the old path of a renamed directory
+
+- **Found by:** A model tester of conflicts.
+- **Symptom:** A mkdir of the old name failed or reached the renamed directory, and `rm -r` of it deleted that directory. The old path also ended when its former parent was removed.
+- **Cause:** An alias served every operation, also as the last component, and any mkdir or delete admitted its client. Path resolution stopped at a removed parent.
+- **Fix:** An old path serves only saves of files (`restrictOldPath`). A create or rename takes the name. The path cannot be listed and gets no mkdir, except under a temporary name. It removes a file only for a device that has used it or is saving beside it. A removed parent of an alias becomes an alias.
+- **Test:** `test/scenarios/testdata/old_paths.txt`.
+- **Cost and limits:** A copy of a tree into the old path fails at its next mkdir. A client that looks up each component of a path does not find a removed parent.
