@@ -129,6 +129,17 @@ func (v *Volume) ListCutOffSaves() (saves []CutOffSave, err error) {
 // RecoverCutOffSave turns a cut-off save into a new file beside the original, such as
 // "plan (recovered).dwg", and returns its path.
 func (v *Volume) RecoverCutOffSave(ctx context.Context, id uint64) (path string, err error) {
+	var saved *record.Draft
+	if err := v.read(func(view *replica.View) (err error) {
+		saved, err = getCutOffSave(view, id)
+		return err
+	}); err != nil {
+		return "", err
+	}
+	descriptor, err := v.config.History.RestrictFileAccess(ctx, saved.DirectoryId, saved.Version)
+	if err != nil {
+		return "", err
+	}
 	err = v.updateDurably(ctx, func(t *transaction) error {
 		draft, err := t.takeCutOffSave(id)
 		if err != nil {
@@ -139,6 +150,7 @@ func (v *Volume) RecoverCutOffSave(ctx context.Context, id uint64) (path string,
 			return err
 		}
 		version.SaveId, version.SaveTime, version.Metadata.FileId = 0, 0, platform.NewID(v.config.Runtime)
+		version.Metadata.SecurityDescriptor = descriptor
 		path = t.GetChildPath(directoryID, version.Name)
 		t.emit(Event{Kind: EventAdded, Path: path})
 		_, err = t.SaveFile(directoryID, version)
@@ -167,13 +179,18 @@ func (v *Volume) DiscardCutOffSave(ctx context.Context, id uint64) error {
 	})
 }
 
+func getCutOffSave(view *replica.View, id uint64) (*record.Draft, error) {
+	draft, err := getRecord[record.Draft](view, makeLocalKey(cutOffTable, id))
+	if err == nil && draft == nil {
+		err = fmt.Errorf("cut-off save %016x: %w", id, ErrNotFound)
+	}
+	return draft, err
+}
+
 func (t *transaction) takeCutOffSave(id uint64) (*record.Draft, error) {
-	draft, err := getRecord[record.Draft](t.View, makeLocalKey(cutOffTable, id))
+	draft, err := getCutOffSave(t.View, id)
 	if err != nil {
 		return nil, err
-	}
-	if draft == nil {
-		return nil, fmt.Errorf("cut-off save %016x: %w", id, ErrNotFound)
 	}
 	t.removeDraftRecord(cutOffTable, draft)
 	return draft, nil

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
 
@@ -18,6 +19,8 @@ type History interface {
 	ListVersionTimes(ctx context.Context, path string) ([]time.Time, error)
 	// Open serves options.AsOf and options.IsVersionsPath. Its handle reads through volume.
 	Open(ctx context.Context, volume *Volume, path string, options OpenOptions) (HistoryHandle, error)
+	// RestrictFileAccess returns the security descriptor for a new file with the content of version.
+	RestrictFileAccess(ctx context.Context, directoryID uint64, version *record.Version, limits ...*record.Entry) ([]byte, error)
 }
 
 // HistoryHandle is a read-only handle of an earlier state. Reading it does not count as a load.
