@@ -7,6 +7,7 @@
 package bucketcopy
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,8 +16,10 @@ import (
 
 	"sitefs/internal/index"
 	"sitefs/internal/kv"
+	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
+	"sitefs/internal/record"
 )
 
 // Bucket is a whole bucket whose Get finds the adopted versions of plain keys in a copy too.
@@ -64,11 +67,11 @@ func (b *Bucket) findCopiedID(ctx context.Context, key string, options objectsto
 	if err != nil {
 		return "", err
 	}
-	var importedTime time.Time
+	requested := &record.ImportedObject{Key: key, VersionId: options.VersionID, EtagHash: options.ETagHash}
 	if imported.GetVersionId() == options.VersionID {
-		importedTime = time.Unix(0, imported.LastModified)
+		requested.LastModified = imported.LastModified
 	}
-	copied, isFound := origin.SelectCopiedVersion(versions, options.ETagHash, importedTime)
+	copied, isFound := origin.SelectCopiedVersion(versions, requested)
 	if IsSameETag(options.ETagHash, HashETag(copied.ETag)) {
 		return copied.VersionID, nil
 	}
@@ -84,13 +87,20 @@ func (b *Bucket) findCopiedID(ctx context.Context, key string, options objectsto
 	return copied.VersionID, nil
 }
 
-// SelectCopiedVersion returns the one of a key's versions, which are newest first, that can be the copy of the
-// imported version with etagHash. importedTime is the LastModified of that version in the original, or zero.
-func (o Origin) SelectCopiedVersion(versions []objectstore.ObjectInfo, etagHash uint32, importedTime time.Time) (_ objectstore.ObjectInfo, isFound bool) {
+// DescribeVersion identifies an imported version in the finding that a copy would lack it. The text is part
+// of the format, since a copy searches the findings for it.
+func DescribeVersion(key, versionID string) string {
+	return fmt.Sprintf("imported content %.16x", namespace.HashAdoptedContent(key, versionID))
+}
+
+// SelectCopiedVersion returns the one of a key's versions, which are newest first, that can be the copy of
+// imported. Its LastModified is 0 if unknown.
+func (o Origin) SelectCopiedVersion(versions []objectstore.ObjectInfo, imported *record.ImportedObject) (_ objectstore.ObjectInfo, isFound bool) {
+	etagHash, importedTime := imported.EtagHash, time.Unix(0, imported.LastModified)
 	// Some responses give times in whole seconds.
 	isAfter := func(a, b time.Time) bool { return a.Unix() > b.Unix() }
 	candidates := slices.DeleteFunc(slices.Clone(versions), func(version objectstore.ObjectInfo) bool { return !IsSameETag(etagHash, HashETag(version.ETag)) })
-	if len(candidates) == 0 {
+	if len(candidates) == 0 && !bytes.Contains(o.findings, []byte(DescribeVersion(imported.Key, imported.VersionId))) {
 		candidates = slices.DeleteFunc(slices.Clone(versions), func(version objectstore.ObjectInfo) bool { return isAfter(importedTime, version.LastModified) })
 	}
 	if len(candidates) == 0 {

@@ -18,7 +18,7 @@ const (
 	// format version adds a version, and none is deleted.
 	originKey = "origin"
 	volumeKey = "volume"
-	// completionKey is written by the last command of a backup.
+	// completionKey is written by the last commands of a backup.
 	completionKey = "copy-complete"
 	// sampleCount files are checked before a bucket is recorded as the original.
 	sampleCount = 8
@@ -35,6 +35,8 @@ type Origin struct {
 	Time time.Time
 	// CompletionTime is when the last backup into this copy ended, or zero if that is not recorded.
 	CompletionTime time.Time
+	// findings is the output of `sitefs verify --for-copy` on the original, after that backup.
+	findings []byte
 }
 
 // ReadOrigin reads from store, which is under the sitefs prefix.
@@ -67,7 +69,7 @@ func ReadOrigin(ctx context.Context, store objectstore.Store) (Origin, error) {
 		if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
 			return origin, err
 		}
-		origin.CompletionTime = completion.LastModified
+		origin.CompletionTime, origin.findings = completion.LastModified, completion.Body
 	}
 	return origin, nil
 }

@@ -10,10 +10,13 @@ import (
 
 	"sitefs/internal/bucketcopy"
 	"sitefs/internal/feed/feedpb"
+	"sitefs/internal/kv"
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/record"
+	"sitefs/internal/stored"
 	"sitefs/internal/stored/storedtest"
+	"sitefs/internal/verifier"
 )
 
 func putObject(f storedtest.Fixture, key string, body []byte) {
@@ -72,5 +75,22 @@ func TestRaisedFormatVersionKeepsTheOrigin(t *testing.T) {
 		f.ReplaceByCopy()
 		require.True(t, readOrigin(f).IsCopy)
 		require.True(t, readOrigin(f).PreservesETags)
+	})
+}
+
+func TestOverwriteThatTheOriginalReportedIsNotServed(t *testing.T) {
+	storedtest.RunTest(t, func(t *testing.T, f storedtest.Fixture) {
+		f.AdoptObject("scan", []byte("day 1"))
+		putObject(f, "scan", []byte("day 2"))
+		var findings []byte
+		require.NoError(t, verifier.New(verifier.Config{
+			Volume: storedtest.OpenVolume(t, f.Store), Replayed: storedtest.OpenVolume(t, f.Store), KV: kv.NewMemory(), ChecksCopyability: true,
+			OnFinding: func(finding stored.Finding) { findings = append(findings, finding.Detail...) },
+		}).Run(t.Context()))
+		f.ReplaceByCopy()
+		putObject(f, "copy-complete", findings)
+		options := objectstore.GetOptions{VersionID: f.GetEntry("scan").Version.Content.Location.VersionId, ETagHash: bucketcopy.HashETag("multipart-2")}
+		_, err := storedtest.OpenVolume(t, f.Store).Bucket.Get(t.Context(), "scan", options)
+		require.ErrorIs(t, err, objectstore.ErrNotFound)
 	})
 }

@@ -239,7 +239,7 @@ func (a *adopter) isCopiedVersion(ctx context.Context, object listedObject, impo
 			return false, err
 		}
 	}
-	copied, isFound := a.origin.SelectCopiedVersion(versions, imported.EtagHash, time.Unix(0, imported.LastModified))
+	copied, isFound := a.origin.SelectCopiedVersion(versions, imported)
 	return isFound && copied.VersionID == object.VersionID, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 
+	"sitefs/internal/bucketcopy"
 	"sitefs/internal/history"
 	"sitefs/internal/kv"
 	"sitefs/internal/namespace"
@@ -196,13 +197,13 @@ func (v *Verifier) checkCopyability(ctx context.Context, path string, adopted *r
 	}
 	// If this bucket is a copy itself, the imported version has another ID here.
 	imported, err := v.volume.Bucket.Get(ctx, adopted.Key, objectstore.GetOptions{VersionID: adopted.VersionId, ETagHash: adopted.EtagHash, Length: 1})
-	switch {
+	switch description := bucketcopy.DescribeVersion(adopted.Key, adopted.VersionId); {
 	case err != nil:
-		return fmt.Errorf("read imported object %q version %q: %w", adopted.Key, adopted.VersionId, err)
+		return fmt.Errorf("read imported object %q version %q (%s): %w", adopted.Key, adopted.VersionId, description, err)
 	case isDeleted:
-		v.report(KindImport, path, "key %q was deleted, so a copy would lack this file: remove the delete marker, or save the file again", adopted.Key)
+		v.report(KindImport, path, "key %q was deleted, so a copy would lack this file (%s): remove the delete marker, or save the file again", adopted.Key, description)
 	case imported.VersionID != current.VersionID:
-		v.report(KindImport, path, "key %q was overwritten, so a copy would have other bytes: run `sitefs import`, and if this finding stays, save the file again", adopted.Key)
+		v.report(KindImport, path, "key %q was overwritten, so a copy would have other bytes (%s): run `sitefs import`, and if this finding stays, save the file again", adopted.Key, description)
 	}
 	return nil
 }

@@ -1,0 +1,8 @@
+# K23: a copy served an unimported overwrite of the same size
+
+- **Found by:** the model that built support for copies; it was an accepted limit.
+- **Symptom:** where ETags cannot be compared, the file had bytes that were never imported, and `import` called the key unchanged.
+- **Cause:** an imported object has no hash, and a copy loses the version IDs that show an overwrite.
+- **Fix:** the backup stores the findings of `verify --for-copy` in `copy-complete`. A copy takes no version for one that they name, unless its ETag matches. Reads fail until `import` takes the new write.
+- **Tests:** `TestOverwriteThatTheOriginalReportedIsNotServed`; `backup_serves_overwritten_import.py`.
+- **Cost and limits:** a key that is overwritten during the backup also needs an `import` after a restore. A copy that was made without the documented commands still has no evidence.
