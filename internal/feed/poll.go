@@ -33,9 +33,6 @@ func (f *follower) readToEnd(ctx context.Context, trustsPushes bool) error {
 		isNew, err := f.acceptStored(ctx, batch)
 		return isNew || !trustsPushes, err
 	})
-	if err == nil {
-		err = f.confirmReceivedEnd(ctx)
-	}
 	if err != nil {
 		return err
 	}
@@ -45,7 +42,7 @@ func (f *follower) readToEnd(ctx context.Context, trustsPushes bool) error {
 	}
 	f.mu.Unlock()
 	f.updateCurrent()
-	return nil
+	return f.confirmReceivedEnd(ctx)
 }
 
 // confirmReceivedEnd fails if the received batches end at a gap that no sequencer fills from its memory.
