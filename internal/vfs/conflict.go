@@ -74,7 +74,7 @@ func (t *transaction) inheritArrival(save *saveCheck, next *record.NameState) er
 	}
 	state, err := getNameState(t.View, cmp.Or(save.sourceKey, save.key))
 	if state.GetServed() != nil && !t.volume.config.Cache.IsCached(next.Served.Content) {
-		next.Served = state.Served
+		next.Served, next.PartialReaders, next.PartialReadFallbackId = state.Served, state.PartialReaders, state.PartialReadFallbackId
 	}
 	isJudgedRemoval := save.source != nil && namespace.IsDeletedName(save.key.Name)
 	if cmp.Or(save.source, t.volume.newSnapshot(state, save.shown)).isRecentArrival && !isJudgedRemoval {

@@ -25,7 +25,8 @@ type readProgress struct {
 	hasStarted bool
 	// saveID is the version that the next fields describe. A shared working copy moves on to later ones.
 	saveID uint64
-	ranges rangeSet
+	// ranges stops growing once no read can change the records, and delivered does not.
+	ranges, delivered rangeSet
 	// nextCheckBytes is the size of ranges at which a read can next change the records.
 	nextCheckBytes      int64
 	followsNotification bool
@@ -33,10 +34,11 @@ type readProgress struct {
 
 // trackRead updates the client's load record before the data of a read is returned.
 func (h *fileHandle) trackRead(ctx context.Context, offset, length int64) error {
-	if err := h.checkPartialRead(ctx, offset, length); err != nil {
+	if err := h.checkPartialRead(ctx, length); err != nil {
 		return err
 	}
 	source, readBytes := h.countRead(offset, length)
+	h.syncIfComplete(ctx, offset, length)
 	if source == nil {
 		return nil
 	}

@@ -2,29 +2,21 @@ package vfs
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"time"
 
 	"sitefs/internal/namespace"
-	"sitefs/internal/platform"
 	"sitefs/internal/record"
 )
 
 // A head that takes long to fetch is read as it arrives. Its cached predecessor stays the version served
 // until the fetch is complete, so an outage leaves the file readable. A user who has been given part of the
-// head must then read from the start, because a resumed copy would join the halves of two versions.
-
-// startReadTimeout is how long a read waits for the one at offset 0, which it may have overtaken.
-const startReadTimeout = time.Second
+// head does not get it, because the file would go backwards, and a resumed copy would join two versions.
 
 // partialReadState belongs to a handle that was opened while the head of its name was arriving. It is
 // guarded by node.mu.
 type partialReadState struct {
 	// headKey is set until the user is recorded as a reader of the arriving head.
 	headKey *namespace.Key
-	// hasReadStart is not nil if the handle has the predecessor, and its user has read part of the head.
-	hasReadStart platform.Event
 }
 
 // listPartialReaders returns the users who have read part of a later version than state.Served.
@@ -35,23 +27,32 @@ func listPartialReaders(state *record.NameState) []string {
 	return state.PartialReaders
 }
 
-// checkPartialRead runs before a read of length bytes at offset returns.
-func (h *fileHandle) checkPartialRead(ctx context.Context, offset, length int64) error {
+// checkPartialRead runs before a read of length bytes returns.
+func (h *fileHandle) checkPartialRead(ctx context.Context, length int64) error {
 	h.node.mu.Lock()
 	state := h.partialRead
 	h.node.mu.Unlock()
-	switch {
-	case length == 0:
-	case state.headKey != nil:
-		return h.recordPartialReader(ctx, *state.headKey)
-	case state.hasReadStart == nil:
-	case offset == 0:
-		state.hasReadStart.Set()
-		h.setPartialRead(partialReadState{})
-	case !platform.WaitTimeout(ctx, h.volume.config.Runtime, state.hasReadStart, startReadTimeout):
-		return fmt.Errorf("%w: a read at offset %d may continue that of a later version", ErrUnavailable, offset)
+	if length == 0 || state.headKey == nil {
+		return nil
 	}
-	return nil
+	return h.recordPartialReader(ctx, *state.headKey)
+}
+
+// syncIfComplete makes the cached data durable before the read returns with which the handle has all of it.
+// Of parallel reads, that need not be the one of the last byte.
+func (h *fileHandle) syncIfComplete(ctx context.Context, offset, length int64) {
+	h.node.mu.Lock()
+	version, delivered := h.getSnapshot().version, &h.reads.delivered
+	whole := rangeSet{{0, namespace.DataSize(version)}}
+	isCompleted := h.stream == "" && !h.hasWritten && !slices.Equal(*delivered, whole)
+	if isCompleted {
+		delivered.add(offset, offset+length)
+		isCompleted = slices.Equal(*delivered, whole) && offset+length < whole[0].end // readSegment syncs at the last byte.
+	}
+	h.node.mu.Unlock()
+	if isCompleted {
+		h.volume.config.Cache.SyncContent(ctx, version.Content)
+	}
 }
 
 func (h *fileHandle) recordPartialReader(ctx context.Context, key namespace.Key) error {

@@ -23,6 +23,8 @@ type selection struct {
 	uncached *record.Version
 	// prefersCached chooses the later of those two that is cached, unless the current head is.
 	prefersCached bool
+	// wasFetched is set once all of uncached has been downloaded, whether or not the cache has kept it.
+	wasFetched bool
 	// predecessor is that cached version, and predecessorKey the name that the file had then.
 	predecessor    *snapshot
 	predecessorKey namespace.Key
@@ -49,13 +51,19 @@ func (h *fileHandle) OpenData(ctx context.Context, options DataOptions) error {
 	}
 	if s.uncached != nil {
 		defer v.config.Cache.Release(s.uncached.Content)
-		s.mayFetch, s.prefersCached = false, !v.waitForHead(ctx, s)
+		s.mayFetch, s.prefersCached = false, !h.waitForHead(ctx, s)
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 		if err := h.attach(s); err != nil {
 			return err
 		}
+	}
+	h.node.mu.Lock()
+	chosen := h.getSnapshot()
+	h.node.mu.Unlock()
+	if err := options.checkFallback(chosen); err != nil {
+		return err
 	}
 	h.recordUse(ctx, s)
 	if options.DeniesReaders {

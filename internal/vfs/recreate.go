@@ -160,6 +160,7 @@ func (t *transaction) restoreDeleted(deleted *record.Draft) error {
 		return err
 	}
 	t.putNameState(key, state)
+	t.onCommit(func() { t.volume.config.Pins.RecordChange(key) })
 	t.emit(Event{Kind: EventAdded, Path: t.GetChildPath(key.DirectoryID, deleted.Version.Name)})
 	return nil
 }

@@ -86,7 +86,7 @@ func (h *fileHandle) saveDraft(ctx context.Context, working *workingCopy, draft 
 				return err
 			}
 			t.emitLocal(h, &h.client, Event{Kind: EventModified, Path: h.getPath(t.View)})
-			if draft.IsDataModified && saved.version != draft.Base {
+			if draft.IsDataModified && saved.version != draft.Base && !saved.isConflictCopy {
 				t.assignName(file, file.getKey(t.View), saved.version)
 			}
 		}
@@ -137,7 +137,7 @@ func (t *transaction) saveFile(draft *record.Draft) (base *snapshot, err error) 
 		return nil, err
 	} else if isUndo { // The other edit keeps the name.
 		version.Site = t.volume.config.Replica.Site()
-		return &snapshot{version: version}, t.copyReplaced(key.DirectoryID, version)
+		return &snapshot{version: version, isConflictCopy: true}, t.copyReplaced(key.DirectoryID, version)
 	}
 	var opened *record.Version
 	if !draft.IsNew {

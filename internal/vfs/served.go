@@ -1,15 +1,18 @@
 package vfs
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"sitefs/internal/cache"
+	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
+	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
@@ -33,6 +36,7 @@ const (
 	// A head gets maxAwaitedAttempts such timeouts, which stay below the 30 seconds that SMB clients
 	// wait at least.
 	maxAwaitedAttempts = 4
+	fetchRetryInterval = 500 * time.Millisecond
 )
 
 // arrivalTable holds the names whose head is not cached although an older version is.
@@ -135,34 +139,70 @@ func (v *Volume) chooseVersion(s *selection, state *record.NameState, shown repl
 	return v.newSnapshot(state, shown)
 }
 
-// waitForHead fetches s.uncached. It reports whether to serve it although the fetch is incomplete.
-func (v *Volume) waitForHead(ctx context.Context, s *selection) (mustStream bool) {
-	key, head := s.key, s.uncached.Content
+// waitForHead fetches s.uncached. It reports whether to serve it although it is not cached, which is so
+// unless the store is unreachable or the head has just arrived.
+func (h *fileHandle) waitForHead(ctx context.Context, s *selection) (mustStream bool) {
+	v, key, head := h.volume, s.key, s.uncached.Content
+	// The file must not go backwards for a user who has read part of the head.
+	refusesFallback := slices.Contains(s.partialReaders, h.client.User) || s.options.checkFallback(s.predecessor) != nil
 	if !v.config.IsStoreReachable() {
-		return false
+		return refusesFallback
 	}
 	v.prefetcher.Add(key, "", head.GetSize())
-	attemptCount := maxAwaitedAttempts
-	if len(s.partialReaders) > 0 {
+	if refusesFallback {
+		return true
+	}
+	attemptCount, timeout := maxAwaitedAttempts, outageFetchTimeout
+	hasGrace := len(s.partialReaders) == 0 && v.arrivals.hasGrace(key, v.now())
+	if hasGrace {
+		timeout = graceFetchTimeout
+	} else if len(s.partialReaders) > 0 {
 		attemptCount = 1 // It only has to notice an outage.
-	} else if v.arrivals.hasGrace(key, v.now()) {
-		v.fetchWithin(ctx, head, graceFetchTimeout)
-		return false
 	}
 	// Counting attempts, and not time, keeps a pause of the process from ending the wait.
 	for range attemptCount {
-		if !v.fetchWithin(ctx, head, outageFetchTimeout) || !v.config.IsStoreReachable() {
+		err := v.fetchWithin(ctx, head, timeout)
+		if err == nil {
+			s.wasFetched = true
+			return !v.config.Cache.IsCached(head) // The cache may have had no room.
+		}
+		if isPermanentFetchError(err) {
+			return true
+		}
+		if hasGrace || !v.config.IsStoreReachable() {
 			return false
 		}
 	}
 	return true
 }
 
-func (v *Volume) fetchWithin(ctx context.Context, content *record.Content, timeout time.Duration) (hasTimedOut bool) {
+// isPermanentFetchError excludes denied access, which is an outage if it holds for every object.
+func isPermanentFetchError(err error) bool {
+	return objectstore.IsClassified(err) && !errors.Is(err, objectstore.ErrAccessDenied) || errors.Is(err, record.ErrCorrupt)
+}
+
+// fetchWithin retries until timeout, a permanent error or an outage.
+func (v *Volume) fetchWithin(ctx context.Context, content *record.Content, timeout time.Duration) error {
 	ctx, cancel := v.config.Runtime.WithTimeout(ctx, timeout)
 	defer cancel()
-	err := v.config.Cache.Fetch(ctx, content)
-	return err != nil && !errors.Is(err, cache.ErrUnavailable)
+	for {
+		err := v.config.Cache.Fetch(ctx, content)
+		if err == nil || isPermanentFetchError(err) || !v.config.IsStoreReachable() || platform.Sleep(ctx, v.config.Runtime, fetchRetryInterval) != nil {
+			return err
+		}
+	}
+}
+
+// checkFallback refuses a version that stands in for a newer one, unless its own access rights admit the client.
+func (options DataOptions) checkFallback(s *snapshot) error {
+	if s == nil || s.withheld == nil || options.MayRead == nil {
+		return nil
+	}
+	descriptor := s.version.Metadata.GetSecurityDescriptor()
+	if bytes.Equal(descriptor, s.withheld.Metadata.GetSecurityDescriptor()) || options.MayRead(descriptor) {
+		return nil
+	}
+	return fmt.Errorf("%w: the client may not read the cached version", ErrUnavailable)
 }
 
 // recordUse writes the records that follow from an OpenData. They become durable before the first
@@ -182,27 +222,75 @@ func (h *fileHandle) recordUse(ctx context.Context, s *selection) {
 		v.config.MarkUsed(s.key.ObjectKey())
 	}
 	switch {
-	case s.served == nil && s.prefersCached && slices.Contains(s.partialReaders, h.client.User):
-		h.setPartialRead(partialReadState{hasReadStart: v.config.Runtime.NewEvent()})
 	case s.served == nil:
-	case s.uncached != nil && !s.prefersCached && !v.config.Cache.IsCached(s.served.Content):
+	case s.uncached != nil && !s.prefersCached && !s.wasFetched && !v.config.Cache.IsCached(s.served.Content):
 		h.setPartialRead(partialReadState{headKey: &s.key})
+	case s.uncached == nil && h.hasEarlierReader(s.served) && !v.config.Cache.IsCached(s.served.Content):
+		h.setPartialRead(partialReadState{headKey: &s.key})
+		v.prefetcher.Add(s.key, "", s.served.Content.GetSize())
 	default:
 		v.recordServed(ctx, s.key, s.served)
 	}
 }
 
+// hasEarlierReader reports whether another handle is reading an earlier version than head, which may be cached first.
+func (h *fileHandle) hasEarlierReader(head *record.Version) bool {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	return slices.ContainsFunc(h.node.handles, func(other *fileHandle) bool {
+		read := other.getSnapshot()
+		return read != nil && read.version != nil && namespace.IsLater(head, read.version) && !h.volume.config.Cache.IsCached(read.version.Content)
+	})
+}
+
 func (v *Volume) recordServed(ctx context.Context, key namespace.Key, served *record.Version) {
 	v.config.Cache.SyncContent(ctx, served.Content) // After a crash, the record must not name lost content.
+	var head *record.Version
 	v.updateRecordsIn(key.DirectoryID, func(t *transaction) error {
 		state, err := getNameState(t.View, key)
 		if err != nil {
 			return err
 		}
 		shown, err := t.Lookup(key)
-		if err == nil && (shown.Version.GetSaveId() == served.SaveId || state.Served != nil && namespace.IsLater(served, state.Served)) {
+		head = shown.Version
+		isLatest := state.Served != nil && namespace.IsLater(served, state.Served)
+		// A name without a version served is either unused, or has lost its file to a local delete.
+		isFirst := state.Served == nil && namespace.IsLive(head) && (state.Time == 0 || merge.IsSameDocument(head.Metadata, served.Metadata))
+		if err == nil && (head.GetSaveId() == served.SaveId || isLatest || isFirst) {
 			state.Served = served
 			t.putNameState(key, state)
+		}
+		return err
+	})
+	if namespace.IsLive(head) && head.SaveId != served.SaveId {
+		v.prefetchRetries.add(key) // It may have arrived before the name was in use.
+	}
+}
+
+// carryNameState gives the name that another site has renamed a file to the use and the fallback of its source.
+func (v *Volume) carryNameState(source, destination namespace.Key, moved *record.Version) error {
+	if namespace.IsTemporary(destination.Name) || isBackupRename(source, destination) {
+		return nil
+	}
+	var carried *record.NameState
+	v.preloadNameState(source)
+	err := v.read(func(view *replica.View) (err error) {
+		source.DirectoryID, destination.DirectoryID = view.ResolveDirectoryID(source.DirectoryID), view.ResolveDirectoryID(destination.DirectoryID)
+		carried, err = getNameState(view, source)
+		return err
+	})
+	if err != nil || carried.Served == nil || !merge.IsSameDocument(carried.Served.Metadata, moved.GetMetadata()) {
+		return err
+	}
+	return v.updateIn(destination.DirectoryID, func(t *transaction) error {
+		state, stateErr := getNameState(t.View, destination)
+		shown, err := t.Lookup(destination)
+		isMovedFile := namespace.IsLive(shown.Version) && merge.IsSameDocument(shown.Version.Metadata, moved.GetMetadata())
+		if err = errors.Join(err, stateErr); err == nil && state.Served == nil && isMovedFile {
+			state.Served, state.Time = carried.Served, max(state.Time, carried.Time)
+			state.PartialReaders, state.PartialReadFallbackId = carried.PartialReaders, carried.PartialReadFallbackId
+			t.putRecord(makeLocalKey(nameTable, destination.DirectoryID, destination.Name), state)
+			t.onCommit(func() { v.prefetchRetries.add(destination) })
 		}
 		return err
 	})
@@ -214,6 +302,16 @@ func (v *Volume) prefetchRemoteVersion(key namespace.Key, before, after *record.
 		return nil
 	}
 	v.config.Pins.RecordChange(key)
+	// A save that follows the rename at once hides its source, and the source's tombstone may be late.
+	var carryErr error
+	if source := after.GetMovedFrom(); source != nil && after.ConflictOf == "" {
+		carryErr = v.carryNameState(namespace.NewKey(source.DirectoryId, source.Name), key, after)
+	} else if destination := after.GetMovedTo(); destination != nil {
+		carryErr = v.carryNameState(key, namespace.NewKey(destination.DirectoryId, destination.Name), after.Replaced)
+	}
+	if carryErr != nil {
+		return carryErr
+	}
 	v.preloadNameState(key)
 	var state *record.NameState
 	var isPinned bool
@@ -238,8 +336,10 @@ func (v *Volume) prefetchRemoteVersion(key namespace.Key, before, after *record.
 		return v.replaceServed(key, state.Served, nil)
 	}
 	isServedReplaced := state.Served.GetSaveId() == before.GetSaveId()
-	// The stored form of a local save replaces its local one. A pinned file counts as served.
-	if isServedReplaced && state.Served.GetContent().GetLocalId() != before.GetContent().GetLocalId() ||
+	// The version served gets its stored form and its last access rights. A pinned file counts as served.
+	hasChanged := state.Served.GetContent().GetLocalId() != before.GetContent().GetLocalId() ||
+		!bytes.Equal(state.Served.GetMetadata().GetSecurityDescriptor(), before.GetMetadata().GetSecurityDescriptor())
+	if isServedReplaced && hasChanged ||
 		isPinned && !v.config.IsIndexRebuilding() && namespace.IsLive(before) && namespace.IsLater(before, state.Served) && v.config.Cache.IsCached(before.Content) {
 		isServedReplaced, err = true, v.replaceServed(key, state.Served, before)
 	}

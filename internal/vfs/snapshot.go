@@ -20,6 +20,8 @@ type snapshot struct {
 	isRecent, isRecentArrival bool
 	// hasUnloadedData is set if version is a partial write to data that its writer may not have loaded.
 	hasUnloadedData bool
+	// isConflictCopy is set if a save has given version a conflict name instead of its own.
+	isConflictCopy bool
 	// tombstone is set if version was deleted, or renamed other than to a backup name.
 	tombstone *record.Version
 	// withheld is the newer version in whose place version is served, or nil.

@@ -123,6 +123,8 @@ type DataOptions struct {
 	// CacheKey, if not zero, names the client cache (lease key) behind the handle. Older read-only
 	// handles with the same key and another version fail with ErrStaleHandle from now on.
 	CacheKey [16]byte
+	// MayRead, if set, decides whether the client may get an earlier version that has another security descriptor.
+	MayRead func(securityDescriptor []byte) bool
 }
 
 // Handle is an open file, stream or directory. It is safe for concurrent use. Flush, Close, Rename,

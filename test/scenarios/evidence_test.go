@@ -5,9 +5,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"sitefs/internal/journal"
 	"sitefs/internal/namespace"
+	"sitefs/internal/objectstore"
 	"sitefs/internal/replica"
 	"sitefs/internal/vfs"
 )
@@ -18,6 +20,14 @@ func (g *gateway) runEvidenceCommand(user client, command string, arguments []st
 	case "has-content": // Whether any file of the site has it.
 		contents, err := g.describeTree(g.getClient("observer"), "contents")
 		return strconv.FormatBool(slices.Contains(strings.Split(contents, ", "), name)), err
+	case "erase-packs-newer-than":
+		page, err := c.getStore().ListVersions(c.ctx, objectstore.ListOptions{Prefix: "packs/"})
+		for _, object := range page.Objects {
+			if time.Since(object.LastModified) < c.parseDuration(name) {
+				err = errors.Join(err, c.getStore().Delete(c.ctx, object.Key, object.VersionID))
+			}
+		}
+		return "", err
 	case "connect":
 		user.volume.RecordConnection(user.identity)
 	case "is-ambiguous": // Whether the last save of a name in the root marked a version as possibly overwritten.
