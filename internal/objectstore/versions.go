@@ -66,7 +66,7 @@ func VisitKeys(ctx context.Context, runtime platform.Runtime, store Store, prefi
 	})
 }
 
-// WithRetries returns the view of store whose Get is repeated after transient errors until ctx ends.
+// WithRetries returns the view of store whose Get and ListVersions are repeated after transient errors until ctx ends.
 func WithRetries(store Store, runtime platform.Runtime) Store { return retryingStore{store, runtime} }
 
 type retryingStore struct {
@@ -80,4 +80,12 @@ func (s retryingStore) Get(ctx context.Context, key string, options GetOptions) 
 		return err
 	})
 	return object, err
+}
+
+func (s retryingStore) ListVersions(ctx context.Context, options ListOptions) (page Page, err error) {
+	err = Retry(ctx, s.runtime, func(ctx context.Context) (err error) {
+		page, err = s.Store.ListVersions(ctx, options)
+		return err
+	})
+	return page, err
 }
