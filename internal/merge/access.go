@@ -134,11 +134,17 @@ func findNewGrants(granting, other accessSide) (grants map[security.ACE]uint32, 
 	return grants, true
 }
 
-// LacksRevocation reports whether other lists a revocation that metadata has not seen. Either may be nil.
-func LacksRevocation(metadata, other *record.Metadata) bool {
+// RevocationRule says which changes of a descriptor count as revocations.
+type RevocationRule struct {
+	// IncludesOwner adds the changes of the owner to those that take rights out of the DACL.
+	IncludesOwner bool
+}
+
+// IsLacking reports whether other lists a revocation that metadata has not seen. Either may be nil.
+func (r RevocationRule) IsLacking(metadata, other *record.Metadata) bool {
 	return slices.ContainsFunc(other.GetAccessChanges(), func(change *record.AccessChange) bool {
 		isSeen := change.GetStamp() <= metadata.GetUnlistedAccessStamp() || accessChanges(metadata.GetAccessChanges()).contains(change)
-		return !isSeen && isRevocation(change)
+		return !isSeen && (isRevocation(change) || r.IncludesOwner && change.GetChangedParts()&partOwner != 0)
 	})
 }
 
@@ -153,16 +159,20 @@ func isRevocation(change *record.AccessChange) bool {
 	return slices.ContainsFunc(change.GetRights(), func(rights *record.RightsChange) bool { return rights.GetLostMask() != 0 })
 }
 
-// ApplyRevocations returns metadata with the revocations of other, which may be nil. Its other changes do not
+// Apply returns metadata with the revocations of other, which may be nil. Its other changes do not
 // apply, because it may have become a separate file.
-func ApplyRevocations(metadata, other *record.Metadata) *record.Metadata {
-	if !LacksRevocation(metadata, other) {
+func (r RevocationRule) Apply(metadata, other *record.Metadata) *record.Metadata {
+	if !r.IsLacking(metadata, other) {
 		return metadata
 	}
 	merged, _ := Metadata(metadata, other, false)
 	restricted := CopyMetadata(metadata)
 	copySecurity(restricted, merged)
 	restricted.Ancestors = metadata.Ancestors
-	restricted.SecurityDescriptor = Restrict(metadata.SecurityDescriptor, merged.SecurityDescriptor)
+	descriptor := metadata.SecurityDescriptor
+	if r.IncludesOwner {
+		descriptor = replaceOwner(descriptor, merged.SecurityDescriptor)
+	}
+	restricted.SecurityDescriptor = Restrict(descriptor, merged.SecurityDescriptor)
 	return restricted
 }

@@ -159,13 +159,34 @@ func trimAccessChanges(metadata *record.Metadata, maxCount int) {
 	}
 }
 
-// isEarlierDACL reports whether the changes of current explain every difference between its DACL and the one
-// of descriptor. That holds for each DACL that any site has shown for the file, stored or not.
+// isEarlierDACL reports whether some site may have shown the DACL of descriptor for the file of current, stored or not.
+// Then the changes of current explain every difference, and descriptor lacks each of them wholly or not at all.
 func isEarlierDACL(descriptor []byte, current *record.Metadata) bool {
-	differences := listRightsChanges(descriptor, current.SecurityDescriptor)
-	sums := accessChanges(current.AccessChanges).sumRights()
-	return len(differences) > 0 && !slices.ContainsFunc(differences, func(difference *record.RightsChange) bool {
-		gainedMask, lostMask := sums.gainedByEntry[difference.EntryHash], sums.lostByEntry[difference.EntryHash]
-		return difference.GainedMask&^gainedMask != 0 || difference.LostMask&^lostMask != 0
+	differences := &record.AccessChange{Rights: listRightsChanges(descriptor, current.SecurityDescriptor)}
+	listed := accessChanges(current.AccessChanges).sumRights()
+	isUnexplained := func(difference *record.RightsChange) bool {
+		return difference.GainedMask&^listed.gainedByEntry[difference.EntryHash] != 0 || difference.LostMask&^listed.lostByEntry[difference.EntryHash] != 0
+	}
+	if len(differences.Rights) == 0 || slices.ContainsFunc(differences.Rights, isUnexplained) {
+		return false
+	}
+	lacked := accessChanges{differences}.sumRights()
+	return !slices.ContainsFunc(current.AccessChanges, func(change *record.AccessChange) bool {
+		lacksGrant, hasGrant, hasRevocation := compareWithChange(lacked, listed, change)
+		followsAllOthers := change.GetStamp() == current.SecurityStamp // A merge raises the stamp.
+		return lacksGrant && hasGrant || followsAllOthers && (hasGrant || hasRevocation)
 	})
+}
+
+// compareWithChange describes a DACL that differs from the current one by lacked. It ignores the rights of change that
+// the listed changes both gave and took.
+func compareWithChange(lacked, listed rightsSums, change *record.AccessChange) (lacksGrant, hasGrant, hasRevocation bool) {
+	for _, rights := range change.GetRights() {
+		hash := rights.GetEntryHash()
+		gainedMask, lostMask := rights.GetGainedMask()&^listed.lostByEntry[hash], rights.GetLostMask()&^listed.gainedByEntry[hash]
+		lacksGrant = lacksGrant || gainedMask&lacked.gainedByEntry[hash] != 0
+		hasGrant = hasGrant || gainedMask&^lacked.gainedByEntry[hash] != 0
+		hasRevocation = hasRevocation || lostMask&^lacked.lostByEntry[hash] != 0
+	}
+	return lacksGrant, hasGrant, hasRevocation
 }

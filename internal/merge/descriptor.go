@@ -99,6 +99,16 @@ func replaceDACL(descriptor, source []byte) []byte {
 	return parsed.Encode()
 }
 
+// replaceOwner returns descriptor with the owner of source.
+func replaceOwner(descriptor, source []byte) []byte {
+	parsed, parsedSource := parseDescriptor(descriptor), parseDescriptor(source)
+	if parsed == nil || parsedSource == nil || parsed.Owner == parsedSource.Owner {
+		return descriptor
+	}
+	parsed.Owner = parsedSource.Owner
+	return parsed.Encode()
+}
+
 func isSameACL(a, b *security.ACL) bool {
 	if a == nil || b == nil {
 		return a == b

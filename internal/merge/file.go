@@ -19,8 +19,10 @@ type State struct {
 	IsDeleted bool
 	// IsBackedUp is set for a deleted file that was renamed to a backup name by a save that may never finish.
 	IsBackedUp bool
-	// IsRepeat is set if the data is that of an earlier save.
-	IsRepeat bool
+	// IsRenamed is set for a deleted file that has moved to another name.
+	IsRenamed bool
+	// KeepsRenameSource is set for a save that repeats the source of a rename whose destination a client has deleted.
+	KeepsRenameSource bool
 	// DocumentID is equal in two states of the same file. See GetDocumentID.
 	DocumentID uint64
 	// DataID identifies the write of the data. It is 0 if there is none, or if it is unknown.
@@ -37,9 +39,9 @@ func (s State) editsData(base State) bool {
 	return !hasBaseData && !slices.Contains(s.UneditedDataIDs, base.DataID)
 }
 
-// repeats reports whether s is a save of base as it was, which keeps the name against a rename to a deleted backup.
-func (s State) repeats(base State) bool {
-	return !s.IsDeleted && s.IsRepeat && s.DataID == base.DataID && maps.EqualFunc(s.Streams, base.Streams, isSameStream)
+// cancelsRename reports whether s keeps base at its name, which other has renamed away.
+func (s State) cancelsRename(base, other State) bool {
+	return s.KeepsRenameSource && s.DataID == base.DataID && other.IsRenamed
 }
 
 // Race is a local and a remote change of one name.
@@ -49,6 +51,11 @@ type Race struct {
 	HasEqualContent bool
 	// IsLocalLater decides between two writes of one stream.
 	IsLocalLater bool
+}
+
+// hasEdit reports whether own, a side of r, holds data that must not give way to other.
+func (r Race) hasEdit(own, other State) bool {
+	return own.editsData(r.Base) || own.KeepsRenameSource && !other.IsDeleted && other.DocumentID != own.DocumentID
 }
 
 // Side is Local or Remote.
@@ -92,15 +99,15 @@ func Content(race Race) Result {
 
 func mergeContent(race Race) Result {
 	local, remote := race.Local, race.Remote
-	hasLocalEdit := local.editsData(race.Base)
-	hasRemoteEdit := remote.editsData(race.Base)
+	hasLocalEdit := race.hasEdit(local, remote)
+	hasRemoteEdit := race.hasEdit(remote, local)
 	switch {
 	case local.IsDeleted && hasRemoteEdit:
 		// That holds even if the edit has been deleted too, because local clients may have read it.
 		return Result{Outcome: KeepRemote}
-	case local.IsBackedUp && remote.repeats(race.Base):
+	case remote.cancelsRename(race.Base, local):
 		return Result{Outcome: KeepRemote}
-	case local.IsDeleted, remote.IsBackedUp && !hasRemoteEdit && local.repeats(race.Base):
+	case local.IsDeleted, local.cancelsRename(race.Base, remote) && !hasRemoteEdit:
 		return Result{Outcome: KeepLocal}
 	case remote.IsDeleted && !hasLocalEdit:
 		return Result{Outcome: KeepRemote}
@@ -181,8 +188,8 @@ func isSameStream(a, b *record.Stream) bool {
 
 // assertKeepsEdits panics unless result keeps every live edit of the data, and copies nothing else.
 func assertKeepsEdits(race Race, result Result) {
-	hasLocalEdit := !race.Local.IsDeleted && race.Local.editsData(race.Base)
-	hasRemoteEdit := race.Remote.editsData(race.Base)
+	hasLocalEdit := !race.Local.IsDeleted && race.hasEdit(race.Local, race.Remote)
+	hasRemoteEdit := race.hasEdit(race.Remote, race.Local)
 	dropsLocalData := result.Outcome == KeepRemote || result.Data == Remote
 	dropsRemoteData := result.Outcome == KeepLocal || result.Data == Local
 	isRemoteDataNeeded := hasRemoteEdit && !race.Remote.IsDeleted && !race.HasEqualContent

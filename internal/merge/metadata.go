@@ -2,9 +2,11 @@ package merge
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"sitefs/internal/record"
+	"sitefs/internal/security"
 )
 
 // Metadata has two groups of fields, each with a stamp that rises at every change of the group: the
@@ -61,6 +63,18 @@ func haveSameDescriptor(a, b *record.Metadata) bool {
 // HaveSameDACL reports whether a and b differ at most in their owner, group and SACL.
 func HaveSameDACL(a, b *record.Metadata) bool {
 	return haveSameDescriptor(a, b) || bytes.Equal(encodeDACL(a.GetSecurityDescriptor()), encodeDACL(b.GetSecurityDescriptor()))
+}
+
+// HasInheritedDACL reports whether directory has the DACL that it gets from the descriptor parent, or from the default
+// if that is absent.
+func HasInheritedDACL(directory *record.Metadata, parent []byte) bool {
+	own := parseDescriptor(directory.GetSecurityDescriptor())
+	if own == nil {
+		return false
+	}
+	creator := &security.Token{User: own.Owner, PrimaryGroup: own.Group}
+	inherited, err := security.Inherit(cmp.Or(parseDescriptor(parent), security.NewDefaultDescriptor(true)), nil, true, creator)
+	return err == nil && isSameACL(own.DACL, inherited.DACL)
 }
 
 // HaveSameStamps reports whether a and b are the same state of one file's attributes and descriptor.

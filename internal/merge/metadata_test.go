@@ -192,8 +192,8 @@ func TestMergeAfterChangesHaveLeftTheList(t *testing.T) {
 
 func TestApplyRevocationsGrantsNothing(t *testing.T) {
 	base := setGrants(nil, 0, alice, bob)
-	require.Equal(t, []security.SID{alice}, listTrustees(ApplyRevocations(base, setGrants(base, 1, alice, carol))))
-	require.Same(t, base, ApplyRevocations(base, setGrants(base, 1, alice, bob, carol)))
+	require.Equal(t, []security.SID{alice}, listTrustees(RevocationRule{}.Apply(base, setGrants(base, 1, alice, carol))))
+	require.Same(t, base, RevocationRule{}.Apply(base, setGrants(base, 1, alice, bob, carol)))
 }
 
 func TestAttributesMergeByBit(t *testing.T) {

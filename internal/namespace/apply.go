@@ -9,7 +9,6 @@ import (
 // State is the shared state that Apply changes. Getters return nil or zero for what is absent, and
 // see earlier writes. An implementation that can fail keeps its first error for its own caller.
 type State interface {
-	GetFormatVersion() uint32
 	SetFormatVersion(version uint32)
 	FileReader
 	// PutFileLocation deletes if location is the zero Key.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"sitefs/internal/merge"
 	"sitefs/internal/record"
 )
 
@@ -66,8 +67,7 @@ func (a applier) isValidDestination(operation *record.DirectoryOperation) bool {
 }
 
 func (a applier) makeDirectory(operation *record.DirectoryOperation) {
-	if id := a.GetSubdirectoryID(NewKey(operation.ParentId, operation.Name)); id != 0 && !operation.NeverMerge &&
-		bytes.Equal(a.GetDirectory(id).GetMetadata().GetSecurityDescriptor(), operation.Metadata.GetSecurityDescriptor()) {
+	if id := a.GetSubdirectoryID(NewKey(operation.ParentId, operation.Name)); id != 0 && !operation.NeverMerge && a.canMergeDirectories(operation.Metadata, a.GetDirectory(id)) {
 		// A late duplicate must stay void. A make that applied needs no record, because its ID exists.
 		if operation.OperationId != 0 {
 			a.AddOperationID(operation.OperationId)
@@ -78,6 +78,25 @@ func (a applier) makeDirectory(operation *record.DirectoryOperation) {
 		Id: operation.DirectoryId, ParentId: operation.ParentId, Name: operation.Name,
 		Metadata: operation.Metadata, Streams: operation.Streams, Site: a.site,
 	})
+}
+
+func (a applier) canMergeDirectories(made *record.Metadata, existing *record.Directory) bool {
+	getDescriptor := func(directory *record.Directory) []byte { return directory.GetMetadata().GetSecurityDescriptor() }
+	if a.GetFormatVersion() < FormatVersion3 {
+		return bytes.Equal(getDescriptor(existing), made.GetSecurityDescriptor())
+	}
+	// A gateway makes the directory of a share without a descriptor, and would have used any that existed.
+	if len(made.GetSecurityDescriptor()) == 0 {
+		return true
+	}
+	if len(getDescriptor(existing)) > 0 {
+		return merge.HaveSameDACL(made, existing.Metadata)
+	}
+	ancestor := existing
+	for len(getDescriptor(ancestor)) == 0 && ancestor.GetParentId() != 0 {
+		ancestor = a.GetDirectory(ancestor.ParentId)
+	}
+	return merge.HasInheritedDACL(made, getDescriptor(ancestor))
 }
 
 func (a applier) moveDirectory(directory *record.Directory, operation *record.DirectoryOperation) {

@@ -14,6 +14,17 @@ import (
 // getDocumentLocationID returns the ID under which GetFileLocation finds a renamed document, whatever its file ID.
 func getDocumentLocationID(metadata *record.Metadata) uint64 { return ^merge.GetDocumentID(metadata) }
 
+// FindRenamedDocument returns the name that the document of metadata, which may be nil, was last renamed to, or the zero Key.
+func FindRenamedDocument(state FileReader, metadata *record.Metadata) Key {
+	if metadata == nil {
+		return Key{}
+	}
+	if location := state.GetFileLocation(getDocumentLocationID(metadata)); merge.IsSameDocument(getStoredMetadata(state, location), metadata) {
+		return location
+	}
+	return Key{}
+}
+
 // WithMetadata returns version with other metadata in its last live version.
 func WithMetadata(version *record.Version, metadata *record.Metadata) *record.Version {
 	version = CopyVersion(version)

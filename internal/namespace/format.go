@@ -12,8 +12,9 @@ import (
 const (
 	FormatVersion1 = 1
 	FormatVersion2 = 2
+	FormatVersion3 = 3
 	// FormatVersion is the highest version that this release implements.
-	FormatVersion = FormatVersion2
+	FormatVersion = FormatVersion3
 )
 
 // FirstFormat2Field is the lowest field number, in any message, that version 1 does not know.

@@ -11,6 +11,7 @@ import (
 
 // FileReader is the part of the shared state that Resolve reads.
 type FileReader interface {
+	GetFormatVersion() uint32
 	GetEntry(key Key) *record.Entry
 	// GetFileLocation returns the name that a rename has moved a file ID to, or the zero Key.
 	GetFileLocation(id uint64) Key
@@ -57,7 +58,11 @@ func Resolve(state FileReader, key Key, version *record.Version) Resolution {
 		}
 	}
 	if isHeldByDocument := claim.IsHeld && source == result.Holder; !isHeldByDocument { // A temporary file can hold the ID.
-		result.Metadata = applyRevocations(state, names, merge.ApplyRevocations(result.Metadata, getStoredMetadata(state, location)))
+		result.Metadata = applyRevocations(state, names, getRevocationRule(state).Apply(result.Metadata, getStoredMetadata(state, location)))
+	}
+	if state.GetFormatVersion() >= FormatVersion3 {
+		result.Metadata = restrictRevivedDocument(state, names, result.Metadata)
+		result.Metadata = restrictConflictCopy(state, key, version, result.Metadata)
 	}
 	if !merge.KeepsFileID(claim) {
 		result.Metadata = ReplaceFileID(state, key, version.SaveId, result.Metadata)

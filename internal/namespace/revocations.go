@@ -1,12 +1,18 @@
 package namespace
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"sitefs/internal/merge"
 	"sitefs/internal/record"
 )
 
 // A site that was cut off can bring a file back after another file has taken its name, or after its tombstone
 // was collected. So the revocations of a file outlive it, under its file ID and under its document and name.
+
+func getRevocationRule(state FileReader) merge.RevocationRule {
+	return merge.RevocationRule{IncludesOwner: state.GetFormatVersion() >= FormatVersion3}
+}
 
 func getDocumentNameID(metadata *record.Metadata, key Key) uint64 {
 	return ^DeriveFileID(merge.GetDocumentID(metadata), key)
@@ -20,10 +26,14 @@ func (a applier) keepRevocations(key Key, metadata, successor *record.Metadata) 
 	}
 	// A stale change at other names finds a revocation only by its file ID.
 	losesFileID := successor.GetFileId() != metadata.GetFileId() && merge.HasOwnRevocation(metadata)
-	if !losesFileID && !merge.LacksRevocation(successor, metadata) {
+	if !losesFileID && !getRevocationRule(a).IsLacking(successor, metadata) {
 		return
 	}
-	for _, id := range [...]uint64{metadata.FileId, getDocumentNameID(metadata, key)} {
+	ids := []uint64{metadata.FileId, getDocumentNameID(metadata, key)}
+	if id := getDocumentLocationID(metadata); a.GetFormatVersion() >= FormatVersion3 && a.GetFileLocation(id) == key {
+		ids = append(ids, id)
+	}
+	for _, id := range ids {
 		merged, _ := merge.Metadata(metadata, a.GetRevocations(id), true)
 		a.PutRevocations(id, merge.CopyForIndex(merged))
 	}
@@ -32,7 +42,7 @@ func (a applier) keepRevocations(key Key, metadata, successor *record.Metadata) 
 // applyRevocations returns metadata, whose document has its file ID at none of names, without what has been revoked at
 // any of them.
 func applyRevocations(state FileReader, names []Key, metadata *record.Metadata) *record.Metadata {
-	metadata = merge.ApplyRevocations(metadata, state.GetRevocations(metadata.GetFileId()))
+	metadata = getRevocationRule(state).Apply(metadata, state.GetRevocations(metadata.GetFileId()))
 	for _, name := range names {
 		version := GetLastLive(state.GetEntry(name).GetVersion())
 		if isBackup := version.GetRenamedFrom() != ""; isBackup { // Each save replaces it with a separate file.
@@ -42,7 +52,52 @@ func applyRevocations(state FileReader, names []Key, metadata *record.Metadata) 
 		if !merge.IsSameDocument(metadata, stored) {
 			stored = state.GetRevocations(getDocumentNameID(metadata, name))
 		}
-		metadata = merge.ApplyRevocations(metadata, stored)
+		metadata = getRevocationRule(state).Apply(metadata, stored)
 	}
 	return metadata
+}
+
+// restrictRevivedDocument returns metadata without what has been revoked since its document was renamed, unless the
+// document is still stored at one of names, and so has become a separate file there.
+func restrictRevivedDocument(state FileReader, names []Key, metadata *record.Metadata) *record.Metadata {
+	location := FindRenamedDocument(state, metadata)
+	kept := state.GetRevocations(getDocumentLocationID(metadata))
+	if location == (Key{}) && kept == nil {
+		return metadata
+	}
+	for _, name := range names {
+		stored := state.GetEntry(name).GetVersion()
+		if !IsLive(stored) || stored.RenamedFrom != "" || !merge.IsSameDocument(stored.Metadata, metadata) {
+			continue
+		}
+		// The source of a rename is the same file until its tombstone arrives.
+		if isSource := location != (Key{}) && name != location && HaveSameContent(stored, state.GetEntry(location).Version); !isSource {
+			return metadata
+		}
+	}
+	rule := getRevocationRule(state)
+	return rule.Apply(rule.Apply(metadata, kept), getStoredMetadata(state, location))
+}
+
+// restrictConflictCopy returns metadata, that of version at key, without what has been revoked at the original name
+// or at the copy that it supersedes, if version is a new conflict copy.
+func restrictConflictCopy(state FileReader, key Key, version *record.Version, metadata *record.Metadata) *record.Metadata {
+	if version.ConflictOf == "" || metadata == nil {
+		return metadata
+	}
+	superseded := state.GetEntry(key).GetVersion()
+	if GetLastLive(superseded).GetSaveId() == version.SaveId {
+		return metadata
+	}
+	restricted := proto.CloneOf(metadata)
+	original := getStoredMetadata(state, NewKey(key.DirectoryID, version.ConflictOf))
+	for _, limit := range [...]*record.Metadata{original, getStoredMetadata(state, FindRenamedDocument(state, original))} {
+		if getRevocationRule(state).IsLacking(metadata, limit) {
+			restricted.SecurityDescriptor = merge.Restrict(restricted.SecurityDescriptor, limit.SecurityDescriptor)
+		}
+	}
+	if IsLive(superseded) && superseded.ConflictOf != "" && GetAuthor(superseded).GetUser() == GetAuthor(version).GetUser() {
+		restricted.SecurityDescriptor = merge.Restrict(restricted.SecurityDescriptor, superseded.Metadata.GetSecurityDescriptor())
+	}
+	return restricted
 }

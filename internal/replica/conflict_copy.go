@@ -75,6 +75,7 @@ func (t *Transaction) stageConflictCopy(directoryID uint64, version, winner *rec
 		return target.name, getLastID(target.queue), err
 	}
 	copied.Name = target.name
+	target.restrictSuccessor(copied)
 	changeID, err := t.stageFile(&record.FileChange{DirectoryId: directoryID, Version: copied, IsConflictCopy: true}, nil)
 	return target.name, changeID, err
 }
@@ -113,6 +114,13 @@ func (n conflictName) isFree() bool { return !n.IsLive() && n.queue == nil && !n
 
 func (n conflictName) covers(copied *record.Version) bool {
 	return n.Directory == nil && CoversCopy(n.Version, copied)
+}
+
+// restrictSuccessor limits copied to the access that the copy which it supersedes, if any, grants.
+func (n conflictName) restrictSuccessor(copied *record.Version) {
+	if namespace.IsLive(n.Version) && copied.Metadata != nil {
+		restrictAccess(copied.Metadata, n.Version)
+	}
 }
 
 // CoversCopy reports whether existing makes the conflict copy copied redundant. Equal bytes are not enough:
@@ -233,13 +241,23 @@ func (r *Reconciliation) MoveToConflictName(changes []*record.Change) error {
 	if target.IsLive() && !target.covers(copied) {
 		base = target.Version
 	}
+	limit := winner.GetVersion()
+	if first.IsConflictCopy && r.FormatVersion() >= namespace.FormatVersion3 { // It is restricted already.
+		limit = &record.Version{}
+	} else if areRacingCreates(changes, limit) {
+		limit = nil
+	}
 	for index, change := range changes {
 		r.keepMetadataChange(change)
 		file := r.Modify(change).GetFile()
 		// Different files that had the name in turn stay different, or their ACLs would merge.
 		copyID := namespace.DeriveFileID(fileID^merge.GetDocumentID(file.Version.Metadata), target.key)
-		file.Version = newConflictVersion(file.Version, originalName, winner.GetVersion(), copyID)
+		file.Version = newConflictVersion(file.Version, originalName, limit, copyID)
+		if limit == nil {
+			excludeRevocations(file.Version.Metadata, winner.GetVersion())
+		}
 		file.Version.Name = target.name
+		target.restrictSuccessor(file.Version)
 		file.SeenGeneration = entry.GetGeneration()
 		file.ClientId, file.IsSuperseded, file.Attempt, file.OpenedHash = 0, false, nil, nil
 		file.CannotBeHead = false
@@ -249,6 +267,22 @@ func (r *Reconciliation) MoveToConflictName(changes []*record.Change) error {
 		}
 	}
 	return nil
+}
+
+// areRacingCreates reports whether changes put a file at a free name that head, an unrelated file, has taken. The
+// conflict copy of either keeps its own access rights, since its author may have none on the other.
+func areRacingCreates(changes []*record.Change, head *record.Version) bool {
+	first, last := changes[0].GetFile(), changes[len(changes)-1].GetFile().Version
+	wasFree := !first.BaseWasLive && !first.IsConflictCopy && !first.IsSuperseded
+	return wasFree && namespace.IsLive(head) && !merge.IsSameDocument(last.Metadata, head.Metadata)
+}
+
+// excludeRevocations makes the changes of the rights of unrelated count as seen by copied, which may be nil.
+func excludeRevocations(copied *record.Metadata, unrelated *record.Version) {
+	if copied != nil {
+		copied.SecurityStamp = max(copied.SecurityStamp, unrelated.GetMetadata().GetSecurityStamp())
+		copied.UnlistedAccessStamp = max(copied.UnlistedAccessStamp, unrelated.GetMetadata().GetSecurityStamp())
+	}
 }
 
 func haveOneAuthor(changes []*record.Change) bool {

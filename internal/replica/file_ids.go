@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 
+	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 )
@@ -63,4 +64,30 @@ func (v *View) yieldFileID(key namespace.Key, shown *record.Version, renameID ui
 		}
 	}
 	return shown, nil
+}
+
+// FindRenamedFile returns the name and the node of the document of metadata after its stored and pending renames, or a
+// zero Node. movedTo, which may be nil, is the destination of one of them.
+func (v *View) FindRenamedFile(metadata *record.Metadata, movedTo *record.FileName) (namespace.Key, Node, error) {
+	var candidates []namespace.Key
+	if movedTo != nil {
+		candidates = append(candidates, namespace.GetNameKey(movedTo))
+	}
+	for _, rename := range v.replica.pending.renames.get(metadata.GetFileId()) {
+		candidates = append(candidates, GetKey(rename.GetFile()))
+	}
+	reader := &fileReader{index: v.replica.config.Index}
+	if location := namespace.FindRenamedDocument(reader, metadata); location != (namespace.Key{}) {
+		candidates = append(candidates, location)
+	}
+	for index := 0; index < len(candidates) && reader.err == nil; index++ {
+		node, err := v.Lookup(candidates[index])
+		if err != nil || namespace.IsLive(node.Version) && merge.IsSameDocument(node.Version.Metadata, metadata) {
+			return candidates[index], node, err
+		}
+		if next := node.Version.GetMovedTo(); next != nil && len(candidates) < 2*maxPreviousNameCount {
+			candidates = append(candidates, namespace.GetNameKey(next))
+		}
+	}
+	return namespace.Key{}, Node{}, reader.err
 }

@@ -49,6 +49,9 @@ func (r *Replica) LoadSnapshot(ctx context.Context) error {
 		}
 		return true
 	})
+	for _, change := range r.pending.listOperations() {
+		r.notifyRemoval(change.GetDirectoryOperation().DirectoryId)
+	}
 	return r.rebuildOverlay()
 }
 
@@ -76,9 +79,11 @@ func (r *Replica) publishUpdate(update *index.Update) error {
 	}
 	update.Publish()
 	for _, id := range directoryIDs {
-		if err := r.refreshDirectory(id); err != nil {
+		hasVoidMove, err := r.refreshDirectory(id)
+		if err != nil {
 			return err
 		}
+		needsRebuild = needsRebuild || hasVoidMove
 	}
 	if needsRebuild {
 		eventCount := len(r.events)
@@ -95,7 +100,15 @@ func (r *Replica) publishUpdate(update *index.Update) error {
 		return err
 	}
 	r.addUndeliveredMoves(r.events[eventCount:])
+	for _, effect := range update.Directories {
+		if effect.New != nil && !effect.New.IsRemoved {
+			r.notifyRemoval(effect.New.ParentId)
+		}
+	}
 	for _, effect := range update.Entries {
+		if namespace.IsLive(effect.NewVersion) {
+			r.notifyRemoval(effect.Key.DirectoryID)
+		}
 		if r.pending.queues.get(effect.Key) == nil {
 			r.emitFileChange(effect.Key, effect.OldVersion, effect.NewVersion)
 		} else {

@@ -48,16 +48,38 @@ func (r *Replica) getDirectory(id uint64) (*record.Directory, error) {
 	return r.config.Index.GetDirectory(id)
 }
 
-// refreshDirectory recomputes the overlay of one directory from the index and its operations.
-func (r *Replica) refreshDirectory(id uint64) error {
+// refreshDirectory recomputes the overlay of one directory from the index and its operations. A move that then seems
+// void may not have been so in its turn, so the overlay stays as it is, and the caller has to rebuild it.
+func (r *Replica) refreshDirectory(id uint64) (needsRebuild bool, err error) {
+	previous := r.overlay.byID[id]
 	r.overlay.set(id, nil)
+	var lastMoveID uint64
 	for _, change := range r.pending.operations[id] {
 		if err := r.overlayOperation(change); err != nil {
-			return err
+			return false, err
+		}
+		if operation := change.GetDirectoryOperation(); operation.Kind == record.DirectoryOperation_KIND_MOVE {
+			lastMoveID = operation.OperationId
 		}
 	}
+	directory, err := r.getDirectory(id)
+	if lastMoveID != 0 && directory.GetLastMoveId() != lastMoveID {
+		r.overlay.set(id, previous)
+		return true, err
+	}
 	r.overlay.set(id, r.overlay.byID[id])
-	return nil
+	return false, err
+}
+
+// appendOperation applies the newest pending operation to the overlay.
+func (r *Replica) appendOperation(change *record.Change) error {
+	id := change.GetDirectoryOperation().DirectoryId
+	previous := r.overlay.byID[id]
+	err := r.overlayOperation(change)
+	next := r.overlay.byID[id]
+	r.overlay.byID[id] = previous
+	r.overlay.set(id, next)
+	return err
 }
 
 // overlayOperation predicts the effect of a pending operation, which the index may already include.

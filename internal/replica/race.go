@@ -49,7 +49,8 @@ func describeState(version *record.Version) merge.State {
 	state := merge.State{
 		IsDeleted: !namespace.IsLive(version), IsBackedUp: namespace.IsBackupTombstone(version) && live != nil,
 		DocumentID: merge.GetDocumentID(live.GetMetadata()), DataID: namespace.GetDataID(live), UneditedDataIDs: live.GetUneditedDataIds(),
-		IsRepeat: live.GetDataId() != 0, Streams: map[string]*record.Stream{},
+		IsRenamed: version.GetIsRenamed(), KeepsRenameSource: version.GetWasStoredWhenRenamed() && version.RenamedFrom == "",
+		Streams: map[string]*record.Stream{},
 	}
 	for _, stream := range live.GetStreams() {
 		state.Streams[namespace.FoldName(stream.Name)] = stream

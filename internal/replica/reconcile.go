@@ -125,7 +125,14 @@ func (r *Reconciliation) RebaseAfterCopy(queue []*record.Change, entry *record.E
 	}
 	first := r.Rebase(queue, entry, true)
 	first.GetFile().RebaseCount++
-	_, copyID, err := r.stageConflictCopy(first.GetFile().DirectoryId, namespace.GetLastLive(namespace.LocateVersion(entry)), winner.Version)
+	loser, limit := namespace.GetLastLive(namespace.LocateVersion(entry)), winner.Version
+	if areRacingCreates(queue, entry.Version) {
+		limit = nil
+	}
+	_, copyID, err := r.stageConflictCopy(first.GetFile().DirectoryId, loser, limit)
+	if staged := r.changes[len(r.changes)-1]; limit == nil && staged.Id == copyID {
+		excludeRevocations(staged.GetFile().Version.Metadata, winner.Version)
+	}
 	if copyID != 0 {
 		first.PrerequisiteIds = append(first.PrerequisiteIds, copyID)
 	}

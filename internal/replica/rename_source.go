@@ -39,7 +39,7 @@ func (t *Transaction) listAwaitedCopyIDs(change *record.Change, version *record.
 }
 
 // keepRenameSource saves source again if another site has stored its rename to destination, which shows renamed, but
-// not yet its tombstone. A save outranks that tombstone in either order. It returns the ID of the change, or 0.
+// not yet its tombstone. That save outranks the tombstone in either order. It returns the ID of the change, or 0.
 func (t *Transaction) keepRenameSource(source, destination namespace.Key, renamed *record.Version) (uint64, error) {
 	if renamed.Site == t.replica.config.Site {
 		return 0, nil
@@ -55,13 +55,9 @@ func (t *Transaction) keepRenameSource(source, destination namespace.Key, rename
 		return 0, err
 	}
 	kept := original.Version
-	// With its old save time, it leaves the name to a racing save.
-	repeated := &record.Version{
-		Name: kept.Name, User: kept.User, Author: namespace.GetAuthor(kept), SaveTime: kept.SaveTime,
-		Metadata: kept.Metadata, Content: kept.Content, Streams: kept.Streams,
-	}
-	if renamed.RenamedFrom != "" { // The save that made the backup replaces it without a conflict.
-		repeated.DataId, repeated.LineId = namespace.GetDataID(kept), kept.LineId
-	}
-	return t.stageFile(&record.FileChange{DirectoryId: source.DirectoryID, Version: repeated}, nil)
+	// With its old data ID and save time, it leaves the name to a racing save.
+	return t.stageFile(&record.FileChange{DirectoryId: source.DirectoryID, Version: &record.Version{
+		Name: kept.Name, User: kept.User, Author: namespace.GetAuthor(kept), SaveTime: kept.SaveTime, WasStoredWhenRenamed: true,
+		Metadata: kept.Metadata, Content: kept.Content, Streams: kept.Streams, DataId: namespace.GetDataID(kept), LineId: kept.LineId,
+	}}, nil)
 }

@@ -20,6 +20,8 @@ type fileReader struct {
 	err            error
 }
 
+func (f *fileReader) GetFormatVersion() uint32 { return f.index.FormatVersion() }
+
 func (f *fileReader) GetEntry(key namespace.Key) *record.Entry {
 	entry, err := f.index.GetEntry(key)
 	f.err = cmp.Or(f.err, err)

@@ -220,11 +220,18 @@ func (t *Transaction) updateOverlay(removed []pendingChange) error {
 	for index, change := range changes {
 		parentID := change.GetFile().GetDirectoryId()
 		if operation := change.GetDirectoryOperation(); operation != nil {
-			if err := r.refreshDirectory(operation.DirectoryId); err != nil {
+			var hasVoidMove bool
+			var err error
+			if len(removed) == 0 {
+				err = r.appendOperation(change)
+			} else {
+				hasVoidMove, err = r.refreshDirectory(operation.DirectoryId)
+			}
+			if err != nil {
 				return err
 			}
 			parentID = operation.ParentId
-			needsRebuild = needsRebuild || r.overlay.revivedCount > 0
+			needsRebuild = needsRebuild || hasVoidMove || r.overlay.revivedCount > 0
 		}
 		if index >= len(t.changes) {
 			needsRebuild = needsRebuild || r.overlay.revivedCount > 0 && !r.hasPendingChildren(parentID)

@@ -35,13 +35,13 @@ func (u *upload) newCombineStep(queue []*record.Change, head *record.Version, re
 
 // planStreamTransfer handles a race in which one side renamed the file and the other wrote named streams.
 // It returns the step that gives those to the file under its new name, or nil if it has them.
-func (u *upload) planStreamTransfer(r *replica.Reconciliation, base merge.State, written, tombstone *record.Version) (step, error) {
-	if !namespace.IsLive(written) || tombstone.MovedTo == nil {
+func (u *upload) planStreamTransfer(r *replica.Reconciliation, base merge.State, written, winner *record.Version) (step, error) {
+	isReplaced := namespace.GetLastLive(winner) != nil && !merge.IsSameDocument(namespace.GetLastLive(winner).Metadata, written.Metadata)
+	if !namespace.IsLive(written) || winner.MovedTo == nil && !isReplaced {
 		return nil, nil
 	}
-	key := namespace.NewKey(tombstone.MovedTo.DirectoryId, tombstone.MovedTo.Name)
-	renamed, err := r.Lookup(key)
-	if err != nil || !namespace.IsLive(renamed.Version) {
+	key, renamed, err := r.FindRenamedFile(written.Metadata, winner.MovedTo)
+	if err != nil || !namespace.IsLive(renamed.Version) || key == u.task.key {
 		return nil, err
 	}
 	race := replica.NewRace(nil, written, renamed.Version)

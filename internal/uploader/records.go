@@ -17,8 +17,11 @@ const maxRecordsPerStep = 1024
 // planFeedRecord plans a directory operation or a report, which exist only in the feed.
 func (u *upload) planFeedRecord(r *replica.Reconciliation) (step, error) {
 	change := r.GetChange(u.task.changeID)
-	if change == nil || u.scheduler.isClaimed(change) || u.countReady(r, []*record.Change{change}) == 0 {
+	if change == nil || u.scheduler.isClaimed(change) {
 		return nil, nil
+	}
+	if u.countReady(r, []*record.Change{change}) == 0 {
+		return nil, r.RetireVoidRemoval(change)
 	}
 	if parentID := change.GetDirectoryOperation().GetParentId(); parentID != 0 {
 		if isPresent, err := u.awaitDirectory(r, parentID); !isPresent {

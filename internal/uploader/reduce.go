@@ -24,6 +24,8 @@ const (
 
 	maxSavesPerPut       = 32
 	maxInlineBytesPerPut = 3 << 20
+	// maxContentBytesPerPut bounds the manifests of several saves in one entry object to about 1 MiB.
+	maxContentBytesPerPut = 64 << 30
 )
 
 // selectPrefix returns the changes of queue to store in one put now. Only the first readyCount
@@ -127,14 +129,15 @@ func countFitting(queue []*record.Change) int {
 	if last := getLastVersion(queue); isTransient(last.Name) && len(listHistory(queue, last)) == 0 {
 		return len(queue) // Only the head is stored.
 	}
-	saveCount, inlineBytes := 0, int64(0)
+	saveCount, inlineBytes, contentBytes := 0, int64(0), int64(0)
 	for index, change := range queue {
 		if file := change.GetFile(); !file.Version.IsTombstone && !file.IsMetadataOnly {
 			saveCount++
 			if size := file.Version.Content.GetSize(); size <= smallFileBytes {
 				inlineBytes += size
 			}
-			if saveCount > maxSavesPerPut || inlineBytes > maxInlineBytesPerPut {
+			contentBytes += file.Version.Content.GetSize()
+			if saveCount > maxSavesPerPut || inlineBytes > maxInlineBytesPerPut || saveCount > 1 && contentBytes > maxContentBytesPerPut {
 				return index
 			}
 		}

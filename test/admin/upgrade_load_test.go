@@ -54,6 +54,6 @@ func TestPromisesHoldDuringARollingUpgrade(t *testing.T) {
 	result.WriteText(t.Output())
 	require.NoError(t, result.Err())
 	require.NotEmpty(t, query[[]api.Conflict](f, 0, "conflicts"), "no saves collided")
-	f.waitUntil("format version 2", func() bool { return query[api.Status](f, 0, "status").FormatVersion == 2 })
+	f.waitUntil("format version 3", func() bool { return query[api.Status](f, 0, "status").FormatVersion == 3 })
 	f.requireExit(0, 0, "verify", "--read-content")
 }

@@ -100,7 +100,7 @@ func TestFleetUpgradesOneOfficeAtATime(t *testing.T) {
 	require.Regexp(t, "site02.*site03", status.Warnings[0])
 	require.False(t, status.Sites[1].HasDifferentDigest)
 	doctorOutput, _, _ := f.runCommand(0, "doctor")
-	require.Regexp(t, "format version 1, expected 2.*site02.*site03", doctorOutput)
+	require.Regexp(t, "format version 1, expected 3.*site02.*site03", doctorOutput)
 
 	time.Sleep(2 * time.Second) // The retention of the collections below, and the resolution of the store's clock.
 	install(oldBinary)
@@ -117,9 +117,9 @@ func TestFleetUpgradesOneOfficeAtATime(t *testing.T) {
 		return len(warnings) == 1 && strings.Count(warnings[0], "disk") == 1
 	})
 	f.requireExit(0, 1, "retire", "site03", "--force")
-	f.waitUntil("format version 2", func() bool {
+	f.waitUntil("format version 3", func() bool {
 		output, _, _ := f.runCommand(0, "doctor")
-		return strings.Contains(output, "format version 2") && query[api.Status](f, 0, "status").FormatVersion == 2
+		return strings.Contains(output, "format version 3") && query[api.Status](f, 0, "status").FormatVersion == 3
 	})
 
 	install(oldBinary)

@@ -1,0 +1,80 @@
+package scenarios
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/security"
+	"sitefs/internal/vfs"
+)
+
+func TestRemovalBehindALongUploadDelaysNoSave(t *testing.T) {
+	scripts := map[string]struct{ duringUpload, expectedTree string }{
+		"made again":       {"B mkdir p; B mkdir p/d; B.colleague write p/d/b b; A write p/d/a a; A await p/d/b b; B await p/d/a a", "p/d/a=a, p/d/b=b"},
+		"another spelling": {"B mkdir P; B crash; B write P/b b; A await P/b b", "P/b=b"},
+		"remote save":      {"A write p/d/a a; B await p/d/a a", "p/d/a=a"},
+		"remote directory": {"A mkdir p/e; A write p/e/a a; B await p/e/a a", "p/e/a=a"},
+	}
+	for name, script := range scripts {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t, false)
+				var allowsPacks atomic.Bool
+				c.gateways[1].restartWithRefusals(func(key string, isPut bool) error {
+					if isPut && !allowsPacks.Load() && strings.Contains(key, "packs/") {
+						return errLinkDown
+					}
+					return nil
+				})
+				c.runScript("B mkdir p; B mkdir p/d; sync; B write p/d/scan scan*3000000; B delete p/d/scan; B delete p/d; B delete p; " + script.duringUpload)
+				allowsPacks.Store(true)
+				c.runScript("tree => " + script.expectedTree)
+			})
+		})
+	}
+}
+
+func encodeOwnedDescriptor(owner uint32) []byte {
+	dacl := &security.ACL{Entries: []security.ACE{{Mask: security.FileModify, SID: security.NewSID(5, 21, 9)}}}
+	return (&security.Descriptor{Owner: security.NewSID(5, 21, owner), DACL: dacl}).Encode()
+}
+
+func TestMkdirsOfTwoOwnersMerge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, true)
+		for index, g := range c.gateways[:2] {
+			require.NoError(t, g.getClient("user").makeDirectory("d", encodeOwnedDescriptor(uint32(index))))
+		}
+		c.runScript("A write d/a a; B write d/b b; tree => d/a=a, d/b=b")
+	})
+}
+
+func TestMkdirMergesWithTheDirectoryOfAShareIfItOnlyInherits(t *testing.T) {
+	for expectedTree, descriptor := range map[string][]byte{"d/": security.NewDefaultDescriptor(true).Encode(), "d/, d (conflict B)/": encodeOwnedDescriptor(1)} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startCluster(t, true)
+			c.runScript("B partition; A mkdir d; wait 1s")
+			require.NoError(t, c.gateways[1].getClient("user").makeDirectory("d", descriptor))
+			c.runScript("B heal; tree => " + expectedTree)
+		})
+	}
+}
+
+func TestCutOffSaveKeepsAChangeOfTheOwner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, true)
+		user := c.gateways[0].getClient("user")
+		c.runScript("A write f v0")
+		require.NoError(t, user.setMetadata("f", vfs.MetadataChange{SecurityDescriptor: encodeOwnedDescriptor(1)}))
+		c.runScript("sync; B read f; B partition")
+		require.NoError(t, user.setMetadata("f", vfs.MetadataChange{SecurityDescriptor: encodeOwnedDescriptor(2)}))
+		c.runScript("sync; A delete f; wait 10s; A write f other; sync; B write f edit; B heal; sync; A read f => edit")
+		info, err := user.volume.Stat(user.identity, "f")
+		require.NoError(t, err)
+		require.Equal(t, encodeOwnedDescriptor(2), info.SecurityDescriptor)
+	})
+}
