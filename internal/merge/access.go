@@ -148,6 +148,11 @@ func (r RevocationRule) IsLacking(metadata, other *record.Metadata) bool {
 	})
 }
 
+// LacksRevocation is IsLacking for the revocations in the DACL.
+func LacksRevocation(metadata, other *record.Metadata) bool {
+	return RevocationRule{}.IsLacking(metadata, other)
+}
+
 // HasOwnRevocation reports whether metadata lists a revocation that was made under its present file ID.
 func HasOwnRevocation(metadata *record.Metadata) bool {
 	return slices.ContainsFunc(metadata.GetAccessChanges(), func(change *record.AccessChange) bool {
