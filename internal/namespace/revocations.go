@@ -60,23 +60,27 @@ func applyRevocations(state FileReader, names []Key, metadata *record.Metadata) 
 // restrictRevivedDocument returns metadata without what has been revoked since its document was renamed, unless the
 // document is still stored at one of names, and so has become a separate file there.
 func restrictRevivedDocument(state FileReader, names []Key, metadata *record.Metadata) *record.Metadata {
-	location := FindRenamedDocument(state, metadata)
-	kept := state.GetRevocations(getDocumentLocationID(metadata))
-	if location == (Key{}) && kept == nil {
-		return metadata
-	}
 	for _, name := range names {
 		stored := state.GetEntry(name).GetVersion()
 		if !IsLive(stored) || stored.RenamedFrom != "" || !merge.IsSameDocument(stored.Metadata, metadata) {
 			continue
 		}
-		// The source of a rename is the same file until its tombstone arrives.
-		if isSource := location != (Key{}) && name != location && HaveSameContent(stored, state.GetEntry(location).Version); !isSource {
+		if !isRenameSource(state, name, stored) {
 			return metadata
 		}
 	}
 	rule := getRevocationRule(state)
-	return rule.Apply(rule.Apply(metadata, kept), getStoredMetadata(state, location))
+	metadata = rule.Apply(metadata, state.GetRevocations(getDocumentLocationID(metadata)))
+	return rule.Apply(metadata, getStoredMetadata(state, FindRenamedDocument(state, metadata)))
+}
+
+// isRenameSource reports whether stored, the head of name, has been renamed and only awaits its tombstone.
+func isRenameSource(state FileReader, name Key, stored *record.Version) bool {
+	if stored.Metadata.DocumentId == 0 { // A rename would have taken its file ID.
+		return false
+	}
+	location := FindRenamedDocument(state, stored.Metadata)
+	return location != (Key{}) && location != name && HaveSameContent(stored, state.GetEntry(location).Version)
 }
 
 // restrictConflictCopy returns metadata, that of version at key, without what has been revoked at the original name
