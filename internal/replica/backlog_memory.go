@@ -22,7 +22,7 @@ func (m *backlogMemory) add(change *record.Change, sign int64) {
 	version, operation := change.GetFile().GetVersion(), change.GetDirectoryOperation()
 	sizeBytes := 0
 	for _, metadata := range [...]*record.Metadata{version.GetMetadata(), version.GetReplaced().GetMetadata(), operation.GetMetadata()} {
-		sizeBytes += len(metadata.GetSecurityDescriptor()) + len(metadata.GetExtendedAttributes())
+		sizeBytes += estimateMetadataBytes(metadata)
 	}
 	for _, stream := range operation.GetStreams() {
 		sizeBytes += len(stream.Name) + len(stream.Data)
@@ -36,6 +36,18 @@ func (m *backlogMemory) add(change *record.Change, sign int64) {
 	}
 	m.bytesByUser[version.GetUser()+operation.GetUser()] += sign * int64(sizeBytes)
 	m.totalBytes.Add(sign * int64(sizeBytes))
+}
+
+func estimateMetadataBytes(metadata *record.Metadata) int {
+	const accessChangeBytes, rightsChangeBytes = 104, 72
+	sizeBytes := len(metadata.GetSecurityDescriptor()) + len(metadata.GetExtendedAttributes())
+	for _, change := range metadata.GetAccessChanges() {
+		sizeBytes += accessChangeBytes + rightsChangeBytes*len(change.GetRights())
+	}
+	for _, ancestor := range metadata.GetAncestors() {
+		sizeBytes += len(ancestor.GetExtendedAttributes())
+	}
+	return sizeBytes
 }
 
 // GetBacklogMemoryBytes returns the estimated memory of all pending changes. It takes no lock.

@@ -40,19 +40,6 @@ func (t *Transaction) CopyShown(key namespace.Key) (string, error) {
 	return name, err
 }
 
-// restrictStagedCopy limits the copy that CopyShown has staged for key to the access that winner grants.
-func (t *Transaction) restrictStagedCopy(key namespace.Key, winner *record.Version) {
-	for _, change := range t.changes {
-		if change.Id == t.copyIDs[key] {
-			restrictAccess(change.GetFile().Version.Metadata, winner)
-		}
-	}
-}
-
-func restrictAccess(metadata *record.Metadata, winner *record.Version) {
-	metadata.SecurityDescriptor = merge.Restrict(metadata.SecurityDescriptor, namespace.GetLastLive(winner).GetMetadata().GetSecurityDescriptor())
-}
-
 // AddConflictCopy makes a conflict copy of a version that has been replaced already, unless one exists,
 // and returns its name. The caller retains the version's content.
 func (t *Transaction) AddConflictCopy(directoryID uint64, version *record.Version) (string, error) {
@@ -67,7 +54,7 @@ func (t *Transaction) AddConflictCopy(directoryID uint64, version *record.Versio
 // stageConflictCopy returns the name of the conflict copy of version, which loses its name to winner, and the
 // ID of the change that stores it or 0 if it is stored already.
 func (t *Transaction) stageConflictCopy(directoryID uint64, version, winner *record.Version) (string, uint64, error) {
-	copied := newConflictVersion(version, version.Name, winner, platform.NewID(t.replica.config.Runtime))
+	copied := newConflictVersion(version, version.Name, platform.NewID(t.replica.config.Runtime))
 	// A tombstone in a queue could be waiting for the very change that would wait for the copy.
 	canJoin := func(queue []*record.Change) bool { return !slices.ContainsFunc(queue, isTombstone) }
 	target, err := t.findConflictName(directoryID, copied, nil, canJoin)
@@ -75,15 +62,17 @@ func (t *Transaction) stageConflictCopy(directoryID uint64, version, winner *rec
 		return target.name, getLastID(target.queue), err
 	}
 	copied.Name = target.name
-	target.restrictSuccessor(copied)
+	if err := t.restrictAccess(directoryID, copied.Metadata, winner, target.getLiveVersion()); err != nil {
+		return "", 0, err
+	}
 	changeID, err := t.stageFile(&record.FileChange{DirectoryId: directoryID, Version: copied, IsConflictCopy: true}, nil)
 	return target.name, changeID, err
 }
 
 func isTombstone(change *record.Change) bool { return change.GetFile().Version.IsTombstone }
 
-// newConflictVersion returns version as a new file, which grants only what winner grants too. The caller names it.
-func newConflictVersion(version *record.Version, originalName string, winner *record.Version, fileID uint64) *record.Version {
+// newConflictVersion returns version as a new file. The caller names and restricts it.
+func newConflictVersion(version *record.Version, originalName string, fileID uint64) *record.Version {
 	version = namespace.CopyVersion(version)
 	version.ConflictOf = originalName
 	version.RenamedFrom, version.WasStoredWhenRenamed = "", false
@@ -91,7 +80,6 @@ func newConflictVersion(version *record.Version, originalName string, winner *re
 	if version.Metadata != nil {
 		version.Metadata = merge.CopyMetadata(version.Metadata)
 		version.Metadata.FileId, version.Metadata.DocumentId = fileID, 0
-		restrictAccess(version.Metadata, winner)
 	}
 	return version
 }
@@ -116,11 +104,11 @@ func (n conflictName) covers(copied *record.Version) bool {
 	return n.Directory == nil && CoversCopy(n.Version, copied)
 }
 
-// restrictSuccessor limits copied to the access that the copy which it supersedes, if any, grants.
-func (n conflictName) restrictSuccessor(copied *record.Version) {
-	if namespace.IsLive(n.Version) && copied.Metadata != nil {
-		restrictAccess(copied.Metadata, n.Version)
+func (n conflictName) getLiveVersion() *record.Version {
+	if namespace.IsLive(n.Version) {
+		return n.Version
 	}
+	return nil
 }
 
 // CoversCopy reports whether existing makes the conflict copy copied redundant. Equal bytes are not enough:
@@ -220,7 +208,7 @@ func (r *Reconciliation) MoveToConflictName(changes []*record.Change) error {
 		return err
 	}
 	fileID := platform.NewID(r.replica.config.Runtime)
-	copied := newConflictVersion(last, originalName, nil, fileID)
+	copied := newConflictVersion(last, originalName, fileID)
 	if !haveOneAuthor(changes) { // A put of only some changes must not supersede a copy either.
 		copied.LineId = 0
 	}
@@ -252,12 +240,14 @@ func (r *Reconciliation) MoveToConflictName(changes []*record.Change) error {
 		file := r.Modify(change).GetFile()
 		// Different files that had the name in turn stay different, or their ACLs would merge.
 		copyID := namespace.DeriveFileID(fileID^merge.GetDocumentID(file.Version.Metadata), target.key)
-		file.Version = newConflictVersion(file.Version, originalName, limit, copyID)
+		file.Version = newConflictVersion(file.Version, originalName, copyID)
 		if limit == nil {
 			excludeRevocations(file.Version.Metadata, winner.GetVersion())
 		}
 		file.Version.Name = target.name
-		target.restrictSuccessor(file.Version)
+		if err := r.restrictAccess(first.DirectoryId, file.Version.Metadata, limit, target.getLiveVersion()); err != nil {
+			return err
+		}
 		file.SeenGeneration = entry.GetGeneration()
 		file.ClientId, file.IsSuperseded, file.Attempt, file.OpenedHash = 0, false, nil, nil
 		file.CannotBeHead = false
@@ -267,22 +257,6 @@ func (r *Reconciliation) MoveToConflictName(changes []*record.Change) error {
 		}
 	}
 	return nil
-}
-
-// areRacingCreates reports whether changes put a file at a free name that head, an unrelated file, has taken. The
-// conflict copy of either keeps its own access rights, since its author may have none on the other.
-func areRacingCreates(changes []*record.Change, head *record.Version) bool {
-	first, last := changes[0].GetFile(), changes[len(changes)-1].GetFile().Version
-	wasFree := !first.BaseWasLive && !first.IsConflictCopy && !first.IsSuperseded
-	return wasFree && namespace.IsLive(head) && !merge.IsSameDocument(last.Metadata, head.Metadata)
-}
-
-// excludeRevocations makes the changes of the rights of unrelated count as seen by copied, which may be nil.
-func excludeRevocations(copied *record.Metadata, unrelated *record.Version) {
-	if copied != nil {
-		copied.SecurityStamp = max(copied.SecurityStamp, unrelated.GetMetadata().GetSecurityStamp())
-		copied.UnlistedAccessStamp = max(copied.UnlistedAccessStamp, unrelated.GetMetadata().GetSecurityStamp())
-	}
 }
 
 func haveOneAuthor(changes []*record.Change) bool {

@@ -232,7 +232,9 @@ func (t *Transaction) stageFile(file *record.FileChange, previous *record.Metada
 	}
 	if !version.IsTombstone {
 		t.deriveMetadata(version, previous, node.Version, entry)
-		t.restrictStagedCopy(key, version)
+		if err := t.restrictStagedCopy(key, version); err != nil {
+			return 0, err
+		}
 	}
 	prerequisiteIDs = append(prerequisiteIDs, t.copyIDs[key], r.pending.getMakeID(key.DirectoryID), r.pending.lastOperationIDs.get(key))
 	return t.stageChange(&record.Change{Kind: &record.Change_File{File: file}}, prerequisiteIDs...), nil

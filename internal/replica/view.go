@@ -61,7 +61,7 @@ func (r *Replica) locateCachedVersion(entry *record.Entry) *record.Version {
 	version, isCached := r.locatedVersions.Get(entry)
 	if !isCached {
 		version = namespace.LocateVersion(entry)
-		r.locatedVersions.Set(entry, version, typicalEntryBytes+len(version.GetMetadata().GetExtendedAttributes())+len(version.GetMetadata().GetSecurityDescriptor()))
+		r.locatedVersions.Set(entry, version, typicalEntryBytes+estimateMetadataBytes(version.GetMetadata()))
 	}
 	return version
 }

@@ -31,6 +31,7 @@ const (
 
 func (u *upload) moveToConflictName(r *replica.Reconciliation, changes []*record.Change) (step, error) {
 	u.lastVerifiedID = 0
+	u.mayHaveHiddenCopy = changes[0].GetFile().IsConflictCopy
 	return replan, r.MoveToConflictName(changes)
 }
 

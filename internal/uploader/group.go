@@ -56,6 +56,9 @@ func (u *upload) attemptGroup(r *replica.Reconciliation, queue []*record.Change,
 		if index := slices.IndexFunc(members, func(member *groupMember) bool { return !u.canAttempt(r, member, members) }); index >= 0 {
 			u.awaitMember(r, members[index])
 			hidesGap := count == inOrderCount+1 && isTombstone(queue[inOrderCount-1])
+			if next := u.newGroupPrefetchStep(members); hidesGap && next != nil {
+				return next, true, nil
+			}
 			if hidesGap && u.willAdvance(r, members[index], members) && u.holdForGroup(queue[inOrderCount-1]) {
 				return nil, true, nil
 			}
@@ -68,6 +71,26 @@ func (u *upload) attemptGroup(r *replica.Reconciliation, queue []*record.Change,
 		return replan, true, nil
 	}
 	return nil, false, nil
+}
+
+// newGroupPrefetchStep returns the step that transfers a content that keeps members from being attempted, or nil.
+func (u *upload) newGroupPrefetchStep(members []*groupMember) step {
+	for _, member := range members {
+		for _, change := range member.changes {
+			if u.hasGroupPrefetchFailed || u.isContentReady(change) || getVersion(change).Content.Size > maxRehashedBytes {
+				continue
+			}
+			return func(ctx context.Context) error {
+				err := u.prefetchContent(ctx, change, member.entry)
+				u.hasGroupPrefetchFailed = errors.Is(err, cache.ErrDamaged) || err != nil && u.isPermanent(err)
+				if u.hasGroupPrefetchFailed { // The put of change handles that.
+					return nil
+				}
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // spansTooManyNames reports whether one client has changed more names between first and last than a group can have.

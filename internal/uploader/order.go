@@ -57,8 +57,8 @@ func (u *upload) findPredecessor(r *replica.Reconciliation, change *record.Chang
 // isRemovedTransient reports whether change, a member of queue, belongs to a transient name that is absent in
 // entry and has been removed again. Other sites need not see it.
 func isRemovedTransient(change *record.Change, queue []*record.Change, entry *record.Entry) bool {
-	isRemoval := func(other *record.Change) bool { return other.Id >= change.Id && isTombstone(other) }
-	return !namespace.IsLive(entry.GetVersion()) && slices.ContainsFunc(queue, isRemoval) && isTransient(getVersion(change).Name)
+	index, _ := findChangeIndex(queue, change)
+	return !namespace.IsLive(entry.GetVersion()) && isTransient(getVersion(change).Name) && slices.ContainsFunc(queue[index:], isTombstone)
 }
 
 // listPredecessors returns the attempted puts that directly precede changes.
@@ -78,9 +78,9 @@ func (u *upload) listPredecessors(r *replica.Reconciliation, changes []*record.C
 }
 
 // countInOrder returns the length of the longest prefix of queue whose predecessors have been attempted,
-// and the predecessor that blocks the next change.
+// and the predecessor that blocks the next change. It looks no further than one put can reach.
 func (u *upload) countInOrder(r *replica.Reconciliation, queue []*record.Change) (int, *record.Change, error) {
-	for index, change := range queue {
+	for index, change := range queue[:min(countFitting(queue)+1, len(queue))] {
 		if earlier, err := u.findPredecessor(r, change); err != nil || earlier.isBlocking() {
 			return index, earlier.change, err
 		}
@@ -108,14 +108,18 @@ func (u *upload) newPrefetchStep(queue []*record.Change, entry *record.Entry) st
 		return nil
 	}
 	return func(ctx context.Context) error {
-		deltaBase := namespace.GetLastLive(namespace.LocateVersion(entry)).GetContent()
-		version := getVersion(queue[index])
-		_, _, _, err := u.config.Cache.PrepareUntilSent(ctx, version.Content, deltaBase, nil)
-		if err == nil {
-			u.scheduler.markPrepared(queue[index])
-		}
-		return u.checkPrepared(ctx, version, err)
+		return u.checkPrepared(ctx, getVersion(queue[index]), u.prefetchContent(ctx, queue[index], entry))
 	}
+}
+
+// prefetchContent transfers the content of change, whose name has the head entry.
+func (u *upload) prefetchContent(ctx context.Context, change *record.Change, entry *record.Entry) error {
+	deltaBase := namespace.GetLastLive(namespace.LocateVersion(entry)).GetContent()
+	_, _, _, err := u.config.Cache.PrepareUntilSent(ctx, getVersion(change).Content, deltaBase, nil)
+	if err == nil {
+		u.scheduler.markPrepared(change)
+	}
+	return err
 }
 
 // isContentReady reports whether an entry object can hold the content of change without a long transfer first.

@@ -1,6 +1,7 @@
 package uploader
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -21,11 +22,15 @@ type upload struct {
 	isHistoryIncomplete bool
 	// hasCopyFailed is set once the source of a copy was missing, after which the cache supplies it.
 	hasCopyFailed bool
+	// hasGroupPrefetchFailed is set once the content of a group member has had a permanent error.
+	hasGroupPrefetchFailed bool
 	// isEmbedded is set if the task of another name only builds the put. Its changes can be retired meanwhile.
 	isEmbedded bool
 	// isHeadConfirmed is set once the bucket's head has been compared with the index in this conflict.
 	isHeadConfirmed   bool
 	copyNameWaitCount int
+	// mayHaveHiddenCopy is set once a pending conflict copy has left the name, until its head has been checked for duplicates.
+	mayHaveHiddenCopy bool
 	// failedSaveID is the save whose content the current step could not prepare, or 0.
 	failedSaveID uint64
 	// isolatedDenialCount is the count that minIsolatedDenialCount describes.
@@ -47,6 +52,12 @@ func (u *upload) plan(r *replica.Reconciliation) (step, error) {
 	entry, err := r.GetEntry(u.task.key)
 	if err != nil {
 		return nil, err
+	}
+	if u.mayHaveHiddenCopy && namespace.IsLive(entry.GetVersion()) && entry.Version.ConflictOf != "" {
+		return func(context.Context) error {
+			u.mayHaveHiddenCopy = false
+			return nil
+		}, r.RemoveDuplicateCopies(entry.DirectoryId, entry.Version)
 	}
 	var next step
 	if len(queue) > 0 {
@@ -194,7 +205,7 @@ func (u *upload) countReady(r *replica.Reconciliation, changes []*record.Change)
 	count := len(changes)
 	for index, change := range changes {
 		for _, id := range slices.Backward(change.PrerequisiteIds) {
-			if prerequisite := getPendingPrerequisite(r, change, id); prerequisite != nil && !slices.Contains(changes[:index], prerequisite) {
+			if prerequisite := getPendingPrerequisite(r, change, id); prerequisite != nil && !containsChange(changes[:index], prerequisite) {
 				u.scheduler.wakeAfterChange(newJob(changes[len(changes)-1]), prerequisite)
 				if count = min(count, index); change.GetFile() == nil { // A removal waits for every file of its directory.
 					break
@@ -203,6 +214,16 @@ func (u *upload) countReady(r *replica.Reconciliation, changes []*record.Change)
 		}
 	}
 	return count
+}
+
+// findChangeIndex returns the index that change has, or would have, in changes, which are in ID order.
+func findChangeIndex(changes []*record.Change, change *record.Change) (index int, isFound bool) {
+	return slices.BinarySearchFunc(changes, change, func(a, b *record.Change) int { return cmp.Compare(a.Id, b.Id) })
+}
+
+func containsChange(changes []*record.Change, change *record.Change) bool {
+	_, isFound := findChangeIndex(changes, change)
+	return isFound
 }
 
 // countThroughSave returns the length of the prefix of queue that ends with saveID, or 0.

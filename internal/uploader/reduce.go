@@ -48,6 +48,9 @@ func (u *upload) selectPrefix(queue []*record.Change, readyCount int, isBlockedB
 		}
 		count--
 	}
+	if removalCount := countThroughTemporaryRemoval(queue, count, entry); removalCount > 0 {
+		return queue[:removalCount]
+	}
 	for count > 0 && isTombstone(queue[count-1]) && !u.mustStoreAlone(queue[count-1], isBlockedByOrder && !isFull) { // A tombstone goes with its replacement.
 		count--
 	}
@@ -62,6 +65,15 @@ func (u *upload) selectPrefix(queue []*record.Change, readyCount int, isBlockedB
 		return nil
 	}
 	return queue[:count]
+}
+
+// countThroughTemporaryRemoval returns the length of the prefix of the first count changes of queue that removes a stored
+// temporary file whose name is used and removed again, or 0. Once the name is absent, those uses need no puts.
+func countThroughTemporaryRemoval(queue []*record.Change, count int, entry *record.Entry) int {
+	if !namespace.IsLive(entry.GetVersion()) || !namespace.IsTemporary(entry.Version.Name) || !slices.ContainsFunc(queue[count:], isTombstone) {
+		return 0
+	}
+	return count - len(listSinceTombstone(queue[:count]))
 }
 
 // mustStoreAlone reports whether a change between tombstone and its replacement cannot wait for that replacement.
@@ -108,7 +120,7 @@ func (u *upload) holdTemporary(queue []*record.Change) []*record.Change {
 	if slices.ContainsFunc(queue, u.scheduler.hasDependents) {
 		duration = blockingTemporaryHold
 	}
-	if u.hold(queue[0], duration) {
+	if u.hold(listSinceTombstone(queue)[0], duration) {
 		return nil
 	}
 	return queue

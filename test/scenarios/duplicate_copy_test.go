@@ -2,8 +2,12 @@ package scenarios
 
 import (
 	"fmt"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+
+	"sitefs/internal/namespace"
 )
 
 func TestSaveHasOneCopyInALongSeriesOfConflictNames(t *testing.T) {
@@ -19,5 +23,27 @@ func TestSaveHasOneCopyInALongSeriesOfConflictNames(t *testing.T) {
 		c.runScript(`wait 1s; A write f.txt a; A read "f (conflict A 21).txt" => edit`)
 		takeNames(22, 45)
 		c.runScript("wait 30s; B heal; sync; conflicts => 46") // 44 other files, and one copy each of "edit" and "b".
+	})
+}
+
+func TestDuplicateIsRemovedWhenAPendingCopyStopsHidingIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, false)
+		names := []string{"f (conflict C 2)", "f (conflict C)"}
+		var allowedCount atomic.Int64
+		c.gateways[1].restartWithRefusals(func(key string, _ bool) error {
+			for _, name := range names[allowedCount.Load():] {
+				if strings.HasSuffix(key, namespace.NewKey(namespace.RootID, name).ObjectKey()) {
+					return errLinkDown
+				}
+			}
+			return nil
+		})
+		c.runScript("share f v0; C write f first; sync; B delete f; C.colleague read f; C.colleague write f second; wait 10s; B delete f; wait 20s")
+		c.runScript(`A write f a; C await "f (conflict C)" second`)
+		allowedCount.Store(1)
+		c.runScript(`C await "f (conflict C 2)" second; wait 2s`)
+		allowedCount.Store(2)
+		c.runScript("contents => a, first, second")
 	})
 }
