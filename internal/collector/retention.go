@@ -59,10 +59,13 @@ func (c *Collector) selectRetained(ctx context.Context, key namespace.Key, versi
 func (c *Collector) loadObjects(ctx context.Context, versions []objectstore.ObjectInfo) (objects []retention.Object, err error) {
 	for _, version := range versions {
 		summary, err := c.loadSummary(ctx, version)
+		if err == nil && summary.EndsFile == nil {
+			summary, err = c.readSummary(ctx, version)
+		}
 		if err != nil {
 			return nil, err
 		}
-		objects = append(objects, retention.Object{StoreTime: version.LastModified, ParentSaveID: summary.ParentSaveId, Versions: summary.Versions})
+		objects = append(objects, retention.Object{StoreTime: version.LastModified, ParentSaveID: summary.ParentSaveId, Versions: summary.Versions, EndsFile: summary.GetEndsFile()})
 	}
 	return objects, nil
 }
@@ -103,7 +106,7 @@ func (c *Collector) markMoveTargets(ctx context.Context, source, destination nam
 		versions := slices.DeleteFunc(slices.Concat(keys...), func(version objectstore.ObjectInfo) bool { return version.IsDeleteMarker })
 		departures, err := c.loadObjects(ctx, versions)
 		for _, departure := range departures {
-			if namespace.GetNameKey(departure.Head().MovedTo) != destination {
+			if !slices.ContainsFunc(departure.Versions, func(version *record.Version) bool { return namespace.GetNameKey(version.MovedTo) == destination }) {
 				continue
 			}
 			// A rename stores its destination before its tombstone.

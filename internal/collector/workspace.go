@@ -13,6 +13,7 @@ import (
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
+	"sitefs/internal/retention"
 )
 
 // A key of Config.KV is a table byte and an object key. Only summaries outlive a run.
@@ -84,21 +85,26 @@ func formatSummaryKey(objectKey, versionID string) string {
 
 // loadSummary reads the header of one version of an entry object, unless an earlier run has.
 func (c *Collector) loadSummary(ctx context.Context, object objectstore.ObjectInfo) (*record.EntrySummary, error) {
-	key, summary := formatSummaryKey(object.Key, object.VersionID), &record.EntrySummary{}
-	if err := c.getRow(key, summary); len(summary.Versions) > 0 || err != nil {
+	summary := &record.EntrySummary{}
+	if err := c.getRow(formatSummaryKey(object.Key, object.VersionID), summary); len(summary.Versions) > 0 || err != nil {
 		return summary, err
 	}
+	return c.readSummary(ctx, object)
+}
+
+func (c *Collector) readSummary(ctx context.Context, object objectstore.ObjectInfo) (*record.EntrySummary, error) {
 	stored, err := history.ReadEntry(ctx, c.config.Store, object.Key, object.VersionID)
 	if err != nil {
 		return nil, err
 	}
 	c.updateProgress(func(progress *Progress) { progress.ReadCount++ })
 	header := stored.Header
-	summary = &record.EntrySummary{DirectoryId: header.DirectoryId, Name: header.Head.GetName(), IsTombstone: header.Head.GetIsTombstone()}
+	summary := &record.EntrySummary{DirectoryId: header.DirectoryId, Name: header.Head.GetName(), IsTombstone: header.Head.GetIsTombstone()}
 	summary.Generation = header.Generation
 	summary.PackIds = listPackIDs(header)
 	summary.ParentSaveId, summary.Versions = header.ParentSaveId, summarizeVersions(header)
-	return summary, c.setRow(key, summary)
+	summary.EndsFile = new(retention.EndsFile(header))
+	return summary, c.setRow(formatSummaryKey(object.Key, object.VersionID), summary)
 }
 
 // visitKeys calls visit concurrently with the versions of each key under prefix, newest first.
