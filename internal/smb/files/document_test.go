@@ -1,9 +1,9 @@
 package files
 
 import (
+	"fmt"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -164,9 +164,11 @@ func TestPendingDeleteSurvivesChangeWithoutNewData(t *testing.T) {
 	for name, makeChange := range map[string]func(alice, remote *testClient){
 		"tag": func(_, remote *testClient) { remote.save("plan.dwg:tag", "red") },
 		"directory merge": func(alice, remote *testClient) {
-			newTestClient(remote.t, remote.server, "alice").open("new", forDirectory).close()
-			synctest.Wait()
-			alice.open("new", forDirectory).close()
+			clients := []*testClient{alice, newTestClient(remote.t, remote.server, "alice")}
+			for index := range 32 { // Only the site that loses a race merges, so each goes first in turn.
+				clients[(index+1)/2%2].open(fmt.Sprint("new", index/2), forDirectory).close()
+				time.Sleep(time.Duration(index%2) * 5 * time.Second)
+			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
