@@ -112,11 +112,12 @@ func (x *exchange) verifySignature(signer *smbcrypto.Signer) bool {
 func (x *exchange) dispatchInSession() wire.Status {
 	c, command, body := x.connection, x.current.header.Command, x.getBody()
 	logon := x.session.logon.Load()
-	if logon.hasExpired() && !isAllowedAfterExpiry(command, body) {
-		return wire.StatusNetworkSessionExpired
-	}
 	x.request.Context, x.request.Exchange, x.request.Token = c.context, x, logon.token
 	x.request.Command, x.request.Message = command, x.current.message
+	x.request.IsRelated, x.request.FileID = x.chain.hasFileID, x.chain.fileID
+	if logon.hasExpired() && !isAllowedAfterExpiry(command, body) {
+		return x.refuseRequest(wire.StatusNetworkSessionExpired)
+	}
 	switch {
 	case command == wire.CommandTreeConnect:
 		return x.connectTree()
@@ -136,15 +137,25 @@ func (x *exchange) dispatchInSession() wire.Status {
 	}
 	requestSize, replySize := measurePayload(command, body)
 	if max(requestSize, replySize) > uint64(c.getCreditCharge(&x.current.header))*creditSize {
-		return wire.StatusInvalidParameter
+		return x.refuseRequest(wire.StatusInvalidParameter)
 	}
 	if !x.reserveLargeReply(command, int(min(replySize, maxPayloadSize))) {
 		return wire.StatusInsufficientResources
 	}
-	x.request.IsRelated, x.request.FileID = x.chain.hasFileID, x.chain.fileID
 	status := x.dispatchOnTree(tree)
 	x.chain.fileID, x.chain.hasFileID = x.request.FileID, x.request.FileID != wire.FileID{}
 	return status
+}
+
+// refuseRequest returns status, and fails the save that the request is a part of.
+func (x *exchange) refuseRequest(status wire.Status) wire.Status {
+	if !isModifying(x.request.Command) {
+		return status
+	}
+	return x.callFiles(func(request *files.Request) wire.Status {
+		x.session.files.RecordRefusal(request, status)
+		return status
+	})
 }
 
 // isAllowedAfterExpiry lets an expired session release what it holds (MS-SMB2 3.3.5.2.9).

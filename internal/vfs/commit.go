@@ -24,6 +24,9 @@ func (h *fileHandle) Flush(ctx context.Context) error {
 		if working == nil || lostWriteErr != nil {
 			return lostWriteErr
 		}
+		if err := h.volume.holdEmptyDraft(ctx, working); err != nil {
+			return err
+		}
 		if err := h.flushWrites(ctx, working); err != nil {
 			return err
 		}
@@ -101,6 +104,7 @@ func (h *fileHandle) commitWrites(ctx context.Context, working *workingCopy, isS
 	if mode == commitAsVersionUnlessHidden {
 		state := v.getDraftState(working)
 		state.isExcluded = state.isExcluded || len(exclusions) > 0
+		state.isUnfinished = state.isUnfinished && !isSelected("")
 		state.hasLaterWrites = len(writers) < len(working.writers)
 		isPublished = shouldPublish(triggerClose, state)
 	}
@@ -179,12 +183,15 @@ func (n *node) refreshDrafts(ctx context.Context) error {
 
 func (h *fileHandle) saveOnClose(ctx context.Context, working *workingCopy) error {
 	h.node.mu.Lock()
-	hasWritten, err := h.hasWritten, h.lostWriteErr
+	hasWritten, cacheWriter, err := h.hasWritten, h.cacheWriter, h.lostWriteErr
+	if cacheWriter != nil {
+		hasWritten, err, h.cacheWriter = true, cmp.Or(err, cacheWriter.lostWriteErr), nil
+	}
 	h.node.mu.Unlock()
 	if !hasWritten {
 		return nil
 	}
-	if !slices.Contains(working.writers, h) {
+	if !slices.Contains(working.writers, h) && !slices.Contains(working.writers, cacheWriter) {
 		if err := cmp.Or(h.volume.publishIfDue(ctx, working, triggerClose), err); err != nil || working.isSynced {
 			return err
 		}
@@ -204,6 +211,8 @@ func (h *fileHandle) saveOnAbort(ctx context.Context, working *workingCopy) erro
 	// An empty file at an unused name is complete and replaces nothing.
 	h.node.mu.Lock()
 	isNameUnused := working.isNew && working.base.version == nil && working.deleted == nil
+	hasEmptied := h.hasEmptied
+	h.cacheWriter = nil
 	h.node.mu.Unlock()
 	isComplete := isNameUnused && working.getTotalSize() == 0 && working.refusal.err == nil
 	if isComplete || !slices.Contains(working.writers, h) {
@@ -212,8 +221,10 @@ func (h *fileHandle) saveOnAbort(ctx context.Context, working *workingCopy) erro
 	err := h.keepCutOffSave(ctx, working)
 	if isOwn := h.selectOwnStreams(working); len(working.listWriters(isOwn)) == 1 {
 		err = errors.Join(err, h.rollBack(ctx, working, isOwn, nil))
+	} else if hasEmptied {
+		err = errors.Join(err, h.rollBack(ctx, working, isOwn, ErrIncompleteSave))
 	} else {
-		// Other handles are writing the stream too, as in a shared database, and their writes cannot be told apart.
+		// Other handles are updating the stream too, as in a shared database, and may have built on these writes.
 		h.node.mu.Lock()
 		working.removeWriters([]*fileHandle{h})
 		h.node.mu.Unlock()

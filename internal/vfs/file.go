@@ -51,6 +51,11 @@ type fileHandle struct {
 	keepWriteTime bool
 	isInvalidated bool
 	isClosed      bool
+	// hasEmptied is set if the handle's unflushed writes began by emptying the stream.
+	hasEmptied bool
+	// cacheWriter is the other handle through which the client cache last wrote while this one was open for
+	// writing. Linux sends a descriptor's writes through any handle of the file.
+	cacheWriter *fileHandle
 	// lostWriteErr is set when another handle's refused save took this handle's writes with it.
 	lostWriteErr error
 	reads        readProgress
@@ -181,8 +186,9 @@ func (h *fileHandle) SetMetadata(ctx context.Context, change MetadataChange) err
 	return h.runExclusive(ctx, func() error {
 		needsSync := false
 		for _, working := range h.node.listDirtyCopies() {
-			if len(working.writers) == 0 { // The file has been flushed, so its metadata must be durable too.
-				needsSync = true
+			draft, _ := working.getDraft()
+			needsSync = needsSync || draft != nil // The file has been flushed, so its metadata must be durable too.
+			if len(working.writers) == 0 {
 				if err := h.volume.publishIfDue(ctx, working, triggerUpdateBoundary); err != nil {
 					return err
 				}
@@ -260,7 +266,7 @@ func (h *fileHandle) finish(ctx context.Context, save func(context.Context, *wor
 	v, file := h.volume, h.node
 	file.mu.Lock()
 	wasClosed, working, pinned, mayHaveWritten := h.isClosed, h.working, h.pinned, h.canWrite || h.hasWritten
-	hasWritten := h.hasWritten
+	hasWritten := h.hasWritten || h.cacheWriter != nil
 	h.isClosed = true
 	file.handles = slices.DeleteFunc(file.handles, func(other *fileHandle) bool { return other == h })
 	file.mu.Unlock()
@@ -277,6 +283,11 @@ func (h *fileHandle) finish(ctx context.Context, save func(context.Context, *wor
 		// The handle's writes must be settled even if ctx has ended.
 		_ = file.operationLock.Acquire(context.Background())
 		h.releaseExclusions()
+		if start := file.overwriteStart; start != nil && start.handle == h {
+			file.mu.Lock()
+			file.endOverwriteStart()
+			file.mu.Unlock()
+		}
 		if err = translateError(save(ctx, working)); err != nil {
 			err = fmt.Errorf("close %q: %w", h.Path(), err)
 		}

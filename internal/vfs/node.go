@@ -44,8 +44,11 @@ type node struct {
 	handles        []*fileHandle
 	writerSpelling pathSpelling
 	// copies has several elements only if a remote version arrived while a working copy was open.
-	copies     []*workingCopy
-	exclusions []*exclusion
+	copies         []*workingCopy
+	exclusions     []*exclusion
+	overwriteStart *overwriteStart
+	// hasZeroHeader is set while a rollback journal is marked as finished.
+	hasZeroHeader bool
 	// partialReaders are the handles that have read less than half of a version, but more than any other
 	// handle of their client.
 	partialReaders []*fileHandle

@@ -26,6 +26,8 @@ func (v *Volume) getDraftState(working *workingCopy) (state draftState) {
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	state.isExcluded = slices.ContainsFunc(working.listExclusions(allStreams, now), func(e *exclusion) bool { return e.isFlushed })
+	hasOnlyStreams := working.isNew && working.flushed != nil && !working.flushedBy.isDataStream() && working.hasDataWriter()
+	state.isUnfinished = hasOnlyStreams || file.overwriteStart.getRemainingTime(now) > 0
 	state.isNewFile = working.isNew
 	state.hasLaterWrites = len(working.writers) > 0
 	state.age = now.Sub(working.firstFlushTime).Abs()

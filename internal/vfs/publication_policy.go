@@ -39,6 +39,8 @@ type draftState struct {
 	isExcluded bool
 	// isJournal and isDatabase give the file's role in an open SQLite transaction.
 	isJournal, isDatabase bool
+	// isUnfinished means that the data is empty only because its save has not been flushed yet.
+	isUnfinished bool
 	// isNewFile means that the name has no version yet.
 	isNewFile bool
 	// hasLaterWrites means that the working copy has writes that the draft lacks.
@@ -52,7 +54,7 @@ type draftState struct {
 // isHidden reports whether the draft is the middle of an update that this site's clients cannot see.
 func (s draftState) isHidden() bool {
 	isRecentlyWritten := s.idleTime < hiddenTimeout
-	return s.isExcluded || s.isJournal || s.isDatabase && isRecentlyWritten
+	return s.isExcluded || s.isUnfinished || s.isJournal || s.isDatabase && isRecentlyWritten
 }
 
 func shouldPublish(trigger publicationTrigger, s draftState) bool {

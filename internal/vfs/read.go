@@ -31,6 +31,10 @@ type selection struct {
 	// partialReaders are the users who have read part of a later version than predecessor.
 	partialReaders []string
 
+	// mayAwaitOverwrite allows attach to return with overwriteStart set, and nothing attached.
+	mayAwaitOverwrite bool
+	overwriteStart    *overwriteStart
+
 	key namespace.Key
 	// served is set if the name's state must record the chosen version.
 	served *record.Version
@@ -46,7 +50,7 @@ func (h *fileHandle) OpenData(ctx context.Context, options DataOptions) error {
 	}
 	h.preloadRecords()
 	s := &selection{options: options, isNamedStream: h.getStream() != "", mayFetch: !options.Truncate}
-	if err := h.attach(s); err != nil {
+	if err := h.attachAfterOverwriteStart(ctx, s); err != nil {
 		return err
 	}
 	if s.uncached != nil {
@@ -133,6 +137,10 @@ func (h *fileHandle) attachLocked(s *selection, state *record.NameState, shown r
 		h.cacheKey = s.options.CacheKey
 	}
 	needsCopy := s.options.Write || s.options.ShareWorkingCopy
+	if start := h.node.overwriteStart; s.mayAwaitOverwrite && !needsCopy && start.getRemainingTime(h.volume.now()) > 0 {
+		s.overwriteStart = start
+		return nil
+	}
 	if h.working == nil && (h.pinned == nil || needsCopy) {
 		working, chosen, err := h.chooseSource(s, state, shown, needsCopy)
 		switch {
@@ -246,6 +254,26 @@ func (h *fileHandle) invalidateOlderReaders() {
 			other.joinCopy(h.working)
 		}
 	}
+}
+
+func (h *fileHandle) IdentifyData() (identity DataIdentity, err error) {
+	err = h.volume.readNode(h.node, func(view *replica.View) error {
+		shown, err := h.node.lookup(view)
+		h.node.mu.Lock()
+		defer h.node.mu.Unlock()
+		version := shown.Version
+		switch current := h.volume.findCurrentCopy(h.node, "", version, false); {
+		case h.working != nil:
+			version = h.working.getCommitted()
+		case h.pinned != nil:
+			version = h.pinned.version
+		case current != nil:
+			version = current.getCommitted()
+		}
+		identity = DataIdentity{DataID: namespace.GetDataID(version), IsOwn: isWrittenBy(version, h.client)}
+		return err
+	})
+	return identity, err
 }
 
 // checkReadable needs node.mu.

@@ -1,56 +1,143 @@
 package vfs
 
 import (
+	"cmp"
+	"context"
 	"maps"
+	"math"
+	"slices"
 
 	"sitefs/internal/namespace"
 )
 
-// refusal tracks the failed writes of a working copy. While there are any, the copy is incomplete
+// refusal tracks the failed changes of a working copy. While there are any, the copy is incomplete
 // and cannot be flushed or become a version.
 type refusal struct {
 	err error
-	// missing holds, by folded stream name, the ranges that no later write has covered.
-	missing map[string]*rangeSet
-	// isAwaitingWrite is set when a truncation removed a missing range. An application that gives up
-	// often truncates, so only a successful write shows that it has started again.
+	// streams is keyed by folded stream name.
+	streams map[string]*refusedStream
+}
+
+type refusedStream struct {
+	// missing holds the ranges of failed writes that no later write has covered.
+	missing rangeSet
+	// unresized is like missing for the failed change to refusedSize. Repeating that change empties it.
+	unresized   rangeSet
+	refusedSize int64
+	// isAwaitingWrite is set when a truncation has undone a failed append.
 	isAwaitingWrite bool
 }
 
-func (r *refusal) recordFailure(stream string, start, end int64, err error) {
-	if r.missing == nil {
-		r.missing = map[string]*rangeSet{}
+func (r *refusal) addStream(stream string, err error) *refusedStream {
+	if r.streams == nil {
+		r.streams = map[string]*refusedStream{}
 	}
-	stream = namespace.FoldName(stream)
-	if r.missing[stream] == nil {
-		r.missing[stream] = &rangeSet{}
+	if stream = namespace.FoldName(stream); r.streams[stream] == nil {
+		r.streams[stream] = &refusedStream{}
 	}
-	r.missing[stream].add(start, max(end, start+1))
-	r.err = err
+	r.err = cmp.Or(r.err, err)
+	return r.streams[stream]
 }
 
-// recordSuccess records that a range was written or, with isTruncation, cut off.
-func (r *refusal) recordSuccess(stream string, start, end int64, isTruncation bool) {
+func (r *refusal) recordFailure(stream string, start, end int64, err error) {
+	r.addStream(stream, err).missing.add(start, max(end, start+1))
+}
+
+func (r *refusal) recordFailedResize(stream string, oldSize, size int64, err error) {
+	refused := r.addStream(stream, err)
+	if refused.refusedSize = size; size < oldSize {
+		refused.unresized.add(size, oldSize)
+	} else {
+		refused.unresized.add(max(size, 1)-1, max(size, 1))
+	}
+}
+
+func (r *refusal) recordWrite(stream string, start, end int64) {
+	r.updateStream(stream, func(refused *refusedStream) {
+		refused.missing.remove(start, end)
+		refused.unresized.remove(start, end)
+		refused.isAwaitingWrite = false
+	})
+}
+
+// recordResize cuts off the failures beyond size. An application that gives up often truncates and rewrites
+// a header, so only a write at the new end shows that it goes on. After undoesAppend, any write does.
+func (r *refusal) recordResize(stream string, size int64, undoesAppend bool) {
+	r.updateStream(stream, func(refused *refusedStream) {
+		if size == refused.refusedSize {
+			refused.unresized = nil
+		}
+		failedBytes := refused.countFailedBytes()
+		refused.missing.remove(size, math.MaxInt64)
+		refused.unresized.remove(size, math.MaxInt64)
+		switch {
+		case refused.countFailedBytes() == failedBytes:
+		case undoesAppend:
+			refused.isAwaitingWrite = true
+		default:
+			refused.missing.add(size, size+1)
+		}
+	})
+}
+
+func (s *refusedStream) countFailedBytes() int64 {
+	return s.missing.countBytes() + s.unresized.countBytes()
+}
+
+func (r *refusal) updateStream(stream string, update func(*refusedStream)) {
 	if r.err == nil {
 		return
 	}
 	stream = namespace.FoldName(stream)
-	if missing := r.missing[stream]; missing != nil {
-		if missing.remove(start, end); len(*missing) == 0 {
-			delete(r.missing, stream)
-			r.isAwaitingWrite = isTruncation
+	if refused := r.streams[stream]; refused != nil {
+		if update(refused); refused.countFailedBytes() == 0 && !refused.isAwaitingWrite {
+			delete(r.streams, stream)
 		}
 	}
-	r.isAwaitingWrite = r.isAwaitingWrite && isTruncation
-	if len(r.missing) == 0 && !r.isAwaitingWrite {
+	if len(r.streams) == 0 {
 		r.err = nil
 	}
 }
 
 // omitStreams returns r without the failures of the selected streams.
 func (r refusal) omitStreams(isOmitted streamFilter) refusal {
-	if maps.DeleteFunc(r.missing, func(stream string, _ *rangeSet) bool { return isOmitted(stream) }); len(r.missing) == 0 {
+	if maps.DeleteFunc(r.streams, func(stream string, _ *refusedStream) bool { return isOmitted(stream) }); len(r.streams) == 0 {
 		return refusal{}
 	}
 	return r
+}
+
+func (h *fileHandle) RecordRefusedWrite(offset, length int64) {
+	h.recordRefusal(func(w *workingCopy, _ segment) {
+		w.refusal.recordFailure(h.stream, offset, offset+length, ErrIncompleteSave)
+	})
+}
+
+func (h *fileHandle) RecordRefusedResize(size int64) {
+	h.recordRefusal(func(w *workingCopy, s segment) {
+		w.refusal.recordFailedResize(h.stream, s.size, size, ErrIncompleteSave)
+	})
+}
+
+// recordRefusal calls record if the handle's client cache has unflushed writes, which the refusal leaves incomplete.
+func (h *fileHandle) recordRefusal(record func(*workingCopy, segment)) {
+	_ = h.runExclusive(context.Background(), func() error { // A closed handle or a removed stream has no save.
+		h.node.mu.Lock()
+		working := h.working
+		isSaving := working != nil && slices.ContainsFunc(working.writers, h.isSameWriter)
+		h.node.mu.Unlock()
+		if !isSaving {
+			return nil
+		}
+		s, err := working.findSegment(h.stream)
+		if err == nil {
+			record(working, s)
+		}
+		return err
+	})
+}
+
+// isSameWriter reports whether writer is h or sends the writes of its client cache. It needs node.mu.
+func (h *fileHandle) isSameWriter(writer *fileHandle) bool {
+	return writer == h || h.sharesCacheWith(writer)
 }

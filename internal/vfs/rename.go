@@ -180,6 +180,7 @@ func (t *transaction) detachNode(client Client, file *node, lastVersion *record.
 
 func (h *fileHandle) Remove(ctx context.Context) error {
 	if isRollbackJournal(h.openedKey) { // The transaction ends here.
+		h.flushEndingTransaction(ctx)
 		defer h.publishEarlierDrafts(ctx, triggerUpdateBoundary)
 	}
 	return h.runDetaching(ctx, func() error {

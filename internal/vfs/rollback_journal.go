@@ -1,10 +1,13 @@
 package vfs
 
 import (
+	"bytes"
+	"context"
 	"slices"
 	"strings"
 
 	"sitefs/internal/namespace"
+	"sitefs/internal/replica"
 )
 
 // SQLite keeps the old pages of a transaction in "X-journal", and commits by deleting that file. Any
@@ -13,6 +16,8 @@ import (
 // clients that cache or disable byte-range locks send none.
 const rollbackJournalSuffix = "-journal"
 
+const journalHeaderBytes = 28
+
 func isRollbackJournal(key namespace.Key) bool {
 	return strings.HasSuffix(key.Name, rollbackJournalSuffix)
 }
@@ -20,10 +25,77 @@ func isRollbackJournal(key namespace.Key) bool {
 // findTransactionRole reports whether file is the rollback journal or the database of an open
 // transaction. The caller has a view.
 func (v *Volume) findTransactionRole(file *node) (isJournal, isDatabase bool) {
-	if name, hasSuffix := strings.CutSuffix(file.key.Name, rollbackJournalSuffix); hasSuffix {
-		return v.findFile(namespace.Key{DirectoryID: file.key.DirectoryID, Name: name}).isOpenForWriting(), false
+	if isRollbackJournal(file.key) {
+		return v.findCounterpart(file).isOpenForWriting(), false
 	}
-	return false, file.isOpenForWriting() && v.findFile(namespace.Key{DirectoryID: file.key.DirectoryID, Name: file.key.Name + rollbackJournalSuffix}).hasUnpublishedData()
+	return false, file.isOpenForWriting() && v.findCounterpart(file).hasUnpublishedData()
+}
+
+// findCounterpart returns the open database of a journal, or the open journal of another file, or nil. The caller
+// has a view.
+func (v *Volume) findCounterpart(file *node) *node {
+	name, isJournal := strings.CutSuffix(file.key.Name, rollbackJournalSuffix)
+	if !isJournal {
+		name += rollbackJournalSuffix
+	}
+	return v.findFile(namespace.Key{DirectoryID: file.key.DirectoryID, Name: name})
+}
+
+func (h *fileHandle) findCounterpart() (counterpart *node) {
+	_ = h.volume.readNode(h.node, func(*replica.View) error {
+		counterpart = h.volume.findCounterpart(h.node)
+		return nil
+	})
+	return counterpart
+}
+
+// flushEarlierTransactions precedes a write. With synchronous=OFF, SQLite never flushes. So when one connection
+// takes over from another, the earlier transactions become a draft. The other connection's close then saves
+// no part of the new transaction, and this one's abort discards only its own. It needs the operationLock.
+func (h *fileHandle) flushEarlierTransactions(working *workingCopy) {
+	h.node.mu.Lock()
+	isHandover := h.isDataStream() && working.hasDataWriter() && !slices.ContainsFunc(working.writers, h.isSameWriter)
+	h.node.mu.Unlock()
+	if isHandover && !isRollbackJournal(h.openedKey) && h.findCounterpart() != nil {
+		_ = h.flushWrites(context.Background(), working) // The next flush or close gets the same error.
+	}
+}
+
+// flushEndingTransaction precedes the removal, truncation or zeroing of a journal. The database's draft may
+// have a part of the transaction, so it gets the rest. The caller holds no lock.
+func (h *fileHandle) flushEndingTransaction(ctx context.Context) {
+	if !isRollbackJournal(h.openedKey) || h.getStream() != "" {
+		return
+	}
+	database := h.findCounterpart()
+	if database == nil || database.operationLock.Acquire(ctx) != nil {
+		return
+	}
+	defer database.operationLock.Release()
+	for _, working := range database.listDirtyCopies() {
+		writers := working.listWriters(func(stream string) bool { return stream == "" })
+		if draft, _ := working.getDraft(); draft != nil && len(writers) > 0 {
+			_ = writers[len(writers)-1].flushWrites(ctx, working) // The next flush or close gets the same error.
+		}
+	}
+}
+
+// recordJournalHeader precedes a write of data at offset 0. With journal_mode=PERSIST, SQLite commits by
+// zeroing the journal's header. The caller holds no lock.
+func (h *fileHandle) recordJournalHeader(ctx context.Context, data []byte) {
+	if !isRollbackJournal(h.openedKey) || h.getStream() != "" {
+		return
+	}
+	isZero := bytes.HasPrefix(data, make([]byte, journalHeaderBytes))
+	if isZero {
+		h.flushEndingTransaction(ctx)
+	}
+	h.node.mu.Lock()
+	h.node.hasZeroHeader = isZero
+	h.node.mu.Unlock()
+	if isZero {
+		h.publishEarlierDrafts(ctx, triggerUpdateBoundary)
+	}
 }
 
 // isOpenForWriting accepts a nil node.
@@ -44,5 +116,5 @@ func (n *node) hasUnpublishedData() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	dirty := n.getDirtyCopy()
-	return dirty != nil && dirty.dataSize > 0
+	return dirty != nil && dirty.dataSize > 0 && !n.hasZeroHeader
 }

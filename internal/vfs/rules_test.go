@@ -2,7 +2,6 @@ package vfs
 
 import (
 	"errors"
-	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -52,9 +51,9 @@ func TestRangeSetIsBounded(t *testing.T) {
 
 func TestRefusalEndsOnlyWhenTheSaveIsComplete(t *testing.T) {
 	write := func(start, end int64) func(*refusal) {
-		return func(r *refusal) { r.recordSuccess("", start, end, false) }
+		return func(r *refusal) { r.recordWrite("", start, end) }
 	}
-	truncate := func(r *refusal) { r.recordSuccess("", 0, math.MaxInt64, true) }
+	truncate := func(r *refusal) { r.recordResize("", 0, false) }
 	for name, test := range map[string]struct {
 		steps     []func(*refusal)
 		isRefused bool

@@ -16,20 +16,21 @@ import (
 
 // Errors that a file server maps to protocol status codes. Any other error is an I/O failure.
 var (
-	ErrNotFound     = errors.New("name not found")
-	ErrPathNotFound = errors.New("parent directory not found")
-	ErrExists       = errors.New("name exists")
-	ErrNotDirectory = errors.New("not a directory")
-	ErrIsDirectory  = errors.New("is a directory")
-	ErrNotEmpty     = errors.New("directory not empty")
-	ErrInvalidName  = errors.New("invalid name")
-	ErrInvalidMove  = errors.New("directory cannot move into itself")
-	ErrDiskFull     = errors.New("journal full")
-	ErrTooLarge     = errors.New("file too large")
-	ErrUnavailable  = errors.New("content is not cached and the store is unreachable")
-	ErrStaleHandle  = errors.New("handle was invalidated by a newer version")
-	ErrReadOnly     = errors.New("read-only version")
-	ErrClosed       = errors.New("handle is closed")
+	ErrNotFound       = errors.New("name not found")
+	ErrPathNotFound   = errors.New("parent directory not found")
+	ErrExists         = errors.New("name exists")
+	ErrNotDirectory   = errors.New("not a directory")
+	ErrIsDirectory    = errors.New("is a directory")
+	ErrNotEmpty       = errors.New("directory not empty")
+	ErrInvalidName    = errors.New("invalid name")
+	ErrInvalidMove    = errors.New("directory cannot move into itself")
+	ErrDiskFull       = errors.New("journal full")
+	ErrTooLarge       = errors.New("file too large")
+	ErrUnavailable    = errors.New("content is not cached and the store is unreachable")
+	ErrStaleHandle    = errors.New("handle was invalidated by a newer version")
+	ErrIncompleteSave = errors.New("an earlier write of the save was refused or discarded")
+	ErrReadOnly       = errors.New("read-only version")
+	ErrClosed         = errors.New("handle is closed")
 )
 
 // Limits. A longer or deeper path is an ErrInvalidName, and more data is an ErrTooLarge.
@@ -172,11 +173,31 @@ type Handle interface {
 	// ListVersionTimes returns the times that OpenOptions.AsOf offers for this path, newest first.
 	ListVersionTimes(ctx context.Context) ([]time.Time, error)
 
-	// Close makes a version of what the handle wrote, unless another handle hides the file's update.
+	// Close makes a version of what was written through the handle or its client cache, unless another handle
+	// hides the file's update.
 	Close(ctx context.Context) error
 	// Abort closes the handle of a disconnected client. Flushed data becomes a version; unflushed
 	// writes are kept for an administrator and never replace the last version.
 	Abort(ctx context.Context) error
+}
+
+// FileHandle is the Handle of a live file or of one of its named streams.
+type FileHandle interface {
+	Handle
+	// RecordRefusedWrite and RecordRefusedResize announce a change that the file server has refused itself.
+	// The save in progress then fails, unless the client repeats the change.
+	RecordRefusedWrite(offset, length int64)
+	RecordRefusedResize(size int64)
+	// IdentifyData describes the data that the handle started from, or else the data that it would read.
+	IdentifyData() (DataIdentity, error)
+}
+
+// DataIdentity tells the saves of a file's data apart, also across restarts.
+type DataIdentity struct {
+	// DataID is zero for a new file.
+	DataID uint64
+	// IsOwn means that the handle's client wrote the data.
+	IsOwn bool
 }
 
 // Info describes a file or directory.

@@ -137,8 +137,8 @@ func (w *workingCopy) editSegment(ctx context.Context, s segment, size int64, ed
 }
 
 // modify runs change on the handle's stream and marks the handle as a writer. A failure makes the
-// range from start to end missing.
-func (h *fileHandle) modify(start, end int64, change func(*workingCopy, segment, string) error) error {
+// range from start to end missing or, with isResize, the change of the size to end.
+func (h *fileHandle) modify(start, end int64, isResize bool, change func(*workingCopy, segment, string) error) error {
 	// Even a write that is cancelled while it waits leaves a gap.
 	return h.runExclusive(context.Background(), func() error {
 		h.node.mu.Lock()
@@ -151,11 +151,14 @@ func (h *fileHandle) modify(start, end int64, change func(*workingCopy, segment,
 		if err != nil {
 			return err
 		}
+		h.flushEarlierTransactions(working)
 		h.recordWrite(working, s.index < 0, byteRange{start, end})
 		if err = h.volume.WaitForBacklog(context.Background(), h.client, false); err == nil {
 			err = translateError(change(working, s, stream))
 		}
-		if err != nil {
+		if err != nil && isResize {
+			working.refusal.recordFailedResize(stream, s.size, end, err)
+		} else if err != nil {
 			working.refusal.recordFailure(stream, start, end, err)
 		}
 		return err
@@ -168,7 +171,14 @@ func (h *fileHandle) recordWrite(working *workingCopy, isData bool, written byte
 	working.content.SetWriter(cache.Writer{Device: h.client.GUID, User: h.client.User})
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
+	h.hasEmptied = h.hasEmptied && slices.Contains(working.writers, h)
 	working.addWriter(h)
+	h.node.endOverwriteStart()
+	for _, other := range h.node.handles {
+		if other.canWrite && h.sharesCacheWith(other) {
+			other.cacheWriter = h
+		}
+	}
 	h.node.writerSpelling = h.spelling
 	working.useTime = writeTime
 	h.guardWrite(working, written.start, written.end, writeTime)
@@ -192,16 +202,19 @@ func (h *fileHandle) writeRange(ctx context.Context, offset, length int64, write
 	if length == 0 {
 		return nil
 	}
-	return h.modify(offset, offset+length, func(w *workingCopy, s segment, stream string) error {
+	return h.modify(offset, offset+length, false, func(w *workingCopy, s segment, stream string) error {
 		err := w.editSegment(ctx, s, max(s.size, offset+length), func() error { return write(w, s.offset+offset) })
 		if err == nil {
-			w.refusal.recordSuccess(stream, offset, offset+length, false)
+			w.refusal.recordWrite(stream, offset, offset+length)
 		}
 		return err
 	})
 }
 
 func (h *fileHandle) WriteAt(ctx context.Context, data []byte, offset int64) error {
+	if offset == 0 && len(data) > 0 {
+		h.recordJournalHeader(ctx, data)
+	}
 	return h.writeRange(ctx, offset, int64(len(data)), func(w *workingCopy, contentOffset int64) error {
 		return w.content.WriteAt(ctx, data, contentOffset)
 	})
@@ -214,14 +227,28 @@ func (h *fileHandle) ZeroRange(ctx context.Context, offset, length int64) error 
 }
 
 func (h *fileHandle) Truncate(ctx context.Context, size int64) error {
-	start := max(0, size-1)
-	return h.modify(start, size, func(w *workingCopy, s segment, stream string) error {
-		err := w.editSegment(ctx, s, size, nil)
-		if err == nil {
-			w.refusal.recordSuccess(stream, size, math.MaxInt64, true)
+	if size == 0 {
+		h.flushEndingTransaction(ctx)
+		if err := h.withdrawEmptyDraft(ctx); err != nil {
+			return err
 		}
-		return err
+	}
+	return h.modify(max(0, size-1), size, true, func(w *workingCopy, s segment, stream string) error {
+		if err := w.editSegment(ctx, s, size, nil); err != nil {
+			return err
+		}
+		h.node.mu.Lock()
+		defer h.node.mu.Unlock()
+		undoesAppend := stream == "" && size == namespace.DataSize(w.getCommitted()) && !w.isBeingOverwritten()
+		w.refusal.recordResize(stream, size, undoesAppend)
+		h.hasEmptied = h.hasEmptied || size == 0
+		return nil
 	})
+}
+
+// isBeingOverwritten reports whether the unflushed writes have emptied the data. It needs node.mu.
+func (w *workingCopy) isBeingOverwritten() bool {
+	return slices.ContainsFunc(w.writers, func(writer *fileHandle) bool { return writer.hasEmptied && writer.isDataStream() })
 }
 
 // resetStream begins a new save of the handle's stream. For the unnamed stream it drops the named ones.
@@ -229,12 +256,15 @@ func (h *fileHandle) resetStream(ctx context.Context) error {
 	if h.getStream() != "" {
 		return h.Truncate(ctx, 0)
 	}
-	return h.modify(0, 1, func(w *workingCopy, _ segment, _ string) error {
+	return h.modify(0, 1, false, func(w *workingCopy, _ segment, _ string) error {
 		if err := w.content.Truncate(ctx, 0); err != nil {
 			return err
 		}
 		w.setLayout(0, nil)
 		w.refusal = refusal{}
+		h.node.mu.Lock()
+		defer h.node.mu.Unlock()
+		h.hasEmptied, h.node.overwriteStart = true, &overwriteStart{handle: h}
 		return nil
 	})
 }

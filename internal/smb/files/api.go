@@ -130,7 +130,7 @@ type EndReason int
 
 // Reasons for Session.End.
 const (
-	// EndLogoff closes the session's handles. Durable handles wait for a reconnect.
+	// EndLogoff aborts the session's handles. Durable handles wait for a reconnect.
 	EndLogoff EndReason = iota + 1
 	// EndConnectionLost aborts the session's handles. Durable handles wait for a reconnect. It also
 	// applies to a session that PreviousSessionId replaces or that an administrator ends.

@@ -3,6 +3,7 @@ package files
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"sitefs/internal/smb/files/fscc"
 	"sitefs/internal/smb/wire"
@@ -93,6 +94,8 @@ type closeWork struct {
 	streamName string
 	deleter    vfs.Client
 	mayBlock   bool
+	// savedSequence is not zero if the CLOSE saves what the client cache has written through other opens until then.
+	savedSequence uint64
 }
 
 // beginClose decides whether closing o deletes its file or stream.
@@ -120,8 +123,18 @@ func (s *Server) beginClose(o *open) closeWork {
 	if work.removed != nil {
 		n.isBusy, work.deleter = true, work.removed.deleter
 	}
-	work.mayBlock = work.removed != nil || o.isModified || o.wasCreated && !o.isDirectory
+	if slices.ContainsFunc(n.opens, o.hasWrittenThrough) {
+		work.savedSequence = n.writeSequence.Load()
+		o.hasUnreportedWrite.Store(true)
+	}
+	work.mayBlock = work.removed != nil || work.savedSequence != 0 || o.isModified || o.wasCreated && !o.isDirectory
 	return work
+}
+
+// hasWrittenThrough reports whether the client cache of o has written through other since o was opened for
+// writing. The caller holds node.mu.
+func (o *open) hasWrittenThrough(other *open) bool {
+	return o.access&writeDataAccess != 0 && other != o && o.sharesCacheWith(other) && other.lastWriteSequence > o.openedSequence
 }
 
 // finishClose closes the vfs handle and only then releases the share mode, locks and lease, so that the
@@ -136,6 +149,9 @@ func (s *Server) finishClose(o *open, work closeWork, isAbort bool) error {
 		err = errors.Join(err, o.handle.Abort(context.Background()))
 	} else {
 		err = errors.Join(err, s.closeHandle(o, work))
+	}
+	if err == nil && !isAbort && work.savedSequence != 0 {
+		s.clearFlushedWrites(o, work.savedSequence)
 	}
 	n.mu.Lock()
 	o.stream.locks.UnlockAll(o.id.Persistent)

@@ -36,6 +36,13 @@ func encodeCopyResult(chunkCount, chunkLength, totalLength uint32) []byte {
 	return wire.AppendUint32(wire.AppendUint32(wire.AppendUint32(nil, chunkCount), chunkLength), totalLength)
 }
 
+const copyHeaderSize = 32
+
+// hasCopyRanges reports whether input has as many ranges as its header says.
+func hasCopyRanges(input []byte) bool {
+	return len(input) >= copyHeaderSize && uint64(len(input)-copyHeaderSize) >= 24*uint64(wire.Uint32(input, 24))
+}
+
 // parseCopyRanges reports false if the request exceeds the limits.
 func parseCopyRanges(input []byte, count int) ([]copyRange, bool) {
 	if count > maxCopyChunkCount {
@@ -56,11 +63,11 @@ func parseCopyRanges(input []byte, count int) ([]copyRange, bool) {
 }
 
 func (s *Server) copyChunks(c *control) ([]byte, wire.Status) {
-	const headerSize, resultSize = 32, 12
-	if c.maxOutputLength < resultSize || len(c.input) < headerSize || uint64(len(c.input)-headerSize) < 24*uint64(wire.Uint32(c.input, 24)) {
+	const resultSize = 12
+	if c.maxOutputLength < resultSize || !hasCopyRanges(c.input) {
 		return nil, wire.StatusInvalidParameter
 	}
-	ranges, ok := parseCopyRanges(c.input[headerSize:], int(wire.Uint32(c.input, 24)))
+	ranges, ok := parseCopyRanges(c.input[copyHeaderSize:], int(wire.Uint32(c.input, 24)))
 	if !ok {
 		return encodeCopyResult(maxCopyChunkCount, maxCopyChunkLength, maxCopyTotalLength), wire.StatusInvalidParameter
 	}

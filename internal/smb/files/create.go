@@ -382,11 +382,19 @@ func (c *creation) connectOpen(o *open) wire.Status {
 		}
 		// In an outage the handle may read an older version than the name shows, and no event follows when
 		// the newer content becomes available.
-		isOlder := c.action == createActionOpened && (info.WriteTime != c.info.WriteTime || info.Size != c.info.Size)
+		o.node.mu.Lock()
+		sharesWrites := !o.isPinned && o.stream.modifiedCount > 0
+		o.node.mu.Unlock()
+		isOlder := c.action == createActionOpened && !sharesWrites && (info.WriteTime != c.info.WriteTime || info.Size != c.info.Size)
 		c.info, mayCache = info, mayCache && !isOlder
 	}
+	tag, _ := computeDataTag(o.handle, c.info.FileID)
 	o.node.mu.Lock()
 	defer o.node.mu.Unlock()
+	if o.access&(readDataAccess|writeDataAccess) != 0 && !o.isNamedStream {
+		o.id.Volatile += uint64(tag)
+	}
+	o.openedSequence = o.node.writeSequence.Load()
 	if !o.tree.session.addOpen(o) {
 		return wire.StatusNetworkNameDeleted
 	}
@@ -405,7 +413,7 @@ func (c *creation) connectOpen(o *open) wire.Status {
 	}
 	o.node.broadcast()
 	c.appendResponse(o, &c.info)
-	if c.sharesCacheWithOtherUser(o) {
+	if c.sharesCacheWithOtherUser(o) || o.lease != nil && o.isSuperseded {
 		s.breakLease(o.lease, cachingNone)
 	}
 	return wire.StatusSuccess

@@ -58,17 +58,24 @@ func (o *open) getClientPath() string {
 	return o.requestedPath
 }
 
-// clearFlushedWrites follows a flush or a rename through o, which has made the writes up to flushedSequence
+// setClientPath follows a rename by the client of o, through any open. The caller holds node.mu.
+func (s *Server) setClientPath(o *open, path string) {
+	if o.requestedPath = path; o.lease != nil {
+		o.lease.path.Store(&path)
+	}
+	if o.writeRecord != nil {
+		s.releaseWriteRecord(o, false)
+		s.addWriteRecord(o)
+	}
+}
+
+// clearFlushedWrites follows a flush, close or rename through o, which has made the writes up to flushedSequence
 // durable. A client may write its cache back through one open of a lease and flush through another.
 func (s *Server) clearFlushedWrites(o *open, flushedSequence uint64) {
 	o.node.mu.Lock()
 	defer o.node.mu.Unlock()
-	opens := []*open{o}
-	if o.lease != nil {
-		opens = o.lease.opens
-	}
-	for _, other := range opens {
-		if other.lastWriteSequence <= flushedSequence && (other == o || other.state == openConnected) {
+	for _, other := range o.node.opens {
+		if other.lastWriteSequence <= flushedSequence && (other == o || other.state == openConnected && o.sharesCacheWith(other)) {
 			s.releaseWriteRecord(other, false)
 		}
 	}
@@ -86,17 +93,19 @@ func (s *Server) releaseWriteRecord(o *open, isDiscarded bool) {
 	o.writeRecord = nil
 }
 
-// getFailedReconnectStatus answers a durable reconnect to an openID that is not durable or no longer exists.
+// getFailedReconnectStatus answers a durable reconnect to an id that is not durable or no longer exists.
 // Linux sends one before every attempt to reopen, and opens by name only after OBJECT_NAME_NOT_FOUND.
-func (c *creation) getFailedReconnectStatus(openID uint64) wire.Status {
-	c.name, _ = names.Parse(c.encodedName) // An invalid name matches no record.
-	c.path = names.Join(c.request.Tree.share.Path, c.name.Path)
+func (c *creation) getFailedReconnectStatus(id wire.FileID) wire.Status {
+	openID := id.Persistent
 	table, writer := &c.server.unflushedWrites, computeWriterKey(c.client, c.getLeasePath())
 	if security.MapGenericRights(c.desiredAccess)&writeDataAccess != 0 {
 		table.assumeDiscarded(c.client, &writeRecord{openID: openID, leaseKey: c.lease.key, writer: writer})
 	}
 	if table.refuseReconnect(openID, writer, c.lease.key) {
 		return wire.StatusUnexpectedNetworkError
+	}
+	if c.hasOtherData(id) {
+		return wire.StatusFileInvalid
 	}
 	return wire.StatusObjectNameNotFound
 }

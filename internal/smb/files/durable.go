@@ -102,10 +102,20 @@ func (c *creation) reconnectDurable() wire.Status {
 	if context == nil {
 		context = c.reconnectV2
 	}
+	c.name, _ = names.Parse(c.encodedName) // An invalid name matches no record and no file.
+	c.path = names.Join(c.request.Tree.share.Path, c.name.Path)
 	o := c.server.durables.get(wire.Uint64(context, 0))
 	if o == nil {
-		return c.getFailedReconnectStatus(wire.Uint64(context, 0))
+		return c.getFailedReconnectStatus(wire.ParseFileID(context, 0))
 	}
+	status := c.reconnectOpen(o)
+	if status == wire.StatusObjectNameNotFound && c.hasOtherData(wire.ParseFileID(context, 0)) {
+		return wire.StatusFileInvalid
+	}
+	return status
+}
+
+func (c *creation) reconnectOpen(o *open) wire.Status {
 	c.waitForDisconnect(o)
 	path := o.getRelativePath()
 	info, err := o.handle.Info()

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,12 +20,8 @@ const (
 // breakForOpen starts the breaks that the new open o requires, and reports whether it must wait for
 // them. conflicting is the stream whose share modes forbid o, or nil.
 func (s *Server) breakForOpen(o *open, conflicting *stream, isOverwrite, hasWaited bool) bool {
-	target, obstacle := o.stream, cachingWrite
-	if conflicting != nil {
-		target, obstacle = conflicting, cachingHandle
-	}
 	mustWait := false
-	for _, l := range target.leases {
+	for _, l := range cmp.Or(conflicting, o.stream).leases {
 		harmlessAccess := uint32(attributeAccess)
 		if !l.isOplock() {
 			harmlessAccess |= security.ReadControl
@@ -32,7 +29,13 @@ func (s *Server) breakForOpen(o *open, conflicting *stream, isOverwrite, hasWait
 		if l.isHeldBy(o) || o.access&^harmlessAccess == 0 && !isOverwrite {
 			continue
 		}
-		if l.isRevoked && conflicting == nil && o.access&writeDataAccess == 0 {
+		obstacle := cachingWrite
+		switch {
+		case conflicting != nil:
+			obstacle = cachingHandle
+		case l.mayDeferSave():
+			obstacle |= cachingHandle
+		case l.isRevoked && o.access&writeDataAccess == 0:
 			continue
 		}
 		state := l.state &^ obstacle

@@ -41,10 +41,9 @@ type open struct {
 	isNamedStream   bool
 	hasBackupIntent bool
 	// mayOverwrite means that the descriptor allows FILE_WRITE_DATA, even if access lacks it.
-	mayOverwrite  bool
-	isHistory     bool
-	openedAt      time.Time
-	requestedPath string
+	mayOverwrite bool
+	isHistory    bool
+	openedAt     time.Time
 
 	// memory includes the locks and the watcher.
 	memory       *quota.Reservation
@@ -63,6 +62,7 @@ type open struct {
 
 	// These fields are guarded by node.mu.
 	state         openState
+	requestedPath string
 	index         int // In node.opens.
 	lease         *lease
 	durable       *durableState
@@ -81,6 +81,8 @@ type open struct {
 	writeRecord       *writeRecord
 	marker            *clientMarker
 	lastWriteSequence uint64
+	// openedSequence is node.writeSequence at the end of CREATE.
+	openedSequence uint64
 
 	// cursorMu guards the enumeration state.
 	cursorMu               sync.Mutex

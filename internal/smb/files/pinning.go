@@ -22,6 +22,10 @@ func (o *open) hasWriterInCache() bool {
 	return false
 }
 
+func (o *open) sharesCacheWith(other *open) bool {
+	return o.leaseKey.isSet && other.leaseKey == o.leaseKey && other.stream == o.stream
+}
+
 // getCacheKey returns the vfs cache key of o. Two clients may choose the same lease key.
 func (o *open) getCacheKey() [16]byte {
 	key := o.leaseKey.key

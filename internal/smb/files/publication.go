@@ -1,6 +1,9 @@
 package files
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A version is made when a written handle closes. A client with handle caching holds that CLOSE back, so
 // the server takes handle caching away on its own initiative. Write caching is harmless without it,
@@ -33,6 +36,11 @@ func (s *Server) schedulePublication(l *lease) {
 	} else {
 		l.publicationTimer.Reset(timeout)
 	}
+}
+
+// mayDeferSave reports whether the client may be holding back the CLOSE of a save that its application has completed.
+func (l *lease) mayDeferSave() bool {
+	return l.state&cachingHandle != 0 && slices.ContainsFunc(l.opens, func(o *open) bool { return o.hasWritten && o.writeRecord != nil })
 }
 
 // summarizeWrites reports whether an open of l has written, and whether one has created its file or can

@@ -148,7 +148,9 @@ func (s *Server) Execute(request *Request) wire.Status {
 			return s.convertError(err)
 		}
 	}
-	return command.execute(s, request, o)
+	status := command.execute(s, request, o)
+	o.recordRefusal(request, status)
+	return status
 }
 
 // changesMetadata excludes changes of data, which the file system must refuse itself, so that it does
@@ -226,6 +228,7 @@ var errorStatuses = []struct {
 	{vfs.ErrTooLarge, wire.StatusDiskFull},
 	{vfs.ErrUnavailable, wire.StatusUnexpectedNetworkError},
 	{errWritesDiscarded, wire.StatusUnexpectedNetworkError},
+	{vfs.ErrIncompleteSave, wire.StatusUnexpectedNetworkError},
 	{vfs.ErrStaleHandle, wire.StatusFileInvalid},
 	{vfs.ErrClosed, wire.StatusFileClosed},
 	{vfs.ErrReadOnly, wire.StatusMediaWriteProtected},

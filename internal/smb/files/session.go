@@ -68,9 +68,10 @@ func (s *Server) findLeaseConnection(session *Session) Connection {
 	return session.identity.Connection
 }
 
-// End releases the session's trees and opens and completes its waiting requests. It is idempotent,
-// may run concurrently with Execute, and may block for disk syncs.
-func (s *Session) End(reason EndReason) {
+// End aborts the session's opens, except durable ones, and completes its waiting requests. Only CLOSE completes
+// a save, so the reason does not matter. End is idempotent, may run concurrently with Execute, and may block
+// for disk syncs.
+func (s *Session) End(EndReason) {
 	s.server.unregisterSession(s)
 	s.mu.Lock()
 	s.isEnded = true
@@ -83,7 +84,7 @@ func (s *Session) End(reason EndReason) {
 	// Durable opens go first, so that a reconnect does not wait for the disk syncs of the others.
 	opens = slices.DeleteFunc(opens, s.server.disconnectOpen)
 	for _, o := range opens {
-		s.server.closeOpen(o, reason == EndConnectionLost)
+		s.server.closeOpen(o, true)
 	}
 }
 
@@ -140,7 +141,7 @@ func (t *Tree) contains(path string) bool {
 	return isInside
 }
 
-// Disconnect closes the tree's opens and completes its waiting requests, like Session.End.
+// Disconnect aborts the tree's opens and completes its waiting requests, like Session.End.
 func (t *Tree) Disconnect() {
 	s := t.session
 	s.mu.Lock()
@@ -151,7 +152,7 @@ func (t *Tree) Disconnect() {
 	opens := s.takeOpens(t)
 	s.mu.Unlock()
 	for _, o := range opens {
-		s.server.closeOpen(o, false)
+		s.server.closeOpen(o, true)
 	}
 }
 

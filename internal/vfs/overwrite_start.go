@@ -1,0 +1,95 @@
+package vfs
+
+import (
+	"context"
+	"time"
+
+	"sitefs/internal/platform"
+)
+
+// For open(O_TRUNC), Linux overwrites the file, flushes it and sets its size to 0. That flush saves nothing, but
+// a program that empties a file on purpose sends the same first two requests. So the flush makes a durable draft,
+// which the third request withdraws. For at most idleInterval, the draft is neither published nor read.
+
+// overwriteStart is an overwrite that no write has followed yet. It changes under both locks of its node.
+type overwriteStart struct {
+	handle *fileHandle
+	// deadline and ended are set by the first flush.
+	deadline time.Time
+	ended    platform.Event
+}
+
+// getRemainingTime is positive while the draft of the overwrite is held back. start may be nil.
+func (start *overwriteStart) getRemainingTime(now time.Time) time.Duration {
+	if start == nil || start.ended == nil || start.deadline.Sub(now) > idleInterval { // The clock has been set back.
+		return 0
+	}
+	return start.deadline.Sub(now)
+}
+
+// endOverwriteStart makes a flush of the emptied file an ordinary one. It needs both locks.
+func (n *node) endOverwriteStart() {
+	if start := n.overwriteStart; start != nil && start.ended != nil {
+		start.ended.Set()
+	}
+	n.overwriteStart = nil
+}
+
+// holdEmptyDraft precedes a flush of working. It needs the operationLock.
+func (v *Volume) holdEmptyDraft(ctx context.Context, working *workingCopy) error {
+	file, start := working.node, working.node.overwriteStart
+	if start == nil {
+		return nil
+	}
+	// Withdrawing the next draft must not take an earlier flush with it.
+	if err := v.publishIfDue(ctx, working, triggerLaterChange); err != nil {
+		return err
+	}
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	if start.ended == nil && working.flushed == nil && start.handle.working == working {
+		start.deadline, start.ended = v.now().Add(idleInterval), v.config.Runtime.NewEvent()
+	} else {
+		file.endOverwriteStart()
+	}
+	return nil
+}
+
+// withdrawEmptyDraft precedes a truncation to size 0.
+func (h *fileHandle) withdrawEmptyDraft(ctx context.Context) error {
+	return h.runExclusive(context.Background(), func() error {
+		file, start := h.node, h.node.overwriteStart
+		if start == nil || start.ended == nil || start.handle.client != h.client || !h.isDataStream() {
+			return nil
+		}
+		err := h.volume.updateNode(file, func(t *transaction) error {
+			t.AllowOverflow()
+			working := start.handle.working
+			t.onCommit(func() {
+				file.mu.Lock()
+				defer file.mu.Unlock()
+				working.addWriter(start.handle)
+				file.endOverwriteStart()
+			})
+			t.removeDraft(working)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		return h.volume.sync(ctx)
+	})
+}
+
+// attachAfterOverwriteStart is attach for a reader that must not get a draft which is about to be withdrawn.
+func (h *fileHandle) attachAfterOverwriteStart(ctx context.Context, s *selection) error {
+	s.mayAwaitOverwrite = true
+	err := h.attach(s)
+	if s.mayAwaitOverwrite = false; err != nil || s.overwriteStart == nil {
+		return err
+	}
+	waitContext, cancel := h.volume.config.Runtime.WithTimeout(ctx, s.overwriteStart.getRemainingTime(h.volume.now()))
+	defer cancel()
+	_ = s.overwriteStart.ended.Wait(waitContext) // After the timeout the file counts as emptied on purpose.
+	return h.attach(s)
+}
