@@ -24,6 +24,7 @@ import (
 	"sitefs/internal/kv"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
+	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
 )
 
@@ -143,7 +144,7 @@ type Cache struct {
 	endLifetime context.CancelFunc
 	tasks       *platform.Group
 
-	uploadWindow, downloadWindow *transferWindow
+	uploadWindow, downloadWindow *priority.Window
 	spaceFreed, workAdded        *platform.Signal
 	isSyncNeeded, isEvictionDue  atomic.Bool
 	// isStreamingEnabled is set once Store is known to be the volume's.
@@ -198,7 +199,7 @@ func Open(config Config) (*Cache, error) {
 	c := &Cache{
 		config: config, sizes: chunker.Sizes{AverageBytes: config.ChunkBytes},
 		spaceFreed: platform.NewSignal(config.Runtime), workAdded: platform.NewSignal(config.Runtime),
-		uploadWindow: newTransferWindow(config.Runtime, config.TransferWindowBytes*3/2), downloadWindow: newTransferWindow(config.Runtime, config.TransferWindowBytes),
+		uploadWindow: priority.NewWindow(config.Runtime, config.TransferWindowBytes*3/2), downloadWindow: priority.NewWindow(config.Runtime, config.TransferWindowBytes),
 		contents: map[uint64]*localContent{}, isRecovering: true, tasks: platform.NewGroup(config.Runtime), pendingPins: map[string]uint64{},
 		prehashers: lru.New[uint64, *prehasher](maxPrehashedChunks, nil),
 		views:      lru.New[slab.Key, *view](maxViewCost, nil), flights: map[slab.Key]*flight{}, holds: map[holdKey]hold{},

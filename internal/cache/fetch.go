@@ -22,7 +22,7 @@ const (
 	// a flapping link lets through would restart the detection of the outage.
 	stallTimeout = 4 * time.Second
 	stallSilence = time.Second
-	// retryTimeout ends the retries of a fetch, and transferTimeout one request.
+	// retryTimeout ends the retries of a fetch, and transferTimeout a request that makes no progress.
 	retryTimeout    = 4 * time.Second
 	transferTimeout = 50 * time.Second
 	// maxCorruptResponses to one fetch are taken as damage in the store and not in transit.
@@ -86,7 +86,7 @@ func (c *Cache) waitForFlight(ctx context.Context, f *flight) error {
 func (c *Cache) getObject(ctx context.Context, store objectstore.Store, key string, options objectstore.GetOptions, verify func(objectstore.Object) error) error {
 	backoff, startTime := platform.Backoff{Minimum: 10 * time.Millisecond, Maximum: 500 * time.Millisecond}, c.config.Runtime.Now()
 	for attemptCount, corruptCount := 1, 0; ; attemptCount++ {
-		attemptCtx, cancel := c.config.Runtime.WithTimeout(ctx, transferTimeout)
+		attemptCtx, cancel := objectstore.WithStallTimeout(ctx, c.config.Runtime, transferTimeout)
 		object, err := store.Get(attemptCtx, key, options)
 		cancel()
 		if err == nil {
@@ -150,12 +150,12 @@ func (c *Cache) requestChunks(v *view, indexes []int, workBytes int64, windowByt
 		c.startTask(func() {
 			duration := c.runChunkRequest(v.manifest, request)
 			if windowBytes != nil {
-				c.downloadWindow.release(request.size, duration)
+				c.downloadWindow.Release(request.size, duration)
 			}
 		})
 	}
 	if windowBytes != nil {
-		c.downloadWindow.release(*windowBytes, 0)
+		c.downloadWindow.Release(*windowBytes, 0)
 	}
 	return flights
 }

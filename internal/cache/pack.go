@@ -103,7 +103,7 @@ func (w *packWriter) startUpload() error {
 	if err := w.ctx.Err(); err != nil {
 		return err
 	}
-	if err := c.uploadWindow.acquire(w.ctx, int64(len(full.body)), w.remainingBytes); err != nil {
+	if err := c.uploadWindow.Acquire(w.ctx, int64(len(full.body)), w.remainingBytes); err != nil {
 		return err
 	}
 	upload := c.newPackUpload(full)
@@ -169,7 +169,7 @@ func (c *Cache) uploadPack(ctx context.Context, full *pack, upload *packUpload) 
 	defer upload.sent.Set()
 	key := record.FormatPackKey(full.id)
 	err := c.putPack(objectstore.WithSentObserver(ctx, upload.sent.Set), key, full.body)
-	c.uploadWindow.release(int64(len(full.body)), c.measureSuccess(upload.startTime, err))
+	c.uploadWindow.Release(int64(len(full.body)), c.measureSuccess(upload.startTime, err))
 	if err != nil {
 		return fmt.Errorf("put %q: %w", key, err)
 	}

@@ -157,7 +157,7 @@ func (c *Cache) prefetchChunks(ctx context.Context, v *view, first, end int, rem
 	if len(missing) == 0 {
 		return nil, nil
 	}
-	if err := c.downloadWindow.acquire(ctx, size, remainingBytes); err != nil {
+	if err := c.downloadWindow.Acquire(ctx, size, remainingBytes); err != nil {
 		return nil, err
 	}
 	return c.requestChunks(v, missing, priority.GetWorkBytes(ctx), &size), nil
@@ -194,7 +194,7 @@ func (c *Cache) isInlineMissing(v *view) bool {
 // a link equally, so fewer and larger requests leave more of it to small files. Slow requests may
 // instead be limited per connection, and a short fetch still gets two (journal/full-sizes.md).
 func (c *Cache) chooseRequestBytes(fetchBytes int64) int64 {
-	if c.downloadWindow.hasShrunk() {
+	if c.downloadWindow.HasShrunk() {
 		return c.config.FetchBytes
 	}
 	return max(min(fetchBytes/2, c.config.PackBytes), c.config.FetchBytes)

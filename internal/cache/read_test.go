@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"sitefs/internal/objectstore"
+	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
 )
 
@@ -106,7 +107,7 @@ func TestFetchUsesLargeRequestsUnlessTheyAreSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, data := newTestStore(), makeData(1, largeBytes)
 		stored := newTestSite(t, store, Config{}).publish(data)
-		for _, latency := range []time.Duration{targetRequestDuration / 2, 2 * targetRequestDuration} {
+		for _, latency := range []time.Duration{priority.TargetRequestDuration / 2, 2 * priority.TargetRequestDuration} {
 			site := newTestSite(t, store, Config{TransferWindowBytes: 64 << 10})
 			var largeRequestBytes atomic.Int64
 			store.afterGet = func(object *objectstore.Object) {
@@ -116,7 +117,7 @@ func TestFetchUsesLargeRequestsUnlessTheyAreSlow(t *testing.T) {
 				time.Sleep(latency)
 			}
 			requireNoError(t, site.Fetch(t.Context(), stored))
-			if isMostlyLarge := largeRequestBytes.Load() > largeBytes*2/3; isMostlyLarge != (latency < targetRequestDuration) {
+			if isMostlyLarge := largeRequestBytes.Load() > largeBytes*2/3; isMostlyLarge != (latency < priority.TargetRequestDuration) {
 				t.Errorf("at a latency of %s, large requests fetched %d of %d bytes", latency, largeRequestBytes.Load(), largeBytes)
 			}
 			site.assertContent(stored, data)

@@ -198,10 +198,10 @@ func (w *WorkingCopy) streamSelected(ctx context.Context) error {
 	c, s := w.cache, w.stream
 	selected, windowBytes := s.selected, int64(len(packMagic))+s.selectedBytes
 	s.selected, s.selectedBytes = nil, 0
-	if err := c.uploadWindow.acquire(ctx, windowBytes, math.MaxInt64/2); err != nil {
+	if err := c.uploadWindow.Acquire(ctx, windowBytes, math.MaxInt64/2); err != nil {
 		return err
 	}
-	defer func() { c.uploadWindow.release(windowBytes, 0) }()
+	defer func() { c.uploadWindow.Release(windowBytes, 0) }()
 	full := c.newPack(windowBytes)
 	for _, chunk := range selected {
 		if err := w.packIfUnchanged(ctx, full, chunk); err != nil {

@@ -30,6 +30,8 @@ type requestPolicy struct {
 	hedgesEarly    bool
 	bytesPerSecond int // The expected transfer rate, which extends the hedge delay.
 	maxBackoff     time.Duration
+	// mayHaveSlowLink limits the puts of entries in flight.
+	mayHaveSlowLink bool
 }
 
 // getSequencerPolicy suits a process beside the store, where a duplicate costs no office bandwidth.
@@ -38,16 +40,17 @@ func getSequencerPolicy() requestPolicy {
 }
 
 func getGatewayPolicy() requestPolicy {
-	return requestPolicy{minHedgeDelay: time.Second, bytesPerSecond: 64 << 10, maxBackoff: time.Second}
+	return requestPolicy{minHedgeDelay: time.Second, bytesPerSecond: 64 << 10, maxBackoff: time.Second, mayHaveSlowLink: true}
 }
 
 // bucket makes store requests that are hedged, and retried until they have a definite result.
 type bucket struct {
-	runtime platform.Runtime
-	store   objectstore.Store
-	logger  *slog.Logger
-	tuning  Tuning
-	policy  requestPolicy
+	runtime  platform.Runtime
+	store    objectstore.Store
+	logger   *slog.Logger
+	tuning   Tuning
+	policy   requestPolicy
+	admitPut admission
 
 	latency      latencyEstimator
 	failureCount atomic.Uint64
@@ -59,7 +62,11 @@ func newBucket(runtime platform.Runtime, store objectstore.Store, logger *slog.L
 	if logger == nil {
 		logger = slog.New(slog.DiscardHandler)
 	}
-	return &bucket{runtime: runtime, store: store, logger: logger, tuning: tuning.withDefaults(), policy: policy}
+	b := &bucket{runtime: runtime, store: store, logger: logger, tuning: tuning.withDefaults(), policy: policy, admitPut: admitAlways}
+	if policy.mayHaveSlowLink {
+		b.admitPut = newPutAdmission(runtime)
+	}
+	return b
 }
 
 func (b *bucket) getLatency() time.Duration { return b.latency.getMean() }
@@ -97,8 +104,13 @@ func (b *bucket) listPages(ctx context.Context, list func(context.Context, objec
 // request returns the first definite result of attempt, or the error of ctx. Denied access is not
 // definite, since credentials expire and are renewed.
 func request[T any](ctx context.Context, b *bucket, key string, sizeBytes int, attempt func(context.Context) (T, error)) (T, error) {
+	return requestAdmitted(ctx, b, key, sizeBytes, admitAlways, attempt)
+}
+
+// requestAdmitted is request with each attempt subject to admit.
+func requestAdmitted[T any](ctx context.Context, b *bucket, key string, sizeBytes int, admit admission, attempt func(context.Context) (T, error)) (T, error) {
 	if b.tuning.DisableHedging {
-		return retryRequest(ctx, b, key, sizeBytes, attempt)
+		return retryRequest(ctx, b, key, sizeBytes, admit, attempt)
 	}
 	delay := maxHedgeMultiple * b.getLatency()
 	if b.policy.hedgesEarly {
@@ -109,16 +121,21 @@ func request[T any](ctx context.Context, b *bucket, key string, sizeBytes int, a
 		if objectstore.GetAttemptIndex(ctx) > 0 {
 			b.hedgeCount.Add(1)
 		}
-		return retryRequest(ctx, b, key, sizeBytes, attempt)
+		return retryRequest(ctx, b, key, sizeBytes, admit, attempt)
 	})
 }
 
-func retryRequest[T any](ctx context.Context, b *bucket, key string, sizeBytes int, attempt func(context.Context) (T, error)) (T, error) {
+func retryRequest[T any](ctx context.Context, b *bucket, key string, sizeBytes int, admit admission, attempt func(context.Context) (T, error)) (T, error) {
 	backoff := platform.Backoff{Minimum: 10 * time.Millisecond, Maximum: b.policy.maxBackoff}
 	for timeout := attemptTimeout; ; {
+		release, err := admit(ctx, sizeBytes)
+		if err != nil {
+			return *new(T), err
+		}
 		start := b.runtime.Now()
 		attemptCtx, cancel := b.runtime.WithTimeout(ctx, timeout+getTransferTime(sizeBytes, minBytesPerSecond))
 		value, err := attempt(attemptCtx)
+		release(err)
 		if attemptCtx.Err() != nil {
 			timeout = min(2*timeout, maxAttemptTimeout)
 		}

@@ -76,7 +76,7 @@ func (b *bucket) putEntry(ctx context.Context, put EntryPut, header *record.Entr
 }
 
 func (b *bucket) putEntryAt(ctx context.Context, put EntryPut, header *record.EntryHeader, expectedETag string) (*record.Entry, error) {
-	version, err := b.put(ctx, put.Key, put.Object, objectstore.ExpectETag(expectedETag))
+	version, err := b.putEntryObject(ctx, put.Key, put.Object, objectstore.ExpectETag(expectedETag))
 	if err == nil {
 		Trace(b.logger, StageStored, header.Head.SaveId)
 		return namespace.NewEntry(header, version.ETag, version.VersionID), nil

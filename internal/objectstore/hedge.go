@@ -20,18 +20,19 @@ func GetAttemptIndex(ctx context.Context) int {
 	return index
 }
 
-// Hedge calls attempt, and again beside it after delay and after twice that. It returns the first
+// Hedge calls attempt, and again beside it after delay without progress and after twice that. It returns the first
 // success or classified error, or the last error once every attempt so far has failed.
 func Hedge[T any](ctx context.Context, runtime platform.Runtime, delay time.Duration, attempt func(context.Context) (T, error)) (T, error) {
 	ctx, cancel := runtime.WithCancel(ctx)
 	defer cancel()
+	ctx, progress := withProgress(ctx, runtime)
 	var runningCount atomic.Int64
 	var once sync.Once
 	var result T
 	var resultErr error
 	done := runtime.NewEvent()
 	for index := range maxConcurrentAttempts {
-		if index > 0 && (platform.WaitTimeout(ctx, runtime, done, delay<<(index-1)) || ctx.Err() != nil) {
+		if index > 0 && !progress.waitForStall(ctx, done, delay<<(index-1)) {
 			break
 		}
 		runningCount.Add(1)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"sync"
 	"sync/atomic"
@@ -74,7 +75,7 @@ func newEndpoint(tlsConfig *tls.Config, limits bandwidth.Limits, stallTimeout ti
 // Do implements s3.HTTPClient. It follows no redirects.
 func (e *endpoint) Do(request *http.Request) (*http.Response, error) {
 	active := e.startTransfer(request)
-	request = request.WithContext(active.ctx)
+	request = request.WithContext(httptrace.WithClientTrace(active.ctx, &httptrace.ClientTrace{GotConn: active.watchSocket}))
 	if request.Body != nil && request.Body != http.NoBody {
 		request.Body = &requestBody{request.Body, active}
 	}
@@ -84,7 +85,8 @@ func (e *endpoint) Do(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	active.recordReceive()
-	response.Body = &responseBody{response.Body, active}
+	active.socket.Store(nil)
+	response.Body = &responseBody{response.Body, active, response.StatusCode < http.StatusMultipleChoices}
 	return response, nil
 }
 

@@ -2,16 +2,21 @@ package s3store
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"sitefs/internal/objectstore"
 	"sitefs/internal/platform/bandwidth"
+	"sitefs/internal/platform/network"
 )
 
 var errStalled = errors.New("the request stalled")
@@ -42,6 +47,9 @@ type transfer struct {
 	progressAge atomic.Int64 // The transfer's age at its last progress.
 	allowance   atomic.Int64 // Added to the stall timeout.
 	isThrottled atomic.Bool
+	// socket is set while the request is being sent. unacknowledgedBytes was its send queue at the last check.
+	socket              atomic.Pointer[net.Conn]
+	unacknowledgedBytes atomic.Int64
 }
 
 func (e *endpoint) startTransfer(request *http.Request) *transfer {
@@ -69,6 +77,11 @@ func (t *transfer) scheduleCheck() {
 
 func (t *transfer) checkProgress() {
 	e := t.endpoint
+	if socket := t.socket.Load(); socket != nil {
+		if queued := int64(network.CountUnacknowledgedBytes(*socket)); queued < t.unacknowledgedBytes.Swap(queued) {
+			t.recordProgress()
+		}
+	}
 	idleTime := t.getAge() - time.Duration(t.progressAge.Load())
 	switch {
 	case t.isThrottled.Load():
@@ -95,7 +108,18 @@ func (t *transfer) finish() {
 
 func (t *transfer) getAge() time.Duration { return time.Since(t.startTime) }
 
-func (t *transfer) recordProgress() { t.progressAge.Store(int64(t.getAge())) }
+func (t *transfer) recordProgress() {
+	t.progressAge.Store(int64(t.getAge()))
+	objectstore.ReportTransfer(t.ctx)
+}
+
+func (t *transfer) watchSocket(info httptrace.GotConnInfo) {
+	socket := info.Conn
+	for encrypted, isTLS := socket.(*tls.Conn); isTLS; encrypted, isTLS = socket.(*tls.Conn) {
+		socket = encrypted.NetConn()
+	}
+	t.socket.Store(&socket)
+}
 
 func (t *transfer) recordReceive() {
 	t.recordProgress()
@@ -132,7 +156,8 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 
 type responseBody struct {
 	io.ReadCloser
-	transfer *transfer
+	transfer  *transfer
+	isSuccess bool
 }
 
 func (b *responseBody) Read(buffer []byte) (int, error) {
@@ -140,6 +165,9 @@ func (b *responseBody) Read(buffer []byte) (int, error) {
 	if byteCount > 0 {
 		b.transfer.recordReceive()
 		b.transfer.endpoint.limits.Traffic.AddReceived(byteCount)
+	}
+	if byteCount > 0 && b.isSuccess {
+		objectstore.ReportProgress(b.transfer.ctx)
 	}
 	return byteCount, err
 }

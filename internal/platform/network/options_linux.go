@@ -28,3 +28,9 @@ func SetSilenceTimeout(conn net.Conn, timeout time.Duration) {
 		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int((timeout + 2*time.Second).Milliseconds()))
 	})
 }
+
+// CountUnacknowledgedBytes returns the length of the send queue of conn, or 0 if that is unknown.
+func CountUnacknowledgedBytes(conn net.Conn) (count int) {
+	ControlSocket(conn, func(descriptor int) { count, _ = unix.IoctlGetInt(descriptor, unix.SIOCOUTQ) })
+	return count
+}

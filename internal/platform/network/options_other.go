@@ -12,3 +12,6 @@ func SelectBBR(net.Conn) bool { return false }
 
 // SetSilenceTimeout does nothing, because only Linux has TCP_USER_TIMEOUT.
 func SetSilenceTimeout(net.Conn, time.Duration) {}
+
+// CountUnacknowledgedBytes returns 0, because only Linux has SIOCOUTQ.
+func CountUnacknowledgedBytes(net.Conn) int { return 0 }

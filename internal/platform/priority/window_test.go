@@ -1,4 +1,4 @@
-package cache
+package priority
 
 import (
 	"context"
@@ -10,21 +10,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sitefs/internal/platform"
-	"sitefs/internal/platform/priority"
 )
 
 func TestWindowServesASaveAndThenAShrinkingBacklogInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const windowBytes, fileBytes = 4 << 20, 1 << 30
-		window, admitted := newTransferWindow(platform.System{}, windowBytes), make(chan string, 1)
+		window, admitted := NewWindow(platform.System{}, windowBytes), make(chan string, 1)
 		request := func(ctx context.Context, name string) {
 			go func() {
-				assert.NoError(t, window.acquire(ctx, windowBytes, windowBytes))
+				assert.NoError(t, window.Acquire(ctx, windowBytes, windowBytes))
 				admitted <- name
 			}()
 			synctest.Wait()
 		}
-		var queue priority.Queue[string]
+		var queue Queue[string]
 		for index, name := range []string{"first", "second", "third", "unstarted"} {
 			queue.Add("ana", fileBytes, time.Unix(int64(index), 0), name)
 		}
@@ -36,7 +35,7 @@ func TestWindowServesASaveAndThenAShrinkingBacklogInOrder(t *testing.T) {
 		request(t.Context(), "save")
 		for _, expected := range []string{"first", "save", "second", "third"} {
 			require.Equal(t, expected, <-admitted)
-			window.release(windowBytes, 0)
+			window.Release(windowBytes, 0)
 		}
 	})
 }
