@@ -111,7 +111,11 @@ func sendToRelay(ctx context.Context, session *transport.Session, service transp
 	defer cancel()
 	context.AfterFunc(sessionCtx, func() { _ = stream.Close() })
 	response := &relaypb.Response{}
-	err := sendMessage(sessionCtx, stream, request, body)
+	sendCtx := sessionCtx
+	if len(body) == 0 { // The priority of a download applies to its response. Its request must not wait behind uploads.
+		sendCtx = stream.Context()
+	}
+	err := sendMessage(sendCtx, stream, request, body)
 	if err == nil {
 		objectstore.ReportSent(ctx)
 		body, err = receiveMessage(stream, response)
