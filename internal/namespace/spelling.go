@@ -7,6 +7,10 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/text/runes"
+	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
 )
 
 // FoldName equates more names than Windows does, and cannot change. This file tells those names apart.
@@ -48,6 +52,12 @@ func FoldLikeWindows(name string) string {
 // getSpellingKey is FoldLikeWindows, but also equates the encodings of an accented letter.
 func getSpellingKey(name string) string {
 	return FoldLikeWindows(string(decomposeName(name, distinctSymbols)))
+}
+
+// ComposeSpelling is getSpellingKey with precomposed letters. It is not stored, so it may change with Unicode.
+func ComposeSpelling(name string) string {
+	composed, _, _ := transform.String(runes.If(runes.In(distinctSymbols), nil, norm.NFC), getSpellingKey(name))
+	return composed
 }
 
 // AreDistinctNames reports whether two names with the same folded form belong to different files.

@@ -58,7 +58,7 @@ func newAccounts(config Config) (*accounts, error) {
 		return nil, fmt.Errorf("administrators: %w", err)
 	}
 	if err := a.addAlias(security.BackupOperators, config.BackupOperators); err != nil {
-		return nil, fmt.Errorf("backup operators: %w", err)
+		return nil, fmt.Errorf("backup_operators: %w", err)
 	}
 	for _, user := range config.Users {
 		if user.NTHash == [16]byte{} || user.NTHash == HashPassword("") {

@@ -34,6 +34,8 @@ type Config struct {
 	// MaxFailedLogons limits wrong passwords per minute for one user name from one address. An
 	// address is allowed ten times as many over all names. Zero selects 10.
 	MaxFailedLogons int
+	// AllowsUnsigned says that a session is usable without its key, so that a replayed logon would give access.
+	AllowsUnsigned bool
 	// Now returns the current time. Nil selects time.Now.
 	Now func() time.Time
 }
@@ -85,6 +87,9 @@ func NewAuthenticator(config Config) (*Authenticator, error) {
 	}
 	if config.KeytabPath != "" {
 		authenticator.kerberos = &kerberosService{keytabPath: config.KeytabPath, configuredDomain: config.Domain}
+		if config.AllowsUnsigned {
+			authenticator.kerberos.minAuthenticatorTime = authenticator.now()
+		}
 		if _, err := authenticator.kerberos.loadKeys(); err != nil {
 			return nil, err
 		}

@@ -37,6 +37,8 @@ const (
 type kerberosService struct {
 	keytabPath       string
 	configuredDomain security.Domain
+	// minAuthenticatorTime excludes the authenticators that only an earlier replay cache can have held.
+	minAuthenticatorTime time.Time
 
 	mu             sync.Mutex
 	keytabTime     time.Time
@@ -159,6 +161,8 @@ func (c *kerberosContext) verifyRequest(request *messages.APReq) (*Result, error
 		return nil, fmt.Errorf("the clock of client %q differs by %s, maximum is %s", client, skew, maxClockSkew)
 	case types.IsFlagSet(&ticket.Flags, flags.Invalid) || ticket.StartTime.After(now.Add(maxClockSkew)) || now.After(expiresAt):
 		return nil, fmt.Errorf("the ticket of %q is not valid now (start %s, end %s)", client, ticket.StartTime, ticket.EndTime)
+	case proof.CTime.Add(time.Duration(proof.Cusec) * time.Microsecond).Before(service.minAuthenticatorTime):
+		return nil, fmt.Errorf("the authenticator of %q dates from before the server started, and may be a replay", client)
 	case !service.recordAuthenticator(now, request.EncryptedAuthenticator.Cipher):
 		return nil, errors.New("the authenticator is a replay")
 	}

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"bytes"
 	"encoding/hex"
 	"os"
 	"path/filepath"
@@ -228,4 +229,22 @@ func TestDomainComesFromTicketsOfTheKeytabRealm(t *testing.T) {
 	require.Equal(t, security.Domain{Name: "TEST", DNSName: dnsName, ForestName: dnsName, SID: sid}, getDomainAfterLogon(security.Domain{}, realmName))
 	configured := security.Domain{Name: "CORP", DNSName: dnsName, ForestName: "forest.test", SID: security.NewSID(5, 21, 1, 2, 3)}
 	require.Equal(t, configured, getDomainAfterLogon(configured, realmName))
+}
+
+func TestKerberosRefusesAReplayAfterARestart(t *testing.T) {
+	realm := newTestRealm(t)
+	input := encodeNegTokenInit(realm.newTicket().encodeRequest(t), oidKerberos)
+	_, _, err := newTestAuthenticator(t, Config{KeytabPath: realm.keytabPath, AllowsUnsigned: true}).NewExchange("a").Accept(input)
+	require.ErrorContains(t, err, "replay")
+}
+
+func TestKerberosRefusesGuest(t *testing.T) {
+	realm := newTestRealm(t)
+	ticket := realm.newTicket()
+	pac := bytes.Replace(ticket.pacs[0], smbtest.Encode(uint32(1105)), smbtest.Encode(uint32(501)), 1)
+	clear(pac[44:56])
+	copy(pac[44:], realm.computeSignature(t, pac))
+	ticket.pacs[0] = pac
+	_, _, err := newTestAuthenticator(t, Config{KeytabPath: realm.keytabPath}).NewExchange("a").Accept(encodeNegTokenInit(ticket.encodeRequest(t), oidKerberos))
+	require.ErrorContains(t, err, "guest")
 }

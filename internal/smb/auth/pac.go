@@ -36,6 +36,10 @@ func (a *accounts) newDomainToken(authorization types.AuthorizationData, service
 	if err := info.Unmarshal(logonInfo); err != nil {
 		return nil, fmt.Errorf("decode PAC logon information: %w", err)
 	}
+	const guestRID = 501
+	if info.UserID == guestRID { // Every token counts as an authenticated user, which Guest is not.
+		return nil, errors.New("guest logon is not offered")
+	}
 	domain, err := security.ParseSID(info.LogonDomainID.String())
 	if err != nil {
 		return nil, err

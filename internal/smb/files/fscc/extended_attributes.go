@@ -41,9 +41,10 @@ func isForbiddenInAttributeName(character rune) bool {
 }
 
 // SelectExtendedAttributes returns the attributes that a FILE_GET_EA_INFORMATION list names. An absent
-// one has an empty value.
+// one has an empty value. A repeated name counts once, which bounds the reply.
 func SelectExtendedAttributes(attributes []ExtendedAttribute, nameList []byte) ([]ExtendedAttribute, wire.Status) {
 	var selected []ExtendedAttribute
+	isSelected := map[string]bool{}
 	status := visitEntries(nameList, 5, func(entry []byte) wire.Status {
 		if 5+int(entry[4]) > len(entry) {
 			return wire.StatusEAListInconsistent
@@ -52,7 +53,9 @@ func SelectExtendedAttributes(attributes []ExtendedAttribute, nameList []byte) (
 		if index := findAttribute(attributes, attribute.Name); index >= 0 {
 			attribute = attributes[index]
 		}
-		selected = append(selected, attribute)
+		if name := strings.ToUpper(attribute.Name); !isSelected[name] {
+			isSelected[name], selected = true, append(selected, attribute)
+		}
 		return wire.StatusSuccess
 	})
 	return selected, status

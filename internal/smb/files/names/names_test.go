@@ -72,6 +72,12 @@ func TestPatternMatch(t *testing.T) {
 		{"<.txt", []string{"a.txt", "a.b.txt"}, []string{"a.txt.b"}},
 		{`<"`, []string{"name", "name."}, []string{"name.txt"}},
 		{`a>>"txt`, []string{"a.txt", "abc.txt"}, []string{"abcd.txt"}},
+		{"U*.dwg", []string{"unit.dwg"}, []string{"Übersicht.dwg", "U\u0308bersicht.dwg"}},
+		{"?bersicht", []string{"Übersicht", "U\u0308bersicht"}, nil},
+		{"カ*", []string{"カメ"}, []string{"ガス"}},
+		{"도*", []string{"도면"}, []string{"돔"}},
+		{"10 \u00b5*", []string{"10 \u00b5m"}, []string{"10 \u03bcm"}},
+		{"\u2126*", []string{"\u2126 é"}, []string{"\u03a9 é"}},
 		{"É*", []string{"étage", "e\u0301tage"}, []string{"etage"}},
 		{strings.Repeat("*a", 100) + "b", nil, []string{strings.Repeat("a", 255)}},
 	} {

@@ -3,6 +3,8 @@ package names
 import (
 	"slices"
 	"strings"
+
+	"sitefs/internal/namespace"
 )
 
 // Pattern is a search pattern with the wildcards of MS-FSA 2.1.4.4. It is not safe for concurrent use.
@@ -19,8 +21,16 @@ func NewPattern(text string) *Pattern {
 	if text == "" || text == "*" || text == "*.*" {
 		return &Pattern{}
 	}
-	characters := []rune(Fold(text))
+	characters := []rune(foldLetters(text))
 	return &Pattern{text, characters, make([]bool, len(characters)+1), make([]bool, len(characters)+1)}
+}
+
+// foldLetters returns text with one rune for each letter. In the decomposed form of Fold, "u*" would match "ü".
+func foldLetters(text string) string {
+	if namespace.IsASCII(text) {
+		return Fold(text)
+	}
+	return namespace.ComposeSpelling(text)
 }
 
 // MatchesAll reports whether every name matches.
@@ -34,7 +44,7 @@ func (p *Pattern) Match(name string) bool {
 	if p.MatchesAll() {
 		return true
 	}
-	name = Fold(name)
+	name = foldLetters(name)
 	lastDot := strings.LastIndexByte(name, '.')
 	clear(p.current)
 	p.current[0] = true
