@@ -54,12 +54,17 @@ func (s *Size) UnmarshalText(text []byte) error {
 func (s Size) String() string { return humanize.IBytes(uint64(max(s, 0))) }
 
 // Rate is a bandwidth in bytes per second that is written like "200 Mbit/s". 0 is unlimited.
-type Rate struct{ BytesPerSecond int64 }
+type Rate struct {
+	BytesPerSecond int64
+	// invalidText is reported by validation, since the decoder's error for an unquoted value names no key.
+	invalidText *string
+}
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (r *Rate) UnmarshalText(text []byte) (err error) {
-	if r.BytesPerSecond, err = parseQuantity(string(text), rateUnits); err != nil || strings.HasSuffix(string(text), "Bps") {
-		return fmt.Errorf(`value %q is not a rate: expected a number and kbit/s, Mbit/s or Gbit/s, such as "200 Mbit/s"`, text)
+	isInBytes := strings.Contains(string(text), "Bps") || strings.Contains(string(text), "BPS")
+	if r.BytesPerSecond, err = parseQuantity(string(text), rateUnits); err != nil || isInBytes {
+		r.invalidText = new(string(text))
 	}
 	return nil
 }

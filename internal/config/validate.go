@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/url"
 	"regexp"
@@ -14,6 +15,7 @@ import (
 
 	"sitefs/internal/namespace"
 	"sitefs/internal/security"
+	"sitefs/internal/smb/auth"
 )
 
 const minSecretLength = 16
@@ -46,6 +48,12 @@ func (v *validator) requireMinimum(key string, size, minimum Size) {
 	v.require(size >= minimum, key, size, "at least "+minimum.String())
 }
 
+func (v *validator) requireRate(key string, rate Rate) {
+	if rate.invalidText != nil {
+		v.require(false, key, *rate.invalidText, `a number and kbit/s, Mbit/s or Gbit/s, such as "200 Mbit/s"`)
+	}
+}
+
 func (v *validator) getError() error {
 	if len(v.errs) == 0 {
 		return nil
@@ -67,6 +75,10 @@ func (c *Config) validateCommon() error {
 		isValid := err == nil && address.Host != "" && (address.Scheme == "https" || address.Scheme == "http" && store.AllowHTTP)
 		v.require(isValid, "store.endpoints", endpoint, "an https:// URL, or an http:// URL with store.allow_http = true")
 	}
+	v.requireRate("store.upload_limit", store.UploadLimit)
+	v.requireRate("store.download_limit", store.DownloadLimit)
+	v.require(c.Feed.AppendsPerSecond >= 0, "feed.appends_per_second", c.Feed.AppendsPerSecond, "a positive number")
+	v.require(c.Log.Level >= slog.LevelDebug && c.Log.Level <= slog.LevelError, "log.level", c.Log.Level, `"debug", "info", "warn" or "error"`)
 	v.require((store.AccessKeyID == "") == (store.SecretAccessKey == ""), "store.access_key_id", store.AccessKeyID, "it and store.secret_access_key to be both set or both absent")
 	if err := c.GetS3Config().Validate(); err != nil && len(v.errs) == 0 {
 		v.errs = append(v.errs, fmt.Errorf("store: %w", err))
@@ -134,4 +146,19 @@ func (s *SMB) validate(v *validator) {
 			v.errs = append(v.errs, fmt.Errorf("smb.users.nt_hash of %q has %d characters, expected the 32 hexadecimal digits that `sitefs hash-password` prints", user.Name, len(user.NTHash)))
 		}
 	}
+	if len(v.errs) > 0 {
+		return
+	}
+	if _, err := auth.NewAuthenticator(auth.Config{Users: s.ListLocalUsers(), Administrators: s.Administrators, BackupOperators: s.BackupOperators}); err != nil {
+		v.errs = append(v.errs, fmt.Errorf("smb: %w", err))
+	}
+}
+
+// ListLocalUsers converts s.Users, which must be valid.
+func (s *SMB) ListLocalUsers() (users []auth.User) {
+	for _, user := range s.Users {
+		hash, _ := hex.DecodeString(user.NTHash)
+		users = append(users, auth.User{Name: user.Name, NTHash: [16]byte(hash), Groups: user.Groups})
+	}
+	return users
 }
