@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -27,22 +28,32 @@ restart, and the gateway holds no unstored change when the command ends.`,
 			if !disconnect {
 				return waitForDrain(command, timeout, false)
 			}
-			closeShare := func() error {
-				_, err := callGateway(command, api.SetServing, api.SwitchRequest{Enabled: new(false)})
-				return err
-			}
-			if err := closeShare(); err != nil {
+			if err := closeShare(command, timeout); err != nil {
 				return err
 			}
 			if err := waitForDrain(command, timeout, true); err != nil {
 				return err
 			}
-			return closeShare() // It tells the other sites that the backlog is empty.
+			return closeShare(command, timeout) // It tells the other sites that the backlog is empty.
 		},
 	}
 	command.Flags().BoolVar(&disconnect, "disconnect", false, "first disconnect all clients and refuse new ones")
 	command.Flags().DurationVar(&timeout, "timeout", 0, "stop waiting after this `duration`, with exit code 3")
 	return command
+}
+
+// closeShare waits for a gateway that is still starting, for at most timeout unless that is 0.
+func closeShare(command *cobra.Command, timeout time.Duration) error {
+	client, err := newAdminClient(command)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := withOptionalTimeout(command.Context(), timeout)
+	defer cancel()
+	if _, err = api.SetServing.Call(ctx, client, api.SwitchRequest{Enabled: new(false)}); errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return fmt.Errorf("%w: the share is not closed after %s", errProblems, timeout)
+	}
+	return err
 }
 
 // waitForDrain ignores later changes unless needsEmpty is set, since a busy site always has some.

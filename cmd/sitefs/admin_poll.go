@@ -23,12 +23,8 @@ func pollGateway[Response any](command *cobra.Command, endpoint api.Endpoint[api
 	if err != nil {
 		return response, err
 	}
-	ctx := command.Context()
-	if timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, timeout)
-		defer cancel()
-	}
+	ctx, cancel := withOptionalTimeout(command.Context(), timeout)
+	defer cancel()
 	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
 		startTime := time.Now()
 		if response, err = endpoint.Call(command.Context(), client, api.Empty{}); err != nil {
@@ -42,6 +38,14 @@ func pollGateway[Response any](command *cobra.Command, endpoint api.Endpoint[api
 			return response, fmt.Errorf("%w: not finished after %s", errProblems, timeout)
 		}
 	}
+}
+
+// withOptionalTimeout is context.WithTimeout, except that a timeout of 0 is unlimited.
+func withOptionalTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if timeout > 0 {
+		return context.WithTimeout(ctx, timeout)
+	}
+	return context.WithCancel(ctx)
 }
 
 func getMessageType(isDone bool) string {

@@ -49,6 +49,9 @@ func convertBlockError(err error) error {
 
 // ListBlocks returns the blocked users, and the sites that have not reported the same list.
 func (s *Service) ListBlocks(context.Context, api.Empty) (api.Blocks, error) {
+	if err := s.requireIndex(); err != nil {
+		return api.Blocks{}, err
+	}
 	blocks := api.Blocks{Users: []api.BlockedUser{}, UnconfirmedSites: []string{}}
 	for _, entry := range s.config.BlockList.ListBlocked() {
 		blocks.Users = append(blocks.Users, api.BlockedUser{User: entry.User, Time: entry.Time, Site: entry.Site, MatchedUser: entry.MatchedUser})

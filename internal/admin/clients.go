@@ -86,7 +86,7 @@ func (s *Service) reportStatus(ctx context.Context) {
 
 // SearchAuditLog returns the newest matching records of this site's audit log, oldest first.
 func (s *Service) SearchAuditLog(ctx context.Context, request api.AuditRequest) ([]api.AuditRecord, error) {
-	path, err := s.parseStoredPath(cmp.Or(request.Path, "/"))
+	path, err := s.resolveStoredPath(cmp.Or(request.Path, "/"))
 	if err != nil {
 		return nil, err
 	}

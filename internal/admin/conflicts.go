@@ -61,6 +61,9 @@ func hashName(key namespace.Key, number uint64) uint64 {
 
 // ListConflicts returns the unresolved conflict copies and reports of all sites.
 func (s *Service) ListConflicts(context.Context, api.Empty) ([]api.Conflict, error) {
+	if err := s.requireIndex(); err != nil {
+		return nil, err
+	}
 	conflicts, err := s.listConflicts()
 	descriptions := make([]api.Conflict, len(conflicts))
 	for index, item := range conflicts {

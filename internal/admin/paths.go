@@ -27,7 +27,7 @@ func (s *Service) GetPathStatus(_ context.Context, request api.PathRequest) (api
 		return api.PathStatus{}, err
 	}
 	// Drafts come first: one that becomes a version meanwhile then shows in the pending changes.
-	status := api.PathStatus{Path: path, PendingCount: s.countDraftsWithin(path), SeenBy: []string{}, UnconfirmedSites: []string{}}
+	status := api.PathStatus{Path: path, PendingCount: len(s.listDraftsWithin(path)), SeenBy: []string{}, UnconfirmedSites: []string{}}
 	var target location
 	err = s.site.Replica.Read(func(view *replica.View) (err error) {
 		target, err = s.locatePath(view, path)
@@ -82,18 +82,18 @@ func (s *Service) locatePath(view *replica.View, path string) (location, error) 
 	return target, err
 }
 
-// countDraftsWithin counts the open files at or beneath path whose flushed data is not a version yet.
-func (s *Service) countDraftsWithin(path string) (count int) {
+// listDraftsWithin returns the paths of the open files at or beneath path whose flushed data is not a version yet.
+func (s *Service) listDraftsWithin(path string) (paths []string) {
 	drafts := s.site.Drafts.List()
 	_ = s.site.Replica.Read(func(view *replica.View) error {
 		for _, draft := range drafts {
-			if api.IsWithin(view.GetChildPath(draft.DirectoryId, draft.Version.Name), path) {
-				count++
+			if draftPath := view.GetChildPath(draft.DirectoryId, draft.Version.Name); api.IsWithin(draftPath, path) {
+				paths = append(paths, draftPath)
 			}
 		}
 		return nil
 	})
-	return count
+	return paths
 }
 
 func (s *Service) addSightings(status *api.PathStatus, target location) error {
@@ -164,6 +164,14 @@ func (s *Service) GetTransfers(ctx context.Context, _ api.Empty) (api.Transfers,
 
 // parseStoredPath parses a path as users see or paste it, and returns it as it is stored.
 func (s *Service) parseStoredPath(text string) (string, error) {
+	if err := s.requireIndex(); err != nil {
+		return "", err
+	}
+	return s.resolveStoredPath(text)
+}
+
+// resolveStoredPath is parseStoredPath for a request that does not need the index.
+func (s *Service) resolveStoredPath(text string) (string, error) {
 	path, err := s.config.SharePaths.ResolvePath(text, s.mayHaveExisted)
 	if err != nil {
 		return "", err

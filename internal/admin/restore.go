@@ -84,7 +84,7 @@ func (s *Service) RestoreVersion(ctx context.Context, request api.RestoreRequest
 	case item.Action == "":
 		return api.Result{Path: request.Path, Message: "/" + request.Path + " already has the content of that version."}, nil
 	}
-	return api.Result{Path: request.Path, Message: "Restored /" + request.Path + ". What it replaced stays in its history."}, nil
+	return api.Result{Path: request.Path, Message: "Restored /" + request.Path + ". Its other versions stay in its history."}, nil
 }
 
 func (s *Service) newRestoreJob(request api.RestoreRequest, onItem func(api.RestoreItem)) *restore.Job {
@@ -131,6 +131,8 @@ func (s *Service) parseRestoreRequest(request api.RestoreRequest) (_ api.Restore
 
 // runRestore first lets this site store its changes beneath the path, since history is in the store.
 func (s *Service) runRestore(ctx context.Context, job *restore.Job) error {
+	// Drafts come first: one that becomes a version meanwhile then shows in the pending changes.
+	job.FlushedPaths = s.listDraftsWithin(job.Request.Path)
 	for changeIDs := s.listPendingWithin(job.Request.Path); ; {
 		var err error
 		job.DamageReports, _, err = s.site.Index.SelectReports(func(report *record.Report) bool { return report.Kind == record.Report_KIND_DAMAGED_CONTENT })

@@ -16,6 +16,8 @@ import (
 type Successor struct {
 	DirectoryID uint64
 	Metadata    *record.Metadata
+	// deletionTime is set if the file was deleted, and its name has had no other since.
+	deletionTime int64
 }
 
 // ListSuccessors follows the file of version through its renames, also those that this site has not stored
@@ -95,7 +97,11 @@ func (s *successorSearch) visitName(ctx context.Context, key namespace.Key, sinc
 			}
 		}
 		if last := namespace.GetLastLive(version); last != nil && !isFollowed {
-			s.successors = append(s.successors, Successor{key.DirectoryID, last.Metadata})
+			successor := Successor{DirectoryID: key.DirectoryID, Metadata: last.Metadata}
+			if version.IsTombstone && index == len(versions)-1 {
+				successor.deletionTime = version.SaveTime
+			}
+			s.successors = append(s.successors, successor)
 		}
 	}
 	return hasFile, nil

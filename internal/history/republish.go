@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 
 	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
@@ -19,17 +18,16 @@ import (
 // RestrictFileAccess returns the descriptor for a new file with the content of version, which need not be stored,
 // from directoryID. The result is empty if the file can go on inheriting. The descriptors of limits also bind.
 func (r *Reader) RestrictFileAccess(ctx context.Context, directoryID uint64, version *record.Version, limits ...*record.Entry) ([]byte, error) {
-	source := newVersion(directoryID, version)
-	successors, err := r.ListSuccessors(ctx, source)
+	successors, err := r.ListSuccessors(ctx, newVersion(directoryID, version))
 	if err != nil {
 		return nil, err
 	}
 	for _, limit := range limits {
 		if last := namespace.GetLastLive(limit.Version); last != nil {
-			successors = append(successors, Successor{limit.DirectoryId, last.Metadata})
+			successors = append(successors, Successor{DirectoryID: limit.DirectoryId, Metadata: last.Metadata})
 		}
 	}
-	descriptors, err := r.listCurrentDescriptors(append([]Successor{{directoryID, version.Metadata}}, successors...))
+	descriptors, err := r.listCurrentDescriptors(append([]Successor{{DirectoryID: directoryID, Metadata: version.Metadata}}, successors...))
 	if err != nil {
 		return nil, err
 	}
@@ -39,9 +37,10 @@ func (r *Reader) RestrictFileAccess(ctx context.Context, directoryID uint64, ver
 			restricted = merge.Restrict(restricted, limit)
 		}
 	}
-	entry, err := r.config.Index.GetEntry(source.getKey())
-	if head := entry.GetVersion(); head.GetIsTombstone() {
-		restricted, err = r.restrictToReaders(restricted, directoryID, head.SaveTime)
+	for _, successor := range successors {
+		if successor.deletionTime != 0 && err == nil {
+			restricted, err = r.restrictToReaders(restricted, successor.DirectoryID, successor.deletionTime)
+		}
 	}
 	if bytes.Equal(restricted, descriptors[0]) {
 		restricted = version.Metadata.GetSecurityDescriptor()
@@ -65,27 +64,53 @@ func (r *Reader) RestrictDirectoryAccess(directory *Directory) ([]byte, error) {
 // restrictToReaders applies the revocations that missed a file or directory because it left directoryID at
 // removalTime. If an ancestor had one, descriptor keeps only the trustees who can read that ancestor.
 func (r *Reader) restrictToReaders(descriptor []byte, directoryID uint64, removalTime int64) ([]byte, error) {
-	var ancestors []*record.Directory
+	var limits [][]byte
 	if err := r.config.Replica.Read(func(view *replica.View) (err error) {
-		ancestors, err = view.ListPathDirectories(directoryID)
+		limits, err = listRevokingDescriptors(view, directoryID, removalTime)
 		return err
 	}); err != nil {
 		return nil, err
 	}
-	for _, ancestor := range slices.Backward(ancestors) {
-		stored := ancestor.Metadata.GetSecurityDescriptor()
-		if hasRevocationAfter(ancestor.Metadata, removalTime) {
-			limit, err := newReaderLimit(descriptor, stored)
-			if err != nil {
-				return nil, err
-			}
-			descriptor = merge.Restrict(descriptor, limit)
+	for _, directory := range limits {
+		limit, err := newReaderLimit(descriptor, directory)
+		if err != nil {
+			return nil, err
 		}
-		if !ancestor.IsRemoved && len(stored) > 0 {
-			break
-		}
+		descriptor = merge.Restrict(descriptor, limit)
 	}
 	return descriptor, nil
+}
+
+// listRevokingDescriptors returns the descriptors on the path of directoryID that have lost a right since
+// removalTime, by a change or because a directory with another ACL has taken the place of a removed one.
+func listRevokingDescriptors(view *replica.View, directoryID uint64, removalTime int64) (descriptors [][]byte, err error) {
+	ancestors, err := view.ListPathDirectories(directoryID)
+	if err != nil {
+		return nil, err
+	}
+	var liveID uint64 // Of the directory that has the path of ancestor, or 0.
+	for _, ancestor := range ancestors {
+		stored := ancestor.Metadata.GetSecurityDescriptor()
+		if !ancestor.IsRemoved && len(stored) > 0 {
+			descriptors = nil // Access needs no rights on the directories above.
+		}
+		if hasRevocationAfter(ancestor.Metadata, removalTime) {
+			descriptors = append(descriptors, stored)
+		}
+		if !ancestor.IsRemoved {
+			liveID = ancestor.Id
+			continue
+		}
+		node, err := view.Lookup(namespace.NewKey(liveID, ancestor.Name))
+		if err != nil {
+			return nil, err
+		}
+		liveID = node.Directory.GetId()
+		if live := node.Directory.GetMetadata(); len(live.GetSecurityDescriptor()) > 0 && !merge.HaveSameDACL(live, ancestor.Metadata) {
+			descriptors = append(descriptors, live.SecurityDescriptor)
+		}
+	}
+	return descriptors, nil
 }
 
 func hasRevocationAfter(metadata *record.Metadata, stamp int64) bool {

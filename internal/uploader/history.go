@@ -76,8 +76,7 @@ func listTombstones(view *replica.View, changes []*record.Change) (tombstones []
 func isGapInSave(tombstone, replacement *record.Change) bool {
 	removal, next := getVersion(tombstone), getVersion(replacement)
 	isByOneClient := tombstone.GetFile().ClientId == replacement.GetFile().ClientId && removal.User == next.User
-	isSameDocument := merge.IsSameDocument(removal.Replaced.GetMetadata(), next.Metadata)
-	return isByOneClient && getLifetime(removal, next) < midSaveHold && (!removal.IsRenamed || isSaveStep(tombstone) || isSameDocument)
+	return isByOneClient && getLifetime(removal, next) < midSaveHold && (!removal.IsRenamed || isSaveStep(tombstone))
 }
 
 // markHandoffs modifies stored, the versions that a put keeps of changes, which follow previous.

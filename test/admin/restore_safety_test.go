@@ -113,3 +113,27 @@ func TestRestoreReplacesAnEditThatWaitsForARepair(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 	f.connect(0, "alice").waitForContent("model", "intact")
 }
+
+func TestRestoreReportsAnOpenFileWithFlushedChanges(t *testing.T) {
+	f := newFixture(t, 1)
+	f.connect(0, "alice").save("model.db", "intact")
+	at := formatNow()
+	file := f.openRawFile("model.db", true)
+	file.writeAt(0, "damage")
+	file.requireSuccess(smbtest.NewFlush(file.id))
+	require.Contains(t, f.requireExit(3, 0, "restore", "/", "--at", at), "model.db: it is open")
+}
+
+func TestRestoreKeepsAMovedFileWhoseOldNameIsTaken(t *testing.T) {
+	f := newFixture(t, 1)
+	alice, mallory := f.connect(0, "alice"), f.connect(0, "mallory")
+	mallory.save("inbox/survey", "survey", "p/replaced", "old", "p/a", "a", "p/b", "b")
+	f.requireExit(0, 0, "drain")
+	at := formatNow()
+	mallory.rename("inbox/survey", "p/replaced")
+	mallory.rename("p/a", "p/a2")
+	mallory.rename("p/b", "p/b2")
+	alice.save("p/a/new", "new", "p/b", "new")
+	f.requireExit(3, 0, "restore", "p", "--at", at, "--user", "mallory")
+	require.Equal(t, []string{"survey", "a", "b"}, []string{alice.readContent("p/replaced"), alice.readContent("p/a2"), alice.readContent("p/b2")})
+}

@@ -40,6 +40,9 @@ func (j *Job) restoreFile(ctx context.Context, t task) (api.RestoreItem, error) 
 	entry := child.GetEntry(parent.lineage.GetLive())
 	current := entry.GetVersion()
 	item := api.RestoreItem{Path: path.Join(parent.path, child.Files[0].Version.Name)}
+	if slices.Contains(j.FlushedPaths, item.Path) { // walkPath reports it.
+		return item, nil
+	}
 	target, descriptor, err := j.findStoredTarget(ctx, t, entry)
 	switch {
 	case err != nil:
@@ -98,7 +101,10 @@ func (j *Job) checkTarget(ctx context.Context, t task, current *record.Entry) (_
 		if descriptor, err = j.History.RestrictFileAccess(ctx, target.DirectoryID, target.Version, t.child.Files[0].Entry); err == nil {
 			err = j.checkReadable(ctx, target.Version)
 		}
-	case namespace.IsLive(current.GetVersion()) && j.deletesFiles():
+		if err == nil && j.Request.User != "" {
+			err = j.checkOrigin(ctx, t, current)
+		}
+	case j.deletesFiles():
 		err = j.checkOrigin(ctx, t, current)
 	}
 	return target.Version, descriptor, err
@@ -106,25 +112,10 @@ func (j *Job) checkTarget(ctx context.Context, t task, current *record.Entry) (_
 
 func (j *Job) deletesFiles() bool { return j.Request.User != "" || j.Request.DeleteNewer }
 
-// checkOrigin permits the deletion of current if its file is new, or if the job restores it at an earlier name.
-func (j *Job) checkOrigin(ctx context.Context, t task, current *record.Entry) error {
-	origin, err := j.History.FindOrigin(ctx, current, j.Request.At, func(version history.Version) bool { return !j.isUndone(version) })
-	if err != nil || origin.Version == nil {
-		return err
-	}
-	ancestors, err := j.History.ListAncestors(origin.DirectoryID)
-	if err != nil {
-		return err
-	}
-	if !slices.ContainsFunc(t.roots, func(root *history.Directory) bool { return containsDirectory(ancestors, root.Id) }) {
-		return skipError(fmt.Sprintf("it was moved here from %s; restore a directory that contains both paths", path.Join(joinNames(ancestors), origin.Name)))
-	}
-	return j.checkReadable(ctx, origin.Version)
-}
-
 func (j *Job) checkReadable(ctx context.Context, version *record.Version) error {
 	if slices.ContainsFunc(j.DamageReports, func(report *record.Report) bool {
-		return version.Content.GetSize() > 0 && bytes.Equal(report.DamagedContent.GetHash(), version.Content.Hash)
+		damaged := report.DamagedContent
+		return bytes.Equal(damaged.GetHash(), version.Content.GetHash()) && damaged.GetLocation().GetKey() == version.Content.GetLocation().GetKey()
 	}) {
 		return skipError("the content of that version is reported as damaged")
 	}

@@ -35,6 +35,8 @@ type Job struct {
 	Request api.RestoreRequest
 	// DamageReports are the open reports of damaged content.
 	DamageReports []*record.Report
+	// FlushedPaths are the open files whose flushed data is not a version yet, and would replace a restored one.
+	FlushedPaths []string
 	// OnItem is called, by one goroutine at a time, for each path that differs.
 	OnItem func(api.RestoreItem)
 
@@ -96,6 +98,11 @@ func (j *Job) walkPath(ctx context.Context, visit func(task)) error {
 	last := components[len(components)-1]
 	if !last.Exists() {
 		return api.Errorf(http.StatusNotFound, "no stored file or directory has had the path %q", j.Request.Path)
+	}
+	for _, flushed := range j.FlushedPaths {
+		if !namespace.IsEphemeral(path.Base(flushed)) {
+			visit(task{item: api.RestoreItem{Action: api.ActionSkip, Path: flushed, Detail: "it is open with changes that are not a version yet; see `sitefs open-files`"}})
+		}
 	}
 	var parent *directory
 	for _, component := range components[:len(components)-1] {

@@ -198,8 +198,19 @@ func TestASilentSiteIsShownAsUnknown(t *testing.T) {
 	row := evaluate[string](f.browser, `document.querySelector("#sites tbody tr:last-child").innerText`)
 	require.Regexp(t, `(?s)site02.*unknown\s+last reported at`, row)
 	require.NotContains(t, row, "none")
+	require.Contains(t, f.visit("/file?path=p/plan"), "may hold later saves")
 
 	require.NoError(t, f.cluster.NewClient(0).Run(t.Context(), timeout, func(share *smb2.Share) error { return share.Rename("p", "q") }))
 	f.runCommand("drain")
 	require.Contains(t, f.visit("/file?path=q/plan"), "not yet confirmed by site02")
+}
+
+func TestOldPathOfAMovedDirectoryShowsNoCurrentFile(t *testing.T) {
+	f := newFixture(t)
+	f.save(f.local, "p/plan", "plan")
+	f.runCommand("drain")
+	require.NoError(t, f.local.Run(t.Context(), timeout, func(share *smb2.Share) error { return share.Rename("p", "q") }))
+	f.runCommand("drain")
+	require.Contains(t, f.visit("/file?path=p/plan"), "No file has this path now")
+	require.Equal(t, 1, f.countElements("#versions button"))
 }

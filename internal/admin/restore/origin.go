@@ -1,0 +1,62 @@
+package restore
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"slices"
+
+	"sitefs/internal/history"
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
+	"sitefs/internal/replica"
+)
+
+// checkOrigin permits the removal of current if its file is new, or if the job restores it at an earlier name.
+func (j *Job) checkOrigin(ctx context.Context, t task, current *record.Entry) error {
+	// The restore of the earlier name may in turn remove a file that was moved there.
+	for isChecked := (map[namespace.Key]bool{}); namespace.IsLive(current.GetVersion()) && !isChecked[namespace.GetEntryKey(current)]; {
+		isChecked[namespace.GetEntryKey(current)] = true
+		origin, err := j.History.FindOrigin(ctx, current, j.Request.At, func(version history.Version) bool { return !j.isUndone(version) })
+		if err != nil || origin.Version == nil {
+			return err
+		}
+		if current, err = j.checkRestorable(ctx, t, origin); err != nil || namespace.HaveSameContent(current.GetVersion(), origin.Version) {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkRestorable returns the entry at the name of origin, or an error if the job does not put origin back there.
+func (j *Job) checkRestorable(ctx context.Context, t task, origin history.Version) (entry *record.Entry, _ error) {
+	ancestors, err := j.History.ListAncestors(origin.DirectoryID)
+	if err != nil {
+		return nil, err
+	}
+	originPath := path.Join(joinNames(ancestors), origin.Name)
+	if !slices.ContainsFunc(t.roots, func(root *history.Directory) bool { return containsDirectory(ancestors, root.Id) }) {
+		return nil, skipError(fmt.Sprintf("it was moved here from %s; restore a directory that contains both paths", originPath))
+	}
+	var node replica.Node
+	if err := j.Replica.Read(func(view *replica.View) (err error) {
+		key := namespace.NewKey(origin.DirectoryID, origin.Name)
+		if node, err = view.Lookup(key); err == nil {
+			entry, err = view.GetEntry(key)
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	target := origin
+	if j.Request.User != "" {
+		target, err = j.findVersionBeforeUser(ctx, &history.Child{Files: []history.File{{Entry: entry, Parent: &history.Directory{}}}})
+	}
+	switch {
+	case err != nil && !isSkipped(err):
+		return nil, err
+	case err != nil || node.Directory != nil || !namespace.HaveSameContent(target.Version, origin.Version):
+		return nil, skipError(fmt.Sprintf("it was moved here from %s, which cannot be restored", originPath))
+	}
+	return entry, j.checkReadable(ctx, origin.Version)
+}
