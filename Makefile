@@ -1,7 +1,9 @@
 VERSION ?= $(shell packaging/version)
+FORMAT_1_RELEASE = f44568d
+FORMAT_2_RELEASE = 3c69b17
 export CGO_ENABLED = 0
 
-.PHONY: build package test test-interop lint generate demo clean
+.PHONY: build package test test-interop test-mutations test-regression lint generate demo clean
 
 build:
 	go build -trimpath -ldflags "-X main.version=$(VERSION)" -o bin/ ./cmd/...
@@ -10,7 +12,18 @@ test:
 	go test -timeout 30m ./...
 
 test-interop:
-	go test -tags interop -count 1 -p 1 -timeout 40m ./test/interop/... ./test/audit
+	go test -tags interop -count 1 -p 1 -timeout 40m $$(go list -tags interop ./test/interop/... | grep -v /mutation) ./test/audit
+
+test-mutations:
+	go test -tags interop -count 1 -timeout 70m ./test/interop/mutation
+
+test-regression: build .tools/$(FORMAT_1_RELEASE)/bin .tools/$(FORMAT_2_RELEASE)/bin
+	test/regression/run.py --jobs 10
+
+.tools/%/bin:
+	mkdir -p .tools/$*
+	git archive $* | tar -x -C .tools/$*
+	$(MAKE) -C .tools/$* build VERSION=$*
 
 lint:
 	@unformatted="$$(gofmt -l cmd internal test)"; [ -z "$$unformatted" ] || { echo "gofmt: $$unformatted"; exit 1; }

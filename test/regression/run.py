@@ -18,7 +18,7 @@ import time
 
 ROOT = pathlib.Path(__file__).resolve().parent
 REPOSITORY = ROOT.parent.parent
-BIN_DIRECTORIES = {"SITEFS_BIN": REPOSITORY / "bin", "SITEFS_OLD_BIN": REPOSITORY / ".tools/f44568d/bin"}
+BIN_DIRECTORIES = {"SITEFS_BIN": REPOSITORY / "bin", "SITEFS_OLD_BIN": REPOSITORY / ".tools/f44568d/bin", "SITEFS_FORMAT_2_BIN": REPOSITORY / ".tools/3c69b17/bin"}
 TIMEOUT_SECONDS = 600
 RESULTS = {0: "pass", 1: "fail"}
 # Private namespaces give a script its own ports and no route off the machine, and end its processes with it.
