@@ -1,0 +1,8 @@
+# clients-4: a write that Linux has closed stays unsaved
+
+- **Found by:** a model tester of the area `clients`.
+- **Symptom:** With a file open twice, a closed append was invisible, and a kill lost it.
+- **Cause:** The kernel wrote through one handle and closed the other, which had not written.
+- **Fix:** The CLOSE of a writable handle saves what its lease key has written since it was opened.
+- **Tests:** `TestCloseSavesWritesOfItsClientCache`, and `test/regression/run.py clients-4`.
+- **Costs and limits:** If two programs of one machine have a file open for writing, the close of either makes a version of the other's writes so far. The requests do not tell them apart.

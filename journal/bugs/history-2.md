@@ -1,0 +1,7 @@
+# history-2: a document gets another document's content
+
+- **Found by:** a model tester of the area `history`.
+- **Symptom:** Two offices saved different documents through `~WRD0000.tmp`, and one renamed the other's file into place.
+- **Cause:** Temporary files race like documents, and the application finds its own by name.
+- **Fix:** For 5 minutes, a user's open of a temporary name leads to the conflict copy of that user's save, if another office took the name. So both saves succeed; refusing the rename would have failed one.
+- **Tests:** `TestSaveRenamesItsOwnTemporaryFile`, and `test/regression/run.py history-2`.
