@@ -27,6 +27,8 @@ const (
 	transferTimeout = 50 * time.Second
 	// maxCorruptResponses to one fetch are taken as damage in the store and not in transit.
 	maxCorruptResponses = 3
+	// maxExpansionFactor bounds the decompressed bytes in memory for each byte of a limit on transfers.
+	maxExpansionFactor = 4
 )
 
 // errEntryNeeded means that a read needs the entry object: for its inline chunks, or because the
@@ -108,8 +110,14 @@ type chunkRequest struct {
 	*flight
 	members []*record.Chunk
 	size    int64
+	// costBytes is what the members take of the download window.
+	costBytes int64
 	// workBytes is the transfer that the request is part of.
 	workBytes int64
+}
+
+func getCostBytes(chunk *record.Chunk) int64 {
+	return max(chunk.StoredSize, chunk.Size/maxExpansionFactor)
 }
 
 func (r *chunkRequest) canAppend(chunk *record.Chunk, maxBytes int64) bool {
@@ -136,6 +144,7 @@ func (c *Cache) requestChunks(v *view, indexes []int, workBytes int64, windowByt
 			}
 			request := requests[len(requests)-1]
 			request.members, request.size = append(request.members, chunk), request.size+chunk.StoredSize
+			request.costBytes += getCostBytes(chunk)
 			request.packID = chunk.PackId
 			c.flights[key] = request.flight
 		}
@@ -145,12 +154,12 @@ func (c *Cache) requestChunks(v *view, indexes []int, workBytes int64, windowByt
 	for _, request := range requests {
 		v.requestedBytes.Add(request.size)
 		if windowBytes != nil {
-			*windowBytes -= request.size
+			*windowBytes -= request.costBytes
 		}
 		c.startTask(func() {
 			duration := c.runChunkRequest(v.manifest, request)
 			if windowBytes != nil {
-				c.downloadWindow.Release(request.size, duration)
+				c.downloadWindow.Release(request.costBytes, duration)
 			}
 		})
 	}

@@ -53,15 +53,20 @@ func (c *Cache) ExpectPack(packID []byte) (release func()) {
 
 // AcceptPack verifies and caches chunks, which are in the pack object.
 func (c *Cache) AcceptPack(object []byte, chunks []*record.Chunk) error {
-	items := make([]slab.Item, len(chunks))
+	var items []slab.Item
+	var decodedBytes int64
 	for index, chunk := range chunks {
 		data, err := chunker.DecodeChunk(object, 0, chunk)
 		if err != nil {
 			return err
 		}
-		items[index] = slab.Item{Key: slab.Key(chunk.Hash), Data: data}
+		items, decodedBytes = append(items, slab.Item{Key: slab.Key(chunk.Hash), Data: data}), decodedBytes+int64(len(data))
+		// PackBytes bounds only the compressed size of a pack.
+		if decodedBytes >= maxExpansionFactor*c.config.PackBytes || index == len(chunks)-1 {
+			c.cacheItems(items...)
+			items, decodedBytes = nil, 0
+		}
 	}
-	c.cacheItems(items...)
 	return nil
 }
 

@@ -3,6 +3,7 @@ package cache
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"sitefs/internal/platform/priority"
 	"sitefs/internal/record"
@@ -151,7 +152,7 @@ func (c *Cache) prefetchChunks(ctx context.Context, v *view, first, end int, rem
 	size := int64(0)
 	for index := first; index < end; index++ {
 		if !v.isInline(index) && !c.items.Contains(v.getChunkKey(index)) {
-			missing, size = append(missing, index), size+v.chunks[index].StoredSize
+			missing, size = append(missing, index), size+getCostBytes(v.chunks[index])
 		}
 	}
 	if len(missing) == 0 {
@@ -223,7 +224,8 @@ func (c *Cache) fetchRange(ctx context.Context, v *view, start, end int64) error
 		if err != nil {
 			return err
 		}
-		pending, first = append(pending, flights...), batchEnd
+		pending = slices.DeleteFunc(pending, func(f *flight) bool { return f.isFinished.Load() && f.err == nil })
+		pending, first = append(pending, slices.Compact(flights)...), batchEnd
 	}
 	return nil
 }

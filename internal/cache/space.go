@@ -74,21 +74,29 @@ func (c *Cache) evictItems(requiredFreeBytes int64, maySync bool) {
 // listBaseItems returns the items of the stored content that unstored edits are based on. Evicting them
 // would make an acknowledged save unreadable in an outage, and dependent on a noncurrent version.
 func (c *Cache) listBaseItems() map[slab.Key]bool {
+	isRequired := map[slab.Key]bool{}
+	c.VisitEditBases(func(_ slab.Key, listKeys func() []slab.Key) {
+		for _, key := range listKeys() {
+			isRequired[key] = true
+		}
+	})
+	return isRequired
+}
+
+// VisitEditBases calls visit once for each stored content that unstored edits are based on. listKeys returns its items.
+func (c *Cache) VisitEditBases(visit func(id slab.Key, listKeys func() []slab.Key)) {
 	c.mu.Lock()
 	edits := slices.Clone(c.edits)
 	c.mu.Unlock()
-	isRequired, isListed := map[slab.Key]bool{}, map[*view]bool{nil: true}
+	isListed := map[*view]bool{nil: true}
 	for _, local := range edits {
 		for _, base := range local.extents.listBases() {
 			if v := c.findView(base); !isListed[v] {
 				isListed[v] = true
-				for _, key := range listItemKeys(v, 0) {
-					isRequired[key] = true
-				}
+				visit(v.key, func() []slab.Key { return listItemKeys(v, 0) })
 			}
 		}
 	}
-	return isRequired
 }
 
 // reserveSpace reserves size bytes for b. While other saves are draining it slows

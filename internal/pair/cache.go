@@ -1,8 +1,13 @@
 package pair
 
 import (
+	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"sitefs/internal/cache"
 	"sitefs/internal/cache/slab"
@@ -18,6 +23,10 @@ const (
 	maxChangedCount = 1 << 17
 	// itemWindowBytes of items are sent before the standby has to confirm them.
 	itemWindowBytes = 4 << 20
+	// basePinPrefix starts the name of the pin that protects the base of an unstored edit, which the standby cannot read from its
+	// journal. Package pin takes it for a file in a directory that is gone, and removes it after a takeover.
+	basePinPrefix   = "ffffffffffffffff/"
+	basePinInterval = 500 * time.Millisecond
 )
 
 // itemSender is the slab.Observer of a primary.
@@ -29,6 +38,8 @@ type itemSender struct {
 	pinNames []string
 	// isTracking is false if those lists are incomplete.
 	isTracking bool
+	// scannedLink is the last link over which the whole cache has been offered.
+	scannedLink atomic.Pointer[link]
 }
 
 // OnItemUsed implements slab.Observer.
@@ -58,16 +69,20 @@ func (s *itemSender) takeChanges() (keys []slab.Key, pinNames []string, isComple
 }
 
 // run sends the changes of items, and between them everything else, until l is closed.
-func (s *itemSender) run(l *link, items *slab.Store) error {
+func (s *itemSender) run(l *link, contents *cache.Cache) error {
 	var scanStart *slab.Key
+	items, bases := contents.Items(), basePins{}
 	for isFirst := true; ; isFirst = false {
 		changed := s.changed.Next()
 		keys, pinNames, isComplete := s.takeChanges()
 		var err error
 		if isFirst || !isComplete {
-			scanStart = &slab.Key{}
+			scanStart, bases = &slab.Key{}, basePins{}
 			l.send(priorityCache, &pairpb.Header{Kind: pairpb.Header_KIND_CLEAR_PINS})
 			pinNames, err = items.ListPinNames()
+		}
+		if err == nil {
+			err = bases.sendChanges(l, contents)
 		}
 		if err == nil {
 			err = sendChanges(l, items, keys, pinNames)
@@ -75,7 +90,9 @@ func (s *itemSender) run(l *link, items *slab.Store) error {
 		if err == nil && scanStart != nil {
 			scanStart, err = offerPage(l, items, *scanStart)
 		} else if err == nil {
-			err = changed.Wait(l.ctx)
+			s.scannedLink.Store(l)
+			platform.WaitTimeout(l.ctx, l.runtime, changed, basePinInterval)
+			err = l.ctx.Err()
 		}
 		if err != nil {
 			return err
@@ -83,14 +100,52 @@ func (s *itemSender) run(l *link, items *slab.Store) error {
 	}
 }
 
+// basePins has the names of the pins with basePinPrefix that the standby has had since sendTime.
+type basePins struct {
+	isSent   map[string]bool
+	sendTime time.Time
+}
+
+func (b *basePins) sendChanges(l *link, contents *cache.Cache) (err error) {
+	if l.runtime.Now().Sub(b.sendTime).Abs() < basePinInterval {
+		return nil
+	}
+	obsolete, isSent := b.isSent, map[string]bool{}
+	contents.VisitEditBases(func(id slab.Key, listKeys func() []slab.Key) {
+		name := fmt.Sprintf("%s%x", basePinPrefix, id)
+		if !obsolete[name] && err == nil {
+			err = sendPin(l, contents.Items(), name, listKeys())
+		}
+		isSent[name] = true
+		delete(obsolete, name)
+	})
+	for _, name := range slices.Sorted(maps.Keys(obsolete)) {
+		if err == nil {
+			err = sendPin(l, contents.Items(), name, nil)
+		}
+	}
+	*b = basePins{isSent, l.runtime.Now()}
+	return err
+}
+
+// sendPin also offers the pin's items, which the standby may have evicted.
+func sendPin(l *link, items *slab.Store, name string, keys []slab.Key) error {
+	sent := l.sendRequest(priorityCache, &pairpb.Header{Kind: pairpb.Header_KIND_SET_PIN, Size: int64(len(name))}, []byte(name), slab.JoinKeys(keys))
+	for page := range slices.Chunk(keys, offerKeyCount) {
+		if err := offerItems(l, items, pairpb.Header_KIND_OFFER_ITEMS, page); err != nil {
+			return err
+		}
+	}
+	return sent.waitForLink()
+}
+
 func sendChanges(l *link, items *slab.Store, usedKeys []slab.Key, pinNames []string) error {
 	for _, name := range pinNames {
 		keys, err := items.GetPin(name)
-		if err != nil {
-			return err
+		if err == nil && !strings.HasPrefix(name, basePinPrefix) { // Those are from this member's time as the standby.
+			err = sendPin(l, items, name, keys)
 		}
-		sent := l.sendRequest(priorityCache, &pairpb.Header{Kind: pairpb.Header_KIND_SET_PIN, Size: int64(len(name))}, []byte(name), slab.JoinKeys(keys))
-		if err := sent.waitForLink(); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -112,6 +167,9 @@ func offerPage(l *link, items *slab.Store, start slab.Key) (next *slab.Key, err 
 	}
 	if err == nil {
 		err = offerItems(l, items, pairpb.Header_KIND_OFFER_ITEMS, keys[:min(len(keys), offerKeyCount)])
+	}
+	if reusedKeys := slices.DeleteFunc(slices.Clone(keys), func(key slab.Key) bool { return !items.IsReused(key) }); len(reusedKeys) > 0 {
+		l.send(priorityCache, &pairpb.Header{Kind: pairpb.Header_KIND_OFFER_USED_ITEMS, Size: 1}, slab.JoinKeys(reusedKeys))
 	}
 	if err != nil || next == nil {
 		return nil, err
@@ -207,7 +265,9 @@ func (r *itemReceiver) applyMessage(header *pairpb.Header, body []byte) (respons
 	default:
 		keys := slab.SplitKeys(body)
 		for _, key := range keys {
-			if header.Kind == pairpb.Header_KIND_OFFER_USED_ITEMS {
+			if header.Size == 1 {
+				items.MarkReused(key)
+			} else if header.Kind == pairpb.Header_KIND_OFFER_USED_ITEMS {
 				items.Touch(key)
 			}
 		}

@@ -80,6 +80,8 @@ type testMember struct {
 	stop   func()
 	// isPeerCut and isStoreCut fail the member's connections to its peer and its requests to the store.
 	isPeerCut, isStoreCut atomic.Bool
+	// receiveDelay precedes each message on the connection that the peer has made.
+	receiveDelay time.Duration
 }
 
 func newTestPair(t *testing.T) (a, b *testMember) {
@@ -136,7 +138,7 @@ func (m *testMember) start(t *testing.T) {
 				return nil, net.ErrClosed
 			}
 			client, server := newPipe()
-			go peer.Accept(t.Context(), stoppableConn{server, isCut})
+			go peer.Accept(t.Context(), stoppableConn{server, isCut, m.peer.receiveDelay})
 			return client, nil
 		},
 	})
@@ -148,7 +150,13 @@ func (m *testMember) start(t *testing.T) {
 // stoppableConn fails once its member has stopped.
 type stoppableConn struct {
 	pipe
-	isStopped func() bool
+	isStopped    func() bool
+	receiveDelay time.Duration
+}
+
+func (c stoppableConn) Receive() ([]byte, error) {
+	time.Sleep(c.receiveDelay)
+	return c.pipe.Receive()
 }
 
 func (c stoppableConn) Send(messages [][]byte) error {

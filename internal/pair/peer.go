@@ -47,6 +47,8 @@ func (m *Member) getAnnouncement() *pairpb.Announcement {
 	}
 	if m.role == RolePrimary {
 		announcement.UnprotectedReason = m.explainUnprotectedPrimary()
+		s := m.activity.getSession()
+		announcement.IsCopyingCache = s != nil && m.activity.itemSender.scannedLink.Load() != s.link
 	}
 	return announcement
 }

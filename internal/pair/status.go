@@ -20,7 +20,7 @@ type Status struct {
 	// Peer is empty until it has been heard, and PeerRole while it is unreachable.
 	Member, Peer   string
 	Role, PeerRole Role
-	// IsProtected says that both disks have every acknowledged save, and that either member can serve.
+	// IsProtected says that both disks have every acknowledged save, and that either member can serve the cached files.
 	// Otherwise Reason says why not.
 	IsProtected bool
 	Reason      string
@@ -54,6 +54,9 @@ func (m *Member) GetStatus() Status {
 		status.Reason = describeCatchUp(m.config.Member, m.role)
 	default:
 		status.Reason = f.peer.UnprotectedReason
+	}
+	if status.Reason == "" && (f.self.IsCopyingCache || f.peer.GetIsCopyingCache()) { // It can take over after a failure nevertheless.
+		status.Reason = "the standby has every save, but is still copying the cache"
 	}
 	if s := m.activity.getSession(); s != nil {
 		status.LagBytes = max(0, s.uncopiedBytes.Load()) + s.link.getQueuedBytes(priorityJournal) + s.link.getQueuedBytes(priorityBlob)

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"sitefs/internal/cache/slab"
+	"sitefs/internal/cache"
 	"sitefs/internal/journal"
 	"sitefs/internal/namespace"
 	"sitefs/internal/pair/pairpb"
@@ -35,7 +35,7 @@ type activity struct {
 	leaseExpiry atomic.Int64
 
 	// Guarded by Member.mu. items is nil unless the site is open.
-	items               *slab.Store
+	items               *cache.Cache
 	isAborted, isClosed bool
 	sessionCount        uint64
 	nextSessionTime     time.Duration
@@ -176,7 +176,7 @@ func (m *Member) enableSessions(a *activity, opened *site.Site) error {
 			return err
 		}
 	}
-	m.update(func() { a.items = opened.Cache.Items() })
+	m.update(func() { a.items = opened.Cache })
 	return nil
 }
 

@@ -39,7 +39,10 @@ func (p *Set) takePinWork(ctx context.Context) (keys map[namespace.Key]bool, err
 	for _, name := range names {
 		directory, foldedName, _ := strings.Cut(name, "/")
 		directoryID, parseErr := strconv.ParseUint(directory, 16, 64)
-		keys[namespace.Key{DirectoryID: directoryID, Name: foldedName}], err = true, errors.Join(err, parseErr)
+		key := namespace.Key{DirectoryID: directoryID, Name: foldedName}
+		keys[key], err = true, errors.Join(err, parseErr)
+		content, _ := p.config.Replica.GetShownContent(key) // updatePin meets the error again.
+		p.budget.reserveBytes(key, content.GetSize())       // After a restart, the files that are cached come first.
 	}
 	for _, pin := range sortPins(p.getPins()) {
 		err = errors.Join(err, p.walkPin(ctx, pin, func(key namespace.Key, _ *record.Content) { keys[key] = true }))
@@ -57,6 +60,7 @@ func (p *Set) Run(ctx context.Context) error {
 			return fmt.Errorf("list pinned files: %w", err)
 		}
 		retryKeys = append(retryKeys, p.updatePins(ctx, slices.SortedFunc(maps.Keys(keys), namespace.CompareKeys))...)
+		retryKeys = append(retryKeys, p.budget.listFittingKeys()...)
 		if len(retryKeys) == 0 {
 			_ = changed.Wait(ctx)
 		} else if platform.Sleep(ctx, p.config.Runtime, pinRetryInterval) == nil {
@@ -115,6 +119,8 @@ func (p *Set) updatePin(ctx context.Context, key namespace.Key) error {
 	switch {
 	case err != nil:
 		return err
+	case !p.budget.reserveBytes(key, content.GetSize()): // Any earlier content stays pinned, and List shows the pin as incomplete.
+		return nil
 	case content == nil:
 		return contents.Unpin(name)
 	}

@@ -33,6 +33,7 @@ type Config struct {
 type Set struct {
 	config  Config
 	changed *platform.Signal
+	budget  *budget
 
 	// mu is taken after the replica's locks and before the journal's.
 	mu sync.Mutex
@@ -48,6 +49,7 @@ type Set struct {
 // Open recovers the pins. Call it before the replica's Run.
 func Open(config Config) (*Set, error) {
 	p := &Set{config: config, changed: platform.NewSignal(config.Runtime), needsScan: true, changedKeys: map[namespace.Key]bool{}}
+	p.budget = newBudget(config.Cache.Statistics().MaxCacheBytes)
 	if err := p.load(); err != nil {
 		return nil, fmt.Errorf("load pins: %w", err)
 	}

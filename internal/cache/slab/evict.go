@@ -29,11 +29,13 @@ func (s *Store) GetEvictableBytes() int64 { return s.usedBytes.Load() - s.pinned
 // isRequired count as pinned. Items that it moves are synced before their file is removed, so without
 // maySync it stops at the first file that has any.
 func (s *Store) Evict(isDiskLow func() bool, isRequired map[Key]bool, maySync bool) error {
-	for isFirst := true; ; isFirst = false {
+	for isFirst := true; ; {
+		pinnedBytes := s.pinnedBytes.Load()
 		isDone, err := s.evictNextFile(isDiskLow(), isFirst, maySync, isRequired)
 		if isDone || err != nil {
 			return err
 		}
+		isFirst = s.pinnedBytes.Load() < pinnedBytes // The files of a removed pin are adjacent, so another round starts.
 	}
 }
 

@@ -45,3 +45,16 @@ func (s *Store) GetPin(name string) ([]Key, error) {
 	joined, err := s.config.KV.Get(makeKey(tablePin, []byte(name)))
 	return SplitKeys(joined), err
 }
+
+// IsReused reports whether the next eviction would keep key.
+func (s *Store) IsReused(key Key) bool {
+	found, _ := s.getLocation(key)
+	return found.isReused
+}
+
+// MarkReused makes key, if it is present, count as reused whatever its age.
+func (s *Store) MarkReused(key Key) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.setReused(key)
+}

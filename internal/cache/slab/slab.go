@@ -165,6 +165,11 @@ func (s *Store) recordUse(key Key, found location) {
 		return
 	}
 	defer s.mu.Unlock()
+	s.setReused(key)
+}
+
+// setReused requires mu.
+func (s *Store) setReused(key Key) {
 	if current, exists := s.getLocation(key); exists {
 		var batch kv.Batch
 		current.isReused = true

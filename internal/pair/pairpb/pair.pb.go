@@ -163,7 +163,7 @@ const (
 	Header_KIND_UPDATE_FEED Header_Kind = 16
 	// Body: keys of cached items. The response has those that the standby lacks.
 	Header_KIND_OFFER_ITEMS Header_Kind = 17
-	// The same, and counts as a use of the others.
+	// The same, and counts as a use of the others. With size 1 they count as reused.
 	Header_KIND_OFFER_USED_ITEMS Header_Kind = 18
 	// Body: a key and its item.
 	Header_KIND_PUT_ITEM   Header_Kind = 19
@@ -705,8 +705,10 @@ type Announcement struct {
 	HasUnmergedFiles bool   `protobuf:"varint,12,opt,name=has_unmerged_files,json=hasUnmergedFiles,proto3" json:"has_unmerged_files,omitempty"`
 	StoreAccess      Health `protobuf:"varint,13,opt,name=store_access,json=storeAccess,proto3,enum=sitefs.pair.Health" json:"store_access,omitempty"`
 	DiskSpace        Health `protobuf:"varint,14,opt,name=disk_space,json=diskSpace,proto3,enum=sitefs.pair.Health" json:"disk_space,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From a primary: its standby has not been offered the whole cache yet.
+	IsCopyingCache bool `protobuf:"varint,15,opt,name=is_copying_cache,json=isCopyingCache,proto3" json:"is_copying_cache,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Announcement) Reset() {
@@ -835,6 +837,13 @@ func (x *Announcement) GetDiskSpace() Health {
 		return x.DiskSpace
 	}
 	return Health_HEALTH_UNKNOWN
+}
+
+func (x *Announcement) GetIsCopyingCache() bool {
+	if x != nil {
+		return x.IsCopyingCache
+	}
+	return false
 }
 
 // Timestamp is a time on the clock of one process.
@@ -1189,7 +1198,7 @@ const file_pair_proto_rawDesc = "" +
 	"\x06Record\x12/\n" +
 	"\ahistory\x18\x01 \x03(\v2\x15.sitefs.pair.TimelineR\ahistory\x12%\n" +
 	"\x0esession_number\x18\x02 \x01(\x04R\rsessionNumber\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\x9f\x04\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xc9\x04\n" +
 	"\fAnnouncement\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x16\n" +
@@ -1207,7 +1216,8 @@ const file_pair_proto_rawDesc = "" +
 	"\x12has_unmerged_files\x18\f \x01(\bR\x10hasUnmergedFiles\x126\n" +
 	"\fstore_access\x18\r \x01(\x0e2\x13.sitefs.pair.HealthR\vstoreAccess\x122\n" +
 	"\n" +
-	"disk_space\x18\x0e \x01(\x0e2\x13.sitefs.pair.HealthR\tdiskSpace\"L\n" +
+	"disk_space\x18\x0e \x01(\x0e2\x13.sitefs.pair.HealthR\tdiskSpace\x12(\n" +
+	"\x10is_copying_cache\x18\x0f \x01(\bR\x0eisCopyingCache\"L\n" +
 	"\tTimestamp\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12 \n" +
