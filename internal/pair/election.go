@@ -27,6 +27,8 @@ const (
 	// A primary without a standby rewrites the record every renewalInterval, and counts as lost after orphanTimeout.
 	renewalInterval = time.Minute
 	orphanTimeout   = 3 * renewalInterval
+	// splitTimeout is how long a primary assumes that a silent peer may be serving too, which it cannot tell from a dead one.
+	splitTimeout = 10 * time.Minute
 )
 
 // Role is what a member does.
@@ -100,6 +102,8 @@ type facts struct {
 	isForced bool
 	// hasFailed says that the member is leaving because of an error, and cannot rely on its disk.
 	hasFailed bool
+	// hasPeerExited says that the peer's machine has refused every connection since the peer was last heard.
+	hasPeerExited bool
 	// hasNamesake says that the machine at the peer's address has this member's name.
 	hasNamesake bool
 	// mayLackPeerState is that of the MemberState.
@@ -207,6 +211,18 @@ func mayLackPeerState(f facts, claimed history) bool {
 	}
 	isFirstTerm := f.isNewSite && len(f.self.Copy.History) == 0
 	return f.mayLackPeerState || f.self.Copy.Standing != standingSole && !isFirstTerm
+}
+
+// computeSplitExpiry returns the time until which a primary allows for clients that have used its peer. previous is the
+// last result.
+func computeSplitExpiry(f facts, previous time.Duration) time.Duration {
+	switch {
+	case f.getPeerRole() == RolePrimary, f.peer != nil && !history(f.self.Copy.History).mayDiscardCopy(f.peer):
+		return f.now + splitTimeout
+	case f.peer != nil:
+		return 0
+	}
+	return previous
 }
 
 // decideWithoutStandby lets a primary acknowledge saves alone once its former standby cannot take over.

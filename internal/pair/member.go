@@ -242,7 +242,7 @@ func (m *Member) gatherFacts() facts {
 		peerSilence: now - max(m.peer.heardAt, m.runningSince), leaseExpiry: m.peer.confirmedAt + leaseDuration, now: now,
 		record: m.record.value, isRecordSettled: m.record.value != nil && !m.record.hasOpenPut,
 		isForced: m.forceRequestCount > 0, hasFailed: m.failure != nil, storeSilence: m.getStoreSilence(),
-		hasNamesake: m.peer.isNamesake, mayLackPeerState: m.state.MayLackPeerState,
+		hasPeerExited: m.peer.hasRefused && !m.peer.hasTimedOut, hasNamesake: m.peer.isNamesake, mayLackPeerState: m.state.MayLackPeerState,
 	}
 	if f.record != nil {
 		f.isNewSite = m.record.isNewSite

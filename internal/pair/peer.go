@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
+	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -33,6 +36,9 @@ type peerState struct {
 	confirmedAt time.Duration
 	// lastError is why the last connection to the peer failed.
 	lastError error
+	// hasRefused says that the peer's machine has closed or refused a connection since heardAt, and hasTimedOut
+	// that one has failed in any other way.
+	hasRefused, hasTimedOut bool
 	// isNamesake says that the last heartbeat came from another process with this member's name.
 	isNamesake bool
 }
@@ -122,6 +128,7 @@ func (m *Member) receiveHeartbeat(body []byte) error {
 	m.peer.announcement = heartbeat.Announcement
 	m.peer.sent = heartbeat.Sent
 	m.peer.heardAt = m.getTime()
+	m.peer.hasRefused, m.peer.hasTimedOut = false, false
 	if heartbeat.Echo.GetProcessId() == m.processID {
 		m.peer.confirmedAt = max(m.peer.confirmedAt, time.Duration(heartbeat.Echo.Nanoseconds))
 	}
@@ -197,11 +204,17 @@ func (m *Member) dialPeer(ctx context.Context) error {
 		}
 		m.outbound = nil
 		m.peer.lastError = err
+		m.peer.hasRefused = m.peer.hasRefused || isRefusal(err)
+		m.peer.hasTimedOut = m.peer.hasTimedOut || !isRefusal(err)
 		m.mu.Unlock()
 		m.factsChanged.Broadcast()
 		_ = platform.Sleep(ctx, m.runtime, heartbeatInterval)
 	}
 	return nil
+}
+
+func isRefusal(err error) bool {
+	return slices.ContainsFunc([]error{syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.EPIPE, io.EOF, io.ErrUnexpectedEOF}, func(refusal error) bool { return errors.Is(err, refusal) })
 }
 
 func newUnexpectedError(header *pairpb.Header) error {

@@ -33,6 +33,8 @@ type activity struct {
 	sessionTasks *platform.Group
 	// leaseExpiry is the member's time until which it may answer clients.
 	leaseExpiry atomic.Int64
+	// splitExpiry is the result of computeSplitExpiry.
+	splitExpiry atomic.Int64
 
 	// Guarded by Member.mu. items is nil unless the site is open.
 	items               *cache.Cache
@@ -135,7 +137,10 @@ func (m *Member) startTerm(f facts) error {
 	config.Membership.GetStandby = m.getCurrentStandby
 	config.Membership.OnOpened = func(opened *site.Site) error { return m.enableSessions(a, opened) }
 	config.Membership.OnClosed = func() { m.disableSessions(a) }
-	config.Membership.MayLackPeerState = func() bool { return m.getState().MayLackPeerState }
+	if isPeerDown := f.peer == nil && (f.hasPeerExited || f.isForced); m.getState().MayLackPeerState && !isPeerDown {
+		a.splitExpiry.Store(int64(f.now + splitTimeout))
+	}
+	config.Membership.MayLackPeerState = func() bool { return int64(m.getTime()) < a.splitExpiry.Load() }
 	config.Membership.ReceiveState = func(ctx context.Context, merge site.MergeFunc) error { return m.receiveState(ctx, a, merge) }
 	term := Term{ID: strconv.FormatUint(f.claimID, 16), Site: config, WaitUntilCurrent: func(ctx context.Context) error { return m.waitForLease(ctx, a) }}
 	term.IsIsolated = func() bool {
@@ -199,6 +204,7 @@ func (m *Member) maintainTerm(f facts) {
 		return
 	}
 	a.leaseExpiry.Store(int64(computeLeaseExpiry(f)))
+	a.splitExpiry.Store(int64(computeSplitExpiry(f, time.Duration(a.splitExpiry.Load()))))
 	isLinkUnused := l != nil && !l.hasSession
 	if !needsSession(f) || !isLinkUnused || a.items == nil || f.now < a.nextSessionTime {
 		return

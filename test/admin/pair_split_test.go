@@ -101,7 +101,7 @@ func TestReviewAtTheIsolatedMemberIsCompleted(t *testing.T) {
 	client := f.connectRawToMember(memberA)
 	saveRaw(t, client, "plan.psd", "stale edit")
 	f.Apply(cluster.Rejoin, memberA)
-	time.Sleep(20 * time.Second) // The review's fetch backs off, so the upload ends first.
+	time.Sleep(2 * time.Second) // The review's fetch backs off, so the upload ends first.
 	f.rejoinPair()
 	f.connect(1, "mallory").waitForContent("plan.psd", "stale edit", "plan (conflict site01).psd", "colleague's edit")
 }
@@ -143,4 +143,13 @@ func TestDisconnectingDrainCausesNoTakeover(t *testing.T) {
 	f.requireExit(0, 0, "drain", "--disconnect")
 	time.Sleep(5 * time.Second)
 	require.False(t, f.getPairStatus(memberA).IsServing || f.getPairStatus(memberB).IsServing)
+}
+
+func TestTakeoverFromAnExitedPrimaryRefusesNoNewWriter(t *testing.T) {
+	f := newPairFixture(t)
+	f.connect(0, "mallory").save("schedule.csv", "rows")
+	f.Apply(cluster.Kill, memberA)
+	f.waitUntilServing(memberB)
+	_, status := writeInPlace(f.connectRawToMember(memberB), "schedule.csv", 4, "more")
+	require.Equal(t, wire.StatusSuccess, status)
 }
