@@ -55,6 +55,9 @@ func (p *Set) Run(ctx context.Context) error {
 	var retryKeys []namespace.Key
 	for ctx.Err() == nil {
 		changed := p.changed.Next()
+		if err := p.moveToReplacements(ctx); err != nil && ctx.Err() == nil {
+			p.config.Logger.Warn("cannot move a pin to the directory that replaced its own", "error", err)
+		}
 		keys, err := p.takePinWork(ctx)
 		if err != nil && ctx.Err() == nil {
 			return fmt.Errorf("list pinned files: %w", err)

@@ -59,6 +59,9 @@ func Open(config Config) (*Set, error) {
 
 func (p *Set) applyEvents(events []replica.Event) {
 	for _, event := range events {
+		if event.Kind == replica.EventDirectory && len(p.getPins()) > 0 {
+			p.changed.Broadcast() // For moveToReplacements.
+		}
 		if event.Kind == replica.EventMerge || event.Kind == replica.EventRescan {
 			_ = p.config.Replica.Read(func(view *replica.View) error {
 				p.mu.Lock()

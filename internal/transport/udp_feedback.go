@@ -17,6 +17,32 @@ type udpSender struct {
 
 	roundTrip    time.Duration
 	minRoundTrip windowedMinimum
+	largeLosses  lossRun
+}
+
+// minLossRunCount losses in a row are unlikely at any rate of random loss that leaves the path usable.
+const minLossRunCount = 6
+
+// lossRun describes the packets that were lost since one of at least minBytes, the size of the smallest, arrived.
+// A path whose MTU has fallen delivers the small ones, which can keep its loss rate low.
+type lossRun struct {
+	count, minBytes int
+	firstSendTime   time.Duration
+}
+
+// addOutcome reports whether no large packet has arrived for minDuration.
+func (r *lossRun) addOutcome(packet *sentPacket, isReceived bool, minDuration time.Duration) (isPathBroken bool) {
+	switch {
+	case isReceived && packet.sizeBytes >= r.minBytes:
+		r.count = 0
+	case isReceived:
+	case r.count == 0:
+		*r = lossRun{1, packet.sizeBytes, packet.sendTime}
+	default:
+		r.count, r.minBytes = r.count+1, min(r.minBytes, packet.sizeBytes)
+		return r.count >= minLossRunCount && packet.sendTime-r.firstSendTime >= minDuration
+	}
+	return false
 }
 
 type sentPacket struct {
@@ -79,6 +105,7 @@ func (p *udpPath) handleAcknowledgement(f *frame, now time.Duration) error {
 			p.isUsable = p.isUsable || isReceived
 			p.resolve(packet, isReceived)
 			isBroken = !packet.isProbe && p.pacer.addOutcome(packet.sendTime, !isReceived, now) || isBroken
+			isBroken = p.isUsable && u.largeLosses.addOutcome(packet, isReceived, u.roundTrip+minStallTimeout) || isBroken
 		}
 	}
 	u.dropResolved()
@@ -135,6 +162,6 @@ func (p *udpPath) fail(now time.Duration) {
 		}
 	}
 	u.dropResolved()
-	p.isUsable = false
+	p.isUsable, u.largeLosses = false, lossRun{}
 	p.failureTime, p.nextPingTime = now, now
 }

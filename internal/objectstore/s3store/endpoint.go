@@ -35,6 +35,8 @@ type endpoint struct {
 
 	lastReceiveTime atomic.Pointer[time.Time]
 	isProbing       atomic.Bool
+	// The allowances extend stallTimeout, which each stalled request doubles. A probe still detects a dead server.
+	slowReadAllowance, slowWriteAllowance atomic.Int64
 
 	mu        sync.Mutex
 	transfers map[*transfer]struct{}
@@ -84,9 +86,9 @@ func (e *endpoint) Do(request *http.Request) (*http.Response, error) {
 		active.finish()
 		return nil, err
 	}
-	active.recordReceive()
-	active.socket.Store(nil)
-	response.Body = &responseBody{response.Body, active, response.StatusCode < http.StatusMultipleChoices}
+	isSuccess := response.StatusCode < http.StatusMultipleChoices
+	active.recordResponse(isSuccess)
+	response.Body = &responseBody{response.Body, active, isSuccess}
 	return response, nil
 }
 

@@ -31,6 +31,8 @@ const (
 	// completionAllowance is the extra time between the bytes of the response that completes a
 	// multipart upload. S3 sends its header at once, and may then work for minutes.
 	completionAllowance = 5 * time.Minute
+	// maxSlowAllowance bounds the extra time for a store that answers slowly.
+	maxSlowAllowance = 2 * time.Minute
 )
 
 // transfer tracks the progress of one request and cancels it when it stalls.
@@ -43,6 +45,9 @@ type transfer struct {
 	timer     *time.Timer
 	// responseAllowance replaces allowance once the response starts.
 	responseAllowance time.Duration
+	// slowAllowance is that of the endpoint for this kind of request, and stallTimeout includes its value at the start.
+	slowAllowance *atomic.Int64
+	stallTimeout  time.Duration
 
 	progressAge atomic.Int64 // The transfer's age at its last progress.
 	allowance   atomic.Int64 // Added to the stall timeout.
@@ -54,6 +59,10 @@ type transfer struct {
 
 func (e *endpoint) startTransfer(request *http.Request) *transfer {
 	t := &transfer{endpoint: e, url: request.URL, startTime: time.Now()}
+	if t.slowAllowance = &e.slowWriteAllowance; request.Method == http.MethodGet || request.Method == http.MethodHead {
+		t.slowAllowance = &e.slowReadAllowance
+	}
+	t.stallTimeout = e.stallTimeout + time.Duration(t.slowAllowance.Load())
 	t.ctx, t.cancel = context.WithCancelCause(request.Context())
 	allowance := time.Duration(min(max(request.ContentLength, 0), maxBufferedBytes)) * time.Second / minDrainBytesPerSecond
 	if request.Method == http.MethodGet && request.URL.Query().Has("max-keys") {
@@ -85,7 +94,8 @@ func (t *transfer) checkProgress() {
 	idleTime := t.getAge() - time.Duration(t.progressAge.Load())
 	switch {
 	case t.isThrottled.Load():
-	case idleTime >= e.stallTimeout+time.Duration(t.allowance.Load()):
+	case idleTime >= t.stallTimeout+time.Duration(t.allowance.Load()):
+		t.slowAllowance.Store(int64(min(2*t.stallTimeout-e.stallTimeout, maxSlowAllowance)))
 		t.cancel(errStalled)
 		e.transport.CloseIdleConnections() // Whatever dropped this connection has probably dropped them too.
 	case idleTime >= e.getProbeDelay():
@@ -119,6 +129,15 @@ func (t *transfer) watchSocket(info httptrace.GotConnInfo) {
 		socket = encrypted.NetConn()
 	}
 	t.socket.Store(&socket)
+}
+
+// recordResponse ends the slow allowance once a request has succeeded well within the usual timeout.
+func (t *transfer) recordResponse(isSuccess bool) {
+	if isSuccess && t.getAge() < t.endpoint.stallTimeout/2 {
+		t.slowAllowance.Store(0)
+	}
+	t.socket.Store(nil)
+	t.recordReceive()
 }
 
 func (t *transfer) recordReceive() {
