@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sitefs/internal/kv"
+	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/pair/pairpb"
 	"sitefs/internal/platform"
@@ -388,5 +389,25 @@ func TestSavesOfARolledBackMemberAreKept(t *testing.T) {
 		}
 		b.startSingle(t)
 		checkFile(t, b.waitUntilServing(t), "unstored")
+	})
+}
+
+func TestReturningMemberStoresADocumentWithATemporaryName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := newTestPair(t)
+		a.config.CheckConditions = nil
+		a.start(t)
+		first := a.waitUntilServing(t)
+		b.start(t)
+		b.waitUntilProtected(t)
+		a.isStoreCut.Store(true)
+		saveFile(t, first, "E2024001")
+		saveFile(t, first, "synced")
+		a.setIsolated(true)
+		saveFile(t, first, "diverged")
+		a.setIsolated(false)
+		a.waitUntilProtected(t)
+		_, err := a.config.Bucket.Get(t.Context(), namespace.NewKey(namespace.RootID, "E2024001").ObjectKey(), objectstore.GetOptions{})
+		require.NoError(t, err)
 	})
 }

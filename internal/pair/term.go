@@ -181,7 +181,23 @@ func (m *Member) enableSessions(a *activity, opened *site.Site) error {
 			return err
 		}
 	}
+	if inherited != nil {
+		a.sessionTasks.Go(func() error { return m.confirmInheritedChanges(a, opened, inherited.Id) })
+	}
 	m.update(func() { a.items = opened.Cache })
+	return nil
+}
+
+// confirmInheritedChanges records in the timeline when the changes up to lastID are stored.
+func (m *Member) confirmInheritedChanges(a *activity, opened *site.Site, lastID uint64) error {
+	for isClosed := false; !isClosed && platform.Sleep(a.ctx, m.runtime, heartbeatInterval) == nil; {
+		if storedThroughID, _ := opened.Replica.GetChangeProgress(); storedThroughID >= lastID {
+			return m.changeCopy(func(c *pairpb.Copy) { getTimeline(c).AreInheritedChangesStored = true })
+		}
+		m.mu.Lock()
+		isClosed = a.isClosed
+		m.mu.Unlock()
+	}
 	return nil
 }
 
@@ -302,17 +318,17 @@ func (m *Member) startRecovery(f facts) error {
 
 // retireTransientChanges leaves the lock files and temporary files from before the fork to the successor. If its users
 // have deleted them it has stored nothing, so they would come back. A document can have a temporary name, so those
-// need a successor that is known to be alive.
+// stay unless the successor is done with them.
 func retireTransientChanges(f facts, opened *site.Site) error {
-	successor, isAlive := history(f.record.GetHistory()), f.getPeerRole() == RolePrimary
-	if isAlive {
+	successor := history(f.record.GetHistory())
+	if f.getPeerRole() == RolePrimary {
 		successor = f.peer.Copy.History
 	}
 	fork := successor.findFork(f.self.Copy)
 	err := opened.Replica.RetireQueues(func(last *record.Change) bool {
 		// Change IDs start again when a site opens without a backlog, and a clock can step back.
 		isInherited, version := last.Id <= fork.GetInheritedChangeId() && last.AcceptTime <= fork.GetInheritedChangeTime(), last.GetFile().Version
-		return isInherited && !version.IsTombstone && (namespace.IsEphemeral(version.Name) || isAlive && namespace.IsTemporary(version.Name))
+		return isInherited && !version.IsTombstone && (namespace.IsEphemeral(version.Name) || fork.AreInheritedChangesStored && namespace.IsTemporary(version.Name))
 	})
 	if errors.Is(err, journal.ErrFull) { // Only the uploads can free the disk.
 		return nil

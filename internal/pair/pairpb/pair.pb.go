@@ -269,8 +269,10 @@ type Timeline struct {
 	// The ID and accept time of the newest pending change that a takeover found in the journal, or 0.
 	InheritedChangeId   uint64 `protobuf:"varint,6,opt,name=inherited_change_id,json=inheritedChangeId,proto3" json:"inherited_change_id,omitempty"`
 	InheritedChangeTime int64  `protobuf:"varint,7,opt,name=inherited_change_time,json=inheritedChangeTime,proto3" json:"inherited_change_time,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// That change and all earlier ones have left the backlog.
+	AreInheritedChangesStored bool `protobuf:"varint,8,opt,name=are_inherited_changes_stored,json=areInheritedChangesStored,proto3" json:"are_inherited_changes_stored,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *Timeline) Reset() {
@@ -350,6 +352,13 @@ func (x *Timeline) GetInheritedChangeTime() int64 {
 		return x.InheritedChangeTime
 	}
 	return 0
+}
+
+func (x *Timeline) GetAreInheritedChangesStored() bool {
+	if x != nil {
+		return x.AreInheritedChangesStored
+	}
+	return false
 }
 
 // Session identifies a synchronous session.
@@ -1162,7 +1171,7 @@ const file_pair_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"pair.proto\x12\vsitefs.pair\x1a\n" +
-	"feed.proto\"\x88\x02\n" +
+	"feed.proto\"\xc9\x02\n" +
 	"\bTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\tR\x06member\x12\x14\n" +
@@ -1170,7 +1179,8 @@ const file_pair_proto_rawDesc = "" +
 	"\x0ffirst_record_id\x18\x04 \x01(\x04R\rfirstRecordId\x122\n" +
 	"\x15parent_session_number\x18\x05 \x01(\x04R\x13parentSessionNumber\x12.\n" +
 	"\x13inherited_change_id\x18\x06 \x01(\x04R\x11inheritedChangeId\x122\n" +
-	"\x15inherited_change_time\x18\a \x01(\x03R\x13inheritedChangeTime\"B\n" +
+	"\x15inherited_change_time\x18\a \x01(\x03R\x13inheritedChangeTime\x12?\n" +
+	"\x1care_inherited_changes_stored\x18\b \x01(\bR\x19areInheritedChangesStored\"B\n" +
 	"\aSession\x12\x1f\n" +
 	"\vtimeline_id\x18\x01 \x01(\x06R\n" +
 	"timelineId\x12\x16\n" +
