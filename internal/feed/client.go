@@ -70,6 +70,8 @@ type Client struct {
 	counters  clientCounters
 
 	isEncodingDelta atomic.Bool
+	// watchedIntents is the result of the resolver's last pass. The map is immutable.
+	watchedIntents atomic.Pointer[map[intentID]*watchedIntent]
 
 	// progress is broadcast when batches are applied, a commit fails or a session changes state.
 	progress *platform.Signal
@@ -84,6 +86,8 @@ type Client struct {
 	penalties  []penalty  // By sequencer index.
 	interests  interestSet
 	pushBudget pushBudget
+	// groupCompletions are those in progress, by the name of the embedding object.
+	groupCompletions map[namespace.Key]*groupCompletion
 	// outcomeTimes holds when each unsequenced outcome of a direct put was published, oldest first.
 	outcomeTimes []time.Time
 }
@@ -101,7 +105,7 @@ func NewClient(config ClientConfig) *Client {
 		bucket: b, config: config, log: newLog(b), processID: platform.NewID(runtime), startTime: runtime.Now(),
 		progress: platform.NewSignal(runtime), outgoing: platform.NewSignal(runtime),
 		sessions: make([]*session, len(config.Sequencers)), penalties: make([]penalty, len(config.Sequencers)), interests: interestSet{capacity: interestCapacity},
-		pushBudget: newPushBudget(),
+		pushBudget: newPushBudget(), groupCompletions: map[namespace.Key]*groupCompletion{},
 	}
 	c.commitWaiters = platform.NewPoller(c.progress)
 	c.publisher = newPublisher(c)

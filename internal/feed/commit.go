@@ -58,6 +58,7 @@ func (c *Client) commitChain(ctx context.Context, puts []EntryPut, delegationCou
 		pending.deltas = append(pending.deltas, c.encodeDelta(ctx, put, header))
 		c.markDirectoryUsed(put)
 	}
+	defer c.startIntentRenewal(ctx, puts)()
 	if err := c.commitEarly(ctx, pending); err != nil {
 		return 0, err
 	}

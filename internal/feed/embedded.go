@@ -49,13 +49,9 @@ func (c *Client) completeOrFence(ctx context.Context, intent *record.Intent) (*r
 	if err != nil {
 		return nil, fmt.Errorf("list open intents: %w", err)
 	}
-	if index := slices.IndexFunc(intents, func(open *record.Intent) bool { return namespace.EmbedsPut(open.DeferredOutcome, getIntentKey(intent)) }); index >= 0 {
-		// A put can lose to a tombstone that the collector has emptied, and is then made again.
-		for range 2 {
-			err := c.commitEmbeddedPuts(ctx, intents[index].DeferredOutcome)
-			if err != nil && !isMissingOrCorrupt(err) { // Damage must not keep the intent open for ever.
-				return nil, err
-			}
+	if outcome := findEmbeddingOutcome(intents, intent); outcome != nil {
+		if err := c.completeGroup(ctx, outcome); err != nil {
+			return nil, err
 		}
 	}
 	return c.fenceEntry(ctx, intent)

@@ -184,6 +184,7 @@ func (f *follower) applyBatches(ctx context.Context) error {
 				return fmt.Errorf("apply feed batches %d to %d: %w", batches[0].Sequence, batches[len(batches)-1].Sequence, err)
 			}
 			traceOutcomes(f.logger, StageApplied, batches...)
+			f.client.markRenewedIntents(batches)
 		}
 		f.updateCurrent()
 		f.client.publisher.dropApplied()

@@ -18,6 +18,7 @@ const (
 	resolveConcurrency = 64
 	// maxActiveResolutions bounds the intents that are being read, fenced or published.
 	maxActiveResolutions = 512
+	maxFenceTimeout      = 30 * time.Minute
 )
 
 // intentID is a comparable form of an intent.
@@ -33,8 +34,10 @@ func getIntentID(intent *record.Intent) intentID {
 // watchedIntent is an open intent, with the local times at which to read and to fence its entry.
 type watchedIntent struct {
 	*record.Intent
-	readTime, fenceTime time.Time
-	isResolving         atomic.Bool
+	readTime, fenceTime    time.Time
+	isResolving, isRenewed atomic.Bool
+	// fenceTimeout grows each time it expires, since a large entry may need longer on a slow link. The resolving task owns it.
+	fenceTimeout time.Duration
 }
 
 // resolutionTasks is the shared state of the tasks that each resolve one intent.
@@ -72,6 +75,7 @@ func (c *Client) watchIntents(ctx context.Context, tasks *resolutionTasks) error
 		var due []*watchedIntent
 		maxDueCount := maxActiveResolutions - int(tasks.activeCount.Load())
 		watched, due = c.selectDueIntents(intents, watched, maxDueCount)
+		c.watchedIntents.Store(new(watched))
 		for _, watch := range due {
 			tasks.activeCount.Add(1)
 			watch.isResolving.Store(true)
@@ -107,7 +111,7 @@ func (c *Client) RevealStoredPuts(ctx context.Context) error {
 	for page := range slices.Chunk(intents, maxActiveResolutions) {
 		heads := make([]*record.Entry, len(page))
 		err := platform.ForEach(ctx, c.runtime, len(page), resolveConcurrency, func(ctx context.Context, index int) error {
-			heads[index] = c.findClosingHead(ctx, page[index], c.readSupersedingHead)
+			heads[index] = c.findClosingHead(ctx, page[index], 2*c.tuning.ResolveDelay, c.readSupersedingHead)
 			return ctx.Err()
 		})
 		if err != nil {
@@ -129,11 +133,15 @@ func (c *Client) selectDueIntents(intents []*record.Intent, previous map[intentI
 		watch := previous[getIntentID(intent)]
 		isNew := watch == nil || watch.readTime.Sub(now) > 2*delay // The clock may have been set back.
 		if isNew {
-			watch = &watchedIntent{Intent: intent, fenceTime: now.Add(c.tuning.FenceDelay)}
+			watch = &watchedIntent{Intent: intent, fenceTime: now.Add(c.tuning.FenceDelay), fenceTimeout: 2 * delay}
+		}
+		if len(intent.SuccessorNames) == 0 && !watch.isResolving.Load() && watch.isRenewed.Swap(false) {
+			watch.fenceTime = now.Add(c.tuning.FenceDelay)
 		}
 		// A stored change that waits for this put has to appear within 30 seconds, even without it.
 		if deadline := now.Add(2 * delay); len(intent.SuccessorNames) > 0 && deadline.Before(watch.fenceTime) && !watch.isResolving.Load() {
 			watch.fenceTime = deadline
+			watch.fenceTimeout += getTransferTime(2*sumEmbeddedBytes(findEmbeddingOutcome(intents, intent)), minBytesPerSecond)
 		}
 		watched[getIntentID(intent)] = watch
 		if isDue := !isNew && !now.Before(watch.readTime) && !watch.isResolving.Load() && len(due) < maxDueCount; isNew || isDue {
@@ -154,18 +162,19 @@ func (c *Client) resolveIntent(ctx context.Context, watch *watchedIntent, reques
 	if requestPermits.Acquire(ctx) != nil {
 		return
 	}
-	getHead := c.readSupersedingHead
-	if !c.runtime.Now().Before(watch.fenceTime) && c.IsCurrent() {
-		getHead = c.completeOrFence
+	var head *record.Entry
+	if startTime := c.runtime.Now(); startTime.Before(watch.fenceTime) || !c.IsCurrent() {
+		head = c.findClosingHead(ctx, watch.Intent, 2*c.tuning.ResolveDelay, c.readSupersedingHead)
+	} else if head = c.findClosingHead(ctx, watch.Intent, watch.fenceTimeout, c.completeOrFence); !isWithin(c.runtime, startTime, watch.fenceTimeout) {
+		watch.fenceTimeout = min(4*watch.fenceTimeout, maxFenceTimeout)
 	}
-	head := c.findClosingHead(ctx, watch.Intent, getHead)
 	requestPermits.Release()
 	c.publishHeads(ctx, head)
 }
 
 // findClosingHead returns the result of getHead, or nil if it fails or times out.
-func (c *Client) findClosingHead(ctx context.Context, intent *record.Intent, getHead func(context.Context, *record.Intent) (*record.Entry, error)) *record.Entry {
-	ctx, cancel := c.runtime.WithTimeout(ctx, 2*c.tuning.ResolveDelay)
+func (c *Client) findClosingHead(ctx context.Context, intent *record.Intent, timeout time.Duration, getHead func(context.Context, *record.Intent) (*record.Entry, error)) *record.Entry {
+	ctx, cancel := c.runtime.WithTimeout(ctx, timeout)
 	defer cancel()
 	position := c.config.State.Position()
 	head, err := getHead(ctx, intent)
