@@ -47,6 +47,11 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 			return nil, err
 		}
 	}
+	if save.draft == nil {
+		if err := t.endRenamedLines(save.client.User, save.sourceKey, save.key); err != nil {
+			return nil, err
+		}
+	}
 	if check.replaced != nil && check.verdict != conflict.VerdictDiverged {
 		t.markIfAmbiguous(check, version)
 		t.scheduleReview(&check, version.SaveId)

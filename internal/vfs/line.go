@@ -70,13 +70,15 @@ func (t *transaction) mayStartNewFile(check *saveCheck) bool {
 	if !tombstone.GetIsTombstone() {
 		return false
 	}
-	if destination := tombstone.MovedTo; destination != nil {
-		key := namespace.NewKey(destination.DirectoryId, destination.Name)
-		if !t.isRenameAside(check.key, key) && !conflict.IsDerivedName(key, check.key) {
-			return true
-		}
+	if destination := tombstone.MovedTo; destination != nil && t.isRenameAway(check.key, namespace.GetNameKey(destination)) {
+		return true
 	}
 	return !isWrittenBy(tombstone, check.client)
+}
+
+// isRenameAway reports whether a rename from source to destination cannot be a step of a save.
+func (t *transaction) isRenameAway(source, destination namespace.Key) bool {
+	return !t.isRenameAside(source, destination) && !conflict.IsDerivedName(destination, source)
 }
 
 // continueLine returns the Version.line_id of a save in the visit visitID, if any, or 0 if it starts a line.
@@ -106,8 +108,20 @@ func (t *transaction) continueLine(check *saveCheck, visitID int64) uint64 {
 
 // endInheritedLine keeps the device whose line of edits the save has continued from continuing it too.
 func (t *transaction) endInheritedLine(check *saveCheck) error {
-	return scanRecords(t.View, makeUserPrefix(check.key, check.client.User), func(localKey []byte, loaded *record.LoadRecord) {
-		if loaded.LineId == check.found.Record.LineId {
+	return t.endLines(check.key, check.client.User, func(lineID uint64) bool { return lineID == check.found.Record.LineId })
+}
+
+// endRenamedLines ends the lines of user at source if it is renamed away. A colleague's file may cover its tombstone.
+func (t *transaction) endRenamedLines(user string, source, destination namespace.Key) error {
+	if namespace.IsTemporary(source.Name) || !t.isRenameAway(source, destination) {
+		return nil
+	}
+	return t.endLines(source, user, func(lineID uint64) bool { return lineID != 0 })
+}
+
+func (t *transaction) endLines(key namespace.Key, user string, isSelected func(lineID uint64) bool) error {
+	return scanRecords(t.View, makeUserPrefix(key, user), func(localKey []byte, loaded *record.LoadRecord) {
+		if isSelected(loaded.LineId) {
 			loaded.LineId = 0
 			t.putRecord(slices.Clone(localKey), loaded)
 		}
