@@ -1,6 +1,6 @@
 VERSION ?= $(shell packaging/version)
-FORMAT_1_RELEASE = f44568d
-FORMAT_2_RELEASE = 3c69b17
+# The releases of format versions 1 and 2. A shallow clone lacks them.
+RELEASES = f44568d 3c69b17
 export CGO_ENABLED = 0
 
 .PHONY: build package test test-interop test-mutations test-regression lint generate demo clean
@@ -17,7 +17,7 @@ test-interop:
 test-mutations:
 	go test -tags interop -count 1 -timeout 70m ./test/interop/mutation
 
-test-regression: build .tools/$(FORMAT_1_RELEASE)/bin .tools/$(FORMAT_2_RELEASE)/bin
+test-regression: build $(patsubst %,.tools/%/bin,$(shell git rev-list --no-walk --ignore-missing --abbrev-commit --abbrev=7 $(RELEASES) 2>/dev/null))
 	test/regression/run.py --jobs 10
 
 .tools/%/bin:

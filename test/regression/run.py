@@ -19,6 +19,8 @@ import time
 ROOT = pathlib.Path(__file__).resolve().parent
 REPOSITORY = ROOT.parent.parent
 BIN_DIRECTORIES = {"SITEFS_BIN": REPOSITORY / "bin", "SITEFS_OLD_BIN": REPOSITORY / ".tools/f44568d/bin", "SITEFS_FORMAT_2_BIN": REPOSITORY / ".tools/3c69b17/bin"}
+# How a script refers to each earlier release. It is skipped without that build, as in a shallow clone.
+RELEASE_USES = {"SITEFS_OLD_BIN": "OLD_BIN", "SITEFS_FORMAT_2_BIN": "FORMAT_2_BIN"}
 TIMEOUT_SECONDS = 600
 RESULTS = {0: "pass", 1: "fail"}
 # Private namespaces give a script its own ports and no route off the machine, and end its processes with it.
@@ -61,6 +63,11 @@ def run_script(script: pathlib.Path, arguments: list[str], log_path: pathlib.Pat
 
 def run_case(case: Case, is_control: bool, log_directory: pathlib.Path) -> bool:
     """Returns whether the result is the expected one."""
+    source = (ROOT / case.script).read_text()
+    for variable, pattern in RELEASE_USES.items():
+        if re.search(pattern, source) and not os.path.isdir(os.environ[variable]):
+            print(f"skip\t{variable} is not built\t{case.bug}\t{case.script}", flush=True)
+            return True
     log_path, start = log_directory / (case.script.replace("/", "-") + (".control.log" if is_control else ".log")), time.monotonic()
     result = run_script(ROOT / case.script, ["--control"] * is_control, log_path)
     is_expected = result == ("pass" if is_control else {"fixed": "pass", "open": "fail"}[case.state])
