@@ -47,6 +47,7 @@ func (u *upload) newPutStep(r *replica.Reconciliation, changes []*record.Change,
 	if err != nil {
 		return nil, err
 	}
+	header.Tombstones = listTombstones(r.View, changes)
 	head, err := u.newHead(r, changes, entry)
 	if err != nil {
 		return nil, err
