@@ -23,7 +23,11 @@ func listVersionParts(version *record.Version) []proto.Message {
 }
 
 func listDirectoryParts(directory *record.Directory) []proto.Message {
-	return []proto.Message{directory, directory.Metadata}
+	parts := []proto.Message{directory, directory.Metadata}
+	for _, stream := range directory.Streams {
+		parts = append(parts, stream)
+	}
+	return parts
 }
 
 // encodeExtensions returns nil if no part has an extension.

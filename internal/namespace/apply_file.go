@@ -124,7 +124,7 @@ func (a applier) applyMetadataChange(change *record.MetadataChange) {
 
 func (a applier) changeMetadata(key Key, change *record.MetadataChange) {
 	old := a.GetEntry(key)
-	version, isExact := ChangeMetadata(old.Version, change)
+	version, isExact := ChangeMetadata(old.Version, change, a.GetFormatVersion())
 	if !isExact {
 		a.reportAccessConflict(key.DirectoryID, version.Name, a.site, "", version.Metadata)
 	}

@@ -52,7 +52,7 @@ func Resolve(state FileReader, key Key, version *record.Version) Resolution {
 	}
 	for _, name := range [...]Key{source, location} {
 		if merge.IsSameDocument(version.Metadata, getStoredMetadata(state, name)) {
-			merged, isExact := merge.Metadata(result.Metadata, getStoredMetadata(state, name), false)
+			merged, isExact := mergeMetadata(result.Metadata, getStoredMetadata(state, name), false, state.GetFormatVersion())
 			result.Metadata = merged
 			result.HasAccessConflict = result.HasAccessConflict || !isExact
 		}
@@ -68,6 +68,17 @@ func Resolve(state FileReader, key Key, version *record.Version) Resolution {
 		result.Metadata = ReplaceFileID(state, key, version.SaveId, result.Metadata)
 	}
 	return result
+}
+
+// mergeMetadata is merge.Metadata with the rules of formatVersion.
+func mergeMetadata(local, remote *record.Metadata, mayBeRepeated bool, formatVersion uint32) (merged *record.Metadata, isExact bool) {
+	merged, isExact = merge.Metadata(local, remote, mayBeRepeated)
+	if formatVersion >= FormatVersion3 {
+		if attributes, isMerged := merge.ExtendedAttributes(local, remote, mayBeRepeated, FoldName); isMerged {
+			merged.ExtendedAttributes = attributes
+		}
+	}
+	return merged, isExact
 }
 
 // ListNames returns the keys of previousNames, and then key.
@@ -116,13 +127,13 @@ func AppliesToName(change *record.MetadataChange, stored *record.Version) bool {
 
 // ChangeMetadata returns stored with the attributes and the descriptor of change merged in. A deleted file gets
 // them too, because a racing save can bring it back. isExact is that of merge.Metadata.
-func ChangeMetadata(stored *record.Version, change *record.MetadataChange) (changed *record.Version, isExact bool) {
+func ChangeMetadata(stored *record.Version, change *record.MetadataChange, formatVersion uint32) (changed *record.Version, isExact bool) {
 	changed = CopyVersion(stored)
 	if stored.IsTombstone {
-		changed.Replaced, _ = ChangeMetadata(stored.Replaced, change)
+		changed.Replaced, _ = ChangeMetadata(stored.Replaced, change, formatVersion)
 		return changed, true
 	}
-	changed.Metadata, isExact = mergeIntoStored(stored.Metadata, change.Metadata, change.MayBeRepeated)
+	changed.Metadata, isExact = mergeIntoStored(stored.Metadata, change.Metadata, change.MayBeRepeated, formatVersion)
 	if change.SaveId == stored.SaveId && FoldName(change.Name) == FoldName(stored.Name) {
 		changed.Name = change.Name
 		merge.CopyTimes(changed.Metadata, change.Metadata)
@@ -131,15 +142,15 @@ func ChangeMetadata(stored *record.Version, change *record.MetadataChange) (chan
 }
 
 // mergeIntoStored is merge.Metadata for a change that leaves the identity and the times of stored alone.
-func mergeIntoStored(stored, change *record.Metadata, mayBeRepeated bool) (merged *record.Metadata, isExact bool) {
-	merged, isExact = merge.Metadata(change, stored, mayBeRepeated)
+func mergeIntoStored(stored, change *record.Metadata, mayBeRepeated bool, formatVersion uint32) (merged *record.Metadata, isExact bool) {
+	merged, isExact = mergeMetadata(change, stored, mayBeRepeated, formatVersion)
 	return merge.CopyForIndex(merge.ByStamp(stored, merged)), isExact
 }
 
 // ChangeDirectoryMetadata returns directory after a set-metadata operation. isExact is that of merge.Metadata.
-func ChangeDirectoryMetadata(directory *record.Directory, operation *record.DirectoryOperation) (changed *record.Directory, isExact bool) {
+func ChangeDirectoryMetadata(directory *record.Directory, operation *record.DirectoryOperation, formatVersion uint32) (changed *record.Directory, isExact bool) {
 	changed = CopyDirectory(directory)
-	changed.Metadata, isExact = mergeIntoStored(directory.Metadata, operation.Metadata, operation.MayBeRepeated)
+	changed.Metadata, isExact = mergeIntoStored(directory.Metadata, operation.Metadata, operation.MayBeRepeated, formatVersion)
 	isLater := operation.Metadata.GetAttributesStamp() > directory.Metadata.GetAttributesStamp()
 	if isLater {
 		merge.CopyTimes(changed.Metadata, operation.Metadata)
@@ -148,11 +159,25 @@ func ChangeDirectoryMetadata(directory *record.Directory, operation *record.Dire
 	case isFormat1 && isLater:
 		changed.Streams = operation.Streams
 	case !isFormat1 && (isLater || !operation.MayBeRepeated):
+		changedNames := listWinningStreamNames(directory, operation)
 		isChanged := func(stream *record.InlineStream) bool {
-			return slices.Contains(operation.ChangedStreams, FoldName(stream.GetName()))
+			return slices.Contains(changedNames, FoldName(stream.GetName()))
 		}
 		written := slices.DeleteFunc(slices.Clone(operation.Streams), func(stream *record.InlineStream) bool { return !isChanged(stream) })
 		changed.Streams = append(slices.DeleteFunc(slices.Clone(directory.Streams), isChanged), written...)
 	}
 	return changed, isExact
+}
+
+// listWinningStreamNames returns the changed streams of operation, except those that directory has from a later write.
+func listWinningStreamNames(directory *record.Directory, operation *record.DirectoryOperation) []string {
+	storedStamps, isOutdated := map[string]int64{}, map[string]bool{}
+	for _, stream := range directory.Streams {
+		storedStamps[FoldName(stream.GetName())] = stream.GetWriteStamp()
+	}
+	for _, stream := range operation.Streams {
+		name := FoldName(stream.GetName())
+		isOutdated[name] = stream.GetWriteStamp() < storedStamps[name]
+	}
+	return slices.DeleteFunc(slices.Clone(operation.ChangedStreams), func(name string) bool { return isOutdated[name] })
 }

@@ -1078,9 +1078,11 @@ func (x *FormerLocation) GetMovedBy() string {
 
 // InlineStream is a small named stream of a directory.
 type InlineStream struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Data  []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// From format version 3 on, the attributes stamp of the change that wrote it. The higher one wins a race.
+	WriteStamp    int64 `protobuf:"varint,70,opt,name=write_stamp,json=writeStamp,proto3" json:"write_stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1127,6 +1129,13 @@ func (x *InlineStream) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *InlineStream) GetWriteStamp() int64 {
+	if x != nil {
+		return x.WriteStamp
+	}
+	return 0
 }
 
 // DirectoryOperation changes one directory. The feed order decides races.
@@ -1886,10 +1895,12 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"start_time\x18\x04 \x01(\x03R\tstartTime\x12\x19\n" +
 	"\bend_time\x18\x05 \x01(\x03R\aendTime\x12\x19\n" +
-	"\bmoved_by\x18\x06 \x01(\tR\amovedBy\"6\n" +
+	"\bmoved_by\x18\x06 \x01(\tR\amovedBy\"W\n" +
 	"\fInlineStream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x8f\x05\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1f\n" +
+	"\vwrite_stamp\x18F \x01(\x03R\n" +
+	"writeStamp\"\x8f\x05\n" +
 	"\x12DirectoryOperation\x12:\n" +
 	"\x04kind\x18\x01 \x01(\x0e2&.sitefs.record.DirectoryOperation.KindR\x04kind\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\x06R\voperationId\x12!\n" +

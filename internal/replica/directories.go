@@ -106,9 +106,16 @@ func (t *Transaction) newMetadataOperation(directory *record.Directory, metadata
 	metadata = merge.Derive(metadata, previous, now)
 	metadata.AttributesStamp = max(now, previous.AttributesStamp+1) // It also covers times and streams.
 	metadata.Ancestors = merge.AppendAncestor(previous.Ancestors, previous)
+	changedNames := listChangedStreams(directory.Streams, streams)
+	streams = slices.Clone(streams)
+	for index, stream := range streams {
+		if t.FormatVersion() >= namespace.FormatVersion3 && slices.Contains(changedNames, namespace.FoldName(stream.Name)) {
+			streams[index] = &record.InlineStream{Name: stream.Name, Data: stream.Data, WriteStamp: metadata.AttributesStamp}
+		}
+	}
 	return &record.DirectoryOperation{
 		Kind: record.DirectoryOperation_KIND_SET_METADATA, DirectoryId: directory.Id, Metadata: metadata, Streams: streams, User: user,
-		ChangedStreams: listChangedStreams(directory.Streams, streams),
+		ChangedStreams: changedNames,
 	}
 }
 

@@ -108,7 +108,7 @@ func (r *Replica) overlayOperation(change *record.Change) error {
 	case record.DirectoryOperation_KIND_REMOVE:
 		next.IsRemoved = true
 	case record.DirectoryOperation_KIND_SET_METADATA:
-		next, _ = namespace.ChangeDirectoryMetadata(current, operation)
+		next, _ = namespace.ChangeDirectoryMetadata(current, operation, r.config.Index.FormatVersion())
 	}
 	if operation.Kind != record.DirectoryOperation_KIND_SET_METADATA {
 		r.pending.recordNameUse(namespace.GetDirectoryKey(next), change.Id)

@@ -118,7 +118,7 @@ func (v *View) applyOverridden(change *record.Change, stored *record.Version) *r
 		return stored
 	}
 	if metadataChange := v.NewMetadataChange(change); namespace.AppliesToName(metadataChange, stored) {
-		stored, _ = namespace.ChangeMetadata(stored, metadataChange)
+		stored, _ = namespace.ChangeMetadata(stored, metadataChange, v.FormatVersion())
 	}
 	return stored
 }
