@@ -67,6 +67,7 @@ func NewServer(config Config) (*Server, error) {
 	authenticator, err := auth.NewAuthenticator(auth.Config{
 		ServerName: config.ServerName, Users: config.Users, KeytabPath: config.KeytabPath, Domain: config.Domain,
 		Administrators: config.Administrators, BackupOperators: config.BackupOperators, MaxFailedLogons: config.MaxFailedLogons,
+		AllowsUnsigned: config.AllowUnsigned,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("configure SMB authentication: %w", err)
