@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"net"
@@ -9,7 +8,6 @@ import (
 
 	"sitefs/internal/security"
 	"sitefs/internal/smb"
-	"sitefs/internal/smb/auth"
 	"sitefs/internal/vfs"
 )
 
@@ -53,16 +51,12 @@ func (g *gateway) getStaticServerConfig() smb.Config {
 	domainSID, _ := security.ParseSID(c.DomainSID) // ValidateGateway has checked it.
 	serverConfig := smb.Config{
 		ServerName: c.ServerName, ServerGUID: [16]byte(g.identity.ServerGUID), Logger: g.logger,
-		KeytabPath: c.Keytab, Administrators: c.Administrators, BackupOperators: c.BackupOperators,
+		Users: c.ListLocalUsers(), KeytabPath: c.Keytab, Administrators: c.Administrators, BackupOperators: c.BackupOperators,
 		Domain:        security.Domain{Name: c.DomainName, SID: domainSID, ForestName: c.ForestName},
 		AllowUnsigned: c.AllowUnsigned, TraceRequests: c.TraceRequests, HasMemoryFor: g.memory.hasMemoryFor,
 	}
 	for _, share := range c.Shares {
 		serverConfig.Shares = append(serverConfig.Shares, smb.Share{Name: share.Name, Path: share.Path, ReadOnly: share.ReadOnly, RequireEncryption: share.RequireEncryption})
-	}
-	for _, user := range c.Users {
-		hash, _ := hex.DecodeString(user.NTHash) // ValidateGateway has checked it.
-		serverConfig.Users = append(serverConfig.Users, auth.User{Name: user.Name, NTHash: [16]byte(hash), Groups: user.Groups})
 	}
 	return serverConfig
 }
