@@ -270,7 +270,9 @@ func (h *fileHandle) IdentifyData() (identity DataIdentity, err error) {
 		case current != nil:
 			version = current.getCommitted()
 		}
-		identity = DataIdentity{DataID: namespace.GetDataID(version), IsOwn: isWrittenBy(version, h.client)}
+		if identity.IsOwn = isWrittenBy(version, h.client); namespace.DataSize(version) > 0 {
+			identity.DataID = namespace.GetDataID(version)
+		}
 		return err
 	})
 	return identity, err

@@ -194,7 +194,7 @@ type FileHandle interface {
 
 // DataIdentity tells the saves of a file's data apart, also across restarts.
 type DataIdentity struct {
-	// DataID is zero for a new file.
+	// DataID is zero for an empty file.
 	DataID uint64
 	// IsOwn means that the handle's client wrote the data.
 	IsOwn bool

@@ -254,3 +254,14 @@ func TestReaderOfPreviousVersionLosesEarlierLease(t *testing.T) {
 		requireCaching(t, bob.receiveBreak(time.Second), cachingNone)
 	})
 }
+
+func TestReopenOfRenamedHandleWithLostWritesFails(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, _, _ *testClient) {
+		file := alice.open("plan.dwg", forEditing)
+		alice.renamePath("plan.dwg", "tower.dwg")
+		file.write("lost")
+		alice.session.End(EndConnectionLost)
+		alice.connect(defaultShare)
+		alice.requireStatus(alice.open("tower.dwg", forEditing).tryWriteAtOffset("rest", 4), wire.StatusUnexpectedNetworkError)
+	})
+}

@@ -137,8 +137,10 @@ func (s *Server) renameFile(request *Request, o *open, newPath string, mayReplac
 		return s.convertError(err)
 	}
 	o.node.mu.Lock()
-	if o.lease != nil {
-		o.lease.path.Store(new(newPath))
+	for _, other := range o.node.opens {
+		if other.client.GUID == o.client.GUID {
+			s.setClientPath(other, newPath)
+		}
 	}
 	o.node.mu.Unlock()
 	s.clearFlushedWrites(o, flushedSequence)
