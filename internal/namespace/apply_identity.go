@@ -123,10 +123,10 @@ func (a applier) listMetadataTargets(key Key, change *record.MetadataChange) (ta
 	return slices.Compact(targets)
 }
 
-// isRacing reports whether another site has stored a version at key since change was accepted.
+// isRacing reports whether another gateway has stored a version at key since change was accepted.
 func (a applier) isRacing(key Key, change *record.MetadataChange) bool {
 	entry := a.GetEntry(key)
-	return entry.GetSequence() > change.SeenSequence && entry.Version.Site != a.site
+	return entry.GetSequence() > change.SeenSequence && (entry.Version.Site != a.site || change.IsDiverged && a.GetFormatVersion() >= FormatVersion3)
 }
 
 func (a applier) reportAccessConflict(directoryID uint64, name, site, user string, metadata *record.Metadata) {

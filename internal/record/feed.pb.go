@@ -769,7 +769,9 @@ type MetadataChange struct {
 	// The feed position when the change was accepted.
 	SeenSequence uint64 `protobuf:"varint,52,opt,name=seen_sequence,json=seenSequence,proto3" json:"seen_sequence,omitempty"`
 	// The site has stored its later changes of the name, so the name gets this one only if it holds the file ID.
-	HasLeftName   bool `protobuf:"varint,53,opt,name=has_left_name,json=hasLeftName,proto3" json:"has_left_name,omitempty"`
+	HasLeftName bool `protobuf:"varint,53,opt,name=has_left_name,json=hasLeftName,proto3" json:"has_left_name,omitempty"`
+	// From format version 3: the change is of a pair's member that has not seen its own site's later versions.
+	IsDiverged    bool `protobuf:"varint,80,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -856,6 +858,13 @@ func (x *MetadataChange) GetSeenSequence() uint64 {
 func (x *MetadataChange) GetHasLeftName() bool {
 	if x != nil {
 		return x.HasLeftName
+	}
+	return false
+}
+
+func (x *MetadataChange) GetIsDiverged() bool {
+	if x != nil {
+		return x.IsDiverged
 	}
 	return false
 }
@@ -1862,7 +1871,7 @@ const file_feed_proto_rawDesc = "" +
 	"\rexpected_etag\x18\x03 \x01(\tR\fexpectedEtag\x12'\n" +
 	"\x0fbase_generation\x18\x04 \x01(\x04R\x0ebaseGeneration\x12?\n" +
 	"\x10deferred_outcome\x182 \x01(\v2\x14.sitefs.record.EntryR\x0fdeferredOutcome\x12'\n" +
-	"\x0fsuccessor_names\x183 \x03(\tR\x0esuccessorNames\"\xc6\x02\n" +
+	"\x0fsuccessor_names\x183 \x03(\tR\x0esuccessorNames\"\xe7\x02\n" +
 	"\x0eMetadataChange\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
@@ -1871,7 +1880,9 @@ const file_feed_proto_rawDesc = "" +
 	"\x0fmay_be_repeated\x182 \x01(\bR\rmayBeRepeated\x12>\n" +
 	"\x0eprevious_names\x183 \x03(\v2\x17.sitefs.record.FileNameR\rpreviousNames\x12#\n" +
 	"\rseen_sequence\x184 \x01(\x04R\fseenSequence\x12\"\n" +
-	"\rhas_left_name\x185 \x01(\bR\vhasLeftName\"\xec\x02\n" +
+	"\rhas_left_name\x185 \x01(\bR\vhasLeftName\x12\x1f\n" +
+	"\vis_diverged\x18P \x01(\bR\n" +
+	"isDiverged\"\xec\x02\n" +
 	"\tDirectory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x06R\bparentId\x12\x12\n" +

@@ -40,6 +40,8 @@ type Config struct {
 	Logger *slog.Logger
 	// HoldsArrivals, if not nil, keeps arrivals recent while it returns true. It must not block.
 	HoldsArrivals func() bool
+	// IsDiverged says that the other member of a pair has served the site since the pending changes were accepted.
+	IsDiverged bool
 	// IsIrreplaceable, which may be nil, selects the local keys that stay in the journal, so that they survive the loss of State.
 	IsIrreplaceable func(key []byte) bool
 }
