@@ -18,6 +18,9 @@ import (
 // minDirectDuration is how long a direct request runs before a relay that has become usable takes it over.
 const minDirectDuration = time.Second
 
+// These bound the further silence of a relay that a request waits out instead of starting again.
+const minSwitchDelay, maxSwitchDelay = 2 * time.Second, 6 * time.Second
+
 var (
 	errDeclined = errors.New("the relay declined the request")
 	errSilent   = errors.New("the relay is silent")
@@ -53,6 +56,8 @@ func (s *relayedStore) Put(ctx context.Context, key string, body []byte, conditi
 func (s *relayedStore) send(ctx context.Context, request *relaypb.Request, body []byte) (objectstore.Object, error) {
 	c := s.client
 	request.VolumeId, request.WorkBytes = c.config.VolumeID, priority.GetWorkBytes(ctx)
+	// Each change of route starts the transfer again, so each must be due for longer than the one before.
+	var switchDelay time.Duration
 	for tried := []*route(nil); isRelayed(s.prefix, request); {
 		r, session := c.selectRoute(tried)
 		if r == nil {
@@ -61,7 +66,7 @@ func (s *relayedStore) send(ctx context.Context, request *relaypb.Request, body 
 			}
 			continue
 		}
-		object, err := sendToRelay(ctx, session, serviceContent, request, body)
+		object, err := sendThroughPauses(ctx, session, serviceContent, request, body, switchDelay)
 		if err == nil && request.IsPut && object.VersionID == "" { // A relay of an earlier release does not check that.
 			err = errors.New("the put returned no version ID")
 		}
@@ -75,6 +80,7 @@ func (s *relayedStore) send(ctx context.Context, request *relaypb.Request, body 
 			return object, fmt.Errorf("relay %q: %w", request.Key, err)
 		}
 		if errors.Is(err, errSilent) { // It is selected again only once it answers.
+			switchDelay = min(2*switchDelay+minSwitchDelay, maxSwitchDelay)
 			continue
 		}
 		tried = append(tried, r)
@@ -98,15 +104,27 @@ func (s *relayedStore) sendUntilRelayed(ctx context.Context, request *relaypb.Re
 }
 
 func sendToRelay(ctx context.Context, session *transport.Session, service transport.Service, request proto.Message, body []byte) (objectstore.Object, error) {
+	return sendThroughPauses(ctx, session, service, request, body, 0)
+}
+
+// sendThroughPauses returns errSilent once session has been unresponsive for maxPause.
+func sendThroughPauses(ctx context.Context, session *transport.Session, service transport.Service, request proto.Message, body []byte, maxPause time.Duration) (objectstore.Object, error) {
 	stream := session.OpenStream(service, false)
 	startTime := time.Now()
+	responseTime := startTime
 	sessionCtx, cancel := cancelWhen(ctx, func() bool {
 		link := session.Statistics()
 		// By now the relay would have given the request back if the store were silent.
 		if link.IsResponsive && time.Since(startTime) > 2*maxStoreSilence+link.RoundTrip {
 			objectstore.ReportProgress(ctx)
 		}
-		return !link.IsResponsive
+		if link.IsResponsive {
+			responseTime = time.Now()
+		}
+		if len(body) > 0 { // No reader waits for an upload, so a pause may last as long as a new start would cost.
+			maxPause = max(maxPause, min(responseTime.Sub(startTime)-minDirectDuration, maxSwitchDelay))
+		}
+		return !link.IsResponsive && time.Since(responseTime) >= maxPause
 	})
 	defer cancel()
 	context.AfterFunc(sessionCtx, func() { _ = stream.Close() })
