@@ -19,12 +19,12 @@ type fileServer struct {
 	ready  chan struct{}
 	failed chan error
 
-	// mu orders the changes of isServing, and guards isStopped and isClosed.
+	// mu orders the changes of isServing and isClosed, and guards isStopped.
 	mu        sync.Mutex
 	isServing atomic.Bool
 	isStopped bool
 	// isClosed says that SetServing has closed server.
-	isClosed bool
+	isClosed atomic.Bool
 }
 
 // newFileServer checks the configuration, and does not listen yet.
@@ -54,7 +54,7 @@ func (f *fileServer) SetServing(ctx context.Context, isEnabled bool) error {
 		return nil
 	case !isEnabled:
 		f.isServing.Store(false)
-		f.isClosed = true
+		f.isClosed.Store(true)
 		return f.GetServer().Close()
 	}
 	server, err := smb.NewServer(f.config)
@@ -62,7 +62,7 @@ func (f *fileServer) SetServing(ctx context.Context, isEnabled bool) error {
 		return err
 	}
 	f.server.Store(server)
-	f.isClosed = false
+	f.isClosed.Store(false)
 	return f.listen()
 }
 
@@ -70,7 +70,7 @@ func (f *fileServer) SetServing(ctx context.Context, isEnabled bool) error {
 func (f *fileServer) mergeUnflushedWrites(content []byte) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if !f.isClosed {
+	if !f.isClosed.Load() {
 		return f.GetServer().MergeUnflushedWrites(content)
 	}
 	server, err := smb.NewServer(f.config)

@@ -102,6 +102,8 @@ type facts struct {
 	isForced bool
 	// hasFailed says that the member is leaving because of an error, and cannot rely on its disk.
 	hasFailed bool
+	// isShareClosed says that an administrator has closed the share, which a handover would reopen.
+	isShareClosed bool
 	// hasPeerExited says that the peer's machine has refused every connection since the peer was last heard.
 	hasPeerExited bool
 	// hasNamesake says that the machine at the peer's address has this member's name.
@@ -194,7 +196,7 @@ func decideAsPrimary(f facts) action {
 func isStandbyPreferred(f facts) bool {
 	self, peer := f.self, f.peer
 	switch {
-	case f.getPeerRole() != RoleStandby || peer.IsLeaving || peer.Copy.Standing != standingCurrent || peer.Copy.IsIndexBehind:
+	case f.isShareClosed, f.getPeerRole() != RoleStandby || peer.IsLeaving || peer.Copy.Standing != standingCurrent || peer.Copy.IsIndexBehind:
 		return false
 	case self.Copy.IsIndexBehind: // An earlier release compares its index only with this one.
 		return peer.AcceptsMerge

@@ -411,3 +411,12 @@ func TestReturningMemberStoresADocumentWithATemporaryName(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestClosedShareIsNotHandedOver(t *testing.T) {
+	runProtectedPair(t, func(t *testing.T, a, b *testMember) {
+		a.isShareClosed.Store(true)
+		a.isStoreCut.Store(true)
+		time.Sleep(5 * time.Minute)
+		require.Zero(t, b.member.Load().GetStatus().TakeoverCount)
+	})
+}

@@ -42,6 +42,8 @@ type Config struct {
 	Dial func(context.Context) (Conn, error)
 	// ProbesDisk makes the member check its disk while no client uses it.
 	ProbesDisk bool
+	// IsShareClosed, if not nil, reports whether an administrator has closed the share of the current term. It must not block.
+	IsShareClosed func() bool
 	// Serve opens and runs the site, and answers clients, until ctx ends. It closes the site before it returns.
 	Serve func(ctx context.Context, term Term) error
 }
@@ -258,6 +260,7 @@ func (m *Member) gatherFacts() facts {
 	}
 	if m.role == RolePrimary {
 		f.diskStall, f.hasSyncFailed = m.activity.mirror.getDiskHealth(m.runtime.Now())
+		f.isShareClosed = m.config.IsShareClosed != nil && m.config.IsShareClosed()
 		f.diskStall = min(f.diskStall, now-m.runningSince)
 	}
 	return f

@@ -80,6 +80,7 @@ type testMember struct {
 	stop   func()
 	// isPeerCut and isStoreCut fail the member's connections to its peer and its requests to the store.
 	isPeerCut, isStoreCut atomic.Bool
+	isShareClosed         atomic.Bool
 	// receiveDelay precedes each message on the connection that the peer has made.
 	receiveDelay time.Duration
 }
@@ -129,7 +130,7 @@ func (m *testMember) runUntilStopped(t *testing.T, run func(context.Context) err
 
 func (m *testMember) start(t *testing.T) {
 	member, err := Open(Config{
-		Site: m.config, Member: m.name, Disk: m.disk, Serve: m.serve, ProbesDisk: true,
+		Site: m.config, Member: m.name, Disk: m.disk, Serve: m.serve, ProbesDisk: true, IsShareClosed: m.isShareClosed.Load,
 		OpenState: func(directory string) (kv.Store, error) { return m.states[directory], nil },
 		Dial: func(context.Context) (Conn, error) {
 			peer := m.peer.member.Load()

@@ -22,6 +22,8 @@ type Membership struct {
 	IsIndexBehind bool
 	// IsCurrent says that the disk is no old copy, so that clients need not wait for the feed.
 	IsCurrent bool
+	// isDiverged is replica.Config.IsDiverged.
+	isDiverged bool
 	// ReplicateFeed is index.Config.Replicate.
 	ReplicateFeed func(position uint64, batches []*record.Batch, lastHash []byte) (wait func() error)
 	// GetStandby returns the disk that has the same journal as this one, or the zero value.
@@ -53,6 +55,7 @@ func ReadDiskID(state kv.Store) (string, error) {
 // Drain stores the pending changes of a disk whose site another gateway may be serving. When none is left, it
 // calls onDrained and returns nil. It also returns nil if ctx ends.
 func Drain(ctx context.Context, config Config, onDrained func(context.Context, *Site)) (err error) {
+	config.Membership.isDiverged = true
 	s, err := Open(config)
 	defer func() { err = errors.Join(err, s.Close()) }()
 	if err != nil {

@@ -153,8 +153,8 @@ func (s *Site) openStorage() (err error) {
 	s.plainObjects.Index = s.Index
 	s.Replica, err = replica.Open(replica.Config{
 		Runtime: c.Runtime, Site: c.Name, Journal: s.Journal, Cache: s.Cache, Index: s.Index, State: c.State, Logger: c.Logger,
-		IsIrreplaceable: isIrreplaceable,
-		HoldsArrivals:   func() bool { return !s.disk.hasCheckEnded.Load() }, // Until then, bases may be missing unnoticed.
+		IsIrreplaceable: isIrreplaceable, IsDiverged: c.Membership.isDiverged,
+		HoldsArrivals: func() bool { return !s.disk.hasCheckEnded.Load() }, // Until then, bases may be missing unnoticed.
 	})
 	return err
 }
