@@ -91,4 +91,3 @@ At ea31128, on 300,000 seeds that no fix was made against:
 
 - A returning standby copies the whole backlog again. Linking the blobs that it still has would save that, but after a failed sync they can be readable and not durable.
 - Damaged bytes in the primary's journal are reported, not repaired from the standby.
-- A primary that alone has lost the store, or whose disk is full, does not hand over by itself.

@@ -271,6 +271,7 @@ func TestPrimaryHandsOverToAHealthierStandby(t *testing.T) {
 				time.Sleep(5 * time.Minute)
 				checkFile(t, b.waitUntilServing(t), "plan.dwg")
 				require.Zero(t, a.member.Load().GetStatus().TakeoverCount)
+				require.False(t, b.member.Load().GetStatus().IsProtected)
 			})
 		})
 	}

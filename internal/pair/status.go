@@ -94,6 +94,8 @@ func (m *Member) explainUnprotectedPrimary() string {
 		return fmt.Sprintf("member %q cannot serve until it has read its index from the bucket", m.config.Member)
 	case peer.StoreAccess == healthBad && m.storeAccess.getStableHealth(m.getTime()) == healthGood:
 		return fmt.Sprintf("member %q cannot take over, because it has no access to the store", peer.Member)
+	case peer.DiskSpace == healthBad && m.diskSpace.getStableHealth(m.getTime()) == healthGood:
+		return fmt.Sprintf("member %q would refuse saves, because its disk is full", peer.Member)
 	case peer.Copy.IsIndexBehind:
 		return fmt.Sprintf("member %q has every save, but is still reading its index from the bucket", peer.Member)
 	case isStoreReachable && m.record.value.GetSessionNumber() != own.SessionNumber:

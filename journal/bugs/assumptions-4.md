@@ -1,0 +1,7 @@
+# assumptions-4: damage to the index's log took the office back in time
+
+- **Found by** the model tester of assumptions.
+- **Cause:** Pebble takes a damaged or missing log for its end.
+- **Fix:** The file `index-position` has the last applied position. An index below it is reported, and answers nothing until it has caught up. The file is not synced, so a power loss can leave a lower position.
+- **Test:** `TestIndexThatLostItsLastWritesServesNothingInAnOutage`.
+- **Cost:** One small write for each group of batches.

@@ -1,0 +1,7 @@
+# pairs-7, pairs1-5: a returning member brought back deleted lock files and temporary files
+
+- **Found by** the model tester of pairs.
+- **Cause:** The successor stores nothing for a transient file that is deleted while pending, so the recovery stored it.
+- **Fix:** The successor's timeline names the last change that it inherited. A recovery drops lock files up to there, and temporary names once the successor has stored what it inherited. Comparing journal IDs failed, since uploads rewrite their changes. The first landed version dropped temporary names as soon as the successor was alive, which lost documents (pairs1-5, found by the model tester of these fixes).
+- **Test:** `TestReturningMemberUndoesNoDelete` and `TestReturningMemberStoresADocumentWithATemporaryName`.
+- **Cost:** A deleted temporary file still returns if the recovery starts before the successor has stored that backlog.

@@ -1,0 +1,6 @@
+# pairs1-1, pairs1-2: errors and needless copies after a takeover
+
+- **Found by** the model tester of these fixes. They lasted until the peer returned.
+- **Cause:** The fixes of [pairs-1](pairs-1.md) and [pairs-2](pairs-2.md) assumed a split after every takeover.
+- **Fix:** Partly fixed. No split is assumed after `--force`, or if the peer's machine refuses connections. A silent peer cannot be told from one that serves other clients, so it is suspected for 10 minutes. In that time the errors and copies remain, since they prevent a mixed file and a lost edit. After it, a client that changes member before the members meet is unguarded.
+- **Test:** `TestTakeoverFromAnExitedPrimaryRefusesNoNewWriter`, and the scripts `takeover_refuses_new_writers.py` and `takeover_makes_needless_copies.py`.
