@@ -1,6 +1,7 @@
 package conflict
 
 import (
+	"bytes"
 	"errors"
 	"io"
 )
@@ -73,6 +74,13 @@ func CompareContents(saved, older, newer *io.SectionReader) (Origin, error) {
 		olderBytes += keptOfOlder
 		newerBytes += keptOfNewer
 	}
+	if holdsEveryChange {
+		isRestored, err := restoresRemovedBytes(saved, older, changes, editsOfNewer)
+		if err != nil {
+			return OriginUnknown, err
+		}
+		holdsEveryChange = !isRestored
+	}
 	switch excessBytes := olderBytes - newerBytes; {
 	case holdsEveryChange:
 		return OriginNewer, nil
@@ -80,6 +88,39 @@ func CompareContents(saved, older, newer *io.SectionReader) (Origin, error) {
 		return OriginOlder, nil
 	}
 	return OriginUnknown, nil
+}
+
+// restoresRemovedBytes reports whether edits put the start of a range that changes removed from older into saved,
+// as a stale editor does that moves a row. A search beyond maxSearchBytes counts as a match.
+func restoresRemovedBytes(saved, older *io.SectionReader, changes, edits []hunk) (bool, error) {
+	const minRowBytes, maxSearchBytes = 6, 64 << 20
+	var searchedBytes int64
+	for _, change := range changes {
+		removedBytes := change.source.getSize()
+		if addedBytes := change.target.getSize(); removedBytes < minRowBytes || addedBytes > 0 && removedBytes < addedBytes+distinctiveBytes {
+			continue
+		}
+		removed := make([]byte, min(removedBytes/2+1, distinctiveBytes))
+		if err := readFullAt(older, removed, change.source.start); err != nil {
+			return false, err
+		}
+		for _, edit := range edits {
+			if searchedBytes++; edit.target.getSize() == 0 {
+				continue
+			}
+			// An insertion can be aligned up to its own length away, or be split into several hunks.
+			marginBytes := min(removedBytes, max(edit.target.getSize(), distinctiveBytes))
+			end := min(saved.Size(), edit.target.end+marginBytes)
+			for start := max(0, edit.target.start-marginBytes); start < end; start += readBufferBytes {
+				block := make([]byte, min(end-start, readBufferBytes+distinctiveBytes))
+				searchedBytes += int64(len(block))
+				if err := readFullAt(saved, block, start); err != nil || searchedBytes > maxSearchBytes || bytes.Contains(block, removed) {
+					return true, err
+				}
+			}
+		}
+	}
+	return false, nil
 }
 
 // findEquivalentSpan returns the range of target in which change could equally lie, with the context that

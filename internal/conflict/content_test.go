@@ -142,7 +142,13 @@ func TestStaleEditOfSimilarRowsIsNeverNewer(t *testing.T) {
 			for index := range rowCount * len(edits) {
 				editedTexts = append(editedTexts, strings.Join(edits[index%len(edits)](slices.Clone(rows), index/len(edits)), ""))
 			}
-			for newerIndex, newer := range editedTexts {
+			newerTexts := editedTexts
+			for index := 1; index < rowCount; index++ {
+				swapped := slices.Clone(rows)
+				slices.Reverse(swapped[index-1 : index+1])
+				editedTexts = append(editedTexts, strings.Join(swapped, ""))
+			}
+			for newerIndex, newer := range newerTexts {
 				for savedIndex, saved := range editedTexts {
 					origin, err := CompareContents(newReader([]byte(saved)), newReader([]byte(strings.Join(rows, ""))), newReader([]byte(newer)))
 					require.NoError(t, err)

@@ -57,8 +57,12 @@ type LoadRecord struct {
 	UnloadedDataId uint64 `protobuf:"fixed64,70,opt,name=unloaded_data_id,json=unloadedDataId,proto3" json:"unloaded_data_id,omitempty"`
 	// That version was moved here by a step of a save, which has been judged against it.
 	IsRenamedAside bool `protobuf:"varint,71,opt,name=is_renamed_aside,json=isRenamedAside,proto3" json:"is_renamed_aside,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The folded name to which the device has copied the version with scanned_data_id within the gateway.
+	CopyTarget *FileName `protobuf:"bytes,72,opt,name=copy_target,json=copyTarget,proto3" json:"copy_target,omitempty"`
+	// The contents of the record before the device saved this version, if it had two. Another program may have the older.
+	Earlier       *LoadRecord `protobuf:"bytes,73,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoadRecord) Reset() {
@@ -222,6 +226,20 @@ func (x *LoadRecord) GetIsRenamedAside() bool {
 		return x.IsRenamedAside
 	}
 	return false
+}
+
+func (x *LoadRecord) GetCopyTarget() *FileName {
+	if x != nil {
+		return x.CopyTarget
+	}
+	return nil
+}
+
+func (x *LoadRecord) GetEarlier() *LoadRecord {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
 }
 
 // PathDirectories is a value of a gateway's local state: the directories that had a path when load
@@ -416,7 +434,7 @@ var File_load_proto protoreflect.FileDescriptor
 const file_load_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xb5\x05\n" +
+	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xa4\x06\n" +
 	"\n" +
 	"LoadRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
@@ -438,7 +456,10 @@ const file_load_proto_rawDesc = "" +
 	"\rspelling_hash\x18\x1e \x01(\x06R\fspellingHash\x12\x19\n" +
 	"\bvisit_id\x18\x0f \x01(\x10R\avisitId\x12(\n" +
 	"\x10unloaded_data_id\x18F \x01(\x06R\x0eunloadedDataId\x12(\n" +
-	"\x10is_renamed_aside\x18G \x01(\bR\x0eisRenamedAsideJ\x04\b\x03\x10\x04\"J\n" +
+	"\x10is_renamed_aside\x18G \x01(\bR\x0eisRenamedAside\x128\n" +
+	"\vcopy_target\x18H \x01(\v2\x17.sitefs.record.FileNameR\n" +
+	"copyTarget\x123\n" +
+	"\aearlier\x18I \x01(\v2\x19.sitefs.record.LoadRecordR\aearlierJ\x04\b\x03\x10\x04\"J\n" +
 	"\x0fPathDirectories\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12#\n" +
 	"\rdirectory_ids\x18\x02 \x03(\x06R\fdirectoryIds\"\xbb\x01\n" +
@@ -472,17 +493,20 @@ var file_load_proto_goTypes = []any{
 	(*LocatedLoadRecord)(nil), // 2: sitefs.record.LocatedLoadRecord
 	(*LoadBatch)(nil),         // 3: sitefs.record.LoadBatch
 	(*Content)(nil),           // 4: sitefs.record.Content
+	(*FileName)(nil),          // 5: sitefs.record.FileName
 }
 var file_load_proto_depIdxs = []int32{
 	4, // 0: sitefs.record.LoadRecord.content:type_name -> sitefs.record.Content
 	4, // 1: sitefs.record.LoadRecord.previous:type_name -> sitefs.record.Content
-	0, // 2: sitefs.record.LocatedLoadRecord.record:type_name -> sitefs.record.LoadRecord
-	2, // 3: sitefs.record.LoadBatch.records:type_name -> sitefs.record.LocatedLoadRecord
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 2: sitefs.record.LoadRecord.copy_target:type_name -> sitefs.record.FileName
+	0, // 3: sitefs.record.LoadRecord.earlier:type_name -> sitefs.record.LoadRecord
+	0, // 4: sitefs.record.LocatedLoadRecord.record:type_name -> sitefs.record.LoadRecord
+	2, // 5: sitefs.record.LoadBatch.records:type_name -> sitefs.record.LocatedLoadRecord
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_load_proto_init() }

@@ -338,6 +338,8 @@ type Draft struct {
 	KeptBytes int64 `protobuf:"varint,62,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
 	// An earlier base that the working copy's versions since, and this draft, have together rewritten.
 	RewrittenBase *Version `protobuf:"bytes,80,opt,name=rewritten_base,json=rewrittenBase,proto3" json:"rewritten_base,omitempty"`
+	// The writing handle was opened to overwrite the file.
+	WasTruncated  bool `protobuf:"varint,81,opt,name=was_truncated,json=wasTruncated,proto3" json:"was_truncated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,11 +458,20 @@ func (x *Draft) GetRewrittenBase() *Version {
 	return nil
 }
 
+func (x *Draft) GetWasTruncated() bool {
+	if x != nil {
+		return x.WasTruncated
+	}
+	return false
+}
+
 // VacatedName says which directory a user last renamed or removed from a name.
 type VacatedName struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
-	DirectoryId   uint64                 `protobuf:"fixed64,2,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Time        int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	DirectoryId uint64                 `protobuf:"fixed64,2,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	// The feed position at that time.
+	Position      uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -509,6 +520,13 @@ func (x *VacatedName) GetDirectoryId() uint64 {
 	return 0
 }
 
+func (x *VacatedName) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 // SaveReview is an acknowledged save whose verdict waits for more evidence.
 type SaveReview struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -527,6 +545,8 @@ type SaveReview struct {
 	NamesReplaced bool        `protobuf:"varint,10,opt,name=names_replaced,json=namesReplaced,proto3" json:"names_replaced,omitempty"`
 	// The client had opened replaced under a lock file.
 	IsLockCurrent bool `protobuf:"varint,11,opt,name=is_lock_current,json=isLockCurrent,proto3" json:"is_lock_current,omitempty"`
+	// The review waits for load records that another site had not stored at the time of the save.
+	IsDelayed     bool `protobuf:"varint,80,opt,name=is_delayed,json=isDelayed,proto3" json:"is_delayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -638,6 +658,13 @@ func (x *SaveReview) GetIsLockCurrent() bool {
 	return false
 }
 
+func (x *SaveReview) GetIsDelayed() bool {
+	if x != nil {
+		return x.IsDelayed
+	}
+	return false
+}
+
 // DirectoryAlias keeps the old name of a remotely renamed directory usable.
 type DirectoryAlias struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -647,7 +674,9 @@ type DirectoryAlias struct {
 	Name        string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	DirectoryId uint64 `protobuf:"fixed64,4,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
 	// The clients that see the old name.
-	Clients       []*ClientIdentity `protobuf:"bytes,5,rep,name=clients,proto3" json:"clients,omitempty"`
+	Clients []*ClientIdentity `protobuf:"bytes,5,rep,name=clients,proto3" json:"clients,omitempty"`
+	// When the rename arrived.
+	RenameTime    int64 `protobuf:"varint,80,opt,name=rename_time,json=renameTime,proto3" json:"rename_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -715,6 +744,13 @@ func (x *DirectoryAlias) GetClients() []*ClientIdentity {
 		return x.Clients
 	}
 	return nil
+}
+
+func (x *DirectoryAlias) GetRenameTime() int64 {
+	if x != nil {
+		return x.RenameTime
+	}
+	return 0
 }
 
 // Pin keeps the content of a file, or of all files beneath a directory, in the cache.
@@ -843,7 +879,7 @@ const file_local_proto_rawDesc = "" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x125\n" +
 	"\x06client\x18\x02 \x01(\v2\x1d.sitefs.record.ClientIdentityR\x06client\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1a\n" +
-	"\bdocument\x18< \x01(\tR\bdocument\"\xf9\x03\n" +
+	"\bdocument\x18< \x01(\tR\bdocument\"\x9e\x04\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x120\n" +
@@ -858,11 +894,13 @@ const file_local_proto_rawDesc = "" +
 	"first_base\x18= \x01(\v2\x16.sitefs.record.VersionR\tfirstBase\x12\x1d\n" +
 	"\n" +
 	"kept_bytes\x18> \x01(\x03R\tkeptBytes\x12=\n" +
-	"\x0erewritten_base\x18P \x01(\v2\x16.sitefs.record.VersionR\rrewrittenBaseJ\x04\b\t\x10\n" +
-	"\"D\n" +
+	"\x0erewritten_base\x18P \x01(\v2\x16.sitefs.record.VersionR\rrewrittenBase\x12#\n" +
+	"\rwas_truncated\x18Q \x01(\bR\fwasTruncatedJ\x04\b\t\x10\n" +
+	"\"`\n" +
 	"\vVacatedName\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12!\n" +
-	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\"\xd2\x03\n" +
+	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xf1\x03\n" +
 	"\n" +
 	"SaveReview\x12\x17\n" +
 	"\asave_id\x18\x01 \x01(\x06R\x06saveId\x12!\n" +
@@ -877,13 +915,17 @@ const file_local_proto_rawDesc = "" +
 	"isSameSite\x12%\n" +
 	"\x0enames_replaced\x18\n" +
 	" \x01(\bR\rnamesReplaced\x12&\n" +
-	"\x0fis_lock_current\x18\v \x01(\bR\risLockCurrent\"\xb1\x01\n" +
+	"\x0fis_lock_current\x18\v \x01(\bR\risLockCurrent\x12\x1d\n" +
+	"\n" +
+	"is_delayed\x18P \x01(\bR\tisDelayed\"\xd2\x01\n" +
 	"\x0eDirectoryAlias\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x06R\bparentId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12!\n" +
 	"\fdirectory_id\x18\x04 \x01(\x06R\vdirectoryId\x127\n" +
-	"\aclients\x18\x05 \x03(\v2\x1d.sitefs.record.ClientIdentityR\aclients\"<\n" +
+	"\aclients\x18\x05 \x03(\v2\x1d.sitefs.record.ClientIdentityR\aclients\x12\x1f\n" +
+	"\vrename_time\x18P \x01(\x03R\n" +
+	"renameTime\"<\n" +
 	"\x03Pin\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"1\n" +

@@ -16,7 +16,7 @@ import (
 
 // An alias is the old name of a directory that another site renamed. It is unlisted, and works only
 // for admitted clients: those that had a file open beneath it, or that saved by the old path.
-// It serves the saves of files. It cannot be listed, gets no new subdirectories, and gives way to a new name.
+// It serves the saves of files. It cannot be listed, gets subdirectories only from its former users, and gives way to a new name.
 
 func (v *Volume) loadAliases() error {
 	return v.read(func(view *replica.View) error {
@@ -47,7 +47,7 @@ func followAlias(view *replica.View, alias *record.DirectoryAlias, client Client
 		}
 		result.usedAliases = append(result.usedAliases, result.key)
 	}
-	result.isAlias = true
+	result.isAlias, result.renameTime = true, alias.RenameTime
 	if result.shown.Directory, err = view.GetDirectory(alias.DirectoryId); result.shown.Directory == nil {
 		result.shown.Directory = &record.Directory{Id: alias.DirectoryId, IsRemoved: true} // It may hold further aliases.
 	}
@@ -63,13 +63,25 @@ func (v *Volume) restrictOldPath(view *replica.View, client Client, target *loca
 			target.shown.Directory = nil
 		}
 	case options.Directory, target.shown.Directory != nil && len(target.usedAliases) > 0:
-		return ErrPathNotFound
+		if isEditor, err := hasUsedOldPath(view, client, target); !isEditor { // A save may make a directory for its backup.
+			return cmp.Or(err, ErrPathNotFound)
+		}
 	case options.IsForRemoval && namespace.IsLive(target.shown.Version):
 		if isSaveStep, err := v.mayRemoveForSave(view, client, target.child); !isSaveStep {
 			return cmp.Or(err, ErrPathNotFound)
 		}
 	}
 	return nil
+}
+
+// hasUsedOldPath reports whether the device loaded or saved a file beside target before the rename.
+func hasUsedOldPath(view *replica.View, client Client, target *location) (hasUsed bool, err error) {
+	suffix := append([]byte("\x00"+client.User+"\x00"), client.GUID[:]...)
+	mayMatch := func(localKey, _ []byte) bool { return !hasUsed && bytes.HasSuffix(localKey, suffix) }
+	err = scanRecordsIf(view, makeLocalKey(loadTable, target.key.DirectoryID), mayMatch, func(_ []byte, loaded *record.LoadRecord) {
+		hasUsed = loaded.Time <= target.renameTime
+	})
+	return hasUsed, err
 }
 
 // mayRemoveForSave reports whether the client's delete or rename of a live file can be a step of a save.
@@ -128,6 +140,7 @@ func (t *transaction) admitClient(client Client, keys []namespace.Key) {
 // addAlias keeps the name of oldDirectory and admits the clients that have a file open beneath it.
 func (t *transaction) addAlias(oldDirectory *record.Directory) error {
 	alias := &record.DirectoryAlias{ParentId: oldDirectory.ParentId, Name: namespace.FoldName(oldDirectory.Name), DirectoryId: oldDirectory.Id}
+	alias.RenameTime = t.volume.now().UnixNano()
 	for _, file := range t.volume.listOpenFiles() {
 		isAffected, err := isBeneath(t.View, file.key.DirectoryID, oldDirectory.Id)
 		if err != nil {

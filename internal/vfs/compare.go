@@ -35,7 +35,9 @@ func (p contentPrefix) isKnown() bool { return p.content != nil && p.size >= 0 }
 // comparisonKey holds the save IDs of a comparison's saved and newer versions.
 type comparisonKey struct {
 	savedID, newerID uint64
-	includesStreams  bool
+	// olderIndex tells apart the comparisons with several older versions.
+	olderIndex      int
+	includesStreams bool
 }
 
 // comparison asks for the origin of saved. If older is unknown, only equality with newer can show it.

@@ -97,7 +97,11 @@ func (t *transaction) markIfAmbiguous(check saveCheck, version *record.Version) 
 		return
 	}
 	version.PossiblyOverwrittenSaveId = replaced.SaveId
-	t.onCommit(func() { t.volume.counters.possiblyOverwritten.Add(1) })
+	path := t.GetChildPath(check.key.DirectoryID, version.Name)
+	t.onCommit(func() {
+		t.volume.counters.possiblyOverwritten.Add(1)
+		t.volume.config.Logger.Info("version possibly overwritten", "path", path, "user", check.client.User, "replaced_user", replaced.User, "replaced_site", replaced.Site)
+	})
 	// The collector of format 1 retains only the versions that a report names.
 	if t.FormatVersion() < namespace.FormatVersion2 && check.found.state == conflict.RecordBoth && !check.replaced.isLocalSave() {
 		t.Report(&record.Report{

@@ -120,9 +120,19 @@ func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
 		ArrivedRecently: check.replaced.isRecent || check.draft.GetWasBaseRecent(),
 		IsOtherSpelling: v.replacesOtherSpelling(check),
 	}
+	if check.renamesOwnCopy() {
+		check.evidence.Record = conflict.RecordBoth
+	}
 	writesReplaced := check.evidence.Handle == conflict.HandleCurrent || check.evidence.Handle == conflict.HandleShared
 	if writesReplaced && (check.found.state != conflict.RecordCurrent || check.found.Record == nil) {
-		check.evidence.KeepsOtherBytes = isPartialWrite(check.draft)
+		undoesTruncation := namespace.DataSize(version) == 0 && check.found.state == conflict.RecordOther && check.draft.IsDataModified
+		if undoesTruncation && !check.draft.WasTruncated { // It may be an append.
+			origin, err := t.getOrigin(newComparison(check.incoming, version, check.found))
+			if undoesTruncation = origin == conflict.OriginOlder; err != nil {
+				return err
+			}
+		}
+		check.evidence.KeepsOtherBytes = isPartialWrite(check.draft) && !undoesTruncation
 		// Only the working copy retains local content, so after a crash the copy is of the intermediate state.
 		if base := check.draft.RewrittenBase; base != nil && (!t.isRecovery || base.Content.GetLocalId() == 0) {
 			check.rewritten = namespace.CopyVersion(base)
@@ -141,8 +151,11 @@ func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
 		check.found = deviceRecord{} // The record is about the other file.
 		return nil
 	}
-	if check.verdict == conflict.VerdictCurrent || check.incoming == nil {
+	if check.incoming == nil {
 		return nil
+	}
+	if check.verdict == conflict.VerdictCurrent {
+		return t.judgeOtherProgram(check)
 	}
 
 	request := newComparison(check.incoming, cmp.Or(check.rewritten, version), check.found)
@@ -157,6 +170,29 @@ func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
 	check.evidence.Content, err = t.getOrigin(request)
 	check.verdict = conflict.ClassifySave(check.evidence)
 	return err
+}
+
+// judgeOtherProgram finds a save that replaces the device's own, but continues a version that it had before.
+// Two programs of a device share its record, so only the content can show that.
+func (t *transaction) judgeOtherProgram(check *saveCheck) error {
+	loaded, evidence := check.found.Record, check.evidence
+	if loaded.GetEarlier() == nil || !check.found.NamesCurrentVersion || evidence.DiscardsBackup || check.draft != nil && (isPartialWrite(check.draft) || check.draft.IsBaseShared) {
+		return nil
+	}
+	// It must undo both the change that the device had loaded and the one that it saved.
+	for index, namesLoaded := range [...]bool{true, false} {
+		earlier := deviceRecord{Candidate: conflict.Candidate{Record: loaded.Earlier, NamesCurrentVersion: namesLoaded}}
+		request := newComparison(check.incoming, check.replaced.version, earlier)
+		request.key.olderIndex = index
+		if !request.older.isKnown() || max(request.saved.size, request.older.size, request.newer.size) > maxAwaitedBytes {
+			return nil
+		}
+		if origin, err := t.getOrigin(request); origin != conflict.OriginOlder {
+			return err
+		}
+	}
+	check.verdict, check.found.state = conflict.VerdictDiverged, conflict.RecordBoth
+	return nil
 }
 
 // isReturn reports whether save undoes a user's rename. Any edit since was checked under the other name.
@@ -179,7 +215,7 @@ func (v *Volume) describeHandle(draft *record.Draft, replaced *record.Version) c
 
 // newComparison compares saved with replaced and with the other version that the device with found may have.
 func newComparison(saved, replaced *record.Version, found deviceRecord) *comparison {
-	request := &comparison{key: comparisonKey{saved.SaveId, replaced.SaveId, false}, saved: getData(saved), newer: getData(replaced)}
+	request := &comparison{key: comparisonKey{savedID: saved.SaveId, newerID: replaced.SaveId}, saved: getData(saved), newer: getData(replaced)}
 	switch loaded := found.Record; {
 	case found.NamesCurrentVersion:
 		request.older = contentPrefix{loaded.Previous, loaded.Previous.GetSize() - loaded.PreviousStreamBytes}
@@ -221,7 +257,7 @@ func (t *transaction) hasEqualContent(saved, other *record.Version) (bool, error
 		return false, nil
 	}
 	origin, err := t.getOrigin(&comparison{
-		key:   comparisonKey{saved.SaveId, other.SaveId, true},
+		key:   comparisonKey{savedID: saved.SaveId, newerID: other.SaveId, includesStreams: true},
 		saved: contentPrefix{saved.Content, saved.Content.GetSize()}, newer: contentPrefix{other.Content, other.Content.GetSize()},
 	})
 	return origin == conflict.OriginNewer, err
@@ -278,7 +314,9 @@ func (t *transaction) isBackupOfLoadedFile(client Client, directoryID uint64, ve
 	if hasRenamersSave { // Some applications keep their backups in another directory.
 		directoryID = source.DirectoryID
 	}
-	if version.RenamedFrom == "" && !conflict.IsDerivedName(namespace.NewKey(directoryID, version.Name), source) {
+	_, isSaving := t.volume.temporaryFiles.get(client, source.DirectoryID, t.volume.now())
+	makesRoomForBackup := hasRenamersSave && isSaving
+	if !makesRoomForBackup && version.RenamedFrom == "" && !conflict.IsDerivedName(namespace.NewKey(directoryID, version.Name), source) {
 		return false, err // A user has moved the file here.
 	}
 	hasLoadedFile := found.hasLoadedFile() && found.state != conflict.RecordLost

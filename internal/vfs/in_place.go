@@ -2,7 +2,10 @@ package vfs
 
 import (
 	"bytes"
+	"context"
 	"slices"
+	"strings"
+	"sync"
 
 	"sitefs/internal/cache"
 	"sitefs/internal/conflict"
@@ -85,6 +88,47 @@ func (w *workingCopy) recordBaseRead(start, end int64) (ranges rangeSet) {
 	return ranges
 }
 
+// endedPatches holds the patches of closed working copies for removalLifetime, because a save may open its file
+// again for each part.
+type endedPatches struct {
+	expiries *timerQueue[uint64]
+	// byDataID maps the data ID of a patch's last version to the *patch.
+	byDataID sync.Map
+}
+
+// suspendPatch runs when working is closed. It needs node.mu.
+func (v *Volume) suspendPatch(working *workingCopy) {
+	if working.patch == nil {
+		return
+	}
+	dataID := namespace.GetDataID(working.base.version)
+	if _, exists := v.endedPatches.byDataID.LoadOrStore(dataID, working.patch); exists {
+		v.config.Cache.Release(working.patch.base.Content)
+	}
+	working.patch = nil
+	v.endedPatches.expiries.add(dataID)
+}
+
+// resumePatch gives working the patch that made its base, if there is one. It needs node.mu.
+func (v *Volume) resumePatch(working *workingCopy) {
+	if working.patch != nil || working.isNew {
+		return
+	}
+	if ended, exists := v.endedPatches.byDataID.LoadAndDelete(namespace.GetDataID(working.base.version)); exists {
+		working.patch = ended.(*patch)
+		for _, written := range working.written {
+			working.patch.written.add(written.start, written.end)
+		}
+	}
+}
+
+func (v *Volume) expirePatch(_ context.Context, dataID uint64) (isDone bool) {
+	if ended, exists := v.endedPatches.byDataID.LoadAndDelete(dataID); exists {
+		v.config.Cache.Release(ended.(*patch).base.Content)
+	}
+	return true
+}
+
 // getRewrittenBase returns the base once the writes no longer update it in place. p may be nil.
 func (p *patch) getRewrittenBase() *record.Version {
 	if p == nil {
@@ -141,4 +185,19 @@ func (v *Volume) restoresData(working *workingCopy, draft *record.Draft) bool {
 		return !v.config.Cache.ReadCachedAt(draft.Version.Content, saved, r.start) || !bytes.Equal(saved, original)
 	}
 	return written.countBytes() <= min(size/2, maxStampBytes) && !slices.ContainsFunc(written, isChanged)
+}
+
+// recordJournalWriter runs when client opens the rollback journal at key for writing.
+func (v *Volume) recordJournalWriter(client Client, key namespace.Key) {
+	database := v.findFile(namespace.Key{DirectoryID: key.DirectoryID, Name: strings.TrimSuffix(key.Name, rollbackJournalSuffix)})
+	if database == nil {
+		return
+	}
+	database.mu.Lock()
+	defer database.mu.Unlock()
+	for _, h := range database.handles {
+		if h.client == client && h.canWrite {
+			h.working.journalWriter = client
+		}
+	}
 }

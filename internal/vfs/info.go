@@ -36,8 +36,11 @@ func (v *Volume) Stat(client Client, path string) (info Info, err error) {
 // addDerivedInfo completes the description of an entry of parentID with what is not stored.
 func (v *Volume) addDerivedInfo(view *replica.View, parentID uint64, info *Info) (err error) {
 	info.ListedName, err = v.getListedName(view, parentID, info.Name)
-	if err != nil || !info.IsDirectory {
+	if err != nil {
 		return err
+	}
+	if !info.IsDirectory {
+		return v.describeFallback(view, parentID, info)
 	}
 	return addDirectoryTimes(view, info)
 }

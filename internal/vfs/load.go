@@ -30,10 +30,15 @@ type readProgress struct {
 	// nextCheckBytes is the size of ranges at which a read can next change the records.
 	nextCheckBytes      int64
 	followsNotification bool
+	// copyTarget is the file that the data was last copied to within the gateway.
+	copyTarget NodeID
 }
 
 // trackRead updates the client's load record before the data of a read is returned.
 func (h *fileHandle) trackRead(ctx context.Context, offset, length int64) error {
+	if ctx.Value(internalReadKey{}) != nil {
+		return nil
+	}
 	if err := h.checkPartialRead(ctx, length); err != nil {
 		return err
 	}
@@ -102,7 +107,7 @@ func (h *fileHandle) findWrittenCopy(source *snapshot) *workingCopy {
 		return h.working
 	}
 	dirty := h.node.getDirtyCopy()
-	isOwnFlush := dirty != nil && dirty.flushed != nil && dirty.flushedBy.client == h.client
+	isOwnFlush := dirty != nil && dirty.flushed != nil && dirty.flushedBy.client.isSameDevice(h.client)
 	if isOwnFlush && (h.working == dirty || source.version.SaveId == dirty.flushed.Version.SaveId) {
 		return dirty
 	}
@@ -303,7 +308,9 @@ func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found dev
 	case effect == conflict.ReadEndsLine && found.Record != nil:
 		plan.loaded = proto.CloneOf(found.Record)
 		plan.loaded.LineId = 0
-		plan.loaded.ScannedDataId = namespace.GetDataID(source.version)
+		if plan.loaded.ScannedDataId != namespace.GetDataID(source.version) {
+			plan.loaded.ScannedDataId, plan.loaded.CopyTarget = namespace.GetDataID(source.version), nil
+		}
 	case !evidence.IsLoad:
 		plan.nextCheckBytes = loadBytes
 	}
@@ -317,7 +324,7 @@ func (h *fileHandle) holdsOtherVersion(source *snapshot) bool {
 	defer h.node.mu.Unlock()
 	return slices.ContainsFunc(h.node.handles, func(other *fileHandle) bool {
 		hasUsedData := other.stream == "" && (other.reads.hasStarted || other.hasWritten)
-		if other.client != h.client || !hasUsedData || other.working != nil && other.working == h.working {
+		if !other.client.isSameDevice(h.client) || !hasUsedData || other.working != nil && other.working == h.working {
 			return false
 		}
 		held := other.getSnapshot().version

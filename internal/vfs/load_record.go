@@ -115,12 +115,16 @@ func (v *Volume) selectRecord(view *replica.View, candidates []conflict.Candidat
 		setPrevious(selected.Record, candidates[index].Record)
 	}
 	found := describeRecord(selected, client, compared.version)
-	if found.state != conflict.RecordNone {
+	// Devices share accounts, so another's record does not stand in for one that was lost. A script that
+	// connects anew for each save has read nothing, or replaces its own save.
+	isScript := selected.IsSameAddress && (selected.Record.PartialBytes < 0 || compared.isLocalSave() && compared.version.User == client.User)
+	isInherited := selected.NamesCurrentVersion && !selected.IsSameDevice && !isScript && !isOwnSave(compared.version, client, nil)
+	if found.state != conflict.RecordNone && !isInherited {
 		return found, nil
 	}
 	isLost, err := v.mayHaveLostRecord(view, compared)
 	if isLost {
-		found.state = conflict.RecordLost
+		found = deviceRecord{state: conflict.RecordLost}
 	}
 	return found, err
 }

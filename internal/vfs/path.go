@@ -18,6 +18,8 @@ type location struct {
 	usedAliases []namespace.Key
 	// isAlias is set if the last component is an alias. isOldPath is set if any is, and no temporary name follows it.
 	isAlias, isOldPath bool
+	// renameTime is that of the last alias.
+	renameTime int64
 }
 
 func validatePath(path string) error {

@@ -1,8 +1,11 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"sitefs/internal/conflict"
 	"sitefs/internal/namespace"
@@ -16,18 +19,21 @@ import (
 // replacedPageSize is how many names protectReplacedTree lists per hold of the locks.
 const replacedPageSize = 256
 
+// maxReplacementDelay is how soon a renamed directory must get a successor to count as replaced and not as kept.
+const maxReplacementDelay = time.Hour
+
 func makeVacatedKey(key namespace.Key, client Client) []byte {
 	return makeLocalKey(vacatedTable, key.DirectoryID, key.Name, client.User)
 }
 
 // recordVacatedName runs when client renames or removes directory.
 func (t *transaction) recordVacatedName(client Client, directory *record.Directory) {
-	t.putRecord(makeVacatedKey(namespace.GetDirectoryKey(directory), client), &record.VacatedName{Time: t.volume.now().UnixNano(), DirectoryId: directory.Id})
+	t.putRecord(makeVacatedKey(namespace.GetDirectoryKey(directory), client), &record.VacatedName{Time: t.volume.now().UnixNano(), DirectoryId: directory.Id, Position: t.Position()})
 }
 
 // listVacatedDirectories returns the directories that the user has taken from a path, directly or with an
 // ancestor. The path is that of directoryID, followed by the folded names, last first.
-func listVacatedDirectories(view *replica.View, client Client, directoryID uint64, names ...string) (ids []uint64, err error) {
+func listVacatedDirectories(view *replica.View, client Client, directoryID uint64, names ...string) (former []*record.VacatedName, err error) {
 	var keys []namespace.Key
 	for _, name := range names {
 		keys = append(keys, namespace.Key{Name: name})
@@ -43,26 +49,42 @@ func listVacatedDirectories(view *replica.View, client Client, directoryID uint6
 		keys, directoryID = append(keys, namespace.GetDirectoryKey(directory)), directory.ParentId
 	}
 	for _, key := range slices.Backward(keys) {
-		parentIDs := append(ids, key.DirectoryID)
-		ids = nil
-		for _, parentID := range parentIDs {
-			childKey := namespace.Key{DirectoryID: parentID, Name: key.Name}
-			vacated, err := getRecord[record.VacatedName](view, makeVacatedKey(childKey, client))
-			var child replica.Node
-			if err == nil && parentID != key.DirectoryID {
-				child, err = view.Lookup(childKey)
-			}
-			if err != nil {
+		vacated, err := getRecord[record.VacatedName](view, makeVacatedKey(key, client))
+		if err != nil {
+			return nil, err
+		}
+		children := []*record.VacatedName{vacated}
+		for _, parent := range former {
+			childKey := namespace.Key{DirectoryID: parent.DirectoryId, Name: key.Name}
+			vacated, recordErr := getRecord[record.VacatedName](view, makeVacatedKey(childKey, client))
+			child, err := view.Lookup(childKey)
+			if err = errors.Join(err, recordErr); err != nil {
 				return nil, err
 			}
-			for _, id := range [...]uint64{vacated.GetDirectoryId(), child.Directory.GetId()} {
-				if id != 0 && !slices.Contains(ids, id) {
-					ids = append(ids, id)
-				}
+			if childKey != key {
+				children = append(children, vacated, &record.VacatedName{DirectoryId: child.Directory.GetId(), Time: parent.Time, Position: parent.Position})
+			}
+		}
+		former = nil
+		for _, child := range children {
+			isListed := func(other *record.VacatedName) bool { return other.DirectoryId == child.DirectoryId }
+			if child.GetDirectoryId() != 0 && !slices.ContainsFunc(former, isListed) {
+				former = append(former, child)
 			}
 		}
 	}
-	return ids, nil
+	return former, nil
+}
+
+// wasTakenFromPath reports whether the last live version of shown was in the directory when that left its path,
+// and the user has deleted it or may be about to.
+func (v *Volume) wasTakenFromPath(shown replica.Node, vacated *record.VacatedName) bool {
+	// The clock of another site may be ahead, and a local save has no feed position yet.
+	hadArrived := shown.Sequence != 0 && shown.Sequence <= vacated.Position || namespace.GetLastLive(shown.Version).SaveTime <= vacated.Time
+	if shown.IsLive() {
+		return hadArrived && v.getAge(vacated.Time) <= maxReplacementDelay
+	}
+	return time.Duration(shown.Version.SaveTime-vacated.Time) <= maxReplacementDelay
 }
 
 // protectReplacedPath judges a device's first save of a name against the files that it has taken from that
@@ -74,25 +96,25 @@ func (t *transaction) protectReplacedPath(save overwrite) error {
 	if own, err := t.GetLocal(makeLoadKey(save.key, save.client)); len(own) > 0 || err != nil {
 		return err
 	}
-	formerIDs, err := listVacatedDirectories(t.View, save.client, save.key.DirectoryID)
-	if len(formerIDs) == 0 {
+	former, err := listVacatedDirectories(t.View, save.client, save.key.DirectoryID)
+	if len(former) == 0 {
 		return err
 	}
-	return t.protectFormerFiles(save, formerIDs, listPathHashes(t.View, save.key.DirectoryID))
+	return t.protectFormerFiles(save, former, listPathHashes(t.View, save.key.DirectoryID))
 }
 
-// protectFormerFiles makes conflict copies beside save of the files with its name in formerIDs that it does not
+// protectFormerFiles makes conflict copies beside save of the files with its name in former that it does not
 // build on. pathHashes are those of the path that those directories had.
-func (t *transaction) protectFormerFiles(save overwrite, formerIDs, pathHashes []uint64) error {
+func (t *transaction) protectFormerFiles(save overwrite, former []*record.VacatedName, pathHashes []uint64) error {
 	v, client := t.volume, save.client
-	for _, id := range formerIDs {
-		key := namespace.Key{DirectoryID: t.ResolveDirectoryID(id), Name: save.key.Name}
+	for _, vacated := range former {
+		key := namespace.Key{DirectoryID: t.ResolveDirectoryID(vacated.DirectoryId), Name: save.key.Name}
 		shown, err := t.Lookup(key)
 		if err != nil {
 			return err
 		}
 		version := conflict.GetReplaced(shown.Version, t.NewAuthor(client.User, client.GUID))
-		if version == nil || key == save.key || namespace.IsEphemeral(key.Name) || v.haveSameData(version, save.incoming) {
+		if version == nil || key == save.key || !v.wasTakenFromPath(shown, vacated) || namespace.IsEphemeral(key.Name) || v.haveSameData(version, save.incoming) {
 			continue
 		}
 		state, err := getNameState(t.View, key)
@@ -143,39 +165,77 @@ func (v *Volume) protectReplacedTree(ctx context.Context, client Client, directo
 
 // protectReplacedSubtree handles a directory that will have the path names, last first, beneath parentID.
 func (v *Volume) protectReplacedSubtree(ctx context.Context, client Client, directoryID, parentID uint64, names []string) error {
-	var formerIDs, pathHashes []uint64
+	var former []*record.VacatedName
+	var pathHashes []uint64
 	err := v.read(func(view *replica.View) (err error) {
-		formerIDs, err = listVacatedDirectories(view, client, parentID, names...)
+		former, err = listVacatedDirectories(view, client, parentID, names...)
 		pathHashes = listPathHashes(view, parentID, names...)
 		return err
 	})
-	if formerIDs = slices.DeleteFunc(formerIDs, func(id uint64) bool { return id == directoryID }); len(formerIDs) == 0 {
+	if former = slices.DeleteFunc(former, func(vacated *record.VacatedName) bool { return vacated.DirectoryId == directoryID }); len(former) == 0 {
 		return err
 	}
-	for afterName, hasMore := "", true; hasMore; {
+	update := func(change func(*transaction) error) error { return v.updateIn(directoryID, change) }
+	err = v.visitChildren(directoryID, func(child replica.Node) error {
+		if child.Directory != nil {
+			return v.protectReplacedSubtree(ctx, client, child.Directory.Id, parentID, append([]string{namespace.FoldName(child.Directory.Name)}, names...))
+		}
+		save := overwrite{client: client, key: namespace.NewKey(directoryID, child.Version.Name), incoming: child.Version}
+		return v.repeatWithComparison(ctx, update, func(t *transaction) error { return t.protectFormerFiles(save, former, pathHashes) })
+	})
+	for _, vacated := range former {
+		err = errors.Join(err, v.visitChildren(vacated.DirectoryId, func(child replica.Node) error {
+			if child.Directory != nil || child.Version.ConflictOf == "" || !v.wasTakenFromPath(child, vacated) {
+				return nil
+			}
+			return update(func(t *transaction) error {
+				return t.carryConflictCopy(client, namespace.NewKey(vacated.DirectoryId, child.Version.Name), directoryID)
+			})
+		}))
+	}
+	if err != nil {
+		return err
+	}
+	// The next replacement of the path must find the records of this directory.
+	v.updateRecords(func(t *transaction) error { return t.addPathDirectory(pathHashes, directoryID) })
+	return nil
+}
+
+// carryConflictCopy repeats the conflict copy at key beside its original in directoryID, unless client has loaded it.
+// An application that replaces a package knows nothing of the copies in it.
+func (t *transaction) carryConflictCopy(client Client, key namespace.Key, directoryID uint64) error {
+	if err := t.RequireScope(key.DirectoryID); err != nil {
+		return err
+	}
+	shown, err := t.Lookup(key)
+	if err != nil || !namespace.IsLive(shown.Version) || shown.Version.ConflictOf == "" {
+		return err
+	}
+	copied := namespace.CopyVersion(shown.Version)
+	existing, existingErr := t.Lookup(namespace.NewKey(directoryID, copied.Name))
+	original, originalErr := t.Lookup(namespace.NewKey(directoryID, copied.ConflictOf))
+	found, err := t.volume.findOwnRecord(t.View, key, client, copied)
+	if err = errors.Join(err, existingErr, originalErr); err != nil || !original.IsLive() || found.state.HasVersion() || t.volume.haveSameData(existing.Version, copied) {
+		return err
+	}
+	copied.Name = copied.ConflictOf
+	return t.copyReplaced(directoryID, copied)
+}
+
+// visitChildren calls visit, with no lock held, for each file and subdirectory of a directory.
+func (v *Volume) visitChildren(directoryID uint64, visit func(replica.Node) error) error {
+	for afterName := ""; ; {
 		var children []replica.Node
 		err := v.read(func(view *replica.View) (err error) {
 			children, err = view.List(directoryID, afterName, replacedPageSize)
 			return err
 		})
 		for index := 0; index < len(children) && err == nil; index++ {
-			child := children[index]
-			if child.Directory != nil {
-				afterName = namespace.FoldName(child.Directory.Name)
-				err = v.protectReplacedSubtree(ctx, client, child.Directory.Id, parentID, append([]string{afterName}, names...))
-				continue
-			}
-			save := overwrite{client: client, key: namespace.NewKey(directoryID, child.Version.Name), incoming: child.Version}
-			afterName = save.key.Name
-			update := func(change func(*transaction) error) error { return v.updateIn(directoryID, change) }
-			err = v.repeatWithComparison(ctx, update, func(t *transaction) error { return t.protectFormerFiles(save, formerIDs, pathHashes) })
+			afterName = namespace.FoldName(cmp.Or(children[index].Directory.GetName(), children[index].Version.GetName()))
+			err = visit(children[index])
 		}
-		if err != nil {
+		if err != nil || len(children) < replacedPageSize {
 			return err
 		}
-		hasMore = len(children) == replacedPageSize
 	}
-	// The next replacement of the path must find the records of this directory.
-	v.updateRecords(func(t *transaction) error { return t.addPathDirectory(pathHashes, directoryID) })
-	return nil
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"sitefs/internal/conflict"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
@@ -19,20 +21,34 @@ import (
 // reviewDelay is the time before each attempt at a review.
 const reviewDelay = 100 * time.Millisecond
 
-// reviewQueues holds the IDs of the reviews. Each queue runs one at a time, and an outage blocks only fetching.
-type reviewQueues struct{ fetching, comparing *timerQueue[uint64] }
+// maxRecordDelay exceeds the time for which an office with 300 busy users holds back a load record.
+const maxRecordDelay = 30 * time.Minute
+
+// reviewQueues holds the IDs of the reviews. Each queue runs one at a time, and an outage does not block comparing.
+type reviewQueues struct{ fetching, comparing, delayed *timerQueue[uint64] }
+
+func makeReviewKey(review *record.SaveReview) []byte {
+	if review.IsDelayed {
+		return makeLocalKey(delayedTable, review.SaveId)
+	}
+	return makeLocalKey(reviewTable, review.SaveId)
+}
 
 func (v *Volume) loadReviews() error {
 	return v.read(func(view *replica.View) error {
-		return scanRecords(view, []byte{reviewTable}, func(_ []byte, review *record.SaveReview) { v.queueReview(review) })
+		queue := func(_ []byte, review *record.SaveReview) { v.queueReview(review) }
+		return errors.Join(scanRecords(view, []byte{reviewTable}, queue), scanRecords(view, []byte{delayedTable}, queue))
 	})
 }
 
 func (v *Volume) queueReview(review *record.SaveReview) {
 	v.config.Cache.Retain(review.Replaced.Content)
-	if review.AwaitsRecords {
+	switch {
+	case review.IsDelayed:
+		v.reviews.delayed.add(review.SaveId)
+	case review.AwaitsRecords:
 		v.reviews.fetching.add(review.SaveId)
-	} else {
+	default:
 		v.reviews.comparing.add(review.SaveId)
 	}
 }
@@ -43,23 +59,35 @@ func (t *transaction) scheduleReview(check *saveCheck, saveID uint64) {
 	evidence.Record = conflict.RecordOther
 	mayHaveTravelled := !found.IsSameDevice && conflict.ClassifySave(evidence) == conflict.VerdictDiverged
 	awaitsRecords := mayHaveTravelled && t.volume.config.Loads.RequestFetch(check.client.User)
-	if !awaitsRecords && !check.isComparisonDeferred {
+	isDelayed := !awaitsRecords && !check.isComparisonDeferred
+	if isDelayed && (!mayHaveTravelled || !needsDelayedReview(found, check.replaced.version)) {
 		return
 	}
 	review := &record.SaveReview{
-		SaveId: saveID, DirectoryId: check.key.DirectoryID, Client: encodeClient(check.client), AwaitsRecords: awaitsRecords,
+		SaveId: saveID, DirectoryId: check.key.DirectoryID, Client: encodeClient(check.client), AwaitsRecords: awaitsRecords || isDelayed, IsDelayed: isDelayed,
 		Saved: &record.Version{Content: check.incoming.Content, Streams: check.incoming.Streams}, Replaced: check.replaced.version,
 		Record: found.Record, IsSameDevice: found.IsSameDevice, IsSameSite: found.IsSameSite, NamesReplaced: found.NamesCurrentVersion,
 		IsLockCurrent: evidence.Lock == conflict.LockCurrent,
 	}
-	t.putRecord(makeLocalKey(reviewTable, saveID), review)
+	t.putReview(review)
+}
+
+// needsDelayedReview excludes local content, which would occupy the journal for maxRecordDelay.
+func needsDelayedReview(found deviceRecord, replaced *record.Version) bool {
+	return found.state == conflict.RecordNone && replaced.Content.GetLocalId() == 0
+}
+
+func (t *transaction) putReview(review *record.SaveReview) {
+	t.putRecord(makeReviewKey(review), review)
 	t.onCommit(func() { t.volume.queueReview(review) })
 }
 
 func (v *Volume) runReview(ctx context.Context, saveID uint64) (isDone bool) {
 	var review *record.SaveReview
 	err := v.read(func(view *replica.View) (err error) {
-		review, err = getRecord[record.SaveReview](view, makeLocalKey(reviewTable, saveID))
+		if review, err = getRecord[record.SaveReview](view, makeLocalKey(reviewTable, saveID)); review == nil && err == nil {
+			review, err = getRecord[record.SaveReview](view, makeLocalKey(delayedTable, saveID))
+		}
 		return err
 	})
 	if review != nil {
@@ -92,9 +120,14 @@ func (v *Volume) reviewSave(ctx context.Context, review *record.SaveReview) erro
 	}
 	// No sync is needed, because a crash repeats the review.
 	return v.updateIn(review.DirectoryId, func(t *transaction) error {
-		t.PutLocal(makeLocalKey(reviewTable, review.SaveId), nil)
+		t.PutLocal(makeReviewKey(review), nil)
 		t.onCommit(func() { v.config.Cache.Release(review.Replaced.Content) })
 		if conflict.ClassifySave(evidence) != conflict.VerdictDiverged {
+			if !review.IsDelayed && review.AwaitsRecords && needsDelayedReview(found, review.Replaced) {
+				delayed := proto.CloneOf(review)
+				delayed.IsDelayed = true
+				t.putReview(delayed)
+			}
 			return nil
 		}
 		return t.copyReplaced(review.DirectoryId, review.Replaced)

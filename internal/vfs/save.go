@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"sitefs/internal/conflict"
 	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/platform"
@@ -32,10 +33,18 @@ func (h *fileHandle) seal(ctx context.Context, working *workingCopy, isSelected 
 	if !working.isNew && !isDataModified {
 		author = namespace.GetAuthor(working.base.version)
 	}
+	// A handle that reads may be a database's. One that writes the whole file also replaces the earlier writes.
+	if isDataModified && !h.reads.hasStarted && conflict.KeepsOtherBytes(working.countKeptBytes(), namespace.DataSize(working.base.version)) {
+		v.resumePatch(working)
+	}
+	keptBytes, rewrittenBase := working.countKeptBytes(), working.patch.getRewrittenBase()
+	if working.journalWriter == h.client && !working.isNew { // A database reads each page before it writes it.
+		keptBytes, rewrittenBase = namespace.DataSize(working.base.version), nil
+	}
 	return &record.Draft{
 		Id: id, Client: encodeClient(h.client), IsBaseShared: h.sharesWrites(working), FirstBase: v.getEarlierBase(working),
 		Base: working.base.version, WasBaseRecent: working.base.isRecent, IsNew: working.isNew, IsDataModified: isDataModified,
-		KeptBytes: working.countKeptBytes(), RewrittenBase: working.patch.getRewrittenBase(),
+		KeptBytes: keptBytes, RewrittenBase: rewrittenBase, WasTruncated: working.wasTruncated,
 		// The save ID and time are fixed here, so that recovery repeats the same save.
 		Version: &record.Version{
 			SaveId: id, SaveTime: max(v.now().UnixNano(), working.base.version.GetSaveTime()+1), User: h.client.User, Author: author,
@@ -47,7 +56,7 @@ func (h *fileHandle) seal(ctx context.Context, working *workingCopy, isSelected 
 // sharesWrites reports whether the handle builds on writes that were made to working while it was open.
 // The caller holds node.mu.
 func (h *fileHandle) sharesWrites(working *workingCopy) bool {
-	hasOtherWriter := slices.ContainsFunc(working.writers, func(writer *fileHandle) bool { return writer.client != h.client && writer.stream == "" })
+	hasOtherWriter := slices.ContainsFunc(working.writers, func(writer *fileHandle) bool { return !writer.client.isSameDevice(h.client) && writer.stream == "" })
 	return hasOtherWriter || !slices.Contains(h.joinedDataIDs[:], namespace.GetDataID(working.base.version))
 }
 
@@ -66,7 +75,7 @@ func (n *node) locate(view *replica.View, draft *record.Draft) *record.Draft {
 	return &record.Draft{
 		Id: draft.Id, DirectoryId: n.getKey(view).DirectoryID, Version: version, Client: draft.Client, IsBaseShared: draft.IsBaseShared, FirstBase: draft.FirstBase,
 		Base: draft.Base, WasBaseRecent: draft.WasBaseRecent, IsNew: draft.IsNew, IsDataModified: draft.IsDataModified, KeptBytes: draft.KeptBytes,
-		RewrittenBase: draft.RewrittenBase,
+		RewrittenBase: draft.RewrittenBase, WasTruncated: draft.WasTruncated,
 	}
 }
 

@@ -24,6 +24,9 @@ func (t *transaction) recordSave(check *saveCheck, version *record.Version, visi
 			saved = keepEvidence(saved, check.found, verdict)
 		} else {
 			saved.IsNewFile = !check.found.hasLoadedFile() && !check.evidence.KeepsOtherBytes
+			if earlier := check.found.Record; check.found.NamesCurrentVersion && earlier.Previous != nil && check.verdict != conflict.VerdictDiverged {
+				saved.Earlier = &record.LoadRecord{Content: earlier.Content, StreamBytes: earlier.StreamBytes, Previous: earlier.Previous, PreviousStreamBytes: earlier.PreviousStreamBytes}
+			}
 			t.bindLock(check.key, check.client)
 		}
 		if !t.movesOtherFile(check) {
@@ -35,7 +38,7 @@ func (t *transaction) recordSave(check *saveCheck, version *record.Version, visi
 		}
 		saved = proto.CloneOf(check.found.Record) // Format 1 stores no data ID.
 		saved.SaveId, saved.DataId = version.SaveId, version.DataId
-	case check.shown.Version.GetIsRenamed() && t.volume.haveSameData(namespace.GetLastLive(check.shown.Version), version):
+	case check.shown.Version.GetIsRenamed() && !check.sourceRecord.state.HasVersion() && t.volume.haveSameData(namespace.GetLastLive(check.shown.Version), version):
 		return nil // The file was renamed away and back.
 	default:
 		if saved, err = t.deriveRenameRecord(check, version, saved); err != nil {

@@ -209,6 +209,9 @@ func (options DataOptions) checkFallback(s *snapshot) error {
 // read of a new version returns.
 func (h *fileHandle) recordUse(ctx context.Context, s *selection) {
 	v := h.volume
+	if s.options.Write && isRollbackJournal(s.key) {
+		v.recordJournalWriter(h.client, s.key)
+	}
 	if namespace.IsEphemeral(s.key.Name) {
 		if s.options.Write {
 			h.updateRecords(func(t *transaction) error { return t.takeLock(h.client, s.key, false) })
@@ -217,6 +220,11 @@ func (h *fileHandle) recordUse(ctx context.Context, s *selection) {
 	}
 	if h.getStream() != "" {
 		return // File browsers open the streams of every file that they list.
+	}
+	if s.options.Truncate {
+		h.node.mu.Lock()
+		h.working.wasTruncated = true
+		h.node.mu.Unlock()
 	}
 	if !h.wasCreated && !namespace.IsTemporary(s.key.Name) {
 		v.config.MarkUsed(s.key.ObjectKey())

@@ -74,13 +74,15 @@ func (v *Volume) resolveName(view *replica.View, parentID uint64, name string) (
 	} else if namespace.MayBeDerivedShortName(name) {
 		aliased, err = v.resolveShortName(view, parentID, name)
 	}
-	if aliased.storedName != "" {
+	// A save that has taken the file from its name must return there, and so must a directory's old path.
+	wasRemoved := aliased.shown.Version.GetSaveTime() > found.shown.Version.GetSaveTime() && v.getAge(aliased.shown.Version.SaveTime) <= maxRetryDelay
+	if aliased.storedName != "" || wasRemoved || v.findAlias(view, aliased.key) != nil {
 		return aliased, err
 	}
 	return found, err
 }
 
-// resolveShortName finds nothing if two entries have the short name.
+// resolveShortName finds nothing if two entries have the short name. If none has, it finds the last one that had.
 func (v *Volume) resolveShortName(view *replica.View, parentID uint64, shortName string) (child, error) {
 	children, err := v.listChildren(view, Client{}, parentID, "", maxShortNameScanCount)
 	var matches []string
@@ -89,9 +91,14 @@ func (v *Volume) resolveShortName(view *replica.View, parentID uint64, shortName
 			matches = append(matches, info.Name)
 		}
 	}
+	shortKey := namespace.NewKey(parentID, shortName)
+	if longName, exists := v.longNames.Get(shortKey); exists && len(matches) == 0 && err == nil {
+		matches = []string{longName}
+	}
 	if len(matches) != 1 {
 		return child{}, err
 	}
+	v.longNames.Set(shortKey, matches[0], len(shortName)+len(matches[0]))
 	return v.lookUpChild(view, parentID, matches[0])
 }
 

@@ -34,6 +34,7 @@ const (
 	sentTable    = 's' // Zero: big-endian Unix nanoseconds.
 	timeTable    = 't' // Directory ID: namespace.DirectoryTimes.
 	reviewTable  = 'v' // Save ID: SaveReview.
+	delayedTable = 'w' // Save ID: SaveReview with is_delayed. It does not count as a pending change.
 	// Package pin reads 'p'.
 )
 
@@ -131,7 +132,7 @@ func (t *transaction) PutLocal(key, value []byte) {
 		_ = t.RequireScope(binary.BigEndian.Uint64(key[1:]))
 	case pathTable: // A path has one directory at a time.
 	case flushedTable, deletedTable: // A draft belongs to one node.
-	case reviewTable: // A review belongs to one save.
+	case reviewTable, delayedTable: // A review belongs to one save.
 	default:
 		_ = t.RequireScope(replica.AllDirectories)
 	}
@@ -178,6 +179,9 @@ func decodeClient(identity *record.ClientIdentity) Client {
 	copy(client.GUID[:], identity.GetGuid())
 	return client
 }
+
+// isSameDevice ignores the address, which a durable handle keeps across a reconnect from another.
+func (c Client) isSameDevice(other Client) bool { return c.GUID == other.GUID && c.User == other.User }
 
 // matchesClient reports whether identity is client, or client before a reconnect.
 func matchesClient(identity *record.ClientIdentity, client Client) bool {

@@ -67,6 +67,8 @@ type Volume struct {
 
 	// decodedRecords is keyed by the first byte of a value of the local state. Those are immutable.
 	decodedRecords kv.Cache[*byte, any]
+	// longNames holds the name that each short name last resolved to.
+	longNames kv.Cache[namespace.Key, string]
 
 	// tableMu guards the tables of open nodes and node.referenceCount.
 	tableMu     platform.Mutex
@@ -80,6 +82,7 @@ type Volume struct {
 	temporaryFiles temporaryFiles
 	recentDeletes  recentDeletes
 	removals       removalTable
+	endedPatches   endedPatches
 	visits         visitTable
 	reviews        reviewQueues
 	flushedCopies  *timerQueue[*workingCopy]
@@ -119,9 +122,11 @@ func New(config Config) (*Volume, error) {
 		deletedFiles:     deletedFileTable{expiries: newTimerQueue[*deletedFile](config.Runtime, recreateTimeout), byKey: map[namespace.Key]*deletedFile{}},
 		background:       platform.NewGroup(config.Runtime),
 		decodedRecords:   kv.Cache[*byte, any]{MaxBytes: 8 << 20},
+		longNames:        kv.Cache[namespace.Key, string]{MaxBytes: 1 << 20},
 		removals:         removalTable{expiries: newTimerQueue[*removal](config.Runtime, removalLifetime)},
+		endedPatches:     endedPatches{expiries: newTimerQueue[uint64](config.Runtime, removalLifetime)},
 		visits:           visitTable{byMachine: map[machineKey]visit{}},
-		reviews:          reviewQueues{newTimerQueue[uint64](config.Runtime, reviewDelay), newTimerQueue[uint64](config.Runtime, reviewDelay)},
+		reviews:          reviewQueues{newTimerQueue[uint64](config.Runtime, reviewDelay), newTimerQueue[uint64](config.Runtime, reviewDelay), newTimerQueue[uint64](config.Runtime, maxRecordDelay)},
 		aliases:          map[namespace.Key]*record.DirectoryAlias{},
 		files:            map[uint64]map[string][]*node{},
 		directories:      map[uint64]*node{},
@@ -153,6 +158,8 @@ func (v *Volume) Run(ctx context.Context) error {
 		func(ctx context.Context) error { return v.removals.expiries.run(ctx, v.expireRemoval) },
 		func(ctx context.Context) error { return v.reviews.fetching.run(ctx, v.runReview) },
 		func(ctx context.Context) error { return v.reviews.comparing.run(ctx, v.runReview) },
+		func(ctx context.Context) error { return v.reviews.delayed.run(ctx, v.runReview) },
+		func(ctx context.Context) error { return v.endedPatches.expiries.run(ctx, v.expirePatch) },
 		v.resumePrefetches, v.expireRecords, v.resendLoadRecords)
 	v.stopLifetime()
 	return errors.Join(err, v.background.Wait())

@@ -43,6 +43,10 @@ type workingCopy struct {
 	written rangeSet
 	header  headerRead
 	patch   *patch
+	// wasTruncated is set once a handle has opened the copy to overwrite its data.
+	wasTruncated bool
+	// journalWriter is the client that last opened a rollback journal for the file while it used this copy.
+	journalWriter Client
 	// writers lists the handles with writes since the last flush or version.
 	writers []*fileHandle
 	// flushed is the draft: durable, but not a version yet. The copy retains its content.
@@ -111,7 +115,7 @@ func (v *Volume) releaseCopy(working *workingCopy) {
 	if isLast {
 		file.copies = slices.DeleteFunc(file.copies, func(other *workingCopy) bool { return other == working })
 		working.content.Close()
-		working.trackPatch(v.config.Cache, false)
+		v.suspendPatch(working)
 		if !working.isNew {
 			v.config.Cache.Release(working.base.version.Content)
 		}

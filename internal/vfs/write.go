@@ -291,7 +291,7 @@ func (h *fileHandle) CopyRange(ctx context.Context, source Handle, sourceOffset,
 	if err != nil {
 		return err
 	}
-	return file.trackRead(ctx, sourceOffset, length)
+	return file.recordCopy(ctx, h)
 }
 
 // retainUnmodifiedContent returns the content that the handle reads, or nil if that has unsaved
@@ -315,7 +315,7 @@ func copyThroughBuffer(ctx context.Context, target, source Handle, sourceOffset,
 	buffer := make([]byte, max(0, min(length, copyBufferBytes)))
 	for copied := int64(0); copied < length; copied += int64(len(buffer)) {
 		buffer = buffer[:min(int64(len(buffer)), length-copied)]
-		count, err := source.ReadAt(ctx, buffer, sourceOffset+copied)
+		count, err := source.ReadAt(WithInternalReads(ctx), buffer, sourceOffset+copied)
 		if err != nil {
 			return err
 		}

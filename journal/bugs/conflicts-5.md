@@ -6,3 +6,4 @@
 - **Fix:** An old path serves only saves of files (`restrictOldPath`). A create or rename takes the name. The path cannot be listed and gets no mkdir, except under a temporary name. It removes a file only for a device that has used it or is saving beside it. A removed parent of an alias becomes an alias.
 - **Test:** `test/scenarios/testdata/old_paths.txt`.
 - **Cost and limits:** A copy of a tree into the old path fails at its next mkdir. A client that looks up each component of a path does not find a removed parent.
+- **Regression:** a save that makes its backup directory failed (edits1-8). A device that used a file in the same directory before the rename may now make one.

@@ -28,6 +28,14 @@ func (g *gateway) runEvidenceCommand(user client, command string, arguments []st
 			}
 		}
 		return "", err
+	case "read-from": // Another address of the same device.
+		user.identity.Address = arguments[1]
+		return g.runFileCommand(user, "read", arguments)
+	case "save-by-short-name":
+		return "", user.save("word", namespace.DeriveShortName(name), c.parseContent(arguments[1]))
+	case "save-by-listed-name": // Of the first component.
+		first, _, _ := strings.Cut(name, "/")
+		return "", user.save("word", namespace.EscapeName(first, 1)+name[len(first):], c.parseContent(arguments[1]))
 	case "connect":
 		user.volume.RecordConnection(user.identity)
 	case "is-ambiguous": // Whether the last save of a name in the root marked a version as possibly overwritten.

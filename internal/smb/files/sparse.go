@@ -95,7 +95,7 @@ func (s *Server) queryAllocatedRanges(c *control) ([]byte, wire.Status) {
 	if info.Attributes&fscc.AttributeSparse != 0 {
 		c.Exchange.PrepareToBlock()
 		content = make([]byte, min(fscc.RoundToCluster(end)-contentOffset, maxHoleSearchLength))
-		if _, err := c.open.handle.ReadAt(c.Context, content, contentOffset); err != nil {
+		if _, err := c.open.handle.ReadAt(vfs.WithInternalReads(c.Context), content, contentOffset); err != nil {
 			return nil, s.convertError(err)
 		}
 	}

@@ -1,0 +1,8 @@
+# edits1-2: the next save of a package deleted its conflict copy
+
+- **Found by:** A model tester of the fixes for stale editors.
+- **Symptom:** A stale editor saved a package twice, and the colleague's edit ended under no name.
+- **Cause:** The copy was inside the directory that the application replaces.
+- **Fix:** A directory that is renamed onto a vacated path gets the former one's unread conflict copies.
+- **Test:** "a conflict copy outlasts the next swap of its directory" in `test/scenarios/testdata/replaced_directories.txt`.
+- **Cost and limits:** A user who deletes the directory first deletes its copies too.
