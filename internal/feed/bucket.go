@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -159,7 +160,7 @@ func retryRequest[T any](ctx context.Context, b *bucket, key string, sizeBytes i
 
 func (b *bucket) recordFailure(key string, err error) {
 	failureCount := b.failureCount.Add(1)
-	if failureCount == outageFailureCount {
+	if isListing := strings.HasSuffix(key, "/"); failureCount >= outageFailureCount && !isListing {
 		b.outageCount.Add(1)
 	}
 	if failureCount%warnAfterFailures == 8 {

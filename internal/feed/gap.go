@@ -3,12 +3,15 @@ package feed
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"sitefs/internal/objectstore"
+	"sitefs/internal/platform"
 )
 
 // A missing batch is either the end of the feed or a gap. A batch that is appended in a gap forks the feed, and
@@ -19,7 +22,10 @@ const (
 	endLeaseDuration = pushedPollInterval + time.Second
 	// maxListedBatchCount exceeds the number of batches that are appended during one request.
 	maxListedBatchCount = 256
+	endListingTimeout   = time.Second
 )
+
+var probeOffsets = [...]uint64{1, 2, 3, 4, 5, 6, 8, 12, 16, 32, 64, 128, 256, 1024}
 
 // gapError means that the batch at sequence is missing although the feed continues at least to later.
 type gapError struct {
@@ -57,17 +63,60 @@ func (l *Log) renewEndLease(position uint64) {
 	}
 }
 
-// confirmEnd is checkEnd without a request while the lease covers position.
+// confirmEnd is checkEnd without a request while the lease covers position, and with reads while listings fail.
 func (l *Log) confirmEnd(ctx context.Context, position uint64) error {
 	if withLock(&l.mu, func() bool { return l.hasEndLease(position) })() {
 		return nil
 	}
-	return l.checkEnd(ctx, position)
+	return l.checkEndUsing(ctx, position, l.listOrProbeLastSequence)
+}
+
+// lastSequenceFinder returns the last batch that it finds after sequence, or 0. isComplete means that it found all.
+type lastSequenceFinder func(ctx context.Context, sequence uint64) (lastSequence uint64, isComplete bool, err error)
+
+// listOrProbeLastSequence keeps saves independent of listings. Its reads can miss a few batches after a long gap.
+func (l *Log) listOrProbeLastSequence(ctx context.Context, sequence uint64) (uint64, bool, error) {
+	var probedSequence uint64
+	// The reads outlast an outage, so the listing gets another attempt after them.
+	for hasProbed := false; ; hasProbed = true {
+		listCtx, cancel := l.runtime.WithTimeout(ctx, endListingTimeout+4*l.getLatency())
+		lastSequence, isComplete, err := l.findLastSequence(listCtx, sequence)
+		if cancel(); err == nil {
+			return lastSequence, isComplete, nil
+		}
+		if hasProbed {
+			return probedSequence, true, ctx.Err()
+		}
+		if probedSequence, err = l.probeLastSequence(ctx, sequence); err != nil {
+			return 0, false, err
+		}
+	}
+}
+
+func (l *Log) probeLastSequence(ctx context.Context, sequence uint64) (uint64, error) {
+	// One read waits for the end of an outage, so that the others do not all retry meanwhile.
+	if _, err := l.ReadFloor(ctx); err != nil {
+		return 0, err
+	}
+	found := make([]uint64, len(probeOffsets))
+	err := platform.ForEach(ctx, l.runtime, len(found), len(found), func(ctx context.Context, index int) error {
+		_, err := l.get(ctx, formatBatchKey(sequence+probeOffsets[index]), objectstore.GetOptions{Length: 1})
+		if errors.Is(err, objectstore.ErrNotFound) {
+			return nil
+		}
+		found[index] = sequence + probeOffsets[index]
+		return ctx.Err()
+	})
+	return slices.Max(found), err
 }
 
 // checkEnd returns a *gapError if the batch after position is missing although a later batch was written after it.
 func (l *Log) checkEnd(ctx context.Context, position uint64) error {
-	lastSequence, isComplete, err := l.findLastSequence(ctx, position+1)
+	return l.checkEndUsing(ctx, position, l.findLastSequence)
+}
+
+func (l *Log) checkEndUsing(ctx context.Context, position uint64, findLast lastSequenceFinder) error {
+	lastSequence, isComplete, err := findLast(ctx, position+1)
 	if err != nil {
 		return err
 	}

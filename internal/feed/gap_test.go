@@ -84,3 +84,22 @@ func TestEmptyPageDoesNotHideAGap(t *testing.T) {
 		require.ErrorIs(c, log.Replay(c.ctx, newModel(), math.MaxUint64), ErrBrokenChain)
 	})
 }
+
+// unlistableStore fails every listing.
+type unlistableStore struct{ objectstore.Store }
+
+func (unlistableStore) List(context.Context, objectstore.ListOptions) (objectstore.Page, error) {
+	return objectstore.Page{}, errInjected
+}
+
+func TestWithoutListingsAGatewayAppendsOnlyAtTheEnd(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		failListings := func(config *ClientConfig) { config.Store = unlistableStore{config.Store} }
+		c.appendMarkers(10)
+		s := c.addSite(10, failListings)
+		c.tasks.Go(func() { _ = s.Publish(c.ctx, newMarker(100)) })
+		c.waitUntil(10*time.Second, "the append", func() bool { return s.state.Position() == 11 })
+		c.deleteBatches(4, 5)
+		require.ErrorIs(c, <-c.addSite(20, failListings).result, ErrBrokenChain)
+	})
+}

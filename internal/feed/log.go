@@ -163,7 +163,7 @@ func (l *Log) FindEnd(ctx context.Context) (Cursor, error) {
 	for start := (Cursor{}); ; {
 		cursor, err := l.searchEnd(ctx, start)
 		if err == nil {
-			err = l.checkEnd(ctx, cursor.Position)
+			err = l.checkEndUsing(ctx, cursor.Position, l.listOrProbeLastSequence)
 		}
 		if gap, isGap := errors.AsType[*gapError](err); isGap {
 			start = gap.later

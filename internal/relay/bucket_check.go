@@ -15,7 +15,9 @@ import (
 
 const (
 	// probePrefix starts keys that the relays of every release read, and that the next trim of the feed deletes.
-	probePrefix        = feed.SegmentPrefix + "00000000000000000000-probe-"
+	probePrefix = feed.SegmentPrefix + "00000000000000000000-probe-"
+	// reprobeInterval limits a refusal, since a trim can delete a probe before the server reads it.
+	reprobeInterval    = 5 * time.Minute
 	bucketCheckTimeout = 10 * time.Second
 )
 
@@ -58,12 +60,12 @@ func (r *route) checkBucket(ctx context.Context, session *transport.Session) err
 	if err != nil {
 		return fmt.Errorf("it does not answer for volume %016x: %w", r.config.VolumeID, err)
 	}
-	if serverID != r.probedServerID {
+	if serverID != r.probedServerID || !r.sharesBucket && time.Since(r.probeTime) > reprobeInterval {
 		err := r.probeBucket(ctx, session)
 		if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
 			return err
 		}
-		r.probedServerID, r.sharesBucket = serverID, err == nil
+		r.probedServerID, r.sharesBucket, r.probeTime = serverID, err == nil, time.Now()
 	}
 	if !r.sharesBucket {
 		return ErrOtherBucket

@@ -47,10 +47,11 @@ type Client struct {
 type route struct {
 	*transport.Client
 	config *ClientConfig
-	// checking guards probedServerID and sharesBucket, the result of the last probe.
+	// checking guards the next three fields, which describe the last probe.
 	checking       *platform.Semaphore
 	probedServerID uint64
 	sharesBucket   bool
+	probeTime      time.Time
 	checkedSession atomic.Pointer[transport.Session]
 	// failureTime is when it last gave a request back.
 	failureTime atomic.Pointer[time.Time]
