@@ -1,9 +1,7 @@
 package importer
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,7 +13,6 @@ import (
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
-	"sitefs/internal/security"
 )
 
 const (
@@ -41,15 +38,6 @@ type adopter struct {
 	// publishes runs one group at a time, which keeps a directory ahead of its files.
 	publishes, updates *errgroup.Group
 	fail               context.CancelCauseFunc
-}
-
-// targetDirectory is the directory of the volume that a prefix maps to.
-type targetDirectory struct {
-	id uint64
-	// isNew means that this run makes it, so nothing in it needs to be looked up.
-	isNew bool
-	// The security descriptors of the directory and of new files in it. Empty is the default.
-	descriptor, fileDescriptor []byte
 }
 
 func newAdopter(importer *Importer, index *index.Index, client *feed.Client, listingStart time.Time) *adopter {
@@ -113,73 +101,6 @@ func (a *adopter) flushRecords(ctx context.Context) {
 			return a.client.Publish(ctx, records...)
 		})
 	}
-}
-
-// inheritDescriptor returns the security descriptor of a new child. Without it, an object that
-// another tool wrote into a restricted directory would be open to every user.
-func inheritDescriptor(parent []byte, isDirectory bool) ([]byte, error) {
-	if len(parent) == 0 {
-		return nil, nil
-	}
-	descriptor, err := security.ParseDescriptor(parent)
-	if err == nil {
-		descriptor, err = security.Inherit(descriptor, nil, isDirectory, security.NewToken(Site, security.Administrators, security.Users))
-	}
-	if err != nil {
-		return nil, fmt.Errorf("inherit a security descriptor: %w", err)
-	}
-	return descriptor.Encode(), nil
-}
-
-func newTargetDirectory(id uint64, isNew bool, descriptor []byte) (targetDirectory, error) {
-	fileDescriptor, err := inheritDescriptor(descriptor, false)
-	return targetDirectory{id, isNew, descriptor, fileDescriptor}, err
-}
-
-// loadDirectory returns the zero value if there is no live or removed directory with id.
-func (a *adopter) loadDirectory(id uint64) (targetDirectory, error) {
-	directory, err := a.index.GetDirectory(id)
-	if directory == nil {
-		return targetDirectory{}, err
-	}
-	return newTargetDirectory(id, false, directory.Metadata.GetSecurityDescriptor())
-}
-
-// findOrMakeDirectory returns the directory of path, wherever users have moved it since.
-func (a *adopter) findOrMakeDirectory(ctx context.Context, parent targetDirectory, path, name string, modified time.Time) (targetDirectory, error) {
-	id := deriveID("directory", path)
-	if !parent.isNew {
-		if target, err := a.findDirectory(ctx, parent, id, path, name); target.id != 0 || err != nil {
-			return target, err
-		}
-	}
-	descriptor, err := inheritDescriptor(parent.descriptor, true)
-	if err != nil {
-		return targetDirectory{}, err
-	}
-	a.newDirectoryCount.Add(1)
-	a.addRecord(ctx, &record.Record{Kind: &record.Record_DirectoryOperation{DirectoryOperation: &record.DirectoryOperation{
-		Kind: record.DirectoryOperation_KIND_MAKE, OperationId: id, DirectoryId: id, ParentId: parent.id, Name: name,
-		Metadata: newMetadata(id, attributeDirectory, descriptor, modified), NeverMerge: true,
-	}}})
-	return newTargetDirectory(id, true, descriptor)
-}
-
-func (a *adopter) findDirectory(ctx context.Context, parent targetDirectory, derivedID uint64, path, name string) (targetDirectory, error) {
-	if target, err := a.loadDirectory(derivedID); target.id != 0 || err != nil {
-		return target, err
-	}
-	imported, err := a.index.GetImportedObject(directoryKeyPrefix + path)
-	if imported != nil || err != nil {
-		target, loadErr := a.loadDirectory(imported.GetDirectoryId())
-		return target, cmp.Or(err, loadErr)
-	}
-	existing, err := a.index.GetSubdirectory(namespace.NewKey(parent.id, name))
-	if existing == nil {
-		return targetDirectory{}, err
-	}
-	a.addRecord(ctx, newImportRecord(&record.ImportedObject{Key: directoryKeyPrefix + path, DirectoryId: existing.Id}))
-	return a.loadDirectory(existing.Id)
 }
 
 func newImportRecord(imported *record.ImportedObject) *record.Record {
@@ -261,10 +182,16 @@ func (a *adopter) adoptObject(ctx context.Context, parent targetDirectory, name 
 		a.unchangedCount.Add(1)
 		return nil
 	}
+	if err := parent.makeIfDeferred(); err != nil {
+		return err
+	}
 	update := objectUpdate{adopter: a, directoryID: parent.id, version: newVersion(parent, name, object.ObjectInfo)}
 	if imported != nil {
 		a.changedCount.Add(1)
-		update.directoryID, update.version.Name = imported.DirectoryId, imported.Name
+		if update.directoryID, err = a.selectDirectoryID(imported.DirectoryId, parent); err != nil {
+			return err
+		}
+		update.version.Name, update.baseKey = imported.Name, namespace.NewKey(imported.DirectoryId, imported.Name)
 		update.baseHash, update.baseSaveID = namespace.HashAdoptedContent(object.Key, imported.VersionId), deriveID("save", imported.VersionId, object.Key)
 	} else if a.newCount.Add(1); entry.GetGeneration() == 0 {
 		a.addRecord(ctx, newAdoptionRecord(parent.id, update.version))

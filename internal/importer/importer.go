@@ -109,7 +109,32 @@ func (m *Importer) DryRun(ctx context.Context) error {
 }
 
 // Run imports the bucket. The caller discards Inventory after success, so that the next run lists again.
-func (m *Importer) Run(ctx context.Context) (err error) {
+func (m *Importer) Run(ctx context.Context) error {
+	header, err := m.config.Inventory.Get([]byte(headerKey))
+	if header != nil {
+		err = m.finishInterruptedRun(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return m.importInventory(ctx)
+}
+
+// finishInterruptedRun imports and then discards an inventory that lacks the keys written since its listing began.
+func (m *Importer) finishInterruptedRun(ctx context.Context) error {
+	if err := m.importInventory(ctx); err != nil {
+		return err
+	}
+	for _, count := range []*atomic.Int64{&m.listedCount, &m.processedCount, &m.processedBytes, &m.unchangedCount} {
+		count.Store(0)
+	}
+	m.phase.Store(PhaseList)
+	var batch kv.Batch
+	batch.DeleteRange([]byte{0}, []byte{0xff})
+	return m.config.Inventory.Write(&batch)
+}
+
+func (m *Importer) importInventory(ctx context.Context) (err error) {
 	listingStart, err := m.listBucket(ctx)
 	if err != nil {
 		return err

@@ -245,6 +245,11 @@ func TestParallelListingResumes(t *testing.T) {
 				break
 			}
 		}
+		resumed := New(config)
+		require.NoError(t, resumed.DryRun(t.Context()))
+		require.EqualValues(t, 600, resumed.Progress().ListedCount)
+		require.EqualValues(t, 600, resumed.Progress().ProcessedCount)
+		remainingCount.Store(1 << 30) // For the second listing.
 		require.EqualValues(t, 600, v.runImport(config).ListedCount)
 		v.requireTree(expected)
 	})

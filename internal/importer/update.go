@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"time"
 
 	"sitefs/internal/feed"
 	"sitefs/internal/merge"
@@ -20,6 +21,7 @@ type objectUpdate struct {
 	// baseHash is the hash of the version that was imported before, or nil for a new key.
 	baseHash   []byte
 	baseSaveID uint64
+	baseKey    namespace.Key
 }
 
 func (u objectUpdate) store(ctx context.Context) error {
@@ -36,20 +38,34 @@ func (u objectUpdate) store(ctx context.Context) error {
 		if head.GetSaveId() == u.version.SaveId {
 			return u.client.Publish(ctx, newImportRecord(namespace.DescribeAdoption(&record.Entry{DirectoryId: u.directoryID, Version: u.version})))
 		}
+		if directory, err := u.index.GetSubdirectory(key); err != nil {
+			return err
+		} else if directory != nil { // A save would give it a conflict name.
+			u.conflictCount.Add(1)
+			restricted, err := u.applyFileAccess(ctx, head)
+			if err != nil {
+				return err
+			}
+			return u.adoptAsConflictCopy(ctx, u.directoryID, restricted)
+		}
 		if namespace.IsLive(head) && !u.hasBaseData(head) {
 			if !hasConflict {
 				hasConflict = true
 				u.conflictCount.Add(1)
 			}
-			// The later save keeps the name, but never against another key's file.
-			if u.baseHash == nil || namespace.IsLater(head, u.version) {
-				return u.adoptAsConflictCopy(ctx, u.directoryID, u.withAccessOf(head))
+			restricted, err := u.applyFileAccess(ctx, head)
+			if err != nil {
+				return err
+			}
+			// The later save keeps the name, but never against another key's file or one that admits more users.
+			if u.baseHash == nil || namespace.IsLater(head, u.version) || u.hasMoreLimits(restricted, head) {
+				return u.adoptAsConflictCopy(ctx, u.directoryID, restricted)
 			}
 			if err := u.storeConflictCopy(ctx, entry); err != nil {
 				return err
 			}
 		}
-		version, err := u.succeedHead(head)
+		version, err := u.succeedHead(ctx, head)
 		if err == nil {
 			err = u.putVersion(ctx, entry, version)
 		}
@@ -59,50 +75,30 @@ func (u objectUpdate) store(ctx context.Context) error {
 	}
 }
 
+// hasMoreLimits reports whether a result of applyFileAccess has neither the descriptor of head nor an inherited one like it.
+func (u objectUpdate) hasMoreLimits(restricted, head *record.Version) bool {
+	expected := head.Metadata.GetSecurityDescriptor()
+	if len(expected) == 0 {
+		expected = u.version.Metadata.SecurityDescriptor
+	}
+	return !bytes.Equal(restricted.Metadata.SecurityDescriptor, expected)
+}
+
 // hasBaseData reports whether a live head has the data that was imported before, whatever its named streams.
 func (u objectUpdate) hasBaseData(head *record.Version) bool {
 	return u.baseHash != nil && (bytes.Equal(head.Content.GetHash(), u.baseHash) || namespace.GetDataID(head) == u.baseSaveID)
 }
 
-// withAccessOf returns the version with the permissions of file, which may be nil. An object of a new key
-// is no version of file, so it gets only those that its directory gives too.
-func (u objectUpdate) withAccessOf(file *record.Version) *record.Version {
-	metadata := merge.CopyMetadata(u.version.Metadata)
-	if descriptor := file.GetMetadata().GetSecurityDescriptor(); u.baseHash == nil {
-		metadata.SecurityDescriptor = merge.Restrict(metadata.SecurityDescriptor, descriptor)
-	} else if len(descriptor) > 0 {
-		metadata.SecurityDescriptor = descriptor
-	}
-	return namespace.WithMetadata(u.version, metadata)
-}
-
-// findLastFile follows the renames of the file that has left a name, and returns its last version or nil.
-// tombstone may be nil.
-func (u objectUpdate) findLastFile(tombstone *record.Version) (*record.Version, error) {
-	file := tombstone.GetReplaced()
-	for isVisited := (map[namespace.Key]bool{}); tombstone.GetMovedTo() != nil; {
-		key := namespace.GetNameKey(tombstone.MovedTo)
-		entry, err := u.index.GetEntry(key)
-		renamed := namespace.GetLastLive(entry.GetVersion())
-		if isVisited[key] || renamed == nil || file != nil && !merge.IsSameDocument(file.Metadata, renamed.Metadata) {
-			return file, err
-		}
-		isVisited[key], file, tombstone = true, renamed, entry.Version
-	}
-	return file, nil
-}
-
 // succeedHead returns the version as a save over head, which keeps the file's identity and security.
-func (u objectUpdate) succeedHead(head *record.Version) (*record.Version, error) {
+func (u objectUpdate) succeedHead(ctx context.Context, head *record.Version) (_ *record.Version, err error) {
 	version := namespace.CopyVersion(u.version)
 	if !namespace.IsLive(head) && u.baseHash != nil {
-		file, err := u.findLastFile(head)
-		if err != nil {
+		if version, err = u.applyFileAccess(ctx, head); err != nil {
 			return nil, err
 		}
-		version = u.withAccessOf(file)
 	}
-	version.SaveTime = max(version.SaveTime, head.GetSaveTime()+1)
+	// History takes the save time for when the share began to show the version.
+	version.SaveTime = max(time.Now().UnixNano(), head.GetSaveTime()+1)
 	if namespace.IsLive(head) {
 		modified := version.Metadata.WriteTime
 		version.Name, version.ConflictOf, version.Metadata = head.Name, head.ConflictOf, merge.CopyMetadata(head.Metadata)
