@@ -12,6 +12,8 @@ import (
 
 	"sitefs/internal/admin/api"
 	"sitefs/internal/admin/display"
+	"sitefs/internal/fleet"
+	"sitefs/internal/platform"
 	"sitefs/internal/record"
 )
 
@@ -83,6 +85,24 @@ func (s *Service) describeSite(status *record.SiteStatus) api.Site {
 	}
 }
 
+// checkAbandonedJoin admits the forced retirement of a site that has registered a disk but never reported a status.
+func (s *Service) checkAbandonedJoin(ctx context.Context, request api.RetireRequest) error {
+	var disks []fleet.Disk
+	err := s.runWithStore(ctx, func(ctx context.Context) (err error) {
+		disks, err = fleet.ListDisks(ctx, platform.System{}, s.site.Store, nil)
+		return err
+	})
+	switch {
+	case err != nil:
+		return err
+	case !slices.ContainsFunc(disks, func(disk fleet.Disk) bool { return disk.Site == request.Site }):
+		return api.Errorf(http.StatusNotFound, unknownSiteFormat, request.Site)
+	case !request.Force:
+		return api.Errorf(http.StatusConflict, "site %q has never reported a status and may still be joining: use --force", request.Site)
+	}
+	return nil
+}
+
 // RetireSite tells all sites to stop waiting for another site. It is undone if that site returns.
 func (s *Service) RetireSite(ctx context.Context, request api.RetireRequest) (api.Result, error) {
 	statuses, err := s.site.Index.ListSites()
@@ -92,11 +112,12 @@ func (s *Service) RetireSite(ctx context.Context, request api.RetireRequest) (ap
 	if request.Site == s.config.SiteName {
 		return api.Result{}, api.Errorf(http.StatusConflict, "a site cannot retire itself: drain and stop it, then retire it from another site")
 	}
-	index := slices.IndexFunc(statuses, func(status *record.SiteStatus) bool { return status.Site == request.Site })
-	if index < 0 {
-		return api.Result{}, api.Errorf(http.StatusNotFound, unknownSiteFormat, request.Site)
+	status := &record.SiteStatus{Site: request.Site, Time: time.Now().UnixNano()}
+	if index := slices.IndexFunc(statuses, func(status *record.SiteStatus) bool { return status.Site == request.Site }); index >= 0 {
+		status = proto.CloneOf(statuses[index])
+	} else if err := s.checkAbandonedJoin(ctx, request); err != nil {
+		return api.Result{}, err
 	}
-	status := proto.CloneOf(statuses[index])
 	switch state, _ := s.sites.GetState(status); {
 	case request.Force || state == api.SiteRetired:
 	case state != api.SiteDisconnected:

@@ -54,6 +54,8 @@ type Store struct {
 	taskCount int
 	// mayHaveWork is false while every tracked draft is stored and none is released.
 	mayHaveWork bool
+	// isArchiveDisabled means that at the last scan, the volume's format kept cut-off saves in the journal.
+	isArchiveDisabled bool
 }
 
 // trackedDraft is one draft from its first flush until its object is removed.
@@ -153,16 +155,17 @@ type Backlog struct {
 	OldestUnstoredAge time.Duration
 }
 
-// GetBacklog does not count cut-off saves, which were never acknowledged.
+// GetBacklog counts a cut-off save only in DraftCount, and only until it is stored. It was never acknowledged,
+// but its report offers it at every site.
 func (s *Store) GetBacklog() (backlog Backlog) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.config.Runtime.Now()
 	for _, d := range s.tracked {
-		if d.current == nil || d.onStored != nil {
+		if d.current == nil || d.onStored != nil && (d.unstoredSince.IsZero() || s.isArchiveDisabled) {
 			continue
 		}
-		if backlog.DraftCount++; !d.unstoredSince.IsZero() {
+		if backlog.DraftCount++; d.onStored == nil && !d.unstoredSince.IsZero() {
 			backlog.UnstoredBytes += d.current.Version.Content.GetSize()
 			backlog.OldestUnstoredAge = max(backlog.OldestUnstoredAge, now.Sub(d.unstoredSince), time.Nanosecond)
 		}
@@ -186,7 +189,7 @@ func (s *Store) ListUnstored() (changes []*record.Change) {
 	return changes
 }
 
-// List returns the drafts that GetBacklog counts, in any order. The caller must not modify them.
+// List returns the drafts other than cut-off saves, in any order. The caller must not modify them.
 func (s *Store) List() (drafts []*record.Draft) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -230,7 +233,7 @@ func (s *Store) startDueTasks(ctx context.Context, tasks *platform.Group) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.config.Runtime.Now()
-	s.mayHaveWork = false
+	s.mayHaveWork, s.isArchiveDisabled = false, !mayArchive
 	for _, key := range slices.Sorted(maps.Keys(s.tracked)) {
 		d := s.tracked[key]
 		if d.current != nil && d.unstoredSince.IsZero() {
