@@ -237,7 +237,12 @@ func (c *Client) commitDirectly(ctx context.Context, pending *chain, prefersSequ
 		header := pending.headers[first+index]
 		Trace(c.logger, StageIntentDurable, header.Head.SaveId)
 		position := c.config.State.Position()
-		head, err := c.putOrRepair(ctx, put, header)
+		putCtx, stop := c.cancelOnceDecided(ctx, put)
+		head, err := c.putOrRepair(putCtx, put, header)
+		isDecided := putCtx.Err() != nil && ctx.Err() == nil
+		if stop(); isDecided {
+			break
+		}
 		setObservedPosition(head, position)
 		if err != nil {
 			return err
@@ -253,6 +258,28 @@ func (c *Client) commitDirectly(ctx context.Context, pending *chain, prefersSequ
 		return fmt.Errorf("the outcome for %q in directory %x was sequenced but did not apply", puts[0].Intent.Name, puts[0].Intent.DirectoryId)
 	}
 	return nil
+}
+
+// cancelOnceDecided returns a context that ends once the index is past the base of a large put, which a resolver
+// may have made. The rest of its upload would only occupy the link.
+func (c *Client) cancelOnceDecided(ctx context.Context, put EntryPut) (_ context.Context, stop func()) {
+	if len(put.Object) < minRenewedBytes {
+		return ctx, func() {}
+	}
+	ctx, cancel := c.runtime.WithCancel(ctx)
+	watcher := platform.NewGroup(c.runtime)
+	watcher.Go(func() error {
+		for platform.Sleep(ctx, c.runtime, time.Second) == nil {
+			if entry, _ := c.config.Index.GetEntry(getIntentKey(put.Intent)); entry.GetGeneration() > put.Intent.BaseGeneration {
+				cancel()
+			}
+		}
+		return nil
+	})
+	return ctx, func() {
+		cancel()
+		_ = watcher.Wait()
+	}
 }
 
 // putOrRepair returns a head that supersedes the base of put.

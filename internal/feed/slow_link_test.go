@@ -109,3 +109,13 @@ func TestResolverReadsAGroupOnce(t *testing.T) {
 		require.EqualValues(c, 1, reads.count.Load())
 	})
 }
+
+func TestSlowPutEndsOnceItsIntentIsDecided(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		other, writer := c.addSite(10), c.addSite(20, withSlowPuts(80*time.Second))
+		put, startTime := writer.newPut("plan", strings.Repeat("x", 1<<20)), time.Now()
+		time.AfterFunc(10*time.Second, func() { _ = other.CommitEntry(c.ctx, put) })
+		c.check(writer.CommitEntry(c.ctx, put))
+		require.Less(c, time.Since(startTime), 20*time.Second)
+	})
+}

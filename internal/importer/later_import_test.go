@@ -27,6 +27,7 @@ func TestWrittenKeyKeepsThePermissionsOfItsMovedFile(t *testing.T) {
 			v.runImport(v.newConfig())
 		}
 		importObjects("January")
+		time.Sleep(time.Minute)
 		v.MakeDirectory("hr")
 		v.restrictPath("hr", true)
 		v.RenamePath("inherited.csv", "hr/inherited.csv")
