@@ -51,6 +51,8 @@ type ClientConfig struct {
 	OnEntryObject func(object []byte)
 	// ReadCached, if set, returns the bytes of stored content, or nil if they are not all cached.
 	ReadCached func(context.Context, *record.Content) []byte
+	// OnMissingPack, if set, is called before a commit fails because it names a collected pack.
+	OnMissingPack func()
 	// Packs receives the packs that Relays push, if both are set.
 	Relays RelayClient
 	Packs  PackReceiver
@@ -70,6 +72,7 @@ type Client struct {
 	counters  clientCounters
 
 	isEncodingDelta atomic.Bool
+	packCheckStart  atomic.Pointer[time.Time]
 	// watchedIntents is the result of the resolver's last pass. The map is immutable.
 	watchedIntents atomic.Pointer[map[intentID]*watchedIntent]
 

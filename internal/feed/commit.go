@@ -58,12 +58,18 @@ func (c *Client) commitChain(ctx context.Context, puts []EntryPut, delegationCou
 		pending.deltas = append(pending.deltas, c.encodeDelta(ctx, put, header))
 		c.markDirectoryUsed(put)
 	}
+	if err := c.checkPacks(ctx, pending); err != nil {
+		return 0, err
+	}
 	defer c.startIntentRenewal(ctx, puts)()
 	if err := c.commitEarly(ctx, pending); err != nil {
 		return 0, err
 	}
 	for ; !pending.isDone(); delegationCount++ {
 		if err := c.waitToStartPut(ctx); err != nil {
+			return pending.decidedCount, err
+		}
+		if err := c.checkPacks(ctx, pending); err != nil {
 			return pending.decidedCount, err
 		}
 		s := c.getActiveSession()
@@ -80,13 +86,14 @@ func (c *Client) commitChain(ctx context.Context, puts []EntryPut, delegationCou
 
 // chain tracks one CommitChain call against the local index.
 type chain struct {
-	index        Index
-	puts         []EntryPut
-	headers      []*record.EntryHeader
-	deltas       [][]byte // Nil for a put that is sent whole.
-	decidedCount int
-	hasLost      bool
-	err          error
+	index           Index
+	puts            []EntryPut
+	headers         []*record.EntryHeader
+	deltas          [][]byte // Nil for a put that is sent whole.
+	decidedCount    int
+	hasLost         bool
+	hasCheckedPacks bool
+	err             error
 }
 
 func (p *chain) getRemaining() []EntryPut { return p.puts[p.decidedCount:] }
@@ -231,6 +238,9 @@ func (c *Client) commitDirectly(ctx context.Context, pending *chain, prefersSequ
 	}
 	if prefersSequencer && c.isDelegating() && c.canDelegate(puts) {
 		return nil
+	}
+	if err := c.checkPacks(ctx, pending); err != nil { // The intents have brought the index up to date.
+		return err
 	}
 	var outcomes []*record.Record
 	for index, put := range puts {

@@ -179,6 +179,7 @@ func (f *follower) applyBatches(ctx context.Context) error {
 				return err
 			}
 		} else {
+			f.client.observeRetirement(batches)
 			traceOutcomes(f.logger, StageDelivered, batches...)
 			if err := f.client.config.State.ApplyBatches(ctx, batches, lastHash); err != nil {
 				return fmt.Errorf("apply feed batches %d to %d: %w", batches[0].Sequence, batches[len(batches)-1].Sequence, err)
@@ -198,6 +199,7 @@ func (f *follower) loadSnapshot(ctx context.Context) error {
 	isTrimmed := f.isTrimmed
 	f.mu.Unlock()
 	if isTrimmed {
+		f.client.startPackChecks() // The snapshot may hide a retirement.
 		f.logger.Info("the feed has been trimmed past this site; loading a snapshot", "position", state.Position())
 	}
 	backoff := platform.Backoff{Minimum: time.Second, Maximum: 10 * time.Second}
