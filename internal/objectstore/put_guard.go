@@ -26,13 +26,17 @@ func (g *putGuard) Put(ctx context.Context, key string, body []byte, condition C
 		return g.Store.Put(ctx, key, body, condition)
 	}
 	if g.hasFailed.Load() {
-		if _, err := g.Get(ctx, key, GetOptions{Length: 1}); err != nil && !IsClassified(err) {
+		if _, err := g.Get(ctx, key, GetOptions{Length: 1}); isOutage(err) {
 			return Version{}, fmt.Errorf("probe the store before a put of %d bytes: %w", len(body), err)
 		}
 	}
 	version, err := g.Store.Put(ctx, key, body, condition)
 	if !errors.Is(err, context.Canceled) {
-		g.hasFailed.Store(err != nil && !IsClassified(err))
+		g.hasFailed.Store(isOutage(err))
 	}
 	return version, err
+}
+
+func isOutage(err error) bool {
+	return err != nil && (!IsClassified(err) || errors.Is(err, ErrAccessDenied))
 }

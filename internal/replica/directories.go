@@ -15,13 +15,6 @@ import (
 
 // MakeDirectory creates a directory and returns its ID, which is also its file ID.
 func (t *Transaction) MakeDirectory(parentID uint64, name string, metadata *record.Metadata, user string) (uint64, error) {
-	key := namespace.NewKey(t.ResolveDirectoryID(parentID), name)
-	if kept := t.cancelRemoval(key, metadata, user); kept != nil {
-		if kept.Name != name {
-			t.stageOperation(newMoveOperation(kept, key.DirectoryID, name, user))
-		}
-		return kept.Id, nil
-	}
 	for {
 		id := platform.NewID(t.replica.config.Runtime)
 		existing, err := t.replica.getDirectory(id)
@@ -58,14 +51,10 @@ func (t *Transaction) MoveDirectory(id, parentID uint64, name, user string) erro
 	for _, ancestor := range ancestors {
 		prerequisiteIDs = append(prerequisiteIDs, getLastID(t.replica.pending.operations[ancestor.Id]))
 	}
-	t.stageOperation(newMoveOperation(directory, parentID, name, user), prerequisiteIDs...)
-	return nil
-}
-
-func newMoveOperation(directory *record.Directory, parentID uint64, name, user string) *record.DirectoryOperation {
-	return &record.DirectoryOperation{
+	t.stageOperation(&record.DirectoryOperation{
 		Kind: record.DirectoryOperation_KIND_MOVE, DirectoryId: directory.Id, ParentId: parentID, Name: name, PreviousMoveId: directory.LastMoveId, User: user,
-	}
+	}, prerequisiteIDs...)
+	return nil
 }
 
 // RemoveDirectory removes an empty directory.
@@ -93,11 +82,6 @@ func (t *Transaction) SetDirectoryMetadata(id uint64, metadata *record.Metadata,
 	if err != nil {
 		return err
 	}
-	t.stageOperation(t.newMetadataOperation(directory, metadata, streams, user))
-	return nil
-}
-
-func (t *Transaction) newMetadataOperation(directory *record.Directory, metadata *record.Metadata, streams []*record.InlineStream, user string) *record.DirectoryOperation {
 	now := t.replica.config.Runtime.Now().UnixNano()
 	previous := directory.Metadata
 	if previous == nil {
@@ -113,10 +97,11 @@ func (t *Transaction) newMetadataOperation(directory *record.Directory, metadata
 			streams[index] = &record.InlineStream{Name: stream.Name, Data: stream.Data, WriteStamp: metadata.AttributesStamp}
 		}
 	}
-	return &record.DirectoryOperation{
+	t.stageOperation(&record.DirectoryOperation{
 		Kind: record.DirectoryOperation_KIND_SET_METADATA, DirectoryId: directory.Id, Metadata: metadata, Streams: streams, User: user,
 		ChangedStreams: changedNames,
-	}
+	})
+	return nil
 }
 
 // listChangedStreams returns the folded names of the streams that differ between before and after.
@@ -145,13 +130,8 @@ func (t *Transaction) listDestinationPrerequisites(parentID uint64, name string)
 }
 
 func (t *Transaction) stageOperation(operation *record.DirectoryOperation, prerequisiteIDs ...uint64) {
-	prerequisiteIDs = append(prerequisiteIDs, getLastID(t.replica.pending.operations[operation.DirectoryId]))
-	t.stageChange(&record.Change{Kind: &record.Change_DirectoryOperation{DirectoryOperation: t.stampOperation(operation)}}, prerequisiteIDs...)
-}
-
-// stampOperation gives operation its ID and time, and returns it.
-func (t *Transaction) stampOperation(operation *record.DirectoryOperation) *record.DirectoryOperation {
 	runtime := t.replica.config.Runtime
 	operation.OperationId, operation.Time = platform.NewID(runtime), runtime.Now().UnixNano()
-	return operation
+	prerequisiteIDs = append(prerequisiteIDs, getLastID(t.replica.pending.operations[operation.DirectoryId]))
+	t.stageChange(&record.Change{Kind: &record.Change_DirectoryOperation{DirectoryOperation: operation}}, prerequisiteIDs...)
 }

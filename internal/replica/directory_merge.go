@@ -41,23 +41,28 @@ func (r *Reconciliation) CompleteMake(change *record.Change) (isCreated bool, er
 	if err != nil {
 		return false, err
 	}
-	if existing == nil || !r.canMerge(operation.DirectoryId, existing.Id) {
+	removal := r.getAwaitedRemoval(change, existing)
+	mayBeRemoved := removal != nil && !r.awaitsFileChange(removal, map[uint64]bool{})
+	if existing == nil || mayBeRemoved || !r.canMerge(operation.DirectoryId, existing.Id, removal) {
 		retry := r.Modify(change).GetDirectoryOperation()
-		retry.NeverMerge, retry.OperationId = true, platform.NewID(r.replica.config.Runtime)
+		retry.NeverMerge, retry.OperationId = removal == nil, platform.NewID(r.replica.config.Runtime)
 		return false, nil
 	}
 	r.Retire(change)
+	if removal != nil {
+		r.Retire(removal)
+	}
 	r.mergeDirectory(change, existing)
 	return false, nil
 }
 
 // canMerge reports whether sourceID still has the name it was made with and its pending changes
-// can join those of targetID.
-func (r *Reconciliation) canMerge(sourceID, targetID uint64) bool {
+// can join those of targetID, apart from removal, which may be nil.
+func (r *Reconciliation) canMerge(sourceID, targetID uint64, removal *record.Change) bool {
 	pending := r.replica.pending
 	changesName := func(change *record.Change) bool {
 		kind := change.GetDirectoryOperation().Kind
-		return kind == record.DirectoryOperation_KIND_MOVE || kind == record.DirectoryOperation_KIND_REMOVE
+		return kind == record.DirectoryOperation_KIND_MOVE || kind == record.DirectoryOperation_KIND_REMOVE && change != removal
 	}
 	if slices.ContainsFunc(pending.operations[sourceID], changesName) || slices.ContainsFunc(pending.operations[targetID], changesName) {
 		return false
@@ -74,7 +79,9 @@ func (r *Reconciliation) mergeDirectory(makeChange *record.Change, target *recor
 	pending, sourceID := r.replica.pending, makeChange.GetDirectoryOperation().DirectoryId
 	pending.queues.visitDirectory(sourceID, "", func(_ namespace.Key, queue []*record.Change) bool {
 		for _, change := range queue {
-			file := r.Modify(change).GetFile()
+			modified := r.Modify(change)
+			file := modified.GetFile()
+			r.awaitEarlierUses(modified, target.Id, file.Version.Name)
 			file.DirectoryId = target.Id
 			// This is a rename, and a put that knows only the old directory may claim the file ID too.
 			if version := file.Version; !version.IsTombstone && len(version.PreviousNames) == 0 {
@@ -92,7 +99,9 @@ func (r *Reconciliation) mergeDirectory(makeChange *record.Change, target *recor
 		}
 	}
 	for _, change := range operations {
-		if operation := r.Modify(change).GetDirectoryOperation(); operation.ParentId == sourceID {
+		modified := r.Modify(change)
+		if operation := modified.GetDirectoryOperation(); operation.ParentId == sourceID {
+			r.awaitEarlierUses(modified, target.Id, operation.Name)
 			operation.ParentId = target.Id
 		} else {
 			operation.DirectoryId = target.Id
@@ -100,6 +109,15 @@ func (r *Reconciliation) mergeDirectory(makeChange *record.Change, target *recor
 	}
 	r.PutLocal(binary.BigEndian.AppendUint64([]byte(mergedDirectoryPrefix), sourceID), binary.BigEndian.AppendUint64(nil, target.Id))
 	r.merge = &Event{Kind: EventMerge, OldDirectory: r.replica.overlay.byID[sourceID], Directory: target}
+}
+
+// awaitEarlierUses makes modified wait for the earlier changes that free name in directoryID.
+func (r *Reconciliation) awaitEarlierUses(modified *record.Change, directoryID uint64, name string) {
+	for _, id := range r.listDestinationPrerequisites(directoryID, name) {
+		if id < modified.Id && r.GetChange(id) != nil {
+			modified.PrerequisiteIds = append(modified.PrerequisiteIds, id)
+		}
+	}
 }
 
 // ResolveNames returns a copy of version whose links to other names do not refer to merged directories.

@@ -26,7 +26,7 @@ func (t *Transaction) VisitTimeChanges(visit func(directoryID uint64, added name
 		if operation == nil {
 			continue
 		}
-		before, err := t.replica.getDirectory(operation.DirectoryId)
+		before, err := t.GetDirectory(operation.DirectoryId)
 		if err != nil {
 			return err
 		}

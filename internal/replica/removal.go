@@ -1,15 +1,17 @@
 package replica
 
 import (
+	"bytes"
 	"slices"
 
+	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 )
 
 // The removal of a directory waits for the changes of its files, whose history may take long to upload.
 //
-// Invariant: meanwhile it hides no stored file, and delays no directory that is made at its name.
+// Invariant: meanwhile it hides no stored file, and an equal directory that is made at its name can take its place.
 
 // getPendingRemoval returns the last operation on a directory if that removes it, or nil.
 func (p *pendingChanges) getPendingRemoval(directoryID uint64) *record.Change {
@@ -62,19 +64,45 @@ func (v *View) awaitsFileChange(operation *record.Change, visitedIDs map[uint64]
 	})
 }
 
-// cancelRemoval turns the unpublished removal of the directory at key into a change to metadata, and returns the
-// directory. It returns nil if there is no such removal.
-func (t *Transaction) cancelRemoval(key namespace.Key, metadata *record.Metadata, user string) *record.Directory {
-	pending := t.replica.pending
-	id := t.GetChange(pending.lastOperationIDs.get(key)).GetDirectoryOperation().GetDirectoryId()
-	removal, directory := pending.getPendingRemoval(id), t.replica.overlay.byID[id]
-	isAtKey := removal != nil && directory.GetIsRemoved() && namespace.GetDirectoryKey(directory) == key
-	if !isAtKey || len(t.GetQueue(key)) > 0 || !t.awaitsFileChange(removal, map[uint64]bool{}) {
-		return nil
+// getAwaitedRemoval returns the pending removal of existing, which may be nil, if makeChange waits for it.
+func (v *View) getAwaitedRemoval(makeChange *record.Change, existing *record.Directory) *record.Change {
+	if removal := v.replica.pending.getPendingRemoval(existing.GetId()); removal != nil && slices.Contains(makeChange.PrerequisiteIds, removal.Id) {
+		return removal
 	}
-	operations := pending.operations[id]
-	replacement := t.Modify(removal)
-	replacement.PrerequisiteIds = []uint64{getLastID(operations[:len(operations)-1])}
-	replacement.Kind = &record.Change_DirectoryOperation{DirectoryOperation: t.stampOperation(t.newMetadataOperation(directory, metadata, nil, user))}
-	return directory
+	return nil
+}
+
+// AwaitsOnlyRemoval reports whether change makes a directory, and waits for nothing but an unpublished removal.
+func (v *View) AwaitsOnlyRemoval(change *record.Change) bool {
+	isOtherPrerequisite := func(id uint64) bool {
+		prerequisite := v.GetChange(id)
+		isRemoval := prerequisite.GetDirectoryOperation().GetKind() == record.DirectoryOperation_KIND_REMOVE
+		return prerequisite != nil && (!isRemoval || !v.awaitsFileChange(prerequisite, map[uint64]bool{}))
+	}
+	operation := change.GetDirectoryOperation()
+	return operation.GetKind() == record.DirectoryOperation_KIND_MAKE && !operation.NeverMerge && !slices.ContainsFunc(change.PrerequisiteIds, isOtherPrerequisite)
+}
+
+// CanPrecedeRemoval reports whether such a make would find its name free in the feed, or merge with the directory that
+// is being removed without a visible difference.
+func (r *Reconciliation) CanPrecedeRemoval(change *record.Change) (bool, error) {
+	operation := change.GetDirectoryOperation()
+	existing, err := r.replica.config.Index.GetSubdirectory(namespace.NewKey(operation.ParentId, operation.Name))
+	if err != nil {
+		return false, err
+	}
+	for _, id := range change.PrerequisiteIds { // An earlier operation could still bring the old directory to the name.
+		if len(r.replica.pending.operations[r.GetChange(id).GetDirectoryOperation().GetDirectoryId()]) > 1 {
+			return false, nil
+		}
+	}
+	if existing == nil {
+		return true, nil
+	}
+	made, old := operation.Metadata, existing.Metadata
+	isEqual := merge.HaveSameDACL(made, old) && made.GetAttributes() == old.GetAttributes() &&
+		bytes.Equal(made.GetExtendedAttributes(), old.GetExtendedAttributes()) && len(existing.Streams) == 0
+	removal := r.getAwaitedRemoval(change, existing)
+	hasSameOwner := bytes.Equal(made.GetSecurityDescriptor(), old.GetSecurityDescriptor())
+	return isEqual && (hasSameOwner || r.FormatVersion() >= namespace.FormatVersion3) && removal != nil && r.canMerge(operation.DirectoryId, existing.Id, removal), nil
 }

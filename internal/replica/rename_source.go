@@ -13,19 +13,18 @@ import (
 
 // secureRenameSource returns the changes that have to be stored before the delete of node, which key shows.
 func (t *Transaction) secureRenameSource(key namespace.Key, node Node) (holderIDs []uint64, err error) {
-	source := conflict.GetRenameSource(key.DirectoryID, node.Version)
-	if names := node.Version.PreviousNames; source == (namespace.Key{}) && len(names) > 0 {
-		source = namespace.GetNameKey(names[len(names)-1])
-	}
-	if _, hasCopy := t.copyIDs[key]; hasCopy || source == (namespace.Key{}) {
+	if _, hasCopy := t.copyIDs[key]; hasCopy {
 		return nil, nil
 	}
-	source.DirectoryID = t.ResolveDirectoryID(source.DirectoryID)
-	if queue := t.GetQueue(source); !IsMetadataOnly(queue) {
-		return t.listAwaitedCopyIDs(queue[len(queue)-1], node.Version), nil
+	source, storedKey := conflict.GetRenameSource(key.DirectoryID, node.Version), key
+	if names := node.Version.PreviousNames; len(names) > 0 {
+		source, storedKey = namespace.GetNameKey(names[len(names)-1]), namespace.GetNameKey(names[0])
 	}
-	holderID, err := t.keepRenameSource(source, key, node.Version)
-	return []uint64{holderID}, err
+	if queue := t.GetQueue(source); len(queue) > 0 {
+		holderIDs = t.listAwaitedCopyIDs(queue[len(queue)-1], node.Version)
+	}
+	holderID, err := t.keepRenameSource(storedKey, node.Version.Metadata)
+	return append(holderIDs, holderID), err
 }
 
 // listAwaitedCopyIDs returns the prerequisites of change that are conflict copies with the content of version.
@@ -38,25 +37,60 @@ func (t *Transaction) listAwaitedCopyIDs(change *record.Change, version *record.
 	return ids
 }
 
-// keepRenameSource saves source again if another site has stored its rename to destination, which shows renamed, but
-// not yet its tombstone. That save outranks the tombstone in either order. It returns the ID of the change, or 0.
-func (t *Transaction) keepRenameSource(source, destination namespace.Key, renamed *record.Version) (uint64, error) {
-	if renamed.Site == t.replica.config.Site {
-		return 0, nil
-	}
-	original, err := t.Lookup(source)
-	if err != nil || !namespace.HaveSameContent(original.Version, renamed) || !merge.IsSameDocument(original.Version.Metadata, renamed.Metadata) {
+// keepRenameSource saves the document of deleted again at its old name if another site has stored its rename to destination,
+// but not yet the tombstone. That save outranks the tombstone in either order. It returns the ID of the change, or 0.
+func (t *Transaction) keepRenameSource(destination namespace.Key, deleted *record.Metadata) (uint64, error) {
+	renamed, err := t.GetEntry(destination)
+	source := conflict.GetRenameSource(destination.DirectoryID, renamed.GetVersion())
+	if source == (namespace.Key{}) || renamed.Version.Site == t.replica.config.Site {
 		return 0, err
 	}
-	if entry, err := t.GetEntry(destination); err != nil || original.Sequence > entry.GetSequence() {
+	original, err := t.GetEntry(source)
+	isSameFile := namespace.HaveSameContent(original.GetVersion(), renamed.Version) && merge.IsSameDocument(original.Version.Metadata, deleted)
+	if !isSameFile || original.Sequence > renamed.Sequence {
 		return 0, err
 	}
-	if err := t.RequireScope(source.DirectoryID); err != nil {
+	shown, err := t.Lookup(source)
+	if err != nil || !namespace.IsLive(shown.Version) || namespace.GetDataID(shown.Version) != namespace.GetDataID(original.Version) {
 		return 0, err
 	}
-	kept := original.Version
-	// With its old data ID and save time, it leaves the name to a racing save.
-	return t.stageFile(&record.FileChange{DirectoryId: source.DirectoryID, Version: &record.Version{
+	return t.stageRenameSource(source.DirectoryID, shown.Version)
+}
+
+// RestoreRenameSource keeps the file of entry at its name if tombstone, the last pending change there, ends a rename whose
+// file another site has deleted since. That site saw both names, but may have changed the file too much for
+// keepRenameSource to know. It reports whether it has staged a change.
+func (r *Reconciliation) RestoreRenameSource(tombstone *record.Change, entry *record.Entry) (bool, error) {
+	removal := r.ResolveNames(tombstone.GetFile().Version)
+	kept, movedTo := removal.Replaced, removal.MovedTo
+	if movedTo == nil || !merge.IsSameDocument(kept.GetMetadata(), entry.Version.Metadata) {
+		return false, nil
+	}
+	for count := 0; movedTo != nil && count < maxPreviousNameCount; count++ {
+		destination, err := r.GetEntry(namespace.GetNameKey(movedTo))
+		isRemovedRemotely := destination.GetVersion().GetIsTombstone() && destination.Version.Site != r.replica.config.Site
+		wasNeverStored := count > 0 && namespace.IsEmpty(destination)
+		if err != nil || !isRemovedRemotely && !wasNeverStored {
+			return false, err
+		}
+		movedTo = destination.GetVersion().GetMovedTo()
+	}
+	if _, renamed, err := r.FindRenamedFile(kept.Metadata, removal.MovedTo); err != nil || renamed.IsLive() {
+		return false, err
+	}
+	if namespace.GetDataID(kept) == namespace.GetDataID(entry.Version) && len(r.GetQueue(GetKey(tombstone.GetFile()))) == 1 {
+		kept = namespace.LocateVersion(entry) // It may have newer named streams.
+	}
+	_, err := r.stageRenameSource(entry.DirectoryId, kept)
+	return err == nil, err
+}
+
+// stageRenameSource saves kept again. With its old data ID and save time, it leaves the name to a racing save.
+func (t *Transaction) stageRenameSource(directoryID uint64, kept *record.Version) (uint64, error) {
+	if err := t.RequireScope(directoryID); err != nil {
+		return 0, err
+	}
+	return t.stageFile(&record.FileChange{DirectoryId: directoryID, Version: &record.Version{
 		Name: kept.Name, User: kept.User, Author: namespace.GetAuthor(kept), SaveTime: kept.SaveTime, WasStoredWhenRenamed: true,
 		Metadata: kept.Metadata, Content: kept.Content, Streams: kept.Streams, DataId: namespace.GetDataID(kept), LineId: kept.LineId,
 	}}, nil)

@@ -107,7 +107,9 @@ func (u *upload) commit(changes []*record.Change, predecessors []feed.EntryPut, 
 		defer u.flights.set(changes, nil)
 		u.scheduler.wakeDependents(changes)
 	}
-	_, err := u.config.Feed.CommitChain(u.runContext, chain...)
+	ctx, cancel := u.newCommitContext(changes)
+	defer cancel()
+	_, err := u.config.Feed.CommitChain(ctx, chain...)
 	u.scheduler.wakeDependents(changes) // The outcome may be deferred, which does not retire changes.
 	return err
 }

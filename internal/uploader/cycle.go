@@ -14,8 +14,12 @@ import (
 //
 // Invariant: a name with such a change searches for cycles until the change is stored, and ends each one that it finds.
 
-// cycleSearchInterval is how often that search is repeated, since a race at any other name can close a cycle.
-const cycleSearchInterval = 2 * time.Second
+const (
+	// cycleSearchInterval is how often that search is repeated, since a race at any other name can close a cycle.
+	cycleSearchInterval = 2 * time.Second
+	// pausePerSearchedChange bounds the share of time that searches take, since each can visit a client's whole backlog.
+	pausePerSearchedChange = 500 * time.Microsecond
+)
 
 // breakCycles runs when the task's name has no step. It returns replan if it has removed a prerequisite.
 func (u *upload) breakCycles(r *replica.Reconciliation) step {
@@ -26,10 +30,12 @@ func (u *upload) breakCycles(r *replica.Reconciliation) step {
 	if !r.IsEmpty() { // The search would not see what this plan has staged.
 		return nil
 	}
+	u.searchedChangeCount = 0
+	defer func() { u.scheduler.pauseCycleSearches(time.Duration(u.searchedChangeCount) * pausePerSearchedChange) }()
 	var prerequisites []*record.Change
 	for _, change := range candidates {
 		prerequisites = append(prerequisites, listBlockingPrerequisites(r, change)...)
-		if prerequisite := findCyclicPrerequisite(r, change); prerequisite != nil {
+		if prerequisite := u.findCyclicPrerequisite(r, change); prerequisite != nil {
 			u.config.Logger.Warn("removed a cyclic upload dependency", "name", getVersion(change).Name, "change_id", change.Id, "prerequisite_id", prerequisite.Id)
 			r.RemovePrerequisite(change, prerequisite.Id)
 			return replan
@@ -72,9 +78,9 @@ func replacesNoFile(change *record.Change) bool {
 
 // findCyclicPrerequisite returns a prerequisite that cannot be stored before dependent, or nil. It leaves a cycle
 // to another name if that can end it more safely: first by awaitDestination, then at a change that replacesNoFile.
-func findCyclicPrerequisite(r *replica.Reconciliation, dependent *record.Change) *record.Change {
+func (u *upload) findCyclicPrerequisite(r *replica.Reconciliation, dependent *record.Change) *record.Change {
 	listNext := func(change *record.Change) []*record.Change {
-		next := listBlockers(r, change)
+		next := u.listBlockers(r, change)
 		if replacesNoFile(change) && !replacesNoFile(dependent) {
 			return slices.DeleteFunc(next, func(other *record.Change) bool { return slices.Contains(change.PrerequisiteIds, other.Id) })
 		}
@@ -90,7 +96,8 @@ func findCyclicPrerequisite(r *replica.Reconciliation, dependent *record.Change)
 
 // listBlockers returns the changes that change directly waits for, apart from the order of its client and
 // the destinations of superseded renames.
-func listBlockers(r *replica.Reconciliation, change *record.Change) []*record.Change {
+func (u *upload) listBlockers(r *replica.Reconciliation, change *record.Change) []*record.Change {
+	u.searchedChangeCount++
 	file := change.GetFile()
 	if !file.GetIsSuperseded() {
 		return listRequired(r, change)
@@ -106,7 +113,7 @@ func listBlockers(r *replica.Reconciliation, change *record.Change) []*record.Ch
 // listAwaited returns the changes that change directly waits for. Elements may be nil.
 func (u *upload) listAwaited(r *replica.Reconciliation, change *record.Change) (awaited []*record.Change) {
 	file := change.GetFile()
-	awaited = listBlockers(r, change)
+	awaited = u.listBlockers(r, change)
 	if file == nil {
 		return awaited
 	}

@@ -31,6 +31,8 @@ type upload struct {
 	copyNameWaitCount int
 	// mayHaveHiddenCopy is set once a pending conflict copy has left the name, until its head has been checked for duplicates.
 	mayHaveHiddenCopy bool
+	// searchedChangeCount is the number of changes that the current search for a cycle has visited.
+	searchedChangeCount int
 	// failedSaveID is the save whose content the current step could not prepare, or 0.
 	failedSaveID uint64
 	// isolatedDenialCount is the count that minIsolatedDenialCount describes.
@@ -95,6 +97,9 @@ func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, en
 	}
 	if r.GetDeferredOutcome(u.task.key) != nil { // OnHeadChanged follows.
 		return nil, nil
+	}
+	if next, mayPut, err := u.planRenameSource(r, queue, entry); !mayPut {
+		return next, err
 	}
 	if attempted := listAttempted(queue); attempted != nil && !isDecided(attempted, entry) {
 		if isReady := u.countReady(r, attempted) == len(attempted); !u.awaitUnstoredPredecessors(r, attempted) && isReady {

@@ -3,6 +3,7 @@ package uploader
 import (
 	"context"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,6 +15,9 @@ import (
 // maxRecordsPerStep bounds the directory operations that are published together.
 const maxRecordsPerStep = 1024
 
+// removalTimeout is how long a new directory waits for the removal of an old one at its name before it may merge with that.
+const removalTimeout = 3 * time.Second
+
 // planFeedRecord plans a directory operation or a report, which exist only in the feed.
 func (u *upload) planFeedRecord(r *replica.Reconciliation) (step, error) {
 	change := r.GetChange(u.task.changeID)
@@ -21,7 +25,16 @@ func (u *upload) planFeedRecord(r *replica.Reconciliation) (step, error) {
 		return nil, nil
 	}
 	if u.countReady(r, []*record.Change{change}) == 0 {
-		return nil, r.RetireVoidRemoval(change)
+		if !r.AwaitsOnlyRemoval(change) {
+			return nil, r.RetireVoidRemoval(change)
+		}
+		if u.hold(change, removalTimeout) {
+			return nil, nil
+		}
+		if canPrecede, err := r.CanPrecedeRemoval(change); !canPrecede || !u.config.Feed.IsCurrent() {
+			u.scheduler.wakeAfter(u.task.job, removalTimeout)
+			return nil, err
+		}
 	}
 	if parentID := change.GetDirectoryOperation().GetParentId(); parentID != 0 {
 		if isPresent, err := u.awaitDirectory(r, parentID); !isPresent {

@@ -89,6 +89,7 @@ func (u *upload) awaitDestination(r *replica.Reconciliation, saves []*record.Cha
 		return u.moveToConflictName(r, saves)
 	}
 	u.scheduler.wakeAfterChange(u.task.job, destination)
+	u.scheduler.wakeAfter(u.task.job, cycleSearchInterval)
 	return nil, nil
 }
 

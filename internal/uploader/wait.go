@@ -27,6 +27,9 @@ type waitState struct {
 	failedSaveIDs map[namespace.Key]uint64
 	// cycleSearchTimes holds when each name last searched for a cycle.
 	cycleSearchTimes map[namespace.Key]time.Time
+	// No name searches for cycleSearchPause after lastCycleSearchTime.
+	lastCycleSearchTime time.Time
+	cycleSearchPause    time.Duration
 	// damageTimes holds when each save first failed because its stored base is damaged.
 	damageTimes map[saveReference]time.Time
 	// temporaryUseTimes holds when each directory last got a temporary name.
@@ -179,8 +182,18 @@ func (s *scheduler) startCycleSearch(searcher job) bool {
 		return false
 	}
 	s.cycleSearchTimes[searcher.key] = now
+	if now.Sub(s.lastCycleSearchTime).Abs() < s.cycleSearchPause { // Random delays give each name its turn.
+		s.addTimer(searcher, now.Add(cycleSearchInterval/2+time.Duration(s.runtime.Uint64()%uint64(cycleSearchInterval))))
+		return false
+	}
 	s.addTimer(searcher, now.Add(cycleSearchInterval))
 	return true
+}
+
+func (s *scheduler) pauseCycleSearches(duration time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lastCycleSearchTime, s.cycleSearchPause = s.runtime.Now(), duration
 }
 
 // recordDamage returns how long a save has waited for a repair.

@@ -14,10 +14,14 @@ import (
 
 func TestRemovalBehindALongUploadDelaysNoSave(t *testing.T) {
 	scripts := map[string]struct{ duringUpload, expectedTree string }{
-		"made again":       {"B mkdir p; B mkdir p/d; B.colleague write p/d/b b; A write p/d/a a; A await p/d/b b; B await p/d/a a", "p/d/a=a, p/d/b=b"},
-		"another spelling": {"B mkdir P; B crash; B write P/b b; A await P/b b", "P/b=b"},
-		"remote save":      {"A write p/d/a a; B await p/d/a a", "p/d/a=a"},
-		"remote directory": {"A mkdir p/e; A write p/e/a a; B await p/e/a a", "p/e/a=a"},
+		"made again": {"B mkdir p; B mkdir p/d; B.colleague write p/d/b b; A write p/d/a a; A await p/d/b b; B await p/d/a a", "p/d/a=a, p/d/b=b"},
+		"renamed elsewhere": {
+			"B partition; B mkdir p; B write p/f b; A rename p sent; A write sent/f a; wait 10s; B heal; A await p/f b", "p/f=b, sent/f=a",
+		},
+		"removed elsewhere": {"B partition; B mkdir p; A delete p/d; A delete p; wait 10s; B heal", "p/"},
+		"same file name":    {"B mkdir p; B mkdir p/d; B write p/d/scan b; wait 20s", "p/d/scan=b"},
+		"remote save":       {"A write p/d/a a; B await p/d/a a", "p/d/a=a"},
+		"remote directory":  {"A mkdir p/e; A write p/e/a a; B await p/e/a a", "p/e/a=a"},
 	}
 	for name, script := range scripts {
 		t.Run(name, func(t *testing.T) {
