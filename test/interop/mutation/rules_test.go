@@ -164,7 +164,8 @@ var mutations = map[string]mutation{
 		{"conflict/verdict.go", " && !evidence.IsConflictCopy", ""},
 	}},
 	"a conflict copy grants only what the file grants": {"exactly its owner", []edit{
-		{"replica/conflict_copy.go", "metadata.SecurityDescriptor = merge.Restrict(", "_ = merge.Restrict("},
+		{"replica/copy_access.go", "metadata.SecurityDescriptor = merge.Restrict(", "_ = merge.Restrict("},
+		{"namespace/resolve.go", "result.Metadata = restrictConflictCopy(", "_ = restrictConflictCopy("},
 	}},
 	"racing ACL changes are merged": {"was undone", []edit{
 		{"merge/access.go", "case includesLocal && includesRemote:", "case true:"},
@@ -203,7 +204,7 @@ var mutations = map[string]mutation{
 		{"namespace/apply_order.go", "if len(predecessors) == 0 &&", "if true ||"},
 	}},
 	"a resolver makes an embedded put instead of fencing it": {"shows the files of", []edit{
-		{"feed/resolver.go", "getHead = c.completeOrFence", "getHead = c.fenceEntry"},
+		{"feed/resolver.go", "c.completeOrFence", "c.fenceEntry"},
 	}},
 	"a put waits until the client's earlier changes are stored": {"shows the files of", []edit{
 		{"uploader/serial.go", "unstored = append(unstored, earlier)", ""},
