@@ -63,12 +63,15 @@ func (s *session) addConnection(c *connection, signer *smbcrypto.Signer) wire.St
 // removeConnection ends the session if c was its last channel.
 func (s *session) removeConnection(c *connection) {
 	s.mu.Lock()
+	hasCarriedBreaks := slices.Index(s.connections, c) == 0
 	s.connections = slices.DeleteFunc(s.connections, func(other *connection) bool { return other == c })
 	isLast := len(s.connections) == 0 && !s.hasEnded
 	s.hasEnded = s.hasEnded || isLast
 	s.mu.Unlock()
 	if isLast {
 		s.end(files.EndConnectionLost)
+	} else if hasCarriedBreaks {
+		s.files.ResendBreaks()
 	}
 }
 

@@ -19,7 +19,7 @@ func (h *fileHandle) Flush(ctx context.Context) error {
 	h.publishEarlierDrafts(ctx, triggerUpdateBoundary)
 	return h.runExclusive(ctx, func() error {
 		h.node.mu.Lock()
-		working, lostWriteErr := cmp.Or(h.working, h.node.getDirtyCopy()), h.lostWriteErr
+		working, lostWriteErr := cmp.Or(h.working, h.node.getDirtyCopy()), cmp.Or(h.lostWriteErr, h.getRefusalError())
 		h.node.mu.Unlock()
 		if working == nil || lostWriteErr != nil {
 			return lostWriteErr
@@ -84,6 +84,9 @@ func (h *fileHandle) commitWrites(ctx context.Context, working *workingCopy, isS
 	var lostWriteErr error
 	for _, writer := range writers { // What it wrote after a rollback is only the end of its update.
 		lostWriteErr = cmp.Or(lostWriteErr, writer.lostWriteErr)
+		if writer.hasEmptied || h.isSameWriter(writer) || !slices.ContainsFunc(writers, h.isSameWriter) {
+			lostWriteErr = cmp.Or(lostWriteErr, writer.getRefusalError())
+		}
 	}
 	h.node.mu.Unlock()
 	if lostWriteErr != nil {
@@ -183,9 +186,14 @@ func (n *node) refreshDrafts(ctx context.Context) error {
 
 func (h *fileHandle) saveOnClose(ctx context.Context, working *workingCopy) error {
 	h.node.mu.Lock()
-	hasWritten, cacheWriter, err := h.hasWritten, h.cacheWriter, h.lostWriteErr
+	hasWritten, cacheWriter, err := h.hasWritten, h.cacheWriter, cmp.Or(h.lostWriteErr, h.getRefusalError())
 	if cacheWriter != nil {
-		hasWritten, err, h.cacheWriter = true, cmp.Or(err, cacheWriter.lostWriteErr), nil
+		hasWritten, err, h.cacheWriter = true, cmp.Or(err, cacheWriter.lostWriteErr, cacheWriter.getRefusalError()), nil
+	}
+	isOtherWriter := func(writer *fileHandle) bool { return isSameName(writer.stream, h.stream) && !h.isSameWriter(writer) }
+	if err != nil && h.lostWriteErr == nil && !working.isBeingOverwritten() && slices.ContainsFunc(working.writers, isOtherWriter) {
+		working.removeWriters([]*fileHandle{h}) // As in saveOnAbort.
+		cacheWriter = nil
 	}
 	h.node.mu.Unlock()
 	if !hasWritten {

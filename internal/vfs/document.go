@@ -90,12 +90,17 @@ func (t *transaction) assignName(file *node, key namespace.Key, version *record.
 			}
 		}
 		file.setKnownVersion(version)
-		t.volume.tableMu.Lock()
-		defer t.volume.tableMu.Unlock()
-		if file.referenceCount > 0 {
-			t.volume.insertFile(file)
-		}
+		t.volume.prioritizeFile(file)
 	})
+}
+
+// prioritizeFile makes selectFile prefer file, which is not detached, to the other nodes of its key.
+func (v *Volume) prioritizeFile(file *node) {
+	v.tableMu.Lock()
+	defer v.tableMu.Unlock()
+	if file.referenceCount > 0 {
+		v.insertFile(file)
+	}
 }
 
 func (n *node) setKnownVersion(version *record.Version) (previous *record.Version) {
@@ -131,7 +136,8 @@ func (v *Volume) findOwnTemporaryFile(view *replica.View, client Client, target 
 		if err != nil || version == nil {
 			return target, err
 		}
-		if namespace.IsLive(version) && version.SaveId == state.LocalSaveId && version.User == client.User {
+		isContinued := version.Site == site && version.SaveTime >= state.LocalSaveTime
+		if namespace.IsLive(version) && (version.SaveId == state.LocalSaveId || isContinued) && version.User == client.User {
 			return copied, nil
 		}
 	}

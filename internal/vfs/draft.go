@@ -80,6 +80,7 @@ func (h *fileHandle) recordDraft(working *workingCopy, draft *record.Draft, writ
 				v.draftsByClient.removeCopy(previousWriter.client, working)
 			}
 			v.draftsByClient.addCopy(h.client, working)
+			v.prioritizeFile(file)
 			file.mu.Lock()
 			defer file.mu.Unlock()
 			working.flushed, working.flushedBy = draft, h

@@ -56,6 +56,9 @@ type fileHandle struct {
 	// cacheWriter is the other handle through which the client cache last wrote while this one was open for
 	// writing. Linux sends a descriptor's writes through any handle of the file.
 	cacheWriter *fileHandle
+	// refusal has the file server's refusals. isolatedRefusalTime is set until a write makes them part of a save.
+	refusal             refusal
+	isolatedRefusalTime time.Time
 	// lostWriteErr is set when another handle's refused save took this handle's writes with it.
 	lostWriteErr error
 	reads        readProgress
@@ -258,6 +261,26 @@ func (t *transaction) setFileMetadata(h *fileHandle, change MetadataChange) (isJ
 }
 
 func (h *fileHandle) Close(ctx context.Context) error { return h.finish(ctx, h.saveOnClose) }
+
+func (h *fileHandle) CloseDeferred(ctx context.Context) error {
+	h.node.mu.Lock()
+	laterHandles := slices.Clone(h.node.handles[slices.Index(h.node.handles, h)+1:])
+	h.node.mu.Unlock()
+	return h.finish(ctx, func(ctx context.Context, working *workingCopy) error {
+		h.node.mu.Lock()
+		for _, later := range laterHandles {
+			isOverwriting := later.hasEmptied && h.sharesCacheWith(later) && slices.Contains(working.writers, later)
+			if isOverwriting && cmp.Or(h.lostWriteErr, h.getRefusalError()) == nil {
+				working.removeWriters([]*fileHandle{h})
+			}
+			if isOverwriting || h.cacheWriter == later {
+				h.cacheWriter = nil
+			}
+		}
+		h.node.mu.Unlock()
+		return h.saveOnClose(ctx, working)
+	})
+}
 
 func (h *fileHandle) Abort(ctx context.Context) error { return h.finish(ctx, h.saveOnAbort) }
 

@@ -194,6 +194,9 @@ func (t *transaction) createFile(client Client, target location, options OpenOpt
 		}
 		h.node.writerSpelling = h.spelling
 		working.addWriter(h)
+		if deleted != nil && options.Stream == "" {
+			h.node.overwriteStart = &overwriteStart{handle: h}
+		}
 	})
 	return h, nil
 }

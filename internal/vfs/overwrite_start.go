@@ -5,16 +5,20 @@ import (
 	"time"
 
 	"sitefs/internal/platform"
+	"sitefs/internal/record"
 )
 
 // For open(O_TRUNC), Linux overwrites the file, flushes it and sets its size to 0. That flush saves nothing, but
 // a program that empties a file on purpose sends the same first two requests. So the flush makes a durable draft,
 // which the third request withdraws. For at most idleInterval, the draft is neither published nor read.
 
-// overwriteStart is an overwrite that no write has followed yet. It changes under both locks of its node.
+// overwriteStart is an overwrite, or a create after a delete, that no write has followed yet. It changes under both locks of its node.
 type overwriteStart struct {
 	handle *fileHandle
-	// deadline and ended are set by the first flush.
+	// isRepeated is set after a withdrawal. Linux also flushes before every other change of the size.
+	isRepeated bool
+	// The other fields are set by the first flush. deleted is workingCopy.deleted, with retained content.
+	deleted  *record.Draft
 	deadline time.Time
 	ended    platform.Event
 }
@@ -31,6 +35,7 @@ func (start *overwriteStart) getRemainingTime(now time.Time) time.Duration {
 func (n *node) endOverwriteStart() {
 	if start := n.overwriteStart; start != nil && start.ended != nil {
 		start.ended.Set()
+		start.handle.volume.config.Cache.Release(start.deleted.GetVersion().GetContent())
 	}
 	n.overwriteStart = nil
 }
@@ -49,22 +54,27 @@ func (v *Volume) holdEmptyDraft(ctx context.Context, working *workingCopy) error
 	defer file.mu.Unlock()
 	if start.ended == nil && working.flushed == nil && start.handle.working == working {
 		start.deadline, start.ended = v.now().Add(idleInterval), v.config.Runtime.NewEvent()
+		start.deleted = working.deleted
+		v.config.Cache.Retain(start.deleted.GetVersion().GetContent())
 	} else {
 		file.endOverwriteStart()
 	}
 	return nil
 }
 
-// withdrawEmptyDraft precedes a truncation to size 0.
-func (h *fileHandle) withdrawEmptyDraft(ctx context.Context) error {
-	return h.runExclusive(context.Background(), func() error {
+// withdrawEmptyDraft precedes a change of the size.
+func (h *fileHandle) withdrawEmptyDraft(ctx context.Context, size int64) (withdrawn *overwriteStart, err error) {
+	err = h.runExclusive(context.Background(), func() error {
 		file, start := h.node, h.node.overwriteStart
-		if start == nil || start.ended == nil || start.handle.client != h.client || !h.isDataStream() {
+		if start == nil || start.ended == nil || start.handle.client != h.client || !h.isDataStream() || size > 0 && !start.isRepeated {
 			return nil
 		}
 		err := h.volume.updateNode(file, func(t *transaction) error {
 			t.AllowOverflow()
 			working := start.handle.working
+			if working.isNew {
+				t.beginRecreate(working, start.deleted)
+			}
 			t.onCommit(func() {
 				file.mu.Lock()
 				defer file.mu.Unlock()
@@ -77,8 +87,10 @@ func (h *fileHandle) withdrawEmptyDraft(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		withdrawn = start
 		return h.volume.sync(ctx)
 	})
+	return withdrawn, err
 }
 
 // attachAfterOverwriteStart is attach for a reader that must not get a draft which is about to be withdrawn.

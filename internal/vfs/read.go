@@ -256,6 +256,26 @@ func (h *fileHandle) invalidateOlderReaders() {
 	}
 }
 
+// pinOtherReaders follows the emptying of the data through h. Other clients' read-only handles share the working
+// copy to see updates in place. This is another version, so they keep the last one. It needs both locks of the node.
+func (h *fileHandle) pinOtherReaders() {
+	working, contents := h.working, h.volume.config.Cache
+	if !h.isDataStream() || working.isNew {
+		return
+	}
+	for _, other := range h.node.handles {
+		isWriter := func(writer *fileHandle) bool { return writer.canWrite && other.isSameWriter(writer) }
+		if other.working != working || other.pinned == nil || !other.isDataStream() || slices.ContainsFunc(h.node.handles, isWriter) {
+			continue
+		}
+		committed := working.getCommitted()
+		contents.Retain(committed.Content)
+		contents.Release(other.pinned.version.Content)
+		other.working, other.pinned, other.joinedSaveID = nil, &snapshot{version: committed}, working.base.version.SaveId
+		working.referenceCount-- // h holds another reference.
+	}
+}
+
 func (h *fileHandle) IdentifyData() (identity DataIdentity, err error) {
 	err = h.volume.readNode(h.node, func(view *replica.View) error {
 		shown, err := h.node.lookup(view)
@@ -328,7 +348,14 @@ func (h *fileHandle) readWorkingCopy(ctx context.Context, working *workingCopy, 
 		}
 		return count, err
 	}
-	err = h.runExclusive(ctx, func() error {
+	err = h.runExclusive(ctx, func() (err error) {
+		h.node.mu.Lock()
+		working, pinned := h.working, h.pinned
+		h.node.mu.Unlock()
+		if working == nil { // pinOtherReaders ran during the wait.
+			count, err = h.volume.readVersion(ctx, pinned.version, stream, buffer, offset)
+			return err
+		}
 		s, err := working.findSegment(stream)
 		if buffer = s.clip(buffer, offset); err == nil && len(buffer) > 0 {
 			count, err = working.content.ReadAt(ctx, buffer, s.offset+offset)

@@ -2,10 +2,10 @@ package vfs
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"sitefs/internal/namespace"
 )
@@ -107,34 +107,58 @@ func (r refusal) omitStreams(isOmitted streamFilter) refusal {
 	return r
 }
 
+// The file server's refusals, such as a lock conflict, concern one client. So they belong to its handle, and
+// other clients that update the file in place go on saving.
+
+// isolatedRefusalTimeout is how soon a write must follow a refusal, which no write preceded, to be part of one save.
+const isolatedRefusalTimeout = 5 * time.Second
+
 func (h *fileHandle) RecordRefusedWrite(offset, length int64) {
-	h.recordRefusal(func(w *workingCopy, _ segment) {
-		w.refusal.recordFailure(h.stream, offset, offset+length, ErrIncompleteSave)
-	})
+	h.recordRefusal(func(segment) { h.refusal.recordFailure(h.stream, offset, offset+length, ErrIncompleteSave) })
 }
 
 func (h *fileHandle) RecordRefusedResize(size int64) {
-	h.recordRefusal(func(w *workingCopy, s segment) {
-		w.refusal.recordFailedResize(h.stream, s.size, size, ErrIncompleteSave)
-	})
+	h.recordRefusal(func(s segment) { h.refusal.recordFailedResize(h.stream, s.size, size, ErrIncompleteSave) })
 }
 
-// recordRefusal calls record if the handle's client cache has unflushed writes, which the refusal leaves incomplete.
-func (h *fileHandle) recordRefusal(record func(*workingCopy, segment)) {
-	_ = h.runExclusive(context.Background(), func() error { // A closed handle or a removed stream has no save.
-		h.node.mu.Lock()
-		working := h.working
-		isSaving := working != nil && slices.ContainsFunc(working.writers, h.isSameWriter)
-		h.node.mu.Unlock()
-		if !isSaving {
-			return nil
+func (h *fileHandle) recordRefusal(record func(segment)) {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	if !h.canWrite {
+		return
+	}
+	if h.expireRefusal(); h.getRefusalError() == nil && !slices.ContainsFunc(h.working.writers, h.isSameWriter) {
+		h.isolatedRefusalTime = h.volume.now()
+	}
+	if s, err := h.working.findSegment(h.stream); err == nil {
+		record(s)
+	}
+}
+
+// expireRefusal needs node.mu.
+func (h *fileHandle) expireRefusal() {
+	if !h.isolatedRefusalTime.IsZero() && h.volume.now().Sub(h.isolatedRefusalTime) > isolatedRefusalTimeout {
+		h.refusal, h.isolatedRefusalTime = refusal{}, time.Time{}
+	}
+}
+
+// updateRefusals applies a successful change to the refusals of the handle's client cache. It needs node.mu.
+func (h *fileHandle) updateRefusals(update func(*refusal)) {
+	for _, other := range h.node.handles {
+		if other.refusal.err != nil && h.isSameWriter(other) {
+			other.expireRefusal()
+			other.isolatedRefusalTime = time.Time{}
+			update(&other.refusal)
 		}
-		s, err := working.findSegment(h.stream)
-		if err == nil {
-			record(working, s)
-		}
-		return err
-	})
+	}
+}
+
+// getRefusalError returns nil unless the file server has refused a part of the handle's save. It needs node.mu.
+func (h *fileHandle) getRefusalError() error {
+	if !h.isolatedRefusalTime.IsZero() {
+		return nil
+	}
+	return h.refusal.err
 }
 
 // isSameWriter reports whether writer is h or sends the writes of its client cache. It needs node.mu.

@@ -188,6 +188,9 @@ type FileHandle interface {
 	// The save in progress then fails, unless the client repeats the change.
 	RecordRefusedWrite(offset, length int64)
 	RecordRefusedResize(size int64)
+	// CloseDeferred is Close for a handle that its client may have kept after the application closed it. The
+	// unflushed writes of a later handle of that client cache are then part of another save.
+	CloseDeferred(ctx context.Context) error
 	// IdentifyData describes the data that the handle started from, or else the data that it would read.
 	IdentifyData() (DataIdentity, error)
 }

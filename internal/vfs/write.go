@@ -95,8 +95,7 @@ func (w *workingCopy) readRange(ctx context.Context, offset, length int64) ([]by
 	return data, err
 }
 
-// editSegment gives a stream a new size and calls edit, if it is not nil, to write it. The streams
-// that follow are held in memory meanwhile, and written again behind it.
+// editSegment gives a stream a new size and calls edit, if it is not nil, to write it.
 func (w *workingCopy) editSegment(ctx context.Context, s segment, size int64, edit func() error) error {
 	if err := w.validateSize(s, size); err != nil {
 		return err
@@ -107,33 +106,21 @@ func (w *workingCopy) editSegment(ctx context.Context, s segment, size int64, ed
 		}
 		return edit()
 	}
-	end := s.offset + s.size
-	tail, err := w.readRange(ctx, end, w.getTotalSize()-end)
-	if err != nil {
-		return err
-	}
-	if len(tail) > 0 {
-		err = w.content.Truncate(ctx, min(end, s.offset+size))
-	}
-	if err == nil && edit != nil {
-		err = edit()
-	} else if err == nil {
-		err = w.content.Truncate(ctx, s.offset+size)
-	}
-	if err != nil {
-		size = s.size
-		_ = w.content.Truncate(ctx, end) // A failure here is caught by the size check at sealing.
-	}
-	w.setSegmentSize(s, size)
-	if len(tail) > 0 {
-		if tailErr := w.content.WriteAt(ctx, tail, s.offset+size); tailErr != nil {
-			// No write covers this range, so the copy stays refused until it is emptied.
-			w.refusal.recordFailure("\x00", 0, 1, translateError(tailErr))
-			_ = w.content.Truncate(ctx, w.getTotalSize())
-			return tailErr
+	oldEnd, end := s.offset+s.size, s.offset+size
+	isAppend := edit != nil && oldEnd == w.getTotalSize()
+	if !isAppend {
+		if err := w.content.MoveTail(ctx, oldEnd, end); err != nil {
+			return err
 		}
 	}
-	return err
+	if edit != nil {
+		if err := edit(); err != nil {
+			_ = w.content.MoveTail(context.Background(), end, oldEnd) // A failure here is caught by the size check at sealing.
+			return err
+		}
+	}
+	w.setSegmentSize(s, size)
+	return nil
 }
 
 // modify runs change on the handle's stream and marks the handle as a writer. A failure makes the
@@ -206,6 +193,9 @@ func (h *fileHandle) writeRange(ctx context.Context, offset, length int64, write
 		err := w.editSegment(ctx, s, max(s.size, offset+length), func() error { return write(w, s.offset+offset) })
 		if err == nil {
 			w.refusal.recordWrite(stream, offset, offset+length)
+			h.node.mu.Lock()
+			defer h.node.mu.Unlock()
+			h.updateRefusals(func(r *refusal) { r.recordWrite(stream, offset, offset+length) })
 		}
 		return err
 	})
@@ -229,9 +219,10 @@ func (h *fileHandle) ZeroRange(ctx context.Context, offset, length int64) error 
 func (h *fileHandle) Truncate(ctx context.Context, size int64) error {
 	if size == 0 {
 		h.flushEndingTransaction(ctx)
-		if err := h.withdrawEmptyDraft(ctx); err != nil {
-			return err
-		}
+	}
+	withdrawn, err := h.withdrawEmptyDraft(ctx, size)
+	if err != nil {
+		return err
 	}
 	return h.modify(max(0, size-1), size, true, func(w *workingCopy, s segment, stream string) error {
 		if err := w.editSegment(ctx, s, size, nil); err != nil {
@@ -241,7 +232,14 @@ func (h *fileHandle) Truncate(ctx context.Context, size int64) error {
 		defer h.node.mu.Unlock()
 		undoesAppend := stream == "" && size == namespace.DataSize(w.getCommitted()) && !w.isBeingOverwritten()
 		w.refusal.recordResize(stream, size, undoesAppend)
-		h.hasEmptied = h.hasEmptied || size == 0
+		h.updateRefusals(func(r *refusal) { r.recordResize(stream, size, undoesAppend) })
+		if size == 0 {
+			h.hasEmptied = true
+			h.pinOtherReaders()
+		}
+		if withdrawn != nil && size == 0 && !withdrawn.handle.isClosed {
+			h.node.overwriteStart = &overwriteStart{handle: withdrawn.handle, isRepeated: true}
+		}
 		return nil
 	})
 }
@@ -251,19 +249,32 @@ func (w *workingCopy) isBeingOverwritten() bool {
 	return slices.ContainsFunc(w.writers, func(writer *fileHandle) bool { return writer.hasEmptied && writer.isDataStream() })
 }
 
-// resetStream begins a new save of the handle's stream. For the unnamed stream it drops the named ones.
+// resetStream begins a new save of the handle's stream. For the unnamed stream it drops the named ones that
+// nobody is writing.
 func (h *fileHandle) resetStream(ctx context.Context) error {
 	if h.getStream() != "" {
 		return h.Truncate(ctx, 0)
 	}
 	return h.modify(0, 1, false, func(w *workingCopy, _ segment, _ string) error {
-		if err := w.content.Truncate(ctx, 0); err != nil {
-			return err
+		var keptStreams []*record.Stream
+		for _, stream := range slices.Concat([]*record.Stream{{}}, w.streams) {
+			if stream.Name != "" && len(w.listWriters(func(name string) bool { return isSameName(name, stream.Name) })) > 0 {
+				keptStreams = append(keptStreams, stream)
+				continue
+			}
+			s, _ := w.findSegment(stream.Name)
+			if err := w.editSegment(ctx, s, 0, nil); err != nil {
+				return err
+			}
 		}
-		w.setLayout(0, nil)
-		w.refusal = refusal{}
+		w.setLayout(0, keptStreams)
+		w.refusal = w.refusal.omitStreams(func(name string) bool {
+			return !slices.ContainsFunc(keptStreams, func(kept *record.Stream) bool { return isSameName(kept.Name, name) })
+		})
 		h.node.mu.Lock()
 		defer h.node.mu.Unlock()
+		h.updateRefusals(func(r *refusal) { *r = refusal{} })
+		h.pinOtherReaders()
 		h.hasEmptied, h.node.overwriteStart = true, &overwriteStart{handle: h}
 		return nil
 	})
@@ -284,6 +295,9 @@ func (h *fileHandle) CopyRange(ctx context.Context, source Handle, sourceOffset,
 	defer h.volume.config.Cache.Release(content)
 	if sourceOffset < 0 || length < 0 || sourceOffset > s.size-length {
 		return fmt.Errorf("copy %d bytes at offset %d of a stream of %d bytes: %w", length, sourceOffset, s.size, ErrTooLarge)
+	}
+	if !h.volume.config.IsStoreReachable() && !h.volume.config.Cache.IsCached(content) { // The copy must be readable.
+		return copyThroughBuffer(ctx, h, source, sourceOffset, offset, length)
 	}
 	err = h.writeRange(ctx, offset, length, func(w *workingCopy, contentOffset int64) error {
 		return w.content.CopyFrom(ctx, content, s.offset+sourceOffset, contentOffset, length)

@@ -96,6 +96,8 @@ type closeWork struct {
 	mayBlock   bool
 	// savedSequence is not zero if the CLOSE saves what the client cache has written through other opens until then.
 	savedSequence uint64
+	// mayBeDeferred is set if handle caching has let the client delay this CLOSE beyond a later open for writing.
+	mayBeDeferred bool
 }
 
 // beginClose decides whether closing o deletes its file or stream.
@@ -123,11 +125,14 @@ func (s *Server) beginClose(o *open) closeWork {
 	if work.removed != nil {
 		n.isBusy, work.deleter = true, work.removed.deleter
 	}
-	if slices.ContainsFunc(n.opens, o.hasWrittenThrough) {
+	work.mayBeDeferred = o.getCaching()&cachingHandle != 0 && slices.ContainsFunc(o.lease.opens, func(other *open) bool {
+		return other.id.Persistent > o.id.Persistent && other.access&writeDataAccess != 0
+	})
+	if !work.mayBeDeferred && slices.ContainsFunc(n.opens, o.hasWrittenThrough) {
 		work.savedSequence = n.writeSequence.Load()
 		o.hasUnreportedWrite.Store(true)
 	}
-	work.mayBlock = work.removed != nil || work.savedSequence != 0 || o.isModified || o.wasCreated && !o.isDirectory
+	work.mayBlock = work.removed != nil || work.savedSequence != 0 || work.mayBeDeferred || o.isModified || o.wasCreated && !o.isDirectory
 	return work
 }
 
@@ -170,11 +175,15 @@ func (s *Server) finishClose(o *open, work closeWork, isAbort bool) error {
 }
 
 func (s *Server) closeHandle(o *open, work closeWork) error {
+	closeHandle := o.handle.Close
+	if file := getFileHandle(o.handle); file != nil && work.mayBeDeferred {
+		closeHandle = file.CloseDeferred
+	}
 	if work.removed != nil || !o.hasUnreportedWrite.Load() {
-		return o.handle.Close(context.Background())
+		return closeHandle(context.Background())
 	}
 	path := o.handle.Path()
-	err := o.handle.Close(context.Background())
+	err := closeHandle(context.Background())
 	s.reportWrite(o, path)
 	return err
 }

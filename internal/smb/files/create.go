@@ -3,6 +3,7 @@ package files
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"sitefs/internal/namespace"
@@ -46,6 +47,8 @@ type creation struct {
 	isNonEmptyDirectory bool
 	// hasWaited means that the request has already waited for a break.
 	hasWaited bool
+	// publicationDeadline ends the waits of mustAwaitDeferredSave.
+	publicationDeadline time.Time
 }
 
 func (s *Server) executeCreate(request *Request) wire.Status {
@@ -159,9 +162,10 @@ func (c *creation) openHandle() (vfs.Handle, wire.Status) {
 		c.request.Exchange.PrepareToBlock()
 	}
 	options := vfs.OpenOptions{
-		Stream: c.name.Stream, AsOf: c.asOf, IsVersionsPath: isVersionsPath, FollowsOwnTemporaryFile: true,
-		IsForSave:   c.disposition != dispositionOpen || c.desiredAccess&(writeDataAccess|security.Delete) != 0,
-		IsForCreate: c.mayCreate(), Directory: c.mayCreate() && c.options&optionDirectory != 0,
+		Stream: c.name.Stream, AsOf: c.asOf, IsVersionsPath: isVersionsPath,
+		FollowsOwnTemporaryFile: c.disposition != dispositionCreate && !c.isOverwrite() && c.desiredAccess&(writeDataAccess|security.Delete) != 0,
+		IsForSave:               c.disposition != dispositionOpen || c.desiredAccess&(writeDataAccess|security.Delete) != 0,
+		IsForCreate:             c.mayCreate(), Directory: c.mayCreate() && c.options&optionDirectory != 0,
 		IsForRemoval: c.disposition == dispositionOpen && c.desiredAccess&(writeDataAccess|security.Delete) == security.Delete,
 	}
 	handle, err := s.fileSystem.Open(c.request.Context, c.client, c.path, options)
@@ -284,6 +288,9 @@ func (c *creation) admitOpen(n *node, o *open, removalCount uint64) wire.Status 
 	if conflicting != nil {
 		return wire.StatusSharingViolation
 	}
+	if c.mustAwaitDeferredSave(n, o.stream) {
+		return wire.StatusPending
+	}
 	if access&writeDataAccess != 0 && c.refuseReopen(o) {
 		return wire.StatusUnexpectedNetworkError
 	}
@@ -323,6 +330,9 @@ func (c *creation) prepareOpen(o *open) wire.Status {
 				return access&security.FileReadData != 0
 			},
 		}
+		if o.isPinned && slices.ContainsFunc(o.node.opens, o.hasIdleOutdatedWriter) {
+			options.CacheKey = [16]byte{}
+		}
 		o.node.mu.Unlock()
 		c.request.Exchange.PrepareToBlock()
 		if err := o.handle.OpenData(ctx, options); err != nil {
@@ -339,6 +349,7 @@ func (c *creation) prepareOpen(o *open) wire.Status {
 	}
 	if isOverwrite {
 		s.recordModification(o, false)
+		o.hasUnreportedWrite.Store(c.info.Size > 0)
 		s.publishModification(o, filterAttributes|filterSize|filterLastWrite)
 	}
 	return wire.StatusSuccess

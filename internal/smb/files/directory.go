@@ -122,7 +122,7 @@ func (s *Server) executeQueryDirectory(request *Request, o *open) wire.Status {
 
 func (s *Server) fillListing(request *Request, o *open, l *listing) error {
 	search := o.search
-	if name, isLiteral := search.pattern.GetLiteral(); isLiteral && !search.isExhausted && !o.isPreviousVersion() {
+	if name, isLiteral := search.pattern.GetLiteral(); isLiteral && !search.isExhausted && !o.isPreviousVersion() && !s.isRemovedDirectory(o) {
 		info, err := s.fileSystem.Stat(o.client, names.Join(o.handle.Path(), name))
 		info.Name = info.ListedName
 		search.isExhausted = err != nil || l.addEntry(&info)

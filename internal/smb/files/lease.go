@@ -63,6 +63,8 @@ type lease struct {
 	announcedState, requiredState caching
 	// unconfirmedState is the target of the last break that timed out.
 	unconfirmedState caching
+	// unconfirmedBreak is the last notification, until the client acknowledges it or the lease is upgraded.
+	unconfirmedBreak []byte
 	// isRevoked means that the break in progress was caused by another site.
 	isRevoked bool
 	// isPublishing means that breakForPublication has started or lowered the break in progress.
@@ -75,6 +77,8 @@ type lease struct {
 	// publicationTimer takes back handle or write caching at publicationDeadline.
 	publicationTimer    *time.Timer
 	publicationDeadline time.Time
+	// latestPublicationTime limits how far writes postpone publicationDeadline.
+	latestPublicationTime time.Time
 }
 
 func (l *lease) isOplock() bool { return !l.key.isSet }
@@ -186,7 +190,7 @@ func (c *creation) grantCaching(o *open, mayCache bool) {
 		l := o.stream.leases[index]
 		// An upgrade is all or nothing.
 		if !l.isBreaking && granted == requested && granted != l.state && granted&l.state == l.state {
-			l.state = granted
+			l.state, l.unconfirmedBreak = granted, nil
 			l.epoch++
 		}
 		o.lease = l

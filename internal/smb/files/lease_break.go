@@ -2,6 +2,7 @@ package files
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -33,7 +34,7 @@ func (s *Server) breakForOpen(o *open, conflicting *stream, isOverwrite, hasWait
 		switch {
 		case conflicting != nil:
 			obstacle = cachingHandle
-		case l.mayDeferSave():
+		case l.mayDeferSave(), o.access&writeDataAccess != 0 && l.mayReusePinnedOpen():
 			obstacle |= cachingHandle
 		case l.isRevoked && o.access&writeDataAccess == 0:
 			continue
@@ -115,17 +116,50 @@ func (s *Server) beginBreak(l *lease, state caching) {
 // announceBreak sends the notification. A lease that only has disconnected opens ends with them.
 func (s *Server) announceBreak(l *lease, state caching) {
 	l.isBreaking, l.announcedState = true, state
-	session := l.findSession()
-	switch {
+	if l.isOplock() {
+		l.unconfirmedBreak = appendOplockBreak(nil, convertToOplockLevel(state), l.opens[0].id)
+	} else {
+		l.unconfirmedBreak = l.encodeNotification()
+	}
+	s.sendBreak(l)
+	if l.state == cachingRead {
+		l.endBreak(cachingNone)
+	}
+}
+
+func (s *Server) sendBreak(l *lease) {
+	switch session := l.findSession(); {
 	case session == nil:
 		s.abortDisconnectedOpens(l)
 	case l.isOplock():
-		session.identity.Connection.SendBreak(session.identity.SessionID, appendOplockBreak(nil, convertToOplockLevel(state), l.opens[0].id))
+		session.identity.Connection.SendBreak(session.identity.SessionID, l.unconfirmedBreak)
 	default:
-		s.findLeaseConnection(session).SendBreak(0, l.encodeNotification())
+		s.findLeaseConnection(session).SendBreak(0, l.unconfirmedBreak)
 	}
-	if l.state == cachingRead {
-		l.endBreak(cachingNone)
+}
+
+// ResendBreaks follows the loss of the connection that carried the breaks of the session's client. It
+// repeats those that the client has not acknowledged.
+func (s *Session) ResendBreaks() {
+	s.server.clientsMu.Lock()
+	sessions := slices.Clone(s.server.clients[s.identity.Client.GUID])
+	s.server.clientsMu.Unlock()
+	isResent := map[*lease]bool{}
+	for _, session := range sessions {
+		if session.identity.Client != s.identity.Client {
+			continue
+		}
+		session.mu.Lock()
+		opens := slices.Collect(maps.Values(session.opens))
+		session.mu.Unlock()
+		for _, o := range opens {
+			o.node.mu.Lock()
+			if l := o.lease; l != nil && l.unconfirmedBreak != nil && !isResent[l] {
+				isResent[l] = true
+				s.server.sendBreak(l)
+			}
+			o.node.mu.Unlock()
+		}
 	}
 }
 
@@ -218,6 +252,7 @@ func (l *lease) endBreak(state caching) {
 
 // acceptAcknowledgement lowers l to state, and continues with the next break if one is required.
 func (s *Server) acceptAcknowledgement(l *lease, state caching) {
+	l.unconfirmedBreak = nil
 	if state&cachingHandle == 0 {
 		s.abortDisconnectedOpens(l)
 	}

@@ -155,6 +155,10 @@ func (s *Server) lockRanges(request *Request, o *open, elements []byte, isPinned
 	})
 	if status != wire.StatusSuccess {
 		o.memory.Add(-len(locks) * lockBytes)
+	} else if o.access&writeDataAccess == 0 && !o.isPreviousVersion() {
+		// An overwrite pins the open again until its next lock. After an error it keeps that version.
+		request.Exchange.PrepareToBlock()
+		_ = o.shareWorkingCopy(request.Context)
 	}
 	if status == wire.StatusFileClosed || status == wire.StatusNetworkNameDeleted {
 		return wire.StatusRangeNotLocked

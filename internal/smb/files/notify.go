@@ -95,6 +95,9 @@ func (s *Server) executeChangeNotify(request *Request, o *open) wire.Status {
 			return status
 		}
 	}
+	if pending.result.status == wire.StatusSuccess && s.isRemovedDirectory(o) {
+		return wire.StatusDeletePending
+	}
 	return s.appendNotification(request, o, pending.result, int(maxLength))
 }
 

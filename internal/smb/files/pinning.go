@@ -14,12 +14,18 @@ import (
 func (o *open) hasWriterInCache() bool {
 	if o.leaseKey.isSet {
 		for _, other := range o.node.opens {
-			if other.leaseKey == o.leaseKey && other.access&writeDataAccess != 0 {
+			if other.leaseKey == o.leaseKey && other.access&writeDataAccess != 0 && !o.hasIdleOutdatedWriter(other) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// hasIdleOutdatedWriter reports whether other, with the lease key of o, could write to an older version, but has
+// neither written nor kept any caching. The caller holds node.mu.
+func (o *open) hasIdleOutdatedWriter(other *open) bool {
+	return o.sharesCacheWith(other) && other.access&writeDataAccess != 0 && other.isSuperseded && !other.isModified && other.getCaching() == cachingNone
 }
 
 func (o *open) sharesCacheWith(other *open) bool {

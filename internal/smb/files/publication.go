@@ -14,6 +14,8 @@ const (
 	// writeCachingTimeout is how long a writable open may have both write and handle caching, with which
 	// the client could hold back a whole save.
 	writeCachingTimeout = 10 * time.Second
+	// deferredCloseTimeout is how long an open for attributes waits for a CLOSE that a client may be holding back.
+	deferredCloseTimeout = 2 * time.Second
 )
 
 // schedulePublication arms the timer that lowers l, if it has handle caching and one of its opens has
@@ -30,6 +32,10 @@ func (s *Server) schedulePublication(l *lease) {
 		}
 		timeout = writeCachingTimeout
 	}
+	if l.publicationDeadline.IsZero() {
+		l.latestPublicationTime = time.Now().Add(writeCachingTimeout)
+	}
+	timeout = min(timeout, time.Until(l.latestPublicationTime))
 	l.publicationDeadline = time.Now().Add(timeout)
 	if l.publicationTimer == nil {
 		l.publicationTimer = time.AfterFunc(timeout, func() { s.breakForPublication(l) })
@@ -41,6 +47,34 @@ func (s *Server) schedulePublication(l *lease) {
 // mayDeferSave reports whether the client may be holding back the CLOSE of a save that its application has completed.
 func (l *lease) mayDeferSave() bool {
 	return l.state&cachingHandle != 0 && slices.ContainsFunc(l.opens, func(o *open) bool { return o.hasWritten && o.writeRecord != nil })
+}
+
+// mayReusePinnedOpen reports whether the client could serve a later open with a cached handle of the current version.
+func (l *lease) mayReusePinnedOpen() bool {
+	return !l.isOplock() && l.state&cachingHandle != 0 && slices.ContainsFunc(l.opens, func(o *open) bool { return o.isPinned })
+}
+
+// mustAwaitDeferredSave starts the breaks for publication that an open for attributes needs to get the size of
+// another client's completed save, and reports whether it must wait for them. The caller holds n.mu.
+func (c *creation) mustAwaitDeferredSave(n *node, target *stream) (mustWait bool) {
+	if !c.publicationDeadline.IsZero() && !time.Now().Before(c.publicationDeadline) {
+		return false
+	}
+	for _, l := range target.leases {
+		if !l.isOplock() && l.key.client != c.client.GUID && l.mayDeferSave() && l.findSession() != nil {
+			c.server.beginBreak(l, cachingRead|cachingWrite)
+			l.isPublishing, mustWait = true, true
+		}
+	}
+	if mustWait && c.publicationDeadline.IsZero() {
+		c.publicationDeadline = time.Now().Add(deferredCloseTimeout)
+		time.AfterFunc(deferredCloseTimeout, func() {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			n.broadcast()
+		})
+	}
+	return mustWait
 }
 
 // summarizeWrites reports whether an open of l has written, and whether one has created its file or can

@@ -1,6 +1,8 @@
 package files
 
 import (
+	"context"
+
 	"sitefs/internal/smb/wire"
 	"sitefs/internal/vfs"
 )
@@ -85,4 +87,21 @@ func (s *Server) invalidateNode(n *node, kind vfs.EventKind, hasNewContent bool)
 			o.lease.hasMissedRevocation = true
 		}
 	}
+}
+
+// isRemovedDirectory reports whether another site has removed the directory of o, so that its path may lead
+// to another directory.
+func (s *Server) isRemovedDirectory(o *open) bool {
+	o.node.mu.Lock()
+	mayBeRemoved := o.isSuperseded
+	o.node.mu.Unlock()
+	if !mayBeRemoved {
+		return false
+	}
+	handle, err := s.fileSystem.Open(context.Background(), o.client, o.handle.Path(), vfs.OpenOptions{})
+	if err != nil {
+		return true
+	}
+	defer s.discardHandle(handle)
+	return handle.Node() != o.node.id
 }

@@ -112,6 +112,12 @@ func (s *Server) renameFile(request *Request, o *open, newPath string, mayReplac
 	if oldPath == newPath {
 		return wire.StatusSuccess
 	}
+	o.node.mu.Lock()
+	writer := computeWriterKey(o.client, o.getClientPath())
+	o.node.mu.Unlock()
+	if s.unflushedWrites.reportDiscardedWrites(writer) { // The rename may be the last step of that save.
+		return wire.StatusUnexpectedNetworkError
+	}
 	replaced, status := s.reserveRenameTarget(request, o, newPath, mayReplace)
 	if status != wire.StatusSuccess {
 		return status

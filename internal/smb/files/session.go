@@ -69,10 +69,12 @@ func (s *Server) findLeaseConnection(session *Session) Connection {
 }
 
 // End aborts the session's opens, except durable ones, and completes its waiting requests. Only CLOSE completes
-// a save, so the reason does not matter. End is idempotent, may run concurrently with Execute, and may block
+// a save, whatever the reason. End is idempotent, may run concurrently with Execute, and may block
 // for disk syncs.
-func (s *Session) End(EndReason) {
-	s.server.unregisterSession(s)
+func (s *Session) End(reason EndReason) {
+	if s.server.unregisterSession(s); reason == EndConnectionLost {
+		s.ResendBreaks()
+	}
 	s.mu.Lock()
 	s.isEnded = true
 	for tree := range s.trees {

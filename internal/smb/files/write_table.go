@@ -279,6 +279,18 @@ func (t *writeTable) refuseReconnect(openID uint64, writer writerKey, leaseKey [
 	return isRefused
 }
 
+// reportDiscardedWrites reports whether writer has lost writes without an error, which the caller then returns.
+func (t *writeTable) reportDiscardedWrites(writer writerKey) (isUnreported bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.removeExpired()
+	for _, record := range t.byWriter[writer] {
+		isUnreported = isUnreported || record.state == writesDiscarded
+		t.advanceState(record, writesReported)
+	}
+	return isUnreported
+}
+
 // supersedeRecords stops the records of writer from matching by name, and returns them as they were.
 func (t *writeTable) supersedeRecords(writer writerKey) (previous []writeRecord) {
 	t.mu.Lock()

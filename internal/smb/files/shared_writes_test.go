@@ -1,0 +1,227 @@
+package files
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/security"
+	"sitefs/internal/smb/wire"
+)
+
+func TestLockConflictSparesWritesOfLockHolder(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+		holder, other := bob.open("plan.dwg", forEditing), alice.open("plan.dwg", forEditing)
+		holder.run(wire.CommandLock, encodeLock(holder.id, lockExclusive))
+		holder.write("w")
+		alice.requireStatus(other.tryWriteAtOffset("2", 1), wire.StatusSuccess)
+		alice.requireStatus(other.tryWriteAtOffset("x", 0), wire.StatusFileLockConflict)
+		other.requireFailedClose()
+		holder.close()
+		bob.requireContent("plan.dwg", "w2")
+	})
+}
+
+func TestRefusedFirstWriteFailsOnlyItsOwnSave(t *testing.T) {
+	for pause, expected := range map[time.Duration]string{0: "v1", time.Minute: "v2"} {
+		runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+			holder, file := bob.open("plan.dwg", forEditing), alice.open("plan.dwg", forEditing)
+			holder.run(wire.CommandLock, encodeLock(holder.id, lockExclusive))
+			alice.requireStatus(file.tryWriteAtOffset("x", 0), wire.StatusFileLockConflict)
+			holder.close()
+			time.Sleep(pause)
+			alice.requireStatus(file.tryWriteAtOffset("2", 1), wire.StatusSuccess)
+			_, status := alice.execute(wire.CommandClose, newBody(wire.CommandClose, file.id))
+			require.Equal(t, expected == "v2", status == wire.StatusSuccess)
+			bob.requireContent("plan.dwg", expected)
+		})
+	}
+}
+
+func TestDeferredCloseDoesNotPublishNextSave(t *testing.T) {
+	for _, isOverwrite := range []bool{false, true} {
+		runTwoSites(t, func(t *testing.T, alice, _, remote *testClient) {
+			deferred := alice.open("plan.dwg", forEditing.withLease(1))
+			if isOverwrite {
+				alice.open("plan.dwg", forOverwriting.withLease(1))
+				deferred.write("h")
+			} else {
+				alice.open("plan.dwg", forEditing.withLease(1)).write("h")
+			}
+			deferred.close()
+			waitForSynchronization()
+			remote.requireContent("plan.dwg", "v1")
+		})
+	}
+}
+
+func TestLostTemporaryNameRedirectsOnlyChanges(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, _, remote *testClient) {
+		alice.save("data.tmp", "own")
+		time.Sleep(500 * time.Millisecond)
+		remote.save("data.tmp", "other")
+		waitForSynchronization()
+		alice.requireContent("data.tmp", "other")
+		file := alice.open("data.tmp", forEditing)
+		alice.requireStatus(file.tryWriteAtOffset(" end", 3), wire.StatusSuccess)
+		file.close()
+		alice.renamePath("data.tmp", "data.txt")
+		alice.requireContent("data.txt", "own end")
+	})
+}
+
+func TestLinuxRecreateAndResizeSaveNothing(t *testing.T) {
+	for _, isRecreate := range []bool{false, true} {
+		runTwoSites(t, func(t *testing.T, alice, _, remote *testClient) {
+			if alice.requireContent("plan.dwg", "v1"); isRecreate {
+				alice.deletePath("plan.dwg")
+			}
+			file := alice.open("plan.dwg", forOverwriting)
+			for _, size := range []uint64{0, 100} {
+				file.flush()
+				file.setSize(size)
+			}
+			waitForSynchronization()
+			alice.session.End(EndConnectionLost)
+			waitForSynchronization()
+			remote.requireContent("plan.dwg", "v1")
+		})
+	}
+}
+
+func TestLatestFlushHasName(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, remote *testClient) {
+		outdated := alice.open("plan.dwg", forEditing)
+		remote.deletePath("plan.dwg")
+		remote.save("plan.dwg", "v2")
+		waitForSynchronization()
+		current := bob.open("plan.dwg", forEditing)
+		outdated.write("v3")
+		outdated.flush()
+		alice.requireContent("plan.dwg", "v3")
+		current.write("v4")
+		current.flush()
+		bob.requireContent("plan.dwg", "v4")
+	})
+}
+
+func TestOpenForAttributesWaitsForDeferredClose(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+		file := alice.open("plan.dwg", forEditing.withLease(1))
+		file.write("longer")
+		go func() {
+			alice.receiveBreak(time.Second)
+			file.close()
+		}()
+		reply, _ := bob.execute(wire.CommandCreate, encodeCreate("plan.dwg", createOptions{access: security.FileReadAttributes, disposition: dispositionOpen}))
+		time.Sleep(time.Second)
+		const sizeOffset = 48
+		require.EqualValues(t, 6, wire.Uint64(reply, sizeOffset))
+	})
+}
+
+func TestOpenForWritingBreaksCachedReadHandle(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+		alice.open("plan.dwg", forReading.withLease(1))
+		bob.open("plan.dwg", forEditing)
+		requireCaching(t, alice.receiveBreak(time.Second), cachingRead)
+	})
+}
+
+func TestContinuousWritesEndHandleCaching(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, _, _ *testClient) {
+		file := alice.open("plan.dwg", forEditing.withLease(1))
+		for range 1010 {
+			file.write("v2")
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.Len(t, alice.breaks, 1)
+	})
+}
+
+func TestRenameOfFileWithLostWritesFailsOnce(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, _, _ *testClient) {
+		alice.save("plan.new", "")
+		alice.open("plan.new", forEditing).write("v2")
+		alice.session.End(EndConnectionLost)
+		alice.connect(defaultShare)
+		file := alice.open("plan.new", createOptions{access: security.Delete, disposition: dispositionOpen})
+		alice.requireStatus(file.tryRename("plan.dwg"), wire.StatusUnexpectedNetworkError)
+		alice.requireStatus(file.tryRename("other.dwg"), wire.StatusSuccess)
+	})
+}
+
+func TestIdleWriteHandleDoesNotHideRemoteSave(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, _, remote *testClient) {
+		idle := alice.open("plan.dwg", forEditing.withLease(1))
+		remote.save("plan.dwg", "v2")
+		waitForSynchronization()
+		alice.open("plan.dwg", forReading.withLease(1)).requireRead("v2")
+		idle.requireRead("v1")
+	})
+}
+
+func TestBreakIsRepeatedAfterEarlierSessionEnds(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, _, remote *testClient) {
+		reconnected := *alice
+		reconnected.breaks = make(chan []byte, 8)
+		reconnected.connect(defaultShare)
+		reconnected.open("plan.dwg", forReading.withLease(1))
+		remote.save("plan.dwg", "v2")
+		waitForSynchronization()
+		alice.session.End(EndConnectionLost)
+		requireCaching(t, reconnected.receiveBreak(time.Second), cachingNone)
+	})
+}
+
+func TestRemovedDirectoryDoesNotWatchItsSuccessor(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, _, remote *testClient) {
+		directory := alice.open("tenders", forDirectory)
+		waitForSynchronization()
+		remote.deletePath("tenders")
+		remote.open("tenders", forDirectory).close()
+		waitForSynchronization()
+		changes := directory.watch()
+		remote.save(`tenders\offer.pdf`, "text")
+		require.Empty(t, <-changes)
+	})
+}
+
+func TestEmptiedFileIsNotifiedAtClose(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+		file := alice.open("plan.dwg", forOverwriting)
+		changes := bob.open("", forDirectory).watch()
+		synctest.Wait()
+		file.close()
+		time.Sleep(time.Second)
+		require.Len(t, changes, 1)
+	})
+}
+
+func TestLockingReaderKeepsVersionAcrossOverwrite(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+		reader := bob.open("plan.dwg", forReading)
+		lock := encodeLock(reader.id, lockShared)
+		wire.PutUint64(lock, 24, 1<<30)
+		reader.run(wire.CommandLock, lock)
+		reader.requireRead("v1")
+		alice.save("plan.dwg", "v2")
+		reader.requireRead("v1")
+		reader.run(wire.CommandLock, lock)
+		reader.requireRead("v2")
+	})
+}
+
+func TestOverwriteKeepsStreamBeingWritten(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+		stream := bob.open("plan.dwg:comment", forEditing)
+		stream.write("new")
+		alice.open("plan.dwg", forOverwriting).write("partial")
+		stream.close()
+		alice.session.End(EndConnectionLost)
+		bob.requireContent("plan.dwg", "v1")
+		bob.requireContent("plan.dwg:comment", "new")
+	})
+}
