@@ -48,10 +48,20 @@ func (c *Collector) cleanUp(ctx context.Context) error {
 // deleteObjects deletes what selectVersions returns of each key's versions.
 func (c *Collector) deleteObjects(ctx context.Context, prefix string, selectVersions func([]objectstore.ObjectInfo) []objectstore.ObjectInfo) error {
 	return objectstore.VisitVersions(ctx, c.config.Runtime, c.config.Store, prefix, func(keys [][]objectstore.ObjectInfo) error {
-		var selected []objectstore.ObjectInfo
-		for _, versions := range keys {
-			selected = append(selected, selectVersions(versions)...)
+		err := platform.ForEach(ctx, c.config.Runtime, len(keys), c.config.Concurrency, func(ctx context.Context, index int) error {
+			if keys[index] = selectVersions(keys[index]); len(keys[index]) == 0 {
+				return nil
+			}
+			isOwn, err := c.isOwnObject(ctx, keys[index][0])
+			if !isOwn {
+				keys[index] = nil
+			}
+			return err
+		})
+		if err != nil {
+			return err
 		}
+		selected := slices.Concat(keys...)
 		return platform.ForEach(ctx, c.config.Runtime, len(selected), c.config.Concurrency, func(ctx context.Context, index int) error {
 			err := c.deleteVersion(ctx, selected[index].Key, selected[index].VersionID)
 			if err == nil {

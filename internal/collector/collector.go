@@ -162,6 +162,12 @@ func (c *Collector) Run(ctx context.Context) (err error) {
 		return err
 	}
 	c.cutoff = c.startTime.Add(-c.config.Retention)
+	if release := c.config.Release; release != nil {
+		c.config.Release = &Release{MinAge: release.MinAge}
+		if c.config.Release.Path, err = c.getStoredPath(release.Path); err != nil {
+			return err
+		}
+	}
 	if c.condemnation, err = c.newCondemnation(); err != nil {
 		return err
 	}

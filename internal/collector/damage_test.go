@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,4 +39,32 @@ func TestReportKeepsTheVersionsOfItsFileUnderEveryName(t *testing.T) {
 			require.Empty(t, f.ListVersions(record.PackPrefix))
 		})
 	}
+}
+
+func TestForeignObjectsUnderThePrefixAreKept(t *testing.T) {
+	storedtest.RunTest(t, func(t *testing.T, f fixture) {
+		keys := []string{"sites/plan.dwg", "packs/box.dwg"}
+		for _, key := range slices.Repeat(keys, 2) {
+			_, err := f.Store.Put(t.Context(), key, []byte("foreign"), objectstore.Condition{})
+			require.NoError(t, err)
+		}
+		passRetention()
+		requireCounts(f, newConfig(f), 0, 0, 0)
+		for _, key := range keys {
+			require.Len(t, f.ListVersions(key), 2, key)
+		}
+	})
+}
+
+func TestReleaseSelectsOneOfTwoLookAlikeNames(t *testing.T) {
+	storedtest.RunTest(t, func(t *testing.T, f fixture) {
+		const micro, mu = "10 \u00b5m.txt", "10 \u03bcm.txt"
+		f.SaveFile(micro, []byte("micro"))
+		f.SaveFile(mu, []byte("mu"))
+		config := newConfig(f)
+		config.Release, config.IsDryRun = &Release{Path: mu}, true
+		run := New(config)
+		require.NoError(t, run.Run(t.Context()))
+		require.Equal(t, namespace.FormatVariantName(mu), run.condemnation.Release.Scopes[0].Name)
+	})
 }

@@ -22,7 +22,7 @@ func (c *Collector) collectPacks(ctx context.Context) error {
 	var hasPlan atomic.Bool
 	err := c.visitKeys(ctx, record.PackPrefix, func(_ context.Context, versions []objectstore.ObjectInfo) error {
 		pack := versions[0]
-		if !pack.LastModified.Before(cutoff) {
+		if !pack.LastModified.Before(cutoff) || !randomKeyPattern.MatchString(pack.Key) {
 			return nil
 		}
 		hasPlan.Store(true)

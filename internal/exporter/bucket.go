@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	"sitefs/internal/objectstore"
@@ -48,6 +49,9 @@ func (b Bucket) Stat(ctx context.Context, path string) (info FileInfo, err error
 		object, err := b.Store.Head(ctx, b.Prefix+path)
 		if err == nil {
 			info = FileInfo{Fingerprint: object.ETag, WriteToken: object.Metadata[writeTokenName], Size: object.Size, IsPlain: true}
+			if seconds, err := strconv.ParseFloat(object.Metadata["mtime"], 64); err == nil {
+				info.ModTime = time.UnixMilli(int64(1000 * seconds))
+			}
 		} else if !errors.Is(err, objectstore.ErrNotFound) {
 			return err
 		}

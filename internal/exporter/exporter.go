@@ -214,6 +214,9 @@ func (e *Exporter) exportTree(ctx context.Context) error {
 	e.passID = platform.NewID(platform.System{})
 	e.updateProgress(func(progress *Progress) { progress.Phase, progress.ProcessedBytes = "transfer", 0 })
 	return stored.RunWorkers(ctx, concurrency, func(ctx context.Context, submit func(stored.Node)) error {
+		if e.start.Directory != nil { // Its sidecars have an empty name before the colon.
+			submit(e.start)
+		}
 		return e.walk(ctx, func(node *stored.Node, _ bool) error {
 			if node.Directory != nil && e.config.Destination.NeedsParents() {
 				if err := e.makeDirectory(ctx, node.Path); err != nil {
@@ -227,7 +230,7 @@ func (e *Exporter) exportTree(ctx context.Context) error {
 }
 
 func (e *Exporter) exportNode(ctx context.Context, node stored.Node) error {
-	if node.Directory != nil && !e.config.Destination.NeedsParents() {
+	if node.Directory != nil && node.Path != "" && !e.config.Destination.NeedsParents() {
 		if err := e.reportProblem(ctx, node.Path, e.makeDirectory(ctx, node.Path)); err != nil {
 			return err
 		}

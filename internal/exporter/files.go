@@ -144,7 +144,7 @@ func (e *Exporter) readFile(ctx context.Context, file plainFile, use func(io.Rea
 // Losing the state leaves such files.
 func (e *Exporter) checkEqual(ctx context.Context, file plainFile, info FileInfo) error {
 	// Some file systems round times to two seconds.
-	if !info.IsPlain || info.Size != file.size || !info.ModTime.IsZero() && info.ModTime.Sub(file.modTime).Abs() > 2*time.Second {
+	if !info.IsPlain || info.Size != file.size || info.ModTime.Sub(file.modTime).Abs() > 2*time.Second {
 		return errOccupied
 	}
 	existing, err := e.config.Destination.Open(ctx, file.path)

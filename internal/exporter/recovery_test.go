@@ -94,3 +94,24 @@ func TestModificationTimeBeyond64BitNanoseconds(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected.ModTime(), actual.ModTime())
 }
+
+func TestExportTellsLookAlikeNamesApart(t *testing.T) {
+	runTest(t, func(_ *testing.T, f *fixture) {
+		const micro, mu = "10 \u00b5m.txt", "10 \u03bcm.txt"
+		f.SaveFile(micro, []byte("micro"))
+		f.SaveFile(mu, []byte("mu"))
+		f.runExport(Config{Path: mu})
+		f.requireTree(map[string]string{mu: "mu"})
+		f.runExport(Config{})
+		f.requireTree(map[string]string{micro: "micro", mu: "mu"})
+	})
+}
+
+func TestExportedDirectoryHasItsOwnSidecars(t *testing.T) {
+	runTest(t, func(_ *testing.T, f *fixture) {
+		f.MakeDirectory("tower")
+		f.SaveStream("tower", "position", []byte("north"))
+		f.runExport(Config{Path: "tower", WritesSidecars: true})
+		f.requireTree(map[string]string{":position": "north"})
+	})
+}

@@ -1,6 +1,7 @@
 package exporter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,8 +13,8 @@ import (
 	"sitefs/internal/stored"
 )
 
-// positionKey has the highest feed position that was exported, as the Fingerprint of a record. No path starts with a colon.
-const positionKey = ":position"
+// positionKey has the highest feed position that was exported, as the Fingerprint of a record. No path or sidecar has that name.
+const positionKey = "::position"
 
 // advancePosition returns feed.ErrBrokenChain if an earlier run exported a later state than that of the index.
 func (e *Exporter) advancePosition(context.Context) error {
@@ -84,6 +85,11 @@ func (e *Exporter) makeDirectory(ctx context.Context, path string) error {
 	exported, err := e.getRecord(path)
 	if err != nil {
 		return err
+	}
+	if exported != nil && !exported.IsDirectory { // In a bucket both could exist, but the file would lose its record.
+		if info, err := e.config.Destination.Stat(ctx, path); err != nil || info.IsPlain {
+			return cmp.Or(err, errOccupied)
+		}
 	}
 	isNew, err := e.config.Destination.MakeDirectory(ctx, path)
 	if err != nil || !isNew && !exported.GetIsDirectory() {

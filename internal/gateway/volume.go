@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"sitefs/internal/config"
@@ -26,11 +28,37 @@ func CreateVolume(ctx context.Context, configuration *config.Config) (feed.Volum
 		if err := objectstore.Retry(ctx, platform.System{}, func(ctx context.Context) error { return prepareBucket(ctx, bucket, configuration.Store.Prefix) }); err != nil {
 			return feed.Volume{}, err
 		}
+		if err := refuseUsedPrefix(ctx, configuration.Store.Prefix, store); err != nil {
+			return feed.Volume{}, err
+		}
 		if err := verifyBucket(ctx, bucket, store); err != nil {
 			return feed.Volume{}, err
 		}
 		return feed.OpenVolume(ctx, platform.System{}, store)
 	})
+}
+
+// refuseUsedPrefix fails if store has no volume, but objects other than the probes of earlier checks.
+func refuseUsedPrefix(ctx context.Context, prefix string, store objectstore.Store) error {
+	for options := (objectstore.ListOptions{}); ; {
+		var page objectstore.Page
+		err := objectstore.Retry(ctx, platform.System{}, func(ctx context.Context) (err error) {
+			page, err = store.List(ctx, options)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if index := slices.IndexFunc(page.Objects, func(object objectstore.ObjectInfo) bool { return !strings.HasPrefix(object.Key, "probes/") }); index >= 0 {
+			if _, err := feed.ReadVolume(ctx, platform.System{}, store); !errors.Is(err, objectstore.ErrNotFound) {
+				return err
+			}
+			return fmt.Errorf("%w: store.prefix %q has no volume but the object %q, expected an unused prefix", config.ErrInvalid, prefix, prefix+page.Objects[index].Key)
+		}
+		if options.PageToken = page.NextPageToken; options.PageToken == "" {
+			return nil
+		}
+	}
 }
 
 // CheckVolume verifies the bucket and returns its volume, which must exist.

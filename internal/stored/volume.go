@@ -2,6 +2,7 @@
 package stored
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -134,22 +135,58 @@ func (v *Volume) FindNode(volumePath string) (node Node, err error) {
 		if err != nil {
 			break
 		}
-		key := namespace.NewKey(node.Directory.GetId(), name)
-		node = Node{}
-		if node.Directory, err = v.Index.GetSubdirectory(key); node.Directory == nil && err == nil {
-			if node.Entry, err = v.Index.GetEntry(key); err == nil && !namespace.IsLive(node.Entry.GetVersion()) {
-				err = fmt.Errorf("path %q in the volume: %w", volumePath, fs.ErrNotExist)
-			}
+		if node, err = v.findChild(node.Directory.GetId(), name); err == nil && node.GetName() == "" {
+			err = fmt.Errorf("path %q in the volume: %w", volumePath, fs.ErrNotExist)
 		}
 	}
 	return node, err
+}
+
+// findChild returns the node that clients open as name, or the zero value.
+func (v *Volume) findChild(directoryID uint64, name string) (Node, error) {
+	storedName, err := namespace.SelectStoredName(name, func(name string) (string, error) {
+		node, err := v.getChild(namespace.NewKey(directoryID, name))
+		return node.GetName(), err
+	})
+	if err != nil {
+		return Node{}, err
+	}
+	return v.getChild(namespace.NewKey(directoryID, storedName))
+}
+
+func (v *Volume) getChild(key namespace.Key) (Node, error) {
+	if directory, err := v.Index.GetSubdirectory(key); directory != nil || err != nil {
+		return Node{Directory: directory}, err
+	}
+	entry, err := v.Index.GetEntry(key)
+	if !namespace.IsLive(entry.GetVersion()) {
+		return Node{}, err
+	}
+	return Node{Entry: entry}, nil
+}
+
+// getListedName returns the node's name without the suffix of a variant, unless that would name another node.
+func (v *Volume) getListedName(node Node) (string, error) {
+	name := namespace.ParseVariantName(node.GetName())
+	if name == node.GetName() {
+		return name, nil
+	}
+	found, err := v.findChild(cmp.Or(node.Entry.GetDirectoryId(), node.Directory.GetParentId()), name)
+	if found.GetName() != node.GetName() {
+		return node.GetName(), err
+	}
+	return name, nil
 }
 
 // Walk visits what is beneath start, each directory before its children, or start itself if that is a
 // file. visit may change the node's Path, which its children inherit, and may return fs.SkipDir.
 func (v *Volume) Walk(ctx context.Context, start Node, visit func(*Node) error) error {
 	if start.Entry != nil {
-		return visit(&Node{Path: start.GetName(), Entry: start.Entry})
+		name, err := v.getListedName(start)
+		if err != nil {
+			return err
+		}
+		return visit(&Node{Path: name, Entry: start.Entry})
 	}
 	for afterName := ""; ctx.Err() == nil; {
 		children, err := v.Index.ListChildren(start.Directory.Id, afterName, listPageSize)
@@ -162,7 +199,11 @@ func (v *Volume) Walk(ctx context.Context, start Node, visit func(*Node) error) 
 			if err := namespace.ValidateName(node.GetName()); err != nil {
 				return fmt.Errorf("%w: directory %q holds the name %q: %w", record.ErrCorrupt, start.Path, node.GetName(), err)
 			}
-			node.Path, afterName = path.Join(start.Path, node.GetName()), child.FoldedName
+			name, err := v.getListedName(node)
+			if err != nil {
+				return err
+			}
+			node.Path, afterName = path.Join(start.Path, name), child.FoldedName
 			if err = visit(&node); err == nil && node.Directory != nil {
 				err = v.Walk(ctx, node, visit)
 			}

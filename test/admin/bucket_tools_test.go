@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sitefs/internal/objectstore"
+	"sitefs/internal/record"
+	"sitefs/internal/smb/smbtest"
 	"sitefs/internal/stored/storedtest"
 )
 
@@ -27,4 +29,42 @@ func TestVerifyRepairsEntryObjectsDespiteADamagedOldBatch(t *testing.T) {
 	require.Contains(t, output, "entry: empty.txt")
 	require.Contains(t, output, "delete marker")
 	require.NotContains(t, f.requireExit(3, 0, "verify"), "entry: ")
+}
+
+func TestExportToABucketDeletesOnlyItsOwnObjects(t *testing.T) {
+	f := newFixture(t, 1)
+	client, bucket := f.connect(0, "alice"), f.openBucket()
+	_, err := bucket.Put(t.Context(), "archive/foreign", []byte("same"), objectstore.Condition{})
+	require.NoError(t, err)
+	client.save("foreign", "same", "report", "file")
+	destination := "s3://sitefs/archive"
+	f.requireExit(0, 0, "drain")
+	f.runCommand(0, "export", "--delete", destination)
+	client.remove("foreign", "report")
+	client.save("report/index", "package")
+	f.requireExit(0, 0, "drain")
+	f.requireExit(0, 0, "export", "--delete", destination)
+	page, err := bucket.List(t.Context(), objectstore.ListOptions{Prefix: "archive/"})
+	require.NoError(t, err)
+	var keys []string
+	for _, object := range page.Objects {
+		keys = append(keys, object.Key)
+	}
+	require.Equal(t, []string{"archive/foreign", "archive/report/", "archive/report/index"}, keys)
+}
+
+func TestSiteThatNeverReportedAStatusCanBeRetired(t *testing.T) {
+	f := newFixture(t, 1)
+	_, err := f.openBucket().Put(t.Context(), ".sitefs/gateways/trial/0000000000000001", record.Encode(&record.Acknowledgement{}), objectstore.Condition{})
+	require.NoError(t, err)
+	require.Contains(t, f.requireExit(0, 0, "retire", "trial", "--force"), "retired")
+}
+
+func TestDrainWithDisconnectStoresItsCutOffSaves(t *testing.T) {
+	f := newFixture(t, 1)
+	f.connect(0, "alice").save("plan.dwg", "first")
+	file := f.openRawFile("plan.dwg", false)
+	file.requireSuccess(smbtest.NewWrite(file.id, 0, []byte("unflushed")))
+	f.requireExit(0, 0, "drain", "--disconnect")
+	require.Positive(t, f.countDraftVersions())
 }
