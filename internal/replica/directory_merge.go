@@ -67,22 +67,33 @@ func (r *Reconciliation) canMerge(sourceID, targetID uint64, removal *record.Cha
 	if slices.ContainsFunc(pending.operations[sourceID], changesName) || slices.ContainsFunc(pending.operations[targetID], changesName) {
 		return false
 	}
-	isDisjoint := true
-	pending.queues.visitDirectory(sourceID, "", func(key namespace.Key, _ []*record.Change) bool {
-		isDisjoint = pending.queues.get(namespace.Key{DirectoryID: targetID, Name: key.Name}) == nil
-		return isDisjoint
+	canJoin := true
+	pending.queues.visitDirectory(sourceID, "", func(key namespace.Key, queue []*record.Change) bool {
+		earlier := pending.queues.get(namespace.Key{DirectoryID: targetID, Name: key.Name})
+		canJoin = earlier == nil || removal != nil && isTombstone(earlier[len(earlier)-1]) && getLastID(earlier) < queue[0].Id && !r.hasRace(earlier)
+		return canJoin
 	})
-	return isDisjoint
+	return canJoin
+}
+
+// hasRace reports whether another gateway may have changed the name of queue since its base.
+func (v *View) hasRace(queue []*record.Change) bool {
+	entry, err := v.GetEntry(GetKey(queue[0].GetFile()))
+	return err != nil || isNewHead(entry, queue)
 }
 
 func (r *Reconciliation) mergeDirectory(makeChange *record.Change, target *record.Directory) {
 	pending, sourceID := r.replica.pending, makeChange.GetDirectoryOperation().DirectoryId
-	pending.queues.visitDirectory(sourceID, "", func(_ namespace.Key, queue []*record.Change) bool {
-		for _, change := range queue {
+	pending.queues.visitDirectory(sourceID, "", func(key namespace.Key, queue []*record.Change) bool {
+		earlier := pending.queues.get(namespace.Key{DirectoryID: target.Id, Name: key.Name})
+		for index, change := range queue {
 			modified := r.Modify(change)
 			file := modified.GetFile()
 			r.awaitEarlierUses(modified, target.Id, file.Version.Name)
 			file.DirectoryId = target.Id
+			if index == 0 && earlier != nil {
+				setBase(file, earlier[len(earlier)-1].GetFile().Version)
+			}
 			// This is a rename, and a put that knows only the old directory may claim the file ID too.
 			if version := file.Version; !version.IsTombstone && len(version.PreviousNames) == 0 {
 				version.PreviousNames = []*record.FileName{{DirectoryId: sourceID, Name: version.Name}}

@@ -4,5 +4,5 @@
 - **Cause:** The removal waits for the history of its files. The mkdir waited for the removal, which also hid other sites' stored saves.
 - **Fix:** `replica/removal.go`. After 3 s a mkdir is published ahead of the removal. It finds the name free, or merges with the old directory, whose removal is then retired. A waiting removal is retired once another site has stored something in its directory.
 - **Test:** `TestRemovalBehindALongUploadDelaysNoSave`.
-- **Cost:** A new directory with other rights or attributes, or with a file of a name that is still being deleted, waits as before. So does a file or a renamed directory that takes the name.
+- **Cost:** A new directory with other rights or attributes waits as before. So does a file or a renamed directory that takes the name.
 - **Failed attempt (pairs1-6):** The mkdir cancelled the removal at once. A model tester showed that the new directory then followed a remote rename or removal of the old one.

@@ -204,7 +204,7 @@ var mutations = map[string]mutation{
 		{"namespace/apply_order.go", "if len(predecessors) == 0 &&", "if true ||"},
 	}},
 	"a resolver makes an embedded put instead of fencing it": {"shows the files of", []edit{
-		{"feed/resolver.go", "c.completeOrFence", "c.fenceEntry"},
+		{"feed/embedded.go", "intent); outcome != nil {", "intent); false {"},
 	}},
 	"a put waits until the client's earlier changes are stored": {"shows the files of", []edit{
 		{"uploader/serial.go", "unstored = append(unstored, earlier)", ""},
