@@ -15,6 +15,7 @@ def run_test(cluster):
     require_condition(wait_until(lambda: "model.rvt" in reader.list_directory()), "london lists the file")
     cluster.store.process.send_signal(signal.SIGSTOP)
     threading.Timer(0.5 if IS_CONTROL else 4.5, cluster.store.process.send_signal, [signal.SIGCONT]).start()
+    log_message("the store is paused")
     actual = reader.try_read_file("model.rvt")
     check_condition(actual == content, "the read succeeds", get_label(actual))
 
