@@ -17,26 +17,32 @@ import (
 	"sitefs/internal/testbed/cluster"
 )
 
-// format1Release is the last commit that implements only format version 1.
-const format1Release = "f44568d"
+// The last commits whose highest format versions are 1 and 2.
+const format1Release, format2Release = "f44568d", "3c69b17"
 
 // buildFormat1Release returns $SITEFS_RELEASE_BINARY, or builds that program from the repository's history.
 func buildFormat1Release(t *testing.T) string {
 	if binary := os.Getenv("SITEFS_RELEASE_BINARY"); binary != "" {
 		return binary
 	}
-	if exec.Command("git", "cat-file", "-e", format1Release).Run() != nil {
-		t.Skipf("the repository lacks commit %s, and SITEFS_RELEASE_BINARY is not set", format1Release)
-	}
-	output, err := compileFormat1Release()
-	require.NoError(t, err, "%s", output)
-	return filepath.Join(binaryDirectory, format1Release, "sitefs")
+	return buildRelease(t, format1Release)
 }
 
-var compileFormat1Release = sync.OnceValues(func() ([]byte, error) {
-	const script = `mkdir "$2" && git -C ../.. archive "$1" | tar -x -C "$2" && go build -C "$2" -trimpath ./cmd/sitefs`
-	return exec.Command("sh", "-c", script, "sh", format1Release, filepath.Join(binaryDirectory, format1Release)).CombinedOutput()
-})
+// releaseBuilds maps a commit to the function that compiles it once.
+var releaseBuilds sync.Map
+
+func buildRelease(t *testing.T, commit string) string {
+	if exec.Command("git", "cat-file", "-e", commit).Run() != nil {
+		t.Skipf("the repository lacks commit %s", commit)
+	}
+	compile, _ := releaseBuilds.LoadOrStore(commit, sync.OnceValues(func() ([]byte, error) {
+		const script = `mkdir "$2" && git -C ../.. archive "$1" | tar -x -C "$2" && go build -C "$2" -trimpath ./cmd/sitefs`
+		return exec.Command("sh", "-c", script, "sh", commit, filepath.Join(binaryDirectory, commit)).CombinedOutput()
+	}))
+	output, err := compile.(func() ([]byte, error))()
+	require.NoError(t, err, "%s", output)
+	return filepath.Join(binaryDirectory, commit, "sitefs")
+}
 
 // installBinary makes binary the program of the commands and nodes that start through link from now on.
 func installBinary(t *testing.T, binary, link string) {
