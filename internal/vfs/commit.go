@@ -112,12 +112,23 @@ func (h *fileHandle) commitWrites(ctx context.Context, working *workingCopy, isS
 		isPublished = shouldPublish(triggerClose, state)
 	}
 	if isPublished {
-		return author.saveDraft(ctx, working, draft, writers)
+		return author.saveWithMetadata(ctx, working, draft, writers)
 	}
 	if v.repeatsOutdatedData(ctx, working, draft) {
 		draft.IsDataModified, draft.Version.Author = false, namespace.GetAuthor(draft.Base)
 	}
-	return author.recordDraft(working, draft, writers, exclusions)
+	if err := author.recordDraft(working, draft, writers, exclusions); err != nil {
+		return err
+	}
+	return author.applyDeferredMetadata(draft, false)
+}
+
+// saveWithMetadata is saveDraft followed by the metadata that has waited for it.
+func (h *fileHandle) saveWithMetadata(ctx context.Context, working *workingCopy, draft *record.Draft, writers []*fileHandle) error {
+	if err := h.saveDraft(ctx, working, draft, writers); err != nil {
+		return err
+	}
+	return h.applyDeferredMetadata(draft, true)
 }
 
 // repeatsOutdatedData reports whether the writes of draft have left the data of a base that is no longer shown.
@@ -254,6 +265,9 @@ func (h *fileHandle) rollBack(ctx context.Context, working *workingCopy, isDisca
 		event := Event{Kind: EventModified, Path: h.getPath(t.View), Node: file.id}
 		file.mu.Lock()
 		defer file.mu.Unlock()
+		if isDiscarded("") && working.isBeingOverwritten() {
+			file.deferredMetadata = deferredMetadata{}
+		}
 		working.reset(v.config.Cache, kept)
 		for _, writer := range writers {
 			writer.lostWriteErr = cause

@@ -55,10 +55,11 @@ func (v *Volume) RecoverFlushedDrafts() error {
 
 // UndoInterruptedDeletes restores the files that were being saved by delete and create when the process
 // ended. Call it once after RecoverFlushedDrafts and before serving clients, if possible with a current
-// index, because on an old copy of the disk those saves may have been completed since.
+// index, because on an old copy of the disk those saves may have been completed since. It first carries out
+// the deletes that were pending.
 func (v *Volume) UndoInterruptedDeletes() error {
 	defer func() { v.loadedDeletes = nil }()
-	return v.recoverSaves(deletedTable, v.loadedDeletes)
+	return errors.Join(v.finishPendingDeletes(), v.recoverSaves(deletedTable, v.loadedDeletes))
 }
 
 // DiscardStoredDrafts removes the loaded drafts for which isStored returns true. One that it cannot remove

@@ -96,6 +96,7 @@ func (v *Volume) applyRemoteEvents(events []replica.Event) {
 			v.applyMergeEvent(event.OldDirectory, event.Directory)
 		case replica.EventRescan:
 			v.announceOpenFiles(v.listOpenFiles)
+			v.background.Go(func() error { return v.resumePrefetches(v.lifetime) })
 			v.publishEvent(func(*replica.View) Event { return Event{Kind: EventRescan} })
 		}
 		if err != nil {

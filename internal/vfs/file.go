@@ -138,6 +138,13 @@ func (h *fileHandle) describe() (info Info, hasStream bool, err error) {
 		default:
 			return ErrNotFound
 		}
+		deferred := h.node.deferredMetadata.change
+		if h.pinned == nil {
+			assignIfSet(&info.ExtendedAttributes, deferred.ExtendedAttributes)
+		}
+		if h.working != nil && deferred.SecurityDescriptor != nil {
+			info.SecurityDescriptor = deferred.SecurityDescriptor
+		}
 		if !isSameName(info.Name, h.node.name) {
 			info.Name = h.node.name
 		}
@@ -227,6 +234,8 @@ func (t *transaction) setFileMetadata(h *fileHandle, change MetadataChange) (isJ
 	if !proto.Equal(change.applyTo(current), current) {
 		change = change.withChangeTime(t.volume.now())
 	}
+	isOverwrite := dirty != nil && !isNew && namespace.IsLive(shown.Version) && dirty.isBeingOverwritten()
+	deferred, immediate := file.deferredMetadata.splitChange(change, shown.Version.GetMetadata(), isOverwrite)
 	file.mu.Unlock()
 	if dirty == nil && !namespace.IsLive(shown.Version) && !file.isDetached {
 		return false, ErrNotFound
@@ -234,13 +243,14 @@ func (t *transaction) setFileMetadata(h *fileHandle, change MetadataChange) (isJ
 	t.onCommit(func() {
 		file.mu.Lock()
 		defer file.mu.Unlock()
+		file.deferredMetadata = deferred
 		assignIfSet(&h.keepWriteTime, change.KeepWriteTime)
 		for _, working := range file.copies {
-			working.metadata = change.applyTo(working.metadata)
+			working.metadata = immediate.applyTo(working.metadata)
 		}
 	})
 	if namespace.IsLive(shown.Version) && !isNew {
-		metadata := change.applyTo(shown.Version.Metadata)
+		metadata := immediate.applyTo(shown.Version.Metadata)
 		if dirty != nil {
 			metadata = withContentTimes(metadata, shown.Version.Metadata)
 		}
@@ -306,11 +316,14 @@ func (h *fileHandle) finish(ctx context.Context, save func(context.Context, *wor
 		// The handle's writes must be settled even if ctx has ended.
 		_ = file.operationLock.Acquire(context.Background())
 		h.releaseExclusions()
+		file.mu.Lock()
 		if start := file.overwriteStart; start != nil && start.handle == h {
-			file.mu.Lock()
 			file.endOverwriteStart()
-			file.mu.Unlock()
 		}
+		if isRollbackJournal(h.openedKey) { // SQLite closes a journal just before it deletes it.
+			working.useTime = v.now()
+		}
+		file.mu.Unlock()
 		if err = translateError(save(ctx, working)); err != nil {
 			err = fmt.Errorf("close %q: %w", h.Path(), err)
 		}

@@ -44,9 +44,12 @@ type node struct {
 	handles        []*fileHandle
 	writerSpelling pathSpelling
 	// copies has several elements only if a remote version arrived while a working copy was open.
-	copies         []*workingCopy
-	exclusions     []*exclusion
-	overwriteStart *overwriteStart
+	copies           []*workingCopy
+	exclusions       []*exclusion
+	overwriteStart   *overwriteStart
+	deferredMetadata deferredMetadata
+	// pendingDeleteID is that of the file's record in pendingDeleteTable, or 0. Guarded by operationLock.
+	pendingDeleteID uint64
 	// hasZeroHeader is set while a rollback journal is marked as finished.
 	hasZeroHeader bool
 	// partialReaders are the handles that have read less than half of a version, but more than any other

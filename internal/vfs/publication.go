@@ -20,6 +20,7 @@ func (v *Volume) getDraftState(working *workingCopy) (state draftState) {
 	file, now := working.node, v.now()
 	_ = v.readNode(file, func(view *replica.View) error {
 		state.isJournal, state.isDatabase = v.findTransactionRole(file)
+		state.isJournal = state.isJournal && !v.isUnusedJournal(working)
 		state.queuedVersionCount = len(view.GetQueue(file.getKey(view)))
 		return nil
 	})
@@ -51,7 +52,7 @@ func (w *workingCopy) publishDraft(ctx context.Context) error {
 	if draft == nil {
 		return nil
 	}
-	return writer.saveDraft(ctx, w, draft, nil)
+	return writer.saveWithMetadata(ctx, w, draft, nil)
 }
 
 // checkDraft is the timer of a working copy with a draft or a large unstored base.

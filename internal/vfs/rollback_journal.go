@@ -31,6 +31,18 @@ func (v *Volume) findTransactionRole(file *node) (isJournal, isDatabase bool) {
 	return false, file.isOpenForWriting() && v.findCounterpart(file).hasUnpublishedData()
 }
 
+// isUnusedJournal reports whether working, which has the name of a journal, has been closed for hiddenTimeout beside
+// an unchanged file, and so belongs to no transaction. The caller has a view.
+func (v *Volume) isUnusedJournal(working *workingCopy) bool {
+	file, database := working.node, v.findCounterpart(working.node)
+	if database == nil || len(database.listDirtyCopies()) > 0 || !file.hasUnpublishedData() {
+		return false
+	}
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	return len(file.handles) == 0 && v.now().Sub(working.useTime) >= hiddenTimeout
+}
+
 // findCounterpart returns the open database of a journal, or the open journal of another file, or nil. The caller
 // has a view.
 func (v *Volume) findCounterpart(file *node) *node {

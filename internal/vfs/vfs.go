@@ -191,6 +191,9 @@ type FileHandle interface {
 	// CloseDeferred is Close for a handle that its client may have kept after the application closed it. The
 	// unflushed writes of a later handle of that client cache are then part of another save.
 	CloseDeferred(ctx context.Context) error
+	// SetPendingDelete durably records that deleter's delete waits for the file's last close, so that a restart
+	// carries it out. The file server calls it with nil once the delete is done or cancelled.
+	SetPendingDelete(ctx context.Context, deleter *Client) error
 	// IdentifyData describes the data that the handle started from, or else the data that it would read.
 	IdentifyData() (DataIdentity, error)
 }

@@ -132,7 +132,8 @@ func (s *Server) beginClose(o *open) closeWork {
 		work.savedSequence = n.writeSequence.Load()
 		o.hasUnreportedWrite.Store(true)
 	}
-	work.mayBlock = work.removed != nil || work.savedSequence != 0 || work.mayBeDeferred || o.isModified || o.wasCreated && !o.isDirectory
+	work.mayBlock = work.removed != nil || n.unnamed.isDeletePending != n.isDeleteRecorded ||
+		work.savedSequence != 0 || work.mayBeDeferred || o.isModified || o.wasCreated && !o.isDirectory
 	return work
 }
 
@@ -150,6 +151,7 @@ func (s *Server) finishClose(o *open, work closeWork, isAbort bool) error {
 	if work.removed != nil {
 		err = s.removeFile(o, work)
 	}
+	err = errors.Join(err, o.recordPendingDelete(work.removed == &n.unnamed))
 	if isAbort {
 		err = errors.Join(err, o.handle.Abort(context.Background()))
 	} else {
@@ -225,6 +227,32 @@ func ignoreNotFound(err error) error {
 		return nil
 	}
 	return err
+}
+
+// recordPendingDelete tells the file system whether a delete waits for other opens of the file. isRemoved says
+// that it has just been carried out.
+func (o *open) recordPendingDelete(isRemoved bool) error {
+	n, file := o.node, getFileHandle(o.handle)
+	n.mu.Lock()
+	mayChange := n.unnamed.isDeletePending || n.isDeleteRecorded
+	n.mu.Unlock()
+	if file == nil || !mayChange {
+		return nil
+	}
+	n.metadataMu.Lock()
+	defer n.metadataMu.Unlock()
+	n.mu.Lock()
+	var deleter *vfs.Client
+	if n.unnamed.isDeletePending && !isRemoved && n.activeCount > 0 {
+		deleter = new(n.unnamed.deleter)
+	}
+	isChanged := n.isDeleteRecorded != (deleter != nil)
+	n.isDeleteRecorded = deleter != nil
+	n.mu.Unlock()
+	if !isChanged {
+		return nil
+	}
+	return file.SetPendingDelete(context.Background(), deleter)
 }
 
 // setDeletePending marks the stream of o for deletion at its last close. The caller holds node.mu.

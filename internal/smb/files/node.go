@@ -26,6 +26,8 @@ type node struct {
 	activeCount  int
 	unnamed      stream
 	namedStreams []*stream
+	// isDeleteRecorded means that the file system knows of the pending delete.
+	isDeleteRecorded bool
 	// isBusy makes new opens wait while the file or one of its streams is removed or replaced.
 	isBusy bool
 	// changed, if not nil, is closed at the next change that can end a wait.

@@ -118,9 +118,10 @@ func (s *Server) setBasic(request *Request, o *open, input []byte) wire.Status {
 func (s *Server) setDisposition(request *Request, o *open, input []byte) wire.Status {
 	if input[0] == 0 {
 		o.node.mu.Lock()
-		defer o.node.mu.Unlock()
 		o.stream.isDeletePending = false
-		return wire.StatusSuccess
+		o.node.mu.Unlock()
+		request.Exchange.PrepareToBlock()
+		return s.convertError(o.recordPendingDelete(false))
 	}
 	info, err := o.handle.Info()
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"sitefs/internal/security"
 	"sitefs/internal/smb/wire"
+	"sitefs/internal/vfs"
 )
 
 func TestLockConflictSparesWritesOfLockHolder(t *testing.T) {
@@ -224,4 +225,57 @@ func TestOverwriteKeepsStreamBeingWritten(t *testing.T) {
 		bob.requireContent("plan.dwg", "v1")
 		bob.requireContent("plan.dwg:comment", "new")
 	})
+}
+
+func TestGrantDuringOverwriteWaitsForItsData(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+		alice.open("plan.dwg", forEditing).restrictTo(alice)
+		file := alice.open("plan.dwg", createOptions{access: security.FileAllAccess, disposition: dispositionOverwriteIf})
+		file.write("redacted")
+		file.restrictTo(bob)
+		bob.requireOpenStatus("plan.dwg", forReading, wire.StatusAccessDenied)
+		file.close()
+		bob.requireContent("plan.dwg", "redacted")
+	})
+}
+
+func TestExtendedAttributesGoWithOverwrittenData(t *testing.T) {
+	for _, isAborted := range []bool{false, true} {
+		runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+			tagged := bob.open("plan.dwg", forEditing)
+			tagged.run(wire.CommandSetInfo, encodeSetInfo(tagged.id, infoFile, classFullEA, 0, []byte("\x00\x00\x00\x00\x00\x01\x01\x00A\x00b")))
+			file := alice.open("plan.dwg", forOverwriting)
+			if file.write("v2"); isAborted {
+				alice.session.End(EndConnectionLost)
+			} else {
+				file.close()
+			}
+			info, err := bob.server.fileSystem.Stat(bob.client, "plan.dwg")
+			require.NoError(t, err)
+			require.Equal(t, isAborted, len(info.ExtendedAttributes) > 0)
+		})
+	}
+}
+
+func TestClosedFileWithJournalSuffixIsPublished(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, remote *testClient) {
+		bob.open("plan.dwg", forEditing)
+		alice.save("plan.dwg-journal", "Monday")
+		waitForSynchronization()
+		remote.requireContent("plan.dwg-journal", "Monday")
+	})
+}
+
+func TestRecoveryFinishesPendingDelete(t *testing.T) {
+	for isCancelled, expected := range map[bool][]string{false: nil, true: {"plan.dwg"}} {
+		runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+			other := bob.open("plan.dwg", forEditing)
+			if alice.deletePath("plan.dwg"); isCancelled {
+				other.run(wire.CommandSetInfo, encodeSetInfo(other.id, infoFile, classDisposition, 0, []byte{0}))
+			}
+			waitForSynchronization()
+			require.NoError(t, alice.server.fileSystem.(*vfs.Volume).UndoInterruptedDeletes())
+			alice.requireListing(expected...)
+		})
+	}
 }
