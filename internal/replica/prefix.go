@@ -31,7 +31,7 @@ func canReplace(race merge.Race, file *record.FileChange, head *record.Version, 
 	race.IsLocalLater = namespace.IsLater(file.Version, head)
 	// The content has not been hashed, so it counts as unedited if it can be.
 	race.Local.UneditedDataIDs = ListUneditedDataIDs(file, file.OpenedHash)
-	return merge.CanReplace(race, hasWonConflict)
+	return !race.Local.KeepsRenameSource && merge.CanReplace(race, hasWonConflict)
 }
 
 // Rebase makes queue a successor of entry, whose head the merge lets it replace, and returns the new form of

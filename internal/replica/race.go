@@ -23,6 +23,7 @@ func FindRace(queue []*record.Change, entry *record.Entry) (race merge.Race, exi
 	head, local := entry.Version, queue[len(queue)-1].GetFile().Version
 	first := queue[0].GetFile()
 	race = NewRace(&record.Version{SaveId: first.BaseSaveId, DataId: first.BaseDataId, Streams: first.BaseStreams}, local, head)
+	race.Local.KeepsRenameSource = EndsWithRenameSource(queue)
 	// The remote change may build on a save of queue whose put this gateway has not seen succeed.
 	for _, change := range queue {
 		if file := change.GetFile(); !file.IsMetadataOnly && !file.IsConflictCopy && file.Version.SaveId == race.Remote.DataID {
@@ -49,7 +50,7 @@ func describeState(version *record.Version) merge.State {
 	state := merge.State{
 		IsDeleted: !namespace.IsLive(version), IsBackedUp: namespace.IsBackupTombstone(version) && live != nil,
 		DocumentID: merge.GetDocumentID(live.GetMetadata()), DataID: namespace.GetDataID(live), UneditedDataIDs: live.GetUneditedDataIds(),
-		IsRenamed: version.GetIsRenamed(), KeepsRenameSource: version.GetWasStoredWhenRenamed() && version.RenamedFrom == "",
+		IsRenamed: version.GetIsRenamed(), KeepsRenameSource: keepsRenameSource(version),
 		Streams: map[string]*record.Stream{},
 	}
 	for _, stream := range live.GetStreams() {

@@ -38,7 +38,7 @@ func (t *Transaction) listAwaitedCopyIDs(change *record.Change, version *record.
 }
 
 // keepRenameSource saves the document of deleted again at its old name if another site has stored its rename to destination,
-// but not yet the tombstone. That save outranks the tombstone in either order. It returns the ID of the change, or 0.
+// but not yet the tombstone. That save survives the tombstone in either order. It returns the ID of the change, or 0.
 func (t *Transaction) keepRenameSource(destination namespace.Key, deleted *record.Metadata) (uint64, error) {
 	renamed, err := t.GetEntry(destination)
 	source := conflict.GetRenameSource(destination.DirectoryID, renamed.GetVersion())
@@ -83,6 +83,17 @@ func (r *Reconciliation) RestoreRenameSource(tombstone *record.Change, entry *re
 	}
 	_, err := r.stageRenameSource(entry.DirectoryId, kept)
 	return err == nil, err
+}
+
+// EndsWithRenameSource reports whether queue ends with the unedited data of a change of stageRenameSource.
+func EndsWithRenameSource(queue []*record.Change) bool {
+	first, last := queue[0].GetFile().Version, queue[len(queue)-1].GetFile().Version
+	return keepsRenameSource(last) || keepsRenameSource(first) && last.DataId == first.DataId
+}
+
+// keepsRenameSource reports whether stageRenameSource made version, which may be nil.
+func keepsRenameSource(version *record.Version) bool {
+	return version.GetWasStoredWhenRenamed() && version.RenamedFrom == ""
 }
 
 // stageRenameSource saves kept again. With its old data ID and save time, it leaves the name to a racing save.

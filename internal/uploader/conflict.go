@@ -125,7 +125,7 @@ func (u *upload) planConflict(r *replica.Reconciliation, queue []*record.Change,
 	// have been stored, replaced and collected.
 	hasSameAuthor := namespace.IsSameAuthor(namespace.GetAuthor(local), namespace.GetAuthor(head))
 	mayBeOutdated := r.WasReplayed(queue[0].Id) && (hasSameAuthor || u.isHistoryIncomplete)
-	mayWin := !mayBeOutdated && !first.IsConflictCopy && first.RebaseCount < maxRebaseCount
+	mayWin := !mayBeOutdated && !race.Local.KeepsRenameSource && !first.IsConflictCopy && first.RebaseCount < maxRebaseCount
 	winningSide, winner, loser := merge.Remote, head, local
 	isLocalPreferred := race.IsLocalLater
 	// An undo may be a viewer's that restores its header, so the other edit keeps the name.

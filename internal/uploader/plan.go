@@ -113,6 +113,9 @@ func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, en
 	if replica.IsOverridden(queue, entry) {
 		return u.supersede(r, queue, entry)
 	}
+	if isLateRenameSource(queue, entry) {
+		return u.moveToConflictName(r, queue)
+	}
 	readyCount := u.countReady(r, queue)
 	if next, mayClaim, err := u.planCopyName(r, queue, readyCount, entry); !mayClaim {
 		return next, err

@@ -37,6 +37,12 @@ func (u *upload) planRenameSource(r *replica.Reconciliation, queue []*record.Cha
 	return replan, false, nil
 }
 
+// isLateRenameSource reports whether queue only keeps the source of a rename whose tombstone is stored already. A
+// version never returns to its name after its removal, so it needs a conflict name.
+func isLateRenameSource(queue []*record.Change, entry *record.Entry) bool {
+	return replica.EndsWithRenameSource(queue) && !namespace.IsLive(entry.GetVersion())
+}
+
 // awaitFeedEnd publishes a record without effect, since IsCurrent can be true early at the end of an outage.
 func (u *upload) awaitFeedEnd(ctx context.Context) error {
 	for !u.config.Feed.IsCurrent() {
