@@ -94,3 +94,19 @@ func TestOverwriteThatTheOriginalReportedIsNotServed(t *testing.T) {
 		require.ErrorIs(t, err, objectstore.ErrNotFound)
 	})
 }
+
+func TestBackupBetweenAPutAndItsOutcomeHasNoFinding(t *testing.T) {
+	storedtest.RunTest(t, func(t *testing.T, f storedtest.Fixture) {
+		f.SaveFile("plan", []byte("first"))
+		base := f.GetEntry("plan")
+		f.Publish(&record.Record{Kind: &record.Record_Intent{Intent: &record.Intent{DirectoryId: namespace.RootID, Name: "plan", BaseGeneration: base.Generation}}})
+		f.Stop()
+		head := &record.Version{SaveId: 1, Name: "plan", Metadata: &record.Metadata{}, Content: &record.Content{}}
+		putObject(f, storedtest.FormatObjectKey("plan"), record.EncodeEntryObject(&record.EntryHeader{DirectoryId: namespace.RootID, Generation: base.Generation + 1, Head: head}, nil))
+		f.ReplaceByCopy()
+		require.NoError(t, verifier.New(verifier.Config{
+			Volume: storedtest.OpenVolume(t, f.Store), Replayed: storedtest.OpenVolume(t, f.Store), KV: kv.NewMemory(),
+			OnFinding: func(finding stored.Finding) { t.Error(finding) },
+		}).Run(t.Context()))
+	})
+}

@@ -279,6 +279,9 @@ func (v *Verifier) confirmSuspects(ctx context.Context) error {
 		isExplained := entry == nil || entry.Generation > found.Generation
 		if found.IsUnindexed { // The collector removes a tombstone from the index and leaves its object.
 			isExplained = entry.GetGeneration() >= found.Generation || hasIntent[found.Key] || entry == nil && found.IsTombstone
+		} else if !isExplained && hasIntent[found.Key] { // A copy has only the later object, whose outcome will follow.
+			head, _ := history.ReadEntry(ctx, v.volume.Store, found.Key.ObjectKey(), "")
+			isExplained = head.Header.GetGeneration() > found.Generation
 		}
 		if err == nil && !isExplained {
 			v.report(found.Kind, found.Subject, "%s", found.Detail)
