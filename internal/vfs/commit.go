@@ -81,16 +81,20 @@ func (h *fileHandle) commitWrites(ctx context.Context, working *workingCopy, isS
 	}
 	h.node.mu.Lock()
 	exclusions := working.listExclusions(isSelected, v.now())
-	var lostWriteErr error
+	var lostWriteErr, refusalErr error
+	hasOwnWrites := slices.ContainsFunc(writers, h.isSameWriter)
 	for _, writer := range writers { // What it wrote after a rollback is only the end of its update.
 		lostWriteErr = cmp.Or(lostWriteErr, writer.lostWriteErr)
-		if writer.hasEmptied || h.isSameWriter(writer) || !slices.ContainsFunc(writers, h.isSameWriter) {
-			lostWriteErr = cmp.Or(lostWriteErr, writer.getRefusalError())
+		if writer.hasEmptied || h.isSameWriter(writer) || !hasOwnWrites {
+			refusalErr = cmp.Or(refusalErr, writer.getRefusalError())
 		}
 	}
 	h.node.mu.Unlock()
-	if lostWriteErr != nil {
+	if refusalErr != nil && !hasOwnWrites && mode == commitAsDraft { // The handle has nothing to flush.
 		return lostWriteErr
+	}
+	if err := cmp.Or(lostWriteErr, refusalErr); err != nil {
+		return err
 	}
 	if err := author.publishReplacedDraft(ctx, working, len(exclusions) > 0); err != nil {
 		return err

@@ -92,6 +92,24 @@ func (h *fileHandle) flushEndingTransaction(ctx context.Context) {
 	}
 }
 
+// flushFinishedJournal follows a write. Once a journal has been truncated or zeroed, no other client may get its
+// earlier state, which it would roll back. It needs the operationLock.
+func (h *fileHandle) flushFinishedJournal(working *workingCopy) {
+	if isRollbackJournal(h.openedKey) && h.isDataStream() && !h.node.hasUnpublishedData() && h.findCounterpart().hasWriter(h.client) {
+		_ = h.flushWrites(context.Background(), working) // The next flush or close gets the same error.
+	}
+}
+
+// hasWriter reports whether client has the file open for writing. It accepts a nil node.
+func (n *node) hasWriter(client Client) bool {
+	if n == nil {
+		return false
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.canWrite && h.client == client })
+}
+
 // recordJournalHeader precedes a write of data at offset 0. With journal_mode=PERSIST, SQLite commits by
 // zeroing the journal's header. The caller holds no lock.
 func (h *fileHandle) recordJournalHeader(ctx context.Context, data []byte) {

@@ -147,6 +147,8 @@ func (h *fileHandle) modify(start, end int64, isResize bool, change func(*workin
 			working.refusal.recordFailedResize(stream, s.size, end, err)
 		} else if err != nil {
 			working.refusal.recordFailure(stream, start, end, err)
+		} else {
+			h.flushFinishedJournal(working)
 		}
 		return err
 	})

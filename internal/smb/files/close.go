@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"sitefs/internal/smb/files/fscc"
 	"sitefs/internal/smb/wire"
@@ -125,8 +126,10 @@ func (s *Server) beginClose(o *open) closeWork {
 	if work.removed != nil {
 		n.isBusy, work.deleter = true, work.removed.deleter
 	}
-	work.mayBeDeferred = o.getCaching()&cachingHandle != 0 && slices.ContainsFunc(o.lease.opens, func(other *open) bool {
-		return other.id.Persistent > o.id.Persistent && other.access&writeDataAccess != 0
+	work.mayBeDeferred = o.lease != nil && slices.ContainsFunc(o.lease.opens, func(other *open) bool {
+		// Linux can keep a closed handle for some seconds after the break, if it is writing through it.
+		mayBeCached := o.getCaching()&cachingHandle != 0 || other.wasOverwritten && time.Since(other.openedAt) < writeCachingTimeout
+		return mayBeCached && other.id.Persistent > o.id.Persistent && other.access&writeDataAccess != 0
 	})
 	if !work.mayBeDeferred && slices.ContainsFunc(n.opens, o.hasWrittenThrough) {
 		work.savedSequence = n.writeSequence.Load()

@@ -115,6 +115,7 @@ func (c *creation) openName() (*open, wire.Status) {
 		isDirectory: c.info.IsDirectory && c.name.Stream == "", isNamedStream: c.name.Stream != "",
 		hasBackupIntent: c.hasBackupIntent(), isHistory: c.history != nil, openedAt: time.Now(), wasCreated: c.action == createActionCreated,
 		mayOverwrite: c.maximalAccess&security.FileWriteData != 0, requestedPath: c.getLeasePath(), memory: memory,
+		wasOverwritten: c.isOverwrite() && c.action != createActionCreated,
 	}
 	o.mode.Store(c.options & modeOptions)
 	nodeID := handle.Node()

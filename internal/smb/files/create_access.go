@@ -19,7 +19,7 @@ func (c *creation) checkAccess(path string, isWrite bool) wire.Status {
 	if isWrite {
 		required |= security.FileWriteData
 	}
-	if c.options&optionDeleteOnClose != 0 {
+	if c.options&optionDeleteOnClose != 0 || c.action == createActionSuperseded {
 		required |= security.Delete
 	}
 	if status := c.checkSecurityPrivilege(); status != wire.StatusSuccess {

@@ -75,8 +75,8 @@ type open struct {
 	// isSuperseded means that the file has newer content than the open reads.
 	isSuperseded bool
 	// isModified is set by overwriting too; hasWritten only by a request after CREATE.
-	isModified, hasWritten bool
-	wasCreated             bool
+	isModified, hasWritten     bool
+	wasCreated, wasOverwritten bool
 	// writeRecord is set while the open has unflushed writes, the last of which has lastWriteSequence.
 	writeRecord       *writeRecord
 	marker            *clientMarker

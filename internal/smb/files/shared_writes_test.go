@@ -48,6 +48,7 @@ func TestDeferredCloseDoesNotPublishNextSave(t *testing.T) {
 			if isOverwrite {
 				alice.open("plan.dwg", forOverwriting.withLease(1))
 				deferred.write("h")
+				alice.acknowledgeBreak(1, alice.receiveBreak(time.Second))
 			} else {
 				alice.open("plan.dwg", forEditing.withLease(1)).write("h")
 			}
@@ -278,4 +279,39 @@ func TestRecoveryFinishesPendingDelete(t *testing.T) {
 			alice.requireListing(expected...)
 		})
 	}
+}
+
+func TestTruncatedJournalIsEmptyForOtherClients(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+		alice.open("rooms.db", forEditing)
+		journal := alice.open("rooms.db-journal", forEditing)
+		journal.write("old pages")
+		journal.flush()
+		journal.setSize(0)
+		bob.requireContent("rooms.db-journal", "")
+	})
+}
+
+func TestFlushWithoutWritesIgnoresOtherClientsRefusal(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+		holder, other := bob.open("plan.dwg", forEditing), alice.open("plan.dwg", forEditing)
+		holder.run(wire.CommandLock, encodeLock(holder.id, lockExclusive))
+		alice.requireStatus(other.tryWriteAtOffset("2", 1), wire.StatusSuccess)
+		alice.requireStatus(other.tryWriteAtOffset("x", 0), wire.StatusFileLockConflict)
+		holder.flush()
+		holder.close()
+		bob.requireContent("plan.dwg", "v1")
+	})
+}
+
+func TestSupersedeNeedsDeleteRight(t *testing.T) {
+	runOneSite(t, func(t *testing.T, alice, bob *testClient) {
+		entry := security.ACE{Flags: security.ACEObjectInherit, Mask: security.FileGenericRead | security.FileGenericWrite, SID: bob.token.User}
+		descriptor := security.Descriptor{Control: security.ControlDACLPresent, DACL: &security.ACL{Entries: []security.ACE{entry}}}
+		directory := alice.open("inbox", forDirectory)
+		directory.run(wire.CommandSetInfo, encodeSetInfo(directory.id, infoSecurity, 0, security.InformationDACL, descriptor.Encode()))
+		options := createOptions{access: security.FileGenericWrite, disposition: dispositionSupersede}
+		bob.requireOpenStatus(`inbox\a`, options, wire.StatusSuccess)
+		bob.requireOpenStatus(`inbox\a`, options, wire.StatusAccessDenied)
+	})
 }
