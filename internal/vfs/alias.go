@@ -59,7 +59,7 @@ func (v *Volume) restrictOldPath(view *replica.View, client Client, target *loca
 	switch {
 	case !target.isOldPath:
 	case target.isAlias:
-		if options.Create || options.IsForCreate || options.IsForRemoval {
+		if options.Stream == "" && (options.Create || options.IsForCreate || options.IsForRemoval) {
 			target.shown.Directory = nil
 		}
 	case options.Directory, target.shown.Directory != nil && len(target.usedAliases) > 0:

@@ -294,7 +294,8 @@ func (v *Volume) carryNameState(source, destination namespace.Key, moved *record
 		state, stateErr := getNameState(t.View, destination)
 		shown, err := t.Lookup(destination)
 		isMovedFile := namespace.IsLive(shown.Version) && merge.IsSameDocument(shown.Version.Metadata, moved.GetMetadata())
-		if err = errors.Join(err, stateErr); err == nil && state.Served == nil && isMovedFile {
+		isOutdated := state.Served == nil || merge.IsSameDocument(state.Served.Metadata, moved.GetMetadata()) && namespace.IsLater(carried.Served, state.Served)
+		if err = errors.Join(err, stateErr); err == nil && isOutdated && isMovedFile {
 			state.Served, state.Time = carried.Served, max(state.Time, carried.Time)
 			state.PartialReaders, state.PartialReadFallbackId = carried.PartialReaders, carried.PartialReadFallbackId
 			t.putRecord(makeLocalKey(nameTable, destination.DirectoryID, destination.Name), state)

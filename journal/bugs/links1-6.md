@@ -1,0 +1,7 @@
+# links1-6: a file that was renamed back went backwards in an outage
+
+- **Found by:** A model tester of links.
+- **Symptom:** An outage served version 1 after version 2 had been read under another name.
+- **Cause:** A remote rename carried the version served only to a name that had none.
+- **Fix:** It also replaces an earlier version of the same file.
+- **Test:** "a file that returns to an earlier name does not go backwards" in `test/scenarios/testdata/fallback.txt`.
