@@ -5,4 +5,4 @@
 - **Cause:** Only the file system recorded refusals.
 - **Fix:** The server passes its own refusals of writes, size changes, zeroing and copies to the file system (`smb/files/refusal.go`). Repeating the change clears the refusal, so a client can authenticate again and go on.
 - **Tests:** `TestWriteRefusedByLockFailsSave`, and `test/regression/run.py assumptions-2 leads-4`.
-- **Costs and limits:** A refusal counts only if the handle or its lease key has unflushed changes. Otherwise no save is in progress.
+- **Costs and limits:** [saves1-1](saves1-1.md) says whose save fails.

@@ -5,3 +5,4 @@
 - **Cause:** Temporary files race like documents, and the application finds its own by name.
 - **Fix:** For 5 minutes, a user's open of a temporary name leads to the conflict copy of that user's save, if another office took the name. So both saves succeed; refusing the rename would have failed one.
 - **Tests:** `TestSaveRenamesItsOwnTemporaryFile`, and `test/regression/run.py history-2`.
+- **Costs and limits:** Only opens that write, rename or delete are redirected ([saves1-3](saves1-3.md)). A program that reads its temporary file back through a read-only open gets the other office's.

@@ -1,0 +1,7 @@
+# conflicts-11: an unchanged file displaces another office's save
+
+- **Found by:** a model tester of the area `conflicts`.
+- **Symptom:** Two steps that changed no bytes took the name from a racing save, which became a conflict copy, or undid a delete.
+- **Cause:** Only the last pending change tells the merge which version it repeats.
+- **Partly fixed:** A change of metadata now inherits that from the save before it. A second rewrite, a tag after the rewrite, and a rename away and back still win the race. Inheriting it across saves fixed the second rewrite, but was undone: the first save's hash is unknown then, so the undo of a stored edit could be dropped. The tag and the rename were not tried.
+- **Tests:** `TestScenarios/unchanged_data`, and `test/regression/run.py conflicts-11`.

@@ -1,0 +1,8 @@
+# leads-21: a close resets the age of unstored data
+
+- **Found by:** a model tester of the area `leads`.
+- **Symptom:** In an outage, the `backlog` check passed again after a flushed file was closed.
+- **Cause:** The draft's age ended with the draft.
+- **Fix:** An overdue draft keeps its age until its version is stored.
+- **Tests:** `TestCloseKeepsAgeOfUnstoredFlush`, and `test/regression/run.py leads-21`.
+- **Costs and limits:** A restart still counts from the close.
