@@ -179,7 +179,13 @@ func (t *Transaction) SetFileMetadata(key namespace.Key, metadata *record.Metada
 func (t *Transaction) stageMetadata(key namespace.Key, shown *record.Version, name string, metadata *record.Metadata) (*record.Version, error) {
 	version := namespace.WithMetadata(shown, metadata)
 	version.Name = name
-	_, err := t.stageFile(&record.FileChange{DirectoryId: key.DirectoryID, Version: version, IsMetadataOnly: true}, nil)
+	file := &record.FileChange{DirectoryId: key.DirectoryID, Version: version, IsMetadataOnly: true}
+	if queue := t.GetQueue(key); len(queue) > 0 {
+		if last := queue[len(queue)-1].GetFile(); last.Version.SaveId == shown.SaveId {
+			file.OpenedDataId, file.OpenedHash = last.OpenedDataId, last.OpenedHash
+		}
+	}
+	_, err := t.stageFile(file, nil)
 	return version, err
 }
 

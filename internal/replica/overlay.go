@@ -123,6 +123,9 @@ func (r *Replica) rebuildOverlay() error {
 	previous := r.overlay.byID
 	r.overlay = newDirectoryOverlay()
 	occupiedIDs := map[uint64]bool{}
+	for id := range r.directoryHolds {
+		occupiedIDs[id] = true
+	}
 	for _, change := range r.pending.listOperations() {
 		if err := r.overlayOperation(change); err != nil {
 			return err
@@ -191,5 +194,19 @@ func (r *Replica) reviveAncestors(id uint64) error {
 
 // hasPendingChildren reports whether a directory holds a pending file change or directory.
 func (r *Replica) hasPendingChildren(id uint64) bool {
-	return r.pending.queues.hasDirectory(id) || r.overlay.byName.hasDirectory(id)
+	return r.pending.queues.hasDirectory(id) || r.overlay.byName.hasDirectory(id) || r.directoryHolds[id] > 0
+}
+
+// HoldDirectory adds delta to the holds on a directory. While it has any, it is shown as if it had a pending
+// save. The scope must be AllDirectories.
+func (t *Transaction) HoldDirectory(id uint64, delta int) {
+	r := t.replica
+	t.OnCommit(func() {
+		if r.directoryHolds[id] += delta; r.directoryHolds[id] == 0 {
+			delete(r.directoryHolds, id)
+		}
+		if err := r.rebuildOverlay(); err != nil {
+			r.config.Logger.Error("cannot show the directory of a flushed file", "directory_id", id, "error", err)
+		}
+	})
 }

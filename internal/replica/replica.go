@@ -79,6 +79,8 @@ type Replica struct {
 	firstNewChangeID uint64
 	// mergedDirectories maps the ID of a make whose name was taken to the directory that it merged into.
 	mergedDirectories map[uint64]uint64
+	// directoryHolds counts the calls of HoldDirectory for each directory.
+	directoryHolds map[uint64]int
 	// undeliveredMoves maps the old names of directories that the feed has moved to their OldDirectory,
 	// until the listeners have had the event.
 	undeliveredMoves map[namespace.Key]*record.Directory
@@ -111,6 +113,7 @@ func Open(config Config) (*Replica, error) {
 		local:             newLocalState(config.State, config.IsIrreplaceable),
 		locatedVersions:   kv.Cache[*record.Entry, *record.Version]{MaxBytes: 4 << 20},
 		mergedDirectories: map[uint64]uint64{},
+		directoryHolds:    map[uint64]int{},
 		undeliveredMoves:  map[namespace.Key]*record.Directory{},
 	}
 	for _, step := range []func() error{

@@ -68,6 +68,7 @@ func (v *Volume) checkDraft(ctx context.Context, working *workingCopy) (isDone b
 	if err := v.publishIfDue(ctx, working, triggerTimer); err != nil {
 		v.config.Logger.Warn("cannot make a version of a flushed file", "path", working.flushedBy.Path(), "error", err)
 	}
+	v.updateDirectoryHold(working)
 	file.mu.Lock()
 	isDone = !v.releaseStoredBase(working) && working.flushed == nil
 	working.hasTimer = !isDone
@@ -76,6 +77,35 @@ func (v *Volume) checkDraft(ctx context.Context, working *workingCopy) (isDone b
 		v.releaseCopy(working)
 	}
 	return isDone
+}
+
+// updateDirectoryHold keeps the directory of a draft visible after another site, which saw it empty, has removed it.
+func (v *Volume) updateDirectoryHold(working *workingCopy) {
+	heldID, neededID := v.heldDirectoryIDs[working], uint64(0)
+	if draft, _ := working.getDraft(); draft != nil {
+		_ = v.readNode(working.node, func(view *replica.View) error { // The timer retries.
+			id := working.node.getKey(view).DirectoryID
+			directory, err := view.GetDirectory(id)
+			if id == heldID || directory == nil && err == nil {
+				neededID = id
+			}
+			return err
+		})
+	}
+	if neededID == heldID {
+		return
+	}
+	v.updateRecords(func(t *transaction) error {
+		if heldID != 0 {
+			t.HoldDirectory(heldID, -1)
+			t.onCommit(func() { delete(v.heldDirectoryIDs, working) })
+		}
+		if neededID != 0 {
+			t.HoldDirectory(neededID, 1)
+			t.onCommit(func() { v.heldDirectoryIDs[working] = neededID })
+		}
+		return nil
+	})
 }
 
 // releaseStoredBase keeps a file that stays open from holding its last version in the journal. It reports

@@ -87,7 +87,9 @@ type Volume struct {
 	reviews        reviewQueues
 	flushedCopies  *timerQueue[*workingCopy]
 	draftsByClient draftIndex
-	deletedFiles   deletedFileTable
+	// heldDirectoryIDs has the directory that is held for each draft. Only checkDraft uses it.
+	heldDirectoryIDs map[*workingCopy]uint64
+	deletedFiles     deletedFileTable
 	// loadedDrafts and loadedDeletes are the records of flushedTable and deletedTable until their recovery.
 	loadedDrafts, loadedDeletes []*record.Draft
 	// unrecoveredSaves holds those that a full disk has kept from being recovered.
@@ -118,6 +120,7 @@ func New(config Config) (*Volume, error) {
 	v := &Volume{
 		config:           config,
 		unrecoveredSaves: newTimerQueue[interruptedSave](config.Runtime, idleInterval),
+		heldDirectoryIDs: map[*workingCopy]uint64{},
 		draftsByClient:   draftIndex{copies: map[Client][]*workingCopy{}},
 		deletedFiles:     deletedFileTable{expiries: newTimerQueue[*deletedFile](config.Runtime, recreateTimeout), byKey: map[namespace.Key]*deletedFile{}},
 		background:       platform.NewGroup(config.Runtime),
