@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 )
@@ -100,9 +99,9 @@ func (r *Reconciliation) CanPrecedeRemoval(change *record.Change) (bool, error) 
 		return true, nil
 	}
 	made, old := operation.Metadata, existing.Metadata
-	isEqual := merge.HaveSameDACL(made, old) && made.GetAttributes() == old.GetAttributes() &&
+	isEqual := operation.Name == existing.Name && bytes.Equal(made.GetSecurityDescriptor(), old.GetSecurityDescriptor()) &&
+		made.GetAttributes() == old.GetAttributes() &&
 		bytes.Equal(made.GetExtendedAttributes(), old.GetExtendedAttributes()) && len(existing.Streams) == 0
 	removal := r.getAwaitedRemoval(change, existing)
-	hasSameOwner := bytes.Equal(made.GetSecurityDescriptor(), old.GetSecurityDescriptor())
-	return isEqual && (hasSameOwner || r.FormatVersion() >= namespace.FormatVersion3) && removal != nil && r.canMerge(operation.DirectoryId, existing.Id, removal), nil
+	return isEqual && removal != nil && r.canMerge(operation.DirectoryId, existing.Id, removal), nil
 }

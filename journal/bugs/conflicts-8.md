@@ -1,8 +1,9 @@
-# conflicts-8, history-10, pairs1-6: a pending rmdir splits a directory between sites
+# conflicts-8, history-10, pairs1-6, links1-1: a pending rmdir splits a directory between sites
 
 - **Found by** the model testers of conflicts and of history. A user deleted a directory with a large unstored file and made it again. No save there crossed until that file had uploaded.
 - **Cause:** The removal waits for the history of its files. The mkdir waited for the removal, which also hid other sites' stored saves.
 - **Fix:** `replica/removal.go`. After 3 s a mkdir is published ahead of the removal. It finds the name free, or merges with the old directory, whose removal is then retired. A waiting removal is retired once another site has stored something in its directory.
 - **Test:** `TestRemovalBehindALongUploadDelaysNoSave`.
-- **Cost:** A new directory with other rights or attributes waits as before. So does a file or a renamed directory that takes the name.
+- **Cost:** A new directory with another spelling, owner, ACL or attributes waits as before. So does a file or a renamed directory that takes the name.
 - **Failed attempt (pairs1-6):** The mkdir cancelled the removal at once. A model tester showed that the new directory then followed a remote rename or removal of the old one.
+- **links1-1:** Another model tester showed that merging by DACL alone gave the new directory the old owner and spelling.

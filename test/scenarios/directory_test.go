@@ -18,6 +18,7 @@ func TestRemovalBehindALongUploadDelaysNoSave(t *testing.T) {
 		"renamed elsewhere": {
 			"B partition; B mkdir p; B write p/f b; A rename p sent; A write sent/f a; wait 10s; B heal; A await p/f b", "p/f=b, sent/f=a",
 		},
+		"another spelling":  {"B mkdir P; wait 20s", "P/"},
 		"removed elsewhere": {"B partition; B mkdir p; A delete p/d; A delete p; wait 10s; B heal", "p/"},
 		"same file name":    {"B mkdir p; B mkdir p/d; B write p/d/scan b; B.colleague write p/d/c c; A await p/d/c c; B crash", "p/d/c=c, p/d/scan=b"},
 		"remote save":       {"A write p/d/a a; B await p/d/a a", "p/d/a=a"},
