@@ -39,17 +39,24 @@ func (c *Cache) Promote(content *record.Content, manifest *record.Manifest, loca
 	}
 	defer c.releaseLocal(local.id)
 	c.mu.Lock()
-	checksums := local.checksums
+	checksums, pinNames := local.checksums, c.takePendingPins(local.id)
 	c.mu.Unlock()
+	if err := c.setPins(pinNames, v, local.id); err != nil { // A full cache can evict the items as soon as they are added.
+		return err
+	}
 	c.copyChunks(local, v, c.linkBlobFiles(local, v, checksums), items)
 	c.mu.Lock()
 	local.stored, local.checksums = stored, nil
 	c.endUpload(local)
-	pinNames := c.takePendingPins(local.id)
+	pinNames = c.takePendingPins(local.id)
 	c.mu.Unlock()
 	c.rebaseWorkingCopy(local, stored)
-	for _, name := range pinNames {
-		if err := c.items.SetPin(name, listItemKeys(v, local.id)); err != nil {
+	return c.setPins(pinNames, v, local.id)
+}
+
+func (c *Cache) setPins(names []string, v *view, localID uint64) error {
+	for _, name := range names {
+		if err := c.items.SetPin(name, listItemKeys(v, localID)); err != nil {
 			return err
 		}
 	}
