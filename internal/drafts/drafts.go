@@ -68,6 +68,8 @@ type trackedDraft struct {
 	unstoredSince time.Time
 	// nextUnstoredSince is the time of the first update since the running upload began.
 	nextUnstoredSince time.Time
+	// overdueSince is the unstoredSince of a released draft whose upload was overdue. Its version inherits that age.
+	overdueSince time.Time
 	// onStored is set for a cut-off save.
 	onStored func(*record.Content) error
 	// lastChangeID, if set, is that of the last change that must be stored before a released draft is removed.
@@ -139,6 +141,9 @@ func (s *Store) Release(id uint64) {
 	if d.current != nil && d.cancel != nil {
 		d.cancel() // The upload of the version takes over its packs.
 	}
+	if d.onStored == nil && s.config.Runtime.Now().Sub(d.unstoredSince) > storeDelay+retryDelay {
+		d.overdueSince = cmp.Or(d.overdueSince, d.unstoredSince)
+	}
 	d.current = nil
 	d.unstoredSince = time.Time{}
 	if !d.mayExist {
@@ -158,10 +163,14 @@ type Backlog struct {
 // GetBacklog counts a cut-off save only in DraftCount, and only until it is stored. It was never acknowledged,
 // but its report offers it at every site.
 func (s *Store) GetBacklog() (backlog Backlog) {
+	storedThroughID, lastChangeID := s.config.Replica.GetChangeProgress()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.config.Runtime.Now()
 	for _, d := range s.tracked {
+		if !d.overdueSince.IsZero() && storedThroughID < *cmp.Or(d.lastChangeID, &lastChangeID) {
+			backlog.OldestUnstoredAge = max(backlog.OldestUnstoredAge, now.Sub(d.overdueSince))
+		}
 		if d.current == nil || d.onStored != nil && (d.unstoredSince.IsZero() || s.isArchiveDisabled) {
 			continue
 		}
