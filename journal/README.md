@@ -3,6 +3,12 @@
 Each entry records one design decision: the problem, the options that were tried, their numbers, and what failed.
 Entries describe the code as it was when they were written. [The manual](../README.md#manual) describes it as it is.
 
+## Bugs
+
+- [One file for each bug](bugs): who found it, its cause, its fix and its test
+- [Open bugs that were known before the testers' finds](open-bugs.md), and [the limits of the promises](limits-of-the-promises.md)
+- [The regression suite](regression-suite.md)
+
 ## Conflicts and the local view
 
 - [Conflict verdicts and load records](conflict-verdicts.md)
