@@ -52,6 +52,9 @@ type gatedStore struct {
 }
 
 func (s gatedStore) Put(ctx context.Context, key string, body []byte, condition objectstore.Condition) (objectstore.Version, error) {
+	if objectstore.GetAttemptIndex(ctx) > 0 { // The loser of two attempts would report a failed precondition.
+		return objectstore.Version{}, errors.New("the first attempt is still held")
+	}
 	if <-s.gate; s.err != nil {
 		return objectstore.Version{}, s.err
 	}
