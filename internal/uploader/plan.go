@@ -102,6 +102,10 @@ func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, en
 		return next, err
 	}
 	if attempted := listAttempted(queue); attempted != nil && !isDecided(attempted, entry) {
+		// An adoption decides no put. If it arrived after the attempt, the put must not name it as its parent.
+		if entry.GetGeneration() == 0 && entry.GetVersion().GetSaveId() != attempted[0].GetFile().BaseSaveId {
+			entry = nil
+		}
 		if isReady := u.countReady(r, attempted) == len(attempted); !u.awaitUnstoredPredecessors(r, attempted) && isReady {
 			return u.newPutStep(r, attempted, entry)
 		}
