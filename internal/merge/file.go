@@ -41,7 +41,7 @@ func (s State) editsData(base State) bool {
 
 // cancelsRename reports whether s keeps base at its name, which other has renamed away.
 func (s State) cancelsRename(base, other State) bool {
-	return s.KeepsRenameSource && s.DataID == base.DataID && other.IsRenamed
+	return s.KeepsRenameSource && s.DataID == base.DataID && other.IsRenamed && !other.editsData(base)
 }
 
 // Race is a local and a remote change of one name.
@@ -107,7 +107,7 @@ func mergeContent(race Race) Result {
 		return Result{Outcome: KeepRemote}
 	case remote.cancelsRename(race.Base, local):
 		return Result{Outcome: KeepRemote}
-	case local.IsDeleted, local.cancelsRename(race.Base, remote) && !hasRemoteEdit:
+	case local.IsDeleted, local.cancelsRename(race.Base, remote):
 		return Result{Outcome: KeepLocal}
 	case remote.IsDeleted && !hasLocalEdit:
 		return Result{Outcome: KeepRemote}
