@@ -134,7 +134,7 @@ func retryRequest[T any](ctx context.Context, b *bucket, key string, sizeBytes i
 			return *new(T), err
 		}
 		start := b.runtime.Now()
-		attemptCtx, cancel := b.runtime.WithTimeout(ctx, timeout+getTransferTime(sizeBytes, minBytesPerSecond))
+		attemptCtx, cancel := b.withAttemptTimeout(ctx, timeout, sizeBytes)
 		value, err := attempt(attemptCtx)
 		release(err)
 		if attemptCtx.Err() != nil {
@@ -166,6 +166,14 @@ func (b *bucket) recordFailure(key string, err error) {
 	if failureCount%warnAfterFailures == 8 {
 		b.logger.Warn("store requests are failing and will be retried", "key", key, "error", err)
 	}
+}
+
+// withAttemptTimeout does not cancel a large transfer that makes progress, since it may share a slow link.
+func (b *bucket) withAttemptTimeout(ctx context.Context, timeout time.Duration, sizeBytes int) (context.Context, context.CancelFunc) {
+	if timeout += getTransferTime(sizeBytes, minBytesPerSecond); sizeBytes > minBytesPerSecond {
+		return objectstore.WithStallTimeout(ctx, b.runtime, timeout)
+	}
+	return b.runtime.WithTimeout(ctx, timeout)
 }
 
 func getTransferTime(sizeBytes, bytesPerSecond int) time.Duration {
