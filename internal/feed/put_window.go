@@ -13,8 +13,11 @@ import (
 // so a gateway's own puts of entries pass a window that holds about putTargetDuration of the link.
 
 const (
-	minPutWindowBytes, initialPutWindowBytes, maxPutWindowBytes = 128 << 10, 2 << 20, 64 << 20
-	putTargetDuration                                           = 2 * time.Second
+	// minPutWindowBytes keeps several puts in flight if the store's latency, and not the link, makes them slow.
+	minPutWindowBytes, maxPutWindowBytes = 4 << 20, 64 << 20
+	// maxPutCostBytes keeps one large put from taking the whole window.
+	maxPutCostBytes   = 1 << 20
+	putTargetDuration = 2 * time.Second
 )
 
 // admission waits for the turn of one attempt, after which the caller calls release with its result.
@@ -23,9 +26,9 @@ type admission func(ctx context.Context, sizeBytes int) (release func(error), er
 func admitAlways(context.Context, int) (func(error), error) { return func(error) {}, nil }
 
 func newPutAdmission(runtime platform.Runtime) admission {
-	window := priority.NewGrowingWindow(runtime, minPutWindowBytes, initialPutWindowBytes, maxPutWindowBytes, putTargetDuration)
+	window := priority.NewGrowingWindow(runtime, minPutWindowBytes, maxPutWindowBytes, putTargetDuration)
 	return func(ctx context.Context, sizeBytes int) (func(error), error) {
-		size := int64(sizeBytes)
+		size := min(int64(sizeBytes), maxPutCostBytes)
 		defer objectstore.ReportQueued(ctx)()
 		if err := window.Acquire(ctx, size, size); err != nil {
 			return nil, err

@@ -118,3 +118,18 @@ func TestGrowingPinStaysWithinTheCacheLimit(t *testing.T) {
 		require.Less(t, statuses[0].CachedBytes, statuses[0].TotalBytes)
 	})
 }
+
+func TestFilesThatShareChunksAreAllPinned(t *testing.T) {
+	runSmallCache(t, func(t *testing.T, primary *site.Site, _ *testMember) {
+		const backupCount = 16
+		require.NoError(t, primary.Pins.Add(t.Context(), ""))
+		data := generateRandomBytes(testCacheBytes / 8)
+		for index := range backupCount {
+			require.NoError(t, createFile(t, primary, fmt.Sprint("backup", index), data).Close(t.Context()))
+			time.Sleep(10 * time.Second)
+		}
+		names, err := primary.Cache.ListPinNames()
+		require.NoError(t, err)
+		require.Len(t, names, backupCount+1)
+	})
+}

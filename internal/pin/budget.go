@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"sitefs/internal/namespace"
+	"sitefs/internal/record"
 )
 
 // budget keeps the pinned content within the cache's limit, although a pinned directory can grow beyond it.
@@ -20,12 +21,12 @@ func newBudget(maxBytes int64) *budget {
 	return &budget{freeBytes: maxBytes, sizes: map[namespace.Key]int64{}, missingBytes: map[namespace.Key]int64{}}
 }
 
-// reserveBytes changes the share of key to sizeBytes, and returns false if that does not fit.
-func (b *budget) reserveBytes(key namespace.Key, sizeBytes int64) bool {
+// reserveBytes changes the share of key to sizeBytes, and returns false if that neither fits nor mayExceed.
+func (b *budget) reserveBytes(key namespace.Key, sizeBytes int64, mayExceed bool) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	addedBytes := sizeBytes - b.sizes[key]
-	if addedBytes > b.freeBytes {
+	if addedBytes > max(b.freeBytes, 0) && !mayExceed {
 		b.missingBytes[key] = addedBytes
 		return false
 	}
@@ -52,4 +53,14 @@ func (b *budget) listFittingKeys() (keys []namespace.Key) {
 		}
 	}
 	return keys
+}
+
+// hasRoomInCache reports whether content fits although the budget, which counts shared chunks repeatedly, is used up.
+// The cache finds its pinned items when it is full, until a tenth of it is left.
+func (p *Set) hasRoomInCache(content *record.Content) bool {
+	used := p.config.Cache.Statistics()
+	if !p.config.Cache.IsCached(content) {
+		used.PinnedBytes += content.Size
+	}
+	return used.PinnedBytes < used.MaxCacheBytes/10*9
 }

@@ -42,7 +42,7 @@ func (p *Set) takePinWork(ctx context.Context) (keys map[namespace.Key]bool, err
 		key := namespace.Key{DirectoryID: directoryID, Name: foldedName}
 		keys[key], err = true, errors.Join(err, parseErr)
 		content, _ := p.config.Replica.GetShownContent(key) // updatePin meets the error again.
-		p.budget.reserveBytes(key, content.GetSize())       // After a restart, the files that are cached come first.
+		p.budget.reserveBytes(key, content.GetSize(), true) // After a restart, the files that are cached come first.
 	}
 	for _, pin := range sortPins(p.getPins()) {
 		err = errors.Join(err, p.walkPin(ctx, pin, func(key namespace.Key, _ *record.Content) { keys[key] = true }))
@@ -119,12 +119,19 @@ func (p *Set) updatePin(ctx context.Context, key namespace.Key) error {
 		return err
 	})
 	defer contents.Release(content)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case !p.budget.reserveBytes(key, content.GetSize()): // Any earlier content stays pinned, and List shows the pin as incomplete.
-		return nil
-	case content == nil:
+	}
+	if !p.budget.reserveBytes(key, content.GetSize(), false) {
+		if err := p.overBudgetLock.Acquire(ctx); err != nil {
+			return err
+		}
+		defer p.overBudgetLock.Release()
+		if !p.budget.reserveBytes(key, content.Size, p.hasRoomInCache(content)) {
+			return nil // Any earlier content stays pinned, and List shows the pin as incomplete.
+		}
+	}
+	if content == nil {
 		return contents.Unpin(name)
 	}
 	if err := contents.Fetch(priority.AddWork(ctx, priority.BackgroundBytes), content); err != nil {

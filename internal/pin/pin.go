@@ -34,6 +34,8 @@ type Set struct {
 	config  Config
 	changed *platform.Signal
 	budget  *budget
+	// overBudgetLock admits one file at a time beyond budget, since hasRoomInCache does not count running fetches.
+	overBudgetLock *platform.Semaphore
 
 	// mu is taken after the replica's locks and before the journal's.
 	mu sync.Mutex
@@ -50,6 +52,7 @@ type Set struct {
 func Open(config Config) (*Set, error) {
 	p := &Set{config: config, changed: platform.NewSignal(config.Runtime), needsScan: true, changedKeys: map[namespace.Key]bool{}}
 	p.budget = newBudget(config.Cache.Statistics().MaxCacheBytes)
+	p.overBudgetLock = platform.NewSemaphore(config.Runtime, 1)
 	if err := p.load(); err != nil {
 		return nil, fmt.Errorf("load pins: %w", err)
 	}

@@ -4,3 +4,4 @@
 - **Cause:** The stall timeout never grew.
 - **Fix:** Each stall doubles it, for reads or for writes, until a request succeeds promptly.
 - **Test:** `TestStallTimeoutFollowsASlowStore`.
+- **Cost:** After a hang of the store, a request can wait up to 27 s longer before it is repeated.

@@ -88,7 +88,7 @@ func (e *endpoint) Do(request *http.Request) (*http.Response, error) {
 	}
 	isSuccess := response.StatusCode < http.StatusMultipleChoices
 	active.recordResponse(isSuccess)
-	response.Body = &responseBody{response.Body, active, isSuccess}
+	response.Body = &responseBody{ReadCloser: response.Body, transfer: active, isSuccess: isSuccess}
 	return response, nil
 }
 

@@ -30,9 +30,10 @@ const (
 	listAllowance = 30 * time.Second
 	// completionAllowance is the extra time between the bytes of the response that completes a
 	// multipart upload. S3 sends its header at once, and may then work for minutes.
-	completionAllowance = 5 * time.Minute
+	completionAllowance   = 5 * time.Minute
+	minLinkBytesPerSecond = 32 << 10
 	// maxSlowAllowance bounds the extra time for a store that answers slowly.
-	maxSlowAllowance = 2 * time.Minute
+	maxSlowAllowance = 27 * time.Second
 )
 
 // transfer tracks the progress of one request and cancels it when it stalls.
@@ -92,10 +93,11 @@ func (t *transfer) checkProgress() {
 		}
 	}
 	idleTime := t.getAge() - time.Duration(t.progressAge.Load())
+	stallTimeout := min(t.stallTimeout, e.stallTimeout+time.Duration(t.slowAllowance.Load())) // The store may be prompt again.
 	switch {
 	case t.isThrottled.Load():
-	case idleTime >= t.stallTimeout+time.Duration(t.allowance.Load()):
-		t.slowAllowance.Store(int64(min(2*t.stallTimeout-e.stallTimeout, maxSlowAllowance)))
+	case idleTime >= stallTimeout+time.Duration(t.allowance.Load()):
+		t.slowAllowance.Store(int64(min(2*stallTimeout-e.stallTimeout, maxSlowAllowance)))
 		t.cancel(errStalled)
 		e.transport.CloseIdleConnections() // Whatever dropped this connection has probably dropped them too.
 	case idleTime >= e.getProbeDelay():
@@ -141,7 +143,7 @@ func (t *transfer) recordResponse(isSuccess bool) {
 }
 
 func (t *transfer) recordReceive() {
-	t.recordProgress()
+	t.progressAge.Store(int64(t.getAge()))
 	t.allowance.Store(int64(t.responseAllowance))
 	t.endpoint.recordReceive()
 }
@@ -175,8 +177,17 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 
 type responseBody struct {
 	io.ReadCloser
-	transfer  *transfer
-	isSuccess bool
+	transfer      *transfer
+	isSuccess     bool
+	receivedBytes int64
+}
+
+// isSharingLink reports whether the other transfers can explain the rate of the body. Otherwise its connection is slow.
+func (b *responseBody) isSharingLink() bool {
+	e := b.transfer.endpoint
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return float64(b.receivedBytes*int64(len(e.transfers))) >= minLinkBytesPerSecond*max(b.transfer.getAge().Seconds(), 1)
 }
 
 func (b *responseBody) Read(buffer []byte) (int, error) {
@@ -187,6 +198,9 @@ func (b *responseBody) Read(buffer []byte) (int, error) {
 	}
 	if byteCount > 0 && b.isSuccess {
 		objectstore.ReportProgress(b.transfer.ctx)
+		if b.receivedBytes += int64(byteCount); b.isSharingLink() {
+			objectstore.ReportTransfer(b.transfer.ctx)
+		}
 	}
 	return byteCount, err
 }

@@ -46,9 +46,9 @@ func NewWindow(runtime platform.Runtime, maxBytes int64) *Window {
 	return &Window{runtime: runtime, minBytes: maxBytes / 4, maxBytes: maxBytes, limitBytes: maxBytes, targetDuration: TargetRequestDuration, growsWhenIdle: true}
 }
 
-// NewGrowingWindow returns a window that grows only as far as the link has carried it within targetDuration.
-func NewGrowingWindow(runtime platform.Runtime, minBytes, initialBytes, maxBytes int64, targetDuration time.Duration) *Window {
-	return &Window{runtime: runtime, minBytes: minBytes, maxBytes: maxBytes, limitBytes: initialBytes, targetDuration: targetDuration}
+// NewGrowingWindow returns a window that starts at minBytes, and grows only as far as the link has carried it within targetDuration.
+func NewGrowingWindow(runtime platform.Runtime, minBytes, maxBytes int64, targetDuration time.Duration) *Window {
+	return &Window{runtime: runtime, minBytes: minBytes, maxBytes: maxBytes, limitBytes: minBytes, targetDuration: targetDuration}
 }
 
 // Acquire admits size bytes of a transfer that has remainingBytes to go, besides the work of ctx.
