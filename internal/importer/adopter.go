@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -161,7 +162,13 @@ func (a *adopter) isCopiedVersion(ctx context.Context, object listedObject, impo
 		}
 	}
 	copied, isFound := a.origin.SelectCopiedVersion(versions, imported)
-	return isFound && copied.VersionID == object.VersionID, nil
+	if !isFound || copied.VersionID != object.VersionID {
+		return false, nil
+	}
+	// The same bytes, written again in this bucket, can have the imported ETag although their copy has another.
+	others := slices.DeleteFunc(versions, func(version objectstore.ObjectInfo) bool { return version.VersionID == object.VersionID })
+	_, hasOtherCopy := a.origin.SelectCopiedVersion(others, imported)
+	return !hasOtherCopy || object.LastModified.Unix() <= a.origin.CompletionTime.Unix(), nil
 }
 
 func (a *adopter) adoptObject(ctx context.Context, parent targetDirectory, name string, object listedObject) (err error) {
