@@ -1,0 +1,27 @@
+#!/usr/bin/python3
+"""Two offices create data.tmp at once. At the office that lost, that name must open the listed file, and be free after its delete.
+
+--control uses the name data.txt.
+"""
+from client_harness import *
+
+NAME = "data.txt" if IS_CONTROL else "data.tmp"
+
+
+def run(server):
+    first, second = server.connect_all()
+    handle = second.open(NAME, READ_WRITE, CREATE)
+    first.write_file(NAME, b"A" * 10)
+    server.drain(0)
+    second.write(handle, b"B" * 20)
+    second.close(handle)
+    server.drain(1)
+    require(wait_until(lambda: sorted(entry.size for entry in first.list_directory().values()) == [10, 20]), "site01 lists both files")
+    check_equal(first.read_file(NAME), b"B" * 20, f"site01 reads the listed content of {NAME}")
+    second.delete(NAME)
+    require(wait_until(lambda: NAME not in first.list_directory()), "the delete reaches site01")
+    check(not first.exists(NAME), "the deleted name does not open")
+    check_equal(get_status(first.open, NAME, READ_WRITE, CREATE), "STATUS_SUCCESS", "the next save creates the deleted name")
+
+
+run_scenario(run, "--sites", "2")
