@@ -59,3 +59,13 @@ func (check *saveCheck) renamesOwnCopy() bool {
 	return target != nil && check.sourceKey == namespace.Key{DirectoryID: target.DirectoryId, Name: target.Name} &&
 		check.found.Record.ScannedDataId == namespace.GetDataID(check.replaced.version)
 }
+
+// wasMovedByCopy reports whether the device deleted the replaced version after a server-side copy that still exists.
+func (t *transaction) wasMovedByCopy(check *saveCheck) (bool, error) {
+	target, version := check.found.Record.GetCopyTarget(), check.replaced.version
+	if target == nil || check.replaced.tombstone == nil || check.found.Record.ScannedDataId != namespace.GetDataID(version) {
+		return false, nil
+	}
+	copied, err := t.Lookup(namespace.Key{DirectoryID: target.DirectoryId, Name: target.Name})
+	return namespace.IsLive(copied.Version) && namespace.DataSize(copied.Version) == namespace.DataSize(version), err
+}
