@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -23,16 +24,19 @@ func (u objectUpdate) applyFileAccess(ctx context.Context, head *record.Version)
 		metadata.SecurityDescriptor = merge.Restrict(metadata.SecurityDescriptor, descriptor)
 		return namespace.WithMetadata(u.version, metadata), nil
 	}
-	tombstones, err := u.listTombstones(ctx)
+	tombstones, err := u.listTombstones(ctx, u.baseKey)
 	if err != nil {
 		return nil, err
 	}
 	for _, tombstone := range tombstones {
-		limit, err := u.findLastDescriptor(tombstone)
+		limit, err := u.findLastDescriptor(ctx, tombstone)
 		if err != nil {
 			return nil, err
 		}
 		descriptor = merge.Restrict(descriptor, limit)
+	}
+	if !namespace.IsLive(head) { // A revocation on the directory has missed a file that had left it.
+		descriptor = merge.Restrict(descriptor, metadata.SecurityDescriptor)
 	}
 	if len(descriptor) > 0 {
 		metadata.SecurityDescriptor = descriptor
@@ -40,9 +44,9 @@ func (u objectUpdate) applyFileAccess(ctx context.Context, head *record.Version)
 	return namespace.WithMetadata(u.version, metadata), nil
 }
 
-// listTombstones returns the deletes and renames at the name of the last import since then, except the steps of saves.
-func (u objectUpdate) listTombstones(ctx context.Context) (tombstones []*record.Version, _ error) {
-	entry, err := u.index.GetEntry(u.baseKey)
+// listTombstones returns the deletes and renames at key since the last import, except the steps of saves.
+func (u objectUpdate) listTombstones(ctx context.Context, key namespace.Key) (tombstones []*record.Version, _ error) {
+	entry, err := u.index.GetEntry(key)
 	if entry.GetGeneration() == 0 {
 		return nil, err
 	}
@@ -50,7 +54,7 @@ func (u objectUpdate) listTombstones(ctx context.Context) (tombstones []*record.
 		tombstones = append(tombstones, entry.Version)
 	}
 	store := objectstore.WithRetries(objectstore.WithPrefix(u.config.Bucket, u.config.Prefix), platform.System{})
-	for object, err := range history.ReadEntries(ctx, platform.System{}, store, u.baseKey, entry.VersionId) {
+	for object, err := range history.ReadEntries(ctx, platform.System{}, store, key, entry.VersionId) {
 		if errors.Is(err, record.ErrCorrupt) {
 			continue
 		} else if err != nil {
@@ -70,19 +74,18 @@ func (u objectUpdate) listTombstones(ctx context.Context) (tombstones []*record.
 
 // findLastDescriptor follows the renames of the file that left tombstone. The result is empty if the file
 // inherits in the directory of the update.
-func (u objectUpdate) findLastDescriptor(tombstone *record.Version) ([]byte, error) {
+func (u objectUpdate) findLastDescriptor(ctx context.Context, tombstone *record.Version) ([]byte, error) {
 	file, directoryID := tombstone.Replaced, u.directoryID
 	for isVisited := (map[namespace.Key]bool{}); tombstone.MovedTo != nil; {
 		key := namespace.GetNameKey(tombstone.MovedTo)
-		entry, err := u.index.GetEntry(key)
+		last, err := u.findLastState(ctx, key, file)
 		if err != nil {
 			return nil, err
 		}
-		renamed := namespace.GetLastLive(entry.GetVersion())
-		if isVisited[key] || renamed == nil || file != nil && !merge.IsSameDocument(file.Metadata, renamed.Metadata) {
+		if isVisited[key] || last == nil {
 			break
 		}
-		isVisited[key], file, tombstone, directoryID = true, renamed, entry.Version, key.DirectoryID
+		isVisited[key], file, tombstone, directoryID = true, cmp.Or(namespace.GetLastLive(last), file), last, key.DirectoryID
 	}
 	if directoryID == u.directoryID {
 		return file.GetMetadata().GetSecurityDescriptor(), nil
@@ -95,5 +98,26 @@ func (u objectUpdate) findLastDescriptor(tombstone *record.Version) ([]byte, err
 	if err != nil {
 		return nil, err
 	}
-	return merge.InheritDescriptor(parent, file.Metadata, false)
+	return merge.InheritDescriptor(parent, file.GetMetadata(), false)
+}
+
+// findLastState returns the head of key or, if another file has taken the name, the tombstone that file left there.
+// Both file and the result may be nil.
+func (u objectUpdate) findLastState(ctx context.Context, key namespace.Key, file *record.Version) (*record.Version, error) {
+	entry, err := u.index.GetEntry(key)
+	if namespace.IsEmpty(entry) {
+		return nil, err
+	}
+	mayBeFile := func(version *record.Version) bool {
+		live := namespace.GetLastLive(version)
+		return file == nil || live == nil || merge.IsSameDocument(file.Metadata, live.Metadata)
+	}
+	if mayBeFile(entry.Version) {
+		return entry.Version, nil
+	}
+	tombstones, err := u.listTombstones(ctx, key)
+	if index := slices.IndexFunc(tombstones, mayBeFile); index >= 0 {
+		return tombstones[index], nil
+	}
+	return nil, err
 }

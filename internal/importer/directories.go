@@ -114,7 +114,7 @@ func (a *adopter) findDirectory(ctx context.Context, parent targetDirectory, pat
 		return a.loadDirectory(existing.Id)
 	case err != nil || previous == nil:
 		return targetDirectory{}, err
-	case previous.ParentId == key.DirectoryID:
+	case previous.ParentId == key.DirectoryID && (previous.ParentId != parent.id || len(parent.descriptor) == 0):
 		return a.loadDirectory(previous.Id)
 	}
 	return a.deferReplacement(ctx, parent, previous, path)
@@ -129,14 +129,14 @@ func (a *adopter) selectDirectoryID(previousID uint64, current targetDirectory) 
 	return previousID, err
 }
 
-// deferReplacement returns a directory in parent that takes the place of removed, whose own parent was replaced.
-// A save in removed would bring that parent back under a conflict name.
+// deferReplacement returns a directory in parent that takes the place of removed. A save in removed would bring
+// it back without later revocations, and a replaced parent under a conflict name.
 func (a *adopter) deferReplacement(ctx context.Context, parent targetDirectory, removed *record.Directory, path string) (targetDirectory, error) {
 	inherited, err := inheritDescriptor(parent.descriptor, true)
 	if err != nil {
 		return targetDirectory{}, err
 	}
-	id, descriptor := deriveID("directory", path, fmt.Sprint(parent.id)), merge.Restrict(inherited, removed.Metadata.GetSecurityDescriptor())
+	id, descriptor := deriveID("directory", path, fmt.Sprint(parent.id, removed.Id)), merge.Restrict(inherited, removed.Metadata.GetSecurityDescriptor())
 	target, err := newTargetDirectory(id, false, descriptor)
 	target.makeDeferred = sync.OnceValue(func() error {
 		if err := parent.makeIfDeferred(); err != nil {

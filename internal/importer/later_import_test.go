@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"sitefs/internal/security"
+	"sitefs/internal/stored"
 	"sitefs/internal/vfs"
 )
 
@@ -100,5 +102,37 @@ func TestHistoryDatesAnUpdateByItsImport(t *testing.T) {
 		version, err := v.History.FindVersion(t.Context(), v.GetEntry("plan"), instant)
 		require.NoError(t, err)
 		require.Equal(t, expected, version.SaveId)
+	})
+}
+
+func TestWrittenKeyOfARemovedFileRespectsLaterRestrictions(t *testing.T) {
+	runWithGateway(t, func(t *testing.T, v *gatewayVolume) {
+		v.Close(v.Open("hr", vfs.OpenOptions{Create: true, Directory: true, SecurityDescriptor: security.NewDefaultDescriptor(true).Encode()}))
+		keys := []string{"hr/pay.csv", "hr/payroll/2026.csv", "scan.pdf"}
+		importObjects := func(content string) {
+			for _, key := range keys {
+				v.putObject(key, content)
+			}
+			v.runImport(v.newConfig())
+			time.Sleep(time.Minute)
+		}
+		importObjects("January")
+		for _, path := range []string{"hr/pay.csv", "hr/payroll/2026.csv", "hr/payroll"} {
+			v.RemovePath(path)
+		}
+		v.RenamePath("scan.pdf", "review.pdf")
+		v.RenamePath("review.pdf", "hr/scan.pdf")
+		time.Sleep(time.Hour)
+		v.SaveFile("review.pdf", []byte("public"))
+		v.restrictPath("hr", true)
+		importObjects("February")
+		for _, key := range keys {
+			node, err := (&stored.Volume{Index: v.Index}).FindNode(key)
+			require.NoError(t, err)
+			descriptor, err := security.ParseDescriptor(node.Entry.Version.Metadata.SecurityDescriptor)
+			if assert.NoError(t, err, key) {
+				assert.Len(t, descriptor.DACL.Entries, 1, key)
+			}
+		}
 	})
 }
