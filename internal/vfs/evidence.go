@@ -120,7 +120,9 @@ func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
 		ArrivedRecently: check.replaced.isRecent || check.draft.GetWasBaseRecent(),
 		IsOtherSpelling: v.replacesOtherSpelling(check),
 	}
-	if check.renamesOwnCopy() {
+	if usesCopy, err := t.usesOwnCopy(check); err != nil {
+		return err
+	} else if usesCopy {
 		check.evidence.Record = conflict.RecordBoth
 	}
 	writesReplaced := check.evidence.Handle == conflict.HandleCurrent || check.evidence.Handle == conflict.HandleShared
