@@ -3,6 +3,7 @@ package pair
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"slices"
 	"strings"
@@ -419,5 +420,28 @@ func TestClosedShareIsNotHandedOver(t *testing.T) {
 		a.isStoreCut.Store(true)
 		time.Sleep(5 * time.Minute)
 		require.Zero(t, b.member.Load().GetStatus().TakeoverCount)
+	})
+}
+
+type slowListingStore struct{ objectstore.Store }
+
+func (s slowListingStore) ListVersions(ctx context.Context, options objectstore.ListOptions) (objectstore.Page, error) {
+	time.Sleep(3 * time.Second)
+	return s.Store.ListVersions(ctx, options)
+}
+
+func TestNewPairDoesNotTakeItsStandbyForALostDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log strings.Builder
+		a, b := newTestPair(t)
+		a.config.Bucket, a.config.Logger = slowListingStore{a.config.Bucket}, slog.New(slog.NewTextHandler(&log, nil))
+		a.start(t)
+		b.start(t)
+		time.Sleep(time.Minute)
+		a.waitUntilServing(t)
+		b.stop()
+		a.stop()
+		synctest.Wait()
+		require.NotContains(t, log.String(), "new or an old copy")
 	})
 }

@@ -70,7 +70,7 @@ func (s *Site) acknowledgeCollections(ctx context.Context) error {
 		}
 		sequence, now := s.Replica.Statistics().DrainedSequence, s.config.Runtime.Now()
 		isAnswerDue := acknowledgedSequence < collection.GetSequence() && collection.Sequence <= sequence
-		if s.config.Membership.GetStandby != nil {
+		if s.config.Membership.GetStandby != nil && s.disk.hasCheckEnded.Load() { // checkDisk would take its object for that of a lost disk.
 			standby = s.config.Membership.GetStandby()
 			isAnswerDue = isAnswerDue || standby.ID != "" && standby != acknowledgedStandby
 		}
