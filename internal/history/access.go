@@ -16,7 +16,7 @@ import (
 type Successor struct {
 	DirectoryID uint64
 	Metadata    *record.Metadata
-	// deletionTime is set if the file was deleted, and its name has had no other since.
+	// deletionTime is set if the file was deleted, other than as a step of a save.
 	deletionTime int64
 }
 
@@ -98,7 +98,7 @@ func (s *successorSearch) visitName(ctx context.Context, key namespace.Key, sinc
 		}
 		if last := namespace.GetLastLive(version); last != nil && !isFollowed {
 			successor := Successor{DirectoryID: key.DirectoryID, Metadata: last.Metadata}
-			if version.IsTombstone && index == len(versions)-1 {
+			if version.IsTombstone && !isFollowedBySave(versions[index:]) {
 				successor.deletionTime = version.SaveTime
 			}
 			s.successors = append(s.successors, successor)
@@ -110,8 +110,13 @@ func (s *successorSearch) visitName(ctx context.Context, key namespace.Key, sinc
 // isBackupOfSave reports whether versions, oldest first, start with a rename to a backup name that a save
 // followed. The document then goes on at its name, and not at that of the backup.
 func isBackupOfSave(versions []*record.Version) bool {
+	return namespace.IsBackupTombstone(versions[0]) && isFollowedBySave(versions)
+}
+
+// isFollowedBySave reports whether versions, oldest first, start with a tombstone and the save that it was a step of.
+func isFollowedBySave(versions []*record.Version) bool {
 	const maxSaveDuration = time.Minute
-	return len(versions) > 1 && namespace.IsBackupTombstone(versions[0]) && time.Duration(versions[1].SaveTime-versions[0].SaveTime) <= maxSaveDuration
+	return len(versions) > 1 && isGapInSave(versions[0], versions[1]) && time.Duration(versions[1].SaveTime-versions[0].SaveTime) <= maxSaveDuration
 }
 
 // endsFile reports whether next does not continue the file of version. A tombstone has the file's last

@@ -37,7 +37,7 @@ func newTreeReader(t *testing.T, operations []*record.DirectoryOperation) *Reade
 func TestLineageDoesNotGrowWithTheDepthOfRenamedDirectories(t *testing.T) {
 	const depth = 8
 	var makes, moves []*record.DirectoryOperation
-	for id := uint64(namespace.RootID + 1); id <= namespace.RootID+depth; id++ {
+	for id := namespace.RootID + 1; id <= namespace.RootID+depth; id++ {
 		makes = append(makes, &record.DirectoryOperation{Kind: record.DirectoryOperation_KIND_MAKE, DirectoryId: id, ParentId: id - 1, Name: "d"})
 		for _, name := range []string{"d", "renamed"} {
 			moves = slices.Insert(moves, 0, &record.DirectoryOperation{Kind: record.DirectoryOperation_KIND_MOVE, DirectoryId: id, ParentId: id - 1, Name: name})

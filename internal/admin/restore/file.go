@@ -101,7 +101,7 @@ func (j *Job) checkTarget(ctx context.Context, t task, current *record.Entry) (_
 		if descriptor, err = j.History.RestrictFileAccess(ctx, target.DirectoryID, target.Version, t.child.Files[0].Entry); err == nil {
 			err = j.checkReadable(ctx, target.Version)
 		}
-		if err == nil && j.Request.User != "" {
+		if err == nil && j.deletesFiles() && !j.followsRenames(t) {
 			err = j.checkOrigin(ctx, t, current)
 		}
 	case j.deletesFiles():
@@ -109,6 +109,9 @@ func (j *Job) checkTarget(ctx context.Context, t task, current *record.Entry) (_
 	}
 	return target.Version, descriptor, err
 }
+
+// followsRenames reports whether the target of t can be a version under an earlier name of its file.
+func (j *Job) followsRenames(t task) bool { return t.isRequestedPath && j.Request.User == "" }
 
 func (j *Job) deletesFiles() bool { return j.Request.User != "" || j.Request.DeleteNewer }
 

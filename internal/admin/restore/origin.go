@@ -55,7 +55,7 @@ func (j *Job) checkRestorable(ctx context.Context, t task, origin history.Versio
 	switch {
 	case err != nil && !isSkipped(err):
 		return nil, err
-	case err != nil || node.Directory != nil || !namespace.HaveSameContent(target.Version, origin.Version):
+	case err != nil || node.Directory != nil || slices.Contains(j.FlushedPaths, originPath) || !namespace.HaveSameContent(target.Version, origin.Version):
 		return nil, skipError(fmt.Sprintf("it was moved here from %s, which cannot be restored", originPath))
 	}
 	return entry, j.checkReadable(ctx, origin.Version)
