@@ -7,3 +7,4 @@
 - **Test:** `test/scenarios/testdata/old_paths.txt`.
 - **Cost and limits:** A copy of a tree into the old path fails at its next mkdir. A client that looks up each component of a path does not find a removed parent.
 - **Regression:** a save that makes its backup directory failed (edits1-8). A device that used a file in the same directory before the rename may now make one.
+- **Untested:** the lookup of a removed parent by component, which remains of conflicts-16, follows from the code, and has no test.
