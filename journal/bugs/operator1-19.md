@@ -6,3 +6,4 @@
 - **Fix:** For a day after a site sees its own retirement, or loads a snapshot behind the floor, each commit first checks that its packs exist. If one does not, the content is prepared again without trusting cached manifests. A restart within the process was tried first, but it broke a running `drain`.
 - **Tests:** `TestRetiredSiteDoesNotCommitAMissingPack`; `returning_site_stores_deleted_packs.py`.
 - **Cost and limits:** One read per named pack during that day. A save whose own uploaded packs were collected stays pending until the gateway restarts.
+- **Still open:** that pending save, which follows from reading the code. It has no test.

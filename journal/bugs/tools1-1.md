@@ -6,3 +6,4 @@
 - **Fix:** Each backup compares their hashes too.
 - **Tests:** `backup_skips_rolled_back_object.py`.
 - **Cost and limits:** One more listing. Without an MD5, as with SSE-KMS, such a rollback is still missed.
+- **Still open:** that rollback without an MD5. It has no test.
