@@ -5,3 +5,4 @@
 - **Cause:** A lock joins the working copy, so that the readers of a database see its updates.
 - **Partly fixed:** Emptying the file pins such handles to the last version until their next lock. A whole save in place, without truncation, is still visible to them: it cannot be told from a database's update, which a reader with one lasting lock must see.
 - **Tests:** `TestLockingReaderKeepsVersionAcrossOverwrite`, and `test/regression/run.py clients-19`.
+- **Costs and limits:** `test/regression/remaining/locking_reader_sees_save_in_place.py` shows what remains.
