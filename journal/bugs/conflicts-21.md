@@ -5,3 +5,4 @@
 - **Fix:** A name whose gap needs a group uploads that content first.
 - **Test:** `TestBacklogOfLargeTwoFileSavesShowsNoGap`.
 - **Cost:** Files over 64 MiB still form no group, so their gap shows.
+- **Still open:** That gap, which was read from the code and has no test.

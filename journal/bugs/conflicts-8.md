@@ -7,3 +7,4 @@
 - **Cost:** A new directory with another spelling, owner, ACL or attributes waits as before. So does a file or a renamed directory that takes the name.
 - **Failed attempt (pairs1-6):** The mkdir cancelled the removal at once. A model tester showed that the new directory then followed a remote rename or removal of the old one.
 - **links1-1:** Another model tester showed that merging by DACL alone gave the new directory the old owner and spelling.
+- **Still open:** `remaining/respelled_directory_waits_for_upload.py`.

@@ -5,3 +5,4 @@
 - **Fix:** A delete of a destination whose source still shows the same file first saves the source again (`replica/rename_source.go`). That save outranks a pending tombstone. After a stored one it becomes a conflict copy, since no version may return. It keeps its data ID and yields to any edit of the document. A first attempt made it a new edit, which in the simulation brought old versions back and doubled conflict copies. A second model tester evaded this by a tag or a rename before the delete. So the renaming site also keeps the old name if it finds the file deleted, and looks again after an outage. Undoing a stored tombstone instead failed 9 of 4,000 seeds.
 - **Test:** `holders.txt`.
 - **Cost:** Both names still show until the renaming site returns, and for 2 s otherwise. A file that is deleted elsewhere in that time keeps its old name. The renaming gateway needs this release. A duplicate that was first changed is still lost if its delete and the tombstone are stored within the same few seconds, or if the old name has been saved again.
+- **Still open:** `remaining/changed_duplicate_of_half_stored_rename.py` shows the loss when the old name is saved again. The race within seconds has no test.
