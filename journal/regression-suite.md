@@ -1,0 +1,24 @@
+# The regression suite
+
+A million simulated seeds, 1,652 desktop cells and two history checkers had missed about 200 bugs that model testers found on real processes in an hour.
+Their scripts are now [a suite](../docs/testing.md#regression-scripts).
+
+| Question | Decision | Reason |
+|---|---|---|
+| Rewrite them in Go? | No. Most fixes also have a Go test | The scripts are independent of the fixes' authors, and use other SMB clients |
+| One harness? | Identical copies were merged. The different harnesses remain | Merging those would have changed every script along with the fixes that it judges |
+| Ports and leftover processes | A network and a process namespace for each script | Some harnesses pick a port by closing a socket, which races between scripts |
+| An uncaught exception exits with 1, like a bug | A hook makes it 2 | A broken script would pass as an expected failure |
+| An open bug's script passes | The run fails | Otherwise the list of known issues would go stale |
+
+On 3c69b17, 213 of the 214 imported scripts failed as expected, in 13 minutes with ten at a time. That of bucket-15 passed once, and was made stricter.
+
+## What the testers of fixes found
+
+Many first fixes were incomplete or broke something else. The first seven testers who read the fixes made 54 finds, and marked 36 of them as regressions.
+A common kind was a needless conflict copy or refusal from a rule that had become stricter.
+
+## CI
+
+The linters, the Go tests, the mutations and the scripts run side by side, in 19 minutes on 32 cores. The mutations at full parallelism raised the load average
+to 300, so six run at a time, at the lowest priority.
