@@ -5,3 +5,4 @@
 - **Fix:** The successor's timeline names the last change that it inherited. A recovery drops lock files up to there, and temporary names once the successor has stored what it inherited. Comparing journal IDs failed, since uploads rewrite their changes. The first landed version dropped temporary names as soon as the successor was alive, which lost documents (pairs1-5, found by the model tester of these fixes).
 - **Test:** `TestReturningMemberUndoesNoDelete` and `TestReturningMemberStoresADocumentWithATemporaryName`.
 - **Cost:** A deleted temporary file still returns if the recovery starts before the successor has stored that backlog.
+- **Remains:** That early recovery. `test/regression/remaining/early_recovery_restores_temporary_file.py` shows it.
