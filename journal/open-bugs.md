@@ -23,7 +23,6 @@ Each script is an expected failure on real processes: `test/regression/run.py K2
 | K33 | 2 | Without a relay, a connection that dies beyond a proxy delays a save by up to 67 s. | [`dead_upload_delays_save.py`](../test/regression/known/dead_upload_delays_save.py) |
 | K34 | 2 | The gateway exits if another program fills its disk. | [`full_disk_ends_gateway.py`](../test/regression/known/full_disk_ends_gateway.py) |
 | K43 | 2 | A deleted conflict copy returns when a gateway is restored from an old disk image. | [`old_disk_restores_deleted_copy.py`](../test/regression/known/old_disk_restores_deleted_copy.py) |
-| K48 | 2 | A user who may write a file, but not delete it, can supersede it. | [`supersede_needs_no_delete_right.py`](../test/regression/known/supersede_needs_no_delete_right.py). It does not cover the lack of access-based enumeration, or GMAC |
 | K64 | 2 | Scattered 4 KiB writes upload 22 times their size, and the index never drops its `q` rows. | [`small_writes_upload_whole_chunks.py`](../test/regression/known/small_writes_upload_whole_chunks.py), for the upload only |
 | limits-2 | 2 | Of two offices' racing writes to one named stream, the earlier is only in history. | [`stream_race_gets_no_copy.py`](../test/regression/known/stream_race_gets_no_copy.py) |
 | limits-3 | 2 | After a restore from a recent disk image, a stale save replaces a colleague's version with no copy. | [`recent_disk_image_loses_load_records.py`](../test/regression/known/recent_disk_image_loses_load_records.py) |
@@ -50,6 +49,7 @@ Each script is an expected failure on real processes: `test/regression/run.py K2
 | K45 | 2 | The stand-in store can lose an object with two disks. | Not attempted. It is a limit of the testbed, which no deployment uses |
 | K46 | 2 | The first release's `gc` deletes handoff versions after 30 days. A restore that is suspended for a whole collection reports an expired version as damaged. | Not attempted. The first is in a released program |
 | K47 | 2 | A process that is paused for 14 days with its clocks stopped can rewrite a trimmed feed key. Two gateways with one site name both keep running. | Not attempted. The first needs a machine whose clocks stop |
+| [K48](bugs/K48.md) | 2 | Listings are not filtered by access, and GMAC signing is still offered. Partly fixed. | Not attempted |
 | K50 | 2 | In replayed Windows and macOS captures, 4 reads got `END_OF_FILE` where Samba succeeded. | The captures are not in the repository, and neither platform is available |
 | other-6 | 2 | In the 1,000-fault check, one read found a file missing, two saves had two copies, and one had a needless copy. | One run, not traced and not repeated. The symptoms are those of K13, [K29](bugs/K29.md) and K30 |
 | K14 | 3 | Beside bulk traffic, saves took over 30 s to appear. | It needs saturated processors, and the link emulator is the suspect |
