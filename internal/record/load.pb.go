@@ -59,8 +59,6 @@ type LoadRecord struct {
 	IsRenamedAside bool `protobuf:"varint,71,opt,name=is_renamed_aside,json=isRenamedAside,proto3" json:"is_renamed_aside,omitempty"`
 	// The folded name to which the device has copied the version with scanned_data_id within the gateway.
 	CopyTarget *FileName `protobuf:"bytes,72,opt,name=copy_target,json=copyTarget,proto3" json:"copy_target,omitempty"`
-	// The device read copy_target before that had a version, and so a record, of its own.
-	WasCopyRead bool `protobuf:"varint,74,opt,name=was_copy_read,json=wasCopyRead,proto3" json:"was_copy_read,omitempty"`
 	// The contents of the record before the device saved this version, if it had two. Another program may have the older.
 	Earlier       *LoadRecord `protobuf:"bytes,73,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -235,13 +233,6 @@ func (x *LoadRecord) GetCopyTarget() *FileName {
 		return x.CopyTarget
 	}
 	return nil
-}
-
-func (x *LoadRecord) GetWasCopyRead() bool {
-	if x != nil {
-		return x.WasCopyRead
-	}
-	return false
 }
 
 func (x *LoadRecord) GetEarlier() *LoadRecord {
@@ -443,7 +434,7 @@ var File_load_proto protoreflect.FileDescriptor
 const file_load_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xc8\x06\n" +
+	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xa4\x06\n" +
 	"\n" +
 	"LoadRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
@@ -467,8 +458,7 @@ const file_load_proto_rawDesc = "" +
 	"\x10unloaded_data_id\x18F \x01(\x06R\x0eunloadedDataId\x12(\n" +
 	"\x10is_renamed_aside\x18G \x01(\bR\x0eisRenamedAside\x128\n" +
 	"\vcopy_target\x18H \x01(\v2\x17.sitefs.record.FileNameR\n" +
-	"copyTarget\x12\"\n" +
-	"\rwas_copy_read\x18J \x01(\bR\vwasCopyRead\x123\n" +
+	"copyTarget\x123\n" +
 	"\aearlier\x18I \x01(\v2\x19.sitefs.record.LoadRecordR\aearlierJ\x04\b\x03\x10\x04\"J\n" +
 	"\x0fPathDirectories\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12#\n" +

@@ -120,9 +120,7 @@ func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
 		ArrivedRecently: check.replaced.isRecent || check.draft.GetWasBaseRecent(),
 		IsOtherSpelling: v.replacesOtherSpelling(check),
 	}
-	if usesCopy, err := t.usesOwnCopy(check); err != nil {
-		return err
-	} else if usesCopy {
+	if check.renamesOwnCopy() {
 		check.evidence.Record = conflict.RecordBoth
 	}
 	writesReplaced := check.evidence.Handle == conflict.HandleCurrent || check.evidence.Handle == conflict.HandleShared

@@ -42,9 +42,6 @@ func (h *fileHandle) trackRead(ctx context.Context, offset, length int64) error 
 	if err := h.checkPartialRead(ctx, length); err != nil {
 		return err
 	}
-	if length > 0 {
-		h.recordCopyRead()
-	}
 	source, readBytes := h.countRead(offset, length)
 	h.syncIfComplete(ctx, offset, length)
 	if source == nil {

@@ -141,9 +141,6 @@ func (t *transaction) protectFormerFiles(save overwrite, former []*record.Vacate
 
 // copyFormerFile also records that the delete of the former file, which may follow, needs no second copy.
 func (t *transaction) copyFormerFile(directoryID uint64, check *saveCheck) error {
-	if wasMoved, err := t.wasMovedByCopy(check); wasMoved || err != nil {
-		return err
-	}
 	if err := t.copyReplaced(directoryID, check.replaced.version); err != nil {
 		return err
 	}

@@ -45,8 +45,6 @@ type workingCopy struct {
 	patch   *patch
 	// wasTruncated is set once a handle has opened the copy to overwrite its data.
 	wasTruncated bool
-	// copySource is the name that data was copied from within the gateway, until a client reads it.
-	copySource namespace.Key
 	// journalWriter is the client that last opened a rollback journal for the file while it used this copy.
 	journalWriter Client
 	// writers lists the handles with writes since the last flush or version.

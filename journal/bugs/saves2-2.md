@@ -1,8 +1,7 @@
-# saves2-2: cp, edit and cp back made conflict copies
+# saves2-2: editing a server-side copy makes a conflict copy (open)
 
-- **Found by:** A model tester of saves.
-- **Symptom:** Offices that took turns in that way from Linux got a copy at each turn.
-- **Cause:** A regression of the fix for clients1-7: a server-side copy counted only for a rename of its target.
-- **Fix:** It also counts if the device has loaded the target. The save is then ambiguous, as it was before that fix.
-- **Test:** "a server-side copy that is loaded, edited and copied back makes no copy" in `test/scenarios/testdata/kept_evidence.txt`.
-- **Cost and limits:** An earlier load of the target's name counts too.
+- **Found by** a model tester of the fixes to conflict verdicts, on real processes.
+- **Symptom.** Offices that take turns with `cp doc work`, an edit and `cp work doc` get copies of a compressed file.
+- **Cause.** Since [clients1-7](clients1-7.md), a server-side copy is no load.
+- **Fix.** None. Counting a copy whose target the device has loaded was tried (81fa37b) and undone, because it [lost an edit](links2-1.md). It would have to require a load of that very copy.
+- **Test.** The regression script, an expected failure.

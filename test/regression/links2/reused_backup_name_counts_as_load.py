@@ -1,0 +1,40 @@
+#!/usr/bin/python3
+"""A stale editor makes a temporary backup by server-side copy, under the name of a deleted file that it once read.
+
+The colleague's version needs a conflict copy (B3, B13, C28). --control omits that earlier file.
+"""
+from client_harness import (
+    CREATE,
+    IS_CONTROL,
+    READ_WRITE,
+    check,
+    get_labels,
+    make_content,
+    require,
+    run_scenario,
+    wait_until,
+)
+
+
+def run_test(server):
+    author, editor = server.connect_all()
+    author.make_directory("project")
+    author.write_file("project/plan.dwg", make_content("base"))
+    require(wait_until(lambda: editor.read_file("project/plan.dwg")), "the editor loads the base version")
+    if not IS_CONTROL:
+        editor.write_file("backup.dwg", make_content("earlier backup"))
+        editor.read_file("backup.dwg")
+        editor.delete("backup.dwg")
+    author.write_file("project/plan.dwg", make_content("author", 8192))
+    require(wait_until(lambda: editor.get_metadata("project/plan.dwg").size == 8192), "the author's edit reaches site02")
+    source, backup = editor.open("project/plan.dwg"), editor.open("backup.dwg", READ_WRITE, CREATE)
+    editor.copy_ranges(source, backup, [(0, 0, 8192)])
+    editor.close(source)
+    editor.close(backup)
+    editor.write_file("project/plan.dwg", make_content("editor"))
+    editor.delete("backup.dwg")
+    labels = get_labels(server.wait_for_convergence())
+    check("author" in labels.values(), "the author's edit has a name", labels)
+
+
+run_scenario(run_test, "--sites", "2")
