@@ -20,5 +20,5 @@ A common kind was a needless conflict copy or refusal from a rule that had becom
 
 ## CI
 
-The linters, the Go tests, the mutations and the scripts run side by side, in 19 minutes on 32 cores. The mutations at full parallelism raised the load average
+The linters, the Go tests, the mutations and the scripts run side by side, in 15 minutes on 32 cores. The mutations at full parallelism raised the load average
 to 300, so six run at a time, at the lowest priority.
