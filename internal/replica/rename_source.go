@@ -45,6 +45,11 @@ func (t *Transaction) keepRenameSource(destination namespace.Key, deleted *recor
 	if source == (namespace.Key{}) || renamed.Version.Site == t.replica.config.Site {
 		return 0, err
 	}
+	// Each save deletes the last backup. Format 1 stores neither the data ID nor the author by which a repeated version
+	// gives way to that save, so it would get a second conflict copy, under this site's name.
+	if renamed.Version.RenamedFrom != "" && t.FormatVersion() < namespace.FormatVersion2 {
+		return 0, err
+	}
 	original, err := t.GetEntry(source)
 	isSameFile := namespace.HaveSameContent(original.GetVersion(), renamed.Version) && merge.IsSameDocument(original.Version.Metadata, deleted)
 	if !isSameFile || original.Sequence > renamed.Sequence {
