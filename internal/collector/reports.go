@@ -9,12 +9,13 @@ import (
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
+	"sitefs/internal/record"
 	"sitefs/internal/retention"
 )
 
 // listReportedKeys returns the object keys of which a report keeps every version.
 func (c *Collector) listReportedKeys() (map[string]bool, error) {
-	reports, err := c.config.Index.ListReports()
+	reports, _, err := c.config.Index.SelectReports(func(report *record.Report) bool { return !report.IsNotice() })
 	isReported := map[string]bool{}
 	for _, report := range reports {
 		isReported[report.Version.GetContent().GetLocation().GetKey()] = true

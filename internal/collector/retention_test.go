@@ -59,6 +59,8 @@ func TestHandoffVersionsExpireUnlessPossiblyOverwritten(t *testing.T) {
 			f.SaveFile(name, storedtest.GenerateData(byte(index), largeBytes))
 			replaceAsColleague(f, name, "source", name == "marked")
 		}
+		notice := &record.Report{Id: 1, Kind: record.Report_KIND_POSSIBLY_OVERWRITTEN, DirectoryId: namespace.RootID, Name: "marked"}
+		f.Publish(&record.Record{Kind: &record.Record_Report{Report: notice}}) // It must retain nothing.
 		time.Sleep(time.Second)
 		for _, names := range [][2]string{{"marked", "second name"}, {"second name", "third name"}} {
 			handle := f.Open(names[0], vfs.OpenOptions{})
