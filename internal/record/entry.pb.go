@@ -783,8 +783,11 @@ type Version struct {
 	Predecessors []*PutReference `protobuf:"bytes,52,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
 	// Another author removed the previous version, and that tombstone may never have been stored.
 	FollowsHandoff bool `protobuf:"varint,54,opt,name=follows_handoff,json=followsHandoff,proto3" json:"follows_handoff,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From format version 3 on, in an adoption into a share that was not empty: when the share began to show it, in
+	// Unix nanoseconds. Its save_time is that of the object.
+	ImportTime    int64 `protobuf:"varint,90,opt,name=import_time,json=importTime,proto3" json:"import_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
@@ -990,6 +993,13 @@ func (x *Version) GetFollowsHandoff() bool {
 		return x.FollowsHandoff
 	}
 	return false
+}
+
+func (x *Version) GetImportTime() int64 {
+	if x != nil {
+		return x.ImportTime
+	}
+	return 0
 }
 
 // Entry is the stored head of one file name, as the feed and the index carry it.
@@ -1441,7 +1451,7 @@ const file_entry_proto_rawDesc = "" +
 	"\rexpected_etag\x18\x03 \x01(\tR\fexpectedEtag\x12#\n" +
 	"\robject_offset\x18\x04 \x01(\rR\fobjectOffset\x12\x1f\n" +
 	"\vobject_size\x18\x05 \x01(\rR\n" +
-	"objectSize\"\x95\b\n" +
+	"objectSize\"\xb6\b\n" +
 	"\aVersion\x12\x17\n" +
 	"\asave_id\x18\x01 \x01(\x06R\x06saveId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1471,7 +1481,9 @@ const file_entry_proto_rawDesc = "" +
 	"\x0eprevious_names\x183 \x03(\v2\x17.sitefs.record.FileNameR\rpreviousNames\x12+\n" +
 	"\x12has_stored_file_id\x185 \x01(\bR\x0fhasStoredFileId\x12?\n" +
 	"\fpredecessors\x184 \x03(\v2\x1b.sitefs.record.PutReferenceR\fpredecessors\x12'\n" +
-	"\x0ffollows_handoff\x186 \x01(\bR\x0efollowsHandoff\"\xf1\x01\n" +
+	"\x0ffollows_handoff\x186 \x01(\bR\x0efollowsHandoff\x12\x1f\n" +
+	"\vimport_time\x18Z \x01(\x03R\n" +
+	"importTime\"\xf1\x01\n" +
 	"\x05Entry\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x120\n" +
 	"\aversion\x18\x02 \x01(\v2\x16.sitefs.record.VersionR\aversion\x12\x1e\n" +
