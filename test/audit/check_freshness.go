@@ -7,15 +7,15 @@ import (
 )
 
 // slowSaveTime is the duration from which other sites may see the gap in a save that removes the name.
-const slowSaveTime = time.Second
+const slowSaveTime = 12 * time.Second
 
-// getStoredTime returns a time by which a change was stored, or zero: when another site read it, or when its own
-// site had been connected for 30 s after acknowledging it.
+// getStoredTime returns the time from which a change counts as stored, or zero: when another site read it, or the
+// start of its own site's first 30 connected seconds after acknowledging it.
 func (c *checker) getStoredTime(file *fileHistory, change *operation) time.Time {
 	stored := file.firstRemoteRead[change.Version]
 	if change.Result == resultOK && !c.mayBeLostWithDisk(file, change) {
-		if deadline := c.faults.getStoreDeadline(change.Site, change.End, freshnessLimit); stored.IsZero() || deadline.Before(stored) {
-			return deadline
+		if start := c.faults.getStoreDeadline(change.Site, change.End, freshnessLimit).Add(-freshnessLimit); stored.IsZero() || start.Before(stored) {
+			return start
 		}
 	}
 	return stored

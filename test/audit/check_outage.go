@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// outageTimeLimit is the documented 5 s, plus 1 s for the other requests of the operation.
-	outageTimeLimit = 6 * time.Second
+	// outageTimeLimit is the documented 5 s, including the other requests of the operation.
+	outageTimeLimit = 5 * time.Second
 	// recoveryTime is how long after an outage a gateway may still treat the store as unreachable.
 	recoveryTime = 5 * time.Second
 )
@@ -59,7 +59,7 @@ func (c *checker) checkDuration(checked *operation) {
 	switch {
 	case duration <= outageTimeLimit:
 	case !c.faults.wasDisconnected(checked.Site, checked.Start, checked.End):
-		c.counts["operations over 6 s outside an outage"]++
+		c.counts["operations over 5 s outside an outage"]++
 	case c.mayMeetFullJournal(checked) && duration <= freshnessLimit &&
 		!c.faults.wasDisconnected(checked.Site, checked.Start.Add(outageTimeLimit), checked.End):
 		c.counts["saves delayed by a full journal after its outage"]++

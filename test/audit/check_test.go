@@ -65,13 +65,15 @@ func TestCheckHistory(t *testing.T) {
 	edit, collidingEdit := newSave("a", 10, 2, 1), newSave("b", 11, 3, 1)
 	failedRead := newOperation(kindRead, "b", 20, resultError, 0)
 	slowRead := newRead("b", 20, 1)
-	slowRead.End = getTime(27)
+	slowRead.End = getTime(25).Add(100 * time.Millisecond)
 	slowSave := newSave("b", 20, 2, 1)
 	slowSave.End = getTime(27)
 	saveAfterDiskLoss := newSave("b", 40, 3, 1)
 	saveAfterDiskLoss.Loaded = getTime(1)
 	interruptedSave := newOperation(kindSave, "a", 10, resultDisconnected, 2, 1)
 	interruptedSave.Style = styleBackup
+	longSave := edit
+	longSave.Style, longSave.End = styleBackup, getTime(21)
 	deletion := newOperation(kindDelete, "a", 10, resultOK, 2, 1)
 	laterEdits := []operation{edit, newSave("a", 45, 3, 2)}
 	creation := newSave("a", 50, 3)
@@ -107,6 +109,9 @@ func TestCheckHistory(t *testing.T) {
 		{name: "backwards", operations: []operation{edit, newRead("b", 11, 2), newRead("b", 12, 1)}, final: tree{testFile: 2}, expectedRule: ruleOrder},
 		{name: "opposite orders", operations: []operation{edit, collidingEdit, newRead("a", 12, 3), newRead("b", 12, 2)}, final: tree{testFile: 3, copyOfA: 2}, expectedRule: ruleOrder},
 		{name: "stale", operations: []operation{edit, newRead("c", 11, 2), newRead("b", 42, 1)}, final: tree{testFile: 2}, expectedRule: ruleStale},
+		{name: "stale 31 s after an unread save", operations: []operation{edit, newRead("b", 41, 1)}, final: tree{testFile: 2}, expectedRule: ruleStale},
+		{name: "lost with the disk after 8 connected seconds", operations: []operation{edit, collidingEdit}, faults: newFault("a", "empty-disk", 18, 19), final: tree{testFile: 3}, expectedRule: ruleLostEdit},
+		{name: "gap of a save of 11 s", operations: []operation{longSave, newOperation(kindRead, "b", 20, resultNotFound, 0)}, final: tree{testFile: 2}, expectedRule: ruleVanished},
 		{name: "stale without a sequencer", operations: []operation{edit, newRead("b", 75, 1)}, faults: newFault("sequencer1", "kill", 5, 80), final: tree{testFile: 2}, expectedRule: ruleStale},
 		{name: "stale while cut off", operations: []operation{edit, newRead("b", 75, 1)}, faults: newFault("b", actionPartition, 5, 80), final: tree{testFile: 2}},
 		{name: "vanished", operations: []operation{newOperation(kindRead, "b", 5, resultNotFound, 0)}, final: tree{testFile: 1}, expectedRule: ruleVanished},

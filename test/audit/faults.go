@@ -13,7 +13,7 @@ const (
 	// faultMargin widens each logged fault, for clock differences and for requests that were in flight.
 	faultMargin = time.Second
 	// storeDelay is how long a connected site may take to store a save before a lost disk takes it along.
-	storeDelay = 10 * time.Second
+	storeDelay = 5 * time.Second
 )
 
 type faultLog []fault

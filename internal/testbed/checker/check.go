@@ -68,11 +68,12 @@ func Check(history *History) *Result {
 	files := groupOperations(history.Operations)
 	for _, path := range slices.Sorted(maps.Keys(files)) {
 		file := files[path]
-		c.checkOutcomes(file)
-		c.checkOrder(file)
 		if history.HasFaultLog {
+			file.deadlines = c.computeVisibilityDeadlines(file)
 			c.checkFreshness(file)
 		}
+		c.checkOutcomes(file)
+		c.checkOrder(file)
 	}
 	c.checkFinalState(files)
 	if c.result.Coverage["save: ok"] == 0 || c.result.Coverage["read: ok"] == 0 || len(history.Final) == 0 {

@@ -38,6 +38,8 @@ type fileHistory struct {
 	operations []*Operation
 	saves      []*version
 	versions   map[uint64]*version
+	// deadlines is indexed by site, and empty without a fault log.
+	deadlines map[string]visibilityDeadlines
 }
 
 // hasCollision reports whether some save of the file neither precedes nor follows v in the tree.

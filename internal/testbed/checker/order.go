@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sort"
 	"strings"
-	"time"
 )
 
 // maxPredecessorCount bounds the edges into each observation. Older predecessors follow by transitivity.
@@ -120,40 +119,4 @@ func isAncestor(ancestor, v *version) bool {
 		}
 	}
 	return false
-}
-
-// checkFreshness checks that no read returns a version, or no file, once a later
-// edit has been stored and the reading site has been connected for 30 seconds.
-//
-// Clients cannot see when a save is stored, so the check uses two upper bounds:
-// its first read at another site, and 30 connected seconds after its acknowledgement.
-func (c *checker) checkFreshness(file *fileHistory) {
-	storedAt := map[*version]time.Time{}
-	for _, operation := range file.operations {
-		if v := file.getObservedVersion(operation); v != nil && operation.Kind == KindSave {
-			storedAt[v] = getEarlier(storedAt[v], c.timeline.computeDeadline(operation.Site, operation.End))
-		} else if v != nil && operation.Site != v.save.Site {
-			storedAt[v] = getEarlier(storedAt[v], operation.End)
-		}
-	}
-	// supersededAt[nil] is when the file's first version was stored.
-	supersededAt := map[*version]time.Time{}
-	for _, v := range slices.Backward(file.saves) {
-		supersededAt[v.parent] = getEarlier(supersededAt[v.parent], getEarlier(storedAt[v], supersededAt[v]))
-	}
-	firstUses := file.findFirstUses()
-	for _, read := range file.operations {
-		v := file.getObservedVersion(read)
-		// checkRead reports the absence of a file that the site has used.
-		isAbsent := read.Outcome == OutcomeNotFound && !firstUses.isBefore(read) && !file.mayBeMissing(read)
-		if read.Kind != KindRead || (v == nil && !isAbsent) {
-			continue
-		}
-		if since := supersededAt[v]; !since.IsZero() && read.Start.After(c.timeline.computeDeadline(read.Site, since)) {
-			c.addViolation(RuleStale, file.path, "%s, but a later version was stored by %s", read, formatTime(since))
-		}
-		if v != nil && v.save.Site != read.Site && read.Start.After(c.timeline.computeDeadline(read.Site, storedAt[v])) {
-			c.result.Coverage["read: of a remote save whose 30 s had passed"]++
-		}
-	}
 }

@@ -6,10 +6,10 @@ import (
 )
 
 const (
-	// readFailureTimeout is the promised 5 s for the READ, plus 1 s for the open and close around it.
-	readFailureTimeout = 6 * time.Second
+	// readFailureTimeout is the promised 5 s, including the open and close around the READ.
+	readFailureTimeout = 5 * time.Second
 	// maxQuickSaveTime is the longest save whose steps must reach other sites as one change.
-	maxQuickSaveTime = time.Second
+	maxQuickSaveTime = 12 * time.Second
 )
 
 // checkOutcomes checks each operation's result: its content, and whether it was allowed to fail.
@@ -69,7 +69,7 @@ func (c *checker) checkRead(file *fileHistory, read *Operation, isCached bool) {
 }
 
 // mayBeMissing reports whether a save that removes the name was interrupted or
-// stalled, and the reading site has seen no later save since.
+// stalled, and the reading site has seen no later save since, nor had to show that save or its retry.
 func (f *fileHistory) mayBeMissing(read *Operation) bool {
 	var newestSeen time.Time
 	for _, operation := range f.operations {
@@ -80,6 +80,6 @@ func (f *fileHistory) mayBeMissing(read *Operation) bool {
 	}
 	return slices.ContainsFunc(f.saves, func(v *version) bool {
 		isInterrupted := v.save.Outcome != OutcomeOK || v.save.End.Sub(v.save.Start) > maxQuickSaveTime
-		return isInterrupted && v.save.Style.RemovesName() && v.save.Start.Before(read.End) && !v.save.End.Before(newestSeen)
+		return isInterrupted && v.save.Style.RemovesName() && v.save.Start.Before(read.End) && !v.save.End.Before(newestSeen) && !f.isDue(v, read)
 	})
 }

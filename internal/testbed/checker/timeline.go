@@ -35,14 +35,16 @@ func (t timeline) getFaults(site string) []Fault {
 	return t[WholeStore]
 }
 
-// computeDeadline returns the end of the site's first 30 seconds of unbroken connection after start.
-func (t timeline) computeDeadline(site string, start time.Time) time.Time {
-	for _, fault := range t.getFaults(site) {
-		if fault.Start.After(start.Add(workload.VisibilityTimeout)) {
-			break
-		}
-		if fault.End.After(start) {
-			start = fault.End
+// computeDeadline returns the end of the first 30 seconds after start in which all of sites were connected.
+func (t timeline) computeDeadline(start time.Time, sites ...string) time.Time {
+	for previousStart := (time.Time{}); !start.Equal(previousStart); {
+		previousStart = start
+		for _, site := range sites {
+			for _, fault := range t.getFaults(site) {
+				if fault.End.After(start) && !fault.Start.After(start.Add(workload.VisibilityTimeout)) {
+					start = fault.End
+				}
+			}
 		}
 	}
 	return start.Add(workload.VisibilityTimeout)
