@@ -24,6 +24,8 @@ const (
 	conflictPollInterval = 250 * time.Millisecond
 	// conflictScanInterval catches what no event announces.
 	conflictScanInterval = time.Minute
+	// noticeLifetime is how long a report for which IsNotice holds stays listed.
+	noticeLifetime = 30 * 24 * time.Hour
 )
 
 var reportKinds = map[record.Report_Kind]string{
@@ -73,12 +75,11 @@ func (s *Service) ListConflicts(context.Context, api.Empty) ([]api.Conflict, err
 }
 
 func (s *Service) listConflicts() ([]conflict, error) {
-	conflicts, _, err := s.selectConflicts(func(*record.Report) bool { return true })
-	return conflicts, err
+	return s.selectConflicts(func(*record.Report) bool { return true })
 }
 
-// selectConflicts is listConflicts without the stored reports that isSelected refuses, which it counts.
-func (s *Service) selectConflicts(isSelected func(*record.Report) bool) (conflicts []conflict, omittedCount int, err error) {
+// selectConflicts is listConflicts without the reports that isSelected refuses. It calls that once for each report.
+func (s *Service) selectConflicts(isSelected func(*record.Report) bool) (conflicts []conflict, err error) {
 	// Pending changes are read first, so that one that is stored meanwhile is in the index.
 	keys, reports, changeIDs := map[namespace.Key]bool{}, map[uint64]*record.Report{}, map[uint64]uint64{}
 	var pending []*record.Change
@@ -90,16 +91,21 @@ func (s *Service) selectConflicts(isSelected func(*record.Report) bool) (conflic
 		if file := change.GetFile(); file.GetVersion().GetConflictOf() != "" {
 			keys[replica.GetKey(file)] = true
 		} else if report := change.GetReport(); report != nil {
-			reports[report.Id], changeIDs[report.Id] = report, change.Id
+			if changeIDs[report.Id] = change.Id; isSelected(report) {
+				reports[report.Id] = report
+			}
 		}
 	}
 	entries, entriesErr := s.site.Index.ListConflictCopies()
-	storedReports, omittedCount, reportsErr := s.site.Index.SelectReports(func(report *record.Report) bool {
-		return isSelected(report) || reports[report.Id] != nil // A pending report must not count twice.
+	storedReports, _, reportsErr := s.site.Index.SelectReports(func(report *record.Report) bool {
+		if changeIDs[report.Id] != 0 {
+			return reports[report.Id] != nil
+		}
+		return isSelected(report)
 	})
 	cutOffSaves, cutOffErr := s.site.Volume.ListCutOffSaves()
 	if err := errors.Join(entriesErr, reportsErr, cutOffErr); err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	for _, entry := range entries {
 		keys[namespace.GetEntryKey(entry)] = true
@@ -110,7 +116,7 @@ func (s *Service) selectConflicts(isSelected func(*record.Report) bool) (conflic
 	for key := range keys {
 		item, err := s.describeCopy(key)
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 		if item.ID != "" {
 			conflicts = append(conflicts, item)
@@ -124,7 +130,7 @@ func (s *Service) selectConflicts(isSelected func(*record.Report) bool) (conflic
 	slices.SortFunc(conflicts, func(a, b conflict) int {
 		return cmp.Or(a.getRank()-b.getRank(), b.Time.Compare(a.Time), strings.Compare(a.ID, b.ID))
 	})
-	return conflicts, omittedCount, nil
+	return conflicts, nil
 }
 
 // describeCopy returns the zero value if key no longer shows a conflict copy.
@@ -173,8 +179,20 @@ func (s *Service) watchConflicts(ctx context.Context) error {
 			return
 		}
 		scanTime = time.Now()
-		// These reports can be very many, and describing one costs a path lookup.
-		conflicts, omittedCount, err := s.selectConflicts(func(report *record.Report) bool { return report.Kind != record.Report_KIND_POSSIBLY_OVERWRITTEN })
+		var omittedCount int
+		var dismissals []*record.Record
+		// Possibly overwritten versions can be very many. They would drown the other events, and describing one costs a path lookup.
+		conflicts, err := s.selectConflicts(func(report *record.Report) bool {
+			switch {
+			case report.Kind != record.Report_KIND_POSSIBLY_OVERWRITTEN:
+				return true
+			case !report.IsNotice():
+				omittedCount++
+			case len(dismissals) < maxDismissalCount && isExpiredNotice(report, s.config.SiteName, scanTime):
+				dismissals = append(dismissals, newDismissal(report.Id))
+			}
+			return false
+		})
 		if scanDuration = time.Since(scanTime); err != nil {
 			s.config.Logger.Error("cannot list conflicts", "error", err)
 			return
@@ -188,14 +206,25 @@ func (s *Service) watchConflicts(ctx context.Context) error {
 			} else if item.Kind == api.KindDamagedContent {
 				damagedContentCount++
 			}
-			if item.Kind != api.KindPossiblyOverwritten { // Most are not conflicts, and would drown the others.
-				isAnnounced[item.ID] = wasAnnounced[item.ID] || s.notifier.SendOnce(newConflictEvent(item.Conflict))
-			}
+			isAnnounced[item.ID] = wasAnnounced[item.ID] || s.notifier.SendOnce(newConflictEvent(item.Conflict))
 		}
 		s.conflictCount.Store(int64(len(conflicts) + omittedCount))
 		s.damagedCount.Store(damagedCount)
 		s.damagedContentCount.Store(damagedContentCount)
+		if len(dismissals) > 0 {
+			_ = s.publish(ctx, dismissals...) // The next scan repeats them.
+		}
 	})
+}
+
+// isExpiredNotice reports whether the gateway of site removes notice at now. Other sites wait a day longer than its own.
+func isExpiredNotice(notice *record.Report, site string, now time.Time) bool {
+	age := now.Sub(time.Unix(0, notice.Time))
+	return age > noticeLifetime && notice.Site == site || age > noticeLifetime+24*time.Hour
+}
+
+func newDismissal(reportID uint64) *record.Record {
+	return &record.Record{Kind: &record.Record_DismissedReportId{DismissedReportId: reportID}}
 }
 
 func newConflictEvent(item api.Conflict) webhook.Event {

@@ -24,7 +24,7 @@ import (
 const maxDismissalCount = 5000
 
 func (s *Service) findConflict(id string, isCopy bool) (conflict, error) {
-	conflicts, err := s.listConflicts()
+	conflicts, err := s.selectConflicts(func(report *record.Report) bool { return api.FormatID(report.Id) == id })
 	index := slices.IndexFunc(conflicts, func(item conflict) bool { return item.ID == id })
 	switch {
 	case err != nil:
@@ -169,7 +169,7 @@ func (s *Service) removeReports(ctx context.Context, items ...conflict) error {
 	var dismissals []*record.Record
 	for _, item := range items {
 		changeIDs = append(changeIDs, item.changeID)
-		dismissals = append(dismissals, &record.Record{Kind: &record.Record_DismissedReportId{DismissedReportId: item.report.Id}})
+		dismissals = append(dismissals, newDismissal(item.report.Id))
 	}
 	// A dismissal that overtook its report would do nothing.
 	if err := s.waitUntilStored(ctx, changeIDs); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"sitefs/internal/conflict"
 	"sitefs/internal/namespace"
@@ -89,7 +90,7 @@ func (t *transaction) inheritArrival(save *saveCheck, next *record.NameState) er
 	return err
 }
 
-// markIfAmbiguous records in version that it may have overwritten another author's edit.
+// markIfAmbiguous records in version that it may have overwritten another author's edit, and reports that to every site.
 func (t *transaction) markIfAmbiguous(check saveCheck, version *record.Version) {
 	replaced := cmp.Or(check.rewritten, check.replaced.version)
 	isOwnLocalSave := isOwnSave(replaced, check.client, check.found.Record) && replaced.Site == t.volume.config.Replica.Site()
@@ -102,14 +103,19 @@ func (t *transaction) markIfAmbiguous(check saveCheck, version *record.Version) 
 		t.volume.counters.possiblyOverwritten.Add(1)
 		t.volume.config.Logger.Info("version possibly overwritten", "path", path, "user", check.client.User, "replaced_user", replaced.User, "replaced_site", replaced.Site)
 	})
-	// The collector of format 1 retains only the versions that a report names.
-	if t.FormatVersion() < namespace.FormatVersion2 && check.found.state == conflict.RecordBoth && !check.replaced.isLocalSave() {
-		t.Report(&record.Report{
-			Id: replaced.SaveId, Kind: record.Report_KIND_POSSIBLY_OVERWRITTEN, User: check.client.User,
-			DirectoryId: check.key.DirectoryID, Name: replaced.Name, Version: replaced,
-			Detail: fmt.Sprintf("the client read both this version, saved by %q at %q, and an older one before it saved", replaced.User, replaced.Site),
-		})
+	report := &record.Report{
+		Id: replaced.SaveId, Kind: record.Report_KIND_POSSIBLY_OVERWRITTEN, User: check.client.User, DirectoryId: check.key.DirectoryID, Name: version.Name,
+		Detail: fmt.Sprintf("this save may not include the version that %q saved at %q at %s, which `sitefs versions` lists",
+			replaced.User, replaced.Site, time.Unix(0, replaced.SaveTime).UTC().Format(time.RFC3339)),
 	}
+	// The collector of format 1 retains only the versions that a report holds.
+	if t.FormatVersion() < namespace.FormatVersion2 {
+		if check.found.state != conflict.RecordBoth || check.replaced.isLocalSave() {
+			return
+		}
+		report.Version = replaced
+	}
+	t.Report(report)
 }
 
 // applyVerdict makes a conflict copy of the last live version at key if verdict asks for one.

@@ -1,7 +1,10 @@
-# K16: an ambiguous save makes no copy (open)
+# K16: an ambiguous save makes no copy (open, now reported)
 
 - **Found by:** The desktop matrix.
-- **Symptom:** A stale editor with neither handle nor lock file replaces a version that a scanner has read. It is only marked and retained.
+- **Symptom:** A stale editor with neither handle nor lock file replaces a version that a scanner has read. It was only marked, retained and logged.
 - **Cause:** The requests and, in a compressed format, the content equal those of a user who opened the file again.
-- **Fix:** None. A copy for every such save was tried: the 1,652 cells then had 198 needless copies in 133 cells, against none. Offices that took turns on a layered or compressed file got one at every turn after the first two. The gateway now logs `version possibly overwritten` with the path and both users; `sitefs conflicts` does not list it.
-- **Test:** `test/regression/conflicts/scanned_stale_save_gets_no_copy.py`, an expected failure.
+- **Fix:** Partial. A copy for every such save was tried: the 1,652 cells then had 198 needless copies in 133 cells, against none. Offices that took turns on a layered or compressed file got one at every turn after the first two.
+  Instead, each marked version has a report, which commits with the save, so `sitefs conflicts` and the dashboard list it at every gateway. It holds no version, so `gc` ignores it, and it expires after 30 days.
+- **Test:** `conflicts/ambiguous_save_is_not_reported.py` and `TestPossiblyOverwrittenVersionIsMarkedAndReported`. `conflicts/scanned_stale_save_gets_no_copy.py` stays an expected failure.
+- **Changed expectations:** That Go test and two scenarios required an empty list. The desktop matrix counts these reports in their own column, not as needless ones.
+- **Cost:** One feed record and one index row for each ambiguous save. The `gc` of 3c69b17 keeps all versions of a file while it is listed.

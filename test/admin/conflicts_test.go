@@ -92,7 +92,7 @@ func TestForceCloseKeepsACutOffSave(t *testing.T) {
 	require.Zero(t, query[api.Transfers](f, 0, "transfers").CutOffSaveCount)
 }
 
-func TestPossiblyOverwrittenVersionIsMarked(t *testing.T) {
+func TestPossiblyOverwrittenVersionIsMarkedAndReported(t *testing.T) {
 	f := newFixture(t, 2)
 	alice, mallory := f.connect(0, "alice"), f.connect(1, "mallory")
 	mallory.save("plan.dwg", "first")
@@ -103,7 +103,15 @@ func TestPossiblyOverwrittenVersionIsMarked(t *testing.T) {
 	f.requireExit(0, 0, "drain")
 	replaced := query[[]api.Version](f, 0, "versions", "plan.dwg")[1]
 	require.True(t, replaced.IsPossiblyOverwritten && replaced.IsRetained, "%+v", replaced)
-	require.Empty(t, query[[]api.Conflict](f, 0, "conflicts"))
+	for siteIndex := range 2 {
+		notice := f.waitForConflicts(siteIndex, 1)[0]
+		require.Equal(t, []string{api.KindPossiblyOverwritten, "plan.dwg", "alice"}, []string{notice.Kind, notice.Path, notice.User})
+		require.Contains(t, notice.Detail, `"mallory" saved at "site02"`)
+		require.Zero(t, query[api.Status](f, siteIndex, "status").ConflictCount)
+	}
+	f.requireExit(0, 1, "conflicts", "dismiss", f.waitForConflicts(1, 1)[0].ID)
+	f.waitForConflicts(0, 0)
+	require.True(t, query[[]api.Version](f, 0, "versions", "plan.dwg")[1].IsRetained)
 }
 
 func TestTwoSitesWritingACentralModelRaiseOneAlert(t *testing.T) {

@@ -54,7 +54,7 @@ type Status struct {
 	Site   string  `json:"site"`
 	Checks []Check `json:"checks"`
 	Sites  []Site  `json:"sites"`
-	// ConflictCount counts conflict copies and reports.
+	// ConflictCount counts conflict copies and the reports that need action.
 	ConflictCount int `json:"conflict_count"`
 	// Warnings lists the Revit central models that two sites wrote in the last day, and the gateways to upgrade.
 	Warnings      []string `json:"warnings"`

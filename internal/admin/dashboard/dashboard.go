@@ -158,7 +158,12 @@ func (d *dashboard) loadOverview(request *http.Request, data *page) error {
 
 func (d *dashboard) loadConflicts(request *http.Request, data *page) error {
 	conflicts, err := d.backend.ListConflicts(request.Context(), api.Empty{})
-	data.Status.ConflictCount = len(conflicts)
+	data.Status.ConflictCount = 0
+	for _, item := range conflicts {
+		if item.Kind != api.KindPossiblyOverwritten || item.IsRecoverable { // The status does not count the others either.
+			data.Status.ConflictCount++
+		}
+	}
 	conflicts = filterRows(conflicts, data.Path, d.sharePaths, func(item api.Conflict) ([]string, string) { return []string{item.Path, item.CopyPath}, item.User })
 	data.Conflicts, data.Pager = selectPage(request, conflicts)
 	return err

@@ -35,8 +35,9 @@ const (
 // outcome is what a cell left behind.
 type outcome struct {
 	savedEdits, editsInFiles, retainedEdits editSet
-	// reportCount counts the entries of `sitefs conflicts` that are not conflict copies.
-	copyCount, reportCount int
+	// reportCount counts the entries of `sitefs conflicts` that need action and are not conflict copies, and
+	// noticeCount those that need none.
+	copyCount, reportCount, noticeCount int
 }
 
 // countFailures compares actual with expected. maxCopyCount applies if expected permits copies.
@@ -48,7 +49,7 @@ func countFailures(actual outcome, expected expectation, maxCopyCount int) Count
 	}
 	if expected == expectNoConflict || expected == expectRetained {
 		maxCopyCount = 0
-		counts.NeedlessReports = actual.reportCount
+		counts.NeedlessReports, counts.Notices = actual.reportCount, actual.noticeCount
 	}
 	counts.NeedlessCopies = max(0, actual.copyCount-maxCopyCount)
 	return counts
@@ -131,7 +132,11 @@ func (c *cell) evaluate(conflicts []api.Conflict) {
 		actual.retainedEdits = c.findRetainedEdits()
 	}
 	for _, conflict := range conflicts {
-		if conflict.Kind != api.KindConflictCopy && api.IsWithin(conflict.Path, c.name) {
+		switch {
+		case conflict.Kind == api.KindConflictCopy || !api.IsWithin(conflict.Path, c.name):
+		case conflict.Kind == api.KindPossiblyOverwritten && !conflict.IsRecoverable:
+			actual.noticeCount++
+		default:
 			actual.reportCount++
 		}
 	}

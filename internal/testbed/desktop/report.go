@@ -14,10 +14,13 @@ type Counts struct {
 	// MissingCopies counts cells in which an edit that must stay in a file is in none.
 	MissingCopies  int `json:"missing_copies"`
 	NeedlessCopies int `json:"needless_copies"`
-	// NeedlessReports counts other entries of `sitefs conflicts`, in cells without a collision.
+	// NeedlessReports counts other entries of `sitefs conflicts` that need action, in cells without a collision.
 	NeedlessReports int `json:"needless_reports"`
 	// Errors counts cells with a failed request, a wrong read, or sites that did not converge.
 	Errors int `json:"errors"`
+	// Notices counts the versions that are listed as possibly overwritten, in cells without a collision. Every
+	// ambiguous save must cause one, so they are no failures.
+	Notices int `json:"notices"`
 }
 
 func (c *Counts) add(other Counts) {
@@ -27,9 +30,10 @@ func (c *Counts) add(other Counts) {
 	c.NeedlessCopies += other.NeedlessCopies
 	c.NeedlessReports += other.NeedlessReports
 	c.Errors += other.Errors
+	c.Notices += other.Notices
 }
 
-func (c Counts) hasFailure() bool { return c != Counts{Cells: c.Cells} }
+func (c Counts) hasFailure() bool { return c != Counts{Cells: c.Cells, Notices: c.Notices} }
 
 func (c Counts) describeFailures() string {
 	return fmt.Sprintf("%d lost edits, %d missing copies, %d needless copies, %d needless reports, %d errors",
@@ -37,7 +41,7 @@ func (c Counts) describeFailures() string {
 }
 
 func (c Counts) writeRow(table io.Writer, name string) {
-	fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\n", name, c.Cells, c.LostEdits, c.MissingCopies, c.NeedlessCopies, c.NeedlessReports, c.Errors)
+	fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d\n", name, c.Cells, c.LostEdits, c.MissingCopies, c.NeedlessCopies, c.NeedlessReports, c.Errors, c.Notices)
 }
 
 // CellResult is the result of one behavior with one application and one format.
@@ -68,7 +72,7 @@ func (r *Report) WriteText(output io.Writer) {
 		}
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "BEHAVIOR\tCELLS\tLOST EDITS\tMISSING COPIES\tNEEDLESS COPIES\tNEEDLESS REPORTS\tERRORS")
+	fmt.Fprintln(table, "BEHAVIOR\tCELLS\tLOST EDITS\tMISSING COPIES\tNEEDLESS COPIES\tNEEDLESS REPORTS\tERRORS\tNOTICES")
 	var subtotal Counts
 	for index, result := range r.Cells {
 		subtotal.add(result.Counts)
