@@ -28,10 +28,25 @@ func (v *Volume) RecordBaseLoss(ctx context.Context, lastUseTime int64) error {
 	return v.sync(ctx)
 }
 
-// getBaseLoss returns nil unless records were lost that would not have expired yet. The records of a pair's
-// other member, which may still be serving, count as lost until they are merged.
-func (v *Volume) getBaseLoss(view *replica.View) (*record.BaseLoss, error) {
-	if v.config.MayLackPeerState != nil && v.config.MayLackPeerState() {
+// mayPeerHaveOlderRecord reports whether a pair's other member, which may still be serving, may have an unmerged
+// record of a version older than s. s is nil if any record counts. hasInheritedRecord is set if the user has a record of s.
+func (v *Volume) mayPeerHaveOlderRecord(s *snapshot, hasInheritedRecord bool) bool {
+	if s != nil && v.config.GetSplitTime != nil {
+		switch splitTime := v.config.GetSplitTime(); {
+		case splitTime == 0:
+		case s.isLocalSave() && s.localSaveTime < splitTime:
+			return false // The peer has served nothing older since, and its earlier records came with that of the save.
+		case !hasInheritedRecord && s.version.SaveTime > splitTime-int64(replica.ArrivalWindow) && !v.isExpired(splitTime):
+			return true
+		}
+	}
+	return v.config.MayLackPeerState != nil && v.config.MayLackPeerState()
+}
+
+// getBaseLoss returns nil unless records were lost that would not have expired yet. With includesPeer, the
+// records of a pair's other member count as lost.
+func (v *Volume) getBaseLoss(view *replica.View, includesPeer bool) (*record.BaseLoss, error) {
+	if includesPeer {
 		now := v.now().UnixNano()
 		return &record.BaseLoss{Time: now, LastUseTime: now}, nil
 	}
@@ -45,7 +60,7 @@ func (v *Volume) getBaseLoss(view *replica.View) (*record.BaseLoss, error) {
 // isLockRecordLost reports whether client may have written the lock file at key, which has no record,
 // before a loss.
 func (v *Volume) isLockRecordLost(view *replica.View, key namespace.Key, client Client) (bool, error) {
-	if loss, err := v.getBaseLoss(view); loss == nil {
+	if loss, err := v.getBaseLoss(view, v.mayPeerHaveOlderRecord(nil, false)); loss == nil {
 		return false, err
 	}
 	shown, err := view.Lookup(key)
@@ -53,8 +68,8 @@ func (v *Volume) isLockRecordLost(view *replica.View, key namespace.Key, client 
 }
 
 // mayHaveLostRecord reports whether a lost disk may have had a record of a version older than s.
-func (v *Volume) mayHaveLostRecord(view *replica.View, s *snapshot) (bool, error) {
-	loss, err := v.getBaseLoss(view)
+func (v *Volume) mayHaveLostRecord(view *replica.View, s *snapshot, hasInheritedRecord bool) (bool, error) {
+	loss, err := v.getBaseLoss(view, v.mayPeerHaveOlderRecord(s, hasInheritedRecord))
 	// The second lifetime is for a save that arrived late.
 	if loss == nil || v.getAge(s.version.SaveTime) > 2*recordLifetime {
 		return false, err
