@@ -20,6 +20,7 @@ func (c *Cache) Prepare(ctx context.Context, content, deltaBase *record.Content,
 
 func (c *Cache) prepare(ctx context.Context, content, deltaBase *record.Content, payload []byte, onSent sentObserver) (*record.Manifest, []byte, error) {
 	if content.GetLocation().GetIsAdopted() {
+		c.KeepAdoptedManifest(content)
 		return &record.Manifest{Hash: content.Hash, Size: content.Size, Adopted: content.Location}, payload, nil
 	}
 	if content.GetSize() == 0 {

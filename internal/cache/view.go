@@ -149,6 +149,17 @@ func (c *Cache) touchView(v *view) {
 	}
 }
 
+// KeepAdoptedManifest keeps content, if it is adopted, readable without the store once an entry object holds it, as
+// after a rename. That form has the same hash, but finds the cached blocks only through a manifest.
+func (c *Cache) KeepAdoptedManifest(content *record.Content) {
+	if !content.GetLocation().GetIsAdopted() || content.Size == 0 {
+		return
+	}
+	if adopted := c.findView(content); adopted != nil && c.items.Contains(adopted.getChunkKey(0)) {
+		c.cacheItems(c.newView(makeViewKey(&record.Content{Size: content.Size, Hash: content.Hash}), adopted.manifest, nil).encodeItem())
+	}
+}
+
 // loadView returns the view of stored content, fetching its manifest if necessary.
 func (c *Cache) loadView(ctx context.Context, content *record.Content) (*view, error) {
 	if v := c.findView(content); v != nil {

@@ -113,6 +113,7 @@ func (h *fileHandle) attach(s *selection) error {
 			}
 			shown.Version, state = file.lastVersion, &record.NameState{}
 		}
+		shown.Version = v.usePendingContent(view, s.key, shown.Version)
 		v.retainNode(file) // For a new working copy.
 		file.mu.Lock()
 		copyCount := len(file.copies)

@@ -139,6 +139,22 @@ func (v *Volume) chooseVersion(s *selection, state *record.NameState, shown repl
 	return v.newSnapshot(state, shown)
 }
 
+// usePendingContent returns version, which key shows. If that is another site's conflict copy of a save whose put has not
+// been answered, the result has the journal's content, since the cache does not know its stored form yet.
+func (v *Volume) usePendingContent(view *replica.View, key namespace.Key, version *record.Version) *record.Version {
+	if !namespace.IsLive(version) || version.ConflictOf == "" || v.config.Cache.IsCached(version.Content) {
+		return version
+	}
+	for _, change := range view.GetQueue(namespace.NewKey(key.DirectoryID, version.ConflictOf)) {
+		if pending := change.GetFile().Version; pending.SaveId == version.SaveId && pending.Content.GetSize() == version.Content.GetSize() {
+			version = namespace.CopyVersion(version)
+			version.Content = pending.Content
+			break
+		}
+	}
+	return version
+}
+
 // waitForHead fetches s.uncached. It reports whether to serve it although it is not cached, which is so
 // unless the store is unreachable or the head has just arrived.
 func (h *fileHandle) waitForHead(ctx context.Context, s *selection) (mustStream bool) {
@@ -287,6 +303,7 @@ func (v *Volume) carryNameState(source, destination namespace.Key, moved *record
 		carried, err = getNameState(view, source)
 		return err
 	})
+	v.config.Cache.KeepAdoptedManifest(carried.GetServed().GetContent())
 	if err != nil || carried.Served == nil || !merge.IsSameDocument(carried.Served.Metadata, moved.GetMetadata()) {
 		return err
 	}
@@ -294,7 +311,12 @@ func (v *Volume) carryNameState(source, destination namespace.Key, moved *record
 		state, stateErr := getNameState(t.View, destination)
 		shown, err := t.Lookup(destination)
 		isMovedFile := namespace.IsLive(shown.Version) && merge.IsSameDocument(shown.Version.Metadata, moved.GetMetadata())
-		isOutdated := state.Served == nil || merge.IsSameDocument(state.Served.Metadata, moved.GetMetadata()) && namespace.IsLater(carried.Served, state.Served)
+		isOutdated := state.Served == nil
+		if !isOutdated && merge.IsSameDocument(state.Served.Metadata, moved.GetMetadata()) {
+			isOutdated = namespace.IsLater(carried.Served, state.Served)
+		} else if !isOutdated { // The rename has replaced the file that was served.
+			isOutdated = v.config.Cache.IsCached(v.config.Cache.ResolveAlias(carried.Served.Content))
+		}
 		if err = errors.Join(err, stateErr); err == nil && isOutdated && isMovedFile {
 			state.Served, state.Time = carried.Served, max(state.Time, carried.Time)
 			state.PartialReaders, state.PartialReadFallbackId = carried.PartialReaders, carried.PartialReadFallbackId

@@ -5,4 +5,4 @@
 - **Cause:** A remote rename carried the version served only to a name that had none.
 - **Fix:** It also replaces an earlier version of the same file.
 - **Test:** "a file that returns to an earlier name does not go backwards" in `test/scenarios/testdata/fallback.txt`.
-- **Still open:** if the destination had another file cached, an outage serves that replaced file. No fix was tried. `test/regression/remaining/rename_onto_used_name_serves_former_file.py` is its expected failure.
+- **Second fix:** If the destination had another file cached, an outage served that replaced file. The renamed file's cached version now takes its place. Tests: "a file that is renamed onto a cached one takes its fallback along", and `remaining/rename_onto_used_name_serves_former_file.py`.
