@@ -17,7 +17,8 @@ const (
 type frameKind uint64
 
 const (
-	// frameStart lists the live IDs. Every segment begins with two copies.
+	// frameStart lists the live IDs. Every segment begins with two copies. Its payload, which earlier releases omit,
+	// is the segment's allocatedBytes (8 bytes).
 	frameStart frameKind = iota + 1
 	// frameGroup holds the records of one Append, and the retirements that preceded it.
 	frameGroup

@@ -11,7 +11,7 @@ import (
 func ReadNextID(disk platform.Disk) (ID, error) {
 	j := &Journal{config: Config{Disk: disk, Directory: defaultDirectory, Logger: slog.New(slog.DiscardHandler)}}
 	defer j.closeFiles()
-	r := recovery{Journal: j, isRestored: map[*segment]bool{}}
+	r := recovery{Journal: j, hasLostFrames: map[*segment]bool{}}
 	if err := j.openSegments(); err != nil {
 		return 0, err
 	}

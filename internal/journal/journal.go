@@ -287,7 +287,7 @@ func (j *Journal) ReadPayload(id ID, buffer []byte, offset int64) error {
 func (j *Journal) Damaged() []Damage { return j.damages }
 
 // DamagedSegments returns the paths of the segments that Open found damaged or missing. Their records
-// were restored from a mirror, without their payloads.
+// were restored from a mirror, without their payloads, unless a power loss took the mirror's end too.
 func (j *Journal) DamagedSegments() []string { return j.damagedSegments }
 
 // IsNew reports whether Open found no trace of an earlier journal.

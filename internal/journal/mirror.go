@@ -148,7 +148,7 @@ func (r *recovery) restoreFrames(location *segment, segmentBytes int64, frames [
 			mirrored.durableNumber = mirrored.number
 			restored = append(restored, mirrored)
 			if !isIntact || mirrored.endOffset > segmentBytes { // A payload with wrong bytes is left to its owner.
-				r.isRestored[location] = true
+				r.hasLostFrames[location] = true
 			}
 		}
 		return offset + getMetadataEnd(data[offset:])

@@ -1,6 +1,8 @@
 package journal
 
 import (
+	"bytes"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -70,4 +72,22 @@ func TestMissingMirrorsLoseNothing(t *testing.T) {
 		require.NoError(t, disk.Remove("journal-mirror/"+name))
 	}
 	assertRecovered(t, disk, []map[ID]string{expected})
+}
+
+func TestTruncationWithoutMirrorIsReported(t *testing.T) {
+	original := memdisk.New()
+	written := mustOpen(t, original)
+	_, err := written.Append(makeRecord("acknowledged"))
+	require.NoError(t, err)
+	require.NoError(t, written.Sync(t.Context()))
+	name := listSegments(original)[0]
+	require.NoError(t, original.Remove("journal-mirror/"+path.Base(name)))
+	_, data := readFile(t, original, name)
+	payloadOffset := int64(bytes.LastIndex(data, makeRecord("acknowledged").Payload))
+	for size, expected := range map[int64][]string{payloadOffset: {name}, written.active.writeOffset + 8: nil} {
+		disk := original.Clone()
+		file, _ := readFile(t, disk, name)
+		require.NoError(t, file.Truncate(size))
+		require.Equal(t, expected, mustOpen(t, disk).DamagedSegments(), "truncated to %d bytes", size)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"syscall"
 
 	"sitefs/internal/platform"
 )
@@ -36,8 +37,8 @@ type recovery struct {
 	// found holds the newest copy of each record, live or not.
 	found    map[ID]liveRecord
 	foundIDs map[*segment][]ID
-	// isRestored marks the segments that lack frames which their mirrors have.
-	isRestored map[*segment]bool
+	// hasLostFrames marks the segments that lack frames which their mirrors have, or whose end is cut off.
+	hasLostFrames map[*segment]bool
 }
 
 func (j *Journal) recoverState() error {
@@ -47,7 +48,7 @@ func (j *Journal) recoverState() error {
 	if j.isNew = len(j.segments) == 0; j.isNew {
 		j.restoreReserve()
 	}
-	r := recovery{Journal: j, found: map[ID]liveRecord{}, foundIDs: map[*segment][]ID{}, isRestored: map[*segment]bool{}}
+	r := recovery{Journal: j, found: map[ID]liveRecord{}, foundIDs: map[*segment][]ID{}, hasLostFrames: map[*segment]bool{}}
 	if err := r.scanNewestSegments(); err != nil {
 		return err
 	}
@@ -57,13 +58,13 @@ func (j *Journal) recoverState() error {
 		}
 	}
 	r.discardTornTail()
-	if err := r.truncateTornTail(); err != nil {
+	if err := r.eraseTornTail(); err != nil {
 		return err
 	}
 	rewrittenIDs := r.selectLiveRecords()
 	for index, location := range j.segments {
 		// A crash can leave the mirror of a segment that was deleted because it was no longer needed.
-		if isNeeded := index >= r.firstScanned || location.liveBytes > 0; isNeeded && r.isRestored[location] {
+		if isNeeded := index >= r.firstScanned || location.liveBytes > 0; isNeeded && r.hasLostFrames[location] {
 			j.damagedSegments = append(j.damagedSegments, j.getPath(location.name))
 		}
 	}
@@ -144,7 +145,25 @@ func (r *recovery) scanSegment(location *segment) ([]scannedFrame, error) {
 		previousEnd = decoded.endOffset
 		return previousEnd
 	})
+	if r.start == nil && isTruncated(data, frames) { // The list of live IDs shows what older segments lack.
+		r.hasLostFrames[location] = true
+	}
 	return r.restoreFrames(location, int64(len(data)), frames)
+}
+
+// isTruncated reports whether a segment, whose intact frames are frames, ends where it may have had more. A crash
+// never makes a file shorter than it was at a sync, so this needs no mirror, whose end a power loss can take.
+func isTruncated(data []byte, frames []scannedFrame) bool {
+	if len(frames) == 0 {
+		return false
+	}
+	first, last, size := frames[0], frames[len(frames)-1], int64(len(data))
+	isSynced := last.durableNumber > last.segment.firstNumber
+	hasAllocation := first.kind == frameStart && first.endOffset == first.payloadOffset+8 && first.endOffset <= size
+	if !isSynced || !hasAllocation || last.kind == frameSummary || uint64(size) >= binary.LittleEndian.Uint64(data[first.payloadOffset:]) {
+		return false
+	}
+	return last.endOffset+8 > size || binary.LittleEndian.Uint64(data[last.endOffset:]) == last.segment.salt
 }
 
 func readAll(file platform.File) ([]byte, error) {
@@ -243,13 +262,16 @@ func (r *recovery) discardTornTail() {
 	}
 }
 
-// truncateTornTail keeps a later Open from finding records in the discarded frames.
-func (r *recovery) truncateTornTail() error {
-	for index, torn := range r.tornFrames {
-		if index == 0 || torn.segment != r.tornFrames[index-1].segment {
-			if err := torn.segment.file.Truncate(torn.gapOffset); err != nil {
-				return err
-			}
+// eraseTornTail keeps a later Open from finding records in the discarded frames. It overwrites them, since that
+// Open would report a truncation.
+func (r *recovery) eraseTornTail() error {
+	for _, torn := range slices.Backward(r.tornFrames) {
+		_, err := torn.segment.file.WriteAt(make([]byte, torn.payloadOffset-torn.gapOffset), torn.gapOffset)
+		if errors.Is(err, syscall.ENOSPC) {
+			err = torn.segment.file.Truncate(torn.gapOffset)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

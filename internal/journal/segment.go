@@ -102,7 +102,8 @@ func (j *Journal) startSegment(isSelfContained bool) error {
 	if isSelfContained {
 		start.durableNumber = next.firstNumber
 	}
-	if err := j.writeFrame(next, &start, nil); err != nil {
+	allocation := [][]byte{binary.LittleEndian.AppendUint64(nil, uint64(next.allocatedBytes))}
+	if err := j.writeFrame(next, &start, allocation); err != nil {
 		j.spareSegments = append(j.spareSegments, next)
 		return err
 	}
@@ -113,7 +114,7 @@ func (j *Journal) startSegment(isSelfContained bool) error {
 	j.unrepeated.entries, j.unrepeated.retiredIDs = nil, nil
 	// The second copy is in another disk block. Without it the segment is still valid.
 	next.writeOffset += min(4096, j.config.SegmentBytes/16)
-	_ = j.writeFrame(next, &start, nil)
+	_ = j.writeFrame(next, &start, allocation)
 	return nil
 }
 
