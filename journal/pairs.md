@@ -59,8 +59,7 @@ Two members have no majority, so the bucket is the third vote. No protocol can t
   A timeline therefore records that its standby ran without a restart, which proves that the rest of the old journal was never acknowledged.
 - *A session number alone* cannot tell an old image of the disk from the present one. The journal's length can, so two idle members compare that.
 - *A new epoch for each restart* would let an isolated member that reboots twice overtake its successor. Only a takeover raises it.
-- A standby that has seen both the peer and the store fail never takes over by itself. One that was switched off cannot have seen that, and takes over after 10 s if the record still names it.
-  It is wrong only if the primary went on alone in an outage and failed before the store returned, or if its own disk is an old image. The missing saves then return with the primary.
+- A standby that has seen both the peer and the store fail never takes over by itself. Nor does one that was switched off, and so cannot have seen that ([K22](bugs/K22.md)).
 
 ## What failed
 

@@ -20,7 +20,7 @@ const (
 	// uncertaintyTimeout is the silence of both the peer and the store after which a standby must assume that
 	// the primary has gone on alone without recording it.
 	uncertaintyTimeout = 5 * time.Second
-	// restartTimeout is how long a member that was not running leaves such a primary to update the record.
+	// restartTimeout is how long a member that was not running leaves its peer to update the record.
 	restartTimeout = 10 * time.Second
 	// diskStallTimeout is how long a primary waits for its own disk before it leaves the office to its standby.
 	diskStallTimeout = 10 * time.Second
@@ -85,6 +85,10 @@ type facts struct {
 	peer        *pairpb.Announcement
 	hasMetPeer  bool
 	peerSilence time.Duration
+	// hasMissedPeer says that since its last contact with the peer, the member has restarted or been paused for uncertaintyTimeout.
+	hasMissedPeer bool
+	// lastPeer is the peer's last announcement, however old, or nil.
+	lastPeer *pairpb.Announcement
 	// leaseExpiry, on the clock of now, is the earliest time at which the peer can count this member as lost.
 	leaseExpiry, now time.Duration
 
@@ -141,6 +145,29 @@ func (f facts) isSuperseded() bool {
 	isRecorded := !f.isRecordedPrimary() && history(f.record.GetHistory()).supersedes(own)
 	isAnnounced := f.getPeerRole() == RolePrimary && history(f.peer.Copy.History).supersedes(own)
 	return isRecorded || isAnnounced
+}
+
+// hasPeerLeftCopy reports whether the peer says that it has served alone since the last session of this member's copy.
+func (f facts) hasPeerLeftCopy() bool {
+	own, other := f.self.Copy, f.peer.GetCopy()
+	index := history(other.GetHistory()).findTimeline(getTimeline(own))
+	return other.GetStanding() == standingSole && index >= 0 && (index < len(other.History)-1 || other.SessionNumber >= own.SessionNumber)
+}
+
+// mayBeBehindPeer reports whether the peer may have acknowledged saves alone in an outage, which the record would not show.
+func (f facts) mayBeBehindPeer() bool {
+	own := f.self.Copy
+	wasStandby := getTimeline(own).GetMember() != f.self.Member
+	return own.Standing == standingStale || wasStandby && (own.Standing == standingUncertain || f.hasMissedPeer)
+}
+
+// isSessionUnrecorded reports whether the primary has required this standby, in a session that the record does not
+// know yet. To serve alone it must then replace the record, as if that named the standby.
+func (f facts) isSessionUnrecorded() bool {
+	own, other := f.self.Copy, f.lastPeer.GetCopy()
+	isRequired := other.GetStanding() == standingCurrent && getTimeline(other).GetId() == getTimeline(own).GetId() && other.SessionNumber == own.SessionNumber
+	isRecordOlder := f.getRecordedTimeline().GetId() != getTimeline(own).GetId() || f.record.GetEndedSessionNumber() < own.SessionNumber
+	return own.IsContinuous && f.lastPeer.GetRecordsEndedSessions() && isRequired && isRecordOlder
 }
 
 // decideAction returns the member's next transition.
@@ -230,7 +257,7 @@ func computeSplitExpiry(f facts, previous time.Duration) time.Duration {
 // decideWithoutStandby lets a primary acknowledge saves alone once its former standby cannot take over.
 func decideWithoutStandby(f facts) action {
 	hasPeerLeftSession := f.isPeerPassive() && f.peer.Copy.Standing == standingStale && f.peer.Copy.SessionNumber == f.self.Copy.SessionNumber
-	isRecordedAlone := f.isRecordSettled && f.getRecordedTimeline().GetId() == getTimeline(f.self.Copy).Id && f.record.SessionNumber == 0
+	isRecordedAlone := f.isRecordSettled && f.getRecordedTimeline().GetId() == getTimeline(f.self.Copy).Id && f.record.EndedSessionNumber == f.self.Copy.SessionNumber
 	switch {
 	case hasPeerLeftSession || isRecordedAlone:
 		return actionServeAlone
@@ -246,7 +273,7 @@ func decideWhileWaiting(f facts) action {
 	own := f.self.Copy
 	hasLostBoth := min(f.peerSilence, f.storeSilence) >= uncertaintyTimeout
 	switch {
-	case own.Standing != standingStale && f.isSuperseded():
+	case own.Standing != standingStale && f.isSuperseded(), own.Standing == standingCurrent && f.hasPeerLeftCopy():
 		return actionMarkStale
 	case f.self.IsLeaving:
 		return actionNone
@@ -300,11 +327,11 @@ func decidePermission(f facts) permission {
 		return permissionUnconditional
 	case f.hasNamesake: // The record may name that machine.
 		return permissionNone
-	case f.isNewSite, f.isRecordedPrimary() && !hasRecordedStandby: // The peer has no better copy.
+	case f.isNewSite, f.isRecordedPrimary() && !hasRecordedStandby && (isRecordAhead(f.record, own) || !f.mayBeBehindPeer()): // The peer has no better copy.
 		return permissionIfRecorded
-	case !hasRecordedStandby || own.Standing == standingStale || isRecordAhead(f.record, own):
+	case f.record == nil || isRecordAhead(f.record, own) || f.mayBeBehindPeer():
 		return permissionNone
-	case own.Standing == standingUncertain && !f.isRecordedPrimary():
+	case !hasRecordedStandby && !f.isSessionUnrecorded():
 		return permissionNone
 	case f.hasMetPeer || f.recordAge >= restartTimeout:
 		return permissionIfRecorded

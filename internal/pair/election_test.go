@@ -14,7 +14,7 @@ type change = func(*facts)
 // newFacts returns the view of member "a", the primary of a protected office in session 3, after changes.
 func newFacts(changes ...change) facts {
 	announce := func(member string, role Role) *pairpb.Announcement {
-		return &pairpb.Announcement{Member: member, Role: string(role), Copy: &pairpb.Copy{
+		return &pairpb.Announcement{Member: member, Role: string(role), RecordsEndedSessions: true, Copy: &pairpb.Copy{
 			History: firstHistory, SessionNumber: 3, Standing: standingCurrent, NextRecordId: 100, IsContinuous: role == RoleStandby,
 		}}
 	}
@@ -34,8 +34,18 @@ func setStanding(standing pairpb.Standing) change {
 	return func(f *facts) { f.self.Copy.Standing, f.self.Copy.HasServedAlone = standing, standing == standingSole }
 }
 func setRecord(timelines history, sessionNumber uint64) change {
-	return func(f *facts) { f.record = &pairpb.Record{History: timelines, SessionNumber: sessionNumber} }
+	return func(f *facts) {
+		if f.record = (&pairpb.Record{History: timelines, SessionNumber: sessionNumber}); sessionNumber == 0 {
+			f.record.EndedSessionNumber = 3
+		}
+	}
 }
+
+// setEarlierRecord gives the record of a primary that served alone before session 3.
+func setEarlierRecord(f *facts) {
+	f.record = &pairpb.Record{History: firstHistory, EndedSessionNumber: 2}
+}
+
 func setRecordAge(age time.Duration) change { return func(f *facts) { f.recordAge = age } }
 func losePeer(silence time.Duration) change {
 	return func(f *facts) {
@@ -47,8 +57,9 @@ func loseStore(silence time.Duration) change { return func(f *facts) { f.storeSi
 // viewFromStandby gives the view of member "b" after its session has ended.
 func viewFromStandby(f *facts) {
 	f.self, f.peer = f.peer, f.self
-	f.self.Role = string(RoleWaiting)
+	f.self.Role, f.lastPeer = string(RoleWaiting), f.peer
 }
+func restart(f *facts)    { f.hasMetPeer, f.hasMissedPeer, f.self.Copy.IsContinuous = false, true, false }
 func forgetPeer(f *facts) { f.hasMetPeer = false }
 func force(f *facts)      { f.isForced = true }
 func leave(f *facts)      { f.self.IsLeaving = true }
@@ -85,8 +96,20 @@ func TestDecideAction(t *testing.T) {
 		{"the same, and it no longer renews the record", actionRecover, []change{viewFromStandby, peerDown, setRecord(firstHistory, 0), setRecordAge(orphanTimeout)}},
 		{"standby is an image of an earlier session", actionNone, []change{viewFromStandby, peerDown, setRecord(firstHistory, 4)}},
 		{"standby was catching up", actionNone, []change{viewFromStandby, peerDown, setStanding(standingStale)}},
-		{"standby has just restarted", actionNone, []change{viewFromStandby, peerDown, forgetPeer}},
+		{"standby was paused briefly", actionNone, []change{viewFromStandby, peerDown, forgetPeer}},
 		{"the same, and the record stays", actionClaim, []change{viewFromStandby, peerDown, forgetPeer, setRecordAge(restartTimeout)}},
+		{"standby has restarted", actionRecover, []change{viewFromStandby, peerDown, restart, setRecordAge(restartTimeout)}},
+		{"primary has restarted", actionClaim, []change{setRole(RoleWaiting), peerDown, restart, setRecordAge(restartTimeout)}},
+		{"recorded primary has handed over in an outage, and restarted", actionNone, []change{setRole(RoleWaiting), peerDown, restart, setRecord(firstHistory, 0), func(f *facts) {
+			f.self.Copy.History = secondHistory
+		}}},
+		{"standby hears that the primary went on alone", actionMarkStale, []change{setStanding(standingSole), viewFromStandby}},
+		{"record precedes the standby's session", actionClaim, []change{viewFromStandby, peerDown, setEarlierRecord}},
+		{"the same at the primary", actionNone, []change{peerDown, setEarlierRecord}},
+		{"the same with a primary of an earlier release", actionNone, []change{viewFromStandby, peerDown, setEarlierRecord, func(f *facts) { f.lastPeer.RecordsEndedSessions = false }}},
+		{"the same before the primary required the standby", actionNone, []change{viewFromStandby, peerDown, setEarlierRecord, func(f *facts) {
+			f.lastPeer.Copy.Standing, f.lastPeer.Copy.SessionNumber = standingSole, 2
+		}}},
 		{"standby loses peer and store", actionMarkUncertain, []change{viewFromStandby, losePeer(uncertaintyTimeout), loseStore(uncertaintyTimeout)}},
 		{"store returns to that standby", actionRecover, []change{viewFromStandby, peerDown, setStanding(standingUncertain), setRecordAge(restartTimeout)}},
 		{"standby is stopping", actionMarkStale, []change{viewFromStandby, setRole(RoleStandby), leave}},

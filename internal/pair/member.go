@@ -242,6 +242,7 @@ func (m *Member) gatherFacts() facts {
 	f := facts{
 		self: m.getAnnouncement(), peer: m.getPeer(), hasMetPeer: m.peer.confirmedAt > m.runningSince,
 		peerSilence: now - max(m.peer.heardAt, m.runningSince), leaseExpiry: m.peer.confirmedAt + leaseDuration, now: now,
+		hasMissedPeer: m.peer.confirmedAt == 0 || m.runningSince-m.peer.confirmedAt >= uncertaintyTimeout, lastPeer: m.peer.announcement,
 		record: m.record.value, isRecordSettled: m.record.value != nil && !m.record.hasOpenPut,
 		isForced: m.forceRequestCount > 0, hasFailed: m.failure != nil, storeSilence: m.getStoreSilence(),
 		hasPeerExited: m.peer.hasRefused && !m.peer.hasTimedOut, hasNamesake: m.peer.isNamesake, mayLackPeerState: m.state.MayLackPeerState,

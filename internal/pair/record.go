@@ -61,8 +61,11 @@ func (m *Member) getDesiredRecord() *pairpb.Record {
 	desired := &pairpb.Record{History: own.History}
 	if own.Standing == standingCurrent && f.synchronousSessionNumber == own.SessionNumber {
 		desired.SessionNumber = own.SessionNumber
+	} else {
+		desired.EndedSessionNumber = own.SessionNumber
 	}
-	isRecorded := f.isRecordSettled && f.getRecordedTimeline().GetId() == getTimeline(own).Id && known.SessionNumber == desired.SessionNumber
+	isRecorded := f.isRecordSettled && f.getRecordedTimeline().GetId() == getTimeline(own).Id &&
+		known.SessionNumber == desired.SessionNumber && known.EndedSessionNumber == desired.EndedSessionNumber
 	isRenewalDue := desired.SessionNumber == 0 && f.now-m.record.firstSeenAt >= renewalInterval
 	if f.hasResigned || f.isSuperseded() || isRecorded && !isRenewalDue {
 		return nil

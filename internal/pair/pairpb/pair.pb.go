@@ -638,9 +638,11 @@ type Record struct {
 	// The session whose standby is current, or 0 if the primary serves alone.
 	SessionNumber uint64 `protobuf:"varint,2,opt,name=session_number,json=sessionNumber,proto3" json:"session_number,omitempty"`
 	// Makes the ETag of each put unique.
-	Nonce         uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Nonce uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// If the primary serves alone: the last session of its timeline that it required, or 0.
+	EndedSessionNumber uint64 `protobuf:"varint,4,opt,name=ended_session_number,json=endedSessionNumber,proto3" json:"ended_session_number,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -694,6 +696,13 @@ func (x *Record) GetNonce() uint64 {
 	return 0
 }
 
+func (x *Record) GetEndedSessionNumber() uint64 {
+	if x != nil {
+		return x.EndedSessionNumber
+	}
+	return 0
+}
+
 // Announcement is a member's state, which it sends as its heartbeat.
 type Announcement struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
@@ -716,8 +725,10 @@ type Announcement struct {
 	DiskSpace        Health `protobuf:"varint,14,opt,name=disk_space,json=diskSpace,proto3,enum=sitefs.pair.Health" json:"disk_space,omitempty"`
 	// From a primary: its standby has not been offered the whole cache yet.
 	IsCopyingCache bool `protobuf:"varint,15,opt,name=is_copying_cache,json=isCopyingCache,proto3" json:"is_copying_cache,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The release sets Record.ended_session_number before it acknowledges a save without its standby, except in an outage.
+	RecordsEndedSessions bool `protobuf:"varint,16,opt,name=records_ended_sessions,json=recordsEndedSessions,proto3" json:"records_ended_sessions,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Announcement) Reset() {
@@ -851,6 +862,13 @@ func (x *Announcement) GetDiskSpace() Health {
 func (x *Announcement) GetIsCopyingCache() bool {
 	if x != nil {
 		return x.IsCopyingCache
+	}
+	return false
+}
+
+func (x *Announcement) GetRecordsEndedSessions() bool {
+	if x != nil {
+		return x.RecordsEndedSessions
 	}
 	return false
 }
@@ -1204,11 +1222,12 @@ const file_pair_proto_rawDesc = "" +
 	"\x04copy\x18\x03 \x01(\v2\x11.sitefs.pair.CopyR\x04copy\x12!\n" +
 	"\fis_versioned\x18\x04 \x01(\bR\visVersioned\x12-\n" +
 	"\x13may_lack_peer_state\x18\x05 \x01(\bR\x10mayLackPeerState\x12(\n" +
-	"\x10departed_disk_id\x18\x06 \x01(\tR\x0edepartedDiskId\"v\n" +
+	"\x10departed_disk_id\x18\x06 \x01(\tR\x0edepartedDiskId\"\xa8\x01\n" +
 	"\x06Record\x12/\n" +
 	"\ahistory\x18\x01 \x03(\v2\x15.sitefs.pair.TimelineR\ahistory\x12%\n" +
 	"\x0esession_number\x18\x02 \x01(\x04R\rsessionNumber\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xc9\x04\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x120\n" +
+	"\x14ended_session_number\x18\x04 \x01(\x04R\x12endedSessionNumber\"\xff\x04\n" +
 	"\fAnnouncement\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x16\n" +
@@ -1227,7 +1246,8 @@ const file_pair_proto_rawDesc = "" +
 	"\fstore_access\x18\r \x01(\x0e2\x13.sitefs.pair.HealthR\vstoreAccess\x122\n" +
 	"\n" +
 	"disk_space\x18\x0e \x01(\x0e2\x13.sitefs.pair.HealthR\tdiskSpace\x12(\n" +
-	"\x10is_copying_cache\x18\x0f \x01(\bR\x0eisCopyingCache\"L\n" +
+	"\x10is_copying_cache\x18\x0f \x01(\bR\x0eisCopyingCache\x124\n" +
+	"\x16records_ended_sessions\x18\x10 \x01(\bR\x14recordsEndedSessions\"L\n" +
 	"\tTimestamp\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12 \n" +

@@ -17,7 +17,7 @@ var pairMutations = map[string]mutation{
 		{"pair/term.go", "for !hasLease() {", "for false {"},
 	}},
 	"only a recorded standby takes over": {wrongOrder, []edit{
-		{"pair/election.go", "case !hasRecordedStandby || own.Standing", "case f.record == nil || own.Standing"},
+		{"pair/election.go", "case !hasRecordedStandby && !f.isSessionUnrecorded():", "case false:"},
 	}},
 	"a deposed primary uploads the saves that only it has": {lostEdit, []edit{
 		{"pair/lineage.go", " && !c.HasServedAlone", ""},
