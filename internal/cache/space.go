@@ -161,6 +161,11 @@ func (c *Cache) tryReserveSpace(writer *account, size, limitPercent int64) bool 
 	return true
 }
 
+// HasSpaceForItems reports whether the disk has space to cache fetched content, if necessary after an eviction.
+func (c *Cache) HasSpaceForItems() bool {
+	return c.getFreeBytes()+c.items.GetEvictableBytes() >= c.config.MinFreeBytes
+}
+
 // cacheItems adds items if the disk has space. Failure only costs a later fetch.
 func (c *Cache) cacheItems(items ...slab.Item) {
 	if c.getFreeBytes() < c.config.MinFreeBytes {

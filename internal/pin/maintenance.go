@@ -26,6 +26,8 @@ const (
 	maxSmallPinBytes = 128 << 10
 )
 
+var errNotCached = errors.New("the disk has no space for the content")
+
 // takePinWork returns the names to look at, which after a scan are all that are or were pinned.
 func (p *Set) takePinWork(ctx context.Context) (keys map[namespace.Key]bool, err error) {
 	p.mu.Lock()
@@ -134,8 +136,14 @@ func (p *Set) updatePin(ctx context.Context, key namespace.Key) error {
 	if content == nil {
 		return contents.Unpin(name)
 	}
+	if !contents.HasSpaceForItems() && !contents.IsCached(content) {
+		return errNotCached // A download would be dropped.
+	}
 	if err := contents.Fetch(priority.AddWork(ctx, priority.BackgroundBytes), content); err != nil {
 		return err
 	}
-	return contents.Pin(ctx, name, content)
+	if err := contents.Pin(ctx, name, content); err != nil || contents.IsCached(content) {
+		return err
+	}
+	return errNotCached
 }
