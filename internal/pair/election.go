@@ -242,6 +242,12 @@ func mayLackPeerState(f facts, claimed history) bool {
 	return f.mayLackPeerState || f.self.Copy.Standing != standingSole && !isFirstTerm
 }
 
+// hasPeerStoppedServing reports whether the process of a candidate's peer has ended without going on alone.
+func hasPeerStoppedServing(f facts) bool {
+	wasRequired := !f.hasMissedPeer && f.self.Copy.Standing != standingStale && f.lastPeer.GetCopy().GetStanding() == standingCurrent
+	return f.peer == nil && f.hasPeerExited && (wasRequired || f.self.Copy.Standing == standingSole)
+}
+
 // computeSplitExpiry returns the time until which a primary allows for clients that have used its peer. previous is the
 // last result.
 func computeSplitExpiry(f facts, previous time.Duration) time.Duration {

@@ -22,6 +22,9 @@ const (
 	maxSessionInterval = 20 * time.Second
 )
 
+// inheritedChangesTimeout is how long a recovery waits for a primary that stores no change, although the store is reachable.
+const inheritedChangesTimeout = 30 * time.Second
+
 // activity is one run of the site on the member's copy: a term as primary, or a recovery.
 type activity struct {
 	// ctx ends when the site must close.
@@ -35,6 +38,7 @@ type activity struct {
 	leaseExpiry atomic.Int64
 	// splitExpiry is the result of computeSplitExpiry.
 	splitExpiry atomic.Int64
+	isIsolated  atomic.Bool
 
 	// Guarded by Member.mu. items is nil unless the site is open.
 	items               *cache.Cache
@@ -43,6 +47,7 @@ type activity struct {
 	nextSessionTime     time.Duration
 	sessionBackoff      platform.Backoff
 	acceptsMerges       bool
+	storedChangeID      uint64
 	mergeRequests       []mergeRequest
 }
 
@@ -143,6 +148,15 @@ func (m *Member) startTerm(f facts) error {
 	config.Membership.MayLackPeerState = func() bool { return int64(m.getTime()) < a.splitExpiry.Load() }
 	config.Membership.ReceiveState = func(ctx context.Context, merge site.MergeFunc) error { return m.receiveState(ctx, a, merge) }
 	term := Term{ID: strconv.FormatUint(f.claimID, 16), Site: config, WaitUntilCurrent: func(ctx context.Context) error { return m.waitForLease(ctx, a) }}
+	hasPeerStopped := hasPeerStoppedServing(f)
+	isPeerUnmerged := func() bool { return !hasPeerStopped && m.getState().MayLackPeerState }
+	term.MayLackPeerWrites = func() bool {
+		return int64(m.getTime()) < a.splitExpiry.Load() || a.isIsolated.Load() || isPeerUnmerged()
+	}
+	term.IsSplitSuspected = func() bool {
+		now := m.getTime()
+		return int64(now) < a.splitExpiry.Load() || f.isForced && now < f.now+splitTimeout && isPeerUnmerged()
+	}
 	term.IsIsolated = func() bool {
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -191,11 +205,12 @@ func (m *Member) enableSessions(a *activity, opened *site.Site) error {
 // confirmInheritedChanges records in the timeline when the changes up to lastID are stored.
 func (m *Member) confirmInheritedChanges(a *activity, opened *site.Site, lastID uint64) error {
 	for isClosed := false; !isClosed && platform.Sleep(a.ctx, m.runtime, heartbeatInterval) == nil; {
-		if storedThroughID, _ := opened.Replica.GetChangeProgress(); storedThroughID >= lastID {
+		storedThroughID, _ := opened.Replica.GetChangeProgress()
+		if storedThroughID >= lastID {
 			return m.changeCopy(func(c *pairpb.Copy) { getTimeline(c).AreInheritedChangesStored = true })
 		}
 		m.mu.Lock()
-		isClosed = a.isClosed
+		isClosed, a.storedChangeID = a.isClosed, storedThroughID
 		m.mu.Unlock()
 	}
 	return nil
@@ -221,6 +236,7 @@ func (m *Member) maintainTerm(f facts) {
 	}
 	a.leaseExpiry.Store(int64(computeLeaseExpiry(f)))
 	a.splitExpiry.Store(int64(computeSplitExpiry(f, time.Duration(a.splitExpiry.Load()))))
+	a.isIsolated.Store(isIsolated(f))
 	isLinkUnused := l != nil && !l.hasSession
 	if !needsSession(f) || !isLinkUnused || a.items == nil || f.now < a.nextSessionTime {
 		return
@@ -302,7 +318,7 @@ func (m *Member) startRecovery(f facts) error {
 				state.Copy.HasUnmergedState = true
 			})
 		}
-		config.Membership.OnOpened = func(opened *site.Site) error { return retireTransientChanges(f, opened) }
+		config.Membership.OnOpened = func(opened *site.Site) error { return m.retireTransientChanges(ctx, f, opened) }
 		isMerged := false
 		if err == nil {
 			err = site.Drain(ctx, config, func(ctx context.Context, drained *site.Site) { isMerged = m.mergeIntoPrimary(ctx, drained.SendState) })
@@ -318,20 +334,50 @@ func (m *Member) startRecovery(f facts) error {
 
 // retireTransientChanges leaves the lock files and temporary files from before the fork to the successor. If its users
 // have deleted them it has stored nothing, so they would come back. A document can have a temporary name, so those
-// stay unless the successor is done with them.
-func retireTransientChanges(f facts, opened *site.Site) error {
-	successor := history(f.record.GetHistory())
-	if f.getPeerRole() == RolePrimary {
-		successor = f.peer.Copy.History
-	}
-	fork := successor.findFork(f.self.Copy)
-	err := opened.Replica.RetireQueues(func(last *record.Change) bool {
+// stay unless the successor is done with them. f is from before the recovery's own timeline.
+func (m *Member) retireTransientChanges(ctx context.Context, f facts, opened *site.Site) error {
+	own := f.self.Copy
+	fork, hasTemporaryFile := findSuccessorFork(f, own), false
+	isRetired := func(last *record.Change) bool {
 		// Change IDs start again when a site opens without a backlog, and a clock can step back.
 		isInherited, version := last.Id <= fork.GetInheritedChangeId() && last.AcceptTime <= fork.GetInheritedChangeTime(), last.GetFile().Version
-		return isInherited && !version.IsTombstone && (namespace.IsEphemeral(version.Name) || fork.AreInheritedChangesStored && namespace.IsTemporary(version.Name))
-	})
+		if !isInherited || version.IsTombstone {
+			return false
+		}
+		isTemporary := namespace.IsTemporary(version.Name) && !namespace.IsEphemeral(version.Name)
+		hasTemporaryFile = hasTemporaryFile || isTemporary
+		return namespace.IsEphemeral(version.Name) || isTemporary && fork.AreInheritedChangesStored
+	}
+	err := opened.Replica.RetireQueues(isRetired)
+	if err == nil && hasTemporaryFile && !fork.AreInheritedChangesStored {
+		m.logger.Info("waiting for the primary to store the saves that both members have")
+		if fork = m.waitForInheritedChanges(ctx, own); fork.GetAreInheritedChangesStored() {
+			err = opened.Replica.RetireQueues(isRetired)
+		}
+	}
 	if errors.Is(err, journal.ErrFull) { // Only the uploads can free the disk.
 		return nil
 	}
 	return err
+}
+
+// waitForInheritedChanges returns the successor's fork from own once it has stored what it inherited, or is not expected to.
+func (m *Member) waitForInheritedChanges(ctx context.Context, own *pairpb.Copy) (fork *pairpb.Timeline) {
+	deadline, storedChangeID := m.getTime()+inheritedChangesTimeout, uint64(0)
+	_ = m.waitUntil(ctx, func() bool {
+		f := m.gatherFacts()
+		if f.storeSilence >= storeTimeout || f.peer.GetStoredChangeId() > storedChangeID {
+			deadline, storedChangeID = f.now+inheritedChangesTimeout, f.peer.GetStoredChangeId()
+		}
+		fork = findSuccessorFork(f, own)
+		return fork == nil || fork.AreInheritedChangesStored || f.getPeerRole() != RolePrimary || f.now >= deadline
+	})
+	return fork
+}
+
+func findSuccessorFork(f facts, own *pairpb.Copy) *pairpb.Timeline {
+	if f.getPeerRole() == RolePrimary {
+		return history(f.peer.Copy.History).findFork(own)
+	}
+	return history(f.record.GetHistory()).findFork(own)
 }

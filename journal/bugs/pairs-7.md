@@ -4,5 +4,6 @@
 - **Cause:** The successor stores nothing for a transient file that is deleted while pending, so the recovery stored it.
 - **Fix:** The successor's timeline names the last change that it inherited. A recovery drops lock files up to there, and temporary names once the successor has stored what it inherited. Comparing journal IDs failed, since uploads rewrite their changes. The first landed version dropped temporary names as soon as the successor was alive, which lost documents (pairs1-5, found by the model tester of these fixes).
 - **Test:** `TestReturningMemberUndoesNoDelete` and `TestReturningMemberStoresADocumentWithATemporaryName`.
-- **Cost:** A deleted temporary file still returns if the recovery starts before the successor has stored that backlog.
-- **Remains:** That early recovery. `test/regression/remaining/early_recovery_restores_temporary_file.py` shows it.
+- **Second fix:** A recovery that started before the successor had stored that backlog still stored the file. It now waits for the successor if it has such a file. `early_recovery_restores_temporary_file.py` shows it.
+- **Cost:** The returning member's own saves are stored after the shared backlog.
+- **Limit:** If the successor fails, or stores no change for 30 s although the store is reachable, the file is stored, since it may be the only copy of a document.

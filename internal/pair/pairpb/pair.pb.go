@@ -727,8 +727,10 @@ type Announcement struct {
 	IsCopyingCache bool `protobuf:"varint,15,opt,name=is_copying_cache,json=isCopyingCache,proto3" json:"is_copying_cache,omitempty"`
 	// The release sets Record.ended_session_number before it acknowledges a save without its standby, except in an outage.
 	RecordsEndedSessions bool `protobuf:"varint,16,opt,name=records_ended_sessions,json=recordsEndedSessions,proto3" json:"records_ended_sessions,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// From a primary, until are_inherited_changes_stored: this change and all earlier ones have left the backlog.
+	StoredChangeId uint64 `protobuf:"varint,17,opt,name=stored_change_id,json=storedChangeId,proto3" json:"stored_change_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Announcement) Reset() {
@@ -871,6 +873,13 @@ func (x *Announcement) GetRecordsEndedSessions() bool {
 		return x.RecordsEndedSessions
 	}
 	return false
+}
+
+func (x *Announcement) GetStoredChangeId() uint64 {
+	if x != nil {
+		return x.StoredChangeId
+	}
+	return 0
 }
 
 // Timestamp is a time on the clock of one process.
@@ -1227,7 +1236,7 @@ const file_pair_proto_rawDesc = "" +
 	"\ahistory\x18\x01 \x03(\v2\x15.sitefs.pair.TimelineR\ahistory\x12%\n" +
 	"\x0esession_number\x18\x02 \x01(\x04R\rsessionNumber\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x120\n" +
-	"\x14ended_session_number\x18\x04 \x01(\x04R\x12endedSessionNumber\"\xff\x04\n" +
+	"\x14ended_session_number\x18\x04 \x01(\x04R\x12endedSessionNumber\"\xa9\x05\n" +
 	"\fAnnouncement\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x16\n" +
@@ -1247,7 +1256,8 @@ const file_pair_proto_rawDesc = "" +
 	"\n" +
 	"disk_space\x18\x0e \x01(\x0e2\x13.sitefs.pair.HealthR\tdiskSpace\x12(\n" +
 	"\x10is_copying_cache\x18\x0f \x01(\bR\x0eisCopyingCache\x124\n" +
-	"\x16records_ended_sessions\x18\x10 \x01(\bR\x14recordsEndedSessions\"L\n" +
+	"\x16records_ended_sessions\x18\x10 \x01(\bR\x14recordsEndedSessions\x12(\n" +
+	"\x10stored_change_id\x18\x11 \x01(\x04R\x0estoredChangeId\"L\n" +
 	"\tTimestamp\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12 \n" +
