@@ -234,6 +234,7 @@ func TestStandbyThatLostPeerAndStoreUploadsWithoutServing(t *testing.T) {
 		log, err := os.ReadFile(filepath.Join(filepath.Dir(f.getMember(memberB).ConfigFile), "log"))
 		return err == nil && strings.Contains(string(log), "mark the copy as uncertain")
 	})
+	f.waitUntil("the webhook has fired", func() bool { return len(f.listEvents(webhook.TypeCheckFailed)) > 0 })
 	require.Contains(t, f.listEvents(webhook.TypeCheckFailed)[0].Text, "takeover --force")
 	f.Apply(cluster.Heal, "site01")
 	f.connect(1, "alice").waitForContent("plan.dwg", "unstored")
