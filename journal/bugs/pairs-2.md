@@ -2,7 +2,8 @@
 
 - **Found by** the model tester of pairs.
 - **Cause:** The loser's `unflushed-writes` was deleted, so the winner accepted the rest of the save.
-- **Fix:** The loser sends the file at first contact. A client can reconnect sooner, so while the peer may be serving, every client's reopen is suspect (`smb/files/peer_writes.go`).
-- **Test:** `TestSaveThatMovesBetweenSplitMembersIsNoMix`.
+- **Fix:** The loser sends the file at first contact. A client can reconnect sooner, so while the peer may be serving, reopens are suspect (`smb/files/peer_writes.go`).
+- **Second fix:** That ended after 10 minutes, and did not follow `--force`. A client whose `PreviousSessionId` this member did not issue is now suspect until the members meet, at either member and each time that it moves. The sources of Linux and macOS send that field at a reconnect. Other clients are suspect for 10 minutes, now also after `--force`.
+- **Test:** `TestSaveThatMovesBetweenSplitMembersIsNoMix`, `TestOnlyAClientFromAnotherServerIsSuspectedLateInASplit` and `forced_split_saves_mixed_file.py`.
 - **Cost:** Needless errors after a takeover from a silent peer; see [pairs1-1](pairs1-1.md).
-- **Remains:** A client that changes member while both serve is unguarded after `--force`, or 10 minutes into a split. `test/regression/remaining/forced_split_saves_mixed_file.py` shows it.
+- **Limit:** A client that reopens silently and names no previous session looks like a new one. After those 10 minutes, or at the former primary, it is unguarded.
