@@ -14,7 +14,8 @@ import (
 func (g *gateway) getServerConfig() smb.Config {
 	c := g.getStaticServerConfig()
 	c.FileSystem, c.IsBlocked, c.StateDisk = g.site.Volume, g.blockList.IsBlocked, g.stateDisk
-	c.BootSalt, c.WaitUntilCurrent, c.MayLackPeerState = g.term.ID, g.term.WaitUntilCurrent, g.term.Site.Membership.MayLackPeerState
+	c.BootSalt, c.WaitUntilCurrent = g.term.ID, g.term.WaitUntilCurrent
+	c.MayLackPeerState, c.IsSplitSuspected = g.term.MayLackPeerWrites, g.term.IsSplitSuspected
 	return c
 }
 

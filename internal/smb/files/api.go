@@ -26,8 +26,9 @@ type Config struct {
 	// BootSalt must change whenever StateDisk loses unsynced writes without a reboot.
 	BootSalt string
 	// MayLackPeerState, if not nil, reports whether the other member of a pair may have records of unflushed
-	// writes that have not been passed to MergeUnflushedWrites. It must not block.
-	MayLackPeerState func() bool
+	// writes that have not been passed to MergeUnflushedWrites. IsSplitSuspected, which is then required, reports
+	// whether even clients without a previous session may have come from there. Neither may block.
+	MayLackPeerState, IsSplitSuspected func() bool
 	// MaxOpensPerSession limits the handles of one session.
 	MaxOpensPerSession int
 	// BreakTimeout limits the wait for the acknowledgement of a lease or oplock break.
@@ -77,6 +78,8 @@ type Identity struct {
 	SessionID  uint64
 	Dialect    wire.Dialect
 	Client     vfs.Client
+	// PreviousSessionID is the session that the client has lost, at any server, or 0.
+	PreviousSessionID uint64
 	// Memory is the user's account for the memory of handles, locks and watchers.
 	Memory *quota.Account
 	// MaxTransactSize, MaxReadSize and MaxWriteSize are the negotiated limits in bytes.

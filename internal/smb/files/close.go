@@ -166,6 +166,9 @@ func (s *Server) finishClose(o *open, work closeWork, isAbort bool) error {
 	n.mu.Lock()
 	o.stream.locks.UnlockAll(o.id.Persistent)
 	s.releaseWriteRecord(o, isAbort && work.removed == nil)
+	if !isAbort {
+		s.unflushedWrites.recordLoad(o)
+	}
 	s.leaveLease(o)
 	n.removeOpen(o)
 	if work.removed != nil {

@@ -1,40 +1,102 @@
 package files
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"sitefs/internal/vfs"
 )
 
-// The other member of a pair may be serving too. Until its table is merged into this one, any client may
-// arrive with writes that only the peer has a record of.
+// The other member of a pair may be serving too. Until its table is merged into this one, a client may
+// arrive with writes that only the peer has a record of. Most name their session there as PreviousSessionId,
+// but macOS forgets it after a failed attempt to reconnect. So while a split is suspected the others count
+// too, except for a file that they have loaded here, which begins a new save.
+
+// maxPeerEvidenceCount bounds peerWriters.isOwnSession and isLoaded. An evicted entry can cause a needless error.
+const maxPeerEvidenceCount = 1 << 16
 
 // peerWriters tracks the opens for writing that precede the merge. Guarded by writeTable.mu.
 type peerWriters struct {
-	mayExist func() bool
-	// firstOpenTimes has the start of each client's reopenWindow.
-	firstOpenTimes map[writerKey]time.Time
-	isOpened       map[writerKey]bool
+	// The functions are those of Config.
+	mayExist, isSplitSuspected func() bool
+
+	clients            map[writerKey]*peerClient
+	isOpened, isLoaded map[writerKey]bool
+	isOwnSession       map[uint64]bool
+}
+
+// peerClient describes a client since it last arrived from another server.
+type peerClient struct {
+	// hasMoved says that it has named a previous session that this server does not know.
+	hasMoved bool
+	// firstOpenTime is the start of its reopenWindow, and openedWriters are its keys in isOpened.
+	firstOpenTime time.Time
+	openedWriters []writerKey
+}
+
+func newPeerWriters(config Config) peerWriters {
+	return peerWriters{
+		mayExist: config.MayLackPeerState, isSplitSuspected: config.IsSplitSuspected,
+		clients: map[writerKey]*peerClient{}, isOpened: map[writerKey]bool{}, isLoaded: map[writerKey]bool{}, isOwnSession: map[uint64]bool{},
+	}
 }
 
 func (p *peerWriters) areUnknown() bool { return p.mayExist != nil && p.mayExist() }
+
+func addEvidence[K comparable](set map[K]bool, key K) {
+	if len(set) >= maxPeerEvidenceCount {
+		clear(set)
+	}
+	set[key] = true
+}
+
+// recordSession starts a new reopenWindow for a client that may come from the peer.
+func (t *writeTable) recordSession(identity Identity) {
+	p := &t.peerWriters
+	if p.mayExist == nil {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if identity.PreviousSessionID != 0 && !p.isOwnSession[identity.PreviousSessionID] && p.mayExist() {
+		clientKey := computeWriterKey(identity.Client, "")
+		if previous := p.clients[clientKey]; previous != nil {
+			for _, writer := range previous.openedWriters {
+				delete(p.isOpened, writer)
+			}
+		}
+		p.clients[clientKey] = &peerClient{hasMoved: true}
+	}
+	addEvidence(p.isOwnSession, identity.SessionID)
+}
+
+// recordLoad follows the client's close of o. The caller holds node.mu.
+func (t *writeTable) recordLoad(o *open) {
+	if p := &t.peerWriters; o.access&readDataAccess != 0 && o.access&writeDataAccess == 0 && p.areUnknown() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		addEvidence(p.isLoaded, computeWriterKey(o.client, o.getClientPath()))
+	}
+}
 
 // recordOpen reports whether the open can continue a save that client began at the peer.
 func (p *peerWriters) recordOpen(client vfs.Client, writer writerKey) (mayBeReopen bool) {
 	if !p.areUnknown() || p.isOpened[writer] {
 		return false
 	}
-	if p.isOpened == nil {
-		p.firstOpenTimes, p.isOpened = map[writerKey]time.Time{}, map[writerKey]bool{}
-	}
 	clientKey := computeWriterKey(client, "")
-	if startTime, exists := p.firstOpenTimes[clientKey]; !exists {
-		p.firstOpenTimes[clientKey] = time.Now()
-	} else if time.Since(startTime) > reopenWindow {
+	state := cmp.Or(p.clients[clientKey], &peerClient{})
+	if !state.hasMoved && (p.isLoaded[writer] || !p.isSplitSuspected()) {
 		return false
 	}
-	p.isOpened[writer] = true
+	if state.firstOpenTime.IsZero() {
+		state.firstOpenTime = time.Now()
+	} else if time.Since(state.firstOpenTime) > reopenWindow {
+		return false
+	}
+	state.openedWriters = append(state.openedWriters, writer)
+	p.clients[clientKey], p.isOpened[writer] = state, true
 	return true
 }
 

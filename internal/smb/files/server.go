@@ -66,7 +66,7 @@ func NewServer(config Config) *Server {
 	s.watchers.startTask = s.startTask
 	// A random start keeps a durable handle from before a restart from naming a new open.
 	s.lastOpenID.Store(rand.Uint64() >> 12)
-	s.unflushedWrites.peerWriters.mayExist = config.MayLackPeerState
+	s.unflushedWrites.peerWriters = newPeerWriters(config)
 	s.unflushedWrites.load(config.StateDisk, readBootID(config.BootSalt), s.logger)
 	s.unsubscribe = func() {}
 	if s.fileSystem != nil {
