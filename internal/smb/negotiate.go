@@ -24,6 +24,7 @@ const (
 	contextPreauthIntegrity = 1
 	contextEncryption       = 2
 	contextSigning          = 8
+	contextPOSIX            = 0x100
 
 	hashSHA512 = 1
 )
@@ -38,6 +39,7 @@ type negotiation struct {
 	clientGUID         [16]byte
 	clientSecurityMode uint16
 	clientCapabilities uint32
+	offersPOSIX        bool
 }
 
 // getPayloadLimits returns MaxTransactSize, and the value of MaxReadSize and MaxWriteSize.
@@ -145,6 +147,7 @@ func (x *exchange) negotiateContexts(result *negotiation) (contexts [][]byte, st
 			return nil, wire.StatusInvalidParameter
 		}
 		offset = uint32(wire.Align(int(offset)+contextHeaderSize+len(data), 8))
+		result.offersPOSIX = result.offersPOSIX || contextType == contextPOSIX
 		if contextType != contextPreauthIntegrity && contextType != contextEncryption && contextType != contextSigning {
 			if contextType > contextSigning {
 				x.connection.server.counters.countUnknown(fmt.Sprintf("negotiate context 0x%04X", contextType))

@@ -193,6 +193,7 @@ func (x *exchange) createSession(setup *sessionSetup, result *auth.Result) wire.
 	}
 	created.files = c.server.files.NewSession(files.Identity{
 		Connection: created, SessionID: created.id, PreviousSessionID: wire.Uint64(body, 16), Dialect: negotiated.dialect, Memory: created.memory.Account,
+		OffersPOSIX:     negotiated.offersPOSIX,
 		Client:          vfs.Client{GUID: deviceGUID, User: result.Token.Name, Address: c.address},
 		MaxTransactSize: transactSize, MaxReadSize: transferSize, MaxWriteSize: transferSize,
 	})

@@ -21,7 +21,7 @@ func (h *fileHandle) Flush(ctx context.Context) error {
 		h.node.mu.Lock()
 		working, lostWriteErr := cmp.Or(h.working, h.node.getDirtyCopy()), cmp.Or(h.lostWriteErr, h.getRefusalError())
 		h.node.mu.Unlock()
-		if working == nil || lostWriteErr != nil {
+		if working == nil || lostWriteErr != nil || h.skipFlush() {
 			return lostWriteErr
 		}
 		if err := h.volume.holdEmptyDraft(ctx, working); err != nil {
@@ -206,11 +206,13 @@ func (h *fileHandle) saveOnClose(ctx context.Context, working *workingCopy) erro
 		hasWritten, err, h.cacheWriter = true, cmp.Or(err, cacheWriter.lostWriteErr, cacheWriter.getRefusalError()), nil
 	}
 	isOtherWriter := func(writer *fileHandle) bool { return isSameName(writer.stream, h.stream) && !h.isSameWriter(writer) }
-	if err != nil && h.lostWriteErr == nil && !working.isBeingOverwritten() && slices.ContainsFunc(working.writers, isOtherWriter) {
-		working.removeWriters([]*fileHandle{h}) // As in saveOnAbort.
-		cacheWriter = nil
-	}
+	isBesideUpdate := err != nil && h.lostWriteErr == nil && !working.isBeingOverwritten() && slices.ContainsFunc(working.writers, isOtherWriter)
 	h.node.mu.Unlock()
+	if isBesideUpdate {
+		if cacheWriter = nil; slices.Contains(working.writers, h) {
+			err = errors.Join(err, h.withdrawUpdate(ctx, working))
+		}
+	}
 	if !hasWritten {
 		return nil
 	}
@@ -247,10 +249,7 @@ func (h *fileHandle) saveOnAbort(ctx context.Context, working *workingCopy) erro
 	} else if hasEmptied {
 		err = errors.Join(err, h.rollBack(ctx, working, isOwn, ErrIncompleteSave))
 	} else {
-		// Other handles are updating the stream too, as in a shared database, and may have built on these writes.
-		h.node.mu.Lock()
-		working.removeWriters([]*fileHandle{h})
-		h.node.mu.Unlock()
+		err = errors.Join(err, h.withdrawUpdate(ctx, working))
 	}
 	return errors.Join(err, h.volume.sync(ctx))
 }

@@ -120,14 +120,22 @@ func listOtherNodeIDs(files []*node, excluded *node) (ids []NodeID) {
 }
 
 // findOwnTemporaryFile returns the conflict copy of the temporary file that client has just put at target,
-// if another site's temporary file has taken that name. Otherwise it returns target.
-func (v *Volume) findOwnTemporaryFile(view *replica.View, client Client, target child) (child, error) {
+// if another site's temporary file has taken that name. Otherwise it returns target. Documents have such names
+// too, so it also returns target if both sites edited one file, or once client has loaded the other site's.
+// An open that only reads gets the copy until the client lists the other file, and for at most replica.ArrivalWindow.
+func (v *Volume) findOwnTemporaryFile(view *replica.View, client Client, target child, isForSave bool) (child, error) {
 	shown, site := target.shown.Version, v.config.Replica.Site()
 	if shown == nil || shown.Site == site || !namespace.IsTemporary(target.key.Name) || v.findFile(target.key).reservesName() {
 		return target, nil
 	}
+	if !isForSave && (!target.shown.ArrivedRecently || !slices.Contains(v.temporaryFiles.listKeys(client, target.key.DirectoryID), target.key)) {
+		return target, nil
+	}
 	state, err := getNameState(view, target.key)
 	if err != nil || v.getAge(state.LocalSaveTime).Abs() > maxRetryDelay {
+		return target, err
+	}
+	if loaded, err := v.findOwnRecord(view, target.key, client, namespace.GetLastLive(shown)); err != nil || loaded.Record != nil {
 		return target, err
 	}
 	for number := 1; number <= maxTemporaryCopyCount; number++ {
@@ -137,7 +145,8 @@ func (v *Volume) findOwnTemporaryFile(view *replica.View, client Client, target 
 			return target, err
 		}
 		isContinued := version.Site == site && version.SaveTime >= state.LocalSaveTime
-		if namespace.IsLive(version) && (version.SaveId == state.LocalSaveId || isContinued) && version.User == client.User {
+		isSeparateFile := version.Metadata.GetCreationTime() != namespace.GetLastLive(shown).GetMetadata().GetCreationTime()
+		if namespace.IsLive(version) && (version.SaveId == state.LocalSaveId || isContinued) && isWrittenBy(version, client) && isSeparateFile {
 			return copied, nil
 		}
 	}

@@ -62,6 +62,7 @@ func (h *fileHandle) denyReaders() {
 func (h *fileHandle) LockRange(offset, length uint64) {
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
+	h.hasLocked = true
 	h.addExclusion(&exclusion{holder: h, offset: offset, length: length, useTime: h.volume.now()})
 }
 
@@ -89,6 +90,7 @@ func (h *fileHandle) UnlockRange(ctx context.Context, offset, length uint64) {
 		if released != nil || e.holder != h || e.isShareMode || e.offset != offset || e.length != length {
 			return false
 		}
+		h.update.isHandedOver = h.working != nil && slices.Contains(h.working.writers, h)
 		if released = e; e.isFlushed {
 			hidden = e.guarded
 		}

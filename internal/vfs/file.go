@@ -53,6 +53,12 @@ type fileHandle struct {
 	isClosed      bool
 	// hasEmptied is set if the handle's unflushed writes began by emptying the stream.
 	hasEmptied bool
+	// repeatsTruncation is DataOptions.RepeatsTruncation.
+	repeatsTruncation bool
+	// update describes the handle's writes while it is one of working.writers.
+	update unflushedUpdate
+	// hasLocked is set by the first exclusive byte-range lock.
+	hasLocked bool
 	// cacheWriter is the other handle through which the client cache last wrote while this one was open for
 	// writing. Linux sends a descriptor's writes through any handle of the file.
 	cacheWriter *fileHandle

@@ -52,6 +52,8 @@ type node struct {
 	pendingDeleteID uint64
 	// hasZeroHeader is set while a rollback journal is marked as finished.
 	hasZeroHeader bool
+	// hasJournalMagic is set once a client has read the header of an SQLite journal from the file.
+	hasJournalMagic bool
 	// partialReaders are the handles that have read less than half of a version, but more than any other
 	// handle of their client.
 	partialReaders []*fileHandle

@@ -51,7 +51,7 @@ func (v *Volume) openExisting(client Client, path string, options OpenOptions) (
 			return err
 		}
 		if options.FollowsOwnTemporaryFile {
-			if target.child, err = v.findOwnTemporaryFile(view, client, target.child); err != nil {
+			if target.child, err = v.findOwnTemporaryFile(view, client, target.child, options.IsForSave); err != nil {
 				return err
 			}
 		}

@@ -11,12 +11,15 @@ import (
 // For open(O_TRUNC), Linux overwrites the file, flushes it and sets its size to 0. That flush saves nothing, but
 // a program that empties a file on purpose sends the same first two requests. So the flush makes a durable draft,
 // which the third request withdraws. For at most idleInterval, the draft is neither published nor read.
+// If the client is known to send all three, the flush is skipped, so that a failure after it empties nothing.
 
 // overwriteStart is an overwrite, or a create after a delete, that no write has followed yet. It changes under both locks of its node.
 type overwriteStart struct {
 	handle *fileHandle
 	// isRepeated is set after a withdrawal. Linux also flushes before every other change of the size.
 	isRepeated bool
+	// isFlushSkipped is set once skipFlush has applied.
+	isFlushSkipped bool
 	// The other fields are set by the first flush. deleted is workingCopy.deleted, with retained content.
 	deleted  *record.Draft
 	deadline time.Time
@@ -38,6 +41,18 @@ func (n *node) endOverwriteStart() {
 		start.handle.volume.config.Cache.Release(start.deleted.GetVersion().GetContent())
 	}
 	n.overwriteStart = nil
+}
+
+// skipFlush reports whether a flush through h is only a step of its client's open. It needs the operationLock.
+func (h *fileHandle) skipFlush() bool {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	start := h.node.overwriteStart
+	if start == nil || !start.handle.repeatsTruncation || !h.isSameWriter(start.handle) || start.isRepeated || start.isFlushSkipped {
+		return false
+	}
+	start.isFlushSkipped = true
+	return true
 }
 
 // holdEmptyDraft precedes a flush of working. It needs the operationLock.
@@ -66,7 +81,13 @@ func (v *Volume) holdEmptyDraft(ctx context.Context, working *workingCopy) error
 func (h *fileHandle) withdrawEmptyDraft(ctx context.Context, size int64) (withdrawn *overwriteStart, err error) {
 	err = h.runExclusive(context.Background(), func() error {
 		file, start := h.node, h.node.overwriteStart
-		if start == nil || start.ended == nil || start.handle.client != h.client || !h.isDataStream() || size > 0 && !start.isRepeated {
+		if start == nil || start.handle.client != h.client || !h.isDataStream() || size > 0 && !start.isRepeated {
+			return nil
+		}
+		if start.ended == nil {
+			if start.isFlushSkipped {
+				withdrawn = start
+			}
 			return nil
 		}
 		err := h.volume.updateNode(file, func(t *transaction) error {

@@ -158,6 +158,7 @@ func (h *fileHandle) attachLocked(s *selection, state *record.NameState, shown r
 		h.invalidateOlderReaders()
 	}
 	h.canWrite = h.canWrite || s.options.Write
+	h.repeatsTruncation = h.repeatsTruncation || s.options.RepeatsTruncation
 	return nil
 }
 
@@ -257,7 +258,7 @@ func (h *fileHandle) invalidateOlderReaders() {
 	}
 }
 
-// pinOtherReaders follows the emptying of the data through h. Other clients' read-only handles share the working
+// pinOtherReaders goes with the emptying of the data through h, or a save without locks. Other clients' read-only handles share the working
 // copy to see updates in place. This is another version, so they keep the last one. It needs both locks of the node.
 func (h *fileHandle) pinOtherReaders() {
 	working, contents := h.working, h.volume.config.Cache
@@ -327,6 +328,9 @@ func (h *fileHandle) ReadAt(ctx context.Context, buffer []byte, offset int64) (c
 	} else {
 		count, err = h.volume.readVersion(ctx, pinned.version, stream, buffer, offset)
 	}
+	if err == nil && offset == 0 {
+		h.recordJournalMagic(buffer[:count])
+	}
 	if err == nil {
 		err = h.trackRead(ctx, offset, int64(count))
 	}
@@ -360,6 +364,7 @@ func (h *fileHandle) readWorkingCopy(ctx context.Context, working *workingCopy, 
 		s, err := working.findSegment(stream)
 		if buffer = s.clip(buffer, offset); err == nil && len(buffer) > 0 {
 			count, err = working.content.ReadAt(ctx, buffer, s.offset+offset)
+			h.recordSharedRead(working, offset, offset+int64(count))
 		}
 		return err
 	})

@@ -18,6 +18,8 @@ const rollbackJournalSuffix = "-journal"
 
 const journalHeaderBytes = 28
 
+const journalMagic = "\xd9\xd5\x05\xf9\x20\xa1\x63\xd7"
+
 func isRollbackJournal(key namespace.Key) bool {
 	return strings.HasSuffix(key.Name, rollbackJournalSuffix)
 }
@@ -93,9 +95,16 @@ func (h *fileHandle) flushEndingTransaction(ctx context.Context) {
 }
 
 // flushFinishedJournal follows a write. Once a journal has been truncated or zeroed, no other client may get its
-// earlier state, which it would roll back. It needs the operationLock.
+// earlier state, which it would roll back. The name alone must not turn the start of an overwrite into a save.
+// It needs the operationLock.
 func (h *fileHandle) flushFinishedJournal(working *workingCopy) {
-	if isRollbackJournal(h.openedKey) && h.isDataStream() && !h.node.hasUnpublishedData() && h.findCounterpart().hasWriter(h.client) {
+	if !isRollbackJournal(h.openedKey) || !h.isDataStream() {
+		return
+	}
+	h.node.mu.Lock()
+	mayBeInUse := working.flushed != nil || h.node.hasZeroHeader || h.node.hasJournalMagic
+	h.node.mu.Unlock()
+	if mayBeInUse && !h.node.hasUnpublishedData() && h.findCounterpart().hasWriter(h.client) {
 		_ = h.flushWrites(context.Background(), working) // The next flush or close gets the same error.
 	}
 }
@@ -120,11 +129,24 @@ func (h *fileHandle) recordJournalHeader(ctx context.Context, data []byte) {
 	if isZero {
 		h.flushEndingTransaction(ctx)
 	}
+	endsTransaction := isZero && h.findCounterpart().hasWriter(h.client)
 	h.node.mu.Lock()
 	h.node.hasZeroHeader = isZero
+	if endsTransaction && h.canWrite { // The journal that it replaces was finished too, and is nobody's edit.
+		h.working.journalWriter = h.client
+	}
 	h.node.mu.Unlock()
 	if isZero {
 		h.publishEarlierDrafts(ctx, triggerUpdateBoundary)
+	}
+}
+
+// recordJournalMagic follows a read of data at offset 0. SQLite reads a published journal before it rolls that back.
+func (h *fileHandle) recordJournalMagic(data []byte) {
+	if isRollbackJournal(h.openedKey) && bytes.HasPrefix(data, []byte(journalMagic)) {
+		h.node.mu.Lock()
+		defer h.node.mu.Unlock()
+		h.node.hasJournalMagic = true
 	}
 }
 

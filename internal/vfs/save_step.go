@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sitefs/internal/namespace"
+	"sitefs/internal/replica"
 )
 
 // Most applications take a document from its name before they put the new content there. If the
@@ -24,6 +25,8 @@ type temporaryFiles struct {
 type temporaryFile struct {
 	key      namespace.Key
 	saveTime time.Time
+	// isLossListed is set once a listing has shown the client that another site's file has the name.
+	isLossListed bool
 }
 
 func (f temporaryFile) isAbandoned(now time.Time) bool { return now.Sub(f.saveTime) >= maxRetryDelay }
@@ -38,7 +41,7 @@ func (f *temporaryFiles) add(client Client, key namespace.Key, now time.Time) {
 		maps.DeleteFunc(f.files, func(_ Client, files []temporaryFile) bool { return files[len(files)-1].isAbandoned(now) })
 	}
 	f.removeLocked(client, key)
-	files := append(f.files[client], temporaryFile{key, now})
+	files := append(f.files[client], temporaryFile{key: key, saveTime: now})
 	f.files[client] = files[max(0, len(files)-maxTemporaryFileCount):]
 }
 
@@ -56,6 +59,34 @@ func (f *temporaryFiles) getLocked(client Client, directoryID uint64, now time.T
 		}
 	}
 	return key, false
+}
+
+// listKeys returns the temporary files in a directory that client still takes for its own.
+func (f *temporaryFiles) listKeys(client Client, directoryID uint64) (keys []namespace.Key) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, file := range f.files[client] {
+		if file.key.DirectoryID == directoryID && !file.isLossListed {
+			keys = append(keys, file.key)
+		}
+	}
+	return keys
+}
+
+// recordListedTemporaryFiles follows a listing of a directory by client.
+func (v *Volume) recordListedTemporaryFiles(view *replica.View, client Client, directoryID uint64) {
+	f := &v.temporaryFiles
+	for _, key := range f.listKeys(client, directoryID) {
+		if shown, err := view.Lookup(key); err != nil || shown.Version == nil || shown.Version.Site == v.config.Replica.Site() {
+			continue
+		}
+		f.mu.Lock()
+		for index := range f.files[client] {
+			file := &f.files[client][index]
+			file.isLossListed = file.isLossListed || file.key == key
+		}
+		f.mu.Unlock()
+	}
 }
 
 func (f *temporaryFiles) removeLocked(client Client, key namespace.Key) (wasListed bool) {

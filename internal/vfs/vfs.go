@@ -118,6 +118,8 @@ type DataOptions struct {
 	ShareWorkingCopy bool
 	// Truncate empties the stream. For the unnamed stream it also removes the named streams.
 	Truncate bool
+	// RepeatsTruncation says that the client goes on with a Flush and a Truncate to 0 that no application asked for.
+	RepeatsTruncation bool
 	// DeniesReaders says that the share mode keeps other handles from reading the stream. Flushed writes
 	// then stay hidden from other sites until the handle is closed or nothing is written for 20 seconds.
 	DeniesReaders bool

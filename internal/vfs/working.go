@@ -21,6 +21,7 @@ type workingCopy struct {
 	// Guarded by node.operationLock.
 	content *cache.WorkingCopy
 	refusal refusal
+	undoLog undoLog
 	// isSynced is set while the last flush or version is known to be durable.
 	isSynced bool
 
@@ -142,9 +143,15 @@ func (w *workingCopy) addWriter(h *fileHandle) {
 	}
 }
 
-// removeWriters needs node.mu.
+// removeWriters needs both locks of the node.
 func (w *workingCopy) removeWriters(writers []*fileHandle) {
+	for _, writer := range writers {
+		writer.update = unflushedUpdate{}
+	}
 	w.writers = slices.DeleteFunc(w.writers, func(writer *fileHandle) bool { return slices.Contains(writers, writer) })
+	if !w.hasDataWriter() {
+		w.undoLog = undoLog{}
+	}
 }
 
 // describe needs node.mu.

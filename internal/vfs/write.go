@@ -141,6 +141,9 @@ func (h *fileHandle) modify(start, end int64, isResize bool, change func(*workin
 		h.flushEarlierTransactions(working)
 		h.recordWrite(working, s.index < 0, byteRange{start, end})
 		if err = h.volume.WaitForBacklog(context.Background(), h.client, false); err == nil {
+			if s.index < 0 {
+				h.recordUpdate(working, start, end, isResize)
+			}
 			err = translateError(change(working, s, stream))
 		}
 		if err != nil && isResize {
@@ -161,6 +164,11 @@ func (h *fileHandle) recordWrite(working *workingCopy, isData bool, written byte
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
 	h.hasEmptied = h.hasEmptied && slices.Contains(working.writers, h)
+	// The writers of a database lock. Without that, a write is no update that the readers with locks expect.
+	hasLocked := func(other *fileHandle) bool { return other.hasLocked && other.client == h.client }
+	if isData && !working.hasDataWriter() && !slices.ContainsFunc(h.node.handles, hasLocked) {
+		h.pinOtherReaders()
+	}
 	working.addWriter(h)
 	h.node.endOverwriteStart()
 	for _, other := range h.node.handles {
@@ -277,6 +285,7 @@ func (h *fileHandle) resetStream(ctx context.Context) error {
 		defer h.node.mu.Unlock()
 		h.updateRefusals(func(r *refusal) { *r = refusal{} })
 		h.pinOtherReaders()
+		h.update.hasSetSize, h.update.requiredSize = true, 0
 		h.hasEmptied, h.node.overwriteStart = true, &overwriteStart{handle: h}
 		return nil
 	})

@@ -3,6 +3,7 @@
 - **Found by:** a model tester of the area `leads`.
 - **Symptom:** LOGOFF, TREE_DISCONNECT, or a disconnect beside a second writer replaced the file with its first part.
 - **Cause:** The first two closed handles, and an abort kept the writes if another handle had written.
-- **Partly fixed:** Both abort their handles. An aborted overwrite is always rolled back, and the other writers get an error. Their bytes are in the cut-off save.
-- **Tests:** `TestOnlyCloseCompletesOverwrite`, and `test/regression/run.py leads-9`.
-- **Costs and limits:** Aborted writes in place still stay if another handle has unflushed writes too, since the users of a shared database build on each other's pages. `test/regression/remaining/aborted_update_beside_second_writer.py` shows what remains.
+- **Fix:** Both abort their handles. An aborted overwrite is always rolled back, and the other writers get an error. Their bytes are in the cut-off save.
+- **Second fix:** Aborted or refused writes in place are undone beside another writer (`vfs/shared_update.go`): from the last flush, and from a log of the other writers' bytes that they replaced. Rolling everybody back was tried first, and failed the saves of uninvolved clients.
+- **Tests:** `TestAbortUndoesUpdateBesideSecondWriter`, `TestTwoAbortsLeaveWritesOfThirdWriter`, `TestIrreversibleAbortFailsSecondWriter`, `TestOnlyCloseCompletesOverwrite`, and `test/regression/run.py leads-9`.
+- **Costs and limits:** The writes stay where undoing them would damage a shared database or log: another writer has read them or appended behind them, or their handle has released a lock. Beyond 256 KiB of overlap, all writers are rolled back and get an error, unless one of them locks.

@@ -80,6 +80,8 @@ type Identity struct {
 	Client     vfs.Client
 	// PreviousSessionID is the session that the client has lost, at any server, or 0.
 	PreviousSessionID uint64
+	// OffersPOSIX means that the client offered the POSIX extensions of SMB 3.1.1, as the Linux kernel always does.
+	OffersPOSIX bool
 	// Memory is the user's account for the memory of handles, locks and watchers.
 	Memory *quota.Account
 	// MaxTransactSize, MaxReadSize and MaxWriteSize are the negotiated limits in bytes.

@@ -129,7 +129,7 @@ func (s *Server) beginClose(o *open) closeWork {
 	work.mayBeDeferred = o.lease != nil && slices.ContainsFunc(o.lease.opens, func(other *open) bool {
 		// Linux can keep a closed handle for some seconds after the break, if it is writing through it.
 		mayBeCached := o.getCaching()&cachingHandle != 0 || other.wasOverwritten && time.Since(other.openedAt) < writeCachingTimeout
-		return mayBeCached && other.id.Persistent > o.id.Persistent && other.access&writeDataAccess != 0
+		return mayBeCached && !other.hasAwaitedCloses && other.id.Persistent > o.id.Persistent && other.access&writeDataAccess != 0
 	})
 	if !work.mayBeDeferred && slices.ContainsFunc(n.opens, o.hasWrittenThrough) {
 		work.savedSequence = n.writeSequence.Load()
@@ -168,6 +168,11 @@ func (s *Server) finishClose(o *open, work closeWork, isAbort bool) error {
 	s.releaseWriteRecord(o, isAbort && work.removed == nil)
 	if !isAbort {
 		s.unflushedWrites.recordLoad(o)
+	}
+	if o.isModified {
+		for _, other := range n.opens {
+			s.endCachingBeforeSave(other)
+		}
 	}
 	s.leaveLease(o)
 	n.removeOpen(o)

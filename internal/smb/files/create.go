@@ -47,7 +47,7 @@ type creation struct {
 	isNonEmptyDirectory bool
 	// hasWaited means that the request has already waited for a break.
 	hasWaited bool
-	// publicationDeadline ends the waits of mustAwaitDeferredSave.
+	// publicationDeadline ends the waits for deferred closes.
 	publicationDeadline time.Time
 }
 
@@ -115,7 +115,7 @@ func (c *creation) openName() (*open, wire.Status) {
 		isDirectory: c.info.IsDirectory && c.name.Stream == "", isNamedStream: c.name.Stream != "",
 		hasBackupIntent: c.hasBackupIntent(), isHistory: c.history != nil, openedAt: time.Now(), wasCreated: c.action == createActionCreated,
 		mayOverwrite: c.maximalAccess&security.FileWriteData != 0, requestedPath: c.getLeasePath(), memory: memory,
-		wasOverwritten: c.isOverwrite() && c.action != createActionCreated,
+		wasOverwritten: c.isOverwrite() && c.action != createActionCreated, isLinux: c.isLinux(),
 	}
 	o.mode.Store(c.options & modeOptions)
 	nodeID := handle.Node()
@@ -164,7 +164,7 @@ func (c *creation) openHandle() (vfs.Handle, wire.Status) {
 	}
 	options := vfs.OpenOptions{
 		Stream: c.name.Stream, AsOf: c.asOf, IsVersionsPath: isVersionsPath,
-		FollowsOwnTemporaryFile: c.disposition != dispositionCreate && !c.isOverwrite() && c.desiredAccess&(writeDataAccess|security.Delete) != 0,
+		FollowsOwnTemporaryFile: c.disposition != dispositionCreate && !c.isOverwrite(),
 		IsForSave:               c.disposition != dispositionOpen || c.desiredAccess&(writeDataAccess|security.Delete) != 0,
 		IsForCreate:             c.mayCreate(), Directory: c.mayCreate() && c.options&optionDirectory != 0,
 		IsForRemoval: c.disposition == dispositionOpen && c.desiredAccess&(writeDataAccess|security.Delete) == security.Delete,
@@ -289,16 +289,24 @@ func (c *creation) admitOpen(n *node, o *open, removalCount uint64) wire.Status 
 	if conflicting != nil {
 		return wire.StatusSharingViolation
 	}
-	if c.mustAwaitDeferredSave(n, o.stream) {
+	if c.mustAwaitDeferredSave(n, o.stream) || access&writeDataAccess != 0 && c.mustAwaitOwnCloses(n, o) {
 		return wire.StatusPending
 	}
 	if access&writeDataAccess != 0 && c.refuseReopen(o) {
 		return wire.StatusUnexpectedNetworkError
 	}
+	isAloneInCache := true
+	for _, other := range n.opens {
+		if o.sharesCacheWith(other) {
+			isAloneInCache = false
+			s.endCachingBeforeSave(other)
+		}
+	}
 	n.addOpen(o)
 	if !o.isDirectory && access&writeDataAccess == 0 && access&readDataAccess != 0 {
 		o.isPinned = !o.hasWriterInCache()
 		o.isSuperseded = o.isPinned && o.stream.modifiedCount > 0
+		o.precedesSave = o.isSuperseded && o.isLinux && isAloneInCache
 	}
 	return wire.StatusSuccess
 }
@@ -326,6 +334,7 @@ func (c *creation) prepareOpen(o *open) wire.Status {
 		options := vfs.DataOptions{
 			Write: isOverwrite || o.access&writeDataAccess != 0, ShareWorkingCopy: !o.isPinned,
 			Truncate: isOverwrite, DeniesReaders: o.shareAccess&shareRead == 0, CacheKey: o.getCacheKey(),
+			RepeatsTruncation: o.isLinux && c.isOverwrite(),
 			MayRead: func(descriptor []byte) bool {
 				access, _ := s.computeAccess(c.request, o.handle.Path(), &vfs.Info{SecurityDescriptor: descriptor}, security.FileReadData, c.hasBackupIntent())
 				return access&security.FileReadData != 0
@@ -425,7 +434,7 @@ func (c *creation) connectOpen(o *open) wire.Status {
 	}
 	o.node.broadcast()
 	c.appendResponse(o, &c.info)
-	if c.sharesCacheWithOtherUser(o) || o.lease != nil && o.isSuperseded {
+	if c.sharesCacheWithOtherUser(o) || o.lease != nil && o.isSuperseded && !o.precedesSave {
 		s.breakLease(o.lease, cachingNone)
 	}
 	return wire.StatusSuccess

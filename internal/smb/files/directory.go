@@ -121,9 +121,10 @@ func (s *Server) executeQueryDirectory(request *Request, o *open) wire.Status {
 }
 
 func (s *Server) fillListing(request *Request, o *open, l *listing) error {
-	search := o.search
+	search, pinned := o.search, request.Tree.session.listPinnedVersions(o)
 	if name, isLiteral := search.pattern.GetLiteral(); isLiteral && !search.isExhausted && !o.isPreviousVersion() && !s.isRemovedDirectory(o) {
 		info, err := s.fileSystem.Stat(o.client, names.Join(o.handle.Path(), name))
+		pinned.applyTo(&info)
 		info.Name = info.ListedName
 		search.isExhausted = err != nil || l.addEntry(&info)
 		return ignoreNotFound(err)
@@ -148,6 +149,7 @@ func (s *Server) fillListing(request *Request, o *open, l *listing) error {
 			return err
 		}
 		for index := range page {
+			pinned.applyTo(&page[index])
 			storedName := page[index].Name
 			if page[index].Name = page[index].ListedName; o.isPreviousVersion() {
 				page[index].Name = namespace.EscapeName(storedName, 1)

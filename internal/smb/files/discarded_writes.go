@@ -75,6 +75,7 @@ func (s *Server) clearFlushedWrites(o *open, flushedSequence uint64) {
 	o.node.mu.Lock()
 	defer o.node.mu.Unlock()
 	for _, other := range o.node.opens {
+		s.endCachingBeforeSave(other)
 		if other.lastWriteSequence <= flushedSequence && (other == o || other.state == openConnected && o.sharesCacheWith(other)) {
 			s.releaseWriteRecord(other, false)
 		}
@@ -115,7 +116,8 @@ func (c *creation) getFailedReconnectStatus(id wire.FileID) wire.Status {
 // the old one, so that key counts only until the client has been given an error.
 //
 // A client without leases may retry a refused reopen, which looks like any other open. So that succeeds,
-// and the writes through o fail.
+// and the writes through o fail. So do those of a Linux machine that has had no error yet, because its kernel
+// sends the lost handle's cached writes through any other handle of the file.
 func (c *creation) refuseReopen(o *open) bool {
 	table := &c.server.unflushedWrites
 	if !table.hasDiscardedWrites() {
@@ -127,7 +129,10 @@ func (c *creation) refuseReopen(o *open) bool {
 	} else {
 		table.recordNewOpen(c.client, writer)
 	}
-	if c.action == createActionOpened && !c.leaseKey.isSet && table.hasUncachedRecord(writer) {
+	mayCarryLostWrites := func(record *writeRecord) bool {
+		return !c.leaseKey.isSet && record.isUncached || o.isLinux && record.leaseKey == c.leaseKey.key && record.state == writesDiscarded
+	}
+	if c.action == createActionOpened && table.hasRecord(writer, mayCarryLostWrites) {
 		o.handle = &reopenedHandle{Handle: o.handle, table: table, writer: writer}
 		return false
 	}

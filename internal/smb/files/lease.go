@@ -167,6 +167,10 @@ func (c *creation) grantCaching(o *open, mayCache bool) {
 	granted := cachingNone
 	if mayCache && !o.isPreviousVersion() {
 		granted = o.limitCaching(requested)
+		// A descriptor whose handle lost writes must not get to cache more, which another handle would send.
+		if o.isLinux && c.server.unflushedWrites.hasDiscardedLease(o.leaseKey.key) {
+			granted &^= cachingWrite
+		}
 	} else if mayCache && c.isVersionsPath() {
 		// The content never changes, and unlike a snapshot it has its own path. Without read caching,
 		// sendfile into a pipe can hang in the Linux 6.1 client. A cached handle would outlive a revocation.
@@ -188,6 +192,9 @@ func (c *creation) grantCaching(o *open, mayCache bool) {
 		o.lease, o.stream.leases = l, append(o.stream.leases, l)
 	} else {
 		l := o.stream.leases[index]
+		if l.mustForwardCloses(o) {
+			granted &^= cachingHandle
+		}
 		// An upgrade is all or nothing.
 		if !l.isBreaking && granted == requested && granted != l.state && granted&l.state == l.state {
 			l.state, l.unconfirmedBreak = granted, nil
@@ -210,7 +217,9 @@ func (o *open) limitCaching(requested caching) caching {
 		case other.stream != o.stream:
 		case other == o || o.leaseKey.isSet && other.leaseKey == o.leaseKey:
 			// The cache could be filled with old content through a superseded open.
-			if other.isSuperseded {
+			if other.precedesSave {
+				granted &= cachingRead
+			} else if other.isSuperseded {
 				return cachingNone
 			}
 		case other.getCaching()&cachingWrite != 0 && !other.lease.isRevoked:

@@ -40,6 +40,8 @@ type open struct {
 	isDirectory     bool
 	isNamedStream   bool
 	hasBackupIntent bool
+	// isLinux means that the Linux kernel client made the open. See linux.go.
+	isLinux bool
 	// mayOverwrite means that the descriptor allows FILE_WRITE_DATA, even if access lacks it.
 	mayOverwrite bool
 	isHistory    bool
@@ -74,9 +76,14 @@ type open struct {
 	isPinned bool
 	// isSuperseded means that the file has newer content than the open reads.
 	isSuperseded bool
+	// precedesSave means that only the unflushed writes of another open supersede it, so that it may cache reads until
+	// their flush or close. Without that, sendfile into a pipe adds bytes in the Linux 6.1 client.
+	precedesSave bool
 	// isModified is set by overwriting too; hasWritten only by a request after CREATE.
 	isModified, hasWritten     bool
 	wasCreated, wasOverwritten bool
+	// hasAwaitedCloses means that the earlier writable opens of its lease were all in use by applications at its admission.
+	hasAwaitedCloses bool
 	// writeRecord is set while the open has unflushed writes, the last of which has lastWriteSequence.
 	writeRecord       *writeRecord
 	marker            *clientMarker

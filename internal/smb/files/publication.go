@@ -14,7 +14,7 @@ const (
 	// writeCachingTimeout is how long a writable open may have both write and handle caching, with which
 	// the client could hold back a whole save.
 	writeCachingTimeout = 10 * time.Second
-	// deferredCloseTimeout is how long an open for attributes waits for a CLOSE that a client may be holding back.
+	// deferredCloseTimeout is how long an open waits for a CLOSE that a client may be holding back.
 	deferredCloseTimeout = 2 * time.Second
 )
 
@@ -57,16 +57,57 @@ func (l *lease) mayReusePinnedOpen() bool {
 // mustAwaitDeferredSave starts the breaks for publication that an open for attributes needs to get the size of
 // another client's completed save, and reports whether it must wait for them. The caller holds n.mu.
 func (c *creation) mustAwaitDeferredSave(n *node, target *stream) (mustWait bool) {
-	if !c.publicationDeadline.IsZero() && !time.Now().Before(c.publicationDeadline) {
+	if c.isPublicationOverdue() {
 		return false
 	}
 	for _, l := range target.leases {
 		if !l.isOplock() && l.key.client != c.client.GUID && l.mayDeferSave() && l.findSession() != nil {
-			c.server.beginBreak(l, cachingRead|cachingWrite)
-			l.isPublishing, mustWait = true, true
+			c.requestDeferredCloses(n, l)
+			mustWait = true
 		}
 	}
-	if mustWait && c.publicationDeadline.IsZero() {
+	return mustWait
+}
+
+// mustAwaitOwnCloses makes a client send the CLOSEs that it holds back before it begins another save through o, and
+// reports whether o must wait for them. A later CLOSE of an earlier open then is an application's, and saves.
+// Other clients than Linux expect no break from their own opens, so only their overwrites cause one. The caller holds n.mu.
+func (c *creation) mustAwaitOwnCloses(n *node, o *open) bool {
+	index := slices.IndexFunc(o.stream.leases, func(l *lease) bool { return l.isHeldBy(o) && l.countWriters() > 0 })
+	if index < 0 || !o.isLinux && !o.wasOverwritten {
+		return false
+	}
+	l := o.stream.leases[index]
+	if o.hasAwaitedCloses = l.state&cachingHandle == 0; o.hasAwaitedCloses || c.isPublicationOverdue() || l.findSession() == nil {
+		return false
+	}
+	c.requestDeferredCloses(n, l)
+	return true
+}
+
+func (l *lease) countWriters() (count int) {
+	for _, o := range l.opens {
+		if o.access&writeDataAccess != 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// mustForwardCloses reports whether handle caching would undo mustAwaitOwnCloses. o is about to join l.
+func (l *lease) mustForwardCloses(o *open) bool {
+	return o.hasAwaitedCloses || l.countWriters() > 1 && slices.ContainsFunc(l.opens, func(other *open) bool { return other.hasAwaitedCloses })
+}
+
+func (c *creation) isPublicationOverdue() bool {
+	return !c.publicationDeadline.IsZero() && !time.Now().Before(c.publicationDeadline)
+}
+
+// requestDeferredCloses breaks the handle caching of l, and wakes the request at its publicationDeadline.
+func (c *creation) requestDeferredCloses(n *node, l *lease) {
+	c.server.beginBreak(l, cachingRead|cachingWrite)
+	l.isPublishing = true
+	if c.publicationDeadline.IsZero() {
 		c.publicationDeadline = time.Now().Add(deferredCloseTimeout)
 		time.AfterFunc(deferredCloseTimeout, func() {
 			n.mu.Lock()
@@ -74,7 +115,6 @@ func (c *creation) mustAwaitDeferredSave(n *node, target *stream) (mustWait bool
 			n.broadcast()
 		})
 	}
-	return mustWait
 }
 
 // summarizeWrites reports whether an open of l has written, and whether one has created its file or can

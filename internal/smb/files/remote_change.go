@@ -74,6 +74,7 @@ func (s *Server) invalidateNode(n *node, kind vfs.EventKind, hasNewContent bool)
 		if kind != vfs.EventMetadataChanged && kind != vfs.EventRenamed {
 			o.isSuperseded = true
 		}
+		o.precedesSave = false
 		if hasNewContent {
 			o.deleteOnClose = false
 		}

@@ -21,7 +21,7 @@ func TestLockConflictSparesWritesOfLockHolder(t *testing.T) {
 		alice.requireStatus(other.tryWriteAtOffset("x", 0), wire.StatusFileLockConflict)
 		other.requireFailedClose()
 		holder.close()
-		bob.requireContent("plan.dwg", "w2")
+		bob.requireContent("plan.dwg", "w1")
 	})
 }
 
@@ -60,18 +60,52 @@ func TestDeferredCloseDoesNotPublishNextSave(t *testing.T) {
 }
 
 func TestLostTemporaryNameRedirectsOnlyChanges(t *testing.T) {
-	runTwoSites(t, func(t *testing.T, alice, _, remote *testClient) {
+	runTwoSites(t, func(t *testing.T, alice, bob, remote *testClient) {
 		alice.save("data.tmp", "own")
 		time.Sleep(500 * time.Millisecond)
 		remote.save("data.tmp", "other")
 		waitForSynchronization()
-		alice.requireContent("data.tmp", "other")
+		bob.requireContent("data.tmp", "other")
 		file := alice.open("data.tmp", forEditing)
 		alice.requireStatus(file.tryWriteAtOffset(" end", 3), wire.StatusSuccess)
 		file.close()
 		alice.renamePath("data.tmp", "data.txt")
 		alice.requireContent("data.txt", "own end")
 	})
+}
+
+func TestProgramReadsItsOwnTemporaryFileUntilItListsTheOther(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, remote *testClient) {
+		alice.save("data.tmp", "own")
+		time.Sleep(500 * time.Millisecond)
+		remote.save("data.tmp", "other")
+		time.Sleep(20 * time.Second)
+		bob.requireContent("data.tmp", "other")
+		alice.requireContent("data.tmp", "own")
+		alice.open("", forDirectory).listNext(4096)
+		alice.requireContent("data.tmp", "other")
+	})
+}
+
+func TestDocumentWithTemporaryNameIsNotRedirected(t *testing.T) {
+	for _, isExisting := range []bool{false, true} {
+		runTwoSites(t, func(t *testing.T, alice, _, remote *testClient) {
+			if isExisting {
+				alice.save("E2024001", "original")
+				waitForSynchronization()
+				remote.requireContent("E2024001", "original")
+			}
+			alice.save("E2024001", "own")
+			time.Sleep(500 * time.Millisecond)
+			remote.save("E2024001", "other")
+			if waitForSynchronization(); !isExisting {
+				alice.requireContent("E2024001", "other")
+			}
+			alice.deletePath("E2024001")
+			alice.requireOpenStatus("E2024001", forReading, wire.StatusObjectNameNotFound)
+			alice.requireContent("E2024001 (conflict site0)", "own")
+		})
+	}
 }
 
 func TestLinuxRecreateAndResizeSaveNothing(t *testing.T) {
@@ -314,4 +348,106 @@ func TestSupersedeNeedsDeleteRight(t *testing.T) {
 		bob.requireOpenStatus(`inbox\a`, options, wire.StatusSuccess)
 		bob.requireOpenStatus(`inbox\a`, options, wire.StatusAccessDenied)
 	})
+}
+
+func TestAbortUndoesUpdateBesideSecondWriter(t *testing.T) {
+	type write struct {
+		data   string
+		offset uint64
+	}
+	for name, testCase := range map[string]struct {
+		aborted, other       write
+		isRead, isOtherFirst bool
+		expected             string
+	}{
+		"disjoint":      {aborted: write{"xx", 0}, other: write{"y", 3}, expected: "abcy"},
+		"extension":     {aborted: write{"xxx", 2}, other: write{"y", 0}, expected: "ybcd"},
+		"other appends": {aborted: write{"x", 0}, other: write{"y", 4}, expected: "abcdy"},
+		"overlap":       {aborted: write{"xx", 0}, other: write{"y", 0}, expected: "ybcd"},
+		"overwritten":   {aborted: write{"xx", 3}, other: write{"y", 3}, isOtherFirst: true, expected: "abcy"},
+		"database":      {aborted: write{"xx", 0}, other: write{"y", 3}, isRead: true, expected: "xxcy"},
+		"log":           {aborted: write{"x", 4}, other: write{"y", 5}, expected: "abcdxy"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runTwoSites(t, func(t *testing.T, alice, bob, remote *testClient) {
+				bob.save("data.bin", "abcd")
+				aborted, other := alice.open("data.bin", forEditing), bob.open("data.bin", forEditing)
+				if testCase.isOtherFirst {
+					bob.requireStatus(other.tryWriteAtOffset(testCase.other.data, testCase.other.offset), wire.StatusSuccess)
+				}
+				alice.requireStatus(aborted.tryWriteAtOffset(testCase.aborted.data, testCase.aborted.offset), wire.StatusSuccess)
+				if testCase.isRead {
+					other.requireRead("xxcd")
+				}
+				if !testCase.isOtherFirst {
+					bob.requireStatus(other.tryWriteAtOffset(testCase.other.data, testCase.other.offset), wire.StatusSuccess)
+				}
+				alice.session.End(EndConnectionLost)
+				other.close()
+				waitForSynchronization()
+				remote.requireContent("data.bin", testCase.expected)
+			})
+		})
+	}
+}
+
+func TestTwoAbortsLeaveWritesOfThirdWriter(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+		carol := newTestClient(t, alice.server, "carol")
+		remaining := carol.open("plan.dwg", forEditing)
+		remaining.write("c")
+		bob.open("plan.dwg", forEditing).write("bb")
+		alice.open("plan.dwg", forEditing).write("aaa")
+		bob.session.End(EndConnectionLost)
+		alice.session.End(EndConnectionLost)
+		remaining.close()
+		carol.requireContent("plan.dwg", "c1")
+	})
+}
+
+func TestIrreversibleAbortFailsSecondWriter(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+		aborted, other := alice.open("plan.dwg", forEditing), bob.open("plan.dwg", forEditing)
+		for range 2000 {
+			other.write("y")
+			aborted.write("xx")
+		}
+		alice.session.End(EndConnectionLost)
+		other.requireFailedClose()
+		bob.requireContent("plan.dwg", "v1")
+	})
+}
+
+func TestLockingReaderSeesOnlyUpdatesOfLockingWriter(t *testing.T) {
+	for writerLocks, expected := range map[bool]string{false: "v1", true: "v2"} {
+		runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+			reader, writer := bob.open("plan.dwg", forReading), alice.open("plan.dwg", forEditing)
+			lock := encodeLock(reader.id, lockShared)
+			wire.PutUint64(lock, 24, 1<<30)
+			reader.run(wire.CommandLock, lock)
+			reader.requireRead("v1")
+			if writerLocks {
+				writer.run(wire.CommandLock, encodeLock(writer.id, lockExclusive))
+			}
+			writer.write("v2")
+			writer.close()
+			reader.requireRead(expected)
+			reader.run(wire.CommandLock, lock)
+			reader.requireRead("v2")
+		})
+	}
+}
+
+func TestOnlyRealJournalIsSavedByItsTruncation(t *testing.T) {
+	for content, expected := range map[string]string{"notes": "notes", "\xd9\xd5\x05\xf9\x20\xa1\x63\xd7": ""} {
+		runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+			alice.save("site-journal", content)
+			alice.open("site", forEditing)
+			journal := alice.open("site-journal", forEditing)
+			journal.requireRead(content)
+			journal.setSize(0)
+			alice.session.End(EndConnectionLost)
+			bob.requireContent("site-journal", expected)
+		})
+	}
 }

@@ -95,7 +95,9 @@ type writeTable struct {
 	// byWriter holds the records in the states writesDiscarded and writesReported.
 	byWriter map[writerKey][]*writeRecord
 	// discarded holds the records of ended opens, oldest first.
-	discarded       []*writeRecord
+	discarded []*writeRecord
+	// discardedCounts counts those by lease key.
+	discardedCounts map[[16]byte]int
 	markers         map[vfs.Client]*clientMarker
 	suspects        map[writerKey]*suspectedClient
 	peerWriters     peerWriters
@@ -106,6 +108,7 @@ type writeTable struct {
 func (t *writeTable) load(disk platform.Disk, bootID [16]byte, logger *slog.Logger) {
 	t.logger, t.byOpenID, t.byWriter = logger, map[uint64]*writeRecord{}, map[writerKey][]*writeRecord{}
 	t.bootID, t.markers, t.suspects = bootID, map[vfs.Client]*clientMarker{}, map[writerKey]*suspectedClient{}
+	t.discardedCounts = map[[16]byte]int{}
 	if disk == nil {
 		return
 	}
@@ -227,6 +230,7 @@ func (t *writeTable) appendDiscarded(record *writeRecord) {
 		t.suspects[record.writer] = &suspectedClient{marker: record}
 	}
 	t.discarded = append(t.discarded, record)
+	t.discardedCounts[record.leaseKey]++
 	if record.state < writesSuperseded {
 		t.byWriter[record.writer] = append(t.byWriter[record.writer], record)
 	}
@@ -245,6 +249,9 @@ func (t *writeTable) removeExpired() {
 	for len(t.discarded) > maxDiscardedCount || len(t.discarded) > 0 && time.Since(time.Unix(t.discarded[0].discardedAt, 0)) > discardedWritesTimeout {
 		record := t.discarded[0]
 		t.discarded = t.discarded[1:]
+		if t.discardedCounts[record.leaseKey]--; t.discardedCounts[record.leaseKey] == 0 {
+			delete(t.discardedCounts, record.leaseKey)
+		}
 		if suspect := t.suspects[record.writer]; suspect != nil && suspect.marker == record {
 			delete(t.suspects, record.writer)
 		}
@@ -303,9 +310,16 @@ func (t *writeTable) supersedeRecords(writer writerKey) (previous []writeRecord)
 	return previous
 }
 
-// hasUncachedRecord reports whether an open of writer without a lease or an oplock has lost writes.
-func (t *writeTable) hasUncachedRecord(writer writerKey) bool {
+// hasRecord reports whether an open of writer whose record matches has lost writes.
+func (t *writeTable) hasRecord(writer writerKey, matches func(*writeRecord) bool) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return slices.ContainsFunc(t.byWriter[writer], func(record *writeRecord) bool { return record.isUncached })
+	return slices.ContainsFunc(t.byWriter[writer], matches)
+}
+
+// hasDiscardedLease reports whether an open with leaseKey has lost writes, even if its client has been told.
+func (t *writeTable) hasDiscardedLease(leaseKey [16]byte) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.discardedCounts[leaseKey] > 0
 }

@@ -1,0 +1,101 @@
+package files
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/smb/wire"
+)
+
+// connectAsLinux starts a session whose opens with a lease count as those of the Linux kernel client.
+func (c *testClient) connectAsLinux() {
+	c.offersPOSIX = true
+	c.connect(defaultShare)
+}
+
+func TestCloseOfOlderDescriptorSaves(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, _, remote *testClient) {
+		alice.connectAsLinux()
+		older := alice.open("plan.dwg", forEditing.withLease(1))
+		go func() { alice.acknowledgeBreak(1, alice.receiveBreak(time.Second)) }()
+		newer := alice.open("plan.dwg", forEditing.withLease(1))
+		require.Zero(t, alice.open("plan.dwg", forReading.withLease(1)).caching&cachingHandle)
+		newer.write("v2")
+		older.close()
+		waitForSynchronization()
+		remote.requireContent("plan.dwg", "v2")
+	})
+}
+
+func TestFailureAfterFlushOfTruncatingOpenEmptiesNothing(t *testing.T) {
+	for isFlushRepeated, expected := range map[bool]string{false: "v1", true: ""} {
+		runTwoSites(t, func(t *testing.T, alice, _, remote *testClient) {
+			alice.connectAsLinux()
+			file := alice.open("plan.dwg", forOverwriting.withLease(1))
+			if file.flush(); isFlushRepeated {
+				file.setSize(0)
+				file.flush()
+			}
+			alice.session.End(EndConnectionLost)
+			waitForSynchronization()
+			remote.requireContent("plan.dwg", expected)
+		})
+	}
+}
+
+func TestSecondOpenCannotSendCachedWritesOfLostHandle(t *testing.T) {
+	runWithEachFault(t, func(alice, bob *testClient, applyFault func()) {
+		alice.connectAsLinux()
+		alice.open("plan.dwg", forEditing.withLease(1)).write("w")
+		applyFault()
+		second := alice.open("plan.dwg", forEditing.withLease(1))
+		alice.requireStatus(second.tryWriteAtOffset("2", 1), wire.StatusUnexpectedNetworkError)
+		second.close()
+		bob.requireContent("plan.dwg", "v1")
+		repeated := alice.open("plan.dwg", forEditing.withLease(1))
+		require.Equal(alice.t, cachingRead|cachingHandle, repeated.caching)
+		repeated.write("w2")
+		repeated.close()
+		bob.requireContent("plan.dwg", "w2")
+	})
+}
+
+func TestLinuxListingHasSizeOfItsOpenVersion(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, remote *testClient) {
+		getListedSize := func(client *testClient) uint64 {
+			const classDirectory, sizeOffset = 1, 8 + 40
+			root := client.open("", forDirectory)
+			defer root.close()
+			query := wire.AppendUTF16(encodeQueryDirectory(root.id, classDirectory, 4096), "plan*")
+			wire.PutUint16(query, 24, wire.HeaderSize+32)
+			wire.PutUint16(query, 26, uint16(len(query)-32))
+			return wire.Uint64(root.run(wire.CommandQueryDirectory, query), sizeOffset)
+		}
+		alice.connectAsLinux()
+		held := alice.open("plan.dwg", forReading.withLease(1))
+		bob.open("plan.dwg", forReading.withLease(1))
+		remote.requireContent("plan.dwg", "v1")
+		remote.save("plan.dwg", "longer")
+		waitForSynchronization()
+		require.EqualValues(t, 2, getListedSize(alice))
+		require.EqualValues(t, 6, getListedSize(bob))
+		held.close()
+		require.EqualValues(t, 6, getListedSize(alice))
+	})
+}
+
+func TestLinuxCachesPreviousVersionUntilSaveEnds(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+		alice.connectAsLinux()
+		writer := bob.open("plan.dwg", forOverwriting)
+		writer.write("longer")
+		reader := alice.open("plan.dwg", forReading.withLease(1))
+		require.Equal(t, cachingRead, reader.caching)
+		reader.requireRead("v1")
+		require.Empty(t, alice.breaks)
+		writer.close()
+		require.Equal(t, cachingNone, alice.receiveBreak(time.Second))
+	})
+}

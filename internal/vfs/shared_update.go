@@ -1,0 +1,171 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"sitefs/internal/namespace"
+	"sitefs/internal/replica"
+)
+
+// This file separates the unflushed writes of several handles to a file's data, for when one of them fails.
+
+const (
+	// maxUndoBytes bounds an undoLog, in which each range also counts rangeOverheadBytes.
+	maxUndoBytes       = 256 << 10
+	rangeOverheadBytes = 256
+)
+
+// undoLog has the unflushed bytes of one writer that another has overwritten, oldest first. It needs the operationLock.
+type undoLog struct {
+	ranges    []replacedRange
+	sizeBytes int64
+	// isIncomplete is set if ranges, or the written ranges of a writer, have reached their limit.
+	isIncomplete bool
+	// hasOrphanedWrites is set once the writes of a failed handle have stayed.
+	hasOrphanedWrites bool
+}
+
+// unflushedUpdate describes the writes of one handle since the last flush or version. Its fields need the
+// operationLock, except that isHandedOver needs node.mu.
+type unflushedUpdate struct {
+	// written has the bytes that no other handle has written since.
+	written rangeSet
+	// requiredSize is the end of its last byte. hasSetSize means that it has set the size itself.
+	requiredSize int64
+	hasSetSize   bool
+	// isHandedOver is set once other writers may depend on the writes, as the users of a database do: one has
+	// read them, or the handle has released a lock.
+	isHandedOver bool
+}
+
+type replacedRange struct {
+	writer *fileHandle
+	offset int64
+	data   []byte
+}
+
+// intersect returns the parts of s from start to end.
+func (s rangeSet) intersect(start, end int64) (parts rangeSet) {
+	for index := s.findFirst(start); index < len(s) && s[index].start < end; index++ {
+		parts.add(max(start, s[index].start), min(end, s[index].end))
+	}
+	return parts
+}
+
+// listOtherDataWriters needs the operationLock.
+func (h *fileHandle) listOtherDataWriters(working *workingCopy) (others []*fileHandle) {
+	for _, writer := range working.writers {
+		if writer != h && writer.isDataStream() {
+			others = append(others, writer)
+		}
+	}
+	return others
+}
+
+// recordUpdate precedes a write to the data from start to end or, with isResize, a change of its size to end. It
+// needs the operationLock.
+func (h *fileHandle) recordUpdate(working *workingCopy, start, end int64, isResize bool) {
+	update, log := &h.update, &working.undoLog
+	if update.requiredSize = max(update.requiredSize, end); isResize {
+		update.requiredSize, update.hasSetSize = end, true
+		start, end = min(end, working.dataSize), max(end, working.dataSize)
+	}
+	for _, other := range h.listOtherDataWriters(working) {
+		for _, r := range other.update.written.intersect(start, min(end, working.dataSize)) {
+			log.sizeBytes += rangeOverheadBytes + r.end - r.start
+			if log.isIncomplete = log.isIncomplete || log.sizeBytes > maxUndoBytes; !log.isIncomplete {
+				data, err := working.readRange(context.Background(), r.start, r.end-r.start)
+				log.ranges, log.isIncomplete = append(log.ranges, replacedRange{other, r.start, data}), err != nil
+			}
+		}
+		other.update.written.remove(start, end)
+	}
+	log.isIncomplete = log.isIncomplete || len(update.written) >= maxRangeCount
+	update.written.add(start, end)
+}
+
+// recordSharedRead follows a read of working through h. It needs the operationLock.
+func (h *fileHandle) recordSharedRead(working *workingCopy, start, end int64) {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	for _, writer := range h.listOtherDataWriters(working) {
+		if h.canWrite && h.isDataStream() && !h.isSameWriter(writer) && len(writer.update.written.intersect(start, end)) > 0 {
+			writer.update.isHandedOver = true
+		}
+	}
+}
+
+// withdrawUpdate removes h, whose update in place will not be completed, from the writers of a stream that has
+// others. Its writes are undone, unless those may have built on them. It needs the operationLock.
+func (h *fileHandle) withdrawUpdate(ctx context.Context, working *workingCopy) (err error) {
+	update, isOwnStream := &h.update, h.selectOwnStreams(working)
+	isReversible := h.isDataStream() && !working.undoLog.isIncomplete
+	h.node.mu.Lock()
+	committedSize, isKept := namespace.DataSize(working.getCommitted()), update.isHandedOver || working.undoLog.hasOrphanedWrites
+	isAppend := len(update.written) > 0 && update.written[0].start >= committedSize
+	for _, other := range working.listWriters(isOwnStream) {
+		// Undoing an append to a log would leave zeros before the next one.
+		hasAppendedBehind := isAppend && len(other.update.written.intersect(update.written[0].end, math.MaxInt64)) > 0
+		isKept = isKept || other != h && (h.isSameWriter(other) || hasAppendedBehind || other.hasLocked && !isReversible)
+	}
+	h.node.mu.Unlock()
+	if !isKept && isReversible {
+		err = h.undoUpdate(ctx, working)
+	}
+	if err != nil || !isKept && !isReversible {
+		return errors.Join(err, h.rollBack(ctx, working, isOwnStream, ErrIncompleteSave))
+	}
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	working.undoLog.hasOrphanedWrites = working.undoLog.hasOrphanedWrites || isKept && h.isDataStream()
+	working.removeWriters([]*fileHandle{h})
+	return nil
+}
+
+// undoUpdate gives the data the bytes and the size that the other writers alone would have left.
+func (h *fileHandle) undoUpdate(ctx context.Context, working *workingCopy) error {
+	v, others := h.volume, h.listOtherDataWriters(working)
+	h.node.mu.Lock()
+	committed := working.getCommitted()
+	v.config.Cache.Retain(committed.Content)
+	h.node.mu.Unlock()
+	defer v.config.Cache.Release(committed.Content)
+	committedSize := namespace.DataSize(committed)
+	size := committedSize
+	if slices.ContainsFunc(others, func(other *fileHandle) bool { return other.update.hasSetSize }) {
+		size = 0
+	}
+	for _, other := range others {
+		size = max(size, other.update.requiredSize)
+	}
+	data, _ := working.findSegment("")
+	if err := working.editSegment(ctx, data, size, nil); err != nil {
+		return err
+	}
+	var err error
+	for _, r := range h.update.written.intersect(0, min(size, committedSize)) {
+		err = errors.Join(err, working.content.CopyFrom(ctx, committed.Content, r.start, r.start, r.end-r.start))
+	}
+	for _, r := range h.update.written.intersect(committedSize, size) {
+		err = errors.Join(err, working.content.ZeroRange(ctx, r.start, r.end-r.start))
+	}
+	for _, replaced := range working.undoLog.ranges {
+		if !slices.Contains(others, replaced.writer) {
+			continue
+		}
+		for _, r := range h.update.written.intersect(replaced.offset, min(size, replaced.offset+int64(len(replaced.data)))) {
+			err = errors.Join(err, working.content.WriteAt(ctx, replaced.data[r.start-replaced.offset:r.end-replaced.offset], r.start))
+			for _, other := range others {
+				other.update.written.remove(r.start, r.end)
+			}
+			replaced.writer.update.written.add(r.start, r.end)
+		}
+	}
+	v.publishEvent(func(view *replica.View) Event {
+		return Event{Kind: EventModified, Path: h.getPath(view), Node: h.node.id}
+	})
+	return err
+}
