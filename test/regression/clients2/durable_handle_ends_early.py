@@ -4,9 +4,7 @@
 The reconnect must succeed (S4) although, meanwhile, (1) the client has reclaimed its read handle of that file first, (2) another office has
 tagged the file, or (3) another office has renamed the directory before the gateway could notice the loss. --control leaves those three out.
 """
-import ctypes
 import os
-import socket
 import struct
 import time
 
@@ -21,15 +19,9 @@ from client_harness import (
     run_scenario,
     wait_until,
 )
+from smb3_channel import Channel
 
 DURABLE_REQUEST = [(b"DHnQ", bytes(16))]
-
-
-def drop_incoming_packets(client):
-    """Attaches a socket filter that accepts nothing. A later close sends RST."""
-    attach_filter_option, program = 26, ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
-    client.socket.setsockopt(socket.SOL_SOCKET, attach_filter_option, struct.pack("HP", 1, ctypes.addressof(program)))
-    client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 
 
 def check_reconnect(server, path, interfere):
@@ -39,7 +31,7 @@ def check_reconnect(server, path, interfere):
     def reclaim_handle(access):
         return get_status(client.open, path, access, lease_key=lease_key, contexts=[(b"DHnC", handles[access])])
 
-    drop_incoming_packets(client)  # So no break is acknowledged before the loss.
+    Channel.drop_incoming_packets(client)  # So no break is acknowledged before the loss.
     client.start_request(9, struct.pack("<HHIQ", 49, 112, 4, 0) + handles[READ_WRITE] + bytes(16) + b"edit")
     time.sleep(1)
     interfere(client, reclaim_handle)
