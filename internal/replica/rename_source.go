@@ -62,32 +62,51 @@ func (t *Transaction) keepRenameSource(destination namespace.Key, deleted *recor
 	return t.stageRenameSource(source.DirectoryID, shown.Version)
 }
 
-// RestoreRenameSource keeps the file of entry at its name if tombstone, the last pending change there, ends a rename whose
-// file another site has deleted since. That site saw both names, but may have changed the file too much for
-// keepRenameSource to know. It reports whether it has staged a change.
+// RestoreRenameSource keeps the file that tombstone renames away from the name of entry, if another site has deleted it
+// since. That site saw both names, but may have changed the file too much for keepRenameSource to know. The file stays
+// at its name, or becomes a conflict copy if later changes have reused that. It reports whether it has staged a change.
 func (r *Reconciliation) RestoreRenameSource(tombstone *record.Change, entry *record.Entry) (bool, error) {
 	removal := r.ResolveNames(tombstone.GetFile().Version)
-	kept, movedTo := removal.Replaced, removal.MovedTo
-	if movedTo == nil || !merge.IsSameDocument(kept.GetMetadata(), entry.Version.Metadata) {
+	kept, queue := removal.Replaced, r.GetQueue(GetKey(tombstone.GetFile()))
+	hasReturned := merge.IsSameDocument(kept.GetMetadata(), queue[len(queue)-1].GetFile().Version.Metadata)
+	if hasReturned || !merge.IsSameDocument(kept.GetMetadata(), entry.Version.Metadata) {
 		return false, nil
 	}
-	for count := 0; movedTo != nil && count < maxPreviousNameCount; count++ {
-		destination, err := r.GetEntry(namespace.GetNameKey(movedTo))
-		isRemovedRemotely := destination.GetVersion().GetIsTombstone() && destination.Version.Site != r.replica.config.Site
+	if isDeleted, err := r.isDestinationDeleted(removal); !isDeleted {
+		return false, err
+	}
+	if namespace.GetDataID(kept) == namespace.GetDataID(entry.Version) && queue[0] == tombstone {
+		kept = namespace.LocateVersion(entry) // It may have newer named streams.
+	}
+	if tombstone == queue[len(queue)-1] {
+		_, err := r.stageRenameSource(entry.DirectoryId, kept)
+		return err == nil, err
+	}
+	_, copyID, err := r.stageConflictCopy(entry.DirectoryId, kept, entry.Version)
+	modified := r.Modify(tombstone)
+	modified.GetFile().IsRenameSource = false // The copy is made only once.
+	if copyID != 0 {
+		modified.PrerequisiteIds = append(modified.PrerequisiteIds, copyID)
+	}
+	return err == nil, err
+}
+
+// isDestinationDeleted reports whether another site has deleted the file that the tombstone removal has renamed.
+func (v *View) isDestinationDeleted(removal *record.Version) (bool, error) {
+	if removal.MovedTo == nil {
+		return false, nil
+	}
+	for count, movedTo := 0, removal.MovedTo; movedTo != nil && count < maxPreviousNameCount; count++ {
+		destination, err := v.GetEntry(namespace.GetNameKey(movedTo))
+		isRemovedRemotely := destination.GetVersion().GetIsTombstone() && destination.Version.Site != v.replica.config.Site
 		wasNeverStored := count > 0 && namespace.IsEmpty(destination)
 		if err != nil || !isRemovedRemotely && !wasNeverStored {
 			return false, err
 		}
 		movedTo = destination.GetVersion().GetMovedTo()
 	}
-	if _, renamed, err := r.FindRenamedFile(kept.Metadata, removal.MovedTo); err != nil || renamed.IsLive() {
-		return false, err
-	}
-	if namespace.GetDataID(kept) == namespace.GetDataID(entry.Version) && len(r.GetQueue(GetKey(tombstone.GetFile()))) == 1 {
-		kept = namespace.LocateVersion(entry) // It may have newer named streams.
-	}
-	_, err := r.stageRenameSource(entry.DirectoryId, kept)
-	return err == nil, err
+	_, renamed, err := v.FindRenamedFile(removal.Replaced.Metadata, removal.MovedTo)
+	return err == nil && !renamed.IsLive(), err
 }
 
 // EndsWithRenameSource reports whether queue ends with the unedited data of a change of stageRenameSource.

@@ -1,6 +1,7 @@
 package uploader
 
 import (
+	"context"
 	"slices"
 	"sync"
 
@@ -100,15 +101,13 @@ func (u *upload) findChain(r *replica.Reconciliation, changes []*record.Change, 
 
 // commit stores put, the put of changes, if every put of predecessors wins. With isChainable, other
 // puts may be chained behind it.
-func (u *upload) commit(changes []*record.Change, predecessors []feed.EntryPut, isChainable bool, put feed.EntryPut) error {
+func (u *upload) commit(ctx context.Context, changes []*record.Change, predecessors []feed.EntryPut, isChainable bool, put feed.EntryPut) error {
 	chain := append(slices.Clip(predecessors), put)
 	if isChainable {
 		u.flights.set(changes, chain)
 		defer u.flights.set(changes, nil)
 		u.scheduler.wakeDependents(changes)
 	}
-	ctx, cancel := u.newCommitContext(changes)
-	defer cancel()
 	_, err := u.config.Feed.CommitChain(ctx, chain...)
 	u.scheduler.wakeDependents(changes) // The outcome may be deferred, which does not retire changes.
 	return err

@@ -59,6 +59,7 @@ func (u *upload) newPutStep(r *replica.Reconciliation, changes []*record.Change,
 	if !hasAttempt(last) && u.areContentsReady(changes) { // The successors of changes can start at once.
 		r.Modify(last).GetFile().Attempt = intent
 	}
+	hasRenameSource := storesRenameSource(r, changes, chain)
 	return func(ctx context.Context) error {
 		u.announce(intent, changes)
 		builder := &entryBuilder{upload: u, header: header}
@@ -78,7 +79,9 @@ func (u *upload) newPutStep(r *replica.Reconciliation, changes []*record.Change,
 		if packs := builder.pendingPacks; packs != nil {
 			put.PendingPackIDs, put.WaitForPacks = packs.IDs, packs.Wait
 		}
-		return u.commit(changes, chain, len(embedded) == 0, put)
+		commitContext, cancel := u.newCommitContext(hasRenameSource)
+		defer cancel()
+		return u.commit(commitContext, changes, chain, len(embedded) == 0, put)
 	}, nil
 }
 

@@ -2,8 +2,10 @@ package uploader
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"sitefs/internal/feed"
 	"sitefs/internal/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
@@ -11,14 +13,24 @@ import (
 )
 
 // Other sites see both names of a rename until its tombstone is stored, and may delete the new one meanwhile. So a put
-// that ends with that tombstone is planned again after an outage, once the index shows what they have done.
+// with that tombstone is planned again after an outage, once the index shows what they have done.
 
 const outagePollInterval = time.Second
 
-// planRenameSource reports whether the put of queue, if that ends with the tombstone of a rename, may be planned.
+// listRenameSources returns the tombstones of renames among changes, except for the steps of saves that have finished.
+func listRenameSources(changes []*record.Change) (tombstones []*record.Change) {
+	for index, change := range changes {
+		if change.GetFile().IsRenameSource && (index == len(changes)-1 || !isSaveStep(change)) {
+			tombstones = append(tombstones, change)
+		}
+	}
+	return tombstones
+}
+
+// planRenameSource reports whether the put of queue, if that has the tombstone of a rename, may be planned.
 func (u *upload) planRenameSource(r *replica.Reconciliation, queue []*record.Change, entry *record.Entry) (next step, mayPut bool, err error) {
-	tombstone := queue[len(queue)-1]
-	if !tombstone.GetFile().IsRenameSource || r.GetPendingDestination(tombstone) != nil || !namespace.IsLive(entry.GetVersion()) {
+	tombstones := slices.DeleteFunc(listRenameSources(queue), func(tombstone *record.Change) bool { return r.GetPendingDestination(tombstone) != nil })
+	if len(tombstones) == 0 || !namespace.IsLive(entry.GetVersion()) {
 		return nil, true, nil
 	}
 	if _, isRacing := replica.FindRace(queue, entry); isRacing {
@@ -27,14 +39,20 @@ func (u *upload) planRenameSource(r *replica.Reconciliation, queue []*record.Cha
 	if !u.config.Feed.IsCurrent() {
 		return u.awaitFeedEnd, false, nil
 	}
-	isRestored, err := r.RestoreRenameSource(tombstone, entry)
-	if !isRestored {
-		return nil, err == nil, err
+	for _, tombstone := range slices.Backward(tombstones) {
+		isRestored, err := r.RestoreRenameSource(tombstone, entry)
+		if err != nil {
+			return nil, false, err
+		}
+		if !isRestored {
+			continue
+		}
+		if tombstone == queue[len(queue)-1] && hasAttempt(tombstone) { // If that put still succeeds, the restored file follows it.
+			r.Modify(tombstone).GetFile().Attempt = nil
+		}
+		return replan, false, nil
 	}
-	if hasAttempt(tombstone) { // If that put still succeeds, the restored file follows it.
-		r.Modify(tombstone).GetFile().Attempt = nil
-	}
-	return replan, false, nil
+	return nil, true, nil
 }
 
 // isLateRenameSource reports whether queue only keeps the source of a rename whose tombstone is stored already. A
@@ -53,9 +71,16 @@ func (u *upload) awaitFeedEnd(ctx context.Context) error {
 	return u.config.Feed.Publish(ctx, &record.Record{Kind: &record.Record_DismissedReportId{}})
 }
 
-// newCommitContext returns the context for the put of changes.
-func (u *upload) newCommitContext(changes []*record.Change) (context.Context, context.CancelFunc) {
-	if !changes[len(changes)-1].GetFile().IsRenameSource {
+// storesRenameSource reports whether the put of changes, or one of the puts of chain, has the tombstone of a rename.
+func storesRenameSource(r *replica.Reconciliation, changes []*record.Change, chain []feed.EntryPut) bool {
+	return len(listRenameSources(changes)) > 0 || slices.ContainsFunc(chain, func(put feed.EntryPut) bool {
+		return len(listRenameSources(listAttempted(r.GetQueue(namespace.NewKey(put.Intent.DirectoryId, put.Intent.Name))))) > 0
+	})
+}
+
+// newCommitContext returns the context for a put. With endsInOutage, an outage cancels it.
+func (u *upload) newCommitContext(endsInOutage bool) (context.Context, context.CancelFunc) {
+	if !endsInOutage {
 		return u.runContext, func() {}
 	}
 	ctx, cancel := u.config.Runtime.WithCancel(u.runContext)
