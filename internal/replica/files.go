@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// maxSaveGap is how long after removing a file an application may put its temporary file in its place.
-	maxSaveGap = time.Minute
+	// MaxSaveGap is how long after removing a file an application may put its temporary file in its place.
+	MaxSaveGap = time.Minute
 	// maxPreviousNameCount bounds Version.previous_names. A file whose stored name is dropped gets a new file ID.
 	maxPreviousNameCount = 8
 )
@@ -158,8 +158,8 @@ func (t *Transaction) findSavedOriginal(source, destination namespace.Key, write
 	if err != nil || original == nil {
 		return nil, err
 	}
-	isRecent := t.replica.config.Runtime.Now().Sub(time.Unix(0, node.Version.SaveTime)) <= maxSaveGap
-	isStalledSave := time.Duration(node.Version.SaveTime-writeTime).Abs() <= maxSaveGap
+	isRecent := t.replica.config.Runtime.Now().Sub(time.Unix(0, node.Version.SaveTime)) <= MaxSaveGap
+	isStalledSave := time.Duration(node.Version.SaveTime-writeTime).Abs() <= MaxSaveGap
 	if node.Version.IsTombstone && !isRecent && !isStalledSave {
 		return nil, nil
 	}
@@ -223,6 +223,7 @@ func (t *Transaction) stageFile(file *record.FileChange, previous *record.Metada
 		t.Supersede(queue)
 	}
 	setBase(file, node.Version)
+	r.linkTemporaryFile(file)
 	file.SeenGeneration = entry.GetGeneration()
 	now := r.config.Runtime.Now().UnixNano()
 	if !file.IsMetadataOnly && !file.IsConflictCopy {

@@ -38,7 +38,7 @@ func (u *upload) attemptGroup(r *replica.Reconciliation, queue []*record.Change,
 	if spansTooManyNames(r, queue[inOrderCount-1], queue[inOrderCount]) {
 		return nil, false, nil
 	}
-	for count := len(u.selectPrefix(queue, len(queue), false, entry)); count > inOrderCount; count = (count + inOrderCount) / 2 {
+	for count := len(u.selectPrefix(r.View, queue, len(queue), false, entry)); count > inOrderCount; count = (count + inOrderCount) / 2 {
 		members, err := u.collectGroup(r, queue[count-1])
 		if err != nil {
 			return nil, false, err

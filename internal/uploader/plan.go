@@ -149,7 +149,7 @@ func (u *upload) planPut(r *replica.Reconciliation, queue []*record.Change, read
 	if blocker != nil {
 		u.awaitPredecessor(queue[inOrderCount:], blocker)
 	}
-	changes := u.selectPrefix(queue, inOrderCount, blocker != nil, entry)
+	changes := u.selectPrefix(r.View, queue, inOrderCount, blocker != nil, entry)
 	if len(changes) > readyCount {
 		u.awaitUnstoredPredecessors(r, changes)
 		if replica.CanBeHead(queue, len(changes), entry) && !opensSaveGap(queue, len(changes)) {
@@ -157,7 +157,7 @@ func (u *upload) planPut(r *replica.Reconciliation, queue []*record.Change, read
 				return next, err
 			}
 		}
-		changes = u.selectPrefix(queue, readyCount, u.awaitsOwnTombstone(r, queue, readyCount), entry)
+		changes = u.selectPrefix(r.View, queue, readyCount, u.awaitsOwnTombstone(r, queue, readyCount), entry)
 	}
 	switch {
 	case len(changes) == 0 && blocker != nil:

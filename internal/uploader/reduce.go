@@ -6,6 +6,7 @@ import (
 
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
+	"sitefs/internal/replica"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	// midSaveHold replaces tombstoneHold in a directory that has just had a temporary file, where a
 	// slow application is probably about to put the replacement in place.
 	midSaveHold = 12 * time.Second
+	// temporaryPollInterval is how often a held tombstone checks that the temporary file of its save still exists.
+	temporaryPollInterval = 500 * time.Millisecond
 	// temporaryHold gives a temporary file time to be renamed or deleted before it is uploaded.
 	temporaryHold = 2 * time.Second
 	// blockingTemporaryHold replaces temporaryHold while another change waits for the file.
@@ -30,7 +33,7 @@ const (
 
 // selectPrefix returns the changes of queue to store in one put now. Only the first readyCount
 // may be stored. isBlockedByOrder means that the next one waits for a predecessor, not for a prerequisite.
-func (u *upload) selectPrefix(queue []*record.Change, readyCount int, isBlockedByOrder bool, entry *record.Entry) []*record.Change {
+func (u *upload) selectPrefix(view *replica.View, queue []*record.Change, readyCount int, isBlockedByOrder bool, entry *record.Entry) []*record.Change {
 	count := readyCount
 	isFull := false
 	if limit := countFitting(queue); limit < count {
@@ -43,7 +46,7 @@ func (u *upload) selectPrefix(queue []*record.Change, readyCount int, isBlockedB
 		}
 		// A name that is absent anyway has no gap to hide.
 		isAbsentTemporary := !namespace.IsLive(entry.GetVersion()) && isTransient(u.task.key.Name)
-		if !needsPut(queue, entry) || isAbsentTemporary || !u.hold(last, u.getTombstoneHold(last)) {
+		if !needsPut(queue, entry) || isAbsentTemporary || !u.hold(last, u.getTombstoneHold(last)) && !u.holdForTemporaryFile(view, last) {
 			return queue
 		}
 		count--
@@ -93,6 +96,22 @@ func (u *upload) getTombstoneHold(tombstone *record.Change) time.Duration {
 		return midSaveHold
 	}
 	return tombstoneHold
+}
+
+// holdForTemporaryFile reports whether tombstone is the gap in a save that has stalled before its rename, and then makes
+// the task run again. A later save of its client waits only for midSaveHold.
+func (u *upload) holdForTemporaryFile(view *replica.View, tombstone *record.Change) bool {
+	timeout := replica.MaxSaveGap
+	if u.scheduler.hasSuccessorsFrom(u.task.key, tombstone.Id) || u.scheduler.hasDependents(tombstone) {
+		timeout = midSaveHold
+	}
+	age := u.config.Runtime.Now().Sub(time.Unix(0, tombstone.AcceptTime))
+	isPlainRename := getVersion(tombstone).IsRenamed && !isSaveStep(tombstone)
+	if age < 0 || age >= timeout || isPlainRename || !view.AwaitsTemporaryFile(tombstone) {
+		return false
+	}
+	u.scheduler.wakeAfter(u.task.job, min(timeout-age, temporaryPollInterval))
+	return true
 }
 
 // isSaveStep reports whether change renames a file to a backup or temporary name, which a replacement usually follows.

@@ -277,7 +277,10 @@ func (s *scheduler) recordTemporaryUse(change *record.Change) {
 	if len(s.temporaryUseTimes)%1024 == 1023 {
 		maps.DeleteFunc(s.temporaryUseTimes, func(_ uint64, used time.Time) bool { return now.Sub(used) > 2*midSaveHold })
 	}
-	s.temporaryUseTimes[max(file.GetDirectoryId(), operation.GetParentId())] = now
+	// A new form of an old change must not replace a later time.
+	if id := max(file.GetDirectoryId(), operation.GetParentId()); now.After(s.temporaryUseTimes[id]) {
+		s.temporaryUseTimes[id] = now
+	}
 }
 
 func (s *scheduler) getTemporaryUseTime(directoryID uint64) time.Time {
