@@ -62,25 +62,27 @@ func (t *Transaction) keepRenameSource(destination namespace.Key, deleted *recor
 	return t.stageRenameSource(source.DirectoryID, shown.Version)
 }
 
-// RestoreRenameSource keeps the file that tombstone renames away from the name of entry, if another site has deleted it
-// since. That site saw both names, but may have changed the file too much for keepRenameSource to know. The file stays
-// at its name, or becomes a conflict copy if later changes have reused that. It reports whether it has staged a change.
-func (r *Reconciliation) RestoreRenameSource(tombstone *record.Change, entry *record.Entry) (bool, error) {
-	removal := r.ResolveNames(tombstone.GetFile().Version)
-	kept, queue := removal.Replaced, r.GetQueue(GetKey(tombstone.GetFile()))
-	hasReturned := merge.IsSameDocument(kept.GetMetadata(), queue[len(queue)-1].GetFile().Version.Metadata)
-	if hasReturned || !merge.IsSameDocument(kept.GetMetadata(), entry.Version.Metadata) {
+// MustRestoreRenameSource reports whether tombstone renames the file of entry away, and another site has deleted it
+// since. That site saw both names, but may have changed the file too much for keepRenameSource to know.
+func (v *View) MustRestoreRenameSource(tombstone *record.Change, entry *record.Entry) (bool, error) {
+	removal, queue := v.ResolveNames(tombstone.GetFile().Version), v.GetQueue(GetKey(tombstone.GetFile()))
+	renamed := removal.Replaced.GetMetadata()
+	hasReturned := merge.IsSameDocument(renamed, queue[len(queue)-1].GetFile().Version.Metadata)
+	if hasReturned || !merge.IsSameDocument(renamed, entry.Version.Metadata) {
 		return false, nil
 	}
-	if isDeleted, err := r.isDestinationDeleted(removal); !isDeleted {
-		return false, err
-	}
+	return v.isDestinationDeleted(removal)
+}
+
+// RestoreRenameSource keeps such a file at its name, or as a conflict copy if later changes have reused that.
+func (r *Reconciliation) RestoreRenameSource(tombstone *record.Change, entry *record.Entry) error {
+	kept, queue := tombstone.GetFile().Version.Replaced, r.GetQueue(GetKey(tombstone.GetFile()))
 	if namespace.GetDataID(kept) == namespace.GetDataID(entry.Version) && queue[0] == tombstone {
 		kept = namespace.LocateVersion(entry) // It may have newer named streams.
 	}
 	if tombstone == queue[len(queue)-1] {
 		_, err := r.stageRenameSource(entry.DirectoryId, kept)
-		return err == nil, err
+		return err
 	}
 	_, copyID, err := r.stageConflictCopy(entry.DirectoryId, kept, entry.Version)
 	modified := r.Modify(tombstone)
@@ -88,7 +90,7 @@ func (r *Reconciliation) RestoreRenameSource(tombstone *record.Change, entry *re
 	if copyID != 0 {
 		modified.PrerequisiteIds = append(modified.PrerequisiteIds, copyID)
 	}
-	return err == nil, err
+	return err
 }
 
 // isDestinationDeleted reports whether another site has deleted the file that the tombstone removal has renamed.

@@ -40,17 +40,21 @@ func (u *upload) planRenameSource(r *replica.Reconciliation, queue []*record.Cha
 		return u.awaitFeedEnd, false, nil
 	}
 	for _, tombstone := range slices.Backward(tombstones) {
-		isRestored, err := r.RestoreRenameSource(tombstone, entry)
+		mustRestore, err := r.MustRestoreRenameSource(tombstone, entry)
 		if err != nil {
 			return nil, false, err
 		}
-		if !isRestored {
+		if !mustRestore {
 			continue
 		}
-		if tombstone == queue[len(queue)-1] && hasAttempt(tombstone) { // If that put still succeeds, the restored file follows it.
+		isLast := tombstone == queue[len(queue)-1]
+		if isLast && u.holdForTemporaryFile(r.View, tombstone) { // The rename that ends the save needs a free name.
+			return nil, false, nil
+		}
+		if isLast && hasAttempt(tombstone) { // If that put still succeeds, the restored file follows it.
 			r.Modify(tombstone).GetFile().Attempt = nil
 		}
-		return replan, false, nil
+		return replan, false, r.RestoreRenameSource(tombstone, entry)
 	}
 	return nil, true, nil
 }

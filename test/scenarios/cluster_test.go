@@ -95,8 +95,12 @@ type skewedClock struct {
 func (c *skewedClock) Now() time.Time { return time.Now().Add(time.Duration(c.offset.Load())) }
 
 func startCluster(t *testing.T, hasSequencer bool) *cluster {
+	return startClusterOn(t, memstore.New(time.Now), hasSequencer)
+}
+
+func startClusterOn(t *testing.T, bucket *memstore.Store, hasSequencer bool) *cluster {
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &cluster{t: t, ctx: ctx, bucket: memstore.New(time.Now), expressions: map[[sha256.Size]byte]string{}}
+	c := &cluster{t: t, ctx: ctx, bucket: bucket, expressions: map[[sha256.Size]byte]string{}}
 	t.Cleanup(func() {
 		cancel()
 		c.tasks.Wait()

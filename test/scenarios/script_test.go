@@ -23,8 +23,11 @@ type scenario struct {
 
 type scriptLine struct{ position, text string }
 
-func TestScenarios(t *testing.T) {
-	fileNames, err := filepath.Glob("testdata/*.txt")
+func TestScenarios(t *testing.T) { runScenarios(t, "testdata/*.txt", startCluster) }
+
+// runScenarios runs each script of the files that match pattern on a new cluster from start.
+func runScenarios(t *testing.T, pattern string, start func(t *testing.T, hasSequencer bool) *cluster) {
+	fileNames, err := filepath.Glob(pattern)
 	if err != nil || len(fileNames) == 0 {
 		t.Fatalf("found %d scripts: %v", len(fileNames), err)
 	}
@@ -34,7 +37,7 @@ func TestScenarios(t *testing.T) {
 				t.Run(strings.TrimSuffix(filepath.Base(fileName), ".txt")+"/"+s.title+"/"+mode, func(t *testing.T) {
 					t.Parallel()
 					synctest.Test(t, func(t *testing.T) {
-						c := startCluster(t, mode == "sequencer")
+						c := start(t, mode == "sequencer")
 						for _, line := range s.lines {
 							c.runLine(line)
 						}
