@@ -136,5 +136,19 @@ func (a applier) listReleasable(key Key) (outcomes []*record.Entry) {
 		}
 	}
 	slices.Reverse(outcomes)
+	if a.GetFormatVersion() >= FormatVersion3 && haveRepeatedFileID(outcomes) { // The last name of a file has to take its ID last.
+		slices.SortStableFunc(outcomes, func(a, b *record.Entry) int { return cmp.Compare(a.Version.SaveTime, b.Version.SaveTime) })
+	}
 	return outcomes
+}
+
+// haveRepeatedFileID reports whether two live versions of outcomes claim one file ID.
+func haveRepeatedFileID(outcomes []*record.Entry) bool {
+	isClaimed := map[uint64]bool{}
+	return slices.ContainsFunc(outcomes, func(outcome *record.Entry) bool {
+		id := outcome.Version.Metadata.GetFileId()
+		isRepeated := isClaimed[id]
+		isClaimed[id] = id != 0
+		return isRepeated
+	})
 }

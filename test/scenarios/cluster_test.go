@@ -44,7 +44,8 @@ type cluster struct {
 
 	expressions map[[sha256.Size]byte]string
 	// lastDuration is how long the previous command took.
-	lastDuration time.Duration
+	lastDuration     time.Duration
+	rememberedFileID uint64
 }
 
 // gateway is one site's machine, which outlives the processes that run on it.

@@ -20,6 +20,12 @@ func (g *gateway) runMergeQuery(user client, command string, arguments []string)
 			return nil
 		})
 		return strconv.Itoa(len(ids)), err
+	case "remember-file-id", "has-remembered-file-id":
+		info, err := user.volume.Stat(user.identity, arguments[0])
+		if command == "remember-file-id" {
+			g.cluster.rememberedFileID = info.FileID
+		}
+		return strconv.FormatBool(info.FileID == g.cluster.rememberedFileID), err
 	case "grant": // To exactly the users in a list such as 1,3.
 		descriptor := security.Descriptor{DACL: &security.ACL{}}
 		for number := range strings.SplitSeq(arguments[1], ",") {
