@@ -102,8 +102,18 @@ func (r *Reconciliation) listTargets() (keys []namespace.Key, directoryIDs []uin
 // RetireRedundantCopy retires queue, a conflict copy whose last save has a copy already. Its other saves return
 // to the history of the original name.
 func (r *Reconciliation) RetireRedundantCopy(queue []*record.Change) {
+	r.RetireRedundantPrefix(queue, len(queue))
+}
+
+// RetireRedundantPrefix is RetireRedundantCopy for the first count changes of queue. The next one gets their base.
+func (r *Reconciliation) RetireRedundantPrefix(queue []*record.Change, count int) {
 	copied := queue[len(queue)-1].GetFile().Version
-	for _, change := range queue {
+	if count < len(queue) {
+		next := r.Modify(queue[count]).GetFile()
+		inheritBase(next, queue[0].GetFile())
+		next.IsConflictCopy, next.IsMetadataOnly = true, false
+	}
+	for _, change := range queue[:count] {
 		file := change.GetFile()
 		if getLocalSize(file) == 0 || namespace.GetDataID(file.Version) == namespace.GetDataID(copied) {
 			r.Retire(change)

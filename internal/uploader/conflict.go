@@ -218,6 +218,11 @@ func (u *upload) planCopyName(r *replica.Reconciliation, queue []*record.Change,
 		r.RetireRedundantCopy(queue)
 		return replan, false, nil
 	case replica.CoversCopy(entry.GetVersion(), getVersion(last)):
+		// The prerequisites of the rest can wait for a tombstone, as a directory that took its name does.
+		if count := readyCount - len(listSinceTombstone(queue[:readyCount])); count > 0 {
+			r.RetireRedundantPrefix(queue, count)
+			return replan, false, nil
+		}
 		return nil, false, nil
 	case queue[0].GetFile().BaseWasLive: // It supersedes the copy at its name.
 	case competing.HasEarlierFree:
