@@ -287,6 +287,21 @@ func (v *View) ListPendingCopies(key namespace.Key) (copies []*record.Version, e
 	return copies, err
 }
 
+// ListCopyEntries returns the heads of this site's conflict names of key that have changed after the feed position sequence.
+func (v *View) ListCopyEntries(key namespace.Key, sequence uint64) (entries []*record.Entry, err error) {
+	names, err := v.listConflictNames(key.DirectoryID, &record.Version{ConflictOf: key.Name, Site: v.replica.config.Site}, scannedCopyCount)
+	for _, name := range names {
+		entry, err := v.GetEntry(name.key)
+		if err != nil {
+			return nil, err
+		}
+		if entry.GetGeneration() > 0 && entry.Sequence > sequence {
+			entries = append(entries, entry)
+		}
+	}
+	return entries, err
+}
+
 // CompetingCopies describes the other conflict names of a pending conflict copy. Sites that each claim
 // the first name not known to hold another save agree on one copy.
 type CompetingCopies struct {

@@ -14,6 +14,9 @@ import (
 // at worst keeps it twice.
 const maxVerifiedVersions = 1024
 
+// maxVerifiedCopyVersions bounds that search at each conflict name.
+const maxVerifiedCopyVersions = 32
+
 // verifyNotStored searches the stored versions of the key, from entry back to the base of queue,
 // for saves of queue whose put committed without this gateway learning of it. It retires those.
 func (u *upload) verifyNotStored(queue []*record.Change, entry *record.Entry) error {
@@ -44,9 +47,42 @@ func (u *upload) verifyNotStored(queue []*record.Change, entry *record.Entry) er
 			break
 		}
 	}
+	if count, err := u.countStoredAsCopy(queue); count > 0 || err != nil {
+		return errors.Join(err, u.retire(queue[:count]))
+	}
 	u.isHistoryIncomplete = !hasReachedBase
 	u.lastVerifiedID = queue[len(queue)-1].Id
 	return nil
+}
+
+// countStoredAsCopy returns the length of the longest prefix of queue whose last save a conflict copy has held. Only an
+// old image of the disk has such a prefix, and a user may have deleted or edited that copy since.
+func (u *upload) countStoredAsCopy(queue []*record.Change) (count int, err error) {
+	var entries []*record.Entry
+	err = u.config.Replica.Read(func(view *replica.View) (err error) {
+		if view.WasReplayed(queue[0].Id) && !queue[0].GetFile().IsConflictCopy {
+			entries, err = view.ListCopyEntries(u.task.key, queue[0].AcceptSequence)
+		}
+		return err
+	})
+	for _, entry := range entries {
+		versionCount := 0
+		for stored, err := range history.ReadEntries(u.runContext, u.config.Runtime, u.config.Store, namespace.GetEntryKey(entry), entry.VersionId) {
+			if errors.Is(err, record.ErrCorrupt) {
+				continue
+			}
+			if err != nil {
+				return 0, err
+			}
+			for _, version := range append(slices.Clip(stored.Header.History), stored.Header.Head) {
+				count = max(count, countThroughSave(queue, version.GetSaveId()))
+			}
+			if versionCount++; versionCount == maxVerifiedCopyVersions {
+				break
+			}
+		}
+	}
+	return count, err
 }
 
 // retireStored retires changes, whose last save is in an entry object with storedHistory.
