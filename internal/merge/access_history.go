@@ -3,6 +3,8 @@ package merge
 import (
 	"cmp"
 	"hash/crc32"
+	"maps"
+	"math/bits"
 	"slices"
 
 	"sitefs/internal/record"
@@ -30,11 +32,12 @@ const (
 	partDACL
 )
 
-// newAccessChange describes the step from the encoded descriptor before to that of changed.
-func newAccessChange(before []byte, changed *record.Metadata) *record.AccessChange {
-	after := changed.SecurityDescriptor
+// newAccessChange describes the step from the descriptor of previous to that of changed.
+func newAccessChange(previous, changed *record.Metadata) *record.AccessChange {
+	before, after := previous.SecurityDescriptor, changed.SecurityDescriptor
 	change := &record.AccessChange{
 		Stamp: changed.SecurityStamp, DescriptorHash: crc32.ChecksumIEEE(slices.Concat(before, after)), Rights: listRightsChanges(before, after), FileId: changed.FileId,
+		ParentIds: accessChanges(previous.AccessChanges).listHeadIDs(),
 	}
 	old, next := cmp.Or(parseDescriptor(before), &security.Descriptor{}), cmp.Or(parseDescriptor(after), &security.Descriptor{})
 	change.ChangedParts = uint32(old.Control ^ next.Control)
@@ -95,6 +98,25 @@ func (c accessChanges) subtract(other accessChanges) accessChanges {
 
 func (c accessChanges) selectAfter(stamp int64) accessChanges {
 	return slices.DeleteFunc(slices.Clone(c), func(change *record.AccessChange) bool { return change.GetStamp() <= stamp })
+}
+
+// getAccessChangeID returns the value of AccessChange.parent_ids that refers to change.
+func getAccessChangeID(change *record.AccessChange) uint64 {
+	return bits.RotateLeft64(uint64(change.GetStamp()), 32) ^ uint64(change.GetDescriptorHash())
+}
+
+// listHeadIDs returns the IDs of the latest changes that no other of c follows.
+func (c accessChanges) listHeadIDs() (ids []uint64) {
+	isParent := map[uint64]bool{}
+	for _, change := range slices.Backward(c) {
+		if id := getAccessChangeID(change); !isParent[id] && len(ids) < maxStoredAccessChangeCount {
+			ids = append(ids, id)
+		}
+		for _, id := range change.GetParentIds() {
+			isParent[id] = true
+		}
+	}
+	return ids
 }
 
 func (c accessChanges) sumParts() (parts uint32) {
@@ -171,11 +193,37 @@ func isEarlierDACL(descriptor []byte, current *record.Metadata) bool {
 		return false
 	}
 	lacked := accessChanges{differences}.sumRights()
-	return !slices.ContainsFunc(current.AccessChanges, func(change *record.AccessChange) bool {
+	return !skipsGrant(lacked, listed, current.AccessChanges) && !slices.ContainsFunc(current.AccessChanges, func(change *record.AccessChange) bool {
 		lacksGrant, hasGrant, hasRevocation := compareWithChange(lacked, listed, change)
 		followsAllOthers := change.GetStamp() == current.SecurityStamp // A merge raises the stamp.
 		return lacksGrant && hasGrant || followsAllOthers && (hasGrant || hasRevocation)
 	})
+}
+
+// skipsGrant reports whether a DACL that differs from the current one by lacked has a grant of one of changes, but not
+// those of the changes that it follows.
+func skipsGrant(lacked, listed rightsSums, changes accessChanges) bool {
+	// A right that racing changes both gave does not show which of them the DACL has.
+	ambiguous, gainedMasks := rightsSums{lostByEntry: maps.Clone(listed.lostByEntry)}, map[uint32]uint32{}
+	for _, change := range changes {
+		for _, rights := range change.GetRights() {
+			ambiguous.lostByEntry[rights.GetEntryHash()] |= gainedMasks[rights.GetEntryHash()] & rights.GetGainedMask()
+			gainedMasks[rights.GetEntryHash()] |= rights.GetGainedMask()
+		}
+	}
+	isRequired := map[uint64]bool{}
+	for _, change := range slices.Backward(changes) {
+		lacksGrant, hasGrant, _ := compareWithChange(lacked, ambiguous, change)
+		if lacksGrant && isRequired[getAccessChangeID(change)] {
+			return true
+		}
+		if hasGrant || isRequired[getAccessChangeID(change)] {
+			for _, id := range change.GetParentIds() {
+				isRequired[id] = true
+			}
+		}
+	}
+	return false
 }
 
 // compareWithChange describes a DACL that differs from the current one by lacked. It ignores the rights of change that

@@ -105,7 +105,7 @@ func Derive(next, previous *record.Metadata, now int64) *record.Metadata {
 	if !haveSameDescriptor(next, previous) {
 		derived.SecurityStamp = max(now, previous.SecurityStamp+1)
 		derived.UnlistedAccessStamp = getUnlistedStamp(previous)
-		derived.AccessChanges = append(slices.Clip(previous.AccessChanges), newAccessChange(previous.SecurityDescriptor, derived))
+		derived.AccessChanges = append(slices.Clip(previous.AccessChanges), newAccessChange(previous, derived))
 		trimAccessChanges(derived, maxPendingAccessChangeCount)
 	}
 	if derived.Ancestors = previous.Ancestors; !HaveSameStamps(derived, previous) {

@@ -393,7 +393,10 @@ type AccessChange struct {
 	ChangedParts uint32          `protobuf:"varint,3,opt,name=changed_parts,json=changedParts,proto3" json:"changed_parts,omitempty"`
 	Rights       []*RightsChange `protobuf:"bytes,4,rep,name=rights,proto3" json:"rights,omitempty"`
 	// The file ID at the time of the change.
-	FileId        uint64 `protobuf:"fixed64,5,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	FileId uint64 `protobuf:"fixed64,5,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	// The latest changes that this one follows, each as its stamp, rotated by 32 bits, XOR its descriptor hash. Empty
+	// in the changes of older releases.
+	ParentIds     []uint64 `protobuf:"fixed64,80,rep,packed,name=parent_ids,json=parentIds,proto3" json:"parent_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,6 +464,13 @@ func (x *AccessChange) GetFileId() uint64 {
 		return x.FileId
 	}
 	return 0
+}
+
+func (x *AccessChange) GetParentIds() []uint64 {
+	if x != nil {
+		return x.ParentIds
+	}
+	return nil
 }
 
 // RightsChange holds the rights that a change gave or took through one DACL entry. Removing a denial gives them.
@@ -1424,13 +1434,15 @@ const file_entry_proto_rawDesc = "" +
 	"documentId\x125\n" +
 	"\tancestors\x183 \x03(\v2\x17.sitefs.record.MetadataR\tancestors\x12B\n" +
 	"\x0eaccess_changes\x185 \x03(\v2\x1b.sitefs.record.AccessChangeR\raccessChanges\x122\n" +
-	"\x15unlisted_access_stamp\x186 \x01(\x03R\x13unlistedAccessStampJ\x04\b4\x105\"\xc0\x01\n" +
+	"\x15unlisted_access_stamp\x186 \x01(\x03R\x13unlistedAccessStampJ\x04\b4\x105\"\xdf\x01\n" +
 	"\fAccessChange\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12'\n" +
 	"\x0fdescriptor_hash\x18\x02 \x01(\aR\x0edescriptorHash\x12#\n" +
 	"\rchanged_parts\x18\x03 \x01(\rR\fchangedParts\x123\n" +
 	"\x06rights\x18\x04 \x03(\v2\x1b.sitefs.record.RightsChangeR\x06rights\x12\x17\n" +
-	"\afile_id\x18\x05 \x01(\x06R\x06fileId\"\x8e\x01\n" +
+	"\afile_id\x18\x05 \x01(\x06R\x06fileId\x12\x1d\n" +
+	"\n" +
+	"parent_ids\x18P \x03(\x06R\tparentIds\"\x8e\x01\n" +
 	"\fRightsChange\x12\x1d\n" +
 	"\n" +
 	"entry_hash\x18\x01 \x01(\aR\tentryHash\x12!\n" +

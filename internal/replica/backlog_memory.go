@@ -39,7 +39,7 @@ func (m *backlogMemory) add(change *record.Change, sign int64) {
 }
 
 func estimateMetadataBytes(metadata *record.Metadata) int {
-	const accessChangeBytes, rightsChangeBytes = 104, 72
+	const accessChangeBytes, rightsChangeBytes = 136, 72
 	sizeBytes := len(metadata.GetSecurityDescriptor()) + len(metadata.GetExtendedAttributes())
 	for _, change := range metadata.GetAccessChanges() {
 		sizeBytes += accessChangeBytes + rightsChangeBytes*len(change.GetRights())

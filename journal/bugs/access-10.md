@@ -3,6 +3,6 @@
 - **Found by** the model tester of access. A temporary file with a narrower DACL was renamed onto a document.
 - **Cause:** Any subset of the entries that were once added passed for an earlier DACL.
 - **Fix:** An earlier DACL lacks the grants of a change wholly or not at all, and has no part of a change that followed all others.
-- **Test:** `TestTemporaryFileKeepsADACLThatTheDocumentNeverHad`.
-- **Cost:** Changes do not record which others they had seen. A DACL that a race of earlier changes could have produced still counts as earlier.
-- **Still open:** `remaining/replacement_with_some_earlier_grants.py`.
+  A change also records the changes that it follows (`parent_ids`), and an earlier DACL that has its grants has theirs. Older releases keep the field unread.
+- **Test:** `TestTemporaryFileKeepsADACLThatTheDocumentNeverHad`, `revocations.txt`, `remaining/replacement_with_some_earlier_grants.py`.
+- **Cost:** About 12 bytes for each listed change. Changes that an older release made count as racing each other.
