@@ -86,7 +86,7 @@ func (a applier) mergeHead(key Key, head, old *record.Version, isRepeated bool) 
 	case isRepeated && GetLastLive(head) != nil && GetLastLive(old) != nil && (IsLive(head) || a.GetFormatVersion() >= FormatVersion2):
 		head = WithMetadata(head, GetLastLive(old).Metadata)
 	case a.GetFormatVersion() >= FormatVersion2:
-		head = a.resolveHead(key, head, old)
+		head = a.resolveHead(key, InheritUnchangedFields(head, old, a.GetFormatVersion()), old)
 	case IsLive(head) && IsLive(old):
 		head = WithMetadata(head, merge.ByStamp(head.Metadata, old.Metadata))
 	}
@@ -103,6 +103,7 @@ func dropChangeFields(version *record.Version) *record.Version {
 	}
 	version = CopyVersion(version)
 	version.Predecessors, version.PreviousNames, version.HasStoredFileId = nil, nil, false
+	version.UnchangedFields = 0
 	version.Replaced = dropChangeFields(version.Replaced)
 	return version
 }

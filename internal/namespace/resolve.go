@@ -134,9 +134,14 @@ func ChangeMetadata(stored *record.Version, change *record.MetadataChange, forma
 		return changed, true
 	}
 	changed.Metadata, isExact = mergeIntoStored(stored.Metadata, change.Metadata, change.MayBeRepeated, formatVersion)
-	if change.SaveId == stored.SaveId && FoldName(change.Name) == FoldName(stored.Name) {
-		changed.Name = change.Name
-		merge.CopyTimes(changed.Metadata, change.Metadata)
+	hasSameVersion, changedFields := change.SaveId == stored.SaveId, ^uint32(0)
+	if formatVersion >= FormatVersion3 {
+		hasSameVersion = hasSameVersion || change.DataId == GetDataID(stored) && !change.MayBeRepeated
+		changedFields = ^change.UnchangedFields
+	}
+	if hasSameVersion && FoldName(change.Name) == FoldName(stored.Name) {
+		copyFields(changed, &record.Version{Name: change.Name, Metadata: change.Metadata}, changedFields)
+		changed.Metadata.ChangeTime = change.Metadata.GetChangeTime()
 	}
 	return changed, isExact
 }

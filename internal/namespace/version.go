@@ -115,7 +115,7 @@ func CopyVersion(version *record.Version) *record.Version {
 		SaveTime: version.SaveTime, Metadata: version.Metadata, Content: version.Content, Streams: version.Streams,
 		Replaced: version.Replaced, RenamedFrom: version.RenamedFrom, WasStoredWhenRenamed: version.WasStoredWhenRenamed,
 		FollowsHandoff: version.FollowsHandoff, UneditedDataIds: version.UneditedDataIds, HasStoredFileId: version.HasStoredFileId,
-		PreviousNames: version.PreviousNames, Predecessors: version.Predecessors,
+		UnchangedFields: version.UnchangedFields, PreviousNames: version.PreviousNames, Predecessors: version.Predecessors,
 		ConflictOf: version.ConflictOf, IsRenamed: version.IsRenamed,
 		Author: version.Author, MovedTo: version.MovedTo, MovedFrom: version.MovedFrom,
 		DataId: version.DataId, LineId: version.LineId, PossiblyOverwrittenSaveId: version.PossiblyOverwrittenSaveId,

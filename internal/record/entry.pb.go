@@ -795,9 +795,12 @@ type Version struct {
 	FollowsHandoff bool `protobuf:"varint,54,opt,name=follows_handoff,json=followsHandoff,proto3" json:"follows_handoff,omitempty"`
 	// From format version 3 on, in an adoption into a share that was not empty: when the share began to show it, in
 	// Unix nanoseconds. Its save_time is that of the object.
-	ImportTime    int64 `protobuf:"varint,90,opt,name=import_time,json=importTime,proto3" json:"import_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ImportTime int64 `protobuf:"varint,90,opt,name=import_time,json=importTime,proto3" json:"import_time,omitempty"`
+	// From format version 3, only in a change that writes no data: what it leaves as it is at the name. Bits 0 to 3 are
+	// the spelling and the creation, access and write times.
+	UnchangedFields uint32 `protobuf:"varint,80,opt,name=unchanged_fields,json=unchangedFields,proto3" json:"unchanged_fields,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
@@ -1008,6 +1011,13 @@ func (x *Version) GetFollowsHandoff() bool {
 func (x *Version) GetImportTime() int64 {
 	if x != nil {
 		return x.ImportTime
+	}
+	return 0
+}
+
+func (x *Version) GetUnchangedFields() uint32 {
+	if x != nil {
+		return x.UnchangedFields
 	}
 	return 0
 }
@@ -1463,7 +1473,7 @@ const file_entry_proto_rawDesc = "" +
 	"\rexpected_etag\x18\x03 \x01(\tR\fexpectedEtag\x12#\n" +
 	"\robject_offset\x18\x04 \x01(\rR\fobjectOffset\x12\x1f\n" +
 	"\vobject_size\x18\x05 \x01(\rR\n" +
-	"objectSize\"\xb6\b\n" +
+	"objectSize\"\xe1\b\n" +
 	"\aVersion\x12\x17\n" +
 	"\asave_id\x18\x01 \x01(\x06R\x06saveId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1495,7 +1505,8 @@ const file_entry_proto_rawDesc = "" +
 	"\fpredecessors\x184 \x03(\v2\x1b.sitefs.record.PutReferenceR\fpredecessors\x12'\n" +
 	"\x0ffollows_handoff\x186 \x01(\bR\x0efollowsHandoff\x12\x1f\n" +
 	"\vimport_time\x18Z \x01(\x03R\n" +
-	"importTime\"\xf1\x01\n" +
+	"importTime\x12)\n" +
+	"\x10unchanged_fields\x18P \x01(\rR\x0funchangedFields\"\xf1\x01\n" +
 	"\x05Entry\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x120\n" +
 	"\aversion\x18\x02 \x01(\v2\x16.sitefs.record.VersionR\aversion\x12\x1e\n" +

@@ -771,9 +771,13 @@ type MetadataChange struct {
 	// The site has stored its later changes of the name, so the name gets this one only if it holds the file ID.
 	HasLeftName bool `protobuf:"varint,53,opt,name=has_left_name,json=hasLeftName,proto3" json:"has_left_name,omitempty"`
 	// From format version 3: the change is of a pair's member that has not seen its own site's later versions.
-	IsDiverged    bool `protobuf:"varint,80,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDiverged bool `protobuf:"varint,80,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
+	// From format version 3: Version.unchanged_fields, and the data ID of the changed version. The other times and the
+	// spelling also apply to a later version with that data ID.
+	UnchangedFields uint32 `protobuf:"varint,81,opt,name=unchanged_fields,json=unchangedFields,proto3" json:"unchanged_fields,omitempty"`
+	DataId          uint64 `protobuf:"fixed64,82,opt,name=data_id,json=dataId,proto3" json:"data_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MetadataChange) Reset() {
@@ -867,6 +871,20 @@ func (x *MetadataChange) GetIsDiverged() bool {
 		return x.IsDiverged
 	}
 	return false
+}
+
+func (x *MetadataChange) GetUnchangedFields() uint32 {
+	if x != nil {
+		return x.UnchangedFields
+	}
+	return 0
+}
+
+func (x *MetadataChange) GetDataId() uint64 {
+	if x != nil {
+		return x.DataId
+	}
+	return 0
 }
 
 // Directory is the state of one directory.
@@ -1871,7 +1889,7 @@ const file_feed_proto_rawDesc = "" +
 	"\rexpected_etag\x18\x03 \x01(\tR\fexpectedEtag\x12'\n" +
 	"\x0fbase_generation\x18\x04 \x01(\x04R\x0ebaseGeneration\x12?\n" +
 	"\x10deferred_outcome\x182 \x01(\v2\x14.sitefs.record.EntryR\x0fdeferredOutcome\x12'\n" +
-	"\x0fsuccessor_names\x183 \x03(\tR\x0esuccessorNames\"\xe7\x02\n" +
+	"\x0fsuccessor_names\x183 \x03(\tR\x0esuccessorNames\"\xab\x03\n" +
 	"\x0eMetadataChange\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
@@ -1882,7 +1900,9 @@ const file_feed_proto_rawDesc = "" +
 	"\rseen_sequence\x184 \x01(\x04R\fseenSequence\x12\"\n" +
 	"\rhas_left_name\x185 \x01(\bR\vhasLeftName\x12\x1f\n" +
 	"\vis_diverged\x18P \x01(\bR\n" +
-	"isDiverged\"\xec\x02\n" +
+	"isDiverged\x12)\n" +
+	"\x10unchanged_fields\x18Q \x01(\rR\x0funchangedFields\x12\x17\n" +
+	"\adata_id\x18R \x01(\x06R\x06dataId\"\xec\x02\n" +
 	"\tDirectory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x06R\bparentId\x12\x12\n" +

@@ -239,6 +239,9 @@ func (t *Transaction) stageFile(file *record.FileChange, previous *record.Metada
 	}
 	if !version.IsTombstone {
 		t.deriveMetadata(version, previous, node.Version, entry)
+		if version.UnchangedFields = namespace.FindUnchangedFields(version, node.Version); node.IsPending {
+			version.UnchangedFields &= node.Version.UnchangedFields // One put or record can store both changes.
+		}
 		if err := t.restrictStagedCopy(key, version); err != nil {
 			return 0, err
 		}

@@ -83,6 +83,9 @@ func (v *View) resolvePending(key namespace.Key, last *record.Change) (*record.V
 	}
 	version = v.ResolveNames(version)
 	reader := &fileReader{index: v.replica.config.Index}
+	if version.UnchangedFields != 0 {
+		version = namespace.InheritUnchangedFields(version, reader.GetEntry(key).GetVersion(), v.FormatVersion())
+	}
 	reader.skipsLocations = v.isUnsharedFile(reader, key, last, version)
 	result := namespace.Resolve(reader, key, version)
 	if reader.err != nil {

@@ -26,6 +26,9 @@ func (g *gateway) runMergeQuery(user client, command string, arguments []string)
 			g.cluster.rememberedFileID = info.FileID
 		}
 		return strconv.FormatBool(info.FileID == g.cluster.rememberedFileID), err
+	case "write-time":
+		info, err := user.volume.Stat(user.identity, arguments[0])
+		return strconv.FormatInt(info.WriteTime, 10), err
 	case "grant": // To exactly the users in a list such as 1,3.
 		descriptor := security.Descriptor{DACL: &security.ACL{}}
 		for number := range strings.SplitSeq(arguments[1], ",") {
