@@ -21,11 +21,11 @@ const (
 
 // ReadFloor returns the last position that may have been deleted.
 func (l *Log) ReadFloor(ctx context.Context) (Cursor, error) {
-	floor, _, err := l.readFloorVersion(ctx)
+	floor, _, err := l.readFloorObject(ctx)
 	return floor, err
 }
 
-func (l *Log) readFloorVersion(ctx context.Context) (Cursor, string, error) {
+func (l *Log) readFloorObject(ctx context.Context) (Cursor, objectstore.Object, error) {
 	start := l.runtime.Now()
 	message := &feedpb.Floor{}
 	object, err := l.get(ctx, floorKey, objectstore.GetOptions{})
@@ -33,7 +33,7 @@ func (l *Log) readFloorVersion(ctx context.Context) (Cursor, string, error) {
 		err = record.Decode(object.Body, message)
 	}
 	if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
-		return Cursor{}, "", fmt.Errorf("read %s: %w", floorKey, err)
+		return Cursor{}, object, fmt.Errorf("read %s: %w", floorKey, err)
 	}
 	floor := Cursor{Position: message.Position, Hash: message.Hash}
 	l.mu.Lock()
@@ -41,7 +41,7 @@ func (l *Log) readFloorVersion(ctx context.Context) (Cursor, string, error) {
 	if floor.Position >= l.floor.Position {
 		l.floor, l.floorTime = floor, start
 	}
-	return floor, object.ETag, nil
+	return floor, object, nil
 }
 
 // checkFloor returns ErrTrimmed unless the key of sequence had never been deleted when the caller's
@@ -82,11 +82,11 @@ func (l *Log) renewFloorLease(ctx context.Context) error {
 func (l *Log) RaiseFloor(ctx context.Context, cursor Cursor) error {
 	body := record.Encode(&feedpb.Floor{Position: cursor.Position, Hash: cursor.Hash})
 	for {
-		floor, etag, err := l.readFloorVersion(ctx)
+		floor, object, err := l.readFloorObject(ctx)
 		if err != nil || floor.Position >= cursor.Position {
 			return err
 		}
-		if _, err := l.put(ctx, floorKey, body, objectstore.ExpectETag(etag)); !errors.Is(err, objectstore.ErrPreconditionFailed) {
+		if _, err := l.put(ctx, floorKey, body, objectstore.ExpectETag(object.ETag)); !errors.Is(err, objectstore.ErrPreconditionFailed) {
 			return err
 		}
 	}

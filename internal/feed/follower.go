@@ -49,6 +49,8 @@ type follower struct {
 	// needsSnapshot stops the queue until a snapshot is loaded. Unless isTrimmed, the site is new
 	// and may replay the feed instead.
 	needsSnapshot, isTrimmed bool
+	// trimmedLoadCount counts the snapshots that have replaced trimmed batches which this site had reached.
+	trimmedLoadCount int
 	// endPosition was the end of the feed at endTime, and becomes currentTime once it is applied.
 	endPosition          uint64
 	endTime, currentTime time.Time
@@ -203,7 +205,8 @@ func (f *follower) loadSnapshot(ctx context.Context) error {
 		f.logger.Info("the feed has been trimmed past this site; loading a snapshot", "position", state.Position())
 	}
 	backoff := platform.Backoff{Minimum: time.Second, Maximum: 10 * time.Second}
-	for start := state.Position(); ; {
+	start := state.Position()
+	for {
 		err := state.LoadSnapshot(ctx)
 		if errors.Is(err, record.ErrNewerFormat) || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err())
@@ -220,6 +223,9 @@ func (f *follower) loadSnapshot(ctx context.Context) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.received, f.needsSnapshot, f.early, f.earlyBytes = verifiedChain{Cursor: cursor}, false, nil, 0
+	if isTrimmed && start > 0 {
+		f.trimmedLoadCount++
+	}
 	f.changed.Broadcast()
 	return nil
 }

@@ -22,6 +22,9 @@ const rebuildKey = "\x00index-rebuild"
 
 const anyDiskMarker = "\x01"
 
+// republishTimeout bounds how long the listing of a long feed delays the start. The listing then continues.
+const republishTimeout = 10 * time.Second
+
 // IsRebuilding reports whether the site needs the store before it can answer clients.
 func (s *Site) IsRebuilding() bool { return s.isRebuilding.Load() }
 
@@ -36,6 +39,7 @@ func (s *Site) recoverUnlessRebuilding() error {
 	isMarked := string(marker) == ownMarker || string(marker) == anyDiskMarker
 	position, reachedPosition := s.Index.Position(), readIndexPosition(s.config.Cache.Disk)
 	if s.isRebuilding.Store(isMarked || position < max(1, reachedPosition) || s.config.Membership.IsIndexBehind); s.IsRebuilding() {
+		s.hasDiscardedIndex = isMarked || position == 0 && reachedPosition > 0
 		if !isMarked {
 			err = s.setState(rebuildKey, []byte(ownMarker))
 		}
@@ -60,6 +64,9 @@ func (s *Site) finishRebuild(ctx context.Context) error {
 	if err := s.Feed.WaitCaughtUp(ctx); err != nil {
 		return err
 	}
+	if s.hasDiscardedIndex {
+		platform.WaitTimeout(ctx, s.config.Runtime, s.hasRepublished, republishTimeout)
+	}
 	// An old disk's drafts may have been stored. The uploader would search only the versions after this index.
 	s.Volume.DiscardStoredDrafts(func(draft *record.Draft) bool { return s.isDraftStored(ctx, draft) })
 	if err := ctx.Err(); err != nil {
@@ -79,6 +86,15 @@ func (s *Site) finishRebuild(ctx context.Context) error {
 	s.isRebuilding.Store(false)
 	s.isRecovered.Set()
 	return nil
+}
+
+// republishDisplaced restores the changes that only the discarded index may have had.
+func (s *Site) republishDisplaced(ctx context.Context) error {
+	defer s.hasRepublished.Set()
+	if !s.hasDiscardedIndex {
+		return nil
+	}
+	return runAfter(s.Feed.WaitCaughtUp, s.Feed.RepublishDisplaced)(ctx)
 }
 
 // isDraftStored searches the stored versions of the draft's name, back to its time, and retries until ctx ends.

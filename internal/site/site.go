@@ -67,6 +67,9 @@ type Site struct {
 	isRebuilding atomic.Bool
 	isRecovered  platform.Event
 	hasStarted   platform.Event
+	// hasDiscardedIndex means that this disk had an index before the one that is being rebuilt.
+	hasDiscardedIndex bool
+	hasRepublished    platform.Event
 	// acknowledgementKey is set before the site follows the feed.
 	acknowledgementKey string
 	outdatedGateways   atomic.Pointer[[]string]
@@ -95,7 +98,7 @@ type Site struct {
 // Open recovers the site's local state. It does not use the network. After an error, the result is valid only for Close.
 func Open(config Config) (*Site, error) {
 	s := &Site{config: config, Monitor: objectstore.NewMonitor(config.Bucket, config.Runtime)}
-	s.hasStarted = config.Runtime.NewEvent()
+	s.hasStarted, s.hasRepublished = config.Runtime.NewEvent(), config.Runtime.NewEvent()
 	s.disk.isChecked = config.Runtime.NewEvent()
 	s.Store = objectstore.WithPrefix(s.Monitor, config.Prefix)
 	s.plainObjects = &bucketcopy.Bucket{Store: s.Monitor, Runtime: config.Runtime, Prefix: config.Prefix}
@@ -221,7 +224,7 @@ func (s *Site) Run(ctx context.Context) error {
 	defer s.Journal.WaitForSyncs()
 	return platform.RunTasks(ctx, s.config.Runtime,
 		s.Cache.Run, s.Replica.Run, s.Volume.Run, s.Pins.Run, runAfter(s.checkDisk, s.publishStatuses), s.Maintenance.Run, s.finishRebuild,
-		s.joinVolume, s.acknowledgeCollections,
+		s.joinVolume, s.acknowledgeCollections, s.republishDisplaced,
 		runAfter(s.Feed.WaitCaughtUp, s.raiseFormatVersion),
 		runAfter(s.isRecovered.Wait, s.finishStart),
 		s.repairer.Run, s.recordOrigin, s.Index.UpgradeDirectoryTimes,

@@ -1,0 +1,63 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/objectstore"
+	"sitefs/internal/platform"
+)
+
+func TestSaveInAnOverwrittenBatchIsPublishedAgain(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		c.appendMarkers(10)
+		lostObjects := map[string][]byte{}
+		for sequence := uint64(4); sequence <= 10; sequence++ {
+			object, err := c.store.Get(c.ctx, formatBatchKey(sequence), objectstore.GetOptions{})
+			c.check(err)
+			c.check(c.store.Delete(c.ctx, formatBatchKey(sequence), object.VersionID))
+			lostObjects[formatBatchKey(sequence)] = object.Body
+		}
+		forked := c.addSites(10)[0]
+		c.check(forked.save("plan", "edit"))
+		forked.kill()
+		for key, object := range lostObjects {
+			c.overwrite(key, object)
+		}
+		rebuilt := c.addSites(10)[0]
+		require.Nil(c, rebuilt.getEntry("plan"))
+		c.check(rebuilt.RepublishDisplaced(c.ctx))
+		require.Equal(c, forked.getEntry("plan").Version.SaveId, rebuilt.getEntry("plan").GetVersion().GetSaveId())
+	})
+}
+
+// A process whose clocks stood still sees what a trim without its delay would leave.
+func TestSaveAtATrimmedKeyIsPublishedAgain(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		c.appendMarkers(3)
+		paused := c.addSites(10)[0]
+		paused.isCutFromStore.Store(true)
+		log, end := c.appendMarkers(10)
+		snapshot := newModel()
+		c.check(NewLog(platform.System{}, c.store, nil, c.tuning).Replay(c.ctx, snapshot, end.Position))
+		paused.state.mu.Lock()
+		paused.state.snapshot = new(snapshot.copyState())
+		paused.state.mu.Unlock()
+		c.check(log.RaiseFloor(c.ctx, end))
+		time.Sleep(2 * time.Second)
+		c.check(log.listPages(c.ctx, c.store.ListVersions, batchPrefix, func(versions []objectstore.ObjectInfo) (bool, error) {
+			for _, version := range versions {
+				c.check(log.deleteVersion(c.ctx, version))
+			}
+			return true, nil
+		}))
+		paused.isCutFromStore.Store(false)
+		c.check(paused.save("plan", "edit"))
+		require.Less(c, paused.state.Position(), end.Position, "the save must re-create a trimmed key")
+		c.waitUntil(5*time.Minute, "the save is in the feed above the floor", func() bool {
+			return paused.state.Position() > end.Position && paused.getEntry("plan") != nil
+		})
+	})
+}
