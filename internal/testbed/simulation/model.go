@@ -154,6 +154,8 @@ type model struct {
 	tags          []*tag
 	sequences     []*changeSequence
 	deviceCount   int
+	// sheet is the first content of the document of renameTheme, or nil.
+	sheet *content
 	// withheldLoads holds the users and names for which a gateway has served an older version than it listed.
 	withheldLoads map[[2]string]bool
 	// copyPutTimes holds the time of the last put at each conflict name, and diskLossTimes that of each lost disk.

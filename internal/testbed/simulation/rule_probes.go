@@ -28,6 +28,8 @@ var ruleProbes = []func(first, second *client) error{
 	probeCopyAccess, probeCopiedDescriptor, probeEndlessFlushes, probeIdleWriter, probeLostDraft, probeInterruptedBacklog,
 	probeReturningFile, probeReducedRevocation, probePendingRename, probeLongQueue, probeCopyOfTwoFiles,
 	probeReturnFromTravel, probeArrivalInMidSave, probeScanUnderOlderLock, probeRenameByColleague,
+	probeFlushesInMidSave, probeSharedTemporaryName, probeDevicesBehindOneAddress,
+	probeTagBesideRenames, probeUploadCycle, probeHandleAcrossRename,
 }
 
 // runRuleProbe creates probedName, and calls probe with clients of two gateways that both show it.
@@ -261,10 +263,7 @@ func checkAnyStored(flushed []*content) error {
 
 // probeEndlessFlushes checks that a file which is never idle is stored.
 func probeEndlessFlushes(writer, _ *client) error {
-	return writer.flushRepeatedly(false, flushStoreBound+freshnessBound, func(flushed []*content) error {
-		// A version must exist within flushStoreBound, and its put must complete while the flushes continue.
-		return checkAnyStored(flushed[:flushStoreBound/flushInterval])
-	})
+	return writer.flushRepeatedly(false, flushStoreBound, checkAnyStored)
 }
 
 // probeIdleWriter checks that an application which keeps its file open all day does not hide its saves.

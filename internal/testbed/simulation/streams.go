@@ -31,7 +31,9 @@ var streamTheme = theme{
 type tag struct {
 	name, stream string
 	data         []byte
-	disk         acknowledgingDisk
+	// content is the data of the tagged file, or nil.
+	content *content
+	disk    acknowledgingDisk
 	// successors holds the tags whose writers saw this one in the stream.
 	successors               []*tag
 	isAcknowledged, isStored bool
@@ -86,6 +88,9 @@ func (s *session) writeTag(name string) error {
 		}
 		if replaced := s.model.getTag(info.Size); replaced != nil {
 			replaced.successors = append(replaced.successors, written)
+		}
+		if contents := s.listContents(name); len(contents) == 1 {
+			written.content = contents[0]
 		}
 		s.trace("%s writes tag %d over tag %d in %q of %q %v", s.identity.User, number, info.Size, written.stream, name, s.listContents(name))
 		defer s.pauseBetweenSteps()

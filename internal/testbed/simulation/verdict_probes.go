@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"sitefs/internal/vfs"
 )
@@ -72,4 +73,76 @@ func probeScanUnderOlderLock(colleague, editor *client) error {
 		}
 		return err
 	})
+}
+
+// probeFlushesInMidSave has a stale editor overwrite the file in parts, each of which becomes a version.
+// The final check requires a conflict copy.
+func probeFlushesInMidSave(editor, colleague *client) error {
+	const partCount = 3
+	edited, colleagueErr := colleague.open(probedName)
+	stale, editorErr := editor.open(probedName)
+	if err := errors.Join(colleagueErr, editorErr, colleague.saveEditInStyle(edited, save.writeInPlace), editor.waitForConvergence()); err != nil {
+		return err
+	}
+	return editor.saveEditInStyle(stale, func(attempt save) error {
+		data := attempt.drawBytes(attempt.content.number, len(edited.loaded.data)/sizeModulus)
+		attempt.content.data = data
+		err := attempt.withHandle(probedName, vfs.OpenOptions{}, func(handle vfs.Handle) error {
+			err := handle.OpenData(attempt.ctx, vfs.DataOptions{Write: true})
+			for index := 0; index < partCount && err == nil; index++ {
+				start, end := len(data)*index/partCount, len(data)*(index+1)/partCount
+				err = errors.Join(handle.WriteAt(attempt.ctx, data[start:end], int64(start)), handle.Flush(attempt.ctx))
+				attempt.scheduler.Sleep(flushStoreBound)
+			}
+			return err
+		})
+		attempt.acknowledge(attempt.content, err)
+		return err
+	})
+}
+
+// probeSharedTemporaryName has two sites save different documents through one temporary name at once.
+func probeSharedTemporaryName(first, second *client) error {
+	const temporaryName = probeDirectory + "/~WRD0000.tmp"
+	if first.siteName == second.siteName { // A gateway recognizes its own files by their site name.
+		return nil
+	}
+	editors, saved := []*client{first, second}, []*content{first.newContent(nil), second.newContent(nil)}
+	first.isFaulted = true
+	first.partition()
+	var err error
+	for index, editor := range editors {
+		err = errors.Join(err, editor.write(func(s *session) error { return s.writeFile(temporaryName, saved[index]) }))
+	}
+	first.reconnect()
+	err = errors.Join(err, first.waitForConvergence())
+	for index := 0; index < len(editors) && err == nil; index++ {
+		name := fmt.Sprintf("%s/document%d.docx", probeDirectory, index)
+		err = editors[index].write(func(s *session) error {
+			err := s.withHandle(temporaryName, vfs.OpenOptions{FollowsOwnTemporaryFile: true}, func(handle vfs.Handle) error { return handle.Rename(s.ctx, name, false) })
+			if shown := s.listContents(name); err == nil && !slices.Contains(shown, saved[index]) {
+				return fmt.Errorf("%q has %v from another site's temporary file, expected %v", name, shown, saved[index])
+			}
+			return err
+		})
+	}
+	return err
+}
+
+// probeDevicesBehindOneAddress has two devices of one user make different edits, which both lose to a
+// colleague's. The final check requires a conflict copy of each.
+func probeDevicesBehindOneAddress(host, colleague *client) error {
+	guest := host.newClient(readerNumber + 3)
+	guest.identity.User, guest.identity.Address = host.identity.User, host.identity.Address
+	saveAndConverge := func(editor *client, opened *openDocument) error {
+		return errors.Join(editor.saveEditInStyle(opened, save.writeInPlace), editor.waitForConvergence())
+	}
+	atHost, err := host.open(probedName)
+	if err = errors.Join(err, saveAndConverge(host, atHost)); err != nil {
+		return err
+	}
+	atGuest, guestErr := guest.open(probedName)
+	atColleague, colleagueErr := colleague.open(probedName)
+	return errors.Join(guestErr, colleagueErr, saveAndConverge(host, atHost), saveAndConverge(host, atHost),
+		saveAndConverge(colleague, atColleague), saveAndConverge(guest, atGuest), saveAndConverge(colleague, atColleague))
 }

@@ -42,13 +42,13 @@ type theme struct {
 	operations []func(*client) error
 }
 
-var themes = []theme{accessTheme, streamTheme, directoryOrderTheme}
+var themes = []theme{accessTheme, streamTheme, directoryOrderTheme, renameTheme}
 
 // drawOperations returns a seed's own subset of the operations, after creating the files that they need.
 func (s *simulation) drawOperations() []func(*client) error {
 	operations := []func(*client) error{drawElement(s, clientOperations...)}
 	share := 0.5
-	if drawn := drawElement(s, themes...); s.drawChance(0.4) && !s.startsInFormat1() {
+	if drawn := drawElement(s, themes...); s.drawChance(0.5) && !s.startsInFormat1() {
 		if err := s.setUpTheme(drawn); err != nil {
 			s.fail("set up %q: %w", drawn.directory, err)
 		}

@@ -227,6 +227,24 @@ var mutations = map[string]mutation{
 	"a file that is never idle is stored": {"flushed contents", []edit{
 		{"vfs/publication_policy.go", "return !isBacklogged && s.age >= maxDraftAge", "return false"},
 	}},
+	"an open handle stays with its document": {lostEdit, []edit{
+		{"vfs/document.go", "return known != nil && version != nil && (", "return true || known != nil && version != nil && ("},
+	}},
+	"a stream follows the renames of its file": {"of the renamed file .* is lost", []edit{
+		{"replica/file_ids.go", "for index := 0; index < len(candidates) &&", "for index := 0; movedTo != nil && index < 1 &&"},
+	}},
+	"flushes do not split a save into partial writes": {lostEdit, []edit{
+		{"vfs/in_place.go", "if hasUnloadedData && w.patch == nil {", "if false {"},
+	}},
+	"a save renames its own temporary file": {"another site's temporary file", []edit{
+		{"vfs/open.go", "if options.FollowsOwnTemporaryFile {", "if false {"},
+	}},
+	"two devices behind one address have separate lines of edits": {lostEdit, []edit{
+		{"vfs/load.go", "\t\t\tloaded.LineId = 0\n", ""},
+	}},
+	"cycles among uploads are ended": {"no convergence", []edit{
+		{"uploader/cycle.go", "if len(candidates) == 0 ||", "if true ||"},
+	}},
 	"hidden data is stored as a draft": {"reported as a draft", []edit{
 		{"drafts/drafts.go", "isDue = now.Sub(d.unstoredSince).Abs() >= storeDelay", ""},
 	}},
