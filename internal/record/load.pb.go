@@ -57,10 +57,14 @@ type LoadRecord struct {
 	UnloadedDataId uint64 `protobuf:"fixed64,70,opt,name=unloaded_data_id,json=unloadedDataId,proto3" json:"unloaded_data_id,omitempty"`
 	// That version was moved here by a step of a save, which has been judged against it.
 	IsRenamedAside bool `protobuf:"varint,71,opt,name=is_renamed_aside,json=isRenamedAside,proto3" json:"is_renamed_aside,omitempty"`
-	// The folded name to which the device has copied the version with scanned_data_id within the gateway.
+	// The folded name of a server-side copy of the version with scanned_data_id, which the device has made and loaded.
 	CopyTarget *FileName `protobuf:"bytes,72,opt,name=copy_target,json=copyTarget,proto3" json:"copy_target,omitempty"`
-	// The contents of the record before the device saved this version, if it had two. Another program may have the older.
-	Earlier       *LoadRecord `protobuf:"bytes,73,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	// The contents of the record before the device saved this version, if it had two or had loaded one twice. Another
+	// program may still have them.
+	Earlier *LoadRecord `protobuf:"bytes,73,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	// The device has loaded the version through one handle, or through several.
+	IsLoaded      bool `protobuf:"varint,74,opt,name=is_loaded,json=isLoaded,proto3" json:"is_loaded,omitempty"`
+	IsLoadedTwice bool `protobuf:"varint,75,opt,name=is_loaded_twice,json=isLoadedTwice,proto3" json:"is_loaded_twice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +244,20 @@ func (x *LoadRecord) GetEarlier() *LoadRecord {
 		return x.Earlier
 	}
 	return nil
+}
+
+func (x *LoadRecord) GetIsLoaded() bool {
+	if x != nil {
+		return x.IsLoaded
+	}
+	return false
+}
+
+func (x *LoadRecord) GetIsLoadedTwice() bool {
+	if x != nil {
+		return x.IsLoadedTwice
+	}
+	return false
 }
 
 // PathDirectories is a value of a gateway's local state: the directories that had a path when load
@@ -434,7 +452,7 @@ var File_load_proto protoreflect.FileDescriptor
 const file_load_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xa4\x06\n" +
+	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xe9\x06\n" +
 	"\n" +
 	"LoadRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
@@ -459,7 +477,9 @@ const file_load_proto_rawDesc = "" +
 	"\x10is_renamed_aside\x18G \x01(\bR\x0eisRenamedAside\x128\n" +
 	"\vcopy_target\x18H \x01(\v2\x17.sitefs.record.FileNameR\n" +
 	"copyTarget\x123\n" +
-	"\aearlier\x18I \x01(\v2\x19.sitefs.record.LoadRecordR\aearlierJ\x04\b\x03\x10\x04\"J\n" +
+	"\aearlier\x18I \x01(\v2\x19.sitefs.record.LoadRecordR\aearlier\x12\x1b\n" +
+	"\tis_loaded\x18J \x01(\bR\bisLoaded\x12&\n" +
+	"\x0fis_loaded_twice\x18K \x01(\bR\risLoadedTwiceJ\x04\b\x03\x10\x04\"J\n" +
 	"\x0fPathDirectories\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12#\n" +
 	"\rdirectory_ids\x18\x02 \x03(\x06R\fdirectoryIds\"\xbb\x01\n" +

@@ -70,11 +70,16 @@ func (t *transaction) checkSave(save overwrite) (check saveCheck, err error) {
 		version = conflict.GetReplaced(version, t.NewAuthor(save.client.User, save.client.GUID))
 	}
 	if version != nil && !save.shown.IsPending && save.shown.Version.IsTombstone {
-		// A later file that was renamed away before it was stored leaves the earlier tombstone at the name.
+		// A later file that was renamed away before it was stored leaves the earlier tombstone at the name. One that
+		// was deleted leaves a tombstone of the last version that was stored.
+		removalTime := save.shown.Version.SaveTime
+		if version.Site == v.config.Replica.Site() {
+			removalTime = version.SaveTime
+		}
 		own, err := getSharedRecord[record.LoadRecord](v, t.View, makeLoadKey(save.key, save.client))
 		if err != nil {
 			return check, err
-		} else if own.GetSaveTime() > save.shown.Version.SaveTime && !namespace.IsBackupTombstone(save.shown.Version) {
+		} else if own.GetSaveTime() > removalTime && !namespace.IsBackupTombstone(save.shown.Version) {
 			version = nil
 		}
 	}
@@ -120,7 +125,7 @@ func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
 		ArrivedRecently: check.replaced.isRecent || check.draft.GetWasBaseRecent(),
 		IsOtherSpelling: v.replacesOtherSpelling(check),
 	}
-	if check.renamesOwnCopy() {
+	if v.renamesOwnCopy(check) {
 		check.evidence.Record = conflict.RecordBoth
 	}
 	writesReplaced := check.evidence.Handle == conflict.HandleCurrent || check.evidence.Handle == conflict.HandleShared

@@ -44,6 +44,7 @@ func (h *fileHandle) trackRead(ctx context.Context, offset, length int64) error 
 	}
 	source, readBytes := h.countRead(offset, length)
 	h.syncIfComplete(ctx, offset, length)
+	h.trackCopyRead(ctx, offset, length)
 	if source == nil {
 		return nil
 	}

@@ -2,13 +2,13 @@ package vfs
 
 import (
 	"context"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/conflict"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
-	"sitefs/internal/replica"
 )
 
 // This file handles reads whose data stays in the gateway. They are no loads.
@@ -20,9 +20,24 @@ func WithInternalReads(ctx context.Context) context.Context {
 	return context.WithValue(ctx, internalReadKey{}, true)
 }
 
-// recordCopy records that the client has copied data of the handle's file to target. That counts as a load
-// only for a rename of target onto the file.
+// copyKey identifies the target of a client's server-side copy by the name that it was opened by.
+type copyKey struct {
+	client Client
+	target namespace.Key
+}
+
+// serverCopy is a copy of source, the version at sourceKey, that its client has not loaded yet.
+type serverCopy struct {
+	sourceKey namespace.Key
+	source    *record.Version
+	mu        sync.Mutex
+	read      rangeSet
+}
+
+// recordCopy records that the client has copied data of the handle's file to target. That is no load, since an
+// editor that has an older version may be making a backup, or a temporary file that it will overwrite.
 func (h *fileHandle) recordCopy(ctx context.Context, target *fileHandle) error {
+	v := h.volume
 	h.node.mu.Lock()
 	source, isRecorded := h.getSnapshot(), h.stream != "" || h.reads.copyTarget == target.node.id
 	h.reads.copyTarget = target.node.id
@@ -30,15 +45,10 @@ func (h *fileHandle) recordCopy(ctx context.Context, target *fileHandle) error {
 	if isRecorded {
 		return nil
 	}
-	var targetKey namespace.Key
-	_ = h.volume.readNode(target.node, func(view *replica.View) error {
-		targetKey = target.node.getKey(view)
-		return nil
-	})
 	h.updateRecords(func(t *transaction) error {
-		key := h.node.getKey(t.View)
-		found, err := h.volume.findRecord(t.View, key, h.client, source)
-		if err != nil || found.state.HasVersion() || found.state == conflict.RecordLost || namespace.IsEphemeral(key.Name) {
+		sourceKey := h.node.getKey(t.View)
+		found, err := v.findRecord(t.View, sourceKey, h.client, source)
+		if err != nil || found.state.HasVersion() || found.state == conflict.RecordLost || namespace.IsEphemeral(sourceKey.Name) {
 			return err
 		}
 		copied := proto.CloneOf(found.Record)
@@ -46,16 +56,101 @@ func (h *fileHandle) recordCopy(ctx context.Context, target *fileHandle) error {
 			copied = newLoadRecord(source.version)
 			setPrevious(copied, nil)
 		}
-		copied.LineId, copied.ScannedDataId = 0, namespace.GetDataID(source.version)
-		copied.CopyTarget = &record.FileName{DirectoryId: targetKey.DirectoryID, Name: targetKey.Name}
-		return t.putLoadRecord(key, h.client, copied)
+		if copied.LineId = 0; copied.ScannedDataId != namespace.GetDataID(source.version) {
+			copied.ScannedDataId, copied.CopyTarget = namespace.GetDataID(source.version), nil
+		}
+		v.serverCopies.Set(copyKey{h.client, target.openedKey}, &serverCopy{sourceKey: sourceKey, source: source.version}, proto.Size(source.version))
+		return t.putLoadRecord(sourceKey, h.client, copied)
 	})
-	return h.volume.syncRecords(ctx)
+	h.recordCopyBack(target)
+	return v.syncRecords(ctx)
 }
 
-// renamesOwnCopy reports whether the save renames the device's server-side copy of the replaced version.
-func (check *saveCheck) renamesOwnCopy() bool {
-	target := check.found.Record.GetCopyTarget()
-	return target != nil && check.sourceKey == namespace.Key{DirectoryID: target.DirectoryId, Name: target.Name} &&
-		check.found.Record.ScannedDataId == namespace.GetDataID(check.replaced.version)
+// findCopiedRecord returns the version at key, and client's own record there if client has copied that version.
+func (t *transaction) findCopiedRecord(client Client, key namespace.Key) (*record.Version, *record.LoadRecord, error) {
+	copied, err := getRecord[record.LoadRecord](t.View, makeLoadKey(key, client))
+	if copied.GetScannedDataId() == 0 {
+		return nil, nil, err
+	}
+	shown, err := t.Lookup(key)
+	if err != nil || !namespace.IsLive(shown.Version) || copied.ScannedDataId != namespace.GetDataID(shown.Version) {
+		return nil, nil, err
+	}
+	return shown.Version, copied, nil
+}
+
+// trackCopyRead notices when the client has loaded its server-side copy of another file, while that still has
+// the copied data. The record of that file then names the copy.
+func (h *fileHandle) trackCopyRead(ctx context.Context, offset, length int64) {
+	v, key := h.volume, copyKey{h.client, h.openedKey}
+	pending, isCopy := v.serverCopies.Get(key)
+	if !isCopy || length == 0 || h.getStream() != "" {
+		return
+	}
+	pending.mu.Lock()
+	pending.read.add(offset, offset+length)
+	isLoad := pending.read.countBytes() >= conflict.GetLoadBytes(namespace.DataSize(pending.source), 0)
+	pending.mu.Unlock()
+	if !isLoad {
+		return
+	}
+	v.serverCopies.Remove(key)
+	if !conflict.KeepsOtherBytes(h.countSharedBytes(ctx, pending.source.Content), namespace.DataSize(pending.source)) {
+		return
+	}
+	v.updateRecordsIn(pending.sourceKey.DirectoryID, func(t *transaction) error {
+		_, copied, err := t.findCopiedRecord(h.client, pending.sourceKey)
+		if copied.GetScannedDataId() != namespace.GetDataID(pending.source) {
+			return err
+		}
+		copied.CopyTarget = &record.FileName{DirectoryId: h.openedKey.DirectoryID, Name: h.openedKey.Name}
+		return t.putLoadRecord(pending.sourceKey, h.client, copied)
+	})
+}
+
+// countSharedBytes returns how much of what the handle reads is known to be data of source.
+func (h *fileHandle) countSharedBytes(ctx context.Context, source *record.Content) (sharedBytes int64) {
+	_ = h.runExclusive(ctx, func() error { // After an error, nothing is known.
+		h.node.mu.Lock()
+		working, pinned := h.working, h.pinned
+		h.node.mu.Unlock()
+		if working != nil {
+			sharedBytes = working.content.CountSharedBytes(source)
+		} else if pinned != nil {
+			sharedBytes = h.volume.config.Cache.CountSharedBytes(pinned.version.Content, source)
+		}
+		return nil
+	})
+	return sharedBytes
+}
+
+// recordCopyBack runs when the client copies the handle's file to target. If that file is the copy of target that
+// the client has loaded, the version of target counts as loaded.
+func (h *fileHandle) recordCopyBack(target *fileHandle) {
+	target.updateRecords(func(t *transaction) error {
+		key := target.node.getKey(t.View)
+		version, copied, err := t.findCopiedRecord(target.client, key)
+		if !hasLoadedCopy(copied, h.openedKey) || t.volume.namesVersion(copied, version) {
+			return err
+		}
+		loaded := newLoadRecord(version)
+		setPrevious(loaded, copied)
+		return t.putLoadRecord(key, target.client, loaded)
+	})
+}
+
+func hasLoadedCopy(copied *record.LoadRecord, key namespace.Key) bool {
+	target := copied.GetCopyTarget()
+	return target != nil && key == namespace.Key{DirectoryID: target.DirectoryId, Name: target.Name}
+}
+
+// renamesOwnCopy reports whether the save renames the device's server-side copy of the replaced version, which
+// the device has loaded or has only changed in part.
+func (v *Volume) renamesOwnCopy(check *saveCheck) bool {
+	copied, replaced := check.found.Record, check.replaced.version
+	if check.source == nil || copied.GetScannedDataId() != namespace.GetDataID(replaced) {
+		return false
+	}
+	return hasLoadedCopy(copied, check.sourceKey) ||
+		conflict.KeepsOtherBytes(v.config.Cache.CountSharedBytes(check.incoming.Content, replaced.Content), namespace.DataSize(replaced))
 }

@@ -77,14 +77,16 @@ func listVacatedDirectories(view *replica.View, client Client, directoryID uint6
 }
 
 // wasTakenFromPath reports whether the last live version of shown was in the directory when that left its path,
-// and the user has deleted it or may be about to.
-func (v *Volume) wasTakenFromPath(shown replica.Node, vacated *record.VacatedName) bool {
-	// The clock of another site may be ahead, and a local save has no feed position yet.
-	hadArrived := shown.Sequence != 0 && shown.Sequence <= vacated.Position || namespace.GetLastLive(shown.Version).SaveTime <= vacated.Time
+// and the user has deleted it or may be about to. localSaveTime is that of its snapshot.
+func (v *Volume) wasTakenFromPath(shown replica.Node, localSaveTime int64, vacated *record.VacatedName) bool {
+	// The clock of another site may be ahead, which also raises the times of later changes. A local save has no feed position yet.
+	saveTime := namespace.GetLastLive(shown.Version).SaveTime
+	hadArrived := shown.Sequence != 0 && shown.Sequence <= vacated.Position || cmp.Or(localSaveTime, saveTime) <= vacated.Time
 	if shown.IsLive() {
 		return hadArrived && v.getAge(vacated.Time) <= maxReplacementDelay
 	}
-	return time.Duration(shown.Version.SaveTime-vacated.Time) <= maxReplacementDelay
+	isTimeRaised := time.Duration(shown.Version.SaveTime-saveTime) < time.Microsecond
+	return isTimeRaised || time.Duration(shown.Version.SaveTime-vacated.Time) <= maxReplacementDelay
 }
 
 // protectReplacedPath judges a device's first save of a name against the files that it has taken from that
@@ -114,7 +116,7 @@ func (t *transaction) protectFormerFiles(save overwrite, former []*record.Vacate
 			return err
 		}
 		version := conflict.GetReplaced(shown.Version, t.NewAuthor(client.User, client.GUID))
-		if version == nil || key == save.key || !v.wasTakenFromPath(shown, vacated) || namespace.IsEphemeral(key.Name) || v.haveSameData(version, save.incoming) {
+		if version == nil || key == save.key || namespace.IsEphemeral(key.Name) || v.haveSameData(version, save.incoming) {
 			continue
 		}
 		state, err := getNameState(t.View, key)
@@ -122,6 +124,9 @@ func (t *transaction) protectFormerFiles(save overwrite, former []*record.Vacate
 			return err
 		}
 		check := saveCheck{overwrite: overwrite{client: client, key: key, incoming: save.incoming}, replaced: v.newSnapshot(state, shown)}
+		if !v.wasTakenFromPath(shown, check.replaced.localSaveTime, vacated) {
+			continue
+		}
 		candidates, err := v.listPathCandidates(t.View, key, pathHashes, client, version)
 		if err == nil {
 			check.found, err = v.selectRecord(t.View, candidates, client, check.replaced)
@@ -185,7 +190,7 @@ func (v *Volume) protectReplacedSubtree(ctx context.Context, client Client, dire
 	})
 	for _, vacated := range former {
 		err = errors.Join(err, v.visitChildren(vacated.DirectoryId, func(child replica.Node) error {
-			if child.Directory != nil || child.Version.ConflictOf == "" || !v.wasTakenFromPath(child, vacated) {
+			if child.Directory != nil || child.Version.ConflictOf == "" || !v.wasTakenFromPath(child, 0, vacated) {
 				return nil
 			}
 			return update(func(t *transaction) error {

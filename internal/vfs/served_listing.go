@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"sitefs/internal/namespace"
+	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
 
@@ -11,15 +12,31 @@ func (v *Volume) describeFallback(view *replica.View, directoryID uint64, info *
 	if v.config.IsStoreReachable() {
 		return nil
 	}
-	key := namespace.NewKey(directoryID, info.Name)
+	fallback, err := v.findFallback(view, namespace.NewKey(directoryID, info.Name))
+	info.useDataOf(fallback)
+	return err
+}
+
+// findFallback returns the version that an outage serves in place of the head of key, or nil.
+func (v *Volume) findFallback(view *replica.View, key namespace.Key) (*record.Version, error) {
+	if v.config.IsStoreReachable() {
+		return nil, nil
+	}
 	state, err := getNameState(view, key)
 	if err != nil || state.Served == nil || v.findFile(key).reservesName() {
-		return err
+		return nil, err
 	}
 	shown, err := view.Lookup(key)
 	head, contents := shown.Version, v.config.Cache
 	if namespace.IsLive(head) && head.SaveId != state.Served.SaveId && !contents.IsCached(head.Content) && contents.IsCached(contents.ResolveAlias(state.Served.Content)) {
-		info.Size, info.WriteTime = namespace.DataSize(state.Served), state.Served.Metadata.GetWriteTime()
+		return state.Served, err
 	}
-	return err
+	return nil, err
+}
+
+// useDataOf does nothing if version is nil.
+func (info *Info) useDataOf(version *record.Version) {
+	if version != nil {
+		info.Size, info.WriteTime = namespace.DataSize(version), version.Metadata.GetWriteTime()
+	}
 }

@@ -72,6 +72,8 @@ type Volume struct {
 	decodedRecords kv.Cache[*byte, any]
 	// longNames holds the name that each short name last resolved to.
 	longNames kv.Cache[namespace.Key, string]
+	// serverCopies holds the recent server-side copies of versions that their clients have not loaded.
+	serverCopies kv.Cache[copyKey, *serverCopy]
 
 	// tableMu guards the tables of open nodes and node.referenceCount.
 	tableMu     platform.Mutex
