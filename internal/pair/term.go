@@ -122,6 +122,12 @@ func (m *Member) startTerm(f facts) error {
 	if err == nil {
 		err = m.changeState(func(state *pairpb.MemberState) {
 			beginTimeline(state, m.claim.history, standingSole)
+			if !state.MayLackPeerState {
+				state.SplitTime = 0
+				if f.peer == nil && !f.hasPeerExited {
+					state.SplitTime = m.runtime.Now().UnixNano()
+				}
+			}
 			state.MayLackPeerState = mayLackPeerState(f, m.claim.history)
 		})
 	}
@@ -146,6 +152,12 @@ func (m *Member) startTerm(f facts) error {
 		a.splitExpiry.Store(int64(f.now + splitTimeout))
 	}
 	config.Membership.MayLackPeerState = func() bool { return int64(m.getTime()) < a.splitExpiry.Load() }
+	config.Membership.GetSplitTime = func() int64 {
+		if state := m.getState(); state.MayLackPeerState {
+			return state.SplitTime
+		}
+		return 0
+	}
 	config.Membership.ReceiveState = func(ctx context.Context, merge site.MergeFunc) error { return m.receiveState(ctx, a, merge) }
 	term := Term{ID: strconv.FormatUint(f.claimID, 16), Site: config, WaitUntilCurrent: func(ctx context.Context) error { return m.waitForLease(ctx, a) }}
 	hasPeerStopped := hasPeerStoppedServing(f)

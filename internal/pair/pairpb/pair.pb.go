@@ -554,8 +554,10 @@ type MemberState struct {
 	MayLackPeerState bool `protobuf:"varint,5,opt,name=may_lack_peer_state,json=mayLackPeerState,proto3" json:"may_lack_peer_state,omitempty"`
 	// The disk of a standby that was last heard while it stopped in order, with nothing that the copy lacks.
 	DepartedDiskId string `protobuf:"bytes,6,opt,name=departed_disk_id,json=departedDiskId,proto3" json:"departed_disk_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With may_lack_peer_state: when this member began to serve while its peer was silent, in Unix nanoseconds, or 0.
+	SplitTime     int64 `protobuf:"varint,20,opt,name=split_time,json=splitTime,proto3" json:"split_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberState) Reset() {
@@ -628,6 +630,13 @@ func (x *MemberState) GetDepartedDiskId() string {
 		return x.DepartedDiskId
 	}
 	return ""
+}
+
+func (x *MemberState) GetSplitTime() int64 {
+	if x != nil {
+		return x.SplitTime
+	}
+	return 0
 }
 
 // Record is the object pairs/<site>.
@@ -1224,14 +1233,16 @@ const file_pair_proto_rawDesc = "" +
 	"\x13last_served_session\x18\n" +
 	" \x01(\v2\x14.sitefs.pair.SessionR\x11lastServedSession\x12$\n" +
 	"\x0enext_record_id\x18\a \x01(\x04R\fnextRecordId\x12#\n" +
-	"\ris_continuous\x18\b \x01(\bR\fisContinuous\"\xf9\x01\n" +
+	"\ris_continuous\x18\b \x01(\bR\fisContinuous\"\x98\x02\n" +
 	"\vMemberState\x12.\n" +
 	"\x13uses_alternate_slot\x18\x01 \x01(\bR\x11usesAlternateSlot\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\tR\x06diskId\x12%\n" +
 	"\x04copy\x18\x03 \x01(\v2\x11.sitefs.pair.CopyR\x04copy\x12!\n" +
 	"\fis_versioned\x18\x04 \x01(\bR\visVersioned\x12-\n" +
 	"\x13may_lack_peer_state\x18\x05 \x01(\bR\x10mayLackPeerState\x12(\n" +
-	"\x10departed_disk_id\x18\x06 \x01(\tR\x0edepartedDiskId\"\xa8\x01\n" +
+	"\x10departed_disk_id\x18\x06 \x01(\tR\x0edepartedDiskId\x12\x1d\n" +
+	"\n" +
+	"split_time\x18\x14 \x01(\x03R\tsplitTime\"\xa8\x01\n" +
 	"\x06Record\x12/\n" +
 	"\ahistory\x18\x01 \x03(\v2\x15.sitefs.pair.TimelineR\ahistory\x12%\n" +
 	"\x0esession_number\x18\x02 \x01(\x04R\rsessionNumber\x12\x14\n" +
