@@ -215,6 +215,7 @@ func (s *Site) openVolume() (err error) {
 	c.VFS.Drafts = s.Drafts
 	s.loads = loads.NewExchange(loads.Config{Runtime: c.Runtime, Logger: c.Logger, Site: c.Name, Store: s.Store})
 	c.VFS.Loads, c.VFS.MayLackPeerState = s.loads, c.Membership.MayLackPeerState
+	c.VFS.GetSplitTime = c.Membership.GetSplitTime
 	s.Volume, err = vfs.New(c.VFS)
 	return err
 }
