@@ -124,7 +124,7 @@ func (m *Member) startTerm(f facts) error {
 			beginTimeline(state, m.claim.history, standingSole)
 			if !state.MayLackPeerState {
 				state.SplitTime = 0
-				if f.peer == nil && !f.hasPeerExited {
+				if f.peer == nil && !hasPeerStoppedServing(f) {
 					state.SplitTime = m.runtime.Now().UnixNano()
 				}
 			}
