@@ -5,5 +5,5 @@
 - **Cause:** Since [backups1-1](backups1-1.md), keys that were not written since the last backup were compared only by size and time.
 - **Fix:** Each backup compares their hashes too.
 - **Tests:** `backup_skips_rolled_back_object.py`.
-- **Cost and limits:** One more listing. Without an MD5, as with SSE-KMS, such a rollback is still missed.
-- **Still open:** that rollback without an MD5. It has no test.
+- **Second fix:** Without an MD5, as with SSE-KMS, the rollback was still missed. Each backup now stores its listing of the plain keys with their `LastModified`, and the next one copies each key whose time differs from it and precedes that backup. Test: `kms_backup_skips_rolled_back_object.py`.
+- **Cost and limits:** Two more listings. Two versions with the same `LastModified`, size and metadata and no MD5 still cannot be told apart, nor can a rollback before the first stored listing.
