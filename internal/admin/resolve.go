@@ -56,9 +56,15 @@ func (s *Service) ResolveConflict(ctx context.Context, request api.ResolveReques
 		api.KeepBoth:     "Kept both %[1]s and %[2]s.",
 	}[request.Keep]
 	item, err := s.findConflict(request.ID, true)
+	if err == nil {
+		err = request.Validate(item.Conflict)
+	}
 	var descriptor []byte
 	if err == nil && request.Keep == api.KeepCopy {
 		descriptor, err = s.restrictCopyAccess(ctx, item)
+	}
+	if err == nil {
+		err = s.claimResolution(ctx, item, request.Keep)
 	}
 	if err == nil {
 		err = s.changeFiles(ctx, func(r *replica.Reconciliation) error { return resolveCopy(r, item, request, descriptor) })
