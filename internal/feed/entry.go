@@ -69,10 +69,24 @@ func newOutcomeRecord(entry *record.Entry) *record.Record {
 func (b *bucket) putEntry(ctx context.Context, put EntryPut, header *record.EntryHeader) (*record.Entry, error) {
 	head, err := b.putEntryAt(ctx, put, header, put.Intent.ExpectedEtag)
 	// Copying a bucket can change ETags. No two objects of a key have the same generation.
-	if isCopyOfBase := err == nil && head.Generation == put.Intent.BaseGeneration && head.Version.SaveId == header.ParentSaveId; isCopyOfBase {
+	isCopyOfBase := err == nil && head.Generation == put.Intent.BaseGeneration && head.Version.SaveId == header.ParentSaveId
+	replacesAdoption := put.Intent.BaseGeneration == 0 && header.Parent.GetContent().GetLocation().GetIsAdopted()
+	if isCopyOfBase || replacesAdoption && isEmptiedTombstone(head) && head.Generation < header.Generation {
 		return b.putEntryAt(ctx, put, header, head.Etag)
 	}
 	return head, err
+}
+
+// PrecedesAdoption reports whether head, the current object of a name, was collected before entry was imported there.
+// Earlier releases imported files at such names, so the object stands for an absent one. Both may be nil.
+func PrecedesAdoption(head, entry *record.Entry) bool {
+	return entry != nil && entry.Generation == 0 && isEmptiedTombstone(head) && head.Generation <= entry.Sequence
+}
+
+// isEmptiedTombstone reports whether head, which may be nil, is what the collector leaves of a deleted file.
+func isEmptiedTombstone(head *record.Entry) bool {
+	version := head.GetVersion()
+	return version.GetIsTombstone() && version.Replaced == nil && head.ParentSaveId == version.SaveId && version.SaveTime != 0
 }
 
 func (b *bucket) putEntryAt(ctx context.Context, put EntryPut, header *record.EntryHeader, expectedETag string) (*record.Entry, error) {

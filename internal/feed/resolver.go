@@ -218,13 +218,19 @@ func (c *Client) SupersedeEntry(ctx context.Context, directoryID uint64, name st
 // readSupersedingHead returns the stored head if its generation exceeds the base of intent, and otherwise nil.
 func (c *Client) readSupersedingHead(ctx context.Context, intent *record.Intent) (*record.Entry, error) {
 	head, err := c.readHead(ctx, getIntentKey(intent).ObjectKey())
-	if head.GetGeneration() > intent.BaseGeneration {
+	if c.closesIntent(head, intent) {
 		return head, nil
 	}
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return nil, nil
 	}
 	return nil, err
+}
+
+// closesIntent reports whether head, which may be nil, is later than the base of intent.
+func (c *Client) closesIntent(head *record.Entry, intent *record.Intent) bool {
+	entry, _ := c.config.Index.GetEntry(getIntentKey(intent)) // After an error, head counts.
+	return head.GetGeneration() > intent.BaseGeneration && !PrecedesAdoption(head, entry)
 }
 
 // fenceEntry returns a head whose generation exceeds the base of intent. If there is none, it puts
@@ -236,7 +242,7 @@ func (c *Client) fenceEntry(ctx context.Context, intent *record.Intent) (*record
 		if err == nil && namespace.NewKey(header.DirectoryId, header.Head.Name) != key {
 			err = record.ErrCorrupt
 		}
-		if err == nil && header.Generation > intent.BaseGeneration {
+		if err == nil && c.closesIntent(namespace.NewEntry(header, object.ETag, object.VersionID), intent) {
 			return namespace.NewEntry(header, object.ETag, object.VersionID), nil
 		}
 		isExpected := err == nil && object.ETag == intent.ExpectedEtag

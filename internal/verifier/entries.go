@@ -11,6 +11,7 @@ import (
 	"io"
 
 	"sitefs/internal/bucketcopy"
+	"sitefs/internal/feed"
 	"sitefs/internal/history"
 	"sitefs/internal/kv"
 	"sitefs/internal/namespace"
@@ -246,6 +247,7 @@ func (v *Verifier) checkHeads(ctx context.Context) error {
 		case key.ObjectKey() != head.Key:
 			v.report(KindEntry, head.Key, "the object is for %q, whose key is %s", header.Path, key.ObjectKey())
 		case header.Generation == entry.GetGeneration() && header.Head.SaveId == entry.GetVersion().GetSaveId(): // The bucket is a copy.
+		case feed.PrecedesAdoption(namespace.NewEntry(header, head.ETag, head.VersionID), entry):
 		case header.Generation <= entry.GetGeneration():
 			v.report(KindEntry, head.Key, "the current object of %q is version %q of generation %d, but the feed has version %q of generation %d",
 				header.Path, head.VersionID, header.Generation, entry.VersionId, entry.Generation)
