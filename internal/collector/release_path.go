@@ -10,7 +10,7 @@ import (
 // getStoredPath tells apart the look-alike names in a path that users see, also deleted ones.
 func (c *Collector) getStoredPath(listedPath string) (storedPath string, _ error) {
 	for name := range strings.SplitSeq(listedPath, "/") {
-		storedName, err := namespace.SelectStoredName(name, func(name string) (string, error) {
+		getStoredName := func(name string) (string, error) {
 			components, err := c.history.ResolvePath(path.Join(storedPath, name))
 			if err != nil {
 				return "", err
@@ -21,7 +21,14 @@ func (c *Collector) getStoredPath(listedPath string) (storedPath string, _ error
 				return child.Directories[0].Name, nil
 			}
 			return "", nil
-		})
+		}
+		// ResolvePath finds a name by its escaped form, which is no look-alike of it.
+		if unescaped := namespace.UnescapeName(name); unescaped != name {
+			if stored, _ := getStoredName(name); namespace.FoldName(stored) != namespace.FoldName(name) {
+				name = unescaped
+			}
+		}
+		storedName, err := namespace.SelectStoredName(name, getStoredName)
 		if err != nil {
 			return "", err
 		}

@@ -138,6 +138,14 @@ func (c *Collector) stripTombstone(ctx context.Context, entry *record.Entry) (*r
 	header := &record.EntryHeader{
 		DirectoryId: entry.DirectoryId, Generation: entry.Generation + 1, Nonce: c.config.Runtime.Uint64(), Head: head, ParentSaveId: head.SaveId,
 	}
+	// An import needs the last ACL if the file's plain key is written again.
+	if last := entry.Version.Replaced.Metadata; last != nil {
+		withAccess := namespace.CopyVersion(head)
+		withAccess.Replaced = &record.Version{SaveId: entry.Version.Replaced.SaveId, Metadata: &record.Metadata{
+			FileId: last.FileId, DocumentId: last.DocumentId, SecurityDescriptor: last.SecurityDescriptor,
+		}}
+		header.Tombstones = []*record.Version{withAccess}
+	}
 	err := c.config.Feed.CommitEntry(ctx, feed.EntryPut{
 		Intent: &record.Intent{DirectoryId: entry.DirectoryId, Name: head.Name, ExpectedEtag: entry.Etag, BaseGeneration: entry.Generation},
 		Key:    key.ObjectKey(), Object: record.EncodeEntryObject(header, nil), IsBackground: true,

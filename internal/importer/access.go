@@ -5,11 +5,11 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"sitefs/internal/history"
 	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
-	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
 	"sitefs/internal/retention"
@@ -24,16 +24,22 @@ func (u objectUpdate) applyFileAccess(ctx context.Context, head *record.Version)
 		metadata.SecurityDescriptor = merge.Restrict(metadata.SecurityDescriptor, descriptor)
 		return namespace.WithMetadata(u.version, metadata), nil
 	}
-	tombstones, err := u.listTombstones(ctx, u.baseKey)
+	keys, err := u.listKeysOfPath()
 	if err != nil {
 		return nil, err
 	}
-	for _, tombstone := range tombstones {
-		limit, err := u.findLastDescriptor(ctx, tombstone)
+	for _, key := range keys {
+		tombstones, err := u.listTombstones(ctx, key)
 		if err != nil {
 			return nil, err
 		}
-		descriptor = merge.Restrict(descriptor, limit)
+		for _, tombstone := range tombstones {
+			limit, err := u.findLastDescriptor(ctx, tombstone)
+			if err != nil {
+				return nil, err
+			}
+			descriptor = merge.Restrict(descriptor, limit)
+		}
 	}
 	if !namespace.IsLive(head) { // A revocation on the directory has missed a file that had left it.
 		descriptor = merge.Restrict(descriptor, metadata.SecurityDescriptor)
@@ -44,17 +50,42 @@ func (u objectUpdate) applyFileAccess(ctx context.Context, head *record.Version)
 	return namespace.WithMetadata(u.version, metadata), nil
 }
 
+// listKeysOfPath returns baseKey and, if its directory has been replaced, that name in each directory at the new path.
+func (u objectUpdate) listKeysOfPath() ([]namespace.Key, error) {
+	keys := []namespace.Key{u.baseKey}
+	if u.directoryID == u.baseKey.DirectoryID {
+		return keys, nil
+	}
+	reader, path := history.NewReader(history.Config{Runtime: platform.System{}, Index: u.index}), ""
+	ancestors, err := reader.ListAncestors(u.directoryID)
+	if err != nil {
+		return nil, err
+	}
+	for _, ancestor := range ancestors {
+		path = strings.TrimPrefix(path+"/"+ancestor.Name, "/")
+	}
+	components, err := reader.ResolvePath(path)
+	if err != nil {
+		return nil, err
+	}
+	for _, directory := range components[len(components)-1].Directories {
+		if key := (namespace.Key{DirectoryID: directory.Id, Name: u.baseKey.Name}); !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys, nil
+}
+
 // listTombstones returns the deletes and renames at key since the last import, except the steps of saves.
 func (u objectUpdate) listTombstones(ctx context.Context, key namespace.Key) (tombstones []*record.Version, _ error) {
-	entry, err := u.index.GetEntry(key)
+	entry, err := u.readLastHead(ctx, key)
 	if entry.GetGeneration() == 0 {
 		return nil, err
 	}
 	if entry.Version.IsTombstone {
 		tombstones = append(tombstones, entry.Version)
 	}
-	store := objectstore.WithRetries(objectstore.WithPrefix(u.config.Bucket, u.config.Prefix), platform.System{})
-	for object, err := range history.ReadEntries(ctx, platform.System{}, store, key, entry.VersionId) {
+	for object, err := range history.ReadEntries(ctx, platform.System{}, u.getEntryStore(), key, entry.VersionId) {
 		if errors.Is(err, record.ErrCorrupt) {
 			continue
 		} else if err != nil {
@@ -104,7 +135,7 @@ func (u objectUpdate) findLastDescriptor(ctx context.Context, tombstone *record.
 // findLastState returns the head of key or, if another file has taken the name, the tombstone that file left there.
 // Both file and the result may be nil.
 func (u objectUpdate) findLastState(ctx context.Context, key namespace.Key, file *record.Version) (*record.Version, error) {
-	entry, err := u.index.GetEntry(key)
+	entry, err := u.readLastHead(ctx, key)
 	if namespace.IsEmpty(entry) {
 		return nil, err
 	}

@@ -36,6 +36,8 @@ type adopter struct {
 	listingStart time.Time
 	origin       bucketcopy.Origin
 	records      []*record.Record
+	// datesAdoptions is unset in the import that fills an empty share, whose history is that of its objects.
+	datesAdoptions bool
 	// publishes runs one group at a time, which keeps a directory ahead of its files.
 	publishes, updates *errgroup.Group
 	fail               context.CancelCauseFunc
@@ -49,6 +51,11 @@ func (a *adopter) adoptInventory(ctx context.Context) error {
 	if err := objectstore.Retry(ctx, platform.System{}, a.readOrigin); err != nil {
 		return err
 	}
+	children, err := a.index.ListChildren(namespace.RootID, "", 1)
+	if err != nil {
+		return err
+	}
+	a.datesAdoptions = len(children) > 0 && a.index.FormatVersion() >= namespace.FormatVersion3
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	a.publishes, a.updates, a.fail = new(errgroup.Group), new(errgroup.Group), cancel
@@ -99,9 +106,20 @@ func (a *adopter) flushRecords(ctx context.Context) {
 			if err != nil {
 				return err
 			}
-			return a.client.Publish(ctx, records...)
+			return a.publishAdoptions(ctx, records...)
 		})
 	}
+}
+
+// publishAdoptions publishes records, after giving the adoptions among them the current time.
+func (a *adopter) publishAdoptions(ctx context.Context, records ...*record.Record) error {
+	now := time.Now().UnixNano()
+	for _, change := range records {
+		if adoption := change.GetAdoption(); adoption != nil && a.datesAdoptions {
+			adoption.Version.ImportTime = now
+		}
+	}
+	return a.client.Publish(ctx, records...)
 }
 
 func newImportRecord(imported *record.ImportedObject) *record.Record {

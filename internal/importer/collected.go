@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"sitefs/internal/history"
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
@@ -22,7 +23,7 @@ func (a *adopter) loadEntry(ctx context.Context, directoryID uint64, name string
 	if err := errors.Join(entryErr, collectionErr); err != nil || entry != nil || collection.GetCollectedGeneration() == 0 {
 		return entry, err
 	}
-	_, err := objectstore.WithRetries(a.config.Bucket, platform.System{}).Get(ctx, a.config.Prefix+key.ObjectKey(), objectstore.GetOptions{})
+	_, err := a.getEntryStore().Get(ctx, key.ObjectKey(), objectstore.GetOptions{})
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return nil, nil
 	}
@@ -33,6 +34,31 @@ func (a *adopter) loadEntry(ctx context.Context, directoryID uint64, name string
 		return nil, err
 	}
 	return a.index.GetEntry(key)
+}
+
+// readLastHead returns the head of key, or nil. Unlike the index, it has a collected tombstone and the last ACL in it.
+func (a *adopter) readLastHead(ctx context.Context, key namespace.Key) (*record.Entry, error) {
+	entry, entryErr := a.index.GetEntry(key)
+	collection, collectionErr := a.index.GetCollection()
+	isComplete := namespace.GetLastLive(entry.GetVersion()) != nil || entry == nil && collection.GetCollectedGeneration() == 0
+	if err := errors.Join(entryErr, collectionErr); err != nil || isComplete {
+		return entry, err
+	}
+	object, err := history.ReadEntry(ctx, a.getEntryStore(), key.ObjectKey(), "")
+	if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, record.ErrCorrupt) {
+		return entry, nil
+	} else if err != nil {
+		return nil, err
+	}
+	head := namespace.NewEntry(object.Header, object.ETag, object.VersionID)
+	if kept := object.Header.Tombstones; len(kept) == 1 && kept[0].SaveId == head.Version.SaveId {
+		head.Version = kept[0]
+	}
+	return head, nil
+}
+
+func (a *adopter) getEntryStore() objectstore.Store {
+	return objectstore.WithRetries(objectstore.WithPrefix(a.config.Bucket, a.config.Prefix), platform.System{})
 }
 
 // storeAtCollectedNames stores the adoptions whose names have an entry object as saves, and returns the other records.
@@ -62,7 +88,7 @@ func (a *adopter) adoptAsConflictCopy(ctx context.Context, directoryID uint64, v
 			return err
 		}
 		if entry == nil {
-			return a.client.Publish(ctx, newAdoptionRecord(directoryID, version))
+			return a.publishAdoptions(ctx, newAdoptionRecord(directoryID, version))
 		}
 	}
 }

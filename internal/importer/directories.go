@@ -3,7 +3,9 @@ package importer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -108,16 +110,47 @@ func (a *adopter) findDirectory(ctx context.Context, parent targetDirectory, pat
 		}
 		key.Name = namespace.FoldName(previous.Name)
 	}
-	switch existing, err := a.index.GetSubdirectory(key); {
+	existing, previous, err := a.findReplacement(key, previous)
+	switch {
 	case existing != nil:
 		a.addRecord(ctx, newImportRecord(&record.ImportedObject{Key: directoryKeyPrefix + path, DirectoryId: existing.Id}))
 		return a.loadDirectory(existing.Id)
 	case err != nil || previous == nil:
 		return targetDirectory{}, err
-	case previous.ParentId == key.DirectoryID && (previous.ParentId != parent.id || len(parent.descriptor) == 0):
+	case key.DirectoryID != parent.id: // It was moved before it was removed.
+		if parent, err = a.loadDirectory(key.DirectoryID); err != nil {
+			return targetDirectory{}, err
+		}
+	}
+	if previous.ParentId == parent.id && len(parent.descriptor) == 0 {
 		return a.loadDirectory(previous.Id)
 	}
 	return a.deferReplacement(ctx, parent, previous, path)
+}
+
+// findReplacement follows the directories that have had the name key since removed, which may be nil, left it. It returns
+// the first that is live, wherever it is now, or else the last that was removed there.
+func (a *adopter) findReplacement(key namespace.Key, removed *record.Directory) (live, lastRemoved *record.Directory, err error) {
+	if removed != nil {
+		moves, movesErr := a.index.ListFormerLocations(key)
+		siblings, siblingsErr := a.index.ListRemovedDirectories(key.DirectoryID)
+		if err := errors.Join(movesErr, siblingsErr); err != nil {
+			return nil, nil, err
+		}
+		slices.SortFunc(moves, func(a, b *record.FormerLocation) int { return cmp.Compare(a.EndTime, b.EndTime) })
+		for _, move := range moves {
+			if moved, err := a.index.GetDirectory(move.DirectoryId); err != nil || move.EndTime > removed.RemovalTime && moved != nil && !moved.IsRemoved {
+				return moved, nil, err
+			}
+		}
+		for _, sibling := range siblings {
+			if namespace.FoldName(sibling.Name) == key.Name && sibling.RemovalTime > removed.RemovalTime {
+				removed = sibling
+			}
+		}
+	}
+	live, err = a.index.GetSubdirectory(key)
+	return live, removed, err
 }
 
 // selectDirectoryID returns previousID unless that directory is removed, and otherwise the ID of current.

@@ -249,7 +249,9 @@ func TestParallelListingResumes(t *testing.T) {
 		require.NoError(t, resumed.DryRun(t.Context()))
 		require.EqualValues(t, 600, resumed.Progress().ListedCount)
 		require.EqualValues(t, 600, resumed.Progress().ProcessedCount)
-		remainingCount.Store(1 << 30) // For the second listing.
+		require.NoError(t, New(config).importInventory(t.Context()))
+		v.requireTree(expected)       // Before a second listing can correct the resumed one.
+		remainingCount.Store(1 << 30) // For that listing.
 		require.EqualValues(t, 600, v.runImport(config).ListedCount)
 		v.requireTree(expected)
 	})

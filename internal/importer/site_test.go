@@ -160,3 +160,74 @@ func TestUnreadableObjectIsAFinding(t *testing.T) {
 		require.Equal(t, []string{"foreign"}, keys)
 	})
 }
+
+func (v *gatewayVolume) collectTombstones(expectedCount int) {
+	time.Sleep(2 * time.Minute)
+	run := collector.New(collector.Config{
+		Runtime: platform.System{}, Store: v.store, Index: v.Index, Feed: v.Feed, KV: kv.NewMemory(), Retention: time.Minute, HandoffRetention: time.Minute,
+	})
+	require.NoError(v.t, run.Run(v.t.Context()))
+	require.EqualValues(v.t, expectedCount, run.Progress().TombstoneCount)
+}
+
+func TestAdoptionOfAnEarlierReleaseAtACollectedNameGetsNoCopy(t *testing.T) {
+	runWithGateway(t, func(t *testing.T, v *gatewayVolume) {
+		names := []string{"deleted", "saved", "fenced"}
+		for _, name := range names {
+			v.SaveFile(name, []byte("earlier file"))
+			v.RemovePath(name)
+		}
+		v.collectTombstones(len(names))
+		for _, name := range names {
+			object := objectstore.ObjectInfo{Key: name, Size: 4, LastModified: time.Now()}
+			var err error
+			object.Version, err = v.bucket.Put(t.Context(), name, []byte("tool"), objectstore.Condition{})
+			require.NoError(t, err)
+			v.Publish(newAdoptionRecord(namespace.RootID, newVersion(targetDirectory{}, name, object)))
+			handle := v.Open(name, vfs.OpenOptions{})
+			require.NoError(t, handle.OpenData(t.Context(), vfs.DataOptions{}))
+			_, err = handle.ReadAt(t.Context(), make([]byte, 4), 0)
+			require.NoError(t, err)
+			v.Close(handle)
+		}
+		time.Sleep(time.Minute)
+		v.RemovePath("deleted")
+		v.SaveFile("saved", []byte("edit"))
+		v.PublishIntent("fenced")
+		time.Sleep(2 * time.Minute)
+		children, err := v.Index.ListChildren(namespace.RootID, "", 10)
+		require.NoError(t, err)
+		require.Len(t, children, 2)
+		require.NotZero(t, v.GetEntry("fenced").Generation)
+		v.RequireContent("fenced", []byte("tool"))
+		v.RequireContent("saved", []byte("edit"))
+	})
+}
+
+func TestWrittenKeyOfACollectedFileKeepsItsPermissions(t *testing.T) {
+	runWithGateway(t, func(t *testing.T, v *gatewayVolume) {
+		descriptor := security.NewDefaultDescriptor(false)
+		descriptor.DACL.Entries = descriptor.DACL.Entries[:1] // Administrators only.
+		keys := []string{"deleted.csv", "renamed.csv"}
+		for _, key := range keys {
+			v.putObject(key, "January")
+		}
+		v.runImport(v.newConfig())
+		v.RenamePath("renamed.csv", "january.csv")
+		for _, name := range []string{"deleted.csv", "january.csv"} {
+			handle := v.Open(name, vfs.OpenOptions{})
+			require.NoError(t, handle.SetMetadata(t.Context(), vfs.MetadataChange{SecurityDescriptor: descriptor.Encode()}))
+			v.Close(handle)
+			v.RemovePath(name)
+		}
+		v.collectTombstones(2)
+		v.collectTombstones(1) // The target of a rename outlasts its source.
+		for _, key := range keys {
+			v.putObject(key, "February")
+		}
+		v.runImport(v.newConfig())
+		for _, key := range keys {
+			assert.Equal(t, descriptor.Encode(), v.GetEntry(key).Version.Metadata.SecurityDescriptor, key)
+		}
+	})
+}

@@ -151,7 +151,11 @@ func (v *Volume) findChild(directoryID uint64, name string) (Node, error) {
 	if err != nil {
 		return Node{}, err
 	}
-	return v.getChild(namespace.NewKey(directoryID, storedName))
+	node, err := v.getChild(namespace.NewKey(directoryID, storedName))
+	if unescaped := namespace.UnescapeName(name); err == nil && node.GetName() == "" && unescaped != name {
+		return v.findChild(directoryID, unescaped)
+	}
+	return node, err
 }
 
 func (v *Volume) getChild(key namespace.Key) (Node, error) {

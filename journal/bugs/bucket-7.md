@@ -5,5 +5,5 @@
 - **Cause:** The new version always took the directory's descriptor, unless it replaced a live head.
 - **Fix:** It takes the file's last descriptor, following renames. An object of a new key gets what both the directory and the file at its name allow.
 - **Tests:** `TestWrittenKeyKeepsThePermissionsOfItsFile`; `import_conflict_copy_acl.py`, `import_undoes_restriction.py`.
-- **Cost and limits:** Once `gc` has collected the name, no record of its ACL is left, and the file inherits like a new one.
-- **Still open:** that last case. `import_opens_collected_file.py` is an expected failure.
+- **Second fix:** Once `gc` had collected the name, no record of its ACL was left. The emptied tombstone, which stays in the bucket, now keeps it, and the importer reads that. Tests: `TestWrittenKeyOfACollectedFileKeepsItsPermissions`; `import_opens_collected_file.py`.
+- **Cost and limits:** A deleted file's ACL stays in the bucket. It is gone if an earlier release's `gc` emptied the tombstone, or if the name was used again and `gc` has deleted the versions from before.
