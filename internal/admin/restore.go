@@ -131,6 +131,7 @@ func (s *Service) parseRestoreRequest(request api.RestoreRequest) (_ api.Restore
 
 // runRestore first lets this site store its changes beneath the path, since history is in the store.
 func (s *Service) runRestore(ctx context.Context, job *restore.Job) error {
+	job.ClockOffsets = s.sites.ListWrongClocks(restore.MinClockOffset)
 	// Drafts come first: one that becomes a version meanwhile then shows in the pending changes.
 	job.FlushedPaths = s.listDraftsWithin(job.Request.Path)
 	for changeIDs := s.listPendingWithin(job.Request.Path); ; {

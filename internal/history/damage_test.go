@@ -46,3 +46,21 @@ func TestEarlierVersionOfADamagedFileIsOffered(t *testing.T) {
 		})
 	}
 }
+
+func TestVersionOfADamagedFileUnderItsFormerNameIsOffered(t *testing.T) {
+	storedtest.RunTest(t, func(t *testing.T, f storedtest.Fixture) {
+		f.SaveFile("draft", []byte("first"))
+		expected, instant := f.GetEntry("draft").Version.SaveId, time.Now()
+		time.Sleep(time.Minute)
+		f.SaveFile("draft", []byte("second"))
+		f.RenamePath("draft", "plan")
+		time.Sleep(time.Minute)
+		f.Publish(&record.Record{Kind: &record.Record_Collection{Collection: &record.Collection{Id: 1, CutoffTime: time.Now().UnixNano()}}})
+		f.Publish(repair.NewReport("elsewhere", time.Now(), namespace.RootID, namespace.LocateVersion(f.GetEntry("plan")), "damaged"))
+		components, err := f.History.ResolvePath("plan")
+		require.NoError(t, err)
+		version, err := f.History.FindFileVersion(t.Context(), components[0].Directories[0], components[1], instant)
+		require.NoError(t, err)
+		require.Equal(t, expected, version.GetSaveId())
+	})
+}

@@ -47,7 +47,7 @@ func (r *Reader) listFileVersions(ctx context.Context, child *Child, since time.
 	}
 	for index, followedCount := 0, 0; index < len(versions) && followedCount < maxFollowedNameCount; index++ {
 		if arrival := versions[index].Version; ContinuesHistory(arrival.Version) && arrival.Time.After(since) {
-			former, err := r.listFormerVersions(ctx, arrival, since)
+			former, err := r.listFormerVersions(ctx, child, arrival, since)
 			if err != nil {
 				return nil, err
 			}
@@ -117,7 +117,7 @@ func (r *Reader) FindFileVersion(ctx context.Context, parent *Directory, child *
 	}
 	if hadNoFile := ownErr == nil && !namespace.IsLive(own.Version); hadNoFile && found.HasFormerName {
 		// The list omits expired versions, so only the timeline tells whether found was still current.
-		timeline, err := r.readNameTimeline(ctx, found.getKey(), instant)
+		timeline, err := r.readFormerTimeline(ctx, child, found.getKey(), instant)
 		if err != nil {
 			return Version{}, err
 		}

@@ -138,7 +138,7 @@ func (r *Reader) listChangeTimes(ctx context.Context, root Lineage) (changeTimes
 		for _, child := range children {
 			for _, file := range child.Files {
 				if !isSaveStep(file.Version) && file.Parent.endsAfter(time.Unix(0, file.Version.SaveTime)) {
-					addChange(file.Version.SaveTime, file.Version.IsTombstone)
+					addChange(getShownTime(file.Version).UnixNano(), file.Version.IsTombstone)
 				}
 			}
 			for _, directory := range child.Directories {
@@ -214,7 +214,7 @@ func (r *Reader) findFormerSnapshot(ctx context.Context, child *Child, asOf time
 	if err != nil || index < 0 || !versions[index].HasFormerName {
 		return Version{}, err
 	}
-	timeline, err := r.readNameTimeline(ctx, versions[index].getKey(), asOf)
+	timeline, err := r.readFormerTimeline(ctx, child, versions[index].getKey(), asOf)
 	return timeline.FindSnapshot(asOf), err
 }
 

@@ -19,9 +19,9 @@ func ContinuesHistory(version *record.Version) bool {
 	return source != "" && !namespace.IsBackupName(namespace.FoldName(version.Name), source)
 }
 
-// listFormerVersions returns the saves of a file under the name that it left with the rename arrival.
-func (r *Reader) listFormerVersions(ctx context.Context, arrival Version, since time.Time) ([]Version, error) {
-	timeline, err := r.readNameTimeline(ctx, namespace.GetNameKey(arrival.MovedFrom), since)
+// listFormerVersions returns the saves of a file of child under the name that it left with the rename arrival.
+func (r *Reader) listFormerVersions(ctx context.Context, child *Child, arrival Version, since time.Time) ([]Version, error) {
+	timeline, err := r.readFormerTimeline(ctx, child, namespace.GetNameKey(arrival.MovedFrom), since)
 	return listSavesOfFile(timeline.Versions[timeline.findRenamed(arrival):]), err
 }
 
@@ -61,9 +61,19 @@ func isGapInSave(tombstone, next *record.Version) bool {
 	return namespace.IsBackupTombstone(tombstone) || merge.IsSameDocument(tombstone.Replaced.GetMetadata(), next.Metadata)
 }
 
+// maxUnstoredLifetime is the uploader's limit for a new file that is renamed and stored only at its destination.
+const maxUnstoredLifetime = 2 * time.Second
+
+// mayPredateRename reports whether the content of arrival, whose source was never stored, existed at instant.
+func mayPredateRename(arrival Version, instant time.Time) bool {
+	wasCreated := arrival.Metadata.GetCreationTime() <= namespace.ConvertToFileTime(instant.UnixNano())
+	return wasCreated && arrival.Time.Sub(instant) < maxUnstoredLifetime && !arrival.IsExpired
+}
+
 // FindOrigin follows the file of entry back through the renames after since, and returns its newest version
 // under an earlier name that isSelected accepts, or the zero value. isSelected has to accept every version that
-// was saved by since. The error is ErrExpired if such a version may have been collected.
+// was saved by since. The error is ErrExpired if such a version may have been collected. If it was never
+// stored under that name, the result is the rename, with HasUnstoredSource.
 func (r *Reader) FindOrigin(ctx context.Context, entry *record.Entry, since time.Time, isSelected func(Version) bool) (Version, error) {
 	collection, err := r.config.Index.GetCollection()
 	if err != nil {
@@ -91,6 +101,10 @@ func (r *Reader) FindOrigin(ctx context.Context, entry *record.Entry, since time
 		mayBeCollected := len(former) == 0 && since.Before(time.Unix(0, collection.GetCutoffTime()))
 		if _, err := timeline.Find(since); err != nil || mayBeCollected {
 			return Version{}, ErrExpired
+		}
+		if len(former) == 0 && mayPredateRename(arrival, since) {
+			arrival.HasUnstoredSource = true
+			return arrival, nil
 		}
 		queue = append(queue, former...)
 	}

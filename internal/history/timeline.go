@@ -22,12 +22,22 @@ type Version struct {
 	IsRetained, IsPossiblyOverwritten bool
 	// IsExpired means that the collector has condemned or deleted it.
 	IsExpired bool
+	// HasUnstoredSource is set only by FindOrigin.
+	HasUnstoredSource bool
 	// precedesGap means that its successor is unknown, and so is how long it was current.
 	precedesGap bool
 }
 
 func newVersion(directoryID uint64, version *record.Version) Version {
-	return Version{Version: version, DirectoryID: directoryID, Time: time.Unix(0, version.GetSaveTime())}
+	return Version{Version: version, DirectoryID: directoryID, Time: getShownTime(version)}
+}
+
+// getShownTime returns when the share began to show version, which may be nil.
+func getShownTime(version *record.Version) time.Time {
+	if importTime := version.GetImportTime(); importTime != 0 {
+		return time.Unix(0, max(importTime, version.SaveTime))
+	}
+	return time.Unix(0, version.GetSaveTime())
 }
 
 func (v Version) getKey() namespace.Key { return namespace.NewKey(v.DirectoryID, v.Name) }
@@ -129,7 +139,7 @@ func buildTimeline(entry *record.Entry, list objectList, cutoff time.Time, retai
 		for _, version := range slices.Backward(retention.ListVersions(header)) {
 			item := b.add(namespace.LocateVersion(&record.Entry{DirectoryId: header.DirectoryId, Version: version, VersionId: object.VersionID}), isRecent)
 			item.isStored = true
-			if headTime := time.Unix(0, header.Head.SaveTime); item.Time.After(headTime) {
+			if headTime := getShownTime(header.Head); item.Time.After(headTime) {
 				item.Time = headTime // It lost a race to an earlier save, so it was never current after that.
 			}
 			item.precedesGap = item.precedesGap || precedesGap && version == header.Head

@@ -63,6 +63,11 @@ func NewReader(config Config) *Reader {
 // The zero time stands for all that an objectList keeps. With another, the content of the
 // oldest may be gone; CheckStored tells.
 func (r *Reader) ReadTimeline(ctx context.Context, entry *record.Entry, since time.Time) (Timeline, error) {
+	return r.readTimeline(ctx, entry, since, false)
+}
+
+// readTimeline is ReadTimeline. isOfDamagedFile means that a file has left the name of entry, and is reported as damaged.
+func (r *Reader) readTimeline(ctx context.Context, entry *record.Entry, since time.Time, isOfDamagedFile bool) (Timeline, error) {
 	if entry == nil {
 		return Timeline{IsComplete: true}, nil
 	}
@@ -72,7 +77,7 @@ func (r *Reader) ReadTimeline(ctx context.Context, entry *record.Entry, since ti
 	}
 	if isDamaged, err := r.config.Index.HasDamageReport(entry); err != nil {
 		return Timeline{}, err
-	} else if isDamaged { // The report keeps the condemned versions, which are what the file is restored from.
+	} else if isDamaged || isOfDamagedFile { // The report keeps the condemned versions, which are what the file is restored from.
 		collection = nil
 	}
 	query := newObjectQuery(collection, entry, since)
@@ -96,6 +101,25 @@ func (r *Reader) readNameTimeline(ctx context.Context, key namespace.Key, since 
 	return r.ReadTimeline(ctx, entry, since)
 }
 
+// readFormerTimeline returns the timeline of key, which was an earlier name of a file of child.
+func (r *Reader) readFormerTimeline(ctx context.Context, child *Child, key namespace.Key, since time.Time) (Timeline, error) {
+	entry, err := r.config.Index.GetEntry(key)
+	isDamaged := false
+	for index := 0; index < len(child.Files) && err == nil && !isDamaged; index++ {
+		isDamaged, err = r.config.Index.HasDamageReport(child.Files[index].Entry)
+	}
+	if err != nil {
+		return Timeline{}, err
+	}
+	return r.readTimeline(ctx, entry, since, isDamaged)
+}
+
+// GetCollectionSequence returns a value that changes whenever a collector condemns versions.
+func (r *Reader) GetCollectionSequence() (uint64, error) {
+	collection, err := r.config.Index.GetCollection()
+	return collection.GetSequence(), err
+}
+
 // CheckStored returns ErrExpired if the object that holds the content of a live version is gone, and an error that
 // matches record.ErrCorrupt if one of its packs is.
 func (r *Reader) CheckStored(ctx context.Context, version *record.Version) error {
@@ -113,9 +137,9 @@ func (r *Reader) CheckStored(ctx context.Context, version *record.Version) error
 	return nil
 }
 
-// IsAfter reports whether version was saved after instant, by the clock of its gateway.
+// IsAfter reports whether version was saved or imported after instant, by the clock of its gateway.
 func IsAfter(version *record.Version, instant time.Time) bool {
-	return time.Unix(0, version.GetSaveTime()).After(instant)
+	return getShownTime(version).After(instant)
 }
 
 // FindVersion is Timeline.Find for entry, which may be nil.

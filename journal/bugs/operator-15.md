@@ -5,4 +5,5 @@
 - **Cause.** That of [history-12](history-12.md): no name had the save at the time of the restore.
 - **Fix.** As there.
 - **Test.** `TestRestoreSeesTheRenamesAndDeletesOfAnOutage`, and the regression script.
-- **Cost.** A file that is created and renamed within 2 s, with the restore time in between, still has its bytes only in the history of its new name.
+- **Second fix.** A file that is created and renamed within 2 s is stored only under its new name, so a restore to a time in between still deleted it. It now gets the content that it had at the rename, and the restore names its former name. Storing it under both names would double the puts of every copy by temporary file. Test: `restore_drops_file_renamed_at_once.py`.
+- **Cost.** Such a file keeps its new name. A restore reads the history of each newer file.

@@ -195,3 +195,23 @@ func (s *Sites) GetClockOffset(name string) (offset time.Duration, isKnown bool)
 	}
 	return (site.roundTrip+localRoundTrip)/2 - slices.Min(site.delays), true
 }
+
+// ListWrongClocks returns the offsets of the sites whose clocks differ from the local one by at least minOffset.
+// Until a site has reported its round trip, the offset includes the delay of its statuses, and needs six times that.
+func (s *Sites) ListWrongClocks(minOffset time.Duration) map[string]time.Duration {
+	s.mu.Lock()
+	minDelays := map[string]time.Duration{}
+	for name, site := range s.sites {
+		minDelays[name] = slices.Min(site.delays)
+	}
+	s.mu.Unlock()
+	offsets := map[string]time.Duration{}
+	for name, delay := range minDelays {
+		if offset, isKnown := s.GetClockOffset(name); isKnown && offset.Abs() >= minOffset {
+			offsets[name] = offset
+		} else if !isKnown && name != s.localSite && delay.Abs() >= 6*minOffset {
+			offsets[name] = -delay
+		}
+	}
+	return offsets
+}

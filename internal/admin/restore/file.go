@@ -34,8 +34,23 @@ func isSkipped(err error) bool {
 	return isSkip || errors.Is(err, history.ErrExpired) || errors.Is(err, record.ErrCorrupt) || errors.Is(err, objectstore.ErrArchived)
 }
 
+// errCollectionStarted means that a collector may have condemned a version since it was selected.
+var errCollectionStarted = errors.New("a collection has started")
+
 // restoreFile returns an item without an action if the file is as it should be.
 func (j *Job) restoreFile(ctx context.Context, t task) (api.RestoreItem, error) {
+	for {
+		collectionSequence, err := j.History.GetCollectionSequence()
+		if err != nil {
+			return api.RestoreItem{}, err
+		}
+		if item, err := j.tryRestoreFile(ctx, t, collectionSequence); !errors.Is(err, errCollectionStarted) {
+			return item, err
+		}
+	}
+}
+
+func (j *Job) tryRestoreFile(ctx context.Context, t task, collectionSequence uint64) (api.RestoreItem, error) {
 	parent, child := t.parent, t.child
 	entry := child.GetEntry(parent.lineage.GetLive())
 	current := entry.GetVersion()
@@ -54,12 +69,15 @@ func (j *Job) restoreFile(ctx context.Context, t task) (api.RestoreItem, error) 
 		return item, nil
 	case !namespace.IsLive(target):
 		item.Action = api.ActionDelete
-		return item, j.replaceFile(parent, child, current, nil)
+		return item, j.replaceFile(parent, child, current, nil, collectionSequence)
 	}
 	item.Action, item.Version = api.ActionRestore, api.NewVersion(target)
 	draft := NewDraft(target, target.Name)
 	if namespace.FoldName(target.Name) != child.FoldedName {
 		draft.Name = child.Files[0].Version.Name
+	}
+	if j.Request.VersionID == "" && target.MovedFrom != nil && history.IsAfter(target, j.Request.At) {
+		item.Detail = fmt.Sprintf("it was named %s at that time", target.MovedFrom.Name)
 	}
 	if draft.Metadata.SecurityDescriptor = descriptor; !bytes.Equal(descriptor, target.Metadata.GetSecurityDescriptor()) {
 		item.Detail = "its ACL has changed since, so it grants only what both ACLs grant"
@@ -67,7 +85,7 @@ func (j *Job) restoreFile(ctx context.Context, t task) (api.RestoreItem, error) 
 	if namespace.IsLive(current) {
 		draft.Metadata.FileId = cmp.Or(current.Metadata.GetFileId(), draft.Metadata.FileId)
 	}
-	return item, j.replaceFile(parent, child, current, draft)
+	return item, j.replaceFile(parent, child, current, draft, collectionSequence)
 }
 
 // NewDraft returns the draft of a new file that repeats version under name.
@@ -94,7 +112,13 @@ func (j *Job) findStoredTarget(ctx context.Context, t task, current *record.Entr
 // checkTarget returns the version that the name should have instead of current, and the security descriptor for it.
 // It fails if that would leave the name, or a file that was moved there, without readable content.
 func (j *Job) checkTarget(ctx context.Context, t task, current *record.Entry) (_ *record.Version, descriptor []byte, _ error) {
+	if err := j.checkClocks(ctx, t.child); err != nil {
+		return nil, nil, err
+	}
 	target, err := j.findTarget(ctx, t)
+	if err == nil && !namespace.IsLive(target.Version) && namespace.IsLive(current.GetVersion()) {
+		target, err = j.findUnstoredOrigin(ctx, current, target)
+	}
 	switch {
 	case err != nil, namespace.HaveSameContent(target.Version, current.GetVersion()):
 	case namespace.IsLive(target.Version):
@@ -160,7 +184,8 @@ func (j *Job) findVersionByID(ctx context.Context, child *history.Child) (histor
 }
 
 // replaceFile saves draft, or deletes the file if draft is nil, provided that the name still shows current.
-func (j *Job) replaceFile(parent *directory, child *history.Child, current, draft *record.Version) error {
+// A collection after collectionSequence waits for the save only if this site applies it later.
+func (j *Job) replaceFile(parent *directory, child *history.Child, current, draft *record.Version, collectionSequence uint64) error {
 	if j.Request.DryRun {
 		return nil
 	}
@@ -172,6 +197,9 @@ func (j *Job) replaceFile(parent *directory, child *history.Child, current, draf
 	// Reconcile, unlike Update, makes the change look like another site's: clients lose their cached
 	// data, and one that saves over it unseen gets a conflict copy.
 	return j.Replica.Reconcile(func(r *replica.Reconciliation) error {
+		if sequence, err := j.History.GetCollectionSequence(); err != nil || sequence != collectionSequence {
+			return cmp.Or(err, errCollectionStarted)
+		}
 		node, err := r.Lookup(key)
 		switch {
 		case err != nil:

@@ -12,13 +12,30 @@ import (
 	"sitefs/internal/replica"
 )
 
+func (j *Job) findOrigin(ctx context.Context, current *record.Entry) (history.Version, error) {
+	return j.History.FindOrigin(ctx, current, j.Request.At, func(version history.Version) bool { return !j.isUndone(version) })
+}
+
+// findUnstoredOrigin returns the content that the file of current had, at the time of the request, under a name that
+// was never stored. The result is fallback if there is none.
+func (j *Job) findUnstoredOrigin(ctx context.Context, current *record.Entry, fallback history.Version) (history.Version, error) {
+	origin, err := j.findOrigin(ctx, current)
+	if origin.HasUnstoredSource {
+		return origin, nil
+	}
+	if isSkipped(err) { // checkOrigin reports it if the file is to be deleted.
+		err = nil
+	}
+	return fallback, err
+}
+
 // checkOrigin permits the removal of current if its file is new, or if the job restores it at an earlier name.
 func (j *Job) checkOrigin(ctx context.Context, t task, current *record.Entry) error {
 	// The restore of the earlier name may in turn remove a file that was moved there.
 	for isChecked := (map[namespace.Key]bool{}); namespace.IsLive(current.GetVersion()) && !isChecked[namespace.GetEntryKey(current)]; {
 		isChecked[namespace.GetEntryKey(current)] = true
-		origin, err := j.History.FindOrigin(ctx, current, j.Request.At, func(version history.Version) bool { return !j.isUndone(version) })
-		if err != nil || origin.Version == nil {
+		origin, err := j.findOrigin(ctx, current)
+		if err != nil || origin.Version == nil || origin.HasUnstoredSource {
 			return err
 		}
 		if current, err = j.checkRestorable(ctx, t, origin); err != nil || namespace.HaveSameContent(current.GetVersion(), origin.Version) {

@@ -37,6 +37,8 @@ type Job struct {
 	DamageReports []*record.Report
 	// FlushedPaths are the open files whose flushed data is not a version yet, and would replace a restored one.
 	FlushedPaths []string
+	// ClockOffsets holds how far the clock of a site is ahead of the local one, if they differ by MinClockOffset.
+	ClockOffsets map[string]time.Duration
 	// OnItem is called, by one goroutine at a time, for each path that differs.
 	OnItem func(api.RestoreItem)
 
@@ -165,7 +167,7 @@ func (j *Job) mayDiffer(parent *directory, child *history.Child) bool {
 		return false
 	}
 	for _, file := range child.Files {
-		if history.IsAfter(file.Version, j.Request.At) {
+		if history.IsAfter(file.Version, j.getEarliestSaveTime()) {
 			return true
 		}
 	}

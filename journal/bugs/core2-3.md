@@ -1,0 +1,8 @@
+# core2-3: another office's wrong clock made `restore` choose wrong versions
+
+- **Found by:** a model tester of the core.
+- **Symptom:** With a clock 4 minutes ahead, `restore --at` chose a version from two saves earlier. With one 4 minutes behind, `--user` left a file encrypted and exited with 0.
+- **Cause:** A version has only the time of the gateway that saved it.
+- **Fix:** A restore takes the clock offsets that the gateway estimates from the sites' statuses. It skips, and names, each file with a version that an offset of 10 s or more puts on the other side of the time. Correcting the times was rejected, since the offset at the time of a save is unknown.
+- **Test:** `wrong_clock_misleads_restore.py`.
+- **Cost and limits:** Those files need an earlier time or the dashboard. A clock that has been corrected since, or a site that this gateway has not heard since its start, leaves no evidence.
