@@ -105,6 +105,7 @@ func TestCheck(t *testing.T) {
 		{"collision loses one", collision, nil, only(3), []Rule{RuleLostCollision}},
 		{"stale editor overwrites", []Operation{edit, newRead("b", 3, 2), newSave("b", 60, 3, 1)}, nil, only(3), []Rule{RuleLostCollision}},
 		{"copy without collision", []Operation{edit}, nil, finalVersions{documentPath: 2, copyOfA: 1}, []Rule{RuleNeedlessConflict}},
+		{"needless copy after a collision", append(collision, newSave("b", 40, 4, 3), newSave("a", 42, 5, 4)), nil, finalVersions{documentPath: 5, copyOfA: 2, copyOfB: 4}, []Rule{RuleNeedlessConflict}},
 		{"copy of a lock file", nil, nil, finalVersions{documentPath: 1, "p/~$plan (conflict a).docx": 0}, []Rule{RuleNeedlessConflict}},
 		{"copy names the wrong site", collision, nil, finalVersions{documentPath: 3, copyOfB: 2}, []Rule{RuleConflictName}},
 		{"two copies of one save", collision, nil, finalVersions{documentPath: 3, copyOfA: 2, "p/plan (conflict a 2).dwg": 2}, []Rule{RuleConflictName}},

@@ -45,6 +45,13 @@ type fileHistory struct {
 // hasCollision reports whether some save of the file neither precedes nor follows v in the tree.
 func (f *fileHistory) hasCollision(v *version) bool { return v.countRelatives() < len(f.saves) }
 
+// mayHaveLost reports whether a save collides with v that was not yet due at the site of v. If it was, that save gets the copy.
+func (f *fileHistory) mayHaveLost(v *version) bool {
+	return slices.ContainsFunc(f.saves, func(other *version) bool {
+		return other != v && !f.isDue(other, v.save) && !isAncestor(v, other) && !isAncestor(other, v)
+	})
+}
+
 // getObservedVersion returns the version that a successful read returned or a successful save wrote.
 func (f *fileHistory) getObservedVersion(operation *Operation) *version {
 	if operation.Outcome != OutcomeOK {

@@ -46,8 +46,8 @@ func (c *checker) checkFinalState(files map[string]*fileHistory) {
 			continue
 		}
 		c.result.Coverage["conflict copies"]++
-		if !file.hasCollision(v) {
-			c.addViolation(RuleNeedlessConflict, finalPath, "holds %s, which collided with no other save", v.save)
+		if !file.mayHaveLost(v) {
+			c.addViolation(RuleNeedlessConflict, finalPath, "holds %s, which lost no collision", v.save)
 		} else if isCopied[v] || conflictSite != v.save.Site {
 			c.addViolation(RuleConflictName, finalPath, "holds %s (already in another copy: %t)", v.save, isCopied[v])
 		}

@@ -37,10 +37,10 @@ func (c *checker) computeVisibilityDeadlines(file *fileHistory) map[string]visib
 	return bySite
 }
 
-// isDue reports whether the site of read had to show v, or an edit of it, when read started.
-func (f *fileHistory) isDue(v *version, read *Operation) bool {
-	deadline := f.deadlines[read.Site][v]
-	return !deadline.IsZero() && read.Start.After(deadline)
+// isDue reports whether the site of operation had to show v, or an edit of it, when operation started.
+func (f *fileHistory) isDue(v *version, operation *Operation) bool {
+	deadline := f.deadlines[operation.Site][v]
+	return !deadline.IsZero() && operation.Start.After(deadline)
 }
 
 // checkFreshness checks that no read returns a version, or no file, once a later edit is due at its site.
