@@ -249,7 +249,10 @@ func TestParallelListingResumes(t *testing.T) {
 		require.NoError(t, resumed.DryRun(t.Context()))
 		require.EqualValues(t, 600, resumed.Progress().ListedCount)
 		require.EqualValues(t, 600, resumed.Progress().ProcessedCount)
+		_, err := feed.OpenVolume(t.Context(), platform.System{}, v.store)
+		require.NoError(t, err)
 		require.NoError(t, New(config).importInventory(t.Context()))
+		time.Sleep(5 * time.Second)   // The site polls the feed.
 		v.requireTree(expected)       // Before a second listing can correct the resumed one.
 		remainingCount.Store(1 << 30) // For that listing.
 		require.EqualValues(t, 600, v.runImport(config).ListedCount)
