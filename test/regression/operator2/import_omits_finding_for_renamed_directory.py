@@ -1,0 +1,24 @@
+#!/usr/bin/python3
+"""operator2-10: `import` gives a directory a conflict name because a user's file has its name, and reports that nowhere (O53).
+
+--control: the file is an object of the bucket, which gives the finding key-is-prefix.
+"""
+from cluster import IS_CONTROL, check, make_content, require, run_scenario, wait_until
+
+
+def run_test(cluster):
+    site = cluster.add_site("london")
+    ana = site.connect("ana")
+    if IS_CONTROL:
+        cluster.put_object("Reports", make_content("file"))
+    else:
+        ana.write_file("Reports", make_content("file"))
+        site.drain_saves()
+    cluster.put_object("reports/2027.csv", make_content("report"))
+    result = site.run_command("import")
+    require(result.returncode == 0 and wait_until(lambda: len(ana.read_labels()) == 2, 60), "the key is imported")
+    conflicts = site.run_command("conflicts").stdout
+    check("findings: 0" not in result.stdout or "conflict import" in conflicts, "import or conflicts reports the changed name", ana.read_labels())
+
+
+run_scenario(run_test)
