@@ -128,6 +128,10 @@ func (h *fileHandle) describe() (info Info, hasStream bool, err error) {
 		if err != nil {
 			return err
 		}
+		fallback, err := h.volume.findFallback(view, h.node.getKey(view))
+		if err != nil {
+			return err
+		}
 		h.node.mu.Lock()
 		defer h.node.mu.Unlock()
 		switch unsaved, hasUnsaved := h.volume.describeUnsaved(h.node, h.client, h.stream, shown.Version); {
@@ -139,6 +143,7 @@ func (h *fileHandle) describe() (info Info, hasStream bool, err error) {
 			info = unsaved
 		case namespace.IsLive(shown.Version):
 			info = describeVersion(shown.Version)
+			info.useDataOf(fallback)
 		case h.opened != nil:
 			info = describeVersion(h.opened)
 		default:
