@@ -202,12 +202,7 @@ func (p estimationPass) listSubdirectoryEstimates() (estimates []timeEstimate, f
 // listUnseenSubdirectoryChanges returns the parents in which slot has other subdirectories than the
 // state that it replaces. Rows of directories have no feed position, so it compares them.
 func (p estimationPass) listUnseenSubdirectoryChanges() (estimates []timeEstimate, _ error) {
-	rows := &rowReader{p.slot, p.reader.Get, new(kv.Cache[uint64, []byte])}
-	seenRows := &rowReader{p.slot.getOther(), p.reader.Get, new(kv.Cache[uint64, []byte])}
-	err := p.scanPrefix(p.slot.formatTableKey(tableDirectories), func(key, row []byte) error {
-		id := binary.BigEndian.Uint64(key[2:])
-		directory, err := rows.decodeDirectory(id, row)
-		seen, seenErr := seenRows.getDirectory(id)
+	err := p.compareDirectories(func(seen, directory *record.Directory) {
 		hasSameName := seen.GetParentId() == directory.GetParentId() && seen.GetName() == directory.GetName()
 		if !hasSameName || seen.GetIsRemoved() != directory.GetIsRemoved() {
 			estimates = append(estimates, timeEstimate{directoryID: directory.GetParentId(), isUnseen: true})
@@ -215,9 +210,21 @@ func (p estimationPass) listUnseenSubdirectoryChanges() (estimates []timeEstimat
 				estimates = append(estimates, timeEstimate{directoryID: seen.ParentId, isUnseen: true})
 			}
 		}
-		return errors.Join(err, seenErr)
 	})
 	return estimates, err
+}
+
+// compareDirectories visits each directory of slot, with its state in the other slot or nil.
+func (p estimationPass) compareDirectories(visit func(seen, directory *record.Directory)) error {
+	rows := &rowReader{p.slot, p.reader.Get, new(kv.Cache[uint64, []byte])}
+	seenRows := &rowReader{p.slot.getOther(), p.reader.Get, new(kv.Cache[uint64, []byte])}
+	return p.scanPrefix(p.slot.formatTableKey(tableDirectories), func(key, row []byte) error {
+		id := binary.BigEndian.Uint64(key[2:])
+		directory, err := rows.decodeDirectory(id, row)
+		seen, seenErr := seenRows.getDirectory(id)
+		visit(seen, directory)
+		return errors.Join(err, seenErr)
+	})
 }
 
 // estimateTimesInRange writes the times of the directories from firstID to lastID. estimates are sorted by ID.

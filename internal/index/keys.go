@@ -43,6 +43,8 @@ const (
 	upgradeTimesPrefix = 'f'
 	// changeLogPrefix and a position: the digest there, and the keys of the rows that its batch changed.
 	changeLogPrefix = 'l'
+	// movePrefix, a position and a directory ID: a move of that directory. See logMove.
+	movePrefix = 'n'
 	// stateKey holds a record.IndexState.
 	stateKey = "m"
 )

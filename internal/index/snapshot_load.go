@@ -108,7 +108,7 @@ func (x *Index) PrepareSnapshot(ctx context.Context) (*Update, error) {
 	}
 	var writes kv.Batch
 	intents, err := readIntentRows(x.config.KV, target)
-	if err := errors.Join(err, x.clearSlot(&writes, x.published.Load().slot)); err != nil {
+	if err := errors.Join(err, x.logSnapshotMoves(&writes, snapshot.Position(), target), x.clearSlot(&writes, x.published.Load().slot)); err != nil {
 		return nil, err
 	}
 	writes.DeleteRange(formatChangeLogKey(0), formatChangeLogKey(snapshot.Position()))

@@ -77,6 +77,9 @@ func (x *Index) Prepare(batches []*record.Batch, lastHash []byte) (*Update, erro
 	if x.prepareErr = transaction.writeDirectoryTimes(&writes); x.prepareErr != nil {
 		return nil, x.prepareErr
 	}
+	for _, effect := range transaction.changedDirectories {
+		x.logMove(&writes, transaction.sequence, effect.Old, effect.New)
+	}
 	update, description := &Update{index: x, checkpoint: checkpoint}, platform.NewGroup(x.config.Runtime)
 	if transaction.isLarge { // The remaining steps are sequential, and wait for the disk.
 		description.Go(func() error { transaction.describeUpdate(update); return nil })

@@ -78,7 +78,7 @@ func (r *Replica) deliverEvents(ctx context.Context) error {
 	for {
 		ready := r.eventsReady.Next()
 		r.writerMu.Lock()
-		events, listeners := r.events, r.listeners
+		events, listeners, position := r.events, r.listeners, r.Position()
 		r.events = nil
 		r.queuedEventCount.Store(0)
 		r.writerMu.Unlock()
@@ -87,7 +87,7 @@ func (r *Replica) deliverEvents(ctx context.Context) error {
 			for _, listener := range listeners {
 				listener(events)
 			}
-			r.removeUndeliveredMoves(events)
+			r.removeUndeliveredMoves(events, position)
 		}
 		if ready.Wait(ctx) != nil {
 			return nil

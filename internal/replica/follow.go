@@ -41,6 +41,7 @@ func (r *Replica) LoadSnapshot(ctx context.Context) error {
 	}
 	r.lockAll()
 	defer r.unlockAll()
+	previousPosition := r.Position()
 	update.Publish()
 	r.emit(Event{Kind: EventRescan})
 	r.pending.queues.visitAll(func(item keyed[[]*record.Change]) bool {
@@ -52,7 +53,10 @@ func (r *Replica) LoadSnapshot(ctx context.Context) error {
 	for _, change := range r.pending.listOperations() {
 		r.notifyRemoval(change.GetDirectoryOperation().DirectoryId)
 	}
-	return r.rebuildOverlay()
+	if err := r.rebuildOverlay(); err != nil {
+		return err
+	}
+	return r.emitLoggedMoves(previousPosition)
 }
 
 func (r *Replica) publishUpdate(update *index.Update) error {

@@ -126,6 +126,9 @@ func Open(config Config) (*Replica, error) {
 		}
 	}
 	r.events = nil
+	if err := r.replayMoves(); err != nil {
+		return nil, fmt.Errorf("replay the directory moves of site %q: %w", config.Site, err)
+	}
 	r.orderBatches()
 	return r, nil
 }
