@@ -165,6 +165,11 @@ func Streams(race Race, dataSide Side) Result {
 	return Result{Outcome: Combine, Data: dataSide, Streams: sides}
 }
 
+// WritesStreams reports whether the named streams of race.Local differ from those of race.Base.
+func WritesStreams(race Race) bool {
+	return !maps.EqualFunc(race.Local.Streams, race.Base.Streams, isSameStream)
+}
+
 // mergeStream returns the stream foldedName after race, or nil if it is removed.
 func mergeStream(race Race, foldedName string) (Side, *record.Stream) {
 	base, local, remote := race.Base.Streams[foldedName], race.Local.Streams[foldedName], race.Remote.Streams[foldedName]

@@ -302,6 +302,18 @@ func (v *View) ListCopyEntries(key namespace.Key, sequence uint64) (entries []*r
 	return entries, err
 }
 
+// FindCopy returns the name and the node of a live conflict copy of key that has the save or the content of version, or a zero Node.
+func (v *View) FindCopy(key namespace.Key, version *record.Version) (namespace.Key, Node, error) {
+	names, err := v.listConflictNames(key.DirectoryID, newConflictVersion(version, key.Name, 0), scannedCopyCount)
+	for _, name := range slices.Backward(names) {
+		isCopy := namespace.IsLive(name.Version) && name.Version.ConflictOf != ""
+		if isCopy && (name.Version.SaveId == version.SaveId || namespace.HaveSameContent(name.Version, version)) {
+			return name.key, name.Node, err
+		}
+	}
+	return namespace.Key{}, Node{}, err
+}
+
 // CompetingCopies describes the other conflict names of a pending conflict copy. Sites that each claim
 // the first name not known to hold another save agree on one copy.
 type CompetingCopies struct {

@@ -70,14 +70,17 @@ func (r *Reconciliation) canMerge(sourceID, targetID uint64, removal *record.Cha
 	canJoin := true
 	pending.queues.visitDirectory(sourceID, "", func(key namespace.Key, queue []*record.Change) bool {
 		earlier := pending.queues.get(namespace.Key{DirectoryID: targetID, Name: key.Name})
-		canJoin = earlier == nil || removal != nil && isTombstone(earlier[len(earlier)-1]) && getLastID(earlier) < queue[0].Id && !r.hasRace(earlier)
+		canJoin = earlier == nil || removal != nil && isTombstone(earlier[len(earlier)-1]) && getLastID(earlier) < queue[0].Id && !r.HasRace(earlier)
 		return canJoin
 	})
 	return canJoin
 }
 
-// hasRace reports whether another gateway may have changed the name of queue since its base.
-func (v *View) hasRace(queue []*record.Change) bool {
+// HasRace reports whether another gateway may have changed the name of queue, which may be empty, since its base.
+func (v *View) HasRace(queue []*record.Change) bool {
+	if len(queue) == 0 {
+		return false
+	}
 	entry, err := v.GetEntry(GetKey(queue[0].GetFile()))
 	return err != nil || isNewHead(entry, queue)
 }

@@ -69,6 +69,21 @@ func (v *View) yieldFileID(key namespace.Key, shown *record.Version, renameID ui
 // FindRenamedFile returns the name and the node of the document of metadata after its stored and pending renames, or a
 // zero Node. movedTo, which may be nil, is the destination of one of them.
 func (v *View) FindRenamedFile(metadata *record.Metadata, movedTo *record.FileName) (namespace.Key, Node, error) {
+	return v.findRenamed(metadata, movedTo, v.Lookup)
+}
+
+// FindRacingRename is FindRenamedFile for a stored version that pending changes hide until their race with it is resolved.
+func (v *View) FindRacingRename(metadata *record.Metadata, movedTo *record.FileName) (namespace.Key, Node, error) {
+	return v.findRenamed(metadata, movedTo, func(key namespace.Key) (Node, error) {
+		entry, err := v.GetEntry(key)
+		if len(v.GetQueue(key)) == 0 && namespace.IsLive(entry.GetVersion()) {
+			return Node{}, err
+		}
+		return Node{Version: entry.GetVersion()}, err
+	})
+}
+
+func (v *View) findRenamed(metadata *record.Metadata, movedTo *record.FileName, lookUp func(namespace.Key) (Node, error)) (namespace.Key, Node, error) {
 	var candidates []namespace.Key
 	if movedTo != nil {
 		candidates = append(candidates, namespace.GetNameKey(movedTo))
@@ -81,7 +96,7 @@ func (v *View) FindRenamedFile(metadata *record.Metadata, movedTo *record.FileNa
 		candidates = append(candidates, location)
 	}
 	for index := 0; index < len(candidates) && reader.err == nil; index++ {
-		node, err := v.Lookup(candidates[index])
+		node, err := lookUp(candidates[index])
 		if err != nil || namespace.IsLive(node.Version) && merge.IsSameDocument(node.Version.Metadata, metadata) {
 			return candidates[index], node, err
 		}

@@ -40,12 +40,19 @@ func (u *upload) planStreamTransfer(r *replica.Reconciliation, base merge.State,
 	if !namespace.IsLive(written) || winner.MovedTo == nil && !isReplaced {
 		return nil, nil
 	}
-	key, renamed, err := r.FindRenamedFile(written.Metadata, winner.MovedTo)
+	race := replica.NewRace(nil, written, nil)
+	if race.Base = base; !merge.WritesStreams(race) {
+		return nil, nil
+	}
+	key, renamed, isUndecided, err := u.findStreamTarget(r, written, winner)
+	if isUndecided && u.streamTargetWaitCount < maxCopyNameWaitCount {
+		return u.newWaitStep(&u.streamTargetWaitCount), nil
+	}
 	if err != nil || !namespace.IsLive(renamed.Version) || key == u.task.key {
 		return nil, err
 	}
-	race := replica.NewRace(nil, written, renamed.Version)
-	race.Base = base
+	race = replica.NewRace(nil, written, renamed.Version)
+	race.Base, race.Remote.DocumentID = base, race.Local.DocumentID // A conflict copy has an ID of its own.
 	result := merge.Streams(race, merge.Remote)
 	if result.Outcome != merge.Combine {
 		return nil, nil
@@ -71,13 +78,40 @@ func (u *upload) planStreamTransfer(r *replica.Reconciliation, base merge.State,
 		}
 		defer u.config.Cache.Release(retained)
 		return u.combine(ctx, written, renamed.Version, result, func(combined *record.Version) error {
-			// A backup stays one.
+			// A backup or a conflict copy stays one.
+			combined.ConflictOf = renamed.Version.ConflictOf
 			combined.RenamedFrom = renamed.Version.RenamedFrom
 			combined.WasStoredWhenRenamed = renamed.Version.WasStoredWhenRenamed
 			combined.MovedFrom = renamed.Version.MovedFrom
 			return runIfUnchanged(func(r *replica.Reconciliation) error { return r.SaveOverShown(key, combined) })
 		})
 	}, nil
+}
+
+// findStreamTarget returns the file that written has become by the rename behind winner, or its conflict copy if that
+// rename has lost a race. isUndecided means that this race has not been resolved yet.
+func (u *upload) findStreamTarget(r *replica.Reconciliation, written, winner *record.Version) (key namespace.Key, target replica.Node, isUndecided bool, err error) {
+	key, target, err = r.FindRenamedFile(written.Metadata, winner.MovedTo)
+	if err != nil || target.IsLive() {
+		return key, target, false, err
+	}
+	key, hidden, err := r.FindRacingRename(written.Metadata, winner.MovedTo)
+	if hidden.IsLive() && key != u.task.key {
+		u.racingRenameKey, u.racingRename = key, hidden.Version
+	}
+	destination, renamed := u.racingRenameKey, u.racingRename
+	if renamed == nil && winner.MovedTo != nil && winner.Replaced != nil {
+		destination, renamed = namespace.GetNameKey(winner.MovedTo), namespace.CopyVersion(winner.Replaced)
+		renamed.Site, renamed.DataId = winner.Site, 0 // The copy is named after the site that renamed the file.
+	}
+	if err != nil || renamed == nil {
+		return key, target, false, err
+	}
+	key, target, err = r.FindCopy(destination, renamed)
+	if !target.IsLive() {
+		return key, target, hidden.IsLive() && r.HasRace(r.GetQueue(destination)), err
+	}
+	return key, target, target.IsPending && r.GetQueue(key)[0].GetFile().IsConflictCopy, err
 }
 
 // combine calls save with the version that result, a merge of local and remote, asks for.

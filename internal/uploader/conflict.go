@@ -229,12 +229,17 @@ func (u *upload) planCopyName(r *replica.Reconciliation, queue []*record.Change,
 		next, err = u.moveToConflictName(r, queue)
 		return next, false, err
 	case competing.HasEarlierPending && u.copyNameWaitCount < maxCopyNameWaitCount:
-		if u.copyNameWaitCount++; !u.config.Feed.IsCurrent() { // An outage does not count.
-			u.copyNameWaitCount = 0
-		}
-		return func(ctx context.Context) error { return platform.Sleep(ctx, u.config.Runtime, copyNameWait) }, false, nil
+		return u.newWaitStep(&u.copyNameWaitCount), false, nil
 	}
 	return nil, true, nil
+}
+
+// newWaitStep returns the step that waits for copyNameWait, and increments count. An outage resets it.
+func (u *upload) newWaitStep(count *int) step {
+	if *count++; !u.config.Feed.IsCurrent() {
+		*count = 0
+	}
+	return func(ctx context.Context) error { return platform.Sleep(ctx, u.config.Runtime, copyNameWait) }
 }
 
 // newConfirmStep returns the step that brings the index up to the bucket's head of the key. A site that is

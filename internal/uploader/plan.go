@@ -29,6 +29,10 @@ type upload struct {
 	// isHeadConfirmed is set once the bucket's head has been compared with the index in this conflict.
 	isHeadConfirmed   bool
 	copyNameWaitCount int
+	// racingRename is the stored version at racingRenameKey that awaits this name's streams, but was hidden by a race.
+	racingRename          *record.Version
+	racingRenameKey       namespace.Key
+	streamTargetWaitCount int
 	// mayHaveHiddenCopy is set once a pending conflict copy has left the name, until its head has been checked for duplicates.
 	mayHaveHiddenCopy bool
 	// searchedChangeCount is the number of changes that the current search for a cycle has visited.
