@@ -160,6 +160,27 @@ func HasOwnRevocation(metadata *record.Metadata) bool {
 	})
 }
 
+// HasPendingRevocation reports whether metadata lists a revocation that was made since its stored ancestor.
+func HasPendingRevocation(metadata *record.Metadata) bool {
+	ancestors := metadata.GetAncestors()
+	return len(ancestors) > 0 && slices.ContainsFunc(accessChanges(metadata.AccessChanges).selectAfter(ancestors[0].GetSecurityStamp()), isRevocation)
+}
+
+// RestrictDACL returns metadata without the rights that the DACL of limit does not grant, and whether it had any
+// that its own listed changes do not explain.
+func RestrictDACL(metadata, limit *record.Metadata) (restricted *record.Metadata, isChanged bool) {
+	own := metadata.GetSecurityDescriptor()
+	if len(limit.GetSecurityDescriptor()) == 0 {
+		return metadata, false
+	}
+	restricted = CopyMetadata(metadata)
+	restricted.SecurityDescriptor = Restrict(own, replaceOwner(limit.SecurityDescriptor, own))
+	listed := accessChanges(metadata.GetAccessChanges()).sumRights()
+	return restricted, slices.ContainsFunc(listRightsChanges(own, restricted.SecurityDescriptor), func(rights *record.RightsChange) bool {
+		return rights.LostMask&^listed.gainedByEntry[rights.EntryHash] != 0
+	})
+}
+
 func isRevocation(change *record.AccessChange) bool {
 	return slices.ContainsFunc(change.GetRights(), func(rights *record.RightsChange) bool { return rights.GetLostMask() != 0 })
 }

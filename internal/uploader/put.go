@@ -59,7 +59,7 @@ func (u *upload) newPutStep(r *replica.Reconciliation, changes []*record.Change,
 	if !hasAttempt(last) && u.areContentsReady(changes) { // The successors of changes can start at once.
 		r.Modify(last).GetFile().Attempt = intent
 	}
-	hasRenameSource := storesRenameSource(r, changes, chain)
+	endsInOutage := storesRenameSource(r, changes, chain) || mayOverrideRevocation(r, changes)
 	return func(ctx context.Context) error {
 		u.announce(intent, changes)
 		builder := &entryBuilder{upload: u, header: header}
@@ -79,7 +79,7 @@ func (u *upload) newPutStep(r *replica.Reconciliation, changes []*record.Change,
 		if packs := builder.pendingPacks; packs != nil {
 			put.PendingPackIDs, put.WaitForPacks = packs.IDs, packs.Wait
 		}
-		commitContext, cancel := u.newCommitContext(hasRenameSource)
+		commitContext, cancel := u.newCommitContext(endsInOutage)
 		defer cancel()
 		return u.commit(commitContext, changes, chain, len(embedded) == 0, put)
 	}, nil

@@ -136,7 +136,14 @@ func (u *upload) newMetadataStep(r *replica.Reconciliation, changes []*record.Ch
 		if err := u.publish(&record.Record{Kind: &record.Record_MetadataChange{MetadataChange: change}}); err != nil {
 			return err
 		}
+		overriddenKey, err := u.findOverriddenRevocation(change)
+		if err != nil {
+			return err
+		}
 		return u.reconcile(func(r *replica.Reconciliation) error {
+			if isRepeated, err := repeatRevocation(r, r.GetChange(last.Id), overriddenKey); isRepeated || err != nil {
+				return err
+			}
 			r.RetirePublished(changes...)
 			return nil
 		})

@@ -1,0 +1,10 @@
+# operator-12: at format version 1, a revocation between upgraded offices is undone (partly fixed)
+
+- **Found by** the model tester of the operator's tools.
+- **Cause:** The apply function of format version 1, which old gateways share, keeps the descriptor with the later stamp, and only at its name.
+- **Fix:** The uploader of the site that stores second repeats the revocation as an ordinary change (`uploader/format1_access.go`). A revoking site checks the result of its record, and follows renames through the entry objects.
+  A saving or renaming site compares the stored stamp with those that it has seen, also after an outage.
+- **Test:** `format1/revocations.txt`, `operator/format1_revocation_lost_between_upgraded_sites.py`.
+- **Cost:** At format version 1, a grant that races a revocation is lost with it. The file is readable for about a round trip before the revocation is repeated.
+- **Still open:** A change that is already being sent when the revocation is stored, which includes an outage too short to be noticed, leaves no trace of what it replaced. Neither does a change by an old gateway.
+  Both end when the volume leaves format version 1.
