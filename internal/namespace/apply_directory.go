@@ -67,7 +67,8 @@ func (a applier) isValidDestination(operation *record.DirectoryOperation) bool {
 }
 
 func (a applier) makeDirectory(operation *record.DirectoryOperation) {
-	if id := a.GetSubdirectoryID(NewKey(operation.ParentId, operation.Name)); id != 0 && !operation.NeverMerge && a.canMergeDirectories(operation.Metadata, a.GetDirectory(id)) {
+	name := a.selectSpelling(operation.ParentId, operation.Name)
+	if id := a.GetSubdirectoryID(NewKey(operation.ParentId, name)); name == operation.Name && id != 0 && !operation.NeverMerge && a.canMergeDirectories(operation.Metadata, a.GetDirectory(id)) {
 		// A late duplicate must stay void. A make that applied needs no record, because its ID exists.
 		if operation.OperationId != 0 {
 			a.AddOperationID(operation.OperationId)
@@ -75,9 +76,17 @@ func (a applier) makeDirectory(operation *record.DirectoryOperation) {
 		return
 	}
 	a.linkDirectory(&record.Directory{
-		Id: operation.DirectoryId, ParentId: operation.ParentId, Name: operation.Name,
+		Id: operation.DirectoryId, ParentId: operation.ParentId, Name: name,
 		Metadata: operation.Metadata, Streams: operation.Streams, Site: a.site,
 	})
+}
+
+// selectSpelling returns name, or from format version 3 its variant if a directory with a distinct name has its folded form.
+func (a applier) selectSpelling(parentID uint64, name string) string {
+	if id := a.GetSubdirectoryID(NewKey(parentID, name)); id != 0 && a.GetFormatVersion() >= FormatVersion3 && AreDistinctNames(name, a.GetDirectory(id).GetName()) {
+		return FormatVariantName(name)
+	}
+	return name
 }
 
 func (a applier) canMergeDirectories(made *record.Metadata, existing *record.Directory) bool {

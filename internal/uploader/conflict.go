@@ -75,6 +75,10 @@ func (u *upload) planRace(r *replica.Reconciliation, queue []*record.Change, isR
 		next, err = u.planConflict(r, queue, entry, race)
 		return next, false, err
 	}
+	if isMoved, err := r.MoveToVariantName(queue, entry); isMoved || err != nil {
+		u.lastVerifiedID = 0
+		return replan, false, err
+	}
 	local, next := u.addHash(last, head)
 	if next != nil {
 		return next, false, nil

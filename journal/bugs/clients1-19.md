@@ -1,0 +1,7 @@
+# clients1-19: look-alike names that two offices create at once collide
+
+- **Found by** a model tester of clients, with a micro sign and a mu.
+- **Cause:** A variant name was chosen only when a client created the name. If the look-alike arrived later, the directories merged and one file became a conflict copy.
+- **Fix:** The uploader moves a new file to its variant name (`replica/variant.go`), and the apply function does so for a make.
+- **Test:** `races.txt`, `clients1/racing_look_alikes_collide.py`.
+- **Cost:** Directories need format version 3. A file that was also deleted or renamed before it was stored, or a third site's file or directory of the same spelling, still gets a conflict name.
