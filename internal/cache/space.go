@@ -161,6 +161,9 @@ func (c *Cache) tryReserveSpace(writer *account, size, limitPercent int64) bool 
 	return true
 }
 
+// RequestEviction makes Run free disk space if it is low.
+func (c *Cache) RequestEviction() { c.requestWork(&c.isEvictionDue) }
+
 // HasSpaceForItems reports whether the disk has space to cache fetched content, if necessary after an eviction.
 func (c *Cache) HasSpaceForItems() bool {
 	return c.getFreeBytes()+c.items.GetEvictableBytes() >= c.config.MinFreeBytes

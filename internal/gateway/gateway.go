@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"sitefs/internal/admin"
@@ -46,6 +47,7 @@ type gateway struct {
 	member        *pairMember // nil for a single gateway.
 	term          pair.Term
 	stateDisk     platform.Disk
+	spaceGuard    *kv.SpaceGuard
 	site          *site.Site
 	fileServer    *fileServer
 	relays        *relay.Client
@@ -55,6 +57,9 @@ type gateway struct {
 	memory        memoryMonitor
 	admin         *admin.Service
 	closers       []io.Closer
+
+	// openedMember is that of member, for tasks that start before it.
+	openedMember atomic.Pointer[pair.Member]
 
 	stop context.CancelCauseFunc
 	// damagedStoreName is the store that ended the previous start, if any.
@@ -84,7 +89,7 @@ func (g *gateway) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	siteConfig, err := g.newSiteConfig(isNew)
+	siteConfig, err := g.newSiteConfig(ctx, isNew)
 	if err != nil {
 		return err
 	}
@@ -136,7 +141,7 @@ func (g *gateway) serve(ctx context.Context, term pair.Term) (err error) {
 	}
 	// The site outlives the server, whose handles close through it.
 	siteContext, stopSite := context.WithCancel(context.WithoutCancel(ctx))
-	return platform.RunTasks(ctx, platform.System{}, g.admin.Run,
+	return platform.RunTasks(ctx, platform.System{}, g.admin.Run, g.maintainReserve,
 		func(context.Context) error { return g.site.Run(siteContext) },
 		func(context.Context) error {
 			if g.member != nil { // The floating address outlives the server too, so that clients see their connections close.
@@ -193,7 +198,7 @@ func (g *gateway) openStateDirectory(ctx context.Context) (isNew bool, err error
 	return true, g.raiseStateVersion(directory)
 }
 
-func (g *gateway) newSiteConfig(isNew bool) (_ site.Config, err error) {
+func (g *gateway) newSiteConfig(ctx context.Context, isNew bool) (_ site.Config, err error) {
 	c := g.configuration
 	var feedConfig feed.ClientConfig
 	if g.relays, feedConfig, err = newRelayClient(c, g.bucket, g.identity.VolumeID, g.logger); err != nil {
@@ -215,14 +220,17 @@ func (g *gateway) newSiteConfig(isNew bool) (_ site.Config, err error) {
 	siteConfig.Cache.MaxJournalRecords = c.Journal.MaxRecords
 	siteConfig.Cache.HasMemoryFor = g.memory.hasMemoryFor
 	siteConfig.Feed = feedConfig
+	if siteConfig.Cache.Disk, err = platform.OpenDirectory(c.StateDirectory); err != nil {
+		return siteConfig, err
+	}
+	g.spaceGuard = kv.NewSpaceGuard(siteConfig.Cache.Disk, g.logger, func() bool { return ctx.Err() == nil && !g.canPeerTakeOver() })
 	if siteConfig.Index.KV, err = g.openKeyValueStore("index", int64(c.Index.Memory)); err != nil {
 		return siteConfig, err
 	}
 	if siteConfig.Cache.KV, err = g.openKeyValueStore("cache-index", cacheIndexMemoryBytes); err != nil {
 		return siteConfig, err
 	}
-	siteConfig.Cache.Disk, err = platform.OpenDirectory(c.StateDirectory)
-	return siteConfig, err
+	return siteConfig, nil
 }
 
 // openLocalState opens the store in a directory of the state directory.

@@ -43,6 +43,7 @@ func (g *gateway) runMember(ctx context.Context, siteConfig site.Config) error {
 	if err != nil {
 		return err
 	}
+	g.openedMember.Store(member)
 	g.member = &pairMember{member: member, config: c, logger: g.logger}
 	httpConfig := getHTTPConfig(g.configuration, g.configuration.Admin.Listen, g.logger)
 	if g.member.server, err = admin.ListenForMember(httpConfig, g.identity.Site, g.release, g.member); err != nil {

@@ -56,7 +56,7 @@ func Run(ctx context.Context, configuration *config.Config, release string, logg
 
 func (g *gateway) openKeyValueStore(name string, memoryBytes int64) (kv.Store, error) {
 	path := filepath.Join(g.configuration.StateDirectory, name)
-	opened, err := kv.OpenPebble(path, kv.Options{CacheBytes: memoryBytes, Logger: g.logger, OnDamage: func(err error) { g.stop(&storeDamage{name, err}) }})
+	opened, err := kv.OpenPebble(path, kv.Options{CacheBytes: memoryBytes, Logger: g.logger, SpaceGuard: g.spaceGuard, OnDamage: func(err error) { g.stop(&storeDamage{name, err}) }})
 	if errors.Is(err, kv.ErrDamaged) {
 		return nil, &storeDamage{name, err}
 	} else if err != nil {

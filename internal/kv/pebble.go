@@ -26,6 +26,8 @@ type Options struct {
 	Logger     *slog.Logger
 	// OnDamage, which may be nil and must not block, is called when a read or a compaction meets damage.
 	OnDamage func(error)
+	// SpaceGuard may be nil.
+	SpaceGuard *SpaceGuard
 }
 
 // Pebble is a Store in a directory.
@@ -61,6 +63,11 @@ func OpenPebble(path string, options Options) (*Pebble, error) {
 			options.OnDamage(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
 		}
 	}}
+	if guard, key := options.SpaceGuard, new(byte); guard != nil {
+		pebbleOptions.FS = guardedFS{vfs.Default, guard}
+		pebbleOptions.EventListener.WriteStallBegin = func(pebble.WriteStallBeginInfo) { guard.setWaiting(key, true) }
+		pebbleOptions.EventListener.WriteStallEnd = func() { guard.setWaiting(key, false) }
+	}
 	pebbleOptions.EnsureDefaults()
 	database, err := openVerified(path, pebbleOptions)
 	if err != nil {

@@ -1,0 +1,165 @@
+package kv
+
+import (
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"sitefs/internal/platform"
+)
+
+const (
+	reserveName  = "store-reserve"
+	reserveBytes = 16 << 20
+	// minFreeBytes must be free before the reserve is allocated. With less, the disk counts as the cause of a write stall.
+	minFreeBytes       = 8 * reserveBytes
+	spaceRetryInterval = 100 * time.Millisecond
+	// stallTimeout is how long a write waits for space before the stores count as stalled.
+	stallTimeout = 5 * time.Second
+)
+
+// ErrStalled means that a store cannot be updated until its disk has space.
+var ErrStalled = errors.New("a key-value store is waiting for disk space")
+
+// SpaceGuard keeps a full disk from failing a write to a log or manifest, after which Pebble ends the process. Such a
+// write gets the space of a reserve file, and then waits. It is safe for concurrent use.
+type SpaceGuard struct {
+	disk   platform.Disk
+	logger *slog.Logger
+	// mayStall reports whether a write may wait longer than stallTimeout.
+	mayStall func() bool
+
+	mu         sync.Mutex
+	hasReserve bool
+	// stallTimes has the start time of each wait, by a key of the waiter's choice.
+	stallTimes map[*byte]time.Time
+}
+
+// NewSpaceGuard returns a guard for the stores on disk.
+func NewSpaceGuard(disk platform.Disk, logger *slog.Logger, mayStall func() bool) *SpaceGuard {
+	g := &SpaceGuard{disk: disk, logger: logger, mayStall: mayStall, stallTimes: map[*byte]time.Time{}}
+	g.RestoreReserve()
+	return g
+}
+
+func (g *SpaceGuard) isDiskLow() bool {
+	freeBytes, err := g.disk.FreeBytes()
+	return err != nil || freeBytes < minFreeBytes
+}
+
+// RestoreReserve allocates the reserve if it is missing and the disk has space, and reports whether it exists.
+func (g *SpaceGuard) RestoreReserve() bool {
+	g.mu.Lock()
+	hasReserve := g.hasReserve
+	g.mu.Unlock()
+	if hasReserve || g.isDiskLow() {
+		return hasReserve
+	}
+	if file, err := g.disk.Create(reserveName); err == nil {
+		hasReserve = errors.Join(file.Allocate(reserveBytes), file.Close()) == nil
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.hasReserve = hasReserve
+	return hasReserve
+}
+
+func (g *SpaceGuard) releaseReserve() {
+	if g.disk.Remove(reserveName) == nil {
+		g.logger.Warn("disk is full, released the reserve of the key-value stores", "reserve_bytes", reserveBytes)
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.hasReserve = false
+}
+
+// CheckProgress returns ErrStalled while a write has been waiting for space for stallTimeout.
+func (g *SpaceGuard) CheckProgress() error {
+	isStalled := false
+	g.mu.Lock()
+	for _, startTime := range g.stallTimes {
+		isStalled = isStalled || time.Since(startTime) >= stallTimeout
+	}
+	g.mu.Unlock()
+	if isStalled && g.isDiskLow() {
+		return ErrStalled
+	}
+	return nil
+}
+
+func (g *SpaceGuard) setWaiting(key *byte, isWaiting bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if delete(g.stallTimes, key); isWaiting {
+		g.stallTimes[key] = time.Now()
+	}
+}
+
+// retryWhileFull repeats write until the disk has space for it.
+func (g *SpaceGuard) retryWhileFull(write func() error) error {
+	err := write()
+	if !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	key, startTime := new(byte), time.Now()
+	g.setWaiting(key, true)
+	defer g.setWaiting(key, false)
+	for isLogged := false; ; time.Sleep(spaceRetryInterval) {
+		g.releaseReserve()
+		isStalled := time.Since(startTime) >= stallTimeout
+		if err = write(); !errors.Is(err, syscall.ENOSPC) || isStalled && !g.mayStall() {
+			return err
+		}
+		if isStalled && !isLogged {
+			isLogged = true
+			g.logger.Error("the disk of state_directory is full, so clients are refused until it has space", "error", err)
+		}
+	}
+}
+
+// guardedFS leaves out tables. Pebble repeats a failed flush or compaction, and frees its space meanwhile.
+type guardedFS struct {
+	vfs.FS
+	guard *SpaceGuard
+}
+
+func (g guardedFS) openGuarded(open func() (vfs.File, error)) (file vfs.File, err error) {
+	err = g.guard.retryWhileFull(func() (err error) {
+		file, err = open()
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return guardedFile{file, g.guard}, nil
+}
+
+func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if filepath.Ext(name) == ".sst" {
+		return g.FS.Create(name, category)
+	}
+	return g.openGuarded(func() (vfs.File, error) { return g.FS.Create(name, category) })
+}
+
+func (g guardedFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return g.openGuarded(func() (vfs.File, error) { return g.FS.ReuseForWrite(oldName, newName, category) })
+}
+
+type guardedFile struct {
+	vfs.File
+	guard *SpaceGuard
+}
+
+func (f guardedFile) Write(data []byte) (count int, err error) {
+	err = f.guard.retryWhileFull(func() error {
+		writtenCount, err := f.File.Write(data[count:])
+		count += writtenCount
+		return err
+	})
+	return count, err
+}

@@ -1,0 +1,8 @@
+# K34: the gateway exited when another program filled its disk
+
+- **Found by** a review of [assumptions](../assumptions.md#faults-found).
+- **Cause:** Pebble ends the process if a write to its log or manifest fails.
+- **Fix:** Such a write gets the space of a reserve file, which also lets the cache record its evictions, and otherwise waits (`kv/space.go`). An index that waits cannot follow the feed, so after 5 s the gateway ends each client's connection at its next request, until there is space.
+- **Test:** `full_disk_ends_gateway.py`, and `full_disk_serves_old_version.py`, whose program also takes the reserve.
+- **Cost:** 16 MiB of disk.
+- **Limits:** After those 5 s the process still exits if it is being stopped, or is the primary of a protected pair, whose standby then takes over. It also exits if a file system reports the lack of space only at a sync, which cannot be repeated safely.
