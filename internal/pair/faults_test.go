@@ -20,6 +20,7 @@ import (
 	"sitefs/internal/pair/pairpb"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
+	"sitefs/internal/security"
 	"sitefs/internal/site"
 	"sitefs/internal/vfs"
 )
@@ -443,5 +444,52 @@ func TestNewPairDoesNotTakeItsStandbyForALostDisk(t *testing.T) {
 		a.stop()
 		synctest.Wait()
 		require.NotContains(t, log.String(), "new or an old copy")
+	})
+}
+
+func TestTakeoverBeforeTheFirstStatusIsNoDiskLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log strings.Builder
+		a, b := newTestPair(t)
+		a.config.Bucket, b.config.Logger = slowListingStore{a.config.Bucket}, slog.New(slog.NewTextHandler(&log, nil))
+		a.start(t)
+		b.start(t)
+		a.waitUntilProtected(t)
+		a.isStoreCut.Store(true)
+		a.kill()
+		time.Sleep(time.Minute)
+		b.waitUntilServing(t)
+		b.stop()
+		synctest.Wait()
+		require.NotContains(t, log.String(), "new or an old copy")
+	})
+}
+
+func TestAccessChangeOfADivergedMemberFollowsItsPeersRename(t *testing.T) {
+	runProtectedPair(t, func(t *testing.T, a, b *testMember) {
+		useFile := func(opened *site.Site, name string, use func(vfs.Handle) error) {
+			handle, err := opened.Volume.Open(t.Context(), vfs.Client{User: "alice"}, name, vfs.OpenOptions{})
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(use(handle), handle.Close(t.Context())))
+		}
+		isolated, restricted := a.waitUntilServing(t), (&security.Descriptor{Owner: security.Everyone}).Encode()
+		saveFile(t, isolated, "plan.dwg")
+		time.Sleep(time.Minute)
+		a.setIsolated(true)
+		useFile(isolated, "plan.dwg", func(handle vfs.Handle) error {
+			return handle.SetMetadata(t.Context(), vfs.MetadataChange{SecurityDescriptor: restricted})
+		})
+		successor := b.waitUntilServing(t)
+		saveFile(t, successor, "save.tmp") // The document gets another file ID.
+		useFile(successor, "save.tmp", func(handle vfs.Handle) error { return handle.Rename(t.Context(), "plan.dwg", true) })
+		time.Sleep(time.Minute)
+		useFile(successor, "plan.dwg", func(handle vfs.Handle) error { return handle.Rename(t.Context(), "final.dwg", false) })
+		time.Sleep(time.Minute)
+		a.setIsolated(false)
+		a.waitUntilProtected(t)
+		time.Sleep(time.Minute)
+		info, err := successor.Volume.Stat(vfs.Client{User: "alice"}, "final.dwg")
+		require.NoError(t, err)
+		require.Equal(t, restricted, info.SecurityDescriptor)
 	})
 }

@@ -40,6 +40,9 @@ func (s *Site) registerDisk(ctx context.Context) error {
 	if registered, err := s.getState(registrationKey); string(registered) == key || err != nil {
 		return err
 	}
+	if err := s.recordMemberDisk(s.config.Membership.DiskID); err != nil {
+		return err
+	}
 	err = objectstore.Retry(ctx, s.config.Runtime, func(ctx context.Context) error {
 		_, err := s.Store.Put(ctx, key, record.Encode(&record.Acknowledgement{SupportedFormatVersion: namespace.FormatVersion}), objectstore.Condition{IfAbsent: true})
 		return err
@@ -88,6 +91,9 @@ func (s *Site) acknowledgeCollections(ctx context.Context) error {
 
 func (s *Site) writeAcknowledgements(ctx context.Context, drainedSequence uint64, standby Disk) error {
 	if standby.ID != "" { // First, so that an upgraded primary does not raise the format above that of its standby.
+		if err := s.recordMemberDisk(standby.ID); err != nil {
+			return err
+		}
 		if err := s.writeAcknowledgement(ctx, s.formatAcknowledgementKey(standby.ID), drainedSequence, standby.SupportedFormatVersion); err != nil {
 			return err
 		}

@@ -6,8 +6,10 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -25,6 +27,8 @@ const (
 	// statusTimesKey holds the latest times, oldest first. A disk of the first release has none.
 	statusTimesKey = "\x00status-times"
 	timeBytes      = 8
+	// memberDisksKey holds the IDs of the disks that have had this local state, separated by spaces.
+	memberDisksKey = "\x00member-disks"
 	// maxStatusTimeCount allows for statuses that are sequenced late or never.
 	maxStatusTimeCount = 32
 )
@@ -97,11 +101,27 @@ func (s *Site) isDiskReplaced(ctx context.Context, last *record.SiteStatus) (isR
 		return !slices.ContainsFunc(slices.Collect(slices.Chunk(times, timeBytes)), isLast), nil
 	}
 	// A disk can be lost before its first status, but it registers before it serves clients.
+	members, err := s.getState(memberDisksKey)
+	if err != nil {
+		return false, err
+	}
+	isOtherDisk := func(versions []objectstore.ObjectInfo) bool {
+		return versions[0].Key != s.acknowledgementKey && !slices.Contains(strings.Fields(string(members)), path.Base(versions[0].Key))
+	}
 	err = objectstore.VisitVersions(ctx, s.config.Runtime, s.Store, path.Dir(s.acknowledgementKey)+"/", func(keys [][]objectstore.ObjectInfo) error {
-		isReplaced = isReplaced || slices.ContainsFunc(keys, func(versions []objectstore.ObjectInfo) bool { return versions[0].Key != s.acknowledgementKey })
+		isReplaced = isReplaced || slices.ContainsFunc(keys, isOtherDisk)
 		return nil
 	})
 	return isReplaced, err
+}
+
+// recordMemberDisk must precede the first acknowledgement for a member of a pair.
+func (s *Site) recordMemberDisk(id string) error {
+	members, err := s.getState(memberDisksKey)
+	if err != nil || id == "" || slices.Contains(strings.Fields(string(members)), id) {
+		return err
+	}
+	return s.writeState(memberDisksKey, fmt.Appendf(nil, "%s %s", members, id))
 }
 
 func (s *Site) recordStatusTime(unixNanoseconds int64) error {
