@@ -161,6 +161,14 @@ func (f facts) mayBeBehindPeer() bool {
 	return own.Standing == standingStale || wasStandby && (own.Standing == standingUncertain || f.hasMissedPeer)
 }
 
+// isRecordedClaimLate reports whether the record has a claim of this member that reached the store only after the member
+// had stopped trusting its copy. The put may have waited out an outage in which the primary went on alone.
+func (f facts) isRecordedClaimLate() bool {
+	own := f.self.Copy
+	f.hasMissedPeer = false // A restart does not delay a put.
+	return f.isRecordedPrimary() && f.mayBeBehindPeer() && history(f.record.History).findFork(own) != nil
+}
+
 // isSessionUnrecorded reports whether the primary has required this standby, in a session that the record does not
 // know yet. To serve alone it must then replace the record, as if that named the standby.
 func (f facts) isSessionUnrecorded() bool {
@@ -295,7 +303,7 @@ func decideWhileWaiting(f facts) action {
 
 func decideAsCandidate(f facts) action {
 	switch {
-	case f.getRecordedTimeline().GetId() == f.claimID && !f.self.IsLeaving:
+	case f.getRecordedTimeline().GetId() == f.claimID && !f.self.IsLeaving && (f.self.Copy.Standing != standingUncertain || decidePermission(f) != permissionNone):
 		return actionServe
 	case decideWhileWaiting(f) == actionMarkUncertain:
 		return actionMarkUncertain
@@ -333,6 +341,8 @@ func decidePermission(f facts) permission {
 		return permissionUnconditional
 	case f.hasNamesake: // The record may name that machine.
 		return permissionNone
+	case f.isRecordedClaimLate():
+		return permissionNone
 	case f.isNewSite, f.isRecordedPrimary() && !hasRecordedStandby && (isRecordAhead(f.record, own) || !f.mayBeBehindPeer()): // The peer has no better copy.
 		return permissionIfRecorded
 	case f.record == nil || isRecordAhead(f.record, own) || f.mayBeBehindPeer():
@@ -369,7 +379,7 @@ func needsRecovery(f facts) bool {
 	}
 	isMissingFromSuccessor := f.isSuperseded() && !history(f.record.History).containsCopy(own)
 	// A primary that runs and reaches the store would have dropped a silent standby from the record, or renewed it.
-	isPrimaryLost := f.record.SessionNumber != 0 || f.recordAge >= orphanTimeout
+	isPrimaryLost := f.record.SessionNumber != 0 || f.recordAge >= orphanTimeout || f.isRecordedClaimLate()
 	return isMissingFromSuccessor || isPrimaryLost
 }
 

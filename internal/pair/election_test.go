@@ -116,6 +116,11 @@ func TestDecideAction(t *testing.T) {
 		{"both are stopping", actionNone, []change{leave, viewFromStandby, setRole(RoleStandby), leave}},
 
 		{"claim is recorded", actionServe, []change{viewFromStandby, setRole(RoleCandidate), peerDown, setRecord(secondHistory, 0)}},
+		{"claim is recorded after an outage", actionWithdraw, []change{viewFromStandby, setRole(RoleCandidate), peerDown, setStanding(standingUncertain), setRecord(secondHistory, 0)}},
+		{"the same once it is withdrawn", actionRecover, []change{viewFromStandby, peerDown, setStanding(standingUncertain), setRecord(secondHistory, 0), setRecordAge(restartTimeout)}},
+		{"the same after the recovery", actionNone, []change{viewFromStandby, peerDown, setStanding(standingStale), setRecord(secondHistory, 0), func(f *facts) {
+			f.self.Copy.History = extendHistory(f.self.Copy, 9, "b", 1)
+		}}},
 		{"claim has lost", actionWithdraw, []change{viewFromStandby, setRole(RoleCandidate), peerDown, setRecord(firstHistory, 0)}},
 		{"claim needs the store", actionClaim, []change{viewFromStandby, setRole(RoleCandidate), peerDown, storeDown}},
 		{"handover does not", actionServe, []change{viewFromStandby, setRole(RoleCandidate), setPeerRole(RoleWaiting), storeDown}},

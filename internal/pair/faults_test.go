@@ -493,3 +493,48 @@ func TestAccessChangeOfADivergedMemberFollowsItsPeersRename(t *testing.T) {
 		require.Equal(t, restricted, info.SecurityDescriptor)
 	})
 }
+
+// delayingStore lets the puts that an outage has failed arrive at its end.
+type delayingStore struct {
+	partitionedStore
+}
+
+func (s delayingStore) Put(ctx context.Context, key string, body []byte, condition objectstore.Condition) (objectstore.Version, error) {
+	if s.isCut.Load() {
+		go func() {
+			for s.isCut.Load() {
+				time.Sleep(time.Millisecond)
+			}
+			_, _ = s.Store.Put(context.Background(), key, body, condition)
+		}()
+	}
+	return s.partitionedStore.Put(ctx, key, body, condition)
+}
+
+func TestClaimThatOutlastsAnOutagePermitsNoTakeover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := newTestPair(t)
+		b.config.Bucket, b.config.CheckConditions = delayingStore{b.config.Bucket.(partitionedStore)}, nil
+		a.start(t)
+		primary := a.waitUntilServing(t)
+		b.start(t)
+		b.waitUntilProtected(t)
+		saveFile(t, primary, "on both disks")
+		time.Sleep(2 * slowPollInterval)
+		b.isStoreCut.Store(true)
+		a.setIsolated(true)
+		time.Sleep(slowPollInterval)
+		saveFile(t, primary, "on one disk")
+		a.stop()
+		b.isStoreCut.Store(false)
+		time.Sleep(time.Minute)
+		require.True(t, b.member.Load().GetStatus().NeedsForce)
+		_, err := b.config.Bucket.Get(t.Context(), namespace.NewKey(namespace.RootID, "on both disks").ObjectKey(), objectstore.GetOptions{})
+		require.NoError(t, err)
+
+		a.setIsolated(false)
+		a.start(t)
+		a.waitUntilProtected(t)
+		checkFile(t, a.waitUntilServing(t), "on one disk")
+	})
+}

@@ -93,7 +93,10 @@ func (m *Member) sendPart(ctx context.Context, name string, data []byte) (isKnow
 func (m *Member) mergeIntoPrimary(ctx context.Context, send func(context.Context, site.MergeFunc) error) (isMerged bool) {
 	for backoff := (platform.Backoff{Minimum: heartbeatInterval, Maximum: slowPollInterval}); ; {
 		err := send(ctx, m.sendPart)
-		if err == nil || errors.Is(err, errNoPrimary) || ctx.Err() != nil {
+		m.mu.Lock()
+		hasPrimary := isMergingPrimary(m.getPeer()) // It refuses merges until its site is open.
+		m.mu.Unlock()
+		if err == nil || errors.Is(err, errNoPrimary) && !hasPrimary || ctx.Err() != nil {
 			return err == nil
 		}
 		m.logger.Warn("the primary has not merged this member's state yet", "error", err)
