@@ -168,7 +168,7 @@ func (s *scheduler) wakeAfter(job job, delay time.Duration) {
 	s.addTimer(job, s.runtime.Now().Add(delay))
 }
 
-// addTimer needs s.mu.
+// addTimer needs s.mu. deadline must derive from Runtime.Now, so that a step of the wall clock does not move it.
 func (s *scheduler) addTimer(job job, deadline time.Time) {
 	s.timerCount++
 	s.timers.ReplaceOrInsert(timer{deadline, s.timerCount, job})

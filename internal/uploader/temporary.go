@@ -25,11 +25,13 @@ func isNewTemporary(change *record.Change) bool {
 // deferFirstPlan schedules added at the end of its temporaryHold, and reports whether that is in the future.
 // A change that comes to wait for it schedules it earlier. The caller holds s.mu.
 func (s *scheduler) deferFirstPlan(added job) bool {
-	age := s.runtime.Now().Sub(added.acceptTime)
+	now := s.runtime.Now()
+	age := now.Sub(added.acceptTime)
 	if age < 0 || age >= blockingTemporaryHold || s.tasks[added.target] != nil || len(s.successors[added.key]) > 0 {
 		return false
 	}
-	s.addTimer(added, added.acceptTime.Add(temporaryHold+temporaryTimerResolution).Truncate(temporaryTimerResolution))
+	deadline := added.acceptTime.Add(temporaryHold + temporaryTimerResolution).Truncate(temporaryTimerResolution)
+	s.addTimer(added, now.Add(deadline.Sub(now)))
 	return true
 }
 
