@@ -77,7 +77,7 @@ func (u *upload) attemptGroup(r *replica.Reconciliation, queue []*record.Change,
 func (u *upload) newGroupPrefetchStep(members []*groupMember) step {
 	for _, member := range members {
 		for _, change := range member.changes {
-			if u.hasGroupPrefetchFailed || u.isContentReady(change) || getVersion(change).Content.Size > maxRehashedBytes {
+			if u.hasGroupPrefetchFailed || u.isGroupContentReady(change) {
 				continue
 			}
 			return func(ctx context.Context) error {
@@ -189,7 +189,8 @@ func (u *upload) canAttempt(r *replica.Reconciliation, member *groupMember, memb
 	isRacing := member.entry.GetVersion().GetSaveId() != queue[0].GetFile().BaseSaveId || queue[0].GetFile().IsConflictCopy ||
 		!replica.CanBeHead(queue, len(member.changes), member.entry)
 	isUnfinishedSave := isSaveStep(last) || !isTombstone(last) && namespace.IsTemporary(getVersion(last).Name)
-	if isRacing || isUnfinishedSave || listAttempted(queue) != nil || !u.areContentsReady(member.changes) {
+	needsTransfer := slices.ContainsFunc(member.changes, func(change *record.Change) bool { return !u.isGroupContentReady(change) })
+	if isRacing || isUnfinishedSave || listAttempted(queue) != nil || needsTransfer {
 		return false
 	}
 	for _, prerequisite := range listPendingPrerequisites(r, member.changes) {

@@ -2,6 +2,7 @@ package uploader
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"sitefs/internal/namespace"
@@ -124,6 +125,17 @@ func (u *upload) prefetchContent(ctx context.Context, change *record.Change, ent
 
 // isContentReady reports whether an entry object can hold the content of change without a long transfer first.
 func (u *upload) isContentReady(change *record.Change) bool {
+	return u.isContentTransferred(change, maxRehashedBytes)
+}
+
+// isGroupContentReady is isContentReady for a member of a group. Its first put embeds the others, so no gateway waits
+// while they are hashed.
+func (u *upload) isGroupContentReady(change *record.Change) bool {
+	return u.isContentTransferred(change, math.MaxInt64)
+}
+
+// isContentTransferred accepts content that has been transferred ahead of its put only up to maxPreparedBytes.
+func (u *upload) isContentTransferred(change *record.Change, maxPreparedBytes int64) bool {
 	content := getVersion(change).Content
 	if content.GetSize() == 0 || content.Location.GetIsAdopted() {
 		return true
@@ -132,7 +144,7 @@ func (u *upload) isContentReady(change *record.Change) bool {
 	if isSmallAndLocal || u.shouldCopy(content) {
 		return true
 	}
-	return content.Size <= maxRehashedBytes && u.scheduler.isPrepared(change)
+	return content.Size <= maxPreparedBytes && u.scheduler.isPrepared(change)
 }
 
 func (u *upload) areContentsReady(changes []*record.Change) bool {

@@ -3,6 +3,6 @@
 - **Found by** the model tester of conflicts.
 - **Cause:** A group forms only of uploaded content, and nothing uploaded the content of its later members.
 - **Fix:** A name whose gap needs a group uploads that content first.
-- **Test:** `TestBacklogOfLargeTwoFileSavesShowsNoGap`.
-- **Cost:** Files over 64 MiB still form no group, so their gap shows.
-- **Still open:** That gap, which was read from the code and has no test.
+  Files over 64 MiB were exempt, because hashing them again could make a gateway fence the group. Its first put embeds the others, so that cannot happen.
+- **Test:** `TestBacklogOfLargeTwoFileSavesShowsNoGap`, `TestSaveOfAHugeFileAndItsSidecarShowsNoGap`.
+- **Cost:** The earlier saves of those names appear only once the group's content is uploaded.

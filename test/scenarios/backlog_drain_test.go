@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"sitefs/internal/site"
+
 	"github.com/stretchr/testify/require"
 
 	"sitefs/internal/security"
@@ -60,5 +62,19 @@ func TestListedAccessChangesCountAsBacklogMemory(t *testing.T) {
 		earlierBytes := g.site.Replica.GetBacklogMemoryBytes()
 		c.runScript("A set-write-time f 1")
 		require.Greater(t, g.site.Replica.GetBacklogMemoryBytes()-earlierBytes, int64(entryCount*minBytesPerEntry))
+	})
+}
+
+func TestSaveOfAHugeFileAndItsSidecarShowsNoGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, true)
+		c.gateways[1].adjustConfig = func(config *site.Config) { config.Cache.MaxJournalBytes = 256 << 20 }
+		c.runScript("B crash; B write model v0; B write sidecar v0; sync; B latency 100ms; B partition")
+		c.runScript("B write m.tmp m*68000000; B write s.tmp s; B delete sidecar; B delete model; B rename m.tmp model; B rename s.tmp sidecar")
+		c.runScript("wait 3s; B heal")
+		for start := time.Now(); time.Since(start) < 30*time.Second; {
+			c.runScript("wait 20ms; A exists model => true; A exists sidecar => true")
+		}
+		c.runScript("A size model => 68000000; A read sidecar => s")
 	})
 }
