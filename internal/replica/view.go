@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"slices"
@@ -102,6 +103,12 @@ func (v *View) GetDirectory(id uint64) (*record.Directory, error) {
 		return nil, err
 	}
 	return directory, err
+}
+
+// GetRemovedDirectory returns the last state of a directory for which GetDirectory returns nil. An unknown one has only its ID.
+func (v *View) GetRemovedDirectory(id uint64) (*record.Directory, error) {
+	directory, err := v.replica.getDirectory(v.ResolveDirectoryID(id))
+	return cmp.Or(directory, &record.Directory{Id: id, IsRemoved: true}), err
 }
 
 // ResolveDirectoryID returns the directory that id was merged into, or id.

@@ -48,8 +48,8 @@ func followAlias(view *replica.View, alias *record.DirectoryAlias, client Client
 		result.usedAliases = append(result.usedAliases, result.key)
 	}
 	result.isAlias, result.renameTime = true, alias.RenameTime
-	if result.shown.Directory, err = view.GetDirectory(alias.DirectoryId); result.shown.Directory == nil {
-		result.shown.Directory = &record.Directory{Id: alias.DirectoryId, IsRemoved: true} // It may hold further aliases.
+	if result.shown.Directory, err = view.GetDirectory(alias.DirectoryId); result.shown.Directory == nil && err == nil {
+		result.shown.Directory, err = view.GetRemovedDirectory(alias.DirectoryId) // It may hold further aliases.
 	}
 	return err
 }

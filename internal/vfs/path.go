@@ -72,7 +72,8 @@ func (v *Volume) resolvePath(view *replica.View, client Client, path string, isF
 		result.isOldPath = result.isAlias || result.isOldPath && !namespace.IsTemporary(name)
 		isParentRemoved = result.shown.Directory.GetIsRemoved()
 		if !isParent {
-			if isParentRemoved {
+			// A client that looks up each component has to find the removed parent of an old path.
+			if isParentRemoved && namespace.GetDirectoryKey(result.shown.Directory) != result.key {
 				result.shown.Directory = nil
 			}
 			return result, nil

@@ -5,6 +5,6 @@
 - **Cause:** An alias served every operation, also as the last component, and any mkdir or delete admitted its client. Path resolution stopped at a removed parent.
 - **Fix:** An old path serves only saves of files (`restrictOldPath`). A create or rename takes the name. The path cannot be listed and gets no mkdir, except under a temporary name. It removes a file only for a device that has used it or is saving beside it. A removed parent of an alias becomes an alias.
 - **Test:** `test/scenarios/testdata/old_paths.txt`.
-- **Cost and limits:** A copy of a tree into the old path fails at its next mkdir. A client that looks up each component of a path does not find a removed parent.
+- **Cost and limits:** A copy of a tree into the old path fails at its next mkdir.
 - **Regression:** a save that makes its backup directory failed (edits1-8). A device that used a file in the same directory before the rename may now make one.
-- **Untested:** the lookup of a removed parent by component, which remains of conflicts-16, follows from the code, and has no test.
+- **Lookup by component (conflicts-16):** a removed parent was found only on the way to a longer path. It now exists, like any old path, for the clients that are admitted to it.
