@@ -105,3 +105,47 @@ func (r *Reconciliation) CanPrecedeRemoval(change *record.Change) (bool, error) 
 	removal := r.getAwaitedRemoval(change, existing)
 	return isEqual && removal != nil && r.canMerge(operation.DirectoryId, existing.Id, removal), nil
 }
+
+// ReleaseRemoval lets change, if it removes a directory, be stored before those of its deleted files that other sites have
+// never seen and that isSlow accepts. These then only add history, in one put each.
+func (r *Reconciliation) ReleaseRemoval(change *record.Change, isSlow func(queue []*record.Change) bool) error {
+	const maxQueueCount = 1024
+	var releasedIDs []uint64
+	for _, id := range change.PrerequisiteIds {
+		file := r.GetChange(id).GetFile()
+		if file == nil || file.IsSuperseded || !file.Version.IsTombstone || len(releasedIDs) == maxQueueCount {
+			continue
+		}
+		queue := r.GetQueue(GetKey(file))
+		entry, err := r.GetEntry(GetKey(file))
+		if err != nil {
+			return err
+		}
+		if getLastID(queue) != id || namespace.IsLive(entry.GetVersion()) || isNewHead(entry, queue) || !r.isIndependent(queue) || !isSlow(queue) {
+			continue
+		}
+		for _, member := range queue {
+			modified := r.Modify(member).GetFile()
+			modified.ClientId, modified.IsBehindRemoval = 0, member.Id == id
+		}
+		releasedIDs = append(releasedIDs, id)
+	}
+	if len(releasedIDs) > 0 {
+		modified := r.Modify(change)
+		modified.PrerequisiteIds = slices.DeleteFunc(modified.PrerequisiteIds, func(id uint64) bool { return slices.Contains(releasedIDs, id) })
+	}
+	return nil
+}
+
+// isIndependent reports whether queue has no attempt, no conflict copy and no pending prerequisite.
+func (v *View) isIndependent(queue []*record.Change) bool {
+	return !slices.ContainsFunc(queue, func(change *record.Change) bool {
+		isPending := func(id uint64) bool { return v.GetChange(id) != nil }
+		return change.GetFile().Attempt != nil || change.GetFile().IsConflictCopy || slices.ContainsFunc(change.PrerequisiteIds, isPending)
+	})
+}
+
+// IsBehindRemoval reports whether queue may only be stored whole, because a live file would bring its directory back.
+func IsBehindRemoval(queue []*record.Change) bool {
+	return len(queue) > 0 && queue[len(queue)-1].GetFile().IsBehindRemoval
+}

@@ -144,6 +144,9 @@ func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, en
 
 // planPut stores as much of queue as is due. Only the first readyCount changes have their prerequisites stored.
 func (u *upload) planPut(r *replica.Reconciliation, queue []*record.Change, readyCount int, entry *record.Entry) (step, error) {
+	if replica.IsBehindRemoval(queue) && needsPut(queue, entry) {
+		return u.newPutStep(r, queue, entry)
+	}
 	inOrderCount, blocker, err := u.countInOrder(r, queue)
 	if err != nil {
 		return nil, err

@@ -138,7 +138,9 @@ func (u *upload) recordAttempt(changeID uint64, intent *record.Intent) (isCurren
 			return err
 		}
 		// A delete since the plan may have made the view show the remote change.
-		if isCurrent = !replica.IsOverridden(r.GetQueue(u.task.key), entry); isCurrent {
+		queue := r.GetQueue(u.task.key)
+		revivesDirectory := replica.IsBehindRemoval(queue) && !isTombstone(change)
+		if isCurrent = !replica.IsOverridden(queue, entry) && !revivesDirectory; isCurrent {
 			r.Modify(change).GetFile().Attempt = intent
 		}
 		return err

@@ -26,7 +26,7 @@ func (u *upload) planFeedRecord(r *replica.Reconciliation) (step, error) {
 	}
 	if u.countReady(r, []*record.Change{change}) == 0 {
 		if !r.AwaitsOnlyRemoval(change) {
-			return nil, r.RetireVoidRemoval(change)
+			return nil, u.planWaitingRemoval(r, change)
 		}
 		if u.hold(change, removalTimeout) {
 			return nil, nil
@@ -51,6 +51,25 @@ func (u *upload) planFeedRecord(r *replica.Reconciliation) (step, error) {
 		}
 		return u.completeRecords(changes)
 	}, nil
+}
+
+// planWaitingRemoval keeps change, if it removes a directory, from waiting long for the history of its files.
+func (u *upload) planWaitingRemoval(r *replica.Reconciliation, change *record.Change) error {
+	if err := r.RetireVoidRemoval(change); err != nil || !r.IsEmpty() || change.GetDirectoryOperation().GetKind() != record.DirectoryOperation_KIND_REMOVE {
+		return err
+	}
+	now := u.config.Runtime.Now()
+	isDue := now.Sub(u.scheduler.recordBlocked(change, now, false)) >= removalTimeout
+	if u.scheduler.recordBlocked(change, now, isDue).Equal(now) {
+		u.scheduler.wakeAfter(u.task.job, removalTimeout)
+	}
+	if !isDue {
+		return nil
+	}
+	return r.ReleaseRemoval(change, func(queue []*record.Change) bool {
+		isLarge := func(change *record.Change) bool { return getVersion(change).Content.GetSize() > smallFileBytes }
+		return slices.ContainsFunc(queue, isLarge) && countFitting(queue) == len(queue)
+	})
 }
 
 // listPipelined returns first and the directory operations that wait only for it or for each other. The

@@ -83,3 +83,33 @@ func TestCutOffSaveKeepsAChangeOfTheOwner(t *testing.T) {
 		require.Equal(t, encodeOwnedDescriptor(2), info.SecurityDescriptor)
 	})
 }
+
+func TestRemovalOvertakesTheHistoryOfAnUnseenFile(t *testing.T) {
+	scripts := map[string]struct{ duringUpload, expectedTree string }{
+		"another spelling":    {"B mkdir P; B.colleague write P/f b; A await P/f b", "P/f=b"},
+		"another ACL":         {"B mkdir p private; B.colleague write p/f b; A await p/f b; A metadata p => attributes=0 security=private", "p/f=b"},
+		"a file at the name":  {"B write p b; A await p b", "p=b"},
+		"a renamed directory": {"B mkdir q; B write q/f b; B rename q p; A await p/f b", "p/f=b"},
+		"a remote save":       {"A partition; A write p/d/scan a; wait 10s; A heal; B await p/d/scan a", "p/d/scan=a"},
+		"nothing else":        {"wait 10s; A exists p => false; B pending => 2", ""},
+	}
+	for name, script := range scripts {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t, false)
+				mayUpload := make(chan struct{})
+				c.gateways[1].restartWithRefusals(func(key string, isPut bool) error {
+					if isPut && strings.Contains(key, "packs/") {
+						<-mayUpload
+					}
+					return nil
+				})
+				func() {
+					defer close(mayUpload)
+					c.runScript("B mkdir p; B mkdir p/d; sync; B write p/d/scan scan*3000000; B delete p/d/scan; B delete p/d; B delete p; " + script.duringUpload)
+				}()
+				c.runScript("tree => " + script.expectedTree)
+			})
+		})
+	}
+}
