@@ -55,16 +55,21 @@ func (u *upload) verifyNotStored(queue []*record.Change, entry *record.Entry) er
 	return nil
 }
 
-// countStoredAsCopy returns the length of the longest prefix of queue whose last save a conflict copy has held. Only an
-// old image of the disk has such a prefix, and a user may have deleted or edited that copy since.
+// countStoredAsCopy returns the number of replayed changes of queue if conflict copies have held all of their saves, or 0.
+// Only an old image of the disk has such changes, and a user may have deleted or edited those copies since. A copy of
+// just one save proves nothing about the others, since a stale editor causes one while that save is pending.
 func (u *upload) countStoredAsCopy(queue []*record.Change) (count int, err error) {
 	var entries []*record.Entry
 	err = u.config.Replica.Read(func(view *replica.View) (err error) {
-		if view.WasReplayed(queue[0].Id) && !queue[0].GetFile().IsConflictCopy {
+		for count < len(queue) && view.WasReplayed(queue[count].Id) {
+			count++
+		}
+		if count > 0 && !isTombstone(queue[count-1]) && !queue[0].GetFile().IsConflictCopy {
 			entries, err = view.ListCopyEntries(u.task.key, queue[0].AcceptSequence)
 		}
 		return err
 	})
+	isStored := map[uint64]bool{}
 	for _, entry := range entries {
 		versionCount := 0
 		for stored, err := range history.ReadEntries(u.runContext, u.config.Runtime, u.config.Store, namespace.GetEntryKey(entry), entry.VersionId) {
@@ -75,12 +80,16 @@ func (u *upload) countStoredAsCopy(queue []*record.Change) (count int, err error
 				return 0, err
 			}
 			for _, version := range append(slices.Clip(stored.Header.History), stored.Header.Head) {
-				count = max(count, countThroughSave(queue, version.GetSaveId()))
+				isStored[version.GetSaveId()] = true
 			}
 			if versionCount++; versionCount == maxVerifiedCopyVersions {
 				break
 			}
 		}
+	}
+	isMissing := func(change *record.Change) bool { return isSave(change) && !isStored[getVersion(change).SaveId] }
+	if !slices.ContainsFunc(queue[:count], isSave) || slices.ContainsFunc(queue[:count], isMissing) || len(entries) == 0 {
+		return 0, err
 	}
 	return count, err
 }

@@ -3,6 +3,7 @@
 - **Found by** the simulation, whose oracle excused it.
 - **Cause:** A replayed save was searched for only in the history of its own name. One that had become a conflict copy is in the history of that copy.
 - **Fix:** `countStoredAsCopy` also searches the site's conflict names that have changed since the save was accepted.
-- **Test:** `disk_loss.txt`, `known/old_disk_restores_deleted_copy.py`.
+- **Regression:** The first version retired a queue up to any save that had a copy. The simulation showed that a stale editor copies a pending save, whose predecessors then missed the history. Now all replayed saves must be found.
+- **Test:** `disk_loss.txt`, `TestCopyOfAPendingSaveDoesNotRetireEarlierSaves`, `known/old_disk_restores_deleted_copy.py`.
 - **Cost:** A few more reads for each name that is in a race after a restart.
 - **Limit:** A save that the collector has deleted, or that is more than 32 versions back, cannot be recognized and is kept again.
