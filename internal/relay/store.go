@@ -121,9 +121,8 @@ func sendThroughPauses(ctx context.Context, session *transport.Session, service 
 		if link.IsResponsive {
 			responseTime = time.Now()
 		}
-		if len(body) > 0 { // No reader waits for an upload, so a pause may last as long as a new start would cost.
-			maxPause = max(maxPause, min(responseTime.Sub(startTime)-minDirectDuration, maxSwitchDelay))
-		}
+		// A pause may last as long as a new start would cost. In an outage, a reader gives up by itself.
+		maxPause = max(maxPause, min(responseTime.Sub(startTime)-minDirectDuration, maxSwitchDelay))
 		return !link.IsResponsive && time.Since(responseTime) >= maxPause
 	})
 	defer cancel()
