@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"sitefs/internal/admin/api"
@@ -15,6 +16,7 @@ import (
 	"sitefs/internal/admin/restore"
 	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
+	"sitefs/internal/platform"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 	"sitefs/internal/vfs"
@@ -211,11 +213,31 @@ func (s *Service) RecoverReport(ctx context.Context, request api.IDRequest) (api
 	if err != nil {
 		return api.Result{}, convertNotFound(err)
 	}
+	path = s.findRevivedPath(ctx, item.report.DirectoryId, path)
 	result, _ := s.recordAction("recover", path, "Recovered as %s.", path)
 	if err := s.removeReports(ctx, item); err != nil {
 		return result, fmt.Errorf("recovered as %s, but the report remains: %w", path, err)
 	}
 	return result, nil
+}
+
+// findRevivedPath returns the final path of the file that was just saved at savedPath. If its directory is removed, storing
+// the file brings that back, and under a conflict name if it has been replaced.
+func (s *Service) findRevivedPath(ctx context.Context, directoryID uint64, savedPath string) (path string) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	name := savedPath[strings.LastIndex(savedPath, "/")+1:]
+	for {
+		directory, _ := s.site.Index.GetDirectory(directoryID)
+		if !directory.GetIsRemoved() || platform.Sleep(ctx, platform.System{}, pendingPollInterval) != nil {
+			break
+		}
+	}
+	_ = s.site.Replica.Read(func(view *replica.View) error {
+		path = view.GetChildPath(view.ResolveDirectoryID(directoryID), name)
+		return nil
+	})
+	return path
 }
 
 func (s *Service) recoverVersion(ctx context.Context, report *record.Report) (path string, err error) {

@@ -51,8 +51,8 @@ type ClientConfig struct {
 	OnEntryObject func(object []byte)
 	// ReadCached, if set, returns the bytes of stored content, or nil if they are not all cached.
 	ReadCached func(context.Context, *record.Content) []byte
-	// OnMissingPack, if set, is called before a commit fails because it names a collected pack.
-	OnMissingPack func()
+	// OnMissingPacks, if set, is called before a commit fails because it names collected packs.
+	OnMissingPacks func(packIDs [][]byte)
 	// Packs receives the packs that Relays push, if both are set.
 	Relays RelayClient
 	Packs  PackReceiver
@@ -91,6 +91,8 @@ type Client struct {
 	pushBudget pushBudget
 	// groupCompletions are those in progress, by the name of the embedding object.
 	groupCompletions map[namespace.Key]*groupCompletion
+	// directPuts holds the large puts in flight, with the events of their ends.
+	directPuts map[directPutID]platform.Event
 	// outcomeTimes holds when each unsequenced outcome of a direct put was published, oldest first.
 	outcomeTimes []time.Time
 }
@@ -108,7 +110,7 @@ func NewClient(config ClientConfig) *Client {
 		bucket: b, config: config, log: newLog(b), processID: platform.NewID(runtime), startTime: runtime.Now(),
 		progress: platform.NewSignal(runtime), outgoing: platform.NewSignal(runtime),
 		sessions: make([]*session, len(config.Sequencers)), penalties: make([]penalty, len(config.Sequencers)), interests: interestSet{capacity: interestCapacity},
-		pushBudget: newPushBudget(), groupCompletions: map[namespace.Key]*groupCompletion{},
+		pushBudget: newPushBudget(), groupCompletions: map[namespace.Key]*groupCompletion{}, directPuts: map[directPutID]platform.Event{},
 	}
 	c.commitWaiters = platform.NewPoller(c.progress)
 	c.publisher = newPublisher(c)

@@ -300,7 +300,7 @@ func (c *Client) putOrRepair(ctx context.Context, put EntryPut, header *record.E
 			return nil, err
 		}
 		c.counters.directPuts.Add(1)
-		head, err := c.putEntry(ctx, put, header)
+		head, err := c.putOnce(ctx, put, header)
 		if err == nil && head.Generation <= put.Intent.BaseGeneration || errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, record.ErrCorrupt) {
 			head, err = c.fenceEntry(ctx, put.Intent) // Something other than sitefs changed the key.
 		}

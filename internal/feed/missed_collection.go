@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -36,29 +37,35 @@ func (c *Client) checkPacks(ctx context.Context, pending *chain) error {
 	if start := c.packCheckStart.Load(); start == nil || !isWithin(c.runtime, *start, packCheckPeriod) || pending.hasCheckedPacks {
 		return nil
 	}
-	var keys []string
+	var packIDs [][]byte
 	for index, header := range pending.headers {
 		for _, manifest := range header.Manifests {
 			for _, chunk := range manifest.Chunks {
 				isPending := slices.ContainsFunc(pending.puts[index].PendingPackIDs, func(id []byte) bool { return slices.Equal(id, chunk.PackId) })
 				if len(chunk.PackId) > 0 && !isPending {
-					keys = append(keys, record.FormatPackKey(chunk.PackId))
+					packIDs = append(packIDs, chunk.PackId)
 				}
 			}
 		}
 	}
-	slices.Sort(keys)
-	keys = slices.Compact(keys)
-	err := platform.ForEach(ctx, c.runtime, len(keys), resolveConcurrency, func(ctx context.Context, index int) error {
-		_, err := c.get(ctx, keys[index], objectstore.GetOptions{Length: 1})
-		return err
+	slices.SortFunc(packIDs, bytes.Compare)
+	packIDs = slices.CompactFunc(packIDs, bytes.Equal)
+	err := platform.ForEach(ctx, c.runtime, len(packIDs), resolveConcurrency, func(ctx context.Context, index int) error {
+		if _, err := c.get(ctx, record.FormatPackKey(packIDs[index]), objectstore.GetOptions{Length: 1}); err == nil {
+			packIDs[index] = nil
+		}
+		return ctx.Err()
 	})
-	if pending.hasCheckedPacks = err == nil; err == nil || ctx.Err() != nil {
+	if err != nil {
 		return err
 	}
-	if c.config.OnMissingPack != nil {
-		c.config.OnMissingPack()
+	missingIDs := slices.DeleteFunc(packIDs, func(id []byte) bool { return id == nil })
+	if pending.hasCheckedPacks = len(missingIDs) == 0; pending.hasCheckedPacks {
+		return nil
 	}
-	// The class of err is dropped: the content is not damaged, and the caller prepares it again.
-	return fmt.Errorf("a pack was collected while this site was retired: %s", err.Error())
+	if c.config.OnMissingPacks != nil {
+		c.config.OnMissingPacks(missingIDs)
+	}
+	// The error has no class: the content is not damaged, and the caller prepares it again.
+	return fmt.Errorf("a pack was collected while this site was retired: %s is missing", record.FormatPackKey(missingIDs[0]))
 }

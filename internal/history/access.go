@@ -113,9 +113,11 @@ func isBackupOfSave(versions []*record.Version) bool {
 	return namespace.IsBackupTombstone(versions[0]) && isFollowedBySave(versions)
 }
 
+// maxSaveDuration bounds the time between the steps of one save.
+const maxSaveDuration = time.Minute
+
 // isFollowedBySave reports whether versions, oldest first, start with a tombstone and the save that it was a step of.
 func isFollowedBySave(versions []*record.Version) bool {
-	const maxSaveDuration = time.Minute
 	return len(versions) > 1 && isGapInSave(versions[0], versions[1]) && time.Duration(versions[1].SaveTime-versions[0].SaveTime) <= maxSaveDuration
 }
 

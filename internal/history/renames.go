@@ -56,6 +56,19 @@ func listSavesOfFile(versions []Version) (saves []Version) {
 	return saves
 }
 
+// omitDeletedBy returns versions, newest first, without those that a delete had ended by instant. A new file at the name
+// continues the deleted document, but only its own user's next step can be the rest of one save.
+func omitDeletedBy(versions []Version, instant time.Time) []Version {
+	for index := 1; index < len(versions); index++ {
+		tombstone, next := versions[index], versions[index-1]
+		isDelete := tombstone.IsTombstone && !tombstone.IsRenamed && !tombstone.Time.After(instant) && next.Time.After(instant)
+		if isDelete && (tombstone.User != next.User || next.Time.Sub(tombstone.Time) > maxSaveDuration) {
+			return versions[:index]
+		}
+	}
+	return versions
+}
+
 // isGapInSave reports whether next, the version after tombstone, finishes the save that left tombstone.
 func isGapInSave(tombstone, next *record.Version) bool {
 	return namespace.IsBackupTombstone(tombstone) || merge.IsSameDocument(tombstone.Replaced.GetMetadata(), next.Metadata)
@@ -84,7 +97,7 @@ func (r *Reader) FindOrigin(ctx context.Context, entry *record.Entry, since time
 		return Version{}, err
 	}
 	isFollowed := map[uint64]bool{}
-	for queue := listSavesOfFile(timeline.Versions); len(queue) > 0; queue = queue[1:] {
+	for queue := listSavesOfFile(omitDeletedBy(timeline.Versions, since)); len(queue) > 0; queue = queue[1:] {
 		arrival := queue[0]
 		if arrival.MovedFrom == nil || !arrival.Time.After(since) || isFollowed[arrival.SaveId] {
 			continue
@@ -93,7 +106,7 @@ func (r *Reader) FindOrigin(ctx context.Context, entry *record.Entry, since time
 		if timeline, err = r.readNameTimeline(ctx, namespace.GetNameKey(arrival.MovedFrom), since); err != nil {
 			return Version{}, err
 		}
-		former := listSavesOfFile(timeline.Versions[timeline.findRenamed(arrival):])
+		former := listSavesOfFile(omitDeletedBy(timeline.Versions[timeline.findRenamed(arrival):], since))
 		if index := slices.IndexFunc(former, isSelected); index >= 0 {
 			return former[index], former[index].CheckCurrent()
 		}

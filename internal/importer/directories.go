@@ -69,6 +69,11 @@ func (a *adopter) findOrMakeDirectory(ctx context.Context, parent targetDirector
 		if target, err := a.findDirectory(ctx, parent, path, name); target.id != 0 || err != nil {
 			return target, err
 		}
+		if entry, err := a.index.GetEntry(namespace.NewKey(parent.id, name)); err != nil {
+			return targetDirectory{}, err
+		} else if namespace.IsLive(entry.GetVersion()) {
+			a.reportFinding(FindingCollision, path, "the file %q has the same name; the directory gets a conflict name", entry.Version.Name)
+		}
 	}
 	descriptor, err := inheritDescriptor(parent.descriptor, true)
 	if err == nil {

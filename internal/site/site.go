@@ -182,7 +182,7 @@ func (s *Site) openSynchronization() {
 		}
 	}
 	c.Feed.Packs, c.Feed.ReadCached = s.Cache, s.Cache.ReadCached
-	c.Feed.OnMissingPack = func() { s.Cache.ListHolds() } // Manifests are then fetched again before they are reused.
+	c.Feed.OnMissingPacks = s.Cache.ForgetPacks
 	s.Feed = feed.NewClient(c.Feed)
 	c.Maintenance.Runtime, c.Maintenance.Logger, c.Maintenance.Site = c.Runtime, c.Logger, c.Name
 	c.Maintenance.Index, c.Maintenance.Feed, c.Maintenance.Store = s.Index, s.Feed, s.Store

@@ -1,6 +1,8 @@
-# links2-3: direct uploads resend data at 1 Mbit/s (open, unconfirmed)
+# links2-3, K33: a silent upload was given up too early on a slow link, and too late on a fast one
 
-- **Found by** a model tester of the fixes to slow links, on real processes.
-- **Symptom.** Of 16 files of 500 KiB, 7 and 14 were stored after 120 s. At d45e026 all were stored after 100 s, and at 3c69b17 two.
-- **Suspected cause.** The repair of [links1-3](links1-3.md) raised the minimum put window to 4 MiB.
-- **Test.** None yet: the control, with a sequencer, stored only 4 files, so the script does not isolate the cause.
+- **Found by:** a model tester of slow links, and the model that built the S3 client.
+- **Symptom:** Behind a buffering proxy at 1 Mbit/s, 1 of 12 files of 500 KiB was stored after 100 s, although they need 50 s. On a fast link, a pack whose connection died beyond the proxy delayed its save by 67 s.
+- **Cause:** An upload could be silent for its own size at 64 KiB/s, whatever the link's rate and however many uploads shared it. It was then cancelled or hedged. Also, each chain that started with a put in flight sent that put again, up to five at once.
+- **Fix:** The allowance follows the bytes in flight and the rate of the last upload that succeeded (`s3store/drain.go`). It is at most 64 s as before, and 12 s for a pack on a fast link. A stall discards the rate, so the repetition gets the allowance of a slow link. A repeated large put waits for the first, and reads its result.
+- **Tests:** `TestUploadAllowanceFollowsTheLink`, `TestLargePutThatSeveralCommitsShareIsSentOnce`; `slow_link_resends_direct_uploads.py`, `dead_upload_delays_save.py`.
+- **Cost and limits:** Until an upload of 128 KiB has succeeded, after a start or a stall, a dead one can still take up to 67 s, since it cannot be told from a slow link.

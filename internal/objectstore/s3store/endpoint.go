@@ -38,6 +38,8 @@ type endpoint struct {
 	// The allowances extend stallTimeout, which each stalled request doubles. A probe still detects a dead server.
 	slowReadAllowance, slowWriteAllowance atomic.Int64
 
+	uploads uploadMeter
+
 	mu        sync.Mutex
 	transfers map[*transfer]struct{}
 }

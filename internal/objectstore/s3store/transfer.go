@@ -44,6 +44,7 @@ type transfer struct {
 	cancel    context.CancelCauseFunc
 	startTime time.Time
 	timer     *time.Timer
+	upload    *measuredUpload // Nil unless the request has a large body.
 	// responseAllowance replaces allowance once the response starts.
 	responseAllowance time.Duration
 	// slowAllowance is that of the endpoint for this kind of request, and stallTimeout includes its value at the start.
@@ -60,6 +61,9 @@ type transfer struct {
 
 func (e *endpoint) startTransfer(request *http.Request) *transfer {
 	t := &transfer{endpoint: e, url: request.URL, startTime: time.Now()}
+	if request.Method == http.MethodPut {
+		t.upload = e.uploads.startUpload(request.ContentLength)
+	}
 	if t.slowAllowance = &e.slowWriteAllowance; request.Method == http.MethodGet || request.Method == http.MethodHead {
 		t.slowAllowance = &e.slowReadAllowance
 	}
@@ -94,9 +98,17 @@ func (t *transfer) checkProgress() {
 	}
 	idleTime := t.getAge() - time.Duration(t.progressAge.Load())
 	stallTimeout := min(t.stallTimeout, e.stallTimeout+time.Duration(t.slowAllowance.Load())) // The store may be prompt again.
+	sizeAllowance := time.Duration(t.allowance.Load())
+	allowance := t.upload.getAllowance(sizeAllowance)
+	if allowance > sizeAllowance && idleTime < allowance { // A hedged attempt would only share the link.
+		objectstore.ReportTransfer(t.ctx)
+	}
 	switch {
 	case t.isThrottled.Load():
-	case idleTime >= stallTimeout+time.Duration(t.allowance.Load()):
+	case idleTime >= stallTimeout+allowance:
+		if t.upload != nil {
+			e.uploads.forgetRate()
+		}
 		t.slowAllowance.Store(int64(min(2*stallTimeout-e.stallTimeout, maxSlowAllowance)))
 		t.cancel(errStalled)
 		e.transport.CloseIdleConnections() // Whatever dropped this connection has probably dropped them too.
@@ -112,6 +124,7 @@ func (t *transfer) checkProgress() {
 
 func (t *transfer) finish() {
 	t.cancel(nil)
+	t.upload.endUpload(false)
 	t.endpoint.mu.Lock()
 	defer t.endpoint.mu.Unlock()
 	t.timer.Stop()
@@ -138,6 +151,7 @@ func (t *transfer) recordResponse(isSuccess bool) {
 	if isSuccess && t.getAge() < t.endpoint.stallTimeout/2 {
 		t.slowAllowance.Store(0)
 	}
+	t.upload.endUpload(isSuccess)
 	t.socket.Store(nil)
 	t.recordReceive()
 }
