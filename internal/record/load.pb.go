@@ -62,8 +62,9 @@ type LoadRecord struct {
 	// The contents of the record before the device saved this version, if it had two or had loaded one twice. Another
 	// program may still have them.
 	Earlier *LoadRecord `protobuf:"bytes,73,opt,name=earlier,proto3" json:"earlier,omitempty"`
-	// The device has loaded the version through one handle, or through several.
-	IsLoaded      bool `protobuf:"varint,74,opt,name=is_loaded,json=isLoaded,proto3" json:"is_loaded,omitempty"`
+	// Identifies the last handle through which the device has loaded the version.
+	ReaderId uint64 `protobuf:"fixed64,74,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
+	// Another handle had loaded it before that one.
 	IsLoadedTwice bool `protobuf:"varint,75,opt,name=is_loaded_twice,json=isLoadedTwice,proto3" json:"is_loaded_twice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -246,11 +247,11 @@ func (x *LoadRecord) GetEarlier() *LoadRecord {
 	return nil
 }
 
-func (x *LoadRecord) GetIsLoaded() bool {
+func (x *LoadRecord) GetReaderId() uint64 {
 	if x != nil {
-		return x.IsLoaded
+		return x.ReaderId
 	}
-	return false
+	return 0
 }
 
 func (x *LoadRecord) GetIsLoadedTwice() bool {
@@ -478,7 +479,7 @@ const file_load_proto_rawDesc = "" +
 	"\vcopy_target\x18H \x01(\v2\x17.sitefs.record.FileNameR\n" +
 	"copyTarget\x123\n" +
 	"\aearlier\x18I \x01(\v2\x19.sitefs.record.LoadRecordR\aearlier\x12\x1b\n" +
-	"\tis_loaded\x18J \x01(\bR\bisLoaded\x12&\n" +
+	"\treader_id\x18J \x01(\x06R\breaderId\x12&\n" +
 	"\x0fis_loaded_twice\x18K \x01(\bR\risLoadedTwiceJ\x04\b\x03\x10\x04\"J\n" +
 	"\x0fPathDirectories\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12#\n" +

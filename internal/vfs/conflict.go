@@ -94,7 +94,7 @@ func (t *transaction) inheritArrival(save *saveCheck, next *record.NameState) er
 func (t *transaction) markIfAmbiguous(check saveCheck, version *record.Version) {
 	replaced := cmp.Or(check.rewritten, check.replaced.version)
 	isOwnLocalSave := isOwnSave(replaced, check.client, check.found.Record) && replaced.Site == t.volume.config.Replica.Site()
-	if check.verdict != conflict.VerdictAmbiguous || isOwnLocalSave {
+	if check.verdict != conflict.VerdictAmbiguous || isOwnLocalSave && !check.mayBeOtherProgram {
 		return
 	}
 	version.PossiblyOverwrittenSaveId = replaced.SaveId

@@ -44,6 +44,8 @@ type saveCheck struct {
 	verdict             conflict.Verdict
 	// isComparisonDeferred is set if the verdict was reached without the content, to save time.
 	isComparisonDeferred bool
+	// mayBeOtherProgram is set if the verdict is ambiguous because another program of the device may have saved replaced.
+	mayBeOtherProgram bool
 }
 
 // isOwnEdit reports whether the client's device wrote the data of incoming.
@@ -184,20 +186,38 @@ func (t *transaction) judgeOtherProgram(check *saveCheck) error {
 	if loaded.GetEarlier() == nil || !check.found.NamesCurrentVersion || evidence.DiscardsBackup || check.draft != nil && (isPartialWrite(check.draft) || check.draft.IsBaseShared) {
 		return nil
 	}
-	// It must undo both the change that the device had loaded and the one that it saved.
-	for index, namesLoaded := range [...]bool{true, false} {
-		earlier := deviceRecord{Candidate: conflict.Candidate{Record: loaded.Earlier, NamesCurrentVersion: namesLoaded}}
+	// findOrigin compares with the version that the device had loaded last, or with the one before.
+	findOrigin := func(olderIndex int) (conflict.Origin, error) {
+		earlier := deviceRecord{Candidate: conflict.Candidate{Record: loaded.Earlier, NamesCurrentVersion: olderIndex == 1}}
 		request := newComparison(check.incoming, check.replaced.version, earlier)
-		request.key.olderIndex = index
-		if !request.older.isKnown() || max(request.saved.size, request.older.size, request.newer.size) > maxAwaitedBytes {
-			return nil
+		request.key.olderIndex = olderIndex
+		if max(request.saved.size, request.older.size, request.newer.size) > maxAwaitedBytes {
+			return conflict.OriginUnknown, nil
 		}
-		if origin, err := t.getOrigin(request); origin != conflict.OriginOlder {
-			return err
-		}
+		return t.getOrigin(request)
 	}
-	check.verdict, check.found.state = conflict.VerdictDiverged, conflict.RecordBoth
-	return nil
+	origin, err := findOrigin(0)
+	if err != nil || origin == conflict.OriginNewer || namespace.DataSize(check.replaced.version) == 0 {
+		return err
+	}
+	// A lock file, or a handle that has stayed open since the last save, belongs to one program.
+	isSameProgram := evidence.Lock == conflict.LockCurrent || check.draft.GetFirstBase() != nil
+	// One program also undoes its own save. Another undoes the change that the device had loaded too, or has an edit of its own.
+	hasDiverged := false
+	if origin == conflict.OriginOlder && loaded.Earlier.Previous != nil {
+		origin, err = findOrigin(1)
+		hasDiverged = origin == conflict.OriginOlder
+	} else if origin == conflict.OriginOlder && !isSameProgram {
+		earlier := contentPrefix{loaded.Earlier.Content, loaded.Earlier.Content.GetSize() - loaded.Earlier.StreamBytes}
+		origin, err = t.getOrigin(&comparison{key: comparisonKey{savedID: check.incoming.SaveId}, saved: getData(check.incoming), newer: earlier})
+		hasDiverged = origin != conflict.OriginNewer
+	}
+	if hasDiverged {
+		check.verdict, check.found.state = conflict.VerdictDiverged, conflict.RecordBoth
+	} else if !isSameProgram {
+		check.verdict, check.mayBeOtherProgram = conflict.VerdictAmbiguous, true
+	}
+	return err
 }
 
 // isReturn reports whether save undoes a user's rename. Any edit since was checked under the other name.

@@ -32,6 +32,39 @@ type readProgress struct {
 	followsNotification bool
 	// copyTarget is the file that the data was last copied to within the gateway.
 	copyTarget NodeID
+	// readerID tells this handle's reads of the version from those of another, also after a restart.
+	readerID uint64
+	shared   sharedReads
+}
+
+// sharedReads is what a handle has read of its working copy since that had the data with dataID.
+type sharedReads struct {
+	dataID uint64
+	ranges rangeSet
+	// includesUnflushed is set if the copy had another device's unflushed writes, which have no data ID yet.
+	includesUnflushed bool
+}
+
+// countSharedRead needs node.mu.
+func (h *fileHandle) countSharedRead(start, end int64) {
+	reads := &h.reads.shared
+	dataID := cmp.Or(h.working.flushed.GetVersion().GetSaveId(), namespace.GetDataID(h.working.base.version))
+	if reads.dataID != dataID {
+		*reads = sharedReads{dataID: dataID}
+	}
+	reads.includesUnflushed = reads.includesUnflushed || h.hasOtherDeviceWritten(h.working)
+	if len(reads.ranges) < maxRangeCount {
+		reads.ranges.add(start, end)
+	}
+}
+
+// buildsOnSharedWrites reports whether a save of working that leaves keptBytes unwritten builds on the writes that others
+// made to it while the handle was open. One that replaces their version must have read it, or take locks. It needs node.mu.
+func (h *fileHandle) buildsOnSharedWrites(working *workingCopy, keptBytes int64) bool {
+	base, reads := working.base.version, &h.reads.shared
+	size := namespace.DataSize(base)
+	hasRead := (reads.dataID == namespace.GetDataID(base) || reads.includesUnflushed) && reads.ranges.countBytes() >= conflict.GetLoadBytes(size, 0)
+	return h.sharesWrites(working) && (hasRead || h.hasLocked || conflict.KeepsOtherBytes(keptBytes, size) || isWrittenBy(base, h.client) || h.hasOtherDeviceWritten(working))
 }
 
 // trackRead updates the client's load record before the data of a read is returned.
@@ -76,6 +109,9 @@ func (h *fileHandle) countRead(offset, length int64) (source *snapshot, readByte
 	if h.stream != "" || length == 0 && namespace.DataSize(source.version) > 0 {
 		return nil, 0
 	}
+	if h.working != nil && h.canWrite && length > 0 {
+		h.countSharedRead(offset, offset+length)
+	}
 	ranges := rangeSet{{offset, offset + length}}
 	if written := h.findWrittenCopy(source); written != nil {
 		if source, ranges = written.base, written.recordBaseRead(offset, offset+length); len(ranges) == 0 {
@@ -84,7 +120,7 @@ func (h *fileHandle) countRead(offset, length int64) (source *snapshot, readByte
 	}
 	size := namespace.DataSize(source.version)
 	if progress.saveID != source.version.SaveId || !progress.hasStarted {
-		*progress = readProgress{hasStarted: true, saveID: source.version.SaveId}
+		*progress = readProgress{hasStarted: true, saveID: source.version.SaveId, readerID: h.volume.lastReaderID.Add(1), shared: progress.shared}
 	}
 	if progress.nextCheckBytes > size && !slices.Contains(file.partialReaders, h) {
 		return nil, 0
@@ -150,6 +186,8 @@ type readPlan struct {
 	// loaded, if not nil, replaces that record.
 	loaded    *record.LoadRecord
 	needsSync bool
+	// countsLoad is set if loaded only counts a load, and so keeps its time and stays in this office.
+	countsLoad bool
 	// bindsLock is set for the first load under a lock file that is newer than the version.
 	bindsLock bool
 	// isLargestRead is set if the device has not read more of the version before.
@@ -191,6 +229,10 @@ func (h *fileHandle) recordRead(ctx context.Context, source *snapshot, readBytes
 
 func (t *transaction) applyReadPlan(client Client, plan readPlan) error {
 	if plan.loaded == nil {
+		return nil
+	}
+	if plan.countsLoad {
+		t.putRecord(makeLoadKey(plan.key, client), plan.loaded)
 		return nil
 	}
 	if plan.bindsLock {
@@ -240,6 +282,9 @@ func (h *fileHandle) planRead(view *replica.View, key namespace.Key, source *sna
 	if err != nil || plan.loaded == nil {
 		return plan, err
 	}
+	if plan.isLargestRead {
+		plan.loaded.ReaderId = h.getReaderID()
+	}
 	if source.withheld != nil {
 		plan.loaded.WithheldDataId = namespace.GetDataID(source.withheld)
 		plan.loaded.WithheldTime = h.volume.now().UnixNano()
@@ -269,6 +314,31 @@ func (h *fileHandle) planRepeatedRead(plan *readPlan, found deviceRecord, source
 		}
 		plan.loaded = loaded
 	}
+	if found.Record.PartialBytes == 0 && found.IsSameDevice {
+		h.planRepeatedLoad(plan, found.Record, source, readBytes)
+	}
+}
+
+// planRepeatedLoad notices that a second handle loads the version that own names. It may be another program's.
+func (h *fileHandle) planRepeatedLoad(plan *readPlan, own *record.LoadRecord, source *snapshot, readBytes int64) {
+	readerID := h.getReaderID()
+	if own.IsLoadedTwice || own.ReaderId == readerID {
+		return
+	}
+	if loadBytes := conflict.GetLoadBytes(namespace.DataSize(source.version), 0); readBytes < loadBytes {
+		plan.nextCheckBytes = loadBytes
+		return
+	}
+	if plan.loaded == nil {
+		plan.loaded, plan.countsLoad = proto.CloneOf(own), true
+	}
+	plan.loaded.IsLoadedTwice, plan.loaded.ReaderId = own.ReaderId != 0, readerID
+}
+
+func (h *fileHandle) getReaderID() uint64 {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	return h.reads.readerID
 }
 
 // planFirstRead handles a read of a version that found does not name.

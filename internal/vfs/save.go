@@ -42,7 +42,7 @@ func (h *fileHandle) seal(ctx context.Context, working *workingCopy, isSelected 
 		keptBytes, rewrittenBase = namespace.DataSize(working.base.version), nil
 	}
 	return &record.Draft{
-		Id: id, Client: encodeClient(h.client), IsBaseShared: h.sharesWrites(working), FirstBase: v.getEarlierBase(working),
+		Id: id, Client: encodeClient(h.client), IsBaseShared: h.buildsOnSharedWrites(working, keptBytes), FirstBase: v.getEarlierBase(working),
 		Base: working.base.version, WasBaseRecent: working.base.isRecent, IsNew: working.isNew, IsDataModified: isDataModified,
 		KeptBytes: keptBytes, RewrittenBase: rewrittenBase, WasTruncated: working.wasTruncated,
 		// The save ID and time are fixed here, so that recovery repeats the same save.
@@ -56,8 +56,12 @@ func (h *fileHandle) seal(ctx context.Context, working *workingCopy, isSelected 
 // sharesWrites reports whether the handle builds on writes that were made to working while it was open.
 // The caller holds node.mu.
 func (h *fileHandle) sharesWrites(working *workingCopy) bool {
-	hasOtherWriter := slices.ContainsFunc(working.writers, func(writer *fileHandle) bool { return !writer.client.isSameDevice(h.client) && writer.stream == "" })
-	return hasOtherWriter || !slices.Contains(h.joinedDataIDs[:], namespace.GetDataID(working.base.version))
+	return h.hasOtherDeviceWritten(working) || !slices.Contains(h.joinedDataIDs[:], namespace.GetDataID(working.base.version))
+}
+
+// hasOtherDeviceWritten reports whether the data of working has unflushed writes of another device. The caller holds node.mu.
+func (h *fileHandle) hasOtherDeviceWritten(working *workingCopy) bool {
+	return slices.ContainsFunc(working.writers, func(writer *fileHandle) bool { return !writer.client.isSameDevice(h.client) && writer.stream == "" })
 }
 
 // getEarlierBase returns firstBase unless the base still has its data. The caller holds node.mu.

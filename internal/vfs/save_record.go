@@ -24,9 +24,7 @@ func (t *transaction) recordSave(check *saveCheck, version *record.Version, visi
 			saved = keepEvidence(saved, check.found, verdict)
 		} else {
 			saved.IsNewFile = !check.found.hasLoadedFile() && !check.evidence.KeepsOtherBytes
-			if earlier := check.found.Record; check.found.NamesCurrentVersion && earlier.Previous != nil && check.verdict != conflict.VerdictDiverged {
-				saved.Earlier = &record.LoadRecord{Content: earlier.Content, StreamBytes: earlier.StreamBytes, Previous: earlier.Previous, PreviousStreamBytes: earlier.PreviousStreamBytes}
-			}
+			saved.Earlier = check.getEarlierRecord()
 			t.bindLock(check.key, check.client)
 		}
 		if !t.movesOtherFile(check) {
@@ -47,6 +45,19 @@ func (t *transaction) recordSave(check *saveCheck, version *record.Version, visi
 	}
 	saved.SpellingHash = check.spelling.requested
 	return t.putLoadRecord(check.key, check.client, saved)
+}
+
+// getEarlierRecord returns the record.LoadRecord.Earlier for after the save.
+func (check *saveCheck) getEarlierRecord() *record.LoadRecord {
+	switch earlier := check.found.Record; {
+	case !check.found.NamesCurrentVersion || check.verdict == conflict.VerdictDiverged:
+		return nil
+	case earlier.Previous != nil || earlier.IsLoadedTwice && check.found.IsSameDevice:
+		return &record.LoadRecord{Content: earlier.Content, StreamBytes: earlier.StreamBytes, Previous: earlier.Previous, PreviousStreamBytes: earlier.PreviousStreamBytes}
+	case earlier.Content.GetSize() == earlier.StreamBytes: // The save has emptied the file first.
+		return earlier.Earlier
+	}
+	return nil
 }
 
 // classifyUnwrittenData returns the verdict on a save that would replace the data that this one leaves unwritten.

@@ -72,6 +72,8 @@ type Volume struct {
 	decodedRecords kv.Cache[*byte, any]
 	// longNames holds the name that each short name last resolved to.
 	longNames kv.Cache[namespace.Key, string]
+	// lastReaderID starts at the process's start time, in Unix nanoseconds.
+	lastReaderID atomic.Uint64
 	// serverCopies holds the recent server-side copies of versions that their clients have not loaded.
 	serverCopies kv.Cache[copyKey, *serverCopy]
 
@@ -142,6 +144,7 @@ func New(config Config) (*Volume, error) {
 		arrivals:         newArrivalTable(config.Runtime),
 		prefetchRetries:  newTimerQueue[namespace.Key](config.Runtime, prefetchRetryInterval),
 	}
+	v.lastReaderID.Store(uint64(v.now().UnixNano()))
 	v.lifetime, v.stopLifetime = config.Runtime.WithCancel(context.Background())
 	v.prefetcher = prefetch.NewScheduler(v.lifetime, config.Runtime, v.background, v.fetchHead)
 	for _, step := range []func() error{v.loadAliases, v.loadLocks, v.finishMerges, v.retainCutOffSaves, v.loadInterruptedSaves, v.loadReviews} {
