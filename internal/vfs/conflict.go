@@ -34,7 +34,7 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	}
 	version, err := write()
 	t.onCommit(func() { v.counters.saves.Add(1) })
-	if err != nil || namespace.IsEphemeral(save.key.Name) {
+	if err != nil || namespace.IsDisposable(save.key.Name, version) {
 		return &snapshot{version: version}, err
 	}
 	var visitID int64
@@ -224,7 +224,7 @@ func (t *transaction) recordRemoval(client Client, key namespace.Key, shown repl
 // preserveArrival runs before a local change puts a pending record over the shown version without
 // new content. It remembers that the version has just arrived, which the view then no longer says.
 func (t *transaction) preserveArrival(key namespace.Key, shown replica.Node, forgetsServed bool) error {
-	if namespace.IsEphemeral(key.Name) {
+	if namespace.IsDisposable(key.Name, shown.Version) {
 		return nil
 	}
 	state, err := getNameState(t.View, key)

@@ -85,7 +85,7 @@ func (t *transaction) checkSave(save overwrite) (check saveCheck, err error) {
 			version = nil
 		}
 	}
-	if version == nil || namespace.IsEphemeral(save.key.Name) || t.isReturn(save) || v.haveSameData(version, save.incoming) {
+	if version == nil || namespace.IsDisposable(save.key.Name, version) || t.isReturn(save) || v.haveSameData(version, save.incoming) {
 		// The save may continue a version that it has removed from the name.
 		check.found, err = v.findOwnRecord(t.View, save.key, save.client, namespace.GetLastLive(save.shown.Version))
 		if err != nil || !v.replacesOtherSpelling(&check) {
@@ -257,7 +257,7 @@ func (t *transaction) isRedundantWrite(draft *record.Draft, shown *record.Versio
 		return false, nil
 	}
 	saved := draft.Version
-	if namespace.IsEphemeral(saved.Name) {
+	if namespace.IsDisposable(saved.Name, saved) {
 		return !namespace.IsLive(shown), nil
 	}
 	return t.hasEqualContent(saved, draft.Base)
@@ -267,7 +267,7 @@ func (t *transaction) isRedundantWrite(draft *record.Draft, shown *record.Versio
 // edit has the name by now. A viewer that restores its header does that, and so does a user's undo.
 func (t *transaction) isOutdatedUndo(draft *record.Draft, shown *record.Version) (bool, error) {
 	if draft.FirstBase == nil || !draft.IsDataModified || !isPartialWrite(draft) || !namespace.IsLive(shown) ||
-		t.volume.haveSameData(draft.Base, shown) || namespace.IsEphemeral(shown.Name) {
+		t.volume.haveSameData(draft.Base, shown) || namespace.IsDisposable(shown.Name, shown) {
 		return false, nil
 	}
 	if isUndo, err := t.hasEqualContent(draft.Version, draft.FirstBase); !isUndo {
@@ -291,7 +291,7 @@ func (t *transaction) hasEqualContent(saved, other *record.Version) (bool, error
 // checkDelete returns the verdict on client's delete of the live file at key.
 func (t *transaction) checkDelete(client Client, key namespace.Key, shown replica.Node) (conflict.Verdict, error) {
 	state, err := getNameState(t.View, key)
-	if err != nil || namespace.IsEphemeral(key.Name) {
+	if err != nil || namespace.IsDisposable(key.Name, shown.Version) {
 		return conflict.VerdictCurrent, err
 	}
 	deleted := t.volume.newSnapshot(state, shown)

@@ -262,7 +262,7 @@ func (t *transaction) recordOpenedName(h *fileHandle, source *snapshot, readByte
 
 func (h *fileHandle) planRead(view *replica.View, key namespace.Key, source *snapshot, readBytes int64) (readPlan, error) {
 	plan := readPlan{key: key, nextCheckBytes: math.MaxInt64}
-	if namespace.IsEphemeral(key.Name) {
+	if namespace.IsDisposable(key.Name, source.version) {
 		return plan, nil
 	}
 	found, err := h.volume.findRecord(view, key, h.client, source)

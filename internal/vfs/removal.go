@@ -46,7 +46,7 @@ func (r *removalTable) listRemovals(key removalKey) []*removal {
 // rememberRemoval runs before client takes shown from key.
 func (t *transaction) rememberRemoval(client Client, key namespace.Key, shown replica.Node) error {
 	state, err := getNameState(t.View, key)
-	if err != nil || namespace.IsEphemeral(key.Name) {
+	if err != nil || namespace.IsDisposable(key.Name, shown.Version) {
 		return err
 	}
 	v := t.volume

@@ -116,7 +116,7 @@ func (t *transaction) protectFormerFiles(save overwrite, former []*record.Vacate
 			return err
 		}
 		version := conflict.GetReplaced(shown.Version, t.NewAuthor(client.User, client.GUID))
-		if version == nil || key == save.key || namespace.IsEphemeral(key.Name) || v.haveSameData(version, save.incoming) {
+		if version == nil || key == save.key || namespace.IsDisposable(key.Name, version) || v.haveSameData(version, save.incoming) {
 			continue
 		}
 		state, err := getNameState(t.View, key)
