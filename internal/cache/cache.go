@@ -135,6 +135,9 @@ type Statistics struct {
 
 // Cache is safe for concurrent use.
 type Cache struct {
+	// largeManifestFetches bounds the memory of the manifests that are being downloaded and decoded.
+	largeManifestFetches *platform.Semaphore
+
 	config    Config
 	sizes     chunker.Sizes
 	items     *slab.Store
@@ -203,8 +206,9 @@ func Open(config Config) (*Cache, error) {
 		contents: map[uint64]*localContent{}, isRecovering: true, tasks: platform.NewGroup(config.Runtime), pendingPins: map[string]uint64{},
 		prehashers: lru.New[uint64, *prehasher](maxPrehashedChunks, nil),
 		views:      lru.New[slab.Key, *view](maxViewCost, nil), flights: map[slab.Key]*flight{}, holds: map[holdKey]hold{},
-		accounts:      map[Writer]*account{},
-		expectedPacks: map[string]platform.Event{}, pendingPacks: map[uint64]*PendingPacks{},
+		largeManifestFetches: platform.NewSemaphore(config.Runtime, maxLargeManifestFetchCount),
+		accounts:             map[Writer]*account{},
+		expectedPacks:        map[string]platform.Event{}, pendingPacks: map[uint64]*PendingPacks{},
 	}
 	var err error
 	if c.items, err = openItems(config); err != nil {

@@ -13,6 +13,12 @@ import (
 	"sitefs/internal/record"
 )
 
+// A manifest takes memory in proportion to the size of its content, even if that is nearly all zeros.
+const (
+	minLargeManifestContentBytes = 16 << 30
+	maxLargeManifestFetchCount   = 2
+)
+
 // loadEntry fetches the entry object of stored content. The flight has its view and inline chunks.
 func (c *Cache) loadEntry(ctx context.Context, content *record.Content) (*flight, error) {
 	if content.Location == nil || content.Location.IsAdopted {
@@ -79,6 +85,13 @@ func (c *Cache) requestEntry(content *record.Content, workBytes int64) *flight {
 		c.startTask(func() {
 			ctx, cancel := c.config.Runtime.WithTimeout(c.lifetime, transferTimeout)
 			defer cancel()
+			if content.Size >= minLargeManifestContentBytes {
+				if err := c.largeManifestFetches.Acquire(ctx); err != nil {
+					c.finishFlight(f, []slab.Key{key}, nil, err)
+					return
+				}
+				defer c.largeManifestFetches.Release()
+			}
 			var items []slab.Item
 			err := objectstore.ReadWithFallback(ctx, c.config.Runtime, c.config.Store, location.Key, location.VersionId, IsStoredDamage, func(versionID string) (err error) {
 				items, err = c.fetchEntry(f, content, workBytes, versionID)

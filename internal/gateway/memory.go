@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync/atomic"
@@ -30,6 +31,8 @@ const (
 	freeMemoryFactor     = 8
 	minUserMemoryBytes   = 1 << 20
 	memorySampleInterval = 250 * time.Millisecond
+	// maxRefusalSampleAge is how old a measurement may be while it refuses someone.
+	maxRefusalSampleAge = 5 * time.Second
 )
 
 // limitMemory tunes the garbage collector, except where GOMEMLIMIT or GOGC is set.
@@ -68,12 +71,22 @@ func (m *memoryMonitor) takeSample(limitBytes int64) (liveBytes int64) {
 	return liveBytes
 }
 
+// refreshSample follows a refusal. An idle process collects only every two minutes, so it may have freed the memory.
+func (m *memoryMonitor) refreshSample(limitBytes int64) {
+	var statistics debug.GCStats
+	if debug.ReadGCStats(&statistics); time.Since(statistics.LastGC) > maxRefusalSampleAge {
+		runtime.GC()
+		m.takeSample(limitBytes)
+	}
+}
+
 // run samples until ctx ends. A GOMEMLIMIT raises limitBytes, but does not lower it.
 func (m *memoryMonitor) run(ctx context.Context, limitBytes int64, logger *slog.Logger) error {
 	limitBytes = max(limitBytes, debug.SetMemoryLimit(-1))
 	warnings := rate.Sometimes{Interval: time.Minute}
 	for platform.Sleep(ctx, platform.System{}, memorySampleInterval) == nil {
 		if liveBytes := m.takeSample(limitBytes); m.hasRefused.Swap(false) {
+			m.refreshSample(limitBytes)
 			warnings.Do(func() {
 				logger.Warn("memory is low: refusing the users who hold most; raise GOMEMLIMIT if the machine has more", "live_bytes", liveBytes, "limit_bytes", limitBytes)
 			})

@@ -3,7 +3,9 @@ package gateway
 import (
 	"math"
 	"runtime"
+	"runtime/debug"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,4 +33,21 @@ func TestLowMemoryRefusesOnlyTheUsersWhoHoldMost(t *testing.T) {
 	runtime.GC()
 	monitor.takeSample(limitBytes)
 	require.True(t, large.Add(1))
+}
+
+func TestRefusalsEndSoonAfterMemoryIsFreed(t *testing.T) {
+	const freeBytes = 64 << 20
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	var monitor memoryMonitor
+	runtime.GC()
+	limitBytes := monitor.takeSample(math.MaxInt64) + reservedMemoryBytes + freeBytes
+	allocation := make([]byte, freeBytes)
+	runtime.GC()
+	monitor.takeSample(limitBytes)
+	require.False(t, monitor.hasMemoryFor(freeBytes))
+	runtime.KeepAlive(allocation)
+	require.Eventually(t, func() bool {
+		monitor.refreshSample(limitBytes)
+		return monitor.hasMemoryFor(freeBytes)
+	}, time.Minute, memorySampleInterval)
 }

@@ -339,9 +339,12 @@ type Draft struct {
 	// An earlier base that the working copy's versions since, and this draft, have together rewritten.
 	RewrittenBase *Version `protobuf:"bytes,80,opt,name=rewritten_base,json=rewrittenBase,proto3" json:"rewritten_base,omitempty"`
 	// The writing handle was opened to overwrite the file.
-	WasTruncated  bool `protobuf:"varint,81,opt,name=was_truncated,json=wasTruncated,proto3" json:"was_truncated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WasTruncated bool `protobuf:"varint,81,opt,name=was_truncated,json=wasTruncated,proto3" json:"was_truncated,omitempty"`
+	// The security descriptor that waits for this data to be a version, and the one that the file has meanwhile.
+	DeferredDescriptor []byte `protobuf:"bytes,90,opt,name=deferred_descriptor,json=deferredDescriptor,proto3" json:"deferred_descriptor,omitempty"`
+	InterimDescriptor  []byte `protobuf:"bytes,91,opt,name=interim_descriptor,json=interimDescriptor,proto3" json:"interim_descriptor,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Draft) Reset() {
@@ -463,6 +466,20 @@ func (x *Draft) GetWasTruncated() bool {
 		return x.WasTruncated
 	}
 	return false
+}
+
+func (x *Draft) GetDeferredDescriptor() []byte {
+	if x != nil {
+		return x.DeferredDescriptor
+	}
+	return nil
+}
+
+func (x *Draft) GetInterimDescriptor() []byte {
+	if x != nil {
+		return x.InterimDescriptor
+	}
+	return nil
 }
 
 // VacatedName says which directory a user last renamed or removed from a name.
@@ -879,7 +896,7 @@ const file_local_proto_rawDesc = "" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x125\n" +
 	"\x06client\x18\x02 \x01(\v2\x1d.sitefs.record.ClientIdentityR\x06client\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1a\n" +
-	"\bdocument\x18< \x01(\tR\bdocument\"\x9e\x04\n" +
+	"\bdocument\x18< \x01(\tR\bdocument\"\xfe\x04\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x120\n" +
@@ -895,7 +912,9 @@ const file_local_proto_rawDesc = "" +
 	"\n" +
 	"kept_bytes\x18> \x01(\x03R\tkeptBytes\x12=\n" +
 	"\x0erewritten_base\x18P \x01(\v2\x16.sitefs.record.VersionR\rrewrittenBase\x12#\n" +
-	"\rwas_truncated\x18Q \x01(\bR\fwasTruncatedJ\x04\b\t\x10\n" +
+	"\rwas_truncated\x18Q \x01(\bR\fwasTruncated\x12/\n" +
+	"\x13deferred_descriptor\x18Z \x01(\fR\x12deferredDescriptor\x12-\n" +
+	"\x12interim_descriptor\x18[ \x01(\fR\x11interimDescriptorJ\x04\b\t\x10\n" +
 	"\"`\n" +
 	"\vVacatedName\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12!\n" +

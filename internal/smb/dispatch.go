@@ -30,6 +30,7 @@ func (x *exchange) dispatch() wire.Status {
 	}
 	if status != wire.StatusSuccess {
 		x.chain.sessionID = 0
+		x.recordUnverifiedRequest(status)
 		return status
 	}
 	x.chain.sessionID, x.chain.treeID = x.sessionID, x.treeID
@@ -154,6 +155,21 @@ func (x *exchange) refuseRequest(status wire.Status) wire.Status {
 	}
 	return x.callFiles(func(request *files.Request) wire.Status {
 		x.session.files.RecordRefusal(request, status)
+		return status
+	})
+}
+
+// recordUnverifiedRequest fails the save of a request whose signature was refused with status.
+func (x *exchange) recordUnverifiedRequest(status wire.Status) {
+	command := x.current.header.Command
+	channel, exists := x.connection.findChannel(x.sessionID)
+	if status != wire.StatusAccessDenied || !exists || !isModifying(command) || !hasValidStructure(command, x.getBody()) {
+		return
+	}
+	x.request.Exchange, x.request.Command, x.request.Message = x, command, x.current.message
+	x.request.IsRelated, x.request.FileID = x.chain.hasFileID, x.chain.fileID
+	x.callFiles(func(request *files.Request) wire.Status {
+		channel.session.files.RecordRefusal(request, wire.StatusUnexpectedNetworkError)
 		return status
 	})
 }

@@ -195,6 +195,13 @@ func (n *node) refreshDrafts(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		n.mu.Lock()
+		for _, h := range n.handles { // The draft has a new save ID, but no data that is new to them.
+			if h.joinedDataIDs[1] == previous.Version.SaveId {
+				h.joinedDataIDs[1] = draft.Version.SaveId
+			}
+		}
+		n.mu.Unlock()
 	}
 	return nil
 }
@@ -243,7 +250,7 @@ func (h *fileHandle) saveOnAbort(ctx context.Context, working *workingCopy) erro
 	if isComplete || !slices.Contains(working.writers, h) {
 		return h.saveOnClose(ctx, working)
 	}
-	err := h.keepCutOffSave(ctx, working)
+	err := h.keepCutOffSave(ctx, working, "the client disconnected with")
 	if isOwn := h.selectOwnStreams(working); len(working.listWriters(isOwn)) == 1 {
 		err = errors.Join(err, h.rollBack(ctx, working, isOwn, nil))
 	} else if hasEmptied {

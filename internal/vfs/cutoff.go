@@ -28,7 +28,7 @@ type CutOffSave struct {
 }
 
 // keepCutOffSave journals the state of working for an administrator. It needs the operationLock.
-func (h *fileHandle) keepCutOffSave(ctx context.Context, working *workingCopy) error {
+func (h *fileHandle) keepCutOffSave(ctx context.Context, working *workingCopy, cause string) error {
 	if working.getTotalSize() == 0 {
 		return nil
 	}
@@ -44,7 +44,7 @@ func (h *fileHandle) keepCutOffSave(ctx context.Context, working *workingCopy) e
 		}
 		draft := h.node.locate(t.View, draft)
 		draft.Base = nil
-		t.addCutOffSave(draft, h.client.User, fmt.Sprintf("the client disconnected with unflushed writes; the gateway keeps the file's %d bytes for recovery", working.dataSize))
+		t.addCutOffSave(draft, h.client.User, fmt.Sprintf("%s unflushed writes; the gateway keeps the file's %d bytes for recovery", cause, working.dataSize))
 		return nil
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"sitefs/internal/merge"
+	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 )
 
@@ -59,4 +60,19 @@ func (h *fileHandle) applyDeferredMetadata(draft *record.Draft, isPublished bool
 		_, err = t.setFileMetadata(h, change)
 		return err
 	})
+}
+
+// recoverDeferredDescriptor is applyDeferredMetadata for a draft that recovery has saved.
+func (t *transaction) recoverDeferredDescriptor(draft *record.Draft) error {
+	t.AllowOverflow()
+	key := namespace.NewKey(t.ResolveDirectoryID(draft.DirectoryId), draft.Version.Name)
+	shown, err := t.Lookup(key)
+	if err != nil || shown.Version.GetSaveId() != draft.Version.SaveId {
+		return err
+	}
+	change, current := MetadataChange{SecurityDescriptor: draft.DeferredDescriptor}, shown.Version.Metadata.GetSecurityDescriptor()
+	if !bytes.Equal(current, draft.InterimDescriptor) {
+		change.SecurityDescriptor = merge.Restrict(change.SecurityDescriptor, current)
+	}
+	return t.SetFileMetadata(key, change.applyTo(shown.Version.Metadata))
 }

@@ -3,6 +3,7 @@ package vfs
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -29,6 +30,11 @@ type directoryHandle struct {
 	isClosed atomic.Bool
 	// hasWritten is set once a stream write may need a sync.
 	hasWritten atomic.Bool
+
+	// These fields are guarded by node.mu. pinned is the stream that a read-only handle has opened.
+	pinned       *[]byte
+	sharesCopy   bool
+	lostWriteErr error
 
 	mu     sync.Mutex
 	stream string
@@ -73,6 +79,9 @@ func (h *directoryHandle) Info() (info Info, err error) {
 		return cmp.Or(err, addDirectoryTimes(view, &info))
 	})
 	info.SelectStream(h.getStream())
+	if data, exists := h.getUnstoredData(); exists {
+		info.Size = int64(len(data))
+	}
 	return info, err
 }
 
@@ -248,18 +257,29 @@ func (h *directoryHandle) ListVersionTimes(ctx context.Context) ([]time.Time, er
 }
 
 func (h *directoryHandle) Flush(ctx context.Context) error {
-	if !h.hasWritten.Load() {
-		return nil
+	if err := h.saveStreamCopy(); err != nil || !h.hasWritten.Load() {
+		return err
 	}
 	return h.volume.sync(ctx)
 }
 
-func (h *directoryHandle) Close(ctx context.Context) error {
+func (h *directoryHandle) Close(ctx context.Context) error { return h.finish(ctx, false) }
+func (h *directoryHandle) Abort(ctx context.Context) error { return h.finish(ctx, true) }
+
+func (h *directoryHandle) finish(ctx context.Context, isAbort bool) error {
 	if h.isClosed.Swap(true) {
 		return nil
 	}
-	h.volume.releaseNode(h.node)
-	return h.Flush(ctx)
+	defer h.volume.releaseNode(h.node)
+	isWriter, err := h.getWriteState()
+	if isWriter && !isAbort {
+		err = h.saveStreamCopy()
+	}
+	if isWriter && (isAbort || err != nil) {
+		h.discardStreamCopy(ErrIncompleteSave)
+	}
+	if h.hasWritten.Load() {
+		err = errors.Join(err, h.volume.sync(ctx))
+	}
+	return err
 }
-
-func (h *directoryHandle) Abort(ctx context.Context) error { return h.Close(ctx) }

@@ -36,34 +36,12 @@ func (h *directoryHandle) editStreams(edit func(streams []*record.InlineStream, 
 		if err != nil || slices.Equal(streams, directory.Streams) {
 			return err
 		}
-		totalBytes := 0
-		for _, stream := range streams {
-			totalBytes += len(stream.Data)
-		}
-		if totalBytes > MaxDirectoryStreamBytes || len(streams) > MaxStreamCount {
-			return fmt.Errorf("%w: %d directory streams of %d bytes, expected at most %d and %d", ErrTooLarge, len(streams), totalBytes, MaxStreamCount, MaxDirectoryStreamBytes)
+		if err := validateInlineStreams(streams); err != nil {
+			return err
 		}
 		h.hasWritten.Store(true)
 		h.emit(t, EventMetadataChanged, directory)
 		return t.SetDirectoryMetadata(directory.Id, directory.Metadata, streams, h.client.User)
-	})
-}
-
-// editData resizes a copy of the handle's stream to getSize of its size, and writes data at offset.
-func (h *directoryHandle) editData(getSize func(size int64) int64, data []byte, offset int64) error {
-	return h.editStreams(func(streams []*record.InlineStream, index int) ([]*record.InlineStream, error) {
-		if index < 0 {
-			return nil, ErrNotFound
-		}
-		size := getSize(int64(len(streams[index].Data)))
-		if offset < 0 || size < offset || size > MaxDirectoryStreamBytes {
-			return nil, fmt.Errorf("%w: directory stream of %d bytes, expected at most %d", ErrTooLarge, size, MaxDirectoryStreamBytes)
-		}
-		edited := make([]byte, size)
-		copy(edited, streams[index].Data)
-		copy(edited[offset:], data)
-		streams[index] = &record.InlineStream{Name: streams[index].Name, Data: edited}
-		return streams, nil
 	})
 }
 
@@ -105,11 +83,21 @@ func (h *directoryHandle) OpenData(ctx context.Context, options DataOptions) err
 	if options.Truncate {
 		return h.Truncate(ctx, 0)
 	}
-	_, err := h.getStreamData()
+	data, err := h.getStreamData()
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	if options.Write || options.ShareWorkingCopy {
+		h.pinned, h.sharesCopy = nil, true
+	} else if !h.sharesCopy && h.pinned == nil {
+		h.pinned = &data
+	}
 	return err
 }
 
 func (h *directoryHandle) ReadAt(_ context.Context, buffer []byte, offset int64) (int, error) {
+	if data, exists := h.getUnstoredData(); exists {
+		return readBytesAt(data, buffer, offset), nil
+	}
 	data, err := h.getStreamData()
 	return readBytesAt(data, buffer, offset), err
 }
@@ -121,15 +109,15 @@ func readBytesAt(data, buffer []byte, offset int64) int {
 	return copy(buffer, data[offset:])
 }
 
-func (h *directoryHandle) WriteAt(_ context.Context, data []byte, offset int64) error {
+func (h *directoryHandle) WriteAt(ctx context.Context, data []byte, offset int64) error {
 	if len(data) == 0 {
 		return nil
 	}
-	return h.editData(func(size int64) int64 { return max(size, offset+int64(len(data))) }, data, offset)
+	return h.editData(ctx, func(size int64) int64 { return max(size, offset+int64(len(data))) }, data, offset)
 }
 
-func (h *directoryHandle) Truncate(_ context.Context, size int64) error {
-	return h.editData(func(int64) int64 { return size }, nil, 0)
+func (h *directoryHandle) Truncate(ctx context.Context, size int64) error {
+	return h.editData(ctx, func(int64) int64 { return size }, nil, 0)
 }
 
 func (h *directoryHandle) ZeroRange(ctx context.Context, offset, length int64) error {
@@ -144,6 +132,7 @@ func (h *directoryHandle) CopyRange(ctx context.Context, source Handle, sourceOf
 }
 
 func (h *directoryHandle) removeStream(ctx context.Context) error {
+	h.discardStreamCopy(nil)
 	err := h.editStreams(func(streams []*record.InlineStream, index int) ([]*record.InlineStream, error) {
 		if index < 0 {
 			return nil, ErrNotFound
@@ -161,6 +150,9 @@ func (h *directoryHandle) RenameStream(ctx context.Context, newName string, repl
 		return ErrIsDirectory
 	}
 	if err := validateStreamName(newName); err != nil {
+		return err
+	}
+	if err := h.saveStreamCopy(); err != nil {
 		return err
 	}
 	err := h.editStreams(func(streams []*record.InlineStream, index int) ([]*record.InlineStream, error) {
@@ -184,4 +176,15 @@ func (h *directoryHandle) RenameStream(ctx context.Context, newName string, repl
 	h.stream = newName
 	h.mu.Unlock()
 	return h.Flush(ctx)
+}
+
+func validateInlineStreams(streams []*record.InlineStream) error {
+	totalBytes := 0
+	for _, stream := range streams {
+		totalBytes += len(stream.Data)
+	}
+	if totalBytes > MaxDirectoryStreamBytes || len(streams) > MaxStreamCount {
+		return fmt.Errorf("%w: %d directory streams of %d bytes, expected at most %d and %d", ErrTooLarge, len(streams), totalBytes, MaxStreamCount, MaxDirectoryStreamBytes)
+	}
+	return nil
 }

@@ -88,7 +88,7 @@ func (v *Volume) recoverSaves(table byte, drafts []*record.Draft) error {
 }
 
 func (v *Volume) recoverSave(save interruptedSave) error {
-	return v.update(func(t *transaction) error {
+	err := v.update(func(t *transaction) error {
 		t.removeDraftRecord(save.table, save.draft)
 		if save.table == deletedTable {
 			return t.restoreDeleted(save.draft)
@@ -96,6 +96,10 @@ func (v *Volume) recoverSave(save interruptedSave) error {
 		t.isRecovery = true
 		return t.recoverDraft(save.draft)
 	})
+	if err != nil || save.draft.DeferredDescriptor == nil {
+		return err
+	}
+	return v.update(func(t *transaction) error { return t.recoverDeferredDescriptor(save.draft) })
 }
 
 // recoverDraft saves draft, or makes it a conflict copy if another edit has taken its name since it was flushed.

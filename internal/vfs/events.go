@@ -136,10 +136,22 @@ func (v *Volume) applyFileEvent(change replica.Event, isBulk bool) error {
 		case before.Name != after.Name:
 			event.Kind, event.OldPath = EventRenamed, view.GetChildPath(key.DirectoryID, before.Name)
 		}
-		event.Path = view.GetChildPath(key.DirectoryID, name)
+		event.Path, event.OpenAncestors = view.GetChildPath(key.DirectoryID, name), v.listOpenAncestors(view, key.DirectoryID)
 		return event
 	})
 	return err
+}
+
+// listOpenAncestors starts with parentID.
+func (v *Volume) listOpenAncestors(view *replica.View, parentID uint64) (ancestors []Ancestor) {
+	distance := 0
+	_, _ = view.HasAncestor(parentID, func(id uint64) bool { // After an error the event is delivered by its path only.
+		if distance++; v.findDirectory(id) != nil {
+			ancestors = append(ancestors, Ancestor{v.findDirectory(id).getID(), distance})
+		}
+		return false
+	})
+	return ancestors
 }
 
 // describeOpenFiles returns an event with the effect of a remote change on the nodes of key, and records
@@ -148,6 +160,7 @@ func (v *Volume) describeOpenFiles(view *replica.View, key namespace.Key) (event
 	for _, file := range v.listFiles(key) {
 		if shown, _ := file.lookup(view); namespace.IsLive(shown.Version) && event.Node == 0 {
 			event.Node, event.HasNewData = file.id, !v.haveSameData(file.setKnownVersion(shown.Version), shown.Version)
+			event.HasSameData = !event.HasNewData
 		} else {
 			event.DisplacedNodes = append(event.DisplacedNodes, file.id)
 		}
@@ -209,6 +222,7 @@ func (v *Volume) applyDirectoryEvent(before, after *record.Directory) (err error
 	}
 	v.publishEvent(func(view *replica.View) Event {
 		event.Path, event.Node = getDirectoryPath(view, after), v.findDirectory(after.Id).getID()
+		event.OpenAncestors = v.listOpenAncestors(view, after.ParentId)
 		if event.Kind == EventRenamed {
 			event.OldPath = getDirectoryPath(view, before)
 		}

@@ -67,8 +67,10 @@ type fileHandle struct {
 	isolatedRefusalTime time.Time
 	// lostWriteErr is set when another handle's refused save took this handle's writes with it.
 	lostWriteErr error
-	reads        readProgress
-	partialRead  partialReadState
+	// isCutOff is set when another client has emptied the data during this handle's save.
+	isCutOff    bool
+	reads       readProgress
+	partialRead partialReadState
 }
 
 // newFileHandle opens file at target, or a new node if file is nil. The caller has locked the directory.

@@ -44,9 +44,11 @@ type node struct {
 	handles        []*fileHandle
 	writerSpelling pathSpelling
 	// copies has several elements only if a remote version arrived while a working copy was open.
-	copies           []*workingCopy
-	exclusions       []*exclusion
-	overwriteStart   *overwriteStart
+	copies         []*workingCopy
+	exclusions     []*exclusion
+	overwriteStart *overwriteStart
+	// streamCopies, by folded name, are those of a directory.
+	streamCopies     map[string]*streamCopy
 	deferredMetadata deferredMetadata
 	// pendingDeleteID is that of the file's record in pendingDeleteTable, or 0. Guarded by operationLock.
 	pendingDeleteID uint64

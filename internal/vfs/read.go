@@ -170,6 +170,11 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 	if index := slices.IndexFunc(file.handles, func(other *fileHandle) bool { return other.working != nil && h.sharesCacheWith(other) }); index >= 0 {
 		return file.handles[index].working, nil, nil
 	}
+	// Two overlapping saves are judged like those of two sites.
+	isBeingSaved := func(working *workingCopy) bool { return !working.isNew && len(h.listInterruptedWriters(working)) > 0 }
+	if s.options.Truncate && namespace.IsLive(shown.Version) && slices.ContainsFunc(file.copies, isBeingSaved) {
+		return nil, h.volume.chooseVersion(s, state, shown), nil
+	}
 	// A handle that has read one version goes on only to that version's local successors.
 	isOwnLineage := func(other *snapshot) bool {
 		return h.pinned == nil || !h.reads.hasStarted || other.version.GetSaveId() == h.joinedSaveID || h.volume.haveSameData(other.version, h.pinned.version)
@@ -353,6 +358,9 @@ func (h *fileHandle) readWorkingCopy(ctx context.Context, working *workingCopy, 
 		}
 		return count, err
 	}
+	if count, isComplete, err := h.readUnwrittenData(ctx, working, buffer, offset); isComplete || err != nil {
+		return count, err
+	}
 	err = h.runExclusive(ctx, func() (err error) {
 		h.node.mu.Lock()
 		working, pinned := h.working, h.pinned
@@ -369,6 +377,31 @@ func (h *fileHandle) readWorkingCopy(ctx context.Context, working *workingCopy, 
 		return err
 	})
 	return count, err
+}
+
+// readUnwrittenData reads the parts of a range of the data that working still has from its base. It takes no
+// operationLock, so that a wait for the store delays no save. Unless isComplete, it has only cached them.
+func (h *fileHandle) readUnwrittenData(ctx context.Context, working *workingCopy, buffer []byte, offset int64) (count int, isComplete bool, err error) {
+	h.node.mu.Lock()
+	base, end := working.base.version, min(offset+int64(len(buffer)), working.dataSize)
+	if working.isNew || !h.isDataStream() || offset >= end {
+		h.node.mu.Unlock()
+		return 0, false, nil
+	}
+	var written rangeSet
+	if working.isDataModified {
+		written = working.written
+	}
+	gaps := written.listGaps(offset, min(end, namespace.DataSize(base)))
+	h.volume.config.Cache.Retain(base.Content)
+	h.node.mu.Unlock()
+	defer h.volume.config.Cache.Release(base.Content)
+	for _, gap := range gaps {
+		if _, err := h.volume.config.Cache.ReadAt(ctx, base.Content, buffer[gap.start-offset:gap.end-offset], gap.start); err != nil {
+			return 0, false, translateError(err)
+		}
+	}
+	return int(end - offset), gaps.countBytes() == end-offset, nil
 }
 
 func (v *Volume) readVersion(ctx context.Context, version *record.Version, stream string, buffer []byte, offset int64) (int, error) {

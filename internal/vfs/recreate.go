@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -36,8 +37,11 @@ type deletedFileTable struct {
 // isRestorable excludes the files whose mere existence means something, so that their return would do harm.
 func isRestorable(key namespace.Key, dataSize int64) bool {
 	isMarker := dataSize == 0 || namespace.IsEphemeral(key.Name) || path.Ext(key.Name) == ".lock"
-	isTransactionLog := isRollbackJournal(key) || strings.HasSuffix(key.Name, "-wal")
-	return !isMarker && !isTransactionLog && !namespace.IsTemporary(key.Name)
+	return !isMarker && !isTransactionLog(key) && !namespace.IsTemporary(key.Name)
+}
+
+func isTransactionLog(key namespace.Key) bool {
+	return isRollbackJournal(key) || strings.HasSuffix(key.Name, "-wal")
 }
 
 // rememberDelete runs as an effect of the transaction that deletes version.
@@ -128,7 +132,10 @@ func (v *Volume) undoDelete(ctx context.Context, working *workingCopy) error {
 // a refused write. It needs the operationLock.
 func (h *fileHandle) undoDeleteIfRefused(ctx context.Context) (err error) {
 	for _, working := range h.node.listDirtyCopies() {
-		if working.isNew && working.refusal.err != nil {
+		h.node.mu.Lock()
+		isRefused := working.refusal.err != nil || slices.ContainsFunc(working.writers, func(writer *fileHandle) bool { return writer.getRefusalError() != nil })
+		h.node.mu.Unlock()
+		if working.isNew && isRefused {
 			err = errors.Join(err, h.volume.undoDelete(ctx, working))
 			h.volume.arrivals.add(h.openedKey, time.Time{}, true) // Its event follows that of the removal.
 		}

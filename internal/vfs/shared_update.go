@@ -29,7 +29,7 @@ type undoLog struct {
 }
 
 // unflushedUpdate describes the writes of one handle since the last flush or version. Its fields need the
-// operationLock, except that isHandedOver needs node.mu.
+// operationLock, except that the last two need node.mu.
 type unflushedUpdate struct {
 	// written has the bytes that no other handle has written since.
 	written rangeSet
@@ -39,6 +39,8 @@ type unflushedUpdate struct {
 	// isHandedOver is set once other writers may depend on the writes, as the users of a database do: one has
 	// read them, or the handle has released a lock.
 	isHandedOver bool
+	// isSave is set once it has done more than append to existing data.
+	isSave bool
 }
 
 type replacedRange struct {
@@ -55,7 +57,7 @@ func (s rangeSet) intersect(start, end int64) (parts rangeSet) {
 	return parts
 }
 
-// listOtherDataWriters needs the operationLock.
+// listOtherDataWriters needs either lock of the node.
 func (h *fileHandle) listOtherDataWriters(working *workingCopy) (others []*fileHandle) {
 	for _, writer := range working.writers {
 		if writer != h && writer.isDataStream() {
@@ -168,4 +170,45 @@ func (h *fileHandle) undoUpdate(ctx context.Context, working *workingCopy) error
 		return Event{Kind: EventModified, Path: h.getPath(view), Node: h.node.id}
 	})
 	return err
+}
+
+// listInterruptedWriters returns the other devices' handles whose unflushed save would be lost if h emptied the data
+// of working. Logs, databases and lock files are truncated by agreement. It needs node.mu.
+func (h *fileHandle) listInterruptedWriters(working *workingCopy) []*fileHandle {
+	if !h.isDataStream() || namespace.IsEphemeral(h.openedKey.Name) || isTransactionLog(h.openedKey) {
+		return nil
+	}
+	return slices.DeleteFunc(h.listOtherDataWriters(working), func(writer *fileHandle) bool {
+		return writer.client.isSameDevice(h.client) || !writer.update.isSave || writer.update.isHandedOver
+	})
+}
+
+// cutOffInterruptedSaves precedes the emptying of data that h shares with another device's unflushed save. That
+// becomes a cut-off save, and its handles fail from now on. What it has flushed becomes a version, even if it is
+// hidden, as before a delete. It needs the operationLock.
+func (h *fileHandle) cutOffInterruptedSaves(ctx context.Context, working *workingCopy) error {
+	draft, flusher := working.getDraft()
+	if draft.GetIsDataModified() && flusher.client != h.client && h.isDataStream() && isRestorable(h.openedKey, namespace.DataSize(draft.Version)) {
+		if err := working.publishDraft(ctx); err != nil {
+			return err
+		}
+	}
+	h.node.mu.Lock()
+	writers := h.listInterruptedWriters(working)
+	h.node.mu.Unlock()
+	if len(writers) == 0 {
+		return nil
+	}
+	if err := writers[0].keepCutOffSave(ctx, working, "another client emptied the file, which had"); err != nil {
+		return err
+	}
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	for _, other := range h.node.handles {
+		if slices.ContainsFunc(writers, other.isSameWriter) {
+			other.lostWriteErr, other.isCutOff = ErrIncompleteSave, true
+		}
+	}
+	working.removeWriters(writers)
+	return nil
 }

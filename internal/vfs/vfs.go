@@ -271,9 +271,20 @@ type Event struct {
 	Node NodeID
 	// HasNewData means that another site has saved other data in the file of Node.
 	HasNewData bool
+	// HasSameData means that another site has changed that file, but not its data.
+	HasSameData bool
+	// OpenAncestors are the open directories above the Path of another site's change. Path may be the result
+	// of renames whose events are still to come.
+	OpenAncestors []Ancestor
 	// DisplacedNodes are the other open files that once had Path.
 	DisplacedNodes []NodeID
 	// Origin is the handle that made the change, or nil if it came from another site, from conflict
 	// resolution or from an administrator.
 	Origin Handle
+}
+
+// Ancestor is a directory whose path is an event's without its last Distance components.
+type Ancestor struct {
+	Node     NodeID
+	Distance int
 }

@@ -133,6 +133,8 @@ func (h *fileHandle) modify(start, end int64, isResize bool, change func(*workin
 		h.node.mu.Unlock()
 		if !canWrite {
 			return ErrReadOnly
+		} else if h.isCutOff {
+			return ErrIncompleteSave
 		}
 		s, err := working.findSegment(stream)
 		if err != nil {
@@ -181,6 +183,7 @@ func (h *fileHandle) recordWrite(working *workingCopy, isData bool, written byte
 	h.guardWrite(working, written.start, written.end, writeTime)
 	if isData {
 		working.markWritten(written.start, written.end)
+		h.update.isSave = h.update.isSave || written.start == 0 || written.start < namespace.DataSize(working.getCommitted())
 	}
 	if s, err := working.findSegment(h.stream); err == nil && s.index >= 0 {
 		working.streams = slices.Clone(working.streams)
@@ -235,6 +238,11 @@ func (h *fileHandle) Truncate(ctx context.Context, size int64) error {
 		return err
 	}
 	return h.modify(max(0, size-1), size, true, func(w *workingCopy, s segment, stream string) error {
+		if size == 0 {
+			if err := h.cutOffInterruptedSaves(ctx, w); err != nil {
+				return err
+			}
+		}
 		if err := w.editSegment(ctx, s, size, nil); err != nil {
 			return err
 		}
@@ -266,6 +274,9 @@ func (h *fileHandle) resetStream(ctx context.Context) error {
 		return h.Truncate(ctx, 0)
 	}
 	return h.modify(0, 1, false, func(w *workingCopy, _ segment, _ string) error {
+		if err := h.cutOffInterruptedSaves(ctx, w); err != nil {
+			return err
+		}
 		var keptStreams []*record.Stream
 		for _, stream := range slices.Concat([]*record.Stream{{}}, w.streams) {
 			if stream.Name != "" && len(w.listWriters(func(name string) bool { return isSameName(name, stream.Name) })) > 0 {

@@ -3,5 +3,6 @@
 - **Found by** a model's comparison of the server with the specifications.
 - **Symptom.** A user who may write a file, but not delete it, could supersede it.
 - **Cause.** That disposition was checked like an overwrite.
-- **Fix.** It needs DELETE too. Access-based enumeration and GMAC were not attempted.
-- **Test.** `TestSupersedeNeedsDeleteRight`, and the regression script.
+- **Fix.** It needs DELETE too. An overwrite that changes the attributes or replaces extended attributes needs the right to write those.
+- **Not changed.** Access-based enumeration is a feature, which Windows and Samba also leave off by default. GMAC stays: its nonce can repeat only across bound channels or in interim and unverified replies, and the server refuses the first and does not sign the others.
+- **Test.** `TestSupersedeNeedsDeleteRight`, `TestOverwriteNeedsRightsForWhatItReplaces`, and the regression script.

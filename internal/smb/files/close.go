@@ -152,7 +152,11 @@ func (s *Server) finishClose(o *open, work closeWork, isAbort bool) error {
 	n := o.node
 	var err error
 	if work.removed != nil {
-		err = s.removeFile(o, work)
+		// Another client's delete must find the save, as it does if this CLOSE comes first.
+		if file := getFileHandle(o.handle); file != nil && !isAbort && work.deleter != o.client && (o.isModified || work.savedSequence != 0) {
+			err = file.Flush(context.Background())
+		}
+		err = errors.Join(err, s.removeFile(o, work))
 	}
 	err = errors.Join(err, o.recordPendingDelete(work.removed == &n.unnamed))
 	if isAbort {

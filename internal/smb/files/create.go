@@ -71,6 +71,13 @@ func (s *Server) executeCreate(request *Request) wire.Status {
 	if c.lease.version != 0 {
 		c.leaseKey = leaseKey{c.client.GUID, c.lease.key, true}
 	}
+	if c.durableV2 != nil {
+		key := c.getCreateKey()
+		if !s.pendingCreates.add(key, request) {
+			return wire.StatusFileNotAvailable // The client repeats it.
+		}
+		defer s.pendingCreates.remove(key, request)
+	}
 	if status, isReplay := c.replayCreate(); isReplay {
 		return status
 	}
@@ -277,7 +284,7 @@ func (c *creation) admitOpen(n *node, o *open, removalCount uint64) wire.Status 
 		access |= security.FileWriteData
 	}
 	conflicting := n.findSharingConflict(o.stream, access, o.shareAccess)
-	mustWait := s.breakForOpen(o, conflicting, isOverwrite, c.hasWaited)
+	mustWait := s.breakForOpen(n, o, conflicting, isOverwrite, c.hasWaited)
 	if !mustWait && conflicting == nil && c.options&optionDeleteOnClose != 0 && !o.isNamedStream {
 		// A cached handle would keep the file, and its name, in existence.
 		mustWait = s.breakHandleCaching(n, o)
@@ -409,7 +416,10 @@ func (c *creation) connectOpen(o *open) wire.Status {
 		isOlder := c.action == createActionOpened && !sharesWrites && (info.WriteTime != c.info.WriteTime || info.Size != c.info.Size)
 		c.info, mayCache = info, mayCache && !isOlder
 	}
-	tag, _ := computeDataTag(o.handle, c.info.FileID)
+	tag, isOwn := computeDataTag(o.handle, c.info.FileID)
+	if tag != 0 && !isOwn && !o.wasCreated && !o.isNamedStream && o.access&writeDataAccess != 0 {
+		s.foreignBases.add(computeWriterKey(c.client, c.path), foreignBase{o.id.Persistent, tag})
+	}
 	o.node.mu.Lock()
 	defer o.node.mu.Unlock()
 	if o.access&(readDataAccess|writeDataAccess) != 0 && !o.isNamedStream {

@@ -19,6 +19,14 @@ func (c *creation) checkAccess(path string, isWrite bool) wire.Status {
 	if isWrite {
 		required |= security.FileWriteData
 	}
+	if isWrite && c.name.Stream == "" { // An overwrite replaces the attributes (MS-FSA 2.1.5.1.2).
+		if (c.attributes^c.info.Attributes)&fscc.SettableAttributes&^fscc.AttributeArchive != 0 {
+			required |= security.FileWriteAttributes
+		}
+		if len(c.extendedAttributes) > 0 || len(c.info.ExtendedAttributes) > 0 {
+			required |= security.FileWriteEA
+		}
+	}
 	if c.options&optionDeleteOnClose != 0 || c.action == createActionSuperseded {
 		required |= security.Delete
 	}

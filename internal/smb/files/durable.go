@@ -75,6 +75,11 @@ func (s *Server) disconnectOpen(o *open) bool {
 	o.node.mu.Lock()
 	defer o.node.mu.Unlock()
 	l := o.lease
+	// The connection was lost before it could deliver a revocation that left the data unchanged.
+	if l.revokedState&cachingHandle != 0 && !o.isSuperseded && len(l.opens) == o.stream.openCount {
+		l.endBreak(l.revokedState)
+		l.revokedState, l.unconfirmedState, l.unconfirmedBreak, l.hasMissedRevocation = cachingNone, cachingNone, nil, true
+	}
 	if l.state&cachingHandle == 0 || l.isBreaking && l.breakTimer != nil {
 		return false
 	}

@@ -67,6 +67,8 @@ type lease struct {
 	unconfirmedBreak []byte
 	// isRevoked means that the break in progress was caused by another site.
 	isRevoked bool
+	// revokedState is what a revocation has taken, until the client acknowledges a break.
+	revokedState caching
 	// isPublishing means that breakForPublication has started or lowered the break in progress.
 	isPublishing bool
 	// hasMissedRevocation means that another site renamed the file or changed its metadata while all

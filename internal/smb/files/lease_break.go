@@ -20,7 +20,7 @@ const (
 
 // breakForOpen starts the breaks that the new open o requires, and reports whether it must wait for
 // them. conflicting is the stream whose share modes forbid o, or nil.
-func (s *Server) breakForOpen(o *open, conflicting *stream, isOverwrite, hasWaited bool) bool {
+func (s *Server) breakForOpen(n *node, o *open, conflicting *stream, isOverwrite, hasWaited bool) bool {
 	mustWait := false
 	for _, l := range cmp.Or(conflicting, o.stream).leases {
 		harmlessAccess := uint32(attributeAccess)
@@ -52,6 +52,14 @@ func (s *Server) breakForOpen(o *open, conflicting *stream, isOverwrite, hasWait
 		// The lease's opens are being aborted, and the new open's caching depends on their absence.
 		mustWait = mustWait || l.isBreaking && l.findSession() == nil
 	}
+	if isOverwrite && conflicting == nil && !o.isNamedStream { // It removes the named streams.
+		for _, named := range n.namedStreams {
+			for _, l := range named.leases {
+				mustWait = mustWait || l.state&cachingWrite != 0
+				s.breakLease(l, cachingNone)
+			}
+		}
+	}
 	return mustWait
 }
 
@@ -60,6 +68,7 @@ func (s *Server) breakForOpen(o *open, conflicting *stream, isOverwrite, hasWait
 func (s *Server) breakReadCaching(o *open) {
 	for _, l := range o.stream.leases {
 		if !l.isHeldBy(o) || l.isOplock() && l.state == cachingRead {
+			l.revokedState = cachingNone
 			s.breakLease(l, cachingNone)
 		}
 	}
@@ -83,6 +92,7 @@ func (s *Server) revokeLease(l *lease) {
 	if l.state == cachingNone {
 		s.revokeUnconfirmedState(l)
 	}
+	l.revokedState |= l.state
 	s.breakLease(l, cachingNone)
 	if l.isBreaking && !l.isRevoked {
 		l.stopBreakTimer()
@@ -252,7 +262,7 @@ func (l *lease) endBreak(state caching) {
 
 // acceptAcknowledgement lowers l to state, and continues with the next break if one is required.
 func (s *Server) acceptAcknowledgement(l *lease, state caching) {
-	l.unconfirmedBreak = nil
+	l.unconfirmedBreak, l.revokedState = nil, cachingNone
 	if state&cachingHandle == 0 {
 		s.abortDisconnectedOpens(l)
 	}

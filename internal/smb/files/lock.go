@@ -16,6 +16,8 @@ const (
 const (
 	lockElementSize   = 24
 	lockSequenceCount = 64
+	// sequenceInProgress marks an encoded lock sequence whose request has not ended.
+	sequenceInProgress = 0x80
 	// maxLocksPerStream bounds the memory of a lock table and the time of a check against it.
 	maxLocksPerStream = 16384
 )
@@ -29,30 +31,42 @@ func (s *Server) executeLock(request *Request, o *open) wire.Status {
 	if status := o.checkDataAccess(readDataAccess | writeDataAccess); status != wire.StatusSuccess {
 		return status
 	}
-	o.node.mu.Lock()
-	slot := o.findSequenceSlot(sequence, request.getIdentity().Dialect)
-	isPinned, isReplay := o.isPinned, slot != nil && *slot == encodeSequence(sequence)
-	if slot != nil && !isReplay {
-		*slot = 0
+	var slot *uint8
+	var isPinned, isReplay bool
+	status := retryAfterChange(request, o, func() wire.Status {
+		if slot, isPinned = o.findSequenceSlot(sequence, request.getIdentity().Dialect), o.isPinned; slot == nil {
+			return wire.StatusSuccess
+		}
+		if *slot == encodeSequence(sequence)|sequenceInProgress { // A replay waits for the result of the original.
+			return wire.StatusPending
+		}
+		if isReplay = *slot == encodeSequence(sequence); !isReplay {
+			*slot = encodeSequence(sequence) | sequenceInProgress
+		}
+		return wire.StatusSuccess
+	})
+	if status != wire.StatusSuccess {
+		return status
 	}
-	o.node.mu.Unlock()
 	if isReplay {
 		return request.replyEmpty()
 	}
 	elements := body[24 : 24+count*lockElementSize]
-	var status wire.Status
 	if wire.Uint32(elements, 16)&lockUnlock != 0 {
 		status = o.unlockRanges(request, elements)
 	} else {
 		status = s.lockRanges(request, o, elements, isPinned)
 	}
-	if status != wire.StatusSuccess {
-		return status
-	}
 	if slot != nil {
 		o.node.mu.Lock()
-		*slot = encodeSequence(sequence)
+		if *slot = 0; status == wire.StatusSuccess {
+			*slot = encodeSequence(sequence)
+		}
+		o.node.broadcast()
 		o.node.mu.Unlock()
+	}
+	if status != wire.StatusSuccess {
+		return status
 	}
 	return request.replyEmpty()
 }
@@ -126,13 +140,6 @@ func (s *Server) lockRanges(request *Request, o *open, elements []byte, isPinned
 		}
 		locks[index] = lock
 	}
-	if isPinned && !o.isPreviousVersion() {
-		// An application that locks ranges coordinates with the writers, and must see what they write.
-		request.Exchange.PrepareToBlock()
-		if err := o.shareWorkingCopy(request.Context); err != nil {
-			return s.convertError(err)
-		}
-	}
 	if !o.memory.Add(len(locks) * lockBytes) {
 		return wire.StatusInsufficientResources
 	}
@@ -156,9 +163,16 @@ func (s *Server) lockRanges(request *Request, o *open, elements []byte, isPinned
 	if status != wire.StatusSuccess {
 		o.memory.Add(-len(locks) * lockBytes)
 	} else if o.access&writeDataAccess == 0 && !o.isPreviousVersion() {
-		// An overwrite pins the open again until its next lock. After an error it keeps that version.
+		// An application that locks ranges coordinates with the writers, and must see what they write. Another
+		// save pins the open again until its next lock, and after an error it keeps that version.
 		request.Exchange.PrepareToBlock()
-		_ = o.shareWorkingCopy(request.Context)
+		if err := o.shareWorkingCopy(request.Context); err != nil && isPinned {
+			for _, lock := range locks {
+				o.releaseLock(request, lock)
+			}
+			o.memory.Add(-len(locks) * lockBytes)
+			return s.convertError(err)
+		}
 	}
 	if status == wire.StatusFileClosed || status == wire.StatusNetworkNameDeleted {
 		return wire.StatusRangeNotLocked

@@ -139,6 +139,11 @@ func (s *Server) breakForPublication(l *lease) {
 	if hasWritten, mayHaveWritten := l.summarizeWrites(); !hasWritten && !mayHaveWritten || l.findSession() == nil {
 		return
 	}
+	// The acknowledgement would abort a save whose handle is still to be reclaimed. attachOpen schedules the break again.
+	isAwaited := func(o *open) bool { return o.state == openDisconnected }
+	if slices.ContainsFunc(l.opens, isAwaited) && !slices.ContainsFunc(l.opens, func(o *open) bool { return o.isModified && !isAwaited(o) }) {
+		return
+	}
 	// An open that has changed nothing keeps handle caching, and with it its durability.
 	state := cachingRead | cachingHandle
 	for _, o := range l.opens {

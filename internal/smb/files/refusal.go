@@ -28,6 +28,8 @@ func interruptsSave(command wire.Command, status wire.Status) bool {
 		return true
 	case wire.StatusInvalidParameter, wire.StatusAccessDenied:
 		return command == wire.CommandWrite
+	case wire.StatusInvalidViewSize, wire.StatusObjectNameNotFound, wire.StatusInvalidHandle: // The source of a copy.
+		return command == wire.CommandIoctl
 	}
 	return false
 }

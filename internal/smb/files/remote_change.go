@@ -2,7 +2,9 @@ package files
 
 import (
 	"context"
+	"slices"
 
+	"sitefs/internal/smb/files/names"
 	"sitefs/internal/smb/wire"
 	"sitefs/internal/vfs"
 )
@@ -17,15 +19,16 @@ const (
 func (s *Server) handleEvent(event vfs.Event) {
 	for _, id := range event.DisplacedNodes {
 		if n := s.nodes.find(id); n != nil {
-			s.invalidateNode(n, vfs.EventRemoved, false)
+			s.invalidateNode(n, vfs.Event{Kind: vfs.EventRemoved})
 		}
 	}
 	if event.Origin != nil {
 		return
 	}
 	if n := s.nodes.find(event.Node); event.Node != 0 && n != nil {
-		s.invalidateNode(n, event.Kind, event.HasNewData)
+		s.invalidateNode(n, event)
 	}
+	s.followAncestors(event)
 	entry := change{filter: getNameFilter(event.IsDirectory), path: event.Path}
 	switch event.Kind {
 	case vfs.EventAdded:
@@ -58,12 +61,13 @@ func (s *Server) handleEvent(event vfs.Event) {
 
 func (s *Server) invalidateDescendants(directory string, kind vfs.EventKind) {
 	for _, n := range s.nodes.listDescendants(directory) {
-		s.invalidateNode(n, kind, false)
+		s.invalidateNode(n, vfs.Event{Kind: kind})
 	}
 }
 
 // invalidateNode revokes all caching of n. It never waits for a client.
-func (s *Server) invalidateNode(n *node, kind vfs.EventKind, hasNewContent bool) {
+func (s *Server) invalidateNode(n *node, event vfs.Event) {
+	kind, hasNewContent := event.Kind, event.HasNewData
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if hasNewContent && !n.isBusy {
@@ -71,7 +75,8 @@ func (s *Server) invalidateNode(n *node, kind vfs.EventKind, hasNewContent bool)
 		n.unnamed.isDeletePending = false
 	}
 	for _, o := range n.opens {
-		if kind != vfs.EventMetadataChanged && kind != vfs.EventRenamed {
+		isOtherStream := kind == vfs.EventModified && event.HasSameData && !o.isNamedStream
+		if kind != vfs.EventMetadataChanged && kind != vfs.EventRenamed && !isOtherStream {
 			o.isSuperseded = true
 		}
 		o.precedesSave = false
@@ -105,4 +110,23 @@ func (s *Server) isRemovedDirectory(o *open) bool {
 	}
 	defer s.discardHandle(handle)
 	return handle.Node() != o.node.id
+}
+
+// followAncestors gives the watchers above a change the paths that its event uses.
+func (s *Server) followAncestors(event vfs.Event) {
+	for _, ancestor := range event.OpenAncestors {
+		n := s.nodes.find(ancestor.Node)
+		if n == nil || s.watchers.count.Load() == 0 {
+			continue
+		}
+		path := event.Path
+		for range ancestor.Distance {
+			path = names.GetParent(path)
+		}
+		n.mu.Lock()
+		if index := slices.IndexFunc(n.opens, func(o *open) bool { return o.watcher != nil }); index >= 0 {
+			s.watchers.followRename(n.opens[index].watcher, path)
+		}
+		n.mu.Unlock()
+	}
 }

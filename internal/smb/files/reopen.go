@@ -1,6 +1,8 @@
 package files
 
 import (
+	"sync"
+
 	"sitefs/internal/smb/wire"
 	"sitefs/internal/vfs"
 )
@@ -45,5 +47,42 @@ func (c *creation) hasOtherData(id wire.FileID) bool {
 	info, _ := handle.Info()
 	tag, isOwn := computeDataTag(handle, info.FileID)
 	isSameFile := tag>>dataTagFileShift == openedTag>>dataTagFileShift
-	return uint32(tag) != uint32(openedTag) && (!isOwn || !isSameFile)
+	base, hasBase := c.server.foreignBases.get(computeWriterKey(c.client, c.path))
+	isLaterOpen := id.Persistent > base.openID && id.Persistent <= c.server.lastOpenID.Load()
+	hasChangedBase := hasBase && !isLaterOpen && uint32(base.tag) != uint32(openedTag)
+	return uint32(tag) != uint32(openedTag) && (!isOwn || !isSameFile || hasChangedBase)
+}
+
+// maxForeignBaseCount bounds each generation of a foreignBaseTable.
+const maxForeignBaseCount = 1 << 15
+
+// foreignBase is another client's data that a client has opened for writing. What it then saves in place is its
+// own, but does not continue the data of its older handles.
+type foreignBase struct {
+	openID uint64
+	tag    dataTag
+}
+
+// foreignBaseTable holds the latest foreignBase of each client and path.
+type foreignBaseTable struct {
+	mu                sync.Mutex
+	current, previous map[writerKey]foreignBase
+}
+
+func (t *foreignBaseTable) add(writer writerKey, base foreignBase) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.current == nil || len(t.current) >= maxForeignBaseCount {
+		t.current, t.previous = map[writerKey]foreignBase{}, t.current
+	}
+	t.current[writer] = base
+}
+
+func (t *foreignBaseTable) get(writer writerKey) (base foreignBase, exists bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if base, exists = t.current[writer]; !exists {
+		base, exists = t.previous[writer]
+	}
+	return base, exists
 }

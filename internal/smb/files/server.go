@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"sitefs/internal/smb/wire"
 	"sitefs/internal/vfs"
 )
@@ -36,13 +38,18 @@ type Server struct {
 	leases      registry[leaseKey, *lease]
 	durables    registry[uint64, *open]
 	replayables registry[createKey, *open]
-	copySources registry[resumeKey, *open]
-	watchers    watcherTable
-	tunnel      tunnelCache
-	descriptors descriptorCache
-	unknown     unknownCounter
+	// pendingCreates has the requests that may still add to replayables.
+	pendingCreates registry[createKey, *Request]
+	copySources    registry[resumeKey, *open]
+	watchers       watcherTable
+	tunnel         tunnelCache
+	descriptors    descriptorCache
+	unknown        unknownCounter
 
 	unflushedWrites writeTable
+	// contentBuffers counts against maxContentBufferBytes.
+	contentBuffers *semaphore.Weighted
+	foreignBases   foreignBaseTable
 
 	clientsMu sync.Mutex
 	// clients lists the sessions of each client GUID, oldest first.
@@ -62,6 +69,7 @@ func NewServer(config Config) *Server {
 		breakTimeout:       cmp.Or(config.BreakTimeout, DefaultBreakTimeout),
 		clients:            map[[16]byte][]*Session{},
 		descriptors:        newDescriptorCache(),
+		contentBuffers:     semaphore.NewWeighted(maxContentBufferBytes),
 	}
 	s.watchers.startTask = s.startTask
 	// A random start keeps a durable handle from before a restart from naming a new open.

@@ -94,7 +94,7 @@ func (s *Session) End(reason EndReason) {
 // ConnectTree connects the session to share, and returns the share's maximal access mask. It creates
 // the directory of a writable share if it is absent.
 func (s *Session) ConnectTree(share Share) (*Tree, uint32, wire.Status) {
-	if info, err := s.server.fileSystem.Stat(s.identity.Client, share.Path); err != nil || !info.IsDirectory {
+	if !s.hasShareRoot(share) {
 		if err := s.createShareRoot(share); err != nil {
 			s.server.logger.Warn("share path is not a directory", "share", share.Name, "path", share.Path, "error", err)
 			return nil, 0, wire.StatusBadNetworkName
@@ -111,6 +111,17 @@ func (s *Session) ConnectTree(share Share) (*Tree, uint32, wire.Status) {
 		return tree, readOnlyAccess, wire.StatusSuccess
 	}
 	return tree, security.FileAllAccess, wire.StatusSuccess
+}
+
+// hasShareRoot is false if the share's path is only the old path of a renamed directory.
+func (s *Session) hasShareRoot(share Share) bool {
+	handle, err := s.server.fileSystem.Open(context.Background(), s.identity.Client, share.Path, vfs.OpenOptions{})
+	if err != nil {
+		return false
+	}
+	defer s.server.discardHandle(handle)
+	info, err := handle.Info()
+	return err == nil && info.IsDirectory && names.IsEqual(handle.Path(), share.Path)
 }
 
 // createShareRoot creates the share's directory and its parents. They store no descriptor, so they

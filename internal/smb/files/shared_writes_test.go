@@ -451,3 +451,78 @@ func TestOnlyRealJournalIsSavedByItsTruncation(t *testing.T) {
 		})
 	}
 }
+
+func TestOverwriteNeedsRightsForWhatItReplaces(t *testing.T) {
+	runOneSite(t, func(t *testing.T, alice, bob *testClient) {
+		entry := security.ACE{Mask: security.FileGenericRead | security.FileWriteData, SID: bob.token.User}
+		descriptor := security.Descriptor{Control: security.ControlDACLPresent, DACL: &security.ACL{Entries: []security.ACE{entry}}}
+		file := alice.open("a", forEditing)
+		file.flush()
+		file.run(wire.CommandSetInfo, encodeSetInfo(file.id, infoSecurity, 0, security.InformationDACL, descriptor.Encode()))
+		options := createOptions{access: security.FileWriteData, disposition: dispositionOverwriteIf}
+		bob.requireOpenStatus("a", options, wire.StatusSuccess)
+		file.run(wire.CommandSetInfo, encodeSetInfo(file.id, infoFile, classFullEA, 0, []byte("\x00\x00\x00\x00\x00\x01\x01\x00A\x00b")))
+		bob.requireOpenStatus("a", options, wire.StatusAccessDenied)
+	})
+}
+
+func TestOverlappingOverwritesKeepBoth(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, remote *testClient) {
+		first := bob.open("plan.dwg", forOverwriting)
+		first.write("bob")
+		second := alice.open("plan.dwg", forOverwriting)
+		bob.requireStatus(first.tryWriteAtOffset("'s", 3), wire.StatusSuccess)
+		first.close()
+		waitForSynchronization()
+		remote.requireContent("plan.dwg", "bob's")
+		second.write("alice")
+		second.close()
+		waitForSynchronization()
+		remote.requireContent("plan.dwg", "alice")
+		remote.requireContent("plan (conflict site0).dwg", "bob's")
+	})
+}
+
+func TestTruncationCutsOffAnotherClientsSave(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+		first, second := bob.open("plan.dwg", forEditing), alice.open("plan.dwg", forEditing)
+		first.write("bob")
+		second.setSize(0)
+		bob.requireStatus(first.tryWriteAtOffset("'s", 3), wire.StatusUnexpectedNetworkError)
+		first.requireFailedClose()
+		bob.requireContent("plan.dwg", "v1")
+		second.write("alice")
+		second.close()
+		bob.requireContent("plan.dwg", "alice")
+		saves, err := alice.server.fileSystem.(*vfs.Volume).ListCutOffSaves()
+		require.NoError(t, err)
+		require.Len(t, saves, 1)
+	})
+}
+
+func TestTruncationOfLogSparesItsWriter(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+		logger := bob.open("plan.dwg", forEditing)
+		bob.requireStatus(logger.tryWriteAtOffset("row", 2), wire.StatusSuccess)
+		alice.open("plan.dwg", forOverwriting).close()
+		logger.write("next")
+		logger.close()
+		alice.requireContent("plan.dwg", "next")
+	})
+}
+
+func TestDirectoryStreamChangesOnlyAtFlushOrClose(t *testing.T) {
+	runOneSite(t, func(t *testing.T, alice, bob *testClient) {
+		alice.open("item", forDirectory).close()
+		alice.save("item:notes", "v1")
+		reader, writer := bob.open("item:notes", forReading), alice.open("item:notes", forOverwriting)
+		writer.write("v2")
+		writer.requireRead("v2")
+		bob.requireContent("item:notes", "v1")
+		writer.flush()
+		writer.write("v3")
+		alice.session.End(EndConnectionLost)
+		reader.requireRead("v1")
+		bob.requireContent("item:notes", "v2")
+	})
+}

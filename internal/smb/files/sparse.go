@@ -14,6 +14,8 @@ import (
 const (
 	// maxHoleSearchLength bounds the content that one query reads. The rest is reported as allocated.
 	maxHoleSearchLength = 4 << 20
+	// maxContentBufferBytes bounds the content that all queries in progress hold.
+	maxContentBufferBytes = 64 << 20
 )
 
 func (s *Server) setSparse(c *control) wire.Status {
@@ -94,7 +96,12 @@ func (s *Server) queryAllocatedRanges(c *control) ([]byte, wire.Status) {
 	contentOffset := offset &^ (fscc.ClusterSize - 1)
 	if info.Attributes&fscc.AttributeSparse != 0 {
 		c.Exchange.PrepareToBlock()
-		content = make([]byte, min(fscc.RoundToCluster(end)-contentOffset, maxHoleSearchLength))
+		length := min(fscc.RoundToCluster(end)-contentOffset, maxHoleSearchLength)
+		if s.contentBuffers.Acquire(c.Context, length) != nil {
+			return nil, wire.StatusCancelled
+		}
+		defer s.contentBuffers.Release(length)
+		content = make([]byte, length)
 		if _, err := c.open.handle.ReadAt(vfs.WithInternalReads(c.Context), content, contentOffset); err != nil {
 			return nil, s.convertError(err)
 		}

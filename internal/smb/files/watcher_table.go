@@ -133,6 +133,16 @@ func (t *watcherTable) updatePaths(oldPath string) []*watcher {
 	return watchers
 }
 
+// followRename calls updatePaths for the directory of w, unless w is registered under path.
+func (t *watcherTable) followRename(w *watcher, path string) {
+	t.mu.RLock()
+	key := w.key
+	t.mu.RUnlock()
+	if key != names.Fold(path) {
+		t.updatePaths(key)
+	}
+}
+
 // publish delivers changes, which are in one directory and have one filter, to that directory's watchers
 // and to the recursive watchers of its ancestors.
 func (t *watcherTable) publish(changes ...change) {

@@ -56,7 +56,9 @@ def run(server):
         time.sleep(1)
         if not IS_CONTROL:
             colleague.write_file("tagged.dwg:tag", b"red")
-            require(wait_until(lambda: observer.exists("tagged.dwg:tag")), "the tag reaches site01")
+            server.drain(1)
+            colleague.write_file("marker", b"later")  # The save in progress hides the tag at site01.
+            require(wait_until(lambda: observer.exists("marker")), "the tag reaches site01")
         time.sleep(1)
         client.reconnect()
 

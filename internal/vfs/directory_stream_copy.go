@@ -1,0 +1,157 @@
+package vfs
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
+	"sitefs/internal/replica"
+)
+
+// streamCopy is a directory's named stream with its unflushed writes. It changes under both locks of its node.
+type streamCopy struct {
+	data    []byte // Copied on write.
+	writers []*directoryHandle
+	refusal refusal
+}
+
+// getStreamCopy returns nil if the handle's stream has no unflushed writes.
+func (h *directoryHandle) getStreamCopy() *streamCopy {
+	name := namespace.FoldName(h.getStream())
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	return h.node.streamCopies[name]
+}
+
+// getUnstoredData returns what the handle sees in place of the directory's record, if anything.
+func (h *directoryHandle) getUnstoredData() (data []byte, exists bool) {
+	copied := h.getStreamCopy()
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	switch {
+	case h.pinned != nil:
+		return *h.pinned, true
+	case copied != nil && h.sharesCopy:
+		return copied.data, true
+	}
+	return nil, false
+}
+
+// editData resizes the handle's stream to getSize of its size, and writes data at offset.
+func (h *directoryHandle) editData(ctx context.Context, getSize func(size int64) int64, data []byte, offset int64) error {
+	_ = h.node.operationLock.Acquire(context.Background()) // Even a cancelled write leaves a gap.
+	defer h.node.operationLock.Release()
+	copied := h.getStreamCopy()
+	if copied == nil {
+		stored, err := h.getStreamData()
+		if err != nil {
+			return err
+		}
+		copied = &streamCopy{data: stored}
+	}
+	name, oldSize := h.getStream(), int64(len(copied.data))
+	size := getSize(oldSize)
+	err := cmp.Or(h.validateStreamSize(offset, size), h.volume.WaitForBacklog(ctx, h.client, false))
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	if h.node.streamCopies == nil {
+		h.node.streamCopies = map[string]*streamCopy{}
+	}
+	h.node.streamCopies[namespace.FoldName(name)], h.pinned, h.sharesCopy = copied, nil, true
+	if !slices.Contains(copied.writers, h) {
+		copied.writers = append(copied.writers, h)
+	}
+	switch {
+	case err != nil && data == nil:
+		copied.refusal.recordFailedResize(name, oldSize, size, err)
+	case err != nil:
+		copied.refusal.recordFailure(name, offset, offset+int64(len(data)), err)
+	default:
+		edited := make([]byte, size)
+		copy(edited, copied.data)
+		copy(edited[offset:], data)
+		if copied.data = edited; data == nil {
+			copied.refusal.recordResize(name, size, false)
+		} else {
+			copied.refusal.recordWrite(name, offset, offset+int64(len(data)))
+		}
+	}
+	return err
+}
+
+// validateStreamSize checks size for the handle's stream together with the directory's other streams.
+func (h *directoryHandle) validateStreamSize(offset, size int64) error {
+	name := h.getStream()
+	return h.volume.read(func(view *replica.View) error {
+		directory, err := h.getDirectory(view)
+		limit := int64(MaxDirectoryStreamBytes)
+		for _, stream := range directory.GetStreams() {
+			if !isSameName(stream.Name, name) {
+				limit -= int64(len(stream.Data))
+			}
+		}
+		if err == nil && (offset < 0 || size < offset || size > limit) {
+			err = fmt.Errorf("%w: directory stream of %d bytes, expected at most %d", ErrTooLarge, size, limit)
+		}
+		return err
+	})
+}
+
+// saveStreamCopy puts the unflushed writes to the handle's stream into the directory's record. It does not sync.
+func (h *directoryHandle) saveStreamCopy() error {
+	_ = h.node.operationLock.Acquire(context.Background())
+	defer h.node.operationLock.Release()
+	copied := h.getStreamCopy()
+	if copied == nil || h.lostWriteErr != nil {
+		return h.lostWriteErr
+	}
+	for _, writer := range copied.writers {
+		if err := cmp.Or(copied.refusal.err, writer.lostWriteErr); err != nil {
+			return err
+		}
+	}
+	name := h.getStream()
+	err := h.editStreams(func(streams []*record.InlineStream, index int) ([]*record.InlineStream, error) {
+		if index < 0 { // Another site has removed it.
+			return append(streams, &record.InlineStream{Name: name, Data: copied.data}), nil
+		}
+		streams[index] = &record.InlineStream{Name: streams[index].Name, Data: copied.data}
+		return streams, nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, writer := range copied.writers {
+		writer.hasWritten.Store(true)
+	}
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	delete(h.node.streamCopies, namespace.FoldName(name))
+	return nil
+}
+
+// discardStreamCopy drops the unflushed writes to the handle's stream. Their writers get cause from Flush and Close.
+func (h *directoryHandle) discardStreamCopy(cause error) {
+	_ = h.node.operationLock.Acquire(context.Background())
+	defer h.node.operationLock.Release()
+	name := namespace.FoldName(h.getStream())
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	if copied := h.node.streamCopies[name]; copied != nil {
+		for _, writer := range copied.writers {
+			writer.lostWriteErr = cause
+		}
+	}
+	delete(h.node.streamCopies, name)
+}
+
+// getWriteState reports whether the handle has unflushed writes, and why it has lost any.
+func (h *directoryHandle) getWriteState() (isWriter bool, lostWriteErr error) {
+	copied := h.getStreamCopy()
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	return copied != nil && slices.Contains(copied.writers, h), h.lostWriteErr
+}

@@ -1,0 +1,8 @@
+# clients2-15: overlapping overwrites lose a closed save
+
+- **Found by:** a model tester of the area `clients2`.
+- **Symptom:** Alice emptied a file that Bob had written but not closed. His CLOSE succeeded, published an empty version, and his content was nowhere.
+- **Cause:** Both shared one working copy, and its truncation told no writer.
+- **Fix:** An overwrite beside another device's unflushed save gets its own working copy, so the two are judged like saves of two sites. If the handles share a copy already, or the file is new, the interrupted save becomes a cut-off save and its handles fail.
+- **Tests:** `TestOverlappingOverwritesKeepBoth`, `TestTruncationCutsOffAnotherClientsSave`, `TestTruncationOfLogSparesItsWriter`, and `test/regression/run.py clients2-15`.
+- **Costs and limits:** Those two handles do not see each other's writes, unlike on Windows. Appends, lock files, transaction logs and writes under a released lock are still truncated without an error.
