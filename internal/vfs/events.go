@@ -142,15 +142,18 @@ func (v *Volume) applyFileEvent(change replica.Event, isBulk bool) error {
 	return err
 }
 
-// listOpenAncestors starts with parentID.
+// listOpenAncestors starts with parentID, and omits the root.
 func (v *Volume) listOpenAncestors(view *replica.View, parentID uint64) (ancestors []Ancestor) {
-	distance := 0
-	_, _ = view.HasAncestor(parentID, func(id uint64) bool { // After an error the event is delivered by its path only.
-		if distance++; v.findDirectory(id) != nil {
-			ancestors = append(ancestors, Ancestor{v.findDirectory(id).getID(), distance})
+	for distance := 1; parentID != namespace.RootID && distance <= MaxPathDepth; distance++ {
+		directory, _ := view.GetDirectory(parentID) // After an error the event is delivered by its path only.
+		if directory == nil {
+			break
 		}
-		return false
-	})
+		if open := v.findDirectory(directory.Id); open != nil {
+			ancestors = append(ancestors, Ancestor{open.id, distance})
+		}
+		parentID = directory.ParentId
+	}
 	return ancestors
 }
 
