@@ -72,7 +72,7 @@ func (h *fileHandle) commitWrites(ctx context.Context, working *workingCopy, isS
 	default:
 		return nil
 	}
-	if working.refusal.err != nil {
+	if working.refusal.affects(isSelected) {
 		return working.refusal.err
 	}
 	author := h
@@ -82,10 +82,11 @@ func (h *fileHandle) commitWrites(ctx context.Context, working *workingCopy, isS
 	h.node.mu.Lock()
 	exclusions := working.listExclusions(isSelected, v.now())
 	var lostWriteErr, refusalErr error
-	hasOwnWrites := slices.ContainsFunc(writers, h.isSameWriter)
+	isOwnWriter := func(writer *fileHandle) bool { return writer.client.isSameDevice(h.client) }
+	hasOwnWrites := slices.ContainsFunc(writers, isOwnWriter)
 	for _, writer := range writers { // What it wrote after a rollback is only the end of its update.
 		lostWriteErr = cmp.Or(lostWriteErr, writer.lostWriteErr)
-		if writer.hasEmptied || h.isSameWriter(writer) || !hasOwnWrites {
+		if writer.hasEmptied || h.isSameWriter(writer) || !hasOwnWrites || isOwnWriter(writer) && !slices.ContainsFunc(writers, h.isSameWriter) {
 			refusalErr = cmp.Or(refusalErr, writer.getRefusalError())
 		}
 	}
@@ -234,7 +235,7 @@ func (h *fileHandle) saveOnClose(ctx context.Context, working *workingCopy) erro
 	}
 	if err != nil {
 		h.volume.counters.refusedSaves.Add(1)
-		return errors.Join(err, h.rollBack(ctx, working, allStreams, err))
+		return errors.Join(err, h.rollBack(ctx, working, h.selectOwnStreams(working), err))
 	}
 	return h.volume.sync(ctx)
 }

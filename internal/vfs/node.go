@@ -52,6 +52,8 @@ type node struct {
 	deferredMetadata deferredMetadata
 	// pendingDeleteID is that of the file's record in pendingDeleteTable, or 0. Guarded by operationLock.
 	pendingDeleteID uint64
+	// deleter is the client whose delete is pending, or nil. Guarded by operationLock.
+	deleter *Client
 	// hasZeroHeader is set while a rollback journal is marked as finished.
 	hasZeroHeader bool
 	// hasJournalMagic is set once a client has read the header of an SQLite journal from the file.

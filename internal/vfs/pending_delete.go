@@ -16,27 +16,33 @@ const pendingDeleteTable = 'x'
 
 func (h *fileHandle) SetPendingDelete(ctx context.Context, deleter *Client) error {
 	return h.runExclusive(ctx, func() error {
-		file := h.node
-		file.pendingDeleteID = cmp.Or(file.pendingDeleteID, platform.NewID(h.volume.config.Runtime))
-		err := h.volume.updateNode(file, func(t *transaction) error {
-			t.AllowOverflow()
-			localKey := makeLocalKey(pendingDeleteTable, file.pendingDeleteID)
-			shown, err := file.lookup(t.View)
-			if deleter == nil || !namespace.IsLive(shown.Version) {
-				t.PutLocal(localKey, nil)
-				return err
-			}
-			t.putRecord(localKey, &record.Draft{
-				Id: file.pendingDeleteID, DirectoryId: file.key.DirectoryID, Client: encodeClient(*deleter),
-				Version: &record.Version{Name: file.name, DataId: namespace.GetDataID(shown.Version)},
-			})
-			return err
-		})
-		if err != nil {
+		h.node.deleter = deleter
+		return h.recordPendingDelete(ctx)
+	})
+}
+
+// recordPendingDelete makes the record of the file match node.deleter and its current data. It needs the operationLock.
+func (h *fileHandle) recordPendingDelete(ctx context.Context) error {
+	file := h.node
+	file.pendingDeleteID = cmp.Or(file.pendingDeleteID, platform.NewID(h.volume.config.Runtime))
+	err := h.volume.updateNode(file, func(t *transaction) error {
+		t.AllowOverflow()
+		localKey := makeLocalKey(pendingDeleteTable, file.pendingDeleteID)
+		shown, err := file.lookup(t.View)
+		if file.deleter == nil || !namespace.IsLive(shown.Version) {
+			t.PutLocal(localKey, nil)
 			return err
 		}
-		return h.volume.sync(ctx)
+		t.putRecord(localKey, &record.Draft{
+			Id: file.pendingDeleteID, DirectoryId: file.key.DirectoryID, Client: encodeClient(*file.deleter),
+			Version: &record.Version{Name: file.name, DataId: namespace.GetDataID(shown.Version)},
+		})
+		return err
 	})
+	if err != nil {
+		return err
+	}
+	return h.volume.sync(ctx)
 }
 
 // finishPendingDeletes deletes the files whose delete was pending when the process ended, unless they have new data.

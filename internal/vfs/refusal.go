@@ -99,6 +99,16 @@ func (r *refusal) updateStream(stream string, update func(*refusedStream)) {
 	}
 }
 
+// affects reports whether one of the selected streams has a failure.
+func (r *refusal) affects(isSelected streamFilter) bool {
+	for stream := range r.streams {
+		if isSelected(stream) {
+			return true
+		}
+	}
+	return false
+}
+
 // omitStreams returns r without the failures of the selected streams.
 func (r refusal) omitStreams(isOmitted streamFilter) refusal {
 	if maps.DeleteFunc(r.streams, func(stream string, _ *refusedStream) bool { return isOmitted(stream) }); len(r.streams) == 0 {

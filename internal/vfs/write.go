@@ -11,7 +11,10 @@ import (
 	"sitefs/internal/record"
 )
 
-const copyBufferBytes = 1 << 20
+const (
+	copyBufferBytes         = 1 << 20
+	verificationBufferBytes = 256 << 10
+)
 
 // segment is the position of one stream in a content.
 type segment struct {
@@ -322,6 +325,10 @@ func (h *fileHandle) CopyRange(ctx context.Context, source Handle, sourceOffset,
 	if !h.volume.config.IsStoreReachable() && !h.volume.config.Cache.IsCached(content) { // The copy must be readable.
 		return copyThroughBuffer(ctx, h, source, sourceOffset, offset, length)
 	}
+	if err := h.verifyCopySource(ctx, content, s.offset+sourceOffset, length); err != nil {
+		h.RecordRefusedWrite(offset, length)
+		return err
+	}
 	err = h.writeRange(ctx, offset, length, func(w *workingCopy, contentOffset int64) error {
 		return w.content.CopyFrom(ctx, content, s.offset+sourceOffset, contentOffset, length)
 	})
@@ -329,6 +336,24 @@ func (h *fileHandle) CopyRange(ctx context.Context, source Handle, sourceOffset,
 		return err
 	}
 	return file.recordCopy(ctx, h)
+}
+
+// verifyCopySource reads a range of content if its copy would replace a version of the handle's file. That
+// must not give way to data that is damaged in the store, or that an outage makes unreadable before the close.
+func (h *fileHandle) verifyCopySource(ctx context.Context, content *record.Content, offset, length int64) error {
+	h.node.mu.Lock()
+	replacesVersion := h.working != nil && (!h.working.isNew || h.working.deleted != nil)
+	h.node.mu.Unlock()
+	if !replacesVersion {
+		return nil
+	}
+	buffer := make([]byte, min(length, verificationBufferBytes))
+	for end := offset + length; offset < end; offset += int64(len(buffer)) {
+		if _, err := h.volume.config.Cache.ReadAt(ctx, content, buffer[:min(int64(len(buffer)), end-offset)], offset); err != nil {
+			return translateError(err)
+		}
+	}
+	return nil
 }
 
 // retainUnmodifiedContent returns the content that the handle reads, or nil if that has unsaved

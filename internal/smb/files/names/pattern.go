@@ -30,7 +30,8 @@ func foldLetters(text string) string {
 	if namespace.IsASCII(text) {
 		return Fold(text)
 	}
-	return namespace.ComposeSpelling(text)
+	// Folding turns U+0130 into an i and a dot, which have no composed form.
+	return strings.ReplaceAll(namespace.ComposeSpelling(text), "i\u0307", "\u0130")
 }
 
 // MatchesAll reports whether every name matches.

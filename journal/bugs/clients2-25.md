@@ -1,0 +1,6 @@
+# clients2-25: the close of an idle handle publishes half an overwrite (open)
+
+- **Found by:** a model tester of the area `clients2`. It is the cost of [clients-4](clients-4.md).
+- **Symptom:** During an overwrite, a second writable handle of the same lease is opened and closed. The first half becomes a version, and stays if the connection is then lost.
+- **Why it stays:** Linux sends a descriptor's writes through any writable handle of the file. So `exec 7>log; echo row >>log` sends exactly these requests, and there the CLOSE acknowledges a write. Not saving loses that write in a crash, while saving loses nothing: the previous version is in the history. The gateway saves.
+- **Tests:** `test/regression/run.py clients2-25`, as an expected failure.
