@@ -86,7 +86,7 @@ func (x *exchange) validateNegotiation(request ioctlRequest) wire.Status {
 		return wire.StatusAccessDenied
 	}
 	output := append(wire.AppendUint32(nil, negotiated.capabilities), c.server.config.ServerGUID[:]...)
-	return x.replyIoctl(request, wire.AppendUint16(wire.AppendUint16(output, c.server.getSecurityMode()), uint16(dialect)))
+	return x.replyIoctl(request, wire.AppendUint16(wire.AppendUint16(output, c.negotiated.securityMode), uint16(dialect)))
 }
 
 // describeInterface lists only the address that the client connected to, since the listener may not

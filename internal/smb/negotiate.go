@@ -32,6 +32,7 @@ const (
 // negotiation is the outcome of NEGOTIATE. It is immutable once the reply is sent.
 type negotiation struct {
 	dialect            wire.Dialect
+	securityMode       uint16
 	capabilities       uint32
 	cipher             smbcrypto.CipherID
 	signing            smbcrypto.SigningAlgorithm
@@ -76,7 +77,7 @@ func (c *connection) negotiateFromSMB1(message []byte) error {
 	if !isFirst || len(message) < dialectsOffset || message[commandOffset] != commandNegotiate {
 		return fmt.Errorf("%w: SMB1 message other than a first NEGOTIATE", errProtocol)
 	}
-	result := &negotiation{}
+	result := &negotiation{securityMode: c.server.selectSecurityMode()}
 	switch dialects := message[dialectsOffset:]; {
 	case bytes.Contains(dialects, []byte("\x02SMB 2.???\x00")):
 		result.dialect, result.capabilities = wire.DialectWildcard, capabilityLeasing|capabilityLargeMTU
@@ -103,6 +104,7 @@ func (x *exchange) negotiate() wire.Status {
 	}
 	result := &negotiation{
 		dialect: dialect, clientSecurityMode: wire.Uint16(body, 4), clientCapabilities: wire.Uint32(body, 8), clientGUID: [16]byte(body[12:]),
+		securityMode: c.server.selectSecurityMode(),
 	}
 	if dialect >= wire.Dialect210 {
 		result.capabilities = capabilityLeasing | capabilityLargeMTU
@@ -194,8 +196,9 @@ func (n *negotiation) selectAlgorithm(contextType uint16, data []byte) ([]byte, 
 	return append(wire.AppendUint16(wire.AppendUint16(response, uint16(len(salt))), hashSHA512), salt...), wire.StatusSuccess
 }
 
-func (s *Server) getSecurityMode() uint16 {
-	if s.config.AllowUnsigned {
+// selectSecurityMode requires signing while a logon could be a replay, which has no key to sign with.
+func (s *Server) selectSecurityMode() uint16 {
+	if s.config.AllowUnsigned && !s.authenticator.MayAcceptReplay() {
 		return signingEnabled
 	}
 	return signingEnabled | signingRequired
@@ -207,7 +210,7 @@ func (s *Server) appendNegotiateResponse(body []byte, result *negotiation, conte
 	hint := s.authenticator.BuildNegotiateHint()
 	body = wire.AppendZeros(body, fixedPartSize)
 	wire.PutUint16(body, 0, fixedPartSize+1)
-	wire.PutUint16(body, 2, s.getSecurityMode())
+	wire.PutUint16(body, 2, result.securityMode)
 	wire.PutUint16(body, 4, uint16(result.dialect))
 	wire.PutUint16(body, 6, uint16(len(contexts)))
 	copy(body[8:], s.config.ServerGUID[:])

@@ -1,11 +1,17 @@
 package smb
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/jcmturner/gokrb5/v8/iana/etypeID"
+	"github.com/jcmturner/gokrb5/v8/keytab"
 	"github.com/stretchr/testify/require"
 
+	"sitefs/internal/smb/auth"
 	"sitefs/internal/smb/smbcrypto"
 	"sitefs/internal/smb/smbtest"
 	"sitefs/internal/smb/wire"
@@ -35,6 +41,23 @@ func TestUnsignedAndAlteredRequestsAreNotExecuted(t *testing.T) {
 	client.Signer = nil
 	require.Equal(t, wire.StatusAccessDenied, client.Call(newOpen("a")).Status)
 	require.Empty(t, server.ListOpens())
+}
+
+func TestSigningIsRequiredWhileKerberosReplayIsPossible(t *testing.T) {
+	table, keytabPath := keytab.New(), filepath.Join(t.TempDir(), "keytab")
+	require.NoError(t, table.AddEntry("cifs/gateway", "EXAMPLE.TEST", "password", time.Now(), 1, etypeID.AES256_CTS_HMAC_SHA1_96))
+	content, err := table.Marshal()
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(keytabPath, content, 0o600))
+	synctest.Test(t, func(t *testing.T) {
+		authenticator, err := auth.NewAuthenticator(auth.Config{ServerName: "gateway", KeytabPath: keytabPath, AllowsUnsigned: true})
+		require.NoError(t, err)
+		server := &Server{config: Config{AllowUnsigned: true}, authenticator: authenticator}
+		time.Sleep(10*time.Minute - time.Second)
+		require.NotZero(t, server.selectSecurityMode()&signingRequired)
+		time.Sleep(2 * time.Second)
+		require.Zero(t, server.selectSecurityMode()&signingRequired)
+	})
 }
 
 func TestAllowUnsignedAcceptsUnsignedRequests(t *testing.T) {

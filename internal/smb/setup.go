@@ -171,7 +171,7 @@ func (x *exchange) createSession(setup *sessionSetup, result *auth.Result) wire.
 	created := &session{
 		server: c.server, id: x.sessionID, user: result.Token.User, origin: negotiated,
 		signer:          smbcrypto.NewSigner(negotiated.signing, material),
-		requiresSigning: (c.server.getSecurityMode()|negotiated.clientSecurityMode|uint16(body[3]))&signingRequired != 0,
+		requiresSigning: (negotiated.securityMode|negotiated.clientSecurityMode|uint16(body[3]))&signingRequired != 0,
 		trees:           map[uint32]*tree{},
 	}
 	if negotiated.cipher != smbcrypto.CipherNone {

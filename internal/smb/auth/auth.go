@@ -97,6 +97,12 @@ func NewAuthenticator(config Config) (*Authenticator, error) {
 	return authenticator, nil
 }
 
+// MayAcceptReplay reports whether an authenticator that an earlier process accepted from a client with a fast
+// clock may still be valid. It is false without Config.AllowsUnsigned.
+func (a *Authenticator) MayAcceptReplay() bool {
+	return a.kerberos != nil && a.now().Before(a.kerberos.minAuthenticatorTime.Add(2*maxClockSkew))
+}
+
 // ListAccounts returns the local users and groups.
 func (a *Authenticator) ListAccounts() []security.Account { return a.accounts.list }
 
