@@ -143,7 +143,7 @@ func (s *Service) describeCopy(key namespace.Key) (item conflict, err error) {
 		}
 		original, err := view.Lookup(namespace.NewKey(key.DirectoryID, version.ConflictOf))
 		item = conflict{key: key, saveID: version.SaveId, Conflict: api.Conflict{
-			ID: api.FormatID(hashName(key, version.SaveId)), Kind: api.KindConflictCopy,
+			ID: api.FormatID(hashName(key, namespace.GetDataID(version))), Kind: api.KindConflictCopy,
 			Path: view.GetChildPath(key.DirectoryID, version.ConflictOf), CopyPath: view.GetChildPath(key.DirectoryID, version.Name),
 			Time: time.Unix(0, version.SaveTime), User: version.User, Site: version.Site, Size: namespace.DataSize(version), Original: api.NewVersion(original.Version),
 		}}
