@@ -138,13 +138,20 @@ func (s *Site) FetchUnstoredFiles(ctx context.Context, siteName string) (files [
 	if err := cmp.Or(err, statusErr, record.Decode(body, stored)); err != nil {
 		return nil, time.Time{}, fmt.Errorf("read %q: %w", formatStatusKey(siteName), err)
 	}
+	drafts, err := s.Drafts.ListStored(ctx, siteName)
+	if err != nil {
+		return nil, time.Time{}, fmt.Errorf("list the stored drafts of site %q: %w", siteName, err)
+	}
 	var storedBefore int64
 	if last.GetTime() > stored.Time {
 		// The margin covers the time between a status's reading of the backlog and of the clock.
 		storedBefore = last.Time - last.OldestPendingAgeNanoseconds - min(last.OldestPendingAgeNanoseconds, int64(time.Second))
 	}
 	for _, file := range stored.UnstoredFiles {
-		if file.AcceptTime >= storedBefore && !s.showsChange(siteName, file) {
+		isInDraft := slices.ContainsFunc(drafts, func(draft *record.EntryHeader) bool {
+			return draft.Path == file.Path && draft.Head.User == file.User && draft.Head.SaveTime == file.SaveTime
+		})
+		if file.AcceptTime >= storedBefore && !isInDraft && !s.showsChange(siteName, file) {
 			files = append(files, file)
 		}
 	}
