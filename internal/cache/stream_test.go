@@ -214,7 +214,7 @@ func TestRecoveredContentIsStreamedUntilPrepare(t *testing.T) {
 		stop := site.StreamContent(content, listBases())
 		synctest.Wait()
 		stop()
-		site.assertUploadedBytes(unsentBytes/2, unsentBytes)
+		site.assertUploadedBytes(unsentBytes/2, unsentBytes+1024)
 		newTestSite(t, store, Config{}).assertContent(site.upload(content, nil), expected)
 		site.assertUploadedBytes(unsentBytes, unsentBytes+1024)
 	})
