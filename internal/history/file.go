@@ -37,7 +37,7 @@ func (r *Reader) listFileVersions(ctx context.Context, child *Child, since time.
 		}
 	}
 	for _, file := range child.Files {
-		timeline, err := r.ReadTimeline(ctx, file.Entry, since)
+		timeline, err := r.readTimeline(ctx, file, since, false)
 		if err != nil {
 			return nil, err
 		}

@@ -129,6 +129,8 @@ func (l Lineage) sort() {
 type File struct {
 	*record.Entry
 	Parent *Directory
+	// isPastEntry means that Entry is not the current one, and history is read from it backwards.
+	isPastEntry bool
 }
 
 // Child is everything that one name of a Lineage has held.
@@ -222,7 +224,7 @@ func (r *Reader) visitFormerSubdirectories(key namespace.Key, visit func(index.C
 
 func (c *Child) add(parent *Directory, row index.Child, move *record.FormerLocation) {
 	if row.Entry != nil {
-		c.Files = append(c.Files, File{row.Entry, parent})
+		c.Files = append(c.Files, File{Entry: row.Entry, Parent: parent})
 	}
 	if row.Directory == nil {
 		return

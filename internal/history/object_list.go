@@ -25,6 +25,8 @@ const (
 type listID struct {
 	key                namespace.Key
 	collectionSequence uint64
+	// pastVersionID is the first object of a list that does not start at the current one.
+	pastVersionID string
 }
 
 // objectQuery holds the arguments of objectList.covers.
@@ -35,7 +37,16 @@ type objectQuery struct {
 }
 
 func newObjectQuery(collection *record.Collection, entry *record.Entry, since time.Time) objectQuery {
-	return objectQuery{listID{namespace.GetEntryKey(entry), collection.GetSequence()}, entry, since, time.Unix(0, collection.GetCutoffTime())}
+	id := listID{key: namespace.GetEntryKey(entry), collectionSequence: collection.GetSequence()}
+	return objectQuery{id, entry, since, time.Unix(0, collection.GetCutoffTime())}
+}
+
+func (f File) newQuery(collection *record.Collection, since time.Time) objectQuery {
+	query := newObjectQuery(collection, f.Entry, since)
+	if f.isPastEntry {
+		query.id.pastVersionID = f.VersionId
+	}
+	return query
 }
 
 // objectList is the objects of one name, newest first and without their manifests. Beyond recentObjectCount

@@ -63,11 +63,12 @@ func NewReader(config Config) *Reader {
 // The zero time stands for all that an objectList keeps. With another, the content of the
 // oldest may be gone; CheckStored tells.
 func (r *Reader) ReadTimeline(ctx context.Context, entry *record.Entry, since time.Time) (Timeline, error) {
-	return r.readTimeline(ctx, entry, since, false)
+	return r.readTimeline(ctx, File{Entry: entry}, since, false)
 }
 
-// readTimeline is ReadTimeline. isOfDamagedFile means that a file has left the name of entry, and is reported as damaged.
-func (r *Reader) readTimeline(ctx context.Context, entry *record.Entry, since time.Time, isOfDamagedFile bool) (Timeline, error) {
+// readTimeline is ReadTimeline. isOfDamagedFile means that a file has left the name of file, and is reported as damaged.
+func (r *Reader) readTimeline(ctx context.Context, file File, since time.Time, isOfDamagedFile bool) (Timeline, error) {
+	entry := file.Entry
 	if entry == nil {
 		return Timeline{IsComplete: true}, nil
 	}
@@ -80,7 +81,7 @@ func (r *Reader) readTimeline(ctx context.Context, entry *record.Entry, since ti
 	} else if isDamaged || isOfDamagedFile { // The report keeps the condemned versions, which are what the file is restored from.
 		collection = nil
 	}
-	query := newObjectQuery(collection, entry, since)
+	query := file.newQuery(collection, since)
 	list, err := r.getObjects(ctx, query)
 	if err != nil {
 		return Timeline{}, err
@@ -111,7 +112,7 @@ func (r *Reader) readFormerTimeline(ctx context.Context, child *Child, key names
 	if err != nil {
 		return Timeline{}, err
 	}
-	return r.readTimeline(ctx, entry, since, isDamaged)
+	return r.readTimeline(ctx, File{Entry: entry}, since, isDamaged)
 }
 
 // GetCollectionSequence returns a value that changes whenever a collector condemns versions.

@@ -30,16 +30,26 @@ func (r *Reader) openVersionsPath(ctx context.Context, h *handle) error {
 	if err != nil {
 		return err
 	}
-	if child := omitOtherPaths(components[len(components)-1]); child.Exists() {
-		return r.openNameDirectory(ctx, h, child)
+	last := components[len(components)-1]
+	if omitOtherPaths(last).Exists() {
+		return r.openNameDirectory(ctx, h, last, 0)
 	}
-	child := components[len(components)-2]
-	versions, err := r.ListFileVersions(ctx, child)
-	if err != nil {
-		return err
+	// The path continues from a file with any number of olderDirectoryName, and then perhaps a version.
+	fileIndex := len(components) - 2
+	for fileIndex > 0 && !omitOtherPaths(components[fileIndex]).Exists() && isOlderDirectory(components[fileIndex]) {
+		fileIndex--
 	}
+	child, pageIndex := components[fileIndex], len(components)-2-fileIndex
+	page, err := r.readVersionPage(ctx, child, pageIndex)
+	switch {
+	case page == nil || err != nil:
+		return cmp.Or(err, vfs.ErrNotFound)
+	case isOlderDirectory(last) && page.next != nil:
+		return r.openNameDirectory(ctx, h, child, pageIndex+1)
+	}
+	versions := page.versions
 	for index, name := range nameVersions(child, versions) {
-		if namespace.FoldName(name) == components[len(components)-1].FoldedName {
+		if namespace.FoldName(name) == last.FoldedName {
 			ancestors, err := r.ListAncestors(versions[index].DirectoryID)
 			if err == nil {
 				err = r.openVersion(ctx, h, versions[index].Version, ancestors)
@@ -49,6 +59,10 @@ func (r *Reader) openVersionsPath(ctx context.Context, h *handle) error {
 		}
 	}
 	return vfs.ErrNotFound
+}
+
+func isOlderDirectory(child *Child) bool {
+	return child.FoldedName == namespace.FoldName(olderDirectoryName)
 }
 
 // omitOtherPaths removes the directories that never had the path of child, and returns child.
@@ -99,7 +113,7 @@ func (r *Reader) describeNameDirectory(virtualPath string) vfs.Info {
 }
 
 // openNameDirectory needs access to everything that its listing reveals.
-func (r *Reader) openNameDirectory(ctx context.Context, h *handle, child *Child) (err error) {
+func (r *Reader) openNameDirectory(ctx context.Context, h *handle, child *Child, pageIndex int) (err error) {
 	var successors []Successor
 	for _, file := range child.Files {
 		head := newVersion(file.DirectoryId, file.Version)
@@ -123,12 +137,18 @@ func (r *Reader) openNameDirectory(ctx context.Context, h *handle, child *Child)
 		h.currentDescriptors = append(h.currentDescriptors, descriptor)
 	}
 	h.info = r.describeNameDirectory(h.path)
-	h.list = func(ctx context.Context) ([]vfs.Info, error) { return r.listNameDirectory(ctx, h.path, child) }
+	h.list = func(ctx context.Context) ([]vfs.Info, error) {
+		return r.listNameDirectory(ctx, h.path, child, pageIndex)
+	}
 	return nil
 }
 
-func (r *Reader) listNameDirectory(ctx context.Context, virtualPath string, child *Child) (infos []vfs.Info, err error) {
-	versions, versionsErr := r.ListFileVersions(ctx, child)
+func (r *Reader) listNameDirectory(ctx context.Context, virtualPath string, child *Child, pageIndex int) (infos []vfs.Info, err error) {
+	page, err := r.readVersionPage(ctx, child, pageIndex)
+	if page == nil || err != nil {
+		return nil, err
+	}
+	versions := page.versions
 	for index, name := range nameVersions(child, versions) {
 		if name != "" {
 			info := vfs.DescribeNode(replica.Node{Version: versions[index].Version.Version})
@@ -136,13 +156,16 @@ func (r *Reader) listNameDirectory(ctx context.Context, virtualPath string, chil
 			infos = append(infos, info)
 		}
 	}
-	children, err := r.ListChildren(child.Directories)
+	if page.next != nil {
+		infos = append(infos, r.describeNameDirectory(path.Join(virtualPath, olderDirectoryName)))
+	}
+	children, err := r.ListChildren(page.child.Directories)
 	for _, child := range children {
 		if name := getListedName(omitOtherPaths(child)); name != "" {
 			infos = append(infos, r.describeNameDirectory(path.Join(virtualPath, name)))
 		}
 	}
-	return infos, cmp.Or(versionsErr, err)
+	return infos, err
 }
 
 // getListedName returns "" for a name that has held only lock files, or temporary files that were renamed by their author.
