@@ -87,7 +87,8 @@ func IsOverridden(queue []*record.Change, entry *record.Entry) bool {
 		attempt := change.GetFile().Attempt
 		return attempt != nil && attempt.BaseGeneration >= entry.Generation
 	}
-	return merge.Content(race).Outcome == merge.KeepRemote && !slices.ContainsFunc(queue, mayStillBeStored)
+	// The uploader must first make the copy that a conflict of streams needs.
+	return merge.Content(race).Outcome == merge.KeepRemote && !merge.HasStreamConflict(race) && !slices.ContainsFunc(queue, mayStillBeStored)
 }
 
 // IsMetadataOnly reports whether changes hold no save and no delete.

@@ -91,6 +91,11 @@ func (u *upload) planRace(r *replica.Reconciliation, queue []*record.Change, isR
 	if race.HasEqualContent && r.WasReplayed(queue[0].Id) && u.isHistoryIncomplete {
 		result = merge.Result{Outcome: merge.KeepRemote}
 	}
+	if result.Outcome != merge.KeepBoth && merge.HasStreamConflict(race) && !isTransient(local.Name) {
+		if next, err = u.copyEarlierStreams(r, last.Version, entry, race); next != nil || err != nil {
+			return next, false, err
+		}
+	}
 	if result.Outcome == merge.KeepLocal {
 		next, err = u.planStreamTransfer(r, race.Base, head, local)
 	}
@@ -121,6 +126,27 @@ func (u *upload) planRace(r *replica.Reconciliation, queue []*record.Change, isR
 	return next, false, err
 }
 
+// copyEarlierStreams makes a conflict copy of the earlier of local and the head of entry, since the merge discards one of
+// its streams. It returns the step that must come first, if any. A repeated call makes no second copy.
+func (u *upload) copyEarlierStreams(r *replica.Reconciliation, local *record.Version, entry *record.Entry, race merge.Race) (step, error) {
+	if !u.isHeadConfirmed {
+		return u.newConfirmStep(entry), nil
+	}
+	u.isHeadConfirmed = false
+	earlier := local
+	if race.IsLocalLater {
+		earlier = namespace.LocateVersion(entry)
+	}
+	// A copy with the same data, or with a later edit of it, would otherwise stand for this one.
+	earlier = namespace.CopyVersion(earlier)
+	earlier.DataId, earlier.LineId = 0, 0
+	if earlier.Author.GetSite() != earlier.Site || earlier.Author.GetUser() != earlier.User {
+		earlier.Author = namespace.NewAuthor(earlier.User, [16]byte{}, earlier.Site)
+	}
+	_, err := r.AddConflictCopy(entry.DirectoryId, earlier)
+	return nil, err
+}
+
 // planConflict gives the name to the later of two edits, the last of queue and the head of entry, and makes
 // the other a conflict copy.
 func (u *upload) planConflict(r *replica.Reconciliation, queue []*record.Change, entry *record.Entry, race merge.Race) (step, error) {
@@ -139,7 +165,7 @@ func (u *upload) planConflict(r *replica.Reconciliation, queue []*record.Change,
 	if head.IsTombstone || mayWin && isLocalPreferred {
 		winningSide, winner, loser = merge.Local, local, head
 	}
-	needsCopy := !namespace.IsEphemeral(local.Name)
+	needsCopy := !namespace.IsDisposable(local.Name, loser)
 	if conflict.GetRenameSource(entry.DirectoryId, loser).DirectoryID == entry.DirectoryId {
 		isBackup, isRedundant, err := classifyBackup(r, entry.DirectoryId, loser, winner, winningSide == merge.Remote)
 		if err != nil || isBackup && !isRedundant && u.hold(queue[len(queue)-1], tombstoneHold) { // Its save may be about to finish.
@@ -157,6 +183,9 @@ func (u *upload) planConflict(r *replica.Reconciliation, queue []*record.Change,
 			u.config.Logger.Info("conflict", "name", local.Name, "winning_site", winner.Site, "losing_site", loser.Site)
 		}
 		return u.assignName(r, queue, entry, winningSide, needsCopy)
+	}
+	if winningSide == merge.Remote && merge.HasStreamConflict(race) { // The copy has the local stream.
+		race.IsLocalLater = false
 	}
 	if result := merge.Streams(race, winningSide); !head.IsTombstone && result.Outcome == merge.Combine {
 		return u.newCombineStep(queue, head, result, resolve), nil

@@ -34,7 +34,7 @@ func belongsInHistory(file *record.FileChange, successor, last *record.Version) 
 	version := file.Version
 	isTemporary := namespace.IsTemporary(version.Name) && last.IsTombstone
 	switch {
-	case namespace.IsEphemeral(version.Name):
+	case namespace.IsDisposable(version.Name, version):
 		return false
 	case version.PossiblyOverwrittenSaveId != 0:
 		return true
