@@ -90,7 +90,8 @@ func restrictConflictCopy(state FileReader, key Key, version *record.Version, me
 		return metadata
 	}
 	superseded := state.GetEntry(key).GetVersion()
-	if GetLastLive(superseded).GetSaveId() == version.SaveId {
+	keepsData := state.GetFormatVersion() >= FormatVersion3 && IsLive(superseded) && GetDataID(superseded) == GetDataID(version)
+	if GetLastLive(superseded).GetSaveId() == version.SaveId || keepsData {
 		return metadata
 	}
 	restricted := proto.CloneOf(metadata)

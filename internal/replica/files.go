@@ -37,8 +37,22 @@ func (t *Transaction) SaveEdit(directoryID uint64, draft, opened *record.Version
 	// Another site may have moved the opened file away, and its ID with it.
 	file.Version.HasStoredFileId = namespace.IsLive(opened)
 	t.setOpened(file, opened)
+	// A write of only named streams, which macOS makes when it opens a file, does not resolve a conflict.
+	if key := GetKey(file); opened.GetConflictOf() != "" && draft.DataId == namespace.GetDataID(opened) && t.showsStoredCopy(key, draft.DataId) {
+		file.Version.ConflictOf = opened.ConflictOf
+	}
 	_, err := t.stageFile(file, nil)
 	return file.Version, err
+}
+
+// showsStoredCopy reports whether key shows a conflict copy with dataID, and has stored one.
+func (t *Transaction) showsStoredCopy(key namespace.Key, dataID uint64) bool {
+	entry, _ := t.GetEntry(key)
+	node, _ := t.Lookup(key)
+	isCopy := func(version *record.Version) bool {
+		return namespace.IsLive(version) && version.ConflictOf != "" && namespace.GetDataID(version) == dataID
+	}
+	return t.FormatVersion() >= namespace.FormatVersion3 && isCopy(entry.GetVersion()) && isCopy(node.Version)
 }
 
 // setOpened lets the uploader, which hashes the content anyway, find out that file changes no data.
