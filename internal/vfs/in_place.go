@@ -11,13 +11,14 @@ import (
 	"sitefs/internal/conflict"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
+	"sitefs/internal/replica"
 )
 
 // This file tells how the writes to a working copy relate to the data of its base.
 
 const (
 	// maxStampBytes bounds the writes that are compared with the base at every save. Larger ones are
-	// compared only if they race another change.
+	// compared only if they race another change, or rewrite the whole file.
 	maxStampBytes = 64 << 10
 	// maxHeaderBytes bounds the read that a working copy keeps in memory.
 	maxHeaderBytes = 4 << 10
@@ -165,7 +166,8 @@ func (w *workingCopy) rememberHeader(content *record.Content, offset int64, data
 }
 
 // restoresData reports whether the writes of draft have left its base's data as it was, as when a viewer
-// stamps a header and restores it. It never waits for the store, and needs the operationLock.
+// stamps a header and restores it, or a program saves an unchanged document. It never waits for the store, and needs
+// the operationLock.
 func (v *Volume) restoresData(working *workingCopy, draft *record.Draft) bool {
 	size := namespace.DataSize(draft.Version)
 	if draft.IsNew || !draft.IsDataModified || size != namespace.DataSize(draft.Base) || size == 0 {
@@ -184,7 +186,33 @@ func (v *Volume) restoresData(working *workingCopy, draft *record.Draft) bool {
 		}
 		return !v.config.Cache.ReadCachedAt(draft.Version.Content, saved, r.start) || !bytes.Equal(saved, original)
 	}
-	return written.countBytes() <= min(size/2, maxStampBytes) && !slices.ContainsFunc(written, isChanged)
+	writtenBytes := written.countBytes()
+	// A larger write must update the load record, unless that names the base already.
+	if writtenBytes > min(size/2, maxStampBytes) && (writtenBytes != size || size > maxAwaitedBytes || !v.hasLoadedBase(working.node, draft)) {
+		return false
+	}
+	for _, r := range written {
+		for start := r.start; start < r.end; start += maxStampBytes {
+			if isChanged(byteRange{start, min(start+maxStampBytes, r.end)}) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// hasLoadedBase reports whether the client of draft has the version that file shows, which is its base, and no other.
+func (v *Volume) hasLoadedBase(file *node, draft *record.Draft) (hasLoaded bool) {
+	_ = v.readNode(file, func(view *replica.View) error { // After an error the draft counts as an edit.
+		shown, err := file.lookup(view)
+		if err != nil || shown.Version.GetSaveId() != draft.Base.GetSaveId() {
+			return err
+		}
+		found, err := v.findOwnRecord(view, file.getKey(view), decodeClient(draft.Client), draft.Base)
+		hasLoaded = found.state == conflict.RecordCurrent
+		return err
+	})
+	return hasLoaded
 }
 
 // recordJournalWriter runs when client opens the rollback journal at key for writing.
