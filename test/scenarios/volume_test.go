@@ -82,7 +82,7 @@ func TestConcurrentClients(t *testing.T) {
 					err := errors.Join(user.write(temporaryName, bytes.Repeat([]byte{byte(25*index + step)}, 100_000+step)), user.rename(temporaryName, name))
 					data, readErr := user.read(name)
 					if err = errors.Join(err, readErr); err != nil || len(data) < 100_000 || bytes.Count(data, data[:1]) != len(data) {
-						t.Errorf("client %d, step %d: read %d bytes that are not one version: %v", index, step, len(data), err)
+						t.Errorf("client %d, step %d: read %d bytes that are not one version: %v (read error: %v)", index, step, len(data), err, readErr)
 						return
 					}
 					time.Sleep(time.Duration(step%4) * 40 * time.Millisecond)
@@ -98,7 +98,12 @@ func TestConcurrentClients(t *testing.T) {
 			if count := g.site.Volume.Statistics().OpenNodeCount; count != 0 {
 				t.Errorf("site %s has %d open nodes, expected none", g.name, count)
 			}
-			if _, usedBytes := g.site.Cache.Space(); usedBytes != 0 {
+			_, usedBytes := g.site.Cache.Space()
+			if usedBytes != 0 { // The time of each status record passes through the journal, every 15 seconds.
+				c.runScript("wait 7s")
+				_, usedBytes = g.site.Cache.Space()
+			}
+			if usedBytes != 0 {
 				t.Errorf("site %s has %d bytes in its journal, expected none", g.name, usedBytes)
 			}
 		}
