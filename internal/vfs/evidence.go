@@ -200,8 +200,8 @@ func (t *transaction) judgeOtherProgram(check *saveCheck) error {
 	if err != nil || origin == conflict.OriginNewer || namespace.DataSize(check.replaced.version) == 0 {
 		return err
 	}
-	// A lock file, or a handle that has stayed open since the last save, belongs to one program.
-	isSameProgram := evidence.Lock == conflict.LockCurrent || check.draft.GetFirstBase() != nil
+	// A lock file, or a handle that has stayed open since the last save, belongs to one program. Any may have loaded that save.
+	isSameProgram := evidence.Lock == conflict.LockCurrent || check.draft.GetFirstBase() != nil || loaded.ReaderId != 0
 	// One program also undoes its own save. Another undoes the change that the device had loaded too, or has an edit of its own.
 	hasDiverged := false
 	if origin == conflict.OriginOlder && loaded.Earlier.Previous != nil {

@@ -59,12 +59,26 @@ func (h *fileHandle) countSharedRead(start, end int64) {
 }
 
 // buildsOnSharedWrites reports whether a save of working that leaves keptBytes unwritten builds on the writes that others
-// made to it while the handle was open. One that replaces their version must have read it, or take locks. It needs node.mu.
+// made to it while the handle was open. One that replaces their version must have read it. It needs node.mu and the
+// operationLock.
 func (h *fileHandle) buildsOnSharedWrites(working *workingCopy, keptBytes int64) bool {
 	base, reads := working.base.version, &h.reads.shared
 	size := namespace.DataSize(base)
-	hasRead := (reads.dataID == namespace.GetDataID(base) || reads.includesUnflushed) && reads.ranges.countBytes() >= conflict.GetLoadBytes(size, 0)
-	return h.sharesWrites(working) && (hasRead || h.hasLocked || conflict.KeepsOtherBytes(keptBytes, size) || isWrittenBy(base, h.client) || h.hasOtherDeviceWritten(working))
+	hasReadBase := reads.dataID == namespace.GetDataID(base) || reads.includesUnflushed
+	if h.hasLocked { // The writes of others stay in a draft that the lock hides.
+		keptBytes = max(keptBytes, size-h.update.written.clip(size).countBytes())
+	}
+	switch {
+	case !h.sharesWrites(working):
+		return false
+	case h.hasOtherDeviceWritten(working):
+		return true
+	case isWrittenBy(base, h.client):
+		return working.patch == nil || hasReadBase
+	case conflict.KeepsOtherBytes(keptBytes, size): // After a read of only older data, it may be the start of a stale save.
+		return hasReadBase || reads.dataID == 0
+	}
+	return hasReadBase && reads.ranges.countBytes() >= conflict.GetLoadBytes(size, 0)
 }
 
 // trackRead updates the client's load record before the data of a read is returned.
@@ -366,7 +380,7 @@ func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found dev
 	evidence := conflict.ReadEvidence{
 		IsLoad:              readBytes >= loadBytes,
 		Lock:                h.volume.describeLockAtRead(plan.key, h.client, source),
-		HoldsOtherVersion:   h.holdsOtherVersion(source),
+		HoldsOtherVersion:   h.holdsOtherVersion(h.node, source),
 		FollowsNotification: h.followsNotification(view, source),
 		WasWithheld:         found.IsSameDevice && found.Record.WithheldDataId == namespace.GetDataID(source.version),
 		ReopenDelay:         h.openTime.Sub(time.Unix(0, found.Record.GetWithheldTime())),
@@ -389,11 +403,11 @@ func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found dev
 }
 
 // holdsOtherVersion reports whether the client has used other data than that of source through a handle
-// that is still open.
-func (h *fileHandle) holdsOtherVersion(source *snapshot) bool {
-	h.node.mu.Lock()
-	defer h.node.mu.Unlock()
-	return slices.ContainsFunc(h.node.handles, func(other *fileHandle) bool {
+// of file that is still open.
+func (h *fileHandle) holdsOtherVersion(file *node, source *snapshot) bool {
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	return slices.ContainsFunc(file.handles, func(other *fileHandle) bool {
 		hasUsedData := other.stream == "" && (other.reads.hasStarted || other.hasWritten)
 		if !other.client.isSameDevice(h.client) || !hasUsedData || other.working != nil && other.working == h.working {
 			return false

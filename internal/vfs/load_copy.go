@@ -3,6 +3,7 @@ package vfs
 import (
 	"context"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -29,9 +30,11 @@ type copyKey struct {
 // serverCopy is a copy of source, the version at sourceKey, that its client has not loaded yet.
 type serverCopy struct {
 	sourceKey namespace.Key
-	source    *record.Version
+	source    *snapshot
 	mu        sync.Mutex
-	read      rangeSet
+	// read is what the handle that was opened at openTime has read.
+	read     rangeSet
+	openTime time.Time
 }
 
 // recordCopy records that the client has copied data of the handle's file to target. That is no load, since an
@@ -45,6 +48,7 @@ func (h *fileHandle) recordCopy(ctx context.Context, target *fileHandle) error {
 	if isRecorded {
 		return nil
 	}
+	v.serverCopies.Remove(copyKey{h.client, target.openedKey})
 	h.updateRecords(func(t *transaction) error {
 		sourceKey := h.node.getKey(t.View)
 		found, err := v.findRecord(t.View, sourceKey, h.client, source)
@@ -59,7 +63,7 @@ func (h *fileHandle) recordCopy(ctx context.Context, target *fileHandle) error {
 		if copied.LineId = 0; copied.ScannedDataId != namespace.GetDataID(source.version) {
 			copied.ScannedDataId, copied.CopyTarget = namespace.GetDataID(source.version), nil
 		}
-		v.serverCopies.Set(copyKey{h.client, target.openedKey}, &serverCopy{sourceKey: sourceKey, source: source.version}, proto.Size(source.version))
+		v.serverCopies.Set(copyKey{h.client, target.openedKey}, &serverCopy{sourceKey: sourceKey, source: source}, proto.Size(source.version))
 		return t.putLoadRecord(sourceKey, h.client, copied)
 	})
 	h.recordCopyBack(target)
@@ -88,19 +92,28 @@ func (h *fileHandle) trackCopyRead(ctx context.Context, offset, length int64) {
 		return
 	}
 	pending.mu.Lock()
+	if !pending.openTime.Equal(h.openTime) {
+		pending.read, pending.openTime = nil, h.openTime
+	}
 	pending.read.add(offset, offset+length)
-	isLoad := pending.read.countBytes() >= conflict.GetLoadBytes(namespace.DataSize(pending.source), 0)
+	isLoad := pending.read.countBytes() >= conflict.GetLoadBytes(namespace.DataSize(pending.source.version), 0)
 	pending.mu.Unlock()
 	if !isLoad {
 		return
 	}
-	v.serverCopies.Remove(key)
-	if !conflict.KeepsOtherBytes(h.countSharedBytes(ctx, pending.source.Content), namespace.DataSize(pending.source)) {
+	evidence := conflict.ReadEvidence{IsLoad: true, Lock: v.describeLockAtRead(pending.sourceKey, h.client, pending.source)}
+	if file := v.findFile(pending.sourceKey); file != nil {
+		evidence.HoldsOtherVersion = h.holdsOtherVersion(file, pending.source)
+	}
+	if v.serverCopies.Remove(key); conflict.ClassifyRead(evidence) != conflict.ReadLoads {
+		return
+	}
+	if !conflict.KeepsOtherBytes(h.countSharedBytes(ctx, pending.source.version.Content), namespace.DataSize(pending.source.version)) {
 		return
 	}
 	v.updateRecordsIn(pending.sourceKey.DirectoryID, func(t *transaction) error {
 		_, copied, err := t.findCopiedRecord(h.client, pending.sourceKey)
-		if copied.GetScannedDataId() != namespace.GetDataID(pending.source) {
+		if copied.GetScannedDataId() != namespace.GetDataID(pending.source.version) {
 			return err
 		}
 		copied.CopyTarget = &record.FileName{DirectoryId: h.openedKey.DirectoryID, Name: h.openedKey.Name}
@@ -151,6 +164,8 @@ func (v *Volume) renamesOwnCopy(check *saveCheck) bool {
 	if check.source == nil || copied.GetScannedDataId() != namespace.GetDataID(replaced) {
 		return false
 	}
-	return hasLoadedCopy(copied, check.sourceKey) ||
+	// A copy of an earlier version can share most bytes with replaced too.
+	unloaded, isUnloaded := v.serverCopies.Get(copyKey{check.client, check.sourceKey})
+	return hasLoadedCopy(copied, check.sourceKey) || isUnloaded && v.haveSameData(unloaded.source.version, replaced) &&
 		conflict.KeepsOtherBytes(v.config.Cache.CountSharedBytes(check.incoming.Content, replaced.Content), namespace.DataSize(replaced))
 }

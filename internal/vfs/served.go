@@ -311,12 +311,8 @@ func (v *Volume) carryNameState(source, destination namespace.Key, moved *record
 		state, stateErr := getNameState(t.View, destination)
 		shown, err := t.Lookup(destination)
 		isMovedFile := namespace.IsLive(shown.Version) && merge.IsSameDocument(shown.Version.Metadata, moved.GetMetadata())
-		isOutdated := state.Served == nil
-		if !isOutdated && merge.IsSameDocument(state.Served.Metadata, moved.GetMetadata()) {
-			isOutdated = namespace.IsLater(carried.Served, state.Served)
-		} else if !isOutdated { // The rename has replaced the file that was served.
-			isOutdated = v.config.Cache.IsCached(v.config.Cache.ResolveAlias(carried.Served.Content))
-		}
+		// A replaced file stays the fallback, since the source may be a temporary file that was read half-written.
+		isOutdated := state.Served == nil || merge.IsSameDocument(state.Served.Metadata, moved.GetMetadata()) && namespace.IsLater(carried.Served, state.Served)
 		if err = errors.Join(err, stateErr); err == nil && isOutdated && isMovedFile {
 			state.Served, state.Time = carried.Served, max(state.Time, carried.Time)
 			state.PartialReaders, state.PartialReadFallbackId = carried.PartialReaders, carried.PartialReadFallbackId

@@ -5,7 +5,7 @@
 - **Cause:** Programs of one device share a load record, and SMB does not identify them.
 - **Fix:** Partial. After a device with two versions has saved, its next save gets a copy if its content undoes both later changes. Requiring only the first made a copy when a user deleted a colleague's rows (edits1-6).
 - **Test:** "a stale program does not replace the save of another on its device" in `test/scenarios/testdata/kept_evidence.txt`.
-- **Second fix:** The record also says whether two handles have loaded its version. The second save after that, or after two versions, is compared too. It gets a copy if it undoes the first and has an edit of its own.
+- **Second fix:** The record also says whether two handles have loaded its version. The second save after that, or after two versions, is compared too, unless the device has loaded the first. It gets a copy if it undoes the first and has an edit of its own.
   If the content shows nothing, as in a compressed or large file, the replaced version is marked and [reported](K16.md). Tests: five scenarios at the end of that file. One in `stale.txt` had required no mark.
 - **Tried:** A copy when the content shows nothing passes the script. But 24 of 1,000 seeds then made a needless copy, against none: any user does whose file is scanned once and saved twice. The desktop matrix has no such cell.
 - **Cost:** Up to two comparisons at that save, and one unsynced write at the second load. A user who loads twice, saves, undoes that edit and makes another gets a needless copy.

@@ -6,3 +6,5 @@
 - **Fix:** Such a user is refused it altogether. Staying readable and never going backwards conflict here, and the error wins over the wrong answer.
 - **Test:** "an outage during the read of an arriving version leaves the cached one readable for other users" in `test/scenarios/testdata/failures.txt`.
 - **Cost and limits:** That user cannot read the file until the outage ends.
+- **Why both cannot hold:** A version must be readable within 30 s, which a large one is only while it arrives. Once a user has bytes that the old version lacks, the rest is unreachable and the old version would go backwards.
+  A user who has read only bytes that both share could keep the old version. That was not built: it compares every such read, and the user has the new size.

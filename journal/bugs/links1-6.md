@@ -5,4 +5,4 @@
 - **Cause:** A remote rename carried the version served only to a name that had none.
 - **Fix:** It also replaces an earlier version of the same file.
 - **Test:** "a file that returns to an earlier name does not go backwards" in `test/scenarios/testdata/fallback.txt`.
-- **Second fix:** If the destination had another file cached, an outage served that replaced file. The renamed file's cached version now takes its place. Tests: "a file that is renamed onto a cached one takes its fallback along", and `remaining/rename_onto_used_name_serves_former_file.py`.
+- **Still open:** If the destination had another file cached, an outage serves that replaced file: a whole version that had the name, but not the renamed file's. Serving the renamed file's cached version was tried and undone, because that can be a [half-written temporary file](edits2-5.md). `remaining/rename_onto_used_name_serves_former_file.py` is its expected failure.

@@ -1,0 +1,7 @@
+# edits2-4: a flush or a lock hid a stale save through a shared handle
+
+- **Found by:** A model tester of the fixes to conflict verdicts.
+- **Symptom:** [clients2-19](clients2-19.md) returned if the editor flushed its header first, or took a lock.
+- **Cause:** A partial write and a locking handle always counted as sharing the colleague's writes.
+- **Fix:** The writes of a handle that has read only older data are judged together. A lock only excludes the bytes that other handles wrote.
+- **Test:** `edits2/shared_handle_with_flush_or_lock_gets_no_copy.py`. A flushed header still hides the save if the editor loaded through another handle.
