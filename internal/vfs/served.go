@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -293,7 +294,9 @@ func (v *Volume) recordServed(ctx context.Context, key namespace.Key, served *re
 
 // carryNameState gives the name that another site has renamed a file to the use and the fallback of its source.
 func (v *Volume) carryNameState(source, destination namespace.Key, moved *record.Version) error {
-	if namespace.IsTemporary(destination.Name) || isBackupRename(source, destination) {
+	// What was read of a file such as "plan.dwg.part" may be half-written.
+	endsSave := strings.HasPrefix(source.Name, destination.Name+".") && !isBackupRename(destination, source)
+	if namespace.IsTemporary(destination.Name) || isBackupRename(source, destination) || endsSave {
 		return nil
 	}
 	var carried *record.NameState

@@ -9,5 +9,5 @@
   If the content shows nothing, as in a compressed or large file, the replaced version is marked and [reported](K16.md). Tests: five scenarios at the end of that file. One in `stale.txt` had required no mark.
 - **Tried:** A copy when the content shows nothing passes the script. But 24 of 1,000 seeds then made a needless copy, against none: any user does whose file is scanned once and saved twice. The desktop matrix has no such cell.
 - **Cost:** Up to two comparisons at that save, and one unsynced write at the second load. A user who loads twice, saves, undoes that edit and makes another gets a needless copy.
-- **Remains:** No copy in that case, and no report either after several saves by the second program, or if the client's cache served the second load: the requests equal those of one program.
+- **Remains:** No copy in that case, and no report either after several saves by the second program, after any read of its save, or if the client's cache served the second load: the requests equal those of one program.
 - **Expected failure:** `test/regression/conflicts/second_program_save_gets_no_copy.py`.
