@@ -53,8 +53,8 @@ type fileHandle struct {
 	isClosed      bool
 	// hasEmptied is set if the handle's unflushed writes began by emptying the stream.
 	hasEmptied bool
-	// repeatsTruncation is DataOptions.RepeatsTruncation.
-	repeatsTruncation bool
+	// These two are those of DataOptions. beginsSave ends when the handle resumes after a cut-off.
+	repeatsTruncation, beginsSave bool
 	// update describes the handle's writes while it is one of working.writers.
 	update unflushedUpdate
 	// hasLocked is set by the first exclusive byte-range lock.
@@ -67,8 +67,9 @@ type fileHandle struct {
 	isolatedRefusalTime time.Time
 	// lostWriteErr is set when another handle's refused save took this handle's writes with it.
 	lostWriteErr error
-	// isCutOff is set when another client has emptied the data during this handle's save.
+	// isCutOff is set when another client has emptied the data during this handle's save, which ended at cutOffSize.
 	isCutOff    bool
+	cutOffSize  int64
 	reads       readProgress
 	partialRead partialReadState
 }
@@ -99,6 +100,12 @@ func (h *fileHandle) Path() (path string) {
 
 func (h *fileHandle) getPath(view *replica.View) string {
 	return view.GetChildPath(h.node.key.DirectoryID, h.node.name)
+}
+
+func (h *fileHandle) IsInvalidated() bool {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	return h.isInvalidated
 }
 
 func (h *fileHandle) getStream() string {

@@ -24,6 +24,16 @@ func (v *Volume) Stat(client Client, path string) (info Info, err error) {
 		if err != nil {
 			return err
 		}
+		listedName := target.shown.Version.GetName()
+		own, err := v.findOwnTemporaryFile(view, client, target.child, false)
+		if err != nil {
+			return err
+		} else if own.key != target.key { // The client's next open gets that file.
+			info, _ = describeShown(own.shown)
+			info.Name = listedName
+			info.ListedName, err = v.getListedName(view, target.key.DirectoryID, listedName)
+			return err
+		}
 		var exists bool
 		if info, exists = v.describeName(client, target.shown, v.findShownFile(target.key, target.shown.Version)); !exists {
 			return ErrNotFound

@@ -48,6 +48,11 @@ func (h *fileHandle) OpenData(ctx context.Context, options DataOptions) error {
 			return err
 		}
 	}
+	if options.Truncate {
+		if err := h.publishForeignDrafts(ctx); err != nil {
+			return err
+		}
+	}
 	h.preloadRecords()
 	s := &selection{options: options, isNamedStream: h.getStream() != "", mayFetch: !options.Truncate}
 	if err := h.attachAfterOverwriteStart(ctx, s); err != nil {
@@ -158,6 +163,7 @@ func (h *fileHandle) attachLocked(s *selection, state *record.NameState, shown r
 		h.invalidateOlderReaders()
 	}
 	h.canWrite = h.canWrite || s.options.Write
+	h.beginsSave = h.beginsSave || s.options.BeginsSave || s.options.Truncate
 	h.repeatsTruncation = h.repeatsTruncation || s.options.RepeatsTruncation
 	return nil
 }
@@ -171,8 +177,7 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 		return file.handles[index].working, nil, nil
 	}
 	// Two overlapping saves are judged like those of two sites.
-	isBeingSaved := func(working *workingCopy) bool { return !working.isNew && len(h.listInterruptedWriters(working)) > 0 }
-	if s.options.Truncate && namespace.IsLive(shown.Version) && slices.ContainsFunc(file.copies, isBeingSaved) {
+	if s.options.Truncate && namespace.IsLive(shown.Version) && slices.ContainsFunc(file.copies, h.overlapsSave) {
 		return nil, h.volume.chooseVersion(s, state, shown), nil
 	}
 	// A handle that has read one version goes on only to that version's local successors.

@@ -111,7 +111,7 @@ func (h *fileHandle) withdrawUpdate(ctx context.Context, working *workingCopy) (
 	for _, other := range working.listWriters(isOwnStream) {
 		// Undoing an append to a log would leave zeros before the next one.
 		hasAppendedBehind := isAppend && len(other.update.written.intersect(update.written[0].end, math.MaxInt64)) > 0
-		isKept = isKept || other != h && (h.isSameWriter(other) || hasAppendedBehind || other.hasLocked && !isReversible)
+		isKept = isKept || other != h && (h.isSameWriter(other) || hasAppendedBehind || other.update.hasSetSize || other.hasLocked && !isReversible)
 	}
 	h.node.mu.Unlock()
 	if !isKept && isReversible {
@@ -127,7 +127,8 @@ func (h *fileHandle) withdrawUpdate(ctx context.Context, working *workingCopy) (
 	return nil
 }
 
-// undoUpdate gives the data the bytes and the size that the other writers alone would have left.
+// undoUpdate gives the data the bytes and the size that the other writers alone would have left. None of them has
+// set the size.
 func (h *fileHandle) undoUpdate(ctx context.Context, working *workingCopy) error {
 	v, others := h.volume, h.listOtherDataWriters(working)
 	h.node.mu.Lock()
@@ -137,9 +138,6 @@ func (h *fileHandle) undoUpdate(ctx context.Context, working *workingCopy) error
 	defer v.config.Cache.Release(committed.Content)
 	committedSize := namespace.DataSize(committed)
 	size := committedSize
-	if slices.ContainsFunc(others, func(other *fileHandle) bool { return other.update.hasSetSize }) {
-		size = 0
-	}
 	for _, other := range others {
 		size = max(size, other.update.requiredSize)
 	}
@@ -172,10 +170,44 @@ func (h *fileHandle) undoUpdate(ctx context.Context, working *workingCopy) error
 	return err
 }
 
+// mayInterruptSave is false for transaction logs and lock files, which are truncated by agreement.
+func (h *fileHandle) mayInterruptSave() bool {
+	return h.isDataStream() && !namespace.IsEphemeral(h.openedKey.Name) && !isTransactionLog(h.openedKey)
+}
+
+// overlapsSave reports whether another device may be in the middle of a save through working. One that began by
+// emptying the file lasts until its close, whatever it has flushed. It needs node.mu.
+func (h *fileHandle) overlapsSave(working *workingCopy) bool {
+	isSaving := func(other *fileHandle) bool {
+		return other.working == working && other.beginsSave && other.isDataStream() && !other.client.isSameDevice(h.client)
+	}
+	return !working.isNew && h.mayInterruptSave() && (slices.ContainsFunc(h.node.handles, isSaving) || len(h.listInterruptedWriters(working)) > 0)
+}
+
+// publishForeignDraft precedes the emptying of the data through h. What another client has flushed becomes a version,
+// even if it is hidden, as before a delete. It needs the operationLock.
+func (h *fileHandle) publishForeignDraft(ctx context.Context, working *workingCopy) error {
+	draft, flusher := working.getDraft()
+	if !draft.GetIsDataModified() || flusher.client == h.client || !h.mayInterruptSave() || namespace.DataSize(draft.Version) == 0 {
+		return nil
+	}
+	return working.publishDraft(ctx)
+}
+
+// publishForeignDrafts is publishForeignDraft for all working copies. The caller holds no lock.
+func (h *fileHandle) publishForeignDrafts(ctx context.Context) error {
+	return h.runExclusive(ctx, func() (err error) {
+		for _, working := range h.node.listDirtyCopies() {
+			err = errors.Join(err, h.publishForeignDraft(ctx, working))
+		}
+		return err
+	})
+}
+
 // listInterruptedWriters returns the other devices' handles whose unflushed save would be lost if h emptied the data
-// of working. Logs, databases and lock files are truncated by agreement. It needs node.mu.
+// of working. It needs node.mu.
 func (h *fileHandle) listInterruptedWriters(working *workingCopy) []*fileHandle {
-	if !h.isDataStream() || namespace.IsEphemeral(h.openedKey.Name) || isTransactionLog(h.openedKey) {
+	if !h.mayInterruptSave() {
 		return nil
 	}
 	return slices.DeleteFunc(h.listOtherDataWriters(working), func(writer *fileHandle) bool {
@@ -184,14 +216,10 @@ func (h *fileHandle) listInterruptedWriters(working *workingCopy) []*fileHandle 
 }
 
 // cutOffInterruptedSaves precedes the emptying of data that h shares with another device's unflushed save. That
-// becomes a cut-off save, and its handles fail from now on. What it has flushed becomes a version, even if it is
-// hidden, as before a delete. It needs the operationLock.
+// becomes a cut-off save, and its handles fail from now on. It needs the operationLock.
 func (h *fileHandle) cutOffInterruptedSaves(ctx context.Context, working *workingCopy) error {
-	draft, flusher := working.getDraft()
-	if draft.GetIsDataModified() && flusher.client != h.client && h.isDataStream() && isRestorable(h.openedKey, namespace.DataSize(draft.Version)) {
-		if err := working.publishDraft(ctx); err != nil {
-			return err
-		}
+	if err := h.publishForeignDraft(ctx, working); err != nil {
+		return err
 	}
 	h.node.mu.Lock()
 	writers := h.listInterruptedWriters(working)
@@ -206,9 +234,25 @@ func (h *fileHandle) cutOffInterruptedSaves(ctx context.Context, working *workin
 	defer h.node.mu.Unlock()
 	for _, other := range h.node.handles {
 		if slices.ContainsFunc(writers, other.isSameWriter) {
-			other.lostWriteErr, other.isCutOff = ErrIncompleteSave, true
+			other.lostWriteErr, other.isCutOff, other.cutOffSize = ErrIncompleteSave, true, working.dataSize
 		}
 	}
 	working.removeWriters(writers)
 	return nil
+}
+
+// resumeAppending reports whether a write at offset through a handle that was cut off follows the truncation, as that
+// of a log does, and then ends the handle's failure. It needs the operationLock.
+func (h *fileHandle) resumeAppending(working *workingCopy, offset int64) bool {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	if offset != working.dataSize || offset == h.cutOffSize || working.isBeingOverwritten() {
+		return false
+	}
+	for _, other := range h.node.handles {
+		if other.isCutOff && h.isSameWriter(other) {
+			other.lostWriteErr, other.isCutOff, other.beginsSave = nil, false, false
+		}
+	}
+	return true
 }

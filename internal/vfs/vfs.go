@@ -118,6 +118,8 @@ type DataOptions struct {
 	ShareWorkingCopy bool
 	// Truncate empties the stream. For the unnamed stream it also removes the named streams.
 	Truncate bool
+	// BeginsSave says that the client has asked for a new or emptied file, unlike the writer of a log.
+	BeginsSave bool
 	// RepeatsTruncation says that the client goes on with a Flush and a Truncate to 0 that no application asked for.
 	RepeatsTruncation bool
 	// DeniesReaders says that the share mode keeps other handles from reading the stream. Flushed writes
@@ -196,6 +198,8 @@ type FileHandle interface {
 	// SetPendingDelete durably records that deleter's delete waits for the file's last close, so that a restart
 	// carries it out. The file server calls it with nil once the delete is done or cancelled.
 	SetPendingDelete(ctx context.Context, deleter *Client) error
+	// IsInvalidated reports whether reads fail with ErrStaleHandle.
+	IsInvalidated() bool
 	// IdentifyData describes the data that the handle started from, or else the data that it would read.
 	IdentifyData() (DataIdentity, error)
 }

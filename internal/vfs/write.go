@@ -136,7 +136,7 @@ func (h *fileHandle) modify(start, end int64, isResize bool, change func(*workin
 		h.node.mu.Unlock()
 		if !canWrite {
 			return ErrReadOnly
-		} else if h.isCutOff {
+		} else if h.isCutOff && (isResize || !h.resumeAppending(working, start)) {
 			return ErrIncompleteSave
 		}
 		s, err := working.findSegment(stream)
@@ -186,7 +186,8 @@ func (h *fileHandle) recordWrite(working *workingCopy, isData bool, written byte
 	h.guardWrite(working, written.start, written.end, writeTime)
 	if isData {
 		working.markWritten(written.start, written.end)
-		h.update.isSave = h.update.isSave || written.start == 0 || written.start < namespace.DataSize(working.getCommitted())
+		h.update.isSave = h.update.isSave || h.beginsSave ||
+			written.start < min(working.dataSize, namespace.DataSize(working.getCommitted()))
 	}
 	if s, err := working.findSegment(h.stream); err == nil && s.index >= 0 {
 		working.streams = slices.Clone(working.streams)

@@ -1,8 +1,10 @@
 package files
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"sitefs/internal/smb/files/names"
 	"sitefs/internal/vfs"
@@ -26,29 +28,40 @@ func (s *Session) listPinnedVersions(directory *open) pinnedVersions {
 	s.mu.Lock()
 	opens := slices.Collect(maps.Values(s.opens))
 	s.mu.Unlock()
-	// The client reuses its latest open for reading.
-	latestOpens, isOutdated := map[leaseKey]*open{}, map[*open]bool{}
-	for _, o := range opens {
-		if !o.isLinux || o.isDirectory || o.isNamedStream || o.isPreviousVersion() || o.access&readDataAccess == 0 {
-			continue
-		}
-		if latest := latestOpens[o.leaseKey]; latest == nil || latest.id.Persistent < o.id.Persistent {
-			latestOpens[o.leaseKey] = o
-			o.node.mu.Lock()
-			isOutdated[o] = o.isPinned && o.isSuperseded
-			o.node.mu.Unlock()
-		}
+	opens = slices.DeleteFunc(opens, func(o *open) bool {
+		return !o.isLinux || o.isDirectory || o.isNamedStream || o.isPreviousVersion() || o.access&(readDataAccess|writeDataAccess) == 0
+	})
+	if !slices.ContainsFunc(opens, (*open).readsOlderVersion) {
+		return nil
 	}
-	versions := pinnedVersions{}
-	for _, o := range latestOpens {
-		if !isOutdated[o] || !names.IsEqual(names.GetParent(o.handle.Path()), directory.handle.Path()) {
+	// The client reuses its latest open for reading. One for writing appends at the listed size, so that must be current.
+	slices.SortFunc(opens, func(a, b *open) int { return cmp.Compare(b.id.Persistent, a.id.Persistent) })
+	versions, isSeen, directoryPath := pinnedVersions{}, map[string]bool{}, names.Fold(directory.handle.Path())
+	for _, o := range opens {
+		path := names.Fold(o.handle.Path())
+		if names.GetParent(path) != directoryPath {
 			continue
 		}
-		if info, err := o.handle.Info(); err == nil {
-			versions[names.Fold(info.Name)] = info
+		name := strings.TrimPrefix(path[len(directoryPath):], "/")
+		if o.access&writeDataAccess != 0 {
+			delete(versions, name)
+		} else if !isSeen[name] && o.readsOlderVersion() {
+			if info, err := o.handle.Info(); err == nil {
+				versions[name] = info
+			}
 		}
+		isSeen[name] = true
 	}
 	return versions
+}
+
+// readsOlderVersion is false once a later open of its client has ended the reads of o.
+func (o *open) readsOlderVersion() bool {
+	o.node.mu.Lock()
+	isOutdated := o.isPinned && o.isSuperseded
+	o.node.mu.Unlock()
+	file := getFileHandle(o.handle)
+	return isOutdated && file != nil && !file.IsInvalidated()
 }
 
 // applyTo gives the entry of a listing the size and write time of its pinned version, if it has one.

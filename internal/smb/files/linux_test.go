@@ -20,7 +20,7 @@ func TestCloseOfOlderDescriptorSaves(t *testing.T) {
 		alice.connectAsLinux()
 		older := alice.open("plan.dwg", forEditing.withLease(1))
 		go func() { alice.acknowledgeBreak(1, alice.receiveBreak(time.Second)) }()
-		newer := alice.open("plan.dwg", forEditing.withLease(1))
+		newer := alice.open("plan.dwg", forOverwriting.withLease(1))
 		require.Zero(t, alice.open("plan.dwg", forReading.withLease(1)).caching&cachingHandle)
 		newer.write("v2")
 		older.close()

@@ -526,3 +526,16 @@ func TestDirectoryStreamChangesOnlyAtFlushOrClose(t *testing.T) {
 		bob.requireContent("item:notes", "v2")
 	})
 }
+
+func TestCutOffWriterResumesOnlyAtNewEnd(t *testing.T) {
+	for offset, expected := range map[uint64]string{0: "two", 3: ""} {
+		runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+			logger := bob.open("render.log", forOverwriting)
+			logger.write("one")
+			alice.open("render.log", forOverwriting).close()
+			require.Equal(t, offset == 0, logger.tryWriteAtOffset("two", offset) == wire.StatusSuccess)
+			bob.execute(wire.CommandClose, newBody(wire.CommandClose, logger.id))
+			alice.requireContent("render.log", expected)
+		})
+	}
+}

@@ -1,0 +1,8 @@
+# saves3-5: parallel appends on Linux lose rows
+
+- **Found by:** a model tester of the area `saves3`.
+- **Symptom:** Three processes of one machine lost 3 to 6% of their rows. A regression from [clients-4](clients-4.md).
+- **Cause:** A second open in place ended handle caching. Without a cached handle, the kernel takes its size from a CREATE reply that another append has overtaken.
+- **Fix:** Only an overwrite causes that break.
+- **Tests:** `test/regression/run.py saves3-5`.
+- **Costs and limits:** clients-4 remains for opens in place, which is the smaller loss.
