@@ -180,6 +180,13 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 	if s.options.Truncate && namespace.IsLive(shown.Version) && slices.ContainsFunc(file.copies, h.overlapsSave) {
 		return nil, h.volume.chooseVersion(s, state, shown), nil
 	}
+	// A client goes on with its own unflushed writes, whichever copy is current.
+	isOwnWriter := func(writer *fileHandle) bool { return writer.client == h.client && writer.isDataStream() }
+	for _, working := range slices.Backward(file.copies) {
+		if needsCopy && h.pinned == nil && h.isDataStream() && slices.ContainsFunc(working.writers, isOwnWriter) {
+			return working, nil, nil
+		}
+	}
 	// A handle that has read one version goes on only to that version's local successors.
 	isOwnLineage := func(other *snapshot) bool {
 		return h.pinned == nil || !h.reads.hasStarted || other.version.GetSaveId() == h.joinedSaveID || h.volume.haveSameData(other.version, h.pinned.version)
@@ -226,7 +233,7 @@ func (v *Volume) findCurrentCopy(file *node, stream string, shown *record.Versio
 		return dirty
 	}
 	for _, working := range slices.Backward(file.copies) {
-		if working.hasVisibleData() || includesUnflushed && working.hasDataWriter() {
+		if working.hasVisibleData() || includesUnflushed && working.hasDataWriter() && !working.isOvertaken {
 			return working
 		}
 	}

@@ -114,6 +114,11 @@ func (h *fileHandle) saveDraft(ctx context.Context, working *workingCopy, draft 
 			if draft.IsDataModified {
 				working.trackPatch(v.config.Cache, saved.hasUnloadedData && !draft.IsBaseShared)
 			}
+			for _, other := range file.copies {
+				if draft.IsDataModified && !saved.isConflictCopy {
+					other.isOvertaken = other != working
+				}
+			}
 			working.setBase(v.config.Cache, saved)
 			working.removeWriters(writers)
 			working.isSynced = working.isSynced && writers == nil

@@ -256,7 +256,7 @@ func (h *fileHandle) Truncate(ctx context.Context, size int64) error {
 		w.refusal.recordResize(stream, size, undoesAppend)
 		h.updateRefusals(func(r *refusal) { r.recordResize(stream, size, undoesAppend) })
 		if size == 0 {
-			h.hasEmptied = true
+			h.hasEmptied, h.beginsSave = true, true
 			h.pinOtherReaders()
 		}
 		if withdrawn != nil && size == 0 && !withdrawn.handle.isClosed {

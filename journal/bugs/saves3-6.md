@@ -5,4 +5,4 @@
 - **Cause:** A save counted as in progress only while it had unflushed writes.
 - **Fix:** A handle that asked for a new or emptied file counts from its open to its close. Another device's overwrite first publishes what it has flushed.
 - **Tests:** `test/regression/run.py saves3-6`.
-- **Costs and limits:** Another computer's overwrite of a log that was opened that way does not shorten it for its writer, and makes a conflict copy.
+- **Costs and limits:** Another computer's overwrite of a log that was opened that way does not shorten it for its writer, and makes a conflict copy. A truncation through a handle that was open already still shares the working copy, so it can mix with a save that has just flushed.

@@ -539,3 +539,12 @@ func TestCutOffWriterResumesOnlyAtNewEnd(t *testing.T) {
 		})
 	}
 }
+
+func TestOpenAfterOverlappingSaveGetsThatSave(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+		alice.open("plan.dwg", forEditing).write("A")
+		bob.save("plan.dwg", "bob")
+		bob.open("plan.dwg", forEditing).requireRead("bob")
+		alice.open("plan.dwg", forEditing).requireRead("A1")
+	})
+}
