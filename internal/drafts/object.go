@@ -103,10 +103,15 @@ func (s *Store) putObject(ctx context.Context, d *trackedDraft, header *record.E
 	}
 }
 
-// readObject returns the zero value if key is absent.
+// readObject returns the zero value if key is absent, and only the ETag if its object is damaged.
 func (s *Store) readObject(ctx context.Context, key string) (stored history.StoredEntry, err error) {
 	err = s.retryRequest(ctx, func(ctx context.Context) (err error) {
-		stored, err = history.ReadEntry(ctx, s.config.Store, key, "")
+		if stored, err = history.ReadEntry(ctx, s.config.Store, key, ""); errors.Is(err, record.ErrCorrupt) {
+			s.config.Logger.Error("a stored draft is damaged", "error", err)
+			var object objectstore.Object
+			object, err = s.config.Store.Get(ctx, key, objectstore.GetOptions{})
+			stored.Version = object.Version
+		}
 		return err
 	})
 	if errors.Is(err, objectstore.ErrNotFound) {
