@@ -226,7 +226,7 @@ func (r *Reader) listSnapshot(ctx context.Context, directory *Directory, asOf ti
 	}
 	infos := make([]vfs.Info, len(children))
 	err = platform.ForEach(ctx, r.config.Runtime, len(children), parallelLookupCount, func(ctx context.Context, index int) error {
-		if namespace.IsEphemeral(children[index].FoldedName) {
+		if children[index].IsDisposable() {
 			return nil
 		}
 		version, subdirectory, err := r.findSnapshotNode(ctx, directory, children[index], asOf)

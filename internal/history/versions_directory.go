@@ -186,5 +186,5 @@ func getListedName(child *Child) string {
 
 func isSaveStep(version *record.Version) bool {
 	isRenamedTemporary := version.IsRenamed && namespace.IsTemporary(version.Name) && version.User == version.Replaced.GetUser()
-	return isRenamedTemporary || namespace.IsEphemeral(version.Name)
+	return isRenamedTemporary || namespace.IsDisposable(version.Name, version)
 }

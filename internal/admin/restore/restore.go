@@ -163,7 +163,7 @@ func (j *Job) walkDirectory(ctx context.Context, current *directory, root *histo
 // mayDiffer reports whether the file of child can be another than at the time of the request. Lock
 // files are left alone, since a restored one would lock its document.
 func (j *Job) mayDiffer(parent *directory, child *history.Child) bool {
-	if len(child.Files) == 0 || namespace.IsEphemeral(child.FoldedName) {
+	if len(child.Files) == 0 || child.IsDisposable() {
 		return false
 	}
 	for _, file := range child.Files {
