@@ -356,9 +356,9 @@ func (m *Member) retireTransientChanges(ctx context.Context, f facts, opened *si
 		if !isInherited || version.IsTombstone {
 			return false
 		}
-		isTemporary := namespace.IsTemporary(version.Name) && !namespace.IsEphemeral(version.Name)
+		isTemporary := namespace.IsTemporary(version.Name) && !namespace.IsDisposable(version.Name, version)
 		hasTemporaryFile = hasTemporaryFile || isTemporary
-		return namespace.IsEphemeral(version.Name) || isTemporary && fork.AreInheritedChangesStored
+		return namespace.IsDisposable(version.Name, version) || isTemporary && fork.AreInheritedChangesStored
 	}
 	err := opened.Replica.RetireQueues(isRetired)
 	if err == nil && hasTemporaryFile && !fork.AreInheritedChangesStored {
