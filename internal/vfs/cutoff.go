@@ -39,7 +39,7 @@ func (h *fileHandle) keepCutOffSave(ctx context.Context, working *workingCopy, c
 	v := h.volume
 	defer v.config.Cache.Release(draft.Version.Content)
 	return v.update(func(t *transaction) error {
-		if h.node.isDetached || namespace.IsEphemeral(h.node.name) {
+		if h.node.isDetached || namespace.IsDisposable(h.node.name, draft.Version) {
 			return nil
 		}
 		draft := h.node.locate(t.View, draft)
