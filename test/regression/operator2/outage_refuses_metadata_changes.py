@@ -1,20 +1,14 @@
 #!/usr/bin/python3
-"""operator2-6: beyond journal.max_records, mkdirs, renames and deletes get DISK_FULL, although the manual says that they are accepted (C42).
+"""operator2-6: beyond journal.max_records, mkdirs, renames and deletes get DISK_FULL, although the released manual says that they are accepted (C42).
 
-The script also passes once docs/consistency.md no longer says so without a condition.
 --control: 1,000 directories are made, which is below the limit.
 """
-from pathlib import Path
-
-from cluster import BIN_DIRECTORY, IS_CONTROL, SMBError, check, run_scenario
+from cluster import IS_CONTROL, SMBError, check, run_scenario
 
 MAX_RECORDS = 100_000
-PROMISE = "Deletes, renames and mkdirs are accepted beyond both |"
 
 
 def run_test(cluster):
-    if PROMISE not in Path(BIN_DIRECTORY, "../docs/consistency.md").read_text():
-        return
     site = cluster.add_site("london", extra_config=f"[journal]\nmax_records = {MAX_RECORDS}")
     ana = site.connect("ana")
     site.proxy.set_online(False)
