@@ -117,6 +117,8 @@ func (h *fileHandle) attach(s *selection) error {
 				return ErrNotFound // The writes would be discarded.
 			}
 			shown.Version, state = file.lastVersion, &record.NameState{}
+		} else if shown.Version == nil && !s.options.Write && h.isReplacedSinceOpen(view) {
+			shown.Version, state = h.opened, &record.NameState{}
 		}
 		shown.Version = v.usePendingContent(view, s.key, shown.Version)
 		v.retainNode(file) // For a new working copy.
@@ -130,6 +132,16 @@ func (h *fileHandle) attach(s *selection) error {
 		}
 		return err
 	})
+}
+
+// isReplacedSinceOpen reports whether another site's file has taken the name from the version that the handle was opened
+// on, and that version is still readable. The name exists throughout, so the open must not fail.
+func (h *fileHandle) isReplacedSinceOpen(view *replica.View) bool {
+	current, err := view.Lookup(h.node.key)
+	if err != nil || !namespace.IsLive(current.Version) || h.opened == nil {
+		return false
+	}
+	return h.opened.Content.GetLocalId() == 0 || h.volume.config.Cache.IsCached(h.opened.Content)
 }
 
 func (h *fileHandle) attachLocked(s *selection, state *record.NameState, shown replica.Node) error {
