@@ -1,0 +1,7 @@
+# K24: a bulk copy can appear out of order (open)
+
+- **Cause:** From 16 pending names on, a client's puts are parallel. If its gateway is cut off, the stored ones have to appear within 30 s, so the missing ones are fenced and appear later.
+- **Tried:** Serial puts in bulk too. At a latency of 250 ms, 230 (with a sequencer) and 292 (without) of 300 small files were still unstored after 15 s, in which all are stored now, and `directory_order.txt` failed.
+  That leaves acknowledged saves on one disk for minutes after any large copy, which risks more than the order does.
+- **Not tried:** Embedding each put's predecessors in it. [The first design](../directory-order.md#fences) did so in bulk, for 44% of the uploader's processor time.
+- **Test:** `known/bulk_saves_appear_out_of_order.py`, an expected failure.
