@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// MaxSaveGap is how long after removing a file an application may put its temporary file in its place.
-	MaxSaveGap = time.Minute
+	// maxSaveGap is how long after removing a file an application may put its temporary file in its place.
+	maxSaveGap = time.Minute
 	// maxPreviousNameCount bounds Version.previous_names. A file whose stored name is dropped gets a new file ID.
 	maxPreviousNameCount = 8
 )
@@ -172,8 +172,8 @@ func (t *Transaction) findSavedOriginal(source, destination namespace.Key, write
 	if err != nil || original == nil {
 		return nil, err
 	}
-	isRecent := t.replica.config.Runtime.Now().Sub(time.Unix(0, node.Version.SaveTime)) <= MaxSaveGap
-	isStalledSave := time.Duration(node.Version.SaveTime-writeTime).Abs() <= MaxSaveGap
+	isRecent := t.replica.config.Runtime.Now().Sub(time.Unix(0, node.Version.SaveTime)) <= maxSaveGap
+	isStalledSave := time.Duration(node.Version.SaveTime-writeTime).Abs() <= maxSaveGap
 	if node.Version.IsTombstone && !isRecent && !isStalledSave {
 		return nil, nil
 	}

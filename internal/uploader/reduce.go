@@ -15,6 +15,8 @@ const (
 	// midSaveHold replaces tombstoneHold in a directory that has just had a temporary file, where a
 	// slow application is probably about to put the replacement in place.
 	midSaveHold = 12 * time.Second
+	// stalledSaveHold replaces it while that file exists. A delete that is no part of a save still appears within 30 s.
+	stalledSaveHold = 27 * time.Second
 	// temporaryPollInterval is how often a held tombstone checks that the temporary file of its save still exists.
 	temporaryPollInterval = 500 * time.Millisecond
 	// temporaryHold gives a temporary file time to be renamed or deleted before it is uploaded.
@@ -101,7 +103,7 @@ func (u *upload) getTombstoneHold(tombstone *record.Change) time.Duration {
 // holdForTemporaryFile reports whether tombstone is the gap in a save that has stalled before its rename, and then makes
 // the task run again. A later save of its client waits only for midSaveHold.
 func (u *upload) holdForTemporaryFile(view *replica.View, tombstone *record.Change) bool {
-	timeout := replica.MaxSaveGap
+	timeout := stalledSaveHold
 	if u.scheduler.hasSuccessorsFrom(u.task.key, tombstone.Id) || u.scheduler.hasDependents(tombstone) {
 		timeout = midSaveHold
 	}
