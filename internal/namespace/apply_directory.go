@@ -68,7 +68,7 @@ func (a applier) isValidDestination(operation *record.DirectoryOperation) bool {
 
 func (a applier) makeDirectory(operation *record.DirectoryOperation) {
 	name := a.selectSpelling(operation.ParentId, operation.Name)
-	if id := a.GetSubdirectoryID(NewKey(operation.ParentId, name)); name == operation.Name && id != 0 && !operation.NeverMerge && a.canMergeDirectories(operation.Metadata, a.GetDirectory(id)) {
+	if id := a.GetSubdirectoryID(NewKey(operation.ParentId, name)); id != 0 && !operation.NeverMerge && a.canMergeDirectories(operation.Metadata, a.GetDirectory(id)) {
 		// A late duplicate must stay void. A make that applied needs no record, because its ID exists.
 		if operation.OperationId != 0 {
 			a.AddOperationID(operation.OperationId)

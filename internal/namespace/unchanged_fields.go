@@ -31,6 +31,11 @@ func FindUnchangedFields(version, base *record.Version) (fields uint32) {
 	return fields
 }
 
+// ChangesSpelling reports whether version, a change that writes no data, gives its name another spelling.
+func ChangesSpelling(version *record.Version) bool {
+	return version.UnchangedFields != 0 && version.UnchangedFields&fieldSpelling == 0
+}
+
 // haveSameDataID reports whether a and b are live versions of one file with the same write of its data.
 func haveSameDataID(a, b *record.Version) bool {
 	return IsLive(a) && IsLive(b) && GetDataID(a) == GetDataID(b) && merge.IsSameDocument(a.Metadata, b.Metadata)

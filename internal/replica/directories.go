@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -12,6 +13,9 @@ import (
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
 )
+
+// maxClockSkew bounds how far into the future the removal of a directory is dated.
+const maxClockSkew = 24 * time.Hour
 
 // MakeDirectory creates a directory and returns its ID, which is also its file ID.
 func (t *Transaction) MakeDirectory(parentID uint64, name string, metadata *record.Metadata, user string) (uint64, error) {
@@ -63,16 +67,28 @@ func (t *Transaction) RemoveDirectory(id uint64, user string) error {
 	if err != nil {
 		return err
 	}
+	times, err := t.GetStoredDirectoryTimes(directory.Id)
+	if err != nil {
+		return err
+	}
 	var prerequisiteIDs []uint64
+	lastChangeTime := namespace.ConvertFromFileTime(times.LastEntryTime).UnixNano()
 	t.replica.pending.queues.visitDirectory(directory.Id, "", func(_ namespace.Key, queue []*record.Change) bool {
 		prerequisiteIDs = append(prerequisiteIDs, getLastID(queue))
+		lastChangeTime = max(lastChangeTime, queue[len(queue)-1].GetFile().Version.SaveTime)
 		return true
 	})
 	t.replica.pending.lastOperationIDs.visitDirectory(directory.Id, "", func(_ namespace.Key, changeID uint64) bool {
 		prerequisiteIDs = append(prerequisiteIDs, changeID)
+		lastChangeTime = max(lastChangeTime, t.GetChange(changeID).GetDirectoryOperation().GetTime())
 		return true
 	})
-	t.stageOperation(&record.DirectoryOperation{Kind: record.DirectoryOperation_KIND_REMOVE, DirectoryId: directory.Id, User: user}, prerequisiteIDs...)
+	operation := &record.DirectoryOperation{Kind: record.DirectoryOperation_KIND_REMOVE, DirectoryId: directory.Id, User: user}
+	t.stageOperation(operation, prerequisiteIDs...)
+	// History needs the directory to outlast its files, although another site's clock may have dated those.
+	if lastChangeTime > operation.Time && lastChangeTime < operation.Time+int64(maxClockSkew) {
+		operation.Time = lastChangeTime
+	}
 	return nil
 }
 

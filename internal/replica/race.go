@@ -143,6 +143,9 @@ func (r *Replica) Combine(ctx context.Context, local, remote *record.Version, re
 		Name: data.Name, User: local.User, SaveTime: local.SaveTime, Metadata: merge.CopyMetadata(data.Metadata),
 		Author: namespace.GetAuthor(data), DataId: namespace.GetDataID(data), LineId: data.LineId,
 	}
+	if namespace.ChangesSpelling(local) && namespace.FoldName(local.Name) == namespace.FoldName(data.Name) {
+		combined.Name = local.Name
+	}
 	content := r.config.Cache.NewWorkingCopy(data.Content)
 	defer content.Close()
 	err := content.Truncate(ctx, namespace.DataSize(data))

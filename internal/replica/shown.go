@@ -96,8 +96,8 @@ func (v *View) resolvePending(key namespace.Key, last *record.Change) (*record.V
 		renameID = last.Id
 	}
 	version.Metadata = result.Metadata
-	if version.HasStoredFileId = result.Holder != (namespace.Key{}); result.Holder == key {
-		version.PreviousNames = nil
+	if version.HasStoredFileId = result.Holder != (namespace.Key{}); result.Holder == key && !slices.ContainsFunc(v.GetQueue(key), isTombstone) {
+		version.PreviousNames = nil // Otherwise a pending rename will take the ID to one of them first.
 	}
 	return v.yieldFileID(key, version, renameID)
 }

@@ -19,14 +19,16 @@ func (r *Reconciliation) MoveToVariantName(queue []*record.Change, entry *record
 	key := namespace.NewKey(first.DirectoryId, name)
 	variant, err := r.Lookup(key)
 	stored, entryErr := r.GetEntry(key)
-	if err != nil || entryErr != nil || variant.IsLive() || len(r.GetQueue(key)) > 0 || r.replica.pending.hasOperationOnName(key) {
+	if err != nil || entryErr != nil || variant.Directory != nil || len(r.GetQueue(key)) > 0 || r.replica.pending.hasOperationOnName(key) {
 		return false, errors.Join(err, entryErr)
 	}
 	for index, change := range queue {
 		file := r.Modify(change).GetFile()
 		file.Version.Name, file.SeenGeneration = name, stored.GetGeneration()
 		file.ClientId, file.Attempt = 0, nil
-		if index == 0 {
+		if index == 0 && variant.IsLive() { // A third site has created it too, which is a race.
+			setBase(file, nil)
+		} else if index == 0 {
 			setBase(file, stored.GetVersion())
 		}
 	}

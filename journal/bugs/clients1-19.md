@@ -4,4 +4,6 @@
 - **Cause:** A variant name was chosen only when a client created the name. If the look-alike arrived later, the directories merged and one file became a conflict copy.
 - **Fix:** The uploader moves a new file to its variant name (`replica/variant.go`), and the apply function does so for a make.
 - **Test:** `races.txt`, `clients1/racing_look_alikes_collide.py`.
-- **Cost:** Directories need format version 3. A file that was also deleted or renamed before it was stored, or a third site's file or directory of the same spelling, still gets a conflict name.
+- **Cost:** Directories need format version 3. A file that was also deleted or renamed before it was stored still gets a conflict name.
+- **links3-2:** A model tester showed that a third site's name of the same spelling missed the variant. Its directory now merges there, and its file races there.
+- **Still open (links3-1):** Open handles stay at the old name, as they do when a save becomes a conflict copy. No content is lost.
