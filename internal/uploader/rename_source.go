@@ -36,7 +36,7 @@ func (u *upload) planRenameSource(r *replica.Reconciliation, queue []*record.Cha
 	if _, isRacing := replica.FindRace(queue, entry); isRacing {
 		return nil, true, nil
 	}
-	if !u.config.Feed.IsCurrent() {
+	if !u.hasReachedFeedEnd() {
 		return u.awaitFeedEnd, false, nil
 	}
 	for _, tombstone := range slices.Backward(tombstones) {
@@ -65,14 +65,41 @@ func isLateRenameSource(queue []*record.Change, entry *record.Entry) bool {
 	return replica.EndsWithRenameSource(queue) && !namespace.IsLive(entry.GetVersion())
 }
 
-// awaitFeedEnd publishes a record without effect, since IsCurrent can be true early at the end of an outage.
+// watchOutages counts the polls that find the feed behind, until ctx ends.
+func (u *Uploader) watchOutages(ctx context.Context) error {
+	for platform.Sleep(ctx, u.config.Runtime, outagePollInterval) == nil {
+		if !u.config.Feed.IsCurrent() {
+			u.outagePollCount.Add(1)
+		}
+	}
+	return nil
+}
+
+// hasReachedFeedEnd reports whether the index has all that was stored in the last outage. IsCurrent can be true earlier.
+func (u *Uploader) hasReachedFeedEnd() bool {
+	if !u.config.Feed.IsCurrent() {
+		u.outagePollCount.Add(1)
+		return false
+	}
+	return u.confirmedPollCount.Load() == u.outagePollCount.Load()
+}
+
+// awaitFeedEnd makes hasReachedFeedEnd true by publishing a record without effect.
 func (u *upload) awaitFeedEnd(ctx context.Context) error {
 	for !u.config.Feed.IsCurrent() {
 		if err := platform.Sleep(ctx, u.config.Runtime, outagePollInterval); err != nil {
 			return err
 		}
 	}
-	return u.config.Feed.Publish(ctx, &record.Record{Kind: &record.Record_DismissedReportId{}})
+	pollCount := u.outagePollCount.Load()
+	if u.confirmedPollCount.Load() == pollCount {
+		return nil
+	}
+	err := u.config.Feed.Publish(ctx, &record.Record{Kind: &record.Record_DismissedReportId{}})
+	if err == nil {
+		u.confirmedPollCount.Store(pollCount)
+	}
+	return err
 }
 
 // storesRenameSource reports whether the put of changes, or one of the puts of chain, has the tombstone of a rename.

@@ -63,6 +63,8 @@ type Uploader struct {
 	started platform.Event
 
 	putCount, conflictCount, errorCount atomic.Int64
+	// confirmedPollCount is the value that outagePollCount had when the end of the feed was last reached.
+	outagePollCount, confirmedPollCount atomic.Int64
 	// lastWarningTime is when logRetry last warned, in Unix nanoseconds.
 	lastWarningTime atomic.Int64
 }
@@ -96,6 +98,7 @@ func (u *Uploader) Run(ctx context.Context) error {
 		// A head may have arrived before there was an observer. The plan of its name meets the same error.
 		racing, _ := u.config.Replica.FilterRacing(u.config.Replica.ListPendingKeys())
 		u.scheduler.prioritize(racing)
+		u.scheduler.group.Go(func() error { return u.watchOutages(ctx) })
 		u.isRunning.Store(true)
 		u.started.Set()
 	})

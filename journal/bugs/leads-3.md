@@ -4,6 +4,8 @@
 - **Cause:** Each site removed one name because it saw the other.
 - **Fix:** A delete of a destination whose source still shows the same file first saves the source again (`replica/rename_source.go`). That save outranks a pending tombstone. After a stored one it becomes a conflict copy, since no version may return. It keeps its data ID and yields to any edit of the document. A first attempt made it a new edit, which in the simulation brought old versions back and doubled conflict copies. A second model tester evaded this by a tag or a rename before the delete. So the renaming site also keeps the old name if it finds the file deleted, and looks again after an outage. Undoing a stored tombstone instead failed 9 of 4,000 seeds.
 - **A reused old name:** If the renaming site has put another file there, the renamed one becomes a conflict copy before the tombstone is stored. An outage also cancels the puts that are chained behind such a tombstone, since they repeat it.
+- **The end of an outage:** `holders.txt` still lost the file in about 1 run of 50. The site waited for the end of the feed only if the name's own plan had met the outage, and a gateway counts as current a little before that.
+  The uploader now notes every outage, and stores no such tombstone until a record of its own has come back.
 - **Test:** `holders.txt`, `remaining/changed_duplicate_of_half_stored_rename.py`.
 - **Cost:** Both names still show until the renaming site returns, and for 2 s otherwise. A file that is deleted elsewhere in that time keeps its old name. The renaming gateway needs this release. A duplicate that was first changed is still lost if its delete and the tombstone are stored within the same few seconds, or if the first put of a group embeds the tombstone.
 - **Still open:** Those two cases, which have no test.
