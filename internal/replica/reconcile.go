@@ -109,9 +109,7 @@ func (r *Reconciliation) RetireRedundantCopy(queue []*record.Change) {
 func (r *Reconciliation) RetireRedundantPrefix(queue []*record.Change, count int) {
 	copied := queue[len(queue)-1].GetFile().Version
 	if count < len(queue) {
-		next := r.Modify(queue[count]).GetFile()
-		inheritBase(next, queue[0].GetFile())
-		next.IsConflictCopy, next.IsMetadataOnly = true, false
+		r.DetachCopyPrefix(queue, count)
 	}
 	for _, change := range queue[:count] {
 		file := change.GetFile()
@@ -125,6 +123,13 @@ func (r *Reconciliation) RetireRedundantPrefix(queue []*record.Change, count int
 		file.IsConflictCopy = false
 		markSuperseded(file)
 	}
+}
+
+// DetachCopyPrefix makes queue[count] the first change of a conflict copy. The caller removes those before it.
+func (r *Reconciliation) DetachCopyPrefix(queue []*record.Change, count int) {
+	next := r.Modify(queue[count]).GetFile()
+	inheritBase(next, queue[0].GetFile())
+	next.IsConflictCopy, next.IsMetadataOnly = true, false
 }
 
 // RebaseAfterCopy is Rebase for a head that needs a conflict copy, which queue then waits for.

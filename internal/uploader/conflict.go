@@ -251,12 +251,8 @@ func (u *upload) planCopyName(r *replica.Reconciliation, queue []*record.Change,
 		r.RetireRedundantCopy(queue)
 		return replan, false, nil
 	case replica.CoversCopy(entry.GetVersion(), getVersion(last)):
-		// The prerequisites of the rest can wait for a tombstone, as a directory that took its name does.
-		if count := readyCount - len(listSinceTombstone(queue[:readyCount])); count > 0 {
-			r.RetireRedundantPrefix(queue, count)
-			return replan, false, nil
-		}
-		return nil, false, nil
+		next, err = u.releaseCopyPrefix(r, queue, readyCount)
+		return next, false, err
 	case queue[0].GetFile().BaseWasLive: // It supersedes the copy at its name.
 	case competing.HasEarlierFree:
 		next, err = u.moveToConflictName(r, queue)
@@ -265,6 +261,25 @@ func (u *upload) planCopyName(r *replica.Reconciliation, queue []*record.Change,
 		return u.newWaitStep(&u.copyNameWaitCount), false, nil
 	}
 	return nil, true, nil
+}
+
+// releaseCopyPrefix handles a redundant conflict copy of which only readyCount changes are ready. The prerequisites of the
+// rest can wait for those: a directory for a tombstone, or the other half of a swap for a rename.
+func (u *upload) releaseCopyPrefix(r *replica.Reconciliation, queue []*record.Change, readyCount int) (step, error) {
+	prefix := queue[:readyCount]
+	if count := readyCount - len(listSinceTombstone(prefix)); count > 0 {
+		r.RetireRedundantPrefix(queue, count)
+		return replan, nil
+	}
+	isInPrefix := func(change *record.Change) bool { return slices.Contains(prefix, change) }
+	awaitsPrefix := func(prerequisite *record.Change) bool {
+		return !isInPrefix(prerequisite) && u.awaits(r, prerequisite, isInPrefix)
+	}
+	if readyCount == 0 || !slices.ContainsFunc(listPendingPrerequisites(r, queue[readyCount:]), awaitsPrefix) {
+		return nil, nil
+	}
+	r.DetachCopyPrefix(queue, readyCount)
+	return u.moveToConflictName(r, prefix) // What waits for it counts on its data being under a name.
 }
 
 // newWaitStep returns the step that waits for copyNameWait, and increments count. An outage resets it.

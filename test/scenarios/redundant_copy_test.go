@@ -6,7 +6,10 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/stretchr/testify/require"
+
 	"sitefs/internal/namespace"
+	"sitefs/internal/replica"
 )
 
 // B's queue is a tombstone, for which its mkdir waits, and a restored file, which waits for the mkdir. It loses the name to
@@ -32,5 +35,27 @@ func TestDirectoryIsStoredBetweenTheChangesOfARedundantCopy(t *testing.T) {
 		c.runScript(`C await x a`)
 		isRefusedAtB.Store(false)
 		c.runScript(`B heal; contents => a, b, x (conflict B 2)/`)
+	})
+}
+
+// B swaps two names and then saves data that has a conflict copy already. Its whole queue loses the name to A.
+func TestSwapIsStoredBeforeARedundantCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, false)
+		c.runScript(`share z z; share x v0; A partition; B write x b; C await x b; A write x first; A heal; sync; A read x; B partition`)
+		pending, key := c.gateways[1].site.Replica, namespace.NewKey(namespace.RootID, "x (conflict B)")
+		var stored replica.Node
+		require.NoError(t, pending.Read(func(view *replica.View) (err error) {
+			stored, err = view.Lookup(key)
+			return err
+		}))
+		c.runScript(`B read x; B rename z x; B rename x z`)
+		require.NoError(t, pending.Update(replica.AllDirectories, func(transaction *replica.Transaction) error {
+			draft := namespace.CopyVersion(stored.Version)
+			draft.Name, draft.SaveId, draft.SaveTime, draft.DataId = "x", 0, 0, stored.Version.SaveId
+			_, err := transaction.SaveFile(namespace.RootID, draft)
+			return err
+		}))
+		c.runScript(`wait 1s; A write x a; C await x a; B heal; sync; C read x => a; C read z => z; C read "x (conflict B)" => b`)
 	})
 }
