@@ -50,11 +50,14 @@ func keepStoredRevocation(r *replica.Reconciliation, queue []*record.Change, ent
 	if r.FormatVersion() >= namespace.FormatVersion2 || stored.GetSecurityStamp() == 0 {
 		return nil
 	}
-	hasStoredStamp := func(metadata *record.Metadata) bool { return metadata.GetSecurityStamp() == stored.SecurityStamp }
-	if slices.ContainsFunc(queue, func(change *record.Change) bool {
+	// The changes of an older release list no ancestors, and follow any stamp below their own.
+	hasSeenStored := func(change *record.Change) bool {
 		metadata := namespace.GetLastLive(getVersion(change)).GetMetadata()
-		return hasStoredStamp(metadata) || slices.ContainsFunc(metadata.GetAncestors(), hasStoredStamp)
-	}) {
+		states := append(slices.Clip(metadata.GetAncestors()), metadata)
+		return stored.SecurityStamp < states[0].GetSecurityStamp() ||
+			slices.ContainsFunc(states, func(state *record.Metadata) bool { return state.GetSecurityStamp() == stored.SecurityStamp })
+	}
+	if slices.ContainsFunc(queue, hasSeenStored) {
 		return nil
 	}
 	if last.Metadata.GetSecurityStamp() > stored.SecurityStamp && entry.Version.SaveId == queue[0].GetFile().BaseSaveId {
