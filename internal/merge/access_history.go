@@ -193,16 +193,18 @@ func isEarlierDACL(descriptor []byte, current *record.Metadata) bool {
 		return false
 	}
 	lacked := accessChanges{differences}.sumRights()
-	return !skipsGrant(lacked, listed, current.AccessChanges) && !slices.ContainsFunc(current.AccessChanges, func(change *record.AccessChange) bool {
+	return !slices.ContainsFunc(current.AccessChanges, func(change *record.AccessChange) bool {
 		lacksGrant, hasGrant, hasRevocation := compareWithChange(lacked, listed, change)
 		followsAllOthers := change.GetStamp() == current.SecurityStamp // A merge raises the stamp.
 		return lacksGrant && hasGrant || followsAllOthers && (hasGrant || hasRevocation)
 	})
 }
 
-// skipsGrant reports whether a DACL that differs from the current one by lacked has a grant of one of changes, but not
-// those of the changes that it follows.
-func skipsGrant(lacked, listed rightsSums, changes accessChanges) bool {
+// skipsGrant reports whether the DACL of descriptor has a grant of one of the changes of current, but not those of the
+// changes that it follows.
+func skipsGrant(descriptor []byte, current *record.Metadata) bool {
+	changes := accessChanges(current.AccessChanges)
+	listed, lacked := changes.sumRights(), accessChanges{{Rights: listRightsChanges(descriptor, current.SecurityDescriptor)}}.sumRights()
 	// A right that racing changes both gave does not show which of them the DACL has.
 	ambiguous, gainedMasks := rightsSums{lostByEntry: maps.Clone(listed.lostByEntry)}, map[uint32]uint32{}
 	for _, change := range changes {

@@ -129,7 +129,12 @@ func AppendAncestor(ancestors []*record.Metadata, latest *record.Metadata) []*re
 func Continue(temporary, original *record.Metadata) *record.Metadata {
 	continued := CopyMetadata(temporary)
 	if len(original.GetAccessChanges()) > 0 && !haveSameDescriptor(temporary, original) && isEarlierDACL(continued.SecurityDescriptor, original) {
-		continued.SecurityDescriptor = replaceDACL(continued.SecurityDescriptor, original.SecurityDescriptor)
+		source := original.SecurityDescriptor
+		// Only a merge that restricted it can have shown such a DACL. Otherwise the user means to grant less.
+		if own := continued.SecurityDescriptor; skipsGrant(own, original) {
+			source = Restrict(own, replaceOwner(source, own))
+		}
+		continued.SecurityDescriptor = replaceDACL(continued.SecurityDescriptor, source)
 	}
 	return continued
 }

@@ -98,7 +98,7 @@ func (t *Transaction) RenameFile(source namespace.Key, directoryID uint64, name 
 	version.Name, version.User = name, actor.User
 	file := &record.FileChange{DirectoryId: destination.DirectoryID, ClientId: getClientID(actor), Version: version}
 	previous := node.Version.Metadata
-	original, err := t.findSavedOriginal(source, destination, node.Version.SaveTime, actor)
+	original, err := t.findSavedOriginal(source, destination, node.Version.SaveTime)
 	if err != nil {
 		return nil, err
 	}
@@ -108,6 +108,8 @@ func (t *Transaction) RenameFile(source namespace.Key, directoryID uint64, name 
 		if isWrittenByClient := !version.HasStoredFileId && version.Content.GetLocalId() != 0 && node.Version.ConflictOf == ""; isWrittenByClient {
 			t.setOpened(file, original)
 		}
+	} else if !merge.HaveSameDACL(continued, version.Metadata) { // It has lost what the original has revoked.
+		version.Metadata = continued
 	}
 	replaced, err := t.Lookup(destination)
 	if err != nil {
@@ -152,7 +154,7 @@ func (t *Transaction) newRenamedVersion(source namespace.Key, node Node, destina
 
 // findSavedOriginal returns the file that a rename continues, because it is the last step of a save by
 // temporary file, or nil if the rename puts another file at destination. writeTime is the save time of source.
-func (t *Transaction) findSavedOriginal(source, destination namespace.Key, writeTime int64, actor *record.Author) (*record.Version, error) {
+func (t *Transaction) findSavedOriginal(source, destination namespace.Key, writeTime int64) (*record.Version, error) {
 	directory, err := t.GetDirectory(source.DirectoryID)
 	if err != nil {
 		return nil, err
@@ -176,13 +178,6 @@ func (t *Transaction) findSavedOriginal(source, destination namespace.Key, write
 	isStalledSave := time.Duration(node.Version.SaveTime-writeTime).Abs() <= maxSaveGap
 	if node.Version.IsTombstone && !isRecent && !isStalledSave {
 		return nil, nil
-	}
-	// No application restricts its backup. So that rename was the user's, who now puts another file at the name.
-	if node.Version.MovedTo != nil && namespace.IsSameAuthor(namespace.GetAuthor(node.Version), actor) {
-		_, renamed, err := t.FindRenamedFile(original.Metadata, node.Version.MovedTo)
-		if err != nil || merge.LacksRevocation(original.Metadata, renamed.Version.GetMetadata()) {
-			return nil, err
-		}
 	}
 	return original, nil
 }
