@@ -128,6 +128,9 @@ func (v *Volume) findOwnTemporaryFile(view *replica.View, client Client, target 
 	if shown == nil || shown.Site == site || !namespace.IsTemporary(target.key.Name) || v.findFile(target.key).reservesName() {
 		return target, nil
 	}
+	if !isForSave && !target.shown.ArrivedRecently { // The client gets the other file, and must not go back.
+		v.recordListedTemporaryFiles(view, client, target.key.DirectoryID)
+	}
 	if !isForSave && (!target.shown.ArrivedRecently || !slices.Contains(v.temporaryFiles.listKeys(client, target.key.DirectoryID), target.key)) {
 		return target, nil
 	}

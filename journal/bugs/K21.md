@@ -3,6 +3,6 @@
 - **Found by:** a model's review of the journal.
 - **Symptom:** After a kill had dropped the first write of a descriptor, the kernel sent its cached second write through a later open of the file.
 - **Cause:** Only a reopen with `FILE_OPEN` or a durable reconnect was refused, and the kernel uses any writable handle of a file.
-- **Fix:** Until that machine has had an error, the writes through its next open with the lost handle's lease key fail, unless that open is an overwrite. That lease key gets no write caching any more, so the descriptor's later writes go through its own handle, and fail.
+- **Fix:** Until that machine has had an error, the writes through its next open with the lost handle's lease key fail, unless the file is emptied ([saves3-10](saves3-10.md)). That lease key gets no write caching any more, so the descriptor's later writes go through its own handle, and fail.
 - **Tests:** `TestSecondOpenCannotSendCachedWritesOfLostHandle`, and `test/regression/run.py K21`.
 - **Costs and limits:** One save in place fails even if the lost descriptor was closed meanwhile. After an error the next open must work, so pages that are still cached after a failed read can be sent through it. macOS and Windows are untested.

@@ -299,7 +299,7 @@ func (c *creation) admitOpen(n *node, o *open, removalCount uint64) wire.Status 
 	if c.mustAwaitDeferredSave(n, o.stream) || access&writeDataAccess != 0 && c.mustAwaitOwnCloses(n, o) {
 		return wire.StatusPending
 	}
-	if access&writeDataAccess != 0 && c.refuseReopen(o) {
+	if access&writeDataAccess != 0 && c.refuseReopen(n, o) {
 		return wire.StatusUnexpectedNetworkError
 	}
 	isAloneInCache := true

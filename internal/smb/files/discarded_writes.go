@@ -118,8 +118,11 @@ func (c *creation) getFailedReconnectStatus(id wire.FileID) wire.Status {
 // A client without leases may retry a refused reopen, which looks like any other open. So that succeeds,
 // and the writes through o fail. So do those of a Linux machine that has had no error yet, because its kernel
 // sends the lost handle's cached writes through any other handle of the file.
-func (c *creation) refuseReopen(o *open) bool {
+func (c *creation) refuseReopen(n *node, o *open) bool {
 	table := &c.server.unflushedWrites
+	if o.isLinux && joinReopenedHandles(n, o) {
+		return false
+	}
 	if !table.hasDiscardedWrites() {
 		return false
 	}
@@ -133,7 +136,7 @@ func (c *creation) refuseReopen(o *open) bool {
 		return !c.leaseKey.isSet && record.isUncached || o.isLinux && record.leaseKey == c.leaseKey.key && record.state == writesDiscarded
 	}
 	if c.action == createActionOpened && table.hasRecord(writer, mayCarryLostWrites) {
-		o.handle = &reopenedHandle{Handle: o.handle, table: table, writer: writer}
+		o.handle = &reopenedHandle{o.handle, &reopenState{table: table, writer: writer, isLinux: o.isLinux}}
 		return false
 	}
 	isReopen := false
@@ -149,21 +152,55 @@ var errWritesDiscarded = errors.New("the client's earlier writes to the file wer
 // empties the file. Either way the client's next open is an ordinary one.
 type reopenedHandle struct {
 	vfs.Handle
-	table  *writeTable
-	writer writerKey
+	*reopenState
+}
 
-	decideOnce sync.Once
-	err        error
+// reopenState is shared by the handles of one Linux client cache, which the kernel uses interchangeably.
+type reopenState struct {
+	table   *writeTable
+	writer  writerKey
+	isLinux bool
+
+	mu        sync.Mutex
+	isDecided bool
+	err       error
+}
+
+// joinReopenedHandles reports whether o, which opens in place, has joined a reopened handle of its cache. Otherwise
+// its writes could succeed behind those that were refused. An overwrite ends their failure. The caller holds n.mu.
+func joinReopenedHandles(n *node, o *open) bool {
+	for _, other := range n.opens {
+		reopened, isReopened := other.handle.(*reopenedHandle)
+		if !isReopened || !o.sharesCacheWith(other) {
+			continue
+		}
+		if !o.wasOverwritten {
+			o.handle = &reopenedHandle{o.handle, reopened.reopenState}
+			return true
+		}
+		_ = reopened.admitChange(true)
+	}
+	return false
+}
+
+func (s *reopenState) admitChange(isNewSave bool) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.isDecided {
+		s.table.supersedeRecords(s.writer)
+	}
+	if isNewSave && (s.isLinux || !s.isDecided) {
+		s.err = nil
+	} else if !s.isDecided {
+		s.err = errWritesDiscarded
+	}
+	s.isDecided = true
+	return s.err
 }
 
 func (h *reopenedHandle) runChange(isNewSave bool, change func() error) error {
-	h.decideOnce.Do(func() {
-		if h.table.supersedeRecords(h.writer); !isNewSave {
-			h.err = errWritesDiscarded
-		}
-	})
-	if h.err != nil {
-		return h.err
+	if err := h.admitChange(isNewSave); err != nil {
+		return err
 	}
 	return change()
 }
@@ -185,5 +222,11 @@ func (h *reopenedHandle) Truncate(ctx context.Context, size int64) error {
 }
 
 func (h *reopenedHandle) Flush(ctx context.Context) error {
+	h.mu.Lock()
+	isUnused := h.isLinux && !h.isDecided // Linux flushes before each truncation.
+	h.mu.Unlock()
+	if isUnused {
+		return h.Handle.Flush(ctx)
+	}
 	return h.runChange(false, func() error { return h.Handle.Flush(ctx) })
 }
