@@ -1,4 +1,6 @@
 """Loses the end of the feed, and follows "Repairing a fork" in docs/feed.md."""
+import hashlib
+import struct
 
 
 def delete_new_batches(cluster, common_batches):
@@ -16,3 +18,24 @@ def restore_batches(cluster, lost_batches):
         cluster.put_object(key, batch)
     for key in {key for key, _, _ in cluster.list_versions(".sitefs/feed/") if key > max(lost_batches)}:
         cluster.delete_version(key, None)
+
+
+def compute_crc32c(data):
+    checksum = 0xFFFFFFFF
+    for byte in data:
+        checksum ^= byte
+        for _ in range(8):
+            checksum = checksum >> 1 ^ (0x82F63B78 if checksum & 1 else 0)
+    return checksum ^ 0xFFFFFFFF
+
+
+def encode_varint(number):
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + encode_varint(number >> 7)
+
+
+def raise_floor(cluster, batch_key):
+    """Writes feed-floor as docs/format.md describes. Gateways do that only after 14 days."""
+    batch_hash = hashlib.sha256(cluster.send_request("GET", f"/firm-files/{batch_key}")[2]).digest()
+    message = b"\x08" + encode_varint(int(batch_key[-20:])) + b"\x12\x20" + batch_hash
+    frame = b"SiFs" + struct.pack("<HI", 1, len(message)) + message
+    cluster.put_object(".sitefs/feed-floor", frame + struct.pack("<I", compute_crc32c(frame)))
