@@ -169,6 +169,18 @@ func (f facts) isRecordedClaimLate() bool {
 	return f.isRecordedPrimary() && f.mayBeBehindPeer() && history(f.record.History).findFork(own) != nil
 }
 
+// isWithdrawalAhead reports whether the record is a withdrawal by the standby of a session that this member's copy lacks.
+func (f facts) isWithdrawalAhead() bool {
+	return f.record.GetIsClaimWithdrawn() && isRecordAhead(&pairpb.Record{History: f.record.History, SessionNumber: f.record.EndedSessionNumber}, f.self.Copy)
+}
+
+// mayResumeAfterWithdrawal reports whether this member is the primary that a withdrawn claim would have replaced, and
+// has all that the claimant has. Its copy may be marked as stale because of that claim.
+func (f facts) mayResumeAfterWithdrawal() bool {
+	hasPeerServed := Role(f.lastPeer.GetRole()) == RolePrimary
+	return f.isRecordedPrimary() && getTimeline(f.self.Copy).GetMember() == f.self.Member && !f.isWithdrawalAhead() && !hasPeerServed
+}
+
 // isSessionUnrecorded reports whether the primary has required this standby, in a session that the record does not
 // know yet. To serve alone it must then replace the record, as if that named the standby.
 func (f facts) isSessionUnrecorded() bool {
@@ -333,7 +345,7 @@ func decidePermission(f facts) permission {
 	own := f.self.Copy
 	hasRecordedStandby := f.record.GetSessionNumber() != 0
 	// An old image of the primary's disk says that it serves alone, while its standby has every save.
-	isOldImage := f.isRecordedPrimary() && hasRecordedStandby && isRecordAhead(f.record, own)
+	isOldImage := f.isRecordedPrimary() && (hasRecordedStandby && isRecordAhead(f.record, own) || f.isWithdrawalAhead())
 	switch {
 	case f.peerSilence < takeoverTimeout:
 		return permissionNone
@@ -341,8 +353,10 @@ func decidePermission(f facts) permission {
 		return permissionUnconditional
 	case f.hasNamesake: // The record may name that machine.
 		return permissionNone
-	case f.isRecordedClaimLate():
+	case f.isRecordedClaimLate(), f.record.GetIsClaimWithdrawn() && !f.mayResumeAfterWithdrawal():
 		return permissionNone
+	case f.record.GetIsClaimWithdrawn():
+		return permissionIfRecorded
 	case f.isNewSite, f.isRecordedPrimary() && !hasRecordedStandby && (isRecordAhead(f.record, own) || !f.mayBeBehindPeer()): // The peer has no better copy.
 		return permissionIfRecorded
 	case f.record == nil || isRecordAhead(f.record, own) || f.mayBeBehindPeer():
@@ -379,7 +393,7 @@ func needsRecovery(f facts) bool {
 	}
 	isMissingFromSuccessor := f.isSuperseded() && !history(f.record.History).containsCopy(own)
 	// A primary that runs and reaches the store would have dropped a silent standby from the record, or renewed it.
-	isPrimaryLost := f.record.SessionNumber != 0 || f.recordAge >= orphanTimeout || f.isRecordedClaimLate()
+	isPrimaryLost := f.record.SessionNumber != 0 || f.recordAge >= orphanTimeout || f.isRecordedClaimLate() || f.record.IsClaimWithdrawn
 	return isMissingFromSuccessor || isPrimaryLost
 }
 

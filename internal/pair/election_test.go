@@ -46,6 +46,10 @@ func setEarlierRecord(f *facts) {
 	f.record = &pairpb.Record{History: firstHistory, EndedSessionNumber: 2}
 }
 
+func withdrawClaim(f *facts) {
+	f.record = &pairpb.Record{History: firstHistory, EndedSessionNumber: 3, IsClaimWithdrawn: true}
+}
+
 func setRecordAge(age time.Duration) change { return func(f *facts) { f.recordAge = age } }
 func losePeer(silence time.Duration) change {
 	return func(f *facts) {
@@ -120,6 +124,12 @@ func TestDecideAction(t *testing.T) {
 		{"the same once it is withdrawn", actionRecover, []change{viewFromStandby, peerDown, setStanding(standingUncertain), setRecord(secondHistory, 0), setRecordAge(restartTimeout)}},
 		{"the same after the recovery", actionNone, []change{viewFromStandby, peerDown, setStanding(standingStale), setRecord(secondHistory, 0), func(f *facts) {
 			f.self.Copy.History = extendHistory(f.self.Copy, 9, "b", 1)
+		}}},
+		{"standby has withdrawn that claim in the record", actionRecover, []change{viewFromStandby, peerDown, setStanding(standingUncertain), withdrawClaim, setRecordAge(restartTimeout)}},
+		{"the same at the primary that yielded to it", actionClaim, []change{setRole(RoleWaiting), peerDown, setStanding(standingStale), withdrawClaim}},
+		{"the same with an old image of its disk", actionNone, []change{setRole(RoleWaiting), peerDown, withdrawClaim, func(f *facts) { f.self.Copy.SessionNumber = 2 }}},
+		{"the same after the standby has served", actionNone, []change{setRole(RoleWaiting), peerDown, setStanding(standingStale), withdrawClaim, func(f *facts) {
+			f.lastPeer = &pairpb.Announcement{Role: string(RolePrimary)}
 		}}},
 		{"claim has lost", actionWithdraw, []change{viewFromStandby, setRole(RoleCandidate), peerDown, setRecord(firstHistory, 0)}},
 		{"claim needs the store", actionClaim, []change{viewFromStandby, setRole(RoleCandidate), peerDown, storeDown}},

@@ -538,3 +538,38 @@ func TestClaimThatOutlastsAnOutagePermitsNoTakeover(t *testing.T) {
 		checkFile(t, a.waitUntilServing(t), "on one disk")
 	})
 }
+
+func TestPrimaryServesAfterALateClaim(t *testing.T) {
+	for _, storeDelay := range []time.Duration{0, 2 * slowPollInterval} {
+		synctest.Test(t, func(t *testing.T) {
+			a, b := newTestPair(t)
+			bucket := b.config.Bucket.(partitionedStore)
+			b.config.Bucket = delayingStore{bucket}
+			a.start(t)
+			primary := a.waitUntilServing(t)
+			b.start(t)
+			b.waitUntilProtected(t)
+			time.Sleep(2 * slowPollInterval)
+			b.isStoreCut.Store(true)
+			a.setIsolated(true)
+			time.Sleep(2 * uncertaintyTimeout)
+			saveFile(t, primary, "on one disk")
+			b.isStoreCut.Store(false)
+			if storeDelay > 0 { // The primary reads the claim and yields before the standby can withdraw it.
+				time.Sleep(2 * time.Millisecond)
+				b.isStoreCut.Store(true)
+			}
+			a.isStoreCut.Store(false)
+			time.Sleep(storeDelay)
+			b.isStoreCut.Store(false)
+			time.Sleep(time.Minute)
+			require.Equal(t, RolePrimary, a.member.Load().GetStatus().Role, "storeDelay %s", storeDelay)
+			require.True(t, b.member.Load().GetStatus().NeedsForce)
+			checkFile(t, a.waitUntilServing(t), "on one disk")
+
+			a.setIsolated(false)
+			a.waitUntilProtected(t)
+			checkFile(t, a.waitUntilServing(t), "on one disk")
+		})
+	}
+}

@@ -85,6 +85,7 @@ type Member struct {
 	state *pairpb.MemberState
 	// claim is set for a candidate, activity for a primary or a recovering member, and inbound for a standby.
 	claim             claim
+	withdrawnClaim    withdrawnClaim
 	activity          *activity
 	inbound, outbound *link
 	peer              peerState
@@ -215,6 +216,7 @@ func (m *Member) startAction(next action, f facts) (finish func() error) {
 		m.role = RoleCandidate
 		m.claim = claim{extendHistory(m.state.Copy, cmp.Or(f.claimID, platform.NewID(m.runtime)), m.config.Member, chooseEpoch(f)), f.record}
 	case actionWithdraw:
+		m.withdrawnClaim = withdrawnClaim{f.claimID, f.self.Copy}
 		m.role = RoleWaiting
 	case actionServe:
 		return func() error { return m.startTerm(f) }

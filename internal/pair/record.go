@@ -46,6 +46,23 @@ type claim struct {
 	basis   *pairpb.Record
 }
 
+// withdrawnClaim is a claim on which the member will never serve, and the copy that it had then.
+type withdrawnClaim struct {
+	id   uint64
+	copy *pairpb.Copy
+}
+
+// getWithdrawalRecord returns nil unless the record has a claim that this member ignores. The former primary yields to
+// that claim, so neither would serve. It requires mu.
+func (m *Member) getWithdrawalRecord() *pairpb.Record {
+	own := m.withdrawnClaim.copy
+	isRecorded := own != nil && history(m.record.value.History).getLast().GetId() == m.withdrawnClaim.id
+	if !isRecorded || len(own.History) == 0 || getTimeline(own).Member == m.config.Member || !m.gatherFacts().isRecordedClaimLate() {
+		return nil
+	}
+	return &pairpb.Record{History: own.History, EndedSessionNumber: own.SessionNumber, IsClaimWithdrawn: true}
+}
+
 // getDesiredRecord returns what this member has to put over the known record, or nil. It requires mu.
 func (m *Member) getDesiredRecord() *pairpb.Record {
 	known := m.record.value
@@ -54,8 +71,10 @@ func (m *Member) getDesiredRecord() *pairpb.Record {
 		return nil
 	case m.role == RoleCandidate && m.claim.basis == known:
 		return &pairpb.Record{History: m.claim.history}
-	case m.role != RolePrimary:
+	case m.role == RoleCandidate:
 		return nil
+	case m.role != RolePrimary:
+		return m.getWithdrawalRecord()
 	}
 	f, own := m.gatherFacts(), m.state.Copy
 	desired := &pairpb.Record{History: own.History}
@@ -64,7 +83,7 @@ func (m *Member) getDesiredRecord() *pairpb.Record {
 	} else {
 		desired.EndedSessionNumber = own.SessionNumber
 	}
-	isRecorded := f.isRecordSettled && f.getRecordedTimeline().GetId() == getTimeline(own).Id &&
+	isRecorded := f.isRecordSettled && f.getRecordedTimeline().GetId() == getTimeline(own).Id && !known.IsClaimWithdrawn &&
 		known.SessionNumber == desired.SessionNumber && known.EndedSessionNumber == desired.EndedSessionNumber
 	isRenewalDue := desired.SessionNumber == 0 && f.now-m.record.firstSeenAt >= renewalInterval
 	if f.hasResigned || f.isSuperseded() || isRecorded && !isRenewalDue {

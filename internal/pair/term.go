@@ -176,6 +176,7 @@ func (m *Member) startTerm(f facts) error {
 	}
 	m.update(func() {
 		m.termCount++
+		m.withdrawnClaim = withdrawnClaim{}
 		m.areFilesMerged = false
 	})
 	if predecessor := getTimeline(f.self.Copy).GetMember(); predecessor != "" && predecessor != m.config.Member {

@@ -650,8 +650,10 @@ type Record struct {
 	Nonce uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// If the primary serves alone: the last session of its timeline that it required, or 0.
 	EndedSessionNumber uint64 `protobuf:"varint,4,opt,name=ended_session_number,json=endedSessionNumber,proto3" json:"ended_session_number,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The standby of ended_session_number has put this over its own claim, on which it never served.
+	IsClaimWithdrawn bool `protobuf:"varint,5,opt,name=is_claim_withdrawn,json=isClaimWithdrawn,proto3" json:"is_claim_withdrawn,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -710,6 +712,13 @@ func (x *Record) GetEndedSessionNumber() uint64 {
 		return x.EndedSessionNumber
 	}
 	return 0
+}
+
+func (x *Record) GetIsClaimWithdrawn() bool {
+	if x != nil {
+		return x.IsClaimWithdrawn
+	}
+	return false
 }
 
 // Announcement is a member's state, which it sends as its heartbeat.
@@ -1242,12 +1251,13 @@ const file_pair_proto_rawDesc = "" +
 	"\x13may_lack_peer_state\x18\x05 \x01(\bR\x10mayLackPeerState\x12(\n" +
 	"\x10departed_disk_id\x18\x06 \x01(\tR\x0edepartedDiskId\x12\x1d\n" +
 	"\n" +
-	"split_time\x18\x14 \x01(\x03R\tsplitTime\"\xa8\x01\n" +
+	"split_time\x18\x14 \x01(\x03R\tsplitTime\"\xd6\x01\n" +
 	"\x06Record\x12/\n" +
 	"\ahistory\x18\x01 \x03(\v2\x15.sitefs.pair.TimelineR\ahistory\x12%\n" +
 	"\x0esession_number\x18\x02 \x01(\x04R\rsessionNumber\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x120\n" +
-	"\x14ended_session_number\x18\x04 \x01(\x04R\x12endedSessionNumber\"\xa9\x05\n" +
+	"\x14ended_session_number\x18\x04 \x01(\x04R\x12endedSessionNumber\x12,\n" +
+	"\x12is_claim_withdrawn\x18\x05 \x01(\bR\x10isClaimWithdrawn\"\xa9\x05\n" +
 	"\fAnnouncement\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x16\n" +
