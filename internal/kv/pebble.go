@@ -65,8 +65,8 @@ func OpenPebble(path string, options Options) (*Pebble, error) {
 	}}
 	if guard, key := options.SpaceGuard, new(byte); guard != nil {
 		pebbleOptions.FS = guardedFS{vfs.Default, guard}
-		pebbleOptions.EventListener.WriteStallBegin = func(pebble.WriteStallBeginInfo) { guard.setWaiting(key, true) }
-		pebbleOptions.EventListener.WriteStallEnd = func() { guard.setWaiting(key, false) }
+		pebbleOptions.EventListener.WriteStallBegin = func(pebble.WriteStallBeginInfo) { guard.beginStall(key, false) }
+		pebbleOptions.EventListener.WriteStallEnd = func() { guard.endStall(key) }
 	}
 	pebbleOptions.EnsureDefaults()
 	database, err := openVerified(path, pebbleOptions)

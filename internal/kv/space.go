@@ -36,13 +36,19 @@ type SpaceGuard struct {
 
 	mu         sync.Mutex
 	hasReserve bool
-	// stallTimes has the start time of each wait, by a key of the waiter's choice.
-	stallTimes map[*byte]time.Time
+	// stalls has each wait, by a key of the waiter's choice.
+	stalls map[*byte]stall
+}
+
+type stall struct {
+	startTime time.Time
+	// hasNoSpace says that a write has failed with ENOSPC, which a disk with free bytes but no free inodes returns too.
+	hasNoSpace bool
 }
 
 // NewSpaceGuard returns a guard for the stores on disk.
 func NewSpaceGuard(disk platform.Disk, logger *slog.Logger, mayStall func() bool) *SpaceGuard {
-	g := &SpaceGuard{disk: disk, logger: logger, mayStall: mayStall, stallTimes: map[*byte]time.Time{}}
+	g := &SpaceGuard{disk: disk, logger: logger, mayStall: mayStall, stalls: map[*byte]stall{}}
 	g.RestoreReserve()
 	return g
 }
@@ -80,24 +86,30 @@ func (g *SpaceGuard) releaseReserve() {
 
 // CheckProgress returns ErrStalled while a write has been waiting for space for stallTimeout.
 func (g *SpaceGuard) CheckProgress() error {
-	isStalled := false
+	isStalled, hasNoSpace := false, false
 	g.mu.Lock()
-	for _, startTime := range g.stallTimes {
-		isStalled = isStalled || time.Since(startTime) >= stallTimeout
+	for _, s := range g.stalls {
+		if time.Since(s.startTime) >= stallTimeout {
+			isStalled, hasNoSpace = true, hasNoSpace || s.hasNoSpace
+		}
 	}
 	g.mu.Unlock()
-	if isStalled && g.isDiskLow() {
+	if hasNoSpace || isStalled && g.isDiskLow() {
 		return ErrStalled
 	}
 	return nil
 }
 
-func (g *SpaceGuard) setWaiting(key *byte, isWaiting bool) {
+func (g *SpaceGuard) beginStall(key *byte, hasNoSpace bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if delete(g.stallTimes, key); isWaiting {
-		g.stallTimes[key] = time.Now()
-	}
+	g.stalls[key] = stall{time.Now(), hasNoSpace}
+}
+
+func (g *SpaceGuard) endStall(key *byte) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.stalls, key)
 }
 
 // retryWhileFull repeats write until the disk has space for it.
@@ -107,8 +119,8 @@ func (g *SpaceGuard) retryWhileFull(write func() error) error {
 		return err
 	}
 	key, startTime := new(byte), time.Now()
-	g.setWaiting(key, true)
-	defer g.setWaiting(key, false)
+	g.beginStall(key, true)
+	defer g.endStall(key)
 	for isLogged := false; ; time.Sleep(spaceRetryInterval) {
 		g.releaseReserve()
 		isStalled := time.Since(startTime) >= stallTimeout
