@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"sitefs/internal/pair"
 	"sitefs/internal/platform"
 )
 
@@ -23,11 +22,7 @@ func (g *gateway) maintainReserve(ctx context.Context) error {
 // canPeerTakeOver reports whether the office would be better served if this process ended.
 func (g *gateway) canPeerTakeOver() bool {
 	member := g.openedMember.Load()
-	if member == nil {
-		return false
-	}
-	status := member.GetStatus()
-	return status.Role == pair.RolePrimary && status.IsProtected
+	return member != nil && member.GetStatus().CanPeerTakeOver
 }
 
 // waitUntilCurrent is smb.Config.WaitUntilCurrent. A site whose index cannot follow the feed would serve old versions.

@@ -139,6 +139,11 @@ func (f facts) isPeerPassive() bool {
 	return f.peer != nil && f.getPeerRole() != RolePrimary && f.getPeerRole() != RoleCandidate
 }
 
+// canStandbyTakeOver reports whether the standby of this primary would serve without a handover.
+func (f facts) canStandbyTakeOver() bool {
+	return f.peer != nil && f.self.UnprotectedReason == "" && f.storeSilence < storeTimeout
+}
+
 // isSuperseded reports whether the peer has started to serve on a timeline that this member's copy lacks.
 func (f facts) isSuperseded() bool {
 	own := f.self.Copy.History
@@ -221,11 +226,10 @@ func decideAsPrimary(f facts) action {
 	hasLostStandby := isStandbyRequired && f.synchronousSessionNumber != own.SessionNumber
 	isHandoverDue := f.peer.GetRequestsHandover() && f.self.UnprotectedReason == "" || isStandbyRequired && !hasLostStandby && isStandbyPreferred(f)
 	isDiskFaulty := f.hasSyncFailed || f.diskStall >= diskStallTimeout
-	canStandbyTakeOver := f.self.UnprotectedReason == "" && f.storeSilence < storeTimeout
 	switch {
 	case f.hasResigned:
 		return actionNone
-	case f.isSuperseded(), f.hasFailed, isDiskFaulty && canStandbyTakeOver:
+	case f.isSuperseded(), f.hasFailed, isDiskFaulty && f.canStandbyTakeOver():
 		return actionAbort
 	case !f.isStopping && (f.self.IsLeaving || isHandoverDue):
 		return actionStop
@@ -433,6 +437,11 @@ func findDepartedDiskID(f facts) string {
 // isIsolated reports whether a primary would not know of a successor, or knows of one.
 func isIsolated(f facts) bool {
 	return f.isSuperseded() || !f.isPeerPassive() && f.storeSilence >= storeTimeout
+}
+
+// mayPeerServeUnnoticed is isIsolated, except while the peer's machine shows that no member runs there.
+func mayPeerServeUnnoticed(f facts) bool {
+	return isIsolated(f) && (f.isSuperseded() || f.peer != nil || !f.hasPeerExited)
 }
 
 // needsSession reports whether a primary should start to replicate to its peer.

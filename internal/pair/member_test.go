@@ -81,6 +81,8 @@ type testMember struct {
 	// isPeerCut and isStoreCut fail the member's connections to its peer and its requests to the store.
 	isPeerCut, isStoreCut atomic.Bool
 	isShareClosed         atomic.Bool
+	// isLinkStalled delays the messages on the connection that the member has made.
+	isLinkStalled atomic.Bool
 	// receiveDelay precedes each message on the connection that the peer has made.
 	receiveDelay time.Duration
 }
@@ -139,7 +141,7 @@ func (m *testMember) start(t *testing.T) {
 				return nil, net.ErrClosed
 			}
 			client, server := newPipe()
-			go peer.Accept(t.Context(), stoppableConn{server, isCut, m.peer.receiveDelay})
+			go peer.Accept(t.Context(), stoppableConn{server, isCut, m.peer.receiveDelay, &m.isLinkStalled})
 			return client, nil
 		},
 	})
@@ -153,14 +155,23 @@ type stoppableConn struct {
 	pipe
 	isStopped    func() bool
 	receiveDelay time.Duration
+	isStalled    *atomic.Bool
+}
+
+func (c stoppableConn) waitWhileStalled() {
+	for c.isStalled.Load() {
+		time.Sleep(time.Millisecond)
+	}
 }
 
 func (c stoppableConn) Receive() ([]byte, error) {
 	time.Sleep(c.receiveDelay)
+	defer c.waitWhileStalled()
 	return c.pipe.Receive()
 }
 
 func (c stoppableConn) Send(messages [][]byte) error {
+	c.waitWhileStalled()
 	if c.isStopped() {
 		return net.ErrClosed
 	}

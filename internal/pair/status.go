@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"sitefs/internal/pair/pairpb"
 	"sitefs/internal/platform"
 )
 
@@ -24,6 +25,8 @@ type Status struct {
 	// Otherwise Reason says why not.
 	IsProtected bool
 	Reason      string
+	// CanPeerTakeOver says that this member is the primary, and that its standby would serve if it failed now.
+	CanPeerTakeOver bool
 	// NeedsForce says that the peer is unreachable, and that this member does not serve without a forced TakeOver.
 	NeedsForce bool
 	// LagBytes is what a primary has yet to send of its unstored saves.
@@ -40,22 +43,25 @@ func (m *Member) GetStatus() Status {
 	defer m.mu.Unlock()
 	f := m.gatherFacts()
 	status := Status{
-		Member: m.config.Member, Peer: m.peer.announcement.GetMember(), Role: m.role, PeerRole: f.getPeerRole(), NeedsForce: needsForce(f),
+		Member: m.config.Member, Peer: m.peer.announcement.GetMember(), Role: m.role, NeedsForce: needsForce(f),
 		Epoch: getTimeline(f.self.Copy).GetEpoch(), TakeoverCount: m.takeoverCount, SentBytes: m.sentBytes.Load(),
 	}
+	peer := m.getConnectedPeer()
+	status.PeerRole = Role(peer.GetRole())
 	switch {
 	case m.role == RolePrimary:
 		status.Reason = f.self.UnprotectedReason
-	case f.peer == nil:
+		status.CanPeerTakeOver = f.canStandbyTakeOver()
+	case peer == nil:
 		status.Reason = m.explainMissingPeer()
 	case status.PeerRole != RolePrimary:
 		status.Reason = "neither member serves yet"
 	case m.role != RoleStandby || f.self.Copy.Standing != standingCurrent:
 		status.Reason = describeCatchUp(m.config.Member, m.role)
 	default:
-		status.Reason = f.peer.UnprotectedReason
+		status.Reason = peer.UnprotectedReason
 	}
-	if status.Reason == "" && (f.self.IsCopyingCache || f.peer.GetIsCopyingCache()) { // It can take over after a failure nevertheless.
+	if status.Reason == "" && (f.self.IsCopyingCache || peer.GetIsCopyingCache()) { // It can take over after a failure nevertheless.
 		status.Reason = "the standby has every save, but is still copying the cache"
 	}
 	if s := m.activity.getSession(); s != nil {
@@ -63,6 +69,16 @@ func (m *Member) GetStatus() Status {
 	}
 	status.IsProtected = status.Reason == ""
 	return status
+}
+
+// getConnectedPeer is getPeer, except that it outlasts a delay that the session survives. An echo is up to two
+// heartbeats old when it arrives, so the lease ends before the link counts as silent. It requires mu.
+func (m *Member) getConnectedPeer() *pairpb.Announcement {
+	hasSession := m.role == RoleStandby || m.activity.getSynchronousSessionNumber() != 0
+	if hasSession && m.peer.confirmedAt > m.runningSince && m.getTime()-m.peer.confirmedAt < leaseDuration+3*heartbeatInterval {
+		return m.peer.announcement
+	}
+	return m.getPeer()
 }
 
 func (m *Member) explainMissingPeer() string {
@@ -81,7 +97,7 @@ func describeCatchUp(member string, role Role) string {
 
 // explainUnprotectedPrimary returns "" if the office is protected. It requires mu.
 func (m *Member) explainUnprotectedPrimary() string {
-	peer, own := m.getPeer(), m.state.Copy
+	peer, own := m.getConnectedPeer(), m.state.Copy
 	isStoreReachable := !m.record.isSilent || m.getTime()-m.record.silentSince < storeTimeout
 	switch {
 	case peer == nil:
@@ -98,6 +114,8 @@ func (m *Member) explainUnprotectedPrimary() string {
 		return fmt.Sprintf("member %q would refuse saves, because its disk is full", peer.Member)
 	case peer.Copy.IsIndexBehind:
 		return fmt.Sprintf("member %q has every save, but is still reading its index from the bucket", peer.Member)
+	case peer.RecordsEndedSessions && m.activity.protectedSessionNumber == own.SessionNumber:
+		return "" // It takes over without the record (isSessionUnrecorded), so a slow put must not end the protection.
 	case isStoreReachable && m.record.value.GetSessionNumber() != own.SessionNumber:
 		return fmt.Sprintf("the bucket does not name member %q as current yet", peer.Member)
 	}

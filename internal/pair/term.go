@@ -38,7 +38,8 @@ type activity struct {
 	leaseExpiry atomic.Int64
 	// splitExpiry is the result of computeSplitExpiry.
 	splitExpiry atomic.Int64
-	isIsolated  atomic.Bool
+	// mayPeerServe is the result of mayPeerServeUnnoticed.
+	mayPeerServe atomic.Bool
 
 	// Guarded by Member.mu. items is nil unless the site is open.
 	items               *cache.Cache
@@ -49,6 +50,8 @@ type activity struct {
 	acceptsMerges       bool
 	storedChangeID      uint64
 	mergeRequests       []mergeRequest
+	// protectedSessionNumber is that of the last session in which the office has been protected.
+	protectedSessionNumber uint64
 }
 
 // getSession returns nil unless a session is open.
@@ -163,7 +166,7 @@ func (m *Member) startTerm(f facts) error {
 	hasPeerStopped := hasPeerStoppedServing(f)
 	isPeerUnmerged := func() bool { return !hasPeerStopped && m.getState().MayLackPeerState }
 	term.MayLackPeerWrites = func() bool {
-		return int64(m.getTime()) < a.splitExpiry.Load() || a.isIsolated.Load() || isPeerUnmerged()
+		return int64(m.getTime()) < a.splitExpiry.Load() || a.mayPeerServe.Load() || isPeerUnmerged()
 	}
 	term.IsSplitSuspected = func() bool {
 		now := m.getTime()
@@ -249,7 +252,10 @@ func (m *Member) maintainTerm(f facts) {
 	}
 	a.leaseExpiry.Store(int64(computeLeaseExpiry(f)))
 	a.splitExpiry.Store(int64(computeSplitExpiry(f, time.Duration(a.splitExpiry.Load()))))
-	a.isIsolated.Store(isIsolated(f))
+	a.mayPeerServe.Store(mayPeerServeUnnoticed(f))
+	if f.self.UnprotectedReason == "" {
+		a.protectedSessionNumber = f.self.Copy.SessionNumber
+	}
 	isLinkUnused := l != nil && !l.hasSession
 	if !needsSession(f) || !isLinkUnused || a.items == nil || f.now < a.nextSessionTime {
 		return
