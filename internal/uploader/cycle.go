@@ -143,19 +143,41 @@ func (u *upload) breakOrderCycle(r *replica.Reconciliation, dependents, prerequi
 		return file.GetClientId() != 0 && !slices.Contains(listAttempted(r.GetQueue(replica.GetKey(file))), change)
 	}
 	isDependent := func(change *record.Change) bool { return slices.Contains(dependents, change) }
-	var cyclic []*record.Change
+	var ordered []*record.Change
 	collect := func(change *record.Change) bool {
-		if awaitsOrder(change) && !slices.Contains(cyclic, change) && u.awaits(r, change, isDependent) {
-			cyclic = append(cyclic, change)
+		if awaitsOrder(change) {
+			ordered = append(ordered, change)
 		}
 		return false
 	}
-	for _, prerequisite := range prerequisites {
-		canReach(prerequisite, collect, func(change *record.Change) []*record.Change { return listRequired(r, change) })
-	}
-	for _, change := range cyclic {
+	canAnyReach(prerequisites, collect, func(change *record.Change) []*record.Change { return listRequired(r, change) })
+	listAwaited := func(change *record.Change) []*record.Change { return u.listAwaited(r, change) }
+	for _, change := range filterReaching(ordered, isDependent, listAwaited) {
 		r.Modify(change).GetFile().ClientId = 0
 	}
+}
+
+// filterReaching returns those of starts for which canReach is true. It calls listNext at most once for each change.
+func filterReaching(starts []*record.Change, isTarget func(*record.Change) bool, listNext func(*record.Change) []*record.Change) []*record.Change {
+	var targets []*record.Change
+	previous := map[*record.Change][]*record.Change{}
+	canAnyReach(starts, func(*record.Change) bool { return false }, func(change *record.Change) []*record.Change {
+		if isTarget(change) {
+			targets = append(targets, change)
+			return nil
+		}
+		next := listNext(change)
+		for _, other := range next {
+			previous[other] = append(previous[other], change)
+		}
+		return next
+	})
+	reachesTarget := map[*record.Change]bool{}
+	canAnyReach(targets, func(*record.Change) bool { return false }, func(change *record.Change) []*record.Change {
+		reachesTarget[change] = true
+		return previous[change]
+	})
+	return slices.DeleteFunc(slices.Clone(starts), func(change *record.Change) bool { return !reachesTarget[change] })
 }
 
 // listRequired returns the prerequisites of change, and the changes of its name that are stored before or with it.
@@ -176,8 +198,13 @@ func (u *upload) awaits(r *replica.Reconciliation, start *record.Change, isTarge
 
 // canReach reports whether start, or a change that listNext leads to, satisfies isTarget. It skips nil changes.
 func canReach(start *record.Change, isTarget func(*record.Change) bool, listNext func(*record.Change) []*record.Change) bool {
+	return canAnyReach([]*record.Change{start}, isTarget, listNext)
+}
+
+// canAnyReach is canReach for several starts.
+func canAnyReach(starts []*record.Change, isTarget func(*record.Change) bool, listNext func(*record.Change) []*record.Change) bool {
 	isVisited := map[*record.Change]bool{nil: true}
-	for queue := []*record.Change{start}; len(queue) > 0; queue = queue[1:] {
+	for queue := slices.Clone(starts); len(queue) > 0; queue = queue[1:] {
 		if change := queue[0]; !isVisited[change] {
 			if isTarget(change) {
 				return true
