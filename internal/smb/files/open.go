@@ -56,6 +56,8 @@ type open struct {
 	mode atomic.Uint32
 	// isArchiveChecked and hasUnreportedWrite belong to finishWrite and reportWrite.
 	isArchiveChecked, hasUnreportedWrite atomic.Bool
+	// hasRead says that a READ has returned content or the end of the file.
+	hasRead atomic.Bool
 	// keepsChangeTime is Open.UserSetChangeTime of MS-FSA.
 	keepsChangeTime atomic.Bool
 

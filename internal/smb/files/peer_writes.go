@@ -73,7 +73,7 @@ func (t *writeTable) recordSession(identity Identity) {
 
 // recordLoad follows the client's close of o. The caller holds node.mu.
 func (t *writeTable) recordLoad(o *open) {
-	if p := &t.peerWriters; o.access&readDataAccess != 0 && o.access&writeDataAccess == 0 && p.areUnknown() {
+	if p := &t.peerWriters; o.hasRead.Load() && o.access&writeDataAccess == 0 && p.areUnknown() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		addEvidence(p.isLoaded, computeWriterKey(o.client, o.getClientPath()))

@@ -65,6 +65,7 @@ func (s *Server) executeRead(request *Request, o *open) wire.Status {
 		if count, err = o.handle.ReadAt(request.Context, reply[dataStart:dataStart+int(length)], int64(offset)); err != nil {
 			return s.convertError(err)
 		}
+		o.hasRead.Store(true)
 	}
 	if count == 0 && length > 0 || uint32(count) < minimumCount {
 		return wire.StatusEndOfFile
