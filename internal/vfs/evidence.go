@@ -88,7 +88,10 @@ func (t *transaction) checkSave(save overwrite) (check saveCheck, err error) {
 	if version == nil || namespace.IsDisposable(save.key.Name, version) || t.isReturn(save) || v.haveSameData(version, save.incoming) {
 		// The save may continue a version that it has removed from the name.
 		check.found, err = v.findOwnRecord(t.View, save.key, save.client, namespace.GetLastLive(save.shown.Version))
-		if err != nil || !v.replacesOtherSpelling(&check) {
+		if err == nil && version == nil {
+			err = t.judgeOwnRemoval(&check)
+		}
+		if err != nil || check.replaced != nil || !v.replacesOtherSpelling(&check) {
 			return check, err
 		}
 	}
@@ -216,6 +219,28 @@ func (t *transaction) judgeOtherProgram(check *saveCheck) error {
 		check.verdict, check.found.state = conflict.VerdictDiverged, conflict.RecordBoth
 	} else if !isSameProgram {
 		check.verdict, check.mayBeOtherProgram = conflict.VerdictAmbiguous, true
+	}
+	return err
+}
+
+// judgeOwnRemoval is judgeOtherProgram for a save that has first taken the device's own version from the name. It leaves
+// check unchanged if the verdict is current.
+func (t *transaction) judgeOwnRemoval(check *saveCheck) error {
+	v, tombstone := t.volume, check.shown.Version
+	if check.found.Record.GetEarlier() == nil || check.incoming == nil || !tombstone.GetIsTombstone() || !isWrittenBy(tombstone, check.client) ||
+		v.getAge(tombstone.SaveTime) > removalLifetime || t.mayStartNewFile(check) || v.haveSameData(tombstone.Replaced, check.incoming) {
+		return nil
+	}
+	state, err := getNameState(t.View, check.key)
+	if err != nil {
+		return err
+	}
+	judged := *check
+	judged.replaced, judged.draft = v.newSnapshot(state, check.shown), nil // The working copy is of a new file.
+	judged.evidence.Lock = v.describeLockAtSave(check.key, check.client, judged.replaced, check.found)
+	if err = t.judgeOtherProgram(&judged); err == nil && judged.verdict != conflict.VerdictCurrent {
+		judged.draft = check.draft
+		*check = judged
 	}
 	return err
 }

@@ -50,8 +50,14 @@ func (t *transaction) recordSave(check *saveCheck, version *record.Version, visi
 // getEarlierRecord returns the record.LoadRecord.Earlier for after the save.
 func (check *saveCheck) getEarlierRecord() *record.LoadRecord {
 	switch earlier := check.found.Record; {
-	case !check.found.NamesCurrentVersion || check.verdict == conflict.VerdictDiverged:
+	case earlier == nil || check.verdict == conflict.VerdictDiverged:
 		return nil
+	case !check.found.NamesCurrentVersion:
+		if check.evidence.Content != conflict.OriginNewer {
+			return nil
+		}
+		replaced := newLoadRecord(check.replaced.version) // The content shows a load that did not count.
+		return &record.LoadRecord{Content: replaced.Content, StreamBytes: replaced.StreamBytes, Previous: earlier.Content, PreviousStreamBytes: earlier.StreamBytes}
 	case earlier.Previous != nil || earlier.IsLoadedTwice && check.found.IsSameDevice:
 		return &record.LoadRecord{Content: earlier.Content, StreamBytes: earlier.StreamBytes, Previous: earlier.Previous, PreviousStreamBytes: earlier.PreviousStreamBytes}
 	case earlier.Content.GetSize() == earlier.StreamBytes: // The save has emptied the file first.

@@ -6,5 +6,5 @@
 - **Fix:** Partial. A copy for every such save was tried: the 1,652 cells then had 198 needless copies in 133 cells, against none. Offices that took turns on a layered or compressed file got one at every turn after the first two.
   Instead, each marked version has a report, which commits with the save, so `sitefs conflicts` and the dashboard list it at every gateway. It holds no version, so `gc` ignores it, and it expires after 30 days.
 - **Test:** `conflicts/ambiguous_save_is_not_reported.py` and `TestPossiblyOverwrittenVersionIsMarkedAndReported`. `conflicts/scanned_stale_save_gets_no_copy.py` stays an expected failure.
-- **Changed expectations:** That Go test and two scenarios required an empty list. The desktop matrix counts these reports in their own column, not as needless ones.
+- **Changed expectations:** That Go test and two scenarios required an empty list. The desktop matrix requires the report wherever it accepts a missing copy, and permits a fixed number in the behaviors of `desktop/notices.go`.
 - **Cost:** The 1,652 cells list 266 such versions where there was no collision. One feed record and one index row for each ambiguous save. The `gc` of 3c69b17 keeps all versions of a file while it is listed.

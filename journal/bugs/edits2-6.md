@@ -1,6 +1,7 @@
-# edits2-6, edits2-7: two stale saves whose content is not compared (open)
+# edits2-6: a second program's save was not checked if it first removed the file
 
-- **Found by:** A model tester of the fixes to conflict verdicts. No fix was tried.
-- **edits2-6:** The check of [K19](K19.md) is skipped if the save first deletes the file or renames it aside, since removing one's own version replaces nothing. There is neither copy nor report.
-- **edits2-7:** After a lost disk and one scan, a stale save of text gets only a [report](K16.md), probably because the older version is no longer cached.
-- **Test:** `edits2/second_program_removing_save_gets_no_copy.py` and `edits2/scanned_text_after_lost_disk_gets_no_copy.py`, expected failures.
+- **Found by:** A model tester of the fixes to conflict verdicts.
+- **Symptom:** A stale program that saved by deleting or renaming aside erased a colleague's edit, with neither copy nor report.
+- **Cause:** Removing one's own version counted as replacing nothing, which skipped the check of [K19](K19.md). A lock file also hid the second program's load.
+- **Fix:** The check runs against a version that the device removed in the last minute, and after a save whose content showed a load that had not counted.
+- **Test:** `edits2/second_program_removing_save_gets_no_copy.py`, and the cells `second-program-saves` of the desktop matrix.

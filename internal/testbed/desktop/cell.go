@@ -44,6 +44,8 @@ type cell struct {
 	savedEdits editSet
 	// revocableEdits holds those that their own author overwrote on the same computer, which sitefs need not keep.
 	revocableEdits editSet
+	// replacedEdits holds those that were replaced on purpose before the collision, which need only be retained.
+	replacedEdits editSet
 	// documentPaths holds the paths to which documents were saved or moved, and auxiliaryNames
 	// the names of lock files and backups. Any other file is a copy that a gateway made.
 	documentPaths, auxiliaryNames map[string]bool

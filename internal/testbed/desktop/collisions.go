@@ -181,7 +181,7 @@ var backgroundReadBehaviors = []behavior{
 		stale.scanDocument()
 		c.connect(carol, homeSite).tagDocument()
 	})},
-	{name: "scanner-then-colleague-saves", expected: expectCopyOrRetained, applications: applicationsWithoutHandle, run: newStaleSave(func(c *cell, stale *editor) {
+	{name: "scanner-then-colleague-saves", expected: expectCopy, applications: applicationsWithoutHandle, run: newStaleSave(func(c *cell, stale *editor) {
 		stale.scanDocument()
 		c.connect(carol, homeSite).editDocument()
 	})},
@@ -191,7 +191,7 @@ var backgroundReadBehaviors = []behavior{
 		stale.saveEdit()
 		drawing.close()
 	})},
-	{name: "scanner-after-old-version-served", expected: expectCopyIfObservable, environment: slowDownloads,
+	{name: "scanner-after-old-version-served", expected: expectCopy, environment: slowDownloads,
 		applications: oneApplicationOfEachKind, formats: []format{formatLargeCompressed}, run: func(c *cell) {
 			computer := c.connect(alice, homeSite)
 			c.applyFaults() // No first version is still being downloaded after this.
@@ -298,7 +298,7 @@ var replacementBehaviors = []behavior{
 		other := computer.newEditor(notepad, path.Join(c.name, "option B")).saveEdit().waitForArrival()
 		c.check(computer.share.Rename(other.filePath, c.filePath))
 	})},
-	{name: "reverts-colleague", expected: expectCopyOrRetained, run: newReplacement(func(_ *cell, computer *device) {
+	{name: "reverts-colleague", expected: expectRetained, run: newReplacement(func(_ *cell, computer *device) {
 		reverting := computer.openDocument()
 		reverting.document = firstVersion
 		reverting.saveEdit().close()
@@ -332,9 +332,10 @@ var replacementBehaviors = []behavior{
 		c.connect(alice, homeSite).plotSheets()
 	}},
 	// alice's computer has a record of her own older sheets, like a stale editor.
-	{name: "plots-again-over-colleague", expected: expectCopyOrRetained, maxCopyCount: 3, applications: plotters, run: func(c *cell) {
+	{name: "plots-again-over-colleague", expected: expectCopy, maxCopyCount: 3, applications: plotters, run: func(c *cell) {
 		computer := c.connect(alice, homeSite)
 		computer.plotSheets()
+		c.replacedEdits = c.savedEdits
 		c.sleep(recentArrivalDelay)
 		c.connect(bob, otherSite).plotSheets()
 		computer.plotSheets()

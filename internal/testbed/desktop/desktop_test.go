@@ -25,6 +25,7 @@ func TestFormatsIdentifyEachVersion(t *testing.T) {
 func TestCountFailures(t *testing.T) {
 	lost := outcome{savedEdits: 0b111, editsInFiles: 0b100}
 	retained := outcome{savedEdits: 0b111, editsInFiles: 0b101, retainedEdits: 0b011}
+	reported := outcome{savedEdits: 0b111, editsInFiles: 0b101, retainedEdits: 0b011, noticeCount: 2}
 	copied := outcome{savedEdits: 0b111, editsInFiles: 0b111, copyCount: 2, reportCount: 1}
 	for _, test := range []struct {
 		actual   outcome
@@ -32,7 +33,10 @@ func TestCountFailures(t *testing.T) {
 		counts   Counts
 	}{
 		{lost, expectCopy, Counts{LostEdits: 2, MissingCopies: 1}},
-		{lost, expectCopyOrRetained, Counts{LostEdits: 2}},
+		{lost, expectCopyOrRetained, Counts{LostEdits: 2, MissingCopies: 1}},
+		{retained, expectCopyOrRetained, Counts{MissingCopies: 1}},
+		{reported, expectCopyOrRetained, Counts{}},
+		{reported, expectRetained, Counts{NeedlessReports: 1, Notices: 1}},
 		{retained, expectCopy, Counts{MissingCopies: 1}},
 		{retained, expectNoConflict, Counts{MissingCopies: 1}},
 		{retained, expectRetained, Counts{}},
@@ -41,6 +45,6 @@ func TestCountFailures(t *testing.T) {
 		{copied, expectNoConflict, Counts{NeedlessCopies: 2, NeedlessReports: 1}},
 	} {
 		test.counts.Cells = 1
-		require.Equal(t, test.counts, countFailures(test.actual, test.expected, 1), "%+v", test)
+		require.Equal(t, test.counts, countFailures(test.actual, test.expected, 1, 1), "%+v", test)
 	}
 }

@@ -26,7 +26,8 @@ const (
 	// expectCopy means that every edit is in a document or a conflict copy.
 	expectCopy expectation = "copy"
 	// expectRetained means that an edit may be in a retained version alone, and that there is no copy and no entry.
-	expectRetained       expectation = "retained"
+	expectRetained expectation = "retained"
+	// expectCopyOrRetained permits an edit in a retained version alone, if `sitefs conflicts` lists a possibly overwritten one.
 	expectCopyOrRetained expectation = "copy or retained"
 	// expectCopyIfObservable is expectCopy for an application with a handle or a lock file, and otherwise expectCopyOrRetained.
 	expectCopyIfObservable expectation = "copy if observable"
@@ -34,22 +35,24 @@ const (
 
 // outcome is what a cell left behind.
 type outcome struct {
-	savedEdits, editsInFiles, retainedEdits editSet
+	savedEdits, editsInFiles, retainedEdits, replacedEdits editSet
 	// reportCount counts the entries of `sitefs conflicts` that need action and are not conflict copies, and
 	// noticeCount those that need none.
 	copyCount, reportCount, noticeCount int
 }
 
-// countFailures compares actual with expected. maxCopyCount applies if expected permits copies.
-func countFailures(actual outcome, expected expectation, maxCopyCount int) Counts {
+// countFailures compares actual with expected. maxCopyCount applies if expected permits copies, and maxNoticeCount if not.
+func countFailures(actual outcome, expected expectation, maxCopyCount, maxNoticeCount int) Counts {
 	absentEdits := actual.savedEdits &^ actual.editsInFiles
 	counts := Counts{Cells: 1, LostEdits: bits.OnesCount16(uint16(absentEdits &^ actual.retainedEdits))}
-	if needsFiles := expected == expectCopy || expected == expectNoConflict; needsFiles && absentEdits != 0 {
+	isUnreported := expected == expectCopyOrRetained && actual.noticeCount == 0
+	if needsFiles := expected == expectCopy || expected == expectNoConflict || isUnreported; needsFiles && absentEdits&^actual.replacedEdits != 0 {
 		counts.MissingCopies = 1
 	}
 	if expected == expectNoConflict || expected == expectRetained {
 		maxCopyCount = 0
-		counts.NeedlessReports, counts.Notices = actual.reportCount, actual.noticeCount
+		counts.Notices = min(actual.noticeCount, maxNoticeCount)
+		counts.NeedlessReports = actual.reportCount + actual.noticeCount - counts.Notices
 	}
 	counts.NeedlessCopies = max(0, actual.copyCount-maxCopyCount)
 	return counts
@@ -119,7 +122,7 @@ func (c *cell) getExpectation() expectation {
 }
 
 func (c *cell) evaluate(conflicts []api.Conflict) {
-	actual := outcome{savedEdits: c.savedEdits &^ c.revocableEdits}
+	actual := outcome{savedEdits: c.savedEdits &^ c.revocableEdits, replacedEdits: c.replacedEdits}
 	files := c.waitForEqualTrees()
 	for _, filePath := range slices.Sorted(maps.Keys(files)) {
 		actual.editsInFiles |= files[filePath]
@@ -140,7 +143,7 @@ func (c *cell) evaluate(conflicts []api.Conflict) {
 			actual.reportCount++
 		}
 	}
-	c.result.Counts = countFailures(actual, c.getExpectation(), max(1, c.behavior.maxCopyCount))
+	c.result.Counts = countFailures(actual, c.getExpectation(), max(1, c.behavior.maxCopyCount), c.getMaxNoticeCount())
 }
 
 // waitForEqualTrees returns the document in each file of the cell, once all sites agree on them.

@@ -14,12 +14,12 @@ type Counts struct {
 	// MissingCopies counts cells in which an edit that must stay in a file is in none.
 	MissingCopies  int `json:"missing_copies"`
 	NeedlessCopies int `json:"needless_copies"`
-	// NeedlessReports counts other entries of `sitefs conflicts` that need action, in cells without a collision.
+	// NeedlessReports counts other entries of `sitefs conflicts`, in cells without a collision.
 	NeedlessReports int `json:"needless_reports"`
 	// Errors counts cells with a failed request, a wrong read, or sites that did not converge.
 	Errors int `json:"errors"`
-	// Notices counts the versions that are listed as possibly overwritten, in cells without a collision. Every
-	// ambiguous save must cause one, so they are no failures.
+	// Notices counts the versions that are listed as possibly overwritten, in cells without a collision, as far as
+	// getMaxNoticeCount permits them. They are no failures.
 	Notices int `json:"notices"`
 }
 

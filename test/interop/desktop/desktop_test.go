@@ -32,6 +32,6 @@ func TestNoEditIsLostAndNoCopyIsNeedless(t *testing.T) {
 	require.NoError(t, err)
 	report.WriteText(t.Output())
 	for _, cell := range report.Cells {
-		require.Equal(t, desktop.Counts{Cells: 1}, cell.Counts, cell.Behavior+"/"+cell.Application)
+		require.Equal(t, desktop.Counts{Cells: 1, Notices: cell.Notices}, cell.Counts, cell.Behavior+"/"+cell.Application)
 	}
 }
