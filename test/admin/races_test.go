@@ -91,7 +91,7 @@ type race struct {
 	deniedName string
 }
 
-// collidingTags is the race whose losing stream must stay in the history of f.
+// collidingTags is the race whose losing stream must have a conflict copy, and stay in the history of f.
 const collidingTags = "tag and tag"
 
 func listRaces() []race {
@@ -121,12 +121,18 @@ func listRaces() []race {
 	}
 }
 
-// requireResult checks the files of directory at one site.
-func (test race) requireResult(f *fixture, siteIndex int, directory string) {
+// requireResult checks the files of directory at one site. The earlier change was made at firstSiteIndex.
+func (test race) requireResult(f *fixture, siteIndex, firstSiteIndex int, directory string) {
 	alice, aliceRaw := f.connect(siteIndex, "alice"), f.connectRaw(siteIndex, "alice")
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(test.expected)), func(name string) bool { return strings.Contains(name, ":") })
 	for name, content := range test.expected {
 		require.Equal(f.t, content, loadRaw(aliceRaw, directory+`\`+name), name)
+	}
+	if test.name == collidingTags {
+		copyName := fmt.Sprintf("f (conflict site%02d)", firstSiteIndex+1)
+		names = append(names, copyName)
+		require.Equal(f.t, "original", loadRaw(aliceRaw, directory+`\`+copyName))
+		require.ElementsMatch(f.t, []string{"green", "red"}, []string{loadRaw(aliceRaw, directory+`\f:tag`), loadRaw(aliceRaw, directory+`\`+copyName+":tag")})
 	}
 	alice.run(func(share *smb2.Share) error {
 		infos, err := share.ReadDir(directory)
@@ -204,10 +210,14 @@ func TestRacesOfStreamsIdentityAndAccess(t *testing.T) {
 	f.Apply(cluster.Heal, "site02")
 	converge("healed")
 	converge("merged")
-	visitRaces(func(test race, directory string, _ int, _ bool) {
+	visitRaces(func(test race, directory string, aliceSiteIndex int, isAliceFirst bool) {
+		firstSiteIndex := aliceSiteIndex
+		if !isAliceFirst {
+			firstSiteIndex = 1 - aliceSiteIndex
+		}
 		t.Run(directory, func(t *testing.T) {
 			for siteIndex := range 2 {
-				test.requireResult(&fixture{Cluster: f.Cluster, t: t}, siteIndex, directory)
+				test.requireResult(&fixture{Cluster: f.Cluster, t: t}, siteIndex, firstSiteIndex, directory)
 			}
 		})
 	})
