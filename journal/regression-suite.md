@@ -20,5 +20,6 @@ A common kind was a needless conflict copy or refusal from a rule that had becom
 
 ## CI
 
-The linters, the Go tests, the mutations and the scripts run side by side, in 15 minutes on 32 cores. The mutations at full parallelism raised the load average
+The Go tests run first. Beside the other jobs they overloaded the machine, and at a load average near 400 a test of a push measured 2.3 times its file's size.
+The linters, the interop tests, the mutations and the scripts then run side by side. The mutations at full parallelism raised the load average
 to 300, so six run at a time, at the lowest priority.
