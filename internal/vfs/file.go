@@ -53,7 +53,7 @@ type fileHandle struct {
 	isClosed      bool
 	// hasEmptied is set if the handle's unflushed writes began by emptying the stream.
 	hasEmptied bool
-	// These two are those of DataOptions. beginsSave ends when the handle resumes after a cut-off.
+	// These two are those of DataOptions. beginsSave is also set by a truncation to 0.
 	repeatsTruncation, beginsSave bool
 	// update describes the handle's writes while it is one of working.writers.
 	update unflushedUpdate

@@ -31,6 +31,9 @@ type selection struct {
 	// partialReaders are the users who have read part of a later version than predecessor.
 	partialReaders []string
 
+	// mayRejoin allows attach to change the working copy. The caller then releases leftCopy.
+	mayRejoin bool
+	leftCopy  *workingCopy
 	// mayAwaitOverwrite allows attach to return with overwriteStart set, and nothing attached.
 	mayAwaitOverwrite bool
 	overwriteStart    *overwriteStart
@@ -153,6 +156,9 @@ func (h *fileHandle) attachLocked(s *selection, state *record.NameState, shown r
 	}
 	if s.options.CacheKey != [16]byte{} {
 		h.cacheKey = s.options.CacheKey
+	}
+	if s.mayRejoin {
+		return h.rejoinLocked(s, state, shown)
 	}
 	needsCopy := s.options.Write || s.options.ShareWorkingCopy
 	if start := h.node.overwriteStart; s.mayAwaitOverwrite && !needsCopy && start.getRemainingTime(h.volume.now()) > 0 {

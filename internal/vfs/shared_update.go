@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"sitefs/internal/namespace"
+	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
 
@@ -234,6 +235,7 @@ func (h *fileHandle) cutOffInterruptedSaves(ctx context.Context, working *workin
 	defer h.node.mu.Unlock()
 	for _, other := range h.node.handles {
 		if slices.ContainsFunc(writers, other.isSameWriter) {
+			other.beginsSave = other.beginsSave || other.update.hasSetSize // No log does that.
 			other.lostWriteErr, other.isCutOff, other.cutOffSize = ErrIncompleteSave, true, working.dataSize
 		}
 	}
@@ -246,13 +248,49 @@ func (h *fileHandle) cutOffInterruptedSaves(ctx context.Context, working *workin
 func (h *fileHandle) resumeAppending(working *workingCopy, offset int64) bool {
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
-	if offset != working.dataSize || offset == h.cutOffSize || working.isBeingOverwritten() {
+	if h.beginsSave || offset != working.dataSize || offset == h.cutOffSize || working.isBeingOverwritten() {
 		return false
 	}
 	for _, other := range h.node.handles {
 		if other.isCutOff && h.isSameWriter(other) {
-			other.lostWriteErr, other.isCutOff, other.beginsSave = nil, false, false
+			other.lostWriteErr, other.isCutOff = nil, false
 		}
 	}
 	return true
+}
+
+func (h *fileHandle) RejoinCurrentCopy(ctx context.Context) error {
+	h.node.mu.Lock()
+	isOvertaken := h.working != nil && h.working.isOvertaken
+	h.node.mu.Unlock()
+	if !isOvertaken {
+		return nil
+	}
+	return h.runExclusive(ctx, func() error {
+		s := &selection{options: DataOptions{Write: true}, mayRejoin: true}
+		err := h.attach(s)
+		if s.leftCopy != nil {
+			h.volume.releaseCopy(s.leftCopy)
+		}
+		return err
+	})
+}
+
+// rejoinLocked moves h from an overtaken copy without unsaved changes to the current one. It needs both locks.
+func (h *fileHandle) rejoinLocked(s *selection, state *record.NameState, shown replica.Node) error {
+	previous := h.working
+	if previous.isDirty() || h.pinned != nil || !h.isDataStream() || !namespace.IsLive(shown.Version) {
+		return nil
+	}
+	h.working = nil
+	working, chosen, err := h.chooseSource(s, state, shown, true)
+	if h.working = previous; err != nil || working == previous || working == nil && chosen == nil {
+		return err
+	}
+	if working == nil {
+		working = h.volume.newWorkingCopy(h.node, chosen)
+	}
+	h.joinCopy(working)
+	s.leftCopy, h.beginsSave, h.reads = previous, false, readProgress{}
+	return nil
 }

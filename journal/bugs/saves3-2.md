@@ -5,4 +5,4 @@
 - **Cause:** A first write at offset 0 counted as a save.
 - **Fix:** It counts only if the open asked for a new or emptied file. A handle that was cut off also resumes if it appends at the new end.
 - **Tests:** `test/regression/run.py saves3-2`.
-- **Costs and limits:** A log that was opened like a save leaves one cut-off save at its first truncation.
+- **Costs and limits:** A log that was opened like a save still fails ([stall2-4](stall2-4.md)).

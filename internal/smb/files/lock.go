@@ -173,6 +173,9 @@ func (s *Server) lockRanges(request *Request, o *open, elements []byte, isPinned
 			o.memory.Add(-len(locks) * lockBytes)
 			return s.convertError(err)
 		}
+	} else if file := getFileHandle(o.handle); file != nil {
+		request.Exchange.PrepareToBlock()
+		_ = file.RejoinCurrentCopy(request.Context) // After an error its saves are kept as conflicts.
 	}
 	if status == wire.StatusFileClosed || status == wire.StatusNetworkNameDeleted {
 		return wire.StatusRangeNotLocked

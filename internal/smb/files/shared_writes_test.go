@@ -530,9 +530,11 @@ func TestDirectoryStreamChangesOnlyAtFlushOrClose(t *testing.T) {
 func TestCutOffWriterResumesOnlyAtNewEnd(t *testing.T) {
 	for offset, expected := range map[uint64]string{0: "two", 3: ""} {
 		runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
-			logger := bob.open("render.log", forOverwriting)
+			bob.save("render.log", "o")
+			logger, rotator := bob.open("render.log", forEditing), alice.open("render.log", forEditing)
 			logger.write("one")
-			alice.open("render.log", forOverwriting).close()
+			rotator.setSize(0)
+			rotator.close()
 			require.Equal(t, offset == 0, logger.tryWriteAtOffset("two", offset) == wire.StatusSuccess)
 			bob.execute(wire.CommandClose, newBody(wire.CommandClose, logger.id))
 			alice.requireContent("render.log", expected)

@@ -1,0 +1,8 @@
+# stall2-4: a cut-off save goes on and mixes
+
+- **Found by:** a model tester of the area `stall2`.
+- **Symptom:** A save whose next write began at the new end of the file was taken for a log. A regression from [saves3-2](saves3-2.md).
+- **Cause:** Only the offset decided.
+- **Fix:** A handle that asked for a new or emptied file, or set its size, never resumes.
+- **Tests:** `test/regression/run.py stall2-4`.
+- **Costs and limits:** The writer of a log that was opened that way, and never flushed, fails once another computer empties it.
