@@ -7,7 +7,7 @@ import time
 
 from storage_harness import IS_CONTROL, KIB, MIB, check_condition, make_content, run_scenario, wait_until
 
-LARGE_FILE_COUNT, ROUND_COUNT, TIMEOUT = 20, 2, 10
+LARGE_FILE_COUNT, ROUND_COUNT, TIMEOUT = 20, 4, 10
 
 
 def run_test(cluster):
