@@ -57,14 +57,29 @@ func classifyDiskSpace(freeBytes, minFreeBytes int64) pairpb.Health {
 	return pairpb.Health_HEALTH_UNKNOWN
 }
 
-// probeDisk also gives getDiskHealth a sync to watch, since a disk that blocks writes keeps the site from starting one.
+// probeDisk runs the probes in separate tasks, because a full disk can block the sync.
 func (m *Member) probeDisk(ctx context.Context) error {
-	for m.config.ProbesDisk && platform.Sleep(ctx, m.runtime, diskProbeInterval) == nil {
-		freeBytes, err := m.config.Disk.FreeBytes()
-		m.mu.Lock()
-		if err == nil {
+	if !m.config.ProbesDisk {
+		return nil
+	}
+	return platform.RunTasks(ctx, m.runtime, m.probeDiskSpace, m.probeDiskSync)
+}
+
+func (m *Member) probeDiskSpace(ctx context.Context) error {
+	for platform.Sleep(ctx, m.runtime, diskProbeInterval) == nil {
+		if freeBytes, err := m.config.Disk.FreeBytes(); err == nil {
+			m.mu.Lock()
 			m.diskSpace.recordHealth(classifyDiskSpace(freeBytes, cmp.Or(m.config.Site.Cache.MinFreeBytes, cache.DefaultMinFreeBytes)), m.getTime())
+			m.mu.Unlock()
 		}
+	}
+	return nil
+}
+
+// probeDiskSync gives getDiskHealth a sync to watch, since a disk that blocks writes keeps the site from starting one.
+func (m *Member) probeDiskSync(ctx context.Context) error {
+	for platform.Sleep(ctx, m.runtime, diskProbeInterval) == nil {
+		m.mu.Lock()
 		a := m.activity
 		m.mu.Unlock()
 		if a.getSynchronousSessionNumber() != 0 {

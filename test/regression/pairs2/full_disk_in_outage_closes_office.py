@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Another program keeps the primary's disk full during a store outage. The primary exits, and its standby may not take over (R7, B9, B10).
+"""Another program keeps the primary's disk full during a store outage. The primary refuses clients and cannot finish a handover (R7, B9, B10).
 
 With --control the store stays reachable. The disk is a tmpfs in a private mount namespace, so the script needs root.
 """
@@ -7,6 +7,7 @@ from pairlib import *
 from storage_harness import enter_namespace
 
 FILE_COUNT = 400
+STANDBY_FREE_BYTES = 200 << 20
 
 
 def fill_disk(disk, is_stopped):
@@ -40,9 +41,13 @@ def run_test(cluster):
     for name in os.listdir(primary.state_directory):
         if name == "store-reserve":  # With a second link, its release frees no space, so the result does not depend on a race with fill_disk.
             os.link(f"{primary.state_directory}/{name}", f"{disk}/{name}")
+    standby_filler = f"{os.path.dirname(standby.state_directory)}/filler"
+    if not IS_CONTROL:  # A standby with little space gets no handover, which could otherwise precede the primary's stall.
+        with open(standby_filler, "wb") as filler:
+            os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(standby.state_directory).free - STANDBY_FREE_BYTES)
     threading.Thread(target=fill_disk, args=(disk, is_stopped), daemon=True).start()
     require(wait_until(lambda: shutil.disk_usage(disk).free == 0), "the disk is full")
-    deadline = time.monotonic() + 45
+    deadline = time.monotonic() + 180
     while time.monotonic() < deadline and primary.is_running() and not standby.is_serving():
         try:
             reader = primary.connect("bob", timeout=3)
@@ -50,6 +55,9 @@ def run_test(cluster):
                 reader.read_file(path)
         except Exception as error:
             log("the reader fails:", repr(error))
+            if os.path.exists(standby_filler):
+                os.remove(standby_filler)
+                deadline = time.monotonic() + 30
             time.sleep(1)
     log("the primary runs:", primary.is_running())
     serving = wait_until(standby.is_serving, 20)
