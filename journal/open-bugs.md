@@ -58,7 +58,7 @@ None of these has a test: each is a gap in what the tests can show, not a behavi
 |---|---|---|
 | K7 | check | Further rare races: each sweep of a million seeds found 8 to 25 new failures. |
 | K53 | check | A loss by power failure on real processes: `check` and the audit inject only kills. The audit excuses an unread save of the last 5 s before a lost disk. |
-| K55 | check | Further needless copies of a file after the oracle has excused one for K30, K17 or K47, and a replayed save after an old disk. |
+| K55 | check | Further needless copies of a file after the oracle has excused one for K30, K17 or K47, and a save that an old disk repeats after its version was collected. |
 | K56 | check | Faults outside the simulation: requests that hang over 3 s, SMB, the gateway's wiring, a full disk under the index, data races. |
 | K57 | check | Needless copies within 30 s of a real collision, or at any time after one in the audit, and races of ACLs and directories, which the audit omits. |
 | K58 | check | Needless copies in the cells of the desktop matrix that accept either outcome (K16, K49). Its limits on notices were taken from a run. |

@@ -26,7 +26,7 @@ A model tester who wrote none of them judged the simulation's by reading, and ra
 | A file is being created from the start of its open. A traveller's or old disk's save without its parent is a race. Flush probes wait for collectors | Allowed by the promises |
 | Deleting an unread conflict copy makes no copy. A user's later unloaded save supersedes that user's copy | Allowed, but wider than needed: the first also excuses a copy that changed after its load, and the second ignores the client GUID |
 | A turn may make a copy after an older version was served, or under a new GUID after a lost disk | The first hides K30. The second is allowed, except for two gateways with one name (K47). Neither is reset, so each excuses every later copy of its file |
-| An old disk may repeat a save that was stored as a conflict copy | It hid K43, and is still in the oracle |
+| An old disk may repeat a save that was stored as a conflict copy | It hid K43, and is removed |
 | Directory times are not compared | It hides K51 |
 | Cells of the matrix that accept either outcome | They hide K16, K19 and K49, and hid the new edits2-6 and edits2-7 |
 

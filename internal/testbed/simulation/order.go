@@ -43,10 +43,9 @@ func (m *machine) checkOrder(name string, earlier []*content, later *content) {
 // checkHeadOrder treats the store as a site that shows every head. previous is nil for a tombstone.
 func (m *machine) checkHeadOrder(name string, previous, head *content) {
 	order := m.model.getOrder(name)
-	// A disk older than the retention period cannot know that its pending save was stored, nor can any old
-	// disk if that was under another name. If the file has been deleted since, that save creates it again.
-	wasStoredElsewhere := head.storedAt < m.scheduler.Now() && !slices.Contains(order.heads, head) && len(head.keys) > 1
-	if (previous == nil || previous.wasReplayed) && head.mayBeReplayed && (wasStoredElsewhere || slices.Contains(order.collected, head)) {
+	// A disk older than the retention period cannot know that its pending save was stored.
+	// If the file has been deleted since, that save creates it again.
+	if (previous == nil || previous.wasReplayed) && head.mayBeReplayed && slices.Contains(order.collected, head) {
 		delete(order.successors, head)
 		head.wasReplayed = true
 	}
