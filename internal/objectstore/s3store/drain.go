@@ -22,6 +22,9 @@ const (
 type uploadMeter struct {
 	mu                            sync.Mutex
 	inFlightBytes, completedBytes int64
+	inFlightCount                 int64
+	// stalledBytes is the size of the largest stalled upload, until one of that size has succeeded.
+	stalledBytes int64
 	// bytesPerSecond is 0 before the first success, and after a stall.
 	bytesPerSecond float64
 }
@@ -33,6 +36,7 @@ type measuredUpload struct {
 	startTime time.Time
 	// These are values of the meter at the start, and the highest inFlightBytes since.
 	startInFlightBytes, startCompletedBytes, maxInFlightBytes int64
+	startInFlightCount                                        int64
 	hasEnded                                                  bool
 }
 
@@ -44,7 +48,11 @@ func (m *uploadMeter) startUpload(sizeBytes int64) *measuredUpload {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.inFlightBytes += sizeBytes
-	return &measuredUpload{meter: m, sizeBytes: sizeBytes, startTime: time.Now(), startInFlightBytes: m.inFlightBytes, startCompletedBytes: m.completedBytes}
+	m.inFlightCount++
+	return &measuredUpload{
+		meter: m, sizeBytes: sizeBytes, startTime: time.Now(),
+		startInFlightBytes: m.inFlightBytes, startInFlightCount: m.inFlightCount, startCompletedBytes: m.completedBytes,
+	}
 }
 
 // endUpload may be called on nil, and more than once.
@@ -60,17 +68,23 @@ func (u *measuredUpload) endUpload(isSuccess bool) {
 	}
 	if u.hasEnded = true; isSuccess {
 		m.completedBytes += u.sizeBytes
+	}
+	if isSuccess && u.sizeBytes >= m.stalledBytes {
 		carriedBytes := max(m.completedBytes-u.startCompletedBytes, min(u.startInFlightBytes, m.inFlightBytes))
+		// Connections share a link evenly, so a small upload overtakes large ones, which have sent only as much as it has.
+		carriedBytes = min(carriedBytes, u.sizeBytes*max(u.startInFlightCount, m.inFlightCount))
+		m.stalledBytes = 0
 		m.bytesPerSecond = float64(carriedBytes) / max(time.Since(u.startTime), time.Millisecond).Seconds()
 	}
 	m.inFlightBytes -= u.sizeBytes
+	m.inFlightCount--
 }
 
-// forgetRate gives the repetition of a stalled upload the allowance of a slow link.
-func (m *uploadMeter) forgetRate() {
+// forgetRate gives the repetition of a stalled upload of sizeBytes the allowance of a slow link.
+func (m *uploadMeter) forgetRate(sizeBytes int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.bytesPerSecond = 0
+	m.bytesPerSecond, m.stalledBytes = 0, max(m.stalledBytes, sizeBytes)
 }
 
 // getAllowance returns how long the upload may be silent, instead of sizeAllowance, which ignores the link.

@@ -24,7 +24,23 @@ func TestUploadAllowanceFollowsTheLink(t *testing.T) {
 		require.Equal(t, sizeAllowance, uploads[0].getAllowance(sizeAllowance))
 		pack := meter.startUpload(maxBufferedBytes)
 		require.Equal(t, minDrainAllowance, pack.getAllowance(maxDrainAllowance), "the link is fast")
-		meter.forgetRate()
+		meter.forgetRate(pack.sizeBytes)
 		require.Equal(t, maxDrainAllowance, pack.getAllowance(maxDrainAllowance), "after a stall it may be slow")
+		meter.startUpload(sizeBytes).endUpload(true)
+		require.Equal(t, maxDrainAllowance, pack.getAllowance(maxDrainAllowance), "a smaller upload does not end the slow allowance")
+	})
+}
+
+func TestSmallUploadThatOvertakesPacksDoesNotShortenTheirAllowance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var meter uploadMeter
+		var pack *measuredUpload
+		for range 3 {
+			pack = meter.startUpload(maxBufferedBytes)
+		}
+		small := meter.startUpload(minMeasuredBytes)
+		time.Sleep(time.Second)
+		small.endUpload(true)
+		require.Equal(t, maxDrainAllowance, pack.getAllowance(maxDrainAllowance))
 	})
 }

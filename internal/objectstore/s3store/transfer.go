@@ -107,7 +107,7 @@ func (t *transfer) checkProgress() {
 	case t.isThrottled.Load():
 	case idleTime >= stallTimeout+allowance:
 		if t.upload != nil {
-			e.uploads.forgetRate()
+			e.uploads.forgetRate(t.upload.sizeBytes)
 		}
 		t.slowAllowance.Store(int64(min(2*stallTimeout-e.stallTimeout, maxSlowAllowance)))
 		t.cancel(errStalled)
