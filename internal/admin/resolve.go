@@ -65,6 +65,12 @@ func (s *Service) ResolveConflict(ctx context.Context, request api.ResolveReques
 	if err == nil && request.Keep == api.KeepCopy {
 		descriptor, err = s.restrictCopyAccess(ctx, item)
 	}
+	if err == nil { // The claim of a refused choice would block the other sites.
+		err = s.site.Replica.Read(func(view *replica.View) error {
+			_, err := checkResolution(view.Lookup, item, request)
+			return err
+		})
+	}
 	if err == nil {
 		err = s.claimResolution(ctx, item, request.Keep)
 	}
@@ -91,20 +97,29 @@ func (s *Service) restrictCopyAccess(ctx context.Context, item conflict) ([]byte
 	return s.site.History.RestrictFileAccess(ctx, item.key.DirectoryID, replacement)
 }
 
-// resolveCopy applies request. descriptor is the result of restrictCopyAccess.
-func resolveCopy(r *replica.Reconciliation, item conflict, request api.ResolveRequest, descriptor []byte) error {
-	node, err := r.Lookup(item.key)
+// checkResolution returns the version of the conflict copy, or an error if request cannot be applied.
+func checkResolution(lookup func(namespace.Key) (replica.Node, error), item conflict, request api.ResolveRequest) (*record.Version, error) {
+	node, err := lookup(item.key)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	version := node.Version
 	if version.GetSaveId() != item.saveID {
-		return api.Errorf(http.StatusConflict, "%s has just changed", item.CopyPath)
+		return nil, api.Errorf(http.StatusConflict, "%s has just changed", item.CopyPath)
 	}
-	actor := r.NewAuthor(api.AdministratorName, [16]byte{})
-	original, err := r.Lookup(namespace.NewKey(item.key.DirectoryID, version.ConflictOf))
+	original, err := lookup(namespace.NewKey(item.key.DirectoryID, version.ConflictOf))
 	item.Original = api.NewVersion(original.Version)
-	switch err = cmp.Or(err, request.Validate(item.Conflict)); {
+	if err = cmp.Or(err, request.Validate(item.Conflict)); err == nil && request.Keep == api.KeepCopy && original.Directory != nil {
+		err = api.Errorf(http.StatusConflict, "%s is now a directory", item.Path)
+	}
+	return version, err
+}
+
+// resolveCopy applies request. descriptor is the result of restrictCopyAccess.
+func resolveCopy(r *replica.Reconciliation, item conflict, request api.ResolveRequest, descriptor []byte) error {
+	version, err := checkResolution(r.Lookup, item, request)
+	actor := r.NewAuthor(api.AdministratorName, [16]byte{})
+	switch {
 	case err != nil:
 	case request.Keep == api.KeepOriginal:
 		err = r.DeleteFile(item.key, actor)
@@ -112,8 +127,6 @@ func resolveCopy(r *replica.Reconciliation, item conflict, request api.ResolveRe
 		_, err = r.SaveFile(item.key.DirectoryID, &record.Version{
 			Name: version.Name, User: api.AdministratorName, Metadata: version.Metadata, Content: version.Content, Streams: version.Streams,
 		})
-	case original.Directory != nil:
-		err = api.Errorf(http.StatusConflict, "%s is now a directory", item.Path)
 	default:
 		if version, err = r.RenameFile(item.key, item.key.DirectoryID, version.ConflictOf, actor); err == nil {
 			restricted := merge.CopyMetadata(version.Metadata)

@@ -96,6 +96,17 @@ func assignRestoreTimes(versions []FileVersion) {
 	}
 }
 
+func (v FileVersion) isListedWith(instant time.Time) bool {
+	return v.RestoreTime.Equal(instant) || v.Time.Equal(instant)
+}
+
+// HasListedTime reports whether FindFileVersion selects a version of child because it is listed with instant.
+func (r *Reader) HasListedTime(ctx context.Context, child *Child, instant time.Time) (bool, error) {
+	versions, err := r.listFileVersions(ctx, child, instant)
+	index := slices.IndexFunc(versions, func(version FileVersion) bool { return !version.Time.After(instant) })
+	return err == nil && index >= 0 && versions[index].isListedWith(instant), err
+}
+
 // FindFileVersion returns the version of the file at the path of child that is listed with instant, or else
 // the one that it had then, under any name. The result is the zero value if there was no such file.
 func (r *Reader) FindFileVersion(ctx context.Context, parent *Directory, child *Child, instant time.Time) (Version, error) {
@@ -112,7 +123,7 @@ func (r *Reader) FindFileVersion(ctx context.Context, parent *Directory, child *
 		return own, ownErr
 	}
 	found := versions[index]
-	if isListedTime := found.RestoreTime.Equal(instant) || found.Time.Equal(instant); isListedTime {
+	if found.isListedWith(instant) {
 		return found.Version, nil
 	}
 	if hadNoFile := ownErr == nil && !namespace.IsLive(own.Version); hadNoFile && found.HasFormerName {

@@ -22,12 +22,17 @@ func (j *Job) getEarliestSaveTime() time.Time {
 	return j.Request.At.Add(minOffset)
 }
 
-// checkClocks fails if a wrong clock has put a version of child on the other side of the time of the request.
-func (j *Job) checkClocks(ctx context.Context, child *history.Child) error {
+// checkClocks fails if a wrong clock has put a version of the file of t on the other side of the time of the request.
+func (j *Job) checkClocks(ctx context.Context, t task) error {
 	if len(j.ClockOffsets) == 0 || j.Request.VersionID != "" {
 		return nil
 	}
-	for _, file := range child.Files {
+	if j.followsRenames(t) { // A listed time selects its version whatever the clocks are.
+		if isListed, err := j.History.HasListedTime(ctx, t.child, j.Request.At); isListed || err != nil {
+			return err
+		}
+	}
+	for _, file := range t.child.Files {
 		timeline, err := j.History.ReadTimeline(ctx, file.Entry, j.getEarliestSaveTime())
 		if err != nil {
 			return err

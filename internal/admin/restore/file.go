@@ -58,10 +58,16 @@ func (j *Job) tryRestoreFile(ctx context.Context, t task, collectionSequence uin
 	if slices.Contains(j.FlushedPaths, item.Path) { // walkPath reports it.
 		return item, nil
 	}
-	target, descriptor, err := j.findStoredTarget(ctx, t, entry)
+	found, descriptor, err := j.findStoredTarget(ctx, t, entry)
+	target := found.Version
 	switch {
 	case err != nil:
 		return item, err
+	case found.HasUnstoredSource && namespace.HaveSameContent(target, current):
+		// The only evidence of its age is a creation time, which a client can set.
+		item.Action = api.ActionKeep
+		item.Detail = fmt.Sprintf("it may have existed as %s at that time, or be newer; check its content", target.MovedFrom.GetName())
+		return item, nil
 	case !namespace.IsLive(target) && !namespace.IsLive(current), target.GetSaveId() == current.GetSaveId(), namespace.HaveSameContent(target, current):
 		return item, nil
 	case !namespace.IsLive(target) && !j.deletesFiles():
@@ -98,7 +104,7 @@ func NewDraft(version *record.Version, name string) *record.Version {
 }
 
 // findStoredTarget is checkTarget with retries.
-func (j *Job) findStoredTarget(ctx context.Context, t task, current *record.Entry) (target *record.Version, descriptor []byte, err error) {
+func (j *Job) findStoredTarget(ctx context.Context, t task, current *record.Entry) (target history.Version, descriptor []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, fileTimeout)
 	defer cancel()
 	for backoff := (platform.Backoff{Minimum: 50 * time.Millisecond, Maximum: 2 * time.Second}); ; {
@@ -111,12 +117,12 @@ func (j *Job) findStoredTarget(ctx context.Context, t task, current *record.Entr
 
 // checkTarget returns the version that the name should have instead of current, and the security descriptor for it.
 // It fails if that would leave the name, or a file that was moved there, without readable content.
-func (j *Job) checkTarget(ctx context.Context, t task, current *record.Entry) (_ *record.Version, descriptor []byte, _ error) {
-	if err := j.checkClocks(ctx, t.child); err != nil {
-		return nil, nil, err
+func (j *Job) checkTarget(ctx context.Context, t task, current *record.Entry) (_ history.Version, descriptor []byte, _ error) {
+	if err := j.checkClocks(ctx, t); err != nil {
+		return history.Version{}, nil, err
 	}
 	target, err := j.findTarget(ctx, t)
-	if err == nil && !namespace.IsLive(target.Version) && namespace.IsLive(current.GetVersion()) {
+	if err == nil && j.deletesFiles() && !namespace.IsLive(target.Version) && namespace.IsLive(current.GetVersion()) {
 		target, err = j.findUnstoredOrigin(ctx, current, target)
 	}
 	switch {
@@ -131,7 +137,7 @@ func (j *Job) checkTarget(ctx context.Context, t task, current *record.Entry) (_
 	case j.deletesFiles():
 		err = j.checkOrigin(ctx, t, current)
 	}
-	return target.Version, descriptor, err
+	return target, descriptor, err
 }
 
 // followsRenames reports whether the target of t can be a version under an earlier name of its file.

@@ -1,0 +1,8 @@
+# tools2-4: a refused resolution blocked the other sites
+
+- **Found by:** a model tester of the operator's tools.
+- **Symptom:** After `--keep copy` was refused at one site, the others refused `--keep both`. A regression from [other-4](other-4.md).
+- **Cause:** The gateway stored its claim before it checked the choice.
+- **Fix:** It runs the same checks before the claim.
+- **Test:** `failed_resolve_blocks_other_sites.py`.
+- **Cost and limits:** If the files change while the claim is being stored, the claim stays, and only its site can choose again.
