@@ -133,10 +133,10 @@ func (a *adopter) findDirectory(ctx context.Context, parent targetDirectory, pat
 	return a.deferReplacement(ctx, parent, previous, path)
 }
 
-// findReplacement follows the directories that have had the name key since removed, which may be nil, left it. It returns
-// the first that is live, wherever it is now, or else the last that was removed there.
+// findReplacement returns the directory at key. Without one, it follows those that have had that name since removed, which
+// may be nil, left it, and returns the first that is live, wherever it is now, or else the last that was removed there.
 func (a *adopter) findReplacement(key namespace.Key, removed *record.Directory) (live, lastRemoved *record.Directory, err error) {
-	if removed != nil {
+	if live, err = a.index.GetSubdirectory(key); err == nil && live == nil && removed != nil {
 		moves, movesErr := a.index.ListFormerLocations(key)
 		siblings, siblingsErr := a.index.ListRemovedDirectories(key.DirectoryID)
 		if err := errors.Join(movesErr, siblingsErr); err != nil {
@@ -154,7 +154,6 @@ func (a *adopter) findReplacement(key namespace.Key, removed *record.Directory) 
 			}
 		}
 	}
-	live, err = a.index.GetSubdirectory(key)
 	return live, removed, err
 }
 
