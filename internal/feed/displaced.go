@@ -48,6 +48,12 @@ func (c *Client) RepublishDisplaced(ctx context.Context) error {
 	if changes = slices.DeleteFunc(changes, func(change *record.Record) bool { return !c.shouldRepublish(ctx, change) }); len(changes) > 0 {
 		c.logger.Warn("publishing the changes of feed batches that were replaced", "record_count", len(changes), "first_key", versions[0].Key)
 	}
+	for _, change := range changes {
+		// The records after a make name its ID, which nothing would replace after a merge.
+		if operation := change.GetDirectoryOperation(); operation.GetKind() == record.DirectoryOperation_KIND_MAKE {
+			operation.NeverMerge = true
+		}
+	}
 	return errors.Join(ctx.Err(), c.Publish(ctx, changes...))
 }
 
