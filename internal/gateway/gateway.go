@@ -208,7 +208,7 @@ func (g *gateway) newSiteConfig(ctx context.Context, isNew bool) (_ site.Config,
 	if !c.Feed.DisableDelegation {
 		bucket = g.relays.WrapBucket(bucket, c.Store.Prefix)
 	}
-	g.requests, g.audit = objectstore.NewCounter(objectstore.GuardPuts(bucket)), audit.New(filepath.Join(c.StateDirectory, "audit"), int64(c.Log.AuditMaxSize), g.logger)
+	g.requests, g.audit = objectstore.NewCounter(objectstore.GuardPuts(bucket, c.Store.Prefix)), audit.New(filepath.Join(c.StateDirectory, "audit"), int64(c.Log.AuditMaxSize), g.logger)
 	g.closers = append(g.closers, g.relays, g.audit)
 	siteConfig := site.Config{Runtime: platform.System{}, Logger: g.logger, Name: c.Site, Bucket: g.requests, Prefix: c.Store.Prefix}
 	siteConfig.VFS.Audit = g.audit.AddEvent

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,8 +23,17 @@ const (
 // putGuard is the Store of GuardPuts.
 type putGuard struct {
 	Store
+	volumePrefix string
 
 	mu sync.Mutex
+	// hasFailed is set while the last large put got no answer.
+	hasFailed bool
+	// backoffs holds the top-level prefixes under volumePrefix whose last large put failed. S3 throttles each prefix separately.
+	backoffs map[string]*putBackoff
+}
+
+// putBackoff spaces out the large puts under one key prefix.
+type putBackoff struct {
 	// failureCount counts the large puts that have failed since the last one that was answered.
 	failureCount int
 	// nextTurnTime is interval after the start of the last spaced put.
@@ -33,38 +43,48 @@ type putGuard struct {
 
 // GuardPuts wraps store. After a large put got no answer, each further one is sent only once a one-byte read
 // has been answered. Otherwise retries fill the link in an outage, as long as a proxy or relay still takes their bodies.
-// A store can also throttle only puts, so they are spaced out for as long as all of them fail.
-func GuardPuts(store Store) Store { return &putGuard{Store: store} }
+// A store can also throttle only puts, so they are spaced out for as long as all of those under a prefix fail.
+func GuardPuts(store Store, volumePrefix string) Store {
+	return &putGuard{Store: store, volumePrefix: volumePrefix, backoffs: map[string]*putBackoff{}}
+}
 
 func (g *putGuard) Put(ctx context.Context, key string, body []byte, condition Condition) (Version, error) {
 	if len(body) < minGuardedBytes {
 		return g.Store.Put(ctx, key, body, condition)
 	}
 	g.mu.Lock()
-	hasFailed := g.failureCount > 0
+	hasFailed := g.hasFailed
 	g.mu.Unlock()
 	if hasFailed {
 		if _, err := g.Get(ctx, key, GetOptions{Length: 1}); isOutage(err) {
 			return Version{}, fmt.Errorf("probe the store before a put of %d bytes: %w", len(body), err)
 		}
-		if err := g.waitForTurn(ctx); err != nil {
-			return Version{}, err
-		}
+	}
+	prefix, _, _ := strings.Cut(strings.TrimPrefix(key, g.volumePrefix), "/")
+	if err := g.waitForTurn(ctx, prefix); err != nil {
+		return Version{}, err
 	}
 	version, err := g.Store.Put(ctx, key, body, condition)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if !isOutage(err) {
-		g.failureCount, g.nextTurnTime, g.interval = 0, time.Time{}, 0
+		g.hasFailed = false
+		delete(g.backoffs, prefix)
 	} else if !errors.Is(err, context.Canceled) {
-		g.failureCount++
+		if g.hasFailed = true; g.backoffs[prefix] == nil {
+			g.backoffs[prefix] = &putBackoff{}
+		}
+		g.backoffs[prefix].failureCount++
 	}
 	return version, err
 }
 
-func (g *putGuard) waitForTurn(ctx context.Context) error {
+func (g *putGuard) waitForTurn(ctx context.Context, prefix string) error {
+	if g.takeTurn(prefix) {
+		return nil
+	}
 	defer ReportQueued(ctx)()
-	for !g.takeTurn() {
+	for !g.takeTurn(prefix) {
 		if err := platform.Sleep(ctx, platform.System{}, turnPollInterval); err != nil {
 			return err
 		}
@@ -72,17 +92,18 @@ func (g *putGuard) waitForTurn(ctx context.Context) error {
 	return nil
 }
 
-func (g *putGuard) takeTurn() bool {
+func (g *putGuard) takeTurn(prefix string) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.failureCount < spacedFailureCount {
+	backoff := g.backoffs[prefix]
+	if backoff == nil || backoff.failureCount < spacedFailureCount {
 		return true
 	}
-	if time.Now().Before(g.nextTurnTime) {
+	if time.Now().Before(backoff.nextTurnTime) {
 		return false
 	}
-	g.interval = min(max(2*g.interval, minPutInterval), maxPutInterval)
-	g.nextTurnTime = time.Now().Add(g.interval)
+	backoff.interval = min(max(2*backoff.interval, minPutInterval), maxPutInterval)
+	backoff.nextTurnTime = time.Now().Add(backoff.interval)
 	return true
 }
 

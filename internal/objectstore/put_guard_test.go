@@ -29,7 +29,7 @@ func (s *denyingStore) Put(context.Context, string, []byte, Condition) (Version,
 
 func TestDeniedPutIsNotResentUntilAProbeSucceeds(t *testing.T) {
 	store := &denyingStore{isDenied: true}
-	guarded, body := GuardPuts(store), make([]byte, minGuardedBytes)
+	guarded, body := GuardPuts(store, ""), make([]byte, minGuardedBytes)
 	for range 3 {
 		_, err := guarded.Put(t.Context(), "key", body, Condition{})
 		require.ErrorIs(t, err, ErrAccessDenied)
