@@ -352,6 +352,9 @@ func (h *fileHandle) ReadAt(ctx context.Context, buffer []byte, offset int64) (c
 	if offset < 0 {
 		return 0, fmt.Errorf("read at offset %d, expected at least 0", offset)
 	}
+	if err := h.rejoinCurrentCopy(ctx); err != nil {
+		return 0, err
+	}
 	h.node.mu.Lock()
 	working, pinned, stream, err := h.working, h.pinned, h.stream, h.checkReadable()
 	h.node.mu.Unlock()

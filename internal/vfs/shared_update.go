@@ -259,11 +259,19 @@ func (h *fileHandle) resumeAppending(working *workingCopy, offset int64) bool {
 	return true
 }
 
-func (h *fileHandle) RejoinCurrentCopy(ctx context.Context) error {
+func (h *fileHandle) AllowRejoin() {
 	h.node.mu.Lock()
-	isOvertaken := h.working != nil && h.working.isOvertaken
+	defer h.node.mu.Unlock()
+	h.mayRejoin = h.working != nil && h.working.isOvertaken
+}
+
+// rejoinCurrentCopy precedes a read. A database reads before it writes, unlike the rest of a save.
+func (h *fileHandle) rejoinCurrentCopy(ctx context.Context) error {
+	h.node.mu.Lock()
+	mayRejoin := h.mayRejoin
+	h.mayRejoin = false
 	h.node.mu.Unlock()
-	if !isOvertaken {
+	if !mayRejoin {
 		return nil
 	}
 	return h.runExclusive(ctx, func() error {
@@ -279,7 +287,7 @@ func (h *fileHandle) RejoinCurrentCopy(ctx context.Context) error {
 // rejoinLocked moves h from an overtaken copy without unsaved changes to the current one. It needs both locks.
 func (h *fileHandle) rejoinLocked(s *selection, state *record.NameState, shown replica.Node) error {
 	previous := h.working
-	if previous.isDirty() || h.pinned != nil || !h.isDataStream() || !namespace.IsLive(shown.Version) {
+	if !previous.isOvertaken || previous.isDirty() || h.pinned != nil || !h.isDataStream() || !namespace.IsLive(shown.Version) {
 		return nil
 	}
 	h.working = nil

@@ -174,8 +174,7 @@ func (s *Server) lockRanges(request *Request, o *open, elements []byte, isPinned
 			return s.convertError(err)
 		}
 	} else if file := getFileHandle(o.handle); file != nil {
-		request.Exchange.PrepareToBlock()
-		_ = file.RejoinCurrentCopy(request.Context) // After an error its saves are kept as conflicts.
+		file.AllowRejoin()
 	}
 	if status == wire.StatusFileClosed || status == wire.StatusNetworkNameDeleted {
 		return wire.StatusRangeNotLocked

@@ -550,3 +550,15 @@ func TestOpenAfterOverlappingSaveGetsThatSave(t *testing.T) {
 		alice.open("plan.dwg", forEditing).requireRead("A1")
 	})
 }
+
+func TestLockInMidSaveKeepsOwnCopy(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+		file := bob.open("plan.dwg", forOverwriting)
+		file.write("BB")
+		file.flush()
+		alice.save("plan.dwg", "AAAA")
+		file.run(wire.CommandLock, encodeLock(file.id, lockExclusive))
+		bob.requireStatus(file.tryWriteAtOffset("BB", 2), wire.StatusSuccess)
+		file.requireRead("BBBB")
+	})
+}
