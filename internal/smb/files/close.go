@@ -150,6 +150,7 @@ func (o *open) hasWrittenThrough(other *open) bool {
 // next open finds the version that this one saved.
 func (s *Server) finishClose(o *open, work closeWork, isAbort bool) error {
 	n := o.node
+	isLoad := !isAbort && s.unflushedWrites.peerWriters.isLoad(o)
 	var err error
 	if work.removed != nil {
 		// Another client's delete must find the save, as it does if this CLOSE comes first.
@@ -170,7 +171,7 @@ func (s *Server) finishClose(o *open, work closeWork, isAbort bool) error {
 	n.mu.Lock()
 	o.stream.locks.UnlockAll(o.id.Persistent)
 	s.releaseWriteRecord(o, isAbort && work.removed == nil)
-	if !isAbort {
+	if isLoad {
 		s.unflushedWrites.recordLoad(o)
 	}
 	if o.isModified {

@@ -57,7 +57,8 @@ type open struct {
 	// isArchiveChecked and hasUnreportedWrite belong to finishWrite and reportWrite.
 	isArchiveChecked, hasUnreportedWrite atomic.Bool
 	// hasRead says that a READ has returned content or the end of the file.
-	hasRead atomic.Bool
+	hasRead       atomic.Bool
+	readByteCount atomic.Int64
 	// keepsChangeTime is Open.UserSetChangeTime of MS-FSA.
 	keepsChangeTime atomic.Bool
 

@@ -71,13 +71,20 @@ func (t *writeTable) recordSession(identity Identity) {
 	addEvidence(p.isOwnSession, identity.SessionID)
 }
 
+// isLoad reports whether the close of o begins a new save. A read of a header, as for an icon, does not.
+func (p *peerWriters) isLoad(o *open) bool {
+	if !o.hasRead.Load() || o.access&writeDataAccess != 0 || !p.areUnknown() {
+		return false
+	}
+	info, err := o.handle.Info()
+	return err == nil && 2*o.readByteCount.Load() >= info.Size
+}
+
 // recordLoad follows the client's close of o. The caller holds node.mu.
 func (t *writeTable) recordLoad(o *open) {
-	if p := &t.peerWriters; o.hasRead.Load() && o.access&writeDataAccess == 0 && p.areUnknown() {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		addEvidence(p.isLoaded, computeWriterKey(o.client, o.getClientPath()))
-	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	addEvidence(t.peerWriters.isLoaded, computeWriterKey(o.client, o.getClientPath()))
 }
 
 // recordOpen reports whether the open can continue a save that client began at the peer.

@@ -66,6 +66,7 @@ func (s *Server) executeRead(request *Request, o *open) wire.Status {
 			return s.convertError(err)
 		}
 		o.hasRead.Store(true)
+		o.readByteCount.Add(int64(count))
 	}
 	if count == 0 && length > 0 || uint32(count) < minimumCount {
 		return wire.StatusEndOfFile
