@@ -196,6 +196,9 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 	}
 	// Two overlapping saves are judged like those of two sites.
 	if s.options.Truncate && namespace.IsLive(shown.Version) && slices.ContainsFunc(file.copies, h.overlapsSave) {
+		for _, working := range file.copies {
+			working.isOverlapped = working.isOverlapped || h.overlapsSave(working)
+		}
 		return nil, h.volume.chooseVersion(s, state, shown), nil
 	}
 	// A client goes on with its own unflushed writes, whichever copy is current.

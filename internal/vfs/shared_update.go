@@ -262,7 +262,7 @@ func (h *fileHandle) resumeAppending(working *workingCopy, offset int64) bool {
 func (h *fileHandle) AllowRejoin() {
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
-	h.mayRejoin = h.working != nil && h.working.isOvertaken
+	h.mayRejoin = h.working != nil && h.working.isOvertaken && h.working.isOverlapped
 }
 
 // rejoinCurrentCopy precedes a read. A database reads before it writes, unlike the rest of a save.
