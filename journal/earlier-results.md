@@ -10,7 +10,7 @@ Comparisons between releases, and the commits behind the manual's results. [Perf
 | In the office, three offices and large transfers, alternating with f44568d | `9a0c25e` |
 | Fourteen offices on ideal links, and the `contention` suite | `bf9c795` |
 | Three offices against tuned rclone and SeaweedFS, 32 cores | `1cd797e` |
-| Simulation in the manual, with and without pairs | `8072353` |
+| Simulation in the manual, with and without pairs | `ab49c559` |
 | Simulation, seeds 100,000,001 to 101,000,000, of which [nine failed](simulation-of-desktops.md#what-is-still-open) | `41fe884` |
 | 76 mutations, all detected; the slowest at seed 3371 | `efb0d73` |
 | Simulation with desktops, seeds 1 to 1,000,000, and 55 mutations. Faults were found and fixed with seeds below 175,000 | `41f4e4e` |

@@ -57,8 +57,6 @@ type fileHandle struct {
 	repeatsTruncation, beginsSave bool
 	// update describes the handle's writes while it is one of working.writers.
 	update unflushedUpdate
-	// mayRejoin is set from AllowRejoin until the next read.
-	mayRejoin bool
 	// hasLocked is set by the first exclusive byte-range lock.
 	hasLocked bool
 	// cacheWriter is the other handle through which the client cache last wrote while this one was open for

@@ -31,9 +31,6 @@ type selection struct {
 	// partialReaders are the users who have read part of a later version than predecessor.
 	partialReaders []string
 
-	// mayRejoin allows attach to change the working copy. The caller then releases leftCopy.
-	mayRejoin bool
-	leftCopy  *workingCopy
 	// mayAwaitOverwrite allows attach to return with overwriteStart set, and nothing attached.
 	mayAwaitOverwrite bool
 	overwriteStart    *overwriteStart
@@ -157,9 +154,6 @@ func (h *fileHandle) attachLocked(s *selection, state *record.NameState, shown r
 	if s.options.CacheKey != [16]byte{} {
 		h.cacheKey = s.options.CacheKey
 	}
-	if s.mayRejoin {
-		return h.rejoinLocked(s, state, shown)
-	}
 	needsCopy := s.options.Write || s.options.ShareWorkingCopy
 	if start := h.node.overwriteStart; s.mayAwaitOverwrite && !needsCopy && start.getRemainingTime(h.volume.now()) > 0 {
 		s.overwriteStart = start
@@ -196,9 +190,6 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 	}
 	// Two overlapping saves are judged like those of two sites.
 	if s.options.Truncate && namespace.IsLive(shown.Version) && slices.ContainsFunc(file.copies, h.overlapsSave) {
-		for _, working := range file.copies {
-			working.isOverlapped = working.isOverlapped || h.overlapsSave(working)
-		}
 		return nil, h.volume.chooseVersion(s, state, shown), nil
 	}
 	// A client goes on with its own unflushed writes, whichever copy is current.
@@ -354,9 +345,6 @@ func (h *fileHandle) checkReadable() error {
 func (h *fileHandle) ReadAt(ctx context.Context, buffer []byte, offset int64) (count int, err error) {
 	if offset < 0 {
 		return 0, fmt.Errorf("read at offset %d, expected at least 0", offset)
-	}
-	if err := h.rejoinCurrentCopy(ctx); err != nil {
-		return 0, err
 	}
 	h.node.mu.Lock()
 	working, pinned, stream, err := h.working, h.pinned, h.stream, h.checkReadable()

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"sitefs/internal/namespace"
-	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
 
@@ -257,48 +256,4 @@ func (h *fileHandle) resumeAppending(working *workingCopy, offset int64) bool {
 		}
 	}
 	return true
-}
-
-func (h *fileHandle) AllowRejoin() {
-	h.node.mu.Lock()
-	defer h.node.mu.Unlock()
-	h.mayRejoin = h.working != nil && h.working.isOvertaken && h.working.isOverlapped
-}
-
-// rejoinCurrentCopy precedes a read. A database reads before it writes, unlike the rest of a save.
-func (h *fileHandle) rejoinCurrentCopy(ctx context.Context) error {
-	h.node.mu.Lock()
-	mayRejoin := h.mayRejoin
-	h.mayRejoin = false
-	h.node.mu.Unlock()
-	if !mayRejoin {
-		return nil
-	}
-	return h.runExclusive(ctx, func() error {
-		s := &selection{options: DataOptions{Write: true}, mayRejoin: true}
-		err := h.attach(s)
-		if s.leftCopy != nil {
-			h.volume.releaseCopy(s.leftCopy)
-		}
-		return err
-	})
-}
-
-// rejoinLocked moves h from an overtaken copy without unsaved changes to the current one. It needs both locks.
-func (h *fileHandle) rejoinLocked(s *selection, state *record.NameState, shown replica.Node) error {
-	previous := h.working
-	if !previous.isOvertaken || previous.isDirty() || h.pinned != nil || !h.isDataStream() || !namespace.IsLive(shown.Version) {
-		return nil
-	}
-	h.working = nil
-	working, chosen, err := h.chooseSource(s, state, shown, true)
-	if h.working = previous; err != nil || working == previous || working == nil && chosen == nil {
-		return err
-	}
-	if working == nil {
-		working = h.volume.newWorkingCopy(h.node, chosen)
-	}
-	h.joinCopy(working)
-	s.leftCopy, h.beginsSave, h.reads = previous, false, readProgress{}
-	return nil
 }

@@ -198,9 +198,6 @@ type FileHandle interface {
 	// SetPendingDelete durably records that deleter's delete waits for the file's last close, so that a restart
 	// carries it out. The file server calls it with nil once the delete is done or cancelled.
 	SetPendingDelete(ctx context.Context, deleter *Client) error
-	// AllowRejoin follows a byte-range lock through a writable handle. If another device's overlapping overwrite
-	// has been saved and the handle has nothing unsaved, it shares the current data from its next read on.
-	AllowRejoin()
 	// IsInvalidated reports whether reads fail with ErrStaleHandle.
 	IsInvalidated() bool
 	// IdentifyData describes the data that the handle started from, or else the data that it would read.

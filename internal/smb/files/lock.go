@@ -173,8 +173,6 @@ func (s *Server) lockRanges(request *Request, o *open, elements []byte, isPinned
 			o.memory.Add(-len(locks) * lockBytes)
 			return s.convertError(err)
 		}
-	} else if file := getFileHandle(o.handle); file != nil {
-		file.AllowRejoin()
 	}
 	if status == wire.StatusFileClosed || status == wire.StatusNetworkNameDeleted {
 		return wire.StatusRangeNotLocked
