@@ -1,4 +1,4 @@
-# repairs2-3, 4, 6, 7: a lock moved a stale editor to a newer version
+# repairs2-3, repairs2-4, repairs2-6, repairs2-7: a lock moved a stale editor to a newer version
 
 - **Found by:** a model tester of the area `repairs2`, one variant after each repair.
 - **Symptom:** An open editor's update under a lock went into a colleague's version, with no copy.

@@ -9,6 +9,7 @@ trap 'echo "FAIL: $BASH_COMMAND"' ERR
 writer=/first reader=/second
 for turn in 1 2 3 4 5 6; do
   mkdir $writer/NAME; echo $turn >$writer/NAME/file
+  sleep 2  # Without this pause the bug shows only in some turns.
   cp -r $reader/NAME $reader/copy$turn; rm -r $reader/NAME
   previous=$writer writer=$reader reader=$previous
 done
