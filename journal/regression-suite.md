@@ -16,7 +16,7 @@ On 3c69b17, 213 of the 214 imported scripts failed as expected, in 13 minutes wi
 ## What the testers of fixes found
 
 Many first fixes were incomplete or broke something else. The first seven testers who read the fixes made 54 finds, and marked 36 of them as regressions.
-The next eight, of the second batch of fixes, found regressions at a similar rate.
+Eight more tried the second batch of fixes and its repairs, made 60 finds, and marked 35 as regressions.
 A common kind was a needless conflict copy or refusal from a rule that had become stricter.
 
 ## CI
