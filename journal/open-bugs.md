@@ -48,7 +48,7 @@ Each script is an expected failure on real processes: `test/regression/run.py K2
 The scripts of these bugs pass, and each file in [`bugs/`](bugs) describes a narrower case that remains. Nobody has written a test for it yet, unless a reason follows.
 
 clients-2, clients-5, clients-19, clients-21, clients2-4, clients2-22, conflicts-8, core2-3, edits2-8, history-2, K13, K20, K21, K27, K29, K33, K36, leads-3, leads-9, leads-13, limits-1, operator-12, other-7, pairs-1, pairs-2 and pairs1-1.
-[check-1](bugs/check-1.md), [repairs2-5](bugs/repairs2-2.md), [seeds-3 and seeds-4](bugs/seeds-3.md) have no reliable reproduction. operator2-7 takes 9 minutes to show, K46 is in a released program, and K47's two gateways with one name break no check.
+[check-1](bugs/check-1.md), [check-2](bugs/check-2.md), [repairs2-5](bugs/repairs2-2.md), [seeds-3 and seeds-4](bugs/seeds-3.md) have no reliable reproduction. operator2-7 takes 9 minutes to show, K46 is in a released program, and K47's two gateways with one name break no check.
 
 ## Weaknesses of the checks
 
