@@ -34,16 +34,34 @@ func ExtendedAttributes(local, remote *record.Metadata, mayBeRepeated bool, fold
 		if localEntries == nil || entries == nil || baseEntries == nil {
 			return nil, false
 		}
-		// A write outranks a removal.
-		maps.DeleteFunc(entries, func(name, entry string) bool { return localEntries[name] == "" && entry == baseEntries[name] })
-		for _, name := range slices.Sorted(maps.Keys(localEntries)) {
-			if localEntries[name] != baseEntries[name] {
-				entries[name] = localEntries[name]
-			}
-		}
+		applyEntryChanges(entries, baseEntries, localEntries)
 	}
 	merged = joinAttributes(entries)
 	return merged, len(merged) <= math.MaxUint16
+}
+
+// ApplyExtendedAttributeChanges returns target with the changes from base to edited. It returns target as it is if a
+// list is malformed or the result too large.
+func ApplyExtendedAttributeChanges(target, base, edited []byte, foldName func(string) string) []byte {
+	entries, baseEntries, editedEntries := splitAttributes(target, foldName), splitAttributes(base, foldName), splitAttributes(edited, foldName)
+	if entries == nil || baseEntries == nil || editedEntries == nil {
+		return target
+	}
+	applyEntryChanges(entries, baseEntries, editedEntries)
+	if merged := joinAttributes(entries); len(merged) <= math.MaxUint16 {
+		return merged
+	}
+	return target
+}
+
+func applyEntryChanges(entries, base, edited map[string]string) {
+	// A write outranks a removal.
+	maps.DeleteFunc(entries, func(name, entry string) bool { return edited[name] == "" && entry == base[name] })
+	for _, name := range slices.Sorted(maps.Keys(edited)) {
+		if edited[name] != base[name] {
+			entries[name] = edited[name]
+		}
+	}
 }
 
 // splitAttributes returns the entries of list, without their offsets, by folded name. It returns nil if list is malformed.
