@@ -48,7 +48,7 @@ func newIntent(changes []*record.Change, entry *record.Entry) *record.Intent {
 // A put of other changes could belong before and after the puts that were attempted behind the lost one.
 func renewAttempt(attempted []*record.Change, entry *record.Entry) *record.Intent {
 	_, isRacing := replica.FindRace(attempted, entry)
-	if isRacing || attempted[0].GetFile().IsConflictCopy || replica.IsMetadataOnly(attempted) {
+	if isRacing || attempted[0].GetFile().IsConflictCopy || replica.IsMetadataOnly(attempted) || isLateRenameSource(attempted, entry) {
 		return nil
 	}
 	return newIntent(attempted, entry)
