@@ -61,6 +61,9 @@ func (s *Server) executeCreate(request *Request) wire.Status {
 		return wire.StatusTooManyOpenedFiles
 	}
 	defer session.endCreate()
+	if c.apple != nil {
+		s.unflushedWrites.recordAppleQuery(session.identity)
+	}
 	if c.reconnect != nil || c.reconnectV2 != nil {
 		return c.reconnectDurable()
 	}

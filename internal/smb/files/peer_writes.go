@@ -10,8 +10,8 @@ import (
 
 // The other member of a pair may be serving too. Until its table is merged into this one, a client may
 // arrive with writes that only the peer has a record of. Most name their session there as PreviousSessionId,
-// but macOS forgets it after a failed attempt to reconnect. So while a split is suspected the others count
-// too, except for a file that they have loaded here, which begins a new save.
+// but macOS forgets it after a failed attempt to reconnect. So macOS counts too, and while a split is suspected
+// any other client, except for a file that they have loaded here, which begins a new save.
 
 // maxPeerEvidenceCount bounds peerWriters.isOwnSession and isLoaded. An evicted entry can cause a needless error.
 const maxPeerEvidenceCount = 1 << 16
@@ -30,6 +30,10 @@ type peerWriters struct {
 type peerClient struct {
 	// hasMoved says that it has named a previous session that this server does not know.
 	hasMoved bool
+	// appleSessionID is its last session with an AAPL query that names no previous one, or 0.
+	appleSessionID uint64
+	// isLoaded replaces that of peerWriters since that session began.
+	isLoaded map[writerKey]bool
 	// firstOpenTime is the start of its reopenWindow, and openedWriters are its keys in isOpened.
 	firstOpenTime time.Time
 	openedWriters []writerKey
@@ -60,15 +64,32 @@ func (t *writeTable) recordSession(identity Identity) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if identity.PreviousSessionID != 0 && !p.isOwnSession[identity.PreviousSessionID] && p.mayExist() {
-		clientKey := computeWriterKey(identity.Client, "")
-		if previous := p.clients[clientKey]; previous != nil {
-			for _, writer := range previous.openedWriters {
-				delete(p.isOpened, writer)
-			}
-		}
-		p.clients[clientKey] = &peerClient{hasMoved: true}
+		p.replaceClient(identity.Client, &peerClient{hasMoved: true})
 	}
 	addEvidence(p.isOwnSession, identity.SessionID)
+}
+
+// recordAppleQuery is recordSession for macOS, which sends that query in each new session before it reopens a file.
+func (t *writeTable) recordAppleQuery(identity Identity) {
+	p := &t.peerWriters
+	if identity.PreviousSessionID != 0 || !p.areUnknown() {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if state := p.clients[computeWriterKey(identity.Client, "")]; state == nil || state.appleSessionID != identity.SessionID {
+		p.replaceClient(identity.Client, &peerClient{appleSessionID: identity.SessionID, isLoaded: map[writerKey]bool{}})
+	}
+}
+
+func (p *peerWriters) replaceClient(client vfs.Client, state *peerClient) {
+	clientKey := computeWriterKey(client, "")
+	if previous := p.clients[clientKey]; previous != nil {
+		for _, writer := range previous.openedWriters {
+			delete(p.isOpened, writer)
+		}
+	}
+	p.clients[clientKey] = state
 }
 
 // isLoad reports whether the close of o begins a new save. A read of a header, as for an icon, does not.
@@ -84,7 +105,12 @@ func (p *peerWriters) isLoad(o *open) bool {
 func (t *writeTable) recordLoad(o *open) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	addEvidence(t.peerWriters.isLoaded, computeWriterKey(o.client, o.getClientPath()))
+	p, writer := &t.peerWriters, computeWriterKey(o.client, o.getClientPath())
+	if state := p.clients[computeWriterKey(o.client, "")]; state != nil && state.appleSessionID != 0 {
+		addEvidence(state.isLoaded, writer)
+	} else {
+		addEvidence(p.isLoaded, writer)
+	}
 }
 
 // recordOpen reports whether the open can continue a save that client began at the peer.
@@ -94,7 +120,11 @@ func (p *peerWriters) recordOpen(client vfs.Client, writer writerKey) (mayBeReop
 	}
 	clientKey := computeWriterKey(client, "")
 	state := cmp.Or(p.clients[clientKey], &peerClient{})
-	if !state.hasMoved && (p.isLoaded[writer] || !p.isSplitSuspected()) {
+	isSuspected := state.hasMoved || !p.isLoaded[writer] && p.isSplitSuspected()
+	if state.appleSessionID != 0 {
+		isSuspected = !state.isLoaded[writer]
+	}
+	if !isSuspected {
 		return false
 	}
 	if state.firstOpenTime.IsZero() {
