@@ -40,9 +40,10 @@ type Config struct {
 	// MayLackPeerState, if not nil, reports whether the other member of a pair may have load records that
 	// have not been merged. It must not block.
 	MayLackPeerState func() bool
-	// GetSplitTime, if not nil, returns when this member of a pair took over from a silent peer, in Unix nanoseconds.
-	// It returns 0 if it did not, or has merged the peer's state since.
-	GetSplitTime func() int64
+	// GetSplitTime, if not nil, returns when this member of a pair began to serve without its peer, in Unix nanoseconds,
+	// or 0 unless the peer may have served clients since. GetSplitPosition returns the feed position then, or 0 if unknown.
+	GetSplitTime     func() int64
+	GetSplitPosition func() uint64
 	// MarkUsed and MarkSaved receive the entry key of each file that a client opens and saves. They must not block.
 	MarkUsed, MarkSaved func(objectKey string)
 	// AnnouncePack, if set, is a cache.PackObserver for the packs of files that are still being written.
