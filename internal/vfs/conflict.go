@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"sitefs/internal/conflict"
-	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
@@ -80,9 +79,8 @@ func (t *transaction) inheritArrival(save *saveCheck, next *record.NameState) er
 		return nil
 	}
 	state, err := getNameState(t.View, cmp.Or(save.sourceKey, save.key))
-	// The source name may last have served another file. Format 1 can change the file ID of one.
-	isOtherFile := save.source != nil && t.FormatVersion() >= namespace.FormatVersion2 && !merge.IsSameDocument(state.GetServed().GetMetadata(), save.incoming.Metadata)
-	if state.GetServed() != nil && !isOtherFile && !t.volume.config.Cache.IsCached(next.Served.Content) {
+	// The fallback may be an earlier file of the source name. checkFallback applies its own access rights.
+	if state.GetServed() != nil && !t.volume.config.Cache.IsCached(next.Served.Content) {
 		next.Served, next.PartialReaders, next.PartialReadFallbackId = state.Served, state.PartialReaders, state.PartialReadFallbackId
 	}
 	isJudgedRemoval := save.source != nil && namespace.IsDeletedName(save.key.Name)

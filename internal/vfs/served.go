@@ -6,11 +6,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"sitefs/internal/conflict"
 	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
@@ -294,9 +296,7 @@ func (v *Volume) recordServed(ctx context.Context, key namespace.Key, served *re
 
 // carryNameState gives the name that another site has renamed a file to the use and the fallback of its source.
 func (v *Volume) carryNameState(source, destination namespace.Key, moved *record.Version) error {
-	// What was read of a file such as "plan.dwg.part" may be half-written.
-	endsSave := strings.HasPrefix(source.Name, destination.Name+".") && !isBackupRename(destination, source)
-	if namespace.IsTemporary(destination.Name) || isBackupRename(source, destination) || endsSave {
+	if namespace.IsTemporary(destination.Name) || isBackupRename(source, destination) {
 		return nil
 	}
 	var carried *record.NameState
@@ -314,16 +314,36 @@ func (v *Volume) carryNameState(source, destination namespace.Key, moved *record
 		state, stateErr := getNameState(t.View, destination)
 		shown, err := t.Lookup(destination)
 		isMovedFile := namespace.IsLive(shown.Version) && merge.IsSameDocument(shown.Version.Metadata, moved.GetMetadata())
-		// A replaced file stays the fallback, since the source may be a temporary file that was read half-written.
-		isOutdated := state.Served == nil || merge.IsSameDocument(state.Served.Metadata, moved.GetMetadata()) && namespace.IsLater(carried.Served, state.Served)
-		if err = errors.Join(err, stateErr); err == nil && isOutdated && isMovedFile {
-			state.Served, state.Time = carried.Served, max(state.Time, carried.Time)
-			state.PartialReaders, state.PartialReadFallbackId = carried.PartialReaders, carried.PartialReadFallbackId
-			t.putRecord(makeLocalKey(nameTable, destination.DirectoryID, destination.Name), state)
-			t.onCommit(func() { v.prefetchRetries.add(destination) })
+		if err = errors.Join(err, stateErr); err != nil || !isMovedFile {
+			return err
 		}
-		return err
+		if t.isBetterFallback(source, destination, carried.Served, state.Served) {
+			state.Served, state.PartialReaders, state.PartialReadFallbackId = carried.Served, carried.PartialReaders, carried.PartialReadFallbackId
+		} else if state.Time >= carried.Time {
+			return nil
+		}
+		state.Time = max(state.Time, carried.Time)
+		t.putRecord(makeLocalKey(nameTable, destination.DirectoryID, destination.Name), state)
+		t.onCommit(func() { v.prefetchRetries.add(destination) })
+		return nil
 	})
+}
+
+// isBetterFallback reports whether carried, which source served, should replace existing, which may be nil, at destination.
+// What was read of a save's temporary file, such as "plan.dwg.part", may be half-written.
+func (t *transaction) isBetterFallback(source, destination namespace.Key, carried, existing *record.Version) bool {
+	endsSave := strings.HasPrefix(source.Name, destination.Name+".") && !isBackupRename(destination, source)
+	switch {
+	case endsSave:
+		return false
+	case existing == nil:
+		return true
+	case merge.IsSameDocument(existing.Metadata, carried.Metadata):
+		return namespace.IsLater(carried, existing)
+	}
+	isDocument := !namespace.IsTemporary(source.Name) && path.Ext(source.Name) == path.Ext(destination.Name) && path.Ext(source.Name) != "" &&
+		!conflict.IsDerivedName(namespace.Key{Name: source.Name}, namespace.Key{Name: destination.Name})
+	return isDocument && t.FormatVersion() >= namespace.FormatVersion2 // Format 1 can change the ID of a file.
 }
 
 // prefetchRemoteVersion starts the fetch of a new version of a recently used name.
@@ -369,8 +389,10 @@ func (v *Volume) prefetchRemoteVersion(key namespace.Key, before, after *record.
 	// The version served gets its stored form and its last access rights. A pinned file counts as served.
 	hasChanged := state.Served.GetContent().GetLocalId() != before.GetContent().GetLocalId() ||
 		!bytes.Equal(state.Served.GetMetadata().GetSecurityDescriptor(), before.GetMetadata().GetSecurityDescriptor())
-	if isServedReplaced && hasChanged ||
-		isPinned && !v.config.IsIndexRebuilding() && namespace.IsLive(before) && namespace.IsLater(before, state.Served) && v.config.Cache.IsCached(before.Content) {
+	// A merge with another site's named streams makes a version without an event. The save that it repeats may never be stored.
+	repeatsServed := state.Served != nil && namespace.IsLive(before) && namespace.GetDataID(before) == namespace.GetDataID(state.Served)
+	countsAsServed := repeatsServed || isPinned && !v.config.IsIndexRebuilding() && namespace.IsLive(before)
+	if isServedReplaced && hasChanged || countsAsServed && namespace.IsLater(before, state.Served) && v.config.Cache.IsCached(before.Content) {
 		isServedReplaced, err = true, v.replaceServed(key, state.Served, before)
 	}
 	if !isPinned && v.getAge(state.Time) >= recentUseInterval {

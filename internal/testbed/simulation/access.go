@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 
+	"sitefs/internal/namespace"
 	"sitefs/internal/security"
 	"sitefs/internal/vfs"
 )
@@ -179,6 +180,9 @@ func (c *client) changeAccess() error {
 				return err
 			}
 			descriptor, err := s.parseOwnDescriptor(name, info)
+			if head := s.lookUp(name).Version; err != nil && namespace.IsLive(head) && namespace.DataSize(head) != info.Size {
+				descriptor, err = s.checkFallbackAccess(name, info, namespace.DataSize(head))
+			}
 			if err != nil {
 				s.fail("%s: %w", s.name, err)
 				return err
@@ -221,6 +225,36 @@ func (s *simulation) parseOwnDescriptor(name string, info vfs.Info) (*security.D
 		return nil, fmt.Errorf("%v at %q has the owner %v, who is another file's or has lost access", held, name, descriptor.Owner)
 	}
 	return descriptor, nil
+}
+
+// checkFallbackAccess is parseOwnDescriptor for an info with the size of an earlier file of the name, which an outage serves
+// in place of the one with headSize. The descriptor must be the latter's, and must not give access to the former.
+func (s *session) checkFallbackAccess(name string, info vfs.Info, headSize int64) (*security.Descriptor, error) {
+	fallback := s.model.getContent(info.Size)
+	if fallback == nil || s.site.Monitor.IsReachable() {
+		return nil, fmt.Errorf("%q has size %d, expected %d", name, info.Size, headSize)
+	}
+	info.Size = headSize
+	descriptor, err := s.parseOwnDescriptor(name, info)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range descriptor.DACL.Entries {
+		mayRead := func(encoded []byte) bool {
+			own, err := security.ParseDescriptor(encoded)
+			return err == nil && canRead(own, entry.SID)
+		}
+		_ = s.withHandle(name, vfs.OpenOptions{}, func(handle vfs.Handle) error { // A failed open gives no access.
+			if handle.OpenData(s.ctx, vfs.DataOptions{MayRead: mayRead}) != nil {
+				return nil
+			}
+			if opened, _ := handle.Info(); s.model.getContent(opened.Size) == fallback && fallback.findDocument(entry.SID) == nil && canRead(descriptor, entry.SID) {
+				err = fmt.Errorf("an ACL landed on another file: %v has opened %v at %q", entry.SID, fallback, name)
+			}
+			return nil
+		})
+	}
+	return descriptor, err
 }
 
 // checkFinalAccess checks that each protected file has its own ACL, and that no revocation was undone.
