@@ -66,8 +66,10 @@ type LoadRecord struct {
 	ReaderId uint64 `protobuf:"fixed64,74,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
 	// Another handle had loaded it before that one.
 	IsLoadedTwice bool `protobuf:"varint,75,opt,name=is_loaded_twice,json=isLoadedTwice,proto3" json:"is_loaded_twice,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only in earlier: the device has saved more than once since.
+	PrecedesSeveralSaves bool `protobuf:"varint,76,opt,name=precedes_several_saves,json=precedesSeveralSaves,proto3" json:"precedes_several_saves,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *LoadRecord) Reset() {
@@ -261,6 +263,13 @@ func (x *LoadRecord) GetIsLoadedTwice() bool {
 	return false
 }
 
+func (x *LoadRecord) GetPrecedesSeveralSaves() bool {
+	if x != nil {
+		return x.PrecedesSeveralSaves
+	}
+	return false
+}
+
 // PathDirectories is a value of a gateway's local state: the directories that had a path when load
 // records were made there, oldest first.
 type PathDirectories struct {
@@ -448,12 +457,84 @@ func (x *LoadBatch) GetRecords() []*LocatedLoadRecord {
 	return nil
 }
 
+// RunState is a value of a gateway's local state. It dates the starts that followed no clean stop.
+type RunState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last process has not stopped cleanly, or is still running.
+	IsRunning bool `protobuf:"varint,1,opt,name=is_running,json=isRunning,proto3" json:"is_running,omitempty"`
+	// The latest such start, in Unix nanoseconds, or 0.
+	LastRestartTime int64 `protobuf:"varint,2,opt,name=last_restart_time,json=lastRestartTime,proto3" json:"last_restart_time,omitempty"`
+	// At the earliest one that may still matter: the time of the site's last status in the index, and the feed position.
+	FeedTime      int64  `protobuf:"varint,3,opt,name=feed_time,json=feedTime,proto3" json:"feed_time,omitempty"`
+	FeedPosition  uint64 `protobuf:"varint,4,opt,name=feed_position,json=feedPosition,proto3" json:"feed_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunState) Reset() {
+	*x = RunState{}
+	mi := &file_load_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunState) ProtoMessage() {}
+
+func (x *RunState) ProtoReflect() protoreflect.Message {
+	mi := &file_load_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunState.ProtoReflect.Descriptor instead.
+func (*RunState) Descriptor() ([]byte, []int) {
+	return file_load_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RunState) GetIsRunning() bool {
+	if x != nil {
+		return x.IsRunning
+	}
+	return false
+}
+
+func (x *RunState) GetLastRestartTime() int64 {
+	if x != nil {
+		return x.LastRestartTime
+	}
+	return 0
+}
+
+func (x *RunState) GetFeedTime() int64 {
+	if x != nil {
+		return x.FeedTime
+	}
+	return 0
+}
+
+func (x *RunState) GetFeedPosition() uint64 {
+	if x != nil {
+		return x.FeedPosition
+	}
+	return 0
+}
+
 var File_load_proto protoreflect.FileDescriptor
 
 const file_load_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xe9\x06\n" +
+	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\x9f\a\n" +
 	"\n" +
 	"LoadRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
@@ -480,7 +561,8 @@ const file_load_proto_rawDesc = "" +
 	"copyTarget\x123\n" +
 	"\aearlier\x18I \x01(\v2\x19.sitefs.record.LoadRecordR\aearlier\x12\x1b\n" +
 	"\treader_id\x18J \x01(\x06R\breaderId\x12&\n" +
-	"\x0fis_loaded_twice\x18K \x01(\bR\risLoadedTwiceJ\x04\b\x03\x10\x04\"J\n" +
+	"\x0fis_loaded_twice\x18K \x01(\bR\risLoadedTwice\x124\n" +
+	"\x16precedes_several_saves\x18L \x01(\bR\x14precedesSeveralSavesJ\x04\b\x03\x10\x04\"J\n" +
 	"\x0fPathDirectories\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12#\n" +
 	"\rdirectory_ids\x18\x02 \x03(\x06R\fdirectoryIds\"\xbb\x01\n" +
@@ -493,7 +575,13 @@ const file_load_proto_rawDesc = "" +
 	"\x06record\x18\x05 \x01(\v2\x19.sitefs.record.LoadRecordR\x06record\"_\n" +
 	"\tLoadBatch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12:\n" +
-	"\arecords\x18\x02 \x03(\v2 .sitefs.record.LocatedLoadRecordR\arecordsB\x18Z\x16sitefs/internal/recordb\x06proto3"
+	"\arecords\x18\x02 \x03(\v2 .sitefs.record.LocatedLoadRecordR\arecords\"\x97\x01\n" +
+	"\bRunState\x12\x1d\n" +
+	"\n" +
+	"is_running\x18\x01 \x01(\bR\tisRunning\x12*\n" +
+	"\x11last_restart_time\x18\x02 \x01(\x03R\x0flastRestartTime\x12\x1b\n" +
+	"\tfeed_time\x18\x03 \x01(\x03R\bfeedTime\x12#\n" +
+	"\rfeed_position\x18\x04 \x01(\x04R\ffeedPositionB\x18Z\x16sitefs/internal/recordb\x06proto3"
 
 var (
 	file_load_proto_rawDescOnce sync.Once
@@ -507,19 +595,20 @@ func file_load_proto_rawDescGZIP() []byte {
 	return file_load_proto_rawDescData
 }
 
-var file_load_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_load_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_load_proto_goTypes = []any{
 	(*LoadRecord)(nil),        // 0: sitefs.record.LoadRecord
 	(*PathDirectories)(nil),   // 1: sitefs.record.PathDirectories
 	(*LocatedLoadRecord)(nil), // 2: sitefs.record.LocatedLoadRecord
 	(*LoadBatch)(nil),         // 3: sitefs.record.LoadBatch
-	(*Content)(nil),           // 4: sitefs.record.Content
-	(*FileName)(nil),          // 5: sitefs.record.FileName
+	(*RunState)(nil),          // 4: sitefs.record.RunState
+	(*Content)(nil),           // 5: sitefs.record.Content
+	(*FileName)(nil),          // 6: sitefs.record.FileName
 }
 var file_load_proto_depIdxs = []int32{
-	4, // 0: sitefs.record.LoadRecord.content:type_name -> sitefs.record.Content
-	4, // 1: sitefs.record.LoadRecord.previous:type_name -> sitefs.record.Content
-	5, // 2: sitefs.record.LoadRecord.copy_target:type_name -> sitefs.record.FileName
+	5, // 0: sitefs.record.LoadRecord.content:type_name -> sitefs.record.Content
+	5, // 1: sitefs.record.LoadRecord.previous:type_name -> sitefs.record.Content
+	6, // 2: sitefs.record.LoadRecord.copy_target:type_name -> sitefs.record.FileName
 	0, // 3: sitefs.record.LoadRecord.earlier:type_name -> sitefs.record.LoadRecord
 	0, // 4: sitefs.record.LocatedLoadRecord.record:type_name -> sitefs.record.LoadRecord
 	2, // 5: sitefs.record.LoadBatch.records:type_name -> sitefs.record.LocatedLoadRecord
@@ -542,7 +631,7 @@ func file_load_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_load_proto_rawDesc), len(file_load_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

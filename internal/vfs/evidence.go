@@ -133,6 +133,13 @@ func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
 	if v.renamesOwnCopy(check) {
 		check.evidence.Record = conflict.RecordBoth
 	}
+	if check.evidence.Record == conflict.RecordNone {
+		if mayBeLost, err := v.mayLackRecordSinceRestart(t.View, check.replaced); err != nil {
+			return err
+		} else if mayBeLost {
+			check.evidence.Record = conflict.RecordLost
+		}
+	}
 	writesReplaced := check.evidence.Handle == conflict.HandleCurrent || check.evidence.Handle == conflict.HandleShared
 	if writesReplaced && (check.found.state != conflict.RecordCurrent || check.found.Record == nil) {
 		undoesTruncation := namespace.DataSize(version) == 0 && check.found.state == conflict.RecordOther && check.draft.IsDataModified
@@ -172,13 +179,19 @@ func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
 	if check.evidence.Handle == conflict.HandleOutdated {
 		request.older = getData(check.draft.Base)
 	}
+	if check.verdict == conflict.VerdictAmbiguous && check.found.state == conflict.RecordBoth {
+		if check.isComparisonDeferred, err = v.needsFetch(t.View, request); err != nil {
+			return err
+		}
+	}
 	// Offices that take turns make ambiguous saves all day. A copy can still be added later, but not withdrawn.
 	if check.verdict == conflict.VerdictAmbiguous && max(request.saved.size, request.older.size, request.newer.size) > maxAwaitedBytes {
-		check.isComparisonDeferred = request.older.isKnown()
+		check.isComparisonDeferred = check.isComparisonDeferred || request.older.isKnown()
 		return nil
 	}
 	check.evidence.Content, err = t.getOrigin(request)
 	check.verdict = conflict.ClassifySave(check.evidence)
+	check.isComparisonDeferred = check.isComparisonDeferred && check.evidence.Content == conflict.OriginUnknown
 	return err
 }
 
@@ -217,7 +230,7 @@ func (t *transaction) judgeOtherProgram(check *saveCheck) error {
 	}
 	if hasDiverged {
 		check.verdict, check.found.state = conflict.VerdictDiverged, conflict.RecordBoth
-	} else if !isSameProgram {
+	} else if !isSameProgram && !loaded.Earlier.PrecedesSeveralSaves { // One report per load is enough.
 		check.verdict, check.mayBeOtherProgram = conflict.VerdictAmbiguous, true
 	}
 	return err

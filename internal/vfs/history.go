@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
@@ -19,6 +20,8 @@ type History interface {
 	ListVersionTimes(ctx context.Context, path string) ([]time.Time, error)
 	// Open serves options.AsOf and options.IsVersionsPath. Its handle reads through volume.
 	Open(ctx context.Context, volume *Volume, path string, options OpenOptions) (HistoryHandle, error)
+	// ListSavesSince returns the stored saves of key, newest first, back to the one that was current at since.
+	ListSavesSince(ctx context.Context, key namespace.Key, since time.Time) ([]*record.Version, error)
 	// RestrictFileAccess returns the security descriptor for a new file with the content of version.
 	RestrictFileAccess(ctx context.Context, directoryID uint64, version *record.Version, limits ...*record.Entry) ([]byte, error)
 }

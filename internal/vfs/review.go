@@ -15,7 +15,7 @@ import (
 )
 
 // A review repeats the verdict on an acknowledged save, with the evidence that the acknowledgement did not
-// wait for: the user's records from other offices, and the comparison of a large file. Its record in
+// wait for: the user's records from other offices, and the comparison of a large or uncached file. Its record in
 // reviewTable commits with the save, and retains the content of the replaced version.
 
 // reviewDelay is the time before each attempt at a review.
@@ -93,7 +93,7 @@ func (v *Volume) runReview(ctx context.Context, saveID uint64) (isDone bool) {
 	if review != nil {
 		err = v.reviewSave(ctx, review)
 	}
-	if errors.Is(err, ErrDiskFull) {
+	if errors.Is(err, ErrDiskFull) || errors.Is(err, ErrUnavailable) {
 		return false
 	}
 	if err != nil && ctx.Err() == nil {
@@ -113,7 +113,13 @@ func (v *Volume) reviewSave(ctx context.Context, review *record.SaveReview) erro
 		evidence.Lock = conflict.LockCurrent
 	}
 	if conflict.ClassifySave(evidence) != conflict.VerdictCurrent {
-		evidence.Content = v.findOrigin(ctx, newComparison(review.Saved, review.Replaced, found))
+		request := newComparison(review.Saved, review.Replaced, found)
+		if found.state == conflict.RecordBoth {
+			if err := v.fetchCompared(ctx, review, request); err != nil {
+				return err
+			}
+		}
+		evidence.Content = v.findOrigin(ctx, request)
 	}
 	if err := ctx.Err(); err != nil {
 		return err

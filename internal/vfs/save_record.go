@@ -43,7 +43,7 @@ func (t *transaction) recordSave(check *saveCheck, version *record.Version, visi
 			return err
 		}
 	}
-	saved.SpellingHash = check.spelling.requested
+	saved.SpellingHash = check.spelling.recorded
 	return t.putLoadRecord(check.key, check.client, saved)
 }
 
@@ -62,6 +62,10 @@ func (check *saveCheck) getEarlierRecord() *record.LoadRecord {
 		return &record.LoadRecord{Content: earlier.Content, StreamBytes: earlier.StreamBytes, Previous: earlier.Previous, PreviousStreamBytes: earlier.PreviousStreamBytes}
 	case earlier.Content.GetSize() == earlier.StreamBytes: // The save has emptied the file first.
 		return earlier.Earlier
+	case earlier.Earlier != nil && earlier.ReaderId == 0 && check.found.IsSameDevice:
+		kept := proto.CloneOf(earlier.Earlier)
+		kept.PrecedesSeveralSaves = true
+		return kept
 	}
 	return nil
 }

@@ -122,16 +122,24 @@ func (v *Volume) getListedName(view *replica.View, parentID uint64, storedName s
 
 // pathSpelling holds hashes of a path as a client spelled it and as it is stored. They differ if Windows
 // would take these for two paths. Both are 0 for an ASCII path, which has no such other spelling.
-type pathSpelling struct{ requested, stored uint64 }
+type pathSpelling struct {
+	requested, stored uint64
+	// recorded is requested without the directories that were spelled as stored, so that it outlasts their renames.
+	// respelled covers only the names that were not.
+	recorded, respelled uint64
+}
 
 // addName extends the path by name, which resolved to found.
 func (s *pathSpelling) addName(name string, found child) {
-	if namespace.IsASCII(name) {
+	if s.recorded = s.respelled; namespace.IsASCII(name) {
 		return
 	}
 	table, storedName := crc64.MakeTable(crc64.ECMA), namespace.ParseVariantName(cmp.Or(found.storedName, found.name))
-	s.requested = crc64.Update(s.requested, table, []byte(namespace.FoldLikeWindows(namespace.ParseVariantName(name))+"/"))
-	s.stored = crc64.Update(s.stored, table, []byte(namespace.FoldLikeWindows(storedName)+"/"))
+	requested, stored := namespace.FoldLikeWindows(namespace.ParseVariantName(name))+"/", namespace.FoldLikeWindows(storedName)+"/"
+	s.requested, s.stored = crc64.Update(s.requested, table, []byte(requested)), crc64.Update(s.stored, table, []byte(stored))
+	if s.recorded = crc64.Update(s.respelled, table, []byte(requested)); requested != stored {
+		s.respelled = s.recorded
+	}
 }
 
 // replacesOtherSpelling reports whether a save replaces content that the client has not loaded and that
@@ -142,7 +150,10 @@ func (v *Volume) replacesOtherSpelling(check *saveCheck) bool {
 	}
 	replaced := v.findPredecessor(check.shown.Version) // Some tools delete a file before they write it.
 	losesData := replaced != nil && !v.haveSameData(replaced, check.incoming)
-	isOtherSpelling := check.spelling.requested != cmp.Or(check.found.Record.GetSpellingHash(), check.spelling.stored)
+	isOtherSpelling := check.spelling.requested != check.spelling.stored
+	if hash := check.found.Record.GetSpellingHash(); hash != 0 { // Earlier releases recorded requested.
+		isOtherSpelling = hash != check.spelling.recorded && hash != check.spelling.requested
+	}
 	return losesData && isOtherSpelling && !check.found.hasLoadedFile()
 }
 

@@ -33,6 +33,7 @@ const (
 	vacatedTable = 'o' // Parent ID, folded name, user: VacatedName.
 	sentTable    = 's' // Zero: big-endian Unix nanoseconds.
 	timeTable    = 't' // Directory ID: namespace.DirectoryTimes.
+	runTable     = 'u' // Zero: RunState.
 	reviewTable  = 'v' // Save ID: SaveReview.
 	delayedTable = 'w' // Save ID: SaveReview with is_delayed. It does not count as a pending change.
 	// Package pin reads 'p'.

@@ -148,7 +148,7 @@ func New(config Config) (*Volume, error) {
 	v.lastReaderID.Store(uint64(v.now().UnixNano()))
 	v.lifetime, v.stopLifetime = config.Runtime.WithCancel(context.Background())
 	v.prefetcher = prefetch.NewScheduler(v.lifetime, config.Runtime, v.background, v.fetchHead)
-	for _, step := range []func() error{v.loadAliases, v.loadLocks, v.finishMerges, v.retainCutOffSaves, v.loadInterruptedSaves, v.loadReviews} {
+	for _, step := range []func() error{v.loadAliases, v.loadLocks, v.finishMerges, v.retainCutOffSaves, v.loadInterruptedSaves, v.loadReviews, v.recordUncleanRestart} {
 		if err := step(); err != nil {
 			v.stopLifetime()
 			return nil, fmt.Errorf("open volume: %w", err)
@@ -172,7 +172,7 @@ func (v *Volume) Run(ctx context.Context) error {
 		func(ctx context.Context) error { return v.reviews.comparing.run(ctx, v.runReview) },
 		func(ctx context.Context) error { return v.reviews.delayed.run(ctx, v.runReview) },
 		func(ctx context.Context) error { return v.endedPatches.expiries.run(ctx, v.expirePatch) },
-		v.resumePrefetches, v.expireRecords, v.resendLoadRecords)
+		v.markRunning, v.resumePrefetches, v.expireRecords, v.resendLoadRecords)
 	v.stopLifetime()
 	return errors.Join(err, v.background.Wait())
 }

@@ -1,7 +1,10 @@
-# limits-3: a recent disk image loses load records unnoticed (open, now reported)
+# limits-3: a recent disk image lost load records unnoticed
 
 - **Found by:** A model's review of the limits of the promises.
-- **Symptom:** A gateway is restored from an image that is newer than its last status in the bucket, as one from an outage is. A user who loaded a file after the image was taken replaces a colleague's version with no copy.
+- **Symptom:** A gateway is restored from an image that is newer than its last status in the bucket, as one from an outage is. A user who loaded a file after the image was taken replaced a colleague's version with no copy.
 - **Cause:** That image has the same bytes as a disk that lost power at that moment, and nothing outside the disk has heard of the load.
-- **Fix:** None is possible without treating every crash as a lost disk, which costs 30 days of needless copies each time. That was not built. The replaced version is marked, retained and now [reported](K16.md).
-- **Test:** `test/regression/known/recent_disk_image_loses_load_records.py`, an expected failure.
+- **Fix:** Both are treated alike. For 30 days after a start that followed no clean stop, a save by a user with no record of the file makes a copy of any version that arrived after the disk's feed position.
+- **Test:** `known/recent_disk_image_loses_load_records.py` and `test/scenarios/testdata/unclean_restart.txt`. `known/clean_restart_makes_no_copy.py` guards the clean stop.
+- **Cost:** In those 30 days, replacing such a version unread makes a copy instead of a [report](K16.md). Users who read the file first notice nothing.
+- **Remains:** A scanner's read between the restore and the stale save counts as the device's first load, so there is neither copy nor report (`remaining/scan_after_recent_disk_image_gets_no_copy.py`, an expected failure).
+  Disk and requests then equal those of a user who first opens the file after a crash, whose save must make no copy. An image of a stopped gateway that then ran only in an outage equals a clean restart in the same way, and a pair is exempt: those saves are only reported.
