@@ -218,6 +218,9 @@ func (v *Volume) finishMerges() error {
 
 func (v *Volume) expireRecords(ctx context.Context) error {
 	for delay := firstExpiryDelay; platform.Sleep(ctx, v.config.Runtime, delay) == nil; delay = expiryInterval {
+		if v.waitForVerifiedClock(ctx) != nil {
+			break
+		}
 		for _, err := range []error{
 			expireTable[record.LoadRecord](ctx, v, loadTable, 0),
 			expireTable[record.HeldLock](ctx, v, lockTable, 0),
@@ -230,6 +233,25 @@ func (v *Volume) expireRecords(ctx context.Context) error {
 			if err != nil && ctx.Err() == nil {
 				v.config.Logger.Warn("cannot expire local records", "error", err)
 			}
+		}
+	}
+	return nil
+}
+
+// waitForVerifiedClock returns once the store confirms that the local clock is not ahead, which would expire
+// current records for good. Its only error is that of ctx.
+func (v *Volume) waitForVerifiedClock(ctx context.Context) error {
+	for v.config.GetStoreTime != nil {
+		requestContext, cancel := v.config.Runtime.WithTimeout(ctx, time.Minute)
+		storeTime, err := v.config.GetStoreTime(requestContext)
+		cancel()
+		if offset := v.now().Sub(storeTime); err == nil && offset < refreshInterval {
+			break
+		} else if err == nil {
+			v.config.Logger.Warn("no local record expires while the clock is ahead of the store's", "offset", offset)
+		}
+		if err := platform.Sleep(ctx, v.config.Runtime, firstExpiryDelay); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -40,6 +40,8 @@ type Config struct {
 	// MayLackPeerState, if not nil, reports whether the other member of a pair may have load records that
 	// have not been merged. It must not block.
 	MayLackPeerState func() bool
+	// GetStoreTime, if not nil, returns the time of the store's clock.
+	GetStoreTime func(context.Context) (time.Time, error)
 	// GetSplitTime, if not nil, returns when this member of a pair began to serve without its peer, in Unix nanoseconds,
 	// or 0 unless the peer may have served clients since. GetSplitPosition returns the feed position then, or 0 if unknown.
 	GetSplitTime     func() int64
