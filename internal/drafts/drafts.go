@@ -28,6 +28,8 @@ const (
 	scanInterval = 500 * time.Millisecond
 	// retryDelay follows an error that the retries of a request did not overcome.
 	retryDelay = 5 * time.Second
+	// repairTimeout is how long a cut-off save waits for the repair of its base. It holds up a drain meanwhile.
+	repairTimeout = 5 * time.Minute
 	// maxTaskCount bounds the uploads in progress. Cut-off saves, which nobody was promised, get fewer.
 	maxTaskCount        = 64
 	maxArchiveTaskCount = 4
@@ -40,6 +42,8 @@ type Config struct {
 	Cache   *cache.Cache
 	Store   objectstore.Store
 	Logger  *slog.Logger
+	// SalvageCutOffSave, if not nil, passes to Archive what is readable of a cut-off save whose base is damaged.
+	SalvageCutOffSave func(ctx context.Context, id uint64) error
 }
 
 // Store keeps the bucket's copies of one gateway's drafts up to date. It implements vfs.DraftStore.
@@ -86,6 +90,8 @@ type trackedDraft struct {
 	etag       string
 	// prepared is retained, so that later drafts and the version reuse its packs.
 	prepared *record.Content
+	// damagedSince is when the content of a cut-off save first had a damaged base.
+	damagedSince time.Time
 }
 
 // Open returns a Store that removes the objects of earlier processes, except those of the drafts that are
