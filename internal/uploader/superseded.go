@@ -75,7 +75,8 @@ func listAwaitedHolders(r *replica.Reconciliation, superseded []*record.Change) 
 }
 
 // awaitDestination waits for the rename of saves that left tombstone. If that in turn waits for a superseded change
-// of this name, as in a swap of two names, saves become a conflict copy.
+// of this name, as in a swap of two names, saves become a conflict copy. Those that only keep the source of another site's
+// rename hold no edit, and are left to their destination.
 func (u *upload) awaitDestination(r *replica.Reconciliation, saves []*record.Change, tombstone *record.Change) (step, error) {
 	if len(saves) == 0 {
 		r.Retire(tombstone)
@@ -86,7 +87,11 @@ func (u *upload) awaitDestination(r *replica.Reconciliation, saves []*record.Cha
 		return change.GetFile().GetIsSuperseded() && replica.GetKey(change.GetFile()) == u.task.key
 	}
 	if u.awaits(r, destination, isOwnChange) {
-		return u.moveToConflictName(r, saves)
+		if !replica.EndsWithRenameSource(saves) {
+			return u.moveToConflictName(r, saves)
+		}
+		r.Retire(tombstone)
+		return replan, nil
 	}
 	u.scheduler.wakeAfterChange(u.task.job, destination)
 	u.scheduler.wakeAfter(u.task.job, cycleSearchInterval)
