@@ -193,8 +193,8 @@ type FileChange struct {
 	CannotBeHead bool `protobuf:"varint,70,opt,name=cannot_be_head,json=cannotBeHead,proto3" json:"cannot_be_head,omitempty"`
 	// See MetadataChange.has_left_name.
 	HasLeftName bool `protobuf:"varint,71,opt,name=has_left_name,json=hasLeftName,proto3" json:"has_left_name,omitempty"`
-	// In a tombstone: the temporary file that its client has just written in the directory, and may rename to this name.
-	TemporaryName string `protobuf:"bytes,80,opt,name=temporary_name,json=temporaryName,proto3" json:"temporary_name,omitempty"`
+	// In a tombstone: the temporary files that its client has just written in the directory. One may be about to replace it.
+	TemporaryNames []string `protobuf:"bytes,80,rep,name=temporary_names,json=temporaryNames,proto3" json:"temporary_names,omitempty"`
 	// In a tombstone: the removal of its directory no longer waits for it, so no earlier change of its queue may become the head.
 	IsBehindRemoval bool `protobuf:"varint,81,opt,name=is_behind_removal,json=isBehindRemoval,proto3" json:"is_behind_removal,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -357,11 +357,11 @@ func (x *FileChange) GetHasLeftName() bool {
 	return false
 }
 
-func (x *FileChange) GetTemporaryName() string {
+func (x *FileChange) GetTemporaryNames() []string {
 	if x != nil {
-		return x.TemporaryName
+		return x.TemporaryNames
 	}
-	return ""
+	return nil
 }
 
 func (x *FileChange) GetIsBehindRemoval() bool {
@@ -440,7 +440,7 @@ const file_change_proto_rawDesc = "" +
 	"\x04file\x18\x05 \x01(\v2\x19.sitefs.record.FileChangeH\x00R\x04file\x12T\n" +
 	"\x13directory_operation\x18\x06 \x01(\v2!.sitefs.record.DirectoryOperationH\x00R\x12directoryOperation\x12/\n" +
 	"\x06report\x18\a \x01(\v2\x15.sitefs.record.ReportH\x00R\x06reportB\x06\n" +
-	"\x04kind\"\xa4\x06\n" +
+	"\x04kind\"\xa6\x06\n" +
 	"\n" +
 	"FileChange\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x120\n" +
@@ -464,8 +464,8 @@ const file_change_proto_rawDesc = "" +
 	"openedHash\x12!\n" +
 	"\frebase_count\x188 \x01(\rR\vrebaseCount\x12$\n" +
 	"\x0ecannot_be_head\x18F \x01(\bR\fcannotBeHead\x12\"\n" +
-	"\rhas_left_name\x18G \x01(\bR\vhasLeftName\x12%\n" +
-	"\x0etemporary_name\x18P \x01(\tR\rtemporaryName\x12*\n" +
+	"\rhas_left_name\x18G \x01(\bR\vhasLeftName\x12'\n" +
+	"\x0ftemporary_names\x18P \x03(\tR\x0etemporaryNames\x12*\n" +
 	"\x11is_behind_removal\x18Q \x01(\bR\x0fisBehindRemoval\"4\n" +
 	"\n" +
 	"LocalWrite\x12\x10\n" +

@@ -89,7 +89,7 @@ type Replica struct {
 
 	// locatedVersions caches namespace.LocateVersion, which hashes the name. Entries are immutable.
 	locatedVersions kv.Cache[*record.Entry, *record.Version]
-	temporaryWrites kv.Cache[clientDirectory, temporaryWrite]
+	temporaryWrites kv.Cache[clientDirectory, []temporaryWrite]
 }
 
 // lockAll excludes both writers and readers.
@@ -113,7 +113,7 @@ func Open(config Config) (*Replica, error) {
 		overlay:           newDirectoryOverlay(),
 		local:             newLocalState(config.State, config.IsIrreplaceable),
 		locatedVersions:   kv.Cache[*record.Entry, *record.Version]{MaxBytes: 4 << 20},
-		temporaryWrites:   kv.Cache[clientDirectory, temporaryWrite]{MaxBytes: 4 << 20},
+		temporaryWrites:   kv.Cache[clientDirectory, []temporaryWrite]{MaxBytes: 4 << 20},
 		mergedDirectories: map[uint64]uint64{},
 		directoryHolds:    map[uint64]int{},
 		undeliveredMoves:  map[namespace.Key]*record.Directory{},

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"sitefs/internal/namespace"
@@ -10,36 +11,47 @@ import (
 // maxTemporaryAge is how long after writing a temporary file an application may remove the document that it will replace.
 const maxTemporaryAge = 12 * time.Second
 
+// maxInterleavedSaveCount bounds the temporary files that are tracked for one client in one directory.
+const maxInterleavedSaveCount = 8
+
 // clientDirectory identifies the changes of one client in one directory.
 type clientDirectory struct{ directoryID, clientID uint64 }
 
-// temporaryWrite is a client's last save of a temporary file.
+// temporaryWrite is a client's last save of a temporary file that still exists.
 type temporaryWrite struct {
 	name     string
 	saveTime time.Time
 }
 
-// linkTemporaryFile records file if it writes a temporary file, and sets its temporary name if it is a tombstone.
+// linkTemporaryFile records file if it writes or removes a temporary file. In any other tombstone it sets the temporary names.
 func (r *Replica) linkTemporaryFile(file *record.FileChange) {
-	const entryOverheadBytes = 128
+	const writeSizeBytes = 256
 	key, version, now := clientDirectory{file.DirectoryId, file.ClientId}, file.Version, r.config.Runtime.Now()
-	switch isTemporary := namespace.IsTemporary(version.Name); {
-	case file.ClientId == 0:
-	case isTemporary && !version.IsTombstone && len(version.PreviousNames) == 0:
-		r.temporaryWrites.Set(key, temporaryWrite{version.Name, now}, entryOverheadBytes+len(version.Name))
-	case !isTemporary && version.IsTombstone && !namespace.IsEphemeral(version.Name):
-		if last, exists := r.temporaryWrites.Get(key); exists && now.Sub(last.saveTime) < maxTemporaryAge {
-			file.TemporaryName = last.name
+	isTemporary := namespace.IsTemporary(version.Name)
+	if file.ClientId == 0 || !version.IsTombstone && (!isTemporary || len(version.PreviousNames) > 0) {
+		return
+	}
+	writes, _ := r.temporaryWrites.Get(key)
+	writes = slices.DeleteFunc(slices.Clone(writes), func(write temporaryWrite) bool {
+		return write.name == version.Name || now.Sub(write.saveTime) >= maxTemporaryAge
+	})
+	if !version.IsTombstone {
+		writes = append(writes[max(0, len(writes)+1-maxInterleavedSaveCount):], temporaryWrite{version.Name, now})
+	}
+	if isTemporary {
+		r.temporaryWrites.Set(key, writes, writeSizeBytes*(1+len(writes)))
+	} else if !namespace.IsEphemeral(version.Name) {
+		for _, write := range writes {
+			file.TemporaryNames = append(file.TemporaryNames, write.name)
 		}
 	}
 }
 
-// AwaitsTemporaryFile reports whether the temporary file that may replace tombstone still exists.
+// AwaitsTemporaryFile reports whether a temporary file that may replace tombstone still exists.
 func (v *View) AwaitsTemporaryFile(tombstone *record.Change) bool {
 	file := tombstone.GetFile()
-	if file.TemporaryName == "" {
-		return false
-	}
-	temporary, _ := v.Lookup(namespace.NewKey(file.DirectoryId, file.TemporaryName)) // An error only ends a hold.
-	return namespace.IsLive(temporary.Version)
+	return slices.ContainsFunc(file.TemporaryNames, func(name string) bool {
+		temporary, _ := v.Lookup(namespace.NewKey(file.DirectoryId, name)) // An error only ends a hold.
+		return namespace.IsLive(temporary.Version)
+	})
 }

@@ -53,13 +53,13 @@ func (u *upload) attemptGroup(r *replica.Reconciliation, queue []*record.Change,
 		if members == nil || exceedsEmbeddedBytes(members) {
 			continue
 		}
-		if index := slices.IndexFunc(members, func(member *groupMember) bool { return !u.canAttempt(r, member, members) }); index >= 0 {
+		hidesGap := count == inOrderCount+1 && isTombstone(queue[inOrderCount-1])
+		if index := slices.IndexFunc(members, func(member *groupMember) bool { return !u.canAttempt(r, member, members, hidesGap) }); index >= 0 {
 			u.awaitMember(r, members[index])
-			hidesGap := count == inOrderCount+1 && isTombstone(queue[inOrderCount-1])
 			if next := u.newGroupPrefetchStep(members); hidesGap && next != nil {
 				return next, true, nil
 			}
-			if hidesGap && u.willAdvance(r, members[index], members) && u.holdForGroup(queue[inOrderCount-1]) {
+			if hidesGap && (u.isSaveInProgress(r, members[index]) || u.willAdvance(r, members[index], members)) && u.holdForGroup(queue[inOrderCount-1]) {
 				return nil, true, nil
 			}
 			continue
@@ -183,12 +183,13 @@ func (u *upload) collectGroup(r *replica.Reconciliation, last *record.Change) (m
 	return members, nil
 }
 
-// canAttempt reports whether the put of member needs no decision and waits for nothing outside members.
-func (u *upload) canAttempt(r *replica.Reconciliation, member *groupMember, members []*groupMember) bool {
+// canAttempt reports whether the put of member needs no decision and waits for nothing outside members. Only with
+// hidesGap may it end with a step of an abandoned save.
+func (u *upload) canAttempt(r *replica.Reconciliation, member *groupMember, members []*groupMember, hidesGap bool) bool {
 	queue, last := r.GetQueue(member.key), member.changes[len(member.changes)-1]
 	isRacing := member.entry.GetVersion().GetSaveId() != queue[0].GetFile().BaseSaveId || queue[0].GetFile().IsConflictCopy ||
 		!replica.CanBeHead(queue, len(member.changes), member.entry)
-	isUnfinishedSave := isSaveStep(last) || !isTombstone(last) && namespace.IsTemporary(getVersion(last).Name)
+	isUnfinishedSave := u.isSaveInProgress(r, member) || !hidesGap && (isSaveStep(last) || isTemporarySave(last))
 	needsTransfer := slices.ContainsFunc(member.changes, func(change *record.Change) bool { return !u.isGroupContentReady(change) })
 	if isRacing || isUnfinishedSave || listAttempted(queue) != nil || needsTransfer {
 		return false
@@ -203,6 +204,26 @@ func (u *upload) canAttempt(r *replica.Reconciliation, member *groupMember, memb
 		}
 	}
 	return true
+}
+
+// isSaveInProgress reports whether member ends with a step of a save that is young enough to be held for the next one.
+func (u *upload) isSaveInProgress(r *replica.Reconciliation, member *groupMember) bool {
+	last := member.changes[len(member.changes)-1]
+	var timeout time.Duration
+	switch {
+	case isTombstone(last) && !isPlainRename(last) && r.AwaitsTemporaryFile(last):
+		timeout = midSaveHold
+	case isSaveStep(last):
+		timeout = tombstoneHold
+	case isTemporarySave(last):
+		timeout = temporaryHold
+	}
+	age := u.config.Runtime.Now().Sub(time.Unix(0, last.AcceptTime))
+	return age >= 0 && age < timeout
+}
+
+func isTemporarySave(change *record.Change) bool {
+	return !isTombstone(change) && namespace.IsTemporary(getVersion(change).Name)
 }
 
 // exceedsEmbeddedBytes reports whether members are few enough for one object to embed them, but too large.

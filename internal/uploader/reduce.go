@@ -108,8 +108,7 @@ func (u *upload) holdForTemporaryFile(view *replica.View, tombstone *record.Chan
 		timeout = midSaveHold
 	}
 	age := u.config.Runtime.Now().Sub(time.Unix(0, tombstone.AcceptTime))
-	isPlainRename := getVersion(tombstone).IsRenamed && !isSaveStep(tombstone)
-	if age < 0 || age >= timeout || isPlainRename || !view.AwaitsTemporaryFile(tombstone) {
+	if age < 0 || age >= timeout || isPlainRename(tombstone) || !view.AwaitsTemporaryFile(tombstone) {
 		return false
 	}
 	u.scheduler.wakeAfter(u.task.job, min(timeout-age, temporaryPollInterval))
@@ -121,6 +120,10 @@ func isSaveStep(change *record.Change) bool {
 	version := getVersion(change)
 	destination := version.MovedTo.GetName()
 	return namespace.IsBackupTombstone(version) || namespace.IsTemporary(destination) && !namespace.IsDeletedName(destination)
+}
+
+func isPlainRename(change *record.Change) bool {
+	return getVersion(change).IsRenamed && !isSaveStep(change)
 }
 
 // opensSaveGap reports whether the first count changes of queue end with an ordered step of a save that the next finishes.

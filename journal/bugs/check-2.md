@@ -1,6 +1,10 @@
-# check-2: a file is missing during a rolling upgrade (open)
+# check-2: a file is missing at other offices although its save was quick
 
-- **Found by** `TestPromisesHoldDuringARollingUpgradeFromFormat2`, in one run on two cores that other tests also used. It can fail that test again.
-- **Symptom.** One read, at an office that still ran 3c69b17, found no file a few seconds after another office's restart. No save of the file had failed or taken 12 s.
-- **Cause.** Not traced. It resembles [K13](K13.md), which that release has. The checker [excused](../strict-checks.md) such a read after any save of over 1 s.
-- **Fix and test.** None.
+- **Found by** `TestPromisesHoldDuringARollingUpgradeFromFormat2`, in one run: a read found no file 3 s after another office's gateway was killed.
+- **Cause.** One client interleaved two saves in a directory, and the kill ended the second between the delete and the rename of the first. No group could hide the first gap, because it would have
+  ended with a step of an unfinished save. So that delete was stored alone, and its replacement waited behind the held step for up to 12 s. 3c69b17 does the same.
+  The history of the failed run was not kept: random interleavings with a kill gave this symptom in the same style of save, and no other.
+- **Fix.** The delete waits while the other save may still finish, and is then stored in one group with that save's last step (`uploader/group.go`). A group no longer ends with a delete whose temporary file still exists.
+  A tombstone names up to 8 temporary files of its client, not only the last.
+- **Test.** The last three scenarios of `save_gaps.txt`. The random interleavings showed a gap in 16 of 1,000 runs before, and in none after.
+- **Cost.** A save that is interleaved with a stalled one appears up to 14 s late, with the old version in its place until then.
