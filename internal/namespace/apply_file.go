@@ -73,6 +73,12 @@ func (a applier) installOutcome(key Key, outcome *record.Entry) (successorNames 
 		a.displaceDirectory(key)
 	}
 	a.PutEntry(key, entry)
+	if !isFence && outcome.Version.RenamesParent {
+		a.restrictRenamedDocument(key, GetLastLive(old.GetVersion()).GetMetadata())
+	}
+	if !isFence && outcome.Version.RacesRename {
+		a.restrictRenamedDocument(key, GetLastLive(outcome.Version).GetMetadata())
+	}
 	successorNames = a.closeIntent(key, entry, old)
 	if old != nil && old.Generation == 0 {
 		a.supersedeAdoption(old, isFence || outcome.ParentSaveId == old.Version.SaveId)
@@ -103,7 +109,7 @@ func dropChangeFields(version *record.Version) *record.Version {
 	}
 	version = CopyVersion(version)
 	version.Predecessors, version.PreviousNames, version.HasStoredFileId = nil, nil, false
-	version.UnchangedFields = 0
+	version.UnchangedFields, version.RenamesParent, version.RacesRename = 0, false, false
 	version.Replaced = dropChangeFields(version.Replaced)
 	return version
 }
@@ -121,6 +127,10 @@ func (a applier) applyMetadataChange(change *record.MetadataChange) {
 		}
 	}
 	a.keepRevocations(name, change.Metadata, holder)
+	// A save that has raced a rename has another file ID than the later changes of its site.
+	if holder == nil && a.isRacing(FindRenamedDocument(a, change.Metadata), change) {
+		a.restrictRenamedDocument(name, change.Metadata)
+	}
 }
 
 func (a applier) changeMetadata(key Key, change *record.MetadataChange) {

@@ -74,6 +74,22 @@ func restrictRevivedDocument(state FileReader, names []Key, metadata *record.Met
 	return rule.Apply(metadata, getStoredMetadata(state, FindRenamedDocument(state, metadata)))
 }
 
+// restrictRenamedDocument gives the revocations of metadata, a state of the file at source that may be nil, to the
+// name that its document was renamed to.
+func (a applier) restrictRenamedDocument(source Key, metadata *record.Metadata) {
+	if a.GetFormatVersion() < FormatVersion3 {
+		return
+	}
+	key := FindRenamedDocument(a, metadata)
+	if key == (Key{}) || key == source {
+		return
+	}
+	entry, stored := a.GetEntry(key), getStoredMetadata(a, key)
+	if restricted := getRevocationRule(a).Apply(stored, metadata); restricted != stored {
+		a.PutEntry(key, replaceVersion(entry, WithMetadata(entry.Version, merge.CopyForIndex(restricted)), entry.Sequence))
+	}
+}
+
 // isRenameSource reports whether stored, the head of name, has been renamed and only awaits its tombstone.
 func isRenameSource(state FileReader, name Key, stored *record.Version) bool {
 	if stored.Metadata.DocumentId == 0 { // A rename would have taken its file ID.

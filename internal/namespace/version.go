@@ -119,7 +119,7 @@ func CopyVersion(version *record.Version) *record.Version {
 		ConflictOf: version.ConflictOf, IsRenamed: version.IsRenamed,
 		Author: version.Author, MovedTo: version.MovedTo, MovedFrom: version.MovedFrom,
 		DataId: version.DataId, LineId: version.LineId, PossiblyOverwrittenSaveId: version.PossiblyOverwrittenSaveId,
-		ImportTime: version.ImportTime,
+		ImportTime: version.ImportTime, RenamesParent: version.RenamesParent, RacesRename: version.RacesRename,
 	}
 }
 

@@ -799,8 +799,12 @@ type Version struct {
 	// From format version 3, only in a change that writes no data: what it leaves as it is at the name. Bits 0 to 3 are
 	// the spelling and the creation, access and write times.
 	UnchangedFields uint32 `protobuf:"varint,80,opt,name=unchanged_fields,json=unchangedFields,proto3" json:"unchanged_fields,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From format version 3, only in an outcome: its put has renamed the file of the version that it replaces.
+	RenamesParent bool `protobuf:"varint,81,opt,name=renames_parent,json=renamesParent,proto3" json:"renames_parent,omitempty"`
+	// From format version 3, only in an outcome: it has a revocation that has raced another site's rename of its file.
+	RacesRename   bool `protobuf:"varint,82,opt,name=races_rename,json=racesRename,proto3" json:"races_rename,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
@@ -1020,6 +1024,20 @@ func (x *Version) GetUnchangedFields() uint32 {
 		return x.UnchangedFields
 	}
 	return 0
+}
+
+func (x *Version) GetRenamesParent() bool {
+	if x != nil {
+		return x.RenamesParent
+	}
+	return false
+}
+
+func (x *Version) GetRacesRename() bool {
+	if x != nil {
+		return x.RacesRename
+	}
+	return false
 }
 
 // Entry is the stored head of one file name, as the feed and the index carry it.
@@ -1473,7 +1491,7 @@ const file_entry_proto_rawDesc = "" +
 	"\rexpected_etag\x18\x03 \x01(\tR\fexpectedEtag\x12#\n" +
 	"\robject_offset\x18\x04 \x01(\rR\fobjectOffset\x12\x1f\n" +
 	"\vobject_size\x18\x05 \x01(\rR\n" +
-	"objectSize\"\xe1\b\n" +
+	"objectSize\"\xab\t\n" +
 	"\aVersion\x12\x17\n" +
 	"\asave_id\x18\x01 \x01(\x06R\x06saveId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1506,7 +1524,9 @@ const file_entry_proto_rawDesc = "" +
 	"\x0ffollows_handoff\x186 \x01(\bR\x0efollowsHandoff\x12\x1f\n" +
 	"\vimport_time\x18Z \x01(\x03R\n" +
 	"importTime\x12)\n" +
-	"\x10unchanged_fields\x18P \x01(\rR\x0funchangedFields\"\xf1\x01\n" +
+	"\x10unchanged_fields\x18P \x01(\rR\x0funchangedFields\x12%\n" +
+	"\x0erenames_parent\x18Q \x01(\bR\rrenamesParent\x12!\n" +
+	"\fraces_rename\x18R \x01(\bR\vracesRename\"\xf1\x01\n" +
 	"\x05Entry\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x120\n" +
 	"\aversion\x18\x02 \x01(\v2\x16.sitefs.record.VersionR\aversion\x12\x1e\n" +

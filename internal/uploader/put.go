@@ -105,6 +105,9 @@ func (u *upload) newHeader(r *replica.Reconciliation, name string, entry *record
 // newHead returns the last version of changes with what the apply function needs to order and merge it.
 func (u *upload) newHead(r *replica.Reconciliation, changes []*record.Change, entry *record.Entry) (head *record.Version, err error) {
 	head = proto.CloneOf(r.ResolveNames(getLastVersion(changes)))
+	if r.FormatVersion() >= namespace.FormatVersion3 {
+		markRenames(head, changes, entry)
+	}
 	if head.Predecessors, err = u.listPredecessors(r, changes); err != nil || head.IsTombstone {
 		return head, err
 	}
@@ -112,6 +115,17 @@ func (u *upload) newHead(r *replica.Reconciliation, changes []*record.Change, en
 		u.resolveForFormat1(head.Metadata, changes[0].GetFile(), entry.GetVersion())
 	}
 	return head, nil
+}
+
+// markRenames lets the apply function pass revocations from the name of head, which changes end with, to the renamed file.
+func markRenames(head *record.Version, changes []*record.Change, entry *record.Entry) {
+	stored := entry.GetVersion()
+	if index := slices.IndexFunc(changes, isTombstone); index >= 0 && namespace.IsLive(stored) {
+		head.RenamesParent = isPlainRename(changes[index]) && merge.IsSameDocument(stored.Metadata, getVersion(changes[index]).Replaced.GetMetadata())
+	}
+	if revoked := namespace.GetLastLive(head).GetMetadata(); stored.GetIsRenamed() && changes[0].GetFile().BaseWasLive {
+		head.RacesRename = merge.HasPendingRevocation(revoked) && merge.IsSameDocument(stored.Replaced.GetMetadata(), revoked)
+	}
 }
 
 // resolveForFormat1 does for metadata what the apply function of format version 1 does not. first is the first
