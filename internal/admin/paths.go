@@ -140,6 +140,7 @@ func (s *Service) GetTransfers(ctx context.Context, _ api.Empty) (api.Transfers,
 	// Open files come first: one that closes meanwhile then shows in the backlog.
 	openFiles, _ := s.ListOpenFiles(ctx, api.Empty{})
 	cutOffSaves, err := s.site.Volume.ListCutOffSaves()
+	isRepublishing := s.site.Feed.IsRepublishing()
 	backlog, sample := s.site.GetBacklog(), s.series.GetLast()
 	transfers := api.Transfers{
 		UploadBytesPerSecond: sample.UploadBytesPerSecond, DownloadBytesPerSecond: sample.DownloadBytesPerSecond, IsStoreReachable: s.site.Monitor.IsReachable(),
@@ -159,6 +160,9 @@ func (s *Service) GetTransfers(ctx context.Context, _ api.Empty) (api.Transfers,
 		}
 		return nil
 	})
+	if isRepublishing { // Changes from before the index was replaced are the oldest, and have no ID.
+		transfers.PendingCount, transfers.OldestChangeID, transfers.NewestChangeID = transfers.PendingCount+1, 0, 0
+	}
 	return transfers, err
 }
 

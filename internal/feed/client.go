@@ -53,6 +53,8 @@ type ClientConfig struct {
 	ReadCached func(context.Context, *record.Content) []byte
 	// OnMissingPacks, if set, is called before a commit fails because it names collected packs.
 	OnMissingPacks func(packIDs [][]byte)
+	// Recovery may be nil.
+	Recovery Recovery
 	// Packs receives the packs that Relays push, if both are set.
 	Relays RelayClient
 	Packs  PackReceiver
@@ -72,7 +74,9 @@ type Client struct {
 	counters  clientCounters
 
 	isEncodingDelta atomic.Bool
-	packCheckStart  atomic.Pointer[time.Time]
+	packCheckStart  atomic.Pointer[PackCheckStart]
+	// republishRequestCount counts the requests that no completed republishDisplaced has followed.
+	republishRequestCount atomic.Int64
 	// watchedIntents is the result of the resolver's last pass. The map is immutable.
 	watchedIntents atomic.Pointer[map[intentID]*watchedIntent]
 
@@ -105,6 +109,9 @@ type clientCounters struct {
 // NewClient returns a Client that does nothing until Run is called.
 func NewClient(config ClientConfig) *Client {
 	runtime := config.Runtime
+	if config.Recovery == nil {
+		config.Recovery = volatileRecovery{}
+	}
 	b := newBucket(runtime, config.Store, config.Logger, config.Tuning, getGatewayPolicy())
 	c := &Client{
 		bucket: b, config: config, log: newLog(b), processID: platform.NewID(runtime), startTime: runtime.Now(),
@@ -123,7 +130,7 @@ func NewClient(config ClientConfig) *Client {
 func (c *Client) Run(ctx context.Context) error {
 	tasks := []func(context.Context) error{
 		c.log.renewFloorLease, c.follower.applyBatches, c.follower.pollBucket, c.writeInbox, c.sweepInbox, c.resolveIntents,
-		c.republishAfterTrims,
+		c.serveRepublishRequests,
 	}
 	for index := range c.config.Sequencers {
 		tasks = append(tasks, func(ctx context.Context) error { return c.maintainSession(ctx, index) })

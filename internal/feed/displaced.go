@@ -4,12 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
+	"sitefs/internal/feed/feedpb"
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
+	"sitefs/internal/platform"
 	"sitefs/internal/record"
 )
 
@@ -17,44 +22,176 @@ import (
 // does not include it after all: it was appended where the end of the feed had been lost, and the lost batches were
 // copied back, or it re-created a trimmed key. The bucket is versioned, so it still has the batch.
 
-// RepublishDisplaced publishes this site's changes that are only in displaced batches. Call it after the state has been
-// replaced and has caught up. It lists every version under batchPrefix.
-func (c *Client) RepublishDisplaced(ctx context.Context) error {
-	versions, err := c.log.listSuspectVersions(ctx)
+// republishedKey holds an Inbox with the last republished submission of each writer, without its records.
+const republishedKey = "feed-republished"
+
+// RequestRepublish durably schedules the publication of the changes that are only in displaced batches. Call it before
+// the state is replaced.
+func (c *Client) RequestRepublish(ctx context.Context) error {
+	c.republishRequestCount.Add(1)
+	defer c.follower.changed.Broadcast()
+	return c.config.Recovery.SaveRepublishRequest(ctx, true)
+}
+
+// IsRepublishing reports whether a RequestRepublish is incomplete, so that acknowledged changes may be missing from the feed.
+func (c *Client) IsRepublishing() bool { return c.republishRequestCount.Load() > 0 }
+
+func (c *Client) serveRepublishRequests(ctx context.Context) error {
+	f := c.follower
+	for {
+		var requestCount int64
+		err := f.changed.WaitUntil(ctx, withLock(&f.mu, func() bool {
+			requestCount = c.republishRequestCount.Load()
+			return requestCount > 0 && !f.needsSnapshot
+		}))
+		if err == nil {
+			err = c.WaitCaughtUp(ctx)
+		}
+		if err == nil {
+			err = c.republishDisplaced(ctx)
+		}
+		if err == nil {
+			err = c.config.Recovery.SaveRepublishRequest(ctx, false)
+		}
+		if err == nil && c.republishRequestCount.Add(-requestCount) > 0 {
+			err = c.config.Recovery.SaveRepublishRequest(ctx, true)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// republishDisplaced publishes the changes of every site, in feed order, because one site's may depend on another's.
+// Sites that do so at the same time repeat each other's records. It lists every version under batchPrefix.
+func (c *Client) republishDisplaced(ctx context.Context) error {
+	submissions, err := c.readDisplacedSubmissions(ctx)
 	if err != nil {
 		return err
 	}
-	lastNumbers := map[uint64]uint64{}
-	var changes []*record.Record
-	for _, version := range versions {
-		object, err := c.get(ctx, version.Key, objectstore.GetOptions{VersionID: version.VersionID})
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		batch := &record.Batch{}
-		if err != nil || record.Decode(object.Body, batch) != nil {
-			continue // Trimmed meanwhile, or the damaged version that a repair replaced.
-		}
-		for _, submission := range batch.Submissions {
-			if writerID := submission.WriterId; writerID != 0 {
-				if submission.Site != c.config.Site || submission.Number <= max(lastNumbers[writerID], c.config.State.LastApplied(writerID)) {
-					continue
-				}
-				lastNumbers[writerID] = submission.Number
+	var ownMakes []*record.DirectoryOperation
+	for _, submission := range submissions {
+		for _, change := range submission.Records {
+			if operation := change.GetDirectoryOperation(); submission.Site == c.config.Site && operation.GetKind() == record.DirectoryOperation_KIND_MAKE && !operation.NeverMerge {
+				ownMakes = append(ownMakes, operation)
 			}
-			changes = append(changes, submission.Records...)
 		}
 	}
-	if changes = slices.DeleteFunc(changes, func(change *record.Record) bool { return !c.shouldRepublish(ctx, change) }); len(changes) > 0 {
-		c.logger.Warn("publishing the changes of feed batches that were replaced", "record_count", len(changes), "first_key", versions[0].Key)
+	if len(submissions) > 0 {
+		if err := c.republishSubmissions(ctx, submissions); err != nil {
+			return err
+		}
 	}
-	for _, change := range changes {
+	return c.config.Recovery.CompleteRepublish(ctx, ownMakes)
+}
+
+// readDisplacedSubmissions returns the unapplied submissions of the suspect batches, with only the records to republish.
+func (c *Client) readDisplacedSubmissions(ctx context.Context) (submissions []*record.Submission, err error) {
+	versions, err := c.log.listSuspectVersions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	batches := make([]*record.Batch, len(versions))
+	err = platform.ForEach(ctx, c.runtime, len(versions), resolveConcurrency, func(ctx context.Context, index int) error {
+		object, err := c.get(ctx, versions[index].Key, objectstore.GetOptions{VersionID: versions[index].VersionID})
+		// Otherwise it was trimmed meanwhile, or is the damaged version that a repair replaced.
+		if batch := (&record.Batch{}); err == nil && record.Decode(object.Body, batch) == nil {
+			batch.Submissions = slices.DeleteFunc(batch.Submissions, func(submission *record.Submission) bool {
+				return submission.WriterId != 0 && submission.Number <= c.config.State.LastApplied(submission.WriterId)
+			})
+			batches[index] = batch
+		}
+		return ctx.Err()
+	})
+	if err != nil {
+		return nil, err
+	}
+	var changes []*record.Record
+	for _, batch := range batches {
+		for _, submission := range batch.GetSubmissions() {
+			submissions, changes = append(submissions, submission), append(changes, submission.Records...)
+		}
+	}
+	err = platform.ForEach(ctx, c.runtime, len(changes), resolveConcurrency, func(ctx context.Context, index int) error {
+		if !c.shouldRepublish(ctx, changes[index]) {
+			changes[index].Kind = nil
+		}
+		return ctx.Err()
+	})
+	for _, submission := range submissions {
+		submission.Records = slices.DeleteFunc(submission.Records, func(change *record.Record) bool { return change.Kind == nil })
+	}
+	return submissions, err
+}
+
+func (c *Client) republishSubmissions(ctx context.Context, submissions []*record.Submission) error {
+	lastNumbers, _, err := c.readRepublishedNumbers(ctx)
+	if err != nil {
+		return err
+	}
+	var changes []*record.Record
+	for _, submission := range submissions {
+		if writerID := submission.WriterId; writerID != 0 {
+			if submission.Number <= max(lastNumbers[writerID], c.config.State.LastApplied(writerID)) {
+				continue
+			}
+			lastNumbers[writerID] = submission.Number
+		}
+		for _, change := range submission.Records {
+			changes = append(changes, newRepublishedRecord(change))
+		}
+	}
+	if len(changes) == 0 {
+		return nil
+	}
+	c.logger.Warn("publishing the changes of feed batches that were replaced", "record_count", len(changes))
+	if err := c.Publish(ctx, changes...); err != nil {
+		return err
+	}
+	return c.recordRepublishedNumbers(ctx, lastNumbers)
+}
+
+func newRepublishedRecord(change *record.Record) *record.Record {
+	if change.GetDirectoryOperation().GetKind() == record.DirectoryOperation_KIND_MAKE {
 		// The records after a make name its ID, which nothing would replace after a merge.
-		if operation := change.GetDirectoryOperation(); operation.GetKind() == record.DirectoryOperation_KIND_MAKE {
-			operation.NeverMerge = true
+		change = proto.CloneOf(change)
+		change.GetDirectoryOperation().NeverMerge = true
+	}
+	return change
+}
+
+// readRepublishedNumbers returns the content of republishedKey by writer ID. A damaged object only causes repetitions.
+func (c *Client) readRepublishedNumbers(ctx context.Context) (lastNumbers map[uint64]uint64, etag string, err error) {
+	object, err := c.get(ctx, republishedKey, objectstore.GetOptions{})
+	if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+		return nil, "", fmt.Errorf("read %s: %w", republishedKey, err)
+	}
+	lastNumbers = map[uint64]uint64{}
+	if stored := (&feedpb.Inbox{}); record.Decode(object.Body, stored) == nil {
+		for _, submission := range stored.Submissions {
+			lastNumbers[submission.WriterId] = submission.Number
 		}
 	}
-	return errors.Join(ctx.Err(), c.Publish(ctx, changes...))
+	return lastNumbers, object.ETag, nil
+}
+
+func (c *Client) recordRepublishedNumbers(ctx context.Context, lastNumbers map[uint64]uint64) error {
+	for {
+		storedNumbers, etag, err := c.readRepublishedNumbers(ctx)
+		if err != nil {
+			return err
+		}
+		for writerID, number := range lastNumbers {
+			storedNumbers[writerID] = max(storedNumbers[writerID], number)
+		}
+		merged := &feedpb.Inbox{}
+		for _, writerID := range slices.Sorted(maps.Keys(storedNumbers)) {
+			merged.Submissions = append(merged.Submissions, &record.Submission{WriterId: writerID, Number: storedNumbers[writerID]})
+		}
+		if _, err := c.put(ctx, republishedKey, record.Encode(merged), objectstore.ExpectETag(etag)); !errors.Is(err, objectstore.ErrPreconditionFailed) {
+			return err
+		}
+	}
 }
 
 // shouldRepublish selects the records that carry a user's change. The apply function tolerates their repetition.
@@ -103,23 +240,4 @@ func (l *Log) listSuspectVersions(ctx context.Context) (suspects []objectstore.O
 		return nil, fmt.Errorf("list the versions under %s: %w", batchPrefix, err)
 	}
 	return suspects, nil
-}
-
-// republishAfterTrims calls RepublishDisplaced whenever a snapshot has replaced trimmed batches. A process that was
-// paused with its clocks stopped has trusted its floor lease for too long.
-func (c *Client) republishAfterTrims(ctx context.Context) error {
-	f := c.follower
-	for handledCount := 0; ; {
-		err := f.changed.WaitUntil(ctx, withLock(&f.mu, func() bool {
-			isDue := f.trimmedLoadCount > handledCount
-			handledCount = f.trimmedLoadCount
-			return isDue
-		}))
-		if err == nil {
-			err = c.RepublishDisplaced(ctx)
-		}
-		if err != nil {
-			return err
-		}
-	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
+	"sitefs/internal/record"
 )
 
 func TestSaveInAnOverwrittenBatchIsPublishedAgain(t *testing.T) {
@@ -28,7 +29,8 @@ func TestSaveInAnOverwrittenBatchIsPublishedAgain(t *testing.T) {
 		}
 		rebuilt := c.addSites(10)[0]
 		require.Nil(c, rebuilt.getEntry("plan"))
-		c.check(rebuilt.RepublishDisplaced(c.ctx))
+		c.check(rebuilt.RequestRepublish(c.ctx))
+		c.waitUntil(time.Minute, "the republish ends", func() bool { return !rebuilt.IsRepublishing() })
 		require.Equal(c, forked.getEntry("plan").Version.SaveId, rebuilt.getEntry("plan").GetVersion().GetSaveId())
 	})
 }
@@ -59,5 +61,38 @@ func TestSaveAtATrimmedKeyIsPublishedAgain(t *testing.T) {
 		c.waitUntil(5*time.Minute, "the save is in the feed above the floor", func() bool {
 			return paused.state.Position() > end.Position && paused.getEntry("plan") != nil
 		})
+	})
+}
+
+func TestDisplacedChangesAreRepublishedOnceForAllSites(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		log, _ := c.appendMarkers(3)
+		lostKey := formatBatchKey(3)
+		lost, err := c.store.Get(c.ctx, lostKey, objectstore.GetOptions{})
+		c.check(err)
+		displaced := &record.Batch{Sequence: 3}
+		for id := range uint64(2) {
+			report := &record.Record{Kind: &record.Record_Report{Report: &record.Report{Id: id + 1}}}
+			displaced.Submissions = append(displaced.Submissions, &record.Submission{WriterId: 2 - id, Number: 1, Site: "gone", Records: []*record.Record{report}})
+		}
+		c.overwrite(lostKey, record.Encode(displaced))
+		c.overwrite(lostKey, lost.Body)
+		for _, site := range c.addSites(10, 20) {
+			c.check(site.RequestRepublish(c.ctx))
+			c.waitUntil(time.Minute, "the republish ends", func() bool { return !site.IsRepublishing() })
+		}
+		end, err := log.FindEnd(c.ctx)
+		c.check(err)
+		var reportIDs []uint64
+		for sequence := uint64(4); sequence <= end.Position; sequence++ {
+			batch, err := log.readBatch(c.ctx, sequence)
+			c.check(err)
+			for _, submission := range batch.Submissions {
+				for _, change := range submission.Records {
+					reportIDs = append(reportIDs, change.GetReport().GetId())
+				}
+			}
+		}
+		require.Equal(c, []uint64{1, 2}, reportIDs)
 	})
 }

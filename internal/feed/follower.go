@@ -49,8 +49,6 @@ type follower struct {
 	// needsSnapshot stops the queue until a snapshot is loaded. Unless isTrimmed, the site is new
 	// and may replay the feed instead.
 	needsSnapshot, isTrimmed bool
-	// trimmedLoadCount counts the snapshots that have replaced trimmed batches which this site had reached.
-	trimmedLoadCount int
 	// endPosition was the end of the feed at endTime, and becomes currentTime once it is applied.
 	endPosition          uint64
 	endTime, currentTime time.Time
@@ -181,7 +179,9 @@ func (f *follower) applyBatches(ctx context.Context) error {
 				return err
 			}
 		} else {
-			f.client.observeRetirement(batches)
+			if err := f.client.observeRetirement(ctx, batches); err != nil {
+				return err
+			}
 			traceOutcomes(f.logger, StageDelivered, batches...)
 			if err := f.client.config.State.ApplyBatches(ctx, batches, lastHash); err != nil {
 				return fmt.Errorf("apply feed batches %d to %d: %w", batches[0].Sequence, batches[len(batches)-1].Sequence, err)
@@ -201,8 +201,17 @@ func (f *follower) loadSnapshot(ctx context.Context) error {
 	isTrimmed := f.isTrimmed
 	f.mu.Unlock()
 	if isTrimmed {
-		f.client.startPackChecks() // The snapshot may hide a retirement.
 		f.logger.Info("the feed has been trimmed past this site; loading a snapshot", "position", state.Position())
+		// The snapshot may hide a retirement.
+		if err := f.client.StartPackChecks(ctx, state.Position()); err != nil {
+			return err
+		}
+	}
+	if isTrimmed && state.Position() > 0 {
+		// A process that was paused with its clocks stopped has trusted its floor lease for too long.
+		if err := f.client.RequestRepublish(ctx); err != nil {
+			return err
+		}
 	}
 	backoff := platform.Backoff{Minimum: time.Second, Maximum: 10 * time.Second}
 	start := state.Position()
@@ -223,9 +232,6 @@ func (f *follower) loadSnapshot(ctx context.Context) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.received, f.needsSnapshot, f.early, f.earlyBytes = verifiedChain{Cursor: cursor}, false, nil, 0
-	if isTrimmed && start > 0 {
-		f.trimmedLoadCount++
-	}
 	f.changed.Broadcast()
 	return nil
 }

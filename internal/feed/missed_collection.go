@@ -14,27 +14,55 @@ import (
 
 // A collector does not wait for a retired site, so it may delete the packs that the site's pending saves name.
 
-// packCheckPeriod outlasts the backlog of a site that returns.
+// packCheckPeriod outlasts the saves that were open when a site returned.
 const packCheckPeriod = 24 * time.Hour
 
-// observeRetirement starts the checks of packs if batches retire this site.
-func (c *Client) observeRetirement(batches []*record.Batch) {
+// PackCheckStart is when a site learned that a collector may not have waited for it.
+type PackCheckStart struct {
+	Time     int64 // Unix nanoseconds, or 0 if that has never happened.
+	Position uint64
+}
+
+// observeRetirement starts the checks of packs if batches, which are not applied yet, retire this site.
+func (c *Client) observeRetirement(ctx context.Context, batches []*record.Batch) error {
 	for _, batch := range batches {
 		for _, submission := range batch.Submissions {
 			for _, change := range submission.Records {
 				if status := change.GetSiteStatus(); status.GetIsRetired() && status.Site == c.config.Site {
-					c.startPackChecks()
+					return c.StartPackChecks(ctx, batches[len(batches)-1].Sequence)
 				}
 			}
 		}
 	}
+	return nil
 }
 
-func (c *Client) startPackChecks() { c.packCheckStart.Store(new(c.runtime.Now())) }
+// StartPackChecks makes commits check their packs for packCheckPeriod, and until the changes that were accepted up to
+// position are stored.
+func (c *Client) StartPackChecks(ctx context.Context, position uint64) error {
+	start := PackCheckStart{Time: c.runtime.Now().UnixNano(), Position: position}
+	if previous := c.packCheckStart.Load(); previous != nil {
+		start.Position = max(position, previous.Position)
+	}
+	c.packCheckStart.Store(&start)
+	return c.config.Recovery.SavePackCheckStart(ctx, start)
+}
+
+func (c *Client) mustCheckPacks() bool {
+	start := c.packCheckStart.Load()
+	if start == nil {
+		return false
+	}
+	if isWithin(c.runtime, time.Unix(0, start.Time), packCheckPeriod) || c.config.Recovery.GetDrainedSequence() <= start.Position {
+		return true
+	}
+	c.packCheckStart.CompareAndSwap(start, nil)
+	return false
+}
 
 // checkPacks fails if a collection may have passed over this site, and a stored pack that pending names is missing.
 func (c *Client) checkPacks(ctx context.Context, pending *chain) error {
-	if start := c.packCheckStart.Load(); start == nil || !isWithin(c.runtime, *start, packCheckPeriod) || pending.hasCheckedPacks {
+	if pending.hasCheckedPacks || !c.mustCheckPacks() {
 		return nil
 	}
 	var packIDs [][]byte

@@ -13,10 +13,14 @@ const orphanRescanDelay = 10 * time.Minute
 
 // GetBacklog describes what the site has acknowledged and not yet stored as a version.
 func (s *Site) GetBacklog() replica.Statistics {
-	flushed := s.Drafts.GetBacklog()       // First, so that a draft that is published meanwhile is not missed.
-	reviewCount := s.Volume.CountReviews() // Likewise, since a review can end with a conflict copy.
+	isRepublishing := s.Feed.IsRepublishing() // First, since it can end with pending changes.
+	flushed := s.Drafts.GetBacklog()          // Early, so that a draft that is published meanwhile is not missed.
+	reviewCount := s.Volume.CountReviews()    // Likewise, since a review can end with a conflict copy.
 	backlog := s.Replica.Statistics()
 	backlog.PendingCount = max(backlog.PendingCount, reviewCount) + flushed.DraftCount // A save counts until its review has ended.
+	if isRepublishing {
+		backlog.PendingCount++
+	}
 	backlog.PendingBytes += flushed.UnstoredBytes
 	backlog.OldestPendingAge = max(backlog.OldestPendingAge, flushed.OldestUnstoredAge)
 	return backlog

@@ -39,9 +39,12 @@ func (s *Site) recoverUnlessRebuilding() error {
 	isMarked := string(marker) == ownMarker || string(marker) == anyDiskMarker
 	position, reachedPosition := s.Index.Position(), readIndexPosition(s.config.Cache.Disk)
 	if s.isRebuilding.Store(isMarked || position < max(1, reachedPosition) || s.config.Membership.IsIndexBehind); s.IsRebuilding() {
-		s.hasDiscardedIndex = isMarked || position == 0 && reachedPosition > 0
 		if !isMarked {
 			err = s.setState(rebuildKey, []byte(ownMarker))
+		}
+		if hasDiscardedIndex := isMarked || position == 0 && reachedPosition > 0; hasDiscardedIndex && err == nil {
+			// That index may have had displaced batches, and a snapshot may hide a retirement.
+			err = errors.Join(s.Feed.RequestRepublish(context.Background()), s.Feed.StartPackChecks(context.Background(), reachedPosition))
 		}
 		if err != nil || position == 0 || position >= reachedPosition {
 			return err
@@ -64,7 +67,7 @@ func (s *Site) finishRebuild(ctx context.Context) error {
 	if err := s.Feed.WaitCaughtUp(ctx); err != nil {
 		return err
 	}
-	if s.hasDiscardedIndex {
+	if s.Feed.IsRepublishing() {
 		platform.WaitTimeout(ctx, s.config.Runtime, s.hasRepublished, republishTimeout)
 	}
 	// An old disk's drafts may have been stored. The uploader would search only the versions after this index.
@@ -86,15 +89,6 @@ func (s *Site) finishRebuild(ctx context.Context) error {
 	s.isRebuilding.Store(false)
 	s.isRecovered.Set()
 	return nil
-}
-
-// republishDisplaced restores the changes that only the discarded index may have had.
-func (s *Site) republishDisplaced(ctx context.Context) error {
-	defer s.hasRepublished.Set()
-	if !s.hasDiscardedIndex {
-		return nil
-	}
-	return runAfter(s.Feed.WaitCaughtUp, s.Feed.RepublishDisplaced)(ctx)
 }
 
 // isDraftStored searches the stored versions of the draft's name, back to its time, and retries until ctx ends.

@@ -67,9 +67,8 @@ type Site struct {
 	isRebuilding atomic.Bool
 	isRecovered  platform.Event
 	hasStarted   platform.Event
-	// hasDiscardedIndex means that this disk had an index before the one that is being rebuilt.
-	hasDiscardedIndex bool
-	hasRepublished    platform.Event
+	// hasRepublished is set once the changes of displaced batches have been applied.
+	hasRepublished platform.Event
 	// acknowledgementKey is set before the site follows the feed.
 	acknowledgementKey string
 	outdatedGateways   atomic.Pointer[[]string]
@@ -111,6 +110,9 @@ func Open(config Config) (*Site, error) {
 	}
 	s.Cache.FinishRecovery()
 	if err := s.reportJournalDamage(context.Background()); err != nil {
+		return s, err
+	}
+	if err := s.resumeFeedRecovery(); err != nil {
 		return s, err
 	}
 	if err := s.recoverUnlessRebuilding(); err != nil || config.Membership.OnOpened == nil {
@@ -182,7 +184,7 @@ func (s *Site) openSynchronization() {
 		}
 	}
 	c.Feed.Packs, c.Feed.ReadCached = s.Cache, s.Cache.ReadCached
-	c.Feed.OnMissingPacks = s.Cache.ForgetPacks
+	c.Feed.OnMissingPacks, c.Feed.Recovery = s.Cache.ForgetPacks, feedRecovery{s}
 	s.Feed = feed.NewClient(c.Feed)
 	c.Maintenance.Runtime, c.Maintenance.Logger, c.Maintenance.Site = c.Runtime, c.Logger, c.Name
 	c.Maintenance.Index, c.Maintenance.Feed, c.Maintenance.Store = s.Index, s.Feed, s.Store
@@ -225,7 +227,7 @@ func (s *Site) Run(ctx context.Context) error {
 	defer s.Journal.WaitForSyncs()
 	return platform.RunTasks(ctx, s.config.Runtime,
 		s.Cache.Run, s.Replica.Run, s.Volume.Run, s.Pins.Run, runAfter(s.checkDisk, s.publishStatuses), s.Maintenance.Run, s.finishRebuild,
-		s.joinVolume, s.acknowledgeCollections, s.republishDisplaced,
+		s.joinVolume, s.acknowledgeCollections,
 		runAfter(s.Feed.WaitCaughtUp, s.raiseFormatVersion),
 		runAfter(s.isRecovered.Wait, s.finishStart),
 		s.repairer.Run, s.recordOrigin, s.Index.UpgradeDirectoryTimes,
@@ -238,7 +240,7 @@ func (s *Site) joinVolume(ctx context.Context) error {
 }
 
 func (s *Site) uploadChanges(ctx context.Context) error {
-	return runAfter(s.config.CheckConditions, runAfter(s.waitForUndoneDeletes, s.Uploader.Run))(ctx)
+	return runAfter(s.config.CheckConditions, runAfter(s.waitForUndoneDeletes, runAfter(s.waitForDisplacedDirectories, s.Uploader.Run)))(ctx)
 }
 
 // useVolume runs the tasks that need a checked volume and a registered disk.

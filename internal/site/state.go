@@ -27,9 +27,13 @@ func (s *Site) writeState(key string, value []byte) error {
 
 // setState durably sets a key of the local state. A nil value deletes it.
 func (s *Site) setState(key string, value []byte) error {
+	return s.setStateContext(context.Background(), key, value)
+}
+
+func (s *Site) setStateContext(ctx context.Context, key string, value []byte) error {
 	err := s.writeState(key, value)
 	if err == nil {
-		err = s.Replica.Sync(context.Background())
+		err = s.Replica.Sync(ctx)
 	}
 	if err != nil {
 		return fmt.Errorf("write local state %q: %w", key, err)
