@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -69,10 +70,8 @@ func (a *adopter) findOrMakeDirectory(ctx context.Context, parent targetDirector
 		if target, err := a.findDirectory(ctx, parent, path, name); target.id != 0 || err != nil {
 			return target, err
 		}
-		if entry, err := a.index.GetEntry(namespace.NewKey(parent.id, name)); err != nil {
+		if err := a.reportFileCollision(namespace.NewKey(parent.id, name), path); err != nil {
 			return targetDirectory{}, err
-		} else if namespace.IsLive(entry.GetVersion()) {
-			a.reportFinding(FindingCollision, path, "the file %q has the same name; the directory gets a conflict name", entry.Version.Name)
 		}
 	}
 	descriptor, err := inheritDescriptor(parent.descriptor, true)
@@ -127,34 +126,70 @@ func (a *adopter) findDirectory(ctx context.Context, parent targetDirectory, pat
 			return targetDirectory{}, err
 		}
 	}
-	if previous.ParentId == parent.id && len(parent.descriptor) == 0 {
-		return a.loadDirectory(previous.Id)
+	target, err := a.loadDirectory(previous.Id)
+	if err != nil {
+		return targetDirectory{}, err
 	}
-	return a.deferReplacement(ctx, parent, previous, path)
+	target.makeDeferred = parent.makeDeferred
+	if previous.ParentId != parent.id || len(parent.descriptor) > 0 || !bytes.Equal(target.descriptor, previous.Metadata.GetSecurityDescriptor()) {
+		target, err = a.deferReplacement(ctx, parent, previous, path)
+	}
+	returned := target
+	returned.makeDeferred = sync.OnceValue(func() error { return cmp.Or(a.reportFileCollision(key, path), target.makeIfDeferred()) })
+	return returned, err
+}
+
+// reportFileCollision reports the directory of path if a file is at key.
+func (a *adopter) reportFileCollision(key namespace.Key, path string) error {
+	entry, err := a.index.GetEntry(key)
+	if namespace.IsLive(entry.GetVersion()) {
+		a.reportFinding(FindingCollision, path, "the file %q has the same name; the directory gets a conflict name", entry.Version.Name)
+	}
+	return err
 }
 
 // findReplacement returns the directory at key. Without one, it follows those that have had that name since removed, which
-// may be nil, left it, and returns the first that is live, wherever it is now, or else the last that was removed there.
+// may be nil, left it, and returns the first that is live, wherever it is now, and grants no more than removed did.
+// Otherwise it returns the last that was removed there, with only the access that all of them grant.
 func (a *adopter) findReplacement(key namespace.Key, removed *record.Directory) (live, lastRemoved *record.Directory, err error) {
-	if live, err = a.index.GetSubdirectory(key); err == nil && live == nil && removed != nil {
-		moves, movesErr := a.index.ListFormerLocations(key)
-		siblings, siblingsErr := a.index.ListRemovedDirectories(key.DirectoryID)
-		if err := errors.Join(movesErr, siblingsErr); err != nil {
+	if live, err = a.index.GetSubdirectory(key); err != nil || live != nil || removed == nil {
+		return live, removed, err
+	}
+	moves, movesErr := a.index.ListFormerLocations(key)
+	siblings, siblingsErr := a.index.ListRemovedDirectories(key.DirectoryID)
+	if err := errors.Join(movesErr, siblingsErr); err != nil {
+		return nil, nil, err
+	}
+	lastRemoved, limit := removed, merge.CopyMetadata(removed.Metadata)
+	restrictLimit := func(holder *record.Directory) {
+		if grantsMore(limit, holder.Metadata) {
+			limit.SecurityDescriptor = merge.Restrict(limit.SecurityDescriptor, holder.Metadata.GetSecurityDescriptor())
+		}
+	}
+	slices.SortFunc(moves, func(a, b *record.FormerLocation) int { return cmp.Compare(a.EndTime, b.EndTime) })
+	for _, move := range moves {
+		moved, err := a.index.GetDirectory(move.DirectoryId)
+		if err != nil {
 			return nil, nil, err
 		}
-		slices.SortFunc(moves, func(a, b *record.FormerLocation) int { return cmp.Compare(a.EndTime, b.EndTime) })
-		for _, move := range moves {
-			if moved, err := a.index.GetDirectory(move.DirectoryId); err != nil || move.EndTime > removed.RemovalTime && moved != nil && !moved.IsRemoved {
-				return moved, nil, err
-			}
+		if move.EndTime <= removed.RemovalTime || moved == nil {
+			continue
 		}
-		for _, sibling := range siblings {
-			if namespace.FoldName(sibling.Name) == key.Name && sibling.RemovalTime > removed.RemovalTime {
-				removed = sibling
+		if !moved.IsRemoved && !grantsMore(moved.Metadata, limit) {
+			return moved, nil, nil
+		}
+		restrictLimit(moved)
+	}
+	for _, sibling := range siblings {
+		if namespace.FoldName(sibling.Name) == key.Name && sibling.RemovalTime > removed.RemovalTime {
+			if restrictLimit(sibling); sibling.RemovalTime > lastRemoved.RemovalTime {
+				lastRemoved = sibling
 			}
 		}
 	}
-	return live, removed, err
+	lastRemoved = namespace.CopyDirectory(lastRemoved)
+	lastRemoved.Metadata = limit
+	return nil, lastRemoved, nil
 }
 
 // selectDirectoryID returns previousID unless that directory is removed, and otherwise the ID of current.
@@ -183,4 +218,13 @@ func (a *adopter) deferReplacement(ctx context.Context, parent targetDirectory, 
 		return a.client.Publish(ctx, newMakeRecord(id, parent.id, removed.Name, descriptor, time.Now()), newImportRecord(&record.ImportedObject{Key: directoryKeyPrefix + path, DirectoryId: id}))
 	})
 	return target, err
+}
+
+// grantsMore reports whether the DACL of metadata has a right that the DACL of limit lacks. An absent DACL is no limit.
+func grantsMore(metadata, limit *record.Metadata) bool {
+	if len(metadata.GetSecurityDescriptor()) == 0 {
+		return len(limit.GetSecurityDescriptor()) > 0
+	}
+	_, isChanged := merge.RestrictDACL(&record.Metadata{SecurityDescriptor: metadata.SecurityDescriptor}, limit)
+	return isChanged
 }

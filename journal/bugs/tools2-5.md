@@ -5,4 +5,4 @@
 - **Cause:** The importer followed earlier replacements before it looked at the name.
 - **Fix:** The directory that has the name comes first.
 - **Test:** `import_prefers_renamed_replacement.py`.
-- **Cost and limits:** Without one, a renamed replacement gets the key under its own ACL, as it would have before its rename. That is tools2-8, which is open: `import_opens_key_in_renamed_replacement.py`.
+- **Cost and limits:** The case without such a directory is [tools2-8](tools2-8.md).

@@ -1,7 +1,7 @@
-# tools2-6: `import` omits a finding for a deleted directory whose name a file has (open)
+# tools2-6: `import` omitted a finding for a deleted directory whose name a file has
 
 - **Found by:** a model tester of the operator's tools.
-- **Symptom:** The directory returns as `name (conflict import)`, and no finding says so.
-- **Cause:** `findOrMakeDirectory` checks for a file only if it makes a new directory.
-- **Fix:** None tried. A removed directory returns only if a key beneath it is written, so the finding belongs there.
-- **Test:** `import_omits_finding_for_deleted_directory.py`, expected to fail.
+- **Symptom:** The directory returned as `name (conflict import)`, and no finding said so.
+- **Cause:** The importer looked for a file only if it made a new directory.
+- **Fix:** It also looks when the first written key brings a removed directory back.
+- **Test:** `import_omits_finding_for_deleted_directory.py`.
