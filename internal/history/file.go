@@ -41,6 +41,10 @@ func (r *Reader) listFileVersions(ctx context.Context, child *Child, since time.
 		if err != nil {
 			return nil, err
 		}
+		if file.isFormerName {
+			add(listSavesOfFile(timeline.Versions), true)
+			continue
+		}
 		add(slices.DeleteFunc(timeline.Versions, func(version Version) bool {
 			return file.Parent.HasLeftPath && !file.Parent.endsAfter(version.Time)
 		}), false)

@@ -131,6 +131,8 @@ type File struct {
 	Parent *Directory
 	// isPastEntry means that Entry is not the current one, and history is read from it backwards.
 	isPastEntry bool
+	// isFormerName means that Entry is a save under a name that the file has left. Parent is then nil.
+	isFormerName bool
 }
 
 // Child is everything that one name of a Lineage has held.

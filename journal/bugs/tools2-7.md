@@ -1,7 +1,7 @@
-# tools2-7: a renamed file has no `older` under its new name (open)
+# tools2-7: a renamed file had no `older` under its new name
 
 - **Found by:** a model tester of the operator's tools.
-- **Symptom:** After a rename, `.sitefs-versions` omits the saves beyond the newest 2,000 under the new name. They are listed under the old one.
-- **Cause:** `findNextPage` in `history/older_versions.go` does not look at former names.
-- **Fix:** None tried, for lack of time.
-- **Test:** `renamed_file_lacks_older_saves.py`, expected to fail.
+- **Symptom:** After a rename, `.sitefs-versions` omitted the saves beyond the newest 2,000 under the new name.
+- **Cause:** `findNextPage` in `history/older_versions.go` did not look at former names.
+- **Fix:** The next page also continues each former name, with only the saves of this file.
+- **Test:** `renamed_file_lacks_older_saves.py`.
