@@ -1,7 +1,8 @@
-# feed2-4: the repair of a fork loses the order between sites (open)
+# feed2-4: the repair of a fork lost the order between sites
 
 - **Found by:** a model tester of the feed and uploads.
-- **Symptom:** One site made a directory and another saved in it. If the second starts first after the repair, the files appear in `/recovered <id>` without the inherited ACL.
-- **Cause:** Each gateway republishes only its own records.
-- **Fix:** None tried. The first gateway could republish every site's records in feed order, but each later one would repeat them over newer changes, so it needs a shared record of what was republished.
-- **Test:** `fork_repair_reorders_two_sites.py`, expected to fail.
+- **Symptom:** One site made a directory and another saved in it. If the second started first after the repair, the files appeared in `/recovered <id>` without the inherited ACL. With a sequencer, one working site was enough.
+- **Cause:** Each gateway republished only its own records.
+- **Fix:** The first gateway republishes every site's records in feed order, and notes the last submission of each writer in `feed-republished`, so that later rebuilds do not repeat them. A site whose pending changes are in a directory that its index lacks uploads only after that.
+- **Tests:** `TestDisplacedChangesAreRepublishedOnceForAllSites`; `fork_repair_reorders_two_sites.py`.
+- **Cost and limits:** Gateways that start together repeat each other's records, which the apply function tolerates. A conflict name of a republished directory names the republishing site.

@@ -1,7 +1,8 @@
-# feed2-7: a restart ends the pack checks of a returning retired site (open)
+# feed2-7: a restart ended the pack checks of a returning retired site
 
 - **Found by:** a model tester of the feed and uploads.
-- **Symptom:** A retired site reconnects, and restarts before its backlog is stored. It commits an entry that names collected packs, and `drain` succeeds. Other sites read the file only if that gateway is running and repairs it from its cache.
-- **Cause:** The start of the checks of [operator1-19](operator1-19.md) is only in memory, while the list of uploaded chunks is durable.
-- **Fix:** None tried, for lack of time. The start has to be durable, and reach a pair's standby, before the retirement is applied. Checking after every restart would add a read for each pack at every site.
-- **Test:** `restart_ends_pack_checks.py`, expected to fail.
+- **Symptom:** A retired site reconnected, and restarted before its backlog was stored. It committed an entry that named collected packs, and `drain` succeeded.
+- **Cause:** The start of the checks of [operator1-19](operator1-19.md) was only in memory, while the list of uploaded chunks is durable.
+- **Fix:** The start is written to the local state, which a pair shares, before the retirement is applied. The checks last for a day and until the changes from before it are stored. They also run after `rebuild-index` and on a diverged member of a pair, whose index may have passed a retirement unseen.
+- **Test:** `restart_ends_pack_checks.py`.
+- **Cost and limits:** One read per named pack during that time.

@@ -6,3 +6,4 @@
 - **Fix:** It looks only if it would otherwise delete the file.
 - **Test:** `restore_reverts_newer_file.py`.
 - **Cost and limits:** Without `--user` or `--delete-newer`, a file that did exist under an unstored name is listed as kept.
+- **With `--delete-newer`:** Later edits go to history as requested, whether or not the file existed. The restore keeps the file with its first content, but claimed that it "was named" so at that time. It now states the doubt of tools2-1. Test: `delete_newer_claims_file_existed.py`.

@@ -64,9 +64,7 @@ func (j *Job) tryRestoreFile(ctx context.Context, t task, collectionSequence uin
 	case err != nil:
 		return item, err
 	case found.HasUnstoredSource && namespace.HaveSameContent(target, current):
-		// The only evidence of its age is a creation time, which a client can set.
-		item.Action = api.ActionKeep
-		item.Detail = fmt.Sprintf("it may have existed as %s at that time, or be newer; check its content", target.MovedFrom.GetName())
+		item.Action, item.Detail = api.ActionKeep, describeUnstoredSource(target)
 		return item, nil
 	case !namespace.IsLive(target) && !namespace.IsLive(current), target.GetSaveId() == current.GetSaveId(), namespace.HaveSameContent(target, current):
 		return item, nil
@@ -88,10 +86,18 @@ func (j *Job) tryRestoreFile(ctx context.Context, t task, collectionSequence uin
 	if draft.Metadata.SecurityDescriptor = descriptor; !bytes.Equal(descriptor, target.Metadata.GetSecurityDescriptor()) {
 		item.Detail = "its ACL has changed since, so it grants only what both ACLs grant"
 	}
+	if found.HasUnstoredSource {
+		item.Detail = describeUnstoredSource(target)
+	}
 	if namespace.IsLive(current) {
 		draft.Metadata.FileId = cmp.Or(current.Metadata.GetFileId(), draft.Metadata.FileId)
 	}
 	return item, j.replaceFile(parent, child, current, draft, collectionSequence)
+}
+
+// describeUnstoredSource states a doubt: the only evidence of the age of arrival is a creation time, which a client can set.
+func describeUnstoredSource(arrival *record.Version) string {
+	return fmt.Sprintf("it may have existed as %s at that time, or be newer; check its content", arrival.MovedFrom.GetName())
 }
 
 // NewDraft returns the draft of a new file that repeats version under name.

@@ -31,6 +31,15 @@ func (j *Job) findUnstoredOrigin(ctx context.Context, current *record.Entry, fal
 
 // checkOrigin permits the removal of current if its file is new, or if the job restores it at an earlier name.
 func (j *Job) checkOrigin(ctx context.Context, t task, current *record.Entry) error {
+	if namespace.IsLive(current.GetVersion()) && j.Request.User == "" && t.parent.isLiveDisplaced() {
+		past, err := j.History.FindVersion(ctx, current, j.Request.At)
+		if err != nil {
+			return err
+		}
+		if namespace.IsLive(past.Version) {
+			return skipError("it existed at that time, and its directory has been moved here since; move that back first")
+		}
+	}
 	// The restore of the earlier name may in turn remove a file that was moved there.
 	for isChecked := (map[namespace.Key]bool{}); namespace.IsLive(current.GetVersion()) && !isChecked[namespace.GetEntryKey(current)]; {
 		isChecked[namespace.GetEntryKey(current)] = true
@@ -54,6 +63,9 @@ func (j *Job) checkRestorable(ctx context.Context, t task, origin history.Versio
 	originPath := path.Join(joinNames(ancestors), origin.Name)
 	if !slices.ContainsFunc(t.roots, func(root *history.Directory) bool { return containsDirectory(ancestors, root.Id) }) {
 		return nil, skipError(fmt.Sprintf("it was moved here from %s; restore a directory that contains both paths", originPath))
+	}
+	if _, isDisplaced := j.displacedDirectoryIDs.Load(origin.DirectoryID); isDisplaced && j.Request.User == "" {
+		return nil, skipError(fmt.Sprintf("it was moved here from %s, whose directory has been moved since; move that back first", originPath))
 	}
 	var node replica.Node
 	if err := j.Replica.Read(func(view *replica.View) (err error) {

@@ -42,6 +42,9 @@ type Job struct {
 	// OnItem is called, by one goroutine at a time, for each path that differs.
 	OnItem func(api.RestoreItem)
 
+	// displacedDirectoryIDs has a key for each walked directory with isLiveDisplaced. The first walk completes it.
+	displacedDirectoryIDs sync.Map
+
 	mu     sync.Mutex
 	counts api.RestoreCounts
 }
@@ -138,6 +141,9 @@ func (j *Job) walkPath(ctx context.Context, visit func(task)) error {
 // walkDirectory visits the tasks at and beneath the directories of one path. root is the live directory at
 // the path of the request, or nil. It reads only the index.
 func (j *Job) walkDirectory(ctx context.Context, current *directory, root *history.Directory, visit func(task)) error {
+	if current.isLiveDisplaced() {
+		j.displacedDirectoryIDs.Store(current.lineage.GetLive().Id, true)
+	}
 	if j.isMissing(current) {
 		visit(task{emptyDirectory: current})
 	}
@@ -239,6 +245,12 @@ type directory struct {
 	past  *history.Directory
 	path  string
 	getID func() (uint64, error)
+}
+
+// isLiveDisplaced reports whether the files of another directory are restored into the live one, so that its own are not.
+func (d *directory) isLiveDisplaced() bool {
+	live := d.lineage.GetLive()
+	return live != nil && (d.past == nil || d.past.Id != live.Id)
 }
 
 // findPast returns the directory of lineage that was in the past directory of parent at the time of the request.

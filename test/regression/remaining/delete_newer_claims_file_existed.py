@@ -1,0 +1,39 @@
+#!/usr/bin/python3
+"""tools2-2: `restore --delete-newer` says that a file had another name at a time at which it did not exist (O25).
+
+In an outage, the file is copied with its creation time and renamed, within 2 s after that time.
+--control: the copy does not set the creation time.
+"""
+from operator_harness import CREATE, IS_CONTROL, READ_WRITE, check_equal, get_labels, make_content, mark_time, run_scenario, to_filetime, wait_until
+
+NAMES = [f"plan{index}.dwg" for index in range(10)]
+
+
+def run_test(cluster):
+    alice, bob = cluster.connect(0), cluster.connect(0, "bob")
+    alice.make_directory("tower")
+    cluster.drain()
+    cluster.apply_fault("partition", "site01")
+    alice.write_file("other.txt", make_content("other"))
+    if not wait_until(lambda: "unreachable" in cluster.run_command(0, "status", is_logged=False).stdout, 60):
+        raise RuntimeError("the gateway reports no outage within 60 s")
+    restore_time = mark_time()
+    for name in NAMES:
+        handle = alice.open(f"tower/{name}.part", READ_WRITE, CREATE)
+        if not IS_CONTROL:
+            alice.set_basic_info(handle, creation_time=to_filetime(1_600_000_000))
+        alice.write(handle, make_content("template"))
+        alice.close(handle)
+        alice.rename(f"tower/{name}.part", f"tower/{name}")
+    cluster.apply_fault("heal", "site01")
+    cluster.drain(delay=3)
+    for name in NAMES:
+        bob.read_file(f"tower/{name}")
+        bob.write_file(f"tower/{name}", make_content("bob's edit"))
+    cluster.drain()
+    output = cluster.run_command(0, "restore", "tower", "--at", restore_time, "--delete-newer").stdout
+    doubtful_names = [name for name in NAMES if f"may have existed as {name}.part" in output]
+    check_equal(sorted(get_labels(bob.read_tree("tower"))), doubtful_names, "each newer file is deleted, or listed as possibly newer")
+
+
+run_scenario(run_test, "--sites", "1", "--no-delay")
