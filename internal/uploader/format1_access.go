@@ -43,6 +43,21 @@ func mayOverrideRevocation(r *replica.Reconciliation, changes []*record.Change) 
 	return r.FormatVersion() < namespace.FormatVersion2 && len(ancestors) > 0 && metadata.SecurityStamp != ancestors[0].GetSecurityStamp()
 }
 
+// findRenameAway returns the first tombstone of changes if it is that of a rename and no step of a save, or nil.
+func findRenameAway(changes []*record.Change) *record.Version {
+	index := slices.IndexFunc(changes, isTombstone)
+	if index < 0 || getVersion(changes[index]).MovedTo == nil || isSaveStep(changes[index]) {
+		return nil
+	}
+	return getVersion(changes[index])
+}
+
+// mayHideRevocation reports whether changes must be planned after the outcome of their rename's destination, which brings
+// the index up to date. A chained put would be planned before it, and miss a revocation that the old name has received.
+func mayHideRevocation(r *replica.Reconciliation, changes []*record.Change) bool {
+	return r.FormatVersion() < namespace.FormatVersion2 && findRenameAway(changes) != nil
+}
+
 // keepStoredRevocation applies a change of access rights that entry has, and queue has not seen, to the file that queue
 // changes, saves or renames.
 func keepStoredRevocation(r *replica.Reconciliation, queue []*record.Change, entry *record.Entry) error {
@@ -65,11 +80,11 @@ func keepStoredRevocation(r *replica.Reconciliation, queue []*record.Change, ent
 			return err
 		}
 	}
-	index := slices.IndexFunc(queue, isTombstone)
-	if index < 0 || getVersion(queue[index]).MovedTo == nil || isSaveStep(queue[index]) {
+	tombstone := findRenameAway(queue)
+	if tombstone == nil {
 		return nil
 	}
-	key, renamed, err := r.FindRenamedFile(getVersion(queue[index]).Replaced.GetMetadata(), r.ResolveNames(getVersion(queue[index])).MovedTo)
+	key, renamed, err := r.FindRenamedFile(tombstone.Replaced.GetMetadata(), r.ResolveNames(tombstone).MovedTo)
 	if err != nil || !renamed.IsLive() || key == namespace.GetEntryKey(entry) {
 		return err
 	}
