@@ -276,7 +276,8 @@ func (h *fileHandle) rollBack(ctx context.Context, working *workingCopy, isDisca
 		event := Event{Kind: EventModified, Path: h.getPath(t.View), Node: file.id}
 		file.mu.Lock()
 		defer file.mu.Unlock()
-		if isDiscarded("") && working.isBeingOverwritten() {
+		hasDeferred := func(writer *fileHandle) bool { return writer.client.isSameDevice(file.deferredMetadata.client) }
+		if isDiscarded("") && working.isBeingOverwritten() && slices.ContainsFunc(writers, hasDeferred) {
 			file.deferredMetadata = deferredMetadata{}
 		}
 		working.reset(v.config.Cache, kept)

@@ -9,20 +9,53 @@ import (
 	"sitefs/internal/record"
 )
 
-// Extended attributes and grants that are set during an overwrite are meant for the new data. The last version
-// keeps its own until that is saved. A revocation applies at once.
+// The attributes, extended attributes and grants that a device sets during its overwrite are meant for the new data. The
+// last version keeps its own until that is saved. A revocation, and any change by another device, applies at once.
+
+// attributeArchive is FILE_ATTRIBUTE_ARCHIVE, which every overwrite sets. That alone is not deferred.
+const attributeArchive = 0x20
 
 // deferredMetadata changes under both locks of its node.
 type deferredMetadata struct {
 	change MetadataChange
+	// client is the last that has added to change.
+	client Client
 	// interimDescriptor is what the last version got in place of change.SecurityDescriptor.
 	interimDescriptor []byte
 }
 
-// splitChange returns d with the part of change that must wait, and the part for current, the last version's metadata.
-func (d deferredMetadata) splitChange(change MetadataChange, current *record.Metadata, isOverwrite bool) (deferredMetadata, MetadataChange) {
+// applyTo gives the description of a file what client has deferred.
+func (d deferredMetadata) applyTo(info *Info, client Client) {
+	if !d.client.isSameDevice(client) {
+		return
+	}
+	assignIfSet(&info.Attributes, d.change.Attributes)
+	assignIfSet(&info.ExtendedAttributes, d.change.ExtendedAttributes)
+	if d.change.SecurityDescriptor != nil {
+		info.SecurityDescriptor = d.change.SecurityDescriptor
+	}
+}
+
+// splitChange returns d with the part of the client's change that must wait, and the part for current, the last version's
+// metadata. isOverwrite says that the client is overwriting the file.
+func (d deferredMetadata) splitChange(change MetadataChange, current *record.Metadata, client Client, isOverwrite bool) (deferredMetadata, MetadataChange) {
+	// Another device has edited what current has, and its edit must also outlast the overwrite.
+	isOtherDevice := !isOverwrite && !d.client.isSameDevice(client)
+	if isOverwrite {
+		d.client = client
+	}
+	if change.Attributes != nil {
+		if deferred := d.change.Attributes; deferred != nil && isOtherDevice {
+			changedBits := *change.Attributes ^ current.GetAttributes()
+			d.change.Attributes = new(*deferred&^changedBits | *change.Attributes&changedBits)
+		} else if d.change.Attributes = nil; isOverwrite && *change.Attributes&^attributeArchive != current.GetAttributes()&^attributeArchive {
+			d.change.Attributes, change.Attributes = new(*change.Attributes), nil
+		}
+	}
 	if change.ExtendedAttributes != nil {
-		if d.change.ExtendedAttributes = nil; isOverwrite {
+		if deferred := d.change.ExtendedAttributes; deferred != nil && isOtherDevice {
+			d.change.ExtendedAttributes = new(merge.ApplyExtendedAttributeChanges(*deferred, current.GetExtendedAttributes(), *change.ExtendedAttributes, namespace.FoldName))
+		} else if d.change.ExtendedAttributes = nil; isOverwrite {
 			d.change.ExtendedAttributes, change.ExtendedAttributes = new(slices.Clone(*change.ExtendedAttributes)), nil
 		}
 	}
@@ -43,7 +76,8 @@ func (h *fileHandle) applyDeferredMetadata(draft *record.Draft, isPublished bool
 	if !isPublished {
 		deferred.change.SecurityDescriptor = nil
 	}
-	if !draft.IsDataModified || !isPublished && h.node.overwriteStart != nil || deferred.change.ExtendedAttributes == nil && deferred.change.SecurityDescriptor == nil {
+	isEmpty := deferred.change.Attributes == nil && deferred.change.ExtendedAttributes == nil && deferred.change.SecurityDescriptor == nil
+	if !draft.IsDataModified || !isPublished && h.node.overwriteStart != nil || isEmpty {
 		return nil
 	}
 	return h.volume.updateNode(h.node, func(t *transaction) error {
@@ -57,7 +91,7 @@ func (h *fileHandle) applyDeferredMetadata(draft *record.Draft, isPublished bool
 			change.SecurityDescriptor = merge.Restrict(change.SecurityDescriptor, current)
 		}
 		change.KeepChangeTime = true
-		_, err = t.setFileMetadata(h, change)
+		_, err = t.setFileMetadata(h, deferred.client, change)
 		return err
 	})
 }

@@ -35,6 +35,8 @@ type directoryHandle struct {
 	pinned       *[]byte
 	sharesCopy   bool
 	lostWriteErr error
+	// isInterrupted is set when another device has emptied the stream that this handle had created or emptied.
+	isInterrupted bool
 
 	mu     sync.Mutex
 	stream string
@@ -271,6 +273,7 @@ func (h *directoryHandle) finish(ctx context.Context, isAbort bool) error {
 		return nil
 	}
 	defer h.volume.releaseNode(h.node)
+	h.setSaving(false)
 	isWriter, err := h.getWriteState()
 	if isWriter && !isAbort {
 		err = h.saveStreamCopy()

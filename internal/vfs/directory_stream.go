@@ -55,6 +55,7 @@ func (h *directoryHandle) openStream(_ context.Context, shouldCreate bool) error
 			return streams, nil
 		}
 		h.wasCreated = true
+		h.setSaving(true)
 		return append(streams, &record.InlineStream{Name: h.getStream()}), nil
 	})
 }

@@ -57,6 +57,16 @@ func (h *directoryHandle) editData(ctx context.Context, getSize func(size int64)
 	err := cmp.Or(h.validateStreamSize(offset, size), h.volume.WaitForBacklog(ctx, h.client, false))
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
+	isEmptying := data == nil && size == 0
+	if h.isInterrupted && !isEmptying {
+		h.lostWriteErr = ErrIncompleteSave
+	}
+	if h.lostWriteErr != nil {
+		return h.lostWriteErr
+	}
+	if isEmptying && err == nil {
+		h.interruptOtherSaves(copied, name)
+	}
 	if h.node.streamCopies == nil {
 		h.node.streamCopies = map[string]*streamCopy{}
 	}
@@ -154,4 +164,32 @@ func (h *directoryHandle) getWriteState() (isWriter bool, lostWriteErr error) {
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
 	return copied != nil && slices.Contains(copied.writers, h), h.lostWriteErr
+}
+
+func (h *directoryHandle) setSaving(isSaving bool) {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	h.node.streamSavers = slices.DeleteFunc(h.node.streamSavers, func(saver *directoryHandle) bool { return saver == h })
+	if isSaving {
+		h.node.streamSavers = append(h.node.streamSavers, h)
+	}
+}
+
+// interruptOtherSaves precedes the emptying of the handle's stream, which has name. The other devices' handles with
+// unflushed writes to copied fail from now on, and those that have flushed fail if their save goes on. It needs both
+// locks of the node.
+func (h *directoryHandle) interruptOtherSaves(copied *streamCopy, name string) {
+	isOtherDevice := func(other *directoryHandle) bool { return !other.client.isSameDevice(h.client) }
+	for _, writer := range copied.writers {
+		if isOtherDevice(writer) {
+			writer.lostWriteErr, copied.refusal = ErrIncompleteSave, refusal{}
+		}
+	}
+	copied.writers = slices.DeleteFunc(copied.writers, isOtherDevice)
+	for _, saver := range h.node.streamSavers {
+		saver.isInterrupted = saver.isInterrupted || isOtherDevice(saver) && isSameName(saver.getStream(), name)
+	}
+	if h.isInterrupted = false; !slices.Contains(h.node.streamSavers, h) {
+		h.node.streamSavers = append(h.node.streamSavers, h)
+	}
 }

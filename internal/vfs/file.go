@@ -67,11 +67,11 @@ type fileHandle struct {
 	isolatedRefusalTime time.Time
 	// lostWriteErr is set when another handle's refused save took this handle's writes with it.
 	lostWriteErr error
-	// isCutOff is set when another client has emptied the data during this handle's save, which ended at cutOffSize.
-	isCutOff    bool
-	cutOffSize  int64
-	reads       readProgress
-	partialRead partialReadState
+	// interruption is set when another device has emptied the data during what may be this handle's save.
+	interruption *interruption
+	pattern      writePattern
+	reads        readProgress
+	partialRead  partialReadState
 }
 
 // newFileHandle opens file at target, or a new node if file is nil. The caller has locked the directory.
@@ -106,6 +106,15 @@ func (h *fileHandle) IsInvalidated() bool {
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
 	return h.isInvalidated
+}
+
+func (h *fileHandle) IsOvertaken() bool {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	if h.working == nil || !h.isDataStream() || h.working.hasVisibleData() {
+		return false
+	}
+	return h.working.isOvertaken || slices.ContainsFunc(h.node.copies, (*workingCopy).hasVisibleData)
 }
 
 func (h *fileHandle) getStream() string {
@@ -158,12 +167,8 @@ func (h *fileHandle) describe() (info Info, hasStream bool, err error) {
 		default:
 			return ErrNotFound
 		}
-		deferred := h.node.deferredMetadata.change
-		if h.pinned == nil {
-			assignIfSet(&info.ExtendedAttributes, deferred.ExtendedAttributes)
-		}
-		if h.working != nil && deferred.SecurityDescriptor != nil {
-			info.SecurityDescriptor = deferred.SecurityDescriptor
+		if h.pinned == nil || h.working != nil {
+			h.node.deferredMetadata.applyTo(&info, h.client)
 		}
 		if !isSameName(info.Name, h.node.name) {
 			info.Name = h.node.name
@@ -225,7 +230,7 @@ func (h *fileHandle) SetMetadata(ctx context.Context, change MetadataChange) err
 			}
 		}
 		err := h.volume.updateNode(h.node, func(t *transaction) error {
-			isChanged, err := t.setFileMetadata(h, change)
+			isChanged, err := t.setFileMetadata(h, h.client, change)
 			needsSync = needsSync || isChanged
 			return err
 		})
@@ -238,7 +243,7 @@ func (h *fileHandle) SetMetadata(ctx context.Context, change MetadataChange) err
 
 // setFileMetadata changes the working copies and the shown version. The content times of a file
 // with unflushed writes belong to its next version, so they wait for it.
-func (t *transaction) setFileMetadata(h *fileHandle, change MetadataChange) (isJournaled bool, err error) {
+func (t *transaction) setFileMetadata(h *fileHandle, client Client, change MetadataChange) (isJournaled bool, err error) {
 	file := h.node
 	shown, err := file.lookup(t.View)
 	if err != nil {
@@ -254,8 +259,12 @@ func (t *transaction) setFileMetadata(h *fileHandle, change MetadataChange) (isJ
 	if !proto.Equal(change.applyTo(current), current) {
 		change = change.withChangeTime(t.volume.now())
 	}
-	isOverwrite := dirty != nil && !isNew && namespace.IsLive(shown.Version) && dirty.isBeingOverwritten()
-	deferred, immediate := file.deferredMetadata.splitChange(change, shown.Version.GetMetadata(), isOverwrite)
+	isOverwriter := func(writer *fileHandle) bool {
+		return writer.hasEmptied && writer.isDataStream() && writer.client.isSameDevice(client)
+	}
+	isOverwrite := !isNew && namespace.IsLive(shown.Version) &&
+		slices.ContainsFunc(file.copies, func(working *workingCopy) bool { return slices.ContainsFunc(working.writers, isOverwriter) })
+	deferred, immediate := file.deferredMetadata.splitChange(change, shown.Version.GetMetadata(), client, isOverwrite)
 	file.mu.Unlock()
 	if dirty == nil && !namespace.IsLive(shown.Version) && !file.isDetached {
 		return false, ErrNotFound

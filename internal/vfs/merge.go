@@ -14,9 +14,18 @@ const maxFollowedRenameCount = 8
 
 // mergeWithShown returns what to save for local, which was made from base, at a name that shows another
 // version by now. It returns nil if local adds nothing. Two edits of the data are left to checkSave.
-func (t *transaction) mergeWithShown(base, local, shown *record.Version) (*record.Version, error) {
+func (t *transaction) mergeWithShown(directoryID uint64, base, local, shown *record.Version) (*record.Version, error) {
 	race := replica.NewRace(base, local, shown)
 	race.IsLocalLater = true
+	if merge.HasStreamConflict(race) {
+		name, err := t.AddConflictCopy(directoryID, namespace.CopyForStreamConflict(shown))
+		if err == nil {
+			err = t.announceCopy(directoryID, name)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 	result := merge.Content(race)
 	if result.Outcome == merge.KeepBoth && namespace.IsLive(shown) {
 		result = merge.Streams(race, merge.Local)

@@ -48,7 +48,9 @@ type node struct {
 	exclusions     []*exclusion
 	overwriteStart *overwriteStart
 	// streamCopies, by folded name, are those of a directory.
-	streamCopies     map[string]*streamCopy
+	streamCopies map[string]*streamCopy
+	// streamSavers has the open handles of a directory that have created or emptied their stream.
+	streamSavers     []*directoryHandle
 	deferredMetadata deferredMetadata
 	// pendingDeleteID is that of the file's record in pendingDeleteTable, or 0. Guarded by operationLock.
 	pendingDeleteID uint64

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
@@ -209,7 +211,11 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 		h.joinedSaveID = dirty.base.version.GetSaveId()
 		return nil, &snapshot{version: dirty.flushed.Version}, nil
 	case dirty != nil && (needsCopy || dirty.isNew || file.isDetached) && isOwnLineage(dirty.base):
-		if !dirty.hasVisibleData() && !dirty.hasDataWriter() {
+		isUnchanged := !dirty.hasVisibleData() && !dirty.hasDataWriter()
+		if !h.isDataStream() {
+			isUnchanged = !dirty.isNew && haveSameStream(dirty.streams, dirty.base.version.Streams, h.stream)
+		}
+		if isUnchanged {
 			dirty = cmp.Or(h.findSharedCopy(dirty.base.version), dirty)
 		}
 		return dirty, nil, nil
@@ -238,11 +244,13 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 }
 
 // findCurrentCopy returns the dirty copy of file that stands for a stream in place of shown, or nil. The
-// unchanged data of an outdated base never does. It needs node.mu.
+// unchanged data or named stream of an outdated base never does. It needs node.mu.
 func (v *Volume) findCurrentCopy(file *node, stream string, shown *record.Version, includesUnflushed bool) *workingCopy {
 	dirty := file.getDirtyCopy()
-	if dirty == nil || stream != "" {
-		return dirty
+	if dirty == nil {
+		return nil
+	} else if stream != "" {
+		return file.findCurrentStreamCopy(stream, shown)
 	}
 	for _, working := range slices.Backward(file.copies) {
 		if working.hasVisibleData() || includesUnflushed && working.hasDataWriter() && !working.isOvertaken {
@@ -255,12 +263,41 @@ func (v *Volume) findCurrentCopy(file *node, stream string, shown *record.Versio
 	return dirty
 }
 
-// findSharedCopy returns the working copy through which other handles use the data of version, whatever its
-// named streams. It returns nil if there is none or h is for a named stream. It needs node.mu.
+// findCurrentStreamCopy is findCurrentCopy for a named stream.
+func (n *node) findCurrentStreamCopy(stream string, shown *record.Version) (unchanged *workingCopy) {
+	for _, working := range slices.Backward(n.copies) {
+		switch baseStreams := working.base.version.GetStreams(); {
+		case !working.isDirty():
+		case working.isNew || !namespace.IsLive(shown) || !haveSameStream(working.streams, baseStreams, stream):
+			return working
+		case unchanged == nil && haveSameStream(baseStreams, shown.Streams, stream):
+			unchanged = working
+		}
+	}
+	return unchanged
+}
+
+// haveSameStream reports whether the named stream is from the same write in a and b, or in neither.
+func haveSameStream(a, b []*record.Stream, name string) bool {
+	findStream := func(streams []*record.Stream) *record.Stream {
+		if s, err := findSegment(0, streams, name); err == nil {
+			return streams[s.index]
+		}
+		return nil
+	}
+	return proto.Equal(findStream(a), findStream(b))
+}
+
+// findSharedCopy returns the working copy through which other handles use the handle's stream of version, whatever its
+// other streams, or nil. It needs node.mu.
 func (h *fileHandle) findSharedCopy(version *record.Version) *workingCopy {
 	for _, working := range h.node.copies {
-		usesData := func(other *fileHandle) bool { return other.working == working && other.isDataStream() }
-		if h.isDataStream() && !working.isNew && h.volume.haveSameData(working.base.version, version) && slices.ContainsFunc(h.node.handles, usesData) {
+		usesStream := func(other *fileHandle) bool { return other.working == working && isSameName(other.stream, h.stream) }
+		if working.isNew || !slices.ContainsFunc(h.node.handles, usesStream) {
+			continue
+		}
+		base := working.base.version
+		if h.isDataStream() && h.volume.haveSameData(base, version) || !h.isDataStream() && haveSameStream(base.Streams, version.Streams, h.stream) {
 			return working
 		}
 	}
@@ -353,7 +390,9 @@ func (h *fileHandle) ReadAt(ctx context.Context, buffer []byte, offset int64) (c
 		return 0, err
 	}
 	if working != nil {
-		count, err = h.readWorkingCopy(ctx, working, stream, buffer, offset)
+		if count, err = h.readWorkingCopy(ctx, working, stream, buffer, offset); err == nil {
+			h.recordReadAfterInterruption(offset, offset+int64(len(buffer)))
+		}
 	} else {
 		count, err = h.volume.readVersion(ctx, pinned.version, stream, buffer, offset)
 	}

@@ -169,7 +169,7 @@ func (t *transaction) saveFile(draft *record.Draft) (base *snapshot, err error) 
 	}
 	merged := version
 	if !draft.IsNew && !isSameVersion(draft.Base, shown.Version) {
-		if merged, err = t.mergeWithShown(draft.Base, version, shown.Version); merged == nil {
+		if merged, err = t.mergeWithShown(key.DirectoryID, draft.Base, version, shown.Version); merged == nil {
 			return &snapshot{version: version}, err
 		}
 	}

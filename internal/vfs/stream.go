@@ -32,7 +32,7 @@ func (h *fileHandle) openStream(ctx context.Context, shouldCreate bool) error {
 			return fmt.Errorf("%w: a file has at most %d named streams", ErrTooLarge, MaxStreamCount)
 		}
 		h.wasCreated = true
-		h.recordWrite(working, false, byteRange{})
+		h.recordWrite(working, false, changeResize, byteRange{})
 		working.setLayout(working.dataSize, append(slices.Clip(working.streams), &record.Stream{Name: stream}))
 		return nil
 	})
@@ -64,7 +64,7 @@ func (h *fileHandle) dropSegment(ctx context.Context, working *workingCopy, s se
 	if err := working.editSegment(ctx, s, 0, nil); err != nil {
 		return err
 	}
-	h.recordWrite(working, s.index < 0, byteRange{})
+	h.recordWrite(working, s.index < 0, changeResize, byteRange{})
 	if s.index >= 0 {
 		working.setLayout(working.dataSize, slices.Delete(slices.Clone(working.streams), s.index, s.index+1))
 	}
@@ -88,8 +88,8 @@ func (h *fileHandle) RenameStream(ctx context.Context, newName string, replace b
 				return ErrExists
 			case source.index >= 0 && (!exists || target.index == source.index):
 				streams := slices.Clone(working.streams)
-				streams[source.index] = &record.Stream{Name: newName, Size: source.size}
-				h.recordWrite(working, false, byteRange{})
+				streams[source.index] = &record.Stream{Name: newName, Size: source.size, WriteId: h.volume.config.Runtime.Uint64()}
+				h.recordWrite(working, false, changeResize, byteRange{})
 				working.setLayout(working.dataSize, streams)
 			case !exists || target.index != source.index:
 				if err := h.moveStreamData(ctx, working, source, newName); err != nil {
@@ -120,7 +120,10 @@ func (h *fileHandle) moveStreamData(ctx context.Context, working *workingCopy, s
 		working.setLayout(working.dataSize, append(slices.Clip(working.streams), &record.Stream{Name: newName}))
 	}
 	target, _ := working.findSegment(newName)
-	h.recordWrite(working, target.index < 0, byteRange{})
+	h.recordWrite(working, target.index < 0, changeResize, byteRange{})
+	h.node.mu.Lock()
+	working.renewWriteID(target, h.volume.config.Runtime.Uint64())
+	h.node.mu.Unlock()
 	err = working.editSegment(ctx, target, source.size, nil)
 	if err == nil && len(data) > 0 {
 		err = working.content.WriteAt(ctx, data, target.offset)

@@ -198,6 +198,8 @@ type FileHandle interface {
 	// SetPendingDelete durably records that deleter's delete waits for the file's last close, so that a restart
 	// carries it out. The file server calls it with nil once the delete is done or cancelled.
 	SetPendingDelete(ctx context.Context, deleter *Client) error
+	// IsOvertaken reports whether a save through another working copy has replaced the data that the handle reads.
+	IsOvertaken() bool
 	// IsInvalidated reports whether reads fail with ErrStaleHandle.
 	IsInvalidated() bool
 	// IdentifyData describes the data that the handle started from, or else the data that it would read.

@@ -70,6 +70,14 @@ func (w *workingCopy) setSegmentSize(s segment, size int64) {
 	w.setLayout(w.dataSize, streams)
 }
 
+// renewWriteID tells merges that a named stream has other bytes. It needs node.mu too.
+func (w *workingCopy) renewWriteID(s segment, writeID uint64) {
+	if s.index >= 0 {
+		w.streams = slices.Clone(w.streams)
+		w.streams[s.index] = &record.Stream{Name: w.streams[s.index].Name, Size: s.size, WriteId: writeID}
+	}
+}
+
 func (w *workingCopy) getTotalSize() int64 {
 	size := w.dataSize
 	for _, stream := range w.streams {
@@ -126,9 +134,23 @@ func (w *workingCopy) editSegment(ctx context.Context, s segment, size int64, ed
 	return nil
 }
 
+type changeKind int
+
+const (
+	changeWrite changeKind = iota
+	changeResize
+	// changeReset is the emptying of the data by an open.
+	changeReset
+)
+
+func (k changeKind) emptiesStream(end int64) bool {
+	return k == changeReset || k == changeResize && end == 0
+}
+
 // modify runs change on the handle's stream and marks the handle as a writer. A failure makes the
-// range from start to end missing or, with isResize, the change of the size to end.
-func (h *fileHandle) modify(start, end int64, isResize bool, change func(*workingCopy, segment, string) error) error {
+// range from start to end missing or, with changeResize, the change of the size to end.
+func (h *fileHandle) modify(start, end int64, kind changeKind, change func(*workingCopy, segment, string) error) error {
+	isResize := kind == changeResize
 	// Even a write that is cancelled while it waits leaves a gap.
 	return h.runExclusive(context.Background(), func() error {
 		h.node.mu.Lock()
@@ -136,15 +158,15 @@ func (h *fileHandle) modify(start, end int64, isResize bool, change func(*workin
 		h.node.mu.Unlock()
 		if !canWrite {
 			return ErrReadOnly
-		} else if h.isCutOff && (isResize || !h.resumeAppending(working, start)) {
-			return ErrIncompleteSave
+		} else if err := h.admitChange(working, kind, start, end); err != nil {
+			return err
 		}
 		s, err := working.findSegment(stream)
 		if err != nil {
 			return err
 		}
 		h.flushEarlierTransactions(working)
-		h.recordWrite(working, s.index < 0, byteRange{start, end})
+		h.recordWrite(working, s.index < 0, kind, byteRange{start, end})
 		if err = h.volume.WaitForBacklog(context.Background(), h.client, false); err == nil {
 			if s.index < 0 {
 				h.recordUpdate(working, start, end, isResize)
@@ -162,7 +184,7 @@ func (h *fileHandle) modify(start, end int64, isResize bool, change func(*workin
 	})
 }
 
-func (h *fileHandle) recordWrite(working *workingCopy, isData bool, written byteRange) {
+func (h *fileHandle) recordWrite(working *workingCopy, isData bool, kind changeKind, written byteRange) {
 	writeTime := h.volume.now()
 	now := toFileTime(writeTime)
 	working.content.SetWriter(cache.Writer{Device: h.client.GUID, User: h.client.User})
@@ -186,12 +208,12 @@ func (h *fileHandle) recordWrite(working *workingCopy, isData bool, written byte
 	h.guardWrite(working, written.start, written.end, writeTime)
 	if isData {
 		working.markWritten(written.start, written.end)
+		h.pattern.recordChange(kind, written.start, written.end, working.dataSize)
 		h.update.isSave = h.update.isSave || h.beginsSave ||
 			written.start < min(working.dataSize, namespace.DataSize(working.getCommitted()))
 	}
 	if s, err := working.findSegment(h.stream); err == nil && s.index >= 0 {
-		working.streams = slices.Clone(working.streams)
-		working.streams[s.index] = &record.Stream{Name: working.streams[s.index].Name, Size: s.size, WriteId: h.volume.config.Runtime.Uint64()}
+		working.renewWriteID(s, h.volume.config.Runtime.Uint64())
 	}
 	if !h.keepWriteTime {
 		working.metadata.WriteTime, working.metadata.ChangeTime = now, now
@@ -206,7 +228,7 @@ func (h *fileHandle) writeRange(ctx context.Context, offset, length int64, write
 	if length == 0 {
 		return nil
 	}
-	return h.modify(offset, offset+length, false, func(w *workingCopy, s segment, stream string) error {
+	return h.modify(offset, offset+length, changeWrite, func(w *workingCopy, s segment, stream string) error {
 		err := w.editSegment(ctx, s, max(s.size, offset+length), func() error { return write(w, s.offset+offset) })
 		if err == nil {
 			w.refusal.recordWrite(stream, offset, offset+length)
@@ -241,7 +263,7 @@ func (h *fileHandle) Truncate(ctx context.Context, size int64) error {
 	if err != nil {
 		return err
 	}
-	return h.modify(max(0, size-1), size, true, func(w *workingCopy, s segment, stream string) error {
+	return h.modify(max(0, size-1), size, changeResize, func(w *workingCopy, s segment, stream string) error {
 		if size == 0 {
 			if err := h.cutOffInterruptedSaves(ctx, w); err != nil {
 				return err
@@ -277,7 +299,7 @@ func (h *fileHandle) resetStream(ctx context.Context) error {
 	if h.getStream() != "" {
 		return h.Truncate(ctx, 0)
 	}
-	return h.modify(0, 1, false, func(w *workingCopy, _ segment, _ string) error {
+	return h.modify(0, 1, changeReset, func(w *workingCopy, _ segment, _ string) error {
 		if err := h.cutOffInterruptedSaves(ctx, w); err != nil {
 			return err
 		}

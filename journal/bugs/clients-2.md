@@ -5,5 +5,6 @@
 - **Cause:** For `open(O_TRUNC)`, Linux sends CREATE, FLUSH and a SET_INFO of size 0. The FLUSH made a draft.
 - **Fix:** That draft is still durable, since a program may empty a file on purpose, but the SET_INFO withdraws it (`vfs/overwrite_start.go`). For up to 1 s it is not published, and readers wait.
 - **Second fix:** Up to the FLUSH, the requests are those of the deliberate case, but Linux always sends all three. For a client that is recognized as Linux ([clients-5](clients-5.md)), that FLUSH is skipped, so a failure before the SET_INFO empties nothing.
-- **Tests:** `TestFailureAfterFlushOfTruncatingOpenEmptiesNothing`, `TestTruncatingOpenOfLinuxSavesNothing`, and `test/regression/run.py clients-2`.
-- **Costs and limits:** `TestFlushOfEmptiedFileIsSaved` guards the deliberate case. A mount with `nolease` or a dialect before 3.1.1 is not recognized: it takes one more sync for each such open, and a failure in that round trip leaves the file empty, with its last version in the history.
+- **Third fix:** The kernel is also recognized by its CREATE, which is the same with `nolease` and older dialects: generic rights, all sharing, and a query of the file's ID without one of the maximal access.
+- **Tests:** `TestFailureAfterFlushOfTruncatingOpenEmptiesNothing`, `TestKernelIsRecognizedWithoutLease`, `TestTruncatingOpenOfLinuxSavesNothing`, and `test/regression/run.py clients-2`.
+- **Costs and limits:** `TestFlushOfEmptiedFileIsSaved` guards the deliberate case. Only the 6.1 kernel was traced. One that is not recognized takes one more sync for each such open, and a failure in that round trip leaves the file empty, with its last version in the history.

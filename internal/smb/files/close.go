@@ -176,7 +176,7 @@ func (s *Server) finishClose(o *open, work closeWork, isAbort bool) error {
 	}
 	if o.isModified {
 		for _, other := range n.opens {
-			s.endCachingBeforeSave(other)
+			s.endCachingAtSave(o, other)
 		}
 	}
 	s.leaveLease(o)

@@ -125,7 +125,10 @@ func (c *creation) openName() (*open, wire.Status) {
 		isDirectory: c.info.IsDirectory && c.name.Stream == "", isNamedStream: c.name.Stream != "",
 		hasBackupIntent: c.hasBackupIntent(), isHistory: c.history != nil, openedAt: time.Now(), wasCreated: c.action == createActionCreated,
 		mayOverwrite: c.maximalAccess&security.FileWriteData != 0, requestedPath: c.getLeasePath(), memory: memory,
-		wasOverwritten: c.isOverwrite() && c.action != createActionCreated, isLinux: c.isLinux(),
+		wasOverwritten: c.isOverwrite() && c.action != createActionCreated, isLinux: c.isLinuxKernel(),
+	}
+	if o.isLinux {
+		c.request.Tree.session.hasLinuxOpens.Store(true)
 	}
 	o.mode.Store(c.options & modeOptions)
 	nodeID := handle.Node()
@@ -316,7 +319,7 @@ func (c *creation) admitOpen(n *node, o *open, removalCount uint64) wire.Status 
 	if !o.isDirectory && access&writeDataAccess == 0 && access&readDataAccess != 0 {
 		o.isPinned = !o.hasWriterInCache()
 		o.isSuperseded = o.isPinned && o.stream.modifiedCount > 0
-		o.precedesSave = o.isSuperseded && o.isLinux && isAloneInCache
+		o.precedesSave = o.isSuperseded && o.hasLinuxCache() && isAloneInCache
 	}
 	return wire.StatusSuccess
 }

@@ -74,10 +74,12 @@ type createRequest struct {
 	asOf                           time.Time
 	queriesMaximalAccess           bool
 	queriesDiskID                  bool
-	lease                          leaseRequest
-	durable, durableV2             []byte
-	reconnect, reconnectV2         []byte
-	appInstanceID                  [16]byte
+	// hasKernelAccess means that desiredAccess arrived as the Linux kernel sends it for an application's open.
+	hasKernelAccess        bool
+	lease                  leaseRequest
+	durable, durableV2     []byte
+	reconnect, reconnectV2 []byte
+	appInstanceID          [16]byte
 }
 
 // leaseRequest is the lease create context. Its version is zero if no lease was requested.
@@ -97,6 +99,7 @@ func (c *createRequest) parse(request *Request, unknown *unknownCounter) wire.St
 	body := request.getBody()
 	c.oplockLevel, c.impersonationLevel = body[3], wire.Uint32(body, 4)
 	c.desiredAccess, c.attributes, c.shareAccess = wire.Uint32(body, 24), wire.Uint32(body, 28), wire.Uint32(body, 32)
+	c.hasKernelAccess = c.desiredAccess&^(security.GenericRead|security.GenericWrite) == security.FileReadAttributes && c.desiredAccess != security.FileReadAttributes
 	c.disposition, c.options = wire.Uint32(body, 36), wire.Uint32(body, 40)
 	name, hasName := wire.Slice(request.Message, wire.Uint16(body, 44), wire.Uint16(body, 46))
 	contexts, hasContexts := wire.Slice(request.Message, wire.Uint32(body, 48), wire.Uint32(body, 52))

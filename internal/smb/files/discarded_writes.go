@@ -75,7 +75,7 @@ func (s *Server) clearFlushedWrites(o *open, flushedSequence uint64) {
 	o.node.mu.Lock()
 	defer o.node.mu.Unlock()
 	for _, other := range o.node.opens {
-		s.endCachingBeforeSave(other)
+		s.endCachingAtSave(o, other)
 		if other.lastWriteSequence <= flushedSequence && (other == o || other.state == openConnected && o.sharesCacheWith(other)) {
 			s.releaseWriteRecord(other, false)
 		}
@@ -120,7 +120,7 @@ func (c *creation) getFailedReconnectStatus(id wire.FileID) wire.Status {
 // sends the lost handle's cached writes through any other handle of the file.
 func (c *creation) refuseReopen(n *node, o *open) bool {
 	table := &c.server.unflushedWrites
-	if o.isLinux && joinReopenedHandles(n, o) {
+	if o.hasLinuxCache() && joinReopenedHandles(n, o) {
 		return false
 	}
 	if !table.hasDiscardedWrites() {
@@ -133,10 +133,10 @@ func (c *creation) refuseReopen(n *node, o *open) bool {
 		table.recordNewOpen(c.client, writer)
 	}
 	mayCarryLostWrites := func(record *writeRecord) bool {
-		return !c.leaseKey.isSet && record.isUncached || o.isLinux && record.leaseKey == c.leaseKey.key && record.state == writesDiscarded
+		return !c.leaseKey.isSet && record.isUncached || o.hasLinuxCache() && record.leaseKey == c.leaseKey.key && record.state == writesDiscarded
 	}
 	if c.action == createActionOpened && table.hasRecord(writer, mayCarryLostWrites) {
-		o.handle = &reopenedHandle{o.handle, &reopenState{table: table, writer: writer, isLinux: o.isLinux}}
+		o.handle = &reopenedHandle{o.handle, &reopenState{table: table, writer: writer, isLinux: o.hasLinuxCache()}}
 		return false
 	}
 	isReopen := false

@@ -170,7 +170,7 @@ func (c *creation) grantCaching(o *open, mayCache bool) {
 	if mayCache && !o.isPreviousVersion() {
 		granted = o.limitCaching(requested)
 		// A descriptor whose handle lost writes must not get to cache more, which another handle would send.
-		if o.isLinux && c.server.unflushedWrites.hasDiscardedLease(o.leaseKey.key) {
+		if o.hasLinuxCache() && c.server.unflushedWrites.hasDiscardedLease(o.leaseKey.key) {
 			granted &^= cachingWrite
 		}
 	} else if mayCache && c.isVersionsPath() {

@@ -13,8 +13,16 @@ import (
 // The Linux kernel client keeps one size and one cache for each file, and uses its handles interchangeably.
 // Some of its requests therefore mean something else than another client's.
 
-// isLinux requires a lease key, because Samba's clients may offer the POSIX extensions too.
-func (c *creation) isLinux() bool { return c.request.getIdentity().OffersPOSIX && c.leaseKey.isSet }
+// isLinuxKernel reports whether the request is that of an application's open, with any dialect and mount options. Only
+// the kernel asks for generic rights and the file's ID, but not for the maximal access. The POSIX extensions count
+// only with a lease key, because Samba's clients may offer them too.
+func (c *creation) isLinuxKernel() bool {
+	return c.hasKernelAccess && c.shareAccess == shareAll && c.queriesDiskID && !c.queriesMaximalAccess ||
+		c.request.getIdentity().OffersPOSIX && c.leaseKey.isSet
+}
+
+// hasLinuxCache reports whether the lease key of o names the kernel's cache of its file.
+func (o *open) hasLinuxCache() bool { return o.isLinux && o.leaseKey.isSet }
 
 // pinnedVersions describes files by folded name.
 type pinnedVersions map[string]vfs.Info
@@ -22,7 +30,7 @@ type pinnedVersions map[string]vfs.Info
 // listPinnedVersions returns the superseded versions that the session's Linux client has open in directory. Its
 // next open of such a name reuses that handle, and takes the size from the last listing.
 func (s *Session) listPinnedVersions(directory *open) pinnedVersions {
-	if !s.identity.OffersPOSIX || directory.isPreviousVersion() {
+	if !s.hasLinuxOpens.Load() || directory.isPreviousVersion() {
 		return nil
 	}
 	s.mu.Lock()

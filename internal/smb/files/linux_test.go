@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sitefs/internal/security"
 	"sitefs/internal/smb/wire"
 )
 
@@ -97,5 +98,33 @@ func TestLinuxCachesPreviousVersionUntilSaveEnds(t *testing.T) {
 		require.Empty(t, alice.breaks)
 		writer.close()
 		require.Equal(t, cachingNone, alice.receiveBreak(time.Second))
+	})
+}
+
+// asKernel returns options as the Linux kernel client sends them with any dialect.
+func (o createOptions) asKernel(genericAccess uint32) createOptions {
+	o.access = genericAccess | security.FileReadAttributes
+	return o.withContext(contextDiskID, nil)
+}
+
+func TestKernelIsRecognizedWithoutLease(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, _, remote *testClient) {
+		alice.open("plan.dwg", forOverwriting.asKernel(security.GenericWrite)).flush()
+		alice.session.End(EndConnectionLost)
+		waitForSynchronization()
+		remote.requireContent("plan.dwg", "v1")
+	})
+}
+
+func TestOnlyReadableSecondOpenInPlaceEndsHandleCaching(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, _, remote *testClient) {
+		forAppending := forEditing.withLease(1).asKernel(security.GenericWrite)
+		older := alice.open("plan.dwg", forAppending)
+		require.Equal(t, cachingAll, alice.open("plan.dwg", forAppending).caching)
+		go func() { alice.acknowledgeBreak(1, alice.receiveBreak(time.Second)) }()
+		alice.open("plan.dwg", forEditing.withLease(1).asKernel(security.GenericRead|security.GenericWrite)).write("v2")
+		older.close()
+		waitForSynchronization()
+		remote.requireContent("plan.dwg", "v2")
 	})
 }

@@ -68,3 +68,18 @@ func (o *open) shareWorkingCopy(ctx context.Context) error {
 	o.isPinned = false
 	return nil
 }
+
+// endCachingAtSave follows a flush or close through saver. The writes of an overlapping save have broken no lease
+// that was granted after them. The caller holds node.mu.
+func (s *Server) endCachingAtSave(saver, other *open) {
+	s.endCachingBeforeSave(other)
+	if other == saver || other.stream != saver.stream || other.state == openCreating || !saver.isModified {
+		return
+	}
+	if file := getFileHandle(other.handle); file != nil && file.IsOvertaken() {
+		other.isSuperseded = other.isSuperseded || !other.isModified
+		if other.lease != nil {
+			s.breakLease(other.lease, cachingNone)
+		}
+	}
+}

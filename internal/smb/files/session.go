@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"sitefs/internal/security"
 	"sitefs/internal/smb/files/names"
@@ -15,6 +16,8 @@ import (
 type Session struct {
 	server   *Server
 	identity Identity
+	// hasLinuxOpens is set by the first open with isLinux.
+	hasLinuxOpens atomic.Bool
 
 	mu      sync.Mutex
 	opens   map[uint64]*open // By FileID.Volatile.

@@ -1,0 +1,135 @@
+package vfs
+
+import (
+	"context"
+	"slices"
+)
+
+// When a device empties data that another is saving through the same working copy, the rest of that save must not
+// land in the new data. The writers of logs and databases go on, so the handle's next change decides which it is.
+
+// interruption is the state of a handle since another device has emptied its data. It is guarded by node.mu.
+type interruption struct {
+	// previousSize is the size before that, at which a sequential save would go on.
+	previousSize int64
+	// readRanges is what the handle's client cache has asked to read of the new data.
+	readRanges rangeSet
+}
+
+// writePattern summarizes all changes of the data through a handle. It is guarded by node.mu.
+type writePattern struct {
+	hasChanged bool
+	// beganEmpty is set if the first change found no data, as that of a new document or of a new log does.
+	beganEmpty bool
+	// isRandomAccess is set once a change has done more than extend or empty the data.
+	isRandomAccess bool
+}
+
+// recordChange precedes a change from start to end of data with size bytes. The range of a resize ends at the new size.
+func (p *writePattern) recordChange(kind changeKind, start, end, size int64) {
+	if !p.hasChanged {
+		p.hasChanged, p.beganEmpty = true, size == 0
+	}
+	if !kind.emptiesStream(end) {
+		p.isRandomAccess = p.isRandomAccess || kind == changeResize || start > size || end < size
+	}
+}
+
+// mayWriteWholeFile needs node.mu.
+func (h *fileHandle) mayWriteWholeFile() bool {
+	return h.beginsSave || h.pattern.beganEmpty || h.wasCreated && !h.pattern.hasChanged
+}
+
+// cutOffInterruptedSaves precedes the emptying of data that h shares with other devices' saves. Their unflushed writes
+// become a cut-off save, which fails their handles. It needs the operationLock.
+func (h *fileHandle) cutOffInterruptedSaves(ctx context.Context, working *workingCopy) error {
+	if err := h.publishForeignDraft(ctx, working); err != nil || !h.mayInterruptSave() {
+		return err
+	}
+	h.node.mu.Lock()
+	writers := h.listInterruptedWriters(working)
+	savers := slices.Clone(writers)
+	for _, other := range h.node.handles {
+		if other.working != working || !other.isDataStream() || other.client.isSameDevice(h.client) || !other.mayWriteWholeFile() {
+			continue
+		}
+		savers = append(savers, other)
+		if other.update.requiredSize > 0 && !other.update.isHandedOver && !slices.Contains(writers, other) {
+			writers = append(writers, other)
+		}
+	}
+	h.node.mu.Unlock()
+	if len(writers) > 0 {
+		if err := writers[0].keepCutOffSave(ctx, working, "another client emptied the file, which had"); err != nil {
+			return err
+		}
+	}
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	for _, other := range h.node.handles {
+		if slices.ContainsFunc(writers, other.isSameWriter) {
+			other.beginsSave = other.beginsSave || other.update.hasSetSize // No log does that.
+			other.lostWriteErr = ErrIncompleteSave
+		}
+		if other.interruption != nil {
+			other.interruption.readRanges = nil
+		} else if slices.ContainsFunc(savers, other.isSameWriter) {
+			other.interruption = &interruption{previousSize: working.dataSize}
+		}
+	}
+	working.removeWriters(writers)
+	return nil
+}
+
+// recordReadAfterInterruption follows a read of the handle's working copy.
+func (h *fileHandle) recordReadAfterInterruption(start, end int64) {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	for _, other := range h.node.handles {
+		if other.interruption != nil && h.isSameWriter(other) && len(other.interruption.readRanges) < maxRangeCount {
+			other.interruption.readRanges.add(start, end)
+		}
+	}
+}
+
+// admitChange fails a change from start to end that may be the rest of an interrupted save, and then the handle's flush
+// and close too. Any other change ends the interruption. It needs the operationLock.
+func (h *fileHandle) admitChange(working *workingCopy, kind changeKind, start, end int64) (err error) {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	if h.interruption == nil {
+		return nil
+	}
+	size := working.dataSize
+	hasReadRange := len(h.interruption.readRanges.listGaps(max(0, min(start, size-1)), max(1, min(end, size)))) == 0
+	isNewUpdate := h.lostWriteErr == nil && (kind.emptiesStream(end) || hasReadRange && !working.isBeingOverwritten())
+	if !isNewUpdate && (kind != changeWrite || !h.isLogAppend(working, start)) {
+		err = ErrIncompleteSave
+	}
+	for _, other := range h.node.handles {
+		if other.interruption == nil || !h.isSameWriter(other) {
+			continue
+		}
+		if other.lostWriteErr = err; err == nil {
+			other.interruption, other.pattern.beganEmpty = nil, false
+		} else {
+			working.removeWriters([]*fileHandle{other}) // None of its changes is left, and its error must fail no other save.
+		}
+	}
+	return err
+}
+
+// isLogAppend reports whether a write at offset through an interrupted handle is what the writer of a rotated log sends.
+// It needs node.mu.
+func (h *fileHandle) isLogAppend(working *workingCopy, offset int64) bool {
+	isAppender := !h.pattern.isRandomAccess
+	switch {
+	case working.isBeingOverwritten(), h.beginsSave && h.lostWriteErr != nil, h.mayWriteWholeFile() && !isAppender:
+		return false
+	case working.dataSize == 0 && isAppender && h.pattern.beganEmpty && !h.beginsSave: // Linux appends at the size that it remembers.
+		return true
+	case h.beginsSave && h.interruption.previousSize == 0: // The first write of a save may skip its header.
+		return offset == 0 && working.dataSize == 0
+	}
+	return offset == working.dataSize && (offset != h.interruption.previousSize || offset == 0 || !h.pattern.hasChanged)
+}
