@@ -71,6 +71,14 @@ func (t *transaction) checkSave(save overwrite) (check saveCheck, err error) {
 	if version.GetIsTombstone() {
 		version = conflict.GetReplaced(version, t.NewAuthor(save.client.User, save.client.GUID))
 	}
+	if removed := v.findRemovedOwnData(save.shown.Version, save.client); version == nil && removed != nil {
+		found, err := v.findRecord(t.View, save.key, save.client, &snapshot{version: removed, tombstone: save.shown.Version})
+		if err != nil {
+			return check, err
+		} else if v.mayLackOwnData(found, removed, save.client) {
+			version = removed
+		}
+	}
 	if version != nil && !save.shown.IsPending && save.shown.Version.IsTombstone {
 		// A later file that was renamed away before it was stored leaves the earlier tombstone at the name. One that
 		// was deleted leaves a tombstone of the last version that was stored.
@@ -109,6 +117,23 @@ func (t *transaction) checkSave(save overwrite) (check saveCheck, err error) {
 		err = t.judgeReplacement(&check)
 	}
 	return check, err
+}
+
+// findRemovedOwnData returns the version that client has just taken from a name that shows shown, if the client also wrote
+// its data. conflict.GetReplaced omits it, because programs remove their own files all day.
+func (v *Volume) findRemovedOwnData(shown *record.Version, client Client) *record.Version {
+	isOwnRemoval := shown.GetIsTombstone() && shown.Site == v.config.Replica.Site() && isWrittenBy(shown, client)
+	if !isOwnRemoval || v.getAge(shown.SaveTime) > maxRetryDelay || !isWrittenBy(shown.Replaced, client) {
+		return nil
+	}
+	return shown.Replaced
+}
+
+// mayLackOwnData reports whether the device with found may have another version of the name than version, whose data it
+// wrote: a rename or a gateway has put that there, or the device wrote only a part of it.
+func (v *Volume) mayLackOwnData(found deviceRecord, version *record.Version, client Client) bool {
+	isPutByOther := version.ConflictOf != "" || version.MovedFrom != nil && (version.Site != v.config.Replica.Site() || version.User != client.User)
+	return !found.hasMovedAside(version) && (found.state == conflict.RecordOther || found.state == conflict.RecordBoth && isPutByOther)
 }
 
 func (v *Volume) lookUpSnapshot(view *replica.View, key namespace.Key) (*snapshot, error) {

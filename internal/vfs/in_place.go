@@ -49,6 +49,8 @@ func (w *workingCopy) markWritten(start, end int64) {
 // patch follows the writes of a working copy to a version that their client may not have loaded, across the
 // versions that flushes make of them. Each of those is a partial write, but together they can be a whole save.
 type patch struct {
+	// client made every version since base. To any other device, those versions are edits to keep.
+	client Client
 	// base has retained content.
 	base *record.Version
 	// written omits the ranges that were read between two writes and before their own, as a database's pages are.
@@ -56,13 +58,14 @@ type patch struct {
 }
 
 // trackPatch runs before the base of w changes, and starts, continues or ends its patch. It needs node.mu.
-func (w *workingCopy) trackPatch(contents *cache.Cache, hasUnloadedData bool) {
-	if hasUnloadedData && w.patch == nil {
-		contents.Retain(w.base.version.Content)
-		w.patch = &patch{base: w.base.version, written: slices.Clone(w.written)}
-	} else if !hasUnloadedData && w.patch != nil {
+func (w *workingCopy) trackPatch(contents *cache.Cache, client Client, hasUnloadedData bool) {
+	if w.patch != nil && (!hasUnloadedData || !w.patch.client.isSameDevice(client)) {
 		contents.Release(w.patch.base.Content)
 		w.patch = nil
+	}
+	if hasUnloadedData && w.patch == nil {
+		contents.Retain(w.base.version.Content)
+		w.patch = &patch{client: client, base: w.base.version, written: slices.Clone(w.written)}
 	}
 }
 
@@ -110,12 +113,14 @@ func (v *Volume) suspendPatch(working *workingCopy) {
 	v.endedPatches.expiries.add(dataID)
 }
 
-// resumePatch gives working the patch that made its base, if there is one. It needs node.mu.
-func (v *Volume) resumePatch(working *workingCopy) {
+// resumePatch gives working the patch by which client made its base, if there is one. It needs node.mu.
+func (v *Volume) resumePatch(working *workingCopy, client Client) {
 	if working.patch != nil || working.isNew {
 		return
 	}
-	if ended, exists := v.endedPatches.byDataID.LoadAndDelete(namespace.GetDataID(working.base.version)); exists {
+	dataID := namespace.GetDataID(working.base.version)
+	ended, exists := v.endedPatches.byDataID.Load(dataID)
+	if exists && ended.(*patch).client.isSameDevice(client) && v.endedPatches.byDataID.CompareAndDelete(dataID, ended) {
 		working.patch = ended.(*patch)
 		for _, written := range working.written {
 			working.patch.written.add(written.start, written.end)
@@ -130,9 +135,9 @@ func (v *Volume) expirePatch(_ context.Context, dataID uint64) (isDone bool) {
 	return true
 }
 
-// getRewrittenBase returns the base once the writes no longer update it in place. p may be nil.
-func (p *patch) getRewrittenBase() *record.Version {
-	if p == nil {
+// getRewrittenBase returns the base once the writes of client no longer update it in place. p may be nil.
+func (p *patch) getRewrittenBase(client Client) *record.Version {
+	if p == nil || !p.client.isSameDevice(client) {
 		return nil
 	}
 	if size := namespace.DataSize(p.base); conflict.KeepsOtherBytes(size-p.written.clip(size).countBytes(), size) {

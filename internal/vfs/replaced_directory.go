@@ -116,6 +116,10 @@ func (t *transaction) protectFormerFiles(save overwrite, former []*record.Vacate
 			return err
 		}
 		version := conflict.GetReplaced(shown.Version, t.NewAuthor(client.User, client.GUID))
+		isOwnData := version == nil
+		if isOwnData {
+			version = v.findRemovedOwnData(shown.Version, client)
+		}
 		if version == nil || key == save.key || namespace.IsDisposable(key.Name, version) || v.haveSameData(version, save.incoming) {
 			continue
 		}
@@ -131,7 +135,7 @@ func (t *transaction) protectFormerFiles(save overwrite, former []*record.Vacate
 		if err == nil {
 			check.found, err = v.selectRecord(t.View, candidates, client, check.replaced)
 		}
-		if err == nil {
+		if err == nil && (!isOwnData || v.mayLackOwnData(check.found, version, client)) {
 			err = t.judgeReplacement(&check)
 		}
 		if err == nil && check.verdict == conflict.VerdictDiverged && !check.found.hasMovedAside(version) {

@@ -35,9 +35,9 @@ func (h *fileHandle) seal(ctx context.Context, working *workingCopy, isSelected 
 	}
 	// A handle that reads may be a database's. One that writes the whole file also replaces the earlier writes.
 	if isDataModified && !h.reads.hasStarted && conflict.KeepsOtherBytes(working.countKeptBytes(), namespace.DataSize(working.base.version)) {
-		v.resumePatch(working)
+		v.resumePatch(working, h.client)
 	}
-	keptBytes, rewrittenBase := working.countKeptBytes(), working.patch.getRewrittenBase()
+	keptBytes, rewrittenBase := working.countKeptBytes(), working.patch.getRewrittenBase(h.client)
 	if working.journalWriter == h.client && !working.isNew { // A database reads each page before it writes it.
 		keptBytes, rewrittenBase = namespace.DataSize(working.base.version), nil
 	}
@@ -112,7 +112,7 @@ func (h *fileHandle) saveDraft(ctx context.Context, working *workingCopy, draft 
 				saved = &snapshot{version: draft.Version}
 			}
 			if draft.IsDataModified {
-				working.trackPatch(v.config.Cache, saved.hasUnloadedData && !draft.IsBaseShared)
+				working.trackPatch(v.config.Cache, decodeClient(draft.Client), saved.hasUnloadedData && !draft.IsBaseShared)
 			}
 			for _, other := range file.copies {
 				if draft.IsDataModified && !saved.isConflictCopy {
