@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -132,6 +133,9 @@ func (s *Service) parseRestoreRequest(request api.RestoreRequest) (_ api.Restore
 // runRestore first lets this site store its changes beneath the path, since history is in the store.
 func (s *Service) runRestore(ctx context.Context, job *restore.Job) error {
 	job.ClockOffsets = s.sites.ListWrongClocks(restore.MinClockOffset)
+	if job.Request.VersionID == "" && s.requireStore() == nil {
+		maps.Copy(job.ClockOffsets, s.findPastClockErrors(ctx, job.Request.At))
+	}
 	// Drafts come first: one that becomes a version meanwhile then shows in the pending changes.
 	job.FlushedPaths = s.listDraftsWithin(job.Request.Path)
 	for changeIDs := s.listPendingWithin(job.Request.Path); ; {
@@ -150,6 +154,14 @@ func (s *Service) runRestore(ctx context.Context, job *restore.Job) error {
 			return err
 		}
 	}
+}
+
+// findPastClockErrors finds the clocks that were wrong at instant, also if they have been corrected since.
+func (s *Service) findPastClockErrors(ctx context.Context, instant time.Time) map[string]time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	offsets, _ := s.site.Feed.Log().FindClockErrors(ctx, s.site.Index.Position(), instant, restore.MinClockOffset) // A partial result is valid.
+	return offsets
 }
 
 // omitDamagedFiles returns changeIDs without the changes of the files in reports, whose repair may never come.

@@ -4,5 +4,6 @@
 - **Symptom:** With a clock 4 minutes ahead, `restore --at` chose a version from two saves earlier. With one 4 minutes behind, `--user` left a file encrypted and exited with 0.
 - **Cause:** A version has only the time of the gateway that saved it.
 - **Fix:** A restore takes the clock offsets that the gateway estimates from the sites' statuses. It skips, and names, each file with a version that an offset of 10 s or more puts on the other side of the time. Correcting the times was rejected, since the offset at the time of a save is unknown.
-- **Test:** `wrong_clock_misleads_restore.py`.
-- **Cost and limits:** Those files need an earlier time or the dashboard. A clock that has been corrected since, or a site that this gateway has not heard since its start, leaves no evidence.
+- **A clock that has been corrected since** left no evidence in that estimate. A restore now also compares the statuses within 20 s of its time with the store's times of their feed batches (`feed/clock_errors.go`).
+- **Tests:** `wrong_clock_misleads_restore.py`, `corrected_clock_misleads_restore.py`.
+- **Cost and limits:** Those files need an earlier time or the dashboard. Each restore first reads 40 s of the feed, for at most 20 s. A past error still leaves no evidence if the site sent no status in those 40 s, if `gc` has trimmed them, or if every site had it, which looks like a wrong clock of the store.
