@@ -132,7 +132,9 @@ func opensSaveGap(queue []*record.Change, count int) bool {
 		return false
 	}
 	change, replacement := queue[count-1], queue[count]
-	return isSaveStep(change) && change.GetFile().ClientId != 0 && time.Duration(replacement.AcceptTime-change.AcceptTime) < midSaveHold
+	previousNames := getVersion(replacement).PreviousNames
+	isDeleteInSave := len(previousNames) == 1 && slices.Contains(change.GetFile().TemporaryNames, previousNames[0].Name)
+	return (isSaveStep(change) || isDeleteInSave) && change.GetFile().ClientId != 0 && time.Duration(replacement.AcceptTime-change.AcceptTime) < midSaveHold
 }
 
 // holdTemporary returns queue, or nil while it is a temporary file that may still go away.
