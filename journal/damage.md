@@ -19,7 +19,7 @@ Within one file, a lost end and a torn write look the same, so the evidence has 
 
 With the last, the same truncation loses 64 saves of 5,000 bytes, all reported by path. On paper, the first version lost data: it let the mirror prove frames durable
 in every recovery, so segments could be recycled on evidence that a power loss then removed. Recovery now uses a mirror only for frames that the segment lacks, and syncs it then.
-A power loss can take the mirror's last 30 s, so a truncation within that range at the same moment still looks torn.
+A power loss could take the mirror's last 30 s, so the mirror is now synced before the waiters are released ([K20](bugs/K20.md)).
 
 ## Pebble stores
 

@@ -131,6 +131,9 @@ type Journal struct {
 	// Invariant: provenNumber <= statedNumber <= durableNumber <= writtenNumber.
 	provenNumber, statedNumber, durableNumber, requiredNumber, writtenNumber uint64
 
+	// syncedNumber is the last frame whose segment is synced. It becomes durableNumber once the mirror is synced too.
+	syncedNumber uint64
+
 	// A written frame may still be in buffer, unless its number is at most flushedNumber.
 	flushedNumber uint64
 
@@ -153,6 +156,7 @@ func Open(config Config) (*Journal, error) {
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, 16<<20)
 	config.ReserveBytes = cmp.Or(config.ReserveBytes, config.SegmentBytes)
 	j := &Journal{config: config, records: recordTable{pages: map[ID]*recordPage{}}, nextID: 1}
+	j.mirror.lock = platform.NewSemaphore(config.Runtime, 1)
 	if err := j.recoverState(); err != nil {
 		j.closeFiles()
 		return nil, fmt.Errorf("open journal %q: %w", config.Directory, err)
@@ -287,7 +291,7 @@ func (j *Journal) ReadPayload(id ID, buffer []byte, offset int64) error {
 func (j *Journal) Damaged() []Damage { return j.damages }
 
 // DamagedSegments returns the paths of the segments that Open found damaged or missing. Their records
-// were restored from a mirror, without their payloads, unless a power loss took the mirror's end too.
+// were restored from a mirror, without their payloads, unless the mirror is damaged too.
 func (j *Journal) DamagedSegments() []string { return j.damagedSegments }
 
 // IsNew reports whether Open found no trace of an earlier journal.
@@ -312,9 +316,8 @@ func (j *Journal) Statistics() Statistics {
 func (j *Journal) Close() error {
 	err := j.Sync(context.Background())
 	j.WaitForSyncs()
-	j.writeMirrors()
-	j.mirror.mu.Lock()
-	defer j.mirror.mu.Unlock()
+	_ = j.mirror.lock.Acquire(context.Background())
+	defer j.mirror.lock.Release()
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.failure = ErrClosed

@@ -118,10 +118,14 @@ func TestConcurrentSyncsShareOneFdatasync(t *testing.T) {
 		opened, err := Open(Config{Runtime: platform.System{}, Disk: disk})
 		requireNoError(t, err)
 		commitRecord(t, opened, "first")
-		var syncCount atomic.Int64
-		disk.SetHook(func(operation memdisk.Operation, _ string) error {
+		var syncCount, mirrorSyncCount atomic.Int64
+		disk.SetHook(func(operation memdisk.Operation, name string) error {
 			if operation == memdisk.OperationSync || operation == memdisk.OperationSyncDirectory {
-				syncCount.Add(1)
+				if strings.HasPrefix(name, "journal-mirror") {
+					mirrorSyncCount.Add(1)
+				} else {
+					syncCount.Add(1)
+				}
 				time.Sleep(time.Millisecond)
 			}
 			return nil
@@ -132,8 +136,8 @@ func TestConcurrentSyncsShareOneFdatasync(t *testing.T) {
 		}
 		writers.Wait()
 		requireNoError(t, opened.Sync(t.Context()))
-		if syncCount.Load() > 2 {
-			t.Fatalf("50 commits took %d syncs, expected at most 2", syncCount.Load())
+		if syncCount.Load() > 2 || mirrorSyncCount.Load() > 2 {
+			t.Fatalf("50 commits took %d syncs and %d of the mirror, expected at most 2 each", syncCount.Load(), mirrorSyncCount.Load())
 		}
 	})
 }

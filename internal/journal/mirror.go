@@ -2,6 +2,7 @@ package journal
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"io/fs"
@@ -12,9 +13,9 @@ import (
 )
 
 // Each segment has a mirror: a file of the same name in another directory, with the metadata of its
-// start and group frames. A frame is mirrored only once it is durable, so a mirrored frame that its
-// segment lacks was lost to damage and not to a crash. Mirrors are not synced, and recovery uses them
-// for nothing else (journal/damage.md).
+// start and group frames. A frame is mirrored only once its segment is synced, so a mirrored frame that its
+// segment lacks was lost to damage and not to a crash. Recovery uses mirrors for nothing else (journal/damage.md).
+// Journal.Sync waits for the mirror too, since damage to an unmirrored last frame looks like a torn write.
 
 // mirrorOffsetBytes precede each mirrored frame, and hold its offset in the segment.
 const mirrorOffsetBytes = 4
@@ -51,8 +52,8 @@ func (q *mirrorQueue) take(buffer []byte, lastNumber uint64) (segmentName string
 
 // mirrorWriter appends to the mirror of one segment at a time.
 type mirrorWriter struct {
-	// mu guards the other fields. It is acquired before Journal.mu.
-	mu          platform.Mutex
+	// lock guards the other fields, also during a sync. It is acquired before Journal.mu.
+	lock        *platform.Semaphore
 	segmentName string
 	// file is nil after an error, until the next segment.
 	file   platform.File
@@ -71,14 +72,17 @@ func (j *Journal) getMirrorPath(name string) string {
 	return path.Join(j.config.Directory+"-mirror", name)
 }
 
-// writeMirrors mirrors the durable frames. An error costs only redundancy.
-func (j *Journal) writeMirrors() {
+// syncMirrors durably mirrors the frames up to syncedNumber. An error costs only redundancy.
+func (j *Journal) syncMirrors() {
 	w := &j.mirror
-	w.mu.Lock()
-	defer w.mu.Unlock()
+	_ = w.lock.Acquire(context.Background())
+	defer w.lock.Release()
+	j.mu.Lock()
+	lastNumber := j.syncedNumber
+	j.mu.Unlock()
 	for {
 		j.mu.Lock()
-		segmentName, data := j.unmirrored.take(w.buffer[:0], j.durableNumber)
+		segmentName, data := j.unmirrored.take(w.buffer[:0], lastNumber)
 		j.mu.Unlock()
 		if w.buffer = data; len(data) == 0 {
 			return
@@ -100,13 +104,18 @@ func (j *Journal) appendToMirror(segmentName string, data []byte) error {
 			return err
 		}
 		w.file = file
+		if err := j.config.Disk.SyncDirectory(j.getMirrorPath("")); err != nil {
+			return err
+		}
 	}
 	if w.file == nil {
 		return nil
 	}
-	_, err := w.file.WriteAt(data, w.offset)
+	if _, err := w.file.WriteAt(data, w.offset); err != nil {
+		return err
+	}
 	w.offset += int64(len(data))
-	return err
+	return w.file.Sync()
 }
 
 func (j *Journal) removeMirror(segmentName string) {

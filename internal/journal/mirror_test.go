@@ -91,3 +91,17 @@ func TestTruncationWithoutMirrorIsReported(t *testing.T) {
 		require.Equal(t, expected, mustOpen(t, disk).DamagedSegments(), "truncated to %d bytes", size)
 	}
 }
+
+func TestOverwrittenEndAfterPowerLossIsReported(t *testing.T) {
+	original := memdisk.New()
+	written := mustOpen(t, original)
+	name, offset := listSegments(original)[0], written.active.writeOffset
+	ids, err := written.Append(makeRecord("acknowledged"))
+	require.NoError(t, err)
+	require.NoError(t, written.Sync(t.Context()))
+	disk := original.CloneAfterPowerLoss(nil)
+	file, data := readFile(t, disk, name)
+	_, err = file.WriteAt(make([]byte, int64(len(data))-offset), offset)
+	require.NoError(t, err)
+	require.Equal(t, []string{name}, requireRecordData(t, disk, map[ID]string{ids[0]: "acknowledged"}).DamagedSegments())
+}

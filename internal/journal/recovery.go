@@ -152,7 +152,7 @@ func (r *recovery) scanSegment(location *segment) ([]scannedFrame, error) {
 }
 
 // isTruncated reports whether a segment, whose intact frames are frames, ends where it may have had more. A crash
-// never makes a file shorter than it was at a sync, so this needs no mirror, whose end a power loss can take.
+// never makes a file shorter than it was at a sync, so this needs no mirror.
 func isTruncated(data []byte, frames []scannedFrame) bool {
 	if len(frames) == 0 {
 		return false

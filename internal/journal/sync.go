@@ -25,7 +25,7 @@ type ReplicatedFile interface {
 	SyncLocally() (waitForReplica func() error, err error)
 }
 
-// syncRound is one fdatasync and its waiters.
+// syncRound is one fdatasync of the segments, the following one of the mirror, and their waiters.
 type syncRound struct {
 	// isRequested is false while the only waiters are those of SyncInBackground.
 	isRequested bool
@@ -35,8 +35,10 @@ type syncRound struct {
 	statedNumber uint64
 	// isPipelined says that another task finishes the round, once the replica has confirmed it.
 	isPipelined bool
-	done        platform.Event
-	err         error
+	// synced is set for a pipelined round once the replica has confirmed it and the earlier ones, or has failed.
+	synced platform.Event
+	done   platform.Event
+	err    error
 }
 
 // Sync makes every earlier Append and Retire durable. Concurrent calls share one fdatasync. After a
@@ -208,6 +210,11 @@ func (j *Journal) runRound(round *syncRound) (next *syncRound) {
 		}
 	case len(replicaWaits) > 0 || j.pipelinedSync != nil:
 		j.pipelineRound(round, replicaWaits)
+	default:
+		j.syncedNumber = round.coveredNumber
+		j.mu.Unlock()
+		j.syncMirrors()
+		j.mu.Lock()
 	}
 	j.runningSync = nil
 	if next = j.promoteNextRound(); round.isPipelined {
@@ -222,16 +229,25 @@ func (j *Journal) runRound(round *syncRound) (next *syncRound) {
 func (j *Journal) pipelineRound(round *syncRound, replicaWaits []func() error) {
 	previous := j.pipelinedSync
 	j.pipelinedSync = round
-	round.isPipelined = true
+	round.isPipelined, round.synced = true, j.config.Runtime.NewEvent()
 	j.config.Runtime.Go(func() {
 		err := waitForAll(replicaWaits)
 		if previous != nil {
-			_ = previous.done.Wait(context.Background()) // Its error is in j.failure.
+			_ = previous.synced.Wait(context.Background()) // Its error is in j.failure.
 		}
 		j.mu.Lock()
 		if err != nil {
 			j.failure = fmt.Errorf("sync journal: %w", err)
+		} else if j.failure == nil {
+			j.syncedNumber = round.coveredNumber
 		}
+		j.mu.Unlock()
+		round.synced.Set()
+		j.syncMirrors()
+		if previous != nil {
+			_ = previous.done.Wait(context.Background())
+		}
+		j.mu.Lock()
 		if j.pipelinedSync == round {
 			j.pipelinedSync = nil
 		}
@@ -253,7 +269,6 @@ func (j *Journal) finishRoundAndUnlock(round *syncRound, writeErr error) {
 	if isIdle && round.err == nil {
 		_ = j.flushBuffer() // The repeat frame. The next Sync reports a lasting error.
 	}
-	j.writeMirrors()
 	if len(collected) > 0 {
 		j.config.Runtime.Go(func() { j.deleteSegments(collected) })
 	}

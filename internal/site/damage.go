@@ -40,7 +40,7 @@ func (s *Site) ReportDamagedState(ctx context.Context, path, consequence string)
 
 // reportJournalDamage reports damaged files. The uploader reports each save whose bytes they held.
 func (s *Site) reportJournalDamage(ctx context.Context) error {
-	const consequence = "each save that is lost with it is reported as a damaged save, except those of the last 30 s before a power loss, for which see `sitefs audit`"
+	const consequence = "each save that is lost with it is reported as a damaged save, unless its mirror is damaged too; `sitefs audit` lists the site's last changes"
 	for _, path := range s.Journal.DamagedSegments() {
 		if err := s.ReportDamagedState(ctx, path, consequence); err != nil {
 			return err

@@ -5,4 +5,8 @@
 - **Fix:** A segment is allocated whole, and a crash never shortens a synced file. Its start frame now holds that size, and recovery reports a shorter segment as damaged state. A torn tail is overwritten instead of truncated, so that recovery does not cause that report itself.
 - **Test:** `TestTruncationWithoutMirrorIsReported` and `truncated_journal_loses_saves_unreported.py`.
 - **Cost:** 16 bytes per segment. Earlier releases skip them.
-- **Limits:** The report names the segment, not the saves that its mirror lacks too. Nothing shows damage that leaves what a torn write would: last frames that are overwritten, or a segment that is cut before the end of its first sync or was started with under 64 MiB free. That would take a second sync of another file for each save.
+- **Second fix:** Overwritten last frames still looked like a torn write, and no report named the saves that the mirror lacked. The mirror is now synced after the segment and before the acknowledgement, on both members of a pair.
+  The two syncs cannot overlap: a mirrored frame that a power loss tore would be reported as a lost save. `TestOverwrittenEndAfterPowerLossIsReported` shows it. A script cannot, since a kill keeps unsynced writes.
+- **Its cost:** A second `fdatasync` for each group commit, and in a pair a second round trip. A script that wrote and synced the two files took 0.9 ms instead of 0.4 ms (median of 300, ext4 on a loaded virtual machine).
+  The published latencies were measured without it.
+- **Limits:** Damage to both a segment and its mirror, or a mirror that a full disk refused, is reported only as far as the first fix shows it. A pair does not repair a damaged file from the standby, which no promise says; the loss is reported.
