@@ -22,8 +22,9 @@ func TestSyncCounts(t *testing.T) {
 		c.runScript("B write remote v1; sync; A.other read remote; wait 1m; A stop")
 		c.gateways[0].open() // Background work would sync too.
 		for _, test := range []struct {
-			script    string
-			syncCount int
+			script string
+			// Each commit syncs the journal's segment, and then its mirror.
+			commitCount int
 		}{
 			{"A write a v*4096", 1},
 			{"A open h b create; A write-at h 0 v*4096; A flush h; A close h", 1},
@@ -34,8 +35,8 @@ func TestSyncCounts(t *testing.T) {
 		} {
 			start := time.Now()
 			c.runScript(test.script)
-			if syncCount := int(time.Since(start) / syncDuration); syncCount != test.syncCount {
-				t.Errorf("%s: %d syncs, expected %d", test.script, syncCount, test.syncCount)
+			if syncCount := int(time.Since(start) / syncDuration); syncCount != 2*test.commitCount {
+				t.Errorf("%s: %d syncs, expected %d", test.script, syncCount, 2*test.commitCount)
 			}
 		}
 	})
