@@ -444,6 +444,11 @@ func mayPeerServeUnnoticed(f facts) bool {
 	return isIsolated(f) && (f.isSuperseded() || f.peer != nil || !f.hasPeerExited)
 }
 
+// isPeerUnaccounted reports whether nothing shows that the peer serves no clients. It could have been forced to.
+func isPeerUnaccounted(f facts) bool {
+	return !f.isPeerPassive() && (f.peer != nil || !f.hasPeerExited)
+}
+
 // needsSession reports whether a primary should start to replicate to its peer.
 func needsSession(f facts) bool {
 	isPeerReady := f.getPeerRole() == RoleWaiting && !f.peer.IsLeaving && history(f.self.Copy.History).mayDiscardCopy(f.peer)

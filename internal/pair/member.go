@@ -230,7 +230,7 @@ func (m *Member) startAction(next action, f facts) (finish func() error) {
 	case actionRequireStandby:
 		return func() error { return m.requireStandby(current.mirror.session.Load()) }
 	case actionServeAlone:
-		return func() error { return m.releaseStandby(current.mirror.session.Load()) }
+		return func() error { return m.releaseStandby(current, f) }
 	case actionMarkMerged:
 		return func() error { return m.changeState(func(state *pairpb.MemberState) { state.MayLackPeerState = false }) }
 	case actionMarkStale:

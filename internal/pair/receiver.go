@@ -163,7 +163,7 @@ func (r *receiver) completeSession(header *pairpb.Header) error {
 	var replaced slot
 	err := r.member.changeState(func(state *pairpb.MemberState) {
 		replaced, _ = getSlots(state)
-		state.MayLackPeerState = false
+		state.MayLackPeerState, state.AloneTime, state.AlonePosition = false, 0, 0
 		state.UsesAlternateSlot = !state.UsesAlternateSlot
 		state.Copy = &pairpb.Copy{History: r.copy.History, SessionNumber: r.copy.SessionNumber, Standing: standingCurrent, IsIndexBehind: true, IsContinuous: true}
 	})

@@ -40,9 +40,12 @@ type activity struct {
 	splitExpiry atomic.Int64
 	// mayPeerServe is the result of mayPeerServeUnnoticed.
 	mayPeerServe atomic.Bool
+	// isPeerUnaccounted is the result of the function of that name, and hasLostStandby is set by releaseStandby.
+	isPeerUnaccounted, hasLostStandby atomic.Bool
 
 	// Guarded by Member.mu. items is nil unless the site is open.
 	items               *cache.Cache
+	getFeedPosition     func() uint64
 	isAborted, isClosed bool
 	sessionCount        uint64
 	nextSessionTime     time.Duration
@@ -124,6 +127,9 @@ func (m *Member) startTerm(f facts) error {
 	config, disk, err := m.newSiteConfig()
 	if err == nil {
 		err = m.changeState(func(state *pairpb.MemberState) {
+			if state.AloneTime == 0 && state.Copy.Standing != standingSole && len(state.Copy.History) > 0 {
+				state.AloneTime = m.runtime.Now().UnixNano()
+			}
 			beginTimeline(state, m.claim.history, standingSole)
 			if !state.MayLackPeerState {
 				state.SplitTime = 0
@@ -155,18 +161,21 @@ func (m *Member) startTerm(f facts) error {
 		a.splitExpiry.Store(int64(f.now + splitTimeout))
 	}
 	config.Membership.MayLackPeerState = func() bool { return int64(m.getTime()) < a.splitExpiry.Load() }
+	a.isPeerUnaccounted.Store(isPeerUnaccounted(f))
 	config.Membership.GetSplitTime = func() int64 {
-		if state := m.getState(); state.MayLackPeerState {
-			return state.SplitTime
+		if state := m.getState(); state.MayLackPeerState && state.SplitTime != 0 || a.isPeerUnaccounted.Load() {
+			return state.AloneTime
 		}
 		return 0
 	}
+	config.Membership.GetSplitPosition = func() uint64 { return m.getState().AlonePosition }
 	config.Membership.ReceiveState = func(ctx context.Context, merge site.MergeFunc) error { return m.receiveState(ctx, a, merge) }
 	term := Term{ID: strconv.FormatUint(f.claimID, 16), Site: config, WaitUntilCurrent: func(ctx context.Context) error { return m.waitForLease(ctx, a) }}
 	hasPeerStopped := hasPeerStoppedServing(f)
 	isPeerUnmerged := func() bool { return !hasPeerStopped && m.getState().MayLackPeerState }
 	term.MayLackPeerWrites = func() bool {
-		return int64(m.getTime()) < a.splitExpiry.Load() || a.mayPeerServe.Load() || isPeerUnmerged()
+		mayStandbyServe := a.hasLostStandby.Load() && a.isPeerUnaccounted.Load()
+		return int64(m.getTime()) < a.splitExpiry.Load() || a.mayPeerServe.Load() || mayStandbyServe || isPeerUnmerged()
 	}
 	term.IsSplitSuspected = func() bool {
 		now := m.getTime()
@@ -211,10 +220,15 @@ func (m *Member) enableSessions(a *activity, opened *site.Site) error {
 			return err
 		}
 	}
+	if state.AloneTime != 0 && state.AlonePosition == 0 && !opened.IsRebuilding() {
+		if err := m.changeState(func(state *pairpb.MemberState) { state.AlonePosition = opened.Index.Position() }); err != nil {
+			return err
+		}
+	}
 	if inherited != nil {
 		a.sessionTasks.Go(func() error { return m.confirmInheritedChanges(a, opened, inherited.Id) })
 	}
-	m.update(func() { a.items = opened.Cache })
+	m.update(func() { a.items, a.getFeedPosition = opened.Cache, opened.Index.Position })
 	return nil
 }
 
@@ -253,6 +267,7 @@ func (m *Member) maintainTerm(f facts) {
 	a.leaseExpiry.Store(int64(computeLeaseExpiry(f)))
 	a.splitExpiry.Store(int64(computeSplitExpiry(f, time.Duration(a.splitExpiry.Load()))))
 	a.mayPeerServe.Store(mayPeerServeUnnoticed(f))
+	a.isPeerUnaccounted.Store(isPeerUnaccounted(f))
 	if f.self.UnprotectedReason == "" {
 		a.protectedSessionNumber = f.self.Copy.SessionNumber
 	}
@@ -298,20 +313,29 @@ func (m *Member) requireStandby(s *session) error {
 	if !s.require() {
 		return nil
 	}
-	return m.changeCopy(func(c *pairpb.Copy) {
-		c.Standing = standingCurrent
-		c.SessionNumber = s.number
-		c.HasServedAlone = false
+	return m.changeState(func(state *pairpb.MemberState) {
+		state.Copy.Standing = standingCurrent
+		state.Copy.SessionNumber = s.number
+		state.Copy.HasServedAlone = false
+		state.AloneTime, state.AlonePosition = 0, 0
 	})
 }
 
 // releaseStandby records that this copy has saves of its own before it lets a sync return.
-func (m *Member) releaseStandby(s *session) error {
+func (m *Member) releaseStandby(a *activity, f facts) error {
+	s := a.mirror.session.Load()
+	m.mu.Lock()
+	getFeedPosition := a.getFeedPosition
+	m.mu.Unlock()
 	m.logger.Warn("serving without a standby: new saves exist on one disk until they are stored", "cause", s.link.getError())
-	err := m.changeCopy(func(c *pairpb.Copy) {
-		c.Standing = standingSole
-		c.HasServedAlone = true
+	err := m.changeState(func(state *pairpb.MemberState) {
+		state.Copy.Standing = standingSole
+		state.Copy.HasServedAlone = true
+		// The standby may lack the saves that have been waiting for it.
+		state.AloneTime, state.AlonePosition = m.runtime.Now().Add(-f.peerSilence-syncTimeout).UnixNano(), getFeedPosition()
 	})
+	a.hasLostStandby.Store(true)
+	a.isPeerUnaccounted.Store(isPeerUnaccounted(f))
 	s.release(err)
 	return err
 }

@@ -35,8 +35,9 @@ type Membership struct {
 	OnRebuilt func() error
 	// MayLackPeerState is vfs.Config.MayLackPeerState.
 	MayLackPeerState func() bool
-	// GetSplitTime is vfs.Config.GetSplitTime.
-	GetSplitTime func() int64
+	// GetSplitTime and GetSplitPosition are those of vfs.Config.
+	GetSplitTime     func() int64
+	GetSplitPosition func() uint64
 	// ReceiveState passes the parts of the peer's state to merge until ctx ends. MergeFile gets those that are files.
 	ReceiveState func(ctx context.Context, merge MergeFunc) error
 	MergeFile    func(name string, content []byte) error

@@ -211,13 +211,15 @@ func (s *Site) openVolume() (err error) {
 		return err
 	}
 	c.VFS.History, c.VFS.Pins = s.History, s.Pins
-	if s.Drafts, err = drafts.Open(drafts.Config{Runtime: c.Runtime, Replica: s.Replica, Cache: s.Cache, Store: s.Store, Logger: c.Logger}); err != nil {
+	salvage := func(ctx context.Context, id uint64) error { return s.Volume.SalvageCutOffSave(ctx, id) } // The volume is opened later.
+	s.Drafts, err = drafts.Open(drafts.Config{Runtime: c.Runtime, Replica: s.Replica, Cache: s.Cache, Store: s.Store, Logger: c.Logger, SalvageCutOffSave: salvage})
+	if err != nil {
 		return err
 	}
 	c.VFS.Drafts = s.Drafts
 	s.loads = loads.NewExchange(loads.Config{Runtime: c.Runtime, Logger: c.Logger, Site: c.Name, Store: s.Store})
 	c.VFS.Loads, c.VFS.MayLackPeerState = s.loads, c.Membership.MayLackPeerState
-	c.VFS.GetSplitTime = c.Membership.GetSplitTime
+	c.VFS.GetSplitTime, c.VFS.GetSplitPosition = c.Membership.GetSplitTime, c.Membership.GetSplitPosition
 	s.Volume, err = vfs.New(c.VFS)
 	return err
 }

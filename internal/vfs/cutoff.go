@@ -63,7 +63,41 @@ func (v *Volume) KeepDamagedEdit(ctx context.Context, directoryID uint64, edit *
 		Name: edit.Name, User: edit.User, Author: edit.Author, SaveTime: v.now().UnixNano(), Metadata: metadata, Content: content, Streams: edit.Streams,
 	}}
 	return v.updateDurably(ctx, func(t *transaction) error {
-		t.addCutOffSave(draft, edit.User, fmt.Sprintf("an edit of a damaged file; it has every written byte, and zeros for %d of its %d bytes", lostBytes, content.Size))
+		t.addCutOffSave(draft, edit.User, describeSalvage(content, lostBytes))
+		return nil
+	})
+}
+
+func describeSalvage(content *record.Content, lostBytes int64) string {
+	return fmt.Sprintf("an edit of a damaged file; it has every written byte, and zeros for %d of its %d bytes", lostBytes, content.Size)
+}
+
+// SalvageCutOffSave replaces a cut-off save, whose stored base is damaged, and its report by what is readable of it.
+func (v *Volume) SalvageCutOffSave(ctx context.Context, id uint64) error {
+	var local *record.Content
+	if err := v.read(func(view *replica.View) error {
+		draft, err := getCutOffSave(view, id)
+		local = draft.GetVersion().GetContent()
+		return err
+	}); err != nil {
+		return err
+	}
+	content, lostBytes, err := v.config.Cache.Salvage(ctx, local)
+	if err != nil {
+		return err
+	}
+	defer v.config.Cache.Release(content)
+	if lostBytes == 0 {
+		return nil
+	}
+	return v.updateDurably(ctx, func(t *transaction) error {
+		draft, err := getCutOffSave(t.View, id)
+		if err != nil {
+			return err
+		}
+		draft.Version.Content = content
+		t.addCutOffSave(draft, draft.Version.User, describeSalvage(content, lostBytes))
+		t.onCommit(func() { v.config.Cache.Release(local) })
 		return nil
 	})
 }

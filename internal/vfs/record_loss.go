@@ -32,11 +32,14 @@ func (v *Volume) RecordBaseLoss(ctx context.Context, lastUseTime int64) error {
 // record of a version older than s. s is nil if any record counts. hasInheritedRecord is set if the user has a record of s.
 func (v *Volume) mayPeerHaveOlderRecord(s *snapshot, hasInheritedRecord bool) bool {
 	if s != nil && v.config.GetSplitTime != nil {
-		switch splitTime := v.config.GetSplitTime(); {
+		splitTime, position := v.config.GetSplitTime(), v.config.GetSplitPosition()
+		// Another office may have stored s long after its save.
+		mayPeerLackVersion := s.version.SaveTime > splitTime-int64(replica.ArrivalWindow) || position != 0 && s.sequence > position
+		switch {
 		case splitTime == 0:
 		case s.isLocalSave() && s.localSaveTime < splitTime:
 			return false // The peer has served nothing older since, and its earlier records came with that of the save.
-		case !hasInheritedRecord && s.version.SaveTime > splitTime-int64(replica.ArrivalWindow) && !v.isExpired(splitTime):
+		case !hasInheritedRecord && mayPeerLackVersion && !v.isExpired(splitTime):
 			return true
 		}
 	}

@@ -8,4 +8,8 @@
 - **Second fix:** The guard ended after 10 minutes, and `--force` had none. The peer can only have served something older than a version that was saved after the takeover. So the member
   keeps that time (`split_time`), and until the states are merged a user without a record counts as stale for those versions. Test: `test/regression/remaining/forced_split_ignores_load.py`.
 - **Its cost:** While a silent peer stays away, for at most 30 days, replacing such a version unread makes one copy for each user and file.
-- **Remains:** A client that moves to the old primary, which knows of no takeover, and a version that reaches the store long after its save. The replaced version is then [reported](K16.md).
+- **Third fix:** The former primary had no guard, and a version that another office stored long after its save counted as older than the takeover. Each member now records the time and the feed position
+  from which it serves alone, and guards the later versions for as long as its peer is silent. Tests: `former_primary_ignores_load.py` and `split_ignores_late_version.py`.
+- **Its cost:** The copies of the second fix now also occur while a standby is silent, but not while its machine refuses connections. A takeover writes `pair-state` once more.
+- **Limits:** Two cases are guarded only in a successor's first 10 minutes, and then [reported](K16.md): another device of the account has loaded the current version, or the isolated peer served an older version
+  than it listed. Guarding them for longer makes a copy of each edit after a change of client GUID, or of each unread replacement, which was the bug [pairs1-2](pairs1-1.md). [seeds-2](seeds-2.md) shows that no rule gets both right.

@@ -6,4 +6,7 @@
 - **Second fix:** That ended after 10 minutes, and did not follow `--force`. A client whose `PreviousSessionId` this member did not issue is now suspect until the members meet, at either member and each time that it moves. The sources of Linux and macOS send that field at a reconnect. Other clients are suspect for 10 minutes, now also after `--force`.
 - **Test:** `TestSaveThatMovesBetweenSplitMembersIsNoMix`, `TestOnlyAClientFromAnotherServerIsSuspectedLateInASplit` and `forced_split_saves_mixed_file.py`.
 - **Cost:** Needless errors after a takeover from a silent peer; see [pairs1-1](pairs1-1.md).
-- **Limit:** A client that reopens silently and names no previous session looks like a new one. After those 10 minutes, or at the former primary, it is unguarded.
+- **Third fix:** macOS forgets its previous session after a failed reconnect, but its source (`smb2fs_reconnect`) repeats the `AAPL` query before it reopens a file. Such a session is now suspect until the members meet,
+  except for a file that it has loaded. A primary also suspects a silent standby while it reaches the store, since that may have been forced. Test: `TestAppleClientWithoutPreviousSessionIsSuspectedLateInASplit`; no Mac was available.
+- **Limit:** Linux and macOS are the clients that are known to reopen silently. One that did so with neither sign would send exactly the requests of a new program's edit in place, so no rule can refuse
+  one and accept the other. Both are refused for 10 minutes at a successor ([pairs1-1](pairs1-1.md)), and accepted otherwise.

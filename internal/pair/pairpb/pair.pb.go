@@ -555,7 +555,11 @@ type MemberState struct {
 	// The disk of a standby that was last heard while it stopped in order, with nothing that the copy lacks.
 	DepartedDiskId string `protobuf:"bytes,6,opt,name=departed_disk_id,json=departedDiskId,proto3" json:"departed_disk_id,omitempty"`
 	// With may_lack_peer_state: when this member began to serve while its peer was silent, in Unix nanoseconds, or 0.
-	SplitTime     int64 `protobuf:"varint,20,opt,name=split_time,json=splitTime,proto3" json:"split_time,omitempty"`
+	SplitTime int64 `protobuf:"varint,20,opt,name=split_time,json=splitTime,proto3" json:"split_time,omitempty"`
+	// The peer's copy may lack the saves since alone_time, in Unix nanoseconds, and its index the feed after alone_position.
+	// Both are 0 while a standby is required, and until there has been one. alone_position is also 0 if it is unknown.
+	AloneTime     int64  `protobuf:"varint,21,opt,name=alone_time,json=aloneTime,proto3" json:"alone_time,omitempty"`
+	AlonePosition uint64 `protobuf:"varint,22,opt,name=alone_position,json=alonePosition,proto3" json:"alone_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,6 +639,20 @@ func (x *MemberState) GetDepartedDiskId() string {
 func (x *MemberState) GetSplitTime() int64 {
 	if x != nil {
 		return x.SplitTime
+	}
+	return 0
+}
+
+func (x *MemberState) GetAloneTime() int64 {
+	if x != nil {
+		return x.AloneTime
+	}
+	return 0
+}
+
+func (x *MemberState) GetAlonePosition() uint64 {
+	if x != nil {
+		return x.AlonePosition
 	}
 	return 0
 }
@@ -1242,7 +1260,7 @@ const file_pair_proto_rawDesc = "" +
 	"\x13last_served_session\x18\n" +
 	" \x01(\v2\x14.sitefs.pair.SessionR\x11lastServedSession\x12$\n" +
 	"\x0enext_record_id\x18\a \x01(\x04R\fnextRecordId\x12#\n" +
-	"\ris_continuous\x18\b \x01(\bR\fisContinuous\"\x98\x02\n" +
+	"\ris_continuous\x18\b \x01(\bR\fisContinuous\"\xde\x02\n" +
 	"\vMemberState\x12.\n" +
 	"\x13uses_alternate_slot\x18\x01 \x01(\bR\x11usesAlternateSlot\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\tR\x06diskId\x12%\n" +
@@ -1251,7 +1269,10 @@ const file_pair_proto_rawDesc = "" +
 	"\x13may_lack_peer_state\x18\x05 \x01(\bR\x10mayLackPeerState\x12(\n" +
 	"\x10departed_disk_id\x18\x06 \x01(\tR\x0edepartedDiskId\x12\x1d\n" +
 	"\n" +
-	"split_time\x18\x14 \x01(\x03R\tsplitTime\"\xd6\x01\n" +
+	"split_time\x18\x14 \x01(\x03R\tsplitTime\x12\x1d\n" +
+	"\n" +
+	"alone_time\x18\x15 \x01(\x03R\taloneTime\x12%\n" +
+	"\x0ealone_position\x18\x16 \x01(\x04R\ralonePosition\"\xd6\x01\n" +
 	"\x06Record\x12/\n" +
 	"\ahistory\x18\x01 \x03(\v2\x15.sitefs.pair.TimelineR\ahistory\x12%\n" +
 	"\x0esession_number\x18\x02 \x01(\x04R\rsessionNumber\x12\x14\n" +
