@@ -4,5 +4,7 @@
 - **Cause of one:** After a takeover before the site's first status, the new primary took its peer's registration for that of a lost disk, for 30 days.
 - **Fix:** The shared local state lists the members' disks. `TestTakeoverBeforeTheFirstStatusIsNoDiskLoss` shows it.
 - **Cause of the other six:** The peer is silent, so it may be serving ([pairs-1](pairs-1.md)). The new GUID may then be a second device of the account that loaded an older version there.
-- **Why that stays:** The gateway sees the same requests in both cases, and one of them loses an edit. Exempting a former primary that restarts, as in two of the seeds, would unguard a forced takeover during its absence. The check allows this copy after a lost disk, and was not extended to pairs.
-- **Test:** `TestExpectedFailuresStillFail`.
+- **Attempt:** Exempting a device whose account has loaded the current version passes `new_client_guid_after_takeover_makes_copy.py`, and fails `second_device_at_split_peer_gets_copy.py`, which then loses an edit.
+  The successor sees the same requests in both, so no rule passes both, and the copy stays. Exempting only a former primary that restarts would unguard a forced takeover during its absence.
+- **The check:** It allowed this copy after a lost disk. It now also does if the device changed its identity during that edit, the office was unprotected, and the serving member suspected a split.
+- **Test:** The first script is an expected failure.

@@ -21,6 +21,8 @@ type gatewayMachine struct {
 	maxSyncDuration time.Duration
 	hasSmallCache   bool
 	diskHistory
+	// suspectRequestCount counts the requests to an unprotected pair whose serving member suspected a split.
+	suspectRequestCount       int
 	isDiskFull, isDiskStalled bool
 	// run is the body of each process, and onKilled, which may be nil, follows its death.
 	run      func(*process, site.Config) error

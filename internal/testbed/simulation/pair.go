@@ -155,6 +155,7 @@ func (m *memberMachine) beginTerm(opened *site.Site, started pair.Term) *term {
 	m.trace("ready")
 	office := m.pair.office
 	t := &term{owner: m, site: opened, waitUntilCurrent: started.WaitUntilCurrent, writeLock: platform.NewSemaphore(m.process, 1)}
+	t.suspectsSplit = started.Site.Membership.MayLackPeerState
 	t.process = &process{Process: m.process.Process, machine: office.machine, term: t, createCounts: map[string]int{}}
 	t.process.ctx, t.process.cancel = m.process.WithCancel(m.process.ctx)
 	m.term = t

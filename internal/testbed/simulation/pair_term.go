@@ -19,14 +19,19 @@ type term struct {
 	site             *site.Site
 	writeLock        *platform.Semaphore
 	waitUntilCurrent func(context.Context) error
-	handles          []vfs.Handle
-	requestCount     int
+	// suspectsSplit is site.Membership.MayLackPeerState.
+	suspectsSplit func() bool
+	handles       []vfs.Handle
+	requestCount  int
 }
 
 // runRequest returns the result of request if the client would get it.
 func (t *term) runRequest(request func() error) error {
 	if t.process.isDead {
 		return errGatewayDown
+	}
+	if t.owner.peer.isBehind && t.suspectsSplit() {
+		t.owner.pair.office.suspectRequestCount++
 	}
 	t.requestCount++
 	err := request()

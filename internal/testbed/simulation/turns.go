@@ -48,16 +48,17 @@ func (c *client) editInTurn() error {
 		edit = drawElement(c.simulation, (*client).loadPartAndSave, (*client).appendWithoutLoading)
 	}
 	opened := &openDocument{name: name, loaded: turn.latest, diskHistory: c.diskHistory}
-	identity := c.identity
+	identity, suspectRequestCount := c.identity, c.suspectRequestCount
 	err := edit(c, opened)
 	hasSaved := opened.loaded != turn.latest
 	turn.latest = opened.loaded
 	turn.isTaken = hasSaved && err != nil
 	if load := [2]string{c.identity.User, name}; hasSaved {
 		// After a lost disk, a new identity may be another device of the account, whose record was lost.
+		// During a suspected split that record may be at the peer (journal/bugs/seeds-2.md).
 		// A gateway can take the disk of another with its site name for a lost one.
 		sharesSiteName := func(other *gatewayMachine) bool { return other != c.gatewayMachine && other.siteName == c.siteName }
-		mayBeOtherDevice := c.identity != identity && (c.diskHistory != diskHistory{} || slices.ContainsFunc(c.gateways, sharesSiteName))
+		mayBeOtherDevice := c.identity != identity && (c.diskHistory != diskHistory{} || c.suspectRequestCount != suspectRequestCount || slices.ContainsFunc(c.gateways, sharesSiteName))
 		turn.mayHaveCopy = turn.mayHaveCopy || mayBeOtherDevice || c.diskHistory != opened.diskHistory || c.model.withheldLoads[load]
 		delete(c.model.withheldLoads, load)
 	}
