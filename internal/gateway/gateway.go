@@ -211,7 +211,7 @@ func (g *gateway) newSiteConfig(ctx context.Context, isNew bool) (_ site.Config,
 	g.requests, g.audit = objectstore.NewCounter(objectstore.GuardPuts(bucket, c.Store.Prefix)), audit.New(filepath.Join(c.StateDirectory, "audit"), int64(c.Log.AuditMaxSize), g.logger)
 	g.closers = append(g.closers, g.relays, g.audit)
 	siteConfig := site.Config{Runtime: platform.System{}, Logger: g.logger, Name: c.Site, Bucket: g.requests, Prefix: c.Store.Prefix}
-	siteConfig.VFS.Audit = g.audit.AddEvent
+	siteConfig.VFS.Audit, siteConfig.VFS.GetStoreTime = g.audit.AddEvent, g.bucket.GetServerTime
 	if !isNew {
 		siteConfig.CheckVolume = g.retryWhileDenied(func(ctx context.Context) error { return g.checkVolume(ctx, g.store) })
 		siteConfig.CheckConditions = g.retryWhileDenied(func(ctx context.Context) error { return verifyBucket(ctx, g.bucket, g.store) })

@@ -3,6 +3,7 @@ package repair_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +19,13 @@ import (
 // editDamagedFile makes editor change a part of a file whose other bytes no running site has. It returns the
 // edited content, and a function that repairs the bucket.
 func editDamagedFile(writer, editor fixture, sizeBytes int, damage func(f fixture, key string)) (edited []byte, repairObject func()) {
+	handle, edited, repairObject := writeToDamagedFile(writer, editor, sizeBytes, damage)
+	require.NoError(editor.T, handle.Close(editor.T.Context()))
+	return edited, repairObject
+}
+
+// writeToDamagedFile is editDamagedFile without the close.
+func writeToDamagedFile(writer, editor fixture, sizeBytes int, damage func(f fixture, key string)) (_ vfs.Handle, edited []byte, repairObject func()) {
 	ctx := writer.T.Context()
 	edited = storedtest.GenerateData(1, sizeBytes)
 	writer.SaveFile("plan", edited)
@@ -30,9 +38,8 @@ func editDamagedFile(writer, editor fixture, sizeBytes int, damage func(f fixtur
 	handle := editor.Open("plan", vfs.OpenOptions{})
 	require.NoError(editor.T, handle.OpenData(ctx, vfs.DataOptions{Write: true}))
 	require.NoError(editor.T, handle.WriteAt(ctx, []byte("edit"), 1000))
-	require.NoError(editor.T, handle.Close(ctx))
 	copy(edited[1000:], "edit")
-	return edited, func() {
+	return handle, edited, func() {
 		_, err := editor.Store.Put(ctx, key, intact.Body, objectstore.Condition{})
 		require.NoError(editor.T, err)
 	}
@@ -138,4 +145,31 @@ func TestSalvageKeepsTheIntactChunksOfTheBase(t *testing.T) {
 		require.LessOrEqual(t, differentCount, lostBytes)
 		require.Equal(t, "edit", string(actual[1000:1004]))
 	})
+}
+
+func TestCutOffSaveOfADamagedFileLeavesTheBacklog(t *testing.T) {
+	for _, isRepaired := range []bool{false, true} {
+		runWithSites(t, func(t *testing.T, writer, editor, reader fixture) {
+			const sizeBytes = 100 << 10
+			handle, expected, repairObject := writeToDamagedFile(writer, editor, sizeBytes, fixture.DeleteObject)
+			require.NoError(t, handle.Abort(t.Context()))
+			time.Sleep(time.Minute)
+			if isRepaired {
+				repairObject()
+			} else {
+				expected = make([]byte, sizeBytes)
+				copy(expected[1000:], "edit")
+			}
+			time.Sleep(6 * time.Minute)
+			require.Zero(t, editor.GetBacklog().PendingCount)
+
+			reports, _, err := reader.Index.SelectReports(func(report *record.Report) bool { return report.Kind == record.Report_KIND_CUT_OFF_SAVE })
+			require.NoError(t, err)
+			require.Len(t, reports, 1)
+			require.Equal(t, !isRepaired, strings.Contains(reports[0].Detail, "zeros"))
+			path, err := editor.Volume.RecoverCutOffSave(t.Context(), reports[0].Id)
+			require.NoError(t, err)
+			reader.RequireContent(path, expected)
+		})
+	}
 }

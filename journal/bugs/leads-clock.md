@@ -1,0 +1,8 @@
+# leads-clock: a clock that was over 30 days ahead expired cut-off saves and load records
+
+- **Found by** a model tester of the core, from the code.
+- **Cause:** The daily expiry, which first runs 10 minutes after a start, trusted the local clock.
+- **Fix:** It waits until the store answers with a time that is less than a day behind.
+- **Test:** `TestClockThatIsAheadExpiresNothing`.
+- **Cost:** One `HeadBucket` a day, and nothing expires in an outage.
+- **Limits:** While the clock is that far ahead, load records count as absent, so a stale save is only [reported](K16.md). A cut-off save that was made while the clock was over 30 days behind expires early.
