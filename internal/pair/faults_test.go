@@ -17,6 +17,7 @@ import (
 	"sitefs/internal/kv"
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
+	"sitefs/internal/objectstore/memstore"
 	"sitefs/internal/pair/pairpb"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
@@ -572,4 +573,31 @@ func TestPrimaryServesAfterALateClaim(t *testing.T) {
 			checkFile(t, a.waitUntilServing(t), "on one disk")
 		})
 	}
+}
+
+// emptyFeedStore keeps the volume at feed position 0, where one of format version 1 begins.
+type emptyFeedStore struct{ objectstore.Store }
+
+func (s emptyFeedStore) Put(ctx context.Context, key string, body []byte, condition objectstore.Condition) (objectstore.Version, error) {
+	if strings.HasPrefix(key, "feed/") {
+		return objectstore.Version{}, errors.New("503 SlowDown")
+	}
+	return s.Store.Put(ctx, key, body, condition)
+}
+
+func TestTakeoverOfAnEmptyFeedNeedsNoCatchUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket := emptyFeedStore{memstore.New(time.Now)}
+		a, b := newTestMember("a", bucket), newTestMember("b", bucket)
+		a.peer, b.peer = b, a
+		a.start(t)
+		saveFile(t, a.waitUntilServing(t), "plan")
+		b.start(t)
+		b.waitUntilProtected(t)
+		a.setOutage(true)
+		a.stop()
+		opened := b.waitUntilServing(t)
+		require.Zero(t, opened.Index.Position())
+		checkFile(t, opened, "plan")
+	})
 }

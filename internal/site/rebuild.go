@@ -38,7 +38,8 @@ func (s *Site) recoverUnlessRebuilding() error {
 	ownMarker := cmp.Or(s.config.Membership.DiskID, anyDiskMarker)
 	isMarked := string(marker) == ownMarker || string(marker) == anyDiskMarker
 	position, reachedPosition := s.Index.Position(), readIndexPosition(s.config.Cache.Disk)
-	if s.isRebuilding.Store(isMarked || position < max(1, reachedPosition) || s.config.Membership.IsIndexBehind); s.IsRebuilding() {
+	isEmpty := position == 0 && !s.config.Membership.IsCurrent // A standby has followed even an empty feed.
+	if s.isRebuilding.Store(isMarked || isEmpty || position < reachedPosition || s.config.Membership.IsIndexBehind); s.IsRebuilding() {
 		if !isMarked {
 			err = s.setState(rebuildKey, []byte(ownMarker))
 		}
