@@ -35,6 +35,7 @@ func (g *gateway) runMember(ctx context.Context, siteConfig site.Config) error {
 		Site: siteConfig, Member: c.Member, Disk: siteConfig.Cache.Disk, OpenState: g.openLocalState,
 		Dial:  func(ctx context.Context) (pair.Conn, error) { return link.dial(ctx, c.Peer) },
 		Serve: g.serve, ProbesDisk: true,
+		IsOutOfSpace: g.spaceGuard.HasStalledWrite,
 		IsShareClosed: func() bool {
 			server := g.member.fileServer.Load()
 			return server != nil && server.isClosed.Load()

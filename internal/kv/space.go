@@ -86,18 +86,27 @@ func (g *SpaceGuard) releaseReserve() {
 
 // CheckProgress returns ErrStalled while a write has been waiting for space for stallTimeout.
 func (g *SpaceGuard) CheckProgress() error {
-	isStalled, hasNoSpace := false, false
+	if isStalled, hasNoSpace := g.findStalls(); hasNoSpace || isStalled && g.isDiskLow() {
+		return ErrStalled
+	}
+	return nil
+}
+
+// HasStalledWrite reports whether a write has been failing with ENOSPC for stallTimeout. It does not use the disk.
+func (g *SpaceGuard) HasStalledWrite() bool {
+	_, hasNoSpace := g.findStalls()
+	return hasNoSpace
+}
+
+func (g *SpaceGuard) findStalls() (isStalled, hasNoSpace bool) {
 	g.mu.Lock()
+	defer g.mu.Unlock()
 	for _, s := range g.stalls {
 		if time.Since(s.startTime) >= stallTimeout {
 			isStalled, hasNoSpace = true, hasNoSpace || s.hasNoSpace
 		}
 	}
-	g.mu.Unlock()
-	if hasNoSpace || isStalled && g.isDiskLow() {
-		return ErrStalled
-	}
-	return nil
+	return isStalled, hasNoSpace
 }
 
 func (g *SpaceGuard) beginStall(key *byte, hasNoSpace bool) {

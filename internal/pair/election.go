@@ -70,6 +70,8 @@ const (
 	actionStop action = "stop"
 	// actionAbort fails the syncs that wait for the standby, and closes the site.
 	actionAbort action = "abort"
+	// actionAbandon is actionAbort, and hands over without waiting for the site to close.
+	actionAbandon action = "abandon"
 	// actionRequireStandby makes syncs wait for the standby even after its session has ended.
 	actionRequireStandby action = "require the standby"
 	actionServeAlone     action = "serve alone"
@@ -121,6 +123,8 @@ type facts struct {
 	// diskStall is for how long the primary's disk has been in a sync that the standby's has finished.
 	diskStall     time.Duration
 	hasSyncFailed bool
+	// isOutOfSpace says that the primary refuses clients until its disk has space.
+	isOutOfSpace bool
 	// isStopping follows actionStop and actionAbort. hasResigned says that no further sync will succeed, so the
 	// end of the session must not make the standby stale.
 	isStopping, hasResigned bool
@@ -142,6 +146,11 @@ func (f facts) isPeerPassive() bool {
 // canStandbyTakeOver reports whether the standby of this primary would serve without a handover.
 func (f facts) canStandbyTakeOver() bool {
 	return f.peer != nil && f.self.UnprotectedReason == "" && f.storeSilence < storeTimeout
+}
+
+// canStandbyReplaceDisk reports whether the standby of this primary would serve after a handover, and has disk space.
+func (f facts) canStandbyReplaceDisk() bool {
+	return f.getPeerRole() == RoleStandby && f.self.UnprotectedReason == "" && f.peer.DiskSpace != healthBad
 }
 
 // isSuperseded reports whether the peer has started to serve on a timeline that this member's copy lacks.
@@ -231,6 +240,8 @@ func decideAsPrimary(f facts) action {
 		return actionNone
 	case f.isSuperseded(), f.hasFailed, isDiskFaulty && f.canStandbyTakeOver():
 		return actionAbort
+	case (f.isOutOfSpace || f.diskStall >= diskStallTimeout) && f.canStandbyReplaceDisk():
+		return actionAbandon
 	case !f.isStopping && (f.self.IsLeaving || isHandoverDue):
 		return actionStop
 	case hasLostStandby:

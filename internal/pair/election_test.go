@@ -91,7 +91,10 @@ func TestDecideAction(t *testing.T) {
 		{"the same while it is behind", actionNone, []change{func(f *facts) { f.peer.RequestsHandover, f.self.UnprotectedReason = true, "behind" }}},
 		{"primary's disk stalls", actionAbort, []change{func(f *facts) { f.diskStall = diskStallTimeout }}},
 		{"primary's disk fails", actionAbort, []change{func(f *facts) { f.hasSyncFailed = true }}},
-		{"primary's disk stalls in an outage", actionNone, []change{storeDown, func(f *facts) { f.diskStall = diskStallTimeout }}},
+		{"primary's disk stalls in an outage", actionAbandon, []change{storeDown, func(f *facts) { f.diskStall = diskStallTimeout }}},
+		{"primary's disk is full", actionAbandon, []change{storeDown, func(f *facts) { f.isOutOfSpace, f.isStopping = true, true }}},
+		{"both disks are full", actionNone, []change{storeDown, func(f *facts) { f.isOutOfSpace, f.peer.DiskSpace = true, healthBad }}},
+		{"primary's disk is full and its standby is behind", actionNone, []change{func(f *facts) { f.isOutOfSpace, f.self.UnprotectedReason = true, "behind" }}},
 
 		{"primary's lease may still run", actionNone, []change{viewFromStandby, losePeer(leaseDuration)}},
 		{"primary is lost", actionClaim, []change{viewFromStandby, peerDown}},

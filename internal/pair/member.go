@@ -44,6 +44,8 @@ type Config struct {
 	ProbesDisk bool
 	// IsShareClosed, if not nil, reports whether an administrator has closed the share of the current term. It must not block.
 	IsShareClosed func() bool
+	// IsOutOfSpace, if not nil, reports whether the site can neither work nor close until the disk has space. It must not block.
+	IsOutOfSpace func() bool
 	// Serve opens and runs the site, and answers clients, until ctx ends. It closes the site before it returns.
 	Serve func(ctx context.Context, term Term) error
 }
@@ -227,6 +229,11 @@ func (m *Member) startAction(next action, f facts) (finish func() error) {
 		current.stop()
 	case actionAbort:
 		current.abort()
+	case actionAbandon:
+		current.abort()
+		if current.isAbandoned = true; m.outbound != nil {
+			m.outbound.close(ErrNotPrimary)
+		}
 	case actionRequireStandby:
 		return func() error { return m.requireStandby(current.mirror.session.Load()) }
 	case actionServeAlone:
@@ -267,6 +274,7 @@ func (m *Member) gatherFacts() facts {
 	if m.role == RolePrimary {
 		f.diskStall, f.hasSyncFailed = m.activity.mirror.getDiskHealth(m.runtime.Now())
 		f.isShareClosed = m.config.IsShareClosed != nil && m.config.IsShareClosed()
+		f.isOutOfSpace = m.config.IsOutOfSpace != nil && m.config.IsOutOfSpace()
 		f.diskStall = min(f.diskStall, now-m.runningSince)
 	}
 	return f

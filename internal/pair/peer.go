@@ -68,16 +68,20 @@ func (m *Member) getPeer() *pairpb.Announcement {
 	return m.peer.announcement
 }
 
-// sendHeartbeat does nothing while an aborted term is closing, which a stalled disk can delay for ever.
+// sendHeartbeat does nothing while an aborted term is closing, which a stalled disk can delay for ever. An abandoned
+// one counts as closed: it answers no client, and acknowledges nothing that the standby lacks.
 func (m *Member) sendHeartbeat(l *link) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.activity != nil && m.activity.isAborted {
+	announcement := m.getAnnouncement()
+	if a := m.activity; a != nil && a.isAbandoned {
+		announcement.Role, announcement.IsLeaving = string(RoleWaiting), true
+	} else if a != nil && a.isAborted {
 		return
 	}
 	m.lastHeartbeatTime = max(m.getTime(), m.lastHeartbeatTime+1)
 	heartbeat := &pairpb.Heartbeat{
-		Announcement: m.getAnnouncement(), Sent: &pairpb.Timestamp{ProcessId: m.processID, Nanoseconds: int64(m.lastHeartbeatTime)}, Echo: m.peer.sent,
+		Announcement: announcement, Sent: &pairpb.Timestamp{ProcessId: m.processID, Nanoseconds: int64(m.lastHeartbeatTime)}, Echo: m.peer.sent,
 	}
 	l.send(priorityControl, &pairpb.Header{Kind: pairpb.Header_KIND_HEARTBEAT}, marshal(heartbeat))
 }

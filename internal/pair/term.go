@@ -44,15 +44,15 @@ type activity struct {
 	isPeerUnaccounted, hasLostStandby atomic.Bool
 
 	// Guarded by Member.mu. items is nil unless the site is open.
-	items               *cache.Cache
-	getFeedPosition     func() uint64
-	isAborted, isClosed bool
-	sessionCount        uint64
-	nextSessionTime     time.Duration
-	sessionBackoff      platform.Backoff
-	acceptsMerges       bool
-	storedChangeID      uint64
-	mergeRequests       []mergeRequest
+	items                            *cache.Cache
+	getFeedPosition                  func() uint64
+	isAborted, isAbandoned, isClosed bool
+	sessionCount                     uint64
+	nextSessionTime                  time.Duration
+	sessionBackoff                   platform.Backoff
+	acceptsMerges                    bool
+	storedChangeID                   uint64
+	mergeRequests                    []mergeRequest
 	// protectedSessionNumber is that of the last session in which the office has been protected.
 	protectedSessionNumber uint64
 }
