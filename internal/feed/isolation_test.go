@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -66,7 +67,7 @@ func (c *cluster) storeInboxMarker(siteName string, value uint64) {
 }
 
 func TestHangingEntryReadsDoNotDelayOtherIntents(t *testing.T) {
-	for _, hangingCount := range []int{1, 48} {
+	for _, hangingCount := range []int{1, 48, 300} {
 		t.Run(fmt.Sprint(hangingCount), func(t *testing.T) {
 			runCluster(t, func(c *cluster) {
 				writer := c.addSite(250)
@@ -78,12 +79,43 @@ func TestHangingEntryReadsDoNotDelayOtherIntents(t *testing.T) {
 				}
 				reader := c.addSite(20, withReadDelay(time.Hour, func(key string) bool { return isHanging[key] }))
 				c.check(writer.Publish(c.ctx, intents...))
-				time.Sleep(9 * time.Second)
+				// Each full set of first reads has to time out once.
+				time.Sleep(9*time.Second + time.Duration(hangingCount/resolveConcurrency)*11*time.Second)
 				c.storeWithoutOutcome(writer, "a")
 				c.waitForGeneration(reader, "a", 1, 15*time.Second)
 			})
 		})
 	}
+}
+
+// sortedIntentIndex lists intents in a fixed order, as the real index does.
+type sortedIntentIndex struct{ Index }
+
+func (x sortedIntentIndex) ListOpenIntents() ([]*record.Intent, error) {
+	intents, err := x.Index.ListOpenIntents()
+	slices.SortFunc(intents, func(a, b *record.Intent) int { return strings.Compare(a.Name, b.Name) })
+	return intents, err
+}
+
+func TestIntentWhoseReadTimedOutIsNotStarved(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		c.tuning.FenceDelay = time.Hour
+		writer := c.addSite(250)
+		var intents []*record.Record
+		for index := range 2 * maxActiveResolutions {
+			intents = append(intents, newIntentRecord(writer.newPut(fmt.Sprint("hanging", index), "data").Intent))
+		}
+		var readableKey atomic.Value
+		reader := c.addSite(20, withReadDelay(time.Hour, func(key string) bool {
+			return strings.HasPrefix(key, "entries/") && key != readableKey.Load()
+		}), func(config *ClientConfig) { config.Index = sortedIntentIndex{config.Index} })
+		c.check(writer.Publish(c.ctx, intents...))
+		storedKey := writer.newPut("z", "data").Key
+		c.storeWithoutOutcome(writer, "z")
+		time.Sleep(4 * time.Minute)
+		readableKey.Store(storedKey)
+		c.waitForGeneration(reader, "z", 1, 4*time.Minute)
+	})
 }
 
 func TestHangingInboxReadDoesNotBlockAppends(t *testing.T) {

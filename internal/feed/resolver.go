@@ -16,7 +16,7 @@ import (
 
 const (
 	resolveConcurrency = 64
-	// maxActiveResolutions bounds the intents that are being read, fenced or published.
+	// maxActiveResolutions bounds the intents of one resolutionPool that are being read, fenced or published.
 	maxActiveResolutions = 512
 	maxFenceTimeout      = 30 * time.Minute
 )
@@ -36,15 +36,22 @@ type watchedIntent struct {
 	*record.Intent
 	readTime, fenceTime    time.Time
 	isResolving, isRenewed atomic.Bool
+	// hasTimedOut means that the last read or fence timed out although the feed was current.
+	hasTimedOut atomic.Bool
 	// fenceTimeout grows each time it expires, since a large entry may need longer on a slow link. The resolving task owns it.
 	fenceTimeout time.Duration
 }
 
 // resolutionTasks is the shared state of the tasks that each resolve one intent.
 type resolutionTasks struct {
+	// The intents with hasTimedOut are in timedOutPool, so that their retries delay no others.
+	defaultPool, timedOutPool resolutionPool
+	finished                  *platform.Signal // Broadcast when an activeCount decreases.
+}
+
+type resolutionPool struct {
 	requestPermits *platform.Semaphore
 	activeCount    atomic.Int64
-	finished       *platform.Signal // Broadcast when activeCount decreases.
 }
 
 // resolveIntents reveals the puts of gateways that died before publishing their outcomes, and
@@ -54,12 +61,14 @@ func (c *Client) resolveIntents(ctx context.Context) error {
 	if err := c.WaitCaughtUp(ctx); err != nil {
 		return err
 	}
-	tasks := &resolutionTasks{requestPermits: platform.NewSemaphore(c.runtime, resolveConcurrency), finished: platform.NewSignal(c.runtime)}
+	tasks := &resolutionTasks{finished: platform.NewSignal(c.runtime)}
+	tasks.defaultPool.requestPermits = platform.NewSemaphore(c.runtime, resolveConcurrency)
+	tasks.timedOutPool.requestPermits = platform.NewSemaphore(c.runtime, resolveConcurrency)
 	ctx, cancel := c.runtime.WithCancel(ctx)
 	err := c.watchIntents(ctx, tasks)
 	cancel()
 	// The tasks read the index, which may be closed once Run returns.
-	_ = tasks.finished.WaitUntil(context.Background(), func() bool { return tasks.activeCount.Load() == 0 })
+	_ = tasks.finished.WaitUntil(context.Background(), func() bool { return tasks.defaultPool.activeCount.Load()+tasks.timedOutPool.activeCount.Load() == 0 })
 	return err
 }
 
@@ -73,16 +82,25 @@ func (c *Client) watchIntents(ctx context.Context, tasks *resolutionTasks) error
 			return fmt.Errorf("list open intents: %w", err)
 		}
 		var due []*watchedIntent
-		maxDueCount := maxActiveResolutions - int(tasks.activeCount.Load())
-		watched, due = c.selectDueIntents(intents, watched, maxDueCount)
+		watched, due = c.selectDueIntents(intents, watched)
 		c.watchedIntents.Store(new(watched))
+		var fullPool *resolutionPool
 		for _, watch := range due {
-			tasks.activeCount.Add(1)
+			pool := &tasks.defaultPool
+			if watch.hasTimedOut.Load() {
+				pool = &tasks.timedOutPool
+			}
+			if pool.activeCount.Load() >= maxActiveResolutions {
+				fullPool = pool
+				continue
+			}
+			c.scheduleRead(watch, c.runtime.Now())
+			pool.activeCount.Add(1)
 			watch.isResolving.Store(true)
 			c.runtime.Go(func() {
-				c.resolveIntent(ctx, watch, tasks.requestPermits)
+				c.resolveIntent(ctx, watch, pool.requestPermits)
 				watch.isResolving.Store(false)
-				tasks.activeCount.Add(-1)
+				pool.activeCount.Add(-1)
 				tasks.finished.Broadcast()
 			})
 		}
@@ -90,9 +108,9 @@ func (c *Client) watchIntents(ctx context.Context, tasks *resolutionTasks) error
 			err = c.progress.WaitUntil(ctx, func() bool { return c.config.State.Position() != position })
 		}
 		if err == nil {
-			// A pass that reached maxDueCount may have left due intents, so it is repeated early.
+			// A pass that has left due intents is repeated early.
 			waitUntil(ctx, c.runtime, tasks.finished, c.tuning.ResolveDelay/5, func() bool {
-				return len(due) == maxDueCount && tasks.activeCount.Load() <= resolveConcurrency
+				return fullPool != nil && fullPool.activeCount.Load() <= resolveConcurrency
 			})
 			err = ctx.Err()
 		}
@@ -122,7 +140,8 @@ func (c *Client) RevealStoredPuts(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (c *Client) selectDueIntents(intents []*record.Intent, previous map[intentID]*watchedIntent, maxDueCount int) (map[intentID]*watchedIntent, []*watchedIntent) {
+// selectDueIntents returns the due intents in the order of their read times, so that none is starved.
+func (c *Client) selectDueIntents(intents []*record.Intent, previous map[intentID]*watchedIntent) (map[intentID]*watchedIntent, []*watchedIntent) {
 	now, delay := c.runtime.Now(), c.tuning.ResolveDelay
 	watched := make(map[intentID]*watchedIntent, len(intents))
 	var due []*watchedIntent
@@ -144,17 +163,23 @@ func (c *Client) selectDueIntents(intents []*record.Intent, previous map[intentI
 			watch.fenceTimeout += getTransferTime(2*sumEmbeddedBytes(findEmbeddingOutcome(intents, intent)), minBytesPerSecond)
 		}
 		watched[getIntentID(intent)] = watch
-		if isDue := !isNew && !now.Before(watch.readTime) && !watch.isResolving.Load() && len(due) < maxDueCount; isNew || isDue {
-			watch.readTime = now.Add(delay + drawDuration(c.runtime, delay*3/5))
-			if now.Before(watch.fenceTime) && watch.fenceTime.Before(watch.readTime) {
-				watch.readTime = watch.fenceTime.Add(drawDuration(c.runtime, delay/5))
-			}
-			if isDue {
-				due = append(due, watch)
-			}
+		if isNew {
+			c.scheduleRead(watch, now)
+		} else if !now.Before(watch.readTime) && !watch.isResolving.Load() {
+			due = append(due, watch)
 		}
 	}
+	slices.SortStableFunc(due, func(a, b *watchedIntent) int { return a.readTime.Compare(b.readTime) })
 	return watched, due
+}
+
+// scheduleRead sets the next read time of watch.
+func (c *Client) scheduleRead(watch *watchedIntent, now time.Time) {
+	delay := c.tuning.ResolveDelay
+	watch.readTime = now.Add(delay + drawDuration(c.runtime, delay*3/5))
+	if now.Before(watch.fenceTime) && watch.fenceTime.Before(watch.readTime) {
+		watch.readTime = watch.fenceTime.Add(drawDuration(c.runtime, delay/5))
+	}
 }
 
 // resolveIntent publishes the head that closes the intent, unless its put may still come.
@@ -163,11 +188,14 @@ func (c *Client) resolveIntent(ctx context.Context, watch *watchedIntent, reques
 		return
 	}
 	var head *record.Entry
-	if startTime := c.runtime.Now(); startTime.Before(watch.fenceTime) || !c.IsCurrent() {
-		head = c.findClosingHead(ctx, watch.Intent, 2*c.tuning.ResolveDelay, c.readSupersedingHead)
-	} else if head = c.findClosingHead(ctx, watch.Intent, watch.fenceTimeout, c.completeOrFence); !isWithin(c.runtime, startTime, watch.fenceTimeout) {
+	startTime, timeout := c.runtime.Now(), watch.fenceTimeout
+	if startTime.Before(watch.fenceTime) || !c.IsCurrent() {
+		timeout = 2 * c.tuning.ResolveDelay
+		head = c.findClosingHead(ctx, watch.Intent, timeout, c.readSupersedingHead)
+	} else if head = c.findClosingHead(ctx, watch.Intent, timeout, c.completeOrFence); !isWithin(c.runtime, startTime, timeout) {
 		watch.fenceTimeout = min(4*watch.fenceTimeout, maxFenceTimeout)
 	}
+	watch.hasTimedOut.Store(!isWithin(c.runtime, startTime, timeout) && c.IsCurrent())
 	requestPermits.Release()
 	c.publishHeads(ctx, head)
 }

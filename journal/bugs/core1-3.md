@@ -5,4 +5,4 @@
 - **Cause:** An intent was fenced 60 s after it opened, and a fence had a fixed timeout of 10 s.
 - **Fix:** A commit of 256 KiB or more repeats its intents every 20 s, which restarts the resolvers' delay and changes no state. That alone took 150 to 165 s, because the gateway went on uploading embedded puts that another site had made, so such an upload is now cancelled. The timeout of a fence grows fourfold each time it expires.
 - **Tests:** `TestPutThatOutlastsTheFenceDelayWins`, `TestSlowPutEndsOnceItsIntentIsDecided`, `TestFenceThatOutlastsItsFirstTimeoutSucceeds`; `slow_put_is_fenced_forever.py`.
-- **Cost and limits:** Gateways of earlier releases ignore the repetition. K32's two other delays, behind hanging reads and after a lost put of a large record, remain; both end by themselves.
+- **Cost and limits:** Gateways of earlier releases ignore the repetition. [K32](K32.md) has the two other delays.
