@@ -2,6 +2,7 @@ package site
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"sitefs/internal/platform"
@@ -71,7 +72,7 @@ func (s *Site) waitForRacingSaves(ctx context.Context) error {
 		}
 		s.Uploader.Prioritize(keys)
 		if err = platform.Sleep(ctx, runtime, readyCheckInterval); err == nil {
-			keys, err = s.Replica.FilterRacing(keys)
+			keys, err = s.Replica.FilterRacing(slices.DeleteFunc(keys, s.Uploader.HasDecidedRace))
 		}
 	}
 	return err

@@ -138,6 +138,9 @@ func (u *upload) planQueue(r *replica.Reconciliation, queue []*record.Change, en
 		if next, mayPut, err := u.planRace(r, queue, readyCount == len(queue), entry, race); !mayPut {
 			return next, err
 		}
+		if r.WasReplayed(queue[0].Id) {
+			u.decidedRaces.addKey(u.task.key)
+		}
 	}
 	return u.planPut(r, queue, readyCount, entry)
 }

@@ -60,7 +60,8 @@ type Uploader struct {
 	// It is a pointer because the runtime keeps a used pool, and any struct around it, alive for two collections.
 	payloads *sync.Pool
 	// started is set with isRunning.
-	started platform.Event
+	started      platform.Event
+	decidedRaces decidedRaces
 
 	putCount, conflictCount, errorCount atomic.Int64
 	// confirmedPollCount is the value that outagePollCount had when the end of the feed was last reached.

@@ -146,9 +146,13 @@ func (g *gateway) injectFault(command, argument string) bool {
 			g.disks = g.backup
 			g.disks.index = kv.NewMemory()
 		})
-	case "wait-ready": // Until the gateway would open its share.
+	case "wait-ready": // Until the gateway would open its share. The optional argument is the maximum duration.
+		startTime := time.Now()
 		if err := g.site.WaitReady(c.ctx); err != nil {
 			c.t.Fatal(err)
+		}
+		if duration := time.Since(startTime); argument != "" && duration > c.parseDuration(argument) {
+			c.t.Fatalf("WaitReady took %v, expected at most %s", duration, argument)
 		}
 	case "fill-disk":
 		g.disks.files.SetCapacity(g.disks.files.UsedBytes())
