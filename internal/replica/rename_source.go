@@ -99,16 +99,33 @@ func (v *View) isDestinationDeleted(removal *record.Version) (bool, error) {
 		return false, nil
 	}
 	for count, movedTo := 0, removal.MovedTo; movedTo != nil && count < maxPreviousNameCount; count++ {
-		destination, err := v.GetEntry(namespace.GetNameKey(movedTo))
+		key := namespace.GetNameKey(movedTo)
+		destination, err := v.GetEntry(key)
 		isRemovedRemotely := destination.GetVersion().GetIsTombstone() && destination.Version.Site != v.replica.config.Site
 		wasNeverStored := count > 0 && namespace.IsEmpty(destination)
 		if err != nil || !isRemovedRemotely && !wasNeverStored {
 			return false, err
 		}
+		if count == 0 && v.survivesDelete(key, removal.Replaced, destination) {
+			return false, nil
+		}
 		movedTo = destination.GetVersion().GetMovedTo()
 	}
 	_, renamed, err := v.FindRenamedFile(removal.Replaced.Metadata, removal.MovedTo)
 	return err == nil && !renamed.IsLive(), err
+}
+
+// survivesDelete reports whether temporary is a temporary file whose rename to key is unaffected by the tombstone of
+// destination: that has removed an earlier version, or a later save at this site overrides it.
+func (v *View) survivesDelete(key namespace.Key, temporary *record.Version, destination *record.Entry) bool {
+	if !namespace.IsTemporary(temporary.Name) {
+		return false
+	}
+	if deleted := destination.Version.Replaced; deleted != nil && deleted.SaveTime <= temporary.SaveTime {
+		return true
+	}
+	queue := v.GetQueue(key)
+	return len(queue) > 0 && queue[0].GetFile().BaseWasLive && !isTombstone(queue[len(queue)-1]) && !IsOverridden(queue, destination)
 }
 
 // EndsWithRenameSource reports whether queue ends with the unedited data of a change of stageRenameSource.
