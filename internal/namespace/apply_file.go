@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/merge"
@@ -79,6 +81,9 @@ func (a applier) installOutcome(key Key, outcome *record.Entry) (successorNames 
 	if !isFence && outcome.Version.RacesRename {
 		a.restrictRenamedDocument(key, GetLastLive(outcome.Version).GetMetadata())
 	}
+	if live := GetLastLive(outcome.Version); !isFence && live != nil {
+		a.restrictPreviousNames(key, slices.Concat(live.DocumentNames, live.PreviousNames), live.Metadata)
+	}
 	successorNames = a.closeIntent(key, entry, old)
 	if old != nil && old.Generation == 0 {
 		a.supersedeAdoption(old, isFence || outcome.ParentSaveId == old.Version.SaveId)
@@ -110,6 +115,7 @@ func dropChangeFields(version *record.Version) *record.Version {
 	version = CopyVersion(version)
 	version.Predecessors, version.PreviousNames, version.HasStoredFileId = nil, nil, false
 	version.UnchangedFields, version.RenamesParent, version.RacesRename = 0, false, false
+	version.DocumentNames = nil
 	version.Replaced = dropChangeFields(version.Replaced)
 	return version
 }
@@ -127,8 +133,11 @@ func (a applier) applyMetadataChange(change *record.MetadataChange) {
 		}
 	}
 	a.keepRevocations(name, change.Metadata, holder)
-	// A save that has raced a rename has another file ID than the later changes of its site.
-	if holder == nil && a.isRacing(FindRenamedDocument(a, change.Metadata), change) {
+	a.restrictPreviousNames(name, slices.Concat(change.DocumentNames, change.PreviousNames), change.Metadata)
+	// A save that has raced a rename has another file ID than the later changes of its site. A rename that shares
+	// its put with a save by temporary file leaves the file ID in its tombstone.
+	mayHaveMoved := holder == nil || a.GetEntry(name).GetVersion().GetIsRenamed()
+	if mayHaveMoved && a.isRacing(FindRenamedDocument(a, change.Metadata), change) {
 		a.restrictRenamedDocument(name, change.Metadata)
 	}
 }

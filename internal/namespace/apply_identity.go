@@ -59,10 +59,26 @@ func (a applier) resolveHead(key Key, head, old *record.Version) *record.Version
 		a.PutFileLocation(metadata.FileId, key)
 	}
 	// The document stays at its name during a save, although its old content moves.
-	if isSaveStep := head.RenamedFrom != "" || IsTemporary(head.Name); isMoved && IsLive(head) && !isSaveStep {
+	if isSaveStep := head.RenamedFrom != "" || IsTemporary(head.Name); IsLive(head) && !isSaveStep && (isMoved || a.movesDocument(key, head, old)) {
 		a.PutFileLocation(getDocumentLocationID(metadata), key)
 	}
 	return WithMetadata(head, metadata)
+}
+
+// movesDocument reports whether head, the successor of old, brings its document to key from another name, whatever
+// file ID a save by temporary file has given it.
+func (a applier) movesDocument(key Key, head, old *record.Version) bool {
+	if a.GetFormatVersion() < FormatVersion3 || merge.IsSameDocument(old.GetMetadata(), head.Metadata) {
+		return false
+	}
+	return slices.ContainsFunc(slices.Concat(head.DocumentNames, head.PreviousNames), func(name *record.FileName) bool {
+		source := GetNameKey(name)
+		if source == key || !merge.IsSameDocument(getStoredMetadata(a, source), head.Metadata) {
+			return false
+		}
+		location := FindRenamedDocument(a, head.Metadata) // A racing rename keeps the row.
+		return location == Key{} || location == source
+	})
 }
 
 // takeFileID gives the source of a rename another ID. Its tombstone comes later, or never if a save races it.

@@ -61,6 +61,9 @@ func Resolve(state FileReader, key Key, version *record.Version) Resolution {
 		result.Metadata = applyRevocations(state, names, getRevocationRule(state).Apply(result.Metadata, getStoredMetadata(state, location)))
 	}
 	if state.GetFormatVersion() >= FormatVersion3 {
+		for _, name := range version.DocumentNames {
+			result.Metadata = applyRevocations(state, []Key{GetNameKey(name)}, result.Metadata)
+		}
 		result.Metadata = restrictRevivedDocument(state, names, result.Metadata)
 		result.Metadata = restrictConflictCopy(state, key, version, result.Metadata)
 	}

@@ -80,10 +80,28 @@ func (a applier) restrictRenamedDocument(source Key, metadata *record.Metadata) 
 	if a.GetFormatVersion() < FormatVersion3 {
 		return
 	}
-	key := FindRenamedDocument(a, metadata)
-	if key == (Key{}) || key == source {
+	if key := FindRenamedDocument(a, metadata); key != (Key{}) && key != source {
+		a.restrictEntry(key, metadata)
+	}
+}
+
+// restrictPreviousNames gives the revocations of metadata, a change at key, to its document at previousNames, where a
+// save that races the rename can keep it. The revocations of a backup stay with the backup.
+func (a applier) restrictPreviousNames(key Key, previousNames []*record.FileName, metadata *record.Metadata) {
+	if a.GetFormatVersion() < FormatVersion3 || len(metadata.GetAccessChanges()) == 0 || IsTemporary(key.Name) {
 		return
 	}
+	for _, name := range previousNames {
+		source := GetNameKey(name)
+		isBackup := source.DirectoryID == key.DirectoryID && IsBackupName(key.Name, source.Name)
+		if source != key && !isBackup && merge.IsSameDocument(getStoredMetadata(a, source), metadata) {
+			a.restrictEntry(source, metadata)
+		}
+	}
+}
+
+// restrictEntry gives the revocations of metadata to the last live version of key, which must exist.
+func (a applier) restrictEntry(key Key, metadata *record.Metadata) {
 	entry, stored := a.GetEntry(key), getStoredMetadata(a, key)
 	if restricted := getRevocationRule(a).Apply(stored, metadata); restricted != stored {
 		a.PutEntry(key, replaceVersion(entry, WithMetadata(entry.Version, merge.CopyForIndex(restricted)), entry.Sequence))

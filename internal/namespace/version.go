@@ -116,7 +116,7 @@ func CopyVersion(version *record.Version) *record.Version {
 		Replaced: version.Replaced, RenamedFrom: version.RenamedFrom, WasStoredWhenRenamed: version.WasStoredWhenRenamed,
 		FollowsHandoff: version.FollowsHandoff, UneditedDataIds: version.UneditedDataIds, HasStoredFileId: version.HasStoredFileId,
 		UnchangedFields: version.UnchangedFields, PreviousNames: version.PreviousNames, Predecessors: version.Predecessors,
-		ConflictOf: version.ConflictOf, IsRenamed: version.IsRenamed,
+		ConflictOf: version.ConflictOf, IsRenamed: version.IsRenamed, DocumentNames: version.DocumentNames,
 		Author: version.Author, MovedTo: version.MovedTo, MovedFrom: version.MovedFrom,
 		DataId: version.DataId, LineId: version.LineId, PossiblyOverwrittenSaveId: version.PossiblyOverwrittenSaveId,
 		ImportTime: version.ImportTime, RenamesParent: version.RenamesParent, RacesRename: version.RacesRename,

@@ -802,7 +802,10 @@ type Version struct {
 	// From format version 3, only in an outcome: its put has renamed the file of the version that it replaces.
 	RenamesParent bool `protobuf:"varint,81,opt,name=renames_parent,json=renamesParent,proto3" json:"renames_parent,omitempty"`
 	// From format version 3, only in an outcome: it has a revocation that has raced another site's rename of its file.
-	RacesRename   bool `protobuf:"varint,82,opt,name=races_rename,json=racesRename,proto3" json:"races_rename,omitempty"`
+	RacesRename bool `protobuf:"varint,82,opt,name=races_rename,json=racesRename,proto3" json:"races_rename,omitempty"`
+	// From format version 3, only in a change: the previous_names of the unstored files that it continues through
+	// saves by temporary file.
+	DocumentNames []*FileName `protobuf:"bytes,83,rep,name=document_names,json=documentNames,proto3" json:"document_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1038,6 +1041,13 @@ func (x *Version) GetRacesRename() bool {
 		return x.RacesRename
 	}
 	return false
+}
+
+func (x *Version) GetDocumentNames() []*FileName {
+	if x != nil {
+		return x.DocumentNames
+	}
+	return nil
 }
 
 // Entry is the stored head of one file name, as the feed and the index carry it.
@@ -1491,7 +1501,7 @@ const file_entry_proto_rawDesc = "" +
 	"\rexpected_etag\x18\x03 \x01(\tR\fexpectedEtag\x12#\n" +
 	"\robject_offset\x18\x04 \x01(\rR\fobjectOffset\x12\x1f\n" +
 	"\vobject_size\x18\x05 \x01(\rR\n" +
-	"objectSize\"\xab\t\n" +
+	"objectSize\"\xeb\t\n" +
 	"\aVersion\x12\x17\n" +
 	"\asave_id\x18\x01 \x01(\x06R\x06saveId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1526,7 +1536,8 @@ const file_entry_proto_rawDesc = "" +
 	"importTime\x12)\n" +
 	"\x10unchanged_fields\x18P \x01(\rR\x0funchangedFields\x12%\n" +
 	"\x0erenames_parent\x18Q \x01(\bR\rrenamesParent\x12!\n" +
-	"\fraces_rename\x18R \x01(\bR\vracesRename\"\xf1\x01\n" +
+	"\fraces_rename\x18R \x01(\bR\vracesRename\x12>\n" +
+	"\x0edocument_names\x18S \x03(\v2\x17.sitefs.record.FileNameR\rdocumentNames\"\xf1\x01\n" +
 	"\x05Entry\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x120\n" +
 	"\aversion\x18\x02 \x01(\v2\x16.sitefs.record.VersionR\aversion\x12\x1e\n" +
@@ -1610,19 +1621,20 @@ var file_entry_proto_depIdxs = []int32{
 	7,  // 10: sitefs.record.Version.moved_from:type_name -> sitefs.record.FileName
 	7,  // 11: sitefs.record.Version.previous_names:type_name -> sitefs.record.FileName
 	8,  // 12: sitefs.record.Version.predecessors:type_name -> sitefs.record.PutReference
-	9,  // 13: sitefs.record.Entry.version:type_name -> sitefs.record.Version
-	9,  // 14: sitefs.record.EntryHeader.head:type_name -> sitefs.record.Version
-	9,  // 15: sitefs.record.EntryHeader.history:type_name -> sitefs.record.Version
-	12, // 16: sitefs.record.EntryHeader.manifests:type_name -> sitefs.record.Manifest
-	9,  // 17: sitefs.record.EntryHeader.parent:type_name -> sitefs.record.Version
-	9,  // 18: sitefs.record.EntryHeader.tombstones:type_name -> sitefs.record.Version
-	13, // 19: sitefs.record.Manifest.chunks:type_name -> sitefs.record.Chunk
-	1,  // 20: sitefs.record.Manifest.adopted:type_name -> sitefs.record.Location
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	7,  // 13: sitefs.record.Version.document_names:type_name -> sitefs.record.FileName
+	9,  // 14: sitefs.record.Entry.version:type_name -> sitefs.record.Version
+	9,  // 15: sitefs.record.EntryHeader.head:type_name -> sitefs.record.Version
+	9,  // 16: sitefs.record.EntryHeader.history:type_name -> sitefs.record.Version
+	12, // 17: sitefs.record.EntryHeader.manifests:type_name -> sitefs.record.Manifest
+	9,  // 18: sitefs.record.EntryHeader.parent:type_name -> sitefs.record.Version
+	9,  // 19: sitefs.record.EntryHeader.tombstones:type_name -> sitefs.record.Version
+	13, // 20: sitefs.record.Manifest.chunks:type_name -> sitefs.record.Chunk
+	1,  // 21: sitefs.record.Manifest.adopted:type_name -> sitefs.record.Location
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }

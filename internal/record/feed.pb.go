@@ -776,8 +776,10 @@ type MetadataChange struct {
 	// spelling also apply to a later version with that data ID.
 	UnchangedFields uint32 `protobuf:"varint,81,opt,name=unchanged_fields,json=unchangedFields,proto3" json:"unchanged_fields,omitempty"`
 	DataId          uint64 `protobuf:"fixed64,82,opt,name=data_id,json=dataId,proto3" json:"data_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From format version 3: Version.document_names of the changed file.
+	DocumentNames []*FileName `protobuf:"bytes,83,rep,name=document_names,json=documentNames,proto3" json:"document_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MetadataChange) Reset() {
@@ -885,6 +887,13 @@ func (x *MetadataChange) GetDataId() uint64 {
 		return x.DataId
 	}
 	return 0
+}
+
+func (x *MetadataChange) GetDocumentNames() []*FileName {
+	if x != nil {
+		return x.DocumentNames
+	}
+	return nil
 }
 
 // Directory is the state of one directory.
@@ -1889,7 +1898,7 @@ const file_feed_proto_rawDesc = "" +
 	"\rexpected_etag\x18\x03 \x01(\tR\fexpectedEtag\x12'\n" +
 	"\x0fbase_generation\x18\x04 \x01(\x04R\x0ebaseGeneration\x12?\n" +
 	"\x10deferred_outcome\x182 \x01(\v2\x14.sitefs.record.EntryR\x0fdeferredOutcome\x12'\n" +
-	"\x0fsuccessor_names\x183 \x03(\tR\x0esuccessorNames\"\xab\x03\n" +
+	"\x0fsuccessor_names\x183 \x03(\tR\x0esuccessorNames\"\xeb\x03\n" +
 	"\x0eMetadataChange\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
@@ -1902,7 +1911,8 @@ const file_feed_proto_rawDesc = "" +
 	"\vis_diverged\x18P \x01(\bR\n" +
 	"isDiverged\x12)\n" +
 	"\x10unchanged_fields\x18Q \x01(\rR\x0funchangedFields\x12\x17\n" +
-	"\adata_id\x18R \x01(\x06R\x06dataId\"\xec\x02\n" +
+	"\adata_id\x18R \x01(\x06R\x06dataId\x12>\n" +
+	"\x0edocument_names\x18S \x03(\v2\x17.sitefs.record.FileNameR\rdocumentNames\"\xec\x02\n" +
 	"\tDirectory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x06R\bparentId\x12\x12\n" +
@@ -2078,21 +2088,22 @@ var file_feed_proto_depIdxs = []int32{
 	16, // 12: sitefs.record.Intent.deferred_outcome:type_name -> sitefs.record.Entry
 	19, // 13: sitefs.record.MetadataChange.metadata:type_name -> sitefs.record.Metadata
 	20, // 14: sitefs.record.MetadataChange.previous_names:type_name -> sitefs.record.FileName
-	19, // 15: sitefs.record.Directory.metadata:type_name -> sitefs.record.Metadata
-	10, // 16: sitefs.record.Directory.streams:type_name -> sitefs.record.InlineStream
-	0,  // 17: sitefs.record.DirectoryOperation.kind:type_name -> sitefs.record.DirectoryOperation.Kind
-	19, // 18: sitefs.record.DirectoryOperation.metadata:type_name -> sitefs.record.Metadata
-	10, // 19: sitefs.record.DirectoryOperation.streams:type_name -> sitefs.record.InlineStream
-	1,  // 20: sitefs.record.Report.kind:type_name -> sitefs.record.Report.Kind
-	21, // 21: sitefs.record.Report.version:type_name -> sitefs.record.Version
-	22, // 22: sitefs.record.Report.damaged_content:type_name -> sitefs.record.Content
-	15, // 23: sitefs.record.SiteStatus.details:type_name -> sitefs.record.SiteDetails
-	14, // 24: sitefs.record.SiteStatus.unstored_files:type_name -> sitefs.record.UnstoredChange
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	20, // 15: sitefs.record.MetadataChange.document_names:type_name -> sitefs.record.FileName
+	19, // 16: sitefs.record.Directory.metadata:type_name -> sitefs.record.Metadata
+	10, // 17: sitefs.record.Directory.streams:type_name -> sitefs.record.InlineStream
+	0,  // 18: sitefs.record.DirectoryOperation.kind:type_name -> sitefs.record.DirectoryOperation.Kind
+	19, // 19: sitefs.record.DirectoryOperation.metadata:type_name -> sitefs.record.Metadata
+	10, // 20: sitefs.record.DirectoryOperation.streams:type_name -> sitefs.record.InlineStream
+	1,  // 21: sitefs.record.Report.kind:type_name -> sitefs.record.Report.Kind
+	21, // 22: sitefs.record.Report.version:type_name -> sitefs.record.Version
+	22, // 23: sitefs.record.Report.damaged_content:type_name -> sitefs.record.Content
+	15, // 24: sitefs.record.SiteStatus.details:type_name -> sitefs.record.SiteDetails
+	14, // 25: sitefs.record.SiteStatus.unstored_files:type_name -> sitefs.record.UnstoredChange
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }

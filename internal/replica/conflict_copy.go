@@ -76,7 +76,7 @@ func newConflictVersion(version *record.Version, originalName string, fileID uin
 	version = namespace.CopyVersion(version)
 	version.ConflictOf = originalName
 	version.RenamedFrom, version.WasStoredWhenRenamed = "", false
-	version.PreviousNames, version.HasStoredFileId = nil, false
+	version.PreviousNames, version.DocumentNames, version.HasStoredFileId = nil, nil, false
 	if version.Metadata != nil {
 		version.Metadata = merge.CopyMetadata(version.Metadata)
 		version.Metadata.FileId, version.Metadata.DocumentId = fileID, 0

@@ -147,9 +147,11 @@ func (v *View) ResolveNames(version *record.Version) *record.Version {
 	}
 	version = namespace.CopyVersion(version)
 	version.MovedFrom, version.MovedTo = resolve(version.MovedFrom), resolve(version.MovedTo)
-	version.PreviousNames = slices.Clone(version.PreviousNames)
-	for index, name := range version.PreviousNames {
-		version.PreviousNames[index] = resolve(name)
+	version.PreviousNames, version.DocumentNames = slices.Clone(version.PreviousNames), slices.Clone(version.DocumentNames)
+	for _, names := range [...][]*record.FileName{version.PreviousNames, version.DocumentNames} {
+		for index, name := range names {
+			names[index] = resolve(name)
+		}
 	}
 	return version
 }

@@ -105,6 +105,7 @@ func (t *Transaction) RenameFile(source namespace.Key, directoryID uint64, name 
 	// A DACL that the original never had belongs to another file, such as one that had the name a moment ago.
 	if continued := merge.Continue(version.Metadata, original.GetMetadata()); original != nil && merge.HaveSameDACL(continued, original.Metadata) {
 		previous, version.Metadata = original.Metadata, continued
+		version.DocumentNames = t.listDocumentNames(destination, original)
 		if isWrittenByClient := !version.HasStoredFileId && version.Content.GetLocalId() != 0 && node.Version.ConflictOf == ""; isWrittenByClient {
 			t.setOpened(file, original)
 		}
@@ -135,7 +136,7 @@ func (t *Transaction) newRenamedVersion(source namespace.Key, node Node, destina
 	shown := node.Version
 	sourceName := &record.FileName{DirectoryId: source.DirectoryID, Name: shown.Name}
 	version := &record.Version{
-		Author: namespace.GetAuthor(shown), Metadata: shown.Metadata, Content: shown.Content, Streams: shown.Streams,
+		Author: namespace.GetAuthor(shown), Metadata: shown.Metadata, Content: shown.Content, Streams: shown.Streams, DocumentNames: shown.DocumentNames,
 		PreviousNames: append(slices.Clone(shown.PreviousNames), sourceName), HasStoredFileId: shown.HasStoredFileId || !node.IsPending,
 	}
 	if len(version.PreviousNames) > maxPreviousNameCount {
@@ -150,6 +151,17 @@ func (t *Transaction) newRenamedVersion(source namespace.Key, node Node, destina
 	// Clock skew must neither make an earlier backup win, nor disorder the file's history.
 	version.SaveTime = max(t.replica.config.Runtime.Now().UnixNano(), shown.SaveTime+1)
 	return version
+}
+
+// listDocumentNames returns Version.document_names for a temporary file that continues original at key.
+func (t *Transaction) listDocumentNames(key namespace.Key, original *record.Version) []*record.FileName {
+	names := slices.DeleteFunc(slices.Concat(original.DocumentNames, original.PreviousNames), func(name *record.FileName) bool {
+		return namespace.IsTemporary(name.Name) || namespace.GetNameKey(name) == key
+	})
+	if len(names) == 0 || t.FormatVersion() < namespace.FormatVersion3 {
+		return nil
+	}
+	return names[:min(len(names), maxPreviousNameCount)]
 }
 
 // findSavedOriginal returns the file that a rename continues, because it is the last step of a save by
@@ -273,11 +285,11 @@ func (t *Transaction) deriveMetadata(version *record.Version, previous *record.M
 	isUndelete := previous == nil && base.GetIsTombstone() && merge.IsSameDocument(shown.GetMetadata(), version.Metadata)
 	if isUndelete { // Its metadata is old rather than changed, and another site may have moved its ID meanwhile.
 		previous = version.Metadata
-		version.PreviousNames = shown.PreviousNames
+		version.PreviousNames, version.DocumentNames = shown.PreviousNames, shown.DocumentNames
 		version.HasStoredFileId = true
 	} else if previous == nil && shown != nil && shown.Metadata.GetFileId() == id {
 		previous = shown.Metadata
-		version.PreviousNames = shown.PreviousNames
+		version.PreviousNames, version.DocumentNames = shown.PreviousNames, shown.DocumentNames
 		version.HasStoredFileId = shown.HasStoredFileId || namespace.GetLastLive(entry.GetVersion()).GetMetadata().GetFileId() == id
 	}
 	documentID := merge.GetDocumentID(previous)

@@ -66,5 +66,6 @@ func (v *View) NewMetadataChange(change *record.Change) *record.MetadataChange {
 		DirectoryId: v.ResolveDirectoryID(file.DirectoryId), Name: version.Name, SaveId: version.SaveId, Metadata: version.Metadata,
 		PreviousNames: version.PreviousNames, SeenSequence: change.AcceptSequence, HasLeftName: file.HasLeftName, MayBeRepeated: file.HasLeftName,
 		IsDiverged: v.replica.config.IsDiverged, UnchangedFields: version.UnchangedFields, DataId: namespace.GetDataID(version),
+		DocumentNames: version.DocumentNames,
 	}
 }

@@ -97,7 +97,7 @@ func (v *View) resolvePending(key namespace.Key, last *record.Change) (*record.V
 	}
 	version.Metadata = result.Metadata
 	if version.HasStoredFileId = result.Holder != (namespace.Key{}); result.Holder == key && !slices.ContainsFunc(v.GetQueue(key), isTombstone) {
-		version.PreviousNames = nil // Otherwise a pending rename will take the ID to one of them first.
+		version.PreviousNames, version.DocumentNames = nil, nil // Otherwise a pending rename will take the ID to one of them first.
 	}
 	return v.yieldFileID(key, version, renameID)
 }
