@@ -240,6 +240,24 @@ func (c *Cache) IsCached(content *record.Content) bool {
 	})
 }
 
+// CountMissingBytes returns the uncompressed size of the chunks of content that are not cached.
+func (c *Cache) CountMissingBytes(content *record.Content) (missingBytes int64) {
+	_ = c.visitStoredRanges(content, func(stored *record.Content, start, end int64) error { // A fetch reports the error.
+		v := c.findView(stored)
+		if v == nil {
+			missingBytes += end - start
+			return nil
+		}
+		for index := v.findChunk(start); v.offsets[index] < end; index++ {
+			if !c.items.Contains(v.getChunkKey(index)) {
+				missingBytes += v.chunks[index].Size
+			}
+		}
+		return nil
+	})
+	return missingBytes
+}
+
 func (c *Cache) isRangeCached(stored *record.Content, start, end int64) bool {
 	v := c.findView(stored)
 	if v == nil {

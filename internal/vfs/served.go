@@ -39,6 +39,9 @@ const (
 	// A head gets maxAwaitedAttempts such timeouts, which stay below the 30 seconds that SMB clients
 	// wait at least.
 	maxAwaitedAttempts = 4
+	// A head that lacks over minStreamedBytes gets no attempts that are too few at the rate of the last one. The rate
+	// of a smaller head may show only a flapping link.
+	minStreamedBytes   = 64 << 20
 	fetchRetryInterval = 500 * time.Millisecond
 )
 
@@ -179,7 +182,8 @@ func (h *fileHandle) waitForHead(ctx context.Context, s *selection) (mustStream 
 		attemptCount = 1 // It only has to notice an outage.
 	}
 	// Counting attempts, and not time, keeps a pause of the process from ending the wait.
-	for range attemptCount {
+	for remainingCount := attemptCount - 1; remainingCount >= 0; remainingCount-- {
+		missingBytesBefore := v.config.Cache.CountMissingBytes(head)
 		err := v.fetchWithin(ctx, head, timeout)
 		if err == nil {
 			s.wasFetched = true
@@ -190,6 +194,10 @@ func (h *fileHandle) waitForHead(ctx context.Context, s *selection) (mustStream 
 		}
 		if hasGrace || !v.config.IsStoreReachable() {
 			return false
+		}
+		missingBytes := v.config.Cache.CountMissingBytes(head)
+		if missingBytes > max(minStreamedBytes, int64(remainingCount)*(missingBytesBefore-missingBytes)) {
+			break
 		}
 	}
 	return true
