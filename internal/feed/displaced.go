@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -210,7 +211,7 @@ func (c *Client) shouldRepublish(ctx context.Context, change *record.Record) boo
 // listSuspectVersions returns, in feed order, the versions of the keys that were written twice, deleted, or
 // written after they had been trimmed.
 func (l *Log) listSuspectVersions(ctx context.Context) (suspects []objectstore.ObjectInfo, err error) {
-	floor, floorObject, err := l.readFloorObject(ctx)
+	floor, lastWriteTime, err := l.readFloorWriteTime(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -229,7 +230,7 @@ func (l *Log) listSuspectVersions(ctx context.Context) (suspects []objectstore.O
 			if version.Key == previous.Key {
 				add(previous)
 				add(version)
-			} else if sequence <= floor.Position && version.LastModified.After(floorObject.LastModified) {
+			} else if sequence <= floor.Position && version.LastModified.After(lastWriteTime) {
 				add(version)
 			}
 			previous = version
@@ -240,4 +241,21 @@ func (l *Log) listSuspectVersions(ctx context.Context) (suspects []objectstore.O
 		return nil, fmt.Errorf("list the versions under %s: %w", batchPrefix, err)
 	}
 	return suspects, nil
+}
+
+// readFloorWriteTime returns the floor, and a time of the store by which every batch up to it had been written.
+func (l *Log) readFloorWriteTime(ctx context.Context) (Cursor, time.Time, error) {
+	floor, floorObject, err := l.readFloorObject(ctx)
+	if err != nil || floor.Position == 0 {
+		return floor, floorObject.LastModified, err
+	}
+	// The floor may have risen again since a trimmed key was re-created. The batch above it is older.
+	next, err := l.get(ctx, formatBatchKey(floor.Position+1), objectstore.GetOptions{})
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return floor, floorObject.LastModified, nil
+	}
+	if writeTime := next.LastModified.Add(trimDelayLeases * l.tuning.FloorLease); writeTime.Before(floorObject.LastModified) {
+		return floor, writeTime, err
+	}
+	return floor, floorObject.LastModified, err
 }

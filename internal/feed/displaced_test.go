@@ -37,6 +37,38 @@ func TestSaveInAnOverwrittenBatchIsPublishedAgain(t *testing.T) {
 
 // A process whose clocks stood still sees what a trim without its delay would leave.
 func TestSaveAtATrimmedKeyIsPublishedAgain(t *testing.T) {
+	checkSaveAtTrimmedKey(t, func(*cluster, *Log) {})
+}
+
+func TestCollectionKeepsABatchAtATrimmedKey(t *testing.T) {
+	checkSaveAtTrimmedKey(t, func(c *cluster, log *Log) {
+		_, err := log.DeleteTrimmed(c.ctx)
+		c.check(err)
+	})
+}
+
+func TestBatchAtATrimmedKeyIsSuspectAfterTheFloorRises(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		log, floor := c.appendMarkers(3)
+		c.appendMarkers(3)
+		batch, err := log.get(c.ctx, formatBatchKey(1), objectstore.GetOptions{})
+		c.check(err)
+		c.check(c.store.Delete(c.ctx, formatBatchKey(1), batch.VersionID))
+		time.Sleep((trimDelayLeases + 1) * log.tuning.FloorLease)
+		_, err = c.store.Put(c.ctx, formatBatchKey(1), batch.Body, objectstore.Condition{})
+		c.check(err)
+		time.Sleep(2 * time.Second)
+		c.check(log.RaiseFloor(c.ctx, floor))
+		suspects, err := log.listSuspectVersions(c.ctx)
+		c.check(err)
+		require.Len(c, suspects, 1)
+		require.Equal(c, formatBatchKey(1), suspects[0].Key)
+	})
+}
+
+// checkSaveAtTrimmedKey runs afterSave between a save at a trimmed key and its site's next read of the floor.
+func checkSaveAtTrimmedKey(t *testing.T, afterSave func(*cluster, *Log)) {
+	t.Helper()
 	runCluster(t, func(c *cluster) {
 		c.appendMarkers(3)
 		paused := c.addSites(10)[0]
@@ -58,6 +90,9 @@ func TestSaveAtATrimmedKeyIsPublishedAgain(t *testing.T) {
 		paused.isCutFromStore.Store(false)
 		c.check(paused.save("plan", "edit"))
 		require.Less(c, paused.state.Position(), end.Position, "the save must re-create a trimmed key")
+		paused.isCutFromStore.Store(true)
+		afterSave(c, log)
+		paused.isCutFromStore.Store(false)
 		c.waitUntil(5*time.Minute, "the save is in the feed above the floor", func() bool {
 			return paused.state.Position() > end.Position && paused.getEntry("plan") != nil
 		})

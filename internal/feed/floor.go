@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"sitefs/internal/feed/feedpb"
@@ -115,8 +116,9 @@ func (l *Log) FindCursorBefore(ctx context.Context, limit uint64, cutoff time.Ti
 // DeleteTrimmed waits until no floor lease can predate the current floor (ten minutes by default),
 // then deletes the batches and segments up to it. It is safe to interrupt and to run concurrently.
 // Without permission to delete it returns objectstore.ErrAccessDenied, and the feed still works.
+// A batch that was written after the floor stays until the next raise, since its changes may await republication.
 func (l *Log) DeleteTrimmed(ctx context.Context) (deletedCount int, err error) {
-	floor, err := l.ReadFloor(ctx)
+	floor, floorObject, err := l.readFloorObject(ctx)
 	if err != nil || floor.Position == 0 {
 		return 0, err
 	}
@@ -130,9 +132,12 @@ func (l *Log) DeleteTrimmed(ctx context.Context) (deletedCount int, err error) {
 			for count < len(objects) && objects[count].Key < endKey {
 				count++
 			}
-			deletedCount += count
-			return count == len(objects), platform.ForEach(ctx, l.runtime, count, trimDeleteConcurrency, func(ctx context.Context, index int) error {
-				return l.deleteVersion(ctx, objects[index])
+			trimmed := slices.DeleteFunc(slices.Clone(objects[:count]), func(object objectstore.ObjectInfo) bool {
+				return prefix == batchPrefix && object.LastModified.After(floorObject.LastModified)
+			})
+			deletedCount += len(trimmed)
+			return count == len(objects), platform.ForEach(ctx, l.runtime, len(trimmed), trimDeleteConcurrency, func(ctx context.Context, index int) error {
+				return l.deleteVersion(ctx, trimmed[index])
 			})
 		})
 		if err != nil {

@@ -5,7 +5,10 @@
 - **Cause:** No local clock shows such a pause.
 - **Fix:** After it loads a snapshot behind the floor, a gateway publishes again its records from the trimmed keys that were written after the floor, as in [bucket-15](bucket-15.md).
 - **Test:** `TestSaveAtATrimmedKeyIsPublishedAgain`. A test cannot stop the clocks of a real process, so it trims without the delay instead.
-- **Cost and limits:** One listing per 1,000 batches after such a snapshot. The changes are missing for up to 30 s. They are lost if `gc` deletes the key in that time, and need `rebuild-index` if the gateway stops between the snapshot and the listing.
+- **Cost and limits:** One listing per 1,000 batches after such a snapshot. The changes are missing for up to 30 s. The request for that listing is durable.
+- **Second fix:** A `gc` in those 30 s deleted the batch, or hid it by raising the floor again. It now keeps a batch that is newer than the floor until the next raise. A trimmed key also counts
+  as written again if it is over 10 minutes newer than the first batch above the floor. Tests: `TestCollectionKeepsABatchAtATrimmedKey` and `TestBatchAtATrimmedKeyIsSuspectAfterTheFloorRises`. It costs one read per listing.
+- **Limit:** The changes are lost if the gateway also stops or loses the store within those 30 s, and stays away until `gc` has raised the floor again and waited its 10 minutes.
 
 ## Two gateways with one site name
 
