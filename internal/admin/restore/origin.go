@@ -64,8 +64,10 @@ func (j *Job) checkRestorable(ctx context.Context, t task, origin history.Versio
 	if !slices.ContainsFunc(t.roots, func(root *history.Directory) bool { return containsDirectory(ancestors, root.Id) }) {
 		return nil, skipError(fmt.Sprintf("it was moved here from %s; restore a directory that contains both paths", originPath))
 	}
-	if _, isDisplaced := j.displacedDirectoryIDs.Load(origin.DirectoryID); isDisplaced && j.Request.User == "" {
-		return nil, skipError(fmt.Sprintf("it was moved here from %s, whose directory has been moved since; move that back first", originPath))
+	if hasDestination, err := j.hasDestination(origin); err != nil {
+		return nil, err
+	} else if !hasDestination && j.Request.User == "" {
+		return nil, skipError(fmt.Sprintf("it was moved here from %s, whose directory has been moved or replaced since; move that back first", originPath))
 	}
 	var node replica.Node
 	if err := j.Replica.Read(func(view *replica.View) (err error) {
@@ -88,4 +90,23 @@ func (j *Job) checkRestorable(ctx context.Context, t task, origin history.Versio
 		return nil, skipError(fmt.Sprintf("it was moved here from %s, which cannot be restored", originPath))
 	}
 	return entry, j.checkReadable(ctx, origin.Version)
+}
+
+// hasDestination reports whether the job restores the directory of origin, and if that is into another directory,
+// whether the name of origin is free there or has its content already.
+func (j *Job) hasDestination(origin history.Version) (bool, error) {
+	value, isRestored := j.destinations.Load(origin.DirectoryID)
+	if _, isDisplaced := j.displacedDirectoryIDs.Load(origin.DirectoryID); isDisplaced || !isRestored {
+		return false, nil
+	}
+	destination := value.(*directory)
+	if !destination.isLiveDisplaced() {
+		return true, nil
+	}
+	var node replica.Node
+	err := j.Replica.Read(func(view *replica.View) (err error) {
+		node, err = view.Lookup(namespace.NewKey(destination.lineage.GetLive().Id, origin.Name))
+		return err
+	})
+	return node.Directory == nil && (!node.IsLive() || namespace.HaveSameContent(node.Version, origin.Version)), err
 }

@@ -44,6 +44,8 @@ type Job struct {
 
 	// displacedDirectoryIDs has a key for each walked directory with isLiveDisplaced. The first walk completes it.
 	displacedDirectoryIDs sync.Map
+	// destinations maps the ID of each directory whose files are restored to its *directory. The first walk completes it too.
+	destinations sync.Map
 
 	mu     sync.Mutex
 	counts api.RestoreCounts
@@ -143,6 +145,9 @@ func (j *Job) walkPath(ctx context.Context, visit func(task)) error {
 func (j *Job) walkDirectory(ctx context.Context, current *directory, root *history.Directory, visit func(task)) error {
 	if current.isLiveDisplaced() {
 		j.displacedDirectoryIDs.Store(current.lineage.GetLive().Id, true)
+	}
+	if current.past != nil {
+		j.destinations.Store(current.past.Id, current)
 	}
 	if j.isMissing(current) {
 		visit(task{emptyDirectory: current})
