@@ -62,6 +62,24 @@ func (v *Volume) resolveVariant(view *replica.View, parentID uint64, name string
 	return found, err
 }
 
+// followVariantName moves the open files of key whose document the uploader has given variantName, because another site
+// has stored a distinct name with that folded form.
+func (v *Volume) followVariantName(key namespace.Key, variantName string) {
+	v.updateRecords(func(t *transaction) error {
+		variantKey := namespace.NewKey(t.ResolveDirectoryID(key.DirectoryID), variantName)
+		variant, err := t.Lookup(variantKey)
+		if err != nil || !namespace.IsLive(variant.Version) {
+			return err
+		}
+		for _, file := range v.listFiles(key) {
+			if file.ownsVersion(variant.Version) {
+				t.onCommit(func() { v.moveFile(file, variantKey, variant.Version.Name) })
+			}
+		}
+		return nil
+	})
+}
+
 // resolveName is resolveVariant, and also finds an existing name by its escaped or short form.
 func (v *Volume) resolveName(view *replica.View, parentID uint64, name string) (child, error) {
 	found, err := v.resolveVariant(view, parentID, name)

@@ -6,4 +6,4 @@
 - **Test:** `races.txt`, `clients1/racing_look_alikes_collide.py`.
 - **Cost:** Directories need format version 3. A file that was also deleted or renamed before it was stored still gets a conflict name.
 - **links3-2:** A model tester showed that a third site's name of the same spelling missed the variant. Its directory now merges there, and its file races there.
-- **Still open (links3-1):** Open handles stay at the old name, as they do when a save becomes a conflict copy. No content is lost.
+- **Open handles** follow the file: see [links3-1](links3-1.md).
