@@ -51,6 +51,8 @@ type fileHandle struct {
 	keepWriteTime bool
 	isInvalidated bool
 	isClosed      bool
+	// followsAllWrites is set if the handle began with ShareWorkingCopy for its own sake, not for a client cache.
+	followsAllWrites bool
 	// hasEmptied is set if the handle's unflushed writes began by emptying the stream.
 	hasEmptied bool
 	// These two are those of DataOptions. beginsSave is also set by a truncation to 0.
@@ -106,6 +108,12 @@ func (h *fileHandle) IsInvalidated() bool {
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
 	return h.isInvalidated
+}
+
+func (h *fileHandle) IsPinned() bool {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	return h.working == nil && h.pinned != nil
 }
 
 func (h *fileHandle) IsOvertaken() bool {

@@ -71,6 +71,10 @@ func (h *fileHandle) cutOffInterruptedSaves(ctx context.Context, working *workin
 			other.beginsSave = other.beginsSave || other.update.hasSetSize // No log does that.
 			other.lostWriteErr = ErrIncompleteSave
 		}
+		isReader := other.working == working && other.pinned == nil && other.isDataStream() && !other.canWrite && !other.hasWritten
+		if isReader && len(writers) > 0 && !h.isSameWriter(other) { // It has been reading those writes.
+			other.isInvalidated = true
+		}
 		if other.interruption != nil {
 			other.interruption.readRanges = nil
 		} else if slices.ContainsFunc(savers, other.isSameWriter) {

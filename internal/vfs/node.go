@@ -54,6 +54,9 @@ type node struct {
 	deferredMetadata deferredMetadata
 	// pendingDeleteID is that of the file's record in pendingDeleteTable, or 0. Guarded by operationLock.
 	pendingDeleteID uint64
+	// pendingRemovalIDs has those of a directory under "", and of named streams under their folded names. Guarded by
+	// operationLock.
+	pendingRemovalIDs map[string]uint64
 	// deleter is the client whose delete is pending, or nil. Guarded by operationLock.
 	deleter *Client
 	// hasZeroHeader is set while a rollback journal is marked as finished.

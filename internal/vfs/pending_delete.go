@@ -3,19 +3,26 @@ package vfs
 import (
 	"cmp"
 	"context"
+	"errors"
+	"hash/crc64"
 
 	"sitefs/internal/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
+	"sitefs/internal/replica"
 )
 
 // A file server carries out a delete at the file's last close. If the process ends first, the next start does.
 
-// pendingDeleteTable maps a random ID to a Draft with the deleter, and the name and data ID of the file.
+// pendingDeleteTable maps a random ID to a Draft with the deleter, and the name and data ID of the file. For a
+// directory it has that directory's ID and no name. For a named stream it also has that stream.
 const pendingDeleteTable = 'x'
 
-func (h *fileHandle) SetPendingDelete(ctx context.Context, deleter *Client) error {
+func (h *fileHandle) SetPendingDelete(ctx context.Context, isStream bool, deleter *Client) error {
 	return h.runExclusive(ctx, func() error {
+		if isStream {
+			return h.volume.recordPendingRemoval(ctx, h.node, h.stream, deleter, h.describeRemoval)
+		}
 		h.node.deleter = deleter
 		return h.recordPendingDelete(ctx)
 	})
@@ -45,12 +52,130 @@ func (h *fileHandle) recordPendingDelete(ctx context.Context) error {
 	return h.volume.sync(ctx)
 }
 
-// finishPendingDeletes deletes the files whose delete was pending when the process ended, unless they have new data.
+func (h *directoryHandle) SetPendingDelete(ctx context.Context, isStream bool, deleter *Client) error {
+	_ = h.node.operationLock.Acquire(context.Background())
+	defer h.node.operationLock.Release()
+	if isStream {
+		return h.volume.recordPendingRemoval(ctx, h.node, h.getStream(), deleter, h.describeRemoval)
+	}
+	return h.volume.recordPendingRemoval(ctx, h.node, "", deleter, func() (*record.Draft, error) {
+		return &record.Draft{DirectoryId: h.opened.Id, Version: &record.Version{}}, nil
+	})
+}
+
+// describeRemoval returns the record of the handle's named stream as its close will leave it.
+func (h *fileHandle) describeRemoval() (pending *record.Draft, err error) {
+	err = h.volume.readNode(h.node, func(view *replica.View) error {
+		shown, err := h.node.lookup(view)
+		h.node.mu.Lock()
+		defer h.node.mu.Unlock()
+		streams := shown.Version.GetStreams()
+		if working := h.volume.findCurrentCopy(h.node, h.stream, shown.Version, true); working != nil {
+			streams = working.streams
+		}
+		s, streamErr := findSegment(0, streams, h.stream)
+		if streamErr == nil {
+			pending = &record.Draft{DirectoryId: h.node.key.DirectoryID, Version: &record.Version{Name: h.node.name, Streams: streams[s.index : s.index+1]}}
+		}
+		return cmp.Or(err, streamErr)
+	})
+	return pending, err
+}
+
+// describeRemoval is that of fileHandle. A checksum stands for the write ID.
+func (h *directoryHandle) describeRemoval() (*record.Draft, error) {
+	data, err := h.getStreamData()
+	if copied := h.getStreamCopy(); copied != nil {
+		data = copied.data
+	}
+	stream := &record.Stream{Name: h.getStream(), Size: int64(len(data)), WriteId: crc64.Checksum(data, crc64.MakeTable(crc64.ECMA))}
+	return &record.Draft{DirectoryId: h.opened.Id, Version: &record.Version{Streams: []*record.Stream{stream}}}, err
+}
+
+// recordPendingRemoval records or forgets the pending delete of a directory or a named stream. It needs the
+// operationLock of n.
+func (v *Volume) recordPendingRemoval(ctx context.Context, n *node, stream string, deleter *Client, describe func() (*record.Draft, error)) (err error) {
+	if n.pendingRemovalIDs == nil {
+		n.pendingRemovalIDs = map[string]uint64{}
+	}
+	stream = namespace.FoldName(stream)
+	id := cmp.Or(n.pendingRemovalIDs[stream], platform.NewID(v.config.Runtime))
+	var pending *record.Draft
+	if deleter == nil {
+		delete(n.pendingRemovalIDs, stream)
+	} else if pending, err = describe(); errors.Is(err, ErrNotFound) {
+		return nil // Another site has removed it.
+	} else if err != nil {
+		return err
+	} else {
+		n.pendingRemovalIDs[stream], pending.Id, pending.Client = id, id, encodeClient(*deleter)
+	}
+	err = v.update(func(t *transaction) error {
+		if t.AllowOverflow(); pending == nil {
+			t.PutLocal(makeLocalKey(pendingDeleteTable, id), nil)
+		} else {
+			t.putRecord(makeLocalKey(pendingDeleteTable, id), pending)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return v.sync(ctx)
+}
+
+// finishPendingRemoval removes a directory that is still empty, or a named stream that has not been written since.
+func (v *Volume) finishPendingRemoval(ctx context.Context, pending *record.Draft) error {
+	var path, stream string
+	err := v.read(func(view *replica.View) error {
+		id := view.ResolveDirectoryID(pending.DirectoryId)
+		directory, err := view.GetDirectory(id)
+		if directory == nil || id != pending.DirectoryId && pending.Version.Name == "" { // It has merged with another site's.
+			return cmp.Or(err, ErrNotFound)
+		}
+		if path = getDirectoryPath(view, directory); pending.Version.Name != "" {
+			path = view.GetChildPath(id, pending.Version.Name)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if len(pending.Version.Streams) > 0 {
+		stream = pending.Version.Streams[0].Name
+	}
+	handle, err := v.Open(ctx, decodeClient(pending.Client), path, OpenOptions{Stream: stream})
+	if err != nil {
+		return err
+	}
+	isUnchanged := stream == ""
+	if describer, ok := handle.(interface{ describeRemoval() (*record.Draft, error) }); ok && stream != "" {
+		var current *record.Draft
+		current, err = describer.describeRemoval()
+		isUnchanged = err == nil && haveSameStream(current.Version.Streams, pending.Version.Streams, stream)
+	} else if _, isDirectory := handle.(*directoryHandle); !isDirectory {
+		isUnchanged = false
+	}
+	if isUnchanged {
+		err = handle.Remove(ctx)
+	}
+	return errors.Join(err, handle.Close(ctx))
+}
+
+// finishPendingDeletes carries out the deletes that were pending when the process ended, except of files with new data.
 func (v *Volume) finishPendingDeletes() error {
 	deletes, err := v.listDrafts(pendingDeleteTable)
 	for _, pending := range deletes {
+		isFile := pending.Version.Name != "" && len(pending.Version.Streams) == 0
+		if !isFile {
+			if err := v.finishPendingRemoval(v.lifetime, pending); err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrNotEmpty) {
+				v.config.Logger.Warn("cannot finish a pending delete", "directory_id", pending.DirectoryId, "name", pending.Version.Name, "error", err)
+			}
+		}
 		v.updateRecords(func(t *transaction) error {
-			t.PutLocal(makeLocalKey(pendingDeleteTable, pending.Id), nil)
+			if t.PutLocal(makeLocalKey(pendingDeleteTable, pending.Id), nil); !isFile {
+				return nil
+			}
 			key := namespace.NewKey(t.ResolveDirectoryID(pending.DirectoryId), pending.Version.Name)
 			shown, err := t.Lookup(key)
 			if err != nil || !namespace.IsLive(shown.Version) || namespace.GetDataID(shown.Version) != pending.Version.DataId {

@@ -162,6 +162,7 @@ func (h *fileHandle) attachLocked(s *selection, state *record.NameState, shown r
 		return nil
 	}
 	if h.working == nil && (h.pinned == nil || needsCopy) {
+		h.followsAllWrites = s.options.ShareWorkingCopy && h.pinned == nil && h.cacheKey == [16]byte{}
 		working, chosen, err := h.chooseSource(s, state, shown, needsCopy)
 		switch {
 		case err != nil || working == nil && chosen == nil:
@@ -324,22 +325,29 @@ func (h *fileHandle) invalidateOlderReaders() {
 	}
 }
 
-// pinOtherReaders goes with the emptying of the data through h, or a save without locks. Other clients' read-only handles share the working
-// copy to see updates in place. This is another version, so they keep the last one. It needs both locks of the node.
-func (h *fileHandle) pinOtherReaders() {
+// pinOtherReaders goes with the emptying of a stream through h, or a save without locks. Other clients' read-only handles share the working
+// copy to see updates in place, a new file grow, or their own cache's writes. This is another version, so they keep the last one.
+// With isAppend, those that were opened on the writes of h go on following them. It needs both locks of the node.
+func (h *fileHandle) pinOtherReaders(isAppend bool) {
 	working, contents := h.working, h.volume.config.Cache
-	if !h.isDataStream() || working.isNew {
+	committed := working.getCommitted()
+	if _, err := findSegment(0, committed.Streams, h.stream); err != nil || working.isNew {
 		return
 	}
-	for _, other := range h.node.handles {
+	ownIndex := slices.Index(h.node.handles, h)
+	for index, other := range h.node.handles {
 		isWriter := func(writer *fileHandle) bool { return writer.canWrite && other.isSameWriter(writer) }
-		if other.working != working || other.pinned == nil || !other.isDataStream() || slices.ContainsFunc(h.node.handles, isWriter) {
+		if other.working != working || other.hasWritten || other.followsAllWrites || !isSameName(other.stream, h.stream) || slices.ContainsFunc(h.node.handles, isWriter) {
 			continue
 		}
-		committed := working.getCommitted()
+		if isOpenedOnWrites := other.pinned == nil && index > ownIndex; isOpenedOnWrites && isAppend {
+			continue
+		}
 		contents.Retain(committed.Content)
-		contents.Release(other.pinned.version.Content)
-		other.working, other.pinned, other.joinedSaveID = nil, &snapshot{version: committed}, working.base.version.SaveId
+		if other.pinned != nil {
+			contents.Release(other.pinned.version.Content)
+		}
+		other.working, other.pinned, other.joinedSaveID = nil, &snapshot{version: committed}, working.base.version.GetSaveId()
 		working.referenceCount-- // h holds another reference.
 	}
 }

@@ -195,15 +195,22 @@ type FileHandle interface {
 	// CloseDeferred is Close for a handle that its client may have kept after the application closed it. The
 	// unflushed writes of a later handle of that client cache are then part of another save.
 	CloseDeferred(ctx context.Context) error
-	// SetPendingDelete durably records that deleter's delete waits for the file's last close, so that a restart
-	// carries it out. The file server calls it with nil once the delete is done or cancelled.
-	SetPendingDelete(ctx context.Context, deleter *Client) error
+	// IsPinned reports whether the handle reads one version, as it does again once another client begins a new save.
+	IsPinned() bool
 	// IsOvertaken reports whether a save through another working copy has replaced the data that the handle reads.
 	IsOvertaken() bool
 	// IsInvalidated reports whether reads fail with ErrStaleHandle.
 	IsInvalidated() bool
 	// IdentifyData describes the data that the handle started from, or else the data that it would read.
 	IdentifyData() (DataIdentity, error)
+}
+
+// PendingDeleteRecorder is implemented by the handles of live files and directories.
+type PendingDeleteRecorder interface {
+	// SetPendingDelete durably records that deleter's delete waits for a last close, so that a restart carries it out. It
+	// is of the handle's named stream if isStream is set, else of the file or directory. The file server calls it with
+	// nil once the delete is done or cancelled.
+	SetPendingDelete(ctx context.Context, isStream bool, deleter *Client) error
 }
 
 // DataIdentity tells the saves of a file's data apart, also across restarts.

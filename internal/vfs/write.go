@@ -193,8 +193,9 @@ func (h *fileHandle) recordWrite(working *workingCopy, isData bool, kind changeK
 	h.hasEmptied = h.hasEmptied && slices.Contains(working.writers, h)
 	// The writers of a database lock. Without that, a write is no update that the readers with locks expect.
 	hasLocked := func(other *fileHandle) bool { return other.hasLocked && other.client == h.client }
-	if isData && !working.hasDataWriter() && !slices.ContainsFunc(h.node.handles, hasLocked) {
-		h.pinOtherReaders()
+	writesStream := func(writer *fileHandle) bool { return isSameName(writer.stream, h.stream) }
+	if s, err := working.findSegment(h.stream); err == nil && h.canWrite && !slices.ContainsFunc(working.writers, writesStream) && !slices.ContainsFunc(h.node.handles, hasLocked) {
+		h.pinOtherReaders(kind == changeWrite && written.end > s.size)
 	}
 	working.addWriter(h)
 	h.node.endOverwriteStart()
@@ -279,7 +280,7 @@ func (h *fileHandle) Truncate(ctx context.Context, size int64) error {
 		h.updateRefusals(func(r *refusal) { r.recordResize(stream, size, undoesAppend) })
 		if size == 0 {
 			h.hasEmptied, h.beginsSave = true, true
-			h.pinOtherReaders()
+			h.pinOtherReaders(false)
 		}
 		if withdrawn != nil && size == 0 && !withdrawn.handle.isClosed {
 			h.node.overwriteStart = &overwriteStart{handle: withdrawn.handle, isRepeated: true}
@@ -321,7 +322,7 @@ func (h *fileHandle) resetStream(ctx context.Context) error {
 		h.node.mu.Lock()
 		defer h.node.mu.Unlock()
 		h.updateRefusals(func(r *refusal) { *r = refusal{} })
-		h.pinOtherReaders()
+		h.pinOtherReaders(false)
 		h.update.hasSetSize, h.update.requiredSize = true, 0
 		h.hasEmptied, h.node.overwriteStart = true, &overwriteStart{handle: h}
 		return nil

@@ -135,7 +135,7 @@ func (s *Server) beginClose(o *open) closeWork {
 		work.savedSequence = n.writeSequence.Load()
 		o.hasUnreportedWrite.Store(true)
 	}
-	work.mayBlock = work.removed != nil || n.unnamed.isDeletePending != n.isDeleteRecorded ||
+	work.mayBlock = work.removed != nil || n.unnamed.isDeletePending != n.unnamed.isDeleteRecorded || o.stream.isDeletePending != o.stream.isDeleteRecorded ||
 		work.savedSequence != 0 || work.mayBeDeferred || o.isModified || o.wasCreated && !o.isDirectory
 	return work
 }
@@ -159,7 +159,7 @@ func (s *Server) finishClose(o *open, work closeWork, isAbort bool) error {
 		}
 		err = errors.Join(err, s.removeFile(o, work))
 	}
-	err = errors.Join(err, o.recordPendingDelete(work.removed == &n.unnamed))
+	err = errors.Join(err, o.recordPendingDeletes(work.removed))
 	if isAbort {
 		err = errors.Join(err, o.handle.Abort(context.Background()))
 	} else {
@@ -171,6 +171,7 @@ func (s *Server) finishClose(o *open, work closeWork, isAbort bool) error {
 	n.mu.Lock()
 	o.stream.locks.UnlockAll(o.id.Persistent)
 	s.releaseWriteRecord(o, isAbort && work.removed == nil)
+	s.unflushedWrites.releaseOpenRecord(o.outdatedRecord, isAbort)
 	if isLoad {
 		s.unflushedWrites.recordLoad(o)
 	}
@@ -245,30 +246,43 @@ func ignoreNotFound(err error) error {
 	return err
 }
 
-// recordPendingDelete tells the file system whether a delete waits for other opens of the file. isRemoved says
-// that it has just been carried out.
-func (o *open) recordPendingDelete(isRemoved bool) error {
-	n, file := o.node, getFileHandle(o.handle)
+// recordPendingDeletes tells the file system whether a delete of the file, or of the stream of o, waits for other opens.
+// That of removed, which may be nil, has just been carried out.
+func (o *open) recordPendingDeletes(removed *stream) error {
+	err := o.recordPendingDelete(&o.node.unnamed, removed)
+	if o.isNamedStream {
+		err = errors.Join(err, o.recordPendingDelete(o.stream, removed))
+	}
+	return err
+}
+
+func (o *open) recordPendingDelete(target, removed *stream) error {
+	n := o.node
 	n.mu.Lock()
-	mayChange := n.unnamed.isDeletePending || n.isDeleteRecorded
+	mayChange := target.isDeletePending || target.isDeleteRecorded
 	n.mu.Unlock()
-	if file == nil || !mayChange {
+	recorder, isLive := unwrapHandle(o.handle).(vfs.PendingDeleteRecorder)
+	if !isLive || !mayChange {
 		return nil
 	}
 	n.metadataMu.Lock()
 	defer n.metadataMu.Unlock()
 	n.mu.Lock()
-	var deleter *vfs.Client
-	if n.unnamed.isDeletePending && !isRemoved && n.activeCount > 0 {
-		deleter = new(n.unnamed.deleter)
+	isStream, activeCount := target != &n.unnamed, n.activeCount
+	if isStream {
+		activeCount = target.activeCount
 	}
-	isChanged := n.isDeleteRecorded != (deleter != nil)
-	n.isDeleteRecorded = deleter != nil
+	var deleter *vfs.Client
+	if target.isDeletePending && target != removed && activeCount > 0 {
+		deleter = new(target.deleter)
+	}
+	isChanged := target.isDeleteRecorded != (deleter != nil)
+	target.isDeleteRecorded = deleter != nil
 	n.mu.Unlock()
 	if !isChanged {
 		return nil
 	}
-	return file.SetPendingDelete(context.Background(), deleter)
+	return recorder.SetPendingDelete(context.Background(), isStream, deleter)
 }
 
 // setDeletePending marks the stream of o for deletion at its last close. The caller holds node.mu.

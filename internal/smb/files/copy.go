@@ -116,7 +116,11 @@ func isWithinSize(offset, length uint64, size int64) bool {
 }
 
 func (s *Server) copyData(c *control, source *open, r copyRange) wire.Status {
-	err := c.open.handle.CopyRange(c.Context, source.handle, int64(r.sourceOffset), int64(r.targetOffset), int64(r.length))
+	sourceHandle, err := prepareCopySource(source, r.sourceOffset)
+	if err != nil {
+		return s.convertError(err)
+	}
+	err = c.open.handle.CopyRange(c.Context, sourceHandle, int64(r.sourceOffset), int64(r.targetOffset), int64(r.length))
 	return s.finishWrite(c.Context, c.open, err)
 }
 

@@ -308,6 +308,7 @@ func (c *creation) admitOpen(n *node, o *open, removalCount uint64) wire.Status 
 	if access&writeDataAccess != 0 && c.refuseReopen(n, o) {
 		return wire.StatusUnexpectedNetworkError
 	}
+	c.guardUnleasedReopen(o)
 	isAloneInCache := true
 	for _, other := range n.opens {
 		if o.sharesCacheWith(other) {
@@ -423,11 +424,12 @@ func (c *creation) connectOpen(o *open) wire.Status {
 		c.info, mayCache = info, mayCache && !isOlder
 	}
 	tag, isOwn := computeDataTag(o.handle, c.info.FileID)
-	if tag != 0 && !isOwn && !o.wasCreated && !o.isNamedStream && o.access&writeDataAccess != 0 {
-		s.foreignBases.add(computeWriterKey(c.client, c.path), foreignBase{o.id.Persistent, tag})
-	}
 	o.node.mu.Lock()
 	defer o.node.mu.Unlock()
+	if tag != 0 && !isOwn && !o.wasCreated && !o.isNamedStream && o.access&writeDataAccess != 0 {
+		s.foreignBases.add(computeWriterKey(c.client, c.path), foreignBase{o.id.Persistent, tag})
+		s.recordOutdatedReaders(o, tag)
+	}
 	if o.access&(readDataAccess|writeDataAccess) != 0 && !o.isNamedStream {
 		o.id.Volatile += uint64(tag)
 	}

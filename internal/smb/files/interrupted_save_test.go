@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sitefs/internal/security"
 	"sitefs/internal/smb/wire"
 	"sitefs/internal/vfs"
 )
@@ -79,5 +80,50 @@ func TestOverlappingOverwritesOfDirectoryStream(t *testing.T) {
 			second.close()
 			bob.requireContent("item:notes", "AAAA")
 		})
+	}
+}
+
+func TestReaderOfNewFileKeepsOneVersion(t *testing.T) {
+	for _, isClosed := range []bool{false, true} {
+		runOneSite(t, func(t *testing.T, alice, bob *testClient) {
+			creator := bob.open("new.dwg", forOverwriting)
+			creator.write("B")
+			reader := bob.open("new.dwg", forReading)
+			creator.flush()
+			waitForSynchronization()
+			bob.requireStatus(creator.tryWriteAtOffset("B", 1), wire.StatusSuccess)
+			if reader.requireRead("BB"); isClosed {
+				creator.close()
+			}
+			emptier := alice.open("new.dwg", forEditing)
+			emptier.setSize(0)
+			emptier.write("AA")
+			emptier.close()
+			if isClosed {
+				reader.requireRead("BB")
+			} else {
+				_, status := reader.tryRead()
+				bob.requireStatus(status, wire.StatusFileInvalid)
+			}
+		})
+	}
+}
+
+func TestRecoveryFinishesPendingDeletesOfDirectoriesAndStreams(t *testing.T) {
+	for _, path := range []string{"item", "item:notes", "plan.dwg:notes"} {
+		for isCancelled, expected := range map[bool]wire.Status{false: wire.StatusObjectNameNotFound, true: wire.StatusSuccess} {
+			runTwoSites(t, func(t *testing.T, alice, bob, remote *testClient) {
+				alice.open("item", forDirectory).close()
+				alice.save("item:notes", "text")
+				alice.save("plan.dwg:notes", "text")
+				other := bob.open(path, createOptions{access: security.Delete, disposition: dispositionOpen})
+				if alice.deletePath(path); isCancelled {
+					other.run(wire.CommandSetInfo, encodeSetInfo(other.id, infoFile, classDisposition, 0, []byte{0}))
+				}
+				require.NoError(t, alice.server.fileSystem.(*vfs.Volume).UndoInterruptedDeletes())
+				waitForSynchronization()
+				remote.requireOpenStatus(path, forReading, expected)
+			})
+		}
 	}
 }

@@ -128,3 +128,41 @@ func TestOnlyReadableSecondOpenInPlaceEndsHandleCaching(t *testing.T) {
 		remote.requireContent("plan.dwg", "v2")
 	})
 }
+
+func TestReopenByNameFailsAfterAnotherClientsSave(t *testing.T) {
+	for _, isSaved := range []bool{false, true} {
+		runWithEachFault(t, func(alice, bob *testClient, applyFault func()) {
+			reading := forReading.asKernel(security.GenericRead)
+			tryReadEnd := func(file testFile) wire.Status {
+				body := newBody(wire.CommandRead, file.id)
+				wire.PutUint32(body, 4, 1)
+				wire.PutUint64(body, 8, 1)
+				_, status := alice.execute(wire.CommandRead, body)
+				return status
+			}
+			expected, content := wire.StatusSuccess, "v1"
+			if alice.open("plan.dwg", reading).requireRead("v1"); isSaved {
+				expected, content = wire.StatusFileInvalid, "w2"
+				bob.save("plan.dwg", content)
+			}
+			applyFault()
+			alice.open("plan.dwg", reading).requireRead(content)
+			alice.requireStatus(tryReadEnd(alice.open("plan.dwg", reading)), expected)
+			alice.requireStatus(tryReadEnd(alice.open("plan.dwg", reading)), wire.StatusSuccess)
+		})
+	}
+}
+
+func TestReconnectFailsAfterOwnAppendToAnotherClientsSave(t *testing.T) {
+	runWithEachFault(t, func(alice, bob *testClient, applyFault func()) {
+		alice.connectAsLinux()
+		reader := alice.open("plan.dwg", forReading.withLease(1))
+		go func() { alice.acknowledgeBreak(1, alice.receiveBreak(time.Second)) }()
+		bob.save("plan.dwg", "w2")
+		appender := alice.open("plan.dwg", forEditing.withLease(1))
+		alice.requireStatus(appender.tryWriteAtOffset("+", 2), wire.StatusSuccess)
+		appender.close()
+		applyFault()
+		alice.requireOpenStatus("plan.dwg", forReading.withLease(1).withContext(contextReconnect, reader.id.Append(nil)), wire.StatusUnexpectedNetworkError)
+	})
+}

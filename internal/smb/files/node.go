@@ -26,8 +26,6 @@ type node struct {
 	activeCount  int
 	unnamed      stream
 	namedStreams []*stream
-	// isDeleteRecorded means that the file system knows of the pending delete.
-	isDeleteRecorded bool
 	// isBusy makes new opens wait while the file or one of its streams is removed or replaced.
 	isBusy bool
 	// changed, if not nil, is closed at the next change that can end a wait.
@@ -48,6 +46,8 @@ type stream struct {
 	allocationSize  int64
 	isDeletePending bool
 	deleter         vfs.Client
+	// isDeleteRecorded means that the file system knows of the pending delete.
+	isDeleteRecorded bool
 }
 
 // getChangeSignal returns a channel that the next broadcast closes. The caller holds mu.

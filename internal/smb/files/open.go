@@ -91,6 +91,8 @@ type open struct {
 	writeRecord       *writeRecord
 	marker            *clientMarker
 	lastWriteSequence uint64
+	// outdatedRecord is set by recordOutdatedReaders.
+	outdatedRecord *writeRecord
 	// openedSequence is node.writeSequence at the end of CREATE.
 	openedSequence uint64
 

@@ -155,7 +155,7 @@ func (t *writeTable) merge(content []byte) error {
 		}
 		t.mu.Lock()
 		isKnown := t.byOpenID[record.openID] != nil
-		if t.peerWriters.isOpened[record.writer] { // The client has had its error, or has begun another save.
+		if t.peerWriters.isOpened[record.writer] && record.state < openInUse { // The client has had its error, or has begun another save.
 			record.state = writesSuperseded
 		}
 		t.mu.Unlock()

@@ -158,6 +158,10 @@ func (s *Server) recordModification(o *open, isWrite bool) {
 		o.isModified = true
 		o.stream.modifiedCount++
 		for _, other := range o.node.opens {
+			if !other.isPinned && other.state == openConnected && other.access&writeDataAccess == 0 && other.stream == o.stream {
+				file := getFileHandle(other.handle)
+				other.isPinned = file != nil && file.IsPinned()
+			}
 			other.isSuperseded = other.isSuperseded || other.isPinned && other.stream == o.stream
 		}
 	}

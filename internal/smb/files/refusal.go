@@ -81,9 +81,17 @@ func findControlledRange(file vfs.Handle, code uint32, input []byte) (offset, le
 
 // getFileHandle returns nil for a directory or a previous version.
 func getFileHandle(handle vfs.Handle) vfs.FileHandle {
+	file, _ := unwrapHandle(handle).(vfs.FileHandle)
+	return file
+}
+
+// unwrapHandle returns the file system's own handle.
+func unwrapHandle(handle vfs.Handle) vfs.Handle {
+	if unleased, isUnleased := handle.(*unleasedHandle); isUnleased {
+		handle = unleased.Handle
+	}
 	if reopened, isReopened := handle.(*reopenedHandle); isReopened {
 		handle = reopened.Handle
 	}
-	file, _ := handle.(vfs.FileHandle)
-	return file
+	return handle
 }

@@ -46,11 +46,29 @@ func (c *creation) hasOtherData(id wire.FileID) bool {
 	defer c.server.discardHandle(handle)
 	info, _ := handle.Info()
 	tag, isOwn := computeDataTag(handle, info.FileID)
+	return c.server.isOtherData(computeWriterKey(c.client, c.path), id.Persistent, openedTag, tag, isOwn)
+}
+
+// isOtherData reports whether the data with tag does not continue that of the open openID of writer, which had openedTag.
+func (s *Server) isOtherData(writer writerKey, openID uint64, openedTag, tag dataTag, isOwn bool) bool {
 	isSameFile := tag>>dataTagFileShift == openedTag>>dataTagFileShift
-	base, hasBase := c.server.foreignBases.get(computeWriterKey(c.client, c.path))
-	isLaterOpen := id.Persistent > base.openID && id.Persistent <= c.server.lastOpenID.Load()
+	base, hasBase := s.foreignBases.get(writer)
+	isLaterOpen := openID > base.openID && openID <= s.lastOpenID.Load()
 	hasChangedBase := hasBase && !isLaterOpen && uint32(base.tag) != uint32(openedTag)
 	return uint32(tag) != uint32(openedTag) && (!isOwn || !isSameFile || hasChangedBase)
+}
+
+// recordOutdatedReaders follows the open of another client's data with tag through writer. The foreignBase does not outlive
+// the process, so the older read-only opens of that Linux client get records, which fail their reconnects. The caller holds node.mu.
+func (s *Server) recordOutdatedReaders(writer *open, tag dataTag) {
+	for _, o := range writer.node.opens {
+		isReader := o.state == openConnected && o.hasLinuxCache() && o.client == writer.client && o.access&writeDataAccess == 0 && !o.isNamedStream
+		if isReader && o.outdatedRecord == nil && uint32(o.id.Volatile-o.id.Persistent) != uint32(tag) {
+			if record := (&writeRecord{state: openInUse, openID: o.id.Persistent}); s.unflushedWrites.addOpenRecord(record) {
+				o.outdatedRecord = record
+			}
+		}
+	}
 }
 
 // maxForeignBaseCount bounds each generation of a foreignBaseTable.

@@ -121,7 +121,7 @@ func (s *Server) setDisposition(request *Request, o *open, input []byte) wire.St
 		o.stream.isDeletePending = false
 		o.node.mu.Unlock()
 		request.Exchange.PrepareToBlock()
-		return s.convertError(o.recordPendingDelete(false))
+		return s.convertError(o.recordPendingDeletes(nil))
 	}
 	info, err := o.handle.Info()
 	if err != nil {

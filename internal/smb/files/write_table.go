@@ -40,10 +40,15 @@ const (
 	writesDiscarded
 	writesReported   // A reconnect has been refused.
 	writesSuperseded // The client has opened the name for writing or replaced it, so only the open ID still matches.
-	// A record in the other states is a client's marker. Its writer has no path, and its leaseKey is a boot ID.
+	// A record in the next three states is a client's marker. Its writer has no path, and its leaseKey is a boot ID.
 	clientWriting
 	clientSuspected // The machine has restarted.
 	clientCleared   // The client's reopenWindow has ended.
+	// A record in the last states is of an open that a reopen must not continue with other data. With isUncached its leaseKey
+	// has its dataTag and access. Otherwise its data is outdated already.
+	openInUse
+	openLost
+	openReopened
 )
 
 // writeRecord describes an open that has unflushed writes, or had them when it ended.
@@ -100,6 +105,9 @@ type writeTable struct {
 	discardedCounts map[[16]byte]int
 	markers         map[vfs.Client]*clientMarker
 	suspects        map[writerKey]*suspectedClient
+	// lostOpens holds the records in the state openLost that have isUncached.
+	lostOpens       map[writerKey][]*writeRecord
+	openRecordCount atomic.Int32
 	peerWriters     peerWriters
 	isSyncScheduled atomic.Bool
 }
@@ -108,7 +116,7 @@ type writeTable struct {
 func (t *writeTable) load(disk platform.Disk, bootID [16]byte, logger *slog.Logger) {
 	t.logger, t.byOpenID, t.byWriter = logger, map[uint64]*writeRecord{}, map[writerKey][]*writeRecord{}
 	t.bootID, t.markers, t.suspects = bootID, map[vfs.Client]*clientMarker{}, map[writerKey]*suspectedClient{}
-	t.discardedCounts = map[[16]byte]int{}
+	t.discardedCounts, t.lostOpens = map[[16]byte]int{}, map[writerKey][]*writeRecord{}
 	if disk == nil {
 		return
 	}
@@ -222,9 +230,12 @@ func (t *writeTable) markDiscarded(record *writeRecord) {
 
 // appendDiscarded requires mu.
 func (t *writeTable) appendDiscarded(record *writeRecord) {
-	if record.state == writesUnflushed || record.state == clientWriting {
+	if record.state == writesUnflushed || record.state == clientWriting || record.state == openInUse {
 		record.discardedAt = time.Now().Unix()
-		t.advanceState(record, record.state+1) // To writesDiscarded or clientSuspected.
+		t.advanceState(record, record.state+1) // To writesDiscarded, clientSuspected or openLost.
+	}
+	if record.state == openLost && record.isUncached {
+		t.lostOpens[record.writer] = append(t.lostOpens[record.writer], record)
 	}
 	if record.state == clientSuspected {
 		t.suspects[record.writer] = &suspectedClient{marker: record}
@@ -255,6 +266,7 @@ func (t *writeTable) removeExpired() {
 		if suspect := t.suspects[record.writer]; suspect != nil && suspect.marker == record {
 			delete(t.suspects, record.writer)
 		}
+		t.forgetLostOpen(record)
 		t.byWriter[record.writer] = slices.DeleteFunc(t.byWriter[record.writer], func(other *writeRecord) bool { return other == record })
 		if len(t.byWriter[record.writer]) == 0 {
 			delete(t.byWriter, record.writer)
