@@ -125,7 +125,7 @@ func (h *fileHandle) commitWrites(ctx context.Context, working *workingCopy, isS
 	if err := author.recordDraft(working, draft, writers, exclusions); err != nil {
 		return err
 	}
-	return author.applyDeferredMetadata(draft, false)
+	return author.applyDeferredMetadata(working, draft, false)
 }
 
 // saveWithMetadata is saveDraft followed by the metadata that has waited for it.
@@ -133,7 +133,7 @@ func (h *fileHandle) saveWithMetadata(ctx context.Context, working *workingCopy,
 	if err := h.saveDraft(ctx, working, draft, writers); err != nil {
 		return err
 	}
-	return h.applyDeferredMetadata(draft, true)
+	return h.applyDeferredMetadata(working, draft, true)
 }
 
 // repeatsOutdatedData reports whether the writes of draft have left the data of a base that is no longer shown.
@@ -276,9 +276,9 @@ func (h *fileHandle) rollBack(ctx context.Context, working *workingCopy, isDisca
 		event := Event{Kind: EventModified, Path: h.getPath(t.View), Node: file.id}
 		file.mu.Lock()
 		defer file.mu.Unlock()
-		hasDeferred := func(writer *fileHandle) bool { return writer.client.isSameDevice(file.deferredMetadata.client) }
+		hasDeferred := func(writer *fileHandle) bool { return writer.client.isSameDevice(working.deferredMetadata.client) }
 		if isDiscarded("") && working.isBeingOverwritten() && slices.ContainsFunc(writers, hasDeferred) {
-			file.deferredMetadata = deferredMetadata{}
+			working.deferredMetadata = deferredMetadata{}
 		}
 		working.reset(v.config.Cache, kept)
 		for _, writer := range writers {

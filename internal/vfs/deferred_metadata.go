@@ -15,20 +15,39 @@ import (
 // attributeArchive is FILE_ATTRIBUTE_ARCHIVE, which every overwrite sets. That alone is not deferred.
 const attributeArchive = 0x20
 
-// deferredMetadata changes under both locks of its node.
+// deferredMetadata belongs to the working copy of one overwrite. It changes under both locks of the node.
 type deferredMetadata struct {
 	change MetadataChange
 	// client is the last that has added to change.
 	client Client
+	// base is the last version's metadata from which the attributes and extended attributes of change derive.
+	base *record.Metadata
 	// interimDescriptor is what the last version got in place of change.SecurityDescriptor.
 	interimDescriptor []byte
 }
 
-// applyTo gives the description of a file what client has deferred.
-func (d deferredMetadata) applyTo(info *Info, client Client) {
+// rebaseChange returns d with the edits that other devices or sites have made from base to current.
+func (d deferredMetadata) rebaseChange(current *record.Metadata) deferredMetadata {
+	if current == nil {
+		return d
+	}
+	if deferred := d.change.Attributes; deferred != nil {
+		changedBits := d.base.GetAttributes() ^ current.Attributes
+		d.change.Attributes = new(*deferred&^changedBits | current.Attributes&changedBits)
+	}
+	if deferred := d.change.ExtendedAttributes; deferred != nil {
+		d.change.ExtendedAttributes = new(merge.ApplyExtendedAttributeChanges(*deferred, d.base.GetExtendedAttributes(), current.ExtendedAttributes, namespace.FoldName))
+	}
+	d.base = current
+	return d
+}
+
+// applyTo gives the description of a file, whose last version has current, what client has deferred.
+func (d deferredMetadata) applyTo(info *Info, current *record.Metadata, client Client) {
 	if !d.client.isSameDevice(client) {
 		return
 	}
+	d = d.rebaseChange(current)
 	assignIfSet(&info.Attributes, d.change.Attributes)
 	assignIfSet(&info.ExtendedAttributes, d.change.ExtendedAttributes)
 	if d.change.SecurityDescriptor != nil {
@@ -39,23 +58,18 @@ func (d deferredMetadata) applyTo(info *Info, client Client) {
 // splitChange returns d with the part of the client's change that must wait, and the part for current, the last version's
 // metadata. isOverwrite says that the client is overwriting the file.
 func (d deferredMetadata) splitChange(change MetadataChange, current *record.Metadata, client Client, isOverwrite bool) (deferredMetadata, MetadataChange) {
-	// Another device has edited what current has, and its edit must also outlast the overwrite.
+	d = d.rebaseChange(current)
 	isOtherDevice := !isOverwrite && !d.client.isSameDevice(client)
 	if isOverwrite {
 		d.client = client
 	}
-	if change.Attributes != nil {
-		if deferred := d.change.Attributes; deferred != nil && isOtherDevice {
-			changedBits := *change.Attributes ^ current.GetAttributes()
-			d.change.Attributes = new(*deferred&^changedBits | *change.Attributes&changedBits)
-		} else if d.change.Attributes = nil; isOverwrite && *change.Attributes&^attributeArchive != current.GetAttributes()&^attributeArchive {
+	if change.Attributes != nil && !isOtherDevice {
+		if d.change.Attributes = nil; isOverwrite && *change.Attributes&^attributeArchive != current.GetAttributes()&^attributeArchive {
 			d.change.Attributes, change.Attributes = new(*change.Attributes), nil
 		}
 	}
-	if change.ExtendedAttributes != nil {
-		if deferred := d.change.ExtendedAttributes; deferred != nil && isOtherDevice {
-			d.change.ExtendedAttributes = new(merge.ApplyExtendedAttributeChanges(*deferred, current.GetExtendedAttributes(), *change.ExtendedAttributes, namespace.FoldName))
-		} else if d.change.ExtendedAttributes = nil; isOverwrite {
+	if change.ExtendedAttributes != nil && !isOtherDevice {
+		if d.change.ExtendedAttributes = nil; isOverwrite {
 			d.change.ExtendedAttributes, change.ExtendedAttributes = new(slices.Clone(*change.ExtendedAttributes)), nil
 		}
 	}
@@ -71,8 +85,8 @@ func (d deferredMetadata) splitChange(change MetadataChange, current *record.Met
 
 // applyDeferredMetadata follows the commit of draft. Until isPublished, the last version has the name, so a grant
 // goes on waiting. It needs the operationLock, and does not sync.
-func (h *fileHandle) applyDeferredMetadata(draft *record.Draft, isPublished bool) error {
-	deferred := h.node.deferredMetadata
+func (h *fileHandle) applyDeferredMetadata(working *workingCopy, draft *record.Draft, isPublished bool) error {
+	deferred := working.deferredMetadata
 	if !isPublished {
 		deferred.change.SecurityDescriptor = nil
 	}
@@ -86,12 +100,12 @@ func (h *fileHandle) applyDeferredMetadata(draft *record.Draft, isPublished bool
 		if err != nil || !shown.IsLive() {
 			return err
 		}
-		change, current := deferred.change, shown.Version.Metadata.GetSecurityDescriptor()
+		change, current := deferred.rebaseChange(shown.Version.Metadata).change, shown.Version.Metadata.GetSecurityDescriptor()
 		if change.SecurityDescriptor != nil && !bytes.Equal(current, deferred.interimDescriptor) { // Another site has changed it.
 			change.SecurityDescriptor = merge.Restrict(change.SecurityDescriptor, current)
 		}
 		change.KeepChangeTime = true
-		_, err = t.setFileMetadata(h, deferred.client, change)
+		_, err = t.setFileMetadata(h, deferred.client, change, working)
 		return err
 	})
 }

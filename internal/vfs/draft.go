@@ -68,7 +68,7 @@ func (h *fileHandle) recordDraft(working *workingCopy, draft *record.Draft, writ
 		if previous != nil {
 			draft.Id = previous.Id // Each flush overwrites one record and one object.
 		}
-		if deferred := file.deferredMetadata; draft.IsDataModified && deferred.change.SecurityDescriptor != nil {
+		if deferred := working.deferredMetadata; draft.IsDataModified && deferred.change.SecurityDescriptor != nil {
 			draft.DeferredDescriptor, draft.InterimDescriptor = deferred.change.SecurityDescriptor, deferred.interimDescriptor
 		}
 		t.putRecord(makeLocalKey(flushedTable, draft.Id), draft)

@@ -110,6 +110,12 @@ func (h *fileHandle) IsInvalidated() bool {
 	return h.isInvalidated
 }
 
+func (h *fileHandle) LeaveCache() {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	h.cacheKey, h.cacheWriter = [16]byte{}, nil
+}
+
 func (h *fileHandle) IsPinned() bool {
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
@@ -176,7 +182,9 @@ func (h *fileHandle) describe() (info Info, hasStream bool, err error) {
 			return ErrNotFound
 		}
 		if h.pinned == nil || h.working != nil {
-			h.node.deferredMetadata.applyTo(&info, h.client)
+			for _, working := range h.node.copies {
+				working.deferredMetadata.applyTo(&info, shown.Version.GetMetadata(), h.client)
+			}
 		}
 		if !isSameName(info.Name, h.node.name) {
 			info.Name = h.node.name
@@ -238,7 +246,7 @@ func (h *fileHandle) SetMetadata(ctx context.Context, change MetadataChange) err
 			}
 		}
 		err := h.volume.updateNode(h.node, func(t *transaction) error {
-			isChanged, err := t.setFileMetadata(h, h.client, change)
+			isChanged, err := t.setFileMetadata(h, h.client, change, nil)
 			needsSync = needsSync || isChanged
 			return err
 		})
@@ -250,8 +258,8 @@ func (h *fileHandle) SetMetadata(ctx context.Context, change MetadataChange) err
 }
 
 // setFileMetadata changes the working copies and the shown version. The content times of a file
-// with unflushed writes belong to its next version, so they wait for it.
-func (t *transaction) setFileMetadata(h *fileHandle, client Client, change MetadataChange) (isJournaled bool, err error) {
+// with unflushed writes belong to its next version, so they wait for it. source is the copy that had deferred change, or nil.
+func (t *transaction) setFileMetadata(h *fileHandle, client Client, change MetadataChange, source *workingCopy) (isJournaled bool, err error) {
 	file := h.node
 	shown, err := file.lookup(t.View)
 	if err != nil {
@@ -270,9 +278,16 @@ func (t *transaction) setFileMetadata(h *fileHandle, client Client, change Metad
 	isOverwriter := func(writer *fileHandle) bool {
 		return writer.hasEmptied && writer.isDataStream() && writer.client.isSameDevice(client)
 	}
-	isOverwrite := !isNew && namespace.IsLive(shown.Version) &&
-		slices.ContainsFunc(file.copies, func(working *workingCopy) bool { return slices.ContainsFunc(working.writers, isOverwriter) })
-	deferred, immediate := file.deferredMetadata.splitChange(change, shown.Version.GetMetadata(), client, isOverwrite)
+	isOverwritten := func(working *workingCopy) bool {
+		return !isNew && namespace.IsLive(shown.Version) && slices.ContainsFunc(working.writers, isOverwriter)
+	}
+	if index := slices.IndexFunc(file.copies, isOverwritten); source == nil && index >= 0 {
+		source = file.copies[index]
+	}
+	deferred, immediate := deferredMetadata{}, change
+	if source != nil {
+		deferred, immediate = source.deferredMetadata.splitChange(change, shown.Version.GetMetadata(), client, isOverwritten(source))
+	}
 	file.mu.Unlock()
 	if dirty == nil && !namespace.IsLive(shown.Version) && !file.isDetached {
 		return false, ErrNotFound
@@ -280,10 +295,14 @@ func (t *transaction) setFileMetadata(h *fileHandle, client Client, change Metad
 	t.onCommit(func() {
 		file.mu.Lock()
 		defer file.mu.Unlock()
-		file.deferredMetadata = deferred
 		assignIfSet(&h.keepWriteTime, change.KeepWriteTime)
 		for _, working := range file.copies {
 			working.metadata = immediate.applyTo(working.metadata)
+			if working == source {
+				working.deferredMetadata = deferred
+			} else if source == nil {
+				working.deferredMetadata, _ = working.deferredMetadata.splitChange(change, shown.Version.GetMetadata(), client, false)
+			}
 		}
 	})
 	if namespace.IsLive(shown.Version) && !isNew {

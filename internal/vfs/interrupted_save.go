@@ -81,6 +81,9 @@ func (h *fileHandle) cutOffInterruptedSaves(ctx context.Context, working *workin
 			other.interruption = &interruption{previousSize: working.dataSize}
 		}
 	}
+	if !working.deferredMetadata.client.isSameDevice(h.client) { // It was meant for the discarded data.
+		working.deferredMetadata = deferredMetadata{}
+	}
 	working.removeWriters(writers)
 	return nil
 }
@@ -106,7 +109,7 @@ func (h *fileHandle) admitChange(working *workingCopy, kind changeKind, start, e
 	}
 	size := working.dataSize
 	hasReadRange := len(h.interruption.readRanges.listGaps(max(0, min(start, size-1)), max(1, min(end, size)))) == 0
-	isNewUpdate := h.lostWriteErr == nil && (kind.emptiesStream(end) || hasReadRange && !working.isBeingOverwritten())
+	isNewUpdate := h.lostWriteErr == nil && (kind.emptiesStream(end) || hasReadRange && !h.isBesideOverwrite(working))
 	if !isNewUpdate && (kind != changeWrite || !h.isLogAppend(working, start)) {
 		err = ErrIncompleteSave
 	}
@@ -123,12 +126,22 @@ func (h *fileHandle) admitChange(working *workingCopy, kind changeKind, start, e
 	return err
 }
 
+// isBesideOverwrite is isBeingOverwritten, except for an update that has ended with an unlock if h locks too. It needs node.mu.
+func (h *fileHandle) isBesideOverwrite(working *workingCopy) bool {
+	return slices.ContainsFunc(working.writers, func(writer *fileHandle) bool {
+		hasEndedUpdate := h.hasLocked && writer.hasLocked && writer.update.isHandedOver
+		return writer.hasEmptied && writer.isDataStream() && !hasEndedUpdate
+	})
+}
+
 // isLogAppend reports whether a write at offset through an interrupted handle is what the writer of a rotated log sends.
 // It needs node.mu.
 func (h *fileHandle) isLogAppend(working *workingCopy, offset int64) bool {
 	isAppender := !h.pattern.isRandomAccess
+	// Until its first write, a truncation may be the whole rotation. A sequential save would not go back to offset 0.
+	restartsLog := offset == 0 && working.dataSize == 0 && h.interruption.previousSize > 0 && h.pattern.hasChanged && h.lostWriteErr == nil
 	switch {
-	case working.isBeingOverwritten(), h.beginsSave && h.lostWriteErr != nil, h.mayWriteWholeFile() && !isAppender:
+	case h.isBesideOverwrite(working) && (h.beginsSave || !restartsLog), h.beginsSave && h.lostWriteErr != nil, h.mayWriteWholeFile() && !isAppender:
 		return false
 	case working.dataSize == 0 && isAppender && h.pattern.beganEmpty && !h.beginsSave: // Linux appends at the size that it remembers.
 		return true

@@ -50,8 +50,7 @@ type node struct {
 	// streamCopies, by folded name, are those of a directory.
 	streamCopies map[string]*streamCopy
 	// streamSavers has the open handles of a directory that have created or emptied their stream.
-	streamSavers     []*directoryHandle
-	deferredMetadata deferredMetadata
+	streamSavers []*directoryHandle
 	// pendingDeleteID is that of the file's record in pendingDeleteTable, or 0. Guarded by operationLock.
 	pendingDeleteID uint64
 	// pendingRemovalIDs has those of a directory under "", and of named streams under their folded names. Guarded by

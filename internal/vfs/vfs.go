@@ -195,6 +195,8 @@ type FileHandle interface {
 	// CloseDeferred is Close for a handle that its client may have kept after the application closed it. The
 	// unflushed writes of a later handle of that client cache are then part of another save.
 	CloseDeferred(ctx context.Context) error
+	// LeaveCache makes later handles with the same CacheKey independent of this one. Its client must cache nothing.
+	LeaveCache()
 	// IsPinned reports whether the handle reads one version, as it does again once another client begins a new save.
 	IsPinned() bool
 	// IsOvertaken reports whether a save through another working copy has replaced the data that the handle reads.

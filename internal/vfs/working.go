@@ -40,6 +40,8 @@ type workingCopy struct {
 	dataSize       int64
 	streams        []*record.Stream // Copied on write.
 	isDataModified bool
+	// deferredMetadata waits for the data of this copy.
+	deferredMetadata deferredMetadata
 	// Invariant: while isDataModified is set, written covers every byte of the base's data that has changed.
 	written rangeSet
 	header  headerRead

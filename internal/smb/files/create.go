@@ -356,6 +356,8 @@ func (c *creation) prepareOpen(o *open) wire.Status {
 		}
 		if o.isPinned && slices.ContainsFunc(o.node.opens, o.hasIdleOutdatedWriter) {
 			options.CacheKey = [16]byte{}
+		} else if options.Write {
+			o.detachOutdatedOpens()
 		}
 		o.node.mu.Unlock()
 		c.request.Exchange.PrepareToBlock()

@@ -2,6 +2,7 @@ package files
 
 import (
 	"context"
+	"slices"
 
 	"sitefs/internal/vfs"
 )
@@ -26,6 +27,25 @@ func (o *open) hasWriterInCache() bool {
 // neither written nor kept any caching. The caller holds node.mu.
 func (o *open) hasIdleOutdatedWriter(other *open) bool {
 	return o.sharesCacheWith(other) && other.access&writeDataAccess != 0 && other.isSuperseded && !other.isModified && other.getCaching() == cachingNone
+}
+
+// detachOutdatedOpens lets the new writer o start from the current version if all other writers of its cache are idle
+// and outdated. That excludes Linux, which sends a descriptor's requests through any handle. The caller holds node.mu.
+func (o *open) detachOutdatedOpens() {
+	isActiveWriter := func(other *open) bool {
+		return other != o && o.sharesCacheWith(other) && other.access&writeDataAccess != 0 && !o.hasIdleOutdatedWriter(other)
+	}
+	if o.isLinux || !slices.ContainsFunc(o.node.opens, o.hasIdleOutdatedWriter) || slices.ContainsFunc(o.node.opens, isActiveWriter) {
+		return
+	}
+	for _, other := range o.node.opens {
+		if other == o || !o.sharesCacheWith(other) || !other.isSuperseded || other.isPinned {
+			continue
+		}
+		if file := getFileHandle(other.handle); file != nil {
+			file.LeaveCache()
+		}
+	}
 }
 
 func (o *open) sharesCacheWith(other *open) bool {
