@@ -191,7 +191,20 @@ func (t *Transaction) findSavedOriginal(source, destination namespace.Key, write
 	if node.Version.IsTombstone && !isRecent && !isStalledSave {
 		return nil, nil
 	}
+	if !isTemporary && t.hasAccessChangeAfterRename(node.Version) {
+		return nil, nil
+	}
 	return original, nil
+}
+
+// hasAccessChangeAfterRename reports whether version is the tombstone of a file that was renamed to an ordinary name, and
+// whose DACL a client of this site has changed since. No save does that to its backup.
+func (t *Transaction) hasAccessChangeAfterRename(version *record.Version) bool {
+	if version.MovedTo == nil || namespace.IsBackupTombstone(version) || namespace.IsTemporary(version.MovedTo.Name) {
+		return false
+	}
+	stamp, _ := t.replica.accessChangeStamps.Get(merge.GetDocumentID(version.Replaced.GetMetadata()))
+	return version.Site == t.replica.config.Site && stamp > version.SaveTime
 }
 
 // SetFileMetadata replaces the metadata of the file at key without a new save.
@@ -200,7 +213,11 @@ func (t *Transaction) SetFileMetadata(key namespace.Key, metadata *record.Metada
 	if err != nil {
 		return err
 	}
-	_, err = t.stageMetadata(key, node.Version, node.Version.Name, metadata)
+	changed, err := t.stageMetadata(key, node.Version, node.Version.Name, metadata)
+	if err == nil && !merge.HaveSameDACL(metadata, node.Version.Metadata) {
+		const stampSizeBytes = 64
+		t.replica.accessChangeStamps.Set(merge.GetDocumentID(changed.Metadata), changed.Metadata.SecurityStamp, stampSizeBytes)
+	}
 	return err
 }
 
@@ -252,6 +269,7 @@ func (t *Transaction) stageFile(file *record.FileChange, previous *record.Metada
 	}
 	setBase(file, node.Version)
 	r.linkTemporaryFile(file)
+	r.recordRemoteRename(entry)
 	file.SeenGeneration = entry.GetGeneration()
 	now := r.config.Runtime.Now().UnixNano()
 	if !file.IsMetadataOnly && !file.IsConflictCopy {

@@ -23,8 +23,32 @@ func (t *Transaction) secureRenameSource(key namespace.Key, node Node) (holderID
 	if queue := t.GetQueue(source); len(queue) > 0 {
 		holderIDs = t.listAwaitedCopyIDs(queue[len(queue)-1], node.Version)
 	}
-	holderID, err := t.keepRenameSource(storedKey, node.Version.Metadata)
+	renamed, err := t.GetEntry(storedKey)
+	if err != nil {
+		return nil, err
+	}
+	holderID, err := t.keepRenameSource(renamed, node.Version.Metadata)
+	earlier, isRecorded := t.replica.remoteRenames.Get(merge.GetDocumentID(node.Version.Metadata))
+	if holderID == 0 && err == nil && isRecorded && isDuplicateOfSource(key, node.Version, earlier) {
+		holderID, err = t.keepRenameSource(earlier, node.Version.Metadata)
+	}
 	return append(holderIDs, holderID), err
+}
+
+// recordRemoteRename keeps entry, which may be nil, if it is another site's rename. The next version of its name does not
+// link to the source.
+func (r *Replica) recordRemoteRename(entry *record.Entry) {
+	const entrySizeBytes = 1024
+	if version := entry.GetVersion(); version.GetMovedFrom() != nil && version.RenamedFrom == "" && version.Site != r.config.Site {
+		r.remoteRenames.Set(merge.GetDocumentID(version.Metadata), entry, entrySizeBytes+estimateMetadataBytes(version.Metadata))
+	}
+}
+
+// isDuplicateOfSource reports whether version at key has the document of renamed under a name that is neither the source
+// of that rename nor a step of a save.
+func isDuplicateOfSource(key namespace.Key, version *record.Version, renamed *record.Entry) bool {
+	isSaveStep := version.RenamedFrom != "" || namespace.IsTemporary(version.Name) && !namespace.IsDeletedName(version.Name)
+	return !isSaveStep && key != namespace.GetNameKey(renamed.Version.MovedFrom)
 }
 
 // listAwaitedCopyIDs returns the prerequisites of change that are conflict copies with the content of version.
@@ -37,18 +61,17 @@ func (t *Transaction) listAwaitedCopyIDs(change *record.Change, version *record.
 	return ids
 }
 
-// keepRenameSource saves the document of deleted again at its old name if another site has stored its rename to destination,
+// keepRenameSource saves the document of deleted again at its old name if another site has stored its rename as renamed,
 // but not yet the tombstone. That save survives the tombstone in either order. It returns the ID of the change, or 0.
-func (t *Transaction) keepRenameSource(destination namespace.Key, deleted *record.Metadata) (uint64, error) {
-	renamed, err := t.GetEntry(destination)
-	source := conflict.GetRenameSource(destination.DirectoryID, renamed.GetVersion())
+func (t *Transaction) keepRenameSource(renamed *record.Entry, deleted *record.Metadata) (uint64, error) {
+	source := conflict.GetRenameSource(renamed.GetDirectoryId(), renamed.GetVersion())
 	if source == (namespace.Key{}) || renamed.Version.Site == t.replica.config.Site {
-		return 0, err
+		return 0, nil
 	}
 	// Each save deletes the last backup. Format 1 stores neither the data ID nor the author by which a repeated version
 	// gives way to that save, so it would get a second conflict copy, under this site's name.
 	if renamed.Version.RenamedFrom != "" && t.FormatVersion() < namespace.FormatVersion2 {
-		return 0, err
+		return 0, nil
 	}
 	original, err := t.GetEntry(source)
 	isSameFile := namespace.HaveSameContent(original.GetVersion(), renamed.Version) && merge.IsSameDocument(original.Version.Metadata, deleted)

@@ -90,6 +90,10 @@ type Replica struct {
 	// locatedVersions caches namespace.LocateVersion, which hashes the name. Entries are immutable.
 	locatedVersions kv.Cache[*record.Entry, *record.Version]
 	temporaryWrites kv.Cache[clientDirectory, []temporaryWrite]
+	// remoteRenames holds, by document ID, the entries of other sites' renames that a local change has followed.
+	remoteRenames kv.Cache[uint64, *record.Entry]
+	// accessChangeStamps holds, by document ID, the security stamp of the last change of a DACL at this site.
+	accessChangeStamps kv.Cache[uint64, int64]
 }
 
 // lockAll excludes both writers and readers.
@@ -106,17 +110,19 @@ func (r *Replica) unlockAll() {
 // Open replays the journal. The caller calls Cache.FinishRecovery afterwards.
 func Open(config Config) (*Replica, error) {
 	r := &Replica{
-		config:            config,
-		eventsReady:       platform.NewSignal(config.Runtime),
-		eventsTaken:       platform.NewSignal(config.Runtime),
-		pending:           newPendingChanges(),
-		overlay:           newDirectoryOverlay(),
-		local:             newLocalState(config.State, config.IsIrreplaceable),
-		locatedVersions:   kv.Cache[*record.Entry, *record.Version]{MaxBytes: 4 << 20},
-		temporaryWrites:   kv.Cache[clientDirectory, []temporaryWrite]{MaxBytes: 4 << 20},
-		mergedDirectories: map[uint64]uint64{},
-		directoryHolds:    map[uint64]int{},
-		undeliveredMoves:  map[namespace.Key]*record.Directory{},
+		config:             config,
+		eventsReady:        platform.NewSignal(config.Runtime),
+		eventsTaken:        platform.NewSignal(config.Runtime),
+		pending:            newPendingChanges(),
+		overlay:            newDirectoryOverlay(),
+		local:              newLocalState(config.State, config.IsIrreplaceable),
+		locatedVersions:    kv.Cache[*record.Entry, *record.Version]{MaxBytes: 4 << 20},
+		temporaryWrites:    kv.Cache[clientDirectory, []temporaryWrite]{MaxBytes: 4 << 20},
+		remoteRenames:      kv.Cache[uint64, *record.Entry]{MaxBytes: 4 << 20},
+		accessChangeStamps: kv.Cache[uint64, int64]{MaxBytes: 1 << 20},
+		mergedDirectories:  map[uint64]uint64{},
+		directoryHolds:     map[uint64]int{},
+		undeliveredMoves:   map[namespace.Key]*record.Directory{},
 	}
 	for _, step := range []func() error{
 		r.replayLocalWrites, r.loadOverflow, r.loadMergedDirectories, r.loadArrivalWindow, r.replayChanges, r.rebuildOverlay, r.reportDamage,

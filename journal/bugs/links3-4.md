@@ -1,7 +1,9 @@
-# links3-4: a restriction lands on a new file at the old name (open)
+# links3-4: a restriction lands on a new file at the old name
 
 - **Found by** a model tester. A user renamed a file, restricted it, and within a minute renamed a new file to the old name.
 - **Cause:** That looked like a save with a backup, so the new file continued the document and got its revocation.
 - **Tried and undone:** Treating the new file as another document if the renamed one has been restricted since. In the simulation, another office's revocation arrived between the two renames of a real save, and was lost.
-  A change of access rights does not say who made it. The present behaviour grants too little, not too much.
-- **Test:** `links3/acl_lands_on_file_renamed_to_old_name.py`, an expected failure.
+  A change of access rights does not say who made it.
+- **Fix:** The gateway remembers when its own clients last changed a document's DACL. If that was after the first rename, and neither file has a temporary or backup name, the new file is another document.
+- **Limit:** That time is only in memory. After a restart within that minute, or another office's restriction, the new file still grants too little.
+- **Test:** `links3/acl_lands_on_file_renamed_to_old_name.py`, `revocations_in_renames.txt`.
