@@ -101,8 +101,27 @@ type office struct {
 	workstation machine
 }
 
+// readServiceCapabilities returns the AmbientCapabilities of the systemd unit and its drop-in, in the syntax of setpriv.
+func readServiceCapabilities(t *testing.T) string {
+	t.Helper()
+	capabilities := "-all"
+	for _, name := range []string{"sitefs-gateway.service", "floating-address.conf"} {
+		content, err := os.ReadFile(filepath.Join("../../../packaging", name))
+		require.NoError(t, err)
+		for line := range strings.Lines(string(content)) {
+			if value, isFound := strings.CutPrefix(line, "AmbientCapabilities="); isFound {
+				for _, capability := range strings.Fields(value) {
+					capabilities += ",+" + strings.ToLower(strings.TrimPrefix(capability, "CAP_"))
+				}
+			}
+		}
+	}
+	return capabilities
+}
+
 func (o *office) startGateway(index int) {
-	o.gateways[index] = o.members[index].startProgram("sitefs gateway --config sitefs.toml")
+	member := o.members[index]
+	o.gateways[index] = member.startProgram("setpriv --inh-caps=-all --bounding-set=" + readServiceCapabilities(member.t) + " sitefs gateway --config sitefs.toml")
 }
 
 func (o *office) waitUntilProtected() {
