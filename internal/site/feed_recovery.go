@@ -16,6 +16,8 @@ import (
 const (
 	packCheckStartKey   = "\x00pack-check-start"
 	republishRequestKey = "\x00republish-request"
+	// With a directory's ID, mergedDirectoryKeyPrefix records that its merge has been tried.
+	mergedDirectoryKeyPrefix = "\x00merged-directory/"
 )
 
 // feedRecovery implements feed.Recovery on the local state, which a pair's members share.
@@ -47,7 +49,17 @@ func (r feedRecovery) CompleteRepublish(ctx context.Context, makes []*record.Dir
 	if err := r.isRecovered.Wait(ctx); err != nil {
 		return err
 	}
-	r.mergeRepublishedDirectories(ctx, makes)
+	// Every later request finds the same makes, whose names may then belong to unrelated directories.
+	for _, operation := range makes {
+		key := fmt.Sprintf("%s%016x", mergedDirectoryKeyPrefix, operation.DirectoryId)
+		state, err := r.getState(key)
+		if err == nil && state == nil && r.mergeRepublishedDirectory(ctx, operation) && ctx.Err() == nil {
+			err = r.setStateContext(ctx, key, []byte{1})
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return ctx.Err()
 }
 

@@ -17,25 +17,24 @@ import (
 
 const mergedChildPageSize = 1000
 
-// mergeRepublishedDirectories leaves under the conflict name whatever it cannot move.
-func (s *Site) mergeRepublishedDirectories(ctx context.Context, makes []*record.DirectoryOperation) {
-	for _, operation := range makes {
-		var source *record.Directory
-		var target replica.Node
-		err := s.Replica.Read(func(view *replica.View) (err error) {
-			if source, err = view.GetDirectory(operation.DirectoryId); err == nil {
-				target, err = view.Lookup(namespace.NewKey(operation.ParentId, operation.Name))
-			}
-			return err
-		})
-		hasConflictName := source != nil && source.LastMoveId == 0 && source.ParentId == operation.ParentId && source.Id != target.Directory.GetId()
-		if err == nil && hasConflictName && canMergeDirectory(operation.Name, source, target.Directory) {
-			err = s.mergeDirectory(ctx, operation.User, source, target.Directory)
+// mergeRepublishedDirectory leaves under the conflict name whatever it cannot move.
+func (s *Site) mergeRepublishedDirectory(ctx context.Context, operation *record.DirectoryOperation) (hasConflictName bool) {
+	var source *record.Directory
+	var target replica.Node
+	err := s.Replica.Read(func(view *replica.View) (err error) {
+		if source, err = view.GetDirectory(operation.DirectoryId); err == nil {
+			target, err = view.Lookup(namespace.NewKey(operation.ParentId, operation.Name))
 		}
-		if err != nil && ctx.Err() == nil {
-			s.config.Logger.Warn("a directory that both sides of a fork made was not merged", "name", operation.Name, "error", err)
-		}
+		return err
+	})
+	hasConflictName = source != nil && source.LastMoveId == 0 && source.ParentId == operation.ParentId && source.Id != target.Directory.GetId()
+	if err == nil && hasConflictName && canMergeDirectory(operation.Name, source, target.Directory) {
+		err = s.mergeDirectory(ctx, operation.User, source, target.Directory)
 	}
+	if err != nil && ctx.Err() == nil {
+		s.config.Logger.Warn("a directory that both sides of a fork made was not merged", "name", operation.Name, "error", err)
+	}
+	return hasConflictName
 }
 
 func canMergeDirectory(name string, source, target *record.Directory) bool {
