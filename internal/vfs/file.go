@@ -333,13 +333,15 @@ func (h *fileHandle) CloseDeferred(ctx context.Context) error {
 	laterHandles := slices.Clone(h.node.handles[slices.Index(h.node.handles, h)+1:])
 	h.node.mu.Unlock()
 	return h.finish(ctx, func(ctx context.Context, working *workingCopy) error {
+		// Appended rows are complete without the later handle's close, and may be this descriptor's.
+		isAppend := h.hasOnlyAppends(ctx, working)
 		h.node.mu.Lock()
 		for _, later := range laterHandles {
 			isOverwriting := later.hasEmptied && h.sharesCacheWith(later) && slices.Contains(working.writers, later)
 			if isOverwriting && cmp.Or(h.lostWriteErr, h.getRefusalError()) == nil {
 				working.removeWriters([]*fileHandle{h})
 			}
-			if isOverwriting || h.cacheWriter == later {
+			if isOverwriting || h.cacheWriter == later && !isAppend {
 				h.cacheWriter = nil
 			}
 		}

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math"
@@ -87,6 +88,33 @@ func (h *fileHandle) recordUpdate(working *workingCopy, start, end int64, isResi
 	}
 	log.isIncomplete = log.isIncomplete || len(update.written) >= maxRangeCount
 	update.written.add(start, end)
+}
+
+// clientPageBytes is the size of a page in a client's cache. An append writes the old bytes of the last page again.
+const clientPageBytes = 4096
+
+// hasOnlyAppends reports whether the unflushed writes of h.cacheWriter have only extended data that it did not begin. It
+// needs the operationLock.
+func (h *fileHandle) hasOnlyAppends(ctx context.Context, working *workingCopy) bool {
+	h.node.mu.Lock()
+	writer, committed := h.cacheWriter, working.getCommitted()
+	size := namespace.DataSize(committed)
+	start := max(0, size-clientPageBytes)
+	mayBeAppend := writer != nil && writer.isDataStream() && !writer.mayWriteWholeFile() && !writer.update.hasSetSize &&
+		writer.update.requiredSize > size && len(writer.update.written.intersect(0, start)) == 0 && !working.isBeingOverwritten()
+	h.node.mu.Unlock()
+	if !mayBeAppend {
+		return false
+	}
+	for _, r := range writer.update.written.intersect(start, size) {
+		previous := make([]byte, r.end-r.start)
+		_, previousErr := h.volume.readVersion(ctx, committed, "", previous, r.start)
+		current, err := working.readRange(ctx, r.start, r.end-r.start)
+		if previousErr != nil || err != nil || !bytes.Equal(previous, current) {
+			return false
+		}
+	}
+	return true
 }
 
 // recordSharedRead follows a read of working through h. It needs the operationLock.

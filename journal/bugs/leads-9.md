@@ -7,3 +7,4 @@
 - **Second fix:** Aborted or refused writes in place are undone beside another writer (`vfs/shared_update.go`): from the last flush, and from a log of the other writers' bytes that they replaced. Rolling everybody back was tried first, and failed the saves of uninvolved clients.
 - **Tests:** `TestAbortUndoesUpdateBesideSecondWriter`, `TestTwoAbortsLeaveWritesOfThirdWriter`, `TestIrreversibleAbortFailsSecondWriter`, `TestOnlyCloseCompletesOverwrite`, and `test/regression/run.py leads-9`.
 - **Costs and limits:** The writes stay where undoing them would damage a shared database or log: another writer has read them, appended behind them or set the size, or their handle has released a lock. Beyond 256 KiB of overlap, all writers are rolled back and get an error, unless one of them locks.
+- **Still open:** `test/regression/remaining/aborted_update_stays_after_another_writer_reads.py` shows that limit, as an expected failure.

@@ -3,6 +3,6 @@
 - **Found by:** a model tester of the area `saves3`.
 - **Symptom:** Three processes of one machine lost 3 to 6% of their rows. A regression from [clients-4](clients-4.md).
 - **Cause:** A second open in place ended handle caching. Without a cached handle, the kernel takes its size from a CREATE reply that another append has overtaken.
-- **Fix:** An open only for writing causes no break.
+- **Fix:** Only an overwrite causes that break ([clients4-6](clients4-6.md)).
 - **Tests:** `test/regression/run.py saves3-5`.
-- **Costs and limits:** None, since the kernel does not send earlier descriptors' writes through such an open ([clients-4](clients-4.md)).
+- **Costs and limits:** clients-4 remains for writes in place, which is the smaller loss.

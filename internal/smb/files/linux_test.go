@@ -116,16 +116,16 @@ func TestKernelIsRecognizedWithoutLease(t *testing.T) {
 	})
 }
 
-func TestOnlyReadableSecondOpenInPlaceEndsHandleCaching(t *testing.T) {
+func TestCloseOfOlderHandleSavesAppendWithoutBreak(t *testing.T) {
 	runTwoSites(t, func(t *testing.T, alice, _, remote *testClient) {
-		forAppending := forEditing.withLease(1).asKernel(security.GenericWrite)
-		older := alice.open("plan.dwg", forAppending)
-		require.Equal(t, cachingAll, alice.open("plan.dwg", forAppending).caching)
-		go func() { alice.acknowledgeBreak(1, alice.receiveBreak(time.Second)) }()
-		alice.open("plan.dwg", forEditing.withLease(1).asKernel(security.GenericRead|security.GenericWrite)).write("v2")
+		older := alice.open("plan.dwg", forEditing.withLease(1).asKernel(security.GenericWrite))
+		newer := alice.open("plan.dwg", forEditing.withLease(1).asKernel(security.GenericRead|security.GenericWrite))
+		require.Equal(t, cachingAll, newer.caching)
+		alice.requireStatus(newer.tryWriteAtOffset("+", 2), wire.StatusSuccess)
 		older.close()
+		alice.session.End(EndConnectionLost)
 		waitForSynchronization()
-		remote.requireContent("plan.dwg", "v2")
+		remote.requireContent("plan.dwg", "v1+")
 	})
 }
 

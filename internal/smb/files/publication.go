@@ -69,14 +69,12 @@ func (c *creation) mustAwaitDeferredSave(n *node, target *stream) (mustWait bool
 	return mustWait
 }
 
-// mustAwaitOwnCloses makes a client send the CLOSEs that it holds back before it overwrites the file through o, or
-// sends the writes of its earlier opens through o, and reports whether o must wait for them. A later CLOSE of an earlier
-// open then is an application's, and saves. Linux writes through its latest open that can also read, or else through its
-// earliest. So an open only for writing needs no break, with which parallel appends would overwrite each other.
-// The caller holds n.mu.
+// mustAwaitOwnCloses makes a client send the CLOSEs that it holds back before it overwrites the file through o, and
+// reports whether o must wait for them. A later CLOSE of an earlier open then is an application's, and saves.
+// Opens in place cause no break: without cached handles, parallel appends on Linux overwrite each other. The caller holds n.mu.
 func (c *creation) mustAwaitOwnCloses(n *node, o *open) bool {
 	index := slices.IndexFunc(o.stream.leases, func(l *lease) bool { return l.isHeldBy(o) && l.countWriters() > 0 })
-	if index < 0 || !o.wasOverwritten && (!o.isLinux || o.access&readDataAccess == 0) {
+	if index < 0 || !o.wasOverwritten {
 		return false
 	}
 	l := o.stream.leases[index]

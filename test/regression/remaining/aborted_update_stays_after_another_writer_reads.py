@@ -13,7 +13,7 @@ def run(server):
     alice.write(first, b"A" * 6)
     alice.lock_range(first, 100, 1)
     if not IS_CONTROL:
-        bob.read(second)
+        bob.read(second, 0, 12)
     bob.write(second, b"B", 11)
     alice.disconnect()
     require(wait_until(lambda: get_status(bob.lock_range, second, 100, 1) == "STATUS_SUCCESS"), "the gateway has ended Alice's handle")

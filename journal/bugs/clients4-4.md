@@ -1,0 +1,6 @@
+# clients4-4: a save with a stream gets two copies (open)
+
+- **Found by:** a model tester of the area `clients4`. It is the cost of [clients3-4](clients3-4.md), which lost the stream.
+- **Symptom:** Alice has the data and a stream open, and Bob's save of both arrives. If she closes the data first, a needless second copy has her data and his stream.
+- **Cause:** `mergeWithShown` does not know that the copy for the data already holds that stream. No fix was attempted.
+- **Test:** `test/regression/run.py clients4-4`, an expected failure.
