@@ -76,6 +76,9 @@ func Check(history *History) *Result {
 		c.checkOrder(file)
 	}
 	c.checkFinalState(files)
+	for _, probe := range history.Probes {
+		c.checkProbe(probe)
+	}
 	if c.result.Coverage["save: ok"] == 0 || c.result.Coverage["read: ok"] == 0 || len(history.Final) == 0 {
 		c.addViolation(RuleEmptyHistory, "", "it has no acknowledged save, no successful read or no final state")
 	}

@@ -91,6 +91,7 @@ type FinalFile struct {
 type History struct {
 	FormatVersion int         `json:"format_version"`
 	Operations    []Operation `json:"operations"`
+	Probes        []*Probe    `json:"probes,omitempty"`
 	// HasFaultLog is false if Faults is incomplete. Time limits and availability are then not checked.
 	HasFaultLog bool    `json:"has_fault_log"`
 	Faults      []Fault `json:"faults"`

@@ -19,6 +19,8 @@ type Options struct {
 	// FaultCount faults are injected through the cluster's control URL.
 	FaultCount      int
 	FaultsPerSecond float64
+	// ProbesPerSecond is the mean rate at which a Probe starts.
+	ProbesPerSecond float64
 	// Seed selects the sequence of random choices for faults.
 	Seed uint64
 }
@@ -83,6 +85,11 @@ func (r *recorder) runClientsAndFaults(ctx context.Context) {
 	group.Go(func() {
 		workload.RunOpenLoop(arrivalContext, load.SavesPerSecond*max(1, load.ReadsPerSave), func(time.Time) { r.runReader(ctx) })
 	})
+	if r.options.ProbesPerSecond > 0 {
+		group.Go(func() {
+			workload.RunOpenLoop(arrivalContext, r.options.ProbesPerSecond, func(time.Time) { r.runProbe(ctx) })
+		})
+	}
 	group.Go(func() {
 		for workload.Sleep(arrivalContext, 30*time.Second) {
 			r.mu.Lock()

@@ -63,6 +63,12 @@ func (r *recorder) recordFinalState(ctx context.Context) {
 			}
 		}
 	}
+	for _, probe := range r.history.Probes {
+		group.Go(func() error {
+			r.readProbeFiles(ctx, probe, listings[probe.siteIndex])
+			return nil
+		})
+	}
 	_ = group.Wait()
 }
 
@@ -84,16 +90,30 @@ func (r *recorder) listAllSites(ctx context.Context) ([]map[string]FinalFile, er
 		listings[siteIndex] = map[string]FinalFile{}
 		group.Go(func() error {
 			for _, project := range r.projects {
-				entries, err := workload.List(ctx, r.readers[siteIndex][0], project.Directory)
-				if err != nil {
-					return fmt.Errorf("list %s at %s: %w", project.Directory, r.description.Sites[siteIndex].Name, err)
-				}
-				for _, entry := range entries {
-					listings[siteIndex][path.Join(project.Directory, entry.Name())] = FinalFile{SizeBytes: entry.Size()}
+				if err := r.listTree(ctx, siteIndex, project.Directory, listings[siteIndex]); err != nil {
+					return err
 				}
 			}
 			return nil
 		})
 	}
 	return listings, group.Wait()
+}
+
+// listTree adds the entries of directory and its subdirectories to listing.
+func (r *recorder) listTree(ctx context.Context, siteIndex int, directory string, listing map[string]FinalFile) error {
+	entries, err := workload.List(ctx, r.readers[siteIndex][0], directory)
+	if err != nil {
+		return fmt.Errorf("list %s at %s: %w", directory, r.description.Sites[siteIndex].Name, err)
+	}
+	for _, entry := range entries {
+		entryPath := path.Join(directory, entry.Name())
+		listing[entryPath] = FinalFile{SizeBytes: entry.Size()}
+		if entry.IsDir() {
+			if err := r.listTree(ctx, siteIndex, entryPath, listing); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

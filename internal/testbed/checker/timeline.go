@@ -68,6 +68,13 @@ func (t timeline) isGatewayStopped(operation *Operation) bool {
 	})
 }
 
+// hasFault reports whether one of sites was stopped or cut off between start and end.
+func (t timeline) hasFault(sites []string, start, end time.Time) bool {
+	return slices.ContainsFunc(sites, func(site string) bool {
+		return slices.ContainsFunc(t.getFaults(site), func(fault Fault) bool { return overlaps(fault, &Operation{Start: start, End: end}) })
+	})
+}
+
 // isResetByPowerLoss reports whether the operation failed promptly on a connection that had received
 // nothing since its gateway returned from a power loss. Such a session can only be reset, and only once.
 func (t timeline) isResetByPowerLoss(operation *Operation) bool {

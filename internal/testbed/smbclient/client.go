@@ -66,6 +66,13 @@ func (c *Client) Relocate(address string) *Client {
 	return relocated
 }
 
+// NewSibling returns an unconnected client with the same user and source address but another GUID, as of a virtual machine on c.
+func (c *Client) NewSibling() *Client {
+	sibling := New(c.endpoint)
+	sibling.addressSeed = c.addressSeed
+	return sibling
+}
+
 // GUID returns the client GUID.
 func (c *Client) GUID() [16]byte { return c.guid }
 

@@ -26,12 +26,10 @@ func TestSimulationFailsWithoutEachRule(t *testing.T) {
 }
 
 func checkMutations(t *testing.T, mutations map[string]mutation, hasPairs bool) {
-	repository, err := filepath.Abs("../../..")
-	require.NoError(t, err)
 	for rule, mutation := range mutations {
 		t.Run(rule, func(t *testing.T) {
 			t.Parallel()
-			seed := findViolatingSeed(t, buildMutant(t, repository, mutation.edits), mutation.expectedFailure, hasPairs)
+			seed := findViolatingSeed(t, filepath.Join(buildMutant(t, mutation.edits, "./test/interop/mutation/search"), "search"), mutation.expectedFailure, hasPairs)
 			_, err := simulation.Run(simulation.Options{Seed: seed, HasPairs: hasPairs})
 			require.NoError(t, err, "the seed also fails with the rule in place")
 		})
@@ -49,8 +47,11 @@ func findViolatingSeed(t *testing.T, program, expectedFailure string, hasPairs b
 	return seed
 }
 
-func buildMutant(t *testing.T, repository string, edits []edit) string {
-	directory := t.TempDir()
+// buildMutant returns the directory that holds the programs of packages, built with edits.
+func buildMutant(t *testing.T, edits []edit, packages ...string) (directory string) {
+	repository, err := filepath.Abs("../../..")
+	require.NoError(t, err)
+	directory = t.TempDir()
 	replacements := map[string]string{}
 	for index, edit := range edits {
 		path := filepath.Join(repository, "internal", edit.path)
@@ -62,9 +63,10 @@ func buildMutant(t *testing.T, repository string, edits []edit) string {
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
 	require.NoError(t, err)
-	overlayPath, program := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "mutant")
+	overlayPath := filepath.Join(directory, "overlay.json")
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-C", repository, "-overlay", overlayPath, "-o", program, "./test/interop/mutation/search").CombinedOutput()
+	arguments := append([]string{"build", "-C", repository, "-overlay", overlayPath, "-o", directory}, packages...)
+	output, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	return program
+	return directory
 }

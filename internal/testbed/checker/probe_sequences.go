@@ -1,0 +1,146 @@
+package checker
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"github.com/cloudsoda/go-smb2"
+
+	"sitefs/internal/testbed/smbclient"
+	"sitefs/internal/testbed/workload"
+)
+
+const interimName, finalName = "interim.dwg", "final.dwg"
+
+// probeSequences maps each Probe.Kind to its requests.
+var probeSequences = map[string]func(*probeRun){
+	"handle across a rename": (*probeRun).saveAcrossRename,
+	"tag beside renames":     (*probeRun).tagBesideRenames,
+	"flushes in mid-save":    (*probeRun).flushInMidSave,
+	"shared temporary name":  (*probeRun).shareTemporaryName,
+	"two devices of a user":  (*probeRun).saveFromTwoDevices,
+	"renames that lose":      (*probeRun).renameBackAndForth,
+}
+
+// saveAcrossRename saves through a handle whose file another site has renamed, after a
+// neighbor has created and deleted another file of its name.
+func (p *probeRun) saveAcrossRename() {
+	neighbor := p.local.NewSibling()
+	defer neighbor.Close()
+	saved := workload.NewVersion(p.original.SizeBytes + 1)
+	p.runRequests(p.local, func(share *smb2.Share) error {
+		file, err := share.OpenFile(p.getPath(probedName), os.O_RDWR, 0)
+		if err != nil {
+			return err
+		}
+		p.renameFile(p.remote, probedName, finalName)
+		p.waitForVersion(neighbor, finalName, p.original)
+		p.waitForRemoval(neighbor, probedName)
+		p.saveFile(neighbor, probedName)
+		p.runRequests(neighbor, func(share *smb2.Share) error { return share.Remove(p.getPath(probedName)) })
+		_, err = saved.WriteTo(file)
+		return errors.Join(p.err, err, file.Close())
+	})
+	p.Expected[saved.ID] = ""
+}
+
+func (p *probeRun) waitForRemoval(client *smbclient.Client, name string) {
+	if p.err != nil {
+		return
+	}
+	p.err = workload.WaitUntil(p.ctx, settleTimeout, func() error {
+		err := client.Run(p.ctx, workload.OperationTimeout, func(share *smb2.Share) error {
+			_, err := share.Stat(p.getPath(name))
+			return errors.Join(fmt.Errorf("%s still exists", name), err)
+		})
+		if smbclient.IsNotFound(err) {
+			return nil
+		}
+		return err
+	})
+}
+
+// tagBesideRenames tags a file that another site renames twice.
+func (p *probeRun) tagBesideRenames() {
+	p.runConcurrently(func(p *probeRun) {
+		workload.Sleep(p.ctx, rand.N(200*time.Millisecond))
+		p.Expected[p.saveFile(p.local, probedName+tagSuffix).ID] = ""
+	}, func(p *probeRun) {
+		p.renameFile(p.remote, probedName, interimName)
+		workload.Sleep(p.ctx, rand.N(100*time.Millisecond))
+		p.renameFile(p.remote, interimName, finalName)
+	})
+	p.Expected[p.original.ID] = finalName
+}
+
+// renameBackAndForth makes renames lose a race, which turns their prerequisites around. They must all be stored.
+func (p *probeRun) renameBackAndForth() {
+	p.runConcurrently(func(p *probeRun) {
+		p.renameFile(p.local, probedName, finalName)
+		p.renameFile(p.local, finalName, probedName)
+		p.saveFile(p.local, probedName+tagSuffix)
+		p.renameFile(p.local, probedName, finalName)
+	}, func(p *probeRun) { p.saveFile(p.remote, probedName+tagSuffix) })
+	p.Expected[p.original.ID] = finalName
+}
+
+// flushInMidSave has a stale editor overwrite the file in parts, each of which becomes a version.
+func (p *probeRun) flushInMidSave() {
+	const partCount, flushInterval = 3, 2 * time.Second
+	edited := p.saveFile(p.remote, probedName)
+	p.waitForVersion(p.local, probedName, edited)
+	saved := workload.NewVersion(edited.SizeBytes)
+	content := saved.GenerateContent()
+	p.runRequests(p.local, func(share *smb2.Share) error {
+		file, err := share.OpenFile(p.getPath(probedName), os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		for index := 0; index < partCount && err == nil; index++ {
+			_, err = file.Write(content[len(content)*index/partCount : len(content)*(index+1)/partCount])
+			err = errors.Join(err, file.Sync())
+			workload.Sleep(p.ctx, flushInterval)
+		}
+		return errors.Join(err, file.Close())
+	})
+	p.Expected[edited.ID], p.Expected[saved.ID] = "", ""
+}
+
+// shareTemporaryName has two sites save different documents through one temporary name at once.
+func (p *probeRun) shareTemporaryName() {
+	const temporaryName = "~WRD0000.tmp"
+	var localVersion, remoteVersion workload.Version
+	saveDocument := func(client *smbclient.Client, name string, version *workload.Version) func(*probeRun) {
+		return func(p *probeRun) {
+			*version = p.saveFile(client, temporaryName)
+			workload.Sleep(p.ctx, rand.N(20*time.Second))
+			p.renameFile(client, temporaryName, name)
+		}
+	}
+	p.runConcurrently(saveDocument(p.local, "local.docx", &localVersion), saveDocument(p.remote, "remote.docx", &remoteVersion))
+	p.Expected[localVersion.ID], p.Expected[remoteVersion.ID] = "local.docx", "remote.docx"
+}
+
+// saveFromTwoDevices has two devices of one user, behind one address, make different edits that both lose to a colleague's.
+func (p *probeRun) saveFromTwoDevices() {
+	guest := p.local.NewSibling()
+	defer guest.Close()
+	saveAndPropagate := func(editor *smbclient.Client) workload.Version {
+		version := p.saveFile(editor, probedName)
+		p.waitForVersion(p.local, probedName, version)
+		p.waitForVersion(p.remote, probedName, version)
+		return version
+	}
+	shared := saveAndPropagate(p.local)
+	p.loadFile(guest, shared)
+	p.loadFile(p.remote, shared)
+	saveAndPropagate(p.local)
+	hostEdit := saveAndPropagate(p.local)
+	saveAndPropagate(p.remote)
+	guestEdit := saveAndPropagate(guest)
+	colleagueEdit := saveAndPropagate(p.remote)
+	p.Expected[hostEdit.ID], p.Expected[guestEdit.ID], p.Expected[colleagueEdit.ID] = "", "", ""
+}
