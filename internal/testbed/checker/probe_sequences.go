@@ -1,8 +1,9 @@
 package checker
 
 import (
+	"bytes"
 	"errors"
-	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"time"
@@ -25,8 +26,8 @@ var probeSequences = map[string]func(*probeRun){
 	"renames that lose":      (*probeRun).renameBackAndForth,
 }
 
-// saveAcrossRename saves through a handle whose file another site has renamed, after a
-// neighbor has created and deleted another file of its name.
+// saveAcrossRename reads and saves through a handle whose file another site has renamed and replaced by another document,
+// which a neighbor overwrites meanwhile.
 func (p *probeRun) saveAcrossRename() {
 	neighbor := p.local.NewSibling()
 	defer neighbor.Close()
@@ -37,30 +38,16 @@ func (p *probeRun) saveAcrossRename() {
 			return err
 		}
 		p.renameFile(p.remote, probedName, finalName)
-		p.waitForVersion(neighbor, finalName, p.original)
-		p.waitForRemoval(neighbor, probedName)
-		p.saveFile(neighbor, probedName)
-		p.runRequests(neighbor, func(share *smb2.Share) error { return share.Remove(p.getPath(probedName)) })
-		_, err = saved.WriteTo(file)
+		p.loadFile(neighbor, p.saveFile(p.remote, probedName))
+		p.Expected[p.saveFile(neighbor, probedName).ID] = ""
+		content, err := io.ReadAll(file)
+		if err == nil {
+			p.HasWrongRead = !bytes.Equal(content, p.original.GenerateContent())
+			_, err = file.WriteAt(saved.GenerateContent(), 0)
+		}
 		return errors.Join(p.err, err, file.Close())
 	})
 	p.Expected[saved.ID] = ""
-}
-
-func (p *probeRun) waitForRemoval(client *smbclient.Client, name string) {
-	if p.err != nil {
-		return
-	}
-	p.err = workload.WaitUntil(p.ctx, settleTimeout, func() error {
-		err := client.Run(p.ctx, workload.OperationTimeout, func(share *smb2.Share) error {
-			_, err := share.Stat(p.getPath(name))
-			return errors.Join(fmt.Errorf("%s still exists", name), err)
-		})
-		if smbclient.IsNotFound(err) {
-			return nil
-		}
-		return err
-	})
 }
 
 // tagBesideRenames tags a file that another site renames twice.

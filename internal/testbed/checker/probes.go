@@ -30,6 +30,8 @@ type Probe struct {
 	End       time.Time `json:"end"`
 	// Error is set if a request failed, in which case nothing is expected.
 	Error string `json:"error,omitempty"`
+	// HasWrongRead is set if a handle read anything but the document that it opened.
+	HasWrongRead bool `json:"has_wrong_read,omitempty"`
 	// Expected maps each version that must survive to the name that must hold it, or to "" for any name.
 	Expected map[uint64]string `json:"expected,omitempty"`
 	// Final maps the names of the files and their tags to the versions that they hold after settling.
@@ -145,6 +147,9 @@ func (r *recorder) readProbeFiles(ctx context.Context, probe *Probe, listing map
 
 // checkProbe checks that only a fault interrupted probe, and that each expected version has survived.
 func (c *checker) checkProbe(probe *Probe) {
+	if probe.HasWrongRead {
+		c.addViolation(RuleWrongContent, probe.Directory, "%s at %v, %s: a handle read another document", probe.Kind, probe.Sites, formatTime(probe.Start))
+	}
 	if probe.Error != "" {
 		c.result.Coverage["probe: interrupted"]++
 		if c.history.HasFaultLog && !c.timeline.hasFault(probe.Sites, probe.Start, probe.End) {

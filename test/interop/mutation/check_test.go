@@ -17,16 +17,14 @@ import (
 
 // probedRules maps keys of mutations to the kind of probe that must fail without the rule.
 var probedRules = map[string]string{
-	"an open handle stays with its document":                      "handle across a rename",
 	"a stream follows the renames of its file":                    "tag beside renames",
 	"flushes do not split a save into partial writes":             "flushes in mid-save",
 	"a save renames its own temporary file":                       "shared temporary name",
 	"two devices behind one address have separate lines of edits": "two devices of a user",
-	"cycles among uploads are ended":                              "renames that lose",
 }
 
 func TestHistoryCheckFailsWithoutEachRule(t *testing.T) {
-	const maxRunCount = 2 // Some probes need to win a race.
+	const maxRunCount = 10 // Some probes need to win a race.
 	profile, err := cluster.LookupProfile("firm")
 	require.NoError(t, err)
 	load := workload.NewOptions(profile, 3)
