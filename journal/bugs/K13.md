@@ -7,3 +7,4 @@
 - **Test:** `save_gaps.txt`, `known/file_vanishes_during_slow_save.py`. The one run of other-6 was not kept, so its cause is inferred.
 - **Cost:** A client that leaves a new temporary file behind and deletes another file beside it delays that delete by 27 s, or its next saves in the directory by 12 s.
 - **Limit:** A save that stalls for longer still shows its gap. A hold of 60 s was tried, and a model tester showed that it kept an unrelated delete from appearing within 30 s (links3-3).
+  The gateway cannot tell the two apart until the rename. `remaining/file_vanishes_during_stalled_save.py` is an expected failure.
