@@ -14,6 +14,11 @@ import (
 // getDocumentLocationID returns the ID under which GetFileLocation finds a renamed document, whatever its file ID.
 func getDocumentLocationID(metadata *record.Metadata) uint64 { return ^merge.GetDocumentID(metadata) }
 
+// GetSourceLocationID returns the ID under which GetFileLocation finds the source of a rename that awaits its tombstone.
+func GetSourceLocationID(metadata *record.Metadata) uint64 {
+	return DeriveFileID(merge.GetDocumentID(metadata), Key{})
+}
+
 // FindRenamedDocument returns the name that the document of metadata, which may be nil, was last renamed to, or the zero Key.
 func FindRenamedDocument(state FileReader, metadata *record.Metadata) Key {
 	if metadata == nil {
@@ -51,6 +56,7 @@ func (a applier) resolveHead(key Key, head, old *record.Version) *record.Version
 	if head.IsTombstone && result.Holder != key { // The ID belongs to the name that the file was renamed to, if any.
 		result.Metadata = ReplaceFileID(a, key, live.SaveId, result.Metadata)
 	} else if isMoved {
+		a.recordRenameSource(result.Holder, head)
 		a.takeFileID(result.Holder)
 	}
 	metadata := merge.CopyForIndex(result.Metadata)
@@ -81,6 +87,18 @@ func (a applier) movesDocument(key Key, head, old *record.Version) bool {
 	})
 }
 
+// recordRenameSource makes source the location of GetSourceLocationID if head is its duplicate, and no step of a save. The
+// source of an earlier rename keeps that location.
+func (a applier) recordRenameSource(source Key, head *record.Version) {
+	if a.GetFormatVersion() < FormatVersion3 || head.RenamedFrom != "" || IsTemporary(head.Name) || IsTemporary(source.Name) {
+		return
+	}
+	stored, id := a.GetEntry(source).Version, GetSourceLocationID(head.Metadata)
+	if HaveSameContent(stored, head) && merge.IsSameDocument(stored.Metadata, head.Metadata) && a.GetFileLocation(id) == (Key{}) {
+		a.PutFileLocation(id, source)
+	}
+}
+
 // takeFileID gives the source of a rename another ID. Its tombstone comes later, or never if a save races it.
 func (a applier) takeFileID(source Key) {
 	entry := a.GetEntry(source)
@@ -96,6 +114,11 @@ func (a applier) releaseFile(key Key, old *record.Version, metadata *record.Meta
 		return
 	}
 	a.keepRevocations(key, oldMetadata, metadata)
+	if hasReplacedFileID := oldMetadata.DocumentId != 0; hasReplacedFileID && a.GetFormatVersion() >= FormatVersion3 {
+		if id := GetSourceLocationID(oldMetadata); a.GetFileLocation(id) == key {
+			a.PutFileLocation(id, Key{})
+		}
+	}
 	for _, getID := range []func(*record.Metadata) uint64{(*record.Metadata).GetFileId, getDocumentLocationID} {
 		if id := getID(oldMetadata); id != getID(metadata) && a.GetFileLocation(id) == key {
 			a.PutFileLocation(id, Key{})

@@ -269,7 +269,6 @@ func (t *Transaction) stageFile(file *record.FileChange, previous *record.Metada
 	}
 	setBase(file, node.Version)
 	r.linkTemporaryFile(file)
-	r.recordRemoteRename(entry)
 	file.SeenGeneration = entry.GetGeneration()
 	now := r.config.Runtime.Now().UnixNano()
 	if !file.IsMetadataOnly && !file.IsConflictCopy {

@@ -28,27 +28,26 @@ func (t *Transaction) secureRenameSource(key namespace.Key, node Node) (holderID
 		return nil, err
 	}
 	holderID, err := t.keepRenameSource(renamed, node.Version.Metadata)
-	earlier, isRecorded := t.replica.remoteRenames.Get(merge.GetDocumentID(node.Version.Metadata))
-	if holderID == 0 && err == nil && isRecorded && isDuplicateOfSource(key, node.Version, earlier) {
-		holderID, err = t.keepRenameSource(earlier, node.Version.Metadata)
+	if holderID == 0 && err == nil {
+		holderID, err = t.keepSourceOfChangedFile(key, node.Version)
 	}
 	return append(holderIDs, holderID), err
 }
 
-// recordRemoteRename keeps entry, which may be nil, if it is another site's rename. The next version of its name does not
-// link to the source.
-func (r *Replica) recordRemoteRename(entry *record.Entry) {
-	const entrySizeBytes = 1024
-	if version := entry.GetVersion(); version.GetMovedFrom() != nil && version.RenamedFrom == "" && version.Site != r.config.Site {
-		r.remoteRenames.Set(merge.GetDocumentID(version.Metadata), entry, entrySizeBytes+estimateMetadataBytes(version.Metadata))
+// keepSourceOfChangedFile is keepRenameSource for deleted at key, whose link to the source a later version has replaced.
+func (t *Transaction) keepSourceOfChangedFile(key namespace.Key, deleted *record.Version) (uint64, error) {
+	if isSaveStep := deleted.RenamedFrom != "" || namespace.IsTemporary(deleted.Name) && !namespace.IsDeletedName(deleted.Name); isSaveStep {
+		return 0, nil
 	}
-}
-
-// isDuplicateOfSource reports whether version at key has the document of renamed under a name that is neither the source
-// of that rename nor a step of a save.
-func isDuplicateOfSource(key namespace.Key, version *record.Version, renamed *record.Entry) bool {
-	isSaveStep := version.RenamedFrom != "" || namespace.IsTemporary(version.Name) && !namespace.IsDeletedName(version.Name)
-	return !isSaveStep && key != namespace.GetNameKey(renamed.Version.MovedFrom)
+	source, err := t.replica.config.Index.GetFileLocation(namespace.GetSourceLocationID(deleted.Metadata))
+	if err != nil || source == (namespace.Key{}) || source == key {
+		return 0, err
+	}
+	original, err := t.GetEntry(source)
+	if err != nil {
+		return 0, err
+	}
+	return t.repeatShownSource(source, original.GetVersion())
 }
 
 // listAwaitedCopyIDs returns the prerequisites of change that are conflict copies with the content of version.
@@ -78,8 +77,13 @@ func (t *Transaction) keepRenameSource(renamed *record.Entry, deleted *record.Me
 	if !isSameFile || original.Sequence > renamed.Sequence {
 		return 0, err
 	}
+	return t.repeatShownSource(source, original.Version)
+}
+
+// repeatShownSource calls stageRenameSource if source still shows the data of original.
+func (t *Transaction) repeatShownSource(source namespace.Key, original *record.Version) (uint64, error) {
 	shown, err := t.Lookup(source)
-	if err != nil || !namespace.IsLive(shown.Version) || namespace.GetDataID(shown.Version) != namespace.GetDataID(original.Version) {
+	if err != nil || !namespace.IsLive(shown.Version) || namespace.GetDataID(shown.Version) != namespace.GetDataID(original) {
 		return 0, err
 	}
 	return t.stageRenameSource(source.DirectoryID, shown.Version)

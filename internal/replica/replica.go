@@ -90,8 +90,6 @@ type Replica struct {
 	// locatedVersions caches namespace.LocateVersion, which hashes the name. Entries are immutable.
 	locatedVersions kv.Cache[*record.Entry, *record.Version]
 	temporaryWrites kv.Cache[clientDirectory, []temporaryWrite]
-	// remoteRenames holds, by document ID, the entries of other sites' renames that a local change has followed.
-	remoteRenames kv.Cache[uint64, *record.Entry]
 	// accessChangeStamps holds, by document ID, the security stamp of the last change of a DACL at this site.
 	accessChangeStamps kv.Cache[uint64, int64]
 }
@@ -118,7 +116,6 @@ func Open(config Config) (*Replica, error) {
 		local:              newLocalState(config.State, config.IsIrreplaceable),
 		locatedVersions:    kv.Cache[*record.Entry, *record.Version]{MaxBytes: 4 << 20},
 		temporaryWrites:    kv.Cache[clientDirectory, []temporaryWrite]{MaxBytes: 4 << 20},
-		remoteRenames:      kv.Cache[uint64, *record.Entry]{MaxBytes: 4 << 20},
 		accessChangeStamps: kv.Cache[uint64, int64]{MaxBytes: 1 << 20},
 		mergedDirectories:  map[uint64]uint64{},
 		directoryHolds:     map[uint64]int{},

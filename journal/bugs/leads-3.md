@@ -7,8 +7,8 @@
 - **The end of an outage:** `holders.txt` still lost the file in about 1 run of 50. The site waited for the end of the feed only if the name's own plan had met the outage, and a gateway counts as current a little before that.
   The uploader now notes every outage, and stores no such tombstone until a record of its own has come back.
 - **A changed duplicate that is deleted in an outage:** The renaming site could not see that delete, and the deleting site had lost the link to the source with the change.
-  It now remembers the rename that a local change follows (`recordRemoteRename`).
+  At format version 3 a row `m` now names the source until its next version. A first fix kept that in memory, which missed restarts and changes at a third site.
 - **Test:** `holders.txt`, `remaining/changed_duplicate_of_half_stored_rename.py`.
 - **Cost:** Both names still show until the renaming site returns, and for 2 s otherwise. A file that is deleted elsewhere in that time keeps its old name. The renaming gateway needs this release.
-- **Still open:** That record is only in memory. If the duplicate was changed before a restart or at a third site, the file stays only in the history when the renaming site stores its tombstone without having seen the delete.
-  `remaining/restart_forgets_half_stored_rename.py` is an expected failure.
+  Test of that row: `remaining/restart_forgets_half_stored_rename.py`.
+- **Limit:** At format versions 1 and 2, a changed duplicate stays only in the history if the renaming site stores its tombstone without having seen the delete.
