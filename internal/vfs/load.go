@@ -65,7 +65,8 @@ func (h *fileHandle) buildsOnSharedWrites(working *workingCopy, keptBytes int64)
 	base, reads := working.base.version, &h.reads.shared
 	size := namespace.DataSize(base)
 	hasReadBase := reads.dataID == namespace.GetDataID(base) || reads.includesUnflushed
-	if h.hasLocked { // The writes of others stay in a draft that the lock hides.
+	hasUnsharedDraft := working.flushed != nil && !working.flushed.IsBaseShared && working.flushedBy.client.isSameDevice(h.client)
+	if h.hasLocked && !hasUnsharedDraft { // The writes of others stay in a draft that the lock hides.
 		keptBytes = max(keptBytes, size-h.update.written.clip(size).countBytes())
 	}
 	switch {
