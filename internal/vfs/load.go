@@ -399,6 +399,9 @@ func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found dev
 		}
 	case !evidence.IsLoad:
 		plan.nextCheckBytes = loadBytes
+	case evidence.HoldsOtherVersion && found.Record.GetLineId() != 0: // That handle may be a viewer's, and this read the editor's.
+		plan.loaded = proto.CloneOf(found.Record)
+		plan.loaded.LineId = 0
 	}
 	return nil
 }
