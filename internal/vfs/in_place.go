@@ -120,12 +120,20 @@ func (v *Volume) resumePatch(working *workingCopy, client Client) {
 	}
 	dataID := namespace.GetDataID(working.base.version)
 	ended, exists := v.endedPatches.byDataID.Load(dataID)
-	if exists && ended.(*patch).client.isSameDevice(client) && v.endedPatches.byDataID.CompareAndDelete(dataID, ended) {
+	if exists && ended.(*patch).isContinuedBy(working, client) && v.endedPatches.byDataID.CompareAndDelete(dataID, ended) {
 		working.patch = ended.(*patch)
 		for _, written := range working.written {
 			working.patch.written.add(written.start, written.end)
 		}
 	}
+}
+
+// isContinuedBy reports whether the writes of client to working can be the next part of p. A rewrite that overlaps
+// p.written is another save, which replaces those writes too. It needs node.mu.
+func (p *patch) isContinuedBy(working *workingCopy, client Client) bool {
+	isOverwritten := func(r byteRange) bool { return len(working.written.intersect(r.start, r.end)) > 0 }
+	isPartial := conflict.KeepsOtherBytes(working.countKeptBytes(), namespace.DataSize(working.base.version))
+	return p.client.isSameDevice(client) && (isPartial || !slices.ContainsFunc(p.written, isOverwritten))
 }
 
 func (v *Volume) expirePatch(_ context.Context, dataID uint64) (isDone bool) {

@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"sitefs/internal/conflict"
 	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/platform"
@@ -33,8 +32,7 @@ func (h *fileHandle) seal(ctx context.Context, working *workingCopy, isSelected 
 	if !working.isNew && !isDataModified {
 		author = namespace.GetAuthor(working.base.version)
 	}
-	// A handle that reads may be a database's. One that writes the whole file also replaces the earlier writes.
-	if isDataModified && !h.reads.hasStarted && conflict.KeepsOtherBytes(working.countKeptBytes(), namespace.DataSize(working.base.version)) {
+	if isDataModified && !h.reads.hasStarted { // A handle that reads may be a database's.
 		v.resumePatch(working, h.client)
 	}
 	keptBytes, rewrittenBase := working.countKeptBytes(), working.patch.getRewrittenBase(h.client)
