@@ -54,8 +54,12 @@ func (u *upload) planStreamTransfer(r *replica.Reconciliation, base merge.State,
 	race = replica.NewRace(nil, written, renamed.Version)
 	race.Base, race.Remote.DocumentID = base, race.Local.DocumentID // A conflict copy has an ID of its own.
 	result := merge.Streams(race, merge.Remote)
+	needsCopy := merge.HasStreamConflict(race) && !isTransient(written.Name)
 	if result.Outcome != merge.Combine {
-		return nil, nil
+		if needsCopy {
+			_, err = r.AddConflictCopy(u.task.key.DirectoryID, namespace.CopyForStreamConflict(written))
+		}
+		return nil, err
 	}
 	runIfUnchanged := func(run func(*replica.Reconciliation) error) error {
 		return u.config.Replica.ReconcileIn(key.DirectoryID, func(r *replica.Reconciliation) error {
@@ -83,7 +87,14 @@ func (u *upload) planStreamTransfer(r *replica.Reconciliation, base merge.State,
 			combined.RenamedFrom = renamed.Version.RenamedFrom
 			combined.WasStoredWhenRenamed = renamed.Version.WasStoredWhenRenamed
 			combined.MovedFrom = renamed.Version.MovedFrom
-			return runIfUnchanged(func(r *replica.Reconciliation) error { return r.SaveOverShown(key, combined) })
+			return runIfUnchanged(func(r *replica.Reconciliation) error {
+				if needsCopy && race.IsLocalLater {
+					if _, err := r.AddConflictCopy(key.DirectoryID, namespace.CopyForStreamConflict(renamed.Version)); err != nil {
+						return err
+					}
+				}
+				return r.SaveOverShown(key, combined)
+			})
 		})
 	}, nil
 }
