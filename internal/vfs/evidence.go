@@ -75,7 +75,7 @@ func (t *transaction) checkSave(save overwrite) (check saveCheck, err error) {
 		found, err := v.findRecord(t.View, save.key, save.client, &snapshot{version: removed, tombstone: save.shown.Version})
 		if err != nil {
 			return check, err
-		} else if v.mayLackOwnData(found, removed, save.client) {
+		} else if v.mayLackOwnData(found, removed, save.client) && !t.isRotation(save, found) {
 			version = removed
 		}
 	}
@@ -134,6 +134,16 @@ func (v *Volume) findRemovedOwnData(shown *record.Version, client Client) *recor
 func (v *Volume) mayLackOwnData(found deviceRecord, version *record.Version, client Client) bool {
 	isPutByOther := version.ConflictOf != "" || version.MovedFrom != nil && (version.Site != v.config.Replica.Site() || version.User != client.User)
 	return !found.hasMovedAside(version) && (found.state == conflict.RecordOther || found.state == conflict.RecordBoth && isPutByOther)
+}
+
+// isRotation reports whether save starts a new file after the device with found has removed the previous one for good, as
+// with a log: that keeps a permanent name, or the device never had a version of it to edit.
+func (t *transaction) isRotation(save overwrite, found deviceRecord) bool {
+	hasNeverRead, movedTo := found.Record.PartialBytes < 0, save.shown.Version.MovedTo
+	if movedTo == nil || namespace.IsDeletedName(movedTo.Name) || t.isRenameAside(save.key, namespace.GetNameKey(movedTo)) {
+		return hasNeverRead && found.Record.Content.GetSize() < 0 && save.shown.Version.Replaced.MovedFrom == nil && save.draft != nil
+	}
+	return hasNeverRead && save.draft != nil || t.isRenameAway(save.key, namespace.GetNameKey(movedTo))
 }
 
 func (v *Volume) lookUpSnapshot(view *replica.View, key namespace.Key) (*snapshot, error) {
