@@ -6,13 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"sitefs/internal/conflict"
 	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
@@ -325,7 +323,7 @@ func (v *Volume) carryNameState(source, destination namespace.Key, moved *record
 		if err = errors.Join(err, stateErr); err != nil || !isMovedFile {
 			return err
 		}
-		if t.isBetterFallback(source, destination, carried.Served, state.Served) {
+		if isBetterFallback(source, destination, carried.Served, state.Served) {
 			state.Served, state.PartialReaders, state.PartialReadFallbackId = carried.Served, carried.PartialReaders, carried.PartialReadFallbackId
 		} else if state.Time >= carried.Time {
 			return nil
@@ -339,19 +337,15 @@ func (v *Volume) carryNameState(source, destination namespace.Key, moved *record
 
 // isBetterFallback reports whether carried, which source served, should replace existing, which may be nil, at destination.
 // What was read of a save's temporary file, such as "plan.dwg.part", may be half-written.
-func (t *transaction) isBetterFallback(source, destination namespace.Key, carried, existing *record.Version) bool {
+func isBetterFallback(source, destination namespace.Key, carried, existing *record.Version) bool {
 	endsSave := strings.HasPrefix(source.Name, destination.Name+".") && !isBackupRename(destination, source)
 	switch {
 	case endsSave:
 		return false
 	case existing == nil:
 		return true
-	case merge.IsSameDocument(existing.Metadata, carried.Metadata):
-		return namespace.IsLater(carried, existing)
 	}
-	isDocument := !namespace.IsTemporary(source.Name) && path.Ext(source.Name) == path.Ext(destination.Name) && path.Ext(source.Name) != "" &&
-		!conflict.IsDerivedName(namespace.Key{Name: source.Name}, namespace.Key{Name: destination.Name})
-	return isDocument && t.FormatVersion() >= namespace.FormatVersion2 // Format 1 can change the ID of a file.
+	return merge.IsSameDocument(existing.Metadata, carried.Metadata) && namespace.IsLater(carried, existing)
 }
 
 // prefetchRemoteVersion starts the fetch of a new version of a recently used name.

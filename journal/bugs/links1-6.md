@@ -5,6 +5,5 @@
 - **Cause:** A remote rename carried the version served only to a name that had none.
 - **Fix:** It also replaces an earlier version of the same file.
 - **Test:** "a file that returns to an earlier name does not go backwards" in `test/scenarios/testdata/fallback.txt`.
-- **Second fix:** If the destination had another file cached, an outage served that replaced file. The renamed file's version now replaces it, if the source is evidently a document: it has the destination's extension, and neither a temporary name nor the words of the destination's.
-  Doing so for every source had served [half-written temporary files](edits2-5.md). Tests: `remaining/rename_onto_used_name_serves_former_file.py` and two scenarios.
-- **Limits:** After any other rename, or if the site has never read the source, an outage serves the last version that the name had, as it does after a save by temporary file.
+- **Still open:** If the destination had another file cached, an outage serves that replaced file: a whole version that had the name, but not the renamed file's. Serving the renamed file's cached version was tried and undone twice,
+  [for every source](edits2-5.md) and [for names that look like documents](core4-2.md), because it can be half-written. `remaining/rename_onto_used_name_serves_former_file.py` is its expected failure.
