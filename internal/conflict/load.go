@@ -45,7 +45,7 @@ type ReadEvidence struct {
 type ReadEffect int
 
 const (
-	// ReadIgnored means that no application can have loaded the version.
+	// ReadIgnored means that the read is no load, or that the device is editing another version.
 	ReadIgnored ReadEffect = iota
 	// ReadEndsLine means that the read is probably a previewer's or a virus scanner's. The record keeps its
 	// version, but the device's next save no longer certainly continues that.
