@@ -4,7 +4,7 @@ The K rows come from the journal and manual of 3c69b17, the `limits` rows from [
 The testers' other open finds are the `open` rows of [`scripts.tsv`](../test/regression/scripts.tsv). A K ID that is missing here is fixed, in whole or in part, and its file in [`bugs/`](bugs) says what remains.
 
 Priority 2 is a loss, wrong answer, leak, crash or hang, and 3 is another broken promise. *Check* is a weakness of the tests.
-Each script is an expected failure on real processes: `test/regression/run.py K20`. A row's file in `bugs/`, if it has one, says whether a fix was tried after 3c69b17.
+Each script is an expected failure on real processes: `test/regression/run.py K24`. A row's file in `bugs/`, if it has one, says whether a fix was tried after 3c69b17.
 
 ## With a test
 
@@ -17,7 +17,7 @@ Each script is an expected failure on real processes: `test/regression/run.py K2
 | [K26](bugs/K26.md) | 2 | A Linux machine reads the old version for as long as one of its processes has the file open. | [`linux_open_descriptor_keeps_old_version.py`](../test/regression/known/linux_open_descriptor_keeps_old_version.py) |
 | [K30](bugs/K30.md) | 2 | A user who got the previous version, and reloads over 5 s later, gets a needless conflict copy. | [`late_reload_makes_needless_copy.py`](../test/regression/known/late_reload_makes_needless_copy.py). Three needless copies in the audit remain undiagnosed |
 | K64 | 2 | Scattered 4 KiB writes upload 22 times their size, and the index never drops its `q` rows. | [`small_writes_upload_whole_chunks.py`](../test/regression/known/small_writes_upload_whole_chunks.py), for the upload only |
-| [limits-3](bugs/limits-3.md) | 2 | After a restore from a recent disk image, a stale save replaces a colleague's version with no copy. | [`recent_disk_image_loses_load_records.py`](../test/regression/known/recent_disk_image_loses_load_records.py) |
+| [limits-3](bugs/limits-3.md) | 2 | After a restore from a recent disk image, a stale save beside a scanner replaces a colleague's version with no copy. | [`scan_after_recent_disk_image_gets_no_copy.py`](../test/regression/remaining/scan_after_recent_disk_image_gets_no_copy.py) |
 | [K37](bugs/K37.md) | 3 | A restarted standby copies the whole backlog again, with the office unprotected. | [`restarted_standby_copies_backlog_again.py`](../test/regression/known/restarted_standby_copies_backlog_again.py). Not attempted: a takeover with over 150,000 unstored files, and connections that are not reset |
 | [K40](bugs/K40.md) | 3 | A store that stalls for over 3 s fails uncached reads. | [`short_store_stall_fails_read.py`](../test/regression/known/short_store_stall_fails_read.py) |
 | [K49](bugs/K49.md) | 3 | A rewritten stale lock file, a lost disk or a split pair can cause a needless copy, and a `nolease` mount a needless error. | [`own_stale_lock_makes_needless_copy.py`](../test/regression/known/own_stale_lock_makes_needless_copy.py), for the lock file only |
@@ -28,27 +28,26 @@ Each script is an expected failure on real processes: `test/regression/run.py K2
 | ID | Priority | What a user sees | Why no test shows it |
 |---|---|---|---|
 | K8 | 2 | Under 1,000 faults, reads were up to 110 s stale. | It needs an overloaded machine. A run on one that was not overloaded had no stale read (other-6) |
-| K10 | 2 | A cached file is unreadable in an outage. | Not reproduced on real processes. Both seeds fail at 3c69b17 and pass now, which proves nothing. The trace of 100191526 resembles [K11](bugs/K11.md). In 100576642 a save loses a collision and the outage begins before the winner is fetched; a script of those steps passed, also at 3c69b17 |
 | K15 | 2 | Uploads stall for seconds while a store node is cut off, so a lost disk takes more saves. | Not reproduced: in six partitions of 9 s, two of each of three nodes, the slowest of 366 saves was stored in 1.2 s |
 | K39 | 2 | Many whole reads of one file of over 100 MB slow a gateway's saves. | Not attempted. It needs 2.3 GiB/s of reads and saturated processors |
 | K42 | 2 | One slow disk read under a lock can stall an office's feed. | Not attempted. It was read from the code, and needs a delay in one particular read of the index |
 | K44 | 2 | A crash between the delete and the create of a save leaves the file only in history. | The gateway has then seen only an acknowledged delete, which must survive, so no test could pass. The row's other claim, that a deleted unstored save misses the history after another site's save, was not reproduced with or without that site's delete, also at 3c69b17 |
-| K45 | 2 | The stand-in store can lose an object with two disks. | Not attempted. It is a limit of the testbed, which no deployment uses |
+| [K45](bugs/K45.md) | 2 | The stand-in store can lose an object with two disks. | It is a limit of the testbed, which no deployment uses |
 | [K48](bugs/K48.md) | 2 | Listings are not filtered by access, and GMAC signing is still offered. Partly fixed. | Not attempted |
 | [K50](bugs/K50.md) | 2 | In replayed Windows and macOS captures, 4 reads got `END_OF_FILE` where Samba succeeded. | The captures are not in the repository, and neither platform is available |
 | other-6 | 2 | In the 1,000-fault check, one read found a file missing, two saves had two copies, and one had a needless copy. | One run, not traced and not repeated. The symptoms are those of K13, [K29](bugs/K29.md) and K30 |
 | K14 | 3 | Beside bulk traffic, saves took over 30 s to appear. | It needs saturated processors, and the link emulator is the suspect |
-| K28 | 3 | Without a relay, a file of well over 300 MB can take over 30 s to reach another office. | Not attempted. It is inferred from 12 to 24 s for 301 MB, and a test would measure the machine's speed |
+| [K28](bugs/K28.md) | 3 | Without a relay, a very large file can take over 30 s to reach another office. Partly fixed. | A test would measure the machine's speed |
 | K31 | 3 | After a store outage, saves take 5 to 20 s to be stored. | It needs a saturated sequencer |
-| [K32](bugs/core1-3.md) | 3 | Hanging reads of 64 intents, or a lost put of a record over 1.8 MiB, delay changes by 10 to over 30 s. Partly fixed. | Not attempted. Both delays were calculated and never seen |
+| [K32](bugs/K32.md) | 3 | Hanging reads of intents delay changes once, by 10 s for each 64. Partly fixed. | The delay was calculated and never seen |
 | [K65](bugs/K65.md) | 3 | Gateways of commit d954f75 compute another state from the same bucket, and nothing refuses them. | That commit is no release, and the tests do not build it |
 
 ## Remainders without a test
 
 The scripts of these bugs pass, and each file in [`bugs/`](bugs) describes a narrower case that remains. Nobody has written a test for it yet, unless a reason follows.
 
-clients-2, clients-5, clients-19, clients-21, clients2-4, clients2-22, conflicts-8, core2-3, edits2-8, history-2, K13, K20, K21, K27, K29, K33, K36, leads-3, leads-9, leads-13, limits-1, operator-12, other-7, pairs-1, pairs-2 and pairs1-1.
-[check-1](bugs/check-1.md), [check-2](bugs/check-2.md), [repairs2-5](bugs/repairs2-2.md), [seeds-3 and seeds-4](bugs/seeds-3.md) have no reliable reproduction. operator2-7 takes 9 minutes to show, K46 is in a released program, and K47's two gateways with one name break no check.
+clients-2, clients-5, clients-21, conflicts-8, core2-3, history-2, K13, K20, K21, K27, K29, K33, leads-3, leads-13, limits-1, links1-6, operator-12, other-7 and pairs-1.
+[check-3](bugs/check-3.md) and [seeds-6](bugs/seeds-6.md) have no reliable reproduction. operator2-7 takes 9 minutes to show, K46 is in a released program, and K47's two gateways with one name break no check.
 
 ## Weaknesses of the checks
 

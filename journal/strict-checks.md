@@ -8,6 +8,7 @@ Several limits and excuses had been loosened after runs failed. Each new case in
 | K53 | A save that no third site read had 60 s to appear, and a read in an outage 6 s. A lost disk excused 10 s of saves | 30 s from the acknowledgement, 5 s with the open and close, and 5 s |
 | K54 | An endlessly flushed file had 38 s to be stored | 8 s, while the flushes continue |
 | K56 | The simulation missed six kinds that testers found | A theme renames a file that is open, tagged and saved through a reused temporary name. Six probes each have a mutation that undoes a fix |
+| K56 | `check` missed the same six kinds | It has a probe for each. Four fail reliably on real gateways that are built with the mutation |
 | K57 | In `check`, any collision of a file justified every later copy | Only one that was not yet due at the copy's site |
 | K58 | Cells that accept either outcome needed no report | Without a copy they need one, and three behaviours need the copy |
 | K63 | The upgrade tests skipped without the released commits | They still do in `make test`, and `.ci/run` fails |
@@ -15,6 +16,7 @@ Several limits and excuses had been loosened after runs failed. Each new case in
 ## What did not work
 
 - The random theme alone found none of three undone fixes in 2,500 seeds each: an open handle's document, a stream across renames, and a cycle of uploads. Hence the probes.
+- In `check`, two versions of the probe of a handle across a rename passed with their mutation, the second in 10 runs. The mutation that allows cycles among uploads failed only in the ninth run, which is too rare for CI.
 - Requiring a *later* colliding save for each copy failed on a correct run. When a queue's first save loses, the later ones of its line follow it into the copy.
 
 ## The excuses

@@ -1,21 +1,18 @@
 #!/usr/bin/python3
-"""A client that sends the Linux kernel's requests writes in place through the newer of two handles, and at once closes the older.
+"""A client cache writes in place through the newer of two handles, and at once closes the older. That CLOSE must save the write (B1, C1).
 
-That CLOSE must save the write (B1, C1). --control closes the newer handle.
+--control closes the newer handle.
 """
 import os
 
-from client_harness import IS_CONTROL, check_equal, run_scenario
-
-# What the kernel sends for O_RDWR: GENERIC_READ, GENERIC_WRITE and FILE_READ_ATTRIBUTES, and a query of the file's ID.
-KERNEL_OPEN = {"access": 0xC0000080, "contexts": [(b"QFid", b"")]}
+from client_harness import IS_CONTROL, READ_WRITE, check_equal, run_scenario
 
 
 def run(server):
     client, lease_key = server.connect(0), os.urandom(16)
     client.write_file("log.txt", b"old")
-    older = client.open("log.txt", lease_key=lease_key, **KERNEL_OPEN)
-    newer = client.open("log.txt", lease_key=lease_key, **KERNEL_OPEN)
+    older = client.open("log.txt", READ_WRITE, lease_key=lease_key)
+    newer = client.open("log.txt", READ_WRITE, lease_key=lease_key)
     client.write(newer, b"new")
     client.close(newer if IS_CONTROL else older)
     server.apply_fault("kill", "site01")
