@@ -1,0 +1,7 @@
+# core5-5: a stale save by a delete or rename aside, after its device has read and appended, gets no copy or report
+
+- **Found by:** A model tester of the core.
+- **Symptom:** One program reads the version of a colleague and appends a row. A stale editor on that device then saves by removing the file first. An overwrite gets a copy by its content; this gets no copy and no report.
+- **Cause:** `mayLackOwnData` in `vfs/evidence.go` accepts `RecordBoth` only for a version that another has put there, and `judgeOwnRemoval` needs `Earlier`, which `keepEvidence` does not set.
+- **Fix:** None yet.
+- **Test:** `core5/removal_after_read_and_append_is_not_judged.py`.
