@@ -101,23 +101,46 @@ func (v *View) MustRestoreRenameSource(tombstone *record.Change, entry *record.E
 	return v.isDestinationDeleted(removal)
 }
 
-// RestoreRenameSource keeps such a file at its name, or as a conflict copy if later changes have reused that.
+// RestoreRenameSource keeps such a file at its name, or as a conflict copy if later changes have reused that or it
+// needs a stricter DACL.
 func (r *Reconciliation) RestoreRenameSource(tombstone *record.Change, entry *record.Entry) error {
 	kept, queue := tombstone.GetFile().Version.Replaced, r.GetQueue(GetKey(tombstone.GetFile()))
 	if namespace.GetDataID(kept) == namespace.GetDataID(entry.Version) && queue[0] == tombstone {
 		kept = namespace.LocateVersion(entry) // It may have newer named streams.
 	}
-	if tombstone == queue[len(queue)-1] {
+	restricted, err := r.restrictTemporaryFile(entry.DirectoryId, kept, r.ResolveNames(tombstone.GetFile().Version).MovedTo)
+	if err != nil {
+		return err
+	}
+	if tombstone == queue[len(queue)-1] && restricted == kept {
+		if tombstone.GetFile().Attempt != nil { // If that put still succeeds, the restored file follows it.
+			r.Modify(tombstone).GetFile().Attempt = nil
+		}
 		_, err := r.stageRenameSource(entry.DirectoryId, kept)
 		return err
 	}
-	_, copyID, err := r.stageConflictCopy(entry.DirectoryId, kept, entry.Version)
+	_, copyID, err := r.stageConflictCopy(entry.DirectoryId, restricted, entry.Version)
 	modified := r.Modify(tombstone)
 	modified.GetFile().IsRenameSource = false // The copy is made only once.
 	if copyID != 0 {
 		modified.PrerequisiteIds = append(modified.PrerequisiteIds, copyID)
 	}
 	return err
+}
+
+// restrictTemporaryFile returns kept, or a copy with only the access that movedTo grants if kept is a temporary file
+// with another DACL. The rename that ends a save gives it the DACL of its document.
+func (v *View) restrictTemporaryFile(directoryID uint64, kept *record.Version, movedTo *record.FileName) (*record.Version, error) {
+	if !namespace.IsTemporary(kept.Name) || kept.Metadata == nil {
+		return kept, nil
+	}
+	destination, err := v.GetEntry(namespace.GetNameKey(movedTo))
+	document := namespace.GetLastLive(destination.GetVersion())
+	if err != nil || document == nil || merge.HaveSameDACL(kept.Metadata, document.Metadata) {
+		return kept, err
+	}
+	restricted := namespace.WithMetadata(kept, merge.CopyMetadata(kept.Metadata))
+	return restricted, v.restrictAccess(directoryID, restricted.Metadata, document)
 }
 
 // isDestinationDeleted reports whether another site has deleted the file that the tombstone removal has renamed.
@@ -143,16 +166,22 @@ func (v *View) isDestinationDeleted(removal *record.Version) (bool, error) {
 }
 
 // survivesDelete reports whether temporary is a temporary file whose rename to key is unaffected by the tombstone of
-// destination: that has removed an earlier version, or a later save at this site overrides it.
+// destination: that has removed an earlier version or another file, or a later save at this site overrides it.
 func (v *View) survivesDelete(key namespace.Key, temporary *record.Version, destination *record.Entry) bool {
 	if !namespace.IsTemporary(temporary.Name) {
 		return false
 	}
-	if deleted := destination.Version.Replaced; deleted != nil && deleted.SaveTime <= temporary.SaveTime {
+	if deleted := destination.Version.Replaced; deleted != nil && (deleted.SaveTime <= temporary.SaveTime || !mayBeDuplicate(deleted, temporary)) {
 		return true
 	}
 	queue := v.GetQueue(key)
 	return len(queue) > 0 && queue[0].GetFile().BaseWasLive && !isTombstone(queue[len(queue)-1]) && !IsOverridden(queue, destination)
+}
+
+// mayBeDuplicate reports whether version has the identity or the content of source, as the destination of its rename has.
+func mayBeDuplicate(version, source *record.Version) bool {
+	hasSameFileID := version.Metadata.GetFileId() == source.Metadata.GetFileId()
+	return hasSameFileID || merge.IsSameDocument(version.Metadata, source.Metadata) || namespace.HaveSameContent(version, source)
 }
 
 // EndsWithRenameSource reports whether queue ends with the unedited data of a change of stageRenameSource.

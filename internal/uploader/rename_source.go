@@ -51,9 +51,6 @@ func (u *upload) planRenameSource(r *replica.Reconciliation, queue []*record.Cha
 		if isLast && u.holdForTemporaryFile(r.View, tombstone) { // The rename that ends the save needs a free name.
 			return nil, false, nil
 		}
-		if isLast && hasAttempt(tombstone) { // If that put still succeeds, the restored file follows it.
-			r.Modify(tombstone).GetFile().Attempt = nil
-		}
 		return replan, false, r.RestoreRenameSource(tombstone, entry)
 	}
 	return nil, true, nil

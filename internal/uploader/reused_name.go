@@ -1,0 +1,37 @@
+package uploader
+
+import (
+	"slices"
+	"time"
+
+	"sitefs/internal/merge"
+	"sitefs/internal/namespace"
+	"sitefs/internal/record"
+	"sitefs/internal/replica"
+)
+
+// reusedNameTimeout bounds the delay of a revocation in awaitReusedName.
+const reusedNameTimeout = 5 * time.Second
+
+// awaitReusedName reports whether change, one of metadata, is a revocation on a renamed file that waits for an earlier
+// save at the old name. If that save were stored second, it would count as racing the rename and get the revocation too.
+func (u *upload) awaitReusedName(r *replica.Reconciliation, change *record.Change) bool {
+	version := r.ResolveNames(getVersion(change))
+	if r.FormatVersion() < namespace.FormatVersion3 || !merge.HasPendingRevocation(version.Metadata) {
+		return false
+	}
+	for _, name := range slices.Concat(version.DocumentNames, version.PreviousNames) {
+		key := namespace.GetNameKey(name)
+		saves := listSinceTombstone(r.GetQueue(key))
+		if key == u.task.key || len(saves) == 0 || saves[0].Id > change.Id || !merge.IsSameDocument(getVersion(saves[0]).Metadata, version.Metadata) {
+			continue
+		}
+		now := u.config.Runtime.Now()
+		if age := now.Sub(u.scheduler.recordBlocked(change, now, false)); age >= 0 && age < reusedNameTimeout {
+			u.scheduler.wakeAfterChange(u.task.job, saves[0])
+			u.scheduler.wakeAfter(u.task.job, reusedNameTimeout-age)
+			return true
+		}
+	}
+	return false
+}
