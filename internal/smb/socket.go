@@ -9,6 +9,9 @@ import (
 const (
 	// writeTimeout drops a client that does not read its replies.
 	writeTimeout = 60 * time.Second
+	// acknowledgementTimeout drops a client whose TCP acknowledges nothing. It equals the time after which the
+	// listener's keep-alive ends an idle connection.
+	acknowledgementTimeout = 150 * time.Second
 	// maxBlockingSocketCount bounds the connections that have two descriptors more than a polledSocket.
 	maxBlockingSocketCount = 512
 )
@@ -20,6 +23,7 @@ type socket = io.ReadWriteCloser
 // selectSocket takes over accepted. The caller holds s.mu.
 func (s *Server) selectSocket(accepted net.Conn) socket {
 	limitUnsentBytes(accepted)
+	setAcknowledgementTimeout(accepted)
 	if len(s.connections) >= maxBlockingSocketCount {
 		return polledSocket{accepted}
 	}

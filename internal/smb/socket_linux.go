@@ -69,13 +69,23 @@ func newSocket(accepted net.Conn, blockedThreadCount *atomic.Int32) socket {
 // limitUnsentBytes keeps a client that does not read from filling the whole send buffer in the kernel.
 // It does not limit the bytes in flight. A failure leaves the kernel's own limit.
 func limitUnsentBytes(accepted net.Conn) {
+	setTCPOption(accepted, unix.TCP_NOTSENT_LOWAT, maxTransferSize)
+}
+
+// setAcknowledgementTimeout bounds the retransmissions to an unreachable client. They suspend the keep-alive, so a lease
+// break would otherwise keep that client's handles open for about 15 minutes.
+func setAcknowledgementTimeout(accepted net.Conn) {
+	setTCPOption(accepted, unix.TCP_USER_TIMEOUT, int(acknowledgementTimeout.Milliseconds()))
+}
+
+func setTCPOption(accepted net.Conn, option, value int) {
 	tcp, isTCP := accepted.(*net.TCPConn)
 	if !isTCP {
 		return
 	}
 	if raw, err := tcp.SyscallConn(); err == nil {
 		_ = controlDescriptor(raw, func(descriptor int) error {
-			return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxTransferSize)
+			return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, option, value)
 		})
 	}
 }

@@ -10,3 +10,5 @@ import (
 func newSocket(accepted net.Conn, _ *atomic.Int32) socket { return polledSocket{accepted} }
 
 func limitUnsentBytes(net.Conn) {}
+
+func setAcknowledgementTimeout(net.Conn) {}

@@ -55,8 +55,8 @@ type fileHandle struct {
 	followsAllWrites bool
 	// hasEmptied is set if the handle's unflushed writes began by emptying the stream.
 	hasEmptied bool
-	// These two are those of DataOptions. beginsSave is also set by a truncation to 0.
-	repeatsTruncation, beginsSave bool
+	// These three are those of DataOptions. beginsSave is also set by a truncation to 0.
+	repeatsTruncation, beginsSave, carriesOtherWrites bool
 	// update describes the handle's writes while it is one of working.writers.
 	update unflushedUpdate
 	// hasLocked is set by the first exclusive byte-range lock.

@@ -14,6 +14,8 @@ type interruption struct {
 	previousSize int64
 	// readRanges is what the handle's client cache has asked to read of the new data.
 	readRanges rangeSet
+	// isTruncator is set if the handle has emptied the data itself, and another device has then written first.
+	isTruncator bool
 }
 
 // writePattern summarizes all changes of the data through a handle. It is guarded by node.mu.
@@ -75,10 +77,10 @@ func (h *fileHandle) cutOffInterruptedSaves(ctx context.Context, working *workin
 		if isReader && len(writers) > 0 && !h.isSameWriter(other) { // It has been reading those writes.
 			other.isInvalidated = true
 		}
-		if other.interruption != nil {
-			other.interruption.readRanges = nil
-		} else if slices.ContainsFunc(savers, other.isSameWriter) {
+		if (other.interruption == nil || other.interruption.isTruncator) && slices.ContainsFunc(savers, other.isSameWriter) {
 			other.interruption = &interruption{previousSize: working.dataSize}
+		} else if other.interruption != nil {
+			other.interruption.readRanges = nil
 		}
 	}
 	if !working.deferredMetadata.client.isSameDevice(h.client) { // It was meant for the discarded data.
@@ -123,7 +125,25 @@ func (h *fileHandle) admitChange(working *workingCopy, kind changeKind, start, e
 			working.removeWriters([]*fileHandle{other}) // None of its changes is left, and its error must fail no other save.
 		}
 	}
+	if err == nil && size == 0 && !kind.emptiesStream(end) {
+		h.interruptTruncators(working)
+	}
 	return err
+}
+
+// interruptTruncators precedes the first write to data that another device has emptied. If that device has begun a
+// save, its writes must not land in those of h. It needs node.mu.
+func (h *fileHandle) interruptTruncators(working *workingCopy) {
+	for _, truncator := range h.node.handles {
+		if truncator.working != working || !truncator.isDataStream() || !truncator.beginsSave || truncator.client.isSameDevice(h.client) {
+			continue
+		}
+		for _, other := range h.node.handles {
+			if other.interruption == nil && truncator.isSameWriter(other) {
+				other.interruption = &interruption{isTruncator: true}
+			}
+		}
+	}
 }
 
 // isBesideOverwrite is isBeingOverwritten, except for an update that has ended with an unlock if h locks too. It needs node.mu.
@@ -138,9 +158,13 @@ func (h *fileHandle) isBesideOverwrite(working *workingCopy) bool {
 // It needs node.mu.
 func (h *fileHandle) isLogAppend(working *workingCopy, offset int64) bool {
 	isAppender := !h.pattern.isRandomAccess
-	// Until its first write, a truncation may be the whole rotation. A sequential save would not go back to offset 0.
-	restartsLog := offset == 0 && working.dataSize == 0 && h.interruption.previousSize > 0 && h.pattern.hasChanged && h.lostWriteErr == nil
+	// Until its first write, a truncation through an open handle may be the whole rotation. A sequential save would not
+	// go back to offset 0.
+	restartsLog := offset == 0 && working.dataSize == 0 && h.interruption.previousSize > 0 && h.pattern.hasChanged && h.lostWriteErr == nil &&
+		!slices.ContainsFunc(working.writers, func(writer *fileHandle) bool { return writer.update.isOverwriteOpen })
 	switch {
+	case h.interruption.isTruncator:
+		return offset == working.dataSize && h.lostWriteErr == nil
 	case h.isBesideOverwrite(working) && (h.beginsSave || !restartsLog), h.beginsSave && h.lostWriteErr != nil, h.mayWriteWholeFile() && !isAppender:
 		return false
 	case working.dataSize == 0 && isAppender && h.pattern.beganEmpty && !h.beginsSave: // Linux appends at the size that it remembers.

@@ -15,7 +15,7 @@ import (
 // A file server carries out a delete at the file's last close. If the process ends first, the next start does.
 
 // pendingDeleteTable maps a random ID to a Draft with the deleter, and the name and data ID of the file. For a
-// directory it has that directory's ID and no name. For a named stream it also has that stream.
+// directory it has that directory's ID and no name. For a named stream it also has that stream, and the file's metadata.
 const pendingDeleteTable = 'x'
 
 func (h *fileHandle) SetPendingDelete(ctx context.Context, isStream bool, deleter *Client) error {
@@ -69,13 +69,19 @@ func (h *fileHandle) describeRemoval() (pending *record.Draft, err error) {
 		shown, err := h.node.lookup(view)
 		h.node.mu.Lock()
 		defer h.node.mu.Unlock()
-		streams := shown.Version.GetStreams()
+		version := shown.Version
+		if !namespace.IsLive(version) && !h.node.isDetached { // Another site may have renamed the file.
+			version = h.node.knownVersion
+		}
+		streams := version.GetStreams()
 		if working := h.volume.findCurrentCopy(h.node, h.stream, shown.Version, true); working != nil {
 			streams = working.streams
 		}
 		s, streamErr := findSegment(0, streams, h.stream)
 		if streamErr == nil {
-			pending = &record.Draft{DirectoryId: h.node.key.DirectoryID, Version: &record.Version{Name: h.node.name, Streams: streams[s.index : s.index+1]}}
+			pending = &record.Draft{DirectoryId: h.node.key.DirectoryID, Version: &record.Version{
+				Name: h.node.name, Metadata: version.GetMetadata(), Streams: streams[s.index : s.index+1],
+			}}
 		}
 		return cmp.Or(err, streamErr)
 	})
@@ -129,6 +135,13 @@ func (v *Volume) finishPendingRemoval(ctx context.Context, pending *record.Draft
 	var path, stream string
 	err := v.read(func(view *replica.View) error {
 		id := view.ResolveDirectoryID(pending.DirectoryId)
+		if metadata := pending.Version.Metadata; metadata != nil { // The delete of a stream follows renames of its file.
+			key, found, err := view.FindRenamedFile(metadata, &record.FileName{DirectoryId: id, Name: pending.Version.Name})
+			if err != nil || namespace.IsLive(found.Version) {
+				path = view.GetChildPath(key.DirectoryID, found.Version.GetName())
+				return err
+			}
+		}
 		directory, err := view.GetDirectory(id)
 		if directory == nil || id != pending.DirectoryId && pending.Version.Name == "" { // It has merged with another site's.
 			return cmp.Or(err, ErrNotFound)

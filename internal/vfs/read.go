@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -180,6 +181,7 @@ func (h *fileHandle) attachLocked(s *selection, state *record.NameState, shown r
 	h.canWrite = h.canWrite || s.options.Write
 	h.beginsSave = h.beginsSave || s.options.BeginsSave || s.options.Truncate
 	h.repeatsTruncation = h.repeatsTruncation || s.options.RepeatsTruncation
+	h.carriesOtherWrites = h.carriesOtherWrites || s.options.CarriesOtherWrites
 	return nil
 }
 
@@ -329,20 +331,38 @@ func (h *fileHandle) invalidateOlderReaders() {
 // copy to see updates in place, a new file grow, or their own cache's writes. This is another version, so they keep the last one.
 // With isAppend, those that were opened on the writes of h go on following them. It needs both locks of the node.
 func (h *fileHandle) pinOtherReaders(isAppend bool) {
-	working, contents := h.working, h.volume.config.Cache
-	committed := working.getCommitted()
-	if _, err := findSegment(0, committed.Streams, h.stream); err != nil || working.isNew {
-		return
+	followers, others := h.listSharingReaders()
+	if h.pinReaders(others); !isAppend {
+		h.pinReaders(followers)
+	}
+}
+
+// listSharingReaders returns the handles that pinOtherReaders pins. The followers were opened on the writes of h. It
+// needs node.mu.
+func (h *fileHandle) listSharingReaders() (followers, others []*fileHandle) {
+	working := h.working
+	if _, err := findSegment(0, working.getCommitted().Streams, h.stream); err != nil || working.isNew {
+		return nil, nil
 	}
 	ownIndex := slices.Index(h.node.handles, h)
 	for index, other := range h.node.handles {
 		isWriter := func(writer *fileHandle) bool { return writer.canWrite && other.isSameWriter(writer) }
-		if other.working != working || other.hasWritten || other.followsAllWrites || !isSameName(other.stream, h.stream) || slices.ContainsFunc(h.node.handles, isWriter) {
-			continue
+		switch {
+		case other.working != working || other.hasWritten || other.followsAllWrites || !isSameName(other.stream, h.stream) || slices.ContainsFunc(h.node.handles, isWriter):
+		case other.pinned == nil && index > ownIndex:
+			followers = append(followers, other)
+		default:
+			others = append(others, other)
 		}
-		if isOpenedOnWrites := other.pinned == nil && index > ownIndex; isOpenedOnWrites && isAppend {
-			continue
-		}
+	}
+	return followers, others
+}
+
+// pinReaders moves readers from the working copy of h to its last flush or version. It needs both locks of the node.
+func (h *fileHandle) pinReaders(readers []*fileHandle) {
+	working, contents := h.working, h.volume.config.Cache
+	for _, other := range readers {
+		committed := working.getCommitted()
 		contents.Retain(committed.Content)
 		if other.pinned != nil {
 			contents.Release(other.pinned.version.Content)
@@ -350,6 +370,38 @@ func (h *fileHandle) pinOtherReaders(isAppend bool) {
 		other.working, other.pinned, other.joinedSaveID = nil, &snapshot{version: committed}, working.base.version.GetSaveId()
 		working.referenceCount-- // h holds another reference.
 	}
+}
+
+// pinFollowersBeforeRewrite precedes a change of s from offset on, which writes data unless that is nil. A change of
+// bytes of the last flush or version is no append, so the followers keep those. An append may repeat them, since a
+// client cache writes whole pages. It needs the operationLock.
+func (h *fileHandle) pinFollowersBeforeRewrite(ctx context.Context, s segment, offset int64, data []byte) {
+	h.node.mu.Lock()
+	working, committed := h.working, h.working.getCommitted()
+	previous, err := findSegment(namespace.DataSize(committed), committed.Streams, h.stream)
+	var followers []*fileHandle
+	if err == nil && offset < previous.size && !h.hasClientLocked() {
+		followers, _ = h.listSharingReaders()
+	}
+	h.node.mu.Unlock()
+	if len(followers) == 0 {
+		return
+	}
+	if repeated := previous.clip(data, offset); len(repeated) > 0 && previous.size <= s.size {
+		if current, err := working.readRange(ctx, s.offset+offset, int64(len(repeated))); err == nil && bytes.Equal(current, repeated) {
+			return
+		}
+	}
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	followers, _ = h.listSharingReaders() // Some may have been closed meanwhile.
+	h.pinReaders(followers)
+}
+
+// hasClientLocked reports whether the client of h has locked the file, as the writers of a database do. Without that, a
+// write is no update that the readers with locks expect. It needs node.mu.
+func (h *fileHandle) hasClientLocked() bool {
+	return slices.ContainsFunc(h.node.handles, func(other *fileHandle) bool { return other.hasLocked && other.client == h.client })
 }
 
 func (h *fileHandle) IdentifyData() (identity DataIdentity, err error) {

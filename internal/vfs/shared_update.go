@@ -30,7 +30,7 @@ type undoLog struct {
 }
 
 // unflushedUpdate describes the writes of one handle since the last flush or version. Its fields need the
-// operationLock, except that the last two need node.mu.
+// operationLock, except that the last three need node.mu.
 type unflushedUpdate struct {
 	// written has the bytes that no other handle has written since.
 	written rangeSet
@@ -42,6 +42,8 @@ type unflushedUpdate struct {
 	isHandedOver bool
 	// isSave is set once it has done more than append to existing data.
 	isSave bool
+	// isOverwriteOpen is set if it began with the open of the handle, which emptied the data.
+	isOverwriteOpen bool
 }
 
 type replacedRange struct {
@@ -93,14 +95,14 @@ func (h *fileHandle) recordUpdate(working *workingCopy, start, end int64, isResi
 // clientPageBytes is the size of a page in a client's cache. An append writes the old bytes of the last page again.
 const clientPageBytes = 4096
 
-// hasOnlyAppends reports whether the unflushed writes of h.cacheWriter have only extended data that it did not begin. It
-// needs the operationLock.
+// hasOnlyAppends reports whether the unflushed writes of h.cacheWriter may be those of another descriptor, and have only
+// extended data that it did not begin. It needs the operationLock.
 func (h *fileHandle) hasOnlyAppends(ctx context.Context, working *workingCopy) bool {
 	h.node.mu.Lock()
 	writer, committed := h.cacheWriter, working.getCommitted()
 	size := namespace.DataSize(committed)
 	start := max(0, size-clientPageBytes)
-	mayBeAppend := writer != nil && writer.isDataStream() && !writer.mayWriteWholeFile() && !writer.update.hasSetSize &&
+	mayBeAppend := writer != nil && writer.carriesOtherWrites && writer.isDataStream() && !writer.mayWriteWholeFile() && !writer.update.hasSetSize &&
 		writer.update.requiredSize > size && len(writer.update.written.intersect(0, start)) == 0 && !working.isBeingOverwritten()
 	h.node.mu.Unlock()
 	if !mayBeAppend {

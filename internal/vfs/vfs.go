@@ -122,6 +122,8 @@ type DataOptions struct {
 	BeginsSave bool
 	// RepeatsTruncation says that the client goes on with a Flush and a Truncate to 0 that no application asked for.
 	RepeatsTruncation bool
+	// CarriesOtherWrites says that the client may send the writes of its earlier opens of the file through this handle.
+	CarriesOtherWrites bool
 	// DeniesReaders says that the share mode keeps other handles from reading the stream. Flushed writes
 	// then stay hidden from other sites until the handle is closed or nothing is written for 20 seconds.
 	DeniesReaders bool

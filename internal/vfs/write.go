@@ -191,10 +191,8 @@ func (h *fileHandle) recordWrite(working *workingCopy, isData bool, kind changeK
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
 	h.hasEmptied = h.hasEmptied && slices.Contains(working.writers, h)
-	// The writers of a database lock. Without that, a write is no update that the readers with locks expect.
-	hasLocked := func(other *fileHandle) bool { return other.hasLocked && other.client == h.client }
 	writesStream := func(writer *fileHandle) bool { return isSameName(writer.stream, h.stream) }
-	if s, err := working.findSegment(h.stream); err == nil && h.canWrite && !slices.ContainsFunc(working.writers, writesStream) && !slices.ContainsFunc(h.node.handles, hasLocked) {
+	if s, err := working.findSegment(h.stream); err == nil && h.canWrite && !slices.ContainsFunc(working.writers, writesStream) && !h.hasClientLocked() {
 		h.pinOtherReaders(kind == changeWrite && written.end > s.size)
 	}
 	working.addWriter(h)
@@ -221,8 +219,9 @@ func (h *fileHandle) recordWrite(working *workingCopy, isData bool, kind changeK
 	}
 }
 
-// writeRange calls write with the content offset for length bytes at offset of the handle's stream.
-func (h *fileHandle) writeRange(ctx context.Context, offset, length int64, write func(w *workingCopy, contentOffset int64) error) error {
+// writeRange calls write with the content offset for length bytes at offset of the handle's stream. data has
+// those bytes, or is nil.
+func (h *fileHandle) writeRange(ctx context.Context, offset, length int64, data []byte, write func(w *workingCopy, contentOffset int64) error) error {
 	if offset < 0 || length < 0 || offset > math.MaxInt64-length {
 		return fmt.Errorf("%w: write of %d bytes at offset %d", ErrTooLarge, length, offset)
 	}
@@ -230,6 +229,7 @@ func (h *fileHandle) writeRange(ctx context.Context, offset, length int64, write
 		return nil
 	}
 	return h.modify(offset, offset+length, changeWrite, func(w *workingCopy, s segment, stream string) error {
+		h.pinFollowersBeforeRewrite(ctx, s, offset, data)
 		err := w.editSegment(ctx, s, max(s.size, offset+length), func() error { return write(w, s.offset+offset) })
 		if err == nil {
 			w.refusal.recordWrite(stream, offset, offset+length)
@@ -245,13 +245,13 @@ func (h *fileHandle) WriteAt(ctx context.Context, data []byte, offset int64) err
 	if offset == 0 && len(data) > 0 {
 		h.recordJournalHeader(ctx, data)
 	}
-	return h.writeRange(ctx, offset, int64(len(data)), func(w *workingCopy, contentOffset int64) error {
+	return h.writeRange(ctx, offset, int64(len(data)), data, func(w *workingCopy, contentOffset int64) error {
 		return w.content.WriteAt(ctx, data, contentOffset)
 	})
 }
 
 func (h *fileHandle) ZeroRange(ctx context.Context, offset, length int64) error {
-	return h.writeRange(ctx, offset, length, func(w *workingCopy, contentOffset int64) error {
+	return h.writeRange(ctx, offset, length, nil, func(w *workingCopy, contentOffset int64) error {
 		return w.content.ZeroRange(ctx, contentOffset, length)
 	})
 }
@@ -270,6 +270,7 @@ func (h *fileHandle) Truncate(ctx context.Context, size int64) error {
 				return err
 			}
 		}
+		h.pinFollowersBeforeRewrite(ctx, s, size, nil)
 		if err := w.editSegment(ctx, s, size, nil); err != nil {
 			return err
 		}
@@ -323,7 +324,7 @@ func (h *fileHandle) resetStream(ctx context.Context) error {
 		defer h.node.mu.Unlock()
 		h.updateRefusals(func(r *refusal) { *r = refusal{} })
 		h.pinOtherReaders(false)
-		h.update.hasSetSize, h.update.requiredSize = true, 0
+		h.update.hasSetSize, h.update.requiredSize, h.update.isOverwriteOpen = true, 0, true
 		h.hasEmptied, h.node.overwriteStart = true, &overwriteStart{handle: h}
 		return nil
 	})
@@ -353,7 +354,7 @@ func (h *fileHandle) CopyRange(ctx context.Context, source Handle, sourceOffset,
 		h.RecordRefusedWrite(offset, length)
 		return err
 	}
-	err = h.writeRange(ctx, offset, length, func(w *workingCopy, contentOffset int64) error {
+	err = h.writeRange(ctx, offset, length, nil, func(w *workingCopy, contentOffset int64) error {
 		return w.content.CopyFrom(ctx, content, s.offset+sourceOffset, contentOffset, length)
 	})
 	if err != nil {

@@ -1,6 +1,8 @@
 # saves4-3: a reader mixes a longer save in place with the old version
 
 - **Found by:** a model tester of the area `saves4`.
-- **Cause:** `recordWrite` takes any write that ends beyond the size for an append.
-- **Fix:** None yet.
-- **Tests:** `test/regression/run.py saves4-3`, an expected failure.
+- **Symptom:** A read-only handle that was opened on a new file read half of its first version and half of a longer second one.
+- **Cause:** `recordWrite` took any write that ends beyond the size for an append, and judged only the first write after a flush.
+- **Fix:** Every write or resize that changes bytes of the last flush or version first pins such readers to it. A write that repeats those bytes, as a client cache does with the last page, is still an append.
+- **Tests:** `TestReaderOfNewFileFollowsOnlyAppends`, and `test/regression/run.py saves4-3`.
+- **Costs and limits:** Such a reader stops following a file whose header is updated. It still sees the writes of a client that locks ([clients-19](clients-19.md)), and all writes before the file's first version.

@@ -127,3 +127,95 @@ func TestRecoveryFinishesPendingDeletesOfDirectoriesAndStreams(t *testing.T) {
 		}
 	}
 }
+
+func TestRewriteFailsBesideStartedOverwriteOfNewFile(t *testing.T) {
+	runOneSite(t, func(t *testing.T, alice, bob *testClient) {
+		first := bob.open("new.dwg", forEditing)
+		first.write("1111")
+		first.flush()
+		second := alice.open("new.dwg", forOverwriting)
+		bob.requireStatus(first.tryWriteAtOffset("BBBB", 0), wire.StatusUnexpectedNetworkError)
+		second.write("AA")
+		second.close()
+		first.requireFailedClose()
+		bob.requireContent("new.dwg", "AA")
+	})
+}
+
+func TestWriteIntoEmptiedDataInterruptsItsTruncator(t *testing.T) {
+	for _, isFlushed := range []bool{false, true} {
+		for offset, expected := range map[uint64]string{0: "BBBB", 4: "BBBBAA"} {
+			runOneSite(t, func(t *testing.T, alice, bob *testClient) {
+				first, second := bob.open("new.dwg", forEditing), alice.open("new.dwg", forEditing)
+				first.write("111")
+				first.flush()
+				if second.setSize(0); isFlushed {
+					second.flush()
+				}
+				first.write("BBBB")
+				if status := second.tryWriteAtOffset("AA", offset); offset == 0 {
+					alice.requireStatus(status, wire.StatusUnexpectedNetworkError)
+					second.requireFailedClose()
+				} else {
+					alice.requireStatus(status, wire.StatusSuccess)
+					second.close()
+				}
+				first.close()
+				alice.requireContent("new.dwg", expected)
+			})
+		}
+	}
+}
+
+func TestReaderOfNewFileFollowsOnlyAppends(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		change   func(writer testFile)
+		expected string
+	}{
+		"longer save":            {func(writer testFile) { writer.write("2222") }, "11"},
+		"append with last page":  {func(writer testFile) { writer.write("1122") }, "1122"},
+		"append and then header": {func(writer testFile) { writer.write("1122"); writer.write("2") }, "11"},
+		"append and then resize": {func(writer testFile) { writer.write("1122"); writer.setSize(1) }, "11"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOneSite(t, func(t *testing.T, alice, bob *testClient) {
+				writer := bob.open("new.dwg", forEditing)
+				writer.write("11")
+				reader := alice.open("new.dwg", forReading)
+				writer.flush()
+				waitForSynchronization()
+				testCase.change(writer)
+				writer.close()
+				reader.requireRead(testCase.expected)
+			})
+		})
+	}
+}
+
+func TestRecoveryFinishesPendingStreamDeleteAfterRemoteRename(t *testing.T) {
+	for _, variant := range []string{"delete first", "rename first", "name reused"} {
+		t.Run(variant, func(t *testing.T) {
+			runTwoSites(t, func(t *testing.T, alice, bob, remote *testClient) {
+				alice.save("plan.dwg:notes", "text")
+				waitForSynchronization()
+				bob.open("plan.dwg:notes", forReading)
+				stream := alice.open("plan.dwg:notes", createOptions{access: security.Delete, disposition: dispositionOpen})
+				if stream.markDeleted(); variant != "rename first" {
+					stream.close()
+				}
+				remote.renamePath("plan.dwg", "draft.dwg")
+				remote.renamePath("draft.dwg", "Final.dwg")
+				if waitForSynchronization(); variant == "rename first" {
+					stream.close()
+				} else if variant == "name reused" {
+					remote.save("plan.dwg", "other")
+					waitForSynchronization()
+				}
+				require.NoError(t, alice.server.fileSystem.(*vfs.Volume).UndoInterruptedDeletes())
+				waitForSynchronization()
+				remote.requireOpenStatus("Final.dwg:notes", forReading, wire.StatusObjectNameNotFound)
+				remote.requireContent("Final.dwg", "v1")
+			})
+		})
+	}
+}

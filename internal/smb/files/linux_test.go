@@ -118,14 +118,29 @@ func TestKernelIsRecognizedWithoutLease(t *testing.T) {
 
 func TestCloseOfOlderHandleSavesAppendWithoutBreak(t *testing.T) {
 	runTwoSites(t, func(t *testing.T, alice, _, remote *testClient) {
-		older := alice.open("plan.dwg", forEditing.withLease(1).asKernel(security.GenericWrite))
+		forAppending := forEditing.withLease(1).asKernel(security.GenericWrite)
+		older := alice.open("plan.dwg", forAppending)
+		require.Equal(t, cachingAll, alice.open("plan.dwg", forAppending).caching)
 		newer := alice.open("plan.dwg", forEditing.withLease(1).asKernel(security.GenericRead|security.GenericWrite))
 		require.Equal(t, cachingAll, newer.caching)
 		alice.requireStatus(newer.tryWriteAtOffset("+", 2), wire.StatusSuccess)
 		older.close()
+		waitForSynchronization()
+		remote.requireContent("plan.dwg", "v1+") // The other handles are still open.
 		alice.session.End(EndConnectionLost)
 		waitForSynchronization()
 		remote.requireContent("plan.dwg", "v1+")
+	})
+}
+
+func TestDeferredCloseOfOtherClientsDoesNotPublishAppend(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, _, remote *testClient) {
+		deferred, newer := alice.open("plan.dwg", forEditing.withLease(1)), alice.open("plan.dwg", forEditing.withLease(1))
+		alice.requireStatus(newer.tryWriteAtOffset("+", 2), wire.StatusSuccess)
+		deferred.close()
+		alice.session.End(EndConnectionLost)
+		waitForSynchronization()
+		remote.requireContent("plan.dwg", "v1")
 	})
 }
 
