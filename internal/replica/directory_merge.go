@@ -19,9 +19,19 @@ func (r *Replica) loadMergedDirectories() error {
 	})
 }
 
+// getMergeTarget returns the directory that the make of id was merged into. The merge is void once the index has id:
+// another disk with the same make, such as that of a split pair's other member, has created the directory after all.
+func (r *Replica) getMergeTarget(id uint64) (targetID uint64, isMerged bool) {
+	if targetID, isMerged = r.mergedDirectories[id]; !isMerged {
+		return 0, false
+	}
+	created, _ := r.config.Index.GetDirectory(id) // The caller's own read of the index reports an error.
+	return targetID, created == nil
+}
+
 // ListMergedDirectoryIDs returns, sorted, the IDs that ResolveDirectoryID maps to another.
 func (v *View) ListMergedDirectoryIDs() []uint64 {
-	return slices.Sorted(maps.Keys(v.replica.mergedDirectories))
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(v.replica.mergedDirectories)), func(id uint64) bool { return v.ResolveDirectoryID(id) == id })
 }
 
 // CompleteMake handles a make that the feed has applied. If it created the directory, it is

@@ -68,7 +68,7 @@ func (r *Replica) emitDirectoryChange(id uint64, before *record.Directory) error
 		before = nil
 	}
 	after, err := (&View{replica: r}).GetDirectory(id)
-	if _, isMerged := r.mergedDirectories[id]; err == nil && !isMerged && !proto.Equal(before, after) {
+	if _, isMerged := r.getMergeTarget(id); err == nil && !isMerged && !proto.Equal(before, after) {
 		r.emit(Event{Kind: EventDirectory, OldDirectory: before, Directory: after})
 	}
 	return err

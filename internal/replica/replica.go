@@ -145,7 +145,7 @@ func (r *Replica) replayChanges() error {
 			return fmt.Errorf("decode journal record %d: %w", journalID, err)
 		}
 		// A crash can fall between a merge and the retirement of its make.
-		if _, isMerged := r.mergedDirectories[change.GetDirectoryOperation().GetDirectoryId()]; isMerged {
+		if _, isMerged := r.getMergeTarget(change.GetDirectoryOperation().GetDirectoryId()); isMerged {
 			supersededIDs = append(supersededIDs, journalID)
 			return nil
 		}

@@ -113,7 +113,7 @@ func (v *View) GetRemovedDirectory(id uint64) (*record.Directory, error) {
 
 // ResolveDirectoryID returns the directory that id was merged into, or id.
 func (v *View) ResolveDirectoryID(id uint64) uint64 {
-	if target, ok := v.replica.mergedDirectories[id]; ok {
+	if target, isMerged := v.replica.getMergeTarget(id); isMerged {
 		return target
 	}
 	return id
