@@ -40,7 +40,8 @@ type activity struct {
 	splitExpiry atomic.Int64
 	// mayPeerServe is the result of mayPeerServeUnnoticed.
 	mayPeerServe atomic.Bool
-	// isPeerUnaccounted is the result of the function of that name, and hasLostStandby is set by releaseStandby.
+	// isPeerUnaccounted is the result of the function of that name, and hasLostStandby is set by releaseStandby,
+	// or from the start if the member served alone in its previous term.
 	isPeerUnaccounted, hasLostStandby atomic.Bool
 
 	// Guarded by Member.mu. items is nil unless the site is open.
@@ -124,6 +125,7 @@ func markIndexCurrent(c *pairpb.Copy) { c.IsIndexBehind, c.LastServedSession = f
 
 // startTerm makes a candidate the primary.
 func (m *Member) startTerm(f facts) error {
+	wasAlone := m.getState().AloneTime != 0
 	config, disk, err := m.newSiteConfig()
 	if err == nil {
 		err = m.changeState(func(state *pairpb.MemberState) {
@@ -162,6 +164,7 @@ func (m *Member) startTerm(f facts) error {
 	}
 	config.Membership.MayLackPeerState = func() bool { return int64(m.getTime()) < a.splitExpiry.Load() }
 	a.isPeerUnaccounted.Store(isPeerUnaccounted(f))
+	a.hasLostStandby.Store(wasAlone)
 	config.Membership.GetSplitTime = func() int64 {
 		if state := m.getState(); state.MayLackPeerState && state.SplitTime != 0 || a.isPeerUnaccounted.Load() {
 			return state.AloneTime
@@ -220,8 +223,8 @@ func (m *Member) enableSessions(a *activity, opened *site.Site) error {
 			return err
 		}
 	}
-	if state.AloneTime != 0 && state.AlonePosition == 0 && !opened.IsRebuilding() {
-		if err := m.changeState(func(state *pairpb.MemberState) { state.AlonePosition = opened.Index.Position() }); err != nil {
+	if state.AloneTime != 0 {
+		if err := m.recordAlonePosition(opened); err != nil {
 			return err
 		}
 	}
@@ -230,6 +233,15 @@ func (m *Member) enableSessions(a *activity, opened *site.Site) error {
 	}
 	m.update(func() { a.items, a.getFeedPosition = opened.Cache, opened.Index.Position })
 	return nil
+}
+
+// recordAlonePosition must precede the first feed batch that the member applies without its peer. An index that is
+// behind or lost gives a lower position, which guards more versions.
+func (m *Member) recordAlonePosition(opened *site.Site) error {
+	if m.getState().AlonePosition != 0 {
+		return nil
+	}
+	return m.changeState(func(state *pairpb.MemberState) { state.AlonePosition = max(opened.Index.Position(), 1) })
 }
 
 // confirmInheritedChanges records in the timeline when the changes up to lastID are stored.
@@ -332,7 +344,7 @@ func (m *Member) releaseStandby(a *activity, f facts) error {
 		state.Copy.Standing = standingSole
 		state.Copy.HasServedAlone = true
 		// The standby may lack the saves that have been waiting for it.
-		state.AloneTime, state.AlonePosition = m.runtime.Now().Add(-f.peerSilence-syncTimeout).UnixNano(), getFeedPosition()
+		state.AloneTime, state.AlonePosition = m.runtime.Now().Add(-f.peerSilence-syncTimeout).UnixNano(), max(getFeedPosition(), 1)
 	})
 	a.hasLostStandby.Store(true)
 	a.isPeerUnaccounted.Store(isPeerUnaccounted(f))
@@ -361,7 +373,12 @@ func (m *Member) startRecovery(f facts) error {
 				state.Copy.HasUnmergedState = true
 			})
 		}
-		config.Membership.OnOpened = func(opened *site.Site) error { return m.retireTransientChanges(ctx, f, opened) }
+		config.Membership.OnOpened = func(opened *site.Site) error {
+			if err := m.recordAlonePosition(opened); err != nil {
+				return err
+			}
+			return m.retireTransientChanges(ctx, f, opened)
+		}
 		isMerged := false
 		if err == nil {
 			err = site.Drain(ctx, config, func(ctx context.Context, drained *site.Site) { isMerged = m.mergeIntoPrimary(ctx, drained.SendState) })

@@ -122,7 +122,7 @@ func (v *Volume) selectRecord(view *replica.View, candidates []conflict.Candidat
 	if found.state != conflict.RecordNone && !isInherited {
 		return found, nil
 	}
-	isLost, err := v.mayHaveLostRecord(view, compared, isInherited)
+	isLost, err := v.mayHaveLostRecord(view, compared)
 	if isLost {
 		found = deviceRecord{state: conflict.RecordLost}
 	}

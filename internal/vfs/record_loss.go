@@ -29,17 +29,17 @@ func (v *Volume) RecordBaseLoss(ctx context.Context, lastUseTime int64) error {
 }
 
 // mayPeerHaveOlderRecord reports whether a pair's other member, which may still be serving, may have an unmerged
-// record of a version older than s. s is nil if any record counts. hasInheritedRecord is set if the user has a record of s.
-func (v *Volume) mayPeerHaveOlderRecord(s *snapshot, hasInheritedRecord bool) bool {
+// record of a version older than s. s is nil if any record counts.
+func (v *Volume) mayPeerHaveOlderRecord(s *snapshot) bool {
 	if s != nil && v.config.GetSplitTime != nil {
 		splitTime, position := v.config.GetSplitTime(), v.config.GetSplitPosition()
-		// Another office may have stored s long after its save.
-		mayPeerLackVersion := s.version.SaveTime > splitTime-int64(replica.ArrivalWindow) || position != 0 && s.sequence > position
+		// Another office may have stored s long after its save. A pending change, such as the delete in a save, hides its position.
+		mayPeerLackVersion := s.version.SaveTime > splitTime-int64(replica.ArrivalWindow) || position != 0 && (s.sequence == 0 || s.sequence > position)
 		switch {
 		case splitTime == 0:
 		case s.isLocalSave() && s.localSaveTime < splitTime:
 			return false // The peer has served nothing older since, and its earlier records came with that of the save.
-		case !hasInheritedRecord && mayPeerLackVersion && !v.isExpired(splitTime):
+		case mayPeerLackVersion && !v.isExpired(splitTime):
 			return true
 		}
 	}
@@ -63,7 +63,7 @@ func (v *Volume) getBaseLoss(view *replica.View, includesPeer bool) (*record.Bas
 // isLockRecordLost reports whether client may have written the lock file at key, which has no record,
 // before a loss.
 func (v *Volume) isLockRecordLost(view *replica.View, key namespace.Key, client Client) (bool, error) {
-	if loss, err := v.getBaseLoss(view, v.mayPeerHaveOlderRecord(nil, false)); loss == nil {
+	if loss, err := v.getBaseLoss(view, v.mayPeerHaveOlderRecord(nil)); loss == nil {
 		return false, err
 	}
 	shown, err := view.Lookup(key)
@@ -71,8 +71,8 @@ func (v *Volume) isLockRecordLost(view *replica.View, key namespace.Key, client 
 }
 
 // mayHaveLostRecord reports whether a lost disk may have had a record of a version older than s.
-func (v *Volume) mayHaveLostRecord(view *replica.View, s *snapshot, hasInheritedRecord bool) (bool, error) {
-	loss, err := v.getBaseLoss(view, v.mayPeerHaveOlderRecord(s, hasInheritedRecord))
+func (v *Volume) mayHaveLostRecord(view *replica.View, s *snapshot) (bool, error) {
+	loss, err := v.getBaseLoss(view, v.mayPeerHaveOlderRecord(s))
 	// The second lifetime is for a save that arrived late.
 	if loss == nil || v.getAge(s.version.SaveTime) > 2*recordLifetime {
 		return false, err

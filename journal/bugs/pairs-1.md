@@ -11,5 +11,7 @@
 - **Third fix:** The former primary had no guard, and a version that another office stored long after its save counted as older than the takeover. Each member now records the time and the feed position
   from which it serves alone, and guards the later versions for as long as its peer is silent. Tests: `former_primary_ignores_load.py` and `split_ignores_late_version.py`.
 - **Its cost:** The copies of the second fix now also occur while a standby is silent, but not while its machine refuses connections. A takeover writes `pair-state` once more.
-- **Limits:** Two cases are guarded only in a successor's first 10 minutes, and then [reported](K16.md): another device of the account has loaded the current version, or the isolated peer served an older version
-  than it listed. Guarding them for longer makes a copy of each edit after a change of client GUID, or of each unread replacement, which was the bug [pairs1-2](pairs1-1.md). [seeds-2](seeds-2.md) shows that no rule gets both right.
+- **Fourth fix:** That guard spared a device if another device of its account had loaded the current version, although the manual does not. It now covers it. Test: `second_device_after_force_ignores_load.py`. See also [pairs4-1](pairs4-1.md).
+- **Its cost:** While a peer is silent, a change of client GUID between the load and the save of a guarded version makes a needless copy. [seeds-2](seeds-2.md) shows that no rule gets both right.
+- **Limit:** If the isolated peer served an older version than it listed, a save in place is guarded only in a successor's first 10 minutes, and then [reported](K16.md).
+  Guarding that for longer makes a copy of each unread replacement, which was the bug [pairs1-2](pairs1-1.md).

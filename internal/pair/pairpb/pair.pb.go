@@ -557,7 +557,7 @@ type MemberState struct {
 	// With may_lack_peer_state: when this member began to serve while its peer was silent, in Unix nanoseconds, or 0.
 	SplitTime int64 `protobuf:"varint,20,opt,name=split_time,json=splitTime,proto3" json:"split_time,omitempty"`
 	// The peer's copy may lack the saves since alone_time, in Unix nanoseconds, and its index the feed after alone_position.
-	// Both are 0 while a standby is required, and until there has been one. alone_position is also 0 if it is unknown.
+	// Both are 0 while a standby is required, and until there has been one. A recovery sets only alone_position.
 	AloneTime     int64  `protobuf:"varint,21,opt,name=alone_time,json=aloneTime,proto3" json:"alone_time,omitempty"`
 	AlonePosition uint64 `protobuf:"varint,22,opt,name=alone_position,json=alonePosition,proto3" json:"alone_position,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -21,8 +21,9 @@ type gatewayMachine struct {
 	maxSyncDuration time.Duration
 	hasSmallCache   bool
 	diskHistory
-	// suspectRequestCount counts the requests to an unprotected pair whose serving member suspected a split.
+	// suspectRequestCount counts the requests for which term.maySuspectSplit held, and takeoverTime is that of the last one's term.
 	suspectRequestCount       int
+	takeoverTime              time.Duration
 	isDiskFull, isDiskStalled bool
 	// run is the body of each process, and onKilled, which may be nil, follows its death.
 	run      func(*process, site.Config) error

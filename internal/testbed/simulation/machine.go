@@ -35,12 +35,14 @@ type machine struct {
 // copies of the disks, and nothing they send arrives.
 type process struct {
 	*scheduler.Process
-	machine     *machine
-	ctx         context.Context
-	cancel      context.CancelFunc
-	logger      *slog.Logger
-	isDead      bool
-	connections []*connection
+	machine *machine
+	ctx     context.Context
+	cancel  context.CancelFunc
+	logger  *slog.Logger
+	isDead  bool
+	// hasDiedSilently is set if the death left the connections open, as a power loss does.
+	hasDiedSilently bool
+	connections     []*connection
 	// deniedName is the file that a share mode or a byte-range lock keeps clients from reading.
 	deniedName string
 	// createCounts counts the starts and ends of the creations of each folded file name, so it is odd
@@ -71,7 +73,7 @@ func (p *process) kill(resetConnections bool) {
 			_ = connection.Close()
 		}
 	}
-	p.isDead = true
+	p.isDead, p.hasDiedSilently = true, p.hasDiedSilently || !resetConnections
 	p.SetPaused(false)
 	p.cancel()
 }

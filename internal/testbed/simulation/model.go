@@ -48,6 +48,7 @@ type content struct {
 	localGateways []*gatewayMachine
 
 	isAcknowledged, isStored bool
+	acknowledgedAt           time.Duration
 	// storedAt is the time of the first put, before which the content cannot have reached another site.
 	storedAt time.Duration
 	// keys holds the names whose entry objects have held the content.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -98,7 +99,7 @@ func (m *memberMachine) dialPeer(ctx context.Context, owner *process) (pair.Conn
 	if err := platform.Sleep(ctx, owner, time.Millisecond); err != nil {
 		return nil, err
 	}
-	if m.pair.network.isPartitioned {
+	if m.observePeer(); m.pair.network.isPartitioned {
 		return nil, errors.Join(errTimeout, platform.Sleep(ctx, owner, requestTimeout))
 	}
 	target, member := m.peer.process, m.peer.member
@@ -125,6 +126,7 @@ func (c pairConnection) Send(messages [][]byte) (err error) {
 func (m *memberMachine) serve(ctx context.Context, owner *process, started pair.Term) (err error) {
 	if !owner.isDead {
 		m.observeOpening(true)
+		m.aloneSince = cmp.Or(m.aloneSince, m.scheduler.Now())
 	}
 	opened, err := site.Open(started.Site)
 	defer func() {
@@ -155,7 +157,8 @@ func (m *memberMachine) beginTerm(opened *site.Site, started pair.Term) *term {
 	m.trace("ready")
 	office := m.pair.office
 	t := &term{owner: m, site: opened, waitUntilCurrent: started.WaitUntilCurrent, writeLock: platform.NewSemaphore(m.process, 1)}
-	t.suspectsSplit = started.Site.Membership.MayLackPeerState
+	membership := started.Site.Membership
+	t.suspectsSplit = func() bool { return membership.MayLackPeerState() || membership.GetSplitTime() != 0 }
 	t.process = &process{Process: m.process.Process, machine: office.machine, term: t, createCounts: map[string]int{}}
 	t.process.ctx, t.process.cancel = m.process.WithCancel(m.process.ctx)
 	m.term = t
@@ -171,6 +174,7 @@ func (m *memberMachine) endTerm() {
 	ended, office := m.term, m.pair.office
 	if m.term = nil; m.process.isDead {
 		m.member = nil
+		m.peer.wasPeerSilent = m.peer.wasPeerSilent || m.process.hasDiedSilently
 	}
 	if ended == nil {
 		return
@@ -205,6 +209,7 @@ func (p *officePair) watch() {
 	for ; !p.isStopped; p.scheduler.Sleep(250 * time.Millisecond) {
 		p.updateOfficeFaults()
 		for _, m := range p.members {
+			m.observePeer()
 			if m.term != nil && !m.process.IsPaused() {
 				p.observeStatus(m)
 			} else if m.member != nil && !m.process.IsPaused() && m.member.GetStatus().Role == pair.RoleRecovering {

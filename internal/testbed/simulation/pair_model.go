@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -33,13 +34,27 @@ type memberHistory struct {
 	isBehind, hasLostCopy bool
 	// hasOwnSaves is set once the member has served unprotected.
 	hasOwnSaves bool
+	// wasPeerSilent is set once the peer has neither answered nor refused connections, and wasPeerHeardUnmerged once it
+	// has been reachable with state of its own.
+	wasPeerSilent, wasPeerHeardUnmerged bool
+	// aloneSince is when the member began a term or served unprotected, whichever was first, or 0.
+	aloneSince time.Duration
+}
+
+func (m *memberMachine) observePeer() {
+	isRunning := m.peer.member != nil
+	if m.pair.network.isPartitioned || isRunning && m.peer.process.IsPaused() {
+		m.wasPeerSilent = true
+	} else if isRunning && (m.peer.aloneSince != 0 || m.peer.hasLostCopy || m.hasLostCopy) {
+		m.wasPeerHeardUnmerged = true
+	}
 }
 
 // observeStatus records what a serving member says. If it wrongly says that the office is protected, no check is relaxed.
 func (p *officePair) observeStatus(m *memberMachine) {
 	if !m.member.GetStatus().IsProtected {
 		p.maySplit = p.maySplit || !m.hasRecordAccess()
-		m.hasOwnSaves = true
+		m.hasOwnSaves, m.aloneSince = true, cmp.Or(m.aloneSince, p.scheduler.Now())
 		m.peer.isBehind = true
 		return
 	}

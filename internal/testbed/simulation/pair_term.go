@@ -19,10 +19,16 @@ type term struct {
 	site             *site.Site
 	writeLock        *platform.Semaphore
 	waitUntilCurrent func(context.Context) error
-	// suspectsSplit is site.Membership.MayLackPeerState.
+	// suspectsSplit reports whether the site takes either precaution against load records at the peer.
 	suspectsSplit func() bool
 	handles       []vfs.Handle
 	requestCount  int
+}
+
+// maySuspectSplit reports whether docs/pairs.md lets the member assume that its peer has load records, and the member does.
+func (t *term) maySuspectSplit() bool {
+	m := t.owner
+	return m.peer.isBehind && (m.wasPeerSilent || m.wasPeerHeardUnmerged) && t.suspectsSplit()
 }
 
 // runRequest returns the result of request if the client would get it.
@@ -30,8 +36,9 @@ func (t *term) runRequest(request func() error) error {
 	if t.process.isDead {
 		return errGatewayDown
 	}
-	if t.owner.peer.isBehind && t.suspectsSplit() {
-		t.owner.pair.office.suspectRequestCount++
+	if office := t.owner.pair.office; t.maySuspectSplit() {
+		office.suspectRequestCount++
+		office.takeoverTime = t.owner.aloneSince
 	}
 	t.requestCount++
 	err := request()

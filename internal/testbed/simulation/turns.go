@@ -48,17 +48,16 @@ func (c *client) editInTurn() error {
 		edit = drawElement(c.simulation, (*client).loadPartAndSave, (*client).appendWithoutLoading)
 	}
 	opened := &openDocument{name: name, loaded: turn.latest, diskHistory: c.diskHistory}
-	identity, suspectRequestCount := c.identity, c.suspectRequestCount
+	identity := c.identity
 	err := edit(c, opened)
 	hasSaved := opened.loaded != turn.latest
 	turn.latest = opened.loaded
 	turn.isTaken = hasSaved && err != nil
 	if load := [2]string{c.identity.User, name}; hasSaved {
 		// After a lost disk, a new identity may be another device of the account, whose record was lost.
-		// During a suspected split that record may be at the peer (journal/bugs/seeds-2.md).
 		// A gateway can take the disk of another with its site name for a lost one.
 		sharesSiteName := func(other *gatewayMachine) bool { return other != c.gatewayMachine && other.siteName == c.siteName }
-		mayBeOtherDevice := c.identity != identity && (c.diskHistory != diskHistory{} || c.suspectRequestCount != suspectRequestCount || slices.ContainsFunc(c.gateways, sharesSiteName))
+		mayBeOtherDevice := c.identity != identity && (c.diskHistory != diskHistory{} || slices.ContainsFunc(c.gateways, sharesSiteName))
 		turn.mayHaveCopy = turn.mayHaveCopy || mayBeOtherDevice || c.diskHistory != opened.diskHistory || c.model.withheldLoads[load]
 		delete(c.model.withheldLoads, load)
 	}
@@ -122,12 +121,22 @@ func (c *client) withLatest(opened *openDocument, options vfs.DataOptions, use f
 // saveInTurn saves the document a few times. Neither a scanner nor a new identity may cause a conflict copy.
 func (c *client) saveInTurn(opened *openDocument) (err error) {
 	for saveCount := 1 + c.random.IntN(3); err == nil && saveCount > 0; saveCount-- {
-		style := drawElement(c.simulation, saveStyles...)
+		style, identity := drawElement(c.simulation, saveStyles...), c.identity
 		if c.drawChance(c.interruptionRate) {
 			drawElement(c.simulation, (*client).scan, (*client).scanAfterNotification, (*client).changeIdentity)(c, opened)
 			style = drawElement(c.simulation, style, save.keepUnlistedBackup)
 		}
+		replaced, suspectRequestCount := opened.loaded, c.suspectRequestCount
 		err = c.saveEditInStyle(opened, style)
+		// During a suspected split a new identity may be another device of the account, whose record is at the peer.
+		if c.identity != identity && c.suspectRequestCount != suspectRequestCount && replaced != nil && !c.wasSavedBeforeTakeover(replaced) {
+			c.model.turns[opened.name].mayHaveCopy = true
+		}
 	}
 	return err
+}
+
+// wasSavedBeforeTakeover reports whether this office acknowledged saved while the serving member still had its peer.
+func (g *gatewayMachine) wasSavedBeforeTakeover(saved *content) bool {
+	return saved.origin == g && saved.isAcknowledged && saved.acknowledgedAt < g.takeoverTime
 }
