@@ -1,0 +1,7 @@
+# clients5-2: a stale save beside any unflushed write gets no copy
+
+- **Found by:** a model tester of the area `clients5`.
+- **Symptom:** While another device has 16 unflushed bytes in the file, a stale editor's whole save in place replaces a colleague's version with no copy and no report.
+- **Cause:** `buildsOnSharedWrites` in `vfs/load.go` returns true for `hasOtherDeviceWritten`, although the save has read nothing and keeps no byte.
+- **Fix:** None yet.
+- **Test:** `test/regression/run.py clients5-2`, an expected failure.
