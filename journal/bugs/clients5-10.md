@@ -1,0 +1,7 @@
+# clients5-10: a Linux save by rename just after another machine's reads deletes the document
+
+- **Found by:** a model tester of the area `clients5`.
+- **Symptom:** A Linux machine reads a file twice, with another machine's open between. For a second, a rename onto the name gets `ACCESS_DENIED`. The renaming kernel then unlinks the target and fails again, so the document is deleted at every office. Samba passes.
+- **Cause:** Linux 6.1 keeps a closed handle that it has reused until its timer ends, even after a break. `reserveRenameTarget` in `smb/files/rename.go` fails at once instead of waiting for that CLOSE.
+- **Fix:** None yet.
+- **Test:** `test/regression/run.py clients5-10`, an expected failure.
