@@ -215,10 +215,27 @@ func (t *Transaction) SetFileMetadata(key namespace.Key, metadata *record.Metada
 	}
 	changed, err := t.stageMetadata(key, node.Version, node.Version.Name, metadata)
 	if err == nil && !merge.HaveSameDACL(metadata, node.Version.Metadata) {
+		err = t.addRenameSourceName(changed)
 		const stampSizeBytes = 64
 		t.replica.accessChangeStamps.Set(merge.GetDocumentID(changed.Metadata), changed.Metadata.SecurityStamp, stampSizeBytes)
 	}
 	return err
+}
+
+// addRenameSourceName adds the source of a half-stored rename of this site to the document names of version. Another
+// site's save may have kept the file there without this site's knowledge.
+func (t *Transaction) addRenameSourceName(version *record.Version) error {
+	source, err := t.replica.config.Index.GetFileLocation(namespace.GetSourceLocationID(version.Metadata))
+	queue := t.GetQueue(source)
+	if err != nil || len(queue) == 0 || len(version.DocumentNames) >= maxPreviousNameCount {
+		return err
+	}
+	last := queue[len(queue)-1].GetFile()
+	isListed := slices.ContainsFunc(version.DocumentNames, func(name *record.FileName) bool { return namespace.GetNameKey(name) == source })
+	if !isListed && last.IsRenameSource && merge.IsSameDocument(last.Version.Replaced.GetMetadata(), version.Metadata) {
+		version.DocumentNames = append(slices.Clip(version.DocumentNames), &record.FileName{DirectoryId: source.DirectoryID, Name: last.Version.Name})
+	}
+	return nil
 }
 
 func (t *Transaction) stageMetadata(key namespace.Key, shown *record.Version, name string, metadata *record.Metadata) (*record.Version, error) {

@@ -196,6 +196,7 @@ func (s *Site) openSynchronization() {
 	c.Uploader.KeepDamagedEdit = func(ctx context.Context, directoryID uint64, edit *record.Version) error {
 		return s.Volume.KeepDamagedEdit(ctx, directoryID, edit) // The volume is opened later.
 	}
+	c.Uploader.IsUndoPending = func(tombstone *record.Version) bool { return s.Volume.IsUndoPending(tombstone) }
 	s.Uploader = uploader.New(c.Uploader)
 }
 

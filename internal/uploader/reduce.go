@@ -48,7 +48,13 @@ func (u *upload) selectPrefix(view *replica.View, queue []*record.Change, readyC
 		}
 		// A name that is absent anyway has no gap to hide.
 		isAbsentTemporary := !namespace.IsLive(entry.GetVersion()) && isTransient(u.task.key.Name)
-		if !needsPut(queue, entry) || isAbsentTemporary || !u.hold(last, u.getTombstoneHold(last)) && !u.holdForTemporaryFile(view, last) {
+		if !needsPut(queue, entry) || isAbsentTemporary {
+			return queue
+		}
+		if u.holdForUndo(last) { // The earlier saves may hold the space that the undo needs.
+			return queue[:count-1]
+		}
+		if !u.hold(last, u.getTombstoneHold(last)) && !u.holdForTemporaryFile(view, last) {
 			return queue
 		}
 		count--
@@ -112,6 +118,19 @@ func (u *upload) holdForTemporaryFile(view *replica.View, tombstone *record.Chan
 		return false
 	}
 	u.scheduler.wakeAfter(u.task.job, min(timeout-age, temporaryPollInterval))
+	return true
+}
+
+// holdForUndo reports whether tombstone is the gap in an interrupted save whose recovery waits for disk space, and then
+// makes the task run again. It holds up no other change, since only their uploads may free that space.
+func (u *upload) holdForUndo(tombstone *record.Change) bool {
+	if u.config.IsUndoPending == nil || !u.config.IsUndoPending(getVersion(tombstone)) {
+		return false
+	}
+	if u.scheduler.hasDependents(tombstone) || u.scheduler.hasSuccessorsFrom(u.task.key, tombstone.Id) {
+		return false
+	}
+	u.scheduler.wakeAfter(u.task.job, temporaryPollInterval)
 	return true
 }
 

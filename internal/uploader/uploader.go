@@ -35,6 +35,8 @@ type Config struct {
 	HasExpired func(context.Context, *record.Content) (bool, error)
 	// KeepDamagedEdit durably keeps the readable bytes of a pending save that cannot be stored.
 	KeepDamagedEdit func(ctx context.Context, directoryID uint64, edit *record.Version) error
+	// IsUndoPending, if set, reports whether the undo of a tombstone only waits for disk space.
+	IsUndoPending func(tombstone *record.Version) bool
 	// MinCopiedBytes is the size from which having the sequencer copy stored content beats uploading
 	// it again. Default 4 KiB.
 	MinCopiedBytes int64

@@ -79,6 +79,9 @@ func (v *Volume) recoverSaves(table byte, drafts []*record.Draft) error {
 		save := interruptedSave{table, draft}
 		if err := v.recoverSave(save); errors.Is(err, ErrDiskFull) {
 			v.config.Logger.Error("the recovery of a file waits for disk space", "name", draft.Version.Name, "error", err)
+			if table == deletedTable {
+				v.pendingUndoIDs.Store(draft.Version.DataId, true)
+			}
 			v.unrecoveredSaves.add(save)
 		} else if err != nil {
 			return fmt.Errorf("recover the interrupted save of %q: %w", draft.Version.Name, err)
@@ -120,5 +123,15 @@ func (t *transaction) recoverDraft(draft *record.Draft) error {
 }
 
 func (v *Volume) retryRecovery(_ context.Context, save interruptedSave) (isDone bool) {
-	return v.recoverSave(save) == nil
+	err := v.recoverSave(save)
+	if save.table == deletedTable && !errors.Is(err, ErrDiskFull) {
+		v.pendingUndoIDs.Delete(save.draft.Version.DataId)
+	}
+	return err == nil
+}
+
+// IsUndoPending reports whether the delete that tombstone records will be undone once the disk has space.
+func (v *Volume) IsUndoPending(tombstone *record.Version) bool {
+	_, isPending := v.pendingUndoIDs.Load(namespace.GetDataID(tombstone.Replaced))
+	return isPending
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -104,10 +105,12 @@ type Volume struct {
 	loadedDrafts, loadedDeletes []*record.Draft
 	// unrecoveredSaves holds those that a full disk has kept from being recovered.
 	unrecoveredSaves *timerQueue[interruptedSave]
-	arrivals         *arrivalTable
-	counters         counters
-	prefetcher       *prefetch.Scheduler
-	prefetchRetries  *timerQueue[namespace.Key]
+	// pendingUndoIDs holds the data IDs of those that undo a delete.
+	pendingUndoIDs  sync.Map
+	arrivals        *arrivalTable
+	counters        counters
+	prefetcher      *prefetch.Scheduler
+	prefetchRetries *timerQueue[namespace.Key]
 }
 
 var _ FileSystem = (*Volume)(nil)

@@ -1,6 +1,8 @@
-# seeds-6: an old and full disk stored a save's delete before it undid it (open)
+# seeds-6: an old and full disk stored a save's delete before it undid it
 
-- **Found by:** the simulation, with seed 2589 at b60099f.
+- **Found by:** the simulation, with seed 2589 at b60099f and 9bee4e9.
 - **Symptom:** A file was deleted at other offices, and returned 3.6 s later with the same content. Nothing was lost.
-- **Cause, from the trace:** The disk image was taken between the delete and the create of a save. A full disk postponed the undo of that delete for 36 s, and the uploader then stored the tombstone and the undo separately.
-- **No fix was tried.** The uploader would have to hold a name whose recovery is pending. The oracle excuses the absence after a lost disk, but not the return. Only that seed shows it.
+- **Cause:** The disk image was taken between the delete and the create of a save. A full disk postponed the undo of that delete for 36 s, and the uploader then stored the tombstone and the undo separately.
+- **Fix:** The uploader holds a tombstone whose undo waits for disk space (`holdForUndo`).
+- **Test:** "a delete is not stored while its undo waits for disk space" in `recreate.txt`, which failed in 3 of 8 cases without the fix. The seed passes too, but its schedule has changed.
+- **Limit:** The tombstone is not held if another change waits for it, or if the full disk delays the start-up check by over 10 s, because only uploads may free the space.
