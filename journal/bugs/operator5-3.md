@@ -1,0 +1,7 @@
+# operator5-3: `import` opens a directory that was deleted with its restricted parent
+
+- **Found by:** a model tester of the operator's tools, with random imports.
+- **Symptom:** The imported `payroll` was moved to `hr/salaries`, where it inherited a restriction, and `hr` was deleted. New and rewritten keys then appear in `/salaries`, readable by everyone.
+- **Cause:** If the last parent is removed, `findDirectory` in `internal/importer/directories.go` takes the parent of the key instead. `deferReplacement` limits access only by the removed directory's own descriptor, which is empty.
+- **Fix:** none yet.
+- **Test:** `import_opens_directory_of_deleted_parent.py`.
