@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"sitefs/internal/record"
 	"sitefs/internal/security"
 )
 
@@ -44,6 +45,20 @@ func Restrict(descriptor, limit []byte) []byte {
 	}
 	restricted, _ := encodeDescriptor(result)
 	return restricted
+}
+
+// RebaseDescriptor merges edited and current, which are two changes of base, like the changes of two sites.
+func RebaseDescriptor(edited, base, current []byte) []byte {
+	switch {
+	case bytes.Equal(current, base):
+		return edited
+	case len(base) == 0 || len(current) == 0:
+		return Restrict(edited, current)
+	}
+	ancestor := &record.Metadata{SecurityDescriptor: base}
+	local, remote := Derive(&record.Metadata{SecurityDescriptor: edited}, ancestor, 1), Derive(&record.Metadata{SecurityDescriptor: current}, ancestor, 2)
+	merged, _ := Metadata(local, remote, false)
+	return merged.SecurityDescriptor
 }
 
 // expandOwnerRights names the owner in the entries for OwnerRights, which then survive a change of owner.

@@ -1,7 +1,6 @@
 package vfs
 
 import (
-	"bytes"
 	"slices"
 
 	"sitefs/internal/merge"
@@ -25,6 +24,31 @@ type deferredMetadata struct {
 	// interimDescriptor is what the last version got in place of change.SecurityDescriptor.
 	interimDescriptor []byte
 }
+
+// overwriteStage is the progress of an overwrite that is not a version yet. Attributes wait until it is flushed, and grants
+// until it is published.
+type overwriteStage int
+
+const (
+	overwriteNone overwriteStage = iota
+	overwriteUnflushed
+	overwriteFlushed
+)
+
+// getOverwriteStage needs node.mu.
+func (w *workingCopy) getOverwriteStage(client Client) overwriteStage {
+	isOverwriter := func(writer *fileHandle) bool { return writer.isOverwriter() && writer.client.isSameDevice(client) }
+	switch {
+	case slices.ContainsFunc(w.writers, isOverwriter):
+		return overwriteUnflushed
+	case w.flushedOverwriter != nil && w.flushedOverwriter.isSameDevice(client):
+		return overwriteFlushed
+	}
+	return overwriteNone
+}
+
+// isOverwriter reports whether the handle's unflushed writes began by emptying the data. It needs node.mu.
+func (h *fileHandle) isOverwriter() bool { return h.hasEmptied && h.isDataStream() }
 
 // rebaseChange returns d with the edits that other devices or sites have made from base to current.
 func (d deferredMetadata) rebaseChange(current *record.Metadata) deferredMetadata {
@@ -56,11 +80,12 @@ func (d deferredMetadata) applyTo(info *Info, current *record.Metadata, client C
 }
 
 // splitChange returns d with the part of the client's change that must wait, and the part for current, the last version's
-// metadata. isOverwrite says that the client is overwriting the file.
-func (d deferredMetadata) splitChange(change MetadataChange, current *record.Metadata, client Client, isOverwrite bool) (deferredMetadata, MetadataChange) {
+// metadata. stage is that of the client's overwrite of the file.
+func (d deferredMetadata) splitChange(change MetadataChange, current *record.Metadata, client Client, stage overwriteStage) (deferredMetadata, MetadataChange) {
 	d = d.rebaseChange(current)
+	isOverwrite := stage == overwriteUnflushed
 	isOtherDevice := !isOverwrite && !d.client.isSameDevice(client)
-	if isOverwrite {
+	if isOverwrite || stage == overwriteFlushed && change.SecurityDescriptor != nil {
 		d.client = client
 	}
 	if change.Attributes != nil && !isOtherDevice {
@@ -74,7 +99,7 @@ func (d deferredMetadata) splitChange(change MetadataChange, current *record.Met
 		}
 	}
 	if change.SecurityDescriptor != nil {
-		if d.change.SecurityDescriptor = nil; isOverwrite {
+		if d.change.SecurityDescriptor = nil; stage != overwriteNone {
 			d.change.SecurityDescriptor = slices.Clone(change.SecurityDescriptor)
 			d.interimDescriptor = merge.Restrict(d.change.SecurityDescriptor, current.GetSecurityDescriptor())
 			change.SecurityDescriptor = d.interimDescriptor
@@ -101,8 +126,8 @@ func (h *fileHandle) applyDeferredMetadata(working *workingCopy, draft *record.D
 			return err
 		}
 		change, current := deferred.rebaseChange(shown.Version.Metadata).change, shown.Version.Metadata.GetSecurityDescriptor()
-		if change.SecurityDescriptor != nil && !bytes.Equal(current, deferred.interimDescriptor) { // Another site has changed it.
-			change.SecurityDescriptor = merge.Restrict(change.SecurityDescriptor, current)
+		if change.SecurityDescriptor != nil {
+			change.SecurityDescriptor = merge.RebaseDescriptor(change.SecurityDescriptor, deferred.interimDescriptor, current)
 		}
 		change.KeepChangeTime = true
 		_, err = t.setFileMetadata(h, deferred.client, change, working)
@@ -118,9 +143,7 @@ func (t *transaction) recoverDeferredDescriptor(draft *record.Draft) error {
 	if err != nil || shown.Version.GetSaveId() != draft.Version.SaveId {
 		return err
 	}
-	change, current := MetadataChange{SecurityDescriptor: draft.DeferredDescriptor}, shown.Version.Metadata.GetSecurityDescriptor()
-	if !bytes.Equal(current, draft.InterimDescriptor) {
-		change.SecurityDescriptor = merge.Restrict(change.SecurityDescriptor, current)
-	}
+	current := shown.Version.Metadata.GetSecurityDescriptor()
+	change := MetadataChange{SecurityDescriptor: merge.RebaseDescriptor(draft.DeferredDescriptor, draft.InterimDescriptor, current)}
 	return t.SetFileMetadata(key, change.applyTo(shown.Version.Metadata))
 }

@@ -90,6 +90,9 @@ func (h *fileHandle) recordDraft(working *workingCopy, draft *record.Draft, writ
 			if working.useTime = v.now(); previous == nil {
 				working.firstFlushTime = working.useTime
 			}
+			if index := slices.IndexFunc(writers, (*fileHandle).isOverwriter); index >= 0 {
+				working.flushedOverwriter = new(writers[index].client)
+			}
 			working.removeWriters(writers)
 			for _, e := range exclusions {
 				e.isFlushed = true
@@ -110,7 +113,7 @@ func (t *transaction) removeDraft(working *workingCopy) {
 		t.volume.draftsByClient.removeCopy(writer.client, working)
 		working.node.mu.Lock()
 		defer working.node.mu.Unlock()
-		working.flushed = nil
+		working.flushed, working.flushedOverwriter = nil, nil
 		for _, e := range working.node.exclusions {
 			e.isFlushed = e.isFlushed && e.guarded != working
 		}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
@@ -108,9 +110,15 @@ func (v *Volume) recoverSave(save interruptedSave) error {
 // recoverDraft saves draft, or makes it a conflict copy if another edit has taken its name since it was flushed.
 func (t *transaction) recoverDraft(draft *record.Draft) error {
 	directoryID, version := t.ResolveDirectoryID(draft.DirectoryId), namespace.CopyVersion(draft.Version)
-	shown, err := t.Lookup(namespace.NewKey(directoryID, version.Name))
+	found, err := t.volume.avoidDistinctName(t.View, directoryID, version.Name)
 	if err != nil {
 		return err
+	}
+	shown := found.shown
+	if found.name != version.Name {
+		version.Name = found.name
+		draft = proto.CloneOf(draft)
+		draft.Version.Name = found.name
 	}
 	hasOtherEdit := namespace.IsLive(shown.Version) && !t.volume.haveSameData(shown.Version, draft.Base) && !t.volume.haveSameData(shown.Version, version)
 	if hasOtherEdit && draft.IsDataModified && shown.Version.SaveTime > version.SaveTime && !namespace.IsDisposable(version.Name, version) {

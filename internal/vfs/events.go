@@ -118,8 +118,8 @@ func (v *Volume) applyFileEvent(change replica.Event, isBulk bool) error {
 	key, before, after := change.Key, change.OldVersion, change.Version
 	// The arrival is recorded first, so that a client that reacts to the event finds it.
 	err := v.prefetchRemoteVersion(key, before, after)
-	if namespace.IsLive(before) && namespace.IsLive(after) && namespace.AreDistinctNames(before.Name, after.Name) {
-		v.followVariantName(key, namespace.FormatVariantName(before.Name))
+	if namespace.IsLive(after) && (!namespace.IsLive(before) || namespace.AreDistinctNames(before.Name, after.Name)) && v.isFileOpen(key) {
+		v.followVariantName(key)
 	}
 	if isBulk && !v.isFileOpen(key) {
 		return err

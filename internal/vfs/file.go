@@ -275,18 +275,19 @@ func (t *transaction) setFileMetadata(h *fileHandle, client Client, change Metad
 	if !proto.Equal(change.applyTo(current), current) {
 		change = change.withChangeTime(t.volume.now())
 	}
-	isOverwriter := func(writer *fileHandle) bool {
-		return writer.hasEmptied && writer.isDataStream() && writer.client.isSameDevice(client)
+	getStage := func(working *workingCopy) overwriteStage {
+		if isNew || !namespace.IsLive(shown.Version) {
+			return overwriteNone
+		}
+		return working.getOverwriteStage(client)
 	}
-	isOverwritten := func(working *workingCopy) bool {
-		return !isNew && namespace.IsLive(shown.Version) && slices.ContainsFunc(working.writers, isOverwriter)
-	}
+	isOverwritten := func(working *workingCopy) bool { return getStage(working) != overwriteNone }
 	if index := slices.IndexFunc(file.copies, isOverwritten); source == nil && index >= 0 {
 		source = file.copies[index]
 	}
 	deferred, immediate := deferredMetadata{}, change
 	if source != nil {
-		deferred, immediate = source.deferredMetadata.splitChange(change, shown.Version.GetMetadata(), client, isOverwritten(source))
+		deferred, immediate = source.deferredMetadata.splitChange(change, shown.Version.GetMetadata(), client, getStage(source))
 	}
 	file.mu.Unlock()
 	if dirty == nil && !namespace.IsLive(shown.Version) && !file.isDetached {
@@ -301,7 +302,7 @@ func (t *transaction) setFileMetadata(h *fileHandle, client Client, change Metad
 			if working == source {
 				working.deferredMetadata = deferred
 			} else if source == nil {
-				working.deferredMetadata, _ = working.deferredMetadata.splitChange(change, shown.Version.GetMetadata(), client, false)
+				working.deferredMetadata, _ = working.deferredMetadata.splitChange(change, shown.Version.GetMetadata(), client, overwriteNone)
 			}
 		}
 	})

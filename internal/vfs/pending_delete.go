@@ -189,12 +189,11 @@ func (v *Volume) finishPendingDeletes() error {
 			if t.PutLocal(makeLocalKey(pendingDeleteTable, pending.Id), nil); !isFile {
 				return nil
 			}
-			key := namespace.NewKey(t.ResolveDirectoryID(pending.DirectoryId), pending.Version.Name)
-			shown, err := t.Lookup(key)
-			if err != nil || !namespace.IsLive(shown.Version) || namespace.GetDataID(shown.Version) != pending.Version.DataId {
+			found, err := v.avoidDistinctName(t.View, t.ResolveDirectoryID(pending.DirectoryId), pending.Version.Name)
+			if err != nil || !namespace.IsLive(found.shown.Version) || namespace.GetDataID(found.shown.Version) != pending.Version.DataId {
 				return err
 			}
-			return t.deleteVersion(decodeClient(pending.Client), key, shown)
+			return t.deleteVersion(decodeClient(pending.Client), found.key, found.shown)
 		})
 	}
 	return err

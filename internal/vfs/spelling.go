@@ -3,6 +3,7 @@ package vfs
 import (
 	"cmp"
 	"hash/crc64"
+	"slices"
 	"strings"
 
 	"sitefs/internal/namespace"
@@ -62,22 +63,37 @@ func (v *Volume) resolveVariant(view *replica.View, parentID uint64, name string
 	return found, err
 }
 
-// followVariantName moves the open files of key whose document the uploader has given variantName, because another site
-// has stored a distinct name with that folded form.
-func (v *Volume) followVariantName(key namespace.Key, variantName string) {
+// followVariantName moves the open files of key to their variant names, because another site has stored a distinct name with
+// that folded form. A file with a version moves only if the uploader has given that version the variant name.
+func (v *Volume) followVariantName(key namespace.Key) {
 	v.updateRecords(func(t *transaction) error {
-		variantKey := namespace.NewKey(t.ResolveDirectoryID(key.DirectoryID), variantName)
-		variant, err := t.Lookup(variantKey)
-		if err != nil || !namespace.IsLive(variant.Version) {
-			return err
-		}
 		for _, file := range v.listFiles(key) {
-			if file.ownsVersion(variant.Version) {
-				t.onCommit(func() { v.moveFile(file, variantKey, variant.Version.Name) })
+			variant, err := v.avoidDistinctName(t.View, t.ResolveDirectoryID(key.DirectoryID), file.name)
+			if err != nil {
+				return err
+			}
+			ownsVariant := variant.shown.IsLive() && file.ownsVersion(variant.shown.Version)
+			if variant.name != file.name && (ownsVariant || file.isUnsavedNewFile()) {
+				t.onCommit(func() { v.moveFile(file, variant.key, variant.name) })
 			}
 		}
 		return nil
 	})
+}
+
+// avoidDistinctName looks name up, or its variant if a file with a distinct name has the folded form.
+func (v *Volume) avoidDistinctName(view *replica.View, parentID uint64, name string) (child, error) {
+	found, err := v.lookUpChild(view, parentID, name)
+	if err != nil || !found.shown.IsLive() || !namespace.AreDistinctNames(name, found.storedName) {
+		return found, err
+	}
+	return v.lookUpChild(view, parentID, namespace.FormatVariantName(name))
+}
+
+func (n *node) isUnsavedNewFile() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.ContainsFunc(n.copies, func(working *workingCopy) bool { return working.isNew })
 }
 
 // resolveName is resolveVariant, and also finds an existing name by its escaped or short form.

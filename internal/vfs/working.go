@@ -57,6 +57,8 @@ type workingCopy struct {
 	// flushed is the draft: durable, but not a version yet. The copy retains its content.
 	flushed   *record.Draft
 	flushedBy *fileHandle
+	// flushedOverwriter is set while the draft contains an overwrite by that client.
+	flushedOverwriter *Client
 	// firstFlushTime is that of the oldest flush in the draft, and useTime that of the last write or flush.
 	firstFlushTime, useTime time.Time
 	publications            rateLimiter
