@@ -91,6 +91,7 @@ func (h *fileHandle) UnlockRange(ctx context.Context, offset, length uint64) {
 			return false
 		}
 		h.update.isHandedOver = h.working != nil && slices.Contains(h.working.writers, h)
+		h.update.hasReleasedLock = h.update.isHandedOver
 		if released = e; e.isFlushed {
 			hidden = e.guarded
 		}

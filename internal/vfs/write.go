@@ -363,15 +363,9 @@ func (h *fileHandle) CopyRange(ctx context.Context, source Handle, sourceOffset,
 	return file.recordCopy(ctx, h)
 }
 
-// verifyCopySource reads a range of content if its copy would replace a version of the handle's file. That
+// verifyCopySource reads a range of content before it is copied. The copy may replace a version, now or by a rename. That
 // must not give way to data that is damaged in the store, or that an outage makes unreadable before the close.
 func (h *fileHandle) verifyCopySource(ctx context.Context, content *record.Content, offset, length int64) error {
-	h.node.mu.Lock()
-	replacesVersion := h.working != nil && (!h.working.isNew || h.working.deleted != nil)
-	h.node.mu.Unlock()
-	if !replacesVersion {
-		return nil
-	}
 	buffer := make([]byte, min(length, verificationBufferBytes))
 	for end := offset + length; offset < end; offset += int64(len(buffer)) {
 		if _, err := h.volume.config.Cache.ReadAt(ctx, content, buffer[:min(int64(len(buffer)), end-offset)], offset); err != nil {

@@ -4,6 +4,6 @@
 - **Symptom:** A server-side copy succeeded, and its target was unreadable.
 - **Cause:** It shared the source's content without reading it.
 - **Fix:** A copy that replaces a version reads its source first. That also caches it, which fixes [clients2-9](clients2-9.md).
+- **Second fix:** So does a copy to a new name, since a rename can then put it over another file.
 - **Tests:** `test/regression/run.py clients2-22`.
-- **Costs and limits:** Such a copy downloads an uncached source. A copy to a new name still moves no bytes, so it is as unreadable as its source, also if it is then renamed over another file.
-- **Still open:** `test/regression/remaining/copy_of_damaged_file_to_new_name_succeeds.py` shows that limit, as an expected failure.
+- **Costs and limits:** Every server-side copy or clone reads its source, and downloads it if it is not cached. Damage in the bucket goes unnoticed while the source is cached.
