@@ -96,7 +96,7 @@ func (r *Reader) FindOrigin(ctx context.Context, entry *record.Entry, since time
 	if err != nil {
 		return Version{}, err
 	}
-	isFollowed := map[uint64]bool{}
+	isFollowed, origin := map[uint64]bool{}, Version{}
 	for queue := listSavesOfFile(omitDeletedBy(timeline.Versions, since)); len(queue) > 0; queue = queue[1:] {
 		arrival := queue[0]
 		if arrival.MovedFrom == nil || !arrival.Time.After(since) || isFollowed[arrival.SaveId] {
@@ -108,18 +108,23 @@ func (r *Reader) FindOrigin(ctx context.Context, entry *record.Entry, since time
 		}
 		former := listSavesOfFile(omitDeletedBy(timeline.Versions[timeline.findRenamed(arrival):], since))
 		if index := slices.IndexFunc(former, isSelected); index >= 0 {
-			return former[index], former[index].CheckCurrent()
+			// A later rename may have replaced that version with another file, whose origin then counts.
+			origin, queue = former[index], append(queue[:1:1], former[:index]...)
+			continue
 		}
 		// A name that was never stored looks like one whose row was collected.
 		mayBeCollected := len(former) == 0 && since.Before(time.Unix(0, collection.GetCutoffTime()))
 		if _, err := timeline.Find(since); err != nil || mayBeCollected {
 			return Version{}, ErrExpired
 		}
-		if len(former) == 0 && mayPredateRename(arrival, since) {
+		if len(former) == 0 && origin.Version == nil && mayPredateRename(arrival, since) {
 			arrival.HasUnstoredSource = true
 			return arrival, nil
 		}
 		queue = append(queue, former...)
 	}
-	return Version{}, nil
+	if origin.Version == nil {
+		return Version{}, nil
+	}
+	return origin, origin.CheckCurrent()
 }

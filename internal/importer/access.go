@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -34,7 +35,7 @@ func (u objectUpdate) applyFileAccess(ctx context.Context, head *record.Version)
 			return nil, err
 		}
 		for _, tombstone := range tombstones {
-			limit, err := u.findLastDescriptor(ctx, tombstone)
+			limit, err := u.findLastDescriptor(ctx, key.DirectoryID, tombstone)
 			if err != nil {
 				return nil, err
 			}
@@ -103,10 +104,10 @@ func (u objectUpdate) listTombstones(ctx context.Context, key namespace.Key) (to
 	return tombstones, nil
 }
 
-// findLastDescriptor follows the renames of the file that left tombstone. The result is empty if the file
-// inherits in the directory of the update.
-func (u objectUpdate) findLastDescriptor(ctx context.Context, tombstone *record.Version) ([]byte, error) {
-	file, directoryID := tombstone.Replaced, u.directoryID
+// findLastDescriptor follows the renames of the file that left tombstone in directoryID. The result is empty if the
+// file inherits what it would in the directory of the update.
+func (u objectUpdate) findLastDescriptor(ctx context.Context, directoryID uint64, tombstone *record.Version) ([]byte, error) {
+	file := tombstone.Replaced
 	for isVisited := (map[namespace.Key]bool{}); tombstone.MovedTo != nil; {
 		key := namespace.GetNameKey(tombstone.MovedTo)
 		last, err := u.findLastState(ctx, key, file)
@@ -118,18 +119,36 @@ func (u objectUpdate) findLastDescriptor(ctx context.Context, tombstone *record.
 		}
 		isVisited[key], file, tombstone, directoryID = true, cmp.Or(namespace.GetLastLive(last), file), last, key.DirectoryID
 	}
-	if directoryID == u.directoryID {
-		return file.GetMetadata().GetSecurityDescriptor(), nil
+	if stored := file.GetMetadata().GetSecurityDescriptor(); len(stored) > 0 {
+		return stored, nil
 	}
-	ancestors, err := history.NewReader(history.Config{Runtime: platform.System{}, Index: u.index}).ListAncestors(directoryID)
-	if err != nil {
-		return nil, err
+	return u.computeInheritedLimit(directoryID, u.directoryID, false)
+}
+
+// computeInheritedLimit returns the access that a child without a descriptor inherits both in formerID, which may be
+// removed, and in directoryID. The result is empty if both give the same.
+func (a *adopter) computeInheritedLimit(formerID, directoryID uint64, isDirectory bool) ([]byte, error) {
+	if formerID == directoryID {
+		return nil, nil
 	}
-	parent, err := merge.InheritAlongPath(ancestors)
-	if err != nil {
-		return nil, err
+	var inherited [2][]byte
+	for index, id := range [...]uint64{formerID, directoryID} {
+		ancestors, err := history.NewReader(history.Config{Runtime: platform.System{}, Index: a.index}).ListAncestors(id)
+		if err != nil {
+			return nil, err
+		}
+		parent, err := merge.InheritAlongPath(ancestors)
+		if err != nil {
+			return nil, err
+		}
+		if inherited[index], err = merge.InheritDescriptor(parent, nil, isDirectory); err != nil {
+			return nil, err
+		}
 	}
-	return merge.InheritDescriptor(parent, file.GetMetadata(), false)
+	if bytes.Equal(inherited[0], inherited[1]) {
+		return nil, nil
+	}
+	return merge.Restrict(inherited[0], inherited[1]), nil
 }
 
 // findLastState returns the head of key or, if another file has taken the name, the tombstone that file left there.

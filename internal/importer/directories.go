@@ -113,6 +113,13 @@ func (a *adopter) findDirectory(ctx context.Context, parent targetDirectory, pat
 			return targetDirectory{}, err
 		}
 		key.Name = namespace.FoldName(previous.Name)
+		if len(previous.Metadata.GetSecurityDescriptor()) == 0 { // It keeps the restrictions of a removed parent.
+			previous = namespace.CopyDirectory(previous)
+			previous.Metadata = merge.CopyMetadata(previous.Metadata)
+			if previous.Metadata.SecurityDescriptor, err = a.computeInheritedLimit(previous.ParentId, key.DirectoryID, true); err != nil {
+				return targetDirectory{}, err
+			}
+		}
 	}
 	existing, previous, err := a.findReplacement(key, previous)
 	switch {

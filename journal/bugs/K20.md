@@ -10,3 +10,4 @@
 - **Its cost:** A second `fdatasync` for each group commit, and in a pair a second round trip. A script that wrote and synced the two files took 0.9 ms instead of 0.4 ms (median of 300, ext4 on a loaded virtual machine).
   The published latencies were measured without it.
 - **Limits:** Damage to both a segment and its mirror, or a mirror that a full disk refused, is reported only as far as the first fix shows it. A pair does not repair a damaged file from the standby, which no promise says; the loss is reported.
+- **Still open:** Zeros over the end of both files leave the bytes of a journal that never had the save. `overwritten_journal_and_mirror_hide_loss.py` is an expected failure.

@@ -9,3 +9,4 @@
 - **Cost:** At format version 1, a grant that races a revocation is lost with it. The file is readable for about a round trip before the revocation is repeated.
 - **Still open:** A change that is already being sent when the revocation is stored, which includes an outage too short to be noticed, leaves no trace of what it replaced. Neither does a change by an old gateway.
   Both end when the volume leaves format version 1.
+  `format1_revocation_lost_to_old_gateway.py` is an expected failure for the old gateway.

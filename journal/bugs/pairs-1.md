@@ -15,3 +15,4 @@
 - **Its cost:** While a peer is silent, a change of client GUID between the load and the save of a guarded version makes a needless copy. [seeds-2](seeds-2.md) shows that no rule gets both right.
 - **Limit:** If the isolated peer served an older version than it listed, a save in place is guarded only in a successor's first 10 minutes, and then [reported](K16.md).
   Guarding that for longer makes a copy of each unread replacement, which was the bug [pairs1-2](pairs1-1.md).
+  `split_ignores_load_of_previous_version.py` is an expected failure.
