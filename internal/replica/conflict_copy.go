@@ -259,6 +259,29 @@ func (r *Reconciliation) MoveToConflictName(changes []*record.Change) error {
 	return nil
 }
 
+// ReplacesUnrelatedCopy reports whether queue is the rest of a conflict copy whose first changes have been stored as
+// head, and whose next save does not continue the line of edits of head. Another site may already have removed
+// a duplicate of head, so head must keep its name.
+func ReplacesUnrelatedCopy(queue []*record.Change, head *record.Version) bool {
+	first := queue[0].GetFile()
+	if first.IsConflictCopy || first.Version.ConflictOf == "" || !namespace.IsLive(head) || head.ConflictOf == "" {
+		return false
+	}
+	for _, change := range queue {
+		if version := change.GetFile().Version; !version.IsTombstone && namespace.GetDataID(version) != namespace.GetDataID(head) {
+			return version.ConflictOf != "" && !conflict.SupersedesCopy(version, head)
+		}
+	}
+	return false
+}
+
+// RestartCopy makes queue a conflict copy without a base, which therefore races with the live head of its name.
+func (r *Reconciliation) RestartCopy(queue []*record.Change) {
+	first := r.Modify(queue[0]).GetFile()
+	setBase(first, nil)
+	first.IsConflictCopy, first.IsMetadataOnly = true, false
+}
+
 func haveOneAuthor(changes []*record.Change) bool {
 	return !slices.ContainsFunc(changes, func(change *record.Change) bool {
 		return !namespace.IsSameAuthor(namespace.GetAuthor(change.GetFile().Version), namespace.GetAuthor(changes[0].GetFile().Version))

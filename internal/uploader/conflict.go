@@ -240,6 +240,10 @@ func classifyBackup(r *replica.Reconciliation, directoryID uint64, loser, winner
 // has a copy already, nor for a while if an earlier name could still turn out to hold one.
 func (u *upload) planCopyName(r *replica.Reconciliation, queue []*record.Change, readyCount int, entry *record.Entry) (next step, mayClaim bool, err error) {
 	last := queue[len(queue)-1]
+	if replica.ReplacesUnrelatedCopy(queue, entry.GetVersion()) {
+		r.RestartCopy(queue)
+		return replan, false, nil
+	}
 	if !queue[0].GetFile().IsConflictCopy || getVersion(last).ConflictOf == "" || getVersion(last).IsTombstone || last.GetFile().IsMetadataOnly {
 		return nil, true, nil
 	}

@@ -1,10 +1,19 @@
-# check-3: a save superseded a conflict copy that it did not continue (one cause fixed)
+# check-3: a save replaced a conflict copy that it did not continue
 
-- **Found by:** One run of `sitefs-testbed check` with 1,000 faults at 474c23d. Its logs are lost.
+- **Found by:** One run of `sitefs-testbed check` with 1,000 faults at 474c23d. Its logs are lost, so the causes below explain its symptom, but neither is proven for that run.
 - **Symptom:** A save became a conflict copy. Its editor reloaded the file, the gateway was killed twice, and the editor's next save replaced that copy. The first save was then only in history.
-- **A cause of that symptom:** A load was ignored while the device had another version open, so the line of edits went on.
+
+## Two puts at one conflict name
+
+- **Cause:** A queue of two saves lost its name and moved to a conflict name. The second had diverged from the first, and waited for that one's own copy, so the first was stored alone.
+  It was then under two names. Another site removed the later as a duplicate, and the second save replaced the earlier.
+- **Fix:** Once a part of such a queue is stored, the rest replaces it only if its next save continues the same line of edits. Otherwise the rest takes another name.
+- **Test:** `TestCopyIsNotReplacedAfterAnotherSiteRemovedItsDuplicate`.
+- **Cost:** If a losing queue needs several puts, as with over 32 saves, and the editor changes exactly between two of them, there is one more copy.
+
+## An ignored load
+
+- **Cause:** A load was ignored while the device had another version open, so the line of edits went on. A line never outlasts its gateway's process, so this does not fit the kills.
 - **Fix:** Such a load ends the line.
 - **Test:** "a line of edits ends with a load beside an open handle of its last save" in `test/scenarios/testdata/lines.txt`.
 - **Cost:** An editor that keeps its file open beside a scanner can get a copy for each collision, not one for all.
-- **Remains:** That is probably not the cause in the run, because a line never outlasts its gateway's process. The run's loss was not reproduced: not in 900 random scenarios of six editors on one file with crashes and partitions,
-  nor in five runs of `check` with 120 faults each, 16 files and only saves by rename. An unconfirmed lead: a losing queue can contain a save whose own copy, with the same save ID, is stored at the conflict name that the queue moves to.

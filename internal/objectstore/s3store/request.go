@@ -39,16 +39,24 @@ func sendRequest[Output any](ctx context.Context, s *Store, isRepeatable repeata
 			break
 		}
 		nextIndex := (index + 1) % endpointCount
-		s.preferredIndex.CompareAndSwap(index, nextIndex)
+		s.switchEndpoint(index, nextIndex)
 		index = nextIndex
 		if ctx.Err() != nil || isRepeatable == unrepeatable && !isDialError(err) {
 			break
 		}
 	}
 	if isPreferredSilent := s.endpoints[preferredIndex].lastReceiveTime.Load().Before(startTime); err == nil && isPreferredSilent {
-		s.preferredIndex.CompareAndSwap(preferredIndex, index)
+		s.switchEndpoint(preferredIndex, index)
 	}
 	return output, err
+}
+
+// switchEndpoint prefers the endpoint nextIndex if index is still the preferred one. It closes the idle connections
+// of index, which would otherwise hold hundreds of file descriptors at both ends for minutes.
+func (s *Store) switchEndpoint(index, nextIndex int64) {
+	if index != nextIndex && s.preferredIndex.CompareAndSwap(index, nextIndex) {
+		s.endpoints[index].transport.CloseIdleConnections()
+	}
 }
 
 func isDialError(err error) bool {

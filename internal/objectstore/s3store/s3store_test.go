@@ -238,3 +238,28 @@ func TestValidateNamesTheInvalidField(t *testing.T) {
 		}
 	}
 }
+
+func TestFailoverClosesTheIdleConnectionsOfTheFailedEndpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var requestCount atomic.Int32
+		store := newTestStore(t, Config{}, func(writer http.ResponseWriter, request *http.Request) {
+			if requestCount.Add(1) == 1 {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+			}
+			respondOK(writer, request)
+		}, respondOK)
+		var dialCount atomic.Int32
+		transport := store.endpoints[0].transport
+		dial := transport.DialContext
+		transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			dialCount.Add(1)
+			return dial(ctx, network, address)
+		}
+		_ = putBytes(store, 10)
+		synctest.Wait()
+		store.preferredIndex.Store(0)
+		if err := putBytes(store, 10); err != nil || dialCount.Load() != 2 {
+			t.Fatalf("error is %v after %d connections to the first endpoint, expected success after 2", err, dialCount.Load())
+		}
+	})
+}

@@ -1,0 +1,42 @@
+package scenarios
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"sitefs/internal/namespace"
+)
+
+// A's queue of "first" and "second" loses the name, and is stored at the second conflict name in two puts, because "second"
+// waits for the separate copy of "first". Between those puts, C finds "first" under two names and removes the later.
+func TestCopyIsNotReplacedAfterAnotherSiteRemovedItsDuplicate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, false)
+		var isRefusedAtC atomic.Bool
+		var putCountAtA, maxPutCountAtA atomic.Int64
+		objectKey := namespace.NewKey(namespace.RootID, "f (conflict A 2)").ObjectKey()
+		c.gateways[0].restartWithRefusals(func(key string, isPut bool) error {
+			if isPut && strings.HasSuffix(key, objectKey) && putCountAtA.Add(1) > maxPutCountAtA.Load() {
+				return errLinkDown
+			}
+			return nil
+		})
+		c.gateways[2].restartWithRefusals(func(key string, _ bool) error {
+			if isRefusedAtC.Load() && strings.HasSuffix(key, objectKey) {
+				return errLinkDown
+			}
+			return nil
+		})
+		maxPutCountAtA.Store(1)
+		isRefusedAtC.Store(true)
+		c.runScript(`share f old; A.owner read f; A.owner write f v0; sync; A read f; A.colleague read f; B read f; A partition; A write f first; A.colleague write f second`)
+		c.runScript(`wait 1s; B write "f (conflict A)" other; C await "f (conflict A)" other; C partition; C write f c; wait 1s; B write f b; wait 1s`)
+		c.runScript(`A heal; B await "f (conflict A 2)" first; wait 30s; C heal; wait 5s`)
+		isRefusedAtC.Store(false)
+		c.runScript(`wait 5s`)
+		maxPutCountAtA.Store(1000)
+		c.runScript(`contents => b, c, first, other, second, v0`)
+	})
+}
