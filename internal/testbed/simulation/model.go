@@ -48,7 +48,8 @@ type content struct {
 	localGateways []*gatewayMachine
 
 	isAcknowledged, isStored bool
-	acknowledgedAt           time.Duration
+	// completedAt is when the last step of a save in a turn returned, or 0.
+	completedAt time.Duration
 	// storedAt is the time of the first put, before which the content cannot have reached another site.
 	storedAt time.Duration
 	// keys holds the names whose entry objects have held the content.

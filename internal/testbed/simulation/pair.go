@@ -103,8 +103,12 @@ func (m *memberMachine) dialPeer(ctx context.Context, owner *process) (pair.Conn
 		return nil, errors.Join(errTimeout, platform.Sleep(ctx, owner, requestTimeout))
 	}
 	target, member := m.peer.process, m.peer.member
+	if member == nil && target != nil && target.hasDiedSilently {
+		m.wasPeerSilent = true
+		return nil, syscall.EHOSTUNREACH
+	}
 	if member == nil || owner.isDead {
-		return nil, errors.New("connection refused")
+		return nil, syscall.ECONNREFUSED
 	}
 	client, server := owner.newConnection(), target.newConnection()
 	client.peer, server.peer = server, client

@@ -43,7 +43,7 @@ type memberHistory struct {
 
 func (m *memberMachine) observePeer() {
 	isRunning := m.peer.member != nil
-	if m.pair.network.isPartitioned || isRunning && m.peer.process.IsPaused() {
+	if m.pair.network.isPartitioned || isRunning && (m.peer.process.IsPaused() || m.peer.isDiskStalled) {
 		m.wasPeerSilent = true
 	} else if isRunning && (m.peer.aloneSince != 0 || m.peer.hasLostCopy || m.hasLostCopy) {
 		m.wasPeerHeardUnmerged = true

@@ -28,6 +28,7 @@ type term struct {
 // maySuspectSplit reports whether docs/pairs.md lets the member assume that its peer has load records, and the member does.
 func (t *term) maySuspectSplit() bool {
 	m := t.owner
+	m.observePeer()
 	return m.peer.isBehind && (m.wasPeerSilent || m.wasPeerHeardUnmerged) && t.suspectsSplit()
 }
 

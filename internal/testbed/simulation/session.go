@@ -164,7 +164,7 @@ func (s *session) writeHandle(handle vfs.Handle, saved *content, shouldFlush boo
 func (s *session) acknowledge(saved *content, err error) {
 	if err == nil && !s.process.isDead && !saved.isAcknowledged {
 		s.trace("%v acknowledged", saved)
-		saved.isAcknowledged, saved.acknowledgedAt = true, s.scheduler.Now()
+		saved.isAcknowledged = true
 		s.result.SaveCount++
 	}
 }

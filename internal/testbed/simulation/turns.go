@@ -99,6 +99,7 @@ func (c *client) appendWithoutLoading(opened *openDocument) error {
 			err = handle.Flush(s.ctx)
 		}
 		s.acknowledge(appended, err)
+		appended.completedAt = c.scheduler.Now()
 		return err
 	})
 }
@@ -128,6 +129,7 @@ func (c *client) saveInTurn(opened *openDocument) (err error) {
 		}
 		replaced, suspectRequestCount := opened.loaded, c.suspectRequestCount
 		err = c.saveEditInStyle(opened, style)
+		opened.loaded.completedAt = c.scheduler.Now()
 		// During a suspected split a new identity may be another device of the account, whose record is at the peer.
 		if c.identity != identity && c.suspectRequestCount != suspectRequestCount && replaced != nil && !c.wasSavedBeforeTakeover(replaced) {
 			c.model.turns[opened.name].mayHaveCopy = true
@@ -137,6 +139,7 @@ func (c *client) saveInTurn(opened *openDocument) (err error) {
 }
 
 // wasSavedBeforeTakeover reports whether this office acknowledged saved while the serving member still had its peer.
+// A member notices a loss within takeoverBound, and counts as alone from the start of the silence.
 func (g *gatewayMachine) wasSavedBeforeTakeover(saved *content) bool {
-	return saved.origin == g && saved.isAcknowledged && saved.acknowledgedAt < g.takeoverTime
+	return saved.origin == g && saved.isAcknowledged && saved.completedAt < g.takeoverTime-takeoverBound
 }
