@@ -68,8 +68,10 @@ type LoadRecord struct {
 	IsLoadedTwice bool `protobuf:"varint,75,opt,name=is_loaded_twice,json=isLoadedTwice,proto3" json:"is_loaded_twice,omitempty"`
 	// Only in earlier: the device has saved more than once since.
 	PrecedesSeveralSaves bool `protobuf:"varint,76,opt,name=precedes_several_saves,json=precedesSeveralSaves,proto3" json:"precedes_several_saves,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// LocatedLoadRecord.path_hash when the record was made, or 0 if unknown.
+	PathHash      uint64 `protobuf:"fixed64,77,opt,name=path_hash,json=pathHash,proto3" json:"path_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoadRecord) Reset() {
@@ -268,6 +270,13 @@ func (x *LoadRecord) GetPrecedesSeveralSaves() bool {
 		return x.PrecedesSeveralSaves
 	}
 	return false
+}
+
+func (x *LoadRecord) GetPathHash() uint64 {
+	if x != nil {
+		return x.PathHash
+	}
+	return 0
 }
 
 // PathDirectories is a value of a gateway's local state: the directories that had a path when load
@@ -534,7 +543,7 @@ var File_load_proto protoreflect.FileDescriptor
 const file_load_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\x9f\a\n" +
+	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xbc\a\n" +
 	"\n" +
 	"LoadRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
@@ -562,7 +571,8 @@ const file_load_proto_rawDesc = "" +
 	"\aearlier\x18I \x01(\v2\x19.sitefs.record.LoadRecordR\aearlier\x12\x1b\n" +
 	"\treader_id\x18J \x01(\x06R\breaderId\x12&\n" +
 	"\x0fis_loaded_twice\x18K \x01(\bR\risLoadedTwice\x124\n" +
-	"\x16precedes_several_saves\x18L \x01(\bR\x14precedesSeveralSavesJ\x04\b\x03\x10\x04\"J\n" +
+	"\x16precedes_several_saves\x18L \x01(\bR\x14precedesSeveralSaves\x12\x1b\n" +
+	"\tpath_hash\x18M \x01(\x06R\bpathHashJ\x04\b\x03\x10\x04\"J\n" +
 	"\x0fPathDirectories\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12#\n" +
 	"\rdirectory_ids\x18\x02 \x03(\x06R\fdirectoryIds\"\xbb\x01\n" +

@@ -93,6 +93,7 @@ func (h *fileHandle) recordDraft(working *workingCopy, draft *record.Draft, writ
 			if index := slices.IndexFunc(writers, (*fileHandle).isOverwriter); index >= 0 {
 				working.flushedOverwriter = new(writers[index].client)
 			}
+			working.bindUnflushedReads(writers, draft.Version.SaveId)
 			working.removeWriters(writers)
 			for _, e := range exclusions {
 				e.isFlushed = true

@@ -86,10 +86,12 @@ func (t *transaction) checkSave(save overwrite) (check saveCheck, err error) {
 		if version.Site == v.config.Replica.Site() {
 			removalTime = version.SaveTime
 		}
+		// The client's own rename to a backup name was judged. Another's may hold an edit that raced the later file.
+		mayBeUnjudged := namespace.IsBackupTombstone(save.shown.Version) && (save.shown.Version.Site != v.config.Replica.Site() || !isWrittenBy(save.shown.Version, save.client))
 		own, err := getSharedRecord[record.LoadRecord](v, t.View, makeLoadKey(save.key, save.client))
 		if err != nil {
 			return check, err
-		} else if own.GetSaveTime() > removalTime && !namespace.IsBackupTombstone(save.shown.Version) {
+		} else if own.GetSaveTime() > removalTime && !mayBeUnjudged {
 			version = nil
 		}
 	}
@@ -133,17 +135,19 @@ func (v *Volume) findRemovedOwnData(shown *record.Version, client Client) *recor
 // wrote: a rename or a gateway has put that there, or the device wrote only a part of it.
 func (v *Volume) mayLackOwnData(found deviceRecord, version *record.Version, client Client) bool {
 	isPutByOther := version.ConflictOf != "" || version.MovedFrom != nil && (version.Site != v.config.Replica.Site() || version.User != client.User)
-	return !found.hasMovedAside(version) && (found.state == conflict.RecordOther || found.state == conflict.RecordBoth && isPutByOther)
+	isPartlyWritten := found.Record.GetUnloadedDataId() == namespace.GetDataID(version)
+	return !found.hasMovedAside(version) && (found.state == conflict.RecordOther || found.state == conflict.RecordBoth && (isPutByOther || isPartlyWritten))
 }
 
 // isRotation reports whether save starts a new file after the device with found has removed the previous one for good, as
-// with a log: that keeps a permanent name, or the device never had a version of it to edit.
+// with a log: the device has never read it, and either never had a version of it or has given it a permanent name.
 func (t *transaction) isRotation(save overwrite, found deviceRecord) bool {
-	hasNeverRead, movedTo := found.Record.PartialBytes < 0, save.shown.Version.MovedTo
-	if movedTo == nil || namespace.IsDeletedName(movedTo.Name) || t.isRenameAside(save.key, namespace.GetNameKey(movedTo)) {
-		return hasNeverRead && found.Record.Content.GetSize() < 0 && save.shown.Version.Replaced.MovedFrom == nil && save.draft != nil
+	removed, movedTo := save.shown.Version.Replaced, save.shown.Version.MovedTo
+	if found.Record.PartialBytes >= 0 || save.draft == nil || removed.MovedFrom != nil || removed.ConflictOf != "" {
+		return false
 	}
-	return hasNeverRead && save.draft != nil || t.isRenameAway(save.key, namespace.GetNameKey(movedTo))
+	isKept := movedTo != nil && !namespace.IsDeletedName(movedTo.Name) && !t.isRenameAside(save.key, namespace.GetNameKey(movedTo))
+	return isKept || found.Record.Content.GetSize() < 0
 }
 
 func (v *Volume) lookUpSnapshot(view *replica.View, key namespace.Key) (*snapshot, error) {
@@ -252,7 +256,9 @@ func (t *transaction) judgeOtherProgram(check *saveCheck) error {
 		return err
 	}
 	// A lock file, or a handle that has stayed open since the last save, belongs to one program. Any may have loaded that save.
-	isSameProgram := evidence.Lock == conflict.LockCurrent || check.draft.GetFirstBase() != nil || loaded.ReaderId != 0
+	holdsDocument := evidence.Lock == conflict.LockCurrent || check.draft.GetFirstBase() != nil
+	isSameProgram := holdsDocument || loaded.ReaderId != 0
+	mayUndoOtherProgram := origin == conflict.OriginOlder && !holdsDocument && loaded.ReaderId != 0 // The reader may have been a scanner.
 	// One program also undoes its own save. Another undoes the change that the device had loaded too, or has an edit of its own.
 	hasDiverged := false
 	if origin == conflict.OriginOlder && loaded.Earlier.Previous != nil {
@@ -265,7 +271,7 @@ func (t *transaction) judgeOtherProgram(check *saveCheck) error {
 	}
 	if hasDiverged {
 		check.verdict, check.found.state = conflict.VerdictDiverged, conflict.RecordBoth
-	} else if !isSameProgram && !loaded.Earlier.PrecedesSeveralSaves { // One report per load is enough.
+	} else if mayUndoOtherProgram || !isSameProgram && !loaded.Earlier.PrecedesSeveralSaves { // One report per load is enough.
 		check.verdict, check.mayBeOtherProgram = conflict.VerdictAmbiguous, true
 	}
 	return err

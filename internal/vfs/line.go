@@ -9,6 +9,7 @@ import (
 	"sitefs/internal/conflict"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
+	"sitefs/internal/replica"
 )
 
 // A save supersedes the conflict copy of an earlier one only if it certainly continues that. A load record
@@ -109,6 +110,29 @@ func (t *transaction) continueLine(check *saveCheck, visitID int64) uint64 {
 // endInheritedLine keeps the device whose line of edits the save has continued from continuing it too.
 func (t *transaction) endInheritedLine(check *saveCheck) error {
 	return t.endLines(check.key, check.client.User, func(lineID uint64) bool { return lineID == check.found.Record.LineId })
+}
+
+// endLineAfterSharedRead ends the device's line of edits if h reads writes of another device that are no version yet, and
+// that its load record therefore cannot name. A line ends with the process too, so this needs no sync.
+func (h *fileHandle) endLineAfterSharedRead() error {
+	h.node.mu.Lock()
+	w := h.working
+	hasOtherData := w != nil && h.isDataStream() && (h.hasOtherDeviceWritten(w) || w.flushed.GetIsDataModified() && !w.flushedBy.client.isSameDevice(h.client))
+	h.node.mu.Unlock()
+	if !hasOtherData {
+		return nil
+	}
+	var own *record.LoadRecord
+	err := h.volume.readNode(h.node, func(view *replica.View) (err error) {
+		own, err = getSharedRecord[record.LoadRecord](h.volume, view, makeLoadKey(h.node.getKey(view), h.client))
+		return err
+	})
+	if own.GetLineId() != 0 {
+		h.updateRecords(func(t *transaction) error {
+			return t.endLines(h.node.getKey(t.View), h.client.User, func(lineID uint64) bool { return lineID == own.LineId })
+		})
+	}
+	return err
 }
 
 // endRenamedLines ends the lines of user at source if it is renamed away. A colleague's file may cover its tombstone.

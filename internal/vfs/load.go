@@ -41,20 +41,33 @@ type readProgress struct {
 type sharedReads struct {
 	dataID uint64
 	ranges rangeSet
-	// includesUnflushed is set if the copy had another device's unflushed writes, which have no data ID yet.
-	includesUnflushed bool
+	// writer is a handle of another device whose unflushed writes, which have no data ID yet, the copy had at those reads.
+	writer *fileHandle
 }
 
 // countSharedRead needs node.mu.
 func (h *fileHandle) countSharedRead(start, end int64) {
-	reads := &h.reads.shared
-	dataID := cmp.Or(h.working.flushed.GetVersion().GetSaveId(), namespace.GetDataID(h.working.base.version))
-	if reads.dataID != dataID {
-		*reads = sharedReads{dataID: dataID}
+	reads, working := &h.reads.shared, h.working
+	dataID := cmp.Or(working.flushed.GetVersion().GetSaveId(), namespace.GetDataID(working.base.version))
+	var writer *fileHandle
+	if index := slices.IndexFunc(working.writers, func(other *fileHandle) bool { return !other.client.isSameDevice(h.client) && other.stream == "" }); index >= 0 {
+		writer = working.writers[index]
 	}
-	reads.includesUnflushed = reads.includesUnflushed || h.hasOtherDeviceWritten(h.working)
+	if reads.dataID != dataID || reads.writer != writer {
+		*reads = sharedReads{dataID: dataID, writer: writer}
+	}
 	if len(reads.ranges) < maxRangeCount {
 		reads.ranges.add(start, end)
+	}
+}
+
+// bindUnflushedReads credits reads of the writes of writers to the data with dataID, which those have just become, and
+// to no later data. It needs node.mu.
+func (w *workingCopy) bindUnflushedReads(writers []*fileHandle, dataID uint64) {
+	for _, h := range w.node.handles {
+		if reads := &h.reads.shared; slices.Contains(writers, reads.writer) {
+			reads.dataID, reads.writer = dataID, nil
+		}
 	}
 }
 
@@ -64,19 +77,23 @@ func (h *fileHandle) countSharedRead(start, end int64) {
 func (h *fileHandle) buildsOnSharedWrites(working *workingCopy, keptBytes int64) bool {
 	base, reads := working.base.version, &h.reads.shared
 	size := namespace.DataSize(base)
-	hasReadBase := reads.dataID == namespace.GetDataID(base) || reads.includesUnflushed
+	hasReadOtherDraft := working.flushed != nil && reads.dataID == working.flushed.Version.SaveId && !working.flushedBy.client.isSameDevice(h.client)
+	hasReadBase := reads.dataID == namespace.GetDataID(base) || hasReadOtherDraft || slices.Contains(working.writers, reads.writer)
 	hasUnsharedDraft := working.flushed != nil && !working.flushed.IsBaseShared && working.flushedBy.client.isSameDevice(h.client)
-	if h.hasLocked && !hasUnsharedDraft { // The writes of others stay in a draft that the lock hides.
-		keptBytes = max(keptBytes, size-h.update.written.clip(size).countBytes())
-	}
+	hasOtherWriter := h.hasOtherDeviceWritten(working)
+	isOwnUpdatePartial := !hasUnsharedDraft && conflict.KeepsOtherBytes(size-h.update.written.clip(size).countBytes(), size)
 	switch {
 	case !h.sharesWrites(working):
 		return false
-	case h.hasOtherDeviceWritten(working):
+	case hasOtherWriter && working.isNew:
 		return true
 	case isWrittenBy(base, h.client):
 		return working.patch == nil || hasReadBase
-	case conflict.KeepsOtherBytes(keptBytes, size): // After a read of only older data, it may be the start of a stale save.
+	case conflict.KeepsOtherBytes(keptBytes, size): // Without a read of the base, it may be the start of a stale save.
+		return hasReadBase
+	case isOwnUpdatePartial && hasOtherWriter:
+		return true
+	case isOwnUpdatePartial && h.hasLocked: // The writes of others stay in a draft that the lock hides.
 		return hasReadBase || reads.dataID == 0
 	}
 	return hasReadBase && reads.ranges.countBytes() >= conflict.GetLoadBytes(size, 0)
@@ -88,6 +105,9 @@ func (h *fileHandle) trackRead(ctx context.Context, offset, length int64) error 
 		return nil
 	}
 	if err := h.checkPartialRead(ctx, length); err != nil {
+		return err
+	}
+	if err := h.endLineAfterSharedRead(); err != nil {
 		return err
 	}
 	source, readBytes := h.countRead(offset, length)
@@ -363,10 +383,11 @@ func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found dev
 		// Any read makes a first record, and another device's newer one says nothing about this device.
 		plan.loaded = newLoadRecord(source.version)
 		plan.isLargestRead = true
-		if h.followsNotification(view, source) {
-			setPrevious(plan.loaded, nil) // It does not show that the user has seen the version.
+		mayBeLost, err := h.volume.mayLackRecordSinceRestart(view, source)
+		if h.followsNotification(view, source) || mayBeLost && found.state == conflict.RecordNone {
+			setPrevious(plan.loaded, nil) // It does not show that the user has seen the version, or has no older one.
 		}
-		return nil
+		return err
 	}
 	if precedesRecord { // A slow reader of an old version does not move the record back.
 		if shown, err := view.Lookup(plan.key); err != nil || shown.Version.GetSaveId() != source.version.SaveId {

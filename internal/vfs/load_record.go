@@ -175,7 +175,7 @@ func isWrittenBy(version *record.Version, client Client) bool {
 }
 
 // listCandidates returns the records that conflict.SelectRecord could choose. A device that has loaded
-// version here costs one lookup.
+// version here, under the current path, costs one lookup of a record.
 func (v *Volume) listCandidates(view *replica.View, key namespace.Key, client Client, version *record.Version) ([]conflict.Candidate, error) {
 	own, err := getSharedRecord[record.LoadRecord](v, view, makeLoadKey(key, client))
 	if err != nil {
@@ -185,9 +185,37 @@ func (v *Volume) listCandidates(view *replica.View, key namespace.Key, client Cl
 		return v.listPathCandidates(view, key, listPathHashes(view, key.DirectoryID), client, version)
 	}
 	if v.namesVersion(own, version) {
+		if former, err := v.findFormerRecord(view, key, client, own, version); former != nil || err != nil {
+			return []conflict.Candidate{{Record: former, IsSameDevice: true, IsSameSite: true}}, err
+		}
 		return []conflict.Candidate{newOwnCandidate(own)}, nil
 	}
 	return v.scanCandidates(view, key, client, version, client.GUID[:]) // The device may have been away.
+}
+
+// findFormerRecord returns the device's record of the file that had the path of key before, if own, which names version,
+// was made under another path. An editor of that file saves to the path. The result may be nil.
+func (v *Volume) findFormerRecord(view *replica.View, key namespace.Key, client Client, own *record.LoadRecord, version *record.Version) (*record.LoadRecord, error) {
+	pathHash := listPathHashes(view, key.DirectoryID)[0]
+	if own.PathHash == 0 || own.PathHash == pathHash {
+		return nil, nil
+	}
+	directories, err := getSharedRecord[record.PathDirectories](v, view, makeLocalKey(pathTable, pathHash))
+	for _, id := range slices.Backward(directories.GetDirectoryIds()) {
+		former, err := getRecord[record.LoadRecord](view, makeLoadKey(namespace.Key{DirectoryID: view.ResolveDirectoryID(id), Name: key.Name}, client))
+		if err != nil {
+			return nil, err
+		}
+		if former.GetPathHash() != pathHash || v.isExpired(former.Time) || v.namesVersion(former, version) {
+			continue
+		}
+		if isSuccessor := isWrittenBy(version, client) && own.Time >= former.Time; isSuccessor || former.IsRenamedAside { // A save has swapped the directories.
+			return nil, nil
+		}
+		former.LineId, former.UnloadedDataId = 0, version.SaveId
+		return former, nil
+	}
+	return nil, err
 }
 
 // listPathCandidates returns the user's records of the file at key, and in each directory that has had the path
@@ -235,13 +263,15 @@ func (v *Volume) scanCandidates(view *replica.View, key namespace.Key, client Cl
 func (t *transaction) putLoadRecord(key namespace.Key, client Client, loaded *record.LoadRecord) error {
 	loaded.Time = t.volume.now().UnixNano()
 	loaded.Address = client.Address
+	pathHashes := listPathHashes(t.View, key.DirectoryID)
+	loaded.PathHash = pathHashes[0]
 	t.putRecord(makeLoadKey(key, client), loaded)
 	if !isSharedWithSites(key) {
 		return nil
 	}
 	located := locateRecord(t.View, key, client, loaded)
 	t.onCommit(func() { t.volume.config.Loads.Add(client.User, located) })
-	return t.addPathDirectory(listPathHashes(t.View, key.DirectoryID), key.DirectoryID)
+	return t.addPathDirectory(pathHashes, key.DirectoryID)
 }
 
 // isSharedWithSites excludes temporary files. Each save makes new ones, which would crowd the documents out of the bucket.

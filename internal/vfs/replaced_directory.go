@@ -9,6 +9,7 @@ import (
 
 	"sitefs/internal/conflict"
 	"sitefs/internal/namespace"
+	"sitefs/internal/platform"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
@@ -140,6 +141,13 @@ func (t *transaction) protectFormerFiles(save overwrite, former []*record.Vacate
 		}
 		if err == nil && check.verdict == conflict.VerdictDiverged && !check.found.hasMovedAside(version) {
 			err = t.copyFormerFile(save.key.DirectoryID, &check)
+		} else if err == nil && check.verdict == conflict.VerdictAmbiguous && check.found.state == conflict.RecordBoth {
+			check.key = save.key
+			// The version of save may be stored already, so only the report names the former file.
+			t.markIfAmbiguous(check, &record.Version{Name: version.Name})
+			if check.isComparisonDeferred { // The save may have other reviews.
+				t.scheduleReview(&check, platform.NewID(v.config.Runtime))
+			}
 		}
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package vfs
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -26,8 +27,9 @@ func (v *Volume) needsFetch(view *replica.View, request *comparison) (bool, erro
 		return false, nil
 	}
 	if !request.older.isKnown() {
-		loss, err := v.getBaseLoss(view, false)
-		return loss != nil, err
+		loss, lossErr := v.getBaseLoss(view, false)
+		state, stateErr := getSharedRecord[record.RunState](v, view, makeRunKey())
+		return loss != nil || v.hasRecentUncleanRestart(state), errors.Join(lossErr, stateErr)
 	}
 	return !v.config.Cache.IsCached(request.older.content) || !v.config.Cache.IsCached(request.newer.content), nil
 }

@@ -118,6 +118,7 @@ func (h *fileHandle) saveDraft(ctx context.Context, working *workingCopy, draft 
 				}
 			}
 			working.setBase(v.config.Cache, saved)
+			working.bindUnflushedReads(writers, namespace.GetDataID(saved.version))
 			working.removeWriters(writers)
 			working.isSynced = working.isSynced && writers == nil
 			working.publications.recordEvent(v.now())

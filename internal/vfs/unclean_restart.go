@@ -51,7 +51,7 @@ func (v *Volume) recordUncleanRestart() error {
 	}
 	return v.updateRunState(func(t *transaction, state *record.RunState) bool {
 		now := v.now().UnixNano()
-		if state.LastRestartTime == 0 || v.isExpired(state.LastRestartTime) {
+		if !v.hasRecentUncleanRestart(state) {
 			state.FeedTime, state.FeedPosition = cmp.Or(feedTime, now), t.Position()
 		}
 		state.LastRestartTime = now
@@ -76,10 +76,15 @@ func (v *Volume) markRunning(ctx context.Context) error {
 	return nil
 }
 
+// hasRecentUncleanRestart reports whether state, which may be nil, dates an unclean restart within recordLifetime.
+func (v *Volume) hasRecentUncleanRestart(state *record.RunState) bool {
+	return state.GetLastRestartTime() != 0 && !v.isExpired(state.LastRestartTime)
+}
+
 // mayLackRecordSinceRestart reports whether a restore that looked like a crash may have lost a record of a version older than s.
 func (v *Volume) mayLackRecordSinceRestart(view *replica.View, s *snapshot) (bool, error) {
 	state, err := getSharedRecord[record.RunState](v, view, makeRunKey())
-	if state.GetLastRestartTime() == 0 || v.isExpired(state.LastRestartTime) || v.getAge(s.version.SaveTime) > 2*recordLifetime {
+	if !v.hasRecentUncleanRestart(state) || v.getAge(s.version.SaveTime) > 2*recordLifetime {
 		return false, err
 	}
 	if s.tombstone != nil && v.getAge(s.tombstone.SaveTime) > maxRetryDelay { // That delete is no step of a save.

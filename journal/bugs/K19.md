@@ -8,6 +8,8 @@
 - **Second fix:** The record also says whether two handles have loaded its version. The second save after that, or after two versions, is compared too, unless the device has loaded the first. It gets a copy if it undoes the first and has an edit of its own.
   If the content shows nothing, as in a compressed or large file, the replaced version is marked and [reported](K16.md). Tests: five scenarios at the end of that file. One in `stale.txt` had required no mark.
 - **Tried:** A copy when the content shows nothing passes the script. But 24 of 1,000 seeds then made a needless copy, against none: any user does whose file is scanned once and saved twice. The desktop matrix has no such cell.
+  A second attempt, only for a device that had loaded one version twice and had not read its save, still failed 5 of 300 seeds and three scenarios.
+- **Third fix:** If the device has read the first save, a second whose content undoes it is reported, because the reader may have been a scanner. A scenario had required no report.
 - **Cost:** Up to two comparisons at that save, and one unsynced write at the second load. A user who loads twice, saves, undoes that edit and makes another gets a needless copy.
-- **Remains:** No copy in that case, and no report either after several saves by the second program, after any read of its save, or if the client's cache served the second load: the requests equal those of one program.
+- **Remains:** No copy in that case, and no report either after several saves by the second program, after a read of its save if the content shows nothing, or if the client's cache served the second load: the requests equal those of one program.
 - **Expected failure:** `test/regression/conflicts/second_program_save_gets_no_copy.py`.

@@ -3,5 +3,7 @@
 - **Found by:** A model tester of the core.
 - **Symptom:** A stale device has appended to the current version unread, or a colleague has renamed its other file onto the name. It moves the document aside, writes the new one and deletes the old. The other edit is only in history.
 - **Cause:** `isRotation` in `vfs/evidence.go` (76b206a) skips the check of core3-1 for any rename away, and the later delete counts as one of own data.
-- **Fix:** None yet.
-- **Test:** `core5/stale_save_taken_for_rotation_gets_no_copy.py`.
+- **Fix:** Only a device that has never read the file rotates it, and only if no rename or gateway has put the data there.
+- **Test:** `core5/stale_save_taken_for_rotation_gets_no_copy.py`. `core4/log_rotation_makes_copy.py` still passes.
+- **Cost:** A device that has read an earlier version of a log, appends unread and rotates it gets a needless copy again.
+- **Remains:** An editor that created the document and never read it, beside an unread append of its device. Up to its save, the requests are those of a rotation.
