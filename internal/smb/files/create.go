@@ -295,14 +295,14 @@ func (c *creation) admitOpen(n *node, o *open, removalCount uint64) wire.Status 
 		// A cached handle would keep the file, and its name, in existence.
 		mustWait = s.breakHandleCaching(n, o)
 	}
-	if mustWait {
+	if mustWait || conflicting != nil && slices.ContainsFunc(n.opens, o.awaitsLateClose) {
 		c.hasWaited = true
 		return wire.StatusPending
 	}
 	if conflicting != nil {
 		return wire.StatusSharingViolation
 	}
-	if c.mustAwaitDeferredSave(n, o.stream) || access&writeDataAccess != 0 && c.mustAwaitOwnCloses(n, o) {
+	if c.mustAwaitDeferredSave(n, o) || access&writeDataAccess != 0 && c.mustAwaitOwnCloses(n, o) {
 		return wire.StatusPending
 	}
 	if access&writeDataAccess != 0 && c.refuseReopen(n, o) {

@@ -75,7 +75,7 @@ func (s *Server) breakReadCaching(o *open) {
 }
 
 // breakHandleCaching asks the holders of the leases on n to close the handles that their applications no
-// longer use, and reports whether an acknowledgement is outstanding. It spares the lease of requester.
+// longer use, and reports whether an acknowledgement or a CLOSE is outstanding. It spares the lease of requester.
 func (s *Server) breakHandleCaching(n *node, requester *open) bool {
 	mustWait := false
 	for _, other := range n.opens {
@@ -84,7 +84,7 @@ func (s *Server) breakHandleCaching(n *node, requester *open) bool {
 			mustWait = true
 		}
 	}
-	return mustWait
+	return mustWait || slices.ContainsFunc(n.opens, requester.awaitsLateClose)
 }
 
 // revokeLease takes back all caching after a change by another site.
@@ -256,6 +256,7 @@ func (l *lease) stopBreakTimer() {
 
 func (l *lease) endBreak(state caching) {
 	l.stopBreakTimer()
+	l.recordHandleCachingLoss(state)
 	l.state, l.isBreaking, l.isRevoked, l.isPublishing = state, false, false, false
 	l.node.broadcast()
 }
@@ -280,6 +281,7 @@ func (s *Server) acceptAcknowledgement(l *lease, state caching) {
 	if l.isRevoked || l.isPublishing {
 		l.epoch++
 	}
+	l.recordHandleCachingLoss(state)
 	l.state = state
 	s.announceBreak(l, next)
 }

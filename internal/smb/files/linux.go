@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"sitefs/internal/smb/files/names"
 	"sitefs/internal/vfs"
@@ -23,6 +24,35 @@ func (c *creation) isLinuxKernel() bool {
 
 // hasLinuxCache reports whether the lease key of o names the kernel's cache of its file.
 func (o *open) hasLinuxCache() bool { return o.isLinux && o.leaseKey.isSet }
+
+// lateCloseTimeout covers the kernel's default `closetimeo` of one second.
+const lateCloseTimeout = 1500 * time.Millisecond
+
+// recordHandleCachingLoss precedes a change of l to state. The kernel sends the CLOSE of a cached handle that it has reused
+// only when the timer of its first close ends, even after it has acknowledged a break. The caller holds node.mu.
+func (l *lease) recordHandleCachingLoss(state caching) {
+	if l.state&^state&cachingHandle == 0 || !slices.ContainsFunc(l.opens, (*open).hasLinuxCache) {
+		return
+	}
+	for _, o := range l.opens {
+		o.lateCloseDeadline = time.Now().Add(lateCloseTimeout)
+	}
+	time.AfterFunc(lateCloseTimeout, func() {
+		l.node.mu.Lock()
+		defer l.node.mu.Unlock()
+		l.node.broadcast()
+	})
+}
+
+// awaitsLateClose reports whether another client's application may have closed other already. The caller holds other.node.mu.
+func (o *open) awaitsLateClose(other *open) bool {
+	return other.client.GUID != o.client.GUID && time.Now().Before(other.lateCloseDeadline)
+}
+
+// awaitsLateSave is awaitsLateClose for a handle with unflushed writes.
+func (o *open) awaitsLateSave(other *open) bool {
+	return other.stream == o.stream && other.hasWritten && other.writeRecord != nil && o.awaitsLateClose(other)
+}
 
 // pinnedVersions describes files by folded name.
 type pinnedVersions map[string]vfs.Info

@@ -46,6 +46,8 @@ type open struct {
 	mayOverwrite bool
 	isHistory    bool
 	openedAt     time.Time
+	// lateCloseDeadline is guarded by node.mu. See recordHandleCachingLoss.
+	lateCloseDeadline time.Time
 
 	// memory includes the locks and the watcher.
 	memory       *quota.Reservation

@@ -56,17 +56,17 @@ func (l *lease) mayReusePinnedOpen() bool {
 
 // mustAwaitDeferredSave starts the breaks for publication that an open for attributes needs to get the size of
 // another client's completed save, and reports whether it must wait for them. The caller holds n.mu.
-func (c *creation) mustAwaitDeferredSave(n *node, target *stream) (mustWait bool) {
+func (c *creation) mustAwaitDeferredSave(n *node, o *open) (mustWait bool) {
 	if c.isPublicationOverdue() {
 		return false
 	}
-	for _, l := range target.leases {
+	for _, l := range o.stream.leases {
 		if !l.isOplock() && l.key.client != c.client.GUID && l.mayDeferSave() && l.findSession() != nil {
 			c.requestDeferredCloses(n, l)
 			mustWait = true
 		}
 	}
-	return mustWait
+	return mustWait || slices.ContainsFunc(n.opens, o.awaitsLateSave)
 }
 
 // mustAwaitOwnCloses makes a client send the CLOSEs that it holds back before it overwrites the file through o, and
