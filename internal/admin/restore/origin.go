@@ -79,7 +79,7 @@ func (j *Job) checkRestorable(ctx context.Context, t task, origin history.Versio
 	}); err != nil {
 		return nil, err
 	}
-	target := origin
+	target, unrestorable := origin, skipError(fmt.Sprintf("it was moved here from %s, which cannot be restored", originPath))
 	if j.Request.User != "" {
 		target, err = j.findVersionBeforeUser(ctx, &history.Child{Files: []history.File{{Entry: entry, Parent: &history.Directory{}}}})
 	}
@@ -87,9 +87,44 @@ func (j *Job) checkRestorable(ctx context.Context, t task, origin history.Versio
 	case err != nil && !isSkipped(err):
 		return nil, err
 	case err != nil || node.Directory != nil || slices.Contains(j.FlushedPaths, originPath) || !namespace.HaveSameContent(target.Version, origin.Version):
-		return nil, skipError(fmt.Sprintf("it was moved here from %s, which cannot be restored", originPath))
+		return nil, unrestorable
 	}
-	return entry, j.checkReadable(ctx, origin.Version)
+	if err := j.checkReadable(ctx, origin.Version); err != nil {
+		return nil, err
+	}
+	if err = j.prepareDestination(ctx, origin); isSkipped(err) {
+		return nil, unrestorable
+	}
+	return entry, err
+}
+
+// prepareDestination makes the directory into which the job restores origin. The error is a skipError if it cannot be
+// made, or if another directory of that path keeps the job from restoring origin.
+func (j *Job) prepareDestination(ctx context.Context, origin history.Version) error {
+	value, isRestored := j.destinations.Load(origin.DirectoryID)
+	if !isRestored {
+		return nil
+	}
+	destination := value.(*directory)
+	if j.Request.User != "" && len(destination.lineage) > 1 {
+		components, err := j.History.ResolvePath(path.Join(destination.path, origin.Name))
+		if err != nil {
+			return err
+		}
+		child := components[len(components)-1]
+		target, err := j.findVersionBeforeUser(ctx, child)
+		if err != nil {
+			return err
+		}
+		if child.Directories.GetLive() != nil || !namespace.HaveSameContent(target.Version, origin.Version) {
+			return skipError("the name has been used again")
+		}
+	}
+	if j.Request.DryRun {
+		return nil
+	}
+	_, err := destination.getID()
+	return err
 }
 
 // hasDestination reports whether the job restores the directory of origin, and if that is into another directory,
