@@ -1,0 +1,7 @@
+# pairs5-2: a conflict copy missed the revocation of an archived document
+
+- **Found by** a model tester.
+- **Symptom.** A user renamed a file, created a new one at the old name, and restricted the renamed one. A cut-off office's earlier save of the original became a conflict copy that stayed readable.
+- **Cause.** `restrictConflictCopy` follows the renames of the file that now has the original name, which is another document.
+- **Fix.** None yet.
+- **Test.** `pairs5/conflict_copy_misses_archive_revocation.py`.
