@@ -57,7 +57,7 @@ func (u *upload) planStreamTransfer(r *replica.Reconciliation, base merge.State,
 	needsCopy := merge.HasStreamConflict(race) && !isTransient(written.Name)
 	if result.Outcome != merge.Combine {
 		if needsCopy {
-			_, err = r.AddConflictCopy(u.task.key.DirectoryID, namespace.CopyForStreamConflict(written))
+			_, err = r.AddStreamConflictCopy(u.task.key.DirectoryID, written)
 		}
 		return nil, err
 	}
@@ -89,7 +89,7 @@ func (u *upload) planStreamTransfer(r *replica.Reconciliation, base merge.State,
 			combined.MovedFrom = renamed.Version.MovedFrom
 			return runIfUnchanged(func(r *replica.Reconciliation) error {
 				if needsCopy && race.IsLocalLater {
-					if _, err := r.AddConflictCopy(key.DirectoryID, namespace.CopyForStreamConflict(renamed.Version)); err != nil {
+					if _, err := r.AddStreamConflictCopy(key.DirectoryID, renamed.Version); err != nil {
 						return err
 					}
 				}

@@ -137,13 +137,7 @@ func (u *upload) copyEarlierStreams(r *replica.Reconciliation, local *record.Ver
 	if race.IsLocalLater {
 		earlier = namespace.LocateVersion(entry)
 	}
-	// A copy with the same data, or with a later edit of it, would otherwise stand for this one.
-	earlier = namespace.CopyVersion(earlier)
-	earlier.DataId, earlier.LineId = 0, 0
-	if earlier.Author.GetSite() != earlier.Site || earlier.Author.GetUser() != earlier.User {
-		earlier.Author = namespace.NewAuthor(earlier.User, [16]byte{}, earlier.Site)
-	}
-	_, err := r.AddConflictCopy(entry.DirectoryId, earlier)
+	_, err := r.AddStreamConflictCopy(entry.DirectoryId, earlier)
 	return nil, err
 }
 

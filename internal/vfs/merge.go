@@ -18,7 +18,7 @@ func (t *transaction) mergeWithShown(directoryID uint64, base, local, shown *rec
 	race := replica.NewRace(base, local, shown)
 	race.IsLocalLater = true
 	if merge.HasStreamConflict(race) {
-		name, err := t.AddConflictCopy(directoryID, namespace.CopyForStreamConflict(shown))
+		name, err := t.AddStreamConflictCopy(directoryID, shown)
 		if err == nil {
 			err = t.announceCopy(directoryID, name)
 		}

@@ -2,6 +2,8 @@
 
 - **Found by:** A model tester of the core.
 - **Symptom:** Three offices write one stream in an outage, and two also edit the data. The second office merges its data with the stream of the first. The third then wins, and that merged version gets no copy.
-- **Cause:** Probably `CoversCopy` in `replica/conflict_copy.go`, which compares only data IDs: the earlier copy has the same data and another stream.
-- **Fix:** None yet.
-- **Test:** `core5/third_site_discards_merged_stream.py`.
+- **Cause:** The copy of the second office's stream took its save ID as its data ID. That save had also written the data, so the copy stood for the merged version too (`CoversCopy`).
+- **Fix:** Such a copy gets a data ID that is derived from the save ID (`AddStreamConflictCopy`).
+- **Test:** `stream_conflicts.txt`, `core5/third_site_discards_merged_stream.py`.
+- **Cost:** Two copies then have the same data and different streams.
+- **Limit:** Format version 1 stores no data ID, so it is unchanged.
