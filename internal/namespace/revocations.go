@@ -94,17 +94,10 @@ func (a applier) restrictPreviousNames(key Key, previousNames []*record.FileName
 	for _, name := range previousNames {
 		source := GetNameKey(name)
 		isBackup := source.DirectoryID == key.DirectoryID && IsBackupName(key.Name, source.Name)
-		if source != key && !isBackup && merge.IsSameDocument(getStoredMetadata(a, source), metadata) && !a.hasReusedName(source, key) {
+		if source != key && !isBackup && merge.IsSameDocument(getStoredMetadata(a, source), metadata) {
 			a.restrictEntry(source, metadata)
 		}
 	}
-}
-
-// hasReusedName reports whether the user who renamed a file from source to destination has saved at source afterwards,
-// at the same site. That save has not raced the rename, so the two are separate files.
-func (a applier) hasReusedName(source, destination Key) bool {
-	saved, renamed := a.GetEntry(source).GetVersion(), a.GetEntry(destination).GetVersion()
-	return IsLive(saved) && IsLive(renamed) && saved.Site == renamed.Site && saved.User == renamed.User && saved.SaveTime > renamed.SaveTime
 }
 
 // restrictEntry gives the revocations of metadata to the last live version of key, which must exist.

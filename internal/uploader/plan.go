@@ -188,9 +188,6 @@ func (u *upload) planPut(r *replica.Reconciliation, queue []*record.Change, read
 		r.SupersedePrefix(queue, len(changes))
 		return replan, nil
 	case replica.IsMetadataOnly(changes):
-		if slices.ContainsFunc(changes, func(change *record.Change) bool { return u.awaitReusedName(r, change) }) {
-			return nil, nil
-		}
 		return u.newMetadataStep(r, changes, false), nil
 	case !needsPut(changes, entry):
 		r.RetirePrefix(queue, len(changes))

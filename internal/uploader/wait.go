@@ -19,8 +19,7 @@ type waitState struct {
 	successors map[namespace.Key][]successor
 	// preparedIDs holds the changes whose content has been transferred ahead of their put.
 	preparedIDs map[uint64]bool
-	// blockedTimes holds when each tombstone began to wait for the group of its replacement, each removal for its files,
-	// and each revocation in awaitReusedName.
+	// blockedTimes holds when each tombstone began to wait for the group of its replacement, and each removal for its files.
 	blockedTimes map[uint64]time.Time
 	// claimedIDs holds the directory operations that the task of an earlier one is publishing.
 	claimedIDs map[uint64]bool
