@@ -96,35 +96,40 @@ func (r *Reader) FindOrigin(ctx context.Context, entry *record.Entry, since time
 	if err != nil {
 		return Version{}, err
 	}
-	isFollowed, origin := map[uint64]bool{}, Version{}
-	for queue := listSavesOfFile(omitDeletedBy(timeline.Versions, since)); len(queue) > 0; queue = queue[1:] {
-		arrival := queue[0]
-		if arrival.MovedFrom == nil || !arrival.Time.After(since) || isFollowed[arrival.SaveId] {
-			continue
+	isFollowed := map[uint64]bool{}
+	// A rename may have replaced another file, so the search is depth first and starts with the newest of saves.
+	var followArrivals func(saves []Version) (Version, error)
+	followArrivals = func(saves []Version) (Version, error) {
+		for _, arrival := range saves {
+			if arrival.MovedFrom == nil || !arrival.Time.After(since) || isFollowed[arrival.SaveId] {
+				continue
+			}
+			isFollowed[arrival.SaveId] = true
+			timeline, err := r.readNameTimeline(ctx, namespace.GetNameKey(arrival.MovedFrom), since)
+			if err != nil {
+				return Version{}, err
+			}
+			former := listSavesOfFile(omitDeletedBy(timeline.Versions[timeline.findRenamed(arrival):], since))
+			if index := slices.IndexFunc(former, isSelected); index >= 0 {
+				if origin, err := followArrivals(former[:index]); err != nil || origin.Version != nil && !origin.HasUnstoredSource {
+					return origin, err
+				}
+				return former[index], former[index].CheckCurrent()
+			}
+			// A name that was never stored looks like one whose row was collected.
+			mayBeCollected := len(former) == 0 && since.Before(time.Unix(0, collection.GetCutoffTime()))
+			if _, err := timeline.Find(since); err != nil || mayBeCollected {
+				return Version{}, ErrExpired
+			}
+			if len(former) == 0 && mayPredateRename(arrival, since) {
+				arrival.HasUnstoredSource = true
+				return arrival, nil
+			}
+			if origin, err := followArrivals(former); err != nil || origin.Version != nil {
+				return origin, err
+			}
 		}
-		isFollowed[arrival.SaveId] = true
-		if timeline, err = r.readNameTimeline(ctx, namespace.GetNameKey(arrival.MovedFrom), since); err != nil {
-			return Version{}, err
-		}
-		former := listSavesOfFile(omitDeletedBy(timeline.Versions[timeline.findRenamed(arrival):], since))
-		if index := slices.IndexFunc(former, isSelected); index >= 0 {
-			// A later rename may have replaced that version with another file, whose origin then counts.
-			origin, queue = former[index], append(queue[:1:1], former[:index]...)
-			continue
-		}
-		// A name that was never stored looks like one whose row was collected.
-		mayBeCollected := len(former) == 0 && since.Before(time.Unix(0, collection.GetCutoffTime()))
-		if _, err := timeline.Find(since); err != nil || mayBeCollected {
-			return Version{}, ErrExpired
-		}
-		if len(former) == 0 && origin.Version == nil && mayPredateRename(arrival, since) {
-			arrival.HasUnstoredSource = true
-			return arrival, nil
-		}
-		queue = append(queue, former...)
-	}
-	if origin.Version == nil {
 		return Version{}, nil
 	}
-	return origin, origin.CheckCurrent()
+	return followArrivals(listSavesOfFile(omitDeletedBy(timeline.Versions, since)))
 }
