@@ -27,8 +27,10 @@ func (h *fileHandle) Flush(ctx context.Context) error {
 		if err := h.volume.holdEmptyDraft(ctx, working); err != nil {
 			return err
 		}
-		if err := h.flushWrites(ctx, working); err != nil {
-			return err
+		if h.hasDeviceWritten(working) { // Otherwise the writes may be half of another device's save.
+			if err := h.flushWrites(ctx, working); err != nil {
+				return err
+			}
 		}
 		// The timer may never find a busy file between a flush and the next write.
 		if h.volume.now().Sub(working.firstFlushTime) >= maxDraftAge {
@@ -38,6 +40,14 @@ func (h *fileHandle) Flush(ctx context.Context) error {
 		working.isSynced = err == nil
 		return err
 	})
+}
+
+// hasDeviceWritten reports whether working has unflushed writes of the device or the client cache of h.
+func (h *fileHandle) hasDeviceWritten(working *workingCopy) bool {
+	writers := working.listWriters(h.selectOwnStreams(working))
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	return slices.ContainsFunc(writers, func(writer *fileHandle) bool { return writer.client.isSameDevice(h.client) || h.isSameWriter(writer) })
 }
 
 // flushWrites adds the unflushed writes to the handle's stream to the draft. It does not sync.

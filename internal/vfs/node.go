@@ -35,6 +35,8 @@ type node struct {
 	// lastVersion is what a detached file showed, if anything. The node retains its content, because
 	// a handle that was opened just before may not have chosen a version yet.
 	lastVersion *record.Version
+	// movedAside is set while a step of a save keeps the file from its name.
+	movedAside *movedAsideState
 
 	// mu guards the lists, and the fields of their elements that are documented so.
 	mu sync.Mutex

@@ -115,7 +115,12 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 	t.removeAlias(target.key)
 	t.admitClient(h.client, target.usedAliases)
 	t.emitLocal(h, &h.client, Event{Kind: EventRenamed, Path: t.GetChildPath(target.key.DirectoryID, target.name), OldPath: h.getPath(t.View)})
+	movedAside := file.movedAside
+	if renamed != nil {
+		movedAside = t.deriveMovedAside(h, source.Version, target.key, renamed.version)
+	}
 	t.onCommit(func() {
+		file.movedAside = movedAside
 		v.moveFile(file, target.key, target.name)
 		if renamed != nil {
 			v.followRename(file, source.Version, renamed, target.spelling)
@@ -128,6 +133,48 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 		err = t.recordRemoval(h.client, sourceKey, source, t.isRenameAside(sourceKey, target.key))
 	}
 	return errors.Join(err, t.releaseLock(h.client, sourceKey))
+}
+
+// movedAsideState is the name from which client has moved an open file.
+type movedAsideState struct {
+	client      Client
+	directoryID uint64
+	name        string
+	// unchanged has the data that the file had then. Its content is not retained.
+	unchanged *record.Version
+}
+
+// deriveMovedAside returns node.movedAside for after h has renamed source to target, where it is renamed.
+func (t *transaction) deriveMovedAside(h *fileHandle, source *record.Version, target namespace.Key, renamed *record.Version) *movedAsideState {
+	sourceKey := h.node.getKey(t.View)
+	switch previous := h.node.movedAside; {
+	case previous != nil && namespace.IsTemporary(target.Name):
+		next := *previous
+		if t.volume.haveSameData(previous.unchanged, source) {
+			next.unchanged = renamed
+		}
+		return &next
+	case t.isRenameAside(sourceKey, target):
+		return &movedAsideState{h.client, sourceKey.DirectoryID, source.Name, renamed}
+	}
+	return nil
+}
+
+// protectMovedAsideSave precedes the delete of file, which shows version. If another device has saved through a handle
+// since the file was moved aside, that save was meant for its former name, and gets a conflict copy there.
+func (t *transaction) protectMovedAsideSave(file *node, version *record.Version) error {
+	moved := file.movedAside
+	if moved == nil || t.volume.haveSameData(moved.unchanged, version) || isWrittenBy(version, moved.client) {
+		return nil
+	}
+	saved := namespace.CopyVersion(version)
+	if saved.Name = moved.name; namespace.IsDisposable(saved.Name, saved) {
+		return nil
+	}
+	if err := t.RequireScope(t.ResolveDirectoryID(moved.directoryID)); err != nil {
+		return err
+	}
+	return t.copyReplaced(moved.directoryID, saved)
 }
 
 // findPredecessor returns the file whose creation time a rename onto its name inherits, or nil.
@@ -218,6 +265,9 @@ func (t *transaction) removeFile(h *fileHandle) (needsSync bool, err error) {
 		return false, ErrNotFound
 	}
 	if hasVersion {
+		if err := t.protectMovedAsideSave(file, shown.Version); err != nil {
+			return false, err
+		}
 		if err := t.deleteVersion(h.client, key, shown); err != nil {
 			return false, err
 		}

@@ -98,6 +98,12 @@ func (h *fileHandle) RenameStream(ctx context.Context, newName string, replace b
 			}
 			h.node.mu.Lock()
 			defer h.node.mu.Unlock()
+			for _, other := range h.node.handles { // Those that read another version keep the name that it has.
+				sharesStream := other.working == working || other.getSnapshot() == nil
+				if other != h && sharesStream && !h.isDataStream() && isSameName(other.stream, h.stream) {
+					other.stream, other.previousStream = newName, newName
+				}
+			}
 			h.stream = newName
 			return nil
 		})

@@ -3,5 +3,6 @@
 - **Found by:** a model tester of the area `clients5`.
 - **Symptom:** After a named stream is renamed through one handle, another handle's writes fail, or land in a new stream of the old name.
 - **Cause:** `RenameStream` in `vfs/stream.go` changes the stream name of only its own handle.
-- **Fix:** None yet.
-- **Test:** `test/regression/run.py clients5-13`, an expected failure.
+- **Fix:** The handles that share the working copy, or have chosen no data, get the new name.
+- **Tests:** `TestSecondHandleFollowsStreamRename`, and `test/regression/run.py clients5-13`.
+- **Costs and limits:** A handle of another version keeps the name that the stream has there.

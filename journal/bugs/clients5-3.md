@@ -3,5 +3,6 @@
 - **Found by:** a model tester of the area `clients5`.
 - **Symptom:** In one office, a Word-style save renames an open file aside and deletes it. The holder's later WRITE, FLUSH and CLOSE succeed, but his edit is only in the history of the temporary name, with no report. NTFS loses it too. Between offices both are kept.
 - **Cause:** `finishClose` in `smb/files/close.go` carries out the pending delete on the newer data, and `checkDelete` makes no copy of a local save.
-- **Fix:** None yet.
-- **Test:** `test/regression/run.py clients5-3`, an expected failure.
+- **Fix:** If another device has saved the file since a save step moved it aside, its delete first makes a conflict copy beside the former name.
+- **Tests:** `TestSaveToFileThatColleagueMovedAsideGetsCopy`, and `test/regression/run.py clients5-3`.
+- **Costs and limits:** The gateway remembers the former name only while the file is open. A save that is closed before the delete, or before a crash, stays under the temporary name or in its history.

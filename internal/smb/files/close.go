@@ -143,7 +143,7 @@ func (s *Server) beginClose(o *open) closeWork {
 // hasWrittenThrough reports whether the client cache of o has written through other since o was opened for
 // writing. The caller holds node.mu.
 func (o *open) hasWrittenThrough(other *open) bool {
-	return o.access&writeDataAccess != 0 && other != o && o.sharesCacheWith(other) && other.lastWriteSequence > o.openedSequence
+	return o.access&writeDataAccess != 0 && other != o && o.sharesWritesWith(other) && other.lastWriteSequence > o.openedSequence
 }
 
 // finishClose closes the vfs handle and only then releases the share mode, locks and lease, so that the

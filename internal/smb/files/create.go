@@ -355,7 +355,7 @@ func (c *creation) prepareOpen(o *open) wire.Status {
 				return access&security.FileReadData != 0
 			},
 		}
-		if o.isPinned && slices.ContainsFunc(o.node.opens, o.hasIdleOutdatedWriter) {
+		if o.isPinned && slices.ContainsFunc(o.node.opens, o.hasIdleOutdatedOpen) {
 			options.CacheKey = [16]byte{}
 		} else if options.Write {
 			o.detachOutdatedOpens()

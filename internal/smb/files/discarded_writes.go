@@ -76,7 +76,7 @@ func (s *Server) clearFlushedWrites(o *open, flushedSequence uint64) {
 	defer o.node.mu.Unlock()
 	for _, other := range o.node.opens {
 		s.endCachingAtSave(o, other)
-		if other.lastWriteSequence <= flushedSequence && (other == o || other.state == openConnected && o.sharesCacheWith(other)) {
+		if other.lastWriteSequence <= flushedSequence && (other == o || other.state == openConnected && o.sharesWritesWith(other)) {
 			s.releaseWriteRecord(other, false)
 		}
 	}

@@ -81,6 +81,8 @@ type open struct {
 	isPinned bool
 	// isSuperseded means that the file has newer content than the open reads.
 	isSuperseded bool
+	// hasLeftCache means that later opens with its lease key use another working copy.
+	hasLeftCache bool
 	// precedesSave means that only the unflushed writes of another open supersede it, so that it may cache reads until
 	// their flush or close. Without that, sendfile into a pipe adds bytes in the Linux 6.1 client.
 	precedesSave bool

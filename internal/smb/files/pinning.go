@@ -24,9 +24,16 @@ func (o *open) hasWriterInCache() bool {
 }
 
 // hasIdleOutdatedWriter reports whether other, with the lease key of o, could write to an older version, but has
-// neither written nor kept any caching. The caller holds node.mu.
+// neither unflushed writes nor any caching. On Linux it must never have written. The caller holds node.mu.
 func (o *open) hasIdleOutdatedWriter(other *open) bool {
-	return o.sharesCacheWith(other) && other.access&writeDataAccess != 0 && other.isSuperseded && !other.isModified && other.getCaching() == cachingNone
+	isIdle := !other.isModified || !other.isLinux && other.writeRecord == nil
+	return o.sharesCacheWith(other) && other.access&writeDataAccess != 0 && other.isSuperseded && isIdle && other.getCaching() == cachingNone
+}
+
+// hasIdleOutdatedOpen is hasIdleOutdatedWriter, but also true of a reader that has joined the working copy of that version.
+func (o *open) hasIdleOutdatedOpen(other *open) bool {
+	isReader := other.access&writeDataAccess == 0 && other.access&readDataAccess != 0 && !other.isPinned && !other.isLinux
+	return o.hasIdleOutdatedWriter(other) || isReader && o.sharesCacheWith(other) && other.isSuperseded && other.getCaching() == cachingNone
 }
 
 // detachOutdatedOpens lets the new writer o start from the current version if all other writers of its cache are idle
@@ -35,7 +42,7 @@ func (o *open) detachOutdatedOpens() {
 	isActiveWriter := func(other *open) bool {
 		return other != o && o.sharesCacheWith(other) && other.access&writeDataAccess != 0 && !o.hasIdleOutdatedWriter(other)
 	}
-	if o.isLinux || !slices.ContainsFunc(o.node.opens, o.hasIdleOutdatedWriter) || slices.ContainsFunc(o.node.opens, isActiveWriter) {
+	if o.isLinux || !slices.ContainsFunc(o.node.opens, o.hasIdleOutdatedOpen) || slices.ContainsFunc(o.node.opens, isActiveWriter) {
 		return
 	}
 	for _, other := range o.node.opens {
@@ -44,12 +51,18 @@ func (o *open) detachOutdatedOpens() {
 		}
 		if file := getFileHandle(other.handle); file != nil {
 			file.LeaveCache()
+			other.hasLeftCache = true
 		}
 	}
 }
 
 func (o *open) sharesCacheWith(other *open) bool {
 	return o.leaseKey.isSet && other.leaseKey == o.leaseKey && other.stream == o.stream
+}
+
+// sharesWritesWith reports whether a flush or close of o saves the writes of other. The caller holds node.mu.
+func (o *open) sharesWritesWith(other *open) bool {
+	return o.sharesCacheWith(other) && !o.hasLeftCache && !other.hasLeftCache
 }
 
 // getCacheKey returns the vfs cache key of o. Two clients may choose the same lease key.

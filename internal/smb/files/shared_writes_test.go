@@ -592,3 +592,76 @@ func TestLockInMidSaveKeepsOwnCopy(t *testing.T) {
 		file.requireRead("BBBB")
 	})
 }
+
+func TestFlushWithoutWritesLeavesOtherDevicesSaveUnflushed(t *testing.T) {
+	for _, options := range []createOptions{forEditing, forOverwriting} {
+		runTwoSites(t, func(t *testing.T, alice, bob, remote *testClient) {
+			idle := bob.open("plan.dwg", forEditing)
+			alice.open("plan.dwg", options).write("h")
+			idle.flush()
+			alice.session.End(EndConnectionLost)
+			idle.close()
+			waitForSynchronization()
+			remote.requireContent("plan.dwg", "v1")
+		})
+	}
+}
+
+func TestNewOpenLeavesOutdatedWorkingCopyOfItsCache(t *testing.T) {
+	for _, keepsViewer := range []bool{false, true} {
+		runTwoSites(t, func(t *testing.T, alice, _, remote *testClient) {
+			viewer, writer := alice.open("plan.dwg", forReading.withLease(1)), alice.open("plan.dwg", forEditing.withLease(1))
+			writer.write("v2")
+			if writer.flush(); keepsViewer {
+				writer.close()
+			} else {
+				viewer.close()
+			}
+			waitForSynchronization()
+			remote.requireContent("plan.dwg", "v2")
+			remote.save("plan.dwg", "v3")
+			waitForSynchronization()
+			alice.open("plan.dwg", forReading.withLease(1)).requireRead("v3")
+			alice.open("plan.dwg", forEditing.withLease(1)).requireRead("v3")
+		})
+	}
+}
+
+func TestSecondHandleFollowsStreamRename(t *testing.T) {
+	runOneSite(t, func(t *testing.T, alice, bob *testClient) {
+		alice.save("plan.dwg", "data")
+		alice.save("plan.dwg:first", "old")
+		renamer, writer := alice.open("plan.dwg:first", forEditing), bob.open("plan.dwg:first", forEditing)
+		alice.requireStatus(renamer.tryRename(":second"), wire.StatusSuccess)
+		alice.save("plan.dwg:first", "new")
+		writer.write("O")
+		writer.close()
+		alice.requireContent("plan.dwg:first", "new")
+		alice.requireContent("plan.dwg:second", "Old")
+	})
+}
+
+func TestSaveToFileThatColleagueMovedAsideGetsCopy(t *testing.T) {
+	for _, isWritten := range []bool{false, true} {
+		runOneSite(t, func(t *testing.T, alice, bob *testClient) {
+			bob.save("plan.dwg", "v1")
+			alice.requireContent("plan.dwg", "v1")
+			holder := bob.open("plan.dwg", forEditing)
+			alice.save("new.tmp", "alice")
+			alice.renamePath("plan.dwg", "old.tmp")
+			alice.renamePath("new.tmp", "plan.dwg")
+			if alice.deletePath("old.tmp"); isWritten {
+				holder.write("bob")
+			}
+			holder.close()
+			waitForSynchronization()
+			alice.requireContent("plan.dwg", "alice")
+			if !isWritten {
+				alice.requireListing("plan.dwg")
+				return
+			}
+			alice.requireListing("plan (conflict site0).dwg", "plan.dwg")
+			alice.requireContent("plan (conflict site0).dwg", "bob")
+		})
+	}
+}
