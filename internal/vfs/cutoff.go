@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -32,13 +33,14 @@ func (h *fileHandle) keepCutOffSave(ctx context.Context, working *workingCopy, c
 	if working.getTotalSize() == 0 {
 		return nil
 	}
+	judgmentErr := h.judgeHandedOverSave(ctx, working)
 	draft, err := h.seal(ctx, working, allStreams)
 	if err != nil {
 		return err
 	}
 	v := h.volume
 	defer v.config.Cache.Release(draft.Version.Content)
-	return v.update(func(t *transaction) error {
+	err = v.update(func(t *transaction) error {
 		if h.node.isDetached || namespace.IsDisposable(h.node.name, draft.Version) {
 			return nil
 		}
@@ -47,6 +49,7 @@ func (h *fileHandle) keepCutOffSave(ctx context.Context, working *workingCopy, c
 		t.addCutOffSave(draft, h.client.User, fmt.Sprintf("%s unflushed writes; the gateway keeps the file's %d bytes for recovery", cause, working.dataSize))
 		return nil
 	})
+	return errors.Join(judgmentErr, err)
 }
 
 // KeepDamagedEdit durably keeps what is readable of a pending save, whose stored base is damaged, as a cut-off save.

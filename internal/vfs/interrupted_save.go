@@ -3,6 +3,8 @@ package vfs
 import (
 	"context"
 	"slices"
+
+	"sitefs/internal/conflict"
 )
 
 // When a device empties data that another is saving through the same working copy, the rest of that save must not
@@ -16,6 +18,9 @@ type interruption struct {
 	readRanges rangeSet
 	// isTruncator is set if the handle has emptied the data itself, and another device has then written first.
 	isTruncator bool
+	// isHandedOver is set if the handle's lostWriteErr is only for writes that another device had read. Its next change
+	// is admitted as if they had been flushed.
+	isHandedOver bool
 }
 
 // writePattern summarizes all changes of the data through a handle. It is guarded by node.mu.
@@ -43,14 +48,15 @@ func (h *fileHandle) mayWriteWholeFile() bool {
 }
 
 // cutOffInterruptedSaves precedes the emptying of data that h shares with other devices' saves. Their unflushed writes
-// become a cut-off save, which fails their handles. It needs the operationLock.
+// become a cut-off save, which fails their handles. Writes that were read fail only a flush or close with no change
+// before it. It needs the operationLock.
 func (h *fileHandle) cutOffInterruptedSaves(ctx context.Context, working *workingCopy) error {
 	if err := h.publishForeignDraft(ctx, working); err != nil || !h.mayInterruptSave() {
 		return err
 	}
 	h.node.mu.Lock()
-	writers := h.listInterruptedWriters(working)
-	savers := slices.Clone(writers)
+	writers, handedOver := h.listInterruptedWriters(working), h.listHandedOverSavers(working)
+	savers := slices.Concat(writers, handedOver)
 	for _, other := range h.node.handles {
 		if other.working != working || !other.isDataStream() || other.client.isSameDevice(h.client) || !other.mayWriteWholeFile() {
 			continue
@@ -82,12 +88,78 @@ func (h *fileHandle) cutOffInterruptedSaves(ctx context.Context, working *workin
 		} else if other.interruption != nil {
 			other.interruption.readRanges = nil
 		}
+		if slices.ContainsFunc(handedOver, other.isSameWriter) && other.lostWriteErr == nil {
+			other.lostWriteErr, other.interruption.isHandedOver = ErrIncompleteSave, true
+		}
 	}
 	if !working.deferredMetadata.client.isSameDevice(h.client) { // It was meant for the discarded data.
 		working.deferredMetadata = deferredMetadata{}
 	}
-	working.removeWriters(writers)
+	working.removeWriters(slices.Concat(writers, handedOver))
 	return nil
+}
+
+// listHandedOverSavers returns the other devices' handles whose unflushed save has been read, but not ended by an unlock.
+// It needs node.mu.
+func (h *fileHandle) listHandedOverSavers(working *workingCopy) []*fileHandle {
+	if !h.mayInterruptSave() {
+		return nil
+	}
+	return slices.DeleteFunc(h.listOtherDataWriters(working), func(writer *fileHandle) bool {
+		return writer.client.isSameDevice(h.client) || !writer.update.isHandedOverSave()
+	})
+}
+
+// isHandedOverSave needs node.mu.
+func (u *unflushedUpdate) isHandedOverSave() bool {
+	return u.isSave && u.isHandedOver && !u.hasReleasedLock
+}
+
+// judgeHandedOverSaves precedes the emptying of the data through h. It needs the operationLock.
+func (h *fileHandle) judgeHandedOverSaves(ctx context.Context, working *workingCopy) error {
+	h.node.mu.Lock()
+	savers := h.listHandedOverSavers(working)
+	h.node.mu.Unlock()
+	for _, saver := range savers {
+		if err := saver.judgeHandedOverSave(ctx, working); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// judgeHandedOverSave makes the conflict copy that a save of the unflushed writes of h would, if another device has read
+// them. They are about to be discarded, but that device may save them as its own. It needs the operationLock.
+func (h *fileHandle) judgeHandedOverSave(ctx context.Context, working *workingCopy) error {
+	v, file := h.volume, h.node
+	file.mu.Lock()
+	isHandedOver := h.update.isHandedOverSave() && !working.isNew
+	file.mu.Unlock()
+	if !isHandedOver || !h.mayInterruptSave() {
+		return nil
+	}
+	if err := v.publishIfDue(ctx, working, triggerLaterChange); err != nil {
+		return err
+	}
+	sealed, err := h.seal(ctx, working, allStreams)
+	if err != nil {
+		return err
+	}
+	defer v.config.Cache.Release(sealed.Version.Content)
+	return v.updateWithComparison(ctx, file, func(t *transaction) error {
+		key, draft := file.getKey(t.View), file.locate(t.View, sealed)
+		shown, err := t.Lookup(key)
+		if err != nil || file.isDetached || !shown.IsLive() || !v.haveSameData(shown.Version, draft.Base) {
+			return err // The reader's own save has the outdated base too.
+		}
+		check, err := t.checkSave(overwrite{client: h.client, key: key, shown: shown, incoming: draft.Version, draft: draft})
+		if err != nil {
+			return err
+		} else if check.verdict == conflict.VerdictDiverged && check.rewritten != nil {
+			return t.copyReplaced(key.DirectoryID, check.rewritten)
+		}
+		return t.applyVerdict(check.verdict, key)
+	})
 }
 
 // recordReadAfterInterruption follows a read of the handle's working copy.
@@ -109,6 +181,9 @@ func (h *fileHandle) admitChange(working *workingCopy, kind changeKind, start, e
 	if h.interruption == nil {
 		return nil
 	}
+	if h.interruption.isHandedOver {
+		h.lostWriteErr = nil
+	}
 	size := working.dataSize
 	hasReadRange := len(h.interruption.readRanges.listGaps(max(0, min(start, size-1)), max(1, min(end, size)))) == 0
 	isNewUpdate := h.lostWriteErr == nil && (kind.emptiesStream(end) || hasReadRange && !h.isBesideOverwrite(working))
@@ -119,7 +194,7 @@ func (h *fileHandle) admitChange(working *workingCopy, kind changeKind, start, e
 		if other.interruption == nil || !h.isSameWriter(other) {
 			continue
 		}
-		if other.lostWriteErr = err; err == nil {
+		if other.lostWriteErr, other.interruption.isHandedOver = err, false; err == nil {
 			other.interruption, other.pattern.beganEmpty = nil, false
 		} else {
 			working.removeWriters([]*fileHandle{other}) // None of its changes is left, and its error must fail no other save.

@@ -165,6 +165,11 @@ func (h *fileHandle) modify(start, end int64, kind changeKind, change func(*work
 		if err != nil {
 			return err
 		}
+		if kind.emptiesStream(end) {
+			if err := h.judgeHandedOverSaves(context.Background(), working); err != nil {
+				return err
+			}
+		}
 		h.flushEarlierTransactions(working)
 		h.recordWrite(working, s.index < 0, kind, byteRange{start, end})
 		if err = h.volume.WaitForBacklog(context.Background(), h.client, false); err == nil {
