@@ -65,6 +65,9 @@ func (t *Transaction) stageConflictCopy(directoryID uint64, version, winner *rec
 	if err := t.restrictAccess(directoryID, copied.Metadata, winner, target.getLiveVersion()); err != nil {
 		return "", 0, err
 	}
+	if err := t.restrictByRenamedFile(directoryID, copied.Metadata, version.Metadata); err != nil {
+		return "", 0, err
+	}
 	changeID, err := t.stageFile(&record.FileChange{DirectoryId: directoryID, Version: copied, IsConflictCopy: true}, nil)
 	return target.name, changeID, err
 }
@@ -240,12 +243,16 @@ func (r *Reconciliation) MoveToConflictName(changes []*record.Change) error {
 		file := r.Modify(change).GetFile()
 		// Different files that had the name in turn stay different, or their ACLs would merge.
 		copyID := namespace.DeriveFileID(fileID^merge.GetDocumentID(file.Version.Metadata), target.key)
+		original := file.Version.Metadata
 		file.Version = newConflictVersion(file.Version, originalName, copyID)
 		if limit == nil {
 			excludeRevocations(file.Version.Metadata, winner.GetVersion())
 		}
 		file.Version.Name = target.name
 		if err := r.restrictAccess(first.DirectoryId, file.Version.Metadata, limit, target.getLiveVersion()); err != nil {
+			return err
+		}
+		if err := r.restrictByRenamedFile(first.DirectoryId, file.Version.Metadata, original); err != nil {
 			return err
 		}
 		file.SeenGeneration = entry.GetGeneration()

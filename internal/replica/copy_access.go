@@ -53,3 +53,13 @@ func excludeRevocations(copied *record.Metadata, unrelated *record.Version) {
 		copied.UnlistedAccessStamp = max(copied.UnlistedAccessStamp, unrelated.GetMetadata().GetSecurityStamp())
 	}
 }
+
+// restrictByRenamedFile limits copied, the metadata of a conflict copy of original, to what the document of original
+// grants under its new name, if a right has been revoked there. Another file may have the old name by now.
+func (v *View) restrictByRenamedFile(directoryID uint64, copied, original *record.Metadata) error {
+	_, renamed, err := v.FindRenamedFile(original, nil)
+	if err != nil || !merge.LacksRevocation(original, renamed.Version.GetMetadata()) {
+		return err
+	}
+	return v.restrictAccess(directoryID, copied, renamed.Version)
+}

@@ -64,3 +64,31 @@ func (t *transaction) followRemoteRenames(key namespace.Key, base *record.Versio
 	}
 	return key, nil
 }
+
+// saveStreamsToCopy handles version, a write of named streams by draft, if its base has lost key to another file and
+// is now an unchanged conflict copy. It reports whether it has saved version there.
+func (t *transaction) saveStreamsToCopy(key namespace.Key, draft *record.Draft, version *record.Version) (isSaved bool, err error) {
+	shown, err := t.Lookup(key)
+	if err != nil || draft.Base == nil || merge.IsSameDocument(namespace.GetLastLive(shown.Version).GetMetadata(), draft.Base.Metadata) {
+		return false, err
+	}
+	// The name of a copy has the site of the data's author, or that of the rename.
+	for _, dataID := range [...]uint64{draft.Base.DataId, 0} {
+		base := namespace.CopyVersion(draft.Base)
+		base.DataId = dataID
+		copyKey, copied, err := t.FindCopy(key, base)
+		if err != nil {
+			return false, err
+		}
+		if !copied.IsLive() || copied.Version.SaveId != base.SaveId {
+			continue
+		}
+		version.Site = t.volume.config.Replica.Site() // It is the base of the next write.
+		saved, client := namespace.CopyVersion(version), decodeClient(draft.Client)
+		saved.Name, saved.Metadata = copied.Version.Name, withContentTimes(copied.Version.Metadata, version.Metadata)
+		_, err = t.SaveEdit(copyKey.DirectoryID, saved, copied.Version, t.NewAuthor(client.User, client.GUID))
+		t.emit(Event{Kind: EventModified, Path: t.GetChildPath(copyKey.DirectoryID, saved.Name)})
+		return err == nil, err
+	}
+	return false, nil
+}

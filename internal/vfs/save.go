@@ -142,6 +142,9 @@ func (t *transaction) saveFile(draft *record.Draft) (base *snapshot, err error) 
 		if key, err = t.followRemoteRenames(key, draft.Base); err != nil {
 			return nil, err
 		}
+		if isSaved, err := t.saveStreamsToCopy(key, draft, version); isSaved || err != nil {
+			return &snapshot{version: version}, err
+		}
 	}
 	shown, err := t.Lookup(key)
 	if err != nil {

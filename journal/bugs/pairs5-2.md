@@ -3,5 +3,6 @@
 - **Found by** a model tester.
 - **Symptom.** A user renamed a file, created a new one at the old name, and restricted the renamed one. A cut-off office's earlier save of the original became a conflict copy that stayed readable.
 - **Cause.** `restrictConflictCopy` follows the renames of the file that now has the original name, which is another document.
-- **Fix.** None yet.
-- **Test.** `pairs5/conflict_copy_misses_archive_revocation.py`.
+- **Fix.** The site that makes a copy also limits it to the rights of its own document under a new name, if one has been revoked there (`restrictByRenamedFile`).
+- **Test.** `revocations_in_renames.txt`, `pairs5/conflict_copy_misses_archive_revocation.py`.
+- **Limit.** A revocation that this site learns of after it has made the copy does not reach it, as for any conflict copy.

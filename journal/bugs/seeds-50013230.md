@@ -1,0 +1,8 @@
+# Seed 50013230: a stream was dropped when its file became a conflict copy
+
+- **Found by:** the simulation with `--pairs`, at 8fa3c61. It needs no pair.
+- **Symptom:** A client had a named stream open on a file whose rename then lost its name to another office's new file. The close succeeded, and no file had the stream.
+- **Cause:** The write was merged with the other file at the name. A stream belongs to its own file, so the merge discarded it.
+- **Fix:** If the base of such a write is now an unchanged conflict copy, the write goes there (`saveStreamsToCopy`).
+- **Test:** `stream_conflicts.txt`.
+- **Limit:** The write is still discarded if that copy has been changed, renamed or deleted meanwhile.
