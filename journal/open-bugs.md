@@ -46,7 +46,7 @@ Each script is an expected failure on real processes: `test/regression/run.py K2
 
 The scripts of these bugs pass, and each file in [`bugs/`](bugs) describes a narrower case that remains. Nobody has written a test for it yet, unless a reason follows.
 
-clients-2, clients-5, clients-21, core3-4, core4-1, history-2, K21, K27, K29, K33, leads-3, limits-1, links3-4 and other-7.
+clients-2, clients-5, clients-21, core3-4, core4-1, core5-6, pairs5-1, pairs5-2, seeds-50013230, history-2, K21, K27, K29, K33, leads-3, limits-1, links3-4 and other-7.
 The remainder of [seeds-6](bugs/seeds-6.md) has no reliable reproduction. operator2-7 takes 9 minutes to show, K46 is in a released program, and K47's two gateways with one name break no check.
 
 ## Weaknesses of the checks
