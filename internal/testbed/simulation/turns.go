@@ -141,5 +141,6 @@ func (c *client) saveInTurn(opened *openDocument) (err error) {
 // wasSavedBeforeTakeover reports whether this office acknowledged saved while the serving member still had its peer.
 // A member notices a loss within takeoverBound, and counts as alone from the start of the silence.
 func (g *gatewayMachine) wasSavedBeforeTakeover(saved *content) bool {
-	return saved.origin == g && saved.isAcknowledged && saved.completedAt < g.takeoverTime-takeoverBound
+	isTagged := slices.ContainsFunc(g.model.tags, func(written *tag) bool { return written.content == saved }) // That is a later version.
+	return !isTagged && saved.origin == g && saved.isAcknowledged && saved.completedAt < g.takeoverTime-takeoverBound
 }
