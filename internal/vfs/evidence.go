@@ -374,6 +374,9 @@ func (t *transaction) checkDelete(client Client, key namespace.Key, shown replic
 		return conflict.VerdictCurrent, err
 	}
 	deleted := t.volume.newSnapshot(state, shown)
+	if isStaleSave, err := t.endsApparentRotation(client, key, deleted); isStaleSave || err != nil {
+		return conflict.VerdictDiverged, err
+	}
 	evidence := conflict.DeleteEvidence{ArrivedRecently: deleted.isRecentArrival, IsConflictCopy: deleted.version.ConflictOf != ""}
 	// For any other file, the other facts can only prevent a copy, and cost lookups for each file of a tree.
 	if verdict := conflict.ClassifyDelete(evidence); verdict != conflict.VerdictDiverged && !evidence.IsConflictCopy {
@@ -389,6 +392,21 @@ func (t *transaction) checkDelete(client Client, key namespace.Key, shown replic
 		evidence.DiscardsBackup, err = t.isBackupOfLoadedFile(client, key.DirectoryID, deleted.version)
 	}
 	return conflict.ClassifyDelete(evidence), err
+}
+
+// endsApparentRotation reports whether client deletes, still unread, the file at key that isRotation has just taken for
+// kept. The rotation was then a stale save.
+func (t *transaction) endsApparentRotation(client Client, key namespace.Key, deleted *snapshot) (bool, error) {
+	v, version := t.volume, deleted.version
+	if version.MovedFrom == nil || version.User != client.User || !isWrittenBy(version, client) || v.getAge(version.SaveTime) > maxRetryDelay {
+		return false, nil
+	}
+	found, err := v.findRecord(t.View, key, client, deleted)
+	if err != nil || found.state != conflict.RecordOther || found.hasMovedAside(version) || found.Record.PartialBytes >= 0 || found.Record.Content.GetSize() < 0 {
+		return false, err
+	}
+	successor, err := t.Lookup(namespace.NewKey(t.ResolveDirectoryID(version.MovedFrom.DirectoryId), version.MovedFrom.Name))
+	return namespace.IsLive(successor.Version) && isWrittenBy(successor.Version, client), err
 }
 
 // hasSuccessor reports whether the save that moved version aside, by itself or with its directory, has finished.

@@ -6,4 +6,5 @@
 - **Fix:** Only a device that has never read the file rotates it, and only if no rename or gateway has put the data there.
 - **Test:** `core5/stale_save_taken_for_rotation_gets_no_copy.py`. `core4/log_rotation_makes_copy.py` still passes.
 - **Cost:** A device that has read an earlier version of a log, appends unread and rotates it gets a needless copy again.
-- **Remains:** An editor that created the document and never read it, beside an unread append of its device. Up to its save, the requests are those of a rotation.
+- **Second fix:** An editor that created the document has never read it either. So if such a device deletes the former file unread within five minutes, that gets a copy. Two scenarios about rotation in `kept_evidence.txt` show it.
+- **Remains:** That editor, if it keeps the former file until its next save replaces it.
