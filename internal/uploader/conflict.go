@@ -21,9 +21,12 @@ import (
 const (
 	// hashTimeout bounds how long a remote version stays hidden while equal content is ruled out.
 	hashTimeout = 10 * time.Second
-	// A conflict copy waits for those with earlier names, which may be large, for a bounded time.
+	// copyNameWait is the interval at which a task polls for the name of another conflict copy.
 	copyNameWait         = 100 * time.Millisecond
 	maxCopyNameWaitCount = 150
+	// maxEarlierNameWaitCount bounds the wait of a copy for those with earlier names, which only avoids duplicates that
+	// would be removed again. The save that caused the copy waits too.
+	maxEarlierNameWaitCount = 30
 	// maxRebaseCount is how often a save may win a conflict without being stored. A site whose round trip is
 	// longer than the interval between other sites' saves would otherwise lose every put.
 	maxRebaseCount = 2
@@ -246,6 +249,7 @@ func (u *upload) planCopyName(r *replica.Reconciliation, queue []*record.Change,
 	case err != nil:
 		return nil, false, err
 	case (competing.IsRedundant || replica.CoversCopy(entry.GetVersion(), getVersion(last))) && readyCount == len(queue):
+		u.mayHaveHiddenCopy = true
 		r.RetireRedundantCopy(queue)
 		return replan, false, nil
 	case replica.CoversCopy(entry.GetVersion(), getVersion(last)):
@@ -255,7 +259,7 @@ func (u *upload) planCopyName(r *replica.Reconciliation, queue []*record.Change,
 	case competing.HasEarlierFree:
 		next, err = u.moveToConflictName(r, queue)
 		return next, false, err
-	case competing.HasEarlierPending && u.copyNameWaitCount < maxCopyNameWaitCount:
+	case competing.HasEarlierPending && u.copyNameWaitCount < maxEarlierNameWaitCount:
 		return u.newWaitStep(&u.copyNameWaitCount), false, nil
 	}
 	return nil, true, nil

@@ -1,11 +1,13 @@
 package uploader
 
 import (
+	"context"
 	"errors"
 	"slices"
 
 	"sitefs/internal/history"
 	"sitefs/internal/namespace"
+	"sitefs/internal/platform"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
@@ -16,6 +18,9 @@ const maxVerifiedVersions = 1024
 
 // maxVerifiedCopyVersions bounds that search at each conflict name.
 const maxVerifiedCopyVersions = 32
+
+// parallelCopyReadCount is the number of conflict names that it searches at once.
+const parallelCopyReadCount = 16
 
 // verifyNotStored searches the stored versions of the key, from entry back to the base of queue,
 // for saves of queue whose put committed without this gateway learning of it. It retires those.
@@ -69,29 +74,47 @@ func (u *upload) countStoredAsCopy(queue []*record.Change) (count int, err error
 		}
 		return err
 	})
-	isStored := map[uint64]bool{}
-	for _, entry := range entries {
-		versionCount := 0
-		for stored, err := range history.ReadEntries(u.runContext, u.config.Runtime, u.config.Store, namespace.GetEntryKey(entry), entry.VersionId) {
-			if errors.Is(err, record.ErrCorrupt) {
-				continue
-			}
-			if err != nil {
-				return 0, err
-			}
-			for _, version := range append(slices.Clip(stored.Header.History), stored.Header.Head) {
-				isStored[version.GetSaveId()] = true
-			}
-			if versionCount++; versionCount == maxVerifiedCopyVersions {
-				break
-			}
-		}
-	}
-	isMissing := func(change *record.Change) bool { return isSave(change) && !isStored[getVersion(change).SaveId] }
-	if !slices.ContainsFunc(queue[:count], isSave) || slices.ContainsFunc(queue[:count], isMissing) || len(entries) == 0 {
+	if err != nil || len(entries) == 0 {
 		return 0, err
 	}
-	return count, err
+	// The changes of the name wait meanwhile, and a busy file has dozens of entries.
+	saveIDs := make([][]uint64, len(entries))
+	err = platform.ForEach(u.runContext, u.config.Runtime, len(entries), parallelCopyReadCount, func(ctx context.Context, index int) (err error) {
+		saveIDs[index], err = u.listStoredSaveIDs(ctx, entries[index])
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	isStored := map[uint64]bool{}
+	for _, saveID := range slices.Concat(saveIDs...) {
+		isStored[saveID] = true
+	}
+	isMissing := func(change *record.Change) bool { return isSave(change) && !isStored[getVersion(change).SaveId] }
+	if !slices.ContainsFunc(queue[:count], isSave) || slices.ContainsFunc(queue[:count], isMissing) {
+		return 0, nil
+	}
+	return count, nil
+}
+
+// listStoredSaveIDs returns the saves in the last maxVerifiedCopyVersions versions of the object of entry.
+func (u *upload) listStoredSaveIDs(ctx context.Context, entry *record.Entry) (saveIDs []uint64, err error) {
+	versionCount := 0
+	for stored, err := range history.ReadEntries(ctx, u.config.Runtime, u.config.Store, namespace.GetEntryKey(entry), entry.VersionId) {
+		if errors.Is(err, record.ErrCorrupt) {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, version := range append(slices.Clip(stored.Header.History), stored.Header.Head) {
+			saveIDs = append(saveIDs, version.GetSaveId())
+		}
+		if versionCount++; versionCount == maxVerifiedCopyVersions {
+			break
+		}
+	}
+	return saveIDs, nil
 }
 
 // retireStored retires changes, whose last save is in an entry object with storedHistory.

@@ -7,7 +7,10 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/stretchr/testify/require"
+
 	"sitefs/internal/namespace"
+	"sitefs/internal/replica"
 )
 
 func TestSaveHasOneCopyInALongSeriesOfConflictNames(t *testing.T) {
@@ -43,6 +46,40 @@ func TestDuplicateIsRemovedWhenAPendingCopyStopsHidingIt(t *testing.T) {
 		c.runScript(`A write f a; C await "f (conflict C)" second`)
 		allowedCount.Store(1)
 		c.runScript(`C await "f (conflict C 2)" second; wait 2s`)
+		allowedCount.Store(2)
+		c.runScript("contents => a, first, second")
+	})
+}
+
+func TestDuplicateIsRemovedWhenARedundantCopyStopsHidingIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, false)
+		names := []string{"f (conflict C 2)", "f (conflict C)"}
+		var allowedCount atomic.Int64
+		c.gateways[1].restartWithRefusals(func(key string, _ bool) error {
+			for _, name := range names[allowedCount.Load():] {
+				if strings.HasSuffix(key, namespace.NewKey(namespace.RootID, name).ObjectKey()) {
+					return errLinkDown
+				}
+			}
+			return nil
+		})
+		c.runScript("share f v0; C write f first; sync")
+		var first replica.Node
+		replicaOfA := c.gateways[0].site.Replica
+		require.NoError(t, replicaOfA.Read(func(view *replica.View) (err error) {
+			first, err = view.Lookup(namespace.NewKey(namespace.RootID, "f"))
+			return err
+		}))
+		c.runScript("B delete f; C.colleague read f; C.colleague write f second; wait 10s; B delete f; wait 20s")
+		c.runScript(`A write f a; C await "f (conflict C)" second`)
+		allowedCount.Store(1)
+		c.runScript(`A await "f (conflict C 2)" second; wait 2s`)
+		require.NoError(t, replicaOfA.Update(replica.AllDirectories, func(transaction *replica.Transaction) error {
+			_, err := transaction.AddConflictCopy(namespace.RootID, first.Version)
+			return err
+		}))
+		c.runScript(`B await "f (conflict C 3)" first`)
 		allowedCount.Store(2)
 		c.runScript("contents => a, first, second")
 	})
