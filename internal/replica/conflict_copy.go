@@ -18,6 +18,9 @@ const (
 	scannedCopyCount = 16
 	// duplicateScanCount replaces it in the search that runs only once for each stored copy.
 	duplicateScanCount = 256
+	// maxSeriesGap is the number of consecutive unused names that this search passes. Copies are stored in parallel,
+	// so a later name can be in use before an earlier one.
+	maxSeriesGap = 16
 )
 
 // CopyShown makes a conflict copy of the last live content of key, unless one exists, and returns
@@ -126,11 +129,21 @@ func CoversCopy(existing, copied *record.Version) bool {
 
 // listConflictNames returns the series of names for copied, up to the first unused one. Of a long series it
 // returns endCount at each end, because racing sites only compete for the first free name and for the latest copies.
-func (v *View) listConflictNames(directoryID uint64, copied *record.Version, endCount int, skippedKeys ...namespace.Key) (names []conflictName, err error) {
-	site := copied.Site
+func (v *View) listConflictNames(directoryID uint64, copied *record.Version, endCount int, skippedKeys ...namespace.Key) ([]conflictName, error) {
+	return v.listNamesAcrossGaps(directoryID, copied, endCount, 0, skippedKeys...)
+}
+
+// getCopySite returns the site that the conflict copy copied is named after.
+func getCopySite(copied *record.Version) string {
 	if copied.DataId != 0 { // Tagging a file does not make its data another site's.
-		site = namespace.GetAuthor(copied).Site
+		return namespace.GetAuthor(copied).Site
 	}
+	return copied.Site
+}
+
+// listNamesAcrossGaps is listConflictNames for a series that ends only after more than maxGap consecutive unused names.
+func (v *View) listNamesAcrossGaps(directoryID uint64, copied *record.Version, endCount, maxGap int, skippedKeys ...namespace.Key) (names []conflictName, err error) {
+	site, unusedCount := getCopySite(copied), 0
 	lookUp := func(number int) conflictName {
 		result := conflictName{name: namespace.ConflictName(copied.ConflictOf, site, number)}
 		if result.key = namespace.NewKey(directoryID, result.name); err == nil {
@@ -153,7 +166,9 @@ func (v *View) listConflictNames(directoryID uint64, copied *record.Version, end
 		if next.key.Name == namespace.FoldName(copied.ConflictOf) || slices.Contains(skippedKeys, next.key) {
 			continue
 		}
-		if names = append(names, next); next.isUnused() {
+		if names = append(names, next); !next.isUnused() {
+			unusedCount = 0
+		} else if unusedCount++; unusedCount > maxGap {
 			return names, err
 		}
 	}
@@ -267,19 +282,31 @@ func (r *Reconciliation) MoveToConflictName(changes []*record.Change) error {
 }
 
 // ReplacesUnrelatedCopy reports whether queue is the rest of a conflict copy whose first changes have been stored as
-// head, and whose next save does not continue the line of edits of head. Another site may already have removed
-// a duplicate of head, so head must keep its name.
-func ReplacesUnrelatedCopy(queue []*record.Change, head *record.Version) bool {
+// head, and goes on with a save that has diverged from head. Another site may already have removed the separate copy
+// of head as a duplicate, so head must keep its name.
+func (v *View) ReplacesUnrelatedCopy(queue []*record.Change, head *record.Version) (bool, error) {
 	first := queue[0].GetFile()
 	if first.IsConflictCopy || first.Version.ConflictOf == "" || !namespace.IsLive(head) || head.ConflictOf == "" {
-		return false
+		return false, nil
 	}
-	for _, change := range queue {
-		if version := change.GetFile().Version; !version.IsTombstone && namespace.GetDataID(version) != namespace.GetDataID(head) {
-			return version.ConflictOf != "" && !conflict.SupersedesCopy(version, head)
-		}
+	dataID := namespace.GetDataID(head)
+	index := slices.IndexFunc(queue, func(change *record.Change) bool {
+		return !isTombstone(change) && namespace.GetDataID(change.GetFile().Version) != dataID
+	})
+	if index < 0 || queue[index].GetFile().Version.ConflictOf == "" || conflict.SupersedesCopy(queue[index].GetFile().Version, head) {
+		return false, nil
 	}
-	return false
+	if getCopySite(head) != v.replica.config.Site {
+		return false, nil // The duplicates of head are searched in the series of another site.
+	}
+	if slices.ContainsFunc(queue[:index+1], func(change *record.Change) bool { return change.GetFile().FollowsConflictCopy }) {
+		return true, nil
+	}
+	// A copy that followed the acknowledgement has left no mark in queue.
+	names, err := v.listNamesAcrossGaps(first.DirectoryId, head, duplicateScanCount, maxSeriesGap)
+	return slices.ContainsFunc(names, func(name conflictName) bool {
+		return name.key != GetKey(first) && namespace.GetDataID(namespace.GetLastLive(name.Version)) == dataID
+	}), err
 }
 
 // RestartCopy makes queue a conflict copy without a base, which therefore races with the live head of its name.
@@ -395,7 +422,7 @@ func (v *View) getKeptVersion(name conflictName) (*record.Version, error) {
 // RemoveDuplicateCopies leaves only the first of the stored conflict copies that hold the data of copied. One
 // site can supersede a copy with a save while another, which has not seen that copy, gives the save a new name.
 func (r *Reconciliation) RemoveDuplicateCopies(directoryID uint64, copied *record.Version) error {
-	names, err := r.listConflictNames(directoryID, copied, duplicateScanCount)
+	names, err := r.listNamesAcrossGaps(directoryID, copied, duplicateScanCount, maxSeriesGap)
 	names = slices.DeleteFunc(names, func(name conflictName) bool {
 		isStored := !name.IsPending
 		if name.IsPending { // It may be about to be retired, or have only changes of metadata left.

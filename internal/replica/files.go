@@ -308,6 +308,7 @@ func (t *Transaction) stageFile(file *record.FileChange, previous *record.Metada
 			return 0, err
 		}
 	}
+	_, file.FollowsConflictCopy = t.copyIDs[key]
 	prerequisiteIDs = append(prerequisiteIDs, t.copyIDs[key], r.pending.getMakeID(key.DirectoryID), r.pending.lastOperationIDs.get(key))
 	return t.stageChange(&record.Change{Kind: &record.Change_File{File: file}}, prerequisiteIDs...), nil
 }

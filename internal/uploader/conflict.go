@@ -27,6 +27,9 @@ const (
 	// maxEarlierNameWaitCount bounds the wait of a copy for those with earlier names, which only avoids duplicates that
 	// would be removed again. The save that caused the copy waits too.
 	maxEarlierNameWaitCount = 30
+	// outageWaitCount is the number of such intervals between two plans in an outage. Each plan locks the directory, and
+	// thousands of copies can be waiting.
+	outageWaitCount = 50
 	// maxRebaseCount is how often a save may win a conflict without being stored. A site whose round trip is
 	// longer than the interval between other sites' saves would otherwise lose every put.
 	maxRebaseCount = 2
@@ -237,7 +240,9 @@ func classifyBackup(r *replica.Reconciliation, directoryID uint64, loser, winner
 // has a copy already, nor for a while if an earlier name could still turn out to hold one.
 func (u *upload) planCopyName(r *replica.Reconciliation, queue []*record.Change, readyCount int, entry *record.Entry) (next step, mayClaim bool, err error) {
 	last := queue[len(queue)-1]
-	if replica.ReplacesUnrelatedCopy(queue, entry.GetVersion()) {
+	if isUnrelated, err := r.ReplacesUnrelatedCopy(queue, entry.GetVersion()); err != nil {
+		return nil, false, err
+	} else if isUnrelated {
 		r.RestartCopy(queue)
 		return replan, false, nil
 	}
@@ -289,7 +294,14 @@ func (u *upload) newWaitStep(count *int) step {
 	if *count++; !u.config.Feed.IsCurrent() {
 		*count = 0
 	}
-	return func(ctx context.Context) error { return platform.Sleep(ctx, u.config.Runtime, copyNameWait) }
+	return func(ctx context.Context) (err error) {
+		for range outageWaitCount {
+			if err = platform.Sleep(ctx, u.config.Runtime, copyNameWait); err != nil || u.config.Feed.IsCurrent() {
+				break
+			}
+		}
+		return err
+	}
 }
 
 // newConfirmStep returns the step that brings the index up to the bucket's head of the key. A site that is

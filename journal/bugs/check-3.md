@@ -7,9 +7,12 @@
 
 - **Cause:** A queue of two saves lost its name and moved to a conflict name. The second had diverged from the first, and waited for that one's own copy, so the first was stored alone.
   It was then under two names. Another site removed the later as a duplicate, and the second save replaced the earlier.
-- **Fix:** Once a part of such a queue is stored, the rest replaces it only if its next save continues the same line of edits. Otherwise the rest takes another name.
+- **Fix:** Once a part of such a queue is stored, the rest takes another name if its next save has diverged from that part: the journal marks a change that follows a conflict copy,
+  and a copy that followed the acknowledgement is looked up.
 - **Test:** `TestCopyIsNotReplacedAfterAnotherSiteRemovedItsDuplicate`.
-- **Cost:** If a losing queue needs several puts, as with over 32 saves, and the editor changes exactly between two of them, there is one more copy.
+- **A first version** moved the rest whenever the line of edits changed. One run of `check` then had three needless copies and five under the wrong site's name, which fit that.
+  See `TestLosingQueueOfEditorsWhoTookTurnsHasOneCopy`.
+- **Remains:** A copy that followed the acknowledgement is missed if it has been removed and its name reused between the two puts.
 
 ## An ignored load
 

@@ -84,3 +84,24 @@ func TestDuplicateIsRemovedWhenARedundantCopyStopsHidingIt(t *testing.T) {
 		c.runScript("contents => a, first, second")
 	})
 }
+
+// A stores a copy at the third name while its puts of the first two fail, so B sees a gap in the series.
+func TestDuplicateBehindAGapInTheSeriesIsRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, false)
+		var isRefused atomic.Bool
+		c.gateways[0].restartWithRefusals(func(key string, _ bool) error {
+			for _, name := range []string{"f (conflict C)", "f (conflict C 2)"} {
+				if isRefused.Load() && strings.HasSuffix(key, namespace.NewKey(namespace.RootID, name).ObjectKey()) {
+					return errLinkDown
+				}
+			}
+			return nil
+		})
+		isRefused.Store(true)
+		for index, content := range []string{"first", "second", "third"} {
+			c.runScript(fmt.Sprintf(`C.user%[1]d read-fails f; C.user%[1]d write f %[2]s; wait 5s; A delete f; wait 1s`, index, content))
+		}
+		c.runScript(`B await "f (conflict C 3)" third; B write f b; wait 10s; C list => f, f (conflict C)`)
+	})
+}

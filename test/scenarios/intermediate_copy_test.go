@@ -40,3 +40,12 @@ func TestCopyIsNotReplacedAfterAnotherSiteRemovedItsDuplicate(t *testing.T) {
 		c.runScript(`contents => b, c, first, other, second, v0`)
 	})
 }
+
+// A's queue needs two puts, and its editor changes between them.
+func TestLosingQueueOfEditorsWhoTookTurnsHasOneCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, false)
+		c.runScript(`share f v0; A partition; repeat 32 A write f a$i; A.colleague read f; A.colleague write f last`)
+		c.runScript(`wait 1s; B write f b; A heal; contents => b, last`)
+	})
+}
