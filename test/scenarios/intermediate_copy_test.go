@@ -46,6 +46,6 @@ func TestLosingQueueOfEditorsWhoTookTurnsHasOneCopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, false)
 		c.runScript(`share f v0; A partition; repeat 32 A write f a$i; A.colleague read f; A.colleague write f last`)
-		c.runScript(`wait 1s; B write f b; A heal; contents => b, last`)
+		c.runScript(`wait 1s; B write f b; sync; A heal; contents => b, last`)
 	})
 }
