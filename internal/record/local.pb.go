@@ -343,8 +343,10 @@ type Draft struct {
 	// The security descriptor that waits for this data to be a version, and the one that the file has meanwhile.
 	DeferredDescriptor []byte `protobuf:"bytes,90,opt,name=deferred_descriptor,json=deferredDescriptor,proto3" json:"deferred_descriptor,omitempty"`
 	InterimDescriptor  []byte `protobuf:"bytes,91,opt,name=interim_descriptor,json=interimDescriptor,proto3" json:"interim_descriptor,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The data has writes of another device that base lacks, and that the client has not loaded.
+	HasUnloadedWrites bool `protobuf:"varint,82,opt,name=has_unloaded_writes,json=hasUnloadedWrites,proto3" json:"has_unloaded_writes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Draft) Reset() {
@@ -480,6 +482,13 @@ func (x *Draft) GetInterimDescriptor() []byte {
 		return x.InterimDescriptor
 	}
 	return nil
+}
+
+func (x *Draft) GetHasUnloadedWrites() bool {
+	if x != nil {
+		return x.HasUnloadedWrites
+	}
+	return false
 }
 
 // VacatedName says which directory a user last renamed or removed from a name.
@@ -896,7 +905,7 @@ const file_local_proto_rawDesc = "" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x125\n" +
 	"\x06client\x18\x02 \x01(\v2\x1d.sitefs.record.ClientIdentityR\x06client\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1a\n" +
-	"\bdocument\x18< \x01(\tR\bdocument\"\xfe\x04\n" +
+	"\bdocument\x18< \x01(\tR\bdocument\"\xae\x05\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x120\n" +
@@ -914,7 +923,8 @@ const file_local_proto_rawDesc = "" +
 	"\x0erewritten_base\x18P \x01(\v2\x16.sitefs.record.VersionR\rrewrittenBase\x12#\n" +
 	"\rwas_truncated\x18Q \x01(\bR\fwasTruncated\x12/\n" +
 	"\x13deferred_descriptor\x18Z \x01(\fR\x12deferredDescriptor\x12-\n" +
-	"\x12interim_descriptor\x18[ \x01(\fR\x11interimDescriptorJ\x04\b\t\x10\n" +
+	"\x12interim_descriptor\x18[ \x01(\fR\x11interimDescriptor\x12.\n" +
+	"\x13has_unloaded_writes\x18R \x01(\bR\x11hasUnloadedWritesJ\x04\b\t\x10\n" +
 	"\"`\n" +
 	"\vVacatedName\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12!\n" +

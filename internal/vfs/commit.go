@@ -89,6 +89,9 @@ func (h *fileHandle) commitWrites(ctx context.Context, working *workingCopy, isS
 	if !slices.Contains(writers, h) {
 		author = writers[len(writers)-1]
 	}
+	if err := author.publishOverwrittenDraft(ctx, working); err != nil {
+		return err
+	}
 	h.node.mu.Lock()
 	exclusions := working.listExclusions(isSelected, v.now())
 	var lostWriteErr, refusalErr error
@@ -163,6 +166,25 @@ func (v *Volume) repeatsOutdatedData(ctx context.Context, working *workingCopy, 
 	ctx, cancel := v.config.Runtime.WithTimeout(ctx, comparisonTimeout)
 	defer cancel()
 	return v.restoresData(working, draft) || v.findOrigin(ctx, &comparison{saved: getData(draft.Version), newer: getData(draft.Base)}) == conflict.OriginNewer
+}
+
+// publishOverwrittenDraft makes a version of another device's draft, even a hidden one, that the handle's writes replace
+// unread. That device's locks then hide nothing more, so that those writes get their own conflict check against it.
+func (h *fileHandle) publishOverwrittenDraft(ctx context.Context, working *workingCopy) error {
+	if !h.mayInterruptSave() || !h.overwritesUnreadDraft(working) {
+		return nil
+	}
+	if err := working.publishDraft(ctx); err != nil {
+		return err
+	}
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	for _, e := range h.node.exclusions {
+		if e.guarded == working && e.holder.isDataStream() && !e.holder.client.isSameDevice(h.client) {
+			e.guarded = nil
+		}
+	}
+	return nil
 }
 
 // publishReplacedDraft runs before the handle's writes join the draft. Another client's draft needs its

@@ -117,7 +117,7 @@ func (t *transaction) endInheritedLine(check *saveCheck) error {
 func (h *fileHandle) endLineAfterSharedRead() error {
 	h.node.mu.Lock()
 	w := h.working
-	hasOtherData := w != nil && h.isDataStream() && (h.hasOtherDeviceWritten(w) || w.flushed.GetIsDataModified() && !w.flushedBy.client.isSameDevice(h.client))
+	hasOtherData := w != nil && h.isDataStream() && (h.hasOtherDeviceWritten(w) || h.hasOtherDeviceFlushed(w))
 	h.node.mu.Unlock()
 	if !hasOtherData {
 		return nil

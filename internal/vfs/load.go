@@ -77,7 +77,7 @@ func (w *workingCopy) bindUnflushedReads(writers []*fileHandle, dataID uint64) {
 func (h *fileHandle) buildsOnSharedWrites(working *workingCopy, keptBytes int64) bool {
 	base, reads := working.base.version, &h.reads.shared
 	size := namespace.DataSize(base)
-	hasReadOtherDraft := working.flushed != nil && reads.dataID == working.flushed.Version.SaveId && !working.flushedBy.client.isSameDevice(h.client)
+	hasReadOtherDraft := h.hasOtherDeviceFlushed(working) && reads.dataID == working.flushed.Version.SaveId
 	hasReadBase := reads.dataID == namespace.GetDataID(base) || hasReadOtherDraft || slices.Contains(working.writers, reads.writer)
 	hasUnsharedDraft := working.flushed != nil && !working.flushed.IsBaseShared && working.flushedBy.client.isSameDevice(h.client)
 	hasOtherWriter := h.hasOtherDeviceWritten(working)
@@ -97,6 +97,41 @@ func (h *fileHandle) buildsOnSharedWrites(working *workingCopy, keptBytes int64)
 		return hasReadBase || reads.dataID == 0
 	}
 	return hasReadBase && reads.ranges.countBytes() >= conflict.GetLoadBytes(size, 0)
+}
+
+// hasOtherDeviceFlushed reports whether the draft of working has data that another device has flushed last. It needs node.mu.
+func (h *fileHandle) hasOtherDeviceFlushed(working *workingCopy) bool {
+	return working.flushed.GetIsDataModified() && !working.flushedBy.client.isSameDevice(h.client)
+}
+
+// keepsUnloadedWrites returns the record.Draft.HasUnloadedWrites of the handle's next draft. It needs node.mu and the operationLock.
+func (h *fileHandle) keepsUnloadedWrites(working *workingCopy) bool {
+	hasOtherWriter, reads, size := h.hasOtherDeviceWritten(working), &h.reads.shared, working.dataSize
+	if !hasOtherWriter && !h.hasOtherDeviceFlushed(working) && !working.flushed.GetHasUnloadedWrites() {
+		return false
+	}
+	hasRead := slices.Contains(working.writers, reads.writer) || !hasOtherWriter && reads.dataID == working.flushed.Version.SaveId
+	hasLoaded := hasRead && reads.ranges.countBytes() >= conflict.GetLoadBytes(size, 0)
+	return !hasLoaded && conflict.KeepsOtherBytes(size-h.update.written.clip(size).countBytes(), size)
+}
+
+// overwritesUnreadDraft reports whether the handle's writes may be a stale save over the draft of another device, and no
+// update of a database that both use. It needs the operationLock.
+func (h *fileHandle) overwritesUnreadDraft(working *workingCopy) bool {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	if !h.hasOtherDeviceFlushed(working) || working.journalWriter == h.client {
+		return false
+	}
+	draft := working.flushed.Version
+	size := namespace.DataSize(draft)
+	writtenBytes := h.update.written.clip(size).countBytes()
+	isPartial := conflict.KeepsOtherBytes(size-writtenBytes, size)
+	return writtenBytes > 0 && !slices.ContainsFunc(h.node.handles, func(other *fileHandle) bool {
+		reads := &other.reads.shared
+		hasRead := reads.dataID == draft.SaveId && (isPartial || reads.ranges.countBytes() >= conflict.GetLoadBytes(size, 0))
+		return other.client.isSameDevice(h.client) && (hasRead || isPartial && other.hasLocked)
+	})
 }
 
 // trackRead updates the client's load record before the data of a read is returned.

@@ -22,9 +22,11 @@ func (h *fileHandle) Rename(ctx context.Context, newPath string, replace bool) e
 	v := h.volume
 	return h.runDetaching(ctx, func() error {
 		dirtyCopies := h.node.listDirtyCopies()
+		mayBeSaveStep := false
 		if len(dirtyCopies) > 0 {
 			err := v.read(func(view *replica.View) error {
-				_, err := h.resolveDestination(view, newPath, replace)
+				target, err := h.resolveDestination(view, newPath, replace)
+				mayBeSaveStep = err == nil && isRenameAside(view, h.node.getKey(view), target.key)
 				return err
 			})
 			if err != nil {
@@ -32,6 +34,11 @@ func (h *fileHandle) Rename(ctx context.Context, newPath string, replace bool) e
 			}
 		}
 		for _, working := range dirtyCopies {
+			if mayBeSaveStep { // The save must be judged against what another client has flushed.
+				if err := h.publishForeignDraft(ctx, working); err != nil {
+					return err
+				}
+			}
 			if err := h.saveBeforeRename(ctx, working); err != nil {
 				return err
 			}

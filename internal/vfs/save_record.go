@@ -20,7 +20,9 @@ func (t *transaction) recordSave(check *saveCheck, version *record.Version, visi
 	}
 	switch {
 	case check.isOwnEdit():
-		if verdict := check.classifyUnwrittenData(); verdict != conflict.VerdictCurrent {
+		if check.draft.GetHasUnloadedWrites() {
+			saved = keepEvidence(saved, check.found, conflict.VerdictDiverged)
+		} else if verdict := check.classifyUnwrittenData(); verdict != conflict.VerdictCurrent {
 			saved = keepEvidence(saved, check.found, verdict)
 		} else {
 			saved.IsNewFile = !check.found.hasLoadedFile() && !check.evidence.KeepsOtherBytes

@@ -117,12 +117,16 @@ func isBackupRename(source, target namespace.Key) bool {
 
 // isRenameAside reports whether a rename looks like the step of a save that moves the original away.
 func (t *transaction) isRenameAside(source, target namespace.Key) bool {
+	return isRenameAside(t.View, source, target)
+}
+
+func isRenameAside(view *replica.View, source, target namespace.Key) bool {
 	if namespace.IsTemporary(source.Name) || namespace.IsDeletedName(target.Name) {
 		return false
 	}
 	if target.DirectoryID == source.DirectoryID {
 		return namespace.IsTemporary(target.Name) || isBackupRename(source, target)
 	}
-	directory, _ := t.GetDirectory(target.DirectoryID)
+	directory, _ := view.GetDirectory(target.DirectoryID)
 	return namespace.IsTemporary(directory.GetName())
 }

@@ -665,3 +665,36 @@ func TestSaveToFileThatColleagueMovedAsideGetsCopy(t *testing.T) {
 		})
 	}
 }
+
+func TestStaleSaveCopiesEditThatWasFlushedUnderLock(t *testing.T) {
+	for _, variant := range []string{"in place", "holder goes on", "renames"} {
+		t.Run(variant, func(t *testing.T) {
+			runOneSite(t, func(t *testing.T, alice, bob *testClient) {
+				bob.save("plan.dwg", "original")
+				alice.requireContent("plan.dwg", "original")
+				holder := bob.open("plan.dwg", forEditing)
+				lock := encodeLock(holder.id, lockExclusive)
+				wire.PutUint64(lock, 24, 1<<30)
+				holder.run(wire.CommandLock, lock)
+				holder.write("BB")
+				if holder.flush(); variant == "renames" {
+					alice.save("new.tmp", "AAAAAAAA")
+					alice.renamePath("plan.dwg", "old.tmp")
+					alice.renamePath("new.tmp", "plan.dwg")
+					alice.deletePath("old.tmp")
+				} else {
+					stale := alice.open("plan.dwg", forEditing)
+					stale.write("AAAAAAAA")
+					stale.close()
+				}
+				if variant == "holder goes on" {
+					holder.write("C")
+					holder.flush()
+				}
+				holder.close()
+				waitForSynchronization()
+				alice.requireContent("plan (conflict site0).dwg", "BBiginal")
+			})
+		})
+	}
+}
