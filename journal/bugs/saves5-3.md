@@ -1,0 +1,7 @@
+# saves5-3: a rewrite under a separate lock file fails the previous writer
+
+- **Found by:** a model tester of the area `saves5`.
+- **Symptom:** Two devices read, empty and rewrite a file in turn. The CLOSE of the first fails, although the second has kept its data. A regression from [clients5-14](clients5-14.md).
+- **Cause:** `isHandedOverSave` in `vfs/interrupted_save.go` sees the end of a transaction only in an unlock of the same file.
+- **Fix:** None yet.
+- **Test:** `test/regression/run.py saves5-3`.
