@@ -310,7 +310,7 @@ func (h *fileHandle) rollBack(ctx context.Context, working *workingCopy, isDisca
 		defer file.mu.Unlock()
 		hasDeferred := func(writer *fileHandle) bool { return writer.client.isSameDevice(working.deferredMetadata.client) }
 		if isDiscarded("") && working.isBeingOverwritten() && slices.ContainsFunc(writers, hasDeferred) {
-			working.deferredMetadata = deferredMetadata{}
+			working.rollBackDeferredMetadata()
 		}
 		working.reset(v.config.Cache, kept)
 		for _, writer := range writers {

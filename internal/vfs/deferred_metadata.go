@@ -50,6 +50,15 @@ func (w *workingCopy) getOverwriteStage(client Client) overwriteStage {
 // isOverwriter reports whether the handle's unflushed writes began by emptying the data. It needs node.mu.
 func (h *fileHandle) isOverwriter() bool { return h.hasEmptied && h.isDataStream() }
 
+// rollBackDeferredMetadata discards what has waited for unflushed data. The grant of a flushed overwrite stays. It needs node.mu.
+func (w *workingCopy) rollBackDeferredMetadata() {
+	deferred := &w.deferredMetadata
+	if w.flushedOverwriter == nil || !w.flushedOverwriter.isSameDevice(deferred.client) {
+		*deferred = deferredMetadata{}
+	}
+	deferred.change.Attributes, deferred.change.ExtendedAttributes = nil, nil
+}
+
 // rebaseChange returns d with the edits that other devices or sites have made from base to current.
 func (d deferredMetadata) rebaseChange(current *record.Metadata) deferredMetadata {
 	if current == nil {
