@@ -121,6 +121,12 @@ func (r *Reader) GetCollectionSequence() (uint64, error) {
 	return collection.GetSequence(), err
 }
 
+// MayLackDeletedNames reports whether a file that existed at instant may have been collected together with its name.
+func (r *Reader) MayLackDeletedNames(instant time.Time) (bool, error) {
+	collection, err := r.config.Index.GetCollection()
+	return collection.GetCollectedGeneration() != 0 && instant.UnixNano() < collection.GetCutoffTime(), err
+}
+
 // CheckStored returns ErrExpired if the object that holds the content of a live version is gone, and an error that
 // matches record.ErrCorrupt if one of its packs is.
 func (r *Reader) CheckStored(ctx context.Context, version *record.Version) error {

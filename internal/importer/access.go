@@ -78,6 +78,7 @@ func (u objectUpdate) listKeysOfPath() ([]namespace.Key, error) {
 }
 
 // listTombstones returns the deletes and renames at key since the last import, except the steps of saves.
+// A file that another one has replaced directly counts as deleted.
 func (u objectUpdate) listTombstones(ctx context.Context, key namespace.Key) (tombstones []*record.Version, _ error) {
 	entry, err := u.readLastHead(ctx, key)
 	if entry.GetGeneration() == 0 {
@@ -92,12 +93,20 @@ func (u objectUpdate) listTombstones(ctx context.Context, key namespace.Key) (to
 		} else if err != nil {
 			return nil, err
 		}
-		for _, version := range slices.Backward(retention.ListVersions(object.Header)) {
+		versions := retention.ListVersions(object.Header)
+		for index, version := range slices.Backward(versions) {
 			if version.SaveId == u.baseSaveID {
 				return tombstones, nil
 			}
 			if version.IsTombstone && version.RenamedFrom == "" && version.SaveId != entry.Version.SaveId {
 				tombstones = append(tombstones, version)
+			}
+			previous := object.Header.Parent
+			if index > 0 && versions[index-1].SaveId != previous.GetSaveId() {
+				previous = versions[index-1]
+			}
+			if namespace.IsLive(version) && namespace.IsLive(previous) && !merge.IsSameDocument(previous.Metadata, version.Metadata) {
+				tombstones = append(tombstones, &record.Version{IsTombstone: true, Replaced: previous})
 			}
 		}
 	}

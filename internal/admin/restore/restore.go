@@ -133,6 +133,12 @@ func (j *Job) walkPath(ctx context.Context, visit func(task)) error {
 	if len(lineage) == 0 {
 		return nil
 	}
+	if mayLackNames, err := j.History.MayLackDeletedNames(j.Request.At); err != nil {
+		return err
+	} else if mayLackNames {
+		detail := "that time is before the retention of gc, so files that were deleted since then may be gone without a trace"
+		visit(task{item: api.RestoreItem{Action: api.ActionSkip, Path: j.Request.Path, Detail: detail}})
+	}
 	root := j.newDirectory(parent, lineage, true)
 	return j.walkDirectory(ctx, root, lineage.GetLive(), func(t task) {
 		t.roots = lineage
