@@ -386,6 +386,9 @@ func (h *fileHandle) finish(ctx context.Context, save func(context.Context, *wor
 		if err = translateError(save(ctx, working)); err != nil {
 			err = fmt.Errorf("close %q: %w", h.Path(), err)
 		}
+		if hasWritten && err == nil {
+			err = h.protectSaveAtClose(ctx)
+		}
 		if hasWritten && file.deleter != nil && file.deleter.isSameDevice(h.client) { // The delete is meant for this save too.
 			err = errors.Join(err, h.recordPendingDelete(ctx))
 		}

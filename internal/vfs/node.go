@@ -35,7 +35,7 @@ type node struct {
 	// lastVersion is what a detached file showed, if anything. The node retains its content, because
 	// a handle that was opened just before may not have chosen a version yet.
 	lastVersion *record.Version
-	// movedAside is set while a step of a save keeps the file from its name.
+	// movedAside is set while a step of a save keeps the file from its name. A holder of operationLock may read it too.
 	movedAside *movedAsideState
 
 	// mu guards the lists, and the fields of their elements that are documented so.

@@ -184,6 +184,23 @@ func (t *transaction) protectMovedAsideSave(file *node, version *record.Version)
 	return t.copyReplaced(moved.directoryID, saved)
 }
 
+// protectSaveAtClose is protectMovedAsideSave after the close of a handle that has written, since the node may end before
+// the delete. A backup keeps its name. It needs the operationLock.
+func (h *fileHandle) protectSaveAtClose(ctx context.Context) error {
+	file := h.node
+	if file.movedAside == nil || file.movedAside.client.isSameDevice(h.client) {
+		return nil
+	}
+	return h.volume.updateDurably(ctx, func(t *transaction) error {
+		shown, err := file.lookup(t.View)
+		formerKey := namespace.NewKey(t.ResolveDirectoryID(file.movedAside.directoryID), file.movedAside.name)
+		if err != nil || !namespace.IsLive(shown.Version) || h.getOpenedKey(t.View) != formerKey || isBackupRename(formerKey, file.getKey(t.View)) {
+			return err
+		}
+		return t.protectMovedAsideSave(file, shown.Version)
+	})
+}
+
 // findPredecessor returns the file whose creation time a rename onto its name inherits, or nil.
 func (v *Volume) findPredecessor(shown *record.Version) *record.Version {
 	if shown.GetIsTombstone() && v.getAge(shown.SaveTime).Abs() > tunnelInterval {

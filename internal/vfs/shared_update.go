@@ -37,9 +37,6 @@ type unflushedUpdate struct {
 	// requiredSize is the end of its last byte. hasSetSize means that it has set the size itself.
 	requiredSize int64
 	hasSetSize   bool
-	// readers are the other handles for writing that have read the writes. hasDependentWrites is set once one of them writes.
-	readers            []*fileHandle
-	hasDependentWrites bool
 	// isHandedOver is set once other writers may depend on the writes, as the users of a database do: one has
 	// read them, or the handle has released a lock.
 	isHandedOver bool
@@ -92,7 +89,6 @@ func (h *fileHandle) recordUpdate(working *workingCopy, start, end int64, isResi
 			}
 		}
 		other.update.written.remove(start, end)
-		other.update.hasDependentWrites = other.update.hasDependentWrites || slices.Contains(other.update.readers, h)
 	}
 	log.isIncomplete = log.isIncomplete || len(update.written) >= maxRangeCount
 	update.written.add(start, end)
@@ -132,28 +128,22 @@ func (h *fileHandle) recordSharedRead(working *workingCopy, start, end int64) {
 	for _, writer := range h.listOtherDataWriters(working) {
 		if h.canWrite && h.isDataStream() && !h.isSameWriter(writer) && len(writer.update.written.intersect(start, end)) > 0 {
 			writer.update.isHandedOver = true
-			otherReaders := slices.DeleteFunc(writer.update.readers, func(reader *fileHandle) bool { return reader == h || reader.isClosed })
-			writer.update.readers = append(otherReaders, h)
 		}
 	}
 }
 
 // withdrawUpdate removes h, whose update in place will not be completed, from the writers of a stream that has
-// others. Its writes are undone, unless those may have built on them. Those of a log, or of a database whose users lock,
-// then stay. Otherwise all writers are rolled back. It needs the operationLock.
+// others. Its writes are undone, unless those may have built on them. It needs the operationLock.
 func (h *fileHandle) withdrawUpdate(ctx context.Context, working *workingCopy) (err error) {
 	update, isOwnStream := &h.update, h.selectOwnStreams(working)
 	isReversible := h.isDataStream() && !working.undoLog.isIncomplete
 	h.node.mu.Lock()
-	committedSize := namespace.DataSize(working.getCommitted())
-	isKept := update.hasReleasedLock || update.isHandedOver && !update.isSave || working.undoLog.hasOrphanedWrites
-	isReversible = isReversible && !update.hasDependentWrites
+	committedSize, isKept := namespace.DataSize(working.getCommitted()), update.isHandedOver || working.undoLog.hasOrphanedWrites
 	isAppend := len(update.written) > 0 && update.written[0].start >= committedSize
 	for _, other := range working.listWriters(isOwnStream) {
 		// Undoing an append to a log would leave zeros before the next one.
 		hasAppendedBehind := isAppend && len(other.update.written.intersect(update.written[0].end, math.MaxInt64)) > 0
-		sharesDatabase := other.hasLocked && (!isReversible || update.isHandedOver)
-		isKept = isKept || other != h && (h.isSameWriter(other) || hasAppendedBehind || other.update.hasSetSize || sharesDatabase)
+		isKept = isKept || other != h && (h.isSameWriter(other) || hasAppendedBehind || other.update.hasSetSize || other.hasLocked && !isReversible)
 	}
 	h.node.mu.Unlock()
 	if !isKept && isReversible {

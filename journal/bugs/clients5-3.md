@@ -5,4 +5,4 @@
 - **Cause:** `finishClose` in `smb/files/close.go` carries out the pending delete on the newer data, and `checkDelete` makes no copy of a local save.
 - **Fix:** If another device has saved the file since a save step moved it aside, its delete first makes a conflict copy beside the former name.
 - **Tests:** `TestSaveToFileThatColleagueMovedAsideGetsCopy`, and `test/regression/run.py clients5-3`.
-- **Costs and limits:** The gateway remembers the former name only while the file is open. A save that is closed before the delete, or before a crash, stays under the temporary name or in its history.
+- **Costs and limits:** The gateway remembers the former name only while the file is open. After a crash, a flushed save stays under the temporary name. [saves5-2](saves5-2.md) covers a CLOSE before the delete.

@@ -5,7 +5,7 @@
 - **Cause:** The first two closed handles, and an abort kept the writes if another handle had written.
 - **Fix:** Both abort their handles. An aborted overwrite is always rolled back, and the other writers get an error. Their bytes are in the cut-off save.
 - **Second fix:** Aborted or refused writes in place are undone beside another writer (`vfs/shared_update.go`): from the last flush, and from a log of the other writers' bytes that they replaced. Rolling everybody back was tried first, and failed the saves of uninvolved clients.
-- **Third fix:** A read by a writer that takes no locks no longer keeps aborted writes in place. If it has written after that read, all writers are rolled back and get an error, and their bytes are in the cut-off save. Failing them after any read failed `TestConcurrentClientsLeaveNoState`. The `database` case of `TestAbortUndoesUpdateBesideSecondWriter` required the old result without a lock, so it now takes one.
-- **Tests:** `TestAbortFailsSecondWriterThatReadItWithoutLocks`, `TestAbortedAppendSparesWriterThatReadIt`, `TestAbortUndoesUpdateBesideSecondWriter`, `TestTwoAbortsLeaveWritesOfThirdWriter`, `TestIrreversibleAbortFailsSecondWriter`, `TestOnlyCloseCompletesOverwrite`, and `test/regression/run.py leads-9`.
-- **Costs and limits:** The writes stay where undoing them would damage a shared database or log: a writer that locks has read them, another writer has read an append, appended behind it or set the size, or their handle has released a lock. Beyond 256 KiB of overlap, all writers are rolled back and get an error, unless one of them locks.
-- **Still open:** `test/regression/remaining/aborted_update_stays_after_locking_writer_reads.py` shows that limit, as an expected failure.
+- **Tried and undone:** Rolling back all writers if one without locks has read the aborted writes failed uninvolved clients. Doing so only if it had written since rolled back a database that locks another file ([saves5-1](saves5-1.md)).
+- **Tests:** `TestAbortUndoesUpdateBesideSecondWriter`, `TestTwoAbortsLeaveWritesOfThirdWriter`, `TestIrreversibleAbortFailsSecondWriter`, `TestOnlyCloseCompletesOverwrite`, and `test/regression/run.py leads-9`.
+- **Costs and limits:** The writes stay where undoing them would damage a shared database or log: another writer has read them, appended behind them or set the size, or their handle has released a lock. Beyond 256 KiB of overlap, all writers are rolled back and get an error, unless one of them locks.
+- **Still open:** `test/regression/remaining/aborted_update_stays_after_another_writer_reads.py` shows that limit, as an expected failure.

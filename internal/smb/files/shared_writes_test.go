@@ -376,10 +376,7 @@ func TestAbortUndoesUpdateBesideSecondWriter(t *testing.T) {
 					bob.requireStatus(other.tryWriteAtOffset(testCase.other.data, testCase.other.offset), wire.StatusSuccess)
 				}
 				alice.requireStatus(aborted.tryWriteAtOffset(testCase.aborted.data, testCase.aborted.offset), wire.StatusSuccess)
-				if testCase.isRead { // The users of a database lock.
-					lock := encodeLock(other.id, lockExclusive)
-					wire.PutUint64(lock, 24, 1<<30)
-					other.run(wire.CommandLock, lock)
+				if testCase.isRead {
 					other.requireRead("xxcd")
 				}
 				if !testCase.isOtherFirst {
@@ -405,33 +402,6 @@ func TestTwoAbortsLeaveWritesOfThirdWriter(t *testing.T) {
 		alice.session.End(EndConnectionLost)
 		remaining.close()
 		carol.requireContent("plan.dwg", "c1")
-	})
-}
-
-func TestAbortFailsSecondWriterThatReadItWithoutLocks(t *testing.T) {
-	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
-		aborted, other := alice.open("plan.dwg", forEditing), bob.open("plan.dwg", forEditing)
-		aborted.write("x")
-		other.requireRead("x1")
-		bob.requireStatus(other.tryWriteAtOffset("y", 1), wire.StatusSuccess)
-		alice.session.End(EndConnectionLost)
-		other.requireFailedClose()
-		bob.requireContent("plan.dwg", "v1")
-		saves, err := bob.server.fileSystem.(*vfs.Volume).ListCutOffSaves()
-		require.NoError(t, err)
-		require.Len(t, saves, 1)
-	})
-}
-
-func TestAbortedAppendSparesWriterThatReadIt(t *testing.T) {
-	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
-		aborted, other := alice.open("plan.dwg", forEditing), bob.open("plan.dwg", forEditing)
-		bob.requireStatus(other.tryWriteAtOffset("y", 2), wire.StatusSuccess)
-		alice.requireStatus(aborted.tryWriteAtOffset("x", 3), wire.StatusSuccess)
-		other.requireRead("v1yx")
-		alice.session.End(EndConnectionLost)
-		other.close()
-		bob.requireContent("plan.dwg", "v1yx")
 	})
 }
 
