@@ -6,7 +6,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 ## Bugs
 
 - [One file for each bug](bugs): who found it, its cause, its fix and its test
-- [Open bugs that were known before the testers' finds](open-bugs.md), and [the limits of the promises](limits-of-the-promises.md)
+- [Open bugs and unconfirmed leads](open-bugs.md), and [the limits of the promises](limits-of-the-promises.md)
 - [The regression suite](regression-suite.md)
 
 ## Conflicts and the local view

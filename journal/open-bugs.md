@@ -1,10 +1,11 @@
-# Open bugs that were known before the testers' finds
+# Open bugs
 
-The K rows come from the journal and manual of 3c69b17, the `limits` rows from [the limits of the promises](limits-of-the-promises.md), and the `other` rows from a model tester.
+[The README](../README.md#known-issues) lists every open bug that a user can see. The K rows here come from the journal and manual of 3c69b17, the `limits` rows from [the limits of the promises](limits-of-the-promises.md), and the rest from model testers and reviews.
 The testers' other open finds are the `open` rows of [`scripts.tsv`](../test/regression/scripts.tsv). A K ID that is missing here is fixed, in whole or in part, and its file in [`bugs/`](bugs) says what remains.
 
 Priority 2 is a loss, wrong answer, leak, crash or hang, and 3 is another broken promise. *Check* is a weakness of the tests.
-Each script is an expected failure on real processes: `test/regression/run.py K24`. A row's file in `bugs/`, if it has one, says whether a fix was tried after 3c69b17.
+Each script is an expected failure on real processes: `test/regression/run.py K24`. A row's file in `bugs/` says whether a fix was tried after 3c69b17.
+A row without a file had no fix tried, so the row is its whole record. A regression or a find with a shared cause is in the file of the related bug: search `bugs/` for its ID.
 
 ## With a test
 
@@ -35,19 +36,33 @@ Each script is an expected failure on real processes: `test/regression/run.py K2
 | [K45](bugs/K45.md) | 2 | The stand-in store can lose an object with two disks. | It is a limit of the testbed, which no deployment uses |
 | [K48](bugs/K48.md) | 2 | Listings are not filtered by access, and GMAC signing is still offered. Partly fixed. | Not attempted |
 | [K50](bugs/K50.md) | 2 | In replayed Windows and macOS captures, 4 reads got `END_OF_FILE` where Samba succeeded. | The captures are not in the repository, and neither platform is available |
-| other-6 | 2 | In the 1,000-fault check, one read found a file missing, two saves had two copies, and one had a needless copy. | One run, not traced and not repeated. The symptoms are those of K13, [K29](bugs/K29.md) and K30 |
+| [core5-9](bugs/core5-9.md) | 2 | After a primary was killed, another office briefly showed a save's backup file before the earlier save of the document. | It was seen once, and not reproduced |
+| [other-6](bugs/K13.md) | 2 | In the 1,000-fault check, one read found a file missing, two saves had two copies, and one had a needless copy. | One run, not traced and not repeated. The symptoms are those of K13, [K29](bugs/K29.md) and K30 |
 | K14 | 3 | Beside bulk traffic, saves took over 30 s to appear. | It needs saturated processors, and the link emulator is the suspect |
 | [K28](bugs/K28.md) | 3 | Without a relay, a very large file can take over 30 s to reach another office. Partly fixed. | A test would measure the machine's speed |
 | K31 | 3 | After a store outage, saves take 5 to 20 s to be stored. | It needs a saturated sequencer |
 | [K32](bugs/K32.md) | 3 | Hanging reads of intents delay changes once, by 10 s for each 64. Partly fixed. | The delay was calculated and never seen |
+| [promises-2, promises-3](bugs/promises-1.md) | 3 | A save waits for the bucket, or a large request for stalled clients. | Not attempted |
+| [seeds-3](bugs/seeds-3.md) | 3 | In an outage, a listing gives the size of the earlier file that is served under a name. | Not attempted. The simulation permits it |
 | [K65](bugs/K65.md) | 3 | Gateways of commit d954f75 compute another state from the same bucket, and nothing refuses them. | That commit is no release, and the tests do not build it |
 
 ## Remainders without a test
 
-The scripts of these bugs pass, and each file in [`bugs/`](bugs) describes a narrower case that remains. Nobody has written a test for it yet, unless a reason follows.
+The tests of these bugs pass, and each file in [`bugs/`](bugs) describes a narrower case that remains. Nobody has written a test for it yet, unless a reason follows.
 
-clients-2, clients-5, clients-21, core3-4, core4-1, core5-6, pairs5-1, pairs5-2, seeds-50013230, history-2, K21, K27, K29, K33, leads-3, limits-1, links3-4 and other-7.
+assumptions-3, backups1-9, bucket-7, bucket-15, check-3, clients-2, clients-5, clients-7, clients-21, clients1-10, clients2-15, clients3-4, clients3-9, clients5-1, clients5-2, clients5-3, clients5-10, clients5-14,
+core2-5, core3-4, core4-1, core5-1, core5-2, core5-6, edits2-4, history-2, K18, K21, K27, K29, K33, K34, K43, leads-3, leads-21, leads-clock, limits-1, limits-2, links3-4, operator3-1, other-7,
+pairs-2, pairs-7, pairs5-1, pairs5-2, saves2-2, saves4-3, seeds-50013230, storage-17 and tools1-1.
 The remainder of [seeds-6](bugs/seeds-6.md) has no reliable reproduction. operator2-7 takes 9 minutes to show, K46 is in a released program, and K47's two gateways with one name break no check.
+
+## Unconfirmed leads
+
+Model testers saw these in their own fuzzers and recorded histories, and had no time to reduce them to a script or to rule out their harness.
+
+- Two offices deleted opposite names of a half-stored rename, and the file had no name, in 4 of 300 cases. See [leads-3](bugs/leads-3.md).
+- In an outage, a listed size went back to that of the cached version, twice. See [clients1-12](bugs/clients1-12.md).
+- A write failed after a takeover, once. It is probably [pairs1-1](bugs/pairs1-1.md).
+- A deferred review made a deleted directory again to hold its conflict copy.
 
 ## Weaknesses of the checks
 

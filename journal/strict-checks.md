@@ -38,9 +38,10 @@ A model tester tried 14 of the 16 on the product; the other two are about the te
 
 | Subject | Result |
 |---|---|
-| Mkdirs, renames and deletes beyond `journal.max_records` | Broken: operator2-6, open. The limit bounds the gateway's memory, and the manual now states it |
+| Mkdirs, renames and deletes beyond `journal.max_records` | Broken: [operator2-6](bugs/operator2-6.md), open |
 | Every save can be listed (two rows) | Broken: [operator2-7](bugs/operator2-7.md), partly fixed |
 | Order within a directory; never discarding an edit; never a mixed file in a pair | Broken by K24, by K20 and limits-1, and by pairs-2. The last three are partly fixed |
 | One copy for each editor | A restart starts a second copy, as the manual says. Nothing is lost |
-| Inheritance of imported files, a handle's one version, waits for the bucket, slow requests, names that `import` changes, runs with power losses | The product is right, and the sentences were corrected |
+| A handle's one version, waits for the bucket, slow requests | Broken: [promises-1 to promises-3](bugs/promises-1.md), open |
+| Inheritance of imported files, names that `import` changes, runs with power losses | The product is right, and the sentences were corrected |
 | Flushes (two rows), and the commands that print JSON | The documents agree |

@@ -1,0 +1,8 @@
+# promises-1, promises-2, promises-3: three promises that the product does not keep in full (open)
+
+- **Found by:** a model's comparison of the manual's pages with each other. Their sentences were then narrowed, which is no fix. The manual has them again, with a link to the known issues.
+- **promises-1:** A read-only handle is to read one version for its whole life. Its reads fail with `FILE_INVALID` once an open with its lease key gets a newer version (`CacheKey` in `vfs/vfs.go`), because the two share one client cache, which would mix the versions.
+- **promises-2:** A save is never to wait for the bucket. In a pair whose standby has just failed, it waits for a conditional put, for up to 2 s. With a nearly full journal, a write waits up to 20 s for uploads.
+- **promises-3:** A slow request is not to delay others. Requests with buffers over 64 KiB wait while stalled clients hold the budget, and a connection's later requests wait once its payload is at its limit.
+- **Fix:** None was tried. The error prevents a mixed file, and the waits prevent two primaries, a refused save and unbounded memory.
+- **Test:** `known/new_open_fails_older_read_handle.py` is an expected failure for promises-1. The other two were taken from [the manual](../../docs/smb.md#limits), and have no script.
