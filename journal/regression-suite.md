@@ -2,6 +2,7 @@
 
 A million simulated seeds, 1,652 desktop cells and two history checkers had missed about 200 bugs that model testers found on real processes in an hour.
 Their scripts are now [a suite](../docs/testing.md#regression-scripts).
+A code such as B5 or C8 in a docstring is the testers' number for a promise of the manual.
 
 | Question | Decision | Reason |
 |---|---|---|
