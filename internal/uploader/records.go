@@ -164,7 +164,7 @@ func (u *upload) newMetadataStep(r *replica.Reconciliation, changes []*record.Ch
 				return err
 			}
 			r.RetirePublished(changes...)
-			return nil
+			return r.RestrictRacingCopy(last)
 		})
 	}
 }

@@ -3,5 +3,6 @@
 - **Found by** a model tester.
 - **Symptom.** An office stored a save, was cut off, and revoked a right on the file. Another office's racing save turned that version into a conflict copy. The revocation then restricted only the other office's content, and the copy stayed readable.
 - **Cause.** A copy is restricted only when it is made or stored (`restrictAccess`, `restrictConflictCopy`). It has a new identity, so `applyMetadataChange` does not reach it.
-- **Fix.** None yet.
-- **Test.** `pairs5/cut_off_revocation_misses_conflict_copy.py`.
+- **Fix.** Once the feed has applied a revocation, its site also restricts a copy of that version that has arrived since the revocation was made (`RestrictRacingCopy`).
+- **Test.** `revocations.txt`, `pairs5/cut_off_revocation_misses_conflict_copy.py`.
+- **Limit.** Not if that office has also saved the file again before the revocation is stored, or if the copy has been changed or renamed.

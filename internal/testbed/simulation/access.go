@@ -182,6 +182,7 @@ func (c *client) changeAccess() error {
 			descriptor, err := s.parseOwnDescriptor(name, info)
 			if head := s.lookUp(name).Version; err != nil && namespace.IsLive(head) && namespace.DataSize(head) != info.Size {
 				descriptor, err = s.checkFallbackAccess(name, info, namespace.DataSize(head))
+				info.Size = namespace.DataSize(head) // The descriptor is that of the head.
 			}
 			if err != nil {
 				s.fail("%s: %w", s.name, err)

@@ -17,11 +17,13 @@ def run_test(cluster):
     alice, carol = prepare_directories(cluster, DIRECTORIES)
     cluster.apply_fault("partition", "site02")
     for directory in DIRECTORIES:
+        cluster.apply_fault("partition", "site01")  # The rename must be unstored at the revocation.
         alice.rename(f"{directory}/fees.docx", f"{directory}/fees 2026.docx")
         if not IS_CONTROL:
             alice.write_file(f"{directory}/~WRD0001.tmp", make_content("new", 4000))
             alice.rename(f"{directory}/~WRD0001.tmp", f"{directory}/fees.docx")
         alice.set_acl(f"{directory}/fees 2026.docx", WITHOUT_BOB)
+        cluster.apply_fault("heal", "site01")
         drain_site(cluster, 0)
         save_by_temporary_file(carol, directory, "fees.docx", "edited")
     cluster.apply_fault("heal", "site02")
