@@ -28,7 +28,7 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 
 | ID | Priority | What a user sees | Why no test shows it |
 |---|---|---|---|
-| K8 | 2 | Under 1,000 faults, reads were up to 110 s stale. | It needs an overloaded machine. A run on one that was not overloaded had no stale read (other-6) |
+| [K8](bugs/K8.md) | 2 | Under 1,000 faults on 8 overloaded cores, reads are over 30 s stale. | Three causes are fixed. A save that loses races still needs several puts in series |
 | K15 | 2 | Uploads stall for seconds while a store node is cut off, so a lost disk takes more saves. | Not reproduced: in six partitions of 9 s, two of each of three nodes, the slowest of 366 saves was stored in 1.2 s |
 | K39 | 2 | Many whole reads of one file of over 100 MB slow a gateway's saves. | Not attempted. It needs 2.3 GiB/s of reads and saturated processors |
 | K42 | 2 | One slow disk read under a lock can stall an office's feed. | Not attempted. It was read from the code, and needs a delay in one particular read of the index |

@@ -238,6 +238,10 @@ func (r *Reconciliation) MoveToConflictName(changes []*record.Change) error {
 	if err != nil {
 		return err
 	}
+	target, lostNameCount, err := r.selectMoveTarget(first, copied, target)
+	if err != nil {
+		return err
+	}
 	entry, err := r.GetEntry(target.key)
 	if err != nil {
 		return err
@@ -275,7 +279,7 @@ func (r *Reconciliation) MoveToConflictName(changes []*record.Change) error {
 		file.CannotBeHead = false
 		if index == 0 {
 			setBase(file, base)
-			file.IsConflictCopy, file.IsMetadataOnly = true, false
+			file.IsConflictCopy, file.IsMetadataOnly, file.LostNameCount = true, false, lostNameCount
 		}
 	}
 	return nil
@@ -299,11 +303,14 @@ func (v *View) ReplacesUnrelatedCopy(queue []*record.Change, head *record.Versio
 	if getCopySite(head) != v.replica.config.Site {
 		return false, nil // The duplicates of head are searched in the series of another site.
 	}
+	if hashed, err := v.lookUpHashedName(first.DirectoryId, queue[len(queue)-1].GetFile().Version); err != nil || hashed.key == GetKey(first) {
+		return false, err // No site searches that name for head.
+	}
 	if slices.ContainsFunc(queue[:index+1], func(change *record.Change) bool { return change.GetFile().FollowsConflictCopy }) {
 		return true, nil
 	}
 	// A copy that followed the acknowledgement has left no mark in queue.
-	names, err := v.listNamesAcrossGaps(first.DirectoryId, head, duplicateScanCount, maxSeriesGap)
+	names, err := v.listCopyNames(first.DirectoryId, head, duplicateScanCount, maxSeriesGap)
 	return slices.ContainsFunc(names, func(name conflictName) bool {
 		return name.key != GetKey(first) && namespace.GetDataID(namespace.GetLastLive(name.Version)) == dataID
 	}), err
@@ -361,7 +368,7 @@ func (v *View) ListCopyEntries(key namespace.Key, sequence uint64) (entries []*r
 
 // FindCopy returns the name and the node of a live conflict copy of key that has the save or the content of version, or a zero Node.
 func (v *View) FindCopy(key namespace.Key, version *record.Version) (namespace.Key, Node, error) {
-	names, err := v.listConflictNames(key.DirectoryID, newConflictVersion(version, key.Name, 0), scannedCopyCount)
+	names, err := v.listCopyNames(key.DirectoryID, newConflictVersion(version, key.Name, 0), scannedCopyCount, 0)
 	for _, name := range slices.Backward(names) {
 		isCopy := namespace.IsLive(name.Version) && name.Version.ConflictOf != ""
 		if isCopy && (name.Version.SaveId == version.SaveId || namespace.HaveSameContent(name.Version, version)) {
@@ -387,6 +394,15 @@ func (v *View) FindCompetingCopies(key namespace.Key, copied *record.Version) (c
 	if err != nil {
 		return competing, err
 	}
+	hashed, err := v.lookUpHashedName(key.DirectoryID, copied)
+	if err != nil {
+		return competing, err
+	}
+	if hashed.key != key && !hashed.hasOperation {
+		if kept, err := v.getKeptVersion(hashed); err != nil || CoversCopy(kept, copied) {
+			return CompetingCopies{IsRedundant: err == nil}, err
+		}
+	}
 	ownIndex := slices.IndexFunc(names, func(name conflictName) bool { return name.key == key })
 	for index, name := range names {
 		if index == ownIndex || name.hasOperation {
@@ -397,7 +413,7 @@ func (v *View) FindCompetingCopies(key namespace.Key, copied *record.Version) (c
 			return CompetingCopies{IsRedundant: err == nil}, err
 		}
 		// A short series ends before key if a name in between has become unused.
-		if isEarlier := index < ownIndex || ownIndex < 0 && len(names) <= scannedCopyCount; isEarlier {
+		if isEarlier := index < ownIndex || ownIndex < 0 && len(names) <= scannedCopyCount; isEarlier && key != hashed.key {
 			hasLine := name.queue == nil && haveOneAuthor(v.GetQueue(key)) && v.maySupersedeCopy(copied, name.Version)
 			competing.HasEarlierFree = competing.HasEarlierFree || name.isFree() || hasLine
 			competing.HasEarlierPending = competing.HasEarlierPending || name.IsPending && name.Version.ConflictOf != ""
@@ -422,7 +438,7 @@ func (v *View) getKeptVersion(name conflictName) (*record.Version, error) {
 // RemoveDuplicateCopies leaves only the first of the stored conflict copies that hold the data of copied. One
 // site can supersede a copy with a save while another, which has not seen that copy, gives the save a new name.
 func (r *Reconciliation) RemoveDuplicateCopies(directoryID uint64, copied *record.Version) error {
-	names, err := r.listNamesAcrossGaps(directoryID, copied, duplicateScanCount, maxSeriesGap)
+	names, err := r.listCopyNames(directoryID, copied, duplicateScanCount, maxSeriesGap)
 	names = slices.DeleteFunc(names, func(name conflictName) bool {
 		isStored := !name.IsPending
 		if name.IsPending { // It may be about to be retired, or have only changes of metadata left.
