@@ -38,6 +38,19 @@ func (h *fileHandle) openStream(ctx context.Context, shouldCreate bool) error {
 	})
 }
 
+// adoptEmptyData precedes a flush of working through h. If the device of h has created the file by opening a named stream,
+// the empty data has no writer, so h becomes one. It needs the operationLock.
+func (h *fileHandle) adoptEmptyData(working *workingCopy) {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	isCreator := func(writer *fileHandle) bool { return writer.client.isSameDevice(h.client) }
+	// After a delete, empty data is no complete save.
+	isUnflushedFile := working.isNew && working.flushed == nil && working.deleted == nil && !working.hasDataWriter()
+	if isUnflushedFile && h.working == working && h.canWrite && h.isDataStream() && slices.ContainsFunc(working.writers, isCreator) {
+		working.addWriter(h)
+	}
+}
+
 // editStreams applies edit to the file's working copy and saves it durably. It needs the
 // operationLock.
 func (h *fileHandle) editStreams(ctx context.Context, edit func(*workingCopy, segment) error) error {

@@ -99,10 +99,12 @@ func (s *Server) releaseWriteRecord(o *open, isDiscarded bool) {
 func (c *creation) getFailedReconnectStatus(id wire.FileID) wire.Status {
 	openID := id.Persistent
 	table, writer := &c.server.unflushedWrites, computeWriterKey(c.client, c.getLeasePath())
-	if security.MapGenericRights(c.desiredAccess)&writeDataAccess != 0 {
+	mayWrite := security.MapGenericRights(c.desiredAccess)&writeDataAccess != 0
+	if mayWrite {
 		table.assumeDiscarded(c.client, &writeRecord{openID: openID, leaseKey: c.lease.key, writer: writer})
 	}
-	if table.refuseReconnect(openID, writer, c.lease.key) {
+	// After the error of a read-only descriptor, Linux still caches the writes of the lost one.
+	if table.refuseReconnect(openID, writer, c.lease.key, mayWrite || !c.isLinuxKernel()) {
 		return wire.StatusUnexpectedNetworkError
 	}
 	if c.hasOtherData(id) {

@@ -235,7 +235,7 @@ func TestWriteTableWorksInMemoryWithoutItsFile(t *testing.T) {
 	table, record := loadWriteTable(t, path), &writeRecord{openID: 1}
 	table.add(record)
 	table.markDiscarded(record)
-	require.True(t, table.refuseReconnect(1, writerKey{}, [16]byte{}))
+	require.True(t, table.refuseReconnect(1, writerKey{}, [16]byte{}, true))
 }
 
 func TestWriteTableIsBounded(t *testing.T) {

@@ -284,15 +284,17 @@ func (t *writeTable) hasDiscardedWrites() bool {
 }
 
 // refuseReconnect reports whether openID has a record, or another ended open of the same client cache has one.
-func (t *writeTable) refuseReconnect(openID uint64, writer writerKey, leaseKey [16]byte) bool {
+// With reportsLoss, the refusal counts as the client's error for those records.
+func (t *writeTable) refuseReconnect(openID uint64, writer writerKey, leaseKey [16]byte, reportsLoss bool) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.removeExpired()
 	isRefused := t.byOpenID[openID] != nil
 	for _, record := range t.byWriter[writer] {
 		if record.leaseKey == leaseKey {
-			isRefused = true
-			t.advanceState(record, writesReported)
+			if isRefused = true; reportsLoss {
+				t.advanceState(record, writesReported)
+			}
 		}
 	}
 	return isRefused
