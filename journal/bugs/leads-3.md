@@ -12,3 +12,5 @@
 - **Cost:** Both names still show until the renaming site returns, and for 2 s otherwise. A file that is deleted elsewhere in that time keeps its old name. The renaming gateway needs this release.
   Test of that row: `remaining/restart_forgets_half_stored_rename.py`.
 - **Limit:** At format versions 1 and 2, a changed duplicate stays only in the history if the renaming site stores its tombstone without having seen the delete.
+  `remaining/format_2_forgets_half_stored_rename.py` is an expected failure.
+- **Not a bug:** If two sites each delete another of the two names, the file has no name. Both deletes were acknowledged and of content that the user had, as with any two equal files, and the history of both names retains the version.

@@ -10,16 +10,17 @@ BLOCK_SIZE = 65536
 # No writable descriptor is duplicated or closed early, since that would write the cache back. sync sends WRITE, but no FLUSH.
 SCRIPT = rf"""
 cd /first
+echo 0 >/proc/sys/vm/dirty_writeback_centisecs
 write_block() {{ head -c {BLOCK_SIZE} /dev/zero | tr '\0' N >&8; sleep 2; }}
 mkfifo /tmp/blocks /tmp/steps
-( exec 6<>plan.dat 5</tmp/steps; read -r -u 5 && read -r -n 1 -u 6; read -r -u 5 ) &
+( exec 6<>plan.dat 5</tmp/steps; read -r -u 5 && read -r -n 1 -u 6; : >/tmp/has_read; read -r -u 5 ) &
 exec 6>/tmp/steps
 dd if=/tmp/blocks of=plan.dat bs={BLOCK_SIZE} seek=2 iflag=fullblock conv=notrunc status=none 6>&- &
 exec 8>/tmp/blocks
 write_block; sync; sleep 3; write_block
 call_host restart_gateway
 until ls >/dev/null; do sleep 1; done
-{"" if IS_CONTROL else "echo >&6; sleep 5"}
+{"" if IS_CONTROL else "echo >&6; until [ -e /tmp/has_read ]; do sleep 1; done"}
 exec 7<>plan.dat; sync
 exec 8>&- 6>&-; wait; exec 7>&-; sleep 7
 """
