@@ -27,6 +27,7 @@ func (h *fileHandle) Flush(ctx context.Context) error {
 		if err := h.volume.holdEmptyDraft(ctx, working); err != nil {
 			return err
 		}
+		h.adoptEmptyData(working)
 		if h.hasDeviceWritten(working) { // Otherwise the writes may be half of another device's save.
 			if err := h.flushWrites(ctx, working); err != nil {
 				return err
@@ -85,10 +86,7 @@ func (h *fileHandle) commitWrites(ctx context.Context, working *workingCopy, isS
 	if working.refusal.affects(isSelected) {
 		return working.refusal.err
 	}
-	author := h
-	if !slices.Contains(writers, h) {
-		author = writers[len(writers)-1]
-	}
+	author := h.selectAuthor(writers)
 	if err := author.publishOverwrittenDraft(ctx, working); err != nil {
 		return err
 	}

@@ -30,11 +30,15 @@ type writePattern struct {
 	beganEmpty bool
 	// isRandomAccess is set once a change has done more than extend or empty the data.
 	isRandomAccess bool
+	// isReplaced is set from another device's emptying of the handle's unflushed writes until the handle's next change.
+	isReplaced bool
+	// currentReads is what the handle has read of other devices' unflushed writes since their last change.
+	currentReads rangeSet
 }
 
 // recordChange precedes a change from start to end of data with size bytes. The range of a resize ends at the new size.
 func (p *writePattern) recordChange(kind changeKind, start, end, size int64) {
-	if !p.hasChanged {
+	if p.isReplaced = false; !p.hasChanged {
 		p.hasChanged, p.beganEmpty = true, size == 0
 	}
 	if !kind.emptiesStream(end) {
@@ -49,13 +53,16 @@ func (h *fileHandle) mayWriteWholeFile() bool {
 
 // cutOffInterruptedSaves precedes the emptying of data that h shares with other devices' saves. Their unflushed writes
 // become a cut-off save, which fails their handles. Writes that were read fail only a flush or close with no change
-// before it. It needs the operationLock.
+// before it, and nothing if the device of h has loaded them. It needs the operationLock.
 func (h *fileHandle) cutOffInterruptedSaves(ctx context.Context, working *workingCopy) error {
 	if err := h.publishForeignDraft(ctx, working); err != nil || !h.mayInterruptSave() {
 		return err
 	}
 	h.node.mu.Lock()
 	writers, handedOver := h.listInterruptedWriters(working), h.listHandedOverSavers(working)
+	if h.hasLoadedUnflushedData(working) {
+		handedOver = nil
+	}
 	savers := slices.Concat(writers, handedOver)
 	for _, other := range h.node.handles {
 		if other.working != working || !other.isDataStream() || other.client.isSameDevice(h.client) || !other.mayWriteWholeFile() {
@@ -96,7 +103,47 @@ func (h *fileHandle) cutOffInterruptedSaves(ctx context.Context, working *workin
 		working.deferredMetadata = deferredMetadata{}
 	}
 	working.removeWriters(slices.Concat(writers, handedOver))
+	for _, writer := range h.listOtherDataWriters(working) {
+		if !writer.client.isSameDevice(h.client) {
+			writer.pattern.isReplaced = true
+		}
+	}
 	return nil
+}
+
+// recordCurrentRead follows a read of working through h. It needs the operationLock.
+func (h *fileHandle) recordCurrentRead(working *workingCopy, start, end int64) {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	if h.canWrite && h.isDataStream() && h.hasOtherDeviceWritten(working) && len(h.pattern.currentReads) < maxRangeCount {
+		h.pattern.currentReads.add(start, end)
+	}
+}
+
+// hasLoadedUnflushedData reports whether the device of h has read all data of working since other devices last changed
+// it, or has replaced their writes already. It needs node.mu.
+func (h *fileHandle) hasLoadedUnflushedData(working *workingCopy) bool {
+	hasOtherData := slices.ContainsFunc(h.listOtherDataWriters(working), func(writer *fileHandle) bool {
+		return !writer.client.isSameDevice(h.client) && !writer.pattern.isReplaced
+	})
+	return !hasOtherData || slices.ContainsFunc(h.node.handles, func(reader *fileHandle) bool {
+		reads := reader.pattern.currentReads
+		return reader.working == working && reader.client.isSameDevice(h.client) && len(reads) > 0 && len(reads.listGaps(0, working.dataSize)) == 0
+	})
+}
+
+// selectAuthor returns the handle whose client saves writers at a flush or close of h. That is not one whose writes another
+// device has replaced. It needs node.mu or the operationLock.
+func (h *fileHandle) selectAuthor(writers []*fileHandle) *fileHandle {
+	if slices.Contains(writers, h) && !h.pattern.isReplaced {
+		return h
+	}
+	for _, writer := range slices.Backward(writers) {
+		if !writer.pattern.isReplaced {
+			return writer
+		}
+	}
+	return writers[len(writers)-1]
 }
 
 // listHandedOverSavers returns the other devices' handles whose unflushed save has been read, but not ended by an unlock.
@@ -133,7 +180,7 @@ func (h *fileHandle) judgeHandedOverSaves(ctx context.Context, working *workingC
 func (h *fileHandle) judgeHandedOverSave(ctx context.Context, working *workingCopy) error {
 	v, file := h.volume, h.node
 	file.mu.Lock()
-	isHandedOver := h.update.isHandedOverSave() && !working.isNew
+	isHandedOver := h.update.isHandedOverSave() && !h.pattern.isReplaced && !working.isNew
 	file.mu.Unlock()
 	if !isHandedOver || !h.mayInterruptSave() {
 		return nil

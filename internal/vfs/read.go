@@ -496,6 +496,7 @@ func (h *fileHandle) readWorkingCopy(ctx context.Context, working *workingCopy, 
 		if buffer = s.clip(buffer, offset); err == nil && len(buffer) > 0 {
 			count, err = working.content.ReadAt(ctx, buffer, s.offset+offset)
 			h.recordSharedRead(working, offset, offset+int64(count))
+			h.recordCurrentRead(working, offset, offset+int64(count))
 		}
 		return err
 	})

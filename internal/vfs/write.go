@@ -206,6 +206,9 @@ func (h *fileHandle) recordWrite(working *workingCopy, isData bool, kind changeK
 		if other.canWrite && h.sharesCacheWith(other) {
 			other.cacheWriter = h
 		}
+		if isData && !other.client.isSameDevice(h.client) {
+			other.pattern.currentReads = nil
+		}
 	}
 	h.node.writerSpelling = h.spelling
 	working.useTime = writeTime

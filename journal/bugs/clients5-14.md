@@ -5,5 +5,5 @@
 - **Cause:** One read exempted unflushed writes from being cut off, so that a rotated log goes on. Their handle stayed a writer, and its FLUSH saved the other device's data under its own name. The discarded writes were never judged, although the reader saved them again.
 - **Fix:** That handle stops being a writer, and its FLUSH or CLOSE fails unless a new save or log append comes first. Before writes that were read are discarded, also at a disconnect, they get the conflict copy that their save would have made (`vfs/interrupted_save.go`).
 - **Test:** `test/regression/run.py clients5-14`.
-- **Cost:** The error is needless if the reader had read everything and saves it, as when a log that was opened by an overwrite is rotated and then closed with no further write. The copy is needless if the reader saves nothing.
+- **Cost:** The error was needless if the reader had read everything, so [saves5-3](saves5-3.md) replaced it for that case. The copy is needless if the reader saves nothing.
 - **Limit:** Writes that an unlock has ended count as a finished transaction, and are neither failed nor judged.
