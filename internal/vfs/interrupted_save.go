@@ -73,9 +73,10 @@ func (h *fileHandle) cutOffInterruptedSaves(ctx context.Context, working *workin
 			writers = append(writers, other)
 		}
 	}
+	discarded := slices.Concat(writers, h.listUnreadAppenders(working))
 	h.node.mu.Unlock()
-	if len(writers) > 0 {
-		if err := writers[0].keepCutOffSave(ctx, working, "another client emptied the file, which had"); err != nil {
+	if len(discarded) > 0 {
+		if err := discarded[0].keepCutOffSave(ctx, working, "another client emptied the file, which had"); err != nil {
 			return err
 		}
 	}
@@ -109,6 +110,15 @@ func (h *fileHandle) cutOffInterruptedSaves(ctx context.Context, working *workin
 		}
 	}
 	return nil
+}
+
+// listUnreadAppenders returns the other devices' handles with unflushed appends that nobody has read. Such a handle goes
+// on after the data is emptied, as the writer of a log must. It needs node.mu.
+func (h *fileHandle) listUnreadAppenders(working *workingCopy) []*fileHandle {
+	return slices.DeleteFunc(h.listOtherDataWriters(working), func(writer *fileHandle) bool {
+		update := &writer.update
+		return writer.client.isSameDevice(h.client) || update.isSave || update.isHandedOver || update.requiredSize == 0 || writer.pattern.isReplaced
+	})
 }
 
 // recordCurrentRead follows a read of working through h. It needs the operationLock.
