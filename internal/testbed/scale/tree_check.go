@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -62,8 +63,16 @@ func (t *treeRun) waitForExpectedTree(ctx context.Context) error {
 				if err := listSizes(ctx, client, formatTreePath(t.renameCount), ".", sizes); err != nil {
 					return err
 				}
-				if !maps.EqualFunc(sizes, t.expected, func(size int64, version workload.Version) bool { return size == version.SizeBytes }) {
-					return fmt.Errorf("site %d lists %d files, whose names or sizes differ from the %d expected", siteIndex+1, len(sizes), len(t.expected))
+				var differences []string
+				for filePath, version := range t.expected {
+					if size, exists := sizes[filePath]; !exists || size != version.SizeBytes {
+						differences = append(differences, filePath)
+					}
+					delete(sizes, filePath)
+				}
+				if len(differences) > 0 || len(sizes) > 0 {
+					return fmt.Errorf("site %d lacks or has another size for %d expected files (%.500s), and lists %d unexpected ones (%.500s)",
+						siteIndex+1, len(differences), strings.Join(differences, ", "), len(sizes), strings.Join(slices.Sorted(maps.Keys(sizes)), ", "))
 				}
 				return nil
 			})
