@@ -23,6 +23,8 @@ type deferredMetadata struct {
 	base *record.Metadata
 	// interimDescriptor is what the last version got in place of change.SecurityDescriptor.
 	interimDescriptor []byte
+	// draftDescriptor is the part of change.SecurityDescriptor that is meant for the flushed data, or nil.
+	draftDescriptor []byte
 }
 
 // overwriteStage is the progress of an overwrite that is not a version yet. Attributes wait until it is flushed, and grants
@@ -56,7 +58,7 @@ func (w *workingCopy) rollBackDeferredMetadata() {
 	if w.flushedOverwriter == nil || !w.flushedOverwriter.isSameDevice(deferred.client) {
 		*deferred = deferredMetadata{}
 	}
-	deferred.change.Attributes, deferred.change.ExtendedAttributes = nil, nil
+	deferred.change = MetadataChange{SecurityDescriptor: deferred.draftDescriptor}
 }
 
 // rebaseChange returns d with the edits that other devices or sites have made from base to current.
@@ -112,6 +114,11 @@ func (d deferredMetadata) splitChange(change MetadataChange, current *record.Met
 			d.change.SecurityDescriptor = slices.Clone(change.SecurityDescriptor)
 			d.interimDescriptor = merge.Restrict(d.change.SecurityDescriptor, current.GetSecurityDescriptor())
 			change.SecurityDescriptor = d.interimDescriptor
+		}
+		if !isOverwrite {
+			d.draftDescriptor = d.change.SecurityDescriptor
+		} else if d.draftDescriptor != nil {
+			d.draftDescriptor = merge.Restrict(d.draftDescriptor, d.change.SecurityDescriptor)
 		}
 	}
 	return d, change

@@ -68,13 +68,15 @@ func (h *fileHandle) recordDraft(working *workingCopy, draft *record.Draft, writ
 		if previous != nil {
 			draft.Id = previous.Id // Each flush overwrites one record and one object.
 		}
-		if deferred := working.deferredMetadata; draft.IsDataModified && deferred.change.SecurityDescriptor != nil {
-			draft.DeferredDescriptor, draft.InterimDescriptor = deferred.change.SecurityDescriptor, deferred.interimDescriptor
-		}
-		t.putRecord(makeLocalKey(flushedTable, draft.Id), draft)
+		deferred := working.deferredMetadata
 		if slices.ContainsFunc(writers, (*fileHandle).isDataStream) {
 			t.endRecreate(working)
+			deferred.draftDescriptor = deferred.change.SecurityDescriptor
 		}
+		if draft.IsDataModified && deferred.draftDescriptor != nil {
+			draft.DeferredDescriptor, draft.InterimDescriptor = deferred.draftDescriptor, deferred.interimDescriptor
+		}
+		t.putRecord(makeLocalKey(flushedTable, draft.Id), draft)
 		t.onCommit(func() {
 			v.config.Cache.Retain(draft.Version.Content)
 			defer v.config.Cache.Release(previous.GetVersion().GetContent())
@@ -87,6 +89,7 @@ func (h *fileHandle) recordDraft(working *workingCopy, draft *record.Draft, writ
 			file.mu.Lock()
 			defer file.mu.Unlock()
 			working.flushed, working.flushedBy = draft, h
+			working.deferredMetadata.draftDescriptor = deferred.draftDescriptor
 			if working.useTime = v.now(); previous == nil {
 				working.firstFlushTime = working.useTime
 			}
