@@ -69,9 +69,11 @@ type LoadRecord struct {
 	// Only in earlier: the device has saved more than once since.
 	PrecedesSeveralSaves bool `protobuf:"varint,76,opt,name=precedes_several_saves,json=precedesSeveralSaves,proto3" json:"precedes_several_saves,omitempty"`
 	// LocatedLoadRecord.path_hash when the record was made, or 0 if unknown.
-	PathHash      uint64 `protobuf:"fixed64,77,opt,name=path_hash,json=pathHash,proto3" json:"path_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PathHash uint64 `protobuf:"fixed64,77,opt,name=path_hash,json=pathHash,proto3" json:"path_hash,omitempty"`
+	// This is the user's first record of the file, but a restore that looked like a crash may have lost an earlier one.
+	MayFollowLostRecord bool `protobuf:"varint,78,opt,name=may_follow_lost_record,json=mayFollowLostRecord,proto3" json:"may_follow_lost_record,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LoadRecord) Reset() {
@@ -277,6 +279,13 @@ func (x *LoadRecord) GetPathHash() uint64 {
 		return x.PathHash
 	}
 	return 0
+}
+
+func (x *LoadRecord) GetMayFollowLostRecord() bool {
+	if x != nil {
+		return x.MayFollowLostRecord
+	}
+	return false
 }
 
 // PathDirectories is a value of a gateway's local state: the directories that had a path when load
@@ -543,7 +552,7 @@ var File_load_proto protoreflect.FileDescriptor
 const file_load_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xbc\a\n" +
+	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xf1\a\n" +
 	"\n" +
 	"LoadRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
@@ -572,7 +581,8 @@ const file_load_proto_rawDesc = "" +
 	"\treader_id\x18J \x01(\x06R\breaderId\x12&\n" +
 	"\x0fis_loaded_twice\x18K \x01(\bR\risLoadedTwice\x124\n" +
 	"\x16precedes_several_saves\x18L \x01(\bR\x14precedesSeveralSaves\x12\x1b\n" +
-	"\tpath_hash\x18M \x01(\x06R\bpathHashJ\x04\b\x03\x10\x04\"J\n" +
+	"\tpath_hash\x18M \x01(\x06R\bpathHash\x123\n" +
+	"\x16may_follow_lost_record\x18N \x01(\bR\x13mayFollowLostRecordJ\x04\b\x03\x10\x04\"J\n" +
 	"\x0fPathDirectories\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12#\n" +
 	"\rdirectory_ids\x18\x02 \x03(\x06R\fdirectoryIds\"\xbb\x01\n" +

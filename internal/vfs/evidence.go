@@ -211,6 +211,7 @@ func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
 		return nil
 	}
 	if check.verdict == conflict.VerdictCurrent {
+		check.isComparisonDeferred = check.dependsOnLostRecord()
 		return t.judgeOtherProgram(check)
 	}
 

@@ -418,10 +418,11 @@ func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found dev
 		// Any read makes a first record, and another device's newer one says nothing about this device.
 		plan.loaded = newLoadRecord(source.version)
 		plan.isLargestRead = true
-		mayBeLost, err := h.volume.mayLackRecordSinceRestart(view, source)
-		if h.followsNotification(view, source) || mayBeLost && found.state == conflict.RecordNone {
-			setPrevious(plan.loaded, nil) // It does not show that the user has seen the version, or has no older one.
+		if h.followsNotification(view, source) {
+			setPrevious(plan.loaded, nil) // It does not show that the user has seen the version.
 		}
+		mayBeLost, err := h.volume.mayLackRecordSinceRestart(view, source)
+		plan.loaded.MayFollowLostRecord = mayBeLost && found.state == conflict.RecordNone
 		return err
 	}
 	if precedesRecord { // A slow reader of an old version does not move the record back.

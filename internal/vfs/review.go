@@ -107,6 +107,15 @@ func (v *Volume) reviewSave(ctx context.Context, review *record.SaveReview) erro
 	if err != nil {
 		return err
 	}
+	var unrecorded *record.Version
+	if found.state == conflict.RecordCurrent && found.Record.GetMayFollowLostRecord() {
+		if unrecorded, err = v.findVersionBeforeRestart(ctx, review); err != nil {
+			return err
+		} else if unrecorded != nil {
+			found.state, found.Record = conflict.RecordBoth, proto.CloneOf(found.Record)
+			setPrevious(found.Record, newLoadRecord(unrecorded))
+		}
+	}
 	// A save with any other evidence for or against it has no review.
 	evidence := conflict.SaveEvidence{Record: found.state}
 	if review.IsLockCurrent {
@@ -128,7 +137,12 @@ func (v *Volume) reviewSave(ctx context.Context, review *record.SaveReview) erro
 	return v.updateIn(review.DirectoryId, func(t *transaction) error {
 		t.PutLocal(makeReviewKey(review), nil)
 		t.onCommit(func() { v.config.Cache.Release(review.Replaced.Content) })
-		if conflict.ClassifySave(evidence) != conflict.VerdictDiverged {
+		if verdict := conflict.ClassifySave(evidence); verdict != conflict.VerdictDiverged {
+			// The save was acknowledged as current. A report of format 1 would hold the content, which may be local.
+			if unrecorded != nil && t.FormatVersion() >= namespace.FormatVersion2 {
+				save := overwrite{client: decodeClient(review.Client), key: namespace.NewKey(t.ResolveDirectoryID(review.DirectoryId), review.Replaced.Name)}
+				t.markIfAmbiguous(saveCheck{overwrite: save, replaced: &snapshot{version: review.Replaced}, found: found, verdict: verdict}, &record.Version{Name: review.Replaced.Name})
+			}
 			if !review.IsDelayed && review.AwaitsRecords && needsDelayedReview(found, review.Replaced) {
 				delayed := proto.CloneOf(review)
 				delayed.IsDelayed = true

@@ -3,7 +3,6 @@ package vfs
 import (
 	"bytes"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -27,9 +26,8 @@ func (v *Volume) needsFetch(view *replica.View, request *comparison) (bool, erro
 		return false, nil
 	}
 	if !request.older.isKnown() {
-		loss, lossErr := v.getBaseLoss(view, false)
-		state, stateErr := getSharedRecord[record.RunState](v, view, makeRunKey())
-		return loss != nil || v.hasRecentUncleanRestart(state), errors.Join(lossErr, stateErr)
+		loss, err := v.getBaseLoss(view, false)
+		return loss != nil, err
 	}
 	return !v.config.Cache.IsCached(request.older.content) || !v.config.Cache.IsCached(request.newer.content), nil
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 
+	"sitefs/internal/conflict"
+	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
@@ -95,4 +97,43 @@ func (v *Volume) mayLackRecordSinceRestart(view *replica.View, s *snapshot) (boo
 		return s.version.SaveTime > state.FeedTime, nil
 	}
 	return s.sequence > state.FeedPosition, nil
+}
+
+// dependsOnLostRecord reports whether the save is current only by a first record, which may be a scanner's after a lost one.
+func (check *saveCheck) dependsOnLostRecord() bool {
+	evidence := check.evidence
+	evidence.Record = conflict.RecordBoth
+	mayBeLost := check.found.Record.GetMayFollowLostRecord() && check.found.NamesCurrentVersion && check.found.IsSameSite
+	return mayBeLost && (check.draft == nil || !isPartialWrite(check.draft)) && conflict.ClassifySave(evidence) != conflict.VerdictCurrent
+}
+
+// findVersionBeforeRestart returns the last version before the one that review replaced of which an unclean restart may have
+// lost a record, or nil. It returns an error only if a later attempt may succeed.
+func (v *Volume) findVersionBeforeRestart(ctx context.Context, review *record.SaveReview) (*record.Version, error) {
+	var key namespace.Key
+	var state *record.RunState
+	err := v.read(func(view *replica.View) (err error) {
+		key = namespace.NewKey(view.ResolveDirectoryID(review.DirectoryId), review.Replaced.Name)
+		state, err = getRecord[record.RunState](view, makeRunKey())
+		return err
+	})
+	if err != nil {
+		return nil, err
+	} else if !v.config.IsStoreReachable() {
+		return nil, ErrUnavailable
+	}
+	ctx, cancel := v.config.Runtime.WithTimeout(ctx, reviewFetchTimeout)
+	defer cancel()
+	saves, err := v.config.History.ListSavesSince(ctx, key, v.now().Add(-recordLifetime))
+	if err != nil && !v.config.IsStoreReachable() {
+		return nil, ErrUnavailable
+	} else if err != nil {
+		v.config.Logger.Warn("cannot list the versions to compare a save with", "name", key.Name, "error", err)
+	}
+	for _, save := range saves {
+		if save.SaveTime < min(state.GetLastRestartTime(), review.Replaced.SaveTime) && !v.haveSameData(save, review.Replaced) {
+			return save, nil
+		}
+	}
+	return nil, nil
 }

@@ -6,8 +6,8 @@
 - **Fix:** Both are treated alike. For 30 days after a start that followed no clean stop, a save by a user with no record of the file makes a copy of any version that arrived after the disk's feed position.
 - **Test:** `known/recent_disk_image_loses_load_records.py` and `test/scenarios/testdata/unclean_restart.txt`. `known/clean_restart_makes_no_copy.py` guards the clean stop.
 - **Cost:** In those 30 days, replacing such a version unread makes a copy instead of a [report](K16.md).
-- **Second fix:** A scanner's read between the restore and the stale save counted as the device's only load, so there was neither copy nor report. Such a first read now leaves an unknown older version in the record, as after a lost disk.
-  The save is compared with the predecessor from the bucket, and gets a copy if it shows that version and a report if it shows nothing. Test: `remaining/scan_after_recent_disk_image_is_not_noticed.py`.
-- **Changed expectation:** A scenario had required no report for a first read after a crash. For 30 days that user now gets one, without a lock file and if the content shows nothing.
+- **Second fix:** A scanner's read between the restore and the stale save counted as the device's only load, so there was neither copy nor report. The record now says so.
+  After its acknowledgement the save is compared with the last version from before the restart, and gets a copy if it shows that version and a report if it shows nothing. Test: `remaining/scan_after_recent_disk_image_is_not_noticed.py`.
+  The first form of this fix reported every such save ([saves5-5](saves5-5.md)).
 - **Remains:** No copy if the content shows nothing (`remaining/scan_after_recent_disk_image_gets_no_copy.py`, an expected failure), which is [K16](K16.md).
   An image of a stopped gateway that then ran only in an outage equals a clean restart, and a pair is exempt: those saves are only reported, and not after a scan.
