@@ -50,7 +50,7 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 
 The tests of these bugs pass, and each file in [`bugs/`](bugs) describes a narrower case that remains. Nobody has written a test for it yet, unless a reason follows.
 
-assumptions-3, backups1-9, bucket-7, bucket-15, check-3, clients-7, clients1-10, clients2-15, clients3-4, clients3-9, clients5-1, clients5-2, clients5-3, clients5-10, clients5-14,
+assumptions-3, backups1-9, bucket-7, bucket-15, check-3, clients-7, clients1-10, clients2-15, clients3-4, clients3-9, clients5-1, clients5-2, clients5-3, clients5-10,
 core2-5, core3-4, core4-1, core5-1, core5-2, core5-6, edits2-4, history-2, K18, K27, K29, K33, K34, K43, leads-21, leads-clock, limits-1, limits-2, links3-4, operator3-1, other-7,
 pairs-2, pairs-7, pairs5-2, pairs5-3, saves2-2, saves4-3, seeds-50013230, storage-17 and tools1-1.
 The remainder of [seeds-6](bugs/seeds-6.md) has no reliable reproduction. operator2-7 takes 9 minutes to show, K46 is in a released program, and K47's two gateways with one name break no check.
