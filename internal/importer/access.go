@@ -36,6 +36,9 @@ func (u objectUpdate) applyFileAccess(ctx context.Context, head *record.Version)
 		}
 		for _, tombstone := range tombstones {
 			limit, err := u.findLastDescriptor(ctx, key.DirectoryID, tombstone)
+			if err == nil && len(limit) == 0 && len(head.GetMetadata().GetSecurityDescriptor()) > 0 { // The result does not inherit.
+				limit, err = u.computeInheritedDescriptor(u.directoryID, false)
+			}
 			if err != nil {
 				return nil, err
 			}
@@ -142,15 +145,8 @@ func (a *adopter) computeInheritedLimit(formerID, directoryID uint64, isDirector
 	}
 	var inherited [2][]byte
 	for index, id := range [...]uint64{formerID, directoryID} {
-		ancestors, err := history.NewReader(history.Config{Runtime: platform.System{}, Index: a.index}).ListAncestors(id)
-		if err != nil {
-			return nil, err
-		}
-		parent, err := merge.InheritAlongPath(ancestors)
-		if err != nil {
-			return nil, err
-		}
-		if inherited[index], err = merge.InheritDescriptor(parent, nil, isDirectory); err != nil {
+		var err error
+		if inherited[index], err = a.computeInheritedDescriptor(id, isDirectory); err != nil {
 			return nil, err
 		}
 	}
@@ -158,6 +154,19 @@ func (a *adopter) computeInheritedLimit(formerID, directoryID uint64, isDirector
 		return nil, nil
 	}
 	return merge.Restrict(inherited[0], inherited[1]), nil
+}
+
+// computeInheritedDescriptor returns what a child without a descriptor inherits in directoryID, which may be removed.
+func (a *adopter) computeInheritedDescriptor(directoryID uint64, isDirectory bool) ([]byte, error) {
+	ancestors, err := history.NewReader(history.Config{Runtime: platform.System{}, Index: a.index}).ListAncestors(directoryID)
+	if err != nil {
+		return nil, err
+	}
+	parent, err := merge.InheritAlongPath(ancestors)
+	if err != nil {
+		return nil, err
+	}
+	return merge.InheritDescriptor(parent, nil, isDirectory)
 }
 
 // findLastState returns the head of key or, if another file has taken the name, the tombstone that file left there.

@@ -6,3 +6,4 @@
 - **Fix:** Only an overwrite causes that break ([clients4-6](clients4-6.md)).
 - **Tests:** `test/regression/run.py saves3-5`.
 - **Costs and limits:** clients-4 remains for writes in place, which is the smaller loss.
+- **Remains:** A pause of 100 ms after a write still ends handle caching, and parallel appends can then lose rows. With the machine's load above 100, this script and that of clients4-6 each failed once: the second with 135 zeroed rows of 4,800. They need an idle machine, and no script shows the remainder reliably.

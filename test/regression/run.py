@@ -49,6 +49,10 @@ def list_cases(priority: str | None, state: str | None, patterns: list[str]) -> 
     return list(dict.fromkeys(selected))
 
 
+def needs_idle_machine(case: Case) -> bool:
+    return "NEEDS_IDLE_MACHINE = True" in (ROOT / case.script).read_text()
+
+
 def run_script(script: pathlib.Path, arguments: list[str], log_path: pathlib.Path) -> str:
     with open(log_path, "w") as log, tempfile.TemporaryDirectory() as temporary_directory:
         os.chmod(temporary_directory, 0o1777)
@@ -85,6 +89,7 @@ def main() -> int:
     parser.add_argument("--log-directory", type=pathlib.Path)
     parser.add_argument("--priority", choices=("1", "2", "3"))
     parser.add_argument("--state", choices=("fixed", "open"))
+    parser.add_argument("--group", choices=("parallel", "serial"), help="by default, the scripts that need an idle machine run one at a time after the others")
     parser.add_argument("patterns", nargs="*", help="a bug ID, or a regular expression for AREA/SCRIPT")
     arguments = parser.parse_args()
     for variable, default in BIN_DIRECTORIES.items():
@@ -94,8 +99,11 @@ def main() -> int:
     log_directory = arguments.log_directory or pathlib.Path(tempfile.mkdtemp(prefix="sitefs-regression-"))
     log_directory.mkdir(parents=True, exist_ok=True)
     cases = list_cases(arguments.priority, arguments.state, arguments.patterns)
-    with concurrent.futures.ThreadPoolExecutor(arguments.jobs) as pool:
-        results = list(pool.map(lambda case: run_case(case, arguments.control, log_directory), cases))
+    results: list[bool] = []
+    for group, job_count in ("parallel", arguments.jobs), ("serial", 1):
+        selected = [case for case in cases if arguments.group in (None, group) and needs_idle_machine(case) == (group == "serial")]
+        with concurrent.futures.ThreadPoolExecutor(job_count) as pool:
+            results += pool.map(lambda case: run_case(case, arguments.control, log_directory), selected)
     print(f"logs: {log_directory}\n{sum(results)} of {len(results)} results are as expected")
     return int(not all(results))
 

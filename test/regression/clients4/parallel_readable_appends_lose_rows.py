@@ -6,6 +6,7 @@ No call fails, so no closed row may become zeros (B1, B13). The race affects abo
 from client_harness import IS_CONTROL, check_equal, run_scenario
 from guest import run_guest
 
+NEEDS_IDLE_MACHINE = True  # A guest that pauses for 100 ms loses handle caching. See journal/bugs/saves3-5.md.
 SCRIPT = r"""
 for index in $(seq 40); do
   for writer in a b c; do

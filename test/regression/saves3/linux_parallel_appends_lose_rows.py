@@ -7,6 +7,7 @@ handle, so MAX_MISSING_COUNT allows for the few breaks that publication needs. -
 from client_harness import IS_CONTROL, check, check_equal, run_scenario
 from guest import run_guest
 
+NEEDS_IDLE_MACHINE = True  # A guest that pauses for 100 ms loses handle caching. See journal/bugs/saves3-5.md.
 SCRIPT = r"""
 append_rows() { for index in $(seq 10 49); do echo $1$index >>/first/$2.log || echo "FAIL: append to $2.log"; done; }
 for name in 1 2 3 4 5 6; do
