@@ -28,7 +28,7 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 
 | ID | Priority | What a user sees | Why no test shows it |
 |---|---|---|---|
-| [K8](bugs/K8.md) | 2 | Under 1,000 faults on 8 overloaded cores, reads are over 30 s stale. | Three causes are fixed. A save that loses races still needs several puts in series |
+| [K8](bugs/K8.md) | 2 | Under 1,000 faults on 8 overloaded cores, reads are over 30 s stale. | The remainder needs an overloaded machine. Partly fixed |
 | K15 | 2 | Uploads stall for seconds while a store node is cut off, so a lost disk takes more saves. | Not reproduced: in six partitions of 9 s, two of each of three nodes, the slowest of 366 saves was stored in 1.2 s |
 | K39 | 2 | Many whole reads of one file of over 100 MB slow a gateway's saves. | Not attempted. It needs 2.3 GiB/s of reads and saturated processors |
 | K42 | 2 | One slow disk read under a lock can stall an office's feed. | Not attempted. It was read from the code, and needs a delay in one particular read of the index |
@@ -44,6 +44,7 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 | [K32](bugs/K32.md) | 3 | Hanging reads of intents delay changes once, by 10 s for each 64. Partly fixed. | The delay was calculated and never seen |
 | [promises-2, promises-3](bugs/promises-1.md) | 3 | A save waits for the bucket, or a large request for stalled clients. | Not attempted |
 | [seeds-3](bugs/seeds-3.md) | 3 | In an outage, a listing gives the size of the earlier file that is served under a name. | Not attempted. The simulation permits it |
+| [seeds-9107884](bugs/seeds-9107884.md) | 3 | One save gets two conflict copies. | Only that seed shows it, at one commit |
 | [K65](bugs/K65.md) | 3 | Gateways of commit d954f75 compute another state from the same bucket, and nothing refuses them. | That commit is no release, and the tests do not build it |
 
 ## Remainders without a test
@@ -52,8 +53,8 @@ The tests of these bugs pass, and each file in [`bugs/`](bugs) describes a narro
 
 assumptions-3, backups1-9, bucket-7, bucket-15, check-3, clients-7, clients1-10, clients2-15, clients3-4, clients3-9, clients5-1, clients5-2, clients5-3, clients5-10,
 core2-5, core3-4, core4-1, core5-1, core5-2, core5-6, edits2-4, history-2, K18, K27, K29, K33, K34, K43, leads-21, leads-clock, limits-1, limits-2, links3-4, operator3-1, other-7,
-pairs-2, pairs-7, pairs5-2, pairs5-3, saves2-2, saves4-3, seeds-50013230, storage-17 and tools1-1.
-The remainder of [seeds-6](bugs/seeds-6.md) has no reliable reproduction. operator2-7 takes 9 minutes to show, K46 is in a released program, and K47's two gateways with one name break no check.
+pairs-2, pairs-7, pairs5-2, pairs5-3, saves2-2, saves4-3, saves5-3, saves5-5, seeds-50013230, storage-17 and tools1-1.
+The remainders of [seeds-6](bugs/seeds-6.md), [saves3-5 and clients4-6](bugs/saves3-5.md) have no reliable reproduction. operator2-7 takes 9 minutes to show, K46 is in a released program, and K47's two gateways with one name break no check.
 
 ## Unconfirmed leads
 

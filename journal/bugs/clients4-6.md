@@ -5,3 +5,4 @@
 - **Cause:** That of [saves3-5](saves3-5.md): a second open for reading and writing ended handle caching.
 - **Fix:** That break is undone.
 - **Tests:** `TestCloseOfOlderHandleSavesAppendWithoutBreak`, and `test/regression/run.py clients4-6`.
+- **Remains:** See [saves3-5](saves3-5.md).
