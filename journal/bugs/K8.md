@@ -14,3 +14,4 @@
 - **Remains:** The check still has stale reads on 8 overloaded cores, where a put takes 2 to 10 s. A save that loses races needs several puts in series, and the client's later changes in the directory wait for it.
   Saves that only have to reach a busy file's history can lose their puts for as long as another site keeps saving.
 - **Tried without effect:** Storing a losing queue only once all the copies that it waits for are stored.
+- **The check itself** can abort under a limit of 20,000 open files: while the whole store is paused, the testbed's links hold every connection that a gateway has given up. That ended two of four runs, one of them after the fix above.
