@@ -38,6 +38,9 @@ func (u objectUpdate) applyFileAccess(ctx context.Context, head *record.Version)
 			limit, err := u.findLastDescriptor(ctx, key.DirectoryID, tombstone)
 			if err == nil && len(limit) == 0 && len(head.GetMetadata().GetSecurityDescriptor()) > 0 { // The result does not inherit.
 				limit, err = u.computeInheritedDescriptor(u.directoryID, false)
+				if !grantsMore(head.Metadata, &record.Metadata{SecurityDescriptor: limit}) { // A save by temporary file changes only the owner.
+					limit = nil
+				}
 			}
 			if err != nil {
 				return nil, err

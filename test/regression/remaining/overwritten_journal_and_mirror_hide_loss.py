@@ -13,7 +13,8 @@ def run_test(cluster):
     client.write_file("stored.dwg", make_content("stored"))
     drain_gateway(gateway)
     gateway.cut_uplink()
-    earlier_contents = {path: path.read_bytes() for path in state_directory.glob("journal/*" if IS_CONTROL else "journal*/*")}
+    # The mirror is read first, so that it has no frame that the segment lacks.
+    earlier_contents = {path: path.read_bytes() for path in sorted(state_directory.glob("journal/*" if IS_CONTROL else "journal*/*"), reverse=True)}
     content = make_content("unstored")
     client.write_file("unstored.dwg", content)
     gateway.kill()
