@@ -15,6 +15,10 @@ import (
 // socketBufferBytes limits the data that the kernel queues in front of the link.
 const socketBufferBytes = 256 << 10
 
+// A paused target neither accepts nor closes connections. These timeouts release the two file descriptors of each
+// one that its client has given up. The kernel still delivers the data that has been written to the target.
+const halfCloseTimeout, dialTimeout = 2 * time.Second, 10 * time.Second
+
 // Route forwards the connections of one listening address over a Link.
 type Route struct {
 	toTarget, toClient *shaper
@@ -100,7 +104,7 @@ func (r *Route) forwardConnection(client *net.TCPConn) {
 		return
 	}
 	handshakeEnd := time.Now().Add(r.toTarget.config.RoundTrip)
-	connection, err := (&net.Dialer{}).DialContext(ctx, "tcp", r.targetAddress)
+	connection, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", r.targetAddress)
 	if err != nil {
 		time.Sleep(time.Until(handshakeEnd))
 		_ = r.waitUntilConnected(ctx)
@@ -115,6 +119,7 @@ func (r *Route) forwardConnection(client *net.TCPConn) {
 	var directions sync.WaitGroup
 	directions.Go(func() {
 		r.forwardDirection(ctx, cancel, r.toTarget, io.MultiReader(bytes.NewReader(earlyData), client), target)
+		time.AfterFunc(r.toTarget.config.RoundTrip+halfCloseTimeout, cancel)
 	})
 	r.forwardDirection(ctx, cancel, r.toClient, target, client)
 	directions.Wait()
