@@ -14,4 +14,18 @@
 - **Remains:** The check still has stale reads on 8 overloaded cores, where a put takes 2 to 10 s. A save that loses races needs several puts in series, and the client's later changes in the directory wait for it.
   Saves that only have to reach a busy file's history can lose their puts for as long as another site keeps saving.
 - **Tried without effect:** Storing a losing queue only once all the copies that it waits for are stored.
-- **The check itself** can abort under a limit of 20,000 open files: while the whole store is paused, the testbed's links hold every connection that a gateway has given up. That ended two of four runs, one of them after the fix above.
+
+## Runs
+
+Each was the documented check on 8 cores that other work also used. None passed. No run with a verdict lost a save.
+
+| Code | Load average of the machine | Faults | Saves | Reads | Result |
+|---|---|---|---|---|---|
+| 9bee4e9, before these fixes | 70 to 230 | 786 | 40,880 | 258,989 | Aborted, out of file descriptors. 66 stale reads, 224 slow ones, and the failures of two nodes that did not restart |
+| fe87a78 with a draft of the first two fixes | 80 to 170 | 1,000 | 59,174 | 347,915 | 1,400 stale reads, 287 slow ones, 3 probe timeouts. 8 duplicate or misnamed copies and 3 needless ones, mostly fitting the first fix of [check-3](check-3.md) |
+| 80b210f, all but the first fix | 120 to 470 | 1,000 | 52,399 | 299,429 | 469 stale reads, 867 slow ones, 13 probe timeouts, 3 needless copies, 2 reads of a missing file. No duplicate |
+| 859617e, with `--pairs` | 165 to 245 | 194 | 19,253 | 108,031 | Aborted, out of file descriptors. 860 slow reads, and the failures of three nodes that did not restart |
+| f92f370 and the change below, with `--pairs` | 70 to 170 | 999 | | | Stopped before its verdict. 111 editors of four busy files had no save acknowledged for 5 minutes, which is not traced |
+
+Both aborts came in a pause of the whole store, in which the testbed's links held every connection that a gateway had given up.
+A link now releases one 2 s after its client has closed it, and gives up a dial after 10 s.
