@@ -7,6 +7,7 @@ Comparisons between releases, and the commits behind the manual's results. [Perf
 
 | Result | Commit |
 |---|---|
+| The current version against 3c69b17, and the history checks and scale cases of the manual | `bc7138a` |
 | In the office, three offices and large transfers, alternating with f44568d | `9a0c25e` |
 | Fourteen offices on ideal links, and the `contention` suite | `bf9c795` |
 | Three offices against tuned rclone and SeaweedFS, 32 cores | `1cd797e` |
