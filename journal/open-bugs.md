@@ -45,6 +45,7 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 | [promises-2, promises-3](bugs/promises-1.md) | 3 | A save waits for the bucket, or a large request for stalled clients. | Not attempted |
 | [seeds-3](bugs/seeds-3.md) | 3 | In an outage, a listing gives the size of the earlier file that is served under a name. | Not attempted. The simulation permits it |
 | [seeds-9107884](bugs/seeds-9107884.md) | 3 | One save gets two conflict copies. | Only that seed shows it, at one commit |
+| [scale-1](bugs/scale-1.md) | 3 | After the rename of a tree under load, a site has one unexpected file. | It was seen once, and 40 reruns did not repeat it |
 | [K65](bugs/K65.md) | 3 | Gateways of commit d954f75 compute another state from the same bucket, and nothing refuses them. | That commit is no release, and the tests do not build it |
 
 ## Remainders without a test
@@ -58,8 +59,9 @@ The remainders of [seeds-6](bugs/seeds-6.md), [saves3-5 and clients4-6](bugs/sav
 
 ## Unconfirmed leads
 
-Model testers saw these in their own fuzzers and recorded histories, and had no time to reduce them to a script or to rule out their harness.
+Models saw these in their fuzzers and recorded histories, and had no time to reduce them to a script or to rule out their harness.
 
+- In one overloaded run of the 1,000-fault check with pairs, 111 editors of four busy files had no save acknowledged for 5 minutes. See [K8](bugs/K8.md#runs).
 - In an outage, a listed size went back to that of the cached version, twice. See [clients1-12](bugs/clients1-12.md).
 - A write failed after a takeover, once. It is probably [pairs1-1](bugs/pairs1-1.md).
 - A deferred review made a deleted directory again to hold its conflict copy.
@@ -72,7 +74,7 @@ None of these has a test: each is a gap in what the tests can show, not a behavi
 |---|---|---|
 | K7 | check | Further rare races: each sweep of a million seeds found 8 to 25 new failures. |
 | K53 | check | A loss by power failure on real processes: `check` and the audit inject only kills. The audit excuses an unread save of the last 5 s before a lost disk. |
-| K55 | check | Further needless copies of a file after the oracle has excused one for K30, K17 or K47, and a save that an old disk repeats after its version was collected. |
+| K55 | check | Further needless copies of a file after the oracle has excused one for K30, K17 or K47, and a save that an old disk repeats after its version was collected. Needless copies that [the excuses for pairs and tags](strict-checks.md#checks-that-are-weaker-than-the-manual) cover. |
 | K56 | check | Faults outside the simulation: requests that hang over 3 s, SMB, the gateway's wiring, a full disk under the index, data races. |
 | K57 | check | Needless copies within 30 s of a real collision, or at any time after one in the audit, and races of ACLs and directories, which the audit omits. |
 | K58 | check | Needless copies in the cells of the desktop matrix that accept either outcome (K16, K49). Its limits on notices were taken from a run. |

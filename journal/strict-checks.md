@@ -32,6 +32,16 @@ A model tester who wrote none of them judged the simulation's by reading, and ra
 | Directory times are not compared | It hides K51 |
 | Cells of the matrix that accept either outcome | They hide K16, K19 and K49, and hid the new edits2-6 and edits2-7 |
 
+## Checks that are weaker than the manual
+
+Model testers who wrote none of these changes judged them so, and they were not tightened (K55). The first two excuse only needless copies.
+
+| Check | Weakness |
+|---|---|
+| The simulation's excuse for a copy in a pair ([seeds-2](bugs/seeds-2.md)) | It covers any member with a split time, ignores when a version arrived, and covers saves up to 5 s before a takeover. Without those 5 s, 1 of 1,000 pair seeds fails: 430 |
+| `isTagged` | It accepts any tag |
+| The scenario that the third fix of [K19](bugs/K19.md) changed | Its old input now expects a report |
+
 ## Contradictions between documents
 
 A model tester tried 14 of the 16 on the product; the other two are about the text alone.
