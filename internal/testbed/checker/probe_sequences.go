@@ -77,7 +77,8 @@ func (p *probeRun) renameBackAndForth() {
 // flushInMidSave has a stale editor overwrite the file in parts, each of which becomes a version.
 func (p *probeRun) flushInMidSave() {
 	const partCount, flushInterval = 3, 2 * time.Second
-	edited := p.saveFile(p.remote, probedName)
+	// The save does not truncate, and in an outage it opens the original. It must cover that too.
+	edited := p.saveVersion(p.remote, probedName, workload.NewVersion(p.original.SizeBytes+1))
 	p.waitForVersion(p.local, probedName, edited)
 	saved := workload.NewVersion(edited.SizeBytes)
 	content := saved.GenerateContent()

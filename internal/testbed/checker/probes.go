@@ -93,7 +93,10 @@ func (p *probeRun) runRequests(client *smbclient.Client, requests func(*smb2.Sha
 func newProbeVersion() workload.Version { return workload.NewVersion(8<<10 + rand.Int64N(56<<10)) }
 
 func (p *probeRun) saveFile(client *smbclient.Client, name string) workload.Version {
-	version := newProbeVersion()
+	return p.saveVersion(client, name, newProbeVersion())
+}
+
+func (p *probeRun) saveVersion(client *smbclient.Client, name string, version workload.Version) workload.Version {
 	p.runRequests(client, func(share *smb2.Share) error {
 		return workload.SaveFile(share, p.getPath(name), workload.StyleInPlace, version.GenerateContent())
 	})
