@@ -65,6 +65,12 @@ Models saw these in their fuzzers and recorded histories, and had no time to red
 - In an outage, a listed size went back to that of the cached version, twice. See [clients1-12](bugs/clients1-12.md).
 - A write failed after a takeover, once. It is probably [pairs1-1](bugs/pairs1-1.md).
 - A deferred review made a deleted directory again to hold its conflict copy.
+- A temporary file that another office had deleted returned as a readable conflict copy.
+- `restore` skipped a directory because of a file that the same run deleted.
+- An imported file's stored copy of an inherited descriptor may miss later revocations on its directory. That was read from the code.
+- Runs of pack collection under faults left three extra conflict copies.
+- `.sitefs-versions` lists a version once more for each rename of its file.
+- On Linux, a writer with `> log` got `EIO` after a rotation, and `tail -f` of another machine's new log showed nothing.
 
 ## Weaknesses of the checks
 
