@@ -1,0 +1,10 @@
+# check-7: a save that is overtaken between its renames copies the version that it edited
+
+- **Found by:** `sitefs-testbed check` with 1,000 faults at bc7138a, once with single gateways and once with pairs. Each run had one needless copy.
+- **Symptom:** Two offices edit one version. The losing edit gets its conflict copy, and their common parent gets another. Nothing is lost.
+- **Cause:** The save renames the loaded version aside, and the colleague's save arrives before the second rename. `protectRemoved` then copies the removed version unless the save is known to build on it.
+  For a device that had also loaded an earlier version, the verdict is *ambiguous*.
+- **Evidence:** The script gives the same two copies on real processes, and a stack trace in a scenario shows the caller. The logs of the two runs do not name the caller.
+  In one, the gateway was paused within the save. In the other, it was catching up after a pause of 72 s.
+- **Test:** `known/overtaken_save_makes_needless_copy.py`, an expected failure.
+- **Why it stays:** No fix was tried. The same evidence fits a stale editor, and then that copy can be all that keeps the removed edit under a name.
