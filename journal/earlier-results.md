@@ -7,16 +7,16 @@ Comparisons between releases, and the commits behind the manual's results. [Perf
 
 | Result | Commit |
 |---|---|
-| The current version against 3c69b17, and the history checks and scale cases of the manual | `bc7138a` |
+| The current version against 3c69b17, and the simulation and history checks in the manual. The 40 GiB backlog, the 80,000-file tree, the desktop matrix, upgrades from both releases and a repeated backup passed too | `bc7138a`; the last history check at `968c7ac` |
 | In the office, three offices and large transfers, alternating with f44568d | `9a0c25e` |
 | Fourteen offices on ideal links, and the `contention` suite | `bf9c795` |
 | Three offices against tuned rclone and SeaweedFS, 32 cores | `1cd797e` |
-| Simulation in the manual, with and without pairs | `ab49c559` |
+| Simulation of the second release, with and without pairs | `ab49c559` |
 | Simulation, seeds 100,000,001 to 101,000,000, of which [nine failed](simulation-of-desktops.md#what-is-still-open) | `41fe884` |
 | 76 mutations, all detected; the slowest at seed 3371 | `efb0d73` |
 | Simulation with desktops, seeds 1 to 1,000,000, and 55 mutations. Faults were found and fixed with seeds below 175,000 | `41f4e4e` |
 | Simulation without desktops, seeds 1 to 1,200,000, all of which passed. Faults were found and fixed with the first million | `713e396` |
-| History checker and audit in the manual | `aca80b4` |
+| History checks of the second release, and the audit in the manual | `aca80b4` |
 | History checker, one machine, 1,000 faults | `713e396` |
 | History checker, 13 machines | `a1ca933` |
 | Independent audit, 20 machines | `97b2546` |
@@ -86,6 +86,19 @@ None of them drew a very popular file of over 100 MB. A run on 4-core machines d
 
 `global` does not fit one machine. On one 32-core machine all sites and sessions came up, but the load saturated the processor, half of it in the kernel.
 Acknowledgements passed 10 s and reads failed, and the run was stopped after 20 s.
+
+## History checks of the second release
+
+Each run had one machine of 8 cores, which the first overloads (load average about 60). The smaller runs shared theirs with up to three others.
+**No save was lost and no read had wrong bytes, but the first run fails the 30 s promise.**
+
+| Runs | Faults | Acknowledged saves | Reads | Violations |
+|---|---|---|---|---|
+| The documented command, once | 1,000 | 50,890 | 297,405 | 1,399 reads of 17 files were over 30 s stale, for up to 80 s more, nearly all in the two busiest directories. 11 duplicate copies and 1 needless one, of 16,882 |
+| `--sites 6`, twice | 600 | 24,641 | 163,172 | 2 duplicate copies |
+| Three sites with the `firm` rate per site on 15 files (`--projects 3 --files-per-project 5`), 66 times | 2,874 | 86,766 | 576,336 | 2 duplicate copies and 1 needless one |
+| The same with `up --pairs`, 11 times | 660 | 12,760 | 75,349 | None |
+| The same during a rolling upgrade, 7 times | 35 | 7,801 | 65,889 | None |
 
 ## History checks of the first release
 

@@ -37,7 +37,7 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 | [K48](bugs/K48.md) | 2 | Listings are not filtered by access, and GMAC signing is still offered. Partly fixed. | Not attempted |
 | [K50](bugs/K50.md) | 2 | In replayed Windows and macOS captures, 4 reads got `END_OF_FILE` where Samba succeeded. | The captures are not in the repository, and neither platform is available |
 | [core5-9](bugs/core5-9.md) | 2 | After a primary was killed, another office briefly showed a save's backup file before the earlier save of the document. | It was seen once, and not reproduced |
-| [other-6](bugs/other-6.md) | 2 | In the 1,000-fault check, a few reads find a file missing, and a few saves get a needless or duplicate copy. | The last three runs had no missing file, two needless copies ([check-7](bugs/check-7.md)) and one duplicate, which was not reproduced |
+| [other-6](bugs/other-6.md) | 2 | In the 1,000-fault check, a few reads find a file missing, and a few saves get a needless or duplicate copy. | The last four runs had no missing file, three needless copies (see [check-7](bugs/check-7.md)) and two duplicates, which were not reproduced |
 | [check-5](bugs/check-5.md) | 2 | In one overloaded run with pairs, editors of four busy files had no save acknowledged for 5 minutes. | Not reproduced. The check's own queue of editors is the suspect |
 | K14 | 3 | Beside bulk traffic, saves took over 30 s to appear. | It needs saturated processors, and the link emulator is the suspect |
 | [K28](bugs/K28.md) | 3 | Without a relay, a very large file can take over 30 s to reach another office. Partly fixed. | A test would measure the machine's speed |
@@ -46,6 +46,7 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 | [promises-2, promises-3](bugs/promises-1.md) | 3 | A save waits for the bucket, or a large request for stalled clients. | Not attempted |
 | [seeds-3](bugs/seeds-3.md) | 3 | In an outage, a listing gives the size of the earlier file that is served under a name. | Not attempted. The simulation permits it |
 | [seeds-9107884](bugs/seeds-9107884.md) | 3 | One save gets two conflict copies. | Only that seed shows it, at one commit |
+| [history-final](bugs/history-final.md) | 3 | An office that is catching up shows a renamed file under several names, or a file's ID changes. | Each was seen once, in a recorded history with random timing |
 | [scale-1](bugs/scale-1.md) | 3 | After the rename of a tree under load, a site has one unexpected file. | It was seen once, and 40 reruns did not repeat it |
 | [K65](bugs/K65.md) | 3 | Gateways of commit d954f75 compute another state from the same bucket, and nothing refuses them. | That commit is no release, and the tests do not build it |
 

@@ -17,7 +17,7 @@
 
 ## Runs
 
-Each was the documented check on 8 cores that other work also used. None passed. No run with a verdict lost a save.
+[The manual](../../docs/testing.md#history-checker) has the runs after all fixes. Each of these earlier ones was the documented check on 8 cores that other work also used. None passed. No run with a verdict lost a save.
 
 | Code | Load average of the machine | Faults | Saves | Reads | Result |
 |---|---|---|---|---|---|
