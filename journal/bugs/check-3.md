@@ -13,6 +13,8 @@
 - **A first version** moved the rest whenever the line of edits changed. One run of `check` then had three needless copies and five under the wrong site's name, which fit that.
   See `TestLosingQueueOfEditorsWhoTookTurnsHasOneCopy`.
 - **Remains:** A copy that followed the acknowledgement is missed if it has been removed and its name reused between the two puts.
+- **Not reproduced** on real processes. In an outage, 32 saves preceded an ambiguous save of 9 MiB, whose comparison made the copy after the acknowledgement. Another office took the file's name and the first conflict name, and a proxy refused the queue's second put.
+  The last save moved to a name of its own, and the earlier one did not stay under two names, so there was no duplicate to remove. Delaying the reply to the first put was not tried.
 
 ## An ignored load
 

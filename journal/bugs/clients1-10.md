@@ -6,3 +6,4 @@
 - **Fix:** The GUID is then derived from the address.
 - **Test:** `test/regression/clients1/zero_client_guid_joins_devices.py`.
 - **Cost and limits:** Two such devices of one user behind one address still count as one.
+- **Expected failure:** `test/regression/remaining/zero_client_guid_joins_devices_at_one_address.py`.

@@ -6,3 +6,4 @@
 - **Fix:** Any read of another device's writes that are no version yet ends the reader's line of edits.
 - **Test:** `test/regression/run.py clients5-1`.
 - **Remains:** The needless copy of her save. Counting the read as a load would write and sync a record for each transaction of a shared database.
+- **Expected failure:** `test/regression/remaining/edit_of_flushed_save_makes_needless_copy.py`.

@@ -7,3 +7,4 @@
 - **Cost:** Such a request waits up to 1.5 s if the file is really open.
 - **Remains:** A mount with a `closetimeo` above the default of one second.
 - **Test:** `test/regression/run.py clients5-10`.
+- **Expected failure:** `test/regression/remaining/linux_rename_with_long_close_timeout_deletes_document.py`.

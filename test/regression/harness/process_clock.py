@@ -20,12 +20,17 @@ def get_vdso_address(pid):
         return next(int(line.split("-")[0], 16) for line in maps if line.rstrip().endswith("[vdso]"))
 
 
-def set_clock_offset(pid, offset_seconds):
-    """Sets the offset of CLOCK_REALTIME. The first call for pid requires the process to be stopped at its start."""
+def set_clock_offset(pid, offset_seconds, monotonic_offset_seconds=0):
+    """Sets the offset of CLOCK_REALTIME. The first call for pid requires the process to be stopped at its start.
+
+    monotonic_offset_seconds advances the other clocks, which expires timers. It must never decrease.
+    """
     function = ctypes.CDLL("linux-vdso.so.1")["__vdso_clock_gettime"]
     address = get_vdso_address(pid) + ctypes.cast(function, ctypes.c_void_p).value - get_vdso_address("self")
-    # mov eax, SYS_clock_gettime; syscall; test edi, edi; jnz return; add qword [rsi], offset_seconds; return: ret
-    code = bytes.fromhex("b8e4000000 0f05 85ff 7507 488106") + struct.pack("<i", offset_seconds) + b"\xc3"
+    # mov eax, SYS_clock_gettime; syscall; test edi, edi; jnz monotonic; add qword [rsi], offset_seconds; ret
+    code = bytes.fromhex("b8e4000000 0f05 85ff 7508 488106") + struct.pack("<i", offset_seconds) + b"\xc3"
+    # monotonic: add qword [rsi], monotonic_offset_seconds; ret
+    code += bytes.fromhex("488106") + struct.pack("<i", monotonic_offset_seconds) + b"\xc3"
     with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
         memory.seek(address)
         if (first := memory.read(5))[0] == 0xE9:  # The symbol is a jump to the implementation.
