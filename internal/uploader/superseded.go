@@ -30,6 +30,10 @@ func (u *upload) planSupersededSaves(r *replica.Reconciliation, entry *record.En
 	if len(superseded) == 0 {
 		return nil, nil
 	}
+	if tombstone := findDetachedTombstone(r, superseded); tombstone != nil {
+		r.Retire(tombstone)
+		return replan, nil
+	}
 	// The dependents of a save that was renamed away wait until its content is stored under some name.
 	if index := slices.IndexFunc(superseded, func(change *record.Change) bool { return r.GetPendingDestination(change) != nil }); index >= 0 {
 		start := index - len(listSinceTombstone(superseded[:index]))
@@ -60,6 +64,19 @@ func (u *upload) planSupersededSaves(r *replica.Reconciliation, entry *record.En
 		}
 		return u.retire(superseded)
 	}, err
+}
+
+// findDetachedTombstone returns a duplicate tombstone from SupersedePrefix whose destination is stored, and that follows
+// a save other than the one it renamed, or nil. That save would count as removed, and not wait for its own rename.
+func findDetachedTombstone(r *replica.Reconciliation, superseded []*record.Change) *record.Change {
+	for index, change := range superseded[1:] {
+		file, previous := change.GetFile(), getVersion(superseded[index])
+		isDetached := !previous.IsTombstone && previous.SaveId != file.Version.Replaced.GetSaveId()
+		if file.IsRenameSource && file.BaseSaveId == 0 && isDetached && r.GetPendingDestination(change) == nil {
+			return change
+		}
+	}
+	return nil
 }
 
 // listAwaitedHolders returns the pending changes that keep data under a name on behalf of superseded, whose

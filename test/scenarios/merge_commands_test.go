@@ -26,6 +26,9 @@ func (g *gateway) runMergeQuery(user client, command string, arguments []string)
 			g.cluster.rememberedFileID = info.FileID
 		}
 		return strconv.FormatBool(info.FileID == g.cluster.rememberedFileID), err
+	case "has-content": // Under any name.
+		contents, err := g.describeTree(user, "contents")
+		return strconv.FormatBool(slices.Contains(strings.Split(contents, ", "), arguments[0])), err
 	case "write-time":
 		info, err := user.volume.Stat(user.identity, arguments[0])
 		return strconv.FormatInt(info.WriteTime, 10), err
