@@ -36,6 +36,8 @@ type Config struct {
 	Logger  *slog.Logger
 	Site    string
 	Store   objectstore.Store
+	// SyncJournal makes the saves that the added records name durable.
+	SyncJournal func(context.Context) error
 }
 
 // Importer adds fetched records that user made at site to the local ones. It must not modify them.

@@ -27,7 +27,8 @@ type gateway struct {
 
 func startGateway(t *testing.T, store objectstore.Store, site string) *gateway {
 	ctx, cancel := context.WithCancel(t.Context())
-	g := &gateway{Exchange: NewExchange(Config{Runtime: platform.System{}, Logger: slog.New(slog.DiscardHandler), Site: site, Store: store}), stop: cancel}
+	config := Config{Runtime: platform.System{}, Logger: slog.New(slog.DiscardHandler), Site: site, Store: store, SyncJournal: func(context.Context) error { return nil }}
+	g := &gateway{Exchange: NewExchange(config), stop: cancel}
 	go func() {
 		assert.NoError(t, g.Run(ctx, func(_, site string, records []*record.LocatedLoadRecord) error {
 			for _, located := range records {

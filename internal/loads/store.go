@@ -23,6 +23,8 @@ const (
 	putIntervalPerUser = 100 * time.Millisecond
 	// maxUnstoredCount bounds the memory that an outage takes. One user gets as many as fill a ring.
 	maxUnstoredCount = 1 << 16
+	// syncTimeout bounds how long a stalled journal delays a batch.
+	syncTimeout = 3 * time.Second
 )
 
 // Add queues a record that user has made at this site. The caller must not modify it afterwards.
@@ -106,6 +108,7 @@ func (e *Exchange) storeBatch(ctx context.Context, user *userState) (int, error)
 	if err != nil {
 		return 0, err
 	}
+	e.syncJournal(ctx)
 	batch, addedCount := extendBatch(newest, unstored)
 	key := fmt.Sprintf("%s%s/%02d", user.prefix, e.config.Site, batch.Number%ringBatchCount)
 	version, err := e.config.Store.Put(ctx, key, record.Encode(batch), objectstore.Condition{})
@@ -117,6 +120,14 @@ func (e *Exchange) storeBatch(ctx context.Context, user *userState) (int, error)
 	user.newest = batch
 	user.etags[key] = version.ETag
 	return addedCount, nil
+}
+
+// syncJournal keeps a record from outliving its save. The close of a flushed file is not synced, and recovery would
+// judge that save by the record that results from it. A failing disk needs its records in the bucket all the more.
+func (e *Exchange) syncJournal(ctx context.Context) {
+	ctx, cancel := e.config.Runtime.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	_ = e.config.SyncJournal(ctx)
 }
 
 // extendBatch returns newest, or its successor if it is full, with as many of added as fit. A record

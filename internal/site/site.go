@@ -218,7 +218,7 @@ func (s *Site) openVolume() (err error) {
 		return err
 	}
 	c.VFS.Drafts = s.Drafts
-	s.loads = loads.NewExchange(loads.Config{Runtime: c.Runtime, Logger: c.Logger, Site: c.Name, Store: s.Store})
+	s.loads = loads.NewExchange(loads.Config{Runtime: c.Runtime, Logger: c.Logger, Site: c.Name, Store: s.Store, SyncJournal: s.Replica.SyncInBackground})
 	c.VFS.Loads, c.VFS.MayLackPeerState = s.loads, c.Membership.MayLackPeerState
 	c.VFS.GetSplitTime, c.VFS.GetSplitPosition = c.Membership.GetSplitTime, c.Membership.GetSplitPosition
 	s.Volume, err = vfs.New(c.VFS)

@@ -1,6 +1,8 @@
 # seeds-10: offices that take turns get a needless conflict copy
 
 - **Found by:** the simulation at bc7138a, seed 910076963, and seed 920012802 with `--pairs`. Not shown on real processes.
-- **Cause:** Not traced.
-- **Fix:** None tried.
-- **Test:** `test/regression/run.py seeds-10`, an expected failure.
+- **Cause of the first seed:** The close of a flushed file is not synced, since its draft is durable. Its load record could reach the bucket all the same. After a power loss the gateway fetched that record
+  and then recovered the draft. The record named a version other than the replaced one, so the save counted as stale.
+- **Fix:** The journal is synced before a batch of load records is stored.
+- **Test:** `unclean_restart.txt`, which fails without the fix.
+- **Cost:** At most one more sync a second. A stalled disk delays a batch by 3 s.
