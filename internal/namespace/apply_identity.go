@@ -19,6 +19,9 @@ func GetSourceLocationID(metadata *record.Metadata) uint64 {
 	return DeriveFileID(merge.GetDocumentID(metadata), Key{})
 }
 
+// GetCopyLocationID returns the ID under which GetFileLocation finds the latest conflict copy of documentID.
+func GetCopyLocationID(documentID uint64) uint64 { return DeriveFileID(^documentID, Key{}) }
+
 // FindRenamedDocument returns the name that the document of metadata, which may be nil, was last renamed to, or the zero Key.
 func FindRenamedDocument(state FileReader, metadata *record.Metadata) Key {
 	if metadata == nil {
@@ -65,8 +68,13 @@ func (a applier) resolveHead(key Key, head, old *record.Version) *record.Version
 		a.PutFileLocation(metadata.FileId, key)
 	}
 	// The document stays at its name during a save, although its old content moves.
-	if isSaveStep := head.RenamedFrom != "" || IsTemporary(head.Name); IsLive(head) && !isSaveStep && (isMoved || a.movesDocument(key, head, old)) {
-		a.PutFileLocation(getDocumentLocationID(metadata), key)
+	if isSaveStep := head.RenamedFrom != "" || IsTemporary(head.Name); IsLive(head) && !isSaveStep {
+		if isMoved || a.movesDocument(key, head, old) {
+			a.PutFileLocation(getDocumentLocationID(metadata), key)
+		}
+		if metadata.CopiedDocumentId != 0 && !merge.IsSameDocument(old.GetMetadata(), metadata) && a.GetFormatVersion() >= FormatVersion3 {
+			a.PutFileLocation(GetCopyLocationID(metadata.CopiedDocumentId), key)
+		}
 	}
 	return WithMetadata(head, metadata)
 }
@@ -116,6 +124,11 @@ func (a applier) releaseFile(key Key, old *record.Version, metadata *record.Meta
 	a.keepRevocations(key, oldMetadata, metadata)
 	if hasReplacedFileID := oldMetadata.DocumentId != 0; hasReplacedFileID && a.GetFormatVersion() >= FormatVersion3 {
 		if id := GetSourceLocationID(oldMetadata); a.GetFileLocation(id) == key {
+			a.PutFileLocation(id, Key{})
+		}
+	}
+	if copiedID := oldMetadata.CopiedDocumentId; copiedID != 0 && copiedID != metadata.GetCopiedDocumentId() {
+		if id := GetCopyLocationID(copiedID); a.GetFileLocation(id) == key {
 			a.PutFileLocation(id, Key{})
 		}
 	}

@@ -251,8 +251,10 @@ type Metadata struct {
 	AccessChanges []*AccessChange `protobuf:"bytes,53,rep,name=access_changes,json=accessChanges,proto3" json:"access_changes,omitempty"`
 	// Changes with a stamp up to this one may be missing from access_changes.
 	UnlistedAccessStamp int64 `protobuf:"varint,54,opt,name=unlisted_access_stamp,json=unlistedAccessStamp,proto3" json:"unlisted_access_stamp,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From format version 3, in a file that began as a conflict copy: the document ID of the file that was copied.
+	CopiedDocumentId uint64 `protobuf:"fixed64,80,opt,name=copied_document_id,json=copiedDocumentId,proto3" json:"copied_document_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -379,6 +381,13 @@ func (x *Metadata) GetAccessChanges() []*AccessChange {
 func (x *Metadata) GetUnlistedAccessStamp() int64 {
 	if x != nil {
 		return x.UnlistedAccessStamp
+	}
+	return 0
+}
+
+func (x *Metadata) GetCopiedDocumentId() uint64 {
+	if x != nil {
+		return x.CopiedDocumentId
 	}
 	return 0
 }
@@ -1450,7 +1459,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x19\n" +
-	"\bwrite_id\x182 \x01(\x06R\awriteId\"\xd3\x04\n" +
+	"\bwrite_id\x182 \x01(\x06R\awriteId\"\x81\x05\n" +
 	"\bMetadata\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\x06R\x06fileId\x12\x1e\n" +
 	"\n" +
@@ -1472,7 +1481,8 @@ const file_entry_proto_rawDesc = "" +
 	"documentId\x125\n" +
 	"\tancestors\x183 \x03(\v2\x17.sitefs.record.MetadataR\tancestors\x12B\n" +
 	"\x0eaccess_changes\x185 \x03(\v2\x1b.sitefs.record.AccessChangeR\raccessChanges\x122\n" +
-	"\x15unlisted_access_stamp\x186 \x01(\x03R\x13unlistedAccessStampJ\x04\b4\x105\"\xdf\x01\n" +
+	"\x15unlisted_access_stamp\x186 \x01(\x03R\x13unlistedAccessStamp\x12,\n" +
+	"\x12copied_document_id\x18P \x01(\x06R\x10copiedDocumentIdJ\x04\b4\x105\"\xdf\x01\n" +
 	"\fAccessChange\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12'\n" +
 	"\x0fdescriptor_hash\x18\x02 \x01(\aR\x0edescriptorHash\x12#\n" +

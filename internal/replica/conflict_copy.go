@@ -57,7 +57,7 @@ func (t *Transaction) AddConflictCopy(directoryID uint64, version *record.Versio
 // stageConflictCopy returns the name of the conflict copy of version, which loses its name to winner, and the
 // ID of the change that stores it or 0 if it is stored already.
 func (t *Transaction) stageConflictCopy(directoryID uint64, version, winner *record.Version) (string, uint64, error) {
-	copied := newConflictVersion(version, version.Name, platform.NewID(t.replica.config.Runtime))
+	copied := t.newConflictVersion(version, version.Name, platform.NewID(t.replica.config.Runtime))
 	// A tombstone in a queue could be waiting for the very change that would wait for the copy.
 	canJoin := func(queue []*record.Change) bool { return !slices.ContainsFunc(queue, isTombstone) }
 	target, err := t.findConflictName(directoryID, copied, nil, canJoin)
@@ -78,13 +78,16 @@ func (t *Transaction) stageConflictCopy(directoryID uint64, version, winner *rec
 func isTombstone(change *record.Change) bool { return change.GetFile().Version.IsTombstone }
 
 // newConflictVersion returns version as a new file. The caller names and restricts it.
-func newConflictVersion(version *record.Version, originalName string, fileID uint64) *record.Version {
+func (v *View) newConflictVersion(version *record.Version, originalName string, fileID uint64) *record.Version {
 	version = namespace.CopyVersion(version)
 	version.ConflictOf = originalName
 	version.RenamedFrom, version.WasStoredWhenRenamed = "", false
 	version.PreviousNames, version.DocumentNames, version.HasStoredFileId = nil, nil, false
 	if version.Metadata != nil {
 		version.Metadata = merge.CopyMetadata(version.Metadata)
+		if v.FormatVersion() >= namespace.FormatVersion3 {
+			version.Metadata.CopiedDocumentId = merge.GetDocumentID(version.Metadata)
+		}
 		version.Metadata.FileId, version.Metadata.DocumentId = fileID, 0
 	}
 	return version
@@ -226,7 +229,7 @@ func (r *Reconciliation) MoveToConflictName(changes []*record.Change) error {
 		return err
 	}
 	fileID := platform.NewID(r.replica.config.Runtime)
-	copied := newConflictVersion(last, originalName, fileID)
+	copied := r.newConflictVersion(last, originalName, fileID)
 	if !haveOneAuthor(changes) { // A put of only some changes must not supersede a copy either.
 		copied.LineId = 0
 	}
@@ -263,7 +266,10 @@ func (r *Reconciliation) MoveToConflictName(changes []*record.Change) error {
 		// Different files that had the name in turn stay different, or their ACLs would merge.
 		copyID := namespace.DeriveFileID(fileID^merge.GetDocumentID(file.Version.Metadata), target.key)
 		original := file.Version.Metadata
-		file.Version = newConflictVersion(file.Version, originalName, copyID)
+		file.Version = r.newConflictVersion(file.Version, originalName, copyID)
+		if first.IsConflictCopy && original.GetCopiedDocumentId() != 0 { // No other site knows the ID of the unstored copy.
+			file.Version.Metadata.CopiedDocumentId = original.CopiedDocumentId
+		}
 		if limit == nil {
 			excludeRevocations(file.Version.Metadata, winner.GetVersion())
 		}
@@ -368,7 +374,7 @@ func (v *View) ListCopyEntries(key namespace.Key, sequence uint64) (entries []*r
 
 // FindCopy returns the name and the node of a live conflict copy of key that has the save or the content of version, or a zero Node.
 func (v *View) FindCopy(key namespace.Key, version *record.Version) (namespace.Key, Node, error) {
-	names, err := v.listCopyNames(key.DirectoryID, newConflictVersion(version, key.Name, 0), scannedCopyCount, 0)
+	names, err := v.listCopyNames(key.DirectoryID, v.newConflictVersion(version, key.Name, 0), scannedCopyCount, 0)
 	for _, name := range slices.Backward(names) {
 		isCopy := namespace.IsLive(name.Version) && name.Version.ConflictOf != ""
 		if isCopy && (name.Version.SaveId == version.SaveId || namespace.HaveSameContent(name.Version, version)) {

@@ -25,17 +25,18 @@ func getRenamedFileID(queue []*record.Change) uint64 {
 	return last.Metadata.GetFileId()
 }
 
-// updateRenames brings p.renames in line with a queue that was before and is now after.
-func (p *pendingChanges) updateRenames(before, after []*record.Change) {
-	if id := getRenamedFileID(before); id != 0 {
-		if renames := deleteChange(p.renames.get(id), getLastID(before)); len(renames) > 0 {
-			p.renames.set(id, renames)
+// updateLastChanges brings lastChanges, which holds the last change of each queue by a nonzero getID, in line with a queue
+// that was before and is now after.
+func updateLastChanges(lastChanges *orderedMap[uint64, []*record.Change], getID func([]*record.Change) uint64, before, after []*record.Change) {
+	if id := getID(before); id != 0 {
+		if changes := deleteChange(lastChanges.get(id), getLastID(before)); len(changes) > 0 {
+			lastChanges.set(id, changes)
 		} else {
-			p.renames.delete(id)
+			lastChanges.delete(id)
 		}
 	}
-	if id := getRenamedFileID(after); id != 0 {
-		p.renames.set(id, insertChange(p.renames.get(id), after[len(after)-1]))
+	if id := getID(after); id != 0 {
+		lastChanges.set(id, insertChange(lastChanges.get(id), after[len(after)-1]))
 	}
 }
 

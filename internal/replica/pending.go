@@ -60,6 +60,8 @@ type pendingChanges struct {
 	superseded keyTree[[]*record.Change]
 	// renames holds, by file ID, the last change of each queue whose file has come from another name.
 	renames *orderedMap[uint64, []*record.Change]
+	// copies holds, by the ID of the copied document, the last change of each queue that is a new conflict copy.
+	copies *orderedMap[uint64, []*record.Change]
 	// byClient holds the members of queues that have a client ID.
 	byClient *orderedMap[clientPosition, *record.Change]
 	// operations holds the operations on each directory ID.
@@ -77,6 +79,7 @@ func newPendingChanges() *pendingChanges {
 		queues:           newKeyTree[[]*record.Change](),
 		superseded:       newKeyTree[[]*record.Change](),
 		renames:          newOrderedMap[uint64, []*record.Change](cmp.Less, 0),
+		copies:           newOrderedMap[uint64, []*record.Change](cmp.Less, 0),
 		byClient:         newOrderedMap[clientPosition, *record.Change](clientPosition.isLess, 0),
 		operations:       map[uint64][]*record.Change{},
 		lastOperationIDs: newKeyTree[uint64](),
@@ -128,7 +131,8 @@ func (p *pendingChanges) updateList(file *record.FileChange, update func([]*reco
 		lists.delete(key)
 	}
 	if !file.IsSuperseded {
-		p.updateRenames(before, after)
+		updateLastChanges(p.renames, getRenamedFileID, before, after)
+		updateLastChanges(p.copies, getCopiedDocumentID, before, after)
 	}
 }
 

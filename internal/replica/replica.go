@@ -176,6 +176,7 @@ func (r *Replica) orderBatches() {
 	r.pending.queues.orderBatch()
 	r.pending.superseded.orderBatch()
 	r.pending.renames.orderBatch()
+	r.pending.copies.orderBatch()
 	r.pending.byClient.orderBatch()
 	r.pending.lastOperationIDs.orderBatch()
 	r.overlay.byName.orderBatch()

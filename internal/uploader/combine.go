@@ -33,11 +33,10 @@ func (u *upload) newCombineStep(queue []*record.Change, head *record.Version, re
 	}
 }
 
-// planStreamTransfer handles a race in which one side renamed the file and the other wrote named streams.
-// It returns the step that gives those to the file under its new name, or nil if it has them.
+// planStreamTransfer handles a race in which one side took the file from its name and the other wrote named streams.
+// It returns the step that gives those to the file under its new name, or nil if it has them or has no name.
 func (u *upload) planStreamTransfer(r *replica.Reconciliation, base merge.State, written, winner *record.Version) (step, error) {
-	isReplaced := namespace.GetLastLive(winner) != nil && !merge.IsSameDocument(namespace.GetLastLive(winner).Metadata, written.Metadata)
-	if !namespace.IsLive(written) || winner.MovedTo == nil && !isReplaced {
+	if !namespace.IsLive(written) || merge.IsSameDocument(winner.Metadata, written.Metadata) {
 		return nil, nil
 	}
 	race := replica.NewRace(nil, written, nil)
@@ -99,9 +98,27 @@ func (u *upload) planStreamTransfer(r *replica.Reconciliation, base merge.State,
 	}, nil
 }
 
-// findStreamTarget returns the file that written has become by the rename behind winner, or its conflict copy if that
-// rename has lost a race. isUndecided means that this race has not been resolved yet.
+// findStreamTarget returns the file or the conflict copy that written has become, now that winner has its name.
+// isUndecided means that a race may still change the result.
 func (u *upload) findStreamTarget(r *replica.Reconciliation, written, winner *record.Version) (key namespace.Key, target replica.Node, isUndecided bool, err error) {
+	isReplaced := namespace.GetLastLive(winner) != nil && !merge.IsSameDocument(namespace.GetLastLive(winner).Metadata, written.Metadata)
+	if winner.MovedTo != nil || isReplaced {
+		if key, target, isUndecided, err = u.findRenameTarget(r, written, winner); err != nil || isUndecided || target.IsLive() {
+			return key, target, isUndecided, err
+		}
+	}
+	key, target, err = r.FindDocumentCopy(written, r.GetQueue(u.task.key)[0].AcceptSequence)
+	return key, target, isUnstoredCopy(r, key, target), err
+}
+
+func isUnstoredCopy(r *replica.Reconciliation, key namespace.Key, node replica.Node) bool {
+	queue := r.GetQueue(key)
+	return node.IsPending && len(queue) > 0 && queue[0].GetFile().IsConflictCopy
+}
+
+// findRenameTarget returns the file that written has become by the rename behind winner, or its conflict copy if that
+// rename has lost a race. isUndecided means that this race has not been resolved yet.
+func (u *upload) findRenameTarget(r *replica.Reconciliation, written, winner *record.Version) (key namespace.Key, target replica.Node, isUndecided bool, err error) {
 	key, target, err = r.FindRenamedFile(written.Metadata, winner.MovedTo)
 	if err != nil || target.IsLive() {
 		return key, target, false, err
@@ -122,7 +139,7 @@ func (u *upload) findStreamTarget(r *replica.Reconciliation, written, winner *re
 	if !target.IsLive() {
 		return key, target, hidden.IsLive() && r.HasRace(r.GetQueue(destination)), err
 	}
-	return key, target, target.IsPending && r.GetQueue(key)[0].GetFile().IsConflictCopy, err
+	return key, target, isUnstoredCopy(r, key, target), err
 }
 
 // combine calls save with the version that result, a merge of local and remote, asks for.

@@ -2,6 +2,9 @@
 
 - **Found by:** the simulation at bc7138a, seeds 910022467 and 910088911. Not shown on real processes.
 - **Symptom:** A stream is written while another office's save displaces the file. The conflict copy lacks the stream, and no current file has it.
-- **Cause:** Not traced. In the first seed, the write is stored just after the copy is made from the version before it.
-- **Fix:** None tried.
-- **Test:** `test/regression/run.py seeds-8`, an expected failure.
+- **Cause:** A conflict copy is a new document. The uploader found it only beside the destination of the last rename, and only with unchanged content. It missed the copy once the old name was used again,
+  the file was changed after its rename, the copy was renamed, or the file was displaced at its own name.
+- **Fix:** A copy records the document that it was made from, and the index locates the latest copy of each document (`FindDocumentCopy`). A racing stream goes there if the document itself has no name.
+- **Test:** Three scenarios in `stream_conflicts.txt` fail without the fix. A fourth keeps the stream from the copy of an earlier conflict. In both seeds, the first line of the trace that the fix changes is the transfer.
+- **Cost:** Format version 3 gains `Metadata.copied_document_id`, and one index row for each copied document.
+- **Limits:** Format versions 1 and 2 are unchanged. The stream is only in history if the latest copy has been deleted, or saved through a temporary file.
