@@ -7,3 +7,4 @@
 - **Test:** `disk_loss.txt`, `TestCopyOfAPendingSaveDoesNotRetireEarlierSaves`, `known/old_disk_restores_deleted_copy.py`.
 - **Cost:** A few more reads for each name that is in a race after a restart.
 - **Limit:** A save that the collector has deleted, or that is more than 32 versions back, cannot be recognized and is kept again.
+- **Expected failure:** `remaining/old_disk_restores_often_edited_copy.py`, for a copy with 40 later versions. One run with `gc --retention 1s --handoff-retention 1s --force` after the delete instead did not bring the copy back.

@@ -6,3 +6,4 @@
 - **Fix:** The save is made only if no collection has arrived since the checks began. Otherwise they are repeated, and the file is skipped as expired.
 - **Test:** `TestVersionThatExpiresDuringARestoreIsSkipped`.
 - **Still open:** The first release's `gc` deletes handoff versions after 30 days. No change to this code can alter a released program, and the first upgraded gateway already makes it stop.
+- **Expected failure:** `remaining/first_release_gc_deletes_handoff_version.py`, for that `gc`, with a retention of 1 s.

@@ -9,6 +9,7 @@
 - **Second fix:** A `gc` in those 30 s deleted the batch, or hid it by raising the floor again. It now keeps a batch that is newer than the floor until the next raise. A trimmed key also counts
   as written again if it is over 10 minutes newer than the first batch above the floor. Tests: `TestCollectionKeepsABatchAtATrimmedKey` and `TestBatchAtATrimmedKeyIsSuspectAfterTheFloorRises`. It costs one read per listing.
 - **Limit:** The changes are lost if the gateway also stops or loses the store within those 30 s, and stays away until `gc` has raised the floor again and waited its 10 minutes.
+- **No expected failure:** None was attempted. It needs a process whose monotonic clock stops, and two of those waits of 10 minutes.
 
 ## Two gateways with one site name
 

@@ -6,3 +6,4 @@
 - **Fix:** A failed listing is no outage. If the check cannot list within a second, it reads 14 later sequences instead.
 - **Tests:** `TestWithoutListingsAGatewayAppendsOnlyAtTheEnd`; `failed_listings_stop_feed.py`.
 - **Cost and limits:** Without listings, a gap of more than 6 batches with few after it can be missed. The commands still require a listing.
+- **Expected failure:** `remaining/long_gap_without_listings_forks_feed.py`, for a gap of 7 batches.

@@ -5,3 +5,4 @@
 - **Fix:** `findStreamTarget` waits up to 15 s for that race, and then finds the file at its name or in its conflict copy.
 - **Test:** `merge.txt`, `core2/tag_lost_when_rename_collides.py`.
 - **Limit:** A copy that existed before this site saw the race is recognized by its content and the rename's tombstone. If it was edited since, or the old name was reused, the stream stays in history.
+- **Expected failure:** `remaining/stream_misses_edited_copy_of_renamed_file.py`, for the edited copy.

@@ -10,3 +10,4 @@
   except for a file that it has loaded. A primary also suspects a silent standby while it reaches the store, since that may have been forced. Test: `TestAppleClientWithoutPreviousSessionIsSuspectedLateInASplit`; no Mac was available.
 - **Limit:** Linux and macOS are the clients that are known to reopen silently. One that did so with neither sign would send exactly the requests of a new program's edit in place, so no rule can refuse
   one and accept the other. Both are refused for 10 minutes at a successor ([pairs1-1](pairs1-1.md)), and accepted otherwise.
+- **Expected failure:** `remaining/save_moved_to_isolated_primary_is_mixed.py`, for such a client that moves to a primary which reaches neither its peer nor the store.

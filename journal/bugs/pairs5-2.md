@@ -6,3 +6,4 @@
 - **Fix.** The site that makes a copy also limits it to the rights of its own document under a new name, if one has been revoked there (`restrictByRenamedFile`).
 - **Test.** `revocations_in_renames.txt`, `pairs5/conflict_copy_misses_archive_revocation.py`.
 - **Limit.** A revocation that this site learns of after it has made the copy does not reach it, as for any conflict copy.
+- **Expected failure:** `remaining/late_archive_revocation_misses_conflict_copy.py`, for that limit.

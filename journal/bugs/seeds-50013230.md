@@ -6,3 +6,4 @@
 - **Fix:** If the base of such a write is now an unchanged conflict copy, the write goes there (`saveStreamsToCopy`).
 - **Test:** `stream_conflicts.txt`.
 - **Limit:** The write is still discarded if that copy has been changed, renamed or deleted meanwhile.
+- **Expected failure:** `remaining/open_stream_misses_renamed_conflict_copy.py`, for the renamed copy.
