@@ -38,6 +38,7 @@ type comparisonKey struct {
 	// olderIndex tells apart the comparisons with several older versions.
 	olderIndex      int
 	includesStreams bool
+	isPatch         bool
 }
 
 // comparison asks for the origin of saved. If older is unknown, only equality with newer can show it.
@@ -45,6 +46,8 @@ type comparisonKey struct {
 type comparison struct {
 	key                 comparisonKey
 	saved, older, newer contentPrefix
+	// With key.isPatch, the contents are compared at equal offsets within these ranges of the draft.
+	overwrittenBounds, readBounds []int64
 }
 
 func (*comparison) Error() string { return "transaction needs a comparison of contents" }
@@ -87,6 +90,9 @@ func (t *transaction) getOrigin(request *comparison) (conflict.Origin, error) {
 
 // findOrigin reads only content that is on this gateway's disk. Any other shows nothing.
 func (v *Volume) findOrigin(ctx context.Context, request *comparison) conflict.Origin {
+	if request.key.isPatch {
+		return v.findPatchOrigin(ctx, request)
+	}
 	saved, older, newer := v.openCached(ctx, request.saved), v.openCached(ctx, request.older), v.openCached(ctx, request.newer)
 	var isEqual bool
 	switch {

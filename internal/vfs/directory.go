@@ -140,6 +140,19 @@ func (h *directoryHandle) SetMetadata(ctx context.Context, change MetadataChange
 	})
 }
 
+// resolveMoveTarget is resolveNewName for the directory with directoryID, which must not move beneath itself.
+func (v *Volume) resolveMoveTarget(view *replica.View, client Client, directoryID uint64, newPath string) (location, error) {
+	target, err := v.resolveNewName(view, client, newPath)
+	if err != nil {
+		return target, err
+	}
+	isCycle, err := isBeneath(view, target.key.DirectoryID, directoryID)
+	if err == nil && (isCycle || directoryID == namespace.RootID) {
+		err = ErrInvalidMove
+	}
+	return target, err
+}
+
 func (h *directoryHandle) Rename(ctx context.Context, newPath string, _ bool) error {
 	if err := validatePath(newPath); err != nil {
 		return err
@@ -149,14 +162,9 @@ func (h *directoryHandle) Rename(ctx context.Context, newPath string, _ bool) er
 	}
 	return h.updateDurably(ctx, func(t *transaction, directory *record.Directory) error {
 		v := h.volume
-		target, err := v.resolveNewName(t.View, h.client, newPath)
+		target, err := v.resolveMoveTarget(t.View, h.client, directory.Id, newPath)
 		if err != nil {
 			return err
-		}
-		if isCycle, err := isBeneath(t.View, target.key.DirectoryID, directory.Id); err != nil {
-			return err
-		} else if isCycle || directory.Id == namespace.RootID {
-			return ErrInvalidMove
 		}
 		if target.key == namespace.GetDirectoryKey(directory) && target.name == directory.Name {
 			return nil

@@ -212,6 +212,9 @@ func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
 	}
 	if check.verdict == conflict.VerdictCurrent {
 		check.isComparisonDeferred = check.dependsOnLostRecord()
+		if check.evidence.KeepsOtherBytes && check.evidence.Handle == conflict.HandleCurrent {
+			return t.judgePatch(check)
+		}
 		return t.judgeOtherProgram(check)
 	}
 

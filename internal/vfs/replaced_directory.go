@@ -171,7 +171,7 @@ func (t *transaction) copyFormerFile(directoryID uint64, check *saveCheck) error
 func (v *Volume) protectReplacedTree(ctx context.Context, client Client, directoryID uint64, newPath string) error {
 	var target location
 	err := v.read(func(view *replica.View) (err error) {
-		target, err = v.resolveNewName(view, client, newPath)
+		target, err = v.resolveMoveTarget(view, client, directoryID, newPath)
 		return err
 	})
 	if err != nil || target.shown.IsLive() {

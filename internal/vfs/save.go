@@ -39,10 +39,12 @@ func (h *fileHandle) seal(ctx context.Context, working *workingCopy, isSelected 
 	if working.journalWriter == h.client && !working.isNew { // A database reads each page before it writes it.
 		keptBytes, rewrittenBase = namespace.DataSize(working.base.version), nil
 	}
+	overwrittenRanges, readRanges := h.listPatchRanges(working)
 	return &record.Draft{
 		Id: id, Client: encodeClient(h.client), IsBaseShared: h.buildsOnSharedWrites(working, keptBytes), FirstBase: v.getEarlierBase(working),
 		Base: working.base.version, WasBaseRecent: working.base.isRecent, IsNew: working.isNew, IsDataModified: isDataModified,
 		KeptBytes: keptBytes, RewrittenBase: rewrittenBase, WasTruncated: working.wasTruncated, HasUnloadedWrites: h.keepsUnloadedWrites(working),
+		OverwrittenRanges: overwrittenRanges, ReadRanges: readRanges,
 		// The save ID and time are fixed here, so that recovery repeats the same save.
 		Version: &record.Version{
 			SaveId: id, SaveTime: max(v.now().UnixNano(), working.base.version.GetSaveTime()+1), User: h.client.User, Author: author,
@@ -78,6 +80,7 @@ func (n *node) locate(view *replica.View, draft *record.Draft) *record.Draft {
 		Id: draft.Id, DirectoryId: n.getKey(view).DirectoryID, Version: version, Client: draft.Client, IsBaseShared: draft.IsBaseShared, FirstBase: draft.FirstBase,
 		Base: draft.Base, WasBaseRecent: draft.WasBaseRecent, IsNew: draft.IsNew, IsDataModified: draft.IsDataModified, KeptBytes: draft.KeptBytes,
 		RewrittenBase: draft.RewrittenBase, WasTruncated: draft.WasTruncated, HasUnloadedWrites: draft.HasUnloadedWrites,
+		OverwrittenRanges: draft.OverwrittenRanges, ReadRanges: draft.ReadRanges,
 	}
 }
 
