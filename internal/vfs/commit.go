@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 
-	"sitefs/internal/conflict"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
@@ -28,10 +27,13 @@ func (h *fileHandle) Flush(ctx context.Context) error {
 			return err
 		}
 		h.adoptEmptyData(working)
-		if h.hasDeviceWritten(working) { // Otherwise the writes may be half of another device's save.
-			if err := h.flushWrites(ctx, working); err != nil {
-				return err
+		if err := h.commitDeviceSave(ctx, working, false, func() error {
+			if !h.hasDeviceWritten(working) { // The writes may be half of another device's save.
+				return nil
 			}
+			return h.flushWrites(ctx, working)
+		}); err != nil {
+			return err
 		}
 		// The timer may never find a busy file between a flush and the next write.
 		if h.volume.now().Sub(working.firstFlushTime) >= maxDraftAge {
@@ -161,9 +163,7 @@ func (v *Volume) repeatsOutdatedData(ctx context.Context, working *workingCopy, 
 	if !isOutdated {
 		return false
 	}
-	ctx, cancel := v.config.Runtime.WithTimeout(ctx, comparisonTimeout)
-	defer cancel()
-	return v.restoresData(working, draft) || v.findOrigin(ctx, &comparison{saved: getData(draft.Version), newer: getData(draft.Base)}) == conflict.OriginNewer
+	return v.restoresData(working, draft) || v.hasEqualData(ctx, draft.Version, draft.Base)
 }
 
 // publishOverwrittenDraft makes a version of another device's draft, even a hidden one, that the handle's writes replace
@@ -238,6 +238,10 @@ func (n *node) refreshDrafts(ctx context.Context) error {
 }
 
 func (h *fileHandle) saveOnClose(ctx context.Context, working *workingCopy) error {
+	return h.commitDeviceSave(ctx, working, true, func() error { return h.commitOnClose(ctx, working) })
+}
+
+func (h *fileHandle) commitOnClose(ctx context.Context, working *workingCopy) error {
 	h.node.mu.Lock()
 	hasWritten, cacheWriter, err := h.hasWritten, h.cacheWriter, cmp.Or(h.lostWriteErr, h.getRefusalError())
 	if cacheWriter != nil {
@@ -279,7 +283,7 @@ func (h *fileHandle) saveOnAbort(ctx context.Context, working *workingCopy) erro
 	h.node.mu.Unlock()
 	isComplete := isNameUnused && working.getTotalSize() == 0 && working.refusal.err == nil
 	if isComplete || !slices.Contains(working.writers, h) {
-		return h.saveOnClose(ctx, working)
+		return h.commitOnClose(ctx, working)
 	}
 	err := h.keepCutOffSave(ctx, working, "the client disconnected with")
 	if isOwn := h.selectOwnStreams(working); len(working.listWriters(isOwn)) == 1 {
@@ -314,6 +318,7 @@ func (h *fileHandle) rollBack(ctx context.Context, working *workingCopy, isDisca
 		for _, writer := range writers {
 			writer.lostWriteErr = cause
 		}
+		working.endSavesOfHandles(writers...)
 		if working.removeWriters(writers); len(working.writers) > 0 {
 			working.refusal = refused.omitStreams(isDiscarded)
 		}

@@ -386,6 +386,9 @@ func (h *fileHandle) finish(ctx context.Context, save func(context.Context, *wor
 		if err = translateError(save(ctx, working)); err != nil {
 			err = fmt.Errorf("close %q: %w", h.Path(), err)
 		}
+		file.mu.Lock()
+		working.endSavesOfHandles(h)
+		file.mu.Unlock()
 		if hasWritten && err == nil {
 			err = h.protectSaveAtClose(ctx)
 		}

@@ -66,6 +66,7 @@ func (w *workingCopy) trackPatch(contents *cache.Cache, client Client, hasUnload
 	if hasUnloadedData && w.patch == nil {
 		contents.Retain(w.base.version.Content)
 		w.patch = &patch{client: client, base: w.base.version, written: slices.Clone(w.written)}
+		w.recordUnloadedBase(client)
 	}
 }
 

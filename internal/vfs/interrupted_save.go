@@ -253,6 +253,7 @@ func (h *fileHandle) admitChange(working *workingCopy, kind changeKind, start, e
 		}
 		if other.lostWriteErr, other.interruption.isHandedOver = err, false; err == nil {
 			other.interruption, other.pattern.beganEmpty = nil, false
+			working.endDeviceSaves(func(save *deviceSave) bool { return save.handle == other && !save.isContinuedAt(start) })
 		} else {
 			working.removeWriters([]*fileHandle{other}) // None of its changes is left, and its error must fail no other save.
 		}

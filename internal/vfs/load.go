@@ -91,7 +91,7 @@ func (h *fileHandle) buildsOnSharedWrites(working *workingCopy, keptBytes int64)
 		return working.patch == nil || hasReadBase
 	case conflict.KeepsOtherBytes(keptBytes, size): // Without a read of the base, it may be the start of a stale save.
 		return hasReadBase
-	case isOwnUpdatePartial && hasOtherWriter:
+	case isOwnUpdatePartial && hasOtherWriter && !working.hasConflictingRewrite():
 		return true
 	case isOwnUpdatePartial && h.hasLocked: // The writes of others stay in a draft that the lock hides.
 		return hasReadBase || reads.dataID == 0

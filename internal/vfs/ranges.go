@@ -78,3 +78,11 @@ func (s rangeSet) listGaps(start, end int64) (gaps rangeSet) {
 	gaps.add(start, end)
 	return gaps
 }
+
+// subtract returns the parts of s that other does not cover.
+func (s rangeSet) subtract(other rangeSet) (parts rangeSet) {
+	for _, r := range s {
+		parts = append(parts, other.listGaps(r.start, r.end)...)
+	}
+	return parts
+}

@@ -460,6 +460,7 @@ func (h *fileHandle) ReadAt(ctx context.Context, buffer []byte, offset int64) (c
 		h.recordJournalMagic(buffer[:count])
 	}
 	if err == nil {
+		h.recordReadDuringSaves(offset, offset+int64(count))
 		err = h.trackRead(ctx, offset, int64(count))
 	}
 	if err != nil {

@@ -196,10 +196,15 @@ func (h *fileHandle) undoUpdate(ctx context.Context, working *workingCopy) error
 			replaced.writer.update.written.add(r.start, r.end)
 		}
 	}
-	v.publishEvent(func(view *replica.View) Event {
+	h.publishUnrequestedChange()
+	return err
+}
+
+// publishUnrequestedChange tells all clients of a change of the data that none of them has sent.
+func (h *fileHandle) publishUnrequestedChange() {
+	h.volume.publishEvent(func(view *replica.View) Event {
 		return Event{Kind: EventModified, Path: h.getPath(view), Node: h.node.id}
 	})
-	return err
 }
 
 // mayInterruptSave is false for transaction logs and lock files, which are truncated by agreement.

@@ -54,6 +54,8 @@ type workingCopy struct {
 	journalWriter Client
 	// writers lists the handles with writes since the last flush or version.
 	writers []*fileHandle
+	// deviceSaves has at most one save for each device.
+	deviceSaves []*deviceSave
 	// flushed is the draft: durable, but not a version yet. The copy retains its content.
 	flushed   *record.Draft
 	flushedBy *fileHandle

@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"sitefs/internal/cache"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 )
@@ -150,49 +149,57 @@ func (k changeKind) emptiesStream(end int64) bool {
 // modify runs change on the handle's stream and marks the handle as a writer. A failure makes the
 // range from start to end missing or, with changeResize, the change of the size to end.
 func (h *fileHandle) modify(start, end int64, kind changeKind, change func(*workingCopy, segment, string) error) error {
-	isResize := kind == changeResize
 	// Even a write that is cancelled while it waits leaves a gap.
 	return h.runExclusive(context.Background(), func() error {
 		h.node.mu.Lock()
-		working, stream, canWrite := h.working, h.stream, h.canWrite
+		working, canWrite := h.working, h.canWrite
 		h.node.mu.Unlock()
 		if !canWrite {
 			return ErrReadOnly
 		} else if err := h.admitChange(working, kind, start, end); err != nil {
 			return err
 		}
-		s, err := working.findSegment(stream)
-		if err != nil {
+		return h.applyChange(working, start, end, kind, change)
+	})
+}
+
+// applyChange is modify for a change that has been admitted. It needs the operationLock.
+func (h *fileHandle) applyChange(working *workingCopy, start, end int64, kind changeKind, change func(*workingCopy, segment, string) error) error {
+	stream, isResize := h.getStream(), kind == changeResize
+	s, err := working.findSegment(stream)
+	if err != nil {
+		return err
+	}
+	if kind.emptiesStream(end) {
+		if err := h.judgeHandedOverSaves(context.Background(), working); err != nil {
 			return err
 		}
-		if kind.emptiesStream(end) {
-			if err := h.judgeHandedOverSaves(context.Background(), working); err != nil {
-				return err
-			}
+	}
+	h.flushEarlierTransactions(working)
+	h.recordWrite(working, s.index < 0, kind, byteRange{start, end})
+	if err = h.volume.WaitForBacklog(context.Background(), h.client, false); err == nil {
+		err = translateError(h.trackDeviceSave(context.Background(), working, kind, start, end))
+	}
+	if err == nil {
+		if s.index < 0 {
+			h.recordUpdate(working, start, end, isResize)
 		}
-		h.flushEarlierTransactions(working)
-		h.recordWrite(working, s.index < 0, kind, byteRange{start, end})
-		if err = h.volume.WaitForBacklog(context.Background(), h.client, false); err == nil {
-			if s.index < 0 {
-				h.recordUpdate(working, start, end, isResize)
-			}
-			err = translateError(change(working, s, stream))
-		}
-		if err != nil && isResize {
-			working.refusal.recordFailedResize(stream, s.size, end, err)
-		} else if err != nil {
-			working.refusal.recordFailure(stream, start, end, err)
-		} else {
-			h.flushFinishedJournal(working)
-		}
-		return err
-	})
+		err = translateError(change(working, s, stream))
+	}
+	if err != nil && isResize {
+		working.refusal.recordFailedResize(stream, s.size, end, err)
+	} else if err != nil {
+		working.refusal.recordFailure(stream, start, end, err)
+	} else {
+		h.flushFinishedJournal(working)
+	}
+	return err
 }
 
 func (h *fileHandle) recordWrite(working *workingCopy, isData bool, kind changeKind, written byteRange) {
 	writeTime := h.volume.now()
 	now := toFileTime(writeTime)
-	working.content.SetWriter(cache.Writer{Device: h.client.GUID, User: h.client.User})
+	working.content.SetWriter(h.client.getWriter())
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
 	h.hasEmptied = h.hasEmptied && slices.Contains(working.writers, h)
