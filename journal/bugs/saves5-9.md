@@ -1,7 +1,10 @@
-# saves5-9: simultaneous saves in place in one office are mixed (open)
+# saves5-9: simultaneous saves in place in one office are mixed
 
 - **Found by:** a model tester of the area `saves5`, whose fuzzer lost an edit this way in 37 of 600 runs. The same seeds failed at 9bee4e9.
 - **Symptom:** Two devices write one file in place at the same time, through handles that share write access and take no lock. Both saves are acknowledged, and one is whole in no file.
 - **Cause:** Handles with write access share one working copy, as on any file server. A shared database relies on that, and sends the same requests.
-- **Fix:** None tried.
-- **Test:** `test/regression/run.py saves5-9`, an expected failure.
+- **Fix:** The copy stays shared. `vfs/device_save.go` tracks each device's writes, and preserves them before another device replaces them. At its FLUSH or CLOSE, a rewrite replaces a mix of whole saves, or else becomes a conflict copy (`vfs/overlapping_save.go`).
+  Separating the handles at the first overlap was rejected: a database page and the start of a document look alike then.
+- **Tests:** `TestSimultaneousWritesInPlace`, `TestInterleavedSavesAreWholeOrFail` and `test/regression/run.py saves5-9`. With more seeds, that generator lost a save in 1,280 of 4,000 runs with two devices, and now in none; with three, in 1,112 of 2,000, and now in 3.
+- **Costs:** The name can have a mix until the last save ends, and that mix can get a needless copy. It keeps the mix if one save fails or is partial. Preserved bytes stay in the journal until their handle closes.
+- **Remains:** A stale save flushes its start, and a third device overwrites the file before the rest is judged. The version under both is then only in the history. `remaining/flushed_start_of_stale_save_gets_no_copy.py` is an expected failure.
