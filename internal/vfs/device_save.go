@@ -155,9 +155,10 @@ func (h *fileHandle) trackDeviceSave(ctx context.Context, working *workingCopy, 
 		return nil
 	}
 	changed := byteRange{start, end}
-	if kind == changeReset {
+	switch kind {
+	case changeReset:
 		changed = byteRange{0, math.MaxInt64}
-	} else if kind == changeResize {
+	case changeResize:
 		changed = byteRange{end, math.MaxInt64}
 	}
 	h.node.mu.Lock()
