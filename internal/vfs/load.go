@@ -112,7 +112,7 @@ func (h *fileHandle) keepsUnloadedWrites(working *workingCopy) bool {
 	}
 	hasRead := slices.Contains(working.writers, reads.writer) || !hasOtherWriter && reads.dataID == working.flushed.Version.SaveId
 	hasLoaded := hasRead && reads.ranges.countBytes() >= conflict.GetLoadBytes(size, 0)
-	return !hasLoaded && conflict.KeepsOtherBytes(size-h.update.written.clip(size).countBytes(), size)
+	return size > 0 && !hasLoaded && conflict.KeepsOtherBytes(size-h.update.written.clip(size).countBytes(), size)
 }
 
 // overwritesUnreadDraft reports whether the handle's writes may be a stale save over the draft of another device, and no
