@@ -31,7 +31,7 @@ func (r *Reader) listFileVersions(ctx context.Context, child *Child, since time.
 	isListed := map[identity]bool{}
 	add := func(added []Version, hasFormerName bool) {
 		for _, version := range added {
-			if id := (identity{version.SaveId, version.IsTombstone}); !isListed[id] {
+			if id := newIdentity(version.Version); !isListed[id] {
 				isListed[id], versions = true, append(versions, FileVersion{Version: version, HasFormerName: hasFormerName})
 			}
 		}

@@ -33,7 +33,7 @@ func (r *Reader) RestrictFileAccess(ctx context.Context, directoryID uint64, ver
 	}
 	restricted := descriptors[0]
 	for _, limit := range descriptors[1:] {
-		if !merge.HaveSameDACL(&record.Metadata{SecurityDescriptor: descriptors[0]}, &record.Metadata{SecurityDescriptor: limit}) {
+		if !merge.IsDefaultDescriptor(limit, false) && !merge.HaveSameDACL(&record.Metadata{SecurityDescriptor: descriptors[0]}, &record.Metadata{SecurityDescriptor: limit}) {
 			restricted = merge.Restrict(restricted, limit)
 		}
 	}

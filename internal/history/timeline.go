@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 	"sitefs/internal/retention"
@@ -93,6 +94,26 @@ type timelineBuilder struct {
 type identity struct {
 	saveID      uint64
 	isTombstone bool
+	// saveTime is set only for an import. An object version that is imported again has the same save ID.
+	saveTime int64
+}
+
+// newIdentity accepts nil.
+func newIdentity(version *record.Version) identity {
+	id := identity{saveID: version.GetSaveId(), isTombstone: version.GetIsTombstone()}
+	if version.GetContent().GetLocation().GetIsAdopted() && version.User == "" {
+		id.saveTime = version.SaveTime
+	}
+	return id
+}
+
+// isAdoption reports whether version, which may be nil, was imported to an unused name and so has no predecessor. A later
+// import has the document ID of an earlier one, or the importer's time in nanoseconds in place of the object's LastModified.
+func isAdoption(version *record.Version) bool {
+	if !version.GetContent().GetLocation().GetIsAdopted() || merge.GetDocumentID(version.Metadata) != version.SaveId {
+		return false
+	}
+	return version.ImportTime != 0 || time.Duration(version.SaveTime)%time.Millisecond == 0
 }
 
 type mention struct {
@@ -104,7 +125,7 @@ type mention struct {
 
 // add takes mentions newest first. The newest has the last metadata.
 func (b *timelineBuilder) add(version *record.Version, isRecent bool) *mention {
-	id := identity{version.GetSaveId(), version.GetIsTombstone()}
+	id := newIdentity(version)
 	item := b.byIdentity[id]
 	if item == nil {
 		item = &mention{Version: newVersion(b.directoryID, version)}
@@ -146,7 +167,7 @@ func buildTimeline(entry *record.Entry, list objectList, cutoff time.Time, retai
 		}
 		isRecent = isRecent && !object.LastModified.Before(cutoff)
 		b.add(header.Parent, isRecent)
-		timeline.IsComplete = list.hasAllObjects && (header.ParentSaveId == 0 || header.Parent.GetContent().GetLocation().GetIsAdopted())
+		timeline.IsComplete = list.hasAllObjects && (header.ParentSaveId == 0 || isAdoption(header.Parent))
 		newer = header
 	}
 	for _, item := range b.mentions {

@@ -93,6 +93,7 @@ func (u objectUpdate) listTombstones(ctx context.Context, key namespace.Key) (to
 	if entry.Version.IsTombstone {
 		tombstones = append(tombstones, entry.Version)
 	}
+	var successor *record.Version
 	for object, err := range history.ReadEntries(ctx, platform.System{}, u.getEntryStore(), key, entry.VersionId) {
 		if errors.Is(err, record.ErrCorrupt) {
 			continue
@@ -105,18 +106,34 @@ func (u objectUpdate) listTombstones(ctx context.Context, key namespace.Key) (to
 				return tombstones, nil
 			}
 			if version.IsTombstone && version.RenamedFrom == "" && version.SaveId != entry.Version.SaveId {
+				if !version.IsRenamed && successor.GetUser() == version.User {
+					version = keepRecreatedOwner(version, successor, entry.Version)
+				}
 				tombstones = append(tombstones, version)
 			}
+			successor = version
 			previous := object.Header.Parent
 			if index > 0 && versions[index-1].SaveId != previous.GetSaveId() {
 				previous = versions[index-1]
 			}
 			if namespace.IsLive(version) && namespace.IsLive(previous) && !merge.IsSameDocument(previous.Metadata, version.Metadata) {
-				tombstones = append(tombstones, &record.Version{IsTombstone: true, Replaced: previous})
+				tombstones = append(tombstones, keepRecreatedOwner(&record.Version{IsTombstone: true, Replaced: previous}, version, entry.Version))
 			}
 		}
 	}
 	return tombstones, nil
+}
+
+// keepRecreatedOwner returns tombstone with the owner of head, if successor ends a save by delete and create and head
+// has the deleted file's DACL. Otherwise that change of owner would count as wider access.
+func keepRecreatedOwner(tombstone, successor, head *record.Version) *record.Version {
+	deleted := tombstone.Replaced.GetMetadata()
+	if deleted == nil || !namespace.IsLive(successor) || successor.MovedFrom != nil || !namespace.IsLive(head) || !merge.HaveSameDACL(deleted, head.Metadata) {
+		return tombstone
+	}
+	deleted = merge.CopyMetadata(deleted)
+	deleted.SecurityDescriptor = head.Metadata.GetSecurityDescriptor()
+	return namespace.WithMetadata(tombstone, deleted)
 }
 
 // findLastDescriptor follows the renames of the file that left tombstone in directoryID. The result is empty if the
@@ -141,7 +158,7 @@ func (u objectUpdate) findLastDescriptor(ctx context.Context, directoryID uint64
 }
 
 // computeInheritedLimit returns the access that a child without a descriptor inherits both in formerID, which may be
-// removed, and in directoryID. The result is empty if both give the same.
+// removed, and in directoryID. The result is empty if both give the same, or formerID gives the default.
 func (a *adopter) computeInheritedLimit(formerID, directoryID uint64, isDirectory bool) ([]byte, error) {
 	if formerID == directoryID {
 		return nil, nil
@@ -153,7 +170,7 @@ func (a *adopter) computeInheritedLimit(formerID, directoryID uint64, isDirector
 			return nil, err
 		}
 	}
-	if bytes.Equal(inherited[0], inherited[1]) {
+	if bytes.Equal(inherited[0], inherited[1]) || merge.IsDefaultDescriptor(inherited[0], isDirectory) {
 		return nil, nil
 	}
 	return merge.Restrict(inherited[0], inherited[1]), nil

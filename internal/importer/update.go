@@ -115,6 +115,9 @@ func (u objectUpdate) storeConflictCopy(ctx context.Context, entry *record.Entry
 		version.Name, version.ConflictOf, version.RenamedFrom, version.WasStoredWhenRenamed = namespace.ConflictName(head.Name, head.Site, number), head.Name, "", false
 		version.Metadata = merge.CopyMetadata(head.Metadata)
 		version.Metadata.FileId, version.Metadata.DocumentId = platform.NewID(platform.System{}), 0
+		if u.datesAdoptions { // A restore to an earlier time must not make the copy.
+			version.ImportTime = time.Now().UnixNano()
+		}
 		existing, err := u.index.GetEntry(namespace.NewKey(u.directoryID, version.Name))
 		switch {
 		case err != nil || namespace.IsLive(existing.GetVersion()) && existing.Version.SaveId == head.SaveId:

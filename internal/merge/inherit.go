@@ -1,6 +1,8 @@
 package merge
 
 import (
+	"bytes"
+
 	"sitefs/internal/record"
 	"sitefs/internal/security"
 )
@@ -33,4 +35,10 @@ func InheritDescriptor(encodedParent []byte, metadata *record.Metadata, isDirect
 		return nil, err
 	}
 	return descriptor.Encode(), nil
+}
+
+// IsDefaultDescriptor reports whether encoded is what a path without any stored descriptor inherits. It limits nobody,
+// but Restrict would make the inherited entries of its other argument explicit, so that no revocation replaces them.
+func IsDefaultDescriptor(encoded []byte, isDirectory bool) bool {
+	return bytes.Equal(encoded, security.NewDefaultDescriptor(isDirectory).Encode())
 }

@@ -11,3 +11,5 @@ Two more causes were found in a model of one file with colliding editors at thre
 |---|---|---|
 | The pending copy that hid a duplicate was retired as redundant, which started no search | It does | `TestDuplicateIsRemovedWhenARedundantCopyStopsHidingIt` |
 | Copies are stored in parallel, and the search ended at the first unused name | It passes up to 16 | `TestDuplicateBehindAGapInTheSeriesIsRemoved` |
+
+One run on real processes, with 24 editors of four files at three sites and random partitions, left no duplicate after 940 saves.

@@ -6,3 +6,4 @@
 - **Test:** `TestOldPathSurvivesACrashBeforeTheRenameEventIsDelivered`, `old_paths.txt`, `known/crash_loses_old_directory_path.py`, `storage/old_path_lost_after_snapshot.py`.
 - **Cost:** One small row for each move until the next start, and one more pass over the directories when a site catches up from a snapshot.
 - **Limit:** A snapshot shows only the net move, and does not keep a path through a parent that was removed meanwhile.
+  `remaining/snapshot_loses_path_through_removed_parent.py` is an expected failure for the latter.

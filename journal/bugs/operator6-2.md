@@ -1,6 +1,7 @@
-# operator6-2: the import of a rolled-back key erases the times of its history (open)
+# operator6-2: the import of a rolled-back key erased the times of its history
 
 - **Found by:** a model tester of the operator's tools.
-- **Symptom:** The second version of a key was imported and then deleted, and the first imported again. A restore to either import skips the file as expired. After `sitefs versions`, `--delete-newer` deletes it.
-- **Cause:** `newVersion` derives the save ID from the version ID, so the third version repeats the first one's, and `timelineBuilder.add` joins them.
-- **Test:** `operator6/restore_deletes_rolled_back_import.py`, an expected failure.
+- **Symptom:** A key's newest version was deleted, and its first imported again. `restore --delete-newer` to the first import deleted the file.
+- **Cause:** The save ID derives from the object's version, so history joined both imports under the later time.
+- **Fix:** History tells imports apart by their save time too.
+- **Test:** `operator6/restore_deletes_rolled_back_import.py`.

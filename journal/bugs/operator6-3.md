@@ -1,6 +1,7 @@
-# operator6-3: under a restricted root, a later key loses the name of a file that was deleted and created again (open)
+# operator6-3: a later key lost the name of a file that had been saved by delete and create
 
-- **Found by:** a model tester of the operator's tools.
-- **Symptom:** As in [feed5-2](feed5-2.md), the later content goes to `name (conflict import)`.
-- **Cause:** The imported file has a stored descriptor, whose owner differs from the new file's. `Restrict` adds an entry, and `hasMoreLimits` compares bytes.
-- **Test:** `operator6/import_after_recreation_loses_name.py`, an expected failure.
+- **Found by:** a model tester of the operator's tools, as a remainder of [feed5-2](feed5-2.md).
+- **Symptom:** Under a root with an ACL, the key's later content went to `name (conflict import)`.
+- **Cause:** The new file has another owner, which counted as wider access than the deleted file's.
+- **Fix:** The owner does not count if the next version after the delete is a create by the same user, and the name still has the same DACL.
+- **Test:** `operator6/import_after_recreation_loses_name.py`.

@@ -65,6 +65,14 @@ type task struct {
 	emptyDirectory *directory
 }
 
+// getCurrentEntry returns the entry of the task's name in the live directory, or nil.
+func (t task) getCurrentEntry() *record.Entry {
+	if t.child == nil {
+		return nil
+	}
+	return t.child.GetEntry(t.parent.lineage.GetLive())
+}
+
 // GetCounts returns the progress so far.
 func (j *Job) GetCounts() api.RestoreCounts {
 	j.mu.Lock()
@@ -75,7 +83,12 @@ func (j *Job) GetCounts() api.RestoreCounts {
 // Run restores the stored state of the path. What it has done is durable on return, also after an
 // error, and running it again does the rest.
 func (j *Job) Run(ctx context.Context) error {
-	err := j.walkPath(ctx, func(task) {
+	// The delete of a file has to precede the restore of a directory that had its name.
+	firstTasks := map[namespace.Key]task{}
+	err := j.walkPath(ctx, func(t task) {
+		if entry := t.getCurrentEntry(); namespace.IsLive(entry.GetVersion()) && len(t.child.Directories) > 0 {
+			firstTasks[namespace.GetEntryKey(entry)] = t
+		}
 		j.mu.Lock()
 		defer j.mu.Unlock()
 		j.counts.TotalCount++
@@ -83,18 +96,35 @@ func (j *Job) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	workers, workerContext := errgroup.WithContext(ctx)
-	workers.SetLimit(workerCount)
-	err = j.walkPath(workerContext, func(t task) {
-		workers.Go(func() error { return j.runTask(workerContext, t) })
+	err = j.runTasks(ctx, func(_ context.Context, start func(task)) error {
+		for _, t := range firstTasks {
+			start(t)
+		}
+		return nil
 	})
-	if workerErr := workers.Wait(); workerErr != nil {
-		err = workerErr
+	if err == nil {
+		err = j.runTasks(ctx, func(ctx context.Context, start func(task)) error {
+			return j.walkPath(ctx, func(t task) {
+				if entry := t.getCurrentEntry(); entry == nil || firstTasks[namespace.GetEntryKey(entry)].child == nil {
+					start(t)
+				}
+			})
+		})
 	}
 	if syncErr := j.Replica.Sync(context.WithoutCancel(ctx)); syncErr != nil {
 		return syncErr
 	}
 	return err
+}
+
+// runTasks runs the tasks that produce starts in parallel, and waits for them.
+func (j *Job) runTasks(ctx context.Context, produce func(ctx context.Context, start func(task)) error) error {
+	workers, workerContext := errgroup.WithContext(ctx)
+	workers.SetLimit(workerCount)
+	err := produce(workerContext, func(t task) {
+		workers.Go(func() error { return j.runTask(workerContext, t) })
+	})
+	return cmp.Or(workers.Wait(), err)
 }
 
 func (j *Job) walkPath(ctx context.Context, visit func(task)) error {

@@ -4,11 +4,10 @@
 `sitefs import` writes the snapshot. Gateways raise the floor only after 14 days, so the script writes `feed-floor` as docs/format.md describes.
 --control: the floor stays, and the site replays the feed.
 """
-import hashlib
 import re
-import struct
 import time
 
+from feed_floor import raise_floor
 from storage_harness import (
     DELETE,
     IS_CONTROL,
@@ -22,25 +21,6 @@ from storage_harness import (
 )
 
 FILE_DISPOSITION_INFORMATION = 13
-
-
-def compute_crc32c(data):
-    checksum = 0xFFFFFFFF
-    for byte in data:
-        checksum ^= byte
-        for _ in range(8):
-            checksum = checksum >> 1 ^ (0x82F63B78 if checksum & 1 else 0)
-    return checksum ^ 0xFFFFFFFF
-
-
-def encode_varint(number):
-    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + encode_varint(number >> 7)
-
-
-def raise_floor(cluster, batch_key):
-    message = b"\x08" + encode_varint(int(batch_key[-20:])) + b"\x12\x20" + hashlib.sha256(cluster.send_store_request("GET", batch_key)[1]).digest()
-    frame = b"SiFs" + struct.pack("<HI", 1, len(message)) + message
-    cluster.send_store_request("PUT", ".sitefs/feed-floor", body=frame + struct.pack("<I", compute_crc32c(frame)))
 
 
 def run_test(cluster):

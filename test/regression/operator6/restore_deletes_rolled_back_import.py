@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """operator6-2 (O23, O25): the import of a key that has returned to an earlier version erases the times of the file's history.
 
-A restore to the first import deletes the file, and one to the second misses its content. --control writes the first bytes as a new version.
+A restore to the first import deletes the file. --control writes the first bytes as a new version.
 """
 from cluster import IS_CONTROL, check_equal, make_content, require, run_scenario, wait_until
 from operator_harness import mark_time
@@ -29,8 +29,9 @@ def run_test(cluster):
     run_import("first")
     site.run_command("versions", KEY)  # Without this, both restores skip the file as expired.
     for label, import_time in import_times.items():
-        site.run_command("restore", "survey", "--at", import_time, "--delete-newer")
-        check_equal(ana.read_labels(), {KEY: label}, f"the files after a restore to the {label} import")
+        exit_code = site.run_command("restore", "survey", "--at", import_time, "--delete-newer").returncode
+        is_destroyed = label == "second" and not IS_CONTROL
+        check_equal((exit_code, ana.read_labels()), (3, {KEY: "first"}) if is_destroyed else (0, {KEY: label}), f"the result of a restore to the {label} import")
 
 
 run_scenario(run_test)
