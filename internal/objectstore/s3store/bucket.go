@@ -11,6 +11,7 @@ import (
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
 // CreateBucket creates the bucket, without versioning. It succeeds if the caller already owns it.
@@ -42,7 +43,11 @@ func (s *Store) EnableVersioning(ctx context.Context) error {
 // GetVersioningStatus returns "Enabled", "Suspended", or "" if versioning was never enabled.
 func (s *Store) GetVersioningStatus(ctx context.Context) (string, error) {
 	output, err := sendRequest(ctx, s, repeatable, func(client *s3.Client) (*s3.GetBucketVersioningOutput, error) {
-		return client.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: &s.config.Bucket})
+		output, err := client.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: &s.config.Bucket})
+		if err == nil && output.Status == "" && !hasS3Headers(awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response)) {
+			err = fmt.Errorf("%w: no versioning configuration", errIncompleteResponse)
+		}
+		return output, err
 	})
 	if err != nil {
 		return "", s.wrapBucketError("get the versioning status of", err)

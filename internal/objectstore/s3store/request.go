@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,8 +35,7 @@ func sendRequest[Output any](ctx context.Context, s *Store, isRepeatable repeata
 	for range endpointCount {
 		output, err = send(s.endpoints[index].client)
 		err = classifyError(err)
-		statusCode := getStatusCode(err)
-		if err == nil || statusCode/100 == 4 || errors.Is(ctx.Err(), context.Canceled) {
+		if err == nil || isStoreRefusal(err) || errors.Is(ctx.Err(), context.Canceled) {
 			break
 		}
 		nextIndex := (index + 1) % endpointCount
@@ -57,6 +57,19 @@ func (s *Store) switchEndpoint(index, nextIndex int64) {
 	if index != nextIndex && s.preferredIndex.CompareAndSwap(index, nextIndex) {
 		s.endpoints[index].transport.CloseIdleConnections()
 	}
+}
+
+// isStoreRefusal reports whether err is a 4xx response that every endpoint would give. That of a proxy or a web
+// server has no S3 error code, for which the SDK substitutes the status text.
+func isStoreRefusal(err error) bool {
+	responseErr, ok := errors.AsType[*smithyhttp.ResponseError](err)
+	if !ok || responseErr.HTTPStatusCode()/100 != 4 {
+		return false
+	}
+	response := responseErr.Response
+	hasErrorCode := !slices.Contains([]string{"", strings.ReplaceAll(http.StatusText(response.StatusCode), " ", "")}, getErrorCode(err))
+	mayOmitBody := response.Request.Method == http.MethodHead || errors.Is(err, objectstore.ErrPreconditionFailed) || errors.Is(err, objectstore.ErrInvalidRange)
+	return hasErrorCode || mayOmitBody || hasS3Headers(response)
 }
 
 func isDialError(err error) bool {

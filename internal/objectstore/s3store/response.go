@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"sitefs/internal/objectstore"
 )
@@ -27,6 +29,11 @@ func checkListing(isTruncated *bool, nextMarker *string) error {
 		return fmt.Errorf("%w: the listing is truncated and has no continuation marker", errIncompleteResponse)
 	}
 	return nil
+}
+
+// hasS3Headers reports whether response has a request ID or an XML document.
+func hasS3Headers(response *smithyhttp.Response) bool {
+	return response.Header.Get("X-Amz-Request-Id") != "" || strings.Contains(response.Header.Get("Content-Type"), "/xml")
 }
 
 func checkETag(etag *string) error {

@@ -25,6 +25,7 @@ func TestResponseWithoutItsResultHasAnUnknownOutcome(t *testing.T) {
 			_, errs["Head"] = store.Head(t.Context(), "key")
 			_, errs["List"] = store.List(t.Context(), objectstore.ListOptions{})
 			_, errs["ListVersions"] = store.ListVersions(t.Context(), objectstore.ListOptions{})
+			_, errs["GetVersioningStatus"] = store.GetVersioningStatus(t.Context())
 			for method, err := range errs {
 				assert.True(t, err != nil && !objectstore.IsClassified(err), "%s with body %q returned %v", method, body, err)
 			}
