@@ -219,7 +219,8 @@ func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
 	}
 
 	request := newComparison(check.incoming, cmp.Or(check.rewritten, version), check.found)
-	if check.evidence.Handle == conflict.HandleOutdated {
+	// The base of a new file is the former file of its name, which its creator has not opened.
+	if check.evidence.Handle == conflict.HandleOutdated && !check.draft.IsNew {
 		request.older = getData(check.draft.Base)
 	}
 	if check.verdict == conflict.VerdictAmbiguous && check.found.state == conflict.RecordBoth {
