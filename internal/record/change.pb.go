@@ -201,8 +201,11 @@ type FileChange struct {
 	FollowsConflictCopy bool `protobuf:"varint,97,opt,name=follows_conflict_copy,json=followsConflictCopy,proto3" json:"follows_conflict_copy,omitempty"`
 	// In the first change of a conflict copy: the number of conflict names that it has lost.
 	LostNameCount uint32 `protobuf:"varint,98,opt,name=lost_name_count,json=lostNameCount,proto3" json:"lost_name_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In the last change of a queue that a client's change has superseded: its streams, as far as they differ from
+	// base_streams, have yet to reach the file under its new name.
+	AwaitsStreamTransfer bool `protobuf:"varint,110,opt,name=awaits_stream_transfer,json=awaitsStreamTransfer,proto3" json:"awaits_stream_transfer,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *FileChange) Reset() {
@@ -389,6 +392,13 @@ func (x *FileChange) GetLostNameCount() uint32 {
 	return 0
 }
 
+func (x *FileChange) GetAwaitsStreamTransfer() bool {
+	if x != nil {
+		return x.AwaitsStreamTransfer
+	}
+	return false
+}
+
 // LocalWrite is a journal record that sets or deletes a key of the gateway's local state.
 type LocalWrite struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -458,7 +468,7 @@ const file_change_proto_rawDesc = "" +
 	"\x04file\x18\x05 \x01(\v2\x19.sitefs.record.FileChangeH\x00R\x04file\x12T\n" +
 	"\x13directory_operation\x18\x06 \x01(\v2!.sitefs.record.DirectoryOperationH\x00R\x12directoryOperation\x12/\n" +
 	"\x06report\x18\a \x01(\v2\x15.sitefs.record.ReportH\x00R\x06reportB\x06\n" +
-	"\x04kind\"\x82\a\n" +
+	"\x04kind\"\xb8\a\n" +
 	"\n" +
 	"FileChange\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x120\n" +
@@ -486,7 +496,8 @@ const file_change_proto_rawDesc = "" +
 	"\x0ftemporary_names\x18P \x03(\tR\x0etemporaryNames\x12*\n" +
 	"\x11is_behind_removal\x18Q \x01(\bR\x0fisBehindRemoval\x122\n" +
 	"\x15follows_conflict_copy\x18a \x01(\bR\x13followsConflictCopy\x12&\n" +
-	"\x0flost_name_count\x18b \x01(\rR\rlostNameCount\"4\n" +
+	"\x0flost_name_count\x18b \x01(\rR\rlostNameCount\x124\n" +
+	"\x16awaits_stream_transfer\x18n \x01(\bR\x14awaitsStreamTransfer\"4\n" +
 	"\n" +
 	"LocalWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +

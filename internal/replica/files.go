@@ -282,7 +282,7 @@ func (t *Transaction) stageFile(file *record.FileChange, previous *record.Metada
 		return 0, err
 	}
 	if !node.IsPending {
-		t.Supersede(queue)
+		t.supersedeOverridden(queue, entry)
 	}
 	setBase(file, node.Version)
 	r.linkTemporaryFile(file)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"sitefs/internal/merge"
@@ -106,6 +107,23 @@ func (v *View) GetSuperseded(key namespace.Key) []*record.Change {
 func (t *Transaction) Supersede(queue []*record.Change) {
 	for _, change := range queue {
 		markSuperseded(t.Modify(change).GetFile())
+	}
+}
+
+// supersedeOverridden is Supersede for a queue, possibly empty, whose race with entry the uploader has not finished.
+func (t *Transaction) supersedeOverridden(queue []*record.Change, entry *record.Entry) {
+	if len(queue) == 0 {
+		return
+	}
+	t.Supersede(queue[:len(queue)-1])
+	last := t.Modify(queue[len(queue)-1]).GetFile()
+	markSuperseded(last)
+	hasLeftName := !merge.IsSameDocument(entry.GetVersion().GetMetadata(), last.Version.Metadata)
+	if race, exists := FindRace(queue, entry); exists && hasLeftName && !race.Local.IsDeleted && merge.WritesStreams(race) {
+		last.AwaitsStreamTransfer, last.BaseStreams = true, nil
+		for _, name := range slices.Sorted(maps.Keys(race.Base.Streams)) {
+			last.BaseStreams = append(last.BaseStreams, race.Base.Streams[name])
+		}
 	}
 }
 

@@ -35,7 +35,8 @@ func (u *upload) newCombineStep(queue []*record.Change, head *record.Version, re
 
 // planStreamTransfer handles a race in which one side took the file from its name and the other wrote named streams.
 // It returns the step that gives those to the file under its new name, or nil if it has them or has no name.
-func (u *upload) planStreamTransfer(r *replica.Reconciliation, base merge.State, written, winner *record.Version) (step, error) {
+// localChange is a change of this site's side.
+func (u *upload) planStreamTransfer(r *replica.Reconciliation, localChange *record.Change, base merge.State, written, winner *record.Version) (step, error) {
 	if !namespace.IsLive(written) || merge.IsSameDocument(winner.Metadata, written.Metadata) {
 		return nil, nil
 	}
@@ -43,11 +44,11 @@ func (u *upload) planStreamTransfer(r *replica.Reconciliation, base merge.State,
 	if race.Base = base; !merge.WritesStreams(race) {
 		return nil, nil
 	}
-	key, renamed, isUndecided, err := u.findStreamTarget(r, written, winner)
+	key, renamed, isUndecided, err := u.findStreamTarget(r, written, winner, localChange.AcceptSequence)
 	if isUndecided && u.streamTargetWaitCount < maxCopyNameWaitCount {
 		return u.newWaitStep(&u.streamTargetWaitCount), nil
 	}
-	if err != nil || !namespace.IsLive(renamed.Version) || key == u.task.key {
+	if err != nil || !namespace.IsLive(renamed.Version) || key == u.task.key && !localChange.GetFile().IsSuperseded {
 		return nil, err
 	}
 	race = replica.NewRace(nil, written, renamed.Version)
@@ -100,14 +101,14 @@ func (u *upload) planStreamTransfer(r *replica.Reconciliation, base merge.State,
 
 // findStreamTarget returns the file or the conflict copy that written has become, now that winner has its name.
 // isUndecided means that a race may still change the result.
-func (u *upload) findStreamTarget(r *replica.Reconciliation, written, winner *record.Version) (key namespace.Key, target replica.Node, isUndecided bool, err error) {
+func (u *upload) findStreamTarget(r *replica.Reconciliation, written, winner *record.Version, seenSequence uint64) (key namespace.Key, target replica.Node, isUndecided bool, err error) {
 	isReplaced := namespace.GetLastLive(winner) != nil && !merge.IsSameDocument(namespace.GetLastLive(winner).Metadata, written.Metadata)
 	if winner.MovedTo != nil || isReplaced {
 		if key, target, isUndecided, err = u.findRenameTarget(r, written, winner); err != nil || isUndecided || target.IsLive() {
 			return key, target, isUndecided, err
 		}
 	}
-	key, target, err = r.FindDocumentCopy(written, r.GetQueue(u.task.key)[0].AcceptSequence)
+	key, target, err = r.FindDocumentCopy(written, seenSequence)
 	return key, target, isUnstoredCopy(r, key, target), err
 }
 

@@ -44,7 +44,7 @@ func (u *upload) moveToConflictName(r *replica.Reconciliation, changes []*record
 // supersede lets the stored head keep the name against queue.
 func (u *upload) supersede(r *replica.Reconciliation, queue []*record.Change, entry *record.Entry) (step, error) {
 	race, _ := replica.FindRace(queue, entry)
-	if next, err := u.planStreamTransfer(r, race.Base, getLastVersion(queue), entry.Version); next != nil || err != nil {
+	if next, err := u.planStreamTransfer(r, queue[0], race.Base, getLastVersion(queue), entry.Version); next != nil || err != nil {
 		return next, err
 	}
 	end := len(queue) - 1
@@ -103,7 +103,7 @@ func (u *upload) planRace(r *replica.Reconciliation, queue []*record.Change, isR
 		}
 	}
 	if result.Outcome == merge.KeepLocal {
-		next, err = u.planStreamTransfer(r, race.Base, head, local)
+		next, err = u.planStreamTransfer(r, queue[0], race.Base, head, local)
 	}
 	if next != nil || err != nil {
 		return next, false, err

@@ -30,6 +30,9 @@ func (u *upload) planSupersededSaves(r *replica.Reconciliation, entry *record.En
 	if len(superseded) == 0 {
 		return nil, nil
 	}
+	if next, err := u.planSupersededStreams(r, superseded); next != nil || err != nil {
+		return next, err
+	}
 	if tombstone := findDetachedTombstone(r, superseded); tombstone != nil {
 		r.Retire(tombstone)
 		return replan, nil
@@ -64,6 +67,23 @@ func (u *upload) planSupersededSaves(r *replica.Reconciliation, entry *record.En
 		}
 		return u.retire(superseded)
 	}, err
+}
+
+// planSupersededStreams is planStreamTransfer for the first of superseded that awaits it. It returns nil if none does.
+func (u *upload) planSupersededStreams(r *replica.Reconciliation, superseded []*record.Change) (step, error) {
+	index := slices.IndexFunc(superseded, func(change *record.Change) bool { return change.GetFile().AwaitsStreamTransfer })
+	if index < 0 {
+		return nil, nil
+	}
+	change, file := superseded[index], superseded[index].GetFile()
+	race := replica.NewRace(&record.Version{Streams: file.BaseStreams}, file.Version, nil)
+	// The head that won may be gone, and the file may be back, so the search starts at this name.
+	winner := &record.Version{IsTombstone: true, MovedTo: &record.FileName{DirectoryId: file.DirectoryId, Name: file.Version.Name}}
+	if next, err := u.planStreamTransfer(r, change, race.Base, file.Version, winner); next != nil || err != nil {
+		return next, err
+	}
+	r.Modify(change).GetFile().AwaitsStreamTransfer = false
+	return replan, nil
 }
 
 // findDetachedTombstone returns a duplicate tombstone from SupersedePrefix whose destination is stored, and that follows
