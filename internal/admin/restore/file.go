@@ -141,9 +141,20 @@ func (j *Job) checkTarget(ctx context.Context, t task, current *record.Entry) (_
 			err = j.checkOrigin(ctx, t, current)
 		}
 	case j.deletesFiles():
-		err = j.checkOrigin(ctx, t, current)
+		if err = j.checkOrigin(ctx, t, current); err == nil && target.Version == nil && namespace.IsLive(current.GetVersion()) {
+			err = j.checkCollectedNames()
+		}
 	}
 	return target, descriptor, err
+}
+
+// checkCollectedNames permits the conclusion that a path without a version at the time of the request had no file then.
+func (j *Job) checkCollectedNames() error {
+	mayLackNames, err := j.History.MayLackDeletedNames(j.Request.At)
+	if err == nil && mayLackNames {
+		return skipError("that time is before the retention of gc, so it may have existed then")
+	}
+	return err
 }
 
 // followsRenames reports whether the target of t can be a version under an earlier name of its file.
