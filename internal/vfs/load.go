@@ -413,6 +413,14 @@ func (h *fileHandle) getReaderID() uint64 {
 
 // planFirstRead handles a read of a version that found does not name.
 func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found deviceRecord, source *snapshot, readBytes int64) error {
+	if found.state == conflict.RecordNone {
+		moved, err := h.volume.findRecordBeforeRename(view, plan.key, h.client, source.version)
+		if err != nil {
+			return err
+		} else if moved != nil { // An editor may follow the rename with the version that it has.
+			plan.loaded, found = moved, deviceRecord{conflict.Candidate{Record: moved, IsSameDevice: true, IsSameSite: true}, conflict.RecordOther}
+		}
+	}
 	precedesRecord := source.version.SaveTime < found.Record.GetSaveTime()
 	if found.Record == nil && found.state != conflict.RecordLost || precedesRecord && !found.IsSameDevice {
 		// Any read makes a first record, and another device's newer one says nothing about this device.
@@ -461,6 +469,24 @@ func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found dev
 		plan.loaded.LineId = 0
 	}
 	return nil
+}
+
+// findRecordBeforeRename returns a copy of the device's record of an earlier version at the name that version was renamed
+// from, or nil. The steps of a save, and conflict copies, take no editor along.
+func (v *Volume) findRecordBeforeRename(view *replica.View, key namespace.Key, client Client, version *record.Version) (*record.LoadRecord, error) {
+	source := conflict.GetRenameSource(key.DirectoryID, version)
+	if source == (namespace.Key{}) || namespace.IsTemporary(source.Name) {
+		return nil, nil
+	}
+	if source.DirectoryID = view.ResolveDirectoryID(source.DirectoryID); isRenameAside(view, source, key) {
+		return nil, nil
+	}
+	former, err := getRecord[record.LoadRecord](view, makeLoadKey(source, client))
+	if former == nil || v.isExpired(former.Time) || v.namesVersion(former, version) || former.SaveTime >= version.SaveTime {
+		return nil, err
+	}
+	former.LineId, former.IsRenamedAside, former.SpellingHash = 0, false, 0
+	return former, nil
 }
 
 // holdsOtherVersion reports whether the client has used other data than that of source through a handle

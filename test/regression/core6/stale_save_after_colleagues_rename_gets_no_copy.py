@@ -9,16 +9,18 @@ from testlib import IS_CONTROL, check, make_content, run_scenario
 SIZE_BYTES, HEADER_BYTES = 100_000, 512
 
 
-def run_test(cluster):
+def run_test(cluster, saves_after_rename=False):
     ana, ben = cluster.connect("site01", "ana"), cluster.connect("site02", "ben")
     path = "draft.psd"
     ben.write_file(path, make_content("original", SIZE_BYTES))
     cluster.wait_for_convergence()
     ana.read_file(path)
-    ben.write_file(path, make_content("edit of ben", SIZE_BYTES))
+    ben.write_file(path, make_content("first edit" if saves_after_rename else "edit of ben", SIZE_BYTES))
     if not IS_CONTROL:
         ben.rename(path, "final.psd")
         path = "final.psd"
+    if saves_after_rename:
+        ben.write_file(path, make_content("edit of ben", SIZE_BYTES))
     cluster.wait_for_convergence()
     ana.with_handle(path, lambda handle: ana.read(handle, 0, HEADER_BYTES))
     ana.write_file("save.tmp", make_content("edit of ana", SIZE_BYTES))
@@ -29,4 +31,5 @@ def run_test(cluster):
     check(sorted(labels.values()) == ["edit of ana", "edit of ben"], "both edits have a name", labels)
 
 
-run_scenario(run_test, "--sites", "2")
+if __name__ == "__main__":
+    run_scenario(run_test, "--sites", "2")
