@@ -335,6 +335,21 @@ func (v *Volume) carryNameState(source, destination namespace.Key, moved *record
 	})
 }
 
+// carryToRenamedFile is carryNameState for the document of metadata, if a rename without an event has taken it from
+// source. movedTo may be nil.
+func (v *Volume) carryToRenamedFile(source namespace.Key, metadata *record.Metadata, movedTo *record.FileName) error {
+	var destination namespace.Key
+	var moved replica.Node
+	err := v.read(func(view *replica.View) (err error) {
+		destination, moved, err = view.FindRenamedFile(metadata, movedTo)
+		return err
+	})
+	if err != nil || !moved.IsLive() || moved.IsPending {
+		return err
+	}
+	return v.carryNameState(source, destination, moved.Version)
+}
+
 // isBetterFallback reports whether carried, which source served, should replace existing, which may be nil, at destination.
 // What was read of a save's temporary file, such as "plan.dwg.part", may be half-written.
 func isBetterFallback(source, destination namespace.Key, carried, existing *record.Version) bool {
@@ -360,6 +375,8 @@ func (v *Volume) prefetchRemoteVersion(key namespace.Key, before, after *record.
 		carryErr = v.carryNameState(namespace.NewKey(source.DirectoryId, source.Name), key, after)
 	} else if destination := after.GetMovedTo(); destination != nil {
 		carryErr = v.carryNameState(key, namespace.NewKey(destination.DirectoryId, destination.Name), after.Replaced)
+	} else if namespace.IsLive(before) && namespace.IsLive(after) && !merge.IsSameDocument(before.Metadata, after.Metadata) {
+		carryErr = v.carryToRenamedFile(key, before.Metadata, nil)
 	}
 	if carryErr != nil {
 		return carryErr

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sitefs/internal/cache"
+	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
@@ -90,11 +91,12 @@ func (v *Volume) retryPrefetch(_ context.Context, key namespace.Key) (isDone boo
 	return true
 }
 
-// resumePrefetches starts the prefetches that the previous process did not finish.
+// resumePrefetches starts the prefetches that the previous process did not finish, and follows the renames that had no event.
 func (v *Volume) resumePrefetches(ctx context.Context) error {
 	for next := []byte{nameTable}; next != nil && platform.Sleep(ctx, v.config.Runtime, time.Millisecond) == nil; {
 		start, visitedCount := next, 0
 		next = nil
+		var renames []func() error
 		err := v.read(func(view *replica.View) error {
 			return view.ScanLocalRange(start, []byte{nameTable + 1}, func(localKey, value []byte) bool {
 				if visitedCount++; visitedCount > resumePageSize {
@@ -104,13 +106,20 @@ func (v *Volume) resumePrefetches(ctx context.Context) error {
 				state, err := decodeRecord[record.NameState](localKey, value)
 				if err == nil && v.getAge(state.Time) < recentUseInterval {
 					key := parseNameKey(localKey)
-					if shown, _ := view.Lookup(key); namespace.IsLive(shown.Version) && shown.Version.SaveId != state.Served.GetSaveId() {
+					shown, _ := view.Lookup(key)
+					if namespace.IsLive(shown.Version) && shown.Version.SaveId != state.Served.GetSaveId() {
 						v.prefetchRetries.add(key)
+					}
+					if served := state.Served.GetMetadata(); served != nil && !merge.IsSameDocument(served, shown.Version.GetMetadata()) {
+						renames = append(renames, func() error { return v.carryToRenamedFile(key, served, shown.Version.GetMovedTo()) })
 					}
 				}
 				return true
 			})
 		})
+		for _, applyRename := range renames {
+			err = errors.Join(err, applyRename())
+		}
 		if err != nil {
 			v.config.Logger.Warn("cannot resume prefetches", "error", err)
 		}
