@@ -168,6 +168,13 @@ func (u *upload) planConflict(r *replica.Reconciliation, queue []*record.Change,
 	needsCopy := !namespace.IsDisposable(local.Name, loser)
 	if conflict.GetRenameSource(entry.DirectoryId, loser).DirectoryID == entry.DirectoryId {
 		isBackup, isRedundant, err := classifyBackup(r, entry.DirectoryId, loser, winner, winningSide == merge.Remote)
+		// An application uses its backup name at each save. A name that is new to both sites may be a user's archive.
+		if isBackup && loser.RenamedFrom == "" && !reusesName(queue) {
+			if !u.isHeadConfirmed {
+				return u.newConfirmStep(entry), err
+			}
+			isBackup, isRedundant = u.headReusesName, isRedundant && u.headReusesName
+		}
 		if err != nil || isBackup && !isRedundant && u.hold(queue[len(queue)-1], tombstoneHold) { // Its save may be about to finish.
 			return nil, err
 		}
@@ -191,6 +198,18 @@ func (u *upload) planConflict(r *replica.Reconciliation, queue []*record.Change,
 		return u.newCombineStep(queue, head, result, resolve), nil
 	}
 	return replan, resolve(r)
+}
+
+// reusesName reports whether the name of queue had other data before that of its last change.
+func reusesName(queue []*record.Change) bool {
+	first := queue[0].GetFile()
+	return first.BaseWasLive || first.BaseDataId != 0 || slices.ContainsFunc(queue, func(change *record.Change) bool {
+		return hasOtherData(getVersion(change), getLastVersion(queue))
+	})
+}
+
+func hasOtherData(version, other *record.Version) bool {
+	return namespace.IsLive(version) && namespace.GetDataID(version) != namespace.GetDataID(other)
 }
 
 // assignName lets the data of winningSide, queue or entry, have the name. With needsCopy, the other becomes a conflict copy.
@@ -309,6 +328,9 @@ func (u *upload) newWaitStep(count *int) step {
 func (u *upload) newConfirmStep(entry *record.Entry) step {
 	return func(context.Context) error {
 		stored, err := history.ReadEntry(u.runContext, u.config.Store, u.task.key.ObjectKey(), "")
+		u.headReusesName = err == nil && slices.ContainsFunc(append(slices.Clip(stored.Header.History), stored.Header.Parent), func(earlier *record.Version) bool {
+			return hasOtherData(earlier, stored.Header.Head)
+		})
 		if err == nil && stored.Header.Generation > entry.Generation {
 			err = u.publish(&record.Record{Kind: &record.Record_Outcome{Outcome: namespace.NewEntry(stored.Header, stored.ETag, stored.VersionID)}})
 		}

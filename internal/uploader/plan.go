@@ -27,7 +27,9 @@ type upload struct {
 	// isEmbedded is set if the task of another name only builds the put. Its changes can be retired meanwhile.
 	isEmbedded bool
 	// isHeadConfirmed is set once the bucket's head has been compared with the index in this conflict.
-	isHeadConfirmed   bool
+	isHeadConfirmed bool
+	// headReusesName is set, with isHeadConfirmed, if that head is known to have replaced other data.
+	headReusesName    bool
 	copyNameWaitCount int
 	// racingRename is the stored version at racingRenameKey that awaits this name's streams, but was hidden by a race.
 	racingRename          *record.Version
