@@ -56,6 +56,7 @@ func (r *Replica) LoadSnapshot(ctx context.Context) error {
 	if err := r.rebuildOverlay(); err != nil {
 		return err
 	}
+	r.collisions.isComplete.Store(false)
 	return r.emitLoggedMoves(previousPosition)
 }
 
@@ -107,11 +108,17 @@ func (r *Replica) publishUpdate(update *index.Update) error {
 	for _, effect := range update.Directories {
 		if effect.New != nil && !effect.New.IsRemoved {
 			r.notifyRemoval(effect.New.ParentId)
+			if key := namespace.GetDirectoryKey(effect.New); r.pending.queues.get(key) != nil {
+				r.collisions.addKey(key)
+			}
 		}
 	}
 	for _, effect := range update.Entries {
 		if namespace.IsLive(effect.NewVersion) {
 			r.notifyRemoval(effect.Key.DirectoryID)
+			if r.overlay.byName.get(effect.Key) != nil {
+				r.collisions.addKey(effect.Key)
+			}
 		}
 		if r.pending.queues.get(effect.Key) == nil {
 			r.emitFileChange(effect.Key, effect.OldVersion, effect.NewVersion)

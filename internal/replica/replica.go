@@ -87,6 +87,7 @@ type Replica struct {
 	// syncFailure ends reads, because the view may hold changes that a restart will not find.
 	syncFailure error
 
+	collisions collisionSet
 	// locatedVersions caches namespace.LocateVersion, which hashes the name. Entries are immutable.
 	locatedVersions kv.Cache[*record.Entry, *record.Version]
 	temporaryWrites kv.Cache[clientDirectory, []temporaryWrite]

@@ -102,6 +102,7 @@ func (u *Uploader) Run(ctx context.Context) error {
 		racing, _ := u.config.Replica.FilterRacing(u.config.Replica.ListPendingKeys())
 		u.scheduler.prioritize(racing)
 		u.scheduler.group.Go(func() error { return u.watchOutages(ctx) })
+		u.scheduler.group.Go(func() error { return u.resolveCollisions(ctx) })
 		u.isRunning.Store(true)
 		u.started.Set()
 	})
