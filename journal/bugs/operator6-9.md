@@ -1,0 +1,6 @@
+# operator6-9: `resolve --keep copy` drops a racing revocation (open)
+
+- **Found by:** a model tester of the operator's tools.
+- **Symptom:** A cut-off office restricted a file while an administrator kept its conflict copy. The file is open afterwards. A racing restore or import keeps the revocation.
+- **Cause, from the code:** `resolveCopy` renames the copy, which is another document, so the revocation does not reach it.
+- **Test:** `operator6/keep_copy_drops_cut_off_revocation.py`, an expected failure.
