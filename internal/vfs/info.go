@@ -59,7 +59,7 @@ func (v *Volume) addDerivedInfo(view *replica.View, parentID uint64, info *Info)
 // that does not share the working copy reads no unflushed writes, so it gets neither their size nor their
 // times. It needs node.mu.
 func (v *Volume) describeUnsaved(file *node, client Client, stream string, shown *record.Version) (info Info, exists bool) {
-	working := v.findCurrentCopy(file, stream, shown, true)
+	working := v.findCurrentCopy(file, client, stream, shown, true)
 	if working == nil {
 		return Info{}, false
 	}
@@ -67,7 +67,7 @@ func (v *Volume) describeUnsaved(file *node, client Client, stream string, shown
 	if isShared || stream != "" || working.isNew && working.flushed == nil || !working.hasDataWriter() {
 		return working.describe(shown), true
 	}
-	if working = v.findCurrentCopy(file, stream, shown, false); working == nil {
+	if working = v.findCurrentCopy(file, client, stream, shown, false); working == nil {
 		return Info{}, false
 	}
 	info, committed := working.describe(shown), working.getCommitted()

@@ -74,7 +74,7 @@ func (h *fileHandle) describeRemoval() (pending *record.Draft, err error) {
 			version = h.node.knownVersion
 		}
 		streams := version.GetStreams()
-		if working := h.volume.findCurrentCopy(h.node, h.stream, shown.Version, true); working != nil {
+		if working := h.volume.findCurrentCopy(h.node, h.client, h.stream, shown.Version, true); working != nil {
 			streams = working.streams
 		}
 		s, streamErr := findSegment(0, streams, h.stream)

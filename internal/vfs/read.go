@@ -209,7 +209,7 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 		return h.pinned == nil || !h.reads.hasStarted || other.version.GetSaveId() == h.joinedSaveID || h.volume.haveSameData(other.version, h.pinned.version)
 	}
 	var chosen *snapshot
-	switch dirty := h.volume.findCurrentCopy(file, h.stream, shown.Version, needsCopy); {
+	switch dirty := h.volume.findCurrentCopy(file, h.client, h.stream, shown.Version, needsCopy); {
 	case dirty != nil && !needsCopy && dirty.flushed != nil:
 		h.joinedSaveID = dirty.base.version.GetSaveId()
 		return nil, &snapshot{version: dirty.flushed.Version}, nil
@@ -238,7 +238,7 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 		}
 	}
 	for _, working := range file.copies {
-		if needsCopy && !working.isNew && working.base.version.SaveId == chosen.version.SaveId {
+		if needsCopy && !working.isNew && working.base.version.SaveId == chosen.version.SaveId && !working.hasForeignRemoval(h.client, h.stream) {
 			return working, nil, nil
 		}
 	}
@@ -248,12 +248,12 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 
 // findCurrentCopy returns the dirty copy of file that stands for a stream in place of shown, or nil. The
 // unchanged data or named stream of an outdated base never does. It needs node.mu.
-func (v *Volume) findCurrentCopy(file *node, stream string, shown *record.Version, includesUnflushed bool) *workingCopy {
+func (v *Volume) findCurrentCopy(file *node, client Client, stream string, shown *record.Version, includesUnflushed bool) *workingCopy {
 	dirty := file.getDirtyCopy()
 	if dirty == nil {
 		return nil
 	} else if stream != "" {
-		return file.findCurrentStreamCopy(stream, shown)
+		return file.findCurrentStreamCopy(client, stream, shown)
 	}
 	for _, working := range slices.Backward(file.copies) {
 		if working.hasVisibleData() || includesUnflushed && working.hasDataWriter() && !working.isOvertaken {
@@ -267,10 +267,10 @@ func (v *Volume) findCurrentCopy(file *node, stream string, shown *record.Versio
 }
 
 // findCurrentStreamCopy is findCurrentCopy for a named stream.
-func (n *node) findCurrentStreamCopy(stream string, shown *record.Version) (unchanged *workingCopy) {
+func (n *node) findCurrentStreamCopy(client Client, stream string, shown *record.Version) (unchanged *workingCopy) {
 	for _, working := range slices.Backward(n.copies) {
 		switch baseStreams := working.base.version.GetStreams(); {
-		case !working.isDirty():
+		case !working.isDirty() || working.hasForeignRemoval(client, stream):
 		case working.isNew || !namespace.IsLive(shown) || !haveSameStream(working.streams, baseStreams, stream):
 			return working
 		case unchanged == nil && haveSameStream(baseStreams, shown.Streams, stream):
@@ -278,6 +278,18 @@ func (n *node) findCurrentStreamCopy(stream string, shown *record.Version) (unch
 		}
 	}
 	return unchanged
+}
+
+// hasForeignRemoval reports whether w lacks a named stream of its base only because of another device's unflushed
+// overwrite. For client that stream still exists, like the data. It needs node.mu.
+func (w *workingCopy) hasForeignRemoval(client Client, stream string) bool {
+	if stream == "" || w.isNew || !w.isBeingOverwritten() {
+		return false
+	}
+	baseStreams := w.base.version.Streams
+	isRemoved := haveSameStream(w.streams, nil, stream) && !haveSameStream(baseStreams, nil, stream)
+	isOwnWriter := func(writer *fileHandle) bool { return writer.isDataStream() && writer.client.isSameDevice(client) }
+	return isRemoved && haveSameStream(w.getCommitted().Streams, baseStreams, stream) && !slices.ContainsFunc(w.writers, isOwnWriter)
 }
 
 // haveSameStream reports whether the named stream is from the same write in a and b, or in neither.
@@ -296,7 +308,7 @@ func haveSameStream(a, b []*record.Stream, name string) bool {
 func (h *fileHandle) findSharedCopy(version *record.Version) *workingCopy {
 	for _, working := range h.node.copies {
 		usesStream := func(other *fileHandle) bool { return other.working == working && isSameName(other.stream, h.stream) }
-		if working.isNew || !slices.ContainsFunc(h.node.handles, usesStream) {
+		if working.isNew || working.hasForeignRemoval(h.client, h.stream) || !slices.ContainsFunc(h.node.handles, usesStream) {
 			continue
 		}
 		base := working.base.version
@@ -410,7 +422,7 @@ func (h *fileHandle) IdentifyData() (identity DataIdentity, err error) {
 		h.node.mu.Lock()
 		defer h.node.mu.Unlock()
 		version := shown.Version
-		switch current := h.volume.findCurrentCopy(h.node, "", version, false); {
+		switch current := h.volume.findCurrentCopy(h.node, h.client, "", version, false); {
 		case h.working != nil:
 			version = h.working.getCommitted()
 		case h.pinned != nil:

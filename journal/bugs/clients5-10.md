@@ -5,6 +5,5 @@
 - **Cause:** Linux 6.1 keeps a closed handle that it has reused until its timer ends, even after a break. `reserveRenameTarget` in `smb/files/rename.go` fails at once instead of waiting for that CLOSE.
 - **Fix:** For 1.5 s after a Linux client has lost handle caching, its handles count as possibly closed. A rename, delete or conflicting open by another machine waits for that (`recordHandleCachingLoss` in `smb/files/linux.go`).
 - **Cost:** Such a request waits up to 1.5 s if the file is really open.
-- **Remains:** A mount with a `closetimeo` above the default of one second.
+- **Second fix:** Beside a mount with a `closetimeo` above the default of one second, the rename fails, but the document stays. See [clients6-9](clients6-9.md).
 - **Test:** `test/regression/run.py clients5-10`.
-- **Expected failure:** `test/regression/remaining/linux_rename_with_long_close_timeout_deletes_document.py`.

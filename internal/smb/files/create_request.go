@@ -74,7 +74,7 @@ type createRequest struct {
 	asOf                           time.Time
 	queriesMaximalAccess           bool
 	queriesDiskID                  bool
-	// hasKernelAccess means that desiredAccess arrived as the Linux kernel sends it for an application's open.
+	// hasKernelAccess means that desiredAccess arrived as the Linux kernel sends it for an application's open, rename or delete.
 	hasKernelAccess        bool
 	lease                  leaseRequest
 	durable, durableV2     []byte
@@ -99,7 +99,8 @@ func (c *createRequest) parse(request *Request, unknown *unknownCounter) wire.St
 	body := request.getBody()
 	c.oplockLevel, c.impersonationLevel = body[3], wire.Uint32(body, 4)
 	c.desiredAccess, c.attributes, c.shareAccess = wire.Uint32(body, 24), wire.Uint32(body, 28), wire.Uint32(body, 32)
-	c.hasKernelAccess = c.desiredAccess&^(security.GenericRead|security.GenericWrite) == security.FileReadAttributes && c.desiredAccess != security.FileReadAttributes
+	c.hasKernelAccess = c.desiredAccess&^(security.GenericRead|security.GenericWrite) == security.FileReadAttributes && c.desiredAccess != security.FileReadAttributes ||
+		c.desiredAccess == security.Delete
 	c.disposition, c.options = wire.Uint32(body, 36), wire.Uint32(body, 40)
 	name, hasName := wire.Slice(request.Message, wire.Uint16(body, 44), wire.Uint16(body, 46))
 	contexts, hasContexts := wire.Slice(request.Message, wire.Uint32(body, 48), wire.Uint32(body, 52))

@@ -8,14 +8,15 @@ import (
 	"time"
 
 	"sitefs/internal/smb/files/names"
+	"sitefs/internal/smb/wire"
 	"sitefs/internal/vfs"
 )
 
 // The Linux kernel client keeps one size and one cache for each file, and uses its handles interchangeably.
 // Some of its requests therefore mean something else than another client's.
 
-// isLinuxKernel reports whether the request is that of an application's open, with any dialect and mount options. Only
-// the kernel asks for generic rights and the file's ID, but not for the maximal access. The POSIX extensions count
+// isLinuxKernel reports whether the request is that of an application's open or rename, with any dialect and mount options. Only
+// the kernel asks for generic rights, or just DELETE, and the file's ID, but not for the maximal access. The POSIX extensions count
 // only with a lease key, because Samba's clients may offer them too.
 func (c *creation) isLinuxKernel() bool {
 	return c.hasKernelAccess && c.shareAccess == shareAll && c.queriesDiskID && !c.queriesMaximalAccess ||
@@ -34,19 +35,53 @@ func (l *lease) recordHandleCachingLoss(state caching) {
 	if l.state&^state&cachingHandle == 0 || !slices.ContainsFunc(l.opens, (*open).hasLinuxCache) {
 		return
 	}
+	deadline := time.Now().Add(lateCloseTimeout)
 	for _, o := range l.opens {
-		o.lateCloseDeadline = time.Now().Add(lateCloseTimeout)
+		o.lateCloseDeadline = deadline
 	}
-	time.AfterFunc(lateCloseTimeout, func() {
-		l.node.mu.Lock()
-		defer l.node.mu.Unlock()
-		l.node.broadcast()
+	l.node.broadcastAt(deadline)
+}
+
+// broadcastAt wakes the requests that wait for n at deadline.
+func (n *node) broadcastAt(deadline time.Time) {
+	time.AfterFunc(time.Until(deadline), func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.broadcast()
 	})
 }
 
-// awaitsLateClose reports whether another client's application may have closed other already. The caller holds other.node.mu.
+// getBlockedRenameStatus returns the status of a rename that an open handle prevents. After ACCESS_DENIED the kernel
+// deletes the target and retries, which would fail too and leave no file at that name.
+func (s *Session) getBlockedRenameStatus() wire.Status {
+	if s.hasLinuxOpens.Load() {
+		return wire.StatusSharingViolation
+	}
+	return wire.StatusAccessDenied
+}
+
+// mustAwaitTargetClose reports whether a rename waits for the opens of its target n, since the kernel does not retry after
+// getBlockedRenameStatus. The request's first call sets deadline. The caller holds n.mu.
+func (s *Session) mustAwaitTargetClose(n *node, deadline *time.Time) bool {
+	if deadline.IsZero() {
+		*deadline = time.Now().Add(lateCloseTimeout)
+	}
+	mustWait := s.hasLinuxOpens.Load() && time.Now().Before(*deadline)
+	if mustWait {
+		n.broadcastAt(*deadline)
+	}
+	return mustWait
+}
+
+// mayShareMountWith reports whether the client of o may know the deferred closes and cached writes of other. A Linux
+// machine has one client GUID, but two users' mounts have separate caches, and so different lease keys.
+func (o *open) mayShareMountWith(other *open) bool {
+	return other.client.GUID == o.client.GUID && (!other.isLinux || other.client.User == o.client.User || o.sharesCacheWith(other))
+}
+
+// awaitsLateClose reports whether another mount's application may have closed other already. The caller holds other.node.mu.
 func (o *open) awaitsLateClose(other *open) bool {
-	return other.client.GUID != o.client.GUID && time.Now().Before(other.lateCloseDeadline)
+	return !o.mayShareMountWith(other) && time.Now().Before(other.lateCloseDeadline)
 }
 
 // awaitsLateSave is awaitsLateClose for a handle with unflushed writes.

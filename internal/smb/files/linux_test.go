@@ -181,3 +181,55 @@ func TestReconnectFailsAfterOwnAppendToAnotherClientsSave(t *testing.T) {
 		alice.requireOpenStatus("plan.dwg", forReading.withLease(1).withContext(contextReconnect, reader.id.Append(nil)), wire.StatusUnexpectedNetworkError)
 	})
 }
+
+// runTwoMounts is runTwoSites for two users' mounts on one Linux machine.
+func runTwoMounts(t *testing.T, test func(t *testing.T, alice, bob *testClient)) {
+	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+		bob.client.GUID, bob.client.Address = alice.client.GUID, alice.client.Address
+		alice.connectAsLinux()
+		bob.connectAsLinux()
+		test(t, alice, bob)
+	})
+}
+
+func TestRenameWaitsForLateCloseOfAnotherMount(t *testing.T) {
+	runTwoMounts(t, func(_ *testing.T, alice, bob *testClient) {
+		cached := bob.open("plan.dwg", forReading.withLease(1))
+		alice.save("plan.tmp", "v2")
+		go func() {
+			bob.acknowledgeBreak(1, bob.receiveBreak(time.Second))
+			time.Sleep(time.Second)
+			cached.close()
+		}()
+		status := alice.open("plan.tmp", forEditing).tryRename("plan.dwg")
+		time.Sleep(lateCloseTimeout)
+		alice.requireStatus(status, wire.StatusSuccess)
+	})
+}
+
+func TestOpenForAttributesWaitsForDeferredCloseOfAnotherMount(t *testing.T) {
+	runTwoMounts(t, func(t *testing.T, alice, bob *testClient) {
+		requireSizeOfDeferredSave(t, alice, bob)
+	})
+}
+
+func TestLinuxRenameBesideOpenHandleIsSharingViolation(t *testing.T) {
+	for _, openPath := range []string{"plan.dwg", "plan.tmp:notes"} {
+		runTwoSites(t, func(_ *testing.T, alice, bob, _ *testClient) {
+			alice.save("plan.tmp", "v2")
+			bob.open(openPath, forEditing)
+			alice.requireStatus(alice.open("plan.tmp", forEditing).tryRename("plan.dwg"), wire.StatusAccessDenied)
+			alice.connectAsLinux()
+			alice.requireStatus(alice.open("plan.tmp", forEditing.withLease(1)).tryRename("plan.dwg"), wire.StatusSharingViolation)
+		})
+	}
+}
+
+func TestLinuxRenameWaitsForCloseOfTarget(t *testing.T) {
+	runTwoSites(t, func(_ *testing.T, alice, _, _ *testClient) {
+		alice.connectAsLinux()
+		alice.save("plan.tmp", "v2")
+		time.AfterFunc(time.Second, alice.open("plan.dwg", forReading).close)
+		alice.requireStatus(alice.open("plan.tmp", forEditing.withLease(1)).tryRename("plan.dwg"), wire.StatusSuccess)
+	})
+}

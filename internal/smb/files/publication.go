@@ -55,13 +55,13 @@ func (l *lease) mayReusePinnedOpen() bool {
 }
 
 // mustAwaitDeferredSave starts the breaks for publication that an open for attributes needs to get the size of
-// another client's completed save, and reports whether it must wait for them. The caller holds n.mu.
+// another mount's completed save, and reports whether it must wait for them. The caller holds n.mu.
 func (c *creation) mustAwaitDeferredSave(n *node, o *open) (mustWait bool) {
 	if c.isPublicationOverdue() {
 		return false
 	}
 	for _, l := range o.stream.leases {
-		if !l.isOplock() && l.key.client != c.client.GUID && l.mayDeferSave() && l.findSession() != nil {
+		if !l.isOplock() && l.mayDeferSave() && !slices.ContainsFunc(l.opens, o.mayShareMountWith) && l.findSession() != nil {
 			c.requestDeferredCloses(n, l)
 			mustWait = true
 		}
@@ -109,11 +109,7 @@ func (c *creation) requestDeferredCloses(n *node, l *lease) {
 	l.isPublishing = true
 	if c.publicationDeadline.IsZero() {
 		c.publicationDeadline = time.Now().Add(deferredCloseTimeout)
-		time.AfterFunc(deferredCloseTimeout, func() {
-			n.mu.Lock()
-			defer n.mu.Unlock()
-			n.broadcast()
-		})
+		n.broadcastAt(c.publicationDeadline)
 	}
 }
 

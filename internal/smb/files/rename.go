@@ -2,6 +2,7 @@ package files
 
 import (
 	"errors"
+	"time"
 
 	"sitefs/internal/security"
 	"sitefs/internal/smb/files/fscc"
@@ -39,11 +40,12 @@ func (s *Server) rename(request *Request, o *open, input []byte) wire.Status {
 	if status := s.checkRenameDirectory(request, o, names.GetParent(newPath)); status != wire.StatusSuccess {
 		return status
 	}
+	var closeDeadline time.Time
 	for {
 		if status := s.prepareRenameSource(request, o); status != wire.StatusSuccess {
 			return status
 		}
-		if status := s.renameFile(request, o, newPath, mayReplace); status != wire.StatusRetry {
+		if status := s.renameFile(request, o, newPath, mayReplace, &closeDeadline); status != wire.StatusRetry {
 			return status
 		}
 	}
@@ -72,7 +74,7 @@ func (s *Server) prepareRenameSource(request *Request, o *open) wire.Status {
 		case s.breakHandleCaching(o.node, o):
 			return wire.StatusPending
 		case len(o.node.namedStreams) > 0:
-			return wire.StatusAccessDenied
+			return request.Tree.session.getBlockedRenameStatus()
 		}
 		return wire.StatusSuccess
 	})
@@ -107,7 +109,7 @@ func (s *Server) closeDescendants(request *Request, o *open) wire.Status {
 }
 
 // renameFile returns StatusRetry if it waited or if the destination changed meanwhile.
-func (s *Server) renameFile(request *Request, o *open, newPath string, mayReplace bool) wire.Status {
+func (s *Server) renameFile(request *Request, o *open, newPath string, mayReplace bool, closeDeadline *time.Time) wire.Status {
 	oldPath := o.handle.Path()
 	if oldPath == newPath {
 		return wire.StatusSuccess
@@ -118,7 +120,7 @@ func (s *Server) renameFile(request *Request, o *open, newPath string, mayReplac
 	if s.unflushedWrites.reportDiscardedWrites(writer) { // The rename may be the last step of that save.
 		return wire.StatusUnexpectedNetworkError
 	}
-	replaced, status := s.reserveRenameTarget(request, o, newPath, mayReplace)
+	replaced, status := s.reserveRenameTarget(request, o, newPath, mayReplace, closeDeadline)
 	if status != wire.StatusSuccess {
 		return status
 	}
@@ -166,7 +168,7 @@ func (s *Server) renameFile(request *Request, o *open, newPath string, mayReplac
 
 // reserveRenameTarget checks that the file at newPath may be replaced. It returns that file's node, busy
 // and referenced, or nil if nothing is replaced.
-func (s *Server) reserveRenameTarget(request *Request, o *open, newPath string, mayReplace bool) (*node, wire.Status) {
+func (s *Server) reserveRenameTarget(request *Request, o *open, newPath string, mayReplace bool, closeDeadline *time.Time) (*node, wire.Status) {
 	removalCount := s.nodes.removalCount.Load()
 	target, err := s.fileSystem.Open(request.Context, o.client, newPath, vfs.OpenOptions{IsForSave: true, IsForCreate: true})
 	if err != nil {
@@ -201,8 +203,10 @@ func (s *Server) reserveRenameTarget(request *Request, o *open, newPath string, 
 		signal, status = n.getChangeSignal(), wire.StatusRetry
 	case s.nodes.mayBeRemoved(n, removalCount):
 		status = wire.StatusRetry
+	case len(n.opens) > 0 && request.Tree.session.mustAwaitTargetClose(n, closeDeadline):
+		signal, status = n.getChangeSignal(), wire.StatusRetry
 	case len(n.opens) > 0:
-		status = wire.StatusAccessDenied
+		status = request.Tree.session.getBlockedRenameStatus()
 	default:
 		n.isBusy = true
 		n.mu.Unlock()

@@ -33,7 +33,7 @@ type unleasedHandle struct {
 
 // guardUnleasedReopen wraps the handle of o if its client would reopen it by name. The caller holds node.mu.
 func (c *creation) guardUnleasedReopen(o *open) {
-	if o.isLinux && c.oplockLevel == oplockNone && !o.isNamedStream && getFileHandle(o.handle) != nil {
+	if o.isLinux && o.access&(readDataAccess|writeDataAccess) != 0 && c.oplockLevel == oplockNone && !o.isNamedStream && getFileHandle(o.handle) != nil {
 		o.handle = &unleasedHandle{Handle: o.handle, server: c.server, open: o, writer: computeWriterKey(c.client, c.path), mayBeReopen: c.disposition == dispositionOpen}
 	}
 }

@@ -145,17 +145,21 @@ func TestLatestFlushHasName(t *testing.T) {
 
 func TestOpenForAttributesWaitsForDeferredClose(t *testing.T) {
 	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
-		file := alice.open("plan.dwg", forEditing.withLease(1))
-		file.write("longer")
-		go func() {
-			alice.receiveBreak(time.Second)
-			file.close()
-		}()
-		reply, _ := bob.execute(wire.CommandCreate, encodeCreate("plan.dwg", createOptions{access: security.FileReadAttributes, disposition: dispositionOpen}))
-		time.Sleep(time.Second)
-		const sizeOffset = 48
-		require.EqualValues(t, 6, wire.Uint64(reply, sizeOffset))
+		requireSizeOfDeferredSave(t, alice, bob)
 	})
+}
+
+func requireSizeOfDeferredSave(t *testing.T, alice, bob *testClient) {
+	file := alice.open("plan.dwg", forEditing.withLease(1))
+	file.write("longer")
+	go func() {
+		alice.receiveBreak(time.Second)
+		file.close()
+	}()
+	reply, _ := bob.execute(wire.CommandCreate, encodeCreate("plan.dwg", createOptions{access: security.FileReadAttributes, disposition: dispositionOpen}))
+	time.Sleep(time.Second)
+	const sizeOffset = 48
+	require.EqualValues(t, 6, wire.Uint64(reply, sizeOffset))
 }
 
 func TestOpenForWritingBreaksCachedReadHandle(t *testing.T) {
