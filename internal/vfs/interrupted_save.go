@@ -75,7 +75,7 @@ func (h *fileHandle) cutOffInterruptedSaves(ctx context.Context, working *workin
 			writers = append(writers, other)
 		}
 	}
-	discarded := slices.Concat(writers, h.listUnreadAppenders(working))
+	discarded := slices.Concat(writers, h.listUnreadAppenders(working), h.listUnreadTransactionWriters(working))
 	h.node.mu.Unlock()
 	if len(discarded) > 0 {
 		if err := discarded[0].keepCutOffSave(ctx, working, "another client emptied the file, which had"); err != nil {
@@ -120,6 +120,17 @@ func (h *fileHandle) listUnreadAppenders(working *workingCopy) []*fileHandle {
 	return slices.DeleteFunc(h.listOtherDataWriters(working), func(writer *fileHandle) bool {
 		update := &writer.update
 		return writer.client.isSameDevice(h.client) || update.isSave || update.isHandedOver || update.requiredSize == 0 || writer.pattern.isReplaced
+	})
+}
+
+// listUnreadTransactionWriters returns the other devices' handles with unflushed writes that an unlock has ended, unless
+// the device of h has loaded them. Such a handle goes on too. It needs node.mu.
+func (h *fileHandle) listUnreadTransactionWriters(working *workingCopy) []*fileHandle {
+	if h.hasLoadedUnflushedData(working) {
+		return nil
+	}
+	return slices.DeleteFunc(h.listOtherDataWriters(working), func(writer *fileHandle) bool {
+		return writer.client.isSameDevice(h.client) || !writer.update.hasReleasedLock || writer.update.requiredSize == 0 || writer.pattern.isReplaced
 	})
 }
 
@@ -176,10 +187,10 @@ func (u *unflushedUpdate) isHandedOverSave() bool {
 
 // judgeHandedOverSaves precedes the emptying of the data through h. It needs the operationLock.
 func (h *fileHandle) judgeHandedOverSaves(ctx context.Context, working *workingCopy) error {
-	h.node.mu.Lock()
-	savers := h.listHandedOverSavers(working)
-	h.node.mu.Unlock()
-	for _, saver := range savers {
+	for _, saver := range h.listOtherDataWriters(working) {
+		if !h.isDataStream() || saver.client.isSameDevice(h.client) {
+			continue
+		}
 		if err := saver.judgeHandedOverSave(ctx, working); err != nil {
 			return err
 		}
@@ -192,7 +203,8 @@ func (h *fileHandle) judgeHandedOverSaves(ctx context.Context, working *workingC
 func (h *fileHandle) judgeHandedOverSave(ctx context.Context, working *workingCopy) error {
 	v, file := h.volume, h.node
 	file.mu.Lock()
-	isHandedOver := h.update.isHandedOverSave() && !h.pattern.isReplaced && !working.isNew
+	isUnlockedRewrite := h.update.isSave && h.update.hasReleasedLock && !conflict.KeepsOtherBytes(working.dataSize-h.update.written.clip(working.dataSize).countBytes(), working.dataSize)
+	isHandedOver := (h.update.isHandedOverSave() || isUnlockedRewrite) && !h.pattern.isReplaced && !working.isNew
 	file.mu.Unlock()
 	if !isHandedOver || !h.mayInterruptSave() {
 		return nil

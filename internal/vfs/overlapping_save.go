@@ -24,12 +24,12 @@ func (h *fileHandle) commitDeviceSave(ctx context.Context, working *workingCopy,
 	isRewrite := save.isWhole() || isClose && save.isRewrite()
 	isMixed := len(save.replaced) > 0 || save.size != working.dataSize
 	needsSeparation := isRewrite && save.conflictsAsRewrite(isClose) || save.isOverwrittenUpdate()
-	if needsSeparation {
+	if needsSeparation || isRewrite && h.hasConcurrentCopy(working) {
 		var err error
 		if isRewrite {
 			err = h.copyOverwrittenSaves(working, save)
 		}
-		if err == nil && isMixed {
+		if err == nil && isMixed && needsSeparation {
 			isMixed, err = h.separateSave(ctx, working, save)
 		}
 		if err != nil {
@@ -72,6 +72,13 @@ func (h *fileHandle) findUnacknowledgedSave(working *workingCopy, isClose bool) 
 		return nil
 	}
 	return save
+}
+
+// hasConcurrentCopy reports whether a separate working copy has saved the data since working last did.
+func (h *fileHandle) hasConcurrentCopy(working *workingCopy) bool {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	return working.isOvertaken
 }
 
 func isDataStreamName(stream string) bool { return stream == "" }
