@@ -258,7 +258,8 @@ func (h *fileHandle) SetMetadata(ctx context.Context, change MetadataChange) err
 }
 
 // setFileMetadata changes the working copies and the shown version. The content times of a file
-// with unflushed writes belong to its next version, so they wait for it. source is the copy that had deferred change, or nil.
+// with unflushed writes belong to its next version, so they wait for it, unless a device that has none sets the write
+// time. source is the copy that had deferred change, or nil.
 func (t *transaction) setFileMetadata(h *fileHandle, client Client, change MetadataChange, source *workingCopy) (isJournaled bool, err error) {
 	file := h.node
 	shown, err := file.lookup(t.View)
@@ -268,6 +269,7 @@ func (t *transaction) setFileMetadata(h *fileHandle, client Client, change Metad
 	file.mu.Lock()
 	dirty := file.getDirtyCopy()
 	isNew := dirty != nil && dirty.isNew
+	setsCommittedTime := source == nil && change.WriteTime != nil && file.hasOnlyOtherWriters(client)
 	current := shown.Version.GetMetadata()
 	if dirty != nil {
 		current = dirty.metadata
@@ -299,6 +301,10 @@ func (t *transaction) setFileMetadata(h *fileHandle, client Client, change Metad
 		assignIfSet(&h.keepWriteTime, change.KeepWriteTime)
 		for _, working := range file.copies {
 			working.metadata = immediate.applyTo(working.metadata)
+			if setsCommittedTime && working.flushed != nil { // refreshDrafts journals it.
+				working.flushed = proto.CloneOf(working.flushed)
+				working.flushed.Version.Metadata = immediate.applyTo(working.flushed.Version.Metadata)
+			}
 			if working == source {
 				working.deferredMetadata = deferred
 			} else if source == nil {
@@ -308,7 +314,7 @@ func (t *transaction) setFileMetadata(h *fileHandle, client Client, change Metad
 	})
 	if namespace.IsLive(shown.Version) && !isNew {
 		metadata := immediate.applyTo(shown.Version.Metadata)
-		if dirty != nil {
+		if dirty != nil && !setsCommittedTime {
 			metadata = withContentTimes(metadata, shown.Version.Metadata)
 		}
 		if isJournaled = !proto.Equal(metadata, shown.Version.Metadata); isJournaled {
@@ -325,6 +331,19 @@ func (t *transaction) setFileMetadata(h *fileHandle, client Client, change Metad
 		t.emitLocal(h, &h.client, Event{Kind: EventMetadataChanged, Path: h.getPath(t.View)})
 	}
 	return isJournaled, nil
+}
+
+// hasOnlyOtherWriters reports whether n has unflushed writes, and none from the device of client. It needs node.mu.
+func (n *node) hasOnlyOtherWriters(client Client) (hasWriter bool) {
+	for _, working := range n.copies {
+		for _, writer := range working.writers {
+			if writer.client.isSameDevice(client) {
+				return false
+			}
+			hasWriter = true
+		}
+	}
+	return hasWriter
 }
 
 func (h *fileHandle) Close(ctx context.Context) error { return h.finish(ctx, h.saveOnClose) }

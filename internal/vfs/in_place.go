@@ -132,7 +132,8 @@ func (v *Volume) resumePatch(working *workingCopy, client Client) {
 // isContinuedBy reports whether the writes of client to working can be the next part of p. A rewrite that overlaps
 // p.written is another save, which replaces those writes too. It needs node.mu.
 func (p *patch) isContinuedBy(working *workingCopy, client Client) bool {
-	isOverwritten := func(r byteRange) bool { return len(working.written.intersect(r.start, r.end)) > 0 }
+	written := working.written.subtract(rangeSet{{working.dataSize - 1, working.dataSize}}) // A resize marks the last byte.
+	isOverwritten := func(r byteRange) bool { return len(written.intersect(r.start, r.end)) > 0 }
 	isPartial := conflict.KeepsOtherBytes(working.countKeptBytes(), namespace.DataSize(working.base.version))
 	return p.client.isSameDevice(client) && (isPartial || !slices.ContainsFunc(p.written, isOverwritten))
 }

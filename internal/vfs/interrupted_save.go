@@ -199,11 +199,13 @@ func (h *fileHandle) judgeHandedOverSaves(ctx context.Context, working *workingC
 }
 
 // judgeHandedOverSave makes the conflict copy that a save of the unflushed writes of h would, if another device has read
-// them. They are about to be discarded, but that device may save them as its own. It needs the operationLock.
+// them or an unlock has ended their rewrite. They are about to be discarded, but that device may save them as its own. It
+// needs the operationLock.
 func (h *fileHandle) judgeHandedOverSave(ctx context.Context, working *workingCopy) error {
 	v, file := h.volume, h.node
 	file.mu.Lock()
-	isUnlockedRewrite := h.update.isSave && h.update.hasReleasedLock && !conflict.KeepsOtherBytes(working.dataSize-h.update.written.clip(working.dataSize).countBytes(), working.dataSize)
+	unwrittenBytes := working.dataSize - h.update.written.clip(working.dataSize).countBytes()
+	isUnlockedRewrite := h.update.isSave && h.update.hasReleasedLock && !conflict.KeepsOtherBytes(unwrittenBytes, working.dataSize)
 	isHandedOver := (h.update.isHandedOverSave() || isUnlockedRewrite) && !h.pattern.isReplaced && !working.isNew
 	file.mu.Unlock()
 	if !isHandedOver || !h.mayInterruptSave() {

@@ -31,6 +31,14 @@ func (h *fileHandle) listPatchRanges(working *workingCopy) (overwrittenBounds, r
 			for _, r := range other.reads.ranges {
 				read.add(r.start, r.end)
 			}
+		} else if shared := other.reads.shared; other.reads.hasStarted && shared.dataID == namespace.GetDataID(working.base.version) {
+			// The base was a draft or unflushed at those reads, so they made no load record.
+			if other == h && shared.ranges.countBytes() >= conflict.GetLoadBytes(size, 0) {
+				return nil, nil
+			}
+			for _, r := range shared.ranges {
+				read.add(r.start, r.end)
+			}
 		}
 	}
 	overwritten := working.written.clip(size)

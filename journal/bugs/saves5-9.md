@@ -5,6 +5,7 @@
 - **Cause:** Handles with write access share one working copy, as on any file server. A shared database relies on that, and sends the same requests.
 - **Fix:** The copy stays shared. `vfs/device_save.go` tracks each device's writes, and preserves them before another device replaces them. At its FLUSH or CLOSE, a rewrite replaces a mix of whole saves, or else becomes a conflict copy (`vfs/overlapping_save.go`).
   Separating the handles at the first overlap was rejected: a database page and the start of a document look alike then.
-- **Tests:** `TestSimultaneousWritesInPlace`, `TestInterleavedSavesAreWholeOrFail` and `test/regression/run.py saves5-9`. With more seeds, that generator lost a save in 1,280 of 4,000 runs with two devices, and now in none; with three, in 1,112 of 2,000, and now in 3.
+- **Tests:** `TestSimultaneousWritesInPlace`, `TestInterleavedSavesAreWholeOrFail` and `test/regression/run.py saves5-9`. With more seeds, that generator lost a save in 1,280 of 4,000 runs with two devices, and in 1,112 of 2,000 with three. It now loses none.
 - **Costs:** The name can have a mix until the last save ends, and that mix can get a needless copy. It keeps the mix if one save fails or is partial. Preserved bytes stay in the journal until their handle closes.
-- **Remains:** A stale save flushes its start, and a third device overwrites the file before the rest is judged. The version under both is then only in the history. `remaining/flushed_start_of_stale_save_gets_no_copy.py` is an expected failure.
+- **Also fixed:** A stale save flushed its start, and a third device overwrote the file before the rest was judged. The version under both now gets a copy: `remaining/flushed_start_of_stale_save_gets_no_copy.py`.
+- **Limits:** Named streams, two writers that both lock the file, and two partial updates of the same bytes are not separated: the later write wins, as on any file server.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sitefs/internal/smb/wire"
+	"sitefs/internal/vfs"
 )
 
 // scriptedDevice is a device that runs the steps of runSteps on plan.dwg.
@@ -86,25 +87,28 @@ func runSteps(t *testing.T, observer *testClient, original string, steps []strin
 
 func TestSimultaneousWritesInPlace(t *testing.T) {
 	for name, testCase := range map[string]struct{ steps, content, copies string }{
-		"save within a save":     {"a.AA@0 b.BBBBBB@0 b.close a.AAAA@2 a.close", "AAAAAA", "BBBBBB"},
-		"short rest":             {"a.AAAAA@0 b.BBBBBB@0 b.close a.A@5 a.close", "AAAAAA", "BBBBBB"},
-		"flushed start":          {"a.AA@0 b.BBBBBB@0 b.flush a.AAAA@2 a.flush a.close b.close", "AAAAAA", "BBBBBB"},
-		"replaced entirely":      {"a.AAAAAA@0 b.BBBBBB@0 b.close a.close", "BBBBBB", "AAAAAA"},
-		"replaced before close":  {"a.AAAAAA@0 b.BBBBBB@0 a.close b.close", "BBBBBB", "AAAAAA"},
-		"alternating":            {"a.AAA@0 b.BBB@0 b.BBB@3 a.AAA@3 a.close b.close", "AAAAAA", "BBBBBB"},
-		"smaller size":           {"a.size@4 b.BBBBBB@0 b.close a.AAAA@0 a.close", "AAAA", "BBBBBB"},
-		"read of the first part": {"a.AA@0 b.read b.BBBBBB@0 b.close a.AAAA@2 a.close", "AAAAAA", "BBBBBB"},
-		"update under a save":    {"a.A@3 b.BBBBBB@0 b.close a.close", "BBBBBB", "000A00"},
-		"aborted save":           {"a.AA@0 b.BBBBBB@0 b.close a.disconnect", "BBBBBB", ""},
-		"unchanged header":       {"a.0@3 b.BBBBBB@0 b.close a.close", "BBBBBB", ""},
-		"equal saves":            {"a.AAAAAA@0 b.AAAAAA@0 b.close a.close", "AAAAAA", ""},
-		"turns":                  {"a.AAAAAA@0 b.read b.BBBBBB@0 a.read a.CCCCCC@0 b.close a.close", "CCCCCC", ""},
-		"locks":                  {"a.lock a.AAAAAA@0 a.unlock b.lock b.BB@0 b.unlock a.close b.close", "BBAAAA", ""},
-		"disjoint":               {"a.AA@0 b.BB@4 a.AA@2 b.close a.close", "AAAABB", ""},
-		"one record":             {"a.A@2 b.B@2 a.C@2 b.D@2 a.close b.close", "00D000", ""},
-		"appends":                {"a.AAAAAAAA@6 b.B@14 a.A@15 a.close b.close", "000000AAAAAAAABA", ""},
-		"resize and append":      {"a.AAAAAA@0 b.size@8 b.BB@6 a.close b.close", "AAAAAABB", ""},
-		"initialized records":    {"a.------@0 a.flush b.B@2 a.A@0 a.close b.close", "A-B---", ""},
+		"save within a save":            {"a.AA@0 b.BBBBBB@0 b.close a.AAAA@2 a.close", "AAAAAA", "BBBBBB"},
+		"short rest":                    {"a.AAAAA@0 b.BBBBBB@0 b.close a.A@5 a.close", "AAAAAA", "BBBBBB"},
+		"flushed start":                 {"a.AA@0 b.BBBBBB@0 b.flush a.AAAA@2 a.flush a.close b.close", "AAAAAA", "BBBBBB"},
+		"replaced entirely":             {"a.AAAAAA@0 b.BBBBBB@0 b.close a.close", "BBBBBB", "AAAAAA"},
+		"replaced before close":         {"a.AAAAAA@0 b.BBBBBB@0 a.close b.close", "BBBBBB", "AAAAAA"},
+		"alternating":                   {"a.AAA@0 b.BBB@0 b.BBB@3 a.AAA@3 a.close b.close", "AAAAAA", "BBBBBB"},
+		"smaller size":                  {"a.size@4 b.BBBBBB@0 b.close a.AAAA@0 a.close", "AAAA", "BBBBBB"},
+		"read of the first part":        {"a.AA@0 b.read b.BBBBBB@0 b.close a.AAAA@2 a.close", "AAAAAA", "BBBBBB"},
+		"update under a save":           {"a.A@3 b.BBBBBB@0 b.close a.close", "BBBBBB", "000A00"},
+		"aborted save":                  {"a.AA@0 b.BBBBBB@0 b.close a.disconnect", "BBBBBB", ""},
+		"unchanged header":              {"a.0@3 b.BBBBBB@0 b.close a.close", "BBBBBB", ""},
+		"equal saves":                   {"a.AAAAAA@0 b.AAAAAA@0 b.close a.close", "AAAAAA", ""},
+		"turns":                         {"a.AAAAAA@0 b.read b.BBBBBB@0 a.read a.CCCCCC@0 b.close a.close", "CCCCCC", ""},
+		"locks":                         {"a.lock a.AAAAAA@0 a.unlock b.lock b.BB@0 b.unlock a.close b.close", "BBAAAA", ""},
+		"disjoint":                      {"a.AA@0 b.BB@4 a.AA@2 b.close a.close", "AAAABB", ""},
+		"one record":                    {"a.A@2 b.B@2 a.C@2 b.D@2 a.close b.close", "00D000", ""},
+		"appends":                       {"a.AAAAAAAA@6 b.B@14 a.A@15 a.close b.close", "000000AAAAAAAABA", ""},
+		"resize and append":             {"a.AAAAAA@0 b.size@8 b.BB@6 a.close b.close", "AAAAAABB", ""},
+		"flushed start of a stale save": {"c.open c.CCCCCC@0 c.close a.A@0 a.flush a.AAAAA@1 b.close b.overwrite b.BBBBBB@0 b.close a.close", "AAAAAA", "BBBBBB CCCCCC ACCCCC"},
+		"truncation by second handle":   {"a.close b.BBBBBBBBBBBBBB@0 b.close a.open a.lock a.AAAAAA@0 a.close a.open a.size@6 a.close", "AAAAAA", "BBBBBBBBBBBBBB"},
+		"update of a loaded draft":      {"a.close b.BBBB@6 b.flush a.open a.read a.A@9 a.close b.close", "000000BBBA", ""},
+		"initialized records":           {"a.------@0 a.flush b.B@2 a.A@0 a.close b.close", "A-B---", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOneSite(t, func(t *testing.T, observer, _ *testClient) {
@@ -113,6 +117,36 @@ func TestSimultaneousWritesInPlace(t *testing.T) {
 				require.Equal(t, testCase.content, result.content)
 				require.ElementsMatch(t, strings.Fields(testCase.copies), result.copies)
 			})
+		})
+	}
+}
+
+func TestEmptyingKeepsUnreadWritesOfReleasedLock(t *testing.T) {
+	for read, expectedCount := range map[string]int{"": 1, "b.read": 0} {
+		runOneSite(t, func(t *testing.T, observer, _ *testClient) {
+			result := runSteps(t, observer, "000000", strings.Fields("a.open b.open a.lock a.A@6 a.unlock "+read+" b.size@0 b.close a.close"))
+			require.Equal(t, stepResult{}, result)
+			saves, err := observer.server.fileSystem.(*vfs.Volume).ListCutOffSaves()
+			require.NoError(t, err)
+			require.Len(t, saves, expectedCount)
+		})
+	}
+}
+
+func TestWriteTimeSurvivesOtherDevicesAbort(t *testing.T) {
+	for _, hasDraft := range []bool{false, true} {
+		runTwoSites(t, func(t *testing.T, alice, bob, remote *testClient) {
+			const writeTime int64 = 1e17
+			file := bob.open("plan.dwg", forEditing)
+			if file.write("v2"); hasDraft {
+				file.flush()
+				file.write("v3")
+			}
+			alice.setBasic("plan.dwg", basicInformation{writeTime: writeTime})
+			require.Equal(t, writeTime, alice.getBasic("plan.dwg").writeTime)
+			bob.session.End(EndConnectionLost)
+			waitForSynchronization()
+			require.Equal(t, writeTime, remote.getBasic("plan.dwg").writeTime)
 		})
 	}
 }
@@ -137,6 +171,10 @@ func generateSave(random *rand.Rand, device, content string) (steps []string) {
 }
 
 func TestInterleavedSavesAreWholeOrFail(t *testing.T) { checkInterleavedSaves(t, 300, "a", "b") }
+
+func TestThreeInterleavedSavesAreWholeOrFail(t *testing.T) {
+	checkInterleavedSaves(t, 200, "a", "b", "c")
+}
 
 func checkInterleavedSaves(t *testing.T, seedCount uint64, devices ...string) {
 	for seed := range seedCount {
