@@ -14,6 +14,7 @@ import (
 	"sitefs/internal/platform"
 	"sitefs/internal/record"
 	"sitefs/internal/retention"
+	"sitefs/internal/security"
 )
 
 // applyFileAccess returns the version with the permissions of head, which may be nil, and of the files that have
@@ -125,15 +126,29 @@ func (u objectUpdate) listTombstones(ctx context.Context, key namespace.Key) (to
 }
 
 // keepRecreatedOwner returns tombstone with the owner of head, if successor ends a save by delete and create and head
-// has the deleted file's DACL. Otherwise that change of owner would count as wider access.
+// has the deleted file's DACL, unless that owner gains a right. Otherwise any change of owner would count as wider access.
 func keepRecreatedOwner(tombstone, successor, head *record.Version) *record.Version {
 	deleted := tombstone.Replaced.GetMetadata()
 	if deleted == nil || !namespace.IsLive(successor) || successor.MovedFrom != nil || !namespace.IsLive(head) || !merge.HaveSameDACL(deleted, head.Metadata) {
 		return tombstone
 	}
+	if !isOwnershipRedundant(head.Metadata.GetSecurityDescriptor()) {
+		return tombstone
+	}
 	deleted = merge.CopyMetadata(deleted)
 	deleted.SecurityDescriptor = head.Metadata.GetSecurityDescriptor()
 	return namespace.WithMetadata(tombstone, deleted)
+}
+
+// isOwnershipRedundant reports whether the owner in encoded would have all its rights without being the owner.
+// Its groups are unknown, so a group's allow entry does not count, and any deny entry does.
+func isOwnershipRedundant(encoded []byte) bool {
+	descriptor, err := security.ParseDescriptor(encoded)
+	if err != nil || descriptor.DACL != nil && slices.ContainsFunc(descriptor.DACL.Entries, func(entry security.ACE) bool { return entry.Type != security.ACEAllow }) {
+		return false
+	}
+	owner := security.NewToken("", descriptor.Owner, "")
+	return security.ComputeMaximalAccess(descriptor, owner, false) == security.ComputeMaximalAccess(&security.Descriptor{DACL: descriptor.DACL}, owner, false)
 }
 
 // findLastDescriptor follows the renames of the file that left tombstone in directoryID. The result is empty if the
