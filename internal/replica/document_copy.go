@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
@@ -15,8 +17,22 @@ func getCopiedDocumentID(queue []*record.Change) uint64 {
 }
 
 // FindDocumentCopy returns the name and the node of the conflict copy that the document of version has become, under any
-// name, or a zero Node. The document was still at its name at the feed position seenSequence.
-func (v *View) FindDocumentCopy(version *record.Version, seenSequence uint64) (namespace.Key, Node, error) {
+// name, or a zero Node. The document was still at its name at the feed position seenSequence. A copy that grants more than
+// version does in directoryID does not count.
+func (v *View) FindDocumentCopy(directoryID uint64, version *record.Version, seenSequence uint64) (namespace.Key, Node, error) {
+	key, node, err := v.findLatestCopy(version, seenSequence)
+	if err != nil || !namespace.IsLive(node.Version) {
+		return key, Node{}, err
+	}
+	descriptor, err := v.ResolveFileDescriptor(key.DirectoryID, node.Version.Metadata)
+	limit, limitErr := v.ResolveFileDescriptor(directoryID, version.Metadata)
+	if _, grantsMore := merge.RestrictDACL(&record.Metadata{SecurityDescriptor: descriptor}, &record.Metadata{SecurityDescriptor: limit}); grantsMore {
+		node = Node{}
+	}
+	return key, node, cmp.Or(err, limitErr)
+}
+
+func (v *View) findLatestCopy(version *record.Version, seenSequence uint64) (namespace.Key, Node, error) {
 	documentID := merge.GetDocumentID(version.Metadata)
 	findCopy := func(key namespace.Key, copied *record.Version) (namespace.Key, Node, error) {
 		return v.FindRenamedFile(copied.Metadata, &record.FileName{DirectoryId: key.DirectoryID, Name: key.Name})
@@ -34,8 +50,7 @@ func (v *View) FindDocumentCopy(version *record.Version, seenSequence uint64) (n
 	entry, err := v.GetEntry(key)
 	copied := namespace.GetLastLive(entry.GetVersion())
 	// A copy is stored before its original leaves. Any other copy from before seenSequence is of an earlier conflict.
-	mayHaveSameData := namespace.IsSameAuthor(namespace.GetAuthor(copied), namespace.GetAuthor(version)) && namespace.DataSize(copied) == namespace.DataSize(version)
-	if copied == nil || entry.Sequence <= seenSequence && !mayHaveSameData {
+	if copied == nil || entry.Sequence <= seenSequence && namespace.GetDataID(copied) != namespace.GetDataID(version) {
 		return key, Node{}, err
 	}
 	return findCopy(key, copied)

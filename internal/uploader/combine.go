@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"sitefs/internal/merge"
@@ -52,7 +53,11 @@ func (u *upload) planStreamTransfer(r *replica.Reconciliation, localChange *reco
 		return nil, err
 	}
 	race = replica.NewRace(nil, written, renamed.Version)
-	race.Base, race.Remote.DocumentID = base, race.Local.DocumentID // A conflict copy has an ID of its own.
+	race.Base = base
+	if isCopy := race.Remote.DocumentID != race.Local.DocumentID; isCopy { // It gets the writes of streams, but not their removals.
+		race.Remote.DocumentID, race.Base.Streams = race.Local.DocumentID, maps.Clone(base.Streams)
+		maps.DeleteFunc(race.Base.Streams, func(name string, _ *record.Stream) bool { return race.Local.Streams[name] == nil })
+	}
 	result := merge.Streams(race, merge.Remote)
 	needsCopy := merge.HasStreamConflict(race) && !isTransient(written.Name)
 	if result.Outcome != merge.Combine {
@@ -108,7 +113,7 @@ func (u *upload) findStreamTarget(r *replica.Reconciliation, written, winner *re
 			return key, target, isUndecided, err
 		}
 	}
-	key, target, err = r.FindDocumentCopy(written, seenSequence)
+	key, target, err = r.FindDocumentCopy(u.task.key.DirectoryID, written, seenSequence)
 	return key, target, isUnstoredCopy(r, key, target), err
 }
 
