@@ -203,7 +203,8 @@ func (u *upload) planConflict(r *replica.Reconciliation, queue []*record.Change,
 // reusesName reports whether the name of queue had other data before that of its last change.
 func reusesName(queue []*record.Change) bool {
 	first := queue[0].GetFile()
-	return first.BaseWasLive || first.BaseDataId != 0 || slices.ContainsFunc(queue, func(change *record.Change) bool {
+	isOriginalBase := first.SeenGeneration != 0 && first.RebaseCount == 0 // Otherwise it is the other side of a race.
+	return isOriginalBase && (first.BaseWasLive || first.BaseDataId != 0) || slices.ContainsFunc(queue, func(change *record.Change) bool {
 		return hasOtherData(getVersion(change), getLastVersion(queue))
 	})
 }
@@ -329,7 +330,7 @@ func (u *upload) newConfirmStep(entry *record.Entry) step {
 	return func(context.Context) error {
 		stored, err := history.ReadEntry(u.runContext, u.config.Store, u.task.key.ObjectKey(), "")
 		u.headReusesName = err == nil && slices.ContainsFunc(append(slices.Clip(stored.Header.History), stored.Header.Parent), func(earlier *record.Version) bool {
-			return hasOtherData(earlier, stored.Header.Head)
+			return hasOtherData(earlier, stored.Header.Head) && earlier.Site == stored.Header.Head.GetSite()
 		})
 		if err == nil && stored.Header.Generation > entry.Generation {
 			err = u.publish(&record.Record{Kind: &record.Record_Outcome{Outcome: namespace.NewEntry(stored.Header, stored.ETag, stored.VersionID)}})

@@ -28,7 +28,7 @@ type upload struct {
 	isEmbedded bool
 	// isHeadConfirmed is set once the bucket's head has been compared with the index in this conflict.
 	isHeadConfirmed bool
-	// headReusesName is set, with isHeadConfirmed, if that head is known to have replaced other data.
+	// headReusesName is set, with isHeadConfirmed, if that head is known to have replaced other data of its own site.
 	headReusesName    bool
 	copyNameWaitCount int
 	// racingRename is the stored version at racingRenameKey that awaits this name's streams, but was hidden by a race.
