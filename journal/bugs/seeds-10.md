@@ -6,3 +6,5 @@
 - **Fix:** The journal is synced before a batch of load records is stored.
 - **Test:** `unclean_restart.txt`, which fails without the fix.
 - **Cost:** At most one more sync a second. A stalled disk delays a batch by 3 s.
+- **The seed with `--pairs` is not fixed.** It has shifted. In its trace, a device gets a new client GUID between its load and its save while the pair's peer is silent, and a viewer in another office has made the last version.
+  That matches the open part of [seeds-2](seeds-2.md), though the verdict's evidence was not examined.

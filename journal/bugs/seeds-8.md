@@ -7,6 +7,6 @@
 - **Fix:** A copy records the document that it was made from, and the index locates the latest copy of each document (`FindDocumentCopy`). A racing stream goes there if the document itself has no name.
 - **Test:** Three scenarios in `stream_conflicts.txt` fail without the fix. A fourth keeps the stream from the copy of an earlier conflict. In both seeds, the first line of the trace that the fix changes is the transfer.
 - **Second cause:** A sweep of only renames found it. If a client used the name again before the uploader had moved the stream, its transaction superseded the write without a transfer.
-  That change is now marked, and the uploader moves its streams before it retires it (`planSupersededStreams`). The last scenario of `stream_conflicts.txt` fails without that.
+  That change is now marked, and the uploader moves its streams before it retires it (`planSupersededStreams`). Another scenario of `stream_conflicts.txt` fails without that.
 - **Cost:** Format version 3 gains `Metadata.copied_document_id`, and one index row for each copied document.
-- **Limits:** Format versions 1 and 2 are unchanged. The stream is only in history if the latest copy has been deleted, or saved through a temporary file.
+- **Limits:** Format versions 1 and 2 are unchanged. The stream is only in history if the latest copy has been deleted, was saved through a temporary file, or [grants more](feed6-2.md) than the file.
