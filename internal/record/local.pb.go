@@ -345,7 +345,7 @@ type Draft struct {
 	InterimDescriptor  []byte `protobuf:"bytes,91,opt,name=interim_descriptor,json=interimDescriptor,proto3" json:"interim_descriptor,omitempty"`
 	// The data has writes of another device that base lacks, and that the client has not loaded.
 	HasUnloadedWrites bool `protobuf:"varint,82,opt,name=has_unloaded_writes,json=hasUnloadedWrites,proto3" json:"has_unloaded_writes,omitempty"`
-	// The start and end offsets of the data of base that was written, and of that which the client has read other than
+	// The start and end offsets of the data that was written, and of that of base which the client has read other than
 	// to fill those pages. Both are empty if the client has loaded base through its handle, or uses locks.
 	OverwrittenRanges []int64 `protobuf:"varint,92,rep,packed,name=overwritten_ranges,json=overwrittenRanges,proto3" json:"overwritten_ranges,omitempty"`
 	ReadRanges        []int64 `protobuf:"varint,93,rep,packed,name=read_ranges,json=readRanges,proto3" json:"read_ranges,omitempty"`

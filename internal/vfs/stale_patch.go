@@ -41,16 +41,18 @@ func (h *fileHandle) listPatchRanges(working *workingCopy) (overwrittenBounds, r
 			}
 		}
 	}
-	overwritten := working.written.clip(size)
-	if len(overwritten) == 0 {
+	written := working.written
+	if len(written) == 0 || len(written) == 1 && written[0].start == size {
 		return nil, nil
 	}
-	// A client's cache reads the pages at the ends of a write, unseen by the application.
-	read = slices.DeleteFunc(read, func(r byteRange) bool {
-		isAligned := r.start%clientPageBytes == 0 && (r.end%clientPageBytes == 0 || r.end >= size)
-		return isAligned && r.end-r.start <= 2*clientPageBytes && len(overwritten.intersect(r.start, r.end)) > 0
-	})
-	return encodeRanges(overwritten), encodeRanges(read)
+	// A client's cache reads the pages at the ends of a write, unseen by the application. A database also writes its header.
+	if len(written) == 1 && written[0].start > 0 {
+		read = slices.DeleteFunc(read, func(r byteRange) bool {
+			isAligned := r.start%clientPageBytes == 0 && (r.end%clientPageBytes == 0 || r.end >= size)
+			return isAligned && r.end-r.start <= 2*clientPageBytes && len(written.intersect(r.start, r.end)) > 0
+		})
+	}
+	return encodeRanges(written), encodeRanges(read)
 }
 
 func encodeRanges(ranges rangeSet) (bounds []int64) {
@@ -77,10 +79,15 @@ func (t *transaction) judgePatch(check *saveCheck) error {
 }
 
 // findPatchOrigin returns conflict.OriginNewer if the client of request has read a byte in which older and newer differ,
-// or has changed no such byte.
+// or has neither changed such a byte nor continued data that newer has cut off.
 func (v *Volume) findPatchOrigin(ctx context.Context, request *comparison) conflict.Origin {
 	if hasReadChange, isCertain := v.findDifference(ctx, request.readBounds, request.newer, request.older); hasReadChange && isCertain {
 		return conflict.OriginNewer
+	}
+	for bound := range slices.Chunk(request.overwrittenBounds, 2) {
+		if request.newer.size < bound[0] && bound[0] <= request.older.size {
+			return conflict.OriginOlder
+		}
 	}
 	if hasReplacedChange, _ := v.findDifference(ctx, request.overwrittenBounds, request.newer, request.older, request.saved); hasReplacedChange {
 		return conflict.OriginOlder
