@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"sitefs/internal/history"
 	"sitefs/internal/index"
 	"sitefs/internal/kv"
 	"sitefs/internal/namespace"
@@ -80,11 +81,43 @@ func (b *Bucket) findCopiedID(ctx context.Context, key string, options objectsto
 		if _, err := b.Store.Get(ctx, key, objectstore.GetOptions{VersionID: imported.VersionId, Length: 1}); err != nil {
 			return "", err
 		}
+		copiedImportID, err := b.findCopiedImportID(ctx, origin, imported, copied)
+		if err != nil {
+			return "", err
+		}
+		isFound = isFound && (copiedImportID == "" || copiedImportID == options.VersionID)
 	}
 	if !isFound || copied.VersionID == imported.GetVersionId() {
 		return "", fmt.Errorf("the key was overwritten between its import and the copy of the bucket: %w", notFoundErr)
 	}
 	return copied.VersionID, nil
+}
+
+// findCopiedImportID returns the version ID of the import that the name of imported showed when the bucket was copied,
+// or "" if that is unknown. copied is the version of its key from that time.
+func (b *Bucket) findCopiedImportID(ctx context.Context, origin Origin, imported *record.ImportedObject, copied objectstore.ObjectInfo) (string, error) {
+	store, entryKey := objectstore.WithPrefix(b.Store, b.Prefix), namespace.NewKey(imported.DirectoryId, imported.Name).ObjectKey()
+	var entry history.StoredEntry
+	versions, err := objectstore.ListKeyVersions(ctx, b.Runtime, store, entryKey)
+	if err == nil {
+		entry, err = history.ReadEntry(ctx, store, entryKey, origin.selectBackupVersion(versions).VersionID)
+	}
+	if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, objectstore.ErrArchived) || errors.Is(err, record.ErrCorrupt) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	head := entry.Header.Head
+	location := head.Content.GetLocation()
+	isImport := location.GetIsAdopted() && location.Key == imported.Key && head.User == "" // A restore or a rename has a user.
+	if !isImport || time.Unix(0, head.SaveTime).Unix() >= max(copied.LastModified.Unix(), origin.CompletionTime.Unix()) {
+		return "", nil
+	}
+	// The importer's clock may be behind, but only an import after the copy has its version in this bucket.
+	if _, err := b.Store.Get(ctx, location.Key, objectstore.GetOptions{VersionID: location.VersionId, Length: 1}); !errors.Is(err, objectstore.ErrNotFound) {
+		return "", err
+	}
+	return location.VersionId, nil
 }
 
 // DescribeVersion identifies an imported version in the finding that a copy would lack it. The text is part
@@ -106,9 +139,16 @@ func (o Origin) SelectCopiedVersion(versions []objectstore.ObjectInfo, imported 
 	if len(candidates) == 0 {
 		return objectstore.ObjectInfo{}, false
 	}
-	selected := candidates[len(candidates)-1]
-	if index := slices.IndexFunc(candidates, func(version objectstore.ObjectInfo) bool { return !isAfter(version.LastModified, o.CompletionTime) }); index >= 0 {
-		selected = candidates[index]
-	}
+	selected := o.selectBackupVersion(candidates)
 	return selected, !o.HasOtherBytes(etagHash, HashETag(selected.ETag))
+}
+
+// selectBackupVersion returns the one of versions, which are newest first, that was current at CompletionTime, or else the oldest.
+func (o Origin) selectBackupVersion(versions []objectstore.ObjectInfo) objectstore.ObjectInfo {
+	for _, version := range versions {
+		if version.LastModified.Unix() <= o.CompletionTime.Unix() {
+			return version
+		}
+	}
+	return versions[len(versions)-1]
 }

@@ -161,6 +161,12 @@ func (u objectUpdate) findLastDescriptor(ctx context.Context, directoryID uint64
 		if err != nil {
 			return nil, err
 		}
+		// A save by temporary file does not continue a file without a descriptor, and leaves no tombstone with a save ID.
+		if last.GetSaveId() == 0 && len(cmp.Or(last.GetReplaced(), file).GetMetadata().GetSecurityDescriptor()) == 0 {
+			if limit, err := u.findSuccessorLimit(ctx, key); err != nil || len(limit) > 0 {
+				return limit, err
+			}
+		}
 		if isVisited[key] || last == nil {
 			break
 		}
@@ -170,6 +176,19 @@ func (u objectUpdate) findLastDescriptor(ctx context.Context, directoryID uint64
 		return stored, nil
 	}
 	return u.computeInheritedLimit(directoryID, u.directoryID, false)
+}
+
+// findSuccessorLimit returns the access that the last file at key, its directory and the directory of the update all give.
+// The result is empty unless that file grants less than it would inherit.
+func (u objectUpdate) findSuccessorLimit(ctx context.Context, key namespace.Key) ([]byte, error) {
+	entry, entryErr := u.readLastHead(ctx, key)
+	inherited, inheritedErr := u.computeInheritedDescriptor(key.DirectoryID, false)
+	successor := namespace.GetLastLive(entry.GetVersion()).GetMetadata()
+	if err := errors.Join(entryErr, inheritedErr); err != nil || successor == nil || !grantsMore(&record.Metadata{SecurityDescriptor: inherited}, successor) {
+		return nil, err
+	}
+	descriptor, err := u.computeInheritedDescriptor(u.directoryID, false)
+	return merge.Restrict(merge.Restrict(descriptor, inherited), successor.SecurityDescriptor), err
 }
 
 // computeInheritedLimit returns the access that a child without a descriptor inherits both in formerID, which may be

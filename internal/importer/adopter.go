@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -171,6 +172,10 @@ func (a *adopter) isCopiedVersion(ctx context.Context, object listedObject, impo
 		return false, nil
 	}
 	if content := entry.GetVersion().GetContent(); content.GetLocation().GetKey() == object.Key && content.Size != object.Size {
+		return false, nil
+	}
+	deleted := entry.GetVersion().GetReplaced().GetContent()
+	if bytes.Equal(deleted.GetHash(), namespace.HashAdoptedContent(object.Key, imported.VersionId)) && deleted.Size != object.Size {
 		return false, nil
 	}
 	versions := []objectstore.ObjectInfo{object.ObjectInfo}

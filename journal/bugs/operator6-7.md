@@ -1,6 +1,9 @@
-# operator6-7: in a moved bucket, a restore gives the bytes of another import (open)
+# operator6-7: in a moved bucket, a restore gives the bytes of another import (partly fixed)
 
 - **Found by:** a model tester of the operator's tools.
 - **Symptom:** Two multipart objects of equal size were imported at one key before the move, and a third after it. A restore to the first succeeds, with the bytes of the second.
 - **Cause:** `findCopiedID` knows only the last import of a key. Once that is newer than the copy, the copied version stands in for any earlier one.
-- **Test:** `operator6/restore_after_move_gives_other_import.py`, an expected failure.
+- **Fix:** `findCopiedImportID` reads the copied entry object of the name. If its head is an import, the copied version stands in only for that one.
+- **Cost:** In a copy, up to three more requests for the first read of an earlier import without a matching ETag.
+- **Test:** `operator6/restore_after_move_gives_other_import.py`. `operator6/restore_after_move_gives_copied_import.py` checks that the second stays restorable.
+- **Still open:** If a user changed that name before the move, its head does not identify the last import. `operator6/restore_of_edited_import_after_move.py` is an expected failure.

@@ -7,7 +7,7 @@ from cluster import IS_CONTROL, check, require, run_scenario, wait_until
 from moved_bucket import move_bucket, put_multipart_object, run_import
 
 
-def run_test(cluster):
+def run_test(cluster, second_size=9000):
     site = cluster.add_site("london")
     ana = site.connect("ana")
     put_multipart_object(cluster, "firm-files", "scan.e57", "first")
@@ -19,9 +19,10 @@ def run_test(cluster):
     if not IS_CONTROL:
         move_bucket(cluster, site)
         ana.reconnect()
-    put_multipart_object(cluster, "firm-files" if IS_CONTROL else "firm-backup", "scan.e57", "second", 9000)
+    put_multipart_object(cluster, "firm-files" if IS_CONTROL else "firm-backup", "scan.e57", "second", second_size)
     run_import(site)
     check(wait_until(lambda: ana.read_labels() == {"scan.e57": "second"}, 10), "the new content appears", ana.read_labels())
 
 
-run_scenario(run_test)
+if __name__ == "__main__":
+    run_scenario(run_test)

@@ -9,7 +9,7 @@ import time
 from cluster import IS_CONTROL, check_equal, make_content, require, run_scenario, wait_until
 
 
-def run_test(cluster):
+def run_test(cluster, restricted_path="fees.docx"):
     london, oslo = cluster.add_site("london"), cluster.add_site("oslo")
     ana, ben = london.connect("ana"), oslo.connect("ben")
 
@@ -27,7 +27,7 @@ def run_test(cluster):
     synchronize_sites()
     require(wait_until(lambda: len(ana.read_labels()) == 2), "the conflict copy reaches london")
     oslo.proxy.set_online(False)
-    ben.set_acl("fees.docx", ["ana", "ben"])
+    ben.set_acl(restricted_path, ["ana", "ben"])
     if IS_CONTROL:
         synchronize_sites()
     conflict_id = json.loads(london.run_command("conflicts", "--json").stdout)[0]["id"]
@@ -38,4 +38,5 @@ def run_test(cluster):
     check_equal(oslo.connect("eve").read_labels(), {"fees.docx": "STATUS_ACCESS_DENIED"}, "the reads of eve")
 
 
-run_scenario(run_test)
+if __name__ == "__main__":
+    run_scenario(run_test)

@@ -8,20 +8,22 @@ from moved_bucket import move_bucket, put_multipart_object, run_import
 from operator_harness import mark_time
 
 
-def run_test(cluster):
+def run_test(cluster, target="first", expected=((0, "first"), (3, "third"))):
     site = cluster.add_site("london")
     put_multipart_object(cluster, "firm-files", "terrain.tif", "first")
     run_import(site)
-    restore_time = mark_time()
+    restore_times = {"first": mark_time()}
     put_multipart_object(cluster, "firm-files", "terrain.tif", "second")
     run_import(site)
+    restore_times["second"] = mark_time()
     if not IS_CONTROL:
         move_bucket(cluster, site)
     put_multipart_object(cluster, "firm-files" if IS_CONTROL else "firm-backup", "terrain.tif", "third")
     run_import(site)
-    exit_code = site.run_command("restore", "terrain.tif", "--at", restore_time).returncode
+    exit_code = site.run_command("restore", "terrain.tif", "--at", restore_times[target]).returncode
     result = exit_code, site.connect("ana").read_labels()["terrain.tif"]
-    check(result in ((0, "first"), (3, "third")), "the file is restored with exit code 0, or skipped with 3", result)
+    check(result in expected, f"the exit code and the content are one of {expected}", result)
 
 
-run_scenario(run_test)
+if __name__ == "__main__":
+    run_scenario(run_test)
