@@ -166,7 +166,7 @@ func (s *Server) findSession(id uint64) *session {
 	return s.sessions[id]
 }
 
-// Close stops the listeners, drops every connection, and returns when all handles are released.
+// Close stops the listeners, waits for deferred CLOSE requests, drops every connection, and returns when all handles are released.
 func (s *Server) Close() error {
 	s.closeOnce.Do(func() {
 		s.mu.Lock()
@@ -177,6 +177,7 @@ func (s *Server) Close() error {
 		for _, listener := range listeners {
 			listener.Close()
 		}
+		s.files.DrainDeferredCloses()
 		for _, c := range connections {
 			c.abort()
 		}

@@ -68,7 +68,7 @@ func (v *Volume) sealStreams(ctx context.Context, working *workingCopy, isSelect
 	}
 	contents.Retain(committed.Content)
 	working.node.mu.Unlock()
-	if selectedCount < len(working.writers) { // The times belong to the writes that are left out.
+	if selectedCount == 0 && len(working.writers) > 0 || !isSelected("") && working.hasDataWriter() { // The times belong to the writes that are left out.
 		metadata = withContentTimes(metadata, committed.Metadata)
 	}
 	if selectedCount == 0 {

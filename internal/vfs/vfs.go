@@ -203,6 +203,9 @@ type FileHandle interface {
 	IsPinned() bool
 	// IsOvertaken reports whether a save through another working copy has replaced the data that the handle reads.
 	IsOvertaken() bool
+	// HasUnrecordedBase reports whether the client has no load record for the file's name, although it has one for the
+	// name before the last rename, or hasUsedOtherName is set. Its next load must then reach the file system.
+	HasUnrecordedBase(hasUsedOtherName bool) bool
 	// IsInvalidated reports whether reads fail with ErrStaleHandle.
 	IsInvalidated() bool
 	// IdentifyData describes the data that the handle started from, or else the data that it would read.

@@ -410,7 +410,7 @@ func (c *creation) buildMetadataChange(isOverwrite bool) (*vfs.MetadataChange, w
 // connectOpen grants caching and durability, hands o to the session and writes the response.
 func (c *creation) connectOpen(o *open) wire.Status {
 	s := c.server
-	mayCache := !o.isDirectory && c.oplockLevel != oplockNone && !o.handle.HasOutdatedBase()
+	mayCache := !o.isDirectory && c.oplockLevel != oplockNone && !c.mayLoadWithoutRecord(o) && !o.handle.HasOutdatedBase()
 	// The lookup's description serves unless the request has changed the file, has selected a version, or
 	// lets the client cache the answer.
 	if c.action != createActionOpened || mayCache || !o.isDirectory && o.access&(readDataAccess|writeDataAccess) != 0 {

@@ -94,11 +94,21 @@ func (s *Server) releaseWriteRecord(o *open, isDiscarded bool) {
 	o.writeRecord = nil
 }
 
+// resolveWriterKey returns the key of the records that apply to the request. A Linux lease key identifies an inode, whose
+// cached writes outlast a rename of the file or of an ancestor, so its records move to the requested path.
+func (c *creation) resolveWriterKey() writerKey {
+	writer := computeWriterKey(c.client, c.getLeasePath())
+	if c.isLinuxKernel() {
+		c.server.unflushedWrites.reassignRecords(c.lease.key, writer)
+	}
+	return writer
+}
+
 // getFailedReconnectStatus answers a durable reconnect to an id that is not durable or no longer exists.
 // Linux sends one before every attempt to reopen, and opens by name only after OBJECT_NAME_NOT_FOUND.
 func (c *creation) getFailedReconnectStatus(id wire.FileID) wire.Status {
 	openID := id.Persistent
-	table, writer := &c.server.unflushedWrites, computeWriterKey(c.client, c.getLeasePath())
+	table, writer := &c.server.unflushedWrites, c.resolveWriterKey()
 	mayWrite := security.MapGenericRights(c.desiredAccess)&writeDataAccess != 0
 	if mayWrite {
 		table.assumeDiscarded(c.client, &writeRecord{openID: openID, leaseKey: c.lease.key, writer: writer})
@@ -122,20 +132,22 @@ func (c *creation) getFailedReconnectStatus(id wire.FileID) wire.Status {
 // sends the lost handle's cached writes through any other handle of the file.
 func (c *creation) refuseReopen(n *node, o *open) bool {
 	table := &c.server.unflushedWrites
-	if o.hasLinuxCache() && joinReopenedHandles(n, o) {
+	hasDiscardedWrites := table.hasDiscardedWrites()
+	isUnreportedInCache := func(record *writeRecord) bool {
+		return o.hasLinuxCache() && record.leaseKey == c.leaseKey.key && record.mayHaveCachedWrites()
+	}
+	o.mayFlushLostWrites = hasDiscardedWrites && o.wasOverwritten && table.hasRecord(c.resolveWriterKey(), isUnreportedInCache)
+	if o.hasLinuxCache() && joinReopenedHandles(n, o) || !hasDiscardedWrites {
 		return false
 	}
-	if !table.hasDiscardedWrites() {
-		return false
-	}
-	writer := computeWriterKey(c.client, c.getLeasePath())
+	writer := c.resolveWriterKey()
 	if c.disposition == dispositionOpen && c.oplockLevel == oplockNone {
 		table.assumeDiscarded(c.client, &writeRecord{openID: c.server.lastOpenID.Add(1), writer: writer, isUncached: true})
 	} else {
 		table.recordNewOpen(c.client, writer)
 	}
 	mayCarryLostWrites := func(record *writeRecord) bool {
-		return !c.leaseKey.isSet && record.isUncached || o.hasLinuxCache() && record.leaseKey == c.leaseKey.key && record.state == writesDiscarded
+		return !c.leaseKey.isSet && record.isUncached || isUnreportedInCache(record)
 	}
 	if c.action == createActionOpened && table.hasRecord(writer, mayCarryLostWrites) {
 		o.handle = &reopenedHandle{o.handle, &reopenState{table: table, writer: writer, isLinux: o.hasLinuxCache()}}
@@ -146,6 +158,21 @@ func (c *creation) refuseReopen(n *node, o *open) bool {
 		isReopen = isReopen || c.oplockLevel == oplockNone || record.leaseKey == c.leaseKey.key && record.state == writesDiscarded
 	}
 	return isReopen && c.disposition == dispositionOpen
+}
+
+// skipFlushOfLostWrites reports whether a FLUSH through o would save only the cached writes of a lost handle. For
+// open(O_TRUNC), Linux overwrites the file, writes its cache back, flushes, and then sets the size to 0.
+func (o *open) skipFlushOfLostWrites() bool {
+	o.node.mu.Lock()
+	defer o.node.mu.Unlock()
+	isFirstFlush, hasWritten := false, false
+	for _, other := range o.node.opens {
+		if o.sharesCacheWith(other) {
+			isFirstFlush, hasWritten = isFirstFlush || other.mayFlushLostWrites, hasWritten || other.hasWritten && other.writeRecord != nil
+			other.mayFlushLostWrites = false
+		}
+	}
+	return isFirstFlush && hasWritten
 }
 
 var errWritesDiscarded = errors.New("the client's earlier writes to the file were discarded")

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sitefs/internal/platform"
+	"sitefs/internal/security"
 	"sitefs/internal/site/sitetest"
 	"sitefs/internal/smb/wire"
 )
@@ -168,6 +169,41 @@ func TestReopenWithoutALeaseCannotSaveAMix(t *testing.T) {
 		repeated.write("w2")
 		repeated.close()
 		bob.requireContent("plan.dwg", "w2")
+	})
+}
+
+func TestCachedWritesOfLostHandleFailAfterRename(t *testing.T) {
+	runWithEachFault(t, func(alice, bob *testClient, applyFault func()) {
+		alice.connectAsLinux()
+		alice.open("plan.dwg", forEditing.withLease(1)).write("w")
+		applyFault()
+		renamed := alice.open("plan.dwg", createOptions{access: security.Delete, disposition: dispositionOpen})
+		alice.requireStatus(renamed.tryRename("final.dwg"), wire.StatusUnexpectedNetworkError)
+		alice.requireStatus(renamed.tryRename("final.dwg"), wire.StatusSuccess)
+		renamed.close()
+		second := alice.open("final.dwg", forEditing.withLease(1))
+		alice.requireStatus(second.tryWriteAtOffset("2", 1), wire.StatusUnexpectedNetworkError)
+		second.close()
+		bob.requireContent("final.dwg", "v1")
+		alice.open("final.dwg", forEditing.withLease(1)).write("w2")
+	})
+}
+
+func TestTruncatingOpenDoesNotFlushCachedWritesOfLostHandle(t *testing.T) {
+	runWithEachFault(t, func(alice, bob *testClient, applyFault func()) {
+		alice.connectAsLinux()
+		alice.open("plan.dwg", forEditing.withLease(1)).write("w")
+		applyFault()
+		second := alice.open("plan.dwg", forOverwriting.withLease(1))
+		alice.requireStatus(second.tryWriteAtOffset("2", 1), wire.StatusSuccess)
+		time.Sleep(2 * writeIdleTimeout)
+		alice.acknowledgeBreak(1, cachingRead)
+		second.flush()
+		second.setSize(0)
+		bob.requireContent("plan.dwg", "v1")
+		second.write("v3")
+		second.flush()
+		bob.requireContent("plan.dwg", "v3")
 	})
 }
 

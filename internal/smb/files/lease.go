@@ -168,7 +168,9 @@ func (c *creation) grantCaching(o *open, mayCache bool) {
 	}
 	granted := cachingNone
 	if mayCache && !o.isPreviousVersion() {
-		granted = o.limitCaching(requested)
+		if granted = o.limitCaching(requested); c.server.isDraining.Load() {
+			granted &^= cachingHandle
+		}
 		// A descriptor whose handle lost writes must not get to cache more, which another handle would send.
 		if o.hasLinuxCache() && c.server.unflushedWrites.hasDiscardedLease(o.leaseKey.key) {
 			granted &^= cachingWrite

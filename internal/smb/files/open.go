@@ -91,6 +91,8 @@ type open struct {
 	wasCreated, wasOverwritten bool
 	// hasAwaitedCloses means that the earlier writable opens of its lease were all in use by applications at its admission.
 	hasAwaitedCloses bool
+	// mayFlushLostWrites is set from a Linux overwrite of a file with an unreported loss of writes until the first FLUSH.
+	mayFlushLostWrites bool
 	// writeRecord is set while the open has unflushed writes, the last of which has lastWriteSequence.
 	writeRecord       *writeRecord
 	marker            *clientMarker

@@ -193,7 +193,7 @@ func (s *Server) executeFlush(request *Request, o *open) wire.Status {
 		return wire.StatusAccessDenied
 	}
 	// Directory operations are durable when they are acknowledged.
-	if !o.isDirectory {
+	if !o.isDirectory && !o.skipFlushOfLostWrites() {
 		request.Exchange.PrepareToBlock()
 		if status := s.flushData(request.Context, o); status != wire.StatusSuccess {
 			return status

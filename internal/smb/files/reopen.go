@@ -1,8 +1,6 @@
 package files
 
 import (
-	"sync"
-
 	"sitefs/internal/smb/wire"
 	"sitefs/internal/vfs"
 )
@@ -71,9 +69,6 @@ func (s *Server) recordOutdatedReaders(writer *open, tag dataTag) {
 	}
 }
 
-// maxForeignBaseCount bounds each generation of a foreignBaseTable.
-const maxForeignBaseCount = 1 << 15
-
 // foreignBase is another client's data that a client has opened for writing. What it then saves in place is its
 // own, but does not continue the data of its older handles.
 type foreignBase struct {
@@ -82,25 +77,4 @@ type foreignBase struct {
 }
 
 // foreignBaseTable holds the latest foreignBase of each client and path.
-type foreignBaseTable struct {
-	mu                sync.Mutex
-	current, previous map[writerKey]foreignBase
-}
-
-func (t *foreignBaseTable) add(writer writerKey, base foreignBase) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.current == nil || len(t.current) >= maxForeignBaseCount {
-		t.current, t.previous = map[writerKey]foreignBase{}, t.current
-	}
-	t.current[writer] = base
-}
-
-func (t *foreignBaseTable) get(writer writerKey) (base foreignBase, exists bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if base, exists = t.current[writer]; !exists {
-		base, exists = t.previous[writer]
-	}
-	return base, exists
-}
+type foreignBaseTable = boundedTable[writerKey, foreignBase]

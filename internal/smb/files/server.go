@@ -50,10 +50,15 @@ type Server struct {
 	// contentBuffers counts against maxContentBufferBytes.
 	contentBuffers *semaphore.Weighted
 	foreignBases   foreignBaseTable
+	// firstCacheUses has the user and path of the first open of each Linux client cache.
+	firstCacheUses boundedTable[[16]byte, writerKey]
 
 	clientsMu sync.Mutex
 	// clients lists the sessions of each client GUID, oldest first.
 	clients map[[16]byte][]*Session
+
+	// isDraining is set by DrainDeferredCloses.
+	isDraining atomic.Bool
 
 	tasksMu  sync.Mutex
 	tasks    sync.WaitGroup

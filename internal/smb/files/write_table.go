@@ -58,16 +58,26 @@ type writeRecord struct {
 	writer   writerKey
 	// isUncached means that the open had no lease and no oplock.
 	isUncached bool
+	// isReportedByRename means that only a rename has failed, so the writing program may have had no error.
+	isReportedByRename bool
 
 	state       byte
 	discardedAt int64 // In Unix seconds.
 	slotIndex   int
 }
 
+// mayHaveCachedWrites reports, for a record in byWriter, that no request of a writable handle has failed for it.
+func (r *writeRecord) mayHaveCachedWrites() bool {
+	return r.state == writesDiscarded || r.isReportedByRename
+}
+
 func (r *writeRecord) encode() []byte {
 	data := append(make([]byte, 0, writeRecordSize), writeRecordVersion, r.state, 0, 0)
 	if r.isUncached {
 		data[2] = 1
+	}
+	if r.isReportedByRename {
+		data[3] = 1
 	}
 	data = wire.AppendUint64(wire.AppendUint64(data, r.openID), uint64(r.discardedAt))
 	data = append(append(data, r.leaseKey[:]...), r.writer[:]...)
@@ -80,7 +90,7 @@ func decodeWriteRecord(data []byte) *writeRecord {
 		return nil
 	}
 	return &writeRecord{
-		state: data[1], isUncached: data[2] != 0,
+		state: data[1], isUncached: data[2] != 0, isReportedByRename: data[3] != 0,
 		openID: wire.Uint64(data, 4), discardedAt: int64(wire.Uint64(data, 12)), leaseKey: [16]byte(data[20:]), writer: writerKey(data[36:]),
 	}
 }
@@ -267,10 +277,7 @@ func (t *writeTable) removeExpired() {
 			delete(t.suspects, record.writer)
 		}
 		t.forgetLostOpen(record)
-		t.byWriter[record.writer] = slices.DeleteFunc(t.byWriter[record.writer], func(other *writeRecord) bool { return other == record })
-		if len(t.byWriter[record.writer]) == 0 {
-			delete(t.byWriter, record.writer)
-		}
+		t.removeFromWriterIndex(record)
 		t.writeSlot(record.slotIndex, make([]byte, writeRecordSize))
 		t.freeSlot(record)
 	}
@@ -292,8 +299,9 @@ func (t *writeTable) refuseReconnect(openID uint64, writer writerKey, leaseKey [
 	isRefused := t.byOpenID[openID] != nil
 	for _, record := range t.byWriter[writer] {
 		if record.leaseKey == leaseKey {
-			if isRefused = true; reportsLoss {
-				t.advanceState(record, writesReported)
+			if isRefused = true; reportsLoss && record.mayHaveCachedWrites() {
+				record.state, record.isReportedByRename = writesReported, false
+				t.writeSlot(record.slotIndex, record.encode())
 			}
 		}
 	}
@@ -306,7 +314,9 @@ func (t *writeTable) reportDiscardedWrites(writer writerKey) (isUnreported bool)
 	defer t.mu.Unlock()
 	t.removeExpired()
 	for _, record := range t.byWriter[writer] {
-		isUnreported = isUnreported || record.state == writesDiscarded
+		if record.state == writesDiscarded {
+			isUnreported, record.isReportedByRename = true, true
+		}
 		t.advanceState(record, writesReported)
 	}
 	return isUnreported
@@ -336,4 +346,28 @@ func (t *writeTable) hasDiscardedLease(leaseKey [16]byte) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.discardedCounts[leaseKey] > 0
+}
+
+// reassignRecords makes writer the key of the records in byWriter that have leaseKey.
+func (t *writeTable) reassignRecords(leaseKey [16]byte, writer writerKey) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if leaseKey == ([16]byte{}) || t.discardedCounts[leaseKey] == 0 {
+		return
+	}
+	for _, record := range t.discarded {
+		if record.state < writesSuperseded && record.leaseKey == leaseKey && record.writer != writer {
+			t.removeFromWriterIndex(record)
+			record.writer, t.byWriter[writer] = writer, append(t.byWriter[writer], record)
+			t.writeSlot(record.slotIndex, record.encode())
+		}
+	}
+}
+
+// removeFromWriterIndex requires mu.
+func (t *writeTable) removeFromWriterIndex(record *writeRecord) {
+	t.byWriter[record.writer] = slices.DeleteFunc(t.byWriter[record.writer], func(other *writeRecord) bool { return other == record })
+	if len(t.byWriter[record.writer]) == 0 {
+		delete(t.byWriter, record.writer)
+	}
 }
