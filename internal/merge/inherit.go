@@ -1,8 +1,6 @@
 package merge
 
 import (
-	"bytes"
-
 	"sitefs/internal/record"
 	"sitefs/internal/security"
 )
@@ -37,8 +35,8 @@ func InheritDescriptor(encodedParent []byte, metadata *record.Metadata, isDirect
 	return descriptor.Encode(), nil
 }
 
-// IsDefaultDescriptor reports whether encoded is what a path without any stored descriptor inherits. It limits nobody,
+// IsDefaultDescriptor reports whether encoded has the DACL that a path without any stored descriptor inherits. It limits nobody,
 // but Restrict would make the inherited entries of its other argument explicit, so that no revocation replaces them.
 func IsDefaultDescriptor(encoded []byte, isDirectory bool) bool {
-	return bytes.Equal(encoded, security.NewDefaultDescriptor(isDirectory).Encode())
+	return HaveSameDACL(&record.Metadata{SecurityDescriptor: encoded}, &record.Metadata{SecurityDescriptor: security.NewDefaultDescriptor(isDirectory).Encode()})
 }

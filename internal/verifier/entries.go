@@ -192,6 +192,9 @@ func (v *Verifier) checkContent(ctx context.Context, path string, content *recor
 // It compares version IDs, so it also finds the overwrites that a copy cannot recognize by size or ETag.
 func (v *Verifier) checkCopyability(ctx context.Context, path string, adopted *record.Location) error {
 	current, err := v.volume.Bucket.Get(ctx, adopted.Key, objectstore.GetOptions{Length: 1})
+	if errors.Is(err, objectstore.ErrInvalidRange) { // The current version is empty.
+		current, err = v.volume.Bucket.Get(ctx, adopted.Key, objectstore.GetOptions{})
+	}
 	isDeleted := errors.Is(err, objectstore.ErrNotFound)
 	if !isDeleted && (err != nil || current.VersionID == adopted.VersionId) {
 		return err
