@@ -25,6 +25,8 @@ type deviceSave struct {
 	written rangeSet
 	// firstSaveID is that of the last flush or version before the first change.
 	firstSaveID uint64
+	// followsWholeFlush is set if that was the device's own rewrite, through a handle that is still open.
+	followsWholeFlush bool
 	// size is what the data would have without the changes of concurrentSaves.
 	size int64
 	// isAcknowledged is set from the device's flush or close until its next change. wasFlushedWhole is set once written
@@ -162,6 +164,7 @@ func (h *fileHandle) trackDeviceSave(ctx context.Context, working *workingCopy, 
 		changed = byteRange{end, math.MaxInt64}
 	}
 	h.node.mu.Lock()
+	previous := working.findDeviceSave(h.client)
 	working.endDeviceSaves(func(save *deviceSave) bool { return h.endsDeviceSave(save, kind, changed) })
 	h.node.mu.Unlock()
 	own := working.findDeviceSave(h.client)
@@ -176,6 +179,7 @@ func (h *fileHandle) trackDeviceSave(ctx context.Context, working *workingCopy, 
 	defer h.node.mu.Unlock()
 	if own == nil {
 		own = &deviceSave{size: working.dataSize, firstSaveID: working.getCommitted().GetSaveId()}
+		own.followsWholeFlush = previous != nil && previous.wasFlushedWhole && isWrittenBy(working.getCommitted(), h.client)
 		working.deviceSaves = append(working.deviceSaves, own)
 	}
 	own.handle = h

@@ -56,8 +56,14 @@ func (h *fileHandle) countSharedRead(start, end int64) {
 	if reads.dataID != dataID || reads.writer != writer {
 		*reads = sharedReads{dataID: dataID, writer: writer}
 	}
-	if len(reads.ranges) < maxRangeCount {
-		reads.ranges.add(start, end)
+	ranges := rangeSet{{start, end}}
+	if save := working.findDeviceSave(h.client); save != nil && writer == nil && slices.Contains(working.writers, save.handle) {
+		ranges = ranges.subtract(save.listIntactRanges(ranges[0])) // Its own bytes say nothing about the data that they replace.
+	}
+	for _, r := range ranges {
+		if len(reads.ranges) < maxRangeCount {
+			reads.ranges.add(r.start, r.end)
+		}
 	}
 }
 

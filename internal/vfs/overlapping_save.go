@@ -23,8 +23,10 @@ func (h *fileHandle) commitDeviceSave(ctx context.Context, working *workingCopy,
 	// A flush in the middle of a rewrite leaves it to a later request.
 	isRewrite := save.isWhole() || isClose && save.isRewrite()
 	isMixed := len(save.replaced) > 0 || save.size != working.dataSize
-	needsSeparation := isRewrite && save.conflictsAsRewrite(isClose) || save.isOverwrittenUpdate()
-	if needsSeparation || isRewrite && h.hasConcurrentCopy(working) {
+	h.node.mu.Lock()
+	needsSeparation, isOvertaken := isRewrite && save.conflictsAsRewrite(isClose) || save.isOverwrittenUpdate(), working.isOvertaken
+	h.node.mu.Unlock()
+	if needsSeparation || isRewrite && isOvertaken {
 		var err error
 		if isRewrite {
 			err = h.copyOverwrittenSaves(working, save)
@@ -74,13 +76,6 @@ func (h *fileHandle) findUnacknowledgedSave(working *workingCopy, isClose bool) 
 	return save
 }
 
-// hasConcurrentCopy reports whether a separate working copy has saved the data since working last did.
-func (h *fileHandle) hasConcurrentCopy(working *workingCopy) bool {
-	h.node.mu.Lock()
-	defer h.node.mu.Unlock()
-	return working.isOvertaken
-}
-
 func isDataStreamName(stream string) bool { return stream == "" }
 
 // conflictsAsRewrite reports whether the save, which is a rewrite, and the concurrent ones do not build on each other.
@@ -99,10 +94,12 @@ func (w *workingCopy) hasConflictingRewrite() bool {
 	return slices.ContainsFunc(w.deviceSaves, func(save *deviceSave) bool { return save.hasConflict && save.isRewrite() })
 }
 
-// isOverwrittenUpdate reports whether the save is a partial one, whose bytes a rewrite or the start of one has replaced unread.
+// isOverwrittenUpdate reports whether the save is a partial one, whose bytes another device has replaced unread. The users
+// of a database do that to free pages, but write several ranges and read some of each other's. It needs node.mu too.
 func (s *deviceSave) isOverwrittenUpdate() bool {
 	return s.hasConflict && len(s.replaced) > 0 && !s.isRewrite() && slices.ContainsFunc(s.concurrentSaves, func(other *deviceSave) bool {
-		return other.isRewrite() || !other.isAcknowledged && other.isSequential() && len(other.written.subtract(s.written)) > 0
+		isUnreadRange := len(s.written) == 1 && len(s.readRanges[other.handle.client.getWriter()]) == 0 && len(other.written.intersect(s.written[0].start, s.written[0].end)) > 0
+		return isUnreadRange || other.isRewrite() || !other.isAcknowledged && other.isSequential() && len(other.written.subtract(s.written)) > 0
 	})
 }
 
@@ -175,8 +172,11 @@ func (h *fileHandle) separateSave(ctx context.Context, working *workingCopy, sav
 	case v.hasEqualData(ctx, own, shared.Version):
 		return false, nil
 	case !save.isRewrite() && save.base.GetSaveId() == save.firstSaveID && v.hasEqualData(ctx, own, save.base):
+		if save.followsWholeFlush {
+			return true, h.addConflictCopy(working, save.base)
+		}
 		return true, nil // A viewer has written back what it read.
-	case save.mayReplaceMix():
+	case save.mayReplaceMix(working.dataSize):
 		return false, save.handle.restoreData(ctx, working, own.Content)
 	}
 	combined, err := v.combineStreams(ctx, own, shared.Version, isDataStreamName)
@@ -212,13 +212,13 @@ func (s *deviceSave) sealData(ctx context.Context, working *workingCopy) (*recor
 
 // mayReplaceMix reports whether the shared data is a mix of this whole save and others, each of which is kept by
 // itself. Any other data may hold updates that exist nowhere else.
-func (s *deviceSave) mayReplaceMix() bool {
+func (s *deviceSave) mayReplaceMix(sharedSize int64) bool {
 	hasOverwrittenOther := false
 	for _, other := range s.concurrentSaves {
 		if !other.isWhole() || !other.isAcknowledged && other.hasEnded {
 			return false
 		}
-		hasOverwrittenOther = hasOverwrittenOther || len(s.listIntactRanges(byteRange{0, other.size})) > 0
+		hasOverwrittenOther = hasOverwrittenOther || len(s.listIntactRanges(byteRange{0, other.size})) > 0 || s.size == sharedSize && other.size != sharedSize
 	}
 	return hasOverwrittenOther && s.isWhole() && len(s.concurrentSaves) < maxConcurrentSaveCount
 }

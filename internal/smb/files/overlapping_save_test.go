@@ -102,12 +102,17 @@ func TestSimultaneousWritesInPlace(t *testing.T) {
 		"turns":                         {"a.AAAAAA@0 b.read b.BBBBBB@0 a.read a.CCCCCC@0 b.close a.close", "CCCCCC", ""},
 		"locks":                         {"a.lock a.AAAAAA@0 a.unlock b.lock b.BB@0 b.unlock a.close b.close", "BBAAAA", ""},
 		"disjoint":                      {"a.AA@0 b.BB@4 a.AA@2 b.close a.close", "AAAABB", ""},
-		"one record":                    {"a.A@2 b.B@2 a.C@2 b.D@2 a.close b.close", "00D000", ""},
+		"one record":                    {"a.A@2 b.read b.B@2 a.read a.C@2 b.read b.D@2 a.close b.close", "00D000", ""},
 		"appends":                       {"a.AAAAAAAA@6 b.B@14 a.A@15 a.close b.close", "000000AAAAAAAABA", ""},
 		"resize and append":             {"a.AAAAAA@0 b.size@8 b.BB@6 a.close b.close", "AAAAAABB", ""},
 		"flushed start of a stale save": {"c.open c.CCCCCC@0 c.close a.A@0 a.flush a.AAAAA@1 b.close b.overwrite b.BBBBBB@0 b.close a.close", "AAAAAA", "BBBBBB CCCCCC ACCCCC"},
 		"truncation by second handle":   {"a.close b.BBBBBBBBBBBBBB@0 b.close a.open a.lock a.AAAAAA@0 a.close a.open a.size@6 a.close", "AAAAAA", "BBBBBBBBBBBBBB"},
 		"update of a loaded draft":      {"a.close b.BBBB@6 b.flush a.open a.read a.A@9 a.close b.close", "000000BBBA", ""},
+		"one unread record":             {"a.A@2 b.B@2 a.C@2 b.D@2 a.close b.close", "00D000", "00C000"},
+		"appends at one offset":         {"a.AA@6 b.BB@6 a.close b.close", "000000BB", "000000AA"},
+		"header after flush":            {"a.AAAAAA@0 a.flush a.A@0 b.BBBBBB@0 a.close b.close", "BBBBBB", "AAAAAA"},
+		"read of own bytes":             {"b.BBBBBB@0 b.close a.AAAAAA@0 a.read a.close", "AAAAAA", "BBBBBB"},
+		"larger size at the end":        {"a.AAAAAA@0 b.BBBBB@0 b.size@5 b.close a.size@6 a.close", "AAAAAA", "BBBBB"},
 		"initialized records":           {"a.------@0 a.flush b.B@2 a.A@0 a.close b.close", "A-B---", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
