@@ -5,6 +5,7 @@ SITEFS_BIN. If neither exists, DEFAULT_BACKUP_SCRIPT is used, which is that bloc
 """
 import types, datetime, hashlib, hmac, http.client, json, os, re, shutil, signal, socket, subprocess, sys, tempfile, threading, time, traceback, urllib.parse
 from xml.etree import ElementTree
+from free_port import get_free_port
 from impacket import ntlm
 from smbtest import *
 
@@ -23,11 +24,6 @@ sitefs verify --for-copy     # if other tools write or delete plain keys
 for variable in [name for name in os.environ if name.lower().endswith("_proxy") or name.startswith("AWS_")]:
     del os.environ[variable]
 os.environ.update(AWS_EC2_METADATA_DISABLED="true", AWS_ACCESS_KEY_ID=ACCESS_KEY, AWS_SECRET_ACCESS_KEY=SECRET_KEY)
-
-
-def get_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
 
 
 def require(condition, description):
