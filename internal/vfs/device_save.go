@@ -200,7 +200,9 @@ func (h *fileHandle) endsDeviceSave(save *deviceSave, kind changeKind, changed b
 	case save.hasReloaded, len(save.written) >= maxRangeCount, len(save.replaced) >= maxRangeCount:
 		return true
 	case writer.client.isSameDevice(h.client):
-		return emptiesData || save.isAcknowledged && save.isWhole() && kind == changeWrite && changed.start < save.size
+		// A header that follows the flush must not land in another device's document.
+		isReplaced := save.hasOverlap && len(save.replaced) > 0 && slices.ContainsFunc(save.concurrentSaves, (*deviceSave).isWhole)
+		return emptiesData || save.isAcknowledged && save.isWhole() && kind == changeWrite && changed.start < save.size && !isReplaced
 	case h.working.journalWriter == h.client, h.hasClientLocked() && writer.hasClientLocked():
 		return true
 	case save.hasOverlap:

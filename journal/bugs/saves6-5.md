@@ -1,7 +1,7 @@
-# saves6-5: a save that writes its header after a flush is lost beside another (open)
+# saves6-5: a save that writes its header after a flush is lost beside another
 
 - **Found by:** A model tester of saves.
 - **Symptom:** A device rewrites a file in place, flushes and writes the header, while another device of its office rewrites the file. The first save is whole in no file. If the header was unchanged, it is in no version either.
 - **Cause:** Read from the code: `endsDeviceSave` takes the header for a new, partial save and drops the preserved bytes. `separateSave` takes an unchanged header for a viewer's.
-- **Fix:** None tried.
-- **Test:** `test/regression/run.py saves6-5`, an expected failure.
+- **Fix:** The save goes on if another whole save has overlapped it since the flush. If the header came first and was unchanged, the flushed data gets the copy.
+- **Test:** `test/regression/run.py saves6-5`, and `TestSimultaneousWritesInPlace`.

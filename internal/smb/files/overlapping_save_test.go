@@ -113,6 +113,7 @@ func TestSimultaneousWritesInPlace(t *testing.T) {
 		"header after flush":            {"a.AAAAAA@0 a.flush a.A@0 b.BBBBBB@0 a.close b.close", "BBBBBB", "AAAAAA"},
 		"read of own bytes":             {"b.BBBBBB@0 b.close a.AAAAAA@0 a.read a.close", "AAAAAA", "BBBBBB"},
 		"larger size at the end":        {"a.AAAAAA@0 b.BBBBB@0 b.size@5 b.close a.size@6 a.close", "AAAAAA", "BBBBB"},
+		"header after other save":       {"a.-AAAAA@0 a.flush b.BBBBBB@0 b.close a.A@0 a.close", "AAAAAA", "-AAAAA BBBBBB"},
 		"initialized records":           {"a.------@0 a.flush b.B@2 a.A@0 a.close b.close", "A-B---", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
