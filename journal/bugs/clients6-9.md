@@ -7,4 +7,4 @@
   The kernel does not retry after that status, so the rename first waits 1.5 s for the target to be closed.
 - **Tests:** `TestLinuxRenameBesideOpenHandleIsSharingViolation`, `TestLinuxRenameWaitsForCloseOfTarget`, and `test/regression/run.py clients6-9`.
 - **Cost:** The save still fails, now with `EBUSY` and 1.5 s later.
-- **Limit:** A rename that access rights or the read-only attribute prevent still gets `ACCESS_DENIED`. The kernel then deletes a target that the user may delete, even if its retry fails. That was read from the code.
+- **Limit:** A rename that access rights or the read-only attribute of an [unopened](linux6-1.md) target prevent still gets `ACCESS_DENIED`. The kernel then deletes a target that the user may delete, even if its retry fails. That was read from the code.

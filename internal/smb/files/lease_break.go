@@ -304,6 +304,7 @@ func (s *Session) AcknowledgeLeaseBreak(request *Request) wire.Status {
 	case !l.isBreaking:
 		return wire.StatusUnsuccessful
 	case state&^l.announcedState != 0:
+		s.server.scheduleBreakRetry(l)
 		return wire.StatusRequestNotAccepted
 	}
 	s.server.acceptAcknowledgement(l, state)

@@ -26,6 +26,26 @@ func (c *creation) isLinuxKernel() bool {
 // hasLinuxCache reports whether the lease key of o names the kernel's cache of its file.
 func (o *open) hasLinuxCache() bool { return o.isLinux && o.leaseKey.isSet }
 
+// breakRetryInterval limits the rate of breaks to a mount that never gives up caching, as with `cache=singleclient`.
+const breakRetryInterval = 50 * time.Millisecond
+
+// scheduleBreakRetry follows a refused acknowledgement. If a CREATE response crosses a break, the kernel keeps and
+// acknowledges its old state, ignores the refusal, and adopts only a break with a new epoch. The caller holds node.mu.
+func (s *Server) scheduleBreakRetry(l *lease) {
+	if !slices.ContainsFunc(l.opens, (*open).hasLinuxCache) {
+		return
+	}
+	epoch := l.epoch
+	time.AfterFunc(breakRetryInterval, func() {
+		l.node.mu.Lock()
+		defer l.node.mu.Unlock()
+		if l.isBreaking && l.epoch == epoch && l.findSession() != nil {
+			l.epoch++
+			s.announceBreak(l, l.announcedState)
+		}
+	})
+}
+
 // lateCloseTimeout covers the kernel's default `closetimeo` of one second.
 const lateCloseTimeout = 1500 * time.Millisecond
 

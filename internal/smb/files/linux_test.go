@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sitefs/internal/security"
+	"sitefs/internal/smb/files/fscc"
 	"sitefs/internal/smb/wire"
 )
 
@@ -231,5 +232,33 @@ func TestLinuxRenameWaitsForCloseOfTarget(t *testing.T) {
 		alice.save("plan.tmp", "v2")
 		time.AfterFunc(time.Second, alice.open("plan.dwg", forReading).close)
 		alice.requireStatus(alice.open("plan.tmp", forEditing.withLease(1)).tryRename("plan.dwg"), wire.StatusSuccess)
+	})
+}
+
+func TestLinuxRenameOntoOpenReadOnlyFileIsSharingViolation(t *testing.T) {
+	runTwoSites(t, func(_ *testing.T, alice, bob, _ *testClient) {
+		alice.connectAsLinux()
+		alice.save("plan.tmp", "v2")
+		bob.setBasic("plan.dwg", basicInformation{attributes: fscc.AttributeReadOnly})
+		reader, source := bob.open("plan.dwg", forReading), alice.open("plan.tmp", forEditing.withLease(1))
+		alice.requireStatus(source.tryRename("plan.dwg"), wire.StatusSharingViolation)
+		reader.close()
+		alice.requireStatus(source.tryRename("plan.dwg"), wire.StatusAccessDenied)
+	})
+}
+
+func TestBreakIsRepeatedAfterRefusedLinuxAcknowledgement(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, _, _ *testClient) {
+		alice.connectAsLinux()
+		alice.open("plan.dwg", forEditing.withLease(1)).write("v2")
+		first := <-alice.breaks
+		_, status := alice.execute(wire.CommandOplockBreak, []byte{0: leaseAcknowledgementSize, 8: 1, 24: byte(cachingAll), 35: 0})
+		alice.requireStatus(status, wire.StatusRequestNotAccepted)
+		time.Sleep(time.Second)
+		require.Len(t, alice.breaks, 1)
+		repeated := <-alice.breaks
+		require.Equal(t, wire.Uint16(first, 2)+1, wire.Uint16(repeated, 2), "epoch")
+		require.Equal(t, first[4:], repeated[4:])
+		alice.acknowledgeBreak(1, cachingRead|cachingWrite)
 	})
 }

@@ -192,7 +192,9 @@ func (s *Server) reserveRenameTarget(request *Request, o *open, newPath string, 
 	if status != wire.StatusSuccess {
 		return nil, status
 	}
-	if access&security.Delete == 0 || info.IsDirectory || info.Attributes&fscc.AttributeReadOnly != 0 {
+	// For Linux the target's opens take precedence over its attributes: see getBlockedRenameStatus.
+	isReplaceable := !info.IsDirectory && info.Attributes&fscc.AttributeReadOnly == 0
+	if access&security.Delete == 0 || !isReplaceable && !request.Tree.session.hasLinuxOpens.Load() {
 		return nil, wire.StatusAccessDenied
 	}
 	n := s.nodes.acquire(target.Node())
@@ -207,6 +209,8 @@ func (s *Server) reserveRenameTarget(request *Request, o *open, newPath string, 
 		signal, status = n.getChangeSignal(), wire.StatusRetry
 	case len(n.opens) > 0:
 		status = request.Tree.session.getBlockedRenameStatus()
+	case !isReplaceable:
+		status = wire.StatusAccessDenied
 	default:
 		n.isBusy = true
 		n.mu.Unlock()
