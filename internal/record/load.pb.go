@@ -72,8 +72,10 @@ type LoadRecord struct {
 	PathHash uint64 `protobuf:"fixed64,77,opt,name=path_hash,json=pathHash,proto3" json:"path_hash,omitempty"`
 	// This is the user's first record of the file, but a restore that looked like a crash may have lost an earlier one.
 	MayFollowLostRecord bool `protobuf:"varint,78,opt,name=may_follow_lost_record,json=mayFollowLostRecord,proto3" json:"may_follow_lost_record,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Of the version. It is 0 in the records of older releases.
+	DocumentId    uint64 `protobuf:"fixed64,79,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoadRecord) Reset() {
@@ -286,6 +288,13 @@ func (x *LoadRecord) GetMayFollowLostRecord() bool {
 		return x.MayFollowLostRecord
 	}
 	return false
+}
+
+func (x *LoadRecord) GetDocumentId() uint64 {
+	if x != nil {
+		return x.DocumentId
+	}
+	return 0
 }
 
 // PathDirectories is a value of a gateway's local state: the directories that had a path when load
@@ -552,7 +561,7 @@ var File_load_proto protoreflect.FileDescriptor
 const file_load_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xf1\a\n" +
+	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\x92\b\n" +
 	"\n" +
 	"LoadRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
@@ -582,7 +591,9 @@ const file_load_proto_rawDesc = "" +
 	"\x0fis_loaded_twice\x18K \x01(\bR\risLoadedTwice\x124\n" +
 	"\x16precedes_several_saves\x18L \x01(\bR\x14precedesSeveralSaves\x12\x1b\n" +
 	"\tpath_hash\x18M \x01(\x06R\bpathHash\x123\n" +
-	"\x16may_follow_lost_record\x18N \x01(\bR\x13mayFollowLostRecordJ\x04\b\x03\x10\x04\"J\n" +
+	"\x16may_follow_lost_record\x18N \x01(\bR\x13mayFollowLostRecord\x12\x1f\n" +
+	"\vdocument_id\x18O \x01(\x06R\n" +
+	"documentIdJ\x04\b\x03\x10\x04\"J\n" +
 	"\x0fPathDirectories\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12#\n" +
 	"\rdirectory_ids\x18\x02 \x03(\x06R\fdirectoryIds\"\xbb\x01\n" +

@@ -113,6 +113,11 @@ func (t *transaction) checkSave(save overwrite) (check saveCheck, err error) {
 	if check.found, err = v.findRecord(t.View, check.key, check.client, check.replaced); err != nil {
 		return check, err
 	}
+	if save.draft != nil { // A rename onto the name may be the next rotation.
+		if _, err = v.applyRecordBeforeRename(t.View, check.key, check.client, check.replaced.version, &check.found); err != nil {
+			return check, err
+		}
+	}
 	// The next save discards what the last one has moved aside. An editor that writes to that name does not.
 	isSaveStep := save.draft == nil && (check.source == nil || t.isRenameAside(save.sourceKey, save.key))
 	if !isSaveStep || !check.found.hasMovedAside(check.replaced.version) {

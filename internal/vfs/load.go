@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/conflict"
+	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
@@ -377,6 +378,9 @@ func (h *fileHandle) planRead(view *replica.View, key namespace.Key, source *sna
 	if err != nil {
 		return plan, err
 	}
+	if plan.loaded, err = h.volume.applyRecordBeforeRename(view, key, h.client, source.version, &found); err != nil {
+		return plan, err
+	}
 	// The record of the version served shares this sync, and so does a colleague's save, which is visible
 	// before it is durable. A device that lost its own record would later inherit a newer one.
 	plan.needsSync = !found.isLocalAndOwn() || found.Record.GetSaveId() != source.version.SaveId ||
@@ -451,14 +455,6 @@ func (h *fileHandle) getReaderID() uint64 {
 
 // planFirstRead handles a read of a version that found does not name.
 func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found deviceRecord, source *snapshot, readBytes int64) error {
-	if found.state == conflict.RecordNone {
-		moved, err := h.volume.findRecordBeforeRename(view, plan.key, h.client, source.version)
-		if err != nil {
-			return err
-		} else if moved != nil { // An editor may follow the rename with the version that it has.
-			plan.loaded, found = moved, deviceRecord{conflict.Candidate{Record: moved, IsSameDevice: true, IsSameSite: true}, conflict.RecordOther}
-		}
-	}
 	precedesRecord := source.version.SaveTime < found.Record.GetSaveTime()
 	if found.Record == nil && found.state != conflict.RecordLost || precedesRecord && !found.IsSameDevice {
 		// Any read makes a first record, and another device's newer one says nothing about this device.
@@ -509,21 +505,24 @@ func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found dev
 	return nil
 }
 
-// findRecordBeforeRename returns a copy of the device's record of an earlier version at the name that version was renamed
-// from, or nil. The steps of a save, and conflict copies, take no editor along.
-func (v *Volume) findRecordBeforeRename(view *replica.View, key namespace.Key, client Client, version *record.Version) (*record.LoadRecord, error) {
+// applyRecordBeforeRename replaces found, unless it is the device's own, with a copy of the device's record of an earlier
+// version at the name that version was renamed from. It returns that copy, or nil. An editor may follow a rename, unless
+// that is a step of a save or makes a conflict copy.
+func (v *Volume) applyRecordBeforeRename(view *replica.View, key namespace.Key, client Client, version *record.Version, found *deviceRecord) (*record.LoadRecord, error) {
 	source := conflict.GetRenameSource(key.DirectoryID, version)
-	if source == (namespace.Key{}) || namespace.IsTemporary(source.Name) {
+	if found.IsSameDevice || source == (namespace.Key{}) || namespace.IsTemporary(source.Name) {
 		return nil, nil
 	}
 	if source.DirectoryID = view.ResolveDirectoryID(source.DirectoryID); isRenameAside(view, source, key) {
 		return nil, nil
 	}
 	former, err := getRecord[record.LoadRecord](view, makeLoadKey(source, client))
-	if former == nil || v.isExpired(former.Time) || v.namesVersion(former, version) || former.SaveTime >= version.SaveTime {
+	if former == nil || former.DocumentId != merge.GetDocumentID(version.Metadata) || v.isExpired(former.Time) ||
+		v.namesVersion(former, version) || former.SaveTime >= version.SaveTime {
 		return nil, err
 	}
 	former.LineId, former.IsRenamedAside, former.SpellingHash = 0, false, 0
+	*found = deviceRecord{conflict.Candidate{Record: former, IsSameDevice: true, IsSameSite: true}, conflict.RecordOther}
 	return former, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/conflict"
+	"sitefs/internal/merge"
 	"sitefs/internal/namespace"
 	"sitefs/internal/record"
 	"sitefs/internal/replica"
@@ -63,7 +64,7 @@ func getRecordDataID(loaded *record.LoadRecord) uint64 { return cmp.Or(loaded.Da
 
 func newLoadRecord(version *record.Version) *record.LoadRecord {
 	return &record.LoadRecord{
-		SaveId: version.SaveId, DataId: version.DataId, SaveTime: version.SaveTime,
+		SaveId: version.SaveId, DataId: version.DataId, SaveTime: version.SaveTime, DocumentId: merge.GetDocumentID(version.Metadata),
 		Content: version.Content, StreamBytes: version.Content.GetSize() - namespace.DataSize(version),
 	}
 }

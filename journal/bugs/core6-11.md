@@ -1,7 +1,7 @@
-# core6-11: a first edit of a renamed file gets a false report if its old name had another file (open)
+# core6-11: a first edit of a renamed file gets a false report if its old name had another file
 
 - **Found by:** A model tester of the core.
 - **Symptom:** A device has read `scan.pdf`. Another file takes that name and is renamed to `invoice.pdf`. The device loads and edits it, which is listed as possibly overwritten. It is a regression of the fix of [core6-6](core6-6.md).
 - **Cause:** `findRecordBeforeRename` in `vfs/load.go` takes any earlier record at the old name, also one of another document.
-- **Fix:** None tried.
-- **Test:** `test/regression/run.py core6-11`, an expected failure.
+- **Fix:** A load record has the ID of its document, which must be that of the renamed version. Records of older releases have none, and follow no rename.
+- **Test:** `test/regression/run.py core6-11`.
