@@ -33,7 +33,7 @@ func checkListing(isTruncated *bool, nextMarker *string) error {
 
 // hasS3Headers reports whether response has a request ID or an XML document.
 func hasS3Headers(response *smithyhttp.Response) bool {
-	return response.Header.Get("X-Amz-Request-Id") != "" || strings.Contains(response.Header.Get("Content-Type"), "/xml")
+	return response.Header.Get("X-Amz-Request-Id") != "" || strings.HasPrefix(response.Header.Get("Content-Type"), "application/xml")
 }
 
 func checkETag(etag *string) error {
