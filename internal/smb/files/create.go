@@ -74,6 +74,9 @@ func (s *Server) executeCreate(request *Request) wire.Status {
 	if c.lease.version != 0 {
 		c.leaseKey = leaseKey{c.client.GUID, c.lease.key, true}
 	}
+	if s.isLinuxAdmissionClosed.Load() && c.isLinuxKernel() {
+		return request.wait(nil) // Until the stop ends the connection.
+	}
 	if c.durableV2 != nil {
 		key := c.getCreateKey()
 		if !s.pendingCreates.add(key, request) {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/smb/wire"
 )
 
 func TestDrainWaitsForLateClose(t *testing.T) {
@@ -22,6 +24,28 @@ func TestDrainWaitsForLateClose(t *testing.T) {
 		file.close()
 		waitForSynchronization()
 		bob.requireContent("plan.dwg", "v2")
+	})
+}
+
+func TestDrainWaitsForRecentLinuxWriter(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+		alice.connectAsLinux()
+		first := alice.open("plan.dwg", forEditing.withLease(1))
+		go func() {
+			alice.server.DrainDeferredCloses()
+			alice.session.End(EndConnectionLost)
+		}()
+		alice.receiveBreak(writeIdleTimeout / 2)
+		second := alice.open("next.dwg", forEditing.withLease(2))
+		second.write("v1")
+		first.close()
+		time.Sleep(time.Second)
+		alice.isWaitRefused = true // A blocked request fails with this status.
+		alice.requireOpenStatus("late.dwg", forEditing.withLease(3), wire.StatusInsufficientResources)
+		alice.isWaitRefused = false
+		second.close()
+		waitForSynchronization()
+		bob.requireContent("next.dwg", "v1")
 	})
 }
 

@@ -57,8 +57,8 @@ type Server struct {
 	// clients lists the sessions of each client GUID, oldest first.
 	clients map[[16]byte][]*Session
 
-	// isDraining is set by DrainDeferredCloses.
-	isDraining atomic.Bool
+	// isDraining and isLinuxAdmissionClosed are set by DrainDeferredCloses.
+	isDraining, isLinuxAdmissionClosed atomic.Bool
 
 	tasksMu  sync.Mutex
 	tasks    sync.WaitGroup
