@@ -7,3 +7,4 @@
 - **Test:** `holders.txt`, `core6/racing_archive_renames_lose_edit.py`.
 - **Cost:** If both sites use such a name for the first time, with different contents, a true backup gets a copy.
 - **Limit:** An archive name that is replaced repeatedly still counts as a backup.
+- **Test of the remainder:** `remaining/racing_renames_to_reused_archive_lose_edit.py` is an expected failure. One earlier file at the archive name is enough.

@@ -6,3 +6,4 @@
 - **Fix:** Empty data counts as loaded. `consumedBase` in `vfs/load.go` records that one device has loaded and emptied a version, and that another has read the result.
 - **Remains:** Of 3,000 random sequences of turns, 286 still get a needless error or copy; 302 did before, and 274 at 9bee4e9. All but 19 take no lock on the file itself. 13 passed at 9bee4e9. In the shortest ones, a device reads a flush that is no version yet ([clients5-1](clients5-1.md)), or an unflushed emptying looks like the start of a save.
 - **Test:** `test/regression/run.py saves5-8`.
+- **Test of the remainder:** `remaining/emptying_turn_under_lock_file_fails_close.py` is an expected failure. It covers the needless error.

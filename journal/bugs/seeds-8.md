@@ -1,6 +1,6 @@
 # seeds-8: a named stream is lost when its file becomes a conflict copy
 
-- **Found by:** the simulation at bc7138a, seeds 910022467 and 910088911. Not shown on real processes.
+- **Found by:** the simulation at bc7138a, seeds 910022467 and 910088911. Only the remainder has been shown on real processes.
 - **Symptom:** A stream is written while another office's save displaces the file. The conflict copy lacks the stream, and no current file has it.
 - **Cause:** A conflict copy is a new document. The uploader found it only beside the destination of the last rename, and only with unchanged content. It missed the copy once the old name was used again,
   the file was changed after its rename, the copy was renamed, or the file was displaced at its own name.
@@ -10,3 +10,4 @@
   That change is now marked, and the uploader moves its streams before it retires it (`planSupersededStreams`). Another scenario of `stream_conflicts.txt` fails without that.
 - **Cost:** Format version 3 gains `Metadata.copied_document_id`, and one index row for each copied document.
 - **Limits:** Format versions 1 and 2 are unchanged. The stream is only in history if the latest copy has been deleted, was saved through a temporary file, or [grants more](feed6-2.md) than the file.
+- **Test of the remainder:** `remaining/stream_misses_copy_saved_by_temporary_file.py` is an expected failure. It covers the save through a temporary file.
