@@ -78,7 +78,7 @@ func (b *Bucket) findCopiedID(ctx context.Context, key string, options objectsto
 	}
 	if imported != nil && imported.VersionId != options.VersionID {
 		// A later version was imported. Unless it was written after the copy, it is the one that was copied.
-		if _, err := b.Store.Get(ctx, key, objectstore.GetOptions{VersionID: imported.VersionId, Length: 1}); err != nil {
+		if err := b.checkVersionExists(ctx, key, imported.VersionId); err != nil {
 			return "", err
 		}
 		copiedImportID, err := b.findCopiedImportID(ctx, origin, imported, copied)
@@ -91,6 +91,14 @@ func (b *Bucket) findCopiedID(ctx context.Context, key string, options objectsto
 		return "", fmt.Errorf("the key was overwritten between its import and the copy of the bucket: %w", notFoundErr)
 	}
 	return copied.VersionID, nil
+}
+
+func (b *Bucket) checkVersionExists(ctx context.Context, key, versionID string) error {
+	_, err := b.Store.Get(ctx, key, objectstore.GetOptions{VersionID: versionID, Length: 1})
+	if errors.Is(err, objectstore.ErrInvalidRange) { // The version is empty.
+		return nil
+	}
+	return err
 }
 
 // findCopiedImportID returns the version ID of the import that the name of imported showed when the bucket was copied,
@@ -114,7 +122,7 @@ func (b *Bucket) findCopiedImportID(ctx context.Context, origin Origin, imported
 		return "", nil
 	}
 	// The importer's clock may be behind, but only an import after the copy has its version in this bucket.
-	if _, err := b.Store.Get(ctx, location.Key, objectstore.GetOptions{VersionID: location.VersionId, Length: 1}); !errors.Is(err, objectstore.ErrNotFound) {
+	if err := b.checkVersionExists(ctx, location.Key, location.VersionId); !errors.Is(err, objectstore.ErrNotFound) {
 		return "", err
 	}
 	return location.VersionId, nil

@@ -319,7 +319,6 @@ func (h *fileHandle) rollBack(ctx context.Context, working *workingCopy, isDisca
 			writer.lostWriteErr = cause
 		}
 		working.endSavesOfHandles(writers...)
-		working.consumedBase = consumedBase{}
 		if working.removeWriters(writers); len(working.writers) > 0 {
 			working.refusal = refused.omitStreams(isDiscarded)
 		}

@@ -206,7 +206,7 @@ func (t *transaction) protectFromDelete(client Client, key namespace.Key, shown 
 func (t *transaction) deleteVersion(client Client, key namespace.Key, shown replica.Node) error {
 	err := t.protectFromDelete(client, key, shown)
 	if err == nil {
-		err = t.recordRemoval(client, key, shown, namespace.Key{})
+		err = t.recordRemoval(client, key, shown, false)
 	}
 	if err != nil {
 		return err
@@ -215,12 +215,11 @@ func (t *transaction) deleteVersion(client Client, key namespace.Key, shown repl
 }
 
 // recordRemoval is preserveArrival for a version that leaves the name. Unless that is a step of a
-// save, the version must not be served again. target is the zero key for a delete.
-func (t *transaction) recordRemoval(client Client, key namespace.Key, shown replica.Node, target namespace.Key) error {
-	isRenameAside := target != (namespace.Key{}) && t.isRenameAside(key, target)
+// save, the version must not be served again.
+func (t *transaction) recordRemoval(client Client, key namespace.Key, shown replica.Node, isRenameAside bool) error {
 	t.onCommit(func() { t.volume.config.Pins.RecordChange(key) })
 	isSaveStep := t.volume.temporaryFiles.recordRemoval(client, key, t.volume.now()) || isRenameAside
-	return errors.Join(t.rememberRemoval(client, key, shown, isRenameAside && isBackupRename(key, target)), t.preserveArrival(key, shown, !isSaveStep))
+	return errors.Join(t.rememberRemoval(client, key, shown), t.preserveArrival(key, shown, !isSaveStep))
 }
 
 // preserveArrival runs before a local change puts a pending record over the shown version without

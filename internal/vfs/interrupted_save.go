@@ -34,8 +34,6 @@ type writePattern struct {
 	isReplaced bool
 	// currentReads is what the handle has read of other devices' unflushed writes since their last change.
 	currentReads rangeSet
-	// hasReadSinceEmptying is set by any read of the working copy after its data was last emptied.
-	hasReadSinceEmptying bool
 }
 
 // recordChange precedes a change from start to end of data with size bytes. The range of a resize ends at the new size.
@@ -149,7 +147,7 @@ func (h *fileHandle) hasLoadedUnflushedData(working *workingCopy) bool {
 	hasOtherData := slices.ContainsFunc(h.listOtherDataWriters(working), func(writer *fileHandle) bool {
 		return !writer.client.isSameDevice(h.client) && !writer.pattern.isReplaced
 	})
-	return !hasOtherData || working.dataSize == 0 || slices.ContainsFunc(h.node.handles, func(reader *fileHandle) bool {
+	return !hasOtherData || slices.ContainsFunc(h.node.handles, func(reader *fileHandle) bool {
 		reads := reader.pattern.currentReads
 		return reader.working == working && reader.client.isSameDevice(h.client) && len(reads) > 0 && len(reads.listGaps(0, working.dataSize)) == 0
 	})
@@ -239,7 +237,6 @@ func (h *fileHandle) judgeHandedOverSave(ctx context.Context, working *workingCo
 func (h *fileHandle) recordReadAfterInterruption(start, end int64) {
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
-	h.pattern.hasReadSinceEmptying = true
 	for _, other := range h.node.handles {
 		if other.interruption != nil && h.isSameWriter(other) && len(other.interruption.readRanges) < maxRangeCount {
 			other.interruption.readRanges.add(start, end)

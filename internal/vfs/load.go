@@ -58,7 +58,7 @@ func (h *fileHandle) countSharedRead(start, end int64) {
 		*reads = sharedReads{dataID: dataID, writer: writer}
 	}
 	ranges := rangeSet{{start, end}}
-	if save := working.findDeviceSave(h.client); save != nil && writer == nil && slices.Contains(working.writers, save.handle) {
+	if save := working.findDeviceSave(h.client); save != nil && slices.Contains(working.writers, save.handle) {
 		ranges = ranges.subtract(save.listIntactRanges(ranges[0])) // Its own bytes say nothing about the data that they replace.
 	}
 	for _, r := range ranges {
@@ -90,8 +90,6 @@ func (h *fileHandle) buildsOnSharedWrites(working *workingCopy, keptBytes int64)
 	hasOtherWriter := h.hasOtherDeviceWritten(working)
 	isOwnUpdatePartial := !hasUnsharedDraft && conflict.KeepsOtherBytes(size-h.update.written.clip(size).countBytes(), size)
 	switch {
-	case working.consumedBase.isContinued && working.consumedBase.dataID == namespace.GetDataID(base):
-		return true
 	case !h.sharesWrites(working):
 		return false
 	case hasOtherWriter && working.isNew:
@@ -106,36 +104,6 @@ func (h *fileHandle) buildsOnSharedWrites(working *workingCopy, keptBytes int64)
 		return hasReadBase || reads.dataID == 0
 	}
 	return hasReadBase && reads.ranges.countBytes() >= conflict.GetLoadBytes(size, 0)
-}
-
-// consumedBase describes a base that one device has loaded and emptied, as the consumer of a queue file does. What other
-// devices write after they have read the result replaces nothing of it.
-type consumedBase struct {
-	dataID uint64
-	client Client
-	// isContinued is set once such a device has written.
-	isContinued bool
-}
-
-// trackConsumedBase precedes a change of the data through h. It needs node.mu and the operationLock.
-func (h *fileHandle) trackConsumedBase(working *workingCopy, emptiesData bool) {
-	consumed, reads, committed := &working.consumedBase, &h.reads.shared, working.getCommitted()
-	if consumed.dataID != 0 && !consumed.client.isSameDevice(h.client) {
-		if consumed.isContinued = true; !h.pattern.hasReadSinceEmptying {
-			*consumed = consumedBase{}
-		}
-	}
-	if !emptiesData {
-		return
-	}
-	size := namespace.DataSize(committed)
-	hasLoaded := reads.dataID == namespace.GetDataID(committed) && reads.ranges.subtract(h.update.written).countBytes() >= conflict.GetLoadBytes(size, 0)
-	if hasLoaded && !working.isBeingOverwritten() {
-		*consumed = consumedBase{dataID: reads.dataID, client: h.client}
-	}
-	for _, other := range h.node.handles {
-		other.pattern.hasReadSinceEmptying = other == h
-	}
 }
 
 // hasOtherDeviceFlushed reports whether the draft of working has data that another device has flushed last. It needs node.mu.

@@ -8,7 +8,6 @@ import (
 
 	"sitefs/internal/conflict"
 	"sitefs/internal/namespace"
-	"sitefs/internal/record"
 	"sitefs/internal/replica"
 )
 
@@ -25,19 +24,6 @@ type removal struct {
 	removalKey
 	removed *snapshot
 	found   deviceRecord
-	// generation is that of the entry object with the version, or 0 if it had none.
-	generation uint64
-	isBackup   bool
-}
-
-// isJudgedBy reports whether another gateway has judged successor, the entry at the name of r, against the removed version.
-// A tombstone between the two prevents that, unless it is a backup's.
-func (v *Volume) isJudgedBy(r *removal, successor *record.Entry) bool {
-	head := successor.GetVersion()
-	if r.generation == 0 || !namespace.IsLive(head) || head.Site == v.config.Replica.Site() || v.haveSameData(head, r.removed.version) {
-		return false
-	}
-	return successor.Generation == r.generation+1 || successor.Generation > r.generation && r.isBackup
 }
 
 type removalKey struct {
@@ -58,13 +44,13 @@ func (r *removalTable) listRemovals(key removalKey) []*removal {
 }
 
 // rememberRemoval runs before client takes shown from key.
-func (t *transaction) rememberRemoval(client Client, key namespace.Key, shown replica.Node, isBackup bool) error {
+func (t *transaction) rememberRemoval(client Client, key namespace.Key, shown replica.Node) error {
 	state, err := getNameState(t.View, key)
 	if err != nil || namespace.IsDisposable(key.Name, shown.Version) {
 		return err
 	}
 	v := t.volume
-	added := &removal{removalKey: removalKey{client, key}, removed: v.newSnapshot(state, shown), isBackup: isBackup}
+	added := &removal{removalKey: removalKey{client, key}, removed: v.newSnapshot(state, shown)}
 	if added.found, err = v.findRecord(t.View, key, client, added.removed); err != nil {
 		return err
 	}
@@ -72,13 +58,6 @@ func (t *transaction) rememberRemoval(client Client, key namespace.Key, shown re
 	isPlainDelete := added.found.state == conflict.RecordNone && !shown.IsPending && !added.removed.isRecent
 	if added.found.state == conflict.RecordCurrent || isPlainDelete || added.found.hasMovedAside(shown.Version) {
 		return nil
-	}
-	if !shown.IsPending {
-		entry, err := t.GetEntry(key)
-		if err != nil {
-			return err
-		}
-		added.generation = entry.GetGeneration()
 	}
 	t.onCommit(func() {
 		v.config.Cache.Retain(shown.Version.Content)
@@ -117,10 +96,6 @@ func (t *transaction) protectRemoved(save overwrite) error {
 		return err
 	}
 	hasRaced := namespace.IsLive(save.shown.Version) && !found.state.HasVersion()
-	entry, err := t.GetEntry(save.key)
-	if err != nil {
-		return err
-	}
 	for _, r := range removals {
 		version := r.removed.version
 		if v.haveSameData(version, namespace.GetLastLive(save.shown.Version)) || v.haveSameData(version, save.incoming) {
@@ -129,7 +104,7 @@ func (t *transaction) protectRemoved(save overwrite) error {
 		check := saveCheck{overwrite: save, replaced: r.removed, found: r.found}
 		check.draft, check.sourceKey = nil, namespace.Key{} // They relate to the version that took the name.
 		err := t.judgeReplacement(&check)
-		if err == nil && (check.verdict == conflict.VerdictDiverged || check.verdict == conflict.VerdictAmbiguous && hasRaced && !v.isJudgedBy(r, entry)) {
+		if err == nil && (check.verdict == conflict.VerdictDiverged || check.verdict == conflict.VerdictAmbiguous && hasRaced) {
 			err = t.copyReplaced(save.key.DirectoryID, version)
 		}
 		if err != nil {

@@ -137,7 +137,7 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 		err = t.preserveArrival(sourceKey, source, false)
 	} else {
 		t.assignName(file, target.key, renamed.version)
-		err = t.recordRemoval(h.client, sourceKey, source, target.key)
+		err = t.recordRemoval(h.client, sourceKey, source, t.isRenameAside(sourceKey, target.key))
 	}
 	return errors.Join(err, t.releaseLock(h.client, sourceKey))
 }

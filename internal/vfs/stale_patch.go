@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -45,8 +46,8 @@ func (h *fileHandle) listPatchRanges(working *workingCopy) (overwrittenBounds, r
 	if len(written) == 0 || len(written) == 1 && written[0].start == size {
 		return nil, nil
 	}
-	// A client's cache reads the pages at the ends of a write, unseen by the application. A database also writes its header.
-	if len(written) == 1 && written[0].start > 0 {
+	// A client's cache reads the pages at the ends of a write, unseen by the application. A database writes its header and more.
+	if len(written) == 1 && (written[0].start > 0 || written[0].end <= clientPageBytes) {
 		read = slices.DeleteFunc(read, func(r byteRange) bool {
 			isAligned := r.start%clientPageBytes == 0 && (r.end%clientPageBytes == 0 || r.end >= size)
 			return isAligned && r.end-r.start <= 2*clientPageBytes && len(written.intersect(r.start, r.end)) > 0
@@ -89,10 +90,27 @@ func (v *Volume) findPatchOrigin(ctx context.Context, request *comparison) confl
 			return conflict.OriginOlder
 		}
 	}
-	if hasReplacedChange, _ := v.findDifference(ctx, request.overwrittenBounds, request.newer, request.older, request.saved); hasReplacedChange {
+	if hasReplacedChange, _ := v.findDifference(ctx, request.overwrittenBounds, request.newer, request.older, request.saved); hasReplacedChange && !v.isInsertion(request) {
 		return conflict.OriginOlder
 	}
 	return conflict.OriginNewer
+}
+
+// isInsertion reports whether the single write of request only moves the end of newer back, as an append before a
+// closing tag does.
+func (v *Volume) isInsertion(request *comparison) bool {
+	start, saved, newer := request.overwrittenBounds[0], request.saved, request.newer
+	if len(request.overwrittenBounds) != 2 || start > newer.size || saved.size <= newer.size || saved.size-start > maxStampBytes {
+		return false
+	}
+	before, after := make([]byte, newer.size-start), make([]byte, saved.size-start)
+	if !v.config.Cache.ReadCachedAt(newer.content, before, start) || !v.config.Cache.ReadCachedAt(saved.content, after, start) {
+		return false
+	}
+	for len(before) > 0 && before[0] == after[0] {
+		before, after = before[1:], after[1:]
+	}
+	return bytes.HasSuffix(after, before)
 }
 
 // findDifference reports whether subject may have a byte within bounds that none of others has at that offset. isCertain

@@ -48,8 +48,6 @@ type workingCopy struct {
 	patch   *patch
 	// isOvertaken is set from another copy's save of data until this one's. Other clients then do not join it.
 	isOvertaken bool
-	// consumedBase is set if a device has loaded the base and then emptied it.
-	consumedBase consumedBase
 	// wasTruncated is set once a handle has opened the copy to overwrite its data.
 	wasTruncated bool
 	// journalWriter is the client that last opened a rollback journal for the file while it used this copy.

@@ -221,7 +221,6 @@ func (h *fileHandle) recordWrite(working *workingCopy, isData bool, kind changeK
 	working.useTime = writeTime
 	h.guardWrite(working, written.start, written.end, writeTime)
 	if isData {
-		h.trackConsumedBase(working, kind.emptiesStream(written.end))
 		working.markWritten(written.start, written.end)
 		h.pattern.recordChange(kind, written.start, written.end, working.dataSize)
 		h.update.isSave = h.update.isSave || h.beginsSave ||
