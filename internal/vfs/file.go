@@ -333,8 +333,14 @@ func (t *transaction) setFileMetadata(h *fileHandle, client Client, change Metad
 	return isJournaled, nil
 }
 
-// hasOnlyOtherWriters reports whether n has unflushed writes, and none from the device of client. It needs node.mu.
+// hasOnlyOtherWriters reports whether n has unflushed writes, and the device of client has neither such writes nor a
+// save that was cut off. It needs node.mu.
 func (n *node) hasOnlyOtherWriters(client Client) (hasWriter bool) {
+	if slices.ContainsFunc(n.handles, func(h *fileHandle) bool {
+		return h.client.isSameDevice(client) && (h.lostWriteErr != nil || h.interruption != nil)
+	}) {
+		return false
+	}
 	for _, working := range n.copies {
 		for _, writer := range working.writers {
 			if writer.client.isSameDevice(client) {

@@ -1,7 +1,7 @@
-# saves7-10: a failed save leaves its write time on the old version (open)
+# saves7-10: a failed save leaves its write time on the old version
 
 - **Found by:** A model tester of saves.
 - **Symptom:** Alice copies over a file. Bob empties and writes it before she sets the write time, so her close fails. Bob then disconnects. The old content stays with Alice's write time, so a retry that compares size and time skips it (C5, C6).
 - **Cause:** `setFileMetadata` in `vfs/file.go` takes a device whose save was cut off for one that has no writes, and applies its time to the shown version. It is a regression since 5ca9c28.
-- **Fix:** None tried.
-- **Test:** `test/regression/run.py saves7-10`, an expected failure.
+- **Fix:** A device with a cut-off save counts as a writer.
+- **Test:** `test/regression/run.py saves7-10`.
