@@ -210,7 +210,7 @@ func reusesName(queue []*record.Change) bool {
 }
 
 func hasOtherData(version, other *record.Version) bool {
-	return namespace.IsLive(version) && namespace.GetDataID(version) != namespace.GetDataID(other)
+	return namespace.IsLive(version) && namespace.GetDataID(version) != namespace.GetDataID(other) && !namespace.HaveSameContent(version, other)
 }
 
 // assignName lets the data of winningSide, queue or entry, have the name. With needsCopy, the other becomes a conflict copy.
