@@ -165,13 +165,24 @@ func (v *Volume) listOpenAncestors(view *replica.View, parentID uint64) (ancesto
 func (v *Volume) describeOpenFiles(view *replica.View, key namespace.Key) (event Event) {
 	for _, file := range v.listFiles(key) {
 		if shown, _ := file.lookup(view); namespace.IsLive(shown.Version) && event.Node == 0 {
-			event.Node, event.HasNewData = file.id, !v.haveSameData(file.setKnownVersion(shown.Version), shown.Version)
-			event.HasSameData = !event.HasNewData
+			previous := file.setKnownVersion(shown.Version)
+			event.Node, event.HasNewData = file.id, !v.haveSameData(previous, shown.Version)
+			event.HasSameData, event.WrittenStreams = !event.HasNewData, listWrittenStreams(previous, shown.Version)
 		} else {
 			event.DisplacedNodes = append(event.DisplacedNodes, file.id)
 		}
 	}
 	return event
+}
+
+// listWrittenStreams returns the names of the streams of current that previous lacks or has from another write.
+func listWrittenStreams(previous, current *record.Version) (streamNames []string) {
+	for _, stream := range current.Streams {
+		if !slices.ContainsFunc(previous.GetStreams(), func(other *record.Stream) bool { return other.Name == stream.Name && proto.Equal(other, stream) }) {
+			streamNames = append(streamNames, stream.Name)
+		}
+	}
+	return streamNames
 }
 
 // announceOpenFiles queues an event for each listed file whose version has changed without one.

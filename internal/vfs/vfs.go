@@ -293,6 +293,8 @@ type Event struct {
 	HasNewData bool
 	// HasSameData means that another site has changed that file, but not its data.
 	HasSameData bool
+	// WrittenStreams are the named streams of that file that another site has created or written.
+	WrittenStreams []string
 	// OpenAncestors are the open directories above the Path of another site's change. Path may be the result
 	// of renames whose events are still to come.
 	OpenAncestors []Ancestor

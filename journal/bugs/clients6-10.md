@@ -1,6 +1,8 @@
-# clients6-10: a pending delete removes another office's write to a named stream (open)
+# clients6-10: a pending delete removes another office's write to a named stream
 
 - **Found by:** a model tester of the area `clients6`.
 - **Symptom:** If the write arrives while the stream's delete waits for a reader, no file has it afterwards. Without that reader it survives.
-- **Cause:** `invalidateNode` in `smb/files/remote_change.go` cancels only the pending delete of the data.
-- **Test:** `test/regression/run.py clients6-10`, as an expected failure.
+- **Cause:** `invalidateNode` in `smb/files/remote_change.go` cancelled only the pending delete of the data.
+- **Fix:** `Event.WrittenStreams` lists the streams that the other office wrote, and `cancelDelete` cancels the delete of each.
+- **Limit:** Streams of directories are not listed, and a write to a stream does not cancel the pending delete of its whole file. Both were read from the code.
+- **Test:** `test/regression/run.py clients6-10`.

@@ -67,12 +67,16 @@ func (s *Server) invalidateDescendants(directory string, kind vfs.EventKind) {
 
 // invalidateNode revokes all caching of n. It never waits for a client.
 func (s *Server) invalidateNode(n *node, event vfs.Event) {
-	kind, hasNewContent := event.Kind, event.HasNewData
+	kind := event.Kind
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if hasNewContent && !n.isBusy {
-		// The pending delete was meant for the content that the other site has now replaced.
-		n.unnamed.isDeletePending = false
+	if event.HasNewData {
+		n.cancelDelete(&n.unnamed)
+	}
+	for _, name := range event.WrittenStreams {
+		if target := n.findStream(name); target != nil {
+			n.cancelDelete(target)
+		}
 	}
 	for _, o := range n.opens {
 		isOtherStream := kind == vfs.EventModified && event.HasSameData && !o.isNamedStream
@@ -80,9 +84,6 @@ func (s *Server) invalidateNode(n *node, event vfs.Event) {
 			o.isSuperseded = true
 		}
 		o.precedesSave = false
-		if hasNewContent {
-			o.deleteOnClose = false
-		}
 		if kind == vfs.EventRemoved && o.watcher != nil {
 			o.watcher.completeRequests(wire.StatusDeletePending)
 		}
@@ -91,6 +92,19 @@ func (s *Server) invalidateNode(n *node, event vfs.Event) {
 			s.revokeLease(o.lease)
 		} else if o.lease != nil {
 			o.lease.hasMissedRevocation = true
+		}
+	}
+}
+
+// cancelDelete clears the pending delete and each deleteOnClose of target, because they apply to content that
+// another site has replaced. The caller holds mu.
+func (n *node) cancelDelete(target *stream) {
+	if !n.isBusy || target != &n.unnamed {
+		target.isDeletePending = false
+	}
+	for _, o := range n.opens {
+		if o.stream == target {
+			o.deleteOnClose = false
 		}
 	}
 }
