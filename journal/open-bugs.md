@@ -31,10 +31,8 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 | [K8](bugs/K8.md) | 2 | Under 1,000 faults on 8 overloaded cores, reads are over 30 s stale. | The remainder needs an overloaded machine. Partly fixed |
 | K15 | 2 | Uploads stall for seconds while a store node is cut off, so a lost disk takes more saves. | Not reproduced: in six partitions of 9 s, two of each of three nodes, the slowest of 366 saves was stored in 1.2 s |
 | K39 | 2 | Many whole reads of one file of over 100 MB slow a gateway's saves. | Not attempted. It needs 2.3 GiB/s of reads and saturated processors |
-| K42 | 2 | One slow disk read under a lock can stall an office's feed. | Not attempted. It was read from the code, and needs a delay in one particular read of the index |
 | K44 | 2 | A crash between the delete and the create of a save leaves the file only in history. | The gateway has then seen only an acknowledged delete, which must survive, so no test could pass. The row's other claim, that a deleted unstored save misses the history after another site's save, was not reproduced with or without that site's delete, also at 3c69b17 |
 | [K45](bugs/K45.md) | 2 | The stand-in store can lose an object with two disks. | It is a limit of the testbed, which no deployment uses |
-| [K48](bugs/K48.md) | 2 | Listings are not filtered by access, and GMAC signing is still offered. Partly fixed. | Not attempted |
 | [K50](bugs/K50.md) | 2 | In replayed Windows and macOS captures, 4 reads got `END_OF_FILE` where Samba succeeded. | The captures are not in the repository, and neither platform is available |
 | [core5-9](bugs/core5-9.md) | 2 | After a primary was killed, another office briefly showed a save's backup file before the earlier save of the document. | It was seen once, and not reproduced |
 | [other-6](bugs/other-6.md) | 2 | In the 1,000-fault check, a few reads find a file missing, and a few saves get a needless or duplicate copy. | The last four runs had no missing file, three needless copies (see [check-7](bugs/check-7.md)) and two duplicates, which were not reproduced |
@@ -43,10 +41,7 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 | [K28](bugs/K28.md) | 3 | Without a relay, a very large file can take over 30 s to reach another office. Partly fixed. | A test would measure the machine's speed |
 | K31 | 3 | After a store outage, saves take 5 to 20 s to be stored. | It needs a saturated sequencer |
 | [K32](bugs/K32.md) | 3 | Hanging reads of intents delay changes once, by 10 s for each 64. Partly fixed. | The delay was calculated and never seen |
-| [promises-2, promises-3](bugs/promises-1.md) | 3 | A save waits for the bucket, or a large request for stalled clients. | Not attempted |
-| [seeds-3](bugs/seeds-3.md) | 3 | In an outage, a listing gives the size of the earlier file that is served under a name. | Not attempted. The simulation permits it |
 | [seeds-9107884](bugs/seeds-9107884.md) | 3 | One save gets two conflict copies. | Only that seed shows it, at one commit |
-| [history-final](bugs/history-final.md) | 3 | An office that is catching up shows a renamed file under several names, or a file's ID changes. | Each was seen once, in a recorded history with random timing |
 | [scale-1](bugs/scale-1.md) | 3 | After the rename of a tree under load, a site has one unexpected file. | It was seen once, and 40 reruns did not repeat it |
 | [K65](bugs/K65.md) | 3 | Gateways of commit d954f75 compute another state from the same bucket, and nothing refuses them. | That commit is no release, and the tests do not build it |
 
@@ -54,10 +49,9 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 
 The tests of these bugs pass, and each file in [`bugs/`](bugs) describes a narrower case that remains. Nobody has written a test for it yet, unless a reason follows.
 
-assumptions-3, backups1-9, bucket-7, bucket-15, check-3, clients-7, clients1-10, clients2-15, clients3-4, clients3-9, clients5-1, clients5-2, clients5-3, clients5-10,
-core2-5, core3-4, core4-1, core5-1, core5-2, core5-6, edits2-4, history-2, K18, K27, K29, K33, K34, K43, leads-21, leads-clock, limits-1, limits-2, links3-4, operator3-1, other-7,
-pairs-2, pairs-7, pairs5-2, pairs5-3, saves2-2, saves4-3, saves5-3, saves5-5, seeds-50013230, storage-17 and tools1-1.
-The remainders of [seeds-6](bugs/seeds-6.md), [saves3-5 and clients4-6](bugs/saves3-5.md) have no reliable reproduction. operator2-7 takes 9 minutes to show, K46 is in a released program, and K47's two gateways with one name break no check.
+clients6-2, clients6-10, linux6-1, linux6-4, clients3-9 and tools3-3.
+Those of check-3, core5-2, core5-6, edits2-4, K29 and other-7 did not reproduce on real processes, and those of [seeds-6](bugs/seeds-6.md), [saves3-5, clients4-6](bugs/saves3-5.md) and [clients6-7](bugs/clients6-6.md) not reliably.
+operator2-7 takes 9 minutes to show. K47's two gateways with one name break no check, and its frozen gateway needs waits of 10 minutes.
 
 ## Unconfirmed leads
 
@@ -68,11 +62,15 @@ Models saw these in their fuzzers and recorded histories, and had no time to red
 - A write failed after a takeover, once. It is probably [pairs1-1](bugs/pairs1-1.md).
 - A deferred review made a deleted directory again to hold its conflict copy.
 - A temporary file that another office had deleted returned as a readable conflict copy.
-- `restore` skipped a directory because of a file that the same run deleted.
-- An imported file's stored copy of an inherited descriptor may miss later revocations on its directory. That was read from the code.
 - Runs of pack collection under faults left three extra conflict copies.
-- `.sitefs-versions` lists a version once more for each rename of its file.
 - On Linux, a writer with `> log` got `EIO` after a rotation, and `tail -f` of another machine's new log showed nothing.
+- With three devices that write one file in place at once, a closed save was in no file, in 5 of 2,531 interleavings.
+- A Linux fuzzer met conflict copies in sequential use, and an `O_TRUNC` open that failed and left an empty file. `install` onto a colleague's open file deleted it.
+- A file that was created through a named stream vanished in a kill after its data was closed, once. A stream was lost in a race of three offices for one name, once.
+- After an upgrade from f44568d, stale saves into a restored directory got no conflict copy, in one run.
+- An open new file, or flushes under a lock, hid a remote save for over 30 s.
+- Chains of renames through another office's names left up to 32 duplicates, and one lost a racing tag.
+- A fuzzer of imports and ACLs flagged one possible leak.
 
 ## Weaknesses of the checks
 
