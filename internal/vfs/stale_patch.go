@@ -1,7 +1,6 @@
 package vfs
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
@@ -90,27 +89,10 @@ func (v *Volume) findPatchOrigin(ctx context.Context, request *comparison) confl
 			return conflict.OriginOlder
 		}
 	}
-	if hasReplacedChange, _ := v.findDifference(ctx, request.overwrittenBounds, request.newer, request.older, request.saved); hasReplacedChange && !v.isInsertion(request) {
+	if hasReplacedChange, _ := v.findDifference(ctx, request.overwrittenBounds, request.newer, request.older, request.saved); hasReplacedChange {
 		return conflict.OriginOlder
 	}
 	return conflict.OriginNewer
-}
-
-// isInsertion reports whether the single write of request only moves the end of newer back, as an append before a
-// closing tag does.
-func (v *Volume) isInsertion(request *comparison) bool {
-	start, saved, newer := request.overwrittenBounds[0], request.saved, request.newer
-	if len(request.overwrittenBounds) != 2 || start > newer.size || saved.size <= newer.size || saved.size-start > maxStampBytes {
-		return false
-	}
-	before, after := make([]byte, newer.size-start), make([]byte, saved.size-start)
-	if !v.config.Cache.ReadCachedAt(newer.content, before, start) || !v.config.Cache.ReadCachedAt(saved.content, after, start) {
-		return false
-	}
-	for len(before) > 0 && before[0] == after[0] {
-		before, after = before[1:], after[1:]
-	}
-	return bytes.HasSuffix(after, before)
 }
 
 // findDifference reports whether subject may have a byte within bounds that none of others has at that offset. isCertain
