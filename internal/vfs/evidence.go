@@ -239,6 +239,10 @@ func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
 		return nil
 	}
 	check.evidence.Content, err = t.getOrigin(request)
+	// The bytes that hold the newer version's changes may be those that a stale save has yet to write.
+	if check.verdict == conflict.VerdictDiverged && check.evidence.Content == conflict.OriginNewer && writesReplaced && check.draft.KeptBytes > 0 {
+		check.evidence.Content = conflict.OriginUnknown
+	}
 	check.verdict = conflict.ClassifySave(check.evidence)
 	check.isComparisonDeferred = check.isComparisonDeferred && check.evidence.Content == conflict.OriginUnknown
 	return err

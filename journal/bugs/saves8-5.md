@@ -1,7 +1,7 @@
-# saves8-5: a slow stale save with flushes gets no copy if the colleague's edit is near the end (open)
+# saves8-5: a slow stale save with flushes gets no copy if the colleague's edit is near the end
 
 - **Found by:** A model tester of saves.
 - **Symptom:** A stale save rewrites a file through one handle in four parts, and each flush becomes a version. The colleague's edit in the last part gets no copy or report (B3, B13). Without pauses after the flushes it gets one. 5ca9c28 has it too.
 - **Cause:** Not traced. Probably `vfs/evidence.go` judges the save once more than half is written. It then still holds her edit, so it counts as current, and the last part replaces only the device's own version.
-- **Fix:** None tried.
-- **Test:** `test/regression/run.py saves8-5`, an expected failure.
+- **Fix:** The content does not acquit a diverged save that has left bytes of the replaced version unwritten.
+- **Test:** `test/regression/run.py saves8-5`.
