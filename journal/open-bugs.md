@@ -49,7 +49,7 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 
 The tests of these bugs pass, and each file in [`bugs/`](bugs) describes a narrower case that remains. Nobody has written a test for it yet, unless a reason follows.
 
-clients6-2, clients6-10, linux6-1, linux6-4, clients3-9 and tools3-3.
+clients6-2, clients6-10, linux6-1, linux6-4, clients3-9, saves8-5 and tools3-3.
 Those of check-3, core5-2, core5-6, edits2-4, K29 and other-7 did not reproduce on real processes, and those of [seeds-6](bugs/seeds-6.md), [saves3-5, clients4-6](bugs/saves3-5.md) and [clients6-7](bugs/clients6-6.md) not reliably.
 operator2-7 takes 9 minutes to show. K47's two gateways with one name break no check, and its frozen gateway needs waits of 10 minutes.
 
@@ -70,6 +70,7 @@ Models saw these in their fuzzers and recorded histories, and had no time to red
 - After an upgrade from f44568d, stale saves into a restored directory got no conflict copy, in one run.
 - An open new file, or flushes under a lock, hid a remote save for over 30 s.
 - Chains of renames through another office's names left up to 32 duplicates, and one lost a racing tag.
+- The fix of tools3-3 added a needless copy of unedited content in 8 of 80 races. A stale patch that writes the colleague's bytes again and adds to them got no copy.
 - A fuzzer of imports and ACLs flagged one possible leak.
 
 ## Weaknesses of the checks

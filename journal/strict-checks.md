@@ -41,6 +41,7 @@ Model testers who wrote none of these changes judged them so, and they were not 
 | The simulation's excuse for a copy in a pair ([seeds-2](bugs/seeds-2.md)) | It covers any member with a split time, ignores when a version arrived, and covers saves up to 5 s before a takeover. Without those 5 s, 1 of 1,000 pair seeds fails: 430 |
 | `isTagged` | It accepts any tag |
 | The scenario that the third fix of [K19](bugs/K19.md) changed | Its old input now expects a report |
+| The mutation for the probe of flushes in `check` | It also removes the check of [stale patches](bugs/core6-1.md), which protects the same edit. The simulation and a scenario still guard the rule alone |
 
 ## Contradictions between documents
 

@@ -5,3 +5,4 @@
 - **Cause:** `setFileMetadata` in `vfs/file.go` takes a device whose save was cut off for one that has no writes, and applies its time to the shown version. It is a regression since 5ca9c28.
 - **Fix:** A device with a cut-off save counts as a writer.
 - **Test:** `test/regression/run.py saves7-10`.
+- **Remains:** [saves8-4](saves8-4.md).

@@ -23,6 +23,11 @@ var probedRules = map[string]string{
 	"two devices behind one address have separate lines of edits": "two devices of a user",
 }
 
+// maskingRules maps keys of probedRules to the removal of another rule that also protects the probe's edit.
+var maskingRules = map[string][]edit{
+	"flushes do not split a save into partial writes": {{"vfs/stale_patch.go", "if origin != conflict.OriginNewer {", "if false && origin != conflict.OriginNewer {"}},
+}
+
 func TestHistoryCheckFailsWithoutEachRule(t *testing.T) {
 	const maxRunCount = 10 // Some probes need to win a race.
 	profile, err := cluster.LookupProfile("firm")
@@ -32,7 +37,7 @@ func TestHistoryCheckFailsWithoutEachRule(t *testing.T) {
 	for rule, kind := range probedRules {
 		t.Run(rule, func(t *testing.T) {
 			t.Parallel()
-			running := clustertest.Launch(t, cluster.Options{BinaryDirectory: buildMutant(t, mutations[rule].edits, "./cmd/..."), StoreNodeCount: 1})
+			running := clustertest.Launch(t, cluster.Options{BinaryDirectory: buildMutant(t, slices.Concat(mutations[rule].edits, maskingRules[rule]), "./cmd/..."), StoreNodeCount: 1})
 			for runIndex := range maxRunCount {
 				history, err := checker.Record(t.Context(), running.Description(), checker.Options{Load: load, ProbesPerSecond: 15, FaultCount: 8, FaultsPerSecond: 0.5, Seed: uint64(runIndex)})
 				require.NoError(t, err)

@@ -235,7 +235,6 @@ var mutations = map[string]mutation{
 	}},
 	"flushes do not split a save into partial writes": {lostEdit, []edit{
 		{"vfs/in_place.go", "if hasUnloadedData && w.patch == nil {", "if false {"},
-		{"vfs/stale_patch.go", "if origin != conflict.OriginNewer {", "if false && origin != conflict.OriginNewer {"}, // It would judge the first part.
 	}},
 	"a save renames its own temporary file": {"another site's temporary file", []edit{
 		{"vfs/open.go", "if options.FollowsOwnTemporaryFile {", "if false {"},
