@@ -7,7 +7,9 @@ Comparisons between releases, and the commits behind the manual's results. [Perf
 
 | Result | Commit |
 |---|---|
-| The current version against 3c69b17, and the simulation and history checks in the manual. The 40 GiB backlog, the 80,000-file tree, the desktop matrix, upgrades from both releases and a repeated backup passed too | `bc7138a`; the last history check at `968c7ac` |
+| The simulation in the manual. A backup that was taken twice under load restored whole | `3f1a67f` |
+| The history checks in the manual. The 40 GiB backlog and the 80,000-file tree passed too | `2bf1e41` |
+| The current version against 3c69b17 | `bc7138a` |
 | In the office, three offices and large transfers, alternating with f44568d | `9a0c25e` |
 | Fourteen offices on ideal links, and the `contention` suite | `bf9c795` |
 | Three offices against tuned rclone and SeaweedFS, 32 cores | `1cd797e` |
@@ -86,6 +88,17 @@ None of them drew a very popular file of over 100 MB. A run on 4-core machines d
 
 `global` does not fit one machine. On one 32-core machine all sites and sessions came up, but the load saturated the processor, half of it in the kernel.
 Acknowledgements passed 10 s and reads failed, and the run was stopped after 20 s.
+
+## Checks at bc7138a
+
+Of 100,000 seeds 3 failed, and of 20,000 with pairs 2: [seeds-8](bugs/seeds-8.md), [seeds-9](bugs/seeds-9.md) and [seeds-10](bugs/seeds-10.md). The 1,000-fault check, also on a shared machine:
+
+| Run | Cores | Acknowledged saves | Reads | Violations |
+|---|---|---|---|---|
+| Single gateways | 22 | 43,525 | 297,823 | 1 [needless copy](bugs/check-7.md) and 1 [duplicate](bugs/other-6.md) |
+| With `up --pairs` | 30 | 46,709 | 316,058 | 1 needless copy |
+| Confined by `taskset` | 8 | 47,995 | 304,780 | 1 report of a lost save, which [an error of a probe](bugs/check-6.md) explains |
+| The same, with that probe corrected | 8 | 49,611 | 302,282 | 7 reads [over 30 s stale](bugs/K8.md), 9 uncached reads that took over 5 s, 1 needless copy and 1 duplicate |
 
 ## History checks of the second release
 
