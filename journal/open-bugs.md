@@ -36,7 +36,8 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 | [K50](bugs/K50.md) | 2 | In replayed Windows and macOS captures, 4 reads got `END_OF_FILE` where Samba succeeded. | The captures are not in the repository, and neither platform is available |
 | [core5-9](bugs/core5-9.md) | 2 | After a primary was killed, another office briefly showed a save's backup file before the earlier save of the document. | It was seen once, and not reproduced |
 | [other-6](bugs/other-6.md) | 2 | In the 1,000-fault check, a few reads find a file missing, and a few saves get a needless or duplicate copy. | The last three runs had no missing file, three needless copies (see [check-7](bugs/check-7.md)) and one duplicate, which were not traced |
-| [check-8](bugs/check-8.md) | 3 | Under overload, a needless report or copy appears, or a copy has the wrong site's name. | 42 further runs did not repeat it |
+| [check-8](bugs/check-8.md) | 3 | Under overload, a needless copy appears, or a copy has the wrong site's name. | 42 further runs did not repeat it |
+| [desktop-1](bugs/desktop-1.md) | 3 | An editor who moves to another office gets a needless report. | Only the full desktop matrix shows it, and not in every run |
 | [check-5](bugs/check-5.md) | 2 | In one overloaded run with pairs, editors of four busy files had no save acknowledged for 5 minutes. | Not reproduced. The check's own queue of editors is the suspect |
 | K14 | 3 | Beside bulk traffic, saves took over 30 s to appear. | It needs saturated processors, and the link emulator is the suspect |
 | [K28](bugs/K28.md) | 3 | Without a relay, a very large file can take over 30 s to reach another office. Partly fixed. | A test would measure the machine's speed |

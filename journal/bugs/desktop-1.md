@@ -1,0 +1,8 @@
+# desktop-1: a travelling editor gets a needless report in the full desktop matrix (open)
+
+- **Found by:** `sitefs-testbed desktop`.
+- **Symptom:** Some cells of `sole-editor-travels` and `sole-editor-travels-and-returns` list a version as possibly overwritten. No edit is lost, and no copy is made.
+- **Runs:** Of 1,652 cells, 6 failed at 2bf1e41 on a loaded machine. On an idle one, 17 failed at 3f1a67f, and 9 with the gateway of bc7138a, which had passed on another day. The 54 cells of those two behaviours pass alone.
+- **Cause:** Not traced. The suspect is a load record that reaches the next office late while many users are active.
+- **Fix:** None tried.
+- **Test:** Only the full matrix shows it, and not in every run.
