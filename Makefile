@@ -26,7 +26,7 @@ test-regression: build $(patsubst %,.tools/%/bin,$(shell git rev-list --no-walk 
 	$(MAKE) -C .tools/$* build VERSION=$*
 
 lint:
-	@unformatted="$$(gofmt -l cmd internal test)"; [ -z "$$unformatted" ] || { echo "gofmt: $$unformatted"; exit 1; }
+	@unformatted="$$(gofmt -l cmd internal test testbed)"; [ -z "$$unformatted" ] || { echo "gofmt: $$unformatted"; exit 1; }
 	go vet -tags interop ./...
 	golangci-lint run
 

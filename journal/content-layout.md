@@ -26,7 +26,7 @@ is that a file read only once has no more protection than the scan.
 
 ## Measurements
 
-`go test ./internal/cache -run - -bench .` on a 32-core machine under a load average above 100, so the
+`go test ./internal/storage/cache -run - -bench .` on a 32-core machine under a load average above 100, so the
 table gives processor time; three alternating runs each.
 
 | Change, by itself | Benchmark | Before | After |

@@ -61,7 +61,7 @@ tombstones. Removing one mechanism at a time:
 | The intent rule for late outcomes | 0 of 2,446 |
 
 The last three runs were cut short on a busy machine, and the workload rarely keeps a file open for a
-whole collection. Each of those mechanisms has a directed test in `internal/collector` instead.
+whole collection. Each of those mechanisms has a directed test in `internal/tools/collector` instead.
 
 ## Packs on real processes
 

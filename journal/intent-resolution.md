@@ -1,6 +1,6 @@
 # One resolver for each intent, a commit window, and failing over on silence
 
-Figures marked *model* come from the tests of `internal/feed`, on a virtual clock. The others are from real processes on a shared 32-core machine
+Figures marked *model* come from the tests of `internal/replication/feed`, on a virtual clock. The others are from real processes on a shared 32-core machine
 at a load average of up to 120. The same load cost up to twice the CPU time from one run to the next, so small differences mean nothing.
 
 ## The problem

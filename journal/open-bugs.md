@@ -11,18 +11,18 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 
 | ID | Priority | What a user sees | Test |
 |---|---|---|---|
-| [K16](bugs/K16.md) | 2 | A stale editor beside a scanner replaces a colleague's version with no conflict copy. It is reported. | [`scanned_stale_save_gets_no_copy.py`](../test/regression/conflicts/scanned_stale_save_gets_no_copy.py) |
-| [K19](bugs/K19.md) | 2 | One program overwrites another's edit on the same computer with no copy. Partly fixed. | [`second_program_save_gets_no_copy.py`](../test/regression/conflicts/second_program_save_gets_no_copy.py) |
-| [K24](bugs/K24.md) | 2 | With 16 or more unstored files in a directory, later saves can appear without an earlier one. | [`bulk_saves_appear_out_of_order.py`](../test/regression/known/bulk_saves_appear_out_of_order.py) |
-| [K25](bugs/K25.md) | 2 | Other offices read half a transaction of a database, other than SQLite, that sends no locks. | [`unlocked_database_publishes_half_transaction.py`](../test/regression/known/unlocked_database_publishes_half_transaction.py) |
-| [K26](bugs/K26.md) | 2 | A Linux machine reads the old version for as long as one of its processes has the file open. | [`linux_open_descriptor_keeps_old_version.py`](../test/regression/known/linux_open_descriptor_keeps_old_version.py) |
-| [K30](bugs/K30.md) | 2 | A user who got the previous version, and reloads over 5 s later, gets a needless conflict copy. | [`late_reload_makes_needless_copy.py`](../test/regression/known/late_reload_makes_needless_copy.py). Three needless copies in the audit remain undiagnosed |
-| K64 | 2 | Scattered 4 KiB writes upload 22 times their size, and the index never drops its `q` rows. | [`small_writes_upload_whole_chunks.py`](../test/regression/known/small_writes_upload_whole_chunks.py), for the upload only |
-| [limits-3](bugs/limits-3.md) | 2 | After a restore from a recent disk image, a stale save beside a scanner replaces a colleague's version with no copy. | [`scan_after_recent_disk_image_gets_no_copy.py`](../test/regression/remaining/scan_after_recent_disk_image_gets_no_copy.py) |
-| [K37](bugs/K37.md) | 3 | A restarted standby copies the whole backlog again, with the office unprotected. | [`restarted_standby_copies_backlog_again.py`](../test/regression/known/restarted_standby_copies_backlog_again.py). Not attempted: a takeover with over 150,000 unstored files, and connections that are not reset |
-| [K40](bugs/K40.md) | 3 | A store that stalls for over 3 s fails uncached reads. | [`short_store_stall_fails_read.py`](../test/regression/known/short_store_stall_fails_read.py) |
-| [K49](bugs/K49.md) | 3 | A rewritten stale lock file, a lost disk or a split pair can cause a needless copy, and a `nolease` mount a needless error. | [`own_stale_lock_makes_needless_copy.py`](../test/regression/known/own_stale_lock_makes_needless_copy.py), for the lock file only |
-| [K51](bugs/K51.md) | 3 | Offices show different write times for one directory. | [`directory_times_differ_between_sites.py`](../test/regression/known/directory_times_differ_between_sites.py) |
+| [K16](bugs/K16.md) | 2 | A stale editor beside a scanner replaces a colleague's version with no conflict copy. It is reported. | [`scanned_stale_save_gets_no_copy.py`](../test/regression/stale_saves/scanned_stale_save_gets_no_copy.py) |
+| [K19](bugs/K19.md) | 2 | One program overwrites another's edit on the same computer with no copy. Partly fixed. | [`second_program_save_gets_no_copy.py`](../test/regression/stale_saves/second_program_save_gets_no_copy.py) |
+| [K24](bugs/K24.md) | 2 | With 16 or more unstored files in a directory, later saves can appear without an earlier one. | [`bulk_saves_appear_out_of_order.py`](../test/regression/feed/bulk_saves_appear_out_of_order.py) |
+| [K25](bugs/K25.md) | 2 | Other offices read half a transaction of a database, other than SQLite, that sends no locks. | [`unlocked_database_publishes_half_transaction.py`](../test/regression/databases_and_logs/unlocked_database_publishes_half_transaction.py) |
+| [K26](bugs/K26.md) | 2 | A Linux machine reads the old version for as long as one of its processes has the file open. | [`linux_open_descriptor_keeps_old_version.py`](../test/regression/linux_client/linux_open_descriptor_keeps_old_version.py) |
+| [K30](bugs/K30.md) | 2 | A user who got the previous version, and reloads over 5 s later, gets a needless conflict copy. | [`late_reload_makes_needless_copy.py`](../test/regression/stale_saves/late_reload_makes_needless_copy.py). Three needless copies in the audit remain undiagnosed |
+| K64 | 2 | Scattered 4 KiB writes upload 22 times their size, and the index never drops its `q` rows. | [`small_writes_upload_whole_chunks.py`](../test/regression/uploads/small_writes_upload_whole_chunks.py), for the upload only |
+| [limits-3](bugs/limits-3.md) | 2 | After a restore from a recent disk image, a stale save beside a scanner replaces a colleague's version with no copy. | [`scan_after_recent_disk_image_gets_no_copy.py`](../test/regression/damage/scan_after_recent_disk_image_gets_no_copy.py) |
+| [K37](bugs/K37.md) | 3 | A restarted standby copies the whole backlog again, with the office unprotected. | [`restarted_standby_copies_backlog_again.py`](../test/regression/pairs/restarted_standby_copies_backlog_again.py). Not attempted: a takeover with over 150,000 unstored files, and connections that are not reset |
+| [K40](bugs/K40.md) | 3 | A store that stalls for over 3 s fails uncached reads. | [`short_store_stall_fails_read.py`](../test/regression/object_store/short_store_stall_fails_read.py) |
+| [K49](bugs/K49.md) | 3 | A rewritten stale lock file, a lost disk or a split pair can cause a needless copy, and a `nolease` mount a needless error. | [`own_stale_lock_makes_needless_copy.py`](../test/regression/stale_saves/own_stale_lock_makes_needless_copy.py), for the lock file only |
+| [K51](bugs/K51.md) | 3 | Offices show different write times for one directory. | [`directory_times_differ_between_sites.py`](../test/regression/directories/directory_times_differ_between_sites.py) |
 
 ## Without a test
 

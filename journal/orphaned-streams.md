@@ -18,7 +18,7 @@ This alone closes seeds-50013230 and tools3-1.
 | Option | Result |
 |---|---|
 | Widen the search again | Not built. No search can succeed once the file is deleted, or if its copy admits more readers than the writer knew |
-| A stream write cancels a pending delete, as new data does | Built first. It kept the stream, but undid an acknowledged delete: `clients/tag_undoes_delete.py` failed. It also gave the same race another result with a reader than without |
+| A stream write cancels a pending delete, as new data does | Built first. It kept the stream, but undid an acknowledged delete: `streams/tag_undoes_delete.py` failed. It also gave the same race another result with a reader than without |
 | The delete holds, and the write gets a copy | Chosen |
 
 One scenario showed a needless copy: the rename that had taken the name was about to be undone, because its destination had been deleted. `copyOrphanedStreams` checks for that.

@@ -23,7 +23,7 @@ Waiting 5 s for every such handle was not built, because smbtorture's `durable-o
 Linux reopens a durable handle only when it next uses it, and sends no CLOSE for one that it has not reopened. An idle descriptor's save would be cut off. It reopens persistent handles at once
 (`cifs_reopen_persistent_handles`), so clients that offer the POSIX extensions get continuous availability. [Others must not](leases-and-publication.md#second-design-no-answered-write-behind-handle-caching).
 
-`recovery/linux_writers_survive_fault.py` has a 128 MiB copy, a SQLite transaction and an idle descriptor. All go on with every byte right. In one run the share was back 0.2 s after a kill and 1.7 s after a takeover.
+`linux_client/linux_writers_survive_fault.py` has a 128 MiB copy, a SQLite transaction and an idle descriptor. All go on with every byte right. In one run the share was back 0.2 s after a kill and 1.7 s after a takeover.
 
 Its first version killed the gateway while the kernel was sending, and `cp` failed in all four trials. `__smb_send_rqst` turns the socket's error into `ECONNABORTED`, which Linux 6.1 does not retry. That case is now the expected failure
 `linux_reset_in_mid_send_fails_copy.py`, and it is the usual one for a copy that fills its link. A stop avoids it by closing only its own direction first. Granting so few credits that a send never blocks would make it rarer, at a cost in throughput; that was not tried.

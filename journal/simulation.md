@@ -104,4 +104,4 @@ Each change to the oracle had a second reader.
 | Two sites' backups of one content counted as one save | Backups are compared by save ID |
 | A read that overlapped a local delete counted as caching the name again | It does not |
 | A version that arrived while a rename waited did not count as renamed | The destination is examined afterwards too |
-| A write that survived one restart unsynced was lost in the next | Pebble syncs what it recovers, which `internal/kv` now tests |
+| A write that survived one restart unsynced was lost in the next | Pebble syncs what it recovers, which `internal/storage/kv` now tests |

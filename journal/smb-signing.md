@@ -5,7 +5,7 @@ and lets anyone on the path take over or relay a session.
 
 ## Speed
 
-`go test -bench Protect ./internal/smb/smbcrypto`, one core of a shared AMD EPYC machine, one run:
+`go test -bench Protect ./internal/server/smb/smbcrypto`, one core of a shared AMD EPYC machine, one run:
 
 | Algorithm | 192 bytes | 1 MiB |
 |---|---|---|

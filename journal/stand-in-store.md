@@ -55,7 +55,7 @@ node is healthy again, or during that second, can lose an object.
 If small bodies ever saturate the disk, let the state refer to the log entry instead of copying it.
 
 ## Throughput
-`go test ./internal/testbed/store -run '^$' -bench Requests -benchtime 3000x` (150x for 4 MiB); with three nodes
+`go test ./testbed/store -run '^$' -bench Requests -benchtime 3000x` (150x for 4 MiB); with three nodes
 the client talks to a follower.
 
 | Load | One node | Three nodes |

@@ -70,17 +70,17 @@ Each became an expected failure in `test/regression`, and its control passes; [c
 
 | Bug | Change of the test | What the old demand shows | Script |
 |---|---|---|---|
-| clients6-4 | A kill became a fault that loses the handles | After a plain kill, `open(O_TRUNC)` beside a cached write gives colleagues zeros and that block | `recovery/linux_overwrite_after_kill_saves_cached_writes.py` |
-| K21 | The client now names its previous session | After a power loss, a client that names none continues its save without the lost writes | `recovery/reopen_without_previous_session_after_power_loss.py` |
-| pairs-2 | A Mac now reconnects a durable handle | Late in a split, its open by name is accepted. That needs a handle that is not durable; no Mac was run | `recovery/macos_reopen_by_name_late_in_split.py` |
-| kill-1 | `TestWriteCachingExpires` was deleted | A writable handle keeps write and handle caching until its first WRITE, so nothing bounds how long a client may hold a closed save. Whether Windows does so is unknown | `client_cache/cached_write_and_close_have_no_timeout.py` |
-| saves1-8 | The save in place became an overwrite | A lock conflict leaves `AAAABBBB`. That is a file server's result, which spec-2 demands, but the replaced version is not reported | `open_files/lock_conflict_mixes_save_in_place_unreported.py` |
+| clients6-4 | A kill became a fault that loses the handles | After a plain kill, `open(O_TRUNC)` beside a cached write gives colleagues zeros and that block | `linux_client/linux_overwrite_after_kill_saves_cached_writes.py` |
+| K21 | The client now names its previous session | After a power loss, a client that names none continues its save without the lost writes | `damage/reopen_without_previous_session_after_power_loss.py` |
+| pairs-2 | A Mac now reconnects a durable handle | Late in a split, its open by name is accepted. That needs a handle that is not durable; no Mac was run | `macos_client/macos_reopen_by_name_late_in_split.py` |
+| kill-1 | `TestWriteCachingExpires` was deleted | A writable handle keeps write and handle caching until its first WRITE, so nothing bounds how long a client may hold a closed save. Whether Windows does so is unknown | `open_files/cached_write_and_close_have_no_timeout.py` |
+| saves1-8 | The save in place became an overwrite | A lock conflict leaves `AAAABBBB`. That is a file server's result, which spec-2 demands, but the replaced version is not reported | `conflicts/lock_conflict_mixes_save_in_place_unreported.py` |
 | review-1 | The expected read changed | A handle with nothing unflushed reads its own content after a colleague's closed save | `open_files/displaced_writer_misses_closed_save.py` |
 | review-2 | The expected content changed | A file that is emptied after a colleague's locked update ends as zeros and that update. A file server leaves it empty. `TestEmptiedLogContinuesAtEitherEnd` pins the same behavior | `open_files/emptied_file_regains_unlocked_write.py` |
-| pairs1-1 | Four tests of splits read the file first | An isolated primary refuses a write in place to an unread file, although saves must be accepted in an outage. It is the price of pairs-2's fourth fix | `recovery/isolated_primary_refuses_unloaded_write.py` |
-| edits2-8 | A control lost its rename | A cached file that another office changed and renamed is unreadable in an outage. It is the price of that bug's fix | `remaining/changed_and_renamed_file_is_unreadable_in_outage.py` |
-| K20 | `TestMissingJournalSegmentsAreReportedByPath` expects a report instead of the file | Lost journal segments now also take large saves, whose first MiB they hold. The loss is reported | `recovery/lost_segments_take_large_save.py` |
-| clients6-14 | See the next table | After a power loss, only the first attempt to resume is refused. The second gives `OOOONNNN` | `recovery/linux_second_resume_after_power_loss_mixes_versions.py` |
+| pairs1-1 | Four tests of splits read the file first | An isolated primary refuses a write in place to an unread file, although saves must be accepted in an outage. It is the price of pairs-2's fourth fix | `pairs/isolated_primary_refuses_unloaded_write.py` |
+| edits2-8 | A control lost its rename | A cached file that another office changed and renamed is unreadable in an outage. It is the price of that bug's fix | `outages/changed_and_renamed_file_is_unreadable_in_outage.py` |
+| K20 | `TestMissingJournalSegmentsAreReportedByPath` expects a report instead of the file | Lost journal segments now also take large saves, whose first MiB they hold. The loss is reported | `damage/lost_segments_take_large_save.py` |
+| clients6-14 | See the next table | After a power loss, only the first attempt to resume is refused. The second gives `OOOONNNN` | `linux_client/linux_second_resume_after_power_loss_mixes_versions.py` |
 
 ### Weaker or unable to fail, and restored
 

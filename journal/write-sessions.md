@@ -10,7 +10,7 @@ Examples did not show how much was left, so the orders of two programs' requests
 
 ## The checker
 
-`internal/testbed/interleaving` has 26 programs that save a document: overwrite, truncate, in place, header last, flushed, aborted, refused, locked,
+`testbed/interleaving` has 26 programs that save a document: overwrite, truncate, in place, header last, flushed, aborted, refused, locked,
 and with reads before, during or after the writes. It runs every order of every pair, alone and with a timer, a crash or a remote save at each position.
 Other suites take turns at a database or a log, and must equal a plain file in every reply and in the result.
 
@@ -34,7 +34,7 @@ These rows have the first 23 programs. The shared copy is `shared_copy_test.go` 
 but in reported versions that each hold parts of both saves, and in 41,090 cases a closed save is only in such a version. It never fails a database.
 9e351ba did: of 500 sequences of turns, 71 had a needless copy, 13 the wrong content and 17 an error.
 
-Sessions were chosen. With all 26 programs, at 52ddc0c7 (`go test -v -run EveryInterleaving ./internal/openfile`), no case has a loss or a mix:
+Sessions were chosen. With all 26 programs, at 52ddc0c7 (`go test -v -run EveryInterleaving ./internal/filesystem/openfile`), no case has a loss or a mix:
 
 | Suite | Cases | Mutual | Only in a reported version | More files than writers |
 |---|---|---|---|---|
@@ -105,7 +105,7 @@ Of the further rules, the first three and the sixth were reasoned beforehand. Th
 One session needs no second buffer, and its consecutive writes are one extent. A merge visits only the extents that the target lacks, through a second index by write.
 Compaction gives one ID to all writes that the same live states include, so a log has a few hundred extents after any number of rows, even beside an idle handle.
 
-`go test -run xxx -bench . ./internal/openfile`, three runs on a shared AMD EPYC core:
+`go test -run xxx -bench . ./internal/filesystem/openfile`, three runs on a shared AMD EPYC core:
 
 | Microseconds | 1 writer | 2 writers | 16 writers |
 |---|---|---|---|

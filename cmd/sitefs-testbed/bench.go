@@ -14,8 +14,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/testbed/bench"
-	"sitefs/internal/testbed/cluster"
+	"sitefs/testbed/bench"
+	"sitefs/testbed/cluster"
 )
 
 type benchFlags struct {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/testbed/bench"
+	"sitefs/testbed/bench"
 )
 
 func newBenchMergeCommand() *cobra.Command {

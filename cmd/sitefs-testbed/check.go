@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/testbed/checker"
+	"sitefs/testbed/checker"
 )
 
 type checkFlags struct {

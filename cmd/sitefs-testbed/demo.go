@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/smbclient"
-	"sitefs/internal/testbed/workload"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/smbclient"
+	"sitefs/testbed/workload"
 )
 
 func newDemoCommand() *cobra.Command {

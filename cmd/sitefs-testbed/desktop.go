@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/testbed/desktop"
+	"sitefs/testbed/desktop"
 )
 
 func newDesktopCommand() *cobra.Command {

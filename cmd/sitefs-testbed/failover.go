@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/testbed/link"
+	"sitefs/testbed/link"
 )
 
 func newFailoverCommand() *cobra.Command {

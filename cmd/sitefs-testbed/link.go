@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/testbed/link"
+	"sitefs/testbed/link"
 )
 
 func newLinkCommand() *cobra.Command {

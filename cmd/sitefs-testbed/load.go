@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/workload"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/workload"
 )
 
 // loadFlags are the flags that load and check share. A flag that is not set takes the profile's value.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/testbed/workload"
+	"sitefs/testbed/workload"
 )
 
 func newLoadWorkerCommand() *cobra.Command {

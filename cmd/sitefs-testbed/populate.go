@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/scale"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/scale"
 )
 
 func newPopulateCommand() *cobra.Command {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/scale"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/scale"
 )
 
 const uniformUsage = "spread --changes evenly over all files, instead of over 200,000 by popularity"

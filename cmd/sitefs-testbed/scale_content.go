@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/testbed/scale"
+	"sitefs/testbed/scale"
 )
 
 func newScaleBacklogCommand() *cobra.Command {

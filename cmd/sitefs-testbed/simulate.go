@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/testbed/simulation"
+	"sitefs/testbed/simulation"
 )
 
 func newSimulateCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/testbed/stages"
-	"sitefs/internal/testbed/workload"
+	"sitefs/testbed/stages"
+	"sitefs/testbed/workload"
 )
 
 func newStagesCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/testbed/store"
+	"sitefs/testbed/store"
 )
 
 func newStoreCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/link"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/link"
 )
 
 func newUpCommand() *cobra.Command {

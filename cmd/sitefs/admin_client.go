@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/admin/api"
+	"sitefs/internal/server/admin/api"
 )
 
 // listAdminCommands returns the commands that talk to the running gateway.

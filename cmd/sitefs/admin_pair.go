@@ -13,11 +13,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/admin/display"
-	"sitefs/internal/config"
 	"sitefs/internal/platform"
 	"sitefs/internal/platform/floating"
+	"sitefs/internal/server/admin/api"
+	"sitefs/internal/server/admin/display"
+	"sitefs/internal/server/config"
 )
 
 const restartTimeout = 2 * time.Minute

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/admin/api"
 	"sitefs/internal/platform"
+	"sitefs/internal/server/admin/api"
 )
 
 const (

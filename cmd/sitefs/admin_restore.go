@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/admin/display"
-	"sitefs/internal/config"
+	"sitefs/internal/server/admin/api"
+	"sitefs/internal/server/admin/display"
+	"sitefs/internal/server/config"
 )
 
 func newVersionsCommand() *cobra.Command {

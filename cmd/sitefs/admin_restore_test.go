@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/admin/display"
+	"sitefs/internal/server/admin/display"
 )
 
 func TestParseTime(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/admin/display"
+	"sitefs/internal/server/admin/api"
+	"sitefs/internal/server/admin/display"
 )
 
 func newStatusCommand() *cobra.Command {

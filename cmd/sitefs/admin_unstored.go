@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/admin/display"
+	"sitefs/internal/server/admin/api"
+	"sitefs/internal/server/admin/display"
 )
 
 func newUnstoredCommand() *cobra.Command {

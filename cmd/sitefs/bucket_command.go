@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/gateway"
-	"sitefs/internal/objectstore"
-	"sitefs/internal/stored"
+	"sitefs/internal/server/admin/api"
+	"sitefs/internal/server/gateway"
+	"sitefs/internal/storage/objectstore"
+	"sitefs/internal/tools/stored"
 )
 
 const (

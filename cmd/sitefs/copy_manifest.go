@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/admin/display"
-	"sitefs/internal/gateway"
+	"sitefs/internal/server/admin/display"
+	"sitefs/internal/server/gateway"
 )
 
 func newCopyManifestCommand() *cobra.Command {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/doctor"
+	"sitefs/internal/server/admin/api"
+	"sitefs/internal/tools/doctor"
 )
 
 func newDoctorCommand() *cobra.Command {

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"net/http"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/config"
-	"sitefs/internal/gateway"
-	"sitefs/internal/record"
+	"sitefs/internal/server/admin/api"
+	"sitefs/internal/server/config"
+	"sitefs/internal/server/gateway"
+	"sitefs/internal/storage/record"
 )
 
 // Exit codes. docs/cli.md lists them too.

@@ -13,10 +13,10 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/exporter"
-	"sitefs/internal/gateway"
-	"sitefs/internal/namespace"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/server/admin/api"
+	"sitefs/internal/server/gateway"
+	"sitefs/internal/tools/exporter"
 )
 
 func newExportCommand() *cobra.Command {

@@ -8,10 +8,10 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/collector"
-	"sitefs/internal/config"
-	"sitefs/internal/gateway"
-	"sitefs/internal/objectstore"
+	"sitefs/internal/server/config"
+	"sitefs/internal/server/gateway"
+	"sitefs/internal/storage/objectstore"
+	"sitefs/internal/tools/collector"
 )
 
 func newGCCommand() *cobra.Command {

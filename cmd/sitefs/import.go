@@ -13,8 +13,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/gateway"
-	"sitefs/internal/importer"
+	"sitefs/internal/server/gateway"
+	"sitefs/internal/tools/importer"
 )
 
 const importProgressInterval = 5 * time.Second

@@ -10,11 +10,11 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"sitefs/internal/config"
-	"sitefs/internal/feed"
-	"sitefs/internal/gateway"
-	"sitefs/internal/namespace"
+	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
+	"sitefs/internal/replication/feed"
+	"sitefs/internal/server/config"
+	"sitefs/internal/server/gateway"
 )
 
 // settingFlags maps each flag of init and join to the configuration key that it sets.

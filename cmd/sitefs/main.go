@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/config"
+	"sitefs/internal/server/config"
 )
 
 // version is set by the linker.

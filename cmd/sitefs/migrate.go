@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"sitefs/internal/kv"
-	"sitefs/internal/migration"
+	"sitefs/internal/storage/kv"
+	"sitefs/internal/tools/migration"
 )
 
 const maxMigrationConnections = 256

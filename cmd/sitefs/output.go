@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/admin/display"
+	"sitefs/internal/server/admin/display"
 )
 
 // isJSON reports whether --json was given.

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"sitefs/internal/smb/auth"
+	"sitefs/internal/server/smb/auth"
 )
 
 func newHashPasswordCommand() *cobra.Command {

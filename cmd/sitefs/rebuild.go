@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/gateway"
+	"sitefs/internal/server/gateway"
 )
 
 func newRebuildIndexCommand() *cobra.Command {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/config"
-	"sitefs/internal/gateway"
+	"sitefs/internal/server/config"
+	"sitefs/internal/server/gateway"
 )
 
 func newGatewayCommand() *cobra.Command {

@@ -7,8 +7,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"sitefs/internal/gateway"
-	"sitefs/internal/verifier"
+	"sitefs/internal/server/gateway"
+	"sitefs/internal/tools/verifier"
 )
 
 func newVerifyCommand() *cobra.Command {

@@ -4,7 +4,7 @@
 - **Cause:** The delete or rename that makes way for a temporary file was held by time alone: 12 s, 2 s after a restart, and not at all once the same client saved another file.
   A new form of an old change could also set the directory's last use of a temporary name back.
 - **Fix:** The journaled tombstone names the temporary file that its client has written in the last 12 s (`replica/save_gap.go`). It is held while that file exists, for up to 27 s, or 12 s if a later change waits for it.
-- **Test:** `save_gaps.txt`, `known/file_vanishes_during_slow_save.py`. The one run of other-6 was not kept, so its cause is inferred.
+- **Test:** `save_gaps.txt`, `open_files/file_vanishes_during_slow_save.py`. The one run of other-6 was not kept, so its cause is inferred.
 - **Cost:** A client that leaves a new temporary file behind and deletes another file beside it delays that delete by 27 s, or its next saves in the directory by 12 s.
 - **Limit:** A save that stalls for longer still shows its gap. A hold of 60 s was tried, and a model tester showed that it kept an unrelated delete from appearing within 30 s (links3-3).
-  The gateway cannot tell the two apart until the rename. `remaining/file_vanishes_during_stalled_save.py` is an expected failure.
+  The gateway cannot tell the two apart until the rename. `open_files/file_vanishes_during_stalled_save.py` is an expected failure.

@@ -7,4 +7,4 @@
 - **Test:** "a load record that is stored long after the save still makes its copy" in `test/scenarios/testdata/kept_evidence.txt`.
 - **Cost and limits:** One local record for each such save. A record that is later still makes no copy, nor does one about a version that was unstored when it was replaced. `drain` does not wait for these reviews.
 - **Regression:** a first version made `drain` wait for them (edits1-5).
-- **Expected failure:** `test/regression/remaining/load_record_after_last_review_makes_no_copy.py` for a record that follows the last review.
+- **Expected failure:** `test/regression/stale_saves/load_record_after_last_review_makes_no_copy.py` for a record that follows the last review.

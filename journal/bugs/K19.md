@@ -12,7 +12,7 @@
 - **Third fix:** If the device has read the first save, a second whose content undoes it is reported, because the reader may have been a scanner. A scenario had required no report.
 - **Cost:** Up to two comparisons at that save, and one unsynced write at the second load. A user who loads twice, saves, undoes that edit and makes another gets a needless copy.
 - **Remains:** No copy in that case, and no report either after several saves by the second program, after a read of its save if the content shows nothing, or if the client's cache served the second load: the requests equal those of one program.
-- **Expected failure:** `test/regression/conflicts/second_program_save_gets_no_copy.py`.
+- **Expected failure:** `test/regression/stale_saves/second_program_save_gets_no_copy.py`.
 - **Fourth fix:** Those cases get a notice, one for each file and device: see [one verdict](../one-verdict.md). After a load from the cache, only content that undoes the last save does. A device that has loaded its own save and saved again still counts as having one program.
 - **Cost of the notices:** A sole program that loads again after a failed save gets one too, if its content shows nothing. That failed `TestPairLosesNoSave` in one of three full runs.
   Removing the notice was tried, and fails the scenario in which another program's save that was read is replaced.

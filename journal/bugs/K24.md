@@ -5,4 +5,4 @@
 - **Tried:** Serial puts in bulk too. At a latency of 250 ms, 230 (with a sequencer) and 292 (without) of 300 small files were still unstored after 15 s, in which all are stored now, and `directory_order.txt` failed.
   That leaves acknowledged saves on one disk for minutes after any large copy, which risks more than the order does.
 - **Not tried:** Embedding each put's predecessors in it. [The first design](../directory-order.md#fences) did so in bulk, for 44% of the uploader's processor time.
-- **Test:** `known/bulk_saves_appear_out_of_order.py`, an expected failure.
+- **Test:** `feed/bulk_saves_appear_out_of_order.py`, an expected failure.

@@ -8,4 +8,4 @@
 - **Cost and limits:** That user cannot read the file until the outage ends.
 - **Why both cannot hold:** A version must be readable within 30 s, which a large one is only while it arrives. Once a user has bytes that the old version lacks, the rest is unreachable and the old version would go backwards.
   A user who has read only bytes that both share could keep the old version. That was not built: it compares every such read, and the user has the new size.
-  `remaining/partial_reader_loses_cached_version.py` is an expected failure for that case.
+  `open_files/partial_reader_loses_cached_version.py` is an expected failure for that case.

@@ -4,4 +4,4 @@
 - **Symptom:** A user is served the previous version, loads the new one over 5 s later, and saves. The new one gets a copy.
 - **Cause:** The requests equal those of a user who edits what was served while a scanner reads the new version. The gateway itself made that user stale.
 - **Fix:** None was tried. Counting the read would take the copy from that user, and a needless copy is the lesser error. Content that shows the new version prevents it.
-- **Test:** `test/regression/known/late_reload_makes_needless_copy.py`, an expected failure.
+- **Test:** `test/regression/stale_saves/late_reload_makes_needless_copy.py`, an expected failure.

@@ -6,4 +6,4 @@
 - **Test:** `full_disk_ends_gateway.py`, and `full_disk_serves_old_version.py`, whose program also takes the reserve.
 - **Cost:** 16 MiB of disk.
 - **Limits:** After those 5 s the process still exits if it is being stopped, or is the primary of a protected pair, whose standby then takes over. It also exits if a file system reports the lack of space only at a sync, which cannot be repeated safely.
-  `remaining/full_disk_ends_stopping_gateway.py` is an expected failure for the first case.
+  `damage/full_disk_ends_stopping_gateway.py` is an expected failure for the first case.

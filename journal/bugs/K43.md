@@ -4,7 +4,7 @@
 - **Cause:** A replayed save was searched for only in the history of its own name. One that had become a conflict copy is in the history of that copy.
 - **Fix:** `countStoredAsCopy` also searches the site's conflict names that have changed since the save was accepted.
 - **Regression:** The first version retired a queue up to any save that had a copy. The simulation showed that a stale editor copies a pending save, whose predecessors then missed the history. Now all replayed saves must be found.
-- **Test:** `disk_loss.txt`, `TestCopyOfAPendingSaveDoesNotRetireEarlierSaves`, `known/old_disk_restores_deleted_copy.py`.
+- **Test:** `disk_loss.txt`, `TestCopyOfAPendingSaveDoesNotRetireEarlierSaves`, `damage/old_disk_restores_deleted_copy.py`.
 - **Cost:** A few more reads for each name that is in a race after a restart.
 - **Limit:** A save that the collector has deleted, or that is more than 32 versions back, cannot be recognized and is kept again.
-- **Expected failure:** `remaining/old_disk_restores_often_edited_copy.py`, for a copy with 40 later versions. One run with `gc --retention 1s --handoff-retention 1s --force` after the delete instead did not bring the copy back.
+- **Expected failure:** `damage/old_disk_restores_often_edited_copy.py`, for a copy with 40 later versions. One run with `gc --retention 1s --handoff-retention 1s --force` after the delete instead did not bring the copy back.

@@ -4,4 +4,4 @@
 - **Symptom:** An application crashes, overwrites its lock file at its next start, loads a colleague's version and saves. That version gets a copy.
 - **Cause:** The requests equal those of a running application that refreshes its lock file beside a scanner.
 - **Fix:** None. Renewing the lock at a rewrite was [measured earlier](../conflict-verdicts.md#what-each-rule-gains) and takes the copy from that application's user.
-- **Test:** `test/regression/known/own_stale_lock_makes_needless_copy.py`, an expected failure.
+- **Test:** `test/regression/stale_saves/own_stale_lock_makes_needless_copy.py`, an expected failure.

@@ -4,4 +4,4 @@
 - **Cause:** A directory's time also advances for changes that are never stored, and for changes that arrive late. Only one office knows of either.
 - **Why no fix was made:** Dropping the local part makes a time go backwards, or lets a scanner that compares times miss late files. Publishing it costs a feed record for each temporary file, and each late arrival would have to be published by every office.
   [Directory times](../directory-times.md) has the options. No code was tried.
-- **Test:** `known/directory_times_differ_between_sites.py`, an expected failure.
+- **Test:** `directories/directory_times_differ_between_sites.py`, an expected failure.

@@ -5,7 +5,7 @@
 
 | Cause | Fix | Test |
 |---|---|---|
-| A save waits for its conflict copy, which claims the first free name. A nearer site that keeps making copies takes each name first, without end | After three lost names, the copy takes a six-digit number that is derived from its data | `test/regression/known/distant_save_starves_behind_conflict_copies.py` |
+| A save waits for its conflict copy, which claims the first free name. A nearer site that keeps making copies takes each name first, without end | After three lost names, the copy takes a six-digit number that is derived from its data | `test/regression/conflicts/distant_save_starves_behind_conflict_copies.py` |
 | A copy waited up to 15 s for those with earlier names, again after each lost name, so a file's copies were stored one per round trip | The wait is 3 s. In an outage it is planned every 5 s, not ten times a second | `TestSlowConflictCopyDelaysALaterOneOnlyBriefly` |
 | After a restart, a racing save was searched in up to 32 conflict copies, one after another | 16 are read at once | `TestReplayedSaveOfAFileWithManyNewCopiesIsStoredInTime` |
 | A gateway kept up to 512 idle connections to each store endpoint that it had left. In one run the testbed's links used up their 20,000 file descriptors | A failover closes them | `TestFailoverClosesTheIdleConnectionsOfTheFailedEndpoint` |

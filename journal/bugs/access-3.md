@@ -4,4 +4,4 @@
 - **Symptom:** In an outage or a slow fetch, a user who could read only the new version got the old one.
 - **Cause:** Only the descriptor of the head was checked.
 - **Fix:** The previous version is served only if its own descriptor grants read access too. It gets its last descriptor when its successor arrives.
-- **Test:** `TestFallbackNeedsAccessUnderItsOwnDescriptor`, and `test/regression/access/outage_serves_private_version.py`.
+- **Test:** `TestFallbackNeedsAccessUnderItsOwnDescriptor`, and `test/regression/outages/outage_serves_private_version.py`.

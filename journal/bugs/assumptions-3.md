@@ -6,4 +6,4 @@
 - **Fix:** After a put without a version ID, `s3store.Put` sends no other until `GetBucketVersioning` says Enabled. Callers see an outage. The `lifecycle` health check reads the versioning status too.
 - **Tests:** `TestPutsAreRefusedWhileVersioningIsSuspended`; `suspended_versioning_destroys_versions.py`.
 - **Cost and limits:** No save is stored while versioning is suspended. Each process's puts in flight at the suspension still become `null` versions. One more request per gateway and minute.
-- **Expected failure:** `remaining/puts_in_flight_at_suspension_destroy_version.py`, for two suspensions that each meet a put of one file. It uses the mock of Amazon S3.
+- **Expected failure:** `uploads/puts_in_flight_at_suspension_destroy_version.py`, for two suspensions that each meet a put of one file. It uses the mock of Amazon S3.

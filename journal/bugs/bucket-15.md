@@ -14,4 +14,4 @@
 - **Fix:** The append stays, and the repair no longer discards it. The bucket is versioned, so after `rebuild-index` a gateway lists the feed keys that have several versions, and publishes again the records of its site that the state has not applied (`feed/displaced.go`). That covers the 3 s window too.
 - **Tests:** `TestSaveInAnOverwrittenBatchIsPublishedAgain`; `lost_feed_end_forks_feed.py`, `long_fork_loses_changes.py`.
 - **Cost and limits:** One listing per 1,000 batches after an index is discarded, which delays the start by at most 10 s. Until the repair, the offices on the two sides of the fork do not see each other's changes. Changes that were only in batches of which no copy exists are lost with them.
-- **Expected failure:** `remaining/lost_feed_end_goes_unnoticed.py`, for lost batches of which no copy exists.
+- **Expected failure:** `stale_saves/lost_feed_end_goes_unnoticed.py`, for lost batches of which no copy exists.

@@ -7,4 +7,4 @@
 - **Tests:** `TestWrittenKeyKeepsThePermissionsOfItsFile`; `import_conflict_copy_acl.py`, `import_undoes_restriction.py`.
 - **Second fix:** Once `gc` had collected the name, no record of its ACL was left. The emptied tombstone, which stays in the bucket, now keeps it, and the importer reads that. Tests: `TestWrittenKeyOfACollectedFileKeepsItsPermissions`; `import_opens_collected_file.py`.
 - **Cost and limits:** A deleted file's ACL stays in the bucket. It is gone if an earlier release's `gc` emptied the tombstone, or if the name was used again and `gc` has deleted the versions from before.
-- **Last fix:** [The lineage](../access-lineage.md) keeps the revocations in the index, where `gc` leaves them, from format version 4 on. Test: `remaining/import_opens_reused_name_after_gc.py`.
+- **Last fix:** [The lineage](../access-lineage.md) keeps the revocations in the index, where `gc` leaves them, from format version 4 on. Test: `import/import_opens_reused_name_after_gc.py`.

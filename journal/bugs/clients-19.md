@@ -7,4 +7,4 @@
 - **Second fix:** So does a save in place by a client that has taken no exclusive lock on the file. The writers of a database whose readers lock do take one.
 - **Tests:** `TestLockingReaderSeesOnlyUpdatesOfLockingWriter`, `TestLockingReaderKeepsVersionAcrossOverwrite`, and `test/regression/run.py clients-19`.
 - **Costs and limits:** A whole save in place by a client that locks is a database's update to the gateway, and a reader with a lasting lock sees it.
-- **Still open:** `test/regression/remaining/locking_reader_mixes_locked_save_in_place.py` shows that limit, as an expected failure.
+- **Still open:** `test/regression/open_files/locking_reader_mixes_locked_save_in_place.py` shows that limit, as an expected failure.

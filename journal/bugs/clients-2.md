@@ -8,4 +8,4 @@
 - **Third fix:** The kernel is also recognized by its CREATE, which is the same with `nolease` and older dialects: generic rights, all sharing, and a query of the file's ID without one of the maximal access.
 - **Tests:** `TestFailureAfterFlushOfTruncatingOpenEmptiesNothing`, `TestKernelIsRecognizedWithoutLease`, `TestTruncatingOpenOfLinuxSavesNothing`, and `test/regression/run.py clients-2`.
 - **Costs and limits:** `TestFlushOfEmptiedFileIsSaved` guards the deliberate case. Only the 6.1 kernel was traced. One that is not recognized takes one more sync for each such open, and a failure in that round trip leaves the file empty, with its last version in the history.
-  `remaining/unrecognized_truncating_open_empties_file.py` shows that with a raw client, as an expected failure. Its requests are those of the deliberate case, so only recognizing the client can fix it.
+  `open_files/unrecognized_truncating_open_empties_file.py` shows that with a raw client, as an expected failure. Its requests are those of the deliberate case, so only recognizing the client can fix it.

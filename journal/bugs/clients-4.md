@@ -9,5 +9,5 @@
 - **Third fix:** The older handle's CLOSE saves if the newer one is Linux's and has only appended to existing data ([saves4-1](saves4-1.md)).
 - **Tests:** `TestCloseOfOlderDescriptorSaves`, `TestCloseOfOlderHandleSavesAppendWithoutBreak`, `TestCloseSavesWritesOfItsClientCache`, and `test/regression/run.py clients-4`. One script there runs the real kernel. Another used to send the requests of no known client, and now sends the kernel's.
 - **Costs and limits:** If two programs of one machine have a file open for writing, the close of either, even a deferred one, can make a version of the other's appends so far. An overwrite beside another open takes one more round trip, and its handles are not durable. After 2 s without an acknowledgement, the rule of saves1-2 applies.
-- **Still open:** It also applies to writes in place, or into an empty file, through the newer handle: they wait for its flush or close. Those requests are the ones of `TestDeferredCloseDoesNotPublishNextSave`, which must save nothing. `remaining/older_descriptor_close_in_place_saves_nothing.py` is an expected failure.
+- **Still open:** It also applies to writes in place, or into an empty file, through the newer handle: they wait for its flush or close. Those requests are the ones of `TestDeferredCloseDoesNotPublishNextSave`, which must save nothing. `open_files/older_descriptor_close_in_place_saves_nothing.py` is an expected failure.
 - **Later:** Closed: [handle caching ends before a write is answered](../leases-and-publication.md#second-design-no-answered-write-behind-handle-caching), so the older handle's CLOSE is an application's, and saves.

@@ -4,6 +4,6 @@
 - **Symptom:** Two such devices overwrote each other with no copy.
 - **Cause:** That dialect sends a client GUID of zero.
 - **Fix:** The GUID is then derived from the address.
-- **Test:** `test/regression/clients1/zero_client_guid_joins_devices.py`.
+- **Test:** `test/regression/administration/zero_client_guid_joins_devices.py`.
 - **Cost and limits:** Two such devices of one user behind one address still count as one.
-- **Expected failure:** `test/regression/remaining/zero_client_guid_joins_devices_at_one_address.py`.
+- **Expected failure:** `test/regression/administration/zero_client_guid_joins_devices_at_one_address.py`.

@@ -4,4 +4,4 @@
 - **Symptom:** rclone succeeded with the previous version cut to the new size.
 - **Cause:** The fix of [clients1-12](clients1-12.md) covered listings, but not a handle without data access.
 - **Fix:** Both use `findFallback`.
-- **Test:** `test/regression/clients2/outage_stat_gives_unserved_size.py`.
+- **Test:** `test/regression/outages/outage_stat_gives_unserved_size.py`.

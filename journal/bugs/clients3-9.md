@@ -4,8 +4,8 @@
 - **Symptom:** One handle rewrote a quarter of a file, over a colleague's edit, and a second wrote the rest. The copy lacked that edit (clients3-9).
 - **Cause:** Only a partial write continued the device's earlier writes.
 - **Fix:** So does a larger one that overlaps none of them.
-- **Test:** `clients3/header_then_body_save_gets_no_copy.py`.
+- **Test:** `stale_saves/header_then_body_save_gets_no_copy.py`.
 - **Limits:** If the larger write overlaps the first, or its handle reads, the copy is still of the intermediate state.
 - **clients3-10, clients3-11:** A stale save after the device's own append, and a flushed one after a colleague's, got no copy. Commit 4f399d7 fixed both: a removed version counts although the device wrote part of it, and a patch belongs to one device.
-  Tests: `clients3/recreate_after_own_append_gets_no_copy.py` and `clients3/stale_save_resumes_colleagues_patch.py`.
-- **Later fix:** The check of stale partial writes copies an edit that the first write covers: `remaining/overlapping_header_and_body_save_loses_edit.py`.
+  Tests: `stale_saves/recreate_after_own_append_gets_no_copy.py` and `stale_saves/stale_save_resumes_colleagues_patch.py`.
+- **Later fix:** The check of stale partial writes copies an edit that the first write covers: `open_files/overlapping_header_and_body_save_loses_edit.py`.

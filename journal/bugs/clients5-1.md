@@ -6,5 +6,5 @@
 - **Fix:** Any read of another device's writes that are no version yet ends the reader's line of edits.
 - **Test:** `test/regression/run.py clients5-1`.
 - **Remains:** The needless copy of her save. Counting the read as a load would write and sync a record for each transaction of a shared database.
-- **Expected failure:** `test/regression/remaining/edit_of_flushed_save_makes_needless_copy.py`.
+- **Expected failure:** `test/regression/stale_saves/edit_of_flushed_save_makes_needless_copy.py`.
 - **Final fix:** Each device has its own [write session](../write-sessions.md), which builds on a draft that the device has loaded.

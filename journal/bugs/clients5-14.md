@@ -6,4 +6,4 @@
 - **Fix:** That handle stops being a writer, and its FLUSH or CLOSE fails unless a new save or log append comes first. Before writes that were read are discarded, also at a disconnect, they get the conflict copy that their save would have made (`vfs/interrupted_save.go`).
 - **Test:** `test/regression/run.py clients5-14`.
 - **Cost:** The error was needless if the reader had read everything, so [saves5-3](saves5-3.md) replaced it for that case. The copy is needless if the reader saves nothing.
-- **Later fix:** A rewrite that an unlock has ended is judged too: `remaining/unlocked_stale_overwrite_gets_no_copy.py`.
+- **Later fix:** A rewrite that an unlock has ended is judged too: `stale_saves/unlocked_stale_overwrite_gets_no_copy.py`.

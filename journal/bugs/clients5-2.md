@@ -6,4 +6,4 @@
 - **Fix:** Beside such writes, a handle that itself rewrites over half of the file must have read it, or is judged by its device's load record.
 - **Test:** `test/regression/run.py clients5-2`.
 - **Remains:** If the other device commits the writes of both before the stale editor closes, it counts as their author.
-- **Expected failure:** `test/regression/remaining/stale_save_committed_by_viewer_gets_no_copy.py`.
+- **Expected failure:** `test/regression/stale_saves/stale_save_committed_by_viewer_gets_no_copy.py`.

@@ -9,6 +9,6 @@
 - **Limit:** Two mounts of one user that share a connection but no cache still count as one, so a closed save can be invisible in the other until its CLOSE arrives.
 - **No test of the remainder:** These were tried with two mounts of one user that differ in `actimeo`, both with `closetimeo=30`.
   - An overwrite and a `stat` through the other mount gave the right size. A reopen and a write by shell redirections gave the right content.
-  - The two closed writes of `clients6/linux_second_mount_misses_closed_save.py` were invisible if the reopen followed at once or after 50 ms, but not after 0.5 s or 3 s. That is a race with `writeIdleTimeout`.
+  - The two closed writes of `linux_client/linux_second_mount_misses_closed_save.py` were invisible if the reopen followed at once or after 50 ms, but not after 0.5 s or 3 s. That is a race with `writeIdleTimeout`.
   - Open, close, reopen, write, close a duplicate descriptor, wait 5 s and close: the other mount read the old content in 6 of 6 runs. But it also did in the one control run with `nosharesock`,
     presumably because the wait of [clients5-11](clients5-11.md) ends before that `closetimeo`. With the default of 1 s, the read would race the CLOSE.

@@ -6,5 +6,5 @@
 - **Fix:** Until the overwrite is flushed, other devices get such a stream from the last version, and write it in a separate working copy (`hasForeignRemoval`). The two saves merge.
 - **Tests:** `overwritten_stream_test.go`, and `test/regression/run.py clients6-8`.
 - **Limit:** A stream that was flushed but is in no version yet when the overwrite begins is still hidden.
-- **Test of the remainder:** `remaining/unflushed_overwrite_hides_flushed_stream.py` passes now. A byte-range lock defers the version of its flush.
+- **Test of the remainder:** `streams/unflushed_overwrite_hides_flushed_stream.py` passes now. A byte-range lock defers the version of its flush.
 - **Final fix:** An overwrite removes the named streams only in its own [write session](../write-sessions.md), until it is flushed.

@@ -8,5 +8,5 @@
 - **Tests:** `TestLinuxRenameBesideOpenHandleIsSharingViolation`, `TestLinuxRenameWaitsForCloseOfTarget`, and `test/regression/run.py clients6-9`.
 - **Cost:** The save still fails, now with `EBUSY` and 1.5 s later.
 - **Limit:** A rename that access rights or the read-only attribute of an [unopened](linux6-1.md) target prevent still gets `ACCESS_DENIED`. The kernel then deletes a target that the user may delete, even if its retry fails.
-- **Test of the remainder:** `remaining/linux_denied_rename_deletes_target.py` is an expected failure. Its user may not add a file to the target's directory.
+- **Test of the remainder:** `linux_client/linux_denied_rename_deletes_target.py` is an expected failure. Its user may not add a file to the target's directory.
 - **Later:** Closed: where access rights refuse its rename, Linux gets `MEDIA_WRITE_PROTECTED`. Linux 6.1 maps no status to `EPERM` (`TestLinuxRenameIsNeverAnsweredWithAccessDenied`).

@@ -4,7 +4,7 @@
 - **Cause:** The removal waits for the history of its files. The mkdir waited for the removal, which also hid other sites' stored saves.
 - **Fix:** `replica/removal.go`. After 3 s a mkdir is published ahead of the removal. It finds the name free, or merges with the old directory, whose removal is then retired. A waiting removal is retired once another site has stored something in its directory.
   After 3 s the removal also stops waiting for large files that no other site has seen (`ReleaseRemoval`). Each is then stored as one tombstone with its history, which does not bring the directory back.
-- **Test:** `TestRemovalBehindALongUploadDelaysNoSave`, `TestRemovalOvertakesTheHistoryOfAnUnseenFile`, `remaining/respelled_directory_waits_for_upload.py`.
-- **Limit:** If the large file replaced a stored one, has had a put attempted, or has over 32 unstored saves, the removal waits as before. So does a different directory or a file that takes the name. No fix was tried for these; `remaining/respelled_directory_waits_for_replaced_file.py` is an expected failure.
+- **Test:** `TestRemovalBehindALongUploadDelaysNoSave`, `TestRemovalOvertakesTheHistoryOfAnUnseenFile`, `directories/respelled_directory_waits_for_upload.py`.
+- **Limit:** If the large file replaced a stored one, has had a put attempted, or has over 32 unstored saves, the removal waits as before. So does a different directory or a file that takes the name. No fix was tried for these; `directories/respelled_directory_waits_for_replaced_file.py` is an expected failure.
 - **Failed attempt (pairs1-6):** The mkdir cancelled the removal at once. A model tester showed that the new directory then followed a remote rename or removal of the old one.
 - **links1-1:** Another model tester showed that merging by DACL alone gave the new directory the old owner and spelling.

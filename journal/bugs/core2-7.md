@@ -3,4 +3,4 @@
 - **Found by** a model tester of the core. `versions` listed an old version first, and no time restored a deleted directory.
 - **Cause:** Times were raised only along one name. A rename was not dated after its source, nor a directory's removal after its files.
 - **Fix:** Both are, the removal by up to 24 hours.
-- **Test:** `core2/fast_clock_disorders_history.py`.
+- **Test:** `history/fast_clock_disorders_history.py`.

@@ -4,7 +4,7 @@
 - **Symptom:** A device has read or written `next/plan.dwg`, and edits `current/plan.dwg`. A colleague renames `current` to `archive` and `next` to `current`. The save replaces the promoted file, which is then only in history.
 - **Cause:** `listCandidates` in `vfs/load_record.go` returns the record under the directory ID alone, although it was made at another path. The later record at this path, in the former directory, is never read.
 - **Fix:** A load record has the hash of its path. One from another path gives way to the device's record of the file that had this path, unless the device has itself written the successor since.
-- **Test:** `core5/stale_save_after_directory_promotion_gets_no_copy.py`, and three scenarios about promotion in `test/scenarios/testdata/kept_evidence.txt`.
+- **Test:** `stale_saves/stale_save_after_directory_promotion_gets_no_copy.py`, and three scenarios about promotion in `test/scenarios/testdata/kept_evidence.txt`.
 - **Cost:** One walk up the path for each lookup of a record. A user who has read both files, and saves the promoted one without loading it again, gets a needless copy.
 - **Remains:** Records of older releases have no path, and a renamed ancestor changes it. A device that wrote the promoted file after its last load of the other looks like one that swaps a package.
 - **Closed by [one verdict](../one-verdict.md):** That device gets a notice, unless it has renamed the directory itself.

@@ -4,7 +4,7 @@
 - **Symptom:** A stale device has appended to the current version unread, or a colleague has renamed its other file onto the name. It moves the document aside, writes the new one and deletes the old. The other edit is only in history.
 - **Cause:** `isRotation` in `vfs/evidence.go` (76b206a) skips the check of core3-1 for any rename away, and the later delete counts as one of own data.
 - **Fix:** Only a device that has never read the file rotates it, and only if no rename or gateway has put the data there.
-- **Test:** `core5/stale_save_taken_for_rotation_gets_no_copy.py`. `core4/log_rotation_makes_copy.py` still passes.
+- **Test:** `stale_saves/stale_save_taken_for_rotation_gets_no_copy.py`. `databases_and_logs/log_rotation_makes_copy.py` still passes.
 - **Cost:** A device that has read an earlier version of a log, appends unread and rotates it gets a needless copy again.
 - **Second fix:** An editor that created the document has never read it either. So if such a device deletes the former file unread within five minutes, that gets a copy. Two scenarios about rotation in `kept_evidence.txt` show it.
 - **Remains:** That editor, if it keeps the former file until its next save replaces it.

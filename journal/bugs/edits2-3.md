@@ -4,4 +4,4 @@
 - **Symptom:** Renaming it onto the file made no conflict copy of an unstored edit in place.
 - **Cause:** The fix of [clients2-1](clients2-1.md) counted the bytes that both had from the older version.
 - **Fix:** The renamed file must also be the target of the device's copy of that version. After a restart that is unknown, and the content decides.
-- **Test:** `edits2/stale_copy_shares_bytes_with_patch.py`.
+- **Test:** `stale_saves/stale_copy_shares_bytes_with_patch.py`.

@@ -4,4 +4,4 @@
 - **Symptom:** A stale program that saved by deleting or renaming aside erased a colleague's edit, with neither copy nor report.
 - **Cause:** Removing one's own version counted as replacing nothing, which skipped the check of [K19](K19.md). A lock file also hid the second program's load.
 - **Fix:** The check runs against a version that the device removed in the last minute, and after a save whose content showed a load that had not counted.
-- **Test:** `edits2/second_program_removing_save_gets_no_copy.py`, and the cells `second-program-saves` of the desktop matrix.
+- **Test:** `stale_saves/second_program_removing_save_gets_no_copy.py`, and the cells `second-program-saves` of the desktop matrix.

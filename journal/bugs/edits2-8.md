@@ -4,6 +4,6 @@
 - **Symptom:** As in [edits2-5](edits2-5.md), where the destination had no cached version.
 - **Cause:** A rename carries the version served to the new name.
 - **Fix:** A name that never had the document gets only the very data that was renamed to it. Otherwise the read fails. This replaced a rule for names that only add an extension.
-- **Test:** `edits2/outage_serves_partial_file_at_unread_name.py`.
+- **Test:** `outages/outage_serves_partial_file_at_unread_name.py`.
 - **Cost:** A document that another office changed and then renamed is unreadable in an outage until its new version is fetched. It cannot be told from a temporary file with an unknown name,
-  which `remaining/outage_serves_partial_file_of_unrelated_name.py` shows.
+  which `outages/outage_serves_partial_file_of_unrelated_name.py` shows.

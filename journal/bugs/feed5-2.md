@@ -5,4 +5,4 @@
 - **Cause:** `applyFileAccess` limited the new file by the inherited descriptor. That has another owner, so `Restrict` added an entry, and `hasMoreLimits` saw a difference.
 - **Fix:** The inherited descriptor limits the result only if the file at the name grants more. The tester wrote this change.
 - **Remains:** Untested in a directory with a `CREATOR OWNER` entry.
-- **Test:** `feed5/import_after_temporary_save_loses_name.py`.
+- **Test:** `import/import_after_temporary_save_loses_name.py`.

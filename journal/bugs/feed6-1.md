@@ -5,4 +5,4 @@
 - **Cause:** `keepRecreatedOwner` ignored every change of owner under an equal DACL.
 - **Fix:** It ignores the change only if the DACL alone gives the new owner every right that ownership gives.
 - **Cost:** Otherwise the content goes to a conflict name, so part of operator6-3 is open again.
-- **Test:** `feed6/import_gives_content_to_recreating_owner.py`.
+- **Test:** `access/import_gives_content_to_recreating_owner.py`.

@@ -4,4 +4,4 @@
 - **Symptom:** Three offices rename their edits to one new name. The second edit is only in history.
 - **Cause:** The loser of the first race counted as an earlier use of the name, which made it a backup name.
 - **Fix:** Only earlier data of the head's own site counts, and no base that a race has given to the local change.
-- **Test:** `holders.txt`, `feed6/third_archive_rename_loses_edit.py`.
+- **Test:** `holders.txt`, `renames/third_archive_rename_loses_edit.py`.

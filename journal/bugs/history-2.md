@@ -7,4 +7,4 @@
 - **Second fix:** Opens that only read are redirected too, until the device has listed the other file, and for at most 30 s after that arrived. [core2-1](core2-1.md) narrows both rules.
 - **Tests:** `TestProgramReadsItsOwnTemporaryFileUntilItListsTheOther`, `TestSaveRenamesItsOwnTemporaryFile`, and `test/regression/run.py history-2`.
 - **Costs and limits:** After a listing, reads must give the listed file ([saves1-3](saves1-3.md)). So a program that reads its temporary file back just after a file manager on that device has refreshed the directory gets the other office's.
-- **Expected failure:** `remaining/listed_temporary_file_reads_other_office.py`, for that limit.
+- **Expected failure:** `open_files/listed_temporary_file_reads_other_office.py`, for that limit.

@@ -8,9 +8,9 @@
   The uploader now notes every outage, and stores no such tombstone until a record of its own has come back.
 - **A changed duplicate that is deleted in an outage:** The renaming site could not see that delete, and the deleting site had lost the link to the source with the change.
   At format version 3 a row `m` now names the source until its next version. A first fix kept that in memory, which missed restarts and changes at a third site.
-- **Test:** `holders.txt`, `remaining/changed_duplicate_of_half_stored_rename.py`.
+- **Test:** `holders.txt`, `renames/changed_duplicate_of_half_stored_rename.py`.
 - **Cost:** Both names still show until the renaming site returns, and for 2 s otherwise. A file that is deleted elsewhere in that time keeps its old name. The renaming gateway needs this release.
-  Test of that row: `remaining/restart_forgets_half_stored_rename.py`.
+  Test of that row: `renames/restart_forgets_half_stored_rename.py`.
 - **Limit:** At format versions 1 and 2, a changed duplicate stays only in the history if the renaming site stores its tombstone without having seen the delete.
   `remaining/format_2_forgets_half_stored_rename.py` is an expected failure.
 - **Not a bug:** If two sites each delete another of the two names, the file has no name. Both deletes were acknowledged and of content that the user had, as with any two equal files, and the history of both names retains the version.

@@ -8,4 +8,4 @@
 - **Tried and undone:** Rolling back all writers if one without locks has read the aborted writes failed uninvolved clients. Doing so only if it had written since rolled back a database that locks another file ([saves5-1](saves5-1.md)).
 - **Tests:** `TestAbortUndoesUpdateBesideSecondWriter`, `TestTwoAbortsLeaveWritesOfThirdWriter`, `TestIrreversibleAbortFailsSecondWriter`, `TestOnlyCloseCompletesOverwrite`, and `test/regression/run.py leads-9`.
 - **Costs and limits:** The writes stay where undoing them would damage a shared database or log: another writer has read them, appended behind them or set the size, or their handle has released a lock. Beyond 256 KiB of overlap, all writers are rolled back and get an error, unless one of them locks.
-- **Still open:** `test/regression/remaining/aborted_update_stays_after_another_writer_reads.py` shows that limit, as an expected failure.
+- **Still open:** `test/regression/interrupted_saves/aborted_update_stays_after_another_writer_reads.py` shows that limit, as an expected failure.

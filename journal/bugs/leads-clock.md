@@ -6,4 +6,4 @@
 - **Test:** `TestClockThatIsAheadExpiresNothing`.
 - **Cost:** One `HeadBucket` a day, and nothing expires in an outage.
 - **Limits:** While the clock is that far ahead, load records count as absent, so a stale save is only [reported](K16.md). A cut-off save that was made while the clock was over 30 days behind expires early.
-- **Expected failure:** `test/regression/remaining/clock_far_ahead_ignores_load_record.py` for the load records.
+- **Expected failure:** `test/regression/stale_saves/clock_far_ahead_ignores_load_record.py` for the load records.

@@ -4,6 +4,6 @@
 - **Symptom:** Of two racing or stale edits of `doors.lck`, the earlier was only in history.
 - **Cause:** The name alone made a file disposable.
 - **Fix:** Content of over 1 KiB is no lock file's, whatever its name (`IsDisposable`). Only that of Access may have 16 KiB, which was at first the limit for all.
-- **Test:** `test/regression/known/disposable_name_race_gets_no_copy.py`, and "a stale save of a document that is named like a lock file makes a copy".
+- **Test:** `test/regression/stale_saves/disposable_name_race_gets_no_copy.py`, and "a stale save of a document that is named like a lock file makes a copy".
 - **Limits:** A smaller document with such a name cannot be told from a lock file, which two offices write whenever both open a document.
 - **Closed by [one verdict](../one-verdict.md):** Such a file gets a notice, and its replaced version is in history. `stale_saves/small_document_with_lock_name_gets_no_notice.py` replaces the script that demanded a copy.

@@ -6,4 +6,4 @@
 - **Fix:** The allowance follows the bytes in flight and the rate of the last upload that succeeded (`s3store/drain.go`). It is at most 64 s as before, and 12 s for a pack on a fast link. A stall discards the rate, so the repetition gets the allowance of a slow link. A repeated large put waits for the first, and reads its result.
 - **Tests:** `TestUploadAllowanceFollowsTheLink`, `TestLargePutThatSeveralCommitsShareIsSentOnce`; `slow_link_resends_direct_uploads.py`, `dead_upload_delays_save.py`.
 - **Cost and limits:** Until an upload of 128 KiB has succeeded, after a start or a stall, a dead one can still take up to 67 s, since it cannot be told from a slow link.
-- **Test of the remainder:** `remaining/first_dead_upload_delays_save.py` is an expected failure. It covers the first upload after a start (K33).
+- **Test of the remainder:** `uploads/first_dead_upload_delays_save.py` is an expected failure. It covers the first upload after a start (K33).

@@ -6,5 +6,5 @@
   A change of access rights does not say who made it.
 - **Fix:** The gateway remembers when its own clients last changed a document's DACL. If that was after the first rename, and neither file has a temporary or backup name, the new file is another document.
 - **Limit:** That time is only in memory. After a restart within that minute, or another office's restriction, the new file still grants too little.
-- **Test:** `links3/acl_lands_on_file_renamed_to_old_name.py`, `revocations_in_renames.txt`.
-- **Expected failure:** `remaining/remote_acl_lands_on_file_renamed_to_old_name.py`, for another office's restriction.
+- **Test:** `access/acl_lands_on_file_renamed_to_old_name.py`, `revocations_in_renames.txt`.
+- **Expected failure:** `access/remote_acl_lands_on_file_renamed_to_old_name.py`, for another office's restriction.

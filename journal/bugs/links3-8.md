@@ -4,4 +4,4 @@
 - **links3-7:** If either site also renames the file, the earlier write got no copy, because `planStreamTransfer` merged without one. It now makes the copy. The rename's time counts as that of its site's write.
 - **links3-8:** A save by temporary file that repeats a stream unchanged counts as a write of it, so a racing write makes a needless copy. Streams have write IDs and no hashes.
   No fix was tried. The regression is kept: before it, the repeated stream could replace the real edit with no copy.
-- **Test:** `links3/stream_race_with_rename_gets_no_copy.py`, and two scenarios in `stream_conflicts.txt`. `links3/copied_stream_makes_needless_copy.py` is an expected failure.
+- **Test:** `streams/stream_race_with_rename_gets_no_copy.py`, and two scenarios in `stream_conflicts.txt`. `streams/copied_stream_makes_needless_copy.py` is an expected failure.

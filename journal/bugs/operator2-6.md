@@ -4,4 +4,4 @@
 - **Symptom:** They get `DISK_FULL`, although the manual promises that they are accepted beyond the journal's limits.
 - **Cause:** Each counts towards the [memory of unstored changes](../../docs/smb.md#limits), whose limit follows from `journal.max_records`.
 - **Fix:** None was tried. That limit bounds the gateway's memory.
-- **Test:** `operator2/outage_refuses_metadata_changes.py`, an expected failure.
+- **Test:** `outages/outage_refuses_metadata_changes.py`, an expected failure.

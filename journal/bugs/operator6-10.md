@@ -4,4 +4,4 @@
 - **Symptom:** If an empty object has overwritten an imported key, the finding is `content` instead of `import`, although the file is intact.
 - **Cause:** `checkCopyability` reads one byte of the current version, which fails with status 416.
 - **Fix:** It then reads the object without a range.
-- **Test:** `operator6/verify_takes_emptied_key_for_damage.py`.
+- **Test:** `administration/verify_takes_emptied_key_for_damage.py`.

@@ -4,4 +4,4 @@
 - **Symptom:** A key's newest version was deleted, and its first imported again. `restore --delete-newer` to the first import deleted the file.
 - **Cause:** The save ID derives from the object's version, so history joined both imports under the later time.
 - **Fix:** History tells imports apart by their save time too.
-- **Test:** `operator6/restore_deletes_rolled_back_import.py`.
+- **Test:** `restore/restore_deletes_rolled_back_import.py`.

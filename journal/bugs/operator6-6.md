@@ -4,5 +4,5 @@
 - **Symptom:** A key was imported and deleted before the move, and written again after it. `import` counts it as unchanged.
 - **Cause:** Without comparable ETags, `SelectCopiedVersion` takes the oldest version for the copy, even one that was written after the move.
 - **Fix:** An object is no copy if its size differs from that of the deleted file.
-- **Test:** `operator6/import_ignores_recreated_key_after_move.py`.
-- **Second fix:** An upload of equal size was still ignored. The copy's manifest now lacks the deleted key; see [provenance](../provenance.md). Test: `operator6/import_ignores_equal_size_key_after_move.py`.
+- **Test:** `import/import_ignores_recreated_key_after_move.py`.
+- **Second fix:** An upload of equal size was still ignored. The copy's manifest now lacks the deleted key; see [provenance](../provenance.md). Test: `import/import_ignores_equal_size_key_after_move.py`.

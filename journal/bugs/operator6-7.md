@@ -5,5 +5,5 @@
 - **Cause:** `findCopiedID` knows only the last import of a key. Once that is newer than the copy, the copied version stands in for any earlier one.
 - **Fix:** `findCopiedImportID` reads the copied entry object of the name. If its head is an import, the copied version stands in only for that one.
 - **Cost:** In a copy, up to three more requests for the first read of an earlier import without a matching ETag.
-- **Test:** `operator6/restore_after_move_gives_other_import.py`. `operator6/restore_after_move_gives_copied_import.py` checks that the second stays restorable.
-- **Second fix:** If a user had changed that name, its head did not identify the last import. The copy's manifest does; see [provenance](../provenance.md). Test: `operator6/restore_of_edited_import_after_move.py`.
+- **Test:** `restore/restore_after_move_gives_other_import.py`. `restore/restore_after_move_gives_copied_import.py` checks that the second stays restorable.
+- **Second fix:** If a user had changed that name, its head did not identify the last import. The copy's manifest does; see [provenance](../provenance.md). Test: `restore/restore_of_edited_import_after_move.py`.

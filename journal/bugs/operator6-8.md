@@ -5,5 +5,5 @@
 - **Cause, from the code:** The save does not continue a document that has no stored DACL, so `findLastState` ignores the new file.
 - **Fix:** If another file has replaced a renamed file without a descriptor, and grants less than it would inherit, `findSuccessorLimit` applies its ACL too.
 - **Cost and limits:** An unrelated file that replaces it directly also restricts the next content. A further rename of the new file is not followed.
-- **Test:** `operator6/import_opens_renamed_file_after_temporary_save.py`.
-- **Last fix:** The save now continues a document that inherits its DACL, and `import` reads [its lineage](../access-lineage.md), which follows further renames. Test: `remaining/import_opens_successor_after_second_rename.py`.
+- **Test:** `access/import_opens_renamed_file_after_temporary_save.py`.
+- **Last fix:** The save now continues a document that inherits its DACL, and `import` reads [its lineage](../access-lineage.md), which follows further renames. Test: `access/import_opens_successor_after_second_rename.py`.

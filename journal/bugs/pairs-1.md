@@ -6,7 +6,7 @@
 - **Test:** `TestLoadAtTheIsolatedMemberCausesAConflictCopy`.
 - **Cost:** A recovery sends all load records over the LAN. Nothing is merged if one member runs 3c69b17.
 - **Second fix:** The guard ended after 10 minutes, and `--force` had none. The peer can only have served something older than a version that was saved after the takeover. So the member
-  keeps that time (`split_time`), and until the states are merged a user without a record counts as stale for those versions. Test: `test/regression/remaining/forced_split_ignores_load.py`.
+  keeps that time (`split_time`), and until the states are merged a user without a record counts as stale for those versions. Test: `test/regression/pairs/forced_split_ignores_load.py`.
 - **Its cost:** While a silent peer stays away, for at most 30 days, replacing such a version unread makes one copy for each user and file.
 - **Third fix:** The former primary had no guard, and a version that another office stored long after its save counted as older than the takeover. Each member now records the time and the feed position
   from which it serves alone, and guards the later versions for as long as its peer is silent. Tests: `former_primary_ignores_load.py` and `split_ignores_late_version.py`.

@@ -10,5 +10,5 @@
   except for a file that it has loaded. A primary also suspects a silent standby while it reaches the store, since that may have been forced. Test: `TestAppleClientWithoutPreviousSessionIsSuspectedLateInASplit`; no Mac was available.
 - **Limit:** Linux and macOS are the clients that are known to reopen silently. One that did so with neither sign would send exactly the requests of a new program's edit in place, so no rule can refuse
   one and accept the other. Both are refused for 10 minutes at a successor ([pairs1-1](pairs1-1.md)).
-- **Fourth fix:** A primary that reaches neither its peer nor the store refuses both too: `remaining/save_moved_to_isolated_primary_is_mixed.py`. It costs one error for a write in place to a file that the client has not read.
+- **Fourth fix:** A primary that reaches neither its peer nor the store refuses both too: `pairs/save_moved_to_isolated_primary_is_mixed.py`. It costs one error for a write in place to a file that the client has not read.
   A primary that still reaches the store accepts them, although its silent peer may have been forced.

@@ -7,4 +7,4 @@
 - **Second fix:** A recovery that started before the successor had stored that backlog still stored the file. It now waits for the successor if it has such a file. `early_recovery_restores_temporary_file.py` shows it.
 - **Cost:** The returning member's own saves are stored after the shared backlog.
 - **Limit:** If the successor fails, or stores no change for 30 s although the store is reachable, the file is stored, since it may be the only copy of a document.
-- **Expected failure:** `remaining/failed_successor_restores_temporary_file.py`, for a successor that is down when the former primary returns, even after a drain. In one run each with a successor that was killed or stalled before it had reached the store, the file was absent once both members had drained.
+- **Expected failure:** `interrupted_saves/failed_successor_restores_temporary_file.py`, for a successor that is down when the former primary returns, even after a drain. In one run each with a successor that was killed or stalled before it had reached the store, the file was absent once both members had drained.

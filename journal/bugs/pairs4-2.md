@@ -5,4 +5,4 @@
 - **Cause.** The fix of [core3-4](core3-4.md) took the user's own save for one that raced the rename.
 - **Tried and undone.** A revocation skipped a previous name at which the same user had saved since the rename, and waited up to 5 s for that save. A cut-off office's edit of the original then took the name without
   the revocation ([pairs5-1](pairs5-1.md)). The state cannot tell that edit from one of the new file, since both continue one document. Granting too little is the lesser error.
-- **Test.** `core3/archive_restriction_in_backlog_lands_on_document.py`, an expected failure.
+- **Test.** `access/archive_restriction_in_backlog_lands_on_document.py`, an expected failure.

@@ -5,4 +5,4 @@
 - **promises-2:** A save is never to wait for the bucket. In a pair whose standby has just failed, it waits for a conditional put, for up to 2 s. With a nearly full journal, a write waits up to 20 s for uploads.
 - **promises-3:** A slow request is not to delay others. Requests with buffers over 64 KiB wait while stalled clients hold the budget, and a connection's later requests wait once its payload is at its limit.
 - **Fix:** None was tried. The error prevents a mixed file, and the waits prevent two primaries, a refused save and unbounded memory.
-- **Test:** `known/new_open_fails_older_read_handle.py` is an expected failure for promises-1. So are `remaining/save_waits_for_slow_store.py` for the full journal of promises-2, and `remaining/slow_reads_delay_their_connection.py` for the connection's limit of promises-3. The failed standby and the stalled clients have no script.
+- **Test:** `open_files/new_open_fails_older_read_handle.py` is an expected failure for promises-1. So are `object_store/save_waits_for_slow_store.py` for the full journal of promises-2, and `smb_protocol/slow_reads_delay_their_connection.py` for the connection's limit of promises-3. The failed standby and the stalled clients have no script.

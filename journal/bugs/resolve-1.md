@@ -5,4 +5,4 @@
 - **Cause:** `findOriginal` takes any live file at the name, because a racing create is another document too.
 - **Tried:** 1ef121fd asked for `--original-id` if the file was another document and newer than the conflict. That also refused an ordinary resolution of racing creates (other-4), so the next commit undid it.
 - **Likely fix:** Record the winner's document ID in the copy.
-- **Test:** `remaining/keep_copy_overwrites_unrelated_file.py` is an expected failure.
+- **Test:** `resolution/keep_copy_overwrites_unrelated_file.py` is an expected failure.

@@ -6,4 +6,4 @@
 - **Fix:** Every write or resize that changes bytes of the last flush or version first pins such readers to it. A write that repeats those bytes, as a client cache does with the last page, is still an append.
 - **Tests:** `TestReaderOfNewFileFollowsOnlyAppends`, and `test/regression/run.py saves4-3`.
 - **Costs and limits:** Such a reader stops following a file whose header is updated. It still sees the writes of a client that locks ([clients-19](clients-19.md)), and all writes before the file's first version.
-- **Expected failure:** `test/regression/remaining/reader_of_new_file_mixes_locked_save.py` for a client that locks.
+- **Expected failure:** `test/regression/open_files/reader_of_new_file_mixes_locked_save.py` for a client that locks.

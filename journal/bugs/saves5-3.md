@@ -6,5 +6,5 @@
 - **Fix:** A writer gets no error if the device that empties the file has read all of the data since its last change. Its FLUSH or CLOSE saves the new data under that device's name (`selectAuthor`).
 - **Limit:** That FLUSH or CLOSE can save half of the rewrite, as for any two writers of one file. If a third device empties the file while it is still empty, the first writer gets the error again: 1 of 500 random runs.
 - **Test:** `test/regression/run.py saves5-3`.
-- **Expected failure:** `test/regression/remaining/previous_writer_publishes_half_of_rewrite.py`.
+- **Expected failure:** `test/regression/open_files/previous_writer_publishes_half_of_rewrite.py`.
 - **Final fix:** Each device has its own [write session](../write-sessions.md), so a close saves only what its device wrote or built on.

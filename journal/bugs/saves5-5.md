@@ -6,4 +6,4 @@
 - **Fix:** Such a save is acknowledged as current. Its review compares it with the last version from before the restart, if the history has one, and reports it only if the content shows nothing.
 - **Test:** `test/regression/run.py saves5-5`, and `test/scenarios/testdata/unclean_restart.txt`, which has its former expectation again.
 - **Cost:** One listing of the history after each such save. A user who first opens an older file that has changed since the crash still gets one report for an incompressible edit, and a copy for undoing that change.
-- **Test of the remainder:** `remaining/edit_of_older_file_after_crash_gets_report.py` is an expected failure. It covers the report.
+- **Test of the remainder:** `interrupted_saves/edit_of_older_file_after_crash_gets_report.py` is an expected failure. It covers the report.

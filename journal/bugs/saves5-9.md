@@ -7,7 +7,7 @@
   Separating the handles at the first overlap was rejected: a database page and the start of a document look alike then.
 - **Tests:** `TestSimultaneousWritesInPlace`, `TestInterleavedSavesAreWholeOrFail` and `test/regression/run.py saves5-9`. With more seeds, that generator lost a save in 1,280 of 4,000 runs with two devices, and in 1,112 of 2,000 with three. It now loses none.
 - **Costs:** The name can have a mix until the last save ends, and that mix can get a needless copy. It keeps the mix if one save fails or is partial. Preserved bytes stay in the journal until their handle closes.
-- **Also fixed:** A stale save flushed its start, and a third device overwrote the file before the rest was judged. The version under both now gets a copy: `remaining/flushed_start_of_stale_save_gets_no_copy.py`.
+- **Also fixed:** A stale save flushed its start, and a third device overwrote the file before the rest was judged. The version under both now gets a copy: `stale_saves/flushed_start_of_stale_save_gets_no_copy.py`.
 - **Limits:** Named streams, two writers that both lock the file, and overlapping partial updates of several ranges are not separated: the later write wins, as on any file server.
-- **Test of the remainder:** `remaining/simultaneous_stream_saves_mix.py` passes now. It covers named streams.
+- **Test of the remainder:** `streams/simultaneous_stream_saves_mix.py` passes now. It covers named streams.
 - **Final fix:** Each device has its own [write session](../write-sessions.md), also for a named stream.

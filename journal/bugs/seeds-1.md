@@ -6,4 +6,4 @@
   The seed passes with only that change, and `TestDirectoryIsStoredBetweenTheChangesOfARedundantCopy` fails without it.
 - **seeds-2.** With pairs, 20 of 9,763 seeds make a needless conflict copy. Of the 300,000 seeds of [the previous sweep](../pairs.md#last-sweep), none did, so the fixes caused this.
   Traces of similar seeds point to the guard of [pairs-1](pairs-1.md) after a takeover, together with [K17](K17.md). These 20 were not traced. Both rules stay, since they prevent lost edits.
-- **Test.** `pairs2/new_client_guid_after_takeover_makes_copy.py` is an expected failure for seeds-2.
+- **Test.** `pairs/new_client_guid_after_takeover_makes_copy.py` is an expected failure for seeds-2.

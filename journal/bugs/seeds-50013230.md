@@ -5,4 +5,4 @@
 - **Cause:** The write was merged with the other file at the name. A stream belongs to its own file, so the merge discarded it.
 - **Fix:** If the base of such a write is now an unchanged conflict copy, the write goes there (`saveStreamsToCopy`).
 - **Test:** `stream_conflicts.txt`.
-- **Last fix:** A write of a stream that no live file takes [becomes a conflict copy](../orphaned-streams.md). Tests: `stream_conflicts.txt`, `remaining/open_stream_misses_renamed_conflict_copy.py`.
+- **Last fix:** A write of a stream that no live file takes [becomes a conflict copy](../orphaned-streams.md). Tests: `stream_conflicts.txt`, `streams/open_stream_misses_renamed_conflict_copy.py`.

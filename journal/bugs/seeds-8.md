@@ -9,4 +9,4 @@
 - **Second cause:** A sweep of only renames found it. If a client used the name again before the uploader had moved the stream, its transaction superseded the write without a transfer.
   That change is now marked, and the uploader moves its streams before it retires it (`planSupersededStreams`). Another scenario of `stream_conflicts.txt` fails without that.
 - **Cost:** Format version 3 gains `Metadata.copied_document_id`, and one index row for each copied document.
-- **Last fix:** A save by temporary file keeps `copied_document_id`. A write of a stream that no live file takes [becomes a conflict copy](../orphaned-streams.md). Tests: `stream_conflicts.txt`, `remaining/stream_misses_copy_saved_by_temporary_file.py`.
+- **Last fix:** A save by temporary file keeps `copied_document_id`. A write of a stream that no live file takes [becomes a conflict copy](../orphaned-streams.md). Tests: `stream_conflicts.txt`, `streams/stream_misses_copy_saved_by_temporary_file.py`.

@@ -3,4 +3,4 @@
 - **Found by** the model tester of storage.
 - **Cause:** Arriving bytes were no sign of life for the monitor.
 - **Fix:** Those of a successful response are.
-- **Test:** `test/regression/storage/download_limit_fails_reads.py`.
+- **Test:** `test/regression/network/download_limit_fails_reads.py`.

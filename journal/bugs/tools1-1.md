@@ -7,4 +7,4 @@
 - **Tests:** `backup_skips_rolled_back_object.py`.
 - **Second fix:** Without an MD5, as with SSE-KMS, the rollback was still missed. Each backup now stores its listing of the plain keys with their `LastModified`, and the next one copies each key whose time differs from it and precedes that backup. Test: `kms_backup_skips_rolled_back_object.py`.
 - **Cost and limits:** Two more listings. Two versions with the same `LastModified`, size and metadata and no MD5 still cannot be told apart, nor can a rollback before the first stored listing.
-- **Third fix:** A backup without a stored listing copies every key, which covers that last case. Test: `remaining/kms_backup_without_listing_skips_rollback.py`.
+- **Third fix:** A backup without a stored listing copies every key, which covers that last case. Test: `upgrade/kms_backup_without_listing_skips_rollback.py`.

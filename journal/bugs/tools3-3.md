@@ -4,5 +4,5 @@
 - **Symptom:** An office edits a file, renames it to a new archive name and saves a new file by temporary file. A cut-off office renames the file there, back, and there again. The edit is under no name.
 - **Cause, from the code:** Each rename gets a new data ID, so `hasOtherData` takes equal bytes for an earlier use of a backup name.
 - **Fix:** Equal content is no earlier use of the name, whatever its data ID.
-- **Test:** `tools3/undone_archive_rename_loses_edit.py`.
+- **Test:** `renames/undone_archive_rename_loses_edit.py`.
 - **Closed by [one verdict](../one-verdict.md):** A rename that was undone is no use of a backup name.

@@ -4,4 +4,4 @@
 - **Symptom:** After the move, a user deletes the directory and makes it again, and the key is imported a third time. A restore to the first import exits with 0 and gives the bytes of the second.
 - **Cause, from the code:** `findCopiedImportID` reads the entry in the new directory, which has no copied version.
 - **Fix:** The copy's manifest names the copied version; see [provenance](../provenance.md).
-- **Test:** `tools3/restore_after_move_and_directory_replacement.py`.
+- **Test:** `restore/restore_after_move_and_directory_replacement.py`.

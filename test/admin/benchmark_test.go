@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/server/admin/api"
+	"sitefs/testbed/cluster"
 )
 
 // BenchmarkCommands times the commands at a site 250 ms from the store, which has cached none of the

@@ -5,10 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/objectstore"
-	"sitefs/internal/record"
-	"sitefs/internal/smb/smbtest"
-	"sitefs/internal/stored/storedtest"
+	"sitefs/internal/server/smb/smbtest"
+	"sitefs/internal/storage/objectstore"
+	"sitefs/internal/storage/record"
+	"sitefs/internal/tools/stored/storedtest"
 )
 
 func TestVerifyRepairsEntryObjectsDespiteADamagedOldBatch(t *testing.T) {

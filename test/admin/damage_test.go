@@ -15,11 +15,11 @@ import (
 	"github.com/cloudsoda/go-smb2"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/objectstore"
-	"sitefs/internal/smb/smbtest"
-	"sitefs/internal/smb/wire"
-	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/server/admin/api"
+	"sitefs/internal/server/smb/smbtest"
+	"sitefs/internal/server/smb/wire"
+	"sitefs/internal/storage/objectstore"
+	"sitefs/testbed/cluster"
 )
 
 // waitForFailedCheck waits until /healthz names check.

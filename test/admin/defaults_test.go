@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/config"
-	"sitefs/internal/security"
-	"sitefs/internal/smb/smbtest"
-	"sitefs/internal/smb/wire"
+	"sitefs/internal/filesystem/security"
+	"sitefs/internal/server/config"
+	"sitefs/internal/server/smb/smbtest"
+	"sitefs/internal/server/smb/wire"
 )
 
 func TestOnlyAnAdministratorCanTakeOverANewRoot(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"github.com/cloudsoda/go-smb2"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/testbed/cluster"
+	"sitefs/testbed/cluster"
 )
 
 func TestDirectoryTimeSurvivesACrashAndAdvancesForALateArrival(t *testing.T) {

@@ -8,12 +8,12 @@ import (
 	"github.com/cloudsoda/go-smb2"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/objectstore"
-	"sitefs/internal/record"
-	"sitefs/internal/smb/smbtest"
-	"sitefs/internal/smb/wire"
-	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/server/admin/api"
+	"sitefs/internal/server/smb/smbtest"
+	"sitefs/internal/server/smb/wire"
+	"sitefs/internal/storage/objectstore"
+	"sitefs/internal/storage/record"
+	"sitefs/testbed/cluster"
 )
 
 // rawFile is a handle for writing on a connection of its own, at the first site.

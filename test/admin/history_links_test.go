@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/security"
-	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/filesystem/security"
+	"sitefs/testbed/cluster"
 )
 
 // saveLikeWord replaces name through two temporary files. afterRenames runs before the original is deleted.

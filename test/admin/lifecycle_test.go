@@ -8,7 +8,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/testbed/cluster"
+	"sitefs/testbed/cluster"
 )
 
 func TestLifecycleRuleForNoncurrentVersionsIsRefused(t *testing.T) {

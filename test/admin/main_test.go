@@ -21,15 +21,15 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/admin/webhook"
-	"sitefs/internal/objectstore/s3store"
-	"sitefs/internal/smb/auth"
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/clustertest"
-	"sitefs/internal/testbed/smbclient"
-	"sitefs/internal/testbed/store/storetest"
-	"sitefs/internal/testbed/workload"
+	"sitefs/internal/server/admin/api"
+	"sitefs/internal/server/admin/webhook"
+	"sitefs/internal/server/smb/auth"
+	"sitefs/internal/storage/objectstore/s3store"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/clustertest"
+	"sitefs/testbed/smbclient"
+	"sitefs/testbed/store/storetest"
+	"sitefs/testbed/workload"
 )
 
 const (

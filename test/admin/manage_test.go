@@ -11,12 +11,12 @@ import (
 	"github.com/cloudsoda/go-smb2"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/feed"
-	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
-	"sitefs/internal/record"
-	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/replication/feed"
+	"sitefs/internal/server/admin/api"
+	"sitefs/internal/storage/objectstore"
+	"sitefs/internal/storage/record"
+	"sitefs/testbed/cluster"
 )
 
 func TestPinnedFilesAreReadableInAnOutage(t *testing.T) {

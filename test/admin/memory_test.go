@@ -13,11 +13,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/security"
-	"sitefs/internal/smb/smbtest"
-	"sitefs/internal/smb/wire"
-	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/filesystem/security"
+	"sitefs/internal/server/admin/api"
+	"sitefs/internal/server/smb/smbtest"
+	"sitefs/internal/server/smb/wire"
+	"sitefs/testbed/cluster"
 )
 
 const maxResidentBytes, minJournalRecords = 2 << 30, 100_000

@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/namespace"
-	"sitefs/internal/security"
-	"sitefs/internal/smb/smbtest"
-	"sitefs/internal/smb/wire"
-	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/security"
+	"sitefs/internal/server/smb/smbtest"
+	"sitefs/internal/server/smb/wire"
+	"sitefs/testbed/cluster"
 )
 
 // This file models `robocopy /MIR /B /COPYALL /DCOPY:DAT`. Robocopy itself is not run.

@@ -15,11 +15,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/admin/webhook"
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/smbclient"
-	"sitefs/internal/testbed/workload"
+	"sitefs/internal/server/admin/api"
+	"sitefs/internal/server/admin/webhook"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/smbclient"
+	"sitefs/testbed/workload"
 )
 
 // editor is one workstation at the first site that creates a file and edits a document, in a loop.

@@ -6,12 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/replica"
-	"sitefs/internal/security"
-	"sitefs/internal/smb/auth"
-	"sitefs/internal/smb/smbtest"
-	"sitefs/internal/smb/wire"
-	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/filesystem/security"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/server/smb/auth"
+	"sitefs/internal/server/smb/smbtest"
+	"sitefs/internal/server/smb/wire"
+	"sitefs/testbed/cluster"
 )
 
 func (f *fixture) connectRawToMember(name string) *smbtest.Client {

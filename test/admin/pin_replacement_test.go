@@ -5,7 +5,7 @@ import (
 
 	"github.com/cloudsoda/go-smb2"
 
-	"sitefs/internal/admin/api"
+	"sitefs/internal/server/admin/api"
 )
 
 func TestPinCoversADirectoryThatIsMadeAgain(t *testing.T) {

@@ -9,12 +9,12 @@ import (
 	"github.com/cloudsoda/go-smb2"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/namespace"
-	"sitefs/internal/objectstore"
-	"sitefs/internal/security"
-	"sitefs/internal/smb/smbtest"
-	"sitefs/internal/smb/wire"
-	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/security"
+	"sitefs/internal/server/smb/smbtest"
+	"sitefs/internal/server/smb/wire"
+	"sitefs/internal/storage/objectstore"
+	"sitefs/testbed/cluster"
 )
 
 func openAt(client *smbtest.Client, name string, asOf time.Time) smbtest.Reply {

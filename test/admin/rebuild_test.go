@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/testbed/cluster"
+	"sitefs/testbed/cluster"
 )
 
 func TestCommandsDoNotAnswerFromAnIndexThatIsBeingRebuilt(t *testing.T) {

@@ -15,11 +15,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/smbclient"
-	"sitefs/internal/testbed/store/storetest"
-	"sitefs/internal/testbed/workload"
+	"sitefs/internal/server/admin/api"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/smbclient"
+	"sitefs/testbed/store/storetest"
+	"sitefs/testbed/workload"
 )
 
 // damageFiles inverts the first byte of each occurrence of marker in a state directory of site01.

@@ -15,8 +15,8 @@ import (
 	"github.com/cloudsoda/go-smb2"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/objectstore"
-	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/storage/objectstore"
+	"sitefs/testbed/cluster"
 )
 
 var (

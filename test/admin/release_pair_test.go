@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/smb/smbtest"
-	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/server/admin/api"
+	"sitefs/internal/server/smb/smbtest"
+	"sitefs/testbed/cluster"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"github.com/cloudsoda/go-smb2"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/server/admin/api"
+	"sitefs/testbed/cluster"
 )
 
 // runForEachRelease runs test on each archive that TestWriteReleaseFixture wrote.

@@ -9,9 +9,9 @@ import (
 	"github.com/cloudsoda/go-smb2"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/namespace"
-	"sitefs/internal/objectstore"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/server/admin/api"
+	"sitefs/internal/storage/objectstore"
 )
 
 func TestRestoreAFileToAListedTime(t *testing.T) {

@@ -12,12 +12,12 @@ import (
 	"github.com/cloudsoda/go-smb2"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/objectstore"
-	"sitefs/internal/security"
-	"sitefs/internal/smb/smbtest"
-	"sitefs/internal/smb/wire"
-	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/filesystem/security"
+	"sitefs/internal/server/admin/api"
+	"sitefs/internal/server/smb/smbtest"
+	"sitefs/internal/server/smb/wire"
+	"sitefs/internal/storage/objectstore"
+	"sitefs/testbed/cluster"
 )
 
 // readVersions returns the contents that the user may read in one directory beneath .sitefs-versions.

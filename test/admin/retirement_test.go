@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/server/admin/api"
+	"sitefs/testbed/cluster"
 )
 
 // startRetiredGateway starts a gateway outside the cluster, which takes any exit for a crash. The result waits for that exit.

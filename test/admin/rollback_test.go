@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/testbed/cluster"
+	"sitefs/testbed/cluster"
 )
 
 func TestDrainedGatewayReturnsToThePreviousRelease(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 	"github.com/cloudsoda/go-smb2"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/admin/webhook"
-	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/server/admin/api"
+	"sitefs/internal/server/admin/webhook"
+	"sitefs/testbed/cluster"
 )
 
 func TestOnlyTheHealthCheckAnswersWithoutAToken(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/admin/webhook"
-	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/server/admin/api"
+	"sitefs/internal/server/admin/webhook"
+	"sitefs/testbed/cluster"
 )
 
 func TestLostDiskIsReportedByPathAndUser(t *testing.T) {

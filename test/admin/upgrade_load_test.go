@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/testbed/checker"
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/workload"
+	"sitefs/internal/server/admin/api"
+	"sitefs/testbed/checker"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/workload"
 )
 
 func TestPromisesHoldDuringARollingUpgrade(t *testing.T) {

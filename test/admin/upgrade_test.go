@@ -13,8 +13,8 @@ import (
 	"github.com/cloudsoda/go-smb2"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/testbed/cluster"
+	"sitefs/internal/server/admin/api"
+	"sitefs/testbed/cluster"
 )
 
 // The last commits whose highest format versions are 1, 2 and 3.

@@ -17,8 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const importPrefix = "sitefs/internal/"
-
 var repository = os.DirFS("../..")
 
 // layer is a row of the package table in docs/architecture.md.
@@ -32,7 +30,7 @@ func readLayers(t *testing.T) map[string]layer {
 	text, err := fs.ReadFile(repository, "docs/architecture.md")
 	require.NoError(t, err)
 	layers := map[string]layer{}
-	for index, row := range regexp.MustCompile("(?m)^\\| `(\\w+)` \\| (yes|no) \\|").FindAllSubmatch(text, -1) {
+	for index, row := range regexp.MustCompile("(?m)^\\| `([\\w/]+)` \\| (yes|no) \\|").FindAllSubmatch(text, -1) {
 		layers[string(row[1])] = layer{index, string(row[2]) == "yes"}
 	}
 	return layers
@@ -53,29 +51,40 @@ func visitSources(t *testing.T, root string, visit func(path string, file *ast.F
 	}))
 }
 
-// listImports returns the top-level packages under internal/ that file imports.
-func listImports(file *ast.File) (names []string) {
-	for _, specification := range file.Imports {
-		path, _ := strconv.Unquote(specification.Path.Value)
-		if rest, isInternal := strings.CutPrefix(path, importPrefix); isInternal {
-			names = append(names, strings.Split(rest, "/")[0])
+// findLayer returns the layer of a file or package, whose path starts with "internal/".
+func findLayer(t *testing.T, layers map[string]layer, path string) layer {
+	for name, layer := range layers {
+		if strings.HasPrefix(path+"/", "internal/"+name+"/") {
+			return layer
 		}
 	}
-	return names
+	require.Failf(t, "undocumented package", "%s is missing from docs/architecture.md", path)
+	return layer{}
+}
+
+// listImports returns the packages of this module that file imports, relative to the repository.
+func listImports(file *ast.File) (paths []string) {
+	for _, specification := range file.Imports {
+		path, _ := strconv.Unquote(specification.Path.Value)
+		if relativePath, isOwn := strings.CutPrefix(path, "sitefs/"); isOwn {
+			paths = append(paths, relativePath)
+		}
+	}
+	return paths
 }
 
 func TestImportsPointOneWay(t *testing.T) {
 	layers := readLayers(t)
 	visitSources(t, "internal", func(path string, file *ast.File) {
-		name := strings.Split(path, "/")[1]
-		own, isDocumented := layers[name]
-		assert.True(t, isDocumented, "package %s is missing from docs/architecture.md", name)
+		own := findLayer(t, layers, path)
 		for _, imported := range listImports(file) {
-			assert.GreaterOrEqual(t, layers[imported].index, own.index, "%s imports %s", path, imported)
+			assert.GreaterOrEqual(t, findLayer(t, layers, imported).index, own.index, "%s imports %s", path, imported)
 		}
 	})
 	visitSources(t, "cmd/sitefs", func(path string, file *ast.File) {
-		assert.NotContains(t, listImports(file), "testbed", path)
+		for _, imported := range listImports(file) {
+			assert.True(t, strings.HasPrefix(imported, "internal/"), "%s imports %s", path, imported)
+		}
 	})
 }
 
@@ -85,7 +94,7 @@ func TestSimulatedPackagesUseTheInjectedRuntime(t *testing.T) {
 		"context.WithTimeout", "context.WithDeadline", "context.WithCancel", "context.AfterFunc", "sync.WaitGroup", "sync.Cond",
 	}
 	// These subpackages are test support, which the simulation does not run.
-	exemptPrefixes := []string{"internal/site/sitetest/"}
+	exemptPrefixes := []string{"internal/server/site/sitetest/"}
 	for name, layer := range readLayers(t) {
 		if !layer.isSimulated {
 			continue

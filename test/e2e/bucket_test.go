@@ -12,13 +12,13 @@ import (
 	"github.com/cloudsoda/go-smb2"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/objectstore"
-	"sitefs/internal/objectstore/s3store"
-	"sitefs/internal/stored/storedtest"
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/clustertest"
-	"sitefs/internal/testbed/store/storetest"
-	"sitefs/internal/testbed/workload"
+	"sitefs/internal/storage/objectstore"
+	"sitefs/internal/storage/objectstore/s3store"
+	"sitefs/internal/tools/stored/storedtest"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/clustertest"
+	"sitefs/testbed/store/storetest"
+	"sitefs/testbed/workload"
 )
 
 func TestCollectThenVerifyThenExportWithoutGateways(t *testing.T) {

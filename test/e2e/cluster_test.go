@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"sitefs/internal/testbed/checker"
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/clustertest"
-	"sitefs/internal/testbed/workload"
+	"sitefs/testbed/checker"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/clustertest"
+	"sitefs/testbed/workload"
 )
 
 var binaryDirectory string

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/workload"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/workload"
 )
 
 func newTestbedCommand(arguments ...string) *exec.Cmd {

@@ -19,15 +19,15 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/objectstore"
-	"sitefs/internal/objectstore/s3store"
-	"sitefs/internal/stored/storedtest"
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/clustertest"
-	"sitefs/internal/testbed/smbclient"
-	"sitefs/internal/testbed/store"
-	"sitefs/internal/testbed/store/storetest"
-	"sitefs/internal/testbed/workload"
+	"sitefs/internal/storage/objectstore"
+	"sitefs/internal/storage/objectstore/s3store"
+	"sitefs/internal/tools/stored/storedtest"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/clustertest"
+	"sitefs/testbed/smbclient"
+	"sitefs/testbed/store"
+	"sitefs/testbed/store/storetest"
+	"sitefs/testbed/workload"
 )
 
 const (

@@ -7,12 +7,12 @@ import (
 	"github.com/cloudsoda/go-smb2"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/objectstore"
-	"sitefs/internal/objectstore/s3store"
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/clustertest"
-	"sitefs/internal/testbed/store/storetest"
-	"sitefs/internal/testbed/workload"
+	"sitefs/internal/storage/objectstore"
+	"sitefs/internal/storage/objectstore/s3store"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/clustertest"
+	"sitefs/testbed/store/storetest"
+	"sitefs/testbed/workload"
 )
 
 func TestImportThenEditOnBothSidesThenRebuildTheIndex(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/testbed/scale"
+	"sitefs/testbed/scale"
 )
 
 // The commands check every answer themselves, and fail on a wrong one.

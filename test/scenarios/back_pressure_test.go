@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"sitefs/internal/site"
+	"sitefs/internal/server/site"
 )
 
 func TestWritersAreNotSlowedInAnOutage(t *testing.T) {

@@ -6,12 +6,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"sitefs/internal/site"
+	"sitefs/internal/server/site"
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/security"
-	"sitefs/internal/vfs"
+	"sitefs/internal/filesystem/security"
+	"sitefs/internal/filesystem/vfs"
 )
 
 func TestSavesThroughOneTemporaryNameSharePuts(t *testing.T) {

@@ -11,11 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"sitefs/internal/kv"
-	"sitefs/internal/objectstore/memstore"
+	"sitefs/internal/filesystem/vfs"
 	"sitefs/internal/platform"
-	"sitefs/internal/site"
-	"sitefs/internal/vfs"
+	"sitefs/internal/server/site"
+	"sitefs/internal/storage/kv"
+	"sitefs/internal/storage/objectstore/memstore"
 )
 
 const benchmarkDirectory = "projects/2027/drawings"

@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/namespace"
-	"sitefs/internal/objectstore"
-	"sitefs/internal/record"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/storage/objectstore"
+	"sitefs/internal/storage/record"
 )
 
 // listStoredHeaders returns the header of every version of every entry object.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/namespace"
-	"sitefs/internal/record"
-	"sitefs/internal/vfs"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/storage/record"
 )
 
 func TestBulkChangesBecomeOneRescanExceptForOpenFiles(t *testing.T) {

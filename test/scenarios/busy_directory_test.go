@@ -15,10 +15,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/namespace"
-	"sitefs/internal/record"
-	"sitefs/internal/replica"
-	"sitefs/internal/vfs"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/storage/record"
 )
 
 var (

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"sitefs/internal/vfs"
+	"sitefs/internal/filesystem/vfs"
 )
 
 // client makes the calls that a file server makes for one of its clients.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/replica"
-	"sitefs/internal/site"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/server/site"
 )
 
 func TestClockThatIsAheadExpiresNothing(t *testing.T) {

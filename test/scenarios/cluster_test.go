@@ -13,14 +13,14 @@ import (
 	"testing/synctest"
 	"time"
 
-	"sitefs/internal/feed"
-	"sitefs/internal/kv"
-	"sitefs/internal/objectstore"
-	"sitefs/internal/objectstore/memstore"
+	"sitefs/internal/filesystem/vfs"
 	"sitefs/internal/platform"
 	"sitefs/internal/platform/memdisk"
-	"sitefs/internal/site"
-	"sitefs/internal/vfs"
+	"sitefs/internal/replication/feed"
+	"sitefs/internal/server/site"
+	"sitefs/internal/storage/kv"
+	"sitefs/internal/storage/objectstore"
+	"sitefs/internal/storage/objectstore/memstore"
 )
 
 const (

@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/kv"
-	"sitefs/internal/namespace"
-	"sitefs/internal/site"
-	"sitefs/internal/vfs"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/server/site"
+	"sitefs/internal/storage/kv"
 )
 
 // observedStore calls onRead before each lookup, and before each lookup or scan of a snapshot.

@@ -11,13 +11,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	"sitefs/internal/feed"
-	"sitefs/internal/index"
-	"sitefs/internal/kv"
-	"sitefs/internal/namespace"
-	"sitefs/internal/objectstore"
-	"sitefs/internal/pin"
-	"sitefs/internal/vfs"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/replication/feed"
+	"sitefs/internal/replication/pin"
+	"sitefs/internal/storage/index"
+	"sitefs/internal/storage/kv"
+	"sitefs/internal/storage/objectstore"
 )
 
 var errUnknownCommand = errors.New("unknown command")

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"sitefs/internal/vfs"
+	"sitefs/internal/filesystem/vfs"
 )
 
 var contentionSeedCount = flag.Int("contention-seeds", 48, "number of seeds of TestUploadsDrainAfterRacingRenames")

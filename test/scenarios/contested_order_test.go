@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"sitefs/internal/namespace"
+	"sitefs/internal/filesystem/namespace"
 )
 
 // refusePuts restarts g, and fails its puts of name in the root until the result is set to false.

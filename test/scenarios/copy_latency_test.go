@@ -5,7 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"sitefs/internal/namespace"
+	"sitefs/internal/filesystem/namespace"
 )
 
 func TestSlowConflictCopyDelaysALaterOneOnlyBriefly(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"sitefs/internal/replica"
+	"sitefs/internal/replication/replica"
 )
 
 // A site that is catching up shows a change well before it has handled the change's event.

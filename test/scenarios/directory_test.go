@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/security"
-	"sitefs/internal/vfs"
+	"sitefs/internal/filesystem/security"
+	"sitefs/internal/filesystem/vfs"
 )
 
 func TestRemovalBehindALongUploadDelaysNoSave(t *testing.T) {

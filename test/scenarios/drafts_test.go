@@ -5,9 +5,9 @@ import (
 	"strconv"
 	"strings"
 
-	"sitefs/internal/objectstore"
-	"sitefs/internal/record"
-	"sitefs/internal/vfs"
+	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/storage/objectstore"
+	"sitefs/internal/storage/record"
 )
 
 func (g *gateway) runDraftCommand(user client, command string, arguments []string) (result string, err error) {

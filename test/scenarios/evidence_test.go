@@ -7,11 +7,11 @@ import (
 	"strings"
 	"time"
 
-	"sitefs/internal/journal"
-	"sitefs/internal/namespace"
-	"sitefs/internal/objectstore"
-	"sitefs/internal/replica"
-	"sitefs/internal/vfs"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/storage/journal"
+	"sitefs/internal/storage/objectstore"
 )
 
 func (g *gateway) runEvidenceCommand(user client, command string, arguments []string) (result string, err error) {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/smb/files/fscc"
-	"sitefs/internal/vfs"
+	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/server/smb/files/fscc"
 )
 
 func TestRacingExtendedAttributesMergeByName(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/vfs"
+	"sitefs/internal/filesystem/vfs"
 )
 
 func TestFallbackNeedsAccessUnderItsOwnDescriptor(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"sitefs/internal/namespace"
-	"sitefs/internal/objectstore"
-	"sitefs/internal/record"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/storage/objectstore"
+	"sitefs/internal/storage/record"
 )
 
 func TestDeleteOfARenamedFileWaitsForItsConflictCopy(t *testing.T) {

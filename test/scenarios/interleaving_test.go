@@ -11,10 +11,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"sitefs/internal/record"
-	"sitefs/internal/replica"
-	"sitefs/internal/testbed/interleaving"
-	"sitefs/internal/vfs"
+	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/storage/record"
+	"sitefs/testbed/interleaving"
 )
 
 var interleavingCount = flag.Int("interleavings", 150, "number of cases that TestInterleavings draws from each suite, or 0 for all")
@@ -238,7 +238,7 @@ func checkInterleavings(t *testing.T, suite interleaving.Suite, streamSuffix str
 	}
 }
 
-// TestInterleavings holds the real file system to the requirements that internal/openfile meets as a model.
+// TestInterleavings holds the real file system to the requirements that internal/filesystem/openfile meets as a model.
 func TestInterleavings(t *testing.T) {
 	for _, suite := range interleaving.ListSuites() {
 		for name, streamSuffix := range map[string]string{"data": "", "named stream": ":notes"} {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/namespace"
-	"sitefs/internal/replica"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/replication/replica"
 )
 
 // A's queue of "first" and "second" loses the name, and is stored at the second conflict name in two puts, because "second"

@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"sitefs/internal/feed"
-	"sitefs/internal/objectstore"
 	"sitefs/internal/platform"
+	"sitefs/internal/replication/feed"
+	"sitefs/internal/storage/objectstore"
 )
 
 var errLinkDown = errors.New("link is down")

@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"sitefs/internal/cache/chunker"
-	"sitefs/internal/index"
-	"sitefs/internal/kv"
-	"sitefs/internal/objectstore/memstore"
 	"sitefs/internal/platform"
-	"sitefs/internal/record"
+	"sitefs/internal/storage/cache/chunker"
+	"sitefs/internal/storage/index"
+	"sitefs/internal/storage/kv"
+	"sitefs/internal/storage/objectstore/memstore"
+	"sitefs/internal/storage/record"
 )
 
 // TestMain first uses the process-wide zstd codecs. They make channels on first use, and a channel

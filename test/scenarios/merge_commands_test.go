@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"sitefs/internal/security"
-	"sitefs/internal/vfs"
+	"sitefs/internal/filesystem/security"
+	"sitefs/internal/filesystem/vfs"
 )
 
 func (g *gateway) runMergeQuery(user client, command string, arguments []string) (string, error) {

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"sitefs/internal/vfs"
+	"sitefs/internal/filesystem/vfs"
 )
 
 // streamModel maps each stream of one file to its bytes. The key "" is the unnamed stream.

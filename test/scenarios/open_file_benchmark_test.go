@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"sitefs/internal/vfs"
+	"sitefs/internal/filesystem/vfs"
 )
 
 // BenchmarkOpenFile measures the requests of one device through one write handle.

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/vfs"
+	"sitefs/internal/filesystem/vfs"
 )
 
 // Transactions of different directories run in parallel, which a seeded simulation never does. Run

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"sitefs/internal/objectstore"
-	"sitefs/internal/site"
+	"sitefs/internal/server/site"
+	"sitefs/internal/storage/objectstore"
 )
 
 // refusingStore fails the gets and puts for which selectError returns an error.

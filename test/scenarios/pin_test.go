@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/kv"
-	"sitefs/internal/namespace"
-	"sitefs/internal/record"
-	"sitefs/internal/replica"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/storage/kv"
+	"sitefs/internal/storage/record"
 )
 
 func TestPinsMoveFromTheLocalStateIntoTheJournal(t *testing.T) {

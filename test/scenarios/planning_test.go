@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/namespace"
-	"sitefs/internal/replica"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/replication/replica"
 )
 
 // startBlockedPlan runs read in a plan of the directory at path, which then lasts until release is called.

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"sitefs/internal/filesystem/vfs"
 	"sitefs/internal/platform"
-	"sitefs/internal/site"
-	"sitefs/internal/vfs"
+	"sitefs/internal/server/site"
 )
 
 func (g *gateway) runReclaimCommand(_ client, command string, arguments []string) (string, error) {

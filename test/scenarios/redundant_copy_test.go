@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/namespace"
-	"sitefs/internal/replica"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/replication/replica"
 )
 
 // B's queue is a tombstone, for which its mkdir waits, and a restored file, which waits for the mkdir. It loses the name to

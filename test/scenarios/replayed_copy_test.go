@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/history"
-	"sitefs/internal/namespace"
+	"sitefs/internal/filesystem/history"
+	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
 )
 

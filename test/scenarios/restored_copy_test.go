@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/continuity"
+	"sitefs/internal/storage/continuity"
 )
 
 func TestRestoredCopyServesOnlyAfterCatchUpOrOverride(t *testing.T) {

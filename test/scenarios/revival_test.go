@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/namespace"
-	"sitefs/internal/record"
-	"sitefs/internal/replica"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/storage/record"
 )
 
 // B removes a directory in which A has an unstored file, so A goes on showing it.

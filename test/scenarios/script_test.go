@@ -13,7 +13,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"sitefs/internal/vfs"
+	"sitefs/internal/filesystem/vfs"
 )
 
 type scenario struct {

@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"sitefs/internal/vfs"
+	"sitefs/internal/filesystem/vfs"
 )
 
 const mebibyte = 1 << 20

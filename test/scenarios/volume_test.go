@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"sitefs/internal/vfs"
+	"sitefs/internal/filesystem/vfs"
 )
 
 // TestSyncCounts counts the requests that wait for the disk: each sync takes simulated time, which

@@ -18,11 +18,11 @@ import (
 
 	"github.com/cloudsoda/go-smb2"
 
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/clustertest"
-	"sitefs/internal/testbed/smbclient"
-	"sitefs/internal/testbed/workload"
 	"sitefs/test/interop/minio"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/clustertest"
+	"sitefs/testbed/smbclient"
+	"sitefs/testbed/workload"
 )
 
 var binaryDirectory string

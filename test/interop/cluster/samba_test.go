@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"sitefs/internal/testbed/bench"
-	"sitefs/internal/testbed/checker"
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/workload"
+	"sitefs/testbed/bench"
+	"sitefs/testbed/checker"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/workload"
 )
 
 // TestCheckerFindsEditsThatSambaLoses presents one Samba server as three sites.

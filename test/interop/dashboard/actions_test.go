@@ -11,10 +11,10 @@ import (
 	"github.com/cloudsoda/go-smb2"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/clustertest"
-	"sitefs/internal/testbed/smbclient"
-	"sitefs/internal/testbed/workload"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/clustertest"
+	"sitefs/testbed/smbclient"
+	"sitefs/testbed/workload"
 )
 
 const confirmButton = ".confirm button"

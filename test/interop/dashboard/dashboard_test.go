@@ -18,13 +18,13 @@ import (
 	"github.com/cloudsoda/go-smb2"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/admin/api"
-	"sitefs/internal/admin/display"
-	"sitefs/internal/smb/auth"
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/clustertest"
-	"sitefs/internal/testbed/smbclient"
-	"sitefs/internal/testbed/workload"
+	"sitefs/internal/server/admin/api"
+	"sitefs/internal/server/admin/display"
+	"sitefs/internal/server/smb/auth"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/clustertest"
+	"sitefs/testbed/smbclient"
+	"sitefs/testbed/workload"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/clustertest"
-	"sitefs/internal/testbed/desktop"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/clustertest"
+	"sitefs/testbed/desktop"
 )
 
 var binaryDirectory string

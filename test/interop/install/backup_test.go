@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/testbed/cluster"
 	"sitefs/test/interop/minio"
+	"sitefs/testbed/cluster"
 )
 
 // administrator has the program, and the root credentials of a MinIO that mc knows as "test".

@@ -17,11 +17,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/doctor"
-	"sitefs/internal/objectstore/s3store"
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/smbclient"
+	"sitefs/internal/storage/objectstore/s3store"
+	"sitefs/internal/tools/doctor"
 	"sitefs/test/interop/minio"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/smbclient"
 )
 
 const (

@@ -9,10 +9,10 @@ import (
 
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
-	"sitefs/internal/objectstore"
-	"sitefs/internal/objectstore/conformance"
-	"sitefs/internal/testbed/store/storetest"
+	"sitefs/internal/storage/objectstore"
+	"sitefs/internal/storage/objectstore/conformance"
 	"sitefs/test/interop/minio"
+	"sitefs/testbed/store/storetest"
 )
 
 // reconnectingStore repeats a put once if its connection broke, as the product's callers do. MinIO can

@@ -10,8 +10,8 @@ import (
 	"os/exec"
 	"testing"
 
-	"sitefs/internal/objectstore/s3store"
-	"sitefs/internal/testbed/store/storetest"
+	"sitefs/internal/storage/objectstore/s3store"
+	"sitefs/testbed/store/storetest"
 )
 
 // Start runs MinIO on a loopback port until the test ends, and returns the configuration of an empty,

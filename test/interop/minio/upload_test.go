@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/objectstore"
-	"sitefs/internal/stored/storedtest"
-	"sitefs/internal/testbed/store/storetest"
+	"sitefs/internal/storage/objectstore"
+	"sitefs/internal/tools/stored/storedtest"
+	"sitefs/testbed/store/storetest"
 )
 
 func TestMultipartUploadIsWholeAndConditional(t *testing.T) {

@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/testbed/checker"
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/clustertest"
-	"sitefs/internal/testbed/workload"
+	"sitefs/testbed/checker"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/clustertest"
+	"sitefs/testbed/workload"
 )
 
 // probedRules maps keys of mutations to the kind of probe that must fail without the rule.
@@ -25,8 +25,8 @@ var probedRules = map[string]string{
 
 // maskingRules maps keys of probedRules to the removal of another rule that also protects the probe's edit.
 var maskingRules = map[string][]edit{
-	"a stream follows the renames of its file":        {{"uploader/combine.go", "if !merge.WritesUserStream(race) ||", "if true ||"}},
-	"flushes do not split a save into partial writes": {{"conflict/verdict.go", "origin := compare(CompareWrittenRanges)", "origin := OriginNewer"}},
+	"a stream follows the renames of its file":        {{"replication/uploader/combine.go", "if !merge.WritesUserStream(race) ||", "if true ||"}},
+	"flushes do not split a save into partial writes": {{"filesystem/conflict/verdict.go", "origin := compare(CompareWrittenRanges)", "origin := OriginNewer"}},
 }
 
 func TestHistoryCheckFailsWithoutEachRule(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/testbed/simulation"
+	"sitefs/testbed/simulation"
 )
 
 func TestSimulationFailsWithoutEachRule(t *testing.T) {

@@ -5,30 +5,30 @@ package mutation
 // pairMutations run in the simulation with pairs.
 var pairMutations = map[string]mutation{
 	"a save waits for the standby": {lostEdit + "|" + wrongOrder + "|forced takeover", []edit{
-		{"pair/mirror.go", "s.request.wait(s.timeout) == nil", "true"},
+		{"replication/pair/mirror.go", "s.request.wait(s.timeout) == nil", "true"},
 	}},
 	"a standby syncs before it confirms": {lostEdit + "|damaged|dropped", []edit{
-		{"pair/receiver.go", "errors.Join(file.Sync(), file.Close())", "file.Close()"},
+		{"replication/pair/receiver.go", "errors.Join(file.Sync(), file.Close())", "file.Close()"},
 	}},
 	"a primary records the loss of its standby before it acknowledges": {wrongOrder, []edit{
-		{"pair/session.go", "if !isRequired {", "if !isRequired || true {"},
+		{"replication/pair/session.go", "if !isRequired {", "if !isRequired || true {"},
 	}},
 	"a primary answers only under a lease": {wrongOrder, []edit{
-		{"pair/term.go", "for !hasLease() {", "for false {"},
+		{"replication/pair/term.go", "for !hasLease() {", "for false {"},
 	}},
 	"only a recorded standby takes over": {wrongOrder, []edit{
-		{"pair/election.go", "case !hasRecordedStandby && !f.isSessionUnrecorded():", "case false:"},
+		{"replication/pair/election.go", "case !hasRecordedStandby && !f.isSessionUnrecorded():", "case false:"},
 	}},
 	"a deposed primary uploads the saves that only it has": {lostEdit, []edit{
-		{"pair/lineage.go", " && !c.HasServedAlone", ""},
+		{"replication/pair/lineage.go", " && !c.HasServedAlone", ""},
 	}},
 	"a standby's index follows its primary's": {wrongOrder + "|forced takeover", []edit{
-		{"pair/term.go", "config.Membership.ReplicateFeed = a.mirror.replicateFeed", ""},
+		{"replication/pair/term.go", "config.Membership.ReplicateFeed = a.mirror.replicateFeed", ""},
 	}},
 	"a standby has the load records": {lostEdit + "|" + needlessCopy, []edit{
-		{"pair/mirror.go", "err == nil && current != nil", "false"},
+		{"replication/pair/mirror.go", "err == nil && current != nil", "false"},
 	}},
 	"a standby has the cached content": {"forced takeover", []edit{
-		{"pair/term.go", "config.Cache.Observer = a.itemSender", ""},
+		{"replication/pair/term.go", "config.Cache.Observer = a.itemSender", ""},
 	}},
 }

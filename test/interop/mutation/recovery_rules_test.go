@@ -9,21 +9,21 @@ const lostAnsweredWrite = "answered bytes"
 func TestSimulationFailsWithoutEachRecoveryRule(t *testing.T) {
 	checkMutations(t, map[string]mutation{
 		"a write is in the journal before its reply": {lostAnsweredWrite, []edit{
-			{"continuity/continuity.go", "err := t.config.Journal.Flush(); err", "err := error(nil); err"},
+			{"storage/continuity/continuity.go", "err := t.config.Journal.Flush(); err", "err := error(nil); err"},
 		}},
 		"a reclaim needs the same boot": {lostAnsweredWrite, []edit{
-			{"continuity/continuity.go", "(e.isStopped || e.isSameBoot)", "true"},
+			{"storage/continuity/continuity.go", "(e.isStopped || e.isSameBoot)", "true"},
 		}},
 		"unreclaimed writes become a cut-off save": {"no cut-off save", []edit{
-			{"vfs/handle_recovery.go", "!log.isResumed {", "false {"},
+			{"filesystem/vfs/handle_recovery.go", "!log.isResumed {", "false {"},
 		}},
 	}, false)
 	checkMutations(t, map[string]mutation{
 		"a write waits for the standby": {lostAnsweredWrite, []edit{
-			{"continuity/continuity.go", "wait != nil {", "false {"},
+			{"storage/continuity/continuity.go", "wait != nil {", "false {"},
 		}},
 		"an isolated primary gives up its handles": {lostAnsweredWrite, []edit{
-			{"pair/term.go", "if mayStandbyContinueEpoch(f) {", "if false {"},
+			{"replication/pair/term.go", "if mayStandbyContinueEpoch(f) {", "if false {"},
 		}},
 	}, true)
 }

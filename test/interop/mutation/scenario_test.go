@@ -20,5 +20,5 @@ func requireScenarioFailure(t *testing.T, fileStem, title string, removal edit) 
 // Such a cycle is too rare for the simulation's seeds.
 func TestUploadsDeadlockWithoutTheSearchForCycles(t *testing.T) {
 	requireScenarioFailure(t, "upload_cycles", "changes that wait for each other after several lost races are stored",
-		edit{"uploader/cycle.go", "if len(candidates) == 0 ||", "if true ||"})
+		edit{"replication/uploader/cycle.go", "if len(candidates) == 0 ||", "if true ||"})
 }

@@ -9,44 +9,44 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// sessionMutations has an edit for each case of TestRules in internal/openfile, which removes the rule of that case.
+// sessionMutations has an edit for each case of TestRules in internal/filesystem/openfile, which removes the rule of that case.
 var sessionMutations = map[string]edit{
-	"overlapping writes do not merge":            {"openfile/state.go", "if !source.includesRange(s, e.Range) {", "if false {"},
-	"a truncation does not merge with an append": {"openfile/state.go", "shorter.truncatedBy == longer.truncatedBy", "true"},
-	"a late append merges with a rotation":       {"openfile/state.go", "e.setBy.session.isClosed()", "false"},
+	"overlapping writes do not merge":            {"filesystem/openfile/state.go", "if !source.includesRange(s, e.Range) {", "if false {"},
+	"a truncation does not merge with an append": {"filesystem/openfile/state.go", "shorter.truncatedBy == longer.truncatedBy", "true"},
+	"a late append merges with a rotation":       {"filesystem/openfile/state.go", "e.setBy.session.isClosed()", "false"},
 
-	"a read merges the other sessions":              {"openfile/session.go", "s.mergeSources(&effects)", ""},
-	"a read does not change what a close saves":     {"openfile/session.go", "if s.IsDirty() && s.overlay == 0 {", "if false {"},
-	"a write after a merge is a new one":            {"openfile/session.go", "source.vector.endWrites()", ""},
-	"a save does not merge an unfinished overwrite": {"openfile/session.go", " && !s.isSeparateSave(source)", ""},
-	"a lock ignores devices that do not lock":       {"openfile/session.go", "return isOrderedByLocks(id) && ", "return "},
-	"a lock does not excuse a whole save":           {"openfile/session.go", " && s.hasReadSinceMerge {", " {"},
-	"a lock and a read excuse any update":           {"openfile/session.go", "s.markRead(isOrderedByLocks)", ""},
-	"a loaded draft is not a conflict":              {"openfile/session.go", "s.markRead(loaded.vector.includes)", ""},
+	"a read merges the other sessions":              {"filesystem/openfile/session.go", "s.mergeSources(&effects)", ""},
+	"a read does not change what a close saves":     {"filesystem/openfile/session.go", "if s.IsDirty() && s.overlay == 0 {", "if false {"},
+	"a write after a merge is a new one":            {"filesystem/openfile/session.go", "source.vector.endWrites()", ""},
+	"a save does not merge an unfinished overwrite": {"filesystem/openfile/session.go", " && !s.isSeparateSave(source)", ""},
+	"a lock ignores devices that do not lock":       {"filesystem/openfile/session.go", "return isOrderedByLocks(id) && ", "return "},
+	"a lock does not excuse a whole save":           {"filesystem/openfile/session.go", " && s.hasReadSinceMerge {", " {"},
+	"a lock and a read excuse any update":           {"filesystem/openfile/session.go", "s.markRead(isOrderedByLocks)", ""},
+	"a loaded draft is not a conflict":              {"filesystem/openfile/session.go", "s.markRead(loaded.vector.includes)", ""},
 
-	"an append merges the rows before it":                        {"openfile/write.go", "case s.isAppendToOthers(r.Start):", "case false:"},
-	"a first write beyond the end is into the other's content":   {"openfile/write.go", "s.counter == 0 && s.Size() < offset", "false"},
-	"a header is no append to an emptied file":                   {"openfile/write.go", "s.hasQueriedSize && offset == s.queriedSize", "true"},
-	"a flushed log goes on at offset 0":                          {"openfile/write.go", "end.isRotated()", "false"},
-	"a slot of a flushed file is updated":                        {"openfile/write.go", "r.Start > 0 && !s.hasReadView", "false"},
-	"a close leaves a rotated log empty":                         {"openfile/write.go", "ok && len(m.changes) > 0", "ok && len(m.changes) < 0"},
-	"a log follows a rotation":                                   {"openfile/write.go", "other.emptiedBy = id", ""},
-	"a device that has read nothing rewrites its record":         {"openfile/write.go", "case s.updatesRecord(r):", "case false:"},
-	"a device that has read nothing does not patch a whole save": {"openfile/write.go", "isPartialUpdate(changedBytes, flushed.end.size)", "changedBytes > 0"},
-	"replacing unread bytes keeps their version":                 {"openfile/write.go", "s.keepReplacedVersion(e, id, effects)", "_ = e"},
+	"an append merges the rows before it":                        {"filesystem/openfile/write.go", "case s.isAppendToOthers(r.Start):", "case false:"},
+	"a first write beyond the end is into the other's content":   {"filesystem/openfile/write.go", "s.counter == 0 && s.Size() < offset", "false"},
+	"a header is no append to an emptied file":                   {"filesystem/openfile/write.go", "s.hasQueriedSize && offset == s.queriedSize", "true"},
+	"a flushed log goes on at offset 0":                          {"filesystem/openfile/write.go", "end.isRotated()", "false"},
+	"a slot of a flushed file is updated":                        {"filesystem/openfile/write.go", "r.Start > 0 && !s.hasReadView", "false"},
+	"a close leaves a rotated log empty":                         {"filesystem/openfile/write.go", "ok && len(m.changes) > 0", "ok && len(m.changes) < 0"},
+	"a log follows a rotation":                                   {"filesystem/openfile/write.go", "other.emptiedBy = id", ""},
+	"a device that has read nothing rewrites its record":         {"filesystem/openfile/write.go", "case s.updatesRecord(r):", "case false:"},
+	"a device that has read nothing does not patch a whole save": {"filesystem/openfile/write.go", "isPartialUpdate(changedBytes, flushed.end.size)", "changedBytes > 0"},
+	"replacing unread bytes keeps their version":                 {"filesystem/openfile/write.go", "s.keepReplacedVersion(e, id, effects)", "_ = e"},
 
-	"a small update of unread bytes is reported": {"openfile/replaced.go", "r.cause == causeUnreadBytes && r.isPartlyKeptBy(d)", "false"},
-	"a lock excuses a small update":              {"openfile/replaced.go", "cause = causeLockedBytes", ""},
-	"a split save is kept whole":                 {"openfile/replaced.go", "if author == replacer ||", "if true ||"},
+	"a small update of unread bytes is reported": {"filesystem/openfile/replaced.go", "r.cause == causeUnreadBytes && r.isPartlyKeptBy(d)", "false"},
+	"a lock excuses a small update":              {"filesystem/openfile/replaced.go", "cause = causeLockedBytes", ""},
+	"a split save is kept whole":                 {"filesystem/openfile/replaced.go", "if author == replacer ||", "if true ||"},
 
-	"a former head is not replaced unread":          {"openfile/commit.go", "if !c.isReplaceableBy(d) {", "if false {"},
-	"a flush does not end a locked save":            {"openfile/commit.go", "return slices.Contains(kept, r)", "return d.vector.includes(r.replacedBy)"},
-	"a save with a refused write is not saved":      {"openfile/commit.go", "if s.IsIncomplete() {", "if false {"},
-	"a flush includes the other drafts":             {"openfile/commit.go", "range stream.listFlushed() {", "range stream.listFlushed()[:1] {"},
-	"a replaced version is kept once":               {"openfile/commit.go", "replacer.markRead(r.vector.includes)", ""},
-	"open writers that have diverged make one copy": {"openfile/commit.go", "!s.headAuthor.isClosed()", "false"},
-	"the last save has the name":                    {"openfile/commit.go", "!s.headAuthor.isClosed()", "true"},
-	"a late publication leaves the name":            {"openfile/commit.go", "if d.content < s.head.content {", "if false {"},
+	"a former head is not replaced unread":          {"filesystem/openfile/commit.go", "if !c.isReplaceableBy(d) {", "if false {"},
+	"a flush does not end a locked save":            {"filesystem/openfile/commit.go", "return slices.Contains(kept, r)", "return d.vector.includes(r.replacedBy)"},
+	"a save with a refused write is not saved":      {"filesystem/openfile/commit.go", "if s.IsIncomplete() {", "if false {"},
+	"a flush includes the other drafts":             {"filesystem/openfile/commit.go", "range stream.listFlushed() {", "range stream.listFlushed()[:1] {"},
+	"a replaced version is kept once":               {"filesystem/openfile/commit.go", "replacer.markRead(r.vector.includes)", ""},
+	"open writers that have diverged make one copy": {"filesystem/openfile/commit.go", "!s.headAuthor.isClosed()", "false"},
+	"the last save has the name":                    {"filesystem/openfile/commit.go", "!s.headAuthor.isClosed()", "true"},
+	"a late publication leaves the name":            {"filesystem/openfile/commit.go", "if d.content < s.head.content {", "if false {"},
 }
 
 func TestSessionCaseFailsWithoutItsRule(t *testing.T) {
@@ -54,7 +54,7 @@ func TestSessionCaseFailsWithoutItsRule(t *testing.T) {
 		t.Run(rule, func(t *testing.T) {
 			t.Parallel()
 			testName := "TestRules/" + strings.ReplaceAll(rule, " ", "_")
-			output, err := runGoWithEdits(t, []edit{removal}, "test", "-vet=off", "-run", testName, "./internal/openfile")
+			output, err := runGoWithEdits(t, []edit{removal}, "test", "-vet=off", "-run", testName, "./internal/filesystem/openfile")
 			require.Error(t, err, "%s", output)
 			require.Contains(t, string(output), "--- FAIL: "+testName)
 		})

@@ -18,12 +18,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/smb/auth"
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/clustertest"
-	"sitefs/internal/testbed/link"
-	"sitefs/internal/testbed/store/storetest"
-	"sitefs/internal/testbed/workload"
+	"sitefs/internal/server/smb/auth"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/clustertest"
+	"sitefs/testbed/link"
+	"sitefs/testbed/store/storetest"
+	"sitefs/testbed/workload"
 )
 
 const (

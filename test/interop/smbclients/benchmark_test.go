@@ -14,9 +14,9 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/security"
-	"sitefs/internal/smb/smbtest"
-	"sitefs/internal/smb/wire"
+	"sitefs/internal/filesystem/security"
+	"sitefs/internal/server/smb/smbtest"
+	"sitefs/internal/server/smb/wire"
 )
 
 // BenchmarkStat measures the cost of a signed round trip to a gateway process. One operation is CREATE,

@@ -16,11 +16,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/security"
-	"sitefs/internal/smb/smbtest"
-	"sitefs/internal/smb/wire"
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/clustertest"
+	"sitefs/internal/filesystem/security"
+	"sitefs/internal/server/smb/smbtest"
+	"sitefs/internal/server/smb/wire"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/clustertest"
 )
 
 // domainController is a Samba Active Directory domain of which only the KDC runs, on loopback.

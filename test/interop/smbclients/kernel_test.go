@@ -20,9 +20,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/clustertest"
-	"sitefs/internal/testbed/link"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/clustertest"
+	"sitefs/testbed/link"
 )
 
 var guestModules = []string{"virtio_pci", "virtio_net", "sha512_generic", "cmac", "ecb", "ctr", "ccm", "ghash_generic", "gcm", "nls_utf8", "cifs"}

@@ -17,10 +17,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/smb/auth"
-	"sitefs/internal/smb/smbtest"
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/clustertest"
+	"sitefs/internal/server/smb/auth"
+	"sitefs/internal/server/smb/smbtest"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/clustertest"
 )
 
 const (

@@ -5,8 +5,8 @@ package smbclients
 import (
 	"testing"
 
-	"sitefs/internal/security"
-	"sitefs/internal/testbed/clustertest"
+	"sitefs/internal/filesystem/security"
+	"sitefs/testbed/clustertest"
 )
 
 func newDefaultClient(sites *clustertest.Cluster, address string) sambaClient {

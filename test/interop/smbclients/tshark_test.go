@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/security"
-	"sitefs/internal/smb/smbtest"
-	"sitefs/internal/smb/wire"
+	"sitefs/internal/filesystem/security"
+	"sitefs/internal/server/smb/smbtest"
+	"sitefs/internal/server/smb/wire"
 )
 
 // recording is one connection's traffic in the input format of text2pcap.

@@ -19,9 +19,9 @@ import (
 	"testing"
 	"time"
 
-	"sitefs/internal/smb/auth"
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/clustertest"
+	"sitefs/internal/server/smb/auth"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/clustertest"
 )
 
 const (

@@ -14,9 +14,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/clustertest"
-	"sitefs/internal/testbed/workload"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/clustertest"
+	"sitefs/testbed/workload"
 )
 
 // Each benchmark is one run. Use -benchtime 1x and -count.

@@ -12,11 +12,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/clustertest"
-	"sitefs/internal/testbed/link"
-	"sitefs/internal/testbed/smbclient"
-	"sitefs/internal/testbed/workload"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/clustertest"
+	"sitefs/testbed/link"
+	"sitefs/testbed/smbclient"
+	"sitefs/testbed/workload"
 
 	smb2 "github.com/cloudsoda/go-smb2"
 )

@@ -19,10 +19,10 @@ import (
 
 	"sitefs/internal/platform/bandwidth"
 	"sitefs/internal/platform/priority"
-	"sitefs/internal/testbed/cluster"
-	"sitefs/internal/testbed/link"
-	"sitefs/internal/testbed/workload"
-	"sitefs/internal/transport"
+	"sitefs/internal/replication/transport"
+	"sitefs/testbed/cluster"
+	"sitefs/testbed/link"
+	"sitefs/testbed/workload"
 )
 
 // BenchmarkTransport sends what one site receives at peak over the 250 ms link, without the rest of the

@@ -12,7 +12,7 @@ import (
 	"regexp"
 	"strings"
 
-	"sitefs/internal/testbed/simulation"
+	"sitefs/testbed/simulation"
 )
 
 const (

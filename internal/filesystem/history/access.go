@@ -1,0 +1,156 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/storage/record"
+)
+
+// Successor is a later state of the file that a version belongs to, or of a file that took one of its names.
+// Access to the version needs the ACL of each, so that a revocation covers history.
+type Successor struct {
+	DirectoryID uint64
+	Metadata    *record.Metadata
+	// deletionTime is set if the file was deleted, other than as a step of a save.
+	deletionTime int64
+}
+
+// ListSuccessors follows the file of version through its renames, also those that this site has not stored
+// yet. At each name it returns the current file, and the last state of each that was deleted or replaced.
+func (r *Reader) ListSuccessors(ctx context.Context, version Version) ([]Successor, error) {
+	search := successorSearch{Reader: r, hasFile: map[namespace.Key]bool{}}
+	_, err := search.visitName(ctx, version.getKey(), version.Time)
+	if err == nil {
+		err = search.visitDocument(ctx, version)
+	}
+	return search.successors, err
+}
+
+// visitDocument adds the successors of the document that a save moved to the temporary name of version.
+func (s *successorSearch) visitDocument(ctx context.Context, version Version) error {
+	arrival := namespace.GetLastLive(version.Version)
+	if arrival.GetMovedFrom() == nil {
+		return nil
+	}
+	directory, err := s.config.Index.GetDirectory(version.DirectoryID)
+	if err == nil && (namespace.IsTemporary(version.Name) || namespace.IsTemporary(directory.GetName())) {
+		_, err = s.visitName(ctx, namespace.GetNameKey(arrival.MovedFrom), time.Unix(0, arrival.SaveTime))
+	}
+	return err
+}
+
+type successorSearch struct {
+	*Reader
+	successors []Successor
+	// hasFile holds the result of visitName for each visited name.
+	hasFile map[namespace.Key]bool
+}
+
+// visitName adds the successors among the versions of key from since on, and reports whether there are any.
+func (s *successorSearch) visitName(ctx context.Context, key namespace.Key, since time.Time) (hasFile bool, err error) {
+	if hasFile, isVisited := s.hasFile[key]; isVisited {
+		return hasFile, nil
+	}
+	const maxVisitedCount = 16 * maxFollowedNameCount
+	if len(s.hasFile) == maxVisitedCount {
+		return false, fmt.Errorf("the current ACL of %q is more than %d renames away", key.Name, maxVisitedCount)
+	}
+	// Pending changes are read first, so that one that is stored meanwhile is in the index.
+	var pending []*record.Change
+	if err := s.config.Replica.Read(func(view *replica.View) error {
+		key.DirectoryID = view.ResolveDirectoryID(key.DirectoryID)
+		pending = slices.Clone(view.GetQueue(key))
+		return nil
+	}); err != nil {
+		return false, err
+	}
+	timeline, err := s.readNameTimeline(ctx, key, since)
+	if err != nil {
+		return false, err
+	}
+	var versions []*record.Version // Oldest first.
+	for index, version := range slices.Backward(timeline.Versions) {
+		if index == 0 || !version.Time.Before(since) {
+			versions = append(versions, version.Version)
+		}
+	}
+	storedCount := len(versions)
+	for _, change := range pending {
+		versions = append(versions, change.GetFile().Version)
+	}
+	hasFile = slices.ContainsFunc(versions, func(version *record.Version) bool { return namespace.GetLastLive(version) != nil })
+	s.hasFile[key] = hasFile
+	for index, version := range versions {
+		isLast := index == len(versions)-1 || index == storedCount-1
+		if !isLast && !endsFile(version, versions[index+1]) {
+			continue
+		}
+		isFollowed := false
+		if version.MovedTo != nil && !isBackupOfSave(versions[index:]) {
+			if isFollowed, err = s.visitName(ctx, namespace.GetNameKey(version.MovedTo), since); err != nil {
+				return false, err
+			}
+		}
+		if last := namespace.GetLastLive(version); last != nil && !isFollowed {
+			successor := Successor{DirectoryID: key.DirectoryID, Metadata: last.Metadata}
+			if version.IsTombstone && !isFollowedBySave(versions[index:]) {
+				successor.deletionTime = version.SaveTime
+			}
+			s.successors = append(s.successors, successor)
+		}
+	}
+	return hasFile, nil
+}
+
+// isBackupOfSave reports whether versions, oldest first, start with a rename to a backup name that a save
+// followed. The document then goes on at its name, and not at that of the backup.
+func isBackupOfSave(versions []*record.Version) bool {
+	return namespace.IsBackupTombstone(versions[0]) && isFollowedBySave(versions)
+}
+
+// maxSaveDuration bounds the time between the steps of one save.
+const maxSaveDuration = time.Minute
+
+// isFollowedBySave reports whether versions, oldest first, start with a tombstone and the save that it was a step of.
+func isFollowedBySave(versions []*record.Version) bool {
+	return len(versions) > 1 && isGapInSave(versions[0], versions[1]) && time.Duration(versions[1].SaveTime-versions[0].SaveTime) <= maxSaveDuration
+}
+
+// endsFile reports whether next does not continue the file of version. A tombstone has the file's last
+// state, but is not stored if it is a step of a save.
+func endsFile(version, next *record.Version) bool {
+	if next.IsTombstone {
+		return version.IsTombstone || next.Replaced == nil
+	}
+	return version.IsTombstone || next.Metadata.GetFileId() != version.Metadata.GetFileId()
+}
+
+// listCurrentDescriptors returns the descriptors, stored or inherited, of successors.
+func (r *Reader) listCurrentDescriptors(successors []Successor) (descriptors [][]byte, err error) {
+	err = r.config.Replica.Read(func(view *replica.View) error {
+		descriptors = nil
+		for _, successor := range successors {
+			descriptor, err := view.ResolveFileDescriptor(successor.DirectoryID, successor.Metadata)
+			if err != nil {
+				return err
+			}
+			descriptors = append(descriptors, descriptor)
+		}
+		return nil
+	})
+	return descriptors, err
+}
+
+// getCurrentDescriptor returns the descriptor that a live or removed directory has at this site.
+func (r *Reader) getCurrentDescriptor(directoryID uint64) (descriptor []byte, err error) {
+	err = r.config.Replica.Read(func(view *replica.View) (err error) {
+		descriptor, err = view.ResolveDirectoryDescriptor(directoryID)
+		return err
+	})
+	return descriptor, err
+}

@@ -1,0 +1,44 @@
+package merge
+
+import (
+	"cmp"
+	"slices"
+
+	"sitefs/internal/storage/record"
+)
+
+// GetDocumentID identifies a file through its renames, its saves by temporary file and its changes of file ID.
+func GetDocumentID(metadata *record.Metadata) uint64 {
+	return cmp.Or(metadata.GetDocumentId(), metadata.GetFileId())
+}
+
+// IsSameDocument reports whether a and b describe one file. Only then may they be merged.
+func IsSameDocument(a, b *record.Metadata) bool {
+	return a != nil && b != nil && GetDocumentID(a) == GetDocumentID(b)
+}
+
+// ListLineageIDs returns the documents whose revocations can reach the file of metadata, which may be nil: its own and,
+// if it began as a conflict copy, the one that was copied.
+func ListLineageIDs(metadata *record.Metadata) []uint64 {
+	return slices.DeleteFunc([]uint64{GetDocumentID(metadata), metadata.GetCopiedDocumentId()}, func(id uint64) bool { return id == 0 })
+}
+
+// Claim describes the file ID of a local change.
+type Claim struct {
+	// IsHeld is set if the ID is stored at the name of the change, or at one that the file has left.
+	IsHeld bool
+	// IsTaken is set if a rename has moved the ID to some other name.
+	IsTaken bool
+	// WasStored is set if the base had stored the ID. Otherwise the change creates it.
+	WasStored bool
+}
+
+// KeepsFileID reports whether the change keeps its file ID. Otherwise it gets a new one, as does a name
+// that it takes the ID from. So each ID is created once and then only moves, and no two files share it.
+func KeepsFileID(claim Claim) bool {
+	if claim.IsHeld {
+		return true
+	}
+	// Another change may have the same right to an ID that is stored nowhere any more.
+	return !claim.WasStored && !claim.IsTaken
+}

@@ -1,0 +1,182 @@
+package vfs
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/savestep"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/storage/record"
+)
+
+// An alias is the old name of a directory that another site renamed. It is unlisted, and works only
+// for admitted clients: those that had a file open beneath it, or that saved by the old path.
+// It serves the saves of files. It cannot be listed, gets subdirectories only from its former users, and gives way to a new name.
+
+func (v *Volume) loadAliases() error {
+	return v.read(func(view *replica.View) error {
+		return scanRecords(view, []byte{aliasTable}, func(_ []byte, alias *record.DirectoryAlias) {
+			v.aliases[namespace.Key{DirectoryID: alias.ParentId, Name: alias.Name}] = alias
+		})
+	})
+}
+
+// findAlias returns the alias at key, or nil. One that addAlias has yet to make admits no client.
+func (v *Volume) findAlias(view *replica.View, key namespace.Key) *record.DirectoryAlias {
+	alias := v.aliases[key]
+	if moved := view.FindUndeliveredMove(key); moved != nil && moved.Id != alias.GetDirectoryId() {
+		return &record.DirectoryAlias{DirectoryId: moved.Id}
+	}
+	return alias
+}
+
+func isAdmitted(alias *record.DirectoryAlias, client Client) bool {
+	return slices.ContainsFunc(alias.Clients, func(identity *record.ClientIdentity) bool { return matchesClient(identity, client) })
+}
+
+// followAlias makes result show the renamed directory if client is admitted or shouldAdmit is set.
+func followAlias(view *replica.View, alias *record.DirectoryAlias, client Client, shouldAdmit bool, result *location) (err error) {
+	if !isAdmitted(alias, client) {
+		if !shouldAdmit {
+			return nil
+		}
+		result.usedAliases = append(result.usedAliases, result.key)
+	}
+	result.isAlias, result.renameTime = true, alias.RenameTime
+	if result.shown.Directory, err = view.GetDirectory(alias.DirectoryId); result.shown.Directory == nil && err == nil {
+		result.shown.Directory, err = view.GetRemovedDirectory(alias.DirectoryId) // It may hold further aliases.
+	}
+	return err
+}
+
+// restrictOldPath keeps an open that is no step of a file's save from reaching a renamed directory.
+func (v *Volume) restrictOldPath(view *replica.View, client Client, target *location, options OpenOptions) error {
+	switch {
+	case !target.isOldPath:
+	case target.isAlias:
+		if options.Stream == "" && (options.Create || options.IsForCreate || options.IsForRemoval) {
+			target.shown.Directory = nil
+		}
+	case options.Directory, target.shown.Directory != nil && len(target.usedAliases) > 0:
+		if isEditor, err := hasUsedOldPath(view, client, target); !isEditor { // A save may make a directory for its backup.
+			return cmp.Or(err, ErrPathNotFound)
+		}
+	case options.IsForRemoval && namespace.IsLive(target.shown.Version):
+		if isSaveStep, err := v.mayRemoveForSave(view, client, target.child); !isSaveStep {
+			return cmp.Or(err, ErrPathNotFound)
+		}
+	}
+	return nil
+}
+
+// hasUsedOldPath reports whether the device loaded or saved a file beside target before the rename.
+func hasUsedOldPath(view *replica.View, client Client, target *location) (hasUsed bool, err error) {
+	suffix := append([]byte("\x00"+client.User+"\x00"), client.GUID[:]...)
+	mayMatch := func(localKey, _ []byte) bool { return !hasUsed && bytes.HasSuffix(localKey, suffix) }
+	err = scanRecordsIf(view, makeLocalKey(loadTable, target.key.DirectoryID), mayMatch, func(_ []byte, loaded *record.LoadRecord) {
+		hasUsed = loaded.Time <= target.renameTime
+	})
+	return hasUsed, err
+}
+
+// mayRemoveForSave reports whether the client's delete or rename of a live file can be a step of a save.
+func (v *Volume) mayRemoveForSave(view *replica.View, client Client, file child) (bool, error) {
+	_, hasTemporary := v.findTemporaryFile(client, file.key.DirectoryID)
+	if hasTemporary || namespace.IsEphemeral(file.key.Name) {
+		return true, nil
+	}
+	for _, key := range [...]namespace.Key{file.key, savestep.GetRenameSource(file.key.DirectoryID, file.shown.Version)} {
+		if found, err := v.findRecord(view, key, client, &snapshot{version: file.shown.Version}); err != nil || found.state != conflict.RecordNone {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// keepRemovedParent makes an alias of a removed directory if old paths lead through it.
+func (t *transaction) keepRemovedParent(removed *record.Directory) {
+	var parent *record.DirectoryAlias
+	for _, alias := range t.volume.aliases {
+		if alias.ParentId == removed.Id {
+			parent = cmp.Or(parent, &record.DirectoryAlias{ParentId: removed.ParentId, Name: namespace.FoldName(removed.Name), DirectoryId: removed.Id})
+			parent.Clients = append(parent.Clients, alias.Clients...)
+		}
+	}
+	if parent != nil {
+		slices.SortFunc(parent.Clients, func(a, b *record.ClientIdentity) int { return bytes.Compare(record.Encode(a), record.Encode(b)) })
+		t.putAlias(parent)
+	}
+}
+
+func (t *transaction) putAlias(alias *record.DirectoryAlias) {
+	alias.Time = t.volume.now().UnixNano()
+	t.putRecord(makeLocalKey(aliasTable, alias.ParentId, alias.Name), alias)
+	t.onCommit(func() { t.volume.aliases[namespace.Key{DirectoryID: alias.ParentId, Name: alias.Name}] = alias })
+}
+
+// removeAlias ends the alias at key, if there is one, because the name is reused.
+func (t *transaction) removeAlias(key namespace.Key) {
+	if t.volume.aliases[key] != nil {
+		t.PutLocal(makeLocalKey(aliasTable, key.DirectoryID, key.Name), nil)
+		t.onCommit(func() { delete(t.volume.aliases, key) })
+	}
+}
+
+func (t *transaction) admitClient(client Client, keys []namespace.Key) {
+	for _, key := range keys {
+		if alias := t.volume.aliases[key]; alias != nil && !isAdmitted(alias, client) {
+			alias = proto.CloneOf(alias)
+			alias.Clients = append(alias.Clients, encodeClient(client))
+			t.putAlias(alias)
+		}
+	}
+}
+
+// addAlias keeps the name of oldDirectory and admits the clients that have a file open beneath it.
+func (t *transaction) addAlias(oldDirectory *record.Directory) error {
+	alias := &record.DirectoryAlias{ParentId: oldDirectory.ParentId, Name: namespace.FoldName(oldDirectory.Name), DirectoryId: oldDirectory.Id}
+	alias.RenameTime = t.volume.now().UnixNano()
+	for _, file := range t.volume.listOpenFiles() {
+		isAffected, err := isBeneath(t.View, file.key.DirectoryID, oldDirectory.Id)
+		if err != nil {
+			return err
+		}
+		if !isAffected {
+			continue
+		}
+		file.mu.Lock()
+		for _, handle := range file.handles {
+			if !isAdmitted(alias, handle.client) {
+				alias.Clients = append(alias.Clients, encodeClient(handle.client))
+			}
+		}
+		file.mu.Unlock()
+	}
+	t.putAlias(alias)
+	// The feed position is already durable, so the event will not be repeated after a crash.
+	t.onCommit(func() {
+		v := t.volume
+		v.background.Go(func() error {
+			_ = v.sync(v.lifetime) // The journal reports its own failure.
+			return nil
+		})
+	})
+	return nil
+}
+
+func (v *Volume) expireAliases() error {
+	return v.update(func(t *transaction) error {
+		for _, key := range slices.SortedFunc(maps.Keys(v.aliases), namespace.CompareKeys) {
+			if v.isExpired(v.aliases[key].Time) {
+				t.removeAlias(key)
+			}
+		}
+		return nil
+	})
+}

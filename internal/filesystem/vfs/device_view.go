@@ -1,0 +1,179 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/storage/record"
+)
+
+// A partial write carries the rest of the current version along, but an editor that has loaded an older version writes
+// at the offsets of that one. Its view of the file is that version with its own writes since.
+
+const (
+	// maxLayerCount bounds record.LoadRecord.Layers.
+	maxLayerCount = 4
+	// comparedBlockBytes is how much findChange reads at a time.
+	comparedBlockBytes = 64 << 10
+)
+
+// deviceView is the data that a device may take a file to have.
+type deviceView struct {
+	loaded contentPrefix
+	layers []*record.ViewLayer
+}
+
+func (check *saveCheck) getView() deviceView {
+	loaded := check.found.Record
+	view := deviceView{check.found.getOtherData(), loaded.GetLayers()}
+	if lacksLayers(loaded) {
+		view.loaded = contentPrefix{}
+	}
+	return view
+}
+
+// lacksLayers reports whether an earlier release has recorded a partial write in loaded, which may be nil, without its ranges.
+func lacksLayers(loaded *record.LoadRecord) bool {
+	return loaded.GetUnloadedDataId() != 0 && !loaded.HasLayers
+}
+
+// getSize returns a negative size if it is unknown.
+func (view deviceView) getSize() int64 {
+	size := int64(-1)
+	view.visitSources(rangeSet{{0, math.MaxInt64}}, func(source contentPrefix, r byteRange) {
+		if source.isKnown() && (r.start < source.size || r.start == 0) {
+			size = max(size, min(r.end, source.size))
+		}
+	})
+	return size
+}
+
+// visitSources calls visit for each part of ranges, with the content that supplies it.
+func (view deviceView) visitSources(ranges rangeSet, visit func(source contentPrefix, r byteRange)) {
+	for _, layer := range slices.Backward(view.layers) {
+		uncovered := ranges.subtract(decodeRanges(layer.Ranges))
+		for _, r := range ranges.subtract(uncovered) {
+			visit(contentPrefix{layer.Content, layer.DataSize}, r)
+		}
+		ranges = uncovered
+	}
+	for _, r := range ranges {
+		visit(view.loaded, r)
+	}
+}
+
+// findChange reports whether current may have a byte within ranges that neither view nor saved, which may be unknown, has at
+// that offset. isCertain is false if that depends on content that is unknown or not cached, or if ctx has ended.
+func (v *Volume) findChange(ctx context.Context, view deviceView, current, saved contentPrefix, ranges rangeSet) (hasChange, isCertain bool) {
+	readBlock := func(source contentPrefix, start, end int64) (block []byte, isRead bool) {
+		block = make([]byte, max(0, min(end, source.size)-start))
+		if !source.isKnown() || ctx.Err() != nil || len(block) > 0 && !v.config.Cache.ReadCachedAt(source.content, block, start) {
+			return nil, false
+		}
+		return block, true
+	}
+	view.visitSources(ranges.clip(current.size), func(source contentPrefix, r byteRange) {
+		for start := r.start; start < r.end && !isCertain; start += comparedBlockBytes {
+			end := min(start+comparedBlockBytes, r.end)
+			currentBlock, isCurrentRead := readBlock(current, start, end)
+			if !isCurrentRead {
+				hasChange = true
+				return
+			}
+			viewBlock, isViewRead := readBlock(source, start, end)
+			savedBlock, _ := readBlock(saved, start, end)
+			for offset, value := range currentBlock {
+				isKept := offset < len(viewBlock) && viewBlock[offset] == value || offset < len(savedBlock) && savedBlock[offset] == value
+				isUnused := value == 0 && start+int64(offset) >= source.size // A hole, or preallocated space.
+				if !isKept && !isUnused {
+					hasChange, isCertain = true, isViewRead
+					return
+				}
+			}
+		}
+	})
+	return hasChange, isCertain
+}
+
+// listNextLayers returns record.LoadRecord.Layers for after the partial write of check has made version.
+func (check *saveCheck) listNextLayers(version *record.Version) []*record.ViewLayer {
+	loaded, draft := check.found.Record, check.draft
+	newLayer := func(content *record.Content, dataSize int64, ranges rangeSet) *record.ViewLayer {
+		if len(ranges) > maxRecordedRangeCount {
+			ranges = rangeSet{{ranges[0].start, ranges[len(ranges)-1].end}}
+		}
+		return &record.ViewLayer{Content: content, DataSize: dataSize, Ranges: encodeRanges(ranges)}
+	}
+	size := namespace.DataSize(version)
+	written := decodeRanges(draft.OverwrittenRanges)
+	if size < namespace.DataSize(draft.Base) {
+		written.add(size, math.MaxInt64)
+	}
+	followsChanges := draft.IsLocked || check.evidence.Handle == conflict.HandleShared || check.origins[conflict.CompareReadRanges] == conflict.OriginNewer
+	if areChangesKept := check.Verdict != conflict.VerdictCurrent; followsChanges || areChangesKept {
+		written.add(0, math.MaxInt64)
+	}
+	var layers []*record.ViewLayer
+	for _, layer := range loaded.GetLayers() {
+		remaining := decodeRanges(layer.Ranges).subtract(written)
+		if layer.DataId == namespace.GetDataID(draft.Base) { // No other device has written since.
+			written = decodeRanges(slices.Concat(encodeRanges(written), layer.Ranges))
+		} else if len(remaining) > 0 {
+			layers = append(layers, layer)
+		}
+	}
+	if len(layers) >= maxLayerCount { // What others wrote to the oldest ranges between those two saves then counts as seen.
+		layers = append([]*record.ViewLayer{newLayer(layers[1].Content, layers[1].DataSize, decodeRanges(slices.Concat(layers[0].Ranges, layers[1].Ranges)))}, layers[2:]...)
+	}
+	last := newLayer(version.Content, size, written)
+	last.DataId = namespace.GetDataID(version)
+	return append(layers, last)
+}
+
+// rebaseWrites returns the content of the save of check with its writes applied to view, or nil if that cannot be built from
+// the cache. It can fail like getOrigin.
+func (t *transaction) rebaseWrites(check *saveCheck, view deviceView) (*record.Content, error) {
+	saved := getData(check.incoming)
+	written := decodeRanges(check.draft.OverwrittenRanges).clip(saved.size)
+	// The save may have set a size that changed nothing in the current version, but would cut the view.
+	if hasShrunk := saved.size < namespace.DataSize(check.draft.Base); !view.loaded.isKnown() || saved.size < view.getSize() && !hasShrunk {
+		return nil, nil
+	}
+	size := min(view.getSize(), saved.size)
+	if len(written) > 0 {
+		size = max(size, written[len(written)-1].end)
+	}
+	request := &comparison{key: comparisonKey{savedID: check.incoming.SaveId, newerID: check.replaced.version.SaveId, isRebase: true}}
+	request.evaluate = func(ctx context.Context) (result comparisonResult) {
+		contents := t.volume.config.Cache
+		rebased := contents.NewWorkingCopy(saved.content)
+		defer rebased.Close()
+		err := rebased.MoveTail(ctx, saved.size, size) // The named streams follow the data.
+		view.visitSources(written.listGaps(0, size), func(source contentPrefix, r byteRange) {
+			if !source.isKnown() || !contents.IsCached(source.content) {
+				err = ErrUnavailable
+				return
+			}
+			end := min(r.end, max(source.size, r.start))
+			if r.start < end {
+				err = errors.Join(err, rebased.CopyFrom(ctx, contents.ResolveAlias(source.content), r.start, r.start, end-r.start))
+			}
+			if end < r.end {
+				err = errors.Join(err, rebased.ZeroRange(ctx, end, r.end-end))
+			}
+		})
+		if err == nil {
+			result.content, err = rebased.Seal(ctx)
+		}
+		if err != nil {
+			t.volume.config.Logger.Warn("cannot apply a stale partial write to the loaded version", "name", check.key.Name, "error", err)
+		}
+		return result
+	}
+	_, err := t.getOrigin(request)
+	return t.comparisons[request.key].content, err
+}

@@ -1,0 +1,149 @@
+package vfs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/storage/record"
+)
+
+// interruptedSave is a record of flushedTable or deletedTable that no working copy owns. It retains its content.
+type interruptedSave struct {
+	table byte
+	draft *record.Draft
+}
+
+// listDrafts returns the drafts in a table, oldest first.
+func (v *Volume) listDrafts(table byte) (drafts []*record.Draft, err error) {
+	err = v.read(func(view *replica.View) error {
+		return scanRecords(view, []byte{table}, func(_ []byte, draft *record.Draft) { drafts = append(drafts, draft) })
+	})
+	slices.SortStableFunc(drafts, func(a, b *record.Draft) int { return cmp.Compare(a.Version.GetSaveTime(), b.Version.GetSaveTime()) })
+	return drafts, err
+}
+
+// loadInterruptedSaves finds the saves that were in progress when the process ended.
+func (v *Volume) loadInterruptedSaves() (err error) {
+	if v.loadedDeletes, err = v.listDrafts(deletedTable); err != nil {
+		return err
+	}
+	v.loadedDrafts, err = v.listDrafts(flushedTable)
+	for _, draft := range slices.Concat(v.loadedDeletes, v.loadedDrafts) {
+		v.config.Cache.Retain(draft.Version.Content)
+	}
+	for _, draft := range v.loadedDrafts {
+		v.config.Drafts.Update(draft)
+	}
+	return err
+}
+
+// RecoverFlushedDrafts saves what was flushed but not yet a version when the process ended, and reopens its
+// handles. Call it once before serving clients, when the index is at least as new as it was then.
+func (v *Volume) RecoverFlushedDrafts() error {
+	// The draft of a file that was being recreated has named streams but none of its data.
+	v.DiscardStoredDrafts(func(draft *record.Draft) bool {
+		return slices.ContainsFunc(v.loadedDeletes, func(deleted *record.Draft) bool { return deleted.Id == draft.Version.Metadata.GetFileId() })
+	})
+	defer func() { v.loadedDrafts = nil }()
+	if err := v.recoverSaves(flushedTable, v.loadedDrafts); err != nil {
+		return err
+	}
+	v.recoverOpenFiles()
+	return nil
+}
+
+// UndoInterruptedDeletes restores the files that were being saved by delete and create when the process
+// ended. Call it once after RecoverFlushedDrafts and before serving clients, if possible with a current
+// index, because on an old copy of the disk those saves may have been completed since. It first carries out
+// the deletes that were pending.
+func (v *Volume) UndoInterruptedDeletes() error {
+	defer func() { v.loadedDeletes = nil }()
+	return errors.Join(v.finishPendingDeletes(), v.recoverSaves(deletedTable, v.loadedDeletes), v.reportRecentDeletes())
+}
+
+// DiscardStoredDrafts removes the loaded drafts for which isStored returns true. One that it cannot remove
+// is left to RecoverFlushedDrafts, which handles the same error.
+func (v *Volume) DiscardStoredDrafts(isStored func(*record.Draft) bool) {
+	v.loadedDrafts = slices.DeleteFunc(v.loadedDrafts, func(draft *record.Draft) bool {
+		return isStored(draft) && v.update(func(t *transaction) error {
+			t.removeDraftRecord(flushedTable, draft)
+			return nil
+		}) == nil
+	})
+}
+
+// recoverSaves leaves a save to a timer if the disk is full.
+func (v *Volume) recoverSaves(table byte, drafts []*record.Draft) error {
+	for _, draft := range drafts {
+		save := interruptedSave{table, draft}
+		if err := v.recoverSave(save); errors.Is(err, ErrDiskFull) {
+			v.config.Logger.Error("the recovery of a file waits for disk space", "name", draft.Version.Name, "error", err)
+			if table == deletedTable {
+				v.pendingUndoIDs.Store(draft.Version.DataId, true)
+			}
+			v.unrecoveredSaves.add(save)
+		} else if err != nil {
+			return fmt.Errorf("recover the interrupted save of %q: %w", draft.Version.Name, err)
+		}
+	}
+	return nil
+}
+
+func (v *Volume) recoverSave(save interruptedSave) error {
+	err := v.update(func(t *transaction) error {
+		t.removeDraftRecord(save.table, save.draft)
+		if save.table == deletedTable {
+			return t.restoreDeleted(save.draft)
+		}
+		t.isRecovery = true
+		return t.recoverDraft(save.draft)
+	})
+	if err != nil || save.draft.DeferredDescriptor == nil {
+		return err
+	}
+	return v.update(func(t *transaction) error { return t.recoverDeferredDescriptor(save.draft) })
+}
+
+// recoverDraft saves draft, or makes it a conflict copy if another edit has taken its name since it was flushed.
+func (t *transaction) recoverDraft(draft *record.Draft) error {
+	directoryID, version := t.ResolveDirectoryID(draft.DirectoryId), namespace.CopyVersion(draft.Version)
+	found, err := t.volume.avoidDistinctName(t.View, directoryID, version.Name)
+	if err != nil {
+		return err
+	}
+	shown := found.shown
+	if found.name != version.Name {
+		version.Name = found.name
+		draft = proto.CloneOf(draft)
+		draft.Version.Name = found.name
+	}
+	hasOtherEdit := namespace.IsLive(shown.Version) && !t.volume.haveSameData(shown.Version, draft.Base) && !t.volume.haveSameData(shown.Version, version)
+	if hasOtherEdit && draft.IsDataModified && shown.Version.SaveTime > version.SaveTime && !namespace.IsDisposable(version.Name, version) {
+		version.Site = t.volume.config.Replica.Site()
+		err = t.keepUnmerged(replacement{decodeClient(draft.Client), directoryID, version, replacesState})
+	} else {
+		_, err = t.saveFile(draft)
+	}
+	return err
+}
+
+func (v *Volume) retryRecovery(_ context.Context, save interruptedSave) (isDone bool) {
+	err := v.recoverSave(save)
+	if save.table == deletedTable && !errors.Is(err, ErrDiskFull) {
+		v.pendingUndoIDs.Delete(save.draft.Version.DataId)
+	}
+	return err == nil
+}
+
+// IsUndoPending reports whether the delete that tombstone records will be undone once the disk has space.
+func (v *Volume) IsUndoPending(tombstone *record.Version) bool {
+	_, isPending := v.pendingUndoIDs.Load(namespace.GetDataID(tombstone.Replaced))
+	return isPending
+}

@@ -1,0 +1,231 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"sitefs/internal/platform"
+	"sitefs/internal/storage/continuity"
+	"sitefs/internal/storage/journal"
+	"sitefs/internal/storage/record"
+)
+
+// RecoveryConfig holds what lets answered writes and handles outlive the process.
+type RecoveryConfig struct {
+	Journal    *journal.Journal
+	Continuity *continuity.Tracker
+	// IsEnabled reports whether every release that may open the journal knows these records. It must not block.
+	IsEnabled func() bool
+}
+
+var errNoHandleRecords = fmt.Errorf("the handle cannot outlive the process: %w", errors.ErrUnsupported)
+
+// handleRecord is the state of a handle's record.OpenHandle. It is guarded by node.mu.
+type handleRecord struct {
+	// epoch is 0 until the first StoreRecord.
+	epoch uint64
+	// serverRecord is nil unless the handle should have a record, and journalID is 0 unless it has one.
+	serverRecord []byte
+	journalID    journal.ID
+	// facts are those of the journal's record, unless isOutdated is set.
+	facts         handleFacts
+	isOutdated    bool
+	deniesReaders bool
+}
+
+// handleFacts has the fields of a record.OpenHandle that change without StoreRecord.
+type handleFacts struct {
+	stream                                                               string
+	branch                                                               *branch
+	session                                                              *session
+	pinned                                                               *snapshot
+	joinedSaveID                                                         uint64
+	readMagnitude                                                        int
+	cacheKey                                                             [16]byte
+	isLost, canWrite, hasWritten, hasLocked, usesJournal, keepsWriteTime bool
+	hasReadOthers, hasLoadedFirstBase                                    bool
+}
+
+// assignID returns *id, which it sets first if it is 0.
+func (v *Volume) assignID(id *uint64) uint64 {
+	if *id == 0 {
+		*id = platform.NewID(v.config.Runtime)
+	}
+	return *id
+}
+
+// setServerRecord needs node.mu.
+func (v *Volume) setServerRecord(r *handleRecord, serverRecord []byte) {
+	if r.serverRecord, r.isOutdated = slices.Clone(serverRecord), true; serverRecord == nil {
+		v.retireRecord(&r.journalID)
+	} else if r.epoch == 0 {
+		r.epoch = v.config.Recovery.Continuity.GetEpoch()
+	}
+}
+
+// retireRecord retires *id, unless that is 0, and clears it.
+func (v *Volume) retireRecord(id *journal.ID) {
+	if *id != 0 {
+		v.config.Recovery.Journal.Retire(*id)
+		*id = 0
+	}
+}
+
+// confirmRecords is continuity.Tracker.Confirm, which waits for a standby only if needsStandby is set.
+func (v *Volume) confirmRecords(needsStandby bool) error {
+	v.config.Cache.RequestJournalSync()
+	if !needsStandby {
+		return translateError(v.config.Recovery.Journal.Flush())
+	}
+	return translateError(v.config.Recovery.Continuity.Confirm(false))
+}
+
+func (h *fileHandle) StoreRecord(_ context.Context, serverRecord []byte) error {
+	v, file := h.volume, h.node
+	if !v.config.Recovery.IsEnabled() {
+		return errNoHandleRecords
+	}
+	file.mu.Lock()
+	if h.isClosed {
+		file.mu.Unlock()
+		return ErrClosed
+	}
+	// If the standby misses the first record of a reader, the reclaim fails and nothing else does.
+	needsStandby := h.canWrite || h.record.epoch != 0
+	recorded := v.getFileRecord(file)
+	if v.setServerRecord(&h.record, serverRecord); !slices.Contains(recorded.handles, h) {
+		recorded.handles = append(recorded.handles, h)
+	}
+	h.record.deniesReaders = slices.ContainsFunc(file.exclusions, func(e *exclusion) bool { return e.holder == h && e.isShareMode })
+	err := file.updateRecords()
+	file.retireUnusedRecord()
+	file.mu.Unlock()
+	return errors.Join(err, v.confirmRecords(needsStandby))
+}
+
+// checkEpoch fails if the other member of a pair may have taken the handle over. It needs node.mu.
+func (h *fileHandle) checkEpoch() error {
+	if h.canWrite && h.record.epoch != 0 && h.record.epoch != h.volume.config.Recovery.Continuity.GetEpoch() {
+		return ErrHandleLost
+	}
+	return nil
+}
+
+// gatherFacts needs node.mu.
+func (h *fileHandle) gatherFacts() handleFacts {
+	facts := handleFacts{
+		stream: h.stream, branch: h.branch, session: h.session, cacheKey: h.cacheKey, isLost: h.isInvalidated || h.lostWriteErr != nil,
+		canWrite: h.canWrite, hasWritten: h.hasWritten, hasLocked: h.hasLocked, keepsWriteTime: h.keepWriteTime,
+	}
+	if s := h.session; s != nil {
+		_, hasBase := s.updateRecoveryBase()
+		facts.usesJournal, facts.hasReadOthers = s.evidence.usesJournal, s.state.HasReadOtherSessions()
+		facts.hasLoadedFirstBase, facts.readMagnitude = s.evidence.hasLoadedFirstBase, s.getReadMagnitude()
+		facts.isLost = facts.isLost || !hasBase || s.state.IsIncomplete() || s.isDirty() && s.isLogOutdated
+	} else {
+		facts.pinned, facts.joinedSaveID = h.pinned, h.joinedSaveID
+	}
+	return facts
+}
+
+// listRecordedReads bounds the reads in a record. Those of a session that locks decide no verdict. It needs node.mu.
+func (s *session) listRecordedReads() rangeSet {
+	const maxCount = 32
+	if s.evidence.hasLocked || s.evidence.usesJournal {
+		return nil
+	}
+	return s.evidence.read[:min(len(s.evidence.read), maxCount)]
+}
+
+// getReadMagnitude changes when listRecordedReads doubles in bytes, so that few reads cost a record. It needs node.mu.
+func (s *session) getReadMagnitude() int {
+	return bits.Len64(uint64(s.listRecordedReads().countBytes()))
+}
+
+// refreshReadRecord follows a read. It waits for no sync and no standby. The caller holds no lock.
+func (h *fileHandle) refreshReadRecord() {
+	h.node.mu.Lock()
+	isOutdated := h.session != nil && h.record.journalID != 0 && h.record.facts.readMagnitude != h.session.getReadMagnitude()
+	if isOutdated {
+		h.node.refreshRecords()
+	}
+	h.node.mu.Unlock()
+	if isOutdated {
+		_ = h.volume.confirmRecords(false) // The next write confirms the record, or fails.
+	}
+}
+
+// encodeRecord needs node.mu.
+func (h *fileHandle) encodeRecord() journal.Record {
+	v, facts := h.volume, h.record.facts
+	message := &record.OpenHandle{
+		Id: v.assignID(&h.recoveryID), Epoch: h.record.epoch, Client: encodeClient(h.client), ServerRecord: h.record.serverRecord,
+		FileId: h.node.record.id, Stream: facts.stream, JoinedSaveId: facts.joinedSaveID, CacheKey: facts.cacheKey[:], IsLost: facts.isLost,
+		CanWrite: facts.canWrite, HasWritten: facts.hasWritten, HasLocked: facts.hasLocked, UsesJournal: facts.usesJournal, KeepsWriteTime: facts.keepsWriteTime,
+		FollowsAllWrites: h.followsAllWrites, RepeatsTruncation: h.repeatsTruncation, DeniesReaders: h.record.deniesReaders,
+		HasReadOthers: facts.hasReadOthers, HasLoadedFirstBase: facts.hasLoadedFirstBase,
+		OpenedName: &record.FileName{DirectoryId: h.openedKey.DirectoryID, Name: h.openedKey.Name},
+	}
+	if s := facts.session; s != nil {
+		message.BranchId, message.SessionId, message.FirstBase = v.assignID(&facts.branch.recoveryID), v.assignID(&s.recoveryID), s.evidence.firstBase
+		message.ReadRanges = encodeRanges(s.listRecordedReads())
+	} else if facts.pinned != nil {
+		message.Pinned = facts.pinned.version
+	}
+	return journal.Record{Kind: journal.KindHandle, Data: record.Encode(message)}
+}
+
+// removeRecord follows the close of h. The caller holds no lock.
+func (h *fileHandle) removeRecord() {
+	h.node.mu.Lock()
+	hadRecord := h.record.epoch != 0
+	h.node.refreshRecords()
+	h.node.retireUnusedRecord()
+	h.node.mu.Unlock()
+	if hadRecord {
+		_ = h.volume.confirmRecords(false) // A record that survives only holds its share mode until its timeout.
+	}
+}
+
+// StoreRecord does not support named streams, whose unflushed writes are only in memory.
+func (h *directoryHandle) StoreRecord(_ context.Context, serverRecord []byte) (err error) {
+	v := h.volume
+	if !v.config.Recovery.IsEnabled() || h.getStream() != "" {
+		return errNoHandleRecords
+	}
+	h.node.mu.Lock()
+	if h.isClosed.Load() {
+		serverRecord, err = nil, ErrClosed
+	}
+	needsStandby := h.record.epoch != 0
+	if v.setServerRecord(&h.record, serverRecord); serverRecord != nil {
+		message := &record.OpenHandle{Id: v.assignID(&h.recoveryID), Epoch: h.record.epoch, Client: encodeClient(h.client), ServerRecord: serverRecord, DirectoryId: &h.opened.Id}
+		err = v.replaceRecords([]journal.Record{{Kind: journal.KindHandle, Data: record.Encode(message)}}, []*journal.ID{&h.record.journalID})
+	}
+	h.node.mu.Unlock()
+	return errors.Join(err, v.confirmRecords(needsStandby))
+}
+
+// removeRecord follows the close of h.
+func (h *directoryHandle) removeRecord() {
+	h.node.mu.Lock()
+	hadRecord := h.record.journalID != 0
+	h.volume.retireRecord(&h.record.journalID)
+	h.node.mu.Unlock()
+	if hadRecord {
+		_ = h.volume.confirmRecords(false) // As for a file.
+	}
+}
+
+// replaceRecords atomically appends records, retires their predecessors in journalIDs, and stores the new IDs there.
+func (v *Volume) replaceRecords(records []journal.Record, journalIDs []*journal.ID) error {
+	ids, err := v.config.Recovery.Journal.Append(records...)
+	for index, id := range ids {
+		v.retireRecord(journalIDs[index])
+		*journalIDs[index] = id
+	}
+	return translateError(err)
+}

@@ -1,0 +1,80 @@
+package vfs
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/platform"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/storage/kv"
+	"sitefs/internal/storage/record"
+)
+
+// The queue of load records for the bucket is in memory, so that a load costs no second write. sentTable has
+// the time before which all were stored, and a start queues the later ones again.
+
+const sentTimeInterval = time.Minute
+
+func (v *Volume) resendLoadRecords(ctx context.Context) error {
+	sentKey := makeLocalKey(sentTable, 0)
+	var sentTime int64
+	err := v.read(func(view *replica.View) error {
+		value, err := view.GetLocal(sentKey)
+		if len(value) == 8 {
+			sentTime = int64(binary.BigEndian.Uint64(value))
+		}
+		return err
+	})
+	for next := []byte{loadTable}; err == nil && next != nil && platform.Sleep(ctx, v.config.Runtime, time.Millisecond) == nil; {
+		next, err = v.resendPage(next, sentTime)
+	}
+	if err != nil {
+		v.config.Logger.Warn("cannot queue the load records that may not be in the bucket", "error", err)
+		return nil
+	}
+	for platform.Sleep(ctx, v.config.Runtime, sentTimeInterval) == nil {
+		if storedTime := v.config.Loads.GetStoredTime(); storedTime != 0 && storedTime != sentTime {
+			_ = v.update(func(t *transaction) error { // An earlier time only repeats more records.
+				t.PutLocal(sentKey, binary.BigEndian.AppendUint64(nil, uint64(storedTime)))
+				t.onCommit(func() { sentTime = storedTime })
+				return nil
+			})
+		}
+	}
+	return nil
+}
+
+// resendPage queues this site's records from sentTime on, in one page of loadTable. next is nil after the last.
+func (v *Volume) resendPage(start []byte, sentTime int64) (next []byte, err error) {
+	visitedCount := 0
+	err = v.read(func(view *replica.View) error {
+		return view.ScanLocalRange(start, kv.PrefixEnd([]byte{loadTable}), func(localKey, value []byte) bool {
+			if visitedCount++; visitedCount > expiryPageSize {
+				next = slices.Clone(localKey)
+				return false
+			}
+			loaded, _ := decodeRecord[record.LoadRecord](localKey, value) // A damaged record is of no use elsewhere.
+			if loaded != nil && loaded.Time >= sentTime {
+				if key, client, isLocal := parseLoadKey(localKey); isLocal && isSharedWithSites(key) {
+					v.config.Loads.Add(client.User, locateRecord(view, key, client, loaded))
+				}
+			}
+			return true
+		})
+	})
+	return next, err
+}
+
+// parseLoadKey is the inverse of makeLoadKey. isLocal is false for the key of another site's record.
+func parseLoadKey(localKey []byte) (key namespace.Key, client Client, isLocal bool) {
+	parts := bytes.SplitN(localKey[9:], []byte{0}, 3)
+	if len(parts) != 3 || len(parts[2]) != len(client.GUID) {
+		return key, client, false
+	}
+	key = namespace.Key{DirectoryID: binary.BigEndian.Uint64(localKey[1:]), Name: string(parts[0])}
+	return key, Client{User: string(parts[1]), GUID: [16]byte(parts[2])}, true
+}

@@ -1,0 +1,144 @@
+package vfs
+
+import (
+	"context"
+	"time"
+
+	"sitefs/internal/filesystem/openfile"
+	"sitefs/internal/platform"
+	"sitefs/internal/storage/record"
+)
+
+// For open(O_TRUNC), Linux overwrites the file, flushes it and sets its size to 0. That flush saves nothing, but
+// a program that empties a file on purpose sends the same first two requests. So the flush makes a durable draft,
+// which the third request withdraws. For at most openfile.IdleInterval, the draft is neither published nor read.
+// If the client is known to send all three, the flush is skipped, so that a failure after it empties nothing.
+
+// overwriteStart is an overwrite, or a create after a delete, that no write has followed yet. It changes under both locks of its node.
+type overwriteStart struct {
+	handle *fileHandle
+	// isRepeated is set after a withdrawal. Linux also flushes before every other change of the size.
+	isRepeated bool
+	// isFlushSkipped is set once skipFlush has applied.
+	isFlushSkipped bool
+	// The other fields are set by the first flush. deleted is branch.deleted, with retained content.
+	deleted  *record.Draft
+	deadline time.Time
+	ended    platform.Event
+}
+
+// getRemainingTime is positive while the draft of the overwrite is held back. start may be nil.
+func (start *overwriteStart) getRemainingTime(now time.Time) time.Duration {
+	if start == nil || start.ended == nil || start.deadline.Sub(now) > openfile.IdleInterval { // The clock has been set back.
+		return 0
+	}
+	return start.deadline.Sub(now)
+}
+
+// endOverwriteStart makes a flush of the emptied file an ordinary one. It needs both locks.
+func (n *node) endOverwriteStart() {
+	if start := n.overwriteStart; start != nil && start.ended != nil {
+		start.ended.Set()
+		start.handle.volume.config.Cache.Release(start.deleted.GetVersion().GetContent())
+	}
+	n.overwriteStart = nil
+}
+
+// skipFlush reports whether a flush through h is only a step of its client's open. It needs the operationLock.
+func (h *fileHandle) skipFlush() bool {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	start := h.node.overwriteStart
+	if start == nil || !start.handle.repeatsTruncation || !h.isSameWriter(start.handle) || start.isRepeated || start.isFlushSkipped {
+		return false
+	}
+	start.isFlushSkipped = true
+	return true
+}
+
+// holdEmptyDraft precedes a flush of b. It needs the operationLock.
+func (h *fileHandle) holdEmptyDraft(ctx context.Context, b *branch) error {
+	v, file, start := h.volume, h.node, h.node.overwriteStart
+	if start == nil || !start.handle.client.isSameDevice(h.client) {
+		return nil
+	}
+	// Withdrawing the next draft must not take an earlier flush with it.
+	if err := b.publishIfDue(ctx, openfile.TriggerLaterChange); err != nil {
+		return err
+	}
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	if start.ended == nil && b.flushed == nil && start.handle.branch == b {
+		start.deadline, start.ended = v.now().Add(openfile.IdleInterval), v.config.Runtime.NewEvent()
+		start.deleted = b.deleted
+		v.config.Cache.Retain(start.deleted.GetVersion().GetContent())
+	} else {
+		file.endOverwriteStart()
+	}
+	return nil
+}
+
+// withdrawEmptyDraft precedes a change of the size.
+func (h *fileHandle) withdrawEmptyDraft(ctx context.Context, size int64) (withdrawn *overwriteStart, err error) {
+	err = h.runExclusive(context.Background(), func() error {
+		file, start := h.node, h.node.overwriteStart
+		if start == nil || start.handle.client != h.client || !h.isDataStream() || size > 0 && !start.isRepeated {
+			return nil
+		}
+		if draft, flusher := start.handle.branch.getDraft(); start.ended == nil || draft == nil || flusher.session != start.handle.session {
+			if start.isFlushSkipped {
+				withdrawn = start
+			}
+			return nil
+		}
+		err := h.volume.updateNode(file, func(t *transaction) error {
+			t.AllowOverflow()
+			b := start.handle.branch
+			if b.isNew {
+				t.beginRecreate(b, start.deleted)
+			}
+			t.onCommit(func() {
+				file.mu.Lock()
+				defer file.mu.Unlock()
+				start.handle.withdrawFlush()
+				file.endOverwriteStart()
+			})
+			t.removeDraft(b)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		withdrawn = start
+		return h.volume.sync(ctx)
+	})
+	return withdrawn, err
+}
+
+// withdrawFlush makes the emptying of the data through h unflushed again. It needs both locks.
+func (h *fileHandle) withdrawFlush() {
+	s := h.session
+	for _, draft := range s.stream.state.ListDrafts() {
+		s.stream.queueEffects(s.stream.state.Withdraw(draft.Content))
+	}
+	h.markDirty()
+	b := h.branch
+	s.hasEmptied, s.stream.committedBufferID = true, 0
+	s.evidence.base, s.evidence.isNew = b.base.version, b.isNew
+	if !b.isNew {
+		s.removedStreams, b.metadata = b.base.version.Streams, withContentTimes(b.metadata, b.base.version.Metadata)
+	}
+}
+
+// attachAfterOverwriteStart is attach for a reader that must not get a draft which is about to be withdrawn.
+func (h *fileHandle) attachAfterOverwriteStart(ctx context.Context, s *selection) error {
+	s.mayAwaitOverwrite = true
+	err := h.attach(s)
+	if s.mayAwaitOverwrite = false; err != nil || s.overwriteStart == nil {
+		return err
+	}
+	waitContext, cancel := h.volume.config.Runtime.WithTimeout(ctx, s.overwriteStart.getRemainingTime(h.volume.now()))
+	defer cancel()
+	_ = s.overwriteStart.ended.Wait(waitContext) // After the timeout the file counts as emptied on purpose.
+	return h.attach(s)
+}

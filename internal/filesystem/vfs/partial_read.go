@@ -1,0 +1,79 @@
+package vfs
+
+import (
+	"context"
+	"slices"
+
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/storage/record"
+)
+
+// A head that takes long to fetch is read as it arrives. Its cached predecessor stays the version served
+// until the fetch is complete, so an outage leaves the file readable. A user who has been given part of the
+// head does not get it, because the file would go backwards, and a resumed copy would join two versions.
+
+// partialReadState belongs to a handle that was opened while the head of its name was arriving. It is
+// guarded by node.mu.
+type partialReadState struct {
+	// headKey is set until the user is recorded as a reader of the arriving head.
+	headKey *namespace.Key
+}
+
+// listPartialReaders returns the users who have read part of a later version than state.Served.
+func listPartialReaders(state *record.NameState) []string {
+	if state.PartialReadFallbackId != state.Served.GetSaveId() {
+		return nil
+	}
+	return state.PartialReaders
+}
+
+// checkPartialRead runs before a read of length bytes returns.
+func (h *fileHandle) checkPartialRead(ctx context.Context, length int64) error {
+	h.node.mu.Lock()
+	state := h.partialRead
+	h.node.mu.Unlock()
+	if length == 0 || state.headKey == nil {
+		return nil
+	}
+	return h.recordPartialReader(ctx, *state.headKey)
+}
+
+// syncIfComplete makes the cached data durable before the read returns with which the handle has all of it.
+// Of parallel reads, that need not be the one of the last byte.
+func (h *fileHandle) syncIfComplete(ctx context.Context, offset, length int64) {
+	h.node.mu.Lock()
+	version, delivered := h.getSnapshot().version, &h.reads.delivered
+	whole := rangeSet{{0, namespace.DataSize(version)}}
+	isCompleted := h.stream == "" && !h.hasWritten && !slices.Equal(*delivered, whole)
+	if isCompleted {
+		delivered.add(offset, offset+length)
+		isCompleted = slices.Equal(*delivered, whole) && offset+length < whole[0].end // readSegment syncs at the last byte.
+	}
+	h.node.mu.Unlock()
+	if isCompleted {
+		h.volume.config.Cache.SyncContent(ctx, version.Content)
+	}
+}
+
+func (h *fileHandle) recordPartialReader(ctx context.Context, key namespace.Key) error {
+	h.volume.updateRecordsIn(key.DirectoryID, func(t *transaction) error {
+		state, err := getNameState(t.View, key)
+		if readers := listPartialReaders(state); err == nil && !slices.Contains(readers, h.client.User) {
+			state.PartialReaders = append(readers, h.client.User)
+			state.PartialReadFallbackId = state.Served.GetSaveId()
+			t.putNameState(key, state)
+		}
+		return err
+	})
+	err := h.volume.syncRecords(ctx)
+	if err == nil {
+		h.setPartialRead(partialReadState{})
+	}
+	return err
+}
+
+func (h *fileHandle) setPartialRead(state partialReadState) {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	h.partialRead = state
+}

@@ -1,0 +1,120 @@
+package vfs
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/storage/kv"
+	"sitefs/internal/storage/record"
+)
+
+// When both members of a pair have served, the one that stays gets the other's records of what clients have
+// loaded and locked. Of two records with one key, the later counts.
+
+// localKeyPrefixBytes is the length of the table byte and the ID.
+const localKeyPrefixBytes = 9
+
+// CountReviews returns the number of acknowledged saves that may still get a conflict copy.
+func (v *Volume) CountReviews() (count int64) {
+	_ = v.read(func(view *replica.View) error { // A review that cannot be read cannot be made.
+		count = 0
+		return view.ScanLocal([]byte{reviewTable}, func(_, _ []byte) bool {
+			count++
+			return true
+		})
+	})
+	return count
+}
+
+// ExportClientRecords passes pages for MergeClientRecords to send.
+func (v *Volume) ExportClientRecords(send func(page []byte) error) error {
+	for _, table := range []byte{loadTable, pathTable, lockTable, lossTable} {
+		for next := []byte{table}; next != nil; {
+			var page []byte
+			start := next
+			err := v.read(func(view *replica.View) error {
+				var rows []*record.LocalWrite
+				next = nil
+				defer func() { page = replica.EncodeLocalRows(rows) }()
+				return view.ScanLocalRange(start, kv.PrefixEnd([]byte{table}), func(key, value []byte) bool {
+					if len(rows) == expiryPageSize {
+						next = slices.Clone(key)
+						return false
+					}
+					rows = append(rows, &record.LocalWrite{Key: slices.Clone(key), Value: slices.Clone(value)})
+					return true
+				})
+			})
+			if err == nil && len(page) > 0 {
+				err = send(page)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// MergeClientRecords durably adds a page of the peer's records.
+func (v *Volume) MergeClientRecords(ctx context.Context, page []byte) error {
+	rows, err := replica.DecodeLocalRows(page)
+	if err != nil {
+		return err
+	}
+	return v.updateDurably(ctx, func(t *transaction) (err error) {
+		for _, row := range rows {
+			if len(row.Key) < localKeyPrefixBytes {
+				return fmt.Errorf("%w: key %x has no ID", record.ErrCorrupt, row.Key)
+			}
+			switch row.Key[0] {
+			case loadTable:
+				err = putIfLater[record.LoadRecord](t, t.resolveLocalKey(row.Key), row.Value)
+			case lockTable:
+				err = t.mergeLock(t.resolveLocalKey(row.Key), row.Value)
+			case pathTable:
+				err = putIfLater[record.PathDirectories](t, row.Key, row.Value)
+			case lossTable:
+				err = putIfLater[record.BaseLoss](t, row.Key, row.Value)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// resolveLocalKey follows the merges of the directory that localKey names.
+func (t *transaction) resolveLocalKey(localKey []byte) []byte {
+	return append(makeLocalKey(localKey[0], t.ResolveDirectoryID(binary.BigEndian.Uint64(localKey[1:]))), localKey[localKeyPrefixBytes:]...)
+}
+
+// mergeLock skips a lock that its user has released here, which leaves no record.
+func (t *transaction) mergeLock(localKey, value []byte) error {
+	user, name, _ := strings.Cut(strings.TrimSuffix(string(localKey[localKeyPrefixBytes:]), "\x00"), "\x00")
+	shown, err := t.Lookup(namespace.Key{DirectoryID: binary.BigEndian.Uint64(localKey[1:]), Name: name})
+	lock, _ := decodeRecord[record.HeldLock](localKey, value)
+	if isReleased := shown.Version.GetIsTombstone() && shown.Version.User == user && shown.Version.SaveTime >= lock.GetTime(); err != nil || isReleased {
+		return err
+	}
+	return putIfLater[record.HeldLock](t, localKey, value)
+}
+
+// putIfLater ignores a value that is damaged or has expired.
+func putIfLater[T any, P interface {
+	messagePointer[T]
+	GetTime() int64
+}](t *transaction, localKey, value []byte) error {
+	merged, _ := decodeRecord[T, P](localKey, value)
+	existing, err := getRecord[T, P](t.View, localKey)
+	if err == nil && merged.GetTime() > existing.GetTime() && !t.volume.isExpired(merged.GetTime()) {
+		t.PutLocal(localKey, value)
+	}
+	return err
+}

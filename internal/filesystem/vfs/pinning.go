@@ -1,0 +1,166 @@
+package vfs
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/replication/replica"
+)
+
+// This file keeps read-only handles and client caches from mixing two versions.
+
+func (h *fileHandle) sharesCacheWith(other *fileHandle) bool {
+	return other != h && h.cacheKey != [16]byte{} && other.cacheKey == h.cacheKey && other.client.GUID == h.client.GUID && isSameName(other.stream, h.stream)
+}
+
+// advanceCache makes what h reads the one version of its client cache. It runs when h joins a session, or else at its
+// first read, because macOS opens a file again without reading it. Earlier read-only handles of another version fail
+// from now on, and those of the version that the session starts from join it. It needs node.mu.
+func (h *fileHandle) advanceCache() {
+	h.hasAdvancedCache = true
+	version := h.getSnapshot().version
+	for _, other := range h.node.handles {
+		switch {
+		case other == h && h.branch == nil:
+			return
+		case other.branch != nil || other.pinned == nil || !h.sharesCacheWith(other):
+		case !isSameVersion(other.pinned.version, version):
+			other.isInvalidated = true
+		case h.branch != nil:
+			other.joinBranch(h.branch)
+		}
+	}
+}
+
+// pinOtherReaders goes with the emptying of a stream through h, or a save without locks. Other clients' read-only handles have a
+// session to see updates in place, a new file grow, or their own cache's writes. This is another version, so they keep the last one.
+// With isAppend, those that were opened on the writes of h go on following them. It needs both locks of the node.
+func (h *fileHandle) pinOtherReaders(isAppend bool) {
+	followers, others := h.listSharingReaders()
+	if h.pinReaders(others); !isAppend {
+		h.pinReaders(followers)
+	}
+}
+
+// mayFollowCreator reports whether b is a new file whose creator keeps it open and has flushed all its writes, as Linux
+// does with a log. A reader then follows its appends, as it does before the first flush. It needs node.mu.
+func (h *fileHandle) mayFollowCreator(b *branch) bool {
+	return h.isDataStream() && b.isNew && b.flushed != nil && !b.flushedBy.isClosed && !b.hasWriter("")
+}
+
+// listSharingReaders returns the handles that pinOtherReaders pins. The followers were opened on the writes of h. It
+// needs node.mu.
+func (h *fileHandle) listSharingReaders() (followers, others []*fileHandle) {
+	b := h.branch
+	if len(h.node.handles) == 1 || b.isBeingCreated("") {
+		return nil, nil
+	} else if _, err := findVersionSegment(b.getCommitted(), h.stream); err != nil {
+		return nil, nil
+	}
+	ownIndex := slices.Index(h.node.handles, h)
+	for index, other := range h.node.handles {
+		isWriter := func(writer *fileHandle) bool { return writer.canWrite && other.isSameWriter(writer) }
+		switch {
+		case other.branch != b || other.canWrite || other.hasWritten || other.followsAllWrites || !isSameName(other.stream, h.stream) || slices.ContainsFunc(h.node.handles, isWriter):
+		case other.session != h.session && other.session.isDirty(): // Its own device's save keeps it apart from that of h.
+		case other.pinned == nil && index > ownIndex:
+			followers = append(followers, other)
+		default:
+			others = append(others, other)
+		}
+	}
+	return followers, others
+}
+
+// isSameWriter reports whether writer is h or sends the writes of its client cache. It needs node.mu.
+func (h *fileHandle) isSameWriter(writer *fileHandle) bool {
+	return writer == h || h.sharesCacheWith(writer)
+}
+
+// pinReaders moves readers from the branch of h to its last flush or version. It needs both locks of the node.
+func (h *fileHandle) pinReaders(readers []*fileHandle) {
+	b, contents := h.branch, h.volume.config.Cache
+	for _, other := range readers {
+		committed := b.getCommitted()
+		contents.Retain(committed.Content)
+		if other.pinned != nil {
+			contents.Release(other.pinned.version.Content)
+		}
+		other.isInvalidated = other.pinned == nil && other.session.hasReadUnflushedWrites(h.session) // It would go backwards.
+		other.session.releaseHandle()
+		other.branch, other.session = nil, nil
+		other.pinned, other.joinedSaveID = &snapshot{version: committed}, b.base.version.GetSaveId()
+		b.referenceCount-- // h holds another reference.
+	}
+}
+
+// hasReadUnflushedWrites reports whether s has read unflushed writes of a session other than ignored. It needs node.mu.
+func (s *session) hasReadUnflushedWrites(ignored *session) bool {
+	return slices.ContainsFunc(s.stream.sessions, func(writer *session) bool {
+		read := s.evidence.read
+		return writer != ignored && writer.isDirty() && read.subtract(writer.evidence.written).countBytes() < read.countBytes()
+	})
+}
+
+// pinFollowersBeforeRewrite precedes a change from offset on, which writes data unless that is nil. A change of
+// bytes of the last flush or version is no append, so the followers keep those. An append may repeat them, since a
+// client cache writes whole pages. It needs the operationLock.
+func (h *fileHandle) pinFollowersBeforeRewrite(ctx context.Context, offset int64, data []byte) {
+	h.node.mu.Lock()
+	var followers []*fileHandle
+	if !h.hasClientLocked() {
+		followers, _ = h.listSharingReaders()
+	}
+	if len(followers) == 0 {
+		h.node.mu.Unlock()
+		return
+	}
+	committed := h.branch.getCommitted()
+	h.volume.config.Cache.Retain(committed.Content)
+	h.node.mu.Unlock()
+	defer h.volume.config.Cache.Release(committed.Content)
+	position, _ := findVersionSegment(committed, h.stream)
+	if offset >= position.size {
+		return
+	}
+	if repeated := position.clip(data, offset); len(repeated) > 0 {
+		previous := make([]byte, len(repeated))
+		if _, err := h.volume.readSegment(ctx, committed.Content, position, previous, offset); err == nil && bytes.Equal(previous, repeated) {
+			return
+		}
+	}
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	followers, _ = h.listSharingReaders() // Some may have been closed meanwhile.
+	h.pinReaders(followers)
+}
+
+// hasClientLocked reports whether the client of h has locked the file, as the writers of a database do. Without that, a
+// write is no update that the readers with locks expect. It needs node.mu.
+func (h *fileHandle) hasClientLocked() bool {
+	return slices.ContainsFunc(h.node.handles, func(other *fileHandle) bool { return other.hasLocked && other.client == h.client })
+}
+
+func (h *fileHandle) IdentifyData() (identity DataIdentity, err error) {
+	err = h.volume.readNode(h.node, func(view *replica.View) error {
+		shown, err := h.node.lookup(view)
+		h.node.mu.Lock()
+		defer h.node.mu.Unlock()
+		version := shown.Version
+		switch current := h.volume.findCurrentBranch(h.node, "", version, false); {
+		case h.branch != nil:
+			version = h.branch.getCommitted()
+		case h.pinned != nil:
+			version = h.pinned.version
+		case current != nil:
+			version = current.getCommitted()
+		}
+		if identity.IsOwn = isWrittenBy(version, h.client); namespace.DataSize(version) > 0 {
+			identity.DataID = namespace.GetDataID(version)
+		}
+		return err
+	})
+	return identity, err
+}

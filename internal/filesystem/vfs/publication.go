@@ -1,0 +1,256 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/openfile"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/storage/record"
+)
+
+// timerLockTimeout keeps a file that is busy with a slow request from delaying the timers of the others.
+const timerLockTimeout = 10 * time.Millisecond
+
+// Unless they say otherwise, the functions in this file need the node's operationLock.
+
+// getDraftState describes the draft of b, as it would be with c unless that is nil.
+func (b *branch) getDraftState(c *commit) (state openfile.DraftState) {
+	v, file, now := b.volume, b.node, b.volume.now()
+	var appends openfile.AppendLimiter
+	_ = v.readNode(file, func(view *replica.View) error {
+		appends, _ = v.appendLimiters.Get(file.key)
+		state.IsJournal, state.IsDatabase = v.findTransactionRole(file)
+		state.IsJournal = state.IsJournal && !v.isUnusedJournal(b)
+		state.QueuedVersionCount = len(view.GetQueue(file.getKey(view)))
+		state.IsLockFile = namespace.IsLockFile(file.key.Name)
+		return nil
+	})
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	if c == nil {
+		c = b.describeFlushed()
+	}
+	state.IsLockFile = state.IsLockFile && namespace.IsDisposable(c.author.openedKey.Name, c.draft.GetVersion())
+	state.IsExcluded = slices.ContainsFunc(file.exclusions, func(e *exclusion) bool { return e.isFlushed && e.hides(b) })
+	hasOnlyStreams := b.isNew && !c.author.isDataStream() && b.hasWriter("")
+	addsData := c.session != nil && c.session.stream.name == ""
+	state.IsUnfinished = hasOnlyStreams || !addsData && file.overwriteStart.getRemainingTime(now) > 0
+	state.IsNewFile = b.isNew
+	state.HasLaterWrites = slices.ContainsFunc(b.listDirtySessions(), func(s *session) bool { return s != c.session })
+	state.IsOverwriteContinued = b.flushedOverwriter != nil && b.findDeviceSession("", *b.flushedOverwriter).isDirty()
+	state.Age = now.Sub(b.firstFlushTime).Abs()
+	state.IdleTime = now.Sub(b.useTime).Abs()
+	state.IsRateLimited = b.publications.IsExhausted(now)
+	state.IsAppendLimited = b.isLogAppend(c) && appends.IsExhausted(now)
+	return state
+}
+
+// isLogAppend reports whether c is a closed append to a version of this site. The timer already limits the versions of
+// a log that stays open. It needs node.mu.
+func (b *branch) isLogAppend(c *commit) bool {
+	return c.change.isAppend && c.change.isClosed && b.base.isLocalSave()
+}
+
+// countLogAppend precedes the version of c, in a transaction on the file's directory. It needs node.mu.
+func (b *branch) countLogAppend(c *commit) {
+	const entryBytes = 128
+	limiters, key := &b.volume.appendLimiters, b.node.key
+	if appends, exists := limiters.Get(key); b.isLogAppend(c) {
+		appends.RecordEvent(b.volume.now())
+		limiters.Set(key, appends, entryBytes+len(key.Name))
+	} else if exists && !b.base.isLocalSave() { // Offices that take turns must see each other's rows at once.
+		limiters.Remove(key)
+	}
+}
+
+// describeFlushed needs node.mu.
+func (b *branch) describeFlushed() *commit {
+	return &commit{draft: b.flushed, author: b.flushedBy, change: b.flushedChange, isConfirmed: true}
+}
+
+// publishIfDue publishes the draft of b, if it has one and openfile.ShouldPublish agrees.
+func (b *branch) publishIfDue(ctx context.Context, trigger openfile.Trigger) error {
+	if draft, _ := b.getDraft(); draft == nil || !openfile.ShouldPublish(trigger, b.getDraftState(nil)) {
+		return nil
+	}
+	return b.publishDraft(ctx)
+}
+
+// publishDraft makes a version of the draft, if there is one. No sync is needed if the flush was durable,
+// because recovery would make the same version.
+func (b *branch) publishDraft(ctx context.Context) error {
+	b.node.mu.Lock()
+	c := b.describeFlushed()
+	b.node.mu.Unlock()
+	if c.draft == nil {
+		return nil
+	}
+	return b.saveCommit(ctx, c)
+}
+
+// publishForeignDraft precedes an overwrite or a save step through h. What another client has flushed becomes a version,
+// even if it is hidden, so that the save is checked against it.
+func (h *fileHandle) publishForeignDraft(ctx context.Context, b *branch) error {
+	draft, flusher := b.getDraft()
+	isForeignData := draft.GetIsDataModified() && flusher.client != h.client && namespace.DataSize(draft.Version) > 0
+	if !isForeignData || !h.isDataStream() || isTransactionLog(h.openedKey) {
+		return nil
+	}
+	return b.publishDraft(ctx)
+}
+
+// publishForeignDrafts is publishForeignDraft for all branches. The caller holds no lock.
+func (h *fileHandle) publishForeignDrafts(ctx context.Context) error {
+	return h.runExclusive(ctx, func() (err error) {
+		for _, b := range h.node.listDirtyBranches() {
+			err = errors.Join(err, h.publishForeignDraft(ctx, b))
+		}
+		return err
+	})
+}
+
+// flushLockFile flushes a lock file for its application, which may keep it open and unflushed as long as the document.
+func (b *branch) flushLockFile(ctx context.Context) (err error) {
+	b.node.mu.Lock()
+	sessions := slices.DeleteFunc(b.listDirtySessions(), func(s *session) bool {
+		name := s.writers[0].openedKey.Name
+		return !namespace.IsLockFile(name) || !namespace.IsDisposable(name, &record.Version{Content: &record.Content{Size: s.state.Size()}}) || s.getFailure() != nil
+	})
+	b.node.mu.Unlock()
+	for _, s := range sessions {
+		err = errors.Join(err, s.commitWrites(ctx, commitAsDraft))
+	}
+	return err
+}
+
+// checkDraft is the timer of a branch with a draft, an unflushed lock file or a large unstored base.
+// It takes the operationLock itself.
+func (v *Volume) checkDraft(ctx context.Context, b *branch) (isDone bool) {
+	file := b.node
+	lockContext, cancel := v.config.Runtime.WithTimeout(ctx, timerLockTimeout)
+	defer cancel()
+	if file.operationLock.Acquire(lockContext) != nil {
+		return false
+	}
+	defer file.operationLock.Release()
+	if err := errors.Join(b.flushLockFile(ctx), b.publishIfDue(ctx, openfile.TriggerTimer)); err != nil {
+		v.config.Logger.Warn("cannot make a version of a flushed file", "path", v.getNodePath(file), "error", err)
+	}
+	v.updateDirectoryHold(b)
+	file.mu.Lock()
+	isDone = !v.releaseStoredBase(b) && b.flushed == nil
+	b.hasTimer = !isDone
+	file.mu.Unlock()
+	file.updateLogs()
+	if isDone {
+		b.release()
+	}
+	return isDone
+}
+
+// updateDirectoryHold keeps the directory of a draft visible after another site, which saw it empty, has removed it.
+func (v *Volume) updateDirectoryHold(b *branch) {
+	heldID, neededID := v.heldDirectoryIDs[b], uint64(0)
+	if draft, _ := b.getDraft(); draft != nil {
+		_ = v.readNode(b.node, func(view *replica.View) error { // The timer retries.
+			id := b.node.getKey(view).DirectoryID
+			directory, err := view.GetDirectory(id)
+			if id == heldID || directory == nil && err == nil {
+				neededID = id
+			}
+			return err
+		})
+	}
+	if neededID == heldID {
+		return
+	}
+	v.updateRecords(func(t *transaction) error {
+		if heldID != 0 {
+			t.HoldDirectory(heldID, -1)
+			t.onCommit(func() { delete(v.heldDirectoryIDs, b) })
+		}
+		if neededID != 0 {
+			t.HoldDirectory(neededID, 1)
+			t.onCommit(func() { v.heldDirectoryIDs[b] = neededID })
+		}
+		return nil
+	})
+}
+
+// releaseStoredBase keeps a file that stays open from holding its last version in the journal. It reports
+// whether it must be called again, and needs node.mu.
+func (v *Volume) releaseStoredBase(b *branch) (isPending bool) {
+	if b.isNew || b.referenceCount == 1 { // That reference is the timer's.
+		return false
+	}
+	stored, isPending := v.config.Cache.GetStoredForm(b.base.version.Content)
+	if stored != nil {
+		for _, stream := range b.streams {
+			stream.replaceSealed(b.base.version.Content, stored)
+		}
+		base := *b.base
+		base.version = namespace.CopyVersion(base.version)
+		base.version.Content = stored
+		b.setBase(&base)
+	}
+	return isPending
+}
+
+// startTimer needs node.mu.
+func (b *branch) startTimer() {
+	if !b.hasTimer {
+		b.hasTimer = true
+		b.referenceCount++
+		b.volume.branchTimers.add(b)
+	}
+}
+
+// publishEarlierDrafts precedes a change by client in a directory, so that other sites see its changes
+// there in order. It skips the drafts of changed, which may be nil. The caller holds no lock.
+func (v *Volume) publishEarlierDrafts(ctx context.Context, client Client, directoryID uint64, changed *node, trigger openfile.Trigger) {
+	for _, b := range v.draftsByClient.listBranches(client) {
+		file := b.node
+		if file == changed || file.directoryID.Load() != directoryID || file.operationLock.Acquire(ctx) != nil {
+			continue
+		}
+		_ = b.publishIfDue(ctx, trigger) // The timer retries, and logs the error.
+		file.operationLock.Release()
+	}
+}
+
+// publishEarlierDrafts is Volume.publishEarlierDrafts for a change of the handle's file.
+func (h *fileHandle) publishEarlierDrafts(ctx context.Context, trigger openfile.Trigger) {
+	h.volume.publishEarlierDrafts(ctx, h.client, h.node.directoryID.Load(), h.node, trigger)
+}
+
+// foreignDraftError fails a transaction that would discard data which another client has flushed.
+type foreignDraftError struct{ branch *branch }
+
+func (foreignDraftError) Error() string { return "another client's draft must be published first" }
+
+// runDetaching is runExclusive for an operation that may take a file out of the namespace. It first
+// publishes the drafts of other clients, even hidden ones, so that they are checked and retained like any
+// replaced version. The caller holds no lock.
+func (h *fileHandle) runDetaching(ctx context.Context, operation func() error) error {
+	h.publishEarlierDrafts(ctx, openfile.TriggerLaterChange)
+	for {
+		err := h.runExclusive(ctx, operation)
+		foreign, isForeign := errors.AsType[foreignDraftError](err)
+		if !isForeign {
+			return err
+		}
+		lock := foreign.branch.node.operationLock
+		if err := lock.Acquire(ctx); err != nil {
+			return err
+		}
+		err = foreign.branch.publishDraft(ctx)
+		lock.Release()
+		if err != nil {
+			return err
+		}
+	}
+}

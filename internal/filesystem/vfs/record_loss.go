@@ -1,0 +1,82 @@
+package vfs
+
+import (
+	"context"
+	"time"
+
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/storage/record"
+)
+
+// A gateway that has lost its disk gets its load records back from the bucket, except for those that
+// were not stored yet. So for as long as they would have lasted, a device without a record counts as
+// having loaded an unknown older version.
+
+// RecordBaseLoss durably records that clients have used another disk, at lastUseTime (Unix
+// nanoseconds, 0 if unknown) and possibly later.
+func (v *Volume) RecordBaseLoss(ctx context.Context, lastUseTime int64) error {
+	err := v.update(func(t *transaction) error {
+		t.AllowOverflow()
+		now := v.now().UnixNano() // The other machine's clock may have been ahead.
+		t.putRecord(makeLocalKey(lossTable, 0), &record.BaseLoss{Time: now, LastUseTime: min(lastUseTime, now)})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return v.sync(ctx)
+}
+
+// mayPeerHaveOlderRecord reports whether a pair's other member, which may still be serving, may have an unmerged
+// record of a version older than s. s is nil if any record counts.
+func (v *Volume) mayPeerHaveOlderRecord(s *snapshot) bool {
+	if s != nil && v.config.GetSplitTime != nil {
+		splitTime, position := v.config.GetSplitTime(), v.config.GetSplitPosition()
+		// Another office may have stored s long after its save. A pending change, such as the delete in a save, hides its position.
+		mayPeerLackVersion := s.version.SaveTime > splitTime-int64(replica.ArrivalWindow) || position != 0 && (s.sequence == 0 || s.sequence > position)
+		switch {
+		case splitTime == 0:
+		case s.isLocalSave() && s.localSaveTime < splitTime:
+			return false // The peer has served nothing older since, and its earlier records came with that of the save.
+		case mayPeerLackVersion && !v.isExpired(splitTime):
+			return true
+		}
+	}
+	return v.config.MayLackPeerState != nil && v.config.MayLackPeerState()
+}
+
+// getBaseLoss returns nil unless records were lost that would not have expired yet. With includesPeer, the
+// records of a pair's other member count as lost.
+func (v *Volume) getBaseLoss(view *replica.View, includesPeer bool) (*record.BaseLoss, error) {
+	if includesPeer {
+		now := v.now().UnixNano()
+		return &record.BaseLoss{Time: now, LastUseTime: now}, nil
+	}
+	loss, err := getRecord[record.BaseLoss](view, makeLocalKey(lossTable, 0))
+	if loss == nil || v.isExpired(loss.Time) {
+		return nil, err
+	}
+	return loss, nil
+}
+
+// isLockRecordLost reports whether client may have written the lock file at key, which has no record,
+// before a loss.
+func (v *Volume) isLockRecordLost(view *replica.View, key namespace.Key, client Client) (bool, error) {
+	if loss, err := v.getBaseLoss(view, v.mayPeerHaveOlderRecord(nil)); loss == nil {
+		return false, err
+	}
+	shown, err := view.Lookup(key)
+	return shown.Version.GetSite() == v.config.Replica.Site() && shown.Version.User == client.User, err
+}
+
+// mayHaveLostRecord reports whether a lost disk may have had a record of a version older than s.
+func (v *Volume) mayHaveLostRecord(view *replica.View, s *snapshot) (bool, error) {
+	loss, err := v.getBaseLoss(view, v.mayPeerHaveOlderRecord(s))
+	// The second lifetime is for a save that arrived late.
+	if loss == nil || v.getAge(s.version.SaveTime) > 2*recordLifetime {
+		return false, err
+	}
+	// Deleted content matters only if the delete can be a step of the save that is being checked.
+	return s.tombstone == nil || time.Duration(loss.LastUseTime-s.tombstone.SaveTime) <= maxRetryDelay, nil
+}

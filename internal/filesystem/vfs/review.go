@@ -1,0 +1,195 @@
+package vfs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/storage/record"
+)
+
+// A review repeats the verdict on an acknowledged save, with the evidence that the acknowledgement did not
+// wait for: the user's records from other offices, and the comparison of a large or uncached file. Its record in
+// reviewTable commits with the save, and retains the content of the replaced version.
+
+// reviewDelay is the time before each attempt at a review.
+const reviewDelay = 100 * time.Millisecond
+
+// maxRecordDelay exceeds the time for which an office with 300 busy users holds back a load record.
+const maxRecordDelay = 30 * time.Minute
+
+// reviewQueues holds the IDs of the reviews. Each queue runs one at a time, and an outage does not block comparing.
+type reviewQueues struct{ fetching, comparing, delayed *timerQueue[uint64] }
+
+func makeReviewKey(review *record.SaveReview) []byte {
+	if review.IsDelayed {
+		return makeLocalKey(delayedTable, review.SaveId)
+	}
+	return makeLocalKey(reviewTable, review.SaveId)
+}
+
+func (v *Volume) loadReviews() error {
+	return v.read(func(view *replica.View) error {
+		queue := func(_ []byte, review *record.SaveReview) { v.queueReview(review) }
+		return errors.Join(scanRecords(view, []byte{reviewTable}, queue), scanRecords(view, []byte{delayedTable}, queue))
+	})
+}
+
+func (v *Volume) queueReview(review *record.SaveReview) {
+	v.config.Cache.Retain(review.Replaced.Content)
+	switch {
+	case review.IsDelayed:
+		v.reviews.delayed.add(review.SaveId)
+	case review.AwaitsRecords:
+		v.reviews.fetching.add(review.SaveId)
+	default:
+		v.reviews.comparing.add(review.SaveId)
+	}
+}
+
+// scheduleReview records a review of the save saveID, if further evidence could show that it has diverged.
+func (t *transaction) scheduleReview(check *saveCheck, saveID uint64) {
+	evidence, found := check.evidence, check.found
+	mayHaveTravelled := !found.IsSameDevice && check.decideWithRecord(conflict.RecordOther) == conflict.VerdictDiverged
+	awaitsRecords := mayHaveTravelled && t.volume.config.Loads.RequestFetch(check.client.User)
+	isDelayed := !awaitsRecords && !check.isComparisonDeferred
+	if isDelayed && (!mayHaveTravelled || !needsDelayedReview(found, check.replaced.version)) {
+		return
+	}
+	review := &record.SaveReview{
+		SaveId: saveID, DirectoryId: check.key.DirectoryID, Client: encodeClient(check.client), AwaitsRecords: awaitsRecords || isDelayed, IsDelayed: isDelayed,
+		Saved: &record.Version{Content: check.incoming.Content, Streams: check.incoming.Streams}, Replaced: check.replaced.version,
+		Record: found.Record, IsSameDevice: found.IsSameDevice, IsSameSite: found.IsSameSite, NamesReplaced: found.NamesCurrentVersion,
+		IsLockCurrent: evidence.Lock == conflict.LockCurrent, WasCurrent: check.Verdict == conflict.VerdictCurrent,
+	}
+	t.putReview(review)
+}
+
+// needsDelayedReview excludes local content, which would occupy the journal for maxRecordDelay.
+func needsDelayedReview(found deviceRecord, replaced *record.Version) bool {
+	return found.state == conflict.RecordNone && replaced.Content.GetLocalId() == 0
+}
+
+func (t *transaction) putReview(review *record.SaveReview) {
+	t.putRecord(makeReviewKey(review), review)
+	t.onCommit(func() { t.volume.queueReview(review) })
+}
+
+func (v *Volume) runReview(ctx context.Context, saveID uint64) (isDone bool) {
+	var review *record.SaveReview
+	err := v.read(func(view *replica.View) (err error) {
+		if review, err = getRecord[record.SaveReview](view, makeLocalKey(reviewTable, saveID)); review == nil && err == nil {
+			review, err = getRecord[record.SaveReview](view, makeLocalKey(delayedTable, saveID))
+		}
+		return err
+	})
+	if review != nil {
+		err = v.reviewSave(ctx, review)
+	}
+	if errors.Is(err, ErrDiskFull) || errors.Is(err, ErrUnavailable) {
+		return false
+	}
+	if err != nil && ctx.Err() == nil {
+		v.config.Logger.Warn("the review of a save waits for the next start", "name", review.GetReplaced().GetName(), "error", err)
+	}
+	return true
+}
+
+func (v *Volume) reviewSave(ctx context.Context, review *record.SaveReview) error {
+	found, err := v.selectReviewedRecord(ctx, review)
+	if err != nil {
+		return err
+	}
+	var unrecorded *record.Version
+	if found.state == conflict.RecordCurrent && found.Record.GetMayFollowLostRecord() {
+		if unrecorded, err = v.findVersionBeforeRestart(ctx, review); err != nil {
+			return err
+		} else if unrecorded != nil {
+			found.state, found.Record = conflict.RecordBoth, proto.CloneOf(found.Record)
+			setPrevious(found.Record, newLoadRecord(unrecorded))
+		}
+	}
+	// A save with any other evidence for or against it has no review.
+	client := decodeClient(review.Client)
+	evidence := conflict.Evidence{BaseEvidence: conflict.BaseEvidence{Record: found.state}, IsOwnSave: v.isOwnLocalSave(review.Replaced, client, found.Record)}
+	evidence.Name = conflict.ClassifyName(review.Replaced.Name, review.Replaced)
+	if review.IsLockCurrent {
+		evidence.Lock = conflict.LockCurrent
+	}
+	decision := conflict.Decide(evidence, func(kind conflict.Comparison) (origin conflict.Origin) {
+		if err == nil {
+			origin, err = v.compareReviewed(ctx, review, found, kind)
+		}
+		return origin
+	})
+	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return err
+	}
+	// No sync is needed, because a crash repeats the review.
+	return v.updateIn(review.DirectoryId, func(t *transaction) error {
+		t.PutLocal(makeReviewKey(review), nil)
+		t.onCommit(func() { v.config.Cache.Release(review.Replaced.Content) })
+		if decision.Verdict != conflict.VerdictDiverged && !review.IsDelayed && review.AwaitsRecords && needsDelayedReview(found, review.Replaced) {
+			delayed := proto.CloneOf(review)
+			delayed.IsDelayed, delayed.WasCurrent = true, review.WasCurrent && decision.Verdict == conflict.VerdictCurrent
+			t.putReview(delayed)
+		}
+		if hasNotice := !review.WasCurrent && unrecorded == nil; hasNotice && decision.Verdict == conflict.VerdictAmbiguous {
+			return nil
+		}
+		return t.applyDecision(decision, replacement{client: client, directoryID: review.DirectoryId, version: review.Replaced})
+	})
+}
+
+// compareReviewed is compareSave for a review, which may wait for the store.
+func (v *Volume) compareReviewed(ctx context.Context, review *record.SaveReview, found deviceRecord, kind conflict.Comparison) (conflict.Origin, error) {
+	request := newComparison(review.Saved, review.Replaced, found)
+	if kind == conflict.CompareEqualToLoadedCopy {
+		err := v.read(func(view *replica.View) error {
+			key := namespace.NewKey(view.ResolveDirectoryID(review.DirectoryId), review.Replaced.Name)
+			return v.selectLoadedCopies(view, key, decodeClient(review.Client), request)
+		})
+		return v.evaluateComparison(ctx, request).origin, err
+	}
+	if found.state == conflict.RecordBoth {
+		if err := v.fetchCompared(ctx, review, request); err != nil {
+			return conflict.OriginUnknown, err
+		}
+	}
+	return v.findOrigin(ctx, request), nil
+}
+
+// selectReviewedRecord selects the device's record again. The save has changed the local records, so of
+// those only the one that it was judged by counts.
+func (v *Volume) selectReviewedRecord(ctx context.Context, review *record.SaveReview) (found deviceRecord, err error) {
+	client, replaced := decodeClient(review.Client), review.Replaced
+	var candidates []conflict.Candidate
+	if review.AwaitsRecords {
+		v.config.Loads.RequestFetch(client.User)
+		if err := v.config.Loads.WaitFetched(ctx, client.User); err != nil {
+			return found, err
+		}
+		err = v.read(func(view *replica.View) (err error) {
+			key := namespace.NewKey(view.ResolveDirectoryID(review.DirectoryId), replaced.Name)
+			candidates, err = v.listPathCandidates(view, key, listPathHashes(view, key.DirectoryID), client, replaced)
+			return err
+		})
+		candidates = slices.DeleteFunc(candidates, func(candidate conflict.Candidate) bool {
+			return candidate.IsSameSite || candidate.Record.SaveTime > replaced.SaveTime
+		})
+	}
+	if review.Record != nil {
+		candidates = append(candidates, conflict.Candidate{
+			Record: review.Record, NamesCurrentVersion: review.NamesReplaced,
+			IsSameDevice: review.IsSameDevice, IsSameSite: review.IsSameSite, IsSameAddress: review.Record.Address == client.Address,
+		})
+	}
+	return describeRecord(conflict.SelectRecord(candidates), client, replaced), err
+}

@@ -1,0 +1,150 @@
+package vfs
+
+import (
+	"cmp"
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"sitefs/internal/filesystem/merge"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/storage/record"
+)
+
+// Unless they say otherwise, the functions in this file need the node's operationLock.
+
+// copyDraft returns a shallow copy of draft.
+func copyDraft(draft *record.Draft) *record.Draft {
+	return &record.Draft{
+		Id: draft.Id, DirectoryId: draft.DirectoryId, Version: draft.Version, Client: draft.Client, IsBaseShared: draft.IsBaseShared, FirstBase: draft.FirstBase,
+		Base: draft.Base, WasBaseRecent: draft.WasBaseRecent, IsNew: draft.IsNew, IsDataModified: draft.IsDataModified, KeptBytes: draft.KeptBytes,
+		WasTruncated: draft.WasTruncated, HasUnloadedWrites: draft.HasUnloadedWrites, IsLocked: draft.IsLocked,
+		OverwrittenRanges: draft.OverwrittenRanges, ReadRanges: draft.ReadRanges, StreamWrites: draft.StreamWrites,
+	}
+}
+
+// locate returns draft at the node's current name.
+func (n *node) locate(view *replica.View, draft *record.Draft) *record.Draft {
+	located := copyDraft(draft)
+	located.DirectoryId, located.Version = n.getKey(view).DirectoryID, namespace.CopyVersion(draft.Version)
+	located.Version.Name = n.name
+	return located
+}
+
+// saveCommit makes c the version of the file and the base of b, and then applies the metadata that has waited for it.
+func (b *branch) saveCommit(ctx context.Context, c *commit) error {
+	v, file, h, draft := b.volume, b.node, c.author, c.draft
+	if b.restoresData(c) { // It is then merged like a write of named streams.
+		draft = proto.CloneOf(draft)
+		draft.IsDataModified = false
+		draft.Version.Author = namespace.GetAuthor(draft.Base)
+	}
+	err := v.updateWithComparison(ctx, file, func(t *transaction) (err error) {
+		saved := &snapshot{version: draft.Version}
+		if !file.isDetached {
+			if saved, err = t.saveFile(file.locate(t.View, draft)); err != nil {
+				return err
+			}
+			t.emitLocal(h, &h.client, Event{Kind: EventModified, Path: h.getPath(t.View)})
+			if draft.IsDataModified && saved.version != draft.Base && !saved.isConflictCopy {
+				t.assignName(file, file.getKey(t.View), saved.version)
+			}
+		} else if c.isConfirmed {
+			return nil // Detaching the file has released the flushed content.
+		}
+		t.onCommit(func() { b.recordVersion(c, saved, draft.IsDataModified) })
+		t.removeDraft(b)
+		t.endRecreate(b)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return b.applyDeferredMetadata(c, true)
+}
+
+// recordVersion runs as an effect of the transaction that has made saved of c.
+func (b *branch) recordVersion(c *commit, saved *snapshot, isDataModified bool) {
+	file := b.node
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	b.isSynced = b.isSynced && c.isConfirmed
+	for _, other := range file.branches {
+		if isDataModified && !saved.isConflictCopy {
+			other.isOvertaken = other != b
+		}
+	}
+	if !isDataModified && file.knownVersion.GetSaveId() == c.draft.Base.GetSaveId() { // Another site has not written these streams.
+		file.knownVersion = saved.version
+	}
+	b.countLogAppend(c)
+	b.setBase(saved)
+	b.flushed = nil
+	if !c.isConfirmed {
+		c.confirm()
+		c.advanceBranch(b)
+	}
+	for _, stream := range b.streams {
+		for _, draft := range stream.state.ListDrafts() {
+			stream.queueEffects(stream.state.Publish(draft.Content, draft.Placement))
+		}
+		stream.forgetPublishedWrites()
+		stream.closeIfUnused()
+	}
+	b.publications.RecordEvent(b.volume.now())
+	b.metadata = withContentTimes(saved.version.Metadata, b.metadata)
+}
+
+// saveFile checks draft for a conflict and saves it. It returns the next base of the draft's branch,
+// and needs no operationLock.
+func (t *transaction) saveFile(draft *record.Draft) (base *snapshot, err error) {
+	version := namespace.CopyVersion(draft.Version)
+	key := namespace.NewKey(t.ResolveDirectoryID(draft.DirectoryId), version.Name)
+	if !draft.IsNew && !draft.IsDataModified {
+		version.DataId = namespace.GetDataID(draft.Base)
+		version.LineId = draft.Base.LineId
+		if key, err = t.followRemoteRenames(key, draft.Base); err != nil {
+			return nil, err
+		}
+		if isSaved, err := t.saveStreamsToCopy(key, draft, version); isSaved || err != nil {
+			return &snapshot{version: version}, err
+		}
+	}
+	shown, err := t.Lookup(key)
+	if err != nil {
+		return nil, err
+	}
+	if isRedundant, err := t.isRedundantWrite(draft, shown.Version); isRedundant || err != nil {
+		return &snapshot{version: draft.Base}, err
+	}
+	if isUndo, err := t.isOutdatedUndo(draft, shown.Version); err != nil {
+		return nil, err
+	} else if isUndo { // The other edit keeps the name.
+		version.Site = t.volume.config.Replica.Site()
+		return &snapshot{version: version, isConflictCopy: true}, t.keepUnmerged(replacement{client: decodeClient(draft.Client), directoryID: key.DirectoryID, version: version})
+	}
+	var opened *record.Version
+	if !draft.IsNew {
+		opened = cmp.Or(draft.FirstBase, draft.Base)
+		current := namespace.GetLastLive(shown.Version)
+		if merge.IsSameDocument(current.GetMetadata(), draft.Base.GetMetadata()) {
+			version.Name, version.Metadata = current.Name, withContentTimes(current.Metadata, version.Metadata)
+		}
+	}
+	merged := version
+	if !draft.IsNew && !isSameVersion(draft.Base, shown.Version) {
+		if merged, err = t.mergeWithShown(decodeClient(draft.Client), key.DirectoryID, draft.Base, version, shown.Version); merged == nil {
+			return &snapshot{version: version}, err
+		}
+	}
+	save := overwrite{client: decodeClient(draft.Client), key: key, shown: shown, incoming: merged, draft: draft}
+	save.spelling = t.volume.findFile(key).getWriterSpelling()
+	base, err = t.overwrite(save, func() (*record.Version, error) {
+		return t.SaveEdit(key.DirectoryID, merged, opened, t.NewAuthor(save.client.User, save.client.GUID))
+	})
+	if merged != version {
+		base = &snapshot{version: version} // The branch lacks the other side's parts.
+	}
+	return base, err
+}

@@ -1,0 +1,138 @@
+package vfs
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/savestep"
+	"sitefs/internal/storage/record"
+)
+
+// This file turns saves into load records. Only a load, or a write of the whole file, shows which version a
+// device has. A partial write or a rename replaces nothing in an editor's memory, so it keeps the evidence.
+
+// recordSave updates the device's load record after the save that check describes has made version.
+func (t *transaction) recordSave(check *saveCheck, version *record.Version, visitID int64) (err error) {
+	saved := newLoadRecord(version)
+	saved.PartialBytes = -1
+	if check.found.Record != nil {
+		saved.PartialBytes = check.found.Record.PartialBytes
+	}
+	switch {
+	case check.isOwnEdit():
+		if check.rebased != nil {
+			saved.RebasedSaveId = check.draft.Version.SaveId
+		} else if verdict := check.classifyUnwrittenData(); verdict != conflict.VerdictCurrent {
+			saved = keepEvidence(saved, check.found, verdict)
+			saved.Layers = check.listNextLayers(version)
+			if len(check.series.GetRanges()) <= 2*maxRecordedRangeCount { // More are the pages of a database, and no save.
+				saved.Series = check.series
+			}
+		} else {
+			saved.IsNewFile = !check.found.hasLoadedFile() && !check.evidence.KeepsOtherBytes
+			saved.Earlier = check.getEarlierRecord()
+			t.bindLock(check.key, check.client)
+		}
+		if !t.movesOtherFile(check) {
+			saved.VisitId, saved.LineId = visitID, namespace.GetLineID(version)
+		}
+	case check.draft != nil: // Only named streams were written.
+		return nil
+	case check.shown.Version.GetIsRenamed() && !check.sourceRecord.state.HasVersion() && t.volume.haveSameData(namespace.GetLastLive(check.shown.Version), version):
+		return nil // The file was renamed away and back.
+	default:
+		if saved, err = t.deriveRenameRecord(check, version, saved); err != nil {
+			return err
+		}
+	}
+	saved.SpellingHash = check.spelling.recorded
+	return t.putLoadRecord(check.key, check.client, saved)
+}
+
+// getEarlierRecord returns the record.LoadRecord.Earlier for after the save.
+func (check *saveCheck) getEarlierRecord() *record.LoadRecord {
+	switch earlier := check.found.Record; {
+	case earlier == nil || check.Verdict == conflict.VerdictDiverged:
+		return nil
+	case !check.found.NamesCurrentVersion:
+		if !check.includesReplaced() {
+			return nil
+		}
+		replaced := newLoadRecord(check.replaced.version) // The content shows a load that did not count.
+		return &record.LoadRecord{Content: replaced.Content, StreamBytes: replaced.StreamBytes, Previous: earlier.Content, PreviousStreamBytes: earlier.StreamBytes}
+	case earlier.Previous != nil || earlier.IsLoadedTwice && check.found.IsSameDevice:
+		return &record.LoadRecord{Content: earlier.Content, StreamBytes: earlier.StreamBytes, Previous: earlier.Previous, PreviousStreamBytes: earlier.PreviousStreamBytes}
+	case earlier.Content.GetSize() == earlier.StreamBytes: // The save has emptied the file first.
+		return earlier.Earlier
+	case earlier.MayBeLoadedTwice && check.found.IsSameDevice:
+		return &record.LoadRecord{Content: earlier.Content, StreamBytes: earlier.StreamBytes, IsPossibleLoad: true}
+	case earlier.Earlier != nil && earlier.ReaderId == 0 && check.found.IsSameDevice:
+		kept := proto.CloneOf(earlier.Earlier)
+		kept.PrecedesSeveralSaves = true
+		return kept
+	}
+	return nil
+}
+
+// classifyUnwrittenData returns what the device's evidence shows about the data that this save leaves unwritten.
+func (check *saveCheck) classifyUnwrittenData() conflict.Verdict {
+	if check.draft.GetHasUnloadedWrites() {
+		return conflict.VerdictDiverged
+	}
+	// An edit that has no copy may be in the bytes that a stale save has yet to write.
+	mayBeUnfinished := check.evidence.HasUnwrittenBytes && (check.includesReplaced() || check.isRewrite && check.Verdict == conflict.VerdictAmbiguous)
+	if !check.evidence.KeepsOtherBytes && !mayBeUnfinished || namespace.DataSize(check.replaced.version) == 0 {
+		return conflict.VerdictCurrent
+	}
+	return conflict.ClassifyBase(check.evidence.BaseEvidence)
+}
+
+// deriveRenameRecord returns the record at the destination of a rename of data that the device did not write.
+// saved names version, the result of the rename.
+func (t *transaction) deriveRenameRecord(check *saveCheck, version *record.Version, saved *record.LoadRecord) (*record.LoadRecord, error) {
+	found, isAside := check.sourceRecord, savestep.IsRenameAside(t, check.sourceKey, check.key)
+	// An editor may follow the rename with the version that it had at the source.
+	verdict := conflict.ClassifyBase(conflict.BaseEvidence{Record: found.state, ArrivedRecently: check.source.isRecent})
+	if !isAside && !check.evidence.DiscardsBackup {
+		// Another may have the file that the destination held.
+		destination, err := t.volume.findRecord(t.View, check.key, check.client, &snapshot{version: version})
+		if err != nil {
+			return nil, err
+		}
+		if destination.Record != nil && !destination.NamesCurrentVersion && verdict != conflict.VerdictDiverged {
+			if verdict = conflict.VerdictDiverged; found.state.HasVersion() {
+				verdict = conflict.VerdictAmbiguous
+			}
+			found = destination
+		}
+	}
+	if verdict != conflict.VerdictCurrent {
+		saved = keepEvidence(saved, found, verdict)
+	}
+	saved.IsNewFile, saved.IsRenamedAside = !check.sourceRecord.hasLoadedFile(), isAside
+	if isAside {
+		saved.MovedFrom = &record.FileName{DirectoryId: check.sourceKey.DirectoryID, Name: check.incoming.Name}
+	}
+	return saved, nil
+}
+
+// keepEvidence returns a record by which a save over the version that saved names gets verdict, as found gave
+// it for that version's predecessor. It may modify saved.
+func keepEvidence(saved *record.LoadRecord, found deviceRecord, verdict conflict.Verdict) *record.LoadRecord {
+	kept := saved
+	switch {
+	case verdict == conflict.VerdictAmbiguous && found.NamesCurrentVersion:
+		kept.Previous, kept.PreviousStreamBytes = found.Record.Previous, found.Record.PreviousStreamBytes
+	case verdict == conflict.VerdictAmbiguous:
+		setPrevious(kept, found.Record)
+	case found.Record != nil:
+		kept = proto.CloneOf(found.Record)
+		kept.LineId, kept.IsRenamedAside, kept.DeferredVerdict, kept.Series = 0, false, 0, nil
+	default:
+		kept = &record.LoadRecord{Content: &record.Content{Size: -1}, PartialBytes: -1}
+	}
+	kept.UnloadedDataId = getRecordDataID(saved)
+	kept.Layers, kept.HasLayers = found.Record.GetLayers(), !lacksLayers(found.Record)
+	return kept
+}

@@ -1,0 +1,195 @@
+package vfs
+
+import (
+	"context"
+	"slices"
+
+	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/savestep"
+	"sitefs/internal/storage/record"
+)
+
+// This file gathers the facts about the ranges that a draft has written and read.
+
+const (
+	// cachePageBytes is the unit in which a client's cache reads around a write.
+	cachePageBytes = 4096
+	// maxRecordedRangeCount bounds each list of ranges in a load record.
+	maxRecordedRangeCount = 32
+)
+
+func decodeRanges(bounds []int64) (ranges rangeSet) {
+	for index := 0; index+1 < len(bounds); index += 2 {
+		ranges.add(bounds[index], bounds[index+1])
+	}
+	return ranges
+}
+
+// describeWrites sets the evidence of check about its handle, if it has one.
+func (t *transaction) describeWrites(check *saveCheck) (err error) {
+	draft, evidence, size := check.draft, &check.evidence, namespace.DataSize(check.replaced.version)
+	if draft == nil {
+		return nil
+	}
+	if draft.IsDataModified && draft.Base != nil && check.found.NamesCurrentVersion && check.found.Record.RebasedSaveId == draft.Base.SaveId {
+		// The handle goes on with the save whose last writes were applied to the device's view.
+		if check.rebased, err = t.rebaseWrites(check, deviceView{loaded: getData(check.replaced.version)}); err != nil {
+			return err
+		}
+	}
+	followsOwnPatch := check.found.Record.GetUnloadedDataId() == namespace.GetDataID(check.replaced.version) && check.found.Record.Series != nil
+	switch {
+	case !t.volume.haveSameData(draft.Base, check.replaced.version) && check.rebased == nil:
+		evidence.Handle = conflict.HandleOutdated
+		return nil
+	case draft.IsBaseShared && !followsOwnPatch: // A device that builds on its own write has seen nothing new.
+		evidence.Handle = conflict.HandleShared
+	default:
+		evidence.Handle = conflict.HandleCurrent
+	}
+	if check.found.state == conflict.RecordCurrent && check.found.Record != nil {
+		evidence.IsPartialLoad = evidence.IsPartialLoad && !check.isPartial() // The program reads only what it updates.
+		return nil
+	}
+	written := decodeRanges(draft.OverwrittenRanges)
+	t.extendSeries(check, written)
+	undoesTruncation := size == 0 && check.found.state == conflict.RecordOther && draft.IsDataModified
+	if undoesTruncation && !draft.WasTruncated { // It may be an append.
+		origin, err := t.getOrigin(newComparison(check.incoming, check.replaced.version, check.found))
+		if undoesTruncation = origin == conflict.OriginOlder; err != nil {
+			return err
+		}
+	}
+	evidence.KeepsOtherBytes, evidence.HasUnwrittenBytes = check.isPartial() && !undoesTruncation, draft.KeptBytes > 0
+	if check.isRewrite && check.series != nil {
+		evidence.HasUnwrittenBytes = draft.KeptBytes > 0 && countUnwrittenBytes(check.series) > 0
+	}
+	isAppend := len(written) == 1 && written[0].start == size
+	evidence.Patch = conflict.PatchEvidence{
+		OverwritesData: draft.IsDataModified && !draft.IsNew && len(written) > 0 && !isAppend,
+		IsLocked:       draft.IsLocked, HasRead: len(draft.ReadRanges) > 0, FollowsPatch: check.found.Record.GetUnloadedDataId() != 0,
+		IsBesideWriter: draft.FirstBase != nil && !t.volume.haveSameData(draft.FirstBase, check.getOriginal()),
+	}
+	return nil
+}
+
+func countUnwrittenBytes(series *record.WriteSeries) int64 {
+	size := namespace.DataSize(series.Base)
+	return size - decodeRanges(series.Ranges).clip(size).countBytes()
+}
+
+// extendSeries sets the series of check, whose draft has the ranges written, and what follows from it. Each flush of a slow save
+// can become a version, and a save may open its file again for each part.
+func (t *transaction) extendSeries(check *saveCheck, written rangeSet) {
+	draft, replaced := check.draft, check.replaced.version
+	if draft.RewrittenBase != nil { // An earlier release has recorded the draft.
+		check.rewritten, check.isRewrite = t.retainEarlierVersion(draft.RewrittenBase, replaced.Name), true
+		return
+	}
+	if !draft.IsDataModified || draft.IsNew || check.evidence.Handle == conflict.HandleShared {
+		return
+	}
+	var unread rangeSet
+	if draft.KeptBytes < namespace.DataSize(replaced) || !draft.IsLocked { // Under a rollback journal, every page counts as read and kept.
+		unread = written.subtract(decodeRanges(draft.ReadRanges))
+	}
+	base := replaced
+	continuesSeries := t.continuesSeries(check, written)
+	if continuesSeries {
+		earlier := check.found.Record.Series
+		base, check.rewritten = earlier.Base, t.retainEarlierVersion(earlier.Base, replaced.Name)
+		for _, r := range decodeRanges(earlier.Ranges) {
+			unread.add(r.start, r.end)
+		}
+	}
+	check.series = &record.WriteSeries{Base: base, Ranges: encodeRanges(unread)}
+	check.isRewrite = continuesSeries && !conflict.KeepsOtherBytes(countUnwrittenBytes(check.series), namespace.DataSize(base))
+}
+
+// continuesSeries reports whether the draft of check, with the ranges written, can be the next part of the device's last save.
+func (t *transaction) continuesSeries(check *saveCheck, written rangeSet) bool {
+	loaded, draft := check.found.Record, check.draft
+	if loaded.GetSeries() == nil || !check.found.isLocalAndOwn() || loaded.UnloadedDataId != namespace.GetDataID(check.replaced.version) {
+		return false
+	}
+	if isSameHandle := draft.FirstBase != nil; isSameHandle {
+		return true
+	}
+	// A rewrite that overlaps the series is another save, which replaces those writes too. A resize marks the last byte.
+	written = written.clip(namespace.DataSize(check.incoming) - 1)
+	isDisjoint := written.subtract(decodeRanges(loaded.Series.Ranges)).countBytes() == written.countBytes()
+	mayBeDatabase := len(draft.ReadRanges) > 0
+	return t.volume.getAge(loaded.Time) <= savestep.GapTimeout && !mayBeDatabase && (isPartialWrite(draft) || isDisjoint)
+}
+
+// retainEarlierVersion returns version with name, and with content that is valid until the transaction ends. It returns nil
+// if the content has left the journal and the cache, because a load record retains nothing.
+func (t *transaction) retainEarlierVersion(version *record.Version, name string) *record.Version {
+	contents := t.volume.config.Cache
+	retained := namespace.CopyVersion(version)
+	retained.Name, retained.Content = name, contents.ResolveAlias(version.Content)
+	contents.Retain(retained.Content)
+	t.ownedContents = append(t.ownedContents, retained.Content)
+	if retained.Content = contents.ResolveAlias(retained.Content); retained.Content.GetLocalId() != 0 && !contents.IsCached(retained.Content) {
+		return nil
+	}
+	return retained
+}
+
+// comparePatch is compareSave for the comparisons of ranges.
+func (t *transaction) comparePatch(check *saveCheck, kind conflict.Comparison) (conflict.Origin, error) {
+	v, view := t.volume, check.getView()
+	current, saved := getData(check.replaced.version), getData(check.incoming)
+	written, read := decodeRanges(check.draft.OverwrittenRanges), decodeRanges(check.draft.ReadRanges)
+	request := &comparison{key: comparisonKey{savedID: check.incoming.SaveId, newerID: check.replaced.version.SaveId, kind: kind}}
+	if kind == conflict.CompareWrittenRanges {
+		request.evaluate = func(ctx context.Context) comparisonResult {
+			return comparisonResult{origin: v.findPatchOrigin(ctx, view, current, saved, written)}
+		}
+		return t.getOrigin(request)
+	}
+	if len(read) > 0 && read.countBytes() >= conflict.GetLoadBytes(current.size, 0) {
+		return conflict.OriginNewer, nil
+	}
+	if kind == conflict.CompareReadRanges {
+		read = omitPageFills(read, written, current.size)
+	}
+	if len(read) == 0 {
+		return conflict.OriginUnknown, nil
+	}
+	request.evaluate = func(ctx context.Context) (result comparisonResult) {
+		if hasChange, isCertain := v.findChange(ctx, view, current, contentPrefix{}, read); hasChange && (isCertain || !view.loaded.isKnown()) {
+			result.origin = conflict.OriginNewer
+		}
+		return result
+	}
+	return t.getOrigin(request)
+}
+
+// omitPageFills returns read without the pages at the ends of a single write, which a client's cache reads unseen by the
+// application. A database writes its header and more.
+func omitPageFills(read, written rangeSet, size int64) rangeSet {
+	if len(written) != 1 || written[0].start == 0 && written[0].end > cachePageBytes {
+		return read
+	}
+	return slices.DeleteFunc(read, func(r byteRange) bool {
+		isAligned := r.start%cachePageBytes == 0 && (r.end%cachePageBytes == 0 || r.end >= size)
+		return isAligned && r.end-r.start <= 2*cachePageBytes && r.start < written[0].end && written[0].start < r.end
+	})
+}
+
+// findPatchOrigin evaluates conflict.CompareWrittenRanges.
+func (v *Volume) findPatchOrigin(ctx context.Context, view deviceView, current, saved contentPrefix, written rangeSet) conflict.Origin {
+	continuesRemovedData := func(r byteRange) bool { return current.size < r.start && r.start <= view.getSize() }
+	if slices.ContainsFunc(written, continuesRemovedData) {
+		return conflict.OriginOlder
+	}
+	switch hasChange, isCertain := v.findChange(ctx, view, current, saved, written); {
+	case !hasChange:
+		return conflict.OriginNewer
+	case isCertain:
+		return conflict.OriginOlder
+	}
+	return conflict.OriginUnknown
+}

@@ -1,0 +1,347 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/openfile"
+	"sitefs/internal/filesystem/savestep"
+	"sitefs/internal/platform"
+	"sitefs/internal/replication/loads"
+	"sitefs/internal/replication/pin"
+	"sitefs/internal/replication/prefetch"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/storage/cache"
+	"sitefs/internal/storage/journal"
+	"sitefs/internal/storage/kv"
+	"sitefs/internal/storage/record"
+)
+
+// reportedCapacityBytes is the size of the volume that clients see. The bucket has no limit, and
+// Explorer refuses a copy that exceeds the free space.
+const reportedCapacityBytes = 1 << 50
+
+// Config holds the dependencies of a Volume. Only Runtime, Replica, Cache, Pins, History, Drafts, Loads and Recovery are required.
+type Config struct {
+	Runtime platform.Runtime
+	Replica *replica.Replica
+	Cache   *cache.Cache
+	Pins    *pin.Set
+	Drafts  DraftStore
+	Loads   *loads.Exchange
+	// IsStoreReachable must not block.
+	IsStoreReachable func() bool
+	// ReserveSave, if not nil, returns how long a device must wait before it begins a save. It must not block.
+	ReserveSave func(device [16]byte) time.Duration
+	// IsIndexRebuilding reports whether the index may be older than what clients have seen. It must not block.
+	IsIndexRebuilding func() bool
+	// MayLackPeerState, if not nil, reports whether the other member of a pair may have load records that
+	// have not been merged. It must not block.
+	MayLackPeerState func() bool
+	// GetStoreTime, if not nil, returns the time of the store's clock.
+	GetStoreTime func(context.Context) (time.Time, error)
+	// GetSplitTime, if not nil, returns when this member of a pair began to serve without its peer, in Unix nanoseconds,
+	// or 0 unless the peer may have served clients since. GetSplitPosition returns the feed position then, or 0 if unknown.
+	GetSplitTime     func() int64
+	GetSplitPosition func() uint64
+	// MarkUsed and MarkSaved receive the entry key of each file that a client opens and saves. They must not block.
+	MarkUsed, MarkSaved func(objectKey string)
+	// AnnouncePack, if set, is a cache.PackObserver for the packs of files that are still being written.
+	AnnouncePack func(ctx context.Context, objectKey string, chunks []*record.Chunk, endOffset int64, isStored bool)
+	// History serves OpenOptions.AsOf and Handle.ListVersionTimes.
+	History History
+	// Audit receives every change that a local client makes, in order. It must not block.
+	Audit    func(Client, Event)
+	Logger   *slog.Logger
+	Recovery RecoveryConfig
+}
+
+// Volume is the FileSystem of one site.
+//
+// Lock order: node.operationLock, the replica's locks, tableMu, node.mu. Only node.operationLock
+// is held across a sync or a network request.
+type Volume struct {
+	config Config
+	// lifetime ends when Run returns. It bounds the tasks in background.
+	lifetime     context.Context
+	stopLifetime context.CancelFunc
+	background   *platform.Group
+
+	// aliases, like the location of nodes, change only in transaction effects, so any view may read them.
+	aliases map[namespace.Key]*record.DirectoryAlias
+
+	// decodedRecords is keyed by the first byte of a value of the local state. Those are immutable.
+	decodedRecords kv.Cache[*byte, any]
+	// longNames holds the name that each short name last resolved to.
+	longNames kv.Cache[namespace.Key, string]
+	// appendLimiters outlive the nodes of their names, because a log is opened for each row.
+	appendLimiters kv.Cache[namespace.Key, openfile.AppendLimiter]
+	// lastReaderID starts at the process's start time, in Unix nanoseconds.
+	lastReaderID atomic.Uint64
+	// serverCopies holds the recent server-side copies of versions that their clients have not loaded.
+	serverCopies kv.Cache[copyKey, *serverCopy]
+
+	// tableMu guards the tables of open nodes and node.referenceCount.
+	tableMu     platform.Mutex
+	files       map[uint64]map[string][]*node // By directory ID and folded name, last opened or saved last. Copied on write.
+	directories map[uint64]*node
+	lastNodeID  NodeID
+
+	events         eventQueue
+	notifications  notificationTimes
+	locks          heldLocks
+	recentDeletes  recentDeletes
+	removals       removalTable
+	visits         visitTable
+	reviews        reviewQueues
+	branchTimers   *timerQueue[*branch]
+	draftsByClient draftIndex
+	// heldDirectoryIDs has the directory that is held for each draft. Only checkDraft uses it.
+	heldDirectoryIDs map[*branch]uint64
+	deletedFiles     deletedFileTable
+	// loadedDrafts and loadedDeletes are the records of flushedTable and deletedTable until their recovery.
+	loadedDrafts, loadedDeletes []*record.Draft
+	recovery                    recoveryState
+	// unrecoveredSaves holds those that a full disk has kept from being recovered.
+	unrecoveredSaves *timerQueue[interruptedSave]
+	// pendingUndoIDs holds the data IDs of those that undo a delete.
+	pendingUndoIDs  sync.Map
+	arrivals        *arrivalTable
+	counters        counters
+	prefetcher      *prefetch.Scheduler
+	prefetchRetries *timerQueue[namespace.Key]
+}
+
+var _ FileSystem = (*Volume)(nil)
+
+// New retains the content of the saves that a crash interrupted. The caller then calls
+// Cache.FinishRecovery and RecoverFlushedDrafts, and starts the replica's Run only after New.
+func New(config Config) (*Volume, error) {
+	if config.IsStoreReachable == nil {
+		config.IsStoreReachable = func() bool { return true }
+	}
+	if config.MarkSaved == nil {
+		config.MarkSaved = func(string) {}
+	}
+	if config.MarkUsed == nil {
+		config.MarkUsed = func(string) {}
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	v := &Volume{
+		config:           config,
+		unrecoveredSaves: newTimerQueue[interruptedSave](config.Runtime, openfile.IdleInterval),
+		heldDirectoryIDs: map[*branch]uint64{},
+		draftsByClient:   draftIndex{branches: map[Client][]*branch{}},
+		deletedFiles:     deletedFileTable{expiries: newTimerQueue[*deletedFile](config.Runtime, savestep.RecreateTimeout), byKey: map[namespace.Key]*deletedFile{}},
+		background:       platform.NewGroup(config.Runtime),
+		decodedRecords:   kv.Cache[*byte, any]{MaxBytes: 8 << 20},
+		appendLimiters:   kv.Cache[namespace.Key, openfile.AppendLimiter]{MaxBytes: 1 << 20},
+		longNames:        kv.Cache[namespace.Key, string]{MaxBytes: 1 << 20},
+		removals:         removalTable{expiries: newTimerQueue[*removal](config.Runtime, savestep.GapTimeout)},
+		visits:           visitTable{byMachine: map[machineKey]visit{}},
+		reviews:          reviewQueues{newTimerQueue[uint64](config.Runtime, reviewDelay), newTimerQueue[uint64](config.Runtime, reviewDelay), newTimerQueue[uint64](config.Runtime, maxRecordDelay)},
+		aliases:          map[namespace.Key]*record.DirectoryAlias{},
+		files:            map[uint64]map[string][]*node{},
+		directories:      map[uint64]*node{},
+		branchTimers:     newTimerQueue[*branch](config.Runtime, openfile.IdleInterval),
+		arrivals:         newArrivalTable(config.Runtime),
+		prefetchRetries:  newTimerQueue[namespace.Key](config.Runtime, prefetchRetryInterval),
+	}
+	v.lastReaderID.Store(uint64(v.now().UnixNano()))
+	v.lifetime, v.stopLifetime = config.Runtime.WithCancel(context.Background())
+	v.prefetcher = prefetch.NewScheduler(v.lifetime, config.Runtime, v.background, v.fetchHead)
+	for _, step := range []func() error{v.loadAliases, v.loadLocks, v.finishMerges, v.retainCutOffSaves, v.loadInterruptedSaves, v.loadOpenFiles, v.loadReviews, v.recordUncleanRestart} {
+		if err := step(); err != nil {
+			v.stopLifetime()
+			return nil, fmt.Errorf("open volume: %w", err)
+		}
+	}
+	config.Replica.Subscribe(v.advanceTimesForLateArrivals)
+	config.Replica.Subscribe(v.applyRemoteEvents)
+	return v, nil
+}
+
+// Run publishes drafts, keeps pinned content cached and expires records until ctx ends.
+func (v *Volume) Run(ctx context.Context) error {
+	err := platform.RunTasks(ctx, v.config.Runtime,
+		func(ctx context.Context) error { return v.branchTimers.run(ctx, v.checkDraft) },
+		func(ctx context.Context) error { return v.arrivals.timers.run(ctx, v.checkArrival) },
+		func(ctx context.Context) error { return v.unrecoveredSaves.run(ctx, v.retryRecovery) },
+		func(ctx context.Context) error { return v.deletedFiles.expiries.run(ctx, v.expireDelete) },
+		func(ctx context.Context) error { return v.prefetchRetries.run(ctx, v.retryPrefetch) },
+		func(ctx context.Context) error { return v.removals.expiries.run(ctx, v.expireRemoval) },
+		func(ctx context.Context) error { return v.reviews.fetching.run(ctx, v.runReview) },
+		func(ctx context.Context) error { return v.reviews.comparing.run(ctx, v.runReview) },
+		func(ctx context.Context) error { return v.reviews.delayed.run(ctx, v.runReview) },
+		v.markRunning, v.resumePrefetches, v.expireRecords, v.resendLoadRecords)
+	v.stopLifetime()
+	return errors.Join(err, v.background.Wait())
+}
+
+// Space implements FileSystem. During an outage the free space is that of the journal.
+func (v *Volume) Space() (totalBytes, freeBytes int64) {
+	capacityBytes, usedBytes := v.config.Cache.Space()
+	if v.config.IsStoreReachable() {
+		return reportedCapacityBytes, reportedCapacityBytes - usedBytes
+	}
+	return reportedCapacityBytes, max(0, capacityBytes-usedBytes)
+}
+
+// requireSpace refuses to begin a save whose writes would certainly fail.
+func (v *Volume) requireSpace() error {
+	if v.config.IsStoreReachable() {
+		return nil // The journal is draining.
+	}
+	return translateError(v.config.Cache.CheckSpace())
+}
+
+// Statistics holds counts since the start, except for OpenNodeCount.
+type Statistics struct {
+	OpenNodeCount            int64
+	SaveCount                int64
+	StaleOperationCount      int64 // Saves and deletes that kept the replaced content as a conflict copy.
+	PossiblyOverwrittenCount int64
+	RefusedSaveCount         int64
+	CutOffSaveCount          int64
+	OldVersionOpenCount      int64 // Opens that got the last served version because the head was not cached.
+}
+
+type counters struct {
+	openNodes, saves, staleOperations, possiblyOverwritten, refusedSaves, cutOffSaves, oldVersionOpens atomic.Int64
+}
+
+// Statistics returns the current counts.
+func (v *Volume) Statistics() Statistics {
+	c := &v.counters
+	return Statistics{
+		OpenNodeCount: c.openNodes.Load(), SaveCount: c.saves.Load(), StaleOperationCount: c.staleOperations.Load(),
+		PossiblyOverwrittenCount: c.possiblyOverwritten.Load(), RefusedSaveCount: c.refusedSaves.Load(),
+		CutOffSaveCount: c.cutOffSaves.Load(), OldVersionOpenCount: c.oldVersionOpens.Load(),
+	}
+}
+
+func (v *Volume) now() time.Time { return v.config.Runtime.Now() }
+
+// read calls visit under the shared lock. The callback must not block. It must call
+// View.LockDirectory before it creates a file handle or gives one its data.
+func (v *Volume) read(visit func(*replica.View) error) error {
+	return translateError(v.config.Replica.Read(visit))
+}
+
+// readIn is read as by replica.Replica.ReadIn.
+func (v *Volume) readIn(likelyDirectoryID uint64, visit func(*replica.View) error) error {
+	return translateError(v.config.Replica.ReadIn(likelyDirectoryID, visit))
+}
+
+// readNode is readIn with the directory of file locked.
+func (v *Volume) readNode(file *node, visit func(*replica.View) error) error {
+	return v.readIn(file.directoryID.Load(), func(view *replica.View) error {
+		if err := view.LockDirectory(file.directoryID.Load()); err != nil {
+			return err
+		}
+		return visit(view)
+	})
+}
+
+// transaction adds effects in memory and events to a replica transaction. Both happen only if it
+// commits, before any other task can see its changes.
+type transaction struct {
+	*replica.Transaction
+	volume *Volume
+	// savedKeys are the names to pass to MarkSaved after the commit.
+	savedKeys   []namespace.Key
+	events      []queuedEvent
+	timeChanges map[uint64]namespace.DirectoryTimes
+	// ownedContents are released when the transaction has ended.
+	ownedContents []*record.Content
+	// comparisons and mayCompare are set by updateWithComparison.
+	comparisons map[comparisonKey]comparisonResult
+	mayCompare  bool
+	// isRecovery is set if the transaction repeats a save of an earlier process.
+	isRecovery bool
+}
+
+func (t *transaction) onCommit(effect func()) { t.OnCommit(effect) }
+
+// update calls change while no other transaction runs, and commits. The callback must not block.
+func (v *Volume) update(change func(*transaction) error) error {
+	return v.updateIn(replica.AllDirectories, change)
+}
+
+// updateIn is update for a change to the files of one directory. See replica.Transaction.RequireScope.
+func (v *Volume) updateIn(scope uint64, change func(*transaction) error) error {
+	var t *transaction
+	var ownedContents []*record.Content
+	err := v.config.Replica.Update(scope, func(inner *replica.Transaction) error {
+		t = &transaction{Transaction: inner, volume: v}
+		err := change(t)
+		ownedContents = append(ownedContents, t.ownedContents...)
+		if err == nil {
+			err = t.writeDirectoryTimes()
+		}
+		if len(t.events) > 0 {
+			t.onCommit(func() { v.events.add(t.events) })
+		}
+		return err
+	})
+	for _, content := range ownedContents {
+		v.config.Cache.Release(content)
+	}
+	if err == nil {
+		for _, key := range t.savedKeys {
+			v.config.MarkSaved(key.ObjectKey())
+		}
+	}
+	v.events.deliver(v.config.Audit)
+	return translateError(err)
+}
+
+// updateNode is updateIn the directory of file.
+func (v *Volume) updateNode(file *node, change func(*transaction) error) error {
+	return v.updateIn(file.directoryID.Load(), file.requireScope(change))
+}
+
+// requireScope keeps change from running in the scope of a directory that the file has just left.
+func (n *node) requireScope(change func(*transaction) error) func(*transaction) error {
+	return func(t *transaction) error {
+		if err := t.RequireScope(n.directoryID.Load()); err != nil {
+			return err
+		}
+		return change(t)
+	}
+}
+
+// updateDurably is update followed by a sync.
+func (v *Volume) updateDurably(ctx context.Context, change func(*transaction) error) error {
+	if err := v.update(change); err != nil {
+		return err
+	}
+	return v.sync(ctx)
+}
+
+func (v *Volume) sync(ctx context.Context) error { return translateError(v.config.Replica.Sync(ctx)) }
+
+// translateError adds this package's sentinel to an error of a lower layer.
+func translateError(err error) error {
+	switch {
+	case err == nil, errors.Is(err, ErrDiskFull), errors.Is(err, ErrUnavailable), errors.Is(err, ErrInvalidName), errors.Is(err, ErrTooLarge):
+		return err
+	case errors.Is(err, cache.ErrTooLarge):
+		return fmt.Errorf("%w: %w", ErrTooLarge, err)
+	case errors.Is(err, cache.ErrJournalFull), errors.Is(err, journal.ErrFull):
+		return fmt.Errorf("%w: %w", ErrDiskFull, err)
+	case errors.Is(err, cache.ErrUnavailable):
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	case errors.Is(err, namespace.ErrInvalidName):
+		return fmt.Errorf("%w: %w", ErrInvalidName, err)
+	}
+	return err
+}

@@ -1,6 +1,0 @@
-package replica
-
-import "sitefs/internal/record"
-
-// ListSites returns the last status of each site in the index.
-func (r *Replica) ListSites() ([]*record.SiteStatus, error) { return r.config.Index.ListSites() }

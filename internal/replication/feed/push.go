@@ -1,0 +1,87 @@
+package feed
+
+import (
+	"context"
+	"path"
+
+	"google.golang.org/protobuf/proto"
+
+	"sitefs/internal/platform/priority"
+	"sitefs/internal/replication/feed/feedpb"
+	"sitefs/internal/storage/record"
+)
+
+const (
+	// maxPushedObjectBytes admits 1 MiB of inline content with its header.
+	maxPushedObjectBytes = 1<<20 + 64<<10
+	// maxQueuedPushBytes bounds the pushes that wait for one gateway, and a backlog may fill half of it.
+	// A push that does not fit is dropped, and its content is fetched instead.
+	maxQueuedPushBytes = 16 << 20
+)
+
+// pushObject sends the object of put, which arrived from origin, to the other gateways
+// that use its file. That need not wait for the put, because content is addressed by hash.
+func (s *Sequencer) pushObject(ctx context.Context, origin *peer, put EntryPut, header *record.EntryHeader) {
+	if len(put.Object) > maxPushedObjectBytes {
+		return
+	}
+	keyInterest, directoryInterest := hashInterest(put.Key), hashInterest(path.Dir(put.Key))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	limitBytes := maxQueuedPushBytes
+	if put.IsBackground {
+		limitBytes /= 2
+		ctx = priority.AddWork(ctx, priority.BackgroundBytes)
+	}
+	for _, p := range s.peers {
+		usesKey := s.hasInterest(p, keyInterest, fileInterestAge)
+		usesDirectory := !put.IsBackground && s.hasInterest(p, directoryInterest, directoryInterestAge)
+		if p == origin || p.streams[objectStream] == nil || !usesKey && !usesDirectory {
+			continue
+		}
+		delivery := &feedpb.Delivery{EntryObject: put.Object}
+		if usesKey && len(put.delta) > 0 {
+			delivery = &feedpb.Delivery{EntryDelta: put.delta}
+		}
+		if p.pushBytes+proto.Size(delivery) > limitBytes {
+			s.counters.droppedPushes.Add(1)
+			continue
+		}
+		s.startPush(ctx, p, delivery)
+	}
+}
+
+// startPush requires mu.
+func (s *Sequencer) startPush(ctx context.Context, p *peer, delivery *feedpb.Delivery) {
+	sizeBytes := proto.Size(delivery)
+	p.pushBytes += sizeBytes
+	gateway, route := p.streams[objectStream], p.route
+	s.runtime.Go(func() {
+		// The gateway's relay schedules its downlink, and relays add capacity.
+		isRelayed := s.relays != nil && route != nil && s.relays.PushEntry(ctx, delivery, route) == nil
+		if isRelayed || gateway.send(ctx, delivery) == nil {
+			s.counters.pushedObjects.Add(1)
+			s.counters.pushedBytes.Add(uint64(sizeBytes))
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		p.pushBytes -= sizeBytes
+	})
+}
+
+func (c *Client) acceptEntry(delivery *feedpb.Delivery) {
+	object := delivery.GetEntryObject()
+	if len(delivery.GetEntryDelta()) > 0 {
+		object = c.decodePushedDelta(context.Background(), delivery.EntryDelta)
+	}
+	if len(object) == 0 || c.config.OnEntryObject == nil {
+		return
+	}
+	c.counters.pushedObjects.Add(1)
+	c.counters.pushedBytes.Add(uint64(proto.Size(delivery)))
+	c.config.OnEntryObject(object)
+	if isTracing(c.logger) {
+		header, _, _ := record.DecodeEntryHeader(object) // OnEntryObject has reported an error.
+		Trace(c.logger, StageContentCached, header.GetHead().GetSaveId())
+	}
+}

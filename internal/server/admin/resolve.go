@@ -1,0 +1,289 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"sitefs/internal/filesystem/merge"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/platform"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/server/admin/api"
+	"sitefs/internal/server/admin/display"
+	"sitefs/internal/server/admin/restore"
+	"sitefs/internal/storage/record"
+)
+
+// maxDismissalCount bounds one submission to the feed.
+const maxDismissalCount = 5000
+
+func (s *Service) findConflict(id string, isCopy bool) (conflict, error) {
+	conflicts, err := s.selectConflicts(func(report *record.Report) bool { return api.FormatID(report.Id) == id })
+	index := slices.IndexFunc(conflicts, func(item conflict) bool { return item.ID == id })
+	switch {
+	case err != nil:
+		return conflict{}, err
+	case index < 0:
+		return conflict{}, api.Errorf(http.StatusNotFound, "no unresolved conflict has ID %q; `sitefs conflicts` lists them", id)
+	case isCopy && conflicts[index].report != nil:
+		return conflict{}, api.Errorf(http.StatusBadRequest, "%s is a report, not a conflict copy: dismiss or recover it", id)
+	case !isCopy && conflicts[index].report == nil:
+		return conflict{}, api.Errorf(http.StatusBadRequest, "%s is a conflict copy, not a report: resolve it", id)
+	}
+	return conflicts[index], nil
+}
+
+// changeFiles commits change durably. Clients see it as they see another site's change.
+func (s *Service) changeFiles(ctx context.Context, change func(*replica.Reconciliation) error) error {
+	if err := s.site.Replica.Reconcile(change); err != nil {
+		return err
+	}
+	s.conflictsChanged.Store(true)
+	return s.site.Replica.Sync(ctx)
+}
+
+// ResolveConflict keeps one or both contents of a conflict. The other stays in its name's history.
+func (s *Service) ResolveConflict(ctx context.Context, request api.ResolveRequest) (api.Result, error) {
+	format := map[string]string{
+		api.KeepOriginal: "Kept %[1]s. The other content is in the history of %[2]s.",
+		api.KeepCopy:     "%[1]s now has the content of %[2]s. Its earlier content is in its history.",
+		api.KeepBoth:     "Kept both %[1]s and %[2]s.",
+	}[request.Keep]
+	item, err := s.findConflict(request.ID, true)
+	if err == nil {
+		err = request.Validate(item.Conflict)
+	}
+	var descriptor []byte
+	if err == nil && request.Keep == api.KeepCopy {
+		descriptor, err = s.restrictCopyAccess(ctx, item)
+	}
+	if err == nil { // The claim of a refused choice would block the other sites.
+		err = s.site.Replica.Read(func(view *replica.View) error {
+			_, _, err := checkResolution(view, item, request)
+			return err
+		})
+	}
+	if err == nil {
+		err = s.claimResolution(ctx, item, request.Keep)
+	}
+	if err == nil {
+		err = s.changeFiles(ctx, func(r *replica.Reconciliation) error { return resolveCopy(r, item, request, descriptor) })
+	}
+	if err != nil {
+		return api.Result{}, err
+	}
+	return s.recordAction("resolve_conflict", item.Path, format, item.Path, item.CopyPath)
+}
+
+// restrictCopyAccess returns the descriptor for the content of a conflict copy at the name of its original.
+func (s *Service) restrictCopyAccess(ctx context.Context, item conflict) ([]byte, error) {
+	var node replica.Node
+	if err := s.site.Replica.Read(func(view *replica.View) (err error) {
+		node, err = view.Lookup(item.key)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	// The latest possible time selects only current ACLs, which need no store.
+	replacement := &record.Version{Name: item.originalKey.Name, Metadata: node.Version.GetMetadata(), SaveTime: math.MaxInt64}
+	return s.site.History.RestrictFileAccess(ctx, item.originalKey.DirectoryID, replacement)
+}
+
+// checkResolution returns the version of the conflict copy and the name of its original, or an error if request cannot be applied.
+func checkResolution(view *replica.View, item conflict, request api.ResolveRequest) (*record.Version, *record.FileName, error) {
+	node, err := view.Lookup(item.key)
+	if err != nil {
+		return nil, nil, err
+	}
+	if node.Version.GetSaveId() != item.saveID {
+		return nil, nil, api.Errorf(http.StatusConflict, "%s has just changed", item.CopyPath)
+	}
+	name, original, err := findOriginal(view, item.key.DirectoryID, node.Version)
+	item.Original = api.NewVersion(original.Version)
+	switch err = cmp.Or(err, request.Validate(item.Conflict)); {
+	case err != nil:
+	case namespace.GetNameKey(name) != item.originalKey:
+		err = api.Errorf(http.StatusConflict, "%s has just been renamed", item.Path)
+	case request.Keep == api.KeepCopy && original.Directory != nil:
+		err = api.Errorf(http.StatusConflict, "%s is now a directory", item.Path)
+	}
+	return node.Version, name, err
+}
+
+// resolveCopy applies request. descriptor is the result of restrictCopyAccess. Each choice saves a file that it keeps,
+// so that a delete that another site has made meanwhile cannot leave neither.
+func resolveCopy(r *replica.Reconciliation, item conflict, request api.ResolveRequest, descriptor []byte) error {
+	version, originalName, err := checkResolution(r.View, item, request)
+	actor := r.NewAuthor(api.AdministratorName, [16]byte{})
+	switch {
+	case err != nil:
+	case request.Keep == api.KeepOriginal:
+		if err = r.ConfirmFile(item.originalKey, actor); err == nil {
+			err = r.DeleteFile(item.key, actor)
+		}
+	case request.Keep == api.KeepBoth: // A save makes it an ordinary file.
+		_, err = r.SaveEdit(item.key.DirectoryID, &record.Version{
+			Name: version.Name, User: api.AdministratorName, Author: namespace.GetAuthor(version),
+			Metadata: version.Metadata, Content: version.Content, Streams: version.Streams,
+		}, nil, actor)
+	default:
+		if version, err = r.RenameFile(item.key, originalName.DirectoryId, originalName.Name, actor); err == nil {
+			restricted := merge.CopyMetadata(version.Metadata)
+			restricted.SecurityDescriptor = descriptor
+			version.Metadata = merge.Derive(restricted, version.Metadata, time.Now().UnixNano())
+		}
+	}
+	return err
+}
+
+// DismissReport removes a report at every site, and discards a cut-off save that this site holds.
+func (s *Service) DismissReport(ctx context.Context, request api.DismissRequest) (api.Result, error) {
+	if (request.ID == "") == request.PossiblyOverwrittenBefore.IsZero() {
+		return api.Result{}, api.Errorf(http.StatusBadRequest, "expected either an ID or a time before which to dismiss possibly overwritten versions")
+	}
+	if request.ID == "" {
+		return s.dismissPossiblyOverwritten(ctx, request.PossiblyOverwrittenBefore)
+	}
+	item, err := s.findConflict(request.ID, false)
+	if err == nil {
+		err = s.requireHolder(item)
+	}
+	if err == nil {
+		err = s.removeReports(ctx, item)
+	}
+	if err == nil {
+		err = s.site.Volume.DiscardCutOffSave(ctx, item.report.Id)
+	}
+	if err != nil && !errors.Is(err, vfs.ErrNotFound) {
+		return api.Result{}, err
+	}
+	return s.recordAction("dismiss_report", item.Path, "Dismissed the report about %s.", item.Path)
+}
+
+func (s *Service) dismissPossiblyOverwritten(ctx context.Context, before time.Time) (api.Result, error) {
+	conflicts, err := s.listConflicts()
+	conflicts = slices.DeleteFunc(conflicts, func(item conflict) bool { return item.Kind != api.KindPossiblyOverwritten || !item.Time.Before(before) })
+	for group := range slices.Chunk(conflicts, maxDismissalCount) {
+		if err == nil {
+			err = s.removeReports(ctx, group...)
+		}
+	}
+	if err != nil {
+		return api.Result{}, err
+	}
+	return s.recordAction("dismiss_report", "", "Dismissed %s of possibly overwritten versions.", display.FormatCount(len(conflicts), "report"))
+}
+
+// requireHolder refuses to hide a cut-off save from the site that holds it, unless that site is retired.
+func (s *Service) requireHolder(item conflict) error {
+	sites, err := s.listSites()
+	isRetired := slices.ContainsFunc(sites, func(site api.Site) bool { return site.Name == item.Site && site.State == api.SiteRetired })
+	if err == nil && item.Kind == api.KindCutOffSave && item.Site != s.config.SiteName && !isRetired {
+		err = api.Errorf(http.StatusConflict, "only the gateway of site %s holds this save: recover or dismiss it there", item.Site)
+	}
+	return err
+}
+
+func (s *Service) removeReports(ctx context.Context, items ...conflict) error {
+	var changeIDs []uint64
+	var dismissals []*record.Record
+	for _, item := range items {
+		changeIDs = append(changeIDs, item.changeID)
+		dismissals = append(dismissals, newDismissal(item.report.Id))
+	}
+	// A dismissal that overtook its report would do nothing.
+	if err := s.waitUntilStored(ctx, changeIDs); err != nil {
+		return err
+	}
+	for _, item := range items {
+		if item.Kind == api.KindDraft {
+			if err := s.runWithStore(ctx, func(ctx context.Context) error { return s.site.Drafts.RemoveReported(ctx, item.report) }); err != nil {
+				return err
+			}
+		}
+	}
+	return s.publish(ctx, dismissals...)
+}
+
+// RecoverReport turns a cut-off save or a possibly overwritten version into a new file beside the
+// original, and removes its report.
+func (s *Service) RecoverReport(ctx context.Context, request api.IDRequest) (api.Result, error) {
+	item, err := s.findConflict(request.ID, false)
+	if err == nil {
+		err = cmp.Or(s.requireHolder(item), s.requireStore())
+	}
+	var path string
+	switch {
+	case err != nil:
+	case !item.IsRecoverable:
+		err = api.Errorf(http.StatusConflict, "report %s has no content to recover", item.ID)
+	case item.Kind == api.KindCutOffSave:
+		path, err = s.site.Volume.RecoverCutOffSave(ctx, item.report.Id)
+	default:
+		path, err = s.recoverVersion(ctx, item.report)
+	}
+	if err != nil {
+		return api.Result{}, convertNotFound(err)
+	}
+	path = s.findRevivedPath(ctx, item.report.DirectoryId, path)
+	result, _ := s.recordAction("recover", path, "Recovered as %s.", path)
+	if err := s.removeReports(ctx, item); err != nil {
+		return result, fmt.Errorf("recovered as %s, but the report remains: %w", path, err)
+	}
+	return result, nil
+}
+
+// findRevivedPath returns the final path of the file that was just saved at savedPath. If its directory is removed, storing
+// the file brings that back, and under a conflict name if it has been replaced.
+func (s *Service) findRevivedPath(ctx context.Context, directoryID uint64, savedPath string) (path string) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	name := savedPath[strings.LastIndex(savedPath, "/")+1:]
+	for {
+		directory, _ := s.site.Index.GetDirectory(directoryID)
+		if !directory.GetIsRemoved() || platform.Sleep(ctx, platform.System{}, pendingPollInterval) != nil {
+			break
+		}
+	}
+	_ = s.site.Replica.Read(func(view *replica.View) error {
+		path = view.GetChildPath(view.ResolveDirectoryID(directoryID), name)
+		return nil
+	})
+	return path
+}
+
+func (s *Service) recoverVersion(ctx context.Context, report *record.Report) (path string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	if err := s.site.History.CheckStored(ctx, report.Version); err != nil {
+		return "", err
+	}
+	descriptor, err := s.site.History.RestrictFileAccess(ctx, report.DirectoryId, report.Version)
+	if err != nil {
+		return "", err
+	}
+	err = s.changeFiles(ctx, func(r *replica.Reconciliation) error {
+		for number, suffix := 2, " (recovered)"; ; number, suffix = number+1, fmt.Sprintf(" (recovered %d)", number) {
+			name := namespace.InsertSuffix(report.Name, suffix)
+			node, err := r.Lookup(namespace.NewKey(report.DirectoryId, name))
+			if err == nil && !node.IsLive() {
+				path = r.GetChildPath(report.DirectoryId, name)
+				draft := restore.NewDraft(report.Version, name)
+				draft.Metadata.SecurityDescriptor = descriptor
+				_, err = r.SaveFile(report.DirectoryId, draft)
+			}
+			if err != nil || path != "" {
+				return err
+			}
+		}
+	})
+	return path, err
+}

@@ -1,0 +1,49 @@
+package restore
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"sitefs/internal/filesystem/history"
+)
+
+// A save time is on the clock of the saving gateway, and later than that of the version before it.
+
+// MinClockOffset exceeds the error of an estimate of another site's clock.
+const MinClockOffset = 10 * time.Second
+
+// getEarliestSaveTime returns the save time up to which no version can have been made after the time of the request.
+func (j *Job) getEarliestSaveTime() time.Time {
+	var minOffset time.Duration
+	for _, offset := range j.ClockOffsets {
+		minOffset = min(minOffset, offset)
+	}
+	return j.Request.At.Add(minOffset)
+}
+
+// checkClocks fails if a wrong clock has put a version of the file of t on the other side of the time of the request.
+func (j *Job) checkClocks(ctx context.Context, t task) error {
+	if len(j.ClockOffsets) == 0 || j.Request.VersionID != "" {
+		return nil
+	}
+	if j.followsRenames(t) { // A listed time selects its version whatever the clocks are.
+		if isListed, err := j.History.HasListedTime(ctx, t.child, j.Request.At); isListed || err != nil {
+			return err
+		}
+	}
+	for _, file := range t.child.Files {
+		timeline, err := j.History.ReadTimeline(ctx, file.Entry, j.getEarliestSaveTime())
+		if err != nil {
+			return err
+		}
+		for _, version := range timeline.Versions {
+			offset := j.ClockOffsets[version.Site]
+			if history.IsAfter(version.Version, j.Request.At) != history.IsAfter(version.Version, j.Request.At.Add(offset)) {
+				return skipError(fmt.Sprintf("the clock of site %s differs by %v, which misdates a change near that time; choose an earlier time, or a version in the dashboard",
+					version.Site, offset.Round(time.Second)))
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"sitefs/internal/platform"
+	"sitefs/internal/replication/fleet"
+	"sitefs/internal/server/admin/display"
+	"sitefs/internal/storage/objectstore"
+	"sitefs/internal/storage/record"
+)
+
+const (
+	// retiredFileName is in the state directory from a check that has found the site retired until one that has not.
+	retiredFileName = "retired"
+	// retirementPollInterval is how often a running gateway looks for a reason to check. That costs no request.
+	retirementPollInterval = 100 * time.Millisecond
+	lastStatusTimeout      = 10 * time.Second
+)
+
+// ErrRetired means that an administrator has retired the gateway's site.
+var ErrRetired = errors.New("the site is retired")
+
+func (g *gateway) getRetiredFilePath() string {
+	return filepath.Join(g.configuration.StateDirectory, retiredFileName)
+}
+
+// checkNotRetired returns ErrRetired if the bucket says so. It waits for an unreachable store.
+func (g *gateway) checkNotRetired(ctx context.Context, store objectstore.Store) error {
+	siteName := g.configuration.Site
+	isRetired, err := fleet.IsRetired(ctx, platform.System{}, store, siteName)
+	if err != nil {
+		return err
+	}
+	if !isRetired {
+		return os.RemoveAll(g.getRetiredFilePath())
+	}
+	err = fmt.Errorf("%w, so this gateway neither serves nor uploads. Keep state_directory, which holds its unstored saves, if any. "+
+		"To store them or reopen the office, run `sitefs reinstate %q` at another site, and start this gateway again", ErrRetired, siteName)
+	return errors.Join(err, renameio.WriteFile(g.getRetiredFilePath(), nil, 0o600))
+}
+
+// recheckRetirement is checkNotRetired for an opened site.
+func (g *gateway) recheckRetirement(ctx context.Context) error {
+	return g.retryWhileDenied(func(ctx context.Context) error { return g.checkNotRetired(ctx, g.site.Store) })(ctx)
+}
+
+// waitUntilReinstated keeps a gateway that knows of its retirement from serving while the store is unreachable.
+func (g *gateway) waitUntilReinstated(ctx context.Context) error {
+	if _, err := os.Stat(g.getRetiredFilePath()); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	g.logger.Warn("the site was retired: the share stays closed until the store confirms that it is reinstated")
+	return g.recheckRetirement(ctx)
+}
+
+// observeRetirement requests a check if batches retire this site. They may be old ones, of a site that is reinstated.
+func (g *gateway) observeRetirement(batches []*record.Batch) {
+	if record.RetiresSite(batches, g.configuration.Site) {
+		g.mayBeRetired.Store(true)
+	}
+}
+
+// watchRetirement ends a running gateway whose site is retired.
+func (g *gateway) watchRetirement(ctx context.Context) error {
+	for platform.Sleep(ctx, platform.System{}, retirementPollInterval) == nil {
+		if !g.site.Feed.IsCurrent() { // It may catch up from a snapshot, which has no batches.
+			g.mayBeRetired.Store(true)
+			continue
+		}
+		if !g.mayBeRetired.Swap(false) {
+			continue
+		}
+		switch err := g.recheckRetirement(ctx); {
+		case errors.Is(err, ErrRetired):
+			g.leaveVolume(ctx)
+			return err
+		case err != nil && ctx.Err() == nil:
+			g.logger.Error("cannot check whether the site is retired", "error", err)
+		}
+	}
+	return nil
+}
+
+// leaveVolume repeats the retirement in the feed, where a status that was queued before it may have replaced it.
+func (g *gateway) leaveVolume(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, lastStatusTimeout)
+	defer cancel()
+	err := errors.Join(g.fileServer.SetServing(ctx, false), g.site.PublishRetirement(ctx))
+	g.logger.Error("the site is retired", "unstored", display.FormatCount(g.site.GetBacklog().PendingCount, "change"), "error", err)
+}

@@ -1,0 +1,53 @@
+package site
+
+import (
+	"errors"
+	"io/fs"
+
+	"sitefs/internal/platform"
+	"sitefs/internal/storage/record"
+)
+
+// The index's store takes a damaged or missing write-ahead log for its end, and opens at an earlier position. So a
+// file outside of it has a framed record.Checkpoint with a position that was durable. It needs no sync, since an
+// older value is true as well.
+
+const (
+	positionFileName     = "index-position"
+	maxPositionFileBytes = 64
+)
+
+// recordIndexPosition ignores errors, which leave an older position or none.
+func recordIndexPosition(disk platform.Disk, position uint64) {
+	file, err := disk.Open(positionFileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		file, err = disk.Create(positionFileName)
+	}
+	if err == nil {
+		_, _ = file.WriteAt(record.Encode(&record.Checkpoint{Position: position}), 0)
+		_ = file.Close()
+	}
+}
+
+// readIndexPosition returns 0 unless the file is intact.
+func readIndexPosition(disk platform.Disk) uint64 {
+	file, err := disk.Open(positionFileName)
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	data, checkpoint := make([]byte, maxPositionFileBytes), &record.Checkpoint{}
+	if count, _ := file.ReadAt(data, 0); record.DecodePrefix(data[:count], checkpoint) != nil {
+		return 0
+	}
+	return checkpoint.Position
+}
+
+// IsIndexLost reports whether the index of config, which is not open, is empty or older than it has been.
+func IsIndexLost(config Config) (bool, error) {
+	opened, err := openIndex(config, nil)
+	if err != nil {
+		return false, err
+	}
+	return opened.Position() < max(1, readIndexPosition(config.Cache.Disk)), opened.Close()
+}

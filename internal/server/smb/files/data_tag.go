@@ -1,0 +1,130 @@
+package files
+
+import (
+	"sync"
+
+	"sitefs/internal/filesystem/security"
+	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/server/smb/wire"
+)
+
+// When a durable reconnect finds no handle, Linux opens the name again without telling the application. If the
+// file has been saved since, its descriptor would read, or write to, a mix of two versions. The server may have
+// restarted, so the handle's file ID itself says which data it had: the volatile part is the persistent one
+// plus a dataTag.
+
+// dataTag consists of dataTagMarker, 20 bits of the file's ID and 32 bits of vfs.DataIdentity.DataID.
+type dataTag uint64
+
+const (
+	dataTagMarker      = 0x5D7
+	dataTagMarkerShift = 52
+	dataTagFileShift   = 32
+)
+
+// computeDataTag returns 0 unless handle is that of a live file.
+func computeDataTag(handle vfs.Handle, fileID uint64) (tag dataTag, isOwn bool) {
+	file := getFileHandle(handle)
+	if file == nil {
+		return 0, false
+	}
+	identity, _ := file.IdentifyData() // After an error the tag matches no data.
+	fileBits := fileID & (1<<(dataTagMarkerShift-dataTagFileShift) - 1)
+	return dataTag(dataTagMarker<<dataTagMarkerShift | fileBits<<dataTagFileShift | uint64(uint32(identity.DataID))), identity.IsOwn
+}
+
+// hasOtherData reports whether the requested name has other data than the lost handle id had, apart from
+// what its client has saved in place.
+func (c *creation) hasOtherData(id wire.FileID) bool {
+	openedTag := dataTag(id.Volatile - id.Persistent)
+	if openedTag>>dataTagMarkerShift != dataTagMarker {
+		return false
+	}
+	handle, err := c.server.fileSystem.Open(c.request.Context, c.client, c.path, vfs.OpenOptions{})
+	if err != nil {
+		return false // The open by name fails too.
+	}
+	defer c.server.discardHandle(handle)
+	info, _ := handle.Info()
+	tag, isOwn := computeDataTag(handle, info.FileID)
+	// The foreignBases of an earlier process are unknown, so its readers continue only the very same data.
+	isOwn = isOwn && (c.server.hasIssued(id) || security.MapGenericRights(c.desiredAccess)&writeDataAccess != 0)
+	return c.server.isOtherData(computeWriterKey(c.client, c.path), id.Persistent, openedTag, tag, isOwn)
+}
+
+// isOtherData reports whether the data with tag does not continue that of the open openID of writer, which had openedTag.
+func (s *Server) isOtherData(writer writerKey, openID uint64, openedTag, tag dataTag, isOwn bool) bool {
+	isSameFile := tag>>dataTagFileShift == openedTag>>dataTagFileShift
+	base, hasBase := s.foreignBases.get(writer)
+	isLaterOpen := openID > base.openID && openID <= s.lastOpenID.Load()
+	hasChangedBase := hasBase && !isLaterOpen && uint32(base.tag) != uint32(openedTag)
+	return uint32(tag) != uint32(openedTag) && (!isOwn || !isSameFile || hasChangedBase)
+}
+
+// foreignBase is another client's data that a client has opened for writing. What it then saves in place is its
+// own, but does not continue the data of its older handles.
+type foreignBase struct {
+	openID uint64
+	tag    dataTag
+}
+
+// foreignBaseTable holds the latest foreignBase of each client and path.
+type foreignBaseTable = boundedTable[writerKey, foreignBase]
+
+// unleasedState belongs to an open of a Linux mount without leases, which reopens a lost handle with the CREATE of a
+// new open. Since no file ID comes back, the write table has the dataTag of each such open.
+type unleasedState struct {
+	writer writerKey
+	// mayBeReopen is false for the dispositions that a reopen never has.
+	mayBeReopen bool
+
+	decideOnce sync.Once
+	record     *writeRecord
+	err        error
+}
+
+func (c *creation) trackUnleasedOpen(o *open) {
+	hasData := o.access&(readDataAccess|writeDataAccess) != 0 && !o.isNamedStream && getFileHandle(o.handle) != nil
+	if o.isLinux && c.oplockLevel == oplockNone && hasData {
+		o.unleased = &unleasedState{writer: computeWriterKey(c.client, c.path), mayBeReopen: c.disposition == dispositionOpen}
+	}
+}
+
+// admitUnleasedAccess precedes each read or change, and fails if o continues a lost handle that had other data. The
+// first access decides that. isStart says that a new open would begin with it.
+func (s *Server) admitUnleasedAccess(o *open, isStart bool) error {
+	state := o.unleased
+	if state == nil {
+		return nil
+	}
+	state.decideOnce.Do(func() {
+		info, _ := o.handle.Info()
+		tag, isOwn := computeDataTag(o.handle, info.FileID)
+		access := o.access & (readDataAccess | writeDataAccess)
+		// Without a lease, a handle that only reads does not even follow its own client's writes.
+		isOwn = isOwn && access&writeDataAccess != 0
+		isOutdated := func(lost *writeRecord) bool {
+			return s.isOtherData(state.writer, lost.openID, lost.getDataTag(), tag, isOwn)
+		}
+		if state.mayBeReopen && !isStart {
+			if lost := s.unflushedWrites.takeLostOpen(state.writer, access, isOutdated); lost != nil && isOutdated(lost) {
+				tag, state.err = lost.getDataTag(), vfs.ErrStaleHandle // Its own reopen must fail too.
+			}
+		}
+		if s.unleasedRecordCount.Add(1) > maxUnleasedRecordCount {
+			s.unleasedRecordCount.Add(-1)
+			return
+		}
+		state.record = newOpenRecord(s.lastOpenID.Add(1), state.writer, tag, access)
+		s.unflushedWrites.add(state.record)
+	})
+	return state.err
+}
+
+// releaseUnleasedRecord follows the end of o.
+func (s *Server) releaseUnleasedRecord(o *open, isLost bool) {
+	if o.unleased != nil && o.unleased.record != nil {
+		s.unleasedRecordCount.Add(-1)
+		s.unflushedWrites.release(o.unleased.record, isLost)
+	}
+}

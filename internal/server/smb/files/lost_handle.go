@@ -1,0 +1,183 @@
+package files
+
+import (
+	"crypto/sha256"
+	"errors"
+
+	"sitefs/internal/filesystem/security"
+	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/server/smb/files/names"
+	"sitefs/internal/server/smb/wire"
+)
+
+// A handle is lost if it ends without a CLOSE and cannot be reclaimed. Linux and macOS then open the file again without
+// telling the application.
+//
+// Invariant: no request continues a lost handle that may have had unsaved writes, or that had other data than its file
+// has now. A reconnect names the handle that it continues. An open by name may continue any lost handle of its client
+// cache or, without a lease, of its client and path. See journal/reclaiming-handles.md.
+
+var errWritesDiscarded = errors.New("the client's earlier writes to the file were discarded")
+
+// writerKey identifies a client, a user and a path. It omits the address, which can change at a reconnect.
+type writerKey [24]byte
+
+func computeWriterKey(client vfs.Client, path string) writerKey {
+	hash := sha256.Sum256([]byte(string(client.GUID[:]) + client.User + "\x00" + names.Fold(path)))
+	return writerKey(hash[:])
+}
+
+// recordUnflushedWrite precedes the response to each change of the content through o. The caller holds node.mu.
+func (s *Server) recordUnflushedWrite(o *open) {
+	o.lastWriteSequence = o.node.writeSequence.Add(1)
+	if o.writeRecord == nil {
+		s.addWriteRecord(o)
+	}
+}
+
+func (s *Server) addWriteRecord(o *open) {
+	o.writeRecord = &writeRecord{
+		openID: o.id.Persistent, cacheKey: o.getCacheKey(), writer: computeWriterKey(o.client, o.getClientPath()), isUncached: o.lease == nil && !o.leaseKey.isSet,
+	}
+	s.unflushedWrites.add(o.writeRecord)
+}
+
+// getClientPath returns the name by which the client would reopen o. The caller holds node.mu.
+func (o *open) getClientPath() string {
+	if o.lease != nil {
+		return *o.lease.path.Load()
+	}
+	return o.requestedPath
+}
+
+// setClientPath follows a rename by the client of o, through any open. The caller holds node.mu.
+func (s *Server) setClientPath(o *open, path string) {
+	if o.requestedPath = path; o.lease != nil {
+		o.lease.path.Store(&path)
+	}
+	if o.writeRecord != nil {
+		s.releaseWriteRecord(o, false)
+		s.addWriteRecord(o)
+	}
+}
+
+// clearFlushedWrites follows a flush, close or rename through o, which has made the writes up to flushedSequence
+// durable. A client may write its cache back through one open of a lease and flush through another.
+func (s *Server) clearFlushedWrites(o *open, flushedSequence uint64) {
+	o.node.mu.Lock()
+	defer o.node.mu.Unlock()
+	for _, other := range o.node.opens {
+		s.endCachingAtSave(o, other)
+		isUsable := other.state == openConnected || other.state == openDisconnected
+		if other.lastWriteSequence <= flushedSequence && (other == o || isUsable && o.sharesWritesWith(other)) {
+			s.releaseWriteRecord(other, false)
+		}
+	}
+}
+
+// releaseWriteRecord removes the record of o, or keeps it in the table if isLost. The caller holds node.mu.
+func (s *Server) releaseWriteRecord(o *open, isLost bool) {
+	s.unflushedWrites.release(o.writeRecord, isLost)
+	o.writeRecord = nil
+}
+
+// getFailedReconnectStatus answers a reconnect to the lost handle id. Linux opens the file by name after
+// OBJECT_NAME_NOT_FOUND, and only then.
+func (c *creation) getFailedReconnectStatus(id wire.FileID) wire.Status {
+	s := c.server
+	mayWrite := security.MapGenericRights(c.desiredAccess)&writeDataAccess != 0
+	if mayWrite && !s.hasIssued(id) && s.mayLackRecords() {
+		s.unflushedWrites.addLost(&writeRecord{openID: id.Persistent, cacheKey: c.leaseKey.getCacheKey(), writer: computeWriterKey(c.client, c.getLeasePath())})
+	}
+	switch {
+	case s.unflushedWrites.isReconnectRefused(id.Persistent, c.leaseKey.getCacheKey()):
+		return wire.StatusUnexpectedNetworkError
+	case c.hasOtherData(id):
+		return wire.StatusFileInvalid
+	}
+	return wire.StatusObjectNameNotFound
+}
+
+// lossGuard fails the changes of opens that may continue a save whose earlier writes are lost, until one of them
+// empties the file. The opens of one client cache share it. It is guarded by node.mu.
+type lossGuard struct {
+	records []*writeRecord
+	// hasFailed says that the client has had an error, and isLifted that it has begun a new save.
+	hasFailed, isLifted bool
+}
+
+// guardAgainstLostWrites gives the new writable open o a lossGuard if it needs one. The caller holds n.mu.
+func (c *creation) guardAgainstLostWrites(n *node, o *open) {
+	for _, other := range n.opens {
+		if other.guard != nil && o.sharesCacheWith(other) {
+			o.guard = other.guard
+			o.guard.isLifted = o.guard.isLifted || o.wasOverwritten
+		}
+		// The overwrite discards the writes that the other handle has sent, so its cached ones are as those of a lost handle.
+		if o.wasOverwritten && o.isLinux && o.sharesCacheWith(other) && other.access&writeDataAccess != 0 {
+			o.mayFlushLostWrites = true
+		}
+	}
+	s := c.server
+	mayLackRecords := s.mayLackRecords()
+	if !mayLackRecords && !s.unflushedWrites.hasLostWrites() {
+		return
+	}
+	writer := computeWriterKey(c.client, c.getLeasePath())
+	records, isOwnCache := s.unflushedWrites.findLostWrites(writer, o.getCacheKey())
+	hasReopenForm := c.disposition == dispositionOpen && c.oplockLevel == oplockNone
+	mayLackRecord := mayLackRecords && s.arrivals.recordOpen(c.client, writer, s.runtime.Now()) && hasReopenForm
+	mayContinue := isOwnCache || !c.leaseKey.isSet && len(records) > 0 || mayLackRecord
+	switch {
+	case c.action != createActionOpened || !mayContinue:
+		o.mayFlushLostWrites = o.mayFlushLostWrites || o.wasOverwritten && isOwnCache
+		s.unflushedWrites.resolveLostWrites(records)
+	case o.guard == nil:
+		o.guard = &lossGuard{records: records}
+	}
+}
+
+// admitChange precedes each change of data through o. After its error, the client's next open is an ordinary one.
+func (s *Server) admitChange(o *open, isEmptying bool) error {
+	if isEmptying {
+		o.skipFlushOfLostWrites() // Any later FLUSH is the application's.
+	}
+	if err := s.admitUnleasedAccess(o, isEmptying); err != nil || o.guard == nil {
+		return err
+	}
+	o.node.mu.Lock()
+	defer o.node.mu.Unlock()
+	s.unflushedWrites.resolveLostWrites(o.guard.records)
+	if o.guard.isLifted = o.guard.isLifted || isEmptying; o.guard.isLifted {
+		return nil
+	}
+	o.guard.hasFailed = true
+	return errWritesDiscarded
+}
+
+// admitFlush precedes a FLUSH through o. A client with a lease has had an error for the lost handle itself, so this one
+// may be the FLUSH that Linux sends before it empties a file.
+func (s *Server) admitFlush(o *open) error {
+	o.node.mu.Lock()
+	isSuspect := o.guard != nil && (o.guard.hasFailed || !o.leaseKey.isSet)
+	o.node.mu.Unlock()
+	if !isSuspect {
+		return nil
+	}
+	return s.admitChange(o, false)
+}
+
+// skipFlushOfLostWrites reports whether a FLUSH through o would save only the cached writes of an earlier handle. For
+// open(O_TRUNC), Linux overwrites the file, writes its cache back, flushes, and then sets the size to 0.
+func (o *open) skipFlushOfLostWrites() bool {
+	o.node.mu.Lock()
+	defer o.node.mu.Unlock()
+	isFirstFlush, hasWritten := false, false
+	for _, other := range o.node.opens {
+		if o.sharesCacheWith(other) {
+			isFirstFlush, hasWritten = isFirstFlush || other.mayFlushLostWrites, hasWritten || other.hasWritten && other.writeRecord != nil
+			other.mayFlushLostWrites = false
+		}
+	}
+	return isFirstFlush && hasWritten
+}

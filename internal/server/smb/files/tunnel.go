@@ -1,0 +1,54 @@
+package files
+
+import (
+	"sync"
+	"time"
+
+	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/server/smb/files/names"
+)
+
+const (
+	tunnelTimeout  = 15 * time.Second
+	tunnelCapacity = 4096
+)
+
+// tunnelCache gives a file the creation time of the file that had its name moments ago, as NTFS does for
+// applications that save by replacing the file. It keeps two generations of at most tunnelCapacity names.
+type tunnelCache struct {
+	mu                sync.Mutex
+	current, previous map[string]tunnelEntry
+}
+
+type tunnelEntry struct {
+	creationTime int64
+	removedAt    time.Time
+}
+
+// recordRemoval records that the file info no longer has the name path.
+func (c *tunnelCache) recordRemoval(path string, info *vfs.Info) {
+	if info.IsDirectory {
+		return
+	}
+	key := names.Fold(path)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.current == nil || len(c.current) >= tunnelCapacity {
+		c.previous, c.current = c.current, map[string]tunnelEntry{}
+	}
+	c.current[key] = tunnelEntry{info.CreationTime, time.Now()}
+}
+
+// take returns and forgets the creation time for a new file at path.
+func (c *tunnelCache) take(path string) (int64, bool) {
+	key := names.Fold(path)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	entry, ok := c.current[key]
+	if !ok {
+		entry, ok = c.previous[key]
+	}
+	delete(c.current, key)
+	delete(c.previous, key)
+	return entry.creationTime, ok && time.Since(entry.removedAt) < tunnelTimeout
+}

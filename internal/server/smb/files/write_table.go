@@ -1,0 +1,455 @@
+package files
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"hash/crc32"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"sitefs/internal/platform"
+	"sitefs/internal/server/smb/wire"
+)
+
+// The file format is in docs/format.md.
+const (
+	writeTableFileName = "unflushed-writes"
+	writeRecordVersion = 1
+	writeRecordSize    = 64
+	maxWriteSlotCount  = 1 << 16
+	// initialWriteSlotCount slots are written at once, since the sync of an overwrite needs no file system commit.
+	initialWriteSlotCount = 1 << 10
+	// maxDiscardedCount leaves half of the slots for open files.
+	maxDiscardedCount = maxWriteSlotCount / 2
+	// maxUnleasedRecordCount leaves most slots to unflushed writes.
+	maxUnleasedRecordCount = maxWriteSlotCount / 8
+	// syncDelay keeps the syncs of the table out of every save.
+	syncDelay = 50 * time.Millisecond
+	// discardedWritesTimeout covers a laptop that sleeps over a weekend.
+	discardedWritesTimeout = 72 * time.Hour
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// Values of writeRecord.state.
+const (
+	writesUnflushed = iota
+	writesDiscarded
+	writesReported   // A rename has been refused.
+	writesSuperseded // The client has had an error or has begun another save, so only the open ID still matches.
+	// A record in the next three states is the marker of a process that uses the table. Its cacheKey is a boot ID.
+	markerActive
+	markerOrphaned // The page cache of that process was lost, so the table may lack records.
+	markerCleared
+	// A record in the last states is of an open that a reopen must not continue with other data. With isUncached its cacheKey
+	// has its dataTag and access. Otherwise its data is outdated already.
+	openInUse
+	openLost
+	openReopened
+)
+
+// writeRecord describes an open that has unflushed writes, or had them when it ended.
+type writeRecord struct {
+	openID   uint64
+	cacheKey [16]byte
+	writer   writerKey
+	// isUncached means that the open had no lease and no oplock.
+	isUncached bool
+
+	state       byte
+	discardedAt int64 // In Unix seconds.
+	slotIndex   int
+}
+
+func newOpenRecord(openID uint64, writer writerKey, tag dataTag, access uint32) *writeRecord {
+	record := &writeRecord{state: openInUse, openID: openID, writer: writer, isUncached: true}
+	wire.PutUint64(record.cacheKey[:], 0, uint64(tag))
+	wire.PutUint32(record.cacheKey[:], 8, access)
+	return record
+}
+
+func (r *writeRecord) getDataTag() dataTag { return dataTag(wire.Uint64(r.cacheKey[:], 0)) }
+func (r *writeRecord) getAccess() uint32   { return wire.Uint32(r.cacheKey[:], 8) }
+
+// isUnresolved reports whether the client may still go on with a save that has lost writes.
+func (r *writeRecord) isUnresolved() bool {
+	return r.state == writesDiscarded || r.state == writesReported
+}
+
+func (r *writeRecord) encode() []byte {
+	data := append(make([]byte, 0, writeRecordSize), writeRecordVersion, r.state, 0, 0)
+	if r.isUncached {
+		data[2] = 1
+	}
+	if r.state == writesReported {
+		data[3] = 1
+	}
+	data = wire.AppendUint64(wire.AppendUint64(data, r.openID), uint64(r.discardedAt))
+	data = append(append(data, r.cacheKey[:]...), r.writer[:]...)
+	return wire.AppendUint32(data, crc32.Checksum(data, castagnoliTable))
+}
+
+// decodeWriteRecord returns nil if data is free, damaged or of another version.
+func decodeWriteRecord(data []byte) *writeRecord {
+	if len(data) != writeRecordSize || data[0] != writeRecordVersion || wire.Uint32(data, 60) != crc32.Checksum(data[:60], castagnoliTable) {
+		return nil
+	}
+	return &writeRecord{
+		state: data[1], isUncached: data[2] != 0,
+		openID: wire.Uint64(data, 4), discardedAt: int64(wire.Uint64(data, 12)), cacheKey: [16]byte(data[20:]), writer: writerKey(data[36:]),
+	}
+}
+
+// writeTable mirrors each writeRecord in one slot of a file. The page cache outlives the process, and
+// missing_records.go covers the rest.
+type writeTable struct {
+	logger       *slog.Logger
+	file         platform.File // Nil if the table is only in memory.
+	logErrorOnce sync.Once
+	// marker is that of this process, and orphanedMarkers are those that load has found orphaned.
+	marker          *writeRecord
+	orphanedMarkers []*writeRecord
+
+	mu              sync.Mutex
+	slotCount       int
+	freeSlotIndexes []int
+	byOpenID        map[uint64]*writeRecord
+	// discarded holds the records of ended opens and processes, oldest first. byWriter and byCache index it.
+	discarded []*writeRecord
+	byWriter  map[writerKey][]*writeRecord
+	byCache   map[[16]byte][]*writeRecord
+	// stateCounts counts discarded by state.
+	stateCounts     [256]int
+	isSyncScheduled atomic.Bool
+}
+
+// load reads the records that earlier servers left on disk. Their unflushed writes have been discarded.
+func (t *writeTable) load(disk platform.Disk, bootID [16]byte, logger *slog.Logger) {
+	t.logger, t.byOpenID, t.byWriter = logger, map[uint64]*writeRecord{}, map[writerKey][]*writeRecord{}
+	t.byCache = map[[16]byte][]*writeRecord{}
+	if disk == nil {
+		return
+	}
+	var content []byte
+	var err error
+	if t.file, err = disk.Open(writeTableFileName); errors.Is(err, os.ErrNotExist) {
+		t.file, err = disk.Create(writeTableFileName)
+		err = errors.Join(err, disk.SyncDirectory("."))
+	}
+	if err == nil {
+		content, err = io.ReadAll(io.NewSectionReader(t.file, 0, maxWriteSlotCount*writeRecordSize))
+	}
+	if paddingBytes := initialWriteSlotCount*writeRecordSize - len(content); err == nil && paddingBytes > 0 {
+		_, _ = t.file.WriteAt(make([]byte, paddingBytes), int64(len(content))) // Without it, slots are appended.
+	}
+	if err == nil { // The records of a killed process become durable before its marker is dropped.
+		err = t.file.Sync()
+	}
+	t.logError(err)
+	invalidCount := 0
+	for data := range slices.Chunk(content, writeRecordSize) {
+		if record := decodeWriteRecord(data); record != nil && (record.state != markerActive || record.cacheKey != bootID) {
+			record.slotIndex, t.byOpenID[record.openID] = t.slotCount, record
+			if record.state == markerActive {
+				t.orphanedMarkers = append(t.orphanedMarkers, record)
+			}
+			t.appendDiscarded(record)
+		} else {
+			t.freeSlotIndexes = append(t.freeSlotIndexes, t.slotCount)
+			if len(bytes.TrimLeft(data, "\x00")) > 0 {
+				if record == nil {
+					invalidCount++
+				}
+				t.writeSlot(t.slotCount, make([]byte, writeRecordSize))
+			}
+		}
+		t.slotCount++
+	}
+	if invalidCount > 0 {
+		logger.Warn("dropped records of unflushed writes with a wrong checksum or version", "path", writeTableFileName, "count", invalidCount)
+	}
+	slices.SortStableFunc(t.discarded, func(a, b *writeRecord) int { return cmp.Compare(a.discardedAt, b.discardedAt) })
+	t.removeExpired()
+	if t.file != nil {
+		t.marker = &writeRecord{state: markerActive, openID: rand.Uint64(), cacheKey: bootID}
+		t.add(t.marker)
+		t.logError(t.file.Sync())
+	}
+}
+
+// close follows the end of every open.
+func (t *writeTable) close() {
+	if t.file == nil {
+		return
+	}
+	if err := t.file.Sync(); err == nil { // The records become durable before the marker goes.
+		t.remove(t.marker)
+	}
+	t.logError(t.file.Sync())
+	t.logErrorOnce.Do(func() {}) // Timers outlive the table, and then find the file closed.
+	_ = t.file.Close()
+}
+
+func (t *writeTable) logError(err error) {
+	if err != nil {
+		t.logErrorOnce.Do(func() {
+			t.logger.Error("cannot record unflushed writes, so a restart may discard them without an error to the client", "error", err)
+		})
+	}
+}
+
+func (t *writeTable) writeSlot(slotIndex int, data []byte) {
+	if t.file != nil && slotIndex < maxWriteSlotCount {
+		_, err := t.file.WriteAt(data, int64(slotIndex)*writeRecordSize)
+		t.logError(err)
+		t.scheduleSync()
+	}
+}
+
+// add stores the record of an open. Until markDiscarded, only that open uses the slot, so add and remove
+// write it without holding mu.
+func (t *writeTable) add(record *writeRecord) {
+	t.mu.Lock()
+	if lastIndex := len(t.freeSlotIndexes) - 1; lastIndex >= 0 {
+		record.slotIndex, t.freeSlotIndexes = t.freeSlotIndexes[lastIndex], t.freeSlotIndexes[:lastIndex]
+	} else {
+		record.slotIndex, t.slotCount = t.slotCount, min(t.slotCount+1, maxWriteSlotCount)
+	}
+	t.byOpenID[record.openID] = record
+	t.mu.Unlock()
+	t.writeSlot(record.slotIndex, record.encode())
+}
+
+func (t *writeTable) remove(record *writeRecord) {
+	t.writeSlot(record.slotIndex, make([]byte, writeRecordSize))
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.freeSlot(record)
+}
+
+// freeSlot requires mu.
+func (t *writeTable) freeSlot(record *writeRecord) {
+	delete(t.byOpenID, record.openID)
+	if record.slotIndex < maxWriteSlotCount {
+		t.freeSlotIndexes = append(t.freeSlotIndexes, record.slotIndex)
+	}
+}
+
+func (t *writeTable) markDiscarded(record *writeRecord) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.appendDiscarded(record)
+	t.removeExpired()
+}
+
+// release follows the end of the open of record, which may be nil.
+func (t *writeTable) release(record *writeRecord, isLost bool) {
+	switch {
+	case record == nil:
+	case isLost:
+		t.markDiscarded(record)
+	default:
+		t.remove(record)
+	}
+}
+
+// appendDiscarded requires mu.
+func (t *writeTable) appendDiscarded(record *writeRecord) {
+	t.stateCounts[record.state]++
+	if record.state == writesUnflushed || record.state == markerActive || record.state == openInUse {
+		record.discardedAt = time.Now().Unix()
+		t.setState(record, record.state+1) // To writesDiscarded, markerOrphaned or openLost.
+	}
+	t.discarded = append(t.discarded, record)
+	t.byWriter[record.writer] = append(t.byWriter[record.writer], record)
+	if record.state <= writesSuperseded && record.cacheKey != [16]byte{} {
+		t.byCache[record.cacheKey] = append(t.byCache[record.cacheKey], record)
+	}
+}
+
+// unindex undoes appendDiscarded, except for the list itself. It requires mu.
+func (t *writeTable) unindex(record *writeRecord) {
+	t.stateCounts[record.state]--
+	removeFromIndex(t.byWriter, record.writer, record)
+	removeFromIndex(t.byCache, record.cacheKey, record)
+}
+
+func removeFromIndex[Key comparable](index map[Key][]*writeRecord, key Key, record *writeRecord) {
+	if index[key] = slices.DeleteFunc(index[key], func(other *writeRecord) bool { return other == record }); len(index[key]) == 0 {
+		delete(index, key)
+	}
+}
+
+// setState changes a record in discarded. It requires mu.
+func (t *writeTable) setState(record *writeRecord, state byte) {
+	t.stateCounts[record.state]--
+	t.stateCounts[state]++
+	record.state = state
+	t.writeSlot(record.slotIndex, record.encode())
+}
+
+// removeExpired enforces discardedWritesTimeout and maxDiscardedCount. It requires mu.
+func (t *writeTable) removeExpired() {
+	for len(t.discarded) > maxDiscardedCount || len(t.discarded) > 0 && time.Since(time.Unix(t.discarded[0].discardedAt, 0)) > discardedWritesTimeout {
+		record := t.discarded[0]
+		t.discarded = t.discarded[1:]
+		t.unindex(record)
+		t.writeSlot(record.slotIndex, make([]byte, writeRecordSize))
+		t.freeSlot(record)
+	}
+}
+
+// lockCurrent locks mu, and removes the expired records.
+func (t *writeTable) lockCurrent() {
+	t.mu.Lock()
+	t.removeExpired()
+}
+
+func (t *writeTable) scheduleSync() {
+	if t.isSyncScheduled.CompareAndSwap(false, true) {
+		time.AfterFunc(syncDelay, func() {
+			t.isSyncScheduled.Store(false)
+			t.logError(t.file.Sync())
+		})
+	}
+}
+
+// reinstate returns the record of a restored open, whose unflushed writes are not lost after all, or nil if it had none.
+func (t *writeTable) reinstate(openID uint64) *writeRecord {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	record := t.byOpenID[openID]
+	if record == nil || record.state != writesDiscarded {
+		return nil
+	}
+	record.discardedAt = 0
+	t.setState(record, writesUnflushed)
+	t.unindex(record)
+	t.discarded = slices.DeleteFunc(t.discarded, func(other *writeRecord) bool { return other == record })
+	return record
+}
+
+// isIncomplete reports whether a power loss or a takeover may have taken records.
+func (t *writeTable) isIncomplete() bool {
+	t.lockCurrent()
+	defer t.mu.Unlock()
+	return t.stateCounts[markerOrphaned] > 0
+}
+
+// confirmCompleteness follows the proof that the table has every record of the previous process.
+func (t *writeTable) confirmCompleteness() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, marker := range t.orphanedMarkers {
+		if t.byOpenID[marker.openID] == marker {
+			t.setState(marker, markerCleared)
+		}
+	}
+}
+
+func (t *writeTable) hasLostWrites() bool {
+	t.lockCurrent()
+	defer t.mu.Unlock()
+	return t.stateCounts[writesDiscarded]+t.stateCounts[writesReported] > 0
+}
+
+// hasCacheLostWrites reports whether an open with cacheKey has lost writes, even if its client has been told.
+func (t *writeTable) hasCacheLostWrites(cacheKey [16]byte) bool {
+	t.lockCurrent()
+	defer t.mu.Unlock()
+	return len(t.byCache[cacheKey]) > 0
+}
+
+// isReconnectRefused reports whether openID has a record, or its client cache has unresolved lost writes.
+func (t *writeTable) isReconnectRefused(openID uint64, cacheKey [16]byte) bool {
+	t.lockCurrent()
+	defer t.mu.Unlock()
+	return t.byOpenID[openID] != nil || slices.ContainsFunc(t.byCache[cacheKey], (*writeRecord).isUnresolved)
+}
+
+// findLostWrites returns the unresolved records of writer and of cacheKey, and whether there is one of the latter.
+func (t *writeTable) findLostWrites(writer writerKey, cacheKey [16]byte) (records []*writeRecord, isOwnCache bool) {
+	t.lockCurrent()
+	defer t.mu.Unlock()
+	for _, record := range slices.Concat(t.byWriter[writer], t.byCache[cacheKey]) {
+		if record.isUnresolved() {
+			records = append(records, record)
+		}
+	}
+	return records, slices.ContainsFunc(t.byCache[cacheKey], (*writeRecord).isUnresolved)
+}
+
+// resolveLostWrites stops records from matching by name or client cache.
+func (t *writeTable) resolveLostWrites(records []*writeRecord) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, record := range records {
+		if t.byOpenID[record.openID] == record && record.isUnresolved() {
+			t.setState(record, writesSuperseded)
+		}
+	}
+}
+
+// reportLostWrites reports whether writer has lost writes for which no rename has failed, which the caller then does.
+func (t *writeTable) reportLostWrites(writer writerKey) (isUnreported bool) {
+	t.lockCurrent()
+	defer t.mu.Unlock()
+	for _, record := range t.byWriter[writer] {
+		if record.state == writesDiscarded {
+			isUnreported = true
+			t.setState(record, writesReported)
+		}
+	}
+	return isUnreported
+}
+
+// takeLostOpen returns a lost open of writer with access, preferably an outdated one, or nil. Each is returned once.
+func (t *writeTable) takeLostOpen(writer writerKey, access uint32, isOutdated func(*writeRecord) bool) (taken *writeRecord) {
+	t.lockCurrent()
+	defer t.mu.Unlock()
+	for _, record := range t.byWriter[writer] {
+		if record.state == openLost && record.getAccess() == access && (taken == nil || isOutdated(record)) {
+			taken = record
+		}
+	}
+	if taken != nil {
+		t.setState(taken, openReopened)
+	}
+	return taken
+}
+
+// addLost adds the record of an open of another process, unless the table has one for its openID.
+func (t *writeTable) addLost(record *writeRecord) {
+	t.mu.Lock()
+	isKnown := t.byOpenID[record.openID] != nil
+	t.mu.Unlock()
+	if !isKnown {
+		t.add(record)
+		t.markDiscarded(record)
+	}
+}
+
+// merge adds the records in content. isResolved accepts the writers that need no further error.
+func (t *writeTable) merge(content []byte, isResolved func(writerKey) bool) error {
+	for data := range slices.Chunk(content, writeRecordSize) {
+		record := decodeWriteRecord(data)
+		if record == nil || record.state == markerActive {
+			continue
+		}
+		if record.state < writesSuperseded && isResolved(record.writer) {
+			record.state, record.discardedAt = writesSuperseded, time.Now().Unix()
+		}
+		t.addLost(record)
+	}
+	if t.file == nil {
+		return nil
+	}
+	return t.file.Sync()
+}

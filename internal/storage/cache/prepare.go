@@ -1,0 +1,128 @@
+package cache
+
+import (
+	"context"
+	"slices"
+
+	"sitefs/internal/platform"
+	"sitefs/internal/storage/cache/blockfile"
+	"sitefs/internal/storage/cache/chunker"
+	"sitefs/internal/storage/cache/slab"
+	"sitefs/internal/storage/record"
+)
+
+// Prepare makes content storable in an entry object. Small content is appended to payload. Of large
+// content, the chunks that neither its own bases nor deltaBase have are uploaded in packs. After an
+// error, the next call resumes the upload.
+func (c *Cache) Prepare(ctx context.Context, content, deltaBase *record.Content, payload []byte) (*record.Manifest, []byte, error) {
+	return c.prepare(ctx, content, deltaBase, payload, nil)
+}
+
+func (c *Cache) prepare(ctx context.Context, content, deltaBase *record.Content, payload []byte, onSent sentObserver) (*record.Manifest, []byte, error) {
+	if content.GetLocation().GetIsAdopted() {
+		c.KeepAdoptedManifest(content)
+		return &record.Manifest{Hash: content.Hash, Size: content.Size, Adopted: content.Location}, payload, nil
+	}
+	if content.GetSize() == 0 {
+		return &record.Manifest{Hash: chunker.HashContent(nil)}, payload, nil
+	}
+	local := c.acquireLocal(content)
+	if local != nil {
+		defer c.releaseLocal(local.id)
+	} else {
+		stored, err := c.requireStored(content)
+		if err != nil {
+			return nil, payload, err
+		}
+		if stored.Size > c.config.InlineBytes {
+			v, err := c.loadExactView(ctx, stored)
+			if err != nil {
+				return nil, payload, err
+			}
+			if !slices.ContainsFunc(v.manifest.Chunks, func(chunk *record.Chunk) bool { return len(chunk.PackId) == 0 }) {
+				return v.manifest, payload, nil
+			}
+		}
+		local = &localContent{extents: extentList{{size: stored.Size, base: stored}}}
+	}
+	// A second round is needed only if a cached manifest turns out to differ from the stored one.
+	for isSpeculative := true; ; isSpeculative = false {
+		bases, err := c.loadBases(ctx, local, deltaBase, isSpeculative)
+		if err != nil {
+			return nil, payload, err
+		}
+		manifest, newPayload, err := c.prepareLocal(ctx, local, bases, payload, onSent)
+		if err != nil {
+			return nil, payload, err
+		}
+		if c.confirmBases(ctx, bases, manifest) {
+			return manifest, newPayload, nil
+		}
+	}
+}
+
+func (c *Cache) prepareLocal(ctx context.Context, local *localContent, bases baseSet, payload []byte, onSent sentObserver) (*record.Manifest, []byte, error) {
+	manifest := &record.Manifest{Size: local.extents.getSize()}
+	source := &splitter{cache: c, extents: local.extents, zeroChunks: map[int64]*record.Chunk{}, prehashed: c.listPrehashedChunks(local)}
+	// known has the chunks that need not be stored again.
+	known, checksums := map[slab.Key]*record.Chunk{}, map[slab.Key]blockfile.Checksums{}
+	store := func(next piece) error {
+		payload = chunker.AppendChunk(payload, next.data, next.chunk)
+		return nil
+	}
+	finish := func(err error) error { return err }
+	if manifest.Size > c.config.InlineBytes {
+		preparing := c.getPreparingLock(local)
+		if err := preparing.Acquire(ctx); err != nil {
+			return nil, nil, err
+		}
+		defer preparing.Release()
+		source.views, known = bases.views, c.collectStoredChunks(local, bases)
+		if len(bases.ordered) > 0 {
+			source.previous = bases.ordered[0]
+		}
+		packs := c.newPackWriter(ctx, local)
+		packs.adoptStream(known)
+		store = packs.addPiece
+		finish = func(err error) error {
+			return packs.finish(err, func(packIDs [][]byte) {
+				if onSent != nil && c.confirmBases(ctx, bases, manifest) {
+					onSent(manifest, packIDs)
+				}
+			})
+		}
+	}
+	err := source.split(ctx, func(next piece) error {
+		key := slab.Key(next.chunk.Hash)
+		if next.data != nil || next.isPrehashed {
+			checksums[key] = next.checksums
+		}
+		if existing := known[key]; existing != nil {
+			manifest.Chunks = append(manifest.Chunks, existing)
+			c.reusedBytes.Add(existing.Size)
+			return nil
+		}
+		manifest.Chunks, known[key] = append(manifest.Chunks, next.chunk), next.chunk
+		if err := source.loadPiece(ctx, &next); err != nil {
+			return err
+		}
+		return store(next)
+	})
+	manifest.Hash = chunker.HashContent(manifest.Chunks)
+	if err := finish(err); err != nil {
+		return nil, nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	local.hash, local.checksums = manifest.Hash, checksums
+	return manifest, payload, nil
+}
+
+func (c *Cache) getPreparingLock(local *localContent) *platform.Semaphore {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if local.preparing == nil {
+		local.preparing = platform.NewSemaphore(c.config.Runtime, 1)
+	}
+	return local.preparing
+}

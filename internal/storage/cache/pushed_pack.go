@@ -1,0 +1,78 @@
+package cache
+
+import (
+	"context"
+
+	"sitefs/internal/platform/priority"
+	"sitefs/internal/storage/cache/chunker"
+	"sitefs/internal/storage/cache/slab"
+	"sitefs/internal/storage/record"
+)
+
+type packObserverKey struct{}
+
+// PackObserver receives the chunks of a pack, with its priority in ctx. endOffset is the size of this and
+// the preceding packs. Unless isStored, the put is in progress. It must not block.
+type PackObserver func(ctx context.Context, chunks []*record.Chunk, endOffset int64, isStored bool)
+
+func ignorePack(context.Context, []*record.Chunk, int64, bool) {}
+
+// WithPackObserver returns a context whose Prepare calls observe for each new pack.
+func WithPackObserver(ctx context.Context, observe PackObserver) context.Context {
+	return context.WithValue(ctx, packObserverKey{}, observe)
+}
+
+// addUpload makes upload one of the content's packs, and returns the context with its priority. How much of the
+// content is new is not known in advance, so a long upload yields more as it goes.
+func (w *packWriter) addUpload(upload *packUpload) context.Context {
+	ctx := priority.AddWork(w.ctx, w.startedBytes)
+	w.started = append(w.started, upload)
+	w.startedBytes += upload.sizeBytes
+	if observe, ok := ctx.Value(packObserverKey{}).(PackObserver); ok {
+		observe(ctx, upload.chunks, w.startedBytes, upload.isStored.Load())
+	}
+	return ctx
+}
+
+// GetMaxPushedBytes returns how much of one version may be pushed.
+func (c *Cache) GetMaxPushedBytes() int64 { return c.config.MaxCacheBytes / 8 }
+
+// ExpectPack delays the fetches of a pack until release is called.
+func (c *Cache) ExpectPack(packID []byte) (release func()) {
+	released := c.config.Runtime.NewEvent()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.expectedPacks[string(packID)] = released
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.expectedPacks, string(packID))
+		released.Set()
+	}
+}
+
+// AcceptPack verifies and caches chunks, which are in the pack object.
+func (c *Cache) AcceptPack(object []byte, chunks []*record.Chunk) error {
+	var items []slab.Item
+	var decodedBytes int64
+	for index, chunk := range chunks {
+		data, err := chunker.DecodeChunk(object, 0, chunk)
+		if err != nil {
+			return err
+		}
+		items, decodedBytes = append(items, slab.Item{Key: slab.Key(chunk.Hash), Data: data}), decodedBytes+int64(len(data))
+		// PackBytes bounds only the compressed size of a pack.
+		if decodedBytes >= maxExpansionFactor*c.config.PackBytes || index == len(chunks)-1 {
+			c.cacheItems(items...)
+			items, decodedBytes = nil, 0
+		}
+	}
+	return nil
+}
+
+func (c *Cache) waitForPushedPack(packID []byte) (wasExpected bool) {
+	c.mu.Lock()
+	released := c.expectedPacks[string(packID)]
+	c.mu.Unlock()
+	return released != nil && released.Wait(c.lifetime) == nil
+}

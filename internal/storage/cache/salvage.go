@@ -1,0 +1,37 @@
+package cache
+
+import (
+	"context"
+
+	"sitefs/internal/storage/record"
+)
+
+// salvageBlockBytes is the unit in which Salvage gives up stored bytes.
+const salvageBlockBytes = 256 << 10
+
+// Salvage returns a retained copy of local content, with zeros in place of the lostBytes that its
+// damaged stored bases cannot supply. The copy has every byte that was written to content itself.
+func (c *Cache) Salvage(ctx context.Context, content *record.Content) (salvaged *record.Content, lostBytes int64, err error) {
+	w, buffer := c.NewWorkingCopy(content), make([]byte, salvageBlockBytes)
+	defer w.Close()
+	lacksManifest := map[*record.Content]bool{}
+	for _, part := range w.extents.getRange(0, content.Size) {
+		for offset := int64(0); part.base != nil && offset < part.size; offset += salvageBlockBytes {
+			block := buffer[:min(salvageBlockBytes, part.size-offset)]
+			if !lacksManifest[part.base] {
+				if _, err := c.ReadAt(ctx, part.base, block, part.sourceOffset+offset); err == nil {
+					continue
+				} else if !IsStoredDamage(err) {
+					return nil, 0, err
+				}
+				lacksManifest[part.base] = !c.HasManifest(part.base)
+			}
+			if err := w.ZeroRange(ctx, part.offset+offset, int64(len(block))); err != nil {
+				return nil, 0, err
+			}
+			lostBytes += int64(len(block))
+		}
+	}
+	salvaged, err = w.Seal(ctx)
+	return salvaged, lostBytes, err
+}

@@ -1,0 +1,111 @@
+package workload
+
+import (
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"sitefs/testbed/cluster"
+)
+
+// SmallFileBytes is the largest size that counts as small.
+const SmallFileBytes = 1 << 20
+
+const maxExamplesPerKind = 5
+
+// recorder collects the samples and violations of a run.
+type recorder struct {
+	logger      *slog.Logger
+	redrawCount atomic.Int64
+
+	mu                    sync.Mutex
+	samples               map[string][]time.Duration
+	saveCount             int
+	savedBytes, readBytes int64
+	violationCounts       map[ViolationKind]int
+	examples              []string
+}
+
+func newRecorder(logger *slog.Logger) *recorder {
+	return &recorder{logger: logger, samples: map[string][]time.Duration{}, violationCounts: map[ViolationKind]int{}}
+}
+
+func (r *recorder) resetSamples() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	clear(r.samples)
+	r.saveCount, r.savedBytes, r.readBytes = 0, 0, 0
+}
+
+func (r *recorder) addSample(metric string, duration time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.samples[metric] = append(r.samples[metric], duration)
+}
+
+func getSizeSuffix(version Version) string {
+	if version.SizeBytes <= SmallFileBytes {
+		return "_small"
+	}
+	return "_large"
+}
+
+func (r *recorder) addSave(saved save) {
+	r.addSample(MetricAcknowledgement+getSizeSuffix(saved.version), saved.acknowledgedAt.Sub(saved.startedAt))
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.saveCount++
+	r.savedBytes += saved.version.SizeBytes
+}
+
+func (r *recorder) addRead(read Result) {
+	r.addSample(MetricRead, read.Duration)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.readBytes += read.Version.SizeBytes
+}
+
+func (r *recorder) addProbe(saved save, isWarm bool, readAt time.Time, floor, pollPause time.Duration) {
+	suffix := "_cold" + getSizeSuffix(saved.version)
+	if isWarm {
+		suffix = "_warm" + getSizeSuffix(saved.version)
+	}
+	r.addSample(MetricSaveToOpen, readAt.Sub(saved.acknowledgedAt))
+	r.addSample(MetricSaveToOpen+suffix, readAt.Sub(saved.acknowledgedAt))
+	r.addSample(MetricSaveToOpen+getSizeSuffix(saved.version), readAt.Sub(saved.acknowledgedAt))
+	r.addSample(MetricStartToOpen, readAt.Sub(saved.startedAt))
+	r.addSample(MetricFloor, floor)
+	r.addSample(MetricStartToOpen+suffix, readAt.Sub(saved.startedAt))
+	r.addSample(MetricFloor+getSizeSuffix(saved.version), floor)
+	r.addSample(MetricPollPause, pollPause)
+}
+
+func (r *recorder) addViolation(kind ViolationKind, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.violationCounts[kind]++
+	if r.violationCounts[kind] <= maxExamplesPerKind {
+		r.examples = append(r.examples, string(kind)+": "+err.Error())
+		r.logger.Warn("violation", "kind", kind, "error", err)
+	}
+}
+
+func (r *recorder) logProgress() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.logger.Info("progress", "saves", r.saveCount, "read_mib", r.readBytes>>20, "probes", len(r.samples[MetricSaveToOpen]), "violations", r.violationCounts)
+}
+
+func (r *recorder) buildReport(description cluster.Description, options Options, usage Usage) *Report {
+	report := &Report{
+		SiteCount: len(description.Sites), SessionCount: len(description.Sites) * options.SessionsPerSite,
+		SitesPerProject: min(options.SitesPerProject, len(description.Sites)), DurationSeconds: options.Duration.Seconds(),
+		SaveCount: r.saveCount, SavedBytes: r.savedBytes, ReadBytes: r.readBytes, RedrawCount: r.redrawCount.Load(), Usage: usage,
+		Latencies: map[string]Summary{}, ViolationCounts: r.violationCounts, ViolationExamples: r.examples,
+	}
+	for metric, samples := range r.samples {
+		report.Latencies[metric] = Summarize(samples)
+	}
+	return report
+}
