@@ -6,6 +6,7 @@ import (
 	"go/parser"
 	"go/token"
 	"io/fs"
+	"maps"
 	"os"
 	"regexp"
 	"slices"
@@ -53,9 +54,10 @@ func visitSources(t *testing.T, root string, visit func(path string, file *ast.F
 
 // findLayer returns the layer of a file or package, whose path starts with "internal/".
 func findLayer(t *testing.T, layers map[string]layer, path string) layer {
-	for name, layer := range layers {
+	// A subpackage's own row sorts after its parent's, and takes precedence.
+	for _, name := range slices.Backward(slices.Sorted(maps.Keys(layers))) {
 		if strings.HasPrefix(path+"/", "internal/"+name+"/") {
-			return layer
+			return layers[name]
 		}
 	}
 	require.Failf(t, "undocumented package", "%s is missing from docs/architecture.md", path)
@@ -92,6 +94,7 @@ func TestSimulatedPackagesUseTheInjectedRuntime(t *testing.T) {
 	forbiddenNames := []string{
 		"time.Now", "time.Since", "time.Sleep", "time.After", "time.AfterFunc", "time.NewTimer", "time.NewTicker",
 		"context.WithTimeout", "context.WithDeadline", "context.WithCancel", "context.AfterFunc", "sync.WaitGroup", "sync.Cond",
+		"time.Until", "semaphore.NewWeighted", "rand.Uint64", "os.ReadFile",
 	}
 	// These subpackages are test support, which the simulation does not run.
 	exemptPrefixes := []string{"internal/server/site/sitetest/"}

@@ -20,7 +20,7 @@ import (
 type Config struct {
 	FileSystem vfs.FileSystem
 	Logger     *slog.Logger
-	// Runtime provides the clock and the timers. Nil means platform.System.
+	// Runtime provides the clock, randomness, tasks and waits. Nil means platform.System.
 	Runtime platform.Runtime
 	// StateDisk holds the list of opens with unflushed writes for the next process. If it is nil, the
 	// list is only in memory.

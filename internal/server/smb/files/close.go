@@ -84,7 +84,7 @@ func (s *Server) detachOpen(o *open) {
 		s.watchers.remove(watcher)
 		watcher.end(wire.StatusNotifyCleanup)
 	}
-	o.requests.Wait()
+	o.waitForRequests()
 }
 
 // closeWork is what beginClose leaves for finishClose.
@@ -160,7 +160,7 @@ func (s *Server) finishClose(o *open, work closeWork, isAbort bool) error {
 	if !isAbort {
 		s.recordLoad(o)
 	}
-	o.recordMu.Lock() // No storeRecord may follow the close of the handle.
+	o.recordMu.Lock(s.runtime) // No storeRecord may follow the close of the handle.
 	o.hasRecord = false
 	o.recordMu.Unlock()
 	var err error
@@ -278,7 +278,7 @@ func (o *open) recordPendingDelete(target, removed *stream) error {
 	if !isLive || !mayChange {
 		return nil
 	}
-	n.metadataMu.Lock()
+	n.metadataMu.Lock(n.runtime)
 	defer n.metadataMu.Unlock()
 	n.mu.Lock()
 	isStream, activeCount := target != &n.unnamed, n.activeCount

@@ -8,6 +8,7 @@ import (
 
 	"sitefs/internal/filesystem/security"
 	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/platform"
 	"sitefs/internal/server/smb/files/fscc"
 	"sitefs/internal/server/smb/files/names"
 	"sitefs/internal/server/smb/quota"
@@ -152,7 +153,7 @@ func (c *creation) openName() (*open, wire.Status) {
 // created it, which would then find it taken.
 func (c *creation) waitForAdmission(n *node, o *open, removalCount uint64) wire.Status {
 	for {
-		var signal <-chan struct{}
+		var signal platform.Event
 		n.mu.Lock()
 		status := c.admitOpen(n, o, removalCount)
 		if status == wire.StatusPending {

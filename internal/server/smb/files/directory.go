@@ -83,7 +83,7 @@ func (s *Server) executeQueryDirectory(request *Request, o *open) wire.Status {
 	if o.isPreviousVersion() {
 		request.Exchange.PrepareToBlock()
 	}
-	o.cursorMu.Lock()
+	o.cursorMu.Lock(o.node.runtime)
 	defer o.cursorMu.Unlock()
 	if o.search == nil && o.isPreviousVersion() {
 		if status := s.reserveHistoryListing(o); status != wire.StatusSuccess {

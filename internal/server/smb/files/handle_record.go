@@ -100,7 +100,7 @@ func (s *Server) storeRecord(o *open) error {
 	if !isReclaimable {
 		return nil
 	}
-	o.recordMu.Lock()
+	o.recordMu.Lock(o.node.runtime)
 	defer o.recordMu.Unlock()
 	o.node.mu.Lock()
 	if !o.isDurable() || o.state >= openClosing {
@@ -145,7 +145,7 @@ func (s *Server) storeLeaseState(l *lease) {
 
 // isRecorded reports whether the next process would restore o. It waits for a storeRecord in progress.
 func (o *open) isRecorded() bool {
-	o.recordMu.Lock()
+	o.recordMu.Lock(o.node.runtime)
 	defer o.recordMu.Unlock()
 	return o.hasRecord
 }

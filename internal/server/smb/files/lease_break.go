@@ -163,7 +163,7 @@ func (s *Session) ResendBreaks() {
 			continue
 		}
 		session.mu.Lock()
-		opens := slices.Collect(maps.Values(session.opens))
+		opens := slices.SortedFunc(maps.Values(session.opens), compareOpenIDs)
 		session.mu.Unlock()
 		for _, o := range opens {
 			o.node.mu.Lock()

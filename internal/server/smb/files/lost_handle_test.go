@@ -268,7 +268,7 @@ func loadWriteTable(t *testing.T, path string) *writeTable {
 	table := &writeTable{}
 	disk, err := platform.OpenDirectory(filepath.Dir(path))
 	require.NoError(t, err)
-	table.load(disk, [16]byte{1}, slog.New(slog.DiscardHandler))
+	table.load(platform.System{}, disk, "", slog.New(slog.DiscardHandler))
 	t.Cleanup(table.close)
 	return table
 }

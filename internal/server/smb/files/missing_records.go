@@ -2,12 +2,12 @@ package files
 
 import (
 	"crypto/sha256"
-	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/platform"
 	"sitefs/internal/server/smb/wire"
 )
 
@@ -20,10 +20,11 @@ import (
 const reopenWindow = time.Minute
 
 // readBootID returns a value that changes when the page cache is lost, and with salt.
-func (s *Server) readBootID(salt string) [16]byte {
-	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	if err != nil { // Every crash then counts as a power loss.
-		id = wire.AppendUint64(nil, s.runtime.Uint64())
+func readBootID(runtime platform.Runtime, disk platform.Disk, salt string) [16]byte {
+	identity, err := disk.Identify(writeTableFileName)
+	id := []byte(identity.BootID + "\n")     // Stored markers have the hash of the kernel's whole line.
+	if err != nil || identity.BootID == "" { // Every crash then counts as a power loss.
+		id = wire.AppendUint64(nil, runtime.Uint64())
 	}
 	hash := sha256.Sum256(append(id, salt...))
 	return [16]byte(hash[:])

@@ -1,11 +1,13 @@
 package files
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/platform"
 	"sitefs/internal/server/smb/files/names"
 	"sitefs/internal/server/smb/files/rangelock"
 )
@@ -15,10 +17,11 @@ type node struct {
 	// writeSequence counts the completed changes of the content.
 	writeSequence atomic.Uint64
 
+	runtime        platform.Runtime
 	id             vfs.NodeID
 	referenceCount int // Guarded by the mutex of the node's shard.
 	// metadataMu serializes read-modify-write changes of stored metadata. It is taken before mu.
-	metadataMu sync.Mutex
+	metadataMu platform.TaskMutex
 
 	mu    sync.Mutex
 	opens []*open
@@ -28,8 +31,8 @@ type node struct {
 	namedStreams []*stream
 	// isBusy makes new opens wait while the file or one of its streams is removed or replaced.
 	isBusy bool
-	// changed, if not nil, is closed at the next change that can end a wait.
-	changed chan struct{}
+	// changed, if not nil, is set at the next change that can end a wait.
+	changed platform.Event
 }
 
 // stream is the shared state of the opens of one stream. It is guarded by node.mu.
@@ -50,10 +53,10 @@ type stream struct {
 	isDeleteRecorded bool
 }
 
-// getChangeSignal returns a channel that the next broadcast closes. The caller holds mu.
-func (n *node) getChangeSignal() <-chan struct{} {
+// getChangeSignal returns an event that the next broadcast sets. The caller holds mu.
+func (n *node) getChangeSignal() platform.Event {
 	if n.changed == nil {
-		n.changed = make(chan struct{})
+		n.changed = n.runtime.NewEvent()
 	}
 	return n.changed
 }
@@ -61,7 +64,7 @@ func (n *node) getChangeSignal() <-chan struct{} {
 // broadcast wakes the requests that wait on n. The caller holds mu.
 func (n *node) broadcast() {
 	if n.changed != nil {
-		close(n.changed)
+		n.changed.Set()
 		n.changed = nil
 	}
 }
@@ -111,7 +114,8 @@ const nodeShardCount = 256
 
 // nodeTable holds the nodes that are open or being opened.
 type nodeTable struct {
-	shards [nodeShardCount]nodeShard
+	runtime platform.Runtime
+	shards  [nodeShardCount]nodeShard
 	// removalCount orders removals and replacements against the lookups of concurrent opens.
 	removalCount atomic.Uint64
 }
@@ -137,7 +141,7 @@ func (t *nodeTable) acquire(id vfs.NodeID) *node {
 		if shard.nodes == nil {
 			shard.nodes = map[vfs.NodeID]*node{}
 		}
-		n = &node{id: id}
+		n = &node{runtime: t.runtime, id: id}
 		shard.nodes[id] = n
 	}
 	n.referenceCount++
@@ -181,15 +185,17 @@ func (t *nodeTable) mayBeRemoved(n *node, removalCount uint64) bool {
 	return t.getShard(n.id).lastRemoval.Load() > removalCount
 }
 
+// listNodes returns the nodes in an order that depends only on their IDs.
 func (t *nodeTable) listNodes() []*node {
 	var nodes []*node
 	for index := range t.shards {
-		shard := &t.shards[index]
+		shard, startIndex := &t.shards[index], len(nodes)
 		shard.mu.Lock()
 		for _, n := range shard.nodes {
 			nodes = append(nodes, n)
 		}
 		shard.mu.Unlock()
+		slices.SortFunc(nodes[startIndex:], func(a, b *node) int { return cmp.Compare(a.id, b.id) })
 	}
 	return nodes
 }

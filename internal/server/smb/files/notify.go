@@ -6,6 +6,7 @@ import (
 
 	"sitefs/internal/filesystem/security"
 	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/platform"
 	"sitefs/internal/server/smb/files/fscc"
 	"sitefs/internal/server/smb/files/names"
 	"sitefs/internal/server/smb/wire"
@@ -53,7 +54,7 @@ type notification struct {
 
 type notifyRequest struct {
 	result notification
-	done   chan struct{}
+	done   platform.Event
 }
 
 func (s *Server) executeChangeNotify(request *Request, o *open) wire.Status {
@@ -83,11 +84,9 @@ func (s *Server) executeChangeNotify(request *Request, o *open) wire.Status {
 		}
 	}
 	w := o.watcher
-	pending := w.addRequest()
+	pending, isCompleted := w.addRequest(s.runtime.NewEvent())
 	o.node.mu.Unlock()
-	select {
-	case <-pending.done:
-	default:
+	if !isCompleted {
 		if status := request.wait(pending.done); status != wire.StatusSuccess && w.removeRequest(pending) {
 			if status == wire.StatusNetworkNameDeleted {
 				return wire.StatusNotifyCleanup
@@ -133,8 +132,8 @@ func (s *Server) recordNotification(o *open, result notification) {
 }
 
 // addRequest queues a request, and completes it at once if changes are buffered.
-func (w *watcher) addRequest() *notifyRequest {
-	request := &notifyRequest{done: make(chan struct{})}
+func (w *watcher) addRequest(done platform.Event) (request *notifyRequest, isCompleted bool) {
+	request = &notifyRequest{done: done}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.requests = append(w.requests, request)
@@ -142,7 +141,7 @@ func (w *watcher) addRequest() *notifyRequest {
 		w.buffered = notification{status: w.endStatus}
 	}
 	w.completeOldestRequest()
-	return request
+	return request, len(w.requests) == 0
 }
 
 // removeRequest reports false if request has been completed already.
@@ -165,7 +164,7 @@ func (w *watcher) completeOldestRequest() {
 	request := w.requests[0]
 	w.requests = slices.Delete(w.requests, 0, 1)
 	request.result, w.buffered = w.buffered, notification{}
-	close(request.done)
+	request.done.Set()
 }
 
 // completeRequests completes the waiting requests with status.
@@ -174,7 +173,7 @@ func (w *watcher) completeRequests(status wire.Status) {
 	defer w.mu.Unlock()
 	for _, request := range w.requests {
 		request.result.status = status
-		close(request.done)
+		request.done.Set()
 	}
 	w.requests = nil
 }

@@ -1,13 +1,14 @@
 package files
 
 import (
+	"cmp"
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"sitefs/internal/filesystem/security"
 	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/platform"
 	"sitefs/internal/server/smb/files/fscc"
 	"sitefs/internal/server/smb/files/names"
 	"sitefs/internal/server/smb/quota"
@@ -55,9 +56,10 @@ type open struct {
 
 	// memory includes the locks and the watcher.
 	memory       *quota.Reservation
-	requests     sync.WaitGroup
 	requestCount atomic.Int32
-	position     atomic.Uint64
+	// idle, if not nil, is broadcast when requestCount reaches 0.
+	idle     atomic.Pointer[platform.Signal]
+	position atomic.Uint64
 	// mode holds the create options that FileModeInformation reports.
 	mode atomic.Uint32
 	// isArchiveChecked and hasUnreportedWrite belong to finishWrite and reportWrite.
@@ -108,20 +110,34 @@ type open struct {
 	openedSequence uint64
 
 	// recordMu orders the calls of storeRecord, and guards hasRecord. It is taken before node.mu.
-	recordMu  sync.Mutex
+	recordMu  platform.TaskMutex
 	hasRecord bool
 
 	// cursorMu guards the enumeration state.
-	cursorMu               sync.Mutex
+	cursorMu               platform.TaskMutex
 	search                 *search
 	extendedAttributeIndex int
 }
 
 // release ends the use that Session.acquireOpen began.
 func (o *open) release() {
-	o.requestCount.Add(-1)
-	o.requests.Done()
+	if o.requestCount.Add(-1) > 0 {
+		return
+	}
+	if idle := o.idle.Load(); idle != nil {
+		idle.Broadcast()
+	}
 }
+
+// waitForRequests returns once every use of o, which belongs to no session, has been released.
+func (o *open) waitForRequests() {
+	if isIdle := func() bool { return o.requestCount.Load() == 0 }; !isIdle() {
+		o.idle.CompareAndSwap(nil, platform.NewSignal(o.node.runtime))
+		_ = o.idle.Load().WaitUntil(context.Background(), isIdle) // That context never ends.
+	}
+}
+
+func compareOpenIDs(a, b *open) int { return cmp.Compare(a.id.Persistent, b.id.Persistent) }
 
 func (o *open) isPreviousVersion() bool { return o.isHistory }
 

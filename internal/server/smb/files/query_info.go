@@ -219,7 +219,7 @@ func (o *open) queryExtendedAttributes(request *Request, stored []byte, maxLengt
 	if len(attributes) == 0 {
 		return wire.StatusNoEAsOnFile
 	}
-	o.cursorMu.Lock()
+	o.cursorMu.Lock(o.node.runtime)
 	defer o.cursorMu.Unlock()
 	index := &o.extendedAttributeIndex
 	switch {

@@ -115,7 +115,7 @@ func (s *Server) executeWrite(request *Request, o *open) wire.Status {
 func (s *Server) writeData(ctx context.Context, o *open, data []byte, offset uint64) wire.Status {
 	isAppendOnly := o.access&security.FileWriteData == 0
 	if isAppendOnly {
-		o.node.metadataMu.Lock()
+		o.node.metadataMu.Lock(s.runtime)
 		defer o.node.metadataMu.Unlock()
 		info, err := o.handle.Info()
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"sitefs/internal/filesystem/security"
 	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/platform"
 	"sitefs/internal/server/smb/files/fscc"
 	"sitefs/internal/server/smb/files/names"
 	"sitefs/internal/server/smb/wire"
@@ -88,7 +89,7 @@ func (s *Server) prepareRenameSource(request *Request, o *open) wire.Status {
 
 func (s *Server) closeDescendants(request *Request, o *open) wire.Status {
 	for {
-		var signal <-chan struct{}
+		var signal platform.Event
 		isOpen := false
 		for _, n := range s.nodes.listDescendants(o.handle.Path()) {
 			n.mu.Lock()
@@ -203,7 +204,7 @@ func (s *Server) reserveRenameTarget(request *Request, o *open, newPath string, 
 	}
 	n := s.nodes.acquire(target.Node())
 	n.mu.Lock()
-	var signal <-chan struct{}
+	var signal platform.Event
 	switch {
 	case n.isBusy || s.breakHandleCaching(n, o) || n.activeCount < len(n.opens):
 		signal, status = n.getChangeSignal(), wire.StatusRetry

@@ -179,7 +179,7 @@ func (s *Server) setSecurity(request *Request, o *open, information uint32, inpu
 		return convertSecurityError(err)
 	}
 	request.Exchange.PrepareToBlock()
-	o.node.metadataMu.Lock()
+	o.node.metadataMu.Lock(s.runtime)
 	defer o.node.metadataMu.Unlock()
 	current, status := s.getOpenDescriptor(o)
 	if status != wire.StatusSuccess {

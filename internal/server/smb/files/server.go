@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"sitefs/internal/filesystem/vfs"
 	"sitefs/internal/platform"
 	"sitefs/internal/server/smb/wire"
@@ -24,7 +22,7 @@ const (
 
 // Server holds the open state of all sessions. It is safe for concurrent use.
 //
-// Lock order: node.mu, then any one of Session.mu and the mutexes of the server's tables. No mutex is
+// Lock order: node.mu, then any one of Session.mu and the mutexes of the server's tables. No sync.Mutex is
 // held across a file system call that blocks or raises an event.
 type Server struct {
 	fileSystem         vfs.FileSystem
@@ -56,7 +54,7 @@ type Server struct {
 	arrivals            arrivalTable
 	mayLackPeerState    func() bool
 	// contentBuffers counts against maxContentBufferBytes.
-	contentBuffers *semaphore.Weighted
+	contentBuffers *platform.WeightedSemaphore
 	foreignBases   foreignBaseTable
 	// logFiles says, by file ID, whether the last write from Linux was an append to a log.
 	logFiles boundedTable[uint64, bool]
@@ -68,7 +66,7 @@ type Server struct {
 	isQuiescing atomic.Bool
 
 	tasksMu  sync.Mutex
-	tasks    sync.WaitGroup
+	tasks    *platform.Group
 	isClosed bool
 }
 
@@ -81,16 +79,16 @@ func NewServer(config Config) *Server {
 		breakTimeout:       cmp.Or(config.BreakTimeout, DefaultBreakTimeout),
 		clients:            map[[16]byte][]*Session{},
 		descriptors:        newDescriptorCache(),
-		contentBuffers:     semaphore.NewWeighted(maxContentBufferBytes),
 	}
 	s.runtime = cmp.Or[platform.Runtime](config.Runtime, platform.System{})
 	s.lifetime, s.endLifetime = s.runtime.WithCancel(context.Background())
-	s.watchers.startTask = s.startTask
+	s.tasks, s.contentBuffers = platform.NewGroup(s.runtime), platform.NewWeightedSemaphore(s.runtime, maxContentBufferBytes)
+	s.nodes.runtime, s.tunnel.runtime, s.watchers.runtime, s.watchers.startTask = s.runtime, s.runtime, s.runtime, s.startTask
 	// A random start keeps a durable handle from before a restart from naming a new open.
 	s.firstOpenID = s.runtime.Uint64() >> 12
 	s.lastOpenID.Store(s.firstOpenID)
 	s.mayLackPeerState, s.arrivals.isSplitSuspected = config.MayLackPeerState, config.IsSplitSuspected
-	s.unflushedWrites.load(config.StateDisk, s.readBootID(config.BootSalt), s.logger)
+	s.unflushedWrites.load(s.runtime, config.StateDisk, config.BootSalt, s.logger)
 	s.unsubscribe = func() {}
 	if s.fileSystem != nil {
 		s.unsubscribe = s.fileSystem.Subscribe(s.handleEvent)
@@ -110,7 +108,7 @@ func (s *Server) stop(keepsRecordedOpens bool) {
 	s.tasksMu.Lock()
 	s.isClosed = true
 	s.tasksMu.Unlock()
-	s.tasks.Wait()
+	_ = s.tasks.Wait() // No task returns an error.
 	for _, o := range s.nodes.listOpens() {
 		if !keepsRecordedOpens || !o.isRecorded() {
 			s.abortOpen(o)
@@ -124,7 +122,10 @@ func (s *Server) startTask(task func()) {
 	s.tasksMu.Lock()
 	defer s.tasksMu.Unlock()
 	if !s.isClosed {
-		s.tasks.Go(task)
+		s.tasks.Go(func() error {
+			task()
+			return nil
+		})
 	}
 }
 
@@ -154,7 +155,7 @@ var commands = [wire.CommandCount]command{
 func (s *Server) Execute(request *Request) wire.Status {
 	switch {
 	case s.isWithheld(request):
-		return request.wait(nil)
+		return request.wait(s.runtime.NewEvent())
 	case request.Command == wire.CommandCreate:
 		return s.executeCreate(request)
 	case request.Command == wire.CommandOplockBreak && request.hasStructureSize(leaseAcknowledgementSize):
@@ -227,22 +228,6 @@ func (r *Request) endOutput(start int, status wire.Status) wire.Status {
 	}
 	wire.PutUint32(r.Reply, start-4, uint32(len(r.Reply)-start))
 	return status
-}
-
-// wait makes the request asynchronous and blocks until signal is closed.
-func (r *Request) wait(signal <-chan struct{}) wire.Status {
-	ctx, status := r.Exchange.GoAsync()
-	if status != wire.StatusSuccess {
-		return status
-	}
-	select {
-	case <-signal:
-		return wire.StatusSuccess
-	case <-r.Tree.disconnected:
-		return wire.StatusNetworkNameDeleted
-	case <-ctx.Done():
-		return wire.StatusCancelled
-	}
 }
 
 var errorStatuses = []struct {

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"container/list"
 	"context"
 	"slices"
 	"sync"
@@ -24,6 +25,7 @@ type Session struct {
 	mu      sync.Mutex
 	opens   map[uint64]*open // By FileID.Volatile.
 	trees   map[*Tree]struct{}
+	waits   list.List // Of requestWait.
 	isEnded bool
 	// createCount is the number of CREATE requests in progress. They count against the limit on opens.
 	createCount int
@@ -33,8 +35,6 @@ type Session struct {
 type Tree struct {
 	session *Session
 	share   Share
-	// disconnected is closed when the tree is removed from session.trees.
-	disconnected chan struct{}
 }
 
 // readOnlyAccess is the most that a read-only share or a previous version grants.
@@ -94,10 +94,8 @@ func (s *Session) End(reason EndReason) {
 	}
 	s.mu.Lock()
 	s.isEnded = true
-	for tree := range s.trees {
-		close(tree.disconnected)
-	}
 	clear(s.trees)
+	s.cancelWaits(nil)
 	opens := s.takeOpens(nil)
 	s.mu.Unlock()
 	// Durable opens go first, so that a reconnect does not wait for the disk syncs of the others.
@@ -116,7 +114,7 @@ func (s *Session) ConnectTree(share Share) (*Tree, uint32, wire.Status) {
 			return nil, 0, wire.StatusBadNetworkName
 		}
 	}
-	tree := &Tree{session: s, share: share, disconnected: make(chan struct{})}
+	tree := &Tree{session: s, share: share}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.isEnded {
@@ -177,7 +175,7 @@ func (t *Tree) Disconnect() {
 	s.mu.Lock()
 	if _, isConnected := s.trees[t]; isConnected {
 		delete(s.trees, t)
-		close(t.disconnected)
+		s.cancelWaits(t)
 	}
 	opens := s.takeOpens(t)
 	s.mu.Unlock()
@@ -195,6 +193,7 @@ func (s *Session) takeOpens(tree *Tree) []*open {
 			opens = append(opens, o)
 		}
 	}
+	slices.SortFunc(opens, compareOpenIDs)
 	return opens
 }
 
@@ -246,7 +245,6 @@ func (s *Session) acquireOpen(id wire.FileID, tree *Tree) *open {
 	if o == nil || o.id != id || tree != nil && o.tree != tree {
 		return nil
 	}
-	o.requests.Add(1)
 	o.requestCount.Add(1)
 	return o
 }

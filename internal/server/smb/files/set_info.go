@@ -102,7 +102,7 @@ func (s *Server) setBasic(request *Request, o *open, input []byte) wire.Status {
 		return wire.StatusInvalidParameter
 	}
 	request.Exchange.PrepareToBlock()
-	o.node.metadataMu.Lock()
+	o.node.metadataMu.Lock(s.runtime)
 	defer o.node.metadataMu.Unlock()
 	if attributes != 0 {
 		info, err := o.handle.Info()
@@ -170,7 +170,7 @@ func (s *Server) setMode(_ *Request, o *open, input []byte) wire.Status {
 
 func (s *Server) setExtendedAttributes(request *Request, o *open, input []byte) wire.Status {
 	request.Exchange.PrepareToBlock()
-	o.node.metadataMu.Lock()
+	o.node.metadataMu.Lock(s.runtime)
 	defer o.node.metadataMu.Unlock()
 	info, err := o.handle.Info()
 	if err != nil {

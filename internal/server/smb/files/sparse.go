@@ -27,7 +27,7 @@ func (s *Server) setSparse(c *control) wire.Status {
 		return wire.StatusAccessDenied
 	}
 	c.Exchange.PrepareToBlock()
-	o.node.metadataMu.Lock()
+	o.node.metadataMu.Lock(s.runtime)
 	defer o.node.metadataMu.Unlock()
 	info, err := o.handle.Info()
 	if err != nil {

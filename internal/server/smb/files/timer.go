@@ -42,9 +42,6 @@ func (s *Server) waitUntil(ctx context.Context, n *node, timeout time.Duration, 
 		if isSatisfied {
 			return
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
+		_ = changed.Wait(ctx) // The loop checks ctx.
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/platform"
 	"sitefs/internal/server/smb/files/names"
 )
 
@@ -16,6 +17,7 @@ const (
 // tunnelCache gives a file the creation time of the file that had its name moments ago, as NTFS does for
 // applications that save by replacing the file. It keeps two generations of at most tunnelCapacity names.
 type tunnelCache struct {
+	runtime           platform.Runtime
 	mu                sync.Mutex
 	current, previous map[string]tunnelEntry
 }
@@ -36,7 +38,7 @@ func (c *tunnelCache) recordRemoval(path string, info *vfs.Info) {
 	if c.current == nil || len(c.current) >= tunnelCapacity {
 		c.previous, c.current = c.current, map[string]tunnelEntry{}
 	}
-	c.current[key] = tunnelEntry{info.CreationTime, time.Now()}
+	c.current[key] = tunnelEntry{info.CreationTime, c.runtime.Now()}
 }
 
 // take returns and forgets the creation time for a new file at path.
@@ -50,5 +52,5 @@ func (c *tunnelCache) take(path string) (int64, bool) {
 	}
 	delete(c.current, key)
 	delete(c.previous, key)
-	return entry.creationTime, ok && time.Since(entry.removedAt) < tunnelTimeout
+	return entry.creationTime, ok && c.runtime.Now().Sub(entry.removedAt) < tunnelTimeout
 }

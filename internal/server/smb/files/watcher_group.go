@@ -1,9 +1,12 @@
 package files
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
+
+	"sitefs/internal/platform"
 )
 
 const (
@@ -94,7 +97,10 @@ func (t *watcherTable) deliverQueuedChanges(group *watcherGroup) {
 func (t *watcherTable) waitForNextBatch(batchCount int) {
 	var delay time.Duration
 	for range batchCount {
-		delay = t.batchLimiter.Reserve().Delay()
+		now := t.runtime.Now()
+		delay = t.batchLimiter.ReserveN(now, 1).DelayFrom(now)
 	}
-	time.Sleep(delay)
+	if delay > 0 {
+		_ = platform.Sleep(context.Background(), t.runtime, delay) // That context never ends.
+	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"sitefs/internal/platform"
 	"sitefs/internal/server/smb/files/names"
 )
 
@@ -62,6 +63,7 @@ func getNameFilter(isDirectory bool) uint32 {
 
 // watcherTable finds the watchers of a change by the folded paths of its ancestors.
 type watcherTable struct {
+	runtime      platform.Runtime
 	count        atomic.Int64
 	mu           sync.RWMutex
 	byDirectory  map[string]*watcherGroup
@@ -118,6 +120,7 @@ func (t *watcherTable) listLocked(directory string) []*watcher {
 			found = append(found, group.watchers...)
 		}
 	}
+	slices.SortStableFunc(found, func(a, b *watcher) int { return cmp.Compare(a.key, b.key) })
 	return found
 }
 

@@ -3,11 +3,11 @@ package files
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"hash/crc32"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
@@ -110,9 +110,11 @@ func decodeWriteRecord(data []byte) *writeRecord {
 // writeTable mirrors each writeRecord in one slot of a file. The page cache outlives the process, and
 // missing_records.go covers the rest.
 type writeTable struct {
+	runtime      platform.Runtime
 	logger       *slog.Logger
 	file         platform.File // Nil if the table is only in memory.
 	logErrorOnce sync.Once
+	closed       platform.Event
 	// marker is that of this process, and orphanedMarkers are those that load has found orphaned.
 	marker          *writeRecord
 	orphanedMarkers []*writeRecord
@@ -131,9 +133,9 @@ type writeTable struct {
 }
 
 // load reads the records that earlier servers left on disk. Their unflushed writes have been discarded.
-func (t *writeTable) load(disk platform.Disk, bootID [16]byte, logger *slog.Logger) {
+func (t *writeTable) load(runtime platform.Runtime, disk platform.Disk, bootSalt string, logger *slog.Logger) {
 	t.logger, t.byOpenID, t.byWriter = logger, map[uint64]*writeRecord{}, map[writerKey][]*writeRecord{}
-	t.byCache = map[[16]byte][]*writeRecord{}
+	t.runtime, t.closed, t.byCache = runtime, runtime.NewEvent(), map[[16]byte][]*writeRecord{}
 	if disk == nil {
 		return
 	}
@@ -153,7 +155,7 @@ func (t *writeTable) load(disk platform.Disk, bootID [16]byte, logger *slog.Logg
 		err = t.file.Sync()
 	}
 	t.logError(err)
-	invalidCount := 0
+	bootID, invalidCount := readBootID(runtime, disk, bootSalt), 0
 	for data := range slices.Chunk(content, writeRecordSize) {
 		if record := decodeWriteRecord(data); record != nil && (record.state != markerActive || record.cacheKey != bootID) {
 			record.slotIndex, t.byOpenID[record.openID] = t.slotCount, record
@@ -178,7 +180,7 @@ func (t *writeTable) load(disk platform.Disk, bootID [16]byte, logger *slog.Logg
 	slices.SortStableFunc(t.discarded, func(a, b *writeRecord) int { return cmp.Compare(a.discardedAt, b.discardedAt) })
 	t.removeExpired()
 	if t.file != nil {
-		t.marker = &writeRecord{state: markerActive, openID: rand.Uint64(), cacheKey: bootID}
+		t.marker = &writeRecord{state: markerActive, openID: runtime.Uint64(), cacheKey: bootID}
 		t.add(t.marker)
 		t.logError(t.file.Sync())
 	}
@@ -193,7 +195,8 @@ func (t *writeTable) close() {
 		t.remove(t.marker)
 	}
 	t.logError(t.file.Sync())
-	t.logErrorOnce.Do(func() {}) // Timers outlive the table, and then find the file closed.
+	t.logErrorOnce.Do(func() {}) // A timer that has just fired may find the file closed.
+	t.closed.Set()
 	_ = t.file.Close()
 }
 
@@ -264,7 +267,7 @@ func (t *writeTable) release(record *writeRecord, isLost bool) {
 func (t *writeTable) appendDiscarded(record *writeRecord) {
 	t.stateCounts[record.state]++
 	if record.state == writesUnflushed || record.state == markerActive || record.state == openInUse {
-		record.discardedAt = time.Now().Unix()
+		record.discardedAt = t.runtime.Now().Unix()
 		t.setState(record, record.state+1) // To writesDiscarded, markerOrphaned or openLost.
 	}
 	t.discarded = append(t.discarded, record)
@@ -297,7 +300,7 @@ func (t *writeTable) setState(record *writeRecord, state byte) {
 
 // removeExpired enforces discardedWritesTimeout and maxDiscardedCount. It requires mu.
 func (t *writeTable) removeExpired() {
-	for len(t.discarded) > maxDiscardedCount || len(t.discarded) > 0 && time.Since(time.Unix(t.discarded[0].discardedAt, 0)) > discardedWritesTimeout {
+	for len(t.discarded) > maxDiscardedCount || len(t.discarded) > 0 && t.runtime.Now().Sub(time.Unix(t.discarded[0].discardedAt, 0)) > discardedWritesTimeout {
 		record := t.discarded[0]
 		t.discarded = t.discarded[1:]
 		t.unindex(record)
@@ -314,7 +317,10 @@ func (t *writeTable) lockCurrent() {
 
 func (t *writeTable) scheduleSync() {
 	if t.isSyncScheduled.CompareAndSwap(false, true) {
-		time.AfterFunc(syncDelay, func() {
+		t.runtime.Go(func() {
+			if platform.WaitTimeout(context.Background(), t.runtime, t.closed, syncDelay) {
+				return
+			}
 			t.isSyncScheduled.Store(false)
 			t.logError(t.file.Sync())
 		})
@@ -444,7 +450,7 @@ func (t *writeTable) merge(content []byte, isResolved func(writerKey) bool) erro
 			continue
 		}
 		if record.state < writesSuperseded && isResolved(record.writer) {
-			record.state, record.discardedAt = writesSuperseded, time.Now().Unix()
+			record.state, record.discardedAt = writesSuperseded, t.runtime.Now().Unix()
 		}
 		t.addLost(record)
 	}
