@@ -63,7 +63,9 @@ func (s *simulation) newGateway(name, siteName string) *gatewayMachine {
 		maxSyncDuration: drawElement(s, time.Millisecond, 30*time.Millisecond),
 		observed:        map[string][]*content{}, isCached: map[string]bool{},
 	}
-	g.run = g.runSite
+	if g.run = g.runSite; s.options.HasSMBClients {
+		g.run = g.runSiteWithFileServer
+	}
 	return g
 }
 

@@ -76,7 +76,9 @@ func (m *machine) observePut(objectKey string, body []byte) {
 		m.fail("%s stored an undecodable %q: %v", m.name, objectKey, err)
 		return
 	}
-	m.checkPacks(header)
+	if m.checkPacks(header); m.programs != nil {
+		m.programs.observePut(header, m.scheduler.Now())
+	}
 	if header.Head.IsTombstone {
 		m.model.tombstoneGenerations[namespace.NewKey(header.DirectoryId, header.Head.Name)] = header.Generation
 	}

@@ -53,6 +53,8 @@ type process struct {
 	stop       context.CancelFunc
 	// term is set for the process of an office with a pair.
 	term *term
+	// fileServer is set while the process accepts SMB clients.
+	fileServer *fileServer
 	// isReplaced is set once the other member has opened the site, which disconnects this term's writers.
 	isReplaced bool
 }

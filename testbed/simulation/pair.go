@@ -128,6 +128,9 @@ func (c pairConnection) Send(messages [][]byte) (err error) {
 
 // serve does for a term what package gateway does.
 func (m *memberMachine) serve(ctx context.Context, owner *process, started pair.Term) (err error) {
+	if m.options.HasSMBClients {
+		return m.serveWithFileServer(ctx, owner, started)
+	}
 	if !owner.isDead {
 		m.observeOpening(true)
 		m.aloneSince = cmp.Or(m.aloneSince, m.scheduler.Now())

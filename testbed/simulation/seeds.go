@@ -21,7 +21,7 @@ func RunSeeds(ctx context.Context, first Options, seedCount uint64, workerCount 
 	for range workerCount {
 		workers.Go(func() {
 			for number := startedCount.Add(1); number <= seedCount && ctx.Err() == nil; number = startedCount.Add(1) {
-				result, err := runWithWatchdog(Options{Seed: first.Seed + number - 1, HasPairs: first.HasPairs})
+				result, err := runWithWatchdog(Options{Seed: first.Seed + number - 1, HasPairs: first.HasPairs, HasSMBClients: first.HasSMBClients})
 				mu.Lock()
 				report(result, err)
 				mu.Unlock()

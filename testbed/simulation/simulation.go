@@ -18,6 +18,7 @@ import (
 	"sitefs/internal/replication/maintenance"
 	"sitefs/internal/storage/objectstore/memstore"
 	"sitefs/testbed/simulation/scheduler"
+	"sitefs/testbed/simulation/smbclient"
 )
 
 const (
@@ -31,6 +32,8 @@ type Options struct {
 	Seed uint64
 	// HasPairs gives the first office, and some others, two members.
 	HasPairs bool
+	// HasSMBClients replaces the workload by programs that use the SMB server through clients with caches.
+	HasSMBClients bool
 	// Trace, if not nil, receives the operations, the faults and the sites' logs.
 	Trace io.Writer
 }
@@ -42,12 +45,17 @@ type Result struct {
 	RetainedEditCount, RevocationCount, TagCount, OrderedChangeCount, HiddenUpdateCount int64
 	// SplitCount counts the times that a member of a pair served without saves of its peer.
 	TakeoverCount, SplitCount int64
+	// CheckedReclaimCount counts the reclaimed handles whose answered writes were read back.
+	CheckedReclaimCount int64
+	SMB                 smbclient.Counts
 }
 
 // Add adds the counts of other.
 func (r *Result) Add(other Result) {
 	r.StepCount += other.StepCount
 	r.TakeoverCount += other.TakeoverCount
+	r.CheckedReclaimCount += other.CheckedReclaimCount
+	r.SMB.Add(other.SMB)
 	r.SplitCount += other.SplitCount
 	r.SaveCount += other.SaveCount
 	r.ReadCount += other.ReadCount
@@ -72,6 +80,8 @@ type simulation struct {
 	bucket    *memstore.Store
 	model     *model
 	result    Result
+	// programs is nil without Options.HasSMBClients.
+	programs *programModel
 
 	gateways    []*gatewayMachine
 	sequencers  []*sequencerMachine
@@ -107,11 +117,17 @@ func Run(options Options) (Result, error) {
 		return Result{}, err
 	}
 	s.addMachines()
-	s.addCollectors()
+	runPhases := s.runSMBWorkload
+	if !options.HasSMBClients {
+		s.addCollectors()
+		runPhases = func() error {
+			s.runWorkload()
+			return s.checkEnd()
+		}
+	}
 	isFinished := false
 	s.scheduler.NewProcess(0).Go(func() {
-		s.runWorkload()
-		if err := s.checkEnd(); err != nil {
+		if err := runPhases(); err != nil {
 			s.scheduler.Fail(err)
 		}
 		isFinished = true

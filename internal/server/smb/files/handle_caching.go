@@ -106,7 +106,7 @@ func (s *Server) isLogAppend(o *open, offset, length int64) bool {
 		return false
 	}
 	o.node.mu.Lock()
-	keepsHandles := o.getCaching()&cachingHandle != 0
+	keepsHandles := o.getCaching()&cachingHandle != 0 && !o.mustSendClose // The lease keeps its state until the client acknowledges.
 	isFirstChange := !o.isModified
 	o.node.mu.Unlock()
 	if !keepsHandles && (!isFirstChange || o.wasCreated) {

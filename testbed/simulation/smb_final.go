@@ -1,0 +1,112 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"time"
+
+	"sitefs/internal/filesystem/history"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/storage/objectstore"
+	"sitefs/internal/storage/record"
+)
+
+// checkSMBEnd has every device read through its cache once all saves must have reached it, lets the handles end, and
+// checks what the store has.
+func (s *simulation) checkSMBEnd(devices []*device, names []string) error {
+	if err := s.waitForConvergence(); err != nil {
+		return err
+	}
+	s.scheduler.Sleep(freshnessBound + time.Second)
+	for _, d := range devices {
+		for _, name := range names {
+			if _, err := d.startProgram().load(name); err != nil && !errors.Is(err, errUnfinishedSave) {
+				return fmt.Errorf("%s cannot read %q after all faults have ended: %w", d.name, name, err)
+			}
+		}
+	}
+	for _, d := range devices {
+		d.smb.CloseCachedHandles()
+	}
+	hasOpens := func(g *gatewayMachine) bool {
+		return g.process.fileServer == nil || len(g.process.fileServer.ListOpens()) > 0
+	}
+	if !s.waitUntil(silentClientTimeout+convergenceTimeout, func() bool { return !s.hasGateway(hasOpens) }) {
+		return errors.New("a gateway keeps a handle that no client has")
+	}
+	if err := s.waitForConvergence(); err != nil {
+		return err
+	}
+	g := drawElement(s, s.gateways...)
+	return g.call(g.newClient(readerNumber), (*session).checkProgramSaves)
+}
+
+// checkProgramSaves checks that every stored version is one save, and that every acknowledged save is accounted for.
+func (s *session) checkProgramSaves() error {
+	isVisible, isStored := map[*programSave]bool{}, map[*programSave]bool{}
+	reader := history.NewReader(history.Config{Runtime: s.process, Index: s.site.Index, Bucket: s.bucket, Store: objectstore.WithPrefix(s.bucket, storePrefix)})
+	for _, key := range s.programs.keys {
+		entry, err := s.site.Index.GetEntry(key)
+		if err != nil || entry == nil {
+			return errors.Join(err, fmt.Errorf("%s has no entry for the stored name %q", s.name, key.Name))
+		}
+		timeline, err := reader.ReadTimeline(s.ctx, entry, time.Time{})
+		if err != nil {
+			return fmt.Errorf("read the history of %q: %w", key.Name, err)
+		}
+		for _, version := range timeline.Versions {
+			saved, err := s.readProgramSave(version.Version)
+			if err != nil {
+				return err
+			}
+			isStored[saved] = true
+		}
+		current, err := s.readProgramSave(entry.Version)
+		if err != nil {
+			return err
+		}
+		if isVisible[current] = true; current != nil && isConflictCopy(entry.Version.Name) {
+			s.result.ConflictCopyCount++
+		}
+	}
+	return s.programs.checkAcknowledgedSaves(isVisible, isStored)
+}
+
+// readProgramSave returns nil for a tombstone, and for the empty file that a disconnect just after a create leaves on any server.
+func (s *session) readProgramSave(version *record.Version) (*programSave, error) {
+	if !namespace.IsLive(version) || namespace.DataSize(version) == 0 && path.Ext(version.Name) == ".tmp" {
+		return nil, nil
+	}
+	data := make([]byte, namespace.DataSize(version))
+	if _, err := s.site.Cache.ReadAt(s.ctx, version.Content, data, 0); err != nil {
+		return nil, fmt.Errorf("read a version of %q: %w", version.Name, err)
+	}
+	saved := s.programs.findSave(data)
+	if saved == nil {
+		return nil, fmt.Errorf("a version of %q from %s is a mix: %s", version.Name, version.Site, describePages(data))
+	}
+	return saved, nil
+}
+
+// checkAcknowledgedSaves checks that each is in a file, or was loaded for a save that is kept. A save that another
+// program of the replacing device has read need only be in history, since the gateway cannot tell the two apart.
+func (m *programModel) checkAcknowledgedSaves(isVisible, isStored map[*programSave]bool) error {
+	kept := slices.DeleteFunc(slices.Clone(m.saves[1:]), func(saved *programSave) bool { return !isVisible[saved] })
+	for index := 0; index < len(kept); index++ {
+		for _, replaced := range m.saves[1:] {
+			successor := kept[index]
+			mayLookLoaded := successor.wasKnown[replaced] && (isStored[replaced] || replaced.device == successor.device)
+			if (successor.parent == replaced || mayLookLoaded) && !slices.Contains(kept, replaced) {
+				kept = append(kept, replaced)
+			}
+		}
+	}
+	for _, saved := range m.saves[1:] {
+		if saved.acknowledgedAt != never && !slices.Contains(kept, saved) {
+			return fmt.Errorf("P1, P2: the closed save %v of %s is lost (in history: %t)", saved, saved.device.name, isStored[saved])
+		}
+	}
+	return nil
+}
