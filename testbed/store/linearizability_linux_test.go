@@ -225,7 +225,7 @@ func TestLinearizableUnderFaults(t *testing.T) {
 
 	stored := readAllVersions(t, storetest.NewClient(t, getClientConfig(nodes, rand.IntN(3))))
 	for _, put := range recorded.acknowledged {
-		if stored[put.version.ETag] != put {
+		if found := stored[put.version.ETag]; found.key != put.key || !found.version.Equal(put.version) {
 			t.Fatalf("acknowledged put %+v is lost", put)
 		}
 	}

@@ -38,6 +38,8 @@ type cluster struct {
 	// faultPercent of store requests fail before they are executed, and as many after.
 	faultPercent atomic.Int32
 	deniesDelete bool
+	// storeClockLead is the time.Duration by which the clock of the store is ahead of those of the nodes.
+	storeClockLead atomic.Int64
 
 	mu            sync.Mutex
 	requestCounts map[string]int // By operation and first key component, such as "put feed".
@@ -46,7 +48,8 @@ type cluster struct {
 func runCluster(t *testing.T, test func(*cluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
-		c := &cluster{T: t, ctx: ctx, store: memstore.New(time.Now), storeLatency: 30 * time.Millisecond, requestCounts: map[string]int{}}
+		c := &cluster{T: t, ctx: ctx, storeLatency: 30 * time.Millisecond, requestCounts: map[string]int{}}
+		c.store = memstore.New(func() time.Time { return time.Now().Add(time.Duration(c.storeClockLead.Load())) })
 		defer time.Sleep(time.Minute) // Lets requests in flight end.
 		defer c.tasks.Wait()
 		defer cancel()

@@ -66,6 +66,54 @@ func TestBatchAtATrimmedKeyIsSuspectAfterTheFloorRises(t *testing.T) {
 	})
 }
 
+// The store's clock advances by 15 days, and the site's by seconds. The site never runs again after its save.
+func TestSaveOfAFrozenSiteIsStoredAboveTheFloor(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		c.appendMarkers(3)
+		frozen := c.addSites(10)[0]
+		c.check(frozen.save("earlier", "edit"))
+		time.Sleep(40 * time.Second)
+		frozen.isCutFromStore.Store(true)
+		c.storeClockLead.Store(int64(15 * 24 * time.Hour))
+		log, floor := c.trimFeedPast(frozen)
+		frozen.isCutFromStore.Store(false)
+		c.check(frozen.save("plan", "edit"))
+		frozen.kill()
+		end, err := log.FindEnd(c.ctx)
+		c.check(err)
+		var names []string
+		for sequence := floor.Position + 1; sequence <= end.Position; sequence++ {
+			batch, err := log.readBatch(c.ctx, sequence)
+			c.check(err)
+			for _, submission := range batch.Submissions {
+				for _, change := range submission.Records {
+					names = append(names, change.GetOutcome().GetVersion().GetName())
+				}
+			}
+		}
+		require.Contains(c, names, "plan")
+	})
+}
+
+// trimFeedPast appends batches, gives paused a snapshot of them, and trims them without the delay. It returns the floor.
+func (c *cluster) trimFeedPast(paused *site) (*Log, Cursor) {
+	log, end := c.appendMarkers(10)
+	snapshot := newModel()
+	c.check(NewLog(platform.System{}, c.store, nil, c.tuning).Replay(c.ctx, snapshot, end.Position))
+	paused.state.mu.Lock()
+	paused.state.snapshot = new(snapshot.copyState())
+	paused.state.mu.Unlock()
+	c.check(log.RaiseFloor(c.ctx, end))
+	time.Sleep(2 * time.Second)
+	c.check(log.listPages(c.ctx, c.store.ListVersions, batchPrefix, func(versions []objectstore.ObjectInfo) (bool, error) {
+		for _, version := range versions {
+			c.check(log.deleteVersion(c.ctx, version))
+		}
+		return true, nil
+	}))
+	return log, end
+}
+
 // checkSaveAtTrimmedKey runs afterSave between a save at a trimmed key and its site's next read of the floor.
 func checkSaveAtTrimmedKey(t *testing.T, afterSave func(*cluster, *Log)) {
 	t.Helper()
@@ -73,20 +121,7 @@ func checkSaveAtTrimmedKey(t *testing.T, afterSave func(*cluster, *Log)) {
 		c.appendMarkers(3)
 		paused := c.addSites(10)[0]
 		paused.isCutFromStore.Store(true)
-		log, end := c.appendMarkers(10)
-		snapshot := newModel()
-		c.check(NewLog(platform.System{}, c.store, nil, c.tuning).Replay(c.ctx, snapshot, end.Position))
-		paused.state.mu.Lock()
-		paused.state.snapshot = new(snapshot.copyState())
-		paused.state.mu.Unlock()
-		c.check(log.RaiseFloor(c.ctx, end))
-		time.Sleep(2 * time.Second)
-		c.check(log.listPages(c.ctx, c.store.ListVersions, batchPrefix, func(versions []objectstore.ObjectInfo) (bool, error) {
-			for _, version := range versions {
-				c.check(log.deleteVersion(c.ctx, version))
-			}
-			return true, nil
-		}))
+		log, end := c.trimFeedPast(paused)
 		paused.isCutFromStore.Store(false)
 		c.check(paused.save("plan", "edit"))
 		require.Less(c, paused.state.Position(), end.Position, "the save must re-create a trimmed key")

@@ -16,9 +16,19 @@ import (
 const (
 	floorKey = "feed-floor"
 	// trimDelayLeases is the margin for clock rates: deletion starts this many leases after the raise.
-	trimDelayLeases       = 10
+	trimDelayLeases = 10
+	// storeClockLeases is the duration of a floorLease on the store's clock, which is coarse and differs between servers.
+	storeClockLeases      = trimDelayLeases / 2
 	trimDeleteConcurrency = 32
 )
+
+// floorLease is a read of the floor. It proves for a while that no key above floor has been deleted: the floor was
+// raised after the read started, if at all, and deletion waits for trimDelayLeases.
+type floorLease struct {
+	floor Cursor
+	// startTime is when the read started, and storeTime the store's clock in its response.
+	startTime, storeTime time.Time
+}
 
 // ReadFloor returns the last position that may have been deleted.
 func (l *Log) ReadFloor(ctx context.Context) (Cursor, error) {
@@ -27,34 +37,36 @@ func (l *Log) ReadFloor(ctx context.Context) (Cursor, error) {
 }
 
 func (l *Log) readFloorObject(ctx context.Context) (Cursor, objectstore.Object, error) {
-	start := l.runtime.Now()
+	lease := floorLease{startTime: l.runtime.Now()}
 	message := &feedpb.Floor{}
 	object, err := l.get(ctx, floorKey, objectstore.GetOptions{})
+	lease.storeTime = objectstore.GetResponseTime(object.Version, err)
 	if err == nil {
 		err = record.Decode(object.Body, message)
 	}
 	if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
 		return Cursor{}, object, fmt.Errorf("read %s: %w", floorKey, err)
 	}
-	floor := Cursor{Position: message.Position, Hash: message.Hash}
+	lease.floor = Cursor{Position: message.Position, Hash: message.Hash}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if floor.Position >= l.floor.Position {
-		l.floor, l.floorTime = floor, start
+	if lease.floor.Position >= l.floorLease.floor.Position {
+		l.floorLease = lease
 	}
-	return floor, object, nil
+	return lease.floor, object, nil
 }
 
-// checkFloor returns ErrTrimmed unless the key of sequence had never been deleted when the caller's
-// request for it completed. A floor read that started less than one lease ago proves that without
-// a request: the floor was raised after that start, if at all, and deletion waits for ten leases.
-func (l *Log) checkFloor(ctx context.Context, sequence uint64) error {
+// checkFloor returns ErrTrimmed unless the key of sequence had never been deleted when the caller's request for it
+// completed. storeTime is the store's clock in the response to that request. A valid lease saves the read.
+func (l *Log) checkFloor(ctx context.Context, sequence uint64, storeTime time.Time) error {
 	l.mu.Lock()
-	floor, floorTime := l.floor, l.floorTime
+	lease, floor := l.floorLease, l.floorLease.floor
 	l.mu.Unlock()
 	// The monotonic clock stops while a machine is suspended, so the wall clock is checked too.
-	isLeaseValid := isWithin(l.runtime, floorTime, l.tuning.FloorLease) && isWithin(l.runtime, floorTime.Round(0), l.tuning.FloorLease)
-	if !isLeaseValid || l.tuning.DisableFloorLease {
+	isValidLocally := isWithin(l.runtime, lease.startTime, l.tuning.FloorLease) && isWithin(l.runtime, lease.startTime.Round(0), l.tuning.FloorLease)
+	// Both stop in a frozen virtual machine, but the store's does not.
+	isValidAtStore := !lease.storeTime.IsZero() && storeTime.Sub(lease.storeTime).Abs() < storeClockLeases*l.tuning.FloorLease
+	if !isValidLocally || !isValidAtStore || l.tuning.DisableFloorLease {
 		var err error
 		if floor, err = l.ReadFloor(ctx); err != nil {
 			return err
@@ -105,7 +117,7 @@ func (l *Log) FindCursorBefore(ctx context.Context, limit uint64, cutoff time.Ti
 		}
 		if object.LastModified.Before(cutoff) {
 			cursor = Cursor{Position: middle, Hash: newStoredBatch(nil, object.Body).hash}
-			err = l.checkFloor(ctx, middle)
+			err = l.checkFloor(ctx, middle, object.ResponseTime)
 		} else {
 			limit = middle - 1
 		}

@@ -191,20 +191,24 @@ func (l *Log) readConfirmedCursor(ctx context.Context, sequence uint64) (Cursor,
 
 // putAtEnd creates the object of batch. Each attempt first confirms that its sequence is not in a gap, since
 // the retries can outlast an outage.
-func (l *Log) putAtEnd(ctx context.Context, batch *storedBatch) error {
+func (l *Log) putAtEnd(ctx context.Context, batch *storedBatch) (objectstore.Version, error) {
 	key, position := formatBatchKey(batch.Sequence), batch.Sequence-1
 	if anchor, isPipelined := batch.getAnchor(); isPipelined {
 		position = anchor.Position
 	}
-	endErr, err := request(ctx, l.bucket, key, len(batch.object), func(ctx context.Context) (endErr, err error) {
-		if endErr = l.confirmListedEnd(ctx, position); endErr != nil {
-			return endErr, ctx.Err()
+	type attempt struct {
+		stored objectstore.Version
+		endErr error
+	}
+	result, err := request(ctx, l.bucket, key, len(batch.object), func(ctx context.Context) (result attempt, err error) {
+		if result.endErr = l.confirmListedEnd(ctx, position); result.endErr != nil {
+			return result, ctx.Err()
 		}
-		_, err = l.store.Put(ctx, key, batch.object, objectstore.Condition{IfAbsent: true})
-		return nil, err
+		result.stored, err = l.store.Put(ctx, key, batch.object, objectstore.Condition{IfAbsent: true})
+		return result, err
 	})
-	if err == nil && endErr == nil {
+	if err == nil && result.endErr == nil {
 		l.renewEndLease(position)
 	}
-	return cmp.Or(err, endErr)
+	return result.stored, cmp.Or(err, result.endErr)
 }

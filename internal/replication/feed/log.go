@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"time"
 
 	"sitefs/internal/platform"
 	"sitefs/internal/storage/objectstore"
@@ -53,10 +52,9 @@ type Log struct {
 	*bucket
 	writingSegment *platform.Semaphore
 
-	mu        sync.Mutex
-	floor     Cursor
-	floorTime time.Time // When the request that returned floor was started.
-	endLease  endLease
+	mu         sync.Mutex
+	floorLease floorLease
+	endLease   endLease
 }
 
 // NewLog returns the Log of store, for tools that neither follow the feed nor sequence it.
@@ -78,7 +76,7 @@ func (l *Log) readBatch(ctx context.Context, sequence uint64) (*storedBatch, err
 			return nil, fmt.Errorf("read %s: %w", key, err)
 		}
 		// An object needs the check as much as a 404: a paused writer may have created it again.
-		if err := l.checkFloor(ctx, sequence); err != nil || isAbsent {
+		if err := l.checkFloor(ctx, sequence, objectstore.GetResponseTime(object.Version, err)); err != nil || isAbsent {
 			return nil, err
 		}
 		batch, err := decodeBatch(object.Body)
@@ -129,10 +127,10 @@ func (l *Log) encodeBatch(cursor Cursor, batch *record.Batch) *storedBatch {
 func (l *Log) putBatch(ctx context.Context, own *storedBatch) (winner *storedBatch, err error) {
 	key := formatBatchKey(own.Sequence)
 	for winner == nil {
-		err := l.putAtEnd(ctx, own)
+		stored, err := l.putAtEnd(ctx, own)
 		switch {
 		case err == nil:
-			winner, err = own, l.checkFloor(ctx, own.Sequence)
+			winner, err = own, l.checkFloor(ctx, own.Sequence, stored.ResponseTime)
 		case errors.Is(err, objectstore.ErrPreconditionFailed):
 			winner, err = l.readBatch(ctx, own.Sequence)
 		}

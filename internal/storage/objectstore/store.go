@@ -59,6 +59,13 @@ func ExpectETag(etag string) Condition { return Condition{IfAbsent: etag == "", 
 type Version struct {
 	ETag      string
 	VersionID string
+	// ResponseTime is the store's clock at the Put or Get that returned the version, or zero if it is unknown.
+	ResponseTime time.Time
+}
+
+// Equal reports whether v and other identify the same version.
+func (v Version) Equal(other Version) bool {
+	return v.ETag == other.ETag && v.VersionID == other.VersionID
 }
 
 // GetOptions selects a version and a byte range. The zero value reads the whole current version.

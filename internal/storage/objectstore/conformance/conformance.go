@@ -94,7 +94,13 @@ func (s suite) checkRoundTrip() {
 		key, body := fmt.Sprint(size), NewBody(1, size)
 		version := s.putObject(key, body, objectstore.Condition{})
 		object := s.expectBody(key, objectstore.GetOptions{}, body)
-		if object.Version != version || version.ETag == "" || version.VersionID == "" || object.Size != int64(size) || object.LastModified.IsZero() {
+		if version.ResponseTime.IsZero() || object.ResponseTime.IsZero() {
+			s.t.Fatalf("size %d: ResponseTime is %v for Put and %v for Get, expected the store's clock", size, version.ResponseTime, object.ResponseTime)
+		}
+		if absent, err := s.store.Get(s.t.Context(), "absent", objectstore.GetOptions{}); objectstore.GetResponseTime(absent.Version, err).IsZero() {
+			s.t.Fatalf("Get of an absent key returned %v without a response time", err)
+		}
+		if !object.Equal(version) || version.ETag == "" || version.VersionID == "" || object.Size != int64(size) || object.LastModified.IsZero() {
 			s.t.Fatalf("size %d: Put returned %+v, Get returned %+v, size %d, time %v", size, version, object.Version, object.Size, object.LastModified)
 		}
 	}

@@ -54,7 +54,12 @@ func (s *Store) Put(ctx context.Context, key string, body []byte, condition obje
 	added := s.addVersion(key)
 	added.ETag, added.StorageClass = hex.EncodeToString(digest[:]), "STANDARD"
 	added.body, added.Size = bytes.Clone(body), int64(len(body))
-	return added.Version, nil
+	return s.addResponseTime(added.Version), nil
+}
+
+func (s *Store) addResponseTime(stored objectstore.Version) objectstore.Version {
+	stored.ResponseTime = s.now()
+	return stored
 }
 
 // Get implements objectstore.Store.
@@ -66,7 +71,7 @@ func (s *Store) Get(ctx context.Context, key string, options objectstore.GetOpti
 	defer s.mu.Unlock()
 	found := s.findVersion(key, options.VersionID)
 	if found == nil || found.IsDeleteMarker {
-		return objectstore.Object{}, fmt.Errorf("get %q: %w", key, objectstore.ErrNotFound)
+		return objectstore.Object{}, fmt.Errorf("get %q: %w", key, &objectstore.ResponseError{Err: objectstore.ErrNotFound, ResponseTime: s.now()})
 	}
 	body := found.body
 	if options.Offset != 0 || options.Length != 0 {
@@ -78,7 +83,7 @@ func (s *Store) Get(ctx context.Context, key string, options objectstore.GetOpti
 			body = body[:min(options.Length, int64(len(body)))]
 		}
 	}
-	return objectstore.Object{Version: found.Version, Body: bytes.Clone(body), Size: found.Size, LastModified: found.LastModified}, nil
+	return objectstore.Object{Version: s.addResponseTime(found.Version), Body: bytes.Clone(body), Size: found.Size, LastModified: found.LastModified}, nil
 }
 
 // Delete implements objectstore.Store. Deleting a version that does not exist succeeds.

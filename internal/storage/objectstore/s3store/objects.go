@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
@@ -66,7 +67,9 @@ func (s *Store) putObject(ctx context.Context, key string, body []byte, metadata
 	if err != nil {
 		return objectstore.Version{}, fmt.Errorf("put %q: %w", key, err)
 	}
-	return newVersion(output.ETag, output.VersionId), nil
+	version := newVersion(output.ETag, output.VersionId)
+	version.ResponseTime, _ = awsmiddleware.GetServerTime(output.ResultMetadata)
+	return version, nil
 }
 
 // getPart makes one request.
@@ -98,6 +101,10 @@ func (s *Store) getPart(ctx context.Context, key string, options objectstore.Get
 		err = objectstore.ErrNotFound
 	}
 	objectstore.RecordAttempt(ctx, objectstore.OperationGet, key, err)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		responseTime, _ := getErrorResponseTime(err)
+		err = &objectstore.ResponseError{Err: err, ResponseTime: responseTime}
+	}
 	if err != nil {
 		return objectstore.Object{}, fmt.Errorf("get %q: %w", key, err)
 	}
@@ -120,6 +127,7 @@ func readObject(output *s3.GetObjectOutput, options objectstore.GetOptions) (obj
 		Size:         int64(body.Len()),
 		LastModified: aws.ToTime(output.LastModified),
 	}
+	object.ResponseTime, _ = awsmiddleware.GetServerTime(output.ResultMetadata)
 	if options.Offset == 0 && options.Length == 0 {
 		return object, nil
 	}

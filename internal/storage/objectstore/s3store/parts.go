@@ -60,7 +60,7 @@ func (s *Store) Get(ctx context.Context, key string, options objectstore.GetOpti
 		})
 	}
 	err := requests.Wait()
-	isReplaced := err == nil && slices.ContainsFunc(parts, func(part objectstore.Object) bool { return part.Version != parts[0].Version })
+	isReplaced := err == nil && slices.ContainsFunc(parts, func(part objectstore.Object) bool { return !part.Equal(parts[0].Version) })
 	if isReplaced || errors.Is(err, objectstore.ErrInvalidRange) { // The whole range may extend past the end.
 		return s.getPart(ctx, key, options)
 	} else if err != nil {
