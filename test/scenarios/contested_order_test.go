@@ -12,12 +12,14 @@ import (
 	"sitefs/internal/filesystem/namespace"
 )
 
-// refusePuts restarts g, and fails its puts of name in the root until the result is set to false.
-func (g *gateway) refusePuts(name string) *atomic.Bool {
+// refusePuts restarts g, and fails its puts of names in the root until the result is set to false.
+func (g *gateway) refusePuts(names ...string) *atomic.Bool {
 	isRefused := new(atomic.Bool)
 	g.restartWithRefusals(func(key string, isPut bool) error {
-		if isPut && isRefused.Load() && strings.HasSuffix(key, namespace.NewKey(namespace.RootID, name).ObjectKey()) {
-			return errLinkDown
+		for _, name := range names {
+			if isPut && isRefused.Load() && strings.HasSuffix(key, namespace.NewKey(namespace.RootID, name).ObjectKey()) {
+				return errLinkDown
+			}
 		}
 		return nil
 	})

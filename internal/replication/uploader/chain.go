@@ -39,6 +39,13 @@ func (u *upload) planChainedPut(r *replica.Reconciliation, changes []*record.Cha
 		isUrgent = u.scheduler.hasSuccessors(u.task.key) && len(listPendingPrerequisites(r, changes)) > 0
 	}
 	isPut := !replica.IsMetadataOnly(changes) && needsPut(changes, entry)
+	if saves, visitedCount := u.listUndecidedSaves(r, changes, entry); len(saves) > 0 && nameSet(nil).isBulk(r, saves[0]) {
+		// No chain can hold the saves of a bulk. Without the bound, each of many removals would visit all the others.
+		if isPut && visitedCount <= maxLaterChangeCount && u.attemptEarly(r, changes, entry) {
+			return replan, nil
+		}
+		return nil, nil
+	}
 	if !isPut || namespace.IsTemporary(last.Name) || !u.config.Feed.ShouldChain() {
 		return nil, nil
 	}

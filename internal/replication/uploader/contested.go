@@ -19,9 +19,6 @@ import (
 // contestedOrderTimeout is how long a save waits for a contested change. A healthy cluster resolves a conflict sooner.
 const contestedOrderTimeout = 2 * time.Second
 
-// raceWindow is how long after another site's save of a file its next one is expected.
-const raceWindow = time.Minute
-
 // overtakeContested marks the changes at the first name with a conflict among blockers, the predecessors of waiter, and
 // reports whether there is one. Before contestedOrderTimeout it only makes the task run again.
 func (u *upload) overtakeContested(r *replica.Reconciliation, waiter *record.Change, blockers ...*record.Change) bool {
@@ -48,17 +45,6 @@ func markContested(r *replica.Reconciliation, queue []*record.Change) {
 func completesContestedSave(queue []*record.Change, change *record.Change) bool {
 	index, _ := findChangeIndex(queue, change)
 	return change.GetFile().IsContested && index > 0 && queue[index-1].GetFile().CannotBeHead && !isDeleteOrRename(queue, change)
-}
-
-// isLikelyToRace reports whether change saves a file, with the head entry, that another site has saved within raceWindow.
-// If every delete waited for the outcome of the save before it, a bulk of both would cost a commit for each file.
-func (u *upload) isLikelyToRace(change *record.Change, entry *record.Entry) bool {
-	head := entry.GetVersion()
-	if !isSave(change) || !namespace.IsLive(head) {
-		return false
-	}
-	hasRecentRemoteHead := head.Site != getVersion(change).Site && time.Duration(change.AcceptTime-head.SaveTime) < raceWindow
-	return hasRecentRemoteHead || u.scheduler.hasRacedRecently(replica.GetKey(change.GetFile()))
 }
 
 // hasConflict reports whether the pending changes of key, or of the file whose backups it holds, are in a conflict.

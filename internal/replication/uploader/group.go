@@ -1,6 +1,7 @@
 package uploader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -195,7 +196,7 @@ func (u *upload) canAttempt(r *replica.Reconciliation, member *groupMember, memb
 		!replica.CanBeHead(queue, len(member.changes), member.entry)
 	isUnfinishedSave := u.isSaveInProgress(r, member) || !hidesGap && (savestep.IsMoveAside(last) || savestep.IsTemporaryWrite(last))
 	needsTransfer := slices.ContainsFunc(member.changes, func(change *record.Change) bool { return !u.isGroupContentReady(change) })
-	if isRacing || isUnfinishedSave || listAttempted(queue) != nil || needsTransfer {
+	if isRacing || isUnfinishedSave || listAttempted(queue) != nil || needsTransfer || u.findInterleavedSave(r, member.changes, member.entry) != nil {
 		return false
 	}
 	for _, prerequisite := range listPendingPrerequisites(r, member.changes) {
@@ -277,8 +278,10 @@ func (u *upload) listEmbeddedMembers(r *replica.Reconciliation, changes []*recor
 	return sortUnstoredMembers(r, members[1:], changes)
 }
 
-// sortUnstoredMembers returns those of members that can be put after first, each after its prerequisites.
+// sortUnstoredMembers returns those of members that can be put after first, each after its prerequisites and otherwise
+// in the order of their first changes.
 func sortUnstoredMembers(r *replica.Reconciliation, members []*groupMember, first []*record.Change) (sorted []*groupMember, err error) {
+	slices.SortFunc(members, func(a, b *groupMember) int { return cmp.Compare(a.changes[0].Id, b.changes[0].Id) })
 	stored := slices.Clone(first)
 	isUnstored := func(change *record.Change) bool { return !slices.Contains(stored, change) }
 	isReady := func(member *groupMember) bool {

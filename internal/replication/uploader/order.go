@@ -24,7 +24,7 @@ type predecessor struct {
 	change *record.Change
 	// attempt is the put that stores change, or nil if there is none yet.
 	attempt *record.Intent
-	// mustBeStored is set if an attempt is not enough, because its put may lose to another site. attempt is then nil.
+	// mustBeStored is set if an attempt is not enough, because change is contested. attempt is then nil.
 	mustBeStored bool
 }
 
@@ -56,8 +56,7 @@ func (u *upload) findPredecessor(r *replica.Reconciliation, change *record.Chang
 			return true
 		}
 		result.change = earlier
-		result.mustBeStored = u.isLikelyToRace(earlier, entry) && isDeleteOrRename(ownQueue, change) && !containsChange(listAttempted(ownQueue), change)
-		if slices.Contains(attempted, earlier) && !result.mustBeStored {
+		if slices.Contains(attempted, earlier) {
 			result.attempt = getCurrentAttempt(attempted, entry)
 		}
 		return false
@@ -90,10 +89,13 @@ func (u *upload) listPredecessors(r *replica.Reconciliation, changes []*record.C
 
 // countInOrder returns the length of the longest prefix of queue whose predecessors have been attempted,
 // and the predecessor that blocks the next change. It looks no further than one put can reach.
-func (u *upload) countInOrder(r *replica.Reconciliation, queue []*record.Change) (int, *record.Change, error) {
+func (u *upload) countInOrder(r *replica.Reconciliation, queue []*record.Change, entry *record.Entry) (int, *record.Change, error) {
 	for index, change := range queue[:min(countFitting(queue)+1, len(queue))] {
 		if earlier, err := u.findPredecessor(r, change); err != nil || earlier.isBlocking() {
 			return index, earlier.change, err
+		}
+		if save := u.findInterleavedSave(r, queue[:index+1], entry); save != nil {
+			return index, save, nil
 		}
 	}
 	return len(queue), nil, nil

@@ -151,7 +151,7 @@ func (u *upload) planPut(r *replica.Reconciliation, queue []*record.Change, read
 	if replica.IsBehindRemoval(queue) && needsPut(queue, entry) {
 		return u.newPutStep(r, queue, entry)
 	}
-	inOrderCount, blocker, err := u.countInOrder(r, queue)
+	inOrderCount, blocker, err := u.countInOrder(r, queue, entry)
 	if err != nil {
 		return nil, err
 	}

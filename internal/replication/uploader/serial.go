@@ -75,7 +75,8 @@ func hasSerialSuccessor(r *replica.Reconciliation, changes []*record.Change) (ex
 
 // listUnstoredPredecessors returns the changes that must be stored before the put of changes is made.
 func (u *upload) listUnstoredPredecessors(r *replica.Reconciliation, changes []*record.Change) (unstored []*record.Change) {
-	if entry, _ := r.GetEntry(replica.GetKey(changes[0].GetFile())); storesOnlyHistory(changes, entry) { // Its plan reports an error.
+	entry, _ := r.GetEntry(replica.GetKey(changes[0].GetFile())) // Its plan reports an error.
+	if storesOnlyHistory(changes, entry) {
 		return nil
 	}
 	for index, change := range changes {
@@ -86,12 +87,16 @@ func (u *upload) listUnstoredPredecessors(r *replica.Reconciliation, changes []*
 			continue
 		}
 		for _, earlier := range slices.Backward(listSerialPredecessors(r, change, changes[0].Id)) {
-			if !isDeferred(r, earlier) && !u.hasFailed(r, earlier) && !mayAwaitChangeFrom(r, earlier, changes[0].Id) {
+			if isDeferred(r, earlier) || u.hasFailed(r, earlier) {
+				continue
+			}
+			if !mayAwaitChangeFrom(r, earlier, changes[0].Id) && !u.awaitsSaveFrom(r, earlier, changes[0].Id) {
 				unstored = append(unstored, earlier)
 			}
 		}
 	}
-	return unstored
+	saves, _ := u.listUndecidedSaves(r, changes, entry)
+	return append(unstored, saves...)
 }
 
 // awaitUnstoredPredecessors reports whether changes have any, and then makes the task run again when one advances.

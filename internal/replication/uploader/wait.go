@@ -6,7 +6,6 @@ import (
 
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
-	"sitefs/internal/storage/kv"
 	"sitefs/internal/storage/record"
 )
 
@@ -33,8 +32,6 @@ type waitState struct {
 	cycleSearchPause    time.Duration
 	// damageTimes holds when each save first failed because its stored base is damaged.
 	damageTimes map[saveReference]time.Time
-	// raceTimes holds when the pending changes of each name last met another site's head. It may forget any.
-	raceTimes *kv.Cache[namespace.Key, time.Time]
 }
 
 type saveReference struct {
@@ -55,7 +52,6 @@ type successor struct {
 
 func newWaitState() waitState {
 	return waitState{
-		raceTimes:  &kv.Cache[namespace.Key, time.Time]{MaxBytes: 1 << 20},
 		dependents: map[uint64][]job{}, successors: map[namespace.Key][]successor{}, preparedIDs: map[uint64]bool{},
 		claimedIDs: map[uint64]bool{}, failedSaveIDs: map[namespace.Key]uint64{}, blockedTimes: map[uint64]time.Time{},
 		damageTimes: map[saveReference]time.Time{}, cycleSearchTimes: map[namespace.Key]time.Time{},
@@ -309,12 +305,6 @@ func (s *scheduler) OnHeadChanged(key namespace.Key, isRacing bool) {
 	level := urgencyAwaited
 	if isRacing {
 		level = urgencyRacing
-		s.raceTimes.Set(key, s.runtime.Now(), len(key.Name))
 	}
 	s.schedule(job{target: target{key: key}}, level)
-}
-
-func (s *scheduler) hasRacedRecently(key namespace.Key) bool {
-	raceTime, hasRaced := s.raceTimes.Get(key)
-	return hasRaced && s.runtime.Now().Sub(raceTime).Abs() < raceWindow
 }
