@@ -75,11 +75,13 @@ func MayBeGap(tombstone, replacement *record.Change) bool {
 }
 
 // OpensGap reports whether change is a client's step of a save that replacement, the next change of its name, finishes. A
-// delete is one only if a temporary file replaces it.
+// delete is one only if a temporary file replaces it. A file that is renamed back has not been saved.
 func OpensGap(change, replacement *record.Change) bool {
 	previousNames := replacement.GetFile().Version.PreviousNames
 	isDeleteInSave := len(previousNames) == 1 && slices.Contains(change.GetFile().TemporaryNames, previousNames[0].Name)
-	return (IsMoveAside(change) || isDeleteInSave) && change.GetFile().ClientId != 0 && time.Duration(replacement.AcceptTime-change.AcceptTime) < SlowStepTimeout
+	fileID := change.GetFile().Version.Replaced.GetMetadata().GetFileId()
+	isRenamedBack := len(previousNames) > 0 && fileID != 0 && replacement.GetFile().Version.Metadata.GetFileId() == fileID
+	return (IsMoveAside(change) && !isRenamedBack || isDeleteInSave) && change.GetFile().ClientId != 0 && time.Duration(replacement.AcceptTime-change.AcceptTime) < SlowStepTimeout
 }
 
 // AwaitsTemporaryFile reports whether change is a removal that a temporary file for which exists holds may be about to replace.
