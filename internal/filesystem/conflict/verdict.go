@@ -67,7 +67,8 @@ func Decide(evidence Evidence, compare Comparer) Decision {
 			decision.Verdict = VerdictAmbiguous
 		}
 	}
-	if decision.Verdict == VerdictAmbiguous && evidence.HasRaced { // Only a save that is known to build on it ends a race.
+	// Offices that take turns alternate loads and saves, and a race does not make their common parent any likelier to be lost.
+	if decision.Verdict == VerdictAmbiguous && evidence.HasRaced && !evidence.FollowsOwnSave {
 		decision = Decision{Verdict: VerdictDiverged}
 	} else if decision.Verdict == VerdictAmbiguous && evidence.IsJudgedAgain {
 		decision = Decision{}

@@ -26,8 +26,9 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	if err == nil {
 		err = t.protectReplacedPath(save)
 	}
+	var markedSaveID uint64
 	if err == nil {
-		err = t.protectRemoved(save)
+		markedSaveID, err = t.protectRemoved(save)
 	}
 	if err != nil {
 		return nil, err
@@ -61,6 +62,8 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 	}
 	if check.Marks {
 		version.PossiblyOverwrittenSaveId = check.getOriginal().SaveId
+	} else if markedSaveID != 0 {
+		version.PossiblyOverwrittenSaveId = markedSaveID
 	}
 	if check.replaced != nil && check.Verdict != conflict.VerdictDiverged {
 		t.scheduleReview(&check, version.SaveId)

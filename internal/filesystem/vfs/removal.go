@@ -78,17 +78,18 @@ func (v *Volume) expireRemoval(_ context.Context, expired *removal) (isDone bool
 	return true
 }
 
-// protectRemoved judges save against the versions that its client has removed, if the name has had another since.
-func (t *transaction) protectRemoved(save overwrite) error {
+// protectRemoved judges save against the versions that its client has removed, if the name has had another since. It
+// returns the save ID of the last one that is possibly overwritten, or 0.
+func (t *transaction) protectRemoved(save overwrite) (markedSaveID uint64, err error) {
 	v, key := t.volume, removalKey{save.client, save.key}
 	removals := v.removals.listRemovals(key)
 	if len(removals) == 0 {
-		return nil
+		return 0, nil
 	}
 	t.onCommit(func() { v.removals.byKey.Delete(key) })
 	found, err := v.findOwnRecord(t.View, save.key, save.client, namespace.GetLastLive(save.shown.Version))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	hasRaced := namespace.IsLive(save.shown.Version) && !found.state.HasVersion()
 	for _, r := range removals {
@@ -97,14 +98,18 @@ func (t *transaction) protectRemoved(save overwrite) error {
 			continue
 		}
 		check := saveCheck{overwrite: save, replaced: r.removed, found: r.found, evidence: conflict.Evidence{HasRaced: hasRaced}}
+		check.evidence.FollowsOwnSave = r.found.Record.GetIsPreviousOwnSave()
 		check.draft, check.sourceKey = nil, namespace.Key{} // They relate to the version that took the name.
 		err := t.judgeReplacement(&check)
 		if err == nil {
 			err = t.applyDecision(check.Decision, replacement{client: save.client, directoryID: save.key.DirectoryID, version: version})
 		}
 		if err != nil {
-			return err
+			return 0, err
+		}
+		if check.Marks {
+			markedSaveID = version.SaveId
 		}
 	}
-	return nil
+	return markedSaveID, nil
 }

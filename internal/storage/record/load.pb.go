@@ -93,8 +93,10 @@ type LoadRecord struct {
 	DeferredVerdict uint32 `protobuf:"varint,86,opt,name=deferred_verdict,json=deferredVerdict,proto3" json:"deferred_verdict,omitempty"`
 	// After its load, the device was allowed to load the version again from its cache.
 	MayBeLoadedTwice bool `protobuf:"varint,88,opt,name=may_be_loaded_twice,json=mayBeLoadedTwice,proto3" json:"may_be_loaded_twice,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The device wrote the whole of previous, so a save has followed its earlier load.
+	IsPreviousOwnSave bool `protobuf:"varint,89,opt,name=is_previous_own_save,json=isPreviousOwnSave,proto3" json:"is_previous_own_save,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LoadRecord) Reset() {
@@ -375,6 +377,13 @@ func (x *LoadRecord) GetDeferredVerdict() uint32 {
 func (x *LoadRecord) GetMayBeLoadedTwice() bool {
 	if x != nil {
 		return x.MayBeLoadedTwice
+	}
+	return false
+}
+
+func (x *LoadRecord) GetIsPreviousOwnSave() bool {
+	if x != nil {
+		return x.IsPreviousOwnSave
 	}
 	return false
 }
@@ -948,7 +957,7 @@ var File_load_proto protoreflect.FileDescriptor
 const file_load_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xae\v\n" +
+	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xdf\v\n" +
 	"\n" +
 	"LoadRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
@@ -991,7 +1000,8 @@ const file_load_proto_rawDesc = "" +
 	"\n" +
 	"moved_from\x18U \x01(\v2\x17.sitefs.record.FileNameR\tmovedFrom\x12)\n" +
 	"\x10deferred_verdict\x18V \x01(\rR\x0fdeferredVerdict\x12-\n" +
-	"\x13may_be_loaded_twice\x18X \x01(\bR\x10mayBeLoadedTwiceJ\x04\b\x03\x10\x04\"\x8b\x01\n" +
+	"\x13may_be_loaded_twice\x18X \x01(\bR\x10mayBeLoadedTwice\x12/\n" +
+	"\x14is_previous_own_save\x18Y \x01(\bR\x11isPreviousOwnSaveJ\x04\b\x03\x10\x04\"\x8b\x01\n" +
 	"\tViewLayer\x120\n" +
 	"\acontent\x18\x01 \x01(\v2\x16.sitefs.record.ContentR\acontent\x12\x1b\n" +
 	"\tdata_size\x18\x02 \x01(\x03R\bdataSize\x12\x16\n" +

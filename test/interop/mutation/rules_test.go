@@ -157,7 +157,7 @@ var mutations = map[string]mutation{
 		{"filesystem/vfs/line.go", "delete(t.byMachine, key)", ""},
 	}},
 	"a save is checked against the unstored version that it removed": {lostEdit, []edit{
-		{"filesystem/vfs/conflict.go", "err = t.protectRemoved(save)", ""},
+		{"filesystem/vfs/conflict.go", "markedSaveID, err = t.protectRemoved(save)", ""},
 	}},
 	"a lock file does not vouch for a later version": {"neither a mark", []edit{
 		{"filesystem/vfs/load.go", "if plan.bindsLock {", "if true {"},
