@@ -49,7 +49,7 @@ A client that goes on after a lost write closes a file with a hole. So a handle 
 epoch only with proof.
 
 - **Same boot** is not enough: a restored copy of the state directory has the same boot ID. So each run creates a file, and records its birth time, which no copy keeps.
-  An inode number is often reused by the copy. The change time counts too, although `chown -R` moves it, because a restore in place keeps the birth time. The same evidence closes [restore-1](bugs/restore-1.md).
+  An inode number is often reused by the copy. A restore in place keeps the birth time, so an overwrite of the file counts too. The same evidence closes [restore-1](bugs/restore-1.md).
 - **An orderly stop** must be superseded durably before the first write is answered, or a power loss would look like that stop.
 - **A standby in session** seemed to be proof by itself. It is not: a primary that reaches neither its peer nor the store goes on alone, as P5 requires, while the standby takes over.
   Denying proof after every silent primary would fail the case that a pair exists for. So the isolated primary ends its epoch instead, and its reclaimable write handles fail.

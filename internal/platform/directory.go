@@ -82,12 +82,40 @@ func (d directoryDisk) Identify(name string) (identity FileIdentity, err error) 
 	// No program can set a birth or change time, whereas a restored file often gets the inode number of the deleted one.
 	if status.Mask&unix.STATX_BTIME != 0 && status.Btime.Sec != 0 {
 		identity.BirthTime, identity.ModificationTime = convertToNanoseconds(status.Btime), convertToNanoseconds(status.Mtime)
-		identity.FileID = fmt.Sprintf("%d/%d", identity.BirthTime, convertToNanoseconds(status.Ctime))
+		changeTime := convertToNanoseconds(status.Ctime)
+		if status.Size == 0 && status.Blocks*512 >= identityReserveBytes {
+			changeTime = 0
+		}
+		identity.FileID = fmt.Sprintf("%d/%d", identity.BirthTime, changeTime)
 	}
 	if bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id"); err == nil {
 		identity.BootID = strings.TrimSpace(string(bootID))
 	}
 	return identity, nil
+}
+
+// identityReserveBytes are allocated beyond the end of an empty file. A program that overwrites the file releases them,
+// so they show that as the change time does, but a change of its owner, mode or link count keeps them.
+const identityReserveBytes = 64 << 10
+
+func (d directoryDisk) StabilizeIdentity(name string) {
+	descriptor, err := unix.Open(d.resolvePath(name), unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(descriptor)
+	reserve := func() error { return unix.Fallocate(descriptor, unix.FALLOC_FL_KEEP_SIZE, 0, identityReserveBytes) }
+	if reserve() != nil {
+		return
+	}
+	var status unix.Stat_t
+	if unix.Ftruncate(descriptor, 0) == nil && unix.Fstat(descriptor, &status) == nil && status.Blocks*512 < identityReserveBytes {
+		_ = reserve() // Otherwise the change time counts.
+	} else { // A truncation would go unnoticed on this file system, so the change time must count.
+		_ = d.Remove(name)
+		_ = os.WriteFile(d.resolvePath(name), nil, 0o600)
+	}
+	_ = unix.Fsync(descriptor) // Otherwise the file can look like a copy after a power loss, which is safe.
 }
 
 func convertToNanoseconds(timestamp unix.StatxTimestamp) int64 {

@@ -22,11 +22,13 @@ type Disk interface {
 	// FreeBytes returns the space available on the file system.
 	FreeBytes() (int64, error)
 	Identify(name string) (FileIdentity, error)
+	// StabilizeIdentity makes the FileID of an empty file outlast chown, chmod and link, if the file system allows that.
+	StabilizeIdentity(name string)
 }
 
 // FileIdentity tells a later process whether a file is still the same. A field is empty if the system does not provide it.
 type FileIdentity struct {
-	// FileID differs in a copy of the file and after any change of it, but not in a block-level image of its disk.
+	// FileID differs in a copy of the file and after a write or truncation, but not in a block-level image of its disk.
 	FileID string
 	// BirthTime and ModificationTime are Unix nanoseconds. A program can set only the latter.
 	BirthTime, ModificationTime int64

@@ -353,3 +353,6 @@ func (d *Disk) MarkAsCopy() {
 	defer d.mu.Unlock()
 	d.copyCount++
 }
+
+// StabilizeIdentity has no effect, because files have no owner or mode here.
+func (d *Disk) StabilizeIdentity(string) {}

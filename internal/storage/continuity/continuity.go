@@ -130,7 +130,10 @@ func (t *Tracker) createRunFile(id uint64) (identity platform.FileIdentity) {
 	if disk.MkdirAll(RunDirectory) != nil {
 		return identity
 	}
-	if file, err := disk.Create(getRunPath(id)); err == nil && errors.Join(file.Close(), disk.SyncDirectory(RunDirectory)) == nil {
+	if file, err := disk.Create(getRunPath(id)); err != nil || file.Close() != nil {
+		return identity
+	}
+	if disk.StabilizeIdentity(getRunPath(id)); disk.SyncDirectory(RunDirectory) == nil {
 		identity, _ = disk.Identify(getRunPath(id))
 	}
 	return identity

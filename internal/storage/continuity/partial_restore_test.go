@@ -19,6 +19,9 @@ func TestBackupThatIsRestoredOverItsDirectoryIsACopy(t *testing.T) {
 	}{
 		"backup without restore": {script: "true"},
 		"renamed directory":      {script: "mv state moved; mv moved state"},
+		"changed mode and owner": {script: "chmod -R u+rw state; chown -R $(id -u) state"},
+		"backup by hard links":   {script: "cp -al state links"},
+		"restore and chown":      {script: "cp -a backup/. state; chown -R $(id -u) state", isCopy: true},
 		"every file in place":    {script: "cp -a backup/. state", isCopy: true},
 		"only changed files":     {script: "rm state/journal/*; cp -a backup/journal/. state/journal", isCopy: true},
 	} {
