@@ -48,6 +48,8 @@ func printConflicts(output *textOutput, conflicts []api.Conflict) {
 		}
 		if conflict.Original != nil {
 			output.printLine("    original: %s (ID %s)", conflict.Original.Describe(), conflict.Original.ID)
+		} else if conflict.IsPathReused {
+			output.printLine("    original: gone; %s is now another file", conflict.Path)
 		}
 		output.printLine("    copy:     %s", conflict.DescribeCopy())
 		output.printLine("              %s", conflict.CopyPath)

@@ -97,6 +97,46 @@ func TestConflictFollowsItsRenamedOriginalAndNamesBothAuthors(t *testing.T) {
 	require.Contains(t, f.requireExit(0, 1, "status", "e/Final"), "saved by alice at site01, last changed by (administrator)")
 }
 
+func TestResolutionDoesNotTakeAnUnrelatedFileForTheOriginal(t *testing.T) {
+	f := newFixture(t, 2)
+	alice, mallory, conflicts := f.createConflicts("d/renamed", "d/deleted")
+	renamedID, deletedID := findConflict(t, conflicts, "d/renamed").ID, findConflict(t, conflicts, "d/deleted").ID
+	alice.save("e/renamed", "unrelated", "e/deleted", "unrelated")
+	f.requireExit(0, 0, "drain")
+	mallory.run(func(share *smb2.Share) error { return share.Rename("d/renamed", "d/final") })
+	mallory.run(func(share *smb2.Share) error { return share.Remove("d/deleted") })
+	f.requireExit(0, 1, "drain")
+	alice.waitForNames("d", "deleted (conflict site01)", "final", "renamed (conflict site01)")
+	for _, name := range []string{"renamed", "deleted"} {
+		alice.run(func(share *smb2.Share) error { return share.Rename("e/"+name, "d/"+name) })
+	}
+	f.requireExit(0, 0, "drain")
+
+	f.requireExit(0, 0, "conflicts", "resolve", renamedID, "--keep", "copy")
+	alice.waitForContent("d/final", "by alice", "d/renamed", "unrelated")
+	for _, keep := range []string{"original", "copy"} {
+		f.requireExit(1, 0, "conflicts", "resolve", deletedID, "--keep", keep)
+	}
+	alice.waitForContent("d/deleted", "unrelated", "d/deleted (conflict site01)", "by alice")
+	require.Contains(t, f.requireExit(0, 0, "conflicts"), "is now another file")
+}
+
+func TestRacingCreatesAreResolvable(t *testing.T) {
+	f := newFixture(t, 2)
+	alice, mallory := f.connect(0, "alice"), f.connect(1, "mallory")
+	f.Apply(cluster.Partition, "site01")
+	alice.save("plan", "by alice", "edited", "by alice")
+	mallory.save("plan", "by mallory", "edited", "by mallory")
+	f.requireExit(0, 1, "drain")
+	f.Apply(cluster.Heal, "site01")
+	f.requireExit(0, 1, "conflicts", "resolve", findConflict(t, f.waitForConflicts(1, 2), "plan").ID, "--keep", "copy")
+
+	mallory.save("edited", "later edit")
+	edited := f.waitForConflicts(1, 1)[0]
+	f.requireExit(0, 1, "conflicts", "resolve", edited.ID, "--keep", "copy")
+	mallory.waitForContent("plan", "by alice", "edited", "by alice")
+}
+
 func TestSaveThatOutlivesALaterDeleteKeepsItsTime(t *testing.T) {
 	f := newFixture(t, 2)
 	alice, mallory := f.connect(0, "alice"), f.connect(1, "mallory")

@@ -17,7 +17,10 @@ const maxAncestorCount = 8
 
 // CopyMetadata returns a shallow copy of metadata, which may be nil, without its ancestors.
 func CopyMetadata(metadata *record.Metadata) *record.Metadata {
-	copied := &record.Metadata{FileId: metadata.GetFileId(), DocumentId: metadata.GetDocumentId(), CopiedDocumentId: metadata.GetCopiedDocumentId()}
+	copied := &record.Metadata{
+		FileId: metadata.GetFileId(), DocumentId: metadata.GetDocumentId(),
+		CopiedDocumentId: metadata.GetCopiedDocumentId(), WinnerDocumentId: metadata.GetWinnerDocumentId(),
+	}
 	CopyTimes(copied, metadata)
 	copyAttributes(copied, metadata)
 	copySecurity(copied, metadata)

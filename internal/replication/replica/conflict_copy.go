@@ -85,6 +85,7 @@ func (t *Transaction) stageConflictCopy(directoryID uint64, version, winner *rec
 		return target.name, getLastID(target.queue), err
 	}
 	copied.Name = target.name
+	t.recordWinner(copied, winner)
 	// The copy exists from the moment that version loses its name.
 	if copied.ShownTime = winner.GetSaveTime(); winner == version { // The winner follows in this transaction.
 		copied.ShownTime = t.replica.config.Runtime.Now().UnixNano()
@@ -110,9 +111,16 @@ func (v *View) newConflictVersion(version *record.Version, originalName string, 
 	if version.Metadata != nil {
 		version.Metadata = merge.CopyMetadata(version.Metadata)
 		version.Metadata.CopiedDocumentId = merge.GetDocumentID(version.Metadata)
-		version.Metadata.FileId, version.Metadata.DocumentId = fileID, 0
+		version.Metadata.FileId, version.Metadata.DocumentId, version.Metadata.WinnerDocumentId = fileID, 0, 0
 	}
 	return version
+}
+
+// recordWinner notes in the conflict copy copied that winner, which may be nil, has kept the name.
+func (v *View) recordWinner(copied, winner *record.Version) {
+	if copied.Metadata != nil && v.FormatVersion() >= namespace.FormatVersion4 {
+		copied.Metadata.WinnerDocumentId = merge.GetDocumentID(winner.GetMetadata())
+	}
 }
 
 // conflictName is one name in the series of a file's conflict copies from one site.
@@ -311,8 +319,9 @@ func (r *Reconciliation) moveChanges(changes []*record.Change, target conflictNa
 		copyID := namespace.DeriveFileID(fileID^merge.GetDocumentID(file.Version.Metadata), target.key)
 		original := file.Version.Metadata
 		file.Version = r.newConflictVersion(file.Version, originalName, copyID)
+		r.recordWinner(file.Version, winner.GetVersion())
 		if first.IsConflictCopy && original.GetCopiedDocumentId() != 0 { // No other site knows the ID of the unstored copy.
-			file.Version.Metadata.CopiedDocumentId = original.CopiedDocumentId
+			file.Version.Metadata.CopiedDocumentId, file.Version.Metadata.WinnerDocumentId = original.CopiedDocumentId, original.WinnerDocumentId
 		}
 		if limit == nil {
 			excludeRevocations(file.Version.Metadata, winner.GetVersion())

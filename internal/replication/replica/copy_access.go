@@ -10,10 +10,11 @@ import (
 
 // A conflict copy grants only what its content, the file that keeps the name, and any copy that it supersedes all grant.
 
-// restrictStagedCopy limits the copy that CopyShown has staged for key to the access that winner grants.
+// restrictStagedCopy limits the copy that CopyShown has staged for key to the access that winner grants, and records winner in it.
 func (t *Transaction) restrictStagedCopy(key namespace.Key, winner *record.Version) error {
 	for _, change := range t.changes {
 		if change.Id == t.copyIDs[key] {
+			t.recordWinner(change.GetFile().Version, winner)
 			return t.restrictAccess(key.DirectoryID, change.GetFile().Version.Metadata, winner)
 		}
 	}

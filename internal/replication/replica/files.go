@@ -154,7 +154,7 @@ func (v *View) continueDocument(directoryID uint64, temporary, original *record.
 	if err != nil || !merge.HaveSameEntries(continued, original) {
 		return continued, nil, err
 	}
-	continued.CopiedDocumentId = original.CopiedDocumentId
+	continued.CopiedDocumentId, continued.WinnerDocumentId = original.CopiedDocumentId, original.WinnerDocumentId
 	return continued, original, nil
 }
 

@@ -163,6 +163,7 @@ func (r *Reconciliation) RebaseAfterCopy(queue []*record.Change, entry *record.E
 	_, copyID, err := r.stageConflictCopy(first.GetFile().DirectoryId, loser, limit)
 	if staged := r.changes[len(r.changes)-1]; limit == nil && staged.Id == copyID {
 		excludeRevocations(staged.GetFile().Version.Metadata, winner.Version)
+		r.recordWinner(staged.GetFile().Version, winner.Version)
 	}
 	if copyID != 0 {
 		first.PrerequisiteIds = append(first.PrerequisiteIds, copyID)

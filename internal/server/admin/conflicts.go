@@ -12,7 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/vfs"
 	"sitefs/internal/replication/replica"
@@ -25,8 +24,6 @@ const (
 	conflictPollInterval = 250 * time.Millisecond
 	// conflictScanInterval catches what no event announces.
 	conflictScanInterval = time.Minute
-	// maxFollowedRenameCount bounds the search for a renamed original, since racing renames can form a cycle.
-	maxFollowedRenameCount = 64
 	// noticeLifetime is how long a report for which IsNotice holds stays listed.
 	noticeLifetime = 30 * 24 * time.Hour
 )
@@ -158,37 +155,17 @@ func (s *Service) describeCopy(key namespace.Key) (item conflict, err error) {
 		if err != nil || !namespace.IsLive(version) || version.ConflictOf == "" {
 			return err
 		}
-		name, original, err := findOriginal(view, key.DirectoryID, version)
-		author := namespace.GetAuthor(version)
+		original, err := findOriginal(view, key.DirectoryID, node)
+		name, author := original.name, namespace.GetAuthor(version)
 		item = conflict{key: key, originalKey: namespace.GetNameKey(name), saveID: version.SaveId, Conflict: api.Conflict{
 			ID: api.FormatID(hashName(key, namespace.GetDataID(version))), Kind: api.KindConflictCopy,
 			Path: view.GetChildPath(name.DirectoryId, name.Name), CopyPath: view.GetChildPath(key.DirectoryID, version.Name),
 			Time: time.Unix(0, namespace.GetAcceptTime(version)), User: author.User, Site: author.Site, Size: namespace.DataSize(version),
-			Original: api.NewVersion(original.Version),
+			Original: api.NewVersion(original.Version), IsPathReused: original.isNameReused,
 		}}
 		return err
 	})
 	return item, err
-}
-
-// findOriginal returns the name that copied, a conflict copy in directoryID, has lost, and what that shows. If the
-// name is vacant because its file was renamed, the result is the name that this file has now, or was deleted at.
-func findOriginal(view *replica.View, directoryID uint64, copied *record.Version) (*record.FileName, replica.Node, error) {
-	name := &record.FileName{DirectoryId: directoryID, Name: copied.ConflictOf}
-	node, err := view.Lookup(namespace.GetNameKey(name))
-	for range maxFollowedRenameCount {
-		tombstone := node.Version
-		if err != nil || tombstone.GetMovedTo() == nil || namespace.IsBackupTombstone(tombstone) { // A backup is not the document.
-			break
-		}
-		var destination replica.Node
-		destination, err = view.Lookup(namespace.GetNameKey(tombstone.MovedTo))
-		if !merge.IsSameDocument(tombstone.Replaced.GetMetadata(), namespace.GetLastLive(destination.Version).GetMetadata()) {
-			break
-		}
-		name, node = tombstone.MovedTo, destination
-	}
-	return name, node, err
 }
 
 func (s *Service) describeReport(report *record.Report, cutOffSaves []vfs.CutOffSave) conflict {

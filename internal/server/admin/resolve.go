@@ -106,16 +106,16 @@ func checkResolution(view *replica.View, item conflict, request api.ResolveReque
 	if node.Version.GetSaveId() != item.saveID {
 		return nil, nil, api.Errorf(http.StatusConflict, "%s has just changed", item.CopyPath)
 	}
-	name, original, err := findOriginal(view, item.key.DirectoryID, node.Version)
-	item.Original = api.NewVersion(original.Version)
+	original, err := findOriginal(view, item.key.DirectoryID, node)
+	item.Original, item.IsPathReused = api.NewVersion(original.Version), original.isNameReused
 	switch err = cmp.Or(err, request.Validate(item.Conflict)); {
 	case err != nil:
-	case namespace.GetNameKey(name) != item.originalKey:
+	case namespace.GetNameKey(original.name) != item.originalKey:
 		err = api.Errorf(http.StatusConflict, "%s has just been renamed", item.Path)
 	case request.Keep == api.KeepCopy && original.Directory != nil:
 		err = api.Errorf(http.StatusConflict, "%s is now a directory", item.Path)
 	}
-	return node.Version, name, err
+	return node.Version, original.name, err
 }
 
 // resolveCopy applies request. descriptor is the result of restrictCopyAccess. Each choice saves a file that it keeps,

@@ -253,6 +253,8 @@ type Metadata struct {
 	UnlistedAccessStamp int64 `protobuf:"varint,54,opt,name=unlisted_access_stamp,json=unlistedAccessStamp,proto3" json:"unlisted_access_stamp,omitempty"`
 	// From format version 3, in a file that began as a conflict copy: the document ID of the file that was copied.
 	CopiedDocumentId uint64 `protobuf:"fixed64,80,opt,name=copied_document_id,json=copiedDocumentId,proto3" json:"copied_document_id,omitempty"`
+	// From format version 4, in such a file: the document ID of the file that kept the name.
+	WinnerDocumentId uint64 `protobuf:"fixed64,94,opt,name=winner_document_id,json=winnerDocumentId,proto3" json:"winner_document_id,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -388,6 +390,13 @@ func (x *Metadata) GetUnlistedAccessStamp() int64 {
 func (x *Metadata) GetCopiedDocumentId() uint64 {
 	if x != nil {
 		return x.CopiedDocumentId
+	}
+	return 0
+}
+
+func (x *Metadata) GetWinnerDocumentId() uint64 {
+	if x != nil {
+		return x.WinnerDocumentId
 	}
 	return 0
 }
@@ -1561,7 +1570,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x19\n" +
-	"\bwrite_id\x182 \x01(\x06R\awriteId\"\x81\x05\n" +
+	"\bwrite_id\x182 \x01(\x06R\awriteId\"\xaf\x05\n" +
 	"\bMetadata\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\x06R\x06fileId\x12\x1e\n" +
 	"\n" +
@@ -1584,7 +1593,8 @@ const file_entry_proto_rawDesc = "" +
 	"\tancestors\x183 \x03(\v2\x17.sitefs.record.MetadataR\tancestors\x12B\n" +
 	"\x0eaccess_changes\x185 \x03(\v2\x1b.sitefs.record.AccessChangeR\raccessChanges\x122\n" +
 	"\x15unlisted_access_stamp\x186 \x01(\x03R\x13unlistedAccessStamp\x12,\n" +
-	"\x12copied_document_id\x18P \x01(\x06R\x10copiedDocumentIdJ\x04\b4\x105\"\x84\x02\n" +
+	"\x12copied_document_id\x18P \x01(\x06R\x10copiedDocumentId\x12,\n" +
+	"\x12winner_document_id\x18^ \x01(\x06R\x10winnerDocumentIdJ\x04\b4\x105\"\x84\x02\n" +
 	"\fAccessChange\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12'\n" +
 	"\x0fdescriptor_hash\x18\x02 \x01(\aR\x0edescriptorHash\x12#\n" +

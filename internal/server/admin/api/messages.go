@@ -274,7 +274,9 @@ type Conflict struct {
 	// CopyPath and Original, the current version at Path, are set for a conflict copy. Path follows the original's renames.
 	CopyPath string   `json:"copy_path,omitempty"`
 	Original *Version `json:"original,omitempty"`
-	Detail   string   `json:"detail,omitempty"`
+	// IsPathReused means that the original is gone and Path holds another file. Original is then unset.
+	IsPathReused bool   `json:"is_path_reused,omitempty"`
+	Detail       string `json:"detail,omitempty"`
 	// IsRecoverable means that the answering gateway can turn the report into a file.
 	IsRecoverable bool `json:"is_recoverable"`
 }

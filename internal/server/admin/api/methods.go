@@ -76,13 +76,16 @@ func (c Conflict) HasOriginal() bool { return c.Original != nil && !c.Original.I
 // HoldsUnsavedContent reports whether dismissing c discards content that never became a version.
 func (c Conflict) HoldsUnsavedContent() bool { return c.Kind == KindCutOffSave || c.Kind == KindDraft }
 
-// Validate refuses a request that is invalid, is about another version of the original than current.Original, or would leave no file.
+// Validate refuses a request that is invalid, is about another version of the original than current.Original, or would
+// leave no file or replace an unrelated one.
 func (r ResolveRequest) Validate(current Conflict) error {
 	switch {
 	case r.Keep != KeepOriginal && r.Keep != KeepCopy && r.Keep != KeepBoth:
 		return Errorf(http.StatusBadRequest, `keep is %q, expected "original", "copy" or "both"`, r.Keep)
 	case r.OriginalID != "" && r.OriginalID != current.GetOriginalID():
 		return Errorf(http.StatusConflict, "%s has changed since the conflict was listed; nothing was changed", current.Path)
+	case r.Keep != KeepBoth && current.IsPathReused:
+		return Errorf(http.StatusConflict, "%s is now another file than the one that %s conflicted with: keep both, or rename or delete the copy on the share", current.Path, current.CopyPath)
 	case r.Keep == KeepOriginal && !current.HasOriginal():
 		return Errorf(http.StatusConflict, "%s has been deleted, so %s is the only content: keep the copy, or delete it on the share", current.Path, current.CopyPath)
 	}
