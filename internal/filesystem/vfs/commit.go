@@ -44,6 +44,7 @@ func (h *fileHandle) Flush(ctx context.Context) error {
 		if err := h.flushWrites(ctx, b); err != nil {
 			return err
 		}
+		h.finishSave()
 		// The timer may never find a busy file between a flush and the next write.
 		if h.volume.now().Sub(b.firstFlushTime) >= openfile.MaxDraftAge {
 			_ = b.publishIfDue(ctx, openfile.TriggerTimer) // The timer retries, and logs the error.
@@ -190,6 +191,7 @@ func (h *fileHandle) saveOnClose(ctx context.Context) error {
 		return nil
 	}
 	if !isWriter {
+		h.finishSave()
 		if err := cmp.Or(b.publishIfDue(ctx, openfile.TriggerClose), err); err != nil || b.isSynced {
 			return err
 		}
@@ -197,6 +199,7 @@ func (h *fileHandle) saveOnClose(ctx context.Context) error {
 	}
 	if err == nil {
 		s.prepareClose()
+		h.recordUnfinishedSave()
 		err = s.commitWrites(ctx, commitAsVersionUnlessHidden)
 	}
 	if err == nil {

@@ -14,6 +14,7 @@ import (
 // This file ends the sessions whose changes will never be acknowledged. Its functions need the node's operationLock.
 
 func (h *fileHandle) saveOnAbort(ctx context.Context) error {
+	heldErr := h.keepHeldVersions(ctx)
 	h.node.mu.Lock()
 	b, s := h.branch, h.session
 	// An empty file at an unused name is complete and replaces nothing.
@@ -22,10 +23,10 @@ func (h *fileHandle) saveOnAbort(ctx context.Context) error {
 	h.cacheWriter = nil
 	h.node.mu.Unlock()
 	if isComplete || !slices.Contains(s.writers, h) {
-		return h.saveOnClose(ctx)
+		return errors.Join(heldErr, h.saveOnClose(ctx))
 	}
 	err := h.keepCutOffSave(ctx, "the client disconnected with")
-	return errors.Join(err, h.discardWrites(ctx, ErrIncompleteSave), h.volume.sync(ctx))
+	return errors.Join(heldErr, err, h.discardWrites(ctx, ErrIncompleteSave), h.volume.sync(ctx))
 }
 
 // keepCutOffSave journals the file with the unflushed changes of the handle's session for an administrator.

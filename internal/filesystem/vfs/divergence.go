@@ -109,24 +109,34 @@ func (b *branch) updateAttached(change func(t *transaction, directoryID uint64) 
 	})
 }
 
-// keepReplaced keeps a content of which c has overwritten unread bytes.
-func (c *commit) keepReplaced(ctx context.Context, replaced openfile.Replaced) error {
-	stream := c.session.stream
-	b, v := stream.branch, stream.branch.volume
-	version, err := stream.sealFile(ctx, replaced.Content, replaced.Size, nil)
+// sealReplaced returns the file with the bytes of replaced, as a save by their author. Its content is retained.
+func (s *openStream) sealReplaced(ctx context.Context, replaced openfile.Replaced) (*record.Version, error) {
+	b, v := s.branch, s.branch.volume
+	version, err := s.sealFile(ctx, replaced.Content, replaced.Size, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer v.config.Cache.Release(version.Content)
 	version.SaveId, version.SaveTime = platform.NewID(v.config.Runtime), v.now().UnixNano()
 	b.node.mu.Lock()
-	committed := b.getCommitted()
+	committed := cmp.Or(s.contents[replaced.Content].held, b.getCommitted())
 	version.Metadata, version.User, version.Author = cloneMetadata(b.metadata), committed.User, namespace.GetAuthor(committed)
 	if replaced.Author != nil {
 		author := replaced.Author.Owner.(cache.Writer)
 		version.User, version.Author = author.User, namespace.NewAuthor(author.User, author.Device, v.config.Replica.Site())
 	}
 	b.node.mu.Unlock()
+	return version, nil
+}
+
+// keepReplaced keeps a content of which c has overwritten unread bytes.
+func (c *commit) keepReplaced(ctx context.Context, replaced openfile.Replaced) error {
+	stream := c.session.stream
+	b, v := stream.branch, stream.branch.volume
+	version, err := stream.sealReplaced(ctx, replaced)
+	if err != nil {
+		return err
+	}
+	defer v.config.Cache.Release(version.Content)
 	return b.updateAttached(func(t *transaction, directoryID uint64) error {
 		named := t.nameVersion(b.node, version)
 		switch decision := decideCollision(named, replaced.IsAmbiguous); {

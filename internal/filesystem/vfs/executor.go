@@ -21,11 +21,14 @@ type streamContent struct {
 	buffer  *cache.WorkingCopy
 	sealed  *record.Content
 	segment segment
+	// held is nil, or the file with these bytes, for its record. Its content is retained.
+	held *record.Version
 	// err is set once an effect has failed. The bytes are then wrong, and every use of them fails.
 	err error
 }
 
 func (c *streamContent) release(contents *cache.Cache) {
+	contents.Release(c.held.GetContent())
 	if c.buffer != nil {
 		c.buffer.Close()
 	} else {
@@ -79,6 +82,8 @@ func (s *openStream) queueEffects(effects openfile.Effects) {
 	for s.pendingEffects = append(s.pendingEffects, effects...); len(s.pendingEffects) > 0; s.pendingEffects = s.pendingEffects[1:] {
 		effect := s.pendingEffects[0]
 		switch source := s.contents[effect.Source]; {
+		case s.isSealing:
+			return
 		case effect.Kind == openfile.EffectRelease:
 			s.contents[effect.Target].release(contents)
 			delete(s.contents, effect.Target)

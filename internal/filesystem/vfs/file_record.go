@@ -11,14 +11,18 @@ import (
 // This file keeps the journal's records of an open file and of its handles equal to the state in memory. Its functions
 // need node.mu and do not block, so the effects of a transaction may call them.
 
-// fileRecord is the state of a node's record.OpenFile, which lasts while a handle has a record or a session has a log.
+// fileRecord is the state of a node's record.OpenFile, which lasts while a handle has a record or a session has a log
+// or a held version.
 type fileRecord struct {
 	volume *Volume
 	id     uint64
-	// journalID is 0 unless the journal has a record with facts and branches.
-	journalID journal.ID
-	facts     fileFacts
-	branches  []branchFacts
+	// journalID is 0 unless the journal has a record with facts, branches and heldVersions.
+	journalID    journal.ID
+	facts        fileFacts
+	branches     []branchFacts
+	heldVersions []heldVersion
+	// hasHeldVersion is the state as of the last update, which heldVersions lacks if that has failed.
+	hasHeldVersion bool
 
 	handles        []*fileHandle
 	loggedSessions []*session
@@ -110,14 +114,15 @@ func (n *node) updateRecords() error {
 		return nil
 	}
 	n.dropEndedRecords()
-	if recorded.isUnused() {
+	heldVersions := n.listHeldVersions()
+	if recorded.hasHeldVersion = len(heldVersions) > 0; recorded.isUnused() {
 		return nil
 	}
 	var records []journal.Record
 	var journalIDs []*journal.ID
 	facts, branches := fileFacts{n.key.DirectoryID, n.name, n.isDetached, n.knownVersion, n.movedAside}, n.gatherBranchFacts()
-	if recorded.journalID == 0 || facts != recorded.facts || !slices.Equal(branches, recorded.branches) {
-		records, journalIDs = append(records, recorded.encode(facts, branches)), append(journalIDs, &recorded.journalID)
+	if recorded.journalID == 0 || facts != recorded.facts || !slices.Equal(branches, recorded.branches) || !slices.Equal(heldVersions, recorded.heldVersions) {
+		records, journalIDs = append(records, recorded.encode(facts, branches, heldVersions)), append(journalIDs, &recorded.journalID)
 	}
 	for _, h := range recorded.handles {
 		if facts := h.gatherFacts(); h.record.isOutdated || facts != h.record.facts {
@@ -131,7 +136,7 @@ func (n *node) updateRecords() error {
 	n.unconfirmed.add(false)
 	err := recorded.volume.replaceRecords(records, journalIDs)
 	if err == nil {
-		recorded.facts, recorded.branches = facts, branches
+		recorded.facts, recorded.branches, recorded.heldVersions = facts, branches, heldVersions
 		return nil
 	}
 	for _, h := range recorded.handles {
@@ -153,7 +158,9 @@ func (n *node) dropEndedRecords() {
 	recorded.loggedSessions = slices.DeleteFunc(recorded.loggedSessions, func(s *session) bool { return s.handleCount == 0 })
 }
 
-func (r *fileRecord) isUnused() bool { return len(r.handles) == 0 && len(r.loggedSessions) == 0 }
+func (r *fileRecord) isUnused() bool {
+	return len(r.handles) == 0 && len(r.loggedSessions) == 0 && !r.hasHeldVersion
+}
 
 // retireUnusedRecord must follow the end of the logs, which need the file's name.
 func (n *node) retireUnusedRecord() {
@@ -208,7 +215,7 @@ func (n *node) gatherBranchFacts() (list []branchFacts) {
 	return list
 }
 
-func (r *fileRecord) encode(facts fileFacts, branches []branchFacts) journal.Record {
+func (r *fileRecord) encode(facts fileFacts, branches []branchFacts, heldVersions []heldVersion) journal.Record {
 	v := r.volume
 	message := &record.OpenFile{Id: r.id, DirectoryId: facts.directoryID, Name: facts.name, IsDetached: facts.isDetached}
 	if known := facts.known; known != nil {
@@ -216,6 +223,11 @@ func (r *fileRecord) encode(facts fileFacts, branches []branchFacts) journal.Rec
 	}
 	if moved := facts.movedAside; moved != nil {
 		message.MovedAside = &record.MovedAside{Client: encodeClient(moved.client), DirectoryId: moved.directoryID, Name: moved.name, Unchanged: moved.unchanged}
+	}
+	for _, held := range heldVersions {
+		described := held.describe()
+		described.SessionId = v.assignID(&held.session.recoveryID)
+		message.HeldVersions = append(message.HeldVersions, described)
 	}
 	for _, b := range branches {
 		if b.lagging != nil {

@@ -63,6 +63,9 @@ func (h *fileHandle) sealSession(ctx context.Context, c *commit) error {
 	if err := c.reportUnloadedBases(); err != nil {
 		return err
 	}
+	if err := h.node.sealHeldVersions(ctx); err != nil {
+		return err
+	}
 	s, b := c.session, c.session.stream.branch
 	h.node.mu.Lock()
 	for _, stream := range b.getCommitted().Streams {

@@ -98,6 +98,11 @@ func (v *Volume) loadOpenFiles() error {
 	}
 	err := replayLatest(log, journal.KindOpenFile, func(journalID journal.ID, message *record.OpenFile) {
 		state.files[message.Id] = &recoveredFile{OpenFile: message, journalID: journalID}
+		for _, held := range message.HeldVersions {
+			if held.Cause != record.HeldVersion_CAUSE_OTHER_CLOSE {
+				getFile(message.Id, held.Version)
+			}
+		}
 		for _, b := range message.Branches {
 			getFile(message.Id, b.Committed)
 			for _, lagging := range b.LaggingSessions {
@@ -186,6 +191,10 @@ func (v *Volume) abandonLogs(file *recoveredFile, isReopened bool) error {
 			}
 		}
 		file.logs[0].copy.Close()
+	}
+	if err := v.abandonHeldVersions(file); err != nil {
+		v.config.Logger.Error("cannot keep a replaced version of a file yet", "name", file.Name, "error", err)
+		return err
 	}
 	if !isReopened {
 		v.retireRecord(&file.journalID)

@@ -28,6 +28,8 @@ type openStream struct {
 	pendingEffects openfile.Effects
 	// isWriting is set while a buffer has bytes that state does not know of, so that no session may merge.
 	isWriting bool
+	// isSealing is set while sealHeldVersions reads contents, so that every effect waits.
+	isSealing bool
 	// committedBufferID, unless it is 0 or released, is the buffer from which the branch's last flush or version has this stream.
 	committedBufferID openfile.ContentID
 
@@ -61,6 +63,7 @@ type session struct {
 	// isRollbackJournal is set once the device has begun an SQLite transaction in the stream.
 	isRollbackJournal bool
 	evidence          sessionEvidence
+	unfinished        unfinishedSave
 
 	recoveryID uint64
 	base       recoveryBase

@@ -111,6 +111,7 @@ func (s *session) describeForLog(log sessionLog) *record.SessionDescription {
 
 // updateLogs brings the records and the logs of n up to date after anything other than a write.
 func (n *node) updateLogs() {
+	_ = n.sealHeldVersions(context.Background()) // The next flush repeats it, and fails.
 	var outdated []*session
 	n.mu.Lock()
 	for _, b := range n.branches {

@@ -61,6 +61,9 @@ func (v *Volume) reopenFile(recovered *recoveredFile) (isReopened bool) {
 		err = r.resumeSessions()
 	}
 	if err == nil {
+		err = r.resumeHeldVersions()
+	}
+	if err == nil {
 		r.adoptRecords(resumable)
 	}
 	r.node.operationLock.Release()

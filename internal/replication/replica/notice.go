@@ -22,7 +22,7 @@ func (t *Transaction) ReportSinceVersion4(report *record.Report) {
 // AddNotice reports to every site that a change by actor may have discarded an edit in replaced, a version in directoryID.
 func (t *Transaction) AddNotice(kind conflict.Notice, actor *record.Author, directoryID uint64, replaced *record.Version) {
 	report := &record.Report{Id: replaced.SaveId, Kind: record.Report_KIND_POSSIBLY_OVERWRITTEN, User: actor.User, DirectoryId: directoryID, Name: replaced.Name}
-	description := fmt.Sprintf("the version that %q saved at %q at %s", replaced.User, replaced.Site, time.Unix(0, replaced.SaveTime).UTC().Format(time.RFC3339))
+	description := describeReplaced(replaced)
 	// A report replaces an earlier one with its ID, so that the frequent kinds take one row for each file.
 	computeID := func(deviceID uint64) uint64 {
 		return xxhash.Sum64String(fmt.Sprint(kind, "/", deviceID, "/", directoryID, "/", namespace.FoldName(replaced.Name)))
@@ -41,4 +41,16 @@ func (t *Transaction) AddNotice(kind conflict.Notice, actor *record.Author, dire
 		report.Detail = description + " got no conflict copy, because the file is named like a lock file, a cache or a backup; look for it with `sitefs versions`"
 	}
 	t.Report(report)
+}
+
+// AddInterruptedSaveNotice reports to every site that a save by user, which may be incomplete, has replaced a version in directoryID.
+func (t *Transaction) AddInterruptedSaveNotice(user string, directoryID uint64, replaced *record.Version) {
+	t.Report(&record.Report{
+		Id: replaced.SaveId, Kind: record.Report_KIND_POSSIBLY_OVERWRITTEN, User: user, DirectoryId: directoryID, Name: replaced.Name,
+		Detail: "this save may be incomplete, because its handle was lost; it replaced " + describeReplaced(replaced) + ", which `sitefs versions` lists",
+	})
+}
+
+func describeReplaced(replaced *record.Version) string {
+	return fmt.Sprintf("the version that %q saved at %q at %s", replaced.User, replaced.Site, time.Unix(0, replaced.SaveTime).UTC().Format(time.RFC3339))
 }

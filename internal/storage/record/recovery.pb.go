@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type HeldVersion_Cause int32
+
+const (
+	// The session has overwritten unread bytes of it under a lock.
+	HeldVersion_CAUSE_LOCKED_WRITE HeldVersion_Cause = 0
+	// A merge has replaced the first part of this save by writes of the session, which lacks the rest.
+	HeldVersion_CAUSE_SPLIT_SAVE HeldVersion_Cause = 1
+	// The close of another handle has saved the writes of one that is still open. The content is not retained.
+	HeldVersion_CAUSE_OTHER_CLOSE HeldVersion_Cause = 2
+)
+
+// Enum value maps for HeldVersion_Cause.
+var (
+	HeldVersion_Cause_name = map[int32]string{
+		0: "CAUSE_LOCKED_WRITE",
+		1: "CAUSE_SPLIT_SAVE",
+		2: "CAUSE_OTHER_CLOSE",
+	}
+	HeldVersion_Cause_value = map[string]int32{
+		"CAUSE_LOCKED_WRITE": 0,
+		"CAUSE_SPLIT_SAVE":   1,
+		"CAUSE_OTHER_CLOSE":  2,
+	}
+)
+
+func (x HeldVersion_Cause) Enum() *HeldVersion_Cause {
+	p := new(HeldVersion_Cause)
+	*p = x
+	return p
+}
+
+func (x HeldVersion_Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HeldVersion_Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_recovery_proto_enumTypes[0].Descriptor()
+}
+
+func (HeldVersion_Cause) Type() protoreflect.EnumType {
+	return &file_recovery_proto_enumTypes[0]
+}
+
+func (x HeldVersion_Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HeldVersion_Cause.Descriptor instead.
+func (HeldVersion_Cause) EnumDescriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{4, 0}
+}
+
 // WriteLogEntry takes a working copy from the state after the previous entry of its log to the next.
 type WriteLogEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -279,9 +331,10 @@ type OpenFile struct {
 	// A client has removed or replaced the file.
 	IsDetached bool `protobuf:"varint,4,opt,name=is_detached,json=isDetached,proto3" json:"is_detached,omitempty"`
 	// Identifies the document. It has no content, and is absent once another file has continued the document.
-	Known         *Version      `protobuf:"bytes,5,opt,name=known,proto3" json:"known,omitempty"`
-	Branches      []*OpenBranch `protobuf:"bytes,6,rep,name=branches,proto3" json:"branches,omitempty"`
-	MovedAside    *MovedAside   `protobuf:"bytes,7,opt,name=moved_aside,json=movedAside,proto3" json:"moved_aside,omitempty"`
+	Known         *Version       `protobuf:"bytes,5,opt,name=known,proto3" json:"known,omitempty"`
+	Branches      []*OpenBranch  `protobuf:"bytes,6,rep,name=branches,proto3" json:"branches,omitempty"`
+	MovedAside    *MovedAside    `protobuf:"bytes,7,opt,name=moved_aside,json=movedAside,proto3" json:"moved_aside,omitempty"`
+	HeldVersions  []*HeldVersion `protobuf:"bytes,8,rep,name=held_versions,json=heldVersions,proto3" json:"held_versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +418,90 @@ func (x *OpenFile) GetMovedAside() *MovedAside {
 	return nil
 }
 
+func (x *OpenFile) GetHeldVersions() []*HeldVersion {
+	if x != nil {
+		return x.HeldVersions
+	}
+	return nil
+}
+
+// HeldVersion is a version that a session has replaced, and that must be kept unless the session ends with a close.
+type HeldVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SessionId     uint64                 `protobuf:"fixed64,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	Client        *ClientIdentity        `protobuf:"bytes,2,opt,name=client,proto3" json:"client,omitempty"`
+	Stream        string                 `protobuf:"bytes,3,opt,name=stream,proto3" json:"stream,omitempty"`
+	Version       *Version               `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
+	Cause         HeldVersion_Cause      `protobuf:"varint,5,opt,name=cause,proto3,enum=sitefs.record.HeldVersion_Cause" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldVersion) Reset() {
+	*x = HeldVersion{}
+	mi := &file_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldVersion) ProtoMessage() {}
+
+func (x *HeldVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldVersion.ProtoReflect.Descriptor instead.
+func (*HeldVersion) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *HeldVersion) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *HeldVersion) GetClient() *ClientIdentity {
+	if x != nil {
+		return x.Client
+	}
+	return nil
+}
+
+func (x *HeldVersion) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *HeldVersion) GetVersion() *Version {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *HeldVersion) GetCause() HeldVersion_Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return HeldVersion_CAUSE_LOCKED_WRITE
+}
+
 // MovedAside is the name from which a step of a client's save has moved an open file.
 type MovedAside struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -379,7 +516,7 @@ type MovedAside struct {
 
 func (x *MovedAside) Reset() {
 	*x = MovedAside{}
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +528,7 @@ func (x *MovedAside) String() string {
 func (*MovedAside) ProtoMessage() {}
 
 func (x *MovedAside) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +541,7 @@ func (x *MovedAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovedAside.ProtoReflect.Descriptor instead.
 func (*MovedAside) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{4}
+	return file_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MovedAside) GetClient() *ClientIdentity {
@@ -453,7 +590,7 @@ type OpenBranch struct {
 
 func (x *OpenBranch) Reset() {
 	*x = OpenBranch{}
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +602,7 @@ func (x *OpenBranch) String() string {
 func (*OpenBranch) ProtoMessage() {}
 
 func (x *OpenBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +615,7 @@ func (x *OpenBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenBranch.ProtoReflect.Descriptor instead.
 func (*OpenBranch) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{5}
+	return file_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OpenBranch) GetId() uint64 {
@@ -537,7 +674,7 @@ type LaggingSession struct {
 
 func (x *LaggingSession) Reset() {
 	*x = LaggingSession{}
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +686,7 @@ func (x *LaggingSession) String() string {
 func (*LaggingSession) ProtoMessage() {}
 
 func (x *LaggingSession) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +699,7 @@ func (x *LaggingSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaggingSession.ProtoReflect.Descriptor instead.
 func (*LaggingSession) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{6}
+	return file_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LaggingSession) GetId() uint64 {
@@ -631,7 +768,7 @@ type OpenHandle struct {
 
 func (x *OpenHandle) Reset() {
 	*x = OpenHandle{}
-	mi := &file_recovery_proto_msgTypes[7]
+	mi := &file_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +780,7 @@ func (x *OpenHandle) String() string {
 func (*OpenHandle) ProtoMessage() {}
 
 func (x *OpenHandle) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[7]
+	mi := &file_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +793,7 @@ func (x *OpenHandle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenHandle.ProtoReflect.Descriptor instead.
 func (*OpenHandle) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{7}
+	return file_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OpenHandle) GetId() uint64 {
@@ -877,7 +1014,7 @@ type SessionDescription struct {
 
 func (x *SessionDescription) Reset() {
 	*x = SessionDescription{}
-	mi := &file_recovery_proto_msgTypes[8]
+	mi := &file_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +1026,7 @@ func (x *SessionDescription) String() string {
 func (*SessionDescription) ProtoMessage() {}
 
 func (x *SessionDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[8]
+	mi := &file_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1039,7 @@ func (x *SessionDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionDescription.ProtoReflect.Descriptor instead.
 func (*SessionDescription) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{8}
+	return file_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SessionDescription) GetId() uint64 {
@@ -1063,7 +1200,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\afile_id\x18\x03 \x01(\tR\x06fileId\x12\x17\n" +
 	"\aboot_id\x18\x04 \x01(\tR\x06bootId\x12\x1d\n" +
 	"\n" +
-	"is_stopped\x18\x05 \x01(\bR\tisStopped\"\x93\x02\n" +
+	"is_stopped\x18\x05 \x01(\bR\tisStopped\"\xd4\x02\n" +
 	"\bOpenFile\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x12\x12\n" +
@@ -1073,7 +1210,19 @@ const file_recovery_proto_rawDesc = "" +
 	"\x05known\x18\x05 \x01(\v2\x16.sitefs.record.VersionR\x05known\x125\n" +
 	"\bbranches\x18\x06 \x03(\v2\x19.sitefs.record.OpenBranchR\bbranches\x12:\n" +
 	"\vmoved_aside\x18\a \x01(\v2\x19.sitefs.record.MovedAsideR\n" +
-	"movedAside\"\xb0\x01\n" +
+	"movedAside\x12?\n" +
+	"\rheld_versions\x18\b \x03(\v2\x1a.sitefs.record.HeldVersionR\fheldVersions\"\xb3\x02\n" +
+	"\vHeldVersion\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x01 \x01(\x06R\tsessionId\x125\n" +
+	"\x06client\x18\x02 \x01(\v2\x1d.sitefs.record.ClientIdentityR\x06client\x12\x16\n" +
+	"\x06stream\x18\x03 \x01(\tR\x06stream\x120\n" +
+	"\aversion\x18\x04 \x01(\v2\x16.sitefs.record.VersionR\aversion\x126\n" +
+	"\x05cause\x18\x05 \x01(\x0e2 .sitefs.record.HeldVersion.CauseR\x05cause\"L\n" +
+	"\x05Cause\x12\x16\n" +
+	"\x12CAUSE_LOCKED_WRITE\x10\x00\x12\x14\n" +
+	"\x10CAUSE_SPLIT_SAVE\x10\x01\x12\x15\n" +
+	"\x11CAUSE_OTHER_CLOSE\x10\x02\"\xb0\x01\n" +
 	"\n" +
 	"MovedAside\x125\n" +
 	"\x06client\x18\x01 \x01(\v2\x1d.sitefs.record.ClientIdentityR\x06client\x12!\n" +
@@ -1166,54 +1315,61 @@ func file_recovery_proto_rawDescGZIP() []byte {
 	return file_recovery_proto_rawDescData
 }
 
-var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_recovery_proto_goTypes = []any{
-	(*WriteLogEntry)(nil),      // 0: sitefs.record.WriteLogEntry
-	(*ChangedRange)(nil),       // 1: sitefs.record.ChangedRange
-	(*Run)(nil),                // 2: sitefs.record.Run
-	(*OpenFile)(nil),           // 3: sitefs.record.OpenFile
-	(*MovedAside)(nil),         // 4: sitefs.record.MovedAside
-	(*OpenBranch)(nil),         // 5: sitefs.record.OpenBranch
-	(*LaggingSession)(nil),     // 6: sitefs.record.LaggingSession
-	(*OpenHandle)(nil),         // 7: sitefs.record.OpenHandle
-	(*SessionDescription)(nil), // 8: sitefs.record.SessionDescription
-	(*Content)(nil),            // 9: sitefs.record.Content
-	(*BlobPart)(nil),           // 10: sitefs.record.BlobPart
-	(*Extent)(nil),             // 11: sitefs.record.Extent
-	(*Version)(nil),            // 12: sitefs.record.Version
-	(*ClientIdentity)(nil),     // 13: sitefs.record.ClientIdentity
-	(*Metadata)(nil),           // 14: sitefs.record.Metadata
-	(*FileName)(nil),           // 15: sitefs.record.FileName
-	(*Stream)(nil),             // 16: sitefs.record.Stream
+	(HeldVersion_Cause)(0),     // 0: sitefs.record.HeldVersion.Cause
+	(*WriteLogEntry)(nil),      // 1: sitefs.record.WriteLogEntry
+	(*ChangedRange)(nil),       // 2: sitefs.record.ChangedRange
+	(*Run)(nil),                // 3: sitefs.record.Run
+	(*OpenFile)(nil),           // 4: sitefs.record.OpenFile
+	(*HeldVersion)(nil),        // 5: sitefs.record.HeldVersion
+	(*MovedAside)(nil),         // 6: sitefs.record.MovedAside
+	(*OpenBranch)(nil),         // 7: sitefs.record.OpenBranch
+	(*LaggingSession)(nil),     // 8: sitefs.record.LaggingSession
+	(*OpenHandle)(nil),         // 9: sitefs.record.OpenHandle
+	(*SessionDescription)(nil), // 10: sitefs.record.SessionDescription
+	(*Content)(nil),            // 11: sitefs.record.Content
+	(*BlobPart)(nil),           // 12: sitefs.record.BlobPart
+	(*Extent)(nil),             // 13: sitefs.record.Extent
+	(*Version)(nil),            // 14: sitefs.record.Version
+	(*ClientIdentity)(nil),     // 15: sitefs.record.ClientIdentity
+	(*Metadata)(nil),           // 16: sitefs.record.Metadata
+	(*FileName)(nil),           // 17: sitefs.record.FileName
+	(*Stream)(nil),             // 18: sitefs.record.Stream
 }
 var file_recovery_proto_depIdxs = []int32{
-	1,  // 0: sitefs.record.WriteLogEntry.ranges:type_name -> sitefs.record.ChangedRange
-	9,  // 1: sitefs.record.WriteLogEntry.bases:type_name -> sitefs.record.Content
-	10, // 2: sitefs.record.WriteLogEntry.unsynced_parts:type_name -> sitefs.record.BlobPart
-	11, // 3: sitefs.record.ChangedRange.extents:type_name -> sitefs.record.Extent
-	12, // 4: sitefs.record.OpenFile.known:type_name -> sitefs.record.Version
-	5,  // 5: sitefs.record.OpenFile.branches:type_name -> sitefs.record.OpenBranch
-	4,  // 6: sitefs.record.OpenFile.moved_aside:type_name -> sitefs.record.MovedAside
-	13, // 7: sitefs.record.MovedAside.client:type_name -> sitefs.record.ClientIdentity
-	12, // 8: sitefs.record.MovedAside.unchanged:type_name -> sitefs.record.Version
-	12, // 9: sitefs.record.OpenBranch.committed:type_name -> sitefs.record.Version
-	14, // 10: sitefs.record.OpenBranch.new_metadata:type_name -> sitefs.record.Metadata
-	6,  // 11: sitefs.record.OpenBranch.lagging_sessions:type_name -> sitefs.record.LaggingSession
-	12, // 12: sitefs.record.LaggingSession.base:type_name -> sitefs.record.Version
-	13, // 13: sitefs.record.OpenHandle.client:type_name -> sitefs.record.ClientIdentity
-	12, // 14: sitefs.record.OpenHandle.first_base:type_name -> sitefs.record.Version
-	12, // 15: sitefs.record.OpenHandle.pinned:type_name -> sitefs.record.Version
-	15, // 16: sitefs.record.OpenHandle.opened_name:type_name -> sitefs.record.FileName
-	13, // 17: sitefs.record.SessionDescription.client:type_name -> sitefs.record.ClientIdentity
-	12, // 18: sitefs.record.SessionDescription.base:type_name -> sitefs.record.Version
-	14, // 19: sitefs.record.SessionDescription.metadata:type_name -> sitefs.record.Metadata
-	16, // 20: sitefs.record.SessionDescription.removed_streams:type_name -> sitefs.record.Stream
-	14, // 21: sitefs.record.SessionDescription.deferred_base:type_name -> sitefs.record.Metadata
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	2,  // 0: sitefs.record.WriteLogEntry.ranges:type_name -> sitefs.record.ChangedRange
+	11, // 1: sitefs.record.WriteLogEntry.bases:type_name -> sitefs.record.Content
+	12, // 2: sitefs.record.WriteLogEntry.unsynced_parts:type_name -> sitefs.record.BlobPart
+	13, // 3: sitefs.record.ChangedRange.extents:type_name -> sitefs.record.Extent
+	14, // 4: sitefs.record.OpenFile.known:type_name -> sitefs.record.Version
+	7,  // 5: sitefs.record.OpenFile.branches:type_name -> sitefs.record.OpenBranch
+	6,  // 6: sitefs.record.OpenFile.moved_aside:type_name -> sitefs.record.MovedAside
+	5,  // 7: sitefs.record.OpenFile.held_versions:type_name -> sitefs.record.HeldVersion
+	15, // 8: sitefs.record.HeldVersion.client:type_name -> sitefs.record.ClientIdentity
+	14, // 9: sitefs.record.HeldVersion.version:type_name -> sitefs.record.Version
+	0,  // 10: sitefs.record.HeldVersion.cause:type_name -> sitefs.record.HeldVersion.Cause
+	15, // 11: sitefs.record.MovedAside.client:type_name -> sitefs.record.ClientIdentity
+	14, // 12: sitefs.record.MovedAside.unchanged:type_name -> sitefs.record.Version
+	14, // 13: sitefs.record.OpenBranch.committed:type_name -> sitefs.record.Version
+	16, // 14: sitefs.record.OpenBranch.new_metadata:type_name -> sitefs.record.Metadata
+	8,  // 15: sitefs.record.OpenBranch.lagging_sessions:type_name -> sitefs.record.LaggingSession
+	14, // 16: sitefs.record.LaggingSession.base:type_name -> sitefs.record.Version
+	15, // 17: sitefs.record.OpenHandle.client:type_name -> sitefs.record.ClientIdentity
+	14, // 18: sitefs.record.OpenHandle.first_base:type_name -> sitefs.record.Version
+	14, // 19: sitefs.record.OpenHandle.pinned:type_name -> sitefs.record.Version
+	17, // 20: sitefs.record.OpenHandle.opened_name:type_name -> sitefs.record.FileName
+	15, // 21: sitefs.record.SessionDescription.client:type_name -> sitefs.record.ClientIdentity
+	14, // 22: sitefs.record.SessionDescription.base:type_name -> sitefs.record.Version
+	16, // 23: sitefs.record.SessionDescription.metadata:type_name -> sitefs.record.Metadata
+	18, // 24: sitefs.record.SessionDescription.removed_streams:type_name -> sitefs.record.Stream
+	16, // 25: sitefs.record.SessionDescription.deferred_base:type_name -> sitefs.record.Metadata
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }
@@ -1225,20 +1381,21 @@ func file_recovery_proto_init() {
 	file_entry_proto_init()
 	file_local_proto_init()
 	file_recovery_proto_msgTypes[0].OneofWrappers = []any{}
-	file_recovery_proto_msgTypes[7].OneofWrappers = []any{}
 	file_recovery_proto_msgTypes[8].OneofWrappers = []any{}
+	file_recovery_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recovery_proto_rawDesc), len(file_recovery_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   9,
+			NumEnums:      1,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_recovery_proto_goTypes,
 		DependencyIndexes: file_recovery_proto_depIdxs,
+		EnumInfos:         file_recovery_proto_enumTypes,
 		MessageInfos:      file_recovery_proto_msgTypes,
 	}.Build()
 	File_recovery_proto = out.File
