@@ -116,7 +116,7 @@ func TestMissingJournalSegmentsAreReportedByPath(t *testing.T) {
 	large := generateContent(2 << 20)
 	f.restartCutOff()
 	alice := f.connect(0, "alice")
-	alice.save("a/small", "small", "a/large", large) // The first MiB that a handle writes is in a segment.
+	alice.save("a/small", "small", "a/large", large)
 	alice.run(func(share *smb2.Share) error {
 		file, err := share.Create("a/rewritten")
 		require.NoError(t, err)
@@ -127,9 +127,8 @@ func TestMissingJournalSegmentsAreReportedByPath(t *testing.T) {
 		return file.Close()
 	})
 	f.restartDamaged(func(path string) bool { return strings.HasPrefix(path, "journal/") }, removeFile)
-	for _, path := range []string{"a/small", "a/large"} {
-		require.Equal(t, "alice", f.waitForReport(1, api.KindDamagedSave, path).User)
-	}
+	require.Equal(t, "alice", f.waitForReport(1, api.KindDamagedSave, "a/small").User)
+	f.connect(1, "alice").waitForContent("a/large", large)
 	f.connect(1, "alice").waitForContent("a/rewritten", large)
 	f.waitForFailedCheck(0, "damage")
 }

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -146,7 +147,16 @@ func (w *WorkingCopy) WriteAt(ctx context.Context, data []byte, offset int64) er
 		if err := w.compactActive(ctx); err != nil {
 			return err
 		}
-		written, err := w.appendData(ctx, data)
+		isBulk := w.isBulkAfter(int64(len(data)))
+		if isBulk && !w.isBulkAfter(0) {
+			if err := w.movePayloadsToFile(ctx); err != nil && !errors.Is(err, ErrJournalFull) {
+				return err
+			}
+		}
+		written, err := w.appendData(ctx, data, isBulk)
+		if errors.Is(err, ErrJournalFull) && w.retireReplacedGenerations() {
+			written, err = w.appendData(ctx, data, isBulk)
+		}
 		if err == nil {
 			written.offset = offset
 			w.overwrite(written)
@@ -156,8 +166,33 @@ func (w *WorkingCopy) WriteAt(ctx context.Context, data []byte, offset int64) er
 	})
 }
 
-// appendData reserves space for data and appends it to the active blob.
-func (w *WorkingCopy) appendData(ctx context.Context, data []byte) (extent, error) {
+// isBulkAfter reports whether the writes since the last Seal exceed Config.InlineBytes with addedBytes more.
+func (w *WorkingCopy) isBulkAfter(addedBytes int64) bool {
+	if w.active != nil {
+		addedBytes += w.active.getState().checksums.Size
+	}
+	return w.payloadBytes+addedBytes > w.cache.config.InlineBytes
+}
+
+// movePayloadsToFile takes what the copy has written since the last Seal out of the journal's segments. Their mirror
+// has no payloads, so only then does a large save survive their loss.
+func (w *WorkingCopy) movePayloadsToFile(ctx context.Context) error {
+	w.cache.mu.Lock()
+	payloads := slices.DeleteFunc(slices.Clone(w.writing), func(b *blob) bool { return b == w.active || b.sealedSize > 0 || b.getState().isFile })
+	w.cache.mu.Unlock()
+	if len(payloads) == 0 {
+		return nil
+	}
+	isLogged := w.log != nil && len(w.log.changed) == 0 && len(w.log.description) > 0
+	err := w.moveToFile(ctx, payloads...)
+	if isLogged {
+		_, _ = w.appendLogEntry(w.log.description, true) // The log stays valid, and compactLog tries again.
+	}
+	return err
+}
+
+// appendData reserves space for data and appends it to the active blob, which becomes a file if isBulk is set.
+func (w *WorkingCopy) appendData(ctx context.Context, data []byte, isBulk bool) (extent, error) {
 	c, size := w.cache, int64(len(data))
 	if w.active == nil {
 		w.active = &blob{id: platform.NewID(c.config.Runtime), account: w.account, referenceCount: 1}
@@ -167,7 +202,6 @@ func (w *WorkingCopy) appendData(ctx context.Context, data []byte) (extent, erro
 		w.blobs, w.writing = append(w.blobs, w.active), append(w.writing, w.active)
 	}
 	sourceOffset := w.active.getState().checksums.Size
-	isBulk := w.payloadBytes+sourceOffset+size > c.config.InlineBytes
 	if err := c.reserveSpace(ctx, w.active, size, isBulk); err != nil {
 		return extent{}, err
 	}
@@ -189,14 +223,21 @@ func (w *WorkingCopy) compactActive(ctx context.Context) error {
 		return nil
 	}
 	w.active = nil
-	buffer := make([]byte, w.cache.config.InlineBytes)
+	return w.moveToFile(ctx, previous)
+}
+
+// moveToFile appends the live bytes of sources to the active blob, as a file, and releases sources.
+func (w *WorkingCopy) moveToFile(ctx context.Context, sources ...*blob) error {
+	defer w.releaseUnusedBlobs()
+	buffer := w.cache.buffers.get(w.cache.config.InlineBytes)
+	defer w.cache.buffers.put(buffer)
 	for _, part := range slices.Clone(w.extents) {
-		for done := int64(0); part.blob == previous && done < part.size; {
+		for done := int64(0); slices.Contains(sources, part.blob) && done < part.size; {
 			data := buffer[:min(int64(len(buffer)), part.size-done)]
-			if err := w.cache.readBlob(previous, data, part.sourceOffset+done); err != nil {
+			if err := w.cache.readBlob(part.blob, data, part.sourceOffset+done); err != nil {
 				return err
 			}
-			moved, err := w.appendData(ctx, data)
+			moved, err := w.appendData(ctx, data, true)
 			if err != nil {
 				return err
 			}
@@ -204,7 +245,6 @@ func (w *WorkingCopy) compactActive(ctx context.Context) error {
 			w.overwrite(moved)
 		}
 	}
-	w.releaseUnusedBlobs()
 	return nil
 }
 

@@ -101,6 +101,20 @@ func (w *WorkingCopy) syncLog() error {
 	return err
 }
 
+// retireReplacedGenerations frees what a checkpoint has replaced without waiting for syncLog, and reports whether
+// there was any. It requires w.modifying.
+func (w *WorkingCopy) retireReplacedGenerations() bool {
+	if w.log == nil || len(w.log.generations) < 2 {
+		return false
+	}
+	lastIndex := len(w.log.generations) - 1
+	if w.cache.syncBlobFiles(w.log.generations[lastIndex].blobs) != nil {
+		return false // Seal meets the same error.
+	}
+	w.cache.retireGenerations(w.log, lastIndex)
+	return true
+}
+
 // compactLog appends a checkpoint if the log is longer than one, or retains a blob that the copy no longer needs.
 func (w *WorkingCopy) compactLog() {
 	l := w.log
