@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""K20: the journal's segments are lost and its mirror is whole. An unstored save of 2 MiB is reported as damaged, since its first MiB is in a segment.
+"""K20: the journal's segments are lost and its mirror is whole. An unstored save of 2 MiB must survive.
 
 --control keeps the segments.
 """

@@ -261,7 +261,10 @@ func (c *creation) resumeOpen(o *open, info *vfs.Info, action uint32) {
 	c.action, c.maximalAccess = action, o.access
 	c.appendResponse(o, info)
 	l := o.lease
-	if l == nil || l.forfeitedState == cachingNone {
+	if l == nil {
+		return
+	}
+	if c.server.limitWriteCaching(l); l.forfeitedState == cachingNone {
 		return
 	}
 	if l.forfeitedState&cachingRead != 0 {

@@ -72,6 +72,8 @@ type lease struct {
 	forfeitedState caching
 	// breakTimer is nil while nothing depends on the acknowledgement of the break in progress.
 	breakTimer *timer
+	// cachingTimer is nil, or that of limitWriteCaching.
+	cachingTimer *timer
 }
 
 func (l *lease) isOplock() bool { return !l.key.isSet }
@@ -206,6 +208,7 @@ func (c *creation) grantCaching(o *open, mayCache bool) {
 		}
 	}
 	o.lease, l.opens = l, append(l.opens, o)
+	c.server.limitWriteCaching(l)
 }
 
 // addLease registers l as the lease of the client cache behind o, unless its key is in use for another file. The
@@ -272,7 +275,9 @@ func (s *Server) leaveLease(o *open) {
 	if l.opens = slices.DeleteFunc(l.opens, func(other *open) bool { return other == o }); len(l.opens) > 0 {
 		return
 	}
-	l.endBreak(cachingNone)
+	if l.endBreak(cachingNone); l.cachingTimer != nil {
+		l.cachingTimer.stop()
+	}
 	l.stream.leases = slices.DeleteFunc(l.stream.leases, func(other *lease) bool { return other == l })
 	if l.key.isSet {
 		s.leases.remove(l.key, l)
