@@ -117,3 +117,20 @@ func TestCopyThatLosesItsNameLeavesTheOtherCopyUnchanged(t *testing.T) {
 		c.runScript("contents => a, first, second")
 	})
 }
+
+// B discards a half-stored backup, which saves the version of A again. That save starts a losing queue, whose rest waits
+// for the put of the new backup. The version has a copy among the names of A, and must not keep one among those of B.
+func TestRepeatedVersionOfAnotherSiteKeepsOneCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, false)
+		isDocumentRefused, isBackupRefused := c.gateways[0].refusePuts("f.dwg"), c.gateways[1].refusePuts("f.bak")
+		isDocumentRefused.Store(false)
+		c.runScript("share f.dwg v0; A write f.dwg first; sync")
+		isDocumentRefused.Store(true)
+		c.runScript("A save autocad f.dwg second; C await f.bak first; wait 1s; B partition; B save autocad f.dwg b; wait 1s; A write f.dwg a")
+		isDocumentRefused.Store(false)
+		c.runScript("C await f.dwg a; B reconnect; wait 1m")
+		isBackupRefused.Store(false)
+		c.runScript("tree => f (conflict A).dwg=first, f (conflict B).dwg=b, f.bak=first, f.dwg=a")
+	})
+}
