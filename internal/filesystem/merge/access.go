@@ -156,11 +156,22 @@ func (r RevocationRule) ListLacking(metadata, other *record.Metadata) (revocatio
 		isSeen := change.GetStamp() <= metadata.GetUnlistedAccessStamp() || accessChanges(metadata.GetAccessChanges()).contains(change)
 		isExcluded := r.ExcludesSaves && change.GetChangedParts()&partFileID != 0
 		revokesOwnership := r.IncludesOwner && change.GetChangedParts()&partOwner != 0 && !isExcluded
-		if !isSeen && (isRevocation(change) || revokesOwnership) {
+		if !isSeen && !isSeparateBranch(metadata, change) && (isRevocation(change) || revokesOwnership) {
 			revocations = append(revocations, change)
 		}
 	}
 	return revocations
+}
+
+// isSeparateBranch reports whether the author of change saw the file of metadata beside the one that it changed.
+func isSeparateBranch(metadata *record.Metadata, change *record.AccessChange) bool {
+	return slices.Contains(change.GetSeparateBranchIds(), metadata.GetBranchId())
+}
+
+// HasSeparateChange reports whether other lists a change of access rights that is not meant for the file of metadata.
+func HasSeparateChange(metadata, other *record.Metadata) bool {
+	return metadata.GetBranchId() != other.GetBranchId() &&
+		slices.ContainsFunc(other.GetAccessChanges(), func(change *record.AccessChange) bool { return isSeparateBranch(metadata, change) })
 }
 
 // AccessRights returns only the merged descriptor of metadata and stored, which may be nil, and its latest changes.

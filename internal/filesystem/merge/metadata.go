@@ -18,7 +18,7 @@ const maxAncestorCount = 8
 // CopyMetadata returns a shallow copy of metadata, which may be nil, without its ancestors.
 func CopyMetadata(metadata *record.Metadata) *record.Metadata {
 	copied := &record.Metadata{
-		FileId: metadata.GetFileId(), DocumentId: metadata.GetDocumentId(),
+		FileId: metadata.GetFileId(), DocumentId: metadata.GetDocumentId(), BranchId: metadata.GetBranchId(),
 		CopiedDocumentId: metadata.GetCopiedDocumentId(), WinnerDocumentId: metadata.GetWinnerDocumentId(),
 	}
 	CopyTimes(copied, metadata)
@@ -101,6 +101,7 @@ func Includes(stored, change *record.Metadata) bool {
 // Derive returns next as a local change of previous, which is nil for a new file, at the time now.
 func Derive(next, previous *record.Metadata, now int64) *record.Metadata {
 	derived := CopyMetadata(next)
+	derived.BranchId = cmp.Or(derived.BranchId, previous.GetBranchId())
 	copyAttributes(derived, previous)
 	copySecurity(derived, previous)
 	derived.Attributes = next.GetAttributes()

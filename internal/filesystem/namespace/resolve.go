@@ -53,8 +53,14 @@ func Resolve(state FileReader, key Key, version *record.Version) Resolution {
 		claim.IsTaken = location != Key{}
 	}
 	for _, name := range [...]Key{source, location} {
-		if merge.IsSameDocument(version.Metadata, getStoredMetadata(state, name)) {
-			merged, isExact := mergeMetadata(result.Metadata, getStoredMetadata(state, name), false, state.GetFormatVersion())
+		stored := getStoredMetadata(state, name)
+		if !merge.IsSameDocument(version.Metadata, stored) {
+			continue
+		}
+		if merge.HasSeparateChange(version.Metadata, stored) {
+			result.Metadata = getRevocationRule(state).Apply(result.Metadata, stored)
+		} else {
+			merged, isExact := mergeMetadata(result.Metadata, stored, false, state.GetFormatVersion())
 			result.Metadata = merged
 			result.HasAccessConflict = result.HasAccessConflict || !isExact
 		}

@@ -110,6 +110,9 @@ func (t *Transaction) RenameFile(source namespace.Key, directoryID uint64, name 
 	if predecessor != nil {
 		previous, version.Metadata = predecessor, continued
 		version.DocumentNames = t.listDocumentNames(destination, original)
+		if err := t.startBranch(destination, continued); err != nil {
+			return nil, err
+		}
 		if isWrittenByClient := !version.HasStoredFileId && version.Content.GetLocalId() != 0 && node.Version.ConflictOf == ""; isWrittenByClient {
 			t.setOpened(file, original)
 		}
@@ -222,7 +225,7 @@ func (t *Transaction) findSavedOriginal(source, destination namespace.Key, write
 // hasAccessChangeAfterRename reports whether version is the tombstone of a file that was renamed to an ordinary name, and
 // whose DACL a client of this site has changed since. No save does that to its backup.
 func (t *Transaction) hasAccessChangeAfterRename(version *record.Version) bool {
-	if version.MovedTo == nil || namespace.IsBackupTombstone(version) || namespace.IsTemporary(version.MovedTo.Name) {
+	if !isRenamedToOrdinaryName(version) {
 		return false
 	}
 	stamp, _ := t.replica.accessChangeStamps.Get(merge.GetDocumentID(version.Replaced.GetMetadata()))
@@ -237,7 +240,7 @@ func (t *Transaction) SetFileMetadata(key namespace.Key, metadata *record.Metada
 	}
 	changed, err := t.stageMetadata(key, node.Version, node.Version.Name, metadata)
 	if err == nil && !merge.HaveSameDACL(metadata, node.Version.Metadata) {
-		err = t.addRenameSourceName(changed)
+		err = cmp.Or(t.addRenameSourceName(changed), t.addSeparateBranches(changed))
 		const stampSizeBytes = 64
 		t.replica.accessChangeStamps.Set(merge.GetDocumentID(changed.Metadata), changed.Metadata.SecurityStamp, stampSizeBytes)
 	}

@@ -255,8 +255,11 @@ type Metadata struct {
 	CopiedDocumentId uint64 `protobuf:"fixed64,80,opt,name=copied_document_id,json=copiedDocumentId,proto3" json:"copied_document_id,omitempty"`
 	// From format version 4, in such a file: the document ID of the file that kept the name.
 	WinnerDocumentId uint64 `protobuf:"fixed64,94,opt,name=winner_document_id,json=winnerDocumentId,proto3" json:"winner_document_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From format version 4: the first file ID of a file that continued its document after that had been renamed to an
+	// ordinary name. Later versions inherit it, so it tells them from those of the renamed file.
+	BranchId      uint64 `protobuf:"fixed64,95,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -401,6 +404,13 @@ func (x *Metadata) GetWinnerDocumentId() uint64 {
 	return 0
 }
 
+func (x *Metadata) GetBranchId() uint64 {
+	if x != nil {
+		return x.BranchId
+	}
+	return 0
+}
+
 // AccessChange is one change of a security descriptor by a client. stamp and descriptor_hash identify it.
 type AccessChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -417,9 +427,11 @@ type AccessChange struct {
 	// in the changes of older releases.
 	ParentIds []uint64 `protobuf:"fixed64,80,rep,packed,name=parent_ids,json=parentIds,proto3" json:"parent_ids,omitempty"`
 	// From format version 4: the feed position of the gateway that accepted the change.
-	SeenSequence  uint64 `protobuf:"varint,90,opt,name=seen_sequence,json=seenSequence,proto3" json:"seen_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SeenSequence uint64 `protobuf:"varint,90,opt,name=seen_sequence,json=seenSequence,proto3" json:"seen_sequence,omitempty"`
+	// From format version 4: the branch IDs of the other files of the document that this gateway showed at its previous names.
+	SeparateBranchIds []uint64 `protobuf:"fixed64,91,rep,packed,name=separate_branch_ids,json=separateBranchIds,proto3" json:"separate_branch_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AccessChange) Reset() {
@@ -499,6 +511,13 @@ func (x *AccessChange) GetSeenSequence() uint64 {
 		return x.SeenSequence
 	}
 	return 0
+}
+
+func (x *AccessChange) GetSeparateBranchIds() []uint64 {
+	if x != nil {
+		return x.SeparateBranchIds
+	}
+	return nil
 }
 
 // Lineage describes the files that descend from one document, from format version 4.
@@ -1570,7 +1589,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x19\n" +
-	"\bwrite_id\x182 \x01(\x06R\awriteId\"\xaf\x05\n" +
+	"\bwrite_id\x182 \x01(\x06R\awriteId\"\xcc\x05\n" +
 	"\bMetadata\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\x06R\x06fileId\x12\x1e\n" +
 	"\n" +
@@ -1594,7 +1613,8 @@ const file_entry_proto_rawDesc = "" +
 	"\x0eaccess_changes\x185 \x03(\v2\x1b.sitefs.record.AccessChangeR\raccessChanges\x122\n" +
 	"\x15unlisted_access_stamp\x186 \x01(\x03R\x13unlistedAccessStamp\x12,\n" +
 	"\x12copied_document_id\x18P \x01(\x06R\x10copiedDocumentId\x12,\n" +
-	"\x12winner_document_id\x18^ \x01(\x06R\x10winnerDocumentIdJ\x04\b4\x105\"\x84\x02\n" +
+	"\x12winner_document_id\x18^ \x01(\x06R\x10winnerDocumentId\x12\x1b\n" +
+	"\tbranch_id\x18_ \x01(\x06R\bbranchIdJ\x04\b4\x105\"\xb4\x02\n" +
 	"\fAccessChange\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12'\n" +
 	"\x0fdescriptor_hash\x18\x02 \x01(\aR\x0edescriptorHash\x12#\n" +
@@ -1603,7 +1623,8 @@ const file_entry_proto_rawDesc = "" +
 	"\afile_id\x18\x05 \x01(\x06R\x06fileId\x12\x1d\n" +
 	"\n" +
 	"parent_ids\x18P \x03(\x06R\tparentIds\x12#\n" +
-	"\rseen_sequence\x18Z \x01(\x04R\fseenSequence\"\xa3\x02\n" +
+	"\rseen_sequence\x18Z \x01(\x04R\fseenSequence\x12.\n" +
+	"\x13separate_branch_ids\x18[ \x03(\x06R\x11separateBranchIds\"\xa3\x02\n" +
 	"\aLineage\x121\n" +
 	"\amembers\x18\x01 \x03(\v2\x17.sitefs.record.FileNameR\amembers\x129\n" +
 	"\vrevocations\x18\x02 \x01(\v2\x17.sitefs.record.MetadataR\vrevocations\x12b\n" +
