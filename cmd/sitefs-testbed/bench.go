@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -47,10 +48,13 @@ and the rewrite and local suites need smbclient.`,
 	flags.StringVar(&f.profile, "profile", "trio", "sites, links and load")
 	flags.IntVar(&f.siteCount, "sites", 0, "number of sites (default: the profile's)")
 	flags.StringSliceVar(&f.peers, "peers", bench.ListPeerNames(), "peers to run")
-	flags.StringSliceVar(&f.suites, "suites", nil, "save-to-open, lost-edits, rewrite, contention, local (default: all)")
+	flags.StringSliceVar(&f.suites, "suites", nil, fmt.Sprintf("some of %v (default: all)", bench.ListSuites()))
 	flags.IntVar(&f.options.RoundCount, "rounds", 3, "runs of each system")
 	flags.DurationVar(&f.options.LoadDuration, "duration", 30*time.Second, "length of the save-to-open load")
 	flags.IntVar(&f.options.ProjectCount, "projects", 0, "directories that the load's files are spread over (default: 4 per site)")
+	flags.Uint64Var(&f.options.Seed, "seed", 0, "decides the projects of the cold suites (default: random)")
+	flags.Int64Var(&f.options.ProjectBytes, "project-size", 2e9, "bytes in the project of the cold suites; their model has a quarter of that")
+	flags.DurationVar(&f.options.ColdTimeout, "cold-timeout", 2*time.Minute, "ends a cold pass, whose time is then a lower bound")
 	flags.DurationVar(&f.options.LocalDuration, "local-duration", 2*time.Second, "length of each local measurement")
 	flags.StringVar(&f.localPattern, "local-operations", "", "regular expression that selects local operations by name (default: all)")
 	flags.IntSliceVar(&f.options.Local.ClientCounts, "local-clients", nil, "numbers of concurrent local clients (default 1,32)")
@@ -75,7 +79,7 @@ func (f *benchFlags) runBenchmark(command *cobra.Command) (err error) {
 		return err
 	}
 	options.Profile.SiteCount = cmp.Or(f.siteCount, options.Profile.SiteCount)
-	options.AdjustLink = f.product.AdjustLink
+	options.AdjustLink, options.Seed = f.product.AdjustLink, cmp.Or(options.Seed, uint64(rand.Uint32()))
 	if options.Local.Pattern, err = regexp.Compile(f.localPattern); err != nil {
 		return fmt.Errorf("--local-operations: %w", err)
 	}

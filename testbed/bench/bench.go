@@ -32,11 +32,26 @@ const (
 	SuiteContention Suite = "contention"
 	// SuiteLocal measures operations within one site.
 	SuiteLocal Suite = "local"
+	// SuiteColdReferences opens 300 uncached files in six directories, in random order.
+	SuiteColdReferences Suite = "cold-references"
+	// SuiteColdTree copies an uncached tree of 2,000 files.
+	SuiteColdTree Suite = "cold-tree"
+	// SuiteColdKnown opens a document whose references are a tenth of a project and of a library, after another site has.
+	SuiteColdKnown Suite = "cold-known"
+	// SuiteColdUnknown opens such a document before any other site has.
+	SuiteColdUnknown Suite = "cold-unknown"
+	// SuiteColdModel reads 200 scattered ranges of a large uncached file.
+	SuiteColdModel Suite = "cold-model"
+	// SuiteColdBrowsing opens one file of an uncached project, and reads the headers of uncached files.
+	SuiteColdBrowsing Suite = "cold-browsing"
 )
 
 // ListSuites returns every suite.
 func ListSuites() []Suite {
-	return []Suite{SuiteSaveToOpen, SuiteLostEdits, SuiteRewrite, SuiteContention, SuiteLocal}
+	return []Suite{
+		SuiteSaveToOpen, SuiteLostEdits, SuiteRewrite, SuiteContention, SuiteLocal,
+		SuiteColdReferences, SuiteColdTree, SuiteColdKnown, SuiteColdUnknown, SuiteColdModel, SuiteColdBrowsing,
+	}
 }
 
 // Options configures Run.
@@ -55,6 +70,11 @@ type Options struct {
 	Local                       LocalOptions
 	// ProjectCount, if not 0, spreads the profile's files over this many directories.
 	ProjectCount int
+	// Seed and the round decide the layouts, sizes and orders of the cold suites.
+	Seed uint64
+	// ProjectBytes is the size of their project, and ColdTimeout ends a cold pass.
+	ProjectBytes int64
+	ColdTimeout  time.Duration
 	Logger       *slog.Logger
 }
 
@@ -84,6 +104,7 @@ type Result struct {
 	// Profile is the profile's name and what the options changed in it.
 	Profile      string        `json:"profile"`
 	CPUCount     int           `json:"cpu_count"`
+	Seed         uint64        `json:"seed"`
 	Systems      []string      `json:"systems"`
 	Measurements []Measurement `json:"measurements"`
 	Notes        []Note        `json:"notes"`
@@ -117,6 +138,9 @@ func (t *trial) addNote(err error, isFatal bool) {
 func (o Options) validate() error {
 	if o.RoundCount < 1 || o.LoadDuration <= 0 || o.LocalDuration <= 0 || o.Profile.SiteCount < 2 {
 		return fmt.Errorf("the options have %d rounds, durations %s and %s and %d sites, expected positive values and at least 2 sites", o.RoundCount, o.LoadDuration, o.LocalDuration, o.Profile.SiteCount)
+	}
+	if o.ProjectBytes < 16*mebibyte || o.ColdTimeout <= 0 {
+		return fmt.Errorf("the project has %d bytes and the cold timeout is %s, expected at least 16 MiB and a positive value", o.ProjectBytes, o.ColdTimeout)
 	}
 	if slices.ContainsFunc(o.Local.ClientCounts, func(count int) bool { return count < 1 }) {
 		return fmt.Errorf("client counts are %v, expected at least 1 each", o.Local.ClientCounts)
@@ -179,7 +203,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	result := &Result{Profile: options.describeProfile(), CPUCount: runtime.NumCPU(), LoadReports: map[string][]*workload.Report{}}
+	result := &Result{Profile: options.describeProfile(), CPUCount: runtime.NumCPU(), Seed: options.Seed, LoadReports: map[string][]*workload.Report{}}
 	for _, system := range options.Systems {
 		result.Systems = append(result.Systems, system.Name)
 	}
@@ -217,9 +241,12 @@ func (t *trial) runSuites(ctx context.Context, suites []Suite) (err error) {
 	runners := map[Suite]func(context.Context) error{
 		SuiteSaveToOpen: t.measureSaveToOpen, SuiteLostEdits: t.countLostEdits, SuiteRewrite: t.measureRewrite,
 		SuiteContention: t.measureContention, SuiteLocal: t.measureLocalOperations,
+		SuiteColdReferences: t.measureColdReferences, SuiteColdTree: t.measureColdTree, SuiteColdModel: t.measureColdModel, SuiteColdBrowsing: t.measureColdBrowsing,
+		SuiteColdKnown:   func(ctx context.Context) error { return t.measureColdProject(ctx, true) },
+		SuiteColdUnknown: func(ctx context.Context) error { return t.measureColdProject(ctx, false) },
 	}
 	for _, t.suite = range suites {
-		t.options.Logger.Info("running", "round", t.round, "system", t.system.Name, "suite", t.suite)
+		t.options.Logger.Info("running", "seed", t.options.Seed, "round", t.round, "system", t.system.Name, "suite", t.suite)
 		if err := runners[t.suite](ctx); err != nil && ctx.Err() == nil {
 			t.addNote(err, true)
 		}
