@@ -1,5 +1,5 @@
-// Package pin keeps chosen files and directory trees in a site's cache. A directory's pin follows the
-// directory through renames. A file's pin stays with the name.
+// Package pin keeps chosen files and directory trees in a site's cache. A pin follows its file or
+// directory through renames.
 package pin
 
 import (
@@ -80,7 +80,7 @@ func (p *Set) applyEvents(events []replica.Event) {
 func (p *Set) replacePins(view *replica.View, pins []*record.Pin) {
 	p.pins = map[namespace.Key]*record.Pin{}
 	for _, pin := range pins {
-		pin = &record.Pin{DirectoryId: view.ResolveDirectoryID(pin.DirectoryId), Name: pin.Name}
+		pin = &record.Pin{DirectoryId: view.ResolveDirectoryID(pin.DirectoryId), Name: pin.Name, DocumentId: pin.DocumentId, FormerName: pin.FormerName}
 		p.pins[getKey(pin)] = pin
 	}
 	p.needsScan = true
@@ -148,7 +148,7 @@ func (p *Set) Add(ctx context.Context, path string) error {
 		case !shown.IsLive():
 			return nil, fmt.Errorf("pin %q: %w", path, fs.ErrNotExist)
 		}
-		pin := &record.Pin{DirectoryId: key.DirectoryID, Name: shown.Version.GetName()}
+		pin := newFilePin(key.DirectoryID, shown.Version)
 		if shown.Directory != nil {
 			pin = &record.Pin{DirectoryId: shown.Directory.Id}
 		}

@@ -1,15 +1,56 @@
 package pin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
+	"sitefs/internal/filesystem/merge"
+	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
 
-// findReplacement returns pin in the directory that has the last path of its removed one, or nil.
+func newFilePin(directoryID uint64, version *record.Version) *record.Pin {
+	return &record.Pin{DirectoryId: directoryID, Name: version.GetName(), DocumentId: merge.GetDocumentID(version.GetMetadata())}
+}
+
+func hasDocument(node replica.Node, pin *record.Pin) bool {
+	return namespace.IsLive(node.Version) && merge.GetDocumentID(node.Version.Metadata) == pin.DocumentId
+}
+
+// findReplacement returns what pin has to become, or nil.
 func findReplacement(view *replica.View, pin *record.Pin) *record.Pin {
+	return cmp.Or(followDocument(view, pin), followDirectoryPath(view, pin))
+}
+
+// followDocument returns the pin of a file at its document's new name, or for the new document at its name, or nil.
+func followDocument(view *replica.View, pin *record.Pin) *record.Pin {
+	if pin.Name == "" {
+		return nil
+	}
+	if former := pin.FormerName; former != nil { // The rename may have made a backup.
+		if shown, _ := view.Lookup(namespace.GetNameKey(former)); hasDocument(shown, pin) {
+			return newFilePin(former.DirectoryId, shown.Version)
+		}
+	}
+	shown, err := view.Lookup(getKey(pin))
+	if err != nil || hasDocument(shown, pin) {
+		return nil
+	}
+	if key, renamed, _ := view.FindRenamedDocument(pin.DocumentId, shown.Version.GetMovedTo()); renamed.IsLive() {
+		moved := newFilePin(key.DirectoryID, renamed.Version)
+		moved.FormerName = &record.FileName{DirectoryId: pin.DirectoryId, Name: pin.Name}
+		return moved
+	}
+	if namespace.IsLive(shown.Version) {
+		return newFilePin(pin.DirectoryId, shown.Version)
+	}
+	return nil
+}
+
+// followDirectoryPath returns pin in the directory that has the last path of its removed one, or nil.
+func followDirectoryPath(view *replica.View, pin *record.Pin) *record.Pin {
 	if directory, err := view.GetDirectory(pin.DirectoryId); directory != nil || err != nil {
 		return nil
 	}
@@ -23,7 +64,7 @@ func findReplacement(view *replica.View, pin *record.Pin) *record.Pin {
 	return nil
 }
 
-// moveToReplacements keeps a path pinned whose directory was deleted and then restored or made again.
+// moveToReplacements follows renamed files, and keeps a path pinned whose directory was deleted and then restored or made again.
 func (p *Set) moveToReplacements(ctx context.Context) error {
 	isDue := false
 	_ = p.config.Replica.Read(func(view *replica.View) error {

@@ -103,6 +103,18 @@ func (v *View) FindRenamedFile(metadata *record.Metadata, movedTo *record.FileNa
 	return v.findRenamed(metadata, movedTo, v.Lookup)
 }
 
+// FindRenamedDocument is FindRenamedFile for the document itself, which its backups and temporary files are not.
+func (v *View) FindRenamedDocument(documentID uint64, movedTo *record.FileName) (namespace.Key, Node, error) {
+	if documentID == 0 {
+		return namespace.Key{}, Node{}, nil
+	}
+	key, node, err := v.FindRenamedFile(&record.Metadata{FileId: documentID}, movedTo)
+	if node.Version.GetRenamedFrom() != "" || namespace.IsTemporary(key.Name) {
+		return namespace.Key{}, Node{}, err
+	}
+	return key, node, err
+}
+
 // FindRacingRename is FindRenamedFile for a stored version that pending changes hide until their race with it is resolved.
 func (v *View) FindRacingRename(metadata *record.Metadata, movedTo *record.FileName) (namespace.Key, Node, error) {
 	return v.findRenamed(metadata, movedTo, func(key namespace.Key) (Node, error) {

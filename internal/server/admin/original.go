@@ -28,14 +28,9 @@ func findOriginal(view *replica.View, directoryID uint64, copied replica.Node) (
 	if err != nil || shareDocument(namespace.GetLastLive(file.Version).GetMetadata(), metadata) {
 		return file, err
 	}
-	if documentID := cmp.Or(metadata.GetWinnerDocumentId(), metadata.GetCopiedDocumentId()); documentID != 0 {
-		key, renamed, err := view.FindRenamedFile(&record.Metadata{FileId: documentID}, nil)
-		if err != nil {
-			return file, err
-		}
-		if isSaveStep := renamed.Version.GetRenamedFrom() != "" || namespace.IsTemporary(key.Name); renamed.IsLive() && !isSaveStep {
-			return originalFile{Node: renamed, name: &record.FileName{DirectoryId: key.DirectoryID, Name: renamed.Version.Name}}, nil
-		}
+	key, renamed, err := view.FindRenamedDocument(cmp.Or(metadata.GetWinnerDocumentId(), metadata.GetCopiedDocumentId()), nil)
+	if err != nil || renamed.IsLive() {
+		return originalFile{Node: renamed, name: &record.FileName{DirectoryId: key.DirectoryID, Name: renamed.Version.GetName()}}, err
 	}
 	// A copy that import has made, or from before format version 4, does not name its winner.
 	isOlderThanCopy := !file.IsPending && (copied.IsPending || file.Sequence <= copied.Sequence)

@@ -944,7 +944,11 @@ type Pin struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	DirectoryId uint64                 `protobuf:"fixed64,1,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
 	// The file's name in the directory. Empty pins the whole directory.
-	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The document that the name last had, or 0.
+	DocumentId uint64 `protobuf:"fixed64,90,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
+	// The vacant name that the pin has followed its file from. It returns if a save continues the document there.
+	FormerName    *FileName `protobuf:"bytes,91,opt,name=former_name,json=formerName,proto3" json:"former_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -991,6 +995,20 @@ func (x *Pin) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *Pin) GetDocumentId() uint64 {
+	if x != nil {
+		return x.DocumentId
+	}
+	return 0
+}
+
+func (x *Pin) GetFormerName() *FileName {
+	if x != nil {
+		return x.FormerName
+	}
+	return nil
 }
 
 // PinList is the journal record that holds all pins of a gateway.
@@ -1135,10 +1153,14 @@ const file_local_proto_rawDesc = "" +
 	"\fdirectory_id\x18\x04 \x01(\x06R\vdirectoryId\x127\n" +
 	"\aclients\x18\x05 \x03(\v2\x1d.sitefs.record.ClientIdentityR\aclients\x12\x1f\n" +
 	"\vrename_time\x18P \x01(\x03R\n" +
-	"renameTime\"<\n" +
+	"renameTime\"\x97\x01\n" +
 	"\x03Pin\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"1\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
+	"\vdocument_id\x18Z \x01(\x06R\n" +
+	"documentId\x128\n" +
+	"\vformer_name\x18[ \x01(\v2\x17.sitefs.record.FileNameR\n" +
+	"formerName\"1\n" +
 	"\aPinList\x12&\n" +
 	"\x04pins\x18\x01 \x03(\v2\x12.sitefs.record.PinR\x04pinsB Z\x1esitefs/internal/storage/recordb\x06proto3"
 
@@ -1169,6 +1191,7 @@ var file_local_proto_goTypes = []any{
 	(*PinList)(nil),        // 10: sitefs.record.PinList
 	(*Version)(nil),        // 11: sitefs.record.Version
 	(*LoadRecord)(nil),     // 12: sitefs.record.LoadRecord
+	(*FileName)(nil),       // 13: sitefs.record.FileName
 }
 var file_local_proto_depIdxs = []int32{
 	11, // 0: sitefs.record.NameState.served:type_name -> sitefs.record.Version
@@ -1185,12 +1208,13 @@ var file_local_proto_depIdxs = []int32{
 	11, // 11: sitefs.record.SaveReview.replaced:type_name -> sitefs.record.Version
 	12, // 12: sitefs.record.SaveReview.record:type_name -> sitefs.record.LoadRecord
 	0,  // 13: sitefs.record.DirectoryAlias.clients:type_name -> sitefs.record.ClientIdentity
-	9,  // 14: sitefs.record.PinList.pins:type_name -> sitefs.record.Pin
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 14: sitefs.record.Pin.former_name:type_name -> sitefs.record.FileName
+	9,  // 15: sitefs.record.PinList.pins:type_name -> sitefs.record.Pin
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_local_proto_init() }
