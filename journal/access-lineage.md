@@ -54,7 +54,7 @@ exchange revocations directly.
 ## Cost
 
 A file that another site saves or renames while its relative is restricted can get the revocation, although the author saw it. The requests do not say
-which file an application edited, and too few rights are the safer error. [links3-4](bugs/links3-4.md) and [pairs4-2](bugs/pairs4-2.md) stay.
+which file an application edited, and too few rights are the safer error. [links3-4](bugs/links3-4.md) stays, and [pairs4-2](bugs/pairs4-2.md) needed a branch ID.
 
 A lookup of a stored file runs no new code. `BenchmarkVolume`, alternately on 2 cores of a busy machine, shows no difference beyond its noise:
 

@@ -16,7 +16,7 @@ Printing each pending change with its prerequisites every 2 s found the causes. 
 |---|---|---|
 | A save waited for its client's earlier save of a file in conflict, which needs up to ten commits | After 2 s it marks that file's changes as contested, and overtakes them | `TestOnlySavesOvertakeAContestedSave` |
 | A delete or rename did overtake such a save: a loser left the order, and a winner's copy looked like a cycle | Contested changes keep their client, in an index that only deletes and renames read | The same, and `TestAttemptedRenameWaitsForASaveThatWinsARace` |
-| A tester then showed two more ways. The delete went ahead once the save was attempted, or once it was moved to the history because only a later save had won | It waits for the outcome if another site has saved the file within a minute. The later save overtakes the delete instead. A first race in bulk or in a group is still not covered | `TestDeleteInBulkWaitsForASaveOfAFileThatAnotherSiteIsSaving`, `TestDeleteBetweenTwoSavesWaitsForTheOneThatWins` |
+| A tester then showed two more ways. The delete went ahead once the save was attempted, or once it was moved to the history because only a later save had won | It waits for the outcome if another site has saved the file within a minute. The later save overtakes the delete instead. That missed a first race, so [it now always waits](bugs/order-1.md) | `TestDeleteInBulkWaitsForASaveOfAFileThatAnotherSiteIsSaving`, `TestDeleteBetweenTwoSavesWaitsForTheOneThatWins` |
 | In a backlog, each of a client's ordered puts had its own commit, because a chain sends its first puts again | Such a put waits 100 ms for its successor to carry it, so up to 16 go once in one chain | `TestOrderedBacklogSharesCommits`: 12 files appear within 8 s instead of 27 |
 | A put of only history lost for as long as a nearer site kept saving, never got a turn between its own site's puts, and waited for the copies of all later superseded changes | After two lost puts, or 5 s behind its own site's saves, it becomes a deleted file at the hashed conflict name. A prefix is stored once it is ready | `TestHistoryOfABusyFileIsStoredInBoundedTime` |
 | Each copy waited 3 s for earlier names, and planned again every 100 ms | Only a copy of a save that another site may have seen waits, and it is woken by events | None. It gains little in the model |

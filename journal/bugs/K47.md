@@ -8,8 +8,23 @@
 - **Cost and limits:** One listing per 1,000 batches after such a snapshot. The changes are missing for up to 30 s. The request for that listing is durable.
 - **Second fix:** A `gc` in those 30 s deleted the batch, or hid it by raising the floor again. It now keeps a batch that is newer than the floor until the next raise. A trimmed key also counts
   as written again if it is over 10 minutes newer than the first batch above the floor. Tests: `TestCollectionKeepsABatchAtATrimmedKey` and `TestBatchAtATrimmedKeyIsSuspectAfterTheFloorRises`. It costs one read per listing.
-- **Limit:** The changes are lost if the gateway also stops or loses the store within those 30 s, and stays away until `gc` has raised the floor again and waited its 10 minutes.
-- **No expected failure:** None was attempted. It needs a process whose monotonic clock stops, and two of those waits of 10 minutes.
+
+## The store's clock
+
+Those fixes still lost the changes if the gateway stopped within the 30 s, and stayed away until the floor had risen again.
+
+| Option | Verdict |
+|---|---|
+| Retire a change only after a later read of the floor | Not built. The journal keeps each change 30 s longer, and a gateway that never returns has still shown its save as stored |
+| Publish such batches before trimming deletes them | Not built. The change would appear days late |
+| Read the floor after each request | That is `disable_floor_lease`: one more request in series for each batch |
+| Measure the lease on the store's clock too | Chosen. Each S3 response has a `Date`. If it is 5 minutes from that of the floor's, or missing, the floor is read again |
+
+A frozen gateway or sequencer can still write the key, but does not apply the batch, and appends its records at the real end. The first version took times only from
+successful responses. A feed without a floor has none before its first append, so that cost a read: p99 with a 2 s store rose from 7.2 to 8.9 s. A 404 now carries its time too.
+
+- **Test:** `TestSaveOfAFrozenSiteIsStoredAboveTheFloor` advances the store's clock instead of stopping the process's. No real machine was frozen.
+- **Limit:** If the store's clock stops as well, only the first two fixes apply.
 
 ## Two gateways with one site name
 

@@ -10,7 +10,7 @@ Random chains of renames by one client, with a slow store and partitions, gave b
 |---|---|---|---|
 | 14 of one file | It has another ID while they are being stored | `previous_names` keeps the first name and the last 7, so the local view does not find the holder of the ID | `long_rename_chain_changes_file_id.py` |
 | Through two other directories and back | It gets another ID if the second move is stored last | Directories have no order, and that move takes the ID from the first name | `returned_file_gets_new_id.py` |
-| Six, one of them to a temporary name | Another office shows three names until they are stored | Not found. An ordinary name in its place gives two | `renamed_file_has_three_names.py` |
+| Six, one of them to a temporary name | Another office shows three names until they are stored | The rename to the temporary name counted as the gap in a save. No group could hide it, so later changes overtook its tombstone | `renamed_file_has_three_names.py` |
 
 The first two are fixed, with tests in `test/scenarios/file_id_test.go`. The view adds the name that the chain is stored up to, and a file that returns from another directory waits for its move there.
-The third is open, and no fix was tried.
+The third is fixed too: a file that is renamed back to its name opens no gap (`savestep.OpensGap`). Without that, `TestRenamedFileHasAtMostTwoNames` fails for 8 of its 41 chains.

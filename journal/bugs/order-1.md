@@ -1,0 +1,18 @@
+# order-1: a delete or rename appeared before its client's earlier save
+
+- **Cause.** The delete's put was made beside or before that of the save, and only its outcome was deferred. A put that loses to another site is decided, which releases that outcome.
+  It happened in bulk, in a group, in the puts that a group embeds, and behind a colleague's save of the deleted name.
+- **Fix.** The put of a delete or rename waits until the client's earlier saves have won (`uploader/removal_order.go`). Changes of one name with such a save between them get two puts,
+  and embedded puts are made in the order of their first changes.
+
+| Option | Verdict |
+|---|---|
+| Wait only if another site has saved the file within a minute | The [earlier fix](../contested-files.md), now deleted. It cannot foresee a first race |
+| Defer the outcome until the lost save is stored again | Not built. That needs its gateway, and a stored change must appear within 30 s |
+| Wait before the attempt | Not built. Later saves wait for that attempt, so a bulk of saves and deletes costs a commit for each file |
+| Attempt at once in bulk, and delay only the put | Chosen. 100 saves alternating with 100 deletes appear within 10 s of the first, where a commit takes 4 s |
+
+- **Wrong guess.** Only deletes seemed to need the early attempt. A rename's tombstone had got its own by being chained, so after 300 renames and 20 s, over 500 changes were pending instead of none.
+- **Cost.** In bulk, deletes and renames take one more commit together, by calculation. If one waits for over 10 s, it is fenced, and later saves of that bulk appear before it.
+- **Limit.** In bulk, a rename's new name can appear before that of an earlier rename that loses a race. Its old name stays until that is stored.
+- **Tests.** `TestDeleteOrRenameWaitsForASaveThatMeetsItsFirstRace`, whose six cases fail without the fix, and `TestAlternateSavesAndDeletesAreStoredInParallel`.
