@@ -27,6 +27,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Write sessions](write-sessions.md)
 - [Running write sessions in the file system](open-file-executor.md)
 - [Answered writes that survive a kill and a takeover](recoverable-writes.md)
+- [Versions that an open session holds](held-versions.md)
 - [Drafts: what other offices may see](drafts.md)
 - [One client and the journal](journal-shares.md)
 - [Reads in an outage](outage-reads.md)

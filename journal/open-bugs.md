@@ -32,7 +32,6 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 | K15 | 2 | Uploads stall for seconds while a store node is cut off, so a lost disk takes more saves. | Not reproduced: in six partitions of 9 s, two of each of three nodes, the slowest of 366 saves was stored in 1.2 s. In ten more, with four sites at 28 saves/s on two shared cores, the slowest of 611 probes appeared in 1.8 s |
 | K39 | 2 | Many whole reads of one file of over 100 MB slow a gateway's saves. | Not attempted. It needs 2.3 GiB/s of reads and saturated processors |
 | [K45](bugs/K45.md) | 2 | The stand-in store can lose an object with two disks. | It is a limit of the testbed, which no deployment uses |
-| [K50](bugs/K50.md) | 2 | In replayed Windows and macOS captures, 4 reads got `END_OF_FILE` where Samba succeeded. | The captures are not in the repository, and neither platform is available |
 | [core5-9](bugs/core5-9.md) | 2 | After a primary was killed, another office briefly showed a save's backup file before the earlier save of the document. | It was seen once, and reproduced only with a new client GUID |
 | [other-6](bugs/other-6.md) | 2 | In the 1,000-fault check, a few reads find a file missing, and a few saves get a needless or duplicate copy. | The last three runs had no missing file, three needless copies (see [check-7](bugs/check-7.md)) and one duplicate, which were not traced |
 | [check-8](bugs/check-8.md) | 3 | Under overload, a needless copy appears, or a copy has the wrong site's name. | 42 further runs did not repeat it |
@@ -47,7 +46,7 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 
 The tests of these bugs pass, and each file in [`bugs/`](bugs) describes a narrower case that remains. Nobody has written a test for it yet, unless a reason follows.
 
-clients3-9, saves8-5, saves6-8, core6-7, spec-5, default-4, K23, core2-3, pilot-2, dashboard-4, seeds-12, stall2-4, sessions-2 to sessions-4 and review-2. reclaim-2, migrate-7 and throttle-1 have no script at all. Those of clients6-1 and clients6-2 are closed by reasoning only.
+clients3-9, saves8-5, saves6-8, core6-7, spec-5, default-4, K23, core2-3, pilot-2, dashboard-4, seeds-12, stall2-4, sessions-3, sessions-4 and review-2. migrate-7 and throttle-1 have no script at all. Those of clients6-1 and clients6-2 are closed by reasoning only.
 Those of core5-2, edits2-4, K29 and other-7 did not reproduce on real processes, and those of [seeds-6](bugs/seeds-6.md), [clients4-6](bugs/saves3-5.md) and [clients6-7](bugs/clients6-6.md) not reliably.
 operator2-7 takes 9 minutes to show. K47's two gateways with one name break no check.
 

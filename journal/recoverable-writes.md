@@ -71,7 +71,7 @@ Rejected: the list of written ranges in each entry, which is quadratic for a dat
 | A kill after every request of 14 scripts, which must change no result | Two appenders got a conflict copy, twice: once as their unflushed rows were not merged again, and once when one's flush already had the other's rows |
 | A kill after every journal frame of those requests | A named stream's flush was repeated as a conflict. And skipping the record of a closing handle, to save one append, made a needless copy |
 | A model tester's random load of three devices on one file | About 20 conflict copies in 45 s, and SQLite rows that left the database for a copy. I had assumed that extents show what changed, but a stored version shares none with its predecessor, and a write that a colleague had read and replaced looked unsaved. Recovery now compares up to 256 MiB of cached bytes when several devices write, and the records say whose writes were read or flushed by others. The next run had 2 copies and 1 refused reclaim in 370 files |
-| The same tester's scripts with one restart | Two lost saves and a reverted file, each from state that no record had: who wrote the flushed bytes, that a colleague's save had moved the file aside, and what a session had read. A session now repeats its own flush, and the records have the rest. With a kill after every step, one of two saves in place with flushed headers still survives only under the other's header |
+| The same tester's scripts with one restart | Two lost saves and a reverted file, each from state that no record had: who wrote the flushed bytes, that a colleague's save had moved the file aside, and what a session had read. A session now repeats its own flush, and the records have the rest. With a kill after every step, one of two saves in place with flushed headers still survived only under the other's header, until [held versions](held-versions.md) were journaled |
 | The Linux kernel client | A copy that is blocked in `sendmsg` when its connection is reset gets `ECONNABORTED`. The kernel repeats only requests that it has sent in full, whatever the server does |
 
 With the fault in a copy's unanswered requests, a 128 MiB copy and a SQLite transaction on Linux 6.1 went on with every byte right. The share was back 0.3 s after a kill,

@@ -11,3 +11,7 @@
   [Performance](../../docs/performance.md#the-current-version) has the cost of all fixes together.
 - **Limits:** Damage to both a segment and its mirror, or a mirror that a full disk refused, is reported only as far as the first fix shows it. A pair does not repair a damaged file from the standby, which no promise says; the loss is reported.
 - **Still open:** Zeros over the end of both files leave the bytes of a journal that never had the save. `overwritten_journal_and_mirror_hide_loss.py` is an expected failure.
+- **Regression, fixed:** The write log put the first MiB of every save into journal payloads, so lost segments took large saves that 9e351ba had salvaged. A save that exceeds 1 MiB now moves those bytes to its blob file
+  (`lost_segments_take_large_save.py`, `TestMissingJournalSegmentsAreReportedByPath`). That writes up to 1 MiB twice; the time was not measured.
+  The first attempt left the payloads to the next sync of the log, and a scenario with a nearly full journal then refused a save. Now a write that finds no space frees them first.
+- **Still open too:** A save of at most 1 MiB has its only bytes in a segment, and is lost with it, with a report.

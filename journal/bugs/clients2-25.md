@@ -4,3 +4,5 @@
 - **Symptom:** During an overwrite, a second writable handle of the same lease is opened and closed. The first half becomes a version, and stays if the connection is then lost.
 - **Why it stays:** Linux sends a descriptor's writes through any writable handle of the file. So `exec 7>log; echo row >>log` sends exactly these requests, and there the CLOSE acknowledges a write. Not saving loses that write in a crash, while saving loses nothing: the previous version is in the history. The gateway saves.
 - **Tests:** `test/regression/run.py clients2-25`, as an expected failure.
+- **Later:** If the handle that wrote is lost before it flushes or closes, by a disconnect, a kill or a power loss, [a notice](../held-versions.md) says that the save may be incomplete and names its predecessor (`TestLostSessionLeavesHeldVersion`).
+  History keeps that for the usual time: 30 days if the same device had saved it, and otherwise 400. The half still has the name, so the script stays an expected failure.
