@@ -187,7 +187,7 @@ func (t *trial) saveOrAwaitFiles(ctx context.Context, siteIndex int, files []pro
 	isCreated := map[string]bool{}
 	for _, file := range files {
 		if directory := path.Dir(file.path); siteIndex == 0 && !isCreated[directory] {
-			if err := workload.CreateDirectories(ctx, client, directory); err != nil {
+			if err := client.Run(ctx, uploadTimeout, func(share *smb2.Share) error { return share.MkdirAll(directory, 0o755) }); err != nil {
 				return errors.Join(group.Wait(), err)
 			}
 			isCreated[directory] = true
