@@ -26,11 +26,6 @@ for variable in [name for name in os.environ if name.lower().endswith("_proxy") 
 os.environ.update(AWS_EC2_METADATA_DISABLED="true", AWS_ACCESS_KEY_ID=ACCESS_KEY, AWS_SECRET_ACCESS_KEY=SECRET_KEY)
 
 
-def require(condition, description):
-    if not condition:
-        raise RuntimeError(f"precondition failed: {description}")
-
-
 def load_backup_script():
     page_path = os.environ.get("SITEFS_BACKUP_PAGE", f"{BIN_DIRECTORY}/../docs/backup.md")
     return re.search(r"```sh\n(.*?)```", open(page_path).read(), re.DOTALL)[1] if os.path.exists(page_path) else DEFAULT_BACKUP_SCRIPT
