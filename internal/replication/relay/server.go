@@ -158,6 +158,8 @@ func (s *Server) execute(ctx context.Context, request *relaypb.Request, body []b
 		finish := s.uploads.start(request.Key, body)
 		// A pack's key is random, so only another attempt of the same upload can have created it.
 		defer func() { finish(err == nil || errors.Is(err, objectstore.ErrPreconditionFailed)) }()
+	} else { // Only the gateway knows which reads a client waits for, so they are queued there.
+		ctx = objectstore.WithForeground(ctx)
 	}
 	startTime, silenceLimit := time.Now(), max(time.Duration(request.MaxStoreSilenceNanoseconds), defaultStoreSilence)
 	// An occasional answer to another request must not keep one that hangs.

@@ -105,7 +105,8 @@ func (c *Cache) requestEntry(content *record.Content, workBytes int64) *flight {
 
 func (c *Cache) fetchEntry(f *flight, content *record.Content, workBytes int64, versionID string) (items []slab.Item, err error) {
 	epoch := c.holdEpoch.Load()
-	err = c.getObject(priority.AddWork(c.lifetime, workBytes), c.config.Store, content.Location.Key, objectstore.GetOptions{VersionID: versionID}, func(object objectstore.Object) error {
+	ctx := f.download.NewContext(priority.AddWork(c.lifetime, workBytes))
+	err = c.getObject(ctx, c.config.Store, content.Location.Key, objectstore.GetOptions{VersionID: versionID}, func(object objectstore.Object) error {
 		header, payload, err := record.DecodeEntryObject(object.Body)
 		if err != nil {
 			return err

@@ -112,6 +112,24 @@ func TestReadFailsInTimeOnAFlappingLink(t *testing.T) {
 	})
 }
 
+func TestReadFailsInTimeOnAThrottlingStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newTestStore()
+		stored, site := newTestSite(t, store, Config{}).publish(makeData(1, 1000)), newTestSite(t, store, Config{})
+		store.isThrottling.Store(true)
+		startTime := time.Now()
+		_, err := site.read(stored)
+		requireError(t, err, ErrUnavailable)
+		assertAtMost(t, "seconds until the read failed", int64(time.Since(startTime).Seconds()), 4)
+
+		store.isThrottling.Store(false)
+		time.Sleep(time.Second)
+		if !site.IsCached(stored) {
+			t.Fatal("the content is not cached, expected the fetch to continue without its reader")
+		}
+	})
+}
+
 func TestSealedContentSurvivesEveryFailedOperation(t *testing.T) {
 	for index, operationCount := int64(1), int64(1); index <= operationCount; index++ {
 		site := newTestSite(t, newTestStore(), Config{})

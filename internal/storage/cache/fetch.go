@@ -20,7 +20,8 @@ const (
 	// A reader gives up once the store is unreachable, which it checks at this interval.
 	reachabilityInterval = 250 * time.Millisecond
 	// After stallTimeout, it also gives up at a silence of stallSilence. Otherwise each response that
-	// a flapping link lets through would restart the detection of the outage.
+	// a flapping link lets through would restart the detection of the outage. A foreground reader then also gives up
+	// on a fetch that the store is throttling, which continues without it.
 	stallTimeout = 4 * time.Second
 	stallSilence = time.Second
 	// retryTimeout ends the retries of a fetch, and transferTimeout a request that makes no progress.
@@ -28,6 +29,8 @@ const (
 	transferTimeout = 50 * time.Second
 	// throttledRetryTimeout replaces retryTimeout while the store answers, but asks for fewer requests.
 	throttledRetryTimeout = 20 * time.Second
+	// maxForegroundBackoff gives a throttled fetch enough attempts within stallTimeout. The store's budget bounds their rate.
+	maxBackoff, maxForegroundBackoff = 500 * time.Millisecond, 20 * time.Millisecond
 	// maxCorruptResponses to one fetch are taken as damage in the store and not in transit.
 	maxCorruptResponses = 3
 	// maxExpansionFactor bounds the decompressed bytes in memory for each byte of a limit on transfers.
@@ -42,6 +45,7 @@ var errEntryNeeded = fmt.Errorf("chunk is not where the manifest says: %w", ErrU
 type flight struct {
 	done       platform.Event
 	isFinished atomic.Bool
+	download   *objectstore.Download
 	err        error
 	chunks     map[slab.Key][]byte
 	view       *view // Only for an entry object.
@@ -57,7 +61,7 @@ func (f *flight) getChunk(key slab.Key) []byte {
 }
 
 func (c *Cache) newFlight() *flight {
-	return &flight{done: c.config.Runtime.NewEvent(), chunks: map[slab.Key][]byte{}}
+	return &flight{done: c.config.Runtime.NewEvent(), download: objectstore.NewDownload(), chunks: map[slab.Key][]byte{}}
 }
 
 // finishFlight caches items before it unregisters keys, so that a reader finds one or the other.
@@ -75,6 +79,10 @@ func (c *Cache) finishFlight(f *flight, keys []slab.Key, items []slab.Item, err 
 }
 
 func (c *Cache) waitForFlight(ctx context.Context, f *flight) error {
+	isForeground := objectstore.IsForeground(ctx)
+	if isForeground {
+		f.download.Promote()
+	}
 	for waited := time.Duration(0); !f.isFinished.Load() && !platform.WaitTimeout(ctx, c.config.Runtime, f.done, reachabilityInterval); {
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -83,17 +91,21 @@ func (c *Cache) waitForFlight(ctx context.Context, f *flight) error {
 		if !c.config.IsStoreReachable() || waited >= stallTimeout && c.config.GetStoreSilence() >= stallSilence {
 			return fmt.Errorf("store is unreachable: %w", ErrUnavailable)
 		}
+		if isForeground && waited >= stallTimeout && f.download.IsThrottled() {
+			return fmt.Errorf("%w: %w for %s", ErrUnavailable, objectstore.ErrThrottled, waited)
+		}
 	}
 	return f.err
 }
 
 // getObject retries a GET until verify accepts the response. Its errors match ErrUnavailable.
 func (c *Cache) getObject(ctx context.Context, store objectstore.Store, key string, options objectstore.GetOptions, verify func(objectstore.Object) error) error {
-	backoff, startTime := platform.Backoff{Minimum: 10 * time.Millisecond, Maximum: 500 * time.Millisecond}, c.config.Runtime.Now()
+	backoff, startTime := platform.Backoff{Minimum: 10 * time.Millisecond, Maximum: maxBackoff}, c.config.Runtime.Now()
 	for attemptCount, corruptCount := 1, 0; ; attemptCount++ {
 		attemptCtx, cancel := objectstore.WithStallTimeout(ctx, c.config.Runtime, transferTimeout)
 		object, err := store.Get(attemptCtx, key, options)
 		cancel()
+		objectstore.ReportResult(ctx, err)
 		if err == nil {
 			c.fetchedBytes.Add(int64(len(object.Body)))
 			if err = verify(object); err == nil {
@@ -104,6 +116,9 @@ func (c *Cache) getObject(ctx context.Context, store objectstore.Store, key stri
 		timeout := retryTimeout
 		if errors.Is(err, objectstore.ErrThrottled) {
 			timeout = throttledRetryTimeout
+			if objectstore.IsForeground(ctx) {
+				backoff.Maximum = maxForegroundBackoff
+			}
 		}
 		isExhausted := corruptCount == maxCorruptResponses || attemptCount > 2 && c.config.Runtime.Now().Sub(startTime).Abs() > timeout
 		if isExhausted || objectstore.IsClassified(err) || !c.config.IsStoreReachable() || backoff.Sleep(ctx, c.config.Runtime) != nil {
@@ -201,7 +216,7 @@ func (c *Cache) runChunkRequest(manifest *record.Manifest, request *chunkRequest
 		store, key, options.VersionID = c.config.Bucket, manifest.Adopted.Key, manifest.Adopted.VersionId
 		options.ETagHash = manifest.Adopted.EtagHash
 	}
-	err := c.getObject(priority.AddWork(c.lifetime, request.workBytes), store, key, options, func(object objectstore.Object) (err error) {
+	err := c.getObject(request.download.NewContext(priority.AddWork(c.lifetime, request.workBytes)), store, key, options, func(object objectstore.Object) (err error) {
 		if int64(len(object.Body)) != request.size || manifest.Adopted != nil && object.Size != manifest.Size {
 			return fmt.Errorf("received %d of %d bytes, expected %d: %w", len(object.Body), object.Size, request.size, record.ErrCorrupt)
 		}

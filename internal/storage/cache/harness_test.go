@@ -23,6 +23,7 @@ import (
 type testStore struct {
 	objectstore.Store
 	isUnreachable atomic.Bool
+	isThrottling  atomic.Bool
 	getCount      atomic.Int64
 	beforePut     func() error
 	beforeGet     func()
@@ -37,6 +38,9 @@ func (s *testStore) Get(ctx context.Context, key string, options objectstore.Get
 		return objectstore.Object{}, ctx.Err()
 	}
 	s.getCount.Add(1)
+	if s.isThrottling.Load() {
+		return objectstore.Object{}, objectstore.ErrThrottled
+	}
 	if s.beforeGet != nil {
 		s.beforeGet()
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"sitefs/internal/platform/priority"
+	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
 )
 
@@ -52,7 +53,7 @@ func (c *Cache) readStored(ctx context.Context, content *record.Content, buffer 
 }
 
 func (c *Cache) readThroughEntry(ctx context.Context, content *record.Content, buffer []byte, offset int64) error {
-	loaded, err := c.loadEntryOrPush(ctx, content)
+	loaded, err := c.loadEntryOrPush(objectstore.WithForeground(ctx), content)
 	if err != nil {
 		return err
 	}
@@ -86,7 +87,7 @@ func (c *Cache) readView(ctx context.Context, v *view, buffer []byte, offset int
 	}
 	c.advanceReadAhead(v, offset, end, len(missing) > 0)
 	for position, index := range missing {
-		if err := c.waitForFlight(ctx, flights[position]); err != nil {
+		if err := c.waitForFlight(objectstore.WithForeground(ctx), flights[position]); err != nil {
 			return err
 		}
 		target, chunkOffset := getPart(index)

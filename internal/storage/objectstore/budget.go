@@ -3,6 +3,7 @@ package objectstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	budgetTokensPerSecond = 8
 	// hedgeCostTokens limits the hedged attempts to a quarter of the accepted ones.
 	hedgeCostTokens = 4
+	// maxDebtTokens is how far foreground attempts may overdraw the bucket.
+	maxDebtTokens = 32
 )
 
 // Budget bounds the load that retries, hedges and changes of endpoint add to a store, for one class of requests.
@@ -25,6 +28,9 @@ const (
 // is empty, every attempt has to pay in advance until it is full again. So the store receives at most twice
 // what it accepts, plus budgetTokensPerSecond, and the rate doubles with each round trip once it accepts everything.
 // An attempt without a response costs nothing, so that an outage is not followed by a slow start.
+//
+// A foreground attempt has a deadline, so it is never queued. It overdraws the bucket, which delays the queued attempts,
+// or fails with ErrThrottled without being sent.
 type Budget struct {
 	runtime platform.Runtime
 	// The holder of a queue's permit is its only task that waits for earned. Hedged attempts delay no others.
@@ -32,7 +38,7 @@ type Budget struct {
 	earned                   *platform.Signal
 
 	mu sync.Mutex
-	// Invariant: 0 <= tokens <= maxBudgetTokens, as of refillTime.
+	// Invariant: -maxDebtTokens <= tokens <= maxBudgetTokens, as of refillTime.
 	tokens        float64
 	refillTime    time.Time
 	isPacing      bool
@@ -48,7 +54,7 @@ func NewBudget(runtime platform.Runtime) *Budget {
 }
 
 // RunAttempt calls attempt, which sends operation for key once, when the budget allows that. It returns the error of
-// attempt, or that of ctx without having called it.
+// attempt, or that of ctx or ErrThrottled without having called it.
 func (b *Budget) RunAttempt(ctx context.Context, operation Operation, key string, attempt func() error) error {
 	b.mu.Lock()
 	isPacing, acceptedCount := b.isPacing, b.acceptedCount
@@ -81,6 +87,30 @@ func (b *Budget) getAcceptedCount() uint64 {
 }
 
 func (b *Budget) withdrawTokens(ctx context.Context, queue *platform.Semaphore, tokens float64) error {
+	if !IsForeground(ctx) {
+		queuedCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		if download := getDownload(ctx); download != nil {
+			defer context.AfterFunc(download.promoted, cancel)()
+		}
+		if b.waitForTokens(queuedCtx, queue, tokens) == nil {
+			return nil
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.addTokens(0)
+	if remaining := b.tokens - tokens; remaining < -maxDebtTokens || remaining < 0 && queue == b.hedgeQueue {
+		return fmt.Errorf("%w: the retry budget has %.0f tokens", ErrThrottled, b.tokens)
+	}
+	b.tokens -= tokens
+	return nil
+}
+
+func (b *Budget) waitForTokens(ctx context.Context, queue *platform.Semaphore, tokens float64) error {
 	defer ReportQueued(ctx)()
 	if err := queue.Acquire(ctx); err != nil {
 		return err
@@ -120,9 +150,9 @@ func (b *Budget) settleAttempt(depositTokens float64, err error) {
 	}
 }
 
-// addTokens adds tokens, which may be negative, and those that time has earned. The caller holds mu.
+// addTokens adds tokens, which may be negative, and those that time has earned. It adds no debt. The caller holds mu.
 func (b *Budget) addTokens(tokens float64) {
 	now := b.runtime.Now()
 	refilled := min(b.tokens+now.Sub(b.refillTime).Abs().Seconds()*budgetTokensPerSecond, maxBudgetTokens)
-	b.tokens, b.refillTime = min(max(refilled+tokens, 0), maxBudgetTokens), now
+	b.tokens, b.refillTime = min(max(refilled+tokens, min(refilled, 0)), maxBudgetTokens), now
 }

@@ -108,3 +108,24 @@ func TestCommandGivesUpOnlyIfTheThrottlingStoreAcceptsNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestPromotedDownloadOvertakesQueuedAttempts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget, download := objectstore.NewBudget(platform.System{}), objectstore.NewDownload()
+		var load sync.WaitGroup
+		defer load.Wait()
+		load.Go(func() { countAttempts(t.Context(), budget, time.Minute, limitAcceptedRate(0)) })
+		time.Sleep(10 * time.Second)
+		startTime := time.Now()
+		time.AfterFunc(time.Second, download.Promote)
+		require.NoError(t, budget.RunAttempt(download.NewContext(t.Context()), objectstore.OperationGet, "key", func() error { return nil }))
+		require.Equal(t, time.Second, time.Since(startTime))
+	})
+}
+
+func TestForegroundAttemptsStayWithinTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		attemptCount := countAttempts(objectstore.WithForeground(t.Context()), objectstore.NewBudget(platform.System{}), time.Minute, limitAcceptedRate(0))
+		require.Less(t, attemptCount/60, int64(20))
+	})
+}

@@ -41,9 +41,12 @@ func (m *Monitor) Get(ctx context.Context, key string, options GetOptions) (Obje
 	return m.Store.Get(context.WithValue(ctx, monitorKey{}, m), key, options)
 }
 
-// ReportProgress tells the Monitor of a read, if it has one, that the store has answered, although the
+// ReportProgress tells the Monitor and the Download of a read, if it has them, that the store has answered, although the
 // answer is still crossing the link.
 func ReportProgress(ctx context.Context) {
+	if download := getDownload(ctx); download != nil {
+		download.isThrottled.Store(false)
+	}
 	if m, ok := ctx.Value(monitorKey{}).(*Monitor); ok {
 		m.mu.Lock()
 		defer m.mu.Unlock()
