@@ -181,3 +181,16 @@ func (f *file) Sync() error {
 	}
 	return nil
 }
+
+// DropPageCache forgets the writes whose sync has failed. See platform.DropPageCache.
+func (f *file) DropPageCache() error {
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
+	content := f.node.durable.clone()
+	for _, change := range f.node.pending {
+		content.apply(change)
+	}
+	content.apply(modification{isTruncation: true, offset: f.node.current.size})
+	f.node.current = content
+	return nil
+}

@@ -31,6 +31,10 @@ type sharedFile struct {
 	mu sync.Mutex
 	// name is empty once the file is removed. It changes under both mu and mirror.mu, acquired in that order.
 	name string
+	// changeCount counts the changes of the file's bytes, size and name. It is guarded by mu.
+	changeCount uint64
+	// hasWriter is set until the handle that created the file is closed.
+	hasWriter atomic.Bool
 }
 
 // visitName calls visit under mu, unless the file has been removed.
@@ -71,6 +75,7 @@ func (m *mirror) moveFile(oldName, newName string, send func()) {
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	send()
+	file.changeCount++
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	delete(m.openFiles, oldName)
@@ -97,7 +102,9 @@ func (d mirroredDisk) Create(name string) (platform.File, error) {
 		return nil, err
 	}
 	d.mirror.send(getPriority(name), &pairpb.Header{Kind: pairpb.Header_KIND_CREATE, Name: name})
-	return &mirroredFile{File: file, mirror: d.mirror, shared: d.mirror.retainFile(name)}, nil
+	shared := d.mirror.retainFile(name)
+	shared.hasWriter.Store(true)
+	return &mirroredFile{File: file, mirror: d.mirror, shared: shared, isCreator: true}, nil
 }
 
 func (d mirroredDisk) Open(name string) (platform.File, error) {
@@ -141,15 +148,17 @@ func (d mirroredDisk) SyncDirectory(name string) error {
 
 type mirroredFile struct {
 	platform.File
-	mirror   *mirror
-	shared   *sharedFile
-	isClosed atomic.Bool
+	mirror    *mirror
+	shared    *sharedFile
+	isCreator bool
+	isClosed  atomic.Bool
 }
 
 // send completes header with the file's name.
 func (f *mirroredFile) send(header *pairpb.Header, body []byte) {
 	f.shared.mu.Lock()
 	defer f.shared.mu.Unlock()
+	f.shared.changeCount++
 	if header.Name = f.shared.name; header.Name != "" {
 		f.mirror.send(f.shared.priority, header, body)
 	}
@@ -220,6 +229,9 @@ func (f *mirroredFile) SyncLocally() (waitForReplica func() error, err error) {
 
 func (f *mirroredFile) Close() error {
 	if !f.isClosed.Swap(true) {
+		if f.isCreator {
+			f.shared.hasWriter.Store(false)
+		}
 		f.mirror.releaseFile(f.shared)
 	}
 	return f.File.Close()

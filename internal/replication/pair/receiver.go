@@ -2,6 +2,8 @@ package pair
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -26,6 +28,9 @@ type receiver struct {
 	// tasks has everything that uses the disk, and syncs those that KIND_COMPLETE waits for.
 	tasks, syncs *platform.Group
 	isComplete   bool
+	// isLinked holds the files that disk shares with oldSlot, until the session is complete.
+	oldSlot  slot
+	isLinked map[string]bool
 }
 
 func (r *receiver) handleMessage(header *pairpb.Header, body []byte) (err error) {
@@ -65,12 +70,23 @@ func (r *receiver) handleMessage(header *pairpb.Header, body []byte) (err error)
 	return err
 }
 
+var modifyingKinds = []pairpb.Header_Kind{
+	pairpb.Header_KIND_CREATE, pairpb.Header_KIND_RENAME, pairpb.Header_KIND_WRITE, pairpb.Header_KIND_TRUNCATE, pairpb.Header_KIND_ALLOCATE,
+}
+
 // changeFile opens the file for each message, which costs far less than the message's decryption.
 func (r *receiver) changeFile(header *pairpb.Header, body []byte) error {
 	open := r.disk.Open
 	switch isRename := header.Kind == pairpb.Header_KIND_RENAME; {
 	case !isReplicatedFile(header.Name), isRename && !isReplicatedFile(string(body)):
 		return newUnexpectedError(header)
+	case r.isLinked[header.Name] && slices.Contains(modifyingKinds, header.Kind):
+		return fmt.Errorf("%s of %q would change the old copy", header.Kind, header.Name)
+	case header.Kind == pairpb.Header_KIND_HASH_OLD_FILE && !r.isComplete:
+		r.startOldFileHash(header)
+		return nil
+	case header.Kind == pairpb.Header_KIND_LINK_OLD_FILE && !r.isComplete:
+		return r.linkOldFile(header.Name)
 	case isRename:
 		return r.disk.Rename(header.Name, string(body))
 	case header.Kind == pairpb.Header_KIND_REMOVE:
@@ -136,7 +152,8 @@ func (r *receiver) beginSession(body []byte) (err error) {
 	if err != nil {
 		return err
 	}
-	r.copy = offered
+	r.copy, r.isLinked = offered, map[string]bool{}
+	r.oldSlot, _ = getSlots(m.getState())
 	r.disk = slotDisk{m.config.Disk, unused}
 	r.tasks = platform.NewGroup(m.runtime)
 	r.syncs = platform.NewGroup(m.runtime)
@@ -172,7 +189,7 @@ func (r *receiver) completeSession(header *pairpb.Header) error {
 	if err != nil {
 		return err
 	}
-	r.isComplete = true
+	r.isComplete, r.isLinked = true, nil
 	r.member.logger.Info("this standby has every acknowledged save")
 	r.link.sendResponse(header.RequestId, nil)
 	// The index waits until now, because the old journal must not be opened over a later index.

@@ -29,6 +29,8 @@ const (
 type session struct {
 	link   *link
 	number uint64
+	// linksBlobs says that the standby can take blobs from its old copy.
+	linksBlobs bool
 	// Syncs wait for the standby once isSynchronous is set. isComplete follows when the standby has a whole copy.
 	isSynchronous, isComplete atomic.Bool
 	uncopiedBytes             atomic.Int64
@@ -106,14 +108,7 @@ func (m *mirror) completeSession(s *session, files []*sharedFile) error {
 			m.releaseFile(file)
 		}
 	}()
-	for _, visit := range []func(*sharedFile, platform.File) error{s.countFile, s.copyFile} {
-		for _, file := range files {
-			if err := m.visitFile(file, visit); err != nil {
-				return err
-			}
-		}
-	}
-	if err := s.waitForCopySyncs(0); err != nil {
+	if err := m.copyFiles(s, files); err != nil {
 		return err
 	}
 	if err := m.copyState(s); err != nil {
@@ -128,6 +123,25 @@ func (m *mirror) completeSession(s *session, files []*sharedFile) error {
 	s.uncopiedBytes.Store(0)
 	s.isComplete.Store(err == nil)
 	return err
+}
+
+// copyFiles returns once the standby has synced or linked each of files.
+func (m *mirror) copyFiles(s *session, files []*sharedFile) error {
+	for _, file := range files {
+		if err := m.visitFile(file, s.countFile); err != nil {
+			return err
+		}
+	}
+	missing, err := m.linkBlobs(s, files)
+	if err != nil {
+		return err
+	}
+	for _, file := range missing {
+		if err := m.visitFile(file, s.copyFile); err != nil {
+			return err
+		}
+	}
+	return s.waitForCopySyncs(0)
 }
 
 // visitFile opens file for visit, unless it has been removed.

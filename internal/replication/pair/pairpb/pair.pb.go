@@ -174,6 +174,10 @@ const (
 	Header_KIND_MERGE Header_Kind = 22
 	// Answered once the earlier messages are applied, without a sync. It needs format version 4.
 	Header_KIND_BARRIER Header_Kind = 23
+	// name. The response is the SHA-256 of that file's durable bytes in the standby's old copy, or empty.
+	Header_KIND_HASH_OLD_FILE Header_Kind = 30
+	// name. Replaces the file by a hard link to that of the old copy.
+	Header_KIND_LINK_OLD_FILE Header_Kind = 31
 )
 
 // Enum value maps for Header_Kind.
@@ -203,6 +207,8 @@ var (
 		21: "KIND_SET_PIN",
 		22: "KIND_MERGE",
 		23: "KIND_BARRIER",
+		30: "KIND_HASH_OLD_FILE",
+		31: "KIND_LINK_OLD_FILE",
 	}
 	Header_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":      0,
@@ -229,6 +235,8 @@ var (
 		"KIND_SET_PIN":          21,
 		"KIND_MERGE":            22,
 		"KIND_BARRIER":          23,
+		"KIND_HASH_OLD_FILE":    30,
+		"KIND_LINK_OLD_FILE":    31,
 	}
 )
 
@@ -769,8 +777,10 @@ type Announcement struct {
 	RecordsEndedSessions bool `protobuf:"varint,16,opt,name=records_ended_sessions,json=recordsEndedSessions,proto3" json:"records_ended_sessions,omitempty"`
 	// From a primary, until are_inherited_changes_stored: this change and all earlier ones have left the backlog.
 	StoredChangeId uint64 `protobuf:"varint,17,opt,name=stored_change_id,json=storedChangeId,proto3" json:"stored_change_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The release knows KIND_HASH_OLD_FILE and KIND_LINK_OLD_FILE.
+	LinksOldFiles bool `protobuf:"varint,30,opt,name=links_old_files,json=linksOldFiles,proto3" json:"links_old_files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Announcement) Reset() {
@@ -920,6 +930,13 @@ func (x *Announcement) GetStoredChangeId() uint64 {
 		return x.StoredChangeId
 	}
 	return 0
+}
+
+func (x *Announcement) GetLinksOldFiles() bool {
+	if x != nil {
+		return x.LinksOldFiles
+	}
+	return false
 }
 
 // Timestamp is a time on the clock of one process.
@@ -1282,7 +1299,7 @@ const file_pair_proto_rawDesc = "" +
 	"\x0esession_number\x18\x02 \x01(\x04R\rsessionNumber\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x120\n" +
 	"\x14ended_session_number\x18\x04 \x01(\x04R\x12endedSessionNumber\x12,\n" +
-	"\x12is_claim_withdrawn\x18\x05 \x01(\bR\x10isClaimWithdrawn\"\xa9\x05\n" +
+	"\x12is_claim_withdrawn\x18\x05 \x01(\bR\x10isClaimWithdrawn\"\xd1\x05\n" +
 	"\fAnnouncement\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x16\n" +
@@ -1303,7 +1320,8 @@ const file_pair_proto_rawDesc = "" +
 	"disk_space\x18\x0e \x01(\x0e2\x13.sitefs.pair.HealthR\tdiskSpace\x12(\n" +
 	"\x10is_copying_cache\x18\x0f \x01(\bR\x0eisCopyingCache\x124\n" +
 	"\x16records_ended_sessions\x18\x10 \x01(\bR\x14recordsEndedSessions\x12(\n" +
-	"\x10stored_change_id\x18\x11 \x01(\x04R\x0estoredChangeId\"L\n" +
+	"\x10stored_change_id\x18\x11 \x01(\x04R\x0estoredChangeId\x12&\n" +
+	"\x0flinks_old_files\x18\x1e \x01(\bR\rlinksOldFiles\"L\n" +
 	"\tTimestamp\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12 \n" +
@@ -1319,14 +1337,14 @@ const file_pair_proto_rawDesc = "" +
 	"\tlast_hash\x18\x03 \x01(\fR\blastHash\">\n" +
 	"\vMergeResult\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\fR\x05error\x12\x19\n" +
-	"\bis_known\x18\x02 \x01(\bR\aisKnown\"\xfc\x04\n" +
+	"\bis_known\x18\x02 \x01(\bR\aisKnown\"\xac\x05\n" +
 	"\x06Header\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sitefs.pair.Header.KindR\x04kind\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x12\n" +
-	"\x04size\x18\x05 \x01(\x03R\x04size\"\xe4\x03\n" +
+	"\x04size\x18\x05 \x01(\x03R\x04size\"\x94\x04\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_HEARTBEAT\x10\x01\x12\x11\n" +
@@ -1355,7 +1373,9 @@ const file_pair_proto_rawDesc = "" +
 	"\fKIND_SET_PIN\x10\x15\x12\x0e\n" +
 	"\n" +
 	"KIND_MERGE\x10\x16\x12\x10\n" +
-	"\fKIND_BARRIER\x10\x17*=\n" +
+	"\fKIND_BARRIER\x10\x17\x12\x16\n" +
+	"\x12KIND_HASH_OLD_FILE\x10\x1e\x12\x16\n" +
+	"\x12KIND_LINK_OLD_FILE\x10\x1f*=\n" +
 	"\x06Health\x12\x12\n" +
 	"\x0eHEALTH_UNKNOWN\x10\x00\x12\x0f\n" +
 	"\vHEALTH_GOOD\x10\x01\x12\x0e\n" +
