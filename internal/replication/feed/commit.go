@@ -155,6 +155,14 @@ func (c *Client) isDelegating() bool {
 // repetition costs a refused put and a read, and saves two passes through the inbox.
 func (c *Client) ShouldChain() bool { return !c.tuning.DisableChains }
 
+// IsStoreSlow reports whether the sequencer finds the store too slow for long chains. It is false without a
+// sequencer, where a second commit costs about as much as the longest chain.
+func (c *Client) IsStoreSlow() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.tuning.DisableDelegation && c.active != nil && c.active.isStoreSlow
+}
+
 // ShouldCopy reports whether it pays to use EntryPut.CopiedContents.
 func (c *Client) ShouldCopy() bool { return !c.tuning.DisableCopies && c.isDelegating() }
 

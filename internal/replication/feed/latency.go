@@ -12,6 +12,9 @@ const (
 	minHedgeMultiple, maxHedgeMultiple = 1.3, 3
 	// A store has a tail if the mean deviation of its latency exceeds minTailDeviation of the mean.
 	minTailDeviation = 0.25
+	// A store is slow after minSlowSampleCount requests in a row of at least slowLatency. The mean needs too many samples to rise.
+	slowLatency        = 750 * time.Millisecond
+	minSlowSampleCount = 3
 )
 
 // latencyEstimator follows the durations of store requests. It is safe for concurrent use.
@@ -21,12 +24,16 @@ type latencyEstimator struct {
 	// relativeDeviation is a slow average, so that a short overload does not count as a tail.
 	relativeDeviation float64
 	// hedgeAdvance is how far the hedge delay's multiple of mean is below maxHedgeMultiple.
-	hedgeAdvance float64
+	hedgeAdvance    float64
+	slowSampleCount int
 }
 
 func (e *latencyEstimator) addSample(sample time.Duration) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if e.slowSampleCount++; sample < slowLatency {
+		e.slowSampleCount = 0
+	}
 	if e.mean == 0 {
 		e.mean = max(sample, time.Millisecond)
 		return
@@ -61,4 +68,10 @@ func (e *latencyEstimator) hasTail() bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return e.relativeDeviation > minTailDeviation
+}
+
+func (e *latencyEstimator) isSlow() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.slowSampleCount >= minSlowSampleCount
 }

@@ -197,5 +197,5 @@ func (s *Sequencer) buildResponse(p *peer) *feedpb.Response {
 	p.needsResponse = false
 	position, isHealthy := s.appender.getStatus()
 	isHeard := isWithin(s.runtime, p.requestTime, s.tuning.getFailoverTimeout())
-	return &feedpb.Response{SequencerId: s.appender.id, Position: position, IsHealthy: isHealthy && isHeard, Batches: batches}
+	return &feedpb.Response{SequencerId: s.appender.id, Position: position, IsHealthy: isHealthy && isHeard, Batches: batches, IsStoreSlow: s.appender.latency.isSlow()}
 }

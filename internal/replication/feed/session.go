@@ -29,7 +29,7 @@ type session struct {
 	startTime   time.Time
 	// responseTime and healthyTime are when the last response and the last healthy one arrived.
 	responseTime, healthyTime time.Time
-	isHealthy                 bool
+	isHealthy, isStoreSlow    bool
 	// healthySince is the start of the last uninterrupted run of healthy responses.
 	healthySince time.Time
 	// isAbandoned means that commits should not wait for this session.
@@ -170,7 +170,7 @@ func (c *Client) receiveResponses(s *session) error {
 			s.healthyTime = s.responseTime
 		}
 		hasChanged := s.isHealthy != response.IsHealthy
-		s.isHealthy = response.IsHealthy
+		s.isHealthy, s.isStoreSlow = response.IsHealthy, response.IsStoreSlow
 		c.mu.Unlock()
 		if hasChanged {
 			c.selectSequencer()

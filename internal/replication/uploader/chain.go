@@ -53,7 +53,8 @@ func (u *upload) planChainedPut(r *replica.Reconciliation, changes []*record.Cha
 	if chain == nil {
 		return nil, err
 	}
-	if mayResend := isUrgent && len(chain) <= maxResentPuts; !mayResend && !u.flights.canCarry(chain) {
+	isShort := len(chain) <= maxSlowResentPuts || len(chain) <= maxResentPuts && !u.config.Feed.IsStoreSlow()
+	if mayResend := isUrgent && isShort; !mayResend && !u.flights.canCarry(chain) {
 		return nil, nil
 	}
 	return u.newPutStep(r, changes, entry, chain...)

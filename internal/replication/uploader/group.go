@@ -249,8 +249,12 @@ func exceedsEmbeddedBytes(members []*groupMember) bool {
 // listEmbeddedMembers returns the puts that the put of changes has to embed, in an order that their prerequisites
 // permit. It returns nil unless that is the first put of a group, and its client is not in bulk.
 func (u *upload) listEmbeddedMembers(r *replica.Reconciliation, changes []*record.Change) ([]*groupMember, error) {
+	successors := u.takeSerialGroup(r)
 	if !hasAttempt(changes[len(changes)-1]) || nameSet(nil).isBulk(r, changes[0]) {
 		return nil, nil
+	}
+	if successors != nil {
+		return sortUnstoredMembers(r, successors, changes)
 	}
 	members, isGroup := []*groupMember{{key: u.task.key, changes: changes}}, false
 	for index := 0; index < len(members); index++ {

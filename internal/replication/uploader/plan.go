@@ -26,6 +26,8 @@ type upload struct {
 	hasGroupPrefetchFailed bool
 	// isEmbedded is set if the task of another name only builds the put. Its changes can be retired meanwhile.
 	isEmbedded bool
+	// embeddedKeys are the other names of the group that attemptSerialGroup has formed, until its first put is planned.
+	embeddedKeys []namespace.Key
 	// isHeadConfirmed is set once the bucket's head has been compared with the index in this conflict.
 	isHeadConfirmed bool
 	// headReusesName is set, with isHeadConfirmed, if that head is known to have replaced other data of its own site.
@@ -208,6 +210,9 @@ func (u *upload) planPut(r *replica.Reconciliation, queue []*record.Change, read
 			return next, err
 		}
 		return u.newPrefetchStep(changes, entry), nil
+	}
+	if isGrouped, err := u.attemptSerialGroup(r, changes); isGrouped || err != nil {
+		return replan, err
 	}
 	return u.newPutStep(r, changes, entry)
 }

@@ -86,7 +86,7 @@ func (u *upload) listUnstoredPredecessors(r *replica.Reconciliation, changes []*
 		if index > 0 && change.GetFile().ClientId == changes[index-1].GetFile().ClientId {
 			continue
 		}
-		for _, earlier := range slices.Backward(listSerialPredecessors(r, change, changes[0].Id)) {
+		for _, earlier := range slices.Backward(u.omitEmbedded(r, listSerialPredecessors(r, change, changes[0].Id))) {
 			if isDeferred(r, earlier) || u.hasFailed(r, earlier) {
 				continue
 			}

@@ -386,7 +386,9 @@ type Response struct {
 	// Batch objects in sequence order.
 	Batches [][]byte `protobuf:"bytes,4,rep,name=batches,proto3" json:"batches,omitempty"`
 	// Why the sequencer refuses the session.
-	Refusal       string `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal string `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The sequencer's latest store requests have each taken most of a second or more.
+	IsStoreSlow   bool `protobuf:"varint,10,opt,name=is_store_slow,json=isStoreSlow,proto3" json:"is_store_slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -454,6 +456,13 @@ func (x *Response) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *Response) GetIsStoreSlow() bool {
+	if x != nil {
+		return x.IsStoreSlow
+	}
+	return false
 }
 
 // Commit is a message from the gateway on the object stream. Each put is attempted only if the previous
@@ -719,14 +728,16 @@ const file_protocol_proto_rawDesc = "" +
 	"end_offset\x18\x04 \x01(\x03R\tendOffset\x12\x1d\n" +
 	"\n" +
 	"work_bytes\x18\x05 \x01(\x03R\tworkBytes\x12\x1b\n" +
-	"\tis_stored\x18\x06 \x01(\bR\bisStored\"\x9c\x01\n" +
+	"\tis_stored\x18\x06 \x01(\bR\bisStored\"\xc0\x01\n" +
 	"\bResponse\x12!\n" +
 	"\fsequencer_id\x18\x01 \x01(\x06R\vsequencerId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
 	"is_healthy\x18\x03 \x01(\bR\tisHealthy\x12\x18\n" +
 	"\abatches\x18\x04 \x03(\fR\abatches\x12\x18\n" +
-	"\arefusal\x18\x05 \x01(\tR\arefusal\"\x7f\n" +
+	"\arefusal\x18\x05 \x01(\tR\arefusal\x12\"\n" +
+	"\ris_store_slow\x18\n" +
+	" \x01(\bR\visStoreSlow\"\x7f\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
 	"\x04puts\x18\x02 \x03(\v2\x10.sitefs.feed.PutR\x04puts\x12\x1a\n" +

@@ -1,0 +1,144 @@
+package uploader
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/savestep"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/storage/record"
+)
+
+// Serial puts cost one store request each, so a slow store cannot take bulkNameCount of them within 30 seconds. There, the
+// first put embeds its successors, as that of any group does. Once the feed has its outcome, a resolver would make their
+// puts instead of fencing them, so nothing has to wait for those any more. Any number of names then costs two commits.
+
+const (
+	// minSerialGroupNames is the length from which a chain delays later changes more than a group does.
+	minSerialGroupNames = 3
+	// maxSlowResentPuts replaces maxResentPuts, since a put that is in flight cannot join a group.
+	maxSlowResentPuts = 1
+)
+
+// attemptSerialGroup records attempts for changes, whose put waits for nothing, and for as many of their client's later
+// changes as that put can embed. It reports whether there are enough of those, and the store is slow.
+func (u *upload) attemptSerialGroup(r *replica.Reconciliation, changes []*record.Change) (isGrouped bool, err error) {
+	own := changes[len(changes)-1]
+	if isTransient(getVersion(own).Name) || !hasSerialSuccessor(r, changes) || !u.config.Feed.IsStoreSlow() {
+		return false, nil
+	}
+	var successors []*record.Change
+	r.VisitClientChanges(own, math.MaxUint64, func(other *record.Change) bool {
+		successors = append(successors, other)
+		return other.Id > own.Id && len(successors) < maxLaterChangeCount
+	})
+	for _, last := range successors {
+		if isTransient(getVersion(last).Name) {
+			continue
+		}
+		members, err := u.collectGroup(r, last)
+		if err != nil {
+			return false, err
+		}
+		if !u.canEmbedSuccessors(r, changes, members) {
+			continue
+		}
+		u.embeddedKeys = nil
+		for _, member := range members {
+			r.Modify(member.changes[len(member.changes)-1]).GetFile().Attempt = newIntent(member.changes, member.entry)
+			if member.key != u.task.key {
+				u.embeddedKeys = append(u.embeddedKeys, member.key)
+			}
+		}
+		return true, nil
+	}
+	return false, nil
+}
+
+// canEmbedSuccessors reports whether members are the put of first, and later puts of its client that may be parallel.
+func (u *upload) canEmbedSuccessors(r *replica.Reconciliation, first []*record.Change, members []*groupMember) bool {
+	isFirst := func(member *groupMember) bool { return slices.Equal(member.changes, first) }
+	hasValidSize := len(members) >= minSerialGroupNames && len(members) <= bulkNameCount && !exceedsEmbeddedBytes(members)
+	if !hasValidSize || !slices.ContainsFunc(members, isFirst) || hasDeleteAfterSave(members) {
+		return false
+	}
+	own := first[len(first)-1]
+	isUnordered := func(change *record.Change) bool {
+		return change.Id < own.Id || change.GetFile().ClientId != own.GetFile().ClientId || change.GetFile().IsContested
+	}
+	return !slices.ContainsFunc(members, func(member *groupMember) bool {
+		// The put of such a member could start before the feed has the first outcome.
+		mayStartEarly := !isFirst(member) && (slices.ContainsFunc(member.changes, isUnordered) || storesOnlyHistory(member.changes, member.entry))
+		isDue := needsPut(member.changes, member.entry) && !u.mayHoldTombstone(r, member.changes[len(member.changes)-1])
+		return mayStartEarly || !isDue || !u.canAttempt(r, member, members, false)
+	})
+}
+
+// hasDeleteAfterSave reports whether a delete or rename of members follows a save, which it must not overtake if that loses a race.
+func hasDeleteAfterSave(members []*groupMember) bool {
+	firstSaveID, lastDeleteID := uint64(math.MaxUint64), uint64(0)
+	for _, member := range members {
+		for _, change := range member.changes {
+			if isSave(change) {
+				firstSaveID = min(firstSaveID, change.Id)
+			}
+			if isDeleteOrRename(member.changes, change) {
+				lastDeleteID = max(lastDeleteID, change.Id)
+			}
+		}
+	}
+	return lastDeleteID > firstSaveID
+}
+
+// mayHoldTombstone reports whether change is a tombstone that selectPrefix may still hold as the gap in a save.
+func (u *upload) mayHoldTombstone(r *replica.Reconciliation, change *record.Change) bool {
+	if !isTombstone(change) {
+		return false
+	}
+	isRecent := u.config.Runtime.Now().Sub(time.Unix(0, change.AcceptTime)) < savestep.FastStepTimeout
+	mayBeSlowSave := u.config.Replica.SaveSteps().IsNearTemporaryName(change) || r.AwaitsTemporaryFile(change)
+	return isRecent || mayBeSlowSave || u.config.IsUndoPending != nil && u.config.IsUndoPending(getVersion(change))
+}
+
+// takeSerialGroup returns the puts that attemptSerialGroup has just attempted for the task to embed. It does so only
+// once: after a delay their intents may be in the feed, and a resolver may be about to fence them.
+func (u *upload) takeSerialGroup(r *replica.Reconciliation) (members []*groupMember) {
+	keys := u.embeddedKeys
+	u.embeddedKeys = nil
+	for _, key := range keys {
+		attempted := listAttempted(r.GetQueue(key))
+		if attempted == nil {
+			return nil
+		}
+		members = append(members, &groupMember{key: key, changes: attempted})
+	}
+	return members
+}
+
+// omitEmbedded removes from predecessors those whose undecided put is embedded in the deferred outcome of another, if the
+// store is slow.
+func (u *upload) omitEmbedded(r *replica.Reconciliation, predecessors []*record.Change) []*record.Change {
+	var outcomes []*record.Entry
+	for _, change := range predecessors {
+		if isDeferred(r, change) {
+			outcomes = append(outcomes, r.GetDeferredOutcome(replica.GetKey(change.GetFile())))
+		}
+	}
+	if len(outcomes) == 0 || !u.config.Feed.IsStoreSlow() {
+		return predecessors
+	}
+	return slices.DeleteFunc(predecessors, func(change *record.Change) bool {
+		key := replica.GetKey(change.GetFile())
+		entry, err := r.GetEntry(key)
+		attempted := listAttempted(r.GetQueue(key))
+		if err != nil || !containsChange(attempted, change) || isDecided(attempted, entry) {
+			return false
+		}
+		isAttempt := func(put *record.PutReference) bool {
+			return put.ObjectSize > 0 && namespace.NewKey(key.DirectoryID, put.Name) == key && put.BaseGeneration == entry.GetGeneration()
+		}
+		return slices.ContainsFunc(outcomes, func(outcome *record.Entry) bool { return slices.ContainsFunc(outcome.Version.Predecessors, isAttempt) })
+	})
+}
