@@ -14,8 +14,11 @@ type State interface {
 	// PutFileLocation deletes if location is the zero Key.
 	PutFileLocation(id uint64, location Key)
 	PutRevocations(id uint64, metadata *record.Metadata)
-	// PutLineage deletes if lineage is nil.
+	// GetLineage returns a message that the caller may modify, or nil.
+	GetLineage(id uint64) *record.Lineage
 	PutLineage(id uint64, lineage *record.Lineage)
+	// SetLineageMember appends key to the members unless it is one, or removes it. It deletes a lineage that becomes empty.
+	SetLineageMember(id uint64, key Key, isMember bool)
 	PutEntry(key Key, entry *record.Entry)
 	DeleteTombstone(key Key)
 	GetCollection() *record.Collection

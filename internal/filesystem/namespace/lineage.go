@@ -23,7 +23,7 @@ const unknownSite = ""
 // anyone who did not see version.
 func restrictByLineages(state FileReader, names []Key, version *record.Version, metadata *record.Metadata) *record.Metadata {
 	for _, id := range merge.ListLineageIDs(metadata) {
-		lineage := state.GetLineage(id)
+		lineage := state.GetLineageRevocations(id)
 		if !merge.LineageRule.IsLacking(metadata, lineage.GetRevocations()) {
 			continue
 		}
@@ -64,14 +64,14 @@ func (a applier) updateLineages(key Key, old, head *record.Version) {
 	ids := merge.ListLineageIDs(stored.Metadata)
 	for _, id := range merge.ListLineageIDs(old.GetMetadata()) {
 		if !slices.Contains(ids, id) {
-			a.setMembership(id, key, false)
+			a.SetLineageMember(id, key, false)
 		}
 	}
 	hasNewName := !merge.IsSameDocument(old.GetMetadata(), stored.Metadata)
 	for _, id := range ids {
 		hasMoved := hasNewName && (len(head.PreviousNames) > 0 || head.HasStoredFileId)
 		if hasMoved || id != stored.Metadata.FileId {
-			a.setMembership(id, key, true)
+			a.SetLineageMember(id, key, true)
 		}
 	}
 	if hasNewName && stored.ConflictOf != "" { // The row may be newer than the revocations of the original.
@@ -83,22 +83,6 @@ func (a applier) updateLineages(key Key, old, head *record.Version) {
 		metadata.Ancestors = GetLastLive(head).GetMetadata().GetAncestors()
 		a.shareRevocations(key, metadata, head.Site, false)
 	}
-}
-
-func (a applier) setMembership(id uint64, key Key, isMember bool) {
-	lineage := cmp.Or(a.GetLineage(id), &record.Lineage{})
-	index := slices.IndexFunc(lineage.Members, func(name *record.FileName) bool { return GetNameKey(name) == key })
-	switch {
-	case isMember == (index >= 0):
-		return
-	case isMember:
-		lineage.Members = append(lineage.Members, &record.FileName{DirectoryId: key.DirectoryID, Name: key.Name})
-	case len(lineage.Members) == 1 && lineage.Revocations == nil:
-		lineage = nil
-	default:
-		lineage.Members = slices.Delete(lineage.Members, index, index+1)
-	}
-	a.PutLineage(id, lineage)
 }
 
 // shareRevocations adds the access rights of metadata, which site has given to the file at key, to the lineage of its

@@ -17,8 +17,8 @@ type FileReader interface {
 	GetFileLocation(id uint64) Key
 	// GetRevocations returns the last access rights of a file that has left the state, or nil.
 	GetRevocations(id uint64) *record.Metadata
-	// GetLineage returns a message that the caller may modify, or nil.
-	GetLineage(id uint64) *record.Lineage
+	// GetLineageRevocations returns a lineage without its members, of which a contested file can have thousands, or nil.
+	GetLineageRevocations(id uint64) *record.Lineage
 }
 
 // Resolution is the merge of a change's metadata and identity with the shared state.

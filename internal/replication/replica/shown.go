@@ -48,11 +48,11 @@ func (f *fileReader) GetRevocations(id uint64) *record.Metadata {
 	return metadata
 }
 
-func (f *fileReader) GetLineage(id uint64) *record.Lineage {
+func (f *fileReader) GetLineageRevocations(id uint64) *record.Lineage {
 	if id == f.newFileID {
 		return nil
 	}
-	lineage, err := f.index.GetLineage(id)
+	lineage, err := f.index.GetLineageRevocations(id)
 	f.err = cmp.Or(f.err, err)
 	return lineage
 }
