@@ -119,8 +119,14 @@ func (f *Failover) forwardConnection(client *net.TCPConn) {
 		client.Close()
 	})()
 	go func() {
-		_, _ = io.Copy(target, client)
+		copyWithoutSplice(target, client)
 		target.Close()
 	}()
-	_, _ = io.Copy(client, target)
+	copyWithoutSplice(client, target)
+}
+
+// copyWithoutSplice copies until either connection ends. Between TCP connections, io.Copy would hold a pipe for each
+// direction, which triples the file descriptors of a forwarded connection.
+func copyWithoutSplice(destination io.Writer, source io.Reader) {
+	_, _ = io.Copy(struct{ io.Writer }{destination}, struct{ io.Reader }{source})
 }
