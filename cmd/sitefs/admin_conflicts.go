@@ -27,7 +27,7 @@ damaged saves. Resolve a conflict copy; recover or dismiss the others.`,
 			return runQuery(command, api.ListConflicts, api.Empty{}, printConflicts)
 		},
 	}
-	command.Flags().BoolVar(&isAuxiliary, "auxiliary", false, "list instead the files that got no conflict copy because they are named like a lock file, a cache or a backup")
+	command.Flags().BoolVar(&isAuxiliary, "auxiliary", false, "list instead the notices that ordinary work causes: replaced lock files, caches and backups, and unproven saves")
 	command.AddCommand(
 		newResolveCommand(),
 		newRecoverCommand(),

@@ -298,6 +298,7 @@ func (g *gateway) runQuery(user client, command string, arguments []string) (str
 		for index, report := range reports {
 			kinds[index] = strings.TrimPrefix(report.Kind.String(), "KIND_")
 		}
+		slices.Sort(kinds)
 		return strings.Join(kinds, ", "), err
 	case "pending":
 		return strconv.FormatInt(g.site.GetBacklog().PendingCount, 10), nil

@@ -155,6 +155,8 @@ func KeepsOtherBytes(keptBytes, sizeBytes int64) bool { return 2*keptBytes >= si
 type PatchEvidence struct {
 	// OverwritesData is set unless the save only appends, or only writes named streams.
 	OverwritesData bool
+	// OverwritesUnreadData is set if the handle has not read all of that data before.
+	OverwritesUnreadData bool
 	// IsLocked is set if the device has taken a byte-range lock, or writes under a rollback journal.
 	IsLocked bool
 	// HasRead is set if the handle has read any of the version.
@@ -167,6 +169,9 @@ type PatchEvidence struct {
 
 // ProgramEvidence holds the facts about a whole save over the device's own. Programs of one device share its load record.
 type ProgramEvidence struct {
+	// HasRepeatedUse is set if the device may have obtained the file more than once before that save, by loads of any kind or by
+	// creating it.
+	HasRepeatedUse bool
 	// MayBeSeveral is set if the device had loaded two versions before that save, or one version twice.
 	MayBeSeveral bool
 	// HadTwoVersions is set in the first case.

@@ -43,6 +43,9 @@ type Decision struct {
 	// Marks, only with VerdictAmbiguous, says that the save marks the version as possibly overwritten, which retains that as
 	// long as the file exists.
 	Marks bool
+	// IsUnproven, only with VerdictCurrent, says that the requests are those of ordinary work, but that a stale editor could
+	// send them too. All such saves of a file by a device share one report, which is listed apart from conflicts.
+	IsUnproven bool
 	// Deferred, only with VerdictCurrent, is the verdict that applies after all if the device deletes the version next.
 	Deferred Verdict
 	// Rebases, only with VerdictDiverged, says that the writes belong to the device's view and not to the current version.
@@ -70,7 +73,7 @@ func Decide(evidence Evidence, compare Comparer) Decision {
 	// Offices that take turns alternate loads and saves, and a race does not make their common parent any likelier to be lost.
 	if decision.Verdict == VerdictAmbiguous && evidence.HasRaced && !evidence.FollowsOwnSave {
 		decision = Decision{Verdict: VerdictDiverged}
-	} else if decision.Verdict == VerdictAmbiguous && evidence.IsJudgedAgain {
+	} else if (decision.Verdict == VerdictAmbiguous || decision.IsUnproven) && evidence.IsJudgedAgain {
 		decision = Decision{}
 	}
 
@@ -161,9 +164,12 @@ func weighContent(verdict Verdict, evidence Evidence, compare Comparer) Verdict 
 // decidePatch judges an update in place. An editor that has loaded an older version writes at the offsets of that one.
 func decidePatch(evidence Evidence, compare Comparer) Decision {
 	patch, verdict := evidence.Patch, ClassifyBase(evidence.BaseEvidence)
-	// A database that locks also reuses free pages without reading them, and so does one that has read of a change.
-	if verdict == VerdictCurrent || !patch.OverwritesData || patch.IsLocked || compare(CompareReadRanges) == OriginNewer {
+	if verdict == VerdictCurrent || !patch.OverwritesData {
 		return Decision{}
+	}
+	// A database that locks also reuses free pages without reading them, and so does one that has read of a change.
+	if patch.IsLocked || compare(CompareReadRanges) == OriginNewer {
+		return Decision{IsUnproven: patch.OverwritesUnreadData}
 	}
 	origin := compare(CompareWrittenRanges)
 	if origin == OriginNewer || verdict == VerdictAmbiguous && evidence.IsOwnSave {
@@ -183,8 +189,9 @@ func decidePatch(evidence Evidence, compare Comparer) Decision {
 // its programs may continue a version that it had before. Only the content can show that.
 func decideAmongPrograms(evidence Evidence, compare Comparer) Decision {
 	programs := evidence.Programs
-	if !programs.MayBeSeveral {
-		return Decision{}
+	presumed := Decision{IsUnproven: (programs.HasRepeatedUse || programs.MayBeSeveral) && !programs.KeepsHandle}
+	if !programs.MayBeSeveral { // A comparison would delay most repeated saves, and could only prevent the notice.
+		return presumed
 	}
 	origin := compare(CompareLastLoad)
 	if origin == OriginNewer {
@@ -197,7 +204,7 @@ func decideAmongPrograms(evidence Evidence, compare Comparer) Decision {
 		if undoesSave && !holdsDocument {
 			return Decision{Verdict: VerdictAmbiguous, Notice: NoticeOwnSaves, Marks: true}
 		}
-		return Decision{}
+		return presumed
 	}
 	// One program also undoes its own save. Another undoes the change that the device had loaded too, or has an edit of its own.
 	hasDiverged := false
@@ -211,10 +218,10 @@ func decideAmongPrograms(evidence Evidence, compare Comparer) Decision {
 	switch {
 	case hasDiverged:
 		return Decision{Verdict: VerdictDiverged}
-	case holdsDocument:
-		return Decision{}
+	case holdsDocument || !isSuspect:
+		return presumed
 	}
-	return Decision{Verdict: VerdictAmbiguous, Notice: NoticeOwnSaves, Marks: isSuspect}
+	return Decision{Verdict: VerdictAmbiguous, Notice: NoticeOwnSaves, Marks: true}
 }
 
 // decideDelete makes a copy only if the delete races a save or ends one. Any other asks for whatever the name holds to be

@@ -15,6 +15,7 @@ func (o origins) compare(kind Comparison) Origin { return o[kind] }
 
 var (
 	current  = Decision{}
+	unproven = Decision{IsUnproven: true}
 	marked   = Decision{Verdict: VerdictAmbiguous, Marks: true}
 	diverged = Decision{Verdict: VerdictDiverged}
 
@@ -68,12 +69,14 @@ func TestDecide(t *testing.T) {
 		"patch beside a change": {newPatch(hasOther, PatchEvidence{}), origins{CompareWrittenRanges: OriginNewer}, current},
 		"patch of a change":     {newPatch(hasOther, PatchEvidence{FollowsPatch: true}), replacesChange, Decision{Verdict: VerdictDiverged, Rebases: true}},
 		"patch under a lock":    {newPatch(hasOther, PatchEvidence{IsLocked: true}), replacesChange, current},
+		"blind locked patch":    {newPatch(hasOther, PatchEvidence{IsLocked: true, OverwritesUnreadData: true}), replacesChange, unproven},
 		"patch after a scan":    {newPatch(hasBoth, PatchEvidence{}), replacesChange, marked},
 		"first patch of a page": {newPatch(hasOther, PatchEvidence{HasRead: true}), replacesReadPage, diverged},
 		"later patch of a page": {newPatch(hasOther, PatchEvidence{HasRead: true, FollowsPatch: true}), replacesReadPage, marked},
 
 		"second program":           {Evidence{BaseEvidence: hasCurrent, Programs: ProgramEvidence{MayBeSeveral: true}}, origins{CompareLastLoad: OriginOlder}, diverged},
-		"possible second program":  {Evidence{BaseEvidence: hasCurrent, Programs: ProgramEvidence{MayBeSeveral: true, HasLoadedSave: true}}, nil, Decision{Verdict: VerdictAmbiguous, Notice: NoticeOwnSaves}},
+		"possible second program":  {Evidence{BaseEvidence: hasCurrent, Programs: ProgramEvidence{MayBeSeveral: true, HasLoadedSave: true}}, nil, unproven},
+		"reload of an own save":    {Evidence{BaseEvidence: hasCurrent, Programs: ProgramEvidence{HasRepeatedUse: true}}, nil, unproven},
 		"program with open handle": {Evidence{BaseEvidence: hasCurrent, Programs: ProgramEvidence{MayBeSeveral: true, KeepsHandle: true}}, nil, current},
 
 		"delete":                        {Evidence{Operation: OperationDelete}, nil, current},

@@ -129,6 +129,8 @@ func (t *transaction) applyDecision(decision conflict.Decision, replaced replace
 	var name string
 	var err error
 	switch {
+	case decision.IsUnproven:
+		return t.ReportUnprovenSave(t.NewAuthor(replaced.client.User, replaced.client.GUID), t.ResolveDirectoryID(replaced.directoryID), replaced.version.Name)
 	case decision.Verdict == conflict.VerdictCurrent:
 		return nil
 	case decision.Verdict == conflict.VerdictAmbiguous:

@@ -181,7 +181,7 @@ func (v *Volume) isOwnRemoval(shown *record.Version, client Client) bool {
 // another of its programs.
 func (t *transaction) followsOwnRemoval(check *saveCheck) bool {
 	v, tombstone := t.volume, check.shown.Version
-	if check.found.Record.GetEarlier() == nil || check.incoming == nil || !tombstone.GetIsTombstone() {
+	if !mayHaveSecondProgram(check.found.Record) || check.incoming == nil || !tombstone.GetIsTombstone() {
 		return false
 	}
 	isSaveStep := isWrittenBy(tombstone, check.client) && v.getAge(tombstone.SaveTime) <= savestep.GapTimeout && !t.mayStartNewFile(check)
@@ -296,13 +296,13 @@ func (t *transaction) describeBase(check *saveCheck) (conflict.BaseEvidence, err
 
 func (check *saveCheck) describePrograms() conflict.ProgramEvidence {
 	loaded := check.found.Record
-	replacesOwnSave := loaded.GetEarlier() != nil && check.found.NamesCurrentVersion && namespace.DataSize(check.replaced.version) > 0
+	replacesOwnSave := mayHaveSecondProgram(loaded) && check.found.NamesCurrentVersion && namespace.DataSize(check.replaced.version) > 0
 	if !replacesOwnSave || check.incoming == nil || check.isPartial() && !check.draft.IsNew {
 		return conflict.ProgramEvidence{}
 	}
 	return conflict.ProgramEvidence{
-		MayBeSeveral: true, HadTwoVersions: loaded.Earlier.Previous != nil, KeepsHandle: check.draft.GetFirstBase() != nil,
-		HasLoadedSave: loaded.ReaderId != 0, FollowsSeveralSaves: loaded.Earlier.PrecedesSeveralSaves, IsSecondLoadUnseen: loaded.Earlier.IsPossibleLoad,
+		HasRepeatedUse: true, MayBeSeveral: loaded.Earlier != nil, HadTwoVersions: loaded.Earlier.GetPrevious() != nil, KeepsHandle: check.draft.GetFirstBase() != nil,
+		HasLoadedSave: loaded.ReaderId != 0, FollowsSeveralSaves: loaded.Earlier.GetPrecedesSeveralSaves(), IsSecondLoadUnseen: loaded.Earlier.GetIsPossibleLoad(),
 	}
 }
 

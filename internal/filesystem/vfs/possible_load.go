@@ -46,7 +46,9 @@ func (h *fileHandle) planPossibleLoad(view *replica.View, source *snapshot) (pla
 	case err != nil:
 		return plan, err
 	case found.state.HasVersion():
-		if own := found.Record; found.isLocalAndOwn() && found.NamesCurrentVersion && own.ReaderId != 0 && !own.IsLoadedTwice && !own.MayBeLoadedTwice {
+		own := found.Record
+		isInProgram := own.GetReaderId() != 0 || isRecordOfWholeSave(own)
+		if found.isLocalAndOwn() && found.NamesCurrentVersion && isInProgram && !own.IsLoadedTwice && !own.MayBeLoadedTwice {
 			plan = readPlan{key: key, loaded: proto.CloneOf(own), countsLoad: true}
 			plan.loaded.MayBeLoadedTwice = true
 		}

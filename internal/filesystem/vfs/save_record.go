@@ -32,6 +32,7 @@ func (t *transaction) recordSave(check *saveCheck, version *record.Version, visi
 		} else {
 			saved.IsNewFile = !check.found.hasLoadedFile() && !check.evidence.KeepsOtherBytes
 			saved.Earlier = check.getEarlierRecord()
+			saved.MayHaveSecondProgram = check.found.IsSameDevice && hasRepeatedUse(check.found.Record)
 			t.bindLock(check.key, check.client)
 		}
 		if !t.movesOtherFile(check) {
@@ -50,6 +51,18 @@ func (t *transaction) recordSave(check *saveCheck, version *record.Version, visi
 	return t.putLoadRecord(check.key, check.client, saved)
 }
 
+// mayHaveSecondProgram reports whether loaded, which may be nil, is of a save that another program of the device may lack.
+func mayHaveSecondProgram(loaded *record.LoadRecord) bool {
+	return loaded.GetMayHaveSecondProgram() || loaded.GetEarlier() != nil
+}
+
+// hasRepeatedUse returns conflict.ProgramEvidence.HasRepeatedUse for after a save by the device with loaded.
+func hasRepeatedUse(loaded *record.LoadRecord) bool {
+	hasTwoVersions := loaded.Previous != nil || loaded.ScannedDataId != 0
+	hasVersionTwice := loaded.IsLoadedTwice || loaded.MayBeLoadedTwice || isRecordOfWholeSave(loaded) && loaded.ReaderId != 0
+	return hasTwoVersions || hasVersionTwice || mayHaveSecondProgram(loaded)
+}
+
 // getEarlierRecord returns the record.LoadRecord.Earlier for after the save.
 func (check *saveCheck) getEarlierRecord() *record.LoadRecord {
 	switch earlier := check.found.Record; {
@@ -65,7 +78,7 @@ func (check *saveCheck) getEarlierRecord() *record.LoadRecord {
 		return &record.LoadRecord{Content: earlier.Content, StreamBytes: earlier.StreamBytes, Previous: earlier.Previous, PreviousStreamBytes: earlier.PreviousStreamBytes}
 	case earlier.Content.GetSize() == earlier.StreamBytes: // The save has emptied the file first.
 		return earlier.Earlier
-	case earlier.MayBeLoadedTwice && check.found.IsSameDevice:
+	case earlier.MayBeLoadedTwice && earlier.ReaderId != 0 && check.found.IsSameDevice:
 		return &record.LoadRecord{Content: earlier.Content, StreamBytes: earlier.StreamBytes, IsPossibleLoad: true}
 	case earlier.Earlier != nil && earlier.ReaderId == 0 && check.found.IsSameDevice:
 		kept := proto.CloneOf(earlier.Earlier)

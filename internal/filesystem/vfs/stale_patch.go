@@ -67,8 +67,9 @@ func (t *transaction) describeWrites(check *saveCheck) (err error) {
 	}
 	isAppend := len(written) == 1 && written[0].start == size
 	evidence.Patch = conflict.PatchEvidence{
-		OverwritesData: draft.IsDataModified && !draft.IsNew && len(written) > 0 && !isAppend,
-		IsLocked:       draft.IsLocked, HasRead: len(draft.ReadRanges) > 0, FollowsPatch: check.found.Record.GetUnloadedDataId() != 0,
+		OverwritesData:       draft.IsDataModified && !draft.IsNew && len(written) > 0 && !isAppend,
+		OverwritesUnreadData: len(written.clip(size).subtract(decodeRanges(draft.ReadRanges))) > 0,
+		IsLocked:             draft.IsLocked, HasRead: len(draft.ReadRanges) > 0, FollowsPatch: check.found.Record.GetUnloadedDataId() != 0,
 		IsBesideWriter: draft.FirstBase != nil && !t.volume.haveSameData(draft.FirstBase, check.getOriginal()),
 	}
 	return nil

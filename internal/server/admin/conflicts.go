@@ -36,7 +36,7 @@ var reportKinds = map[record.Report_Kind]string{
 	record.Report_KIND_CUT_OFF_SAVE:    api.KindCutOffSave, record.Report_KIND_DAMAGED_SAVE: api.KindDamagedSave,
 	record.Report_KIND_DAMAGED_CONTENT: api.KindDamagedContent, record.Report_KIND_DAMAGED_STATE: api.KindDamagedState,
 	record.Report_KIND_POSSIBLY_INTERRUPTED_SAVE: api.KindPossiblyInterrupted, record.Report_KIND_REPLACED_AUXILIARY_FILE: api.KindReplacedAuxiliary,
-	record.Report_KIND_REPLACED_STREAM: api.KindReplacedStream,
+	record.Report_KIND_REPLACED_STREAM: api.KindReplacedStream, record.Report_KIND_UNPROVEN_SAVE: api.KindUnprovenSave,
 }
 
 // conflict is a conflict copy, which has a key and a save ID, or a report.
@@ -68,7 +68,7 @@ func (s *Service) ListConflicts(context.Context, api.Empty) ([]api.Conflict, err
 	return s.describeConflicts(false)
 }
 
-// ListAuxiliaryNotices returns the notices about lock files, caches and backups, which would bury the conflicts.
+// ListAuxiliaryNotices returns the notices about lock files, caches, backups and unproven saves, which would bury the conflicts.
 func (s *Service) ListAuxiliaryNotices(context.Context, api.Empty) ([]api.Conflict, error) {
 	return s.describeConflicts(true)
 }
@@ -78,7 +78,7 @@ func (s *Service) describeConflicts(isAuxiliary bool) ([]api.Conflict, error) {
 		return nil, err
 	}
 	conflicts, err := s.selectConflicts(func(report *record.Report) bool {
-		return (report.Kind == record.Report_KIND_REPLACED_AUXILIARY_FILE) == isAuxiliary
+		return report.IsAuxiliary() == isAuxiliary
 	})
 	conflicts = slices.DeleteFunc(conflicts, func(item conflict) bool { return isAuxiliary && item.report == nil })
 	descriptions := make([]api.Conflict, len(conflicts))

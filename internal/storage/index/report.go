@@ -17,3 +17,15 @@ func (x *Index) HasDamageReport(entry *record.Entry) (bool, error) {
 		return row != nil, err
 	})
 }
+
+// GetReport returns the open report with id, or nil.
+func (x *Index) GetReport(id uint64) (*record.Report, error) {
+	return readPublished(x, func(v *view) (*record.Report, error) {
+		key := v.formatIDKey(tableReports, id)
+		row, err := v.getRow(key)
+		if row == nil {
+			return nil, err
+		}
+		return decodeMessage[record.Report](key, row)
+	})
+}

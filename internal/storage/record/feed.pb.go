@@ -101,6 +101,8 @@ const (
 	Report_KIND_POSSIBLY_INTERRUPTED_SAVE Report_Kind = 91
 	// From format version 4: detail holds the data of a directory's named stream that a write has replaced unread.
 	Report_KIND_REPLACED_STREAM Report_Kind = 92
+	// From format version 4: saves of one device were presumed, without proof, to continue the versions that they replaced.
+	Report_KIND_UNPROVEN_SAVE Report_Kind = 95
 )
 
 // Enum value maps for Report_Kind.
@@ -119,6 +121,7 @@ var (
 		90: "KIND_REPLACED_AUXILIARY_FILE",
 		91: "KIND_POSSIBLY_INTERRUPTED_SAVE",
 		92: "KIND_REPLACED_STREAM",
+		95: "KIND_UNPROVEN_SAVE",
 	}
 	Report_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":               0,
@@ -134,6 +137,7 @@ var (
 		"KIND_REPLACED_AUXILIARY_FILE":   90,
 		"KIND_POSSIBLY_INTERRUPTED_SAVE": 91,
 		"KIND_REPLACED_STREAM":           92,
+		"KIND_UNPROVEN_SAVE":             95,
 	}
 )
 
@@ -1998,7 +2002,7 @@ const file_feed_proto_rawDesc = "" +
 	"\tKIND_MAKE\x10\x01\x12\r\n" +
 	"\tKIND_MOVE\x10\x02\x12\x0f\n" +
 	"\vKIND_REMOVE\x10\x03\x12\x15\n" +
-	"\x11KIND_SET_METADATA\x10\x04\"\x98\x05\n" +
+	"\x11KIND_SET_METADATA\x10\x04\"\xb0\x05\n" +
 	"\x06Report\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.sitefs.record.Report.KindR\x04kind\x12\x12\n" +
@@ -2009,7 +2013,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x04name\x18\a \x01(\tR\x04name\x12\x16\n" +
 	"\x06detail\x18\b \x01(\tR\x06detail\x120\n" +
 	"\aversion\x18\t \x01(\v2\x16.sitefs.record.VersionR\aversion\x12?\n" +
-	"\x0fdamaged_content\x18\x14 \x01(\v2\x16.sitefs.record.ContentR\x0edamagedContent\"\xcf\x02\n" +
+	"\x0fdamaged_content\x18\x14 \x01(\v2\x16.sitefs.record.ContentR\x0edamagedContent\"\xe7\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_VOID_MOVE\x10\x01\x12\x1d\n" +
@@ -2024,7 +2028,8 @@ const file_feed_proto_rawDesc = "" +
 	"\x10KIND_LOST_CHANGE\x10P\x12 \n" +
 	"\x1cKIND_REPLACED_AUXILIARY_FILE\x10Z\x12\"\n" +
 	"\x1eKIND_POSSIBLY_INTERRUPTED_SAVE\x10[\x12\x18\n" +
-	"\x14KIND_REPLACED_STREAM\x10\\\"\xf7\x03\n" +
+	"\x14KIND_REPLACED_STREAM\x10\\\x12\x16\n" +
+	"\x12KIND_UNPROVEN_SAVE\x10_\"\xf7\x03\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +

@@ -95,8 +95,10 @@ type LoadRecord struct {
 	MayBeLoadedTwice bool `protobuf:"varint,88,opt,name=may_be_loaded_twice,json=mayBeLoadedTwice,proto3" json:"may_be_loaded_twice,omitempty"`
 	// The device wrote the whole of previous, so a save has followed its earlier load.
 	IsPreviousOwnSave bool `protobuf:"varint,89,opt,name=is_previous_own_save,json=isPreviousOwnSave,proto3" json:"is_previous_own_save,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The device has saved the version, and another of its programs may have an earlier one. It needs less evidence than earlier.
+	MayHaveSecondProgram bool `protobuf:"varint,90,opt,name=may_have_second_program,json=mayHaveSecondProgram,proto3" json:"may_have_second_program,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *LoadRecord) Reset() {
@@ -384,6 +386,13 @@ func (x *LoadRecord) GetMayBeLoadedTwice() bool {
 func (x *LoadRecord) GetIsPreviousOwnSave() bool {
 	if x != nil {
 		return x.IsPreviousOwnSave
+	}
+	return false
+}
+
+func (x *LoadRecord) GetMayHaveSecondProgram() bool {
+	if x != nil {
+		return x.MayHaveSecondProgram
 	}
 	return false
 }
@@ -957,7 +966,7 @@ var File_load_proto protoreflect.FileDescriptor
 const file_load_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xdf\v\n" +
+	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\x96\f\n" +
 	"\n" +
 	"LoadRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
@@ -1001,7 +1010,8 @@ const file_load_proto_rawDesc = "" +
 	"moved_from\x18U \x01(\v2\x17.sitefs.record.FileNameR\tmovedFrom\x12)\n" +
 	"\x10deferred_verdict\x18V \x01(\rR\x0fdeferredVerdict\x12-\n" +
 	"\x13may_be_loaded_twice\x18X \x01(\bR\x10mayBeLoadedTwice\x12/\n" +
-	"\x14is_previous_own_save\x18Y \x01(\bR\x11isPreviousOwnSaveJ\x04\b\x03\x10\x04\"\x8b\x01\n" +
+	"\x14is_previous_own_save\x18Y \x01(\bR\x11isPreviousOwnSave\x125\n" +
+	"\x17may_have_second_program\x18Z \x01(\bR\x14mayHaveSecondProgramJ\x04\b\x03\x10\x04\"\x8b\x01\n" +
 	"\tViewLayer\x120\n" +
 	"\acontent\x18\x01 \x01(\v2\x16.sitefs.record.ContentR\acontent\x12\x1b\n" +
 	"\tdata_size\x18\x02 \x01(\x03R\bdataSize\x12\x16\n" +

@@ -257,8 +257,9 @@ const (
 	KindReplacedStream      = "replaced_stream"
 	// KindPossiblyInterrupted is a delete just before its gateway stopped.
 	KindPossiblyInterrupted = "possibly_interrupted_save"
-	// KindReplacedAuxiliary is only in the result of ListAuxiliaryNotices.
+	// KindReplacedAuxiliary and KindUnprovenSave are only in the result of ListAuxiliaryNotices.
 	KindReplacedAuxiliary = "replaced_auxiliary_file"
+	KindUnprovenSave      = "unproven_save"
 )
 
 // Conflict is a conflict copy or a report that waits for an administrator.
