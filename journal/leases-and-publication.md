@@ -103,3 +103,17 @@ What remains:
 
 Withholding R to see a reload cost that open its durability ([spec-1](bugs/spec-1.md), [spec-7](bugs/spec-7.md)), and exposed a fault of the kernel's `sendfile` ([linux6-2](bugs/linux6-2.md)).
 A grant of R now counts as a possible load. Withholding only H was built first. MS-SMB2 ties durability to H, so it was removed: a reload through a previewer's cached handle is invisible, which can cost a needless copy.
+
+### Attempts at one rule for all clients
+
+Three exceptions remain: the break after 100 ms, and two rules that recognize Linux. Each was replaced by the general rule, and restored.
+
+| Attempt | Result |
+|---|---|
+| Every break precedes the reply, with no delay of 100 ms | 8 of the 111 passing lease, oplock and durable tests of smbtorture fail: `durable-open.alloc-size`, `delete_on_close1`, `delete_on_close2` and `read-only`, `durable-v2-setinfo`, `oplock.brl1` and `brl3`, and `lease.timeout` |
+| A short append is saved at once for every open with a lease key and all sharing | Other clients' half-written saves are published, and `TestDeferredCloseDoesNotPublishNextSave`, `TestDeferredCloseOfOtherClientsDoesNotPublishAppend` and `TestEveryReconnectFailsAfterDiscardedWrites` fail |
+| Every client's first FLUSH after an overwrite beside an open writer is skipped ([clients6-4](bugs/clients6-4.md)) | The tests of `smb/files` pass, but only because none covers it: a program's real FLUSH would be answered and not be durable |
+
+Not built, for the last: break the cache's write caching before the overwrite, so that its cached writes arrive first. The wait needs a timeout, which would then decide what is saved.
+
+W and H together are limited to 10 s again, since a client that sends no write triggers no other rule ([kill-1](bugs/kill-1.md)). The break now always takes H, because durability no longer depends on that.
