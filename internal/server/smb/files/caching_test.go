@@ -143,6 +143,27 @@ func TestUnansweredBreakTimesOut(t *testing.T) {
 	})
 }
 
+func TestLocalSaveRevokesWhatUnansweredBreakHasLeft(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+		alice.open("plan.dwg", forReading.withLease(1))
+		bob.requireContent("plan.dwg", "v1")
+		requireCaching(t, alice.receiveBreak(time.Millisecond), cachingRead|cachingHandle)
+		bob.save("plan.dwg", "v2")
+		requireCaching(t, alice.receiveBreak(time.Millisecond), cachingNone)
+	})
+}
+
+func TestQueuedBreakOfReadCachingFollowsTimeout(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+		writer := bob.open("plan.dwg", forEditing)
+		file := alice.open("plan.dwg", forEditing.withLease(1))
+		file.write("v2")
+		requireCaching(t, alice.receiveBreak(time.Millisecond), cachingRead)
+		writer.write("v3")
+		requireCaching(t, alice.receiveBreak(DefaultBreakTimeout+time.Second), cachingNone)
+	})
+}
+
 func TestLostConnectionKeepsOnlyFlushedData(t *testing.T) {
 	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
 		alice.open("plan.dwg", forOverwriting).write("partial")

@@ -64,6 +64,16 @@ func TestLinuxAppendIsSavedAndKeepsHandleCaching(t *testing.T) {
 	})
 }
 
+func TestLinuxRewriteIsNoLogWhileItsBreakIsUnacknowledged(t *testing.T) {
+	runTwoSites(t, func(_ *testing.T, alice, bob, _ *testClient) {
+		file := alice.open("plan.dwg", forEditing.withLease(1).asKernel(security.GenericWrite))
+		file.setSize(0)
+		file.write("first half")
+		alice.session.End(EndConnectionLost)
+		bob.requireContent("plan.dwg", "v1")
+	})
+}
+
 func TestSaveBreaksLeaseOfOpenForAttributes(t *testing.T) {
 	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
 		file := alice.open("plan.dwg", forOverwriting)

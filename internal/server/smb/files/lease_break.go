@@ -223,7 +223,7 @@ func (s *Server) startBreakTimer(l *lease, timeout time.Duration) {
 
 // expireBreak ends l without an acknowledgement.
 func (s *Server) expireBreak(l *lease) {
-	if l.unconfirmedState = l.announcedState; l.isRevoked {
+	if l.unconfirmedState = l.announcedState; l.requiredState&cachingRead == 0 {
 		s.revokeUnconfirmedState(l)
 	}
 	s.recordHandleCachingLoss(l, cachingNone)

@@ -110,6 +110,9 @@ func (s *Server) endCachingAtSave(saver, other *open) {
 	if other == saver || other.stream != saver.stream || other.state == openCreating || !saver.isModified {
 		return
 	}
+	if l := other.lease; l != nil && l.state == cachingNone && !l.isHeldBy(saver) {
+		s.revokeUnconfirmedState(l)
+	}
 	if cachesOnlyAttributes := other.access&(readDataAccess|writeDataAccess) == 0; cachesOnlyAttributes && other.lease != nil && !other.lease.isHeldBy(saver) {
 		s.breakLease(other.lease, cachingNone)
 	}
