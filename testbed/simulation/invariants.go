@@ -77,7 +77,7 @@ func (m *machine) observePut(objectKey string, body []byte) {
 		return
 	}
 	if m.checkPacks(header); m.programs != nil {
-		m.programs.observePut(header, m.scheduler.Now())
+		m.observeProgramPut(header)
 	}
 	if header.Head.IsTombstone {
 		m.model.tombstoneGenerations[namespace.NewKey(header.DirectoryId, header.Head.Name)] = header.Generation

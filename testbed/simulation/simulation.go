@@ -47,7 +47,9 @@ type Result struct {
 	TakeoverCount, SplitCount int64
 	// CheckedReclaimCount counts the reclaimed handles whose answered writes were read back.
 	CheckedReclaimCount int64
-	SMB                 smbclient.Counts
+	// ExcusedMixCount counts the mixed reads and versions that a known issue explains.
+	ExcusedMixCount int64
+	SMB             smbclient.Counts
 }
 
 // Add adds the counts of other.
@@ -55,6 +57,7 @@ func (r *Result) Add(other Result) {
 	r.StepCount += other.StepCount
 	r.TakeoverCount += other.TakeoverCount
 	r.CheckedReclaimCount += other.CheckedReclaimCount
+	r.ExcusedMixCount += other.ExcusedMixCount
 	r.SMB.Add(other.SMB)
 	r.SplitCount += other.SplitCount
 	r.SaveCount += other.SaveCount

@@ -30,16 +30,35 @@ func TestSeedsKeepThePromises(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(20) {
-		hasPairs := seed%5 == 0
+	for seed := range uint64(26) {
+		hasPairs, hasSMBClients := seed%5 == 0, seed >= 20
 		var first, second strings.Builder
-		expected, _ := Run(Options{Seed: seed, HasPairs: hasPairs, Trace: &first})
-		actual, _ := Run(Options{Seed: seed, HasPairs: hasPairs, Trace: &second})
+		expected, _ := Run(Options{Seed: seed, HasPairs: hasPairs, HasSMBClients: hasSMBClients, Trace: &first})
+		actual, _ := Run(Options{Seed: seed, HasPairs: hasPairs, HasSMBClients: hasSMBClients, Trace: &second})
 		require.Equal(t, expected, actual, "seed %d", seed)
 		require.Equal(t, first.String(), second.String(), "seed %d", seed)
-		untraced, _ := Run(Options{Seed: seed, HasPairs: hasPairs})
+		untraced, _ := Run(Options{Seed: seed, HasPairs: hasPairs, HasSMBClients: hasSMBClients})
 		require.Equal(t, expected, untraced, "seed %d", seed)
 	}
+}
+
+func TestSMBClientsKeepThePromises(t *testing.T) {
+	var total Result
+	for hasPairs, seedCount := range map[bool]uint64{false: 40, true: 10} {
+		RunSeeds(t.Context(), Options{Seed: 1, HasPairs: hasPairs, HasSMBClients: true}, seedCount, runtime.GOMAXPROCS(0), func(result Result, err error) {
+			assert.NoError(t, err, "with pairs: %t", hasPairs)
+			total.Add(result)
+		})
+	}
+	require.Positive(t, total.SaveCount)
+	require.Positive(t, total.TakeoverCount)
+	require.Positive(t, total.SMB.CachedReadCount)
+	require.Positive(t, total.SMB.CachedWriteCount)
+	require.Positive(t, total.SMB.DeferredCloseCount)
+	require.Positive(t, total.SMB.SharedHandleCount)
+	require.Positive(t, total.SMB.BreakCount)
+	require.Positive(t, total.SMB.ReclaimCount)
+	require.Positive(t, total.SMB.LostHandleCount)
 }
 
 func TestPairsKeepThePromises(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"sitefs/internal/server/smb/files"
 	"sitefs/testbed/simulation/smbclient"
 )
 
@@ -27,6 +28,8 @@ type programFile struct {
 	name     string
 	openedAt time.Duration
 	use      *fileUse
+	// mayLackBreak is set once the client has left a break unacknowledged. Until its timeout, no server may send the next.
+	mayLackBreak bool
 }
 
 func (d *device) beginUse(name string) *programFile {
@@ -41,6 +44,7 @@ func (f *programFile) endUse() { f.use.descriptorCount-- }
 
 func (f *programFile) observeHandles() {
 	f.use.hadWritableHandle = f.use.hadWritableHandle || f.HasWritableHandle()
+	f.mayLackBreak = f.mayLackBreak || f.HasUnacknowledgedBreak(files.DefaultBreakTimeout+breakDeliveryBound)
 }
 
 // getVersionTime returns when the version that f reads may have been selected. A shared handle, and a cache with a
@@ -54,11 +58,26 @@ func (f *programFile) getVersionTime() time.Duration {
 
 // maySeeUnfinishedSave reports whether f could read a save in progress on any file server: its own device's, or that
 // of a colleague in the office if the device has the file open for writing.
-func (f *programFile) maySeeUnfinishedSave() bool {
+func (f *programFile) maySeeUnfinishedSave() bool { return len(f.listUnfinishedSaves()) > 0 }
+
+func (f *programFile) listUnfinishedSaves() (unfinished []*programSave) {
 	f.observeHandles()
-	return f.use.hadWritableHandle && slices.ContainsFunc(f.device.programs.saves[1:], func(saved *programSave) bool {
-		return saved.name == f.name && saved.device.office == f.device.office && saved.endedAt >= f.openedAt
-	})
+	for _, saved := range f.device.programs.saves[1:] {
+		if f.use.hadWritableHandle && saved.name == f.name && saved.device.office == f.device.office && saved.endedAt >= f.openedAt {
+			unfinished = append(unfinished, saved)
+		}
+	}
+	return unfinished
+}
+
+// readCheckedPage reads a page, and checks the cache afterwards.
+func (f *programFile) readCheckedPage(index int) ([]byte, error) {
+	f.observeHandles()
+	page, err := f.ReadPage(index)
+	if f.device.observeReadOfUnfinishedSaves(f.listUnfinishedSaves()); err == nil {
+		f.checkCache()
+	}
+	return page, err
 }
 
 // checkCache checks that the client's cache holds pages of one save.
@@ -68,7 +87,7 @@ func (f *programFile) checkCache() {
 		numbers = append(numbers, page[:min(1, len(page))]...)
 	}
 	slices.Sort(numbers)
-	if numbers = slices.Compact(numbers); len(numbers) > 1 && !f.maySeeUnfinishedSave() {
+	if numbers = slices.Compact(numbers); len(numbers) > 1 && !f.maySeeUnfinishedSave() && !f.mayLackBreak {
 		f.device.fail("the cache of %q at %s holds pages of the saves %v", f.name, f.device.name, numbers)
 	}
 }
@@ -78,8 +97,7 @@ func (f *programFile) checkRead(data []byte) (*programSave, error) {
 	d := f.device
 	loaded := d.programs.findSave(data)
 	if loaded == nil {
-		// The handle that replaces a shared one has the current version. That is a known issue.
-		if !f.maySeeUnfinishedSave() && !f.HasChangedHandle {
+		if !f.maySeeUnfinishedSave() && !f.mayLackBreak && !d.excuseMix(data, f.HasChangedHandle) {
 			d.fail("P3: %s read a mix from %q: %s", d.name, f.name, describePages(data))
 		}
 		return nil, errUnfinishedSave
@@ -98,6 +116,9 @@ func (f *programFile) checkFreshness(loaded *programSave) {
 	isOfficeConnected := d.programs.isStoreReliable && d.office.isHealthySince(selectedAt-freshnessBound)
 	if isOfficeConnected && loaded.replacedAt < selectedAt-freshnessBound {
 		d.fail("P3: %s read %v from %q, %v after it was replaced in the store", d.name, loaded, f.name, selectedAt-loaded.replacedAt)
+	}
+	if f.mayLackBreak {
+		return
 	}
 	for _, later := range d.programs.saves[loaded.number:] {
 		if later.name == f.name && later.device.office == d.office && later.acknowledgedAt < selectedAt-breakDeliveryBound && later.descendsFrom(loaded) {

@@ -39,7 +39,7 @@ func (g *gatewayMachine) newDevice(number int) *device {
 	lateBreakRate := drawElement(s, 0, 0, 0.2, 0.8)
 	d.config = smbclient.Config{
 		System: drawElement(s, smbclient.Windows, smbclient.MacOS, smbclient.Linux), CloseDelay: drawElement(s, time.Second, 10*time.Second, time.Minute),
-		OnReclaim: d.checkReclaim, Counts: &s.result.SMB,
+		OnReclaim: d.checkReclaim, OnCloseBesideWriter: d.observeCloseBesideWriter, Counts: &s.result.SMB,
 		DrawBreakResponse: func() (time.Duration, bool) {
 			if !s.drawChance(lateBreakRate) {
 				return 0, true

@@ -9,6 +9,7 @@ import (
 
 	"sitefs/internal/filesystem/history"
 	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/server/smb/files"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
 )
@@ -30,11 +31,16 @@ func (s *simulation) checkSMBEnd(devices []*device, names []string) error {
 	for _, d := range devices {
 		d.smb.CloseCachedHandles()
 	}
-	hasOpens := func(g *gatewayMachine) bool {
-		return g.process.fileServer == nil || len(g.process.fileServer.ListOpens()) > 0
-	}
-	if !s.waitUntil(silentClientTimeout+convergenceTimeout, func() bool { return !s.hasGateway(hasOpens) }) {
-		return errors.New("a gateway keeps a handle that no client has")
+	for _, g := range s.gateways {
+		var opens []files.OpenInfo
+		if !s.waitUntil(silentClientTimeout+convergenceTimeout, func() bool {
+			if g.process.fileServer != nil {
+				opens = g.process.fileServer.ListOpens()
+			}
+			return g.process.fileServer != nil && len(opens) == 0
+		}) {
+			return fmt.Errorf("%s keeps handles that no client has: %+v", g.name, opens)
+		}
 	}
 	if err := s.waitForConvergence(); err != nil {
 		return err
@@ -63,7 +69,7 @@ func (s *session) checkProgramSaves() error {
 			}
 			isStored[saved] = true
 		}
-		current, err := s.readProgramSave(entry.Version)
+		current, err := s.readProgramSave(namespace.LocateVersion(entry))
 		if err != nil {
 			return err
 		}
@@ -84,7 +90,7 @@ func (s *session) readProgramSave(version *record.Version) (*programSave, error)
 		return nil, fmt.Errorf("read a version of %q: %w", version.Name, err)
 	}
 	saved := s.programs.findSave(data)
-	if saved == nil {
+	if saved == nil && !s.excuseMix(data, false) {
 		return nil, fmt.Errorf("a version of %q from %s is a mix: %s", version.Name, version.Site, describePages(data))
 	}
 	return saved, nil

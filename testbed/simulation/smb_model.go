@@ -32,6 +32,8 @@ type programSave struct {
 	startedAt, endedAt, acknowledgedAt time.Duration
 	// replacedAt is when another version last replaced this one under a document's name in the store, or never.
 	replacedAt time.Duration
+	// meetsKnownIssue is set by the triggers in smb_known_issues.go.
+	meetsKnownIssue bool
 }
 
 func (p *programSave) String() string {
@@ -93,6 +95,15 @@ func describePages(data []byte) string {
 	return fmt.Sprintf("%sin %d bytes", text.String(), len(data))
 }
 
+func (m *programModel) getVersionSave(version *record.Version) *programSave {
+	return m.getSave(int(namespace.DataSize(version) % smbclient.PageBytes))
+}
+
+func (m *machine) observeProgramPut(header *record.EntryHeader) {
+	m.trace("put %v with %d bytes at %q, after %d skipped saves", m.programs.getVersionSave(header.Head), namespace.DataSize(header.Head), header.Path, len(header.History))
+	m.programs.observePut(header, m.scheduler.Now())
+}
+
 func (m *programModel) observePut(header *record.EntryHeader, now time.Duration) {
 	if key := namespace.NewKey(header.DirectoryId, header.Head.Name); !slices.Contains(m.keys, key) {
 		m.keys = append(m.keys, key)
@@ -104,7 +115,7 @@ func (m *programModel) observePut(header *record.EntryHeader, now time.Duration)
 		if previous := m.heads[header.Path]; previous != nil {
 			previous.replacedAt = now
 		}
-		head := m.getSave(int(namespace.DataSize(version) % smbclient.PageBytes))
+		head := m.getVersionSave(version)
 		if m.heads[header.Path] = head; head != nil {
 			head.replacedAt = never
 		}

@@ -110,12 +110,10 @@ func (p *program) pauseBetweenCalls(opened *programFile) {
 func (p *program) readAll(opened *programFile) (*programSave, error) {
 	var data []byte
 	for index := 0; len(data) == index*smbclient.PageBytes; index++ {
-		opened.observeHandles()
-		page, err := opened.ReadPage(index)
+		page, err := opened.readCheckedPage(index)
 		if err != nil {
 			return nil, err
 		}
-		opened.checkCache()
 		data = append(data, page...)
 		p.pauseBetweenCalls(opened)
 	}
@@ -137,7 +135,7 @@ func (p *program) view(name string) error {
 		return err
 	}
 	return p.withDescriptor(name, smbclient.OpenOptions{}, func(opened *programFile) error {
-		_, err := opened.ReadPage(0)
+		_, err := opened.readCheckedPage(0)
 		return err
 	})
 }

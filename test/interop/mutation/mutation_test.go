@@ -21,23 +21,24 @@ import (
 )
 
 func TestSimulationFailsWithoutEachRule(t *testing.T) {
-	checkMutations(t, mutations, false)
-	checkMutations(t, pairMutations, true)
+	checkMutations(t, mutations, simulation.Options{})
+	checkMutations(t, pairMutations, simulation.Options{HasPairs: true})
 }
 
-func checkMutations(t *testing.T, mutations map[string]mutation, hasPairs bool) {
+func checkMutations(t *testing.T, mutations map[string]mutation, mode simulation.Options) {
 	for rule, mutation := range mutations {
 		t.Run(rule, func(t *testing.T) {
 			t.Parallel()
-			seed := findViolatingSeed(t, filepath.Join(buildMutant(t, mutation.edits, "./test/interop/mutation/search"), "search"), mutation.expectedFailure, hasPairs)
-			_, err := simulation.Run(simulation.Options{Seed: seed, HasPairs: hasPairs})
+			options := mode
+			options.Seed = findViolatingSeed(t, filepath.Join(buildMutant(t, mutation.edits, "./test/interop/mutation/search"), "search"), mutation.expectedFailure, mode)
+			_, err := simulation.Run(options)
 			require.NoError(t, err, "the seed also fails with the rule in place")
 		})
 	}
 }
 
-func findViolatingSeed(t *testing.T, program, expectedFailure string, hasPairs bool) (seed uint64) {
-	command := exec.CommandContext(t.Context(), program, expectedFailure, strconv.FormatBool(hasPairs))
+func findViolatingSeed(t *testing.T, program, expectedFailure string, mode simulation.Options) (seed uint64) {
+	command := exec.CommandContext(t.Context(), program, expectedFailure, strconv.FormatBool(mode.HasPairs), strconv.FormatBool(mode.HasSMBClients))
 	command.Env = append(os.Environ(), "GOGC=1000") // Runs keep little, so collections would dominate.
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)

@@ -2,7 +2,11 @@
 
 package mutation
 
-import "testing"
+import (
+	"testing"
+
+	"sitefs/testbed/simulation"
+)
 
 const lostAnsweredWrite = "answered bytes"
 
@@ -17,7 +21,7 @@ func TestSimulationFailsWithoutEachRecoveryRule(t *testing.T) {
 		"unreclaimed writes become a cut-off save": {"no cut-off save", []edit{
 			{"filesystem/vfs/handle_recovery.go", "!log.isResumed {", "false {"},
 		}},
-	}, false)
+	}, simulation.Options{})
 	checkMutations(t, map[string]mutation{
 		"a write waits for the standby": {lostAnsweredWrite, []edit{
 			{"storage/continuity/continuity.go", "wait != nil {", "false {"},
@@ -25,5 +29,5 @@ func TestSimulationFailsWithoutEachRecoveryRule(t *testing.T) {
 		"an isolated primary gives up its handles": {lostAnsweredWrite, []edit{
 			{"replication/pair/term.go", "if mayStandbyContinueEpoch(f) {", "if false {"},
 		}},
-	}, true)
+	}, simulation.Options{HasPairs: true})
 }

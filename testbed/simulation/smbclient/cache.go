@@ -2,6 +2,7 @@ package smbclient
 
 import (
 	"slices"
+	"time"
 
 	"sitefs/internal/platform"
 	"sitefs/internal/server/smb/smbtest"
@@ -20,8 +21,9 @@ type file struct {
 	leaseKey   [16]byte
 	leaseState uint32
 	leaseEpoch uint16
-	// isBreaking is set until the client acknowledges the last break, or the lease ends. It defers no CLOSE meanwhile.
-	isBreaking bool
+	// breakTime is when the last break arrived, or zero once that is acknowledged or the lease has ended. The client
+	// defers no CLOSE meanwhile.
+	breakTime time.Time
 	// pages holds what was read under the lease, by index. purgeCount lets a read notice a break that has overtaken it.
 	pages      map[int][]byte
 	purgeCount int
@@ -39,7 +41,7 @@ func (f *file) purge() {
 
 func (f *file) setLeaseState(state uint32) {
 	if f.leaseState = state; state&cachesReads == 0 {
-		f.isBreaking = false
+		f.breakTime = time.Time{}
 		f.purge()
 	}
 }
@@ -62,7 +64,8 @@ func (c *Client) ReceiveBreak(body []byte) {
 	}
 	c.Counts.BreakCount++
 	f, s, state, needsAcknowledgement := c.files[index], c.session, wire.Uint32(body, 28), wire.Uint32(body, 4) != 0
-	f.leaseEpoch, f.isBreaking = wire.Uint16(body, 2), needsAcknowledgement
+	breakTime := c.Runtime.Now()
+	f.leaseEpoch, f.breakTime = wire.Uint16(body, 2), breakTime
 	f.setLeaseState(f.leaseState & state)
 	delay, isAcknowledged := c.DrawBreakResponse()
 	c.Runtime.Go(func() {
@@ -80,16 +83,18 @@ func (c *Client) ReceiveBreak(body []byte) {
 			f.closeCachedHandles()
 		}
 		if needsAcknowledgement && isAcknowledged {
-			f.isBreaking = false
-			_ = c.exchange(s, nil, f.encodeAcknowledgement(state)) // Clients ignore a refusal.
+			_ = c.exchange(s, nil, f.encodeAcknowledgement(state)) // Linux ignores a refusal.
+			if f.breakTime.Equal(breakTime) {
+				f.breakTime = time.Time{}
+			}
 		}
 	})
 }
 
-// closeCachedHandles tries once to close each handle that has no descriptor.
+// closeCachedHandles tries once to close each handle that has no descriptor and needs no reclaim.
 func (f *file) closeCachedHandles() {
 	for _, h := range slices.Clone(f.handles) {
-		if len(h.descriptors) == 0 && h.remove() {
+		if len(h.descriptors) == 0 && h.session == f.session && h.remove() {
 			_ = f.exchange(h.session, nil, smbtest.NewClose(h.id)) // No program waits for the result.
 		}
 	}

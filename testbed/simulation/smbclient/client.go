@@ -48,7 +48,9 @@ type Config struct {
 	DrawBreakResponse func() (delay time.Duration, isAcknowledged bool)
 	// OnReclaim follows the reclaim of a handle with answered writes. readPage reads through it, past the cache.
 	OnReclaim func(name string, answeredPages map[int][]byte, readPage func(index int) ([]byte, error))
-	Counts    *Counts
+	// OnCloseBesideWriter precedes the CLOSE of a writable handle whose last descriptor closes while the file has another.
+	OnCloseBesideWriter func(name string)
+	Counts              *Counts
 }
 
 // Counts counts what clients did.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"sitefs/internal/server/smb/smbtest"
 )
@@ -145,7 +146,7 @@ func (d *Descriptor) Close() (err error) {
 		err = h.writeBack()
 	}
 	h.descriptors = slices.DeleteFunc(h.descriptors, func(other *Descriptor) bool { return other == d })
-	mayDefer := !h.isBreaking && (h.mayCache(cachesAll) || h.System != Linux && h.mayCache(cachesHandles))
+	mayDefer := h.breakTime.IsZero() && (h.mayCache(cachesAll) || h.System != Linux && h.mayCache(cachesHandles))
 	switch {
 	case len(h.descriptors) > 0 && h.System == Linux:
 		return cmp.Or(err, ErrCloseUnconfirmed)
@@ -154,6 +155,9 @@ func (d *Descriptor) Close() (err error) {
 	case mayDefer && cmp.Or(err, h.writeError, h.lossError) == nil:
 		h.deferClose()
 		return nil
+	}
+	if h.options.Write && slices.ContainsFunc(h.handles, func(other *handle) bool { return other != h && other.options.Write }) {
+		h.OnCloseBesideWriter(h.name)
 	}
 	return cmp.Or(err, h.close())
 }
@@ -172,6 +176,11 @@ func (d *Descriptor) UpgradeLease() {
 
 // GetCachedPages returns the pages that the file's cache holds, by index. The caller must not change them.
 func (d *Descriptor) GetCachedPages() map[int][]byte { return d.handle.pages }
+
+// HasUnacknowledgedBreak reports whether the file's lease has such a break, which arrived less than maxAge ago.
+func (d *Descriptor) HasUnacknowledgedBreak(maxAge time.Duration) bool {
+	return d.handle.Runtime.Now().Sub(d.handle.breakTime) < maxAge
+}
 
 // HasWritableHandle reports whether the file's cache has a handle with write access, even a cached one.
 func (d *Descriptor) HasWritableHandle() bool {

@@ -181,13 +181,15 @@ func (h *handle) truncate(size int) error {
 	return h.writeError
 }
 
+func (h *handle) holdsLease() bool { return h.hasLease && h.session == h.file.session }
+
 // remove reports whether h was among the handles of its file. The lease ends with the last handle that has it.
 func (h *handle) remove() bool {
 	index := slices.Index(h.handles, h)
 	if index < 0 {
 		return false
 	}
-	if h.handles = slices.Delete(h.handles, index, index+1); !slices.ContainsFunc(h.handles, func(other *handle) bool { return other.hasLease }) {
+	if h.handles = slices.Delete(h.handles, index, index+1); !slices.ContainsFunc(h.handles, (*handle).holdsLease) {
 		h.setLeaseState(0)
 	}
 	return true

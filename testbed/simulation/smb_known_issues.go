@@ -1,0 +1,42 @@
+package simulation
+
+import (
+	"slices"
+
+	"sitefs/testbed/simulation/smbclient"
+)
+
+// These open bugs of docs/known-issues.md cause mixes. A mix that one of them explains is counted, and fails no seed.
+// Delete a trigger together with its bug.
+
+// observeCloseBesideWriter is the trigger of leads-9: the CLOSE of an idle second handle publishes half a save.
+func (d *device) observeCloseBesideWriter(name string) {
+	for _, saved := range d.programs.saves[1:] {
+		if saved.device == d && saved.name == name && saved.endedAt == never {
+			saved.meetsKnownIssue = true
+		}
+	}
+}
+
+// observeReadOfUnfinishedSaves is the trigger of saves5-9: overlapping saves mix after one device has read the other's.
+func (d *device) observeReadOfUnfinishedSaves(unfinished []*programSave) {
+	if d.programs.maySavesOverlap && slices.ContainsFunc(unfinished, func(saved *programSave) bool { return saved.device != d }) {
+		for _, saved := range unfinished {
+			saved.meetsKnownIssue = true
+		}
+	}
+}
+
+// excuseMix reports whether data has a page of a save that met a trigger. hasChangedHandle is the trigger of
+// simulation-1: macOS has moved the reader to a handle of the current version.
+func (s *simulation) excuseMix(data []byte, hasChangedHandle bool) bool {
+	isExcused := hasChangedHandle
+	for page := range slices.Chunk(data, smbclient.PageBytes) {
+		saved := s.programs.getSave(int(page[0]))
+		isExcused = isExcused || saved != nil && saved.meetsKnownIssue
+	}
+	if isExcused {
+		s.result.ExcusedMixCount++
+	}
+	return isExcused
+}
