@@ -29,7 +29,7 @@ func newFileServer(owner *process, opened *site.Site, started pair.Term) *fileSe
 		owner: owner, waitUntilCurrent: started.WaitUntilCurrent, memory: quota.Pool{Limit: 1 << 30}, tasks: platform.NewGroup(owner),
 		Server: files.NewServer(files.Config{
 			FileSystem: opened.Volume, Logger: owner.logger, Runtime: owner, StateDisk: started.Site.Journal.Disk, BootSalt: started.ID,
-			MayLackPeerState: started.MayLackPeerWrites, IsSplitSuspected: started.IsSplitSuspected,
+			MayLackPeerState: started.MayLackPeerWrites,
 		}),
 	}
 }

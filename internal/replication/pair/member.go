@@ -60,8 +60,7 @@ type Term struct {
 	// IsIsolated reports whether the member reaches neither its peer nor the store, so that the peer may serve too.
 	IsIsolated func() bool
 	// MayLackPeerWrites reports whether the peer may have accepted writes that this member has no record of.
-	// IsSplitSuspected implies it, and ends splitTimeout after the last sign of a split.
-	MayLackPeerWrites, IsSplitSuspected func() bool
+	MayLackPeerWrites func() bool
 }
 
 // Member is one of the two gateways of a site. It is safe for concurrent use.

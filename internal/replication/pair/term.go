@@ -185,10 +185,6 @@ func (m *Member) startTerm(f facts) error {
 		mayStandbyServe := a.hasLostStandby.Load() && a.isPeerUnaccounted.Load()
 		return int64(m.getTime()) < a.splitExpiry.Load() || a.mayPeerServe.Load() || mayStandbyServe || isPeerUnmerged()
 	}
-	term.IsSplitSuspected = func() bool {
-		now := m.getTime()
-		return int64(now) < a.splitExpiry.Load() || a.mayPeerServe.Load() || f.isForced && now < f.now+splitTimeout && isPeerUnmerged()
-	}
 	term.IsIsolated = func() bool {
 		m.mu.Lock()
 		defer m.mu.Unlock()

@@ -15,7 +15,7 @@ func (g *gateway) getServerConfig() smb.Config {
 	c := g.getStaticServerConfig()
 	c.FileSystem, c.IsBlocked, c.StateDisk = g.site.Volume, g.blockList.IsBlocked, g.stateDisk
 	c.BootSalt, c.WaitUntilCurrent = g.term.ID, g.waitUntilCurrent
-	c.MayLackPeerState, c.IsSplitSuspected = g.term.MayLackPeerWrites, g.term.IsSplitSuspected
+	c.MayLackPeerState = g.term.MayLackPeerWrites
 	return c
 }
 

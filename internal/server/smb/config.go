@@ -23,11 +23,10 @@ type Config struct {
 	// ServerGUID must be stable across restarts and different for each gateway.
 	ServerGUID [16]byte
 	Shares     []Share
-	// StateDisk, BootSalt, MayLackPeerState and IsSplitSuspected are those of files.Config.
+	// StateDisk, BootSalt and MayLackPeerState are those of files.Config.
 	StateDisk        platform.Disk
 	BootSalt         string
 	MayLackPeerState func() bool
-	IsSplitSuspected func() bool
 	// WaitUntilCurrent, if set, returns nil once no other server can have replaced this one. An error ends the connection.
 	WaitUntilCurrent func(context.Context) error
 

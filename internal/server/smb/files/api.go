@@ -28,9 +28,8 @@ type Config struct {
 	// BootSalt must change whenever StateDisk loses unsynced writes without a reboot.
 	BootSalt string
 	// MayLackPeerState, if not nil, reports whether the other member of a pair may have records of unflushed
-	// writes that have not been passed to MergeUnflushedWrites. IsSplitSuspected, which is then required, reports
-	// whether even clients without a previous session may have come from there. Neither may block.
-	MayLackPeerState, IsSplitSuspected func() bool
+	// writes that have not been passed to MergeUnflushedWrites. It must not block.
+	MayLackPeerState func() bool
 	// MaxOpensPerSession limits the handles of one session.
 	MaxOpensPerSession int
 	// BreakTimeout limits the wait for the acknowledgement of a lease or oplock break.

@@ -20,6 +20,7 @@ const (
 	dataTagMarker      = 0x5D7
 	dataTagMarkerShift = 52
 	dataTagFileShift   = 32
+	dataTagFileMask    = 1<<(dataTagMarkerShift-dataTagFileShift) - 1
 )
 
 // computeDataTag returns 0 unless handle is that of a live file.
@@ -29,7 +30,7 @@ func computeDataTag(handle vfs.Handle, fileID uint64) (tag dataTag, isOwn bool) 
 		return 0, false
 	}
 	identity, _ := file.IdentifyData() // After an error the tag matches no data.
-	fileBits := fileID & (1<<(dataTagMarkerShift-dataTagFileShift) - 1)
+	fileBits := fileID & dataTagFileMask
 	return dataTag(dataTagMarker<<dataTagMarkerShift | fileBits<<dataTagFileShift | uint64(uint32(identity.DataID))), identity.IsOwn
 }
 
@@ -90,9 +91,19 @@ func (c *creation) trackUnleasedOpen(o *open) {
 	}
 }
 
+// accessKind says how likely an open that begins with an access is a reopen.
+type accessKind uint8
+
+const (
+	accessOther accessKind = iota
+	// accessFirstBytes is a read at offset 0, with which most new opens begin. The reopen may still be to come.
+	accessFirstBytes
+	accessEmptying
+)
+
 // admitUnleasedAccess precedes each read or change, and fails if o continues a lost handle that had other data. The
-// first access decides that. isStart says that a new open would begin with it.
-func (s *Server) admitUnleasedAccess(o *open, isStart bool) error {
+// first access decides that.
+func (s *Server) admitUnleasedAccess(o *open, first accessKind) error {
 	state := o.unleased
 	if state == nil {
 		return nil
@@ -106,8 +117,8 @@ func (s *Server) admitUnleasedAccess(o *open, isStart bool) error {
 		isOutdated := func(lost *writeRecord) bool {
 			return s.isOtherData(state.writer, lost.openID, lost.getDataTag(), tag, isOwn)
 		}
-		if state.mayBeReopen && !isStart {
-			if lost := s.unflushedWrites.takeLostOpen(state.writer, access, isOutdated); lost != nil && isOutdated(lost) {
+		if state.mayBeReopen && first != accessEmptying {
+			if lost := s.unflushedWrites.takeLostOpen(state.writer, access, first == accessFirstBytes, isOutdated); lost != nil && isOutdated(lost) {
 				tag, state.err = lost.getDataTag(), vfs.ErrStaleHandle // Its own reopen must fail too.
 			}
 		}

@@ -86,7 +86,7 @@ func (s *Server) scheduleOwnBreak(l *lease) {
 func (s *Server) endHandleCaching(ctx context.Context, o *open, kind changeKind) {
 	o.node.mu.Lock()
 	isFirstChange, mayDeferClose := !o.mustSendClose, o.getCaching()&cachingHandle != 0
-	isDelayed := !o.leaseKey.isSet || kind != changeOfBytes && !o.isLinux
+	isDelayed := !o.leaseKey.isSet || kind >= changeOfSize && !o.isLinux
 	if isDelayed {
 		s.scheduleOwnBreak(o.lease)
 	} else if o.mustSendClose = o.mustSendClose || mayDeferClose || o.isLinux; mayDeferClose {

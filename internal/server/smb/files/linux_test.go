@@ -147,10 +147,10 @@ func TestReopenByNameFailsAfterAnotherClientsSave(t *testing.T) {
 	for _, isSaved := range []bool{false, true} {
 		runWithEachFault(t, func(alice, bob *testClient, applyFault func()) {
 			reading := forReading.asKernel(security.GenericRead)
-			tryReadEnd := func(file testFile) wire.Status {
+			tryRead := func(file testFile, offset uint64) wire.Status {
 				body := newBody(wire.CommandRead, file.id)
 				wire.PutUint32(body, 4, 1)
-				wire.PutUint64(body, 8, 1)
+				wire.PutUint64(body, 8, offset)
 				_, status := alice.execute(wire.CommandRead, body)
 				return status
 			}
@@ -160,9 +160,10 @@ func TestReopenByNameFailsAfterAnotherClientsSave(t *testing.T) {
 				bob.save("plan.dwg", content)
 			}
 			applyFault()
+			alice.requireStatus(tryRead(alice.open("plan.dwg", reading), 0), expected)
 			alice.open("plan.dwg", reading).requireRead(content)
-			alice.requireStatus(tryReadEnd(alice.open("plan.dwg", reading)), expected)
-			alice.requireStatus(tryReadEnd(alice.open("plan.dwg", reading)), wire.StatusSuccess)
+			alice.requireStatus(tryRead(alice.open("plan.dwg", reading), 1), expected)
+			alice.requireStatus(tryRead(alice.open("plan.dwg", reading), 1), wire.StatusSuccess)
 		})
 	}
 }

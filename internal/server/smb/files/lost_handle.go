@@ -15,7 +15,8 @@ import (
 //
 // Invariant: no request continues a lost handle that may have had unsaved writes, or that had other data than its file
 // has now. A reconnect names the handle that it continues. An open by name may continue any lost handle of its client
-// cache or, without a lease, of its client and path. See journal/reclaiming-handles.md.
+// cache or, without a lease, of its client and file. Any open of that client may resume a lost rewrite.
+// See journal/reclaiming-handles.md.
 
 var errWritesDiscarded = errors.New("the client's earlier writes to the file were discarded")
 
@@ -27,17 +28,46 @@ func computeWriterKey(client vfs.Client, path string) writerKey {
 	return writerKey(hash[:])
 }
 
+// fileKey identifies a client, a user and a file under any name. It is 0 if the file is unknown. A collision can cause a
+// needless error.
+type fileKey uint32
+
+// computeFileKey uses only the bits of fileID that a dataTag has.
+func computeFileKey(client vfs.Client, fileID uint64) fileKey {
+	clientKey := computeWriterKey(client, "")
+	return fileKey(wire.Uint32(clientKey[:], 0) ^ uint32(fileID&dataTagFileMask))
+}
+
+// computeHandleFileKey is computeFileKey for the file of the handle id, unless that is a named stream.
+func computeHandleFileKey(client vfs.Client, id wire.FileID) fileKey {
+	tag := id.Volatile - id.Persistent
+	if tag>>dataTagMarkerShift != dataTagMarker {
+		return 0
+	}
+	return computeFileKey(client, tag>>dataTagFileShift)
+}
+
 // recordUnflushedWrite precedes the response to each change of the content through o. The caller holds node.mu.
 func (s *Server) recordUnflushedWrite(o *open) {
 	o.lastWriteSequence = o.node.writeSequence.Add(1)
 	if o.writeRecord == nil {
-		s.addWriteRecord(o)
+		s.addWriteRecord(o, o.wasOverwritten && !o.hasWritten)
 	}
 }
 
-func (s *Server) addWriteRecord(o *open) {
+// recordRewrite follows recordUnflushedWrite if the change has emptied the file.
+func (s *Server) recordRewrite(o *open) {
+	o.node.mu.Lock()
+	defer o.node.mu.Unlock()
+	if o.writeRecord != nil { // A concurrent FLUSH may have saved the change.
+		s.unflushedWrites.markRewrite(o.writeRecord)
+	}
+}
+
+func (s *Server) addWriteRecord(o *open, isRewrite bool) {
 	o.writeRecord = &writeRecord{
 		openID: o.id.Persistent, cacheKey: o.getCacheKey(), writer: computeWriterKey(o.client, o.getClientPath()), isUncached: o.lease == nil && !o.leaseKey.isSet,
+		file: computeHandleFileKey(o.client, o.id), isRewrite: isRewrite,
 	}
 	s.unflushedWrites.add(o.writeRecord)
 }
@@ -55,9 +85,9 @@ func (s *Server) setClientPath(o *open, path string) {
 	if o.requestedPath = path; o.lease != nil {
 		o.lease.path.Store(&path)
 	}
-	if o.writeRecord != nil {
+	if previous := o.writeRecord; previous != nil {
 		s.releaseWriteRecord(o, false)
-		s.addWriteRecord(o)
+		s.addWriteRecord(o, previous.isRewrite)
 	}
 }
 
@@ -87,7 +117,9 @@ func (c *creation) getFailedReconnectStatus(id wire.FileID) wire.Status {
 	s := c.server
 	mayWrite := security.MapGenericRights(c.desiredAccess)&writeDataAccess != 0
 	if mayWrite && !s.hasIssued(id) && s.mayLackRecords() {
-		s.unflushedWrites.addLost(&writeRecord{openID: id.Persistent, cacheKey: c.leaseKey.getCacheKey(), writer: computeWriterKey(c.client, c.getLeasePath())})
+		s.unflushedWrites.addLost(&writeRecord{
+			openID: id.Persistent, cacheKey: c.leaseKey.getCacheKey(), writer: computeWriterKey(c.client, c.getLeasePath()), file: computeHandleFileKey(c.client, id),
+		})
 	}
 	switch {
 	case s.unflushedWrites.isReconnectRefused(id.Persistent, c.leaseKey.getCacheKey()):
@@ -99,9 +131,12 @@ func (c *creation) getFailedReconnectStatus(id wire.FileID) wire.Status {
 }
 
 // lossGuard fails the changes of opens that may continue a save whose earlier writes are lost, until one of them
-// empties the file. The opens of one client cache share it. It is guarded by node.mu.
+// starts again. The opens of one client cache share it. It is guarded by node.mu.
 type lossGuard struct {
 	records []*writeRecord
+	// mayBeReopen says that the application may know of no failure, so that only emptying the file starts again.
+	// Otherwise it may be resuming a rewrite, and a write at offset 0 starts again too.
+	mayBeReopen bool
 	// hasFailed says that the client has had an error, and isLifted that it has begun a new save.
 	hasFailed, isLifted bool
 }
@@ -124,31 +159,65 @@ func (c *creation) guardAgainstLostWrites(n *node, o *open) {
 		return
 	}
 	writer := computeWriterKey(c.client, c.getLeasePath())
-	records, isOwnCache := s.unflushedWrites.findLostWrites(writer, o.getCacheKey())
+	var file fileKey
+	if !o.isNamedStream {
+		file = computeFileKey(c.client, c.info.FileID)
+	}
+	lost := s.unflushedWrites.findLostWrites(writer, o.getCacheKey(), file)
 	hasReopenForm := c.disposition == dispositionOpen && c.oplockLevel == oplockNone
 	mayLackRecord := mayLackRecords && s.arrivals.recordOpen(c.client, writer, s.runtime.Now()) && hasReopenForm
-	mayContinue := isOwnCache || !c.leaseKey.isSet && len(records) > 0 || mayLackRecord
+	mayBeReopen := lost.isOwnCache || !c.leaseKey.isSet && lost.isUnresolved || mayLackRecord
+	mayResume := lost.isRewrite && c.info.Size > 0
 	switch {
-	case c.action != createActionOpened || !mayContinue:
-		o.mayFlushLostWrites = o.mayFlushLostWrites || o.wasOverwritten && isOwnCache
-		s.unflushedWrites.resolveLostWrites(records)
+	case c.action != createActionOpened || !mayBeReopen && !mayResume:
+		o.mayFlushLostWrites = o.mayFlushLostWrites || o.wasOverwritten && lost.isOwnCache
+		s.unflushedWrites.resolveLostWrites(lost.records, true)
 	case o.guard == nil:
-		o.guard = &lossGuard{records: records}
+		o.guard = &lossGuard{records: lost.records, mayBeReopen: mayBeReopen}
+		if !mayBeReopen {
+			s.unflushedWrites.resolveLostWrites(lost.records, false)
+		}
 	}
 }
 
-// admitChange precedes each change of data through o. After its error, the client's next open is an ordinary one.
-func (s *Server) admitChange(o *open, isEmptying bool) error {
+// forgetLostWrites follows the replacement of the file of writer by its client.
+func (s *Server) forgetLostWrites(writer writerKey) {
+	s.unflushedWrites.resolveLostWrites(s.unflushedWrites.findLostWrites(writer, [16]byte{}, 0).records, true)
+}
+
+// recordLoad precedes the CLOSE of o. A load begins a new save, but a read of a header, as for an icon, does not.
+func (s *Server) recordLoad(o *open) {
+	if !o.hasRead.Load() || o.access&writeDataAccess != 0 || !s.mayLackPeerRecords() && !s.unflushedWrites.hasLostWrites() {
+		return
+	}
+	if info, err := o.handle.Info(); err != nil || 2*o.readByteCount.Load() < info.Size {
+		return
+	}
+	o.node.mu.Lock()
+	defer o.node.mu.Unlock()
+	writer := computeWriterKey(o.client, o.getClientPath())
+	s.arrivals.recordLoad(o.client, writer)
+	// Until the client has had an error, the lost handle's program may be running beside the one that loads.
+	if lost := s.unflushedWrites.findLostWrites(writer, [16]byte{}, computeHandleFileKey(o.client, o.id)); !lost.isUnresolved {
+		s.unflushedWrites.resolveLostWrites(lost.records, true)
+	}
+}
+
+// admitChange precedes each change of data through o. After its error, the client's next open is no reopen.
+func (s *Server) admitChange(o *open, kind changeKind) error {
+	isEmptying, access := kind == changeToEmpty, accessOther
 	if isEmptying {
+		access = accessEmptying
 		o.skipFlushOfLostWrites() // Any later FLUSH is the application's.
 	}
-	if err := s.admitUnleasedAccess(o, isEmptying); err != nil || o.guard == nil {
+	if err := s.admitUnleasedAccess(o, access); err != nil || o.guard == nil {
 		return err
 	}
 	o.node.mu.Lock()
 	defer o.node.mu.Unlock()
-	s.unflushedWrites.resolveLostWrites(o.guard.records)
-	if o.guard.isLifted = o.guard.isLifted || isEmptying; o.guard.isLifted {
+	isRestart := isEmptying || kind == changeOfFirstBytes && !o.guard.mayBeReopen && !o.guard.hasFailed
+	o.guard.isLifted = o.guard.isLifted || isRestart
+	if s.unflushedWrites.resolveLostWrites(o.guard.records, o.guard.isLifted); o.guard.isLifted {
 		return nil
 	}
 	o.guard.hasFailed = true
@@ -159,12 +228,12 @@ func (s *Server) admitChange(o *open, isEmptying bool) error {
 // may be the FLUSH that Linux sends before it empties a file.
 func (s *Server) admitFlush(o *open) error {
 	o.node.mu.Lock()
-	isSuspect := o.guard != nil && (o.guard.hasFailed || !o.leaseKey.isSet)
+	isSuspect := o.guard != nil && (o.guard.hasFailed || o.guard.mayBeReopen && !o.leaseKey.isSet)
 	o.node.mu.Unlock()
 	if !isSuspect {
 		return nil
 	}
-	return s.admitChange(o, false)
+	return s.admitChange(o, changeOfBytes)
 }
 
 // skipFlushOfLostWrites reports whether a FLUSH through o would save only the cached writes of an earlier handle. For

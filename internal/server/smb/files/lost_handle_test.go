@@ -194,6 +194,46 @@ func TestCachedWritesOfLostHandleFailAfterRename(t *testing.T) {
 	})
 }
 
+func TestCachedWritesOfLostHandleFailWithNewNameAndLeaseKey(t *testing.T) {
+	runWithEachFault(t, func(alice, bob *testClient, applyFault func()) {
+		alice.open("plan.dwg", forEditing.withLease(1)).write("w")
+		applyFault()
+		bob.renamePath("plan.dwg", "final.dwg")
+		second := alice.open("final.dwg", forEditing.withLease(2))
+		alice.requireStatus(second.tryWriteAtOffset("2", 1), wire.StatusUnexpectedNetworkError)
+		second.close()
+		bob.requireContent("final.dwg", "v1")
+		alice.open("final.dwg", forEditing.withLease(2)).write("w2")
+	})
+}
+
+func TestLostRewriteCannotBeResumedUntilClientStartsAgain(t *testing.T) {
+	for name, startAgain := range map[string]func(*testClient){
+		"overwrite": func(alice *testClient) { alice.save("plan.dwg", "v2") },
+		"load":      func(alice *testClient) { alice.requireContent("plan.dwg", "v1") },
+		"write at offset 0": func(alice *testClient) {
+			file := alice.open("plan.dwg", forEditing)
+			file.write("v2")
+			file.close()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithEachFault(t, func(alice, bob *testClient, applyFault func()) {
+				alice.open("plan.dwg", forOverwriting.withLease(1)).write("www")
+				for leaseKey := range byte(3) {
+					applyFault()
+					resumed := alice.open("plan.dwg", forEditing.withLease(leaseKey))
+					alice.requireStatus(resumed.tryWriteAtOffset("w2", 2), wire.StatusUnexpectedNetworkError)
+					resumed.close()
+				}
+				bob.requireContent("plan.dwg", "v1")
+				startAgain(alice)
+				alice.requireStatus(alice.open("plan.dwg", forEditing).tryWriteAtOffset("+", 2), wire.StatusSuccess)
+			})
+		})
+	}
+}
+
 func TestTruncatingOpenDoesNotFlushCachedWritesOfLostHandle(t *testing.T) {
 	runWithEachFault(t, func(alice, bob *testClient, applyFault func()) {
 		alice.connectAsLinux()

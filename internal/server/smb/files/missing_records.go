@@ -13,7 +13,8 @@ import (
 
 // The write table may lack records after a power loss, since they are synced late, and while the other member of a pair
 // may be serving too. Any handle of another process may then have had unsaved writes. A reconnect shows that by its ID.
-// An open by name counts as a reopen if its client has just arrived from another process.
+// An open by name counts as a reopen if its client may have just arrived from another process. That is decided at the
+// logon, because a session can only continue handles that were lost before it began.
 
 // reopenWindow is how long after its first open for writing a client's opens may be reopens. The handles that matter
 // were being written, so their client needs them at once.
@@ -31,51 +32,54 @@ func readBootID(runtime platform.Runtime, disk platform.Disk, salt string) [16]b
 }
 
 func (s *Server) mayLackRecords() bool {
-	return s.unflushedWrites.isIncomplete() || s.mayLackPeerState != nil && s.mayLackPeerState()
+	return s.unflushedWrites.isIncomplete() || s.mayLackPeerRecords()
 }
+
+func (s *Server) mayLackPeerRecords() bool { return s.mayLackPeerState != nil && s.mayLackPeerState() }
 
 // hasIssued reports whether id is that of an open of this process.
 func (s *Server) hasIssued(id wire.FileID) bool {
 	return id.Persistent >= s.firstOpenID && id.Persistent <= s.lastOpenID.Load()
 }
 
-// arrivalTable tracks the clients that may bring handles of another process. An evicted entry can cause a needless error.
-type arrivalTable struct {
-	// isSplitSuspected is Config.IsSplitSuspected.
-	isSplitSuspected func() bool
+// recordLogon decides whether the new session may continue handles of another process. A client need not name its
+// previous session, so only one that names a session of this process is known not to.
+func (s *Server) recordLogon(identity Identity) {
+	t, clientKey := &s.arrivals, computeWriterKey(identity.Client, "")
+	_, isOwn := t.ownSessions.get(identity.PreviousSessionID)
+	t.ownSessions.add(identity.SessionID, struct{}{})
+	if identity.PreviousSessionID != 0 && isOwn || !s.mayLackRecords() {
+		return
+	}
+	previous, hasArrived := t.clients.get(clientKey)
+	isProven := identity.PreviousSessionID != 0 || !hasArrived && s.unflushedWrites.hasOrphanedMarker(clientKey)
+	if isProven || s.mayLackPeerRecords() {
+		t.clients.add(clientKey, &arrival{isProven: isProven || hasArrived && previous.isProven, isOpened: map[writerKey]bool{}})
+	}
+}
 
+// arrivalTable tracks the clients that may bring handles of another process.
+type arrivalTable struct {
 	ownSessions boundedTable[uint64, struct{}]
-	loads       boundedTable[writerKey, struct{}]
+	// loads has the arrival during which a client last loaded a file.
+	loads boundedTable[writerKey, *arrival]
 	// mu guards the values of clients, whose keys have no path.
 	mu      sync.Mutex
 	clients boundedTable[writerKey, *arrival]
 }
 
-// arrival describes a client since it last came from another process.
+// arrival describes a client since it may last have come from another process.
 type arrival struct {
-	// hasMoved says that it has named a previous session that this process does not know.
-	hasMoved bool
+	// isProven says that its previous session or its marker shows the move. A load then proves no new save, since it may be another program's.
+	isProven bool
 	// firstOpenTime is the start of its reopenWindow.
 	firstOpenTime time.Time
 	isOpened      map[writerKey]bool
 }
 
-func (t *arrivalTable) recordSession(identity Identity) {
-	if _, isOwn := t.ownSessions.get(identity.PreviousSessionID); identity.PreviousSessionID != 0 && !isOwn {
-		t.clients.add(computeWriterKey(identity.Client, ""), &arrival{hasMoved: true})
-	}
-	t.ownSessions.add(identity.SessionID, struct{}{})
-}
-
-// recordLoad precedes the CLOSE of o. A load begins a new save, but a read of a header, as for an icon, does not.
-func (s *Server) recordLoad(o *open) {
-	if !o.hasRead.Load() || o.access&writeDataAccess != 0 || s.mayLackPeerState == nil || !s.mayLackPeerState() {
-		return
-	}
-	if info, err := o.handle.Info(); err == nil && 2*o.readByteCount.Load() >= info.Size {
-		o.node.mu.Lock()
-		defer o.node.mu.Unlock()
-		s.arrivals.loads.add(computeWriterKey(o.client, o.getClientPath()), struct{}{})
+func (t *arrivalTable) recordLoad(client vfs.Client, writer writerKey) {
+	if state, hasArrived := t.clients.get(computeWriterKey(client, "")); hasArrived && !state.isProven {
+		t.loads.add(writer, state)
 	}
 }
 
@@ -83,19 +87,12 @@ func (s *Server) recordLoad(o *open) {
 func (t *arrivalTable) recordOpen(client vfs.Client, writer writerKey, now time.Time) (mayBeReopen bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	clientKey := computeWriterKey(client, "")
-	state, isKnown := t.clients.get(clientKey)
-	if !isKnown {
-		state = &arrival{}
-		t.clients.add(clientKey, state)
-	}
-	_, isLoaded := t.loads.get(writer)
-	mayHaveMovedSilently := !isLoaded && t.isSplitSuspected != nil && t.isSplitSuspected()
-	if state.isOpened[writer] || !state.hasMoved && !mayHaveMovedSilently {
+	state, hasArrived := t.clients.get(computeWriterKey(client, ""))
+	if loadState, _ := t.loads.get(writer); !hasArrived || loadState == state || state.isOpened[writer] {
 		return false
 	}
 	if state.firstOpenTime.IsZero() {
-		state.firstOpenTime, state.isOpened = now, map[writerKey]bool{}
+		state.firstOpenTime = now
 	} else if now.Sub(state.firstOpenTime) > reopenWindow {
 		return false
 	}

@@ -44,7 +44,10 @@ func (s *Server) admitRead(o *open, offset uint64) error {
 	if o.isRetired.Load() {
 		return vfs.ErrStaleHandle
 	}
-	return s.admitUnleasedAccess(o, offset == 0)
+	if offset == 0 {
+		return s.admitUnleasedAccess(o, accessFirstBytes)
+	}
+	return s.admitUnleasedAccess(o, accessOther)
 }
 
 func (s *Server) executeRead(request *Request, o *open) wire.Status {
@@ -139,11 +142,15 @@ func (s *Server) writeData(ctx context.Context, o *open, data []byte, offset uin
 		return wire.StatusFileLockConflict
 	}
 	o.position.Store(offset + length)
+	kind := changeOfBytes
+	if offset == 0 {
+		kind = changeOfFirstBytes
+	}
 	write := func() error { return o.handle.WriteAt(ctx, data, int64(offset)) }
 	if !s.isLogAppend(o, int64(offset), int64(length)) {
-		return s.changeData(ctx, o, changeOfBytes, write)
+		return s.changeData(ctx, o, kind, write)
 	}
-	status := s.applyChange(ctx, o, changeOfBytes, write)
+	status := s.applyChange(ctx, o, kind, write)
 	if status == wire.StatusSuccess {
 		status = s.flushData(ctx, o)
 	}
@@ -153,7 +160,8 @@ func (s *Server) writeData(ctx context.Context, o *open, data []byte, offset uin
 type changeKind uint8
 
 const (
-	changeOfBytes changeKind = iota
+	changeOfBytes      changeKind = iota
+	changeOfFirstBytes            // A write at offset 0.
 	changeOfSize
 	changeToEmpty
 )
@@ -166,11 +174,13 @@ func (s *Server) changeData(ctx context.Context, o *open, kind changeKind, chang
 
 // applyChange runs every change of the content through o. One that fails may have been applied in part, so it counts too.
 func (s *Server) applyChange(ctx context.Context, o *open, kind changeKind, change func() error) wire.Status {
-	if err := s.admitChange(o, kind == changeToEmpty); err != nil {
+	if err := s.admitChange(o, kind); err != nil {
 		return s.convertError(err)
 	}
 	err := change()
-	s.recordModification(o, true)
+	if s.recordModification(o, true); kind == changeToEmpty {
+		s.recordRewrite(o)
+	}
 	o.hasUnreportedWrite.Store(true)
 	if err != nil || o.isArchiveChecked.Swap(true) {
 		return s.convertError(err)
@@ -190,6 +200,7 @@ func (o *open) setArchiveAttribute(ctx context.Context) error {
 
 // recordModification breaks the caches of other clients after o has changed the content.
 func (s *Server) recordModification(o *open, isWrite bool) {
+	o.tree.session.markWriter()
 	o.node.mu.Lock()
 	defer o.node.mu.Unlock()
 	if !o.isModified {

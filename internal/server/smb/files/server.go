@@ -87,7 +87,7 @@ func NewServer(config Config) *Server {
 	// A random start keeps a durable handle from before a restart from naming a new open.
 	s.firstOpenID = s.runtime.Uint64() >> 12
 	s.lastOpenID.Store(s.firstOpenID)
-	s.mayLackPeerState, s.arrivals.isSplitSuspected = config.MayLackPeerState, config.IsSplitSuspected
+	s.mayLackPeerState = config.MayLackPeerState
 	s.unflushedWrites.load(s.runtime, config.StateDisk, config.BootSalt, s.logger)
 	s.unsubscribe = func() {}
 	if s.fileSystem != nil {

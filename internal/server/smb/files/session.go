@@ -21,6 +21,8 @@ type Session struct {
 	logonTime time.Time
 	// hasLinuxOpens is set by the first open with isLinux.
 	hasLinuxOpens atomic.Bool
+	// marker is set by markWriter, under mu.
+	marker atomic.Pointer[writeRecord]
 
 	mu      sync.Mutex
 	opens   map[uint64]*open // By FileID.Volatile.
@@ -44,7 +46,7 @@ const readOnlyAccess = security.FileGenericRead | security.FileGenericExecute
 func (s *Server) NewSession(identity Identity) *Session {
 	session := &Session{server: s, identity: identity, logonTime: s.runtime.Now(), opens: map[uint64]*open{}, trees: map[*Tree]struct{}{}}
 	s.fileSystem.RecordConnection(identity.Client)
-	s.arrivals.recordSession(identity)
+	s.recordLogon(identity)
 	s.scheduleEviction(session)
 	s.clientsMu.Lock()
 	defer s.clientsMu.Unlock()
@@ -102,6 +104,9 @@ func (s *Session) End(reason EndReason) {
 	opens = slices.DeleteFunc(opens, s.server.disconnectOpen)
 	for _, o := range opens {
 		s.server.closeOpen(o, true)
+	}
+	if marker := s.marker.Swap(nil); marker != nil {
+		s.server.unflushedWrites.removeMarker(marker)
 	}
 }
 

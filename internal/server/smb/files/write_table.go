@@ -36,6 +36,12 @@ const (
 	discardedWritesTimeout = 72 * time.Hour
 )
 
+// Flags of an encoded writeRecord.
+const (
+	flagUncached = 1 << iota
+	flagRewrite
+)
+
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Values of writeRecord.state.
@@ -43,8 +49,9 @@ const (
 	writesUnflushed = iota
 	writesDiscarded
 	writesReported   // A rename has been refused.
-	writesSuperseded // The client has had an error or has begun another save, so only the open ID still matches.
-	// A record in the next three states is the marker of a process that uses the table. Its cacheKey is a boot ID.
+	writesSuperseded // The client has had an error or has begun another save, so only the open ID and isRewrite still count.
+	// A record in the next three states is the marker of a process that uses the table, or of a session that may write.
+	// Its cacheKey is a boot ID, and the writer of a session's marker has no path.
 	markerActive
 	markerOrphaned // The page cache of that process was lost, so the table may lack records.
 	markerCleared
@@ -62,10 +69,15 @@ type writeRecord struct {
 	writer   writerKey
 	// isUncached means that the open had no lease and no oplock.
 	isUncached bool
+	// isRewrite means that the unflushed writes began by emptying the file. It is cleared when the client starts again.
+	isRewrite bool
+	file      fileKey
 
 	state       byte
 	discardedAt int64 // In Unix seconds.
 	slotIndex   int
+	// wasTakenTentatively belongs to takeLostOpen, and is not stored.
+	wasTakenTentatively bool
 }
 
 func newOpenRecord(openID uint64, writer writerKey, tag dataTag, access uint32) *writeRecord {
@@ -86,12 +98,15 @@ func (r *writeRecord) isUnresolved() bool {
 func (r *writeRecord) encode() []byte {
 	data := append(make([]byte, 0, writeRecordSize), writeRecordVersion, r.state, 0, 0)
 	if r.isUncached {
-		data[2] = 1
+		data[2] |= flagUncached
+	}
+	if r.isRewrite {
+		data[2] |= flagRewrite
 	}
 	if r.state == writesReported {
 		data[3] = 1
 	}
-	data = wire.AppendUint64(wire.AppendUint64(data, r.openID), uint64(r.discardedAt))
+	data = wire.AppendUint32(wire.AppendUint32(wire.AppendUint64(data, r.openID), uint32(r.discardedAt)), uint32(r.file))
 	data = append(append(data, r.cacheKey[:]...), r.writer[:]...)
 	return wire.AppendUint32(data, crc32.Checksum(data, castagnoliTable))
 }
@@ -102,8 +117,8 @@ func decodeWriteRecord(data []byte) *writeRecord {
 		return nil
 	}
 	return &writeRecord{
-		state: data[1], isUncached: data[2] != 0,
-		openID: wire.Uint64(data, 4), discardedAt: int64(wire.Uint64(data, 12)), cacheKey: [16]byte(data[20:]), writer: writerKey(data[36:]),
+		state: data[1], isUncached: data[2]&flagUncached != 0, isRewrite: data[2]&flagRewrite != 0, file: fileKey(wire.Uint32(data, 16)),
+		openID: wire.Uint64(data, 4), discardedAt: int64(wire.Uint32(data, 12)), cacheKey: [16]byte(data[20:]), writer: writerKey(data[36:]),
 	}
 }
 
@@ -115,6 +130,7 @@ type writeTable struct {
 	file         platform.File // Nil if the table is only in memory.
 	logErrorOnce sync.Once
 	closed       platform.Event
+	bootID       [16]byte
 	// marker is that of this process, and orphanedMarkers are those that load has found orphaned.
 	marker          *writeRecord
 	orphanedMarkers []*writeRecord
@@ -123,10 +139,13 @@ type writeTable struct {
 	slotCount       int
 	freeSlotIndexes []int
 	byOpenID        map[uint64]*writeRecord
-	// discarded holds the records of ended opens and processes, oldest first. byWriter and byCache index it.
+	// discarded holds the records of ended opens and processes, oldest first. byWriter, byCache and byFile index it.
 	discarded []*writeRecord
 	byWriter  map[writerKey][]*writeRecord
 	byCache   map[[16]byte][]*writeRecord
+	byFile    map[fileKey][]*writeRecord
+	// rewriteCount counts the records in discarded with isRewrite.
+	rewriteCount int
 	// stateCounts counts discarded by state.
 	stateCounts     [256]int
 	isSyncScheduled atomic.Bool
@@ -136,6 +155,7 @@ type writeTable struct {
 func (t *writeTable) load(runtime platform.Runtime, disk platform.Disk, bootSalt string, logger *slog.Logger) {
 	t.logger, t.byOpenID, t.byWriter = logger, map[uint64]*writeRecord{}, map[writerKey][]*writeRecord{}
 	t.runtime, t.closed, t.byCache = runtime, runtime.NewEvent(), map[[16]byte][]*writeRecord{}
+	t.byFile = map[fileKey][]*writeRecord{}
 	if disk == nil {
 		return
 	}
@@ -180,9 +200,8 @@ func (t *writeTable) load(runtime platform.Runtime, disk platform.Disk, bootSalt
 	slices.SortStableFunc(t.discarded, func(a, b *writeRecord) int { return cmp.Compare(a.discardedAt, b.discardedAt) })
 	t.removeExpired()
 	if t.file != nil {
-		t.marker = &writeRecord{state: markerActive, openID: runtime.Uint64(), cacheKey: bootID}
-		t.add(t.marker)
-		t.logError(t.file.Sync())
+		t.bootID = bootID
+		t.marker = t.addMarker(writerKey{})
 	}
 }
 
@@ -191,9 +210,7 @@ func (t *writeTable) close() {
 	if t.file == nil {
 		return
 	}
-	if err := t.file.Sync(); err == nil { // The records become durable before the marker goes.
-		t.remove(t.marker)
-	}
+	t.removeMarker(t.marker)
 	t.logError(t.file.Sync())
 	t.logErrorOnce.Do(func() {}) // A timer that has just fired may find the file closed.
 	t.closed.Set()
@@ -271,6 +288,12 @@ func (t *writeTable) appendDiscarded(record *writeRecord) {
 		t.setState(record, record.state+1) // To writesDiscarded, markerOrphaned or openLost.
 	}
 	t.discarded = append(t.discarded, record)
+	if record.isRewrite {
+		t.rewriteCount++
+	}
+	if record.file != 0 {
+		t.byFile[record.file] = append(t.byFile[record.file], record)
+	}
 	t.byWriter[record.writer] = append(t.byWriter[record.writer], record)
 	if record.state <= writesSuperseded && record.cacheKey != [16]byte{} {
 		t.byCache[record.cacheKey] = append(t.byCache[record.cacheKey], record)
@@ -280,6 +303,10 @@ func (t *writeTable) appendDiscarded(record *writeRecord) {
 // unindex undoes appendDiscarded, except for the list itself. It requires mu.
 func (t *writeTable) unindex(record *writeRecord) {
 	t.stateCounts[record.state]--
+	if record.isRewrite {
+		t.rewriteCount--
+	}
+	removeFromIndex(t.byFile, record.file, record)
 	removeFromIndex(t.byWriter, record.writer, record)
 	removeFromIndex(t.byCache, record.cacheKey, record)
 }
@@ -342,28 +369,10 @@ func (t *writeTable) reinstate(openID uint64) *writeRecord {
 	return record
 }
 
-// isIncomplete reports whether a power loss or a takeover may have taken records.
-func (t *writeTable) isIncomplete() bool {
-	t.lockCurrent()
-	defer t.mu.Unlock()
-	return t.stateCounts[markerOrphaned] > 0
-}
-
-// confirmCompleteness follows the proof that the table has every record of the previous process.
-func (t *writeTable) confirmCompleteness() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, marker := range t.orphanedMarkers {
-		if t.byOpenID[marker.openID] == marker {
-			t.setState(marker, markerCleared)
-		}
-	}
-}
-
 func (t *writeTable) hasLostWrites() bool {
 	t.lockCurrent()
 	defer t.mu.Unlock()
-	return t.stateCounts[writesDiscarded]+t.stateCounts[writesReported] > 0
+	return t.stateCounts[writesDiscarded]+t.stateCounts[writesReported]+t.rewriteCount > 0
 }
 
 // hasCacheLostWrites reports whether an open with cacheKey has lost writes, even if its client has been told.
@@ -380,26 +389,55 @@ func (t *writeTable) isReconnectRefused(openID uint64, cacheKey [16]byte) bool {
 	return t.byOpenID[openID] != nil || slices.ContainsFunc(t.byCache[cacheKey], (*writeRecord).isUnresolved)
 }
 
-// findLostWrites returns the unresolved records of writer and of cacheKey, and whether there is one of the latter.
-func (t *writeTable) findLostWrites(writer writerKey, cacheKey [16]byte) (records []*writeRecord, isOwnCache bool) {
-	t.lockCurrent()
-	defer t.mu.Unlock()
-	for _, record := range slices.Concat(t.byWriter[writer], t.byCache[cacheKey]) {
-		if record.isUnresolved() {
-			records = append(records, record)
-		}
-	}
-	return records, slices.ContainsFunc(t.byCache[cacheKey], (*writeRecord).isUnresolved)
+// lostWrites is what a client has lost of one file.
+type lostWrites struct {
+	records []*writeRecord
+	// isUnresolved says that the client has had no error for one of them, and isOwnCache that the cache of the open in
+	// question may have more writes of that handle.
+	isUnresolved, isOwnCache bool
+	isRewrite                bool
 }
 
-// resolveLostWrites stops records from matching by name or client cache.
-func (t *writeTable) resolveLostWrites(records []*writeRecord) {
+// findLostWrites returns the records with one of the keys that are unresolved or of a rewrite. cacheKey and file may be zero.
+func (t *writeTable) findLostWrites(writer writerKey, cacheKey [16]byte, file fileKey) (lost lostWrites) {
+	t.lockCurrent()
+	defer t.mu.Unlock()
+	for _, record := range slices.Concat(t.byWriter[writer], t.byCache[cacheKey], t.byFile[file]) {
+		if record.isUnresolved() {
+			// A client that knew the file by another name has chosen its lease key before it could recognize the file.
+			isRenamed := record.writer != writer
+			lost.isUnresolved, lost.isOwnCache = true, lost.isOwnCache || isRenamed || cacheKey != [16]byte{} && record.cacheKey == cacheKey
+		}
+		if record.isUnresolved() || record.isRewrite {
+			lost.records, lost.isRewrite = append(lost.records, record), lost.isRewrite || record.isRewrite
+		}
+	}
+	return lost
+}
+
+// resolveLostWrites follows an error for records, or an open that cannot be a reopen. hasRestarted says that the client
+// has also given up resuming a rewrite.
+func (t *writeTable) resolveLostWrites(records []*writeRecord, hasRestarted bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, record := range records {
-		if t.byOpenID[record.openID] == record && record.isUnresolved() {
-			t.setState(record, writesSuperseded)
+		endsRewrite := hasRestarted && record.isRewrite
+		if t.byOpenID[record.openID] != record || !record.isUnresolved() && !endsRewrite {
+			continue
 		}
+		if endsRewrite {
+			record.isRewrite = false
+			t.rewriteCount--
+		}
+		t.setState(record, writesSuperseded)
+	}
+}
+
+// markRewrite sets isRewrite in the record of an open that has not ended.
+func (t *writeTable) markRewrite(record *writeRecord) {
+	if !record.isRewrite {
+		record.isRewrite = true
+		t.writeSlot(record.slotIndex, record.encode())
 	}
 }
 
@@ -416,16 +454,20 @@ func (t *writeTable) reportLostWrites(writer writerKey) (isUnreported bool) {
 	return isUnreported
 }
 
-// takeLostOpen returns a lost open of writer with access, preferably an outdated one, or nil. Each is returned once.
-func (t *writeTable) takeLostOpen(writer writerKey, access uint32, isOutdated func(*writeRecord) bool) (taken *writeRecord) {
+// takeLostOpen returns a lost open of writer with access, preferably an outdated one, or nil. Each is returned once,
+// and before that once with isTentative.
+func (t *writeTable) takeLostOpen(writer writerKey, access uint32, isTentative bool, isOutdated func(*writeRecord) bool) (taken *writeRecord) {
 	t.lockCurrent()
 	defer t.mu.Unlock()
 	for _, record := range t.byWriter[writer] {
-		if record.state == openLost && record.getAccess() == access && (taken == nil || isOutdated(record)) {
+		isCandidate := record.state == openLost && record.getAccess() == access && (!isTentative || !record.wasTakenTentatively)
+		if isCandidate && (taken == nil || isOutdated(record)) {
 			taken = record
 		}
 	}
-	if taken != nil {
+	if taken != nil && isTentative {
+		taken.wasTakenTentatively = isOutdated(taken) // Otherwise the open gets no error.
+	} else if taken != nil {
 		t.setState(taken, openReopened)
 	}
 	return taken
