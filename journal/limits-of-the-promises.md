@@ -95,7 +95,7 @@ A model that wrote none of the arguments checked each against its history, its s
 |---|---|---|
 | [history-2](bugs/history-2.md) | The requests are the same, but the outcome is the unsafe one. After the listing and the read, the program's rename takes the other office's file: in a run, `contract.doc` held the minutes. The other intention is only a look at a stranger's temporary file | Until the device has renamed or deleted its own temporary file, show it that file under its name, in listings too, and the other under the conflict name. `findOwnTemporaryFile` then needs no rule about listings or loads |
 | [saves4-3](bugs/saves4-3.md) | This reader takes no lock, and such readers of an existing file keep their version. Only the time of its open makes it read `1111222222` | In `pinFollowersBeforeRewrite`, let a writer's lock exempt only the followers that have locked too |
-| [clients-7](bugs/clients-7.md) | The requests are the same, but the gateway has a lost handle's record with other data, and chooses a possible mix over an error | In `admitUnleasedAccess`, also fail the first read at offset 0, once for each record and without consuming it. It costs one needless error. The mix remains if a new open takes that error first |
+| [clients-7](bugs/clients-7.md) | The requests are the same, but the gateway has a lost handle's record with other data, and chooses a possible mix over an error | Done: `admitUnleasedAccess` also fails the first read at offset 0, once for each record and without consuming it. It costs one needless error. The mix remains if a new open takes that error first |
 | [K47](bugs/K47.md) | A pause and then a crash are within the promises. No local clock shows the pause, but the bucket's floor does | Retire a change from the journal only after a read of the floor, begun after its append, shows its batch above the floor. The periodic read suffices. Two gateways with one name remain a misconfiguration that loses nothing |
 | [pairs4-2](bugs/pairs4-2.md) | The control sends the same requests and gets the right answer, so the backlog decides, not an ambiguity. Whether the renamed file is an archive or a backup, its restriction is not meant for the new file. The error is on the safe side | Record in the revocation the save that its gateway showed at the old name, and exempt that save's descendants. A cut-off office's edit descends from the original, so pairs5-1 stays fixed. Versions must carry that ancestor, which is a change of format |
 | [clients1-12](bugs/clients1-12.md) | No size fits both outcomes only because the listing answers before the outcome is known. The client sees the new version and then the old one, which no file server does | Let a listing of a cached file whose successor is being fetched wait, as an open does, until the fetch ends or the outage is detected. Or list and serve the cached version until then. A fetch of over 30 s keeps the limit |

@@ -40,3 +40,25 @@ One guard remains: the changes of an open that may continue a lost save fail, un
 | Moving records between paths | They are indexed by cache key too |
 
 A `nolease` mount asks for no durable handle and sends no file ID, so its guard is still a guess, and still recognizes Linux.
+
+## What a session may continue
+
+Two of those removals were wrong. Both assumed that a client which reopens by name also names its previous session, and macOS forgets it. That brought back
+[K21](bugs/K21.md) and [pairs-2](bugs/pairs-2.md), which 9e351ba refused by a marker for each client and by the AAPL context.
+
+The rule is now: **an open is guarded unless the gateway knows that its client has lost no writes to that file.** No single mechanism gives that knowledge, so there are four changes.
+
+| Missing knowledge | Change | Rejected, without being built |
+|---|---|---|
+| Who was writing at a power loss | A session's first change waits for a synced marker, which its end removes. That is two syncs for each writing session; their time was not measured | Suspecting every client for 3 days. A sync for each record, which is one more in each save |
+| Who has been at the peer | It is decided at logon. A session that is older than the split has not, and any other may have. The 10-minute suspicion is deleted | The AAPL context, which is a fingerprint |
+| Which file a new name is ([linux6-7](bugs/linux6-7.md)) | A record has the file's ID, in the unused half of its time field. 9e351ba reads that as a far future time, so it expires such a record only by count | Guarding a new lease key at the old name too, which would fail a program's own retry |
+| That the lost save was a rewrite ([clients6-14](bugs/clients6-14.md)) | A flag that outlasts the first error | Ending it only by emptying the file. A log that was opened with `>` and is continued with `>>` would fail for 3 days |
+
+Costs and remainders:
+
+- While a peer is silent, a program that logs on anew for each update in place, with `FILE_OPEN`, no lease and no load, fails each time. That used to end after 10 minutes.
+- That log's appends still fail until its client reads or empties it. A client that reads the old file and then resumes its copy gets the mix, since that equals a deliberate append.
+- A record that a power loss took, or that the peer has, has no flag. Only the first attempt to resume fails then.
+- The one-minute `reopenWindow` remains a guess.
+- [reclaim-1](bugs/reclaim-1.md) is not of this kind: no answered write is lost, and the program gets an error. No fix was tried.

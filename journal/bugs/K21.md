@@ -8,3 +8,4 @@
 - **Tests:** `TestSecondOpenCannotSendCachedWritesOfLostHandle`, and `test/regression/run.py K21`.
 - **Costs and limits:** One save in place fails even if the lost descriptor was closed meanwhile. After an error the next open must work, so pages that are still cached after a failed read through a writable descriptor can be sent through it. Its reconnect looks like that of a failed write. `linux_client/linux_failed_read_of_writer_saves_mix.py` is an expected failure. macOS and Windows are untested.
 - **Later:** Closed: the handle is [reclaimed](../reclaiming-handles.md). If it cannot be, a failed reconnect no longer counts as the client's error.
+- **After a power loss:** A client that named no previous session was not suspected. Its session's synced marker now names it; see [the rule](../reclaiming-handles.md#what-a-session-may-continue). Test: `TestReopenWithoutPreviousSessionFailsAfterAPowerLoss`.

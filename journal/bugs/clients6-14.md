@@ -5,3 +5,4 @@
 - **Cause:** By design, `saveOnAbort` in `vfs/commit.go` restores the previous version, where other servers keep the written prefix. The resumption looks like an ordinary append.
 - **Test:** `test/regression/run.py clients6-14`, as an expected failure.
 - **Later:** Closed: the handle is [reclaimed](../reclaiming-handles.md). If it cannot be, the resumed copy's first write fails.
+- **Repeated attempts** fail too, until the client starts again; [the rule](../reclaiming-handles.md#what-a-session-may-continue) has the two cases that remain. Test: `TestLostRewriteCannotBeResumedUntilClientStartsAgain`.

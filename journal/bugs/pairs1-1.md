@@ -7,3 +7,4 @@
 - **Second fix of pairs1-1:** A client that names no session of another server, and has read and closed the file at this member, is beginning a new save and gets no error. `silent_takeover_refuses_new_writers.py` shows it. One that changes a file in place with no lease, and has not loaded it first, cannot be told from a reopen, and still gets one error in those 10 minutes. For [pairs-2](pairs-2.md) that now also follows `--force`.
 - **No complete fix is possible:** The successor sees the same requests in `silent_takeover_refuses_unloaded_append.py`, an expected failure, as in `pairs/split_saves_mixed_file.py`, where accepting the write stores a mix.
   Only the silent peer knows the difference. The error stays, since it protects data.
+- **Third fix:** A session that is older than the split gets no error: `isolated_primary_refuses_unloaded_write.py`. For newer ones the error now lasts until the members meet; see [the rule](../reclaiming-handles.md#what-a-session-may-continue).

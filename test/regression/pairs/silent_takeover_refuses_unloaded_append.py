@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""pairs1-1: for 10 minutes after a takeover from a silent primary, a new client's append to a file that it has not read fails once.
+"""pairs1-1: after a takeover from a silent primary, a new client's append to a file that it has not read fails once.
 
 --control stops the primary in order instead of pausing it.
 """
