@@ -67,6 +67,7 @@ func TestRelayedRequestsHaveTheResultsOfDirectOnes(t *testing.T) {
 		require.NoError(t, err)
 		require.WithinDuration(t, expected.LastModified, actual.LastModified, 0)
 		actual.LastModified = expected.LastModified
+		expected.ResponseTime = time.Time{} // Only the feed needs it, and that is not relayed.
 		require.Equal(t, expected, actual)
 	}
 	_, err = store.Get(t.Context(), "plans/adopted.dwg", objectstore.GetOptions{})
