@@ -30,13 +30,17 @@ type predecessor struct {
 
 func (p predecessor) isBlocking() bool { return p.change != nil && p.attempt == nil }
 
-func (u *upload) findPredecessor(r *replica.Reconciliation, change *record.Change) (result predecessor, err error) {
-	ownKey := replica.GetKey(change.GetFile())
-	ownQueue := r.GetQueue(ownKey)
+func (u *upload) findPredecessor(r *replica.Reconciliation, change *record.Change) (predecessor, error) {
+	ownQueue := r.GetQueue(replica.GetKey(change.GetFile()))
 	if contested := u.findAwaitedContestedSave(r, ownQueue, change, change.Id); contested != nil {
 		return predecessor{change: contested, mustBeStored: true}, nil
 	}
-	if completesContestedSave(ownQueue, change) {
+	return u.findUncontestedPredecessor(r, change)
+}
+
+func (u *upload) findUncontestedPredecessor(r *replica.Reconciliation, change *record.Change) (result predecessor, err error) {
+	ownKey := replica.GetKey(change.GetFile())
+	if completesContestedSave(r.GetQueue(ownKey), change) {
 		return predecessor{}, nil
 	}
 	r.VisitPredecessors(change, func(earlier *record.Change) bool {
@@ -75,7 +79,7 @@ func isRemovedTransient(change *record.Change, queue []*record.Change, entry *re
 func (u *upload) listPredecessors(r *replica.Reconciliation, changes []*record.Change) (puts []*record.PutReference, err error) {
 	var attempts []*record.Intent
 	for _, change := range changes {
-		earlier, err := u.findPredecessor(r, change)
+		earlier, err := u.findUncontestedPredecessor(r, change) // A put can be chained behind a contested one.
 		if err != nil {
 			return nil, err
 		}
