@@ -106,7 +106,9 @@ func (s *Server) isLogAppend(o *open, offset, length int64) bool {
 		return false
 	}
 	o.node.mu.Lock()
-	keepsHandles := o.getCaching()&cachingHandle != 0 && !o.mustSendClose // The lease keeps its state until the client acknowledges.
+	// A save has ended handle caching, but the lease keeps its state until the client acknowledges that.
+	continuesSave := o.mustSendClose && o.writeRecord != nil
+	keepsHandles := o.getCaching()&cachingHandle != 0 && !continuesSave
 	isFirstChange := !o.isModified
 	o.node.mu.Unlock()
 	if !keepsHandles && (!isFirstChange || o.wasCreated) {
