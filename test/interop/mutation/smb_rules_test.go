@@ -17,17 +17,19 @@ var smbMutations = map[string]mutation{
 	"a read-only handle keeps its version": {"read a mix", []edit{
 		{"server/smb/files/create.go", "o.isPinned = !o.hasWriterInCache()", "o.isPinned = false"},
 	}},
-	"an incidental CLOSE saves nothing of other handles": {"a version of .* is a mix", []edit{
-		{"server/smb/files/close.go", "closeHandle = file.CloseDeferred", "closeHandle = file.Close"},
+	"a handle that nobody reclaims saves nothing": {"a version of .* is a mix", []edit{
+		{"server/smb/files/durable.go", "s.closeOpen(o, true)", "s.closeOpen(o, false)"},
 	}},
-	"a cache with a handle of an older version gets no lease": {"holds pages of the saves", []edit{
+	"a cache with an older version has no lease": {"holds pages of the saves", []edit{
 		{"server/smb/files/lease.go", "else if other.isSuperseded {", "else if false {"},
+		{"server/smb/files/remote_change.go", "s.revokeLease(o.lease)", ""},
 	}},
 	"another office's save breaks leases": {"after it was replaced in the store", []edit{
 		{"server/smb/files/remote_change.go", "s.revokeLease(o.lease)", ""},
 	}},
 	"a write breaks the leases of colleagues": {"after its office saved", []edit{
 		{"server/smb/files/read_write.go", "s.breakReadCaching(o)", ""},
+		{"server/smb/files/lease_break.go", "&& l.mayReusePinnedOpen():", "&& false:"},
 	}},
 	"a handle with lost writes is not reopened": {"without its answered write", []edit{
 		{"server/smb/files/lost_handle.go", "case s.unflushedWrites.isReconnectRefused(", "case false && s.unflushedWrites.isReconnectRefused("},
