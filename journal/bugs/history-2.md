@@ -4,7 +4,12 @@
 - **Symptom:** Two offices saved different documents through `~WRD0000.tmp`, and one renamed the other's file into place.
 - **Cause:** Temporary files race like documents, and the application finds its own by name.
 - **Fix:** For 5 minutes, a user's open of a temporary name leads to the conflict copy of that user's save, if another office took the name. So both saves succeed; refusing the rename would have failed one.
-- **Second fix:** Opens that only read are redirected too, until the device has listed the other file, and for at most 30 s after that arrived. [core2-1](core2-1.md) narrows both rules.
-- **Tests:** `TestProgramReadsItsOwnTemporaryFileUntilItListsTheOther`, `TestSaveRenamesItsOwnTemporaryFile`, and `test/regression/run.py history-2`.
-- **Costs and limits:** After a listing, reads must give the listed file ([saves1-3](saves1-3.md)). So a program that reads its temporary file back just after a file manager on that device has refreshed the directory gets the other office's.
-- **Expected failure:** `open_files/listed_temporary_file_reads_other_office.py`, for that limit.
+- **Second fix:** Opens that only read were redirected too, until the device had listed the other file, and for at most 30 s after that arrived. [core2-1](core2-1.md) narrowed both rules.
+  After a file manager's listing, the program read the other office's file. That counted as a load, so its rename took that file too.
+- **Third fix:** For the device that wrote the copy, the two names are exchanged in every open and listing, until the copy is renamed or deleted (`vfs/temporary_name.go`).
+  The rules about listings, loads, access modes and the arrival time are deleted. A read of the other file under the conflict name is no load: otherwise the device's later save of its own document replaces it with no copy.
+- **Rejected without a run:** Showing the own file under both names. That hides the other office's for 5 minutes.
+- **Tests:** `TestProgramKeepsItsOwnTemporaryFileUntilItRenamesIt` and the two after it, `TestSaveRenamesItsOwnTemporaryFile`, and `test/regression/run.py history-2`.
+- **Tests that changed:** The scripts of [saves1-3](saves1-3.md) and [saves3-9](saves3-9.md), and one case of `TestDocumentWithTemporaryNameIsNotRedirected`, demanded the other office's file under the name, after the requests for which this bug's script demands the own.
+  They now demand that each name opens what is listed under it, that both files are readable, and that no name goes back to another file.
+- **Costs and limits:** The exchange ends 5 minutes after the save. If two offices create a document with a name like `E2024001`, one device sees the other office's under its own conflict name for that long.

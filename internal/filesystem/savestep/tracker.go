@@ -34,11 +34,9 @@ type Scope struct{ ClientID, DirectoryID uint64 }
 
 // TemporaryFile is a temporary file that a client has written.
 type TemporaryFile struct {
-	Key namespace.Key
-	// IsLossListed is set once a listing has shown the client that another site's file has the name.
-	IsLossListed bool
-	name         string
-	writeTime    time.Time
+	Key       namespace.Key
+	name      string
+	writeTime time.Time
 }
 
 // Label sets the save step and the temporary names of file, which is being accepted at now. isRenameTarget says that it gets
@@ -94,22 +92,6 @@ func (t *Tracker) FindTemporaryFile(scope Scope, now time.Time) (key namespace.K
 		return files[len(files)-1].Key, true
 	}
 	return key, false
-}
-
-// ListTemporaryFiles returns the temporary files in scope, abandoned or not.
-func (t *Tracker) ListTemporaryFiles(scope Scope) []TemporaryFile {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return slices.Clone(t.files[scope])
-}
-
-// RecordListedLoss sets TemporaryFile.IsLossListed for the file at key.
-func (t *Tracker) RecordListedLoss(scope Scope, key namespace.Key) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for index, file := range t.files[scope] {
-		t.files[scope][index].IsLossListed = file.IsLossListed || file.Key == key
-	}
 }
 
 // RecordPending must see each pending change, also those that a start replays.

@@ -218,10 +218,9 @@ func (h *directoryHandle) List(afterName string, limit int) (children []Info, er
 		if err := view.LockDirectory(id); err != nil {
 			return err
 		}
-		h.volume.recordListedTemporaryFiles(view, h.client, id)
 		children, err = h.volume.listChildren(view, h.client, id, afterName, limit)
 		for index := 0; index < len(children) && err == nil; index++ {
-			err = h.volume.addDerivedInfo(view, id, &children[index])
+			err = cmp.Or(h.volume.addDerivedInfo(view, id, &children[index]), h.volume.exchangeListedName(view, h.client, id, &children[index]))
 		}
 		if err != nil {
 			return err

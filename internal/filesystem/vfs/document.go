@@ -5,7 +5,6 @@ import (
 
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
-	"sitefs/internal/filesystem/savestep"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
@@ -14,9 +13,6 @@ import (
 //
 // Invariant: a handle reads, renames, deletes and changes the metadata of only the document that it opened.
 // Its saves still go to its name, where they collide with the other document like any outdated save.
-
-// maxTemporaryCopyCount bounds the search for the conflict copy of a temporary file.
-const maxTemporaryCopyCount = 64
 
 // ownsVersion reports whether version, which may be a tombstone, is of the node's document.
 func (n *node) ownsVersion(version *record.Version) bool {
@@ -121,41 +117,4 @@ func listOtherNodeIDs(files []*node, excluded *node) (ids []NodeID) {
 		}
 	}
 	return ids
-}
-
-// findOwnTemporaryFile returns the conflict copy of the temporary file that client has just put at target,
-// if another site's temporary file has taken that name. Otherwise it returns target. Documents have such names
-// too, so it also returns target if both sites edited one file, or once client has loaded the other site's.
-// An open that only reads gets the copy until the client lists the other file, and for at most replica.ArrivalWindow.
-func (v *Volume) findOwnTemporaryFile(view *replica.View, client Client, target child, isForSave bool) (child, error) {
-	shown, site := target.shown.Version, v.config.Replica.Site()
-	if shown == nil || shown.Site == site || !namespace.IsTemporary(target.key.Name) || v.findFile(target.key).reservesName() {
-		return target, nil
-	}
-	if !isForSave && !target.shown.ArrivedRecently { // The client gets the other file, and must not go back.
-		v.recordListedTemporaryFiles(view, client, target.key.DirectoryID)
-	}
-	if !isForSave && (!target.shown.ArrivedRecently || !v.isOwnTemporaryFile(client, target.key)) {
-		return target, nil
-	}
-	state, err := getNameState(view, target.key)
-	if err != nil || v.getAge(state.LocalSaveTime).Abs() > savestep.AbandonTimeout {
-		return target, err
-	}
-	if loaded, err := v.findOwnRecord(view, target.key, client, namespace.GetLastLive(shown)); err != nil || loaded.Record != nil {
-		return target, err
-	}
-	for number := 1; number <= maxTemporaryCopyCount; number++ {
-		copied, err := v.lookUpChild(view, target.key.DirectoryID, namespace.ConflictName(target.name, site, number))
-		version := copied.shown.Version
-		if err != nil || version == nil {
-			return target, err
-		}
-		isContinued := version.Site == site && version.SaveTime >= state.LocalSaveTime
-		isSeparateFile := version.Metadata.GetCreationTime() != namespace.GetLastLive(shown).GetMetadata().GetCreationTime()
-		if namespace.IsLive(version) && (version.SaveId == state.LocalSaveId || isContinued) && isWrittenBy(version, client) && isSeparateFile {
-			return copied, nil
-		}
-	}
-	return target, nil
 }

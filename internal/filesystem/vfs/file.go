@@ -24,6 +24,9 @@ type fileHandle struct {
 	// openedKey is the name that the client asked for. The file may have been renamed since.
 	openedKey namespace.Key
 	openTime  time.Time
+	// isExchangedRemoteFile is set for another site's file that was opened under a conflict name (temporary_name.go).
+	// Its reads are no load, because the device's next save to openedKey continues its own file.
+	isExchangedRemoteFile bool
 
 	// The other fields are guarded by node.mu.
 	stream   string

@@ -25,21 +25,19 @@ func (v *Volume) Stat(client Client, path string) (info Info, err error) {
 		if err != nil {
 			return err
 		}
-		listedName := target.shown.Version.GetName()
-		own, err := v.findOwnTemporaryFile(view, client, target.child, false)
-		if err != nil {
-			return err
-		} else if own.key != target.key { // The client's next open gets that file.
-			info, _ = describeShown(own.shown)
-			info.Name = listedName
-			info.ListedName, err = v.getListedName(view, target.key.DirectoryID, listedName)
+		requestedKey := target.key
+		if target.child, err = v.resolveExchangedName(view, client, target.child); err != nil {
 			return err
 		}
 		var exists bool
 		if info, exists = v.describeName(client, target.shown, v.findShownFile(target.key, target.shown.Version)); !exists {
 			return ErrNotFound
 		}
-		return cmp.Or(v.addDerivedInfo(view, target.key.DirectoryID, &info), v.describeFallback(view, target.key.DirectoryID, &info))
+		err = cmp.Or(v.addDerivedInfo(view, target.key.DirectoryID, &info), v.describeFallback(view, target.key.DirectoryID, &info))
+		if err == nil && target.key != requestedKey {
+			err = v.exchangeListedName(view, client, target.key.DirectoryID, &info)
+		}
+		return err
 	})
 	return info, err
 }

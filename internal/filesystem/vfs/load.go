@@ -53,7 +53,7 @@ func (h *fileHandle) trackRead(ctx context.Context, offset, length int64) error 
 	source, readBytes := h.countRead(offset, length)
 	h.syncIfComplete(ctx, offset, length)
 	h.trackCopyRead(offset, length)
-	if source == nil {
+	if source == nil || h.isExchangedRemoteFile {
 		return nil
 	}
 	plan, err := h.recordRead(ctx, source, readBytes)

@@ -51,13 +51,17 @@ func (v *Volume) openExisting(client Client, path string, options OpenOptions) (
 		if target, err = v.resolveForOpen(view, client, path, options); err != nil {
 			return err
 		}
+		requestedKey := target.key
 		if options.FollowsOwnTemporaryFile {
-			if target.child, err = v.findOwnTemporaryFile(view, client, target.child, options.IsForSave); err != nil {
+			if target.child, err = v.resolveExchangedName(view, client, target.child); err != nil {
 				return err
 			}
 		}
 		if handle = v.openLocation(client, target, options); handle == nil {
 			return ErrNotFound
+		}
+		if file, isFile := handle.(*fileHandle); isFile && target.key != requestedKey {
+			file.isExchangedRemoteFile = !isWrittenBy(target.shown.Version, client)
 		}
 		return nil
 	})

@@ -16,6 +16,8 @@ def run_test(server):
     if not IS_CONTROL:
         local.list_directory()
     check_equal(local.read_file("save1.tmp"), b"contract", "the program reads its own temporary file")
+    local.rename("save1.tmp", "contract.doc")
+    check_equal(local.read_file("contract.doc"), b"contract", "the program renames its own temporary file")
 
 
 run_scenario(run_test, "--sites", "2")

@@ -181,7 +181,7 @@ func (c *creation) openHandle() (vfs.Handle, wire.Status) {
 	}
 	options := vfs.OpenOptions{
 		Stream: c.name.Stream, AsOf: c.asOf, IsVersionsPath: isVersionsPath,
-		FollowsOwnTemporaryFile: c.disposition != dispositionCreate && !c.isOverwrite(),
+		FollowsOwnTemporaryFile: c.disposition != dispositionCreate,
 		IsForSave:               c.disposition != dispositionOpen || c.desiredAccess&(writeDataAccess|security.Delete) != 0,
 		IsForCreate:             c.mayCreate(), Directory: c.mayCreate() && c.options&optionDirectory != 0,
 		IsForRemoval: c.disposition == dispositionOpen && c.desiredAccess&(writeDataAccess|security.Delete) == security.Delete,

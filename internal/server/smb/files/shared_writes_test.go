@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sitefs/internal/filesystem/savestep"
 	"sitefs/internal/filesystem/security"
 	"sitefs/internal/filesystem/vfs"
 	"sitefs/internal/server/smb/wire"
@@ -73,7 +74,7 @@ func TestLostTemporaryNameRedirectsOnlyChanges(t *testing.T) {
 	})
 }
 
-func TestProgramReadsItsOwnTemporaryFileUntilItListsTheOther(t *testing.T) {
+func TestProgramKeepsItsOwnTemporaryFileUntilItRenamesIt(t *testing.T) {
 	runTwoSites(t, func(t *testing.T, alice, bob, remote *testClient) {
 		alice.save("data.tmp", "own")
 		time.Sleep(500 * time.Millisecond)
@@ -81,8 +82,47 @@ func TestProgramReadsItsOwnTemporaryFileUntilItListsTheOther(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		bob.requireContent("data.tmp", "other")
 		alice.requireContent("data.tmp", "own")
-		alice.open("", forDirectory).listNext(4096)
+		directory := alice.open("", forDirectory)
+		directory.listNext(4096)
+		directory.close()
+		time.Sleep(time.Minute)
+		alice.requireContent("data (conflict site0).tmp", "other")
+		alice.requireContent("data.tmp", "own")
+		alice.save("data.tmp", "own again")
+		alice.renamePath("data.tmp", "contract.doc")
+		alice.requireContent("contract.doc", "own again")
 		alice.requireContent("data.tmp", "other")
+		alice.requireListing("contract.doc", "data.tmp", "plan.dwg")
+	})
+}
+
+func TestOwnTemporaryFileKeepsItsNameAfterTheOtherIsRenamed(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, remote *testClient) {
+		alice.save("data.tmp", "own")
+		time.Sleep(500 * time.Millisecond)
+		remote.save("data.tmp", "other")
+		waitForSynchronization()
+		remote.renamePath("data.tmp", "minutes.doc")
+		waitForSynchronization()
+		alice.requireListing("data.tmp", "minutes.doc", "plan.dwg")
+		alice.requireContent("data.tmp", "own")
+		bob.requireListing("data (conflict site0).tmp", "minutes.doc", "plan.dwg")
+		time.Sleep(savestep.AbandonTimeout)
+		alice.requireListing("data (conflict site0).tmp", "minutes.doc", "plan.dwg")
+	})
+}
+
+func TestReadUnderAnExchangedNameIsNoLoad(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, _, remote *testClient) {
+		alice.save("E2024001", "own")
+		time.Sleep(500 * time.Millisecond)
+		remote.save("E2024001", "other")
+		waitForSynchronization()
+		alice.requireContent("E2024001 (conflict site0)", "other")
+		time.Sleep(savestep.AbandonTimeout)
+		alice.save("E2024001", "edited")
+		waitForSynchronization()
+		alice.requireContent("E2024001 (conflict site1)", "other")
 	})
 }
 
@@ -98,6 +138,8 @@ func TestDocumentWithTemporaryNameIsNotRedirected(t *testing.T) {
 			time.Sleep(500 * time.Millisecond)
 			remote.save("E2024001", "other")
 			if waitForSynchronization(); !isExisting {
+				alice.requireContent("E2024001 (conflict site0)", "other")
+				time.Sleep(savestep.AbandonTimeout)
 				alice.requireContent("E2024001", "other")
 			}
 			alice.deletePath("E2024001")

@@ -1,0 +1,92 @@
+package vfs
+
+import (
+	"strings"
+
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/savestep"
+	"sitefs/internal/replication/replica"
+)
+
+// Two sites can create separate files under one temporary name, and the earlier becomes a conflict copy. Its program
+// finds it by name, and would rename the other site's file into its document. So for the device that wrote the copy, the
+// two names are exchanged in opens and listings, until the copy is renamed or deleted or savestep.AbandonTimeout passes.
+
+// maxTemporaryCopyCount bounds the search for the conflict copy of a temporary file.
+const maxTemporaryCopyCount = 64
+
+// resolveExchangedName returns the file that client gets under the name of target.
+func (v *Volume) resolveExchangedName(view *replica.View, client Client, target child) (child, error) {
+	exchanged, err := v.findExchangedName(view, client, target)
+	if err != nil || !exchanged.shown.IsLive() {
+		return target, err
+	}
+	return exchanged, nil
+}
+
+// exchangeListedName gives info, an entry of directoryID, the ListedName under which client opens it.
+func (v *Volume) exchangeListedName(view *replica.View, client Client, directoryID uint64, info *Info) error {
+	if !strings.Contains(info.Name, namespace.ConflictMarker) && !namespace.IsTemporary(info.Name) {
+		return nil
+	}
+	listed, err := v.lookUpChild(view, directoryID, info.Name)
+	if err != nil {
+		return err
+	}
+	exchanged, err := v.findExchangedName(view, client, listed)
+	if err == nil && exchanged.key != listed.key {
+		info.ListedName, err = v.getListedName(view, directoryID, exchanged.name)
+	}
+	return err
+}
+
+// findExchangedName returns the name that is exchanged with target for client, which may have a tombstone, or else target.
+func (v *Volume) findExchangedName(view *replica.View, client Client, target child) (_ child, err error) {
+	temporary := target
+	if stem, suffix, isConflictName := strings.Cut(target.storedName, namespace.ConflictMarker); isConflictName {
+		_, extension, _ := strings.Cut(suffix, ")")
+		if !namespace.IsTemporary(stem + extension) {
+			return target, nil
+		}
+		if temporary, err = v.lookUpChild(view, target.key.DirectoryID, stem+extension); err != nil {
+			return target, err
+		}
+	}
+	switch copied, err := v.findOwnTemporaryCopy(view, client, temporary); {
+	case copied == nil:
+		return target, err
+	case target.key == temporary.key:
+		return *copied, nil
+	case target.key == copied.key:
+		return temporary, nil
+	}
+	return target, nil
+}
+
+// findOwnTemporaryCopy returns the conflict copy of the file that client has recently put at a temporary name, or nil.
+// Documents have such names too, so it returns nil if both sites edited one file.
+func (v *Volume) findOwnTemporaryCopy(view *replica.View, client Client, temporary child) (*child, error) {
+	shown, site := temporary.shown.Version, v.config.Replica.Site()
+	other := namespace.GetLastLive(shown)
+	// The later save keeps the name, so the copy is at least as old as shown.
+	if other == nil || other.Site == site || v.getAge(shown.SaveTime) > savestep.AbandonTimeout || !namespace.IsTemporary(temporary.key.Name) {
+		return nil, nil
+	}
+	state, err := getNameState(view, temporary.key)
+	if err != nil || v.getAge(state.LocalSaveTime).Abs() > savestep.AbandonTimeout {
+		return nil, err
+	}
+	for number := 1; number <= maxTemporaryCopyCount; number++ {
+		copied, err := v.lookUpChild(view, temporary.key.DirectoryID, namespace.ConflictName(temporary.name, site, number))
+		version := copied.shown.Version
+		if err != nil || version == nil {
+			return nil, err
+		}
+		isContinued := version.Site == site && version.SaveTime >= state.LocalSaveTime
+		isSeparateFile := version.Metadata.GetCreationTime() != other.Metadata.GetCreationTime()
+		if namespace.IsLive(version) && (version.SaveId == state.LocalSaveId || isContinued) && isWrittenBy(version, client) && isSeparateFile {
+			return &copied, nil
+		}
+	}
+	return nil, nil
+}
