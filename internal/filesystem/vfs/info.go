@@ -126,6 +126,7 @@ func (info *Info) SelectStream(name string) bool {
 	if name == "" {
 		return true
 	}
+	info.RemoveFallback()
 	info.Size = 0
 	index := slices.IndexFunc(info.Streams, func(stream StreamInfo) bool { return isSameName(stream.Name, name) })
 	if index >= 0 {

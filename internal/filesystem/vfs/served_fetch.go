@@ -1,6 +1,8 @@
 package vfs
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -15,11 +17,93 @@ import (
 	"sitefs/internal/storage/record"
 )
 
+// This file prefetches the new versions of recently used names.
+
 const (
+	// recentUseInterval is how long after its last use a name's new versions are prefetched.
+	recentUseInterval = 3 * 24 * time.Hour
+	// maxRetryDelay is how soon a deleted name must be saved again to count as the same file.
+	maxRetryDelay         = 5 * time.Minute
 	prefetchRetryInterval = 2 * time.Second
 	// resumePageSize is how many names resumePrefetches examines per hold of the locks.
 	resumePageSize = 32
 )
+
+// prefetchRemoteVersion starts the fetch of a new version of a recently used name.
+func (v *Volume) prefetchRemoteVersion(key namespace.Key, before, after *record.Version) error {
+	if before.GetSaveId() == after.GetSaveId() {
+		return nil
+	}
+	v.config.Pins.RecordChange(key)
+	// A save that follows the rename at once hides its source, and the source's tombstone may be late.
+	var carryErr error
+	if source := after.GetMovedFrom(); source != nil && after.ConflictOf == "" {
+		carryErr = v.carryNameState(namespace.NewKey(source.DirectoryId, source.Name), key, after)
+	} else if destination := after.GetMovedTo(); destination != nil {
+		carryErr = v.carryNameState(key, namespace.NewKey(destination.DirectoryId, destination.Name), after.Replaced)
+	} else if namespace.IsLive(before) && namespace.IsLive(after) && !merge.IsSameDocument(before.Metadata, after.Metadata) {
+		carryErr = v.carryToRenamedFile(key, before.Metadata, nil)
+	}
+	if carryErr != nil {
+		return carryErr
+	}
+	v.preloadNameState(key)
+	var state *record.NameState
+	var isPinned bool
+	err := v.read(func(view *replica.View) (err error) {
+		if state, err = getNameState(view, key); err == nil {
+			isPinned, err = v.config.Pins.Covers(view, key)
+		}
+		return err
+	})
+	if err != nil || state.Time == 0 && !isPinned {
+		return err
+	}
+	if !namespace.IsLive(after) {
+		v.recentDeletes.add(key, v.now())
+		return nil // This may be the first half of an interrupted save.
+	}
+	// A local delete has forgotten the version served already, unless it was a step of a save.
+	isRemoteDelete := before.GetIsTombstone() && before.Site != v.config.Replica.Site() && !namespace.IsBackupTombstone(before)
+	// The two save times can come from different clocks, so the local clock overrides their difference.
+	wasRecentlyLive := v.recentDeletes.contains(key, v.now()) || v.getAge(state.Time) <= maxRetryDelay
+	if isRemoteDelete && !wasRecentlyLive && time.Duration(after.SaveTime-before.SaveTime) > maxRetryDelay {
+		return v.replaceServed(key, state.Served, nil)
+	}
+	isServedReplaced := state.Served.GetSaveId() == before.GetSaveId()
+	// The version served gets its stored form and its last access rights. A pinned file counts as served.
+	hasChanged := state.Served.GetContent().GetLocalId() != before.GetContent().GetLocalId() ||
+		!bytes.Equal(state.Served.GetMetadata().GetSecurityDescriptor(), before.GetMetadata().GetSecurityDescriptor())
+	// A merge with another site's named streams makes a version without an event. The save that it repeats may never be stored.
+	repeatsServed := state.Served != nil && namespace.IsLive(before) && namespace.GetDataID(before) == namespace.GetDataID(state.Served)
+	countsAsServed := repeatsServed || isPinned && !v.config.IsIndexRebuilding() && namespace.IsLive(before)
+	if isServedReplaced && hasChanged || countsAsServed && namespace.IsLater(before, state.Served) && v.config.Cache.IsCached(before.Content) {
+		isServedReplaced, err = true, v.replaceServed(key, state.Served, before)
+	}
+	if !isPinned && v.getAge(state.Time) >= recentUseInterval {
+		return err
+	}
+	if !v.config.Cache.IsCached(after.Content) {
+		if isServedReplaced {
+			v.arrivals.add(key, v.now().Add(graceInterval), false)
+		}
+		v.config.MarkUsed(key.ObjectKey()) // A restart forgets which files to ask pushes for.
+	}
+	v.prefetcher.Add(key, namespace.GetAuthorKey(after), after.Content.GetSize())
+	return err
+}
+
+// replaceServed changes the version served if it is still expected. That is not a use of the name.
+func (v *Volume) replaceServed(key namespace.Key, expected, version *record.Version) error {
+	return v.updateIn(key.DirectoryID, func(t *transaction) error {
+		state, err := getNameState(t.View, key)
+		if err == nil && state.Served.GetSaveId() == expected.GetSaveId() {
+			state.Served, state.Time = version, cmp.Or(state.Time, v.now().UnixNano())
+			t.putRecord(makeLocalKey(nameTable, key.DirectoryID, key.Name), state)
+		}
+		return err
+	})
+}
 
 // fetchHead caches the head of key, which then replaces the version served in an outage.
 func (v *Volume) fetchHead(ctx context.Context, key namespace.Key) {

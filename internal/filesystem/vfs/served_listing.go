@@ -9,10 +9,10 @@ import (
 	"sitefs/internal/storage/record"
 )
 
-// describeFallback gives info, a file in directoryID, the size and write time of the version that an outage serves.
+// describeFallback gives info, a file in directoryID, the size and write time of the version that an open gets.
 // Backup programs read as many bytes as a listing gave.
 func (v *Volume) describeFallback(view *replica.View, directoryID uint64, info *Info) error {
-	if info.IsDirectory || v.config.IsStoreReachable() {
+	if info.IsDirectory || !v.mayServeFallbacks(directoryID) {
 		return nil
 	}
 	fallback, err := v.findFallback(view, namespace.NewKey(directoryID, info.Name))
@@ -23,7 +23,7 @@ func (v *Volume) describeFallback(view *replica.View, directoryID uint64, info *
 // describeFallbacks is describeFallback for a sorted page of a listing. Few names have a state, so one scan costs far
 // less than a read for each.
 func (v *Volume) describeFallbacks(view *replica.View, directoryID uint64, page []Info) error {
-	if len(page) == 0 || v.config.IsStoreReachable() {
+	if len(page) == 0 || !v.mayServeFallbacks(directoryID) {
 		return nil
 	}
 	start := makeLocalKey(nameTable, directoryID, namespace.FoldName(page[0].Name))
@@ -41,9 +41,13 @@ func (v *Volume) describeFallbacks(view *replica.View, directoryID uint64, page 
 	return err
 }
 
-// findFallback returns the version that an outage serves in place of the head of key, or nil.
+func (v *Volume) mayServeFallbacks(directoryID uint64) bool {
+	return !v.config.IsStoreReachable() || v.arrivals.containsDirectory(directoryID)
+}
+
+// findFallback returns the version that an outage or a grace serves in place of the head of key, or nil.
 func (v *Volume) findFallback(view *replica.View, key namespace.Key) (*record.Version, error) {
-	if v.config.IsStoreReachable() {
+	if v.config.IsStoreReachable() && !v.arrivals.isServingOld(key, v.now()) {
 		return nil, nil
 	}
 	state, err := getNameState(view, key)
@@ -51,16 +55,20 @@ func (v *Volume) findFallback(view *replica.View, key namespace.Key) (*record.Ve
 		return nil, err
 	}
 	shown, err := view.Lookup(key)
-	head, contents := shown.Version, v.config.Cache
-	if namespace.IsLive(head) && head.SaveId != state.Served.SaveId && !contents.IsCached(head.Content) && contents.IsCached(contents.ResolveAlias(state.Served.Content)) {
-		return state.Served, err
-	}
-	return nil, err
+	return v.resolveFallback(state.Served, shown.Version), err
 }
 
-// useDataOf does nothing if version is nil.
-func (info *Info) useDataOf(version *record.Version) {
-	if version != nil {
-		info.Size, info.WriteTime = namespace.DataSize(version), version.Metadata.GetWriteTime()
+// useDataOf does nothing if fallback is nil.
+func (info *Info) useDataOf(fallback *record.Version) {
+	if fallback != nil {
+		info.Fallback = &FallbackInfo{SecurityDescriptor: fallback.Metadata.GetSecurityDescriptor(), headSize: info.Size, headWriteTime: info.WriteTime}
+		info.Size, info.WriteTime = namespace.DataSize(fallback), fallback.Metadata.GetWriteTime()
+	}
+}
+
+// RemoveFallback gives info the size and write time of the current version.
+func (info *Info) RemoveFallback() {
+	if info.Fallback != nil {
+		info.Size, info.WriteTime, info.Fallback = info.Fallback.headSize, info.Fallback.headWriteTime, nil
 	}
 }

@@ -180,6 +180,14 @@ type Handle interface {
 	Abort(ctx context.Context) error
 }
 
+// DirectoryHandle is the Handle of a live directory.
+type DirectoryHandle interface {
+	Handle
+	// WaitForArrivals precedes a listing, so that it describes the versions that opens get. It waits for a few seconds at
+	// most for the new versions of cached files that isListed accepts, and calls prepareToBlock before each wait.
+	WaitForArrivals(ctx context.Context, isListed func(foldedName string) bool, prepareToBlock func())
+}
+
 // FileHandle is the Handle of a live file or of one of its named streams.
 type FileHandle interface {
 	Handle
@@ -239,6 +247,14 @@ type Info struct {
 	// ExtendedAttributes is opaque to the file system.
 	ExtendedAttributes []byte
 	Streams            []StreamInfo
+	// Fallback is set if Size and WriteTime are those of a cached version that opens get in place of the current one.
+	Fallback *FallbackInfo
+}
+
+// FallbackInfo describes such a version. A file server calls Info.RemoveFallback for a client that may not read it.
+type FallbackInfo struct {
+	SecurityDescriptor      []byte
+	headSize, headWriteTime int64
 }
 
 // StreamInfo describes a named stream.

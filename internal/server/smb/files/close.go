@@ -27,7 +27,7 @@ func (s *Server) executeClose(request *Request, o *open) wire.Status {
 	var file fileStatus
 	if flags != 0 {
 		var status wire.Status
-		if file, status = s.queryStatus(o); status != wire.StatusSuccess {
+		if file, status = s.queryStatus(request, o); status != wire.StatusSuccess {
 			flags = 0
 		}
 	}

@@ -356,10 +356,7 @@ func (c *creation) prepareOpen(o *open) wire.Status {
 			Write: isOverwrite || o.access&writeDataAccess != 0, ShareWorkingCopy: !o.isPinned,
 			Truncate: isOverwrite, DeniesReaders: o.shareAccess&shareRead == 0, CacheKey: o.getCacheKey(),
 			RepeatsTruncation: o.isLinux && c.isOverwrite(),
-			MayRead: func(descriptor []byte) bool {
-				access, _ := s.computeAccess(c.request, o.handle.Path(), &vfs.Info{SecurityDescriptor: descriptor}, security.FileReadData, c.hasBackupIntent())
-				return access&security.FileReadData != 0
-			},
+			MayRead:           func(descriptor []byte) bool { return s.mayReadVersion(c.request, o, o.handle.Path(), descriptor) },
 		}
 		if o.isPinned && slices.ContainsFunc(o.node.opens, o.hasIdleOutdatedOpen) {
 			options.CacheKey = [16]byte{}
@@ -429,9 +426,11 @@ func (c *creation) connectOpen(o *open) wire.Status {
 		o.node.mu.Lock()
 		sharesWrites := !o.isPinned && o.stream.modifiedCount > 0
 		o.node.mu.Unlock()
+		c.info.RemoveFallback()
 		isOlder := c.action == createActionOpened && !sharesWrites && (info.WriteTime != c.info.WriteTime || info.Size != c.info.Size)
 		c.info, mayCache = info, mayCache && !isOlder
 	}
+	s.hideDeniedFallback(c.request, o, &c.info)
 	if mayCache {
 		c.recordPossibleLoad(o)
 	}

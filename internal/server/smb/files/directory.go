@@ -121,9 +121,13 @@ func (s *Server) executeQueryDirectory(request *Request, o *open) wire.Status {
 }
 
 func (s *Server) fillListing(request *Request, o *open, l *listing) error {
+	if directory, isLive := o.handle.(vfs.DirectoryHandle); isLive && !o.search.hasStarted {
+		directory.WaitForArrivals(request.Context, o.search.pattern.Match, request.Exchange.PrepareToBlock)
+	}
 	search, pinned := o.search, request.Tree.session.listPinnedVersions(o)
 	if name, isLiteral := search.pattern.GetLiteral(); isLiteral && !search.isExhausted && !o.isPreviousVersion() && !s.isRemovedDirectory(o) {
 		info, err := s.fileSystem.Stat(o.client, names.Join(o.handle.Path(), name))
+		s.hideDeniedFallback(request, o, &info)
 		pinned.applyTo(&info)
 		info.Name = info.ListedName
 		search.isExhausted = err != nil || l.addEntry(&info)
@@ -149,6 +153,7 @@ func (s *Server) fillListing(request *Request, o *open, l *listing) error {
 			return err
 		}
 		for index := range page {
+			s.hideDeniedFallback(request, o, &page[index])
 			pinned.applyTo(&page[index])
 			storedName := page[index].Name
 			if page[index].Name = page[index].ListedName; o.isPreviousVersion() {

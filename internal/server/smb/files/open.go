@@ -157,11 +157,12 @@ type fileStatus struct {
 }
 
 // queryStatus describes o. A named stream of a directory is described as a file.
-func (s *Server) queryStatus(o *open) (fileStatus, wire.Status) {
+func (s *Server) queryStatus(request *Request, o *open) (fileStatus, wire.Status) {
 	info, err := o.handle.Info()
 	if err != nil {
 		return fileStatus{}, s.convertError(err)
 	}
+	s.hideDeniedFallback(request, o, &info)
 	info.IsDirectory = o.isDirectory
 	o.node.mu.Lock()
 	defer o.node.mu.Unlock()

@@ -1,0 +1,80 @@
+package vfs
+
+import (
+	"errors"
+
+	"sitefs/internal/filesystem/merge"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/savestep"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/storage/record"
+)
+
+// This file makes the version served follow a file that another site has renamed.
+
+// carryNameState gives the name that another site has renamed a file to the use and the fallback of its source.
+func (v *Volume) carryNameState(source, destination namespace.Key, moved *record.Version) error {
+	if namespace.IsTemporary(destination.Name) || savestep.IsBackupRename(source, destination) {
+		return nil
+	}
+	var carried *record.NameState
+	v.preloadNameState(source)
+	err := v.read(func(view *replica.View) (err error) {
+		source.DirectoryID, destination.DirectoryID = view.ResolveDirectoryID(source.DirectoryID), view.ResolveDirectoryID(destination.DirectoryID)
+		carried, err = getNameState(view, source)
+		return err
+	})
+	v.config.Cache.KeepAdoptedManifest(carried.GetServed().GetContent())
+	if err != nil || carried.Served == nil || !merge.IsSameDocument(carried.Served.Metadata, moved.GetMetadata()) {
+		return err
+	}
+	return v.updateIn(destination.DirectoryID, func(t *transaction) error {
+		state, stateErr := getNameState(t.View, destination)
+		shown, err := t.Lookup(destination)
+		isMovedFile := namespace.IsLive(shown.Version) && merge.IsSameDocument(shown.Version.Metadata, moved.GetMetadata())
+		if err = errors.Join(err, stateErr); err != nil || !isMovedFile {
+			return err
+		}
+		if isBetterFallback(carried.Served, state.Served, moved) {
+			state.Served, state.PartialReaders, state.PartialReadFallbackId = carried.Served, carried.PartialReaders, carried.PartialReadFallbackId
+		} else if state.Time >= carried.Time {
+			return nil
+		}
+		state.Time = max(state.Time, carried.Time)
+		t.putRecord(makeLocalKey(nameTable, destination.DirectoryID, destination.Name), state)
+		t.onCommit(func() { v.prefetchRetries.add(destination) })
+		return nil
+	})
+}
+
+// carryToRenamedFile is carryNameState for the document of metadata, if a rename without an event has taken it from
+// source. movedTo may be nil.
+func (v *Volume) carryToRenamedFile(source namespace.Key, metadata *record.Metadata, movedTo *record.FileName) error {
+	var destination namespace.Key
+	var moved replica.Node
+	err := v.read(func(view *replica.View) (err error) {
+		destination, moved, err = view.FindRenamedFile(metadata, movedTo)
+		return err
+	})
+	if err != nil || !moved.IsLive() || moved.IsPending {
+		return err
+	}
+	return v.carryNameState(source, destination, moved.Version)
+}
+
+// isBetterFallback reports whether carried, which the source of a rename served, should replace existing, which may be nil,
+// at the destination.
+func isBetterFallback(carried, existing, moved *record.Version) bool {
+	if merge.IsSameDocument(existing.GetMetadata(), carried.Metadata) {
+		return namespace.IsLater(carried, existing)
+	}
+	return !mayBeIncomplete(carried, moved)
+}
+
+// mayBeIncomplete reports whether earlier can be a half-written state of a temporary file that was renamed as moved. Such
+// a file can have any name, but one device writes it.
+func mayBeIncomplete(earlier, moved *record.Version) bool {
+	hasOtherData := namespace.GetDataID(earlier) != namespace.GetDataID(moved)
+	hasOneAuthor := namespace.IsSameAuthor(namespace.GetAuthor(earlier), namespace.GetAuthor(moved))
+	return hasOtherData && hasOneAuthor
+}
