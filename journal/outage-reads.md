@@ -73,3 +73,24 @@ and their reads of the fallback fail until one starts at offset 0. The price is 
 A quarter of the load's saves left a report. Two kinds were wrong and are gone: a stored save of the same site, and a document whose lock file was created just after the load.
 The rest come from clients that loaded v1, later loaded v2, and saved unrelated bytes without a lock file. Dropping the report when v1 was loaded long ago was considered
 and rejected: an editor left open for a week, with a nightly virus scan, is exactly the case that the report exists for.
+
+## Listings
+
+Backup programs read as many bytes as a listing gave, so a listing must describe the version that the next open gets ([clients1-12](bugs/clients1-12.md)). None of the options was timed.
+
+- List the cached version until the fetch ends. An open waits and gets the new one, so every fetch would cut a backup, with no outage.
+- Also serve the cached version at once. Then an open just after a colleague's save gets the old file, which is the main job.
+- Chosen: the listing waits like an open. It looks only at an in-memory table of the directory's arriving versions, so a directory without one waits for nothing.
+
+## Renamed files
+
+Keying the cached version by document would close [links1-6](bugs/links1-6.md) and [edits2-8](bugs/edits2-8.md). That is the rule that was undone in edits2-5 and core4-2: a temporary file is one document
+from its first step to its rename, so what a scanner read of it would be served under the final name. The carry needs evidence that the cached version was whole.
+
+| Evidence | Result |
+|---|---|
+| Another device wrote the next version | Kept. One device writes a temporary file |
+| The renamed version has a document ID, as after a save by temporary file | Built and removed: 6 scenarios served a half-written file, so a plain rename sets that ID too. Where it does was not traced |
+| The file had an earlier name, as in the script of edits2-8 | Not built. A download with two temporary names sends the same requests; `fallback.txt` has that case |
+| The cached version is old | Not built. So is a paused download |
+| The next save emptied the file and wrote other bytes | Not built. It needs a field in the format, and a second attempt of a failed save does the same |

@@ -5,5 +5,7 @@
 - **Cause:** Listings described the head, and opens got its predecessor.
 - **Fix:** Partial. Once an outage is detected, a listing describes the version served.
 - **Test:** "an outage lists the size of the version that it serves" in `test/scenarios/testdata/fallback.txt`.
-- **Cost and limits:** Still open for a listing made before the outage is detected, or in the grace interval. Refusing the previous version to a client that had just listed another size was tried and undone: a file browser then made a cached file unreadable for the whole outage (edits1-9).
-- **Why it stays:** The open's reply has the right size, and the program ignores it, as it would if any server's file changed after a listing. Until the outage is detected, no size in a listing is right for both outcomes of the fetch.
+- **Cost and limits:** That left listings made before the outage is detected, or in the grace interval. Refusing the previous version to a client that had just listed another size was tried and undone: a file browser then made a cached file unreadable for the whole outage (edits1-9).
+- **Second fix:** A listing waits for the new versions of its cached files as an open does: 3 s, or 6 s just after a start. Then it describes what an open gets. See [the options](../outage-reads.md#listings).
+  `TestListingDescribesTheVersionThatOpensGet` covers it.
+- **What remains:** An open for attributes does not wait, and a version that is still arriving after 17 s, or 6 s just after a start, is listed.
