@@ -75,7 +75,7 @@ func isPermanentFetchError(err error) bool {
 
 // fetchWithin retries until timeout, a permanent error or an outage.
 func (v *Volume) fetchWithin(ctx context.Context, content *record.Content, timeout time.Duration) error {
-	ctx, cancel := v.config.Runtime.WithTimeout(ctx, timeout)
+	ctx, cancel := v.config.Runtime.WithTimeout(objectstore.WithForeground(ctx), timeout)
 	defer cancel()
 	for {
 		err := v.config.Cache.Fetch(ctx, content)
