@@ -16,3 +16,14 @@
 - **Cost.** In bulk, deletes and renames take one more commit together, by calculation. If one waits for over 10 s, it is fenced, and later saves of that bulk appear before it.
 - **Limit.** In bulk, a rename's new name can appear before that of an earlier rename that loses a race. Its old name stays until that is stored.
 - **Tests.** `TestDeleteOrRenameWaitsForASaveThatMeetsItsFirstRace`, whose six cases fail without the fix, and `TestAlternateSavesAndDeletesAreStoredInParallel`.
+
+## Behind a contested save
+
+`TestRemovalsOfARacingBacklogAppearAfterItsSaves` stores random backlogs while another site saves the same files. It found two more ways, both in a put that was chained behind a contested save.
+
+| Seeds that failed | Cause | Fix |
+|---|---|---|
+| 1 of 150 | The put named no predecessor at all | It names the uncontested one |
+| 2 of 400, of which one was traced | The contested save had won, but its outcome was deferred, and no put named it | No removal is chained behind one. It waits until the save has won, and then names it |
+
+Then all 400 passed. Eight are kept. Their goroutines race, so a seed does not fail in every run without the fixes.

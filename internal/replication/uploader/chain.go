@@ -67,6 +67,12 @@ func (u *upload) findChain(r *replica.Reconciliation, changes []*record.Change, 
 			return nil, err
 		}
 	}
+	awaitsContestedSave := func(change *record.Change) bool {
+		return u.findAwaitedContestedSave(r, changes, change, change.Id) != nil
+	}
+	if slices.ContainsFunc(changes, awaitsContestedSave) { // The put could not name that as its predecessor yet.
+		return nil, nil
+	}
 	var chain []feed.EntryPut
 	for _, prerequisite := range slices.Concat(u.listUnstoredPredecessors(r, changes), listPendingPrerequisites(r, changes)) {
 		puts := u.flights.getChain(prerequisite.Id)

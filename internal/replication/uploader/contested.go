@@ -66,12 +66,26 @@ func (u *upload) findAwaitedContestedSave(r *replica.Reconciliation, changes []*
 			return false
 		}
 		isOtherFile := replica.GetKey(earlier.GetFile()) != replica.GetKey(change.GetFile())
-		if isOtherFile && isSave(earlier) && !awaitsSuperseded(r, earlier) && !u.hasFailed(r, earlier) {
+		if isOtherFile && isSave(earlier) && !isDeferred(r, earlier) && !awaitsSuperseded(r, earlier) && !u.hasFailed(r, earlier) {
 			save = earlier
 		}
 		return save == nil
 	})
 	return save
+}
+
+// listDeferredContestedPuts returns the puts of contested saves that have won, and that change must not appear before.
+func listDeferredContestedPuts(r *replica.Reconciliation, changes []*record.Change, change *record.Change) (attempts []*record.Intent) {
+	if !isDeleteOrRename(changes, change) {
+		return nil
+	}
+	r.VisitContestedChanges(change, change.Id-1, func(earlier *record.Change) bool {
+		if isDeferred(r, earlier) {
+			attempts = append(attempts, getAttempt(listAttempted(r.GetQueue(replica.GetKey(earlier.GetFile())))))
+		}
+		return true
+	})
+	return attempts
 }
 
 // isDeleteOrRename reports whether change, a member of changes, is a delete or a half of a rename, and no step of a save.

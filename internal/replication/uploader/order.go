@@ -79,13 +79,15 @@ func isRemovedTransient(change *record.Change, queue []*record.Change, entry *re
 func (u *upload) listPredecessors(r *replica.Reconciliation, changes []*record.Change) (puts []*record.PutReference, err error) {
 	var attempts []*record.Intent
 	for _, change := range changes {
-		earlier, err := u.findUncontestedPredecessor(r, change) // A put can be chained behind a contested one.
+		earlier, err := u.findUncontestedPredecessor(r, change)
 		if err != nil {
 			return nil, err
 		}
-		if earlier.attempt != nil && !slices.Contains(attempts, earlier.attempt) {
-			attempts = append(attempts, earlier.attempt)
-			puts = append(puts, &record.PutReference{Name: earlier.attempt.Name, BaseGeneration: earlier.attempt.BaseGeneration})
+		for _, attempt := range append(listDeferredContestedPuts(r, changes, change), earlier.attempt) {
+			if attempt != nil && !slices.Contains(attempts, attempt) {
+				attempts = append(attempts, attempt)
+				puts = append(puts, &record.PutReference{Name: attempt.Name, BaseGeneration: attempt.BaseGeneration})
+			}
 		}
 	}
 	return puts, nil
