@@ -8,3 +8,4 @@
 - **Tests:** `TestReconnectFailsAfterAnotherClientsSave`, `TestReopenByNameFailsAfterAnotherClientsSave`, and `test/regression/run.py clients-7 leads-5`.
 - **Costs and limits:** A descriptor of a database that a colleague has written also fails after a reconnect; its locks were lost anyway. With `nolease`, one new open can fail needlessly in place of a lost one. A descriptor whose first request after the reopen reads offset 0 sends the requests of a new open, and gets the new version. Handles beyond `maxOpenRecordCount` are not recorded.
 - **Third fix:** The first read at offset 0 fails too, once for each record and without consuming it. Test: `linux_client/linux_reopen_at_offset_zero_mixes_versions.py`. The mix remains if a new open takes that error first, and that has no script.
+- **Fourth fix:** The simulation found a save between a failed reconnect and the open by name, which then read the new version. That open now repeats the check: `TestReopenFailsAfterSaveThatFollowsFailedReconnect`. Of two simultaneous reopens of one file, only one is checked.

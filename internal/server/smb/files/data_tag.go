@@ -53,6 +53,16 @@ func (c *creation) hasOtherData(id wire.FileID) bool {
 	return c.server.isOtherData(computeWriterKey(c.client, c.path), id.Persistent, openedTag, tag, isOwn)
 }
 
+// expectedReopenTable holds, by cache key, the lost handle that a client is about to open by name, or the zero ID.
+type expectedReopenTable = boundedTable[[16]byte, wire.FileID]
+
+// expectReopen lets the open by name repeat the check of hasOtherData, since a save may precede it.
+func (c *creation) expectReopen(id wire.FileID) {
+	if c.leaseKey.isSet && (id.Volatile-id.Persistent)>>dataTagMarkerShift == dataTagMarker {
+		c.server.expectedReopens.add(c.leaseKey.getCacheKey(), id)
+	}
+}
+
 // isOtherData reports whether the data with tag does not continue that of the open openID of writer, which had openedTag.
 func (s *Server) isOtherData(writer writerKey, openID uint64, openedTag, tag dataTag, isOwn bool) bool {
 	isSameFile := tag>>dataTagFileShift == openedTag>>dataTagFileShift
@@ -73,11 +83,14 @@ type foreignBase struct {
 type foreignBaseTable = boundedTable[writerKey, foreignBase]
 
 // unleasedState belongs to an open of a Linux mount without leases, which reopens a lost handle with the CREATE of a
-// new open. Since no file ID comes back, the write table has the dataTag of each such open.
+// new open. Since no file ID comes back, the write table has the dataTag of each such open. The open that
+// follows expectReopen has this state too.
 type unleasedState struct {
 	writer writerKey
 	// mayBeReopen is false for the dispositions that a reopen never has.
 	mayBeReopen bool
+	// lostID is that of expectReopen, or zero.
+	lostID wire.FileID
 
 	decideOnce sync.Once
 	record     *writeRecord
@@ -88,6 +101,13 @@ func (c *creation) trackUnleasedOpen(o *open) {
 	hasData := o.access&(readDataAccess|writeDataAccess) != 0 && !o.isNamedStream && getFileHandle(o.handle) != nil
 	if o.isLinux && c.oplockLevel == oplockNone && hasData {
 		o.unleased = &unleasedState{writer: computeWriterKey(c.client, c.path), mayBeReopen: c.disposition == dispositionOpen}
+	}
+	if !hasData || !c.leaseKey.isSet || c.disposition != dispositionOpen {
+		return
+	}
+	if id, _ := c.server.expectedReopens.get(c.leaseKey.getCacheKey()); id != (wire.FileID{}) {
+		c.server.expectedReopens.add(c.leaseKey.getCacheKey(), wire.FileID{})
+		o.unleased = &unleasedState{writer: computeWriterKey(c.client, c.path), lostID: id}
 	}
 }
 
@@ -111,6 +131,12 @@ func (s *Server) admitUnleasedAccess(o *open, first accessKind) error {
 	state.decideOnce.Do(func() {
 		info, _ := o.handle.Info()
 		tag, isOwn := computeDataTag(o.handle, info.FileID)
+		if id := state.lostID; id != (wire.FileID{}) {
+			if first != accessEmptying && s.isOtherData(state.writer, id.Persistent, dataTag(id.Volatile-id.Persistent), tag, isOwn) {
+				state.err = vfs.ErrStaleHandle
+			}
+			return
+		}
 		access := o.access & (readDataAccess | writeDataAccess)
 		// Without a lease, a handle that only reads does not even follow its own client's writes.
 		isOwn = isOwn && access&writeDataAccess != 0

@@ -127,6 +127,7 @@ func (c *creation) getFailedReconnectStatus(id wire.FileID) wire.Status {
 	case c.hasOtherData(id):
 		return wire.StatusFileInvalid
 	}
+	c.expectReopen(id)
 	return wire.StatusObjectNameNotFound
 }
 

@@ -143,6 +143,21 @@ func TestEveryReconnectFailsAfterDiscardedWrites(t *testing.T) {
 	})
 }
 
+func TestReopenFailsAfterSaveThatFollowsFailedReconnect(t *testing.T) {
+	runWithEachFault(t, func(alice, bob *testClient, applyFault func()) {
+		reading := forReading.withLease(1)
+		lost := alice.open("plan.dwg", reading)
+		applyFault()
+		alice.requireOpenStatus("plan.dwg", reading.withContext(contextReconnect, lost.id.Append(nil)), wire.StatusObjectNameNotFound)
+		bob.save("plan.dwg", "w2")
+		body := newBody(wire.CommandRead, alice.open("plan.dwg", reading).id)
+		wire.PutUint32(body, 4, 1)
+		_, status := alice.execute(wire.CommandRead, body)
+		alice.requireStatus(status, wire.StatusFileInvalid)
+		alice.open("plan.dwg", reading).requireRead("w2")
+	})
+}
+
 func TestReconnectMayOvertakeTheEndOfTheOldConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		alice := newTestClient(t, startServers(t, 1)[0], "alice")

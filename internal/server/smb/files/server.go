@@ -51,6 +51,7 @@ type Server struct {
 
 	unflushedWrites     writeTable
 	unleasedRecordCount atomic.Int32
+	expectedReopens     expectedReopenTable
 	arrivals            arrivalTable
 	mayLackPeerState    func() bool
 	// contentBuffers counts against maxContentBufferBytes.
