@@ -1,4 +1,4 @@
-# review-1: a displaced handle reads its own content after a colleague's closed save (open)
+# review-1: a displaced handle reads its own content after a colleague's closed save (fixed)
 
 - **Found by:** a model's [review of changed tests](../strict-checks.md).
 - **Cause:** The colleague's blind save does not merge with the handle's flushed writes, so its session stays as it is. A new open reads the colleague's save, and both saves are files.
@@ -16,3 +16,4 @@ and is then read and patched, as on a file server. These cases were not run on t
 
 - **Not tried:** Applying the later writes to both contents, and keeping the session's own as a copy.
 - **Test:** `test/regression/run.py review-1`.
+- **Later fix:** A clean, displaced session merges the closed save, and its own content is [kept and reported](../interleaved-saves.md) if it goes on writing. A session that has yet to write offset 0 of an emptied file still reads its own content.

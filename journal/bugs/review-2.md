@@ -1,7 +1,8 @@
-# review-2: an emptied file regains a colleague's earlier write, after zeros (fixed for a close)
+# review-2: an emptied file regains a colleague's earlier write, after zeros (fixed for a close or a flush)
 
 - **Found by:** a model's [review of changed tests](../strict-checks.md).
 - **Cause:** An unflushed append merges with a closed truncation, whichever came first.
 - **Fix:** A session that closes with no write since the truncation follows it. Its content becomes a cut-off save.
 - **Limit:** A FLUSH, or a write at the old end, still puts the rows after zeros. A save that writes its header last may continue from there, and would lose them.
 - **Tests:** `TestRules`, `TestEmptyingRemovesWritesOfReleasedLock`, `test/regression/run.py review-2`.
+- **Later fix:** A FLUSH now follows the truncation too. If the save goes on, its whole content is [reported](../interleaved-saves.md). `TestRules` has both cases. A write at the old end still leaves zeros before the rows.

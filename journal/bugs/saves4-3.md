@@ -7,3 +7,4 @@
 - **Tests:** `TestReaderOfNewFileFollowsOnlyAppends`, and `test/regression/run.py saves4-3`.
 - **Costs and limits:** Such a reader stops following a file whose header is updated. It still sees the writes of a client that locks ([clients-19](clients-19.md)), and all writes before the file's first version.
 - **Expected failure:** `test/regression/open_files/reader_of_new_file_mixes_locked_save.py` for a client that locks.
+- **Later fix:** A writer's lock exempts only the readers whose device has locked too. The script for a client that locks passes.

@@ -11,3 +11,4 @@
 - **Limits:** Named streams, two writers that both lock the file, and overlapping partial updates of several ranges are not separated: the later write wins, as on any file server.
 - **Test of the remainder:** `streams/simultaneous_stream_saves_mix.py` passes now. It covers named streams.
 - **Final fix:** Each device has its own [write session](../write-sessions.md), also for a named stream.
+- **Later fix:** Devices that read each other's unfinished bytes get a file server's result, and [each save is reported](../interleaved-saves.md), unless both lock.

@@ -5,3 +5,4 @@
 - **Cause:** `judgePatch` only copies the replaced version. The write is not applied to the version that the device has loaded.
 - **Test:** `test/regression/run.py saves6-8`.
 - **Closed by [one verdict](../one-verdict.md):** The writes are applied to the version that the device loaded, unless the handle has read any of the current one.
+- **Later fix:** If it has, the name gets a file server's result, and the loaded version with those writes becomes a cut-off save. That needs the loaded version in the cache. `TestStaleIncrementAfterReadIsKept`.

@@ -6,3 +6,4 @@
 - **Fix:** A handle that asked for a new or emptied file, or set its size, never resumes.
 - **Tests:** `test/regression/run.py stall2-4`.
 - **Costs and limits:** The writer of a log that was opened that way, and never flushed, fails once another computer empties it.
+- **Later fix:** A save that queries the size and writes its header after a colleague's unfinished truncation is [reported whole](../interleaved-saves.md).

@@ -249,3 +249,36 @@ func TestInterleavings(t *testing.T) {
 		}
 	}
 }
+
+// A sample rarely has a case in which a save goes on over another's bytes.
+func TestInterleavedSavesAreKept(t *testing.T) {
+	var cases []interleaving.Case
+	for _, steps := range []string{
+		"A:overwrite, A:write 1 4, A:flush, B:open, B:write 2 4, B:flush, B:write 0 2, A:read, A:write 0 1, A:close, B:close",
+		"A:overwrite, A:write 1 4, A:flush, B:load, B:overwrite, B:write 0 4, A:read, A:write 0 1, A:close, B:close",
+		"A:open, A:write 0 2, A:flush, B:open, B:read, B:write 0 2, A:read 2 3, A:write 2 4, B:flush, B:write 2 4, B:close, A:close",
+		"A:open, A:write 0 2, B:open, B:read, B:write 0 2, B:flush, B:write 2 4, A:read, A:write 2 4, A:close, B:close",
+		"B:open, B:write 1 5, B:flush, A:load, A:overwrite, B:size, B:write 0 1, A:write 0 4, A:close, B:close",
+		"A:open, B:open, A:write 0 2, A:flush, B:write 0 4, B:close, A:read, A:write 2 4, A:flush, A:close",
+	} {
+		cases = append(cases, interleaving.ParseCase(steps))
+	}
+	for _, streamSuffix := range []string{"", ":notes"} {
+		checkInterleavings(t, interleaving.Suite{Cases: slices.Values(cases)}, streamSuffix)
+	}
+}
+
+func TestStaleIncrementAfterReadIsKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file := &interleavedFile{cluster: startCluster(t, true), directory: "case"}
+		if err := file.create(); err != nil {
+			t.Fatal(err)
+		}
+		file.cluster.waitUntilConverged()
+		steps := "B:open, B:write 4 8, B:close, C:timer, A:open, A:read 0 1, A:write 4 5, A:close"
+		_, outcome := interleaving.Check(file, interleaving.ParseCase(steps), false)
+		if outcome.Current != "ooooABBB" || !slices.Contains(outcome.Copies, "ooooBBBB") || !slices.Contains(outcome.Reported, "ooooA") {
+			t.Errorf("outcome is %+v, expected ooooABBB with the copy ooooBBBB and the reported version ooooA", outcome)
+		}
+	})
+}

@@ -48,12 +48,13 @@ const (
 	SurplusCopy    Finding = "surplus copy"    // There are more files than writers.
 	OnlyReported   Finding = "only reported"   // A closed save is whole only in a reported version.
 	NeedlessNotice Finding = "needless notice" // Cooperating devices have a notice.
-	MutualMix      Finding = "mutual mix"      // A LostSave or Mix of devices that each built on the other's bytes.
+	ReportedMix    Finding = "reported mix"    // A Mix by a device that has read between its changes, with a report.
+	LockedUpdate   Finding = "locked update"   // A LostSave or Mix of two devices that lock.
 )
 
 // IsViolation reports whether f breaks a requirement.
 func (f Finding) IsViolation() bool {
-	return !slices.Contains([]Finding{SurplusCopy, OnlyReported, NeedlessNotice, MutualMix}, f)
+	return !slices.Contains([]Finding{SurplusCopy, OnlyReported, NeedlessNotice, ReportedMix, LockedUpdate}, f)
 }
 
 // Check runs c on file.

@@ -28,6 +28,8 @@ type deviceHistory struct {
 	// readBlocks were returned by reads. The device has made a change after the first builtOnCount of them.
 	readBlocks   []block
 	builtOnCount int
+	// initialReadCount is the length of readBlocks at the first change.
+	initialReadCount int
 	// refused is a write that has failed and was not repeated, or the zero value.
 	refused                                  Operation
 	isOpen, hasClosed, hasCrashed, hasLocked bool
@@ -43,6 +45,9 @@ func (h *history) record(step Step, reply Reply, err error) {
 	case Open:
 		d.isOpen = true
 	case Overwrite, Write, Resize:
+		if len(d.changes) == 0 {
+			d.initialReadCount = len(d.readBlocks)
+		}
 		d.isOpen, d.changes, d.builtOnCount = true, append(d.changes, step), len(d.readBlocks)
 		if step.Operation == d.refused {
 			d.refused = Operation{}
@@ -169,20 +174,24 @@ func (h *history) isKept(blocks []block, contents []string) bool {
 	})
 }
 
-// isMutual reports whether devices have each built on another's bytes in a cycle, or two have locked, as the
-// users of a database do.
-func (h *history) isMutual() bool {
-	if lockers := slices.DeleteFunc(h.listWriters(), func(device int) bool { return !h.devices[device].hasLocked }); len(lockers) > 1 {
-		return true
-	}
-	var hasPath func(reader, length int) bool
-	hasPath = func(reader, length int) bool {
-		return length == 0 || h.devices[reader].hasBuiltOn(func(b block) bool {
-			writer := int(b.letter) - int(GetLetter(0))
-			return writer != reader && 0 <= writer && writer < MaxDeviceCount && hasPath(writer, length-1)
+// hasTwoLockers reports whether two writers have locked, as the users of a database do.
+func (h *history) hasTwoLockers() bool {
+	return len(slices.DeleteFunc(h.listWriters(), func(device int) bool { return !h.devices[device].hasLocked })) > 1
+}
+
+// classifyMix accepts a mix only if a device has read another's bytes or size between two of its changes, as the user
+// of a shared file does, and a version or a copy is reported. Each save must be kept all the same.
+func (h *history) classifyMix(outcome Outcome) Finding {
+	for device := range h.devices {
+		d := &h.devices[device]
+		hasResumed := len(d.changes) > 0 && slices.ContainsFunc(d.readBlocks[d.initialReadCount:d.builtOnCount], func(b block) bool {
+			return b.letter != GetLetter(device) && GetLetter(0) <= b.letter && b.letter < GetLetter(MaxDeviceCount)
 		})
+		if hasResumed && len(outcome.Reported)+len(outcome.Copies) > 0 {
+			return ReportedMix
+		}
 	}
-	return slices.ContainsFunc(h.listWriters(), func(device int) bool { return hasPath(device, MaxDeviceCount) })
+	return Mix
 }
 
 func (h *history) listWriters() (writers []int) {
@@ -217,10 +226,10 @@ func (h *history) judge(outcome Outcome) (findings []Finding) {
 		}
 	}
 	if !slices.Contains(h.serialResults, outcome.Current) {
-		findings = append(findings, Mix)
+		findings = append(findings, h.classifyMix(outcome))
 	}
-	if slices.ContainsFunc(findings, Finding.IsViolation) && h.isMutual() {
-		findings = []Finding{MutualMix}
+	if slices.ContainsFunc(findings, Finding.IsViolation) && h.hasTwoLockers() {
+		findings = []Finding{LockedUpdate}
 	}
 	if h.hasRemoteSave && !h.isKept(listBlocks(Remote, Remote[0]), retained) {
 		findings = append(findings, LostSave)

@@ -33,6 +33,8 @@ var documentPrograms = []string{
 	"open, read 0 1, write 0 2, write 2 4, resize 4, close",
 	"open, write 0 2, read, write 2 4, close",
 	"open, write 0 2, write 2 4, read, close",
+	"open, write 0 2, flush, read 2 3, write 2 4, close",
+	"overwrite, write 1 4, flush, read, write 0 1, close",
 	"open, lock, write 0 4, close",
 	"overwrite, write 0 2, flush, lock, write 2 4, close",
 }

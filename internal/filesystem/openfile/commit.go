@@ -65,6 +65,9 @@ func (s *Session) PlanFlush() (flush Flush, effects Effects, err error) {
 	if s.IsIncomplete() {
 		return Flush{}, nil, ErrIncomplete
 	}
+	if !s.lacksHeader && s.precedesRotation() {
+		s.isolateRotation(&effects)
+	}
 	stream, merged := s.stream, s.written.clone()
 	s.isCounterPrivate, flush.Source = false, s.Content()
 	for _, source := range stream.listFlushed() {
@@ -78,6 +81,7 @@ func (s *Session) PlanFlush() (flush Flush, effects Effects, err error) {
 		stream.keepSplitSave(version{merged, flush.Source}, m, &effects)
 		if reverse, ok := source.planMerge(version{merged, flush.Source}); ok {
 			stream.keepSplitSave(source, reverse, &effects)
+			s.isolateFlush(m, reverse, &effects)
 		}
 		if flush.Source == s.Content() {
 			flush.Source = stream.createBuffer(s.Content(), &effects)

@@ -61,6 +61,9 @@ func TestCompactionChangesNoMerge(t *testing.T) {
 			for _, f := range []*modelFile{expectedFile, actualFile} {
 				var effects Effects
 				f.current.releaseReplaced(func(r *replacedVersion) bool { return r.cause == causeSplitSave }, &effects)
+				for _, session := range f.current.sessions {
+					session.isolated.releaseOverwritten(&effects)
+				}
 				f.apply(effects)
 				f.current.copies = nil
 			}

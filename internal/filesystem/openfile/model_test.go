@@ -173,6 +173,9 @@ func (f *modelFile) applyRequest(d *modelDevice, kind interleaving.Kind, r Range
 		if index := slices.IndexFunc(drafts, func(draft Draft) bool { return draft.Author == s }); index >= 0 {
 			f.publish(s.stream, drafts[index])
 		}
+		for _, mixed := range s.ListMixedSaves() {
+			f.finished.Reported = append(f.finished.Reported, f.get(mixed.Content))
+		}
 		f.apply(s.Close())
 	}
 	return reply, err

@@ -77,6 +77,13 @@ func (s rangeSet) intersect(r Range) (parts rangeSet) {
 	return parts
 }
 
+func (s rangeSet) countBytes() (count int64) {
+	for _, r := range s {
+		count += r.End - r.Start
+	}
+	return count
+}
+
 func (s rangeSet) overlaps(r Range) bool {
 	index := s.findFirst(r.Start)
 	return !r.isEmpty() && index < len(s) && s[index].Start < r.End

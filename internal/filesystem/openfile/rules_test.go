@@ -34,6 +34,21 @@ func TestRules(t *testing.T) {
 		"a split save is kept whole": {
 			steps:   "A:write 0 2, B:read, B:write 0 2, B:flush, A:write 2 4, A:close, B:write 2 4, B:close",
 			current: "BBBB", copies: "AAAA BBAA"},
+		"a save that goes on over another's bytes keeps both": {
+			steps:   "A:write 0 2, B:read, B:write 0 4, B:close, A:read, A:write 2 4, A:close",
+			current: "BBAA", reported: "AAAA BBBB"},
+		"a read of unchanged bytes displaces no write": {
+			steps: "A:write 0 2, B:read, B:write 0 2, A:read 2 3, A:write 2 4, A:close, B:abort", current: "AAAA"},
+		"whole rewrites in turn are not reported": {
+			steps: "A:write 0 4, B:read, B:write 0 4, A:read, A:write 0 2, A:write 2 4, A:close, B:close", current: "AAAA"},
+		"a displaced session updates the closed save that it reads": {
+			steps:   "A:write 0 5, A:flush, C:timer, B:write 0 2, B:close, A:read, A:write 3 4, A:close",
+			current: "BBoA", copies: "AAAAA", reported: "AAAAA"},
+		"a flush leaves a rotated log empty": {steps: "A:append, B:resize 0, B:close, A:flush, A:close", reported: "ooooA"},
+		"a save that a rotation splits is kept": {
+			steps: "A:write 4 9, B:resize 0, B:close, A:flush, A:write 0 1, A:close", current: "A", reported: "ooooAAAAA AoooAAAAA"},
+		"an append with no query merges only the session that set the size": {
+			steps: "C:open, C:write 4 6, B:read, B:write 0 2, A:write 6 7, A:close, B:abort, C:close", current: "ooooCCA"},
 		"a save does not merge an unfinished overwrite": {
 			steps: "A:write 1 5, A:flush, C:timer, C:overwrite, A:size, A:write 0 1, A:close, C:abort", current: "AAAAA"},
 		"a lock ignores devices that do not lock": {steps: "A:write 0 2, B:lock, B:write 3 4, B:close, A:abort", current: "oooB"},

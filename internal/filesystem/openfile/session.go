@@ -41,6 +41,7 @@ type Session struct {
 	// emptiedBy is the zero value, or a truncation to nothing by another session that has followed the last change.
 	emptiedBy writeID
 	refusal   refusal
+	isolated  isolatedSave
 }
 
 // Content returns the buffer that takes the session's writes. It is the same for the session's life.
@@ -68,6 +69,9 @@ func (s *Session) listSources() (sources []version) {
 			sources = append(sources, source)
 		}
 	}
+	if overtaking, isFound := s.findOvertakingSave(); isFound {
+		addSource(overtaking)
+	}
 	for _, flushed := range s.stream.listFlushed() {
 		addSource(flushed)
 	}
@@ -89,8 +93,19 @@ func (s *Session) isSeparateSave(source version) bool {
 // NeedsMerge reports whether Read, Lock or Load may return effects that change a buffer.
 func (s *Session) NeedsMerge() bool { return len(s.listSources()) > 0 }
 
-// mergeSources adds to the view each source that merges with it.
-func (s *Session) mergeSources(effects *Effects) {
+// mergeBeforeAppend gives the view the size that other sessions have set. Unless the device has queried that, it takes
+// no more unflushed writes than necessary, because they may be half of a save.
+func (s *Session) mergeBeforeAppend(effects *Effects) {
+	if end := s.computeMergedEnd(); !s.hasQueriedSize && end.setBy.session.IsDirty() {
+		for _, source := range s.listSources() {
+			if source == end.setBy.session.written || slices.Contains(s.stream.listFlushed(), source) {
+				s.mergeSource(source, effects)
+			}
+		}
+		if s.view.end == end {
+			return
+		}
+	}
 	for _, source := range s.listSources() {
 		s.mergeSource(source, effects)
 	}
@@ -105,12 +120,13 @@ func (s *Session) mergeSource(source version, effects *Effects) {
 		return
 	}
 	source.vector.endWrites()
+	s.recordDisplacement(m, effects)
 	// Reading must not change what a close would save.
 	if s.IsDirty() && s.overlay == 0 {
 		s.view, s.overlay = s.view.clone(), s.stream.createBuffer(0, effects)
 	}
 	s.view.applyMerge(m)
-	s.hasReadSinceMerge = false
+	s.hasReadSinceMerge, s.isolated.hasMerged = false, true
 	for _, r := range m.listChangedRanges() {
 		if s.unread.addBounded(r); s.overlay != 0 {
 			s.overlaid.add(r)
@@ -141,7 +157,11 @@ func (s *Session) applyOverlay(effects *Effects) {
 // Read merges the writes of the others, and returns consecutive parts that cover r up to the end of the stream.
 // They are valid after the effects, until the next call that returns any.
 func (s *Session) Read(r Range) (parts []Part, effects Effects) {
-	s.mergeSources(&effects)
+	for _, source := range s.listSources() {
+		if !s.isUnseenByRead(source, r) {
+			s.mergeSource(source, &effects)
+		}
+	}
 	s.readVector, s.hasRead, s.hasReadView, s.hasReadSinceMerge = s.view.vector, true, true, true
 	s.unread.removeBounded(r)
 	s.acceptLockedWrites()
@@ -222,6 +242,8 @@ func (s *Session) Close() (effects Effects) {
 	if effects.release(s.Content()); s.overlay != 0 {
 		effects.release(s.overlay)
 	}
+	s.isolated.releaseContent(&effects)
+	s.isolated.releaseOverwritten(&effects)
 	stream.sessions = slices.DeleteFunc(stream.sessions, func(other *Session) bool { return other == s })
 	*s = Session{Owner: s.Owner, number: s.number, readVector: s.readVector, hasRead: s.hasRead, hasReadFirst: s.hasReadFirst, hasLocked: s.hasLocked}
 	stream.releaseUnused(&effects)

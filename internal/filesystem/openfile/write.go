@@ -49,7 +49,8 @@ func (s *Session) isRotated() bool {
 		return false
 	}
 	visible, _ := s.stream.findVisible()
-	return visible.end.size == 0 && visible.vector.includes(s.emptiedBy)
+	isOverwriteOpen := visible.end.setBy.session != nil && !visible.end.setBy.session.isClosed()
+	return visible.end.size == 0 && !isOverwriteOpen && visible.vector.includes(s.emptiedBy)
 }
 
 // followRotation empties the session as the stream was. Its rows are kept, since the other device could not archive them.
@@ -68,14 +69,20 @@ func (s *Session) followRotation(effects *Effects) {
 // PrepareClose precedes the last flush of the session. If its unflushed writes all precede a rotation, that flush would
 // put them after a hole in place of the emptied content. They follow the rotation instead.
 func (s *Session) PrepareClose() (effects Effects) {
-	if !s.IsDirty() || s.IsIncomplete() || !s.isRotated() {
-		return nil
-	}
-	emptied, _ := s.stream.findVisible()
-	if m, ok := s.written.planMerge(emptied); ok && len(m.changes) > 0 {
+	if s.precedesRotation() {
 		s.followRotation(&effects)
 	}
 	return effects
+}
+
+// precedesRotation reports whether the session has unflushed writes that a merge with a later rotation would put after a hole.
+func (s *Session) precedesRotation() bool {
+	if !s.IsDirty() || s.IsIncomplete() || !s.isRotated() {
+		return false
+	}
+	emptied, _ := s.stream.findVisible()
+	m, ok := s.written.planMerge(emptied)
+	return ok && len(m.changes) > 0
 }
 
 // updatesRecord reports whether a write of r belongs on top of the flushed state, with which it would otherwise
@@ -114,7 +121,7 @@ func (s *Session) PrepareWrite(r Range) (effects Effects) {
 	case r.Start == 0 && !s.lacksHeader && s.isRotated():
 		s.followRotation(&effects)
 	case s.isAppendToOthers(r.Start):
-		s.mergeSources(&effects)
+		s.mergeBeforeAppend(&effects)
 	case s.updatesRecord(r):
 		flushed, _ := s.stream.findVisible()
 		s.mergeSource(flushed, &effects)
@@ -128,6 +135,9 @@ func (s *Session) PrepareWrite(r Range) (effects Effects) {
 func (s *Session) RecordWrite(r Range) (effects Effects) {
 	if s.overlay != 0 {
 		panic("openfile: RecordWrite does not directly follow PrepareWrite")
+	}
+	if !r.isEmpty() {
+		s.isolateWrite(r, &effects)
 	}
 	id := s.recordChange(r, &effects)
 	if !r.isEmpty() {
@@ -145,6 +155,7 @@ func (s *Session) RecordResize(size int64) (effects Effects) {
 	s.applyOverlay(&effects)
 	oldSize := s.Size()
 	s.lacksHeader = size > 0 && (s.lacksHeader || oldSize == 0)
+	s.isolateResize(size, &effects)
 	id := s.recordChange(Range{size, oldSize}, &effects)
 	if size < oldSize && !s.hasRead && s.blindTruncation.session == nil {
 		s.blindTruncation = id

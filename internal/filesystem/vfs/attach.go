@@ -78,6 +78,9 @@ func (h *fileHandle) OpenData(ctx context.Context, options DataOptions) error {
 	if options.DeniesReaders {
 		h.denyReaders()
 	}
+	if options.ShareWorkingCopy {
+		h.followUpdates()
+	}
 	if options.Truncate {
 		return h.overwriteStream(ctx)
 	}

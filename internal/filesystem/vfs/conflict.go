@@ -24,6 +24,9 @@ func (t *transaction) overwrite(save overwrite, write func() (*record.Version, e
 		err = t.protectFileStreams(&check)
 	}
 	if err == nil {
+		err = t.keepUnrebasedPatch(&check)
+	}
+	if err == nil {
 		err = t.protectReplacedPath(save)
 	}
 	var markedSaveID uint64

@@ -276,7 +276,7 @@ func (h *fileHandle) finish(ctx context.Context, save func(context.Context) erro
 			b.useTime = v.now()
 		}
 		file.mu.Unlock()
-		if err = translateError(save(ctx)); err != nil {
+		if err = translateError(errors.Join(save(ctx), h.keepMixedSaves(context.WithoutCancel(ctx)))); err != nil {
 			err = fmt.Errorf("close %q: %w", h.Path(), err)
 		}
 		if hasWritten && err == nil {

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"sitefs/internal/filesystem/namespace"
@@ -60,7 +61,7 @@ func (s *session) planFlush(ctx context.Context) (c *commit, err error) {
 
 // sealSession completes c, the planned flush of the handle's session.
 func (h *fileHandle) sealSession(ctx context.Context, c *commit) error {
-	if err := c.reportUnloadedBases(); err != nil {
+	if err := errors.Join(c.reportUnloadedBases(), c.reportSkippedWrites()); err != nil {
 		return err
 	}
 	if err := h.node.sealHeldVersions(ctx); err != nil {

@@ -109,11 +109,7 @@ func (s *session) hasReadUnflushedWrites(ignored *session) bool {
 // client cache writes whole pages. It needs the operationLock.
 func (h *fileHandle) pinFollowersBeforeRewrite(ctx context.Context, offset int64, data []byte) {
 	h.node.mu.Lock()
-	var followers []*fileHandle
-	if !h.hasClientLocked() {
-		followers, _ = h.listSharingReaders()
-	}
-	if len(followers) == 0 {
+	if len(h.listAppendFollowers()) == 0 {
 		h.node.mu.Unlock()
 		return
 	}
@@ -133,8 +129,23 @@ func (h *fileHandle) pinFollowersBeforeRewrite(ctx context.Context, offset int64
 	}
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
-	followers, _ = h.listSharingReaders() // Some may have been closed meanwhile.
-	h.pinReaders(followers)
+	h.pinReaders(h.listAppendFollowers()) // Some may have been closed meanwhile.
+}
+
+// listAppendFollowers returns the followers that may see only the appends of h: all, except where both sides lock. It
+// needs node.mu.
+func (h *fileHandle) listAppendFollowers() []*fileHandle {
+	followers, _ := h.listSharingReaders()
+	return slices.DeleteFunc(followers, func(other *fileHandle) bool { return other.session.evidence.followsUpdates && h.hasClientLocked() })
+}
+
+// followUpdates lets the handle's device see the updates in place of clients that lock.
+func (h *fileHandle) followUpdates() {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	if h.session != nil {
+		h.session.evidence.followsUpdates = true
+	}
 }
 
 // hasClientLocked reports whether the client of h has locked the file, as the writers of a database do. Without that, a

@@ -1,6 +1,10 @@
 package vfs
 
-import "context"
+import (
+	"context"
+
+	"sitefs/internal/filesystem/conflict"
+)
 
 func (h *fileHandle) RecordRefusedWrite(offset, length int64) {
 	h.recordRefusal(newWrite(offset, length))
@@ -30,4 +34,32 @@ func (h *fileHandle) refuseChange(c change, cause error) {
 	} else {
 		s.state.RefuseWrite(c.Range)
 	}
+}
+
+func (h *fileHandle) RecordSkippedWrite(offset, length int64) {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	if h.canWrite && !h.isClosed && len(h.session.evidence.skipped) < maxRangeCount {
+		h.session.evidence.skipped.add(offset, offset+length)
+	}
+}
+
+// reportSkippedWrites adds a notice for the head if c lacks a write that a lock has refused. It needs the operationLock.
+func (c *commit) reportSkippedWrites() error {
+	s, b := c.session, c.session.stream.branch
+	b.node.mu.Lock()
+	head, needsNotice := b.base.version, len(s.evidence.skipped) > 0 && !b.isNew
+	b.node.mu.Unlock()
+	if !needsNotice {
+		return nil
+	}
+	return b.updateAttached(func(t *transaction, directoryID uint64) error {
+		t.addNotice(conflict.NoticeVersion, replacement{client: s.client, directoryID: directoryID, version: head})
+		t.onCommit(func() {
+			b.node.mu.Lock()
+			defer b.node.mu.Unlock()
+			s.evidence.skipped = nil
+		})
+		return nil
+	})
 }

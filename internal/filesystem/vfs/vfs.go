@@ -191,6 +191,8 @@ type DirectoryHandle interface {
 // FileHandle is the Handle of a live file or of one of its named streams.
 type FileHandle interface {
 	Handle
+	// RecordSkippedWrite announces a refused write that a valid update may omit. A flush without it succeeds, and reports the version that it replaces.
+	RecordSkippedWrite(offset, length int64)
 	// RecordRefusedWrite and RecordRefusedResize announce a change that the file server has refused itself.
 	// The save in progress then fails, unless the client repeats the change.
 	RecordRefusedWrite(offset, length int64)

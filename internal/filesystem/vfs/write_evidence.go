@@ -25,10 +25,14 @@ type sessionEvidence struct {
 	excusedWrites rangeSet
 	// isFirstBaseExcused means that a flush has replaced that version, and that all flushes so far were only an update of it.
 	isFirstBaseExcused bool
+	// skipped covers the writes of RecordSkippedWrite that were neither repeated nor reported.
+	skipped rangeSet
 	// wasTruncated is set once a handle has opened the session to overwrite the data.
 	wasTruncated bool
 	// hasLocked is set by a byte-range lock, and usesJournal by an SQLite transaction.
 	hasLocked, usesJournal bool
+	// followsUpdates is set once a handle has asked for ShareWorkingCopy, as a reader does with each byte-range lock.
+	followsUpdates bool
 	// written covers the session's changes that are in no version, and own all that no other session has replaced.
 	written, own rangeSet
 	// unread is the part of written that it had not read before.
@@ -55,6 +59,7 @@ func (b *branch) newSessionEvidence() sessionEvidence {
 func (s *session) recordWrittenRange(start, end int64) {
 	s.recordUnloadedBase(start, end)
 	s.evidence.written.add(start, end)
+	s.evidence.skipped.remove(start, end)
 	for _, r := range s.evidence.read.listGaps(start, end) {
 		s.evidence.unread.add(r.start, r.end)
 	}

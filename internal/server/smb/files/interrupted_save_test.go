@@ -40,14 +40,16 @@ func TestTruncationSparesFlushedSaveThatStartsAgain(t *testing.T) {
 			first.flush()
 			second.setSize(0)
 			second.write("AA")
+			expectedCopies := []string{"BB"}
 			if second.close(); isUpdate {
-				first.requireRead("BB")
+				first.requireRead("AA")
 			} else {
 				first.setSize(0)
+				expectedCopies = append(expectedCopies, "AA")
 			}
 			first.write("CC")
 			first.close()
-			alice.requireFiles("plan.dwg", "CC", "BB", "AA")
+			alice.requireFiles("plan.dwg", "CC", expectedCopies...)
 		})
 	}
 }
@@ -228,4 +230,16 @@ func TestRecoveryFinishesPendingStreamDeleteAfterRemoteRename(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFlushedWriterReadsColleaguesClosedSave(t *testing.T) {
+	runTwoSites(t, func(_ *testing.T, alice, bob, _ *testClient) {
+		flushed, replacing := bob.open("plan.dwg", forOverwriting), alice.open("plan.dwg", forEditing)
+		flushed.write("BB")
+		flushed.flush()
+		replacing.setSize(0)
+		replacing.write("AA")
+		replacing.close()
+		flushed.requireRead("AA")
+	})
 }

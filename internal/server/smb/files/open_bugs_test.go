@@ -32,20 +32,3 @@ func TestWritableHandleLosesWriteOrHandleCaching(t *testing.T) {
 		}
 	})
 }
-
-// The control case reads through a new handle.
-func TestFlushedWriterReadsColleaguesClosedSave(t *testing.T) {
-	isControl := selectOpenBugCase(t)
-	runTwoSites(t, func(_ *testing.T, alice, bob, _ *testClient) {
-		flushed, replacing := bob.open("plan.dwg", forOverwriting), alice.open("plan.dwg", forEditing)
-		flushed.write("BB")
-		flushed.flush()
-		replacing.setSize(0)
-		replacing.write("AA")
-		if replacing.close(); isControl {
-			flushed.close()
-			flushed = bob.open("plan.dwg", forEditing)
-		}
-		flushed.requireRead("AA")
-	})
-}

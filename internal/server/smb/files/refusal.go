@@ -38,7 +38,7 @@ func interruptsSave(command wire.Command, status wire.Status) bool {
 func (o *open) isRewriting() bool { return o.wasOverwritten || o.hasEmptied.Load() }
 
 func (o *open) recordRefusal(request *Request, status wire.Status) {
-	if !interruptsSave(request.Command, status) || status == wire.StatusFileLockConflict && !o.isRewriting() {
+	if !interruptsSave(request.Command, status) {
 		return
 	}
 	file, body := getFileHandle(o.handle), request.getBody()
@@ -46,6 +46,7 @@ func (o *open) recordRefusal(request *Request, status wire.Status) {
 		return
 	}
 	var offset, length uint64
+	mayBeSkipped := status == wire.StatusFileLockConflict && !o.isRewriting()
 	switch request.Command {
 	case wire.CommandWrite:
 		offset, length = wire.Uint64(body, 8), uint64(wire.Uint32(body, 4))
@@ -54,14 +55,18 @@ func (o *open) recordRefusal(request *Request, status wire.Status) {
 		offset, length = findControlledRange(file, wire.Uint32(body, 4), input)
 	case wire.CommandSetInfo:
 		input, _ := wire.Slice(request.Message, uint32(wire.Uint16(body, 8)), wire.Uint32(body, 4))
-		if body[2] == infoFile && body[3] == classEndOfFile && len(input) >= 8 && wire.Uint64(input, 0) <= maxFileOffset {
+		if !mayBeSkipped && body[2] == infoFile && body[3] == classEndOfFile && len(input) >= 8 && wire.Uint64(input, 0) <= maxFileOffset {
 			request.Exchange.PrepareToBlock()
 			file.RecordRefusedResize(int64(wire.Uint64(input, 0)))
 		}
 	}
 	if length > 0 && isWithinSize(offset, length, maxFileOffset) {
 		request.Exchange.PrepareToBlock()
-		file.RecordRefusedWrite(int64(offset), int64(length))
+		if mayBeSkipped {
+			file.RecordSkippedWrite(int64(offset), int64(length))
+		} else {
+			file.RecordRefusedWrite(int64(offset), int64(length))
+		}
 	}
 }
 

@@ -1,0 +1,55 @@
+package vfs
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/openfile"
+	"sitefs/internal/platform"
+	"sitefs/internal/storage/record"
+)
+
+// keepMixedSaves durably keeps the contents that the handle's session has mixed, unless another of its handles can still
+// write. It needs the operationLock.
+func (h *fileHandle) keepMixedSaves(ctx context.Context) error {
+	h.node.mu.Lock()
+	s := h.session
+	var saves []openfile.Replaced
+	if !slices.ContainsFunc(h.node.handles, func(other *fileHandle) bool { return other.session == s && other.canWrite }) {
+		saves = s.state.ListMixedSaves()
+	}
+	h.node.mu.Unlock()
+	if len(saves) == 0 {
+		return nil
+	}
+	s.stream.execute(func() openfile.Effects { return nil }) // A pending effect may create one of them.
+	for _, save := range saves {
+		if err := (&commit{session: s}).keepReplaced(ctx, save); err != nil {
+			return err
+		}
+	}
+	return h.volume.sync(ctx)
+}
+
+// keepUnrebasedPatch covers a stale patch through a handle that has read. Its bytes may depend on the current version, so
+// it goes on top of that. The device's view with the same writes becomes a cut-off save. It can fail like getOrigin.
+func (t *transaction) keepUnrebasedPatch(check *saveCheck) error {
+	isStalePatch := check.Verdict == conflict.VerdictDiverged && check.origins[conflict.CompareWrittenRanges] == conflict.OriginOlder
+	if !isStalePatch || check.Rebases || check.rebased != nil || check.evidence.Patch.IsBesideWriter {
+		return nil
+	}
+	content, err := t.rebaseWrites(check, check.getView())
+	if content == nil || err != nil {
+		return err
+	}
+	version := proto.CloneOf(check.incoming)
+	version.Content, version.SaveId = content, platform.NewID(t.volume.config.Runtime)
+	detail := fmt.Sprintf("a partial write met a newer version; the gateway keeps the loaded version with that write, %d bytes, for recovery", namespace.DataSize(version))
+	t.addCutOffSave(&record.Draft{Id: version.SaveId, DirectoryId: check.key.DirectoryID, Version: version}, version.User, detail)
+	return nil
+}
