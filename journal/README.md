@@ -25,6 +25,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Reclaiming handles, and refusing lost ones](reclaiming-handles.md)
 - [Working copies and syncs](working-copies.md)
 - [Write sessions](write-sessions.md)
+- [Saves that go on over another device's bytes](interleaved-saves.md)
 - [Running write sessions in the file system](open-file-executor.md)
 - [Answered writes that survive a kill and a takeover](recoverable-writes.md)
 - [Versions that an open session holds](held-versions.md)
