@@ -460,6 +460,7 @@ func (c *creation) connectOpen(o *open) wire.Status {
 	}
 	o.node.broadcast()
 	c.appendResponse(o, &c.info)
+	c.sendMissedBreak(o.lease)
 	if c.sharesCacheWithOtherUser(o) || o.lease != nil && o.isSuperseded && !o.precedesSave {
 		s.breakLease(o.lease, cachingNone)
 	}

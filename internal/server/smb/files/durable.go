@@ -260,7 +260,12 @@ func (c *creation) waitForDisconnect(o *open) {
 func (c *creation) resumeOpen(o *open, info *vfs.Info, action uint32) {
 	c.action, c.maximalAccess = action, o.access
 	c.appendResponse(o, info)
-	l := o.lease
+	c.sendMissedBreak(o.lease)
+}
+
+// sendMissedBreak follows each response that reports the state of l, which may be nil. A client may open the file
+// again before it reclaims the disconnected opens of l. The caller holds node.mu.
+func (c *creation) sendMissedBreak(l *lease) {
 	if l == nil {
 		return
 	}

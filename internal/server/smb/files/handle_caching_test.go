@@ -74,6 +74,16 @@ func TestLinuxRewriteIsNoLogWhileItsBreakIsUnacknowledged(t *testing.T) {
 	})
 }
 
+func TestNewOpenGetsBreakThatItsDisconnectedLeaseHasMissed(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, _, _ *testClient) {
+		alice.open("plan.dwg", forReading.withLease(1).withContext(contextDurable, make([]byte, 16)))
+		alice.session.End(EndConnectionLost)
+		alice.connect(defaultShare)
+		alice.open("plan.dwg", forOverwriting.withLease(1))
+		requireCaching(t, alice.receiveBreak(time.Millisecond), cachingRead|cachingWrite)
+	})
+}
+
 func TestSaveBreaksLeaseOfOpenForAttributes(t *testing.T) {
 	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
 		file := alice.open("plan.dwg", forOverwriting)
