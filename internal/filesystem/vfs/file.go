@@ -67,6 +67,7 @@ type fileHandle struct {
 	record      handleRecord
 	reads       readProgress
 	partialRead partialReadState
+	appended    appendedData
 }
 
 // newFileHandle opens file at target, or a new node if file is nil. The caller has locked the directory.
@@ -168,7 +169,7 @@ func (h *fileHandle) describe() (info Info, hasStream bool, err error) {
 		case h.branch != nil:
 			info = h.branch.describe(shown.Version, h.client)
 		case h.pinned != nil:
-			info = describePinned(h.pinned.version, shown.Version)
+			info = describePinned(h.getPinnedData(), shown.Version)
 		case hasUnsaved:
 			info = unsaved
 		case namespace.IsLive(shown.Version):
@@ -249,6 +250,7 @@ func (h *fileHandle) finish(ctx context.Context, save func(context.Context) erro
 	b, pinned, mayHaveWritten := h.branch, h.pinned, h.canWrite || h.hasWritten
 	hasWritten := h.hasWritten || h.cacheWriter != nil
 	h.isClosed = true
+	defer v.config.Cache.Release(h.appended.version.GetContent())
 	if lostErr := h.checkEpoch(); lostErr != nil && h.session.isDirty() {
 		save = func(ctx context.Context) error { return errors.Join(lostErr, h.saveOnAbort(ctx)) }
 	}

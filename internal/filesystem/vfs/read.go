@@ -56,9 +56,16 @@ func (h *fileHandle) readData(ctx context.Context, buffer []byte, offset int64) 
 				h.advanceCache()
 				file.refreshRecords()
 			}
-			version, stream := h.pinned.version, h.stream
+			version, stream := h.getPinnedData(), h.stream
+			var appended *record.Content
+			if version != h.pinned.version { // FollowAppends may release it meanwhile.
+				appended = version.Content
+				h.volume.config.Cache.Retain(appended)
+			}
 			file.mu.Unlock()
-			return h.volume.readVersion(ctx, version, stream, buffer, offset)
+			count, err := h.volume.readVersion(ctx, version, stream, buffer, offset)
+			h.volume.config.Cache.Release(appended)
+			return count, err
 		}
 		if err := b.requireStream(h.stream); err != nil {
 			file.mu.Unlock()

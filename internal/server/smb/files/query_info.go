@@ -101,6 +101,7 @@ func (s *Server) queryFile(request *Request, o *open, class uint8, maxLength uin
 	case query.requiredAccess&^o.access != 0:
 		return wire.StatusAccessDenied
 	}
+	o.followAppends(request)
 	file, status := s.queryStatus(request, o)
 	switch {
 	case status != wire.StatusSuccess:

@@ -66,6 +66,7 @@ func (s *Server) executeRead(request *Request, o *open) wire.Status {
 	if err := s.admitRead(o, offset); err != nil {
 		return s.convertError(err)
 	}
+	o.followAppends(request)
 	start := len(request.Reply)
 	dataStart := start + responseSize
 	reply := slices.Grow(request.Reply, responseSize+int(length))
