@@ -2,5 +2,8 @@
 
 - **Found by:** a model tester of [write sessions](../write-sessions.md), before their release.
 - **Cause:** Linux sent a FLUSH after each row, and a reader followed a new file only if it opened that before the first flush.
-- **Fix:** It also follows the appends of a creator that has flushed. A reader that opens a log after its first version still keeps one version.
-- **Test:** `TestReaderOfFlushedNewLogFollowsOnlyAppends` in `internal/server/smb/files`.
+- **Fix:** It also follows the appends of a creator that has flushed.
+- **Second fix:** A reader that opened a log after its first version still kept that. Before a READ or QUERY_INFO, an outdated handle now goes on to the current data if that begins with all of its bytes, so no read mixes two versions.
+  Its load record stays at the older version: a scanner that follows an append must not excuse a stale save.
+- **Remains:** The comparison uses only cached bytes, at most 256 MiB for each new version. Its time was not measured. A restart returns the handle to its first version, from which it follows again only if the file still extends that.
+- **Tests:** `test/regression/run.py sessions-3`, and `TestReaderOfFlushedNewLogFollowsOnlyAppends` and `TestReaderOfExistingLogFollowsOnlyAppends` in `internal/server/smb/files`.
