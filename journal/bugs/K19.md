@@ -16,3 +16,4 @@
 - **Fourth fix:** Those cases get a notice, one for each file and device: see [one verdict](../one-verdict.md). After a load from the cache, only content that undoes the last save does. A device that has loaded its own save and saved again still counts as having one program.
 - **Cost of the notices:** A sole program that loads again after a failed save gets one too, if its content shows nothing. That failed `TestPairLosesNoSave` in one of three full runs.
   Removing the notice was tried, and fails the scenario in which another program's save that was read is replaced.
+- **Fifth fix:** The remaining whole saves get [a notice that is listed apart](../unproven-saves.md), and so does the sole program that loads twice. The missing copy remains.

@@ -7,3 +7,4 @@
 - **Test:** `test/regression/administration/zero_client_guid_joins_devices.py`.
 - **Cost and limits:** Two such devices of one user behind one address still count as one.
 - **Expected failure:** `test/regression/administration/zero_client_guid_joins_devices_at_one_address.py`.
+- **Notice:** Such devices count as two programs, so they get the notices of [K19](K19.md).

@@ -9,3 +9,4 @@
 - **Second fix:** An editor that created the document has never read it either. So if such a device deletes the former file unread within five minutes, that gets a copy. Two scenarios about rotation in `kept_evidence.txt` show it.
 - **Remains:** That editor, if it keeps the former file until its next save replaces it.
 - **Not reproduced** on real processes. The creator appended unread to a colleague's version, renamed it to `backups/notes.txt` or `k3Jx9a`, and wrote the document again. Its next save renamed over the former file, deleted it first, or overwrote it. The 16 variants had the colleague in the same or another office, a delay of 0 s, 35 s or 6 minutes (by a clock step), and a reload or an append between the saves. Each made a conflict copy beside the former file.
+- **Closed:** Two scenarios in `presumed_saves.txt` now require that copy.

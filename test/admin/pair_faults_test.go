@@ -31,9 +31,6 @@ type editor struct {
 	// versionCount counts the iterations whose saves were all acknowledged.
 	versionCount atomic.Int64
 	longestWait  time.Duration
-	// hasRepeatedLoad is set once a retry may have loaded one content twice, as a second program of the workstation would.
-	hasRepeatedLoad bool
-	lastLoaded      string
 }
 
 const documentPath = "plan.dwg"
@@ -76,11 +73,7 @@ func (e *editor) saveNextVersion() error {
 	return e.client.Run(ctx, timeout, func(share *smb2.Share) error {
 		loaded, err := share.ReadFile(documentPath)
 		if err != nil && !smbclient.IsNotFound(err) {
-			e.hasRepeatedLoad = true
 			return err
-		}
-		if err == nil {
-			e.hasRepeatedLoad, e.lastLoaded = e.hasRepeatedLoad || string(loaded) == e.lastLoaded, string(loaded)
 		}
 		isCurrent := version == 0 || string(loaded) == getVersionContent(version-1) || string(loaded) == content // The latter is an unanswered attempt.
 		assert.True(e.f.t, isCurrent, "read %.16q (%d bytes) after version %d was acknowledged", loaded, len(loaded), version-1)
@@ -108,8 +101,7 @@ func (e *editor) requireNothingLost() {
 		}
 		reader.waitForContent(documentPath, getVersionContent(e.versionCount.Load()-1))
 		for _, conflict := range query[[]api.Conflict](e.f, siteIndex, "conflicts") {
-			isSecondProgramNotice := conflict.Kind == api.KindPossiblyOverwritten && conflict.Path == documentPath && strings.HasPrefix(conflict.Detail, "if two programs")
-			assert.True(e.f.t, conflict.HoldsUnsavedContent() || isSecondProgramNotice && e.hasRepeatedLoad, "%+v", conflict)
+			assert.True(e.f.t, conflict.HoldsUnsavedContent(), "%+v", conflict)
 		}
 	}
 }

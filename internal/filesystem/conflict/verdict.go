@@ -71,7 +71,7 @@ func Decide(evidence Evidence, compare Comparer) Decision {
 		}
 	}
 	// Offices that take turns alternate loads and saves, and a race does not make their common parent any likelier to be lost.
-	if decision.Verdict == VerdictAmbiguous && evidence.HasRaced && !evidence.FollowsOwnSave {
+	if decision.Verdict == VerdictAmbiguous && evidence.HasRaced && !evidence.IsOnlyUnsavedLoad {
 		decision = Decision{Verdict: VerdictDiverged}
 	} else if (decision.Verdict == VerdictAmbiguous || decision.IsUnproven) && evidence.IsJudgedAgain {
 		decision = Decision{}
@@ -116,7 +116,7 @@ func decideSave(evidence Evidence, compare Comparer) Decision {
 	case evidence.KeepsFormerFile, evidence.DiscardsBackup: // No edit is replaced, whichever version the client started from.
 		return Decision{}
 	case evidence.Handle == HandleShared: // Such handles read each other's writes, as on any file server.
-		return Decision{}
+		return Decision{IsUnproven: evidence.Patch.OverwritesUnreadData}
 	case updatesInPlace:
 		return decidePatch(evidence, compare)
 	}

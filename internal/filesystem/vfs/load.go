@@ -338,6 +338,7 @@ func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found dev
 		plan.isLargestRead = true
 		if !found.Record.GetMayBeOtherDocument() {
 			setPrevious(plan.loaded, found.Record)
+			plan.loaded.IsOnlyUnsavedLoad = found.Record != nil && (!found.IsSameDevice || isRecordOfWholeSave(found.Record))
 		}
 	case effect == conflict.ReadEndsLine && found.Record != nil:
 		plan.loaded = proto.CloneOf(found.Record)

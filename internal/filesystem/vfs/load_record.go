@@ -79,7 +79,6 @@ func newLoadRecord(version *record.Version) *record.LoadRecord {
 func setPrevious(loaded, earlier *record.LoadRecord) {
 	loaded.Previous = cmp.Or(earlier.GetContent(), &record.Content{Size: -1})
 	loaded.PreviousStreamBytes, loaded.Layers = earlier.GetStreamBytes(), earlier.GetLayers()
-	loaded.IsPreviousOwnSave = isRecordOfWholeSave(earlier)
 }
 
 // isRecordOfWholeSave reports whether the device wrote all of the version that loaded, which may be nil, names.

@@ -93,8 +93,8 @@ type LoadRecord struct {
 	DeferredVerdict uint32 `protobuf:"varint,86,opt,name=deferred_verdict,json=deferredVerdict,proto3" json:"deferred_verdict,omitempty"`
 	// After its load, the device was allowed to load the version again from its cache.
 	MayBeLoadedTwice bool `protobuf:"varint,88,opt,name=may_be_loaded_twice,json=mayBeLoadedTwice,proto3" json:"may_be_loaded_twice,omitempty"`
-	// The device wrote the whole of previous, so a save has followed its earlier load.
-	IsPreviousOwnSave bool `protobuf:"varint,89,opt,name=is_previous_own_save,json=isPreviousOwnSave,proto3" json:"is_previous_own_save,omitempty"`
+	// Previous is no load by this device: it is the device's whole save, or inherited from another device of the user.
+	IsOnlyUnsavedLoad bool `protobuf:"varint,89,opt,name=is_only_unsaved_load,json=isOnlyUnsavedLoad,proto3" json:"is_only_unsaved_load,omitempty"`
 	// The device has saved the version, and another of its programs may have an earlier one. It needs less evidence than earlier.
 	MayHaveSecondProgram bool `protobuf:"varint,90,opt,name=may_have_second_program,json=mayHaveSecondProgram,proto3" json:"may_have_second_program,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -383,9 +383,9 @@ func (x *LoadRecord) GetMayBeLoadedTwice() bool {
 	return false
 }
 
-func (x *LoadRecord) GetIsPreviousOwnSave() bool {
+func (x *LoadRecord) GetIsOnlyUnsavedLoad() bool {
 	if x != nil {
-		return x.IsPreviousOwnSave
+		return x.IsOnlyUnsavedLoad
 	}
 	return false
 }
@@ -1010,7 +1010,7 @@ const file_load_proto_rawDesc = "" +
 	"moved_from\x18U \x01(\v2\x17.sitefs.record.FileNameR\tmovedFrom\x12)\n" +
 	"\x10deferred_verdict\x18V \x01(\rR\x0fdeferredVerdict\x12-\n" +
 	"\x13may_be_loaded_twice\x18X \x01(\bR\x10mayBeLoadedTwice\x12/\n" +
-	"\x14is_previous_own_save\x18Y \x01(\bR\x11isPreviousOwnSave\x125\n" +
+	"\x14is_only_unsaved_load\x18Y \x01(\bR\x11isOnlyUnsavedLoad\x125\n" +
 	"\x17may_have_second_program\x18Z \x01(\bR\x14mayHaveSecondProgramJ\x04\b\x03\x10\x04\"\x8b\x01\n" +
 	"\tViewLayer\x120\n" +
 	"\acontent\x18\x01 \x01(\v2\x16.sitefs.record.ContentR\acontent\x12\x1b\n" +
