@@ -12,7 +12,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 ## Conflicts and the local view
 
 - [Conflict verdicts and load records](conflict-verdicts.md)
-- [One verdict](one-verdict.md), and [one recognizer of the steps of a save](save-steps.md)
+- [One verdict](one-verdict.md), [unproven and overtaken saves](unproven-saves.md), and [one recognizer of the steps of a save](save-steps.md)
 - [Detecting stale editors](base-versions.md)
 - [Bases after a lost disk](lost-bases.md)
 - [Deletes that a remote save makes void](void-deletes.md), replaced by [one three-way merge](three-way-merge.md)
