@@ -24,6 +24,7 @@ import (
 var (
 	busySeedCount = flag.Int("busy-seeds", 1, "number of seeds of TestBusyDirectoryStaysFresh")
 	busyDuration  = flag.Duration("busy-duration", time.Minute, "simulated duration of its load")
+	busyOutage    = flag.Duration("busy-outage", 0, "duration of the outage of TestBusyDirectoryIsFreshSoonAfterAnOutage")
 	busyLatency   = flag.Duration("busy-latency", 170*time.Millisecond, "one-way latency from its nearest site to the bucket")
 )
 
@@ -58,6 +59,8 @@ type busyDirectory struct {
 	documents []*busyDocument
 	// maxPendingAges holds the greatest age of a pending change, by the result of classifyPending.
 	maxPendingAges map[string]time.Duration
+	// outageEndTime is the earliest time from which an age counts.
+	outageEndTime time.Time
 }
 
 func newBusyDirectory(c *cluster, random *rand.Rand) *busyDirectory {
@@ -110,11 +113,11 @@ func (b *busyDirectory) editDocument(g *gateway, editor client, document *busyDo
 	}
 }
 
-func (b *busyDirectory) runEditors(random *rand.Rand) {
+func (b *busyDirectory) runEditors(random *rand.Rand, duration time.Duration) {
 	const editsPerSecond, editorsPerSite = 28, 75
 	var editors sync.WaitGroup
 	var activeEdits sync.Map
-	for number := range editsPerSecond * int(busyDuration.Seconds()) {
+	for number := range editsPerSecond * int(duration.Seconds()) {
 		g, document := b.gateways[random.IntN(len(b.gateways))], b.drawDocument(random)
 		editor := g.getClient(fmt.Sprint("user", random.IntN(editorsPerSite)))
 		editingTime := time.Duration(random.IntN(2)*random.IntN(2000)) * time.Millisecond
@@ -138,7 +141,8 @@ func (b *busyDirectory) recordPendingAges() (pendingCount int) {
 			for _, change := range view.ListPending(math.MaxInt) {
 				pendingCount++
 				class := classifyPending(view, change.GetFile())
-				b.maxPendingAges[class] = max(b.maxPendingAges[class], time.Since(time.Unix(0, change.AcceptTime)).Round(time.Second))
+				age := min(time.Since(time.Unix(0, change.AcceptTime)), time.Since(b.outageEndTime))
+				b.maxPendingAges[class] = max(b.maxPendingAges[class], age.Round(time.Second))
 			}
 			return nil
 		}))
@@ -183,7 +187,7 @@ func TestBusyDirectoryStaysFresh(t *testing.T) {
 				for index, g := range b.gateways {
 					g.link.change(func(faults *linkFaults) { faults.latency = *busyLatency + time.Duration(index)*50*time.Millisecond })
 				}
-				b.runEditors(random)
+				b.runEditors(random, *busyDuration)
 				for deadline := time.Now().Add(5 * time.Minute); b.recordPendingAges() > 0 && time.Now().Before(deadline); {
 					time.Sleep(time.Second)
 				}
@@ -195,6 +199,40 @@ func TestBusyDirectoryStaysFresh(t *testing.T) {
 				t.Logf("oldest pending changes: %v; %d puts, %d conflict copies", b.maxPendingAges, putCount, b.checkConflictCopies())
 				assert.Less(t, b.maxPendingAges["serialized"], 30*time.Second)
 				assert.Less(t, b.maxPendingAges["invisible"], time.Minute)
+			})
+		})
+	}
+}
+
+func TestBusyDirectoryIsFreshSoonAfterAnOutage(t *testing.T) {
+	outageDuration := *busyOutage
+	if outageDuration == 0 {
+		t.Skip("open bug K8: it fails with -busy-outage=75s")
+	}
+	for seed := range *busySeedCount {
+		t.Run(strconv.Itoa(seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				random := rand.New(rand.NewPCG(uint64(seed), 0))
+				b := newBusyDirectory(startCluster(t, false), random)
+				for index, g := range b.gateways {
+					g.link.change(func(faults *linkFaults) { faults.latency = *busyLatency + time.Duration(index)*50*time.Millisecond })
+				}
+				for _, document := range b.documents {
+					b.runScript("C read " + document.name + " => " + document.latestContent)
+				}
+				b.runScript("C partition")
+				for index, document := range b.documents { // Only C can edit the serialized documents from now on.
+					b.editDocument(b.gateways[2], b.gateways[2].getClient("owner"), document, 0, fmt.Sprintf("f%07x", index))
+				}
+				b.outageEndTime = time.Now().Add(outageDuration)
+				time.AfterFunc(outageDuration, func() { b.gateways[2].link.change(func(faults *linkFaults) { faults.isPartitioned = false }) })
+				b.runEditors(random, outageDuration+30*time.Second)
+				for deadline := time.Now().Add(5 * time.Minute); b.recordPendingAges() > 0 && time.Now().Before(deadline); {
+					time.Sleep(time.Second)
+				}
+				t.Logf("oldest pending changes: %v", b.maxPendingAges)
+				assert.Less(t, b.maxPendingAges["serialized"], 30*time.Second)
 			})
 		})
 	}

@@ -85,6 +85,9 @@ func (r *receiver) changeFile(header *pairpb.Header, body []byte) error {
 	case header.Kind == pairpb.Header_KIND_HASH_OLD_FILE && !r.isComplete:
 		r.startOldFileHash(header)
 		return nil
+	case header.Kind == pairpb.Header_KIND_HASH_OLD_CHUNKS && !r.isComplete:
+		r.startOldChunkHashes(header)
+		return nil
 	case header.Kind == pairpb.Header_KIND_LINK_OLD_FILE && !r.isComplete:
 		return r.linkOldFile(header.Name)
 	case isRename:
@@ -112,6 +115,8 @@ func (r *receiver) changeFile(header *pairpb.Header, body []byte) error {
 	case pairpb.Header_KIND_CREATE:
 	case pairpb.Header_KIND_WRITE:
 		_, err = file.WriteAt(body, header.Offset)
+	case pairpb.Header_KIND_COPY_OLD_CHUNK:
+		err = r.copyOldChunk(file, header, body)
 	case pairpb.Header_KIND_TRUNCATE:
 		err = file.Truncate(header.Size)
 	case pairpb.Header_KIND_ALLOCATE:

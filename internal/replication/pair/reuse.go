@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -13,7 +14,8 @@ import (
 )
 
 // A returning standby still has most blobs in its old copy. Those with the primary's hash are hard-linked into the new
-// slot, which costs it no transfer, write or space.
+// slot, which costs it no transfer, write or space. Journal segments are written in place, so their matching chunks are
+// copied from the old slot, which saves only the transfer.
 //
 // Invariant: a session does not change the old copy. So only a blob without a writer is linked, and the standby ends
 // a session that changes one all the same.
@@ -29,7 +31,7 @@ const (
 func (m *mirror) linkBlobs(s *session, files []*sharedFile) (missing []*sharedFile, err error) {
 	var blobs []*sharedFile
 	for _, file := range files {
-		if s.linksBlobs && file.priority == priorityBlob {
+		if s.reusesOldCopy && file.priority == priorityBlob {
 			blobs = append(blobs, file)
 		} else {
 			missing = append(missing, file)
@@ -125,4 +127,75 @@ func (r *receiver) linkOldFile(name string) error {
 		return err
 	}
 	return r.member.config.Disk.Link(r.oldSlot.getPath(name), r.disk.resolve(name))
+}
+
+// fetchChunkHashes returns the response to KIND_HASH_OLD_CHUNKS, or nil unless file is a part of the journal with size above chunkBytes.
+func (s *session) fetchChunkHashes(file *sharedFile, size int64) ([]byte, error) {
+	var remote *request
+	_ = file.visitName(func(name string) error {
+		if s.reusesOldCopy && file.priority == priorityJournal && size > chunkBytes {
+			remote = s.link.sendRequest(file.priority, &pairpb.Header{Kind: pairpb.Header_KIND_HASH_OLD_CHUNKS, Name: name})
+		}
+		return nil
+	})
+	if remote == nil {
+		return nil, nil
+	}
+	if err := remote.wait(bulkTimeout); err != nil {
+		return nil, err
+	}
+	return remote.response, nil
+}
+
+// sendChunk sends chunk, or only its hash if oldHashes has that at offset.
+func (s *session) sendChunk(name string, offset int64, chunk, oldHashes []byte) {
+	header := &pairpb.Header{Kind: pairpb.Header_KIND_WRITE, Name: name, Offset: offset}
+	if start := offset / chunkBytes * sha256.Size; start < int64(len(oldHashes)) {
+		if hash := sha256.Sum256(chunk); bytes.HasPrefix(oldHashes[start:], hash[:]) {
+			header.Kind, chunk = pairpb.Header_KIND_COPY_OLD_CHUNK, hash[:]
+		}
+	}
+	s.link.send(getPriority(name), header, chunk)
+}
+
+// readOldChunk fills chunk from a file of the old copy, and returns its hash.
+func (r *receiver) readOldChunk(name string, offset int64, chunk []byte) ([]byte, error) {
+	file, err := r.member.config.Disk.Open(r.oldSlot.getPath(name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if count, err := file.ReadAt(chunk, offset); count < len(chunk) {
+		return nil, err
+	}
+	hash := sha256.Sum256(chunk)
+	return hash[:], nil
+}
+
+func (r *receiver) startOldChunkHashes(header *pairpb.Header) {
+	r.link.startTask(r.syncs, func() error {
+		var hashes []byte
+		for chunk, offset := make([]byte, chunkBytes), int64(0); r.link.ctx.Err() == nil; offset += chunkBytes {
+			hash, err := r.readOldChunk(header.Name, offset, chunk)
+			if err != nil { // The primary sends the rest.
+				break
+			}
+			hashes = append(hashes, hash...)
+		}
+		r.link.sendResponse(header.RequestId, hashes)
+		return nil
+	})
+}
+
+func (r *receiver) copyOldChunk(file platform.File, header *pairpb.Header, expectedHash []byte) error {
+	chunk := make([]byte, chunkBytes)
+	hash, err := r.readOldChunk(header.Name, header.Offset, chunk)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(hash, expectedHash) {
+		return fmt.Errorf("the old copy of %q has hash %x at offset %d, expected %x", header.Name, hash, header.Offset, expectedHash)
+	}
+	_, err = file.WriteAt(chunk, header.Offset)
+	return err
 }

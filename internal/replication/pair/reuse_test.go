@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"path"
+	"strconv"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -89,4 +90,31 @@ func TestRestartedStandbyReplacesABlobThatIsDamagedOnItsDevice(t *testing.T) {
 			checkDurableBlobAfterRestart(t, b)
 		})
 	}
+}
+
+func TestRestartedStandbyCopiesItsJournalFromItsOldSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fileCount = 100
+		a, b := newTestPair(t)
+		for _, m := range []*testMember{a, b} {
+			m.config.Journal.SegmentBytes, m.config.Cache.InlineBytes = 2<<20, 64<<10
+		}
+		a.start(t)
+		primary := a.waitUntilServing(t)
+		b.start(t)
+		b.waitUntilProtected(t)
+		for number := range fileCount - 1 {
+			saveFile(t, primary, strconv.Itoa(number))
+		}
+		b.stop()
+		saveFile(t, primary, strconv.Itoa(fileCount-1))
+		initialBytes := a.member.Load().GetStatus().SentBytes
+		b.start(t)
+		b.waitUntilProtected(t)
+		require.Less(t, a.member.Load().GetStatus().SentBytes-initialBytes, initialBytes/2)
+		require.NoError(t, b.member.Load().TakeOver(t.Context(), false))
+		for number := range fileCount {
+			checkFile(t, b.waitUntilServing(t), strconv.Itoa(number))
+		}
+	})
 }

@@ -29,8 +29,8 @@ const (
 type session struct {
 	link   *link
 	number uint64
-	// linksBlobs says that the standby can take blobs from its old copy.
-	linksBlobs bool
+	// reusesOldCopy says that the standby can take files from its old copy.
+	reusesOldCopy bool
 	// Syncs wait for the standby once isSynchronous is set. isComplete follows when the standby has a whole copy.
 	isSynchronous, isComplete atomic.Bool
 	uncopiedBytes             atomic.Int64
@@ -174,6 +174,10 @@ func (s *session) copyFile(file *sharedFile, opened platform.File) error {
 		}
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	oldHashes, err := s.fetchChunkHashes(file, size)
 	buffer := make([]byte, min(size, chunkBytes))
 	for offset := int64(0); offset < size && err == nil; offset += chunkBytes {
 		s.link.waitForSpace(file.priority, copyQueueBytes)
@@ -181,7 +185,7 @@ func (s *session) copyFile(file *sharedFile, opened platform.File) error {
 		err = file.visitName(func(name string) error {
 			count, err := opened.ReadAt(buffer, offset)
 			if chunk := buffer[:count]; bytes.Count(chunk, []byte{0}) < count {
-				s.link.send(file.priority, &pairpb.Header{Kind: pairpb.Header_KIND_WRITE, Name: name, Offset: offset}, chunk)
+				s.sendChunk(name, offset, chunk, oldHashes)
 			}
 			if err == nil || errors.Is(err, io.EOF) {
 				return s.link.getError()

@@ -296,7 +296,7 @@ func (m *Member) maintainTerm(f facts) {
 	l.hasSession = true
 	a.sessionCount++
 	a.nextSessionTime = f.now + a.sessionBackoff.Next(m.runtime)
-	s, items := &session{link: l, number: a.sessionCount, linksBlobs: f.peer.LinksOldFiles, released: m.runtime.NewEvent()}, a.items
+	s, items := &session{link: l, number: a.sessionCount, reusesOldCopy: f.peer.LinksOldFiles, released: m.runtime.NewEvent()}, a.items
 	m.logger.Info("copying the journal to the standby", "peer", f.peer.Member)
 	l.startTask(a.sessionTasks, func() error {
 		files, err := a.mirror.beginSession(s, m.getState().Copy)

@@ -178,6 +178,10 @@ const (
 	Header_KIND_HASH_OLD_FILE Header_Kind = 30
 	// name. Replaces the file by a hard link to that of the old copy.
 	Header_KIND_LINK_OLD_FILE Header_Kind = 31
+	// name. The response has the SHA-256 of each whole 128 KiB chunk of that file in the old copy.
+	Header_KIND_HASH_OLD_CHUNKS Header_Kind = 32
+	// name, offset. Body: one of those hashes. Stands for a KIND_WRITE of that chunk.
+	Header_KIND_COPY_OLD_CHUNK Header_Kind = 33
 )
 
 // Enum value maps for Header_Kind.
@@ -209,6 +213,8 @@ var (
 		23: "KIND_BARRIER",
 		30: "KIND_HASH_OLD_FILE",
 		31: "KIND_LINK_OLD_FILE",
+		32: "KIND_HASH_OLD_CHUNKS",
+		33: "KIND_COPY_OLD_CHUNK",
 	}
 	Header_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":      0,
@@ -237,6 +243,8 @@ var (
 		"KIND_BARRIER":          23,
 		"KIND_HASH_OLD_FILE":    30,
 		"KIND_LINK_OLD_FILE":    31,
+		"KIND_HASH_OLD_CHUNKS":  32,
+		"KIND_COPY_OLD_CHUNK":   33,
 	}
 )
 
@@ -777,7 +785,7 @@ type Announcement struct {
 	RecordsEndedSessions bool `protobuf:"varint,16,opt,name=records_ended_sessions,json=recordsEndedSessions,proto3" json:"records_ended_sessions,omitempty"`
 	// From a primary, until are_inherited_changes_stored: this change and all earlier ones have left the backlog.
 	StoredChangeId uint64 `protobuf:"varint,17,opt,name=stored_change_id,json=storedChangeId,proto3" json:"stored_change_id,omitempty"`
-	// The release knows KIND_HASH_OLD_FILE and KIND_LINK_OLD_FILE.
+	// The release knows the kinds from KIND_HASH_OLD_FILE to KIND_COPY_OLD_CHUNK.
 	LinksOldFiles bool `protobuf:"varint,30,opt,name=links_old_files,json=linksOldFiles,proto3" json:"links_old_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1337,14 +1345,14 @@ const file_pair_proto_rawDesc = "" +
 	"\tlast_hash\x18\x03 \x01(\fR\blastHash\">\n" +
 	"\vMergeResult\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\fR\x05error\x12\x19\n" +
-	"\bis_known\x18\x02 \x01(\bR\aisKnown\"\xac\x05\n" +
+	"\bis_known\x18\x02 \x01(\bR\aisKnown\"\xdf\x05\n" +
 	"\x06Header\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sitefs.pair.Header.KindR\x04kind\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x12\n" +
-	"\x04size\x18\x05 \x01(\x03R\x04size\"\x94\x04\n" +
+	"\x04size\x18\x05 \x01(\x03R\x04size\"\xc7\x04\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_HEARTBEAT\x10\x01\x12\x11\n" +
@@ -1375,7 +1383,9 @@ const file_pair_proto_rawDesc = "" +
 	"KIND_MERGE\x10\x16\x12\x10\n" +
 	"\fKIND_BARRIER\x10\x17\x12\x16\n" +
 	"\x12KIND_HASH_OLD_FILE\x10\x1e\x12\x16\n" +
-	"\x12KIND_LINK_OLD_FILE\x10\x1f*=\n" +
+	"\x12KIND_LINK_OLD_FILE\x10\x1f\x12\x18\n" +
+	"\x14KIND_HASH_OLD_CHUNKS\x10 \x12\x17\n" +
+	"\x13KIND_COPY_OLD_CHUNK\x10!*=\n" +
 	"\x06Health\x12\x12\n" +
 	"\x0eHEALTH_UNKNOWN\x10\x00\x12\x0f\n" +
 	"\vHEALTH_GOOD\x10\x01\x12\x0e\n" +
