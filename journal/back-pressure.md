@@ -30,7 +30,7 @@ The first version without the mutex could deadlock, because a plan waited for ot
 
 ## Runs of the 1,000-fault check
 
-All shared a machine with a load average of 80 or more where it was read, and builds and tests ran on some of their cores. No run lost a save.
+The first six shared a machine with a load average of 80 or more where it was read, and builds and tests ran on some of their cores. No run with a verdict lost a save.
 
 | Code | Cores | Seed | Saves | Their p99 | Stale reads | Reads over 5 s | Other violations |
 |---|---|---|---|---|---|---|---|
@@ -40,8 +40,39 @@ All shared a machine with a load average of 80 or more where it was read, and bu
 | Later, with pairs | 10 | 11936188143126197279 | 61,058 | 6.1 s | 0 | 2 | 3 needless copies. [Out of file descriptors](bugs/check-5.md): 382 failed requests, 24 starved editors |
 | 2d3e610e, beside a whole CI run | 8 | 2073669472909896270 | 58,351 | 9.3 s | 0 | 15 | 6 needless copies, 1 starved editor |
 | Later, with pairs, beside CI | 10 | | | | | | Stopped without a verdict, at a load average of 170 |
+| 3f54fdf7, on cores of its own | 8 | 11865004816925764482 | 52,835 | 4.5 s | 12 | 3 | None |
+| 3f54fdf7, with pairs, beside builds and a test | 8 | 8028127258353481352 | | | | | Stopped without a verdict after 999 faults and 15 minutes. Over 2,100 [starved editors](bugs/check-5.md) |
+| da52113f, with [lineages](#lineages), beside a build at the lowest priority | 8 | 3966941409986763692 | 52,037 | 3.2 s | 33 | 76 | None |
 
-The last four logged the caller of each conflict copy. The changes of the third row were not run one at a time, so only the profiles tell them apart.
+The third to sixth logged the caller of each conflict copy. The changes of the third row were not run one at a time, so only the profiles tell them apart.
+
+## Lineages
+
+The three slow reads at 3f54fdf7 were of cached files, and succeeded. In that outage the gateway's median request took 0.4 s. In the next run's goroutine dumps, over 130 requests
+waited for the replica's locks, and the profiles showed 5% of all gateway time in decoding lineages. Each conflict copy is a member of its document's lineage, and each outcome and each
+pending name of each listing decoded the whole row, to look at its revocations. An outage leaves the most pending names. Both paths now skip the members, and the rows keep their bytes.
+
+That did not end the slow reads, and its own gain was not measured. The next plain run had 76. At least 71 were at one gateway, which was cut off 1.2 s after a pause of 12 s, itself soon after a restart.
+It needed about 8 s for the requests of the pause, in all directories, and new reads waited among them.
+
+A reader of `platform.RWMutex` can also lose to every queued writer. Making it fair was not tried, since nothing showed that this happens for long.
+
+## A busy directory after an outage
+
+The stale reads at 3f54fdf7 that the report listed were of one file whose office had been cut off for 73 s. Its 41 saves went in at least three puts, 6 to 9 s apart, mostly without a sequencer.
+Those at da52113f followed an outage of 71 s in the same way: the file advanced after 14, 27 and 34 s.
+Clients alternate between the directory's files, so a put ends at the first change whose predecessor has no attempt. A group goes further, but ends where its busiest file has 32 saves.
+
+`go test ./test/scenarios -run FreshSoonAfterAnOutage -busy-outage=75s` reproduces that. The oldest pending change of a file without conflicts, from the end of the outage, one seed:
+
+| Limits | Age |
+|---|---|
+| 32 saves in a put, 64 names in a group | 65 s |
+| 512 names | 65 s |
+| 256 saves | 50 s |
+| Both | The first group took three quarters of the backlog, but the run was stopped: its planning made no visible progress for a minute |
+
+None was kept. Larger groups are promising, but their planning has to become cheaper first.
 
 ## Slowing writers
 

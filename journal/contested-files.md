@@ -57,4 +57,4 @@ A contested file's own save can still be pending for over 30 s at this latency. 
 A copy needs at most four puts, and a save at most three before it becomes a copy.
 
 Below 16 names, a client's puts stay in series, which takes 30 s if the store needs 2 s for each. With one new file a second at random intervals, the oldest was 36 to 38 s old.
-Waking the waiting puts once the client is in bulk made that 33 s. Chains of at most five puts gave 28 to 30 s, but cost more commits without a sequencer, and were not kept.
+Waking the waiting puts once the client is in bulk made that 33 s. Chains of at most five puts gave 28 to 30 s, but cost more commits without a sequencer, and were not kept. [Groups](store-throttling.md#ordered-puts-on-a-slow-store) solved it.

@@ -19,7 +19,6 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 | [K30](bugs/K30.md) | 2 | A user who got the previous version, and reloads over 5 s later, gets a needless conflict copy. | [`late_reload_makes_needless_copy.py`](../test/regression/stale_saves/late_reload_makes_needless_copy.py). Three needless copies in the audit remain undiagnosed |
 | K64 | 2 | Scattered 4 KiB writes upload 22 times their size, and the index never drops its `q` rows. | [`small_writes_upload_whole_chunks.py`](../test/regression/uploads/small_writes_upload_whole_chunks.py), for the upload only |
 | [limits-3](bugs/limits-3.md) | 2 | After a restore from a recent disk image, a stale save beside a scanner replaces a colleague's version with no copy. | [`scan_after_recent_disk_image_gets_no_copy.py`](../test/regression/damage/scan_after_recent_disk_image_gets_no_copy.py) |
-| [K37](bugs/K37.md) | 3 | A restarted standby copies the whole backlog again, with the office unprotected. | [`restarted_standby_copies_backlog_again.py`](../test/regression/pairs/restarted_standby_copies_backlog_again.py). Not attempted: a takeover with over 150,000 unstored files, and connections that are not reset |
 | [K40](bugs/K40.md) | 3 | A store that stalls for over 3 s fails uncached reads. | [`short_store_stall_fails_read.py`](../test/regression/object_store/short_store_stall_fails_read.py) |
 | [K49](bugs/K49.md) | 3 | A rewritten stale lock file, a lost disk or a split pair can cause a needless copy, and a `nolease` mount a needless error. | [`own_stale_lock_makes_needless_copy.py`](../test/regression/stale_saves/own_stale_lock_makes_needless_copy.py), for the lock file only |
 | [K51](bugs/K51.md) | 3 | Offices show different write times for one directory. | [`directory_times_differ_between_sites.py`](../test/regression/directories/directory_times_differ_between_sites.py) |
@@ -28,7 +27,7 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 
 | ID | Priority | What a user sees | Why no test shows it |
 |---|---|---|---|
-| [K8](bugs/K8.md) | 2 | Under 1,000 faults on 8 overloaded cores, reads are over 30 s stale. | The remainder needs an overloaded machine. Partly fixed |
+| [K8](bugs/K8.md) | 2 | After a long outage, a busy directory's saves take over 30 s to appear if commits are slow. | [`TestBusyDirectoryIsFreshSoonAfterAnOutage`](back-pressure.md#a-busy-directory-after-an-outage), with `-busy-outage=75s` |
 | K15 | 2 | Uploads stall for seconds while a store node is cut off, so a lost disk takes more saves. | Not reproduced: in six partitions of 9 s, two of each of three nodes, the slowest of 366 saves was stored in 1.2 s. In ten more, with four sites at 28 saves/s on two shared cores, the slowest of 611 probes appeared in 1.8 s |
 | K39 | 2 | Many whole reads of one file of over 100 MB slow a gateway's saves. | Not attempted. It needs 2.3 GiB/s of reads and saturated processors |
 | [K45](bugs/K45.md) | 2 | The stand-in store can lose an object with two disks. | It is a limit of the testbed, which no deployment uses |
@@ -36,7 +35,7 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 | [other-6](bugs/other-6.md) | 2 | In the 1,000-fault check, a few reads find a file missing, and a few saves get a needless or duplicate copy. | The last three runs had no missing file, three needless copies (see [check-7](bugs/check-7.md)) and one duplicate, which were not traced |
 | [check-8](bugs/check-8.md) | 3 | Under overload, a needless copy appears, or a copy has the wrong site's name. | 42 further runs did not repeat it |
 | [desktop-1](bugs/desktop-1.md) | 3 | An editor who moves to another office gets a needless report. | Only the full desktop matrix shows it, and not in every run |
-| [check-5](bugs/check-5.md) | 2 | In one overloaded run with pairs, editors of four busy files had no save acknowledged for 5 minutes. | Not reproduced. The check's own queue of editors is the suspect |
+| [check-5](bugs/check-5.md) | 2 | In overloaded runs with pairs, editors of busy files have no save acknowledged for 5 minutes. | The 1,000-fault check with pairs on 8 cores. Each restart keeps the share closed for up to 20 s for contested files |
 | K14 | 3 | Beside bulk traffic, saves took over 30 s to appear. | It needs saturated processors, and the link emulator is the suspect |
 | [K28](bugs/K28.md) | 3 | Without a relay, a very large file can take over 30 s to reach another office. Partly fixed. | A test would measure the machine's speed |
 | [K32](bugs/K32.md) | 3 | Hanging reads of intents delay changes once, by 10 s for each 64. Partly fixed. | The delay was calculated and never seen |
@@ -46,7 +45,7 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 
 The tests of these bugs pass, and each file in [`bugs/`](bugs) describes a narrower case that remains. Nobody has written a test for it yet, unless a reason follows.
 
-clients3-9, saves8-5, core6-7, spec-5, default-4, K23, core2-3, pilot-2, dashboard-4, seeds-12, stall2-4, sessions-3, sessions-4 and review-2. migrate-7 and throttle-1 have no script at all. Those of clients6-1 and clients6-2 are closed by reasoning only.
+clients3-9, saves8-5, core6-7, spec-5, default-4, K23, core2-3, pilot-2, dashboard-4, seeds-12, stall2-4, sessions-3, sessions-4 and review-2. migrate-7 has no script at all. Those of clients6-1 and clients6-2 are closed by reasoning only.
 Those of K29 and other-7 did not reproduce on real processes, and those of [seeds-6](bugs/seeds-6.md), [clients4-6](bugs/saves3-5.md) and [clients6-7](bugs/clients6-6.md) not reliably.
 operator2-7 takes 9 minutes to show. K47's two gateways with one name break no check.
 

@@ -88,5 +88,4 @@ At ea31128, on 300,000 seeds that no fix was made against:
 
 ## Not built
 
-- A returning standby copies the whole backlog again. Linking the blobs that it still has would save that, but after a failed sync they can be readable and not durable.
 - Damaged bytes in the primary's journal are reported, not repaired from the standby.

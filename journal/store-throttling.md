@@ -41,7 +41,7 @@ What each part gains by itself, on a virtual clock:
 
 Pacing would have made `gc` give up, since a key's few attempts can all fail within `--retry-timeout`. Waiting behind accepted requests now resets that timer.
 
-Left: a read waits in the same queue as prefetches, which is the likely reason that one took 28 s.
+A read then waited in the same queue as prefetches, which is the likely reason that one took 28 s. [That is fixed](#reads-at-a-throttling-store).
 
 ## A slow store failed reads
 
@@ -56,8 +56,8 @@ without a refusal as proof that the response is on its way. The gateway itself n
 | Slowest save to appear | 44; 41 s | 33; 39 s |
 | Probes over 30 s | 19 of 488; 23 of 509 | 8 of 528; 20 of 515 |
 
-**Saves still miss 30 s from their acknowledgement.** A commit is three store writes in series and takes 6.6 s, against a floor of 6. The late saves were still pending at their gateway,
-probably behind five or six commits in series. That was not traced.
+**Saves still missed 30 s from their acknowledgement.** A commit is three store writes in series and takes 6.6 s, against a floor of 6. The late saves were still pending at their gateway,
+behind [their client's earlier puts](#ordered-puts-on-a-slow-store).
 
 The cost: a relay that has lost only the store holds a read for 3 s instead of 1. It is then avoided for 9 s instead of 3.
 
@@ -69,7 +69,7 @@ The cost: a relay that has lost only the store holds a read for 3 s instead of 1
 |---|---|---|
 | `slow-store`, twice | 4,480 | No violation |
 | `flap-link`, four times | 3,128 | No violation |
-| `throttle-store`, twice | 5,210 | 7 of 39,769 reads failed, 6 of them after more than 5 s. The check demands 5 s, against the 20 s of retries. A limit of 30 s for that fault was committed and undone, because a failed check keeps its limits. It stays open as throttle-1 |
+| `throttle-store`, twice | 5,210 | 7 of 39,769 reads failed, 6 of them after more than 5 s. The check demands 5 s, against the 20 s of retries. A limit of 30 s for that fault was committed and undone, because a failed check keeps its limits. That was throttle-1 |
 | `slow-disk`, four times | 3,646 | **Failed:** 3 reads of one save 1 s over the limit, and 1 needless copy. The writer had a save pending for 58 s. Not traced |
 
 ## A read that hangs
@@ -77,3 +77,50 @@ The cost: a relay that has lost only the store holds a read for 3 s instead of 1
 Raising the limit on silence alone was wrong. With a store that answered everything but reads of packs, the sequencer's other requests kept the silence under 3 s,
 and such a read failed after 88 s instead of 27 s (storage-4's script, one run each, the first on a loaded machine). A relay now gives a request back once it is 3 s old
 and the store has been silent for 1 s. The read then fails after 28 s. The runs with a 2 s store above precede this change.
+
+## Reads at a throttling store
+
+A read that a client waits for no longer queues for the budget. It overdraws it by up to 32 tokens, or is refused at once and retried within 20 ms. A prefetch that a reader
+joins leaves the queue. The reader gives up after 4 s of 503s, while its fetch goes on for the 20 s, so that a second try finds the bytes.
+A relay cannot tell a prefetch from a read, so it queues neither and gives both back.
+
+| Option | Verdict |
+|---|---|
+| End the fetch after 4 s, as 9e351ba did | Not built. A reader that joins an old prefetch would fail at once, and time in the queue would not count |
+| Exempt readers from the budget | Not built. Many readers would multiply the requests again |
+
+## Ordered puts on a slow store
+
+Below 16 names, [a client's puts are in series](directory-order.md#fences). Fifteen of 2 s each and their two appends take 34 s, so no scheduling could meet 30.
+Now the sequencer reports a slow store after three requests in a row of 750 ms. The first put then embeds its successors, in the format that groups already had. Once the feed
+has its outcome, a resolver would make those puts instead of fencing them, so they and the next group start together. That costs two commits, and stores the inline content twice.
+
+| Option | Verdict |
+|---|---|
+| Treat fewer names as a bulk on a slow store | Not built. It gives up the order after a cut-off |
+| A late put embeds its predecessors in flight, and starts at once | Not built. Their intents are in the feed, so one can be fenced before the embedding outcome is known |
+| Detect slowness by the gateway's commit times | Not built. A slow link looks the same, and embedding doubles its bytes |
+| Use the mean latency | Not built. It rises by a quarter for each sample, so it needs 16 |
+
+On a virtual clock, the slowest of 80 new files appears after 22.5 to 24.5 s at 0.5 to 1 a second, and after 12 s at 2 a second, which is a bulk. With the store always reported
+as slow, 1,200 simulation seeds formed 124 such groups and had no violation.
+
+Still in series, and so over 30 s from about 13 names: a delete or rename after a save, files that other clients have pending changes to, and everything without a sequencer.
+As in any group, a resolver stops at an embedded put that loses a race. So a race together with a cut-off between the parallel puts can still reorder saves.
+
+## Runs with both
+
+One run each, with four sites. All four clusters shared eight cores with a compiler.
+
+| Run | Before | After |
+|---|---|---|
+| 2 s for each request: slowest save to appear | 33; 39 s | 26.8 s |
+| Probes over 30 s | 8 of 528; 20 of 515 | 0 of 486 |
+| 80% of requests get a 503: slowest read | 15; 28 s | 3.7 s, and none failed |
+| Requests a second, before and during | 139 to 195; 127 to 180 | 126 to 178 |
+| The same at 50% | 238; 205 | 221 |
+| Probes over 30 s | 58 of 528; 48 of 506 | 45 of 538 |
+| `check --overload throttle-store`, twice, seed 13621839765409787301 | 6 late failures | No violation in 4,431 saves. 7 of 35,926 reads failed, in time |
+| `check --overload slow-disk`, four times, seed 8379557927092451644 | 3 stale reads, 1 needless copy | **Failed:** no stale read in 3,143 saves, but 2 needless copies |
+
+Each of those copies held the common parent of two overlapping saves, as in [check-7](bugs/check-7.md). Nothing was changed for slow disks, so their stale reads may recur.

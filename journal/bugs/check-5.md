@@ -13,3 +13,9 @@
   That ended about 5 minutes after the last fault, which is the timeout of the up to 512 idle store connections of each gateway. A link needs two descriptors for each.
 - **Fix:** A gateway keeps 256. Slow saves also came from [its site-wide lock](../back-pressure.md#locks).
 - **Remains:** No run with pairs has finished since. One without pairs, on cores that CI also used, had one report with no lack of descriptors.
+- **File descriptors:** The stand-in for a pair's address forwarded with `splice`, which holds two pipes for each connection. A run with pairs reached 18,718 of 20,000 descriptors, and one sample had
+  1,875 pipes among 10,367. It now copies through a buffer. No run has followed, and the sockets alone may still reach the limit.
+- **Reproduced without that:** The same run, on 8 cores beside builds, had over 2,100 reports. One office needed 14 to 33 s from its election to its open share, four times in four minutes, and was mostly
+  killed again within a minute. Five gateways were starting when their goroutines were dumped, and all were in `waitForRacingSaves`. That waits up to 20 s for the uploader to settle each contested file,
+  which reads its stored versions in case the disk is an old copy.
+- **Not built:** Open the share at once, and make only the opens of those names wait.
