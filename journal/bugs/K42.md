@@ -4,5 +4,5 @@
 - **Symptom:** While the allocation of a journal segment hangs and a client's mkdir waits for it, other offices' changes do not appear. The waiting save of a new file alone does not stop them.
 - **Cause:** A transaction appends to the journal under a lock that feed batches wait for.
 - **Fix:** A background task allocates the next segment and the reserve. A segment that starts before that has ended goes without an allocation.
-- **Tests:** `TestStalledAllocationDelaysNoRecord`, and `damage/slow_segment_start_stalls_feed.py`.
+- **Tests:** `TestStalledAllocationDelaysNoRecord`, and `feed/slow_segment_start_stalls_feed.py`.
 - **Limit:** A segment is still created or renamed under the lock, and the slow reads of the local state have no script.
