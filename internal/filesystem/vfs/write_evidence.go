@@ -215,7 +215,7 @@ func (h *fileHandle) attributeRead(source *snapshot, offset, length int64) (*sna
 
 // findOwnWrites returns the branch whose changes by the device itself the handle may read, and their ranges, or nil.
 func (h *fileHandle) findOwnWrites(source *snapshot) (*branch, rangeSet) {
-	if h.session != nil && (h.hasWritten || h.branch.isNew) {
+	if h.session != nil && (h.hasWritten || h.session.isDirty() || h.branch.isNew) {
 		return h.branch, h.session.evidence.own
 	}
 	dirty := h.node.getDirtyBranch()

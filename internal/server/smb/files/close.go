@@ -148,9 +148,9 @@ func (o *open) mayWriteThrough(other *open) bool {
 }
 
 // hasWrittenThrough reports whether the client cache of o has written through other since o was opened for
-// writing. The caller holds node.mu.
+// writing, or has unflushed writes there that o has continued. The caller holds node.mu.
 func (o *open) hasWrittenThrough(other *open) bool {
-	return o.mayWriteThrough(other) && other.lastWriteSequence > o.openedSequence
+	return o.mayWriteThrough(other) && (other.lastWriteSequence > o.openedSequence || o.writeRecord != nil && other.writeRecord != nil)
 }
 
 // finishClose closes the vfs handle and only then releases the share mode, locks and lease, so that the

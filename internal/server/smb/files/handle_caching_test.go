@@ -84,6 +84,39 @@ func TestNewOpenGetsBreakThatItsDisconnectedLeaseHasMissed(t *testing.T) {
 	})
 }
 
+func TestReadOfOwnWritesThroughSecondHandleIsNoLoad(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+		alice.requireContent("plan.dwg", "v1")
+		bob.requireContent("plan.dwg", "v1")
+		bob.save("plan.dwg", "v2")
+		writer, reader := alice.open("plan.dwg", forOverwriting.withLease(1)), alice.open("plan.dwg", forReading.withLease(1))
+		writer.write("v3")
+		reader.requireRead("v3")
+		reader.close()
+		writer.close()
+		waitForSynchronization()
+		require.Len(t, bob.open("", forDirectory).listNext(4096), 4, "the two dot entries, the file and a conflict copy")
+	})
+}
+
+func TestOrphanOfRepeatedOverwriteKeepsNoOlderVersion(t *testing.T) {
+	runTwoSites(t, func(_ *testing.T, alice, _, remote *testClient) {
+		alice.connectAsLinux()
+		options := forOverwriting.withLease(1).withContext(contextDurable, make([]byte, 16))
+		alice.open("plan.dwg", options) // Its response is lost.
+		alice.session.End(EndConnectionLost)
+		alice.connectAsLinux()
+		repeated := alice.open("plan.dwg", options)
+		repeated.write("v2")
+		repeated.close()
+		time.Sleep(10 * time.Second)
+		remote.requireContent("plan.dwg", "v2")
+		remote.save("plan.dwg", "v3")
+		waitForSynchronization()
+		alice.open("plan.dwg", forReading.withLease(1)).requireRead("v3")
+	})
+}
+
 func TestSaveBreaksLeaseOfOpenForAttributes(t *testing.T) {
 	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
 		file := alice.open("plan.dwg", forOverwriting)
