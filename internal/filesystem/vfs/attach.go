@@ -206,8 +206,12 @@ func (h *fileHandle) attachLocked(s *selection, state *record.NameState, shown r
 // head must be fetched first.
 func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown replica.Node, needsSession bool) (*branch, *snapshot, error) {
 	file := h.node
-	// One client cache must not hold two versions, and a session cannot be invalidated.
-	if index := slices.IndexFunc(file.handles, func(other *fileHandle) bool { return other.branch != nil && h.sharesCacheWith(other) }); index >= 0 {
+	// One client cache must not hold two versions, and a session cannot be invalidated. Among readers without locks,
+	// a session would only bring in the saves of colleagues.
+	isJoinable := func(other *fileHandle) bool {
+		return other.branch != nil && h.sharesCacheWith(other) && (needsSession || other.canWrite || other.hasLocked)
+	}
+	if index := slices.IndexFunc(file.handles, isJoinable); index >= 0 {
 		return file.handles[index].branch, nil, nil
 	}
 	// A device goes on with its own unflushed writes, whichever branch is current.

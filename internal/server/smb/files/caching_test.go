@@ -164,6 +164,23 @@ func TestQueuedBreakOfReadCachingFollowsTimeout(t *testing.T) {
 	})
 }
 
+func TestNewReaderKeepsItsVersionBesideReaderOfOwnEarlierSave(t *testing.T) {
+	runTwoSites(t, func(_ *testing.T, alice, bob, _ *testClient) {
+		overlapping := bob.open("plan.dwg", forEditing)
+		overlapping.write("w")
+		alice.open("plan.dwg", forReading.withLease(1))
+		own := alice.open("plan.dwg", forEditing.withLease(1))
+		own.write("v2")
+		own.close()
+		bob.requireStatus(overlapping.tryWriteAtOffset("3", 1), wire.StatusSuccess)
+		reader := alice.open("plan.dwg", forReading.withLease(1))
+		reader.requireRead("v2")
+		overlapping.close()
+		bob.open("plan.dwg", forEditing).write("v4")
+		reader.requireRead("v2")
+	})
+}
+
 func TestLostConnectionKeepsOnlyFlushedData(t *testing.T) {
 	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
 		alice.open("plan.dwg", forOverwriting).write("partial")
