@@ -49,6 +49,8 @@ type creation struct {
 	hasWaited bool
 	// ownBreakDeadline ends the waits of mustAwaitOwnBreak.
 	ownBreakDeadline time.Time
+	// firstLookupTime precedes all waits for other opens.
+	firstLookupTime time.Time
 }
 
 func (s *Server) executeCreate(request *Request) wire.Status {
@@ -133,6 +135,7 @@ func (c *creation) openName() (*open, wire.Status) {
 	if o.isLinux {
 		c.request.Tree.session.hasLinuxOpens.Store(true)
 	}
+	c.firstLookupTime = cmp.Or(c.firstLookupTime, o.openedAt)
 	o.mustSendClose = c.announcesSave(o)
 	o.mode.Store(c.options & modeOptions)
 	nodeID := handle.Node()

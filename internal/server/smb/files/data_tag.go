@@ -2,6 +2,7 @@ package files
 
 import (
 	"sync"
+	"time"
 
 	"sitefs/internal/filesystem/security"
 	"sitefs/internal/filesystem/vfs"
@@ -53,13 +54,23 @@ func (c *creation) hasOtherData(id wire.FileID) bool {
 	return c.server.isOtherData(computeWriterKey(c.client, c.path), id.Persistent, openedTag, tag, isOwn)
 }
 
-// expectedReopenTable holds, by cache key, the lost handle that a client is about to open by name, or the zero ID.
-type expectedReopenTable = boundedTable[[16]byte, wire.FileID]
+// maxReopenDelay is how long after a failed reconnect any client's open may be the reopen, which is sent at once. Most
+// clients send none, and their next open must not fail. Linux always sends one, so for it there is no limit.
+const maxReopenDelay = 5 * time.Second
+
+// expectedReopen is a lost handle that a client may be about to open by name.
+type expectedReopen struct {
+	id            wire.FileID
+	reconnectTime time.Time
+}
+
+// expectedReopenTable is indexed by cache key. The zero value stands for no entry.
+type expectedReopenTable = boundedTable[[16]byte, expectedReopen]
 
 // expectReopen lets the open by name repeat the check of hasOtherData, since a save may precede it.
 func (c *creation) expectReopen(id wire.FileID) {
 	if c.leaseKey.isSet && (id.Volatile-id.Persistent)>>dataTagMarkerShift == dataTagMarker {
-		c.server.expectedReopens.add(c.leaseKey.getCacheKey(), id)
+		c.server.expectedReopens.add(c.leaseKey.getCacheKey(), expectedReopen{id, c.server.runtime.Now()})
 	}
 }
 
@@ -105,9 +116,11 @@ func (c *creation) trackUnleasedOpen(o *open) {
 	if !hasData || !c.leaseKey.isSet || c.disposition != dispositionOpen {
 		return
 	}
-	if id, _ := c.server.expectedReopens.get(c.leaseKey.getCacheKey()); id != (wire.FileID{}) {
-		c.server.expectedReopens.add(c.leaseKey.getCacheKey(), wire.FileID{})
-		o.unleased = &unleasedState{writer: computeWriterKey(c.client, c.path), lostID: id}
+	if expected, _ := c.server.expectedReopens.get(c.leaseKey.getCacheKey()); expected.id != (wire.FileID{}) {
+		c.server.expectedReopens.add(c.leaseKey.getCacheKey(), expectedReopen{})
+		if o.isLinux || c.firstLookupTime.Sub(expected.reconnectTime) <= maxReopenDelay {
+			o.unleased = &unleasedState{writer: computeWriterKey(c.client, c.path), lostID: expected.id}
+		}
 	}
 }
 
