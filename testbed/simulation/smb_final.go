@@ -63,37 +63,41 @@ func (s *session) checkProgramSaves() error {
 			return fmt.Errorf("read the history of %q: %w", key.Name, err)
 		}
 		for _, version := range timeline.Versions {
-			saved, err := s.readProgramSave(version.Version)
-			if err != nil {
+			if err := s.addVersionSaves(isStored, version.Version); err != nil {
 				return err
 			}
-			isStored[saved] = true
 		}
-		current, err := s.readProgramSave(namespace.LocateVersion(entry))
-		if err != nil {
+		if err := s.addVersionSaves(isVisible, namespace.LocateVersion(entry)); err != nil {
 			return err
 		}
-		if isVisible[current] = true; current != nil && isConflictCopy(entry.Version.Name) {
+		if namespace.IsLive(entry.Version) && isConflictCopy(entry.Version.Name) {
 			s.result.ConflictCopyCount++
 		}
 	}
 	return s.programs.checkAcknowledgedSaves(isVisible, isStored)
 }
 
-// readProgramSave returns nil for a tombstone, and for the empty file that a disconnect just after a create leaves on any server.
-func (s *session) readProgramSave(version *record.Version) (*programSave, error) {
+// addVersionSaves adds what version holds to isFound. It skips the empty file that a disconnect just after a create
+// leaves on any server.
+func (s *session) addVersionSaves(isFound map[*programSave]bool, version *record.Version) error {
 	if !namespace.IsLive(version) || namespace.DataSize(version) == 0 && path.Ext(version.Name) == ".tmp" {
-		return nil, nil
+		return nil
 	}
 	data := make([]byte, namespace.DataSize(version))
 	if _, err := s.site.Cache.ReadAt(s.ctx, version.Content, data, 0); err != nil {
-		return nil, fmt.Errorf("read a version of %q: %w", version.Name, err)
+		return fmt.Errorf("read a version of %q: %w", version.Name, err)
 	}
-	saved := s.programs.findSave(data)
-	if saved == nil && !s.excuseMix(data, false) {
-		return nil, fmt.Errorf("a version of %q from %s is a mix: %s", version.Name, version.Site, describePages(data))
+	if saved := s.programs.findSave(data); saved != nil {
+		isFound[saved] = true
+		return nil
 	}
-	return saved, nil
+	if !s.excuseMix(data, false) {
+		return fmt.Errorf("a version of %q from %s is a mix: %s", version.Name, version.Site, describePages(data))
+	}
+	for _, merged := range s.programs.listMergedSaves(data) {
+		isFound[merged] = true
+	}
+	return nil
 }
 
 // checkAcknowledgedSaves checks that each is in a file, or was loaded for a save that is kept. A save that another

@@ -13,7 +13,7 @@ import (
 func (d *device) observeCloseBesideWriter(name string) {
 	for _, saved := range d.programs.saves[1:] {
 		if saved.device == d && saved.name == name && saved.endedAt == never {
-			saved.meetsKnownIssue = true
+			saved.mayBePartial = true
 		}
 	}
 }
@@ -22,9 +22,19 @@ func (d *device) observeCloseBesideWriter(name string) {
 func (d *device) observeReadOfUnfinishedSaves(unfinished []*programSave) {
 	if d.programs.maySavesOverlap && slices.ContainsFunc(unfinished, func(saved *programSave) bool { return saved.device != d }) {
 		for _, saved := range unfinished {
-			saved.meetsKnownIssue = true
+			saved.mayBeMerged = true
 		}
 	}
+}
+
+// listMergedSaves returns the saves that saves5-9 has left only as part of the mix data.
+func (m *programModel) listMergedSaves(data []byte) (merged []*programSave) {
+	for page := range slices.Chunk(data, smbclient.PageBytes) {
+		if saved := m.getSave(int(page[0])); saved != nil && saved.mayBeMerged {
+			merged = append(merged, saved)
+		}
+	}
+	return merged
 }
 
 // excuseMix reports whether data has a page of a save that met a trigger. hasChangedHandle is the trigger of
@@ -33,7 +43,7 @@ func (s *simulation) excuseMix(data []byte, hasChangedHandle bool) bool {
 	isExcused := hasChangedHandle
 	for page := range slices.Chunk(data, smbclient.PageBytes) {
 		saved := s.programs.getSave(int(page[0]))
-		isExcused = isExcused || saved != nil && saved.meetsKnownIssue
+		isExcused = isExcused || saved != nil && (saved.mayBePartial || saved.mayBeMerged)
 	}
 	if isExcused {
 		s.result.ExcusedMixCount++

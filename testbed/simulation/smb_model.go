@@ -32,8 +32,8 @@ type programSave struct {
 	startedAt, endedAt, acknowledgedAt time.Duration
 	// replacedAt is when another version last replaced this one under a document's name in the store, or never.
 	replacedAt time.Duration
-	// meetsKnownIssue is set by the triggers in smb_known_issues.go.
-	meetsKnownIssue bool
+	// These are set by the triggers in smb_known_issues.go.
+	mayBePartial, mayBeMerged bool
 }
 
 func (p *programSave) String() string {
