@@ -94,6 +94,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 
 - [The deterministic simulation](simulation.md)
 - [Simulating desktops](simulation-of-desktops.md)
+- [Simulating SMB clients](simulation-of-smb-clients.md)
 - [Simulation speed](simulation-speed.md)
 - [The independent audit](audit.md)
 - [The desktop matrix](desktop-matrix.md)

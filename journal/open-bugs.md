@@ -31,6 +31,7 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 | K15 | 2 | Uploads stall for seconds while a store node is cut off, so a lost disk takes more saves. | Not reproduced: in six partitions of 9 s, two of each of three nodes, the slowest of 366 saves was stored in 1.2 s. In ten more, with four sites at 28 saves/s on two shared cores, the slowest of 611 probes appeared in 1.8 s |
 | K39 | 2 | Many whole reads of one file of over 100 MB slow a gateway's saves. | Not attempted. It needs 2.3 GiB/s of reads and saturated processors |
 | [K45](bugs/K45.md) | 2 | The stand-in store can lose an object with two disks. | It is a limit of the testbed, which no deployment uses |
+| [simulation-1 to simulation-3](bugs/simulation-1.md) | 2 | A reader on a Mac or on Linux gets a mix or an unfinished save, or a conflict copy holds the start of a save. | Only simulated clients have shown them |
 | [core5-9](bugs/core5-9.md) | 2 | After a primary was killed, another office briefly showed a save's backup file before the earlier save of the document. | It was seen once, and reproduced only with a new client GUID |
 | [other-6](bugs/other-6.md) | 2 | In the 1,000-fault check, a few reads find a file missing, and a few saves get a needless or duplicate copy. | The last three runs had no missing file, three needless copies (see [check-7](bugs/check-7.md)) and one duplicate, which were not traced |
 | [check-8](bugs/check-8.md) | 3 | Under overload, a needless copy appears, or a copy has the wrong site's name. | 42 further runs did not repeat it |
@@ -79,7 +80,7 @@ None of these has a test: each is a gap in what the tests can show, not a behavi
 | K7 | check | Further rare races: each sweep of a million seeds found 8 to 25 new failures. |
 | K53 | check | A loss by power failure on real processes: `check` and the audit inject only kills. The audit excuses an unread save of the last 5 s before a lost disk. |
 | K55 | check | Further needless copies of a file after the oracle has excused one for K30, K17 or K47, and a save that an old disk repeats after its version was collected. Needless copies that [the excuses for pairs and tags](strict-checks.md#checks-that-are-weaker-than-the-manual) cover. |
-| K56 | check | Faults outside the simulation: requests that hang over 3 s, SMB, the gateway's wiring, a full disk under the index, data races. |
+| K56 | check | Faults outside the simulation: requests that hang over 3 s, SMB connections and [several commands](simulation-of-smb-clients.md#not-simulated), the gateway's wiring, a full disk under the index, data races. |
 | K57 | check | Needless copies within 30 s of a real collision, or at any time after one in the audit, and races of ACLs and directories, which the audit omits. |
 | K58 | check | Needless copies in the cells of the desktop matrix that accept either outcome (K16, K49). Its limits on notices were taken from a run. |
 | K59 | check | A regression in the collector's holds, manifest expiry or late-outcome rule, which only directed tests guard. |

@@ -1,0 +1,9 @@
+# simulation-1 and later: finds of the simulated SMB clients
+
+- **Found by:** [`simulate --smb`](../simulation-of-smb-clients.md). No real client was used, and none has a script. Any change of the product changes what a seed does, so the rows give the requests.
+
+| ID | Requests | Result | Fix |
+|---|---|---|---|
+| simulation-1 | A Mac's program has read part of a file, and a colleague saves it. A second program opens it for writing, so macOS moves the first to the new handle | The first reads a mix | Not tried. The new handle could get the old version, which would make the editor stale. The oracle counts these reads |
+| simulation-2 | Linux closes a writable descriptor while it is disconnected, so it neither reclaims nor closes the handle. A colleague empties the file, and Linux opens it for reading | The reader shares the orphan's session, and reads the empty file | Not tried. The gateway cannot tell the orphan from a descriptor that is idle |
+| simulation-3 | Two devices empty a file, and one reads it. Then each saves whole | A further conflict copy holds only the first write of one save | Not tried |
