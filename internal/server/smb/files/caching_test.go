@@ -181,6 +181,28 @@ func TestNewReaderKeepsItsVersionBesideReaderOfOwnEarlierSave(t *testing.T) {
 	})
 }
 
+func TestOpenAfterFailedReconnectFailsAtMostOnce(t *testing.T) {
+	for _, delay := range []time.Duration{0, 2 * maxReopenDelay} {
+		runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
+			reading := forReading.withLease(1)
+			lost := alice.open("plan.dwg", reading)
+			alice.session.End(EndConnectionLost)
+			alice.connect(defaultShare)
+			alice.requireOpenStatus("plan.dwg", reading.withContext(contextReconnect, lost.id.Append(nil)), wire.StatusObjectNameNotFound)
+			bob.save("plan.dwg", "v2")
+			time.Sleep(delay)
+			file := alice.open("plan.dwg", reading)
+			if delay > 0 {
+				file.requireRead("v2")
+				return
+			}
+			_, status := file.tryRead()
+			alice.requireStatus(status, wire.StatusFileInvalid)
+			requireCaching(t, alice.receiveBreak(time.Millisecond), cachingNone)
+		})
+	}
+}
+
 func TestLostConnectionKeepsOnlyFlushedData(t *testing.T) {
 	runTwoSites(t, func(t *testing.T, alice, bob, _ *testClient) {
 		alice.open("plan.dwg", forOverwriting).write("partial")

@@ -147,6 +147,7 @@ func (s *Server) admitUnleasedAccess(o *open, first accessKind) error {
 		if id := state.lostID; id != (wire.FileID{}) {
 			if first != accessEmptying && s.isOtherData(state.writer, id.Persistent, dataTag(id.Volatile-id.Persistent), tag, isOwn) {
 				state.err = vfs.ErrStaleHandle
+				s.endCachingOfFailedOpen(o)
 			}
 			return
 		}
@@ -169,6 +170,15 @@ func (s *Server) admitUnleasedAccess(o *open, first accessKind) error {
 		s.unflushedWrites.add(state.record)
 	})
 	return state.err
+}
+
+// endCachingOfFailedOpen keeps the client from serving later opens with o, whose requests all fail.
+func (s *Server) endCachingOfFailedOpen(o *open) {
+	o.node.mu.Lock()
+	defer o.node.mu.Unlock()
+	if o.mustSendClose = true; o.lease != nil {
+		s.breakLease(o.lease, cachingNone)
+	}
 }
 
 // releaseUnleasedRecord follows the end of o.
