@@ -153,6 +153,9 @@ func (c *smbConnection) deliver(messages []func()) {
 	}
 	c.lastArrivalTime = max(c.lastArrivalTime, c.scheduler.Now()+c.drawDelay())
 	c.scheduler.After(c.lastArrivalTime-c.scheduler.Now(), func() {
+		if c.connection != nil && c.connection.connectedAt > c.connectedAt && !c.connection.isCut { // The device's TCP resets a connection that it has forgotten.
+			c.scheduler.After(c.linkDelay, c.closeAtServer)
+		}
 		for _, receive := range messages {
 			if !c.isCut {
 				receive()

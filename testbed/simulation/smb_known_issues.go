@@ -20,8 +20,11 @@ func (d *device) observeCloseBesideWriter(name string) {
 
 // observeReadOfUnfinishedSaves is the trigger of saves5-9: overlapping saves mix after one device has read the other's.
 func (d *device) observeReadOfUnfinishedSaves(unfinished []*programSave) {
-	if d.programs.maySavesOverlap && slices.ContainsFunc(unfinished, func(saved *programSave) bool { return saved.device != d }) {
-		for _, saved := range unfinished {
+	for _, saved := range unfinished {
+		isOverlappingSaveOfColleague := func(other *programSave) bool {
+			return other.device != d && other.device.office == d.office && other.name == saved.name && other.endedAt >= saved.startedAt
+		}
+		if d.programs.maySavesOverlap && slices.ContainsFunc(d.programs.saves[1:], isOverlappingSaveOfColleague) {
 			saved.mayBeMerged = true
 		}
 	}
@@ -37,10 +40,11 @@ func (m *programModel) listMergedSaves(data []byte) (merged []*programSave) {
 	return merged
 }
 
-// excuseMix reports whether data has a page of a save that met a trigger. hasChangedHandle is the trigger of
+// excuseMix reports whether data has a page of, or is the empty start of, a save that met a trigger. hasChangedHandle is the trigger of
 // simulation-1: macOS has moved the reader to a handle of the current version.
 func (s *simulation) excuseMix(data []byte, hasChangedHandle bool) bool {
-	isExcused := hasChangedHandle
+	mayBeEmpty := slices.ContainsFunc(s.programs.saves[1:], func(saved *programSave) bool { return saved.mayBePartial })
+	isExcused := hasChangedHandle || len(data) == 0 && mayBeEmpty
 	for page := range slices.Chunk(data, smbclient.PageBytes) {
 		saved := s.programs.getSave(int(page[0]))
 		isExcused = isExcused || saved != nil && (saved.mayBePartial || saved.mayBeMerged)

@@ -62,7 +62,7 @@ func (c *Client) Open(name string, options OpenOptions) (_ *Descriptor, err erro
 func (f *file) findReusableHandle(options OpenOptions) *handle {
 	for _, h := range f.handles {
 		isSuitable := !options.Overwrite && h.writeError == nil && (h.options == options || f.System != Windows && !options.Write)
-		isCached := len(h.descriptors) == 0 && h.mayCache(cachesHandles)
+		isCached := len(h.descriptors) == 0 && h.holdsLease() && h.mayCache(cachesHandles)
 		isShareable := len(h.descriptors) > 0 && f.System != Windows
 		if isSuitable && (isCached || isShareable) {
 			return h
