@@ -93,6 +93,11 @@ func (s *Session) isSeparateSave(source version) bool {
 // NeedsMerge reports whether Read, Lock or Load may return effects that change a buffer.
 func (s *Session) NeedsMerge() bool { return len(s.listSources()) > 0 }
 
+// ReadsOnlyOwnContent reports whether a Read would return only parts of Content, and zeros.
+func (s *Session) ReadsOnlyOwnContent() bool {
+	return !s.NeedsMerge() && len(s.overlaid.intersect(Range{End: s.Size()})) == 0
+}
+
 // mergeBeforeAppend gives the view the size that other sessions have set. Unless the device has queried that, it takes
 // no more unflushed writes than necessary, because they may be half of a save.
 func (s *Session) mergeBeforeAppend(effects *Effects) {

@@ -191,7 +191,7 @@ func validateInlineStreams(streams []*record.InlineStream) error {
 		totalBytes += len(stream.Data)
 	}
 	if totalBytes > MaxDirectoryStreamBytes || len(streams) > MaxStreamCount {
-		return fmt.Errorf("%w: %d directory streams of %d bytes, expected at most %d and %d", ErrTooLarge, len(streams), totalBytes, MaxStreamCount, MaxDirectoryStreamBytes)
+		return fmt.Errorf("%w: %d directory streams of %d bytes, expected at most %d and %d", ErrStreamLimit, len(streams), totalBytes, MaxStreamCount, MaxDirectoryStreamBytes)
 	}
 	return nil
 }

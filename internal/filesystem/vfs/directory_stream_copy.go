@@ -111,7 +111,7 @@ func (h *directoryHandle) validateStreamSize(offset, size int64) error {
 			}
 		}
 		if err == nil && (offset < 0 || size < offset || size > limit) {
-			err = fmt.Errorf("%w: directory stream of %d bytes, expected at most %d", ErrTooLarge, size, limit)
+			err = fmt.Errorf("%w: directory stream of %d bytes, expected at most %d", ErrStreamLimit, size, limit)
 		}
 		return err
 	})

@@ -77,7 +77,9 @@ func (v *Volume) describeName(client Client, shown replica.Node, file *node) (in
 			return info, true
 		}
 	}
-	return describeShown(shown)
+	info, exists = describeShown(shown)
+	v.describeHoles(&info, shown.Version)
+	return info, exists
 }
 
 func describeShown(shown replica.Node) (info Info, exists bool) {

@@ -29,7 +29,7 @@ func (h *fileHandle) openStream(ctx context.Context, shouldCreate bool) error {
 		if info.SelectStream(h.stream) {
 			return nil
 		} else if len(info.Streams) >= MaxStreamCount {
-			return fmt.Errorf("%w: a file has at most %d named streams", ErrTooLarge, MaxStreamCount)
+			return fmt.Errorf("%w: a file has at most %d named streams", ErrStreamLimit, MaxStreamCount)
 		}
 		h.wasCreated = true
 		h.beginChange(newResize(0))
@@ -163,7 +163,7 @@ func (l layout) renameStream(oldName, newName string, writeID uint64) (layout, e
 	moved.stream = &record.Stream{Name: newName, Size: moved.stream.Size, WriteId: writeID}
 	switch {
 	case index == 0 && newName != "" && (moved.stream.Size > MaxStreamBytes || len(l) > MaxStreamCount):
-		return nil, fmt.Errorf("%w: a file has at most %d named streams of %d bytes", ErrTooLarge, MaxStreamCount, MaxStreamBytes)
+		return nil, fmt.Errorf("%w: a file has at most %d named streams of %d bytes", ErrStreamLimit, MaxStreamCount, MaxStreamBytes)
 	case index == 0:
 		l[0].stream = &record.Stream{}
 	case l.findIndex(newName) == len(l):

@@ -9,6 +9,7 @@ package vfs
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"sitefs/internal/storage/cache"
@@ -26,6 +27,7 @@ var (
 	ErrInvalidMove    = errors.New("directory cannot move into itself")
 	ErrDiskFull       = errors.New("journal full")
 	ErrTooLarge       = errors.New("file too large")
+	ErrStreamLimit    = fmt.Errorf("%w: limit of named streams", ErrTooLarge)
 	ErrUnavailable    = errors.New("content is not cached and the store is unreachable")
 	ErrStaleHandle    = errors.New("handle was invalidated by a newer version")
 	ErrIncompleteSave = errors.New("an earlier write of the save was refused or discarded")
@@ -214,6 +216,8 @@ type FileHandle interface {
 	RecordPossibleLoad()
 	// IsInvalidated reports whether reads fail with ErrStaleHandle.
 	IsInvalidated() bool
+	// ListDataRanges may wait for the network if mayFetch is set. Holes that it does not know count as data.
+	ListDataRanges(ctx context.Context, mayFetch bool) DataRanges
 	// IdentifyData describes the data that the handle started from, or else the data that it would read.
 	IdentifyData() (DataIdentity, error)
 }
@@ -243,6 +247,8 @@ type Info struct {
 	FileID      uint64
 	IsDirectory bool
 	Size        int64
+	// HoleBytes are known to be unallocated. Only Stat and the List of a live directory set it.
+	HoleBytes int64
 	// Attributes holds the FILE_ATTRIBUTE bits that were set. The directory bit is not stored.
 	Attributes                                      uint32
 	CreationTime, AccessTime, WriteTime, ChangeTime int64

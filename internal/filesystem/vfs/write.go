@@ -77,7 +77,7 @@ func (b *branch) requireStream(name string) error {
 
 // validateSize needs node.mu.
 func (b *branch) validateSize(name string, size int64) error {
-	limit := int64(MaxFileSize)
+	limit, limitErr := int64(MaxFileSize), ErrTooLarge
 	if name != "" {
 		sizes := map[string]int64{}
 		for _, stream := range b.getCommitted().Streams {
@@ -89,13 +89,13 @@ func (b *branch) validateSize(name string, size int64) error {
 		}
 		delete(sizes, "")
 		delete(sizes, namespace.FoldName(name))
-		limit = MaxStreamBytes
+		limit, limitErr = MaxStreamBytes, ErrStreamLimit
 		for _, otherSize := range sizes {
 			limit -= otherSize
 		}
 	}
 	if size < 0 || size > limit {
-		return fmt.Errorf("%w: stream of %d bytes, expected 0 to %d", ErrTooLarge, size, limit)
+		return fmt.Errorf("%w: stream of %d bytes, expected 0 to %d", limitErr, size, limit)
 	}
 	return nil
 }
@@ -214,6 +214,9 @@ func (h *fileHandle) Truncate(ctx context.Context, size int64) error {
 	}
 	h.flushEarlierTransactions()
 	return h.modify(newResize(size), func(*session) error {
+		if err := h.checkGrowth(size); err != nil {
+			return err
+		}
 		h.pinFollowersBeforeRewrite(ctx, size, nil)
 		h.node.mu.Lock()
 		defer h.node.mu.Unlock()

@@ -40,6 +40,8 @@ type view struct {
 	touchTime atomic.Int64
 	// evictedBytes is the cache's count of evicted bytes when the manifest was last known to be on disk.
 	evictedBytes atomic.Int64
+	// dataRanges is nil until it is needed.
+	dataRanges atomic.Pointer[[]DataRange]
 
 	mu sync.Mutex
 	readAhead

@@ -19,6 +19,7 @@ from client_harness import (
 )
 
 FILE_COUNT, FILE_SIZE = 48, 1 << (30 if IS_CONTROL else 40)
+SET_SPARSE = 0x900C4
 
 
 def get_peak_mebibytes(server, site_index):
@@ -32,6 +33,7 @@ def run(server):
     for index in range(FILE_COUNT):
         handle = author.open(f"disk{index}.img", READ_WRITE, CREATE)
         author.write(handle, b"%04d" % index)
+        author.send_control(handle, SET_SPARSE, b"\1")
         author.set_size(handle, FILE_SIZE)
         author.close(handle)
     require(wait_until(lambda: len(readers[0].list_directory()) == FILE_COUNT, 180), "the files reach site02")

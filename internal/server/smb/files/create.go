@@ -434,6 +434,7 @@ func (c *creation) connectOpen(o *open) wire.Status {
 		c.info, mayCache = info, mayCache && !isOlder
 	}
 	s.hideDeniedFallback(c.request, o, &c.info)
+	o.describeHoles(c.request, &c.info)
 	if mayCache {
 		c.recordPossibleLoad(o)
 	}

@@ -22,7 +22,7 @@ func (c *creation) appendResponse(o *open, info *vfs.Info) {
 	start := len(request.Reply)
 	reply := append(wire.AppendUint16(request.Reply, createResponseSize+1), o.getOplockLevel(), 0)
 	reply = wire.AppendUint32(reply, c.action)
-	reply = fscc.AppendOpenInformation(reply, info, fscc.RoundToCluster(max(info.Size, o.stream.allocationSize)))
+	reply = fscc.AppendOpenInformation(reply, info, max(info.GetAllocationSize(), vfs.RoundToCluster(o.stream.allocationSize)))
 	reply = wire.AppendUint64(o.id.Append(wire.AppendUint32(reply, 0)), 0)
 
 	chain := fscc.Chain{Buffer: reply, Alignment: 8}

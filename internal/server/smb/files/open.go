@@ -9,7 +9,6 @@ import (
 	"sitefs/internal/filesystem/security"
 	"sitefs/internal/filesystem/vfs"
 	"sitefs/internal/platform"
-	"sitefs/internal/server/smb/files/fscc"
 	"sitefs/internal/server/smb/files/names"
 	"sitefs/internal/server/smb/quota"
 	"sitefs/internal/server/smb/wire"
@@ -163,13 +162,14 @@ func (s *Server) queryStatus(request *Request, o *open) (fileStatus, wire.Status
 		return fileStatus{}, s.convertError(err)
 	}
 	s.hideDeniedFallback(request, o, &info)
+	o.describeHoles(request, &info)
 	info.IsDirectory = o.isDirectory
 	o.node.mu.Lock()
 	defer o.node.mu.Unlock()
 	return fileStatus{
 		Info:            info,
 		streamName:      o.stream.name,
-		allocationSize:  fscc.RoundToCluster(max(info.Size, o.stream.allocationSize)),
+		allocationSize:  max(info.GetAllocationSize(), vfs.RoundToCluster(o.stream.allocationSize)),
 		isDeletePending: o.stream.isDeletePending || o.node.unnamed.isDeletePending,
 	}, wire.StatusSuccess
 }

@@ -167,7 +167,7 @@ func (o *open) appendFileInformation(buffer []byte, class uint8, file *fileStatu
 	case classStream:
 		return fscc.AppendStreamInformation(buffer, &file.Info)
 	case classCompression:
-		return wire.AppendUint64(wire.AppendUint64(buffer, uint64(fscc.RoundToCluster(file.Size))), 0)
+		return wire.AppendUint64(wire.AppendUint64(buffer, uint64(file.GetAllocationSize())), 0)
 	case classNetworkOpen:
 		return wire.AppendUint32(fscc.AppendOpenInformation(buffer, &file.Info, file.allocationSize), 0)
 	case classAttributeTag:

@@ -244,6 +244,7 @@ var errorStatuses = []struct {
 	{vfs.ErrInvalidName, wire.StatusObjectNameInvalid},
 	{vfs.ErrInvalidMove, wire.StatusInvalidParameter},
 	{vfs.ErrDiskFull, wire.StatusDiskFull},
+	{vfs.ErrStreamLimit, wire.StatusFileSystemLimitation}, // As ReFS answers.
 	{vfs.ErrTooLarge, wire.StatusDiskFull},
 	{vfs.ErrUnavailable, wire.StatusUnexpectedNetworkError},
 	{errWritesDiscarded, wire.StatusUnexpectedNetworkError},

@@ -211,7 +211,7 @@ func (s *Server) setAllocation(request *Request, o *open, input []byte) wire.Sta
 	o.stream.allocationSize = int64(size)
 	s.breakReadCaching(o)
 	o.node.mu.Unlock()
-	if allocationSize := fscc.RoundToCluster(int64(size)); allocationSize < info.Size {
+	if allocationSize := vfs.RoundToCluster(int64(size)); allocationSize < info.Size {
 		return s.setEndOfFile(request, o, wire.AppendUint64(nil, uint64(allocationSize)))
 	}
 	return wire.StatusSuccess

@@ -9,14 +9,30 @@ import (
 	"sitefs/internal/server/smb/wire"
 )
 
-// The file system does not expose holes. In a file with the sparse attribute, a cluster of zeros counts
-// as one.
+// The file system knows the holes of stored data only in whole chunks. So a query of allocated ranges also reads
+// its first bytes, and counts each cluster of zeros there as a hole.
 const (
-	// maxHoleSearchLength bounds the content that one query reads. The rest is reported as allocated.
+	// maxHoleSearchLength bounds the content that one query reads.
 	maxHoleSearchLength = 4 << 20
 	// maxContentBufferBytes bounds the content that all queries in progress hold.
 	maxContentBufferBytes = 64 << 20
 )
+
+// listDataRanges returns the allocated parts of the stream of o, which info describes. Only a query waits for the network.
+func (o *open) listDataRanges(request *Request, info *vfs.Info) vfs.DataRanges {
+	file := getFileHandle(o.handle)
+	if file == nil || info.Attributes&fscc.AttributeSparse == 0 {
+		return vfs.DataRanges{{End: vfs.RoundToCluster(info.Size)}}
+	}
+	request.Exchange.PrepareToBlock()
+	return file.ListDataRanges(request.Context, request.Command == wire.CommandQueryInfo || request.Command == wire.CommandIoctl)
+}
+
+func (o *open) describeHoles(request *Request, info *vfs.Info) {
+	if info.Attributes&fscc.AttributeSparse != 0 {
+		info.HoleBytes = o.listDataRanges(request, info).CountHoleBytes(info.Size)
+	}
+}
 
 func (s *Server) setSparse(c *control) wire.Status {
 	o := c.open
@@ -96,7 +112,7 @@ func (s *Server) queryAllocatedRanges(c *control) ([]byte, wire.Status) {
 	contentOffset := offset &^ (fscc.ClusterSize - 1)
 	if info.Attributes&fscc.AttributeSparse != 0 {
 		c.Exchange.PrepareToBlock()
-		length := min(fscc.RoundToCluster(end)-contentOffset, maxHoleSearchLength)
+		length := min(vfs.RoundToCluster(end)-contentOffset, maxHoleSearchLength)
 		if s.contentBuffers.Acquire(c.Context, length) != nil {
 			return nil, wire.StatusCancelled
 		}
@@ -106,9 +122,12 @@ func (s *Server) queryAllocatedRanges(c *control) ([]byte, wire.Status) {
 			return nil, s.convertError(err)
 		}
 	}
-	output := appendAllocatedRanges(nil, content, contentOffset, offset, end)
-	if len(output) > c.maxOutputLength {
-		return output[:c.maxOutputLength/entrySize*entrySize], wire.StatusBufferOverflow
+	var output []byte
+	for _, data := range c.open.listDataRanges(c.Request, &info) {
+		output = appendAllocatedRanges(output, content, contentOffset, max(offset, data.Start), min(end, data.End))
+		if len(output) > c.maxOutputLength {
+			return output[:c.maxOutputLength/entrySize*entrySize], wire.StatusBufferOverflow
+		}
 	}
 	return output, wire.StatusSuccess
 }
@@ -122,10 +141,10 @@ func appendAllocatedRanges(output, content []byte, contentOffset, start, end int
 		}
 	}
 	var zeros [fscc.ClusterSize]byte
-	for index := 0; index < len(content); index += fscc.ClusterSize {
+	for index := start&^(fscc.ClusterSize-1) - contentOffset; index < min(int64(len(content)), end-contentOffset); index += fscc.ClusterSize {
 		if bytes.Equal(content[index:index+fscc.ClusterSize], zeros[:]) {
-			appendRange(contentOffset + int64(index))
-			start = contentOffset + int64(index) + fscc.ClusterSize
+			appendRange(contentOffset + index)
+			start = contentOffset + index + fscc.ClusterSize
 		}
 	}
 	appendRange(end)

@@ -53,7 +53,7 @@ func (l *DirectoryLayout) AppendEntry(chain *Chain, info *vfs.Info) {
 	if l.nameLengthOffset == 60 {
 		AppendTimes(entry[:8], info)
 		wire.PutUint64(entry, 40, uint64(info.Size))
-		wire.PutUint64(entry, 48, uint64(RoundToCluster(info.Size)))
+		wire.PutUint64(entry, 48, uint64(info.GetAllocationSize()))
 		wire.PutUint32(entry, 56, GetAttributes(info))
 	}
 	if l.eaSizeOffset != 0 {

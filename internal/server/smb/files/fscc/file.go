@@ -15,7 +15,7 @@ const (
 	AttributeArchive    = 0x0020
 	AttributeNormal     = 0x0080
 	AttributeTemporary  = 0x0100
-	AttributeSparse     = 0x0200
+	AttributeSparse     = vfs.AttributeSparse
 	AttributeOffline    = 0x1000
 	AttributeNotIndexed = 0x2000
 	AttributeEncrypted  = 0x4000
@@ -26,10 +26,7 @@ const (
 )
 
 // ClusterSize is the allocation unit reported to clients.
-const ClusterSize = 4096
-
-// RoundToCluster returns the allocation size of a stream of size bytes.
-func RoundToCluster(size int64) int64 { return (size + ClusterSize - 1) &^ (ClusterSize - 1) }
+const ClusterSize = vfs.ClusterSize
 
 // GetAttributes returns the attributes that clients see.
 func GetAttributes(info *vfs.Info) uint32 {
@@ -92,17 +89,17 @@ func (c *Chain) DiscardEntry() {
 // AppendStreamInformation appends FileStreamInformation for the file or directory info.
 func AppendStreamInformation(buffer []byte, info *vfs.Info) []byte {
 	chain := Chain{Buffer: buffer, Alignment: 8}
-	appendStream := func(name string, size int64) {
+	appendStream := func(name string, size, allocationSize int64) {
 		encodedName := wire.AppendUTF16(nil, ":"+name+":$DATA")
 		chain.BeginEntry()
 		entry := wire.AppendUint64(wire.AppendUint32(chain.Buffer, uint32(len(encodedName))), uint64(size))
-		chain.Buffer = append(wire.AppendUint64(entry, uint64(RoundToCluster(size))), encodedName...)
+		chain.Buffer = append(wire.AppendUint64(entry, uint64(allocationSize)), encodedName...)
 	}
 	if !info.IsDirectory {
-		appendStream("", info.Size)
+		appendStream("", info.Size, info.GetAllocationSize())
 	}
 	for _, stream := range info.Streams {
-		appendStream(stream.Name, stream.Size)
+		appendStream(stream.Name, stream.Size, vfs.RoundToCluster(stream.Size))
 	}
 	return chain.Buffer
 }
