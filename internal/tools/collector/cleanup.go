@@ -8,6 +8,7 @@ import (
 
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/loads"
+	"sitefs/internal/replication/references"
 	"sitefs/internal/storage/index"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
@@ -26,7 +27,7 @@ const (
 // cleanUp does the deleting that gateways leave behind because their credentials forbid it.
 func (c *Collector) cleanUp(ctx context.Context) error {
 	errs := []error{c.deleteOldDrafts(ctx), c.updateDraftReports(ctx)}
-	for _, prefix := range []string{"sites/", "feed-floor", record.AcknowledgementPrefix, record.PairPrefix, loads.Prefix} {
+	for _, prefix := range []string{"sites/", "feed-floor", record.AcknowledgementPrefix, record.PairPrefix, loads.Prefix, references.Prefix} {
 		errs = append(errs, c.deleteObjects(ctx, prefix, func(versions []objectstore.ObjectInfo) []objectstore.ObjectInfo { return versions[1:] }))
 	}
 	selectOlder := func(age time.Duration) func([]objectstore.ObjectInfo) []objectstore.ObjectInfo {
@@ -38,7 +39,7 @@ func (c *Collector) cleanUp(ctx context.Context) error {
 		}
 	}
 	errs = append(errs, c.deleteObjects(ctx, probePrefix, selectOlder(minProbeAge)), c.deleteObjects(ctx, alertPrefix, selectOlder(minAlertAge)))
-	errs = append(errs, c.deleteObjects(ctx, loads.Prefix, selectOlder(minLoadBatchAge)))
+	errs = append(errs, c.deleteObjects(ctx, loads.Prefix, selectOlder(minLoadBatchAge)), c.deleteObjects(ctx, references.Prefix, selectOlder(references.Lifetime)))
 	if !c.config.IsDryRun {
 		errs = append(errs, c.deleteSnapshots(ctx), c.deleteTrimmedFeed(ctx))
 	}

@@ -1,0 +1,166 @@
+package references
+
+import (
+	"context"
+
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/platform"
+)
+
+// The window bounds the bytes of a list that are prefetched and not read yet. It starts at initialWindowBytes, since a
+// document may be opened only to be copied, and grows by windowGrowthFactor for each byte that is read of a listed file.
+const (
+	initialWindowBytes = 8 << 20
+	windowGrowthFactor = 4
+)
+
+// lookup is a request to replay the list of a document, if it has one, for a trace.
+type lookup struct {
+	trace      *trace
+	documentID uint64
+	mayRead    ReadCheck
+}
+
+// replay is the progress of a reader and of the fetches through one list. Tracker.mu guards it.
+type replay struct {
+	// changed reports a read of a listed file, the end of a fetch and the end of the trace.
+	changed *platform.Signal
+	files   map[namespace.Key]*listedFile
+	// queue has the uncached files from the first one on that is neither requested nor read, in the order of use.
+	queue                    []*listedFile
+	windowBytes, unreadBytes int64
+	fetchCount               int
+}
+
+type listedFile struct {
+	File
+	isRequested, isRead bool
+}
+
+func newReplay(runtime platform.Runtime, files []File) *replay {
+	r := &replay{changed: platform.NewSignal(runtime), files: map[namespace.Key]*listedFile{}, windowBytes: initialWindowBytes}
+	for _, file := range files {
+		if r.files[file.Key] != nil {
+			continue
+		}
+		listed := &listedFile{File: file}
+		if r.files[file.Key] = listed; file.MissingBytes > 0 {
+			r.queue = append(r.queue, listed)
+		}
+	}
+	return r
+}
+
+// addRead reports whether key is listed.
+func (r *replay) addRead(key namespace.Key, lengthBytes int64) bool {
+	file := r.files[key]
+	if file == nil {
+		return false
+	}
+	if file.isRequested {
+		repaidBytes := min(lengthBytes, file.MissingBytes)
+		file.MissingBytes, r.unreadBytes = file.MissingBytes-repaidBytes, r.unreadBytes-repaidBytes
+	}
+	file.isRead, r.windowBytes = true, r.windowBytes+windowGrowthFactor*lengthBytes
+	r.changed.Broadcast()
+	return true
+}
+
+// startNext returns the next file to fetch, or nil if there is none or it has to wait. It passes over a file that exceeds
+// the whole window, and leaves one that is being read to the cache's read-ahead.
+func (r *replay) startNext(maxWindowBytes int64) *listedFile {
+	for len(r.queue) > 0 && (r.queue[0].isRequested || r.queue[0].isRead) {
+		r.queue = r.queue[1:]
+	}
+	windowBytes := min(r.windowBytes, maxWindowBytes)
+	for _, file := range r.queue {
+		if file.isRequested || file.isRead || file.MissingBytes > windowBytes {
+			continue
+		}
+		if r.fetchCount == maxFetchCount || r.unreadBytes+file.MissingBytes > windowBytes {
+			return nil
+		}
+		file.isRequested, r.unreadBytes, r.fetchCount = true, r.unreadBytes+file.MissingBytes, r.fetchCount+1
+		return file
+	}
+	return nil
+}
+
+func (t *Tracker) runLookups(ctx context.Context, files Files) error {
+	tasks := platform.NewGroup(t.config.Runtime)
+	var lookups []lookup
+	takeLookups := func() bool {
+		lookups, t.lookups = t.lookups, nil
+		return len(lookups) > 0
+	}
+	for t.waitUntil(ctx, t.lookupAdded, takeLookups) == nil {
+		for _, requested := range lookups {
+			tasks.Go(func() error {
+				if t.startReplay(ctx, files, requested) {
+					t.fetchFiles(ctx, files, requested.trace)
+				}
+				return nil
+			})
+		}
+	}
+	return tasks.Wait()
+}
+
+// startReplay reports whether it has given the trace of requested its replay.
+func (t *Tracker) startReplay(ctx context.Context, files Files, requested lookup) bool {
+	stored, err := t.getList(ctx, requested.documentID)
+	if err != nil {
+		t.config.Logger.Debug("reference list was not fetched", "error", err)
+	}
+	var located []File
+	for _, reference := range stored.list.GetReferences() {
+		if file := files.LocateReference(reference, requested.mayRead); file.Content != nil {
+			located = append(located, file)
+		}
+	}
+	if len(located) == 0 {
+		return false
+	}
+	started, current := newReplay(t.config.Runtime, located), requested.trace
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if current.replay != nil {
+		return false
+	}
+	current.replay = started
+	for _, file := range current.usedFiles {
+		started.addRead(file.key, file.readBytes)
+	}
+	return true
+}
+
+// fetchFiles returns when every file of the trace's replay is fetched, the trace has ended or Config.MayPrefetch is false.
+func (t *Tracker) fetchFiles(ctx context.Context, files Files, current *trace) {
+	r, fetches := current.replay, platform.NewGroup(t.config.Runtime)
+	for {
+		var next File
+		err := t.waitUntil(ctx, r.changed, func() bool {
+			if current.hasEnded {
+				return true
+			}
+			if file := r.startNext(t.config.MaxWindowBytes); file != nil {
+				next = file.File
+			}
+			return next.Content != nil || len(r.queue) == 0
+		})
+		if err != nil || next.Content == nil || !t.config.MayPrefetch() {
+			break
+		}
+		fetches.Go(func() error {
+			err := files.FetchReference(ctx, next)
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			r.fetchCount--
+			r.changed.Broadcast()
+			return err
+		})
+	}
+	if err := fetches.Wait(); err != nil { // A reader that needs the file retries.
+		t.config.Logger.Debug("listed file was not prefetched", "error", err)
+	}
+}
