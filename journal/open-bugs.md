@@ -33,6 +33,7 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 | [K45](bugs/K45.md) | 2 | The stand-in store can lose an object with two disks. | It is a limit of the testbed, which no deployment uses |
 | [simulation-1 to simulation-3](bugs/simulation-1.md) | 2 | A reader on a Mac or on Linux gets a mix or an unfinished save, or a conflict copy holds the start of a save. | Only simulated clients have shown them |
 | [core5-9](bugs/core5-9.md) | 2 | After a primary was killed, another office briefly showed a save's backup file before the earlier save of the document. | It was seen once, and reproduced only with a new client GUID |
+| [order-2](store-throttling.md#ordered-puts-on-a-slow-store) | 2 | On a slow store, one client's saves appear out of order if one loses a race and its gateway is cut off between the group's parallel puts. | It was reasoned from the code, and never seen |
 | [other-6](bugs/other-6.md) | 2 | In the 1,000-fault check, a few reads find a file missing, and a few saves get a needless or duplicate copy. | The last three runs had no missing file, three needless copies (see [check-7](bugs/check-7.md)) and one duplicate, which were not traced |
 | [check-8](bugs/check-8.md) | 3 | Under overload, a needless copy appears, or a copy has the wrong site's name. | 42 further runs did not repeat it |
 | [desktop-1](bugs/desktop-1.md) | 3 | An editor who moves to another office gets a needless report. | Only the full desktop matrix shows it, and not in every run |
@@ -46,7 +47,7 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 
 The tests of these bugs pass, and each file in [`bugs/`](bugs) describes a narrower case that remains. Nobody has written a test for it yet, unless a reason follows.
 
-clients3-9, saves8-5, core6-7, spec-5, default-4, K23, core2-3, pilot-2, dashboard-4, seeds-12, stall2-4, sessions-3, sessions-4 and review-2. migrate-7 has no script at all. Those of clients6-1 and clients6-2 are closed by reasoning only.
+clients3-9, saves8-5, core6-7, spec-5, default-4, K23, core2-3, pilot-2, dashboard-4, seeds-12, stall2-4, sessions-3, sessions-4, review-2, saves5-9, clients6-14, clients-7, clients1-12, edits2-4, order-1, pairs4-2 and seeds-9107884. migrate-7 has no script at all. Those of clients6-1 and clients6-2 are closed by reasoning only.
 Those of K29 and other-7 did not reproduce on real processes, and those of [seeds-6](bugs/seeds-6.md), [clients4-6](bugs/saves3-5.md) and [clients6-7](bugs/clients6-6.md) not reliably.
 operator2-7 takes 9 minutes to show. K47's two gateways with one name break no check.
 
@@ -54,7 +55,7 @@ operator2-7 takes 9 minutes to show. K47's two gateways with one name break no c
 
 Models saw these in their fuzzers and recorded histories, and had no time to reduce them to a script or to rule out their harness.
 
-- In one overloaded run of the 1,000-fault check with pairs, 111 editors of four busy files had no save acknowledged for 5 minutes. See [K8](bugs/K8.md#runs).
+- Four replayed reads got `END_OF_FILE` where Samba succeeded. [K50](bugs/K50.md) has a harmless cause that fits, but it was not checked against the captures.
 - In an outage, a listed size went back to that of the cached version, twice. See [clients1-12](bugs/clients1-12.md).
 - A write failed after a takeover, once. It is probably [pairs1-1](bugs/pairs1-1.md).
 - A deferred review made a deleted directory again to hold its conflict copy.

@@ -34,11 +34,11 @@ although it is only a notice if that version arrives just before or after. [save
 |---|---|
 | The removed version is an ancestor of the winner | It is in saves7-1 too. That was 88163a4 |
 | The winner's verdict was *current* | It separates the two scripts, but the check's editors reload, so their verdicts are ambiguous. Not built |
-| The device has loaded two versions with no save between | Chosen. One of those loads was certainly not edited. Without that, loads and saves alternate as in any turn |
+| The device has loaded two versions with no save between | Built, and undone. One of those loads was certainly not edited. Without that, loads and saves alternate as in any turn |
 
-This is a likelihood, not a proof. An editor that saved the older version and kept it open, beside a scanner, now gets a marked version and a notice in this race, as it does outside it ([K16](bugs/K16.md)).
-A user who viewed one version and edits the next still gets the needless copy.
+That rule (188619f0, 3fe2289d) passed both scripts only because they differ in who created the file. An editor that saved the older version and kept it open, beside a scanner, sends the requests of check-7.
+The colleague's edit then got a notice and no copy: `overtaken_save_by_first_author_gets_no_copy.py` passes on 9e351ba and failed with the rule. A needless copy is the smaller harm, so check-7 is open again.
 
-- *Wrong guess: the earlier version is always the device's own save.* The check's sessions share one account, so an editor's first load inherits a reader's record. That now counts as no load of the device.
+- *Wrong guess: the earlier version is always the device's own save.* The check's sessions share one account, so an editor's first load inherits a reader's record. The rule counted that as no load of the device.
 - Three sites with 60 saves a second and 40 ms between the renames did not show the bug, in one run of 40 s each: 9e351ba, the build before and the first version of the rule had no violation,
-  and 6, 3 and 3 copies of a version with two children. So only scripts and scenarios show the gain.
+  and 6, 3 and 3 copies of a version with two children. So only scripts and scenarios showed a gain.

@@ -1,4 +1,4 @@
-# K50: four replayed reads got END_OF_FILE (no fault)
+# K50: four replayed reads got END_OF_FILE (probably no fault)
 
 - **Found by:** a model's review of the journal and tests of 3c69b17.
 - **Symptom:** In the replay of public captures, four reads got `END_OF_FILE` where Samba succeeded. The replay was not kept, so this is a review of the code.

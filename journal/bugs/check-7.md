@@ -1,4 +1,4 @@
-# check-7: a save that is overtaken between its renames copies the version that it edited (partly fixed)
+# check-7: a save that is overtaken between its renames copies the version that it edited (open)
 
 - **Found by:** `sitefs-testbed check` with 1,000 faults at bc7138a, once with single gateways and once with pairs. Each run had one needless copy.
 - **Symptom:** Two offices edit one version. The losing edit gets its conflict copy, and their common parent gets another. Nothing is lost.
@@ -11,4 +11,4 @@
 - **Failed attempt:** 88163a4 made no copy of a stored version that another gateway had judged its own save against. If that verdict was ambiguous too, two stale editors beside scanners
   then left a colleague's edit under no name ([saves7-1](saves7-1.md)). Their evidence equals that of this case, and a needless copy is the smaller harm, so the change is undone.
 - **No evidence separates the two:** In both scripts each saver has loaded two versions, and no content derives from another. The check's files are key streams too. For a document whose content shows its parent, the verdict is current and there is no copy.
-- **Fix:** The copy now needs [two loads by the device with no save between](../unproven-saves.md#the-common-parent-of-an-overtaken-save). The script and that of saves7-1 pass. With such loads the needless copy remains, because the requests are those of saves7-1.
+- **Second failed attempt:** 188619f0 made the copy only after [two loads with no save between](../unproven-saves.md#the-common-parent-of-an-overtaken-save). Both scripts passed, but a real collision lost its copy, so that is undone too.

@@ -8,4 +8,3 @@
 - **Test:** None shows it reliably.
 - **With an upgrade from 9e351ba:** The test failed in one of six runs, at d3b7ad09 and a load average of about 80, with 993 saves and no loss. It was not traced, and resembles [check-7](check-7.md):
   `P2 needless conflict copy: file000 (conflict site02).dwg holds [save at site02, style backup], which lost no collision`.
-- **After the fix of check-7:** Gateways of 9e351ba keep the old rule, and serve for 45 of the 120 site-seconds of that test. So it can still fail.

@@ -27,9 +27,6 @@ type Evidence struct {
 	DiscardsBackup bool
 	// HasRaced is set if a version that the device has not loaded took the name between the steps of its save.
 	HasRaced bool
-	// IsOnlyUnsavedLoad is set if the device's load of the version was its first of the file, or since a whole save. Otherwise
-	// it may have loaded two versions in a row, of which this save continues only one.
-	IsOnlyUnsavedLoad bool
 	// MayBeDeliberate is set if the writes of a collision also fit programs that share the file on any file server.
 	MayBeDeliberate bool
 	// IsOtherSpelling is set if the device has not loaded the file, and the current version was written through

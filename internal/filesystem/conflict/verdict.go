@@ -70,8 +70,7 @@ func Decide(evidence Evidence, compare Comparer) Decision {
 			decision.Verdict = VerdictAmbiguous
 		}
 	}
-	// Offices that take turns alternate loads and saves, and a race does not make their common parent any likelier to be lost.
-	if decision.Verdict == VerdictAmbiguous && evidence.HasRaced && !evidence.IsOnlyUnsavedLoad {
+	if decision.Verdict == VerdictAmbiguous && evidence.HasRaced { // Only a save that is known to build on it ends a race.
 		decision = Decision{Verdict: VerdictDiverged}
 	} else if (decision.Verdict == VerdictAmbiguous || decision.IsUnproven) && evidence.IsJudgedAgain {
 		decision = Decision{}

@@ -60,7 +60,6 @@ func TestDecide(t *testing.T) {
 		"no record":                            {Evidence{Handle: HandleCurrent}, nil, marked},
 		"both loaded":                          {Evidence{BaseEvidence: BaseEvidence{Record: RecordBoth, ArrivedRecently: true}}, nil, marked},
 		"both loaded, after a race":            {Evidence{BaseEvidence: hasBoth, HasRaced: true}, nil, diverged},
-		"a race between turns":                 {Evidence{BaseEvidence: hasBoth, HasRaced: true, IsOnlyUnsavedLoad: true}, nil, marked},
 		"content of a loaded conflict copy":    {Evidence{BaseEvidence: hasBoth}, origins{CompareSaveOrDefer: OriginOlder, CompareEqualToLoadedCopy: OriginNewer}, marked},
 		"conflict copy onto a loaded original": {Evidence{BaseEvidence: hasBoth, RenamesConflictCopy: true}, origins{CompareSaveOrDefer: OriginOlder}, current},
 		"conflict copy onto an unread one":     {Evidence{BaseEvidence: hasOther, RenamesConflictCopy: true}, nil, diverged},

@@ -2,6 +2,7 @@ package openfile
 
 import (
 	"math/rand/v2"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,7 +48,18 @@ func makeRandomCase(random *rand.Rand, stepCount int) (c interleaving.Case) {
 }
 
 // The test avoids the rules that use the authors of published bytes, which compaction forgets.
-func TestCompactionChangesNoMerge(t *testing.T) {
+func TestCompactionChangesNoMerge(t *testing.T) { checkCompaction(t, true) }
+
+// This is the expected failure of review-3, which a regression script runs.
+func TestCompactionKeepsReportsOfOverwrittenVersions(t *testing.T) {
+	selected := os.Getenv("SITEFS_OPEN_BUG_CASE")
+	if selected == "" {
+		t.Skip(`expected failure: SITEFS_OPEN_BUG_CASE is empty, expected "bug" or "control"`)
+	}
+	checkCompaction(t, selected == "control")
+}
+
+func checkCompaction(t *testing.T, ignoresOverwritten bool) {
 	for seed := range uint64(5000) {
 		c := makeRandomCase(rand.New(rand.NewPCG(seed, 0)), 5+int(seed/50))
 		expectedFile, actualFile := newModelFile(), newModelFile()
@@ -62,7 +74,9 @@ func TestCompactionChangesNoMerge(t *testing.T) {
 				var effects Effects
 				f.current.releaseReplaced(func(r *replacedVersion) bool { return r.cause == causeSplitSave }, &effects)
 				for _, session := range f.current.sessions {
-					session.isolated.releaseOverwritten(&effects)
+					if ignoresOverwritten {
+						session.isolated.releaseOverwritten(&effects)
+					}
 				}
 				f.apply(effects)
 				f.current.copies = nil

@@ -338,7 +338,6 @@ func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found dev
 		plan.isLargestRead = true
 		if !found.Record.GetMayBeOtherDocument() {
 			setPrevious(plan.loaded, found.Record)
-			plan.loaded.IsOnlyUnsavedLoad = found.Record != nil && (!found.IsSameDevice || isRecordOfWholeSave(found.Record))
 		}
 	case effect == conflict.ReadEndsLine && found.Record != nil:
 		plan.loaded = proto.CloneOf(found.Record)

@@ -98,7 +98,6 @@ func (t *transaction) protectRemoved(save overwrite) (markedSaveID uint64, err e
 			continue
 		}
 		check := saveCheck{overwrite: save, replaced: r.removed, found: r.found, evidence: conflict.Evidence{HasRaced: hasRaced}}
-		check.evidence.IsOnlyUnsavedLoad = r.found.Record.GetIsOnlyUnsavedLoad()
 		check.draft, check.sourceKey = nil, namespace.Key{} // They relate to the version that took the name.
 		err := t.judgeReplacement(&check)
 		if err == nil {

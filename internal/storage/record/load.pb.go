@@ -93,8 +93,6 @@ type LoadRecord struct {
 	DeferredVerdict uint32 `protobuf:"varint,86,opt,name=deferred_verdict,json=deferredVerdict,proto3" json:"deferred_verdict,omitempty"`
 	// After its load, the device was allowed to load the version again from its cache.
 	MayBeLoadedTwice bool `protobuf:"varint,88,opt,name=may_be_loaded_twice,json=mayBeLoadedTwice,proto3" json:"may_be_loaded_twice,omitempty"`
-	// Previous is no load by this device: it is the device's whole save, or inherited from another device of the user.
-	IsOnlyUnsavedLoad bool `protobuf:"varint,89,opt,name=is_only_unsaved_load,json=isOnlyUnsavedLoad,proto3" json:"is_only_unsaved_load,omitempty"`
 	// The device has saved the version, and another of its programs may have an earlier one. It needs less evidence than earlier.
 	MayHaveSecondProgram bool `protobuf:"varint,90,opt,name=may_have_second_program,json=mayHaveSecondProgram,proto3" json:"may_have_second_program,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -379,13 +377,6 @@ func (x *LoadRecord) GetDeferredVerdict() uint32 {
 func (x *LoadRecord) GetMayBeLoadedTwice() bool {
 	if x != nil {
 		return x.MayBeLoadedTwice
-	}
-	return false
-}
-
-func (x *LoadRecord) GetIsOnlyUnsavedLoad() bool {
-	if x != nil {
-		return x.IsOnlyUnsavedLoad
 	}
 	return false
 }
@@ -966,7 +957,7 @@ var File_load_proto protoreflect.FileDescriptor
 const file_load_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\x96\f\n" +
+	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xe5\v\n" +
 	"\n" +
 	"LoadRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
@@ -1009,8 +1000,7 @@ const file_load_proto_rawDesc = "" +
 	"\n" +
 	"moved_from\x18U \x01(\v2\x17.sitefs.record.FileNameR\tmovedFrom\x12)\n" +
 	"\x10deferred_verdict\x18V \x01(\rR\x0fdeferredVerdict\x12-\n" +
-	"\x13may_be_loaded_twice\x18X \x01(\bR\x10mayBeLoadedTwice\x12/\n" +
-	"\x14is_only_unsaved_load\x18Y \x01(\bR\x11isOnlyUnsavedLoad\x125\n" +
+	"\x13may_be_loaded_twice\x18X \x01(\bR\x10mayBeLoadedTwice\x125\n" +
 	"\x17may_have_second_program\x18Z \x01(\bR\x14mayHaveSecondProgramJ\x04\b\x03\x10\x04\"\x8b\x01\n" +
 	"\tViewLayer\x120\n" +
 	"\acontent\x18\x01 \x01(\v2\x16.sitefs.record.ContentR\acontent\x12\x1b\n" +

@@ -61,16 +61,15 @@ def wait_until(predicate, timeout=30, interval=0.1):
 
 def compute_exit_status(scenario, create_cluster):
     """Runs scenario on a new cluster. Returns 0 if every check passes, 1 if one fails and 2 after a harness error."""
-    cluster = None
     try:
         cluster = create_cluster()
-        scenario(cluster)
+        try:
+            scenario(cluster)
+        finally:
+            cluster.stop()  # An uncaught exception would exit with 1, which passes for an expected failure.
         exit_status = 1 if failures else 0
     except Exception:
         traceback.print_exc()
         exit_status = 2
-    finally:
-        if cluster:
-            cluster.stop()
     print(["RESULT: pass", "RESULT: FAIL", "RESULT: harness error"][exit_status], flush=True)
     return exit_status

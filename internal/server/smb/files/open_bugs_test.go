@@ -4,8 +4,6 @@ import (
 	"os"
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/require"
 )
 
 // The tests in this file are expected failures. Scripts in test/regression run them; see journal/strict-checks.md.
@@ -19,16 +17,18 @@ func selectOpenBugCase(t *testing.T) (isControl bool) {
 	return selected == "control"
 }
 
-// The control case sends its write.
-func TestWritableHandleLosesWriteOrHandleCaching(t *testing.T) {
-	isControl := selectOpenBugCase(t)
-	runTwoSites(t, func(t *testing.T, alice, _, _ *testClient) {
-		file := alice.open("plan.dwg", forEditing.withLease(1))
-		if isControl {
-			file.write("v2")
-		}
-		if file.caching == cachingAll {
-			require.NotEqual(t, cachingAll, alice.receiveBreak(10*time.Second+time.Millisecond))
-		}
+// The control case has a name that does not look temporary.
+func TestNewDocumentWithTemporaryNameShowsTheLaterSave(t *testing.T) {
+	name := "E2024001"
+	if selectOpenBugCase(t) {
+		name = "estimate"
+	}
+	runTwoSites(t, func(_ *testing.T, alice, _, remote *testClient) {
+		alice.save(name, "own")
+		time.Sleep(500 * time.Millisecond)
+		remote.save(name, "other")
+		time.Sleep(time.Minute)
+		alice.requireContent(name, "other")
+		alice.requireContent(name+" (conflict site0)", "own")
 	})
 }

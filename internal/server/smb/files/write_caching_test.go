@@ -21,3 +21,11 @@ func TestOnlyWritableCacheLosesHandleCachingWithoutWrite(t *testing.T) {
 		requireCaching(t, alice.receiveBreak(time.Millisecond), cachingRead|cachingWrite)
 	})
 }
+
+func TestWritableHandleLosesWriteOrHandleCaching(t *testing.T) {
+	runTwoSites(t, func(t *testing.T, alice, _, _ *testClient) {
+		if file := alice.open("plan.dwg", forEditing.withLease(1)); file.caching == cachingAll {
+			require.NotEqual(t, cachingAll, alice.receiveBreak(10*time.Second+time.Millisecond))
+		}
+	})
+}
