@@ -3,6 +3,7 @@ package files
 import (
 	"crypto/sha256"
 	"errors"
+	"slices"
 
 	"sitefs/internal/filesystem/security"
 	"sitefs/internal/filesystem/vfs"
@@ -47,6 +48,9 @@ func computeHandleFileKey(client vfs.Client, id wire.FileID) fileKey {
 	return computeFileKey(client, tag>>dataTagFileShift)
 }
 
+// getDataDigest returns the bits of the dataTag in id that fit in a writeRecord. A collision can cause a needless error.
+func getDataDigest(id wire.FileID) byte { return byte(id.Volatile-id.Persistent) >> dataDigestShift }
+
 // recordUnflushedWrite precedes the response to each change of the content through o. The caller holds node.mu.
 func (s *Server) recordUnflushedWrite(o *open) {
 	o.lastWriteSequence = o.node.writeSequence.Add(1)
@@ -67,7 +71,7 @@ func (s *Server) recordRewrite(o *open) {
 func (s *Server) addWriteRecord(o *open, isRewrite bool) {
 	o.writeRecord = &writeRecord{
 		openID: o.id.Persistent, cacheKey: o.getCacheKey(), writer: computeWriterKey(o.client, o.getClientPath()), isUncached: o.lease == nil && !o.leaseKey.isSet,
-		file: computeHandleFileKey(o.client, o.id), isRewrite: isRewrite,
+		file: computeHandleFileKey(o.client, o.id), isRewrite: isRewrite, dataDigest: getDataDigest(o.id),
 	}
 	s.unflushedWrites.add(o.writeRecord)
 }
@@ -135,8 +139,10 @@ func (c *creation) getFailedReconnectStatus(id wire.FileID) wire.Status {
 // starts again. The opens of one client cache share it. It is guarded by node.mu.
 type lossGuard struct {
 	records []*writeRecord
+	// dataDigests has those of the rewrites among records.
+	dataDigests []byte
 	// mayBeReopen says that the application may know of no failure, so that only emptying the file starts again.
-	// Otherwise it may be resuming a rewrite, and a write at offset 0 starts again too.
+	// Otherwise it may be resuming a rewrite, which a write at offset 0, a load or another client's save ends too.
 	mayBeReopen bool
 	// hasFailed says that the client has had an error, and isLifted that it has begun a new save.
 	hasFailed, isLifted bool
@@ -168,13 +174,13 @@ func (c *creation) guardAgainstLostWrites(n *node, o *open) {
 	hasReopenForm := c.disposition == dispositionOpen && c.oplockLevel == oplockNone
 	mayLackRecord := mayLackRecords && s.arrivals.recordOpen(c.client, writer, s.runtime.Now()) && hasReopenForm
 	mayBeReopen := lost.isOwnCache || !c.leaseKey.isSet && lost.isUnresolved || mayLackRecord
-	mayResume := lost.isRewrite && c.info.Size > 0
+	mayResume := len(lost.rewriteDigests) > 0 && c.info.Size > 0
 	switch {
 	case c.action != createActionOpened || !mayBeReopen && !mayResume:
 		o.mayFlushLostWrites = o.mayFlushLostWrites || o.wasOverwritten && lost.isOwnCache
 		s.unflushedWrites.resolveLostWrites(lost.records, true)
 	case o.guard == nil:
-		o.guard = &lossGuard{records: lost.records, mayBeReopen: mayBeReopen}
+		o.guard = &lossGuard{records: lost.records, dataDigests: lost.rewriteDigests, mayBeReopen: mayBeReopen}
 		if !mayBeReopen {
 			s.unflushedWrites.resolveLostWrites(lost.records, false)
 		}
@@ -186,12 +192,24 @@ func (s *Server) forgetLostWrites(writer writerKey) {
 	s.unflushedWrites.resolveLostWrites(s.unflushedWrites.findLostWrites(writer, [16]byte{}, 0).records, true)
 }
 
-// recordLoad precedes the CLOSE of o. A load begins a new save, but a read of a header, as for an icon, does not.
+// hasLoaded reports whether o has read half of its file, which a read of a header, as for an icon, has not.
+func (o *open) hasLoaded() bool {
+	info, err := o.handle.Info()
+	return err == nil && 2*o.readByteCount.Load() >= info.Size
+}
+
+// followsOtherSave reports whether another client has replaced the data that the lost rewrites of o.guard were to replace.
+func (o *open) followsOtherSave() bool {
+	tag, isOwn := computeDataTag(o.handle, 0)
+	return uint32(tag) != 0 && !isOwn && !slices.Contains(o.guard.dataDigests, getDataDigest(o.id))
+}
+
+// recordLoad precedes the CLOSE of o. A load begins a new save.
 func (s *Server) recordLoad(o *open) {
 	if !o.hasRead.Load() || o.access&writeDataAccess != 0 || !s.mayLackPeerRecords() && !s.unflushedWrites.hasLostWrites() {
 		return
 	}
-	if info, err := o.handle.Info(); err != nil || 2*o.readByteCount.Load() < info.Size {
+	if !o.hasLoaded() {
 		return
 	}
 	o.node.mu.Lock()
@@ -214,9 +232,10 @@ func (s *Server) admitChange(o *open, kind changeKind) error {
 	if err := s.admitUnleasedAccess(o, access); err != nil || o.guard == nil {
 		return err
 	}
+	isNewSave := !o.guard.mayBeReopen && (kind == changeOfFirstBytes || o.hasLoaded() || o.followsOtherSave())
 	o.node.mu.Lock()
 	defer o.node.mu.Unlock()
-	isRestart := isEmptying || kind == changeOfFirstBytes && !o.guard.mayBeReopen && !o.guard.hasFailed
+	isRestart := isEmptying || isNewSave && !o.guard.hasFailed
 	o.guard.isLifted = o.guard.isLifted || isRestart
 	if s.unflushedWrites.resolveLostWrites(o.guard.records, o.guard.isLifted); o.guard.isLifted {
 		return nil

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -226,6 +227,12 @@ func TestLostRewriteCannotBeResumedUntilClientStartsAgain(t *testing.T) {
 	for name, startAgain := range map[string]func(*testClient){
 		"overwrite": func(alice *testClient) { alice.save("plan.dwg", "v2") },
 		"load":      func(alice *testClient) { alice.requireContent("plan.dwg", "v1") },
+		"load through the writing handle": func(alice *testClient) {
+			file := alice.open("plan.dwg", forEditing)
+			file.requireRead("v1")
+			alice.requireStatus(file.tryWriteAtOffset("2", 1), wire.StatusSuccess)
+			file.close()
+		},
 		"write at offset 0": func(alice *testClient) {
 			file := alice.open("plan.dwg", forEditing)
 			file.write("v2")
@@ -247,6 +254,29 @@ func TestLostRewriteCannotBeResumedUntilClientStartsAgain(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLostRewriteIsGuardedOnlyUntilAnotherClientSaves(t *testing.T) {
+	runWithEachFault(t, func(alice, bob *testClient, applyFault func()) {
+		tryAppend := func() wire.Status {
+			file := alice.open("plan.dwg", forEditing.withLease(2))
+			defer file.close()
+			return file.tryWriteAtOffset("+", 2)
+		}
+		bob.requireContent("plan.dwg", "v1")
+		bob.save("plan.dwg", "v2")
+		lost := alice.open("plan.dwg", forOverwriting.withLease(1))
+		lost.write("www")
+		applyFault()
+		alice.requireStatus(tryAppend(), wire.StatusUnexpectedNetworkError)
+		for saveCount, hasEqualDigest := 0, true; hasEqualDigest; saveCount++ { // One save in 64 keeps the digest.
+			bob.save("plan.dwg", "w"+strconv.Itoa(saveCount))
+			file := bob.open("plan.dwg", forReading)
+			hasEqualDigest = getDataDigest(file.id) == getDataDigest(lost.id)
+			file.close()
+		}
+		alice.requireStatus(tryAppend(), wire.StatusSuccess)
+	})
 }
 
 func TestTruncatingOpenDoesNotFlushCachedWritesOfLostHandle(t *testing.T) {

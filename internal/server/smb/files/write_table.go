@@ -40,6 +40,8 @@ const (
 const (
 	flagUncached = 1 << iota
 	flagRewrite
+	// dataDigestShift is the position of dataDigest in the byte of the flags.
+	dataDigestShift = iota
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -71,7 +73,9 @@ type writeRecord struct {
 	isUncached bool
 	// isRewrite means that the unflushed writes began by emptying the file. It is cleared when the client starts again.
 	isRewrite bool
-	file      fileKey
+	// dataDigest is that of the open. It is stored only with isRewrite.
+	dataDigest byte
+	file       fileKey
 
 	state       byte
 	discardedAt int64 // In Unix seconds.
@@ -101,7 +105,7 @@ func (r *writeRecord) encode() []byte {
 		data[2] |= flagUncached
 	}
 	if r.isRewrite {
-		data[2] |= flagRewrite
+		data[2] |= flagRewrite | r.dataDigest<<dataDigestShift
 	}
 	if r.state == writesReported {
 		data[3] = 1
@@ -119,6 +123,7 @@ func decodeWriteRecord(data []byte) *writeRecord {
 	return &writeRecord{
 		state: data[1], isUncached: data[2]&flagUncached != 0, isRewrite: data[2]&flagRewrite != 0, file: fileKey(wire.Uint32(data, 16)),
 		openID: wire.Uint64(data, 4), discardedAt: int64(wire.Uint32(data, 12)), cacheKey: [16]byte(data[20:]), writer: writerKey(data[36:]),
+		dataDigest: data[2] >> dataDigestShift,
 	}
 }
 
@@ -395,7 +400,8 @@ type lostWrites struct {
 	// isUnresolved says that the client has had no error for one of them, and isOwnCache that the cache of the open in
 	// question may have more writes of that handle.
 	isUnresolved, isOwnCache bool
-	isRewrite                bool
+	// rewriteDigests has the dataDigest of each rewrite.
+	rewriteDigests []byte
 }
 
 // findLostWrites returns the records with one of the keys that are unresolved or of a rewrite. cacheKey and file may be zero.
@@ -409,7 +415,10 @@ func (t *writeTable) findLostWrites(writer writerKey, cacheKey [16]byte, file fi
 			lost.isUnresolved, lost.isOwnCache = true, lost.isOwnCache || isRenamed || cacheKey != [16]byte{} && record.cacheKey == cacheKey
 		}
 		if record.isUnresolved() || record.isRewrite {
-			lost.records, lost.isRewrite = append(lost.records, record), lost.isRewrite || record.isRewrite
+			lost.records = append(lost.records, record)
+		}
+		if record.isRewrite {
+			lost.rewriteDigests = append(lost.rewriteDigests, record.dataDigest)
 		}
 	}
 	return lost
