@@ -121,6 +121,21 @@ func TestResolutionDoesNotTakeAnUnrelatedFileForTheOriginal(t *testing.T) {
 	require.Contains(t, f.requireExit(0, 0, "conflicts"), "is now another file")
 }
 
+func TestResolutionReplacesAnOriginalThatASaveHasCreatedAgain(t *testing.T) {
+	f := newFixture(t, 2)
+	_, mallory, conflicts := f.createConflicts("renamed", "deleted")
+	mallory.run(func(share *smb2.Share) error { return share.Rename("renamed", "renamed.old") })
+	mallory.save("renamed", "later edit")
+	mallory.run(func(share *smb2.Share) error { return share.Remove("deleted") })
+	mallory.save("deleted", "later edit")
+	f.requireExit(0, 1, "drain")
+
+	for _, conflict := range conflicts {
+		f.requireExit(0, 1, "conflicts", "resolve", conflict.ID, "--keep", "copy")
+	}
+	mallory.waitForContent("renamed", "by alice", "deleted", "by alice", "renamed.old", "by mallory")
+}
+
 func TestRacingCreatesAreResolvable(t *testing.T) {
 	f := newFixture(t, 2)
 	alice, mallory := f.connect(0, "alice"), f.connect(1, "mallory")

@@ -17,6 +17,13 @@ func IsSameDocument(a, b *record.Metadata) bool {
 	return a != nil && b != nil && GetDocumentID(a) == GetDocumentID(b)
 }
 
+// IsRecreated reports whether version, which may be nil, was created in place of the file with creationTime. A save that
+// removes its file and creates it again makes a new document, which inherits only that time. A file that is renamed to
+// the name inherits it too, but is another file.
+func IsRecreated(version *record.Version, creationTime int64) bool {
+	return creationTime != 0 && version.GetMetadata().GetCreationTime() == creationTime && version.GetMovedFrom() == nil
+}
+
 // ListLineageIDs returns the documents whose revocations can reach the file of metadata, which may be nil: its own and,
 // if it began as a conflict copy, the one that was copied.
 func ListLineageIDs(metadata *record.Metadata) []uint64 {

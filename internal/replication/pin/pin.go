@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
@@ -80,7 +82,8 @@ func (p *Set) applyEvents(events []replica.Event) {
 func (p *Set) replacePins(view *replica.View, pins []*record.Pin) {
 	p.pins = map[namespace.Key]*record.Pin{}
 	for _, pin := range pins {
-		pin = &record.Pin{DirectoryId: view.ResolveDirectoryID(pin.DirectoryId), Name: pin.Name, DocumentId: pin.DocumentId, FormerName: pin.FormerName}
+		pin = proto.CloneOf(pin)
+		pin.DirectoryId = view.ResolveDirectoryID(pin.DirectoryId)
 		p.pins[getKey(pin)] = pin
 	}
 	p.needsScan = true

@@ -12,11 +12,16 @@ import (
 )
 
 func newFilePin(directoryID uint64, version *record.Version) *record.Pin {
-	return &record.Pin{DirectoryId: directoryID, Name: version.GetName(), DocumentId: merge.GetDocumentID(version.GetMetadata())}
+	metadata := version.GetMetadata()
+	return &record.Pin{DirectoryId: directoryID, Name: version.GetName(), DocumentId: merge.GetDocumentID(metadata), CreationTime: metadata.GetCreationTime()}
 }
 
 func hasDocument(node replica.Node, pin *record.Pin) bool {
 	return namespace.IsLive(node.Version) && merge.GetDocumentID(node.Version.Metadata) == pin.DocumentId
+}
+
+func continuesDocument(node replica.Node, pin *record.Pin) bool {
+	return hasDocument(node, pin) || namespace.IsLive(node.Version) && merge.IsRecreated(node.Version, pin.CreationTime)
 }
 
 // findReplacement returns what pin has to become, or nil.
@@ -30,7 +35,7 @@ func followDocument(view *replica.View, pin *record.Pin) *record.Pin {
 		return nil
 	}
 	if former := pin.FormerName; former != nil { // The rename may have made a backup.
-		if shown, _ := view.Lookup(namespace.GetNameKey(former)); hasDocument(shown, pin) {
+		if shown, _ := view.Lookup(namespace.GetNameKey(former)); continuesDocument(shown, pin) {
 			return newFilePin(former.DirectoryId, shown.Version)
 		}
 	}
@@ -38,7 +43,7 @@ func followDocument(view *replica.View, pin *record.Pin) *record.Pin {
 	if err != nil || hasDocument(shown, pin) {
 		return nil
 	}
-	if key, renamed, _ := view.FindRenamedDocument(pin.DocumentId, shown.Version.GetMovedTo()); renamed.IsLive() {
+	if key, renamed, _ := view.FindRenamedDocument(pin.DocumentId, shown.Version.GetMovedTo()); renamed.IsLive() && !continuesDocument(shown, pin) {
 		moved := newFilePin(key.DirectoryID, renamed.Version)
 		moved.FormerName = &record.FileName{DirectoryId: pin.DirectoryId, Name: pin.Name}
 		return moved

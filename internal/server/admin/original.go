@@ -25,7 +25,8 @@ type originalFile struct {
 func findOriginal(view *replica.View, directoryID uint64, copied replica.Node) (originalFile, error) {
 	metadata := copied.Version.Metadata
 	file, err := followRenames(view, &record.FileName{DirectoryId: directoryID, Name: copied.Version.ConflictOf})
-	if err != nil || shareDocument(namespace.GetLastLive(file.Version).GetMetadata(), metadata) {
+	shown := namespace.GetLastLive(file.Version)
+	if err != nil || shareDocument(shown.GetMetadata(), metadata) || merge.IsRecreated(shown, metadata.GetCreationTime()) {
 		return file, err
 	}
 	key, renamed, err := view.FindRenamedDocument(cmp.Or(metadata.GetWinnerDocumentId(), metadata.GetCopiedDocumentId()), nil)

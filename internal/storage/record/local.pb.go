@@ -948,7 +948,9 @@ type Pin struct {
 	// The document that the name last had, or 0.
 	DocumentId uint64 `protobuf:"fixed64,90,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
 	// The vacant name that the pin has followed its file from. It returns if a save continues the document there.
-	FormerName    *FileName `protobuf:"bytes,91,opt,name=former_name,json=formerName,proto3" json:"former_name,omitempty"`
+	FormerName *FileName `protobuf:"bytes,91,opt,name=former_name,json=formerName,proto3" json:"former_name,omitempty"`
+	// Metadata.creation_time of that document, which a save that creates the file again keeps.
+	CreationTime  int64 `protobuf:"varint,92,opt,name=creation_time,json=creationTime,proto3" json:"creation_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1009,6 +1011,13 @@ func (x *Pin) GetFormerName() *FileName {
 		return x.FormerName
 	}
 	return nil
+}
+
+func (x *Pin) GetCreationTime() int64 {
+	if x != nil {
+		return x.CreationTime
+	}
+	return 0
 }
 
 // PinList is the journal record that holds all pins of a gateway.
@@ -1153,14 +1162,15 @@ const file_local_proto_rawDesc = "" +
 	"\fdirectory_id\x18\x04 \x01(\x06R\vdirectoryId\x127\n" +
 	"\aclients\x18\x05 \x03(\v2\x1d.sitefs.record.ClientIdentityR\aclients\x12\x1f\n" +
 	"\vrename_time\x18P \x01(\x03R\n" +
-	"renameTime\"\x97\x01\n" +
+	"renameTime\"\xbc\x01\n" +
 	"\x03Pin\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
 	"\vdocument_id\x18Z \x01(\x06R\n" +
 	"documentId\x128\n" +
 	"\vformer_name\x18[ \x01(\v2\x17.sitefs.record.FileNameR\n" +
-	"formerName\"1\n" +
+	"formerName\x12#\n" +
+	"\rcreation_time\x18\\ \x01(\x03R\fcreationTime\"1\n" +
 	"\aPinList\x12&\n" +
 	"\x04pins\x18\x01 \x03(\v2\x12.sitefs.record.PinR\x04pinsB Z\x1esitefs/internal/storage/recordb\x06proto3"
 
