@@ -58,7 +58,7 @@ The rule is now: **an open is guarded unless the gateway knows that its client h
 Costs and remainders:
 
 - While a peer is silent, a program that logs on anew for each update in place, with `FILE_OPEN`, no lease and no load, fails each time. That used to end after 10 minutes.
-- That log's appends still fail until its client reads or empties it. A client that reads the old file and then resumes its copy gets the mix, since that equals a deliberate append.
+- That log's appends still fail until its client reads or empties it, or another saves it ([resume-1](bugs/resume-1.md)). A client that reads the old file and then resumes its copy gets the mix, since that equals a deliberate append.
 - A record that a power loss took, or that the peer has, has no flag. Only the first attempt to resume fails then.
 - The one-minute `reopenWindow` remains a guess.
 - [reclaim-1](bugs/reclaim-1.md) is not of this kind: no answered write is lost, and the program gets an error. No fix was tried.

@@ -8,3 +8,8 @@
 - **Wrong guess:** That every path passes the winner to `stageConflictCopy`. For racing creates it passes nil, so that the winner's ACL does not restrict the copy. That is also why the first attempt saw no time of the conflict.
 - **Cost:** A copy from before format version 4 has no record. If it comes from racing creates and the winner was stored after it, only Keep both works.
 - **Tests:** `TestResolutionDoesNotTakeAnUnrelatedFileForTheOriginal`, and `resolution/keep_copy_overwrites_unrelated_file.py`, which failed before.
+- **Regression of that fix:** A save that deletes its file, or renames it aside, and creates it again makes a new document. Of 23 ways to save, 7 then made Keep copy fail and 3 made it replace the backup.
+  Pins, which follow documents too, moved to the backup in 5 of 25. Both now accept a file that has inherited the creation time (`merge.IsRecreated`), and none of those cases fails.
+- **Wrong guess:** That the creation time is enough. An unrelated file that is renamed to the name inherits it too, so a renamed version does not count.
+- **Left:** Those 10 ways still fail if the new file is renamed afterwards. An unrelated file that is created at the name within 15 s counts as the original, and so may one that inherited the time by a rename and was then edited.
+- **Tests of the regression,** which both failed before: `TestResolutionReplacesAnOriginalThatASaveHasCreatedAgain` and `TestPinStaysWithAFileThatIsRenamedAsideAndCreatedAgain`.

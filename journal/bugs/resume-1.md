@@ -1,0 +1,8 @@
+# resume-1: writes in place keep failing after a cut-off overwrite
+
+- **Found by:** A model tester of the fix of [clients6-14](clients6-14.md). 9e351ba does not have it.
+- **Symptom:** After a disconnect, stop or kill within an overwrite, all 4 attempts to append or update in place failed in each of 18 cases.
+- **Cause:** Only a read-only handle counted as a load, and the guard outlasted the version that it protects.
+- **Partial fix:** A load through the writing handle ends the guard, and so does another client's save. 12 of the cases pass. The record has room for 6 bits of the data ID, so one such save in 64 leaves the guard on.
+- **Open:** An append to the unchanged file, also after a load that precedes the first error. It sends the requests of a resumed copy, which must fail.
+- **Tests:** `TestLostRewriteIsGuardedOnlyUntilAnotherClientSaves` and one case of `TestLostRewriteCannotBeResumedUntilClientStartsAgain` failed before. `test/regression/run.py resume-1` shows the rest.
