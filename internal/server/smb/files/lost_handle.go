@@ -177,7 +177,7 @@ func (c *creation) guardAgainstLostWrites(n *node, o *open) {
 	mayResume := len(lost.rewriteDigests) > 0 && c.info.Size > 0
 	switch {
 	case c.action != createActionOpened || !mayBeReopen && !mayResume:
-		o.mayFlushLostWrites = o.mayFlushLostWrites || o.wasOverwritten && lost.isOwnCache
+		o.mayFlushLostWrites = o.mayFlushLostWrites || o.wasOverwritten && o.isLinux && lost.isOwnCache
 		s.unflushedWrites.resolveLostWrites(lost.records, true)
 	case o.guard == nil:
 		o.guard = &lossGuard{records: lost.records, dataDigests: lost.rewriteDigests, mayBeReopen: mayBeReopen}

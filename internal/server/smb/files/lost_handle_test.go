@@ -295,6 +295,18 @@ func TestTruncatingOpenDoesNotFlushCachedWritesOfLostHandle(t *testing.T) {
 	})
 }
 
+func TestFlushOfOtherClientsOverwriteAfterLostWritesSaves(t *testing.T) {
+	runWithEachFault(t, func(alice, bob *testClient, applyFault func()) {
+		alice.open("plan.dwg", forEditing.withLease(1)).write("w")
+		applyFault()
+		second := alice.open("plan.dwg", forOverwriting.withLease(1))
+		second.write("v2")
+		second.flush()
+		alice.session.End(EndConnectionLost)
+		bob.requireContent("plan.dwg", "v2")
+	})
+}
+
 func TestTruncatingOpenDoesNotFlushCachedWritesOfOpenHandle(t *testing.T) {
 	for _, flushesBeforeTruncation := range []bool{true, false} {
 		runTwoSites(t, func(_ *testing.T, alice, bob, _ *testClient) {
