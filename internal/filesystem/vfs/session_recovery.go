@@ -240,7 +240,8 @@ func (r *reopening) resumeSessions() error {
 		}
 	}
 	for _, s := range r.sessions {
-		if resumed := s.handles[0].getFileHandle().session; s.handles[0].HasReadOthers {
+		// The repeated changes of another session may have pinned a reader, which then has no session.
+		if resumed := s.handles[0].getFileHandle().session; resumed != nil && s.handles[0].HasReadOthers {
 			resumed.stream.performEffects(resumed.readAll())
 		}
 	}

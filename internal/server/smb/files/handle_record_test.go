@@ -69,6 +69,20 @@ func TestReclaimedHandleHasItsWritesLocksShareModeAndLease(t *testing.T) {
 	})
 }
 
+func TestRestartWithReaderOfColleaguesUnfinishedSave(t *testing.T) {
+	runWithRestarts(t, func(_ *testing.T, alice, bob *testClient, restart func()) {
+		reader := alice.open("plan.dwg", forReading.asDurable())
+		writer := bob.open("plan.dwg", forEditing.asDurable())
+		writer.setSize(0)
+		writer.write("w")
+		alice.open("plan.dwg", forEditing.asDurable()).close()
+		reader.requireRead("w")
+		restart()
+		bob.open("plan.dwg", forReconnecting(writer)).close()
+		bob.requireContent("plan.dwg", "w")
+	})
+}
+
 func TestOtherClientsWaitBrieflyForRestoredHandle(t *testing.T) {
 	runWithRestarts(t, func(t *testing.T, alice, bob *testClient, restart func()) {
 		file := alice.open("plan.dwg", forOverwriting.asDurable())
