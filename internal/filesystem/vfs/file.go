@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"sitefs/internal/filesystem/merge"
@@ -27,6 +28,9 @@ type fileHandle struct {
 	// isExchangedRemoteFile is set for another site's file that was opened under a conflict name (temporary_name.go).
 	// Its reads are no load, because the device's next save to openedKey continues its own file.
 	isExchangedRemoteFile bool
+	// mayRead is set by EnablePrefetch.
+	mayRead atomic.Pointer[ReadCheck]
+	pattern readPattern
 
 	// The other fields are guarded by node.mu.
 	stream   string

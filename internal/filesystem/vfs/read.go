@@ -27,7 +27,7 @@ func (h *fileHandle) ReadAt(ctx context.Context, buffer []byte, offset int64) (c
 	if offset < 0 {
 		return 0, fmt.Errorf("read at offset %d, expected at least 0", offset)
 	}
-	if count, err = h.readData(ctx, buffer, min(offset, MaxFileSize)); err != nil {
+	if count, err = h.readAndObserve(ctx, buffer, min(offset, MaxFileSize)); err != nil {
 		return 0, err
 	}
 	if offset == 0 {

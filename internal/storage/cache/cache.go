@@ -157,6 +157,8 @@ type Cache struct {
 	buffers         bufferPool
 	// holdEpoch counts the calls of ListHolds.
 	holdEpoch atomic.Uint64
+	// throttleTime is when the store last throttled a download, or nil.
+	throttleTime atomic.Pointer[time.Time]
 
 	hitBytes, missBytes, fetchedBytes, uploadedBytes, reusedBytes atomic.Int64
 

@@ -82,6 +82,7 @@ func (c *Cache) waitForFlight(ctx context.Context, f *flight) error {
 	isForeground := objectstore.IsForeground(ctx)
 	if isForeground {
 		f.download.Promote()
+		setMissFlag(ctx)
 	}
 	for waited := time.Duration(0); !f.isFinished.Load() && !platform.WaitTimeout(ctx, c.config.Runtime, f.done, reachabilityInterval); {
 		if ctx.Err() != nil {
@@ -116,6 +117,7 @@ func (c *Cache) getObject(ctx context.Context, store objectstore.Store, key stri
 		timeout := retryTimeout
 		if errors.Is(err, objectstore.ErrThrottled) {
 			timeout = throttledRetryTimeout
+			c.throttleTime.Store(new(c.config.Runtime.Now()))
 			if objectstore.IsForeground(ctx) {
 				backoff.Maximum = maxForegroundBackoff
 			}

@@ -67,6 +67,7 @@ func (s *Server) executeRead(request *Request, o *open) wire.Status {
 		return s.convertError(err)
 	}
 	o.followAppends(request)
+	s.enablePrefetch(request, o)
 	start := len(request.Reply)
 	dataStart := start + responseSize
 	reply := slices.Grow(request.Reply, responseSize+int(length))

@@ -1,0 +1,59 @@
+package cache
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"sitefs/internal/platform/priority"
+	"sitefs/internal/storage/record"
+)
+
+// throttlePause is how long after a throttled download no prefetch starts.
+const throttlePause = 10 * time.Second
+
+type missFlagKey struct{}
+
+// WithMissFlag returns a context whose reads set hasMissed if they wait for the store.
+func WithMissFlag(ctx context.Context, hasMissed *atomic.Bool) context.Context {
+	return context.WithValue(ctx, missFlagKey{}, hasMissed)
+}
+
+func setMissFlag(ctx context.Context) {
+	if hasMissed, exists := ctx.Value(missFlagKey{}).(*atomic.Bool); exists {
+		hasMissed.Store(true)
+	}
+}
+
+// MayPrefetch reports whether the store is reachable and has throttled no download within throttlePause.
+func (c *Cache) MayPrefetch() bool {
+	throttleTime := c.throttleTime.Load()
+	return c.config.IsStoreReachable() && (throttleTime == nil || c.config.Runtime.Now().Sub(*throttleTime).Abs() >= throttlePause)
+}
+
+// Prefetch is Fetch for the bytes [start, end) of stored content that no client has asked for. It has the lowest
+// priority, and fails with ErrUnavailable unless MayPrefetch.
+func (c *Cache) Prefetch(ctx context.Context, content *record.Content, start, end int64) error {
+	if !c.MayPrefetch() {
+		return fmt.Errorf("the store is unreachable or throttling: %w", ErrUnavailable)
+	}
+	ctx = priority.AddWork(ctx, priority.BackgroundBytes)
+	if start == 0 && end >= content.GetSize() {
+		return c.Fetch(ctx, content)
+	}
+	v, err := c.loadView(ctx, content)
+	if err != nil {
+		return err
+	}
+	return c.fetchRange(ctx, v, start, min(end, content.Size))
+}
+
+// MayBeCached reports whether the manifest of stored content is cached, or the first block of an adopted object. Unlike
+// IsCached it is one lookup, which counts as no use.
+func (c *Cache) MayBeCached(content *record.Content) bool {
+	if content.GetLocation().GetIsAdopted() {
+		return c.items.Contains(makeAdoptedKey(content.Location, "b", 0))
+	}
+	return c.items.Contains(makeViewKey(content))
+}
