@@ -97,7 +97,7 @@ func (f *programFile) checkRead(data []byte) (*programSave, error) {
 	d := f.device
 	loaded := d.programs.findSave(data)
 	if loaded == nil {
-		if !f.maySeeUnfinishedSave() && !f.mayLackBreak && !d.excuseMix(data, f.HasChangedHandle) {
+		if !f.maySeeUnfinishedSave() && !f.mayLackBreak && !d.excuseMix(f.name, data, f.HasChangedHandle) {
 			d.fail("P3: %s read a mix from %q: %s", d.name, f.name, describePages(data))
 		}
 		return nil, errUnfinishedSave

@@ -74,7 +74,28 @@ func (s *session) checkProgramSaves() error {
 			s.result.ConflictCopyCount++
 		}
 	}
+	if err := s.addReportedSaves(isVisible); err != nil {
+		return err
+	}
 	return s.programs.checkAcknowledgedSaves(isVisible, isStored)
+}
+
+// addReportedSaves adds to isFound each save that an overlap may have merged, if a report holds all of it.
+func (s *session) addReportedSaves(isFound map[*programSave]bool) error {
+	reports, err := s.site.Index.ListReports()
+	for _, report := range reports {
+		if report.Version == nil {
+			continue
+		}
+		data := make([]byte, namespace.DataSize(report.Version))
+		if _, err := s.site.Cache.ReadAt(s.ctx, report.Version.Content, data, 0); err != nil {
+			return fmt.Errorf("read the reported version of %q: %w", report.Name, err)
+		}
+		if saved := s.programs.findSave(data); saved != nil && saved.mayBeMerged {
+			isFound[saved] = true
+		}
+	}
+	return err
 }
 
 // addVersionSaves adds what version holds to isFound. It skips the empty file that a disconnect just after a create
@@ -91,11 +112,8 @@ func (s *session) addVersionSaves(isFound map[*programSave]bool, version *record
 		isFound[saved] = true
 		return nil
 	}
-	if !s.excuseMix(data, false) {
+	if !s.excuseMix(version.Name, data, false) {
 		return fmt.Errorf("a version of %q from %s is a mix: %s", version.Name, version.Site, describePages(data))
-	}
-	for _, merged := range s.programs.listMergedSaves(data) {
-		isFound[merged] = true
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"path"
 	"slices"
 
 	"sitefs/testbed/simulation/smbclient"
@@ -30,20 +31,11 @@ func (d *device) observeReadOfUnfinishedSaves(unfinished []*programSave) {
 	}
 }
 
-// listMergedSaves returns the saves that saves5-9 has left only as part of the mix data.
-func (m *programModel) listMergedSaves(data []byte) (merged []*programSave) {
-	for page := range slices.Chunk(data, smbclient.PageBytes) {
-		if saved := m.getSave(int(page[0])); saved != nil && saved.mayBeMerged {
-			merged = append(merged, saved)
-		}
-	}
-	return merged
-}
-
 // excuseMix reports whether data has a page of, or is the empty start of, a save that met a trigger. hasChangedHandle is the trigger of
 // simulation-1: macOS has moved the reader to a handle of the current version.
-func (s *simulation) excuseMix(data []byte, hasChangedHandle bool) bool {
-	mayBeEmpty := slices.ContainsFunc(s.programs.saves[1:], func(saved *programSave) bool { return saved.mayBePartial })
+func (s *simulation) excuseMix(name string, data []byte, hasChangedHandle bool) bool {
+	// The extension identifies a document, also in the name of its conflict copy.
+	mayBeEmpty := slices.ContainsFunc(s.programs.saves[1:], func(saved *programSave) bool { return saved.mayBePartial && path.Ext(saved.name) == path.Ext(name) })
 	isExcused := hasChangedHandle || len(data) == 0 && mayBeEmpty
 	for page := range slices.Chunk(data, smbclient.PageBytes) {
 		saved := s.programs.getSave(int(page[0]))
