@@ -24,7 +24,7 @@ import (
 var (
 	busySeedCount = flag.Int("busy-seeds", 1, "number of seeds of TestBusyDirectoryStaysFresh")
 	busyDuration  = flag.Duration("busy-duration", time.Minute, "simulated duration of its load")
-	busyOutage    = flag.Duration("busy-outage", 0, "duration of the outage of TestBusyDirectoryIsFreshSoonAfterAnOutage")
+	busyOutage    = flag.Duration("busy-outage", 75*time.Second, "duration of the outage of TestBusyDirectoryIsFreshSoonAfterAnOutage")
 	busyLatency   = flag.Duration("busy-latency", 170*time.Millisecond, "one-way latency from its nearest site to the bucket")
 )
 
@@ -206,9 +206,6 @@ func TestBusyDirectoryStaysFresh(t *testing.T) {
 
 func TestBusyDirectoryIsFreshSoonAfterAnOutage(t *testing.T) {
 	outageDuration := *busyOutage
-	if outageDuration == 0 {
-		t.Skip("open bug K8: it fails with -busy-outage=75s")
-	}
 	for seed := range *busySeedCount {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			t.Parallel()
@@ -231,7 +228,9 @@ func TestBusyDirectoryIsFreshSoonAfterAnOutage(t *testing.T) {
 				for deadline := time.Now().Add(5 * time.Minute); b.recordPendingAges() > 0 && time.Now().Before(deadline); {
 					time.Sleep(time.Second)
 				}
-				t.Logf("oldest pending changes: %v", b.maxPendingAges)
+				searchedChangeCount := b.gateways[2].site.Uploader.Statistics().SearchedChangeCount
+				t.Logf("oldest pending changes: %v; %d searched changes", b.maxPendingAges, searchedChangeCount)
+				assert.Less(t, searchedChangeCount, int64(50_000), "changes that searches for cycles visited under the directory's lock")
 				assert.Less(t, b.maxPendingAges["serialized"], 30*time.Second)
 			})
 		})

@@ -90,6 +90,17 @@ func (v *View) GetDeferredOutcome(key namespace.Key) *record.Entry {
 	return v.replica.config.Index.GetDeferredOutcome(key)
 }
 
+// IsPutEmbedded reports whether the object of a deferred outcome embeds the put of key on top of baseGeneration.
+func (v *View) IsPutEmbedded(key namespace.Key, baseGeneration uint64) bool {
+	isPut := func(put *record.PutReference) bool {
+		return put.ObjectSize > 0 && put.BaseGeneration == baseGeneration && namespace.NewKey(key.DirectoryID, put.Name) == key
+	}
+	return slices.ContainsFunc(v.replica.config.Index.GetOpenIntent(key).GetSuccessorNames(), func(name string) bool {
+		outcome := v.GetDeferredOutcome(namespace.Key{DirectoryID: key.DirectoryID, Name: name})
+		return slices.ContainsFunc(outcome.GetVersion().GetPredecessors(), isPut)
+	})
+}
+
 // showName puts the pending changes of key on top of its indexed entry and directory.
 func (v *View) showName(key namespace.Key, entry *record.Entry, directory *record.Directory, locate func(*record.Entry) *record.Version) (Node, error) {
 	r := v.replica

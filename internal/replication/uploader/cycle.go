@@ -21,17 +21,38 @@ const (
 	pausePerSearchedChange = 500 * time.Microsecond
 )
 
+// cycleSearch is one plan's share of the time for searches, which hold the directory's lock and so stop its clients.
+type cycleSearch struct {
+	isRequested, isPermitted bool
+	// changeCount is the number of changes that the plan's searches have visited.
+	changeCount int
+}
+
+// maySearchCycles reports whether the current plan may search for cycles. The task runs again when its next search is due.
+func (u *upload) maySearchCycles() bool {
+	if !u.cycleSearch.isRequested {
+		u.cycleSearch = cycleSearch{isRequested: true, isPermitted: u.scheduler.startCycleSearch(u.task.job)}
+	}
+	return u.cycleSearch.isPermitted
+}
+
+// endCycleSearch pauses the searches of all names in proportion to those of the current plan.
+func (u *upload) endCycleSearch() {
+	if u.cycleSearch.isPermitted {
+		u.scheduler.pauseCycleSearches(time.Duration(u.cycleSearch.changeCount) * pausePerSearchedChange)
+	}
+	u.cycleSearch = cycleSearch{}
+}
+
 // breakCycles runs when the task's name has no step. It returns replan if it has removed a prerequisite.
 func (u *upload) breakCycles(r *replica.Reconciliation) step {
 	candidates := u.listCycleCandidates(r)
-	if len(candidates) == 0 || !u.scheduler.startCycleSearch(u.task.job) {
+	if len(candidates) == 0 || !u.maySearchCycles() {
 		return nil
 	}
 	if !r.IsEmpty() { // The search would not see what this plan has staged.
 		return nil
 	}
-	u.searchedChangeCount = 0
-	defer func() { u.scheduler.pauseCycleSearches(time.Duration(u.searchedChangeCount) * pausePerSearchedChange) }()
 	var prerequisites []*record.Change
 	for _, change := range candidates {
 		prerequisites = append(prerequisites, listBlockingPrerequisites(r, change)...)
@@ -97,7 +118,8 @@ func (u *upload) findCyclicPrerequisite(r *replica.Reconciliation, dependent *re
 // listBlockers returns the changes that change directly waits for, apart from the order of its client and
 // the destinations of superseded renames.
 func (u *upload) listBlockers(r *replica.Reconciliation, change *record.Change) []*record.Change {
-	u.searchedChangeCount++
+	u.cycleSearch.changeCount++
+	u.searchedChangeCount.Add(1)
 	file := change.GetFile()
 	if !file.GetIsSuperseded() {
 		return listRequired(r, change)

@@ -20,6 +20,8 @@ import (
 const (
 	// maxGroupNames bounds the names whose puts appear together.
 	maxGroupNames = 64
+	// maxSavesPerMember replaces maxSavesPerPut in a group, which ends for all names where its busiest one is full.
+	maxSavesPerMember = 256
 	// groupTimeout bounds how long the tombstone in a save waits for a group, not counting an outage.
 	groupTimeout = 20 * time.Second
 	// maxEmbeddedBytes bounds the inline content of a group whose first put embeds the others.
@@ -31,6 +33,8 @@ type groupMember struct {
 	key     namespace.Key
 	entry   *record.Entry
 	changes []*record.Change
+	// maxChangeCount is the length of the longest prefix that fits its put. Only collectGroup sets it.
+	maxChangeCount int
 }
 
 // attemptGroup handles a client that alternates between names. Storing its changes one at a time would
@@ -40,8 +44,8 @@ func (u *upload) attemptGroup(r *replica.Reconciliation, queue []*record.Change,
 	if spansTooManyNames(r, queue[inOrderCount-1], queue[inOrderCount]) {
 		return nil, false, nil
 	}
-	for count := len(u.selectPrefix(r.View, queue, len(queue), false, entry)); count > inOrderCount; count = (count + inOrderCount) / 2 {
-		members, err := u.collectGroup(r, queue[count-1])
+	for _, count := range listPrefixLengths(inOrderCount, len(u.selectPrefix(r.View, queue, len(queue), false, entry))) {
+		members, err := u.collectGroup(r, nil, queue[count-1])
 		if err != nil {
 			return nil, false, err
 		}
@@ -56,21 +60,25 @@ func (u *upload) attemptGroup(r *replica.Reconciliation, queue []*record.Change,
 			continue
 		}
 		hidesGap := count == inOrderCount+1 && isTombstone(queue[inOrderCount-1])
-		if index := slices.IndexFunc(members, func(member *groupMember) bool { return !u.canAttempt(r, member, members, hidesGap) }); index >= 0 {
-			u.awaitMember(r, members[index])
+		if blocked := u.findBlockedMember(r, members, hidesGap); blocked != nil {
+			if u.overtakeMember(r, queue[count-1], blocked) {
+				return replan, true, nil
+			}
+			u.awaitMember(r, blocked)
 			if next := u.newGroupPrefetchStep(members); hidesGap && next != nil {
 				return next, true, nil
 			}
-			if hidesGap && (u.isSaveInProgress(r, members[index]) || u.willAdvance(r, members[index], members)) && u.holdForGroup(queue[inOrderCount-1]) {
+			if hidesGap && (u.isSaveInProgress(r, blocked) || u.willAdvance(r, blocked, members)) && u.holdForGroup(queue[inOrderCount-1]) {
 				return nil, true, nil
 			}
 			continue
 		}
+		members, err = u.extendGroup(r, members)
 		for _, member := range members {
 			last := member.changes[len(member.changes)-1]
 			r.Modify(last).GetFile().Attempt = newIntent(member.changes, member.entry)
 		}
-		return replan, true, nil
+		return replan, true, err
 	}
 	return nil, false, nil
 }
@@ -125,7 +133,7 @@ func (u *upload) willAdvance(r *replica.Reconciliation, member *groupMember, mem
 	}
 	isOwnChange := func(change *record.Change) bool { return slices.Contains(r.GetQueue(u.task.key), change) }
 	awaited := slices.Concat(listAttempted(queue), slices.DeleteFunc(listPendingPrerequisites(r, member.changes), isInGroup))
-	return len(awaited) > 0 && !slices.ContainsFunc(awaited, func(change *record.Change) bool { return u.awaits(r, change, isOwnChange) })
+	return len(awaited) > 0 && !canAnyReach(awaited, isOwnChange, func(change *record.Change) []*record.Change { return u.listAwaited(r, change) })
 }
 
 // holdForGroup reports whether tombstone may go on waiting for a group, and then makes the task run again.
@@ -150,8 +158,13 @@ func (u *upload) awaitMember(r *replica.Reconciliation, member *groupMember) {
 	}
 }
 
-// collectGroup returns the unattempted changes that must not appear after last, or nil if they have too many names.
-func (u *upload) collectGroup(r *replica.Reconciliation, last *record.Change) (members []*groupMember, err error) {
+// collectGroup returns a copy of base with the unattempted changes that must not appear after last, or nil if they have
+// too many names.
+func (u *upload) collectGroup(r *replica.Reconciliation, base []*groupMember, last *record.Change) (members []*groupMember, err error) {
+	for _, member := range base {
+		copied := *member
+		members = append(members, &copied)
+	}
 	for required := []*record.Change{last}; len(required) > 0; required = required[1:] {
 		key := replica.GetKey(required[0].GetFile())
 		index := slices.IndexFunc(members, func(member *groupMember) bool { return member.key == key })
@@ -161,14 +174,14 @@ func (u *upload) collectGroup(r *replica.Reconciliation, last *record.Change) (m
 				return nil, err
 			}
 			index = len(members)
-			members = append(members, &groupMember{key: key, entry: entry})
+			members = append(members, &groupMember{key: key, entry: entry, maxChangeCount: countFittingSaves(r.GetQueue(key), maxSavesPerMember)})
 		}
 		member, queue := members[index], r.GetQueue(key)
 		count := slices.Index(queue, required[0]) + 1
 		if isTombstone(required[0]) { // A tombstone goes with its replacement.
 			count = min(count+1, len(queue))
 		}
-		if count > countFitting(queue) {
+		if count > member.maxChangeCount {
 			return nil, nil
 		}
 		for len(member.changes) < count {
@@ -199,16 +212,15 @@ func (u *upload) canAttempt(r *replica.Reconciliation, member *groupMember, memb
 	if isRacing || isUnfinishedSave || listAttempted(queue) != nil || needsTransfer || u.findInterleavedSave(r, member.changes, member.entry) != nil {
 		return false
 	}
-	for _, prerequisite := range listPendingPrerequisites(r, member.changes) {
+	prerequisites := listPendingPrerequisites(r, member.changes)
+	for _, other := range members {
+		isInOther := func(prerequisite *record.Change) bool { return slices.Contains(other.changes, prerequisite) }
 		// A member that others wait for waits for none itself, which rules out cycles.
-		isIndependentMember := func(other *groupMember) bool {
-			return slices.Contains(other.changes, prerequisite) && len(listPendingPrerequisites(r, other.changes)) == 0
-		}
-		if !slices.ContainsFunc(members, isIndependentMember) {
-			return false
+		if slices.ContainsFunc(prerequisites, isInOther) && len(listPendingPrerequisites(r, other.changes)) == 0 {
+			prerequisites = slices.DeleteFunc(prerequisites, isInOther)
 		}
 	}
-	return true
+	return len(prerequisites) == 0
 }
 
 // isSaveInProgress reports whether member ends with a step of a save that is young enough to be held for the next one.

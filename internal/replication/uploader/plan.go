@@ -38,8 +38,9 @@ type upload struct {
 	streamTargetWaitCount int
 	// mayHaveHiddenCopy is set once a pending conflict copy has left the name, until its head has been checked for duplicates.
 	mayHaveHiddenCopy bool
-	// searchedChangeCount is the number of changes that the current search for a cycle has visited.
-	searchedChangeCount int
+	cycleSearch       cycleSearch
+	// lastPrerequisiteIDs caches the results of findLastPrerequisiteID during one plan.
+	lastPrerequisiteIDs map[*record.Change]uint64
 	// failedSaveID is the save whose content the current step could not prepare, or 0.
 	failedSaveID uint64
 	// isolatedDenialCount is the count that minIsolatedDenialCount describes.
@@ -51,6 +52,8 @@ type upload struct {
 
 // plan returns the next step for the task's target, or nil if it is done or has to wait.
 func (u *upload) plan(r *replica.Reconciliation) (step, error) {
+	u.lastPrerequisiteIDs = nil
+	defer u.endCycleSearch()
 	if u.task.changeID != 0 {
 		return u.planFeedRecord(r)
 	}

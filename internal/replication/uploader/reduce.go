@@ -160,7 +160,10 @@ func (u *upload) hold(change *record.Change, duration time.Duration) bool {
 }
 
 // countFitting returns the length of the longest prefix of queue that fits one entry object.
-func countFitting(queue []*record.Change) int {
+func countFitting(queue []*record.Change) int { return countFittingSaves(queue, maxSavesPerPut) }
+
+// countFittingSaves is countFitting for an object with at most maxSaveCount saves.
+func countFittingSaves(queue []*record.Change, maxSaveCount int) int {
 	if last := getLastVersion(queue); isTransient(last.Name) && len(listHistory(queue, last)) == 0 {
 		return len(queue) // Only the head is stored.
 	}
@@ -171,8 +174,9 @@ func countFitting(queue []*record.Change) int {
 			if size := file.Version.Content.GetSize(); size <= smallFileBytes {
 				inlineBytes += size
 			}
+			inlineBytes += int64(len(file.Version.Metadata.GetSecurityDescriptor()))
 			contentBytes += file.Version.Content.GetSize()
-			if saveCount > maxSavesPerPut || inlineBytes > maxInlineBytesPerPut || saveCount > 1 && contentBytes > maxContentBytesPerPut {
+			if saveCount > maxSaveCount || inlineBytes > maxInlineBytesPerPut || saveCount > 1 && contentBytes > maxContentBytesPerPut {
 				return index
 			}
 		}

@@ -62,7 +62,7 @@ func (u *upload) visitUndecidedSaves(r *replica.Reconciliation, changes []*recor
 		case isTombstone(earlier) == isTombstone(removal) && isRemoval(r, earlier):
 			// The destination of a rename can hold a save. Only tombstones wait for it, or a bulk of renames would be serial.
 			return !u.hasPassedSaves(r, earlier)
-		case !isSave(earlier) || isDeferred(r, earlier) || u.hasFailed(r, earlier) || mayAwaitChangeFrom(r, earlier, changes[0].Id):
+		case !isSave(earlier) || isDeferred(r, earlier) || u.hasFailed(r, earlier) || u.mayAwaitChangeFrom(r, earlier, changes[0].Id):
 			return true
 		}
 		return visit(earlier)

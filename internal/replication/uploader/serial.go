@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
@@ -17,7 +18,7 @@ const (
 	// are parallel. Transient names do not count.
 	bulkNameCount = 16
 	// The search for those names ends after these numbers of earlier and later changes.
-	maxEarlierChangeCount = 4 * bulkNameCount * maxSavesPerPut
+	maxEarlierChangeCount = 128 * bulkNameCount
 	maxLaterChangeCount   = 4 * bulkNameCount
 )
 
@@ -86,11 +87,11 @@ func (u *upload) listUnstoredPredecessors(r *replica.Reconciliation, changes []*
 		if index > 0 && change.GetFile().ClientId == changes[index-1].GetFile().ClientId {
 			continue
 		}
-		for _, earlier := range slices.Backward(u.omitEmbedded(r, listSerialPredecessors(r, change, changes[0].Id))) {
+		for _, earlier := range slices.Backward(u.omitEmbedded(r, changes[0], listSerialPredecessors(r, change, changes[0].Id))) {
 			if isDeferred(r, earlier) || u.hasFailed(r, earlier) {
 				continue
 			}
-			if !mayAwaitChangeFrom(r, earlier, changes[0].Id) && !u.awaitsSaveFrom(r, earlier, changes[0].Id) {
+			if !u.mayAwaitChangeFrom(r, earlier, changes[0].Id) && !u.awaitsSaveFrom(r, earlier, changes[0].Id) {
 				unstored = append(unstored, earlier)
 			}
 		}
@@ -110,17 +111,64 @@ func (u *upload) awaitUnstoredPredecessors(r *replica.Reconciliation, changes []
 
 // mayAwaitChangeFrom reports whether the put of change may have a direct or indirect prerequisite with an ID of at
 // least firstID, which therefore must not wait for it. The source of a rename whose destination lost a race does.
-func mayAwaitChangeFrom(r *replica.Reconciliation, change *record.Change, firstID uint64) bool {
-	isLater := func(awaited *record.Change) bool {
-		file := awaited.GetFile()
-		// A conflict copy that is first at its name has no order, so it waits only for its own prerequisites.
-		isUnorderedCopy := file.GetIsConflictCopy() && slices.Index(r.GetQueue(replica.GetKey(file)), awaited) == 0
-		return awaited.Id >= firstID && !isUnorderedCopy || file.GetIsSuperseded()
+func (u *upload) mayAwaitChangeFrom(r *replica.Reconciliation, change *record.Change, firstID uint64) bool {
+	lastID, isCached := u.lastPrerequisiteIDs[change]
+	if !isCached {
+		lastID = findLastPrerequisiteID(r, change)
+		if u.lastPrerequisiteIDs == nil {
+			u.lastPrerequisiteIDs = map[*record.Change]uint64{}
+		}
+		u.lastPrerequisiteIDs[change] = lastID
 	}
-	hasLaterPrerequisite := func(dependent *record.Change) bool {
-		return slices.ContainsFunc(listPendingPrerequisites(r, []*record.Change{dependent}), isLater)
+	return lastID >= firstID
+}
+
+// findLastPrerequisiteID returns the highest ID among the prerequisites of the changes that listRequired leads to from
+// start, or 0. A superseded one counts as later than any change. It visits each prefix of a queue once.
+func findLastPrerequisiteID(r *replica.Reconciliation, start *record.Change) (lastID uint64) {
+	visitedCounts, isVisited := map[namespace.Key]int{}, map[*record.Change]bool{}
+	stack := []*record.Change{start}
+	visit := func(changes ...*record.Change) {
+		for _, change := range changes {
+			for _, id := range change.PrerequisiteIds {
+				prerequisite := getPendingPrerequisite(r, change, id)
+				if prerequisite == nil {
+					continue
+				}
+				stack = append(stack, prerequisite)
+				file := prerequisite.GetFile()
+				// A conflict copy that is first at its name has no order, so it waits only for its own prerequisites.
+				isUnorderedCopy := file.GetIsConflictCopy() && slices.Index(r.GetQueue(replica.GetKey(file)), prerequisite) == 0
+				if file.GetIsSuperseded() {
+					lastID = math.MaxUint64
+				} else if !isUnorderedCopy {
+					lastID = max(lastID, id)
+				}
+			}
+		}
 	}
-	return canReach(change, hasLaterPrerequisite, func(dependent *record.Change) []*record.Change { return listRequired(r, dependent) })
+	for len(stack) > 0 && lastID != math.MaxUint64 {
+		change := stack[len(stack)-1]
+		stack = stack[:len(stack)-1]
+		index := -1
+		if file := change.GetFile(); file != nil {
+			key := replica.GetKey(file)
+			queue := r.GetQueue(key)
+			index = slices.Index(queue, change)
+			visitedCount, isKeyVisited := visitedCounts[key]
+			count := max(visitedCount, index+1)
+			if !isKeyVisited {
+				count = max(count, len(listAttempted(queue)))
+			}
+			visitedCounts[key] = count
+			visit(queue[visitedCount:count]...)
+		}
+		if index < 0 && !isVisited[change] { // It is in no queue.
+			isVisited[change] = true
+			visit(change)
+		}
+	}
+	return lastID
 }
 
 // awaitsOwnTombstone reports whether a prerequisite of queue[index] waits for the tombstone before it, which then

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -38,7 +37,7 @@ func (u *upload) attemptSerialGroup(r *replica.Reconciliation, changes []*record
 		if isTransient(getVersion(last).Name) {
 			continue
 		}
-		members, err := u.collectGroup(r, last)
+		members, err := u.collectGroup(r, nil, last)
 		if err != nil {
 			return false, err
 		}
@@ -117,28 +116,16 @@ func (u *upload) takeSerialGroup(r *replica.Reconciliation) (members []*groupMem
 	return members
 }
 
-// omitEmbedded removes from predecessors those whose undecided put is embedded in the deferred outcome of another, if the
-// store is slow.
-func (u *upload) omitEmbedded(r *replica.Reconciliation, predecessors []*record.Change) []*record.Change {
-	var outcomes []*record.Entry
-	for _, change := range predecessors {
-		if isDeferred(r, change) {
-			outcomes = append(outcomes, r.GetDeferredOutcome(replica.GetKey(change.GetFile())))
-		}
-	}
-	if len(outcomes) == 0 || !u.config.Feed.IsStoreSlow() {
-		return predecessors
-	}
+// omitEmbedded removes from the predecessors of waiter those whose undecided put is embedded in the deferred outcome of
+// another. Such a put is never fenced. It can lose a race, so this applies only once waiter would then overtake it anyway.
+func (u *upload) omitEmbedded(r *replica.Reconciliation, waiter *record.Change, predecessors []*record.Change) []*record.Change {
 	return slices.DeleteFunc(predecessors, func(change *record.Change) bool {
 		key := replica.GetKey(change.GetFile())
-		entry, err := r.GetEntry(key)
 		attempted := listAttempted(r.GetQueue(key))
-		if err != nil || !containsChange(attempted, change) || isDecided(attempted, entry) {
+		if !containsChange(attempted, change) {
 			return false
 		}
-		isAttempt := func(put *record.PutReference) bool {
-			return put.ObjectSize > 0 && namespace.NewKey(key.DirectoryID, put.Name) == key && put.BaseGeneration == entry.GetGeneration()
-		}
-		return slices.ContainsFunc(outcomes, func(outcome *record.Entry) bool { return slices.ContainsFunc(outcome.Version.Predecessors, isAttempt) })
+		entry, err := r.GetEntry(key)
+		return err == nil && !isDecided(attempted, entry) && r.IsPutEmbedded(key, entry.GetGeneration()) && !u.hold(waiter, contestedOrderTimeout)
 	})
 }

@@ -166,7 +166,7 @@ func (u *upload) awaitDestination(r *replica.Reconciliation, saves []*record.Cha
 	isOwnChange := func(change *record.Change) bool {
 		return change.GetFile().GetIsSuperseded() && replica.GetKey(change.GetFile()) == u.task.key
 	}
-	if u.awaits(r, destination, isOwnChange) {
+	if u.maySearchCycles() && u.awaits(r, destination, isOwnChange) {
 		if !replica.EndsWithRenameSource(saves) {
 			return u.moveToConflictName(r, saves)
 		}

@@ -50,7 +50,9 @@ type Statistics struct {
 	// ConflictCount is the number of conflict copies that conflicts at upload have caused.
 	ConflictCount int64
 	ErrorCount    int64
-	Throttle      ThrottleStatistics
+	// SearchedChangeCount is the number of visits to pending changes in searches for cycles, which block clients.
+	SearchedChangeCount int64
+	Throttle            ThrottleStatistics
 }
 
 // Uploader stores the pending changes of one replica.
@@ -67,7 +69,7 @@ type Uploader struct {
 	decidedRaces decidedRaces
 	throttle     throttle
 
-	putCount, conflictCount, errorCount atomic.Int64
+	putCount, conflictCount, errorCount, searchedChangeCount atomic.Int64
 	// confirmedPollCount is the value that outagePollCount had when the end of the feed was last reached.
 	outagePollCount, confirmedPollCount atomic.Int64
 	// lastWarningTime is when logRetry last warned, in Unix nanoseconds.
@@ -136,7 +138,7 @@ func (o observer) OnChangeAdded(change *record.Change) {
 func (u *Uploader) Statistics() Statistics {
 	return Statistics{
 		PutCount: u.putCount.Load(), ConflictCount: u.conflictCount.Load(), ErrorCount: u.errorCount.Load(),
-		Throttle: u.throttle.getStatistics(u.config.Runtime.Now()),
+		SearchedChangeCount: u.searchedChangeCount.Load(), Throttle: u.throttle.getStatistics(u.config.Runtime.Now()),
 	}
 }
 
