@@ -26,7 +26,7 @@ func (v *Volume) resolveExchangedName(view *replica.View, client Client, target 
 
 // exchangeListedName gives info, an entry of directoryID, the ListedName under which client opens it.
 func (v *Volume) exchangeListedName(view *replica.View, client Client, directoryID uint64, info *Info) error {
-	if !strings.Contains(info.Name, namespace.ConflictMarker) && !namespace.IsTemporary(info.Name) {
+	if original, _ := trimConflictSuffix(info.Name); !namespace.IsTemporary(original) {
 		return nil
 	}
 	listed, err := v.lookUpChild(view, directoryID, info.Name)
@@ -40,15 +40,21 @@ func (v *Volume) exchangeListedName(view *replica.View, client Client, directory
 	return err
 }
 
+// trimConflictSuffix returns name without the part that marks a conflict copy, and whether it has one.
+func trimConflictSuffix(name string) (original string, isConflictName bool) {
+	stem, suffix, isConflictName := strings.Cut(name, namespace.ConflictMarker)
+	_, extension, _ := strings.Cut(suffix, ")")
+	return stem + extension, isConflictName
+}
+
 // findExchangedName returns the name that is exchanged with target for client, which may have a tombstone, or else target.
 func (v *Volume) findExchangedName(view *replica.View, client Client, target child) (_ child, err error) {
 	temporary := target
-	if stem, suffix, isConflictName := strings.Cut(target.storedName, namespace.ConflictMarker); isConflictName {
-		_, extension, _ := strings.Cut(suffix, ")")
-		if !namespace.IsTemporary(stem + extension) {
+	if original, isConflictName := trimConflictSuffix(target.storedName); isConflictName {
+		if !namespace.IsTemporary(original) {
 			return target, nil
 		}
-		if temporary, err = v.lookUpChild(view, target.key.DirectoryID, stem+extension); err != nil {
+		if temporary, err = v.lookUpChild(view, target.key.DirectoryID, original); err != nil {
 			return target, err
 		}
 	}
