@@ -66,7 +66,7 @@ Most weakenings left the assertion alone and changed the input: another fault, a
 
 ### Weaker, and the product fails the old demand
 
-Each became an expected failure in `test/regression`, and its control passes; [clients6-4](bugs/clients6-4.md) and [review-2](bugs/review-2.md) have been fixed since. 9e351ba meets all but the last. Four run a Go test of `smb/files/open_bugs_test.go`, which `make test` skips.
+Each became an expected failure in `test/regression`, and its control passes; all scripts but that of edits2-8 are marked as fixed now. 9e351ba meets all but the last.
 
 | Bug | Change of the test | What the old demand shows | Script |
 |---|---|---|---|
@@ -125,12 +125,58 @@ Each became an expected failure in `test/regression`, and its control passes; [c
 
 `TestPairLosesNoSave` now accepts [the notice about two programs](bugs/K19.md), only if a retry has loaded one content twice. Another model read that change and accepted it, and its narrower condition is in place.
 
-### Changed after that review, without a second reader
+### Changed after that review
 
-| Test | Change |
+The reader of the next section gave the verdicts.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `pending_delete_comes_undone.py` | The old demand holds for a system stream. A user's stream must be in a conflict copy, as in `tag_undoes_delete.py` | As strict: both cases have exact results |
+| `split_discards_local_state.py`, `open_without_read_permits_mixed_file.py` | The client reads the file first. The old input fails, which is pairs1-1 | The first passes with its old input again, which is restored. The second logs on during the split, so its old input still fails. `header_read_permits_mixed_file.py` has the same read |
+| `emptied_file_regains_unlocked_write.py` and its Go test | They demand the empty file and a report, over SMB | Stricter |
+| The probed mutation "a stream follows the renames of its file" | It also removes the copy of orphaned streams, which kept the probe's tag | Justified. The simulation's mutation still removes the rule alone |
+| The mutation "cycles among uploads are ended" | Its probe no longer makes a cycle, for a reason that was not traced, and none of 40,000 seeds failed. One of about 10,500 generated races does, in 16 of 16 runs, so that scenario now guards the same edit. `stuck_journal_drains_after_upgrade.py` fails with it too | As strict for this rule, by reading. The seeds no longer cover cycles |
+
+## Tests that changed after 3f54fdf7
+
+A model that wrote none of these changes read the changes to existing tests, scripts, oracles and harnesses. The verdicts are model-labelled. It ran no mutation, and nobody has checked its own repairs.
+
+### Weaker
+
+| Change | Repair |
 |---|---|
-| `pending_delete_comes_undone.py` | The old demand holds for a system stream. A user's stream must be in a conflict copy, as in `tag_undoes_delete.py` |
-| `split_discards_local_state.py`, `open_without_read_permits_mixed_file.py` | The client reads the file first. The old input fails, which is pairs1-1 |
-| `emptied_file_regains_unlocked_write.py` and its Go test | They demand the empty file and a report, over SMB |
-| The probed mutation "a stream follows the renames of its file" | It also removes the copy of orphaned streams, which kept the probe's tag |
-| The mutation "cycles among uploads are ended" | Its probe no longer makes a cycle, for a reason that was not traced, and none of 40,000 seeds failed. One of about 10,500 generated races does, in 16 of 16 runs, so that scenario now guards the same edit. `stuck_journal_drains_after_upgrade.py` fails with it too |
+| `TestDocumentWithTemporaryNameIsNotRedirected` waits 5 minutes, and the scripts of saves1-3 and saves3-9 accept exchanged names | The fix of [history-2](bugs/history-2.md) needs that, and prevents the greater harm. The old demand is an expected failure: `renames/document_with_temporary_name_is_exchanged.py` |
+| `TestCompactionChangesNoMerge` failed, and was made to ignore overwritten versions | Compaction does drop that report. The old demand is an expected failure, review-3: `open_files/compaction_drops_report_of_mixed_save.py`. No fix was tried |
+| The SMB oracle counted a closed save as kept if one of its pages was in an excused mix | A report must hold the whole save. Seeds 1 to 1,500 give the same results |
+| It excused every empty file once a save of any file could be partial | Only that document's |
+
+The SMB oracle still skips its checks of mixes and own saves for a descriptor whose client has left a break unacknowledged, and does not count those.
+Its mutation of incidental CLOSEs was replaced because no seed failed.
+
+### As strict, or justified
+
+| Change | Reason |
+|---|---|
+| The regression harnesses share their checks and launcher | Each script's names were resolved before and after. Only `check`, `require`, `make_content` and the launchers have other definitions, and there is one list of failures. A timeout in stopping a cluster exited with 1, like an expected failure; it is now a harness error |
+| `TestTruncationSparesFlushedSaveThatStartsAgain` expects no copy of a save that the writer has read | That is a file server's result, and stricter than at 9e351ba |
+| The interleaving checker's *reported mix* | It admits a mix after one device's read, but demands each save whole, which *mutual mix* did not |
+| `UNPROVEN_SAVE` in six scenarios and `TestDecide` | The two scenarios in which it replaces a notice have none under 9e351ba's rule. One scenario now accepts a needless notice, which is K19 |
+| `TestReopenByNameFailsAfterAnotherClientsSave`, `TestOnlyASessionThatBeginsInASplitIsSuspected` | Each refuses one more mix, and demands a needless error that the known issues list |
+| Two scripts mark their huge files as sparse | A file that cannot fit is now refused when its size is set. Their contents and assertions are the same |
+| Comparisons omit `ResponseTime` | The field is new, and differs for each response |
+| `TestMissingJournalSegmentsAreReportedByPath`, `TestPairLosesNoSave`, tests that were skipped | Stricter |
+
+### Trade-offs in the product
+
+| Change | Verdict |
+|---|---|
+| [check-7](bugs/check-7.md) gave an overtaken save a notice instead of a copy | **Undone.** A real collision lost the copy that 9e351ba makes, on real processes. That rule's two scenarios now demand the copy, and its `TestDecide` row is deleted |
+| Unproven saves are not reported before format version 4 | Kept. By reading, 9e351ba's condition for a notice equals `isSuspect` without `holdsDocument`, which still gives one in every format |
+| New sessions are suspect for as long as a peer is silent ([pairs1-1](bugs/pairs1-1.md)) | Kept, and listed as a regression. It refuses saves that a file server and 9e351ba accept, also in an outage. The same requests can continue a save from the peer, and an error is safer than a mix. 9e351ba chose by a timer and a client fingerprint |
+| A displaced save that reads and goes on is a reported mix | Kept. The users of a shared file send the same requests, so the name gets a file server's result |
+| Groups on a slow store can reorder saves | Kept, but as the open bug order-2 and not as a limit. Without groups, a slow store alone breaks the 30 s. The reordering also needs a race and a cut-off, and is between files |
+| Throttled reads fail after 4 s | Kept. The manual promises an error within 5 s |
+| [K50](bugs/K50.md) was closed without its captures | The cause is plausible, not shown. It is listed as an unconfirmed lead |
+
+Three timers of these changes touch data, and none deletes a stored version. The 5 minutes of exchanged names, with the pattern of temporary names, decide which of two files a delete or rename acts on (history-2).
+`maxReopenDelay` and a test for Linux decide whether a late reopen is checked for other data. `writeCachingTimeout` only bounds how long a client can hold a closed save.
