@@ -42,8 +42,18 @@ The oracle is weaker than the other one about stale saves: a save may be replace
 | The handle of an overwrite whose reply was lost kept its computer on an older version for 60 s | Fixed: the CLOSE of the repeated save releases its write record |
 | A new reader joined the session of an older reader of its cache, and a colleague's write moved it to another version | Fixed in `vfs`. A first fix in `smb/files` had no effect, because there the older reader counts as pinned |
 | A colleague's save fell between a failed reconnect and Linux's reopen by name | Fixed: the reopen repeats the check. That made a later open fail in about 3% of the seeds, since the other clients send no reopen. For them the check now ends after 5 s |
+| After lost writes, the first FLUSH of any client's overwrite was answered without saving, as if it were a step of Linux's `open` | Fixed for other clients. One that is taken for Linux and sends no such step would still lose that flush in a fault |
+| A gateway panicked at its start if a recovered reader had read a colleague's unfinished save | Fixed |
 
-Each fix has a Go test in `smb/files`. [Three finds are open](bugs/simulation-1.md).
+Each fix has a Go test in `smb/files`. [Four finds are open](bugs/simulation-1.md).
+
+| Commit | Failed seeds | With pairs | Note |
+|---|---|---|---|
+| 5586ea88 | 15 of 5,000 | 4 of 1,000 | Nine were not traced: eight saves that were only in history, and one mixed read |
+| 7cf9c1dd | 9 of 5,000 | 2 of 1,000 | |
+| db9bcb5a | 1 of 4,000 | 1 of 600 | simulation-2, and the panic |
+| 53153716 | 3 of 5,000 | 0 of 1,000 | Two came from the Linux model's overwrite, and one was the mix of saves5-9 in a cache |
+| 82c98c68, with both corrected | 2 of 1,500 | Not run | simulation-4 |
 
 ## Where the models were wrong
 
@@ -52,6 +62,8 @@ Each fix has a Go test in `smb/files`. [Three finds are open](bugs/simulation-1.
 - A handle that Linux had not reclaimed kept the lease alive after the last connected handle was closed.
 - A cached handle was dropped while its reclaim was in flight.
 - The oracle read the current version without its location, and reported a save as lost whose mix it had excused.
+- A rebooted device did not reset its old connection, so its breaks went there. Until such a reset, the real server sends them there too.
+- Linux reused a handle that it had not reclaimed, and its overwrite lacked the FLUSH and the change of size that follow.
 - The oracle expected a second break while the first was unacknowledged. The server queues it, for up to 35 s between clients of one office.
 
 ## Mutations

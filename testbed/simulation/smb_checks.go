@@ -87,7 +87,8 @@ func (f *programFile) checkCache() {
 		numbers = append(numbers, page[:min(1, len(page))]...)
 	}
 	slices.Sort(numbers)
-	if numbers = slices.Compact(numbers); len(numbers) > 1 && !f.maySeeUnfinishedSave() && !f.mayLackBreak {
+	isExcused := func(number byte) bool { return f.device.excuseMix(f.name, []byte{number}, false) }
+	if numbers = slices.Compact(numbers); len(numbers) > 1 && !f.maySeeUnfinishedSave() && !f.mayLackBreak && !slices.ContainsFunc(numbers, isExcused) {
 		f.device.fail("the cache of %q at %s holds pages of the saves %v", f.name, f.device.name, numbers)
 	}
 }

@@ -53,6 +53,9 @@ func (c *Client) Open(name string, options OpenOptions) (_ *Descriptor, err erro
 	if h.descriptors = append(h.descriptors, opened); c.System == MacOS {
 		h.replaceOtherHandles()
 	}
+	if options.Overwrite && c.System == Linux { // For O_TRUNC, it overwrites, flushes and sets the size.
+		truncatesAfterOpen, h.writeError = true, h.flush()
+	}
 	if opened.hasWritten = truncatesAfterOpen; truncatesAfterOpen {
 		_ = h.truncate(0) // The first write gets the error.
 	}
