@@ -60,6 +60,10 @@ func printStatus(output *textOutput, status api.Status) {
 	}
 	output.printLine("")
 	output.printLine("Link of %s: %s.", status.Site, status.Link.Describe())
+	if prefetch := status.Prefetch; prefetch.PrefetchedBytes > 0 {
+		output.printLine("Prefetch at %s: %s requested, %s used, %s wasted.", status.Site,
+			display.FormatBytes(prefetch.PrefetchedBytes), display.FormatBytes(prefetch.UsedBytes), display.FormatBytes(prefetch.WastedBytes))
+	}
 	if status.Pair != nil && status.Pair.GetCheck().IsHealthy {
 		output.printLine("%s is %s.", status.Site, status.Pair.Describe())
 	}

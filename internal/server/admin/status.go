@@ -41,6 +41,7 @@ func (s *Service) GetStatus(context.Context, api.Empty) (api.Status, error) {
 		Site: s.config.SiteName, Checks: s.listChecks(), Sites: sites, Pair: s.getPairStatus(),
 		ConflictCount: int(s.conflictCount.Load()), Warnings: slices.Concat(s.centralModels.listWarnings(), s.listFormatWarnings(), throttleWarnings),
 		FormatVersion: s.site.Index.FormatVersion(), Link: api.NewLink(s.config.Relays.GetContentLink()),
+		Prefetch: api.Prefetch(s.site.Volume.GetPrefetchStatistics()),
 	}, err
 }
 

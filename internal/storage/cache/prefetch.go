@@ -57,3 +57,20 @@ func (c *Cache) MayBeCached(content *record.Content) bool {
 	}
 	return c.items.Contains(makeViewKey(content))
 }
+
+// CountPrefetchBytes returns how many of the bytes [start, end) of stored content, which may be nil, are not cached.
+func (c *Cache) CountPrefetchBytes(content *record.Content, start, end int64) (missingBytes int64) {
+	if end = min(end, content.GetSize()); start >= end {
+		return 0
+	}
+	v := c.findView(content)
+	if v == nil {
+		return end - start
+	}
+	for index := v.findChunk(start); v.offsets[index] < end; index++ {
+		if !c.items.Contains(v.getChunkKey(index)) {
+			missingBytes += min(end, v.offsets[index+1]) - max(start, v.offsets[index])
+		}
+	}
+	return missingBytes
+}

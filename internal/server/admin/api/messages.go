@@ -63,6 +63,15 @@ type Status struct {
 	FormatVersion uint32   `json:"format_version"`
 	// Pair is nil for a single gateway. A member that is not serving has no Sites.
 	Pair *PairStatus `json:"pair,omitempty"`
+	// Prefetch is that of the answering site.
+	Prefetch Prefetch `json:"prefetch"`
+}
+
+// Prefetch counts the content that reads have predicted since the gateway started.
+type Prefetch struct {
+	PrefetchedBytes int64 `json:"prefetched_bytes"`
+	UsedBytes       int64 `json:"used_bytes"`
+	WastedBytes     int64 `json:"wasted_bytes"`
 }
 
 // Check is one health check of the answering site.

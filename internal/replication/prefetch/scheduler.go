@@ -1,4 +1,3 @@
-// Package prefetch schedules the background downloads of files that clients are likely to open.
 package prefetch
 
 import (
