@@ -74,10 +74,10 @@ func (t *term) abortHandles(ctx context.Context) {
 func (s *session) openHandle(name string, options vfs.OpenOptions) (handle vfs.Handle, err error) {
 	t := s.process.term
 	if t == nil {
-		return s.site.Volume.Open(s.ctx, s.identity, name, options)
+		return s.openWithPrefetch(name, options)
 	}
 	err = t.runRequest(func() (err error) {
-		if handle, err = s.site.Volume.Open(s.ctx, s.identity, name, options); err == nil {
+		if handle, err = s.openWithPrefetch(name, options); err == nil {
 			t.handles = append(t.handles, handle)
 		}
 		return err

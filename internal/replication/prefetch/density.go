@@ -18,8 +18,8 @@ const (
 	// priorReadCount is the weight of a tree's density in the estimate for one of its directories.
 	priorReadCount = 1
 	// The horizon is how many more reads are expected for each one so far. Most bursts end after a few files, and one that
-	// goes on is a program opening hundreds. So it grows by horizonPerRead.
-	minHorizon, maxHorizon, horizonPerRead = 0.5, 8, 0.25
+	// goes on is a program opening hundreds. So it grows by 1 with each read after shortBurstReadCount.
+	minHorizon, maxHorizon, shortBurstReadCount = 0.5, 8, 6
 )
 
 // densityPredictor serves a reader that takes part of a tree in any order, as a document opens its references. It estimates
@@ -83,7 +83,7 @@ func (p *densityPredictor) recordRead(read Read) {
 }
 
 func (p *densityPredictor) getHorizon() float64 {
-	return min(max(horizonPerRead*(p.total.readCount-2), p.minHorizon), p.maxHorizon)
+	return min(max(p.total.readCount-shortBurstReadCount, p.minHorizon), p.maxHorizon)
 }
 
 // getDirectory adds the directory if necessary, with up to ancestorCount ancestors.
