@@ -57,6 +57,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Slowing the heaviest writers](back-pressure.md)
 - [Save-to-open between offices](save-to-open.md)
 - [A transport for lossy links](transport.md)
+- [Prefetch from the pattern of misses](pattern-prefetch.md)
 - [Sharing a link fairly](fair-scheduling.md)
 - [No request waits on a dead path](dead-paths.md)
 - [Large files across both links at once](cut-through.md)
