@@ -70,6 +70,7 @@ Models saw these in their fuzzers and recorded histories, and had no time to red
 - An open new file, or flushes under a lock, hid a remote save for over 30 s.
 - Chains of renames through another office's names left up to 32 duplicates, and one lost a racing tag.
 - The fix of tools3-3 added a needless copy of unedited content in 8 of 80 races. A stale patch that writes the colleague's bytes again and adds to them got no copy.
+- At 82c98c68, five of 10,000 seeds of `simulate --smb` failed and were not traced to a cause: 2663 and 4084 (a cache held two saves), 3018 (a closed save was only in history), 6289 and 9779 (a read missed a save of its office).
 - A fuzzer of imports and ACLs flagged one possible leak.
 
 ## Weaknesses of the checks
