@@ -28,6 +28,10 @@ const (
 	SuiteLostEdits Suite = "lost-edits"
 	// SuiteRewrite inserts 1% into a warm 100 MiB file.
 	SuiteRewrite Suite = "rewrite"
+	// SuiteLargeSave saves 300 MiB by temporary name at 30 MiB/s, and opens it at a site that has read its last version.
+	SuiteLargeSave Suite = "large-save"
+	// SuiteUnopenedVersions counts the versions that a site receives of files that it no longer opens.
+	SuiteUnopenedVersions Suite = "unopened-versions"
 	// SuiteContention is the load of SuiteSaveToOpen beside large reads and large saves at a 4-core gateway. Only sitefs runs it.
 	SuiteContention Suite = "contention"
 	// SuiteLocal measures operations within one site.
@@ -49,7 +53,7 @@ const (
 // ListSuites returns every suite.
 func ListSuites() []Suite {
 	return []Suite{
-		SuiteSaveToOpen, SuiteLostEdits, SuiteRewrite, SuiteContention, SuiteLocal,
+		SuiteSaveToOpen, SuiteLostEdits, SuiteRewrite, SuiteLargeSave, SuiteUnopenedVersions, SuiteContention, SuiteLocal,
 		SuiteColdReferences, SuiteColdTree, SuiteColdKnown, SuiteColdUnknown, SuiteColdModel, SuiteColdBrowsing,
 	}
 }
@@ -240,6 +244,7 @@ func (t *trial) runSuites(ctx context.Context, suites []Suite) (err error) {
 	}
 	runners := map[Suite]func(context.Context) error{
 		SuiteSaveToOpen: t.measureSaveToOpen, SuiteLostEdits: t.countLostEdits, SuiteRewrite: t.measureRewrite,
+		SuiteLargeSave: t.measureLargeSave, SuiteUnopenedVersions: t.measureUnopenedVersions,
 		SuiteContention: t.measureContention, SuiteLocal: t.measureLocalOperations,
 		SuiteColdReferences: t.measureColdReferences, SuiteColdTree: t.measureColdTree, SuiteColdModel: t.measureColdModel, SuiteColdBrowsing: t.measureColdBrowsing,
 		SuiteColdKnown:   func(ctx context.Context) error { return t.measureColdProject(ctx, true) },

@@ -12,11 +12,12 @@ import (
 // until the fetch is complete, so an outage leaves the file readable. A user who has been given part of the
 // head does not get it, because the file would go backwards, and a resumed copy would join two versions.
 
-// partialReadState belongs to a handle that was opened while the head of its name was arriving. It is
-// guarded by node.mu.
+// partialReadState holds the records that wait for a handle's reads. It is guarded by node.mu.
 type partialReadState struct {
 	// headKey is set until the user is recorded as a reader of the arriving head.
 	headKey *namespace.Key
+	// use is set until the handle has read more than a header.
+	use *pendingUse
 }
 
 // listPartialReaders returns the users who have read part of a later version than state.Served.
@@ -29,6 +30,7 @@ func listPartialReaders(state *record.NameState) []string {
 
 // checkPartialRead runs before a read of length bytes returns.
 func (h *fileHandle) checkPartialRead(ctx context.Context, length int64) error {
+	h.trackUse(length)
 	h.node.mu.Lock()
 	state := h.partialRead
 	h.node.mu.Unlock()
@@ -67,13 +69,13 @@ func (h *fileHandle) recordPartialReader(ctx context.Context, key namespace.Key)
 	})
 	err := h.volume.syncRecords(ctx)
 	if err == nil {
-		h.setPartialRead(partialReadState{})
+		h.setPartialRead(nil)
 	}
 	return err
 }
 
-func (h *fileHandle) setPartialRead(state partialReadState) {
+func (h *fileHandle) setPartialRead(headKey *namespace.Key) {
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
-	h.partialRead = state
+	h.partialRead.headKey = headKey
 }

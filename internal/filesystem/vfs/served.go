@@ -109,14 +109,14 @@ func (h *fileHandle) recordUse(ctx context.Context, s *selection) {
 		return // File browsers open the streams of every file that they list.
 	}
 	if !h.wasCreated && !namespace.IsTemporary(s.key.Name) {
-		v.config.MarkUsed(s.key.ObjectKey())
+		defer h.expectUse(s)
 	}
 	switch {
 	case s.served == nil:
 	case s.uncached != nil && !s.prefersCached && !s.wasFetched && !v.config.Cache.IsCached(s.served.Content):
-		h.setPartialRead(partialReadState{headKey: &s.key})
+		h.setPartialRead(&s.key)
 	case s.uncached == nil && h.hasEarlierReader(s.served) && !v.config.Cache.IsCached(s.served.Content):
-		h.setPartialRead(partialReadState{headKey: &s.key})
+		h.setPartialRead(&s.key)
 		v.prefetcher.Add(s.key, "", s.served.Content.GetSize())
 	default:
 		v.recordServed(ctx, s.key, s.served)
@@ -147,7 +147,9 @@ func (v *Volume) recordServed(ctx context.Context, key namespace.Key, served *re
 		// A name without a version served is either unused, or has lost its file to a local delete.
 		isFirst := state.Served == nil && namespace.IsLive(head) && (state.Time == 0 || merge.IsSameDocument(head.Metadata, served.Metadata))
 		if err == nil && (head.GetSaveId() == served.SaveId || isLatest || isFirst) {
-			state.Served = served
+			if state.Served = served; !v.isSubscribed(state) { // An open alone starts no subscription.
+				state.UnopenedCount = unsubscribedCount
+			}
 			t.putNameState(key, state)
 		}
 		return err

@@ -11,6 +11,7 @@ import (
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
+	"sitefs/internal/replication/feed"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/cache"
 	"sitefs/internal/storage/objectstore"
@@ -80,14 +81,14 @@ func (v *Volume) prefetchRemoteVersion(key namespace.Key, before, after *record.
 	if isServedReplaced && hasChanged || countsAsServed && namespace.IsLater(before, state.Served) && v.config.Cache.IsCached(before.Content) {
 		isServedReplaced, err = true, v.replaceServed(key, state.Served, before)
 	}
-	if !isPinned && v.getAge(state.Time) >= recentUseInterval {
+	isLonger := namespace.DataSize(after) > namespace.DataSize(state.Served)
+	if isPinned || isLonger && v.getAge(state.Time) < recentUseInterval && v.mayFollowAppends(key) {
+		v.config.MarkUsed(key.ObjectKey())
+	} else if err = errors.Join(err, v.countArrival(key, state, after)); !v.isSubscribed(state) {
 		return err
 	}
-	if !v.config.Cache.IsCached(after.Content) {
-		if isServedReplaced {
-			v.arrivals.add(key, v.now().Add(graceInterval), false)
-		}
-		v.config.MarkUsed(key.ObjectKey()) // A restart forgets which files to ask pushes for.
+	if isServedReplaced && !v.config.Cache.IsCached(after.Content) {
+		v.arrivals.add(key, v.now().Add(graceInterval), false)
 	}
 	v.prefetcher.Add(key, namespace.GetAuthorKey(after), after.Content.GetSize())
 	return err
@@ -169,10 +170,21 @@ func (v *Volume) retryPrefetch(_ context.Context, key namespace.Key) (isDone boo
 	if !v.config.IsStoreReachable() {
 		return false
 	}
-	if state, head, err := v.getServedAndHead(key); err == nil && namespace.IsLive(head) && state.Served.GetSaveId() != head.SaveId {
+	if state, head, err := v.getServedAndHead(key); err == nil && namespace.IsLive(head) && state.Served.GetSaveId() != head.SaveId && v.mayRetryPrefetch(key, state) {
 		v.prefetcher.Add(key, namespace.GetAuthorKey(head), head.Content.GetSize())
 	}
 	return true
+}
+
+func (v *Volume) mayRetryPrefetch(key namespace.Key, state *record.NameState) (isPinned bool) {
+	if v.isSubscribed(state) || v.mayFollowAppends(key) {
+		return true
+	}
+	_ = v.read(func(view *replica.View) (err error) { // The maintenance of the pins reports an error.
+		isPinned, err = v.config.Pins.Covers(view, key)
+		return err
+	})
+	return isPinned
 }
 
 // resumePrefetches starts the prefetches that the previous process did not finish, and follows the renames that had no event.
@@ -191,6 +203,9 @@ func (v *Volume) resumePrefetches(ctx context.Context) error {
 				if err == nil && v.getAge(state.Time) < recentUseInterval {
 					key := parseNameKey(localKey)
 					shown, _ := view.Lookup(key)
+					if state.UnopenedCount < feed.MaxUnopenedVersionCount && namespace.IsLive(shown.Version) {
+						v.config.MarkUsed(key.ObjectKey()) // A restart forgets which files to ask pushes for.
+					}
 					if namespace.IsLive(shown.Version) && shown.Version.SaveId != state.Served.GetSaveId() {
 						v.prefetchRetries.add(key)
 					}

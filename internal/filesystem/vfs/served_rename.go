@@ -40,6 +40,9 @@ func (v *Volume) carryNameState(source, destination namespace.Key, moved *record
 		} else if state.Time >= carried.Time {
 			return nil
 		}
+		if v.isSubscribed(carried) || !v.isSubscribed(state) {
+			state.UnopenedCount, state.UnopenedDataId = carried.UnopenedCount, carried.UnopenedDataId
+		}
 		state.Time = max(state.Time, carried.Time)
 		t.putRecord(makeLocalKey(nameTable, destination.DirectoryID, destination.Name), state)
 		t.onCommit(func() { v.prefetchRetries.add(destination) })

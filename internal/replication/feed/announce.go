@@ -57,14 +57,26 @@ type PackReceiver interface {
 	AcceptPack(object []byte, chunks []*record.Chunk) error
 }
 
+type targetInterestsKey struct{}
+
+// WithRenameTargets returns a context whose AnnouncePack also offers the pack to the sites that use one of objectKeys.
+func WithRenameTargets(ctx context.Context, objectKeys []string) context.Context {
+	var interests []uint64
+	for _, objectKey := range objectKeys {
+		interests = append(interests, hashInterest(objectKey))
+	}
+	return context.WithValue(ctx, targetInterestsKey{}, interests)
+}
+
 // AnnouncePack offers the chunks of one pack of the next version at objectKey to other sites, with the priority
 // of ctx. endOffset is the size of this and the preceding packs. It does not block.
 func (c *Client) AnnouncePack(ctx context.Context, objectKey string, chunks []*record.Chunk, endOffset int64, isStored bool) {
+	targetInterests, _ := ctx.Value(targetInterestsKey{}).([]uint64)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if s := c.active; s != nil && !c.tuning.DisableDelegation && len(s.unsentPacks) < maxUnsentPacks {
 		s.unsentPacks = append(s.unsentPacks, &feedpb.Pack{
-			FileInterest: hashInterest(objectKey), DirectoryInterest: hashInterest(path.Dir(objectKey)),
+			FileInterest: hashInterest(objectKey), DirectoryInterest: hashInterest(path.Dir(objectKey)), TargetInterests: targetInterests,
 			Chunks: chunks, EndOffset: endOffset, WorkBytes: priority.GetWorkBytes(ctx), IsStored: isStored,
 		})
 		c.outgoing.Broadcast()
@@ -73,6 +85,7 @@ func (c *Client) AnnouncePack(ctx context.Context, objectKey string, chunks []*r
 
 // describeRoute tells the sequencer where, and how much, to push. The caller holds mu.
 func (c *Client) describeRoute(request *feedpb.Request) {
+	request.MaxUnopenedCount = MaxUnopenedVersionCount
 	if c.config.Relays == nil || c.config.Packs == nil {
 		return
 	}
@@ -87,17 +100,29 @@ func (s *Sequencer) forwardPacks(ctx context.Context, origin *peer, packs []*fee
 	for _, pack := range slices.DeleteFunc(packs, func(pack *feedpb.Pack) bool { return len(pack.Chunks) == 0 }) {
 		for _, p := range s.peers {
 			isReachable := s.relays != nil && p.route != nil && (origin.route != nil || pack.IsStored)
-			usesFile := pack.EndOffset <= p.filePushBytes && s.hasInterest(p, pack.FileInterest, fileInterestAge)
-			usesDirectory := pack.EndOffset <= p.directoryPushBytes && s.hasInterest(p, pack.DirectoryInterest, directoryInterestAge)
 			pushedInterest, _ := p.pushedPacks.get(string(pack.Chunks[0].PackId))
 			if gateway := p.streams[objectStream]; pushedInterest != 0 && pushedInterest != pack.FileInterest && gateway != nil {
 				p.pushedPacks.set(string(pack.Chunks[0].PackId), pack.FileInterest)
 				s.runtime.Go(func() { _ = gateway.send(ctx, &feedpb.Delivery{RenamedPack: pack}) }) // It only corrects a budget.
-			} else if pushedInterest == 0 && p != origin && isReachable && (usesFile || usesDirectory) {
+			} else if pushedInterest == 0 && p != origin && isReachable && s.isPackRequested(p, pack) {
 				s.startPackPush(ctx, pack, origin.route, p)
 			}
 		}
 	}
+}
+
+// isPackRequested reports whether p uses the file of pack or, within its budget, one that it may replace or its directory.
+// The caller holds mu.
+func (s *Sequencer) isPackRequested(p *peer, pack *feedpb.Pack) bool {
+	usesFile := func(interest uint64) bool {
+		return p.acceptsVersion(interest) && s.hasInterest(p, interest, fileInterestAge)
+	}
+	if pack.EndOffset <= p.filePushBytes && usesFile(pack.FileInterest) {
+		return true
+	}
+	acceptsTarget := len(pack.TargetInterests) == 0 || slices.ContainsFunc(pack.TargetInterests, p.acceptsVersion)
+	usesDirectory := acceptsTarget && p.acceptsVersion(pack.FileInterest) && s.hasInterest(p, pack.DirectoryInterest, directoryInterestAge)
+	return pack.EndOffset <= p.directoryPushBytes && (usesDirectory || slices.ContainsFunc(pack.TargetInterests, usesFile))
 }
 
 // startPackPush requires mu.
@@ -124,14 +149,23 @@ func (c *Client) expectPack(pack *feedpb.Pack) (release func()) {
 	return c.config.Packs.ExpectPack(pack.Chunks[0].PackId)
 }
 
-// chargePack counts a pushed pack against the budget, unless the site uses its file.
-func (c *Client) chargePack(pack *feedpb.Pack, wasCharged bool) {
+// chargePack counts a pushed pack against the budget, unless the site uses its file or one that it may replace. After a
+// rename, that replaces the pack's earlier charge.
+func (c *Client) chargePack(pack *feedpb.Pack, wasRenamed bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if wasCharged {
+	if len(pack.Chunks) == 0 {
+		return
+	}
+	packID := string(pack.Chunks[0].PackId)
+	wasCharged, isKnown := c.pushBudget.chargedPacks.get(packID)
+	if isKnown && !wasRenamed { // The rename has overtaken the pack.
+		return
+	} else if wasCharged {
 		c.pushBudget.credit(pack.GetSizeBytes())
 	}
-	if endTime, _ := c.interests.get(pack.FileInterest); endTime.Before(c.runtime.Now()) {
+	isCharged := !c.hasInterest(pack.FileInterest) && !slices.ContainsFunc(pack.TargetInterests, c.hasInterest)
+	if c.pushBudget.chargedPacks.set(packID, isCharged); isCharged {
 		c.pushBudget.charge(pack.FileInterest, pack.GetSizeBytes(), pack.EndOffset, c.runtime.Now())
 	}
 }

@@ -16,12 +16,18 @@ const (
 	fileInterestAge = 3 * 24 * time.Hour
 	// directoryInterestAge is how long after a save the other files of its directory are pushed.
 	directoryInterestAge = time.Hour
-	// interestRefreshInterval is how often an interest in use is sent again.
+	// interestRefreshInterval is how often an interest in use gets a message of its own.
 	interestRefreshInterval = 10 * time.Minute
 )
 
-// interestSet holds when each interest was last stated at a sequencer, and when it ends at a gateway.
-type interestSet = recentMap[uint64, time.Time]
+// statedInterest is a gateway's last statement of an interest.
+type statedInterest struct {
+	endTime time.Time
+	// position is that of the feed. A use at a later one may be of another version, and so is stated again.
+	position uint64
+}
+
+type interestSet = recentMap[uint64, statedInterest]
 
 func hashInterest(keyOrPrefix string) uint64 {
 	hash := fnv.New64a()
@@ -31,51 +37,57 @@ func hashInterest(keyOrPrefix string) uint64 {
 
 // listInterests returns the interests that have not ended, older generation first. The caller holds mu.
 func (c *Client) listInterests() []uint64 {
-	now := c.runtime.Now()
 	interests := append(slices.Sorted(maps.Keys(c.interests.previous)), slices.Sorted(maps.Keys(c.interests.current))...)
-	return slices.DeleteFunc(interests, func(interest uint64) bool {
-		endTime, _ := c.interests.get(interest)
-		return endTime.Before(now)
-	})
+	return slices.DeleteFunc(interests, func(interest uint64) bool { return !c.hasInterest(interest) })
 }
 
-// MarkUsed asks the sequencer to push the versions that other sites store at objectKey.
+// hasInterest requires mu.
+func (c *Client) hasInterest(interest uint64) bool {
+	stated, _ := c.interests.get(interest)
+	return !stated.endTime.Before(c.runtime.Now())
+}
+
+// MarkUsed asks the sequencer to push the next MaxUnopenedVersionCount versions that other sites store at objectKey.
 // It does not block.
 func (c *Client) MarkUsed(objectKey string) {
-	if c.addInterest(hashInterest(objectKey), fileInterestAge) {
+	if c.addInterest(hashInterest(objectKey), fileInterestAge, c.follower.getReceived().Position) {
 		c.outgoing.Broadcast()
 	}
 }
 
 // MarkSaved is MarkUsed without a message of its own. It goes with the save's intent or the next heartbeat.
-func (c *Client) MarkSaved(objectKey string) { c.addInterest(hashInterest(objectKey), fileInterestAge) }
+func (c *Client) MarkSaved(objectKey string) {
+	c.addInterest(hashInterest(objectKey), fileInterestAge, c.follower.getReceived().Position)
+}
 
 // markDirectoryUsed asks for pushes of the whole directory of put. A save shows that the site works
 // there. A read does not: counting reads doubled the egress.
 func (c *Client) markDirectoryUsed(put EntryPut) {
 	if !c.tuning.DisableDirectoryPush && !put.IsBackground {
-		c.addInterest(hashInterest(path.Dir(put.Key)), directoryInterestAge)
+		c.addInterest(hashInterest(path.Dir(put.Key)), directoryInterestAge, 0)
 	}
 }
 
-func (c *Client) addInterest(interest uint64, age time.Duration) (isQueued bool) {
+func (c *Client) addInterest(interest uint64, age time.Duration, position uint64) (needsMessage bool) {
 	if c.tuning.DisablePush || c.config.OnEntryObject == nil || len(c.sessions) == 0 {
 		return false
 	}
 	endTime := c.runtime.Now().Add(age)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if previous, isCurrent := c.interests.current[interest]; isCurrent && endTime.Sub(previous).Abs() < interestRefreshInterval {
+	previous, isCurrent := c.interests.current[interest]
+	isRecent := isCurrent && endTime.Sub(previous.endTime).Abs() < interestRefreshInterval
+	if isRecent && position == previous.position {
 		return false
 	}
-	c.interests.set(interest, endTime)
+	c.interests.set(interest, statedInterest{endTime, position})
 	c.pushBudget.refund(interest)
 	for _, session := range c.sessions {
 		if session != nil && len(session.unsentInterests) < 4*interestCapacity {
 			session.unsentInterests = append(session.unsentInterests, interest)
 		}
 	}
-	return true
+	return !isRecent
 }
 
 // hasInterest reports whether p stated interest less than age ago. The caller holds mu.

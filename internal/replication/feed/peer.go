@@ -24,13 +24,16 @@ type peer struct {
 	needsResponse bool
 	// sentPosition is the last batch that the gateway has or has been sent.
 	sentPosition uint64
-	interests    interestSet
-	pushBytes    int // Waiting to be sent.
+	// interests has the time at which each was last stated.
+	interests recentMap[uint64, time.Time]
+	unopened  recentMap[uint64, unopenedVersions]
+	pushBytes int // Waiting to be sent.
 	// pushedPacks has the file interest under which each recent pack was pushed, by ID, or 0 if that failed.
 	pushedPacks recentMap[string, uint64]
 	// These are from the last request.
 	route                             *feedpb.Route
 	filePushBytes, directoryPushBytes int64
+	maxUnopenedCount                  uint32
 }
 
 // Serve handles one connection of a gateway until it fails or ctx ends, and closes it. Commits that
@@ -83,7 +86,8 @@ func (s *Sequencer) attachStream(hello *feedpb.Hello, gateway *stream) (*peer, e
 	if index < 0 {
 		index, s.peers = len(s.peers), append(s.peers, &peer{
 			sessionID: hello.SessionId, site: hello.Site, wakeUp: platform.NewSignal(s.runtime), requestTime: s.runtime.Now(),
-			interests: interestSet{capacity: 2 * interestCapacity}, pushedPacks: recentMap[string, uint64]{capacity: pushedPackCapacity},
+			interests: recentMap[uint64, time.Time]{capacity: 2 * interestCapacity}, unopened: recentMap[uint64, unopenedVersions]{capacity: interestCapacity},
+			pushedPacks: recentMap[string, uint64]{capacity: pushedPackCapacity},
 		})
 	}
 	p := s.peers[index]
@@ -148,8 +152,9 @@ func (s *Sequencer) updatePeer(p *peer, request *feedpb.Request) {
 	}
 	p.requestTime, p.isSubscribed, p.sentPosition = s.runtime.Now(), request.IsSubscribed, max(p.sentPosition, request.Position)
 	p.route, p.filePushBytes, p.directoryPushBytes = request.Route, request.FilePushBytes, request.DirectoryPushBytes
+	p.maxUnopenedCount = request.MaxUnopenedCount
 	for _, interest := range request.Interests {
-		p.interests.set(interest, p.requestTime)
+		p.renewInterest(interest)
 	}
 	if request.IsHeartbeat {
 		p.needsResponse = true

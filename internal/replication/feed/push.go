@@ -22,9 +22,6 @@ const (
 // pushObject sends the object of put, which arrived from origin, to the other gateways
 // that use its file. That need not wait for the put, because content is addressed by hash.
 func (s *Sequencer) pushObject(ctx context.Context, origin *peer, put EntryPut, header *record.EntryHeader) {
-	if len(put.Object) > maxPushedObjectBytes {
-		return
-	}
 	keyInterest, directoryInterest := hashInterest(put.Key), hashInterest(path.Dir(put.Key))
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -36,7 +33,10 @@ func (s *Sequencer) pushObject(ctx context.Context, origin *peer, put EntryPut, 
 	for _, p := range s.peers {
 		usesKey := s.hasInterest(p, keyInterest, fileInterestAge)
 		usesDirectory := !put.IsBackground && s.hasInterest(p, directoryInterest, directoryInterestAge)
-		if p == origin || p.streams[objectStream] == nil || !usesKey && !usesDirectory {
+		if p == origin || p.streams[objectStream] == nil || !usesKey && !usesDirectory || !p.acceptsVersion(keyInterest) {
+			continue
+		}
+		if p.countPushedVersion(keyInterest, header.GetHead()); len(put.Object) > maxPushedObjectBytes { // Only its packs are pushed.
 			continue
 		}
 		delivery := &feedpb.Delivery{EntryObject: put.Object}

@@ -16,10 +16,12 @@ type pushBudget struct {
 	updateTime time.Time
 	// unopenedBytes is what was charged for the last version of each file, by interest.
 	unopenedBytes recentMap[uint64, int64]
+	// chargedPacks says whether each recent pack was charged, by ID.
+	chargedPacks recentMap[string, bool]
 }
 
 func newPushBudget() pushBudget {
-	return pushBudget{unopenedBytes: recentMap[uint64, int64]{capacity: interestCapacity}}
+	return pushBudget{unopenedBytes: recentMap[uint64, int64]{capacity: interestCapacity}, chargedPacks: recentMap[string, bool]{capacity: pushedPackCapacity}}
 }
 
 func (b *pushBudget) getSpentBytes(now time.Time) int64 {

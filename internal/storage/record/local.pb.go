@@ -98,8 +98,11 @@ type NameState struct {
 	RecentUntil  int64  `protobuf:"varint,6,opt,name=recent_until,json=recentUntil,proto3" json:"recent_until,omitempty"`
 	// When the last local save was acknowledged.
 	LocalSaveTime int64 `protobuf:"varint,8,opt,name=local_save_time,json=localSaveTime,proto3" json:"local_save_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// How many versions with new data have arrived since the last use, and the data ID of the latest.
+	UnopenedCount  uint32 `protobuf:"varint,72,opt,name=unopened_count,json=unopenedCount,proto3" json:"unopened_count,omitempty"`
+	UnopenedDataId uint64 `protobuf:"fixed64,73,opt,name=unopened_data_id,json=unopenedDataId,proto3" json:"unopened_data_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NameState) Reset() {
@@ -184,6 +187,20 @@ func (x *NameState) GetRecentUntil() int64 {
 func (x *NameState) GetLocalSaveTime() int64 {
 	if x != nil {
 		return x.LocalSaveTime
+	}
+	return 0
+}
+
+func (x *NameState) GetUnopenedCount() uint32 {
+	if x != nil {
+		return x.UnopenedCount
+	}
+	return 0
+}
+
+func (x *NameState) GetUnopenedDataId() uint64 {
+	if x != nil {
+		return x.UnopenedDataId
 	}
 	return 0
 }
@@ -1074,7 +1091,7 @@ const file_local_proto_rawDesc = "" +
 	"\x0eClientIdentity\x12\x12\n" +
 	"\x04guid\x18\x01 \x01(\fR\x04guid\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xd2\x02\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xa3\x03\n" +
 	"\tNameState\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\"\n" +
 	"\rlocal_save_id\x18\x02 \x01(\x06R\vlocalSaveId\x12.\n" +
@@ -1083,7 +1100,9 @@ const file_local_proto_rawDesc = "" +
 	"\x18partial_read_fallback_id\x18G \x01(\x06R\x15partialReadFallbackId\x12$\n" +
 	"\x0erecent_save_id\x18\x05 \x01(\x06R\frecentSaveId\x12!\n" +
 	"\frecent_until\x18\x06 \x01(\x03R\vrecentUntil\x12&\n" +
-	"\x0flocal_save_time\x18\b \x01(\x03R\rlocalSaveTimeJ\x04\b\x03\x10\x04J\x04\b\t\x10\n" +
+	"\x0flocal_save_time\x18\b \x01(\x03R\rlocalSaveTime\x12%\n" +
+	"\x0eunopened_count\x18H \x01(\rR\runopenedCount\x12(\n" +
+	"\x10unopened_data_id\x18I \x01(\x06R\x0eunopenedDataIdJ\x04\b\x03\x10\x04J\x04\b\t\x10\n" +
 	"\"B\n" +
 	"\bBaseLoss\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\"\n" +

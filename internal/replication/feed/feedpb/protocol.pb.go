@@ -120,8 +120,10 @@ type Request struct {
 	// How much of a version to push if the gateway uses its file, and if it only saves in its directory.
 	FilePushBytes      int64 `protobuf:"varint,9,opt,name=file_push_bytes,json=filePushBytes,proto3" json:"file_push_bytes,omitempty"`
 	DirectoryPushBytes int64 `protobuf:"varint,10,opt,name=directory_push_bytes,json=directoryPushBytes,proto3" json:"directory_push_bytes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// How many versions of a file to push after each statement of its interest, or 0 for all.
+	MaxUnopenedCount uint32 `protobuf:"varint,20,opt,name=max_unopened_count,json=maxUnopenedCount,proto3" json:"max_unopened_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -224,6 +226,13 @@ func (x *Request) GetDirectoryPushBytes() int64 {
 	return 0
 }
 
+func (x *Request) GetMaxUnopenedCount() uint32 {
+	if x != nil {
+		return x.MaxUnopenedCount
+	}
+	return 0
+}
+
 // Route is a gateway's session with the relay that carries its content.
 type Route struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -299,9 +308,11 @@ type Pack struct {
 	// The other work that the pack belongs to, which decides its priority.
 	WorkBytes int64 `protobuf:"varint,5,opt,name=work_bytes,json=workBytes,proto3" json:"work_bytes,omitempty"`
 	// Otherwise it is on its way to the gateway's relay.
-	IsStored      bool `protobuf:"varint,6,opt,name=is_stored,json=isStored,proto3" json:"is_stored,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsStored bool `protobuf:"varint,6,opt,name=is_stored,json=isStored,proto3" json:"is_stored,omitempty"`
+	// The hashes of the entry keys of the files that this one may be renamed over.
+	TargetInterests []uint64 `protobuf:"fixed64,7,rep,packed,name=target_interests,json=targetInterests,proto3" json:"target_interests,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Pack) Reset() {
@@ -374,6 +385,13 @@ func (x *Pack) GetIsStored() bool {
 		return x.IsStored
 	}
 	return false
+}
+
+func (x *Pack) GetTargetInterests() []uint64 {
+	if x != nil {
+		return x.TargetInterests
+	}
+	return nil
 }
 
 // Response is a message from the sequencer on the control stream.
@@ -703,7 +721,7 @@ const file_protocol_proto_rawDesc = "" +
 	"session_id\x18\x02 \x01(\x06R\tsessionId\x12\x16\n" +
 	"\x06stream\x18\x03 \x01(\rR\x06stream\x12\x12\n" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x1b\n" +
-	"\tvolume_id\x18\x05 \x01(\x06R\bvolumeId\"\xa6\x03\n" +
+	"\tvolume_id\x18\x05 \x01(\x06R\bvolumeId\"\xd4\x03\n" +
 	"\aRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12#\n" +
 	"\ris_subscribed\x18\x02 \x01(\bR\fisSubscribed\x12!\n" +
@@ -715,11 +733,12 @@ const file_protocol_proto_rawDesc = "" +
 	"\x05route\x18\b \x01(\v2\x12.sitefs.feed.RouteR\x05route\x12&\n" +
 	"\x0ffile_push_bytes\x18\t \x01(\x03R\rfilePushBytes\x120\n" +
 	"\x14directory_push_bytes\x18\n" +
-	" \x01(\x03R\x12directoryPushBytes\"e\n" +
+	" \x01(\x03R\x12directoryPushBytes\x12,\n" +
+	"\x12max_unopened_count\x18\x14 \x01(\rR\x10maxUnopenedCount\"e\n" +
 	"\x05Route\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\x06R\arelayId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12'\n" +
-	"\x0fsubscription_id\x18\x03 \x01(\x06R\x0esubscriptionId\"\xe3\x01\n" +
+	"\x0fsubscription_id\x18\x03 \x01(\x06R\x0esubscriptionId\"\x8e\x02\n" +
 	"\x04Pack\x12#\n" +
 	"\rfile_interest\x18\x01 \x01(\x06R\ffileInterest\x12-\n" +
 	"\x12directory_interest\x18\x02 \x01(\x06R\x11directoryInterest\x12,\n" +
@@ -728,7 +747,8 @@ const file_protocol_proto_rawDesc = "" +
 	"end_offset\x18\x04 \x01(\x03R\tendOffset\x12\x1d\n" +
 	"\n" +
 	"work_bytes\x18\x05 \x01(\x03R\tworkBytes\x12\x1b\n" +
-	"\tis_stored\x18\x06 \x01(\bR\bisStored\"\xc0\x01\n" +
+	"\tis_stored\x18\x06 \x01(\bR\bisStored\x12)\n" +
+	"\x10target_interests\x18\a \x03(\x06R\x0ftargetInterests\"\xc0\x01\n" +
 	"\bResponse\x12!\n" +
 	"\fsequencer_id\x18\x01 \x01(\x06R\vsequencerId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1d\n" +

@@ -1,0 +1,123 @@
+package vfs
+
+import (
+	"slices"
+
+	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/replication/feed"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/storage/record"
+)
+
+// A use of a file subscribes the site to its next feed.MaxUnopenedVersionCount versions, for recentUseInterval. A use is
+// a save, an open for writing, or a read of more than a header by a device that is not scanning. A subscription
+// decides only what is fetched ahead: the version served stays without one (journal/subscriptions.md).
+
+const (
+	// maxBrowsedBytes bounds the reads that a use needs, which are otherwise half of the file.
+	maxBrowsedBytes = 1 << 20
+	// unsubscribedCount is the NameState.UnopenedCount of a name without a subscription.
+	unsubscribedCount = feed.MaxUnopenedVersionCount + 1
+)
+
+// pendingUse is the use that a handle makes once it has read remainingBytes more.
+type pendingUse struct {
+	key            namespace.Key
+	remainingBytes int64
+}
+
+// isSubscribed reports whether the latest version that state has counted is fetched ahead.
+func (v *Volume) isSubscribed(state *record.NameState) bool {
+	return state.UnopenedCount < unsubscribedCount && v.getAge(state.Time) < recentUseInterval
+}
+
+// expectUse follows the OpenData of the unnamed stream.
+func (h *fileHandle) expectUse(s *selection) {
+	h.node.mu.Lock()
+	if source := h.getSnapshot(); source != nil {
+		h.partialRead.use = &pendingUse{
+			key:            s.key,
+			remainingBytes: min(conflict.GetLoadBytes(namespace.DataSize(source.version), 0), maxBrowsedBytes+1),
+		}
+	}
+	h.node.mu.Unlock()
+	if s.options.Write {
+		h.trackUse(maxBrowsedBytes + 1)
+	}
+}
+
+// trackUse counts a read of length bytes.
+func (h *fileHandle) trackUse(length int64) {
+	h.node.mu.Lock()
+	use := h.partialRead.use
+	isComplete := use != nil && length >= use.remainingBytes
+	if isComplete {
+		h.partialRead.use = nil
+	} else if use != nil {
+		use.remainingBytes -= length
+	}
+	h.node.mu.Unlock()
+	if isComplete {
+		h.volume.subscribe(use.key)
+	}
+}
+
+func (v *Volume) subscribe(key namespace.Key) {
+	v.config.MarkUsed(key.ObjectKey())
+	localKey := makeLocalKey(nameTable, key.DirectoryID, key.Name)
+	var shared *record.NameState
+	_ = v.read(func(view *replica.View) (err error) { // The next open reports an error.
+		shared, err = getSharedRecord[record.NameState](v, view, localKey)
+		return err
+	})
+	if shared.GetUnopenedCount() == 0 {
+		return
+	}
+	v.updateRecordsIn(key.DirectoryID, func(t *transaction) error {
+		state, err := getNameState(t.View, key)
+		if err != nil || state.UnopenedCount == 0 {
+			return err
+		}
+		state.UnopenedCount = 0
+		t.putNameState(key, state)
+		shown, err := t.Lookup(key)
+		if namespace.IsLive(shown.Version) && shown.Version.SaveId != state.Served.GetSaveId() {
+			t.onCommit(func() { v.prefetchRetries.add(key) })
+		}
+		return err
+	})
+}
+
+// countArrival charges head, which has just arrived, to the subscription in state if it has new data.
+func (v *Volume) countArrival(key namespace.Key, state *record.NameState, head *record.Version) error {
+	if !v.isSubscribed(state) || !hasUncountedData(state, head) {
+		return nil
+	}
+	return v.updateIn(key.DirectoryID, func(t *transaction) error {
+		current, err := getNameState(t.View, key)
+		if err == nil && hasUncountedData(current, head) {
+			current.UnopenedCount, current.UnopenedDataId = min(current.UnopenedCount+1, unsubscribedCount), namespace.GetDataID(head)
+			state.UnopenedCount = current.UnopenedCount
+			t.putRecord(makeLocalKey(nameTable, key.DirectoryID, key.Name), current)
+		}
+		return err
+	})
+}
+
+func hasUncountedData(state *record.NameState, head *record.Version) bool {
+	dataID := namespace.GetDataID(head)
+	wasServed := state.Served != nil && dataID == namespace.GetDataID(state.Served)
+	return !wasServed && dataID != state.UnopenedDataId
+}
+
+// mayFollowAppends reports whether a handle of the file at key may go on to a longer version, which must be cached for that.
+func (v *Volume) mayFollowAppends(key namespace.Key) bool {
+	return slices.ContainsFunc(v.listFiles(key), func(file *node) bool {
+		file.mu.Lock()
+		defer file.mu.Unlock()
+		return slices.ContainsFunc(file.handles, func(h *fileHandle) bool {
+			return h.pinned != nil && h.isDataStream() && h.appended.rejectedSaveID == 0
+		})
+	})
+}
