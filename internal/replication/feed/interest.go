@@ -16,7 +16,7 @@ const (
 	fileInterestAge = 3 * 24 * time.Hour
 	// directoryInterestAge is how long after a save the other files of its directory are pushed.
 	directoryInterestAge = time.Hour
-	// interestRefreshInterval is how often an interest in use gets a message of its own.
+	// interestRefreshInterval is how often an interest in use is sent again while the feed is idle.
 	interestRefreshInterval = 10 * time.Minute
 )
 
@@ -68,7 +68,7 @@ func (c *Client) markDirectoryUsed(put EntryPut) {
 	}
 }
 
-func (c *Client) addInterest(interest uint64, age time.Duration, position uint64) (needsMessage bool) {
+func (c *Client) addInterest(interest uint64, age time.Duration, position uint64) (isQueued bool) {
 	if c.tuning.DisablePush || c.config.OnEntryObject == nil || len(c.sessions) == 0 {
 		return false
 	}
@@ -87,7 +87,7 @@ func (c *Client) addInterest(interest uint64, age time.Duration, position uint64
 			session.unsentInterests = append(session.unsentInterests, interest)
 		}
 	}
-	return !isRecent
+	return true
 }
 
 // hasInterest reports whether p stated interest less than age ago. The caller holds mu.
