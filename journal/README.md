@@ -55,6 +55,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [A store that throttles, or is slow](store-throttling.md)
 - [Uploads behind contested files](contested-files.md)
 - [Slowing the heaviest writers](back-pressure.md)
+- [A busy directory's backlog](backlog-groups.md)
 - [Save-to-open between offices](save-to-open.md)
 - [A transport for lossy links](transport.md)
 - [Prefetch from the pattern of misses](pattern-prefetch.md)

@@ -43,6 +43,8 @@ The first six shared a machine with a load average of 80 or more where it was re
 | 3f54fdf7, on cores of its own | 8 | 11865004816925764482 | 52,835 | 4.5 s | 12 | 3 | None |
 | 3f54fdf7, with pairs, beside builds and a test | 8 | 8028127258353481352 | | | | | Stopped without a verdict after 999 faults and 15 minutes. Over 2,100 [starved editors](bugs/check-5.md) |
 | da52113f, with [lineages](#lineages), beside a build at the lowest priority | 8 | 3966941409986763692 | 52,037 | 3.2 s | 33 | 76 | None |
+| A draft of [7f2254ee](backlog-groups.md), beside CI, tests and a profiler, at a load average of 65 to 154 | 8 | 5966180568803151924 | 58,123 | 8.6 s | 148 | 1,038 | 45 starved editors |
+| 82c98c68, with [cheaper listings](#listings-of-conflict-copies), at a load average of 40 to 69 | 8 | 2732075031469247257 | 48,032 | 2.3 s | 0 | 0 | 2 needless copies |
 
 The third to sixth logged the caller of each conflict copy. The changes of the third row were not run one at a time, so only the profiles tell them apart.
 
@@ -56,6 +58,19 @@ That did not end the slow reads, and its own gain was not measured. The next pla
 It needed about 8 s for the requests of the pause, in all directories, and new reads waited among them.
 
 A reader of `platform.RWMutex` can also lose to every queued writer. Making it fair was not tried, since nothing showed that this happens for long.
+
+## Listings of conflict copies
+
+In the run with 1,038 slow reads, a gateway was profiled whenever over 40 requests waited for the replica's locks. In the last minutes, listings took 54 to 59% of the two slowest gateways' time, and plans 1 to 2%.
+Most requests waited for their directory's lock: a save waits for the running pages of all listings, and every read for that save. Reads took up to 72 s.
+
+Nearly half of a listing was a second lookup of each conflict copy, only to find that it is no copy of a temporary file. Its name now decides that. No test fails without this change:
+a count of allocations did not tell the two apart, and was dropped. The next run had no slow read, but far less other work on its cores, so it does not measure the gain.
+
+Not built: shorter pages, which would let a listing of a small directory miss a renamed file, and a limit on the listings that hold one directory's lock at once.
+
+The two needless copies of that next run are not traced. Each holds a save in the delete style, made within 3 s of its gateway's restart, and loaded by the next editor at another office.
+That office's gateway had restarted 14 s before its save in one case, and was killed 2 s after it in the other.
 
 ## A busy directory after an outage
 
@@ -72,7 +87,7 @@ Clients alternate between the directory's files, so a put ends at the first chan
 | 256 saves | 50 s |
 | Both | The first group took three quarters of the backlog, but the run was stopped: its planning made no visible progress for a minute |
 
-None was kept. Larger groups are promising, but their planning has to become cheaper first.
+None was kept by itself. [Larger groups with cheaper plans](backlog-groups.md) solved it.
 
 ## Slowing writers
 

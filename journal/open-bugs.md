@@ -27,7 +27,7 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 
 | ID | Priority | What a user sees | Why no test shows it |
 |---|---|---|---|
-| [K8](bugs/K8.md) | 2 | After a long outage, a busy directory's saves take over 30 s to appear if commits are slow. | [`TestBusyDirectoryIsFreshSoonAfterAnOutage`](back-pressure.md#a-busy-directory-after-an-outage), with `-busy-outage=75s` |
+| [K8](bugs/K8.md) | 2 | A busy directory's saves take over 30 s to appear on overloaded processors. After a long outage, so can those of a contested file. | [The 1,000-fault check](back-pressure.md#runs-of-the-1000-fault-check) on 8 cores beside CI, and the log of [`TestBusyDirectoryIsFreshSoonAfterAnOutage`](backlog-groups.md#what-remains) |
 | K15 | 2 | Uploads stall for seconds while a store node is cut off, so a lost disk takes more saves. | Not reproduced: in six partitions of 9 s, two of each of three nodes, the slowest of 366 saves was stored in 1.2 s. In ten more, with four sites at 28 saves/s on two shared cores, the slowest of 611 probes appeared in 1.8 s |
 | K39 | 2 | Many whole reads of one file of over 100 MB slow a gateway's saves. | Not attempted. It needs 2.3 GiB/s of reads and saturated processors |
 | [K45](bugs/K45.md) | 2 | The stand-in store can lose an object with two disks. | It is a limit of the testbed, which no deployment uses |

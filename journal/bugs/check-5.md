@@ -19,3 +19,6 @@
   killed again within a minute. Five gateways were starting when their goroutines were dumped, and all were in `waitForRacingSaves`. That waits up to 20 s for the uploader to settle each contested file,
   which reads its stored versions in case the disk is an old copy.
 - **Not built:** Open the share at once, and make only the opens of those names wait.
+- **That wait is only a part.** In that run, 168 starts logged a conflict. They spent 1,755 s before the first, which includes catching up, and 1,185 s after it. Only 20 of 209 starts gave up the wait.
+  A run without pairs, beside CI, had 45 reports with a median start of 6 s. All were in the directory whose [listings](../back-pressure.md#listings-of-conflict-copies) had saturated its gateways.
+- **Rejected unbuilt:** Skipping the wait after a kill on the same disk. A block-level image from the same boot looks the same, and would show its old saves.
