@@ -65,6 +65,8 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Small files as differences](small-deltas.md)
 - [Delta upload and bulk transfer](delta-upload.md)
 - [Sending packs before the uploader asks for them](streaming.md)
+- [Which offices get a file's later versions](subscriptions.md)
+- [Oversized files, holes and the limit of named streams](sizes-and-holes.md)
 - [Stall detection in the S3 client](s3-client.md)
 
 ## SMB and speed in the office
