@@ -11,7 +11,7 @@ import (
 )
 
 // A use of a file subscribes the site to its next feed.MaxUnopenedVersionCount versions, for recentUseInterval. A use is
-// a save, an open for writing, or a read of more than a header by a device that is not scanning. A subscription
+// a save, an open for writing, or a read of more than a header. A subscription
 // decides only what is fetched ahead: the version served stays without one (journal/subscriptions.md).
 
 const (
