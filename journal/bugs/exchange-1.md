@@ -3,4 +3,6 @@
 - **Found by:** A model tester of the third fix of [history-2](history-2.md). The script passes on 9e351ba, where a read ended the redirection.
 - **Symptom:** The move of the second listed file fails with `OBJECT_NAME_NOT_FOUND`. A rename of the conflict copy onto the name succeeds and changes nothing. No content is lost.
 - **Cause:** The exchange ends with the first rename, so the listing is outdated. A rename exchanges its source but not its destination, so both are one name.
-- **Open.** No fix was tried. The exchange is worth it: of 72 racing saves through one temporary name, 9e351ba gave 17 another document's content and failed 12, and now all are right.
+- **Partial fix:** A rename between the two names now fails with `OBJECT_NAME_COLLISION`. `TestRenameBetweenExchangedNamesFails` failed before.
+- **Wrong guess:** That the file system could refuse it. The SMB server answers a rename to the same path itself.
+- **Open:** Both errors. The exchange is worth it: of 72 racing saves through one temporary name, 9e351ba gave 17 another document's content and failed 12, and now none gets wrong content.

@@ -27,7 +27,7 @@ def run_test(server):
     statuses = [get_status(local.rename, f"moved/{name}", f"archive/{name}") for name in sorted(local.list_directory("moved"))]
     check_equal(statuses, ["STATUS_SUCCESS"] * 2, "the move of each listed file")
     copy_label = get_labels(local.read_tree("replaced"))[COPY_NAME]
-    local.rename(f"replaced/{COPY_NAME}", f"replaced/{NAME}", replace=True)
+    check_equal(get_status(local.rename, f"replaced/{COPY_NAME}", f"replaced/{NAME}", replace=True), "STATUS_SUCCESS", "the rename of the copy")
     check_equal(get_labels(local.read_tree("replaced"))[NAME], copy_label, "the content of the name that the copy was renamed to")
 
 

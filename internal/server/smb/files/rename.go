@@ -111,11 +111,20 @@ func (s *Server) closeDescendants(request *Request, o *open) wire.Status {
 	}
 }
 
+// checkRenameToOwnPath fails if the client sees another file at path, as it does while temporary names are exchanged.
+func (s *Server) checkRenameToOwnPath(o *open, path string) wire.Status {
+	own, ownErr := o.handle.Info()
+	if shown, err := s.fileSystem.Stat(o.client, path); err == nil && ownErr == nil && shown.Name != own.Name {
+		return wire.StatusObjectNameCollision
+	}
+	return wire.StatusSuccess
+}
+
 // renameFile returns StatusRetry if it waited or if the destination changed meanwhile.
 func (s *Server) renameFile(request *Request, o *open, newPath string, mayReplace bool, closeDeadline *time.Time) wire.Status {
 	oldPath := o.handle.Path()
 	if oldPath == newPath {
-		return wire.StatusSuccess
+		return s.checkRenameToOwnPath(o, newPath)
 	}
 	o.node.mu.Lock()
 	writer := computeWriterKey(o.client, o.getClientPath())

@@ -112,6 +112,23 @@ func TestOwnTemporaryFileKeepsItsNameAfterTheOtherIsRenamed(t *testing.T) {
 	})
 }
 
+func TestRenameBetweenExchangedNamesFails(t *testing.T) {
+	runTwoSites(t, func(_ *testing.T, alice, _, remote *testClient) {
+		names := []string{"E2024001", "E2024001 (conflict site0)"}
+		alice.save(names[0], "own")
+		time.Sleep(500 * time.Millisecond)
+		remote.save(names[0], "other")
+		waitForSynchronization()
+		for index, source := range names {
+			file := alice.open(source, createOptions{access: security.Delete, disposition: dispositionOpen})
+			alice.requireStatus(file.tryRename(names[1-index]), wire.StatusObjectNameCollision)
+			file.close()
+		}
+		alice.requireContent(names[0], "own")
+		alice.requireContent(names[1], "other")
+	})
+}
+
 func TestReadUnderAnExchangedNameIsNoLoad(t *testing.T) {
 	runTwoSites(t, func(t *testing.T, alice, _, remote *testClient) {
 		alice.save("E2024001", "own")
