@@ -27,3 +27,12 @@ Both count only new data: a difference of generations needs no write, but counts
 - `tail -f` follows only cached appends, so longer versions of an open file keep coming, as do those of pinned files.
 - A read of a whole small file cannot be told from an application's, so it subscribes.
 - A crawler that reads whole files subscribes like any reader, for 3 versions. Exempting it was not built.
+
+One run each of `bench --suites unopened-versions`, as received bytes divided by the file's size, for 10 versions:
+
+| Profile | 700 kB | 12 MiB | 12 MiB, after a header read |
+|---|---|---|---|
+| `firm-slow`, 3 sites | 3.09 | 3.03 | 0.006 |
+| `trio` | 6.11 | 3.03 | 0.005 |
+
+The 6.11 is probably three versions that cross twice, because a gateway fetches a version whose outcome overtakes its push. That was not traced.
