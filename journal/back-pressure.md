@@ -45,6 +45,7 @@ The first six shared a machine with a load average of 80 or more where it was re
 | da52113f, with [lineages](#lineages), beside a build at the lowest priority | 8 | 3966941409986763692 | 52,037 | 3.2 s | 33 | 76 | None |
 | A draft of [7f2254ee](backlog-groups.md), beside CI, tests and a profiler, at a load average of 65 to 154 | 8 | 5966180568803151924 | 58,123 | 8.6 s | 148 | 1,038 | 45 starved editors |
 | 82c98c68, with [cheaper listings](#listings-of-conflict-copies), at a load average of 40 to 69 | 8 | 2732075031469247257 | 48,032 | 2.3 s | 0 | 0 | 2 needless copies |
+| 82c98c68, beside tests and a linter, at a load average of 50 to 120 | 8 | 2675447806892114115 | 52,081 | 4.4 s | 10, not traced | 0 | 1 duplicate. In 1 probe of a shared temporary name, a rename did not find its file. Neither is traced |
 
 The third to sixth logged the caller of each conflict copy. The changes of the third row were not run one at a time, so only the profiles tell them apart.
 
