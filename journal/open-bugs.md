@@ -41,13 +41,15 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 | K14 | 3 | Beside bulk traffic, saves took over 30 s to appear. | It needs saturated processors, and the link emulator is the suspect |
 | [K28](bugs/K28.md) | 3 | Without a relay, a very large file can take over 30 s to reach another office. Partly fixed. | A test would measure the machine's speed |
 | [K32](bugs/K32.md) | 3 | Hanging reads of intents delay changes once, by 10 s for each 64. Partly fixed. | The delay was calculated and never seen |
+| [review-4](pattern-prefetch.md#policies) | 3 | Prefetches waste 2.1 bytes for each byte of a mixed load, where the target is 1. | `ComparePolicies` prints it, and nothing asserts it |
+| [notices-1](unproven-saves.md) | 3 | 24 of 25 files that one user saved twice got an unproven save. | A scenario expects that notice |
 | [scale-1](bugs/scale-1.md) | 3 | After the rename of a tree under load, a site has one unexpected file. | It was seen once, and 40 reruns did not repeat it |
 
 ## Remainders without a test
 
 The tests of these bugs pass, and each file in [`bugs/`](bugs) describes a narrower case that remains. Nobody has written a test for it yet, unless a reason follows.
 
-clients3-9, saves8-5, core6-7, spec-5, default-4, K23, core2-3, pilot-2, dashboard-4, seeds-12, stall2-4, sessions-3, sessions-4, review-2, saves5-9, clients6-14, clients-7, clients1-12, edits2-4, order-1, pairs4-2 and seeds-9107884. migrate-7 has no script at all. Those of clients6-1 and clients6-2 are closed by reasoning only.
+clients3-9, saves8-5, core6-7, spec-5, default-4, K23, core2-3, pilot-2, dashboard-4, seeds-12, stall2-4, sessions-3, sessions-4, review-2, saves5-9, resolve-1, clients6-4, clients6-14, clients-7, clients1-12, edits2-4, order-1, pairs4-2 and seeds-9107884. migrate-7 has no script at all. Those of clients6-1 and clients6-2 are closed by reasoning only.
 Those of K29 and other-7 did not reproduce on real processes, and those of [seeds-6](bugs/seeds-6.md), [clients4-6](bugs/saves3-5.md) and [clients6-7](bugs/clients6-6.md) not reliably.
 operator2-7 takes 9 minutes to show. K47's two gateways with one name break no check.
 
@@ -55,6 +57,9 @@ operator2-7 takes 9 minutes to show. K47's two gateways with one name break no c
 
 Models saw these in their fuzzers and recorded histories, and had no time to reduce them to a script or to rule out their harness.
 
+- In one slow run, four creates of a temporary name got `NAME_COLLISION`. In one 1,000-fault check, the rename of a shared temporary name did not find its file.
+- An office received six unopened versions of a 700 kB file instead of three, in one run.
+- `outage_stat_gives_unserved_size.py` failed a precondition under load, once.
 - Four replayed reads got `END_OF_FILE` where Samba succeeded. [K50](bugs/K50.md) has a harmless cause that fits, but it was not checked against the captures.
 - In an outage, a listed size went back to that of the cached version, twice. See [clients1-12](bugs/clients1-12.md).
 - A write failed after a takeover, once. It is probably [pairs1-1](bugs/pairs1-1.md).
@@ -70,7 +75,7 @@ Models saw these in their fuzzers and recorded histories, and had no time to red
 - An open new file, or flushes under a lock, hid a remote save for over 30 s.
 - Chains of renames through another office's names left up to 32 duplicates, and one lost a racing tag.
 - The fix of tools3-3 added a needless copy of unedited content in 8 of 80 races. A stale patch that writes the colleague's bytes again and adds to them got no copy.
-- At 82c98c68, five of 10,000 seeds of `simulate --smb` failed and were not traced to a cause: 2663 and 4084 (a cache held two saves), 3018 (a closed save was only in history), 6289 and 9779 (a read missed a save of its office).
+- At 82c98c68, five of 10,000 seeds of `simulate --smb` failed and were not traced to a cause: 2663 and 4084 (a cache held two saves), 3018 (a closed save was only in history), 6289 and 9779 (a read missed a save of its office). Nor were nine seeds at 5586ea88.
 - A fuzzer of imports and ACLs flagged one possible leak.
 
 ## Weaknesses of the checks

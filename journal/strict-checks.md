@@ -149,8 +149,10 @@ A model that wrote none of these changes read the changes to existing tests, scr
 | `TestCompactionChangesNoMerge` failed, and was made to ignore overwritten versions | Compaction does drop that report. The old demand is an expected failure, review-3: `open_files/compaction_drops_report_of_mixed_save.py`. No fix was tried |
 | The SMB oracle counted a closed save as kept if one of its pages was in an excused mix | A report must hold the whole save. Seeds 1 to 1,500 give the same results |
 | It excused every empty file once a save of any file could be partial | Only that document's |
+| `TestColdWorkloadsMeetTheirLimits` failed with 1,630 MB of waste, and its limit rose from 1,611 to 1,761 MB | **Not restored.** Both are within the manual's budget, and neither checks the target. The waste is listed as review-4 |
 
 The SMB oracle still skips its checks of mixes and own saves for a descriptor whose client has left a break unacknowledged, and does not count those.
+After seeds failed, its excuses for three open bugs were extended from reads to caches, and its Linux model got the kernel's FLUSH in a truncating open. Both are justified, but the second shifted five untraced failing seeds, which now pass.
 Its mutation of incidental CLOSEs was replaced because no seed failed.
 
 ### As strict, or justified
@@ -163,6 +165,7 @@ Its mutation of incidental CLOSEs was replaced because no seed failed.
 | `UNPROVEN_SAVE` in six scenarios and `TestDecide` | The two scenarios in which it replaces a notice have none under 9e351ba's rule. One scenario now accepts a needless notice, which is K19 |
 | `TestReopenByNameFailsAfterAnotherClientsSave`, `TestOnlyASessionThatBeginsInASplitIsSuspected` | Each refuses one more mix, and demands a needless error that the known issues list |
 | Two scripts mark their huge files as sparse | A file that cannot fit is now refused when its size is set. Their contents and assertions are the same |
+| `exchanged_names_fail_file_manager.py` checks a rename's status | It has the same demand, and a refusal is now a failure instead of a harness error |
 | Comparisons omit `ResponseTime` | The field is new, and differs for each response |
 | `TestMissingJournalSegmentsAreReportedByPath`, `TestPairLosesNoSave`, tests that were skipped | Stricter |
 
