@@ -13,6 +13,7 @@ import (
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
 	"sitefs/internal/replication/replica"
+	"sitefs/internal/storage/cache"
 	"sitefs/internal/storage/record"
 )
 
@@ -22,6 +23,8 @@ type fileHandle struct {
 	node       *node
 	client     Client
 	wasCreated bool
+	// reader tells the cache which reads of the data belong together.
+	reader *cache.Reader
 	// openedKey is the name that the client asked for. The file may have been renamed since.
 	openedKey namespace.Key
 	openTime  time.Time
@@ -78,6 +81,7 @@ type fileHandle struct {
 func (v *Volume) newFileHandle(client Client, target location, stream string, file *node, opened *record.Version) *fileHandle {
 	file = v.acquireFile(file, target.key, cmp.Or(opened.GetName(), target.name), opened)
 	h := &fileHandle{volume: v, node: file, client: client, openedKey: target.key, spelling: target.spelling, openTime: v.now(), stream: stream}
+	h.reader = v.config.Cache.NewReader(string(client.GUID[:]) + client.User)
 	if file.ownsVersion(opened) {
 		h.opened = opened
 	}
@@ -254,6 +258,7 @@ func (h *fileHandle) finish(ctx context.Context, save func(context.Context) erro
 	b, pinned, mayHaveWritten := h.branch, h.pinned, h.canWrite || h.hasWritten
 	hasWritten := h.hasWritten || h.cacheWriter != nil
 	h.isClosed = true
+	h.reader.Close()
 	defer v.config.Cache.Release(h.appended.version.GetContent())
 	if lostErr := h.checkEpoch(); lostErr != nil && h.session.isDirty() {
 		save = func(ctx context.Context) error { return errors.Join(lostErr, h.saveOnAbort(ctx)) }

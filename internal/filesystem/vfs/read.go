@@ -7,6 +7,7 @@ import (
 
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
+	"sitefs/internal/storage/cache"
 	"sitefs/internal/storage/record"
 )
 
@@ -27,7 +28,11 @@ func (h *fileHandle) ReadAt(ctx context.Context, buffer []byte, offset int64) (c
 	if offset < 0 {
 		return 0, fmt.Errorf("read at offset %d, expected at least 0", offset)
 	}
-	if count, err = h.readAndObserve(ctx, buffer, min(offset, MaxFileSize)); err != nil {
+	readCtx := ctx
+	if h.getStream() == "" {
+		readCtx = cache.WithReader(ctx, h.reader)
+	}
+	if count, err = h.readAndObserve(readCtx, buffer, min(offset, MaxFileSize)); err != nil {
 		return 0, err
 	}
 	if offset == 0 {

@@ -160,6 +160,8 @@ type Cache struct {
 	// throttleTime is when the store last throttled a download, or nil.
 	throttleTime atomic.Pointer[time.Time]
 
+	readHistory readHistory
+
 	hitBytes, missBytes, fetchedBytes, uploadedBytes, reusedBytes atomic.Int64
 
 	// mu guards the fields below, and reference counts. No disk I/O happens under it.

@@ -24,7 +24,7 @@ func (c *Cache) loadEntry(ctx context.Context, content *record.Content) (*flight
 	if content.Location == nil || content.Location.IsAdopted {
 		return nil, fmt.Errorf("content %x of %d bytes has no entry object: %w", content.Hash, content.Size, ErrUnavailable)
 	}
-	f := c.requestEntry(content, priority.GetWorkBytes(ctx))
+	f := c.startEntryFlight(content, priority.GetWorkBytes(ctx), isSpeculation(ctx))
 	return f, c.observeError(content, c.waitForFlight(ctx, f))
 }
 
@@ -70,17 +70,30 @@ func (c *Cache) wakePushWaiters(viewKey slab.Key, manifest *record.Manifest, ite
 	}
 }
 
-func (c *Cache) requestEntry(content *record.Content, workBytes int64) *flight {
+func makeEntryKey(content *record.Content) slab.Key {
 	location := content.Location
-	key := makeItemKey("e", slices.Concat(content.Hash, []byte(location.VersionId+"\x00"+location.Key)), uint64(content.Size))
+	return makeItemKey("e", slices.Concat(content.Hash, []byte(location.VersionId+"\x00"+location.Key)), uint64(content.Size))
+}
+
+// joinFlight returns the flight of key. If that is new, the caller must run and finish it.
+func (c *Cache) joinFlight(key slab.Key, isSpeculative bool) (f *flight, isNew bool) {
 	c.mu.Lock()
-	f := c.flights[key]
-	isNew := f == nil
-	if isNew {
-		f = c.newFlight()
-		c.flights[key] = f
+	defer c.mu.Unlock()
+	if f = c.flights[key]; f != nil {
+		return f, false
 	}
-	c.mu.Unlock()
+	f = c.newFlight()
+	c.flights[key], f.isSpeculative = f, isSpeculative
+	return f, true
+}
+
+func (c *Cache) requestEntry(content *record.Content, workBytes int64) *flight {
+	return c.startEntryFlight(content, workBytes, false)
+}
+
+func (c *Cache) startEntryFlight(content *record.Content, workBytes int64, isSpeculative bool) *flight {
+	location, key := content.Location, makeEntryKey(content)
+	f, isNew := c.joinFlight(key, isSpeculative)
 	if isNew {
 		c.startTask(func() {
 			ctx, cancel := c.config.Runtime.WithTimeout(c.lifetime, transferTimeout)

@@ -49,6 +49,8 @@ type flight struct {
 	err        error
 	chunks     map[slab.Key][]byte
 	view       *view // Only for an entry object.
+	// isSpeculative is set if the flight began for a prefetch or a scan. It does not change.
+	isSpeculative bool
 	// packID is the pack that the flight reads, if any. Guarded by Cache.mu.
 	packID []byte
 }
@@ -67,7 +69,7 @@ func (c *Cache) newFlight() *flight {
 // finishFlight caches items before it unregisters keys, so that a reader finds one or the other.
 func (c *Cache) finishFlight(f *flight, keys []slab.Key, items []slab.Item, err error) {
 	if f.err = err; err == nil && c.lifetime.Err() == nil {
-		c.cacheItems(items...)
+		c.cacheFlightItems(f, items)
 	}
 	c.mu.Lock()
 	for _, key := range keys {
@@ -96,6 +98,7 @@ func (c *Cache) waitForFlight(ctx context.Context, f *flight) error {
 			return fmt.Errorf("%w: %w for %s", ErrUnavailable, objectstore.ErrThrottled, waited)
 		}
 	}
+	c.recordFlightUse(ctx, f)
 	return f.err
 }
 
@@ -151,7 +154,7 @@ func (r *chunkRequest) canAppend(chunk *record.Chunk, maxBytes int64) bool {
 
 // requestChunks returns a flight for each of the chunks at indexes. windowBytes, if not nil, is the
 // part of the download window that the caller holds. It is released as the requests end.
-func (c *Cache) requestChunks(v *view, indexes []int, workBytes int64, windowBytes *int64) []*flight {
+func (c *Cache) requestChunks(v *view, indexes []int, workBytes int64, windowBytes *int64, isSpeculative bool) []*flight {
 	var requests []*chunkRequest
 	maxBytes := c.config.FetchBytes
 	if windowBytes != nil {
@@ -169,7 +172,7 @@ func (c *Cache) requestChunks(v *view, indexes []int, workBytes int64, windowByt
 			request := requests[len(requests)-1]
 			request.members, request.size = append(request.members, chunk), request.size+chunk.StoredSize
 			request.costBytes += getCostBytes(chunk)
-			request.packID = chunk.PackId
+			request.packID, request.isSpeculative = chunk.PackId, isSpeculative
 			c.flights[key] = request.flight
 		}
 		flights[position] = c.flights[key]

@@ -16,6 +16,8 @@ type readAhead struct {
 	runStart, runEnd int64
 	// hasMissed is set by a cache miss. Reading cached content looks nothing up in advance.
 	hasMissed bool
+	// isSpeculative is set while the reader is scanning.
+	isSpeculative bool
 	// The chunks from nextIndex to endIndex are still to be requested, by one task at a time.
 	nextIndex, endIndex int
 	isRunning           bool
@@ -32,6 +34,7 @@ func (c *Cache) ReadAt(ctx context.Context, content *record.Content, buffer []by
 		defer c.releaseLocal(local.id)
 		err = c.readExtents(ctx, local.extents.getRange(offset, offset+int64(len(buffer))), buffer)
 	} else if content, err = c.requireStored(content); err == nil {
+		getReader(ctx).recordRead(content, offset, int64(len(buffer)))
 		err = c.readStored(ctx, content, buffer, offset)
 	}
 	if err != nil {
@@ -53,7 +56,7 @@ func (c *Cache) readStored(ctx context.Context, content *record.Content, buffer 
 }
 
 func (c *Cache) readThroughEntry(ctx context.Context, content *record.Content, buffer []byte, offset int64) error {
-	loaded, err := c.loadEntryOrPush(objectstore.WithForeground(ctx), content)
+	loaded, err := c.loadEntryForRead(objectstore.WithForeground(ctx), content, offset+int64(len(buffer)))
 	if err != nil {
 		return err
 	}
@@ -73,7 +76,7 @@ func (c *Cache) readView(ctx context.Context, v *view, buffer []byte, offset int
 		if data := entry.getChunk(v.getChunkKey(index)); data != nil {
 			copy(target, data[chunkOffset:])
 			c.missBytes.Add(int64(len(target)))
-		} else if c.items.ReadAt(v.getChunkKey(index), target, chunkOffset) {
+		} else if c.items.ReadAt(v.getChunkKey(index), target, chunkOffset, getUse(ctx)) {
 			c.hitBytes.Add(int64(len(target)))
 		} else if v.isInline(index) {
 			return errEntryNeeded
@@ -83,9 +86,9 @@ func (c *Cache) readView(ctx context.Context, v *view, buffer []byte, offset int
 	}
 	var flights []*flight
 	if len(missing) > 0 {
-		flights = c.requestChunks(v, missing, v.requestedBytes.Load(), nil)
+		flights = c.requestChunks(v, missing, v.requestedBytes.Load(), nil, isSpeculation(ctx))
 	}
-	c.advanceReadAhead(v, offset, end, len(missing) > 0)
+	c.advanceReadAhead(v, offset, end, len(missing) > 0 && !getReader(ctx).IsReadingHeader(), isSpeculation(ctx))
 	for position, index := range missing {
 		if err := c.waitForFlight(objectstore.WithForeground(ctx), flights[position]); err != nil {
 			return err
@@ -99,7 +102,7 @@ func (c *Cache) readView(ctx context.Context, v *view, buffer []byte, offset int
 
 // advanceReadAhead records a read of [start, end), and extends the range that is fetched in advance
 // in proportion to the length of the sequential run, so that random reads fetch little extra.
-func (c *Cache) advanceReadAhead(v *view, start, end int64, hasMissed bool) {
+func (c *Cache) advanceReadAhead(v *view, start, end int64, hasMissed, isSpeculative bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	tolerance := 8 * (end - start)
@@ -107,7 +110,7 @@ func (c *Cache) advanceReadAhead(v *view, start, end int64, hasMissed bool) {
 		v.readAhead = readAhead{runStart: start, runEnd: start, isRunning: v.isRunning}
 	}
 	isSequential := v.runEnd > v.runStart || start == 0
-	v.runEnd, v.hasMissed = max(v.runEnd, end), v.hasMissed || hasMissed
+	v.runEnd, v.hasMissed, v.isSpeculative = max(v.runEnd, end), v.hasMissed || hasMissed, isSpeculative
 	if !v.hasMissed || !isSequential {
 		return
 	}
@@ -130,12 +133,15 @@ func (c *Cache) runReadAhead(v *view) {
 		first, end := v.nextIndex, v.findBatchEnd(v.nextIndex, v.endIndex, c.config.FetchBytes)
 		v.nextIndex = end
 		v.isRunning = first < end && c.lifetime.Err() == nil && c.config.IsStoreReachable()
-		isRunning := v.isRunning
+		isRunning, ctx := v.isRunning, c.lifetime
+		if v.isSpeculative {
+			ctx = WithSpeculation(ctx)
+		}
 		v.mu.Unlock()
 		if !isRunning {
 			return
 		}
-		_, _ = c.prefetchChunks(priority.AddWork(c.lifetime, v.requestedBytes.Load()), v, first, end, v.manifest.Size-v.offsets[first]) // A reader that needs the chunks retries.
+		_, _ = c.prefetchChunks(priority.AddWork(ctx, v.requestedBytes.Load()), v, first, end, v.manifest.Size-v.offsets[first]) // A reader that needs the chunks retries.
 	}
 }
 
@@ -162,7 +168,7 @@ func (c *Cache) prefetchChunks(ctx context.Context, v *view, first, end int, rem
 	if err := c.downloadWindow.Acquire(ctx, size, remainingBytes); err != nil {
 		return nil, err
 	}
-	return c.requestChunks(v, missing, priority.GetWorkBytes(ctx), &size), nil
+	return c.requestChunks(v, missing, priority.GetWorkBytes(ctx), &size, isSpeculation(ctx)), nil
 }
 
 // Fetch brings all of content into the cache, as far as the cache can hold it.

@@ -171,13 +171,15 @@ func (c *Cache) HasSpaceForItems() bool {
 }
 
 // cacheItems adds items if the disk has space. Failure only costs a later fetch.
-func (c *Cache) cacheItems(items ...slab.Item) {
+func (c *Cache) cacheItems(items ...slab.Item) { c.putItems(c.items.Put, items) }
+
+func (c *Cache) putItems(put func(...slab.Item) error, items []slab.Item) {
 	if c.getFreeBytes() < c.config.MinFreeBytes {
 		c.evictItems(2*c.config.MinFreeBytes, false) // The caller may hold a lock. Run evicts the rest.
 	}
 	if c.getFreeBytes() < c.config.MinFreeBytes {
 		c.hasDroppedItems.Store(true)
-	} else if err := c.items.Put(items...); err != nil {
+	} else if err := put(items...); err != nil {
 		c.hasDroppedItems.Store(true)
 		c.config.Logger.Warn("cannot write to the cache", "error", err)
 	}

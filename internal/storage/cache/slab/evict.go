@@ -47,20 +47,8 @@ func (s *Store) evictNextFile(isDiskLow, isFirst, maySync bool, isRequired map[K
 	if !isDiskLow && unpinnedBytes <= max(s.config.MaxBytes-sizes[queuePinned], s.config.MaxBytes/10) {
 		return true, nil
 	}
-	source := queueProtected
-	switch {
-	case isFirst && sizes[queuePinned] > 0:
-		source = queuePinned // Each round examines one of these files for items that were unpinned.
-	case unpinnedBytes == 0:
-		return true, nil
-	case sizes[queueProbation] > unpinnedBytes/4:
-		source = queueProbation
-	}
-	file, exists := queuedFile{queue: source}, false
-	err = s.scanPrefix(makeKey(tableQueue, []byte{byte(source)}), func(key, value []byte) bool {
-		file.order, file.fileID, file.size, exists = readNumber(key[3:], 0), readNumber(value, 0), int64(readNumber(value, 1)), true
-		return false
-	})
+	s.applyDeferredUses()
+	file, exists, err := s.chooseVictim(isFirst)
 	if err != nil || !exists {
 		return true, err
 	}
@@ -68,6 +56,28 @@ func (s *Store) evictNextFile(isDiskLow, isFirst, maySync bool, isRequired map[K
 		return true, nil
 	}
 	return false, err
+}
+
+// chooseVictim returns the next file to examine. It requires mu.
+func (s *Store) chooseVictim(isFirst bool) (file queuedFile, exists bool, err error) {
+	sizes, speculative := &s.state.QueueBytes, s.findSpeculativeVictim()
+	probationBytes := sizes[queueProbation] - s.speculativeBytes
+	switch {
+	case isFirst && sizes[queuePinned] > 0:
+		file.queue = queuePinned // Each round examines one of these files for items that were unpinned.
+	case speculative != nil:
+		return speculative.queuedFile, true, nil
+	case probationBytes > (probationBytes+sizes[queueProtected])/4:
+		file.queue = queueProbation
+	default:
+		file.queue = queueProtected
+	}
+	err = s.scanPrefix(makeKey(tableQueue, []byte{byte(file.queue)}), func(key, value []byte) bool {
+		file.order, file.fileID, file.size = readNumber(key[3:], 0), readNumber(value, 0), int64(readNumber(value, 1))
+		exists = s.findSpeculativeFile(file.fileID) < 0
+		return !exists
+	})
+	return file, exists, err
 }
 
 // evictFile moves a file that is mostly worth keeping to the end of a queue. Otherwise it copies the
@@ -85,20 +95,26 @@ func (s *Store) evictFile(file queuedFile, maySync bool, isRequired map[Key]bool
 			reusedBytes += item.checksums.Size
 		}
 	}
-	if current := s.appenders[file.queue]; current != nil && current.fileID == file.fileID {
-		s.closeAppender(file.queue)
+	for target, current := range s.appenders {
+		if current != nil && current.fileID == file.fileID {
+			s.closeAppender(queue(target))
+		}
+	}
+	reusedQueue := queueProtected
+	if s.findSpeculativeFile(file.fileID) >= 0 {
+		reusedQueue = queueProbation // Its items may have been read only once.
 	}
 	switch {
 	case 2*pinnedBytes > file.size:
 		return s.requeueFile(file, queuePinned, nil)
 	case 2*(pinnedBytes+reusedBytes) > file.size:
-		return s.requeueFile(file, queueProtected, members)
+		return s.requeueFile(file, reusedQueue, members)
 	case !maySync && pinnedBytes+reusedBytes > 0:
 		return errSyncNeeded
 	case s.copyMembers(members, queuePinned, func(item member) bool { return item.isPinned }) != nil:
 		return s.requeueFile(file, queuePinned, nil)
 	}
-	if err := s.copyMembers(members, queueProtected, func(item member) bool { return item.isReused && !item.isPinned }); err != nil {
+	if err := s.copyMembers(members, reusedQueue, func(item member) bool { return item.isReused && !item.isPinned }); err != nil {
 		s.config.Logger.Warn("cannot keep reused cache items", "error", err)
 	}
 	if pinnedBytes+reusedBytes > 0 {

@@ -29,6 +29,8 @@ const (
 	queueProtected
 	queuePinned
 	queueCount
+	// appenderSpeculative is an index of Store.appenders and no queue. Its files are in queueProbation.
+	appenderSpeculative = queueCount
 )
 
 type state struct {
@@ -157,5 +159,6 @@ func (s *Store) growFile(batch *kv.Batch, file *queuedFile, addedBytes int64) {
 
 func (s *Store) dequeueFile(batch *kv.Batch, file queuedFile) {
 	s.state.QueueBytes[file.queue] -= file.size
+	s.removeSpeculativeFile(file)
 	batch.Delete(file.getKey())
 }

@@ -55,8 +55,9 @@ type Statistics struct{ UsedBytes, PinnedBytes, EvictedBytes, DamagedCount int64
 // appender is the file that receives the items of a queue.
 type appender struct {
 	queuedFile
-	handle  platform.File
-	isDirty bool
+	handle     platform.File
+	isDirty    bool
+	appendTime time.Time
 }
 
 // Store is safe for concurrent use. Reads take no lock that is held during a write or an eviction.
@@ -67,7 +68,7 @@ type Store struct {
 
 	mu               sync.Mutex
 	state            state
-	appenders        [queueCount]*appender
+	appenders        [appenderSpeculative + 1]*appender
 	unsyncedFiles    []platform.File // Of former appenders. Sync closes them.
 	isDirectoryDirty bool
 	// hasUnsyncedCommits is set by a commit, and cleared when a sync starts.
@@ -75,6 +76,11 @@ type Store struct {
 	// hasSyncFailed keeps this process from recording that the files are synced.
 	hasSyncFailed bool
 	buffer        []byte
+	// speculativeFiles are in the order of their creation. speculativeBytes is their total size.
+	speculativeFiles []*appender
+	speculativeBytes int64
+
+	deferredUses deferredUses
 
 	// syncLock admits one sync at a time.
 	syncLock *platform.Semaphore
@@ -124,17 +130,17 @@ func (s *Store) Contains(key Key) bool {
 }
 
 // ReadAt fills buffer from offset in an item, and returns false if the item is absent or damaged.
-func (s *Store) ReadAt(key Key, buffer []byte, offset int64) bool {
-	_, isRead := s.readItem(key, func(int64) []byte { return buffer }, offset)
+func (s *Store) ReadAt(key Key, buffer []byte, offset int64, use Use) bool {
+	_, isRead := s.readItem(key, func(int64) []byte { return buffer }, offset, use)
 	return isRead
 }
 
 // Get returns a whole item, and false if it is absent or damaged.
 func (s *Store) Get(key Key) ([]byte, bool) {
-	return s.readItem(key, func(size int64) []byte { return make([]byte, size) }, 0)
+	return s.readItem(key, func(size int64) []byte { return make([]byte, size) }, 0, UseOrdinary)
 }
 
-func (s *Store) readItem(key Key, getBuffer func(size int64) []byte, offset int64) ([]byte, bool) {
+func (s *Store) readItem(key Key, getBuffer func(size int64) []byte, offset int64, use Use) ([]byte, bool) {
 	for {
 		found, exists := s.getLocation(key)
 		if !exists {
@@ -143,7 +149,7 @@ func (s *Store) readItem(key Key, getBuffer func(size int64) []byte, offset int6
 		buffer := getBuffer(found.checksums.Size)
 		err := s.files.Read(found.fileID, found.checksums, found.offset, buffer, offset)
 		if err == nil {
-			s.recordUse(key, found)
+			s.recordUse(key, found, use)
 			return buffer, true
 		}
 		if s.dropUnreadable(key, found, err) {
@@ -155,17 +161,22 @@ func (s *Store) readItem(key Key, getBuffer func(size int64) []byte, offset int6
 // Touch counts as a read of key for eviction.
 func (s *Store) Touch(key Key) {
 	if found, exists := s.getLocation(key); exists {
-		s.recordUse(key, found)
+		s.recordUse(key, found, UseOrdinary)
 	}
 }
 
-func (s *Store) recordUse(key Key, found location) {
-	// A busy lock means an eviction, which a read does not wait for. A later read records the use.
-	if found.isReused || s.config.Runtime.Now().Sub(time.Unix(found.time, 0)).Abs() < s.config.ReuseInterval || !s.mu.TryLock() {
+func (s *Store) recordUse(key Key, found location, use Use) {
+	if found.isReused || use == UseNone {
 		return
 	}
-	defer s.mu.Unlock()
-	s.setReused(key)
+	if use == UseOrdinary && s.config.Runtime.Now().Sub(time.Unix(found.time, 0)).Abs() < s.config.ReuseInterval {
+		return
+	}
+	// A busy lock means a write or an eviction, which a read does not wait for.
+	if s.deferredUses.addKey(key); s.mu.TryLock() {
+		defer s.mu.Unlock()
+		s.applyDeferredUses()
+	}
 }
 
 // setReused requires mu.
@@ -195,11 +206,13 @@ func (s *Store) dropUnreadable(key Key, found location, cause error) bool {
 }
 
 // Put adds the items that are absent. Replacing one could lose both copies in a power loss.
-func (s *Store) Put(items ...Item) error {
+func (s *Store) Put(items ...Item) error { return s.putAbsent(queueProbation, items) }
+
+func (s *Store) putAbsent(target queue, items []Item) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	items = slices.DeleteFunc(slices.Clone(items), func(item Item) bool { return s.Contains(item.Key) })
-	return s.appendItems(queueProbation, items)
+	return s.appendItems(target, items)
 }
 
 func (s *Store) appendItems(target queue, items []Item) error {
@@ -220,7 +233,12 @@ func (s *Store) appendItems(target queue, items []Item) error {
 		s.buffer = data
 	}
 	if _, err = file.handle.WriteAt(data, file.size); err == nil {
-		s.indexItems(&batch, file.fileID, located)
+		file.appendTime = s.config.Runtime.Now()
+		useTime := file.appendTime.Unix()
+		if target == appenderSpeculative {
+			useTime, s.speculativeBytes = 0, s.speculativeBytes+int64(len(data))
+		}
+		s.indexItems(&batch, file.fileID, located, useTime)
 		s.growFile(&batch, &file.queuedFile, int64(len(data)))
 		file.isDirty = true
 	}
@@ -241,7 +259,11 @@ func (s *Store) prepareAppender(batch *kv.Batch, target queue) (*appender, error
 	if err != nil {
 		return nil, err
 	}
-	s.appenders[target] = &appender{queuedFile: s.enqueueFile(batch, target, s.state.NextFileID, 0), handle: handle}
+	file, fileQueue := &appender{handle: handle}, target
+	if target == appenderSpeculative {
+		s.speculativeFiles, fileQueue = append(s.speculativeFiles, file), queueProbation
+	}
+	s.appenders[target], file.queuedFile = file, s.enqueueFile(batch, fileQueue, s.state.NextFileID, 0)
 	s.state.NextFileID++
 	s.isDirectoryDirty = true
 	return s.appenders[target], nil
@@ -253,11 +275,11 @@ func (s *Store) closeAppender(target queue) {
 	}
 }
 
-func (s *Store) indexItems(batch *kv.Batch, fileID uint64, items []FileItem) {
-	keys, now := make([]Key, len(items)), s.config.Runtime.Now().Unix()
+func (s *Store) indexItems(batch *kv.Batch, fileID uint64, items []FileItem, useTime int64) {
+	keys := make([]Key, len(items))
 	for index, item := range items {
 		keys[index] = item.Key
-		added := location{fileID: fileID, offset: item.Offset, time: now, checksums: item.Checksums}
+		added := location{fileID: fileID, offset: item.Offset, time: useTime, checksums: item.Checksums}
 		batch.Set(makeKey(tableLocation, item.Key[:]), added.encode())
 	}
 	s.unsynced.add(keys)
@@ -276,7 +298,7 @@ func (s *Store) Adopt(path string, size int64, items []FileItem) error {
 	s.isDirectoryDirty = true
 	var batch kv.Batch
 	s.enqueueFile(&batch, queueProbation, fileID, size)
-	s.indexItems(&batch, fileID, items)
+	s.indexItems(&batch, fileID, items, s.config.Runtime.Now().Unix())
 	defer s.reportAdded(items)
 	return s.commit(&batch)
 }
@@ -289,7 +311,7 @@ func (s *Store) Statistics() Statistics {
 // Close syncs the Store and closes its files.
 func (s *Store) Close() error {
 	s.mu.Lock()
-	for target := range queueCount {
+	for target := range appenderSpeculative + 1 {
 		s.closeAppender(target)
 	}
 	s.mu.Unlock()
