@@ -28,7 +28,6 @@ func (h *fileHandle) ReadAt(ctx context.Context, buffer []byte, offset int64) (c
 	if offset < 0 {
 		return 0, fmt.Errorf("read at offset %d, expected at least 0", offset)
 	}
-	h.traceRead(ctx, offset, int64(len(buffer)))
 	readCtx := ctx
 	if h.getStream() == "" {
 		readCtx = cache.WithReader(ctx, h.reader)

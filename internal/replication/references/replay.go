@@ -14,10 +14,6 @@ const (
 	windowGrowthFactor = 4
 )
 
-// ComputeMaxWindowBytes returns Config.MaxWindowBytes for a cache of cacheBytes. A large file takes two round trips,
-// so 128 MiB fill a link of 2 Gbit/s at 250 ms.
-func ComputeMaxWindowBytes(cacheBytes int64) int64 { return min(128<<20, cacheBytes/8) }
-
 // lookup is a request to replay the list of a document, if it has one, for a trace.
 type lookup struct {
 	trace      *trace
