@@ -57,3 +57,7 @@ The tree missed warm + 3 s in that run. Not measured: packet links, imported fil
 
 - A read that joins a running prefetch keeps that request's low priority at the relay.
 - A relay request for many objects. 256 requests of 64 KiB already cover the bandwidth-delay product.
+
+## Lists from other offices
+
+b7fc8d2a and 1e753796 store the files that a device read after a document, and fetch them in other offices. They were not tested together with this engine, so the commits after the second remove them again.
