@@ -60,4 +60,11 @@ The tree missed warm + 3 s in that run. Not measured: packet links, imported fil
 
 ## Lists from other offices
 
-b7fc8d2a and 1e753796 store the files that a device read after a document, and fetch them in other offices. They were not tested together with this engine, so the commits after the second remove them again.
+b7fc8d2a and 1e753796 store the files that a device read after a document, and fetch them in other offices. They were not tested together with this engine, so ee273900 removes the second. The package of the first remains, and no gateway writes or reads a list.
+
+## Browsing
+
+A device's earlier handles predict whether it reads only headers, or scans. In scenarios, headers of 32 KiB then download 3.14 times their size, against 30 times in `cold-browsing` before, and two crawlers over three times the cache evict no file of the working set.
+Files up to 256 KiB, imported files and tiny headers exceed 4 times. A device counts as scanning only after a quarter of the cache or 16 GiB. `Cache.Prefetch` does not use `WithSpeculation` yet, so unread prefetches are not evicted first.
+
+a369c147 began small streams in the metadata and the offline attribute, and was removed. Reads did not use the inline bytes, and 21 of 25 seeds failed because the simulation compares the attribute, which differs by site.
