@@ -8,3 +8,4 @@
 - **Test:** None shows it reliably.
 - **With an upgrade from 9e351ba:** The test failed in one of six runs, at d3b7ad09 and a load average of about 80, with 993 saves and no loss. It was not traced, and resembles [check-7](check-7.md):
   `P2 needless conflict copy: file000 (conflict site02).dwg holds [save at site02, style backup], which lost no collision`.
+- **Again:** At ae41e1ff the rolling upgrade failed with 2 needless copies among 106, in 908 saves, and lost nothing. It had passed at 59f3ab26 and 8c439cb4. The copies were not traced.
