@@ -6,3 +6,4 @@
 - **Fix:** Downloads do so too. A reader still gives up in an outage, by the silence of the store.
 - **Test:** `link_pauses_restart_downloads.py`.
 - **Cost:** A long download leaves a hung relay up to 6 s later.
+- **Intermittent:** The script failed in CI at ae41e1ff, and in 1 of 3 runs without f5b78481. In 16 parallel runs each, it then failed 1 times at that code and 0 times at 9e351ba. The cause is not traced.
