@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -14,6 +15,7 @@ import (
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
 	"sitefs/testbed/cluster"
+	"sitefs/testbed/store"
 )
 
 func TestRestoreOfAUserLooksPastAnEarlierRestore(t *testing.T) {
@@ -111,6 +113,28 @@ func TestRestoreReplacesAnEditThatWaitsForARepair(t *testing.T) {
 	defer cancel()
 	output, err := f.NewProductCommand(ctx, "restore", "model", "--at", at, "--config", f.GetServingGateway(0).ConfigFile).CombinedOutput()
 	require.NoError(t, err, "%s", output)
+	f.connect(0, "alice").waitForContent("model", "intact")
+}
+
+func TestRestoreWaitsUntilTheUploaderFindsTheDamageThatAReaderReported(t *testing.T) {
+	t.Parallel()
+	f := launchFixture(t, cluster.Options{NoDelay: true, SiteCount: 1, NoSequencer: true})
+	f.connect(0, "alice").save("model", "intact")
+	f.saveWithoutPacks("model")
+	intact := query[[]api.Version](f, 0, "versions", "model")[1]
+	editor := f.connectRaw(0, "alice")
+	file := editor.Call(smbtest.NewCreate(smbtest.Create{
+		Name: "model", Access: security.FileReadData | security.FileWriteData, Disposition: smbtest.DispositionOpen,
+	})).FileID()
+	require.NotEqual(t, wire.StatusSuccess, editor.Call(smbtest.NewRead(file, 0, 4096)).Status)
+	f.waitForReport(0, api.KindDamagedContent, "model")
+	// The latency delays the uploader's report until the restore has started.
+	require.NoError(t, f.SetStoreFaults(t.Context(), store.Faults{LatencyMilliseconds: 300}))
+	require.Equal(t, wire.StatusSuccess, editor.Call(smbtest.NewWrite(file, 1000, []byte("edit"))).Status)
+	require.Equal(t, wire.StatusSuccess, editor.Call(smbtest.NewClose(file)).Status)
+	request := fmt.Sprintf(`{"path": "model", "version_id": %q}`, intact.ID)
+	_, response := f.sendRequest(0, string(api.Restore), request, "Authorization", "Bearer "+f.readToken(0, api.AdminTokenFileName))
+	require.Contains(t, response, `"restored_count":1`)
 	f.connect(0, "alice").waitForContent("model", "intact")
 }
 

@@ -168,14 +168,18 @@ func (s *Service) findPastClockErrors(ctx context.Context, instant time.Time) ma
 	return offsets
 }
 
-// omitDamagedFiles returns changeIDs without the changes of the files in reports, whose repair may never come.
+// omitDamagedFiles returns changeIDs without the changes of the files whose upload waits for a repair, which may never come.
+// A reader's report of the stored version does not show that: a pending save may not need the damaged bytes.
 func (s *Service) omitDamagedFiles(changeIDs []uint64, reports []*record.Report) []uint64 {
 	isDamaged := map[uint64]bool{}
 	for _, report := range reports {
 		_ = s.site.Replica.Read(func(view *replica.View) error {
 			key := namespace.NewKey(report.DirectoryId, report.Name)
-			for _, change := range slices.Concat(view.GetQueue(key), view.GetSuperseded(key)) {
-				isDamaged[change.Id] = true
+			changes := slices.Concat(view.GetQueue(key), view.GetSuperseded(key))
+			if slices.ContainsFunc(changes, func(change *record.Change) bool { return restore.IsReportOfSave(report, change.GetFile().GetVersion()) }) {
+				for _, change := range changes {
+					isDamaged[change.Id] = true
+				}
 			}
 			return nil
 		})

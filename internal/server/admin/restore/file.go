@@ -174,7 +174,12 @@ func (j *Job) checkReadable(ctx context.Context, version *record.Version) error 
 
 // awaitsRepair reports whether pending is an edit that cannot be stored until its base is repaired.
 func (j *Job) awaitsRepair(pending *record.Version) bool {
-	return slices.ContainsFunc(j.DamageReports, func(report *record.Report) bool { return report.Id == ^pending.SaveId })
+	return slices.ContainsFunc(j.DamageReports, func(report *record.Report) bool { return IsReportOfSave(report, pending) })
+}
+
+// IsReportOfSave reports whether report is the uploader's report that pending waits for a repair.
+func IsReportOfSave(report *record.Report, pending *record.Version) bool {
+	return report.Id == ^pending.GetSaveId()
 }
 
 func (j *Job) findTarget(ctx context.Context, t task) (history.Version, error) {
