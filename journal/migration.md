@@ -53,3 +53,7 @@ the gateway's rate of durable saves. A repeated run takes three times as long as
 ## What a client cannot see
 
 Share permissions, vetoed files, names in another character set (migrate-7), and where a link that Samba follows really leads. The manual lists them as limits.
+
+An attempt at migrate-7 looked for any trace of such files. A directory of Samba 4.17 held one ordinary file, a Latin-1 name, a vetoed file and a dangling link.
+All six listing classes that it accepts (1, 2, 3, 12, 37 and 38) returned only the ordinary file, patterns for the Latin-1 name found nothing, and the directory's size, allocation and link count were 0, 0 and 1.
+A delete of the directory might tell, but only of one that looks empty, and a migration must not change its source. So the source's own clients never saw these files either, and the limit stays.
