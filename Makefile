@@ -18,7 +18,7 @@ test-mutations:
 	go test -tags interop -count 1 -parallel 6 -timeout 70m ./test/interop/mutation
 
 test-regression: build $(patsubst %,.tools/%/bin,$(shell git rev-list --no-walk --ignore-missing --abbrev-commit --abbrev=7 $(RELEASES) 2>/dev/null))
-	test/regression/run.py --jobs 12 $(REGRESSION_FLAGS)
+	test/regression/run.py --jobs 14 $(REGRESSION_FLAGS)
 
 .tools/%/bin:
 	mkdir -p .tools/$*
