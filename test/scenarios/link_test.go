@@ -29,8 +29,10 @@ type linkFaults struct {
 	isPartitioned bool
 	latency       time.Duration
 	// refusesPuts fails every put, and failedPutCount the next so many puts of entries.
-	refusesPuts      bool
-	failedPutCount   int
+	refusesPuts    bool
+	failedPutCount int
+	// refusedKey is an object whose puts fail.
+	refusedKey       string
 	refusesPackReads bool
 	packReadDelay    time.Duration
 	// partitionsAfterPut cuts the link between the next put of an entry and its reply.
@@ -80,7 +82,7 @@ func (s linkedStore) Put(ctx context.Context, key string, body []byte, condition
 	return request(ctx, s, func() (objectstore.Version, error) {
 		var isRefused bool
 		s.link.change(func(faults *linkFaults) {
-			isRefused = faults.refusesPuts || faults.isPartitioned
+			isRefused = faults.refusesPuts || faults.isPartitioned || key == faults.refusedKey
 			if isEntry := strings.Contains(key, "entries/"); isEntry && faults.failedPutCount > 0 {
 				isRefused, faults.failedPutCount = true, faults.failedPutCount-1
 			} else if isEntry && faults.partitionsAfterPut {

@@ -3,6 +3,7 @@ package scenarios
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,6 +32,23 @@ func (g *gateway) countVisibleFiles(fileCount int) (visibleCount int) {
 		}
 	}
 	return visibleCount
+}
+
+// requireOrderedFiles requires that g shows no file without all earlier ones, except for the one with contestedNumber.
+func (g *gateway) requireOrderedFiles(fileCount, contestedNumber int) {
+	synctest.Wait()
+	missingNumber := 0
+	for number := 1; number <= fileCount; number++ {
+		entry, err := g.site.Index.GetEntry(namespace.NewKey(namespace.RootID, fmt.Sprint("f", number)))
+		require.NoError(g.cluster.t, err)
+		switch {
+		case number == contestedNumber:
+		case namespace.IsLive(entry.GetVersion()):
+			require.Zero(g.cluster.t, missingNumber, "f%d appeared before f%d", number, missingNumber)
+		default:
+			missingNumber = number
+		}
+	}
 }
 
 func TestOrderedSavesStayFreshOnASlowStore(t *testing.T) {
@@ -88,6 +106,59 @@ func TestSlowStoreKeepsTheOrderOfAGatewayThatIsCutOff(t *testing.T) {
 			}
 			c.runScript("A heal; sync; conflicts => 0")
 			require.Equal(t, 15, c.gateways[2].countVisibleFiles(15))
+		})
+	}
+}
+
+// startGroupWithLostRace runs script at A on a slow store, while B saves f5 unseen. Puts of unsentName never arrive.
+func startGroupWithLostRace(t *testing.T, setUp, script, unsentName string) *cluster {
+	c := startCluster(t, true)
+	c.runScript(setUp)
+	c.slowDownStore()
+	c.runScript("B write other v1; sync")
+	for _, refusing := range []*link{&c.sequencerLink, &c.gateways[0].link} {
+		refusing.change(func(faults *linkFaults) {
+			faults.refusedKey = bucketPrefix + namespace.NewKey(namespace.RootID, unsentName).ObjectKey()
+		})
+	}
+	c.runScript(script)
+	c.runScript("wait 3s; B write f5 racing")
+	return c
+}
+
+func formatSaves(first, last int) string {
+	var commands []string
+	for number := first; number <= last; number++ {
+		commands = append(commands, fmt.Sprintf("A write f%d v1", number))
+	}
+	return strings.Join(commands, "; ")
+}
+
+// order-2: f5 loses its race, and A is cut off after the puts of the later files except f8.
+func TestSlowStoreKeepsTheOrderAfterALostRace(t *testing.T) {
+	for delay := 12 * time.Second; delay <= 18*time.Second; delay += 3 * time.Second {
+		synctest.Test(t, func(t *testing.T) {
+			c := startGroupWithLostRace(t, "sync", formatSaves(1, 15), "f8")
+			time.Sleep(delay)
+			c.runScript("A partition")
+			for range 90 {
+				time.Sleep(time.Second)
+				c.gateways[2].requireOrderedFiles(15, 5)
+			}
+			c.runScript("C read f5 => racing; C read f15 => v1; A heal; sync; conflicts => 1")
+		})
+	}
+}
+
+// The delete must not overtake f5, so no later save may be stored either.
+func TestDeleteInAGroupWaitsForASaveThatLosesARace(t *testing.T) {
+	for delay := 9 * time.Second; delay <= 21*time.Second; delay += 3 * time.Second {
+		synctest.Test(t, func(t *testing.T) {
+			script := "A write f1 v1; A write f2 v1; A write f4 v1; A write f5 v1; A delete old; A write f3 v1; A write f4 v2"
+			c := startGroupWithLostRace(t, "share old v0", script, "f5 (conflict A)")
+			time.Sleep(delay)
+			c.runScript("A partition; wait 90s; C read f5 => racing; C exists old => true; C exists f3 => false")
+			c.runScript("A heal; sync; conflicts => 1; C exists old => false")
 		})
 	}
 }

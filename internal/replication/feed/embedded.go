@@ -12,8 +12,8 @@ import (
 // An entry object can embed the puts of its predecessors. If their gateway is cut off, a resolver makes those
 // puts instead of fencing them, so all of them appear together.
 
-// EmbedPuts returns the entry object with puts, which are in its directory and are to be made in that order.
-func EmbedPuts(object []byte, puts []EntryPut) ([]byte, error) {
+// EmbedPuts returns the entry object with puts, which are in its directory and follow those that they require.
+func EmbedPuts(object []byte, puts []EmbeddedPut) ([]byte, error) {
 	if len(puts) == 0 {
 		return object, nil
 	}
@@ -38,6 +38,7 @@ func EmbedPuts(object []byte, puts []EntryPut) ([]byte, error) {
 			Name: put.Intent.Name, BaseGeneration: put.Intent.BaseGeneration, ExpectedEtag: put.Intent.ExpectedEtag,
 			ObjectOffset: uint32(len(payload)), ObjectSize: uint32(len(put.Object)),
 		})
+		header.PutConditions = append(header.PutConditions, &record.PutCondition{Name: put.Intent.Name, RequiredNames: put.RequiredNames})
 		payload = append(payload, put.Object...)
 	}
 	return record.EncodeEntryObject(header, payload), nil
@@ -55,11 +56,11 @@ func (c *Client) completeOrFence(ctx context.Context, intent *record.Intent) (*r
 }
 
 func (c *Client) commitEmbeddedPuts(ctx context.Context, outcome *record.Entry) error {
-	_, _, payload, err := c.readEntryObject(ctx, namespace.GetEntryKey(outcome).ObjectKey(), outcome.VersionId)
+	_, header, payload, err := c.readEntryObject(ctx, namespace.GetEntryKey(outcome).ObjectKey(), outcome.VersionId)
 	if err != nil {
 		return err
 	}
-	var puts []EntryPut
+	var puts []EmbeddedPut
 	for _, reference := range outcome.Version.Predecessors {
 		end := int(reference.ObjectOffset) + int(reference.ObjectSize)
 		if end > len(payload) {
@@ -72,14 +73,13 @@ func (c *Client) commitEmbeddedPuts(ctx context.Context, outcome *record.Entry) 
 		if err != nil {
 			return err
 		}
-		puts = append(puts, put)
+		puts = append(puts, EmbeddedPut{put, listRequiredNames(header, reference.Name, puts)})
 	}
 	// This follows the reads of the entries. Once the group has applied, an empty entry is a later delete.
 	if c.config.Index.GetDeferredOutcome(namespace.GetEntryKey(outcome)).GetGeneration() != outcome.Generation {
 		return nil
 	}
-	_, err = c.commitChain(ctx, puts, maxDelegations) // A stalled sequencer would use up the resolver's whole timeout.
-	return err
+	return c.commitEmbeddedChains(ctx, puts)
 }
 
 // newEmbeddedPut returns the put of object. One that creates a file follows whatever empty entry its name has now.

@@ -11,7 +11,7 @@ func TestLateResolverDoesNotRepeatAnEmbeddedPut(t *testing.T) {
 		resolver := c.addSites(10)[0]
 		outer := resolver.newPut("first", "data")
 		var err error
-		outer.Object, err = EmbedPuts(outer.Object, []EntryPut{resolver.newPut("collected", "data")})
+		outer.Object, err = EmbedPuts(outer.Object, []EmbeddedPut{{EntryPut: resolver.newPut("collected", "data")}})
 		c.check(err)
 		c.check(resolver.CommitEntry(c.ctx, outer))
 

@@ -105,7 +105,9 @@ func TestResolverReadsAGroupOnce(t *testing.T) {
 		writer := c.addSite(10)
 		outer := writer.newPut("first", "data")
 		var err error
-		outer.Object, err = EmbedPuts(outer.Object, []EntryPut{writer.newPut("a", "data"), writer.newPut("b", "data"), writer.newPut("c", "data")})
+		outer.Object, err = EmbedPuts(outer.Object, []EmbeddedPut{
+			{writer.newPut("a", "data"), nil}, {writer.newPut("b", "data"), []string{"a"}}, {writer.newPut("c", "data"), []string{"b"}},
+		})
 		c.check(err)
 		c.check(writer.CommitEntry(c.ctx, outer))
 		writer.kill()

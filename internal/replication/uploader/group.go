@@ -319,12 +319,13 @@ func sortUnstoredMembers(r *replica.Reconciliation, members []*groupMember, firs
 }
 
 // putBuilder builds a put that has been planned.
-type putBuilder func(context.Context) (feed.EntryPut, error)
+type putBuilder func(context.Context) (feed.EmbeddedPut, error)
 
 // planEmbeddedPuts returns a builder for each of listEmbeddedMembers.
 func (u *upload) planEmbeddedPuts(r *replica.Reconciliation, changes []*record.Change) (builders []putBuilder, err error) {
 	members, err := u.listEmbeddedMembers(r, changes)
-	for _, member := range members {
+	requiredNames := listRequiredNames(r, members)
+	for index, member := range members {
 		// The task counts as backlog, so it stores its packs first.
 		other := &upload{Uploader: u.Uploader, task: &task{job: newJob(member.changes[0])}, runContext: u.runContext, isEmbedded: true}
 		intent := newIntent(member.changes, member.entry)
@@ -336,10 +337,10 @@ func (u *upload) planEmbeddedPuts(r *replica.Reconciliation, changes []*record.C
 		if err != nil {
 			return nil, err
 		}
-		builders = append(builders, func(ctx context.Context) (feed.EntryPut, error) {
+		builders = append(builders, func(ctx context.Context) (feed.EmbeddedPut, error) {
 			builder := &entryBuilder{upload: other, header: header}
 			object, err := builder.encodeObject(func() error { return builder.build(ctx, head, member.changes, member.entry) })
-			return feed.EntryPut{Intent: intent, Object: object}, err
+			return feed.EmbeddedPut{EntryPut: feed.EntryPut{Intent: intent, Object: object}, RequiredNames: requiredNames[index]}, err
 		})
 	}
 	return builders, err
@@ -347,7 +348,7 @@ func (u *upload) planEmbeddedPuts(r *replica.Reconciliation, changes []*record.C
 
 // embedPuts returns object with the puts of builders.
 func embedPuts(ctx context.Context, object []byte, builders []putBuilder) ([]byte, error) {
-	var puts []feed.EntryPut
+	var puts []feed.EmbeddedPut
 	for _, build := range builders {
 		put, err := build(ctx)
 		if cache.IsStoredDamage(err) || errors.Is(err, cache.ErrDamaged) || errors.Is(err, objectstore.ErrArchived) { // Its own task handles that.

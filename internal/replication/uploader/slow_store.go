@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
@@ -25,7 +26,9 @@ const (
 // changes as that put can embed. It reports whether there are enough of those, and the store is slow.
 func (u *upload) attemptSerialGroup(r *replica.Reconciliation, changes []*record.Change) (isGrouped bool, err error) {
 	own := changes[len(changes)-1]
-	if isTransient(getVersion(own).Name) || !hasSerialSuccessor(r, changes) || !u.config.Feed.IsStoreSlow() {
+	// The resolver of release 9e351ba ignores put conditions, and fences the puts after one that has lost a race.
+	mayParallelize := u.config.Feed.IsStoreSlow() && u.config.Replica.FormatVersion() >= namespace.FormatVersion4
+	if !mayParallelize || isTransient(getVersion(own).Name) || !hasSerialSuccessor(r, changes) {
 		return false, nil
 	}
 	var successors []*record.Change
@@ -117,7 +120,8 @@ func (u *upload) takeSerialGroup(r *replica.Reconciliation) (members []*groupMem
 }
 
 // omitEmbedded removes from the predecessors of waiter those whose undecided put is embedded in the deferred outcome of
-// another. Such a put is never fenced. It can lose a race, so this applies only once waiter would then overtake it anyway.
+// another. Such a put is never fenced, unless it is a removal that waits for a save. It can lose a race, so this applies
+// only once waiter would then overtake it anyway.
 func (u *upload) omitEmbedded(r *replica.Reconciliation, waiter *record.Change, predecessors []*record.Change) []*record.Change {
 	return slices.DeleteFunc(predecessors, func(change *record.Change) bool {
 		key := replica.GetKey(change.GetFile())
@@ -126,6 +130,7 @@ func (u *upload) omitEmbedded(r *replica.Reconciliation, waiter *record.Change, 
 			return false
 		}
 		entry, err := r.GetEntry(key)
-		return err == nil && !isDecided(attempted, entry) && r.IsPutEmbedded(key, entry.GetGeneration()) && !u.hold(waiter, contestedOrderTimeout)
+		isEmbedded := err == nil && !isDecided(attempted, entry) && r.IsPutEmbedded(key, entry.GetGeneration())
+		return isEmbedded && !u.awaitsSave(r, attempted, entry) && !u.hold(waiter, contestedOrderTimeout)
 	})
 }

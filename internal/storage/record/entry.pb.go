@@ -1307,7 +1307,9 @@ type EntryHeader struct {
 	Parent *Version `protobuf:"bytes,20,opt,name=parent,proto3" json:"parent,omitempty"`
 	// Deletes and renames that a later change of this put replaced, oldest first. Their replaced version has only
 	// its save ID and metadata. Only history and the collector read them.
-	Tombstones    []*Version `protobuf:"bytes,21,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
+	Tombstones []*Version `protobuf:"bytes,21,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
+	// One for each embedded put. One that has none requires all earlier ones.
+	PutConditions []*PutCondition `protobuf:"bytes,22,rep,name=put_conditions,json=putConditions,proto3" json:"put_conditions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1412,6 +1414,68 @@ func (x *EntryHeader) GetTombstones() []*Version {
 	return nil
 }
 
+func (x *EntryHeader) GetPutConditions() []*PutCondition {
+	if x != nil {
+		return x.PutConditions
+	}
+	return nil
+}
+
+// PutCondition says when anybody may make an embedded put.
+type PutCondition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of its PutReference.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The earlier embedded puts that must have won.
+	RequiredNames []string `protobuf:"bytes,2,rep,name=required_names,json=requiredNames,proto3" json:"required_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutCondition) Reset() {
+	*x = PutCondition{}
+	mi := &file_entry_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutCondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutCondition) ProtoMessage() {}
+
+func (x *PutCondition) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutCondition.ProtoReflect.Descriptor instead.
+func (*PutCondition) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PutCondition) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PutCondition) GetRequiredNames() []string {
+	if x != nil {
+		return x.RequiredNames
+	}
+	return nil
+}
+
 // Manifest says where the bytes of one Content are.
 type Manifest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1426,7 +1490,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_entry_proto_msgTypes[13]
+	mi := &file_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1502,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[13]
+	mi := &file_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1515,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{13}
+	return file_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Manifest) GetHash() []byte {
@@ -1499,7 +1563,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_entry_proto_msgTypes[14]
+	mi := &file_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1575,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[14]
+	mi := &file_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1588,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{14}
+	return file_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Chunk) GetHash() []byte {
@@ -1704,7 +1768,7 @@ const file_entry_proto_rawDesc = "" +
 	"\n" +
 	"version_id\x18\x05 \x01(\tR\tversionId\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12$\n" +
-	"\x0eparent_save_id\x18\a \x01(\x06R\fparentSaveId\"\x9d\x03\n" +
+	"\x0eparent_save_id\x18\a \x01(\x06R\fparentSaveId\"\xe1\x03\n" +
 	"\vEntryHeader\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x1e\n" +
 	"\n" +
@@ -1719,7 +1783,11 @@ const file_entry_proto_rawDesc = "" +
 	"\x06parent\x18\x14 \x01(\v2\x16.sitefs.record.VersionR\x06parent\x126\n" +
 	"\n" +
 	"tombstones\x18\x15 \x03(\v2\x16.sitefs.record.VersionR\n" +
-	"tombstones\"\x93\x01\n" +
+	"tombstones\x12B\n" +
+	"\x0eput_conditions\x18\x16 \x03(\v2\x1b.sitefs.record.PutConditionR\rputConditions\"I\n" +
+	"\fPutCondition\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x0erequired_names\x18\x02 \x03(\tR\rrequiredNames\"\x93\x01\n" +
 	"\bManifest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12,\n" +
@@ -1746,7 +1814,7 @@ func file_entry_proto_rawDescGZIP() []byte {
 	return file_entry_proto_rawDescData
 }
 
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_entry_proto_goTypes = []any{
 	(*Content)(nil),      // 0: sitefs.record.Content
 	(*Location)(nil),     // 1: sitefs.record.Location
@@ -1761,9 +1829,10 @@ var file_entry_proto_goTypes = []any{
 	(*Version)(nil),      // 10: sitefs.record.Version
 	(*Entry)(nil),        // 11: sitefs.record.Entry
 	(*EntryHeader)(nil),  // 12: sitefs.record.EntryHeader
-	(*Manifest)(nil),     // 13: sitefs.record.Manifest
-	(*Chunk)(nil),        // 14: sitefs.record.Chunk
-	nil,                  // 15: sitefs.record.Lineage.RevocationSequencesEntry
+	(*PutCondition)(nil), // 13: sitefs.record.PutCondition
+	(*Manifest)(nil),     // 14: sitefs.record.Manifest
+	(*Chunk)(nil),        // 15: sitefs.record.Chunk
+	nil,                  // 16: sitefs.record.Lineage.RevocationSequencesEntry
 }
 var file_entry_proto_depIdxs = []int32{
 	1,  // 0: sitefs.record.Content.location:type_name -> sitefs.record.Location
@@ -1772,7 +1841,7 @@ var file_entry_proto_depIdxs = []int32{
 	6,  // 3: sitefs.record.AccessChange.rights:type_name -> sitefs.record.RightsChange
 	8,  // 4: sitefs.record.Lineage.members:type_name -> sitefs.record.FileName
 	3,  // 5: sitefs.record.Lineage.revocations:type_name -> sitefs.record.Metadata
-	15, // 6: sitefs.record.Lineage.revocation_sequences:type_name -> sitefs.record.Lineage.RevocationSequencesEntry
+	16, // 6: sitefs.record.Lineage.revocation_sequences:type_name -> sitefs.record.Lineage.RevocationSequencesEntry
 	3,  // 7: sitefs.record.Version.metadata:type_name -> sitefs.record.Metadata
 	0,  // 8: sitefs.record.Version.content:type_name -> sitefs.record.Content
 	2,  // 9: sitefs.record.Version.streams:type_name -> sitefs.record.Stream
@@ -1786,16 +1855,17 @@ var file_entry_proto_depIdxs = []int32{
 	10, // 17: sitefs.record.Entry.version:type_name -> sitefs.record.Version
 	10, // 18: sitefs.record.EntryHeader.head:type_name -> sitefs.record.Version
 	10, // 19: sitefs.record.EntryHeader.history:type_name -> sitefs.record.Version
-	13, // 20: sitefs.record.EntryHeader.manifests:type_name -> sitefs.record.Manifest
+	14, // 20: sitefs.record.EntryHeader.manifests:type_name -> sitefs.record.Manifest
 	10, // 21: sitefs.record.EntryHeader.parent:type_name -> sitefs.record.Version
 	10, // 22: sitefs.record.EntryHeader.tombstones:type_name -> sitefs.record.Version
-	14, // 23: sitefs.record.Manifest.chunks:type_name -> sitefs.record.Chunk
-	1,  // 24: sitefs.record.Manifest.adopted:type_name -> sitefs.record.Location
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	13, // 23: sitefs.record.EntryHeader.put_conditions:type_name -> sitefs.record.PutCondition
+	15, // 24: sitefs.record.Manifest.chunks:type_name -> sitefs.record.Chunk
+	1,  // 25: sitefs.record.Manifest.adopted:type_name -> sitefs.record.Location
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -1809,7 +1879,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
