@@ -33,7 +33,6 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 | [K45](bugs/K45.md) | 2 | The stand-in store can lose an object with two disks. | It is a limit of the testbed, which no deployment uses |
 | [simulation-1 to simulation-4](bugs/simulation-1.md) | 2 | A reader on a Mac or on Linux gets a mix or an unfinished save, or a version or a conflict copy holds only the start of a save. | Only simulated clients have shown them |
 | [core5-9](bugs/core5-9.md) | 2 | After a primary was killed, another office briefly showed a save's backup file before the earlier save of the document. | It was seen once, and reproduced only with a new client GUID |
-| [order-2](store-throttling.md#ordered-puts-on-a-slow-store) | 2 | On a slow store, one client's saves appear out of order if one loses a race and its gateway is cut off between the group's parallel puts. | It was reasoned from the code, and never seen |
 | [other-6](bugs/other-6.md) | 2 | In the 1,000-fault check, a few reads find a file missing, and a few saves get a needless or duplicate copy. | The last three runs had no missing file, three needless copies (see [check-7](bugs/check-7.md)) and one duplicate, which were not traced |
 | [check-8](bugs/check-8.md) | 3 | Under overload, a needless copy appears, or a copy has the wrong site's name. | 42 further runs did not repeat it |
 | [desktop-1](bugs/desktop-1.md) | 3 | An editor who moves to another office gets a needless report. | Only the full desktop matrix shows it, and not in every run |

@@ -106,7 +106,22 @@ On a virtual clock, the slowest of 80 new files appears after 22.5 to 24.5 s at 
 as slow, 1,200 simulation seeds formed 124 such groups and had no violation.
 
 Still in series, and so over 30 s from about 13 names: a delete or rename after a save, files that other clients have pending changes to, and everything without a sequencer.
-As in any group, a resolver stops at an embedded put that loses a race. So a race together with a cut-off between the parallel puts can still reorder saves.
+
+### A race in a group (order-2)
+
+At first a resolver stopped at an embedded put that lost a race, and fenced the rest. `TestSlowStoreKeepsTheOrderAfterALostRace` shows the result: f5 loses, the gateway is cut off
+after every put but that of f8, and f9 appears without f8. Reading the code for it found a second path, on any store: a later save overtook an embedded delete
+that was waiting for the lost save (`TestDeleteInAGroupWaitsForASaveThatLosesARace`).
+
+| Option | Verdict |
+|---|---|
+| Remove the groups | Not built. A slow store alone would again take over 30 s |
+| The resolver makes every remaining put | Wrong. A delete overtakes the lost save, which the second test shows |
+| Groups only of puts without prerequisites | Not built. Saves that keep a backup would be in series again |
+| Each embedded put names the puts that it requires | Kept. The resolver leaves out only those, and makes independent ones in parallel |
+
+The conditions are in the entry's header and not in the feed, so the apply function is unchanged. A resolver of 9e351ba ignores them, so these groups now need format version 4.
+What remains is the manual's exception for a file with a conflict: if the put of `x.bak` loses, `x.dwg` must not be replaced, and later saves can appear before it.
 
 ## Runs with both
 
