@@ -168,3 +168,24 @@ func TestSitesSpreadOverTheRelays(t *testing.T) {
 	require.Zero(t, siteCounts["c.test:1"])
 	require.InDelta(t, 8, siteCounts["a.test:1"], 4)
 }
+
+// operator2-4: the stall timeout of a download ended it although its bytes were arriving.
+func TestArrivingBytesOfARelayedDownloadAreProgress(t *testing.T) {
+	t.Parallel()
+	const stallTimeout, sizeBytes = 3 * time.Second, 1 << 20
+	bucket := memstore.New(time.Now)
+	_, err := bucket.Put(t.Context(), testPackKey, make([]byte, sizeBytes), ifAbsent)
+	require.NoError(t, err)
+	_, address := startRelay(t, bucket, testVolumeID)
+	slowLink, err := link.New(link.Config{BitsPerSecond: 8 * sizeBytes / 5})
+	require.NoError(t, err)
+	t.Cleanup(slowLink.Close)
+	route, err := slowLink.AddRoute("127.0.0.1:0", address)
+	require.NoError(t, err)
+	store, _ := connectClient(t, bucket, ClientConfig{Relays: []string{route.Address()}})
+	ctx, cancel := objectstore.WithStallTimeout(t.Context(), platform.System{}, stallTimeout)
+	defer cancel()
+	object, err := store.Get(ctx, testPackKey, objectstore.GetOptions{})
+	require.NoError(t, err)
+	require.Len(t, object.Body, sizeBytes)
+}

@@ -114,12 +114,15 @@ func sendToRelay(ctx context.Context, session *transport.Session, service transp
 func sendThroughPauses(ctx context.Context, session *transport.Session, service transport.Service, request proto.Message, body []byte, maxPause time.Duration) (objectstore.Object, error) {
 	stream := session.OpenStream(service, false)
 	startTime := time.Now()
-	responseTime := startTime
+	responseTime, receivedBytes := startTime, int64(0)
 	sessionCtx, cancel := cancelWhen(ctx, func() bool {
-		link := session.Statistics()
+		link, previousBytes := session.Statistics(), receivedBytes
+		if receivedBytes = stream.GetReceivedBytes(); receivedBytes > previousBytes {
+			objectstore.ReportTransfer(ctx)
+		}
 		// By now the relay would have given the request back if the store were silent.
 		isOverdue := time.Since(startTime) > maxStoreSilence+time.Second+link.RoundTrip
-		if link.IsResponsive && (isOverdue || stream.HasReceived()) {
+		if link.IsResponsive && (isOverdue || receivedBytes > 0) {
 			objectstore.ReportProgress(ctx)
 		}
 		if link.IsResponsive {

@@ -29,6 +29,8 @@ const (
 	maxRepeatedShards = 4
 	// On a local link, an acknowledgement waits for another frame to send, the next check or maxUnreportedFrames.
 	maxUnreportedFrames = 64
+	// A stalled connection's first maxProbeBytes are retransmitted at once, since a stall may be a pause of the whole link.
+	maxProbeBytes = 16 << 10
 	// unlimitedRate is the pool's rate while it knows of no queue.
 	unlimitedRate = 20e9 / 8
 )
@@ -62,10 +64,13 @@ type connection struct {
 	// reportedCount is the last receivedCount that was acknowledged. The last frame arrived at receiveTime.
 	reportedCount uint64
 	receiveTime   time.Duration
-	// progressTime is when a frame was last acknowledged, or was queued while none was in flight.
+	// progressTime is when a frame last arrived, or was queued while none was in flight. Any frame counts, because
+	// acknowledgements wait behind the peer's own shards.
 	progressTime time.Duration
-	// isStalled means that the shards in flight were given to other connections.
-	isStalled bool
+	// A stalled connection gets no new frames. It is overtaken once the peer has been heard on another path that has no
+	// older frames to deliver. stallTime is the last check until then.
+	isStalled, isOvertaken bool
+	stallTime              time.Duration
 	// sendableBytes may be added to buffer until sendableUntil.
 	sendableBytes int
 	sendableUntil time.Duration
@@ -89,16 +94,18 @@ func (p *connectionPool) add(conn *tls.Conn, now time.Duration) {
 func (p *connectionPool) remove(c *connection) {
 	if index := slices.Index(p.connections, c); index >= 0 {
 		p.connections = slices.Delete(p.connections, index, index+1)
-		p.releaseShards(c)
+		p.releaseShards(c, c.inFlightBytes)
 		close(c.isWritable)
 		_ = c.conn.NetConn().Close() // The TLS closure alert could block, and frames reveal truncation.
 	}
 }
 
-func (p *connectionPool) releaseShards(c *connection) {
-	for index := range c.inFlight {
+// releaseShards gives the shards of the frames that start in the first sizeBytes in flight on c to other paths.
+func (p *connectionPool) releaseShards(c *connection, sizeBytes int) {
+	for index := 0; index < len(c.inFlight) && sizeBytes > 0; index++ {
 		p.session.outbox.markLost(c.inFlight[index].run)
 		c.inFlight[index].run = shardRun{}
+		sizeBytes -= c.inFlight[index].sizeBytes
 	}
 }
 
@@ -138,7 +145,8 @@ func (p *connectionPool) isLocal() bool {
 	return roundTrip > 0 && roundTrip <= maxLocalRoundTrip
 }
 
-// checkConnections pings idle connections, and gives up on silent ones.
+// checkConnections pings idle connections, and gives up on silent ones. All that one has in flight is retransmitted only
+// if it stays silent for a second timeout while another path works. Otherwise each pause would double a long queue.
 func (p *connectionPool) checkConnections(now time.Duration) {
 	if now >= p.nextPingTime && len(p.connections) > 0 { // Only a ping is always acknowledged at once.
 		p.nextPingTime = now + connectionPingInterval/2
@@ -146,7 +154,7 @@ func (p *connectionPool) checkConnections(now time.Duration) {
 	}
 	for _, c := range slices.Backward(p.connections) {
 		p.acknowledgeFrames(c, now)
-		silence := now - c.progressTime
+		silence, stallTimeout := now-c.progressTime, 2*p.roundTrip+minStallTimeout
 		switch isOnlyPathIdle := !p.session.udp.isUsable && now-p.sendTime > idlePingInterval; {
 		case len(c.inFlight) == 0:
 			if silence > connectionPingInterval || isOnlyPathIdle {
@@ -154,11 +162,27 @@ func (p *connectionPool) checkConnections(now time.Duration) {
 			}
 		case silence > sessionTimeout:
 			p.remove(c)
-		case silence > 2*p.roundTrip+minStallTimeout && !c.isStalled:
-			c.isStalled = true
-			p.releaseShards(c)
+		case !c.isStalled:
+			if silence > stallTimeout {
+				c.isStalled, c.isOvertaken, c.stallTime = true, false, now
+				p.releaseShards(c, maxProbeBytes)
+			}
+		case p.isDeliveringFramesBefore(c.progressTime + stallTimeout):
+			c.isOvertaken, c.stallTime = false, now
+		case !c.isOvertaken:
+			c.isOvertaken, c.stallTime = p.session.receiveTime >= c.stallTime, now
+		case now-c.stallTime > stallTimeout:
+			p.releaseShards(c, c.inFlightBytes)
 		}
 	}
+}
+
+// isDeliveringFramesBefore reports whether a responsive connection has a frame in flight that was sent before sendTime.
+// The link is then slow, and a retransmission would only wait behind that frame.
+func (p *connectionPool) isDeliveringFramesBefore(sendTime time.Duration) bool {
+	return slices.ContainsFunc(p.connections, func(c *connection) bool {
+		return !c.isStalled && len(c.inFlight) > 0 && c.inFlight[0].sendTime < sendTime
+	})
 }
 
 // dispatch spreads the queued shards over the connections, and returns when to call it again.
@@ -283,6 +307,10 @@ func (p *connectionPool) receive(c *connection, data []byte) error {
 	if err := s.handleFrame(f, now); err != nil {
 		return err
 	}
+	if c.progressTime = now; c.isStalled {
+		c.isStalled = false
+		s.wakeSender()
+	}
 	if f.frameType != frameAcknowledgement {
 		c.receivedCount++
 		c.receiveTime = now
@@ -305,10 +333,6 @@ func (p *connectionPool) receive(c *connection, data []byte) error {
 		}
 	}
 	c.inFlight = slices.Delete(c.inFlight, 0, int(count))
-	c.acknowledgedCount, c.progressTime = f.number, now
-	if c.isStalled {
-		c.isStalled = false
-		s.wakeSender()
-	}
+	c.acknowledgedCount = f.number
 	return nil
 }

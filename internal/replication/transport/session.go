@@ -207,7 +207,7 @@ func (s *Session) handleFrame(f *frame, now time.Duration) error {
 	// The peer keeps to the limit by itself. A longer delay means that other traffic shares it.
 	s.peerPauseEndTime = now + bandwidth.Consume(s.limits.Download, len(f.data)) - checkInterval
 	if stream := s.streams[f.header.streamID]; stream != nil {
-		stream.hasReceived = true
+		stream.receivedBytes += int64(len(f.data))
 	}
 	message, isComplete, err := s.inbox.addShards(f)
 	if !isComplete {

@@ -39,7 +39,7 @@ type Stream struct {
 	unread        [][]byte
 	unreadBytes   int
 	acceptedCount uint64
-	hasReceived   bool
+	receivedBytes int64
 	// finalCount is the number of the peer's messages, once isPeerClosed is set.
 	finalCount             uint64
 	isClosed, isPeerClosed bool
@@ -131,11 +131,11 @@ func (t *Stream) Receive() ([]byte, error) {
 	}
 }
 
-// HasReceived reports whether any part of a message has arrived on a stream from OpenStream.
-func (t *Stream) HasReceived() bool {
+// GetReceivedBytes returns how much has arrived on a stream from OpenStream, including parts of messages.
+func (t *Stream) GetReceivedBytes() int64 {
 	t.session.mu.Lock()
 	defer t.session.mu.Unlock()
-	return t.hasReceived
+	return t.receivedBytes
 }
 
 func (t *Stream) takeUnread() (message []byte, isDone bool, err error) {

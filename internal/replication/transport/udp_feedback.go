@@ -114,7 +114,7 @@ func (p *udpPath) handleAcknowledgement(f *frame, now time.Duration) error {
 	}
 	if p.isUsable && !wasUsable { // Whatever dropped the previous flow may have dropped the connections too.
 		for _, c := range p.session.pool.connections {
-			p.session.pool.releaseShards(c)
+			p.session.pool.releaseShards(c, c.inFlightBytes)
 		}
 	}
 	if p.isUsable != wasUsable || p.session.outbox.peek() != nil {
