@@ -87,7 +87,7 @@ func (f *programFile) checkCache() {
 		numbers = append(numbers, page[:min(1, len(page))]...)
 	}
 	slices.Sort(numbers)
-	isExcused := func(number byte) bool { return f.device.excuseMix(f.name, []byte{number}, false) }
+	isExcused := func(number byte) bool { return f.device.excuseMix(f.name, []byte{number}) }
 	if numbers = slices.Compact(numbers); len(numbers) > 1 && !f.maySeeUnfinishedSave() && !f.mayLackBreak && !slices.ContainsFunc(numbers, isExcused) {
 		f.device.fail("the cache of %q at %s holds pages of the saves %v", f.name, f.device.name, numbers)
 	}
@@ -98,7 +98,7 @@ func (f *programFile) checkRead(data []byte) (*programSave, error) {
 	d := f.device
 	loaded := d.programs.findSave(data)
 	if loaded == nil {
-		if !f.maySeeUnfinishedSave() && !f.mayLackBreak && !d.excuseMix(f.name, data, f.HasChangedHandle) {
+		if !f.maySeeUnfinishedSave() && !f.mayLackBreak && !d.excuseMix(f.name, data) {
 			d.fail("P3: %s read a mix from %q: %s", d.name, f.name, describePages(data))
 		}
 		return nil, errUnfinishedSave

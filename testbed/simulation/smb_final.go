@@ -112,7 +112,7 @@ func (s *session) addVersionSaves(isFound map[*programSave]bool, version *record
 		isFound[saved] = true
 		return nil
 	}
-	if !s.excuseMix(version.Name, data, false) {
+	if !s.excuseMix(version.Name, data) {
 		return fmt.Errorf("a version of %q from %s is a mix: %s", version.Name, version.Site, describePages(data))
 	}
 	return nil

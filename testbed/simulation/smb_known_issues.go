@@ -31,12 +31,11 @@ func (d *device) observeReadOfUnfinishedSaves(unfinished []*programSave) {
 	}
 }
 
-// excuseMix reports whether data has a page of, or is the empty start of, a save that met a trigger. hasChangedHandle is the trigger of
-// simulation-1: macOS has moved the reader to a handle of the current version.
-func (s *simulation) excuseMix(name string, data []byte, hasChangedHandle bool) bool {
+// excuseMix reports whether data has a page of, or is the empty start of, a save that met a trigger.
+func (s *simulation) excuseMix(name string, data []byte) bool {
 	// The extension identifies a document, also in the name of its conflict copy.
 	mayBeEmpty := slices.ContainsFunc(s.programs.saves[1:], func(saved *programSave) bool { return saved.mayBePartial && path.Ext(saved.name) == path.Ext(name) })
-	isExcused := hasChangedHandle || len(data) == 0 && mayBeEmpty
+	isExcused := len(data) == 0 && mayBeEmpty
 	for page := range slices.Chunk(data, smbclient.PageBytes) {
 		saved := s.programs.getSave(int(page[0]))
 		isExcused = isExcused || saved != nil && (saved.mayBePartial || saved.mayBeMerged)

@@ -53,6 +53,9 @@ func (h *fileHandle) OpenData(ctx context.Context, options DataOptions) error {
 			return err
 		}
 	}
+	if options.Replaces != nil {
+		options.Replaces.FollowAppends()
+	}
 	h.preloadRecords()
 	s := &selection{options: options, isNamedStream: h.getStream() != "", mayFetch: !options.Truncate}
 	if err := h.attachAfterOverwriteStart(ctx, s); err != nil {
@@ -205,24 +208,34 @@ func (h *fileHandle) attachLocked(s *selection, state *record.NameState, shown r
 // chooseSource returns a branch to join or a version to start from. It returns neither if the
 // head must be fetched first.
 func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown replica.Node, needsSession bool) (*branch, *snapshot, error) {
-	file := h.node
-	// One client cache must not hold two versions, and a session cannot be invalidated. Among readers without locks,
-	// a session would only bring in the saves of colleagues.
+	file, pinned, joinedSaveID, hasRead := h.node, h.pinned, h.joinedSaveID, h.reads.hasStarted
+	if replaced, _ := s.options.Replaces.(*fileHandle); replaced != nil && !replaced.isClosed {
+		switch {
+		case replaced.isInvalidated:
+			return nil, nil, ErrStaleHandle
+		case replaced.branch != nil:
+			return replaced.branch, nil, nil
+		}
+		// Its readers may have had their data from the client cache, with no read.
+		pinned, joinedSaveID, hasRead = replaced.getPinnedSnapshot(), replaced.joinedSaveID, true
+	}
+	// One client cache must not hold two versions, and a session cannot be invalidated. For a reader without locks,
+	// a session would bring in the saves of colleagues, so it joins only on request or at its cache's next write.
 	isJoinable := func(other *fileHandle) bool {
-		return other.branch != nil && h.sharesCacheWith(other) && (needsSession || other.canWrite || other.hasLocked)
+		return other.branch != nil && h.sharesCacheWith(other) && (needsSession || other.hasLocked)
 	}
 	if index := slices.IndexFunc(file.handles, isJoinable); index >= 0 {
 		return file.handles[index].branch, nil, nil
 	}
 	// A device goes on with its own unflushed writes, whichever branch is current.
 	for _, b := range slices.Backward(file.branches) {
-		if needsSession && h.pinned == nil && h.isDataStream() && b.findDeviceSession("", h.client).isDirty() {
+		if needsSession && pinned == nil && h.isDataStream() && b.findDeviceSession("", h.client).isDirty() {
 			return b, nil, nil
 		}
 	}
 	// A handle that has read one version goes on only to that version's local successors.
 	isOwnLineage := func(other *snapshot) bool {
-		return h.pinned == nil || !h.reads.hasStarted || other.version.GetSaveId() == h.joinedSaveID || h.volume.haveSameData(other.version, h.pinned.version)
+		return pinned == nil || !hasRead || other.version.GetSaveId() == joinedSaveID || h.volume.haveSameData(other.version, pinned.version)
 	}
 	var chosen *snapshot
 	dirty := h.volume.findCurrentBranch(file, h.stream, shown.Version, needsSession)
@@ -240,11 +253,11 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 		if chosen = h.volume.chooseVersion(s, state, shown); chosen == nil {
 			return nil, nil, nil
 		}
-	case h.pinned == nil:
+	case pinned == nil:
 		return nil, nil, ErrNotFound
 	}
 	if chosen == nil || !isOwnLineage(chosen) {
-		chosen, s.served = h.pinned, nil
+		chosen, s.served = pinned, nil
 	}
 	if needsSession {
 		if shared := h.findSharedBranch(chosen.version); shared != nil {

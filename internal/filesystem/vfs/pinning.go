@@ -15,9 +15,9 @@ func (h *fileHandle) sharesCacheWith(other *fileHandle) bool {
 	return other != h && h.cacheKey != [16]byte{} && other.cacheKey == h.cacheKey && other.client.GUID == h.client.GUID && isSameName(other.stream, h.stream)
 }
 
-// advanceCache makes what h reads the one version of its client cache. It runs when h joins a session, or else at its
-// first read, because macOS opens a file again without reading it. Earlier read-only handles of another version fail
-// from now on, and those of the version that the session starts from join it. It needs node.mu.
+// advanceCache makes what h reads the one version of its client cache. It runs when h joins a session and at each
+// change, or else at its first read, because macOS opens a file again without reading it. Earlier read-only handles of another
+// version fail from now on, and those of the session's base or last flush join it. It needs node.mu.
 func (h *fileHandle) advanceCache() {
 	h.hasAdvancedCache = true
 	version := h.getSnapshot().version
@@ -26,12 +26,20 @@ func (h *fileHandle) advanceCache() {
 		case other == h && h.branch == nil:
 			return
 		case other.branch != nil || other.pinned == nil || !h.sharesCacheWith(other):
+		case h.branch != nil && (isSameVersion(other.pinned.version, version) || isSameVersion(other.getPinnedData(), h.branch.getCommitted())):
+			other.joinBranch(h.branch)
 		case !isSameVersion(other.pinned.version, version):
 			other.isInvalidated = true
-		case h.branch != nil:
-			other.joinBranch(h.branch)
 		}
 	}
+}
+
+// getPinnedSnapshot is getPinnedData as a snapshot. It is nil unless h is pinned, and needs node.mu.
+func (h *fileHandle) getPinnedSnapshot() *snapshot {
+	if h.pinned != nil && h.getPinnedData() != h.pinned.version {
+		return &snapshot{version: h.getPinnedData()}
+	}
+	return h.pinned
 }
 
 // pinOtherReaders goes with the emptying of a stream through h, or a save without locks. Other clients' read-only handles have a

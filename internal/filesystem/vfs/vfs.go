@@ -128,6 +128,9 @@ type DataOptions struct {
 	// CacheKey, if not zero, names the client cache (lease key) behind the handle. Older read-only
 	// handles with the same key and another version fail with ErrStaleHandle from now on.
 	CacheKey [16]byte
+	// Replaces, if not nil, is a handle of the same stream whose readers go on through this one, which needs Write. It
+	// then gets the data that Replaces would get with ShareWorkingCopy, or fails as the reads of that do.
+	Replaces FileHandle
 	// MayRead, if set, decides whether the client may get an earlier version that has another security descriptor.
 	MayRead func(securityDescriptor []byte) bool
 }

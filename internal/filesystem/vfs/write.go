@@ -113,6 +113,7 @@ func (h *fileHandle) beginChange(c change) (writeTime time.Time) {
 	}
 	h.addWriter()
 	h.node.endOverwriteStart()
+	h.advanceCache()
 	h.recordCacheWriter()
 	if b.useTime = now; !h.isDataStream() {
 		s.stream.writeID = h.volume.config.Runtime.Uint64()

@@ -23,8 +23,6 @@ type OpenOptions struct {
 type Descriptor struct {
 	handle     *handle
 	hasWritten bool
-	// HasChangedHandle is set once macOS has replaced the handle.
-	HasChangedHandle bool
 }
 
 // Open uses a handle that the client has already, if the system would.
@@ -81,7 +79,7 @@ func (h *handle) replaceOtherHandles() {
 			continue
 		}
 		for _, moved := range other.descriptors {
-			moved.handle, moved.HasChangedHandle = h, true
+			moved.handle = h
 		}
 		h.descriptors, other.descriptors = append(h.descriptors, other.descriptors...), nil
 		_ = other.close() // No program waits for the result.

@@ -22,12 +22,17 @@ const (
 	infoTypeFile             = 1
 	classRename              = 10
 	classEndOfFile           = 20
+	appleServerQuery         = 1
 )
 
-// listQueryContexts returns the contexts by which the server tells Linux from the others.
+// listQueryContexts returns the contexts by which the server tells the systems apart. A real Mac sends its server query in
+// a request of its own, at each mount and reconnect.
 func (c *Client) listQueryContexts() []smbtest.CreateContext {
-	if c.System == Linux {
+	switch c.System {
+	case Linux:
 		return []smbtest.CreateContext{{Name: "QFid"}}
+	case MacOS:
+		return []smbtest.CreateContext{{Name: "MxAc"}, {Name: "QFid"}, {Name: "AAPL", Data: smbtest.Encode(uint64(appleServerQuery), [16]byte{})}}
 	}
 	return []smbtest.CreateContext{{Name: "MxAc"}, {Name: "QFid"}}
 }

@@ -63,6 +63,9 @@ func (s *Server) executeCreate(request *Request) wire.Status {
 		return wire.StatusTooManyOpenedFiles
 	}
 	defer session.endCreate()
+	if c.apple != nil {
+		session.isApple.Store(true)
+	}
 	if c.reconnect != nil || c.reconnectV2 != nil {
 		return c.reconnectDurable()
 	}
@@ -363,6 +366,8 @@ func (c *creation) prepareOpen(o *open) wire.Status {
 		}
 		if o.isPinned && slices.ContainsFunc(o.node.opens, o.hasIdleOutdatedOpen) {
 			options.CacheKey = [16]byte{}
+		} else if replaced := o.findReplacedOpen(); replaced != nil && !isOverwrite {
+			options.Replaces, o.isSuperseded = getFileHandle(replaced.handle), o.isSuperseded || replaced.isSuperseded
 		} else if options.Write {
 			o.detachOutdatedOpens()
 		}

@@ -28,7 +28,8 @@ func (s *Session) listPinnedVersions(directory *open) pinnedVersions {
 	if !slices.ContainsFunc(opens, (*open).readsOlderVersion) {
 		return nil
 	}
-	// The client reuses its latest open for reading. One for writing appends at the listed size, so that must be current.
+	// The client reuses its latest open for reading. One for writing appends at the listed size, so that must be current,
+	// unless a Mac reads and appends through that one handle.
 	slices.SortFunc(opens, func(a, b *open) int { return cmp.Compare(b.id.Persistent, a.id.Persistent) })
 	versions, isSeen, directoryPath := pinnedVersions{}, map[string]bool{}, names.Fold(directory.handle.Path())
 	for _, o := range opens {
@@ -37,7 +38,7 @@ func (s *Session) listPinnedVersions(directory *open) pinnedVersions {
 			continue
 		}
 		name := strings.TrimPrefix(path[len(directoryPath):], "/")
-		if o.access&writeDataAccess != 0 {
+		if o.access&writeDataAccess != 0 && !s.isApple.Load() {
 			delete(versions, name)
 		} else if !isSeen[name] && o.readsOlderVersion() {
 			if info, err := o.handle.Info(); err == nil {
@@ -52,7 +53,7 @@ func (s *Session) listPinnedVersions(directory *open) pinnedVersions {
 // readsOlderVersion is false once a later open of its client has ended the reads of o.
 func (o *open) readsOlderVersion() bool {
 	o.node.mu.Lock()
-	isOutdated := o.isPinned && o.isSuperseded
+	isOutdated := (o.isPinned || o.isAppleSharedHandle()) && o.isSuperseded
 	o.node.mu.Unlock()
 	file := getFileHandle(o.handle)
 	return isOutdated && file != nil && !file.IsInvalidated()

@@ -10,12 +10,13 @@ import (
 // A read-only open is pinned to one version, unless it shares a client cache with a writer or takes a
 // byte-range lock.
 
-// hasWriterInCache reports whether an open with write access shares the client cache of o. The caller
-// holds node.mu.
+// hasWriterInCache reports whether an open with write access shares the client cache of o. A disconnected one counts only
+// for its unflushed writes, because its program may have closed it. The caller holds node.mu.
 func (o *open) hasWriterInCache() bool {
 	if o.leaseKey.isSet {
 		for _, other := range o.node.opens {
-			if other.leaseKey == o.leaseKey && other.access&writeDataAccess != 0 && !o.hasIdleOutdatedWriter(other) {
+			isInUse := other.state != openDisconnected || other.writeRecord != nil
+			if isInUse && other.leaseKey == o.leaseKey && other.access&writeDataAccess != 0 && !o.hasIdleOutdatedWriter(other) {
 				return true
 			}
 		}
@@ -128,6 +129,27 @@ func (s *Server) endCachingAtSave(saver, other *open) {
 // macOS do so as long as one application has the file open, if the share mode denies nothing.
 func (o *open) mayBeShared() bool {
 	return o.shareAccess == shareAll && (o.leaseKey.isSet || o.isLinux)
+}
+
+// isAppleSharedHandle reports whether o is the handle that all descriptors of a Mac use, except those with O_SHLOCK or
+// O_EXLOCK. The caller holds node.mu.
+func (o *open) isAppleSharedHandle() bool {
+	return o.tree != nil && o.tree.session.isApple.Load() && o.shareAccess == shareAll
+}
+
+// findReplacedOpen returns the read-only open whose descriptors the client moves to the new open o, or nil. macOS does so
+// when a second program opens the file for writing. The caller holds node.mu.
+func (o *open) findReplacedOpen() *open {
+	if !o.isAppleSharedHandle() || o.access&writeDataAccess == 0 {
+		return nil
+	}
+	for _, other := range o.node.opens {
+		isReader := other.access&readDataAccess != 0 && other.access&writeDataAccess == 0
+		if isReader && other.state == openConnected && other.tree == o.tree && other.stream == o.stream && other.isAppleSharedHandle() {
+			return other
+		}
+	}
+	return nil
 }
 
 // retireOlderOpens follows the first READ through o. Its client has then seen the current version, and must not go

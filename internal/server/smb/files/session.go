@@ -21,6 +21,8 @@ type Session struct {
 	logonTime time.Time
 	// hasLinuxOpens is set by the first open with isLinux.
 	hasLinuxOpens atomic.Bool
+	// isApple is set by Apple's create context, which macOS sends at each mount and reconnect.
+	isApple atomic.Bool
 	// marker is set by markWriter, under mu.
 	marker atomic.Pointer[writeRecord]
 
