@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,8 +17,8 @@ func newConflictsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "conflicts",
 		Short: "List the unresolved conflicts of all sites",
-		Long: `List conflict copies, void directory renames, possibly overwritten versions, cut-off saves and
-damaged saves. Resolve a conflict copy; recover or dismiss the others.`,
+		Long: `List conflict copies, void directory renames, cut-off saves and damaged saves, and then the notices
+of possibly overwritten versions. Resolve a conflict copy; recover or dismiss the others.`,
 		Example: "  sitefs conflicts\n  sitefs conflicts resolve 5f3a9c0e7b1d2468 --keep copy",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -37,9 +38,19 @@ damaged saves. Resolve a conflict copy; recover or dismiss the others.`,
 }
 
 func printConflicts(output *textOutput, conflicts []api.Conflict) {
-	if len(conflicts) == 0 {
+	notices := slices.DeleteFunc(slices.Clone(conflicts), func(conflict api.Conflict) bool { return !conflict.IsNotice })
+	if len(conflicts) == len(notices) {
 		output.printLine("No conflicts.")
 	}
+	printConflictList(output, slices.DeleteFunc(slices.Clone(conflicts), func(conflict api.Conflict) bool { return conflict.IsNotice }))
+	if len(notices) > 0 {
+		output.printLine("")
+		output.printLine("Notices (%d). They need action only if an author misses an edit:", len(notices))
+		printConflictList(output, notices)
+	}
+}
+
+func printConflictList(output *textOutput, conflicts []api.Conflict) {
 	for _, conflict := range conflicts {
 		output.printLine("%s  %s  %s", conflict.ID, strings.ReplaceAll(conflict.Kind, "_", " "), conflict.Path)
 		if conflict.Kind != api.KindConflictCopy {
@@ -54,23 +65,6 @@ func printConflicts(output *textOutput, conflicts []api.Conflict) {
 		output.printLine("    copy:     %s", conflict.DescribeCopy())
 		output.printLine("              %s", conflict.CopyPath)
 	}
-}
-
-func newResolveCommand() *cobra.Command {
-	var keep, originalID string
-	command := &cobra.Command{
-		Use:     "resolve ID --keep original|copy|both",
-		Short:   "Keep one content of a conflict and leave the other in history, or keep both files",
-		Example: "  sitefs conflicts resolve 5f3a9c0e7b1d2468 --keep copy",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			return runAction(command, api.ResolveConflict, api.ResolveRequest{ID: arguments[0], Keep: keep, OriginalID: originalID})
-		},
-	}
-	command.Flags().StringVar(&keep, "keep", "", "the `content` to keep: original, copy or both")
-	command.Flags().StringVar(&originalID, "original-id", "", "change nothing unless the original still has this `ID`, as sitefs conflicts prints it")
-	_ = command.RegisterFlagCompletionFunc("keep", cobra.FixedCompletions([]string{api.KeepOriginal, api.KeepCopy, api.KeepBoth}, cobra.ShellCompDirectiveNoFileComp))
-	return command
 }
 
 func newRecoverCommand() *cobra.Command {

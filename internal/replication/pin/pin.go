@@ -84,7 +84,7 @@ func (p *Set) replacePins(view *replica.View, pins []*record.Pin) {
 	for _, pin := range pins {
 		pin = proto.CloneOf(pin)
 		pin.DirectoryId = view.ResolveDirectoryID(pin.DirectoryId)
-		p.pins[getKey(pin)] = pin
+		p.pins[getKey(pin)] = combinePins(p.pins[getKey(pin)], pin)
 	}
 	p.needsScan = true
 	p.changed.Broadcast()

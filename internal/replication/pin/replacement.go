@@ -64,7 +64,7 @@ func followDirectoryPath(view *replica.View, pin *record.Pin) *record.Pin {
 		return nil
 	}
 	if _, shown, _ := view.LookupPath(path); shown.Directory != nil && shown.Directory.Id != pin.DirectoryId {
-		return &record.Pin{DirectoryId: shown.Directory.Id, Name: pin.Name}
+		return &record.Pin{DirectoryId: shown.Directory.Id, Name: pin.Name, Reservations: pin.Reservations}
 	}
 	return nil
 }

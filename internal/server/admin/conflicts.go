@@ -49,9 +49,9 @@ type conflict struct {
 	changeID uint64
 }
 
-// getRank sorts possibly overwritten versions last, since they are many and mostly harmless.
+// getRank sorts notices last, since they are many and mostly harmless.
 func (c conflict) getRank() int {
-	if c.Kind == api.KindPossiblyOverwritten {
+	if c.IsNotice {
 		return 1
 	}
 	return 0
@@ -172,6 +172,7 @@ func (s *Service) describeReport(report *record.Report, cutOffSaves []vfs.CutOff
 	item := conflict{report: report, Conflict: api.Conflict{
 		ID: api.FormatID(report.Id), Kind: cmp.Or(reportKinds[report.Kind], "unknown"), Time: time.Unix(0, report.Time), User: report.User, Site: report.Site,
 		Size: namespace.DataSize(report.Version), Detail: report.Detail, IsRecoverable: namespace.IsLive(report.Version),
+		IsNotice: report.Kind == record.Report_KIND_POSSIBLY_OVERWRITTEN || report.IsAuxiliary(),
 	}}
 	if index := slices.IndexFunc(cutOffSaves, func(save vfs.CutOffSave) bool { return save.ID == report.Id }); index >= 0 {
 		item.Size, item.IsRecoverable = cutOffSaves[index].Size, true

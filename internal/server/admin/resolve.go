@@ -52,35 +52,46 @@ func (s *Service) changeFiles(ctx context.Context, change func(*replica.Reconcil
 
 // ResolveConflict keeps one or both contents of a conflict. The other stays in its name's history.
 func (s *Service) ResolveConflict(ctx context.Context, request api.ResolveRequest) (api.Result, error) {
-	format := map[string]string{
-		api.KeepOriginal: "Kept %[1]s. The other content is in the history of %[2]s.",
-		api.KeepCopy:     "%[1]s now has the content of %[2]s. Its earlier content is in its history.",
-		api.KeepBoth:     "Kept both %[1]s and %[2]s.",
-	}[request.Keep]
 	item, err := s.findConflict(request.ID, true)
-	if err == nil {
-		err = request.Validate(item.Conflict)
+	if err != nil {
+		return api.Result{}, err
 	}
-	var descriptor []byte
-	if err == nil && request.Keep == api.KeepCopy {
+	return s.applyResolution(ctx, item, request)
+}
+
+// prepareResolution returns the result of restrictCopyAccess, or an error if request cannot be applied. It changes nothing.
+func (s *Service) prepareResolution(ctx context.Context, item conflict, request api.ResolveRequest) (descriptor []byte, err error) {
+	if err = request.Validate(item.Conflict); err == nil && request.Keep == api.KeepCopy {
 		descriptor, err = s.restrictCopyAccess(ctx, item)
 	}
-	if err == nil { // The claim of a refused choice would block the other sites.
+	if err == nil {
 		err = s.site.Replica.Read(func(view *replica.View) error {
 			_, _, err := checkResolution(view, item, request)
 			return err
 		})
 	}
-	if err == nil {
+	return descriptor, err
+}
+
+func (s *Service) applyResolution(ctx context.Context, item conflict, request api.ResolveRequest) (api.Result, error) {
+	format := map[string]string{
+		api.KeepOriginal: "Kept %[1]s. The other content is in the history of %[2]s.",
+		api.KeepCopy:     "%[1]s now has the content of %[2]s. Its earlier content is in its history.",
+		api.KeepBoth:     "Kept both %[1]s and %[2]s.",
+	}[request.Keep]
+	descriptor, err := s.prepareResolution(ctx, item, request)
+	if err == nil { // The claim of a refused choice would block the other sites.
 		err = s.claimResolution(ctx, item, request.Keep)
 	}
 	if err == nil {
-		err = s.changeFiles(ctx, func(r *replica.Reconciliation) error { return resolveCopy(r, item, request, descriptor) })
+		err = s.changeFiles(ctx, func(r *replica.Reconciliation) error {
+			return resolveCopy(r, item, request, descriptor, getActor(ctx).getAuthorName())
+		})
 	}
 	if err != nil {
 		return api.Result{}, err
 	}
-	return s.recordAction("resolve_conflict", item.Path, format, item.Path, item.CopyPath)
+	return s.recordActorAction(ctx, "resolve_conflict", item.Path, format, item.Path, item.CopyPath)
 }
 
 // restrictCopyAccess returns the descriptor for the content of a conflict copy at the name of its original.
@@ -120,9 +131,9 @@ func checkResolution(view *replica.View, item conflict, request api.ResolveReque
 
 // resolveCopy applies request. descriptor is the result of restrictCopyAccess. Each choice saves a file that it keeps,
 // so that a delete that another site has made meanwhile cannot leave neither.
-func resolveCopy(r *replica.Reconciliation, item conflict, request api.ResolveRequest, descriptor []byte) error {
+func resolveCopy(r *replica.Reconciliation, item conflict, request api.ResolveRequest, descriptor []byte, user string) error {
 	version, originalName, err := checkResolution(r.View, item, request)
-	actor := r.NewAuthor(api.AdministratorName, [16]byte{})
+	actor := r.NewAuthor(user, [16]byte{})
 	switch {
 	case err != nil:
 	case request.Keep == api.KeepOriginal:
@@ -131,7 +142,7 @@ func resolveCopy(r *replica.Reconciliation, item conflict, request api.ResolveRe
 		}
 	case request.Keep == api.KeepBoth: // A save makes it an ordinary file.
 		_, err = r.SaveEdit(item.key.DirectoryID, &record.Version{
-			Name: version.Name, User: api.AdministratorName, Author: namespace.GetAuthor(version),
+			Name: version.Name, User: user, Author: namespace.GetAuthor(version),
 			Metadata: version.Metadata, Content: version.Content, Streams: version.Streams,
 		}, nil, actor)
 	default:
@@ -165,7 +176,7 @@ func (s *Service) DismissReport(ctx context.Context, request api.DismissRequest)
 	if err != nil && !errors.Is(err, vfs.ErrNotFound) {
 		return api.Result{}, err
 	}
-	return s.recordAction("dismiss_report", item.Path, "Dismissed the report about %s.", item.Path)
+	return s.recordActorAction(ctx, "dismiss_report", item.Path, "Dismissed the report about %s.", item.Path)
 }
 
 func (s *Service) dismissPossiblyOverwritten(ctx context.Context, before time.Time) (api.Result, error) {
@@ -234,7 +245,7 @@ func (s *Service) RecoverReport(ctx context.Context, request api.IDRequest) (api
 		return api.Result{}, convertNotFound(err)
 	}
 	path = s.findRevivedPath(ctx, item.report.DirectoryId, path)
-	result, _ := s.recordAction("recover", path, "Recovered as %s.", path)
+	result, _ := s.recordActorAction(ctx, "recover", path, "Recovered as %s.", path)
 	if err := s.removeReports(ctx, item); err != nil {
 		return result, fmt.Errorf("recovered as %s, but the report remains: %w", path, err)
 	}
@@ -276,7 +287,7 @@ func (s *Service) recoverVersion(ctx context.Context, report *record.Report) (pa
 			node, err := r.Lookup(namespace.NewKey(report.DirectoryId, name))
 			if err == nil && !node.IsLive() {
 				path = r.GetChildPath(report.DirectoryId, name)
-				draft := restore.NewDraft(report.Version, name)
+				draft := restore.NewDraft(report.Version, name, getActor(ctx).getAuthorName())
 				draft.Metadata.SecurityDescriptor = descriptor
 				_, err = r.SaveFile(report.DirectoryId, draft)
 			}

@@ -51,7 +51,7 @@ func (s *Service) serveRestore(writer http.ResponseWriter, httpRequest *http.Req
 			_ = http.NewResponseController(writer).Flush()
 		}
 	}
-	job := s.newRestoreJob(request, func(item api.RestoreItem) { send(api.RestoreUpdate{MessageType: api.MessageItem, RestoreItem: &item}) })
+	job := s.newRestoreJob(httpRequest.Context(), request, func(item api.RestoreItem) { send(api.RestoreUpdate{MessageType: api.MessageItem, RestoreItem: &item}) })
 	ctx, stopProgress := context.WithCancel(httpRequest.Context())
 	var progress sync.WaitGroup
 	progress.Go(func() {
@@ -77,7 +77,7 @@ func (s *Service) RestoreVersion(ctx context.Context, request api.RestoreRequest
 		return api.Result{}, err
 	}
 	var item api.RestoreItem
-	switch err := s.runRestore(ctx, s.newRestoreJob(request, func(done api.RestoreItem) { item = done })); {
+	switch err := s.runRestore(ctx, s.newRestoreJob(ctx, request, func(done api.RestoreItem) { item = done })); {
 	case err != nil:
 		return api.Result{}, err
 	case item.Action == api.ActionSkip:
@@ -88,14 +88,14 @@ func (s *Service) RestoreVersion(ctx context.Context, request api.RestoreRequest
 	return api.Result{Path: request.Path, Message: "Restored /" + request.Path + ". Its other versions stay in its history."}, nil
 }
 
-func (s *Service) newRestoreJob(request api.RestoreRequest, onItem func(api.RestoreItem)) *restore.Job {
+func (s *Service) newRestoreJob(ctx context.Context, request api.RestoreRequest, onItem func(api.RestoreItem)) *restore.Job {
 	detail := "restore to " + request.At.Format(time.RFC3339)
 	if request.VersionID != "" {
 		detail = "restore to version " + request.VersionID
 	}
-	return &restore.Job{History: s.site.History, Replica: s.site.Replica, Request: request, OnItem: func(item api.RestoreItem) {
+	return &restore.Job{History: s.site.History, Replica: s.site.Replica, Request: request, AuthorName: getActor(ctx).getAuthorName(), OnItem: func(item api.RestoreItem) {
 		if !request.DryRun && item.Action != api.ActionKeep && item.Action != api.ActionSkip {
-			s.config.Audit.Add(api.AuditRecord{User: api.AdministratorName, Action: item.Action, Path: item.Path, Detail: detail})
+			s.Audit(ctx, api.AuditRecord{Action: item.Action, Path: item.Path, Detail: detail})
 		}
 		onItem(item)
 	}}

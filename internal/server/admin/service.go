@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"log/slog"
 	"net/http"
@@ -128,6 +127,7 @@ func (s *Service) addRoutes() {
 	httpserver.HandleEndpoint(s.server, api.ListConflicts, s.ListConflicts)
 	httpserver.HandleEndpoint(s.server, api.ListAuxiliaryNotices, s.ListAuxiliaryNotices)
 	httpserver.HandleEndpoint(s.server, api.ResolveConflict, s.ResolveConflict)
+	httpserver.HandleEndpoint(s.server, api.ResolveConflicts, s.ResolveConflicts)
 	httpserver.HandleEndpoint(s.server, api.DismissReport, s.DismissReport)
 	httpserver.HandleEndpoint(s.server, api.RecoverReport, s.RecoverReport)
 	httpserver.HandleEndpoint(s.server, api.ListVersions, s.ListVersions)
@@ -158,9 +158,7 @@ func repeat(ctx context.Context, interval time.Duration, step func()) error {
 
 // recordAction writes a completed action to the audit log and returns its result.
 func (s *Service) recordAction(action, path, format string, arguments ...any) (api.Result, error) {
-	message := fmt.Sprintf(format, arguments...)
-	s.config.Audit.Add(api.AuditRecord{User: api.AdministratorName, Action: action, Path: path, Detail: message})
-	return api.Result{Message: message, Path: path}, nil
+	return s.recordActorAction(context.Background(), action, path, format, arguments...)
 }
 
 // publish appends records to the feed and applies them locally.

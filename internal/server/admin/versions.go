@@ -17,6 +17,22 @@ func (s *Service) ListVersions(ctx context.Context, request api.PathRequest) ([]
 	if err != nil {
 		return nil, err
 	}
+	records, err := s.ListVersionRecords(ctx, path)
+	versions := make([]api.Version, len(records))
+	for index, version := range records {
+		versions[index] = version.Version
+	}
+	return versions, err
+}
+
+// VersionRecord is a version with the record that it describes, for a caller that checks a user's rights to it.
+type VersionRecord struct {
+	api.Version
+	Record history.Version
+}
+
+// ListVersionRecords is ListVersions for a path as it is stored.
+func (s *Service) ListVersionRecords(ctx context.Context, path string) ([]VersionRecord, error) {
 	var pending []*record.Change
 	if err := s.site.Replica.Read(func(view *replica.View) error {
 		key, _, err := view.LookupPath(path)
@@ -29,11 +45,11 @@ func (s *Service) ListVersions(ctx context.Context, request api.PathRequest) ([]
 	if err != nil {
 		return nil, err
 	}
-	versions := []api.Version{}
+	var versions []VersionRecord
 	err = s.site.Replica.Read(func(view *replica.View) error {
 		for index, version := range history.AddPendingVersions(stored, pending) {
 			if index < maxListedVersionCount || version.IsRetained {
-				versions = append(versions, describeFileVersion(view, version))
+				versions = append(versions, VersionRecord{describeFileVersion(view, version), version.Version})
 			}
 		}
 		return nil

@@ -967,7 +967,9 @@ type Pin struct {
 	// The vacant name that the pin has followed its file from. It returns if a save continues the document there.
 	FormerName *FileName `protobuf:"bytes,91,opt,name=former_name,json=formerName,proto3" json:"former_name,omitempty"`
 	// Metadata.creation_time of that document, which a save that creates the file again keeps.
-	CreationTime  int64 `protobuf:"varint,92,opt,name=creation_time,json=creationTime,proto3" json:"creation_time,omitempty"`
+	CreationTime int64 `protobuf:"varint,92,opt,name=creation_time,json=creationTime,proto3" json:"creation_time,omitempty"`
+	// The users who have asked for the pin of a directory. An administrator's pin has none, and does not expire.
+	Reservations  []*PinReservation `protobuf:"bytes,93,rep,name=reservations,proto3" json:"reservations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1037,6 +1039,67 @@ func (x *Pin) GetCreationTime() int64 {
 	return 0
 }
 
+func (x *Pin) GetReservations() []*PinReservation {
+	if x != nil {
+		return x.Reservations
+	}
+	return nil
+}
+
+// PinReservation is one user's temporary need for a pin.
+type PinReservation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	// Unix nanoseconds.
+	ExpiryTime    int64 `protobuf:"varint,2,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinReservation) Reset() {
+	*x = PinReservation{}
+	mi := &file_local_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinReservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinReservation) ProtoMessage() {}
+
+func (x *PinReservation) ProtoReflect() protoreflect.Message {
+	mi := &file_local_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinReservation.ProtoReflect.Descriptor instead.
+func (*PinReservation) Descriptor() ([]byte, []int) {
+	return file_local_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PinReservation) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *PinReservation) GetExpiryTime() int64 {
+	if x != nil {
+		return x.ExpiryTime
+	}
+	return 0
+}
+
 // PinList is the journal record that holds all pins of a gateway.
 type PinList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1047,7 +1110,7 @@ type PinList struct {
 
 func (x *PinList) Reset() {
 	*x = PinList{}
-	mi := &file_local_proto_msgTypes[10]
+	mi := &file_local_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1122,7 @@ func (x *PinList) String() string {
 func (*PinList) ProtoMessage() {}
 
 func (x *PinList) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[10]
+	mi := &file_local_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1135,7 @@ func (x *PinList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinList.ProtoReflect.Descriptor instead.
 func (*PinList) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{10}
+	return file_local_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PinList) GetPins() []*Pin {
@@ -1181,7 +1244,7 @@ const file_local_proto_rawDesc = "" +
 	"\fdirectory_id\x18\x04 \x01(\x06R\vdirectoryId\x127\n" +
 	"\aclients\x18\x05 \x03(\v2\x1d.sitefs.record.ClientIdentityR\aclients\x12\x1f\n" +
 	"\vrename_time\x18P \x01(\x03R\n" +
-	"renameTime\"\xbc\x01\n" +
+	"renameTime\"\xff\x01\n" +
 	"\x03Pin\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -1189,7 +1252,12 @@ const file_local_proto_rawDesc = "" +
 	"documentId\x128\n" +
 	"\vformer_name\x18[ \x01(\v2\x17.sitefs.record.FileNameR\n" +
 	"formerName\x12#\n" +
-	"\rcreation_time\x18\\ \x01(\x03R\fcreationTime\"1\n" +
+	"\rcreation_time\x18\\ \x01(\x03R\fcreationTime\x12A\n" +
+	"\freservations\x18] \x03(\v2\x1d.sitefs.record.PinReservationR\freservations\"E\n" +
+	"\x0ePinReservation\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1f\n" +
+	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
+	"expiryTime\"1\n" +
 	"\aPinList\x12&\n" +
 	"\x04pins\x18\x01 \x03(\v2\x12.sitefs.record.PinR\x04pinsB Z\x1esitefs/internal/storage/recordb\x06proto3"
 
@@ -1205,7 +1273,7 @@ func file_local_proto_rawDescGZIP() []byte {
 	return file_local_proto_rawDescData
 }
 
-var file_local_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_local_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_local_proto_goTypes = []any{
 	(*ClientIdentity)(nil), // 0: sitefs.record.ClientIdentity
 	(*NameState)(nil),      // 1: sitefs.record.NameState
@@ -1217,33 +1285,35 @@ var file_local_proto_goTypes = []any{
 	(*SaveReview)(nil),     // 7: sitefs.record.SaveReview
 	(*DirectoryAlias)(nil), // 8: sitefs.record.DirectoryAlias
 	(*Pin)(nil),            // 9: sitefs.record.Pin
-	(*PinList)(nil),        // 10: sitefs.record.PinList
-	(*Version)(nil),        // 11: sitefs.record.Version
-	(*LoadRecord)(nil),     // 12: sitefs.record.LoadRecord
-	(*FileName)(nil),       // 13: sitefs.record.FileName
+	(*PinReservation)(nil), // 10: sitefs.record.PinReservation
+	(*PinList)(nil),        // 11: sitefs.record.PinList
+	(*Version)(nil),        // 12: sitefs.record.Version
+	(*LoadRecord)(nil),     // 13: sitefs.record.LoadRecord
+	(*FileName)(nil),       // 14: sitefs.record.FileName
 }
 var file_local_proto_depIdxs = []int32{
-	11, // 0: sitefs.record.NameState.served:type_name -> sitefs.record.Version
+	12, // 0: sitefs.record.NameState.served:type_name -> sitefs.record.Version
 	0,  // 1: sitefs.record.HeldLock.client:type_name -> sitefs.record.ClientIdentity
-	11, // 2: sitefs.record.Draft.version:type_name -> sitefs.record.Version
+	12, // 2: sitefs.record.Draft.version:type_name -> sitefs.record.Version
 	0,  // 3: sitefs.record.Draft.client:type_name -> sitefs.record.ClientIdentity
-	11, // 4: sitefs.record.Draft.base:type_name -> sitefs.record.Version
-	11, // 5: sitefs.record.Draft.first_base:type_name -> sitefs.record.Version
-	11, // 6: sitefs.record.Draft.rewritten_base:type_name -> sitefs.record.Version
+	12, // 4: sitefs.record.Draft.base:type_name -> sitefs.record.Version
+	12, // 5: sitefs.record.Draft.first_base:type_name -> sitefs.record.Version
+	12, // 6: sitefs.record.Draft.rewritten_base:type_name -> sitefs.record.Version
 	5,  // 7: sitefs.record.Draft.stream_writes:type_name -> sitefs.record.StreamWrite
 	0,  // 8: sitefs.record.StreamWrite.client:type_name -> sitefs.record.ClientIdentity
 	0,  // 9: sitefs.record.SaveReview.client:type_name -> sitefs.record.ClientIdentity
-	11, // 10: sitefs.record.SaveReview.saved:type_name -> sitefs.record.Version
-	11, // 11: sitefs.record.SaveReview.replaced:type_name -> sitefs.record.Version
-	12, // 12: sitefs.record.SaveReview.record:type_name -> sitefs.record.LoadRecord
+	12, // 10: sitefs.record.SaveReview.saved:type_name -> sitefs.record.Version
+	12, // 11: sitefs.record.SaveReview.replaced:type_name -> sitefs.record.Version
+	13, // 12: sitefs.record.SaveReview.record:type_name -> sitefs.record.LoadRecord
 	0,  // 13: sitefs.record.DirectoryAlias.clients:type_name -> sitefs.record.ClientIdentity
-	13, // 14: sitefs.record.Pin.former_name:type_name -> sitefs.record.FileName
-	9,  // 15: sitefs.record.PinList.pins:type_name -> sitefs.record.Pin
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 14: sitefs.record.Pin.former_name:type_name -> sitefs.record.FileName
+	10, // 15: sitefs.record.Pin.reservations:type_name -> sitefs.record.PinReservation
+	9,  // 16: sitefs.record.PinList.pins:type_name -> sitefs.record.Pin
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_local_proto_init() }
@@ -1259,7 +1329,7 @@ func file_local_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_local_proto_rawDesc), len(file_local_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

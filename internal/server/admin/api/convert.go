@@ -12,6 +12,9 @@ import (
 // AdministratorName is the author of the changes that the admin interface makes.
 const AdministratorName = "(administrator)"
 
+// PortalSuffix follows the account name in the changes that a user makes in the portal. No account name has a bracket.
+const PortalSuffix = " [portal]"
+
 // NewVersion describes version, or returns nil if it is nil.
 func NewVersion(version *record.Version) *Version {
 	if version == nil {
@@ -30,6 +33,7 @@ func FormatID(id uint64) string { return fmt.Sprintf("%016x", id) }
 // IsSameUser reports whether name, as versions and audit records have it, is that of user. A user without
 // a domain stands for the local user and every domain user of that name.
 func IsSameUser(user, name string) bool {
+	name = strings.TrimSuffix(name, PortalSuffix)
 	return strings.EqualFold(user, name) || strings.EqualFold(user, name[strings.LastIndexByte(name, '\\')+1:])
 }
 

@@ -289,6 +289,8 @@ type Conflict struct {
 	Detail       string `json:"detail,omitempty"`
 	// IsRecoverable means that the answering gateway can turn the report into a file.
 	IsRecoverable bool `json:"is_recoverable"`
+	// IsNotice means that no edit is known to be missing, and only the authors can tell.
+	IsNotice bool `json:"is_notice"`
 }
 
 // Values of ResolveRequest.Keep.

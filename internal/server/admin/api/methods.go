@@ -76,12 +76,20 @@ func (c Conflict) HasOriginal() bool { return c.Original != nil && !c.Original.I
 // HoldsUnsavedContent reports whether dismissing c discards content that never became a version.
 func (c Conflict) HoldsUnsavedContent() bool { return c.Kind == KindCutOffSave || c.Kind == KindDraft }
 
+// ValidateKeep refuses an unknown choice.
+func (r ResolveRequest) ValidateKeep() error {
+	if r.Keep != KeepOriginal && r.Keep != KeepCopy && r.Keep != KeepBoth {
+		return Errorf(http.StatusBadRequest, `keep is %q, expected "original", "copy" or "both"`, r.Keep)
+	}
+	return nil
+}
+
 // Validate refuses a request that is invalid, is about another version of the original than current.Original, or would
 // leave no file or replace an unrelated one.
 func (r ResolveRequest) Validate(current Conflict) error {
-	switch {
-	case r.Keep != KeepOriginal && r.Keep != KeepCopy && r.Keep != KeepBoth:
-		return Errorf(http.StatusBadRequest, `keep is %q, expected "original", "copy" or "both"`, r.Keep)
+	switch err := r.ValidateKeep(); {
+	case err != nil:
+		return err
 	case r.OriginalID != "" && r.OriginalID != current.GetOriginalID():
 		return Errorf(http.StatusConflict, "%s has changed since the conflict was listed; nothing was changed", current.Path)
 	case r.Keep != KeepBoth && current.IsPathReused:

@@ -76,7 +76,7 @@ func (j *Job) tryRestoreFile(ctx context.Context, t task, collectionSequence uin
 		return item, j.replaceFile(parent, child, current, nil, collectionSequence)
 	}
 	item.Action, item.Version = api.ActionRestore, api.NewVersion(target)
-	draft := NewDraft(target, target.Name)
+	draft := NewDraft(target, target.Name, j.AuthorName)
 	if namespace.FoldName(target.Name) != child.FoldedName {
 		draft.Name = child.Files[0].Version.Name
 	}
@@ -100,13 +100,13 @@ func describeUnstoredSource(arrival *record.Version) string {
 	return fmt.Sprintf("it may have existed as %s at that time, or be newer; check its content", arrival.MovedFrom.GetName())
 }
 
-// NewDraft returns the draft of a new file that repeats version under name.
-func NewDraft(version *record.Version, name string) *record.Version {
+// NewDraft returns the draft of a new file that user saves to repeat version under name.
+func NewDraft(version *record.Version, name, user string) *record.Version {
 	metadata := &record.Metadata{}
 	proto.Merge(metadata, version.Metadata)
 	metadata.DocumentId = 0
 	metadata.FileId, metadata.ChangeTime = platform.NewID(platform.System{}), namespace.ConvertToFileTime(time.Now().UnixNano())
-	return &record.Version{Name: name, User: api.AdministratorName, Metadata: metadata, Content: version.Content, Streams: version.Streams}
+	return &record.Version{Name: name, User: user, Metadata: metadata, Content: version.Content, Streams: version.Streams}
 }
 
 // findStoredTarget is checkTarget with retries.
@@ -240,7 +240,7 @@ func (j *Job) replaceFile(parent *directory, child *history.Child, current, draf
 		case node.Version.GetSaveId() != current.GetSaveId():
 			err = skipError("it changed during the restore")
 		case draft == nil:
-			err = r.DeleteFile(key, r.NewAuthor(api.AdministratorName, [16]byte{}))
+			err = r.DeleteFile(key, r.NewAuthor(j.AuthorName, [16]byte{}))
 		default:
 			_, err = r.SaveFile(directoryID, draft)
 		}

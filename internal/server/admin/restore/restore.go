@@ -33,6 +33,8 @@ type Job struct {
 	History *history.Reader
 	Replica *replica.Replica
 	Request api.RestoreRequest
+	// AuthorName is the user of the changes that the restore makes.
+	AuthorName string
 	// DamageReports are the open reports of damaged content.
 	DamageReports []*record.Report
 	// FlushedPaths are the open files whose flushed data is not a version yet, and would replace a restored one.
@@ -341,7 +343,7 @@ func (j *Job) makeDirectory(parent *directory, past *history.Directory) (id uint
 		case node.IsLive():
 			err = skipError("a file has the name of directory " + past.Name)
 		default:
-			id, err = r.MakeDirectory(parentID, past.Name, metadata, api.AdministratorName)
+			id, err = r.MakeDirectory(parentID, past.Name, metadata, j.AuthorName)
 			isMade = true
 		}
 		return err
@@ -352,7 +354,7 @@ func (j *Job) makeDirectory(parent *directory, past *history.Directory) (id uint
 			if made == nil {
 				return err
 			}
-			return r.SetDirectoryMetadata(id, made.Metadata, past.Streams, api.AdministratorName)
+			return r.SetDirectoryMetadata(id, made.Metadata, past.Streams, j.AuthorName)
 		})
 	}
 	return id, err

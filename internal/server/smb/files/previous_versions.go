@@ -26,17 +26,22 @@ func (c *creation) computeCurrentAccess(path string) uint32 {
 	if directory, rest, _ := vfs.CutVersionsPath(path); c.isVersionsPath() {
 		path = strings.Trim(directory+"/"+rest, "/")
 	}
-	descriptor, status := c.server.loadDescriptor(c.client, path)
+	return c.server.computeHistoryLimit(c.client, c.request.Token, path, c.history, c.hasBackupIntent())
+}
+
+// computeHistoryLimit is computeCurrentAccess without a request, for a path outside vfs.VersionsDirectoryName.
+func (s *Server) computeHistoryLimit(client vfs.Client, token *security.Token, path string, history vfs.HistoryHandle, hasBackupIntent bool) uint32 {
+	descriptor, status := s.loadDescriptor(client, path)
 	if status.IsError() {
 		return 0
 	}
-	access := security.ComputeMaximalAccess(descriptor, c.request.Token, c.hasBackupIntent())
-	for _, encoded := range c.history.CurrentDescriptors() {
-		descriptor, err := c.server.descriptors.parse(encoded)
+	access := security.ComputeMaximalAccess(descriptor, token, hasBackupIntent)
+	for _, encoded := range history.CurrentDescriptors() {
+		descriptor, err := s.descriptors.parse(encoded)
 		if err != nil {
 			return 0
 		}
-		access &= security.ComputeMaximalAccess(descriptor, c.request.Token, c.hasBackupIntent())
+		access &= security.ComputeMaximalAccess(descriptor, token, hasBackupIntent)
 	}
 	return access
 }

@@ -84,12 +84,16 @@ func (s *Server) loadDescriptor(client vfs.Client, path string) (*security.Descr
 // computeAccess returns the rights of the request's user on the file at path. The parent directory can
 // add Delete and FileReadAttributes; it is consulted only if they are among the relevant rights.
 func (s *Server) computeAccess(request *Request, path string, info *vfs.Info, relevant uint32, hasBackupIntent bool) (uint32, wire.Status) {
-	client := request.getIdentity().Client
+	return s.computeUserAccess(request.getIdentity().Client, request.Token, path, info, relevant, hasBackupIntent)
+}
+
+// computeUserAccess is computeAccess without a request.
+func (s *Server) computeUserAccess(client vfs.Client, token *security.Token, path string, info *vfs.Info, relevant uint32, hasBackupIntent bool) (uint32, wire.Status) {
 	descriptor, status := s.resolveDescriptor(client, path, info)
 	if status != wire.StatusSuccess {
 		return 0, status
 	}
-	access := security.ComputeMaximalAccess(descriptor, request.Token, hasBackupIntent)
+	access := security.ComputeMaximalAccess(descriptor, token, hasBackupIntent)
 	if path == "" || relevant&^access&(security.Delete|security.FileReadAttributes) == 0 {
 		return access, wire.StatusSuccess
 	}
@@ -97,7 +101,7 @@ func (s *Server) computeAccess(request *Request, path string, info *vfs.Info, re
 	if status != wire.StatusSuccess {
 		return 0, status
 	}
-	parentAccess := security.ComputeMaximalAccess(parent, request.Token, hasBackupIntent)
+	parentAccess := security.ComputeMaximalAccess(parent, token, hasBackupIntent)
 	if parentAccess&security.FileDeleteChild != 0 {
 		access |= security.Delete
 	}
