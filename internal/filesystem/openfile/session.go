@@ -50,6 +50,9 @@ func (s *Session) Content() ContentID { return s.written.content }
 // Size returns the size of what the session has read or written. It merges nothing.
 func (s *Session) Size() int64 { return s.view.end.size }
 
+// GetContentSize returns the size of Content, which no read changes while the session is dirty.
+func (s *Session) GetContentSize() int64 { return s.written.end.size }
+
 // IsDirty reports whether the session has unflushed writes.
 func (s *Session) IsDirty() bool { return s.counter > s.flushedCounter }
 

@@ -60,7 +60,7 @@ type fileHandle struct {
 	followsAllWrites bool
 	// hasAdvancedCache is set once advanceCache has run.
 	hasAdvancedCache bool
-	// repeatsTruncation is that of DataOptions.
+	// repeatsTruncation is that of DataOptions, until endTruncatingOpens.
 	repeatsTruncation bool
 	// hasLocked is set by the first exclusive byte-range lock.
 	hasLocked bool

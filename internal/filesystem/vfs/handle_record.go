@@ -38,15 +38,15 @@ type handleRecord struct {
 
 // handleFacts has the fields of a record.OpenHandle that change without StoreRecord.
 type handleFacts struct {
-	stream                                                               string
-	branch                                                               *branch
-	session                                                              *session
-	pinned                                                               *snapshot
-	joinedSaveID                                                         uint64
-	readMagnitude                                                        int
-	cacheKey                                                             [16]byte
-	isLost, canWrite, hasWritten, hasLocked, usesJournal, keepsWriteTime bool
-	hasReadOthers, hasLoadedFirstBase                                    bool
+	stream                                                                                  string
+	branch                                                                                  *branch
+	session                                                                                 *session
+	pinned                                                                                  *snapshot
+	joinedSaveID                                                                            uint64
+	readMagnitude                                                                           int
+	cacheKey                                                                                [16]byte
+	isLost, canWrite, hasWritten, hasLocked, usesJournal, keepsWriteTime, repeatsTruncation bool
+	hasReadOthers, hasLoadedFirstBase                                                       bool
 }
 
 // assignID returns *id, which it sets first if it is 0.
@@ -118,7 +118,7 @@ func (h *fileHandle) checkEpoch() error {
 func (h *fileHandle) gatherFacts() handleFacts {
 	facts := handleFacts{
 		stream: h.stream, branch: h.branch, session: h.session, cacheKey: h.cacheKey, isLost: h.isInvalidated || h.lostWriteErr != nil,
-		canWrite: h.canWrite, hasWritten: h.hasWritten, hasLocked: h.hasLocked, keepsWriteTime: h.keepWriteTime,
+		canWrite: h.canWrite, hasWritten: h.hasWritten, hasLocked: h.hasLocked, keepsWriteTime: h.keepWriteTime, repeatsTruncation: h.repeatsTruncation,
 	}
 	if s := h.session; s != nil {
 		_, hasBase := s.updateRecoveryBase()
@@ -148,7 +148,8 @@ func (s *session) getReadMagnitude() int {
 // refreshReadRecord follows a read. It waits for no sync and no standby. The caller holds no lock.
 func (h *fileHandle) refreshReadRecord() {
 	h.node.mu.Lock()
-	isOutdated := h.session != nil && h.record.journalID != 0 && h.record.facts.readMagnitude != h.session.getReadMagnitude()
+	s, facts := h.session, &h.record.facts
+	isOutdated := s != nil && h.record.journalID != 0 && (facts.readMagnitude != s.getReadMagnitude() || facts.hasReadOthers != s.state.HasReadOtherSessions())
 	if isOutdated {
 		h.node.refreshRecords()
 	}
@@ -165,7 +166,7 @@ func (h *fileHandle) encodeRecord() journal.Record {
 		Id: v.assignID(&h.recoveryID), Epoch: h.record.epoch, Client: encodeClient(h.client), ServerRecord: h.record.serverRecord,
 		FileId: h.node.record.id, Stream: facts.stream, JoinedSaveId: facts.joinedSaveID, CacheKey: facts.cacheKey[:], IsLost: facts.isLost,
 		CanWrite: facts.canWrite, HasWritten: facts.hasWritten, HasLocked: facts.hasLocked, UsesJournal: facts.usesJournal, KeepsWriteTime: facts.keepsWriteTime,
-		FollowsAllWrites: h.followsAllWrites, RepeatsTruncation: h.repeatsTruncation, DeniesReaders: h.record.deniesReaders,
+		FollowsAllWrites: h.followsAllWrites, RepeatsTruncation: facts.repeatsTruncation, DeniesReaders: h.record.deniesReaders,
 		HasReadOthers: facts.hasReadOthers, HasLoadedFirstBase: facts.hasLoadedFirstBase,
 		OpenedName: &record.FileName{DirectoryId: h.openedKey.DirectoryID, Name: h.openedKey.Name},
 	}

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"sitefs/internal/filesystem/openfile"
@@ -44,16 +45,34 @@ func (n *node) endOverwriteStart() {
 	n.overwriteStart = nil
 }
 
-// skipFlush reports whether a flush through h is only a step of its client's open. It needs the operationLock.
+// skipFlush reports whether a flush through h is only a step of its client's open. That depends only on the requests of
+// that client, and holds for a replay after a reconnect too. It needs the operationLock.
 func (h *fileHandle) skipFlush() bool {
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
-	start := h.node.overwriteStart
-	if start == nil || !start.handle.repeatsTruncation || !h.isSameWriter(start.handle) || start.isRepeated || start.isFlushSkipped {
+	s := h.session
+	if !s.isDirty() {
 		return false
 	}
-	start.isFlushSkipped = true
+	isOpening := func(writer *fileHandle) bool {
+		return writer.repeatsTruncation && !writer.isClosed && h.isSameWriter(writer)
+	}
+	replacesData := s.evidence.wasTruncated || h.branch.deleted != nil
+	if !replacesData || s.state.GetContentSize() > 0 || !slices.ContainsFunc(s.writers, isOpening) {
+		h.endTruncatingOpens()
+		return false
+	}
+	if start := h.node.overwriteStart; start != nil && isOpening(start.handle) {
+		start.isFlushSkipped = true
+	}
 	return true
+}
+
+// endTruncatingOpens makes every later flush of the handle's session one that an application has asked for. It needs node.mu.
+func (h *fileHandle) endTruncatingOpens() {
+	for _, other := range h.node.handles {
+		other.repeatsTruncation = other.repeatsTruncation && other.session != h.session
+	}
 }
 
 // holdEmptyDraft precedes a flush of b. It needs the operationLock.
@@ -82,6 +101,9 @@ func (h *fileHandle) holdEmptyDraft(ctx context.Context, b *branch) error {
 func (h *fileHandle) withdrawEmptyDraft(ctx context.Context, size int64) (withdrawn *overwriteStart, err error) {
 	err = h.runExclusive(context.Background(), func() error {
 		file, start := h.node, h.node.overwriteStart
+		file.mu.Lock()
+		h.endTruncatingOpens()
+		file.mu.Unlock()
 		if start == nil || start.handle.client != h.client || !h.isDataStream() || size > 0 && !start.isRepeated {
 			return nil
 		}

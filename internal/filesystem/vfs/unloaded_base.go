@@ -14,6 +14,14 @@ import (
 type unloadedBase struct {
 	replacement
 	precedesReads bool
+	// unread covers those bytes.
+	unread rangeSet
+}
+
+// isRewritten reports whether the unread bytes are those of a whole save.
+func (base unloadedBase) isRewritten() bool {
+	size := namespace.DataSize(base.version)
+	return !conflict.KeepsOtherBytes(size-base.unread.countBytes(), size)
 }
 
 // recordUnloadedBase precedes a change of [start, end). It needs node.mu.
@@ -26,33 +34,42 @@ func (s *session) recordUnloadedBase(start, end int64) {
 		}
 	}
 	isDatabase := evidence.hasLocked || evidence.usesJournal
-	if _, exists := s.stream.unloadedBases[s.client.getWriter()]; exists || knowsBase || isDatabase {
+	if knowsBase || isDatabase {
 		return
 	}
 	position, _ := findVersionSegment(base, s.stream.name) // An absent stream is empty.
-	if unread := evidence.read.listGaps(start, min(end, position.size)); len(unread) == 0 {
+	unread := evidence.read.listGaps(start, min(end, position.size))
+	if len(unread) == 0 {
 		return
 	}
 	if s.stream.unloadedBases == nil {
 		s.stream.unloadedBases = map[cache.Writer]unloadedBase{}
 	}
-	s.stream.unloadedBases[s.client.getWriter()] = unloadedBase{replacement{client: s.client, version: base}, len(evidence.read) == 0}
+	unloaded, exists := s.stream.unloadedBases[s.client.getWriter()]
+	if !exists {
+		unloaded = unloadedBase{replacement: replacement{client: s.client, version: base}, precedesReads: len(evidence.read) == 0}
+	}
+	for _, r := range unread {
+		unloaded.unread.add(r.start, r.end)
+	}
+	s.stream.unloadedBases[s.client.getWriter()] = unloaded
 }
 
-// reportUnloadedBases adds a notice for each version that c overwrites unseen and unjudged. It needs the operationLock.
+// reportUnloadedBases keeps each version that c overwrites unseen and unjudged, with a notice or a conflict copy. It needs
+// the operationLock.
 func (c *commit) reportUnloadedBases() error {
 	stream := c.session.stream
 	if len(stream.unloadedBases) == 0 {
 		return nil
 	}
-	var bases []replacement
+	var bases []unloadedBase
 	stream.branch.node.mu.Lock()
 	for _, contribution := range stream.state.ListContributions(c.flush.Draft) {
 		writer := contribution.Session.Owner.(cache.Writer)
 		base, exists := stream.unloadedBases[writer]
 		hasReadSince := base.precedesReads && len(c.session.evidence.read) > 0
 		if exists && (writer != c.session.client.getWriter() || hasReadSince || c.session.hasLaterStreamHead()) {
-			bases = append(bases, base.replacement)
+			bases = append(bases, base)
 			delete(stream.unloadedBases, writer)
 		}
 	}
@@ -63,10 +80,32 @@ func (c *commit) reportUnloadedBases() error {
 	return stream.branch.updateAttached(func(t *transaction, directoryID uint64) error {
 		for _, base := range bases {
 			base.directoryID = directoryID
-			t.addNotice(conflict.NoticeVersion, base)
+			if isCopied, err := t.judgeCarriedSave(c.session, base); err != nil {
+				return err
+			} else if !isCopied {
+				t.addNotice(conflict.NoticeVersion, base.replacement)
+			}
 		}
 		return nil
 	})
+}
+
+// judgeCarriedSave checks another device's whole save over base, on which the flush of s builds. That device's own flush
+// will find base replaced already.
+func (t *transaction) judgeCarriedSave(s *session, base unloadedBase) (isCopied bool, err error) {
+	if s.stream.name != "" || base.client.isSameDevice(s.client) || !base.isRewritten() {
+		return false, nil
+	}
+	file := s.stream.branch.node
+	shown, err := file.lookup(t.View)
+	if err != nil || !shown.IsLive() || !t.volume.haveSameData(shown.Version, base.version) {
+		return false, err
+	}
+	check, err := t.checkSave(overwrite{client: base.client, key: file.getKey(t.View), shown: shown, isProvisional: true})
+	if err != nil {
+		return false, err
+	}
+	return check.Verdict == conflict.VerdictDiverged, t.applyCheck(&check)
 }
 
 // hasRewrittenFirstBase reports whether excusedWrites are a whole save, which no lock excuses.
