@@ -78,6 +78,8 @@ func (r *recorder) addProbe(saved save, isWarm bool, readAt time.Time, floor, po
 	r.addSample(MetricFloor, floor)
 	r.addSample(MetricStartToOpen+suffix, readAt.Sub(saved.startedAt))
 	r.addSample(MetricFloor+getSizeSuffix(saved.version), floor)
+	r.addSample(MetricAboveFloor, readAt.Sub(saved.acknowledgedAt)-floor)
+	r.addSample(MetricAboveFloor+getSizeSuffix(saved.version), readAt.Sub(saved.acknowledgedAt)-floor)
 	r.addSample(MetricPollPause, pollPause)
 }
 

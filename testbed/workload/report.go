@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// Keys of Report.Latencies. The first six take the suffix _small or _large;
+// Keys of Report.Latencies. The first seven take the suffix _small or _large;
 // save-to-open and start-to-open take _warm or _cold before it.
 const (
 	// MetricAcknowledgement runs from a save's first request to its last response.
@@ -25,9 +25,11 @@ const (
 	// MetricStartToOpen is save-to-open plus the acknowledgement.
 	MetricStartToOpen = "start_to_open"
 	// MetricFloor is ComputeFloor of each probe.
-	MetricFloor   = "floor"
-	MetricRead    = "read"
-	MetricListing = "listing"
+	MetricFloor = "floor"
+	// MetricAboveFloor is each probe's save-to-open less its own floor. It depends less on the sizes that a run draws.
+	MetricAboveFloor = "above_floor"
+	MetricRead       = "read"
+	MetricListing    = "listing"
 	// MetricPollPause is the pause before a probe's successful poll: the most that polling added.
 	MetricPollPause = "client_poll_pause"
 	// MetricArrivalLag is how late the client started each edit. It grows when the client is overloaded.
