@@ -25,8 +25,7 @@ Linux reopens a durable handle only when it next uses it, and sends no CLOSE for
 
 `linux_client/linux_writers_survive_fault.py` has a 128 MiB copy, a SQLite transaction and an idle descriptor. All go on with every byte right. In one run the share was back 0.2 s after a kill and 1.7 s after a takeover.
 
-Its first version killed the gateway while the kernel was sending, and `cp` failed in all four trials. `__smb_send_rqst` turns the socket's error into `ECONNABORTED`, which Linux 6.1 does not retry. That case is now the expected failure
-`linux_reset_in_mid_send_fails_copy.py`, and it is the usual one for a copy that fills its link. A stop avoids it by closing only its own direction first. Granting so few credits that a send never blocks would make it rarer, at a cost in throughput; that was not tried.
+Its first version killed the gateway while the kernel was sending, and `cp` failed in all four trials. `__smb_send_rqst` turns the socket's error into `ECONNABORTED`, which Linux 6.1 does not retry. That case is the usual one for a copy that fills its link. [reclaim-1](bugs/reclaim-1.md) has its fix.
 
 ## Lost handles
 
@@ -61,4 +60,4 @@ Costs and remainders:
 - That log's appends still fail until its client reads or empties it, or another saves it ([resume-1](bugs/resume-1.md)). A client that reads the old file and then resumes its copy gets the mix, since that equals a deliberate append.
 - A record that a power loss took, or that the peer has, has no flag. Only the first attempt to resume fails then.
 - The one-minute `reopenWindow` remains a guess.
-- [reclaim-1](bugs/reclaim-1.md) is not of this kind: no answered write is lost, and the program gets an error. No fix was tried.
+- [reclaim-1](bugs/reclaim-1.md) is not of this kind: no answered write is lost, and the program gets an error.

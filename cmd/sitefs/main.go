@@ -52,7 +52,7 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(),
 		newJoinCommand(),
 		newDoctorCommand(),
-		newGatewayCommand(),
+		newGatewayCommand(), newHoldSocketsCommand(),
 		newSequencerCommand(), newRelayCommand(),
 		newMigrateCommand(),
 		newImportCommand(),

@@ -15,7 +15,7 @@ import (
 
 func newGatewayCommand() *cobra.Command {
 	return newServerCommand("gateway", "Serve the volume to this office over SMB", func(ctx context.Context, configuration *config.Config, logger *slog.Logger) error {
-		return gateway.Run(ctx, configuration, version, logger)
+		return gateway.Run(ctx, configuration, version, startSocketHolder(logger), logger)
 	})
 }
 

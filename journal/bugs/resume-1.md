@@ -6,3 +6,6 @@
 - **Partial fix:** A load through the writing handle ends the guard, and so does another client's save. 12 of the cases pass. The record has room for 6 bits of the data ID, so one such save in 64 leaves the guard on.
 - **Open:** An append to the unchanged file, also after a load that precedes the first error. It sends the requests of a resumed copy, which must fail.
 - **Tests:** `TestLostRewriteIsGuardedOnlyUntilAnotherClientSaves` and one case of `TestLostRewriteCannotBeResumedUntilClientStartsAgain` failed before. `test/regression/run.py resume-1` shows the rest.
+- **Why the rest stays:** A file server keeps the written prefix, which is right for both a resumed copy and an append. Showing that prefix to the client of the cut-off save was considered, and not built.
+  `curl -C -` takes its offset from a query of the size before it opens the file, and so does a program that reloads the document and must get the last version. So that query has one answer, the last version's size.
+  After it, the resumed copy and the append both open the file and write at that size. Accepting the write stores a mix for the first.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -41,6 +42,7 @@ const maxDeniedRetryInterval = 10 * time.Second
 type gateway struct {
 	configuration *config.Config
 	release       string
+	holdSocket    func(net.Conn) func() // That of smb.Config.
 	logger        *slog.Logger
 	bucket        *s3store.Store
 	store         objectstore.Store

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 
@@ -29,11 +30,12 @@ func (d *storeDamage) Error() string {
 
 // Run serves the volume until ctx ends or a component fails. If a key-value store turns out to be
 // damaged, it restarts with an empty one. The journal has the unstored saves, and the bucket the rest.
-func Run(ctx context.Context, configuration *config.Config, release string, logger *slog.Logger) error {
+// holdSocket is that of smb.Config, and may be nil.
+func Run(ctx context.Context, configuration *config.Config, release string, holdSocket func(net.Conn) func(), logger *slog.Logger) error {
 	isRebuilt := map[string]bool{}
 	for damagedName := ""; ; {
 		runContext, stop := context.WithCancelCause(ctx)
-		g := &gateway{configuration: configuration, release: release, logger: logger.With("site", configuration.Site), stop: stop, damagedStoreName: damagedName}
+		g := &gateway{configuration: configuration, release: release, holdSocket: holdSocket, logger: logger.With("site", configuration.Site), stop: stop, damagedStoreName: damagedName}
 		err := g.run(runContext)
 		stop(err)
 		if addition, isAdded := errors.AsType[*pairAddition](context.Cause(runContext)); isAdded && ctx.Err() == nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"strings"
 	"time"
 
@@ -29,6 +30,8 @@ type Config struct {
 	MayLackPeerState func() bool
 	// WaitUntilCurrent, if set, returns nil once no other server can have replaced this one. An error ends the connection.
 	WaitUntilCurrent func(context.Context) error
+	// HoldSocket, if set, is linger.Holder.HoldSocket.
+	HoldSocket func(net.Conn) (release func())
 
 	Users []auth.User
 	// KeytabPath enables Kerberos.

@@ -10,6 +10,7 @@
 package smb
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -132,11 +133,16 @@ func (s *Server) hasClosed() bool {
 }
 
 func (s *Server) startConnection(socket net.Conn) {
+	releaseSocket := func() {}
+	if s.config.HoldSocket != nil {
+		releaseSocket = s.config.HoldSocket(socket)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.isClosed || len(s.connections) >= s.config.MaxConnections {
 		s.counters.refusedConnections.Add(1)
 		socket.Close()
+		go releaseSocket() // It can block.
 		return
 	}
 	if len(s.unauthenticated) >= maxUnauthenticatedCount {
@@ -144,6 +150,7 @@ func (s *Server) startConnection(socket net.Conn) {
 	}
 	s.lastConnectionID++
 	c := newConnection(s, s.lastConnectionID, socket)
+	context.AfterFunc(c.openContext, releaseSocket)
 	s.connections[c], s.unauthenticated[c] = struct{}{}, struct{}{}
 	s.goroutines.Go(c.readRequests)
 }

@@ -5,6 +5,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"sitefs/internal/server/smb/linger"
 )
 
 const (
@@ -59,22 +61,12 @@ func (s polledSocket) duplicate() (net.Conn, error) {
 	return net.FileConn(file)
 }
 
-// abortWithoutReset is abort for an orderly stop. Closing a socket with unread input resets the connection, and Linux
-// then fails the write that it is sending, instead of repeating it after it has reconnected.
+// abortWithoutReset is abort for an orderly stop. It waits briefly for the client, because the floating address of a
+// pair, and the socket holder of a container, do not outlive the stop.
 func (c *connection) abortWithoutReset() {
 	duplicate, err := c.socket.duplicate()
 	c.abort()
-	if err != nil {
-		return
-	}
-	defer duplicate.Close()
-	if tcp, isTCP := duplicate.(*net.TCPConn); !isTCP || tcp.CloseWrite() != nil {
-		return
-	}
-	buffer := make([]byte, readBufferSize)
-	for deadline := time.Now().Add(lingerTimeout); err == nil && time.Now().Before(deadline); {
-		if err = duplicate.SetReadDeadline(time.Now().Add(lingerIdleTimeout)); err == nil {
-			_, err = duplicate.Read(buffer)
-		}
+	if err == nil {
+		linger.CloseConnection(duplicate, lingerIdleTimeout, lingerTimeout)
 	}
 }

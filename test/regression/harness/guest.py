@@ -27,7 +27,8 @@ git config --global user.name test; git config --global user.email test@example.
 """
 
 
-def run_guest(server, script, mount_options="", timeout=240, host_functions=(), extra_programs=()):
+def run_guest(server, script, mount_options="", timeout=240, host_functions=(), extra_programs=(), throttle_path=None):
+    """With throttle_path, connections go through tcp_relay.py. Otherwise a FIN from the server becomes a reset."""
     root, kernel = tempfile.mkdtemp(dir=server.directory), max(glob.glob(f"{KERNEL_ROOT}/boot/vmlinuz-*"))
 
     def copy_file(source, destination):
@@ -63,7 +64,8 @@ def run_guest(server, script, mount_options="", timeout=240, host_functions=(), 
 
     threading.Thread(target=serve_calls, daemon=True).start()
     ports = [*server.ports[:2], listener.getsockname()[1]]
-    forwarding = "".join(f",guestfwd=tcp:10.0.2.{100 + index}:445-cmd:sh -c 'exec busybox nc 127.0.0.1 {port} 2>/dev/null'" for index, port in enumerate(ports))
+    relay = f"{sys.executable} {os.path.dirname(os.path.abspath(__file__))}/tcp_relay.py PORT {throttle_path}" if throttle_path else "busybox nc 127.0.0.1 PORT"
+    forwarding = "".join(f",guestfwd=tcp:10.0.2.{100 + index}:445-cmd:sh -c 'exec {relay.replace(' PORT', f' {port}')} 2>/dev/null'" for index, port in enumerate(ports))
     output = subprocess.run(["qemu-system-x86_64", "-accel", os.environ.get("QEMU_ACCELERATOR", "tcg"), "-cpu", "max", "-m", "768", "-nographic", "-nodefaults",
                              "-no-reboot", "-serial", "stdio", "-kernel", kernel, "-initrd", f"{root}.cpio", "-append", "console=ttyS0 quiet panic=-1",
                              "-device", "virtio-net-pci,netdev=network,romfile=", "-netdev", "user,id=network,restrict=on,ipv6=off" + forwarding],

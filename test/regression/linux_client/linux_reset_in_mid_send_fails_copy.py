@@ -3,13 +3,14 @@
 
 Linux 6.1 repeats a request that it has sent, but fails one whose transmission a reset interrupts. --control leaves the kill out.
 """
+import pathlib
 import types
 
 import guest
-from pairlib import IS_CONTROL, PASSWORD, Proxy, failures, run_scenario
+from pairlib import IS_CONTROL, PASSWORD, check, failures, run_scenario
 
 SCRIPT = r"""
-head -c 67108864 /dev/zero >/tmp/source
+yes sitefs. | head -c 67108864 >/tmp/source
 cp --sparse=never /tmp/source /first/model.rvt & copy_pid=$!
 sleep 8
 kill -0 $copy_pid || echo PRECONDITION FAILED: the copy has ended
@@ -20,18 +21,19 @@ wait $copy_pid; check_equal $? 0 "the exit status of cp"
 
 def run_test(cluster):
     gateway = cluster.start_single("paris")
-    address = Proxy(gateway.smb_port)
-    address.bytes_per_second = 1 << 20
+    throttle_path = pathlib.Path(cluster.directory, "throttle")
+    throttle_path.touch()
 
     def restart_gateway():
         if not IS_CONTROL:
             gateway.kill()
             gateway.start()
-        address.bytes_per_second = None
+        throttle_path.unlink()
 
-    server = types.SimpleNamespace(directory=cluster.directory, ports=[address.port] * 2, user="ana", password=PASSWORD)
-    guest.run_guest(server, SCRIPT, host_functions=[restart_gateway])
+    server = types.SimpleNamespace(directory=cluster.directory, ports=[gateway.smb_port] * 2, user="ana", password=PASSWORD)
+    guest.run_guest(server, SCRIPT, host_functions=[restart_gateway], throttle_path=throttle_path)
     failures.extend(guest.failures)
+    check(gateway.connect("bob").read_file("model.rvt") == b"sitefs.\n" * (8 << 20), "the copy equals its source")
 
 
 run_scenario(run_test)

@@ -113,6 +113,7 @@ func (s *Server) disconnectOpen(o *open) bool {
 // awaitReconnect marks o as disconnected, until its timeout. The caller holds node.mu.
 func (s *Server) awaitReconnect(o *open) {
 	o.state, o.tree = openDisconnected, nil
+	o.requireWriteBack()
 	o.node.broadcast()
 	o.durable.disconnectTime = s.runtime.Now()
 	o.durable.hasClientReturned, o.durable.reclaimDeadline = false, o.durable.disconnectTime.Add(reclaimTimeout)

@@ -22,6 +22,15 @@ func (c *creation) isLinuxKernel() bool {
 // hasLinuxCache reports whether the lease key of o names the kernel's cache of its file.
 func (o *open) hasLinuxCache() bool { return o.isLinux && o.leaseKey.isSet }
 
+// requireWriteBack makes the reconnect of the disconnected open o break its write caching. The kernel only marks the pages
+// of an unanswered background write as dirty again. A close() that has passed them succeeds and sends its CLOSE without
+// them, but a break sends them, and keeps the handle open until they are answered. The caller holds node.mu.
+func (o *open) requireWriteBack() {
+	if o.hasLinuxCache() && o.lease != nil && o.access&writeDataAccess != 0 {
+		o.lease.forfeitedState |= cachingWrite
+	}
+}
+
 // breakRetryInterval limits the rate of breaks to a mount that never gives up caching, as with `cache=singleclient`.
 const breakRetryInterval = 50 * time.Millisecond
 
