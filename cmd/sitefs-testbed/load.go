@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,13 +20,14 @@ import (
 type loadFlags struct {
 	clusterPath, profile string
 	useFullSizes         bool
-	styles               []string
+	styles, siteNames    []string
 	values               workload.Options
 }
 
 func (f *loadFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&f.clusterPath, "cluster", "", "cluster.json, written by up or by hand")
 	flags.StringVar(&f.profile, "profile", "", "load profile (default: the cluster's, or trio)")
+	flags.StringSliceVar(&f.siteNames, "only-sites", nil, "names of the sites that take part, as equal offices (default: all but a job site)")
 	flags.DurationVar(&f.values.Duration, "duration", time.Minute, "time for which new operations arrive")
 	flags.Float64Var(&f.values.SavesPerSecond, "rate", 0, "saves per second over all sites (default: the profile's)")
 	flags.Float64Var(&f.values.ReadsPerSave, "reads-per-save", 0, "reads and listings per save (default: the profile's)")
@@ -34,7 +36,7 @@ func (f *loadFlags) register(flags *pflag.FlagSet) {
 	flags.BoolVar(&f.useFullSizes, "full-sizes", false, "use the profile's file sizes for separate machines")
 	flags.IntVar(&f.values.ProjectCount, "projects", 0, "project directories (default: 4 per site)")
 	flags.IntVar(&f.values.FilesPerProject, "files-per-project", 20, "files seeded in each project")
-	flags.IntVar(&f.values.SitesPerProject, "sites-per-project", 3, "sites that work in each project")
+	flags.IntVar(&f.values.SitesPerProject, "sites-per-project", 0, "sites that work in each project (default: 3, or 2 to 5 for enterprise)")
 	flags.Float64Var(&f.values.NewFileFraction, "new-files", 0.2, "fraction of saves that create a file")
 	flags.DurationVar(&f.values.MinPollInterval, "min-poll-interval", time.Millisecond, "shortest pause between a probe's polls")
 	flags.StringSliceVar(&f.styles, "styles", nil, "save styles: rename, backup, swap, delete, directory, in-place (default: all)")
@@ -43,6 +45,9 @@ func (f *loadFlags) register(flags *pflag.FlagSet) {
 // resolve reads the cluster description and applies the flags to its profile's load.
 func (f *loadFlags) resolve(command *cobra.Command) (cluster.Description, workload.Options, error) {
 	description, err := cluster.ReadDescription(f.clusterPath)
+	if err == nil {
+		description, err = description.SelectSites(f.siteNames)
+	}
 	if err != nil {
 		return description, workload.Options{}, err
 	}
@@ -55,6 +60,11 @@ func (f *loadFlags) resolve(command *cobra.Command) (cluster.Description, worklo
 	}
 	options := workload.NewOptions(profile, len(description.Sites))
 	options.Logger = newLogger(command)
+	if !slices.ContainsFunc(description.Sites, func(site cluster.Site) bool { return site.UserCount < 1 }) {
+		for _, site := range description.Sites {
+			options.UserCounts = append(options.UserCounts, site.UserCount)
+		}
+	}
 	flags := command.Flags()
 	overrideIfSet(flags, "duration", &options.Duration, f.values.Duration)
 	overrideIfSet(flags, "rate", &options.SavesPerSecond, f.values.SavesPerSecond)
@@ -64,6 +74,7 @@ func (f *loadFlags) resolve(command *cobra.Command) (cluster.Description, worklo
 	overrideIfSet(flags, "projects", &options.ProjectCount, f.values.ProjectCount)
 	overrideIfSet(flags, "files-per-project", &options.FilesPerProject, f.values.FilesPerProject)
 	overrideIfSet(flags, "sites-per-project", &options.SitesPerProject, f.values.SitesPerProject)
+	overrideIfSet(flags, "sites-per-project", &options.MaxSitesPerProject, f.values.SitesPerProject)
 	overrideIfSet(flags, "new-files", &options.NewFileFraction, f.values.NewFileFraction)
 	options.MinPollInterval = f.values.MinPollInterval
 	var styles []workload.SaveStyle

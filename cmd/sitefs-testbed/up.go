@@ -1,53 +1,103 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
 
 	"sitefs/testbed/cluster"
 	"sitefs/testbed/link"
+	"sitefs/testbed/scale"
 )
 
 func newUpCommand() *cobra.Command {
 	var options cluster.Options
+	var hostsPath, secretPath string
+	var fileCount int
 	command := &cobra.Command{
 		Use:   "up --dir DIRECTORY",
 		Short: "Run a cluster in the foreground",
 		Long: `Starts the store nodes, two sequencers, and a gateway and a delayed link for each site.
 Writes DIRECTORY/cluster.json when every share answers, and stops on SIGINT or SIGTERM.
-An existing DIRECTORY is resumed with its data, profile and site count.`,
+An existing DIRECTORY is resumed with its data, profile and site count.
+
+With --hosts it runs one machine's part. Give every machine the same flags, except --host-index.`,
 		Example: `  sitefs-testbed up --dir /tmp/firm --profile firm --gateway-config 'cache.max_size = "1GiB"'`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			options.Logger = newLogger(command)
+			if hostsPath != "" {
+				secret, err := os.ReadFile(secretPath)
+				if err != nil {
+					return err
+				}
+				options.Secret = strings.TrimSpace(string(secret))
+				if options.Hosts, err = cluster.ReadHosts(command.Context(), hostsPath); err != nil {
+					return err
+				}
+			}
+			if fileCount > 0 {
+				options.PrepareVolume = newPopulator(options, fileCount)
+			}
 			running, err := cluster.Launch(command.Context(), options)
 			if err != nil {
 				return err
 			}
 			defer running.Stop()
 			fmt.Fprintf(command.OutOrStdout(), "%d sites are ready: %s\n", len(running.Description().Sites), running.DescriptionPath())
-			<-command.Context().Done()
-			return nil
+			group, ctx := errgroup.WithContext(command.Context())
+			for _, site := range running.Description().Sites {
+				if site.WorkerAddress != "" && !running.IsRemote(site.Name) {
+					group.Go(func() error { return serveWorkers(ctx, site.WorkerAddress, site.SMBAddress, options.Logger) })
+				}
+			}
+			<-ctx.Done()
+			return group.Wait()
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "directory for every node's configuration, data and log")
-	flags.StringVar(&options.Profile, "profile", "", "trio (default), firm, firm-slow, global, or wan, which needs root")
+	flags.StringVar(&options.Profile, "profile", "", "trio (default), firm, firm-slow, global, or wan or enterprise, which need root")
 	flags.IntVar(&options.SiteCount, "sites", 0, "number of sites (default: the profile's)")
 	flags.IntVar(&options.StoreNodeCount, "store-nodes", 0, "1 or 3 (default 3)")
 	flags.BoolVar(&options.HasPairs, "pairs", false, "give every site two gateways, such as site01a and site01b")
 	flags.BoolVar(&options.NoDelay, "no-delay", false, "remove link delays, rate caps and store latency")
 	flags.BoolVar(&options.HasProxy, "proxy", false, "wan: give each gateway an HTTPS_PROXY in its office, with stock TCP")
+	flags.IntVar(&options.RelayCount, "relays", 0, "relays beside the sequencers")
+	flags.IntVar(&fileCount, "files", 0, "generated files, without content, with which a new volume starts")
+	flags.StringVar(&hostsPath, "hosts", "", "file with a line for each machine: its address, and store, sequencer, relay, sites or load")
+	flags.IntVar(&options.HostIndex, "host-index", 0, "this machine's position in --hosts, from 0")
+	flags.StringVar(&secretPath, "secret-file", "", "file with a random text that every machine of --hosts shares")
+	command.MarkFlagsRequiredTogether("hosts", "host-index", "secret-file")
 	addLinkFlags(flags, &options)
 	addProductFlags(flags, &options)
 	_ = command.MarkFlagRequired("dir")
 	return command
+}
+
+// newPopulator returns a function that populates the volume, unless an earlier run in the same directory has.
+func newPopulator(options cluster.Options, fileCount int) func(context.Context, cluster.StoreAccess) error {
+	return func(ctx context.Context, store cluster.StoreAccess) error {
+		markerPath := filepath.Join(options.Directory, "populated")
+		if _, err := os.Stat(markerPath); err == nil {
+			return nil
+		}
+		indexDirectory := filepath.Join(options.Directory, "populate")
+		defer os.RemoveAll(indexDirectory)
+		if _, err := scale.PopulateVolume(ctx, scale.PopulateOptions{Store: store, Directory: indexDirectory, FileCount: fileCount, Logger: options.Logger}); err != nil {
+			return err
+		}
+		return os.WriteFile(markerPath, nil, 0o600)
+	}
 }
 
 // addLinkFlags adds the flags that change the links of the wan profile.
@@ -57,7 +107,7 @@ func addLinkFlags(flags *pflag.FlagSet, options *cluster.Options) {
 	congestionControl := flags.String("congestion-control", "cubic", "wan: default congestion control of every TCP connection on a link")
 	flags.BoolVar(&options.IsUDPBlocked, "block-udp", false, "wan: drop all UDP packets")
 	options.AdjustLink = func(config *link.Config) {
-		config.HasBurstLoss = *hasBurstLoss
+		config.HasBurstLoss = config.HasBurstLoss || *hasBurstLoss
 		config.CongestionControl = *congestionControl
 		if flags.Changed("loss") {
 			config.LossRate = *lossPercent / 100

@@ -1,6 +1,6 @@
-// Package cluster runs a whole sitefs deployment on one machine: store nodes,
+// Package cluster runs a sitefs deployment, or one machine's part of it: store nodes,
 // sequencers and gateways as child processes, joined by emulated links. It
-// injects faults into them through a Go API and a loopback HTTP endpoint.
+// injects faults into them through a Go API and an HTTP endpoint.
 package cluster
 
 import (
@@ -9,9 +9,11 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +29,16 @@ type Options struct {
 	SiteCount      int
 	StoreNodeCount int
 	NoSequencer    bool
+	// RelayCount is the number of relays beside the sequencers.
+	RelayCount int
+	// Hosts, if set, are the machines of the cluster, and decide StoreNodeCount and RelayCount. This one has HostIndex.
+	// Every host needs the same options and Secret.
+	Hosts     []Host
+	HostIndex int
+	// Secret, if set, decides the passwords and keys of a new Directory.
+	Secret string
+	// PrepareVolume, if set, is called on one host after sitefs init and before any other node uses the volume.
+	PrepareVolume func(context.Context, StoreAccess) error
 	// HasPairs gives every site two gateways. An existing Directory keeps its own setting.
 	HasPairs bool
 	// NoDelay removes the profile's link delays, rate caps and store latency.
@@ -73,10 +85,17 @@ type Cluster struct {
 	// localLink carries the traffic among store nodes and sequencers, without delay.
 	localLink *link.Link
 
-	stores, sequencers, gateways []*node
-	nodes                        map[string]*node
-	pairs                        map[string]*pairedSite
-	siteLinks                    []link.Carrier
+	// lifetime ends with Stop.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	// placement has the host of each central node and site. It is empty on a single machine.
+	placement map[string]netip.Addr
+
+	stores, sequencers, relays, gateways []*node
+	nodes                                map[string]*node
+	pairs                                map[string]*pairedSite
+	// siteLinks has nil for a site of another host.
+	siteLinks []link.Carrier
 
 	// partitionMutex serializes partitions and heals.
 	partitionMutex sync.Mutex
@@ -94,6 +113,7 @@ func Launch(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{options: options, directoryLock: directoryLock, nodes: map[string]*node{}, pairs: map[string]*pairedSite{}}
+	c.lifetime, c.endLifetime = context.WithCancel(context.WithoutCancel(ctx))
 	if err := c.start(ctx); err != nil {
 		c.Stop()
 		return nil, err
@@ -104,6 +124,12 @@ func Launch(ctx context.Context, options Options) (*Cluster, error) {
 func (o *Options) applyDefaults() error {
 	if o.Directory == "" {
 		return errors.New("cluster directory is empty, expected a path")
+	}
+	if len(o.Hosts) > 0 {
+		if o.HostIndex < 0 || o.HostIndex >= len(o.Hosts) || o.Secret == "" || o.NoSequencer {
+			return fmt.Errorf("host index is %d, expected 0 to %d, a secret and sequencers", o.HostIndex, len(o.Hosts)-1)
+		}
+		o.StoreNodeCount, o.RelayCount = len(listHosts(o.Hosts, roleStore)), len(listHosts(o.Hosts, roleRelay))
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
@@ -145,10 +171,15 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := startNodes(ctx, c.stores); err != nil {
 		return err
 	}
-	if err := c.initializeVolume(ctx); err != nil {
+	if c.IsRemote("sequencer1") {
+		err = c.sequencers[0].start(ctx) // Its host initializes the volume.
+	} else {
+		err = c.initializeVolume(ctx)
+	}
+	if err != nil {
 		return err
 	}
-	if err := startNodes(ctx, c.sequencers); err != nil {
+	if err := startNodes(ctx, slices.Concat(c.sequencers, c.relays)); err != nil {
 		return err
 	}
 	if err := c.startFirstMembers(ctx); err != nil {
@@ -160,11 +191,17 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.startControlServer(); err != nil {
 		return err
 	}
+	if err := c.waitForWorkers(ctx); err != nil {
+		return err
+	}
 	return writeJSONFile(c.DescriptionPath(), c.description)
 }
 
 func startNodes(ctx context.Context, nodes []*node) error {
 	for _, node := range nodes {
+		if node.isRemote {
+			continue
+		}
 		if _, err := node.ensureProcess(); err != nil {
 			return fmt.Errorf("start %s: %w", node.name, err)
 		}
@@ -188,6 +225,9 @@ func (c *Cluster) initializeVolume(ctx context.Context) error {
 	}
 	if output, err := c.NewProductCommand(ctx, "init", "--config", configPath).CombinedOutput(); err != nil {
 		return fmt.Errorf("sitefs init: %w\n%s", err, output)
+	}
+	if c.options.PrepareVolume != nil {
+		return c.options.PrepareVolume(ctx, c.store)
 	}
 	return nil
 }
@@ -235,7 +275,7 @@ func (c *Cluster) Stop() {
 	if c.controlServer != nil {
 		c.controlServer.Close()
 	}
-	for _, nodes := range [][]*node{c.gateways, c.sequencers, c.stores} {
+	for _, nodes := range [][]*node{c.gateways, slices.Concat(c.sequencers, c.relays), c.stores} {
 		var group sync.WaitGroup
 		for _, node := range nodes {
 			group.Go(node.shutDown)
@@ -251,8 +291,11 @@ func (c *Cluster) Stop() {
 		}
 	}
 	for _, siteLink := range c.siteLinks {
-		siteLink.Close()
+		if siteLink != nil {
+			siteLink.Close()
+		}
 	}
+	c.endLifetime()
 	if c.localLink != nil {
 		c.localLink.Close()
 	}

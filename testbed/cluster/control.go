@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,11 +18,15 @@ import (
 // startControlServer serves faults and link counters under a secret path, so
 // that only readers of cluster.json can use them.
 func (c *Cluster) startControlServer() error {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	address := "127.0.0.1:0"
+	if c.hasHosts() {
+		address = formatAddress(c.getLocalAddress(), controlPort)
+	}
+	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err
 	}
-	prefix := "/" + rand.Text()
+	prefix := c.getControlPrefix()
 	c.description.ControlURL = "http://" + listener.Addr().String() + prefix
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+prefix+"/fault", func(response http.ResponseWriter, request *http.Request) {
@@ -37,14 +40,19 @@ func (c *Cluster) startControlServer() error {
 		}
 	})
 	for index, siteLink := range c.siteLinks {
-		path := "/links/" + FormatSiteName(index)
-		mux.HandleFunc("GET "+prefix+path, link.NewCountersHandler(siteLink))
-		c.description.Sites[index].LinkCountersURL = c.description.ControlURL + path
+		if path := getCountersPath(FormatSiteName(index)); siteLink != nil {
+			mux.HandleFunc("GET "+prefix+path, link.NewCountersHandler(siteLink))
+			c.description.Sites[index].LinkCountersURL = c.description.ControlURL + path
+		}
 	}
 	c.controlServer = &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
 	go func() { _ = c.controlServer.Serve(listener) }()
 	return nil
 }
+
+func (c *Cluster) getControlPrefix() string { return "/" + deriveSecret(c.state.FeedSecret, "control") }
+
+func getCountersPath(siteName string) string { return "/links/" + siteName }
 
 // ApplyFault asks the testbed that runs the described cluster to apply action to the node called name.
 func (d Description) ApplyFault(ctx context.Context, action Action, name string) error {

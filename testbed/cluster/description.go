@@ -2,8 +2,10 @@ package cluster
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"sitefs/testbed/link"
@@ -39,6 +41,12 @@ type Site struct {
 	ConfigFile            string  `json:"config_file,omitempty"`
 	RoundTripMilliseconds float64 `json:"round_trip_ms,omitempty"`
 	LinkBitsPerSecond     int64   `json:"link_bits_per_second,omitempty"`
+	// UplinkBitsPerSecond is set if the site sends at another rate than it receives.
+	UplinkBitsPerSecond int64 `json:"uplink_bits_per_second,omitempty"`
+	// UserCount, if every site has one, is the site's share of the sessions and of the load.
+	UserCount int `json:"user_count,omitempty"`
+	// IsJobSite keeps the site out of a load that does not name it.
+	IsJobSite bool `json:"is_job_site,omitempty"`
 	// WorkerAddress is that of a load worker beside the gateway. Without one, the load makes its own sessions.
 	WorkerAddress string `json:"worker_address,omitempty"`
 	// LinkCountersURL returns the site's link.Counters.
@@ -57,7 +65,34 @@ type Gateway struct {
 
 // LinkConfig returns the site's link, or the zero value if it is not described.
 func (s Site) LinkConfig() link.Config {
-	return link.Config{RoundTrip: time.Duration(s.RoundTripMilliseconds * float64(time.Millisecond)), BitsPerSecond: s.LinkBitsPerSecond}
+	return link.Config{
+		RoundTrip:     time.Duration(s.RoundTripMilliseconds * float64(time.Millisecond)),
+		BitsPerSecond: s.LinkBitsPerSecond, UplinkBitsPerSecond: s.UplinkBitsPerSecond,
+	}
+}
+
+// SelectSites returns the description of the named sites, which then count as equal offices.
+// Without names it selects all but the job sites.
+func (d Description) SelectSites(names []string) (Description, error) {
+	sites := d.Sites
+	if len(names) == 0 {
+		d.Sites = slices.DeleteFunc(slices.Clone(sites), func(site Site) bool { return site.IsJobSite })
+		if len(d.Sites) == 0 {
+			return Description{}, errors.New("the cluster has only job sites, expected an office")
+		}
+		return d, nil
+	}
+	d.Sites = nil
+	for position, name := range names {
+		index := slices.IndexFunc(sites, func(site Site) bool { return site.Name == name })
+		if index < 0 || slices.Index(names, name) != position {
+			return Description{}, fmt.Errorf("site %q is unknown or repeated, expected names from %s to %s", name, sites[0].Name, sites[len(sites)-1].Name)
+		}
+		site := sites[index]
+		site.UserCount = 0
+		d.Sites = append(d.Sites, site)
+	}
+	return d, nil
 }
 
 // NewClient returns a new workstation at the site with index siteIndex.

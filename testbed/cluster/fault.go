@@ -82,6 +82,9 @@ func (c *Cluster) ApplyFault(ctx context.Context, action Action, name string) er
 }
 
 func (c *Cluster) applyNodeFault(ctx context.Context, action Action, n *node) error {
+	if n.isRemote || c.hasHosts() && n.siteLink == nil && slices.Contains([]Action{Partition, FlapLink}, action) {
+		return fmt.Errorf("%s of %s is not possible from this host, which acts only on its own processes and site links", action, n.name)
+	}
 	n.logger.Debug("fault", "action", action)
 	switch action {
 	case Kill:

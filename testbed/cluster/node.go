@@ -33,6 +33,9 @@ type node struct {
 	arguments       []string
 	environment     []string
 	probe           func(context.Context) error
+	// isRemote means that another host runs the node.
+	isRemote     bool
+	startTimeout time.Duration
 	// address is where other nodes reach this one.
 	address string
 	// siteLink is set for gateways only.
@@ -57,14 +60,17 @@ type node struct {
 func (n *node) getPath(name string) string { return filepath.Join(n.directory, name) }
 
 func (n *node) hasFault() bool {
-	return n.process.Load() == nil || n.isPaused.Load() || n.isPartitioned.Load() || n.isSplit.Load()
+	return n.process.Load() == nil && !n.isRemote || n.isPaused.Load() || n.isPartitioned.Load() || n.isSplit.Load()
 }
 
 // start starts the process unless it runs, and waits until it answers.
 func (n *node) start(ctx context.Context) error {
+	if n.isRemote {
+		return n.waitForRemoteNode(ctx)
+	}
 	process, err := n.ensureProcess()
 	if err == nil {
-		err = process.WaitUntilReady(ctx, startTimeout, n.probe)
+		err = process.WaitUntilReady(ctx, n.startTimeout, n.probe)
 	}
 	if err != nil {
 		return fmt.Errorf("start %s: %w", n.name, err)

@@ -87,7 +87,7 @@ func (c *Cluster) startFirstMembers(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			return process.WaitUntilReady(ctx, startTimeout, p.shareProbe)
+			return process.WaitUntilReady(ctx, p.members[0].startTimeout, p.shareProbe)
 		})
 	}
 	return group.Wait()

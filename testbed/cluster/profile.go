@@ -20,6 +20,10 @@ type Profile struct {
 	// HasRealisticStore gives the store TLS, a latency tail and an idle timeout.
 	HasRealisticStore bool
 
+	// UserCounts, if set, are the sizes of unequal offices, largest first. A job site follows them.
+	UserCounts []int
+
+	// SavesPerSecondPerSite and SessionsPerSite are means.
 	SavesPerSecondPerSite float64
 	SessionsPerSite       int
 	ReadsPerSave          float64
@@ -32,7 +36,19 @@ type Profile struct {
 // wanRoundTripsMilliseconds are the sites of the wan profile that one machine can carry.
 var wanRoundTripsMilliseconds = []int{20, 40, 80, 130, 250}
 
-// LookupProfile returns the profile called trio, firm, firm-slow, global or wan.
+// enterpriseUserCounts follow a power law from 1,000 to 5, and total 6,000.
+var enterpriseUserCounts = []int{
+	1000, 603, 444, 355, 296, 255, 224, 199, 179, 162, 149, 136, 126, 117, 109, 101, 95, 89, 84, 79, 74, 70, 66, 62, 59, 56, 53, 50, 47, 45,
+	43, 40, 38, 36, 34, 33, 31, 29, 28, 26, 25, 23, 22, 21, 19, 18, 17, 16, 15, 14, 13, 12, 11, 10, 9, 8, 7, 7, 6, 5,
+}
+
+const (
+	jobSiteUserCount = 5
+	// An office of more users than this has a link of largeOfficeBitsPerSecond.
+	largeOfficeUserCount, largeOfficeBitsPerSecond = 300, 2e9
+)
+
+// LookupProfile returns the profile called trio, firm, firm-slow, global, wan or enterprise.
 func LookupProfile(name string) (Profile, error) {
 	profile := Profile{
 		Name: name, SiteCount: 14,
@@ -55,10 +71,31 @@ func LookupProfile(name string) (Profile, error) {
 		profile.SiteCount = len(wanRoundTripsMilliseconds)
 		profile.MeanFileBytes = profile.FullMeanFileBytes
 		profile.HasPacketLinks, profile.HasRealisticStore = true, true
+	case "enterprise":
+		profile.UserCounts, profile.SiteCount = enterpriseUserCounts, len(enterpriseUserCounts)+1
+		profile.SavesPerSecondPerSite, profile.SessionsPerSite, profile.MeanFileBytes = 5, 100, 8<<10
+		profile.HasPacketLinks, profile.HasRealisticStore = true, true
 	default:
-		return Profile{}, fmt.Errorf("profile is %q, expected trio, firm, firm-slow, global or wan", name)
+		return Profile{}, fmt.Errorf("profile is %q, expected trio, firm, firm-slow, global, wan or enterprise", name)
 	}
 	return profile, nil
+}
+
+// IsJobSite reports whether the site is the last of a profile with unequal offices.
+func (p Profile) IsJobSite(siteIndex, siteCount int) bool {
+	return len(p.UserCounts) > 0 && siteIndex == siteCount-1
+}
+
+// GetUserCount returns the size of a site, or 0 if the offices are equal. With another number of
+// offices than the profile has, they are spread over its whole range of sizes.
+func (p Profile) GetUserCount(siteIndex, siteCount int) int {
+	switch {
+	case len(p.UserCounts) == 0:
+		return 0
+	case p.IsJobSite(siteIndex, siteCount):
+		return jobSiteUserCount
+	}
+	return p.UserCounts[siteIndex*len(p.UserCounts)/(siteCount-1)]
 }
 
 // ComputeLinkConfig returns the link of one site. With fewer sites than round
@@ -76,6 +113,14 @@ func (p Profile) ComputeLinkConfig(siteIndex, siteCount int) link.Config {
 	if p.HasPacketLinks {
 		config.HasPackets = true
 		config.LossRate = 0.001
+		switch {
+		case p.LinkBitsPerSecond == 0: // The link has neither delay nor cap.
+		case p.IsJobSite(siteIndex, siteCount):
+			config.RoundTrip, config.BitsPerSecond, config.UplinkBitsPerSecond = 100*time.Millisecond, 50e6, 10e6
+			config.LossRate, config.HasBurstLoss = 0.01, true
+		case p.GetUserCount(siteIndex, siteCount) > largeOfficeUserCount:
+			config.BitsPerSecond = largeOfficeBitsPerSecond
+		}
 		config.Jitter = config.RoundTrip / 50
 		config.MaxQueueDelay = 50 * time.Millisecond
 	}

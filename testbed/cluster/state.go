@@ -3,6 +3,8 @@ package cluster
 import (
 	"cmp"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base32"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -37,9 +39,10 @@ func loadState(options Options) (state, Profile, error) {
 	var saved state
 	err := readJSONFile(path, &saved)
 	if errors.Is(err, fs.ErrNotExist) {
+		secret := cmp.Or(options.Secret, rand.Text())
 		saved = state{
 			FormatVersion: stateFormatVersion, StoreNodeCount: cmp.Or(options.StoreNodeCount, 3), HasPairs: options.HasPairs,
-			Password: rand.Text(), StoreSecretKey: rand.Text(), FeedSecret: rand.Text() + rand.Text(),
+			Password: deriveSecret(secret, "password")[:26], StoreSecretKey: deriveSecret(secret, "store")[:26], FeedSecret: deriveSecret(secret, "feed"),
 			Addresses: map[string]string{},
 		}
 	} else if err != nil {
@@ -64,6 +67,12 @@ func loadState(options Options) (state, Profile, error) {
 		err = fmt.Errorf("store node count is %d, but %s was created with %d", options.StoreNodeCount, options.Directory, saved.StoreNodeCount)
 	}
 	return saved, profile, err
+}
+
+// deriveSecret returns 52 letters and digits that depend on secret and purpose.
+func deriveSecret(secret, purpose string) string {
+	digest := sha256.Sum256([]byte(purpose + "/" + secret))
+	return base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(digest[:])
 }
 
 // lockDirectory creates directory and locks it until the returned file is closed.

@@ -34,6 +34,11 @@ func (c *Cluster) buildTopology() (err error) {
 	if c.localLink, err = link.New(link.Config{}); err != nil {
 		return err
 	}
+	if c.hasHosts() {
+		if err := c.placeNodes(); err != nil {
+			return err
+		}
+	}
 	if c.options.NoDelay {
 		c.profile.RoundTripsMilliseconds, c.profile.LinkBitsPerSecond, c.profile.StoreLatency = []int{0}, 0, 0
 	}
@@ -46,7 +51,13 @@ func (c *Cluster) buildTopology() (err error) {
 		return err
 	}
 	for index := 0; index < sequencerCount && !c.options.NoSequencer; index++ {
-		if err := c.addSequencer(fmt.Sprintf("sequencer%d", index+1)); err != nil {
+		if err := c.addServer(roleSequencer, &c.sequencers); err != nil {
+			return err
+		}
+		c.description.Sequencers = append(c.description.Sequencers, c.sequencers[index].address)
+	}
+	for range c.options.RelayCount {
+		if err := c.addServer(roleRelay, &c.relays); err != nil {
 			return err
 		}
 	}
@@ -66,6 +77,9 @@ func FormatSiteName(siteIndex int) string { return fmt.Sprintf("site%02d", siteI
 
 func (c *Cluster) addNode(name string, group *[]*node) (*node, error) {
 	n := &node{name: name, directory: filepath.Join(c.options.Directory, name), logger: c.options.Logger.With("node", name)}
+	if n.isRemote, n.startTimeout = c.IsRemote(name), startTimeout; c.hasHosts() {
+		n.startTimeout = hostStartTimeout
+	}
 	if c.options.RemoteDirectory != "" && strings.TrimRight(name, "ab") != FormatSiteName(0) {
 		n.directory = filepath.Join(c.options.RemoteDirectory, name)
 	}
@@ -79,6 +93,9 @@ func (c *Cluster) addNode(name string, group *[]*node) (*node, error) {
 }
 
 func (c *Cluster) reserveAddress(key string) (string, error) {
+	if address, isPublic := c.findPublicAddress(key); isPublic {
+		return address, nil
+	}
 	address, err := c.ports.ReserveAddress(c.state.Addresses[key])
 	c.state.Addresses[key] = address
 	return address, err
@@ -90,6 +107,8 @@ func (c *Cluster) addRoutes(source *node, targetNodes []*node, targetAddresses [
 	var carrier link.Carrier = c.localLink
 	if source.siteLink != nil {
 		carrier = source.siteLink
+	} else if c.hasHosts() {
+		return targetAddresses, nil
 	}
 	var addresses []string
 	for index, targetAddress := range targetAddresses {
@@ -98,6 +117,12 @@ func (c *Cluster) addRoutes(source *node, targetNodes []*node, targetAddresses [
 			if target = targetNodes[index]; target == source {
 				addresses = append(addresses, targetAddress)
 				continue
+			}
+		}
+		if _, hasPackets := carrier.(*link.PacketLink); hasPackets && c.hasHosts() {
+			var err error
+			if targetAddress, err = c.addBridge(source.name+"/bridge-"+target.name, targetAddress); err != nil {
+				return nil, err
 			}
 		}
 		route, err := carrier.AddPath(targetAddress, false)
@@ -164,8 +189,9 @@ func (c *Cluster) newStoreProbe(address string) func(context.Context) error {
 	}
 }
 
-func (c *Cluster) addSequencer(name string) error {
-	n, err := c.addNode(name, &c.sequencers)
+// addServer adds a sequencer or a relay to group. role is also its command.
+func (c *Cluster) addServer(role string, group *[]*node) error {
+	n, err := c.addNode(role+strconv.Itoa(len(*group)+1), group)
 	if err != nil {
 		return err
 	}
@@ -173,9 +199,13 @@ func (c *Cluster) addSequencer(name string) error {
 	if err != nil {
 		return err
 	}
-	n.arguments = []string{c.options.GatewayBinary, "sequencer", "--config", n.getPath(configFileName)}
+	n.arguments = []string{c.options.GatewayBinary, role, "--config", n.getPath(configFileName)}
 	n.probe = NewTCPProbe(n.address)
-	c.description.Sequencers = append(c.description.Sequencers, n.address)
+	if c.hasHosts() && !n.isRemote {
+		if err := link.StartDatagramServer(c.lifetime, formatAddress(c.getLocalAddress(), datagramPort), n.address); err != nil {
+			return err
+		}
+	}
 	return writeConfigFile(n.getPath(configFileName), c.buildSequencerConfig(n.address, storeAddresses), c.options.SequencerConfig)
 }
 
@@ -187,6 +217,19 @@ func (c *Cluster) addSite(siteIndex int) error {
 	if !linkConfig.HasPackets && linkConfig.LossRate != 0 {
 		return fmt.Errorf("profile %q has no packets to lose, expected the profile wan", c.profile.Name)
 	}
+	c.description.Sites = append(c.description.Sites, Site{
+		Name: FormatSiteName(siteIndex), RoundTripMilliseconds: linkConfig.RoundTrip.Seconds() * 1000,
+		LinkBitsPerSecond: linkConfig.BitsPerSecond, UplinkBitsPerSecond: linkConfig.UplinkBitsPerSecond,
+		UserCount: c.profile.GetUserCount(siteIndex, c.state.SiteCount), IsJobSite: c.profile.IsJobSite(siteIndex, c.state.SiteCount),
+	})
+	site := &c.description.Sites[siteIndex]
+	if c.hasHosts() {
+		c.describeHostedSite(site, siteIndex)
+	}
+	if c.IsRemote(site.Name) {
+		c.siteLinks = append(c.siteLinks, nil)
+		return nil
+	}
 	siteLink, err := link.NewCarrier(linkConfig)
 	if err != nil {
 		return err
@@ -195,10 +238,6 @@ func (c *Cluster) addSite(siteIndex int) error {
 	if packetLink, ok := siteLink.(*link.PacketLink); ok {
 		packetLink.SetUDPBlocked(c.options.IsUDPBlocked)
 	}
-	c.description.Sites = append(c.description.Sites, Site{
-		Name: FormatSiteName(siteIndex), RoundTripMilliseconds: linkConfig.RoundTrip.Seconds() * 1000, LinkBitsPerSecond: linkConfig.BitsPerSecond,
-	})
-	site := &c.description.Sites[siteIndex]
 	if c.state.HasPairs {
 		return c.addPair(site, siteLink)
 	}
@@ -228,6 +267,16 @@ func (c *Cluster) addGateway(siteName, name string, siteLink link.Carrier, extra
 	}
 	n.arguments = []string{c.options.GatewayBinary, "gateway", "--config", gateway.ConfigFile}
 	config := c.buildGatewayConfig(siteName, gateway, n.getPath(dataDirectoryName), storeAddresses, sequencerAddresses)
+	if len(c.relays) > 0 {
+		var addresses []string
+		for _, relay := range c.relays {
+			addresses = append(addresses, relay.address)
+		}
+		if addresses, err = c.addRoutes(n, c.relays, addresses); err != nil {
+			return Gateway{}, err
+		}
+		mergeTables(config, table{"feed": table{"relays": addresses}})
+	}
 	mergeTables(config, extraConfig)
 	return gateway, writeConfigFile(gateway.ConfigFile, config, c.options.GatewayConfig)
 }

@@ -8,6 +8,7 @@
 package link
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -21,6 +22,8 @@ type Config struct {
 
 	// HasPackets selects a PacketLink. The other fields apply only to one.
 	HasPackets bool
+	// UplinkBitsPerSecond, if set, replaces BitsPerSecond for what the site sends.
+	UplinkBitsPerSecond int64
 	// LossRate is the fraction of packets lost in each direction, singly or in bursts.
 	LossRate     float64
 	HasBurstLoss bool
@@ -42,6 +45,12 @@ func (c Config) validate() error {
 		return fmt.Errorf("link has a loss of %v%%, expected 0 to 100", 100*c.LossRate)
 	}
 	return nil
+}
+
+// GetUplink returns the configuration of the direction in which the site sends.
+func (c Config) GetUplink() Config {
+	c.BitsPerSecond = cmp.Or(c.UplinkBitsPerSecond, c.BitsPerSecond)
+	return c
 }
 
 // ComputeTransmitTime returns how long byteCount bytes occupy the link.

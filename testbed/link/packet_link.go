@@ -62,7 +62,7 @@ func NewPacketLink(config Config) (_ *PacketLink, err error) {
 	if l.device, l.prefix, err = openTunnel(config); err != nil {
 		return nil, fmt.Errorf("create a packet link, which needs Linux and root or `unshare --map-root-user --net`: %w", err)
 	}
-	if l.uplink, err = NewPipe(config, l.device.newWriter()); err != nil {
+	if l.uplink, err = NewPipe(config.GetUplink(), l.device.newWriter()); err != nil {
 		return nil, err
 	}
 	if l.downlink, err = NewPipe(config, l.device.newWriter()); err != nil {
@@ -83,11 +83,23 @@ func (l *PacketLink) AddPath(targetAddress string, isInbound bool) (Path, error)
 	if len(l.routes) == maxPacketRoutes {
 		return nil, fmt.Errorf("a packet link has at most %d routes", maxPacketRoutes)
 	}
-	alias := l.prefix
-	alias[3] = byte(2*len(l.routes) + 1)
-	route := &packetRoute{address: netip.AddrPortFrom(netip.AddrFrom4(alias), target.Port()), isInbound: isInbound}
+	route := &packetRoute{address: netip.AddrPortFrom(getAlias(l.prefix, len(l.routes)), target.Port()), isInbound: isInbound}
 	l.routes = append(l.routes, route)
 	return route, nil
+}
+
+// GetPacketAlias returns the address of a route's target, on a machine's packet link with the zero-based linkIndex.
+func GetPacketAlias(linkIndex, routeIndex int) netip.Addr {
+	return getAlias(getPrefix(linkIndex), routeIndex)
+}
+
+func getPrefix(linkIndex int) [4]byte {
+	return [4]byte{198, byte(18 + linkIndex>>8), byte(linkIndex), 0}
+}
+
+func getAlias(prefix [4]byte, routeIndex int) netip.Addr {
+	prefix[3] = byte(2*routeIndex + 1)
+	return netip.AddrFrom4(prefix)
 }
 
 func (l *PacketLink) forwardPacket(packet []byte) {
@@ -154,9 +166,8 @@ func (l *PacketLink) SetUDPBlocked(isBlocked bool) { l.isUDPBlocked.Store(isBloc
 
 // ScaleRate sets the rate of both directions to factor times the configured one.
 func (l *PacketLink) ScaleRate(factor float64) {
-	bitsPerSecond := int64(factor * float64(l.config.BitsPerSecond))
-	l.uplink.SetRate(bitsPerSecond)
-	l.downlink.SetRate(bitsPerSecond)
+	l.uplink.SetRate(int64(factor * float64(l.config.GetUplink().BitsPerSecond)))
+	l.downlink.SetRate(int64(factor * float64(l.config.BitsPerSecond)))
 }
 
 // Counters returns the IP bytes that were offered to the link, lost ones included.

@@ -33,7 +33,7 @@ func openTunnel(config Config) (_ device, prefix [4]byte, err error) {
 			}
 			break
 		}
-		prefix = [4]byte{198, byte(18 + index>>8), byte(index), 0}
+		prefix = getPrefix(index)
 		if err := configureTunnel(tunnel, prefix, config); err != nil {
 			return device{}, prefix, errors.Join(err, tunnel.Fds[0].Close())
 		}

@@ -115,7 +115,7 @@ func (s *fileSet) drawFile() *loadFile {
 func (s *fileSet) drawFileToRead() (file *loadFile, siteIndex, redrawCount int) {
 	for ; ; redrawCount++ {
 		file = s.drawFile()
-		siteIndex = PickRandom(file.project.SiteIndexes)
+		siteIndex = s.options.drawSite(file.project.SiteIndexes)
 		if limit := s.options.MaxReadingBytes; limit == 0 || file.readingBytes[siteIndex].Load() < limit || redrawCount == maxDrawCount {
 			return file, siteIndex, redrawCount
 		}

@@ -48,7 +48,7 @@ func Run(ctx context.Context, description cluster.Description, options Options) 
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	workers, err := connectWorkers(ctx, description, options.SessionsPerSite)
+	workers, err := connectWorkers(ctx, description, options)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +129,7 @@ type save struct {
 
 // editFile opens and saves the busy file at one site and probes it at the others.
 func (r *run) editFile(ctx context.Context, file *loadFile) {
-	siteIndex := PickRandom(file.project.SiteIndexes)
+	siteIndex := r.options.drawSite(file.project.SiteIndexes)
 	probeSites := slices.DeleteFunc(slices.Clone(file.project.SiteIndexes), func(index int) bool { return index == siteIndex })
 	// Outside sites are probed once per file, so that popular files do not become warm everywhere.
 	if index := rand.IntN(len(r.sessions)); len(file.getVersions()) == 0 && !slices.Contains(file.project.SiteIndexes, index) &&
@@ -160,7 +160,7 @@ func (r *run) editFile(ctx context.Context, file *loadFile) {
 func (r *run) saveFile(ctx context.Context, file *loadFile, siteIndex int) (save, bool) {
 	file.siteLocks[siteIndex].Lock()
 	defer file.siteLocks[siteIndex].Unlock()
-	request := r.newRequest(file.path)
+	request := r.newRequest(siteIndex, file.path)
 	if versions := file.getVersions(); len(versions) > 0 {
 		if loaded := r.readFile(ctx, request, file, siteIndex).Version; loaded != versions[len(versions)-1] {
 			return save{}, false // readFile has recorded the reason.
@@ -185,8 +185,8 @@ func (r *run) saveFile(ctx context.Context, file *loadFile, siteIndex int) (save
 }
 
 // newRequest returns a request for a random session.
-func (r *run) newRequest(path string) Request {
-	return Request{SessionIndex: rand.IntN(r.options.SessionsPerSite), Path: path}
+func (r *run) newRequest(siteIndex int, path string) Request {
+	return Request{SessionIndex: rand.IntN(r.options.getSessionCount(siteIndex)), Path: path}
 }
 
 // browse reads a file or lists a directory at a site of its project.
@@ -199,10 +199,10 @@ func (r *run) browse(ctx context.Context) {
 		sizeBytes := versions[len(versions)-1].SizeBytes
 		file.readingBytes[siteIndex].Add(sizeBytes)
 		defer file.readingBytes[siteIndex].Add(-sizeBytes)
-		if result := r.readFile(ctx, r.newRequest(file.path), file, siteIndex); result.FailureKind == "" {
+		if result := r.readFile(ctx, r.newRequest(siteIndex, file.path), file, siteIndex); result.FailureKind == "" {
 			r.recorder.addRead(result)
 		}
-	} else if result := r.workers.callMethod(siteIndex, "List", r.newRequest(file.project.Directory)); result.FailureKind != "" {
+	} else if result := r.workers.callMethod(siteIndex, "List", r.newRequest(siteIndex, file.project.Directory)); result.FailureKind != "" {
 		r.addViolation(ctx, ViolationError, siteIndex, file.project.Directory, result.getError())
 	} else {
 		r.recorder.addSample(MetricListing, result.Duration)

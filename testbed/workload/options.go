@@ -3,6 +3,7 @@ package workload
 import (
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -14,9 +15,10 @@ const VisibilityTimeout = 30 * time.Second
 
 // Options describes a load.
 type Options struct {
-	Duration        time.Duration
-	SavesPerSecond  float64
-	ReadsPerSave    float64
+	Duration       time.Duration
+	SavesPerSecond float64
+	ReadsPerSave   float64
+	// SessionsPerSite is the mean, if the sites have user counts.
 	SessionsPerSite int
 	MeanFileBytes   int64
 	HasSizeTail     bool
@@ -24,6 +26,10 @@ type Options struct {
 	Styles []SaveStyle
 	// Each project is a directory that SitesPerProject sites work in.
 	ProjectCount, FilesPerProject, SitesPerProject int
+	// MaxSitesPerProject, if larger than SitesPerProject, gives each project a number of sites between the two.
+	MaxSitesPerProject int
+	// UserCounts, if set, weight each site's sessions, projects and operations.
+	UserCounts []int
 	// RootDirectory, if set, is the top-level directory of the projects. Default: a new one.
 	RootDirectory string
 	// NewFileFraction of the saves create a file, which is cold at every other site.
@@ -49,13 +55,44 @@ type Options struct {
 
 // NewOptions returns the load of profile for siteCount sites, with one-machine file sizes.
 func NewOptions(profile cluster.Profile, siteCount int) Options {
-	return Options{
+	options := Options{
 		Duration: time.Minute, SavesPerSecond: profile.SavesPerSecondPerSite * float64(siteCount),
 		ReadsPerSave: profile.ReadsPerSave, SessionsPerSite: profile.SessionsPerSite,
 		MeanFileBytes: profile.MeanFileBytes, HasSizeTail: profile.HasSizeTail, Styles: ListSaveStyles(),
 		ProjectCount: 4 * siteCount, FilesPerProject: 20, SitesPerProject: 3, NewFileFraction: 0.2,
 		Logger: slog.New(slog.DiscardHandler), ProbeLogger: slog.New(slog.DiscardHandler),
 	}
+	if len(profile.UserCounts) > 0 {
+		options.SitesPerProject, options.MaxSitesPerProject = 2, 5
+	}
+	return options
+}
+
+// getSessionCount returns the number of sessions of one site.
+func (o Options) getSessionCount(siteIndex int) int {
+	if len(o.UserCounts) == 0 {
+		return o.SessionsPerSite
+	}
+	total := 0
+	for _, count := range o.UserCounts {
+		total += count
+	}
+	return max(1, o.SessionsPerSite*len(o.UserCounts)*o.UserCounts[siteIndex]/total)
+}
+
+// drawSite returns one of siteIndexes, with a probability that is proportional to its sessions.
+func (o Options) drawSite(siteIndexes []int) int {
+	drawn, total := 0, 0
+	for _, siteIndex := range siteIndexes {
+		weight := 1
+		if len(o.UserCounts) > 0 {
+			weight = o.UserCounts[siteIndex]
+		}
+		if total += weight; rand.IntN(total) < weight {
+			drawn = siteIndex
+		}
+	}
+	return drawn
 }
 
 // Validate checks the ranges of all fields.

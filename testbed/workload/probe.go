@@ -25,6 +25,9 @@ func ComputeFloor(description cluster.Description, sourceIndex, destinationIndex
 	var transmitTime time.Duration
 	for _, siteIndex := range []int{sourceIndex, destinationIndex} {
 		config := description.Sites[siteIndex].LinkConfig()
+		if siteIndex == sourceIndex {
+			config = config.GetUplink()
+		}
 		floor += config.RoundTrip / 2
 		transmitTime = max(transmitTime, config.ComputeTransmitTime(sizeBytes))
 	}
@@ -44,7 +47,7 @@ func HasFileSize(ctx context.Context, client *smbclient.Client, filePath string,
 
 // probeSave polls one site until it has read all of the saved version, and records the delay.
 func (r *run) probeSave(ctx context.Context, saved save, siteIndex int, isWarm bool) (isVisible bool) {
-	file, request := saved.file, r.newRequest(saved.file.path)
+	file, request := saved.file, r.newRequest(siteIndex, saved.file.path)
 	request.Version, request.Timeout, request.MinPollInterval = saved.version, r.probeTimeout, r.options.MinPollInterval
 	if !r.options.PollImmediately {
 		propagation := (r.description.Sites[saved.siteIndex].LinkConfig().RoundTrip + r.description.Sites[siteIndex].LinkConfig().RoundTrip) / 2

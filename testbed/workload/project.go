@@ -33,11 +33,11 @@ func CreateProjects(ctx context.Context, sessions Sessions, options Options, nam
 	var projects []Project
 	for index := range options.ProjectCount {
 		// The first member rotates, so that the busiest projects do not all belong to one site.
-		firstSite := index % len(sessions)
-		otherSites := slices.DeleteFunc(rand.Perm(len(sessions)), func(siteIndex int) bool { return siteIndex == firstSite })
-		project := Project{
-			Directory:   FormatProjectDirectory(root, index),
-			SiteIndexes: append([]int{firstSite}, otherSites...)[:min(options.SitesPerProject, len(sessions))],
+		project := Project{Directory: FormatProjectDirectory(root, index), SiteIndexes: []int{index % len(sessions)}}
+		memberCount := options.SitesPerProject + rand.IntN(max(options.MaxSitesPerProject-options.SitesPerProject, 0)+1)
+		for len(project.SiteIndexes) < min(memberCount, len(sessions)) {
+			otherSites := slices.DeleteFunc(rand.Perm(len(sessions)), func(siteIndex int) bool { return slices.Contains(project.SiteIndexes, siteIndex) })
+			project.SiteIndexes = append(project.SiteIndexes, options.drawSite(otherSites))
 		}
 		projects = append(projects, project)
 	}

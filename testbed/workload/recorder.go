@@ -102,7 +102,7 @@ func (r *recorder) logProgress() {
 func (r *recorder) buildReport(description cluster.Description, options Options, usage Usage) *Report {
 	report := &Report{
 		SiteCount: len(description.Sites), SessionCount: len(description.Sites) * options.SessionsPerSite,
-		SitesPerProject: min(options.SitesPerProject, len(description.Sites)), DurationSeconds: options.Duration.Seconds(),
+		SitesPerProject: min(max(options.SitesPerProject, options.MaxSitesPerProject), len(description.Sites)), DurationSeconds: options.Duration.Seconds(),
 		SaveCount: r.saveCount, SavedBytes: r.savedBytes, ReadBytes: r.readBytes, RedrawCount: r.redrawCount.Load(), Usage: usage,
 		Latencies: map[string]Summary{}, ViolationCounts: r.violationCounts, ViolationExamples: r.examples,
 	}

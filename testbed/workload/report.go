@@ -99,7 +99,7 @@ func (r *Report) Err() error {
 // WriteText prints the report as tables.
 func (r *Report) WriteText(output io.Writer) {
 	saveCount := float64(max(r.SaveCount, 1))
-	fmt.Fprintf(output, "%d sites, %d sessions, %d sites per project: %d saves in %.0f s (%.1f/s), mean %.1f KiB; reads of %.0f MiB/s, %d drawn again\n\n",
+	fmt.Fprintf(output, "%d sites, %d sessions, up to %d sites per project: %d saves in %.0f s (%.1f/s), mean %.1f KiB; reads of %.0f MiB/s, %d drawn again\n\n",
 		r.SiteCount, r.SessionCount, r.SitesPerProject, r.SaveCount, r.DurationSeconds,
 		float64(r.SaveCount)/r.DurationSeconds, float64(r.SavedBytes)/saveCount/1024, float64(r.ReadBytes>>20)/r.DurationSeconds, r.RedrawCount)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)

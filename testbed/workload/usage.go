@@ -121,7 +121,7 @@ func (m *UsageMeter) Finish(ctx context.Context) Usage {
 			counters := link.Counters{SentBytes: after.SentBytes - before.SentBytes, ReceivedBytes: after.ReceivedBytes - before.ReceivedBytes}
 			usage.Links = append(usage.Links, LinkUsage{
 				Site: site.Name, Counters: counters,
-				SendUtilization:    site.LinkConfig().ComputeTransmitTime(counters.SentBytes).Seconds() / usage.Seconds,
+				SendUtilization:    site.LinkConfig().GetUplink().ComputeTransmitTime(counters.SentBytes).Seconds() / usage.Seconds,
 				ReceiveUtilization: site.LinkConfig().ComputeTransmitTime(counters.ReceivedBytes).Seconds() / usage.Seconds,
 			})
 		} else if site.LinkCountersURL != "" {

@@ -14,8 +14,8 @@ import (
 // workers holds the connection to each site's Worker, by site index.
 type workers []*rpc.Client
 
-// connectWorkers opens sessionCount sessions at each site. The connections last until ctx ends.
-func connectWorkers(ctx context.Context, description cluster.Description, sessionCount int) (workers, error) {
+// connectWorkers opens the sessions of each site. The connections last until ctx ends.
+func connectWorkers(ctx context.Context, description cluster.Description, options Options) (workers, error) {
 	connected := make(workers, len(description.Sites))
 	var group errgroup.Group
 	for siteIndex, site := range description.Sites {
@@ -24,7 +24,7 @@ func connectWorkers(ctx context.Context, description cluster.Description, sessio
 			if err == nil {
 				context.AfterFunc(ctx, func() { _ = connection.Close() })
 				connected[siteIndex] = rpc.NewClient(connection)
-				err = connected[siteIndex].Call("Worker.Connect", ConnectRequest{description.GetEndpoint(siteIndex), sessionCount}, &Result{})
+				err = connected[siteIndex].Call("Worker.Connect", ConnectRequest{description.GetEndpoint(siteIndex), options.getSessionCount(siteIndex)}, &Result{})
 			}
 			if err != nil {
 				return fmt.Errorf("open the sessions of %s: %w", site.Name, err)
