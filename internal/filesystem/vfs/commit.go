@@ -179,6 +179,17 @@ func (s *session) prepareClose() {
 	})
 }
 
+// chooseCloseMode follows recordUnfinishedSave. A handle that has not written may be closed in the middle of another's
+// save, so its close is only a flush: it is as durable, but is not published while that save goes on.
+func (h *fileHandle) chooseCloseMode() commitMode {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	if !h.hasWritten && h.session.unfinished.writer != nil {
+		return commitAsDraft
+	}
+	return commitAsVersionUnlessHidden
+}
+
 func (h *fileHandle) saveOnClose(ctx context.Context) error {
 	h.node.mu.Lock()
 	b, s, hasWritten, err := h.branch, h.session, h.hasWritten, h.lostWriteErr
@@ -200,7 +211,7 @@ func (h *fileHandle) saveOnClose(ctx context.Context) error {
 	if err == nil {
 		s.prepareClose()
 		h.recordUnfinishedSave()
-		err = s.commitWrites(ctx, commitAsVersionUnlessHidden)
+		err = s.commitWrites(ctx, h.chooseCloseMode())
 	}
 	if err == nil {
 		return h.volume.sync(ctx)
