@@ -6,3 +6,5 @@
 - **Tests:** `test/regression/run.py clients2-25`, as an expected failure.
 - **Later:** If the handle that wrote is lost before it flushes or closes, by a disconnect, a kill or a power loss, [a notice](../held-versions.md) says that the save may be incomplete and names its predecessor (`TestLostSessionLeavesHeldVersion`).
   History keeps that for the usual time: 30 days if the same device had saved it, and otherwise 400. The half still has the name, so the script stays an expected failure.
+- **Partly fixed:** Where the writes replace existing bytes, that CLOSE is now a flush, which [is not published while the save goes on](spec-5.md). Other offices then get only the whole save (`TestCloseOfIdleHandleDoesNotPublishSaveThatContinues`, which failed before). The same office reads the half, as after any flush. The cost is that such a row reaches other offices after the flush timer.
+- **No fix for the rest:** If no write follows, or the connection is lost, the gateway has received exactly the requests of a closed save, which P1, P3 and P4 require to become the current version (`TestCloseOfIdleHandlePublishesWritesThatNoneFollow`).
