@@ -13,12 +13,10 @@ import (
 func newOpenFilesCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "open-files",
-		Short:   "List the files that this site's clients have open",
+		Short:   "List this site's open files, and the documents that any office has open for editing",
 		Example: "  sitefs open-files\n  sitefs open-files close 42",
 		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			return runQuery(command, api.ListOpenFiles, api.Empty{}, printOpenFiles)
-		},
+		RunE:    func(command *cobra.Command, _ []string) error { return runOpenFiles(command) },
 	}
 	command.AddCommand(&cobra.Command{
 		Use:     "close ID",
@@ -30,6 +28,45 @@ func newOpenFilesCommand() *cobra.Command {
 		},
 	})
 	return command
+}
+
+// openFileRow is a handle at this site, or a document that another site has open for editing. That has a Site and no ID.
+type openFileRow struct {
+	api.OpenFile
+	Site          string `json:"site,omitempty"`
+	DeniesWriters bool   `json:"denies_writers,omitempty"`
+	HasLockFile   bool   `json:"has_lock_file,omitempty"`
+}
+
+func runOpenFiles(command *cobra.Command) error {
+	files, err := callGateway(command, api.ListOpenFiles, api.Empty{})
+	if err != nil {
+		return err
+	}
+	editors, err := callGateway(command, api.ListEditors, api.PathRequest{})
+	if err != nil {
+		return err
+	}
+	rows := []openFileRow{}
+	for _, file := range files {
+		rows = append(rows, openFileRow{OpenFile: file})
+	}
+	for _, e := range editors {
+		if !e.IsLocal {
+			file := api.OpenFile{Path: e.Path, User: e.User, Address: e.Address, IsWriter: e.IsWriter, OpenTime: e.OpenTime}
+			rows = append(rows, openFileRow{file, e.Site, e.DeniesWriters, e.HasLockFile})
+		}
+	}
+	return printResult(command, rows, func(output *textOutput) {
+		output.printLine("Open for editing in all offices:")
+		output.printRow("SITE", "USER", "ADDRESS", "MODE", "OPENED", "PATH")
+		for _, editor := range editors {
+			output.printRow(editor.Site, editor.User, editor.Address, editor.DescribeMode(), display.FormatTime(editor.OpenTime), editor.Path)
+		}
+		output.printLine("")
+		output.printLine("Handles at this site:")
+		printOpenFiles(output, files)
+	})
 }
 
 func printOpenFiles(output *textOutput, files []api.OpenFile) {

@@ -127,6 +127,13 @@ func runPathStatus(command *cobra.Command, path string) error {
 		for _, conflict := range status.Conflicts {
 			output.printRow("Unresolved:", fmt.Sprintf("%s (ID %s)", conflict.Summarize(), conflict.ID))
 		}
+		for _, editor := range status.Editors {
+			description := fmt.Sprintf("%s since %s: %s", editor.Describe(), display.FormatTime(editor.OpenTime), editor.DescribeMode())
+			if status.IsDirectory {
+				description += ": /" + editor.Path
+			}
+			output.printRow("Open for editing:", description)
+		}
 		if status.Version == nil {
 			return
 		}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -37,7 +38,10 @@ func TestRansomwareProcedure(t *testing.T) {
 	require.Equal(t, wire.StatusUserSessionDeleted, writer.Call(smbtest.NewWrite(file, 3, []byte("rypted"))).Status)
 	for siteIndex := range 2 {
 		f.requireLogonStatus(siteIndex, wire.StatusAccountDisabled)
-		require.NotContains(t, f.requireExit(0, siteIndex, "open-files"), "mallory")
+		_, handles, hasHandles := strings.Cut(f.requireExit(0, siteIndex, "open-files"), "Handles at this site:")
+		require.True(t, hasHandles)
+		require.NotContains(t, handles, "mallory")
+		f.waitForEditors(siteIndex)
 		require.Contains(t, f.requireExit(0, siteIndex, "audit"), "block_user")
 	}
 	f.requireExit(0, 1, "drain")

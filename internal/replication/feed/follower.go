@@ -92,7 +92,9 @@ func (f *follower) getReceived() Cursor {
 
 func containsChange(batch *record.Batch) bool {
 	return slices.ContainsFunc(batch.Submissions, func(submission *record.Submission) bool {
-		return slices.ContainsFunc(submission.Records, func(change *record.Record) bool { return change.GetSiteStatus() == nil })
+		return slices.ContainsFunc(submission.Records, func(change *record.Record) bool {
+			return change.GetSiteStatus() == nil && change.GetPresence() == nil
+		})
 	})
 }
 

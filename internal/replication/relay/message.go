@@ -20,6 +20,7 @@ const (
 	serviceContent
 	servicePush
 	servicePeer
+	serviceBroadcast
 )
 
 // sendMessage sends the length of header as a varint, header and body.

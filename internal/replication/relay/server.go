@@ -64,6 +64,7 @@ type Server struct {
 
 	id           uint64
 	uploads      uploadTable
+	broadcaster  broadcaster
 	peerWarnings rate.Sometimes
 
 	mu          sync.Mutex
@@ -94,6 +95,8 @@ func (s *Server) handleStream(ctx context.Context, stream *transport.Stream) err
 		return s.handleRequest(stream)
 	case stream.Service() == servicePush:
 		return s.handleSubscription(stream)
+	case stream.Service() == serviceBroadcast:
+		return s.handleBroadcasts(stream)
 	case stream.Service() == servicePeer:
 		return s.handlePeerRequest(stream)
 	case stream.Service() == serviceFeed && s.Sequencer != nil:

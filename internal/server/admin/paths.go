@@ -29,6 +29,7 @@ func (s *Service) GetPathStatus(_ context.Context, request api.PathRequest) (api
 	}
 	// Drafts come first: one that becomes a version meanwhile then shows in the pending changes.
 	status := api.PathStatus{Path: path, PendingCount: len(s.listDraftsWithin(path)), SeenBy: []string{}, UnconfirmedSites: []string{}, Conflicts: []api.Conflict{}}
+	status.Editors = s.listEditors(path)
 	var target location
 	err = s.site.Replica.Read(func(view *replica.View) (err error) {
 		if target, err = s.locatePath(view, path); target.Directory == nil {

@@ -17,6 +17,7 @@ import (
 	"sitefs/internal/filesystem/vfs"
 	"sitefs/internal/platform"
 	"sitefs/internal/platform/bandwidth"
+	"sitefs/internal/replication/presence"
 	"sitefs/internal/replication/relay"
 	"sitefs/internal/server/admin/api"
 	"sitefs/internal/server/admin/audit"
@@ -53,6 +54,7 @@ type Config struct {
 	Site                              *site.Site
 	FileServer                        FileServer
 	Relays                            *relay.Client
+	Presence                          *presence.Tracker
 	Traffic                           *bandwidth.Traffic
 	StoreRequests                     *objectstore.Counter
 	Audit                             *audit.Log
@@ -121,6 +123,7 @@ func (s *Service) addRoutes() {
 	httpserver.HandleEndpoint(s.server, api.GetTransfers, s.GetTransfers)
 	httpserver.HandleEndpoint(s.server, api.ListUnstoredFiles, s.ListUnstoredFiles)
 	httpserver.HandleEndpoint(s.server, api.ListOpenFiles, s.ListOpenFiles)
+	httpserver.HandleEndpoint(s.server, api.ListEditors, s.ListEditors)
 	httpserver.HandleEndpoint(s.server, api.CloseOpenFile, s.CloseOpenFile)
 	httpserver.HandleEndpoint(s.server, api.SetTrace, s.SetTrace)
 	httpserver.HandleEndpoint(s.server, api.SearchAuditLog, s.SearchAuditLog)

@@ -16,18 +16,19 @@ type Config struct {
 	// Path is the file that Load read.
 	Path string `toml:"-"`
 
-	Site           string    `toml:"site"`
-	StateDirectory string    `toml:"state_directory"`
-	Store          Store     `toml:"store"`
-	Feed           Feed      `toml:"feed"`
-	Sequencer      Sequencer `toml:"sequencer"`
-	SMB            SMB       `toml:"smb"`
-	Pair           Pair      `toml:"pair"`
-	Journal        Journal   `toml:"journal"`
-	Cache          Cache     `toml:"cache"`
-	Index          Index     `toml:"index"`
-	Admin          Admin     `toml:"admin"`
-	Log            Log       `toml:"log"`
+	Site           string      `toml:"site"`
+	StateDirectory string      `toml:"state_directory"`
+	Store          Store       `toml:"store"`
+	Feed           Feed        `toml:"feed"`
+	Sequencer      Sequencer   `toml:"sequencer"`
+	SMB            SMB         `toml:"smb"`
+	Directories    Directories `toml:"directories"`
+	Pair           Pair        `toml:"pair"`
+	Journal        Journal     `toml:"journal"`
+	Cache          Cache       `toml:"cache"`
+	Index          Index       `toml:"index"`
+	Admin          Admin       `toml:"admin"`
+	Log            Log         `toml:"log"`
 }
 
 // Store describes the bucket.

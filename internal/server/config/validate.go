@@ -118,6 +118,7 @@ func (c *Config) ValidateGateway() error {
 	v.requireMinimum("index.memory", c.Index.Memory, 8*humanize.MiByte)
 	c.validateAdmin(&v)
 	c.validatePair(&v)
+	c.Directories.validate(&v)
 	c.SMB.validate(&v)
 	return v.getError()
 }

@@ -24,6 +24,7 @@ func (g *gateway) getAdminConfig(release string) admin.Config {
 		WebhookURL: c.Admin.WebhookURL, MaxBacklogAge: time.Duration(c.Admin.MaxBacklogAge), HTTP: getHTTPConfig(c, c.Admin.Listen, g.logger), Logger: g.logger,
 		CheckLifecycle: func(ctx context.Context) error { return checkVersionRetention(ctx, g.bucket, c.Store.Prefix) },
 		EnablePair:     g.enablePair,
+		Presence:       g.presence,
 	}
 	if g.member != nil {
 		adminConfig.Pair = g.member

@@ -18,6 +18,7 @@ import (
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/feed"
 	"sitefs/internal/replication/pair"
+	"sitefs/internal/replication/presence"
 	"sitefs/internal/replication/relay"
 	"sitefs/internal/server/admin"
 	"sitefs/internal/server/admin/audit"
@@ -54,6 +55,8 @@ type gateway struct {
 	site          *site.Site
 	fileServer    *fileServer
 	relays        *relay.Client
+	presence      *presence.Tracker
+	presenceFeed  *feedChannel
 	requests      *objectstore.Counter
 	audit         *audit.Log
 	blockList     *blocklist.List
@@ -128,6 +131,7 @@ func (g *gateway) serve(ctx context.Context, term pair.Term) (err error) {
 	term.Site.OnBatches = func(batches []*record.Batch) {
 		g.admin.ObserveBatches(batches)
 		g.observeRetirement(batches)
+		g.presenceFeed.observeBatches(batches)
 	}
 	term.Site.GetDetails = func() *record.SiteDetails { return g.admin.GetDetails() }
 	term.Site.Membership.MergeFile = g.mergePeerFile
@@ -142,6 +146,7 @@ func (g *gateway) serve(ctx context.Context, term pair.Term) (err error) {
 	if err := g.reportRebuiltFiles(ctx); err != nil {
 		return err
 	}
+	g.openPresence()
 	if g.fileServer, err = newFileServer(g.getServerConfig(), g.configuration.SMB.Listen); err != nil {
 		return err
 	}
@@ -150,7 +155,7 @@ func (g *gateway) serve(ctx context.Context, term pair.Term) (err error) {
 	}
 	// The site outlives the server, whose handles close through it.
 	siteContext, stopSite := context.WithCancel(context.WithoutCancel(ctx))
-	return platform.RunTasks(ctx, platform.System{}, g.admin.Run, g.maintainReserve, g.watchRetirement,
+	return platform.RunTasks(ctx, platform.System{}, g.admin.Run, g.maintainReserve, g.watchRetirement, g.presence.Run,
 		func(context.Context) error { return g.site.Run(siteContext) },
 		func(context.Context) error {
 			if g.member != nil { // The floating address outlives the server too, so that clients see their connections close.

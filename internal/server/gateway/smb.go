@@ -15,6 +15,7 @@ func (g *gateway) getServerConfig() smb.Config {
 	c := g.getStaticServerConfig()
 	c.FileSystem, c.IsBlocked, c.StateDisk = g.site.Volume, g.blockList.IsBlocked, g.stateDisk
 	c.BootSalt, c.WaitUntilCurrent = g.term.ID, g.waitUntilCurrent
+	c.HasRemoteSharingConflict = g.newSharingCheck()
 	c.MayLackPeerState, c.HoldSocket = g.term.MayLackPeerWrites, g.holdSocket
 	return c
 }

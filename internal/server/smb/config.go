@@ -28,6 +28,8 @@ type Config struct {
 	StateDisk        platform.Disk
 	BootSalt         string
 	MayLackPeerState func() bool
+	// HasRemoteSharingConflict is that of files.Config.
+	HasRemoteSharingConflict func(path string, sharesWrites bool) bool
 	// WaitUntilCurrent, if set, returns nil once no other server can have replaced this one. An error ends the connection.
 	WaitUntilCurrent func(context.Context) error
 	// HoldSocket, if set, is linger.Holder.HoldSocket.

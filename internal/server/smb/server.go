@@ -80,6 +80,7 @@ func NewServer(config Config) (*Server, error) {
 		files: files.NewServer(files.Config{
 			FileSystem: config.FileSystem, Logger: config.Logger, StateDisk: config.StateDisk, BootSalt: config.BootSalt,
 			MaxOpensPerSession: config.MaxOpensPerSession, BreakTimeout: config.BreakTimeout, MayLackPeerState: config.MayLackPeerState,
+			HasRemoteSharingConflict: config.HasRemoteSharingConflict,
 		}),
 		bulkPermits:     semaphore.NewWeighted(bulkCapacity),
 		payload:         payloadBudget{limitBytes: config.MaxPayloadBytes, largeBuffers: semaphore.NewWeighted(config.MaxPayloadBytes)},

@@ -363,6 +363,7 @@ type Record struct {
 	//	*Record_ImportedObject
 	//	*Record_Collection
 	//	*Record_CollectedTombstone
+	//	*Record_Presence
 	Kind          isRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -513,6 +514,15 @@ func (x *Record) GetCollectedTombstone() *CollectedTombstone {
 	return nil
 }
 
+func (x *Record) GetPresence() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Presence); ok {
+			return x.Presence
+		}
+	}
+	return nil
+}
+
 type isRecord_Kind interface {
 	isRecord_Kind()
 }
@@ -568,6 +578,11 @@ type Record_CollectedTombstone struct {
 	CollectedTombstone *CollectedTombstone `protobuf:"bytes,31,opt,name=collected_tombstone,json=collectedTombstone,proto3,oneof"`
 }
 
+type Record_Presence struct {
+	// From format version 4: a presencepb.Announcement, which the apply function ignores.
+	Presence []byte `protobuf:"bytes,110,opt,name=presence,proto3,oneof"`
+}
+
 func (*Record_Intent) isRecord_Kind() {}
 
 func (*Record_Outcome) isRecord_Kind() {}
@@ -591,6 +606,8 @@ func (*Record_ImportedObject) isRecord_Kind() {}
 func (*Record_Collection) isRecord_Kind() {}
 
 func (*Record_CollectedTombstone) isRecord_Kind() {}
+
+func (*Record_Presence) isRecord_Kind() {}
 
 // ImportedObject says which version of a plain key was imported last, and to which name. There is
 // none while an entry of generation 0 at the key's own name says the same.
@@ -1900,7 +1917,7 @@ const file_feed_proto_rawDesc = "" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12/\n" +
-	"\arecords\x18\x04 \x03(\v2\x15.sitefs.record.RecordR\arecords\"\xee\x05\n" +
+	"\arecords\x18\x04 \x03(\v2\x15.sitefs.record.RecordR\arecords\"\x8c\x06\n" +
 	"\x06Record\x12/\n" +
 	"\x06intent\x18\x01 \x01(\v2\x15.sitefs.record.IntentH\x00R\x06intent\x120\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x14.sitefs.record.EntryH\x00R\aoutcome\x12H\n" +
@@ -1916,7 +1933,8 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"collection\x18\x1e \x01(\v2\x19.sitefs.record.CollectionH\x00R\n" +
 	"collection\x12T\n" +
-	"\x13collected_tombstone\x18\x1f \x01(\v2!.sitefs.record.CollectedTombstoneH\x00R\x12collectedTombstoneB\x06\n" +
+	"\x13collected_tombstone\x18\x1f \x01(\v2!.sitefs.record.CollectedTombstoneH\x00R\x12collectedTombstone\x12\x1c\n" +
+	"\bpresence\x18n \x01(\fH\x00R\bpresenceB\x06\n" +
 	"\x04kind\"\xd9\x01\n" +
 	"\x0eImportedObject\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
@@ -2168,6 +2186,7 @@ func file_feed_proto_init() {
 		(*Record_ImportedObject)(nil),
 		(*Record_Collection)(nil),
 		(*Record_CollectedTombstone)(nil),
+		(*Record_Presence)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

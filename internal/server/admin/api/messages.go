@@ -178,6 +178,8 @@ type PathStatus struct {
 	// PendingCount counts the answering site's unstored changes at or beneath Path.
 	PendingCount int  `json:"pending_count"`
 	IsStored     bool `json:"is_stored"`
+	// Editors have a file at or beneath Path open for editing, at any site.
+	Editors []Editor `json:"editors"`
 	// The other fields are set for files only. A site confirms with its next report.
 	Version          *Version `json:"version,omitempty"`
 	IsCached         bool     `json:"is_cached"`

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"embed"
+	"errors"
 	"html/template"
 	"net/http"
 	"net/url"
@@ -31,6 +32,7 @@ type Backend interface {
 	ListVersions(context.Context, api.PathRequest) ([]api.Version, error)
 	RestoreVersion(context.Context, api.RestoreRequest) (api.Result, error)
 	ListOpenFiles(context.Context, api.Empty) ([]api.OpenFile, error)
+	ListEditors(context.Context, api.PathRequest) ([]api.Editor, error)
 	CloseOpenFile(context.Context, api.IDRequest) (api.Result, error)
 	ListConflicts(context.Context, api.Empty) ([]api.Conflict, error)
 	ResolveConflict(context.Context, api.ResolveRequest) (api.Result, error)
@@ -54,6 +56,7 @@ type page struct {
 	Transfers           api.Transfers
 	Conflicts           []api.Conflict
 	OpenFiles           []api.OpenFile
+	Editors             []api.Editor
 	Pager               pager
 	// Path is the text of the page's search field.
 	Path         string
@@ -174,8 +177,14 @@ func (d *dashboard) loadConflicts(request *http.Request, data *page) error {
 func (d *dashboard) loadOpenFiles(request *http.Request, data *page) error {
 	files, err := d.backend.ListOpenFiles(request.Context(), api.Empty{})
 	files = filterRows(files, data.Path, d.sharePaths, func(file api.OpenFile) ([]string, string) { return []string{file.Path}, file.User })
+	editors, editorsErr := d.backend.ListEditors(request.Context(), api.PathRequest{})
+	editors = filterRows(editors, data.Path, d.sharePaths, func(editor api.Editor) ([]string, string) { return []string{editor.Path}, editor.User })
+	var editorPager pager
 	data.OpenFiles, data.Pager = selectPage(request, files)
-	return err
+	if data.Editors, editorPager = selectPage(request, editors); len(editors) > len(files) { // The longer table has the pages.
+		data.Pager = editorPager
+	}
+	return errors.Join(err, editorsErr)
 }
 
 func (d *dashboard) loadFile(request *http.Request, data *page) error {

@@ -30,6 +30,9 @@ type Config struct {
 	// MayLackPeerState, if not nil, reports whether the other member of a pair may have records of unflushed
 	// writes that have not been passed to MergeUnflushedWrites. It must not block.
 	MayLackPeerState func() bool
+	// HasRemoteSharingConflict, if not nil, reports whether another site's share mode forbids reading and writing the file
+	// at path. sharesWrites says that the new open admits other writers. It must not block.
+	HasRemoteSharingConflict func(path string, sharesWrites bool) bool
 	// MaxOpensPerSession limits the handles of one session.
 	MaxOpensPerSession int
 	// BreakTimeout limits the wait for the acknowledgement of a lease or oplock break.

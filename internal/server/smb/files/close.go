@@ -193,7 +193,7 @@ func (s *Server) finishClose(o *open, work closeWork, isAbort bool) error {
 		}
 	}
 	s.leaveLease(o)
-	n.removeOpen(o)
+	s.unregisterOpen(n, o)
 	o.state = openClosed
 	if work.removed != nil {
 		work.removed.isDeletePending = false

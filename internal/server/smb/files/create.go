@@ -255,7 +255,11 @@ func (c *creation) checkExisting(handle vfs.Handle) wire.Status {
 			return c.server.convertError(err)
 		}
 	}
-	return c.checkAccess(path, c.isOverwrite())
+	status := c.checkAccess(path, c.isOverwrite())
+	if status == wire.StatusSuccess && c.isRefusedByOtherSite(handle) {
+		return wire.StatusSharingViolation
+	}
+	return status
 }
 
 func (s *Server) isDeletePending(id vfs.NodeID, streamName string) bool {
@@ -329,7 +333,7 @@ func (c *creation) admitOpen(n *node, o *open, removalCount uint64) wire.Status 
 			s.endCachingBeforeSave(other)
 		}
 	}
-	n.addOpen(o)
+	s.registerOpen(n, o)
 	if !o.isDirectory && access&writeDataAccess == 0 && access&readDataAccess != 0 {
 		o.isPinned = !o.hasWriterInCache()
 		o.isSuperseded = o.isPinned && o.stream.modifiedCount > 0

@@ -224,7 +224,7 @@ func (s *Server) restoreOpen(recovered vfs.RecoveredHandle, memory *quota.Pool) 
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	o.stream = cmp.Or(n.findStream(record.Stream), &stream{name: record.Stream})
-	n.addOpen(o)
+	s.registerOpen(n, o)
 	n.unnamed.restoreDelete(record.FileDeleter)
 	o.stream.restoreDelete(record.StreamDeleter)
 	// The file system has the unsaved writes that the write table has counted as lost.

@@ -40,6 +40,7 @@ type Server struct {
 	nodes       nodeTable
 	leases      registry[leaseKey, *lease]
 	durables    registry[uint64, *open]
+	writers     registry[uint64, *open]
 	replayables registry[createKey, *open]
 	// pendingCreates has the requests that may still add to replayables.
 	pendingCreates registry[createKey, *Request]
@@ -54,6 +55,8 @@ type Server struct {
 	expectedReopens     expectedReopenTable
 	arrivals            arrivalTable
 	mayLackPeerState    func() bool
+	// hasRemoteSharingConflict is Config.HasRemoteSharingConflict.
+	hasRemoteSharingConflict func(path string, sharesWrites bool) bool
 	// contentBuffers counts against maxContentBufferBytes.
 	contentBuffers *platform.WeightedSemaphore
 	foreignBases   foreignBaseTable
@@ -88,7 +91,7 @@ func NewServer(config Config) *Server {
 	// A random start keeps a durable handle from before a restart from naming a new open.
 	s.firstOpenID = s.runtime.Uint64() >> 12
 	s.lastOpenID.Store(s.firstOpenID)
-	s.mayLackPeerState = config.MayLackPeerState
+	s.mayLackPeerState, s.hasRemoteSharingConflict = config.MayLackPeerState, config.HasRemoteSharingConflict
 	s.unflushedWrites.load(s.runtime, config.StateDisk, config.BootSalt, s.logger)
 	s.unsubscribe = func() {}
 	if s.fileSystem != nil {
