@@ -19,15 +19,17 @@ With the child alone, `cp` exited with 0 **and the file was wrong**, in both run
 When a connection ends, the kernel resends an unanswered write of `close()` or `fsync`, but only marks the pages of a background write as dirty again (`cifs_writev_complete`).
 A `close()` that has passed those pages waits for their writeback, finds no error, and sends its CLOSE. By that source, the same held for any disconnect without a reset in mid-send, such as a takeover.
 
-So the reconnect of a writable Linux handle now breaks its write caching. `cifs_oplock_break` writes the dirty pages back and holds the handle meanwhile. The rest of that save is written without the cache.
+So the reconnect of a writable Linux handle is followed by a break notification. `cifs_oplock_break` writes the dirty pages back and holds the handle meanwhile.
+The first version really broke write caching. It passed, but the rest of the copy went without the cache, and `linux_writers_survive_fault.py` needed 65 s after its fault on a loaded machine, instead of 19.
+The kernel writes back whatever the new state is, so the notification now repeats the state and epoch and needs no acknowledgement. MS-SMB2 has no such notification, so only Linux gets it.
 
 An orderly stop was believed to be safe, but reset the same copy in the one run of the old build: it discarded input for at most 1 s, and only until a pause of 100 ms. The child now takes that over.
 
 ## Tests
 
-- `test/regression/run.py reclaim-1` fails on the old build (exit status and content), and with the child alone (content). With both changes it passed every run: five with a kill, and two with a stop in its place.
+- `test/regression/run.py reclaim-1` fails on the old build (exit status and content), and with the child alone (content). With both changes it passed every run: five with a kill and two with a stop in its place, and then four with the final notification.
 - The script's path to the guest is new. The proxy and `nc` turned every FIN into a reset, so no server could have passed: an orderly stop failed too. `tcp_relay.py` forwards each as what it is.
-- `TestReconnectMakesLinuxWriteItsCacheBack` fails without the break.
+- `TestReconnectMakesLinuxWriteItsCacheBack` fails without the notification.
 
 ## What remains
 

@@ -113,7 +113,6 @@ func (s *Server) disconnectOpen(o *open) bool {
 // awaitReconnect marks o as disconnected, until its timeout. The caller holds node.mu.
 func (s *Server) awaitReconnect(o *open) {
 	o.state, o.tree = openDisconnected, nil
-	o.requireWriteBack()
 	o.node.broadcast()
 	o.durable.disconnectTime = s.runtime.Now()
 	o.durable.hasClientReturned, o.durable.reclaimDeadline = false, o.durable.disconnectTime.Add(reclaimTimeout)
@@ -248,6 +247,7 @@ func (c *creation) reconnectOpen(o *open) wire.Status {
 		return wire.StatusNetworkNameDeleted
 	}
 	c.resumeOpen(o, &info, createActionOpened)
+	c.server.requestWriteBack(o)
 	return wire.StatusSuccess
 }
 

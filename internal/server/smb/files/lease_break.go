@@ -132,7 +132,7 @@ func (s *Server) announceBreak(l *lease, state caching) {
 	if l.isOplock() {
 		l.unconfirmedBreak = appendOplockBreak(nil, convertToOplockLevel(state), l.opens[0].id)
 	} else {
-		l.unconfirmedBreak = l.encodeNotification()
+		l.unconfirmedBreak = l.encodeNotification(state)
 	}
 	s.sendBreak(l)
 	if l.state == cachingRead {
@@ -186,17 +186,17 @@ func (l *lease) findSession() *Session {
 	return nil
 }
 
-func (l *lease) encodeNotification() []byte {
+func (l *lease) encodeNotification(newState caching) []byte {
 	var epoch uint16
 	if l.version == 2 {
 		epoch = l.epoch
 	}
 	var requiresAcknowledgement uint32
-	if l.state != cachingRead {
+	if l.isBreaking && l.state != cachingRead {
 		requiresAcknowledgement = 1
 	}
 	body := wire.AppendUint32(wire.AppendUint16(wire.AppendUint16(make([]byte, 0, 44), 44), epoch), requiresAcknowledgement)
-	body = wire.AppendUint32(wire.AppendUint32(append(body, l.key.key[:]...), uint32(l.state)), uint32(l.announcedState))
+	body = wire.AppendUint32(wire.AppendUint32(append(body, l.key.key[:]...), uint32(l.state)), uint32(newState))
 	return wire.AppendZeros(body, 12)
 }
 

@@ -22,12 +22,12 @@ func (c *creation) isLinuxKernel() bool {
 // hasLinuxCache reports whether the lease key of o names the kernel's cache of its file.
 func (o *open) hasLinuxCache() bool { return o.isLinux && o.leaseKey.isSet }
 
-// requireWriteBack makes the reconnect of the disconnected open o break its write caching. The kernel only marks the pages
-// of an unanswered background write as dirty again. A close() that has passed them succeeds and sends its CLOSE without
-// them, but a break sends them, and keeps the handle open until they are answered. The caller holds node.mu.
-func (o *open) requireWriteBack() {
-	if o.hasLinuxCache() && o.lease != nil && o.access&writeDataAccess != 0 {
-		o.lease.forfeitedState |= cachingWrite
+// requestWriteBack follows the reconnect of o. The kernel only marks the pages of an unanswered background write as dirty
+// again, and a close() that has passed them succeeds and sends its CLOSE without them. Any break notification makes it
+// send them and keep the handle open meanwhile, so this one leaves the lease as it is. The caller holds node.mu.
+func (s *Server) requestWriteBack(o *open) {
+	if l := o.lease; o.hasLinuxCache() && o.access&writeDataAccess != 0 && o.getCaching()&cachingWrite != 0 && !l.isBreaking {
+		s.findLeaseConnection(o.tree.session).SendBreak(0, l.encodeNotification(l.state))
 	}
 }
 

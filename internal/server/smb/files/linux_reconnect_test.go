@@ -2,9 +2,10 @@ package files
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/server/smb/wire"
 )
 
 func TestReconnectMakesLinuxWriteItsCacheBack(t *testing.T) {
@@ -22,7 +23,10 @@ func TestReconnectMakesLinuxWriteItsCacheBack(t *testing.T) {
 			}
 			require.Empty(t, alice.breaks)
 			alice.open("plan.dwg", forReconnecting(file))
-			requireCaching(t, alice.receiveBreak(time.Millisecond), cachingRead)
+			require.Len(t, alice.breaks, 1)
+			notification := <-alice.breaks
+			require.Zero(t, wire.Uint32(notification, 4), "flags")
+			requireCaching(t, caching(wire.Uint32(notification, 28)), cachingRead|cachingWrite)
 		})
 	}
 }
