@@ -32,6 +32,9 @@ func (s *simulation) checkEnd() error {
 	if err := s.runProbe(); err != nil {
 		return err
 	}
+	if err := s.runCommitProbe(); err != nil {
+		return err
+	}
 	if err := s.collectFinally(); err != nil {
 		return err
 	}

@@ -103,6 +103,8 @@ type simulation struct {
 	afterPut func()
 	// afterOrderedPut, if not nil, runs after each put in orderedDirectory.
 	afterOrderedPut func()
+	// isSequencerPutLost, if not nil, selects puts of sequencers that never reach the store.
+	isSequencerPutLost func(key string, body []byte) bool
 	// isWorking is set during the first phase.
 	isWorking bool
 	isStopped bool

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"sitefs/internal/platform"
 	"sitefs/internal/storage/objectstore"
 )
 
@@ -72,6 +73,9 @@ func sendRequest[T any](ctx context.Context, sender *process, execute func() (T,
 func (c storeClient) Put(ctx context.Context, key string, body []byte, condition objectstore.Condition) (objectstore.Version, error) {
 	m, body := c.process.machine, slices.Clone(body)
 	objectstore.ReportSent(ctx)
+	if m.isSequencerPutLost != nil && strings.HasPrefix(m.name, "sequencer") && m.isSequencerPutLost(key, body) {
+		return objectstore.Version{}, errors.Join(platform.Sleep(ctx, c.process, requestTimeout), errTimeout)
+	}
 	return sendRequest(ctx, c.process, func() (objectstore.Version, error) {
 		version, err := m.bucket.Put(context.Background(), key, body, condition)
 		if err == nil {
