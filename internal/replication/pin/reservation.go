@@ -11,9 +11,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
+
+// expiryInterval is how long a reservation can outlast its ExpiryTime.
+const expiryInterval = time.Minute
 
 // Reservation is one user's temporary pin of a directory. The pin ends with its last reservation.
 type Reservation struct {
@@ -52,7 +56,7 @@ func (p *Set) ListReservations() (reservations []Reservation) {
 
 // MeasureDirectory returns the size of the files beneath a directory, or some size above maxBytes.
 func (p *Set) MeasureDirectory(ctx context.Context, directoryID uint64, maxBytes int64) (totalBytes int64, err error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := p.config.Runtime.WithCancel(ctx)
 	defer cancel()
 	err = p.walkPin(ctx, &record.Pin{DirectoryId: directoryID}, func(_ namespace.Key, content *record.Content) {
 		if totalBytes += content.GetSize(); totalBytes > maxBytes {
@@ -98,4 +102,17 @@ func (p *Set) CancelReservations(ctx context.Context, isCancelled func(Reservati
 		}
 		return remaining, nil
 	})
+}
+
+// RunExpiry cancels the reservations that have expired, until ctx ends.
+func (p *Set) RunExpiry(ctx context.Context) error {
+	isExpired := func(reservation Reservation) bool { return !reservation.ExpiryTime.After(p.config.Runtime.Now()) }
+	for platform.Sleep(ctx, p.config.Runtime, expiryInterval) == nil {
+		if slices.ContainsFunc(p.ListReservations(), isExpired) {
+			if err := p.CancelReservations(ctx, isExpired); err != nil && ctx.Err() == nil {
+				p.config.Logger.Warn("cannot remove expired pins", "error", err)
+			}
+		}
+	}
+	return nil
 }
