@@ -114,4 +114,5 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Against the last release](against-the-last-release.md)
 - [Earlier results](earlier-results.md)
 - [The firm at full file sizes](full-sizes.md)
+- [Sixty offices, and the firm at once](sixty-offices.md)
 - [A large tree, and 100 sites](scale-tree-and-global.md)
