@@ -33,7 +33,8 @@ def run_test(cluster):
     server = types.SimpleNamespace(directory=cluster.directory, ports=[gateway.smb_port] * 2, user="ana", password=PASSWORD)
     guest.run_guest(server, SCRIPT, host_functions=[restart_gateway], throttle_path=throttle_path)
     failures.extend(guest.failures)
-    check(gateway.connect("bob").read_file("model.rvt") == b"sitefs.\n" * (8 << 20), "the copy equals its source")
+    content = gateway.connect("bob").read_file("model.rvt")
+    check(content == b"sitefs.\n" * (8 << 20), "the copy equals its source", f"{len(content)} bytes with {content.count(0)} zeros from offset {content.find(0)}")
 
 
 run_scenario(run_test)

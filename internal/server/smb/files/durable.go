@@ -247,6 +247,7 @@ func (c *creation) reconnectOpen(o *open) wire.Status {
 		return wire.StatusNetworkNameDeleted
 	}
 	c.resumeOpen(o, &info, createActionOpened)
+	o.mayHaveUnsentPages.Store(o.hasLinuxCache() && o.access&writeDataAccess != 0)
 	c.server.requestWriteBack(o)
 	return wire.StatusSuccess
 }

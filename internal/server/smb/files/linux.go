@@ -22,11 +22,12 @@ func (c *creation) isLinuxKernel() bool {
 // hasLinuxCache reports whether the lease key of o names the kernel's cache of its file.
 func (o *open) hasLinuxCache() bool { return o.isLinux && o.leaseKey.isSet }
 
-// requestWriteBack follows the reconnect of o. The kernel only marks the pages of an unanswered background write as dirty
-// again, and a close() that has passed them succeeds and sends its CLOSE without them. Any break notification makes it
-// send them and keep the handle open meanwhile, so this one leaves the lease as it is. The caller holds node.mu.
+// requestWriteBack accompanies the responses to a reconnect and to each WRITE. The kernel only marks the pages of an
+// interrupted background write as dirty again, sometimes after the reconnect, and a close() that has passed them succeeds
+// and sends its CLOSE without them. Any break notification makes it send them and keep the handle open meanwhile, so this
+// one leaves the lease as it is. The caller holds node.mu.
 func (s *Server) requestWriteBack(o *open) {
-	if l := o.lease; o.hasLinuxCache() && o.access&writeDataAccess != 0 && o.getCaching()&cachingWrite != 0 && !l.isBreaking {
+	if l := o.lease; o.mayHaveUnsentPages.Load() && o.getCaching()&cachingWrite != 0 && !l.isBreaking {
 		s.findLeaseConnection(o.tree.session).SendBreak(0, l.encodeNotification(l.state))
 	}
 }

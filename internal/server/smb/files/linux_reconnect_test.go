@@ -22,11 +22,17 @@ func TestReconnectMakesLinuxWriteItsCacheBack(t *testing.T) {
 				alice.connect(defaultShare)
 			}
 			require.Empty(t, alice.breaks)
-			alice.open("plan.dwg", forReconnecting(file))
+			file = alice.open("plan.dwg", forReconnecting(file))
 			require.Len(t, alice.breaks, 1)
 			notification := <-alice.breaks
 			require.Zero(t, wire.Uint32(notification, 4), "flags")
 			requireCaching(t, caching(wire.Uint32(notification, 28)), cachingRead|cachingWrite)
+			file.write("v3")
+			require.Len(t, alice.breaks, 1)
+			require.Equal(t, notification, <-alice.breaks)
+			file.flush()
+			file.write("v4")
+			require.Empty(t, alice.breaks)
 		})
 	}
 }

@@ -63,6 +63,8 @@ type open struct {
 	mode atomic.Uint32
 	// isArchiveChecked and hasUnreportedWrite belong to finishWrite and reportWrite.
 	isArchiveChecked, hasUnreportedWrite atomic.Bool
+	// mayHaveUnsentPages is set from the reconnect of a Linux writer until its next FLUSH. See requestWriteBack.
+	mayHaveUnsentPages atomic.Bool
 	// hasRead says that a READ has returned content or the end of the file.
 	hasRead       atomic.Bool
 	readByteCount atomic.Int64

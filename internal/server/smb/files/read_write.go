@@ -113,6 +113,11 @@ func (s *Server) executeWrite(request *Request, o *open) wire.Status {
 			return status
 		}
 	}
+	if o.mayHaveUnsentPages.Load() {
+		o.node.mu.Lock()
+		s.requestWriteBack(o)
+		o.node.mu.Unlock()
+	}
 	request.Reply = wire.AppendUint64(wire.AppendUint32(wire.AppendUint32(request.Reply, 17), uint32(len(data))), 0)
 	return wire.StatusSuccess
 }
@@ -245,6 +250,7 @@ func (s *Server) executeFlush(request *Request, o *open) wire.Status {
 	if err := s.admitFlush(o); err != nil {
 		return s.convertError(err)
 	}
+	o.mayHaveUnsentPages.Store(false) // The kernel has waited for every earlier writeback.
 	// Directory operations are durable when they are acknowledged.
 	if !o.isDirectory && !o.skipFlushOfLostWrites() {
 		request.Exchange.PrepareToBlock()

@@ -22,8 +22,8 @@ const (
 	// sendTimeout ends a holder process that does not read its messages.
 	sendTimeout = 10 * time.Second
 	// The limits of CloseConnection in the holder process. A service manager may wait for it before a restart.
-	holderIdleTimeout = time.Second
-	holderTimeout     = 5 * time.Second
+	holderIdleTimeout = 2 * time.Second
+	holderTimeout     = 10 * time.Second
 )
 
 // Holder is a child process that has a second descriptor of each connection, and closes it without a reset when this
