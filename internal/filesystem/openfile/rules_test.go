@@ -35,7 +35,7 @@ func TestRules(t *testing.T) {
 			steps:   "A:write 0 2, B:read, B:write 0 2, B:flush, A:write 2 4, A:close, B:write 2 4, B:close",
 			current: "BBBB", copies: "AAAA BBAA"},
 		"a save that goes on over another's bytes keeps both": {
-			steps:   "A:write 0 2, B:read, B:write 0 4, B:close, A:read, A:write 2 4, A:close",
+			steps:   "A:write 0 2, A:flush, B:read, B:write 0 4, B:close, A:read, A:write 2 4, A:close",
 			current: "BBAA", reported: "AAAA BBBB"},
 		"a read of unchanged bytes displaces no write": {
 			steps: "A:write 0 2, B:read, B:write 0 2, A:read 2 3, A:write 2 4, A:close, B:abort", current: "AAAA"},
@@ -74,6 +74,12 @@ func TestRules(t *testing.T) {
 		"a former head is not replaced unread": {
 			steps:   "A:write 1 2, A:close, C:open, C:write 2 4, C:flush, D:timer, B:write 0 4, B:flush, D:timer, C:write 0 2, C:close",
 			current: "BBBB", copies: "oACC CCCC"},
+		"a read does not join two sequential saves": {
+			steps: "A:write 0 2, B:read, B:write 0 3, A:read, A:write 2 4, B:resize 3, B:close, A:close", current: "AAAA", copies: "BBB"},
+		"a read does not join an emptying and a save": {
+			steps: "A:read, A:resize 0, B:read, B:write 0 4, B:close, A:read 0 1, A:write 0 3, A:close", current: "AAA", copies: "BBBB"},
+		"a read does not join two saves before the resize": {
+			steps: "A:write 0 3, B:read, B:write 0 4, B:close, A:read, A:resize 3, A:close", current: "AAA", copies: "BBBB"},
 		"the last save has the name":         {steps: "A:write 0 4, A:flush, C:timer, B:write 0 4, B:close, A:resize 3, A:close", current: "AAA", copies: "AAAA BBBB"},
 		"a late publication leaves the name": {steps: "A:write 0 2, A:flush, B:write 0 4, B:close, A:abort", current: "BBBB", copies: "AAoo"},
 	} {

@@ -17,6 +17,8 @@ type Session struct {
 	// overlay is a buffer with the bytes of view in the ranges of overlaid, where it differs from written.
 	overlay  ContentID
 	overlaid rangeSet
+	// beforeOverlay is nil without an overlay.
+	beforeOverlay *sequentialSave
 	// unread covers the bytes of view that a merge has changed since the device read them.
 	unread rangeSet
 	// counter is that of the last write, and flushedCounter that of the last flushed one.
@@ -128,11 +130,12 @@ func (s *Session) mergeSource(source version, effects *Effects) {
 		return
 	}
 	source.vector.endWrites()
-	s.recordDisplacement(m, effects)
 	// Reading must not change what a close would save.
 	if s.IsDirty() && s.overlay == 0 {
+		s.beforeOverlay = s.describeSequentialSave()
 		s.view, s.overlay = s.view.clone(), s.stream.createBuffer(0, effects)
 	}
+	s.recordDisplacement(m, effects)
 	s.view.applyMerge(m)
 	s.hasReadSinceMerge, s.isolated.hasMerged = false, true
 	for _, r := range m.listChangedRanges() {
@@ -159,7 +162,7 @@ func (s *Session) applyOverlay(effects *Effects) {
 	}
 	effects.resize(s.Content(), s.Size())
 	effects.release(s.overlay)
-	s.written.state, s.overlay, s.overlaid = s.view, 0, nil
+	s.written.state, s.overlay, s.overlaid, s.beforeOverlay = s.view, 0, nil, nil
 }
 
 // Read merges the writes of the others, and returns consecutive parts that cover r up to the end of the stream.

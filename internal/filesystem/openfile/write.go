@@ -116,6 +116,9 @@ func isPartialUpdate(changedBytes, size int64) bool { return 2*changedBytes <= s
 
 // PrepareWrite precedes a write of r to Content.
 func (s *Session) PrepareWrite(r Range) (effects Effects) {
+	if !r.isEmpty() {
+		s.resumeSequentialSave(r.Start, &effects)
+	}
 	switch {
 	case r.isEmpty():
 	case r.Start == 0 && !s.lacksHeader && s.isRotated():
@@ -152,6 +155,9 @@ func (s *Session) RecordWrite(r Range) (effects Effects) {
 
 // RecordResize sets the size. Its effects resize Content, so the caller does not.
 func (s *Session) RecordResize(size int64) (effects Effects) {
+	if size > 0 {
+		s.resumeSequentialSave(size, &effects)
+	}
 	s.applyOverlay(&effects)
 	oldSize := s.Size()
 	s.lacksHeader = size > 0 && (s.lacksHeader || oldSize == 0)

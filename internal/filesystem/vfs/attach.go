@@ -219,10 +219,10 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 		// Its readers may have had their data from the client cache, with no read.
 		pinned, joinedSaveID, hasRead = replaced.getPinnedSnapshot(), replaced.joinedSaveID, true
 	}
-	// One client cache must not hold two versions, and a session cannot be invalidated. For a reader without locks,
-	// a session would bring in the saves of colleagues, so it joins only on request or at its cache's next write.
+	// One client cache must not hold two versions, and a handle that writes or locks cannot be invalidated. For a reader
+	// without locks, a session would bring in the saves of colleagues, so it joins only on request or at its cache's next write.
 	isJoinable := func(other *fileHandle) bool {
-		return other.branch != nil && h.sharesCacheWith(other) && (needsSession || other.hasLocked)
+		return other.branch != nil && h.sharesCacheWith(other) && (needsSession && other.canWrite || other.hasLocked)
 	}
 	if index := slices.IndexFunc(file.handles, isJoinable); index >= 0 {
 		return file.handles[index].branch, nil, nil

@@ -25,7 +25,10 @@ func (h *fileHandle) advanceCache() {
 		switch {
 		case other == h && h.branch == nil:
 			return
-		case other.branch != nil || other.pinned == nil || !h.sharesCacheWith(other):
+		case !h.sharesCacheWith(other):
+		case other.branch != nil && h.branch != nil && !other.canWrite && !other.hasLocked:
+			other.isInvalidated = other.isInvalidated || other.branch != h.branch
+		case other.branch != nil || other.pinned == nil:
 		case h.branch != nil && (isSameVersion(other.pinned.version, version) || isSameVersion(other.getPinnedData(), h.branch.getCommitted())):
 			other.joinBranch(h.branch)
 		case !isSameVersion(other.pinned.version, version):

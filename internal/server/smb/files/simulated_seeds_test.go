@@ -106,3 +106,23 @@ func (f testFile) readRange(offset uint64, length uint32) {
 	wire.PutUint64(body, 8, offset)
 	f.run(wire.CommandRead, body)
 }
+
+func TestCachedReaderDoesNotKeepNewWriterOnOldVersion(t *testing.T) {
+	runTwoSites(t, func(_ *testing.T, alice, _, remote *testClient) {
+		alice.connectAsLinux()
+		reader, writer := alice.open("plan.dwg", forReading.withLease(1)), alice.open("plan.dwg", forEditing.withLease(1))
+		writer.write("v2")
+		writer.close()
+		waitForSynchronization()
+		remote.requireContent("plan.dwg", "v2")
+		remote.save("plan.dwg", "v3")
+		waitForSynchronization()
+		writer = alice.open("plan.dwg", forEditing.withLease(1))
+		writer.requireRead("v3")
+		_, status := reader.tryRead()
+		alice.requireStatus(status, wire.StatusFileInvalid)
+		writer.write("v4")
+		writer.close()
+		remote.requireFiles("plan.dwg", "v4")
+	})
+}

@@ -1,0 +1,42 @@
+package openfile
+
+import "slices"
+
+// One program of a device may read while another saves. That read returns a colleague's overlapping save, as on a file
+// server, but the saving program knows nothing of it. See journal/interleaved-saves.md.
+
+// sequentialSave is the state of a session before its overlay, if its changes were then the start of a save.
+type sequentialSave struct {
+	unread     rangeSet
+	readVector versionVector
+	hasRead    bool
+}
+
+// describeSequentialSave precedes the creation of the overlay. It returns nil unless the session has written from offset
+// 0 without a gap, or has only emptied the stream, and has all of those bytes in Content.
+func (s *Session) describeSequentialSave() *sequentialSave {
+	written, end := s.isolated.written, s.written.end
+	hasOnlyEmptied := len(written) == 0 && end.size == 0 && end.truncatedBy.session == s
+	if isSequential := len(written) == 1 && written[0].Start == 0; !isSequential && !hasOnlyEmptied || len(s.isolated.displaced) > 0 {
+		return nil
+	}
+	return &sequentialSave{unread: slices.Clone(s.unread), readVector: s.readVector, hasRead: s.hasRead}
+}
+
+// resumeSequentialSave precedes a write at offset, or a resize to it. If that continues a save whose start the overlay has
+// replaced, it discards the overlay. The flush then merges the two saves or keeps both, as if nothing had been read.
+func (s *Session) resumeSequentialSave(offset int64, effects *Effects) {
+	isolated, before := &s.isolated, s.beforeOverlay
+	if before == nil || s.hasLocked || offset != isolated.written.countBytes() {
+		return
+	}
+	// A device that has emptied a shared file, and has read all that was added since, may be taking its turn at offset 0.
+	if isStartReplaced := len(isolated.displaced) > 0 || offset == 0 && len(s.unread) > 0; !isStartReplaced {
+		return
+	}
+	effects.release(s.overlay)
+	s.view, s.overlay, s.overlaid, s.beforeOverlay = s.written.state, 0, nil, nil
+	s.unread, s.readVector, s.hasRead = before.unread, before.readVector, before.hasRead
+	isolated.displaced, isolated.hasMerged = nil, false
+	isolated.releaseContent(effects)
+}
