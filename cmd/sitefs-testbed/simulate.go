@@ -13,6 +13,9 @@ import (
 	"sitefs/testbed/simulation"
 )
 
+// workerMemoryBytes is the share of each worker in the soft memory limit.
+const workerMemoryBytes = 512 << 20
+
 func newSimulateCommand() *cobra.Command {
 	var options simulation.Options
 	var seedCount uint64
@@ -32,6 +35,9 @@ func newSimulateCommand() *cobra.Command {
 			}
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(1000) // Runs keep little, so collections would dominate.
+			}
+			if os.Getenv("GOMEMLIMIT") == "" { // What is allocated during a collection counts as live, so each goal can exceed the last.
+				debug.SetMemoryLimit(int64(workerCount+1) * workerMemoryBytes)
 			}
 			ctx, cancel := context.WithCancel(command.Context())
 			defer cancel()

@@ -13,6 +13,9 @@ const maxOverwrittenCount = 4
 type isolatedSave struct {
 	// written covers the session's writes, and displaced those of them that a merge has replaced.
 	written, displaced rangeSet
+	// merged covers what merges have changed in the view since its first change, and it has not replaced. Compaction
+	// forgets who has written published bytes, so the view cannot tell.
+	merged rangeSet
 	// lastTurn covers its last writes that no merge has come between. hasMerged is set from a merge to the next change.
 	lastTurn  rangeSet
 	hasMerged bool
@@ -125,15 +128,17 @@ func (s *Session) continueIsolatedSave(r Range, size int64, effects *Effects) {
 	if isolated.displaced.removeBounded(r); len(isolated.displaced) == 0 {
 		isolated.releaseContent(effects)
 	}
-	if len(s.view.vector) <= 1 && len(isolated.overwritten) == 0 { // It has merged nothing since its first write.
-		return
-	}
 	if len(isolated.overwritten) > 0 && slices.Equal(isolated.lastTurn, isolated.written) {
 		isolated.releaseOverwritten(effects)
 	}
-	for _, e := range s.view.writes.split(r.intersect(Range{End: s.Size()})) {
+	var merged []extent
+	for _, part := range isolated.merged.intersect(r.intersect(Range{End: s.Size()})) {
+		merged = append(merged, s.view.writes.split(part)...)
+	}
+	isolated.merged.removeBounded(r)
+	for _, e := range merged {
 		isKept := slices.ContainsFunc(isolated.overwritten, func(kept replacedVersion) bool { return kept.author == e.id.session && kept.vector.includes(e.id) })
-		if isOwn := e.id.session == nil || e.id.session == s; isKept || isOwn || s.isLockedAgainst(e.id) {
+		if isKept || s.isLockedAgainst(e.id) {
 			continue
 		}
 		isSplitSave := func(r *replacedVersion) bool {

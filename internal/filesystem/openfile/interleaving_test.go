@@ -2,7 +2,6 @@ package openfile
 
 import (
 	"math/rand/v2"
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,19 +46,8 @@ func makeRandomCase(random *rand.Rand, stepCount int) (c interleaving.Case) {
 	return c
 }
 
-// The test avoids the rules that use the authors of published bytes, which compaction forgets.
-func TestCompactionChangesNoMerge(t *testing.T) { checkCompaction(t, true) }
-
-// This is the expected failure of review-3, which a regression script runs.
-func TestCompactionKeepsReportsOfOverwrittenVersions(t *testing.T) {
-	selected := os.Getenv("SITEFS_OPEN_BUG_CASE")
-	if selected == "" {
-		t.Skip(`expected failure: SITEFS_OPEN_BUG_CASE is empty, expected "bug" or "control"`)
-	}
-	checkCompaction(t, selected == "control")
-}
-
-func checkCompaction(t *testing.T, ignoresOverwritten bool) {
+// The test avoids the rules for split saves and copies, which use the authors of published bytes. Compaction forgets those.
+func TestCompactionChangesNoMerge(t *testing.T) {
 	for seed := range uint64(5000) {
 		c := makeRandomCase(rand.New(rand.NewPCG(seed, 0)), 5+int(seed/50))
 		expectedFile, actualFile := newModelFile(), newModelFile()
@@ -73,11 +61,6 @@ func checkCompaction(t *testing.T, ignoresOverwritten bool) {
 			for _, f := range []*modelFile{expectedFile, actualFile} {
 				var effects Effects
 				f.current.releaseReplaced(func(r *replacedVersion) bool { return r.cause == causeSplitSave }, &effects)
-				for _, session := range f.current.sessions {
-					if ignoresOverwritten {
-						session.isolated.releaseOverwritten(&effects)
-					}
-				}
 				f.apply(effects)
 				f.current.copies = nil
 			}

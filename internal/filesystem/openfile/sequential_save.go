@@ -7,9 +7,9 @@ import "slices"
 
 // sequentialSave is the state of a session before its overlay, if its changes were then the start of a save.
 type sequentialSave struct {
-	unread     rangeSet
-	readVector versionVector
-	hasRead    bool
+	unread, merged rangeSet
+	readVector     versionVector
+	hasRead        bool
 }
 
 // describeSequentialSave precedes the creation of the overlay. It returns nil unless the session has written from offset
@@ -20,7 +20,7 @@ func (s *Session) describeSequentialSave() *sequentialSave {
 	if isSequential := len(written) == 1 && written[0].Start == 0; !isSequential && !hasOnlyEmptied || len(s.isolated.displaced) > 0 {
 		return nil
 	}
-	return &sequentialSave{unread: slices.Clone(s.unread), readVector: s.readVector, hasRead: s.hasRead}
+	return &sequentialSave{unread: slices.Clone(s.unread), merged: slices.Clone(s.isolated.merged), readVector: s.readVector, hasRead: s.hasRead}
 }
 
 // resumeSequentialSave precedes a write at offset, or a resize to it. If that continues a save whose start the overlay has
@@ -37,6 +37,6 @@ func (s *Session) resumeSequentialSave(offset int64, effects *Effects) {
 	effects.release(s.overlay)
 	s.view, s.overlay, s.overlaid, s.beforeOverlay = s.written.state, 0, nil, nil
 	s.unread, s.readVector, s.hasRead = before.unread, before.readVector, before.hasRead
-	isolated.displaced, isolated.hasMerged = nil, false
+	isolated.displaced, isolated.merged, isolated.hasMerged = nil, before.merged, false
 	isolated.releaseContent(effects)
 }

@@ -139,6 +139,9 @@ func (s *Session) mergeSource(source version, effects *Effects) {
 	s.view.applyMerge(m)
 	s.hasReadSinceMerge, s.isolated.hasMerged = false, true
 	for _, r := range m.listChangedRanges() {
+		if s.counter > 0 {
+			s.isolated.merged.addBounded(r)
+		}
 		if s.unread.addBounded(r); s.overlay != 0 {
 			s.overlaid.add(r)
 		}
