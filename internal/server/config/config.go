@@ -28,6 +28,7 @@ type Config struct {
 	Cache          Cache       `toml:"cache"`
 	Index          Index       `toml:"index"`
 	Admin          Admin       `toml:"admin"`
+	Portal         Portal      `toml:"portal"`
 	Log            Log         `toml:"log"`
 }
 
@@ -128,6 +129,7 @@ func newDefaultConfig() *Config {
 		Cache:          Cache{MaxSize: 500 * humanize.GiByte},
 		Index:          Index{Memory: 256 * humanize.MiByte},
 		Admin:          Admin{Listen: "127.0.0.1:7480", MaxBacklogAge: Duration(5 * time.Minute)},
+		Portal:         Portal{MaxPinSize: 50 * humanize.GiByte, MaxPinDays: 14},
 		Log:            Log{Format: "text", AuditMaxSize: humanize.GiByte},
 	}
 }

@@ -78,7 +78,7 @@ func describeDecodeError(err error) error {
 }
 
 func (c *Config) normalize(directory string) {
-	for _, path := range []*string{&c.StateDirectory, &c.Store.CAFile, &c.SMB.Keytab, &c.Admin.CertificateFile, &c.Admin.KeyFile} {
+	for _, path := range []*string{&c.StateDirectory, &c.Store.CAFile, &c.SMB.Keytab, &c.Admin.CertificateFile, &c.Admin.KeyFile, &c.Portal.CertificateFile, &c.Portal.KeyFile, &c.Portal.Keytab} {
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(directory, *path)
 		}

@@ -117,6 +117,7 @@ func (c *Config) ValidateGateway() error {
 	v.requireMinimum("cache.max_size", c.Cache.MaxSize, humanize.MiByte)
 	v.requireMinimum("index.memory", c.Index.Memory, 8*humanize.MiByte)
 	c.validateAdmin(&v)
+	c.validatePortal(&v)
 	c.validatePair(&v)
 	c.Directories.validate(&v)
 	c.SMB.validate(&v)

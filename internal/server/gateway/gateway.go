@@ -155,7 +155,7 @@ func (g *gateway) serve(ctx context.Context, term pair.Term) (err error) {
 	}
 	// The site outlives the server, whose handles close through it.
 	siteContext, stopSite := context.WithCancel(context.WithoutCancel(ctx))
-	return platform.RunTasks(ctx, platform.System{}, g.admin.Run, g.maintainReserve, g.watchRetirement, g.presence.Run,
+	return platform.RunTasks(ctx, platform.System{}, g.admin.Run, g.runPortal, g.maintainReserve, g.watchRetirement, g.presence.Run,
 		func(context.Context) error { return g.site.Run(siteContext) },
 		func(context.Context) error {
 			if g.member != nil { // The floating address outlives the server too, so that clients see their connections close.

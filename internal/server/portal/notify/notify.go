@@ -1,0 +1,235 @@
+// Package notify tells both authors of a conflict, by email or webhook. Every gateway sees every conflict, and a
+// claim in the bucket chooses the one that sends each message.
+package notify
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"sitefs/internal/filesystem/merge"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/platform"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/server/admin"
+	"sitefs/internal/server/admin/api"
+	"sitefs/internal/server/admin/webhook"
+	"sitefs/internal/server/site"
+	"sitefs/internal/storage/record"
+)
+
+const (
+	// scanInterval is also the pause that ends a burst of conflicts, which each author gets in one message.
+	scanInterval = 2 * time.Second
+	// maxBurstDuration bounds the wait for that pause.
+	maxBurstDuration = 20 * time.Second
+	// fallbackDelay is how long a gateway leaves a conflict to the site of its copy, so that a burst has one sender.
+	fallbackDelay = 2 * maxBurstDuration
+	// maxConflictAge is below the 30 days after which a collector deletes a claim.
+	maxConflictAge = 25 * 24 * time.Hour
+	// sendTimeout bounds each of the three steps of a message. They and maxRetryDelay stay below the timeout of a claim.
+	sendTimeout   = 20 * time.Second
+	maxRetryDelay = 45 * time.Second
+	// maxMessageConflictCount bounds the claims of one message.
+	maxMessageConflictCount = 1000
+	claimWorkerCount        = 64
+)
+
+// Config holds the settings and dependencies of a Notifier.
+type Config struct {
+	SiteName string
+	Site     *site.Site
+	Admin    *admin.Service
+	Logger   *slog.Logger
+	// PortalURL and WebhookURL may be empty.
+	PortalURL, WebhookURL string
+	Email                 EmailConfig
+}
+
+// Notifier sends the messages of one gateway.
+type Notifier struct{ config Config }
+
+// New returns a Notifier, which does nothing if config has neither a mail server nor a webhook.
+func New(config Config) *Notifier { return &Notifier{config} }
+
+// Run sends messages until ctx ends.
+func (n *Notifier) Run(ctx context.Context) error {
+	var channels sync.WaitGroup
+	if n.config.Email.Server != "" {
+		channels.Go(func() { n.newChannel("email", n.config.Email.sendMessage).run(ctx) })
+	}
+	if n.config.WebhookURL != "" {
+		channels.Go(func() { n.newChannel("webhook", n.postMessage).run(ctx) })
+	}
+	channels.Wait()
+	<-ctx.Done()
+	return nil
+}
+
+// channel is one way to reach users. One goroutine uses it.
+type channel struct {
+	Config
+	name string
+	send func(context.Context, Message) error
+	// alerts has a key for each stored conflict copy that the last scan found, which is the copy's document ID. That
+	// does not change while its author goes on saving.
+	alerts map[uint64][]*alert
+}
+
+// alert is one conflict for one of its authors.
+type alert struct {
+	user     string
+	conflict Conflict
+	claim    webhook.Claim
+	// dueTime is when this gateway next tries to send it, unless a burst of conflicts is under way until then.
+	dueTime    time.Time
+	retryDelay time.Duration
+	// isSent means that the user has been told, and isDone that the claim says so.
+	isSent, isDone bool
+}
+
+func (n *Notifier) newChannel(name string, send func(context.Context, Message) error) *channel {
+	return &channel{Config: n.config, name: name, send: send}
+}
+
+func (c *channel) run(ctx context.Context) {
+	for delay := scanInterval; platform.Sleep(ctx, platform.System{}, delay) == nil; {
+		startTime := time.Now()
+		hasNewConflicts, err := c.scanConflicts()
+		if delay = max(scanInterval, 100*time.Since(startTime)); err != nil { // Scans take a hundredth of one core at most.
+			c.Logger.Warn("cannot list the conflicts for their authors", "error", err)
+		}
+		for _, alerts := range c.selectDueAlerts(time.Now(), hasNewConflicts) {
+			c.deliverAlerts(ctx, alerts[:min(len(alerts), maxMessageConflictCount)])
+		}
+	}
+}
+
+// scanConflicts brings c.alerts up to date.
+func (c *channel) scanConflicts() (hasNewConflicts bool, err error) {
+	entries, err := c.Site.Index.ListConflictCopies()
+	if err != nil {
+		return false, err
+	}
+	alerts, newCopies := map[uint64][]*alert{}, map[string]*record.Version{}
+	for _, entry := range entries {
+		id := merge.GetDocumentID(entry.Version.Metadata)
+		if known, isKnown := c.alerts[id]; isKnown || time.Since(time.Unix(0, namespace.GetAcceptTime(entry.Version))) > maxConflictAge {
+			alerts[id] = known
+			continue
+		}
+		_ = c.Site.Replica.Read(func(view *replica.View) error {
+			newCopies[view.GetChildPath(entry.DirectoryId, entry.Version.Name)] = entry.Version
+			return nil
+		})
+	}
+	if c.alerts = alerts; len(newCopies) == 0 {
+		return false, nil
+	}
+	conflicts, err := c.Admin.SelectConflictRecords(func(*record.Report) bool { return false })
+	for _, item := range conflicts {
+		if version := newCopies[item.CopyPath]; version != nil {
+			alerts[merge.GetDocumentID(version.Metadata)], hasNewConflicts = c.newAlerts(item.Conflict, version), true
+		}
+	}
+	return hasNewConflicts, err
+}
+
+// newAlerts names the file only as both authors saved it, because their rights to its present path are unknown.
+func (c *channel) newAlerts(item api.Conflict, copied *record.Version) (alerts []*alert) {
+	authors := []api.Version{{Author: item.User, AuthorSite: item.Site}, *cmp.Or(item.Original, &api.Version{})}
+	dueTime := time.Now()
+	if item.Site != c.SiteName {
+		dueTime = dueTime.Add(fallbackDelay)
+	}
+	for index, author := range authors {
+		user, other := getAccountName(author.Author), authors[1-index]
+		if user == "" || user == api.AdministratorName || index == 1 && strings.EqualFold(user, getAccountName(other.Author)) {
+			continue
+		}
+		id := fmt.Sprintf("%s-%s-%d", api.FormatID(merge.GetDocumentID(copied.Metadata)), c.name, index)
+		alerts = append(alerts, &alert{user: user, dueTime: dueTime, claim: webhook.NewClaim(c.Site.Store, id), conflict: Conflict{
+			ID: id, Name: path.Base(copied.ConflictOf), Time: item.Time, OtherUser: getAccountName(other.Author), OtherSite: other.AuthorSite, IsOwnTheCopy: index == 0,
+		}})
+	}
+	return alerts
+}
+
+func getAccountName(author string) string { return strings.TrimSuffix(author, api.PortalSuffix) }
+
+// selectDueAlerts returns the alerts of each user who has one that is due.
+func (c *channel) selectDueAlerts(now time.Time, isInBurst bool) (alertsByUser map[string][]*alert) {
+	alertsByUser = map[string][]*alert{}
+	isUserDue := map[string]bool{}
+	for _, alerts := range c.alerts {
+		for _, item := range alerts {
+			if user := strings.ToLower(item.user); !item.isDone && !now.Before(item.dueTime) {
+				alertsByUser[user] = append(alertsByUser[user], item)
+				isUserDue[user] = isUserDue[user] || !isInBurst || now.Sub(item.dueTime) >= maxBurstDuration
+			}
+		}
+	}
+	maps.DeleteFunc(alertsByUser, func(user string, _ []*alert) bool { return !isUserDue[user] })
+	return alertsByUser
+}
+
+// deliverAlerts sends one message with those alerts, all of one user, that no other gateway sends.
+func (c *channel) deliverAlerts(ctx context.Context, alerts []*alert) {
+	defer func() {
+		now := time.Now()
+		for _, item := range alerts {
+			item.retryDelay = min(max(2*item.retryDelay, scanInterval), maxRetryDelay)
+			item.dueTime = now.Add(item.retryDelay)
+		}
+	}()
+	claimed := selectInParallel(ctx, alerts, func(ctx context.Context, item *alert) bool {
+		if item.isSent {
+			return false
+		}
+		var err error
+		item.isDone, err = item.claim.Acquire(ctx) // After an error, the alert is tried again.
+		return err == nil && !item.isDone
+	})
+	if len(claimed) > 0 {
+		sendContext, cancel := context.WithTimeout(ctx, sendTimeout)
+		err := c.send(sendContext, c.newMessage(claimed))
+		if cancel(); err != nil && ctx.Err() == nil {
+			c.Logger.Warn("the message about a conflict will be retried", "channel", c.name, "user", alerts[0].user, "error", err)
+		}
+		for _, item := range claimed {
+			item.isSent = err == nil
+		}
+	}
+	selectInParallel(ctx, alerts, func(ctx context.Context, item *alert) bool {
+		item.isDone = item.isDone || item.isSent && item.claim.MarkSent(ctx) == nil
+		return false
+	})
+}
+
+// selectInParallel returns the alerts that isSelected accepts within sendTimeout.
+func selectInParallel(ctx context.Context, alerts []*alert, isSelected func(context.Context, *alert) bool) []*alert {
+	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
+	defer cancel()
+	selected := make([]*alert, len(alerts))
+	var workers errgroup.Group
+	workers.SetLimit(claimWorkerCount)
+	for index, item := range alerts {
+		workers.Go(func() error {
+			if isSelected(ctx, item) {
+				selected[index] = item
+			}
+			return nil
+		})
+	}
+	_ = workers.Wait() // No worker fails.
+	return slices.DeleteFunc(selected, func(item *alert) bool { return item == nil })
+}
