@@ -183,6 +183,10 @@ func (t *transaction) protectMovedAsideSave(file *node, version *record.Version)
 	if moved == nil || t.volume.haveSameData(moved.unchanged, version) || isWrittenBy(version, moved.client) {
 		return nil
 	}
+	// A file and all its backups are one document, so the node also shows the backups that other sites make later.
+	if version.Site != t.volume.config.Replica.Site() && savestep.GetRenameSource(file.getKey(t.View).DirectoryID, version) != (namespace.Key{}) {
+		return nil
+	}
 	saved := namespace.CopyVersion(version)
 	saved.Name = moved.name
 	if err := t.RequireScope(t.ResolveDirectoryID(moved.directoryID)); err != nil {
