@@ -24,7 +24,7 @@ type benchFlags struct {
 	product                                    cluster.Options
 	profile, baselineBinary, outputDirectory   string
 	peers, suites, variants, sequencerVariants []string
-	localPattern                               string
+	localPattern, bytesPattern                 string
 	siteCount                                  int
 	asJSON, skipSitefs                         bool
 }
@@ -36,7 +36,7 @@ func newBenchCommand() *cobra.Command {
 		Short: "Compare sitefs with its peers, its baseline or its own variants",
 		Long: `Runs the same checked workloads through SMB against each system in turn, each time on a new
 deployment. The peers need smbd, pdbedit, fusermount3, rclone, minio, syncthing and weed in PATH,
-and the rewrite and local suites need smbclient.`,
+and the rewrite, bytes and local suites need smbclient.`,
 		Example: `  sitefs-testbed bench --output results
   unshare --net sitefs-testbed bench --profile wan --sites 3 --suites save-to-open --no-sitefs --peers rclone-tuned
   sitefs-testbed bench --peers samba --suites local
@@ -52,11 +52,12 @@ and the rewrite and local suites need smbclient.`,
 	flags.IntVar(&f.options.RoundCount, "rounds", 3, "runs of each system")
 	flags.DurationVar(&f.options.LoadDuration, "duration", 30*time.Second, "length of the save-to-open load")
 	flags.IntVar(&f.options.ProjectCount, "projects", 0, "directories that the load's files are spread over (default: 4 per site)")
-	flags.Uint64Var(&f.options.Seed, "seed", 0, "decides the projects of the cold suites (default: random)")
+	flags.Uint64Var(&f.options.Seed, "seed", 0, "decides the data of the cold and bytes suites (default: random)")
 	flags.Int64Var(&f.options.ProjectBytes, "project-size", 2e9, "bytes in the project of the cold suites; their model has a quarter of that")
 	flags.DurationVar(&f.options.ColdTimeout, "cold-timeout", 2*time.Minute, "ends a cold pass, whose time is then a lower bound")
 	flags.DurationVar(&f.options.LocalDuration, "local-duration", 2*time.Second, "length of each local measurement")
 	flags.StringVar(&f.localPattern, "local-operations", "", "regular expression that selects local operations by name (default: all)")
+	flags.StringVar(&f.bytesPattern, "bytes-cases", "", "regular expression that selects cases of the bytes suite by name (default: all)")
 	flags.IntSliceVar(&f.options.Local.ClientCounts, "local-clients", nil, "numbers of concurrent local clients (default 1,32)")
 	flags.StringVar(&f.options.Local.TreeDirectory, "local-tree", "", "directory that the local suite also copies in and out, and deletes from the share")
 	flags.StringVar(&f.options.Directory, "dir", "", "where deployments keep their data (default: the temporary directory)")
@@ -82,6 +83,9 @@ func (f *benchFlags) runBenchmark(command *cobra.Command) (err error) {
 	options.AdjustLink, options.Seed = f.product.AdjustLink, cmp.Or(options.Seed, uint64(rand.Uint32()))
 	if options.Local.Pattern, err = regexp.Compile(f.localPattern); err != nil {
 		return fmt.Errorf("--local-operations: %w", err)
+	}
+	if options.BytesPattern, err = regexp.Compile(f.bytesPattern); err != nil {
+		return fmt.Errorf("--bytes-cases: %w", err)
 	}
 	if options.Systems, err = f.listSystems(); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"time"
@@ -32,6 +33,8 @@ const (
 	SuiteLargeSave Suite = "large-save"
 	// SuiteUnopenedVersions counts the versions that a site receives of files that it no longer opens.
 	SuiteUnopenedVersions Suite = "unopened-versions"
+	// SuiteBytes counts the bytes that cross the links for edits and copies of content that the other end has.
+	SuiteBytes Suite = "bytes"
 	// SuiteContention is the load of SuiteSaveToOpen beside large reads and large saves at a 4-core gateway. Only sitefs runs it.
 	SuiteContention Suite = "contention"
 	// SuiteLocal measures operations within one site.
@@ -53,7 +56,7 @@ const (
 // ListSuites returns every suite.
 func ListSuites() []Suite {
 	return []Suite{
-		SuiteSaveToOpen, SuiteLostEdits, SuiteRewrite, SuiteLargeSave, SuiteUnopenedVersions, SuiteContention, SuiteLocal,
+		SuiteSaveToOpen, SuiteLostEdits, SuiteRewrite, SuiteLargeSave, SuiteUnopenedVersions, SuiteBytes, SuiteContention, SuiteLocal,
 		SuiteColdReferences, SuiteColdTree, SuiteColdKnown, SuiteColdUnknown, SuiteColdModel, SuiteColdBrowsing,
 	}
 }
@@ -72,6 +75,8 @@ type Options struct {
 	// LoadDuration is the length of SuiteSaveToOpen, LocalDuration that of each local operation.
 	LoadDuration, LocalDuration time.Duration
 	Local                       LocalOptions
+	// BytesPattern, if not nil, selects the cases of SuiteBytes by name.
+	BytesPattern *regexp.Regexp
 	// ProjectCount, if not 0, spreads the profile's files over this many directories.
 	ProjectCount int
 	// Seed and the round decide the layouts, sizes and orders of the cold suites.
@@ -244,7 +249,7 @@ func (t *trial) runSuites(ctx context.Context, suites []Suite) (err error) {
 	}
 	runners := map[Suite]func(context.Context) error{
 		SuiteSaveToOpen: t.measureSaveToOpen, SuiteLostEdits: t.countLostEdits, SuiteRewrite: t.measureRewrite,
-		SuiteLargeSave: t.measureLargeSave, SuiteUnopenedVersions: t.measureUnopenedVersions,
+		SuiteLargeSave: t.measureLargeSave, SuiteUnopenedVersions: t.measureUnopenedVersions, SuiteBytes: t.measureBytes,
 		SuiteContention: t.measureContention, SuiteLocal: t.measureLocalOperations,
 		SuiteColdReferences: t.measureColdReferences, SuiteColdTree: t.measureColdTree, SuiteColdModel: t.measureColdModel, SuiteColdBrowsing: t.measureColdBrowsing,
 		SuiteColdKnown:   func(ctx context.Context) error { return t.measureColdProject(ctx, true) },
