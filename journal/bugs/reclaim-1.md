@@ -8,7 +8,7 @@
 
 | Option | Result |
 |---|---|
-| **A child process has a second descriptor of each connection.** When the gateway releases it or dies, the child sends a FIN and discards input for up to 5 s | Chosen: package `smb/linger`. The client finishes its send, reconnects and repeats every unanswered write |
+| **A child process has a second descriptor of each connection.** When the gateway releases it or dies, the child sends a FIN and discards input for up to 10 s | Chosen: package `smb/linger`. The client finishes its send, reconnects and repeats every unanswered write |
 | Grant so few credits that a send never blocks | Not built. A reset can still arrive during the copy into the socket, and it limits throughput |
 | Journal a WRITE's header before its payload, and require that range after the reclaim | Not built. The failed write is the last in the client's send buffer, whose header has usually not arrived |
 | Refuse the CLOSE of a reclaimed handle that leaves a hole | Not built. A sparse copy sends the same requests, and Linux does not report a failed CLOSE |
@@ -23,16 +23,19 @@ So the reconnect of a writable Linux handle is followed by a break notification.
 The first version really broke write caching. It passed, but the rest of the copy went without the cache, and `linux_writers_survive_fault.py` needed 65 s after its fault on a loaded machine, instead of 19.
 The kernel writes back whatever the new state is, so the notification now repeats the state and epoch and needs no acknowledgement. MS-SMB2 has no such notification, so only Linux gets it.
 
+One notification was not enough: one of four runs still had a hole. By the source, a flusher that waits for the reconnect holds its pages until after it, and only then marks them dirty.
+So the notification now precedes each WRITE response, until the handle is flushed.
+
 An orderly stop was believed to be safe, but reset the same copy in the one run of the old build: it discarded input for at most 1 s, and only until a pause of 100 ms. The child now takes that over.
 
 ## Tests
 
-- `test/regression/run.py reclaim-1` fails on the old build (exit status and content), and with the child alone (content). With both changes it passed every run: five with a kill and two with a stop in its place, and then four with the final notification.
+- `test/regression/run.py reclaim-1` fails on the old build (exit status and content), and with the child alone (content). The final code passed 20 of 20 runs, four at once on four busy cores.
 - The script's path to the guest is new. The proxy and `nc` turned every FIN into a reset, so no server could have passed: an orderly stop failed too. `tcp_relay.py` forwards each as what it is.
 - `TestReconnectMakesLinuxWriteItsCacheBack` fails without the notification.
 
 ## What remains
 
 - The reset still comes if the child dies too, as in a container whose first process is the gateway, or from another machine: after a reboot, or from a standby that has taken the floating address. The program then gets an error, and the file is as a file server would have it.
-- If the client's `close()` ends between the reconnect's response and the break that follows it, the pages are still lost. That was not observed.
+- If no WRITE follows the flusher's late marking, or `close()` ends before the first notification, those pages are still lost with no error. That was not observed, and needs a fix in the kernel.
 - The behaviour under systemd, which sends the child SIGTERM and waits for it, was not run.
