@@ -167,6 +167,7 @@ func (s *Server) RestoreOpens(memory *quota.Pool) {
 		o, err := s.restoreOpen(recovered, memory)
 		if err != nil {
 			s.logger.Warn("a client cannot reclaim its handle", "user", recovered.Client.User, "address", recovered.Client.Address, "error", err)
+			s.suspectLostHandle(recovered)
 			s.abandonHandle(recovered)
 			continue
 		}

@@ -129,6 +129,7 @@ func (s *Server) renameFile(request *Request, o *open, newPath string, mayReplac
 	o.node.mu.Lock()
 	writer := computeWriterKey(o.client, o.getClientPath())
 	o.node.mu.Unlock()
+	s.suspectEmptySource(o, writer)
 	if s.unflushedWrites.reportLostWrites(writer) { // The rename may be the last step of that save.
 		return wire.StatusUnexpectedNetworkError
 	}

@@ -1,8 +1,17 @@
 package files
 
 import (
+	"encoding/json"
+	"os"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"sitefs/internal/filesystem/security"
+	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/server/smb/quota"
 	"sitefs/internal/server/smb/wire"
 )
 
@@ -124,5 +133,73 @@ func TestCachedReaderDoesNotKeepNewWriterOnOldVersion(t *testing.T) {
 		writer.write("v4")
 		writer.close()
 		remote.requireFiles("plan.dwg", "v4")
+	})
+}
+
+// lostHandleFileSystem reports handles as recovered after a power loss.
+type lostHandleFileSystem struct {
+	vfs.FileSystem
+	handles []vfs.RecoveredHandle
+}
+
+func (f lostHandleFileSystem) TakeRecoveredHandles() ([]vfs.RecoveredHandle, bool) {
+	return f.handles, false
+}
+
+// Linux ignores a CLOSE that gets no reply, and reclaims no closed handle.
+func TestRenameFailsAfterAPowerLossThatTookTheRecord(t *testing.T) {
+	forRenaming := createOptions{access: security.Delete, disposition: dispositionOpen}
+	for name, flushedContent := range map[string]string{"no handle record": "", "handle record": "v"} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				config, tablePath := newDurableConfig(t)
+				alice := newTestClient(t, NewServer(config), "alice")
+				alice.connectAsLinux()
+				alice.save("plan.dwg", "v1")
+				alice.save("closed.dwg", "v1")
+				file := alice.open("save.tmp", forOverwriting.withLease(1))
+				file.write(flushedContent)
+				file.flush()
+				time.Sleep(2 * syncDelay)
+				syncedContent, err := os.ReadFile(tablePath)
+				require.NoError(t, err)
+				file.write("v2")
+				alice.server.Close()
+				require.NoError(t, os.WriteFile(tablePath, syncedContent, 0o600))
+
+				recoverer := lostHandleFileSystem{FileSystem: config.FileSystem}
+				if flushedContent != "" {
+					encoded, err := json.Marshal(handleRecord{Version: handleRecordVersion, ClientPath: "save.tmp", IsLinux: true, WasCreated: true})
+					require.NoError(t, err)
+					recoverer.handles = []vfs.RecoveredHandle{{ServerRecord: encoded, Client: alice.client, Err: vfs.ErrHandleLost, DiscardRecord: func() {}}}
+				}
+				config.FileSystem, config.BootSalt = recoverer, "next boot"
+				alice.server = NewServer(config)
+				defer alice.server.Close()
+				alice.server.RestoreOpens(&quota.Pool{Limit: 1 << 30})
+				alice.connect(defaultShare)
+				source := alice.open("save.tmp", forRenaming.withLease(1))
+				alice.requireStatus(source.tryRename("plan.dwg"), wire.StatusUnexpectedNetworkError)
+				alice.requireContent("plan.dwg", "v1")
+				alice.requireStatus(source.tryRename("other.dwg"), wire.StatusSuccess)
+				alice.requireStatus(alice.open("closed.dwg", forRenaming.withLease(2)).tryRename("final.dwg"), wire.StatusSuccess)
+			})
+		})
+	}
+}
+
+func TestEmptyingOutlivesColleaguesSaveAndRestart(t *testing.T) {
+	runWithRestarts(t, func(_ *testing.T, alice, bob *testClient, restart func()) {
+		alice.requireContent("plan.dwg", "v1")
+		bob.requireContent("plan.dwg", "v1")
+		file := alice.open("plan.dwg", forOverwriting.asDurable())
+		colleague := bob.open("plan.dwg", forEditing)
+		colleague.write("BBBB")
+		colleague.close()
+		restart()
+		file = alice.open("plan.dwg", forReconnecting(file))
+		file.write("AAA")
+		file.close()
+		bob.requireFiles("plan.dwg", "AAA", "BBBB")
 	})
 }
