@@ -13,10 +13,10 @@ type sequentialSave struct {
 }
 
 // describeSequentialSave precedes the creation of the overlay. It returns nil unless the session has written from offset
-// 0 without a gap, or has only emptied the stream, and has all of those bytes in Content.
+// 0 without a gap, or has only emptied or created the stream, and has all of those bytes in Content.
 func (s *Session) describeSequentialSave() *sequentialSave {
-	written, end := s.isolated.written, s.written.end
-	hasOnlyEmptied := len(written) == 0 && end.size == 0 && end.truncatedBy.session == s
+	written := s.isolated.written
+	hasOnlyEmptied := len(written) == 0 && s.GetContentSize() == 0
 	if isSequential := len(written) == 1 && written[0].Start == 0; !isSequential && !hasOnlyEmptied || len(s.isolated.displaced) > 0 {
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
+	"sitefs/internal/platform"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/cache"
 	"sitefs/internal/storage/record"
@@ -162,6 +163,10 @@ func (r *reopening) addToSession(h *recoveredHandle, current *snapshot) error {
 	for _, lagging := range recorded.LaggingSessions {
 		switch {
 		case lagging.Id != s.id:
+		case lagging.IsFlushedByOthers && s.log != nil && s.log.Stream == "" && s.log.copy.Size() == 0:
+			// The save has yet to write its first byte, and must not continue the flush that has built on its emptying.
+			emptied := s.log.Base
+			s.log.Base = &record.Version{SaveId: platform.NewID(r.volume.config.Runtime), SaveTime: emptied.GetSaveTime() + 1, Metadata: emptied.GetMetadata()}
 		case lagging.IsFlushedByOthers && s.log != nil:
 			s.dropLog()
 		default:

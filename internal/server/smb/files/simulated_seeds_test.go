@@ -3,6 +3,7 @@ package files
 import (
 	"encoding/json"
 	"os"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -189,17 +190,37 @@ func TestRenameFailsAfterAPowerLossThatTookTheRecord(t *testing.T) {
 }
 
 func TestEmptyingOutlivesColleaguesSaveAndRestart(t *testing.T) {
-	runWithRestarts(t, func(_ *testing.T, alice, bob *testClient, restart func()) {
-		alice.requireContent("plan.dwg", "v1")
-		bob.requireContent("plan.dwg", "v1")
-		file := alice.open("plan.dwg", forOverwriting.asDurable())
-		colleague := bob.open("plan.dwg", forEditing)
-		colleague.write("BBBB")
-		colleague.close()
-		restart()
-		file = alice.open("plan.dwg", forReconnecting(file))
-		file.write("AAA")
-		file.close()
-		bob.requireFiles("plan.dwg", "AAA", "BBBB")
-	})
+	for name, testCase := range map[string]struct {
+		steps    string
+		contents []string
+	}{
+		"write":          {"restart write", []string{"AAA", "BBBB"}},
+		"two restarts":   {"restart restart write", []string{"AAA", "BBBB"}},
+		"read and write": {"restart read write", []string{"AAA", "BBBB"}},
+		"close":          {"restart", []string{"BBBB"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithRestarts(t, func(_ *testing.T, alice, bob *testClient, restart func()) {
+				alice.requireContent("plan.dwg", "v1")
+				bob.requireContent("plan.dwg", "v1")
+				file := alice.open("plan.dwg", forOverwriting.asDurable())
+				colleague := bob.open("plan.dwg", forEditing)
+				colleague.write("BBBB")
+				colleague.close()
+				for step := range strings.FieldsSeq(testCase.steps) {
+					switch step {
+					case "restart":
+						restart()
+						file = alice.open("plan.dwg", forReconnecting(file))
+					case "read":
+						file.readRange(0, 1)
+					case "write":
+						file.write("AAA")
+					}
+				}
+				file.close()
+				bob.requireFiles("plan.dwg", testCase.contents[0], testCase.contents[1:]...)
+			})
+		})
+	}
 }
