@@ -100,6 +100,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Simulating desktops](simulation-of-desktops.md)
 - [Simulating SMB clients](simulation-of-smb-clients.md)
 - [A reader beside a writable handle of its cache](readers-beside-writers.md)
+- [Tracing the failed seeds of the SMB clients](failed-smb-seeds.md)
 - [Simulation speed](simulation-speed.md)
 - [The independent audit](audit.md)
 - [The desktop matrix](desktop-matrix.md)

@@ -15,10 +15,12 @@ Five seeds were left from 82c98c68. A sweep of b9b7e1f5 from seed 100,000 added 
 | 9779 | A device reads all of a colleague's unflushed save, the gateway restarts, and the device saves over it | A handle's record was refreshed only when the bytes read had doubled, which the last 3 bytes had not. After the restart the saves conflicted, and the older one took the name | The read that completes the load refreshes the record |
 | 2663, 4084, 1122, 100891, 101172 | One program saves in place, a colleague's save overlaps it, and another program of the first device reads | The read merged the colleague's save into the session, so the rest of the save completed a mix (saves5-9) | See below |
 | 102286 | Linux keeps a cached reader that has joined a writer's session. Another office saves, and Linux opens for writing | The new handle joined the reader's old version | Only a handle that writes or locks keeps its cache on a version. The reader fails, as a pinned one does |
+| 706 and 2145, at 7087cf3d | Linux writes a temporary file, the power fails, and Linux ignores its unanswered CLOSE and renames the file | The record of unflushed writes is synced 50 ms late. Opens allowed for that, and renames did not, so an empty file replaced the document | A lost handle that had created or overwritten a file fails one rename. So does an empty source, for handles without a record |
+| 400337, after the other fixes | A device empties the file, a colleague saves on top of that, the gateway restarts, and the first writes less | Recovery resumed the session from the colleague's version, whose last bytes remained | A session with no content resumes from an empty base |
 | 6289 | Linux overwrites after lost writes, and its `fsync` is skipped | The model then lacked the FLUSH of `open`. The kernel's `cifs_setattr_nounix` sends it before it sets the size | c00e3458 had corrected the model |
 
 Seeds 105592, 278 and 1544 also had an empty version, and were not traced further. Each fix has a test in `simulated_seeds_test.go` or `TestRules` that failed without it.
-All these seeds pass with the first four fixes and the one below patched into their commits. That proves little: so do 6289 and 102286, whose causes the patch does not touch.
+The seeds of 82c98c68 and b9b7e1f5 pass with the first four fixes and that of the sequential save patched into their commits. That proves little: so do 6289 and 102286, whose causes the patch does not touch.
 
 ## A sequential save
 
@@ -38,6 +40,20 @@ The price: without locks or flushes, a device that writes record 0, reads a coll
 
 These still mix: a save that is flushed before the read, or between the read and its next write; one that is not sequential; and one that reads all of a longer save between its
 emptying and its first write, which keeps that save's tail and is not reported. The last has the requests of the `turns` case above.
+A further case is a save that has written something when a colleague builds on it and the gateway restarts.
+
+## The rename after a power loss
+
+Failing every rename of a client that has just returned would cover all cases, but fail a whole `mv *`, and the first step of saves that rename the document aside. That was not built.
+One case remains: a mount without leases flushes part of a temporary file, and loses the rest and the power within 50 ms.
+
+## Sweeps
+
+| Commit | Failed seeds |
+|---|---|
+| b9b7e1f5 | 11 of about 7,000 |
+| 677ee45a, with the sequential save | 0 of 3,000 |
+| 571a097b, before its last rebase | 1 of 2,500: 400337 |
 
 ## review-3
 

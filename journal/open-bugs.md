@@ -31,7 +31,7 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 | K15 | 2 | Uploads stall for seconds while a store node is cut off, so a lost disk takes more saves. | Not reproduced: in six partitions of 9 s, two of each of three nodes, the slowest of 366 saves was stored in 1.2 s. In ten more, with four sites at 28 saves/s on two shared cores, the slowest of 611 probes appeared in 1.8 s |
 | K39 | 2 | Many whole reads of one file of over 100 MB slow a gateway's saves. | Not attempted. It needs 2.3 GiB/s of reads and saturated processors |
 | [K45](bugs/K45.md) | 2 | The stand-in store can lose an object with two disks. | It is a limit of the testbed, which no deployment uses |
-| [simulation-1, simulation-3 and simulation-4](bugs/simulation-1.md) | 2 | A Mac's reader gets a mix after a save in its own office, or a version or a conflict copy holds only the start of a save. | Only simulated clients have shown them |
+| [simulation-1 and simulation-3](bugs/simulation-1.md) | 2 | A Mac's reader gets a mix after a save in its own office, or a conflict copy holds only the start of a save. | Only simulated clients have shown them |
 | [core5-9](bugs/core5-9.md) | 2 | After a primary was killed, another office briefly showed a save's backup file before the earlier save of the document. | It was seen once, and reproduced only with a new client GUID |
 | [other-6](bugs/other-6.md) | 2 | In the 1,000-fault check, a few reads find a file missing, and a few saves get a needless or duplicate copy. | The last three runs had no missing file, three needless copies (see [check-7](bugs/check-7.md)) and one duplicate, which were not traced |
 | [check-8](bugs/check-8.md) | 3 | Under overload, a needless copy appears, or a copy has the wrong site's name. | 42 further runs did not repeat it |
@@ -74,7 +74,7 @@ Models saw these in their fuzzers and recorded histories, and had no time to red
 - An open new file, or flushes under a lock, hid a remote save for over 30 s.
 - Chains of renames through another office's names left up to 32 duplicates, and one lost a racing tag.
 - The fix of tools3-3 added a needless copy of unedited content in 8 of 80 races. A stale patch that writes the colleague's bytes again and adds to them got no copy.
-- At 82c98c68, five of 10,000 seeds of `simulate --smb` failed and were not traced to a cause: 2663 and 4084 (a cache held two saves), 3018 (a closed save was only in history), 6289 and 9779 (a read missed a save of its office). Nor were nine seeds at 5586ea88.
+- Nine failed seeds of `simulate --smb` at 5586ea88 were not traced. [Later ones](failed-smb-seeds.md) were.
 - A fuzzer of imports and ACLs flagged one possible leak.
 
 ## Weaknesses of the checks

@@ -45,7 +45,7 @@ The oracle is weaker than the other one about stale saves: a save may be replace
 | After lost writes, the first FLUSH of any client's overwrite was answered without saving, as if it were a step of Linux's `open` | Fixed for other clients. One that is taken for Linux and sends no such step would still lose that flush in a fault |
 | A gateway panicked at its start if a recovered reader had read a colleague's unfinished save | Fixed |
 
-Each fix has a Go test in `smb/files`. [Four finds are open](bugs/simulation-1.md).
+Each fix has a Go test in `smb/files`. [Four more finds](bugs/simulation-1.md) and [the remaining seeds](failed-smb-seeds.md) were traced later.
 
 | Commit | Failed seeds | With pairs | Note |
 |---|---|---|---|

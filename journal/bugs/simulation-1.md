@@ -7,4 +7,4 @@
 | simulation-1 | A Mac's program has read part of a file, and a colleague saves it. A second program opens it for writing, so macOS moves the first to the new handle | The first reads a mix | [Fixed](../readers-beside-writers.md), except after a save in place in the same office |
 | simulation-2 | Linux closes a writable descriptor while it is disconnected, so it neither reclaims nor closes the handle. A colleague empties the file, and Linux opens it for reading | The reader shares the orphan's session, and reads the empty file | [Fixed](../readers-beside-writers.md) |
 | simulation-3 | Two devices empty a file, and one reads it. Then each saves whole | A further conflict copy holds only the first write of one save | Not tried |
-| simulation-4 | Linux overwrites a file, a colleague writes it, and Linux then sends the FLUSH of its `open` | An empty version is stored. The colleague's save is a conflict copy | Not tried. Another seed had an empty conflict copy after a kill, and was not traced |
+| simulation-4 | Linux overwrites a file, a colleague writes it, and Linux then sends the FLUSH of its `open` | An empty version is stored. The colleague's save is a conflict copy | [Fixed](../failed-smb-seeds.md), and so is a replay of that FLUSH |
