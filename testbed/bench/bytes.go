@@ -26,9 +26,10 @@ type fileSet map[string][]byte
 
 // bytesCase is one change whose traffic SuiteBytes counts.
 type bytesCase struct {
-	// existing are saved beforehand and cached at both sites, or with isUncached only at the reading site.
-	existing   fileSet
-	isUncached bool
+	// existing are saved beforehand at the saving site, or with isForeign at the reading site. The other
+	// of the two then reads them, unless isUncached.
+	existing              fileSet
+	isForeign, isUncached bool
 	// change runs at the saving site. Afterwards every site must have expected.
 	change   func(ctx context.Context, share *smb2.Share) error
 	expected fileSet
@@ -100,9 +101,9 @@ func (t *trial) measureBytesCase(ctx context.Context, name string, c bytesCase, 
 
 // distributeFiles creates the directories of c, and saves and caches c.existing.
 func (t *trial) distributeFiles(ctx context.Context, c bytesCase) error {
-	writerIndex := t.getColdSiteIndex()
-	if c.isUncached {
-		writerIndex = 0
+	writerIndex, readerIndex := t.getColdSiteIndex(), 0
+	if c.isForeign {
+		writerIndex, readerIndex = readerIndex, writerIndex
 	}
 	if _, err := t.runPass(ctx, writerIndex, uploadTimeout, func(share *smb2.Share) (err error) {
 		for _, filePath := range slices.Concat(c.existing.listPaths(), c.expected.listPaths()) {
@@ -113,9 +114,9 @@ func (t *trial) distributeFiles(ctx context.Context, c bytesCase) error {
 		return err
 	}
 	if !c.isUncached {
-		return t.waitForFiles(ctx, 0, c.existing)
+		return t.waitForFiles(ctx, readerIndex, c.existing)
 	}
-	client := t.Description.NewClient(t.getColdSiteIndex())
+	client := t.Description.NewClient(readerIndex)
 	defer client.Close()
 	for filePath, content := range c.existing {
 		if err := workload.WaitForSize(ctx, client, filePath, int64(len(content)), uploadTimeout); err != nil {

@@ -86,7 +86,9 @@ func newSaveCase(existing, saved fileSet, style workload.SaveStyle) bytesCase {
 
 func generateSaveAs(random *rand.Rand, directory string, size int) bytesCase {
 	text := generateText(random, size)
-	return newSaveCase(fileSet{directory + "/a/model.ifc": text}, fileSet{directory + "/b/option.ifc": editContiguously(random, text)}, workload.StyleInPlace)
+	c := newSaveCase(fileSet{directory + "/a/model.ifc": text}, fileSet{directory + "/b/option.ifc": editContiguously(random, text)}, workload.StyleInPlace)
+	c.isForeign = random.IntN(2) == 0
+	return c
 }
 
 func generateTreeCopy(random *rand.Rand, directory string) bytesCase {
@@ -96,7 +98,9 @@ func generateTreeCopy(random *rand.Rand, directory string) bytesCase {
 		content := generateRandomBytes(random, int(file.sizeBytes))
 		originals[file.path], copies[strings.Replace(file.path, "/original/", "/copy/", 1)] = content, content
 	}
-	return newSaveCase(originals, copies, workload.StyleInPlace)
+	c := newSaveCase(originals, copies, workload.StyleInPlace)
+	c.isForeign = random.IntN(2) == 0
+	return c
 }
 
 // generateScatteredEdit changes one line in a hundred.
@@ -163,7 +167,7 @@ func generateBackup(random *rand.Rand, directory string) bytesCase {
 func (t *trial) generateServerSideCopy(random *rand.Rand, directory string) bytesCase {
 	small, large := generateRandomBytes(random, 700_000), generateRandomBytes(random, 40_000_000)
 	c := bytesCase{
-		existing: fileSet{directory + "/a/small": small, directory + "/a/large": large}, isUncached: true,
+		existing: fileSet{directory + "/a/small": small, directory + "/a/large": large}, isForeign: true, isUncached: true,
 		expected: fileSet{directory + "/b/small": small, directory + "/b/large": large}, referenceBytes: len(small) + len(large), referenceName: "size",
 	}
 	c.change = func(ctx context.Context, _ *smb2.Share) error {

@@ -35,6 +35,9 @@ func (s *simulation) checkEnd() error {
 	if err := s.runCommitProbe(); err != nil {
 		return err
 	}
+	if err := s.runReuseProbe(); err != nil {
+		return err
+	}
 	if err := s.collectFinally(); err != nil {
 		return err
 	}
