@@ -54,6 +54,7 @@ One case remains: a mount without leases flushes part of a temporary file, and l
 | b9b7e1f5 | 11 of about 7,000 |
 | 677ee45a, with the sequential save | 0 of 3,000 |
 | 571a097b, before its last rebase | 1 of 2,500: 400337 |
+| 4e0a966c, before its last rebase | 0 of 3,000, and 0 of 500 with pairs |
 
 ## review-3
 
