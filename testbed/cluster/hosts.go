@@ -30,7 +30,7 @@ const (
 	hostStartTimeout = time.Hour
 
 	datagramPort, controlPort     = 3003, 3004
-	firstSMBPort, firstWorkerPort = 2000, 2500
+	firstSMBPort, firstWorkerPort = 7000, 7500
 	// siteWeight is the cost of following the feed, in users.
 	siteWeight = 100
 )
