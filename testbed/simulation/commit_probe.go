@@ -41,7 +41,7 @@ func probeInterruptedCommit(writer, reader *client) error {
 	err := writer.write(func(s *session) error { return errors.Join(s.makeDirectory("interrupted"), s.createDocument(name)) })
 	err = errors.Join(err, s.waitForConvergence())
 	edited, writerErr := writer.open(name)
-	opened, readerErr := reader.open(name)
+	_, readerErr := reader.open(name)
 	if err := errors.Join(err, writerErr, readerErr); err != nil {
 		return err
 	}
@@ -63,7 +63,8 @@ func probeInterruptedCommit(writer, reader *client) error {
 	}
 	defer func() { s.isSequencerPutLost = nil }()
 
-	if opened, err = reader.open(name); err == nil {
+	opened, err := reader.open(name)
+	if err == nil {
 		if s.drawChance(0.6) {
 			err = reader.checkShownAfterRestart(name)
 		} else {

@@ -51,6 +51,9 @@ type ClientConfig struct {
 	// OnEntryObject, if set, receives the entry objects that a sequencer pushes. Their puts may yet
 	// fail, so only their content, which is addressed by hash, may be used.
 	OnEntryObject func(object []byte)
+	// ShowEarlyOutcomes, if set, receives the results of puts that the feed lacks so far, once State is at their
+	// sequences. An error stops the Client.
+	ShowEarlyOutcomes func(context.Context, []*record.Entry) error
 	// ReadCached, if set, returns the bytes of stored content, or nil if they are not all cached.
 	ReadCached func(context.Context, *record.Content) []byte
 	// OnMissingPacks, if set, is called before a commit fails because it names collected packs.
@@ -103,6 +106,9 @@ type Client struct {
 	directPuts map[directPutID]platform.Event
 	// outcomeTimes holds when each unsequenced outcome of a direct put was published, oldest first.
 	outcomeTimes []time.Time
+	// earlyOutcomes wait for showEarlyOutcomes, which earlyOutcomeQueued wakes.
+	earlyOutcomes      []*record.Entry
+	earlyOutcomeQueued *platform.Signal
 }
 
 type clientCounters struct {
@@ -119,7 +125,7 @@ func NewClient(config ClientConfig) *Client {
 	b := newBucket(runtime, config.Store, config.Logger, config.Tuning, getGatewayPolicy())
 	c := &Client{
 		bucket: b, config: config, log: newLog(b), processID: platform.NewID(runtime), startTime: runtime.Now(),
-		progress: platform.NewSignal(runtime), outgoing: platform.NewSignal(runtime),
+		progress: platform.NewSignal(runtime), outgoing: platform.NewSignal(runtime), earlyOutcomeQueued: platform.NewSignal(runtime),
 		sessions: make([]*session, len(config.Sequencers)), penalties: make([]penalty, len(config.Sequencers)), interests: interestSet{capacity: interestCapacity},
 		pushBudget: newPushBudget(), groupCompletions: map[namespace.Key]*groupCompletion{}, directPuts: map[directPutID]platform.Event{},
 	}
@@ -140,7 +146,7 @@ func (c *Client) Run(ctx context.Context) error {
 		tasks = append(tasks, func(ctx context.Context) error { return c.maintainSession(ctx, index) })
 	}
 	if len(c.config.Sequencers) > 0 {
-		tasks = append(tasks, c.watchSessions)
+		tasks = append(tasks, c.watchSessions, c.showEarlyOutcomes)
 	}
 	if c.config.Relays != nil && c.config.Packs != nil {
 		tasks = append(tasks, c.receivePushes)

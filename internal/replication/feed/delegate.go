@@ -138,7 +138,7 @@ func (s *Sequencer) executeCommit(ctx context.Context, p *peer, puts []EntryPut,
 		}
 		shared, isOwner := s.claimPut(put, headers[index])
 		if isOwner {
-			shared.hasWon, shared.outcome, shared.err = s.executePut(commitCtx, put, headers[index], receipts[index], senderPosition)
+			shared.hasWon, shared.outcome, shared.err = s.executePut(commitCtx, p, put, headers[index], receipts[index], senderPosition)
 			shared.isDone.Store(true)
 			shared.done.Set()
 		}
@@ -173,7 +173,7 @@ func (s *Sequencer) claimPut(put EntryPut, header *record.EntryHeader) (shared *
 }
 
 // executePut makes put once its intent is durable, and queues the outcome.
-func (s *Sequencer) executePut(ctx context.Context, put EntryPut, header *record.EntryHeader, intent *receipt, senderPosition uint64) (hasWon bool, outcome *receipt, err error) {
+func (s *Sequencer) executePut(ctx context.Context, origin *peer, put EntryPut, header *record.EntryHeader, intent *receipt, senderPosition uint64) (hasWon bool, outcome *receipt, err error) {
 	mayNamePacks := len(put.CopiedContents) > 0 || namesPacks(header)
 	if put, err = s.addCopiedContents(ctx, put); err != nil {
 		return false, nil, err
@@ -195,5 +195,8 @@ func (s *Sequencer) executePut(ctx context.Context, put EntryPut, header *record
 		return false, nil, fmt.Errorf("%s has generation %d, expected more than %d", put.Key, head.Generation, put.Intent.BaseGeneration)
 	}
 	setObservedPosition(head, max(senderPosition, collectionPosition))
-	return head.Version.SaveId == header.Head.SaveId, s.enqueueRecord(newOutcomeRecord(head)), nil
+	if hasWon = head.Version.SaveId == header.Head.SaveId; hasWon {
+		s.sendEarlyOutcome(origin, put, head, senderPosition)
+	}
+	return hasWon, s.enqueueRecord(newOutcomeRecord(head)), nil
 }

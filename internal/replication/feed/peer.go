@@ -9,6 +9,7 @@ import (
 
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/feed/feedpb"
+	"sitefs/internal/storage/record"
 )
 
 // peer is the sequencer's side of one gateway's session. Its fields are guarded by Sequencer.mu.
@@ -34,6 +35,9 @@ type peer struct {
 	route                             *feedpb.Route
 	filePushBytes, directoryPushBytes int64
 	maxUnopenedCount                  uint32
+	acceptsEarlyOutcomes              bool
+	// earlyOutcomes wait for the next response.
+	earlyOutcomes []*record.Entry
 }
 
 // Serve handles one connection of a gateway until it fails or ctx ends, and closes it. Commits that
@@ -152,7 +156,7 @@ func (s *Sequencer) updatePeer(p *peer, request *feedpb.Request) {
 	}
 	p.requestTime, p.isSubscribed, p.sentPosition = s.runtime.Now(), request.IsSubscribed, max(p.sentPosition, request.Position)
 	p.route, p.filePushBytes, p.directoryPushBytes = request.Route, request.FilePushBytes, request.DirectoryPushBytes
-	p.maxUnopenedCount = request.MaxUnopenedCount
+	p.maxUnopenedCount, p.acceptsEarlyOutcomes = request.MaxUnopenedCount, request.AcceptsEarlyOutcomes
 	for _, interest := range request.Interests {
 		p.renewInterest(interest)
 	}
@@ -196,11 +200,15 @@ func (s *Sequencer) buildResponse(p *peer) *feedpb.Response {
 	if p.isSubscribed {
 		batches, p.sentPosition = s.appender.listRecentAfter(p.sentPosition)
 	}
-	if len(batches) == 0 && !p.needsResponse {
+	if len(batches)+len(p.earlyOutcomes) == 0 && !p.needsResponse {
 		return nil
 	}
-	p.needsResponse = false
+	earlyOutcomes := p.earlyOutcomes
+	p.needsResponse, p.earlyOutcomes = false, nil
 	position, isHealthy := s.appender.getStatus()
 	isHeard := isWithin(s.runtime, p.requestTime, s.tuning.getFailoverTimeout())
-	return &feedpb.Response{SequencerId: s.appender.id, Position: position, IsHealthy: isHealthy && isHeard, Batches: batches, IsStoreSlow: s.appender.latency.isSlow()}
+	return &feedpb.Response{
+		SequencerId: s.appender.id, Position: position, IsHealthy: isHealthy && isHeard, Batches: batches, IsStoreSlow: s.appender.latency.isSlow(),
+		EarlyOutcomes: earlyOutcomes,
+	}
 }

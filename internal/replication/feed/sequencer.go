@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/storage/objectstore"
 )
@@ -46,6 +47,8 @@ type Sequencer struct {
 	peers   []*peer
 	intents recentMap[intentID, sequencedIntent]
 	puts    recentMap[putID, *sharedPut]
+	// earlyOutcomes has the last one of each name, for its successors.
+	earlyOutcomes recentMap[namespace.Key, earlyOutcome]
 }
 
 type sequencerCounters struct {
@@ -57,8 +60,9 @@ func NewSequencer(config SequencerConfig) *Sequencer {
 	b := newBucket(config.Runtime, config.Store, config.Logger, config.Tuning, getSequencerPolicy())
 	s := &Sequencer{
 		bucket: b, volumeID: config.VolumeID, relays: config.Relays, subscribed: platform.NewSignal(config.Runtime),
-		intents: recentMap[intentID, sequencedIntent]{capacity: recentIntentCapacity},
-		puts:    recentMap[putID, *sharedPut]{capacity: recentIntentCapacity},
+		intents:       recentMap[intentID, sequencedIntent]{capacity: recentIntentCapacity},
+		puts:          recentMap[putID, *sharedPut]{capacity: recentIntentCapacity},
+		earlyOutcomes: recentMap[namespace.Key, earlyOutcome]{capacity: maxQueuedEarlyOutcomes},
 	}
 	s.appender = newAppender(newLog(b), s)
 	return s

@@ -124,6 +124,7 @@ func (c *Client) sendRequests(ctx context.Context, s *session) error {
 		s.unsentInterests, s.unsentIntents = nil, nil
 		request.Packs, s.unsentPacks = s.unsentPacks, nil
 		c.describeRoute(request)
+		request.AcceptsEarlyOutcomes = c.acceptsEarlyOutcomes()
 		if activationCount != s.activationCount {
 			activationCount, sentNumber, request.IsHeartbeat = s.activationCount, 0, true
 		}
@@ -161,6 +162,7 @@ func (c *Client) receiveResponses(s *session) error {
 			}
 			c.follower.acceptPushed(batch)
 		}
+		c.queueEarlyOutcomes(response.EarlyOutcomes)
 		c.mu.Lock()
 		s.sequencerID, s.position, s.responseTime = response.SequencerId, response.Position, c.runtime.Now()
 		if response.IsHealthy {

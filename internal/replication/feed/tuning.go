@@ -18,6 +18,8 @@ type Tuning struct {
 	DisableEarlyIntent bool `toml:"disable_early_intent"`
 	// DisableEarlyCommit makes the gateway send an entry object only once it knows that its packs are stored.
 	DisableEarlyCommit bool `toml:"disable_early_commit"`
+	// DisableEarlyOutcomes makes the gateway show another site's save only once the feed has its outcome.
+	DisableEarlyOutcomes bool `toml:"disable_early_outcomes"`
 	// DisableDeltas makes the gateway send small files whole.
 	DisableDeltas bool `toml:"disable_deltas"`
 	// DisableChains makes a put wait for the outcome of the put that it depends on.

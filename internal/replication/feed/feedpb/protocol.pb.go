@@ -122,8 +122,10 @@ type Request struct {
 	DirectoryPushBytes int64 `protobuf:"varint,10,opt,name=directory_push_bytes,json=directoryPushBytes,proto3" json:"directory_push_bytes,omitempty"`
 	// How many versions of a file to push after each statement of its interest, or 0 for all.
 	MaxUnopenedCount uint32 `protobuf:"varint,20,opt,name=max_unopened_count,json=maxUnopenedCount,proto3" json:"max_unopened_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Asks for Response.early_outcomes.
+	AcceptsEarlyOutcomes bool `protobuf:"varint,21,opt,name=accepts_early_outcomes,json=acceptsEarlyOutcomes,proto3" json:"accepts_early_outcomes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -231,6 +233,13 @@ func (x *Request) GetMaxUnopenedCount() uint32 {
 		return x.MaxUnopenedCount
 	}
 	return 0
+}
+
+func (x *Request) GetAcceptsEarlyOutcomes() bool {
+	if x != nil {
+		return x.AcceptsEarlyOutcomes
+	}
+	return false
 }
 
 // Route is a gateway's session with the relay that carries its content.
@@ -406,7 +415,10 @@ type Response struct {
 	// Why the sequencer refuses the session.
 	Refusal string `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The sequencer's latest store requests have each taken most of a second or more.
-	IsStoreSlow   bool `protobuf:"varint,10,opt,name=is_store_slow,json=isStoreSlow,proto3" json:"is_store_slow,omitempty"`
+	IsStoreSlow bool `protobuf:"varint,10,opt,name=is_store_slow,json=isStoreSlow,proto3" json:"is_store_slow,omitempty"`
+	// The results of puts that have succeeded, and that the feed may lack so far. The sequence of each is the position
+	// that a site must have applied to show it. Each follows those of its predecessors.
+	EarlyOutcomes []*record.Entry `protobuf:"bytes,11,rep,name=early_outcomes,json=earlyOutcomes,proto3" json:"early_outcomes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +493,13 @@ func (x *Response) GetIsStoreSlow() bool {
 		return x.IsStoreSlow
 	}
 	return false
+}
+
+func (x *Response) GetEarlyOutcomes() []*record.Entry {
+	if x != nil {
+		return x.EarlyOutcomes
+	}
+	return nil
 }
 
 // Commit is a message from the gateway on the object stream. Each put is attempted only if the previous
@@ -721,7 +740,7 @@ const file_protocol_proto_rawDesc = "" +
 	"session_id\x18\x02 \x01(\x06R\tsessionId\x12\x16\n" +
 	"\x06stream\x18\x03 \x01(\rR\x06stream\x12\x12\n" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x1b\n" +
-	"\tvolume_id\x18\x05 \x01(\x06R\bvolumeId\"\xd4\x03\n" +
+	"\tvolume_id\x18\x05 \x01(\x06R\bvolumeId\"\x8a\x04\n" +
 	"\aRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12#\n" +
 	"\ris_subscribed\x18\x02 \x01(\bR\fisSubscribed\x12!\n" +
@@ -734,7 +753,8 @@ const file_protocol_proto_rawDesc = "" +
 	"\x0ffile_push_bytes\x18\t \x01(\x03R\rfilePushBytes\x120\n" +
 	"\x14directory_push_bytes\x18\n" +
 	" \x01(\x03R\x12directoryPushBytes\x12,\n" +
-	"\x12max_unopened_count\x18\x14 \x01(\rR\x10maxUnopenedCount\"e\n" +
+	"\x12max_unopened_count\x18\x14 \x01(\rR\x10maxUnopenedCount\x124\n" +
+	"\x16accepts_early_outcomes\x18\x15 \x01(\bR\x14acceptsEarlyOutcomes\"e\n" +
 	"\x05Route\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\x06R\arelayId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12'\n" +
@@ -748,7 +768,7 @@ const file_protocol_proto_rawDesc = "" +
 	"\n" +
 	"work_bytes\x18\x05 \x01(\x03R\tworkBytes\x12\x1b\n" +
 	"\tis_stored\x18\x06 \x01(\bR\bisStored\x12)\n" +
-	"\x10target_interests\x18\a \x03(\x06R\x0ftargetInterests\"\xc0\x01\n" +
+	"\x10target_interests\x18\a \x03(\x06R\x0ftargetInterests\"\xfd\x01\n" +
 	"\bResponse\x12!\n" +
 	"\fsequencer_id\x18\x01 \x01(\x06R\vsequencerId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1d\n" +
@@ -757,7 +777,8 @@ const file_protocol_proto_rawDesc = "" +
 	"\abatches\x18\x04 \x03(\fR\abatches\x12\x18\n" +
 	"\arefusal\x18\x05 \x01(\tR\arefusal\x12\"\n" +
 	"\ris_store_slow\x18\n" +
-	" \x01(\bR\visStoreSlow\"\x7f\n" +
+	" \x01(\bR\visStoreSlow\x12;\n" +
+	"\x0eearly_outcomes\x18\v \x03(\v2\x14.sitefs.record.EntryR\rearlyOutcomes\"\x7f\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
 	"\x04puts\x18\x02 \x03(\v2\x10.sitefs.feed.PutR\x04puts\x12\x1a\n" +
@@ -802,7 +823,8 @@ var file_protocol_proto_goTypes = []any{
 	(*record.Submission)(nil), // 8: sitefs.record.Submission
 	(*record.Intent)(nil),     // 9: sitefs.record.Intent
 	(*record.Chunk)(nil),      // 10: sitefs.record.Chunk
-	(*record.Content)(nil),    // 11: sitefs.record.Content
+	(*record.Entry)(nil),      // 11: sitefs.record.Entry
+	(*record.Content)(nil),    // 12: sitefs.record.Content
 }
 var file_protocol_proto_depIdxs = []int32{
 	8,  // 0: sitefs.feed.Request.submissions:type_name -> sitefs.record.Submission
@@ -810,15 +832,16 @@ var file_protocol_proto_depIdxs = []int32{
 	3,  // 2: sitefs.feed.Request.packs:type_name -> sitefs.feed.Pack
 	2,  // 3: sitefs.feed.Request.route:type_name -> sitefs.feed.Route
 	10, // 4: sitefs.feed.Pack.chunks:type_name -> sitefs.record.Chunk
-	6,  // 5: sitefs.feed.Commit.puts:type_name -> sitefs.feed.Put
-	9,  // 6: sitefs.feed.Put.intent:type_name -> sitefs.record.Intent
-	11, // 7: sitefs.feed.Put.copied_contents:type_name -> sitefs.record.Content
-	3,  // 8: sitefs.feed.Delivery.renamed_pack:type_name -> sitefs.feed.Pack
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 5: sitefs.feed.Response.early_outcomes:type_name -> sitefs.record.Entry
+	6,  // 6: sitefs.feed.Commit.puts:type_name -> sitefs.feed.Put
+	9,  // 7: sitefs.feed.Put.intent:type_name -> sitefs.record.Intent
+	12, // 8: sitefs.feed.Put.copied_contents:type_name -> sitefs.record.Content
+	3,  // 9: sitefs.feed.Delivery.renamed_pack:type_name -> sitefs.feed.Pack
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_protocol_proto_init() }
