@@ -22,3 +22,5 @@
 - **That wait is only a part.** In that run, 168 starts logged a conflict. They spent 1,755 s before the first, which includes catching up, and 1,185 s after it. Only 20 of 209 starts gave up the wait.
   A run without pairs, beside CI, had 45 reports with a median start of 6 s. All were in the directory whose [listings](../back-pressure.md#listings-of-conflict-copies) had saturated its gateways.
 - **Rejected unbuilt:** Skipping the wait after a kill on the same disk. A block-level image from the same boot looks the same, and would show its old saves.
+- **In one process:** An office with 10 s of the busiest directory's saves pending restarted after 15 s, at a round trip of 250 ms. It caught up in 2.75 s and waited 2.4 s for ten racing names, with 433 reads of entry objects. So the 20 s need saturated processors.
+- **Why opening at once was not built:** The starved editors are those of the racing names, whose opens would still wait.

@@ -6,7 +6,7 @@
   For a device that had also loaded an earlier version, the verdict is *ambiguous*.
 - **Evidence:** The script gives the same two copies on real processes, and a stack trace in a scenario shows the caller. The logs of the two runs do not name the caller.
   In one, the gateway was paused within the save. In the other, it was catching up after a pause of 72 s.
-  A run of `TestPromisesHoldDuringARollingUpgrade` on a loaded machine has also failed with one copy that fits.
+  A run of `TestPromisesHoldDuringARollingUpgrade` on a loaded machine has also failed with one copy that fits. Its one traced failure had [another cause](check-8.md).
 - **Test:** `stale_saves/overtaken_save_makes_needless_copy.py`, and `overtaken_saves.txt` in the scenarios.
 - **Failed attempt:** 88163a4 made no copy of a stored version that another gateway had judged its own save against. If that verdict was ambiguous too, two stale editors beside scanners
   then left a colleague's edit under no name ([saves7-1](saves7-1.md)). Their evidence equals that of this case, and a needless copy is the smaller harm, so the change is undone.

@@ -17,3 +17,5 @@
 - **Needless copies:** Each of two runs on 8 cores had one, of the common parent of two racing saves, and one of them without any fault. A model of the load, with 40 ms between the steps of a save, made 15 copies of the version that the editor had loaded.
   All came from the rule of [check-7](check-7.md). So did the five that a later run on real processes listed.
 - **Duplicates:** One run had two. One was of an in-place save that took 3.2 s, so its flush and its close may have made two versions with the same bytes. The other was at a hashed name. Neither is traced.
+- **The two needless copies at 82c98c68,** from the history and the logs. One is of the parent of two saves that began 0.6 s apart, which fits check-7. The other version had one child, whose save got no notice, so its verdict was *diverged*.
+  Its office had served the older version in an outage 8 s before the editor's load. That fits `acceptedOlderVersion` in `conflict/load.go`, by which a late reopen is no load. The history does not name devices, so that is not proven.

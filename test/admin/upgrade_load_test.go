@@ -50,7 +50,7 @@ func TestPromisesHoldDuringARollingUpgrade(t *testing.T) {
 	}
 	require.NoError(t, recording.Wait())
 	history.HasFaultLog, history.Faults = true, restarts
-	result := checker.Check(history)
+	result := f.checkUpgradeHistory(history, restarts[len(restarts)-1].End)
 	result.WriteText(t.Output())
 	require.NoError(t, result.Err())
 	require.NotEmpty(t, query[[]api.Conflict](f, 0, "conflicts"), "no saves collided")
