@@ -3,15 +3,18 @@ package admin
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cloudsoda/go-smb2"
+	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
 
 	"sitefs/internal/filesystem/security"
 	"sitefs/internal/server/admin/api"
+	"sitefs/internal/server/config"
 	"sitefs/internal/server/smb/smbtest"
 	"sitefs/internal/server/smb/wire"
 	"sitefs/testbed/cluster"
@@ -272,4 +275,63 @@ func TestPortalPinsWithinALimit(t *testing.T) {
 	f.requireExit(0, 1, "pin", "a")
 	require.Contains(t, f.logOn(1, "alice").Post("/pins", "path", "a", "days", "1").GetText(), "An administrator already keeps")
 	require.Contains(t, f.logOn(1, "mallory").Get("/pins").GetText(), "You keep nothing here")
+}
+
+func TestPortalKeepsToTheShares(t *testing.T) {
+	f := newPortalFixture(t, 2)
+	alice, mallory := f.connect(0, "alice"), f.connect(1, "mallory")
+	alice.save("archive 2/outside", "outside", "outside", "outside", "work/notes", "notes")
+	f.collide(alice, mallory, "archive/plan", "outside too")
+	conflicts := f.waitForConflicts(0, 2)
+	f.Apply(cluster.Kill, "site01")
+	configPath := f.Description().Sites[0].ConfigFile
+	settings, err := config.ReadSettings(configPath)
+	require.NoError(t, err)
+	settings.Set("smb.shares", []config.Share{{Name: cluster.ShareName, Path: "work"}, {Name: "Issued", Path: "archive", ReadOnly: true}})
+	encoded, err := toml.Marshal(settings)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(configPath, encoded, 0o600))
+	f.Apply(cluster.Start, "site01")
+
+	browser := f.logOn(0, "alice")
+	require.Regexp(t, `Search files Issued$`, browser.Get("/files").GetText())
+	for _, target := range []string{"/files?path=", "/download?path=outside", "/download?path=archive+2/outside", "/download?path=work/../outside", "/search?path=&query=o"} {
+		require.Equal(t, http.StatusNotFound, browser.Get(target).Status, target)
+	}
+	require.NotContains(t, browser.Get("/search", "query", "o").GetText(), "outside")
+	page := browser.Get("/", "everyone", "1")
+	require.NotContains(t, page.GetText(), "outside")
+	require.Equal(t, []string{"by mallory", "by alice"}, downloadAll(browser, page))
+	for _, conflict := range conflicts {
+		for _, keep := range []string{api.KeepOriginal, api.KeepCopy, api.KeepBoth} {
+			require.NotContains(t, browser.Post("/resolve", "choice", formatChoice(conflict, keep)).GetText(), "Resolved")
+		}
+	}
+	require.Empty(t, browser.Get("/files", "path", "archive/plan").ListValues("version"))
+	versions := query[[]api.Version](f.fixture, 0, "versions", "archive/plan")
+	require.Contains(t, browser.Post("/restore", "version", versions[1].ID+":"+versions[0].ID+":archive/plan").GetText(), "You may not change this file")
+}
+
+func TestPortalListsANoticeForBothAuthors(t *testing.T) {
+	f := newPortalFixture(t, 2)
+	alice, mallory := f.connect(0, "alice"), f.connect(1, "mallory")
+	contents := []string{generateContent(4000), generateContent(4000), generateContent(4000)}
+	for _, content := range contents[:2] {
+		alice.save("p/plan.psd", content)
+		mallory.waitForContent("p/plan.psd", content)
+	}
+	mallory.save("p/plan.psd", contents[2])
+	notice := f.waitForConflicts(0, 1)[0]
+	require.Regexp(t, `(?s)^No conflicts.\s+Notices \(1\).*possibly overwritten`, f.requireExit(0, 0, "conflicts"))
+	alice.waitForContent("p/plan.psd", contents[2])
+	replacedAuthor, saver := f.logOn(0, "alice"), f.logOn(0, "mallory")
+	for _, browser := range []*portaltest.Client{replacedAuthor, saver} {
+		require.Contains(t, browser.Get("/").GetText(), "No conflicts")
+		page := browser.Get("/notices")
+		require.Regexp(t, `alice at site01 .* mallory at site02`, page.GetText())
+		require.True(t, slices.Equal(contents[1:], downloadAll(browser, page)))
+	}
+	require.Equal(t, http.StatusNotFound, saver.Post("/dismiss", "id", notice.ID).Status)
+	require.Contains(t, replacedAuthor.Post("/dismiss", "shown", notice.ID).GetText(), "Dismissed 1 notice")
+	f.waitForConflicts(1, 0)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"sitefs/internal/filesystem/security"
 	"sitefs/internal/platform"
 	"sitefs/internal/server/portal"
 	"sitefs/internal/server/portal/notify"
@@ -28,12 +29,21 @@ func (g *gateway) runPortal(ctx context.Context) error {
 	return platform.RunTasks(ctx, platform.System{}, g.site.Pins.RunExpiry, notifier.Run, server.Run)
 }
 
+// checkPortalConfig finds, before a member of a pair joins, what would otherwise fail its takeover.
+func (g *gateway) checkPortalConfig() error {
+	if g.configuration.Portal.Listen == "" {
+		return nil
+	}
+	return portal.CheckConfig(g.getPortalConfig())
+}
+
 func (g *gateway) getPortalConfig() portal.Config {
 	c, server := g.configuration.Portal, g.getStaticServerConfig()
 	portalConfig := portal.Config{
 		Listen: c.Listen, CertificateFile: c.CertificateFile, KeyFile: c.KeyFile, MaxPinBytes: int64(c.MaxPinSize), MaxPinDays: c.MaxPinDays,
 		Accounts: auth.Config{Users: server.Users, KeytabPath: c.Keytab, Domain: server.Domain, Administrators: server.Administrators, BackupOperators: server.BackupOperators},
-		SiteName: g.configuration.Site, Site: g.site, Admin: g.admin, IsBlocked: g.blockList.IsBlocked, Logger: g.logger,
+		SiteName: g.configuration.Site, Site: g.site, Admin: g.admin, Logger: g.logger,
+		IsBlocked: func(token *security.Token) bool { return g.blockList.IsBlocked(token) },
 		CheckServing: func(ctx context.Context) error {
 			if !g.fileServer.IsServing() {
 				return errors.New("the SMB service is closed")

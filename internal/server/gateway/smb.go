@@ -28,7 +28,7 @@ func (g *gateway) checkServerConfig() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(server.Close(), checkListenAddress(g.configuration.SMB.Listen))
+	return errors.Join(server.Close(), checkListenAddress(g.configuration.SMB.Listen), g.checkPortalConfig())
 }
 
 // unopenedFileSystem suffices for a server that has no client.

@@ -22,8 +22,9 @@ const (
 
 // conflictLists holds what a user may see of the conflicts and reports.
 type conflictLists struct {
-	// own has the conflict copies of which the user is an author, and readable has the others too.
-	own, readable        []conflictRow
+	// copies has every conflict copy, unchecked. own has those that the user may read and is an author of.
+	copies               []api.Conflict
+	own                  []conflictRow
 	cutOffSaves, notices []reportRow
 }
 
@@ -58,20 +59,28 @@ func (r *userRequest) listConflicts() (*conflictLists, error) {
 	lists := &conflictLists{}
 	for _, item := range records {
 		switch {
+		case item.Report == nil:
+			lists.copies = append(lists.copies, item.Conflict)
 		case !r.mayReadName(item.Path):
-		case item.Report != nil && item.HoldsUnsavedContent():
+		case item.HoldsUnsavedContent():
 			lists.cutOffSaves = append(lists.cutOffSaves, r.newReportRow(item))
-		case item.Report != nil:
+		default:
 			lists.notices = append(lists.notices, r.newReportRow(item))
-		case r.mayReadName(item.CopyPath):
-			row := r.newConflictRow(item.Conflict)
-			if lists.readable = append(lists.readable, row); slices.ContainsFunc(item.ListUsers(), r.isUser) {
-				lists.own = append(lists.own, row)
-			}
 		}
 	}
+	lists.own = r.selectReadable(lists, func(item api.Conflict) bool { return slices.ContainsFunc(item.ListUsers(), r.isUser) })
 	r.conflictLists = lists
 	return lists, nil
+}
+
+// selectReadable returns the conflict copies that isSelected accepts and whose two sides the user may read.
+func (r *userRequest) selectReadable(lists *conflictLists, isSelected func(api.Conflict) bool) (rows []conflictRow) {
+	for _, item := range lists.copies {
+		if isSelected(item) && r.mayReadName(item.Path) && r.mayReadName(item.CopyPath) {
+			rows = append(rows, r.newConflictRow(item))
+		}
+	}
+	return rows
 }
 
 func (r *userRequest) newConflictRow(item api.Conflict) conflictRow {
@@ -120,7 +129,7 @@ func (r *userRequest) showConflicts() error {
 	}
 	data := conflictsPage{Filter: r.request.Form.Get("filter"), IsEveryone: r.request.Form.Has("everyone"), Rows: lists.own, CutOffSaves: lists.cutOffSaves}
 	if data.IsEveryone {
-		data.Rows = lists.readable
+		data.Rows = r.selectReadable(lists, func(api.Conflict) bool { return true })
 	}
 	data.Rows = slices.DeleteFunc(slices.Clone(data.Rows), func(row conflictRow) bool { return !r.matchesFilter(row.Path, data.Filter) })
 	data.Rows, data.Pager = selectPage(r.request, data.Rows)
@@ -146,8 +155,12 @@ func (r *userRequest) planResolutions(values []string, isDryRun bool) ([]resolut
 	if err != nil {
 		return nil, err
 	}
-	rowsByID := map[string]conflictRow{}
-	for _, row := range lists.readable {
+	isRequested, rowsByID := map[string]bool{}, map[string]conflictRow{}
+	for _, value := range values {
+		id, _, _ := strings.Cut(value, ":")
+		isRequested[id] = true
+	}
+	for _, row := range r.selectReadable(lists, func(item api.Conflict) bool { return isRequested[item.ID] }) {
 		rowsByID[row.ID] = row
 	}
 	var requests []api.ResolveRequest

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"sitefs/internal/filesystem/security"
+	"sitefs/internal/platform"
 	"sitefs/internal/server/admin"
 	"sitefs/internal/server/site"
 	"sitefs/internal/server/smb/auth"
@@ -29,10 +30,11 @@ import (
 const (
 	maxRequestBytes = 1 << 20
 	// readTimeout bounds the arrival of a request, and writeTimeout that of a page or of one block of a download.
-	readTimeout     = 30 * time.Second
-	writeTimeout    = 2 * time.Minute
-	idleTimeout     = 2 * time.Minute
-	shutdownTimeout = 2 * time.Second
+	readTimeout       = 30 * time.Second
+	writeTimeout      = 2 * time.Minute
+	idleTimeout       = 2 * time.Minute
+	shutdownTimeout   = 2 * time.Second
+	blockPollInterval = time.Second
 	// maxConnectionCount leaves the process's file descriptors to SMB.
 	maxConnectionCount = 2048
 
@@ -72,26 +74,40 @@ type Portal struct {
 }
 
 // Listen binds the address. Requests wait until Run is called.
-func Listen(config Config) (_ *Portal, err error) {
+func Listen(config Config) (*Portal, error) {
 	p := &Portal{
 		config: config, site: config.Site, sessions: newSessionTable(),
 		access: files.NewAccessChecker(config.Site.Volume, config.Shares, config.Logger),
 	}
 	p.templates = p.parseTemplates()
-	config.Accounts.AllowsUnsigned = true // HTTP does not use the session key.
-	if p.authenticator, err = auth.NewAuthenticator(config.Accounts); err != nil {
-		return nil, fmt.Errorf("portal.keytab: %w", err)
+	return p, p.openListener()
+}
+
+// CheckConfig returns the error that Listen would. It uses only the files, address and accounts of config.
+func CheckConfig(config Config) error {
+	p := &Portal{config: config}
+	if err := p.openListener(); err != nil {
+		return err
 	}
-	certificate, err := tls.LoadX509KeyPair(config.CertificateFile, config.KeyFile)
+	return p.listener.Close()
+}
+
+func (p *Portal) openListener() (err error) {
+	accounts := p.config.Accounts
+	accounts.AllowsUnsigned = true // HTTP does not use the session key.
+	if p.authenticator, err = auth.NewAuthenticator(accounts); err != nil {
+		return fmt.Errorf("portal.keytab: %w", err)
+	}
+	certificate := &certificateFile{certificatePath: p.config.CertificateFile, keyPath: p.config.KeyFile}
+	if _, err := certificate.loadCertificate(nil); err != nil {
+		return fmt.Errorf("portal.certificate_file and portal.key_file: %w", err)
+	}
+	listener, err := net.Listen("tcp", p.config.Listen)
 	if err != nil {
-		return nil, fmt.Errorf("portal.certificate_file and portal.key_file: %w", err)
+		return fmt.Errorf("portal.listen: %w", err)
 	}
-	listener, err := net.Listen("tcp", config.Listen)
-	if err != nil {
-		return nil, fmt.Errorf("portal.listen: %w", err)
-	}
-	p.listener = tls.NewListener(netutil.LimitListener(listener, maxConnectionCount), &tls.Config{Certificates: []tls.Certificate{certificate}})
-	return p, nil
+	p.listener = tls.NewListener(netutil.LimitListener(listener, maxConnectionCount), &tls.Config{GetCertificate: certificate.loadCertificate})
+	return nil
 }
 
 func (p *Portal) newHandler() http.Handler {
@@ -153,6 +169,11 @@ func (p *Portal) Run(ctx context.Context) error {
 		ReadTimeout: readTimeout, IdleTimeout: idleTimeout,
 	}
 	p.config.Logger.Info("serving the portal", "address", p.listener.Addr().String())
+	go func() { // A session does not outlast a block during which it made no request.
+		for platform.Sleep(ctx, platform.System{}, blockPollInterval) == nil {
+			p.endBlockedSessions()
+		}
+	}()
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(p.listener) }()
 	select {

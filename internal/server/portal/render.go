@@ -44,8 +44,9 @@ type page struct {
 func (p *Portal) parseTemplates() *template.Template {
 	return template.Must(template.New("").Funcs(template.FuncMap{
 		"escape": display.Escape, "formatBytes": display.FormatBytes, "formatCount": display.FormatCount[int], "formatTime": formatTime,
-		"formatUser": func(user string) string { return display.Escape(strings.TrimSuffix(user, api.PortalSuffix)) },
-		"getName":    p.getName, "getParent": getParent, "listLinks": p.listLinks, "formatPath": p.formatPath,
+		"formatUser":   func(user string) string { return display.Escape(strings.TrimSuffix(user, api.PortalSuffix)) },
+		"isFromPortal": func(user string) bool { return strings.HasSuffix(user, api.PortalSuffix) }, "hasSeveralShares": func() bool { return len(p.config.Shares) > 1 },
+		"getName": p.getName, "getParent": getParent, "listLinks": p.listLinks, "formatPath": p.formatPath,
 	}).ParseFS(assets, "assets/*.html"))
 }
 
@@ -77,7 +78,12 @@ func (r *userRequest) writeUserPage(status int, templateName string, data page) 
 		data.Outcome = r.outcome.Swap(nil)
 	}
 	if lists, err := r.listConflicts(); err == nil {
-		data.ConflictCount, data.NoticeCount = len(lists.own)+len(lists.cutOffSaves), len(lists.notices)
+		data.ConflictCount = len(lists.own) + len(lists.cutOffSaves)
+		for _, notice := range lists.notices {
+			if notice.MayDismiss || notice.MayRecover { // The others wait for a colleague.
+				data.NoticeCount++
+			}
+		}
 	}
 	r.writePage(r.writer, status, templateName, data)
 }

@@ -82,10 +82,11 @@ func (b *browser) load(steps ...chromedp.Action[chromedp.Void]) string {
 	require.NoError(b.t, err)
 	state := evaluate[[]string](b, `[
 		[...document.querySelectorAll("script, main img, [onfocus], [onerror], [style]")].map(element => element.outerHTML).join(),
-		[...document.querySelectorAll("html, .card, .side")].filter(box => box.scrollWidth > box.clientWidth).map(box => box.outerHTML).join(),
+		[...document.querySelectorAll("html, .card, .side")].filter(box => box.scrollWidth > box.clientWidth)
+			.concat([...document.querySelectorAll(".name, .detail")].filter(box => box.clientWidth < 100)).map(box => box.outerHTML).join(),
 		getComputedStyle(document.querySelector("header")).display, document.body.innerText]`)
 	require.Empty(b.t, state[0], "the page has active content")
-	require.Empty(b.t, state[1], "the page overflows")
+	require.Empty(b.t, state[1], "the page overflows, or a column is too narrow")
 	require.Equal(b.t, "flex", state[2], "the style sheet did not load")
 	return strings.Join(strings.Fields(state[3]), " ")
 }

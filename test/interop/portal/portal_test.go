@@ -3,6 +3,7 @@
 package portal
 
 import (
+	"crypto/rand"
 	"fmt"
 	"os"
 	"path"
@@ -142,6 +143,18 @@ func TestTwoOfficesSettleTheirConflicts(t *testing.T) {
 		user.waitForContent("Tower/Site (recovered).dwg", "half")
 	}
 	ben.waitForText("/", "No conflicts")
+
+	// Ben has read ana's version, but nothing shows that his save continues it.
+	for _, content := range []string{rand.Text(), rand.Text()} {
+		ana.save("Tower/Render.psd", content)
+		ben.waitForContent("Tower/Render.psd", content)
+	}
+	ben.save("Tower/Render.psd", "by ben")
+	ana.waitForText("/notices", "Yours · The replaced version ana at site01")
+	ana.saveScreenshot("notices")
+	ben.waitForText("/notices", "It is up to ana")
+	ben.saveScreenshot("notices")
+	require.Contains(t, ana.click(".notice:has([href*=Render]) button"), "Dismissed 1 notice")
 	require.Contains(t, ben.click(".account button"), "User name")
 }
 

@@ -21,6 +21,7 @@ import (
 	"sitefs/internal/server/smb/wire"
 	"sitefs/testbed/cluster"
 	"sitefs/testbed/clustertest"
+	"sitefs/testbed/portaltest"
 )
 
 // domainController is a Samba Active Directory domain of which only the KDC runs, on loopback.
@@ -113,7 +114,7 @@ func TestSambaClientsWithKerberos(t *testing.T) {
 	t.Parallel()
 	dc := startDomainController(t)
 	designers := regexp.MustCompile(`S-1-5-21[-0-9]+`).FindString(dc.runTool(t, "group show designers --attributes=objectSid"))
-	sites := launchSites(t, 2, fmt.Sprintf("smb.keytab = %q", dc.keytabPath))
+	sites := launchSites(t, 2, fmt.Sprintf("smb.keytab = %q", dc.keytabPath), fmt.Sprintf("portal.keytab = %q", dc.addPortalAccount(t)), portaltest.NewCertificate(t).FormatConfig())
 	first, second := sites.Description().Sites[0].SMBAddress, sites.Description().Sites[1].SMBAddress
 	carol, dave := dc.newClient(t, first, "carol"), dc.newClient(t, second, "dave")
 	require.Contains(t, requireCommand(t, carol.environment, "klist", "-e"), "aes256-cts-hmac-sha1-96, aes256-cts-hmac-sha1-96")
@@ -161,6 +162,8 @@ func TestSambaClientsWithKerberos(t *testing.T) {
 		dave.requireStatus(t, "files", `get drawings\plan -`, "ACCESS_DENIED")
 		dave.requireStatus(t, "files", `ls drawings\*`, "ACCESS_DENIED")
 	})
+
+	t.Run("portal", func(t *testing.T) { requirePortalLogon(t, sites.Description().Sites[1], carol, dave) })
 
 	t.Run("without KDC and store", func(t *testing.T) {
 		dc.process.Stop()

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -80,21 +79,30 @@ type channel struct {
 	Config
 	name string
 	send func(context.Context, Message) error
-	// alerts has a key for each stored conflict copy that the last scan found, which is the copy's document ID. That
-	// does not change while its author goes on saving.
-	alerts map[uint64][]*alert
+	// collisions has a key for each name that had a stored conflict copy at the last scan.
+	collisions map[namespace.Key]*collision
 }
 
-// alert is one conflict for one of its authors.
+// collision lasts until its name has no conflict copy. Two authors who go on saving replace their copies each time,
+// which is no news to them.
+type collision struct {
+	// copyIDs has the document IDs of the copies at the last scan.
+	copyIDs []uint64
+	// alerts is keyed by lower-case user name.
+	alerts map[string]*alert
+}
+
+// alert is one collision for one of its authors.
 type alert struct {
 	user     string
 	conflict Conflict
-	claim    webhook.Claim
+	// claims are those that do not say yet that the user has been told, one for each copy. The first chooses the
+	// sender. The others keep a gateway that starts later from taking their copies for a new collision.
+	claims []webhook.Claim
 	// dueTime is when this gateway next tries to send it, unless a burst of conflicts is under way until then.
 	dueTime    time.Time
 	retryDelay time.Duration
-	// isSent means that the user has been told, and isDone that the claim says so.
-	isSent, isDone bool
+	isSent     bool
 }
 
 func (n *Notifier) newChannel(name string, send func(context.Context, Message) error) *channel {
@@ -114,38 +122,44 @@ func (c *channel) run(ctx context.Context) {
 	}
 }
 
-// scanConflicts brings c.alerts up to date.
+// scanConflicts brings c.collisions up to date.
 func (c *channel) scanConflicts() (hasNewConflicts bool, err error) {
 	entries, err := c.Site.Index.ListConflictCopies()
 	if err != nil {
 		return false, err
 	}
-	alerts, newCopies := map[uint64][]*alert{}, map[string]*record.Version{}
+	collisions, newCopies := map[namespace.Key]*collision{}, map[string]*record.Entry{}
 	for _, entry := range entries {
-		id := merge.GetDocumentID(entry.Version.Metadata)
-		if known, isKnown := c.alerts[id]; isKnown || time.Since(time.Unix(0, namespace.GetAcceptTime(entry.Version))) > maxConflictAge {
-			alerts[id] = known
+		key, id := namespace.NewKey(entry.DirectoryId, entry.Version.ConflictOf), merge.GetDocumentID(entry.Version.Metadata)
+		known := cmp.Or(c.collisions[key], &collision{alerts: map[string]*alert{}})
+		current := cmp.Or(collisions[key], &collision{alerts: known.alerts})
+		collisions[key] = current
+		if slices.Contains(known.copyIDs, id) || time.Since(time.Unix(0, namespace.GetAcceptTime(entry.Version))) > maxConflictAge {
+			current.copyIDs = append(current.copyIDs, id)
 			continue
 		}
 		_ = c.Site.Replica.Read(func(view *replica.View) error {
-			newCopies[view.GetChildPath(entry.DirectoryId, entry.Version.Name)] = entry.Version
+			newCopies[view.GetChildPath(entry.DirectoryId, entry.Version.Name)] = entry
 			return nil
 		})
 	}
-	if c.alerts = alerts; len(newCopies) == 0 {
+	if c.collisions = collisions; len(newCopies) == 0 {
 		return false, nil
 	}
 	conflicts, err := c.Admin.SelectConflictRecords(func(*record.Report) bool { return false })
-	for _, item := range conflicts {
-		if version := newCopies[item.CopyPath]; version != nil {
-			alerts[merge.GetDocumentID(version.Metadata)], hasNewConflicts = c.newAlerts(item.Conflict, version), true
+	for _, item := range slices.Backward(conflicts) { // Oldest first, as the other gateways have found them.
+		if entry := newCopies[item.CopyPath]; entry != nil {
+			c.addAlerts(collisions[namespace.NewKey(entry.DirectoryId, entry.Version.ConflictOf)], item.Conflict, entry.Version)
+			hasNewConflicts = true
 		}
 	}
 	return hasNewConflicts, err
 }
 
-// newAlerts names the file only as both authors saved it, because their rights to its present path are unknown.
-func (c *channel) newAlerts(item api.Conflict, copied *record.Version) (alerts []*alert) {
+// addAlerts names the file only as both authors saved it, because their rights to its present path are unknown.
+func (c *channel) addAlerts(target *collision, item api.Conflict, copied *record.Version) {
+	copyID := merge.GetDocumentID(copied.Metadata)
+	target.copyIDs = append(target.copyIDs, copyID)
 	authors := []api.Version{{Author: item.User, AuthorSite: item.Site}, *cmp.Or(item.Original, &api.Version{})}
 	dueTime := time.Now()
 	if item.Site != c.SiteName {
@@ -153,15 +167,16 @@ func (c *channel) newAlerts(item api.Conflict, copied *record.Version) (alerts [
 	}
 	for index, author := range authors {
 		user, other := getAccountName(author.Author), authors[1-index]
-		if user == "" || user == api.AdministratorName || index == 1 && strings.EqualFold(user, getAccountName(other.Author)) {
+		if user == "" || user == api.AdministratorName {
 			continue
 		}
-		id := fmt.Sprintf("%s-%s-%d", api.FormatID(merge.GetDocumentID(copied.Metadata)), c.name, index)
-		alerts = append(alerts, &alert{user: user, dueTime: dueTime, claim: webhook.NewClaim(c.Site.Store, id), conflict: Conflict{
-			ID: id, Name: path.Base(copied.ConflictOf), Time: item.Time, OtherUser: getAccountName(other.Author), OtherSite: other.AuthorSite, IsOwnTheCopy: index == 0,
+		id := fmt.Sprintf("%s-%s-%d", api.FormatID(copyID), c.name, index)
+		added := cmp.Or(target.alerts[strings.ToLower(user)], &alert{user: user, dueTime: dueTime, conflict: Conflict{
+			ID: id, Name: copied.ConflictOf, Time: item.Time, OtherUser: getAccountName(other.Author), OtherSite: other.AuthorSite, IsOwnTheCopy: index == 0,
 		}})
+		added.claims = append(added.claims, webhook.NewClaim(c.Site.Store, id))
+		target.alerts[strings.ToLower(user)] = added
 	}
-	return alerts
 }
 
 func getAccountName(author string) string { return strings.TrimSuffix(author, api.PortalSuffix) }
@@ -170,9 +185,9 @@ func getAccountName(author string) string { return strings.TrimSuffix(author, ap
 func (c *channel) selectDueAlerts(now time.Time, isInBurst bool) (alertsByUser map[string][]*alert) {
 	alertsByUser = map[string][]*alert{}
 	isUserDue := map[string]bool{}
-	for _, alerts := range c.alerts {
-		for _, item := range alerts {
-			if user := strings.ToLower(item.user); !item.isDone && !now.Before(item.dueTime) {
+	for _, current := range c.collisions {
+		for user, item := range current.alerts {
+			if len(item.claims) > 0 && !now.Before(item.dueTime) {
 				alertsByUser[user] = append(alertsByUser[user], item)
 				isUserDue[user] = isUserDue[user] || !isInBurst || now.Sub(item.dueTime) >= maxBurstDuration
 			}
@@ -196,8 +211,10 @@ func (c *channel) deliverAlerts(ctx context.Context, alerts []*alert) {
 			return false
 		}
 		var err error
-		item.isDone, err = item.claim.Acquire(ctx) // After an error, the alert is tried again.
-		return err == nil && !item.isDone
+		if item.isSent, err = item.claims[0].Acquire(ctx); item.isSent {
+			item.claims = item.claims[1:]
+		}
+		return err == nil && !item.isSent // After an error, the alert is tried again.
 	})
 	if len(claimed) > 0 {
 		sendContext, cancel := context.WithTimeout(ctx, sendTimeout)
@@ -210,7 +227,7 @@ func (c *channel) deliverAlerts(ctx context.Context, alerts []*alert) {
 		}
 	}
 	selectInParallel(ctx, alerts, func(ctx context.Context, item *alert) bool {
-		item.isDone = item.isDone || item.isSent && item.claim.MarkSent(ctx) == nil
+		item.claims = slices.DeleteFunc(item.claims, func(claim webhook.Claim) bool { return item.isSent && claim.MarkSent(ctx) == nil })
 		return false
 	})
 }
