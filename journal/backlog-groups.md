@@ -41,9 +41,22 @@ The final code, without one change at a time. The test fails without any of them
 | Guess | What happened |
 |---|---|
 | The limits on saves and names are the cause | Raising them gained nothing by itself. No traced group had more than 20 names |
-| Single puts need the higher limit too | Only contested files gain from that. Several tests and a probe need a queue of two puts, so that limit stays |
+| Single puts need the higher limit too | Only contested files gain from that. |
+
+## Contested files
+
+A queue that loses its race becomes a conflict copy, which joins no group. At 32 saves a put, the busiest file's 238 saves needed eight serial commits of 4 s. So single puts take 256 saves too.
+The five tests and the probe that need a queue of two puts now have longer queues. `TestLosingBacklogOfABusyFileNeedsOnePut` fails with the old limit.
+
+| Saves in a single put | Runs of the first seed | Oldest change of a contested file | Of a file without conflicts |
+|---|---|---|---|
+| 32 | 3 | 51 to 60 s | 20 to 34 s |
+| 256 | Over 35 | 23 to 41 s, mostly 29 to 33 | 19 to 28 s |
 
 ## What remains
 
-A group holds at most 3 MiB of small saves for each name, so a backlog of larger ones still needs several. A contested file's own saves were pending for 54 s, against 59 s before.
-With 256 saves in single puts too, that was 23 to 36 s. So that limit is worth raising, together with the queues of its tests.
+A put holds at most 3 MiB of small saves, so a backlog of larger ones still needs several.
+
+The backlog of the files without conflicts is stored after 19 to 22 s. The higher figures are of saves from after the outage, which a trace of each put showed waiting for three things in series:
+the running group of their name (two commits), their client's earlier puts (a commit for each link that no chain can take), and their own group (two commits). A change that meets eight commits passes 30 s.
+So the test can still fail without any change of the code, as it did in the run with 34 s. A margin needs a cheaper commit without a sequencer, which takes about seven round trips here.

@@ -16,8 +16,8 @@ The last failure was in a file whose editors take turns, so no race could explai
 | Load | Runs with a needless copy |
 |---|---|
 | The test's, on saturated cores. 23 runs had only the backup style | 0 of 38 |
-| Ten files in turns, most saves at another site than the last, also with pauses of 0.5 s | 0 of 21 |
-| The same in one process, over 40,000 saves and backups without a FLUSH | None |
+| Five or ten files in turns, most saves at another site than the last, also with pauses of 0.5 s | 0 of 21 |
+| The same in one process, whose clients send no FLUSH | 0 of 56 |
 | Four files in turns | 1 of 2, whose log named the caller |
 | Two files in turns, 30 edits a second ("fast turns") | 2 of 4, with 31 copies. 9e351ba made 9 of them |
 | Fast turns with the fix, upgraded from 9e351ba | 4 of 4, with 26 copies. 9e351ba made all of them |

@@ -48,12 +48,12 @@ func TestCopyIsNotReplacedAfterAnotherSiteRemovedItsDuplicate(t *testing.T) {
 func TestLosingQueueOfEditorsWhoTookTurnsHasOneCopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, false)
-		c.runScript(`share f v0; A partition; repeat 32 A write f a$i; A.colleague read f; A.colleague write f last`)
+		c.runScript(`share f v0; A partition; repeat 256 A write f a$i; A.colleague read f; A.colleague write f last`)
 		c.runScript(`wait 1s; B write f b; sync; A heal; contents => b, last`)
 	})
 }
 
-// The copy of "a32" follows the acknowledgement of "second". Between the two puts of A's losing queue, C removes that
+// The copy of "a256" follows the acknowledgement of "second". Between the two puts of A's losing queue, C removes that
 // copy as a duplicate, and its name is used again.
 func TestCopyIsNotReplacedAfterTheNameOfItsDuplicateWasReused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -70,7 +70,7 @@ func TestCopyIsNotReplacedAfterTheNameOfItsDuplicateWasReused(t *testing.T) {
 			return nil
 		})
 		remainingPutCount.Store(1)
-		c.runScript("share f v0; A partition; repeat 32 A write f a$i")
+		c.runScript("share f v0; A partition; repeat 256 A write f a$i")
 		var replaced replica.Node
 		replicaOfA := c.gateways[0].site.Replica
 		require.NoError(t, replicaOfA.Read(func(view *replica.View) (err error) {
@@ -82,9 +82,9 @@ func TestCopyIsNotReplacedAfterTheNameOfItsDuplicateWasReused(t *testing.T) {
 			_, err := transaction.AddConflictCopy(namespace.RootID, replaced.Version)
 			return err
 		}))
-		c.runScript(`wait 1s; B write f b; wait 1s; A heal; C await "f (conflict A 2)" a32; C await "f (conflict A)" a32`)
+		c.runScript(`wait 1s; B write f b; wait 1s; A heal; C await "f (conflict A 2)" a256; C await "f (conflict A)" a256`)
 		c.runScript(`C delete "f (conflict A)"; wait 30s; C write "f (conflict A)" other; wait 10s`)
 		remainingPutCount.Store(1000)
-		c.runScript("contents => a32, b, other, second")
+		c.runScript("contents => a256, b, other, second")
 	})
 }

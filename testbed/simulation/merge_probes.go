@@ -17,7 +17,7 @@ const (
 	renamedProbeName = probeDirectory + "/renamed.dwg"
 	otherProbeName   = probeDirectory + "/other.dwg"
 	// multiplePutSaveCount saves do not fit one entry object.
-	multiplePutSaveCount = 34
+	multiplePutSaveCount = 258
 )
 
 // runWhileCutOff runs operation at c's gateway, and then other, before that gateway reaches the store again.

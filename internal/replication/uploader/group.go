@@ -20,8 +20,6 @@ import (
 const (
 	// maxGroupNames bounds the names whose puts appear together.
 	maxGroupNames = 64
-	// maxSavesPerMember replaces maxSavesPerPut in a group, which ends for all names where its busiest one is full.
-	maxSavesPerMember = 256
 	// groupTimeout bounds how long the tombstone in a save waits for a group, not counting an outage.
 	groupTimeout = 20 * time.Second
 	// maxEmbeddedBytes bounds the inline content of a group whose first put embeds the others.
@@ -174,7 +172,7 @@ func (u *upload) collectGroup(r *replica.Reconciliation, base []*groupMember, la
 				return nil, err
 			}
 			index = len(members)
-			members = append(members, &groupMember{key: key, entry: entry, maxChangeCount: countFittingSaves(r.GetQueue(key), maxSavesPerMember)})
+			members = append(members, &groupMember{key: key, entry: entry, maxChangeCount: countFitting(r.GetQueue(key))})
 		}
 		member, queue := members[index], r.GetQueue(key)
 		count := slices.Index(queue, required[0]) + 1

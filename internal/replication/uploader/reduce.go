@@ -21,7 +21,8 @@ const (
 	// or deleted is stored by itself. That breaks dependency cycles, such as a swap of two names.
 	displacedHold = time.Second
 
-	maxSavesPerPut       = 32
+	// maxSavesPerPut lets one put take the saves of a busy file from an outage, since the puts of a name are serial.
+	maxSavesPerPut       = 256
 	maxInlineBytesPerPut = 3 << 20
 	// maxContentBytesPerPut bounds the manifests of several saves in one entry object to about 1 MiB.
 	maxContentBytesPerPut = 64 << 30
@@ -160,10 +161,7 @@ func (u *upload) hold(change *record.Change, duration time.Duration) bool {
 }
 
 // countFitting returns the length of the longest prefix of queue that fits one entry object.
-func countFitting(queue []*record.Change) int { return countFittingSaves(queue, maxSavesPerPut) }
-
-// countFittingSaves is countFitting for an object with at most maxSaveCount saves.
-func countFittingSaves(queue []*record.Change, maxSaveCount int) int {
+func countFitting(queue []*record.Change) int {
 	if last := getLastVersion(queue); isTransient(last.Name) && len(listHistory(queue, last)) == 0 {
 		return len(queue) // Only the head is stored.
 	}
@@ -176,7 +174,7 @@ func countFittingSaves(queue []*record.Change, maxSaveCount int) int {
 			}
 			inlineBytes += int64(len(file.Version.Metadata.GetSecurityDescriptor()))
 			contentBytes += file.Version.Content.GetSize()
-			if saveCount > maxSaveCount || inlineBytes > maxInlineBytesPerPut || saveCount > 1 && contentBytes > maxContentBytesPerPut {
+			if saveCount > maxSavesPerPut || inlineBytes > maxInlineBytesPerPut || saveCount > 1 && contentBytes > maxContentBytesPerPut {
 				return index
 			}
 		}

@@ -10,9 +10,9 @@ import (
 )
 
 func TestEntryObjectHoldsFewManifestsOfVeryLargeFiles(t *testing.T) {
-	for sizeBytes, expectedCount := range map[int64]int{1 << 30: maxSavesPerPut, 16 << 30: 4, 1 << 40: 1} {
+	for sizeBytes, expectedCount := range map[int64]int{2 << 20: maxSavesPerPut, 1 << 30: 64, 16 << 30: 4, 1 << 40: 1} {
 		version := &record.Version{Name: "survey.e57", Content: &record.Content{Size: sizeBytes}}
-		queue := slices.Repeat([]*record.Change{{Kind: &record.Change_File{File: &record.FileChange{Version: version}}}}, 40)
+		queue := slices.Repeat([]*record.Change{{Kind: &record.Change_File{File: &record.FileChange{Version: version}}}}, maxSavesPerPut+8)
 		require.Equal(t, expectedCount, countFitting(queue), "saves of %d bytes", sizeBytes)
 	}
 }
