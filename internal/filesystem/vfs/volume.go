@@ -16,6 +16,7 @@ import (
 	"sitefs/internal/replication/loads"
 	"sitefs/internal/replication/pin"
 	"sitefs/internal/replication/prefetch"
+	"sitefs/internal/replication/references"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/cache"
 	"sitefs/internal/storage/journal"
@@ -27,7 +28,7 @@ import (
 // Explorer refuses a copy that exceeds the free space.
 const reportedCapacityBytes = 1 << 50
 
-// Config holds the dependencies of a Volume. Only Runtime, Replica, Cache, Pins, History, Drafts, Loads and Recovery are required.
+// Config holds the dependencies of a Volume. Only Runtime, Replica, Cache, Pins, History, Drafts, Loads, References and Recovery are required.
 type Config struct {
 	Runtime platform.Runtime
 	Replica *replica.Replica
@@ -35,6 +36,8 @@ type Config struct {
 	Pins    *pin.Set
 	Drafts  DraftStore
 	Loads   *loads.Exchange
+	// References receives the reads of clients.
+	References *references.Tracker
 	// IsStoreReachable must not block.
 	IsStoreReachable func() bool
 	// ReserveSave, if not nil, returns how long a device must wait before it begins a save. It must not block.
