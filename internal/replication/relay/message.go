@@ -21,6 +21,7 @@ const (
 	servicePush
 	servicePeer
 	serviceBroadcast
+	serviceCheck
 )
 
 // sendMessage sends the length of header as a varint, header and body.

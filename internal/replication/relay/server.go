@@ -64,6 +64,7 @@ type Server struct {
 
 	id           uint64
 	uploads      uploadTable
+	checks       *platform.Semaphore
 	broadcaster  broadcaster
 	peerWarnings rate.Sometimes
 
@@ -79,7 +80,7 @@ func NewServer(config ServerConfig) *Server {
 	return &Server{
 		ServerConfig: config, Counter: counter, monitor: objectstore.NewMonitor(counter, platform.System{}), hedgeBudget: rate.NewLimiter(hedgeBudgetBytesPerSecond, hedgeBudgetBytes),
 		id: platform.NewID(platform.System{}), uploads: uploadTable{byKey: map[string]*upload{}}, subscribers: map[uint64]*subscriber{}, peers: map[string]*peer{},
-		peerWarnings: rate.Sometimes{Interval: time.Minute},
+		peerWarnings: rate.Sometimes{Interval: time.Minute}, checks: platform.NewSemaphore(platform.System{}, maxActiveCheckCount),
 	}
 }
 
@@ -93,6 +94,8 @@ func (s *Server) handleStream(ctx context.Context, stream *transport.Stream) err
 	switch {
 	case stream.Service() == serviceContent:
 		return s.handleRequest(stream)
+	case stream.Service() == serviceCheck:
+		return s.handleCheck(stream)
 	case stream.Service() == servicePush:
 		return s.handleSubscription(stream)
 	case stream.Service() == serviceBroadcast:

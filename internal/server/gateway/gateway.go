@@ -240,6 +240,9 @@ func (g *gateway) newSiteConfig(ctx context.Context, isNew bool) (_ site.Config,
 	siteConfig.Cache.MaxJournalRecords = c.Journal.MaxRecords
 	siteConfig.Cache.HasMemoryFor = g.memory.hasMemoryFor
 	siteConfig.Feed = feedConfig
+	if !c.Feed.DisableDelegation {
+		siteConfig.Cache.Checker = g.relays
+	}
 	if siteConfig.Cache.Disk, err = platform.OpenDirectory(c.StateDirectory); err != nil {
 		return siteConfig, err
 	}

@@ -68,6 +68,8 @@ type Config struct {
 	// OnStoredDamage receives stored content whose read failed with IsStoredDamage. It must not block, and may be nil.
 	OnStoredDamage func(*record.Content, error)
 	Logger         *slog.Logger
+	// Checker may be nil. Saves then take no chunks from other files, and copies read their sources.
+	Checker ContentChecker
 	// Observer, which may be nil, is told of changes to the cached content.
 	Observer slab.Observer
 
@@ -161,6 +163,7 @@ type Cache struct {
 	throttleTime atomic.Pointer[time.Time]
 
 	readHistory readHistory
+	sources     sourceIndex
 
 	hitBytes, missBytes, fetchedBytes, uploadedBytes, reusedBytes atomic.Int64
 

@@ -75,7 +75,7 @@ func (c *Cache) ListHolds() []uint64 {
 	}
 	for _, local := range c.contents {
 		contents = append(append(contents, local.stored), local.extents.listBases()...)
-		for _, chunk := range slices.Concat(local.uploadedChunks, local.streamedChunks, local.draftChunks) {
+		for _, chunk := range slices.Concat(local.uploadedChunks, local.streamedChunks, local.draftChunks, local.sourceChunks) {
 			if len(chunk.PackId) > 0 {
 				packIDs[string(chunk.PackId)] = true
 			}

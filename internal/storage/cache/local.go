@@ -34,13 +34,16 @@ type localContent struct {
 	streamedChunks []*record.Chunk
 	// draftChunks were uploaded for a draft of the same working copy.
 	draftChunks []*record.Chunk
+	// sourceChunks hold the packs of other files that a Prepare has used. checkedChunks are those that passed their check.
+	sourceChunks, checkedChunks []*record.Chunk
 	// stream has packs that were sent before the first Prepare, which adopts them.
 	stream *stream
 	// uploadNumber is Cache.sealCount before the first of those packs was written.
 	uploadNumber uint64
-	// hash and the checksums of the chunks are from Prepare, so that Promote need not compute them again.
-	hash      []byte
-	checksums map[slab.Key]blockfile.Checksums
+	// hash, the checksums of the chunks and the fingerprints are from Prepare, so that Promote need not compute them again.
+	hash         []byte
+	checksums    map[slab.Key]blockfile.Checksums
+	fingerprints []uint64
 	// preparing admits one Prepare at a time. It is created on first use.
 	preparing *platform.Semaphore
 	// stored is set by Promote.

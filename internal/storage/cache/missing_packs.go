@@ -21,5 +21,6 @@ func (c *Cache) ForgetPacks(packIDs [][]byte) {
 	defer c.mu.Unlock()
 	for _, local := range c.contents {
 		local.uploadedChunks, local.draftChunks = removeMissing(local.uploadedChunks), removeMissing(local.draftChunks)
+		local.checkedChunks = removeMissing(local.checkedChunks)
 	}
 }

@@ -12,8 +12,8 @@ import (
 )
 
 // Prepare makes content storable in an entry object. Small content is appended to payload. Of large
-// content, the chunks that neither its own bases nor deltaBase have are uploaded in packs. After an
-// error, the next call resumes the upload.
+// content, the chunks that neither its own bases nor deltaBase nor a source has are uploaded in packs.
+// After an error, the next call resumes the upload.
 func (c *Cache) Prepare(ctx context.Context, content, deltaBase *record.Content, payload []byte) (*record.Manifest, []byte, error) {
 	return c.prepare(ctx, content, deltaBase, payload, nil)
 }
@@ -45,7 +45,7 @@ func (c *Cache) prepare(ctx context.Context, content, deltaBase *record.Content,
 		}
 		local = &localContent{extents: extentList{{size: stored.Size, base: stored}}}
 	}
-	// A second round is needed only if a cached manifest turns out to differ from the stored one.
+	// A second round is needed only if a cached manifest turns out to differ from the stored one, or a source fails its check.
 	for isSpeculative := true; ; isSpeculative = false {
 		bases, err := c.loadBases(ctx, local, deltaBase, isSpeculative)
 		if err != nil {
@@ -66,7 +66,9 @@ func (c *Cache) prepareLocal(ctx context.Context, local *localContent, bases bas
 	source := &splitter{cache: c, extents: local.extents, zeroChunks: map[int64]*record.Chunk{}, prehashed: c.listPrehashedChunks(local)}
 	// known has the chunks that need not be stored again.
 	known, checksums := map[slab.Key]*record.Chunk{}, map[slab.Key]blockfile.Checksums{}
+	var fingerprints []uint64
 	store := func(next piece) error {
+		fingerprints = appendFingerprints(fingerprints, next.data, next.offset, manifest.Size)
 		payload = chunker.AppendChunk(payload, next.data, next.chunk)
 		return nil
 	}
@@ -83,8 +85,12 @@ func (c *Cache) prepareLocal(ctx context.Context, local *localContent, bases bas
 		}
 		packs := c.newPackWriter(ctx, local)
 		packs.adoptStream(known)
+		source.onHashed = func(chunks []*record.Chunk) { bases.sources.findSources(chunks, known) }
 		store = packs.addPiece
 		finish = func(err error) error {
+			if err == nil {
+				bases.sources.startCheck(ctx, manifest)
+			}
 			return packs.finish(err, func(packIDs [][]byte) {
 				if onSent != nil && c.confirmBases(ctx, bases, manifest) {
 					onSent(manifest, packIDs)
@@ -112,9 +118,10 @@ func (c *Cache) prepareLocal(ctx context.Context, local *localContent, bases bas
 	if err := finish(err); err != nil {
 		return nil, nil, err
 	}
+	c.recordSimilarSource(manifest, fingerprints)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	local.hash, local.checksums = manifest.Hash, checksums
+	local.hash, local.checksums, local.fingerprints = manifest.Hash, checksums, fingerprints
 	return manifest, payload, nil
 }
 

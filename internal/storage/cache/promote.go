@@ -39,8 +39,9 @@ func (c *Cache) Promote(content *record.Content, manifest *record.Manifest, loca
 	}
 	defer c.releaseLocal(local.id)
 	c.mu.Lock()
-	checksums, pinNames := local.checksums, c.takePendingPins(local.id)
+	checksums, fingerprints, pinNames := local.checksums, local.fingerprints, c.takePendingPins(local.id)
 	c.mu.Unlock()
+	c.indexSource(stored, manifest, fingerprints)
 	if err := c.setPins(pinNames, v, local.id); err != nil { // A full cache can evict the items as soon as they are added.
 		return err
 	}

@@ -35,7 +35,9 @@ func (c *Cache) ReadAt(ctx context.Context, content *record.Content, buffer []by
 		err = c.readExtents(ctx, local.extents.getRange(offset, offset+int64(len(buffer))), buffer)
 	} else if content, err = c.requireStored(content); err == nil {
 		getReader(ctx).recordRead(content, offset, int64(len(buffer)))
-		err = c.readStored(ctx, content, buffer, offset)
+		if err = c.readStored(ctx, content, buffer, offset); err == nil {
+			c.indexRead(content, buffer, offset)
+		}
 	}
 	if err != nil {
 		return 0, err

@@ -14,7 +14,7 @@ import (
 
 // A new manifest may name only packs that the collector cannot delete while its save is pending: the
 // packs of a version that the save is based on, packs written after the save was accepted, and the packs of
-// streams and drafts that it has adopted. Equal chunks that merely happen to be cached are uploaded again.
+// streams and drafts that it has adopted. The packs of other files need a check (sources.go).
 
 // baseSet has the manifests of the stored contents that a local content is based on.
 type baseSet struct {
@@ -23,6 +23,8 @@ type baseSet struct {
 	ordered []*view
 	// unconfirmed pairs cached views with the fetch of the entry object that they are assumed to match.
 	unconfirmed []unconfirmedView
+	// sources are the other files that the content turns out to share chunks with.
+	sources *sourceSet
 }
 
 type unconfirmedView struct {
@@ -37,6 +39,9 @@ func (c *Cache) loadBases(ctx context.Context, local *localContent, deltaBase *r
 		return bases, nil
 	}
 	bases.views = map[*record.Content]*view{}
+	if isSpeculative {
+		bases.sources = c.newSourceSet(local)
+	}
 	for _, base := range append([]*record.Content{deltaBase}, local.extents.listBases()...) {
 		stored := c.findStored(base)
 		if stored.GetSize() <= c.config.InlineBytes || stored.Location == nil || stored.Location.IsAdopted {
@@ -59,7 +64,7 @@ func (c *Cache) loadBases(ctx context.Context, local *localContent, deltaBase *r
 
 // confirmBases reports whether the cached manifests that manifest takes chunks from are those in the store.
 func (c *Cache) confirmBases(ctx context.Context, bases baseSet, manifest *record.Manifest) bool {
-	return !slices.ContainsFunc(bases.unconfirmed, func(assumed unconfirmedView) bool {
+	return bases.sources.confirm(ctx) && !slices.ContainsFunc(bases.unconfirmed, func(assumed unconfirmedView) bool {
 		if !haveCommonPack(assumed.view.manifest, manifest) {
 			return false
 		}
@@ -79,7 +84,7 @@ func haveCommonPack(first, second *record.Manifest) bool {
 func (c *Cache) collectStoredChunks(local *localContent, bases baseSet) map[slab.Key]*record.Chunk {
 	c.mu.Lock()
 	c.inheritDraftChunks(local)
-	lists := [][]*record.Chunk{local.uploadedChunks, local.draftChunks}
+	lists := [][]*record.Chunk{local.checkedChunks, local.uploadedChunks, local.draftChunks}
 	for _, other := range c.uploading {
 		// This makes the successive saves of one file in a backlog deltas of each other.
 		if other != local && local.id != 0 && other.uploadNumber >= local.sealNumber && len(other.uploadedChunks) <= c.estimateMaxChunkCount(local) {

@@ -42,6 +42,8 @@ type splitter struct {
 	zeroChunks map[int64]*record.Chunk
 	prehashed  []prehashedChunk
 	buffer     []byte
+	// onHashed, if not nil, receives runs of chunks that have been cut from written bytes, before they are visited.
+	onHashed func([]*record.Chunk)
 
 	// previous is the version that the content probably resembles, or nil. The next predictedCount
 	// chunks are expected to be its chunks from predictedIndex on.
@@ -53,6 +55,9 @@ type splitter struct {
 // split visits the chunks in order. piece.data is valid during the call.
 func (s *splitter) split(ctx context.Context, visit func(piece) error) error {
 	defer func() { s.cache.buffers.put(s.buffer) }()
+	s.reportHashed(len(s.prehashed), func(index int) *record.Chunk {
+		return &record.Chunk{Hash: s.prehashed[index].hash, Size: s.prehashed[index].size}
+	})
 	for offset := int64(0); offset < s.extents.getSize(); {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -86,8 +91,20 @@ func (s *splitter) findNextPieces(ctx context.Context, offset int64) (pieces []p
 	}
 	if pieces, err = s.splitWindow(ctx, offset); err == nil {
 		s.startPrediction(pieces[len(pieces)-1].chunk)
+		s.reportHashed(len(pieces), func(index int) *record.Chunk { return pieces[index].chunk })
 	}
 	return pieces, err
+}
+
+func (s *splitter) reportHashed(chunkCount int, getChunk func(index int) *record.Chunk) {
+	if s.onHashed == nil {
+		return
+	}
+	chunks := make([]*record.Chunk, chunkCount)
+	for index := range chunks {
+		chunks[index] = getChunk(index)
+	}
+	s.onHashed(chunks)
 }
 
 // startPrediction expects the chunks that follow last in s.previous, if it has that chunk.

@@ -357,6 +357,121 @@ func (x *CachedManifest) GetLocation() *Location {
 	return nil
 }
 
+// ContentCheck asks a process beside the bucket to read and verify parts of a stored content.
+type ContentCheck struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Content *Content               `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	Ranges  []*ByteRange           `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// If set, the manifest in the entry object must have this digest of its chunks' locations.
+	LayoutDigest  []byte `protobuf:"bytes,3,opt,name=layout_digest,json=layoutDigest,proto3" json:"layout_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContentCheck) Reset() {
+	*x = ContentCheck{}
+	mi := &file_content_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContentCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContentCheck) ProtoMessage() {}
+
+func (x *ContentCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_content_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContentCheck.ProtoReflect.Descriptor instead.
+func (*ContentCheck) Descriptor() ([]byte, []int) {
+	return file_content_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ContentCheck) GetContent() *Content {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *ContentCheck) GetRanges() []*ByteRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *ContentCheck) GetLayoutDigest() []byte {
+	if x != nil {
+		return x.LayoutDigest
+	}
+	return nil
+}
+
+// ByteRange is the bytes from start up to end.
+type ByteRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ByteRange) Reset() {
+	*x = ByteRange{}
+	mi := &file_content_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ByteRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ByteRange) ProtoMessage() {}
+
+func (x *ByteRange) ProtoReflect() protoreflect.Message {
+	mi := &file_content_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ByteRange.ProtoReflect.Descriptor instead.
+func (*ByteRange) Descriptor() ([]byte, []int) {
+	return file_content_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ByteRange) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *ByteRange) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 var File_content_proto protoreflect.FileDescriptor
 
 const file_content_proto_rawDesc = "" +
@@ -386,7 +501,14 @@ const file_content_proto_rawDesc = "" +
 	"\x06chunks\x18\x03 \x03(\v2\x14.sitefs.record.ChunkR\x06chunks\"z\n" +
 	"\x0eCachedManifest\x123\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x17.sitefs.record.ManifestR\bmanifest\x123\n" +
-	"\blocation\x18\x02 \x01(\v2\x17.sitefs.record.LocationR\blocationB Z\x1esitefs/internal/storage/recordb\x06proto3"
+	"\blocation\x18\x02 \x01(\v2\x17.sitefs.record.LocationR\blocation\"\x97\x01\n" +
+	"\fContentCheck\x120\n" +
+	"\acontent\x18\x01 \x01(\v2\x16.sitefs.record.ContentR\acontent\x120\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x18.sitefs.record.ByteRangeR\x06ranges\x12#\n" +
+	"\rlayout_digest\x18\x03 \x01(\fR\flayoutDigest\"3\n" +
+	"\tByteRange\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03endB Z\x1esitefs/internal/storage/recordb\x06proto3"
 
 var (
 	file_content_proto_rawDescOnce sync.Once
@@ -400,29 +522,33 @@ func file_content_proto_rawDescGZIP() []byte {
 	return file_content_proto_rawDescData
 }
 
-var file_content_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_content_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_content_proto_goTypes = []any{
 	(*LocalContent)(nil),   // 0: sitefs.record.LocalContent
 	(*Extent)(nil),         // 1: sitefs.record.Extent
 	(*BlobPart)(nil),       // 2: sitefs.record.BlobPart
 	(*UploadedPack)(nil),   // 3: sitefs.record.UploadedPack
 	(*CachedManifest)(nil), // 4: sitefs.record.CachedManifest
-	(*Content)(nil),        // 5: sitefs.record.Content
-	(*Chunk)(nil),          // 6: sitefs.record.Chunk
-	(*Manifest)(nil),       // 7: sitefs.record.Manifest
-	(*Location)(nil),       // 8: sitefs.record.Location
+	(*ContentCheck)(nil),   // 5: sitefs.record.ContentCheck
+	(*ByteRange)(nil),      // 6: sitefs.record.ByteRange
+	(*Content)(nil),        // 7: sitefs.record.Content
+	(*Chunk)(nil),          // 8: sitefs.record.Chunk
+	(*Manifest)(nil),       // 9: sitefs.record.Manifest
+	(*Location)(nil),       // 10: sitefs.record.Location
 }
 var file_content_proto_depIdxs = []int32{
-	1, // 0: sitefs.record.LocalContent.extents:type_name -> sitefs.record.Extent
-	5, // 1: sitefs.record.LocalContent.bases:type_name -> sitefs.record.Content
-	6, // 2: sitefs.record.UploadedPack.chunks:type_name -> sitefs.record.Chunk
-	7, // 3: sitefs.record.CachedManifest.manifest:type_name -> sitefs.record.Manifest
-	8, // 4: sitefs.record.CachedManifest.location:type_name -> sitefs.record.Location
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	1,  // 0: sitefs.record.LocalContent.extents:type_name -> sitefs.record.Extent
+	7,  // 1: sitefs.record.LocalContent.bases:type_name -> sitefs.record.Content
+	8,  // 2: sitefs.record.UploadedPack.chunks:type_name -> sitefs.record.Chunk
+	9,  // 3: sitefs.record.CachedManifest.manifest:type_name -> sitefs.record.Manifest
+	10, // 4: sitefs.record.CachedManifest.location:type_name -> sitefs.record.Location
+	7,  // 5: sitefs.record.ContentCheck.content:type_name -> sitefs.record.Content
+	6,  // 6: sitefs.record.ContentCheck.ranges:type_name -> sitefs.record.ByteRange
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_content_proto_init() }
@@ -437,7 +563,7 @@ func file_content_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_content_proto_rawDesc), len(file_content_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

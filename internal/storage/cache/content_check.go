@@ -1,0 +1,189 @@
+package cache
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"sitefs/internal/platform"
+	"sitefs/internal/storage/cache/chunker"
+	"sitefs/internal/storage/objectstore"
+	"sitefs/internal/storage/record"
+)
+
+// A save may take stored bytes from another file only if those are intact. A relay reads and hashes them beside the
+// bucket, so that they cross no office's link.
+
+const (
+	// maxCheckedBytes bounds one request, and checkAheadBytes is the least that a copy checks with one.
+	maxCheckedBytes, checkAheadBytes = 128 << 20, 64 << 20
+	checkTimeout                     = 20 * time.Second
+	parallelCheckCount               = 2
+	// A check makes up to parallelCheckReadCount reads of about checkReadBytes at once.
+	checkReadBytes, parallelCheckReadCount = 2 << 20, 8
+)
+
+// ContentChecker has RunContentCheck run beside the bucket.
+type ContentChecker interface {
+	// CanCheckContent must not block.
+	CanCheckContent() bool
+	CheckContent(context.Context, *record.ContentCheck) error
+}
+
+func (c *Cache) canCheckContent() bool {
+	return c.config.Checker != nil && c.config.Checker.CanCheckContent()
+}
+
+// checkRanges returns nil if the ranges of stored are intact in the bucket. layoutDigest may be nil.
+func (c *Cache) checkRanges(ctx context.Context, stored *record.Content, ranges []*record.ByteRange, layoutDigest []byte) error {
+	var checks []*record.ContentCheck
+	var freeBytes int64
+	for _, part := range ranges {
+		for start := part.Start; start < part.End; {
+			if freeBytes == 0 {
+				checks, freeBytes = append(checks, &record.ContentCheck{Content: stored, LayoutDigest: layoutDigest}), maxCheckedBytes
+			}
+			last, length := checks[len(checks)-1], min(part.End-start, freeBytes)
+			last.Ranges = append(last.Ranges, &record.ByteRange{Start: start, End: start + length})
+			start, freeBytes = start+length, freeBytes-length
+		}
+	}
+	return platform.ForEach(ctx, c.config.Runtime, len(checks), parallelCheckCount, func(ctx context.Context, index int) error {
+		ctx, cancel := c.config.Runtime.WithTimeout(ctx, checkTimeout)
+		defer cancel()
+		return c.config.Checker.CheckContent(ctx, checks[index])
+	})
+}
+
+// CheckedRange is the result of the last check for one copy. Its zero value has none.
+type CheckedRange struct {
+	content    *record.Content
+	start, end int64
+	isIntact   bool
+}
+
+// CheckUncached reports whether the bytes [start, end) of content, of which some are not cached, are intact in the
+// bucket. Otherwise only a read can tell. A check covers the following bytes too, and the next call takes checked as last.
+func (c *Cache) CheckUncached(ctx context.Context, content *record.Content, start, end int64, last CheckedRange) (checked CheckedRange, isIntact bool) {
+	if haveSameLocation(last.content, content) && last.start <= start && end <= last.end {
+		return last, last.isIntact
+	}
+	if content.LocalId != 0 || content.Location == nil || !c.canCheckContent() || c.CountPrefetchBytes(content, start, end) == 0 {
+		return last, false
+	}
+	checked = CheckedRange{content: content, start: start, end: min(max(end, start+checkAheadBytes), content.Size)}
+	checked.isIntact = c.checkRanges(ctx, content, []*record.ByteRange{{Start: start, End: checked.end}}, nil) == nil
+	return checked, checked.isIntact
+}
+
+// hashLayout returns a digest of where the chunks of manifest are stored.
+func hashLayout(manifest *record.Manifest) []byte {
+	digest := sha256.New()
+	var fields []byte
+	for _, chunk := range manifest.Chunks {
+		fields = fmt.Appendf(binary.AppendVarint(binary.AppendVarint(fields[:0], chunk.Offset), chunk.StoredSize), "%t%x.", chunk.IsCompressed, chunk.PackId)
+		digest.Write(fields)
+	}
+	return digest.Sum(nil)
+}
+
+// RunContentCheck reads the entry object of check and the chunks in its ranges, and returns nil if a reader would accept them.
+// store is under the sitefs prefix, and bucket is not.
+func RunContentCheck(ctx context.Context, runtime platform.Runtime, store, bucket objectstore.Store, check *record.ContentCheck) error {
+	content := check.GetContent()
+	var checkedBytes int64
+	for _, part := range check.Ranges {
+		if part.Start < 0 || part.End <= part.Start || part.End > content.GetSize() || part.End-part.Start > maxCheckedBytes-checkedBytes {
+			return fmt.Errorf("range is %d to %d, expected at most %d bytes in all within a content of %d", part.Start, part.End, maxCheckedBytes, content.GetSize())
+		}
+		checkedBytes += part.End - part.Start
+	}
+	manifest, err := readCheckedManifest(ctx, store, content)
+	if err != nil {
+		return err
+	}
+	if check.LayoutDigest != nil && !bytes.Equal(check.LayoutDigest, hashLayout(manifest)) {
+		return fmt.Errorf("%s has content %x in other packs than expected", content.GetLocation().GetKey(), content.GetHash())
+	}
+	if manifest.Adopted != nil {
+		return checkAdoptedRanges(ctx, runtime, bucket, manifest, check.Ranges)
+	}
+	reads := planCheckReads(manifest, check.Ranges)
+	return platform.ForEach(ctx, runtime, len(reads), parallelCheckReadCount, func(ctx context.Context, index int) error {
+		first := reads[index].members[0]
+		object, err := store.Get(ctx, record.FormatPackKey(first.PackId), objectstore.GetOptions{Offset: first.Offset, Length: reads[index].size})
+		for _, chunk := range reads[index].members {
+			if err == nil {
+				_, err = chunker.DecodeChunk(object.Body, first.Offset, chunk)
+			}
+		}
+		return err
+	})
+}
+
+// readCheckedManifest also verifies the inline chunks.
+func readCheckedManifest(ctx context.Context, store objectstore.Store, content *record.Content) (*record.Manifest, error) {
+	location := content.GetLocation()
+	if location.GetIsAdopted() {
+		return &record.Manifest{Size: content.Size, Adopted: location}, nil
+	}
+	object, err := store.Get(ctx, location.GetKey(), objectstore.GetOptions{VersionID: location.GetVersionId()})
+	if err != nil {
+		return nil, err
+	}
+	header, payload, err := record.DecodeEntryObject(object.Body)
+	if err != nil {
+		return nil, err
+	}
+	manifest := findManifest(header, content)
+	if manifest == nil {
+		return nil, fmt.Errorf("%s lacks content %x: %w", location.GetKey(), content.GetHash(), objectstore.ErrNotFound)
+	}
+	_, err = decodeInlineChunks(manifest, payload)
+	return manifest, err
+}
+
+// planCheckReads returns the reads of the packed chunks that overlap ranges.
+func planCheckReads(manifest *record.Manifest, ranges []*record.ByteRange) (reads []*chunkRequest) {
+	v := newChunkedView(manifest)
+	isPlanned := map[string]bool{}
+	for _, part := range ranges {
+		for index := v.findChunk(part.Start); v.offsets[index] < part.End; index++ {
+			chunk := v.chunks[index]
+			location := fmt.Sprintf("%x %x %d", chunk.Hash, chunk.PackId, chunk.Offset)
+			if v.isInline(index) || isPlanned[location] {
+				continue
+			}
+			isPlanned[location] = true
+			if len(reads) == 0 || !reads[len(reads)-1].canAppend(chunk, checkReadBytes) {
+				reads = append(reads, &chunkRequest{})
+			}
+			last := reads[len(reads)-1]
+			last.members, last.size = append(last.members, chunk), last.size+chunk.StoredSize
+		}
+	}
+	return reads
+}
+
+// newChunkedView returns a view, which is in no cache, of a manifest that is not adopted.
+func newChunkedView(manifest *record.Manifest) *view {
+	v := &view{manifest: manifest, chunks: manifest.Chunks, offsets: make([]int64, len(manifest.Chunks)+1)}
+	for index, chunk := range v.chunks {
+		v.offsets[index+1] = v.offsets[index] + chunk.Size
+	}
+	return v
+}
+
+// checkAdoptedRanges reads the last byte of each range. An adopted object has no hashes, so a reader too checks only its size.
+func checkAdoptedRanges(ctx context.Context, runtime platform.Runtime, bucket objectstore.Store, manifest *record.Manifest, ranges []*record.ByteRange) error {
+	return platform.ForEach(ctx, runtime, len(ranges), parallelCheckReadCount, func(ctx context.Context, index int) error {
+		object, err := bucket.Get(ctx, manifest.Adopted.Key, objectstore.GetOptions{VersionID: manifest.Adopted.VersionId, Offset: ranges[index].End - 1, Length: 1})
+		if err == nil && object.Size != manifest.Size {
+			err = fmt.Errorf("%s has %d bytes, expected %d: %w", manifest.Adopted.Key, object.Size, manifest.Size, record.ErrCorrupt)
+		}
+		return err
+	})
+}
