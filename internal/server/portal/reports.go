@@ -46,7 +46,7 @@ func (r *userRequest) newReportRow(item admin.ConflictRecord) reportRow {
 	row.MayRecover = item.IsRecoverable && r.hasRights(getParent(item.Path), security.FileWriteData)
 	// A report that holds content ends only by its recovery. A dismissal is for both authors, so it is up to the one
 	// whose edit may be missing.
-	row.MayDismiss = !item.HoldsUnsavedContent() && !item.IsRecoverable && (row.IsReplacedOwn || row.Replaced.User == "")
+	row.MayDismiss = !item.HoldsUnsavedContent() && !item.IsRecoverable && (row.IsReplacedOwn || row.Replaced.User == "" || row.Replaced.User == api.AdministratorName)
 	if item.HoldsUnsavedContent() {
 		if node, _ := r.lookupPath(item.Path); node.IsLive() {
 			row.Current = api.NewVersion(node.Version)
