@@ -76,7 +76,9 @@ func TestEveryOfficeListsEditors(t *testing.T) {
 			for siteIndex := range 2 {
 				f.waitForEditors(siteIndex, plan+"exclusive write, lock file", report, sheet)
 			}
-			f.waitForName(colleague, `d\.~lock.Sheet.ods#`)
+			for _, name := range []string{`d\.~lock.Sheet.ods#`, `d\Plan.dwg`, `d\read.txt`} { // An announcement can arrive first.
+				f.waitForName(colleague, name)
+			}
 			require.Regexp(t, `site01 +alice .* exclusive write, lock file .* d/Plan.dwg`, f.requireExit(0, 1, "open-files"))
 			require.Len(t, query[[]api.OpenFile](f, 1, "open-files"), 3)
 			require.Contains(t, f.requireExit(0, 1, "status", "d/plan.dwg"), "alice at site01")

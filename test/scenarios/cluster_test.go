@@ -152,6 +152,7 @@ func (g *gateway) open() context.Context {
 	config.Cache.MaxCacheBytes, config.Cache.MaxJournalBytes = cacheBytes, journalBytes
 	config.Cache.MinFreeBytes = 1 << 20
 	config.Index.KV = g.disks.index
+	config.VFS.CopiesAmbiguousSaves = func(path string) bool { return strings.HasPrefix(path, "copy-ambiguous/") }
 	if c.sequencer != nil {
 		config.Feed.Sequencers = []feed.Dialer{sequencerDialer{store, func(conn feed.Conn) {
 			c.tasks.Go(func() { _ = c.sequencer.Serve(c.ctx, conn) })

@@ -1,10 +1,14 @@
 package scenarios
 
 import (
+	"bytes"
+	"compress/gzip"
 	"crypto/sha256"
 	"encoding/csv"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -133,6 +137,14 @@ func (c *cluster) parseNumber(text string) int64 {
 
 // parseContent returns the bytes that a content expression stands for.
 func (c *cluster) parseContent(expression string) (data []byte) {
+	if plain, isCompressed := strings.CutPrefix(expression, "gzip:"); isCompressed {
+		var output bytes.Buffer
+		writer := gzip.NewWriter(&output)
+		_, _ = io.WriteString(hex.NewEncoder(writer), string(c.parseContent(plain))) // Random bytes would be stored as they are.
+		_ = writer.Close()
+		c.expressions[sha256.Sum256(output.Bytes())] = expression
+		return output.Bytes()
+	}
 	for term := range strings.SplitSeq(expression, "+") {
 		label, size, isRandom := strings.Cut(term, "*")
 		part := []byte(label)

@@ -26,6 +26,8 @@ const (
 	OriginOlder
 	// OriginNewer means that the save holds every difference between the two versions.
 	OriginNewer
+	// OriginLikelyNewer means that it holds every difference that was recognized, which may not be all. Only CompareUnpacked gives it.
+	OriginLikelyNewer
 )
 
 // AreEqual reports whether a and b have the same bytes.

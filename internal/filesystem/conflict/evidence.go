@@ -27,6 +27,8 @@ type Evidence struct {
 	DiscardsBackup bool
 	// HasRaced is set if a version that the device has not loaded took the name between the steps of its save.
 	HasRaced bool
+	// CopiesAmbiguous is set if an administrator has chosen a copy for every ambiguous save in the directory.
+	CopiesAmbiguous bool
 	// MayBeDeliberate is set if the writes of a collision also fit programs that share the file on any file server.
 	MayBeDeliberate bool
 	// IsOtherSpelling is set if the device has not loaded the file, and the current version was written through
@@ -214,6 +216,8 @@ const (
 	CompareLastLoad
 	// CompareEarlierLoad is CompareContents with the version that it had loaded before that one.
 	CompareEarlierLoad
+	// ComparePredecessor is CompareContents with the version that the device's own save has replaced, if that is quick.
+	ComparePredecessor
 	// CompareEqualToLastLoad gives OriginNewer if the save equals the version of CompareLastLoad.
 	CompareEqualToLastLoad
 	// CompareEqualToLoadedCopy gives OriginNewer if the save equals a conflict copy of its name that the device has loaded.

@@ -74,6 +74,8 @@ func Decide(evidence Evidence, compare Comparer) Decision {
 		decision = Decision{Verdict: VerdictDiverged}
 	} else if (decision.Verdict == VerdictAmbiguous || decision.IsUnproven) && evidence.IsJudgedAgain {
 		decision = Decision{}
+	} else if decision.Verdict == VerdictAmbiguous && evidence.CopiesAmbiguous {
+		decision = Decision{Verdict: VerdictDiverged}
 	}
 
 	// The pattern of a name may reduce a copy to a notice, never to nothing.
@@ -127,37 +129,49 @@ func decideSave(evidence Evidence, compare Comparer) Decision {
 		verdict = max(verdict, VerdictAmbiguous)
 	}
 	if verdict == VerdictCurrent {
-		return decideAmongPrograms(evidence, compare)
+		decision := decideAmongPrograms(evidence, compare)
+		// No program that had only an earlier version holds the changes of the device's last save.
+		decision.IsUnproven = decision.IsUnproven && compare(ComparePredecessor) != OriginNewer
+		return decision
 	}
-	if verdict = weighContent(verdict, evidence, compare); verdict == VerdictAmbiguous && evidence.IsOwnSave {
+	decision := weighContent(verdict, evidence, compare)
+	if decision.Verdict != VerdictDiverged && evidence.IsOwnSave {
 		return Decision{}
 	}
-	return Decision{Verdict: verdict, Marks: verdict == VerdictAmbiguous}
+	return decision
 }
 
-// weighContent returns the verdict on a whole save of which the other evidence gives verdict, which is not VerdictCurrent.
-func weighContent(verdict Verdict, evidence Evidence, compare Comparer) Verdict {
+// weighContent returns the decision on a whole save of which the other evidence gives verdict, which is not VerdictCurrent.
+func weighContent(verdict Verdict, evidence Evidence, compare Comparer) Decision {
 	if verdict == VerdictDiverged {
 		// The bytes that hold the newer version's changes may be those that a stale save has yet to write.
 		if !evidence.HasUnwrittenBytes && compare(CompareSave) == OriginNewer {
-			return VerdictCurrent
+			return Decision{}
 		}
-		return VerdictDiverged
+		return Decision{Verdict: VerdictDiverged}
 	}
 	hasLoadedCurrent := evidence.Record == RecordBoth
 	if hasLoadedCurrent && evidence.RenamesConflictCopy { // No editor does that, so the user is resolving the conflict.
-		return VerdictCurrent
+		return Decision{}
 	}
 	// Offices that take turns make ambiguous saves all day. A copy can still be added later, but not withdrawn.
-	switch compare(CompareSaveOrDefer) {
+	comparison := CompareSaveOrDefer
+	if evidence.CopiesAmbiguous {
+		comparison = CompareSave
+	}
+	switch compare(comparison) {
 	case OriginNewer:
-		return VerdictCurrent
+		return Decision{}
+	case OriginLikelyNewer:
+		if needsProof := evidence.HasRaced || evidence.CopiesAmbiguous; !needsProof {
+			return Decision{IsUnproven: true}
+		}
 	case OriginOlder:
 		if mayResolveConflict := hasLoadedCurrent && compare(CompareEqualToLoadedCopy) == OriginNewer; !mayResolveConflict {
-			return VerdictDiverged
+			return Decision{Verdict: VerdictDiverged}
 		}
 	}
-	return VerdictAmbiguous
+	return Decision{Verdict: VerdictAmbiguous, Marks: true}
 }
 
 // decidePatch judges an update in place. An editor that has loaded an older version writes at the offsets of that one.

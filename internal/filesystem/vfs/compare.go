@@ -18,6 +18,9 @@ const (
 	comparisonTimeout = 3 * time.Second
 	// maxComparisonCount bounds the retries of a transaction whose name keeps changing.
 	maxComparisonCount = 8
+	// An acknowledgement waits for versions that unpack to maxQuickUnpackedBytes each. It waits for up to maxUnpackedBytes
+	// only to avoid a copy, and otherwise leaves them to a review.
+	maxQuickUnpackedBytes, maxUnpackedBytes = 256 << 10, 64 << 20
 )
 
 // contentPrefix is the first size bytes of content. It is unknown if content is nil or size is negative.
@@ -45,12 +48,16 @@ type comparisonKey struct {
 type comparison struct {
 	key                 comparisonKey
 	saved, older, newer contentPrefix
+	// isQuickUnpack limits the unpacking to maxQuickUnpackedBytes, unless the bytes show the older version.
+	isQuickUnpack bool
 	// evaluate, if not nil, computes the result instead.
 	evaluate func(context.Context) comparisonResult
 }
 
 type comparisonResult struct {
 	origin conflict.Origin
+	// isUnfinished is set if isQuickUnpack has left the contents packed.
+	isUnfinished bool
 	// content, if not nil, is retained until the last attempt at the transaction has ended.
 	content *record.Content
 }
@@ -98,7 +105,7 @@ func (v *Volume) evaluateComparison(ctx context.Context, request *comparison) co
 	if request.evaluate != nil {
 		return request.evaluate(ctx)
 	}
-	return comparisonResult{origin: v.findOrigin(ctx, request)}
+	return v.compareCached(ctx, request)
 }
 
 // getOrigin returns the result of request, or an error that makes updateWithComparison get it.
@@ -109,15 +116,18 @@ func (t *transaction) getOrigin(request *comparison) (conflict.Origin, error) {
 	return conflict.OriginUnknown, request
 }
 
-// findOrigin reads only content that is on this gateway's disk. Any other shows nothing.
 func (v *Volume) findOrigin(ctx context.Context, request *comparison) conflict.Origin {
+	return v.compareCached(ctx, request).origin
+}
+
+// compareCached reads only content that is on this gateway's disk. Any other shows nothing.
+func (v *Volume) compareCached(ctx context.Context, request *comparison) comparisonResult {
 	saved, older, newer := v.openCached(ctx, request.saved), v.openCached(ctx, request.older), v.openCached(ctx, request.newer)
 	var isEqual bool
 	switch {
 	case saved == nil:
 	case newer != nil && older != nil:
-		origin, _ := conflict.CompareContents(saved, older, newer)
-		return origin
+		return v.compareDocuments(ctx, saved, older, newer, request.isQuickUnpack)
 	case newer != nil:
 		isEqual, _ = conflict.AreEqual(saved, newer)
 	case request.saved.size == request.newer.size:
@@ -125,9 +135,26 @@ func (v *Volume) findOrigin(ctx context.Context, request *comparison) conflict.O
 		isEqual = err == nil && len(hash) > 0 && bytes.Equal(hash, v.config.Cache.GetHash(request.newer.content))
 	}
 	if isEqual {
-		return conflict.OriginNewer
+		return comparisonResult{origin: conflict.OriginNewer}
 	}
-	return conflict.OriginUnknown
+	return comparisonResult{}
+}
+
+// compareDocuments is conflict.CompareContents and conflict.CompareUnpacked. Large unpacked contents take turns in memory.
+func (v *Volume) compareDocuments(ctx context.Context, saved, older, newer *io.SectionReader, isQuickUnpack bool) comparisonResult {
+	origin, _ := conflict.CompareContents(saved, older, newer)
+	origin, isOverLimit := conflict.CompareUnpacked(origin, saved, older, newer, maxQuickUnpackedBytes)
+	if isOverLimit && isQuickUnpack && origin != conflict.OriginOlder {
+		return comparisonResult{origin: origin, isUnfinished: true}
+	}
+	if isOverLimit && v.unpacking.Acquire(ctx) == nil {
+		defer v.unpacking.Release()
+		origin, _ = conflict.CompareUnpacked(origin, saved, older, newer, maxUnpackedBytes)
+	}
+	if origin == conflict.OriginLikelyNewer && v.config.Replica.FormatVersion() < namespace.FormatVersion4 { // It would leave no notice.
+		origin = conflict.OriginUnknown
+	}
+	return comparisonResult{origin: origin}
 }
 
 // openCached returns nil unless all of prefix's content can be read without the store.

@@ -17,7 +17,7 @@ import (
 func (t *transaction) overwrite(save overwrite, write func() (*record.Version, error)) (*snapshot, error) {
 	v := t.volume
 	check, err := t.checkSave(save)
-	if err == nil {
+	if check.owesNotice = check.leavesNoticeToReview(); err == nil && !check.owesNotice {
 		err = t.applyCheck(&check)
 	}
 	if err == nil {

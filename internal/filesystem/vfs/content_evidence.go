@@ -17,6 +17,9 @@ import (
 // maxAwaitedBytes is the size up to which an ambiguous save waits for the comparison of its content.
 const maxAwaitedBytes = 8 << 20
 
+// maxPredecessorBytes is the size up to which a save waits for a comparison that can only spare an auxiliary notice.
+const maxPredecessorBytes = 1 << 20
+
 func getLoadedData(loaded *record.LoadRecord) contentPrefix {
 	return contentPrefix{loaded.GetContent(), loaded.GetContent().GetSize() - loaded.GetStreamBytes()}
 }
@@ -53,6 +56,8 @@ func (t *transaction) compareSave(check *saveCheck, kind conflict.Comparison) (c
 			request.older = getData(check.draft.Base)
 		}
 		return t.getOrigin(request)
+	case conflict.ComparePredecessor:
+		return t.comparePredecessor(check, request)
 	case conflict.CompareSaveOrDefer:
 		return t.compareOrDefer(check, request)
 	case conflict.CompareWrittenRanges, conflict.CompareReadRanges, conflict.CompareReadPages:
@@ -69,8 +74,21 @@ func (t *transaction) compareSave(check *saveCheck, kind conflict.Comparison) (c
 	case conflict.CompareEqualToLastLoad:
 		request.older, request.newer = contentPrefix{}, getLoadedData(check.found.Record.Earlier)
 	}
-	if !request.isQuick() {
+	if request.isQuickUnpack = true; !request.isQuick() {
 		return conflict.OriginUnknown, nil
+	}
+	return t.getOrigin(request)
+}
+
+// comparePredecessor compares nothing while the file has the notice that the comparison could spare.
+func (t *transaction) comparePredecessor(check *saveCheck, request *comparison) (conflict.Origin, error) {
+	request.older, request.isQuickUnpack = getLoadedData(check.found.Record.GetPredecessor()), true
+	if !request.older.isKnown() || max(request.saved.size, request.older.size, request.newer.size) > maxPredecessorBytes || check.isProvisional {
+		return conflict.OriginUnknown, nil
+	}
+	isNeeded, err := t.NeedsUnprovenSaveReport(t.NewAuthor(check.client.User, check.client.GUID), t.ResolveDirectoryID(check.key.DirectoryID), check.key.Name)
+	if err != nil || !isNeeded {
+		return conflict.OriginUnknown, err
 	}
 	return t.getOrigin(request)
 }
@@ -85,11 +103,22 @@ func (t *transaction) compareOrDefer(check *saveCheck, request *comparison) (ori
 	}
 	if !request.isQuick() {
 		check.isComparisonDeferred = needsFetch || request.older.isKnown()
+		check.isReviewLocal = !needsFetch && request.older.isKnown()
 		return origin, nil
 	}
+	request.isQuickUnpack = true
 	origin, err = t.getOrigin(request)
-	check.isComparisonDeferred = needsFetch && origin == conflict.OriginUnknown
+	check.isReviewLocal = t.comparisons[request.key].isUnfinished
+	check.isComparisonDeferred = needsFetch && origin == conflict.OriginUnknown || check.isReviewLocal
 	return origin, err
+}
+
+// leavesNoticeToReview reports whether the notice for the save can wait for a review that may spare it. That commits with the
+// save, needs no store, and has the same evidence.
+func (check *saveCheck) leavesNoticeToReview() bool {
+	hasOwnRecord := check.found.isLocalAndOwn() && check.found.state == conflict.RecordBoth
+	return check.isReviewLocal && hasOwnRecord && check.Marks && check.Notice == conflict.NoticeVersion && check.rewritten == nil &&
+		!namespace.IsDisposable(check.key.Name, check.incoming)
 }
 
 // includesReplaced reports whether a comparison has shown that the save holds the changes of the replaced version.

@@ -49,6 +49,8 @@ type saveCheck struct {
 	origins map[conflict.Comparison]conflict.Origin
 	// isComparisonDeferred is set if the verdict was reached without the content, to save time.
 	isComparisonDeferred bool
+	// isReviewLocal is set if that comparison needs nothing from the store, and owesNotice if the notice then waits for it.
+	isReviewLocal, owesNotice bool
 	// rebased, if not nil, is the content to save in place of that of incoming.
 	rebased *record.Content
 }
@@ -229,7 +231,7 @@ func (v *Volume) lookUpSnapshot(view *replica.View, key namespace.Key) (*snapsho
 func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
 	v, version, evidence := t.volume, check.replaced.version, &check.evidence
 	evidence.Name = conflict.ClassifyName(check.key.Name, version)
-	evidence.IsJudgedAgain = check.isProvisional
+	evidence.IsJudgedAgain, evidence.CopiesAmbiguous = check.isProvisional, v.copiesAmbiguous(t.View, check.key)
 	evidence.IsOtherSpelling = v.replacesOtherSpelling(check)
 	if evidence.BaseEvidence, err = t.describeBase(check); err != nil {
 		return err
@@ -261,6 +263,11 @@ func (t *transaction) judgeReplacement(check *saveCheck) (err error) {
 		check.rebased, err = t.rebaseWrites(check, check.getView())
 	}
 	return err
+}
+
+// copiesAmbiguous returns conflict.Evidence.CopiesAmbiguous for the file at key.
+func (v *Volume) copiesAmbiguous(view *replica.View, key namespace.Key) bool {
+	return v.config.CopiesAmbiguousSaves != nil && v.config.CopiesAmbiguousSaves(view.GetChildPath(view.ResolveDirectoryID(key.DirectoryID), key.Name))
 }
 
 // getOriginal returns the version that the decision is about.

@@ -272,6 +272,10 @@ func locateRecord(view *replica.View, key namespace.Key, client Client, loaded *
 		loaded = proto.CloneOf(loaded)
 		loaded.Layers, loaded.HasLayers, loaded.Series = nil, false, nil
 	}
+	if loaded.Predecessor != nil {
+		loaded = proto.CloneOf(loaded)
+		loaded.Predecessor = nil
+	}
 	return &record.LocatedLoadRecord{
 		DirectoryId: key.DirectoryID, PathHash: listPathHashes(view, key.DirectoryID)[0], Name: key.Name, ClientGuid: client.GUID[:], Record: loaded,
 	}

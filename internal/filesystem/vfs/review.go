@@ -67,7 +67,7 @@ func (t *transaction) scheduleReview(check *saveCheck, saveID uint64) {
 		SaveId: saveID, DirectoryId: check.key.DirectoryID, Client: encodeClient(check.client), AwaitsRecords: awaitsRecords || isDelayed, IsDelayed: isDelayed,
 		Saved: &record.Version{Content: check.incoming.Content, Streams: check.incoming.Streams}, Replaced: check.replaced.version,
 		Record: found.Record, IsSameDevice: found.IsSameDevice, IsSameSite: found.IsSameSite, NamesReplaced: found.NamesCurrentVersion,
-		IsLockCurrent: evidence.Lock == conflict.LockCurrent, WasCurrent: check.Verdict == conflict.VerdictCurrent,
+		IsLockCurrent: evidence.Lock == conflict.LockCurrent, WasCurrent: check.Verdict == conflict.VerdictCurrent || check.owesNotice,
 	}
 	t.putReview(review)
 }
@@ -120,6 +120,10 @@ func (v *Volume) reviewSave(ctx context.Context, review *record.SaveReview) erro
 	client := decodeClient(review.Client)
 	evidence := conflict.Evidence{BaseEvidence: conflict.BaseEvidence{Record: found.state}, IsOwnSave: v.isOwnLocalSave(review.Replaced, client, found.Record)}
 	evidence.Name = conflict.ClassifyName(review.Replaced.Name, review.Replaced)
+	_ = v.read(func(view *replica.View) error { // The callback returns no error.
+		evidence.CopiesAmbiguous = v.copiesAmbiguous(view, namespace.NewKey(review.DirectoryId, review.Replaced.Name))
+		return nil
+	})
 	if review.IsLockCurrent {
 		evidence.Lock = conflict.LockCurrent
 	}

@@ -31,7 +31,7 @@ func (t *transaction) recordSave(check *saveCheck, version *record.Version, visi
 			}
 		} else {
 			saved.IsNewFile = !check.found.hasLoadedFile() && !check.evidence.KeepsOtherBytes
-			saved.Earlier = check.getEarlierRecord()
+			saved.Earlier, saved.Predecessor = check.getEarlierRecord(), check.getPredecessor()
 			saved.MayHaveSecondProgram = check.found.IsSameDevice && hasRepeatedUse(check.found.Record)
 			t.bindLock(check.key, check.client)
 		}
@@ -61,6 +61,17 @@ func hasRepeatedUse(loaded *record.LoadRecord) bool {
 	hasTwoVersions := loaded.Previous != nil || loaded.ScannedDataId != 0
 	hasVersionTwice := loaded.IsLoadedTwice || loaded.MayBeLoadedTwice || isRecordOfWholeSave(loaded) && loaded.ReaderId != 0
 	return hasTwoVersions || hasVersionTwice || mayHaveSecondProgram(loaded)
+}
+
+// getPredecessor returns the record.LoadRecord.Predecessor for after the save.
+func (check *saveCheck) getPredecessor() *record.LoadRecord {
+	if !check.found.NamesCurrentVersion || !check.found.IsSameDevice || !hasRepeatedUse(check.found.Record) {
+		return nil
+	}
+	if check.replaced == nil && namespace.IsLive(check.shown.Version) { // The save has changed nothing.
+		return check.found.Record.Predecessor
+	}
+	return &record.LoadRecord{Content: check.found.Record.Content, StreamBytes: check.found.Record.StreamBytes}
 }
 
 // getEarlierRecord returns the record.LoadRecord.Earlier for after the save.

@@ -160,6 +160,7 @@ func (t *transaction) judgeStreamWrite(check *saveCheck, write *record.StreamWri
 		return conflict.Decision{}, err
 	}
 	evidence.Name, evidence.WasJudged = conflict.ClassifyName(check.key.Name, shown), write.WasJudged
+	evidence.CopiesAmbiguous = t.volume.copiesAmbiguous(t.View, check.key)
 	evidence.KeepsOtherBytes, evidence.Patch = write.IsPartial, conflict.PatchEvidence{OverwritesData: true, IsLocked: write.IsLocked}
 	decision := conflict.Decide(evidence, func(conflict.Comparison) (origin conflict.Origin) {
 		origin, err = t.compareFileStreams(saved, shown, write.Name)

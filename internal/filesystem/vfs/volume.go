@@ -42,6 +42,8 @@ type Config struct {
 	IsStoreReachable func() bool
 	// ReserveSave, if not nil, returns how long a device must wait before it begins a save. It must not block.
 	ReserveSave func(device [16]byte) time.Duration
+	// CopiesAmbiguousSaves, if not nil, reports whether an ambiguous save of the file at path gets a conflict copy. It must not block.
+	CopiesAmbiguousSaves func(path string) bool
 	// IsIndexRebuilding reports whether the index may be older than what clients have seen. It must not block.
 	IsIndexRebuilding func() bool
 	// MayLackPeerState, if not nil, reports whether the other member of a pair may have load records that
@@ -103,6 +105,7 @@ type Volume struct {
 	removals       removalTable
 	visits         visitTable
 	reviews        reviewQueues
+	unpacking      *platform.Semaphore
 	branchTimers   *timerQueue[*branch]
 	draftsByClient draftIndex
 	// heldDirectoryIDs has the directory that is held for each draft. Only checkDraft uses it.
@@ -142,6 +145,7 @@ func New(config Config) (*Volume, error) {
 	v := &Volume{
 		config:           config,
 		unrecoveredSaves: newTimerQueue[interruptedSave](config.Runtime, openfile.IdleInterval),
+		unpacking:        platform.NewSemaphore(config.Runtime, 1),
 		heldDirectoryIDs: map[*branch]uint64{},
 		draftsByClient:   draftIndex{branches: map[Client][]*branch{}},
 		deletedFiles:     deletedFileTable{expiries: newTimerQueue[*deletedFile](config.Runtime, savestep.RecreateTimeout), byKey: map[namespace.Key]*deletedFile{}},

@@ -15,6 +15,10 @@ type Directory struct {
 	// off by default because a forgotten window then keeps other offices out. Turn it on where two edits cannot be merged, as
 	// with drawings. See journal/presence.md.
 	ShareModesBetweenOffices bool `toml:"share_modes_between_offices"`
+	// CopyAmbiguousSaves gives a conflict copy in place of each "possibly overwritten" notice. It is off by default because
+	// turn-taking then makes needless copies, and Git breaks. Turn it on where an edit must never be only in history. See
+	// journal/unpacked-content.md.
+	CopyAmbiguousSaves bool `toml:"copy_ambiguous_saves"`
 }
 
 // Directories is the [[directories]] tables.

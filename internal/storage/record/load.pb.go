@@ -95,8 +95,10 @@ type LoadRecord struct {
 	MayBeLoadedTwice bool `protobuf:"varint,88,opt,name=may_be_loaded_twice,json=mayBeLoadedTwice,proto3" json:"may_be_loaded_twice,omitempty"`
 	// The device has saved the version, and another of its programs may have an earlier one. It needs less evidence than earlier.
 	MayHaveSecondProgram bool `protobuf:"varint,90,opt,name=may_have_second_program,json=mayHaveSecondProgram,proto3" json:"may_have_second_program,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// With may_have_second_program: the content and stream_bytes of the version that this save has replaced.
+	Predecessor   *LoadRecord `protobuf:"bytes,110,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoadRecord) Reset() {
@@ -386,6 +388,13 @@ func (x *LoadRecord) GetMayHaveSecondProgram() bool {
 		return x.MayHaveSecondProgram
 	}
 	return false
+}
+
+func (x *LoadRecord) GetPredecessor() *LoadRecord {
+	if x != nil {
+		return x.Predecessor
+	}
+	return nil
 }
 
 // ViewLayer holds ranges in which a device has the bytes of content, and not those that it has loaded.
@@ -957,7 +966,7 @@ var File_load_proto protoreflect.FileDescriptor
 const file_load_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xe5\v\n" +
+	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xa2\f\n" +
 	"\n" +
 	"LoadRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
@@ -1001,7 +1010,8 @@ const file_load_proto_rawDesc = "" +
 	"moved_from\x18U \x01(\v2\x17.sitefs.record.FileNameR\tmovedFrom\x12)\n" +
 	"\x10deferred_verdict\x18V \x01(\rR\x0fdeferredVerdict\x12-\n" +
 	"\x13may_be_loaded_twice\x18X \x01(\bR\x10mayBeLoadedTwice\x125\n" +
-	"\x17may_have_second_program\x18Z \x01(\bR\x14mayHaveSecondProgramJ\x04\b\x03\x10\x04\"\x8b\x01\n" +
+	"\x17may_have_second_program\x18Z \x01(\bR\x14mayHaveSecondProgram\x12;\n" +
+	"\vpredecessor\x18n \x01(\v2\x19.sitefs.record.LoadRecordR\vpredecessorJ\x04\b\x03\x10\x04\"\x8b\x01\n" +
 	"\tViewLayer\x120\n" +
 	"\acontent\x18\x01 \x01(\v2\x16.sitefs.record.ContentR\acontent\x12\x1b\n" +
 	"\tdata_size\x18\x02 \x01(\x03R\bdataSize\x12\x16\n" +
@@ -1079,16 +1089,17 @@ var file_load_proto_depIdxs = []int32{
 	1,  // 4: sitefs.record.LoadRecord.layers:type_name -> sitefs.record.ViewLayer
 	2,  // 5: sitefs.record.LoadRecord.series:type_name -> sitefs.record.WriteSeries
 	11, // 6: sitefs.record.LoadRecord.moved_from:type_name -> sitefs.record.FileName
-	10, // 7: sitefs.record.ViewLayer.content:type_name -> sitefs.record.Content
-	12, // 8: sitefs.record.WriteSeries.base:type_name -> sitefs.record.Version
-	11, // 9: sitefs.record.DocumentNames.names:type_name -> sitefs.record.FileName
-	0,  // 10: sitefs.record.LocatedLoadRecord.record:type_name -> sitefs.record.LoadRecord
-	6,  // 11: sitefs.record.LoadBatch.records:type_name -> sitefs.record.LocatedLoadRecord
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	0,  // 7: sitefs.record.LoadRecord.predecessor:type_name -> sitefs.record.LoadRecord
+	10, // 8: sitefs.record.ViewLayer.content:type_name -> sitefs.record.Content
+	12, // 9: sitefs.record.WriteSeries.base:type_name -> sitefs.record.Version
+	11, // 10: sitefs.record.DocumentNames.names:type_name -> sitefs.record.FileName
+	0,  // 11: sitefs.record.LocatedLoadRecord.record:type_name -> sitefs.record.LoadRecord
+	6,  // 12: sitefs.record.LoadBatch.records:type_name -> sitefs.record.LocatedLoadRecord
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_load_proto_init() }

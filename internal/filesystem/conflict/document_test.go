@@ -1,0 +1,61 @@
+package conflict
+
+import (
+	"archive/zip"
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// packDocument returns a text document with the given paragraphs after 40 that never change.
+func packDocument(author string, paragraphs ...string) *io.SectionReader {
+	var output bytes.Buffer
+	archive := zip.NewWriter(&output)
+	var body strings.Builder
+	for index := range 40 {
+		fmt.Fprintf(&body, "<p>Paragraph %d of the specification</p>", index*index)
+	}
+	body.WriteString("<p>" + strings.Join(paragraphs, "</p><p>") + "</p></body></document>")
+	for member := range slices.Chunk([]string{"meta.xml", "<dc:creator>" + author + "</dc:creator>", "content.xml", body.String()}, 2) {
+		writer, _ := archive.Create(member[0])
+		_, _ = io.WriteString(writer, member[1])
+	}
+	_ = archive.Close()
+	return openBytes(output.Bytes())
+}
+
+func TestCompareUnpacked(t *testing.T) {
+	const walls, roof, doors = "The walls are of concrete, 200 mm thick", "The roof is of timber and has a pitch", "All doors on the ground floor are of steel"
+	thickerWalls, thinnerWalls := strings.Replace(walls, "200", "300", 1), strings.Replace(walls, "200", "100", 1)
+	const stairs = "The stairs lead from the entrance hall to a gallery on each upper level. Their treads are 280 mm deep, and their railings are of oak"
+	older := packDocument("alice", walls, roof)
+	for name, test := range map[string]struct {
+		newer, saved []string
+		// expected is OriginOlder if the origin that the packed bytes show must stand.
+		expected Origin
+	}{
+		"a turn":                             {[]string{thickerWalls, roof}, []string{thickerWalls, roof, doors}, OriginNewer},
+		"a turn after a deletion":            {[]string{roof}, []string{roof, doors}, OriginNewer},
+		"a turn that continues an insertion": {[]string{walls, roof, doors}, []string{walls, roof, doors + " and glass"}, OriginUnknown},
+		"and a long insertion":               {[]string{walls, roof, stairs}, []string{walls, roof, stairs + " and glass"}, OriginLikelyNewer},
+		"a turn after a save without edits":  {[]string{walls, roof}, []string{walls, roof, doors}, OriginLikelyNewer},
+		"a stale save":                       {[]string{thickerWalls, roof}, []string{walls, roof, doors}, OriginOlder},
+		"a stale save after a deletion":      {[]string{roof}, []string{walls, roof, doors}, OriginOlder},
+		"two edits of one value":             {[]string{thickerWalls, roof}, []string{thinnerWalls, roof}, OriginOlder},
+		"an equal edit beside a lost one":    {[]string{thickerWalls, roof, doors}, []string{walls, roof, doors}, OriginOlder},
+		"an equal edit beside a rival one":   {[]string{thickerWalls, roof, doors}, []string{thinnerWalls, roof, doors}, OriginOlder},
+	} {
+		saved, newer := packDocument("alice", test.saved...), packDocument("bob", test.newer...)
+		origin, isOverLimit := CompareUnpacked(OriginOlder, saved, older, newer, 1<<20)
+		assert.Equal(t, []any{test.expected, false}, []any{origin, isOverLimit}, name)
+		origin, _ = CompareUnpacked(OriginUnknown, saved, older, newer, 1<<20)
+		assert.NotEqual(t, OriginOlder, origin, name)
+		origin, isOverLimit = CompareUnpacked(OriginOlder, saved, older, newer, 1000)
+		assert.Equal(t, []any{OriginOlder, true}, []any{origin, isOverLimit}, name)
+	}
+}
