@@ -56,13 +56,8 @@ func Encode(object, base []byte) []byte {
 	if err != nil || !haveCommonSample(content, base) {
 		return nil
 	}
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderDictRaw(0, base), zstd.WithEncoderLevel(zstd.SpeedBetterCompression),
-		zstd.WithWindowSize(2*MaxContentBytes), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false))
-	if err != nil {
-		return nil
-	}
 	sum := sha256.Sum256(object)
-	if encoded := encoder.EncodeAll(content, append(sum[:], object[:len(object)-len(payload)]...)); len(encoded) < len(object)/2 {
+	if encoded, err := appendDifference(append(sum[:], object[:len(object)-len(payload)]...), content, base); err == nil && len(encoded) < len(object)/2 {
 		return encoded
 	}
 	return nil

@@ -57,7 +57,7 @@ func generateInsertion(sizeBytes int) (base, edited []byte) {
 
 func TestSmallEditNeedsATenthOfTheObject(t *testing.T) {
 	for name, generate := range map[string]func(int) ([]byte, []byte){"text": generateText, "insertion": generateInsertion} {
-		for _, sizeBytes := range []int{100 << 10, 300 << 10, 1000 << 10} {
+		for _, sizeBytes := range []int{100 << 10, 128 << 10, 300 << 10, 512 << 10, 1000 << 10} {
 			base, edited := generate(sizeBytes)
 			object := encodeObject(edited, base)
 			encoded := Encode(object, base)
