@@ -56,6 +56,8 @@ type ClientConfig struct {
 	ShowEarlyOutcomes func(context.Context, []*record.Entry) error
 	// ReadCached, if set, returns the bytes of stored content, or nil if they are not all cached.
 	ReadCached func(context.Context, *record.Content) []byte
+	// FindDeltaBase, if set, returns a stored content that equals or resembles that of a manifest, or nil.
+	FindDeltaBase func(*record.Manifest) *record.Content
 	// OnMissingPacks, if set, is called before a commit fails because it names collected packs.
 	OnMissingPacks func(packIDs [][]byte)
 	// Recovery may be nil.

@@ -50,13 +50,13 @@ func (c *Client) CommitChain(ctx context.Context, puts ...EntryPut) (decidedCoun
 // commitChain is CommitChain after delegationCount sequencer sessions have been tried.
 func (c *Client) commitChain(ctx context.Context, puts []EntryPut, delegationCount int) (decidedCount int, err error) {
 	pending := &chain{index: c.config.Index, puts: puts}
-	for _, put := range puts {
+	for index, put := range puts {
 		header, err := put.decodeHeader()
 		if err != nil {
 			return 0, err
 		}
 		pending.headers = append(pending.headers, header)
-		pending.deltas = append(pending.deltas, c.encodeDelta(ctx, put, header))
+		pending.deltas = append(pending.deltas, c.encodeDelta(ctx, pending, index))
 		c.markDirectoryUsed(put)
 	}
 	if err := c.checkPacks(ctx, pending); err != nil {
@@ -82,7 +82,7 @@ func (c *Client) commitChain(ctx context.Context, puts []EntryPut, delegationCou
 			if err := c.commitDirectly(ctx, pending, s == nil && delegationCount < maxDelegations); err != nil {
 				return pending.decidedCount, err
 			}
-		} else if isSessionAtFault := c.delegateCommit(ctx, s, pending); !isSessionAtFault && !pending.dropDeltas() {
+		} else if isSessionAtFault := c.delegateCommit(ctx, s, pending); !isSessionAtFault && !pending.sendWhole() {
 			delegationCount = maxDelegations
 		}
 	}
@@ -94,11 +94,13 @@ type chain struct {
 	index           Index
 	puts            []EntryPut
 	headers         []*record.EntryHeader
-	deltas          [][]byte // Nil for a put that is sent whole.
+	deltas          []putDelta // Empty for a put that is sent whole.
 	decidedCount    int
 	hasLost         bool
 	hasCheckedPacks bool
 	err             error
+	// hasNamedPuts is set if a commit has only named a put, and isSentWhole once none may.
+	hasNamedPuts, isSentWhole bool
 	// leaveWindow gives up the chain's part of the commit window.
 	leaveWindow func()
 }
@@ -181,7 +183,8 @@ func (c *Client) AnnounceIntent(intent *record.Intent) {
 func (c *Client) newCommit(pending *chain) *feedpb.Commit {
 	commit := &feedpb.Commit{Position: c.config.State.Position()}
 	for index, put := range pending.getRemaining() {
-		message := &feedpb.Put{Intent: put.Intent, Delta: pending.deltas[pending.decidedCount+index], CopiedContents: put.CopiedContents}
+		encoded := pending.deltas[pending.decidedCount+index]
+		message := &feedpb.Put{Intent: put.Intent, Delta: encoded.data, DeltaBase: encoded.base, CopiedContents: put.CopiedContents}
 		if message.Delta == nil {
 			message.Object = put.Object
 		}
@@ -201,6 +204,8 @@ func (c *Client) delegateCommit(ctx context.Context, s *session, pending *chain)
 		commit.IsBackground = true
 		ctx = priority.AddWork(ctx, priority.BackgroundBytes)
 	}
+	hasLostCarrier, endCommit := c.omitSentPuts(s, pending, commit)
+	defer endCommit()
 	c.counters.delegatedPuts.Add(uint64(len(puts)))
 	c.mu.Lock()
 	s.failedCommits[commit.Id] = false
@@ -221,7 +226,7 @@ func (c *Client) delegateCommit(ctx context.Context, s *session, pending *chain)
 			c.failCommit(s, commit.Id)
 		}
 	})
-	isInDoubt := withLock(&c.mu, func() bool { return s.isAbandoned || s.failedCommits[commit.Id] })
+	isInDoubt := withLock(&c.mu, func() bool { return s.isAbandoned || s.failedCommits[commit.Id] || hasLostCarrier() })
 	_ = c.commitWaiters.WaitUntil(ctx, func() bool { return pending.isDone() || isInDoubt() })
 	if pending.isDone() {
 		s.doneCommitCount.Add(1)

@@ -74,22 +74,23 @@ func (s *Sequencer) receiveCommits(ctx context.Context, p *peer, gateway *stream
 		if err := gateway.receive(commit); err != nil {
 			return err
 		}
+		repeatedIDs := takeRepeatedPuts(commit)
 		var puts []EntryPut
 		for _, put := range commit.Puts {
 			puts = append(puts, EntryPut{
-				Intent: put.Intent, Key: getIntentKey(put.Intent).ObjectKey(), Object: put.Object, delta: put.Delta,
+				Intent: put.Intent, Key: getIntentKey(put.Intent).ObjectKey(), Object: put.Object, delta: putDelta{put.Delta, put.DeltaBase},
 				CopiedContents: put.CopiedContents, PendingPackIDs: put.PendingPackIds, IsBackground: commit.IsBackground,
 			})
 		}
 		sizeBytes := int64(minCommitBytes + sumObjectBytes(puts))
 		for _, put := range puts {
-			if len(put.delta) > 0 {
+			if len(put.delta.data) > 0 {
 				sizeBytes += delta.MaxContentBytes
 			}
 		}
 		activeBytes.Add(sizeBytes)
 		s.runtime.Go(func() {
-			if err := s.executeCommit(ctx, p, puts, commit.Position); err != nil && ctx.Err() == nil && commit.Id != 0 {
+			if err := s.executeCommit(ctx, p, repeatedIDs, puts, commit.Position); err != nil && ctx.Err() == nil && commit.Id != 0 {
 				s.counters.failedCommits.Add(1)
 				s.logger.Info("returning a commit to its gateway", "site", p.site, "error", err)
 				_ = gateway.send(ctx, &feedpb.Delivery{FailedCommitId: commit.Id})
@@ -103,20 +104,17 @@ func (s *Sequencer) receiveCommits(ctx context.Context, p *peer, gateway *stream
 	}
 }
 
-// executeCommit sequences the intents, makes the puts in order and queues their outcomes. The
-// gateway learns of success from the feed.
-func (s *Sequencer) executeCommit(ctx context.Context, p *peer, puts []EntryPut, senderPosition uint64) error {
+// executeCommit sequences the intents, makes the puts in order and queues their outcomes, once the puts of
+// repeatedIDs have won. The gateway learns of success from the feed.
+func (s *Sequencer) executeCommit(ctx context.Context, p *peer, repeatedIDs []putID, puts []EntryPut, senderPosition uint64) error {
 	headers, intents := make([]*record.EntryHeader, len(puts)), make([]*record.Intent, len(puts))
 	commitCtx, cancel := s.runtime.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	for index := range puts {
-		put := &puts[index]
+	if err := s.decodeDeltas(commitCtx, puts); err != nil {
+		return err
+	}
+	for index, put := range puts {
 		var err error
-		if len(put.delta) > 0 {
-			if put.Object, err = s.decodeDelta(commitCtx, put.delta); err != nil {
-				return err
-			}
-		}
 		if headers[index], err = put.decodeHeader(); err != nil {
 			return err
 		}
@@ -132,11 +130,15 @@ func (s *Sequencer) executeCommit(ctx context.Context, p *peer, puts []EntryPut,
 			s.pushObject(ctx, p, put, headers[index])
 		}
 	}
+	if haveWon, err := s.waitForPuts(commitCtx, p, repeatedIDs); !haveWon {
+		return err
+	}
 	for index, put := range puts {
 		if err := s.waitForPacks(commitCtx, p, put.PendingPackIDs); err != nil {
 			return err
 		}
 		shared, isOwner := s.claimPut(put, headers[index])
+		p.putClaimed.Broadcast()
 		if isOwner {
 			shared.hasWon, shared.outcome, shared.err = s.executePut(commitCtx, p, put, headers[index], receipts[index], senderPosition)
 			shared.isDone.Store(true)

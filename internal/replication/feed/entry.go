@@ -35,7 +35,7 @@ type EntryPut struct {
 	IsBackground bool
 
 	// delta is what a sequencer has received instead of Object.
-	delta []byte
+	delta putDelta
 }
 
 func getIntentKey(intent *record.Intent) namespace.Key {

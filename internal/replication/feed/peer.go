@@ -18,7 +18,9 @@ type peer struct {
 	site      string
 	streams   [streamCount]*stream
 	// wakeUp is broadcast when there may be something to send on the control stream.
-	wakeUp       *platform.Signal
+	wakeUp *platform.Signal
+	// putClaimed is broadcast when a commit of the gateway has reached one of its puts.
+	putClaimed   *platform.Signal
 	requestTime  time.Time
 	isSubscribed bool
 	// needsResponse is set by a heartbeat.
@@ -91,7 +93,7 @@ func (s *Sequencer) attachStream(hello *feedpb.Hello, gateway *stream) (*peer, e
 		index, s.peers = len(s.peers), append(s.peers, &peer{
 			sessionID: hello.SessionId, site: hello.Site, wakeUp: platform.NewSignal(s.runtime), requestTime: s.runtime.Now(),
 			interests: recentMap[uint64, time.Time]{capacity: 2 * interestCapacity}, unopened: recentMap[uint64, unopenedVersions]{capacity: interestCapacity},
-			pushedPacks: recentMap[string, uint64]{capacity: pushedPackCapacity},
+			pushedPacks: recentMap[string, uint64]{capacity: pushedPackCapacity}, putClaimed: platform.NewSignal(s.runtime),
 		})
 	}
 	p := s.peers[index]
@@ -209,6 +211,6 @@ func (s *Sequencer) buildResponse(p *peer) *feedpb.Response {
 	isHeard := isWithin(s.runtime, p.requestTime, s.tuning.getFailoverTimeout())
 	return &feedpb.Response{
 		SequencerId: s.appender.id, Position: position, IsHealthy: isHealthy && isHeard, Batches: batches, IsStoreSlow: s.appender.latency.isSlow(),
-		EarlyOutcomes: earlyOutcomes,
+		EarlyOutcomes: earlyOutcomes, AcceptsReferences: true,
 	}
 }

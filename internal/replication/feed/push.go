@@ -23,6 +23,10 @@ const (
 // that use its file. That need not wait for the put, because content is addressed by hash.
 func (s *Sequencer) pushObject(ctx context.Context, origin *peer, put EntryPut, header *record.EntryHeader) {
 	keyInterest, directoryInterest := hashInterest(put.Key), hashInterest(path.Dir(put.Key))
+	baseInterest := keyInterest
+	if base := put.delta.base; base != nil {
+		baseInterest = hashInterest(base.GetLocation().GetKey())
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	limitBytes := maxQueuedPushBytes
@@ -33,15 +37,18 @@ func (s *Sequencer) pushObject(ctx context.Context, origin *peer, put EntryPut, 
 	for _, p := range s.peers {
 		usesKey := s.hasInterest(p, keyInterest, fileInterestAge)
 		usesDirectory := !put.IsBackground && s.hasInterest(p, directoryInterest, directoryInterestAge)
-		if p == origin || p.streams[objectStream] == nil || !usesKey && !usesDirectory || !p.acceptsVersion(keyInterest) {
+		usesBase := len(put.delta.data) > 0 && s.hasInterest(p, baseInterest, fileInterestAge)
+		// A site that uses the source of a Save As gets the difference now, since a later read would fetch the whole.
+		isInterested := usesKey || usesDirectory || usesBase && !put.IsBackground
+		if p == origin || p.streams[objectStream] == nil || !isInterested || !p.acceptsVersion(keyInterest) {
 			continue
 		}
 		if p.countPushedVersion(keyInterest, header.GetHead()); len(put.Object) > maxPushedObjectBytes { // Only its packs are pushed.
 			continue
 		}
 		delivery := &feedpb.Delivery{EntryObject: put.Object}
-		if usesKey && len(put.delta) > 0 {
-			delivery = &feedpb.Delivery{EntryDelta: put.delta}
+		if usesBase {
+			delivery = &feedpb.Delivery{EntryDelta: put.delta.data, DeltaBase: put.delta.base}
 		}
 		if p.pushBytes+proto.Size(delivery) > limitBytes {
 			s.counters.droppedPushes.Add(1)
@@ -72,7 +79,7 @@ func (s *Sequencer) startPush(ctx context.Context, p *peer, delivery *feedpb.Del
 func (c *Client) acceptEntry(delivery *feedpb.Delivery) {
 	object := delivery.GetEntryObject()
 	if len(delivery.GetEntryDelta()) > 0 {
-		object = c.decodePushedDelta(context.Background(), delivery.EntryDelta)
+		object = c.decodePushedDelta(context.Background(), putDelta{delivery.EntryDelta, delivery.DeltaBase})
 	}
 	if len(object) == 0 || c.config.OnEntryObject == nil {
 		return

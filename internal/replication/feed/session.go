@@ -42,6 +42,9 @@ type session struct {
 	unsentPacks     []*feedpb.Pack
 	// failedCommits has an entry for each commit in flight, which is true once it has failed.
 	failedCommits map[uint64]bool
+	// sentPuts has the commit in flight that carries each put.
+	sentPuts          map[putID]*sentCommit
+	acceptsReferences bool
 }
 
 // maintainSession keeps a session with one sequencer, whether or not it is the active one.
@@ -64,7 +67,7 @@ func (c *Client) maintainSession(ctx context.Context, index int) error {
 func (c *Client) runSession(ctx context.Context, index int) (wasHealthy bool, err error) {
 	ctx, cancel := c.runtime.WithCancel(ctx)
 	defer cancel()
-	s := &session{index: index, close: cancel, isAbandoned: true, isHeartbeatDue: true, failedCommits: map[uint64]bool{}}
+	s := &session{index: index, close: cancel, isAbandoned: true, isHeartbeatDue: true, failedCommits: map[uint64]bool{}, sentPuts: map[putID]*sentCommit{}}
 	if err := c.dialStreams(ctx, s); err != nil {
 		return false, err
 	}
@@ -171,6 +174,7 @@ func (c *Client) receiveResponses(s *session) error {
 			}
 			s.healthyTime = s.responseTime
 		}
+		s.acceptsReferences = response.AcceptsReferences
 		hasChanged := s.isHealthy != response.IsHealthy
 		s.isHealthy, s.isStoreSlow = response.IsHealthy, response.IsStoreSlow
 		c.mu.Unlock()

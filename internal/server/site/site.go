@@ -191,7 +191,7 @@ func (s *Site) openSynchronization() {
 			c.Logger.Warn("pushed content was not cached", "error", err)
 		}
 	}
-	c.Feed.Packs, c.Feed.ReadCached = s.Cache, s.Cache.ReadCached
+	c.Feed.Packs, c.Feed.ReadCached, c.Feed.FindDeltaBase = s.Cache, s.Cache.ReadCached, s.Cache.FindDeltaBase
 	c.Feed.OnMissingPacks, c.Feed.Recovery = s.Cache.ForgetPacks, feedRecovery{s}
 	s.Feed = feed.NewClient(c.Feed)
 	c.Maintenance.Runtime, c.Maintenance.Logger, c.Maintenance.Site = c.Runtime, c.Logger, c.Name

@@ -1,5 +1,5 @@
-// Package delta encodes the entry object of a small file as its difference from the previous version, which the
-// other end of a link has. The bucket always holds whole objects. It performs no I/O.
+// Package delta encodes the entry object of a small file as its difference from the previous version or a similar
+// file, which the other end of a link has. The bucket always holds whole objects. It performs no I/O.
 package delta
 
 import (
@@ -26,18 +26,13 @@ const (
 // A delta is the SHA-256 of the object, its header frame, and a Zstandard frame of its only content, with the
 // base as the raw dictionary.
 
-// IsApplicable reports whether the payload of header is one content that might have a delta against its parent's.
+// IsApplicable reports whether the payload of header is one content that is worth an attempt to encode it.
 func IsApplicable(header *record.EntryHeader) bool {
-	base := header.Parent.GetContent()
-	hasInlineBase := base.GetSize() > 0 && base.Size <= MaxContentBytes && base.Location != nil && !base.Location.IsAdopted
-	if !hasInlineBase || len(header.Manifests) != 1 || header.Manifests[0].Size > MaxContentBytes {
+	if !HasInlineContent(header) {
 		return false
 	}
 	var payloadBytes int64
 	for _, chunk := range header.Manifests[0].Chunks {
-		if len(chunk.PackId) > 0 {
-			return false
-		}
 		payloadBytes += chunk.StoredSize
 	}
 	return payloadBytes >= MinPayloadBytes
@@ -73,7 +68,7 @@ func haveCommonSample(content, base []byte) bool {
 	return false
 }
 
-// DecodeHeader returns the header of a delta's object. The base is the content of its parent.
+// DecodeHeader returns the header of a delta's object.
 func DecodeHeader(encoded []byte) (*record.EntryHeader, error) {
 	header, _, err := splitDelta(encoded)
 	return header, err
@@ -84,8 +79,8 @@ func splitDelta(encoded []byte) (header *record.EntryHeader, headerEnd int64, er
 	if err != nil {
 		return nil, 0, err
 	}
-	if !IsApplicable(header) {
-		return nil, 0, fmt.Errorf("the header of a delta has no inline content and base: %w", record.ErrCorrupt)
+	if !HasInlineContent(header) {
+		return nil, 0, fmt.Errorf("the header of a delta has no inline content: %w", record.ErrCorrupt)
 	}
 	return header, sha256.Size + headerBytes, chunker.ValidateManifest(header.Manifests[0])
 }
@@ -96,13 +91,8 @@ func Decode(encoded, base []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	decoder, err := zstd.NewReader(nil, zstd.WithDecoderDictRaw(0, base), zstd.WithDecoderMaxMemory(2*MaxContentBytes), zstd.WithDecoderConcurrency(1))
-	if err != nil {
-		return nil, err
-	}
-	defer decoder.Close()
 	manifest := header.Manifests[0]
-	content, err := decoder.DecodeAll(encoded[headerEnd:], nil)
+	content, err := decodeContent(encoded[headerEnd:], base)
 	if err != nil || int64(len(content)) != manifest.Size {
 		return nil, fmt.Errorf("a delta gives %d bytes, expected %d: %w", len(content), manifest.Size, record.ErrCorrupt)
 	}
@@ -118,6 +108,19 @@ func Decode(encoded, base []byte) ([]byte, error) {
 		return nil, fmt.Errorf("a delta gives hash %x, expected %x: %w", sum, encoded[:sha256.Size], record.ErrCorrupt)
 	}
 	return object, nil
+}
+
+// decodeContent returns base itself if frame is empty.
+func decodeContent(frame, base []byte) ([]byte, error) {
+	if len(frame) == 0 {
+		return base, nil
+	}
+	decoder, err := zstd.NewReader(nil, zstd.WithDecoderDictRaw(0, base), zstd.WithDecoderMaxMemory(2*MaxContentBytes), zstd.WithDecoderConcurrency(1))
+	if err != nil {
+		return nil, err
+	}
+	defer decoder.Close()
+	return decoder.DecodeAll(frame, nil)
 }
 
 // ReadInlineContent returns the verified bytes of manifest, whose chunks are in payload.

@@ -416,6 +416,8 @@ type Response struct {
 	Refusal string `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The sequencer's latest store requests have each taken most of a second or more.
 	IsStoreSlow bool `protobuf:"varint,10,opt,name=is_store_slow,json=isStoreSlow,proto3" json:"is_store_slow,omitempty"`
+	// The sequencer knows Put.repeated_nonce and Put.delta_base.
+	AcceptsReferences bool `protobuf:"varint,30,opt,name=accepts_references,json=acceptsReferences,proto3" json:"accepts_references,omitempty"`
 	// The results of puts that have succeeded, and that the feed may lack so far. The sequence of each is the position
 	// that a site must have applied to show it. Each follows those of its predecessors.
 	EarlyOutcomes []*record.Entry `protobuf:"bytes,11,rep,name=early_outcomes,json=earlyOutcomes,proto3" json:"early_outcomes,omitempty"`
@@ -491,6 +493,13 @@ func (x *Response) GetRefusal() string {
 func (x *Response) GetIsStoreSlow() bool {
 	if x != nil {
 		return x.IsStoreSlow
+	}
+	return false
+}
+
+func (x *Response) GetAcceptsReferences() bool {
+	if x != nil {
+		return x.AcceptsReferences
 	}
 	return false
 }
@@ -585,7 +594,11 @@ type Put struct {
 	// Packs that object names, and that may not be stored yet. They were sent to the gateway's relay.
 	PendingPackIds [][]byte `protobuf:"bytes,4,rep,name=pending_pack_ids,json=pendingPackIds,proto3" json:"pending_pack_ids,omitempty"`
 	// Set instead of object. See package delta.
-	Delta         []byte `protobuf:"bytes,5,opt,name=delta,proto3" json:"delta,omitempty"`
+	Delta []byte `protobuf:"bytes,5,opt,name=delta,proto3" json:"delta,omitempty"`
+	// The base of delta, unless that is the content of the header's parent.
+	DeltaBase *record.Content `protobuf:"bytes,30,opt,name=delta_base,json=deltaBase,proto3" json:"delta_base,omitempty"`
+	// Set instead of object if another commit of the session has the put, whose header has this nonce. Such puts come first.
+	RepeatedNonce uint64 `protobuf:"fixed64,31,opt,name=repeated_nonce,json=repeatedNonce,proto3" json:"repeated_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -655,6 +668,20 @@ func (x *Put) GetDelta() []byte {
 	return nil
 }
 
+func (x *Put) GetDeltaBase() *record.Content {
+	if x != nil {
+		return x.DeltaBase
+	}
+	return nil
+}
+
+func (x *Put) GetRepeatedNonce() uint64 {
+	if x != nil {
+		return x.RepeatedNonce
+	}
+	return 0
+}
+
 // Delivery is a message from the sequencer on the object stream.
 type Delivery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -665,7 +692,9 @@ type Delivery struct {
 	// A pack that was pushed when its file had another name.
 	RenamedPack *Pack `protobuf:"bytes,3,opt,name=renamed_pack,json=renamedPack,proto3" json:"renamed_pack,omitempty"`
 	// Set instead of entry_object.
-	EntryDelta    []byte `protobuf:"bytes,4,opt,name=entry_delta,json=entryDelta,proto3" json:"entry_delta,omitempty"`
+	EntryDelta []byte `protobuf:"bytes,4,opt,name=entry_delta,json=entryDelta,proto3" json:"entry_delta,omitempty"`
+	// As in Put.
+	DeltaBase     *record.Content `protobuf:"bytes,30,opt,name=delta_base,json=deltaBase,proto3" json:"delta_base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -728,6 +757,13 @@ func (x *Delivery) GetEntryDelta() []byte {
 	return nil
 }
 
+func (x *Delivery) GetDeltaBase() *record.Content {
+	if x != nil {
+		return x.DeltaBase
+	}
+	return nil
+}
+
 var File_protocol_proto protoreflect.FileDescriptor
 
 const file_protocol_proto_rawDesc = "" +
@@ -768,7 +804,7 @@ const file_protocol_proto_rawDesc = "" +
 	"\n" +
 	"work_bytes\x18\x05 \x01(\x03R\tworkBytes\x12\x1b\n" +
 	"\tis_stored\x18\x06 \x01(\bR\bisStored\x12)\n" +
-	"\x10target_interests\x18\a \x03(\x06R\x0ftargetInterests\"\xfd\x01\n" +
+	"\x10target_interests\x18\a \x03(\x06R\x0ftargetInterests\"\xac\x02\n" +
 	"\bResponse\x12!\n" +
 	"\fsequencer_id\x18\x01 \x01(\x06R\vsequencerId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1d\n" +
@@ -777,26 +813,32 @@ const file_protocol_proto_rawDesc = "" +
 	"\abatches\x18\x04 \x03(\fR\abatches\x12\x18\n" +
 	"\arefusal\x18\x05 \x01(\tR\arefusal\x12\"\n" +
 	"\ris_store_slow\x18\n" +
-	" \x01(\bR\visStoreSlow\x12;\n" +
+	" \x01(\bR\visStoreSlow\x12-\n" +
+	"\x12accepts_references\x18\x1e \x01(\bR\x11acceptsReferences\x12;\n" +
 	"\x0eearly_outcomes\x18\v \x03(\v2\x14.sitefs.record.EntryR\rearlyOutcomes\"\x7f\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
 	"\x04puts\x18\x02 \x03(\v2\x10.sitefs.feed.PutR\x04puts\x12\x1a\n" +
 	"\bposition\x18\n" +
 	" \x01(\x04R\bposition\x12#\n" +
-	"\ris_background\x18\x03 \x01(\bR\fisBackground\"\xcd\x01\n" +
+	"\ris_background\x18\x03 \x01(\bR\fisBackground\"\xab\x02\n" +
 	"\x03Put\x12-\n" +
 	"\x06intent\x18\x01 \x01(\v2\x15.sitefs.record.IntentR\x06intent\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\fR\x06object\x12?\n" +
 	"\x0fcopied_contents\x18\x03 \x03(\v2\x16.sitefs.record.ContentR\x0ecopiedContents\x12(\n" +
 	"\x10pending_pack_ids\x18\x04 \x03(\fR\x0ependingPackIds\x12\x14\n" +
-	"\x05delta\x18\x05 \x01(\fR\x05delta\"\xae\x01\n" +
+	"\x05delta\x18\x05 \x01(\fR\x05delta\x125\n" +
+	"\n" +
+	"delta_base\x18\x1e \x01(\v2\x16.sitefs.record.ContentR\tdeltaBase\x12%\n" +
+	"\x0erepeated_nonce\x18\x1f \x01(\x06R\rrepeatedNonce\"\xe5\x01\n" +
 	"\bDelivery\x12!\n" +
 	"\fentry_object\x18\x01 \x01(\fR\ventryObject\x12(\n" +
 	"\x10failed_commit_id\x18\x02 \x01(\x06R\x0efailedCommitId\x124\n" +
 	"\frenamed_pack\x18\x03 \x01(\v2\x11.sitefs.feed.PackR\vrenamedPack\x12\x1f\n" +
 	"\ventry_delta\x18\x04 \x01(\fR\n" +
-	"entryDeltaB)Z'sitefs/internal/replication/feed/feedpbb\x06proto3"
+	"entryDelta\x125\n" +
+	"\n" +
+	"delta_base\x18\x1e \x01(\v2\x16.sitefs.record.ContentR\tdeltaBaseB)Z'sitefs/internal/replication/feed/feedpbb\x06proto3"
 
 var (
 	file_protocol_proto_rawDescOnce sync.Once
@@ -836,12 +878,14 @@ var file_protocol_proto_depIdxs = []int32{
 	6,  // 6: sitefs.feed.Commit.puts:type_name -> sitefs.feed.Put
 	9,  // 7: sitefs.feed.Put.intent:type_name -> sitefs.record.Intent
 	12, // 8: sitefs.feed.Put.copied_contents:type_name -> sitefs.record.Content
-	3,  // 9: sitefs.feed.Delivery.renamed_pack:type_name -> sitefs.feed.Pack
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 9: sitefs.feed.Put.delta_base:type_name -> sitefs.record.Content
+	3,  // 10: sitefs.feed.Delivery.renamed_pack:type_name -> sitefs.feed.Pack
+	12, // 11: sitefs.feed.Delivery.delta_base:type_name -> sitefs.record.Content
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_protocol_proto_init() }
