@@ -51,12 +51,25 @@ The five tests and the probe that need a queue of two puts now have longer queue
 | Saves in a single put | Runs of the first seed | Oldest change of a contested file | Of a file without conflicts |
 |---|---|---|---|
 | 32 | 3 | 51 to 60 s | 20 to 34 s |
-| 256 | Over 35 | 23 to 41 s, mostly 29 to 33 | 19 to 28 s |
+| 256 | About 45 | 23 to 41 s, mostly 29 to 33 | 19 to 31 s |
+
+## A third commit for a group
+
+The run with 31 s had a trace of each put. The put of an `x.dwg` in a group was not chained behind that of its `x.bak`, because a backlog resends puts only for a change that has successors.
+It so needed a third commit, for which the whole group stayed deferred. A put that a deferred outcome embeds is now always chained.
+
+| Code | Runs | With 27 s or more | Worst |
+|---|---|---|---|
+| Before | About 45 | 6 | 31 s |
+| Embedded puts are chained | 75 | 3 | 28 s |
+| Every put is chained, behind up to 8 instead of 4. Not kept | 16 | 1 | 39 s, not traced |
+
+Only these counts show the gain. Two scripts with one client took the same time with and without the change, and were not kept.
 
 ## What remains
 
 A put holds at most 3 MiB of small saves, so a backlog of larger ones still needs several.
 
-The backlog of the files without conflicts is stored after 19 to 22 s. The higher figures are of saves from after the outage, which a trace of each put showed waiting for three things in series:
+The backlog of the files without conflicts is usually stored after 19 to 22 s. Most higher figures are of saves from after the outage, which wait for three things in series:
 the running group of their name (two commits), their client's earlier puts (a commit for each link that no chain can take), and their own group (two commits). A change that meets eight commits passes 30 s.
-So the test can still fail without any change of the code, as it did in the run with 34 s. A margin needs a cheaper commit without a sequencer, which takes about seven round trips here.
+So the test can still fail without any change of the code. A wide margin needs a cheaper commit without a sequencer, which takes about seven round trips here.

@@ -38,6 +38,7 @@ func (u *upload) planChainedPut(r *replica.Reconciliation, changes []*record.Cha
 	if u.task.isBacklog() {
 		isUrgent = u.scheduler.hasSuccessors(u.task.key) && len(listPendingPrerequisites(r, changes)) > 0
 	}
+	isUrgent = isUrgent || r.IsPutEmbedded(u.task.key, entry.GetGeneration()) // Its whole group appears only with it.
 	isPut := !replica.IsMetadataOnly(changes) && needsPut(changes, entry)
 	if saves, visitedCount := u.listUndecidedSaves(r, changes, entry); len(saves) > 0 && nameSet(nil).isBulk(r, saves[0]) {
 		// No chain can hold the saves of a bulk. Without the bound, each of many removals would visit all the others.
