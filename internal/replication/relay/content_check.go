@@ -27,6 +27,10 @@ func (c *Client) CheckContent(ctx context.Context, check *record.ContentCheck) e
 	if r == nil {
 		return errors.New("no relay is usable")
 	}
+	return c.sendCheck(ctx, session, check)
+}
+
+func (c *Client) sendCheck(ctx context.Context, session *transport.Session, check *record.ContentCheck) error {
 	_, err := sendToRelay(ctx, session, serviceCheck, &relaypb.Request{VolumeId: c.config.VolumeID}, record.Encode(check))
 	return err
 }
