@@ -335,3 +335,34 @@ func TestPortalListsANoticeForBothAuthors(t *testing.T) {
 	require.Contains(t, replacedAuthor.Post("/dismiss", "shown", notice.ID).GetText(), "Dismissed 1 notice")
 	f.waitForConflicts(1, 0)
 }
+
+func TestPortalChangesOnlyWhatTheACLsAllow(t *testing.T) {
+	const infoTypeSecurity = 3
+	f := newPortalFixture(t, 2)
+	alice, raw := f.connect(0, "alice"), f.connectRaw(0, "alice")
+	f.collide(alice, f.connect(1, "mallory"), "p/plan")
+	f.waitForConflicts(0, 1)
+	browser := f.logOn(0, "mallory")
+	restoreValue := browser.Get("/files", "path", "p/plan").ListValues("version")[0]
+	grantToMallory := func(mask uint32) {
+		entries := []security.ACE{{Mask: security.FileAllAccess, SID: security.DeriveUserSID("alice")}, {Mask: mask, SID: security.DeriveUserSID("mallory")}}
+		descriptor := security.Descriptor{Control: security.ControlDACLPresent | security.ControlDACLProtected, DACL: &security.ACL{Entries: entries}}
+		for _, name := range []string{`p\plan`, "p"} {
+			file := raw.Call(smbtest.NewCreate(smbtest.Create{Name: name, Access: security.WriteDAC, Disposition: smbtest.DispositionOpen})).FileID()
+			raw.RequireSuccess(smbtest.NewSetInfo(file, infoTypeSecurity, 0, security.InformationDACL, descriptor.Encode()))
+			raw.RequireSuccess(smbtest.NewClose(file))
+		}
+	}
+	for mask, refusedChoices := range map[uint32][]string{
+		security.FileGenericRead:                             {api.KeepOriginal, api.KeepCopy},
+		security.FileGenericRead | security.FileGenericWrite: {api.KeepCopy}, // Replacing a file takes the right to delete it.
+	} {
+		grantToMallory(mask)
+		conflict := f.waitForConflicts(0, 1)[0]
+		for _, keep := range refusedChoices {
+			require.Contains(t, browser.Post("/resolve", "choice", formatChoice(conflict, keep)).GetText(), "You may not change this file", keep)
+		}
+		require.Contains(t, browser.Post("/restore", "version", restoreValue).GetText(), "You may not change this file")
+	}
+	alice.waitForContent("p/plan", "by mallory", "p/plan (conflict site01)", "by alice")
+}
