@@ -89,6 +89,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Monitoring without shared clocks or connections](monitoring.md)
 - [Commands at millions of files](commands-at-scale.md)
 - [Status that claims only what is known](status-and-dashboard.md)
+- [A page for staff](page-for-staff.md)
 - [Resolving conflicts, and true reports](conflict-resolution.md)
 - [Provenance in restores, imports and copies](provenance.md)
 - [Safe defaults](safe-defaults.md)

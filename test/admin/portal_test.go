@@ -185,6 +185,7 @@ func TestPortalShowsOnlyWhatTheACLsAllow(t *testing.T) {
 	}
 
 	alice.run(func(share *smb2.Share) error { return share.Rename("p/moved", "p/renamed") })
+	f.requireExit(0, 0, "drain") // The versions at the old name keep the ACL that they had.
 	for _, name := range []string{`p\collided`, `p\revoked`, `p\removed`, `p\renamed`, "closed"} {
 		setTrustee(t, raw, name, security.DeriveUserSID("alice"))
 	}

@@ -6,7 +6,6 @@ import (
 	"html/template"
 	"maps"
 	"net/http"
-	"net/url"
 	"path"
 	"regexp"
 	"strconv"
@@ -131,7 +130,7 @@ func selectPage[T any](request *http.Request, rows []T) ([]T, pager) {
 	number, _ := strconv.Atoi(request.Form.Get("page"))
 	number = max(1, min(number, (len(rows)+rowsPerPage-1)/rowsPerPage))
 	formatURL := func(number int) string {
-		query := url.Values(maps.Clone(request.Form))
+		query := maps.Clone(request.Form)
 		query.Set("page", strconv.Itoa(number))
 		return "?" + query.Encode()
 	}

@@ -1,0 +1,49 @@
+# A page for staff
+
+## Problem
+
+In a pilot with real applications, every colliding save succeeded without a message. Users learned of a conflict only by noticing an extra file, three of their
+four ways to keep their own version made another conflict, and the dashboard needed the administrator's token. Plotting over a colleague's 200 sheets made 200 copies,
+which `conflicts resolve` took one ID at a time.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Whose access check? | A loopback SMB session for each user; a second implementation; the SMB server's functions without a request | The last, as `files.AccessChecker`. A session would count a download as a load, and cannot resolve a conflict. A second implementation would drift |
+| Who is the author of a resolution or restore? | The account name; `(administrator)`; the name with a suffix | `alice [portal]`. The check for stale saves has several rules of the form "this user saved it at this site, so their computer knows it", which a browser breaks. This was decided by reading those rules; no loss with the bare name was reproduced |
+| Which Kerberos key? | The SMB keytab; channel bindings; an account of its own | Its own. HTTP uses no session key, and a ticket's service name is unauthenticated, so with one key an intercepted SMB logon would open the page. Channel bindings depend on the browser. Neither alternative was built |
+| Who is a notice's other author? | A new field in the report; the text of its detail | The text, parsed beside the function that writes it, with a round-trip test. It also covers the notices that are already stored |
+| May a user discard a cut-off save? | Yes, after a confirmation; no | No. They recover it and delete the file, which leaves it in history. So no action on the page destroys content |
+| Where do temporary pins live? | A file of the portal; the pin's record | `Pin.reservations`. They follow renames, restarts and takeovers as pins do |
+| Scripts? | | None. "For all" is a button with hidden fields, the dry run is the confirmation page, and progress is a page that reloads itself. The content security policy can then forbid every script |
+
+## Wrong guesses
+
+- **"A conflict copy keeps its document ID while its author goes on saving."** The first notifier claimed one message for each copy. With two authors saving in turn, each save
+  replaced a copy under a new ID: 6 further saves sent 12 further mails. A message now belongs to a name for as long as that has a copy. Each later copy's claim is
+  marked as sent, so that a restarted gateway stays silent too. One message for each file and day would have been simpler, and would miss a second, separate conflict.
+- **"Copies of one file can be resolved independently."** Keeping the original saves it again under a new ID, so the second copy was refused as changed. The copies of one file now
+  run in series, and accept a newer original only if it is a confirmation with the same data.
+- **"A page that does not overflow fits."** At 360 pixels the review page had a column one letter wide, and the browser test passed. A screenshot showed it. The test now also checks columns' widths.
+- **"The access test covers the rule for history."** It passed with the check of a file's later ACLs removed. It now stores the rename before the revocation, and fails without that check.
+- **"Fetching the whole file beside a download would speed it up."** 100 MiB at 250 ms took 8.2 and 8.7 s without that, and 9.6 s with it. It was left out. The floor is about 2 s, and the cause was not found.
+
+## Measurements
+
+The `trio` profile at the 250 ms office, on three cores of a busy machine. One run each.
+
+| Request | Time |
+|---|---|
+| List 200 conflicts; their dry run | 60 ms; 39 ms |
+| Resolve them, 64 at a time | 2.3 s |
+| A file's 150 versions, each with its own access check; again | 1.7 s; 88 ms |
+| Restore one of them | 0.26 s |
+| Search 5,000 files for one; for all | 13 ms; 93 ms |
+
+A search walks the index, so at that rate its 5 seconds cover about two million names. A firm's whole tree needs an index of names, which does not exist.
+
+## Not verified
+
+Kerberos was tested with curl against a Samba KDC. Debian's headless Chromium refused the scheme itself (`ERR_UNSUPPORTED_AUTH_SCHEME`) and showed the password form, so no browser has logged on with a ticket.
+Mail was tested without TLS and authentication, on loopback.
