@@ -27,11 +27,14 @@ type readPattern struct {
 	wasPrefetched, isReported atomic.Bool
 }
 
-// readAndObserve is readData for a client. For a file that was cached without a prefetch, it adds no lock.
+// readAndObserve is readData for a client.
 func (h *fileHandle) readAndObserve(ctx context.Context, buffer []byte, offset int64) (int, error) {
 	engine, pattern, mayRead := h.volume.missPrefetcher, &h.pattern, h.getReadCheck()
 	if mayRead == nil || ctx.Value(internalReadKey{}) != nil {
 		return h.readData(ctx, buffer, offset)
+	}
+	if h.traceRead(mayRead, offset, int64(len(buffer))) {
+		pattern.isReported.Store(true) // Its miss says nothing about the files that are not listed.
 	}
 	seekBytes := offset - pattern.nextOffset.Swap(offset+int64(len(buffer)))
 	var hasMissed atomic.Bool

@@ -1,10 +1,13 @@
 package references
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
+	"sitefs/internal/storage/record"
 )
 
 // The window bounds the bytes of a list that are prefetched and not read yet. It starts at initialWindowBytes, since a
@@ -14,11 +17,16 @@ const (
 	windowGrowthFactor = 4
 )
 
+// ComputeMaxWindowBytes returns Config.MaxWindowBytes for a cache of cacheBytes. A large file takes two round trips,
+// so 128 MiB fill a link of 2 Gbit/s at 250 ms.
+func ComputeMaxWindowBytes(cacheBytes int64) int64 { return min(128<<20, cacheBytes/8) }
+
 // lookup is a request to replay the list of a document, if it has one, for a trace.
 type lookup struct {
-	trace      *trace
-	documentID uint64
-	mayRead    ReadCheck
+	trace *trace
+	// The list of formerKey, unless that is the zero Key, applies until key has its own.
+	key, formerKey namespace.Key
+	mayRead        ReadCheck
 }
 
 // replay is the progress of a reader and of the fetches through one list. Tracker.mu guards it.
@@ -106,14 +114,29 @@ func (t *Tracker) runLookups(ctx context.Context, files Files) error {
 	return tasks.Wait()
 }
 
+// findList returns the list for requested, or nil, after one round trip.
+func (t *Tracker) findList(ctx context.Context, requested lookup) (*record.ReferenceList, error) {
+	var former storedList
+	requests := platform.NewGroup(t.config.Runtime)
+	if requested.formerKey != (namespace.Key{}) {
+		requests.Go(func() (err error) {
+			former, err = t.getList(ctx, requested.formerKey)
+			return err
+		})
+	}
+	own, err := t.getList(ctx, requested.key)
+	err = errors.Join(err, requests.Wait())
+	return cmp.Or(own.list, former.list), err
+}
+
 // startReplay reports whether it has given the trace of requested its replay.
 func (t *Tracker) startReplay(ctx context.Context, files Files, requested lookup) bool {
-	stored, err := t.getList(ctx, requested.documentID)
+	list, err := t.findList(ctx, requested)
 	if err != nil {
 		t.config.Logger.Debug("reference list was not fetched", "error", err)
 	}
 	var located []File
-	for _, reference := range stored.list.GetReferences() {
+	for _, reference := range list.GetReferences() {
 		if file := files.LocateReference(reference, requested.mayRead); file.Content != nil {
 			located = append(located, file)
 		}

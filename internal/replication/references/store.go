@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
 	"sitefs/internal/platform/priority"
@@ -32,8 +34,8 @@ const (
 
 // observation is the list that an ended trace yields for a document.
 type observation struct {
-	documentID uint64
-	list       *record.ReferenceList
+	document namespace.Key
+	list     *record.ReferenceList
 }
 
 // storedList is what the store had for a document at requestTime. list is nil if that was nothing valid.
@@ -42,16 +44,19 @@ type storedList struct {
 	putTime, requestTime time.Time
 }
 
-func formatKey(documentID uint64) string { return fmt.Sprintf("%s%016x", Prefix, documentID) }
+// formatKey uses the name of document, because a save that deletes it and creates it again changes its ID.
+func formatKey(document namespace.Key) string {
+	return fmt.Sprintf("%s%016x-%016x", Prefix, document.DirectoryID, xxhash.Sum64String(document.Name))
+}
 
 func getReferenceKey(reference *record.Reference) namespace.Key {
 	return namespace.Key{DirectoryID: reference.DirectoryId, Name: reference.Name}
 }
 
 // getList makes at most one request.
-func (t *Tracker) getList(ctx context.Context, documentID uint64) (storedList, error) {
-	now, key := t.config.Runtime.Now(), formatKey(documentID)
-	if cached, isCached := t.storedLists.Get(documentID); isCached && now.Sub(cached.requestTime).Abs() < cacheTimeout {
+func (t *Tracker) getList(ctx context.Context, document namespace.Key) (storedList, error) {
+	now, key := t.config.Runtime.Now(), formatKey(document)
+	if cached, isCached := t.storedLists.Get(document); isCached && now.Sub(cached.requestTime).Abs() < cacheTimeout {
 		return cached, nil
 	}
 	if !t.config.MayPrefetch() {
@@ -70,13 +75,13 @@ func (t *Tracker) getList(ctx context.Context, documentID uint64) (storedList, e
 			t.config.Logger.Warn("ignoring a reference list", "key", key, "error", err)
 		}
 	}
-	t.cacheList(documentID, stored, len(object.Body))
+	t.cacheList(document, stored, len(object.Body))
 	return stored, nil
 }
 
-func (t *Tracker) cacheList(documentID uint64, stored storedList, encodedBytes int) {
+func (t *Tracker) cacheList(document namespace.Key, stored storedList, encodedBytes int) {
 	const overheadBytes = 128 // Of a decoded message.
-	t.storedLists.Set(documentID, stored, encodedBytes+overheadBytes*(1+len(stored.list.GetReferences())))
+	t.storedLists.Set(document, stored, encodedBytes+overheadBytes*(1+len(stored.list.GetReferences())))
 }
 
 func decodeList(encoded []byte) (*record.ReferenceList, error) {
@@ -121,8 +126,8 @@ func (t *Tracker) storeObservations(ctx context.Context) error {
 
 // storeObservation returns putInterval after its put, if it makes one. Of two sites' racing puts, either may win.
 func (t *Tracker) storeObservation(ctx context.Context, observed observation) error {
-	runtime, key, encoded := t.config.Runtime, formatKey(observed.documentID), truncateAndEncode(observed.list)
-	stored, err := t.getList(ctx, observed.documentID)
+	runtime, key, encoded := t.config.Runtime, formatKey(observed.document), truncateAndEncode(observed.list)
+	stored, err := t.getList(ctx, observed.document)
 	if err != nil {
 		return err
 	}
@@ -134,7 +139,7 @@ func (t *Tracker) storeObservation(ctx context.Context, observed observation) er
 	putContext, cancel := runtime.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	if _, err = t.config.Store.Put(putContext, key, encoded, objectstore.Condition{}); err == nil {
-		t.cacheList(observed.documentID, storedList{observed.list, now, now}, len(encoded))
+		t.cacheList(observed.document, storedList{observed.list, now, now}, len(encoded))
 	} else {
 		err = fmt.Errorf("put %q: %w", key, err)
 	}

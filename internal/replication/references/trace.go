@@ -38,7 +38,7 @@ type trace struct {
 }
 
 type tracedFile struct {
-	key                  namespace.Key
+	key, formerKey       namespace.Key
 	documentID           uint64
 	sizeBytes, readBytes int64
 	// isUsed is set once more than a header has been read.
@@ -57,7 +57,7 @@ func (t *trace) addRead(read Read, maxFileCount int) {
 			t.files, t.usedFiles, t.candidateCount = nil, nil, 0
 			return
 		}
-		file = &tracedFile{key: read.Key, documentID: read.DocumentID}
+		file = &tracedFile{key: read.Key, formerKey: read.FormerKey, documentID: read.DocumentID}
 		t.files[read.Key] = file
 	}
 	file.sizeBytes, file.readBytes = read.SizeBytes, file.readBytes+read.LengthBytes
@@ -95,5 +95,5 @@ func (t *trace) buildObservation() observation {
 	if len(list.References) < minReferenceCount {
 		return observation{}
 	}
-	return observation{t.usedFiles[documentIndex].documentID, list}
+	return observation{t.usedFiles[documentIndex].key, list}
 }

@@ -69,9 +69,11 @@ type Read struct {
 	Reader     Reader
 	Key        namespace.Key
 	DocumentID uint64
+	// FormerKey is the name that the file's current version was renamed from, or the zero Key.
+	FormerKey namespace.Key
 	// LengthBytes of the file's SizeBytes are requested.
 	LengthBytes, SizeBytes int64
-	// IsMiss is set if the file is not wholly cached.
+	// IsMiss is set if the read needs the store.
 	IsMiss bool
 	// MayRead is the access check of Reader. It is called after the request has ended.
 	MayRead ReadCheck
@@ -82,8 +84,8 @@ type Tracker struct {
 	config Config
 	// traceAdded, lookupAdded and observationAdded report additions to traces, lookups and observations.
 	traceAdded, lookupAdded, observationAdded *platform.Signal
-	// storedLists holds the recent results of store requests by document ID.
-	storedLists kv.Cache[uint64, storedList]
+	// storedLists holds the recent results of store requests by document.
+	storedLists kv.Cache[namespace.Key, storedList]
 
 	mu sync.Mutex
 	// traces is oldest first. Invariant: tracesByReader has the same elements.
@@ -99,7 +101,7 @@ type Tracker struct {
 func NewTracker(config Config) *Tracker {
 	runtime := config.Runtime
 	return &Tracker{
-		config: config, tracesByReader: map[Reader]*trace{}, storedLists: kv.Cache[uint64, storedList]{MaxBytes: 8 << 20},
+		config: config, tracesByReader: map[Reader]*trace{}, storedLists: kv.Cache[namespace.Key, storedList]{MaxBytes: 8 << 20},
 		traceAdded: platform.NewSignal(runtime), lookupAdded: platform.NewSignal(runtime), observationAdded: platform.NewSignal(runtime),
 	}
 }
@@ -132,7 +134,7 @@ func (t *Tracker) ObserveRead(read Read) (isListed bool) {
 	}
 	for _, candidate := range current.takeCandidates() {
 		if len(t.lookups) < maxTraceCount {
-			t.lookups = append(t.lookups, lookup{current, candidate.documentID, read.MayRead})
+			t.lookups = append(t.lookups, lookup{current, candidate.key, candidate.formerKey, read.MayRead})
 			t.lookupAdded.Broadcast()
 		}
 	}

@@ -98,10 +98,13 @@ func (s *testSite) takeFetchedIDs() (ids []uint64) {
 	return ids
 }
 
+func makeKey(id uint64) namespace.Key {
+	return namespace.Key{DirectoryID: namespace.RootID, Name: fmt.Sprint(id)}
+}
+
 func (s *testSite) readPart(id uint64, lengthBytes int64) (isListed bool) {
 	defer synctest.Wait()
-	key := namespace.Key{DirectoryID: namespace.RootID, Name: fmt.Sprint(id)}
-	return s.tracker.ObserveRead(Read{Key: key, DocumentID: id, LengthBytes: lengthBytes, SizeBytes: s.getSize(id), IsMiss: !s.isCached})
+	return s.tracker.ObserveRead(Read{Key: makeKey(id), DocumentID: id, LengthBytes: lengthBytes, SizeBytes: s.getSize(id), IsMiss: !s.isCached})
 }
 
 func (s *testSite) readFiles(ids ...uint64) {
@@ -221,7 +224,7 @@ func TestInvalidListIsIgnoredAndReplaced(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithSites(t, func(t *testing.T, first, second *testSite) {
-				_, err := first.Store.Put(t.Context(), formatKey(documentID), body, objectstore.Condition{})
+				_, err := first.Store.Put(t.Context(), formatKey(makeKey(documentID)), body, objectstore.Condition{})
 				require.NoError(t, err)
 				first.readAndEndTrace(listIDs(documentID, 9)...)
 				assert.Empty(t, first.takeFetchedIDs())
@@ -235,7 +238,7 @@ func TestInvalidListIsIgnoredAndReplaced(t *testing.T) {
 func TestRepeatedReferenceIsFetchedOnce(t *testing.T) {
 	runWithSites(t, func(t *testing.T, s, _ *testSite) {
 		list := &record.ReferenceList{References: slices.Repeat([]*record.Reference{{Name: "2", DocumentId: 2}}, 100)}
-		_, err := s.Store.Put(t.Context(), formatKey(documentID), record.Encode(list), objectstore.Condition{})
+		_, err := s.Store.Put(t.Context(), formatKey(makeKey(documentID)), record.Encode(list), objectstore.Condition{})
 		require.NoError(t, err)
 		s.readFiles(documentID)
 		assert.Equal(t, []uint64{2}, s.takeFetchedIDs())

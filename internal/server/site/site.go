@@ -19,6 +19,7 @@ import (
 	"sitefs/internal/replication/loads"
 	"sitefs/internal/replication/maintenance"
 	"sitefs/internal/replication/pin"
+	"sitefs/internal/replication/references"
 	"sitefs/internal/replication/repair"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/replication/uploader"
@@ -78,6 +79,7 @@ type Site struct {
 	plainObjects *bucketcopy.Bucket
 	repairer     *repair.Repairer
 	loads        *loads.Exchange
+	references   *references.Tracker
 
 	Monitor  *objectstore.Monitor
 	Store    objectstore.Store
@@ -233,6 +235,11 @@ func (s *Site) openVolume() (err error) {
 		Runtime: c.Runtime, Logger: c.Logger, Site: c.Name, Store: s.Store, SyncJournal: s.Replica.SyncInBackground, Imported: importedBatches{s.Replica},
 	})
 	c.VFS.Loads, c.VFS.MayLackPeerState = s.loads, c.Membership.MayLackPeerState
+	s.references = references.NewTracker(references.Config{
+		Runtime: c.Runtime, Logger: c.Logger, Store: s.Store, MayPrefetch: s.Cache.MayPrefetch,
+		MaxWindowBytes: references.ComputeMaxWindowBytes(s.Cache.Statistics().MaxCacheBytes),
+	})
+	c.VFS.References = s.references
 	c.VFS.GetSplitTime, c.VFS.GetSplitPosition = c.Membership.GetSplitTime, c.Membership.GetSplitPosition
 	hasFormatVersion4 := func() bool { return s.Index.FormatVersion() >= namespace.FormatVersion4 }
 	c.VFS.Recovery = vfs.RecoveryConfig{Journal: s.Journal, Continuity: s.Continuity, IsEnabled: hasFormatVersion4}
@@ -265,7 +272,8 @@ func (s *Site) uploadChanges(ctx context.Context) error {
 // useVolume runs the tasks that need a checked volume and a registered disk.
 func (s *Site) useVolume(ctx context.Context) error {
 	exchangeLoads := func(ctx context.Context) error { return s.loads.Run(ctx, s.Volume.ImportLoadRecords) }
-	return platform.RunTasks(ctx, s.config.Runtime, s.Feed.Run, exchangeLoads, runAfter(s.isRecovered.Wait, s.Uploader.StreamBacklog), runAfter(s.isRecovered.Wait, runAfter(s.waitForServedFormat, s.storeDrafts)))
+	trackReferences := func(ctx context.Context) error { return s.references.Run(ctx, s.Volume) }
+	return platform.RunTasks(ctx, s.config.Runtime, s.Feed.Run, exchangeLoads, trackReferences, runAfter(s.isRecovered.Wait, s.Uploader.StreamBacklog), runAfter(s.isRecovered.Wait, runAfter(s.waitForServedFormat, s.storeDrafts)))
 }
 
 // runAfter returns a task that calls run once check, which may be nil, has succeeded.
