@@ -101,3 +101,18 @@ func TestHeaderReadNeitherStartsNorRenewsASubscription(t *testing.T) {
 		require.Zero(t, file.saveVersions(1))
 	})
 }
+
+func TestCrawlerSubscribesToNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fileBytes = 1 << 20
+		file := &subscribedFile{cluster: startCluster(t, true), style: "truncate", sizeBytes: 200_000}
+		require.Zero(t, file.saveVersions(1))
+		crawler := file.gateways[1].getClient("indexer")
+		crawler.readPrefixes(t, file.saveBrowsedFiles("archive", cacheBytes/fileBytes/3, fileBytes), fileBytes, fileBytes)
+		_, err := crawler.read("plan.dwg")
+		require.NoError(t, err)
+		require.Zero(t, file.saveVersions(1))
+		file.requireContent(file.latest)
+		require.Equal(t, 1, file.saveVersions(1))
+	})
+}

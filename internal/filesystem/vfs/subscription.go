@@ -11,7 +11,7 @@ import (
 )
 
 // A use of a file subscribes the site to its next feed.MaxUnopenedVersionCount versions, for recentUseInterval. A use is
-// a save, an open for writing, or a read of more than a header. A subscription
+// a save, an open for writing, or a read of more than a header. A device that is scanning only renews one. A subscription
 // decides only what is fetched ahead: the version served stays without one (journal/subscriptions.md).
 
 const (
@@ -59,19 +59,22 @@ func (h *fileHandle) trackUse(length int64) {
 	}
 	h.node.mu.Unlock()
 	if isComplete {
-		h.volume.subscribe(use.key)
+		h.volume.subscribe(use.key, h.reader.IsScanning())
 	}
 }
 
-func (v *Volume) subscribe(key namespace.Key) {
-	v.config.MarkUsed(key.ObjectKey())
+// subscribe with isScanning only renews a subscription, since a person who follows a large file can count as scanning too.
+func (v *Volume) subscribe(key namespace.Key, isScanning bool) {
 	localKey := makeLocalKey(nameTable, key.DirectoryID, key.Name)
 	var shared *record.NameState
 	_ = v.read(func(view *replica.View) (err error) { // The next open reports an error.
 		shared, err = getSharedRecord[record.NameState](v, view, localKey)
 		return err
 	})
-	if shared.GetUnopenedCount() == 0 {
+	if isScanning && (shared == nil || !v.isSubscribed(shared)) {
+		return
+	}
+	if v.config.MarkUsed(key.ObjectKey()); shared.GetUnopenedCount() == 0 {
 		return
 	}
 	v.updateRecordsIn(key.DirectoryID, func(t *transaction) error {

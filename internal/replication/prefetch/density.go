@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/google/btree"
+
+	"sitefs/internal/storage/cache"
 )
 
 const (
@@ -57,14 +59,19 @@ type directory struct {
 type fileGroup struct {
 	directoryID uint64
 	files       []Entry
-	extension   *sample
-	probability float64
+	// isForManifests is set if only the manifests of files are predicted, which costs far less than their content.
+	isForManifests bool
+	extension      *sample
+	probability    float64
 	// number orders the groups of equal scores.
 	number int
 }
 
 // getScore returns the probability per byte of the first file.
 func (g *fileGroup) getScore() float64 {
+	if g.isForManifests {
+		return g.probability / float64(cache.EstimateManifestBytes(g.files[0].SizeBytes)+requestCostBytes)
+	}
 	return g.probability / float64(g.files[0].SizeBytes+requestCostBytes)
 }
 
@@ -119,7 +126,18 @@ func (p *densityPredictor) listDirectory(d *directory) {
 		return
 	}
 	slices.SortStableFunc(entries, func(a, b Entry) int { return cmp.Compare(a.SizeBytes, b.SizeBytes) })
-	groups := map[*sample]*fileGroup{}
+	type groupKey struct {
+		extension      *sample
+		isForManifests bool
+	}
+	groups := map[groupKey]*fileGroup{}
+	addToGroup := func(key groupKey, entry Entry) {
+		if p.entryCount++; groups[key] == nil {
+			groups[key] = &fileGroup{directoryID: d.id, extension: key.extension, isForManifests: key.isForManifests, number: p.entryCount}
+			d.groups = append(d.groups, groups[key])
+		}
+		groups[key].files = append(groups[key].files, entry)
+	}
 	for _, entry := range entries {
 		if entry.DirectoryID != 0 && p.byID[entry.DirectoryID] == nil {
 			p.addDirectory(entry.DirectoryID, d)
@@ -128,11 +146,9 @@ func (p *densityPredictor) listDirectory(d *directory) {
 			continue
 		}
 		extension := p.getExtension(entry.Name)
-		if p.entryCount++; groups[extension] == nil {
-			groups[extension] = &fileGroup{directoryID: d.id, extension: extension, number: p.entryCount}
-			d.groups = append(d.groups, groups[extension])
+		if addToGroup(groupKey{extension, false}, entry); entry.SizeBytes > maxSingleRequestBytes {
+			addToGroup(groupKey{extension, true}, entry)
 		}
-		groups[extension].files = append(groups[extension].files, entry)
 		d.own.fileCount++
 		extension.fileCount++
 		p.total.fileCount++
@@ -233,6 +249,9 @@ func (p *densityPredictor) predictNext() (request, bool) {
 		return request{}, false
 	}
 	next := newFileRequest(group.directoryID, group.files[0])
+	if group.isForManifests {
+		next.end = 0
+	}
 	group.files = group.files[1:]
 	p.rankGroup(group)
 	return next, true

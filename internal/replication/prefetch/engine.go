@@ -22,6 +22,8 @@ const (
 	// The site's budget is maxBudgetBytes, or the cache's size divided by cacheDivisor if that is less.
 	maxBudgetBytes = 2 << 30
 	cacheDivisor   = 8
+	// Only the predictions that rarely fail go on above maxGuessDebtBytes, or three quarters of the budget if that is less.
+	maxGuessDebtBytes = 352 << 20
 	// maxStartCount bounds the predictions that are examined before new reads are.
 	maxStartCount = 64
 )
@@ -116,13 +118,15 @@ func (e *Engine) queueRead(read queuedRead) {
 	e.changed.Broadcast()
 }
 
-// Fetch prefetches content, the head of key, for a caller with a budget of its own, and counts it in Statistics.
+// Fetch prefetches content, the head of key, for a caller with a limit of its own. It counts against the budget, but
+// does not wait for it.
 func (e *Engine) Fetch(ctx context.Context, key namespace.Key, content *record.Content) error {
 	whole := request{key: key, end: content.GetSize()}
 	missingBytes := e.cache.CountPrefetchBytes(content, 0, whole.end)
 	if missingBytes == 0 {
 		return nil
 	}
+	e.usage.debtBytes.Add(missingBytes)
 	return e.fetchRange(ctx, whole, content, missingBytes)
 }
 
@@ -204,7 +208,7 @@ func (e *Engine) startDownloads(ctx context.Context, downloads *platform.Group) 
 		}
 		s := e.sessions[0]
 		e.sessions = append(slices.Delete(e.sessions, 0, 1), s)
-		if next, exists := s.predictNext(e.usage.debtBytes.Load() > e.budgetBytes*3/4); exists {
+		if next, exists := s.predictNext(e.usage.debtBytes.Load() > min(maxGuessDebtBytes, e.budgetBytes*3/4)); exists {
 			e.startDownload(ctx, downloads, s, next)
 			predictedCount, emptyCount = predictedCount+1, 0
 		} else {

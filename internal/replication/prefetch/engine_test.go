@@ -23,7 +23,7 @@ func TestColdWorkloadsMeetTheirLimits(t *testing.T) {
 		"copy":             {newCopyWorkload(false), 5 * time.Second, 16 << 20},
 		"copy files first": {newCopyWorkload(true), 6 * time.Second, 16 << 20},
 		"model":            {generateModel, 12 * time.Second, 500e6},
-		"document":         {generateDocument, 30 * time.Second, maxBudgetBytes*3/4 + 150e6}, // Its reads repay at least 150 MB.
+		"document":         {generateDocument, 30 * time.Second, maxBudgetBytes * 3 / 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for seed := 1000; seed < 1003; seed++ {
@@ -32,6 +32,13 @@ func TestColdWorkloadsMeetTheirLimits(t *testing.T) {
 				require.Less(t, result.wastedBytes, expected.maxWastedBytes)
 			}
 		})
+	}
+}
+
+func TestMixedLoadWastesNoMoreThanItReads(t *testing.T) {
+	for seed := 1000; seed < 1003; seed++ {
+		result := replayWorkload(t, replayOptions{}, generateMixedLoad, seed)
+		require.LessOrEqual(t, result.wastedBytes, result.readBytes, "seed %d", seed)
 	}
 }
 

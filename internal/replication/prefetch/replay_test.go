@@ -12,6 +12,7 @@ import (
 
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
+	"sitefs/internal/storage/cache"
 	"sitefs/internal/storage/record"
 )
 
@@ -39,7 +40,9 @@ type modelSite struct {
 
 	mu sync.Mutex
 	// arrivalTimes has the time at which each requested block is cached.
-	arrivalTimes              map[*record.Content][]time.Time
+	arrivalTimes map[*record.Content][]time.Time
+	// manifestTimes has the same for the manifests of large files.
+	manifestTimes             map[*record.Content]time.Time
 	linkIdleTime              time.Time
 	isUnreachable             bool
 	readBytes                 int64
@@ -53,7 +56,7 @@ func runReplay(t *testing.T, options replayOptions, replay func(*testing.T, *mod
 		m := &modelSite{
 			replayOptions: options, reader: Reader{User: "ana", MayRead: func(string, []byte) bool { return true }},
 			children: map[uint64][]Entry{}, directoryKeys: map[uint64]namespace.Key{}, contents: map[namespace.Key]*record.Content{},
-			arrivalTimes: map[*record.Content][]time.Time{},
+			arrivalTimes: map[*record.Content][]time.Time{}, manifestTimes: map[*record.Content]time.Time{},
 		}
 		m.engine = NewEngine(platform.System{}, m, m, cmp.Or(options.cacheBytes, 64<<30))
 		if options.newSession != nil {
@@ -138,22 +141,46 @@ func (m *modelSite) CountPrefetchBytes(content *record.Content, start, end int64
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if end == 0 {
+		return m.countManifestBytes(content)
+	}
 	_, missingBytes := m.getBlocks(content, start, end)
 	return missingBytes
+}
+
+// countManifestBytes returns the size of the manifest of content, or 0 if that has been requested. It requires mu.
+func (m *modelSite) countManifestBytes(content *record.Content) int64 {
+	if !m.manifestTimes[content].IsZero() {
+		return 0
+	}
+	return cache.EstimateManifestBytes(content.Size)
+}
+
+// transmitBytes queues a request on the link, and returns when its response arrives. It requires mu.
+func (m *modelSite) transmitBytes(sizeBytes int64) time.Time {
+	arrivalTime := time.Now().Add(m.latency)
+	m.linkIdleTime = arrivalTime.Add(max(m.linkIdleTime.Sub(arrivalTime), 0) + time.Duration(sizeBytes)*time.Second/time.Duration(m.bytesPerSecond))
+	m.requestCount++
+	return m.linkIdleTime
 }
 
 // requestRange queues the missing blocks on the link, and returns the time until the whole range is cached.
 func (m *modelSite) requestRange(content *record.Content, start, end int64) (delay time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if end == 0 {
+		m.manifestTimes[content] = m.transmitBytes(m.countManifestBytes(content))
+		return time.Until(m.manifestTimes[content])
+	}
 	blocks, missingBytes := m.getBlocks(content, start, end)
-	arrivalTime := time.Now().Add(m.latency)
+	var arrivalTime time.Time
 	if missingBytes > 0 {
-		m.linkIdleTime = arrivalTime.Add(max(m.linkIdleTime.Sub(arrivalTime), 0) + time.Duration(missingBytes)*time.Second/time.Duration(m.bytesPerSecond))
-		if arrivalTime = m.linkIdleTime; start == 0 && content.Size > maxSingleRequestBytes { // The manifest costs a round trip.
-			arrivalTime = arrivalTime.Add(m.latency)
+		if arrivalTime = m.transmitBytes(missingBytes); start == 0 && content.Size > maxSingleRequestBytes {
+			if m.manifestTimes[content].IsZero() { // The manifest costs a round trip.
+				m.manifestTimes[content] = time.Now().Add(m.latency)
+			}
+			arrivalTime = arrivalTime.Add(max(time.Until(m.manifestTimes[content]), 0))
 		}
-		m.requestCount++
 	}
 	for index := range blocks {
 		if blocks[index].IsZero() {

@@ -57,7 +57,7 @@ func IsFileRead(readBytes, sizeBytes int64) bool {
 	return readBytes >= sizeBytes || readBytes > max(HeaderBytes, min(sizeBytes/2, maxRequestBytes/2))
 }
 
-// request is a predicted range of a file.
+// request is a predicted range of a file. An empty one is for its manifest, which saves a large file's first round trip.
 type request struct {
 	key        namespace.Key
 	start, end int64

@@ -33,33 +33,30 @@ func (c *Cache) MayPrefetch() bool {
 }
 
 // Prefetch is Fetch for the bytes [start, end) of stored content that no client has asked for. It has the lowest
-// priority, and fails with ErrUnavailable unless MayPrefetch.
+// priority, is evicted first, and fails with ErrUnavailable unless MayPrefetch. An end of 0 fetches only the manifest.
 func (c *Cache) Prefetch(ctx context.Context, content *record.Content, start, end int64) error {
 	if !c.MayPrefetch() {
 		return fmt.Errorf("the store is unreachable or throttling: %w", ErrUnavailable)
 	}
-	ctx = priority.AddWork(ctx, priority.BackgroundBytes)
+	ctx = WithSpeculation(priority.AddWork(ctx, priority.BackgroundBytes))
 	if start == 0 && end >= content.GetSize() {
 		return c.Fetch(ctx, content)
 	}
 	v, err := c.loadView(ctx, content)
-	if err != nil {
+	if err != nil || end == 0 {
 		return err
 	}
 	return c.fetchRange(ctx, v, start, min(end, content.Size))
 }
 
-// MayBeCached reports whether the manifest of stored content is cached, or the first block of an adopted object. Unlike
-// IsCached it is one lookup, which counts as no use.
-func (c *Cache) MayBeCached(content *record.Content) bool {
-	if content.GetLocation().GetIsAdopted() {
-		return c.items.Contains(makeAdoptedKey(content.Location, "b", 0))
-	}
-	return c.items.Contains(makeViewKey(content))
-}
+// EstimateManifestBytes returns the usual size of the entry object of content that has sizeBytes in packs.
+func EstimateManifestBytes(sizeBytes int64) int64 { return typicalEntryHeaderBytes + sizeBytes/1024 }
 
-// CountPrefetchBytes returns how many of the bytes [start, end) of stored content, which may be nil, are not cached.
+// CountPrefetchBytes returns how much of a Prefetch of stored content, which may be nil, is not cached.
 func (c *Cache) CountPrefetchBytes(content *record.Content, start, end int64) (missingBytes int64) {
+	if end == 0 && content.GetSize() > c.config.InlineBytes && c.findView(content) == nil {
+		return EstimateManifestBytes(content.Size)
+	}
 	if end = min(end, content.GetSize()); start >= end {
 		return 0
 	}

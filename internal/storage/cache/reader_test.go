@@ -88,7 +88,7 @@ func TestUnreadPrefetchesAreEvictedFirst(t *testing.T) {
 					seed++
 					content := writer.publish(makeData(seed, fileBytes))
 					if isPrefetched {
-						require.NoError(t, site.Fetch(WithSpeculation(t.Context()), content))
+						require.NoError(t, site.Prefetch(t.Context(), content, 0, content.Size))
 					}
 					if isRead {
 						site.assertContent(content, makeData(seed, fileBytes))
