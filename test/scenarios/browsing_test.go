@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/server/smb/files/fscc"
 )
 
 // browsedFile is a file that site A has saved.
@@ -96,4 +97,69 @@ func TestCrawlersLeaveTheWorkingSetCached(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSmallStreamsAreReadWithoutTheStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, true)
+		name := c.saveBrowsedFiles("photos", 1, 300<<10)[0].name
+		ana, cara, g := c.gateways[0].getClient("ana"), c.gateways[2].getClient("cara"), c.gateways[1]
+		expected := map[string][]byte{}
+		writeStream := func(writer client, stream string, data []byte) {
+			expected[stream] = data
+			require.NoError(t, writer.write(name+":"+stream, data))
+			c.waitUntilConverged()
+		}
+		requireStreams := func() {
+			t.Helper()
+			c.waitUntilConverged()
+			for stream, data := range expected {
+				actual, err := g.getClient("ben").read(name + ":" + stream)
+				require.NoError(t, err)
+				require.Equal(t, data, actual, stream)
+			}
+		}
+		writeStream(ana, "AFP_AfpInfo", []byte("first"))
+		writeStream(ana, "tags", bytes.Repeat([]byte("t"), 4<<10))
+		requireStreams()
+		writeStream(cara, "AFP_AfpInfo", []byte("other"))
+		requireStreams()
+		require.NoError(t, cara.withHandle(name+":tags", vfs.OpenOptions{}, &vfs.DataOptions{Write: true}, func(handle vfs.Handle) error {
+			copy(expected["tags"][100:], "patch")
+			return cara.writeRange(handle, 100, []byte("patch"))
+		}))
+		requireStreams()
+		require.NoError(t, ana.update(name, []byte("new data")))
+		require.NoError(t, ana.rename(name, name+".jpeg"))
+		name += ".jpeg"
+		requireStreams()
+		require.Zero(t, g.site.Cache.Statistics().FetchedBytes)
+		require.Zero(t, g.site.Cache.Statistics().HitBytes)
+
+		writeStream(ana, "over the file's limit", bytes.Repeat([]byte("f"), 4<<10))
+		writeStream(ana, "AFP_AfpInfo", bytes.Repeat([]byte("s"), 4<<10+1))
+		requireStreams()
+	})
+}
+
+func TestOnlyListingsShowUncachedFilesAsOffline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, true)
+		for _, sizeBytes := range []int64{1000, 900 << 10, 3 << 20} {
+			directory := fmt.Sprint(sizeBytes)
+			files, ben := c.saveBrowsedFiles(directory, 1, int(sizeBytes)), c.gateways[1].getClient("ben"+directory)
+			isOffline := func(reader client) bool {
+				children, err := reader.list(directory)
+				require.NoError(t, err)
+				return fscc.GetAttributes(&children[0])&fscc.AttributeOffline != 0
+			}
+			require.False(t, isOffline(c.gateways[0].getClient("ana")))
+			require.True(t, isOffline(ben))
+			info, err := ben.volume.Stat(ben.identity, files[0].name)
+			require.NoError(t, err)
+			require.Zero(t, (fscc.GetAttributes(&info)|fscc.SettableAttributes)&fscc.AttributeOffline)
+			ben.readPrefixes(t, files, sizeBytes, sizeBytes)
+			require.False(t, isOffline(ben))
+		}
+	})
 }

@@ -121,8 +121,9 @@ func (s *simulation) checkFinalState() error {
 		for name, info := range tree {
 			if info.IsDirectory { // Each site derives these from what it has seen. The digest covers the stored times.
 				info.WriteTime, info.AccessTime, info.ChangeTime = 0, 0, 0
-				tree[name] = info
 			}
+			info.IsOffline = false // It describes the site's cache.
+			tree[name] = info
 		}
 		if expected == nil {
 			expected = tree

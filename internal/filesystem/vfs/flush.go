@@ -109,7 +109,7 @@ func (s *openStream) sealFile(ctx context.Context, id openfile.ContentID, size i
 		return nil, err
 	}
 	defer v.config.Cache.Release(sealed.Content)
-	stream := &record.Stream{Name: s.name, Size: size, WriteId: s.writeID}
+	stream := &record.Stream{Name: s.name, Size: size, WriteId: s.writeID, Data: v.readInlineData(l, s.name, sealed.Content)}
 	if index := l.findIndex(s.name); index < len(l) {
 		if stream.Name = l[index].stream.Name; stream.WriteId == l[index].stream.WriteId { // Another session has used it.
 			stream.WriteId = v.config.Runtime.Uint64()

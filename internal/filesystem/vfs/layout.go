@@ -51,7 +51,7 @@ func (s segment) clip(buffer []byte, offset int64) []byte {
 func haveSameStream(a, b []*record.Stream, name string) bool {
 	findStream := func(streams []*record.Stream) *record.Stream {
 		if s, err := findSegment(0, streams, name); err == nil {
-			return streams[s.index]
+			return &record.Stream{Name: streams[s.index].Name, Size: s.size, WriteId: streams[s.index].WriteId}
 		}
 		return nil
 	}

@@ -125,6 +125,9 @@ func (v *Volume) readVersion(ctx context.Context, version *record.Version, strea
 	if err != nil {
 		return 0, err
 	}
+	if data := s.getInlineData(version); data != nil {
+		return readBytesAt(data, buffer, offset), nil
+	}
 	return v.readSegment(ctx, version.Content, s, buffer, offset)
 }
 

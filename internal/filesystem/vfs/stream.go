@@ -160,7 +160,7 @@ func (l layout) renameStream(oldName, newName string, writeID uint64) (layout, e
 		return nil, fmt.Errorf("stream %q: %w", oldName, ErrNotFound)
 	}
 	moved := l[index]
-	moved.stream = &record.Stream{Name: newName, Size: moved.stream.Size, WriteId: writeID}
+	moved.stream = &record.Stream{Name: newName, Size: moved.stream.Size, WriteId: writeID, Data: moved.stream.Data}
 	switch {
 	case index == 0 && newName != "" && (moved.stream.Size > MaxStreamBytes || len(l) > MaxStreamCount):
 		return nil, fmt.Errorf("%w: a file has at most %d named streams of %d bytes", ErrStreamLimit, MaxStreamCount, MaxStreamBytes)

@@ -171,7 +171,9 @@ type Stream struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Size  int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	// Random at each write of the stream. Two streams with one name, size and write ID are equal.
-	WriteId       uint64 `protobuf:"fixed64,50,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	WriteId uint64 `protobuf:"fixed64,50,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	// From format version 4: a copy of the bytes of a small stream, or nothing. Content has them in either case.
+	Data          []byte `protobuf:"bytes,96,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +227,13 @@ func (x *Stream) GetWriteId() uint64 {
 		return x.WriteId
 	}
 	return 0
+}
+
+func (x *Stream) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
 }
 
 // Metadata describes a file or directory. Times are 100-nanosecond intervals since 1601.
@@ -1649,11 +1658,12 @@ const file_entry_proto_rawDesc = "" +
 	"version_id\x18\x02 \x01(\tR\tversionId\x12\x1d\n" +
 	"\n" +
 	"is_adopted\x18\x03 \x01(\bR\tisAdopted\x12\x1b\n" +
-	"\tetag_hash\x18( \x01(\aR\betagHash\"K\n" +
+	"\tetag_hash\x18( \x01(\aR\betagHash\"_\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x19\n" +
-	"\bwrite_id\x182 \x01(\x06R\awriteId\"\xcc\x05\n" +
+	"\bwrite_id\x182 \x01(\x06R\awriteId\x12\x12\n" +
+	"\x04data\x18` \x01(\fR\x04data\"\xcc\x05\n" +
 	"\bMetadata\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\x06R\x06fileId\x12\x1e\n" +
 	"\n" +

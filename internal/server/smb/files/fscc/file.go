@@ -20,9 +20,9 @@ const (
 	AttributeNotIndexed = 0x2000
 	AttributeEncrypted  = 0x4000
 
-	// SettableAttributes can be changed by CREATE and FileBasicInformation.
+	// SettableAttributes can be changed by CREATE and FileBasicInformation. AttributeOffline cannot, since a copy would store it.
 	SettableAttributes = AttributeReadOnly | AttributeHidden | AttributeSystem | AttributeArchive |
-		AttributeTemporary | AttributeOffline | AttributeNotIndexed
+		AttributeTemporary | AttributeNotIndexed
 )
 
 // ClusterSize is the allocation unit reported to clients.
@@ -30,13 +30,16 @@ const ClusterSize = vfs.ClusterSize
 
 // GetAttributes returns the attributes that clients see.
 func GetAttributes(info *vfs.Info) uint32 {
+	attributes := info.Attributes &^ AttributeOffline // Earlier releases let clients store it.
 	switch {
 	case info.IsDirectory:
-		return info.Attributes | AttributeDirectory
-	case info.Attributes == 0:
+		return attributes | AttributeDirectory
+	case info.IsOffline:
+		return attributes | AttributeOffline
+	case attributes == 0:
 		return AttributeNormal
 	}
-	return info.Attributes
+	return attributes
 }
 
 // AppendTimes appends the creation, access, write and change times.
