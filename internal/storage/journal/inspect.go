@@ -7,7 +7,7 @@ import (
 )
 
 // ReadNextID returns the ID after the last record that Open would recover from disk, live or not. It changes
-// no record, and so tells which of two images of one journal is longer.
+// no record that Open would not, and so tells which of two images of one journal is longer.
 func ReadNextID(disk platform.Disk) (ID, error) {
 	j := &Journal{config: Config{Disk: disk, Directory: DefaultDirectory, Logger: slog.New(slog.DiscardHandler)}}
 	defer j.closeFiles()

@@ -133,6 +133,14 @@ func (r *recovery) scanSegment(location *segment) ([]scannedFrame, error) {
 	if err != nil {
 		return nil, err
 	}
+	mirror, err := r.readMirror(location)
+	if err != nil {
+		return nil, err
+	}
+	segmentBytes := int64(len(data))
+	if data, err = applyTailCopies(location, data, mirror.data, mirror.getLastNumber()); err != nil {
+		return nil, err
+	}
 	var frames []scannedFrame
 	previousEnd := int64(0)
 	visitSalts(data, location.salt, 0, func(offset int64) (nextOffset int64) {
@@ -148,7 +156,7 @@ func (r *recovery) scanSegment(location *segment) ([]scannedFrame, error) {
 	if r.start == nil && isTruncated(data, frames) { // The list of live IDs shows what older segments lack.
 		r.hasLostFrames[location] = true
 	}
-	return r.restoreFrames(location, int64(len(data)), frames)
+	return r.restoreFrames(location, segmentBytes, frames, mirror.entries)
 }
 
 // isTruncated reports whether a segment, whose intact frames are frames, ends where it may have had more. A crash

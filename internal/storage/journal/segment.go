@@ -32,6 +32,8 @@ type segment struct {
 	readerCount       atomic.Int32
 
 	writeOffset, liveBytes int64
+	// syncedOffset is the end of the last tailRange that has been synced.
+	syncedOffset int64
 	// A write below allocatedBytes has its disk space, so it can be buffered.
 	allocatedBytes int64
 	// recordIDs includes every live record of the segment.

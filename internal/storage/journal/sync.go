@@ -25,7 +25,7 @@ type ReplicatedFile interface {
 	SyncLocally() (waitForReplica func() error, err error)
 }
 
-// syncRound is one fdatasync of the segments, the following one of the mirror, and their waiters.
+// syncRound is one fdatasync of the segments, what makes their mirror durable, and their waiters.
 type syncRound struct {
 	// isRequested is false while the only waiters are those of SyncInBackground.
 	isRequested bool
@@ -185,6 +185,7 @@ func (j *Journal) runRound(round *syncRound) (next *syncRound) {
 		}
 	}
 	isDirectoryDirty, err := j.isDirectoryDirty, j.failure
+	tail, active, activeOffset := j.findTail(dirtySegments), j.active, j.active.writeOffset
 	round.statedNumber = j.statedNumber
 	round.coveredNumber, j.isDirectoryDirty = j.writtenNumber, false
 	j.mu.Unlock()
@@ -194,6 +195,7 @@ func (j *Journal) runRound(round *syncRound) (next *syncRound) {
 	if err == nil {
 		err = j.flushBuffer()
 	}
+	hasTailCopy := err == nil && j.writeTailCopy(tail)
 	if err == nil {
 		replicaWaits, syncErr = j.syncFilesLocally(dirtySegments, isDirectoryDirty)
 	}
@@ -211,9 +213,9 @@ func (j *Journal) runRound(round *syncRound) (next *syncRound) {
 	case len(replicaWaits) > 0 || j.pipelinedSync != nil:
 		j.pipelineRound(round, replicaWaits)
 	default:
-		j.syncedNumber = round.coveredNumber
+		j.syncedNumber, active.syncedOffset = round.coveredNumber, activeOffset
 		j.mu.Unlock()
-		j.syncMirrors()
+		j.syncMirrors(hasTailCopy)
 		j.mu.Lock()
 	}
 	j.runningSync = nil
@@ -243,7 +245,7 @@ func (j *Journal) pipelineRound(round *syncRound, replicaWaits []func() error) {
 		}
 		j.mu.Unlock()
 		round.synced.Set()
-		j.syncMirrors()
+		j.syncMirrors(false)
 		if previous != nil {
 			_ = previous.done.Wait(context.Background())
 		}

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A journal segment is truncated during a power loss, which also takes the unsynced end of its mirror. Acknowledged saves are lost with no report.
 
-The power loss is a kill and a truncation of the mirror. --control leaves the mirror whole.
+The power loss is a kill and a return of the mirror to its earlier bytes. --control leaves the mirror whole.
 """
 import pathlib
 from pairlib import *
@@ -13,7 +13,7 @@ def run_test(cluster):
     client.write_file("stored.dwg", make_content("stored"))
     drain_gateway(gateway)
     gateway.cut_uplink()
-    mirror_sizes = {path: path.stat().st_size for path in state_directory.glob("journal-mirror/*")}
+    mirror_contents = {path: path.read_bytes() for path in state_directory.glob("journal-mirror/*")}
     content = make_content("unstored")
     client.write_file("unstored.dwg", content)
     gateway.kill()
@@ -23,7 +23,7 @@ def run_test(cluster):
     os.truncate(segments[0], segments[0].read_bytes().index(content))
     if not IS_CONTROL:
         for path in state_directory.glob("journal-mirror/*"):
-            os.truncate(path, mirror_sizes.get(path, 0))
+            path.write_bytes(mirror_contents.get(path, b""))
     gateway.restore_uplink()
     gateway.start()
     gateway.wait_for_share()
