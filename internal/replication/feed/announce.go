@@ -5,6 +5,8 @@ import (
 	"path"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"sitefs/internal/platform/priority"
 	"sitefs/internal/replication/feed/feedpb"
 	"sitefs/internal/storage/record"
@@ -53,7 +55,7 @@ type PackReceiver interface {
 	GetMaxPushedBytes() int64
 	// ExpectPack says that an AcceptPack will probably precede the call of release. It does not block.
 	ExpectPack(packID []byte) (release func())
-	// AcceptPack receives a pack object and chunks in it, which are not verified.
+	// AcceptPack receives a pack object or its delta, and its chunks, which are not verified.
 	AcceptPack(object []byte, chunks []*record.Chunk) error
 }
 
@@ -129,6 +131,11 @@ func (s *Sequencer) isPackRequested(p *peer, pack *feedpb.Pack) bool {
 func (s *Sequencer) startPackPush(ctx context.Context, pack *feedpb.Pack, source *feedpb.Route, p *peer) {
 	packID, destination := string(pack.Chunks[0].PackId), p.route
 	p.pushedPacks.set(packID, pack.FileInterest)
+	usesFile := func(interest uint64) bool { return s.hasInterest(p, interest, fileInterestAge) }
+	if usesFile(pack.FileInterest) || slices.ContainsFunc(pack.TargetInterests, usesFile) {
+		pack = proto.CloneOf(pack)
+		pack.IsFileUsed = true
+	}
 	s.runtime.Go(func() {
 		if s.relays.PushPack(ctx, pack, source, destination) != nil {
 			s.counters.droppedPushes.Add(1)

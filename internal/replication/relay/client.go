@@ -57,6 +57,8 @@ type route struct {
 	penaltyEndTime atomic.Pointer[time.Time]
 	// subscription is nil unless a stream of pushes is open.
 	subscription atomic.Pointer[feedpb.Route]
+	// acceptsDeltas is what the relay has stated on that stream.
+	acceptsDeltas atomic.Bool
 }
 
 // NewClient returns a Client. It does not connect.

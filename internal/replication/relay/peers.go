@@ -130,9 +130,11 @@ func (s *Server) executeForPeer(ctx context.Context, request *relaypb.PeerReques
 	}
 	switch kind := request.Kind.(type) {
 	case *relaypb.PeerRequest_ReadPackId:
-		return s.uploads.waitForPack(ctx, s.formatPackKey(kind.ReadPackId), true)
+		return s.uploads.waitForPack(ctx, s.formatPackKey(kind.ReadPackId), true, request.AcceptsDelta)
 	case *relaypb.PeerRequest_ConfirmPackId:
-		return s.uploads.waitForPack(ctx, s.formatPackKey(kind.ConfirmPackId), false)
+		return s.uploads.waitForPack(ctx, s.formatPackKey(kind.ConfirmPackId), false, false)
+	case *relaypb.PeerRequest_FindDeltaPackId:
+		return s.uploads.findDelta(s.formatPackKey(kind.FindDeltaPackId)), nil
 	case *relaypb.PeerRequest_Push:
 		return nil, s.executePush(ctx, kind.Push)
 	}

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +20,9 @@ const maxQueuedPushBytes = 64 << 20
 
 // subscriber is a gateway's stream of pushes.
 type subscriber struct {
-	stream      *transport.Stream
-	queuedBytes atomic.Int64
+	stream        *transport.Stream
+	queuedBytes   atomic.Int64
+	acceptsDeltas bool
 }
 
 func (s *Server) handleSubscription(stream *transport.Stream) error {
@@ -33,9 +35,9 @@ func (s *Server) handleSubscription(stream *transport.Stream) error {
 	}
 	route := &feedpb.Route{RelayId: s.id, Address: stream.LocalAddress(), SubscriptionId: platform.NewID(platform.System{})}
 	s.mu.Lock()
-	s.subscribers[route.SubscriptionId] = &subscriber{stream: stream}
+	s.subscribers[route.SubscriptionId] = &subscriber{stream: stream, acceptsDeltas: subscription.AcceptsDeltas}
 	s.mu.Unlock()
-	err := sendMessage(stream.Context(), stream, &relaypb.Push{Route: route}, nil)
+	err := sendMessage(stream.Context(), stream, &relaypb.Push{Route: route, AcceptsDeltas: true}, nil)
 	if err == nil {
 		<-stream.Context().Done()
 	}
@@ -56,7 +58,7 @@ func (s *Server) executePush(ctx context.Context, order *relaypb.PushOrder) erro
 	if len(order.Pack.GetChunks()) == 0 {
 		return sendMessage(priority.AddWork(target.stream.Context(), order.WorkBytes), target.stream, &relaypb.Push{Entry: order.Entry}, nil)
 	}
-	body, err := s.waitForArrival(ctx, order)
+	body, err := s.waitForArrival(ctx, order, target.acceptsDeltas && order.Pack.IsFileUsed)
 	if err != nil {
 		return err
 	}
@@ -64,8 +66,9 @@ func (s *Server) executePush(ctx context.Context, order *relaypb.PushOrder) erro
 	if order.Pack.WorkBytes > maxQueuedPushBytes {
 		limitBytes /= 2
 	}
-	defer target.queuedBytes.Add(-order.Pack.GetSizeBytes())
-	if queuedBytes := target.queuedBytes.Add(order.Pack.GetSizeBytes()); queuedBytes > limitBytes {
+	sizeBytes := cmp.Or(int64(len(body)), order.Pack.GetSizeBytes())
+	defer target.queuedBytes.Add(-sizeBytes)
+	if queuedBytes := target.queuedBytes.Add(sizeBytes); queuedBytes > limitBytes {
 		return fmt.Errorf("%d bytes are queued for the gateway, expected at most %d", queuedBytes, limitBytes)
 	}
 	if len(body) == 0 {
@@ -81,11 +84,16 @@ func (s *Server) executePush(ctx context.Context, order *relaypb.PushOrder) erro
 	return sendMessage(priority.AddWork(target.stream.Context(), order.Pack.WorkBytes), target.stream, push, body)
 }
 
-// waitForArrival returns the ordered pack, or nothing if it is stored already.
-func (s *Server) waitForArrival(ctx context.Context, order *relaypb.PushOrder) ([]byte, error) {
+// waitForArrival returns the ordered pack or, with acceptsDelta, its delta. It returns nothing if the pack must be read
+// from the store.
+func (s *Server) waitForArrival(ctx context.Context, order *relaypb.PushOrder, acceptsDelta bool) ([]byte, error) {
 	packID := order.Pack.Chunks[0].PackId
-	if order.Pack.IsStored {
-		return nil, nil
+	if !order.Pack.IsStored {
+		return s.callPeer(ctx, order.Source, &relaypb.PeerRequest{Kind: &relaypb.PeerRequest_ReadPackId{ReadPackId: packID}, AcceptsDelta: acceptsDelta})
 	}
-	return s.callPeer(ctx, order.Source, &relaypb.PeerRequest{Kind: &relaypb.PeerRequest_ReadPackId{ReadPackId: packID}})
+	var encoded []byte
+	if acceptsDelta { // After an error, the store has the pack.
+		encoded, _ = s.callPeer(ctx, order.Source, &relaypb.PeerRequest{Kind: &relaypb.PeerRequest_FindDeltaPackId{FindDeltaPackId: packID}})
+	}
+	return encoded, nil
 }

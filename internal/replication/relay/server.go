@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"sitefs/internal/platform"
@@ -65,6 +66,7 @@ type Server struct {
 	id           uint64
 	uploads      uploadTable
 	checks       *platform.Semaphore
+	rebuilding   *semaphore.Weighted
 	broadcaster  broadcaster
 	peerWarnings rate.Sometimes
 
@@ -81,6 +83,7 @@ func NewServer(config ServerConfig) *Server {
 		ServerConfig: config, Counter: counter, monitor: objectstore.NewMonitor(counter, platform.System{}), hedgeBudget: rate.NewLimiter(hedgeBudgetBytesPerSecond, hedgeBudgetBytes),
 		id: platform.NewID(platform.System{}), uploads: uploadTable{byKey: map[string]*upload{}}, subscribers: map[uint64]*subscriber{}, peers: map[string]*peer{},
 		peerWarnings: rate.Sometimes{Interval: time.Minute}, checks: platform.NewSemaphore(platform.System{}, maxActiveCheckCount),
+		rebuilding: semaphore.NewWeighted(maxRebuildBytes),
 	}
 }
 
@@ -114,7 +117,11 @@ func (s *Server) handleRequest(stream *transport.Stream) error {
 	if err != nil {
 		return err
 	}
-	object, err := s.execute(stream.Context(), request, body)
+	execute := s.execute
+	if request.IsDeltaPut {
+		execute = s.executeDeltaPut
+	}
+	object, err := execute(stream.Context(), request, body)
 	return sendResponse(stream, object, err, request.WorkBytes)
 }
 
@@ -140,7 +147,7 @@ func getStatus(object objectstore.Object, err error) relaypb.Response_Status {
 		return relaypb.Response_STATUS_NOT_FOUND
 	case errors.Is(err, objectstore.ErrPreconditionFailed):
 		return relaypb.Response_STATUS_PRECONDITION_FAILED
-	case err == nil || objectstore.IsClassified(err) && !errors.Is(err, objectstore.ErrAccessDenied):
+	case err == nil || errors.Is(err, errDeclined) || objectstore.IsClassified(err) && !errors.Is(err, objectstore.ErrAccessDenied):
 		return relaypb.Response_STATUS_DECLINED
 	}
 	return relaypb.Response_STATUS_FAILED

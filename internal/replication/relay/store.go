@@ -68,7 +68,7 @@ func (s *relayedStore) send(ctx context.Context, request *relaypb.Request, body 
 			continue
 		}
 		startTime := time.Now()
-		object, err := sendThroughPauses(ctx, session, serviceContent, request, body, switchDelay)
+		object, err := r.sendPreferringDelta(ctx, session, request, body, switchDelay)
 		if err == nil && request.IsPut && object.VersionID == "" { // A relay of an earlier release does not check that.
 			err = errors.New("the put returned no version ID")
 		}

@@ -44,16 +44,17 @@ func (c *Client) ReceivePushes(ctx context.Context, handler feed.PushHandler) er
 func (r *route) openSubscription(ctx context.Context, session *transport.Session) (*transport.Stream, error) {
 	stream := session.OpenStream(servicePush, false)
 	context.AfterFunc(ctx, func() { _ = stream.Close() })
-	return stream, sendMessage(ctx, stream, &relaypb.Subscription{VolumeId: r.config.VolumeID}, nil)
+	return stream, sendMessage(ctx, stream, &relaypb.Subscription{VolumeId: r.config.VolumeID, AcceptsDeltas: true}, nil)
 }
 
 func (c *Client) subscribe(ctx context.Context, r *route, session *transport.Session, handler feed.PushHandler) error {
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	var accepting errgroup.Group
 	accepting.SetLimit(maxAcceptedPacks)
 	defer func() { _ = accepting.Wait() }() // Its tasks log their errors.
+	defer cancel()
 	defer r.subscription.Store(nil)
+	defer r.acceptsDeltas.Store(false)
 	stream, err := r.openSubscription(ctx, session)
 	if err != nil {
 		return err
@@ -66,6 +67,7 @@ func (c *Client) subscribe(ctx context.Context, r *route, session *transport.Ses
 			return err
 		}
 		if push.Route != nil {
+			r.acceptsDeltas.Store(push.AcceptsDeltas)
 			r.subscription.Store(push.Route)
 			continue
 		}
@@ -91,7 +93,7 @@ func (c *Client) subscribe(ctx context.Context, r *route, session *transport.Ses
 		}
 		if isAccepted := accepting.TryGo(func() error {
 			defer endExpectation()
-			if err := handler.Accept(body, push.Pack.Chunks); err != nil {
+			if err := r.acceptPushedPack(ctx, session, handler, push.Pack, body); err != nil {
 				c.config.Logger.Warn("a pushed pack was not cached", "error", err)
 			}
 			return nil

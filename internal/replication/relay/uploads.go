@@ -25,6 +25,8 @@ type upload struct {
 	// body is set while a put is in progress.
 	body     []byte
 	isStored bool
+	// delta is set if the pack arrived as one.
+	delta []byte
 }
 
 func (t *uploadTable) acquire(key string) (_ *upload, release func()) {
@@ -62,14 +64,36 @@ func (t *uploadTable) start(key string, body []byte) (finish func(isStored bool)
 	}
 }
 
-// waitForPack returns a nil body once the pack is stored. With acceptsBody, it returns as soon as that has arrived.
-func (t *uploadTable) waitForPack(ctx context.Context, key string, acceptsBody bool) (body []byte, err error) {
+// addDelta records that a pack has arrived as encoded. It is remembered for uploadRetention after the call of finish.
+func (t *uploadTable) addDelta(key string, encoded []byte) (finish func()) {
+	u, release := t.acquire(key)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	u.delta = encoded
+	u.changed.Broadcast()
+	return func() { time.AfterFunc(uploadRetention, release) }
+}
+
+func (t *uploadTable) findDelta(key string) []byte {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if u := t.byKey[key]; u != nil {
+		return u.delta
+	}
+	return nil
+}
+
+// waitForPack returns a nil body once the pack is stored. With acceptsBody or acceptsDelta, it returns that as soon as
+// it has it.
+func (t *uploadTable) waitForPack(ctx context.Context, key string, acceptsBody, acceptsDelta bool) (body []byte, err error) {
 	u, release := t.acquire(key)
 	defer release()
 	err = u.changed.WaitUntil(ctx, func() bool {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if acceptsBody {
+		if acceptsDelta && u.delta != nil {
+			body = u.delta
+		} else if acceptsBody {
 			body = u.body
 		}
 		return u.isStored || body != nil

@@ -240,6 +240,9 @@ func (g *gateway) newSiteConfig(ctx context.Context, isNew bool) (_ site.Config,
 	siteConfig.Cache.MaxCacheBytes, siteConfig.Cache.MaxJournalBytes = int64(c.Cache.MaxSize), int64(c.Journal.MaxSize)
 	siteConfig.Cache.MaxJournalRecords = c.Journal.MaxRecords
 	siteConfig.Cache.HasMemoryFor = g.memory.hasMemoryFor
+	if !c.Feed.DisableDelegation && !c.Feed.DisableDeltas {
+		siteConfig.Cache.CanSendDeltas = g.relays.CanSendDeltas
+	}
 	siteConfig.Feed = feedConfig
 	if !c.Feed.DisableDelegation {
 		siteConfig.Cache.Checker = g.relays

@@ -65,6 +65,8 @@ type Config struct {
 	IsStoreReachable func() bool
 	// GetStoreSilence returns how long the store has not responded. It must not block. nil means 0.
 	GetStoreSilence func() time.Duration
+	// CanSendDeltas reports whether Store now makes use of objectstore.WithPackDelta. It must not block. nil means never.
+	CanSendDeltas func() bool
 	// OnStoredDamage receives stored content whose read failed with IsStoredDamage. It must not block, and may be nil.
 	OnStoredDamage func(*record.Content, error)
 	Logger         *slog.Logger
@@ -115,6 +117,9 @@ func (c *Config) applyDefaults() {
 	c.MaxResumeAge = cmp.Or(c.MaxResumeAge, 24*time.Hour)
 	if c.GetStoreSilence == nil {
 		c.GetStoreSilence = func() time.Duration { return 0 }
+	}
+	if c.CanSendDeltas == nil {
+		c.CanSendDeltas = func() bool { return false }
 	}
 	if c.IsStoreReachable == nil {
 		c.IsStoreReachable = func() bool { return true }

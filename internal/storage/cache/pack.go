@@ -12,6 +12,7 @@ import (
 
 	"sitefs/internal/platform"
 	"sitefs/internal/storage/cache/chunker"
+	"sitefs/internal/storage/cache/packdelta"
 	"sitefs/internal/storage/journal"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
@@ -28,6 +29,7 @@ type pack struct {
 	id     []byte
 	body   []byte
 	chunks []*record.Chunk
+	delta  packdelta.Encoder
 }
 
 func (c *Cache) newPack(capacityBytes int64) *pack {
@@ -62,6 +64,7 @@ type packWriter struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	uploads *platform.Group
+	differ  differ
 
 	// remainingBytes of the content follow the last added piece.
 	remainingBytes int64
@@ -71,7 +74,7 @@ type packWriter struct {
 }
 
 func (c *Cache) newPackWriter(ctx context.Context, local *localContent) *packWriter {
-	w := &packWriter{cache: c, local: local, uploads: platform.NewGroup(c.config.Runtime)}
+	w := &packWriter{cache: c, local: local, uploads: platform.NewGroup(c.config.Runtime), differ: differ{cache: c}}
 	w.ctx, w.cancel = c.config.Runtime.WithCancel(ctx)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -90,6 +93,7 @@ func (w *packWriter) addPiece(next piece) error {
 		w.current = c.newPack(min(c.config.PackBytes+c.sizes.GetMaxBytes(0), w.local.extents.getSize()))
 	}
 	w.current.addChunk(next.chunk, next.data)
+	w.differ.addChunk(w.current, next)
 	w.remainingBytes = w.local.extents.getSize() - next.offset
 	if int64(len(w.current.body)) < c.config.PackBytes {
 		return nil
@@ -168,6 +172,7 @@ func (w *packWriter) waitUntilSent() (pendingPackIDs [][]byte) {
 func (c *Cache) uploadPack(ctx context.Context, full *pack, upload *packUpload) error {
 	defer upload.sent.Set()
 	key := record.FormatPackKey(full.id)
+	ctx = objectstore.WithPackDelta(ctx, full.delta.Encode(full.body, full.chunks))
 	err := c.putPack(objectstore.WithSentObserver(ctx, upload.sent.Set), key, full.body)
 	c.uploadWindow.Release(int64(len(full.body)), c.measureSuccess(upload.startTime, err))
 	if err != nil {

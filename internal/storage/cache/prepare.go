@@ -85,7 +85,11 @@ func (c *Cache) prepareLocal(ctx context.Context, local *localContent, bases bas
 		}
 		packs := c.newPackWriter(ctx, local)
 		packs.adoptStream(known)
-		source.onHashed = func(chunks []*record.Chunk) { bases.sources.findSources(chunks, known) }
+		packs.differ.addBases(bases.ordered...)
+		source.onHashed = func(chunks []*record.Chunk) {
+			bases.sources.findSources(chunks, known)
+			packs.differ.addSources(bases.sources)
+		}
 		store = packs.addPiece
 		finish = func(err error) error {
 			if err == nil {

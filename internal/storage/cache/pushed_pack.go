@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"sitefs/internal/platform/priority"
-	"sitefs/internal/storage/cache/chunker"
 	"sitefs/internal/storage/cache/slab"
 	"sitefs/internal/storage/record"
 )
@@ -51,12 +50,17 @@ func (c *Cache) ExpectPack(packID []byte) (release func()) {
 	}
 }
 
-// AcceptPack verifies and caches chunks, which are in the pack object.
-func (c *Cache) AcceptPack(object []byte, chunks []*record.Chunk) error {
+// AcceptPack verifies and caches chunks, which are all those of a pack. body is the pack object or its delta. If the cache
+// lacks a base of that, the error matches packdelta.ErrBaseMissing.
+func (c *Cache) AcceptPack(body []byte, chunks []*record.Chunk) error {
+	decodeChunk, err := c.newPushDecoder(body)
+	if err != nil {
+		return err
+	}
 	var items []slab.Item
 	var decodedBytes int64
 	for index, chunk := range chunks {
-		data, err := chunker.DecodeChunk(object, 0, chunk)
+		data, err := decodeChunk(index, chunk)
 		if err != nil {
 			return err
 		}

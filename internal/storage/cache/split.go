@@ -30,6 +30,8 @@ type piece struct {
 	checksums blockfile.Checksums
 	// isPrehashed pieces have checksums, but data only after loadPiece.
 	isPrehashed bool
+	// previousHash is that of the chunk that ends at offset, or nil.
+	previousHash []byte
 }
 
 // splitter cuts content into chunks. It reads only what it must: an unchanged run of a base has the
@@ -58,6 +60,7 @@ func (s *splitter) split(ctx context.Context, visit func(piece) error) error {
 	s.reportHashed(len(s.prehashed), func(index int) *record.Chunk {
 		return &record.Chunk{Hash: s.prehashed[index].hash, Size: s.prehashed[index].size}
 	})
+	var previousHash []byte
 	for offset := int64(0); offset < s.extents.getSize(); {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -67,7 +70,7 @@ func (s *splitter) split(ctx context.Context, visit func(piece) error) error {
 			return err
 		}
 		for _, next := range pieces {
-			next.offset = offset
+			next.offset, next.previousHash, previousHash = offset, previousHash, next.chunk.Hash
 			if err := visit(next); err != nil {
 				return err
 			}

@@ -37,8 +37,16 @@ type stream struct {
 	isOmitted map[slab.Key]bool
 	// examinedCount prehashed chunks are omitted, sent, or in selected.
 	examinedCount int
-	selected      []prehashedChunk
+	selected      []selectedChunk
 	selectedBytes int64
+	// previousHash is that of the last examined chunk.
+	previousHash []byte
+	differ       differ
+}
+
+type selectedChunk struct {
+	prehashedChunk
+	previousHash []byte
 }
 
 // streamedPack is a pack whose put has started.
@@ -57,7 +65,7 @@ func (c *Cache) EnableStreaming() { c.isStreamingEnabled.Store(true) }
 // AllowStreaming lets a large copy upload its new chunks behind the writer. It must precede the first
 // write. listBases is called at most once, and observe for each pack, with no lock held.
 func (w *WorkingCopy) AllowStreaming(listBases BaseLister, observe PackObserver) {
-	w.stream = &stream{listBases: listBases, observe: observe}
+	w.stream = &stream{listBases: listBases, observe: observe, differ: differ{cache: w.cache}}
 }
 
 // GetUnsentBytes returns how much of local content is in no uploaded pack, and 0 for other content.
@@ -136,11 +144,11 @@ func (w *WorkingCopy) streamChunks(ctx context.Context) error {
 	}
 	for next, exists := w.takePrehashedChunk(); exists; next, exists = w.takePrehashedChunk() {
 		// A cached chunk is in the store, and probably in the version that this file will replace.
-		key := slab.Key(next.hash)
-		if s.isOmitted[key] || c.items.Contains(key) {
+		key, candidate := slab.Key(next.hash), selectedChunk{next, s.previousHash}
+		if s.previousHash = next.hash; s.isOmitted[key] || c.items.Contains(key) {
 			continue
 		}
-		s.isOmitted[key], s.selected, s.selectedBytes = true, append(s.selected, next), s.selectedBytes+next.size
+		s.isOmitted[key], s.selected, s.selectedBytes = true, append(s.selected, candidate), s.selectedBytes+next.size
 		if s.selectedBytes >= c.config.PackBytes {
 			if err := w.streamSelected(ctx); err != nil {
 				return err
@@ -181,6 +189,7 @@ func (c *Cache) omitBaseChunks(ctx context.Context, s *stream) error {
 	if err != nil {
 		return err
 	}
+	s.differ.addBases(views...)
 	omitted := slices.Clip(s.resumedChunks)
 	for _, v := range views {
 		omitted = append(omitted, v.manifest.Chunks...)
@@ -231,7 +240,7 @@ func (w *WorkingCopy) streamSelected(ctx context.Context) error {
 	return nil
 }
 
-func (w *WorkingCopy) packIfUnchanged(ctx context.Context, target *pack, chunk prehashedChunk) error {
+func (w *WorkingCopy) packIfUnchanged(ctx context.Context, target *pack, chunk selectedChunk) error {
 	c, offset := w.cache, chunk.parts[0].offset
 	w.mu.Lock()
 	if !slices.Equal(chunk.parts, w.extents.getRange(offset, offset+chunk.size)) {
@@ -245,7 +254,9 @@ func (w *WorkingCopy) packIfUnchanged(ctx context.Context, target *pack, chunk p
 	defer c.buffers.put(data)
 	err := c.readExtents(ctx, chunk.parts, data)
 	if err == nil {
-		target.addChunk(&record.Chunk{Hash: chunk.hash, Size: chunk.size}, data)
+		next := piece{chunk: &record.Chunk{Hash: chunk.hash, Size: chunk.size}, offset: offset, data: data, previousHash: chunk.previousHash}
+		target.addChunk(next.chunk, data)
+		w.stream.differ.addChunk(target, next)
 	}
 	return err
 }

@@ -320,8 +320,10 @@ type Pack struct {
 	IsStored bool `protobuf:"varint,6,opt,name=is_stored,json=isStored,proto3" json:"is_stored,omitempty"`
 	// The hashes of the entry keys of the files that this one may be renamed over.
 	TargetInterests []uint64 `protobuf:"fixed64,7,rep,packed,name=target_interests,json=targetInterests,proto3" json:"target_interests,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In a push: the receiver uses the file or one of the targets, so it probably has the bases of a delta.
+	IsFileUsed    bool `protobuf:"varint,8,opt,name=is_file_used,json=isFileUsed,proto3" json:"is_file_used,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pack) Reset() {
@@ -401,6 +403,13 @@ func (x *Pack) GetTargetInterests() []uint64 {
 		return x.TargetInterests
 	}
 	return nil
+}
+
+func (x *Pack) GetIsFileUsed() bool {
+	if x != nil {
+		return x.IsFileUsed
+	}
+	return false
 }
 
 // Response is a message from the sequencer on the control stream.
@@ -794,7 +803,7 @@ const file_protocol_proto_rawDesc = "" +
 	"\x05Route\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\x06R\arelayId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12'\n" +
-	"\x0fsubscription_id\x18\x03 \x01(\x06R\x0esubscriptionId\"\x8e\x02\n" +
+	"\x0fsubscription_id\x18\x03 \x01(\x06R\x0esubscriptionId\"\xb0\x02\n" +
 	"\x04Pack\x12#\n" +
 	"\rfile_interest\x18\x01 \x01(\x06R\ffileInterest\x12-\n" +
 	"\x12directory_interest\x18\x02 \x01(\x06R\x11directoryInterest\x12,\n" +
@@ -804,7 +813,9 @@ const file_protocol_proto_rawDesc = "" +
 	"\n" +
 	"work_bytes\x18\x05 \x01(\x03R\tworkBytes\x12\x1b\n" +
 	"\tis_stored\x18\x06 \x01(\bR\bisStored\x12)\n" +
-	"\x10target_interests\x18\a \x03(\x06R\x0ftargetInterests\"\xac\x02\n" +
+	"\x10target_interests\x18\a \x03(\x06R\x0ftargetInterests\x12 \n" +
+	"\fis_file_used\x18\b \x01(\bR\n" +
+	"isFileUsed\"\xac\x02\n" +
 	"\bResponse\x12!\n" +
 	"\fsequencer_id\x18\x01 \x01(\x06R\vsequencerId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1d\n" +

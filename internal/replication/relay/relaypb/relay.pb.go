@@ -94,8 +94,10 @@ type Request struct {
 	WorkBytes int64 `protobuf:"varint,7,opt,name=work_bytes,json=workBytes,proto3" json:"work_bytes,omitempty"`
 	// How long the store may answer nothing before the relay gives the request back. 0 means one second.
 	MaxStoreSilenceNanoseconds int64 `protobuf:"varint,8,opt,name=max_store_silence_nanoseconds,json=maxStoreSilenceNanoseconds,proto3" json:"max_store_silence_nanoseconds,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// Like is_put, which is unset, but the body is the delta of the pack. See package packdelta.
+	IsDeltaPut    bool `protobuf:"varint,9,opt,name=is_delta_put,json=isDeltaPut,proto3" json:"is_delta_put,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -182,6 +184,13 @@ func (x *Request) GetMaxStoreSilenceNanoseconds() int64 {
 		return x.MaxStoreSilenceNanoseconds
 	}
 	return 0
+}
+
+func (x *Request) GetIsDeltaPut() bool {
+	if x != nil {
+		return x.IsDeltaPut
+	}
+	return false
 }
 
 // Response is the relay's only message. The body that was read follows it.
@@ -273,8 +282,10 @@ func (x *Response) GetLastModified() int64 {
 
 // Subscription is a gateway's only message on a stream of pushes.
 type Subscription struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId      uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId uint64                 `protobuf:"fixed64,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	// The gateway takes the delta of a pack in place of its bytes.
+	AcceptsDeltas bool `protobuf:"varint,2,opt,name=accepts_deltas,json=acceptsDeltas,proto3" json:"accepts_deltas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,13 +327,22 @@ func (x *Subscription) GetVolumeId() uint64 {
 	return 0
 }
 
+func (x *Subscription) GetAcceptsDeltas() bool {
+	if x != nil {
+		return x.AcceptsDeltas
+	}
+	return false
+}
+
 // Push is a relay's message on that stream. One has the route. Each pack has two: a notice, and one
 // that the pack's bytes follow.
 type Push struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Route         *feedpb.Route          `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
-	Pack          *feedpb.Pack           `protobuf:"bytes,2,opt,name=pack,proto3" json:"pack,omitempty"`
-	Entry         *feedpb.Delivery       `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Route *feedpb.Route          `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	Pack  *feedpb.Pack           `protobuf:"bytes,2,opt,name=pack,proto3" json:"pack,omitempty"`
+	Entry *feedpb.Delivery       `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
+	// With route: the relay knows Request.is_delta_put.
+	AcceptsDeltas bool `protobuf:"varint,4,opt,name=accepts_deltas,json=acceptsDeltas,proto3" json:"accepts_deltas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -378,6 +398,13 @@ func (x *Push) GetEntry() *feedpb.Delivery {
 	return nil
 }
 
+func (x *Push) GetAcceptsDeltas() bool {
+	if x != nil {
+		return x.AcceptsDeltas
+	}
+	return false
+}
+
 // PeerRequest is the only message of a sequencer or relay on a stream to another. A Response answers it.
 type PeerRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -388,7 +415,10 @@ type PeerRequest struct {
 	//	*PeerRequest_ReadPackId
 	//	*PeerRequest_ConfirmPackId
 	//	*PeerRequest_Push
-	Kind          isPeerRequest_Kind `protobuf_oneof:"kind"`
+	//	*PeerRequest_FindDeltaPackId
+	Kind isPeerRequest_Kind `protobuf_oneof:"kind"`
+	// With read_pack_id: the body may be the delta of the pack.
+	AcceptsDelta  bool `protobuf:"varint,5,opt,name=accepts_delta,json=acceptsDelta,proto3" json:"accepts_delta,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -464,6 +494,22 @@ func (x *PeerRequest) GetPush() *PushOrder {
 	return nil
 }
 
+func (x *PeerRequest) GetFindDeltaPackId() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerRequest_FindDeltaPackId); ok {
+			return x.FindDeltaPackId
+		}
+	}
+	return nil
+}
+
+func (x *PeerRequest) GetAcceptsDelta() bool {
+	if x != nil {
+		return x.AcceptsDelta
+	}
+	return false
+}
+
 type isPeerRequest_Kind interface {
 	isPeerRequest_Kind()
 }
@@ -482,11 +528,18 @@ type PeerRequest_Push struct {
 	Push *PushOrder `protobuf:"bytes,4,opt,name=push,proto3,oneof"`
 }
 
+type PeerRequest_FindDeltaPackId struct {
+	// Reads the delta of a pack that this relay has just stored. The body is empty if it has none.
+	FindDeltaPackId []byte `protobuf:"bytes,6,opt,name=find_delta_pack_id,json=findDeltaPackId,proto3,oneof"`
+}
+
 func (*PeerRequest_ReadPackId) isPeerRequest_Kind() {}
 
 func (*PeerRequest_ConfirmPackId) isPeerRequest_Kind() {}
 
 func (*PeerRequest_Push) isPeerRequest_Kind() {}
+
+func (*PeerRequest_FindDeltaPackId) isPeerRequest_Kind() {}
 
 // PushOrder asks a relay to push a pack or an entry to one of its gateways.
 type PushOrder struct {
@@ -570,7 +623,7 @@ var File_relay_proto protoreflect.FileDescriptor
 
 const file_relay_proto_rawDesc = "" +
 	"\n" +
-	"\vrelay.proto\x12\fsitefs.relay\x1a\x0eprotocol.proto\"\x80\x02\n" +
+	"\vrelay.proto\x12\fsitefs.relay\x1a\x0eprotocol.proto\"\xa2\x02\n" +
 	"\aRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x15\n" +
@@ -581,7 +634,9 @@ const file_relay_proto_rawDesc = "" +
 	"\x06length\x18\x06 \x01(\x03R\x06length\x12\x1d\n" +
 	"\n" +
 	"work_bytes\x18\a \x01(\x03R\tworkBytes\x12A\n" +
-	"\x1dmax_store_silence_nanoseconds\x18\b \x01(\x03R\x1amaxStoreSilenceNanoseconds\"\xba\x02\n" +
+	"\x1dmax_store_silence_nanoseconds\x18\b \x01(\x03R\x1amaxStoreSilenceNanoseconds\x12 \n" +
+	"\fis_delta_put\x18\t \x01(\bR\n" +
+	"isDeltaPut\"\xba\x02\n" +
 	"\bResponse\x125\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1d.sitefs.relay.Response.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x12\n" +
@@ -595,19 +650,23 @@ const file_relay_proto_rawDesc = "" +
 	"\tSTATUS_OK\x10\x01\x12\x14\n" +
 	"\x10STATUS_NOT_FOUND\x10\x02\x12\x1e\n" +
 	"\x1aSTATUS_PRECONDITION_FAILED\x10\x03\x12\x13\n" +
-	"\x0fSTATUS_DECLINED\x10\x04\"+\n" +
+	"\x0fSTATUS_DECLINED\x10\x04\"R\n" +
 	"\fSubscription\x12\x1b\n" +
-	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\"\x84\x01\n" +
+	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12%\n" +
+	"\x0eaccepts_deltas\x18\x02 \x01(\bR\racceptsDeltas\"\xab\x01\n" +
 	"\x04Push\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.sitefs.feed.RouteR\x05route\x12%\n" +
 	"\x04pack\x18\x02 \x01(\v2\x11.sitefs.feed.PackR\x04pack\x12+\n" +
-	"\x05entry\x18\x03 \x01(\v2\x15.sitefs.feed.DeliveryR\x05entry\"\xad\x01\n" +
+	"\x05entry\x18\x03 \x01(\v2\x15.sitefs.feed.DeliveryR\x05entry\x12%\n" +
+	"\x0eaccepts_deltas\x18\x04 \x01(\bR\racceptsDeltas\"\x81\x02\n" +
 	"\vPeerRequest\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\x06R\arelayId\x12\"\n" +
 	"\fread_pack_id\x18\x02 \x01(\fH\x00R\n" +
 	"readPackId\x12(\n" +
 	"\x0fconfirm_pack_id\x18\x03 \x01(\fH\x00R\rconfirmPackId\x12-\n" +
-	"\x04push\x18\x04 \x01(\v2\x17.sitefs.relay.PushOrderH\x00R\x04pushB\x06\n" +
+	"\x04push\x18\x04 \x01(\v2\x17.sitefs.relay.PushOrderH\x00R\x04push\x12-\n" +
+	"\x12find_delta_pack_id\x18\x06 \x01(\fH\x00R\x0ffindDeltaPackId\x12#\n" +
+	"\raccepts_delta\x18\x05 \x01(\bR\facceptsDeltaB\x06\n" +
 	"\x04kind\"\xd3\x01\n" +
 	"\tPushOrder\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x06R\x0esubscriptionId\x12%\n" +
@@ -668,6 +727,7 @@ func file_relay_proto_init() {
 		(*PeerRequest_ReadPackId)(nil),
 		(*PeerRequest_ConfirmPackId)(nil),
 		(*PeerRequest_Push)(nil),
+		(*PeerRequest_FindDeltaPackId)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

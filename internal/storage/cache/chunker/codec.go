@@ -81,12 +81,16 @@ func DecodeChunk(object []byte, objectOffset int64, chunk *record.Chunk) ([]byte
 	return data, nil
 }
 
+// IsValidChunk reports whether the sizes and the offset of chunk are possible.
+func IsValidChunk(chunk *record.Chunk) bool {
+	return len(chunk.Hash) == sha256.Size && chunk.Size <= MaxChunkBytes && chunk.StoredSize > 0 && chunk.StoredSize <= chunk.Size && chunk.Offset >= 0
+}
+
 // ValidateManifest checks that the chunks of manifest add up to its size and hash.
 func ValidateManifest(manifest *record.Manifest) error {
 	size := int64(0)
 	for _, chunk := range manifest.Chunks {
-		if len(chunk.Hash) != sha256.Size || chunk.Size <= 0 || chunk.Size > MaxChunkBytes ||
-			chunk.StoredSize <= 0 || chunk.StoredSize > chunk.Size || chunk.Offset < 0 {
+		if !IsValidChunk(chunk) {
 			return fmt.Errorf("manifest %x has an invalid chunk at offset %d: %w", manifest.Hash, size, record.ErrCorrupt)
 		}
 		size += chunk.Size
