@@ -75,9 +75,11 @@ func (t *trial) measureBytesCase(ctx context.Context, name string, c bytesCase, 
 	if _, err := t.runPass(ctx, saverIndex, uploadTimeout, func(share *smb2.Share) error { return c.change(ctx, share) }); err != nil {
 		return err
 	}
+	acknowledgedAt := time.Now()
 	if err := t.waitForFiles(ctx, 0, c.expected); err != nil {
 		return err
 	}
+	t.addValue(name+": save-to-open, s", time.Since(acknowledgedAt).Seconds())
 	t.waitForIdleLinks(ctx)
 	usage := meter.Finish(ctx)
 	if len(usage.Links) != len(t.Description.Sites) {
