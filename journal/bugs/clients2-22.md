@@ -6,4 +6,4 @@
 - **Fix:** A copy that replaces a version reads its source first. That also caches it, which fixes [clients2-9](clients2-9.md).
 - **Second fix:** So does a copy to a new name, since a rename can then put it over another file.
 - **Tests:** `test/regression/run.py clients2-22`.
-- **Costs and limits:** Every server-side copy or clone reads its source, and downloads it if it is not cached. Damage in the bucket goes unnoticed while the source is cached.
+- **Costs and limits:** Every server-side copy or clone reads its source. For a new file [a relay does that](../known-bytes.md#server-side-copies); otherwise an uncached source is downloaded. Damage in the bucket goes unnoticed while the source is cached.
