@@ -9,7 +9,11 @@ import (
 
 // GetStoredDirectoryTimes returns the times that the feed has given to a directory.
 func (v *View) GetStoredDirectoryTimes(id uint64) (namespace.DirectoryTimes, error) {
-	return v.replica.config.Index.GetDirectoryTimes(id)
+	times, err := v.replica.config.Index.GetDirectoryTimes(id)
+	if err != nil || !v.replica.hasEarlyOutcomeIn(id) {
+		return times, err
+	}
+	return v.replica.addEarlyTimes(id, times)
 }
 
 // VisitTimeChanges calls visit with what each staged change will add to a directory's times once it is stored.

@@ -43,7 +43,7 @@ func (v *View) findLatestCopy(version *record.Version, seenSequence uint64) (nam
 			return key, node, err
 		}
 	}
-	key, err := v.replica.config.Index.GetFileLocation(namespace.GetCopyLocationID(documentID))
+	key, err := v.replica.getFileLocation(namespace.GetCopyLocationID(documentID))
 	if err != nil || key == (namespace.Key{}) {
 		return key, Node{}, err
 	}

@@ -53,7 +53,7 @@ func (v *View) yieldFileID(key namespace.Key, shown *record.Version, renameID ui
 		if destination == key {
 			continue
 		}
-		reader := &fileReader{index: v.replica.config.Index}
+		reader := v.replica.newFileReader()
 		resolution := namespace.Resolve(reader, destination, v.addDroppedName(reader, v.ResolveNames(file.Version)))
 		if reader.err != nil {
 			return nil, reader.err
@@ -134,7 +134,7 @@ func (v *View) findRenamed(metadata *record.Metadata, movedTo *record.FileName, 
 	for _, rename := range v.replica.pending.renames.get(metadata.GetFileId()) {
 		candidates = append(candidates, GetKey(rename.GetFile()))
 	}
-	reader := &fileReader{index: v.replica.config.Index}
+	reader := v.replica.newFileReader()
 	if location := namespace.FindRenamedDocument(reader, metadata); location != (namespace.Key{}) {
 		candidates = append(candidates, location)
 	}

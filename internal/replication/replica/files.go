@@ -250,7 +250,7 @@ func (t *Transaction) SetFileMetadata(key namespace.Key, metadata *record.Metada
 // addRenameSourceName adds the source of a half-stored rename of this site to the document names of version. Another
 // site's save may have kept the file there without this site's knowledge.
 func (t *Transaction) addRenameSourceName(version *record.Version) error {
-	source, err := t.replica.config.Index.GetFileLocation(namespace.GetSourceLocationID(version.Metadata))
+	source, err := t.replica.getFileLocation(namespace.GetSourceLocationID(version.Metadata))
 	queue := t.GetQueue(source)
 	if err != nil || len(queue) == 0 || len(version.DocumentNames) >= maxPreviousNameCount {
 		return err

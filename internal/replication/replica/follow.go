@@ -43,6 +43,9 @@ func (r *Replica) LoadSnapshot(ctx context.Context) error {
 	defer r.unlockAll()
 	previousPosition := r.Position()
 	update.Publish()
+	if err := r.refreshEarlyOutcomes(); err != nil {
+		return err
+	}
 	r.emit(Event{Kind: EventRescan})
 	r.pending.queues.visitAll(func(item keyed[[]*record.Change]) bool {
 		if entry, err := r.config.Index.GetEntry(item.key); err != nil || entry.GetVersion().GetSaveId() != item.value[0].GetFile().BaseSaveId {
@@ -61,7 +64,8 @@ func (r *Replica) LoadSnapshot(ctx context.Context) error {
 }
 
 func (r *Replica) publishUpdate(update *index.Update) error {
-	var pendingKeys []namespace.Key
+	early := r.early
+	pendingKeys := early.ListKeys()
 	for _, effect := range update.Entries {
 		if r.pending.queues.get(effect.Key) != nil {
 			pendingKeys = append(pendingKeys, effect.Key)
@@ -83,6 +87,10 @@ func (r *Replica) publishUpdate(update *index.Update) error {
 		return err
 	}
 	update.Publish()
+	if err := r.refreshEarlyOutcomes(); err != nil {
+		return err
+	}
+	needsRebuild = needsRebuild || len(r.early.outcomes) < len(early.outcomes) && len(r.overlay.revivedIDs) > 0
 	for _, id := range directoryIDs {
 		hasVoidMove, err := r.refreshDirectory(id)
 		if err != nil {
@@ -120,13 +128,13 @@ func (r *Replica) publishUpdate(update *index.Update) error {
 				r.collisions.addKey(effect.Key)
 			}
 		}
-		if r.pending.queues.get(effect.Key) == nil {
-			r.emitFileChange(effect.Key, effect.OldVersion, effect.NewVersion)
-		} else {
+		if r.pending.queues.get(effect.Key) != nil {
 			r.notifyHeadChanged(effect.Key)
+		} else if early.Entries[effect.Key] == nil {
+			r.emitFileChange(effect.Key, effect.OldVersion, effect.NewVersion)
 		}
 	}
-	return nil
+	return r.emitNewlyPreviewed(early.Preview)
 }
 
 // invalidatesOverlay reports whether effect can change the overlay of other directories: a remote

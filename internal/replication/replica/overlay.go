@@ -132,6 +132,9 @@ func (r *Replica) rebuildOverlay() error {
 	for id := range r.directoryHolds {
 		occupiedIDs[id] = true
 	}
+	for _, outcome := range r.early.outcomes {
+		occupiedIDs[outcome.DirectoryId] = true
+	}
 	for _, change := range r.pending.listOperations() {
 		if err := r.overlayOperation(change); err != nil {
 			return err
@@ -218,9 +221,9 @@ func (r *Replica) affectsRevival(id uint64) bool {
 	return r.isInRevivedTree(id) || directory != nil && r.overlay.revivedKeys[namespace.GetDirectoryKey(directory)]
 }
 
-// hasPendingChildren reports whether a directory holds a pending file change or directory.
+// hasPendingChildren reports whether a directory holds a pending file change or directory, or an early outcome.
 func (r *Replica) hasPendingChildren(id uint64) bool {
-	return r.pending.queues.hasDirectory(id) || r.overlay.byName.hasDirectory(id) || r.directoryHolds[id] > 0
+	return r.pending.queues.hasDirectory(id) || r.overlay.byName.hasDirectory(id) || r.directoryHolds[id] > 0 || r.hasEarlyOutcomeIn(id)
 }
 
 // HoldDirectory adds delta to the holds on a directory. While it has any, it is shown as if it had a pending

@@ -39,7 +39,7 @@ func (t *Transaction) keepSourceOfChangedFile(key namespace.Key, deleted *record
 	if savestep.HasAsideName(deleted) {
 		return 0, nil
 	}
-	source, err := t.replica.config.Index.GetFileLocation(namespace.GetSourceLocationID(deleted.Metadata))
+	source, err := t.replica.getFileLocation(namespace.GetSourceLocationID(deleted.Metadata))
 	if err != nil || source == (namespace.Key{}) || source == key {
 		return 0, err
 	}

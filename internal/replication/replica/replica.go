@@ -83,6 +83,7 @@ type Replica struct {
 	overlay  *directoryOverlay
 	local    *localState
 	arrivals arrivalWindow
+	early    earlyOutcomes
 	// firstNewChangeID is the lowest ID assigned since the uploader started.
 	firstNewChangeID uint64
 	// mergedDirectories maps the ID of a make whose name was taken to the directory that it merged into.
@@ -96,6 +97,7 @@ type Replica struct {
 	syncFailure error
 
 	collisions collisionSet
+	earlyStore earlyOutcomeStore
 	// locatedVersions caches namespace.LocateVersion, which hashes the name. Entries are immutable.
 	locatedVersions kv.Cache[*record.Entry, *record.Version]
 	saveSteps       savestep.Tracker
@@ -129,11 +131,13 @@ func Open(config Config) (*Replica, error) {
 		directoryHolds:     map[uint64]int{},
 		undeliveredMoves:   map[namespace.Key]*record.Directory{},
 	}
+	r.earlyStore.lock, r.earlyStore.changed = platform.NewSemaphore(config.Runtime, 1), platform.NewSignal(config.Runtime)
 	for index := range r.reconcileQueues {
 		r.reconcileQueues[index].Locker = &r.directoryLocks[index]
 	}
 	for _, step := range []func() error{
-		r.replayLocalWrites, r.loadOverflow, r.loadMergedDirectories, r.loadArrivalWindow, r.replayChanges, r.rebuildOverlay, r.reportDamage,
+		r.replayLocalWrites, r.loadOverflow, r.loadMergedDirectories, r.loadArrivalWindow, r.loadEarlyOutcomes,
+		r.replayChanges, r.rebuildOverlay, r.reportDamage,
 	} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("open replica of site %q: %w", config.Site, err)
@@ -222,6 +226,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	return platform.RunTasks(ctx, r.config.Runtime, r.deliverEvents, func(ctx context.Context) error {
 		for platform.Sleep(ctx, r.config.Runtime, checkpointInterval) == nil {
 			r.advanceArrivalWindow()
+			r.pruneEarlyOutcomes(ctx)
 			if err := r.retryOverflow(); err != nil {
 				return err
 			}

@@ -15,6 +15,8 @@ import (
 // fileReader is a namespace.FileReader on the index. It keeps its first error.
 type fileReader struct {
 	index *index.Index
+	// early is on top of index.
+	early namespace.Preview
 	// skipsLocations saves the reads by file ID, which miss the cache for a new file.
 	skipsLocations bool
 	// newFileID is the ID of that file, which has no lineage.
@@ -25,6 +27,9 @@ type fileReader struct {
 func (f *fileReader) GetFormatVersion() uint32 { return f.index.FormatVersion() }
 
 func (f *fileReader) GetEntry(key namespace.Key) *record.Entry {
+	if entry := f.early.Entries[key]; entry != nil {
+		return entry
+	}
 	entry, err := f.index.GetEntry(key)
 	f.err = cmp.Or(f.err, err)
 	return entry
@@ -33,6 +38,9 @@ func (f *fileReader) GetEntry(key namespace.Key) *record.Entry {
 func (f *fileReader) GetFileLocation(id uint64) namespace.Key {
 	if f.skipsLocations {
 		return namespace.Key{}
+	}
+	if location, isChanged := f.early.Locations[id]; isChanged {
+		return location
 	}
 	location, err := f.index.GetFileLocation(id)
 	f.err = cmp.Or(f.err, err)
@@ -53,6 +61,12 @@ func (f *fileReader) GetLineageRevocations(id uint64) *record.Lineage {
 		return nil
 	}
 	lineage, err := f.index.GetLineageRevocations(id)
+	f.err = cmp.Or(f.err, err)
+	return lineage
+}
+
+func (f *fileReader) GetLineage(id uint64) *record.Lineage {
+	lineage, err := f.index.GetLineage(id)
 	f.err = cmp.Or(f.err, err)
 	return lineage
 }
@@ -93,7 +107,7 @@ func (v *View) resolvePending(key namespace.Key, last *record.Change) (*record.V
 		return version, nil
 	}
 	version = v.ResolveNames(version)
-	reader := &fileReader{index: v.replica.config.Index}
+	reader := v.replica.newFileReader()
 	if version.UnchangedFields != 0 {
 		version = namespace.InheritUnchangedFields(version, reader.GetEntry(key).GetVersion(), v.FormatVersion())
 	}

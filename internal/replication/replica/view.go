@@ -82,6 +82,9 @@ func (r *Replica) FormatVersion() uint32 { return r.config.Index.FormatVersion()
 
 // GetEntry returns the stored head of key, ignoring pending changes, or nil.
 func (v *View) GetEntry(key namespace.Key) (*record.Entry, error) {
+	if entry := v.replica.early.Entries[key]; entry != nil {
+		return entry, nil
+	}
 	return v.replica.config.Index.GetEntry(key)
 }
 
@@ -201,7 +204,11 @@ func (v *View) List(directoryID uint64, afterName string, limit int) ([]Node, er
 				localNames = localNames[1:]
 			}
 			locate := func(*record.Entry) *record.Version { return child.Version }
-			node, err := v.showName(namespace.Key{DirectoryID: directoryID, Name: afterName}, child.Entry, child.Directory, locate)
+			key := namespace.Key{DirectoryID: directoryID, Name: afterName}
+			if entry := v.replica.early.Entries[key]; entry != nil {
+				child.Entry, locate = entry, v.replica.locateCachedVersion
+			}
+			node, err := v.showName(key, child.Entry, child.Directory, locate)
 			if err != nil {
 				return nil, err
 			}
@@ -213,10 +220,15 @@ func (v *View) List(directoryID uint64, afterName string, limit int) ([]Node, er
 	return nodes, nil
 }
 
-// listLocalNames returns, sorted, at least the first limit names with pending changes.
+// listLocalNames returns, sorted, at least the first limit names with pending changes or early outcomes.
 func (v *View) listLocalNames(directoryID uint64, afterName string, limit int) []string {
 	names := appendNames(nil, v.replica.pending.queues, directoryID, afterName, limit)
 	names = appendNames(names, v.replica.overlay.byName, directoryID, afterName, limit)
+	for key := range v.replica.early.Entries {
+		if key.DirectoryID == directoryID && key.Name > afterName {
+			names = append(names, key.Name)
+		}
+	}
 	slices.Sort(names)
 	return slices.Compact(names)
 }

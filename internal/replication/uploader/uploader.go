@@ -197,6 +197,9 @@ func (u *upload) runSteps(next *plannedStep) {
 		u.failedSaveID = 0
 		err := next.err
 		if err == nil {
+			err = u.config.Replica.WaitForEarlyOutcomes(next.ctx)
+		}
+		if err == nil {
 			err = next.run(next.ctx)
 		}
 		wasCanceled := next.ctx.Err() != nil

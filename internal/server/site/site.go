@@ -193,6 +193,7 @@ func (s *Site) openSynchronization() {
 			c.Logger.Warn("pushed content was not cached", "error", err)
 		}
 	}
+	c.Feed.ShowEarlyOutcomes = s.Replica.ShowEarlyOutcomes
 	c.Feed.Packs, c.Feed.ReadCached, c.Feed.FindDeltaBase = s.Cache, s.Cache.ReadCached, s.Cache.FindDeltaBase
 	c.Feed.OnMissingPacks, c.Feed.Recovery = s.Cache.ForgetPacks, feedRecovery{s}
 	s.Feed = feed.NewClient(c.Feed)
