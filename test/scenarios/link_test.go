@@ -31,6 +31,8 @@ type linkFaults struct {
 	// refusesPuts fails every put, and failedPutCount the next so many puts of entries.
 	refusesPuts    bool
 	failedPutCount int
+	// refusesPutsAfterEntry sets refusesPuts once the next put of an entry has been made.
+	refusesPutsAfterEntry bool
 	// refusedKey is an object whose puts fail.
 	refusedKey       string
 	refusesPackReads bool
@@ -87,6 +89,8 @@ func (s linkedStore) Put(ctx context.Context, key string, body []byte, condition
 				isRefused, faults.failedPutCount = true, faults.failedPutCount-1
 			} else if isEntry && faults.partitionsAfterPut {
 				faults.isPartitioned, faults.partitionsAfterPut = true, false
+			} else if isEntry && faults.refusesPutsAfterEntry {
+				faults.refusesPuts = true
 			}
 		})
 		if isRefused {
