@@ -121,7 +121,7 @@ that was waiting for the lost save (`TestDeleteInAGroupWaitsForASaveThatLosesARa
 | Each embedded put names the puts that it requires | Kept. The resolver leaves out only those, and makes independent ones in parallel |
 
 The conditions are in the entry's header and not in the feed, so the apply function is unchanged. A resolver of 9e351ba ignores them, so these groups now need format version 4.
-What remains is the manual's exception for a file with a conflict: if the put of `x.bak` loses, `x.dwg` must not be replaced, and later saves can appear before it.
+order-2 stays open for one case: if the put of `x.bak` loses, `x.dwg` must not be replaced, and later saves appear without it while the gateway is cut off. `feed/slow_store_reorders_saves_after_backup_race.py` shows that.
 
 ## Runs with both
 

@@ -183,3 +183,26 @@ Its mutation of incidental CLOSEs was replaced because no seed failed.
 
 Three timers of these changes touch data, and none deletes a stored version. The 5 minutes of exchanged names, with the pattern of temporary names, decide which of two files a delete or rename acts on (history-2).
 `maxReopenDelay` and a test for Linux decide whether a late reopen is checked for other data. `writeCachingTimeout` only bounds how long a client can hold a closed save.
+
+## Tests that changed after b9b7e1f5
+
+A model that wrote none of these changes read them. The verdicts are model-labelled. It ran no mutation, and nobody has checked its own repairs.
+
+### Weaker
+
+| Change | Repair |
+|---|---|
+| The manual's exception to the order of saves was extended to a conflict "at the name of its backup", and order-2 was closed | **Restored.** That case is the rest of order-2. With cut-offs at nine times, a slow store reordered the saves at two, and a fast store at none. It is an expected failure: `feed/slow_store_reorders_saves_after_backup_race.py` |
+| A `TestRules` row gained a flush, and no row kept its old steps | The old steps are a row again. They now demand two whole files, where they accepted a reported mix |
+| `linux_reset_in_mid_send_fails_copy.py` connects through a relay that forwards a FIN as a FIN | Justified: the old path turned every FIN into a reset, which no server can avoid. The script also compares the content now. No script shows the rest of [reclaim-1](bugs/reclaim-1.md), a real reset, which the known issues list |
+| The rolling upgrade hides the copies of backups that 9e351ba makes ([check-8](bugs/check-8.md#the-test)) | Justified: no change to this release can prevent them. Both branches of `stageConflictCopy` set `shown_time`, so none of its copies in this release is hidden. Only the two rules for copies skip them. A needless copy that this release provokes in 9e351ba would be hidden too, if it is of a backup |
+
+### As strict, or justified
+
+| Change | Reason |
+|---|---|
+| The Mac model sends the AAPL context in every CREATE | The server keeps one flag for a session, so that equals a context at each mount and reconnect. The oracle lost an excuse. No seed covers a Mac that omits the context |
+| Queues of 32 to 40 saves became 256 to 264 | Each keeps its distance from the limit of one put. `countFitting` has one more case |
+| `TestCompactionChangesNoMerge` includes overwritten versions | Stricter: it is the demand of review-3 |
+| `TestRansomwareProcedure` looks for the user in the handles, and then waits until no editor is listed | The list of editors is new, and arrives from other offices |
+| The load weights sites by their users, and the floor uses the sender's uplink | Both are unchanged for profiles with equal sites and symmetric links |

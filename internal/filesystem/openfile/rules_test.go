@@ -74,6 +74,8 @@ func TestRules(t *testing.T) {
 		"a former head is not replaced unread": {
 			steps:   "A:write 1 2, A:close, C:open, C:write 2 4, C:flush, D:timer, B:write 0 4, B:flush, D:timer, C:write 0 2, C:close",
 			current: "BBBB", copies: "oACC CCCC"},
+		"a read does not join an unflushed save and a closed one": {
+			steps: "A:write 0 2, B:read, B:write 0 4, B:close, A:read, A:write 2 4, A:close", current: "AAAA", copies: "BBBB"},
 		"a read does not join two sequential saves": {
 			steps: "A:write 0 2, B:read, B:write 0 3, A:read, A:write 2 4, B:resize 3, B:close, A:close", current: "AAAA", copies: "BBB"},
 		"a read does not join an emptying and a save": {
