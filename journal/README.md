@@ -13,6 +13,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 
 - [Conflict verdicts and load records](conflict-verdicts.md)
 - [One verdict](one-verdict.md), [unproven and overtaken saves](unproven-saves.md), and [one recognizer of the steps of a save](save-steps.md)
+- [Evidence from unpacked content](unpacked-content.md)
 - [Detecting stale editors](base-versions.md)
 - [Bases after a lost disk](lost-bases.md)
 - [Deletes that a remote save makes void](void-deletes.md), replaced by [one three-way merge](three-way-merge.md)
@@ -51,6 +52,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 ## Between offices
 
 - [Ordering the feed without a leader](feed-ordering.md)
+- [Presence](presence.md)
 - [One resolver for each intent, a commit window, and failing over on silence](intent-resolution.md)
 - [A store that throttles, or is slow](store-throttling.md)
 - [Uploads behind contested files](contested-files.md)

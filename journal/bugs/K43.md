@@ -6,5 +6,5 @@
 - **Regression:** The first version retired a queue up to any save that had a copy. The simulation showed that a stale editor copies a pending save, whose predecessors then missed the history. Now all replayed saves must be found.
 - **Test:** `disk_loss.txt`, `TestCopyOfAPendingSaveDoesNotRetireEarlierSaves`, `damage/old_disk_restores_deleted_copy.py`.
 - **Cost:** A few more reads for each name that is in a race after a restart.
-- **Limit:** A save that the collector has deleted, or that is more than 32 versions back, cannot be recognized and is kept again.
-- **Expected failure:** `damage/old_disk_restores_often_edited_copy.py`, for a copy with 40 later versions. One run with `gc --retention 1s --handoff-retention 1s --force` after the delete instead did not bring the copy back.
+- **Later fix:** Only conflict copies count towards the 32 versions, which bound the reads for a busy file. A user's edits of a copy count towards 1,024, as at the save's own name. `damage/old_disk_restores_often_edited_copy.py` passes.
+- **Limit:** A save that the collector has deleted, or that is beyond those bounds, cannot be recognized and is kept again.

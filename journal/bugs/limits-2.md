@@ -5,5 +5,4 @@
 - **Cause:** The merge let the later write win.
 - **Fix:** The later still wins, and the version with the earlier write becomes a conflict copy. Streams that operating systems write by themselves, such as `Zone.Identifier`, are exempt: merely opening a file in two offices would make copies.
 - **Test:** `test/regression/streams/stream_race_gets_no_copy.py`, and `test/scenarios/testdata/stream_conflicts.txt`.
-- **Cost and limits:** Two writes of equal bytes to one stream make a needless copy if the files differ elsewhere. A directory's streams, and a stream that is open while the other write arrives, are not covered.
-- **Expected failure:** `streams/equal_stream_writes_make_needless_copy.py`, for the needless copy, and `streams/racing_directory_streams_lose_write.py` for a directory. The open stream is [clients3-4](clients3-4.md).
+- **Later fix:** Two writes of equal bytes made a needless copy if the files differed elsewhere. A write ID now comes from the hash of the bytes: `streams/equal_stream_writes_make_needless_copy.py`. A stream that is open while the other write arrives is [clients3-4](clients3-4.md).

@@ -22,6 +22,8 @@ type Evidence struct {
 	// KeepsFormerFile is set if the device has retired the version from the name, and now puts an unrelated file there:
 	// one that it has not written, as in a swap, or a new log after one that it has never read.
 	KeepsFormerFile bool
+	// IsLiveElsewhere is set if a user has renamed the version, or its directory, to a name that is no backup's, and it is still there.
+	IsLiveElsewhere bool
 	// DiscardsBackup is the result of savestep.DiscardsBackup.
 	// Invariant: it is false unless Handle is HandleNone.
 	DiscardsBackup bool

@@ -112,7 +112,8 @@ func decideSave(evidence Evidence, compare Comparer) Decision {
 		return Decision{}
 	case evidence.IsOtherSpelling && !evidence.KeepsOtherBytes: // The client may be copying two files that were distinct at their source.
 		return Decision{Verdict: VerdictDiverged}
-	case evidence.KeepsFormerFile && evidence.IsOtherVersionKnown:
+	// A device that has never had a version of the name has no stale edit of it.
+	case evidence.KeepsFormerFile && evidence.IsOtherVersionKnown, evidence.IsLiveElsewhere && evidence.Record == RecordNone && evidence.Lock == LockNone:
 		return Decision{Deferred: ClassifyBase(evidence.BaseEvidence)}
 	case evidence.KeepsFormerFile, evidence.DiscardsBackup: // No edit is replaced, whichever version the client started from.
 		return Decision{}

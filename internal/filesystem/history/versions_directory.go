@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -74,8 +75,9 @@ func omitOtherPaths(child *Child) *Child {
 // nameVersions returns a distinct file name for each past save in versions, and "" for the others.
 func nameVersions(child *Child, versions []FileVersion) []string {
 	names, counts := make([]string, len(versions)), map[string]int{}
+	versions, isRepeated := mergeRenames(versions)
 	for index, version := range slices.Backward(versions) {
-		if current := child.Files[0]; version.IsTombstone || current.Parent.IsLive() && version.SaveId == current.Version.SaveId {
+		if current := child.Files[0]; version.IsTombstone || isRepeated[index] || current.Parent.IsLive() && version.SaveId == current.Version.SaveId {
 			continue
 		}
 		user := strings.Map(func(character rune) rune {
@@ -94,6 +96,31 @@ func nameVersions(child *Child, versions []FileVersion) []string {
 		names[index] = namespace.InsertSuffix(version.Name, " ("+label+")")
 	}
 	return names
+}
+
+// mergeRenames marks each save in versions, newest first, that a rename in its directory has repeated with the same descriptor,
+// and gives that rename the time of the save. The rename is the one to keep: its successors are among the save's, so whoever
+// may read the save may read it.
+func mergeRenames(versions []FileVersion) (merged []FileVersion, isRepeated []bool) {
+	merged, isRepeated = slices.Clone(versions), make([]bool, len(versions))
+	saveIndex := -1
+	for index, version := range slices.Backward(versions) {
+		if version.IsTombstone {
+			continue
+		}
+		if saveIndex >= 0 && repeatsSave(version.Version, merged[saveIndex].Version) {
+			isRepeated[saveIndex], merged[index].Time = true, merged[saveIndex].Time
+			merged[index].IsPossiblyOverwritten = version.IsPossiblyOverwritten || merged[saveIndex].IsPossiblyOverwritten
+		}
+		saveIndex = index
+	}
+	return merged, isRepeated
+}
+
+func repeatsSave(rename, save Version) bool {
+	isFromSaveName := ContinuesHistory(rename.Version) && namespace.GetNameKey(rename.MovedFrom) == save.getKey() && rename.DirectoryID == save.DirectoryID
+	return isFromSaveName && namespace.HaveSameContent(rename.Version, save.Version) &&
+		bytes.Equal(rename.Metadata.GetSecurityDescriptor(), save.Metadata.GetSecurityDescriptor())
 }
 
 // deriveFileID keeps clients that cache by file ID from taking one version for another.

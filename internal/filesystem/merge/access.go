@@ -76,6 +76,22 @@ func mergeDescriptors(local, remote accessSide) (merged []byte, isExact bool) {
 	return merged, isExact && keepsLocalOwner && isComplete
 }
 
+// DropsOnlyOwnerOfSave reports whether the merge of two descriptors is exact except for the owner that a save by
+// temporary file has given local. Nobody chose that owner.
+func DropsOnlyOwnerOfSave(local, remote *record.Metadata) bool {
+	localSide, remoteSide := newAccessSide(local, remote), newAccessSide(remote, local)
+	setsOwner := func(change *record.AccessChange) bool {
+		return change.GetChangedParts()&(partOwner|partFileID) == partOwner
+	}
+	if localSide.Descriptor == nil || remoteSide.Descriptor == nil || slices.ContainsFunc(localSide.exclusive, setsOwner) {
+		return false
+	}
+	descriptor := *localSide.Descriptor
+	descriptor.Owner, localSide.Descriptor = remoteSide.Owner, &descriptor
+	_, isExact := mergeDescriptors(localSide, remoteSide)
+	return isExact
+}
+
 func mergeDACLs(local, remote accessSide) (merged *security.ACL, isExact bool) {
 	localGrants, isLocalExact := findNewGrants(local, remote)
 	remoteGrants, isRemoteExact := findNewGrants(remote, local)

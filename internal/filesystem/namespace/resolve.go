@@ -94,7 +94,7 @@ func mergeMetadata(local, remote *record.Metadata, mayBeRepeated bool, formatVer
 			merged.ExtendedAttributes = attributes
 		}
 	}
-	return merged, isExact
+	return merged, isExact || formatVersion >= FormatVersion4 && merge.DropsOnlyOwnerOfSave(local, remote)
 }
 
 // ListNames returns the keys of previousNames, and then key.

@@ -25,6 +25,12 @@ func (t *transaction) describeDelete(client Client, key namespace.Key, shown rep
 	deleted := v.newSnapshot(state, shown)
 	evidence = conflict.Evidence{Operation: conflict.OperationDelete, Name: conflict.ClassifyName(key.Name, version)}
 	evidence.ArrivedRecently, evidence.Delete.IsConflictCopy = deleted.isRecentArrival, version.ConflictOf != ""
+	if own.GetUnloadedDataId() == namespace.GetDataID(version) && own.GetReplacedAt() != nil {
+		evidence.Delete.Deferred = conflict.Verdict(own.DeferredVerdict)
+		if directory, err := t.GetDirectory(t.ResolveDirectoryID(own.ReplacedAt.DirectoryId)); directory != nil || err != nil {
+			return evidence, own.ReplacedAt, err // A copy here would be deleted with the directory.
+		}
+	}
 	if own.GetUnloadedDataId() == namespace.GetDataID(version) && v.getAge(version.SaveTime) <= savestep.AbandonTimeout {
 		evidence.Delete.Deferred = conflict.Verdict(own.GetDeferredVerdict())
 	}

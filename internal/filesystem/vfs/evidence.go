@@ -155,6 +155,9 @@ func (t *transaction) describeReplacedName(check *saveCheck) (err error) {
 	if check.source == nil {
 		return nil
 	}
+	if check.evidence.IsLiveElsewhere, err = t.isKeptByColleague(check); err != nil {
+		return err
+	}
 	check.evidence.RenamesConflictCopy = check.sourceKey.DirectoryID == check.key.DirectoryID && namespace.FoldName(check.incoming.ConflictOf) == check.key.Name
 	if isNewContent := check.isOwnEdit() || isWrittenBy(check.incoming, check.client) && check.incoming.MovedFrom == nil; isNewContent {
 		return nil
@@ -172,6 +175,21 @@ func (t *transaction) findOwnRenameDestination(check *saveCheck) (key namespace.
 	key = namespace.NewKey(t.ResolveDirectoryID(tombstone.MovedTo.DirectoryId), tombstone.MovedTo.Name)
 	destination, err := t.Lookup(key)
 	return key, namespace.IsLive(destination.Version) && t.volume.haveSameData(destination.Version, check.replaced.version), err
+}
+
+// isKeptByColleague reports whether check renames a document onto a name from which a colleague has renamed the replaced
+// version to another ordinary name, which still has it.
+func (t *transaction) isKeptByColleague(check *saveCheck) (bool, error) {
+	tombstone := check.shown.Version
+	if tombstone.GetMovedTo() == nil || t.volume.isOwnRemoval(tombstone, check.client) || !t.movesOtherFile(check) {
+		return false, nil
+	}
+	key := namespace.NewKey(t.ResolveDirectoryID(tombstone.MovedTo.DirectoryId), tombstone.MovedTo.Name)
+	if namespace.IsDeletedName(key.Name) || !savestep.IsRenameAway(t, check.key, key) {
+		return false, nil
+	}
+	destination, err := t.Lookup(key)
+	return namespace.IsLive(destination.Version) && t.volume.haveSameData(destination.Version, check.replaced.version), err
 }
 
 // isOwnRemoval reports whether shown is the tombstone of a delete or rename by client in this office.

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -109,13 +110,26 @@ func (s *openStream) sealFile(ctx context.Context, id openfile.ContentID, size i
 		return nil, err
 	}
 	defer v.config.Cache.Release(sealed.Content)
-	stream := &record.Stream{Name: s.name, Size: size, WriteId: s.writeID, Data: v.readInlineData(l, s.name, sealed.Content)}
-	if index := l.findIndex(s.name); index < len(l) {
-		if stream.Name = l[index].stream.Name; stream.WriteId == l[index].stream.WriteId { // Another session has used it.
-			stream.WriteId = v.config.Runtime.Uint64()
+	stream := &record.Stream{Name: s.name, Size: size, Data: v.readInlineData(l, s.name, sealed.Content)}
+	index := l.findIndex(s.name)
+	if index < len(l) {
+		stream.Name = l[index].stream.Name
+	}
+	if isOnlyCreated := s.writeID == 0 && index == len(l); !isOnlyCreated {
+		if stream.WriteId, err = v.hashStreamContent(ctx, sealed.Content); err != nil {
+			return nil, err
 		}
 	}
 	return v.sealLayout(ctx, l.setStream(streamSource{stream, sealed.Content, 0}), b.findCommittedData())
+}
+
+// hashStreamContent returns the write ID of a named stream, which is not 0. So no merge takes equal bytes for two edits.
+func (v *Volume) hashStreamContent(ctx context.Context, content *record.Content) (uint64, error) {
+	hash, err := v.config.Cache.ComputeHash(ctx, content)
+	if len(hash) == 0 { // The content is empty.
+		return 1, err
+	}
+	return binary.BigEndian.Uint64(hash) | 1, err
 }
 
 // retainCommitted is getCommitted with a reference to the content. The caller does not hold node.mu.

@@ -61,7 +61,18 @@ func (t *transaction) movesOtherFile(check *saveCheck) bool {
 		return false
 	}
 	wasDocument := check.sourceRecord.hasLoadedFile() || check.incoming.MovedFrom != nil
-	return !savestep.MayEndSave(t, check.sourceKey, check.key) || wasDocument
+	return wasDocument || !savestep.MayEndSave(t, check.sourceKey, check.key) && !t.volume.findFile(check.sourceKey).isOpenInCreator(check.client)
+}
+
+// isOpenInCreator reports whether the handle by which client has created the file, which may be nil, is still open. No user has
+// had such a file as a document, whatever its name: GLib renames its temporary file before it closes it.
+func (n *node) isOpenInCreator(client Client) bool {
+	if n == nil {
+		return false
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.wasCreated && h.stream == "" && h.client.isSameDevice(client) })
 }
 
 // mayStartNewFile reports whether the name was vacated by something other than a step of this save.

@@ -137,6 +137,7 @@ func (t *transaction) protectFormerFiles(save overwrite, former []*record.Vacate
 			check.found, err = v.selectRecord(t.View, candidates, client, check.replaced)
 		}
 		if err == nil && (!isOwnData || v.mayLackOwnData(check.found, version, client)) {
+			check.evidence.IsLiveElsewhere = shown.IsLive()
 			err = t.judgeFormerFile(save.key, &check)
 		}
 		if err != nil {
@@ -159,6 +160,11 @@ func (t *transaction) judgeFormerFile(key namespace.Key, check *saveCheck) error
 		judged := keepEvidence(newLoadRecord(version), check.found, check.Verdict)
 		judged.IsRenamedAside, judged.Time = true, t.volume.now().UnixNano()
 		t.putRecord(makeLoadKey(check.key, check.client), judged)
+	} else if check.Deferred == conflict.VerdictDiverged { // The user may be keeping the directory, or may be about to delete it.
+		kept := keepEvidence(newLoadRecord(version), check.found, check.Deferred)
+		kept.DeferredVerdict, kept.Time = uint32(check.Deferred), t.volume.now().UnixNano()
+		kept.ReplacedAt = &record.FileName{DirectoryId: key.DirectoryID, Name: version.Name}
+		t.putRecord(makeLoadKey(check.key, check.client), kept)
 	} else if check.isComparisonDeferred { // The save may have other reviews.
 		check.key = key
 		t.scheduleReview(check, platform.NewID(t.volume.config.Runtime))

@@ -47,7 +47,7 @@ func (t *transaction) recordSave(check *saveCheck, version *record.Version, visi
 			return err
 		}
 	}
-	saved.SpellingHash = check.spelling.recorded
+	saved.SpellingHash, saved.RespelledNames = check.spelling.recorded, check.spelling.respelledNames
 	return t.putLoadRecord(check.key, check.client, saved)
 }
 

@@ -161,6 +161,8 @@ type pathSpelling struct {
 	// recorded is requested without the directories that were spelled as stored, so that it outlasts their renames.
 	// respelled covers only the names that were not.
 	recorded, respelled uint64
+	// storedNames has a bit for the hash of each stored name, and respelledNames for those that the client spelled otherwise.
+	storedNames, respelledNames uint64
 }
 
 // addName extends the path by name, which resolved to found.
@@ -171,8 +173,10 @@ func (s *pathSpelling) addName(name string, found child) {
 	table, storedName := crc64.MakeTable(crc64.ECMA), namespace.ParseVariantName(cmp.Or(found.storedName, found.name))
 	requested, stored := namespace.FoldLikeWindows(namespace.ParseVariantName(name))+"/", namespace.FoldLikeWindows(storedName)+"/"
 	s.requested, s.stored = crc64.Update(s.requested, table, []byte(requested)), crc64.Update(s.stored, table, []byte(stored))
+	nameBit := uint64(1) << (crc64.Checksum([]byte(namespace.FoldName(storedName)), table) % 64)
+	s.storedNames |= nameBit
 	if s.recorded = crc64.Update(s.respelled, table, []byte(requested)); requested != stored {
-		s.respelled = s.recorded
+		s.respelled, s.respelledNames = s.recorded, s.respelledNames|nameBit
 	}
 }
 
@@ -185,7 +189,9 @@ func (v *Volume) replacesOtherSpelling(check *saveCheck) bool {
 	replaced := v.findPredecessor(check.shown.Version) // Some tools delete a file before they write it.
 	losesData := replaced != nil && !v.haveSameData(replaced, check.incoming)
 	isOtherSpelling := check.spelling.requested != check.spelling.stored
-	if hash := check.found.Record.GetSpellingHash(); hash != 0 { // Earlier releases recorded requested.
+	respelledNames := check.found.Record.GetRespelledNames()
+	wereRenamed := respelledNames != 0 && respelledNames&check.spelling.storedNames == 0
+	if hash := check.found.Record.GetSpellingHash(); hash != 0 && !wereRenamed { // Earlier releases recorded requested.
 		isOtherSpelling = hash != check.spelling.recorded && hash != check.spelling.requested
 	}
 	return losesData && isOtherSpelling && !check.found.hasLoadedFile()

@@ -16,7 +16,8 @@ import (
 // at worst keeps it twice.
 const maxVerifiedVersions = 1024
 
-// maxVerifiedCopyVersions bounds that search at each conflict name.
+// maxVerifiedCopyVersions bounds the conflict copies in that search at each conflict name. A user's edits of a copy are rare,
+// so only maxVerifiedVersions bounds them.
 const maxVerifiedCopyVersions = 32
 
 // parallelCopyReadCount is the number of conflict names that it searches at once.
@@ -97,9 +98,9 @@ func (u *upload) countStoredAsCopy(queue []*record.Change) (count int, err error
 	return count, nil
 }
 
-// listStoredSaveIDs returns the saves in the last maxVerifiedCopyVersions versions of the object of entry.
+// listStoredSaveIDs returns the saves in the last versions of the object of entry, which has a conflict name.
 func (u *upload) listStoredSaveIDs(ctx context.Context, entry *record.Entry) (saveIDs []uint64, err error) {
-	versionCount := 0
+	versionCount, copyCount := 0, 0
 	for stored, err := range history.ReadEntries(ctx, u.config.Runtime, u.config.Store, namespace.GetEntryKey(entry), entry.VersionId) {
 		if errors.Is(err, record.ErrCorrupt) {
 			continue
@@ -110,7 +111,10 @@ func (u *upload) listStoredSaveIDs(ctx context.Context, entry *record.Entry) (sa
 		for _, version := range append(slices.Clip(stored.Header.History), stored.Header.Head) {
 			saveIDs = append(saveIDs, version.GetSaveId())
 		}
-		if versionCount++; versionCount == maxVerifiedCopyVersions {
+		if stored.Header.Head.GetConflictOf() != "" {
+			copyCount++
+		}
+		if versionCount++; copyCount == maxVerifiedCopyVersions || versionCount == maxVerifiedVersions {
 			break
 		}
 	}

@@ -170,7 +170,7 @@ type Stream struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Size  int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	// Random at each write of the stream. Two streams with one name, size and write ID are equal.
+	// From the hash of the bytes, or else random at each write. Two streams with one name, size and write ID are equal.
 	WriteId uint64 `protobuf:"fixed64,50,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	// From format version 4: a copy of the bytes of a small stream, or nothing. Content has them in either case.
 	Data          []byte `protobuf:"bytes,96,opt,name=data,proto3" json:"data,omitempty"`

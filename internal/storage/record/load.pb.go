@@ -96,7 +96,12 @@ type LoadRecord struct {
 	// The device has saved the version, and another of its programs may have an earlier one. It needs less evidence than earlier.
 	MayHaveSecondProgram bool `protobuf:"varint,90,opt,name=may_have_second_program,json=mayHaveSecondProgram,proto3" json:"may_have_second_program,omitempty"`
 	// With may_have_second_program: the content and stream_bytes of the version that this save has replaced.
-	Predecessor   *LoadRecord `protobuf:"bytes,110,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	Predecessor *LoadRecord `protobuf:"bytes,110,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	// A bit for the hash of each name in the path that the device spelled other than it is stored. Once the path has none
+	// of them, spelling_hash says nothing.
+	RespelledNames uint64 `protobuf:"fixed64,111,opt,name=respelled_names,json=respelledNames,proto3" json:"respelled_names,omitempty"`
+	// With deferred_verdict: the name that has had the path of this file since the user replaced its directory.
+	ReplacedAt    *FileName `protobuf:"bytes,112,opt,name=replaced_at,json=replacedAt,proto3" json:"replaced_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +398,20 @@ func (x *LoadRecord) GetMayHaveSecondProgram() bool {
 func (x *LoadRecord) GetPredecessor() *LoadRecord {
 	if x != nil {
 		return x.Predecessor
+	}
+	return nil
+}
+
+func (x *LoadRecord) GetRespelledNames() uint64 {
+	if x != nil {
+		return x.RespelledNames
+	}
+	return 0
+}
+
+func (x *LoadRecord) GetReplacedAt() *FileName {
+	if x != nil {
+		return x.ReplacedAt
 	}
 	return nil
 }
@@ -1047,7 +1066,7 @@ var File_load_proto protoreflect.FileDescriptor
 const file_load_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xa2\f\n" +
+	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\x85\r\n" +
 	"\n" +
 	"LoadRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
@@ -1092,7 +1111,10 @@ const file_load_proto_rawDesc = "" +
 	"\x10deferred_verdict\x18V \x01(\rR\x0fdeferredVerdict\x12-\n" +
 	"\x13may_be_loaded_twice\x18X \x01(\bR\x10mayBeLoadedTwice\x125\n" +
 	"\x17may_have_second_program\x18Z \x01(\bR\x14mayHaveSecondProgram\x12;\n" +
-	"\vpredecessor\x18n \x01(\v2\x19.sitefs.record.LoadRecordR\vpredecessorJ\x04\b\x03\x10\x04\"\x8b\x01\n" +
+	"\vpredecessor\x18n \x01(\v2\x19.sitefs.record.LoadRecordR\vpredecessor\x12'\n" +
+	"\x0frespelled_names\x18o \x01(\x06R\x0erespelledNames\x128\n" +
+	"\vreplaced_at\x18p \x01(\v2\x17.sitefs.record.FileNameR\n" +
+	"replacedAtJ\x04\b\x03\x10\x04\"\x8b\x01\n" +
 	"\tViewLayer\x120\n" +
 	"\acontent\x18\x01 \x01(\v2\x16.sitefs.record.ContentR\acontent\x12\x1b\n" +
 	"\tdata_size\x18\x02 \x01(\x03R\bdataSize\x12\x16\n" +
@@ -1178,17 +1200,18 @@ var file_load_proto_depIdxs = []int32{
 	2,  // 5: sitefs.record.LoadRecord.series:type_name -> sitefs.record.WriteSeries
 	12, // 6: sitefs.record.LoadRecord.moved_from:type_name -> sitefs.record.FileName
 	0,  // 7: sitefs.record.LoadRecord.predecessor:type_name -> sitefs.record.LoadRecord
-	11, // 8: sitefs.record.ViewLayer.content:type_name -> sitefs.record.Content
-	13, // 9: sitefs.record.WriteSeries.base:type_name -> sitefs.record.Version
-	12, // 10: sitefs.record.DocumentNames.names:type_name -> sitefs.record.FileName
-	0,  // 11: sitefs.record.LocatedLoadRecord.record:type_name -> sitefs.record.LoadRecord
-	6,  // 12: sitefs.record.LoadBatch.records:type_name -> sitefs.record.LocatedLoadRecord
-	9,  // 13: sitefs.record.ReaderMarker.lost:type_name -> sitefs.record.ReaderMarker
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	12, // 8: sitefs.record.LoadRecord.replaced_at:type_name -> sitefs.record.FileName
+	11, // 9: sitefs.record.ViewLayer.content:type_name -> sitefs.record.Content
+	13, // 10: sitefs.record.WriteSeries.base:type_name -> sitefs.record.Version
+	12, // 11: sitefs.record.DocumentNames.names:type_name -> sitefs.record.FileName
+	0,  // 12: sitefs.record.LocatedLoadRecord.record:type_name -> sitefs.record.LoadRecord
+	6,  // 13: sitefs.record.LoadBatch.records:type_name -> sitefs.record.LocatedLoadRecord
+	9,  // 14: sitefs.record.ReaderMarker.lost:type_name -> sitefs.record.ReaderMarker
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_load_proto_init() }

@@ -137,13 +137,13 @@ func (u objectUpdate) listTombstones(ctx context.Context, key namespace.Key) (to
 }
 
 // keepRecreatedOwner returns tombstone with the owner of head, if successor ends a save by delete and create and head
-// has the deleted file's DACL, unless that owner gains a right. Otherwise any change of owner would count as wider access.
+// has the deleted file's DACL, unless ownership could let that user read. Otherwise any change of owner would count as wider access.
 func keepRecreatedOwner(tombstone, successor, head *record.Version) *record.Version {
 	deleted := tombstone.Replaced.GetMetadata()
 	if deleted == nil || !namespace.IsLive(successor) || successor.MovedFrom != nil || !namespace.IsLive(head) || !merge.HaveSameDACL(deleted, head.Metadata) {
 		return tombstone
 	}
-	if !isOwnershipRedundant(head.Metadata.GetSecurityDescriptor()) {
+	if !mayOwnerRead(head.Metadata.GetSecurityDescriptor()) {
 		return tombstone
 	}
 	deleted = merge.CopyMetadata(deleted)
@@ -151,15 +151,17 @@ func keepRecreatedOwner(tombstone, successor, head *record.Version) *record.Vers
 	return namespace.WithMetadata(tombstone, deleted)
 }
 
-// isOwnershipRedundant reports whether the owner in encoded would have all its rights without being the owner.
+// mayOwnerRead reports whether the owner in encoded could read the file without being the owner.
 // Its groups are unknown, so a group's allow entry does not count, and any deny entry does.
-func isOwnershipRedundant(encoded []byte) bool {
+func mayOwnerRead(encoded []byte) bool {
 	descriptor, err := security.ParseDescriptor(encoded)
 	if err != nil || descriptor.DACL != nil && slices.ContainsFunc(descriptor.DACL.Entries, func(entry security.ACE) bool { return entry.Type != security.ACEAllow }) {
 		return false
 	}
 	owner := security.NewToken("", descriptor.Owner, "")
-	return security.ComputeMaximalAccess(descriptor, owner, false) == security.ComputeMaximalAccess(&security.Descriptor{DACL: descriptor.DACL}, owner, false)
+	const ownerRights = security.ReadControl | security.WriteDAC
+	granted := security.ComputeMaximalAccess(&security.Descriptor{DACL: descriptor.DACL}, owner, false)
+	return granted&security.FileReadData != 0 && security.ComputeMaximalAccess(descriptor, owner, false)&^ownerRights == granted&^ownerRights
 }
 
 // findLastDescriptor follows the renames of the file that left tombstone in directoryID. The result is empty if the
