@@ -23,11 +23,14 @@ def run(server):
     client, author = server.connect_all()
     client.write_file("plan.dwg", OLD)
     require(wait_until(lambda: author.read_file("plan.dwg") == OLD), "version 1 reaches site02")
+    if not IS_CONTROL:  # Socket buffers would take the whole file within 0.1 s, whatever the download limit.
+        server.apply_fault("slow-store", "store")
     author.write_file("plan.dwg", NEW)
     require(wait_until(lambda: client.get_metadata("plan.dwg").size == len(NEW), 30, 0.005), "site01 learns of version 2")
     if IS_CONTROL:
         require(wait_until(lambda: client.read_file("plan.dwg") == NEW), "site01 fetches version 2")
     server.apply_fault("partition", "site01")
+    server.apply_fault("restore-store", "store")
     archive_path = f"{server.directory}/backup.tar"
     command = ["smbclient", "-s", "/dev/null", "//127.0.0.1/files", "-p", str(server.ports[0]), "-U", f"{server.user}%{server.password}"]
     if subprocess.run([*command, "-Tc", archive_path], timeout=60, check=False).returncode:

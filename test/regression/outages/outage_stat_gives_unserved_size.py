@@ -26,11 +26,14 @@ def run(server):
     client, author = server.connect_all()
     client.write_file("plan.dwg", OLD)
     require(wait_until(lambda: author.read_file("plan.dwg") == OLD), "version 1 reaches site02")
+    if not IS_CONTROL:  # Socket buffers would take the whole file within 0.1 s, whatever the download limit.
+        server.apply_fault("slow-store", "store")
     author.write_file("plan.dwg", NEW)
     require(wait_until(lambda: client.get_metadata("plan.dwg").size == len(NEW), 60, 0.005), "site01 learns of version 2")
     if IS_CONTROL:
         require(wait_until(lambda: client.read_file("plan.dwg") == NEW, 60), "site01 fetches version 2")
     server.apply_fault("partition", "site01")
+    server.apply_fault("restore-store", "store")
     served = NEW if IS_CONTROL else OLD
     require(wait_until(lambda: client.read_file("plan.dwg") == served), "the outage serves the last whole version")
     wait_until(lambda: client.list_directory()["plan.dwg"].size == len(served), 15)
