@@ -63,6 +63,8 @@ type Config struct {
 	Store, Bucket objectstore.Store
 	// IsStoreReachable must not block. nil means always.
 	IsStoreReachable func() bool
+	// ArePacksForwarded reports whether a relay passes uploaded packs on to other sites. It must not block. nil means never.
+	ArePacksForwarded func() bool
 	// GetStoreSilence returns how long the store has not responded. It must not block. nil means 0.
 	GetStoreSilence func() time.Duration
 	// CanSendDeltas reports whether Store now makes use of objectstore.WithPackDelta. It must not block. nil means never.
@@ -87,7 +89,7 @@ type Config struct {
 	InlineBytes int64
 	// ChunkBytes is the average chunk size, a power of two. All sites must agree. Default 64 KiB.
 	ChunkBytes int64
-	// PackBytes is the size at which a pack is uploaded. Default 4 MiB.
+	// PackBytes is the size at which a pack is uploaded, except as getPackBytes says. Default 4 MiB.
 	PackBytes int64
 	// FetchBytes limits one ranged read for a reader. Fetch may read up to PackBytes. Default 1 MiB.
 	FetchBytes int64

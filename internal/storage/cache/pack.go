@@ -90,12 +90,12 @@ func (c *Cache) newPackWriter(ctx context.Context, local *localContent) *packWri
 func (w *packWriter) addPiece(next piece) error {
 	c := w.cache
 	if w.current == nil {
-		w.current = c.newPack(min(c.config.PackBytes+c.sizes.GetMaxBytes(0), w.local.extents.getSize()))
+		w.current = c.newPack(min(w.getPackBytes()+c.sizes.GetMaxBytes(0), w.local.extents.getSize()))
 	}
 	w.current.addChunk(next.chunk, next.data)
 	w.differ.addChunk(w.current, next)
 	w.remainingBytes = w.local.extents.getSize() - next.offset
-	if int64(len(w.current.body)) < c.config.PackBytes {
+	if int64(len(w.current.body)) < w.getPackBytes() {
 		return nil
 	}
 	return w.startUpload()

@@ -24,6 +24,7 @@ type BaseLister func() (bases []*record.Content, isComplete bool)
 type stream struct {
 	listBases BaseLister
 	observe   PackObserver
+	isBacklog bool
 	// resumedChunks were uploaded by an earlier process.
 	resumedChunks []*record.Chunk
 
@@ -87,6 +88,7 @@ func (c *Cache) GetUnsentBytes(content *record.Content) int64 {
 func (c *Cache) StreamContent(content *record.Content, listBases BaseLister) (stop func()) {
 	w := c.NewWorkingCopy(content)
 	w.AllowStreaming(listBases, ignorePack)
+	w.stream.isBacklog = true
 	c.mu.Lock()
 	local := c.contents[content.GetLocalId()]
 	isIdle := local != nil && local.preparing == nil
@@ -149,7 +151,7 @@ func (w *WorkingCopy) streamChunks(ctx context.Context) error {
 			continue
 		}
 		s.isOmitted[key], s.selected, s.selectedBytes = true, append(s.selected, candidate), s.selectedBytes+next.size
-		if s.selectedBytes >= c.config.PackBytes {
+		if s.selectedBytes >= c.getPackBytes(len(s.packs), !s.isBacklog) {
 			if err := w.streamSelected(ctx); err != nil {
 				return err
 			}
