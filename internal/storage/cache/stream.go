@@ -140,7 +140,7 @@ func (w *WorkingCopy) startStreaming() {
 func (w *WorkingCopy) streamChunks(ctx context.Context) error {
 	c, s := w.cache, w.stream
 	if s.isOmitted == nil {
-		if err := c.omitBaseChunks(ctx, s); err != nil {
+		if err := c.omitBaseChunks(ctx, s, w.listDraftChunks()); err != nil {
 			return err
 		}
 	}
@@ -174,7 +174,19 @@ func (w *WorkingCopy) takePrehashedChunk() (next prehashedChunk, exists bool) {
 	return chunks[s.examinedCount-1], true
 }
 
-func (c *Cache) omitBaseChunks(ctx context.Context, s *stream) error {
+// listDraftChunks returns the chunks that have been uploaded for the last draft of w. Prepare inherits them.
+func (w *WorkingCopy) listDraftChunks() []*record.Chunk {
+	c := w.cache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	draft := c.contents[w.origin.draftID]
+	if draft == nil {
+		return nil
+	}
+	return slices.Concat(draft.draftChunks, draft.uploadedChunks)
+}
+
+func (c *Cache) omitBaseChunks(ctx context.Context, s *stream, draftChunks []*record.Chunk) error {
 	bases, isComplete := s.listBases()
 	if !isComplete {
 		return errors.New("the bases of the file are unknown")
@@ -192,7 +204,7 @@ func (c *Cache) omitBaseChunks(ctx context.Context, s *stream) error {
 		return err
 	}
 	s.differ.addBases(views...)
-	omitted := slices.Clip(s.resumedChunks)
+	omitted := slices.Concat(s.resumedChunks, draftChunks)
 	for _, v := range views {
 		omitted = append(omitted, v.manifest.Chunks...)
 	}
