@@ -15,7 +15,7 @@ import (
 const (
 	// phraseBytes is the length of a phrase: any sequence of bytes at a change, by which that is recognized in a save.
 	phraseBytes = 16
-	// maxPhraseCount bounds the phrases of one version. Larger changes are sampled.
+	// maxPhraseCount bounds the phrases of one version. Those of larger changes are sampled.
 	maxPhraseCount = 1 << 16
 )
 
@@ -30,60 +30,63 @@ func CompareUnpacked(origin Origin, saved, older, newer *io.SectionReader, maxBy
 		return origin, errors.Is(err, unpack.ErrTooLarge)
 	}
 	savedBytes, olderBytes, newerBytes := unpacked.Contents[0], unpacked.Contents[1], unpacked.Contents[2]
-	if bytes.Equal(olderBytes, newerBytes) { // The newer version has no edit to lose, but the save may come from one before both.
+	if bytes.Equal(olderBytes, newerBytes) {
+		if unpacked.MayOmitEdits {
+			return origin, false
+		}
+		return OriginLikelyNewer, false // The newer version has no edit to lose, but the save may come from one before both.
+	}
+	unpackedOrigin, _ := CompareContents(openBytes(savedBytes), openBytes(olderBytes), openBytes(newerBytes))
+	switch {
+	case unpackedOrigin == OriginNewer && !unpacked.MayOmitEdits:
+		return OriginNewer, false
+	case unpackedOrigin == OriginNewer || editsBesideChanges(savedBytes, olderBytes, newerBytes):
 		return OriginLikelyNewer, false
 	}
-	if !unpacked.MayOmitEdits {
-		if unpackedOrigin, _ := CompareContents(openBytes(savedBytes), openBytes(olderBytes), openBytes(newerBytes)); unpackedOrigin == OriginNewer {
-			return OriginNewer, false
-		}
-	}
-	olderChanges, newerChanges, err := listChangedRanges(olderBytes, newerBytes)
-	if err != nil {
-		return origin, false
-	}
-	var counts phraseCounts
-	counts.added, counts.held = countPhrases(newerBytes, newerChanges, olderBytes, savedBytes)
-	counts.removed, counts.restored = countPhrases(olderBytes, olderChanges, newerBytes, savedBytes)
-	return counts.reviseOrigin(origin), false
+	return origin, false
 }
 
-// phraseCounts has the numbers of phrases that only the newer version has and that only the older has, and how many of
-// each a save has. A change of one byte adds and removes phraseBytes of them.
-type phraseCounts struct{ added, held, removed, restored int }
-
-// reviseOrigin returns origin unless the save has the newer version's changes. journal/unpacked-content.md has the measurements.
-func (c phraseCounts) reviseOrigin(origin Origin) Origin {
-	missingCount := c.added - c.held
-	// A phrase is also gone if both authors have replaced it, and then the newer version's replacement is missing.
-	supportCount := c.held + max(0, c.removed-c.restored-2*missingCount)
-	switch {
-	// A byte that the save lacks may be the newer version's edit. An edit next to a change breaks fewer of its phrases.
-	case supportCount < phraseBytes || max(missingCount, c.restored) >= phraseBytes:
-		return origin
-	case 4*(missingCount+c.restored) <= supportCount:
-		return OriginLikelyNewer
+// editsBesideChanges reports whether saved has every byte that newer has changed, and nothing that newer has removed. Unlike
+// CompareContents, it accepts edits right beside those changes. It accepts none within one: two editors that rewrite a file
+// alike share a large change, in which the newer version's own edit may be a single digit.
+func editsBesideChanges(saved, older, newer []byte) bool {
+	changes, changesErr := listByteHunks(older, newer)
+	edits, editsErr := listByteHunks(newer, saved)
+	if changesErr != nil || editsErr != nil {
+		return false
 	}
-	return OriginUnknown
+	var olderRanges, newerRanges []byteRange
+	for _, change := range changes {
+		// An edit at the position of a removal may restore it, and one in its place may be a rival.
+		required := change.target
+		if required.getSize() <= change.source.getSize() {
+			required = byteRange{required.start - 1, required.end + 1}
+		}
+		if len(listOverlappingHunks(edits, required)) > 0 {
+			return false
+		}
+		olderRanges, newerRanges = append(olderRanges, change.source), append(newerRanges, change.target)
+	}
+	// In repetitive content a hunk can lie at several positions, so the phrases must agree. An edit breaks those that reach it.
+	addedCount, heldCount := countPhrases(newer, newerRanges, older, saved)
+	removedCount, restoredCount := countPhrases(older, olderRanges, newer, saved)
+	missingCount := addedCount - heldCount
+	return restoredCount == 0 && missingCount < phraseBytes && heldCount+removedCount >= phraseBytes+4*missingCount
 }
 
 func openBytes(content []byte) *io.SectionReader {
 	return io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))
 }
 
-// listChangedRanges returns the ranges of each content that differ from the other, in order.
-func listChangedRanges(source, target []byte) (sourceRanges, targetRanges []byteRange, err error) {
+// listByteHunks is listHunks for contents in memory.
+func listByteHunks(source, target []byte) ([]hunk, error) {
 	chunkBytes := selectChunkBytes(int64(max(len(source), len(target))))
 	sourceChunks, sourceErr := splitContent(openBytes(source), chunkBytes)
 	targetChunks, targetErr := splitContent(openBytes(target), chunkBytes)
 	if err := errors.Join(sourceErr, targetErr); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	hunks, err := listHunks(sourceChunks, targetChunks)
-	for _, change := range hunks {
-		sourceRanges, targetRanges = append(sourceRanges, change.source), append(targetRanges, change.target)
-	}
-	return sourceRanges, targetRanges, err
+	return listHunks(sourceChunks, targetChunks)
 }
 
 func hashPhrase(content []byte) uint64 {

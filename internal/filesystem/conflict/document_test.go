@@ -39,16 +39,15 @@ func TestCompareUnpacked(t *testing.T) {
 		// expected is OriginOlder if the origin that the packed bytes show must stand.
 		expected Origin
 	}{
-		"a turn":                             {[]string{thickerWalls, roof}, []string{thickerWalls, roof, doors}, OriginNewer},
-		"a turn after a deletion":            {[]string{roof}, []string{roof, doors}, OriginNewer},
-		"a turn that continues an insertion": {[]string{walls, roof, doors}, []string{walls, roof, doors + " and glass"}, OriginUnknown},
-		"and a long insertion":               {[]string{walls, roof, stairs}, []string{walls, roof, stairs + " and glass"}, OriginLikelyNewer},
-		"a turn after a save without edits":  {[]string{walls, roof}, []string{walls, roof, doors}, OriginLikelyNewer},
-		"a stale save":                       {[]string{thickerWalls, roof}, []string{walls, roof, doors}, OriginOlder},
-		"a stale save after a deletion":      {[]string{roof}, []string{walls, roof, doors}, OriginOlder},
-		"two edits of one value":             {[]string{thickerWalls, roof}, []string{thinnerWalls, roof}, OriginOlder},
-		"an equal edit beside a lost one":    {[]string{thickerWalls, roof, doors}, []string{walls, roof, doors}, OriginOlder},
-		"an equal edit beside a rival one":   {[]string{thickerWalls, roof, doors}, []string{thinnerWalls, roof, doors}, OriginOlder},
+		"a turn":                            {[]string{thickerWalls, roof}, []string{thickerWalls, roof, doors}, OriginNewer},
+		"a turn after a deletion":           {[]string{roof}, []string{roof, doors}, OriginNewer},
+		"a turn right after an insertion":   {[]string{walls, roof, stairs}, []string{walls, roof, stairs, doors}, OriginLikelyNewer},
+		"a turn after a save without edits": {[]string{walls, roof}, []string{walls, roof, doors}, OriginLikelyNewer},
+		"a stale save":                      {[]string{thickerWalls, roof}, []string{walls, roof, doors}, OriginOlder},
+		"a stale save after a deletion":     {[]string{roof}, []string{walls, roof, doors}, OriginOlder},
+		"two edits of one value":            {[]string{thickerWalls, roof}, []string{thinnerWalls, roof}, OriginOlder},
+		"an equal edit beside a lost one":   {[]string{thickerWalls, roof, doors}, []string{walls, roof, doors}, OriginOlder},
+		"an equal edit beside a rival one":  {[]string{thickerWalls, roof, doors}, []string{thinnerWalls, roof, doors}, OriginOlder},
 	} {
 		saved, newer := packDocument("alice", test.saved...), packDocument("bob", test.newer...)
 		origin, isOverLimit := CompareUnpacked(OriginOlder, saved, older, newer, 1<<20)
@@ -58,4 +57,22 @@ func TestCompareUnpacked(t *testing.T) {
 		origin, isOverLimit = CompareUnpacked(OriginOlder, saved, older, newer, 1000)
 		assert.Equal(t, []any{OriginOlder, true}, []any{origin, isOverLimit}, name)
 	}
+}
+
+func TestSharedRewriteHidesNoEdit(t *testing.T) {
+	// The cells are so alike that a changed one has few phrases of its own.
+	packSheet := func(format string, changedIndex int) *io.SectionReader {
+		cells := make([]string, 300)
+		for index := range cells {
+			value := index * index % 7 % 2
+			if index == changedIndex {
+				value = 1 - value
+			}
+			cells[index] = fmt.Sprintf(format, index, value)
+		}
+		return packDocument("", cells...)
+	}
+	const original, rewritten = "<c r=%d><v>%d</v></c>", `<cell row="%d" style="default" type="number"><value>%d</value></cell>`
+	origin, _ := CompareUnpacked(OriginUnknown, packSheet(rewritten, 200), packSheet(original, -1), packSheet(rewritten, 100), 1<<20)
+	assert.Equal(t, OriginUnknown, origin)
 }

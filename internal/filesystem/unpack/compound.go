@@ -7,18 +7,12 @@ import (
 	"io"
 	"path"
 	"slices"
-	"strings"
 
 	"github.com/richardlehane/mscfb"
 )
 
-func unpackCompoundFiles(versions []*io.SectionReader, maxBytes int64) (Result, error) {
-	result, err := unpackEach(readCompoundFile)(versions, maxBytes)
-	result.MayOmitEdits = true // The summary has the title too.
-	return result, err
-}
-
-// readCompoundFile joins the streams of an MS-CFB file in the order of their paths, except for its summary information.
+// readCompoundFile joins the streams of an MS-CFB file in the order of their paths. Its summary streams stay whole, since they
+// hold the title and custom properties.
 func readCompoundFile(version *io.SectionReader, output *boundedBuffer) (err error) {
 	if version.Size() > output.maxBytes {
 		return ErrTooLarge
@@ -38,7 +32,7 @@ func readCompoundFile(version *io.SectionReader, output *boundedBuffer) (err err
 	getPath := func(file *mscfb.File) string { return path.Join(path.Join(file.Path...), file.Name) }
 	streams := slices.SortedStableFunc(slices.Values(document.File), func(a, b *mscfb.File) int { return cmp.Compare(getPath(a), getPath(b)) })
 	for _, stream := range streams {
-		if stream.FileInfo().IsDir() || strings.HasSuffix(stream.Name, "SummaryInformation") {
+		if stream.FileInfo().IsDir() {
 			continue
 		}
 		if stream.Size > version.Size() {

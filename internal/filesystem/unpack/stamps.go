@@ -16,6 +16,8 @@ var stampPatterns = map[string]*regexp.Regexp{
 	"meta.xml": regexp.MustCompile(`<(dc:date|dc:creator|meta:generator|meta:editing-duration|meta:editing-cycles)>[^<]*|<meta:document-statistic [^>]*`),
 	"settings.xml": regexp.MustCompile(`(?s)<config:config-item-set config:name="ooo:view-settings">.*?</config:config-item-set>|` +
 		`config:name="(Rsid|PrinterName|PrinterSetup)"[^<]*`),
+	// LibreOffice adds and omits this default in turn.
+	"styles.xml":        regexp.MustCompile(` style:writing-mode="lr-tb"`),
 	"docProps/core.xml": regexp.MustCompile(`<(cp:lastModifiedBy|cp:revision|dcterms:modified)[ >][^<]*`),
 	"docProps/app.xml":  regexp.MustCompile(`<(TotalTime|Pages|Words|Characters|CharactersWithSpaces|Lines|Paragraphs|Application|AppVersion)>[^<]*`),
 	"Document.xml":      regexp.MustCompile(`<Property name="LastModified(By|Date)"[^>]*>\s*<String [^>]*|<Object(s|Data) Count="\d+"`),

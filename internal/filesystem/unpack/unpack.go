@@ -34,7 +34,7 @@ type format struct {
 func listFormats() []format {
 	return []format{
 		{"PK\x03\x04", unpackZIP},
-		{"\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1", unpackCompoundFiles},
+		{"\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1", unpackEach(readCompoundFile)},
 		{"\x1f\x8b\x08", unpackEach(readGzip)},
 		{"\x28\xb5\x2f\xfd", unpackEach(readZstandard)},
 		{blenderSignature, unpackEach(func(version *io.SectionReader, output *boundedBuffer) error { return output.copyFrom(version) })},

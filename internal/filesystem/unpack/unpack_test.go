@@ -94,7 +94,7 @@ func TestEachFormatUnpacksWithinItsLimit(t *testing.T) {
 			result, err := unpackBytes(1<<20, versions...)
 			require.NoError(t, err)
 			require.Contains(t, string(result.Contents[1]), content+"door")
-			require.Equal(t, name == "compound", result.MayOmitEdits)
+			require.False(t, result.MayOmitEdits)
 			_, err = unpackBytes(3000, versions...)
 			require.ErrorIs(t, err, ErrTooLarge)
 			_, err = unpackBytes(1<<20, versions[0], versions[1][:len(versions[1])/2])

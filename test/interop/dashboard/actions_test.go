@@ -106,14 +106,16 @@ func TestDoubleClickActsOnOneRow(t *testing.T) {
 	for _, text := range []string{`p\open 1.docx`, "/p/OPEN 1.docx", `"\\gateway\files\p\open 1.docx"`, `Z:\p\open 1.docx`} {
 		f.visit("/open-files")
 		f.load(chromedp.SendKeys(".search input", text), chromedp.Click(".search button"))
-		require.Equal(t, 1, f.countElements("tbody tr"), text)
+		require.Equal(t, 1, f.countElements("#open-files tbody tr"), text)
+		require.Equal(t, 1, f.countElements("#editors tbody tr"), text)
 	}
 	for page, button := range map[string]string{"/conflicts": "button[value=copy]", "/open-files": "button"} {
 		f.visit(page)
-		f.doubleClick("tbody tr:nth-child(2) " + button)
+		rows := "#" + page[1:] + " tbody tr"
+		f.doubleClick(rows + ":nth-child(2) " + button)
 		f.doubleClick(confirmButton)
 		f.visit(page)
-		require.Equal(t, 3, f.countElements("tbody tr"), page)
+		require.Equal(t, 3, f.countElements(rows), page)
 	}
 
 	// A fast double click submits one confirmation twice.
@@ -124,7 +126,7 @@ func TestDoubleClickActsOnOneRow(t *testing.T) {
 		f.load(chromedp.Click("tbody tr:first-child button"))
 		token = evaluate[string](f.browser, fmt.Sprintf("%s = %q || %[1]s", tokenValue, token))
 		require.Contains(t, f.load(chromedp.Click(confirmButton)), "Closed p/open 0.docx")
-		require.Equal(t, 2, f.countElements("tbody tr"))
+		require.Equal(t, 2, f.countElements("#open-files tbody tr"))
 	}
 }
 
