@@ -63,6 +63,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Prefetch from the pattern of misses](pattern-prefetch.md)
 - [Sharing a link fairly](fair-scheduling.md)
 - [No request waits on a dead path](dead-paths.md)
+- [Fewer store writes between a save and its open](one-store-write.md)
 - [Large files across both links at once](cut-through.md)
 - [Small files as differences](small-deltas.md)
 - [Delta upload and bulk transfer](delta-upload.md)

@@ -110,7 +110,7 @@ The uploader now retires such names at once. This was found by reading the code 
 | delivered to applied (index sync) | 1.0, 3.5 | 1.5, 5 | one sync |
 
 What remains above the floor is the two appends. Making the put together with the intent would hide a stored save if the sequencer and the gateway both died.
-Showing an outcome before it is in the feed would save about 50 ms in `firm`, but needs visible state outside the feed's order. Neither was built.
+Showing an outcome before it is in the feed would save about 50 ms in `firm`, but needs visible state outside the feed's order. Neither was built then; [the second now is](one-store-write.md).
 
 ## Faults and limits
 
