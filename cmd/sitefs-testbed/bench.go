@@ -58,6 +58,7 @@ and the rewrite, bytes and local suites need smbclient.`,
 	flags.DurationVar(&f.options.LocalDuration, "local-duration", 2*time.Second, "length of each local measurement")
 	flags.StringVar(&f.localPattern, "local-operations", "", "regular expression that selects local operations by name (default: all)")
 	flags.StringVar(&f.bytesPattern, "bytes-cases", "", "regular expression that selects cases of the bytes suite by name (default: all)")
+	flags.StringVar(&f.options.BytesDirectory, "bytes-files", "", "directory of files NAME.before and NAME.after, each pair a further case of the bytes suite")
 	flags.IntSliceVar(&f.options.Local.ClientCounts, "local-clients", nil, "numbers of concurrent local clients (default 1,32)")
 	flags.StringVar(&f.options.Local.TreeDirectory, "local-tree", "", "directory that the local suite also copies in and out, and deletes from the share")
 	flags.StringVar(&f.options.Directory, "dir", "", "where deployments keep their data (default: the temporary directory)")

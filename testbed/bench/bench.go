@@ -77,6 +77,8 @@ type Options struct {
 	Local                       LocalOptions
 	// BytesPattern, if not nil, selects the cases of SuiteBytes by name.
 	BytesPattern *regexp.Regexp
+	// BytesDirectory, if set, has files NAME.before and NAME.after. Each pair is a further case of SuiteBytes.
+	BytesDirectory string
 	// ProjectCount, if not 0, spreads the profile's files over this many directories.
 	ProjectCount int
 	// Seed and the round decide the layouts, sizes and orders of the cold suites.

@@ -53,7 +53,11 @@ func (t *trial) measureBytes(ctx context.Context) (err error) {
 	saver := usage.Links[t.getColdSiteIndex()]
 	idle := linkRates{float64(saver.SentBytes) / usage.Seconds, float64(saver.ReceivedBytes) / usage.Seconds, float64(usage.Links[0].ReceivedBytes) / usage.Seconds}
 	t.addValue("idle traffic, which is subtracted: sent, kB/s", idle.sent/1000)
-	for index, row := range t.listBytesCases() {
+	fileRows, err := listFileCases(t.options.BytesDirectory)
+	if err != nil {
+		return err
+	}
+	for index, row := range append(t.listBytesCases(), fileRows...) {
 		if pattern := t.options.BytesPattern; pattern != nil && !pattern.MatchString(row.name) {
 			continue
 		}

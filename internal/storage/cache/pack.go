@@ -173,6 +173,7 @@ func (c *Cache) uploadPack(ctx context.Context, full *pack, upload *packUpload) 
 	defer upload.sent.Set()
 	key := record.FormatPackKey(full.id)
 	ctx = objectstore.WithPackDelta(ctx, full.delta.Encode(full.body, full.chunks))
+	full.delta = packdelta.Encoder{} // The upload window does not count its memory.
 	err := c.putPack(objectstore.WithSentObserver(ctx, upload.sent.Set), key, full.body)
 	c.uploadWindow.Release(int64(len(full.body)), c.measureSuccess(upload.startTime, err))
 	if err != nil {
@@ -206,6 +207,9 @@ func (c *Cache) journalUploadedPack(local *localContent, chunks []*record.Chunk,
 	}
 	uploaded := &record.UploadedPack{LocalId: local.id, Time: startTime.UnixNano(), Chunks: chunks}
 	recordIDs, _ := c.config.Journal.Append(journal.Record{Kind: journal.KindUploadedPack, Data: record.Encode(uploaded)})
+	// On an idle gateway, no save writes or syncs the journal during a long upload.
+	_ = c.config.Journal.Flush() // The journal's other users meet the same error.
+	c.requestWork(&c.isSyncNeeded)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	local.recordIDs = append(local.recordIDs, recordIDs...)

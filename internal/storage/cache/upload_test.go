@@ -90,9 +90,29 @@ func TestSparseFileTakesNoSpace(t *testing.T) {
 }
 
 func TestUploadResumesAfterRestart(t *testing.T) {
+	t.Run("power loss", func(t *testing.T) {
+		testResumedUpload(t, func(site *testSite, content *record.Content) *testSite {
+			if site.isSyncNeeded.Load() {
+				site.maintain()
+			}
+			return site.restart(content)
+		})
+	})
+	t.Run("kill", func(t *testing.T) {
+		testResumedUpload(t, func(site *testSite, content *record.Content) *testSite {
+			site = openTestSite(t, site.store, site.config, site.disk.Clone(), site.index.Clone())
+			site.Retain(content)
+			site.FinishRecovery()
+			return site
+		})
+	})
+}
+
+func testResumedUpload(t *testing.T, restart func(*testSite, *record.Content) *testSite) {
 	store, data := newTestStore(), makeData(1, largeBytes)
 	site := newTestSite(t, store, Config{TransferWindowBytes: 1})
 	content := site.save(nil, data, 0)
+	site.isSyncNeeded.Store(false)
 	var putCount atomic.Int64
 	store.beforePut = func() error {
 		if putCount.Add(1) > 40 {
@@ -102,9 +122,8 @@ func TestUploadResumesAfterRestart(t *testing.T) {
 	}
 	_, _, err := site.Prepare(t.Context(), content, nil, nil)
 	requireError(t, err, objectstore.ErrAccessDenied)
-	site.maintain()
 
-	store.beforePut, site = nil, site.restart(content)
+	store.beforePut, site = nil, restart(site, content)
 	stored := site.upload(content, nil)
 	assertAtMost(t, "bytes uploaded after the restart", site.Statistics().UploadedBytes, largeBytes-40*8000)
 	newTestSite(t, store, Config{}).assertContent(stored, data)
