@@ -19,6 +19,8 @@ const (
 	nearRadiusDivisor, farRadiusFactor = 8, 8
 	// maxSkippedChunkCount bounds the backoff between searches in data that resembles no base.
 	maxSkippedChunkCount = 255
+	// Until something has matched, a search is far only after minFarMissCount misses, when the backoff makes it rare.
+	minFarMissCount = 3
 	// maxDeltaBaseCount bounds the bases that one search tries.
 	maxDeltaBaseCount = 8
 )
@@ -39,6 +41,7 @@ type differ struct {
 	bases []*deltaBase
 	// missCount searches in a row have failed, and the next skipCount chunks get none.
 	missCount, skipCount int
+	hasMatched           bool
 	// endOffset is the end of the previous new chunk.
 	endOffset int64
 }
@@ -74,16 +77,24 @@ func (d *differ) addChunk(target *pack, next piece) {
 	}
 	for index, base := range d.bases {
 		radius := d.cache.config.ChunkBytes / nearRadiusDivisor
-		if d.missCount > 0 && index == 0 {
+		if index == 0 && (d.hasMatched && d.missCount > 0 || d.missCount >= minFarMissCount) {
 			radius = d.cache.config.ChunkBytes * farRadiusFactor
 		}
 		if d.searchBase(target, next, base, radius) {
-			d.bases[0], d.bases[index], d.missCount = base, d.bases[0], 0
+			d.recordMatch(index)
 			return
 		}
 	}
-	d.skipCount = min(1<<(2*min(d.missCount, 8))-1, maxSkippedChunkCount)
-	d.missCount++
+	exponent := min(d.missCount, 8)
+	if d.missCount++; !d.hasMatched {
+		exponent++
+	}
+	d.skipCount = min(1<<(2*exponent)-1, maxSkippedChunkCount)
+}
+
+func (d *differ) recordMatch(baseIndex int) {
+	d.bases[0], d.bases[baseIndex] = d.bases[baseIndex], d.bases[0]
+	d.missCount, d.skipCount, d.hasMatched = 0, 0, true
 }
 
 // alignAfterChunk takes the shift from a base that has the chunk that ends at offset.
@@ -91,7 +102,7 @@ func (d *differ) alignAfterChunk(key slab.Key, offset int64) {
 	for index, base := range d.bases {
 		if chunkIndex, exists := base.findChunkIndex(key, offset); exists {
 			base.shift = base.offsets[chunkIndex+1] - offset
-			d.bases[0], d.bases[index], d.missCount, d.skipCount = base, d.bases[0], 0, 0
+			d.recordMatch(index)
 			return
 		}
 	}

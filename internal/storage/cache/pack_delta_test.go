@@ -128,5 +128,38 @@ func TestUnrelatedDataIsRarelyComparedWithItsBase(t *testing.T) {
 	for index := range int64(1000) {
 		d.addChunk(&pack{}, piece{chunk: &record.Chunk{Size: 4096}, offset: index * 4096, data: data})
 	}
-	require.Equal(t, 8, d.missCount)
+	require.Equal(t, 7, d.missCount)
+}
+
+// BenchmarkPrepareWithDeltas prepares a version that replaces a base of its size.
+func BenchmarkPrepareWithDeltas(b *testing.B) {
+	lines, otherLines := generateModelLines(rand.New(rand.NewPCG(1, 1)), 400_000), generateModelLines(rand.New(rand.NewPCG(2, 2)), 400_000)
+	text, otherText := bytes.Join(lines, nil), bytes.Join(otherLines, nil)
+	for index := 0; index < len(lines); index += 100 {
+		lines[index] = otherLines[index]
+	}
+	for _, c := range []struct {
+		name         string
+		base, edited []byte
+	}{
+		{"unrelated2MiB", makeData(1, 2<<20), makeData(2, 2<<20)},
+		{"unrelated20MiB", makeData(1, 20<<20), makeData(2, 20<<20)},
+		{"unrelatedText", text, otherText},
+		{"scatteredText", text, bytes.Join(lines, nil)},
+	} {
+		for _, isEnabled := range []bool{false, true} {
+			b.Run(fmt.Sprint(c.name, "/", isEnabled), func(b *testing.B) {
+				site := openBenchmarkCache(b)
+				base := storeContent(b, site, saveDurably(b, site, c.base))
+				site.config.CanSendDeltas = func() bool { return isEnabled }
+				defer reportProcessorTime(b)()
+				for range b.N {
+					edited := saveDurably(b, site, c.edited)
+					_, _, err := site.Prepare(b.Context(), edited, base, nil)
+					requireNoError(b, err)
+					site.Release(edited)
+				}
+			})
+		}
+	}
 }

@@ -9,8 +9,8 @@ import (
 	"sitefs/internal/storage/record"
 )
 
-// Zstandard with a dictionary does the same job, but indexes each dictionary ten times more slowly than a chunk is
-// hashed (journal/large-deltas.md).
+// Zstandard with a dictionary does the same job, but takes three to seven times as long for a delta of the same size
+// (journal/large-deltas.md).
 
 const (
 	// The source is indexed at every indexStride bytes, by a hash of keyBytes.
