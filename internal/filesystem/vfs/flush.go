@@ -116,20 +116,23 @@ func (s *openStream) sealFile(ctx context.Context, id openfile.ContentID, size i
 		stream.Name = l[index].stream.Name
 	}
 	if isOnlyCreated := s.writeID == 0 && index == len(l); !isOnlyCreated {
-		if stream.WriteId, err = v.hashStreamContent(ctx, sealed.Content); err != nil {
-			return nil, err
-		}
+		stream.WriteId = v.computeWriteID(ctx, sealed.Content)
 	}
 	return v.sealLayout(ctx, l.setStream(streamSource{stream, sealed.Content, 0}), b.findCommittedData())
 }
 
-// hashStreamContent returns the write ID of a named stream, which is not 0. So no merge takes equal bytes for two edits.
-func (v *Volume) hashStreamContent(ctx context.Context, content *record.Content) (uint64, error) {
-	hash, err := v.config.Cache.ComputeHash(ctx, content)
-	if len(hash) == 0 { // The content is empty.
-		return 1, err
+// computeWriteID returns the write ID of a named stream, which is not 0. It is from the hash, so that no merge takes equal
+// bytes for two edits. A save does not wait for the store, so content that is not all readable here gets a random one.
+func (v *Volume) computeWriteID(ctx context.Context, content *record.Content) uint64 {
+	if content.GetSize() == 0 {
+		return 1
 	}
-	return binary.BigEndian.Uint64(hash) | 1, err
+	if v.config.Cache.IsCached(content) {
+		if hash, err := v.config.Cache.ComputeHash(ctx, content); err == nil && len(hash) > 0 {
+			return binary.BigEndian.Uint64(hash) | 1
+		}
+	}
+	return v.config.Runtime.Uint64() | 1
 }
 
 // retainCommitted is getCommitted with a reference to the content. The caller does not hold node.mu.

@@ -206,7 +206,9 @@ func (u *upload) moveStreamsToHeadData(ctx context.Context, saveID uint64) (isMo
 	}
 	result := merge.Result{Outcome: merge.Combine, Data: merge.Remote, Streams: map[string]merge.Side{}}
 	for _, stream := range file.Version.Streams {
-		if !slices.ContainsFunc(file.BaseStreams, func(base *record.Stream) bool { return base.WriteId == stream.WriteId }) {
+		// Streams with equal bytes have one write ID, whatever their names.
+		isUnchanged := func(base *record.Stream) bool { return base.Name == stream.Name && base.WriteId == stream.WriteId }
+		if !slices.ContainsFunc(file.BaseStreams, isUnchanged) {
 			result.Streams[namespace.FoldName(stream.Name)] = merge.Local
 		}
 	}
