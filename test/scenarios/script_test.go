@@ -8,7 +8,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -140,7 +139,7 @@ func (c *cluster) parseContent(expression string) (data []byte) {
 	if plain, isCompressed := strings.CutPrefix(expression, "gzip:"); isCompressed {
 		var output bytes.Buffer
 		writer := gzip.NewWriter(&output)
-		_, _ = io.WriteString(hex.NewEncoder(writer), string(c.parseContent(plain))) // Random bytes would be stored as they are.
+		_, _ = hex.NewEncoder(writer).Write(c.parseContent(plain)) // Random bytes would be stored as they are.
 		_ = writer.Close()
 		c.expressions[sha256.Sum256(output.Bytes())] = expression
 		return output.Bytes()

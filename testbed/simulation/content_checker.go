@@ -15,7 +15,7 @@ type contentChecker struct{ process *process }
 func (c contentChecker) CanCheckContent() bool { return len(c.process.machine.sequencers) > 0 }
 
 func (c contentChecker) CheckContent(ctx context.Context, check *record.ContentCheck) error {
-	bucket := storeClient{c.process}
+	bucket := storeClient(c)
 	if err := cache.RunContentCheck(ctx, c.process, objectstore.WithPrefix(bucket, storePrefix), bucket, check); err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ import (
 const (
 	handleBytes = 2 << 10
 	// writerBytes is added for a working copy, and searchBytes for the longest pattern of a directory.
-	writerBytes       = 10 << 10
+	writerBytes       = 14 << 10
 	searchBytes       = 4 << 10
 	streamBytes       = 128
 	lockBytes         = 128
