@@ -170,6 +170,7 @@ type Cache struct {
 	throttleTime atomic.Pointer[time.Time]
 
 	readHistory readHistory
+	online      onlineSet
 	sources     sourceIndex
 
 	hitBytes, missBytes, fetchedBytes, uploadedBytes, reusedBytes atomic.Int64

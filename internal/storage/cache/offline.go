@@ -1,6 +1,16 @@
 package cache
 
-import "sitefs/internal/storage/record"
+import (
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"sitefs/internal/storage/record"
+)
+
+// onlineSet is a direct-mapped set of the contents that were found cached since the last eviction. It spares a repeated
+// listing its lookups in the index.
+type onlineSet [1 << 16]atomic.Uint64
 
 // IsOffline estimates whether a read of all of content needs the store. Unlike IsCached, it suits a listing: it does not
 // count as a use, and examines only the first, middle and last chunk, or for inline content only whether it has a manifest.
@@ -8,6 +18,19 @@ func (c *Cache) IsOffline(content *record.Content) bool {
 	if content.GetSize() == 0 || content.LocalId != 0 {
 		return false
 	}
+	hash := xxhash.Sum64(content.Hash)
+	slot, fingerprint := &c.online[hash%uint64(len(c.online))], hash^uint64(c.items.GetEvictedBytes())
+	if slot.Load() == fingerprint {
+		return false
+	}
+	isOffline := c.lookUpOffline(content)
+	if !isOffline {
+		slot.Store(fingerprint)
+	}
+	return isOffline
+}
+
+func (c *Cache) lookUpOffline(content *record.Content) bool {
 	if content.Location.GetIsAdopted() {
 		return c.isAdoptedOffline(content.Location, content.Size)
 	}
