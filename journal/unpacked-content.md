@@ -15,37 +15,38 @@ To see why, two processes of each real application took turns on a local file, w
 | The unpacked save | Result |
 |---|---|
 | holds every difference, by the existing comparison | Current |
-| has nearly all 16-byte phrases that only the newer version has, and nearly none that only the older has | Current, with an unproven save in the auxiliary list |
-| lacks or restores fewer phrases than one changed byte makes | A notice in place of a copy |
-| anything else | What the packed bytes show, as before |
+| has edits beside those differences but none within one, and restores none of the 16-byte phrases that only the older version has | Current, with an unproven save in the auxiliary list |
+| has an edit between the anchors around a change of length that could undo it, or anything else | What the packed bytes show, as before |
 
-Blender and compound files never reach the first row, because what is left out of them could be an edit.
+A Blender file reaches only the second row, because what is left out of it could be an edit.
 
 ## Results
 
-Three runs of 20 handoffs for each format, and more for Blender. The thresholds were chosen on the first run and tightened after the second. The third came after the last change. Each cell is before → after.
+Four runs of 20 handoffs for each format, and more for Blender. The fourth has no GIMP or Vim. The rules were loosened only before it, and tightened after it. Each cell is before → after.
 
 | Format | Turns | Needless copies | Notices | Unproven | Stale saves with a copy |
 |---|---|---|---|---|---|
-| Blender 3.4, plain and compressed | 160 | 134 → 3 | 26 → 13 | 144 | 160 → 160 |
-| Blender, always adding the default cube | 40 | 20 → 0 | 20 → 0 | 40 | 40 → 0 |
-| docx | 60 | 9 → 0 | 51 → 4 | 2 | 50 → 50 |
-| xlsx | 60 | 5 → 1 | 55 → 11 | 15 | 24 → 24 |
-| ods | 60 | 25 → 0 | 35 → 0 | 7 | 32 → 32 |
-| odt | 60 | 37 → 7 | 23 → 37 | 16 | 41 → 41 |
-| FreeCAD | 60 | 14 → 14 | 46 → 9 | 25 | 40 → 40 |
-| doc | 60 | 15 → 15 | 43 → 43 | 0 | 37 → 37 |
-| xls | 60 | 31 → 31 | 29 → 29 | 0 | 47 → 47 |
+| Blender 3.4, plain and compressed | 180 | 154 → 27 | 26 → 5 | 148 | 180 → 178 |
+| Blender, always adding the default cube | 60 | 29 → 0 | 31 → 0 | 60 | 60 → 0 |
+| docx | 80 | 9 → 0 | 71 → 7 | 1 | 69 → 69 |
+| xlsx | 80 | 6 → 1 | 74 → 33 | 1 | 34 → 34 |
+| ods | 80 | 38 → 1 | 42 → 1 | 6 | 42 → 42 |
+| odt | 80 | 49 → 8 | 31 → 5 | 1 | 56 → 55 |
+| FreeCAD | 80 | 15 → 15 | 65 → 47 | 6 | 51 → 51 |
+| doc | 80 | 23 → 23 | 55 → 55 | 0 | 54 → 54 |
+| xls | 80 | 45 → 45 | 35 → 35 | 0 | 66 → 66 |
 | GIMP's XCF, which is not unpacked | 60 | 0 | 51 | 0 | 44 |
 | Text, by Vim | 60 | 0 | 5 | 0 | 56 |
 
 LibreOffice wrote the office formats. On a share its lock file proves a save current, so those rows apply only without one.
 
-- The 40 stale cubes lost their copy because both users had made the same edit: the scenes are equal. One stale docx save went from a notice to an unproven save, after a colleague's save that had no edit. No other stale save changed.
-- The copies that remain are mostly of turns that undo or replace all of the colleague's change. A stale save can have the same content, and it got a copy before.
-- Compound files gain nothing here, because each save rewrites their tables of offsets. LibreOffice 7.4 adds and removes one attribute of an odt's styles in turn.
-- So the targets of no copy and one notice in ten are met for docx, ods, text and the pilot's Blender script, and missed for the rest.
-- A comparison of three 0.9 MB Blender files went from 8 to 60 ms, and one of the office formats from under 1 to 2-7 ms.
+- 62 stale Blender saves lost their copy because both users had added the same default cube, so the scenes are equal. One stale docx save lost its notice and one odt save its copy, after a colleague had deleted an empty paragraph's text. All 64 get an unproven save. No other stale save changed.
+- The Blender copies that were examined are of turns that undo the colleague's change, or add an object where the colleague deleted one. A stale save can have nearly the same content, and it got a copy before.
+- A model's fuzzer made 5,668 stale saves of sheets with repetitive cells, two thirds of them with a change that both editors share. Before the rule about anchors, 250 lost their copy or notice or kept only an unproven save. Now 2 keep only that, and 1 loses its copy: it equals the newer version with one cell inserted.
+  That rule cost 7 Blender copies and 11 FreeCAD notices. Plain text is compared without it, as before.
+- Compound files gain nothing here, because each save rewrites their summaries and tables of offsets.
+- So the targets of no copy and one notice in ten are met for docx, text and the pilot's Blender script, and missed for the rest.
+- A comparison of three 0.9 MB Blender files went from 8 to about 45 ms, and one of the office formats from about 1 to 2-10 ms.
 
 | The pilot's scripts, one run each | Before | After |
 |---|---|---|
@@ -63,7 +64,9 @@ Members that are equal in all three archives are not read. One large comparison 
 | Option | Why not |
 |---|---|
 | Letting unpacked content show the older version | It would give more stale saves a copy, and also each turn that undoes a colleague's change. Not built |
-| Tolerating one value that both sides replaced | Built. It took xls from 8 needless copies in 20 to 2, and cost a stale doc save of the second run its copy |
+| Counting phrases alone, with a tolerance of less than one changed byte | Built (6fd57d28), with 3 needless copies in 160 Blender turns. A model's review broke it: two users who convert a sheet alike share a large change, and a changed cell in repetitive XML has few phrases of its own |
+| Leaving out a compound file's summary | Built in that commit. A colleague's change of only the title lost its copy |
+| Tolerating one value that both sides replaced | Built. It took xls from 8 needless copies in 20 to 2, and cost a stale doc save its copy |
 | Voting by the bytes that side with each version | A user's name that returns outweighs a changed number. Not built |
 | Clearing Blender's addresses by value alone | Built. Counters and session IDs left 16 to 32 phrases, as many as a moved object. The file's own catalog names those fields |
 | Clearing them by the catalog alone | Built. 330 phrases of noise remained, so both are used |

@@ -128,21 +128,27 @@ func listAnchors(source, target chunkedContent) (ordered []anchor) {
 }
 
 // listHunks returns the differences between source and target, in order.
-func listHunks(source, target chunkedContent) (hunks []hunk, err error) {
+func listHunks(source, target chunkedContent) ([]hunk, error) {
+	hunks, _, err := listHunksWithGaps(source, target)
+	return hunks, err
+}
+
+// listHunksWithGaps also returns, for each hunk, the range of target between the anchors around it.
+func listHunksWithGaps(source, target chunkedContent) (hunks []hunk, targetGaps []byteRange, err error) {
 	end := anchor{source: byteRange{start: source.reader.Size()}, target: byteRange{start: target.reader.Size()}}
 	m := newMatcher(source.reader, target.reader)
 	var previous anchor
 	for _, next := range append(listAnchors(source, target), end) {
 		gap, err := m.trimEqualBytes(hunk{byteRange{previous.source.end, next.source.start}, byteRange{previous.target.end, next.target.start}})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if gap.getSize() > 0 {
-			hunks = append(hunks, gap)
+			hunks, targetGaps = append(hunks, gap), append(targetGaps, byteRange{previous.target.end, next.target.start})
 		}
 		previous = next
 	}
-	return hunks, nil
+	return hunks, targetGaps, nil
 }
 
 // matcher compares ranges of two contents byte by byte.

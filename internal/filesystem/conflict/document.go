@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 
 	"sitefs/internal/filesystem/unpack"
 )
@@ -36,33 +37,41 @@ func CompareUnpacked(origin Origin, saved, older, newer *io.SectionReader, maxBy
 		}
 		return OriginLikelyNewer, false // The newer version has no edit to lose, but the save may come from one before both.
 	}
+	changes, changeGaps, changesErr := listByteHunks(olderBytes, newerBytes)
+	edits, _, editsErr := listByteHunks(newerBytes, savedBytes)
+	if changesErr != nil || editsErr != nil {
+		return origin, false
+	}
+	for index, change := range changes {
+		// In repetitive content, a change of length can lie anywhere between the anchors around its hunk.
+		if gap := changeGaps[index]; change.source.getSize() != change.target.getSize() && mayUndoChange(change, edits, gap) {
+			return origin, false
+		}
+	}
 	unpackedOrigin, _ := CompareContents(openBytes(savedBytes), openBytes(olderBytes), openBytes(newerBytes))
 	switch {
 	case unpackedOrigin == OriginNewer && !unpacked.MayOmitEdits:
 		return OriginNewer, false
-	case unpackedOrigin == OriginNewer || editsBesideChanges(savedBytes, olderBytes, newerBytes):
+	case unpackedOrigin == OriginNewer || editsBesideChanges(savedBytes, olderBytes, newerBytes, changes, edits):
 		return OriginLikelyNewer, false
 	}
 	return origin, false
 }
 
+// mayUndoChange reports whether one of edits that touches span could undo change. Inserting more, or removing more, undoes nothing.
+func mayUndoChange(change hunk, edits []hunk, span byteRange) bool {
+	return slices.ContainsFunc(listOverlappingHunks(edits, byteRange{span.start - 1, span.end + 1}), func(edit hunk) bool {
+		return (change.source.getSize() > 0 || edit.source.getSize() > 0) && (change.target.getSize() > 0 || edit.target.getSize() > 0)
+	})
+}
+
 // editsBesideChanges reports whether saved has every byte that newer has changed, and nothing that newer has removed. Unlike
 // CompareContents, it accepts edits right beside those changes. It accepts none within one: two editors that rewrite a file
 // alike share a large change, in which the newer version's own edit may be a single digit.
-func editsBesideChanges(saved, older, newer []byte) bool {
-	changes, changesErr := listByteHunks(older, newer)
-	edits, editsErr := listByteHunks(newer, saved)
-	if changesErr != nil || editsErr != nil {
-		return false
-	}
+func editsBesideChanges(saved, older, newer []byte, changes, edits []hunk) bool {
 	var olderRanges, newerRanges []byteRange
 	for _, change := range changes {
-		// An edit at the position of a removal may restore it, and one in its place may be a rival.
-		required := change.target
-		if required.getSize() <= change.source.getSize() {
-			required = byteRange{required.start - 1, required.end + 1}
-		}
-		if len(listOverlappingHunks(edits, required)) > 0 {
+		if mayUndoChange(change, edits, change.target) {
 			return false
 		}
 		olderRanges, newerRanges = append(olderRanges, change.source), append(newerRanges, change.target)
@@ -78,15 +87,15 @@ func openBytes(content []byte) *io.SectionReader {
 	return io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))
 }
 
-// listByteHunks is listHunks for contents in memory.
-func listByteHunks(source, target []byte) ([]hunk, error) {
+// listByteHunks is listHunksWithGaps for contents in memory.
+func listByteHunks(source, target []byte) ([]hunk, []byteRange, error) {
 	chunkBytes := selectChunkBytes(int64(max(len(source), len(target))))
 	sourceChunks, sourceErr := splitContent(openBytes(source), chunkBytes)
 	targetChunks, targetErr := splitContent(openBytes(target), chunkBytes)
 	if err := errors.Join(sourceErr, targetErr); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return listHunks(sourceChunks, targetChunks)
+	return listHunksWithGaps(sourceChunks, targetChunks)
 }
 
 func hashPhrase(content []byte) uint64 {

@@ -76,3 +76,17 @@ func TestSharedRewriteHidesNoEdit(t *testing.T) {
 	origin, _ := CompareUnpacked(OriginUnknown, packSheet(rewritten, 200), packSheet(original, -1), packSheet(rewritten, 100), 1<<20)
 	assert.Equal(t, OriginUnknown, origin)
 }
+
+func TestSharedChangeHidesNoEditOfRepetitiveCells(t *testing.T) {
+	const settings = `<settings><zoom percent="100"/><font name="Liberation Sans"/><compatibility mode="15"/></settings>`
+	packSheet := func(header, digits string) *io.SectionReader {
+		cells := []string{header}
+		for _, digit := range digits {
+			cells = append(cells, fmt.Sprintf("<c><v>%c</v></c>", digit))
+		}
+		return packDocument("", cells...)
+	}
+	older, newer, stale := packSheet("", "010100110100101100"), packSheet(settings, "0010100110100101100"), packSheet(settings, "010100111100101100")
+	origin, _ := CompareUnpacked(OriginUnknown, stale, older, newer, 1<<20)
+	assert.Equal(t, OriginUnknown, origin)
+}

@@ -59,7 +59,10 @@ func removeBlenderRuntimeState(content []byte) ([]byte, error) {
 		if index := int64(binary.LittleEndian.Uint32(block[16:])); index > 0 && index < int64(len(layouts)) { // 0 is for untyped data.
 			layouts[index].clearRuntimeFields(block[blockHeaderBytes:])
 		}
-		kept = append(kept, block...)
+		// Nothing is left of a list's nodes, and equal blocks would hide where a change begins.
+		if slices.ContainsFunc(block[blockHeaderBytes:], func(value byte) bool { return value != 0 }) {
+			kept = append(kept, block...)
+		}
 	}
 	return kept, nil
 }
