@@ -225,7 +225,7 @@ var mutations = map[string]mutation{
 		{"filesystem/vfs/exclusion.go", "return now.Sub(e.useTime).Abs() < openfile.HiddenTimeout", "return true"},
 	}},
 	"a tag does not commit another handle's writes": {"no client saved|under no name", []edit{
-		{"filesystem/vfs/commit.go", "err = s.commitWrites(ctx, commitAsVersionUnlessHidden)", "for _, s := range b.listDirtySessions() { err = s.commitWrites(ctx, commitAsVersionUnlessHidden) }"},
+		{"filesystem/vfs/commit.go", "err = s.commitWrites(ctx, h.chooseCloseMode())", "for _, s := range b.listDirtySessions() { err = s.commitWrites(ctx, commitAsVersionUnlessHidden) }"},
 	}},
 	"a file that is never idle is stored": {"flushed contents", []edit{
 		{"filesystem/openfile/publication.go", "return !isBacklogged && s.Age >= MaxDraftAge", "return false"},
