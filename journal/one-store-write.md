@@ -53,7 +53,7 @@ group of them. Keeping it only in memory fails the simulation at seed 25.
 - **Format version 4,** because a standby of 9e351ba would neither show the row nor wait for it.
 
 The random faults seldom fall between two writes of one commit. So a probe drops the sequencers' puts from each step on, cuts the writer off, and restarts or fails over the
-reader in an outage, or has it save an edit. It was written first and passed without early outcomes.
+reader in an outage, or has it save an edit. It was written first and passed without early outcomes. With them and small packs, 4,500 plain seeds, 1,500 with pairs and 300 with SMB clients had no violation.
 
 A wrong guess: the row's lock was a mutex, held across the sync. The simulation's scheduler is cooperative, and hung.
 

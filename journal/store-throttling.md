@@ -121,7 +121,18 @@ that was waiting for the lost save (`TestDeleteInAGroupWaitsForASaveThatLosesARa
 | Each embedded put names the puts that it requires | Kept. The resolver leaves out only those, and makes independent ones in parallel |
 
 The conditions are in the entry's header and not in the feed, so the apply function is unchanged. A resolver of 9e351ba ignores them, so these groups now need format version 4.
-order-2 stays open for one case: if the put of `x.bak` loses, `x.dwg` must not be replaced, and later saves appear without it while the gateway is cut off. `feed/slow_store_reorders_saves_after_backup_race.py` shows that.
+
+That left one case, which a first version of the manual wrongly excused: if the put of `x.bak` loses, `x.dwg` must not be replaced, so no later save may have been stored.
+Now later puts wait until every earlier put's prerequisites have won, and a save with a prerequisite joins no group on a slow store. **That costs time.** The slowest of 30 saves,
+in seconds from its acknowledgement, on a virtual clock with 2 s for each request, one run each:
+
+| Saves with a backup | Saves/s | Before, out of order | Later puts wait | Also no such group (kept) |
+|---|---|---|---|---|
+| One in six | 0.25; 0.5; 1 | 27; 27; 28 | 42; 28; 33 | 35; 26; 31 |
+| All | 0.25; 0.5; 1 | 32; 27; 21 | 51; 27; 21 | 45; 32; 21 |
+
+The time is spent before the put, and it is the open bug order-3. A wrong order ranks above a late save. Replacing `x.dwg` although `x.bak` has lost would remove the cost,
+but a name would then decide whether content keeps a holder, so it was not built.
 
 ## Runs with both
 

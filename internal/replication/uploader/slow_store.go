@@ -74,7 +74,9 @@ func (u *upload) canEmbedSuccessors(r *replica.Reconciliation, first []*record.C
 		// The put of such a member could start before the feed has the first outcome.
 		mayStartEarly := !isFirst(member) && (slices.ContainsFunc(member.changes, isUnordered) || storesOnlyHistory(member.changes, member.entry))
 		isDue := needsPut(member.changes, member.entry) && !u.mayHoldTombstone(r, member.changes[len(member.changes)-1])
-		return mayStartEarly || !isDue || !u.canAttempt(r, member, members, false)
+		// Its successors would have to wait for that to win, which takes longer in a group than in a chain.
+		hasPrerequisite := len(listPendingPrerequisites(r, member.changes)) > 0
+		return mayStartEarly || hasPrerequisite || !isDue || !u.canAttempt(r, member, members, false)
 	})
 }
 
@@ -120,7 +122,7 @@ func (u *upload) takeSerialGroup(r *replica.Reconciliation) (members []*groupMem
 }
 
 // omitEmbedded removes from the predecessors of waiter those whose undecided put is embedded in the deferred outcome of
-// another. Such a put is never fenced, unless it is a removal that waits for a save. It can lose a race, so this applies
+// another. Such a put is never fenced, unless it is conditional on another. It can lose a race, so this applies
 // only once waiter would then overtake it anyway.
 func (u *upload) omitEmbedded(r *replica.Reconciliation, waiter *record.Change, predecessors []*record.Change) []*record.Change {
 	return slices.DeleteFunc(predecessors, func(change *record.Change) bool {
@@ -131,6 +133,6 @@ func (u *upload) omitEmbedded(r *replica.Reconciliation, waiter *record.Change, 
 		}
 		entry, err := r.GetEntry(key)
 		isEmbedded := err == nil && !isDecided(attempted, entry) && r.IsPutEmbedded(key, entry.GetGeneration())
-		return isEmbedded && !u.awaitsSave(r, attempted, entry) && !u.hold(waiter, contestedOrderTimeout)
+		return isEmbedded && !u.isConditional(r, attempted, entry) && !u.hold(waiter, contestedOrderTimeout)
 	})
 }
