@@ -34,6 +34,7 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 | [simulation-1 and simulation-3](bugs/simulation-1.md) | 2 | A Mac's reader gets a mix after a save in its own office, or a conflict copy holds only the start of a save. | Only simulated clients have shown them |
 | [core5-9](bugs/core5-9.md) | 2 | After a primary was killed, another office briefly showed a save's backup file before the earlier save of the document. | It was seen once, and reproduced only with a new client GUID |
 | [other-6](bugs/other-6.md) | 2 | In the 1,000-fault check, a few reads find a file missing, and a few saves get a needless or duplicate copy. | The last three runs had no missing file, three needless copies (see [check-7](bugs/check-7.md)) and one duplicate, which were not traced |
+| [order-3](store-throttling.md#a-race-in-a-group-order-2) | 3 | With 2 s for each store request, a client whose saves keep backups has them appear up to 45 s after their acknowledgement. | It was measured on a virtual clock, like `TestOrderedSavesStayFreshOnASlowStore` with the style `autocad` at 0.25 saves/s |
 | [check-8](bugs/check-8.md) | 3 | Under overload, a temporary file got two copies, one with the wrong site's name. | It was seen once. The copies of the rolling upgrade had a cause that is fixed |
 | [desktop-1](bugs/desktop-1.md) | 3 | An editor who moves to another office gets a needless report. | Only the full desktop matrix shows it, and not in every run |
 | [check-5](bugs/check-5.md) | 2 | In overloaded runs with pairs, editors of busy files have no save acknowledged for 5 minutes. | The 1,000-fault check with pairs on 8 cores. Each restart keeps the share closed for up to 20 s for contested files |

@@ -29,7 +29,9 @@ func listRequiredNames(r *replica.Reconciliation, members []*groupMember) [][]st
 
 // isConditional reports whether the put of changes, which follows entry, is made only if another put wins.
 func (u *upload) isConditional(r *replica.Reconciliation, changes []*record.Change, entry *record.Entry) bool {
-	isUnstored := func(prerequisite *record.Change) bool { return prerequisite.GetFile() == nil || !isDeferred(r, prerequisite) }
+	isUnstored := func(prerequisite *record.Change) bool {
+		return prerequisite.GetFile() == nil || !isDeferred(r, prerequisite)
+	}
 	if slices.ContainsFunc(listPendingPrerequisites(r, changes), isUnstored) {
 		return true
 	}
