@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"context"
+	"time"
 
 	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
@@ -63,7 +64,7 @@ func (v *Volume) LocateReference(reference *record.Reference, mayRead ReadCheck)
 	return file
 }
 
-// FetchReference implements references.Files.
-func (v *Volume) FetchReference(ctx context.Context, file references.File) error {
-	return v.missPrefetcher.Fetch(ctx, file.Key, file.Content)
+// ReserveFetch implements references.Files.
+func (v *Volume) ReserveFetch(ctx context.Context, file references.File, latency time.Duration) (fetch func() error, err error) {
+	return v.missPrefetcher.ReserveFetch(ctx, file.Key, file.Content, latency)
 }

@@ -50,10 +50,10 @@ type Cache interface {
 	Prefetch(ctx context.Context, content *record.Content, start, end int64) error
 }
 
-// Engine is safe for concurrent use. Only Run and Fetch block.
+// Engine is safe for concurrent use. Only Run and ReserveFetch block.
 //
 // Invariant: the predicted bytes that nobody has read exceed the bytes that clients have read by at most budgetBytes
-// and one request.
+// and one request, apart from those of ReserveFetch.
 type Engine struct {
 	runtime     platform.Runtime
 	source      Source
@@ -118,25 +118,46 @@ func (e *Engine) queueRead(read queuedRead) {
 	e.changed.Broadcast()
 }
 
-// Fetch prefetches content, the head of key, for a caller with a limit of its own. It counts against the budget, but
-// does not wait for it.
-func (e *Engine) Fetch(ctx context.Context, key namespace.Key, content *record.Content) error {
+// ReserveFetch waits until the link has room for content, the head of key, where a miss takes latency. The caller has a
+// limit of its own, so the download counts against the budget but does not wait for it. It must call fetch unless err is set.
+func (e *Engine) ReserveFetch(ctx context.Context, key namespace.Key, content *record.Content, latency time.Duration) (fetch func() error, err error) {
+	err = e.changed.WaitUntil(ctx, func() bool {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		return e.window.hasRoom()
+	})
+	if err != nil {
+		return nil, err
+	}
 	whole := request{key: key, end: content.GetSize()}
 	missingBytes := e.cache.CountPrefetchBytes(content, 0, whole.end)
 	if missingBytes == 0 {
-		return nil
+		return func() error { return nil }, nil
 	}
-	e.usage.debtBytes.Add(missingBytes)
-	return e.fetchRange(ctx, whole, content, missingBytes)
+	return e.reserveDownload(ctx, whole, content, missingBytes, latency), nil
 }
 
-func (e *Engine) fetchRange(ctx context.Context, next request, content *record.Content, missingBytes int64) error {
-	file := e.usage.recordPrefetch(next.key, missingBytes, e.runtime.Now())
-	err := e.cache.Prefetch(ctx, content, next.start, next.end)
-	if err != nil {
-		e.usage.recordFailure(file, missingBytes)
+// reserveDownload charges next to the budget and the window, and returns the function that downloads it.
+func (e *Engine) reserveDownload(ctx context.Context, next request, content *record.Content, missingBytes int64, latency time.Duration) func() error {
+	e.usage.debtBytes.Add(missingBytes)
+	e.mu.Lock()
+	e.isRunning[next] = true
+	e.window.addRequest(next)
+	e.mu.Unlock()
+	startTime := e.runtime.Now()
+	return func() error {
+		file := e.usage.recordPrefetch(next.key, missingBytes, startTime)
+		err := e.cache.Prefetch(ctx, content, next.start, next.end)
+		if err != nil {
+			e.usage.recordFailure(file, missingBytes)
+		}
+		e.mu.Lock()
+		delete(e.isRunning, next)
+		e.window.removeRequest(next, e.runtime.Now().Sub(startTime), latency)
+		e.mu.Unlock()
+		e.changed.Broadcast()
+		return err
 	}
-	return err
 }
 
 // Statistics returns the current counters.
@@ -238,19 +259,9 @@ func (e *Engine) startDownload(ctx context.Context, downloads *platform.Group, s
 		return
 	}
 	s.chargeRequest(next)
-	e.usage.debtBytes.Add(missingBytes)
-	e.mu.Lock()
-	e.isRunning[next] = true
-	e.window.addRequest(next)
-	e.mu.Unlock()
-	latency, startTime := s.getLatency(), e.runtime.Now()
+	download := e.reserveDownload(ctx, next, content, missingBytes, s.getLatency())
 	downloads.Go(func() error {
-		_ = e.fetchRange(ctx, next, content, missingBytes) // A client that needs the content repeats the request.
-		e.mu.Lock()
-		delete(e.isRunning, next)
-		e.window.removeRequest(next, e.runtime.Now().Sub(startTime), latency)
-		e.mu.Unlock()
-		e.changed.Broadcast()
+		_ = download() // A client that needs the content repeats the request.
 		return nil
 	})
 }

@@ -3,6 +3,7 @@ package prefetch
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -132,6 +133,20 @@ func TestPrefetchKeepsTheQueueOfSlowLinkShort(t *testing.T) {
 		other, keys := addFlatDirectory(m, 1, 1000), addFlatDirectory(m, 2000, 64<<10)
 		m.readFiles(keys[:500])
 		m.reader.User = "ben"
+		require.Less(t, m.readFiles(other), 3*m.latency)
+	})
+}
+
+func TestListedFilesKeepTheQueueOfSlowLinkShort(t *testing.T) {
+	runReplay(t, replayOptions{bytesPerSecond: 20e6 / 8}, func(t *testing.T, m *modelSite) {
+		other := addFlatDirectory(m, 1, 1000)
+		var fetches sync.WaitGroup
+		defer fetches.Wait()
+		for _, key := range addFlatDirectory(m, 500, 64<<10) {
+			fetch, err := m.engine.ReserveFetch(t.Context(), key, m.contents[key], m.latency)
+			require.NoError(t, err)
+			fetches.Go(func() { _ = fetch() })
+		}
 		require.Less(t, m.readFiles(other), 3*m.latency)
 	})
 }

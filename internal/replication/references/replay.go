@@ -1,13 +1,12 @@
 package references
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/platform"
-	"sitefs/internal/storage/record"
 )
 
 // The window bounds the bytes of a list that are prefetched and not read yet. It starts at initialWindowBytes, since a
@@ -31,13 +30,14 @@ type lookup struct {
 
 // replay is the progress of a reader and of the fetches through one list. Tracker.mu guards it.
 type replay struct {
-	// changed reports a read of a listed file, the end of a fetch and the end of the trace.
+	// changed reports a read of a listed file and the end of the trace.
 	changed *platform.Signal
 	files   map[namespace.Key]*listedFile
 	// queue has the uncached files from the first one on that is neither requested nor read, in the order of use.
 	queue                    []*listedFile
 	windowBytes, unreadBytes int64
-	fetchCount               int
+	// latency is that of the request for the list. It does not change.
+	latency time.Duration
 }
 
 type listedFile struct {
@@ -85,10 +85,10 @@ func (r *replay) startNext(maxWindowBytes int64) *listedFile {
 		if file.isRequested || file.isRead || file.MissingBytes > windowBytes {
 			continue
 		}
-		if r.fetchCount == maxFetchCount || r.unreadBytes+file.MissingBytes > windowBytes {
+		if r.unreadBytes+file.MissingBytes > windowBytes {
 			return nil
 		}
-		file.isRequested, r.unreadBytes, r.fetchCount = true, r.unreadBytes+file.MissingBytes, r.fetchCount+1
+		file.isRequested, r.unreadBytes = true, r.unreadBytes+file.MissingBytes
 		return file
 	}
 	return nil
@@ -114,8 +114,8 @@ func (t *Tracker) runLookups(ctx context.Context, files Files) error {
 	return tasks.Wait()
 }
 
-// findList returns the list for requested, or nil, after one round trip.
-func (t *Tracker) findList(ctx context.Context, requested lookup) (*record.ReferenceList, error) {
+// findList returns the list for requested, if any, after one round trip.
+func (t *Tracker) findList(ctx context.Context, requested lookup) (storedList, error) {
 	var former storedList
 	requests := platform.NewGroup(t.config.Runtime)
 	if requested.formerKey != (namespace.Key{}) {
@@ -125,18 +125,20 @@ func (t *Tracker) findList(ctx context.Context, requested lookup) (*record.Refer
 		})
 	}
 	own, err := t.getList(ctx, requested.key)
-	err = errors.Join(err, requests.Wait())
-	return cmp.Or(own.list, former.list), err
+	if err = errors.Join(err, requests.Wait()); own.list == nil {
+		return former, err
+	}
+	return own, err
 }
 
 // startReplay reports whether it has given the trace of requested its replay.
 func (t *Tracker) startReplay(ctx context.Context, files Files, requested lookup) bool {
-	list, err := t.findList(ctx, requested)
+	stored, err := t.findList(ctx, requested)
 	if err != nil {
 		t.config.Logger.Debug("reference list was not fetched", "error", err)
 	}
 	var located []File
-	for _, reference := range list.GetReferences() {
+	for _, reference := range stored.list.GetReferences() {
 		if file := files.LocateReference(reference, requested.mayRead); file.Content != nil {
 			located = append(located, file)
 		}
@@ -150,7 +152,7 @@ func (t *Tracker) startReplay(ctx context.Context, files Files, requested lookup
 	if current.replay != nil {
 		return false
 	}
-	current.replay = started
+	current.replay, started.latency = started, stored.latency
 	for _, file := range current.usedFiles {
 		started.addRead(file.key, file.readBytes)
 	}
@@ -174,14 +176,11 @@ func (t *Tracker) fetchFiles(ctx context.Context, files Files, current *trace) {
 		if err != nil || next.Content == nil || !t.config.MayPrefetch() {
 			break
 		}
-		fetches.Go(func() error {
-			err := files.FetchReference(ctx, next)
-			t.mu.Lock()
-			defer t.mu.Unlock()
-			r.fetchCount--
-			r.changed.Broadcast()
-			return err
-		})
+		fetch, err := files.ReserveFetch(ctx, next, r.latency)
+		if err != nil {
+			break
+		}
+		fetches.Go(fetch)
 	}
 	if err := fetches.Wait(); err != nil { // A reader that needs the file retries.
 		t.config.Logger.Debug("listed file was not prefetched", "error", err)

@@ -42,6 +42,8 @@ type observation struct {
 type storedList struct {
 	list                 *record.ReferenceList
 	putTime, requestTime time.Time
+	// latency is how long the request took.
+	latency time.Duration
 }
 
 // formatKey uses the name of document, because a save that deletes it and creates it again changes its ID.
@@ -65,7 +67,7 @@ func (t *Tracker) getList(ctx context.Context, document namespace.Key) (storedLi
 	ctx, cancel := t.config.Runtime.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	object, err := t.config.Store.Get(ctx, key, objectstore.GetOptions{Length: maxListBytes})
-	stored := storedList{putTime: object.LastModified, requestTime: now}
+	stored := storedList{putTime: object.LastModified, requestTime: now, latency: t.config.Runtime.Now().Sub(now)}
 	switch {
 	case errors.Is(err, objectstore.ErrNotFound), errors.Is(err, objectstore.ErrInvalidRange), errors.Is(err, objectstore.ErrArchived):
 	case err != nil:
@@ -139,7 +141,7 @@ func (t *Tracker) storeObservation(ctx context.Context, observed observation) er
 	putContext, cancel := runtime.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	if _, err = t.config.Store.Put(putContext, key, encoded, objectstore.Condition{}); err == nil {
-		t.cacheList(observed.document, storedList{observed.list, now, now}, len(encoded))
+		t.cacheList(observed.document, storedList{observed.list, now, now, stored.latency}, len(encoded))
 	} else {
 		err = fmt.Errorf("put %q: %w", key, err)
 	}

@@ -23,9 +23,7 @@ const (
 	// maxTraceCount and maxTracedFileCount bound the memory of all traces together. Further reads are not traced.
 	maxTraceCount      = 4096
 	maxTracedFileCount = 1 << 17
-	// maxFetchCount bounds the concurrent fetches for one list.
-	maxFetchCount = 128
-	sweepInterval = time.Second
+	sweepInterval      = time.Second
 )
 
 // Config holds the dependencies of a Tracker.
@@ -46,8 +44,9 @@ type ReadCheck = func(path string, securityDescriptor []byte) bool
 type Files interface {
 	// LocateReference returns the current file of reference, or the zero File if there is none or mayRead refuses it.
 	LocateReference(reference *record.Reference, mayRead ReadCheck) File
-	// FetchReference brings file into the cache as background traffic.
-	FetchReference(ctx context.Context, file File) error
+	// ReserveFetch waits until the link, on which a request takes latency, has room for file. The caller must then call
+	// fetch, which brings file into the cache as background traffic.
+	ReserveFetch(ctx context.Context, file File, latency time.Duration) (fetch func() error, err error)
 }
 
 // File is the current version of a listed file.

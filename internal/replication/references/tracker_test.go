@@ -83,11 +83,11 @@ func (s *testSite) LocateReference(reference *record.Reference, _ ReadCheck) Fil
 	return File{Key: getReferenceKey(reference), Content: &record.Content{LocalId: reference.DocumentId}, MissingBytes: s.getSize(reference.DocumentId)}
 }
 
-func (s *testSite) FetchReference(_ context.Context, file File) error {
+func (s *testSite) ReserveFetch(_ context.Context, file File, _ time.Duration) (func() error, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.fetchedIDs = append(s.fetchedIDs, file.Content.LocalId)
-	return nil
+	return func() error { return nil }, nil
 }
 
 func (s *testSite) takeFetchedIDs() (ids []uint64) {
