@@ -34,6 +34,8 @@ type conflictRow struct {
 	// Sides are the original and the copy.
 	Sides       [2]conflictSide
 	MayKeepBoth bool
+	// Editors have either side open. Only addEditors sets it.
+	Editors []api.Editor
 }
 
 // conflictSide is one content of a conflict.
@@ -61,7 +63,7 @@ func (r *userRequest) listConflicts() (*conflictLists, error) {
 		switch {
 		case item.Report == nil:
 			lists.copies = append(lists.copies, item.Conflict)
-		case !r.mayReadName(item.Path):
+		case !r.mayReadName(item.Path) || !r.mayDiscoverPath(item.Path, r.getKnownPath(item.Report.DirectoryId, item.Report.Name, item.Time)):
 		case item.HoldsUnsavedContent():
 			lists.cutOffSaves = append(lists.cutOffSaves, r.newReportRow(item))
 		default:
@@ -73,10 +75,10 @@ func (r *userRequest) listConflicts() (*conflictLists, error) {
 	return lists, nil
 }
 
-// selectReadable returns the conflict copies that isSelected accepts and whose two sides the user may read.
+// selectReadable returns the conflict copies that isSelected accepts and whose two sides the user may find and read.
 func (r *userRequest) selectReadable(lists *conflictLists, isSelected func(api.Conflict) bool) (rows []conflictRow) {
 	for _, item := range lists.copies {
-		if isSelected(item) && r.mayReadName(item.Path) && r.mayReadName(item.CopyPath) {
+		if isSelected(item) && r.mayReadName(item.Path) && r.mayReadName(item.CopyPath) && r.mayDiscoverConflict(item) {
 			rows = append(rows, r.newConflictRow(item))
 		}
 	}
@@ -133,7 +135,19 @@ func (r *userRequest) showConflicts() error {
 	}
 	data.Rows = slices.DeleteFunc(slices.Clone(data.Rows), func(row conflictRow) bool { return !r.matchesFilter(row.Path, data.Filter) })
 	data.Rows, data.Pager = selectPage(r.request, data.Rows)
+	r.addEditors(data.Rows)
 	return r.renderPage("conflicts", page{Tab: "conflicts", Title: "Conflicts", Data: data})
+}
+
+// addEditors warns of the open documents whose next save would make another conflict.
+func (r *userRequest) addEditors(rows []conflictRow) {
+	if len(rows) == 0 {
+		return
+	}
+	editorsByPath := r.listEditors("")
+	for index, row := range rows {
+		rows[index].Editors = slices.Concat(editorsByPath[namespace.FoldName(row.Path)], editorsByPath[namespace.FoldName(row.CopyPath)])
+	}
 }
 
 // matchesFilter reports whether filter is part of storedPath as the pages show it.
@@ -160,7 +174,9 @@ func (r *userRequest) planResolutions(values []string, isDryRun bool) ([]resolut
 		id, _, _ := strings.Cut(value, ":")
 		isRequested[id] = true
 	}
-	for _, row := range r.selectReadable(lists, func(item api.Conflict) bool { return isRequested[item.ID] }) {
+	rows := r.selectReadable(lists, func(item api.Conflict) bool { return isRequested[item.ID] })
+	r.addEditors(rows)
+	for _, row := range rows {
 		rowsByID[row.ID] = row
 	}
 	var requests []api.ResolveRequest
@@ -231,15 +247,24 @@ func (r *userRequest) resolveConflicts() error {
 		return err
 	}
 	var result outcome
+	isApplied := map[string]bool{}
 	for _, item := range resolutions {
-		if item.Problem != "" && item.ID != "" {
+		if item.Problem == "" {
+			isApplied[item.Keep] = true
+		} else if item.ID != "" {
 			result.Problems = append(result.Problems, fmt.Sprintf("%s is unchanged. %s", r.getName(item.Path), item.Problem))
-		} else if item.Problem != "" {
+		} else {
 			result.Problems = append(result.Problems, item.Problem)
 		}
 	}
 	if resolvedCount := len(resolutions) - len(result.Problems); resolvedCount > 0 {
-		result.Message = fmt.Sprintf("Resolved %s. Any version that you did not keep stays in history.", display.FormatCount(resolvedCount, "conflict"))
+		result.Message = fmt.Sprintf("Resolved %s.", display.FormatCount(resolvedCount, "conflict"))
+	}
+	if isApplied[api.KeepOriginal] {
+		result.Message += " A conflict copy that you did not keep is under Deleted."
+	}
+	if isApplied[api.KeepCopy] {
+		result.Message += " A version that was replaced is in its file's history."
 	}
 	result.Problems = slices.Compact(result.Problems)
 	return r.finishAction(result)

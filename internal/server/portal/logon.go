@@ -28,6 +28,8 @@ type userRequest struct {
 	request *http.Request
 	// conflictLists caches the result of listConflicts.
 	conflictLists *conflictLists
+	// isListableByPath caches the results of mayListDirectory.
+	isListableByPath map[string]bool
 }
 
 // getCookieName includes the port, since browsers share a host's cookies among its ports.
@@ -55,7 +57,10 @@ func (p *Portal) requireUser(handler func(*userRequest) error) http.HandlerFunc 
 		if current == nil {
 			return
 		}
-		r := &userRequest{Portal: p, session: current, ctx: newActorContext(request, current.token.Name), writer: writer, request: request}
+		r := &userRequest{
+			Portal: p, session: current, ctx: newActorContext(request, current.token.Name), writer: writer, request: request,
+			isListableByPath: map[string]bool{},
+		}
 		endRequest := p.sessions.beginRequest(current.token.User)
 		if endRequest == nil {
 			http.Error(writer, "You have too many requests in progress. Try again when a download has ended.", http.StatusTooManyRequests)

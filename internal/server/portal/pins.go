@@ -52,7 +52,9 @@ func (r *userRequest) showPins() error {
 	for _, reservation := range r.listOwnReservations() {
 		row := pinRow{Reservation: reservation}
 		node, err := r.lookupPath(row.Path)
-		if row.IsReadable = node.Directory.GetId() == row.DirectoryID && r.hasRights(row.Path, security.FileReadData); row.IsReadable {
+		row.IsReadable = node.Directory.GetId() == row.DirectoryID && r.mayListDirectory(row.Path) &&
+			r.mayDiscoverPath(row.Path, r.getKnownPath(row.DirectoryID, "", row.CreationTime))
+		if row.IsReadable {
 			err = r.addProgress(&row, row.Path, row.DirectoryID)
 		}
 		if err != nil {

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"sitefs/internal/filesystem/security"
 	"sitefs/internal/server/admin"
 	"sitefs/internal/server/admin/api"
 	"sitefs/internal/server/admin/display"
@@ -60,7 +59,7 @@ func (r *userRequest) listVersions(storedPath string) (rows []versionRow, _ page
 		}
 		row := versionRow{Version: version.Version, IsCurrent: version.ID == newestID && !version.IsDeleted}
 		for _, otherPath := range []*string{&row.RenamedTo, &row.FormerPath} {
-			if *otherPath != "" && !r.hasRights(getParent(*otherPath), security.FileReadData) {
+			if *otherPath != "" && !r.mayDiscoverPath(*otherPath) {
 				*otherPath = ""
 			}
 		}

@@ -1052,6 +1052,7 @@ type PinReservation struct {
 	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	// Unix nanoseconds.
 	ExpiryTime    int64 `protobuf:"varint,2,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
+	CreationTime  int64 `protobuf:"varint,3,opt,name=creation_time,json=creationTime,proto3" json:"creation_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1096,6 +1097,13 @@ func (x *PinReservation) GetUser() string {
 func (x *PinReservation) GetExpiryTime() int64 {
 	if x != nil {
 		return x.ExpiryTime
+	}
+	return 0
+}
+
+func (x *PinReservation) GetCreationTime() int64 {
+	if x != nil {
+		return x.CreationTime
 	}
 	return 0
 }
@@ -1253,11 +1261,12 @@ const file_local_proto_rawDesc = "" +
 	"\vformer_name\x18[ \x01(\v2\x17.sitefs.record.FileNameR\n" +
 	"formerName\x12#\n" +
 	"\rcreation_time\x18\\ \x01(\x03R\fcreationTime\x12A\n" +
-	"\freservations\x18] \x03(\v2\x1d.sitefs.record.PinReservationR\freservations\"E\n" +
+	"\freservations\x18] \x03(\v2\x1d.sitefs.record.PinReservationR\freservations\"j\n" +
 	"\x0ePinReservation\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1f\n" +
 	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
-	"expiryTime\"1\n" +
+	"expiryTime\x12#\n" +
+	"\rcreation_time\x18\x03 \x01(\x03R\fcreationTime\"1\n" +
 	"\aPinList\x12&\n" +
 	"\x04pins\x18\x01 \x03(\v2\x12.sitefs.record.PinR\x04pinsB Z\x1esitefs/internal/storage/recordb\x06proto3"
 
