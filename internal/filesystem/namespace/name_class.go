@@ -27,6 +27,9 @@ func IsDeletedName(name string) bool { return strings.HasPrefix(FoldName(name), 
 // have such names too, for example "E2024001". So the result may delay an upload, skip a prefetch or
 // bring a conflict check forward, but must never skip that check or discard a version.
 func IsTemporary(name string) bool {
+	if strings.HasSuffix(name, ".tmp") { // The usual case needs no folded copy.
+		return true
+	}
 	name = FoldName(name)
 	extension := path.Ext(name)
 	isExcel := len(name) == 8 && strings.Trim(name, "0123456789abcdef") == "" && !isDecimal(name)

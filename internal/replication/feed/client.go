@@ -96,12 +96,13 @@ type Client struct {
 	// outgoing is broadcast when there is something to send to a sequencer.
 	outgoing *platform.Signal
 
-	mu         sync.Mutex
-	sessions   []*session // By index of config.Sequencers; nil while disconnected.
-	active     *session   // The sequencer in use; nil in bucket-only mode.
-	penalties  []penalty  // By sequencer index.
-	interests  interestSet
-	pushBudget pushBudget
+	mu               sync.Mutex
+	sessions         []*session // By index of config.Sequencers; nil while disconnected.
+	active           *session   // The sequencer in use; nil in bucket-only mode.
+	penalties        []penalty  // By sequencer index.
+	interests        interestSet
+	interestMessages interestWindow
+	pushBudget       pushBudget
 	// groupCompletions are those in progress, by the name of the embedding object.
 	groupCompletions map[namespace.Key]*groupCompletion
 	// directPuts holds the large puts in flight, with the events of their ends.

@@ -18,6 +18,8 @@ const (
 	directoryInterestAge = time.Hour
 	// interestRefreshInterval is how often an interest in use is sent again while the feed is idle.
 	interestRefreshInterval = 10 * time.Minute
+	// maxInterestMessageCount in each heartbeat interval keeps a copy of a tree from sending a message for each file.
+	maxInterestMessageCount = 4
 )
 
 // statedInterest is a gateway's last statement of an interest.
@@ -50,9 +52,27 @@ func (c *Client) hasInterest(interest uint64) bool {
 // MarkUsed asks the sequencer to push the next MaxUnopenedVersionCount versions that other sites store at objectKey.
 // It does not block.
 func (c *Client) MarkUsed(objectKey string) {
-	if c.addInterest(hashInterest(objectKey), fileInterestAge, c.follower.getReceived().Position) {
+	if c.addInterest(hashInterest(objectKey), fileInterestAge, c.follower.getReceived().Position) && c.admitInterestMessage() {
 		c.outgoing.Broadcast()
 	}
+}
+
+// interestWindow counts the messages for interests in the heartbeat interval from startTime.
+type interestWindow struct {
+	startTime    time.Time
+	messageCount int
+}
+
+// admitInterestMessage reports whether an interest gets a message of its own. Otherwise it goes with the next heartbeat.
+func (c *Client) admitInterestMessage() bool {
+	now, window := c.runtime.Now(), &c.interestMessages
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now.Sub(window.startTime).Abs() >= c.tuning.HeartbeatInterval {
+		*window = interestWindow{startTime: now}
+	}
+	window.messageCount++
+	return window.messageCount <= maxInterestMessageCount
 }
 
 // MarkSaved is MarkUsed without a message of its own. It goes with the save's intent or the next heartbeat.

@@ -128,6 +128,7 @@ func (s *scheduler) run(ctx context.Context, start func()) {
 
 // planTasks makes the first plans in one directory, until none is left. Most end their task, which then has cost no goroutine.
 func (s *scheduler) planTasks(ctx context.Context, directoryID uint64) error {
+	platform.GrowStack()
 	for tasks := s.takeUnplanned(directoryID); len(tasks) > 0; tasks = s.takeUnplanned(directoryID) {
 		for _, task := range tasks {
 			run := func() {
@@ -144,6 +145,7 @@ func (s *scheduler) planTasks(ctx context.Context, directoryID uint64) error {
 				continue
 			}
 			s.group.Go(func() error {
+				platform.GrowStack()
 				run()
 				s.finish(task)
 				return nil

@@ -19,6 +19,9 @@ import (
 	"sitefs/internal/storage/kv"
 )
 
+// rowCacheBytes holds the locations of about 25,000 items. A read of a small file looks up the same one several times.
+const rowCacheBytes = 4 << 20
+
 // Key identifies an item.
 type Key = [32]byte
 
@@ -93,6 +96,7 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.KV = kv.WithCache(config.KV, rowCacheBytes)
 	s := &Store{config: config, files: files, syncLock: platform.NewSemaphore(config.Runtime, 1)}
 	value, err := config.KV.Get(makeKey(tableState, nil))
 	if err != nil {
