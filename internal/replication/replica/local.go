@@ -218,7 +218,7 @@ func (r *Replica) checkpointLocalState(ctx context.Context) error {
 	if writes.values.getCount() == 0 {
 		return nil
 	}
-	if err := r.Sync(ctx); errors.Is(err, journal.ErrFull) { // Cached files stay readable on a full disk.
+	if err := r.SyncInBackground(ctx); errors.Is(err, journal.ErrFull) { // Cached files stay readable on a full disk.
 		return nil
 	} else if err != nil {
 		return err

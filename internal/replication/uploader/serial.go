@@ -28,7 +28,7 @@ type nameSet []string
 func (s *nameSet) add(change *record.Change) (isAdded bool) {
 	name := getVersion(change).Name
 	if isAdded = !slices.Contains(*s, name) && !isTransient(name); isAdded {
-		*s = append(*s, name)
+		*s = append(slices.Grow(*s, max(0, bulkNameCount-len(*s))), name)
 	}
 	return isAdded
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"time"
 
+	"sitefs/internal/platform"
 	"sitefs/internal/server/smb/wire"
 )
 
@@ -78,7 +79,10 @@ func (c *connection) detachLocked(x *exchange) {
 	c.detached[x] = struct{}{}
 	c.addDetachedBytesLocked(x.payloadBytes)
 	x.interimTimer = time.AfterFunc(interimDelay, x.sendInterimIfSlow)
-	c.server.goroutines.Go(c.readRequests)
+	c.server.goroutines.Go(func() {
+		platform.GrowStack()
+		c.readRequests()
+	})
 }
 
 func (c *connection) addDetachedBytesLocked(size int) {

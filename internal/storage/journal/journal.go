@@ -148,6 +148,8 @@ type Journal struct {
 	// requestTimes holds the times of the last calls of Sync that needed a round, by requestCount.
 	requestTimes [busyRequestCount]time.Time
 	requestCount uint64
+	// syncDuration is that of the last round.
+	syncDuration time.Duration
 
 	// preparations has one task while isPreparing is set.
 	preparations                              *platform.Group

@@ -16,6 +16,10 @@ const (
 	busyRequestCount   = 32
 	busyInterval       = 200 * time.Millisecond
 	maxBackgroundDelay = 5 * time.Millisecond
+	// On a slow disk, a background request leaves this fraction of a sync's duration for a client's next step.
+	slowDelayDivisor = 16
+	// maxSyncDuration bounds the effect of one stall, or of a step of the clock.
+	maxSyncDuration = time.Second
 )
 
 // ReplicatedFile is a platform.File whose Sync also waits for another machine. The journal starts its next
@@ -46,18 +50,24 @@ type syncRound struct {
 func (j *Journal) Sync(ctx context.Context) error { return j.syncFrames(ctx, false) }
 
 // SyncInBackground is Sync, except that on a busy journal it waits up to maxBackgroundDelay for the
-// fdatasync of another caller, who would otherwise wait for one that this call started.
+// fdatasync of another caller, who would otherwise wait for one that this call started. On a slow disk it always waits.
 func (j *Journal) SyncInBackground(ctx context.Context) error { return j.syncFrames(ctx, true) }
 
 func (j *Journal) syncFrames(ctx context.Context, isBackground bool) error {
 	j.mu.Lock()
 	round, err := j.selectRound()
 	isDeferred := round != nil && j.recordRequest(isBackground) && !round.isRequested
+	running, delay := j.runningSync, max(maxBackgroundDelay, j.syncDuration/slowDelayDivisor)
 	j.mu.Unlock()
 	if round == nil {
 		return err
 	}
-	if isDeferred && platform.WaitTimeout(ctx, j.config.Runtime, round.done, maxBackgroundDelay) {
+	if isBackground && delay > maxBackgroundDelay {
+		if isDeferred = true; running != nil {
+			_ = running.done.Wait(ctx) // The delay starts when its clients get their answers.
+		}
+	}
+	if isDeferred && platform.WaitTimeout(ctx, j.config.Runtime, round.done, delay) {
 		return round.err
 	}
 	if !j.requestRound(round) {
@@ -190,6 +200,7 @@ func (j *Journal) runRound(round *syncRound) (next *syncRound) {
 	round.coveredNumber, j.isDirectoryDirty = j.writtenNumber, false
 	j.mu.Unlock()
 
+	startTime := j.config.Runtime.Now()
 	var syncErr error
 	var replicaWaits []func() error
 	if err == nil {
@@ -202,6 +213,7 @@ func (j *Journal) runRound(round *syncRound) (next *syncRound) {
 
 	j.mu.Lock()
 	j.statistics.SyncCount++
+	j.syncDuration = min(j.config.Runtime.Now().Sub(startTime), maxSyncDuration)
 	switch {
 	case syncErr != nil:
 		j.failure = fmt.Errorf("sync journal: %w", syncErr)
