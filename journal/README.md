@@ -61,6 +61,8 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Save-to-open between offices](save-to-open.md)
 - [A transport for lossy links](transport.md)
 - [Prefetch from the pattern of misses](pattern-prefetch.md)
+- [Prefetching what other offices opened with a document](reference-lists.md)
+- [Browsing without downloading](browsing.md)
 - [Sharing a link fairly](fair-scheduling.md)
 - [No request waits on a dead path](dead-paths.md)
 - [Fewer store writes between a save and its open](one-store-write.md)

@@ -41,7 +41,7 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 | K14 | 3 | Beside bulk traffic, saves took over 30 s to appear. | It needs saturated processors, and the link emulator is the suspect |
 | [K28](bugs/K28.md) | 3 | Without a relay, a very large file can take over 30 s to reach another office. Partly fixed. | A test would measure the machine's speed |
 | [K32](bugs/K32.md) | 3 | Hanging reads of intents delay changes once, by 10 s for each 64. Partly fixed. | The delay was calculated and never seen |
-| [review-4](pattern-prefetch.md#policies) | 3 | Prefetches waste 2.1 bytes for each byte of a mixed load, where the target is 1. | `ComparePolicies` prints it, and nothing asserts it |
+| [prefetch-1](browsing.md#headers-and-scans) | 3 | A crawler subscribes its office to the files that it reads before it counts as scanning. | It is a threshold, which a scenario crosses |
 | [notices-1](bugs/notices-1.md) | 3 | A file that one user saved twice gets an unproven save unless its content proves the second. | A scenario expects that notice |
 | [turns-2](unpacked-content.md#results) | 3 | Taking turns made copies in 120 of 800 handoffs of formats that unpack. | It needs the real applications |
 | [scale-1](bugs/scale-1.md) | 3 | After the rename of a tree under load, a site has one unexpected file. | It was seen once, and 40 reruns did not repeat it |

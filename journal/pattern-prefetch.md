@@ -58,13 +58,27 @@ The tree missed warm + 3 s in that run. Not measured: packet links, imported fil
 - A read that joins a running prefetch keeps that request's low priority at the relay.
 - A relay request for many objects. 256 requests of 64 KiB already cover the bandwidth-delay product.
 
-## Lists from other offices
+## Limiting the waste
 
-b7fc8d2a and 1e753796 store the files that a device read after a document, and fetch them in other offices. They were not tested together with this engine, so ee273900 removes the second. The package of the first remains, and no gateway writes or reads a list.
+The sections above describe the first policy, which wasted 2.1 bytes per byte of the mixed load (review-4). We had taken the two targets for a fixed trade. But the document's time was that of the link: 1.7 GB take 27 s.
+The predictions are ranked, so a limit on unread bytes keeps the best ones, and fetches them earlier than a low horizon does.
 
-## Browsing
+A fifth of the files exceed 1 MiB. They are the last to be predicted, and each miss of one costs two round trips. Their **manifests** have a few KiB, so the density predictor now ranks those too.
 
-A device's earlier handles predict whether it reads only headers, or scans. In scenarios, headers of 32 KiB then download 3.14 times their size, against 30 times in `cold-browsing` before, and two crawlers over three times the cache evict no file of the working set.
-Files up to 256 KiB, imported files and tiny headers exceed 4 times. A device counts as scanning only after a quarter of the cache or 16 GiB. `Cache.Prefetch` does not use `WithSpeculation` yet, so unread prefetches are not evicted first.
+The same replay, as median seconds / wasted bytes per byte read. Without prefetching the document takes 105.8 s.
 
-a369c147 began small streams in the metadata and the offline attribute, and was removed. Reads did not use the inline bytes, and 21 of 25 seeds failed because the simulation compares the attribute, which differs by site.
+| Guesses stop at | Document, without manifests | Document | Mixed load |
+|---|---|---|---|
+| 192 MiB | 44.6 / 1.92 | 33.2 / 1.92 | 211.8 / 0.69 |
+| 288 MiB | | 29.5 / 2.39 | 204.6 / 0.83 |
+| **352 MiB (chosen)** | | 28.3 / 2.71 | 201.6 / 0.92 |
+| 384 MiB | 35.3 / 2.87 | 27.4 / 2.87 | 200.1 / 0.97; 1.04 in the worst layout |
+| 576 MiB | 29.3 / 3.81 | 25.5 / 3.81 | 199.6 / 1.25 |
+| 1,536 MiB (before) | 26.0 / 6.70 | 25.1 / 6.68 | 196.3 / 2.10 |
+
+- The limit was chosen on these layouts. `TestMixedLoadWastesNoMoreThanItReads` asserts the target on three others, and the document's test has its first limit of 1,611 MB again.
+- **The document misses its quarter** in the replay: 28.3 s, against 26.5. A load that consists only of such documents still wastes the limit and the bytes read. A scattered model still wastes 37 bytes per byte.
+- With manifests and the chosen limit, a fixed horizon of 1 gave 31.7 s / 2.61. No effect on the document (27.2 to 28.5 s): a prior weight of 0.5 or 2, a stronger prior for extensions, and a horizon of at most 2 or 4.
+- `cold-unknown`, one run on four cores at a load average of 160: 24.5 s, warm 4.17 s, 774 MiB received for 215. It was 1,388 MiB for 213 on another layout.
+
+Unread prefetches are now speculative, and so evicted first. [Reference lists](reference-lists.md) and [browsing](browsing.md) have their own files.

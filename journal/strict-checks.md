@@ -149,7 +149,7 @@ A model that wrote none of these changes read the changes to existing tests, scr
 | `TestCompactionChangesNoMerge` failed, and was made to ignore overwritten versions | Compaction does drop that report. The old demand is an expected failure, review-3: `open_files/compaction_drops_report_of_mixed_save.py`. It was [fixed later](failed-smb-seeds.md#review-3) |
 | The SMB oracle counted a closed save as kept if one of its pages was in an excused mix | A report must hold the whole save. Seeds 1 to 1,500 give the same results |
 | It excused every empty file once a save of any file could be partial | Only that document's |
-| `TestColdWorkloadsMeetTheirLimits` failed with 1,630 MB of waste, and its limit rose from 1,611 to 1,761 MB | **Not restored.** Both are within the manual's budget, and neither checks the target. The waste is listed as review-4 |
+| `TestColdWorkloadsMeetTheirLimits` failed with 1,630 MB of waste, and its limit rose from 1,611 to 1,761 MB | Restored later, with [a test of the target](pattern-prefetch.md#limiting-the-waste) |
 
 The SMB oracle still skips its checks of mixes and own saves for a descriptor whose client has left a break unacknowledged, and does not count those.
 After seeds failed, its excuses for three open bugs were extended from reads to caches, and its Linux model got the kernel's FLUSH in a truncating open. Both are justified, but the second shifted five untraced failing seeds, which now pass.

@@ -26,7 +26,7 @@ Both count only new data: a difference of generations needs no write, but counts
 - **Wrong guess:** a renewed interest could wait for the next heartbeat. A save within those 100 ms was pushed before the count was reset, and the scenario received 4 versions. It is now sent at once.
 - `tail -f` follows only cached appends, so longer versions of an open file keep coming, as do those of pinned files.
 - A read of a whole small file cannot be told from an application's, so it subscribes.
-- A crawler that reads whole files subscribes like any reader, for 3 versions. Exempting it was not built.
+- A crawler that reads whole files subscribes like any reader [until it counts as scanning](browsing.md#headers-and-scans).
 
 One run each of `bench --suites unopened-versions`, as received bytes divided by the file's size, for 10 versions:
 
