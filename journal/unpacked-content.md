@@ -83,4 +83,4 @@ Members that are equal in all three archives are not read. One large comparison 
 | [notices-1](bugs/notices-1.md) | A repeated save that holds the changes of the device's last one is proven |
 | [saves2-3](bugs/saves2-3.md), [operator5-8](bugs/operator5-8.md) | A device that never had a version of a name has no stale edit, so a file that is live elsewhere needs no copy |
 | [limits-2](bugs/limits-2.md), [links3-8](bugs/links3-8.md) | A named stream's write ID comes from its bytes |
-| GIMP: 9 copies for 10 saves | Its temporary name is unknown, so each save looked like another document. A file that is renamed while its creating handle is open was never one. A name pattern would have changed the apply function. The scenario with GLib's sequence went from 9 copies to 2 |
+| GIMP: 9 copies for 10 saves | Its temporary name is unknown, so each save looked like another document. A file that is renamed while its creating handle is open was never one. A name pattern would have changed the apply function. The scenario with GLib's sequence went from 9 copies to 2, and two real GIMPs on the Linux kernel client left 2 in one run |
