@@ -192,7 +192,7 @@ A model that wrote none of these changes read them. The verdicts are model-label
 
 | Change | Repair |
 |---|---|
-| The manual's exception to the order of saves was extended to a conflict "at the name of its backup", and order-2 was closed | **Restored.** That case is the rest of order-2. With cut-offs at nine times, a slow store reordered the saves at two, and a fast store at none. It is an expected failure: `feed/slow_store_reorders_saves_after_backup_race.py` |
+| The manual's exception to the order of saves was extended to a conflict "at the name of its backup", and order-2 was closed | **Restored.** That case is the rest of order-2. With cut-offs at nine times, a slow store reordered the saves at two, and a fast store at none. `feed/slow_store_reorders_saves_after_backup_race.py` failed until it was [fixed](store-throttling.md#a-race-in-a-group-order-2) |
 | A `TestRules` row gained a flush, and no row kept its old steps | The old steps are a row again. They now demand two whole files, where they accepted a reported mix |
 | `linux_reset_in_mid_send_fails_copy.py` connects through a relay that forwards a FIN as a FIN | Justified: the old path turned every FIN into a reset, which no server can avoid. The script also compares the content now. No script shows the rest of [reclaim-1](bugs/reclaim-1.md), a real reset, which the known issues list |
 | The rolling upgrade hides the copies of backups that 9e351ba makes ([check-8](bugs/check-8.md#the-test)) | Justified: no change to this release can prevent them. Both branches of `stageConflictCopy` set `shown_time`, so none of its copies in this release is hidden. Only the two rules for copies skip them. A needless copy that this release provokes in 9e351ba would be hidden too, if it is of a backup |
@@ -206,3 +206,24 @@ A model that wrote none of these changes read them. The verdicts are model-label
 | `TestCompactionChangesNoMerge` includes overwritten versions | Stricter: it is the demand of review-3 |
 | `TestRansomwareProcedure` looks for the user in the handles, and then waits until no editor is listed | The list of editors is new, and arrives from other offices |
 | The load weights sites by their users, and the floor uses the sender's uplink | Both are unchanged for profiles with equal sites and symmetric links |
+| `TestColdWorkloadsMeetTheirLimits` allows 150 MB less waste | Stricter |
+| Two outage scripts slow the store until their partition | That only makes the precondition hold. Their checks are the same |
+| `truncated_journal_loses_saves_unreported.py` restores the mirror's bytes and not its size | The mirror is now overwritten in place, so a truncation would lose nothing |
+| `TestCompareUnpacked` lost two rows in which a turn continued an insertion | Such a save now keeps the verdict of its packed bytes, which keeps more |
+
+### Bugs that the review of that work found
+
+| Bug | How it was shown | Result |
+|---|---|---|
+| Unpacked comparison turned a stale save's copy or notice into an unproven save | Files from LibreOffice: a `.doc` whose colleague changed only the title, and 4 of 6 workbooks that another program had written | Fixed. All seven keep their verdict |
+| It took a stale save for a current one if both editors shared a change beside repetitive cells | 5,668 generated stale saves: 136 lost their notice or copy, and 115 became unproven | Fixed. Two become unproven, and one is current because it holds the colleague's change by chance. `CompareContents` has the same weakness for plain files, which was not measured |
+| The close of a partial write to an uncached named stream failed in an outage, because its write ID was hashed | `stream_resize.txt` in the scenarios | Fixed |
+| A superseded save could omit a stream whose bytes equal those of another | By reading | Fixed, with no test |
+| A mutation quoted a line that had changed | A search for each quoted line | Fixed |
+
+Six runs of 70 to 90 s on real processes found no other. Three offices made about 3,900 saves with Save As, small edits, server-side copies and streams, beside a looping `gc` with a retention of 1 s, partitions, and killed and paused sequencers.
+Two runs could also kill gateways, and in two others `gc` deleted about 1,000 packs. Every read and the final contents were checked. Pairs, power losses and systemd were not run.
+
+Four conflict copies appeared in files with one writer. The one that was traced followed a save that returned to an earlier version, which the rule for two programs copies.
+A paused `sitefs hold-sockets` delays one logon by 10 s, and the gateway then goes on without it.
+By reading, a power loss can take an unsynced load record before it reaches other offices. That device's stale save in another office may then get a notice instead of a copy.
