@@ -1,7 +1,11 @@
 package admin
 
 import (
+	"encoding/json"
+	"fmt"
 	"html"
+	"net/http"
+	"net/http/httptest"
 	"regexp"
 	"testing"
 
@@ -10,7 +14,9 @@ import (
 
 	"sitefs/internal/filesystem/security"
 	"sitefs/internal/server/admin/api"
+	"sitefs/internal/server/portal/notify"
 	"sitefs/internal/server/smb/smbtest"
+	"sitefs/testbed/cluster"
 )
 
 // Only the directories are restricted here. Their files stay readable for a user who knows the paths.
@@ -82,4 +88,36 @@ func TestPortalNamesTheEditorsAndWhereADiscardedCopyIs(t *testing.T) {
 
 	require.Regexp(t, `Resolved 1 conflict\. [^.]* under Deleted\.`, browser.Post("/resolve", "choice", choice).GetText())
 	f.waitForText(browser, "plan (conflict site01).dwg", "/deleted")
+}
+
+func TestMessageOmitsWhoSavedAfterARevocation(t *testing.T) {
+	messages := make(chan notify.Message, 8)
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		var message notify.Message
+		if json.NewDecoder(request.Body).Decode(&message) == nil && message.User == "alice" {
+			messages <- message
+		}
+	}))
+	t.Cleanup(receiver.Close)
+	f := newPortalFixture(t, 2, fmt.Sprintf("portal.webhook_url = %q", receiver.URL))
+	alice, mallory := f.connect(0, "alice"), f.connect(1, "mallory")
+	mallory.save("p/revoked", "base", "p/shared", "base")
+	alice.waitForContent("p/revoked", "base", "p/shared", "base")
+	f.Apply(cluster.Partition, "site01")
+	setTrustee(t, f.connectRaw(1, "mallory"), `p\revoked`, security.DeriveUserSID("mallory"))
+	mallory.save("p/revoked", "by mallory", "p/shared", "by mallory")
+	alice.save("p/revoked", "by alice", "p/shared", "by alice")
+	f.requireExit(0, 1, "drain")
+	f.Apply(cluster.Heal, "site01")
+
+	otherAuthorsByName := map[string]string{}
+	f.waitUntil("both conflicts are in messages to alice", func() bool {
+		for len(messages) > 0 {
+			for _, conflict := range (<-messages).Conflicts {
+				otherAuthorsByName[conflict.Name] = conflict.OtherUser + "/" + conflict.OtherSite
+			}
+		}
+		return len(otherAuthorsByName) == 2
+	})
+	require.Equal(t, map[string]string{"revoked": "/", "shared": "mallory/site02"}, otherAuthorsByName)
 }

@@ -203,6 +203,11 @@ func LacksRevocation(metadata, other *record.Metadata) bool {
 	return RevocationRule{}.IsLacking(metadata, other)
 }
 
+// HasRevocation reports whether metadata lists a revocation.
+func HasRevocation(metadata *record.Metadata) bool {
+	return slices.ContainsFunc(metadata.GetAccessChanges(), isRevocation)
+}
+
 // HasOwnRevocation reports whether metadata lists a revocation that was made under its present file ID.
 func HasOwnRevocation(metadata *record.Metadata) bool {
 	return slices.ContainsFunc(metadata.GetAccessChanges(), func(change *record.AccessChange) bool {

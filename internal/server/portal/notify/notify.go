@@ -170,6 +170,9 @@ func (c *channel) addAlerts(target *collision, item api.Conflict, copied *record
 		if user == "" || user == api.AdministratorName {
 			continue
 		}
+		if merge.HasRevocation(copied.Metadata) { // It may be of user, whose groups are unknown here.
+			other = api.Version{}
+		}
 		id := fmt.Sprintf("%s-%s-%d", api.FormatID(copyID), c.name, index)
 		added := cmp.Or(target.alerts[strings.ToLower(user)], &alert{user: user, dueTime: dueTime, conflict: Conflict{
 			ID: id, Name: copied.ConflictOf, Time: item.Time, OtherUser: getAccountName(other.Author), OtherSite: other.AuthorSite, IsOwnTheCopy: index == 0,
