@@ -17,8 +17,8 @@ import (
 
 // A read need not wait for the sync of its load record if a durable ReaderMarker stands for it. A marker of an earlier
 // epoch shows that a power loss may have taken records of its device, and which versions have arrived since. The device
-// then counts as having an older version of those files, so a lost record can add a conflict copy but remove none.
-// See journal/one-sync.md.
+// then counts as having an older version of those files, so its stale save of one still gets a conflict copy.
+// journal/one-sync.md has the limits.
 
 const (
 	// markerRefreshInterval is how far the position of an active device's marker can lag.
@@ -141,4 +141,15 @@ func (v *Volume) mayHaveLostLoad(view *replica.View, client Client, selected con
 		return false, err
 	}
 	return v.mayLackRecordSinceRestart(view, client, compared)
+}
+
+// mayHaveLostPathRecord reports whether a power loss may have taken the record of client for another file that had the path
+// of compared. A swap of directories changes no version, so the position of compared does not exclude that.
+func (v *Volume) mayHaveLostPathRecord(view *replica.View, client Client, compared *snapshot) (bool, error) {
+	lost, err := v.getLostMarker(view, client)
+	if lost == nil || v.getAge(compared.version.SaveTime) > 2*recordLifetime {
+		return false, err
+	}
+	state, err := getSharedRecord[record.RunState](v, view, makeRunKey())
+	return v.hasRecentUncleanRestart(state), err
 }
