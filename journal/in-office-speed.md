@@ -104,4 +104,4 @@ That CPU time matters on saturated processors. With all 14 sites of `firm` and t
 against f44568d's 978, 608 and 632, at 1.7 to 1.9 puts per save against 1.4 to 1.5. With a node killed it was 2.3 to 5.5 s in eight runs. No check failed.
 
 Copying a tree out takes twice as long as before. A build in which a first read does not wait for its load record's sync took 1.6 s against 5.2 (8 cores, three runs each).
-The wait stays, because a device that lost its record in a crash would later inherit a newer one, and its stale save would get no conflict copy.
+The wait stays, because a device that lost its record in a crash would later inherit a newer one, and its stale save would get no conflict copy. [One sync](one-sync.md) continues from here.
