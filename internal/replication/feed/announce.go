@@ -55,6 +55,8 @@ type PackReceiver interface {
 	GetMaxPushedBytes() int64
 	// ExpectPack says that an AcceptPack will probably precede the call of release. It does not block.
 	ExpectPack(packID []byte) (release func())
+	// ExpectContent is ExpectPack for an entry object with the inline content of hash.
+	ExpectContent(hash []byte) (release func())
 	// AcceptPack receives a pack object or its delta, and its chunks, which are not verified.
 	AcceptPack(object []byte, chunks []*record.Chunk) error
 }

@@ -78,6 +78,14 @@ func (c *Client) findDeltaBase(manifest *record.Manifest) *record.Content {
 	return nil
 }
 
+// expectPushedDelta keeps a reader from fetching the whole content while its delta is being decoded.
+func (c *Client) expectPushedDelta(encoded []byte) (release func()) {
+	if header, err := delta.DecodeHeader(encoded); err == nil && c.config.Packs != nil {
+		return c.config.Packs.ExpectContent(header.Manifests[0].Hash)
+	}
+	return func() {}
+}
+
 // decodePushedDelta returns nil if the base is not cached. The version is then fetched.
 func (c *Client) decodePushedDelta(ctx context.Context, encoded putDelta) (object []byte) {
 	if base, err := encoded.decodeBase(); err == nil && c.config.ReadCached != nil {

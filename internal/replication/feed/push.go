@@ -79,6 +79,7 @@ func (s *Sequencer) startPush(ctx context.Context, p *peer, delivery *feedpb.Del
 func (c *Client) acceptEntry(delivery *feedpb.Delivery) {
 	object := delivery.GetEntryObject()
 	if len(delivery.GetEntryDelta()) > 0 {
+		defer c.expectPushedDelta(delivery.EntryDelta)()
 		object = c.decodePushedDelta(context.Background(), putDelta{delivery.EntryDelta, delivery.DeltaBase})
 	}
 	if len(object) == 0 || c.config.OnEntryObject == nil {

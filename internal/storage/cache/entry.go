@@ -37,7 +37,11 @@ func (c *Cache) loadEntryOrPush(ctx context.Context, content *record.Content) (*
 	c.mu.Lock()
 	c.pushWaiters = append(c.pushWaiters, waiter)
 	c.mu.Unlock()
-	loaded, err := c.loadEntry(ctx, content)
+	var loaded *flight
+	err := c.waitForExpectedContent(ctx, content)
+	if err == nil {
+		loaded, err = c.loadEntry(ctx, content)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.pushWaiters = slices.DeleteFunc(c.pushWaiters, func(other *pushWaiter) bool { return other == waiter })
@@ -45,6 +49,17 @@ func (c *Cache) loadEntryOrPush(ctx context.Context, content *record.Content) (*
 		return waiter.pushed, nil
 	}
 	return loaded, err
+}
+
+// ExpectContent delays the fetches of the small content with hash until release is called. No pack ID is as long as a hash.
+func (c *Cache) ExpectContent(hash []byte) (release func()) { return c.ExpectPack(hash) }
+
+// waitForExpectedContent returns the error of ctx if it had to wait, since a push ends that context.
+func (c *Cache) waitForExpectedContent(ctx context.Context, content *record.Content) error {
+	if c.waitForPushedPack(content.Hash) {
+		return ctx.Err()
+	}
+	return nil
 }
 
 // pushWaiter is a call of loadEntryOrPush. Cache.mu guards it.
