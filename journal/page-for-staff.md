@@ -43,6 +43,25 @@ The `trio` profile at the 250 ms office, on three cores of a busy machine. One r
 
 A search walks the index, so at that rate its 5 seconds cover about two million names. A firm's whole tree needs an index of names, which does not exist.
 
+## An independent test
+
+A model tester who had not written the page used it on the `trio` profile, with curl and an SMB client. Each fix has a test in `test/admin/portal_names_test.go` that failed before it.
+
+| Find | Cause | Change |
+|---|---|---|
+| "Show everyone's" listed, with downloads, the conflicts in a directory that the user could not list. Own conflicts, cut-off saves and pins followed a move into such a directory, and showed its path | Only the file's ACL was checked. SMB does the same, but there the user must know the name | One rule, `mayDiscoverPath` |
+| A history named the other end of a rename inside a closed directory, once that was deleted | The check of an absent path falls back to its nearest ancestor | The same rule, with the removed directory's last ACL |
+| A user whose access was revoked was told who had saved the file since | The notifier has no token | It omits the other author if the copy lists any revocation |
+| "Stays in history" sent the user to a history that lacks the discarded copy. Nothing said that a colleague had the file open | | The result says where each version is, and a conflict shows its editors |
+
+Requiring every ancestor to be listable was rejected without building it: sitefs has no access-based enumeration, so an unlistable `projects` is how a firm hides its project names, and its users would see no conflict at all.
+A directory in which the user saved therefore counts as known, unless it or an ancestor has a later `move_time`. Two gaps remain. An offline save after the move counts as knowledge (portal-1), and a harmless rename hides the earlier conflicts from the list (portal-3). Both need the path that the client used, which no record has.
+The first version treated every removed directory as unlistable, which hid renames from their own author. The first badge for editors left the name one letter wide at 360 pixels, which only a screenshot showed. No test checks that layout.
+
+No edit was lost in one run of each of these: four resolutions and two restores beside an open writer, three saves from stale editors, a resolution and a restore against a cut-off office, and opposite `conflicts resolve PATH` of 30 files at two offices beside 15 saves.
+
+The slow download did not repeat. Six cold downloads of 100 MiB at 250 ms took 2.27 to 2.31 s, including an old version and one after a restart, and two with `smbclient` took 2.30 and 2.37 s. That was with curl and one store node. No code was changed for it, so the cause of the 8 s remains unknown.
+
 ## Not verified
 
 Kerberos was tested with curl against a Samba KDC. Debian's headless Chromium refused the scheme itself (`ERR_UNSUPPORTED_AUTH_SCHEME`) and showed the password form, so no browser has logged on with a ticket.
