@@ -8,3 +8,6 @@
 - **Cost:** The returning member's own saves are stored after the shared backlog.
 - **Limit:** If the successor fails, or stores no change for 30 s although the store is reachable, the file is stored, since it may be the only copy of a document.
 - **Expected failure:** `interrupted_saves/failed_successor_restores_temporary_file.py`, for a successor that is down when the former primary returns, even after a drain. In one run each with a successor that was killed or stalled before it had reached the store, the file was absent once both members had drained.
+
+The expected failure missed the bug in 3 of 6 loaded runs: the successor returned before the former primary had stored the temporary file. The script now first waits up to 30 s for that file, and showed the bug in 16 of 16 runs.
+Waiting for the former primary's `drain` instead gave harness errors, in 14 of 24 runs.

@@ -7,3 +7,5 @@
   Its load record stays at the older version: a scanner that follows an append must not excuse a stale save.
 - **Remains:** The comparison uses only cached bytes, at most 256 MiB for each new version. Its time was not measured. A restart returns the handle to its first version, from which it follows again only if the file still extends that.
 - **Tests:** `test/regression/run.py sessions-3`, and `TestReaderOfFlushedNewLogFollowsOnlyAppends` and `TestReaderOfExistingLogFollowsOnlyAppends` in `internal/server/smb/files`.
+- **The script was wrong under load.** It failed 5 of 24 times at b9b7e1f5, with every row printed many times. BusyBox's `tail` rewinds if `fstat` is below its offset, and the kernel caches that size for a second while reads go to the server.
+  With `actimeo=0` the size is the gateway's own, so a stale one would still fail the script; it passed 24 of 24 times. The cause is inferred from that result and the output, not from a capture.

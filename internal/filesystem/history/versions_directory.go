@@ -75,9 +75,12 @@ func omitOtherPaths(child *Child) *Child {
 // nameVersions returns a distinct file name for each past save in versions, and "" for the others.
 func nameVersions(child *Child, versions []FileVersion) []string {
 	names, counts := make([]string, len(versions)), map[string]int{}
-	versions, isRepeated := mergeRenames(versions)
+	isCurrent := func(version FileVersion) bool {
+		return child.Files[0].Parent.IsLive() && version.SaveId == child.Files[0].Version.SaveId
+	}
+	versions, isRepeated := mergeRenames(versions, isCurrent)
 	for index, version := range slices.Backward(versions) {
-		if current := child.Files[0]; version.IsTombstone || isRepeated[index] || current.Parent.IsLive() && version.SaveId == current.Version.SaveId {
+		if version.IsTombstone || isRepeated[index] || isCurrent(version) {
 			continue
 		}
 		user := strings.Map(func(character rune) rune {
@@ -100,12 +103,12 @@ func nameVersions(child *Child, versions []FileVersion) []string {
 
 // mergeRenames marks each save in versions, newest first, that a rename in its directory has repeated with the same descriptor,
 // and gives that rename the time of the save. The rename is the one to keep: its successors are among the save's, so whoever
-// may read the save may read it.
-func mergeRenames(versions []FileVersion) (merged []FileVersion, isRepeated []bool) {
+// may read the save may read it. The current version is not listed, so it cannot stand for a save.
+func mergeRenames(versions []FileVersion, isCurrent func(FileVersion) bool) (merged []FileVersion, isRepeated []bool) {
 	merged, isRepeated = slices.Clone(versions), make([]bool, len(versions))
 	saveIndex := -1
 	for index, version := range slices.Backward(versions) {
-		if version.IsTombstone {
+		if version.IsTombstone || isCurrent(version) {
 			continue
 		}
 		if saveIndex >= 0 && repeatsSave(version.Version, merged[saveIndex].Version) {

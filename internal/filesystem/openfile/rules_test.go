@@ -38,6 +38,8 @@ func TestRules(t *testing.T) {
 			steps:   "A:write 0 2, A:flush, B:read, B:write 0 4, B:close, A:read, A:write 2 4, A:close",
 			current: "BBAA", reported: "AAAA BBBB"},
 		"a read of unchanged bytes displaces no write": {
+			steps: "A:write 0 2, B:read, B:write 0 2, A:read 2 3, A:write 3 4, A:write 2 3, A:close, B:abort", current: "AAAA"},
+		"a read of unchanged bytes leaves a sequential save whole": {
 			steps: "A:write 0 2, B:read, B:write 0 2, A:read 2 3, A:write 2 4, A:close, B:abort", current: "AAAA"},
 		"whole rewrites in turn are not reported": {
 			steps: "A:write 0 4, B:read, B:write 0 4, A:read, A:write 0 2, A:write 2 4, A:close, B:close", current: "AAAA"},

@@ -31,6 +31,8 @@ def run_test(cluster):
     primary.restore_uplink()
     require(wait_until(lambda: observer.exists("diverged.dwg"), 60), "the former primary stores its saves")
     if not IS_CONTROL:
+        # It can still be holding export.tmp back, and would then learn of the delete first.
+        wait_until(lambda: observer.exists("export.tmp"), 30)
         standby.start()
     serving, _ = wait_for_protection(primary, standby)
     drain_gateway(serving)

@@ -28,7 +28,8 @@ def run_test(server):
             client.write(handle, f"site{site_index}\n".encode(), size)
             client.close(handle)
 
-    run_guest(server, SCRIPT.replace("IS_CONTROL", str(int(IS_CONTROL))), host_functions=[append_rows])
+    # With a cached size, tail reads past it if an append arrives in mid-poll, takes that for a truncation, and starts again.
+    run_guest(server, SCRIPT.replace("IS_CONTROL", str(int(IS_CONTROL))), mount_options=",actimeo=0", host_functions=[append_rows])
 
 
 run_scenario(run_test, "--sites", "2", "--no-delay")
