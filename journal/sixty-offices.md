@@ -55,3 +55,15 @@ The target of 800 ms is missed in every run.
 - **The job site,** in run 3, exchanged 8 saves/s with two offices: small saves had a p99 of 900 ms (491 samples, a third of them between the two offices) and a maximum of 6.5 s.
   With no project of its own it received 2.7 Mbit/s of feed, over the 2 that are its target, and sent 0.25.
 - Not run: pairs, the loss of the largest office's primary, 160 million files.
+
+## The firm at once
+
+d4bd924c ran 14 gateways on their own machines and disks, with four relays, 55 million files and 180 s of load. [Scale](../docs/scale.md#the-whole-firm-and-sixty-offices) has the figures: p99 was 700 ms against a target of 650, with no violation.
+
+- Of the 484 probes over 650 ms, 397 were of files over 1 MiB. So the tail is the large files, and not the namespace.
+- `gc` was first started in an office, where it began to download the 8.3 GB snapshot over that office's link and onto a disk too small for it. It was stopped after 77 s and started on a relay's machine. The minutes' p99 were 672, 680 and 748 ms.
+- Generating the namespace took 35 minutes on that machine, where the manual had 12, and its snapshot 146 s. The generator is one goroutine.
+- Generated files have no content, so a gateway that reads one reports damage and tries its other relays. Each did so at its start.
+- Not run: a snapshot's writing, the end of the collection, the history check with power losses, pairs, and the rename of 80,000 files.
+
+Both questions took about 105 core-hours.
