@@ -12,7 +12,13 @@ The floor is half of each round trip, one store write and the bytes once. Two wr
 | The intent beside the put | [Not built](#the-intent-still-goes-first) | About 50 ms for small files, by the review's unsafe prototype |
 
 `load` now reports each probe's time above its own floor, which depends less on the sizes that a run draws. A run on four shared cores had a median of 564 ms, nearly
-twice that of an idle machine, so no figure here comes from such runs.
+twice that of an idle machine. So early outcomes were compared under a light load: `wan` with three sites, 8 saves/s and no other reads, for 30 s, alternating
+`feed.disable_early_outcomes`, on four cores of a busy machine. Every byte was checked. A p99 rests on five samples.
+
+| ms | p50 | p99 | Above the floor, p50 | Above the floor, p99 |
+|---|---|---|---|---|
+| Without | 344, 323, 311 | 705, 644, 782 | 185, 171, 152 | 507, 443, 536 |
+| With | 270, 268, 280 | 508, 688, 644 | 109, 103, 126 | 306, 517, 420 |
 
 ## Smaller packs
 
@@ -42,7 +48,7 @@ A successful put is durable, and its open intent guarantees it an outcome. So th
 | The apply function's own result, on top of the index and recomputed after each batch | Kept. The view is always one that some order of the feed would give |
 
 The list is one row of the local state, synced before it is shown. That gives it the journal's guarantees, including the standby's copy, and costs a site one sync for each
-group of them. Keeping it only in memory fails the simulation at seed 25.
+group of them. Keeping it only in memory fails the simulation at seed 25, and with pairs at seed 213.
 
 - **Only plain saves.** A delete, a member of a group, a backlog's put, a save whose predecessor is missing and one that changes a lineage's revocations all wait for the feed.
   An early delete would let a local rmdir overtake it.
@@ -53,7 +59,7 @@ group of them. Keeping it only in memory fails the simulation at seed 25.
 - **Format version 4,** because a standby of 9e351ba would neither show the row nor wait for it.
 
 The random faults seldom fall between two writes of one commit. So a probe drops the sequencers' puts from each step on, cuts the writer off, and restarts or fails over the
-reader in an outage, or has it save an edit. It was written first and passed without early outcomes. With them and small packs, 4,500 plain seeds, 1,500 with pairs and 300 with SMB clients had no violation.
+reader in an outage, or has it save an edit. It was written first and passed without early outcomes. With them and small packs, 6,000 plain seeds, 2,200 with pairs and 300 with SMB clients had no violation.
 
 A wrong guess: the row's lock was a mutex, held across the sync. The simulation's scheduler is cooperative, and hung.
 
