@@ -7,12 +7,15 @@ The floor is half of each round trip, one store write and the bytes once. Two wr
 
 | Step | State | Gain by itself |
 |---|---|---|
-| Packs of 1 MiB | Built | 50 ms for a file over 4 MiB at 500 Mbit/s, by calculation. The review's prototype: p99 576 to 746 ms before, 570 after |
-| Early outcomes | Built | 41 to 55 ms at the median and 59 to 81 ms at p99, [on a virtual clock](#appending-outcomes-later). A gateway's journal sync takes a little of that back |
+| Packs of 1 MiB | Built | **Nothing measurable:** p99 568, 670 and 635 ms against 646, 621 and 596 at 9e351ba. We had calculated 50 ms for a file over 4 MiB, and the review's prototype had 570 ms |
+| Early outcomes | Built | p50 287 to 297 ms without, 220 to 246 with. Small and warm p99 473 to 491 without, 391 to 404 with. p99 of all saves 568 to 670 without, 521 to 599 with |
 | The intent beside the put | [Not built](#the-intent-still-goes-first) | About 50 ms for small files, by the review's unsafe prototype |
 
+Those are [three alternating runs on an idle machine](../docs/performance.md#early-outcomes), and every target is still missed. The p99 of large files varies from 0.8 to 2.0 s between runs,
+which would hide 50 ms. So small packs are neither confirmed nor refuted; remove them unless a run with fixed sizes shows their gain.
+
 `load` now reports each probe's time above its own floor, which depends less on the sizes that a run draws. A run on four shared cores had a median of 564 ms, nearly
-twice that of an idle machine. So early outcomes were compared under a light load: `wan` with three sites, 8 saves/s and no other reads, for 30 s, alternating
+twice that of an idle machine. So early outcomes were first compared under a light load: `wan` with three sites, 8 saves/s and no other reads, for 30 s, alternating
 `feed.disable_early_outcomes`, on four cores of a busy machine. Every byte was checked. A p99 rests on five samples.
 
 | ms | p50 | p99 | Above the floor, p50 | Above the floor, p99 |
