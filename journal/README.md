@@ -68,6 +68,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Fewer store writes between a save and its open](one-store-write.md)
 - [Large files across both links at once](cut-through.md)
 - [Small files as differences](small-deltas.md)
+- [Large files as differences](large-deltas.md)
 - [Bytes that the bucket already has](known-bytes.md)
 - [Delta upload and bulk transfer](delta-upload.md)
 - [Sending packs before the uploader asks for them](streaming.md)
