@@ -69,3 +69,20 @@ A copy to an ordinary new name that is then renamed over a cached file is no lon
 | Small files in packs, measured with `InlineBytes` of 64 KiB on `firm`, one run | 13% | An uncached open took 0.58 s instead of 0.30 s, and 8 new files appeared in 1.34 s instead of 0.93 s. The extra put costs $5 for a million saves |
 
 The target of once is missed, and the `.bak` put still precedes the document's. Packs would be worth another look if a relay returned an entry object together with its packs.
+
+## Result
+
+`--profile firm --sites 3` at ecc2cdf5, three rounds with different data, on 4 cores of a busy machine. Median and range, in per cent:
+
+| Case | Sent | Received by an office with the source | Target |
+|---|---|---|---|
+| Save As, 500 kB | 3.05 (2.25 to 3.08) | 2.98 (2.96 to 3.26) | 3 |
+| Save As, 2 MB | 2.45 (2.40 to 2.89) | **7.3** (5.4 to 7.9) | 3 |
+| Save As, 20 MB | 2.39 (2.30 to 2.55) | 1.92 (1.86 to 2.18) | 3 |
+| Tree copy | 0.33 (0.32 to 0.33) | 0.27 (0.22 to 0.27) | 3 |
+| 4, 8 and 15 new files | 102, 104, 101 (101 to 107) | 113, 102, 102 | 120 |
+| Server-side copy | 0.07 (0.01 to 0.08) | 0.01, and as much at the copying site | nothing |
+
+At 2 MB the reader fetches the one or two changed chunks whole, since the packs of a new name are not pushed to the users of its source.
+The check makes that Save As slower: it opened after 0.77 s, against 0.46 s before (one run each, at 250 ms). 15 new files took 1.6 s in both.
+The reader of a save with a `.bak` received 40 to 49% in these rounds, and 7% in a run without the tree copy before it. The other 55 kB were not identified.
