@@ -53,4 +53,4 @@ The applications' files were replayed with `--bytes-files`, SQLite's without its
 The record of an uploaded pack stayed in the journal's buffer until a save synced. It is now written at once and synced within 250 ms: in `TestUploadResumesAfterRestart`, a restart had repeated all 40 stored packs.
 Between real processes, a kill during a 400 MiB upload repeated 78 and 106 MiB before, and 76, 27 and 95 MiB after, so the problem is not solved.
 Up to 48 MiB are in flight. Two further causes are suspected but not traced: streamed packs have no record until `Prepare` adopts them, and the acknowledgement that follows each start makes it discard those streamed before.
-In a later run with a backlog, 102 MiB were repeated: 46 MiB had been sent but not stored at the kill, and 55 MiB were stored twice.
+With a 300 MiB save queued in a partition and killed half way, three runs repeated 102, 158 and 149 MiB, of which 55, 122 and 120 MiB were stored twice. That case has no baseline.
