@@ -87,7 +87,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [How an SMB connection executes requests](smb-request-execution.md)
 - [SMB signing](smb-signing.md)
 - [Speed in the office](in-office-speed.md)
-- [One sync for each acknowledged step, and none for most reads](one-sync.md)
+- [One sync for each acknowledged step](one-sync.md)
 - [Parallel saves](parallel-saves.md)
 - [Reads, locks and the gateway's own load](reads-and-locks.md)
 

@@ -25,7 +25,7 @@ client's epoch becomes hash(X). Another office renames the copy back onto the na
 A base must be durable before the read returns: otherwise a power loss forgets that the client holds v1, and its save replaces v2 silently.
 The first read of a version by a client therefore waits for one group-committed journal sync. Later reads, and reads of versions saved at the same
 site, write nothing. A lazy write was considered and rejected. After a crash the gateway cannot know which reads it forgot, so it would have to treat
-every save without a base as stale for 30 days. [A marker for each device](one-sync.md#reads) has since narrowed that, and replaced most of these waits.
+every save without a base as stale for 30 days. [A marker for each device](one-sync.md#reads) narrowed that, but was removed, since some stale saves lost their copy.
 
 ## Lock files
 

@@ -1,4 +1,4 @@
-# One sync for each acknowledged step, and none for most reads
+# One sync for each acknowledged step
 
 ## Problem
 
@@ -36,13 +36,15 @@ Concurrent rounds were not built, since Linux reports a write error to only one 
 
 ## Reads
 
+**A first read still waits for one sync.** The design below was built in b5979755 and 17fdcb5c, and removed: a stale save may not drop from a conflict copy to a notice.
+
 No design gives exact verdicts without a sync: after a power loss, a device that has read a file and one that has not leave the same disk. So the question is on which side to err, and for how many devices and files.
 
 | Option | Result |
 |---|---|
 | No wait, and only the rule for an unclean restart | Not built. A device would inherit the newer record of its user's other computer, and its stale save would get no copy |
 | Write the records of a directory's other files ahead | Not built. Each directory still waits, and unread files get records |
-| **One durable marker for each device, with its epoch and feed position** | Chosen. A kill keeps the epoch and the records. After a power loss, the device's inherited records do not count for files that changed since its marker |
+| **One durable marker for each device, with its epoch and feed position** | Built and removed. A kill keeps the epoch and the records. After a power loss, the device's inherited records do not count for files that changed since its marker |
 
 A read still waits if anything but its own record may be unsynced: the device's first in a process or a day, a version that has not been served here for a second or two, a withheld or older version, a rename, or a lock file. Pairs and volumes below format version 4 always wait.
 
@@ -54,7 +56,7 @@ The records are synced about 20 ms later, plus the sync. A power loss within tha
 If the device then replaced the whole directory, the colleague's version got neither, which a scenario showed after the first version was written. A marked device without a record now counts as stale there.
 So for 30 days after a power loss, its replacement of a tree that it never opened makes copies of the files saved in the last 60 days, as after a lost disk.
 
-`unsynced_loads.txt` fails without either rule. 1,500 new seeds and 600 with SMB clients passed before the second was added.
+`loads_before_power_loss.txt` failed without either rule. 1,500 new seeds and 600 with SMB clients passed before the second was added.
 
 ## What each change gains
 
@@ -63,7 +65,7 @@ So for 30 days after a power loss, its replacement of a tree that it never opene
 | The copy in the mirror | `fdatasync` calls for a save; for a file copied in; out | 5.5; 3.2; 2.0 | 3.2; 2.0; 1.0 |
 | | One client's save, p50, ms | 8.2, 8.0 | 6.2, 6.4 |
 | | With 32 clients: calls for a save | 1.45 | 1.26 |
-| Markers | `fdatasync` calls for a file copied out | 1.0 | 0.08 |
+| Markers (removed) | `fdatasync` calls for a file copied out | 1.0 | 0.08 |
 | | A cached read with syncs of 0.5 s, p50 | 1,011 ms before both | 3 ms |
 | Background requests yield | A save with syncs of 0.5 s, p50 | 2.0 s; 3.0 s before the copy | 1.0 s |
 | At most 4 messages for interests in a heartbeat; the rest go with it | System calls for a file copied out | 44 | 17 |
@@ -71,6 +73,7 @@ So for 30 days after a power loss, its replacement of a tree that it never opene
 | [Pooled delta encoders](small-deltas.md#a-cheaper-encoder) | Encoding a 64 KiB edit | 17 ms, 11 MB | 0.23 ms, 7 kB |
 | A cache of the cache index's rows; stacks grown at a task's start; no folding of `.tmp` names | Not measurable alone in this noise. They were 7% of a read's profile, 4% of a save's, and a tenth of its allocations | | |
 
+The rows for interests were measured with the markers in place.
 The slow syncs were injected with `strace`, which does not delay `sync_file_range`.
 
 ## What is left

@@ -312,7 +312,7 @@ func (t *transaction) describeBase(check *saveCheck) (conflict.BaseEvidence, err
 	if evidence.Record != conflict.RecordNone {
 		return evidence, nil
 	}
-	mayBeLost, err := v.mayLackRecordSinceRestart(t.View, check.client, check.replaced)
+	mayBeLost, err := v.mayLackRecordSinceRestart(t.View, check.replaced)
 	if mayBeLost {
 		evidence.Record = conflict.RecordLost
 	}

@@ -17,8 +17,8 @@ import (
 	"sitefs/internal/storage/record"
 )
 
-// This file turns reads into load records. A record, or a marker that stands for it, is durable before the read that
-// causes it returns, because otherwise a power loss would forget which version the client holds.
+// This file turns reads into load records. A record is durable before the read that causes it returns,
+// because otherwise a power loss would forget which version the client holds.
 
 // readProgress is what a handle has read of the unnamed stream. It is guarded by node.mu.
 type readProgress struct {
@@ -142,8 +142,6 @@ type readPlan struct {
 	// loaded, if not nil, replaces that record.
 	loaded    *record.LoadRecord
 	needsSync bool
-	// isSettled is the result of isSettledLoad, with needsSync.
-	isSettled bool
 	// countsLoad is set if loaded only counts a load, and so keeps its time and stays in this office.
 	countsLoad bool
 	// bindsLock is set for the first load under a lock file that is newer than the version.
@@ -180,7 +178,7 @@ func (h *fileHandle) recordRead(ctx context.Context, source *snapshot, readBytes
 		})
 	}
 	if plan.needsSync || wasRenamed {
-		err = v.commitLoad(ctx, h.client, plan.key.DirectoryID, plan.isSettled && !wasRenamed)
+		err = v.syncRecords(ctx)
 	}
 	return plan, err
 }
@@ -235,7 +233,6 @@ func (h *fileHandle) planRead(view *replica.View, key namespace.Key, source *sna
 	plan.needsSync = !found.isLocalAndOwn() || found.Record.GetSaveId() != source.version.SaveId ||
 		source.withheld != nil && found.Record.GetWithheldDataId() != namespace.GetDataID(source.withheld)
 	plan.bindsLock = h.volume.describeLockAtRead(key, h.client, source) == conflict.LockCurrent
-	plan.isSettled = plan.needsSync && plan.loaded == nil && !plan.bindsLock && h.volume.isSettledLoad(view, key, source, found)
 	if found.NamesCurrentVersion {
 		h.planRepeatedRead(&plan, found, source, readBytes)
 	} else {
@@ -313,7 +310,7 @@ func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found dev
 		if h.followsNotification(view, source) {
 			setPrevious(plan.loaded, nil) // It does not show that the user has seen the version.
 		}
-		mayBeLost, err := h.volume.mayLackRecordSinceRestart(view, h.client, source)
+		mayBeLost, err := h.volume.mayLackRecordSinceRestart(view, source)
 		plan.loaded.MayFollowLostRecord = mayBeLost && found.state == conflict.RecordNone
 		return err
 	}

@@ -131,11 +131,6 @@ func (v *Volume) selectRecord(view *replica.View, candidates []conflict.Candidat
 		selected.Record = proto.CloneOf(selected.Record)
 		setPrevious(selected.Record, candidates[index].Record)
 	}
-	if mayBeLost, err := v.mayHaveLostLoad(view, client, selected, compared); err != nil {
-		return deviceRecord{}, err
-	} else if mayBeLost {
-		selected = conflict.Candidate{}
-	}
 	found := describeRecord(selected, client, compared.version)
 	// Devices share accounts, so another's record does not stand in for one that was lost. A script that
 	// connects anew for each save has read nothing, or replaces its own save.

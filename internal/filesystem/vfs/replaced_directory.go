@@ -151,11 +151,6 @@ func (t *transaction) protectFormerFiles(save overwrite, former []*record.Vacate
 func (t *transaction) judgeFormerFile(key namespace.Key, check *saveCheck) error {
 	version := check.replaced.version
 	check.evidence.WasJudged = check.found.hasMovedAside(version)
-	if mayBeLost, err := t.volume.mayHaveLostPathRecord(t.View, check.client, check.replaced); err != nil {
-		return err
-	} else if mayBeLost && check.found.state == conflict.RecordNone {
-		check.found.state = conflict.RecordLost
-	}
 	// Users replace whole trees that they never opened. The delete of such a file has its own verdict.
 	check.isProvisional = check.found.state == conflict.RecordNone
 	if err := t.judgeReplacement(check); err != nil {

@@ -30,7 +30,6 @@ const (
 	recentDeleteTable = 'g' // Directory ID, folded name: RecentDelete.
 	pathTable         = 'h' // Hash of a directory's folded path: PathDirectories.
 	streamTable       = 'i' // Document or directory ID, folded stream name, user, then client GUID: StreamLoadRecord.
-	readerTable       = 'k' // Zero, user, then client GUID: ReaderMarker.
 	lockTable         = 'l' // Directory ID, user, folded name: HeldLock.
 	lossTable         = 'm' // Zero: BaseLoss.
 	nameTable         = 'n' // Directory ID, folded name: NameState.
@@ -137,7 +136,6 @@ func (t *transaction) PutLocal(key, value []byte) {
 		_ = t.RequireScope(binary.BigEndian.Uint64(key[1:]))
 	case pathTable: // A path has one directory at a time.
 	case documentTable, streamTable: // A document is in one directory at a time.
-	case readerTable: // Any of two concurrent markers is valid.
 	case flushedTable, deletedTable: // A draft belongs to one node.
 	case reviewTable, delayedTable: // A review belongs to one save.
 	default:
@@ -235,7 +233,6 @@ func (v *Volume) expireRecords(ctx context.Context) error {
 			expireTable[record.DocumentNames](ctx, v, documentTable, refreshInterval),
 			expireTable[record.StreamLoadRecord](ctx, v, streamTable, 0),
 			expireTable[record.VacatedName](ctx, v, vacatedTable, 0),
-			expireTable[record.ReaderMarker](ctx, v, readerTable, refreshInterval),
 			v.expireAliases(),
 		} {
 			if err != nil && ctx.Err() == nil {

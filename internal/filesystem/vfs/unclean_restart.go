@@ -84,9 +84,8 @@ func (v *Volume) hasRecentUncleanRestart(state *record.RunState) bool {
 	return state.GetLastRestartTime() != 0 && !v.isExpired(state.LastRestartTime)
 }
 
-// mayLackRecordSinceRestart reports whether a power loss, or a restore that looked like a crash, may have lost a record of
-// client for a version older than s.
-func (v *Volume) mayLackRecordSinceRestart(view *replica.View, client Client, s *snapshot) (bool, error) {
+// mayLackRecordSinceRestart reports whether a restore that looked like a crash may have lost a record of a version older than s.
+func (v *Volume) mayLackRecordSinceRestart(view *replica.View, s *snapshot) (bool, error) {
 	state, err := getSharedRecord[record.RunState](v, view, makeRunKey())
 	if !v.hasRecentUncleanRestart(state) || v.getAge(s.version.SaveTime) > 2*recordLifetime {
 		return false, err
@@ -94,16 +93,11 @@ func (v *Volume) mayLackRecordSinceRestart(view *replica.View, client Client, s 
 	if s.tombstone != nil && v.getAge(s.tombstone.SaveTime) > savestep.AbandonTimeout { // That delete is no step of a save.
 		return false, nil
 	}
-	feedTime, position := state.FeedTime, state.FeedPosition
-	lost, err := v.getLostMarker(view, client)
-	if lost != nil {
-		feedTime, position = min(feedTime, lost.Time), min(position, lost.FeedPosition)
-	}
 	// A delete or a pending change hides the position at which the data arrived, and a lost index that of the restart.
-	if s.tombstone != nil || s.sequence == 0 || position == 0 {
-		return s.version.SaveTime > feedTime, err
+	if s.tombstone != nil || s.sequence == 0 || state.FeedPosition == 0 {
+		return s.version.SaveTime > state.FeedTime, nil
 	}
-	return s.sequence > position, err
+	return s.sequence > state.FeedPosition, nil
 }
 
 // dependsOnLostRecord reports whether the save is current only by a first record, which may be a scanner's after a lost one.

@@ -102,7 +102,6 @@ type Volume struct {
 	notifications  notificationTimes
 	locks          heldLocks
 	recentDeletes  recentDeletes
-	unsyncedLoads  unsyncedLoads
 	removals       removalTable
 	visits         visitTable
 	reviews        reviewQueues
@@ -161,7 +160,6 @@ func New(config Config) (*Volume, error) {
 		files:            map[uint64]map[string][]*node{},
 		directories:      map[uint64]*node{},
 		branchTimers:     newTimerQueue[*branch](config.Runtime, openfile.IdleInterval),
-		unsyncedLoads:    unsyncedLoads{markerTimes: kv.Cache[string, int64]{MaxBytes: 4 << 20}, syncRequests: newTimerQueue[struct{}](config.Runtime, 0)},
 		arrivals:         newArrivalTable(config.Runtime),
 		prefetchRetries:  newTimerQueue[namespace.Key](config.Runtime, prefetchRetryInterval),
 	}
@@ -193,7 +191,7 @@ func (v *Volume) Run(ctx context.Context) error {
 		func(ctx context.Context) error { return v.reviews.comparing.run(ctx, v.runReview) },
 		func(ctx context.Context) error { return v.reviews.delayed.run(ctx, v.runReview) },
 		v.missPrefetcher.Run,
-		v.markRunning, v.syncLoads, v.resumePrefetches, v.expireRecords, v.resendLoadRecords)
+		v.markRunning, v.resumePrefetches, v.expireRecords, v.resendLoadRecords)
 	v.stopLifetime()
 	return errors.Join(err, v.background.Wait())
 }

@@ -154,23 +154,6 @@ func (v *View) GetLocal(key []byte) ([]byte, error) {
 	return value, err
 }
 
-// GetDurableLocal is GetLocal without the writes that a power loss may take, and without some that it cannot.
-func (v *View) GetDurableLocal(key []byte) ([]byte, error) {
-	local := v.replica.local
-	if _, isUnstored := local.getUnstored(string(key)); !isUnstored {
-		return v.GetLocal(key)
-	}
-	if value, isCached := local.values.Get(string(key)); isCached {
-		return value, nil
-	}
-	return local.store.Get(key)
-}
-
-// FlushLocal reports whether it has made the earlier local writes survive the end of the process. It needs no sync.
-func (r *Replica) FlushLocal() bool {
-	return !r.overflow.hasWrites.Load() && r.config.Journal.Flush() == nil
-}
-
 // ScanLocal calls visit for each key with prefix, in order, until it returns false. The slices are
 // valid only during the call.
 func (v *View) ScanLocal(prefix []byte, visit func(key, value []byte) bool) error {

@@ -917,87 +917,6 @@ func (x *RunState) GetFeedPosition() uint64 {
 	return 0
 }
 
-// ReaderMarker is a value of a gateway's local state. It precedes the load records of a device that no read has waited for.
-type ReaderMarker struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unix nanoseconds.
-	Time int64 `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
-	// That of the Run. In another epoch, later records may be missing.
-	Epoch        uint64 `protobuf:"fixed64,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	FeedPosition uint64 `protobuf:"varint,3,opt,name=feed_position,json=feedPosition,proto3" json:"feed_position,omitempty"`
-	// The time and position of the device's earliest marker of another epoch that may still matter.
-	Lost *ReaderMarker `protobuf:"bytes,4,opt,name=lost,proto3" json:"lost,omitempty"`
-	// Only in lost: the time of the latest such marker.
-	LastLossTime  int64 `protobuf:"varint,5,opt,name=last_loss_time,json=lastLossTime,proto3" json:"last_loss_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReaderMarker) Reset() {
-	*x = ReaderMarker{}
-	mi := &file_load_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReaderMarker) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReaderMarker) ProtoMessage() {}
-
-func (x *ReaderMarker) ProtoReflect() protoreflect.Message {
-	mi := &file_load_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReaderMarker.ProtoReflect.Descriptor instead.
-func (*ReaderMarker) Descriptor() ([]byte, []int) {
-	return file_load_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *ReaderMarker) GetTime() int64 {
-	if x != nil {
-		return x.Time
-	}
-	return 0
-}
-
-func (x *ReaderMarker) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *ReaderMarker) GetFeedPosition() uint64 {
-	if x != nil {
-		return x.FeedPosition
-	}
-	return 0
-}
-
-func (x *ReaderMarker) GetLost() *ReaderMarker {
-	if x != nil {
-		return x.Lost
-	}
-	return nil
-}
-
-func (x *ReaderMarker) GetLastLossTime() int64 {
-	if x != nil {
-		return x.LastLossTime
-	}
-	return 0
-}
-
 // StreamLoadRecord is a value of a gateway's local state: the content of a named stream that a device last read or wrote.
 type StreamLoadRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1012,7 +931,7 @@ type StreamLoadRecord struct {
 
 func (x *StreamLoadRecord) Reset() {
 	*x = StreamLoadRecord{}
-	mi := &file_load_proto_msgTypes[10]
+	mi := &file_load_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +943,7 @@ func (x *StreamLoadRecord) String() string {
 func (*StreamLoadRecord) ProtoMessage() {}
 
 func (x *StreamLoadRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_load_proto_msgTypes[10]
+	mi := &file_load_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +956,7 @@ func (x *StreamLoadRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamLoadRecord.ProtoReflect.Descriptor instead.
 func (*StreamLoadRecord) Descriptor() ([]byte, []int) {
-	return file_load_proto_rawDescGZIP(), []int{10}
+	return file_load_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StreamLoadRecord) GetTime() int64 {
@@ -1148,13 +1067,7 @@ const file_load_proto_rawDesc = "" +
 	"is_running\x18\x01 \x01(\bR\tisRunning\x12*\n" +
 	"\x11last_restart_time\x18\x02 \x01(\x03R\x0flastRestartTime\x12\x1b\n" +
 	"\tfeed_time\x18\x03 \x01(\x03R\bfeedTime\x12#\n" +
-	"\rfeed_position\x18\x04 \x01(\x04R\ffeedPosition\"\xb4\x01\n" +
-	"\fReaderMarker\x12\x12\n" +
-	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12#\n" +
-	"\rfeed_position\x18\x03 \x01(\x04R\ffeedPosition\x12/\n" +
-	"\x04lost\x18\x04 \x01(\v2\x1b.sitefs.record.ReaderMarkerR\x04lost\x12$\n" +
-	"\x0elast_loss_time\x18\x05 \x01(\x03R\flastLossTime\"f\n" +
+	"\rfeed_position\x18\x04 \x01(\x04R\ffeedPosition\"f\n" +
 	"\x10StreamLoadRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x1d\n" +
 	"\n" +
@@ -1174,7 +1087,7 @@ func file_load_proto_rawDescGZIP() []byte {
 	return file_load_proto_rawDescData
 }
 
-var file_load_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_load_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_load_proto_goTypes = []any{
 	(*LoadRecord)(nil),        // 0: sitefs.record.LoadRecord
 	(*ViewLayer)(nil),         // 1: sitefs.record.ViewLayer
@@ -1185,33 +1098,31 @@ var file_load_proto_goTypes = []any{
 	(*LocatedLoadRecord)(nil), // 6: sitefs.record.LocatedLoadRecord
 	(*LoadBatch)(nil),         // 7: sitefs.record.LoadBatch
 	(*RunState)(nil),          // 8: sitefs.record.RunState
-	(*ReaderMarker)(nil),      // 9: sitefs.record.ReaderMarker
-	(*StreamLoadRecord)(nil),  // 10: sitefs.record.StreamLoadRecord
-	(*Content)(nil),           // 11: sitefs.record.Content
-	(*FileName)(nil),          // 12: sitefs.record.FileName
-	(*Version)(nil),           // 13: sitefs.record.Version
+	(*StreamLoadRecord)(nil),  // 9: sitefs.record.StreamLoadRecord
+	(*Content)(nil),           // 10: sitefs.record.Content
+	(*FileName)(nil),          // 11: sitefs.record.FileName
+	(*Version)(nil),           // 12: sitefs.record.Version
 }
 var file_load_proto_depIdxs = []int32{
-	11, // 0: sitefs.record.LoadRecord.content:type_name -> sitefs.record.Content
-	11, // 1: sitefs.record.LoadRecord.previous:type_name -> sitefs.record.Content
-	12, // 2: sitefs.record.LoadRecord.copy_target:type_name -> sitefs.record.FileName
+	10, // 0: sitefs.record.LoadRecord.content:type_name -> sitefs.record.Content
+	10, // 1: sitefs.record.LoadRecord.previous:type_name -> sitefs.record.Content
+	11, // 2: sitefs.record.LoadRecord.copy_target:type_name -> sitefs.record.FileName
 	0,  // 3: sitefs.record.LoadRecord.earlier:type_name -> sitefs.record.LoadRecord
 	1,  // 4: sitefs.record.LoadRecord.layers:type_name -> sitefs.record.ViewLayer
 	2,  // 5: sitefs.record.LoadRecord.series:type_name -> sitefs.record.WriteSeries
-	12, // 6: sitefs.record.LoadRecord.moved_from:type_name -> sitefs.record.FileName
+	11, // 6: sitefs.record.LoadRecord.moved_from:type_name -> sitefs.record.FileName
 	0,  // 7: sitefs.record.LoadRecord.predecessor:type_name -> sitefs.record.LoadRecord
-	12, // 8: sitefs.record.LoadRecord.replaced_at:type_name -> sitefs.record.FileName
-	11, // 9: sitefs.record.ViewLayer.content:type_name -> sitefs.record.Content
-	13, // 10: sitefs.record.WriteSeries.base:type_name -> sitefs.record.Version
-	12, // 11: sitefs.record.DocumentNames.names:type_name -> sitefs.record.FileName
+	11, // 8: sitefs.record.LoadRecord.replaced_at:type_name -> sitefs.record.FileName
+	10, // 9: sitefs.record.ViewLayer.content:type_name -> sitefs.record.Content
+	12, // 10: sitefs.record.WriteSeries.base:type_name -> sitefs.record.Version
+	11, // 11: sitefs.record.DocumentNames.names:type_name -> sitefs.record.FileName
 	0,  // 12: sitefs.record.LocatedLoadRecord.record:type_name -> sitefs.record.LoadRecord
 	6,  // 13: sitefs.record.LoadBatch.records:type_name -> sitefs.record.LocatedLoadRecord
-	9,  // 14: sitefs.record.ReaderMarker.lost:type_name -> sitefs.record.ReaderMarker
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_load_proto_init() }
@@ -1226,7 +1137,7 @@ func file_load_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_load_proto_rawDesc), len(file_load_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
