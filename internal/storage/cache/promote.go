@@ -79,10 +79,13 @@ func (c *Cache) linkBlobFiles(local *localContent, v *view, checksums map[slab.K
 	}
 	for index, chunk := range v.chunks {
 		key := v.getChunkKey(index)
-		if isSeen[key] || c.items.Contains(key) {
+		if isSeen[key] {
 			continue
 		}
 		isSeen[key] = true
+		if c.items.Contains(key) {
+			continue
+		}
 		parts := local.extents.getRange(v.offsets[index], v.offsets[index+1])
 		chunkChecksums, isKnown := checksums[key]
 		file := candidates[parts[0].blob]

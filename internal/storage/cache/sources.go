@@ -127,11 +127,14 @@ func (s *sourceSet) startCheck(ctx context.Context, manifest *record.Manifest) {
 	})
 }
 
+// listUsedRanges covers only the first occurrence of each used chunk, since a sparse file repeats one for terabytes.
 func listUsedRanges(v *view, isUsed map[*record.Chunk]bool) (ranges []*record.ByteRange) {
+	isListed := map[*record.Chunk]bool{}
 	for index, chunk := range v.chunks {
-		if !isUsed[chunk] {
+		if !isUsed[chunk] || isListed[chunk] {
 			continue
 		}
+		isListed[chunk] = true
 		if len(ranges) == 0 || ranges[len(ranges)-1].End != v.offsets[index] {
 			ranges = append(ranges, &record.ByteRange{Start: v.offsets[index]})
 		}

@@ -14,9 +14,10 @@ import (
 
 // testChecker runs checks on the store without counting its requests.
 type testChecker struct {
-	store       *testStore
-	checkCount  int
-	beforeCheck func()
+	store        *testStore
+	checkCount   int
+	checkedBytes int64
+	beforeCheck  func()
 }
 
 func (*testChecker) CanCheckContent() bool { return true }
@@ -24,6 +25,9 @@ func (*testChecker) CanCheckContent() bool { return true }
 func (c *testChecker) CheckContent(ctx context.Context, check *record.ContentCheck) error {
 	if c.checkCount++; c.beforeCheck != nil {
 		c.beforeCheck()
+	}
+	for _, part := range check.Ranges {
+		c.checkedBytes += part.End - part.Start
 	}
 	return RunContentCheck(ctx, platform.System{}, c.store.Store, c.store.Store, check)
 }
@@ -74,6 +78,20 @@ func TestSaveAsUploadsOnlyItsEdit(t *testing.T) {
 		require.Equal(t, 1, checker.checkCount)
 		newTestSite(t, site.store, Config{}).assertContent(saved, edited)
 	}
+}
+
+func TestRepeatedChunkOfASourceIsCheckedOnce(t *testing.T) {
+	const repeatCount = 20
+	block, store := makeData(1, 30_000), newTestStore()
+	checker := &testChecker{store: store}
+	site := newTestSite(t, store, Config{Checker: checker})
+	data := slices.Repeat(block, repeatCount)
+	site.publish(data)
+	edited := append(slices.Clone(data), 1)
+	saved := site.publish(edited)
+	require.Positive(t, checker.checkedBytes)
+	require.Less(t, checker.checkedBytes, int64(len(data)/4))
+	newTestSite(t, store, Config{}).assertContent(saved, edited)
 }
 
 func TestSaveOfMostlyNewDataIsNotChecked(t *testing.T) {
