@@ -61,6 +61,7 @@ operator2-7 takes 9 minutes to show. K47's two gateways with one name break no c
 
 Models saw these in their fuzzers and recorded histories, and had no time to reduce them to a script or to rule out their harness.
 
+- Seed 7700162 with `--pairs` failed at 8f6d16ee, as one of 2,000. Within a save, another office swapped the user's own file onto the name of the file that was moved aside. The save deleted it with no copy, since a delete of one's own content counts as deliberate. The oracle calls that a loss.
 - In one slow run, four creates of a temporary name got `NAME_COLLISION`. In one 1,000-fault check, the rename of a shared temporary name did not find its file.
 - An office received six unopened versions of a 700 kB file instead of three, in one run.
 - `outage_stat_gives_unserved_size.py` failed a precondition under load, once.

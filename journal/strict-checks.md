@@ -210,13 +210,17 @@ A model that wrote none of these changes read them. The verdicts are model-label
 | Two outage scripts slow the store until their partition | That only makes the precondition hold. Their checks are the same |
 | `truncated_journal_loses_saves_unreported.py` restores the mirror's bytes and not its size | The mirror is now overwritten in place, so a truncation would lose nothing |
 | `TestCompareUnpacked` lost two rows in which a turn continued an insertion | Such a save now keeps the verdict of its packed bytes, which keeps more |
+| Its turn right beside a deletion now expects the packed verdict | The product keeps more there. `TestTurnFarFromADeletionIsCurrent` has the old demand at a distance |
+| `linux_tail_stops_at_first_version.py` mounts with `actimeo=0` ([sessions-3](bugs/sessions-3.md)) | The one failed output that was read had every row, repeated, which fits the kernel's cached size. The check is the same, and now sees each size that the gateway gives. No script covers `tail -f` on a default mount |
+| `failed_successor_restores_temporary_file.py` waits up to 30 s for the temporary file ([pairs-7](bugs/pairs-7.md)) | The wait is no precondition, so a fixed product still passes. The check is the same |
+| A `TestRules` row got scattered writes for its mutation | Its old steps remain as a row |
 
 ### Bugs that the review of that work found
 
 | Bug | How it was shown | Result |
 |---|---|---|
 | Unpacked comparison turned a stale save's copy or notice into an unproven save | Files from LibreOffice: a `.doc` whose colleague changed only the title, and 4 of 6 workbooks that another program had written | Fixed. All seven keep their verdict |
-| It took a stale save for a current one if both editors shared a change beside repetitive cells | 5,668 generated stale saves: 136 lost their notice or copy, and 115 became unproven | Fixed. Two become unproven, and one is current because it holds the colleague's change by chance. `CompareContents` has the same weakness for plain files, which was not measured |
+| It took a stale save for a current one if both editors shared a change beside repetitive cells | 5,668 generated stale saves: 136 lost their notice or copy, and 115 became unproven | Fixed, [except for saves that equal a turn](unpacked-content.md#results). `CompareContents` has the same weakness for plain files, which was not measured |
 | The close of a partial write to an uncached named stream failed in an outage, because its write ID was hashed | `stream_resize.txt` in the scenarios | Fixed |
 | A superseded save could omit a stream whose bytes equal those of another | By reading | Fixed, with no test |
 | A mutation quoted a line that had changed | A search for each quoted line | Fixed |

@@ -16,7 +16,7 @@ To see why, two processes of each real application took turns on a local file, w
 |---|---|
 | holds every difference, by the existing comparison | Current |
 | has edits beside those differences but none within one, and restores none of the 16-byte phrases that only the older version has | Current, with an unproven save in the auxiliary list |
-| has an edit between the anchors around a change of length that could undo it, or anything else | What the packed bytes show, as before |
+| has an edit that could undo a change, near it or between the anchors around it, or anything else | What the packed bytes show, as before |
 
 A Blender file reaches only the second row, because what is left out of it could be an edit.
 
@@ -42,8 +42,11 @@ LibreOffice wrote the office formats. On a share its lock file proves a save cur
 
 - 62 stale Blender saves lost their copy because both users had added the same default cube, so the scenes are equal. One stale docx save lost its notice and one odt save its copy, after a colleague had deleted an empty paragraph's text. All 64 get an unproven save. No other stale save changed.
 - The Blender copies that were examined are of turns that undo the colleague's change, or add an object where the colleague deleted one. A stale save can have nearly the same content, and it got a copy before.
-- A model's fuzzer made 5,668 stale saves of sheets with repetitive cells, two thirds of them with a change that both editors share. Before the rule about anchors, 250 lost their copy or notice or kept only an unproven save. Now 2 keep only that, and 1 loses its copy: it equals the newer version with one cell inserted.
+- A model's fuzzer made 5,668 stale saves of sheets with repetitive cells, two thirds of them with a change that both editors share. Before the rule about anchors, 250 lost their copy or notice or kept only an unproven save. With it, 2 kept only that, and 1 lost its copy: it equals the newer version with one cell inserted.
   That rule cost 7 Blender copies and 11 FreeCAD notices. Plain text is compared without it, as before.
+- In those 2, the two diffs placed equal cells up to one cell apart, so no edit touched the change. An edit now counts as touching if it is within the length of either hunk, up to 256 bytes.
+  Of 45,330 stale saves, half from seeds that were not looked at before, 21 then count as current, 3 of which had a copy. Each equals the newer version with one cell set, inserted or removed, so no content tells it from a turn. No other is downgraded.
+  That came after the table above. It adds 1 copy and 8 notices to the table's 560 turns of FreeCAD and LibreOffice, and changed none of 40 new Blender turns.
 - Compound files gain nothing here, because each save rewrites their summaries and tables of offsets.
 - So the targets of no copy and one notice in ten are met for docx, text and the pilot's Blender script, and missed for the rest.
 - A comparison of three 0.9 MB Blender files went from 8 to about 45 ms, and one of the office formats from about 1 to 2-10 ms.

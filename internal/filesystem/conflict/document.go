@@ -18,6 +18,8 @@ const (
 	phraseBytes = 16
 	// maxPhraseCount bounds the phrases of one version. Those of larger changes are sampled.
 	maxPhraseCount = 1 << 16
+	// maxShiftBytes bounds how far from a change an edit is taken to undo it.
+	maxShiftBytes = 256
 )
 
 // CompareUnpacked revises origin, the result of CompareContents, if the contents unpack to at most maxBytes each. It never
@@ -58,11 +60,21 @@ func CompareUnpacked(origin Origin, saved, older, newer *io.SectionReader, maxBy
 	return origin, false
 }
 
-// mayUndoChange reports whether one of edits that touches span could undo change. Inserting more, or removing more, undoes nothing.
+// mayUndoChange reports whether one of edits at or near span could undo change. Inserting more, or removing more, undoes nothing.
 func mayUndoChange(change hunk, edits []hunk, span byteRange) bool {
-	return slices.ContainsFunc(listOverlappingHunks(edits, byteRange{span.start - 1, span.end + 1}), func(edit hunk) bool {
-		return (change.source.getSize() > 0 || edit.source.getSize() > 0) && (change.target.getSize() > 0 || edit.target.getSize() > 0)
+	return slices.ContainsFunc(listOverlappingHunks(edits, byteRange{span.start - maxShiftBytes - 1, span.end + maxShiftBytes + 1}), func(edit hunk) bool {
+		isNear := max(span.start-edit.source.end, edit.source.start-span.end) <= max(getShiftBytes(change), getShiftBytes(edit))
+		return isNear && (change.source.getSize() > 0 || edit.source.getSize() > 0) && (change.target.getSize() > 0 || edit.target.getSize() > 0)
 	})
+}
+
+// getShiftBytes returns how far from h the diff of another pair of versions can place the same row. A row that is inserted,
+// removed or moved can be aligned up to its own length away.
+func getShiftBytes(h hunk) int64 {
+	if h.source.getSize() == h.target.getSize() {
+		return 0
+	}
+	return min(h.getSize(), maxShiftBytes)
 }
 
 // editsBesideChanges reports whether saved has every byte that newer has changed, and nothing that newer has removed. Unlike

@@ -39,15 +39,15 @@ func TestCompareUnpacked(t *testing.T) {
 		// expected is OriginOlder if the origin that the packed bytes show must stand.
 		expected Origin
 	}{
-		"a turn":                            {[]string{thickerWalls, roof}, []string{thickerWalls, roof, doors}, OriginNewer},
-		"a turn after a deletion":           {[]string{roof}, []string{roof, doors}, OriginNewer},
-		"a turn right after an insertion":   {[]string{walls, roof, stairs}, []string{walls, roof, stairs, doors}, OriginLikelyNewer},
-		"a turn after a save without edits": {[]string{walls, roof}, []string{walls, roof, doors}, OriginLikelyNewer},
-		"a stale save":                      {[]string{thickerWalls, roof}, []string{walls, roof, doors}, OriginOlder},
-		"a stale save after a deletion":     {[]string{roof}, []string{walls, roof, doors}, OriginOlder},
-		"two edits of one value":            {[]string{thickerWalls, roof}, []string{thinnerWalls, roof}, OriginOlder},
-		"an equal edit beside a lost one":   {[]string{thickerWalls, roof, doors}, []string{walls, roof, doors}, OriginOlder},
-		"an equal edit beside a rival one":  {[]string{thickerWalls, roof, doors}, []string{thinnerWalls, roof, doors}, OriginOlder},
+		"a turn": {[]string{thickerWalls, roof}, []string{thickerWalls, roof, doors}, OriginNewer},
+		"a deletion beside an insertion may be a move": {[]string{roof}, []string{roof, doors}, OriginOlder},
+		"a turn right after an insertion":              {[]string{walls, roof, stairs}, []string{walls, roof, stairs, doors}, OriginLikelyNewer},
+		"a turn after a save without edits":            {[]string{walls, roof}, []string{walls, roof, doors}, OriginLikelyNewer},
+		"a stale save":                                 {[]string{thickerWalls, roof}, []string{walls, roof, doors}, OriginOlder},
+		"a stale save after a deletion":                {[]string{roof}, []string{walls, roof, doors}, OriginOlder},
+		"two edits of one value":                       {[]string{thickerWalls, roof}, []string{thinnerWalls, roof}, OriginOlder},
+		"an equal edit beside a lost one":              {[]string{thickerWalls, roof, doors}, []string{walls, roof, doors}, OriginOlder},
+		"an equal edit beside a rival one":             {[]string{thickerWalls, roof, doors}, []string{thinnerWalls, roof, doors}, OriginOlder},
 	} {
 		saved, newer := packDocument("alice", test.saved...), packDocument("bob", test.newer...)
 		origin, isOverLimit := CompareUnpacked(OriginOlder, saved, older, newer, 1<<20)
@@ -89,4 +89,30 @@ func TestSharedChangeHidesNoEditOfRepetitiveCells(t *testing.T) {
 	older, newer, stale := packSheet("", "010100110100101100"), packSheet(settings, "0010100110100101100"), packSheet(settings, "010100111100101100")
 	origin, _ := CompareUnpacked(OriginUnknown, stale, older, newer, 1<<20)
 	assert.Equal(t, OriginUnknown, origin)
+}
+
+// The diffs of the two pairs of versions align the equal cells differently, so no edit overlaps the colleague's change.
+func TestShiftedRowHidesNoEdit(t *testing.T) {
+	const settings = `<settings><zoom percent="100"/><font name="Liberation Sans"/><compatibility mode="15"/></settings>`
+	const short, long = "<c><v>%c</v></c>", `<table:table-cell office:value-type="float" office:value="%[1]c"><text:p>%[1]c</text:p></table:table-cell>`
+	for _, test := range []struct{ format, older, newer, saved string }{
+		{short, "926606122236", "9266061222236", "926636122206"},
+		{long, "17199", "17109", "17190"},
+	} {
+		packSheet := func(header, values string) *io.SectionReader {
+			cells := []string{header}
+			for _, value := range values {
+				cells = append(cells, fmt.Sprintf(test.format, value))
+			}
+			return packDocument("", cells...)
+		}
+		origin, _ := CompareUnpacked(OriginUnknown, packSheet(settings, test.saved), packSheet("", test.older), packSheet(settings, test.newer), 1<<20)
+		assert.Equal(t, OriginUnknown, origin, test.saved)
+	}
+}
+
+func TestTurnFarFromADeletionIsCurrent(t *testing.T) {
+	const walls, roof, doors = "The walls are of concrete", "The roof is of timber and has a pitch of 30 degrees towards the yard", "All doors are of steel"
+	origin, _ := CompareUnpacked(OriginOlder, packDocument("alice", roof, doors), packDocument("alice", walls, roof), packDocument("bob", roof), 1<<20)
+	assert.Equal(t, OriginNewer, origin)
 }
