@@ -17,7 +17,7 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 | [K25](bugs/K25.md) | 2 | Other offices read half a transaction of a database, other than SQLite, that sends no locks. | [`unlocked_database_publishes_half_transaction.py`](../test/regression/databases_and_logs/unlocked_database_publishes_half_transaction.py) |
 | [K26](bugs/K26.md) | 2 | A Linux machine reads the old version for as long as one of its processes has the file open. | [`linux_open_descriptor_keeps_old_version.py`](../test/regression/linux_client/linux_open_descriptor_keeps_old_version.py) |
 | [K30](bugs/K30.md) | 2 | A user who got the previous version, and reloads over 5 s later, gets a needless conflict copy. | [`late_reload_makes_needless_copy.py`](../test/regression/stale_saves/late_reload_makes_needless_copy.py). Three needless copies in the audit remain undiagnosed |
-| K64 | 2 | Scattered 4 KiB writes upload 22 times their size, and the index never drops its `q` rows. | [`small_writes_upload_whole_chunks.py`](../test/regression/uploads/small_writes_upload_whole_chunks.py), for the upload only |
+| K64 | 2 | Without a sequencer or relay, scattered 4 KiB writes upload 22 times their size, and the index never drops its `q` rows. | [`small_writes_upload_whole_chunks.py`](../test/regression/uploads/small_writes_upload_whole_chunks.py), for the upload only |
 | [limits-3](bugs/limits-3.md) | 2 | After a restore from a recent disk image, a stale save beside a scanner replaces a colleague's version with no copy. | [`scan_after_recent_disk_image_gets_no_copy.py`](../test/regression/damage/scan_after_recent_disk_image_gets_no_copy.py) |
 | [K40](bugs/K40.md) | 3 | A store that stalls for over 3 s fails uncached reads. | [`short_store_stall_fails_read.py`](../test/regression/object_store/short_store_stall_fails_read.py) |
 | [K49](bugs/K49.md) | 3 | A rewritten stale lock file, a lost disk or a split pair can cause a needless copy, and a `nolease` mount a needless error. | [`own_stale_lock_makes_needless_copy.py`](../test/regression/stale_saves/own_stale_lock_makes_needless_copy.py), for the lock file only |
