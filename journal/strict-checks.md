@@ -230,4 +230,4 @@ Two runs could also kill gateways, and in two others `gc` deleted about 1,000 pa
 
 Four conflict copies appeared in files with one writer. The one that was traced followed a save that returned to an earlier version, which the rule for two programs copies.
 A paused `sitefs hold-sockets` delays one logon by 10 s, and the gateway then goes on without it.
-By reading, a power loss can take an unsynced load record before it reaches other offices. That device's stale save in another office may then get a notice instead of a copy.
+By reading, unsynced load records could cost a travelling device its conflict copy after a power loss. They were [removed](one-sync.md#reads).
