@@ -55,3 +55,8 @@ One line of edits now has one copy, and a search reads only both ends of a long 
 
 Each waited for the one before, so 128 nested directories took 34 s. The feed keeps the order of one gateway's records, so up to 1,024 now go together.
 If another site has made the same directory, the records after that one have no effect and are planned again.
+
+## Test change: the bytes of the set-up
+
+`TestBulkTrafficDoesNotDelayAColleaguesSave` required that under half of 180 MiB had crossed the link since the cluster's start. That included the time in which the client copied 1,500 files. At a load of over 110, 104 MB had crossed although both saves took 2.9 s together. On three busy cores, 101 MB crossed before the first save and 11 MB during the saves.
+The test now counts from the first save, and allows a third of the backlog at that time. That is stricter than before if the set-up drains under 45 MiB. A save that waits for the backlog still fails.

@@ -63,10 +63,18 @@ func TestBulkTrafficDoesNotDelayAColleaguesSave(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := launchSites(t, cluster.Options{AdjustLink: setFarLink(bitsPerSecond, 250*time.Millisecond, 0.001)})
+			countLinkBytes := func() int64 {
+				counters := c.GetLink(farIndex).Counters()
+				return counters.SentBytes + counters.ReceivedBytes
+			}
 			test.start(t, c)
+			// The link drains during test.start, whose duration depends on the machine's load.
+			startBytes := countLinkBytes()
+			backlogBytes := bulkBytes - startBytes
 			t.Log("small:", requireSavesCross(t, c, test.sourceIndex, 200_000), "large:", requireSavesCross(t, c, test.sourceIndex, 3<<20))
-			counters := c.GetLink(farIndex).Counters()
-			require.Less(t, counters.SentBytes+counters.ReceivedBytes, int64(bulkBytes/2), "the saves waited for the bulk traffic")
+			crossedBytes := countLinkBytes() - startBytes
+			t.Logf("%d bytes crossed the link during the saves, with a backlog of %d", crossedBytes, backlogBytes)
+			require.Less(t, crossedBytes, backlogBytes/3, "the saves waited for the bulk traffic")
 		})
 	}
 }
