@@ -45,7 +45,7 @@ its packs, a save is accepted after that record, and the acknowledgement omits t
 So a save first holds the packs, and then a relay reads the version, compares its layout with the cached manifest, and hashes the chunks. On any failure the file is sent whole.
 Without the check, seed 6 of the simulation stored an entry that named a deleted pack. The hold, the layout and the hashes each have a directed test and a mutation; no seed is known to need the hold.
 
-The first version checked every occurrence of a used chunk. In a manifest that the gateway has just stored, one chunk object stands for all zeros, so a second sparse file had 1 TiB checked, in 8,192 requests that each decoded the manifest. `sparse_files_exhaust_memory.py` timed out once in CI and in one of four local runs, where a goroutine dump showed the upload waiting for the check. A manifest decoded from the cache has distinct objects, which probably spared the other runs. Each chunk is now checked once (`TestRepeatedChunkOfASourceIsCheckedOnce`: 599,966 of 600,000 bytes were checked before).
+The first version checked every occurrence of a used chunk. In a manifest that the gateway has just stored, one chunk object stands for all zeros, so a second sparse file had 1 TiB checked, in 8,192 requests that each decoded the manifest. `sparse_files_exhaust_memory.py` timed out once in CI and in one of four local runs, where a goroutine dump showed the upload waiting for the check. What makes such a file a source in only some runs is not known: four sparse files of 16 GiB to 1 TiB, saved one after another, did not stall. Each chunk is now checked once (`TestRepeatedChunkOfASourceIsCheckedOnce`: 599,966 of 600,000 bytes were checked before).
 The check costs a large Save As one round trip, so a source must have half of the new chunks, or 16 MiB. Checking at the sequencer, behind an early commit, would hide that round trip, and was not built.
 A small file's object is rebuilt whole and checked by its hash, so the collector is not involved. In both cases the client has written every byte, so it learns no content.
 

@@ -64,7 +64,6 @@ Models saw these in their fuzzers and recorded histories, and had no time to red
 - Seed 7700162 with `--pairs` failed at 8f6d16ee, as one of 2,000. Within a save, another office swapped the user's own file onto the name of the file that was moved aside. The save deleted it with no copy, since a delete of one's own content counts as deliberate. The oracle calls that a loss.
 - In one slow run, four creates of a temporary name got `NAME_COLLISION`. In one 1,000-fault check, the rename of a shared temporary name did not find its file.
 - An office received six unopened versions of a 700 kB file instead of three, in one run.
-- `outage_stat_gives_unserved_size.py` failed a precondition under load, once.
 - Four replayed reads got `END_OF_FILE` where Samba succeeded. [K50](bugs/K50.md) has a harmless cause that fits, but it was not checked against the captures.
 - In an outage, a listed size went back to that of the cached version, twice. See [clients1-12](bugs/clients1-12.md).
 - A write failed after a takeover, once. It is probably [pairs1-1](bugs/pairs1-1.md).
