@@ -62,6 +62,10 @@ No edit was lost in one run of each of these: four resolutions and two restores 
 
 The slow download did not repeat. Six cold downloads of 100 MiB at 250 ms took 2.27 to 2.31 s, including an old version and one after a restart, and two with `smbclient` took 2.30 and 2.37 s. That was with curl and one store node. No code was changed for it, so the cause of the 8 s remains unknown.
 
+## Fixes after that test
+
+**Messages to a blocked user (portal-2).** `TestBlockedAuthorGetsNoMessage` reproduced it. The sender now reads the bucket's block list before each message, since it may have just left an outage, and marks a blocked user's claim as sent, so no other gateway sends it. If that read fails, its own copy decides. Versions have no SID of their author, so the block of a SID applies through the name that some gateway has matched to it.
+
 ## Not verified
 
 Kerberos was tested with curl against a Samba KDC. Debian's headless Chromium refused the scheme itself (`ERR_UNSUPPORTED_AUTH_SCHEME`) and showed the password form, so no browser has logged on with a ticket.

@@ -221,7 +221,7 @@ func (c *channel) deliverAlerts(ctx context.Context, alerts []*alert) {
 	})
 	if len(claimed) > 0 {
 		sendContext, cancel := context.WithTimeout(ctx, sendTimeout)
-		err := c.send(sendContext, c.newMessage(claimed))
+		err := c.sendUnlessBlocked(sendContext, c.newMessage(claimed))
 		if cancel(); err != nil && ctx.Err() == nil {
 			c.Logger.Warn("the message about a conflict will be retried", "channel", c.name, "user", alerts[0].user, "error", err)
 		}
