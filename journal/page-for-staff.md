@@ -66,6 +66,8 @@ The slow download did not repeat. Six cold downloads of 100 MiB at 250 ms took 2
 
 **Messages to a blocked user (portal-2).** `TestBlockedAuthorGetsNoMessage` reproduced it. The sender now reads the bucket's block list before each message, since it may have just left an outage, and marks a blocked user's claim as sent, so no other gateway sends it. If that read fails, its own copy decides. Versions have no SID of their author, so the block of a SID applies through the name that some gateway has matched to it.
 
+**Names in chat messages (portal-5).** The webhook's `subject` and `text` have each name in a code span; mail is unchanged. Backslash escapes were rejected because Slack's markup has none, and zero-width characters because a copied name would no longer match its file. Slack's mentions are delimited by angle brackets, so those are escaped too. `TestNamesStayTextInAChatMessage` checks the posted text. No chat service was tried.
+
 ## Not verified
 
 Kerberos was tested with curl against a Samba KDC. Debian's headless Chromium refused the scheme itself (`ERR_UNSUPPORTED_AUTH_SCHEME`) and showed the password form, so no browser has logged on with a ticket.

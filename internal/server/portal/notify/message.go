@@ -49,36 +49,51 @@ func (c *channel) newMessage(alerts []*alert) Message {
 		message.Conflicts = append(message.Conflicts, item.conflict)
 	}
 	slices.SortFunc(message.Conflicts, func(a, b Conflict) int { return strings.Compare(a.Name, b.Name) })
-	message.Subject = "Conflict in " + display.Escape(message.Conflicts[0].Name)
-	if len(alerts) > 1 {
-		message.Subject = "Conflicts in " + display.FormatCount(len(alerts), "file")
-	}
-	lines := []string{display.Escape(message.User) + ", a file that you changed was also changed elsewhere. Both versions were kept.", ""}
-	for _, item := range message.Conflicts[:min(len(alerts), maxListedConflictCount)] {
-		lines = append(lines, "- "+display.Escape(item.describe()))
-	}
-	if omittedCount := len(alerts) - maxListedConflictCount; omittedCount > 0 {
-		lines = append(lines, fmt.Sprintf("- and %d more", omittedCount))
-	}
-	if c.PortalURL != "" {
-		lines = append(lines, "", "Compare them and choose at "+c.PortalURL)
-	}
-	message.Text = strings.Join(lines, "\n")
+	message.Subject, message.Text = message.formatText(display.Escape)
 	return message
 }
 
-func (c Conflict) describe() string {
+// formatText passes each name of a file, user or site through quoteName.
+func (m Message) formatText(quoteName func(string) string) (subject, text string) {
+	conflictCount := len(m.Conflicts)
+	subject = "Conflict in " + quoteName(m.Conflicts[0].Name)
+	if conflictCount > 1 {
+		subject = "Conflicts in " + display.FormatCount(conflictCount, "file")
+	}
+	lines := []string{quoteName(m.User) + ", a file that you changed was also changed elsewhere. Both versions were kept.", ""}
+	for _, item := range m.Conflicts[:min(conflictCount, maxListedConflictCount)] {
+		lines = append(lines, "- "+item.formatLine(quoteName))
+	}
+	if omittedCount := conflictCount - maxListedConflictCount; omittedCount > 0 {
+		lines = append(lines, fmt.Sprintf("- and %d more", omittedCount))
+	}
+	if m.URL != "" {
+		lines = append(lines, "", "Compare them and choose at "+m.URL)
+	}
+	return subject, strings.Join(lines, "\n")
+}
+
+func (c Conflict) formatLine(quoteName func(string) string) string {
 	other := "someone else"
 	if c.OtherUser != "" {
-		other = c.OtherUser + " at " + c.OtherSite
+		other = quoteName(c.OtherUser) + " at " + quoteName(c.OtherSite)
 	}
 	if c.IsOwnTheCopy {
-		return fmt.Sprintf("%s was also changed by %s. Your version is in a conflict copy beside it.", c.Name, other)
+		return fmt.Sprintf("%s was also changed by %s. Your version is in a conflict copy beside it.", quoteName(c.Name), other)
 	}
-	return fmt.Sprintf("%s was also changed by %s. Their version is in a conflict copy beside it.", c.Name, other)
+	return fmt.Sprintf("%s was also changed by %s. Their version is in a conflict copy beside it.", quoteName(c.Name), other)
+}
+
+// codeSpanEscaper replaces the backtick, which would end a code span, and the delimiters of Slack's mentions and links.
+var codeSpanEscaper = strings.NewReplacer("`", `\x60`, "<", `\x3c`, ">", `\x3e`)
+
+// formatCodeSpan quotes name for a chat service. Backslash escapes would not do, since Slack's markup has none.
+func formatCodeSpan(name string) string {
+	return "`" + codeSpanEscaper.Replace(display.Escape(name)) + "`"
 }
 
 func (n *Notifier) postMessage(ctx context.Context, message Message) error {
+	message.Subject, message.Text = message.formatText(formatCodeSpan)
 	body, _ := json.Marshal(message) // It has only strings, times and booleans.
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, n.config.WebhookURL, bytes.NewReader(body))
 	if err != nil {
