@@ -47,7 +47,7 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 | [enterprise-1](sixty-offices.md#enterprise-at-full-sizes) | 3 | Saves take over 30 s through an overloaded relay while others are idle. | It was seen on 28 machines, in three runs of three with four relays. No fix was tried |
 | [scale-1](bugs/scale-1.md) | 3 | After the rename of a tree under load, a site has one unexpected file. | It was seen once, and 40 reruns did not repeat it |
 | portal-1 | 2 | The page for staff shows a moved directory's hidden path after a save from a cut-off office. | Found by reading, and not reproduced. See [the page for staff](page-for-staff.md#an-independent-test) |
-| portal-3, portal-4 | 3 | Conflicts of a renamed project beneath an unlistable directory are not in the user's list. An outage is first reported as a gateway error. | The first follows from the fix for hidden names. The second was seen once |
+| portal-3 | 3 | Conflicts of a renamed project beneath an unlistable directory are not in the user's list. | It follows from the fix for hidden names |
 
 ## Remainders without a test
 

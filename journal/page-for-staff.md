@@ -68,6 +68,10 @@ The slow download did not repeat. Six cold downloads of 100 MiB at 250 ms took 2
 
 **Names in chat messages (portal-5).** The webhook's `subject` and `text` have each name in a code span; mail is unchanged. Backslash escapes were rejected because Slack's markup has none, and zero-width characters because a copied name would no longer match its file. Slack's mentions are delimited by angle brackets, so those are escaped too. `TestNamesStayTextInAChatMessage` checks the posted text. No chat service was tried.
 
+**The start of an outage (portal-4).** A history request that had passed `requireStore` failed with the store's raw error ("the request stalled"), which the page treated as unexpected. `TestPortalReportsTheStartOfAnOutage` reproduced it. The page now asks the monitor after such a failure. An unrelated internal error during an outage therefore also reads as the outage; the log has the real one.
+
+**An offline save after a move (portal-1) stays open.** Three rules were considered and none was built. Comparing feed positions would be exact, but `seen_sequence` is cleared before a version reaches the index, and neither a report nor a directory's move has one: that is a format change. Trusting only directories that have never moved, or only moves made at the saving site, is safe, but would hide users' own conflicts in every renamed project for good, which `TestPortalWorksBeneathAnUnlistableDirectory` forbids. Distrusting only a change of parent still shows a new name given in place.
+
 ## Not verified
 
 Kerberos was tested with curl against a Samba KDC. Debian's headless Chromium refused the scheme itself (`ERR_UNSUPPORTED_AUTH_SCHEME`) and showed the password form, so no browser has logged on with a ticket.

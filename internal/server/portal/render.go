@@ -88,20 +88,31 @@ func (r *userRequest) writeUserPage(status int, templateName string, data page) 
 }
 
 func (r *userRequest) renderError(err error) {
-	status, title := api.ConvertError(err).Status, "That did not work"
+	status, sentence := r.convertError(err)
+	title := "That did not work"
 	if status == http.StatusNotFound {
 		title = "Not found"
 	}
-	r.writeUserPage(status, "error", page{Title: title, Data: r.describeError(err)})
+	r.writeUserPage(status, "error", page{Title: title, Data: sentence})
 }
 
-// describeError returns err as a sentence for the user. An unexpected error can name other files, so it is only logged.
+// describeError returns err as a sentence for the user.
 func (r *userRequest) describeError(err error) string {
-	if api.ConvertError(err).Status == http.StatusInternalServerError {
-		r.config.Logger.Warn("portal request failed", "user", r.token.Name, "url", r.request.URL.Path, "error", err)
-		return "The gateway could not complete this. Try again, or ask an administrator to read its log."
+	_, sentence := r.convertError(err)
+	return sentence
+}
+
+// convertError returns the HTTP status and the sentence for err. An unexpected error can name other files, so it is only logged.
+func (r *userRequest) convertError(err error) (status int, sentence string) {
+	if status = api.ConvertError(err).Status; status != http.StatusInternalServerError {
+		return status, formatSentence(err.Error())
 	}
-	return formatSentence(err.Error())
+	r.config.Logger.Warn("portal request failed", "user", r.token.Name, "url", r.request.URL.Path, "error", err)
+	// A request that started before the outage was detected returns the store's own error.
+	if !r.site.Monitor.IsReachable() || r.site.Monitor.LastError() != nil {
+		return http.StatusServiceUnavailable, "This needs the store, which is unreachable."
+	}
+	return status, "The gateway could not complete this. Try again, or ask an administrator to read its log."
 }
 
 func formatSentence(text string) string {
