@@ -92,3 +92,44 @@ with a store that discards them (`BenchmarkSequencerSaturation`).
 [The manual](../docs/performance.md#the-current-version) has the runs of e9ed126d. An earlier comparison, of 5955b98f, gave 614, 626 and 711 ms for save-to-open p99,
 and 1,715, 2,308 and 2,085 saves a second against 2,132, 2,261 and 2,005. All twelve loads passed their check.
 The cost in the office was not profiled. [The log of answered writes](recoverable-writes.md) and one more load record for each save are the suspects.
+
+## Figures that the manual no longer has
+
+The manual's current tables are of c9da90b1, and of f7c59035 for cold reads and bytes. Before early outcomes, chunk reuse and reference lists they were as follows.
+
+| Measure | Current | Format version 3 |
+|---|---|---|
+| Save-to-open with 0.1% loss, all saves, p50, ms | 285, 288, 289 | 277, 291, 297 |
+| The same, p99 | 631, 584, 635 | 647, 728, 636 |
+| The same, maximum | 6,708, 2,941, 1,121 | 1,566, 5,031, 1,690 |
+| Small and warm, p99 | 473, 469, 493 | 461, 464, 484 |
+| Small and cold, p99 | 553, 510, 559 | 610, 595, 665 |
+| Acknowledgement of a small save, p99, ms | 23.0, 22.4, 25.4 | 28.2, 23.7, 29.1 |
+| In the office: save 64 KiB, 1 client, p50, ms | 5.18, 5.54, 5.38 | 4.39, 5.22, 4.82 |
+| The same, 32 clients, saves/s | 2,124, 2,005, 2,085 | 2,307, 2,294, 2,452 |
+| Open and read 64 KiB, 1 client, p50, ms | 1.03, 1.04, 1.11 | 1.14, 1.17, 1.05 |
+| The same, 32 clients, reads/s | 8,320, 8,695, 8,544 | 9,781, 8,697, 9,440 |
+
+The 300 references then took 3.12, 2.83 and 2.78 s, and the tree 6.90, 5.73 and 5.86 s with a warm pass of 4.10, 4.13 and 3.59.
+
+The office's loss against 9e351ba remains after one sync replaced two: a save of one client is as fast, but with 32 clients a save costs 5.2 to 5.5 ms of processor time against 4.6 to 4.7. Samba's costs 2.1 to 2.3. So the processor is the limit, not the disk.
+
+The next table is of the release of format version 2. [The firm at once](sixty-offices.md#the-firm-at-once) replaces it.
+
+### Fourteen offices on separate machines
+
+```sh
+sitefs-testbed load --cluster cluster.json --duration 140s --max-reading 64 --min-poll-interval 3ms
+```
+
+Each gateway had a 6-core virtual machine with its state on tmpfs, which also ran its `load-worker`. Round trips were 20, 30, 40, 70, 100, 150 and 250 ms, with two sites each, 0.1% loss and CUBIC.
+Three 8-core store nodes kept their data in memory. There were two 6-core sequencers and seven 4-core relays. Each of three runs has about 28,500 samples.
+
+| Save-to-open | p99, ms | Target |
+|---|---|---|
+| All saves; the floor is 283 to 299 | 835, 971, 843 | 1,500: met |
+| Small, warm | 619, 623, 609 | 800: met |
+| Small, cold | 741, 751, 711 | 1,100: met |
+| Large | 1,507, 2,715, 1,540 | 4,000: met |
+
+A small save is acknowledged in 31, 33 and 46 ms at p99 (target: 25, **missed**). A save takes 3.6 to 3.7 store requests, 1.92 to 1.98 of them puts.

@@ -11,7 +11,7 @@ The floor is half of each round trip, one store write and the bytes once. Two wr
 | Early outcomes | Built | p50 287 to 297 ms without, 220 to 246 with. Small and warm p99 473 to 491 without, 391 to 404 with. p99 of all saves 568 to 670 without, 521 to 599 with |
 | The intent beside the put | [Not built](#the-intent-still-goes-first) | About 50 ms for small files, by the review's unsafe prototype |
 
-Those are [three alternating runs on an idle machine](../docs/performance.md#early-outcomes), and every target is still missed. The p99 of large files varies from 0.8 to 2.0 s between runs,
+Those are three alternating runs on an idle machine, and every target is still missed. The p99 of large files varies from 0.8 to 2.0 s between runs,
 which would hide 50 ms. So small packs are neither confirmed nor refuted; remove them unless a run with fixed sizes shows their gain.
 
 `load` now reports each probe's time above its own floor, which depends less on the sizes that a run draws. A run on four shared cores had a median of 564 ms, nearly
@@ -96,3 +96,17 @@ to look, and it names the key to fence, which ends the search.
 | Put the intent into the inbox, outside the feed's order | Still a write before the put. It saves only the queueing, about 15 ms, and the collector needs the intent in the feed's order |
 
 The third is the one to try with real applications.
+
+## Early outcomes
+
+Commit ce5a13f1 with `wan` on 32 idle cores and tmpfs: three alternating runs of 45 s, without a violation. Save-to-open in ms, whose floor's p99 is 278 to 374.
+
+| | 9e351ba | `disable_early_outcomes` | Default | Target |
+|---|---|---|---|---|
+| p50 | 301, 293, 281 | 287, 294, 297 | 246, 226, 220 | 210, **missed** |
+| p99 | 646, 621, 596 | 568, 670, 635 | 592, 599, 521 | 500, **missed** |
+| Small and warm, p99 | 497, 478, 466 | 491, 473, 477 | 404, 391, 399 | 360, **missed** |
+| Large, p99 | 1,296, 932, 1,367 | 755, 1,290, 1,967 | 1,277, 1,661, 924 | |
+| Above each save's own floor, p99 | 372, 354, 357 | 339, 369, 372 | 292, 342, 287 | 200, **missed** |
+
+Both columns of this version have packs of 1 MiB, which gain nothing measurable.
