@@ -32,7 +32,7 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 | K39 | 2 | Many whole reads of one file of over 100 MB slow a gateway's saves. | Not attempted. It needs 2.3 GiB/s of reads and saturated processors |
 | [K45](bugs/K45.md) | 2 | The stand-in store can lose an object with two disks. | It is a limit of the testbed, which no deployment uses |
 | [simulation-1 and simulation-3](bugs/simulation-1.md) | 2 | A Mac's reader gets a mix after a save in its own office, or a conflict copy holds only the start of a save. | Only simulated clients have shown them |
-| [seeds-7700162](bugs/seeds-7700162.md) | 2 | A save deletes the user's own file, with no copy, if a colleague swaps it onto the name of the file that was moved aside. | Its file has a failing scenario, which is not in the suite |
+| [seeds-7700162](bugs/seeds-7700162.md) | 2 | A save deletes the user's own file, with no copy, if a colleague swaps it onto the name of the file that was moved aside. Partly fixed. | The cases that remain have no scenario in the suite |
 | [core5-9](bugs/core5-9.md) | 2 | After a primary was killed, another office briefly showed a save's backup file before the earlier save of the document. | It was seen once, and reproduced only with a new client GUID |
 | [other-6](bugs/other-6.md) | 2 | In the 1,000-fault check, a few reads find a file missing, and a few saves get a needless or duplicate copy. | The last three runs had no missing file, three needless copies (see [check-7](bugs/check-7.md)) and one duplicate, which were not traced |
 | [order-3](store-throttling.md#a-race-in-a-group-order-2) | 3 | With 2 s for each store request, a client whose saves keep backups has them appear up to 45 s after their acknowledgement. | It was measured on a virtual clock, like `TestOrderedSavesStayFreshOnASlowStore` with the style `autocad` at 0.25 saves/s |
@@ -62,7 +62,7 @@ operator2-7 takes 9 minutes to show. K47's two gateways with one name break no c
 
 Models saw these in their fuzzers and recorded histories, and had no time to reduce them to a script or to rule out their harness.
 
-- One of the 10,000 seeds from 7700162 failed with `--pairs` at e803a802. Its number and output were not kept.
+- One of the 10,000 seeds from 7700162 failed with `--pairs` at e803a802. Its number and output were not kept. A partial repeat failed at 7701539, with and without the fix of seeds-7700162: a needless copy in turn-taking, which is not traced.
 - In one slow run, four creates of a temporary name got `NAME_COLLISION`. In one 1,000-fault check, the rename of a shared temporary name did not find its file.
 - An office received six unopened versions of a 700 kB file instead of three, in one run.
 - Four replayed reads got `END_OF_FILE` where Samba succeeded. [K50](bugs/K50.md) has a harmless cause that fits, but it was not checked against the captures.

@@ -194,7 +194,8 @@ type DeleteEvidence struct {
 	IsConflictCopy bool
 	// Deferred is the Decision.Deferred of the save that has just replaced the version at its former name.
 	Deferred Verdict
-	// WasSavedAside is set if another device saved the version through a handle, after a save of this one had moved its file aside.
+	// WasSavedAside is set if a save of this device has moved its file to the name, and another device has since put the version
+	// there: through a handle, or by a rename of another file.
 	WasSavedAside bool
 }
 

@@ -54,12 +54,14 @@ func (t *transaction) describeDelete(client Client, key namespace.Key, shown rep
 
 // wasSavedAside returns conflict.DeleteEvidence.WasSavedAside for version at key. own, which may be nil, is client's record there.
 func (t *transaction) wasSavedAside(client Client, key namespace.Key, own *record.LoadRecord, version *record.Version) (bool, error) {
-	if !own.GetIsRenamedAside() || own.MovedFrom == nil || version.MovedFrom != nil || isWrittenBy(version, client) {
+	if !own.GetIsRenamedAside() || own.MovedFrom == nil || isOwnSave(version, client, own) {
 		return false, nil
 	}
 	formerKey := namespace.NewKey(t.ResolveDirectoryID(own.MovedFrom.DirectoryId), own.MovedFrom.Name)
 	hasMovedData := t.volume.namesVersion(own, version) || own.UnloadedDataId == namespace.GetDataID(version)
-	if hasMovedData || savestep.IsBackupRename(formerKey, key) { // Users open backups by their own names.
+	isMovedByOtherSave := version.MovedFrom != nil &&
+		namespace.NewKey(t.ResolveDirectoryID(version.MovedFrom.DirectoryId), version.MovedFrom.Name) == formerKey
+	if hasMovedData || isMovedByOtherSave || savestep.IsBackupRename(formerKey, key) { // Users open backups by their own names.
 		return false, nil
 	}
 	successor, err := t.Lookup(formerKey)
