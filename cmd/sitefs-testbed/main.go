@@ -50,6 +50,7 @@ func newRootCommand() *cobra.Command {
 		newScaleImportCommand(),
 		newScaleCommandsCommand(),
 		newScaleTreeCommand(),
+		newScaleSnapshotCommand(),
 		newPopulateCommand(),
 	)
 	return root

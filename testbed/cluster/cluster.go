@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/netip"
 	"os"
@@ -41,6 +42,9 @@ type Options struct {
 	PrepareVolume func(context.Context, StoreAccess) error
 	// HasPairs gives every site two gateways. An existing Directory keeps its own setting.
 	HasPairs bool
+	// Volumes are those beside the main one, which the sites with the indexes SitesWithoutMainVolume do not join.
+	Volumes                []VolumeOptions
+	SitesWithoutMainVolume []int
 	// NoDelay removes the profile's link delays, rate caps and store latency.
 	NoDelay bool
 	// AdjustLink, if set, changes each site's link.
@@ -96,6 +100,9 @@ type Cluster struct {
 	pairs                                map[string]*pairedSite
 	// siteLinks has nil for a site of another host.
 	siteLinks []link.Carrier
+
+	volumes     []*volume
+	volumeLinks []link.Carrier
 
 	// partitionMutex serializes partitions and heals.
 	partitionMutex sync.Mutex
@@ -182,10 +189,16 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := startNodes(ctx, slices.Concat(c.sequencers, c.relays)); err != nil {
 		return err
 	}
+	if err := c.startVolumes(ctx); err != nil {
+		return err
+	}
 	if err := c.startFirstMembers(ctx); err != nil {
 		return err
 	}
 	if err := startNodes(ctx, c.gateways); err != nil {
+		return err
+	}
+	if err := c.waitForVolumeShares(ctx); err != nil {
 		return err
 	}
 	if err := c.startControlServer(); err != nil {
@@ -214,20 +227,25 @@ func startNodes(ctx context.Context, nodes []*node) error {
 }
 
 func (c *Cluster) initializeVolume(ctx context.Context) error {
-	directory := filepath.Join(c.options.Directory, "init")
+	if err := c.runInit(ctx, filepath.Join(c.options.Directory, "init"), nil); err != nil || c.options.PrepareVolume == nil {
+		return err
+	}
+	return c.options.PrepareVolume(ctx, c.store)
+}
+
+// runInit runs sitefs init for a gateway whose top-level tables are replaced by those of replacements.
+func (c *Cluster) runInit(ctx context.Context, directory string, replacements table) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
 	config := c.buildGatewayConfig(FormatSiteName(0), c.GetServingGateway(0), filepath.Join(directory, dataDirectoryName), c.storeEndpoints, nil)
+	maps.Copy(config, replacements)
 	configPath := filepath.Join(directory, configFileName)
 	if err := writeConfigFile(configPath, config, c.options.GatewayConfig); err != nil {
 		return err
 	}
 	if output, err := c.NewProductCommand(ctx, "init", "--config", configPath).CombinedOutput(); err != nil {
 		return fmt.Errorf("sitefs init: %w\n%s", err, output)
-	}
-	if c.options.PrepareVolume != nil {
-		return c.options.PrepareVolume(ctx, c.store)
 	}
 	return nil
 }
@@ -275,7 +293,11 @@ func (c *Cluster) Stop() {
 	if c.controlServer != nil {
 		c.controlServer.Close()
 	}
-	for _, nodes := range [][]*node{c.gateways, slices.Concat(c.sequencers, c.relays), c.stores} {
+	servers, stores := slices.Concat(c.sequencers, c.relays), c.stores
+	for _, v := range c.volumes {
+		servers, stores = slices.Concat(servers, v.sequencers, v.relays), slices.Concat(stores, v.stores)
+	}
+	for _, nodes := range [][]*node{c.gateways, servers, stores} {
 		var group sync.WaitGroup
 		for _, node := range nodes {
 			group.Go(node.shutDown)
@@ -290,7 +312,7 @@ func (c *Cluster) Stop() {
 			p.failover.Close()
 		}
 	}
-	for _, siteLink := range c.siteLinks {
+	for _, siteLink := range slices.Concat(c.siteLinks, c.volumeLinks) {
 		if siteLink != nil {
 			siteLink.Close()
 		}

@@ -21,13 +21,13 @@ func TestListingsOfManyHandlesAreBounded(t *testing.T) {
 		const handleCount, childCount = 3 * maxListingCount, cachedNameCount / 10
 		reader := NewReader(Config{Runtime: platform.System{}})
 		var runningCount atomic.Int32
-		listChildren := func(context.Context) ([]vfs.Info, error) {
+		listChildren := func(context.Context) ([]listedEntry, error) {
 			assert.LessOrEqual(t, int(runningCount.Add(1)), maxListingCount)
 			defer runningCount.Add(-1)
 			time.Sleep(time.Second)
-			children := make([]vfs.Info, childCount)
+			children := make([]listedEntry, childCount)
 			for index := range children {
-				children[index].Name = fmt.Sprintf("%05d", index)
+				children[index].info.Name = fmt.Sprintf("%05d", index)
 			}
 			return children, nil
 		}

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -128,7 +129,7 @@ func (v *Volume) applyFileEvent(change replica.Event, isBulk bool) error {
 	v.config.Replica.PreloadAncestors(key.DirectoryID)
 	v.publishEvent(func(view *replica.View) Event {
 		event := v.describeOpenFiles(view, key)
-		event.Kind = EventMetadataChanged
+		event.Kind, event.SecurityDescriptor = EventMetadataChanged, before.GetMetadata().GetSecurityDescriptor()
 		name := after.GetName()
 		switch {
 		case !namespace.IsLive(after):
@@ -229,7 +230,7 @@ func (v *Volume) isFileOpen(key namespace.Key) (isOpen bool) {
 }
 
 func (v *Volume) applyDirectoryEvent(before, after *record.Directory) (err error) {
-	event := Event{Kind: EventMetadataChanged, IsDirectory: true}
+	event := Event{Kind: EventMetadataChanged, IsDirectory: true, SecurityDescriptor: cmp.Or(after, before).GetMetadata().GetSecurityDescriptor()}
 	switch {
 	case after == nil:
 		event.Kind, after = EventRemoved, before
@@ -253,6 +254,9 @@ func (v *Volume) applyDirectoryEvent(before, after *record.Directory) (err error
 			t.volume.config.Pins.RecordDirectoryMove(t.Transaction, before.ParentId, after.ParentId)
 			return t.addAlias(before)
 		})
+	}
+	if event.Kind == EventRenamed && err == nil {
+		err = v.keepRemovedAncestors(before.ParentId)
 	}
 	v.publishEvent(func(view *replica.View) Event {
 		event.Path, event.Node = getDirectoryPath(view, after), v.findDirectory(after.Id).getID()

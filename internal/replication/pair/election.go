@@ -103,6 +103,8 @@ type facts struct {
 	// recordAge is for how long successive reads have returned record since the peer was last heard.
 	recordAge    time.Duration
 	storeSilence time.Duration
+	// hasSeenRecordChange says that the record has been replaced since the peer was last heard.
+	hasSeenRecordChange bool
 
 	// isForced says that an administrator has ordered a takeover.
 	isForced bool
@@ -127,6 +129,8 @@ type facts struct {
 	hasSyncFailed bool
 	// isOutOfSpace says that the primary refuses clients until its disk has space.
 	isOutOfSpace bool
+	// hasLostClients says that the primary has answered clients, which now belong at its peer.
+	hasLostClients bool
 	// isStopping follows actionStop and actionAbort. hasResigned says that no further sync will succeed, so the
 	// end of the session must not make the standby stale.
 	isStopping, hasResigned bool
@@ -235,7 +239,8 @@ func decideAsPrimary(f facts) action {
 	own := f.self.Copy
 	isStandbyRequired := own.Standing == standingCurrent
 	hasLostStandby := isStandbyRequired && f.synchronousSessionNumber != own.SessionNumber
-	isHandoverDue := f.peer.GetRequestsHandover() && f.self.UnprotectedReason == "" || isStandbyRequired && !hasLostStandby && isStandbyPreferred(f)
+	// A gateway with several volumes hands them over together (describeService).
+	isHandoverDue := f.peer.GetRequestsHandover() && f.self.UnprotectedReason == "" || isStandbyPreferred(f) && f.self.Service.GetRank() == 0
 	isDiskFaulty := f.hasSyncFailed || f.diskStall >= diskStallTimeout
 	switch {
 	case f.hasResigned:
@@ -244,7 +249,7 @@ func decideAsPrimary(f facts) action {
 		return actionAbort
 	case (f.isOutOfSpace || f.diskStall >= diskStallTimeout) && f.canStandbyReplaceDisk():
 		return actionAbandon
-	case !f.isStopping && (f.self.IsLeaving || isHandoverDue):
+	case !f.isStopping && (f.self.IsLeaving || isHandoverDue || f.hasLostClients):
 		return actionStop
 	case hasLostStandby:
 		return decideWithoutStandby(f)
@@ -260,6 +265,8 @@ func decideAsPrimary(f facts) action {
 func isStandbyPreferred(f facts) bool {
 	self, peer := f.self, f.peer
 	switch {
+	case self.Copy.Standing != standingCurrent || f.synchronousSessionNumber != self.Copy.SessionNumber:
+		return false
 	case f.isShareClosed, f.getPeerRole() != RoleStandby || peer.IsLeaving || peer.Copy.Standing != standingCurrent || peer.Copy.IsIndexBehind:
 		return false
 	case self.Copy.IsIndexBehind: // An earlier release compares its index only with this one.

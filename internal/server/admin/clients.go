@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -11,15 +10,12 @@ import (
 	"sitefs/internal/server/admin/api"
 )
 
-const (
-	maxAuditRecordCount = 100_000
-	reportTimeout       = 5 * time.Second
-)
+const reportTimeout = 5 * time.Second
 
 // ListOpenFiles returns this site's SMB handles.
 func (s *Service) ListOpenFiles(context.Context, api.Empty) ([]api.OpenFile, error) {
 	files := []api.OpenFile{}
-	for _, open := range s.config.FileServer.GetServer().ListOpens() {
+	for _, open := range s.config.FileServer.GetVolume().ListOpens() {
 		path := open.Path
 		if open.Stream != "" {
 			path += ":" + open.Stream
@@ -36,7 +32,7 @@ func (s *Service) ListOpenFiles(context.Context, api.Empty) ([]api.OpenFile, err
 func (s *Service) CloseOpenFile(ctx context.Context, request api.IDRequest) (api.Result, error) {
 	files, _ := s.ListOpenFiles(ctx, api.Empty{})
 	for _, file := range files {
-		if id, _ := strconv.ParseUint(file.ID, 10, 64); file.ID == request.ID && s.config.FileServer.GetServer().CloseOpen(id) {
+		if id, _ := strconv.ParseUint(file.ID, 10, 64); file.ID == request.ID && s.config.FileServer.GetVolume().CloseOpen(id) {
 			return s.recordAction("force_close", file.Path, "Closed %s, which %s had open.", file.Path, file.User)
 		}
 	}
@@ -59,7 +55,7 @@ func (s *Service) SetTrace(_ context.Context, request api.SwitchRequest) (api.Re
 	if err != nil {
 		return api.Result{}, err
 	}
-	s.config.FileServer.GetServer().SetTracing(isEnabled)
+	s.config.FileServer.GetVolume().SetTracing(isEnabled)
 	return s.recordAction("set_trace", "", "The SMB trace is %s.", text)
 }
 
@@ -82,17 +78,4 @@ func (s *Service) reportStatus(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	_, _ = s.site.PublishStatus(ctx)
-}
-
-// SearchAuditLog returns the newest matching records of this site's audit log, oldest first.
-func (s *Service) SearchAuditLog(ctx context.Context, request api.AuditRequest) ([]api.AuditRecord, error) {
-	path, err := s.resolveStoredPath(cmp.Or(request.Path, "/"))
-	if err != nil {
-		return nil, err
-	}
-	limit, err := strconv.Atoi(cmp.Or(request.Limit, "100"))
-	if err != nil || limit < 1 || limit > maxAuditRecordCount {
-		return nil, api.Errorf(http.StatusBadRequest, "limit is %q, expected 1 to %d", request.Limit, maxAuditRecordCount)
-	}
-	return s.config.Audit.Search(ctx, path, request.User, limit)
 }

@@ -93,7 +93,14 @@ func (s *Service) listConflicts() ([]conflict, error) {
 }
 
 // selectConflicts is listConflicts without the reports that isSelected refuses. It calls that once for each report.
-func (s *Service) selectConflicts(isSelected func(*record.Report) bool) (conflicts []conflict, err error) {
+func (s *Service) selectConflicts(isSelected func(*record.Report) bool) ([]conflict, error) {
+	conflicts, _, err := s.collectConflicts(isSelected, false)
+	return conflicts, err
+}
+
+// collectConflicts is selectConflicts. With omitsStoredCopies it only counts the copies that have no pending change,
+// since describing one costs several reads of the index.
+func (s *Service) collectConflicts(isSelected func(*record.Report) bool, omitsStoredCopies bool) (conflicts []conflict, omittedCount int, err error) {
 	// Pending changes are read first, so that one that is stored meanwhile is in the index.
 	keys, reports, changeIDs := map[namespace.Key]bool{}, map[uint64]*record.Report{}, map[uint64]uint64{}
 	var pending []*record.Change
@@ -101,16 +108,20 @@ func (s *Service) selectConflicts(isSelected func(*record.Report) bool) (conflic
 		pending = view.ListPending(math.MaxInt)
 		return nil
 	})
+	isPending := map[namespace.Key]bool{}
 	for _, change := range pending {
-		if file := change.GetFile(); file.GetVersion().GetConflictOf() != "" {
-			keys[replica.GetKey(file)] = true
+		if file := change.GetFile(); file != nil {
+			key := replica.GetKey(file)
+			if isPending[key] = true; file.GetVersion().GetConflictOf() != "" {
+				keys[key] = true
+			}
 		} else if report := change.GetReport(); report != nil {
 			if changeIDs[report.Id] = change.Id; isSelected(report) {
 				reports[report.Id] = report
 			}
 		}
 	}
-	entries, entriesErr := s.site.Index.ListConflictCopies()
+	storedKeys, keysErr := s.site.Index.ListConflictKeys()
 	storedReports, _, reportsErr := s.site.Index.SelectReports(func(report *record.Report) bool {
 		if changeIDs[report.Id] != 0 {
 			return reports[report.Id] != nil
@@ -118,11 +129,15 @@ func (s *Service) selectConflicts(isSelected func(*record.Report) bool) (conflic
 		return isSelected(report)
 	})
 	cutOffSaves, cutOffErr := s.site.Volume.ListCutOffSaves()
-	if err := errors.Join(entriesErr, reportsErr, cutOffErr); err != nil {
-		return nil, err
+	if err := errors.Join(keysErr, reportsErr, cutOffErr); err != nil {
+		return nil, 0, err
 	}
-	for _, entry := range entries {
-		keys[namespace.GetEntryKey(entry)] = true
+	for _, key := range storedKeys {
+		if omitsStoredCopies && !isPending[key] {
+			omittedCount++
+		} else {
+			keys[key] = true
+		}
 	}
 	for _, report := range storedReports {
 		reports[report.Id] = report
@@ -130,7 +145,7 @@ func (s *Service) selectConflicts(isSelected func(*record.Report) bool) (conflic
 	for key := range keys {
 		item, err := s.describeCopy(key)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		if item.ID != "" {
 			conflicts = append(conflicts, item)
@@ -144,7 +159,7 @@ func (s *Service) selectConflicts(isSelected func(*record.Report) bool) (conflic
 	slices.SortFunc(conflicts, func(a, b conflict) int {
 		return cmp.Or(a.getRank()-b.getRank(), b.Time.Compare(a.Time), strings.Compare(a.ID, b.ID))
 	})
-	return conflicts, nil
+	return conflicts, omittedCount, nil
 }
 
 // describeCopy returns the zero value if key no longer shows a conflict copy.
@@ -199,7 +214,7 @@ func (s *Service) watchConflicts(ctx context.Context) error {
 		var omittedCount int
 		var dismissals []*record.Record
 		// Possibly overwritten versions can be very many. They would drown the other events, and describing one costs a path lookup.
-		conflicts, err := s.selectConflicts(func(report *record.Report) bool {
+		conflicts, omittedCopyCount, err := s.collectConflicts(func(report *record.Report) bool {
 			switch {
 			case report.Kind != record.Report_KIND_POSSIBLY_OVERWRITTEN && !report.IsNotice():
 				return true
@@ -209,7 +224,7 @@ func (s *Service) watchConflicts(ctx context.Context) error {
 				dismissals = append(dismissals, newDismissal(report.Id))
 			}
 			return false
-		})
+		}, s.config.WebhookURL == "")
 		if scanDuration = time.Since(scanTime); err != nil {
 			s.config.Logger.Error("cannot list conflicts", "error", err)
 			return
@@ -225,7 +240,7 @@ func (s *Service) watchConflicts(ctx context.Context) error {
 			}
 			isAnnounced[item.ID] = wasAnnounced[item.ID] || s.notifier.SendOnce(newConflictEvent(item.Conflict))
 		}
-		s.conflictCount.Store(int64(len(conflicts) + omittedCount))
+		s.conflictCount.Store(int64(len(conflicts) + omittedCount + omittedCopyCount))
 		s.damagedCount.Store(damagedCount)
 		s.damagedContentCount.Store(damagedContentCount)
 		if len(dismissals) > 0 {

@@ -10,10 +10,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -47,7 +45,7 @@ type List struct {
 // Open reads the copy on disk. A damaged copy counts as empty until Synchronize replaces it.
 func Open(disk platform.Disk, site string, logger *slog.Logger) (*List, error) {
 	var entries []Entry
-	encoded, err := readFile(disk)
+	encoded, err := platform.ReadFile(disk, fileName)
 	if err == nil {
 		entries, err = decodeEntries(encoded)
 	}
@@ -124,29 +122,7 @@ func (l *List) addEntries(added []Entry) ([]Entry, error) {
 	}
 	l.entries.Store(&merged)
 	isKnown := func(entry Entry) bool { return findEntry(previous, entry.getKey()).Time.Equal(entry.Time) }
-	return slices.DeleteFunc(slices.Clone(merged), isKnown), l.writeFile(encoded)
-}
-
-func readFile(disk platform.Disk) ([]byte, error) {
-	file, err := disk.Open(fileName)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
-}
-
-func (l *List) writeFile(encoded []byte) error {
-	const temporaryName = fileName + ".new"
-	file, err := l.disk.Create(temporaryName)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteAt(encoded, 0)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return errors.Join(l.disk.Rename(temporaryName, fileName), l.disk.SyncDirectory("."))
+	return slices.DeleteFunc(slices.Clone(merged), isKnown), platform.ReplaceFile(l.disk, fileName, encoded)
 }
 
 // Synchronize merges this copy with the bucket's, in both directions. It returns the entries that

@@ -14,8 +14,9 @@ import (
 // Estimates of what each object takes of Config.MaxStateBytes. TestStateEstimatesCoverTheHeap checks them.
 const (
 	sessionBytes        = 4 << 10
+	volumeSessionBytes  = 1 << 10
 	tokenMemberBytes    = 96
-	treeBytes           = 512
+	treeBytes           = 640
 	pipeBytes           = 2 << 10
 	waitingRequestBytes = 12 << 10
 	memberBytes         = 256
@@ -108,13 +109,13 @@ func (p *progressCounter) isStuck() bool {
 
 func (c *connection) readFull(buffer []byte) (int, error) { return io.ReadFull(c.reader, buffer) }
 
-// watchProgress calls closeUnresponsiveConnections until the server closes.
-func (s *Server) watchProgress() {
+// watchProgress calls closeUnresponsiveConnections until closed is closed.
+func (s *Server) watchProgress(closed <-chan struct{}) {
 	for {
 		select {
 		case <-time.After(progressInterval):
 			s.closeUnresponsiveConnections()
-		case <-s.closed:
+		case <-closed:
 			return
 		}
 	}

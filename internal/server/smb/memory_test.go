@@ -164,7 +164,8 @@ func TestUnresponsiveClientsLoseTheirPayloadBudget(t *testing.T) {
 			})
 			callSuccessfully(t, responsive, echo)
 
-			require.NoError(t, server.Close())
+			server.Close()
+			server.goroutines.Wait()
 			require.True(t, budget.TryAcquire(minPayloadBudget/2), "a buffer was not released")
 			require.Zero(t, server.payload.detachedBytes.Load())
 		})

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"sitefs/internal/server/smb/files"
 	"sitefs/internal/server/smb/wire"
 )
 
@@ -33,9 +32,6 @@ type Statistics struct {
 	UnknownRequests map[string]uint64
 }
 
-// OpenInfo describes an open file for an administrator.
-type OpenInfo = files.OpenInfo
-
 type counters struct {
 	requests                                         [wire.CommandCount]atomic.Uint64
 	receivedBytes, sentBytes                         atomic.Uint64
@@ -58,8 +54,9 @@ func (c *counters) countUnknown(key string) {
 	c.unknown[key]++
 }
 
-// GetStatistics returns the current gauges and counters.
-func (s *Server) GetStatistics() Statistics {
+// GetStatistics returns the gauges and counters of the whole server.
+func (v *Volume) GetStatistics() Statistics {
+	s := v.server
 	stateBytes, stateRefusals := s.stateQuota.GetUsage()
 	_, connectionRefusals := s.connectionQuota.GetUsage()
 	statistics := Statistics{
@@ -77,7 +74,15 @@ func (s *Server) GetStatistics() Statistics {
 	for command := range wire.CommandCount {
 		statistics.Requests[command.String()] = s.counters.requests[command].Load()
 	}
-	maps.Copy(statistics.UnknownRequests, s.files.GetUnknownCounts())
+	maps.Copy(statistics.UnknownRequests, v.files.GetUnknownCounts())
+	for _, other := range s.routes.Load().volumes {
+		if other == v {
+			continue
+		}
+		for key, count := range other.files.GetUnknownCounts() {
+			statistics.UnknownRequests[key] += count
+		}
+	}
 	s.counters.mu.Lock()
 	for key, count := range s.counters.unknown {
 		statistics.UnknownRequests[key] += count
@@ -88,12 +93,3 @@ func (s *Server) GetStatistics() Statistics {
 	statistics.ConnectionCount, statistics.SessionCount = len(s.connections), len(s.sessions)
 	return statistics
 }
-
-// ListOpens returns all open files, ordered by ID.
-func (s *Server) ListOpens() []OpenInfo { return s.files.ListOpens() }
-
-// CloseOpen closes the open with the given OpenInfo.ID by force, and reports whether it existed.
-func (s *Server) CloseOpen(id uint64) bool { return s.files.CloseOpen(id) }
-
-// SetTracing switches the request trace on or off.
-func (s *Server) SetTracing(isEnabled bool) { s.isTracing.Store(isEnabled) }

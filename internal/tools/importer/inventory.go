@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -90,10 +91,15 @@ type walker struct {
 	*Importer
 	adopter *adopter
 	stack   []*directory
+	// otherVolumes are prefixes whose objects are skipped.
+	otherVolumes []string
 }
 
 func (m *Importer) walkInventory(ctx context.Context, adopter *adopter) (err error) {
-	w := walker{m, adopter, []*directory{{}}}
+	w := walker{Importer: m, adopter: adopter, stack: []*directory{{}}}
+	if w.otherVolumes, err = m.listOtherVolumes(ctx); err != nil {
+		return err
+	}
 	if adopter != nil {
 		if w.stack[0].target, err = adopter.loadDirectory(namespace.RootID); err != nil {
 			return err
@@ -111,6 +117,9 @@ func (m *Importer) walkInventory(ctx context.Context, adopter *adopter) (err err
 
 func (w *walker) visitObject(ctx context.Context, object listedObject) error {
 	w.processedCount.Add(1)
+	if slices.ContainsFunc(w.otherVolumes, func(prefix string) bool { return strings.HasPrefix(object.Key, prefix) }) {
+		return nil
+	}
 	w.processedBytes.Add(object.Size)
 	components, file, hasFile := splitKey(object)
 	for depth := range components {

@@ -7,27 +7,27 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// RunWorkers calls process concurrently for the nodes that produce submits, and returns the first
+// RunWorkers calls process concurrently for the items that produce submits, and returns the first
 // error. The workers are long-lived: a new goroutine spends a fifth of a store request growing its stack.
-func RunWorkers(ctx context.Context, workerCount int, produce func(ctx context.Context, submit func(Node)) error, process func(context.Context, Node) error) error {
+func RunWorkers[T any](ctx context.Context, workerCount int, produce func(ctx context.Context, submit func(T)) error, process func(context.Context, T) error) error {
 	workers, workerContext := errgroup.WithContext(ctx)
-	nodes := make(chan Node, workerCount)
+	items := make(chan T, workerCount)
 	for range workerCount {
 		workers.Go(func() error {
-			for node := range nodes {
-				if err := process(workerContext, node); err != nil {
+			for item := range items {
+				if err := process(workerContext, item); err != nil {
 					return err
 				}
 			}
 			return nil
 		})
 	}
-	err := produce(workerContext, func(node Node) {
+	err := produce(workerContext, func(item T) {
 		select {
-		case nodes <- node:
+		case items <- item:
 		case <-workerContext.Done():
 		}
 	})
-	close(nodes)
+	close(items)
 	return cmp.Or(workers.Wait(), err, ctx.Err())
 }

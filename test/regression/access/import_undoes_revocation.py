@@ -3,7 +3,7 @@
 
 --control: nothing is deleted, so the client propagates the revocation.
 """
-from cluster import *
+from minio_harness import *
 
 
 def run_test(cluster):

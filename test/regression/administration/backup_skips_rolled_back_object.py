@@ -3,7 +3,7 @@
 
 --control: the versions have different mtime metadata.
 """
-from cluster import *
+from minio_harness import *
 
 
 def run_test(cluster):

@@ -3,7 +3,7 @@
 
 --control: the key has no such suffix.
 """
-from cluster import *
+from minio_harness import *
 
 
 def run_test(cluster):

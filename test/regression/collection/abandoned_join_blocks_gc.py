@@ -6,7 +6,7 @@
 import threading
 import time
 
-from cluster import (
+from minio_harness import (
     BIN_DIRECTORY,
     IS_CONTROL,
     Site,

@@ -3,7 +3,7 @@
 
 --control: store.prefix is an unused prefix.
 """
-from cluster import (
+from minio_harness import (
     BIN_DIRECTORY,
     IS_CONTROL,
     Site,

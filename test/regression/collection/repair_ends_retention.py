@@ -4,7 +4,7 @@ and not after --handoff-retention.
 
 --control leaves out the damage.
 """
-from cluster import *
+from minio_harness import *
 
 
 def run_test(cluster):

@@ -3,7 +3,7 @@
 
 --control: the documents have the extension .dwg.
 """
-from testlib import *
+from race_harness import *
 
 
 def run_test(cluster):

@@ -4,7 +4,7 @@
 --control leaves the mirror whole.
 """
 import pathlib
-from pairlib import *
+from pair_harness import *
 
 
 def run_test(cluster):

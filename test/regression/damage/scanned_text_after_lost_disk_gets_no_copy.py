@@ -28,7 +28,7 @@ def run(cluster):
     def has_reconnected():
         try:
             alice.reconnect()
-            return alice.has_path(PATH)
+            return alice.exists(PATH)
         except Exception:
             return False
 

@@ -4,7 +4,7 @@
 The power loss is a kill and a return of the mirror to its earlier bytes. --control leaves the mirror whole.
 """
 import pathlib
-from pairlib import *
+from pair_harness import *
 
 
 def run_test(cluster):

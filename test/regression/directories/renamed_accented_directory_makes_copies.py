@@ -3,7 +3,7 @@
 
 --control: the directory's name is ASCII.
 """
-from testlib import *
+from race_harness import *
 
 
 def run_test(cluster):

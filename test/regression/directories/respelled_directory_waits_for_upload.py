@@ -4,7 +4,7 @@ stored until the deleted file is (C44).
 
 --control keeps the spelling.
 """
-from testlib import *
+from race_harness import *
 
 
 def run_test(cluster):

@@ -3,7 +3,7 @@
 
 --control: the foreign object has other bytes.
 """
-from cluster import (
+from minio_harness import (
     IS_CONTROL,
     check,
     check_equal,

@@ -1,7 +1,11 @@
 """What every scenario uses: checks, labelled content and the exit status."""
-import random, time, traceback
+import os, random, socket, sys, time, traceback
 from impacket.nt_errors import ERROR_MESSAGES
 
+os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
+BIN_DIRECTORY = os.path.abspath(os.environ.get("SITEFS_BIN", "bin"))
+IS_CONTROL = "--control" in sys.argv
+SCRIPT_START_TIME = time.monotonic()
 failures = []
 
 
@@ -13,8 +17,10 @@ class SMBError(Exception):
 
 def make_content(label, size=4096):
     """Returns size incompressible bytes whose first line is label."""
-    header = label.encode() + b"\n"
-    return header + random.Random(label).randbytes(size - len(header))
+    header, generator, max_part_bytes = label.encode() + b"\n", random.Random(label), 16 << 20
+    remaining = size - len(header)
+    require(remaining >= 0, f"size {size} has room for the label {label!r}")
+    return b"".join([header] + [generator.randbytes(min(max_part_bytes, remaining - offset)) for offset in range(0, remaining, max_part_bytes)])
 
 
 def get_label(content):
@@ -29,8 +35,12 @@ def to_filetime(unix_seconds):
     return (unix_seconds + 11644473600) * 10**7
 
 
+def log(*values):
+    print(f"[{time.monotonic() - SCRIPT_START_TIME:6.1f}]", *values, flush=True)
+
+
 def check(condition, description, actual=None):
-    print(("ok:   " if condition else "FAIL: ") + description + ("" if actual is None else f"; got {actual}"), flush=True)
+    log(("ok:   " if condition else "FAIL: ") + description + ("" if actual is None else f"; got {actual}"))
     if not condition:
         failures.append(description)
     return condition
@@ -57,6 +67,12 @@ def wait_until(predicate, timeout=30, interval=0.1):
         if time.monotonic() > deadline:
             return False
         time.sleep(interval)
+
+
+def is_port_open(port):
+    with socket.socket() as probe:
+        probe.settimeout(1)
+        return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
 def compute_exit_status(scenario, create_cluster):

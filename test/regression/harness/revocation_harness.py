@@ -1,5 +1,5 @@
 """Steps of the scripts in which alice revokes the access of bob to fees.docx."""
-from accesslib import *
+from access_harness import *
 
 WITHOUT_BOB = allow_users("alice", "carol")
 

@@ -1,8 +1,6 @@
 """A cluster that `sitefs-testbed up` runs."""
 import json, os, shutil, signal, subprocess, tempfile
-from checks import wait_until
-
-BIN_DIRECTORY = os.path.abspath(os.environ.get("SITEFS_BIN", "bin"))
+from checks import BIN_DIRECTORY, wait_until
 
 
 class Testbed:

@@ -5,7 +5,7 @@
 """
 import datetime
 
-from cluster import (
+from minio_harness import (
     IS_CONTROL,
     SMBError,
     check,

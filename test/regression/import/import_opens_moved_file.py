@@ -3,7 +3,7 @@
 
 --control: the files are restricted where they are.
 """
-from cluster import *
+from minio_harness import *
 
 NAMES = ["inherited.xlsx", "reused.xlsx"]
 

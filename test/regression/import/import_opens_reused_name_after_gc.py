@@ -5,7 +5,7 @@
 """
 import time
 
-from cluster import (
+from minio_harness import (
     IS_CONTROL,
     check_equal,
     make_content,

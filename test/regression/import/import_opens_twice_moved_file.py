@@ -3,7 +3,7 @@
 
 --control: the intermediate name is not reused.
 """
-from cluster import *
+from minio_harness import *
 
 
 def run_test(cluster):

@@ -7,7 +7,7 @@ import signal
 import threading
 import time
 
-from cluster import (
+from minio_harness import (
     IS_CONTROL,
     call_once,
     check_equal,

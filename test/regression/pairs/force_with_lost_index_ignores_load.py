@@ -5,7 +5,7 @@ With --control the edit is saved after the takeover.
 """
 import shutil
 
-from pairlib import *
+from pair_harness import *
 
 
 def run_test(cluster):

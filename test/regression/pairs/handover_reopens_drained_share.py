@@ -3,7 +3,7 @@
 
 --control leaves the primary's uplink up.
 """
-from pairlib import *
+from pair_harness import *
 
 
 def run_test(cluster):

@@ -3,7 +3,7 @@
 
 --control stops the primary in order instead of pausing it.
 """
-from pairlib import *
+from pair_harness import *
 
 
 def run_test(cluster):

@@ -3,7 +3,7 @@
 
 --control leaves the outage out.
 """
-from pairlib import *
+from pair_harness import *
 
 
 def run_test(cluster):

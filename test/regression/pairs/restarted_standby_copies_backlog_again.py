@@ -3,7 +3,7 @@
 
 --control leaves the restart out.
 """
-from pairlib import *
+from pair_harness import *
 
 FILE_COUNT, FILE_SIZE = 16, 2 << 20
 

@@ -3,7 +3,7 @@
 
 --control leaves the outage out, so the primary records in the bucket that it is alone.
 """
-from pairlib import *
+from pair_harness import *
 
 
 def run_test(cluster):

@@ -3,7 +3,7 @@
 
 --control replaces the split by a handover.
 """
-from pairlib import *
+from pair_harness import *
 
 
 def run_test(cluster):

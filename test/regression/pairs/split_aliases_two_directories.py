@@ -4,7 +4,7 @@
 The office then shows the other directory's files under the new name, and saves its own files there.
 --control renames the directory before the split.
 """
-from pairlib import *
+from pair_harness import *
 
 
 def run_test(cluster):

@@ -3,7 +3,7 @@
 
 --control stops the primary in order instead of killing it.
 """
-from pairlib import *
+from pair_harness import *
 
 
 def try_append(client, path):

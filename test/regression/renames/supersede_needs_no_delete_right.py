@@ -3,7 +3,7 @@
 
 --control also withholds the right to write.
 """
-from accesslib import *
+from access_harness import *
 
 SUPERSEDE = 0
 

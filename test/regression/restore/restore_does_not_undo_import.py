@@ -6,7 +6,7 @@
 import datetime
 import time
 
-from cluster import (
+from minio_harness import (
     IS_CONTROL,
     check_equal,
     make_content,

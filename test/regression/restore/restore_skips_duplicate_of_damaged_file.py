@@ -3,7 +3,7 @@
 
 --control: the damaged file has other bytes.
 """
-from cluster import *
+from minio_harness import *
 
 
 def run_test(cluster):

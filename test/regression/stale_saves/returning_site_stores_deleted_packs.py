@@ -6,7 +6,7 @@ A proxy makes the packs look one year old to `gc`.
 """
 import time
 
-from cluster import (
+from minio_harness import (
     BIN_DIRECTORY,
     IS_CONTROL,
     READ_WRITE,

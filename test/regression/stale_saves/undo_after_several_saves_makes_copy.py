@@ -3,7 +3,7 @@
 
 The device has read the file twice before the first save, as for a preview. --control: it has read the file once.
 """
-from pairlib import *
+from pair_harness import *
 
 PATH = "rooms.txt"
 

@@ -3,7 +3,7 @@
 
 --control: the cut-off office's new file has another name.
 """
-from pairlib import *
+from pair_harness import *
 
 
 def run_test(cluster):
