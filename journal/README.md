@@ -18,7 +18,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Bases after a lost disk](lost-bases.md)
 - [Deletes that a remote save makes void](void-deletes.md), replaced by [one three-way merge](three-way-merge.md)
 - [Revocations, file IDs and stored prefixes](file-identity.md)
-- [Revocations by lineage](access-lineage.md), and [access-based enumeration](access-based-enumeration.md)
+- [Revocations by lineage](access-lineage.md)
 - [Stream writes that no live file takes](orphaned-streams.md)
 - [The order of one client's changes in a directory](directory-order.md)
 - [The local view and the uploader](local-view-and-uploader.md)
@@ -37,13 +37,10 @@ Entries describe the code as it was when they were written. [The manual](../READ
 ## Storage
 
 - [Pairs: replication and election](pairs.md)
-- [Several volumes in one gateway](volumes.md)
-- [Pairs with several volumes](pairs-with-several-volumes.md)
 - [The journal's format](journal-format.md)
 - [How saves and cached content are laid out on disk](content-layout.md)
 - [Index encoding](index-encoding.md)
-- [Index snapshots](snapshots.md), and [named snapshots](named-snapshots.md)
-- [One audit trail](audit-trail.md)
+- [Snapshots](snapshots.md)
 - [Garbage collection](garbage-collection.md)
 - [History and restore](history-and-restore.md)
 - [Retention that does not guess](retention.md)
@@ -87,10 +84,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Directory times](directory-times.md)
 - [Gateway-wide limits on clients](smb-memory.md)
 - [Blocking a user](blocking-users.md)
-- [Settings for the whole firm](firm-settings.md)
-- [Detecting and undoing ransomware](ransomware.md)
 - [How an SMB connection executes requests](smb-request-execution.md)
-- [One SMB server and one admin listener for several volumes](smb-volumes.md)
 - [SMB signing](smb-signing.md)
 - [Speed in the office](in-office-speed.md)
 - [One sync for each acknowledged step](one-sync.md)
@@ -117,7 +111,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [A reader beside a writable handle of its cache](readers-beside-writers.md)
 - [Tracing the failed seeds of the SMB clients](failed-smb-seeds.md)
 - [Simulation speed](simulation-speed.md)
-- [The independent audit](audit.md), and [an independent check of volumes, pairs and open files](independent-check.md)
+- [The independent audit](audit.md)
 - [The desktop matrix](desktop-matrix.md)
 - [The testbed's instruments](testbed.md)
 - [Packet links](packet-links.md)
@@ -131,5 +125,4 @@ Entries describe the code as it was when they were written. [The manual](../READ
 - [Earlier results](earlier-results.md)
 - [The firm at full file sizes](full-sizes.md)
 - [Sixty offices, and the firm at once](sixty-offices.md)
-- [Leaving an overloaded relay](overloaded-relays.md)
 - [A large tree, and 100 sites](scale-tree-and-global.md)

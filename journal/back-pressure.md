@@ -46,13 +46,6 @@ The first six shared a machine with a load average of 80 or more where it was re
 | A draft of [7f2254ee](backlog-groups.md), beside CI, tests and a profiler, at a load average of 65 to 154 | 8 | 5966180568803151924 | 58,123 | 8.6 s | 148 | 1,038 | 45 starved editors |
 | 82c98c68, with [cheaper listings](#listings-of-conflict-copies), at a load average of 40 to 69 | 8 | 2732075031469247257 | 48,032 | 2.3 s | 0 | 0 | 2 needless copies |
 | 82c98c68, beside tests and a linter, at a load average of 50 to 120 | 8 | 2675447806892114115 | 52,081 | 4.4 s | 10, not traced | 0 | 1 duplicate. In 1 probe of a shared temporary name, a rename did not find its file. Neither is traced |
-| df049876, beside builds and benchmarks on its cores, at a load average of up to 144 | 8 | 4487850885752905209 | 66,078 | 19.6 s | 109 | 2,774 | 961 starved editors, 5 needless copies |
-| A draft of the [limit on listing pages](#a-limit-on-listing-pages) | 8 | 5584029224829524884 | | | | | Stopped after a minute, because it overlapped the run before |
-| The same, beside builds and tests on its cores, at 73 to 131 | 8 | 10464587928683612560 | | | | | Stopped after 542 faults, with backlogs of 2 minutes at most sites |
-| The same, on cores of its own, at 45 to 111 | 8 | 14087748104264198275 | 55,776 | 4.1 s | 3, all [as documented](#stale-reads-in-an-outage-a-change-to-the-check) | 4, while the checker itself stalled for over a second | 1 needless copy, 1 duplicate |
-| b29b74ad, whose limit never started, with CI in its last minutes, at 33 to 163 | 8 | 4901945179479357460 | 51,919 | 15.4 s | 6, all as documented | 2,152 | 3 needless copies |
-| ccf7d9ec with pairs, only 6 sites and 400 faults, beside CI, at 146 to 196 | 8 | 17884330440792408448 | 12,925 | 3.2 s | 0 | 0 | 1 rename of a shared temporary name, [now fixed](bugs/other-6.md) |
-| 66643142 with pairs, 14 sites, beside tests, at 25 to 48 | 22 | 5548099382743748274 | 46,920 | Not measured | 5 as documented, and 1 that was 32 s past its due time, not traced | 0 | 3 needless copies, not traced. No starved editor |
 
 The third to sixth logged the caller of each conflict copy. The changes of the third row were not run one at a time, so only the profiles tell them apart.
 
@@ -75,48 +68,10 @@ Most requests waited for their directory's lock: a save waits for the running pa
 Nearly half of a listing was a second lookup of each conflict copy, only to find that it is no copy of a temporary file. Its name now decides that. No test fails without this change:
 a count of allocations did not tell the two apart, and was dropped. The next run had no slow read, but far less other work on its cores, so it does not measure the gain.
 
-Not built: shorter pages, which would let a listing of a small directory miss a renamed file.
+Not built: shorter pages, which would let a listing of a small directory miss a renamed file, and a limit on the listings that hold one directory's lock at once.
 
 The two needless copies of that next run are not traced. Each holds a save in the delete style, made within 3 s of its gateway's restart, and loaded by the next editor at another office.
 That office's gateway had restarted 14 s before its save in one case, and was killed 2 s after it in the other.
-
-## A limit on listing pages
-
-A save takes its directory's lock about six times, and between those the lock admits every waiting page. Dumps had over 30 of them, of 1,024 entries each, so a save took seconds. That is what starved the editors of [check-5](bugs/check-5.md).
-Now a directory that is large and has just changed admits a quarter as many pages as there are processors, and at least two. A page that waits releases its connection, and counts as 1 MiB of its pipeline instead of 8.
-
-| `BenchmarkSaveBesideListings`, `GOMAXPROCS=8` | A save, without and with the limit | Pages a second |
-|---|---|---|
-| One core, three runs each | 18 to 22 ms; 2.9 to 3.0 ms | 930 to 980; 560 to 630 |
-| Eight cores, one run each | 21 ms; 4.6 ms | 3,200; 590 |
-
-So listings of a busy directory pay for it. The condition that it has just changed keeps that cost from the others. Its first version compared a FILETIME with Unix nanoseconds, and its test made the same mistake.
-The run of b29b74ad so had no limit, and shows its gain: one gateway fell behind in an outage of 80 s, and reads in all of its directories took up to 97 s.
-
-The other changes came from `perf` on all 8 cores. The profile is flat, and the testbed itself takes 30%. Shares vary with the phase of a run, so these are rough.
-
-| Part | Share of the 8 cores | Change | After |
-|---|---|---|---|
-| Listings, late in a run | 10% | A stored name without local changes skips four lookups. The caches of decoded rows, which three busy directories overflowed, are twice as large | 6%, before the larger caches |
-| Describing every conflict copy, only to count them | 1.3 to 2.9% | Only a webhook needs that | Not measured |
-| Growing the stacks of S3 requests | 2.6% for all stacks | They grow once, to 64 KiB. 32 KiB gained nothing | 1.2% |
-| Importing load records | 1.1% | One transaction for each directory of a batch | The same, but far fewer stops of readers |
-
-Not removed: the S3 SDK (5%), applying the feed (5%), and reading the journal at each start (1.6%). The processor time of an office save was not measured again.
-
-## Stale reads in an outage: a change to the check
-
-The five stale reads that were traced, from two runs, were alike. A site outside the project had read the file minutes before, and read it again while it was cut off. It got the last version that it had whole.
-The check demanded every version that was due before the outage, as if a site fetched all versions of a file that it has once read. Since [subscriptions](subscriptions.md) it fetches three, and P5 allows a stale read in an outage.
-
-| Option | Verdict |
-|---|---|
-| Fail such a read | It breaks P5, which the check tests too |
-| Fetch the head of an unsubscribed file every 25 s | It brings back the traffic that subscriptions removed |
-| Excuse every stale read in an outage | A gateway that fetches nothing would pass |
-| Demand the three versions after the site's last use | Chosen. **The check is weaker by this much:** it accepts the third version or a later one, during a partition of that site or an outage of the store |
-
-Among colliding saves the history does not show which became versions, so each that can lie between the two counts. The result has the number of such reads: 3 and 6 in the two runs that were checked again, where no stale read remained.
 
 ## A busy directory after an outage
 

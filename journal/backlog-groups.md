@@ -66,30 +66,10 @@ It so needed a third commit, for which the whole group stayed deferred. A put th
 
 Only these counts show the gain. Two scripts with one client took the same time with and without the change, and were not kept.
 
-## A cheaper commit without a sequencer
-
-The test still took up to 28 s, and 38 or 39 s with two of eight other seeds. Those figures are of saves from after the outage, which wait for three things in series:
-the running group of their name (two commits), their client's earlier puts (a commit for each link that no chain can take), and their own group (two commits). So the commit itself had to become cheaper.
-
-Each of its two passes through the feed had three waits for a request in flight: the inbox put, the sweep and the poll. A poll also began with one batch, and needed more round trips to reach an end that moved on meanwhile.
-A site whose fastest requests take 200 ms now overlaps its inbox puts and its polls, at no more than the rate of a near site, and a poll reads at once as many batches as the last one found.
-
-| *Model*, one seed | Before | Overlapping requests | And several batches at once |
-|---|---|---|---|
-| A site at 500 ms beside a near sweeper, p90 of outcomes | 3.56 s | 3.07 s | 2.69 s |
-| Three sites and a 300 ms store, p99 | 4.7 s | 3.6 s | 3.6 s |
-| This test, files without conflicts, eight seeds | 19 to 39 s, median 24 | 17 to 32 s, median 20 | |
-| Its own seed | Up to 28 s in 75 runs | | 17 to 21 s in 24 runs |
-
-`TestDistantSiteOverlapsItsPollsAndInboxPuts` fails without the overlap, and with only that.
-
-| Option | Verdict |
-|---|---|
-| Use the mean latency as the condition | Not built. It also rises when the store or the processors are overloaded, and more requests would then harm |
-| Overlap large inbox puts too | Not built. Each repeats the submissions in flight, which a slow uplink cannot afford |
-| Make the put once its intent is in the inbox, and not yet in the feed | Not built. Nobody lists the inbox of an idle feed, so a crash could hide a stored change |
-| Publish the next intent with an outcome | Not built. An intent that no put follows is fenced, and delays the outcomes that wait for it |
-
 ## What remains
 
-A put holds at most 3 MiB of small saves, so a backlog of larger ones still needs several. Other seeds can still pass 30 s, and so can the contested files, which took 22 to 30 s with the test's own.
+A put holds at most 3 MiB of small saves, so a backlog of larger ones still needs several.
+
+The backlog of the files without conflicts is usually stored after 19 to 22 s. Most higher figures are of saves from after the outage, which wait for three things in series:
+the running group of their name (two commits), their client's earlier puts (a commit for each link that no chain can take), and their own group (two commits). A change that meets eight commits passes 30 s.
+So the test can still fail without any change of the code. A wide margin needs a cheaper commit without a sequencer, which takes about seven round trips here.

@@ -39,7 +39,7 @@ without a gap, goes on at the end of that run, has never locked, and the overlay
 The price: without locks or flushes, a device that writes record 0, reads a colleague's update of it and then writes record 1 gets a conflict copy if the colleague has written that too.
 
 These still mix: a save that is flushed before the read, or between the read and its next write; one that is not sequential; and one that reads all of a longer save between its
-emptying and its first write, which keeps that save's tail and [is reported](bugs/saves5-9.md). The last has the requests of the `turns` case above.
+emptying and its first write, which keeps that save's tail and is not reported. The last has the requests of the `turns` case above.
 A further case is a save that has written something when a colleague builds on it and the gateway restarts.
 
 ## The rename after a power loss

@@ -58,9 +58,7 @@ The push probably arrives after the outcome there; that was not established. An 
 ## Server-side copies
 
 The same check replaces the download, 64 MiB ahead, because clients copy 1 MiB at a time. If it fails, the source is read as before, which fails for damage.
-The new file is as cached as its source, since chunks and manifests are found by hash. A changelog line said that every such copy is unreadable in an outage until it is read, which was taken for a broken promise.
-It was the line that was wrong: a case in `fallback.txt` and `outages/copy_of_cached_file_is_readable_in_outage.py`, with copies of 1 kB to 12 MiB and a kill, passed with no change to the code.
-A copy onto an existing or temporary name still downloads, since [an outage must not make a saved file unreadable](bugs/clients2-9.md).
+The new file is uncached, like its source. A copy onto an existing or temporary name still downloads, since [an outage must not make a saved file unreadable](bugs/clients2-9.md).
 A copy to an ordinary new name that is then renamed over a cached file is no longer covered by that, as a rename of any uncached file is not.
 
 ## A small `.bak` is still stored twice

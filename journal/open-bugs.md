@@ -32,9 +32,9 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 | K39 | 2 | Many whole reads of one file of over 100 MB slow a gateway's saves. | Not attempted. It needs 2.3 GiB/s of reads and saturated processors |
 | [K45](bugs/K45.md) | 2 | The stand-in store can lose an object with two disks. | It is a limit of the testbed, which no deployment uses |
 | [simulation-1 and simulation-3](bugs/simulation-1.md) | 2 | A Mac's reader gets a mix after a save in its own office, or a conflict copy holds only the start of a save. | Only simulated clients have shown them |
-| [seeds-35001321](bugs/seeds-35001321.md) | 2 | An unflushed save that a colleague's computer has read and overwritten is in no version after its close. | Only one seed of the simulated clients has shown it |
+| [seeds-7700162](bugs/seeds-7700162.md) | 2 | A save deletes the user's own file, with no copy, if a colleague swaps it onto the name of the file that was moved aside. Partly fixed. | The cases that remain have no scenario in the suite |
 | [core5-9](bugs/core5-9.md) | 2 | After a primary was killed, another office briefly showed a save's backup file before the earlier save of the document. | It was seen once, and reproduced only with a new client GUID |
-| [other-6](bugs/other-6.md) | 2 | In the 1,000-fault check, a few reads find a file missing, and a few saves get a needless or duplicate copy. | The last three runs had no missing file, four needless copies (see [check-7](bugs/check-7.md)) and one duplicate |
+| [other-6](bugs/other-6.md) | 2 | In the 1,000-fault check, a few reads find a file missing, and a few saves get a needless or duplicate copy. | The last three runs had no missing file, three needless copies (see [check-7](bugs/check-7.md)) and one duplicate, which were not traced |
 | [order-3](store-throttling.md#a-race-in-a-group-order-2) | 3 | With 2 s for each store request, a client whose saves keep backups has them appear up to 45 s after their acknowledgement. | It was measured on a virtual clock, like `TestOrderedSavesStayFreshOnASlowStore` with the style `autocad` at 0.25 saves/s |
 | [check-8](bugs/check-8.md) | 3 | Under overload, a temporary file got two copies, one with the wrong site's name. | It was seen once. The copies of the rolling upgrade had a cause that is fixed |
 | [desktop-1](bugs/desktop-1.md) | 3 | An editor who moves to another office gets a needless report. | Only the full desktop matrix shows it, and not in every run |
@@ -44,9 +44,11 @@ A row without a file had no fix tried, so the row is its whole record. A regress
 | [K32](bugs/K32.md) | 3 | Hanging reads of intents delay changes once, by 10 s for each 64. Partly fixed. | The delay was calculated and never seen |
 | [prefetch-1](browsing.md#headers-and-scans) | 3 | A crawler subscribes its office to the files that it reads before it counts as scanning. | It is a threshold, which a scenario crosses |
 | [notices-1](bugs/notices-1.md) | 3 | A file that one user saved twice gets an unproven save unless its content proves the second. | A scenario expects that notice |
-| [unpack-1](unpacked-content.md#keeping-the-verdict-of-a-real-collision) | 2 | A stale save that equals a possible turn gets only an unproven save. | `TestStaleSheetIsRarelyTakenForATurn` bounds it: 13 of 100,000 generated stale saves |
-| [turns-2](unpacked-content.md#keeping-the-verdict-of-a-real-collision) | 3 | Taking turns made copies in 23 of 480 handoffs of Blender, Writer and Calc. | It needs the real applications |
+| [turns-2](unpacked-content.md#results) | 3 | Taking turns made copies in 120 of 800 handoffs of formats that unpack. | It needs the real applications |
+| [enterprise-1](sixty-offices.md#enterprise-at-full-sizes) | 3 | Saves take over 30 s through an overloaded relay while others are idle. | It was seen on 28 machines, in three runs of three with four relays. No fix was tried |
 | [scale-1](bugs/scale-1.md) | 3 | After the rename of a tree under load, a site has one unexpected file. | It was seen once, and 40 reruns did not repeat it |
+| portal-1 | 2 | The page for staff shows a moved directory's hidden path after a save from a cut-off office. | Found by reading, and not reproduced. See [the page for staff](page-for-staff.md#an-independent-test) |
+| portal-3 | 3 | Conflicts of a renamed project beneath an unlistable directory are not in the user's list. | It follows from the fix for hidden names |
 
 ## Remainders without a test
 
@@ -60,8 +62,8 @@ operator2-7 takes 9 minutes to show. K47's two gateways with one name break no c
 
 Models saw these in their fuzzers and recorded histories, and had no time to reduce them to a script or to rule out their harness.
 
-- One of the 10,000 seeds from 7700162 failed with `--pairs` at e803a802. Its number and output were not kept. A partial repeat failed at [7701539](bugs/seeds-7701539.md), by a fault of the check; it may have been that one.
-- In one slow run, four creates of a temporary name got `NAME_COLLISION`.
+- One of the 10,000 seeds from 7700162 failed with `--pairs` at e803a802. Its number and output were not kept. A partial repeat failed at 7701539, with and without the fix of seeds-7700162: a needless copy in turn-taking, which is not traced.
+- In one slow run, four creates of a temporary name got `NAME_COLLISION`. In one 1,000-fault check, the rename of a shared temporary name did not find its file.
 - An office received six unopened versions of a 700 kB file instead of three, in one run.
 - Four replayed reads got `END_OF_FILE` where Samba succeeded. [K50](bugs/K50.md) has a harmless cause that fits, but it was not checked against the captures.
 - In an outage, a listed size went back to that of the cached version, twice. See [clients1-12](bugs/clients1-12.md).
@@ -80,8 +82,6 @@ Models saw these in their fuzzers and recorded histories, and had no time to red
 - The fix of tools3-3 added a needless copy of unedited content in 8 of 80 races. A stale patch that writes the colleague's bytes again and adds to them got no copy.
 - Nine failed seeds of `simulate --smb` at 5586ea88 were not traced. [Later ones](failed-smb-seeds.md) were.
 - A fuzzer of imports and ACLs flagged one possible leak.
-- In one of 225 random cases, `restore --user` left the user's content in a file that a colleague had renamed, and did not list it. No colleague's content was lost.
-- A volume that fails in a running gateway leaves a journal segment of 16 MiB at each new start. The limit of ten such starts has no test.
 
 ## Weaknesses of the checks
 

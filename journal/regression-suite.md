@@ -7,21 +7,12 @@ A code such as B5 or C8 in a docstring is the testers' number for a promise of t
 | Question | Decision | Reason |
 |---|---|---|
 | Rewrite them in Go? | No. Most fixes also have a Go test | The scripts are independent of the fixes' authors, and use other SMB clients |
-| One harness? | [One SMB client](#one-client), and one `Testbed` under five thin `Cluster` classes. Three harnesses start their own processes, to put a proxy or MinIO in between | Merging at the import would have changed every script along with the fixes that it judges |
+| One harness? | Identical copies were merged. The different harnesses remain | Merging those would have changed every script along with the fixes that it judges |
 | Ports and leftover processes | A network and a process namespace for each script | Some harnesses pick a port by closing a socket, which races between scripts |
 | An uncaught exception exits with 1, like a bug | A hook makes it 2 | A broken script would pass as an expected failure |
 | An open bug's script passes | The run fails | Otherwise the list of known issues would go stale |
 
 On 3c69b17, 213 of the 214 imported scripts failed as expected, in 13 minutes with ten at a time. That of bucket-15 passed once, and was made stricter.
-
-## One client
-
-The harnesses had eight SMB clients, with the same encodings copied between them. They now extend `smb_client.Client`, and keep only what a script can depend on:
-the transport, the request size, whether a read ends with a request at the end of the file, and the source address. Those decide which load records a gateway makes,
-so making them equal could have let a script pass without reaching its bug.
-
-The check was to send 19 operations through the old and the new class of each harness to one gateway, and to compare the 1,000 request bodies, with handles and trailing
-padding normalized. Seven were equal. The eighth differs in the `Padding` hint of READ. One script still called a removed method, and ended with a harness error as it should.
 
 ## What the testers of fixes found
 

@@ -49,7 +49,7 @@ The target of 800 ms is missed in every run.
 
 - **Wrong guesses.** After run 1, the gateways' disks; after run 2, the largest office's reads, since its machine was 85% busy and two thirds of its gateway's profile served SMB. Removing each made nothing better.
 - **The cause was the relays.** A site uses one relay, chosen by hash. In run 3 one relay's machine was the cluster's busiest, and had used 2.7 times the processor time of the least busy relay. A bridge there held 2.2 GB of queued packets,
-  which a real network would have dropped, so the testbed may have worsened the overload. No site moved to an idle relay, because a slow relay is not a failed one (enterprise-1). [Now it does](overloaded-relays.md).
+  which a real network would have dropped, so the testbed may have worsened the overload. No site moved to an idle relay, because a slow relay is not a failed one (enterprise-1). No fix was tried.
 - **Run 4 against run 5** is noise of the hosts, as far as can be told: 31% of the store's processor time was withheld in run 4, and its slow saves were small and from every site.
 - **The needless copy** held a 2.1 MiB version that the largest office could read only after 11 s, and replaced 1 s later. That fits [K30](bugs/K30.md), but the load records were not kept, so it is not traced.
 - **The job site,** in run 3, exchanged 8 saves/s with two offices: small saves had a p99 of 900 ms (491 samples, a third of them between the two offices) and a maximum of 6.5 s.

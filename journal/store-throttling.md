@@ -89,16 +89,6 @@ A relay cannot tell a prefetch from a read, so it queues neither and gives both 
 | End the fetch after 4 s, as 9e351ba did | Not built. A reader that joins an old prefetch would fail at once, and time in the queue would not count |
 | Exempt readers from the budget | Not built. Many readers would multiply the requests again |
 
-## Later runs
-
-One run each at ccf7d9ec, on cores that CI also used.
-
-| Case | Result |
-|---|---|
-| 2 s for each request | No read failed, and the slowest of 468 saves appeared after 27 s |
-| 80% of requests get a 503 | 1.3 times the requests, and no failed read. Saves appeared within about 5 s of its end, so 43 of 512 took over 30 s |
-| One busy directory, no sequencer, a 300 ms store | No stale read among 9,621. The oldest pending change reached 34 s |
-
 ## Ordered puts on a slow store
 
 Below 16 names, [a client's puts are in series](directory-order.md#fences). Fifteen of 2 s each and their two appends take 34 s, so no scheduling could meet 30.

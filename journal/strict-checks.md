@@ -145,7 +145,7 @@ A model that wrote none of these changes read the changes to existing tests, scr
 
 | Change | Repair |
 |---|---|
-| `TestDocumentWithTemporaryNameIsNotRedirected` waits 5 minutes, and the scripts of saves1-3 and saves3-9 accept exchanged names | The fix of [history-2](bugs/history-2.md) needs that, and prevents the greater harm. The old demand was kept as an expected failure, and holds again since the fourth fix |
+| `TestDocumentWithTemporaryNameIsNotRedirected` waits 5 minutes, and the scripts of saves1-3 and saves3-9 accept exchanged names | The fix of [history-2](bugs/history-2.md) needs that, and prevents the greater harm. The old demand is an expected failure: `renames/document_with_temporary_name_is_exchanged.py` |
 | `TestCompactionChangesNoMerge` failed, and was made to ignore overwritten versions | Compaction does drop that report. The old demand is an expected failure, review-3: `open_files/compaction_drops_report_of_mixed_save.py`. It was [fixed later](failed-smb-seeds.md#review-3) |
 | The SMB oracle counted a closed save as kept if one of its pages was in an excused mix | A report must hold the whole save. Seeds 1 to 1,500 give the same results |
 | It excused every empty file once a save of any file could be partial | Only that document's |
@@ -175,7 +175,7 @@ Its mutation of incidental CLOSEs was replaced because no seed failed.
 |---|---|
 | [check-7](bugs/check-7.md) gave an overtaken save a notice instead of a copy | **Undone.** A real collision lost the copy that 9e351ba makes, on real processes. That rule's two scenarios now demand the copy, and its `TestDecide` row is deleted |
 | Unproven saves are not reported before format version 4 | Kept. By reading, 9e351ba's condition for a notice equals `isSuspect` without `holdsDocument`, which still gives one in every format |
-| New sessions are suspect for as long as a peer is silent ([pairs1-1](bugs/pairs1-1.md)) | Kept, and listed as a regression. It refuses saves that a file server and 9e351ba accept, also in an outage. The same requests can continue a save from the peer, and an error is safer than a mix. 9e351ba chose by a timer and a client fingerprint. |
+| New sessions are suspect for as long as a peer is silent ([pairs1-1](bugs/pairs1-1.md)) | Kept, and listed as a regression. It refuses saves that a file server and 9e351ba accept, also in an outage. The same requests can continue a save from the peer, and an error is safer than a mix. 9e351ba chose by a timer and a client fingerprint |
 | A displaced save that reads and goes on is a reported mix | Kept. The users of a shared file send the same requests, so the name gets a file server's result |
 | Groups on a slow store can reorder saves | Kept, but as the open bug order-2 and not as a limit. Without groups, a slow store alone breaks the 30 s. The reordering also needs a race and a cut-off, and is between files |
 | Throttled reads fail after 4 s | Kept. The manual promises an error within 5 s |
@@ -231,41 +231,3 @@ Two runs could also kill gateways, and in two others `gc` deleted about 1,000 pa
 Four conflict copies appeared in files with one writer. The one that was traced followed a save that returned to an earlier version, which the rule for two programs copies.
 A paused `sitefs hold-sockets` delays one logon by 10 s, and the gateway then goes on without it.
 By reading, unsynced load records could cost a travelling device its conflict copy after a power loss. They were [removed](one-sync.md#reads).
-
-## Tests that changed after df049876
-
-A model that wrote none of these changes read them, up to 4f51af98. The verdicts are model-labelled, and nobody has checked its own two changes.
-
-### Weaker
-
-| Change | Verdict |
-|---|---|
-| `TestStaleSheetIsRarelyTakenForATurn` went from 1 in 5,000 to 1 in 1,000 after it failed | Against the rule. The product fails the first bound, with seed 3738 of 4,000, which is the known issue unpack-1. The bound is now 1 in 4,000, so a second coincidence fails |
-| The history check accepts, in an outage, the third version after a site's last use | Justified: the manual already promised only three, and P5 allows a stale read. Slowness, throttling, pauses and one failed store node excuse nothing. Colliding and failed saves count towards the three, which is more than the manual allows |
-| The pair model remembers a silence for 5 s ([seed 7701539](bugs/seeds-7701539.md)) | Justified: it excuses only a needless copy, after a real silence that the member suspects too. The seed was not run again |
-| `TestSingleGatewayAnswersForItsFormerStandby` delays puts by 1 ms | The assertions are the same, but the timing changed after a failure. No test covers a put that overtakes a leaving standby's heartbeat, and the product's behaviour in that order was not examined |
-| Turns at a compressed document expect an unproven save, or a copy where ambiguous saves are copied | Justified: the product keeps more, and the manual says so. The case without a copy now uses plain content |
-| `TestPortalWorksBeneathAnUnlistableDirectory` waits for its page | Justified: the manual now requires a use of the renamed path, whose record comes from another site. The assertions are the same |
-
-### As strict
-
-| Change | Reason |
-|---|---|
-| Two pair tests start member b once a serves, and one accepts either member | Their subjects do not depend on who serves first |
-| The script of pairs-7 forces the failing order | Stricter. It stays open |
-| K48's script and `smb2.acls.ACCESSBASED` use a share with `hide_unreadable` | The option is off by default, as in Windows and Samba. The checks are the same |
-| The script of exchange-1 is fixed for a document's name | It fails on df049876. A new script keeps the rest open. Two Go tests of exchanged names moved to `data.tmp` with the same demands |
-| The script of history-2 became a Go test | That has the same steps, and now always runs |
-| The script of storage-17 is fixed | It fails on 9e351ba |
-| Two outage scripts open with `WRITE_ATTRIBUTES` in a precondition | Both still fail on the gateway of 3c69b17 |
-| Audit tests pass `--site` | It selects the records that the command returned before |
-| The SMB fixture attaches a volume | It no longer checks the results of `Close` and `Serve`. The tests' own assertions are the same |
-| The regression harnesses share one client and one set of checks | All 24 scripts that were drawn from eight harnesses fail on 3c69b17, and 6 more on 9e351ba |
-
-`copy_of_cached_file_is_readable_in_outage.py` passes on 9e351ba and df049876. It guards behaviour that [was never broken](known-bytes.md), and shows no fix.
-
-### The rolling upgrade
-
-`mixed_releases_keep_equal_digests.py` runs a gateway of 9e351ba beside a current one, with hidden directories, an audit search, a refused named snapshot and `gc`, and then upgrades it. The digests agree.
-Without the format check before `recordHiding` it fails, though only at its last `verify`: the one before the upgrade missed that difference.
-Audit and settings objects were compared with `gc` and the backup script only by reading, and not with export or import.

@@ -14,10 +14,11 @@ To see why, two processes of each real application took turns on a local file, w
 
 | The unpacked save | Result |
 |---|---|
-| holds every change of the newer version, and has an edit of its own apart from them | Current, with an unproven save in the auxiliary list |
-| anything else | What the packed bytes show, as before |
+| holds every difference, by the existing comparison | Current |
+| has edits beside those differences but none within one, and restores none of the 16-byte phrases that only the older version has | Current, with an unproven save in the auxiliary list |
+| has an edit that could undo a change, near it or between the anchors around it, or anything else | What the packed bytes show, as before |
 
-The first design also had a result of *current* with no notice. The next section measures that one, and [the one after it](#keeping-the-verdict-of-a-real-collision) today's.
+A Blender file reaches only the second row, because what is left out of it could be an edit.
 
 ## Results
 
@@ -56,43 +57,6 @@ LibreOffice wrote the office formats. On a share its lock file proves a save cur
 | A ZIP document, 4 handoffs: notices | 3 | 0 |
 | Four ways to resolve on the share: new copies | 0 | 0 |
 
-## Keeping the verdict of a real collision
-
-The target is that no real collision loses a copy or a notice that 9e351ba gave it. The first design missed that for equal edits, for coincidences among cells, and wherever it answered *current*.
-
-It cannot hold for every stale save while any turn is spared. An editor who repeats the colleague's change and adds another sends the requests and the bytes of a turn, if a scanner has read the colleague's version. These rules leave little else. Each figure is from the build in which its rule was tried:
-
-| Rule | What it gains by itself | Cost in 480 turns |
-|---|---|---|
-| Unpacked content is never proof | Every spared save is listed. It no longer outweighs a load record, a lock file or a race, which show a collision, nor `copy_ambiguous_saves`. `MayOmitEdits` and the second `CompareContents` are gone | Up to 208 more unproven saves, which share one auxiliary entry for each file and device |
-| The save must differ from the newer version, and that from the older | All 39 real stale saves that had been downgraded | None |
-| Every result needs distinctive phrases | 59 of 20,000 generated stale saves were downgraded, then 50 of 40,000 | 3 copies, 12 notices |
-| A shortest edit script from the older version must pass the newer (`leadsThrough`) | 30 → 10 of 100,000 | 8 copies, 8 notices: a turn that adds a row like the one that the colleague deleted |
-| No inserted row of the older version after any removal (`mayRestoreRow`) | 27 → 10 of 100,000 | None |
-| The rule about anchors also applies to a change of equal length, from 6 bytes | 8 of 2,000 were downgraded without it, where a shared change had the length of the removed cell | None. Without the 6 bytes it was 2 notices and the plainest turn of the unit test, for 10 in place of 14 of 100,000 |
-
-Two processes of Blender 3.4 or LibreOffice took turns as above, with new scripts and seeds. Each cell is 9e351ba's comparison → the first design → today's.
-
-| Format | Turns | Needless copies | Notices | Stale saves with a copy | Stale saves with a notice |
-|---|---|---|---|---|---|
-| Blender, plain and compressed | 120 | 40 → 8 → 12 | 80 → 18 → 28 | 120 → 119 → 120 | 0 |
-| Blender, always adding the default cube | 40 | 16 → 0 → 0 | 24 → 0 → 0 | 40 → 2 → 40 | 0 |
-| docx | 80 | 8 → 0 → 0 | 72 → 3 → 5 | 48 in each | 32 in each |
-| odt | 80 | 51 → 3 → 4 | 29 → 3 → 4 | 75 in each | 5 in each |
-| ods | 80 | 22 → 0 → 5 | 58 → 1 → 3 | 55 in each | 25 in each |
-| xlsx | 80 | 2 → 1 → 2 | 78 → 51 → 58 | 42 in each | 38 in each |
-
-So all 480 real stale saves have the verdict of 9e351ba. FreeCAD, doc and xls were not run again.
-
-`go test ./internal/filesystem/conflict -run StaleSheet -v -sheets 100000` generates sheets of one-digit cells, with moved cells too. The first design downgraded 4,872 of those stale saves, and today's 14. On 100,000 that were not looked at while the rules were chosen, it is 13.
-Each equals the newer version with a small edit, and keeps an unproven save. **So the target is missed for about 1 in 10,000 of these.**
-
-| Option or wrong guess | Result |
-|---|---|
-| Never overriding a packed result of *older* | It would keep every copy, and bring back 139 needless copies in these 480 turns in place of 23. Not taken |
-| *The shortest edit script is an exact test* | Bytes are not cells. A removed cell is nearly a subsequence of a shared header, which pays for several changed digits |
-| Requiring distinctive phrases in the save's own edit | 27 → 17 of 100,000, and it spared half as many generated turns. `mayRestoreRow` replaced it |
-
 ## When it runs
 
 An acknowledgement waits for 256 KiB unpacked, or for 64 MiB if the packed bytes would give a copy, which cannot be withdrawn. Otherwise the review unpacks, and **the notice now waits for that review**, which commits with the save. Before, a file over 8 MiB kept its notice whatever its content showed. The mark in its history still stays.
@@ -113,7 +77,7 @@ Members that are equal in all three archives are not read. One large comparison 
 
 ## A copy for every ambiguous save
 
-`directories.copy_ambiguous_saves` turns the verdict inside `Decide`. Such a save waits for the comparison of its packed bytes, and unpacked content is not enough. [The desktop matrix](conflict-verdicts.md) had 307 needless copies in 1,625 cells with that rule everywhere, so it is off by default.
+`directories.copy_ambiguous_saves` turns the verdict inside `Decide`. Such a save waits for the comparison, and a likely result is not enough. [The desktop matrix](conflict-verdicts.md) had 307 needless copies in 1,625 cells with that rule everywhere, so it is off by default.
 
 ## Other needless copies
 

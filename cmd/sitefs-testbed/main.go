@@ -50,7 +50,6 @@ func newRootCommand() *cobra.Command {
 		newScaleImportCommand(),
 		newScaleCommandsCommand(),
 		newScaleTreeCommand(),
-		newScaleSnapshotCommand(),
 		newPopulateCommand(),
 	)
 	return root

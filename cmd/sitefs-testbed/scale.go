@@ -91,16 +91,6 @@ func newScaleTreeCommand() *cobra.Command {
 	}, func(ctx context.Context) (*scale.Report, error) { return scale.MeasureTree(ctx, options) })
 }
 
-func newScaleSnapshotCommand() *cobra.Command {
-	var options scale.SnapshotOptions
-	return newScaleCommand("scale-snapshot", "Measure named snapshots of a large namespace at three sites", &options.Cluster, []countFlag{
-		{&options.FileCount, "files", 1_000_000, "files in the namespace; needs about 800 bytes of disk each"},
-		{&options.RoundCount, "rounds", 3, "repetitions of every measurement"},
-		{&options.LookupCount, "lookups", 2000, "lookups in the snapshot, and as many outside it, in each round"},
-		{&options.ChangeCount, "changes", 100_000, "saves that the sites catch up on, with a snapshot and without"},
-	}, func(ctx context.Context) (*scale.Report, error) { return scale.MeasureNamedSnapshots(ctx, options) })
-}
-
 func newScaleCommandsCommand() *cobra.Command {
 	var options scale.CommandsOptions
 	command := newScaleCommand("scale-commands", "Measure gc, export, verify and the administration commands in a large volume", &options.Cluster, []countFlag{

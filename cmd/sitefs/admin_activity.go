@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -82,6 +83,35 @@ func printOpenFiles(output *textOutput, files []api.OpenFile) {
 	}
 }
 
+func newAuditCommand() *cobra.Command {
+	var request api.AuditRequest
+	var limit int
+	command := &cobra.Command{
+		Use:     "audit [PATH]",
+		Short:   "Show who changed what at this site",
+		Example: "  sitefs audit projects/tower\n  sitefs audit --user alice --limit 1000",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			request.Path, request.Limit = cmp.Or(arguments...), strconv.Itoa(limit)
+			return runQuery(command, api.SearchAuditLog, request, printAuditRecords)
+		},
+	}
+	command.Flags().StringVar(&request.User, "user", "", "show only the changes of this `name`")
+	command.Flags().IntVar(&limit, "limit", 100, "show the newest `count` records")
+	return command
+}
+
+func printAuditRecords(output *textOutput, records []api.AuditRecord) {
+	output.printRow("TIME", "USER", "ADDRESS", "ACTION", "PATH")
+	for _, record := range records {
+		subject := cmp.Or(record.Path, record.Detail)
+		if record.OldPath != "" {
+			subject = record.OldPath + " -> " + subject
+		}
+		output.printRow(display.FormatTime(record.Time), record.User, cmp.Or(record.Address, "-"), record.Action, subject)
+	}
+}
+
 func newTraceCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:       "trace on|off",
@@ -90,9 +120,7 @@ func newTraceCommand() *cobra.Command {
 		ValidArgs: []string{"on", "off"},
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return printEachVolume(command, func() error {
-				return runAction(command, api.SetTrace, api.SwitchRequest{Enabled: new(arguments[0] == "on")})
-			})
+			return runAction(command, api.SetTrace, api.SwitchRequest{Enabled: new(arguments[0] == "on")})
 		},
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"sitefs/internal/server/admin/display"
 )
 
-const defaultConfirmationTimeout = 20 * time.Second
+const defaultBlockTimeout = 20 * time.Second
 
 func newBlockCommand() *cobra.Command {
 	return addBlockAction(api.BlockUser, &cobra.Command{
@@ -38,29 +38,23 @@ func newUnblockCommand() *cobra.Command {
 
 // addBlockAction makes command call endpoint for its argument, and then print the list.
 func addBlockAction(endpoint api.Endpoint[api.UserRequest, api.Result], command *cobra.Command) *cobra.Command {
-	timeout := command.Flags().Duration("timeout", defaultConfirmationTimeout, "stop waiting for the other sites after this `duration`, with exit code 3")
+	timeout := command.Flags().Duration("timeout", defaultBlockTimeout, "stop waiting for the other sites after this `duration`, with exit code 3")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if len(arguments) == 0 {
-			return printEachVolume(command, func() error { return runQuery(command, api.ListBlocks, api.Empty{}, printBlocks) })
+			return runQuery(command, api.ListBlocks, api.Empty{}, printBlocks)
 		}
-		getTimeout := divideTimeout(*timeout)
-		return applyThenWait(command, func() error {
-			result, err := callGateway(command, endpoint, api.UserRequest{User: arguments[0]})
-			if err == nil {
-				command.PrintErrln(escapeLines(result.Message))
-			}
+		result, err := callGateway(command, endpoint, api.UserRequest{User: arguments[0]})
+		if err != nil {
 			return err
-		}, func() error { return waitForBlocks(command, arguments[0], getTimeout()) })
+		}
+		command.PrintErrln(escapeLines(result.Message))
+		blocks, err := pollGateway(command, api.ListBlocks, *timeout, func(blocks api.Blocks) (bool, error) { return len(blocks.UnconfirmedSites) == 0, nil })
+		if err != nil && !errors.Is(err, errProblems) {
+			return err
+		}
+		return errors.Join(err, checkUserIsKnown(blocks, arguments[0]), printResult(command, blocks, func(output *textOutput) { printBlocks(output, blocks) }))
 	}
 	return command
-}
-
-func waitForBlocks(command *cobra.Command, user string, timeout time.Duration) error {
-	blocks, err := pollGateway(command, api.ListBlocks, timeout, func(blocks api.Blocks) (bool, error) { return len(blocks.UnconfirmedSites) == 0, nil })
-	if err != nil && !errors.Is(err, errProblems) {
-		return err
-	}
-	return errors.Join(err, checkUserIsKnown(blocks, user), printResult(command, blocks, func(output *textOutput) { printBlocks(output, blocks) }))
 }
 
 // checkUserIsKnown returns an error if the block of user matches no user that any site knows.

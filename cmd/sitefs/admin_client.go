@@ -6,43 +6,25 @@ import (
 	"github.com/spf13/cobra"
 
 	"sitefs/internal/server/admin/api"
-	"sitefs/internal/server/config"
 )
 
 // listAdminCommands returns the commands that talk to the running gateway.
 func listAdminCommands() []*cobra.Command {
 	return []*cobra.Command{
-		coverAllVolumes(newStatusCommand()), coverAllVolumes(newTransfersCommand()), coverAllVolumes(newOpenFilesCommand()),
-		coverAllVolumes(newAuditCommand()), coverAllVolumes(newConflictsCommand()), coverAllVolumes(newPinCommand()),
-		newUnstoredCommand(), newTraceCommand(), newVersionsCommand(), newRestoreCommand(), newSnapshotCommand(),
-		newUnpinCommand(), newDrainCommand(), newResumeCommand(), newRetireCommand(), newReinstateCommand(),
-		newBlockCommand(), newUnblockCommand(), newRansomwareCommand(), useWholeGateway(newPairCommand()), useFirstVolume(newSettingsCommand()),
+		newStatusCommand(), newTransfersCommand(), newUnstoredCommand(), newOpenFilesCommand(), newAuditCommand(), newTraceCommand(),
+		newConflictsCommand(), newVersionsCommand(), newRestoreCommand(),
+		newPinCommand(), newUnpinCommand(), newDrainCommand(), newResumeCommand(), newRetireCommand(), newReinstateCommand(),
+		newBlockCommand(), newUnblockCommand(), newPairCommand(),
 	}
 }
 
-// newAdminClient returns a client of the volume that command is about, unless useWholeGateway applies.
+// newAdminClient returns a client of the gateway that --config describes.
 func newAdminClient(command *cobra.Command) (*api.Client, error) {
-	configuration, err := loadGatewayConfig(command)
+	configuration, err := loadConfig(command)
 	if err != nil {
 		return nil, err
 	}
-	if command.Context().Value(wholeGatewayKey{}) != nil {
-		return newGatewayClient(configuration)
-	}
-	view, err := selectVolume(command, configuration)
-	if err != nil {
-		return nil, err
-	}
-	client, err := newGatewayClient(configuration)
-	if err == nil && len(configuration.ListVolumes()) > 1 {
-		client = client.SelectVolume(view.VolumeName)
-	}
-	return client, err
-}
-
-// newGatewayClient returns a client of the endpoints that are about no volume, or about a gateway's only one.
-func newGatewayClient(configuration *config.Config) (*api.Client, error) {
-	return api.NewClient(configuration.Admin.Listen, filepath.Join(configuration.GetGatewayDirectory(), api.AdminTokenFileName), configuration.Admin.CertificateFile)
+	return api.NewClient(configuration.Admin.Listen, filepath.Join(configuration.StateDirectory, api.AdminTokenFileName), configuration.Admin.CertificateFile)
 }
 
 func callGateway[Request, Response any](command *cobra.Command, endpoint api.Endpoint[Request, Response], request Request) (response Response, err error) {

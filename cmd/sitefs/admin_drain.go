@@ -21,30 +21,25 @@ func newDrainCommand() *cobra.Command {
 		Short: "Wait until everything that was saved at this site is stored",
 		Long: `Wait until every change that this gateway has acknowledged so far is stored. Clients can go on
 saving, unless --disconnect closes the share first; it then stays closed until "sitefs resume" or a
-restart, and the gateway holds no unstored change when the command ends. Without --volume, it covers
-every volume.`,
+restart, and the gateway holds no unstored change when the command ends.`,
 		Example: "  sitefs drain --timeout 10m\n  sitefs drain --disconnect && systemctl stop sitefs-gateway",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return drainVolumes(command, timeout, disconnect)
+			if !disconnect {
+				return waitForDrain(command, timeout, false)
+			}
+			if err := closeShare(command, timeout); err != nil {
+				return err
+			}
+			if err := waitForDrain(command, timeout, true); err != nil {
+				return err
+			}
+			return closeShare(command, timeout) // It tells the other sites that the backlog is empty.
 		},
 	}
 	command.Flags().BoolVar(&disconnect, "disconnect", false, "first disconnect all clients and refuse new ones")
 	command.Flags().DurationVar(&timeout, "timeout", 0, "stop waiting after this `duration`, with exit code 3")
 	return command
-}
-
-func drainVolumes(command *cobra.Command, timeout time.Duration, disconnect bool) error {
-	getTimeout := divideTimeout(timeout)
-	if !disconnect {
-		return printEachVolume(command, func() error { return waitForDrain(command, getTimeout(), false) })
-	}
-	return applyThenWait(command, func() error { return closeShare(command, timeout) }, func() error {
-		if err := waitForDrain(command, getTimeout(), true); err != nil {
-			return err
-		}
-		return closeShare(command, timeout) // It tells the other sites that the backlog is empty.
-	})
 }
 
 // closeShare waits for a gateway that is still starting, for at most timeout unless that is 0.
@@ -119,7 +114,7 @@ func newResumeCommand() *cobra.Command {
 		Example: "  sitefs resume",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return printEachVolume(command, func() error { return runAction(command, api.SetServing, api.SwitchRequest{Enabled: new(true)}) })
+			return runAction(command, api.SetServing, api.SwitchRequest{Enabled: new(true)})
 		},
 	}
 }

@@ -44,9 +44,6 @@ func runPairStatus(command *cobra.Command, _ []string) error {
 	}
 	err = printResult(command, status, func(output *textOutput) {
 		output.printLine("The office is %s.", status.Describe())
-		for _, volume := range status.Volumes {
-			output.printLine("  Volume %s is %s.", volume.Name, volume.Describe())
-		}
 		if !status.IsProtected && status.LagBytes > 0 {
 			output.printLine("Still to copy: %s.", display.FormatBytes(status.LagBytes))
 		}
@@ -84,7 +81,7 @@ member's file, and restarts the gateway in place, which disconnects its clients 
 		Example: "  sitefs pair add gateway-b.example.com --floating-address 192.0.2.10",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			configuration, err := loadGatewayConfig(command)
+			configuration, err := loadConfig(command)
 			if err != nil {
 				return err
 			}

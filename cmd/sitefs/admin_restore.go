@@ -127,7 +127,7 @@ func printRestoreItem(output *textOutput, item api.RestoreItem) {
 	if item.Detail != "" {
 		text += ": " + item.Detail
 	}
-	output.printLine("%-7s %s", strings.NewReplacer(api.ActionMakeDirectory, "mkdir", api.ActionRestoreDirectory, "revert").Replace(item.Action), text)
+	output.printLine("%-7s %s", strings.Replace(item.Action, api.ActionMakeDirectory, "mkdir", 1), text)
 }
 
 func printRestoreSummary(output *textOutput, request api.RestoreRequest, counts api.RestoreCounts) {
@@ -138,10 +138,7 @@ func printRestoreSummary(output *textOutput, request api.RestoreRequest, counts 
 	output.printLine("%s %s (%s) as of %s. Directories made: %d, files deleted: %d, newer files kept: %d, skipped: %d.",
 		verb, display.FormatCount(counts.RestoredCount, "file"), display.FormatBytes(counts.RestoredBytes), display.FormatTime(request.At),
 		counts.DirectoryCount, counts.DeletedCount, counts.KeptCount, counts.SkippedCount)
-	if counts.RestoredDirectoryCount > 0 {
-		output.printLine("Directories moved back or made visible: %d.", counts.RestoredDirectoryCount)
-	}
-	if request.User != "" && counts.RestoredDirectoryCount+counts.RestoredCount+counts.DirectoryCount+counts.DeletedCount+counts.SkippedCount == 0 {
+	if request.User != "" && counts.RestoredCount+counts.DirectoryCount+counts.DeletedCount+counts.SkippedCount == 0 {
 		output.printLine("No change by %s is left to undo. `sitefs audit` and `sitefs versions` show how the name is spelled.", request.User)
 	}
 }

@@ -2,13 +2,12 @@ package main
 
 import (
 	"context"
-	"net/http"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"sitefs/internal/server/admin/api"
-	"sitefs/internal/server/config"
 	"sitefs/internal/tools/doctor"
 )
 
@@ -20,21 +19,18 @@ func newDoctorCommand() *cobra.Command {
 		Example: "  sitefs doctor\n  sitefs doctor --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			configuration, err := loadGatewayConfig(command)
-			if err == nil {
-				err = configuration.ValidateGateway()
-			}
-			if err == nil {
-				configuration, err = selectVolume(command, fetchAppliedConfig(command, configuration))
-			}
+			configuration, err := loadConfig(command)
 			if err != nil {
+				return err
+			}
+			if err := configuration.ValidateGateway(); err != nil {
 				return err
 			}
 			findings, err := doctor.Run(command.Context(), configuration)
 			if err != nil {
 				return err
 			}
-			findings = append(findings, checkRunningGateway(command, configuration)...)
+			findings = append(findings, doctor.CheckGateway(configuration, fetchOptionalStatus(command))...)
 			err = printResult(command, findings, func(output *textOutput) {
 				for _, finding := range findings {
 					output.printRow(finding.Severity, finding.Check, finding.Detail)
@@ -51,21 +47,14 @@ func newDoctorCommand() *cobra.Command {
 	}
 }
 
-// checkRunningGateway accepts a gateway that is not running, but not one that runs without the volume.
-func checkRunningGateway(command *cobra.Command, view *config.Config) []doctor.Finding {
-	ctx, cancel := context.WithTimeout(command.Context(), optionalQueryTimeout)
-	defer cancel()
-	var status api.Status
+// fetchOptionalStatus returns the zero value if the gateway is not running.
+func fetchOptionalStatus(command *cobra.Command) api.Status {
 	client, err := newAdminClient(command)
-	if err == nil {
-		status, err = api.GetStatus.Call(ctx, client, api.Empty{})
+	if err != nil {
+		return api.Status{}
 	}
-	findings := doctor.CheckGateway(view, status)
-	if err == nil {
-		return findings
-	}
-	if failure := api.ConvertError(err); failure.Status == api.StatusVolumeNotRunning || failure.Status == http.StatusNotFound {
-		findings = append(findings, doctor.Finding{Check: api.RunningCheck, Severity: doctor.SeverityError, Detail: failure.Message, Fix: "see the gateway's log"})
-	}
-	return findings
+	ctx, cancel := context.WithTimeout(command.Context(), 5*time.Second)
+	defer cancel()
+	status, _ := api.GetStatus.Call(ctx, client, api.Empty{})
+	return status
 }

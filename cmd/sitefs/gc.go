@@ -16,7 +16,7 @@ import (
 
 func newGCCommand() *cobra.Command {
 	var options collector.Config
-	var retention, handoffRetention, auditRetention, timeout, releaseAge string
+	var retention, handoffRetention, timeout, releaseAge string
 	var isForced bool
 	command := &cobra.Command{
 		Use:   "gc",
@@ -32,7 +32,6 @@ as possibly overwritten for as long as its file exists. --release deletes such v
 	flags := command.Flags()
 	flags.StringVar(&retention, "retention", "30d", "keep a version for this `duration` after it was replaced or deleted")
 	flags.StringVar(&handoffRetention, "handoff-retention", "400d", "keep a version for this `duration` if another author replaced or deleted it")
-	flags.StringVar(&auditRetention, "audit-retention", "400d", "keep the records of the audit trail for this `duration`")
 	flags.String("release", "", "also delete the retained versions at or beneath this `path`")
 	flags.StringVar(&releaseAge, "older-than", "", "release only the versions that were replaced or deleted this `duration` ago")
 	flags.StringVar(&timeout, "timeout", "1h", "wait this `duration` for the gateways to answer")
@@ -47,7 +46,7 @@ as possibly overwritten for as long as its file exists. --release deletes such v
 	}
 	getTaskName := func([]string) (string, error) {
 		err := errors.Join(parseRetention("--retention", retention, &options.Retention), parsePositiveDuration("--timeout", timeout, &options.WaitTimeout),
-			parseRetention("--handoff-retention", handoffRetention, &options.HandoffRetention), parseRetention("--audit-retention", auditRetention, &options.AuditRetention))
+			parseRetention("--handoff-retention", handoffRetention, &options.HandoffRetention))
 		if err == nil && (flags.Changed("release") || flags.Changed("older-than")) {
 			options.Release, err = parseRelease(command, releaseAge, options.Retention)
 		}
@@ -101,8 +100,7 @@ func printGCSummary(c *bucketCommand, progress collector.Progress, isDryRun bool
 		if isDryRun {
 			verb = "Would delete"
 		}
-		output.printLine("%s %d versions and %d packs (%s), %d tombstones and %d other objects. Old but in use: %d. Retained: %d. In named snapshots: %d. Time: %s.", verb, progress.VersionCount,
-			progress.PackCount, humanize.IBytes(uint64(progress.DeletedBytes)), progress.TombstoneCount, progress.OtherCount, progress.HeldCount, progress.RetainedCount,
-			progress.SnapshotCount, c.getDuration())
+		output.printLine("%s %d versions and %d packs (%s), %d tombstones and %d other objects. Old but in use: %d. Retained: %d. Time: %s.", verb, progress.VersionCount,
+			progress.PackCount, humanize.IBytes(uint64(progress.DeletedBytes)), progress.TombstoneCount, progress.OtherCount, progress.HeldCount, progress.RetainedCount, c.getDuration())
 	})
 }

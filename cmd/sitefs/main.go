@@ -47,19 +47,18 @@ func newRootCommand() *cobra.Command {
 		PersistentPreRun: func(command *cobra.Command, _ []string) { command.SilenceUsage = true },
 	}
 	root.PersistentFlags().String("config", "/etc/sitefs/sitefs.toml", "configuration `file`")
-	root.PersistentFlags().String("volume", "", "`name` of the volume, if the file has several")
 	root.PersistentFlags().Bool("json", false, "print results as JSON, one value a line")
 	root.AddCommand(
 		newInitCommand(),
 		newJoinCommand(),
-		coverAllVolumes(newDoctorCommand()),
+		newDoctorCommand(),
 		newGatewayCommand(), newHoldSocketsCommand(),
 		newSequencerCommand(), newRelayCommand(),
 		newMigrateCommand(),
 		newImportCommand(),
 		newExportCommand(),
 		newVerifyCommand(),
-		newCopyManifestCommand(), newCopySnapshotsCommand(),
+		newCopyManifestCommand(),
 		newGCCommand(),
 		newRebuildIndexCommand(),
 		newHashPasswordCommand(),
@@ -68,13 +67,11 @@ func newRootCommand() *cobra.Command {
 	return root
 }
 
-// loadGatewayConfig reads the file that --config names, with all its volumes.
-func loadGatewayConfig(command *cobra.Command) (*config.Config, error) {
+// loadConfig reads the file that --config names.
+func loadConfig(command *cobra.Command) (*config.Config, error) {
 	configuration, err := config.Load(command.Flag("config").Value.String())
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w; name another with --config, or write it with `sitefs init --site` or `sitefs join`", err)
-	} else if err == nil && len(listPathArguments(command)) > 0 { // A pasted path may name a share of the firm.
-		configuration = fetchAppliedConfig(command, configuration)
 	}
 	return configuration, err
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"sitefs/internal/storage/kv"
 	"sitefs/internal/tools/migration"
@@ -38,9 +39,6 @@ The passwords come from SITEFS_SOURCE_PASSWORD and SITEFS_DESTINATION_PASSWORD, 
 	flags.BoolVar(&options.ReadsContent, "read-content", false, "compare every byte, also of files whose size and write time have not changed")
 	flags.StringVar(&c.workDirectory, "work-directory", "", "`directory` for the record of what was copied (default: ~/.local/state/sitefs)")
 	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
-		if err := refuseVolumeFlag(command); err != nil { // The destination names a share.
-			return err
-		}
 		if count := options.ConnectionCount; count < 1 || count > maxMigrationConnections {
 			return fmt.Errorf("%w: --connections is %d, expected 1 to %d", errUsage, count, maxMigrationConnections)
 		}
@@ -71,7 +69,15 @@ func readLocation(command *cobra.Command, role, argument string) (migration.Loca
 	if location.User == "" {
 		return location, fmt.Errorf("%w: --%s-user is not set", errUsage, role)
 	}
-	location.Password, err = readSecret(command, "SITEFS_"+strings.ToUpper(role)+"_PASSWORD", location.User+" at "+location.Address)
+	variable := "SITEFS_" + strings.ToUpper(role) + "_PASSWORD"
+	if location.Password = os.Getenv(variable); location.Password != "" {
+		return location, nil
+	}
+	if !term.IsTerminal(int(os.Stdin.Fd())) {
+		return location, fmt.Errorf("%w: %s is not set, and standard input is not a terminal", errUsage, variable)
+	}
+	command.PrintErrf("%s at %s\n", location.User, location.Address)
+	location.Password, err = readPassword(command)
 	return location, err
 }
 

@@ -1,11 +1,9 @@
 package main
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -19,37 +17,9 @@ func isJSON(command *cobra.Command) bool { return command.Flag("json").Value.Str
 
 // printJSON writes value to standard output as one line.
 func printJSON(command *cobra.Command, value any) error {
-	var line bytes.Buffer
-	encoder := json.NewEncoder(&line)
+	encoder := json.NewEncoder(command.OutOrStdout())
 	encoder.SetEscapeHTML(false)
-	if err := encoder.Encode(value); err != nil {
-		return err
-	}
-	encoded := bytes.TrimSpace(line.Bytes())
-	if volume := getRepeatedVolume(command); volume != "" {
-		encoded = addVolumeField(encoded, volume)
-	}
-	_, err := fmt.Fprintf(command.OutOrStdout(), "%s\n", encoded)
-	return err
-}
-
-// addVolumeField gives a compact JSON object, or each object of an array, a first field "volume".
-func addVolumeField(encoded []byte, volume string) []byte {
-	var elements []json.RawMessage
-	if fields, isObject := bytes.CutPrefix(encoded, []byte("{")); isObject {
-		name, _ := json.Marshal(volume) // A string is always encoded.
-		if string(fields) != "}" {
-			name = append(name, ',')
-		}
-		return slices.Concat([]byte(`{"volume":`), name, fields)
-	} else if json.Unmarshal(encoded, &elements) != nil || len(elements) == 0 {
-		return encoded
-	}
-	var labelled [][]byte
-	for _, element := range elements {
-		labelled = append(labelled, addVolumeField(element, volume))
-	}
-	return slices.Concat([]byte("["), bytes.Join(labelled, []byte(",")), []byte("]"))
+	return encoder.Encode(value)
 }
 
 // printResult writes value with --json, and otherwise what printText prints.

@@ -36,18 +36,6 @@ func readPasswordHash(command *cobra.Command) (string, error) {
 	return fmt.Sprintf("%x", auth.HashPassword(password)), err
 }
 
-// readSecret returns the value of an environment variable, or else prints description and asks at the terminal.
-func readSecret(command *cobra.Command, variable, description string) (string, error) {
-	if secret := os.Getenv(variable); secret != "" {
-		return secret, nil
-	}
-	if !term.IsTerminal(int(os.Stdin.Fd())) {
-		return "", fmt.Errorf("%w: %s is not set, and standard input is not a terminal", errUsage, variable)
-	}
-	command.PrintErrln(description)
-	return readPassword(command)
-}
-
 func readPassword(command *cobra.Command) (string, error) {
 	if descriptor := int(os.Stdin.Fd()); term.IsTerminal(descriptor) {
 		command.PrintErr("Password: ")

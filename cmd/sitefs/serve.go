@@ -14,34 +14,27 @@ import (
 )
 
 func newGatewayCommand() *cobra.Command {
-	return newServerCommand("gateway", "Serve the volumes to this office over SMB", loadAllVolumes, func(ctx context.Context, configuration *config.Config, logger *slog.Logger) error {
+	return newServerCommand("gateway", "Serve the volume to this office over SMB", func(ctx context.Context, configuration *config.Config, logger *slog.Logger) error {
 		return gateway.Run(ctx, configuration, version, startSocketHolder(logger), logger)
 	})
 }
 
-func loadAllVolumes(command *cobra.Command) (*config.Config, error) {
-	if err := refuseVolumeFlag(command); err != nil {
-		return nil, err
-	}
-	return loadGatewayConfig(command)
-}
-
 func newSequencerCommand() *cobra.Command {
-	return newServerCommand("sequencer", "Order and push changes, near the bucket (optional, stateless)", loadConfig, gateway.RunSequencer)
+	return newServerCommand("sequencer", "Order and push changes, near the bucket (optional, stateless)", gateway.RunSequencer)
 }
 
 func newRelayCommand() *cobra.Command {
-	return newServerCommand("relay", "Carry more content for the sequencers, near the bucket (optional, stateless)", loadConfig, gateway.RunRelay)
+	return newServerCommand("relay", "Carry more content for the sequencers, near the bucket (optional, stateless)", gateway.RunRelay)
 }
 
-func newServerCommand(name, description string, load func(*cobra.Command) (*config.Config, error), run func(context.Context, *config.Config, *slog.Logger) error) *cobra.Command {
+func newServerCommand(name, description string, run func(context.Context, *config.Config, *slog.Logger) error) *cobra.Command {
 	return &cobra.Command{
 		Use:     name,
 		Short:   description,
 		Example: "  sitefs " + name + " --config /etc/sitefs/sitefs.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			configuration, err := load(command)
+			configuration, err := loadConfig(command)
 			if err != nil {
 				return err
 			}

@@ -10,21 +10,11 @@ const reservedStackBytes = 20 << 10
 func GrowStack() {
 	if isNeverSet { // The frame is allocated, but not cleared.
 		var frame [reservedStackBytes]byte
-		useFrame(frame[:])
-	}
-}
-
-// GrowStackForRequest is GrowStack with twice the size, which the middleware of the S3 SDK needs.
-//
-//go:noinline
-func GrowStackForRequest() {
-	if isNeverSet {
-		var frame [2 * reservedStackBytes]byte
-		useFrame(frame[:])
+		useFrame(&frame)
 	}
 }
 
 var isNeverSet bool
 
 //go:noinline
-func useFrame([]byte) {}
+func useFrame(*[reservedStackBytes]byte) {}

@@ -18,8 +18,6 @@
 - **Reproduced without that:** The same run, on 8 cores beside builds, had over 2,100 reports. One office needed 14 to 33 s from its election to its open share, four times in four minutes, and was mostly
   killed again within a minute. Five gateways were starting when their goroutines were dumped, and all were in `waitForRacingSaves`. That waits up to 20 s for the uploader to settle each contested file,
   which reads its stored versions in case the disk is an old copy.
-- **Slow saves:** Each step of a save waited for dozens of listing pages, so a file's queue of editors never emptied. [Those are now limited](../back-pressure.md#a-limit-on-listing-pages). A run with pairs, 6 sites and 400 faults then had no report. The full one has not been repeated.
-- **Rejected unbuilt:** Skipping the wait if the feed shows no put that this disk lacks, or ending it once the saves are known to be unstored. The lost disk may already have shown the winner of the race, so a version would go backwards.
 - **Not built:** Open the share at once, and make only the opens of those names wait.
 - **That wait is only a part.** In that run, 168 starts logged a conflict. They spent 1,755 s before the first, which includes catching up, and 1,185 s after it. Only 20 of 209 starts gave up the wait.
   A run without pairs, beside CI, had 45 reports with a median start of 6 s. All were in the directory whose [listings](../back-pressure.md#listings-of-conflict-copies) had saturated its gateways.

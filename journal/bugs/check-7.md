@@ -12,13 +12,3 @@
   then left a colleague's edit under no name ([saves7-1](saves7-1.md)). Their evidence equals that of this case, and a needless copy is the smaller harm, so the change is undone.
 - **No evidence separates the two:** In both scripts each saver has loaded two versions, and no content derives from another. The check's files are key streams too. For a document whose content shows its parent, the verdict is current and there is no copy.
 - **Second failed attempt:** 188619f0 made the copy only after [two loads with no save between](../unproven-saves.md#the-common-parent-of-an-overtaken-save). Both scripts passed, but a real collision lost its copy, so that is undone too.
-- **No change of the gateway can stop the checks from failing on it.** Their editors send the requests for which `overtaken_save_by_first_author_gets_no_copy.py` demands the copy, and the manual promises it. Release 9e351ba makes it too, and runs for half of the rolling upgrade.
-  So the checker's rule for needless copies is stricter than the manual. It is unchanged, because its history cannot prove the exception:
-
-| Evidence that a colleague's version arrived inside the gap | Why it is not enough |
-|---|---|
-| The times of the saves and reads | They fit nearly every collision in a style with a gap, so any other cause of a parent's copy would be excused too |
-| A last rename that refuses to replace, and is then repeated | That is exact, but go-smb2 always sets `ReplaceIfExists` |
-| A `Stat` between the two renames | It misses an arrival after it, and lengthens the gap |
-| The order of change notifications at the saver's office | That is exact while the watcher is connected. go-smb2 has no CHANGE_NOTIFY, and a watcher adds load. Not built |
-| The gateway's log | 9e351ba writes none for this copy, and the checker trusts only what clients see |

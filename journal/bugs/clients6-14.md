@@ -6,5 +6,3 @@
 - **Test:** `test/regression/run.py clients6-14`, as an expected failure.
 - **Later:** Closed: the handle is [reclaimed](../reclaiming-handles.md). If it cannot be, the resumed copy's first write fails.
 - **Repeated attempts** fail too, until the client starts again; [the rule](../reclaiming-handles.md#what-a-session-may-continue) has the two cases that remain. Test: `TestLostRewriteCannotBeResumedUntilClientStartsAgain`.
-- **Why those two stay:** A client that reads the old file and then writes at its size sends the requests of a deliberate append. A record is missing if a power loss comes within the 50 ms before its sync, or if only the peer has it.
-  Counting every such handle as a rewrite would fail each log's appends for 3 days ([resume-1](resume-1.md)), and syncing the record first would cost every overwrite a sync. Neither was built.

@@ -3,7 +3,6 @@
 - **Found by:** `sitefs-testbed desktop`.
 - **Symptom:** Some cells of `sole-editor-travels` and `sole-editor-travels-and-returns` list a version as possibly overwritten. No edit is lost, and no copy is made.
 - **Runs:** Of 1,652 cells, 6 failed at 2bf1e41 on a loaded machine. On an idle one, 17 failed at 3f1a67f, and 9 with the gateway of bc7138a, which had passed on another day. The 54 cells of those two behaviours pass alone.
-  At 099dea1d, on an idle machine, 1 of 1,652 cells failed, with a needless copy: `turns-while-traveling/archicad/layered`. A third of the matrix, at 45cfd89d and a load average of 130, had a needless report in the same behaviour. Neither was traced, so they may have another cause.
 - **Cause:** Not traced. The suspect is a load record that reaches the next office late while many users are active.
 - **Fix:** None tried.
 - **Test:** Only the full matrix shows it, and not in every run.

@@ -8,4 +8,3 @@
 - **Limit:** That time is only in memory. After a restart within that minute, or another office's restriction, the new file still grants too little.
 - **Test:** `access/acl_lands_on_file_renamed_to_old_name.py`, `revocations_in_renames.txt`.
 - **Expected failure:** `access/remote_acl_lands_on_file_renamed_to_old_name.py`, for another office's restriction.
-- **Considered later, not built:** From format version 4 a revocation has `seen_sequence`, which could show that it was made after the rename. A recursive change of rights that reaches a real save's backup between its two renames looks the same, and the document would escape it.

@@ -8,6 +8,3 @@
 - **No complete fix is possible:** The successor sees the same requests in `silent_takeover_refuses_unloaded_append.py`, an expected failure, as in `pairs/split_saves_mixed_file.py`, where accepting the write stores a mix.
   Only the silent peer knows the difference. The error stays, since it protects data.
 - **Third fix:** A session that is older than the split gets no error: `isolated_primary_refuses_unloaded_write.py`. For newer ones the error now lasts until the members meet; see [the rule](../reclaiming-handles.md#what-a-session-may-continue).
-- **Rejected after it was built** (cdb7f778, c00a94c1): The two levels of 9e351ba. A client that names a session of another server, and macOS, stayed guarded until the members met. Any other was guarded only for 10 minutes after a takeover, and at an isolated member.
-  That ended the lasting errors beside a dead peer, and the scripts of splits passed. But a client that reopens silently with neither sign, later in a split, could store a mix. None is known, yet an error beats a wrong answer, and the choice rested on a timer and a fingerprint. The bug stays open.
-- **Rejected, without being built:** Waiting for the link before the error fails if the peer dies after the client has left it. Exempting the client that has just had its error helps only a program that retries, and lets a save that moves twice mix.

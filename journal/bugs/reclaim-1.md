@@ -38,16 +38,4 @@ An orderly stop was believed to be safe, but reset the same copy in the one run 
 
 - The reset still comes if the child dies too, as in a container whose first process is the gateway, or from another machine: after a reboot, or from a standby that has taken the floating address. The program then gets an error, and the file is as a file server would have it.
 - If no WRITE follows the flusher's late marking, or `close()` ends before the first notification, those pages are still lost with no error. That was not observed, and needs a fix in the kernel.
-
-## Under systemd
-
-By systemd.kill(5), `KillMode=control-group` sends every process SIGTERM, which the child ignores, and waits for them all. That is the default, so the units needed no change, and must not get `KillMode=mixed`.
-The packaged gateway unit was run with all its restrictions under systemd 252 in a QEMU guest. A client with half a request sent waited for the end of its connection, and then wrote for 4 s. One run each:
-
-| Action | `control-group` | `mixed` |
-|---|---|---|
-| SIGKILL of the main process | No reset, and the gateway restarted | Reset |
-| `systemctl restart` | No reset | Reset |
-| `systemctl kill -s KILL`, which kills the child too | Reset | Reset |
-
-A restart waits for the child: until each client has closed or been silent for 2 s, and 10 s at most. No test repeats this run.
+- The behaviour under systemd, which sends the child SIGTERM and waits for it, was not run.

@@ -9,5 +9,3 @@
 - **Why the rest stays:** A file server keeps the written prefix, which is right for both a resumed copy and an append. Showing that prefix to the client of the cut-off save was considered, and not built.
   `curl -C -` takes its offset from a query of the size before it opens the file, and so does a program that reloads the document and must get the last version. So that query has one answer, the last version's size.
   After it, the resumed copy and the append both open the file and write at that size. Accepting the write stores a mix for the first.
-- **A second search for evidence** built nothing. The access mask does not separate the two, since a resumed copy opens its file for appending too. The cut-off save's bytes prove a resumption harmless only if they begin with the whole last version, which a rewritten log's do not.
-  Reporting the size 0 to that device would restart the copy correctly, but the append would then overwrite the first row.

@@ -42,7 +42,7 @@ func TestRansomwareProcedure(t *testing.T) {
 		require.True(t, hasHandles)
 		require.NotContains(t, handles, "mallory")
 		f.waitForEditors(siteIndex)
-		require.Contains(t, f.requireExit(0, siteIndex, "audit", "--site", f.Description().Sites[siteIndex].Name), "block_user")
+		require.Contains(t, f.requireExit(0, siteIndex, "audit"), "block_user")
 	}
 	f.requireExit(0, 1, "drain")
 	alice.waitForContent("plan", "encrypted")

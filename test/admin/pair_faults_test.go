@@ -24,13 +24,10 @@ import (
 
 // editor is one workstation at the first site that creates a file and edits a document, in a loop.
 type editor struct {
-	f     *fixture
-	share string
-	// volumeFlags select the volume of share, if the gateway has several.
-	volumeFlags []string
-	client      *smbclient.Client
-	cancel      context.CancelFunc
-	group       sync.WaitGroup
+	f      *fixture
+	client *smbclient.Client
+	cancel context.CancelFunc
+	group  sync.WaitGroup
 	// versionCount counts the iterations whose saves were all acknowledged.
 	versionCount atomic.Int64
 	longestWait  time.Duration
@@ -47,11 +44,9 @@ func getVersionContent(version int64) string {
 	return strings.Repeat(fmt.Sprintf("%7d\n", version), repeatCount)
 }
 
-func (f *fixture) startEditor() *editor { return f.startEditorInShare(cluster.ShareName, pollInterval) }
-
-func (f *fixture) startEditorInShare(share string, saveInterval time.Duration, volumeFlags ...string) *editor {
+func (f *fixture) startEditor() *editor {
 	ctx, cancel := context.WithCancel(f.t.Context())
-	e := &editor{f: f, share: share, volumeFlags: volumeFlags, client: f.connectToShare(0, "alice", share).client, cancel: cancel}
+	e := &editor{f: f, client: f.connect(0, "alice").client, cancel: cancel}
 	e.group.Go(func() {
 		for ctx.Err() == nil {
 			startTime := time.Now()
@@ -61,7 +56,7 @@ func (f *fixture) startEditorInShare(share string, saveInterval time.Duration, v
 			}
 			e.longestWait = max(e.longestWait, time.Since(startTime))
 			e.versionCount.Add(1)
-			time.Sleep(saveInterval)
+			time.Sleep(pollInterval)
 		}
 	})
 	f.t.Cleanup(e.group.Wait)
@@ -92,20 +87,20 @@ func (e *editor) waitForSaves() {
 	e.f.waitUntil("saves are accepted", func() bool { return e.versionCount.Load() >= expectedCount })
 }
 
-// requireNothingLost stops the editor, and expects its saves at every site without any conflict copy or lost change.
+// requireNothingLost stops the editor, and expects its saves at both sites without any conflict copy or lost change.
 func (e *editor) requireNothingLost() {
 	e.f.t.Helper()
 	e.waitForSaves()
 	e.cancel()
 	e.group.Wait()
 	e.f.t.Logf("%d versions; the slowest took %s", e.versionCount.Load(), e.longestWait)
-	for siteIndex := range e.f.Description().Sites {
-		reader := e.f.connectToShare(siteIndex, "mallory", e.share)
+	for siteIndex := range 2 {
+		reader := e.f.connect(siteIndex, "mallory")
 		for version := range e.versionCount.Load() {
 			reader.waitForContent(fmt.Sprint("sheet", version), getVersionContent(version))
 		}
 		reader.waitForContent(documentPath, getVersionContent(e.versionCount.Load()-1))
-		for _, conflict := range query[[]api.Conflict](e.f, siteIndex, append([]string{"conflicts"}, e.volumeFlags...)...) {
+		for _, conflict := range query[[]api.Conflict](e.f, siteIndex, "conflicts") {
 			assert.True(e.f.t, conflict.HoldsUnsavedContent(), "%+v", conflict)
 		}
 	}

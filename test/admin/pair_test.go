@@ -92,35 +92,20 @@ func TestPairShowsItsProtection(t *testing.T) {
 	require.Contains(t, f.readMemberMetrics(memberB), "\nsitefs_protected 0\n")
 }
 
-// planSecondMember returns a member for the first site, and the arguments of the command that adds it.
-func (f *fixture) planSecondMember() (second cluster.Gateway, arguments []string) {
-	var ports cluster.PortAllocator
-	f.t.Cleanup(func() { ports.Close() })
-	reserveAddress := func() string {
-		address, err := ports.ReserveAddress("")
-		require.NoError(f.t, err)
-		return address
-	}
-	second = cluster.Gateway{ConfigFile: filepath.Join(f.t.TempDir(), "second.toml"), SMBAddress: reserveAddress(), AdminAddress: reserveAddress()}
-	return second, []string{"pair", "add", reserveAddress(), "--own-address", reserveAddress(), "--output", second.ConfigFile}
-}
-
-// startSecondMember returns once the first site is protected. On one machine, the members cannot share their ports and state directory.
-func (f *fixture) startSecondMember(second cluster.Gateway) {
-	first, stateDirectory := f.GetServingGateway(0), filepath.Join(filepath.Dir(second.ConfigFile), "data")
-	written, err := os.ReadFile(second.ConfigFile)
-	require.NoError(f.t, err)
-	replacer := strings.NewReplacer(first.SMBAddress, second.SMBAddress, first.AdminAddress, second.AdminAddress, f.getStatePath(0, ""), stateDirectory)
-	require.NoError(f.t, os.WriteFile(second.ConfigFile, []byte(replacer.Replace(string(written))), 0o600))
-	f.startGateway(second.ConfigFile)
-	f.requireExit(0, 0, "pair", "status", "--wait", timeout.String())
-}
-
 func TestSecondMemberJoinsARunningSite(t *testing.T) {
 	f := newFixture(t, 2)
 	require.Regexp(t, "warning +pair +single gateway: losing its disk", f.requireExit(0, 0, "doctor"))
 	require.Contains(t, f.requireExit(1, 0, "pair", "takeover"), "single gateway")
-	second, arguments := f.planSecondMember()
+	var ports cluster.PortAllocator
+	defer ports.Close()
+	reserveAddress := func() string {
+		address, err := ports.ReserveAddress("")
+		require.NoError(t, err)
+		return address
+	}
+	first, directory := f.GetServingGateway(0), t.TempDir()
+	second := cluster.Gateway{ConfigFile: filepath.Join(directory, "second.toml"), SMBAddress: reserveAddress(), AdminAddress: reserveAddress()}
+	arguments := []string{"pair", "add", reserveAddress(), "--own-address", reserveAddress(), "--output", second.ConfigFile}
 	require.Contains(t, f.requireExit(2, 0, append(arguments, "--floating-address", "192.0.2.10/24")...), "without a prefix length")
 	require.NoFileExists(t, second.ConfigFile)
 	f.connect(0, "alice").save("before.txt", "before")
@@ -128,7 +113,14 @@ func TestSecondMemberJoinsARunningSite(t *testing.T) {
 	require.Contains(t, f.requireExit(3, 0, "pair", "status"), "unprotected")
 	require.Contains(t, f.requireExit(2, 0, arguments...), "already paired")
 	f.connect(0, "alice").save("alone.txt", "alone")
-	f.startSecondMember(second)
+
+	// On one machine, the members cannot share their ports and state directory.
+	written, err := os.ReadFile(second.ConfigFile)
+	require.NoError(t, err)
+	replacer := strings.NewReplacer(first.SMBAddress, second.SMBAddress, first.AdminAddress, second.AdminAddress, f.getStatePath(0, ""), filepath.Join(directory, "data"))
+	require.NoError(t, os.WriteFile(second.ConfigFile, []byte(replacer.Replace(string(written))), 0o600))
+	f.startGateway(second.ConfigFile)
+	f.requireExit(0, 0, "pair", "status", "--wait", timeout.String())
 
 	f.Apply(cluster.Partition, "site01")
 	f.connect(0, "alice").save("unstored.txt", "unstored")

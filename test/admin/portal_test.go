@@ -238,7 +238,7 @@ func TestPortalRecoversAndRestores(t *testing.T) {
 	values = browser.Get("/deleted", "query", "old").ListValues("shown")
 	require.Contains(t, browser.Post("/restore", "scope", "shown", "shown", values[0], "shown", values[1]).GetText(), "Restored 2 files")
 	alice.waitForContent("tower/old/a.txt", "a", "tower/old/b.txt", "b")
-	require.Equal(t, "mallory", query[[]api.AuditRecord](f.fixture, 1, "audit", "tower/old/a.txt", "--site", "site02")[0].User)
+	require.Equal(t, "mallory", query[[]api.AuditRecord](f.fixture, 1, "audit", "tower/old/a.txt")[0].User)
 
 	f.cutOffSave(f.connectRaw(0, "alice"), `tower\old\a.txt`, "half")
 	id := f.waitForConflicts(1, 1)[0].ID

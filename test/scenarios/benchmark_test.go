@@ -11,9 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
-
 	"sitefs/internal/filesystem/vfs"
 	"sitefs/internal/platform"
 	"sitefs/internal/server/site"
@@ -127,37 +124,4 @@ func BenchmarkStoredSave(b *testing.B) {
 			})
 		})
 	}
-}
-
-// BenchmarkSaveBesideListings measures one client's saves in a directory that 64 others keep listing. It shows
-// most with fewer processors than GOMAXPROCS, as under taskset.
-func BenchmarkSaveBesideListings(b *testing.B) {
-	const fileCount, listerCount, pageSize = 2000, 64, 1024
-	s := startBenchmarkSite(b)
-	owner := client{b.Context(), s.Volume, vfs.Client{User: "owner"}}
-	for index := range fileCount {
-		require.NoError(b, owner.write(fmt.Sprintf("plan %d.dwg", index), []byte("data")))
-	}
-	for s.Replica.Statistics().PendingCount > 0 {
-		time.Sleep(100 * time.Millisecond)
-	}
-	var listers sync.WaitGroup
-	var isDone atomic.Bool
-	var pageCount atomic.Int64
-	for range listerCount {
-		listers.Go(func() {
-			assert.NoError(b, owner.withHandle("", vfs.OpenOptions{}, nil, func(directory vfs.Handle) (err error) {
-				for ; err == nil && !isDone.Load(); pageCount.Add(1) {
-					_, err = directory.List("", pageSize)
-				}
-				return err
-			}))
-		})
-	}
-	for index := 0; b.Loop(); index++ {
-		assert.NoError(b, errors.Join(owner.write("1.tmp", fmt.Append(nil, index)), owner.rename("1.tmp", "plan 0.dwg")))
-	}
-	b.ReportMetric(float64(pageCount.Load())/b.Elapsed().Seconds(), "pages/s")
-	isDone.Store(true)
-	listers.Wait()
 }

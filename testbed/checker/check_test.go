@@ -78,39 +78,6 @@ func assertRules(t *testing.T, history *History, expected ...Rule) {
 	}
 }
 
-// Site b has read version 1. Site a then saves versions 2 to 6, which are all due at b when it reads at 101 s.
-func TestSiteInAnOutageMustHaveThreeVersionsAfterItsLastUse(t *testing.T) {
-	partition, stale := newFault("b", "partition", 100, 110), []Rule{RuleStale}
-	for _, test := range []struct {
-		name       string
-		faults     []Fault
-		operations []Operation
-		expected   []Rule
-	}{
-		{"the version used", partition, []Operation{newRead("b", 101, 1)}, stale},
-		{"the first after it", partition, []Operation{newRead("b", 101, 2)}, stale},
-		{"the second", partition, []Operation{newRead("b", 101, 3)}, stale},
-		{"the third", partition, []Operation{newRead("b", 101, 4)}, nil},
-		{"the third in an outage of the store", newFault(WholeStore, "pause", 100, 110), []Operation{newRead("b", 101, 4)}, nil},
-		{"the second after a later use", partition, []Operation{newRead("b", 2.5, 2), newRead("b", 101, 4)}, stale},
-		{"the third twice in one outage", partition, []Operation{newRead("b", 101, 4), newRead("b", 102, 4)}, nil},
-		{"the third again 30 s after that outage", append(newFault("b", "partition", 150, 160), partition...), []Operation{newRead("b", 101, 4), newRead("b", 151, 4)}, stale},
-		{"the third without an outage", nil, []Operation{newRead("b", 101, 4)}, stale},
-		{"the third after the outage", partition, []Operation{newRead("b", 111, 4)}, stale},
-		{"the third in a pause", newFault("b", "pause", 100, 110), []Operation{newRead("b", 101, 4)}, stale},
-		{"the third with a failed store node", newFault("store1", "partition", 100, 110), []Operation{newRead("b", 101, 4)}, stale},
-		{"the third with a throttling store", newFault(WholeStore, "throttle-store", 100, 110), []Operation{newRead("b", 101, 4)}, stale},
-	} {
-		t.Run(test.name, func(t *testing.T) {
-			var saves []Operation
-			for version := uint64(2); version <= 6; version++ {
-				saves = append(saves, newSave("a", float64(version), version, version-1))
-			}
-			assertRules(t, newHistory(append(saves, test.operations...), test.faults, finalVersions{documentPath: 6}), test.expected...)
-		})
-	}
-}
-
 func TestCheck(t *testing.T) {
 	edit := newSave("a", 2, 2, 1)
 	collision := []Operation{edit, newSave("b", 2, 3, 1)}

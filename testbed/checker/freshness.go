@@ -43,46 +43,7 @@ func (f *fileHistory) isDue(v *version, operation *Operation) bool {
 	return !deadline.IsZero() && operation.Start.After(deadline)
 }
 
-// subscribedVersionCount is how many versions of a file a site fetches after each use.
-const subscribedVersionCount = 3
-
-// findLastUse returns the last successful operation on file at the site of read, or nil. A read in an outage can
-// fetch nothing, so it counts only once the site has been connected for 30 seconds.
-func (c *checker) findLastUse(file *fileHistory, read *Operation) *Operation {
-	for _, use := range slices.Backward(file.operations) {
-		if use.Site != read.Site || !use.End.Before(read.Start) || file.getObservedVersion(use) == nil {
-			continue
-		}
-		if use.Kind == KindSave || !c.timeline.isCutOff(use) || c.timeline.computeDeadline(use.End, use.Site).Before(read.Start) {
-			return use
-		}
-	}
-	return nil
-}
-
-// mayEndSubscription reports whether v, which read returned, can be at least subscribedVersionCount versions after
-// lastUse, which may be nil. The site need not have fetched its successors.
-func (f *fileHistory) mayEndSubscription(v *version, lastUse, read *Operation) bool {
-	if lastUse == nil {
-		return false
-	}
-	used, count := f.getObservedVersion(lastUse), 0
-	for _, other := range f.saves {
-		mayFollowUse := other != used && !isAncestor(other, used) && !f.isDue(other, lastUse)
-		mayPrecedeRead := !isAncestor(v, other) && other.save.Start.Before(read.Start)
-		// A save that never had a connection made no version.
-		mayExist := other.save.Outcome != OutcomeDisconnected || !other.save.LastResponse.IsZero()
-		if mayFollowUse && mayPrecedeRead && mayExist && other.save.Site != read.Site {
-			count++
-		} else if other == v {
-			return false
-		}
-	}
-	return count >= subscribedVersionCount
-}
-
-// checkFreshness checks that no read returns a version, or no file, once a later edit is due at its site. A site that
-// is cut off must have only the versions that it fetches without a read.
+// checkFreshness checks that no read returns a version, or no file, once a later edit is due at its site.
 func (c *checker) checkFreshness(file *fileHistory) {
 	firstUses := file.findFirstUses()
 	for _, read := range file.operations {
@@ -96,10 +57,7 @@ func (c *checker) checkFreshness(file *fileHistory) {
 		if v != nil {
 			successors = v.children
 		}
-		index := slices.IndexFunc(successors, func(successor *version) bool { return file.isDue(successor, read) })
-		if index >= 0 && v != nil && c.timeline.isCutOff(read) && file.mayEndSubscription(v, c.findLastUse(file, read), read) {
-			c.result.Coverage["read: in an outage, of the last version that a subscription fetched"]++
-		} else if index >= 0 {
+		if index := slices.IndexFunc(successors, func(successor *version) bool { return file.isDue(successor, read) }); index >= 0 {
 			c.addViolation(RuleStale, file.path, "%s, but %s was due at %s", read, successors[index].save, formatTime(file.deadlines[read.Site][successors[index]]))
 		}
 		if v != nil && v.save.Site != read.Site && file.isDue(v, read) {

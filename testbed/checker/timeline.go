@@ -65,14 +65,6 @@ func (t timeline) computeDisconnectedTime(operation *Operation) (longest time.Du
 	return longest
 }
 
-// isCutOff reports whether the operation's site could not reach the store while it ran.
-func (t timeline) isCutOff(operation *Operation) bool {
-	return slices.ContainsFunc(t.getFaults(operation.Site), func(fault Fault) bool {
-		isOutage := fault.hasAction(cluster.Partition) || fault.Node == WholeStore && !fault.hasAction(cluster.ThrottleStore)
-		return isOutage && overlaps(fault, operation)
-	})
-}
-
 // isGatewayStopped reports whether the site's gateway was down or paused while the operation ran.
 func (t timeline) isGatewayStopped(operation *Operation) bool {
 	return slices.ContainsFunc(t[operation.Site], func(fault Fault) bool {

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net/http"
 	"net/netip"
 	"os"
@@ -42,9 +41,6 @@ type Options struct {
 	PrepareVolume func(context.Context, StoreAccess) error
 	// HasPairs gives every site two gateways. An existing Directory keeps its own setting.
 	HasPairs bool
-	// Volumes are those beside the main one, which the sites with the indexes SitesWithoutMainVolume do not join.
-	Volumes                []VolumeOptions
-	SitesWithoutMainVolume []int
 	// NoDelay removes the profile's link delays, rate caps and store latency.
 	NoDelay bool
 	// AdjustLink, if set, changes each site's link.
@@ -100,9 +96,6 @@ type Cluster struct {
 	pairs                                map[string]*pairedSite
 	// siteLinks has nil for a site of another host.
 	siteLinks []link.Carrier
-
-	volumes     []*volume
-	volumeLinks []link.Carrier
 
 	// partitionMutex serializes partitions and heals.
 	partitionMutex sync.Mutex
@@ -189,16 +182,10 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := startNodes(ctx, slices.Concat(c.sequencers, c.relays)); err != nil {
 		return err
 	}
-	if err := c.startVolumes(ctx); err != nil {
-		return err
-	}
 	if err := c.startFirstMembers(ctx); err != nil {
 		return err
 	}
 	if err := startNodes(ctx, c.gateways); err != nil {
-		return err
-	}
-	if err := c.waitForVolumeShares(ctx); err != nil {
 		return err
 	}
 	if err := c.startControlServer(); err != nil {
@@ -227,25 +214,20 @@ func startNodes(ctx context.Context, nodes []*node) error {
 }
 
 func (c *Cluster) initializeVolume(ctx context.Context) error {
-	if err := c.runInit(ctx, filepath.Join(c.options.Directory, "init"), nil); err != nil || c.options.PrepareVolume == nil {
-		return err
-	}
-	return c.options.PrepareVolume(ctx, c.store)
-}
-
-// runInit runs sitefs init for a gateway whose top-level tables are replaced by those of replacements.
-func (c *Cluster) runInit(ctx context.Context, directory string, replacements table) error {
+	directory := filepath.Join(c.options.Directory, "init")
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
 	config := c.buildGatewayConfig(FormatSiteName(0), c.GetServingGateway(0), filepath.Join(directory, dataDirectoryName), c.storeEndpoints, nil)
-	maps.Copy(config, replacements)
 	configPath := filepath.Join(directory, configFileName)
 	if err := writeConfigFile(configPath, config, c.options.GatewayConfig); err != nil {
 		return err
 	}
 	if output, err := c.NewProductCommand(ctx, "init", "--config", configPath).CombinedOutput(); err != nil {
 		return fmt.Errorf("sitefs init: %w\n%s", err, output)
+	}
+	if c.options.PrepareVolume != nil {
+		return c.options.PrepareVolume(ctx, c.store)
 	}
 	return nil
 }
@@ -293,11 +275,7 @@ func (c *Cluster) Stop() {
 	if c.controlServer != nil {
 		c.controlServer.Close()
 	}
-	servers, stores := slices.Concat(c.sequencers, c.relays), c.stores
-	for _, v := range c.volumes {
-		servers, stores = slices.Concat(servers, v.sequencers, v.relays), slices.Concat(stores, v.stores)
-	}
-	for _, nodes := range [][]*node{c.gateways, servers, stores} {
+	for _, nodes := range [][]*node{c.gateways, slices.Concat(c.sequencers, c.relays), c.stores} {
 		var group sync.WaitGroup
 		for _, node := range nodes {
 			group.Go(node.shutDown)
@@ -312,7 +290,7 @@ func (c *Cluster) Stop() {
 			p.failover.Close()
 		}
 	}
-	for _, siteLink := range slices.Concat(c.siteLinks, c.volumeLinks) {
+	for _, siteLink := range c.siteLinks {
 		if siteLink != nil {
 			siteLink.Close()
 		}

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -42,8 +41,6 @@ type Site struct {
 	ConfigFile            string  `json:"config_file,omitempty"`
 	RoundTripMilliseconds float64 `json:"round_trip_ms,omitempty"`
 	LinkBitsPerSecond     int64   `json:"link_bits_per_second,omitempty"`
-	// Share replaces Description.Share at a site that has not joined the main volume.
-	Share string `json:"share,omitempty"`
 	// UplinkBitsPerSecond is set if the site sends at another rate than it receives.
 	UplinkBitsPerSecond int64 `json:"uplink_bits_per_second,omitempty"`
 	// UserCount, if every site has one, is the site's share of the sessions and of the load.
@@ -105,7 +102,7 @@ func (d Description) NewClient(siteIndex int) *smbclient.Client {
 
 // GetEndpoint returns the share of the site with index siteIndex.
 func (d Description) GetEndpoint(siteIndex int) smbclient.Endpoint {
-	return smbclient.Endpoint{Address: d.Sites[siteIndex].SMBAddress, Share: cmp.Or(d.Sites[siteIndex].Share, d.Share), User: d.User, Password: d.Password}
+	return smbclient.Endpoint{Address: d.Sites[siteIndex].SMBAddress, Share: d.Share, User: d.User, Password: d.Password}
 }
 
 // ReadDescription reads and validates a cluster.json.

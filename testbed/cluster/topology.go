@@ -61,11 +61,6 @@ func (c *Cluster) buildTopology() (err error) {
 			return err
 		}
 	}
-	for _, options := range c.options.Volumes {
-		if err := c.addVolume(options); err != nil {
-			return err
-		}
-	}
 	for index := range c.state.SiteCount {
 		if err := c.addSite(index); err != nil {
 			return err
@@ -115,11 +110,7 @@ func (c *Cluster) addRoutes(source *node, targetNodes []*node, targetAddresses [
 	} else if c.hasHosts() {
 		return targetAddresses, nil
 	}
-	return c.addRoutesOver(carrier, source, targetNodes, targetAddresses)
-}
-
-func (c *Cluster) addRoutesOver(carrier link.Carrier, source *node, targetNodes []*node, targetAddresses []string) ([]string, error) {
-	addresses := []string{}
+	var addresses []string
 	for index, targetAddress := range targetAddresses {
 		target := source
 		if targetNodes != nil {
@@ -164,14 +155,20 @@ func (c *Cluster) addStoreNodes() error {
 		if err != nil {
 			return err
 		}
-		n.arguments = c.buildStoreArguments(n, index, peers, c.store)
+		n.arguments = []string{
+			filepath.Join(c.options.BinaryDirectory, "sitefs-testbed"), "store",
+			"--id", strconv.Itoa(index + 1), "--dir", n.getPath(dataDirectoryName),
+			"--listen", n.address, "--peers", strings.Join(peers, ","),
+			"--bucket", c.store.Bucket, "--access-key", c.store.AccessKey, "--secret-key", c.store.SecretKey,
+			"--latency", c.profile.StoreLatency.String(),
+		}
 		n.probe = c.newStoreProbe(n.address)
 		endpoint := n.address
 		if c.profile.HasRealisticStore {
 			if endpoint, err = c.reserveAddress(n.name + "/tls"); err != nil {
 				return err
 			}
-			n.arguments = append(n.arguments, "--tls-listen", endpoint,
+			n.arguments = append(n.arguments, "--latency-tail", "--idle-timeout", "20s", "--tls-listen", endpoint,
 				"--tls-certificate", filepath.Join(c.options.Directory, certificateFileName), "--tls-key", filepath.Join(c.options.Directory, keyFileName))
 		}
 		c.storeEndpoints = append(c.storeEndpoints, endpoint)
@@ -179,20 +176,6 @@ func (c *Cluster) addStoreNodes() error {
 	c.description.StoreAddresses = c.store.Addresses
 	c.description.StoreLatencyMilliseconds = c.profile.StoreLatency.Seconds() * 1000
 	return nil
-}
-
-func (c *Cluster) buildStoreArguments(n *node, index int, peerAddresses []string, access StoreAccess) []string {
-	arguments := []string{
-		filepath.Join(c.options.BinaryDirectory, "sitefs-testbed"), "store",
-		"--id", strconv.Itoa(index + 1), "--dir", n.getPath(dataDirectoryName),
-		"--listen", n.address, "--peers", strings.Join(peerAddresses, ","),
-		"--bucket", access.Bucket, "--access-key", access.AccessKey, "--secret-key", access.SecretKey,
-		"--latency", c.profile.StoreLatency.String(),
-	}
-	if c.profile.HasRealisticStore {
-		arguments = append(arguments, "--latency-tail", "--idle-timeout", "20s")
-	}
-	return arguments
 }
 
 // newStoreProbe waits for a store node to catch up. That needs all of its peers,
@@ -226,16 +209,11 @@ func (c *Cluster) addServer(role string, group *[]*node) error {
 	return writeConfigFile(n.getPath(configFileName), c.buildSequencerConfig(n.address, storeAddresses), c.options.SequencerConfig)
 }
 
-func (c *Cluster) computeLinkConfig(siteIndex int) link.Config {
+func (c *Cluster) addSite(siteIndex int) error {
 	linkConfig := c.profile.ComputeLinkConfig(siteIndex, c.state.SiteCount)
 	if c.options.AdjustLink != nil {
 		c.options.AdjustLink(&linkConfig)
 	}
-	return linkConfig
-}
-
-func (c *Cluster) addSite(siteIndex int) error {
-	linkConfig := c.computeLinkConfig(siteIndex)
 	if !linkConfig.HasPackets && linkConfig.LossRate != 0 {
 		return fmt.Errorf("profile %q has no packets to lose, expected the profile wan", c.profile.Name)
 	}
@@ -290,14 +268,14 @@ func (c *Cluster) addGateway(siteName, name string, siteLink link.Carrier, extra
 	n.arguments = []string{c.options.GatewayBinary, "gateway", "--config", gateway.ConfigFile}
 	config := c.buildGatewayConfig(siteName, gateway, n.getPath(dataDirectoryName), storeAddresses, sequencerAddresses)
 	if len(c.relays) > 0 {
-		addresses, err := c.addRoutes(n, c.relays, listAddresses(c.relays))
-		if err != nil {
+		var addresses []string
+		for _, relay := range c.relays {
+			addresses = append(addresses, relay.address)
+		}
+		if addresses, err = c.addRoutes(n, c.relays, addresses); err != nil {
 			return Gateway{}, err
 		}
 		mergeTables(config, table{"feed": table{"relays": addresses}})
-	}
-	if err := c.addJoinedVolumes(n, config); err != nil {
-		return Gateway{}, err
 	}
 	mergeTables(config, extraConfig)
 	return gateway, writeConfigFile(gateway.ConfigFile, config, c.options.GatewayConfig)

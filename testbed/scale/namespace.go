@@ -3,7 +3,6 @@ package scale
 import (
 	"context"
 	"fmt"
-	"path"
 	"time"
 
 	"github.com/cloudsoda/go-smb2"
@@ -58,7 +57,7 @@ func MeasureNamespace(ctx context.Context, options NamespaceOptions) (report *Re
 			return nil, err
 		}
 	}
-	if err := large.measureListing(ctx, tree, "", "listing", report); err != nil {
+	if err := large.measureListing(ctx, tree, report); err != nil {
 		return nil, err
 	}
 	if err := large.measureFootprint("after lookups", report); err != nil {
@@ -103,11 +102,10 @@ func (d *deployment) measureFootprint(name string, report *Report) error {
 	return err
 }
 
-// measureListing lists the largest directory of tree, which is beneath root.
-func (d *deployment) measureListing(ctx context.Context, tree *generator, root, name string, report *Report) error {
+func (d *deployment) measureListing(ctx context.Context, tree *generator, report *Report) error {
 	return d.clients[farSiteIndex].Run(ctx, operationTimeout, func(share *smb2.Share) error {
 		start := time.Now()
-		entries, err := share.ReadDir(path.Join(root, tree.largestDirectory.path))
+		entries, err := share.ReadDir(tree.largestDirectory.path)
 		duration, fileCount := time.Since(start), 0
 		for _, entry := range entries {
 			if !entry.IsDir() {
@@ -117,7 +115,7 @@ func (d *deployment) measureListing(ctx context.Context, tree *generator, root, 
 		if err == nil && fileCount != tree.largestFileCount {
 			return fmt.Errorf("%s lists %d files, expected %d", tree.largestDirectory.path, fileCount, tree.largestFileCount)
 		}
-		report.add(fmt.Sprintf("%s of %d files", name, fileCount), duration.Seconds()*1000, "ms")
+		report.add(fmt.Sprintf("listing of %d files", fileCount), duration.Seconds()*1000, "ms")
 		return err
 	})
 }

@@ -13,8 +13,6 @@ const (
 	distinctiveBytes = 32
 	// decisiveBytes is more than the fields that an application fills in by itself, such as the user's name.
 	decisiveBytes = 256
-	// A range of minRowBytes may be a row that an editor has moved. A search for such rows covers maxSearchBytes.
-	minRowBytes, maxSearchBytes = 6, 64 << 20
 )
 
 // Origin is what the content of a save shows about the version that it was edited from.
@@ -28,11 +26,9 @@ const (
 	OriginOlder
 	// OriginNewer means that the save holds every difference between the two versions.
 	OriginNewer
-	// OriginLikelyNewer means that it holds every difference between the unpacked versions. Only CompareUnpacked gives it.
+	// OriginLikelyNewer means that it holds every difference that was recognized, which may not be all. Only CompareUnpacked gives it.
 	OriginLikelyNewer
 )
-
-func (o Origin) holdsChanges() bool { return o == OriginNewer || o == OriginLikelyNewer }
 
 // AreEqual reports whether a and b have the same bytes.
 func AreEqual(a, b *io.SectionReader) (bool, error) {
@@ -99,6 +95,7 @@ func CompareContents(saved, older, newer *io.SectionReader) (Origin, error) {
 // restoresRemovedBytes reports whether edits put the start of a range that changes removed from older into saved,
 // as a stale editor does that moves a row. A search beyond maxSearchBytes counts as a match.
 func restoresRemovedBytes(saved, older *io.SectionReader, changes, edits []hunk) (bool, error) {
+	const minRowBytes, maxSearchBytes = 6, 64 << 20
 	var searchedBytes int64
 	for _, change := range changes {
 		removedBytes := change.source.getSize()

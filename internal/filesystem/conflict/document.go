@@ -22,40 +22,42 @@ const (
 	maxShiftBytes = 256
 )
 
-// CompareUnpacked returns OriginLikelyNewer in place of origin, the result of CompareContents, if the contents unpack to at most
-// maxBytes each and saved continues newer. That is no proof: a stale editor who has made the same change, and another, saves the
-// same bytes. If isOverLimit is set, a higher limit could give another result.
+// CompareUnpacked revises origin, the result of CompareContents, if the contents unpack to at most maxBytes each. It never
+// gives OriginOlder in place of another. If isOverLimit is set, a higher limit could give another result.
 func CompareUnpacked(origin Origin, saved, older, newer *io.SectionReader, maxBytes int64) (_ Origin, isOverLimit bool) {
 	if origin == OriginNewer {
 		return origin, false
 	}
 	unpacked, err := unpack.Unpack([]*io.SectionReader{saved, older, newer}, maxBytes)
-	if err == nil && continuesNewer(unpacked[0], unpacked[1], unpacked[2]) {
-		return OriginLikelyNewer, false
+	if err != nil {
+		return origin, errors.Is(err, unpack.ErrTooLarge)
 	}
-	return origin, errors.Is(err, unpack.ErrTooLarge)
-}
-
-// continuesNewer reports whether saved holds every change from older to newer, and an edit of its own.
-func continuesNewer(saved, older, newer []byte) bool {
-	changes, changeGaps, changesErr := listByteHunks(older, newer)
-	edits, _, editsErr := listByteHunks(newer, saved)
-	// Without a change, the save may come from a version before both. Without an edit, two people may have made the same one.
-	if changesErr != nil || editsErr != nil || len(changes) == 0 || len(edits) == 0 {
-		return false
+	savedBytes, olderBytes, newerBytes := unpacked.Contents[0], unpacked.Contents[1], unpacked.Contents[2]
+	if bytes.Equal(olderBytes, newerBytes) {
+		if unpacked.MayOmitEdits {
+			return origin, false
+		}
+		return OriginLikelyNewer, false // The newer version has no edit to lose, but the save may come from one before both.
+	}
+	changes, changeGaps, changesErr := listByteHunks(olderBytes, newerBytes)
+	edits, _, editsErr := listByteHunks(newerBytes, savedBytes)
+	if changesErr != nil || editsErr != nil {
+		return origin, false
 	}
 	for index, change := range changes {
-		// In repetitive content, any change but that of a few bytes in place can lie anywhere between the anchors around its hunk. And
-		// two editors that rewrite a file alike share a large change, in which the newer version's own edit may be a single digit.
-		span := changeGaps[index]
-		if change.source.getSize() == change.target.getSize() && change.getSize() < minRowBytes {
-			span = change.target
-		}
-		if mayUndoChange(change, edits, span) {
-			return false
+		// In repetitive content, a change of length can lie anywhere between the anchors around its hunk.
+		if gap := changeGaps[index]; change.source.getSize() != change.target.getSize() && mayUndoChange(change, edits, gap) {
+			return origin, false
 		}
 	}
-	return holdsPhrases(saved, older, newer, changes) && !mayRestoreRow(saved, older, changes, edits) && leadsThrough(older, newer, saved)
+	unpackedOrigin, _ := CompareContents(openBytes(savedBytes), openBytes(olderBytes), openBytes(newerBytes))
+	switch {
+	case unpackedOrigin == OriginNewer && !unpacked.MayOmitEdits:
+		return OriginNewer, false
+	case unpackedOrigin == OriginNewer || editsBesideChanges(savedBytes, olderBytes, newerBytes, changes, edits):
+		return OriginLikelyNewer, false
+	}
+	return origin, false
 }
 
 // mayUndoChange reports whether one of edits at or near span could undo change. Inserting more, or removing more, undoes nothing.
@@ -75,33 +77,22 @@ func getShiftBytes(h hunk) int64 {
 	return min(h.getSize(), maxShiftBytes)
 }
 
-// holdsPhrases reports whether saved has the phrases that changes add to older, and none that they remove. In repetitive content
-// a hunk can lie at several positions, so only they identify a change. An edit right beside one breaks those that reach it.
-func holdsPhrases(saved, older, newer []byte, changes []hunk) bool {
+// editsBesideChanges reports whether saved has every byte that newer has changed, and nothing that newer has removed. Unlike
+// CompareContents, it accepts edits right beside those changes. It accepts none within one: two editors that rewrite a file
+// alike share a large change, in which the newer version's own edit may be a single digit.
+func editsBesideChanges(saved, older, newer []byte, changes, edits []hunk) bool {
 	var olderRanges, newerRanges []byteRange
 	for _, change := range changes {
+		if mayUndoChange(change, edits, change.target) {
+			return false
+		}
 		olderRanges, newerRanges = append(olderRanges, change.source), append(newerRanges, change.target)
 	}
+	// In repetitive content a hunk can lie at several positions, so the phrases must agree. An edit breaks those that reach it.
 	addedCount, heldCount := countPhrases(newer, newerRanges, older, saved)
 	removedCount, restoredCount := countPhrases(older, olderRanges, newer, saved)
 	missingCount := addedCount - heldCount
 	return restoredCount == 0 && missingCount < phraseBytes && heldCount+removedCount >= phraseBytes+4*missingCount
-}
-
-// mayRestoreRow reports whether changes remove anything from older, and edits insert a row that it has, as a stale editor does that
-// moves one. A search beyond maxSearchBytes counts as a match.
-func mayRestoreRow(saved, older []byte, changes, edits []hunk) bool {
-	if !slices.ContainsFunc(changes, func(change hunk) bool { return change.source.getSize() >= minRowBytes }) {
-		return false
-	}
-	searchedBytes := 0
-	return slices.ContainsFunc(edits, func(edit hunk) bool {
-		if edit.source.getSize() > 0 || edit.target.getSize() < minRowBytes {
-			return false
-		}
-		searchedBytes += len(older)
-		return searchedBytes > maxSearchBytes || bytes.Contains(older, saved[edit.target.start:edit.target.end])
-	})
 }
 
 func openBytes(content []byte) *io.SectionReader {

@@ -39,11 +39,10 @@ func TestCompareUnpacked(t *testing.T) {
 		// expected is OriginOlder if the origin that the packed bytes show must stand.
 		expected Origin
 	}{
-		"a turn": {[]string{thickerWalls, roof}, []string{thickerWalls, roof, doors}, OriginLikelyNewer},
+		"a turn": {[]string{thickerWalls, roof}, []string{thickerWalls, roof, doors}, OriginNewer},
 		"a deletion beside an insertion may be a move": {[]string{roof}, []string{roof, doors}, OriginOlder},
 		"a turn right after an insertion":              {[]string{walls, roof, stairs}, []string{walls, roof, stairs, doors}, OriginLikelyNewer},
-		"a turn after a save without edits":            {[]string{walls, roof}, []string{walls, roof, doors}, OriginOlder},
-		"two equal edits":                              {[]string{thickerWalls, roof}, []string{thickerWalls, roof}, OriginOlder},
+		"a turn after a save without edits":            {[]string{walls, roof}, []string{walls, roof, doors}, OriginLikelyNewer},
 		"a stale save":                                 {[]string{thickerWalls, roof}, []string{walls, roof, doors}, OriginOlder},
 		"a stale save after a deletion":                {[]string{roof}, []string{walls, roof, doors}, OriginOlder},
 		"two edits of one value":                       {[]string{thickerWalls, roof}, []string{thinnerWalls, roof}, OriginOlder},
@@ -112,8 +111,8 @@ func TestShiftedRowHidesNoEdit(t *testing.T) {
 	}
 }
 
-func TestTurnFarFromADeletionIsLikelyCurrent(t *testing.T) {
+func TestTurnFarFromADeletionIsCurrent(t *testing.T) {
 	const walls, roof, doors = "The walls are of concrete", "The roof is of timber and has a pitch of 30 degrees towards the yard", "All doors are of steel"
 	origin, _ := CompareUnpacked(OriginOlder, packDocument("alice", roof, doors), packDocument("alice", walls, roof), packDocument("bob", roof), 1<<20)
-	assert.Equal(t, OriginLikelyNewer, origin)
+	assert.Equal(t, OriginNewer, origin)
 }

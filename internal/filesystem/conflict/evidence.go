@@ -194,9 +194,9 @@ type DeleteEvidence struct {
 	IsConflictCopy bool
 	// Deferred is the Decision.Deferred of the save that has just replaced the version at its former name.
 	Deferred Verdict
-	// HoldsOtherFile is set if a save of this device has moved its original to the name, and the version is neither that
-	// original nor a later one. The delete is then a step of a save that means other data, and no user's decision.
-	HoldsOtherFile bool
+	// WasSavedAside is set if a save of this device has moved its file to the name, and another device has since put the version
+	// there: through a handle, or by a rename of another file.
+	WasSavedAside bool
 }
 
 // Comparison selects the contents that a Comparer examines. The device's view is the other version that it may have,
@@ -206,7 +206,7 @@ type Comparison int
 const (
 	// CompareSave is CompareContents for the save, that other version and the current one.
 	CompareSave Comparison = iota
-	// CompareSaveOrDefer is CompareSave and CompareUnpacked if that is quick. Otherwise the caller repeats the decision after the acknowledgement.
+	// CompareSaveOrDefer is CompareSave if that is quick. Otherwise the caller repeats the decision after the acknowledgement.
 	CompareSaveOrDefer
 	// CompareWrittenRanges gives OriginOlder if a patch changes a byte in which the current version differs from the device's
 	// view, or continues data that it has cut off, and OriginNewer if it does neither.

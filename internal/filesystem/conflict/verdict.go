@@ -132,7 +132,7 @@ func decideSave(evidence Evidence, compare Comparer) Decision {
 	if verdict == VerdictCurrent {
 		decision := decideAmongPrograms(evidence, compare)
 		// No program that had only an earlier version holds the changes of the device's last save.
-		decision.IsUnproven = decision.IsUnproven && !compare(ComparePredecessor).holdsChanges()
+		decision.IsUnproven = decision.IsUnproven && compare(ComparePredecessor) != OriginNewer
 		return decision
 	}
 	decision := weighContent(verdict, evidence, compare)
@@ -208,11 +208,8 @@ func decideAmongPrograms(evidence Evidence, compare Comparer) Decision {
 		return presumed
 	}
 	origin := compare(CompareLastLoad)
-	switch origin {
-	case OriginNewer:
+	if origin == OriginNewer {
 		return Decision{}
-	case OriginLikelyNewer:
-		return presumed
 	}
 	// A lock file, or a handle that has stayed open since the last save, belongs to one program.
 	holdsDocument := evidence.Lock == LockCurrent || programs.KeepsHandle
@@ -245,7 +242,7 @@ func decideAmongPrograms(evidence Evidence, compare Comparer) Decision {
 // discarded: users delete files that they never opened.
 func decideDelete(evidence Evidence) Verdict {
 	deleted := evidence.Delete
-	if deleted.HoldsOtherFile {
+	if deleted.WasSavedAside {
 		return VerdictDiverged
 	}
 	// A later edit has superseded the conflict copy that the user has merged.

@@ -3,7 +3,6 @@ package history
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -34,27 +33,19 @@ type handle struct {
 	currentDescriptors [][]byte
 	// releaseContent is set for a file.
 	releaseContent func()
-	// A directory has list, or listPage if it is in a named snapshot.
-	list     func(context.Context) ([]listedEntry, error)
-	listPage func(afterName string, limit int) ([]listedEntry, error)
-	// isVisible is vfs.OpenOptions.IsVisible.
-	isVisible func([][]byte) bool
+	// list is set for a directory.
+	list func(context.Context) ([]vfs.Info, error)
 }
 
 // Open implements vfs.History.
 func (r *Reader) Open(ctx context.Context, volume *vfs.Volume, path string, options vfs.OpenOptions) (_ vfs.HistoryHandle, err error) {
 	ctx, cancel := r.config.Runtime.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	h := &handle{reader: r, volume: volume, path: path, stream: options.Stream, isVisible: options.IsVisible}
-	switch parts := vfs.CutHistoryPath(path); {
-	case !options.IsVersionsPath:
+	h := &handle{reader: r, volume: volume, path: path, stream: options.Stream}
+	if options.IsVersionsPath {
+		err = r.openVersionsPath(ctx, h)
+	} else {
 		err = r.openSnapshot(ctx, h, options.AsOf)
-	case parts.Name == vfs.VersionsDirectoryName:
-		err = r.openVersionsPath(ctx, h, parts.Directory, parts.Rest)
-	case parts.Name == vfs.SnapshotsDirectoryName:
-		err = r.openSnapshotsPath(ctx, h, parts.Directory, parts.Rest)
-	default:
-		err = vfs.ErrNotFound
 	}
 	if err == nil && !h.info.SelectStream(h.stream) {
 		err = vfs.ErrNotFound
@@ -101,9 +92,6 @@ func (h *handle) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, 
 }
 
 func (h *handle) List(afterName string, limit int) ([]vfs.Info, error) {
-	if h.listPage != nil {
-		return h.listVisiblePage(afterName, limit)
-	}
 	if h.list == nil {
 		return nil, vfs.ErrNotDirectory
 	}
@@ -116,31 +104,6 @@ func (h *handle) List(afterName string, limit int) ([]vfs.Info, error) {
 		start++
 	}
 	return slices.Clone(children[start:][:max(0, min(limit, len(children)-start))]), nil
-}
-
-// listVisiblePage returns fewer than limit entries only at the end of the directory.
-func (h *handle) listVisiblePage(afterName string, limit int) (infos []vfs.Info, _ error) {
-	const minPageSize = 64
-	for pageSize := limit; len(infos) < limit; pageSize = max(limit, minPageSize) {
-		entries, err := h.listPage(afterName, pageSize)
-		if len(entries) == 0 || err != nil {
-			return infos, err
-		}
-		visible, err := h.selectVisible(context.Background(), entries)
-		if err != nil {
-			return nil, err
-		}
-		infos, afterName = append(infos, visible...), entries[len(entries)-1].info.Name
-	}
-	return infos[:limit], nil
-}
-
-func (h *handle) LoadListing() (int, error) {
-	if h.list == nil {
-		return 0, nil
-	}
-	children, err := h.List("", math.MaxInt)
-	return len(children), err
 }
 
 func compareName(info vfs.Info, name string) int {
@@ -162,11 +125,7 @@ func (h *handle) getChildren() ([]vfs.Info, error) {
 		return nil, err
 	}
 	defer r.listingPermits.Release()
-	entries, err := h.list(ctx)
-	if err != nil {
-		return nil, err
-	}
-	children, err := h.selectVisible(ctx, entries)
+	children, err := h.list(ctx)
 	if err != nil {
 		return nil, err
 	}

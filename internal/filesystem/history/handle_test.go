@@ -21,13 +21,13 @@ func TestListingsOfManyHandlesAreBounded(t *testing.T) {
 		const handleCount, childCount = 3 * maxListingCount, cachedNameCount / 10
 		reader := NewReader(Config{Runtime: platform.System{}})
 		var runningCount atomic.Int32
-		listChildren := func(context.Context) ([]listedEntry, error) {
+		listChildren := func(context.Context) ([]vfs.Info, error) {
 			assert.LessOrEqual(t, int(runningCount.Add(1)), maxListingCount)
 			defer runningCount.Add(-1)
 			time.Sleep(time.Second)
-			children := make([]listedEntry, childCount)
+			children := make([]vfs.Info, childCount)
 			for index := range children {
-				children[index].info.Name = fmt.Sprintf("%05d", index)
+				children[index].Name = fmt.Sprintf("%05d", index)
 			}
 			return children, nil
 		}

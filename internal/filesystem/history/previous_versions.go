@@ -181,14 +181,7 @@ func (r *Reader) openSnapshot(ctx context.Context, h *handle, asOf time.Time) er
 	case directory == nil || directory.isFromOtherPath():
 		return vfs.ErrNotFound
 	}
-	return r.openPastDirectory(h, directory, ancestors, asOf)
-}
-
-// openPastDirectory completes h with directory at asOf, when it had ancestors.
-func (r *Reader) openPastDirectory(h *handle, directory *Directory, ancestors []*record.Directory, asOf time.Time) (err error) {
-	h.list = func(ctx context.Context) ([]listedEntry, error) {
-		return r.listSnapshot(ctx, directory, append(slices.Clip(ancestors), directory.Directory), asOf)
-	}
+	h.list = func(ctx context.Context) ([]vfs.Info, error) { return r.listSnapshot(ctx, directory, asOf) }
 	h.node = replica.Node{Directory: namespace.CopyDirectory(directory.Directory)}
 	if directory.HasLeftPath {
 		h.node.Directory.Streams = nil // They are the current ones, which belong to another path.
@@ -225,28 +218,24 @@ func (r *Reader) findFormerSnapshot(ctx context.Context, child *Child, asOf time
 	return timeline.FindSnapshot(asOf), err
 }
 
-// listSnapshot returns the files and subdirectories of directory at asOf. ancestors ends with directory.
-func (r *Reader) listSnapshot(ctx context.Context, directory *Directory, ancestors []*record.Directory, asOf time.Time) ([]listedEntry, error) {
+// listSnapshot returns the files and subdirectories of directory at asOf.
+func (r *Reader) listSnapshot(ctx context.Context, directory *Directory, asOf time.Time) ([]vfs.Info, error) {
 	children, err := r.ListChildren(Lineage{directory})
 	if err != nil {
 		return nil, err
 	}
-	entries := make([]listedEntry, len(children))
+	infos := make([]vfs.Info, len(children))
 	err = platform.ForEach(ctx, r.config.Runtime, len(children), parallelLookupCount, func(ctx context.Context, index int) error {
 		if children[index].IsDisposable() {
 			return nil
 		}
 		version, subdirectory, err := r.findSnapshotNode(ctx, directory, children[index], asOf)
 		if version.Version != nil {
-			entries[index] = listedEntry{vfs.DescribeNode(replica.Node{Version: version.Version}), func(ctx context.Context, h *handle) error {
-				return r.openVersion(ctx, h, version, ancestors)
-			}}
+			infos[index] = vfs.DescribeNode(replica.Node{Version: version.Version})
 		} else if subdirectory != nil && !subdirectory.WasCreatedAfter(asOf) && !subdirectory.ArrivedAfter(asOf) {
-			entries[index] = listedEntry{vfs.DescribeNode(replica.Node{Directory: subdirectory.Directory}), func(_ context.Context, h *handle) error {
-				return r.openPastDirectory(h, subdirectory, ancestors, asOf)
-			}}
+			infos[index] = vfs.DescribeNode(replica.Node{Directory: subdirectory.Directory})
 		}
 		return err
 	})
-	return slices.DeleteFunc(entries, func(entry listedEntry) bool { return entry.open == nil }), err
+	return slices.DeleteFunc(infos, func(info vfs.Info) bool { return info.Name == "" }), err
 }

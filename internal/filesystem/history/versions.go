@@ -33,9 +33,6 @@ type Config struct {
 	Replica *replica.Replica
 	// Bucket is the whole bucket, and Store its part under the sitefs prefix.
 	Bucket, Store objectstore.Store
-	// Only Open needs Prefix, which is that prefix, and NeedsSnapshotCopies, which enables LocateSnapshotCopy.
-	Prefix              string
-	NeedsSnapshotCopies func(context.Context) bool
 }
 
 // Reader finds past states of the stored tree. It is safe for concurrent use.

@@ -21,8 +21,12 @@ import (
 // it holds a subdirectory for every name that has a history there. That of a file holds its past versions, and
 // that of a directory continues in the same way.
 
-// openVersionsPath completes h, whose path is directory, vfs.VersionsDirectoryName and rest.
-func (r *Reader) openVersionsPath(ctx context.Context, h *handle, directory, rest string) error {
+// openVersionsPath completes h, whose path contains vfs.VersionsDirectoryName.
+func (r *Reader) openVersionsPath(ctx context.Context, h *handle) error {
+	directory, rest, isFound := vfs.CutVersionsPath(h.path)
+	if !isFound {
+		return vfs.ErrNotFound
+	}
 	components, err := r.ResolvePath(path.Join(directory, rest))
 	if err != nil {
 		return err
@@ -47,21 +51,15 @@ func (r *Reader) openVersionsPath(ctx context.Context, h *handle, directory, res
 	versions := page.versions
 	for index, name := range nameVersions(child, versions) {
 		if namespace.FoldName(name) == last.FoldedName {
-			err := r.openListedVersion(ctx, h, versions[index].Version)
+			ancestors, err := r.ListAncestors(versions[index].DirectoryID)
+			if err == nil {
+				err = r.openVersion(ctx, h, versions[index].Version, ancestors)
+			}
 			h.info.Name, h.info.FileID = name, deriveFileID(h.path)
 			return err
 		}
 	}
 	return vfs.ErrNotFound
-}
-
-// openListedVersion is openVersion with the current ancestors of the directory of version.
-func (r *Reader) openListedVersion(ctx context.Context, h *handle, version Version) error {
-	ancestors, err := r.ListAncestors(version.DirectoryID)
-	if err != nil {
-		return err
-	}
-	return r.openVersion(ctx, h, version, ancestors)
 }
 
 func isOlderDirectory(child *Child) bool {
@@ -169,13 +167,13 @@ func (r *Reader) openNameDirectory(ctx context.Context, h *handle, child *Child,
 		h.currentDescriptors = append(h.currentDescriptors, descriptor)
 	}
 	h.info = r.describeNameDirectory(h.path)
-	h.list = func(ctx context.Context) ([]listedEntry, error) {
+	h.list = func(ctx context.Context) ([]vfs.Info, error) {
 		return r.listNameDirectory(ctx, h.path, child, pageIndex)
 	}
 	return nil
 }
 
-func (r *Reader) listNameDirectory(ctx context.Context, virtualPath string, child *Child, pageIndex int) (entries []listedEntry, err error) {
+func (r *Reader) listNameDirectory(ctx context.Context, virtualPath string, child *Child, pageIndex int) (infos []vfs.Info, err error) {
 	page, err := r.readVersionPage(ctx, child, pageIndex)
 	if page == nil || err != nil {
 		return nil, err
@@ -185,26 +183,19 @@ func (r *Reader) listNameDirectory(ctx context.Context, virtualPath string, chil
 		if name != "" {
 			info := vfs.DescribeNode(replica.Node{Version: versions[index].Version.Version})
 			info.Name, info.FileID = name, deriveFileID(path.Join(virtualPath, name))
-			entries = append(entries, listedEntry{info, func(ctx context.Context, h *handle) error {
-				return r.openListedVersion(ctx, h, versions[index].Version)
-			}})
+			infos = append(infos, info)
 		}
 	}
-	addDirectory := func(name string, child *Child, pageIndex int) {
-		entries = append(entries, listedEntry{r.describeNameDirectory(path.Join(virtualPath, name)), func(ctx context.Context, h *handle) error {
-			return r.openNameDirectory(ctx, h, child, pageIndex)
-		}})
-	}
 	if page.next != nil {
-		addDirectory(olderDirectoryName, child, pageIndex+1)
+		infos = append(infos, r.describeNameDirectory(path.Join(virtualPath, olderDirectoryName)))
 	}
 	children, err := r.ListChildren(page.child.Directories)
 	for _, child := range children {
 		if name := getListedName(omitOtherPaths(child)); name != "" {
-			addDirectory(name, child, 0)
+			infos = append(infos, r.describeNameDirectory(path.Join(virtualPath, name)))
 		}
 	}
-	return entries, err
+	return infos, err
 }
 
 // getListedName returns "" for a name that has held only lock files, or temporary files that were renamed by their author.

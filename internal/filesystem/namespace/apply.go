@@ -11,7 +11,6 @@ import (
 type State interface {
 	SetFormatVersion(version uint32)
 	FileReader
-	NamedSnapshotState
 	// PutFileLocation deletes if location is the zero Key.
 	PutFileLocation(id uint64, location Key)
 	PutRevocations(id uint64, metadata *record.Metadata)
@@ -57,7 +56,6 @@ type applier struct {
 // Apply applies one feed batch. It is deterministic, and skips invalid records. Its only error is
 // record.ErrNewerFormat, after which state must be discarded.
 func Apply(state State, batch *record.Batch) error {
-	var snapshotChanges []snapshotChange
 	for _, submission := range batch.Submissions {
 		if writerID := submission.GetWriterId(); writerID != 0 {
 			if submission.Number != state.GetLastApplied(writerID)+1 {
@@ -72,13 +70,7 @@ func Apply(state State, batch *record.Batch) error {
 					record.ErrNewerFormat, batch.Sequence, version, FormatVersion)
 			}
 			applier.applyRecord(change)
-			if message := change.GetNamedSnapshotChange(); message != nil && state.GetFormatVersion() >= FormatVersion4 {
-				snapshotChanges = append(snapshotChanges, snapshotChange{applier, message})
-			}
 		}
-	}
-	for _, change := range snapshotChanges {
-		change.applyAt(batch.Time)
 	}
 	return nil
 }

@@ -24,7 +24,6 @@ func CopyDirectory(directory *record.Directory) *record.Directory {
 		Id: directory.Id, ParentId: directory.ParentId, Name: directory.Name, Metadata: directory.Metadata,
 		IsRemoved: directory.IsRemoved, LastMoveId: directory.LastMoveId, Streams: directory.Streams, Site: directory.Site,
 		RemovalTime: directory.RemovalTime, RemovedBy: directory.RemovedBy, MoveTime: directory.MoveTime,
-		HideTime: directory.HideTime, HiddenBy: directory.HiddenBy, HidingAttributes: directory.HidingAttributes,
 	}
 }
 

@@ -37,8 +37,6 @@ func (p Preview) ListKeys() []Key { return slices.SortedFunc(maps.Keys(p.Entries
 // previewState is a State that keeps only the writes that a Preview holds. It has no directories and no intents.
 type previewState struct {
 	PreviewReader
-	// NamedSnapshotState is nil, because no outcome uses it.
-	NamedSnapshotState
 	preview        Preview
 	hasOtherWrites bool
 }

@@ -172,9 +172,6 @@ func mergeIntoStored(stored, change *record.Metadata, mayBeRepeated bool, format
 func ChangeDirectoryMetadata(directory *record.Directory, operation *record.DirectoryOperation, formatVersion uint32) (changed *record.Directory, isExact bool) {
 	changed = CopyDirectory(directory)
 	changed.Metadata, isExact = mergeIntoStored(directory.Metadata, operation.Metadata, operation.MayBeRepeated, formatVersion)
-	if formatVersion >= FormatVersion4 {
-		recordHiding(changed, directory.Metadata.GetAttributes(), operation)
-	}
 	isLater := operation.Metadata.GetAttributesStamp() > directory.Metadata.GetAttributesStamp()
 	if isLater {
 		merge.CopyTimes(changed.Metadata, operation.Metadata)
@@ -191,21 +188,6 @@ func ChangeDirectoryMetadata(directory *record.Directory, operation *record.Dire
 		changed.Streams = append(slices.DeleteFunc(slices.Clone(directory.Streams), isChanged), written...)
 	}
 	return changed, isExact
-}
-
-// recordHiding keeps in changed who has added its hidden and system attributes to previousAttributes, for a restore.
-func recordHiding(changed *record.Directory, previousAttributes uint32, operation *record.DirectoryOperation) {
-	const hiddenAndSystem = 0x2 | 0x4
-	current := changed.Metadata.GetAttributes() & hiddenAndSystem
-	if added := current &^ previousAttributes; added != 0 {
-		if changed.HiddenBy != operation.User {
-			changed.HidingAttributes = 0
-		}
-		changed.HideTime, changed.HiddenBy, changed.HidingAttributes = operation.Time, operation.User, changed.HidingAttributes|added
-	}
-	if changed.HidingAttributes &= current; changed.HidingAttributes == 0 {
-		changed.HideTime, changed.HiddenBy = 0, ""
-	}
 }
 
 // listWinningStreamNames returns the changed streams of operation, except those that directory has from a later write.

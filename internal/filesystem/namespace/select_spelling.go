@@ -14,28 +14,3 @@ func SelectStoredName(name string, getStoredName func(string) (string, error)) (
 	}
 	return name, err
 }
-
-// FindStoredName returns the stored spelling of what clients open as name, or "". getStoredName is that of SelectStoredName.
-func FindStoredName(name string, getStoredName func(string) (string, error)) (string, error) {
-	selected, err := SelectStoredName(name, getStoredName)
-	if err != nil {
-		return "", err
-	}
-	stored, err := getStoredName(selected)
-	if unescaped := UnescapeName(name); err == nil && stored == "" && unescaped != name {
-		return FindStoredName(unescaped, getStoredName)
-	}
-	return stored, err
-}
-
-// SelectListedName returns storedName without the suffix of a variant, unless FindStoredName would then find another name.
-func SelectListedName(storedName string, getStoredName func(string) (string, error)) (string, error) {
-	name := ParseVariantName(storedName)
-	if name == storedName {
-		return name, nil
-	}
-	if found, err := FindStoredName(name, getStoredName); found != storedName {
-		return storedName, err
-	}
-	return name, nil
-}

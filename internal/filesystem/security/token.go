@@ -1,10 +1,5 @@
 package security
 
-import (
-	"maps"
-	"slices"
-)
-
 // Privileges is a set of rights that do not come from a descriptor.
 type Privileges uint8
 
@@ -51,9 +46,6 @@ func (t *Token) Contains(sid SID) bool {
 	_, ok := t.members[sid]
 	return ok
 }
-
-// ListMembers returns the SIDs that the token contains, in no order.
-func (t *Token) ListMembers() []SID { return slices.Collect(maps.Keys(t.members)) }
 
 // CountMembers returns the number of SIDs that the token contains.
 func (t *Token) CountMembers() int { return len(t.members) }

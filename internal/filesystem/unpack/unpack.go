@@ -19,9 +19,16 @@ var (
 	ErrTooLarge = errors.New("the unpacked content exceeds the limit")
 )
 
+// Result holds the unpacked versions, in the order of the inputs.
+type Result struct {
+	Contents [][]byte
+	// MayOmitEdits is set if an edit could be among the bytes that were left out.
+	MayOmitEdits bool
+}
+
 type format struct {
 	signature string
-	unpack    func(versions []*io.SectionReader, maxBytes int64) ([][]byte, error)
+	unpack    func(versions []*io.SectionReader, maxBytes int64) (Result, error)
 }
 
 func listFormats() []format {
@@ -34,9 +41,9 @@ func listFormats() []format {
 	}
 }
 
-// Unpack returns versions, in order, unpacked to at most maxBytes each. Its time and memory are proportional to that limit. It fails with
+// Unpack unpacks versions to at most maxBytes each. Its time and memory are proportional to that limit. It fails with
 // ErrTooLarge or ErrUnknownFormat, which also stands for a failed read.
-func Unpack(versions []*io.SectionReader, maxBytes int64) ([][]byte, error) {
+func Unpack(versions []*io.SectionReader, maxBytes int64) (Result, error) {
 	headers := make([][]byte, len(versions))
 	for index, version := range versions {
 		headers[index] = make([]byte, 16)
@@ -46,13 +53,13 @@ func Unpack(versions []*io.SectionReader, maxBytes int64) ([][]byte, error) {
 		if !havePrefix(headers, f.signature) {
 			continue
 		}
-		contents, err := f.unpack(versions, maxBytes)
+		result, err := f.unpack(versions, maxBytes)
 		if err != nil && !errors.Is(err, ErrTooLarge) {
 			err = fmt.Errorf("%w: %w", ErrUnknownFormat, err)
 		}
-		return contents, err
+		return result, err
 	}
-	return nil, ErrUnknownFormat
+	return Result{}, ErrUnknownFormat
 }
 
 func havePrefix(contents [][]byte, prefix string) bool {
@@ -65,23 +72,23 @@ func havePrefix(contents [][]byte, prefix string) bool {
 }
 
 // unpackEach returns the unpack function of a format whose versions are read independently.
-func unpackEach(read func(*io.SectionReader, *boundedBuffer) error) func([]*io.SectionReader, int64) ([][]byte, error) {
-	return func(versions []*io.SectionReader, maxBytes int64) (contents [][]byte, err error) {
+func unpackEach(read func(*io.SectionReader, *boundedBuffer) error) func([]*io.SectionReader, int64) (Result, error) {
+	return func(versions []*io.SectionReader, maxBytes int64) (result Result, err error) {
 		for _, version := range versions {
 			output := &boundedBuffer{maxBytes: maxBytes}
 			if err := read(io.NewSectionReader(version, 0, version.Size()), output); err != nil {
-				return nil, err
+				return Result{}, err
 			}
-			contents = append(contents, output.buffer.Bytes())
+			result.Contents = append(result.Contents, output.buffer.Bytes())
 		}
-		if havePrefix(contents, blenderSignature) {
-			for index, content := range contents {
-				if contents[index], err = removeBlenderRuntimeState(content); err != nil {
-					return nil, err
+		if result.MayOmitEdits = havePrefix(result.Contents, blenderSignature); result.MayOmitEdits {
+			for index, content := range result.Contents {
+				if result.Contents[index], err = removeBlenderRuntimeState(content); err != nil {
+					return Result{}, err
 				}
 			}
 		}
-		return contents, nil
+		return result, nil
 	}
 }
 

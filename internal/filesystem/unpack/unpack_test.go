@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func unpackBytes(maxBytes int64, versions ...[]byte) ([][]byte, error) {
+func unpackBytes(maxBytes int64, versions ...[]byte) (Result, error) {
 	var readers []*io.SectionReader
 	for _, version := range versions {
 		readers = append(readers, io.NewSectionReader(bytes.NewReader(version), 0, int64(len(version))))
@@ -93,7 +93,8 @@ func TestEachFormatUnpacksWithinItsLimit(t *testing.T) {
 			versions := [][]byte{pack(content), pack(content + "door")}
 			result, err := unpackBytes(1<<20, versions...)
 			require.NoError(t, err)
-			require.Contains(t, string(result[1]), content+"door")
+			require.Contains(t, string(result.Contents[1]), content+"door")
+			require.False(t, result.MayOmitEdits)
 			_, err = unpackBytes(3000, versions...)
 			require.ErrorIs(t, err, ErrTooLarge)
 			_, err = unpackBytes(1<<20, versions[0], versions[1][:len(versions[1])/2])
@@ -126,8 +127,8 @@ func TestOnlyEditsMakeVersionsDiffer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			result, err := unpackBytes(10_000, pack("alice", "plan"), pack("bob", "plan"), pack("alice", "section"))
 			require.NoError(t, err)
-			require.Equal(t, result[0], result[1])
-			require.NotEqual(t, result[0], result[2])
+			require.Equal(t, result.Contents[0], result.Contents[1])
+			require.NotEqual(t, result.Contents[0], result.Contents[2])
 		})
 	}
 }
@@ -139,10 +140,10 @@ func FuzzUnpack(f *testing.F) {
 	f.Fuzz(func(t *testing.T, version []byte) {
 		const maxBytes = 1 << 16
 		if result, err := unpackBytes(maxBytes, version, packZIP()); err == nil {
-			require.LessOrEqual(t, len(result[0]), maxBytes)
+			require.LessOrEqual(t, len(result.Contents[0]), maxBytes)
 		}
 		if result, err := unpackBytes(maxBytes, version); err == nil {
-			require.LessOrEqual(t, len(result[0]), maxBytes)
+			require.LessOrEqual(t, len(result.Contents[0]), maxBytes)
 		}
 	})
 }

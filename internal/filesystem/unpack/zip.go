@@ -22,13 +22,13 @@ func getMemberKey(file *zip.File) memberKey {
 
 // unpackZIP joins the members in the order of their names. Those that are equal in all versions, such as most images,
 // are neither read nor counted.
-func unpackZIP(versions []*io.SectionReader, maxBytes int64) (contents [][]byte, err error) {
+func unpackZIP(versions []*io.SectionReader, maxBytes int64) (result Result, err error) {
 	archives, versionCounts := make([][]*zip.File, len(versions)), map[memberKey]int{}
 	for index, version := range versions {
 		input := &meteredReader{version, maxDirectoryBytes}
 		archive, err := zip.NewReader(input, version.Size())
 		if err != nil {
-			return nil, err
+			return Result{}, err
 		}
 		input.remainingBytes = 2 * maxBytes
 		archives[index] = slices.SortedStableFunc(slices.Values(archive.File), func(a, b *zip.File) int { return cmp.Compare(a.Name, b.Name) })
@@ -46,13 +46,13 @@ func unpackZIP(versions []*io.SectionReader, maxBytes int64) (contents [][]byte,
 			}
 			member, err := file.Open()
 			if err != nil {
-				return nil, err
+				return Result{}, err
 			}
 			if err := cmp.Or(output.addMember(file.Name, member), member.Close()); err != nil {
-				return nil, err
+				return Result{}, err
 			}
 		}
-		contents = append(contents, output.buffer.Bytes())
+		result.Contents = append(result.Contents, output.buffer.Bytes())
 	}
-	return contents, nil
+	return result, nil
 }

@@ -127,7 +127,7 @@ func (v *Volume) compareCached(ctx context.Context, request *comparison) compari
 	switch {
 	case saved == nil:
 	case newer != nil && older != nil:
-		return v.compareDocuments(ctx, saved, older, newer, request)
+		return v.compareDocuments(ctx, saved, older, newer, request.isQuickUnpack)
 	case newer != nil:
 		isEqual, _ = conflict.AreEqual(saved, newer)
 	case request.saved.size == request.newer.size:
@@ -141,19 +141,18 @@ func (v *Volume) compareCached(ctx context.Context, request *comparison) compari
 }
 
 // compareDocuments is conflict.CompareContents and conflict.CompareUnpacked. Large unpacked contents take turns in memory.
-func (v *Volume) compareDocuments(ctx context.Context, saved, older, newer *io.SectionReader, request *comparison) comparisonResult {
+func (v *Volume) compareDocuments(ctx context.Context, saved, older, newer *io.SectionReader, isQuickUnpack bool) comparisonResult {
 	origin, _ := conflict.CompareContents(saved, older, newer)
-	// Unpacking proves nothing, and before format version 4 its result would leave no notice.
-	if needsProof := request.key.kind == conflict.CompareSave; needsProof || v.config.Replica.FormatVersion() < namespace.FormatVersion4 {
-		return comparisonResult{origin: origin}
-	}
 	origin, isOverLimit := conflict.CompareUnpacked(origin, saved, older, newer, maxQuickUnpackedBytes)
-	if isOverLimit && request.isQuickUnpack && origin != conflict.OriginOlder {
+	if isOverLimit && isQuickUnpack && origin != conflict.OriginOlder {
 		return comparisonResult{origin: origin, isUnfinished: true}
 	}
 	if isOverLimit && v.unpacking.Acquire(ctx) == nil {
 		defer v.unpacking.Release()
 		origin, _ = conflict.CompareUnpacked(origin, saved, older, newer, maxUnpackedBytes)
+	}
+	if origin == conflict.OriginLikelyNewer && v.config.Replica.FormatVersion() < namespace.FormatVersion4 { // It would leave no notice.
+		origin = conflict.OriginUnknown
 	}
 	return comparisonResult{origin: origin}
 }

@@ -212,7 +212,6 @@ func (h *directoryHandle) List(afterName string, limit int) (children []Info, er
 		return nil, ErrPathNotFound
 	}
 	afterName = namespace.FoldName(afterName)
-	release := h.node.listings.admitPage()
 	h.volume.preloadChildren(h.opened.Id, afterName, limit)
 	err = h.volume.readIn(h.opened.Id, func(view *replica.View) error {
 		id := view.ResolveDirectoryID(h.opened.Id)
@@ -228,8 +227,6 @@ func (h *directoryHandle) List(afterName string, limit int) (children []Info, er
 		}
 		return h.volume.describeFallbacks(view, id, children)
 	})
-	release()
-	h.node.listings.recordPage(h.volume.config.Runtime, children)
 	for index := range children {
 		child := &children[index]
 		child.IsOffline, child.listedContent = child.Size > 0 && h.volume.config.Cache.IsOffline(child.listedContent), nil

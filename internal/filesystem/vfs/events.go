@@ -2,7 +2,6 @@ package vfs
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -129,7 +128,7 @@ func (v *Volume) applyFileEvent(change replica.Event, isBulk bool) error {
 	v.config.Replica.PreloadAncestors(key.DirectoryID)
 	v.publishEvent(func(view *replica.View) Event {
 		event := v.describeOpenFiles(view, key)
-		event.Kind, event.SecurityDescriptor = EventMetadataChanged, before.GetMetadata().GetSecurityDescriptor()
+		event.Kind = EventMetadataChanged
 		name := after.GetName()
 		switch {
 		case !namespace.IsLive(after):
@@ -230,7 +229,7 @@ func (v *Volume) isFileOpen(key namespace.Key) (isOpen bool) {
 }
 
 func (v *Volume) applyDirectoryEvent(before, after *record.Directory) (err error) {
-	event := Event{Kind: EventMetadataChanged, IsDirectory: true, SecurityDescriptor: cmp.Or(after, before).GetMetadata().GetSecurityDescriptor()}
+	event := Event{Kind: EventMetadataChanged, IsDirectory: true}
 	switch {
 	case after == nil:
 		event.Kind, after = EventRemoved, before
@@ -254,9 +253,6 @@ func (v *Volume) applyDirectoryEvent(before, after *record.Directory) (err error
 			t.volume.config.Pins.RecordDirectoryMove(t.Transaction, before.ParentId, after.ParentId)
 			return t.addAlias(before)
 		})
-	}
-	if event.Kind == EventRenamed && err == nil {
-		err = v.keepRemovedAncestors(before.ParentId)
 	}
 	v.publishEvent(func(view *replica.View) Event {
 		event.Path, event.Node = getDirectoryPath(view, after), v.findDirectory(after.Id).getID()

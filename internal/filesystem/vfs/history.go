@@ -14,9 +14,6 @@ import (
 // the past versions of the files there.
 const VersionsDirectoryName = ".sitefs-versions"
 
-// SnapshotsDirectoryName is the name of another such subdirectory, which holds the directory's named snapshots.
-const SnapshotsDirectoryName = ".sitefs-snapshots"
-
 // History reads earlier states of the volume from the store.
 type History interface {
 	// ListVersionTimes returns the whole seconds at which path had other states, newest first.
@@ -35,31 +32,18 @@ type HistoryHandle interface {
 	// CurrentDescriptors returns the security descriptors that the file has had since, under any name.
 	// A file server grants only what each of them and the handle's own descriptor grant.
 	CurrentDescriptors() [][]byte
-	// LoadListing returns the number of entries that a directory keeps in memory for List.
-	LoadListing() (entryCount int, err error)
 }
 
-// HistoryPath is a path that is split around VersionsDirectoryName or SnapshotsDirectoryName.
-type HistoryPath struct {
-	Directory string
-	// Name is one of those constants, or empty if the path has neither.
-	Name string
-	Rest string
-}
-
-// CutHistoryPath splits path around its first component that is VersionsDirectoryName or SnapshotsDirectoryName.
-func CutHistoryPath(path string) HistoryPath {
-	for rest := path; rest != ""; {
-		directory := strings.TrimSuffix(path[:len(path)-len(rest)], "/")
-		var component string
-		component, rest, _ = strings.Cut(rest, "/")
-		for _, name := range [...]string{VersionsDirectoryName, SnapshotsDirectoryName} {
-			if strings.EqualFold(component, name) {
-				return HistoryPath{directory, name, rest}
-			}
+// CutVersionsPath splits path around its first component that is VersionsDirectoryName.
+func CutVersionsPath(path string) (directory, rest string, isFound bool) {
+	for rest = path; rest != ""; {
+		directory = strings.TrimSuffix(path[:len(path)-len(rest)], "/")
+		var name string
+		if name, rest, _ = strings.Cut(rest, "/"); strings.EqualFold(name, VersionsDirectoryName) {
+			return directory, rest, true
 		}
 	}
-	return HistoryPath{}
+	return "", "", false
 }
 
 func (v *Volume) listVersionTimes(ctx context.Context, path string) ([]time.Time, error) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 
@@ -311,48 +310,25 @@ func (v *Volume) ImportLoadRecords(user, site string, records []*record.LocatedL
 	if site == v.config.Replica.Site() {
 		site = ""
 	}
-	// Each transaction stops the readers of its directory, so a directory's records share one.
-	byDirectory := map[uint64][]*record.LocatedLoadRecord{}
 	for _, located := range records {
-		if !v.isExpired(located.Record.GetTime()) && len(located.ClientGuid) == len(Client{}.GUID) {
-			byDirectory[located.DirectoryId] = append(byDirectory[located.DirectoryId], located)
+		if v.isExpired(located.Record.GetTime()) || len(located.ClientGuid) != len(Client{}.GUID) {
+			continue
 		}
-	}
-	for _, directoryID := range slices.Sorted(maps.Keys(byDirectory)) {
-		if err := v.importDirectoryRecords(user, site, directoryID, byDirectory[directoryID]); err != nil {
+		err := v.updateIn(located.DirectoryId, func(t *transaction) error {
+			key := namespace.Key{DirectoryID: t.ResolveDirectoryID(located.DirectoryId), Name: located.Name}
+			localKey := slices.Concat(makeUserPrefix(key, user), located.ClientGuid, []byte(site))
+			existing, err := getRecord[record.LoadRecord](t.View, localKey)
+			if err != nil || existing.GetTime() >= located.Record.Time || existing.GetSaveTime() > located.Record.SaveTime {
+				return err
+			}
+			t.putRecord(localKey, located.Record)
+			return t.addPathDirectory([]uint64{located.PathHash}, key.DirectoryID)
+		})
+		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (v *Volume) importDirectoryRecords(user, site string, directoryID uint64, records []*record.LocatedLoadRecord) error {
-	makeKey := func(directoryID uint64, located *record.LocatedLoadRecord) []byte {
-		return slices.Concat(makeUserPrefix(namespace.Key{DirectoryID: directoryID, Name: located.Name}, user), located.ClientGuid, []byte(site))
-	}
-	for _, located := range records {
-		v.config.Replica.PreloadLocal(makeKey(directoryID, located))
-	}
-	return v.updateIn(directoryID, func(t *transaction) (err error) {
-		resolvedID := t.ResolveDirectoryID(directoryID)
-		written := map[string]*record.LoadRecord{} // A transaction does not read its own writes.
-		var pathHashes []uint64
-		for _, located := range records {
-			localKey := makeKey(resolvedID, located)
-			existing := written[string(localKey)]
-			if existing == nil {
-				if existing, err = getRecord[record.LoadRecord](t.View, localKey); err != nil {
-					return err
-				}
-			}
-			if existing.GetTime() < located.Record.Time && existing.GetSaveTime() <= located.Record.SaveTime {
-				t.putRecord(localKey, located.Record)
-				written[string(localKey)], pathHashes = located.Record, append(pathHashes, located.PathHash)
-			}
-		}
-		slices.Sort(pathHashes)
-		return t.addPathDirectory(slices.Compact(pathHashes), resolvedID)
-	})
 }
 
 // getOwnRecord returns the record that the device of client has made at key in this office, or nil. It is shared.

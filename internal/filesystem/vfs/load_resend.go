@@ -57,9 +57,9 @@ func (v *Volume) resendPage(start []byte, sentTime int64) (next []byte, err erro
 				next = slices.Clone(localKey)
 				return false
 			}
-			if key, client, isLocal := parseLoadKey(localKey); isLocal && isSharedWithSites(key) {
-				loaded, _ := decodeRecord[record.LoadRecord](localKey, value) // A damaged record is of no use elsewhere.
-				if loaded != nil && loaded.Time >= sentTime {
+			loaded, _ := decodeRecord[record.LoadRecord](localKey, value) // A damaged record is of no use elsewhere.
+			if loaded != nil && loaded.Time >= sentTime {
+				if key, client, isLocal := parseLoadKey(localKey); isLocal && isSharedWithSites(key) {
 					v.config.Loads.Add(client.User, locateRecord(view, key, client, loaded))
 				}
 			}

@@ -23,7 +23,6 @@ type node struct {
 	referenceCount int
 	// operationLock serializes the changes of sessions, saves, renames and deletes of a file.
 	operationLock *platform.Semaphore
-	listings      listingLimit
 
 	// directoryID repeats key.DirectoryID of a file. It changes only in a transaction on all directories.
 	directoryID atomic.Uint64

@@ -123,11 +123,7 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 	}
 	t.removeAlias(target.key)
 	t.admitClient(h.client, target.usedAliases)
-	event := Event{Kind: EventRenamed, Path: t.GetChildPath(target.key.DirectoryID, target.name), OldPath: h.getPath(t.View)}
-	if target.key != sourceKey {
-		event.Version, event.Replaced = source.Version, target.shown.Version
-	}
-	t.emitLocal(h, &h.client, event)
+	t.emitLocal(h, &h.client, Event{Kind: EventRenamed, Path: t.GetChildPath(target.key.DirectoryID, target.name), OldPath: h.getPath(t.View)})
 	movedAside := file.movedAside
 	if renamed != nil {
 		movedAside = t.deriveMovedAside(h, source.Version, target.key, renamed.version)
@@ -315,7 +311,7 @@ func (t *transaction) removeFile(h *fileHandle) (needsSync bool, err error) {
 		}
 		t.onCommit(func() { t.volume.rememberDelete(h.client, key, shown.Version) })
 	}
-	t.emitLocal(h, &h.client, Event{Kind: EventRemoved, Path: h.getPath(t.View), Replaced: shown.Version})
+	t.emitLocal(h, &h.client, Event{Kind: EventRemoved, Path: h.getPath(t.View)})
 	if needsSync, err = t.detachNode(h.client, file, shown.Version); err != nil {
 		return false, err
 	}

@@ -155,7 +155,6 @@ func (v *Volume) reviewSave(ctx context.Context, review *record.SaveReview) erro
 // compareReviewed is compareSave for a review, which may wait for the store.
 func (v *Volume) compareReviewed(ctx context.Context, review *record.SaveReview, found deviceRecord, kind conflict.Comparison) (conflict.Origin, error) {
 	request := newComparison(review.Saved, review.Replaced, found)
-	request.key.kind = kind
 	if kind == conflict.CompareEqualToLoadedCopy {
 		err := v.read(func(view *replica.View) error {
 			key := namespace.NewKey(view.ResolveDirectoryID(review.DirectoryId), review.Replaced.Name)

@@ -46,7 +46,7 @@ func (b *branch) saveCommit(ctx context.Context, c *commit) error {
 			if saved, err = t.saveFile(file.locate(t.View, draft)); err != nil {
 				return err
 			}
-			t.emitLocal(h, &h.client, describeSave(h.getPath(t.View), draft))
+			t.emitLocal(h, &h.client, Event{Kind: EventModified, Path: h.getPath(t.View)})
 			if draft.IsDataModified && saved.version != draft.Base && !saved.isConflictCopy {
 				t.assignName(file, file.getKey(t.View), saved.version)
 			}
@@ -62,14 +62,6 @@ func (b *branch) saveCommit(ctx context.Context, c *commit) error {
 		return err
 	}
 	return b.applyDeferredMetadata(c, true)
-}
-
-func describeSave(path string, draft *record.Draft) Event {
-	event := Event{Kind: EventModified, Path: path}
-	if draft.IsDataModified {
-		event.Version, event.Replaced = draft.Version, draft.Base
-	}
-	return event
 }
 
 // recordVersion runs as an effect of the transaction that has made saved of c.

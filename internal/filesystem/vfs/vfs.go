@@ -108,11 +108,8 @@ type OpenOptions struct {
 	SecurityDescriptor []byte
 	// AsOf, if not zero, opens the read-only state of the path at that time. It uses the network.
 	AsOf time.Time
-	// IsVersionsPath opens a path that contains VersionsDirectoryName or SnapshotsDirectoryName. Like AsOf, it gives a HistoryHandle.
+	// IsVersionsPath opens a path that contains VersionsDirectoryName. Like AsOf, it gives a HistoryHandle.
 	IsVersionsPath bool
-	// IsVisible, if set, selects the entries that a HistoryHandle lists, by the descriptors that would limit their handles.
-	// It may be called concurrently.
-	IsVisible func(descriptors [][]byte) bool
 }
 
 // DataOptions controls Handle.OpenData.
@@ -200,8 +197,6 @@ type DirectoryHandle interface {
 // FileHandle is the Handle of a live file or of one of its named streams.
 type FileHandle interface {
 	Handle
-	// WaitForArrival is DirectoryHandle.WaitForArrivals for an open without data. If it returns true, Info may have changed.
-	WaitForArrival(ctx context.Context, prepareToBlock func()) (wasArriving bool)
 	// RecordSkippedWrite announces a refused write that a valid update may omit. A flush without it succeeds, and reports the version that it replaces.
 	RecordSkippedWrite(offset, length int64)
 	// RecordRefusedWrite and RecordRefusedResize announce a change that the file server has refused itself.
@@ -318,8 +313,6 @@ type Event struct {
 	Path        string
 	OldPath     string // For EventRenamed.
 	IsDirectory bool
-	// SecurityDescriptor is the stored one of what another site has removed or renamed.
-	SecurityDescriptor []byte
 	// AreOpenFilesItemized, in an EventRescan, means that each change to an open file had its own event.
 	AreOpenFilesItemized bool
 	// Node is zero unless the file or directory is open at this site.
@@ -335,9 +328,6 @@ type Event struct {
 	OpenAncestors []Ancestor
 	// DisplacedNodes are the other open files that once had Path.
 	DisplacedNodes []NodeID
-	// Version is the file that a local client has saved or renamed, and Replaced the one that it has overwritten or
-	// deleted. Either may be nil, and neither keeps its content from being released.
-	Version, Replaced *record.Version
 	// Origin is the handle that made the change, or nil if it came from another site, from conflict
 	// resolution or from an administrator.
 	Origin Handle

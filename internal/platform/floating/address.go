@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
 	"sitefs/internal/platform"
@@ -50,28 +49,13 @@ func FindInterface(address netip.Addr) (netlink.Link, error) {
 	return netlink.LinkByIndex(subnets[0].LinkIndex)
 }
 
-// Address is safe for concurrent calls of Hold, and is assigned until the last has returned.
-type Address struct {
-	ip netip.Addr
-
-	mu          sync.Mutex
-	holderCount int
-	// link is nil until the address has been assigned.
-	link netlink.Link
-	// connections is the result of listConnections at listTime.
-	connections []byte
-	listTime    time.Time
-}
-
-// NewAddress does not assign ip yet.
-func NewAddress(ip netip.Addr) *Address { return &Address{ip: ip} }
-
 // Config holds the dependencies of Hold.
 type Config struct {
-	// Disk must reach the next holder of the address.
+	Address netip.Addr
+	// Disk must reach the next holder of Address.
 	Disk platform.Disk
 	// WaitUntilCurrent precedes each renewal, so that a process that resumes from a pause does not take
-	// the address from its successor.
+	// Address from its successor.
 	WaitUntilCurrent func(context.Context) error
 	// IsIsolated, if not nil, suspends all but the first announcements, so that a machine whose network returns does
 	// not take the clients of its successor.
@@ -82,63 +66,35 @@ type Config struct {
 
 // Hold assigns and announces the address until ctx ends or WaitUntilCurrent fails, and then removes it.
 // It needs CAP_NET_ADMIN and CAP_NET_RAW.
-func (a *Address) Hold(ctx context.Context, config Config) {
-	a.mu.Lock()
-	a.holderCount++
-	a.mu.Unlock()
-	defer a.release()
-	table := connectionTable{disk: config.Disk}
+func Hold(ctx context.Context, config Config) {
+	address := config.Address
+	// As a host address, it is never the source of this machine's own connections.
+	assignment := &netlink.Addr{IPNet: netlink.NewIPNet(address.AsSlice()), Broadcast: net.IPv4zero, ValidLft: lifetimeSeconds, PreferedLft: lifetimeSeconds}
+	table := connectionTable{disk: config.Disk, address: address}
 	previousConnections, resetCount := table.readPredecessor(), 0
+	var holder netlink.Link
 	for ctx.Err() == nil && config.WaitUntilCurrent(ctx) == nil {
-		link, err := a.assign()
+		link, err := FindInterface(address)
+		if err == nil {
+			err = netlink.AddrReplace(link, assignment)
+		}
+		if err == nil {
+			holder = link
+		}
 		if err == nil && (resetCount < maxResetCount || config.IsIsolated == nil || !config.IsIsolated()) {
-			err = announceAddress(link.Attrs(), a.ip)
+			err = announceAddress(link.Attrs(), address)
 		}
 		if err == nil && resetCount < maxResetCount {
 			resetCount++
-			err = resetConnections(a.ip, previousConnections)
+			err = resetConnections(address, previousConnections)
 		}
 		config.OnResult(err)
-		_ = table.recordConnections(a.getConnections()) // The journal reports a full or failing disk.
+		_ = table.recordConnections() // The journal reports a full or failing disk.
 		_ = platform.Sleep(ctx, platform.System{}, renewalInterval)
 	}
-}
-
-// getAssignment returns a host address, which is never the source of this machine's own connections.
-func (a *Address) getAssignment() *netlink.Addr {
-	return &netlink.Addr{IPNet: netlink.NewIPNet(a.ip.AsSlice()), Broadcast: net.IPv4zero, ValidLft: lifetimeSeconds, PreferedLft: lifetimeSeconds}
-}
-
-func (a *Address) assign() (netlink.Link, error) {
-	link, err := FindInterface(a.ip)
-	if err == nil {
-		err = netlink.AddrReplace(link, a.getAssignment())
+	if holder != nil {
+		_ = netlink.AddrDel(holder, assignment) // Otherwise it expires.
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if err == nil {
-		a.link = link
-	}
-	return link, err
-}
-
-func (a *Address) release() {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.holderCount--; a.holderCount == 0 && a.link != nil {
-		_ = netlink.AddrDel(a.link, a.getAssignment()) // Otherwise it expires.
-		a.link = nil
-	}
-}
-
-// getConnections lists the machine's sockets once for all calls of Hold in one renewalInterval.
-func (a *Address) getConnections() []byte {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if time.Since(a.listTime) >= renewalInterval {
-		a.connections, a.listTime = listConnections(a.ip), time.Now()
-	}
-	return a.connections
 }
 
 // announceAddress broadcasts an ARP announcement (RFC 5227), which updates the neighbors' caches.

@@ -31,6 +31,7 @@ const (
 // connectionTable is the content of the file.
 type connectionTable struct {
 	disk    platform.Disk
+	address netip.Addr
 	written []byte
 }
 
@@ -48,23 +49,18 @@ func (t *connectionTable) readPredecessor() []byte {
 	return encoded[1:]
 }
 
-// listConnections returns the content of the file for the connections to address.
-func listConnections(address netip.Addr) []byte {
+// recordConnections writes the file if the connections to the address have changed.
+func (t *connectionTable) recordConnections() error {
 	encoded := []byte{connectionsFormatVersion}
 	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} { // A listener on every address has IPv6 sockets.
 		sockets, _ := netlink.SocketDiagTCP(family) // The kernel may lack IPv6, and an interrupted list is repeated soon.
 		for _, socket := range sockets {
-			if id := socket.ID; socket.State == netlink.TCP_ESTABLISHED && id.Source.Equal(address.AsSlice()) {
+			if id := socket.ID; socket.State == netlink.TCP_ESTABLISHED && id.Source.Equal(t.address.AsSlice()) {
 				encoded = append(encoded, id.Destination.To4()...)
 				encoded = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(encoded, id.SourcePort), id.DestinationPort)
 			}
 		}
 	}
-	return encoded
-}
-
-// recordConnections writes the file if encoded, a result of listConnections, has changed.
-func (t *connectionTable) recordConnections(encoded []byte) error {
 	if bytes.Equal(encoded, t.written) {
 		return nil
 	}

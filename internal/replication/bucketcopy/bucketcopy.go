@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"sitefs/internal/filesystem/history"
@@ -41,8 +40,6 @@ type Bucket struct {
 	copiedIDs    kv.Cache[[2]string, string]
 	manifest     *Manifest
 	manifestOnce sync.Once
-	// origin is set once MayBeCopy has a final answer.
-	origin atomic.Pointer[Origin]
 }
 
 // Get implements objectstore.Store. The caller checks the object's size.

@@ -74,19 +74,6 @@ func ReadOrigin(ctx context.Context, store objectstore.Store) (Origin, error) {
 	return origin, nil
 }
 
-// MayBeCopy returns false only if b is known to be the original bucket. It reads the origin until that is recorded.
-func (b *Bucket) MayBeCopy(ctx context.Context) bool {
-	if origin := b.origin.Load(); origin != nil {
-		return origin.IsCopy
-	}
-	origin, err := ReadOrigin(ctx, objectstore.WithPrefix(b.Store, b.Prefix))
-	if err != nil || !origin.IsOriginal && !origin.IsCopy {
-		return true
-	}
-	b.origin.Store(&origin)
-	return origin.IsCopy
-}
-
 // preservesETags reports whether this bucket gives volume, at its current or an earlier format version, originalHash.
 func preservesETags(volume objectstore.Object, originalHash uint32) bool {
 	if IsSameETag(originalHash, HashETag(volume.ETag)) {

@@ -8,12 +8,16 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/platform"
+	"sitefs/internal/replication/feed/feedpb"
+	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
 )
 
 const (
 	// overdueAge, plus a multiple of the store latency, is how long a submission may wait for a sequencer before it goes to the inbox too.
 	overdueAge = 3 * time.Second
+	// inboxRewriteInterval repairs an inbox object that was replaced by a delayed, older put.
+	inboxRewriteInterval = 2 * time.Second
 	// inboxCheckInterval is how often a waiting gateway reconsiders the inbox.
 	inboxCheckInterval = 50 * time.Millisecond
 	// takeoverDelay, plus a multiple of its store latency, is how long a gateway waits for the
@@ -32,6 +36,38 @@ func (c *Client) getBucketWait() (wait time.Duration, needsBucket bool) {
 		age -= overdueAge + 2*c.getLatency()
 	}
 	return age, isWaiting && age >= 0
+}
+
+// writeInbox keeps the unapplied submissions in the inbox while no sequencer takes them.
+func (c *Client) writeInbox(ctx context.Context) error {
+	var previous objectstore.ObjectInfo
+	var writtenNumber uint64
+	var writeTime time.Time
+	for {
+		if err := c.publisher.waitForSubmission(ctx); err != nil {
+			return err
+		}
+		var submissions []*record.Submission
+		if _, needsBucket := c.getBucketWait(); needsBucket && !c.isSweeper() {
+			submissions = c.publisher.sealAfter(0, maxUnappliedBytes)
+		}
+		if count := len(submissions); count > 0 && (submissions[count-1].Number > writtenNumber || !isWithin(c.runtime, writeTime, inboxRewriteInterval)) {
+			body := record.Encode(&feedpb.Inbox{Submissions: submissions, Nonce: c.runtime.Uint64()})
+			key := formatInboxKey(c.config.Site, submissions[0].WriterId)
+			version, err := c.put(ctx, key, body, objectstore.Condition{})
+			if err != nil {
+				return err
+			}
+			c.counters.inboxPuts.Add(1)
+			if previous.VersionID != "" {
+				c.startDeletion(ctx, previous)
+			}
+			previous, writtenNumber, writeTime = objectstore.ObjectInfo{Key: key, Version: version}, submissions[count-1].Number, c.runtime.Now()
+		}
+		if err := platform.Sleep(ctx, c.runtime, inboxCheckInterval); err != nil {
+			return err
+		}
+	}
 }
 
 // isSweeper reports whether the other gateways rely on this one, because it appended the last batch.

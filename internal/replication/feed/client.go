@@ -143,7 +143,7 @@ func NewClient(config ClientConfig) *Client {
 func (c *Client) Run(ctx context.Context) error {
 	tasks := []func(context.Context) error{
 		c.log.renewFloorLease, c.follower.applyBatches, c.follower.pollBucket, c.writeInbox, c.sweepInbox, c.resolveIntents,
-		c.follower.pollBetweenPolls, c.serveRepublishRequests,
+		c.serveRepublishRequests,
 	}
 	for index := range c.config.Sequencers {
 		tasks = append(tasks, func(ctx context.Context) error { return c.maintainSession(ctx, index) })

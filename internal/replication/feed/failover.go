@@ -21,9 +21,6 @@ const (
 	maxPenaltyDoublings = 6
 	// penaltyResetTimeouts is how many fail-over timeouts an abandonment is remembered for.
 	penaltyResetTimeouts = 120
-	// penaltyDecayTimeouts is how many fail-over timeouts of healthy use cancel one abandonment. A sequencer that
-	// has taken the repeated commits was not overloaded by them, and the bucket alone costs far more.
-	penaltyDecayTimeouts = 2
 )
 
 // penalty counts the recent times that a gateway has abandoned one sequencer.
@@ -41,8 +38,7 @@ func (c *Client) addPenalty(s *session, hasAlternative bool) {
 	if !isWithin(c.runtime, p.lastTime, penaltyResetTimeouts*c.tuning.getFailoverTimeout()) {
 		p.count = 0
 	}
-	p.count -= int(max(s.healthyTime.Sub(s.activationTime), 0) / (penaltyDecayTimeouts * c.tuning.getFailoverTimeout()))
-	p.count, p.lastTime = min(max(p.count, 0)+1, maxPenaltyDoublings), c.runtime.Now()
+	p.count, p.lastTime = min(p.count+1, maxPenaltyDoublings), c.runtime.Now()
 }
 
 func (c *Client) isPenalized(s *session) bool {
@@ -89,7 +85,7 @@ func (c *Client) isConnecting() bool {
 // all of that, because waking threads is most of what an idle gateway does.
 func (c *Client) watchSessions(ctx context.Context) error {
 	for {
-		if err := platform.SleepUntilTick(ctx, c.runtime, c.tuning.HeartbeatInterval); err != nil {
+		if err := platform.Sleep(ctx, c.runtime, c.tuning.HeartbeatInterval); err != nil {
 			return err
 		}
 		c.selectSequencer()
@@ -158,7 +154,7 @@ func (c *Client) activate(s *session) {
 	if c.active = s; s == nil {
 		c.logger.Warn("no sequencer is available; using the bucket only")
 	} else {
-		s.activationCount, s.activationTime = s.activationCount+1, c.runtime.Now()
+		s.activationCount++
 		c.logger.Info("using a sequencer", "sequencer", s.index+1)
 	}
 	c.outgoing.Broadcast()

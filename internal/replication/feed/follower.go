@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"sitefs/internal/platform"
@@ -38,10 +37,6 @@ type follower struct {
 	// pollRequested is broadcast when the next poll may be due earlier.
 	pollRequested *platform.Signal
 	caughtUp      platform.Event
-	// pollTime is when the last poll started. It is set before caughtUp.
-	pollTime atomic.Pointer[time.Time]
-	// lastPollBatchCount is the number of batches received during the last poll. Only pollBucket uses it.
-	lastPollBatchCount uint64
 
 	mu sync.Mutex
 	// received is the end of the verified chain: the applied batches, then queue.

@@ -21,8 +21,6 @@ const (
 type latencyEstimator struct {
 	mu   sync.Mutex
 	mean time.Duration
-	// minimum follows a faster sample at once, and slower ones slowly.
-	minimum time.Duration
 	// relativeDeviation is a slow average, so that a short overload does not count as a tail.
 	relativeDeviation float64
 	// hedgeAdvance is how far the hedge delay's multiple of mean is below maxHedgeMultiple.
@@ -37,10 +35,9 @@ func (e *latencyEstimator) addSample(sample time.Duration) {
 		e.slowSampleCount = 0
 	}
 	if e.mean == 0 {
-		e.mean, e.minimum = max(sample, time.Millisecond), sample
+		e.mean = max(sample, time.Millisecond)
 		return
 	}
-	e.minimum = min(sample, e.minimum+e.minimum/128+time.Microsecond)
 	multiple := float64(sample) / float64(e.mean)
 	// These steps cancel out when hedgedFraction of the samples exceed the delay.
 	const stepSize = 0.05
@@ -59,12 +56,6 @@ func (e *latencyEstimator) getMean() time.Duration {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return e.mean
-}
-
-func (e *latencyEstimator) getMinimum() time.Duration {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return e.minimum
 }
 
 func (e *latencyEstimator) getHedgeDelay() time.Duration {

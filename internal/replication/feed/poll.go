@@ -15,7 +15,6 @@ func (f *follower) pollBucket(ctx context.Context) error {
 		if err := f.changed.WaitUntil(ctx, withLock(&f.mu, func() bool { return !f.needsSnapshot })); err != nil {
 			return err
 		}
-		f.pollTime.Store(new(f.runtime.Now()))
 		err := f.readToEnd(ctx, hasSeenEnd)
 		if errors.Is(err, ErrTrimmed) {
 			err, hasSeenEnd = f.requestSnapshot(ctx), false
@@ -30,11 +29,9 @@ func (f *follower) pollBucket(ctx context.Context) error {
 
 // readToEnd reads to the first missing batch or, if trustsPushes, until pushes overtake it.
 func (f *follower) readToEnd(ctx context.Context, trustsPushes bool) error {
-	startPosition := f.getReceived().Position
-	defer func() { f.lastPollBatchCount = f.getReceived().Position - startPosition }()
-	err := f.client.log.readForwardExpecting(ctx, startPosition, f.estimateNewBatchCount(), func(batch *storedBatch) (bool, error) {
+	err := f.client.log.readForward(ctx, f.getReceived().Position, func(batch *storedBatch) (bool, error) {
 		isNew, err := f.acceptStored(ctx, batch)
-		return isNew || !trustsPushes || f.client.getActiveSession() == nil, err
+		return isNew || !trustsPushes, err
 	})
 	if err != nil {
 		return err
@@ -46,15 +43,6 @@ func (f *follower) readToEnd(ctx context.Context, trustsPushes bool) error {
 	f.mu.Unlock()
 	f.updateCurrent()
 	return f.confirmReceivedEnd(ctx)
-}
-
-// estimateNewBatchCount returns how many batches the next poll will probably find. A distant site would otherwise need
-// several round trips to reach the end of a busy feed, which moves on meanwhile.
-func (f *follower) estimateNewBatchCount() uint64 {
-	if f.client.getActiveSession() != nil || f.client.isSweeper() {
-		return 0
-	}
-	return min(f.lastPollBatchCount, uint64(f.latency.getMinimum()/minSweepInterval))
 }
 
 // confirmReceivedEnd fails if the received batches end at a gap that no sequencer fills from its memory.

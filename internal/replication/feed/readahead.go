@@ -46,11 +46,6 @@ func (l *Log) getSegmentStart(sequence uint64) uint64 {
 
 // readForward visits the batches after position until the feed ends or visit returns false.
 func (l *Log) readForward(ctx context.Context, position uint64, visit batchVisitor) error {
-	return l.readForwardExpecting(ctx, position, 0, visit)
-}
-
-// readForwardExpecting is readForward for a caller that expects about expectedCount batches, which are read at once.
-func (l *Log) readForwardExpecting(ctx context.Context, position, expectedCount uint64, visit batchVisitor) error {
 	isDone := false
 	visitNext := func(batch *storedBatch) (bool, error) {
 		if batch == nil {
@@ -62,7 +57,7 @@ func (l *Log) readForwardExpecting(ctx context.Context, position, expectedCount 
 		isDone = !shouldContinue
 		return shouldContinue, err
 	}
-	count, window := min(probeBatchCount, l.tuning.SegmentBatchCount), expectedCount+1
+	count, window := min(probeBatchCount, l.tuning.SegmentBatchCount), uint64(1)
 	for {
 		if err := l.readBatches(ctx, position+1, count, window, visitNext); err != nil || isDone {
 			return err

@@ -37,8 +37,6 @@ type session struct {
 	isHeartbeatDue bool
 	// activationCount is raised whenever the session becomes active.
 	activationCount int
-	// activationTime is when it last became active.
-	activationTime  time.Time
 	unsentInterests []uint64
 	unsentIntents   []*record.Intent
 	unsentPacks     []*feedpb.Pack
@@ -66,8 +64,8 @@ func (c *Client) maintainSession(ctx context.Context, index int) error {
 	}
 }
 
-func (c *Client) runSession(clientCtx context.Context, index int) (wasHealthy bool, err error) {
-	ctx, cancel := c.runtime.WithCancel(clientCtx)
+func (c *Client) runSession(ctx context.Context, index int) (wasHealthy bool, err error) {
+	ctx, cancel := c.runtime.WithCancel(ctx)
 	defer cancel()
 	s := &session{index: index, close: cancel, isAbandoned: true, isHeartbeatDue: true, failedCommits: map[uint64]bool{}, sentPuts: map[putID]*sentCommit{}}
 	if err := c.dialStreams(ctx, s); err != nil {
@@ -88,13 +86,8 @@ func (c *Client) runSession(clientCtx context.Context, index int) (wasHealthy bo
 
 	c.mu.Lock()
 	c.sessions[index], s.isAbandoned, wasHealthy = nil, true, !s.healthyTime.IsZero()
-	if clientCtx.Err() != nil && c.active == s { // The end of the client is no fail-over.
-		c.active = nil
-	}
 	c.mu.Unlock()
-	if clientCtx.Err() == nil {
-		c.selectSequencer()
-	}
+	c.selectSequencer()
 	c.progress.Broadcast()
 	return wasHealthy, err
 }

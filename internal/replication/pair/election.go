@@ -103,8 +103,6 @@ type facts struct {
 	// recordAge is for how long successive reads have returned record since the peer was last heard.
 	recordAge    time.Duration
 	storeSilence time.Duration
-	// hasSeenRecordChange says that the record has been replaced since the peer was last heard.
-	hasSeenRecordChange bool
 
 	// isForced says that an administrator has ordered a takeover.
 	isForced bool
@@ -129,8 +127,6 @@ type facts struct {
 	hasSyncFailed bool
 	// isOutOfSpace says that the primary refuses clients until its disk has space.
 	isOutOfSpace bool
-	// hasLostClients says that the primary has answered clients, which now belong at its peer.
-	hasLostClients bool
 	// isStopping follows actionStop and actionAbort. hasResigned says that no further sync will succeed, so the
 	// end of the session must not make the standby stale.
 	isStopping, hasResigned bool
@@ -239,8 +235,7 @@ func decideAsPrimary(f facts) action {
 	own := f.self.Copy
 	isStandbyRequired := own.Standing == standingCurrent
 	hasLostStandby := isStandbyRequired && f.synchronousSessionNumber != own.SessionNumber
-	// A gateway with several volumes hands them over together (describeService).
-	isHandoverDue := f.peer.GetRequestsHandover() && f.self.UnprotectedReason == "" || isStandbyPreferred(f) && f.self.Service.GetRank() == 0
+	isHandoverDue := f.peer.GetRequestsHandover() && f.self.UnprotectedReason == "" || isStandbyRequired && !hasLostStandby && isStandbyPreferred(f)
 	isDiskFaulty := f.hasSyncFailed || f.diskStall >= diskStallTimeout
 	switch {
 	case f.hasResigned:
@@ -249,7 +244,7 @@ func decideAsPrimary(f facts) action {
 		return actionAbort
 	case (f.isOutOfSpace || f.diskStall >= diskStallTimeout) && f.canStandbyReplaceDisk():
 		return actionAbandon
-	case !f.isStopping && (f.self.IsLeaving || isHandoverDue || f.hasLostClients):
+	case !f.isStopping && (f.self.IsLeaving || isHandoverDue):
 		return actionStop
 	case hasLostStandby:
 		return decideWithoutStandby(f)
@@ -265,8 +260,6 @@ func decideAsPrimary(f facts) action {
 func isStandbyPreferred(f facts) bool {
 	self, peer := f.self, f.peer
 	switch {
-	case self.Copy.Standing != standingCurrent || f.synchronousSessionNumber != self.Copy.SessionNumber:
-		return false
 	case f.isShareClosed, f.getPeerRole() != RoleStandby || peer.IsLeaving || peer.Copy.Standing != standingCurrent || peer.Copy.IsIndexBehind:
 		return false
 	case self.Copy.IsIndexBehind: // An earlier release compares its index only with this one.

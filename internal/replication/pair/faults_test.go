@@ -312,9 +312,7 @@ func TestReplacementWithThePrimarysNameDoesNotServe(t *testing.T) {
 }
 
 func TestSingleGatewayAnswersForItsFormerStandby(t *testing.T) {
-	runProtectedGateways(t, 1, func(t *testing.T, first, second *testGateway) {
-		a, b := first.members[0], second.members[0]
-		first.putDelays[0].Store(int64(time.Millisecond)) // An instant put could overtake the last heartbeat of b.
+	runProtectedPair(t, func(t *testing.T, a, b *testMember) {
 		time.Sleep(time.Minute)
 		b.stop()
 		a.stop()
@@ -442,7 +440,7 @@ func TestNewPairDoesNotTakeItsStandbyForALostDisk(t *testing.T) {
 		a.start(t)
 		b.start(t)
 		time.Sleep(time.Minute)
-		require.True(t, a.site.Load() != nil || b.site.Load() != nil) // If the index of b catches up first, a hands over.
+		a.waitUntilServing(t)
 		b.stop()
 		a.stop()
 		synctest.Wait()

@@ -4,8 +4,6 @@
 // receiver.go), and forwards feed batches (feed.go) and cached content (cache.go). A takeover is the site's
 // ordinary crash recovery on the standby's copy. Pure functions decide who serves (election.go), and whether a
 // copy may be overwritten or has saves to upload first (lineage.go). No save depends on there being one primary.
-//
-// Each volume of a gateway has a Member. Their Group (group.go) keeps the primaries on the gateway that serves clients.
 package pair
 
 import (
@@ -57,9 +55,6 @@ type Term struct {
 	// ID differs between any two terms.
 	ID   string
 	Site site.Config
-	// WaitUntilServing must precede the first client. It blocks while clients belong at the peer, which serves other
-	// volumes. Once it has returned nil, the term ends when they move there.
-	WaitUntilServing func(context.Context) error
 	// WaitUntilCurrent must precede each request of a client. It blocks while the peer may have taken over.
 	WaitUntilCurrent func(context.Context) error
 	// IsIsolated reports whether the member reaches neither its peer nor the store, so that the peer may serve too.
@@ -82,10 +77,8 @@ type Member struct {
 	factsChanged, decided, announcementChanged *platform.Signal
 	// stateLock admits one writer of the state file.
 	stateLock *platform.Semaphore
-	// onDecision, if not nil, follows each decision. It is set before Run.
-	onDecision func()
-	storesMu   sync.Mutex
-	stores     map[slot]kv.Store
+	storesMu  sync.Mutex
+	stores    map[slot]kv.Store
 
 	mu   sync.Mutex
 	role Role
@@ -98,7 +91,6 @@ type Member struct {
 	inbound, outbound *link
 	peer              peerState
 	record            recordState
-	directive         directive
 	// Times are since startTime. runningSince is the end of the last pause.
 	runningSince, lastTickTime             time.Duration
 	lastHeartbeatTime, lastLinkWarningTime time.Duration
@@ -187,9 +179,7 @@ func (m *Member) runElection(ctx context.Context) {
 		if next == actionNone && Role(f.self.Role) == RolePrimary {
 			m.maintainTerm(f)
 		}
-		if m.decided.Broadcast(); m.onDecision != nil {
-			m.onDecision()
-		}
+		m.decided.Broadcast()
 		if f.self.IsLeaving && f.self.Copy.Standing == standingStale {
 			m.leaveSession()
 		}
@@ -268,8 +258,7 @@ func (m *Member) gatherFacts() facts {
 		record: m.record.value, isRecordSettled: m.record.value != nil && !m.record.hasOpenPut,
 		isForced: m.forceRequestCount > 0, hasFailed: m.failure != nil, storeSilence: m.getStoreSilence(),
 		hasPeerExited: m.peer.hasRefused && !m.peer.hasTimedOut, hasNamesake: m.peer.isNamesake, mayLackPeerState: m.state.MayLackPeerState,
-		hasAnnouncedOutage:  m.peer.outageAnnouncedAt != 0 && m.peer.outageAnnouncedAt >= m.peer.confirmedAt,
-		hasSeenRecordChange: m.record.previousSeenAt > max(m.peer.heardAt, m.runningSince),
+		hasAnnouncedOutage: m.peer.outageAnnouncedAt != 0 && m.peer.outageAnnouncedAt >= m.peer.confirmedAt,
 	}
 	if f.record != nil {
 		f.isNewSite = m.record.isNewSite
@@ -280,7 +269,6 @@ func (m *Member) gatherFacts() facts {
 	}
 	if a := m.activity; a != nil {
 		f.isStopping = a.ctx.Err() != nil
-		f.hasLostClients = a.hasClients && !m.directive.mayServe()
 		f.hasResigned = a.isAborted || a.isClosed
 		f.synchronousSessionNumber = a.getSynchronousSessionNumber()
 	}

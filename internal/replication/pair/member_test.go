@@ -78,9 +78,6 @@ type testMember struct {
 	member atomic.Pointer[Member]
 	site   atomic.Pointer[site.Site]
 	stop   func()
-	// group is nil unless the member belongs to a testGateway.
-	group      atomic.Pointer[Group]
-	volumeName string
 	// isPeerCut and isStoreCut fail the member's connections to its peer and its requests to the store.
 	isPeerCut, isStoreCut atomic.Bool
 	isShareClosed         atomic.Bool
@@ -112,9 +109,6 @@ func (m *testMember) serve(ctx context.Context, term Term) (err error) {
 	opened, err := site.Open(term.Site)
 	if err == nil {
 		err = platform.RunTasks(ctx, platform.System{}, opened.Run, func(ctx context.Context) error {
-			if term.WaitUntilServing != nil && term.WaitUntilServing(ctx) != nil {
-				return nil
-			}
 			defer m.site.Store(opened)
 			return opened.WaitReady(ctx)
 		})
@@ -149,24 +143,13 @@ func (m *testMember) start(t *testing.T) {
 				return nil, net.ErrClosed
 			}
 			client, server := newPipe()
-			accepted.Go(func() {
-				conn := stoppableConn{server, isCut, m.peer.receiveDelay, &m.isLinkStalled}
-				if group := m.peer.group.Load(); group != nil {
-					group.Accept(conn)
-				} else {
-					peer.Accept(t.Context(), conn)
-				}
-			})
+			accepted.Go(func() { peer.Accept(t.Context(), stoppableConn{server, isCut, m.peer.receiveDelay, &m.isLinkStalled}) })
 			return client, nil
 		},
 	})
 	require.NoError(t, err)
 	m.member.Store(member)
-	if group := m.group.Load(); group != nil {
-		m.runUntilStopped(t, func(ctx context.Context) error { return group.RunMember(ctx, m.volumeName, member) })
-	} else {
-		m.runUntilStopped(t, member.Run)
-	}
+	m.runUntilStopped(t, member.Run)
 }
 
 // stoppableConn fails once its member has stopped.
@@ -178,23 +161,20 @@ type stoppableConn struct {
 }
 
 func (c stoppableConn) waitWhileStalled() {
-	for c.isStalled.Load() && c.ctx.Err() == nil {
+	for c.isStalled.Load() {
 		time.Sleep(time.Millisecond)
 	}
 }
 
 func (c stoppableConn) Receive() ([]byte, error) {
 	time.Sleep(c.receiveDelay)
-	message, err := c.pipe.Receive()
-	if c.waitWhileStalled(); c.isStalled.Load() {
-		return nil, net.ErrClosed
-	}
-	return message, err
+	defer c.waitWhileStalled()
+	return c.pipe.Receive()
 }
 
 func (c stoppableConn) Send(messages [][]byte) error {
 	c.waitWhileStalled()
-	if c.isStopped() || c.isStalled.Load() {
+	if c.isStopped() {
 		return net.ErrClosed
 	}
 	return c.pipe.Send(messages)
@@ -279,7 +259,6 @@ func TestLargeSaveIsReplicatedWhileItIsWritten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, b := newTestPair(t)
 		a.start(t)
-		a.waitUntilServing(t)
 		b.start(t)
 		a.waitUntilProtected(t)
 		usedBytes, data := b.disk.UsedBytes(), bytes.Repeat([]byte{1}, 3<<20)
@@ -317,7 +296,6 @@ func TestStoppingStandbyDelaysNoSave(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, b := newTestPair(t)
 		a.start(t)
-		a.waitUntilServing(t)
 		b.start(t)
 		b.waitUntilProtected(t)
 		primary, start := a.waitUntilServing(t), time.Now()

@@ -50,9 +50,8 @@ func (m *Member) getAnnouncement() *pairpb.Announcement {
 	announcement := &pairpb.Announcement{
 		VolumeId: m.config.Site.Feed.VolumeID, Site: m.config.Site.Name, Member: m.config.Member, DiskId: m.state.DiskId,
 		SupportedFormatVersion: namespace.FormatVersion, Role: string(m.role), Copy: m.state.Copy,
-		IsLeaving: m.isLeaving, RequestsHandover: m.handoverRequestCount > 0 || m.directive.service.GetRank() != 0 && m.role != RolePrimary,
-		AcceptsMerge: true, LinksOldFiles: true, RecordsEndedSessions: true, HasUnmergedFiles: m.hasUnmergedFiles(),
-		StoreAccess: m.storeAccess.getStableHealth(m.getTime()), DiskSpace: m.diskSpace.getStableHealth(m.getTime()), Service: m.directive.service,
+		IsLeaving: m.isLeaving, RequestsHandover: m.handoverRequestCount > 0, AcceptsMerge: true, LinksOldFiles: true, RecordsEndedSessions: true, HasUnmergedFiles: m.hasUnmergedFiles(),
+		StoreAccess: m.storeAccess.getStableHealth(m.getTime()), DiskSpace: m.diskSpace.getStableHealth(m.getTime()),
 	}
 	if m.role == RolePrimary {
 		announcement.UnprotectedReason = m.explainUnprotectedPrimary()

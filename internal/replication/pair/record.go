@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"sitefs/internal/platform"
@@ -33,8 +32,6 @@ type recordState struct {
 	isNewSite bool
 	// Each request from firstSeenAt to lastSeenAt has returned value.
 	firstSeenAt, lastSeenAt time.Duration
-	// previousSeenAt is when a request last returned the record that value has replaced, or 0.
-	previousSeenAt time.Duration
 	// hasOpenPut says that a put which expects etag may still succeed. The first was sent at openPutTime.
 	hasOpenPut  bool
 	openPutTime time.Duration
@@ -72,7 +69,7 @@ func (m *Member) getWithdrawalRecord() *pairpb.Record {
 func (m *Member) getDesiredRecord() *pairpb.Record {
 	known := m.record.value
 	switch {
-	case known == nil, m.directive.defersPuts && isTakeoverContested(m.gatherFacts()):
+	case known == nil:
 		return nil
 	case m.role == RoleCandidate && m.claim.basis == known:
 		return &pairpb.Record{History: m.claim.history}
@@ -91,8 +88,7 @@ func (m *Member) getDesiredRecord() *pairpb.Record {
 	isRecorded := f.isRecordSettled && f.getRecordedTimeline().GetId() == getTimeline(own).Id && !known.IsClaimWithdrawn &&
 		known.SessionNumber == desired.SessionNumber && known.EndedSessionNumber == desired.EndedSessionNumber
 	isRenewalDue := desired.SessionNumber == 0 && f.now-m.record.firstSeenAt >= renewalInterval
-	hasStoredInheritance := getTimeline(own).AreInheritedChangesStored && m.lacksRecordOfInheritance()
-	if f.hasResigned || f.isSuperseded() || isRecorded && !isRenewalDue && !hasStoredInheritance {
+	if f.hasResigned || f.isSuperseded() || isRecorded && !isRenewalDue {
 		return nil
 	}
 	return desired
@@ -110,15 +106,12 @@ func (m *Member) isRecordUrgent() bool {
 // synchronizeRecord reads and writes the record until ctx ends.
 func (m *Member) synchronizeRecord(ctx context.Context) error {
 	requests := platform.NewGroup(m.runtime)
-	var hasLostPut atomic.Bool // The result may arrive after hedgeInterval.
 	for mustRead := true; ctx.Err() == nil; {
 		var err error
-		done, isRead := m.runtime.NewEvent(), hasLostPut.Swap(false) || mustRead
+		done, isRead := m.runtime.NewEvent(), mustRead
 		requests.Go(func() error {
 			defer done.Set()
-			if err = m.requestRecord(ctx, isRead); errors.Is(err, objectstore.ErrPreconditionFailed) {
-				hasLostPut.Store(true)
-			}
+			err = m.requestRecord(ctx, isRead)
 			return nil
 		})
 		if mustRead = false; !platform.WaitTimeout(ctx, m.runtime, done, hedgeInterval) {
@@ -194,9 +187,6 @@ func (m *Member) acceptRecord(result recordState, startTime time.Duration, known
 		return // The response may have waited during a pause, or have been overtaken.
 	}
 	state.hasOpenPut = state.hasOpenPut && state.etag == result.etag
-	if state.etag != result.etag {
-		state.previousSeenAt = state.lastSeenAt
-	}
 	state.lastSeenAt = m.getTime()
 	state.isNewSite = result.isNewSite
 	if state.value == nil || state.etag != result.etag || followsOutage {

@@ -30,7 +30,7 @@ const (
 // The rest of a state directory can be rebuilt, or belongs to one machine.
 var (
 	replicatedDirectories = []string{"journal", journalMirrorDirectory, blobDirectory}
-	replicatedRootFiles   = []string{"unflushed-writes", "blocked-users.json", "blocked-users.json.new", "settings", "settings.new", "ransomware-alerts", "ransomware-alerts.new", "connections"}
+	replicatedRootFiles   = []string{"unflushed-writes", "blocked-users.json", "blocked-users.json.new", "connections"}
 )
 
 func isReplicatedFile(name string) bool {

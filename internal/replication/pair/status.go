@@ -124,13 +124,13 @@ func (m *Member) explainUnprotectedPrimary() string {
 
 // refuseWhileCatchingUp returns ErrNotCurrent if this member is behind a primary that stays reachable. A primary
 // that has just died ends its session at once, but counts as reachable for up to leaseDuration.
-func refuseWhileCatchingUp(ctx context.Context, runtime platform.Runtime, getStatus func() Status) error {
-	for deadline := runtime.Now().Add(takeoverTimeout); ; {
-		status := getStatus()
+func (m *Member) refuseWhileCatchingUp(ctx context.Context) error {
+	for deadline := m.getTime() + takeoverTimeout; ; {
+		status := m.GetStatus()
 		if isBehind := status.Role != RolePrimary && status.PeerRole == RolePrimary && !status.IsProtected; !isBehind {
 			return nil
 		}
-		if !runtime.Now().Before(deadline) || platform.Sleep(ctx, runtime, heartbeatInterval) != nil {
+		if m.getTime() >= deadline || platform.Sleep(ctx, m.runtime, heartbeatInterval) != nil {
 			return fmt.Errorf("%w: %s", ErrNotCurrent, status.Reason)
 		}
 	}
@@ -139,13 +139,9 @@ func refuseWhileCatchingUp(ctx context.Context, runtime platform.Runtime, getSta
 // TakeOver returns once this member is the primary. A reachable primary hands over. With isForced, the member
 // also serves in place of an unreachable one that may have newer saves, which that one uploads when it returns.
 func (m *Member) TakeOver(ctx context.Context, isForced bool) error {
-	if err := refuseWhileCatchingUp(ctx, m.runtime, m.GetStatus); err != nil {
+	if err := m.refuseWhileCatchingUp(ctx); err != nil {
 		return err
 	}
-	return m.requestTakeover(ctx, isForced)
-}
-
-func (m *Member) requestTakeover(ctx context.Context, isForced bool) error {
 	countRequest := func(difference int) {
 		m.update(func() {
 			if m.handoverRequestCount += difference; isForced {

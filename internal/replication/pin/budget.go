@@ -7,33 +7,18 @@ import (
 	"sitefs/internal/storage/record"
 )
 
-// cacheLimit is the part of a cache.Cache that a budget uses. Its limit depends on the pins of other volumes.
-type cacheLimit interface {
-	GetMaxPinnedBytes() int64
-	SetPinReservation(sizeBytes int64)
-}
-
 // budget keeps the pinned content within the cache's limit, although a pinned directory can grow beyond it.
 type budget struct {
-	cache cacheLimit
-	mu    sync.Mutex
-	// maxBytes is the last result of GetMaxPinnedBytes.
-	reservedBytes, maxBytes int64
-	sizes                   map[namespace.Key]int64
+	mu        sync.Mutex
+	freeBytes int64
+	sizes     map[namespace.Key]int64
 	// missingBytes has what each refused key needs beyond its size in sizes.
 	missingBytes map[namespace.Key]int64
 	hasFreed     bool
 }
 
-func newBudget(cache cacheLimit) *budget {
-	return &budget{cache: cache, sizes: map[namespace.Key]int64{}, missingBytes: map[namespace.Key]int64{}}
-}
-
-// getFreeBytes requires b.mu.
-func (b *budget) getFreeBytes() int64 {
-	maxBytes := b.cache.GetMaxPinnedBytes()
-	b.hasFreed, b.maxBytes = b.hasFreed || maxBytes > b.maxBytes, maxBytes
-	return maxBytes - b.reservedBytes
+func newBudget(maxBytes int64) *budget {
+	return &budget{freeBytes: maxBytes, sizes: map[namespace.Key]int64{}, missingBytes: map[namespace.Key]int64{}}
 }
 
 // reserveBytes changes the share of key to sizeBytes, and returns false if that neither fits nor mayExceed.
@@ -41,13 +26,12 @@ func (b *budget) reserveBytes(key namespace.Key, sizeBytes int64, mayExceed bool
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	addedBytes := sizeBytes - b.sizes[key]
-	if addedBytes > max(b.getFreeBytes(), 0) && !mayExceed {
+	if addedBytes > max(b.freeBytes, 0) && !mayExceed {
 		b.missingBytes[key] = addedBytes
 		return false
 	}
 	delete(b.missingBytes, key)
-	b.reservedBytes += addedBytes
-	b.cache.SetPinReservation(b.reservedBytes)
+	b.freeBytes -= addedBytes
 	b.hasFreed = b.hasFreed || addedBytes < 0
 	if b.sizes[key] = sizeBytes; sizeBytes == 0 {
 		delete(b.sizes, key)
@@ -59,13 +43,12 @@ func (b *budget) reserveBytes(key namespace.Key, sizeBytes int64, mayExceed bool
 func (b *budget) listFittingKeys() (keys []namespace.Key) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	freeBytes := b.getFreeBytes()
 	if !b.hasFreed {
 		return nil
 	}
 	b.hasFreed = false
 	for key, missingBytes := range b.missingBytes {
-		if missingBytes <= freeBytes {
+		if missingBytes <= b.freeBytes {
 			keys = append(keys, key)
 		}
 	}
@@ -79,5 +62,5 @@ func (p *Set) hasRoomInCache(content *record.Content) bool {
 	if !p.config.Cache.IsCached(content) {
 		used.PinnedBytes += content.Size
 	}
-	return used.PinnedBytes < p.config.Cache.GetMaxPinnedBytes()/10*9
+	return used.PinnedBytes < used.MaxCacheBytes/10*9
 }

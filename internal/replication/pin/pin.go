@@ -53,7 +53,7 @@ type Set struct {
 // Open recovers the pins. Call it before the replica's Run.
 func Open(config Config) (*Set, error) {
 	p := &Set{config: config, changed: platform.NewSignal(config.Runtime), needsScan: true, changedKeys: map[namespace.Key]bool{}}
-	p.budget = newBudget(config.Cache)
+	p.budget = newBudget(config.Cache.Statistics().MaxCacheBytes)
 	p.overBudgetLock = platform.NewSemaphore(config.Runtime, 1)
 	if err := p.load(); err != nil {
 		return nil, fmt.Errorf("load pins: %w", err)

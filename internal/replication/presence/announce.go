@@ -45,7 +45,7 @@ type link struct {
 
 func (t *Tracker) sampleEditors(ctx context.Context) error {
 	var previous editorSet
-	for platform.SleepUntilTick(ctx, platform.System{}, sampleInterval) == nil {
+	for platform.Sleep(ctx, platform.System{}, sampleInterval) == nil {
 		current := collectDocuments(t.config.Site, t.config.ListLocal())
 		announced := selectAnnounced(previous, current)
 		previous = current

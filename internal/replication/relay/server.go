@@ -220,17 +220,7 @@ func cancelWhen(ctx context.Context, condition func() bool) (context.Context, co
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
-		ticker := time.NewTicker(pollInterval)
-		defer ticker.Stop()
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-ticker.C:
-				if condition() {
-					return
-				}
-			}
+		for platform.Sleep(ctx, platform.System{}, pollInterval) == nil && !condition() {
 		}
 	}()
 	return ctx, cancel

@@ -224,7 +224,7 @@ func (r *Replica) reportDamage() error {
 // Run delivers events and checkpoints the local state until ctx ends or the disk fails.
 func (r *Replica) Run(ctx context.Context) error {
 	return platform.RunTasks(ctx, r.config.Runtime, r.deliverEvents, func(ctx context.Context) error {
-		for platform.SleepUntilTick(ctx, r.config.Runtime, checkpointInterval) == nil {
+		for platform.Sleep(ctx, r.config.Runtime, checkpointInterval) == nil {
 			r.advanceArrivalWindow()
 			r.pruneEarlyOutcomes(ctx)
 			if err := r.retryOverflow(); err != nil {

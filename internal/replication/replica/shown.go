@@ -87,22 +87,17 @@ func (v *View) showFile(key namespace.Key, entry *record.Entry, locate func(*rec
 	if entry == nil {
 		return Node{}, nil
 	}
-	version := locate(entry)
-	for _, changes := range [...][]*record.Change{r.pending.superseded.get(key), queue} {
-		for _, change := range changes {
-			version = v.applyOverridden(change, version)
-		}
-	}
-	node, err := v.showStored(key, entry, version)
+	node := Node{Version: locate(entry), ArrivedRecently: entry.Sequence > r.arrivals.settledPosition, Sequence: entry.Sequence}
 	// Pending saves may have hidden the entry until their delete, however long ago it arrived.
 	node.ArrivedRecently = node.ArrivedRecently || !IsMetadataOnly(queue)
+	for _, changes := range [...][]*record.Change{r.pending.superseded.get(key), queue} {
+		for _, change := range changes {
+			node.Version = v.applyOverridden(change, node.Version)
+		}
+	}
+	var err error
+	node.Version, err = v.yieldFileID(key, node.Version, 0)
 	return node, err
-}
-
-// showStored returns the node of key, which shows version, the located version of entry.
-func (v *View) showStored(key namespace.Key, entry *record.Entry, version *record.Version) (Node, error) {
-	version, err := v.yieldFileID(key, version, 0)
-	return Node{Version: version, ArrivedRecently: entry.Sequence > v.replica.arrivals.settledPosition, Sequence: entry.Sequence}, err
 }
 
 // resolvePending returns the version of last, the last pending change of key, with the metadata that it will be stored with.

@@ -200,11 +200,15 @@ func (v *View) List(directoryID uint64, afterName string, limit int) ([]Node, er
 			default:
 				afterName = localNames[0]
 			}
-			isLocal := len(localNames) > 0 && localNames[0] == afterName
-			if isLocal {
+			if len(localNames) > 0 && localNames[0] == afterName {
 				localNames = localNames[1:]
 			}
-			node, err := v.showChild(namespace.Key{DirectoryID: directoryID, Name: afterName}, child, isLocal)
+			locate := func(*record.Entry) *record.Version { return child.Version }
+			key := namespace.Key{DirectoryID: directoryID, Name: afterName}
+			if entry := v.replica.early.Entries[key]; entry != nil {
+				child.Entry, locate = entry, v.replica.locateCachedVersion
+			}
+			node, err := v.showName(key, child.Entry, child.Directory, locate)
 			if err != nil {
 				return nil, err
 			}
@@ -216,22 +220,9 @@ func (v *View) List(directoryID uint64, afterName string, limit int) ([]Node, er
 	return nodes, nil
 }
 
-// showChild is showName for a child of a listing, or the zero Child. isLocal says whether listLocalNames has its name.
-func (v *View) showChild(key namespace.Key, child index.Child, isLocal bool) (Node, error) {
-	if !isLocal && child.Entry != nil {
-		return v.showStored(key, child.Entry, child.Version)
-	}
-	locate := func(*record.Entry) *record.Version { return child.Version }
-	if entry := v.replica.early.Entries[key]; entry != nil {
-		child.Entry, locate = entry, v.replica.locateCachedVersion
-	}
-	return v.showName(key, child.Entry, child.Directory, locate)
-}
-
-// listLocalNames returns, sorted, at least the first limit names with pending or superseded changes or early outcomes.
+// listLocalNames returns, sorted, at least the first limit names with pending changes or early outcomes.
 func (v *View) listLocalNames(directoryID uint64, afterName string, limit int) []string {
 	names := appendNames(nil, v.replica.pending.queues, directoryID, afterName, limit)
-	names = appendNames(names, v.replica.pending.superseded, directoryID, afterName, limit)
 	names = appendNames(names, v.replica.overlay.byName, directoryID, afterName, limit)
 	for key := range v.replica.early.Entries {
 		if key.DirectoryID == directoryID && key.Name > afterName {

@@ -65,7 +65,7 @@ func isLateRenameSource(queue []*record.Change, entry *record.Entry) bool {
 
 // watchOutages counts the polls that find the feed behind, until ctx ends.
 func (u *Uploader) watchOutages(ctx context.Context) error {
-	for platform.SleepUntilTick(ctx, u.config.Runtime, outagePollInterval) == nil {
+	for platform.Sleep(ctx, u.config.Runtime, outagePollInterval) == nil {
 		if !u.config.Feed.IsCurrent() {
 			u.outagePollCount.Add(1)
 		}

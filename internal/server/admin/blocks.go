@@ -22,7 +22,7 @@ const (
 // when they next read the list.
 func (s *Service) BlockUser(_ context.Context, request api.UserRequest) (api.Result, error) {
 	err := s.config.BlockList.SetBlocked(request.User, true)
-	endedCount := s.config.FileServer.GetVolume().EndBlockedSessions()
+	endedCount := s.config.FileServer.GetServer().EndBlockedSessions()
 	if err != nil {
 		return api.Result{}, convertBlockError(err)
 	}
@@ -73,7 +73,7 @@ func (s *Service) SynchronizeBlocks(ctx context.Context) {
 	defer cancel()
 	arrived, err := s.config.BlockList.Synchronize(ctx, s.site.Store)
 	if len(arrived) > 0 {
-		s.config.FileServer.GetVolume().EndBlockedSessions()
+		s.config.FileServer.GetServer().EndBlockedSessions()
 	}
 	for _, entry := range arrived {
 		if entry.IsBlocked {

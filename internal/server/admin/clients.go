@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -10,12 +11,15 @@ import (
 	"sitefs/internal/server/admin/api"
 )
 
-const reportTimeout = 5 * time.Second
+const (
+	maxAuditRecordCount = 100_000
+	reportTimeout       = 5 * time.Second
+)
 
 // ListOpenFiles returns this site's SMB handles.
 func (s *Service) ListOpenFiles(context.Context, api.Empty) ([]api.OpenFile, error) {
 	files := []api.OpenFile{}
-	for _, open := range s.config.FileServer.GetVolume().ListOpens() {
+	for _, open := range s.config.FileServer.GetServer().ListOpens() {
 		path := open.Path
 		if open.Stream != "" {
 			path += ":" + open.Stream
@@ -32,7 +36,7 @@ func (s *Service) ListOpenFiles(context.Context, api.Empty) ([]api.OpenFile, err
 func (s *Service) CloseOpenFile(ctx context.Context, request api.IDRequest) (api.Result, error) {
 	files, _ := s.ListOpenFiles(ctx, api.Empty{})
 	for _, file := range files {
-		if id, _ := strconv.ParseUint(file.ID, 10, 64); file.ID == request.ID && s.config.FileServer.GetVolume().CloseOpen(id) {
+		if id, _ := strconv.ParseUint(file.ID, 10, 64); file.ID == request.ID && s.config.FileServer.GetServer().CloseOpen(id) {
 			return s.recordAction("force_close", file.Path, "Closed %s, which %s had open.", file.Path, file.User)
 		}
 	}
@@ -55,7 +59,7 @@ func (s *Service) SetTrace(_ context.Context, request api.SwitchRequest) (api.Re
 	if err != nil {
 		return api.Result{}, err
 	}
-	s.config.FileServer.GetVolume().SetTracing(isEnabled)
+	s.config.FileServer.GetServer().SetTracing(isEnabled)
 	return s.recordAction("set_trace", "", "The SMB trace is %s.", text)
 }
 
@@ -78,4 +82,17 @@ func (s *Service) reportStatus(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	_, _ = s.site.PublishStatus(ctx)
+}
+
+// SearchAuditLog returns the newest matching records of this site's audit log, oldest first.
+func (s *Service) SearchAuditLog(ctx context.Context, request api.AuditRequest) ([]api.AuditRecord, error) {
+	path, err := s.resolveStoredPath(cmp.Or(request.Path, "/"))
+	if err != nil {
+		return nil, err
+	}
+	limit, err := strconv.Atoi(cmp.Or(request.Limit, "100"))
+	if err != nil || limit < 1 || limit > maxAuditRecordCount {
+		return nil, api.Errorf(http.StatusBadRequest, "limit is %q, expected 1 to %d", request.Limit, maxAuditRecordCount)
+	}
+	return s.config.Audit.Search(ctx, path, request.User, limit)
 }

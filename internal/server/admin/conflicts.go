@@ -93,14 +93,7 @@ func (s *Service) listConflicts() ([]conflict, error) {
 }
 
 // selectConflicts is listConflicts without the reports that isSelected refuses. It calls that once for each report.
-func (s *Service) selectConflicts(isSelected func(*record.Report) bool) ([]conflict, error) {
-	conflicts, _, err := s.collectConflicts(isSelected, false)
-	return conflicts, err
-}
-
-// collectConflicts is selectConflicts. With omitsStoredCopies it only counts the copies that have no pending change,
-// since describing one costs several reads of the index.
-func (s *Service) collectConflicts(isSelected func(*record.Report) bool, omitsStoredCopies bool) (conflicts []conflict, omittedCount int, err error) {
+func (s *Service) selectConflicts(isSelected func(*record.Report) bool) (conflicts []conflict, err error) {
 	// Pending changes are read first, so that one that is stored meanwhile is in the index.
 	keys, reports, changeIDs := map[namespace.Key]bool{}, map[uint64]*record.Report{}, map[uint64]uint64{}
 	var pending []*record.Change
@@ -108,20 +101,16 @@ func (s *Service) collectConflicts(isSelected func(*record.Report) bool, omitsSt
 		pending = view.ListPending(math.MaxInt)
 		return nil
 	})
-	isPending := map[namespace.Key]bool{}
 	for _, change := range pending {
-		if file := change.GetFile(); file != nil {
-			key := replica.GetKey(file)
-			if isPending[key] = true; file.GetVersion().GetConflictOf() != "" {
-				keys[key] = true
-			}
+		if file := change.GetFile(); file.GetVersion().GetConflictOf() != "" {
+			keys[replica.GetKey(file)] = true
 		} else if report := change.GetReport(); report != nil {
 			if changeIDs[report.Id] = change.Id; isSelected(report) {
 				reports[report.Id] = report
 			}
 		}
 	}
-	storedKeys, keysErr := s.site.Index.ListConflictKeys()
+	entries, entriesErr := s.site.Index.ListConflictCopies()
 	storedReports, _, reportsErr := s.site.Index.SelectReports(func(report *record.Report) bool {
 		if changeIDs[report.Id] != 0 {
 			return reports[report.Id] != nil
@@ -129,15 +118,11 @@ func (s *Service) collectConflicts(isSelected func(*record.Report) bool, omitsSt
 		return isSelected(report)
 	})
 	cutOffSaves, cutOffErr := s.site.Volume.ListCutOffSaves()
-	if err := errors.Join(keysErr, reportsErr, cutOffErr); err != nil {
-		return nil, 0, err
+	if err := errors.Join(entriesErr, reportsErr, cutOffErr); err != nil {
+		return nil, err
 	}
-	for _, key := range storedKeys {
-		if omitsStoredCopies && !isPending[key] {
-			omittedCount++
-		} else {
-			keys[key] = true
-		}
+	for _, entry := range entries {
+		keys[namespace.GetEntryKey(entry)] = true
 	}
 	for _, report := range storedReports {
 		reports[report.Id] = report
@@ -145,7 +130,7 @@ func (s *Service) collectConflicts(isSelected func(*record.Report) bool, omitsSt
 	for key := range keys {
 		item, err := s.describeCopy(key)
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 		if item.ID != "" {
 			conflicts = append(conflicts, item)
@@ -159,7 +144,7 @@ func (s *Service) collectConflicts(isSelected func(*record.Report) bool, omitsSt
 	slices.SortFunc(conflicts, func(a, b conflict) int {
 		return cmp.Or(a.getRank()-b.getRank(), b.Time.Compare(a.Time), strings.Compare(a.ID, b.ID))
 	})
-	return conflicts, omittedCount, nil
+	return conflicts, nil
 }
 
 // describeCopy returns the zero value if key no longer shows a conflict copy.
@@ -214,7 +199,7 @@ func (s *Service) watchConflicts(ctx context.Context) error {
 		var omittedCount int
 		var dismissals []*record.Record
 		// Possibly overwritten versions can be very many. They would drown the other events, and describing one costs a path lookup.
-		conflicts, omittedCopyCount, err := s.collectConflicts(func(report *record.Report) bool {
+		conflicts, err := s.selectConflicts(func(report *record.Report) bool {
 			switch {
 			case report.Kind != record.Report_KIND_POSSIBLY_OVERWRITTEN && !report.IsNotice():
 				return true
@@ -224,7 +209,7 @@ func (s *Service) watchConflicts(ctx context.Context) error {
 				dismissals = append(dismissals, newDismissal(report.Id))
 			}
 			return false
-		}, s.config.WebhookURL == "")
+		})
 		if scanDuration = time.Since(scanTime); err != nil {
 			s.config.Logger.Error("cannot list conflicts", "error", err)
 			return
@@ -240,7 +225,7 @@ func (s *Service) watchConflicts(ctx context.Context) error {
 			}
 			isAnnounced[item.ID] = wasAnnounced[item.ID] || s.notifier.SendOnce(newConflictEvent(item.Conflict))
 		}
-		s.conflictCount.Store(int64(len(conflicts) + omittedCount + omittedCopyCount))
+		s.conflictCount.Store(int64(len(conflicts) + omittedCount))
 		s.damagedCount.Store(damagedCount)
 		s.damagedContentCount.Store(damagedContentCount)
 		if len(dismissals) > 0 {

@@ -53,8 +53,7 @@ func (s *Service) listChecks() []api.Check {
 	add("damage", damagedCount == 0, "the disk has damaged nothing", "this gateway's disk has %s of damage; see `sitefs conflicts`", display.FormatCount(damagedCount, "report"))
 	add("content", damagedContentCount == 0, "no stored content is known to be damaged",
 		"the bucket has %s of damage that no gateway has repaired; see `sitefs conflicts`", display.FormatCount(damagedContentCount, "report"))
-	checks = append(checks, s.getLifecycleCheck(), s.getRansomwareCheck())
-	checks = append(checks, s.listSettingsChecks()...)
+	checks = append(checks, s.getLifecycleCheck())
 	if pair := s.getPairStatus(); pair != nil {
 		checks = append(checks, pair.GetCheck())
 	}
@@ -139,7 +138,7 @@ func (s *Service) updateAlert(state *alert, check api.Check) *alert {
 		event.Type = webhook.TypeCheckPassed
 		s.notifier.Send(event)
 		return nil
-	case check.IsHealthy, check.Name == servingCheck, check.Name == api.RansomwareCheck: // The site that raises an alert sends its event.
+	case check.IsHealthy || check.Name == servingCheck:
 		return nil
 	case state == nil && check.Name == backlogCheck:
 		state = &alert{nextTime: now}

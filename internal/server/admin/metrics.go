@@ -10,7 +10,7 @@ import (
 func collectHealth(m httpserver.Metrics, siteName, release string, checks []api.Check) {
 	m.AddGauge("build_info", "Always 1.", 1, "release", release, "site", siteName)
 	for _, check := range checks {
-		m.AddHealthCheck(check.Name, check.IsHealthy)
+		m.AddBoolean("check_healthy", "Whether a health check passes.", check.IsHealthy, "check", check.Name)
 	}
 }
 
@@ -27,7 +27,7 @@ func (s *Service) collectMetrics(m httpserver.Metrics) {
 	webhook := s.notifier.Statistics()
 	m.AddCounter("webhook_deliveries", "Events that the webhook accepted.", float64(webhook.DeliveredCount))
 	m.AddCounter("webhook_failures", "Failed attempts to deliver an event.", float64(webhook.FailedCount))
-	for _, collect := range []func(httpserver.Metrics){s.collectSites, s.collectSaves, s.collectStorage, s.collectFeed, s.collectStore} {
+	for _, collect := range []func(httpserver.Metrics){s.collectSites, s.collectSaves, s.collectStorage, s.collectFeed, s.collectStore, s.collectSMB} {
 		collect(m)
 	}
 }
@@ -137,7 +137,7 @@ func (s *Service) collectStore(m httpserver.Metrics) {
 }
 
 func (s *Service) collectSMB(m httpserver.Metrics) {
-	smb := s.config.FileServer.GetVolume().GetStatistics()
+	smb := s.config.FileServer.GetServer().GetStatistics()
 	m.AddGauge("smb_connections", "Open SMB connections.", float64(smb.ConnectionCount))
 	m.AddGauge("smb_sessions", "Authenticated SMB sessions.", float64(smb.SessionCount))
 	m.AddCounter("smb_received_bytes", "Bytes from clients.", float64(smb.ReceivedBytes))

@@ -20,7 +20,6 @@ func (s *Service) ObserveBatches(batches []*record.Batch) {
 	for _, batch := range batches {
 		for _, submission := range batch.Submissions {
 			for _, change := range submission.GetRecords() {
-				s.requests.observeRecord(batch, submission.Site, change)
 				if change.GetReport() != nil && !change.GetReport().IsNotice() || change.GetDismissedReportId() != 0 || change.GetOutcome().GetVersion().GetConflictOf() != "" ||
 					change.GetDirectoryOperation().GetKind() == record.DirectoryOperation_KIND_MOVE {
 					s.conflictsChanged.Store(true)

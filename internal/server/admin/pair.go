@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"log/slog"
 	"net/http"
 	"time"
 
@@ -33,24 +32,19 @@ func ListenForMember(config httpserver.Config, siteName, release string, member 
 	if err != nil {
 		return nil, err
 	}
-	AddPairRoutes(server, siteName, member, config.Logger)
+	httpserver.HandleEndpoint(server, api.GetPairStatus, func(context.Context, api.Empty) (api.PairStatus, error) { return member.GetStatus(), nil })
 	httpserver.HandleEndpoint(server, api.GetStatus, func(context.Context, api.Empty) (api.Status, error) {
 		status := member.GetStatus()
 		return api.Status{Site: siteName, Pair: &status, Checks: []api.Check{status.GetCheck()}, Sites: []api.Site{}, Warnings: []string{}}, nil
+	})
+	httpserver.HandleEndpoint(server, api.TakeOver, func(ctx context.Context, request api.TakeoverRequest) (api.Result, error) {
+		config.Logger.Info("an administrator requested a takeover", "is_forced", request.Force)
+		return api.Result{Message: "This member serves site " + siteName + "."}, member.TakeOver(ctx, request.Force)
 	})
 	server.HandlePublic("/", func(writer http.ResponseWriter, _ *http.Request) {
 		httpserver.WriteError(writer, api.Errorf(http.StatusConflict, "this member of the pair is not serving: use the primary, which `sitefs pair status` names"))
 	})
 	return server, nil
-}
-
-// AddPairRoutes makes server answer the endpoints of a member of a pair.
-func AddPairRoutes(server *httpserver.Server, siteName string, member PairMember, logger *slog.Logger) {
-	httpserver.HandleEndpoint(server, api.GetPairStatus, func(context.Context, api.Empty) (api.PairStatus, error) { return member.GetStatus(), nil })
-	httpserver.HandleEndpoint(server, api.TakeOver, func(ctx context.Context, request api.TakeoverRequest) (api.Result, error) {
-		logger.Info("an administrator requested a takeover", "is_forced", request.Force)
-		return api.Result{Message: "This member serves site " + siteName + "."}, member.TakeOver(ctx, request.Force)
-	})
 }
 
 // SendMemberAlerts tells the webhook, until ctx ends, when member waits for a forced takeover, since no
@@ -72,28 +66,19 @@ func SendMemberAlerts(ctx context.Context, config webhook.Config, member PairMem
 	})
 }
 
-// AddSingleGatewayRoutes makes server answer the endpoints of pairs for a gateway that is in none. recordAction, if not
-// nil, audits a successful enablePair.
-func AddSingleGatewayRoutes(server *httpserver.Server, siteName string, enablePair func() error, recordAction func(message string) (api.Result, error)) {
-	httpserver.HandleEndpoint(server, api.EnablePair, func(context.Context, api.Empty) (api.Result, error) {
-		const message = "The gateway restarts as the first member of a pair."
-		if err := enablePair(); err != nil {
+// addSingleGatewayRoutes answers the endpoints of pairs, which reach a Service only if it has no parent.
+func (s *Service) addSingleGatewayRoutes() {
+	httpserver.HandleEndpoint(s.server, api.EnablePair, func(context.Context, api.Empty) (api.Result, error) {
+		if err := s.config.EnablePair(); err != nil {
 			return api.Result{}, api.Errorf(http.StatusBadRequest, "%v", err)
-		} else if recordAction == nil {
-			return api.Result{Message: message}, nil
 		}
-		return recordAction(message)
+		return s.recordAction("enable_pair", "", "The gateway restarts as the first member of a pair.")
 	})
 	for _, pattern := range []string{string(api.GetPairStatus), string(api.TakeOver)} {
-		server.Handle(pattern, func(writer http.ResponseWriter, _ *http.Request) {
-			httpserver.WriteError(writer, api.Errorf(http.StatusConflict, "site %s has a single gateway; `sitefs pair add` adds a second", siteName))
+		s.server.Handle(pattern, func(writer http.ResponseWriter, _ *http.Request) {
+			httpserver.WriteError(writer, api.Errorf(http.StatusConflict, "site %s has a single gateway; `sitefs pair add` adds a second", s.config.SiteName))
 		})
 	}
-}
-
-// addSingleGatewayRoutes answers the endpoints of pairs, which reach a Service only if its parent is no member of a pair.
-func (s *Service) addSingleGatewayRoutes() {
-	AddSingleGatewayRoutes(s.server, s.config.SiteName, s.config.EnablePair, func(message string) (api.Result, error) { return s.recordAction("enable_pair", "", "%s", message) })
 }
 
 // getPairStatus returns nil for a single gateway.

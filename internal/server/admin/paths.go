@@ -175,7 +175,7 @@ func (s *Service) GetTransfers(ctx context.Context, _ api.Empty) (api.Transfers,
 		}
 		return nil
 	})
-	if isRepublishing || s.site.IsInheritanceUnrecorded() { // Changes from before a new index or a takeover are the oldest, and have no ID.
+	if isRepublishing { // Changes from before the index was replaced are the oldest, and have no ID.
 		transfers.PendingCount, transfers.OldestChangeID, transfers.NewestChangeID = transfers.PendingCount+1, 0, 0
 	}
 	return transfers, err
@@ -191,7 +191,7 @@ func (s *Service) parseStoredPath(text string) (string, error) {
 
 // resolveStoredPath is parseStoredPath for a request that does not need the index.
 func (s *Service) resolveStoredPath(text string) (string, error) {
-	path, err := s.config.GetSharePaths().ResolvePath(text, s.mayHaveExisted)
+	path, err := s.config.SharePaths.ResolvePath(text, s.mayHaveExisted)
 	if err != nil {
 		return "", err
 	}

@@ -36,9 +36,9 @@ func (s *Service) AddPin(ctx context.Context, request api.PathRequest) (api.Resu
 	if err != nil {
 		return api.Result{}, err
 	}
-	if pinnedBytes, maxBytes := sumPinnedBytes(after), s.site.Cache.GetMaxPinnedBytes(); pinnedBytes > maxBytes && len(after) > len(before) {
+	if pinnedBytes, maxBytes := sumPinnedBytes(after), s.site.Cache.Statistics().MaxCacheBytes; pinnedBytes > maxBytes && len(after) > len(before) {
 		return api.Result{}, cmp.Or(s.site.Pins.Remove(context.WithoutCancel(ctx), path), api.Errorf(http.StatusConflict,
-			"the pins would hold %s, expected at most what this volume may use of cache.max_size, %s", display.FormatBytes(pinnedBytes), display.FormatBytes(maxBytes)))
+			"the pins would hold %s, expected at most cache.max_size, %s", display.FormatBytes(pinnedBytes), display.FormatBytes(maxBytes)))
 	}
 	return s.recordAction("pin", path, "Pinned /%s.", path)
 }

@@ -26,7 +26,6 @@ import (
 	"sitefs/internal/server/admin/monitor"
 	"sitefs/internal/server/admin/webhook"
 	"sitefs/internal/server/blocklist"
-	"sitefs/internal/server/settings"
 	"sitefs/internal/server/site"
 	"sitefs/internal/server/smb"
 	"sitefs/internal/storage/objectstore"
@@ -42,10 +41,10 @@ const (
 
 // FileServer is the gateway's SMB service.
 type FileServer interface {
-	// GetVolume returns the last volume, which is closed while IsServing is false.
-	GetVolume() *smb.Volume
+	// GetServer returns the last server, which is closed while IsServing is false.
+	GetServer() *smb.Server
 	IsServing() bool
-	// SetServing returns when the shares are open, or when they and all their handles are closed.
+	// SetServing returns when the listener is open, or when it and all handles are closed.
 	SetServing(ctx context.Context, isEnabled bool) error
 }
 
@@ -64,15 +63,7 @@ type Config struct {
 	MaxBacklogAge                     time.Duration
 	HTTP                              httpserver.Config
 	Logger                            *slog.Logger
-	GetSharePaths                     func() api.SharePaths
-	// StateDisk is that of the journal. BlocksRansomware reports whether an alert for a path also blocks its account.
-	StateDisk        platform.Disk
-	BlocksRansomware func(path string) bool
-	// Settings is nil without a settings.secret, and if HasSettingsElsewhere, which says that the volume is not the gateway's first.
-	Settings             *settings.Replica
-	HasSettingsElsewhere bool
-	// Logins is nil unless the gateway has several volumes, which have it in common.
-	Logins *dashboard.Logins
+	SharePaths                        api.SharePaths
 	// Pair is nil for a single gateway, which EnablePair restarts as a member of the pair in its configuration file.
 	Pair       PairMember
 	EnablePair func() error
@@ -92,10 +83,6 @@ type Service struct {
 	moves         monitor.Moves
 	saveToVisible prometheus.Histogram
 	centralModels centralModels
-	requests      *siteRequests
-	auditTrail    *audit.Trail
-	settings      settingsWatcher
-	ransomware    *ransomwareWatcher
 	// hasCaughtUp is set once the feed has been current, so that history is not measured as delay.
 	hasCaughtUp atomic.Bool
 	// conflictsChanged asks watchConflicts to count and announce them.
@@ -108,13 +95,9 @@ type Service struct {
 
 // Listen binds the admin address. The caller passes the site's batches to ObserveBatches.
 func Listen(config Config) (_ *Service, err error) {
-	webhookConfig := webhook.Config{URL: config.WebhookURL, Site: config.SiteName, Store: config.Site.Store, Logger: config.Logger}
-	if config.Logins != nil {
-		webhookConfig.Volume = config.HTTP.Volume
-	}
 	s := &Service{
 		config: config, site: config.Site, sites: monitor.NewSites(config.SiteName, 3*site.StatusInterval),
-		notifier: webhook.New(webhookConfig),
+		notifier: webhook.New(webhook.Config{URL: config.WebhookURL, Site: config.SiteName, Store: config.Site.Store, Logger: config.Logger}),
 		saveToVisible: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name:    "sitefs_save_to_visible_seconds",
 			Help:    "Time from a save at another site until this site shows it, corrected for the clocks' estimated offset.",
@@ -122,18 +105,13 @@ func Listen(config Config) (_ *Service, err error) {
 		}),
 	}
 	s.conflictsChanged.Store(true)
-	s.ransomware = s.newRansomwareWatcher()
-	s.requests, s.auditTrail = newSiteRequests(s), audit.NewTrail(config.Audit, config.SiteName, config.Site.Store)
-	if config.Settings != nil {
-		s.settings.audited = config.Settings.GetVersion()
-	}
-	config.HTTP.ListFailedChecks, config.HTTP.CollectMetrics, config.HTTP.CollectSharedMetrics = s.listFailedChecks, s.collectMetrics, s.collectSMB
+	config.HTTP.ListFailedChecks, config.HTTP.CollectMetrics = s.listFailedChecks, s.collectMetrics
 	if s.server, err = httpserver.Listen(config.HTTP); err != nil {
 		return nil, err
 	}
 	s.addRoutes()
 	s.addSingleGatewayRoutes()
-	dashboard.AddRoutes(s.server, cmp.Or(config.Logins, dashboard.NewLogins(config.SiteName)), config.GetSharePaths, s)
+	dashboard.AddRoutes(s.server, config.SiteName, config.SharePaths, s)
 	s.site.Replica.Subscribe(s.observeEvents)
 	return s, nil
 }
@@ -156,9 +134,6 @@ func (s *Service) addRoutes() {
 	httpserver.HandleEndpoint(s.server, api.DismissReport, s.DismissReport)
 	httpserver.HandleEndpoint(s.server, api.RecoverReport, s.RecoverReport)
 	httpserver.HandleEndpoint(s.server, api.ListVersions, s.ListVersions)
-	httpserver.HandleEndpoint(s.server, api.ListSnapshots, s.ListSnapshots)
-	httpserver.HandleEndpoint(s.server, api.CreateSnapshot, s.CreateSnapshot)
-	httpserver.HandleEndpoint(s.server, api.ReleaseSnapshot, s.ReleaseSnapshot)
 	httpserver.HandleEndpoint(s.server, api.ListPins, s.ListPins)
 	httpserver.HandleEndpoint(s.server, api.AddPin, s.AddPin)
 	httpserver.HandleEndpoint(s.server, api.RemovePin, s.RemovePin)
@@ -168,22 +143,17 @@ func (s *Service) addRoutes() {
 	httpserver.HandleEndpoint(s.server, api.ListBlocks, s.ListBlocks)
 	httpserver.HandleEndpoint(s.server, api.BlockUser, s.BlockUser)
 	httpserver.HandleEndpoint(s.server, api.UnblockUser, s.UnblockUser)
-	httpserver.HandleEndpoint(s.server, api.ListRansomwareAlerts, s.ListRansomwareAlerts)
-	httpserver.HandleEndpoint(s.server, api.DismissRansomwareAlert, s.DismissRansomwareAlert)
-	httpserver.HandleEndpoint(s.server, api.GetSettings, s.GetSettings)
-	httpserver.HandleEndpoint(s.server, api.ChangeSettings, s.ChangeSettings)
-	httpserver.HandleEndpoint(s.server, api.RestoreSettings, s.RestoreSettings)
 	s.server.Handle(string(api.Restore), s.serveRestore)
 }
 
 // Run serves and watches until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
-	return platform.RunTasks(ctx, platform.System{}, s.server.Run, s.notifier.Run, s.config.Audit.Run, s.watchHealth, s.watchLifecycle, s.watchConflicts, s.takeSamples, s.requests.runTasks, s.storeAuditRecords, s.watchBlocks, s.watchSettings, s.watchRansomware, s.watchProtection)
+	return platform.RunTasks(ctx, platform.System{}, s.server.Run, s.notifier.Run, s.config.Audit.Run, s.watchHealth, s.watchLifecycle, s.watchConflicts, s.takeSamples, s.watchBlocks, s.watchProtection)
 }
 
 // repeat calls step after each interval until ctx ends.
 func repeat(ctx context.Context, interval time.Duration, step func()) error {
-	for platform.SleepUntilTick(ctx, platform.System{}, interval) == nil {
+	for platform.Sleep(ctx, platform.System{}, interval) == nil {
 		step()
 	}
 	return nil

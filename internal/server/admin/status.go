@@ -25,10 +25,10 @@ func (s *Service) GetDetails() *record.SiteDetails {
 	pair := cmp.Or(s.getPairStatus(), &api.PairStatus{})
 	return &record.SiteDetails{
 		PairMember: pair.Member, IsProtected: pair.IsProtected,
-		Release: s.config.Release, FailedChecks: s.listFailedChecks(), SessionCount: int64(s.config.FileServer.GetVolume().GetStatistics().SessionCount),
+		Release: s.config.Release, FailedChecks: s.listFailedChecks(), SessionCount: int64(s.config.FileServer.GetServer().GetStatistics().SessionCount),
 		JournalBytes: space.JournalBytes, MaxJournalBytes: space.MaxJournalBytes, CacheBytes: space.CacheBytes, MaxCacheBytes: space.MaxCacheBytes,
 		UploadBytesPerSecond: sample.UploadBytesPerSecond, DownloadBytesPerSecond: sample.DownloadBytesPerSecond,
-		BlockListDigest: s.config.BlockList.GetDigest(), Settings: s.getSettingsStatus(), Ransomware: s.getRansomwareStatus(),
+		BlockListDigest:          s.config.BlockList.GetDigest(),
 		FeedRoundTripNanoseconds: int64(s.sites.GetRoundTrip()), SaveToVisibleP99Nanoseconds: int64(s.series.GetRecentP99()),
 	}
 }
@@ -39,7 +39,7 @@ func (s *Service) GetStatus(context.Context, api.Empty) (api.Status, error) {
 	throttleWarnings := listThrottleWarnings(s.config.SiteName, s.site.Uploader.Statistics().Throttle, time.Now())
 	return api.Status{
 		Site: s.config.SiteName, Checks: s.listChecks(), Sites: sites, Pair: s.getPairStatus(),
-		ConflictCount: int(s.conflictCount.Load()), Warnings: slices.Concat(s.centralModels.listWarnings(), s.listFormatWarnings(), throttleWarnings, listSettingsWarnings(sites)),
+		ConflictCount: int(s.conflictCount.Load()), Warnings: slices.Concat(s.centralModels.listWarnings(), s.listFormatWarnings(), throttleWarnings),
 		FormatVersion: s.site.Index.FormatVersion(), Link: api.NewLink(s.config.Relays.GetContentLink()),
 		Prefetch: api.Prefetch(s.site.Volume.GetPrefetchStatistics()),
 	}, err
@@ -84,7 +84,6 @@ func (s *Service) describeSite(status *record.SiteStatus) api.Site {
 		SessionCount: details.GetSessionCount(), SaveToVisibleP99Seconds: time.Duration(details.GetSaveToVisibleP99Nanoseconds()).Seconds(),
 		SupportedFormatVersion: status.SupportedFormatVersion, HasDifferentDigest: s.hasDifferentDigest(status),
 		FailedChecks: append([]string{}, details.GetFailedChecks()...), Protection: getProtection(details), ServingMember: details.GetPairMember(),
-		SettingsVersion: details.GetSettings().GetNumber(), SettingsDifference: s.describeSettingsDifference(status),
 	}
 }
 

@@ -10,8 +10,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -45,7 +47,7 @@ type List struct {
 // Open reads the copy on disk. A damaged copy counts as empty until Synchronize replaces it.
 func Open(disk platform.Disk, site string, logger *slog.Logger) (*List, error) {
 	var entries []Entry
-	encoded, err := platform.ReadFile(disk, fileName)
+	encoded, err := readFile(disk)
 	if err == nil {
 		entries, err = decodeEntries(encoded)
 	}
@@ -122,7 +124,29 @@ func (l *List) addEntries(added []Entry) ([]Entry, error) {
 	}
 	l.entries.Store(&merged)
 	isKnown := func(entry Entry) bool { return findEntry(previous, entry.getKey()).Time.Equal(entry.Time) }
-	return slices.DeleteFunc(slices.Clone(merged), isKnown), platform.ReplaceFile(l.disk, fileName, encoded)
+	return slices.DeleteFunc(slices.Clone(merged), isKnown), l.writeFile(encoded)
+}
+
+func readFile(disk platform.Disk) ([]byte, error) {
+	file, err := disk.Open(fileName)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
+}
+
+func (l *List) writeFile(encoded []byte) error {
+	const temporaryName = fileName + ".new"
+	file, err := l.disk.Create(temporaryName)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(encoded, 0)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return errors.Join(l.disk.Rename(temporaryName, fileName), l.disk.SyncDirectory("."))
 }
 
 // Synchronize merges this copy with the bucket's, in both directions. It returns the entries that

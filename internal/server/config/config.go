@@ -15,26 +15,21 @@ import (
 type Config struct {
 	// Path is the file that Load read.
 	Path string `toml:"-"`
-	// VolumeName and gatewayDirectory are set only in a view. See ListVolumes.
-	VolumeName       string `toml:"-"`
-	gatewayDirectory string
 
-	Site           string       `toml:"site"`
-	StateDirectory string       `toml:"state_directory"`
-	Store          Store        `toml:"store"`
-	Feed           Feed         `toml:"feed"`
-	Sequencer      Sequencer    `toml:"sequencer"`
-	Volumes        []Volume     `toml:"volumes"`
-	SMB            SMB          `toml:"smb"`
-	Directories    Directories  `toml:"directories"`
-	FirmSettings   FirmSettings `toml:"settings"`
-	Pair           Pair         `toml:"pair"`
-	Journal        Journal      `toml:"journal"`
-	Cache          Cache        `toml:"cache"`
-	Index          Index        `toml:"index"`
-	Admin          Admin        `toml:"admin"`
-	Portal         Portal       `toml:"portal"`
-	Log            Log          `toml:"log"`
+	Site           string      `toml:"site"`
+	StateDirectory string      `toml:"state_directory"`
+	Store          Store       `toml:"store"`
+	Feed           Feed        `toml:"feed"`
+	Sequencer      Sequencer   `toml:"sequencer"`
+	SMB            SMB         `toml:"smb"`
+	Directories    Directories `toml:"directories"`
+	Pair           Pair        `toml:"pair"`
+	Journal        Journal     `toml:"journal"`
+	Cache          Cache       `toml:"cache"`
+	Index          Index       `toml:"index"`
+	Admin          Admin       `toml:"admin"`
+	Portal         Portal      `toml:"portal"`
+	Log            Log         `toml:"log"`
 }
 
 // Store describes the bucket.
@@ -84,14 +79,12 @@ type SMB struct {
 	Users           []User   `toml:"users"`
 }
 
-// Share exports a directory of a volume.
+// Share exports a directory of the volume.
 type Share struct {
 	Name              string `toml:"name"`
-	Volume            string `toml:"volume"`
 	Path              string `toml:"path"`
 	ReadOnly          bool   `toml:"read_only"`
 	RequireEncryption bool   `toml:"require_encryption"`
-	HideUnreadable    bool   `toml:"hide_unreadable"`
 }
 
 // User is a local account.

@@ -19,10 +19,6 @@ type Directory struct {
 	// turn-taking then makes needless copies, and Git breaks. Turn it on where an edit must never be only in history. See
 	// journal/unpacked-content.md.
 	CopyAmbiguousSaves bool `toml:"copy_ambiguous_saves"`
-	// BlockRansomware blocks an account as soon as it raises a ransomware alert here, which limits the damage to about 50 files.
-	// It is off by default because a user who encrypts files on purpose would be locked out. Turn it on unless staff do that.
-	// See journal/ransomware.md.
-	BlockRansomware bool `toml:"block_ransomware"`
 }
 
 // Directories is the [[directories]] tables.

@@ -21,9 +21,7 @@ func listKeys(prefix string, table reflect.Type) (keys []string) {
 			fieldType = fieldType.Elem()
 		}
 		var children []string
-		if prefix == "volumes." && fieldType.Kind() == reflect.Struct { // The manual lists the keys of these tables once, at the top level.
-			children = []string{prefix + name}
-		} else if fieldType.Kind() == reflect.Struct {
+		if fieldType.Kind() == reflect.Struct {
 			children = listKeys(prefix+name+".", fieldType)
 		}
 		if keys = append(keys, children...); len(children) == 0 {

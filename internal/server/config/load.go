@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -49,11 +50,8 @@ func readFile(path string) ([]byte, error) {
 
 func parse(data []byte, directory string) (*Config, error) {
 	config := newDefaultConfig()
-	if err := decodeFile(data, config); err != nil {
-		return nil, err
-	}
-	if len(config.Volumes) >= MaxVolumeCount {
-		return nil, fmt.Errorf("the file has %d [[volumes]] tables, expected at most %d", len(config.Volumes), MaxVolumeCount-1)
+	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(config); err != nil {
+		return nil, describeDecodeError(err)
 	}
 	config.normalize(directory)
 	return config, config.validateCommon()
@@ -80,26 +78,20 @@ func describeDecodeError(err error) error {
 }
 
 func (c *Config) normalize(directory string) {
-	paths := []*string{&c.StateDirectory, &c.Store.CAFile, &c.SMB.Keytab, &c.Admin.CertificateFile, &c.Admin.KeyFile, &c.Portal.CertificateFile, &c.Portal.KeyFile, &c.Portal.Keytab}
-	normalizeVolume(&c.Store, &c.Sequencer, c.Feed)
-	defaults := newDefaultConfig()
-	for index := range c.Volumes {
-		volume := &c.Volumes[index]
-		volume.Store.Prefix, volume.Sequencer.Listen = cmp.Or(volume.Store.Prefix, defaults.Store.Prefix), cmp.Or(volume.Sequencer.Listen, defaults.Sequencer.Listen)
-		normalizeVolume(&volume.Store, &volume.Sequencer, volume.Feed)
-		paths = append(paths, &volume.Store.CAFile)
-	}
-	for _, path := range paths {
+	for _, path := range []*string{&c.StateDirectory, &c.Store.CAFile, &c.SMB.Keytab, &c.Admin.CertificateFile, &c.Admin.KeyFile, &c.Portal.CertificateFile, &c.Portal.KeyFile, &c.Portal.Keytab} {
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(directory, *path)
 		}
 	}
-	c.normalizeShares()
-}
-
-func normalizeVolume(store *Store, sequencer *Sequencer, feed Feed) {
-	if store.Prefix != "" && !strings.HasSuffix(store.Prefix, "/") {
-		store.Prefix += "/"
+	if c.Store.Prefix != "" && !strings.HasSuffix(c.Store.Prefix, "/") {
+		c.Store.Prefix += "/"
 	}
-	sequencer.Secret = cmp.Or(sequencer.Secret, feed.Secret)
+	for index := range c.SMB.Shares {
+		share := &c.SMB.Shares[index]
+		share.Path = strings.Trim(strings.ReplaceAll(share.Path, `\`, "/"), "/")
+	}
+	c.Sequencer.Secret = cmp.Or(c.Sequencer.Secret, c.Feed.Secret)
+	if len(c.SMB.Shares) == 0 {
+		c.SMB.Shares = []Share{{Name: "files"}}
+	}
 }

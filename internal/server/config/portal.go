@@ -38,7 +38,7 @@ func (c *Config) validatePortal(v *validator) {
 		v.requireAddress("portal.listen", p.Listen)
 		v.require(p.CertificateFile != "", "portal.certificate_file", p.CertificateFile, "a PEM file, since the portal speaks only HTTPS")
 		v.require(p.KeyFile != "", "portal.key_file", p.KeyFile, "the PEM file with the certificate's key")
-		v.require(p.Keytab != "" || c.mayHaveLocalUsers(), "portal.keytab", p.Keytab, "a keytab file or at least one [[smb.users]] table, so that someone can log on")
+		v.require(p.Keytab != "" || len(c.SMB.Users) > 0, "portal.keytab", p.Keytab, "a keytab file or at least one [[smb.users]] table, so that someone can log on")
 		v.require(p.Keytab == "" || p.Keytab != c.SMB.Keytab, "portal.keytab", p.Keytab, "the keytab of another account than smb.keytab, so that an SMB logon cannot be relayed to the portal")
 	}
 	v.require(p.MaxPinDays >= 1 && p.MaxPinDays <= 365, "portal.max_pin_days", p.MaxPinDays, "1 to 365")

@@ -66,16 +66,6 @@ const maxPrefixBytes = 512
 
 func (c *Config) validateCommon() error {
 	var v validator
-	c.validateVolumes(&v, (*Config).validateStore)
-	c.validateVolumeTables(&v)
-	v.requireRate("store.upload_limit", c.Store.UploadLimit)
-	v.requireRate("store.download_limit", c.Store.DownloadLimit)
-	v.require(c.Log.Level >= slog.LevelDebug && c.Log.Level <= slog.LevelError, "log.level", c.Log.Level, `"debug", "info", "warn" or "error"`)
-	v.require(c.Log.Format == "text" || c.Log.Format == "json", "log.format", c.Log.Format, `"text" or "json"`)
-	return errors.Join(v.errs...)
-}
-
-func (c *Config) validateStore(v *validator) {
 	store := c.Store
 	v.require(store.Bucket != "" && !strings.ContainsAny(store.Bucket, "/: "), "store.bucket", store.Bucket, "the name of a versioned bucket, without s3://")
 	v.require(store.Prefix != "" && store.Prefix[0] != '/' && len(store.Prefix) <= maxPrefixBytes, "store.prefix", store.Prefix,
@@ -85,11 +75,16 @@ func (c *Config) validateStore(v *validator) {
 		isValid := err == nil && address.Host != "" && (address.Scheme == "https" || address.Scheme == "http" && store.AllowHTTP)
 		v.require(isValid, "store.endpoints", endpoint, "an https:// URL, or an http:// URL with store.allow_http = true")
 	}
+	v.requireRate("store.upload_limit", store.UploadLimit)
+	v.requireRate("store.download_limit", store.DownloadLimit)
 	v.require(c.Feed.AppendsPerSecond >= 0, "feed.appends_per_second", c.Feed.AppendsPerSecond, "a positive number")
+	v.require(c.Log.Level >= slog.LevelDebug && c.Log.Level <= slog.LevelError, "log.level", c.Log.Level, `"debug", "info", "warn" or "error"`)
 	v.require((store.AccessKeyID == "") == (store.SecretAccessKey == ""), "store.access_key_id", store.AccessKeyID, "it and store.secret_access_key to be both set or both absent")
 	if err := c.GetS3Config().Validate(); err != nil && len(v.errs) == 0 {
 		v.errs = append(v.errs, fmt.Errorf("store: %w", err))
 	}
+	v.require(c.Log.Format == "text" || c.Log.Format == "json", "log.format", c.Log.Format, `"text" or "json"`)
+	return errors.Join(v.errs...)
 }
 
 // ValidateSequencer checks the keys that only a sequencer needs.
@@ -108,26 +103,6 @@ func (c *Config) ValidateGateway() error {
 	var v validator
 	v.require(sitePattern.MatchString(c.Site), "site", c.Site, "1 to 40 letters and digits, with spaces, dots, hyphens or underscores between them")
 	v.require(c.StateDirectory != "", "state_directory", c.StateDirectory, "a directory on a local disk")
-	c.validateVolumes(&v, (*Config).validateServedVolume)
-	for _, share := range c.SMB.Shares {
-		v.require(c.FindVolume(share.Volume) >= 0, "smb.shares.volume", share.Volume, c.DescribeVolumeNames())
-	}
-	v.requireMinimum("journal.max_size", c.Journal.MaxSize, humanize.MiByte)
-	v.require(c.Journal.MaxRecords >= 100_000 && c.Journal.MaxRecords <= 1_000_000_000, "journal.max_records", c.Journal.MaxRecords, "100000 to 1000000000")
-	v.requireMinimum("cache.max_size", c.Cache.MaxSize, humanize.MiByte)
-	v.requireMinimum("index.memory", c.Index.Memory, 8*humanize.MiByte)
-	c.validateAdmin(&v)
-	c.validatePortal(&v)
-	c.validatePair(&v)
-	if c.FirmSettings.IsEnabled() {
-		v.requireSecret("settings.secret", c.FirmSettings.Secret)
-	}
-	v.require(c.mayHaveLocalUsers() || c.SMB.Keytab != "", "smb.keytab", c.SMB.Keytab, "a keytab file (--keytab) or at least one [[smb.users]] table (--user), so that someone can log on")
-	c.SMB.validate(&v)
-	return v.getError()
-}
-
-func (c *Config) validateServedVolume(v *validator) {
 	for _, address := range c.Feed.Sequencers {
 		v.requireAddress("feed.sequencers", address)
 	}
@@ -137,7 +112,16 @@ func (c *Config) validateServedVolume(v *validator) {
 	if len(c.Feed.Sequencers)+len(c.Feed.Relays) > 0 {
 		v.requireSecret("feed.secret", c.Feed.Secret)
 	}
-	c.Directories.validate(v)
+	v.requireMinimum("journal.max_size", c.Journal.MaxSize, humanize.MiByte)
+	v.require(c.Journal.MaxRecords >= 100_000 && c.Journal.MaxRecords <= 1_000_000_000, "journal.max_records", c.Journal.MaxRecords, "100000 to 1000000000")
+	v.requireMinimum("cache.max_size", c.Cache.MaxSize, humanize.MiByte)
+	v.requireMinimum("index.memory", c.Index.Memory, 8*humanize.MiByte)
+	c.validateAdmin(&v)
+	c.validatePortal(&v)
+	c.validatePair(&v)
+	c.Directories.validate(&v)
+	c.SMB.validate(&v)
+	return v.getError()
 }
 
 func (s *SMB) validate(v *validator) {
@@ -151,6 +135,7 @@ func (s *SMB) validate(v *validator) {
 			v.require(share.Path == "" || namespace.ValidateName(component) == nil, "smb.shares.path", share.Path, `a directory inside the volume, such as "projects/2027"`)
 		}
 	}
+	v.require(len(s.Users) > 0 || s.Keytab != "", "smb.keytab", s.Keytab, "a keytab file (--keytab) or at least one [[smb.users]] table (--user), so that someone can log on")
 	_, sidErr := security.ParseSID(s.DomainSID)
 	v.require(s.DomainSID == "" || sidErr == nil && strings.Count(s.DomainSID, "-") == 6, "smb.domain_sid", s.DomainSID, "a SID such as S-1-5-21-1-2-3, without an account's last number")
 	v.require(len([]rune(s.DomainName)) <= 15, "smb.domain_name", s.DomainName, "a NetBIOS name of at most 15 characters, such as CORP")

@@ -4,50 +4,42 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
-	"slices"
+	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"sitefs/internal/platform"
+	"sitefs/internal/platform/floating"
 	"sitefs/internal/replication/pair"
-	"sitefs/internal/server/admin"
 	"sitefs/internal/server/admin/api"
+	"sitefs/internal/server/admin/httpserver"
 	"sitefs/internal/server/config"
 )
 
 const servingPollInterval = 20 * time.Millisecond
 
-// addPairRoutes makes the listener of several volumes answer for the gateway as a whole.
-func (g *gateway) addPairRoutes() {
-	if server, site := g.volumeSet.Server(), g.configuration.Site; g.pair != nil {
-		admin.AddPairRoutes(server, site, g.pair, g.logger)
-	} else {
-		admin.AddSingleGatewayRoutes(server, site, g.enablePair, nil)
-	}
+// pairMember is the admin.PairMember of a gateway. It outlives each term as primary.
+type pairMember struct {
+	member *pair.Member
+	config config.Pair
+	logger *slog.Logger
+	server *httpserver.Server
+	// fileServer is that of the last term.
+	fileServer           atomic.Pointer[fileServer]
+	floatingAddressError atomic.Pointer[string]
 }
 
-// GetStatus is that of admin.PairMember, for all volumes.
+func (p *pairMember) isServing() bool {
+	server := p.fileServer.Load()
+	return server != nil && server.IsServing()
+}
+
 func (p *pairMember) GetStatus() api.PairStatus {
-	status := p.convertStatus(p.group.GetStatus(), slices.ContainsFunc(p.volumes, (*volumeMember).isServing))
-	if p.gateway.hasSeveralVolumes() {
-		for _, volume := range p.volumes {
-			status.Volumes = append(status.Volumes, api.VolumePairStatus{Name: volume.name, PairStatus: volume.GetStatus()})
-		}
-	}
-	return status
-}
-
-// GetStatus is that of admin.PairMember. Other offices see it, so it names no other volume of this gateway.
-func (m *volumeMember) GetStatus() api.PairStatus {
-	if !m.pair.gateway.hasSeveralVolumes() {
-		return m.pair.GetStatus()
-	}
-	return m.pair.convertStatus(m.pair.group.GetVolumeStatus(m.name), m.isServing())
-}
-
-func (p *pairMember) convertStatus(s pair.Status, isServing bool) api.PairStatus {
+	s := p.member.GetStatus()
 	status := api.PairStatus{
-		Member: s.Member, Role: string(s.Role), IsServing: isServing, Peer: s.Peer, PeerRole: string(s.PeerRole), PeerAddress: p.gateway.configuration.Pair.Peer,
+		Member: s.Member, Role: string(s.Role), IsServing: p.isServing(), Peer: s.Peer, PeerRole: string(s.PeerRole), PeerAddress: p.config.Peer,
 		IsProtected: s.IsProtected, Reason: s.Reason, NeedsForce: s.NeedsForce, LagBytes: s.LagBytes, Epoch: s.Epoch, TakeoverCount: s.TakeoverCount, SentBytes: s.SentBytes,
 	}
 	if message := p.floatingAddressError.Load(); message != nil && status.IsServing {
@@ -56,21 +48,14 @@ func (p *pairMember) convertStatus(s pair.Status, isServing bool) api.PairStatus
 	return status
 }
 
-// TakeOver is that of admin.PairMember. Volumes move only together.
-func (m *volumeMember) TakeOver(ctx context.Context, isForced bool) error {
-	return m.pair.TakeOver(ctx, isForced)
-}
-
-// TakeOver is that of admin.PairMember.
 func (p *pairMember) TakeOver(ctx context.Context, isForced bool) error {
-	isPending := func(m *volumeMember) bool { return !m.isServing() && !m.isShareClosed() }
 	for {
-		switch err := p.group.TakeOver(ctx, isForced); {
+		switch err := p.member.TakeOver(ctx, isForced); {
 		case errors.Is(err, pair.ErrNeedsForce):
 			return api.Errorf(http.StatusConflict, "%v; make sure that it is down, then use --force", err)
 		case errors.Is(err, pair.ErrNotCurrent):
 			return api.Errorf(http.StatusConflict, "%v", err)
-		case err != nil || !slices.ContainsFunc(p.volumes, isPending):
+		case err != nil || p.isServing():
 			return err
 		}
 		if err := platform.Sleep(ctx, platform.System{}, servingPollInterval); err != nil {
@@ -79,11 +64,27 @@ func (p *pairMember) TakeOver(ctx context.Context, isForced bool) error {
 	}
 }
 
+// followFileServer holds the floating address, if there is one, from when server is ready until ctx ends.
+func (p *pairMember) followFileServer(ctx context.Context, server *fileServer, term pair.Term) {
+	p.fileServer.Store(server)
+	if p.config.FloatingAddress == "" {
+		return
+	}
+	select {
+	case <-server.ready:
+	case <-ctx.Done():
+	}
+	floating.Hold(ctx, floating.Config{
+		Address: netip.MustParseAddr(p.config.FloatingAddress), Disk: server.config.StateDisk,
+		WaitUntilCurrent: term.WaitUntilCurrent, IsIsolated: term.IsIsolated, OnResult: p.setFloatingAddressError,
+	})
+}
+
 func (p *pairMember) setFloatingAddressError(err error) {
 	if err == nil {
 		p.floatingAddressError.Store(nil)
 	} else if p.floatingAddressError.Swap(new(err.Error())) == nil {
-		p.gateway.logger.Error("cannot hold pair.floating_address", "address", p.gateway.configuration.Pair.FloatingAddress, "error", err)
+		p.logger.Error("cannot hold pair.floating_address", "address", p.config.FloatingAddress, "error", err)
 	}
 }
 

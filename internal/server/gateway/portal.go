@@ -3,65 +3,56 @@ package gateway
 import (
 	"context"
 	"errors"
-	"strings"
 
 	"sitefs/internal/filesystem/security"
 	"sitefs/internal/platform"
 	"sitefs/internal/server/portal"
 	"sitefs/internal/server/portal/notify"
+	"sitefs/internal/server/smb/auth"
+	"sitefs/internal/server/smb/files"
 )
 
 // runPortal serves the page for staff, tells authors of their conflicts and ends their pins, until ctx ends.
-func (v *volume) runPortal(ctx context.Context) error {
-	c := v.configuration
+func (g *gateway) runPortal(ctx context.Context) error {
+	c := g.configuration
 	notifier := notify.New(notify.Config{
-		SiteName: c.Site, Site: v.site, Admin: v.admin, Logger: v.logger,
-		PortalURL: v.getPortalURL(), WebhookURL: c.Portal.WebhookURL, Email: notify.EmailConfig(c.Portal.Email),
+		SiteName: c.Site, Site: g.site, Admin: g.admin, Logger: g.logger,
+		PortalURL: c.Portal.URL, WebhookURL: c.Portal.WebhookURL, Email: notify.EmailConfig(c.Portal.Email),
 	})
 	if c.Portal.Listen == "" {
-		return platform.RunTasks(ctx, platform.System{}, v.site.Pins.RunExpiry, notifier.Run)
+		return platform.RunTasks(ctx, platform.System{}, g.site.Pins.RunExpiry, notifier.Run)
 	}
-	servePages := func(ctx context.Context) error { return v.gateway.portal.Serve(ctx, v.getPortalConfig()) }
-	return platform.RunTasks(ctx, platform.System{}, v.site.Pins.RunExpiry, notifier.Run, servePages)
-}
-
-// getPortalURL returns the link to this volume's pages, or nothing without portal.url.
-func (v *volume) getPortalURL() string {
-	address, root := v.configuration.Portal.URL, portal.FormatRoot(v.configuration.VolumeName, v.gateway.listVolumeNames())
-	if address == "" || root == "" {
-		return address
+	server, err := portal.Listen(g.getPortalConfig())
+	if err != nil {
+		return err
 	}
-	return strings.TrimSuffix(address, "/") + root + "/"
-}
-
-func (g *gateway) listVolumeNames() (names []string) {
-	for _, s := range g.supervisors {
-		names = append(names, s.configuration.VolumeName)
-	}
-	return names
+	return platform.RunTasks(ctx, platform.System{}, g.site.Pins.RunExpiry, notifier.Run, server.Run)
 }
 
 // checkPortalConfig finds, before a member of a pair joins, what would otherwise fail its takeover.
-func (v *volume) checkPortalConfig() error {
-	if v.configuration.Portal.Listen == "" {
+func (g *gateway) checkPortalConfig() error {
+	if g.configuration.Portal.Listen == "" {
 		return nil
 	}
-	return v.gateway.portal.CheckConfig(v.getPortalConfig())
+	return portal.CheckConfig(g.getPortalConfig())
 }
 
-func (v *volume) getPortalConfig() portal.Config {
-	c, server := v.configuration.Portal, v.gateway.getServerConfig()
-	return portal.Config{
+func (g *gateway) getPortalConfig() portal.Config {
+	c, server := g.configuration.Portal, g.getStaticServerConfig()
+	portalConfig := portal.Config{
 		Listen: c.Listen, CertificateFile: c.CertificateFile, KeyFile: c.KeyFile, MaxPinBytes: int64(c.MaxPinSize), MaxPinDays: c.MaxPinDays,
-		KeytabPath: c.Keytab, Domain: server.Domain, GetPolicy: func() *portal.Policy { return &v.getSettings().policy },
-		VolumeName: v.configuration.VolumeName, VolumeNames: v.gateway.listVolumeNames(),
-		SiteName: v.configuration.Site, Site: v.site, Admin: v.admin, Logger: v.logger,
-		IsBlocked: func(token *security.Token) bool { return v.blockList.IsBlocked(token) },
+		Accounts: auth.Config{Users: server.Users, KeytabPath: c.Keytab, Domain: server.Domain, Administrators: server.Administrators, BackupOperators: server.BackupOperators},
+		SiteName: g.configuration.Site, Site: g.site, Admin: g.admin, Logger: g.logger,
+		IsBlocked: func(token *security.Token) bool { return g.blockList.IsBlocked(token) },
 		CheckServing: func(ctx context.Context) error {
-			if !v.fileServer.IsServing() {
+			if !g.fileServer.IsServing() {
 				return errors.New("the SMB service is closed")
 			}
-			return v.waitUntilCurrent(ctx)
+			return g.waitUntilCurrent(ctx)
 		},
 	}
+	for _, share := range server.Shares {
+		portalConfig.Shares = append(portalConfig.Shares, files.Share{Name: share.Name, Path: share.Path, ReadOnly: share.ReadOnly})
+	}
+	return portalConfig
 }

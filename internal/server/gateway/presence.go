@@ -6,16 +6,17 @@ import (
 
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/presence"
+	"sitefs/internal/server/config"
 	"sitefs/internal/server/site"
 	"sitefs/internal/storage/record"
 )
 
-// openPresence needs v.site. v.fileServer must be set before the tracker is used.
-func (v *volume) openPresence() {
-	v.presenceFeed = &feedChannel{site: v.site}
-	locks := v.site.Volume.NewLockResolver()
-	trackerConfig := presence.Config{Site: v.configuration.Site, Feed: v.presenceFeed, ListLocal: func() (editors []presence.Editor) {
-		server := v.fileServer.GetVolume()
+// openPresence needs g.site. g.fileServer must be set before the tracker is used.
+func (g *gateway) openPresence() {
+	g.presenceFeed = &feedChannel{site: g.site}
+	locks := g.site.Volume.NewLockResolver()
+	trackerConfig := presence.Config{Site: g.configuration.Site, Feed: g.presenceFeed, ListLocal: func() (editors []presence.Editor) {
+		server := g.fileServer.GetServer()
 		for _, writer := range server.ListWriters() {
 			editors = append(editors, presence.Editor{
 				Path: writer.Path, User: writer.User, Address: writer.Address, OpenTime: writer.OpenedAt, IsWriter: true, DeniesWriters: writer.DeniesWriters,
@@ -28,18 +29,21 @@ func (v *volume) openPresence() {
 		}
 		return editors
 	}}
-	for _, channel := range v.relays.NewBroadcastChannels() {
+	for _, channel := range g.relays.NewBroadcastChannels() {
 		trackerConfig.Sequencers = append(trackerConfig.Sequencers, channel)
 	}
-	v.presence = presence.NewTracker(trackerConfig)
+	g.presence = presence.NewTracker(trackerConfig)
 }
 
-// newSharingCheck returns smb.Config.HasRemoteSharingConflict.
-func (v *volume) newSharingCheck() func(path string, sharesWrites bool) bool {
-	tracker := v.presence
+// newSharingCheck returns smb.Config.HasRemoteSharingConflict, which is nil unless a directory asks for it.
+func (g *gateway) newSharingCheck() func(path string, sharesWrites bool) bool {
+	isSelected := g.configuration.Directories.NewMatcher(func(directory config.Directory) bool { return directory.ShareModesBetweenOffices })
+	if isSelected == nil {
+		return nil
+	}
+	tracker := g.presence
 	return func(path string, sharesWrites bool) bool {
-		isSelected := v.getSettings().sharesOpenModes
-		return isSelected != nil && isSelected(path) && tracker.HasSharingConflict(path, sharesWrites)
+		return isSelected(path) && tracker.HasSharingConflict(path, sharesWrites)
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 
@@ -26,32 +28,60 @@ func (d *storeDamage) Error() string {
 	return fmt.Sprintf("%s in state_directory: %v", d.name, d.cause)
 }
 
-func (v *volume) openKeyValueStore(name string, memory *kv.SharedCache) (kv.Store, error) {
-	path := filepath.Join(v.configuration.StateDirectory, name)
-	opened, err := kv.OpenPebble(path, kv.Options{SharedCache: memory, Logger: v.logger, SpaceGuard: v.spaceGuard, OnDamage: func(err error) { v.stop(&storeDamage{name, err}) }})
+// Run serves the volume until ctx ends or a component fails. If a key-value store turns out to be
+// damaged, it restarts with an empty one. The journal has the unstored saves, and the bucket the rest.
+// holdSocket is that of smb.Config, and may be nil.
+func Run(ctx context.Context, configuration *config.Config, release string, holdSocket func(net.Conn) func(), logger *slog.Logger) error {
+	isRebuilt := map[string]bool{}
+	for damagedName := ""; ; {
+		runContext, stop := context.WithCancelCause(ctx)
+		g := &gateway{configuration: configuration, release: release, holdSocket: holdSocket, logger: logger.With("site", configuration.Site), stop: stop, damagedStoreName: damagedName}
+		err := g.run(runContext)
+		stop(err)
+		if addition, isAdded := errors.AsType[*pairAddition](context.Cause(runContext)); isAdded && ctx.Err() == nil {
+			g.logger.Info(addition.Error(), "peer", addition.pair.Peer)
+			configuration.Pair = addition.pair
+			damagedName = ""
+			continue
+		}
+		damage, isDamaged := errors.AsType[*storeDamage](context.Cause(runContext))
+		if !isDamaged || ctx.Err() != nil {
+			return err
+		}
+		if damagedName = damage.name; isRebuilt[damagedName] {
+			return fmt.Errorf("damaged again after a rebuild, so check the disk: %w", damage)
+		}
+		isRebuilt[damagedName] = true
+		g.logger.Error("restarting to rebuild a damaged store", "error", damage)
+	}
+}
+
+func (g *gateway) openKeyValueStore(name string, memoryBytes int64) (kv.Store, error) {
+	path := filepath.Join(g.configuration.StateDirectory, name)
+	opened, err := kv.OpenPebble(path, kv.Options{CacheBytes: memoryBytes, Logger: g.logger, SpaceGuard: g.spaceGuard, OnDamage: func(err error) { g.stop(&storeDamage{name, err}) }})
 	if errors.Is(err, kv.ErrDamaged) {
 		return nil, &storeDamage{name, err}
 	} else if err != nil {
 		return nil, err
 	}
-	v.closers = append(v.closers, opened)
+	g.closers = append(g.closers, opened)
 	if _, err := os.Stat(path + damagedSuffix); err == nil {
-		v.rebuiltNames = append(v.rebuiltNames, name)
+		g.rebuiltNames = append(g.rebuiltNames, name)
 	}
 	return opened, nil
 }
 
 // reportRebuiltFiles makes the reports durable before it removes the evidence.
-func (v *volume) reportRebuiltFiles(ctx context.Context) error {
-	for _, name := range v.rebuiltNames {
-		if err := v.site.ReportDamagedState(ctx, name, "the gateway has rebuilt it, and kept its unstored saves"); err != nil {
+func (g *gateway) reportRebuiltFiles(ctx context.Context) error {
+	for _, name := range g.rebuiltNames {
+		if err := g.site.ReportDamagedState(ctx, name, "the gateway has rebuilt it, and kept its unstored saves"); err != nil {
 			return err
 		}
-		if err := os.RemoveAll(filepath.Join(v.configuration.StateDirectory, name+damagedSuffix)); err != nil {
+		if err := os.RemoveAll(filepath.Join(g.configuration.StateDirectory, name+damagedSuffix)); err != nil {
 			return err
 		}
 	}
-	v.rebuiltNames = nil
+	g.rebuiltNames = nil
 	return nil
 }
 

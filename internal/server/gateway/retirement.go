@@ -28,71 +28,71 @@ const (
 // ErrRetired means that an administrator has retired the gateway's site.
 var ErrRetired = errors.New("the site is retired")
 
-func (v *volume) getRetiredFilePath() string {
-	return filepath.Join(v.configuration.StateDirectory, retiredFileName)
+func (g *gateway) getRetiredFilePath() string {
+	return filepath.Join(g.configuration.StateDirectory, retiredFileName)
 }
 
 // checkNotRetired returns ErrRetired if the bucket says so. It waits for an unreachable store.
-func (v *volume) checkNotRetired(ctx context.Context, store objectstore.Store) error {
-	siteName := v.configuration.Site
+func (g *gateway) checkNotRetired(ctx context.Context, store objectstore.Store) error {
+	siteName := g.configuration.Site
 	isRetired, err := fleet.IsRetired(ctx, platform.System{}, store, siteName)
 	if err != nil {
 		return err
 	}
 	if !isRetired {
-		return os.RemoveAll(v.getRetiredFilePath())
+		return os.RemoveAll(g.getRetiredFilePath())
 	}
 	err = fmt.Errorf("%w, so this gateway neither serves nor uploads. Keep state_directory, which holds its unstored saves, if any. "+
 		"To store them or reopen the office, run `sitefs reinstate %q` at another site, and start this gateway again", ErrRetired, siteName)
-	return errors.Join(err, renameio.WriteFile(v.getRetiredFilePath(), nil, 0o600))
+	return errors.Join(err, renameio.WriteFile(g.getRetiredFilePath(), nil, 0o600))
 }
 
 // recheckRetirement is checkNotRetired for an opened site.
-func (v *volume) recheckRetirement(ctx context.Context) error {
-	return v.retryWhileDenied(func(ctx context.Context) error { return v.checkNotRetired(ctx, v.site.Store) })(ctx)
+func (g *gateway) recheckRetirement(ctx context.Context) error {
+	return g.retryWhileDenied(func(ctx context.Context) error { return g.checkNotRetired(ctx, g.site.Store) })(ctx)
 }
 
 // waitUntilReinstated keeps a gateway that knows of its retirement from serving while the store is unreachable.
-func (v *volume) waitUntilReinstated(ctx context.Context) error {
-	if _, err := os.Stat(v.getRetiredFilePath()); errors.Is(err, os.ErrNotExist) {
+func (g *gateway) waitUntilReinstated(ctx context.Context) error {
+	if _, err := os.Stat(g.getRetiredFilePath()); errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
-	v.logger.Warn("the site was retired: the share stays closed until the store confirms that it is reinstated")
-	return v.recheckRetirement(ctx)
+	g.logger.Warn("the site was retired: the share stays closed until the store confirms that it is reinstated")
+	return g.recheckRetirement(ctx)
 }
 
 // observeRetirement requests a check if batches retire this site. They may be old ones, of a site that is reinstated.
-func (v *volume) observeRetirement(batches []*record.Batch) {
-	if record.RetiresSite(batches, v.configuration.Site) {
-		v.mayBeRetired.Store(true)
+func (g *gateway) observeRetirement(batches []*record.Batch) {
+	if record.RetiresSite(batches, g.configuration.Site) {
+		g.mayBeRetired.Store(true)
 	}
 }
 
 // watchRetirement ends a running gateway whose site is retired.
-func (v *volume) watchRetirement(ctx context.Context) error {
-	for platform.SleepUntilTick(ctx, platform.System{}, retirementPollInterval) == nil {
-		if !v.site.Feed.IsCurrent() { // It may catch up from a snapshot, which has no batches.
-			v.mayBeRetired.Store(true)
+func (g *gateway) watchRetirement(ctx context.Context) error {
+	for platform.Sleep(ctx, platform.System{}, retirementPollInterval) == nil {
+		if !g.site.Feed.IsCurrent() { // It may catch up from a snapshot, which has no batches.
+			g.mayBeRetired.Store(true)
 			continue
 		}
-		if !v.mayBeRetired.Swap(false) {
+		if !g.mayBeRetired.Swap(false) {
 			continue
 		}
-		switch err := v.recheckRetirement(ctx); {
+		switch err := g.recheckRetirement(ctx); {
 		case errors.Is(err, ErrRetired):
-			v.leaveVolume(ctx)
+			g.leaveVolume(ctx)
 			return err
 		case err != nil && ctx.Err() == nil:
-			v.logger.Error("cannot check whether the site is retired", "error", err)
+			g.logger.Error("cannot check whether the site is retired", "error", err)
 		}
 	}
 	return nil
 }
 
 // leaveVolume repeats the retirement in the feed, where a status that was queued before it may have replaced it.
-func (v *volume) leaveVolume(ctx context.Context) {
+func (g *gateway) leaveVolume(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, lastStatusTimeout)
 	defer cancel()
-	err := errors.Join(v.fileServer.SetServing(ctx, false), v.site.PublishRetirement(ctx))
-	v.logger.Error("the site is retired", "unstored", display.FormatCount(v.site.GetBacklog().PendingCount, "change"), "error", err)
+	err := errors.Join(g.fileServer.SetServing(ctx, false), g.site.PublishRetirement(ctx))
+	g.logger.Error("the site is retired", "unstored", display.FormatCount(g.site.GetBacklog().PendingCount, "change"), "error", err)
 }

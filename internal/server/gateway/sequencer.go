@@ -42,8 +42,7 @@ func serveGateways(ctx context.Context, configuration *config.Config, isSequence
 	}
 	defer listener.Close()
 	logger.Info("listening for gateways", "address", listener.Addr().String())
-	prefix := configuration.Store.Prefix
-	relayServer := relay.NewServer(relay.ServerConfig{Secret: configuration.Sequencer.Secret, Bucket: feed.HideOtherVolumes(bucket, platform.System{}, prefix), Prefix: prefix, VolumeID: volumeID, Logger: logger})
+	relayServer := relay.NewServer(relay.ServerConfig{Secret: configuration.Sequencer.Secret, Bucket: bucket, Prefix: configuration.Store.Prefix, VolumeID: volumeID, Logger: logger})
 	var tasks []func(context.Context) error
 	if isSequencer {
 		relayServer.Sequencer = feed.NewSequencer(feed.SequencerConfig{

@@ -1,53 +1,40 @@
 package gateway
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net"
 	"syscall"
 
 	"sitefs/internal/filesystem/security"
+	"sitefs/internal/filesystem/vfs"
 	"sitefs/internal/server/smb"
 )
 
-// getServerConfig returns the settings that the volumes have in common. applySettings adds the shares and accounts.
 func (g *gateway) getServerConfig() smb.Config {
-	c := g.configuration.SMB
-	domainSID, _ := security.ParseSID(c.DomainSID) // ValidateGateway has checked it.
-	return smb.Config{
-		Listen: g.listenForSMB, HoldSocket: g.holdSocket, ServerName: c.ServerName, Logger: g.logger, KeytabPath: c.Keytab,
-		Domain:        security.Domain{Name: c.DomainName, SID: domainSID, ForestName: c.ForestName},
-		AllowUnsigned: c.AllowUnsigned, TraceRequests: c.TraceRequests, HasMemoryFor: g.memory.hasMemoryFor,
-	}
+	c := g.getStaticServerConfig()
+	c.FileSystem, c.IsBlocked, c.StateDisk = g.site.Volume, g.blockList.IsBlocked, g.stateDisk
+	c.BootSalt, c.WaitUntilCurrent = g.term.ID, g.waitUntilCurrent
+	c.HasRemoteSharingConflict = g.newSharingCheck()
+	c.MayLackPeerState, c.HoldSocket = g.term.MayLackPeerWrites, g.holdSocket
+	return c
 }
 
-func (g *gateway) listenForSMB() (net.Listener, error) {
-	listener, err := net.Listen("tcp", g.configuration.SMB.Listen)
-	if err == nil {
-		g.logger.Info("serving SMB", "address", listener.Addr().String())
+// checkServerConfig keeps a gateway that could not serve from joining a pair, in which it would count as protection.
+func (g *gateway) checkServerConfig() error {
+	c := g.getStaticServerConfig()
+	c.FileSystem = unopenedFileSystem{}
+	server, err := smb.NewServer(c)
+	if err != nil {
+		return err
 	}
-	return listener, err
+	return errors.Join(server.Close(), checkListenAddress(g.configuration.SMB.Listen), g.checkPortalConfig())
 }
 
-// getSMBVolumeConfig returns the settings of the current term.
-func (v *volume) getSMBVolumeConfig() smb.VolumeConfig {
-	return smb.VolumeConfig{
-		Name: v.configuration.VolumeName, ServerGUID: v.getServerGUID(), FileSystem: v.site.Volume, IsBlocked: v.blockList.IsBlocked,
-		StateDisk: v.stateDisk, BootSalt: v.term.ID, MayLackPeerState: v.term.MayLackPeerWrites, WaitUntilCurrent: v.waitUntilCurrent,
-		HasRemoteSharingConflict: v.newSharingCheck(), Logger: v.logger,
-	}
-}
+// unopenedFileSystem suffices for a server that has no client.
+type unopenedFileSystem struct{ vfs.FileSystem }
 
-// getServerGUID uses only the configuration if there are several volumes, since any of them may be the first to serve.
-func (v *volume) getServerGUID() [16]byte {
-	if !v.gateway.hasSeveralVolumes() {
-		return [16]byte(v.identity.ServerGUID)
-	}
-	first := v.gateway.supervisors[0].configuration
-	hash := sha256.Sum256(fmt.Appendf(nil, "%s/%s/%s", first.Site, first.Store.Bucket, first.Store.Prefix))
-	return [16]byte(hash[:])
-}
+func (unopenedFileSystem) Subscribe(func(vfs.Event)) func() { return func() {} }
 
 // checkListenAddress accepts an address that this machine does not have yet, such as the floating one.
 func checkListenAddress(address string) error {
@@ -58,4 +45,20 @@ func checkListenAddress(address string) error {
 		return fmt.Errorf("smb.listen: %w", err)
 	}
 	return listener.Close()
+}
+
+// getStaticServerConfig returns the settings that do not depend on a term.
+func (g *gateway) getStaticServerConfig() smb.Config {
+	c := g.configuration.SMB
+	domainSID, _ := security.ParseSID(c.DomainSID) // ValidateGateway has checked it.
+	serverConfig := smb.Config{
+		ServerName: c.ServerName, ServerGUID: [16]byte(g.identity.ServerGUID), Logger: g.logger,
+		Users: c.ListLocalUsers(), KeytabPath: c.Keytab, Administrators: c.Administrators, BackupOperators: c.BackupOperators,
+		Domain:        security.Domain{Name: c.DomainName, SID: domainSID, ForestName: c.ForestName},
+		AllowUnsigned: c.AllowUnsigned, TraceRequests: c.TraceRequests, HasMemoryFor: g.memory.hasMemoryFor,
+	}
+	for _, share := range c.Shares {
+		serverConfig.Shares = append(serverConfig.Shares, smb.Share{Name: share.Name, Path: share.Path, ReadOnly: share.ReadOnly, RequireEncryption: share.RequireEncryption})
+	}
+	return serverConfig
 }

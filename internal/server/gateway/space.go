@@ -10,25 +10,25 @@ import (
 const reserveCheckInterval = time.Second
 
 // maintainReserve gives up cached content for the reserve of the key-value stores.
-func (v *volume) maintainReserve(ctx context.Context) error {
-	for platform.SleepUntilTick(ctx, platform.System{}, reserveCheckInterval) == nil {
-		if !v.spaceGuard.RestoreReserve() {
-			v.site.Cache.RequestEviction()
+func (g *gateway) maintainReserve(ctx context.Context) error {
+	for platform.Sleep(ctx, platform.System{}, reserveCheckInterval) == nil {
+		if !g.spaceGuard.RestoreReserve() {
+			g.site.Cache.RequestEviction()
 		}
 	}
 	return nil
 }
 
 // canPeerTakeOver reports whether the office would be better served if this process ended.
-func (v *volume) canPeerTakeOver() bool {
-	member := v.openedMember.Load()
+func (g *gateway) canPeerTakeOver() bool {
+	member := g.openedMember.Load()
 	return member != nil && member.GetStatus().CanPeerTakeOver
 }
 
 // waitUntilCurrent is smb.Config.WaitUntilCurrent. A site whose index cannot follow the feed would serve old versions.
-func (v *volume) waitUntilCurrent(ctx context.Context) error {
-	if err := v.spaceGuard.CheckProgress(); err != nil || v.term.WaitUntilCurrent == nil {
+func (g *gateway) waitUntilCurrent(ctx context.Context) error {
+	if err := g.spaceGuard.CheckProgress(); err != nil || g.term.WaitUntilCurrent == nil {
 		return err
 	}
-	return v.term.WaitUntilCurrent(ctx)
+	return g.term.WaitUntilCurrent(ctx)
 }

@@ -104,30 +104,30 @@ func decodeIdentity(data []byte) (*identity, error) {
 	return result, nil
 }
 
-// loadIdentity sets v.identity, and restores one of its files from the other.
-func (v *volume) loadIdentity(stateDirectory *os.File) (err error) {
+// loadIdentity sets g.identity, and restores one of its files from the other.
+func (g *gateway) loadIdentity(stateDirectory *os.File) (err error) {
 	var damagedName string
-	if v.identity, damagedName, err = readIdentity(stateDirectory.Name()); damagedName == "" {
+	if g.identity, damagedName, err = readIdentity(stateDirectory.Name()); damagedName == "" {
 		return err
 	}
 	if damagedName == identityFileName { // Earlier releases wrote no copy.
-		v.rebuiltNames = append(v.rebuiltNames, damagedName)
+		g.rebuiltNames = append(g.rebuiltNames, damagedName)
 	}
-	return writeIdentity(stateDirectory, v.identity)
+	return writeIdentity(stateDirectory, g.identity)
 }
 
 // raiseStateVersion must precede the first write of a pair's member, or of a former one.
-func (v *volume) raiseStateVersion(stateDirectory *os.File) error {
+func (g *gateway) raiseStateVersion(stateDirectory *os.File) error {
 	names, err := stateDirectory.Readdirnames(0)
-	if isMember := v.configuration.Pair.IsEnabled() || pair.IsMemberDirectory(names); err != nil || !isMember || v.identity.FormatVersion >= memberStateVersion {
+	if isMember := g.configuration.Pair.IsEnabled() || pair.IsMemberDirectory(names); err != nil || !isMember || g.identity.FormatVersion >= memberStateVersion {
 		return err
 	}
-	v.identity.FormatVersion = memberStateVersion
+	g.identity.FormatVersion = memberStateVersion
 	// Without its copy, a crash between the two writes does not look like damage.
 	if err := errors.Join(os.Remove(filepath.Join(stateDirectory.Name(), identityCopyName)), stateDirectory.Sync()); err != nil {
 		return err
 	}
-	return writeIdentity(stateDirectory, v.identity)
+	return writeIdentity(stateDirectory, g.identity)
 }
 
 func writeIdentity(stateDirectory *os.File, value *identity) error {

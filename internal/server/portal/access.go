@@ -29,7 +29,7 @@ func (r *userRequest) parsePath(text string) (string, error) {
 	if path, err = r.site.Volume.GetStoredPath(path); err != nil {
 		return "", errNotFound
 	}
-	if !slices.ContainsFunc(r.Shares, func(share files.Share) bool { return api.IsWithin(path, share.Path) }) {
+	if !slices.ContainsFunc(r.config.Shares, func(share files.Share) bool { return api.IsWithin(path, share.Path) }) {
 		return "", errNotFound
 	}
 	return path, nil

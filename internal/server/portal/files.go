@@ -47,12 +47,12 @@ type filePage struct {
 }
 
 func (r *userRequest) showPath() error {
-	if !r.request.Form.Has("path") && len(r.Shares) != 1 {
+	if !r.request.Form.Has("path") && len(r.config.Shares) > 1 {
 		return r.showShares()
 	}
 	text := r.request.Form.Get("path")
 	if !r.request.Form.Has("path") {
-		text = r.Shares[0].Path
+		text = r.config.Shares[0].Path
 	}
 	storedPath, err := r.parsePath(text)
 	if err != nil || !r.mayReadName(storedPath) {
@@ -69,7 +69,7 @@ func (r *userRequest) showPath() error {
 
 func (r *userRequest) showShares() error {
 	data := directoryPage{IsShareList: true}
-	for _, share := range r.Shares {
+	for _, share := range r.config.Shares {
 		isListed := slices.ContainsFunc(data.Rows, func(row entryRow) bool { return row.Path == share.Path })
 		if !isListed && r.hasRights(share.Path, security.FileReadData) {
 			data.Rows = append(data.Rows, entryRow{Path: share.Path})
@@ -155,10 +155,9 @@ func (r *userRequest) showFile(storedPath string, isLive bool) (err error) {
 		data.HistoryError = r.describeError(err)
 	}
 	if lists, err := r.listConflicts(); err == nil {
-		rows, _ := r.selectReadable(lists, func(item api.Conflict) bool {
+		data.HasConflict = len(r.selectReadable(lists, func(item api.Conflict) bool {
 			return api.IsWithin(item.Path, storedPath) || api.IsWithin(item.CopyPath, storedPath)
-		})
-		data.HasConflict = len(rows) > 0
+		})) > 0
 	}
 	return r.renderPage("file", page{Tab: "files", Title: r.getName(storedPath), Data: data})
 }

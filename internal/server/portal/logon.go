@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"sitefs/internal/filesystem/security"
 	"sitefs/internal/server/admin"
 	"sitefs/internal/server/admin/api"
 	"sitefs/internal/server/smb/auth"
@@ -23,9 +22,6 @@ const blockedMessage = "An administrator has blocked this account."
 type userRequest struct {
 	*Portal
 	*session
-	*appliedPolicy
-	// token is that of session, with the groups and privileges of now.
-	token *security.Token
 	// ctx carries the user as the admin.Actor.
 	ctx     context.Context
 	writer  http.ResponseWriter
@@ -34,8 +30,6 @@ type userRequest struct {
 	conflictLists *conflictLists
 	// isListableByPath caches the results of mayListDirectory.
 	isListableByPath map[string]bool
-	// hasUsedPathByDirectoryID caches the results of hasUsedPath.
-	hasUsedPathByDirectoryID map[uint64]bool
 }
 
 // getCookieName includes the port, since browsers share a host's cookies among its ports.
@@ -59,14 +53,13 @@ func (p *Portal) requireUser(handler func(*userRequest) error) http.HandlerFunc 
 		if !p.checkServing(writer, request) {
 			return
 		}
-		policy := p.loadPolicy()
-		current, token := p.authenticate(writer, request)
+		current := p.authenticate(writer, request)
 		if current == nil {
 			return
 		}
 		r := &userRequest{
-			Portal: p, session: current, appliedPolicy: policy, token: token, ctx: newActorContext(request, current.token.Name), writer: writer, request: request,
-			isListableByPath: map[string]bool{}, hasUsedPathByDirectoryID: map[uint64]bool{},
+			Portal: p, session: current, ctx: newActorContext(request, current.token.Name), writer: writer, request: request,
+			isListableByPath: map[string]bool{},
 		}
 		endRequest := p.sessions.beginRequest(current.token.User)
 		if endRequest == nil {
@@ -105,7 +98,7 @@ func (r *userRequest) checkForm() error {
 }
 
 // authenticate returns nil once it has answered with the logon form.
-func (p *Portal) authenticate(writer http.ResponseWriter, request *http.Request) (*session, *security.Token) {
+func (p *Portal) authenticate(writer http.ResponseWriter, request *http.Request) *session {
 	var current *session
 	if cookie, err := request.Cookie(p.getCookieName()); err == nil {
 		current = p.sessions.findSession(cookie.Value, time.Now())
@@ -121,34 +114,19 @@ func (p *Portal) authenticate(writer http.ResponseWriter, request *http.Request)
 		p.endBlockedSessions()
 		current, message = nil, blockedMessage
 	}
-	var token *security.Token
-	if current != nil {
-		token = p.authenticator.RefreshToken(current.token)
-	}
-	if token == nil {
-		current = nil
+	if current == nil {
 		status := http.StatusForbidden
-		if p.config.KeytabPath != "" && message == "" {
+		if p.config.Accounts.KeytabPath != "" && message == "" {
 			status = http.StatusUnauthorized
 			writer.Header().Set("WWW-Authenticate", "Negotiate")
 		}
 		p.renderLogon(writer, status, returnURL, message)
 	}
-	return current, token
+	return current
 }
 
-// endBlockedSessions ends the sessions of the users whom every served volume blocks, and of removed users.
 func (p *Portal) endBlockedSessions() {
-	p.loadPolicy()
-	p.portalsMu.RLock()
-	defer p.portalsMu.RUnlock()
-	p.sessions.removeSessions(func(candidate *session) bool {
-		isBlocked := p.config.IsBlocked(candidate.token)
-		for _, other := range p.portals {
-			isBlocked = isBlocked && other.config.IsBlocked(candidate.token)
-		}
-		return isBlocked || p.authenticator.RefreshToken(candidate.token) == nil
-	})
+	p.sessions.removeSessions(func(candidate *session) bool { return p.config.IsBlocked(candidate.token) })
 }
 
 // logOnWithKerberos accepts a token that completes in one step (RFC 4559). That excludes NTLM, which could be relayed.
@@ -168,7 +146,6 @@ func (p *Portal) logOnWithPassword(writer http.ResponseWriter, request *http.Req
 		return
 	}
 	returnURL := parseReturnURL(request.PostFormValue("return"))
-	p.loadPolicy()
 	result, err := p.authenticator.VerifyPassword(getClientAddress(request), request.PostFormValue("user"), request.PostFormValue("password"))
 	if errors.Is(err, auth.ErrLockedOut) {
 		p.renderLogon(writer, http.StatusTooManyRequests, returnURL, "Too many failed attempts. Wait a minute, then try again.")
@@ -178,7 +155,7 @@ func (p *Portal) logOnWithPassword(writer http.ResponseWriter, request *http.Req
 	} else if started, message := p.startSession(writer, request, result); started == nil {
 		p.renderLogon(writer, http.StatusForbidden, returnURL, message)
 	} else {
-		http.Redirect(writer, request, p.root+returnURL, http.StatusSeeOther)
+		http.Redirect(writer, request, returnURL, http.StatusSeeOther)
 	}
 }
 
@@ -199,7 +176,7 @@ func (p *Portal) setCookie(writer http.ResponseWriter, value string, maxAge int)
 func (r *userRequest) logOff() error {
 	r.sessions.removeSessions(func(candidate *session) bool { return candidate == r.session })
 	r.setCookie(r.writer, "", -1)
-	http.Redirect(r.writer, r.request, r.root+"/logon", http.StatusSeeOther)
+	http.Redirect(r.writer, r.request, "/logon", http.StatusSeeOther)
 	return nil
 }
 
@@ -220,5 +197,6 @@ type logonForm struct {
 }
 
 func (p *Portal) renderLogon(writer http.ResponseWriter, status int, returnURL, message string) {
-	p.writePage(writer, status, "logon", page{Title: "Log on", Data: logonForm{parseReturnURL(returnURL), message, p.config.KeytabPath != "", len(p.loadPolicy().Users) > 0}})
+	accounts := p.config.Accounts
+	p.writePage(writer, status, "logon", page{Title: "Log on", Data: logonForm{parseReturnURL(returnURL), message, accounts.KeytabPath != "", len(accounts.Users) > 0}})
 }

@@ -3,10 +3,10 @@ package portal
 import (
 	"net/url"
 	"slices"
+	"time"
 
 	"sitefs/internal/filesystem/security"
 	"sitefs/internal/replication/replica"
-	"sitefs/internal/server/admin"
 	"sitefs/internal/server/admin/api"
 	"sitefs/internal/server/smb/files"
 	"sitefs/internal/storage/record"
@@ -21,7 +21,7 @@ func (r *userRequest) mayDiscoverPath(path string, knownPaths ...string) bool {
 	knownPaths = append(knownPaths, r.getPagePath())
 	for ; path != ""; path = getParent(path) {
 		if slices.ContainsFunc(knownPaths, func(knownPath string) bool { return api.IsWithin(knownPath, path) }) ||
-			slices.ContainsFunc(r.Shares, func(share files.Share) bool { return api.IsWithin(share.Path, path) }) {
+			slices.ContainsFunc(r.config.Shares, func(share files.Share) bool { return api.IsWithin(share.Path, path) }) {
 			break
 		}
 		if !r.mayListDirectory(getParent(path)) {
@@ -53,51 +53,30 @@ func (r *userRequest) mayListDirectory(path string) bool {
 	return isListable
 }
 
-// getKnownPath returns the path of name in a directory in which the user has saved. It returns "" if that directory or an
-// ancestor has ever been renamed or moved, unless the user has used its current path. The time of the save proves
-// nothing, since its site may not have seen an earlier move.
-func (r *userRequest) getKnownPath(directoryID uint64, name string) (path string) {
-	hasMoved := true
+// getKnownPath returns the path of name in a directory that the user used at useTime. It returns "" if that
+// directory or an ancestor has been renamed or moved since.
+func (r *userRequest) getKnownPath(directoryID uint64, name string, useTime time.Time) (path string) {
 	_ = r.site.Replica.Read(func(view *replica.View) error {
 		directories, err := view.ListPathDirectories(directoryID)
-		hasMoved = err != nil || slices.ContainsFunc(directories, func(directory *record.Directory) bool { return directory.GetMoveTime() != 0 })
-		path = view.GetChildPath(directoryID, name)
+		if err == nil && !slices.ContainsFunc(directories, func(directory *record.Directory) bool { return directory.GetMoveTime() > useTime.UnixNano() }) {
+			path = view.GetChildPath(directoryID, name)
+		}
 		return nil
 	})
-	if hasMoved && !r.hasUsedPath(directoryID) {
-		return ""
-	}
 	return path
-}
-
-func (r *userRequest) hasUsedPath(directoryID uint64) bool {
-	hasUsed, isCached := r.hasUsedPathByDirectoryID[directoryID]
-	if !isCached {
-		hasUsed, _ = r.site.Volume.HasUsedPath(r.token.Name, directoryID) // An error hides the path.
-		r.hasUsedPathByDirectoryID[directoryID] = hasUsed
-	}
-	return hasUsed
-}
-
-// mayDiscoverReport counts the file of one of the user's reports as known.
-func (r *userRequest) mayDiscoverReport(item admin.ConflictRecord) bool {
-	return r.mayDiscoverPath(item.Path) || r.mayDiscoverPath(item.Path, r.getKnownPath(item.Report.DirectoryId, item.Report.Name))
 }
 
 // mayDiscoverConflict counts the directory of each side that the user has saved as known.
 func (r *userRequest) mayDiscoverConflict(item api.Conflict) bool {
-	if r.mayDiscoverPath(item.Path) && r.mayDiscoverPath(item.CopyPath) {
-		return true
-	}
 	var knownPaths []string
-	addSide := func(path, user string) {
+	addSide := func(path, user string, saveTime time.Time) {
 		if r.isUser(user) {
 			parent, _ := r.lookupPath(getParent(path))
-			knownPaths = append(knownPaths, r.getKnownPath(parent.Directory.GetId(), ""))
+			knownPaths = append(knownPaths, r.getKnownPath(parent.Directory.GetId(), "", saveTime))
 		}
 	}
-	if addSide(item.CopyPath, item.User); item.Original != nil {
-		addSide(item.Path, item.Original.User)
+	if addSide(item.CopyPath, item.User, item.Time); item.Original != nil {
+		addSide(item.Path, item.Original.User, item.Original.Time)
 	}
 	return r.mayDiscoverPath(item.Path, knownPaths...) && r.mayDiscoverPath(item.CopyPath, knownPaths...)
 }

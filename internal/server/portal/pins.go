@@ -53,7 +53,7 @@ func (r *userRequest) showPins() error {
 		row := pinRow{Reservation: reservation}
 		node, err := r.lookupPath(row.Path)
 		row.IsReadable = node.Directory.GetId() == row.DirectoryID && r.mayListDirectory(row.Path) &&
-			(!row.HasMoved || r.mayDiscoverPath(row.Path) || r.hasUsedPath(row.DirectoryID))
+			r.mayDiscoverPath(row.Path, r.getKnownPath(row.DirectoryID, "", row.CreationTime))
 		if row.IsReadable {
 			err = r.addProgress(&row, row.Path, row.DirectoryID)
 		}
@@ -122,7 +122,7 @@ func (r *userRequest) checkPinLimits(added pin.Reservation) error {
 		return api.Errorf(http.StatusConflict, "With %s, you would keep more than your limit of %s in this office. Choose a smaller directory, or release another.",
 			r.formatPath(added.Path), display.FormatBytes(r.config.MaxPinBytes))
 	}
-	isWithinLimit, err := r.isWithinLimit(append(r.site.Pins.ListReservations(), added), r.site.Cache.GetMaxPinnedBytes()/2)
+	isWithinLimit, err := r.isWithinLimit(append(r.site.Pins.ListReservations(), added), r.site.Cache.Statistics().MaxCacheBytes/2)
 	if err == nil && !isWithinLimit {
 		err = api.Errorf(http.StatusConflict, "This office has no space left for %s beside the directories that your colleagues keep. Ask an administrator.", r.formatPath(added.Path))
 	}

@@ -44,8 +44,7 @@ func (p *Portal) parseTemplates() *template.Template {
 	return template.Must(template.New("").Funcs(template.FuncMap{
 		"escape": display.Escape, "formatBytes": display.FormatBytes, "formatCount": display.FormatCount[int], "formatTime": formatTime,
 		"formatUser":   func(user string) string { return display.Escape(strings.TrimSuffix(user, api.PortalSuffix)) },
-		"isFromPortal": func(user string) bool { return strings.HasSuffix(user, api.PortalSuffix) }, "hasSeveralShares": func() bool { return len(p.loadPolicy().Shares) > 1 },
-		"getRoot": func() string { return p.root }, "listVolumeLinks": p.listVolumeLinks,
+		"isFromPortal": func(user string) bool { return strings.HasSuffix(user, api.PortalSuffix) }, "hasSeveralShares": func() bool { return len(p.config.Shares) > 1 },
 		"getName": p.getName, "getParent": getParent, "listLinks": p.listLinks, "formatPath": p.formatPath,
 	}).ParseFS(assets, "assets/*.html"))
 }
@@ -127,7 +126,7 @@ func formatSentence(text string) string {
 // finishAction shows result on the page that the form came from.
 func (r *userRequest) finishAction(result outcome) error {
 	r.outcome.Store(&result)
-	http.Redirect(r.writer, r.request, r.root+parseReturnURL(r.request.PostForm.Get("return")), http.StatusSeeOther)
+	http.Redirect(r.writer, r.request, parseReturnURL(r.request.PostForm.Get("return")), http.StatusSeeOther)
 	return nil
 }
 
@@ -159,20 +158,9 @@ func selectPage[T any](request *http.Request, rows []T) ([]T, pager) {
 // link is one component of a path.
 type link struct{ Name, Path string }
 
-// listVolumeLinks returns the name and root of each volume, or nothing if there is only one.
-func (p *Portal) listVolumeLinks() (links []link) {
-	if len(p.config.VolumeNames) == 1 {
-		return nil
-	}
-	for _, name := range p.config.VolumeNames {
-		links = append(links, link{name, FormatRoot(name, p.config.VolumeNames)})
-	}
-	return links
-}
-
 // listLinks returns the innermost share that has storedPath, and then each name beneath it.
 func (p *Portal) listLinks(storedPath string) (links []link) {
-	for _, share := range p.loadPolicy().Shares {
+	for _, share := range p.config.Shares {
 		if api.IsWithin(storedPath, share.Path) && (links == nil || len(share.Path) > len(links[0].Path)) {
 			links = []link{{share.Name, share.Path}}
 		}

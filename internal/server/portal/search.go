@@ -47,7 +47,7 @@ func (r *userRequest) showSearch() (err error) {
 		}
 		rootPaths = []string{data.Path}
 	} else {
-		for _, share := range r.Shares {
+		for _, share := range r.config.Shares {
 			rootPaths = append(rootPaths, share.Path)
 		}
 	}

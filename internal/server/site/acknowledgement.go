@@ -66,7 +66,7 @@ func (s *Site) acknowledgeCollections(ctx context.Context) error {
 	var acknowledgedSequence uint64
 	var writeTime time.Time
 	var standby, acknowledgedStandby Disk
-	for platform.SleepUntilTick(ctx, s.config.Runtime, time.Second) == nil {
+	for platform.Sleep(ctx, s.config.Runtime, time.Second) == nil {
 		collection, err := s.Index.GetCollection()
 		if err != nil {
 			return err

@@ -35,9 +35,6 @@ func (s *Site) WaitReady(ctx context.Context) error {
 	return s.waitForRacingSaves(ctx)
 }
 
-// WaitStarted returns once the pending changes of the previous process are recovered. WaitReady waits longer.
-func (s *Site) WaitStarted(ctx context.Context) error { return s.hasStarted.Wait(ctx) }
-
 // finishStart sets hasStarted once the site has caught up or the store is unreachable.
 func (s *Site) finishStart(ctx context.Context) error {
 	if s.Continuity.HasCopyMarker() {

@@ -221,10 +221,7 @@ func (s *Site) openVolume() (err error) {
 		c.VFS.ReserveSave = s.Uploader.ReserveSave
 	}
 	c.VFS.AnnouncePack = s.Feed.AnnouncePack
-	s.History = history.NewReader(history.Config{
-		Runtime: c.Runtime, Logger: c.Logger, Replica: s.Replica, Index: s.Index, Bucket: s.plainObjects, Store: s.Store, Prefix: c.Prefix,
-		NeedsSnapshotCopies: func(ctx context.Context) bool { return s.Monitor.IsReachable() && s.plainObjects.MayBeCopy(ctx) },
-	})
+	s.History = history.NewReader(history.Config{Runtime: c.Runtime, Logger: c.Logger, Replica: s.Replica, Index: s.Index, Bucket: s.plainObjects, Store: s.Store})
 	s.Pins, err = pin.Open(pin.Config{Runtime: c.Runtime, Logger: c.Logger, Journal: s.Journal, Replica: s.Replica, Cache: s.Cache})
 	if err != nil {
 		return err

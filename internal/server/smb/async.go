@@ -199,7 +199,6 @@ func (x *exchange) sendInterimIfSlow() {
 	}
 	x.connection.mu.Lock()
 	defer x.connection.mu.Unlock()
-	x.leavePipelineLocked()
 	x.interimTimer.Reset(interimDelay)
 }
 

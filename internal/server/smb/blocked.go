@@ -2,6 +2,7 @@ package smb
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 
@@ -10,19 +11,18 @@ import (
 
 var errBlocked = errors.New("an administrator has blocked the user")
 
-// EndBlockedSessions ends the sessions that have used the volume, or could use no other, of the users whom
-// VolumeConfig.IsBlocked selects, and returns their number. It aborts those users' handles in the volume, including
-// durable ones that wait for a reconnect.
-func (v *Volume) EndBlockedSessions() int {
-	sessions := slices.DeleteFunc(v.server.listSessions(), func(candidate *session) bool {
-		token := candidate.logon.Load().token
-		return !v.config.IsBlocked(token) || candidate.findVolumeSession(v) == nil && !v.server.isBlocked(token)
-	})
+// EndBlockedSessions ends the sessions of the users whom Config.IsBlocked selects, and returns their
+// number. It aborts those users' handles, including durable ones that wait for a reconnect.
+func (s *Server) EndBlockedSessions() int {
+	s.mu.Lock()
+	sessions := slices.Collect(maps.Values(s.sessions))
+	s.mu.Unlock()
+	sessions = slices.DeleteFunc(sessions, func(candidate *session) bool { return !s.config.IsBlocked(candidate.logon.Load().token) })
 	var group sync.WaitGroup
 	for _, blocked := range sessions { // In parallel, so that none goes on writing while another's handles close.
 		group.Go(func() { blocked.end(files.EndConnectionLost) })
 	}
 	group.Wait()
-	v.files.AbortOpens(v.config.IsBlocked)
+	s.files.AbortOpens(s.config.IsBlocked)
 	return len(sessions)
 }

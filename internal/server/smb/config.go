@@ -2,23 +2,36 @@ package smb
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
+	"strings"
 	"time"
 
 	"sitefs/internal/filesystem/security"
+	"sitefs/internal/filesystem/vfs"
+	"sitefs/internal/platform"
 	"sitefs/internal/server/smb/auth"
 )
 
 // Config configures a Server. Zero limits and timeouts select the defaults.
 type Config struct {
-	// Listen opens the listener. The server has one exactly while a volume is attached.
-	Listen func() (net.Listener, error)
+	FileSystem vfs.FileSystem
 	// ServerName is the host name that the server announces.
 	ServerName string
-	// Shares are those of all volumes, until SetShares.
-	Shares []Share
+	// ServerGUID must be stable across restarts and different for each gateway.
+	ServerGUID [16]byte
+	Shares     []Share
+	// StateDisk, BootSalt and MayLackPeerState are those of files.Config.
+	StateDisk        platform.Disk
+	BootSalt         string
+	MayLackPeerState func() bool
+	// HasRemoteSharingConflict is that of files.Config.
+	HasRemoteSharingConflict func(path string, sharesWrites bool) bool
+	// WaitUntilCurrent, if set, returns nil once no other server can have replaced this one. An error ends the connection.
+	WaitUntilCurrent func(context.Context) error
 	// HoldSocket, if set, is linger.Holder.HoldSocket.
 	HoldSocket func(net.Conn) (release func())
 
@@ -29,6 +42,8 @@ type Config struct {
 	Domain security.Domain
 	// Administrators and BackupOperators list local user names, local group names and SIDs.
 	Administrators, BackupOperators []string
+	// IsBlocked reports whether a user may not log on. It must not block, and may be nil.
+	IsBlocked func(*security.Token) bool
 	// AllowUnsigned lets a client choose not to sign. It saves one MAC over every byte, and is off
 	// because an unsigned session can be taken over or relayed. See journal/smb-signing.md.
 	AllowUnsigned bool
@@ -54,6 +69,18 @@ type Config struct {
 	LogonTimeout time.Duration
 	// BreakTimeout limits the wait for the acknowledgement of a lease or oplock break.
 	BreakTimeout time.Duration
+}
+
+// Share is a directory of the volume that clients connect to.
+type Share struct {
+	Name string
+	// Path is the share's root as a vfs path. The empty path is the volume root.
+	Path    string
+	Comment string
+	// ReadOnly refuses every change, whatever the ACLs allow.
+	ReadOnly bool
+	// RequireEncryption refuses clients that cannot encrypt, and requests that are not encrypted.
+	RequireEncryption bool
 }
 
 // Fixed limits.
@@ -83,6 +110,9 @@ const pipeShareName = "IPC$"
 func (c *Config) applyDefaults() {
 	c.ServerName = cmp.Or(c.ServerName, "sitefs")
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.IsBlocked == nil {
+		c.IsBlocked = func(*security.Token) bool { return false }
+	}
 	c.MaxConnections = cmp.Or(c.MaxConnections, 8192)
 	c.MaxPayloadBytes = max(cmp.Or(c.MaxPayloadBytes, 384<<20), minPayloadBudget)
 	c.MaxStateBytes = cmp.Or(c.MaxStateBytes, 512<<20)
@@ -90,11 +120,34 @@ func (c *Config) applyDefaults() {
 }
 
 func (c *Config) validate() error {
-	if c.Listen == nil {
-		return errors.New("the function Listen is required")
+	if c.FileSystem == nil || c.ServerGUID == [16]byte{} {
+		return errors.New("FileSystem and ServerGUID are required")
 	}
 	if min(c.MaxConnections, c.MaxOpensPerSession, c.MaxFailedLogons) < 0 || min(c.LogonTimeout, c.BreakTimeout) < 0 {
 		return errors.New("limits and timeouts must not be negative")
 	}
-	return ValidateShares(c.Shares)
+	const reservedCharacters = `"/\[]:|<>+=;,*?`
+	for index, share := range c.Shares {
+		if share.Name == "" || len([]rune(share.Name)) > maxShareNameLength || strings.ContainsAny(share.Name, reservedCharacters) {
+			return fmt.Errorf("share name %q must have 1 to %d characters and none of %s", share.Name, maxShareNameLength, reservedCharacters)
+		}
+		if strings.EqualFold(share.Name, pipeShareName) || c.findShare(share.Name) != &c.Shares[index] {
+			return fmt.Errorf("share name %q is reserved or used twice", share.Name)
+		}
+		for name := range strings.SplitSeq(share.Path, "/") {
+			if share.Path != "" && (name == "" || name == "." || name == "..") {
+				return fmt.Errorf("share %q has path %q, expected directory names separated by single slashes", share.Name, share.Path)
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Config) findShare(name string) *Share {
+	for index := range c.Shares {
+		if strings.EqualFold(c.Shares[index].Name, name) {
+			return &c.Shares[index]
+		}
+	}
+	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
-	"net"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sitefs/internal/filesystem/security"
+	"sitefs/internal/server/site/sitetest"
 	"sitefs/internal/server/smb/smbcrypto"
 	"sitefs/internal/server/smb/smbtest"
 	"sitefs/internal/server/smb/wire"
@@ -222,11 +222,11 @@ func TestTraceHasNamesAndUnknownRequestsButNoContent(t *testing.T) {
 }
 
 func TestInvalidSharesAreRefused(t *testing.T) {
-	listen := func() (net.Listener, error) { return nil, net.ErrClosed }
+	fileSystem := sitetest.Start(t, 1)[0].Volume
 	for _, shares := range [][]Share{
 		{{Name: ""}}, {{Name: "ipc$"}}, {{Name: `a\b`}}, {{Name: "a"}, {Name: "A"}}, {{Name: "a", Path: "x/../y"}}, {{Name: "a", Path: "/x"}},
 	} {
-		_, err := NewServer(Config{Listen: listen, Shares: shares})
+		_, err := NewServer(Config{FileSystem: fileSystem, ServerGUID: [16]byte{1}, Shares: shares})
 		require.ErrorContains(t, err, "share", "%v", shares)
 	}
 }

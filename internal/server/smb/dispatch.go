@@ -123,18 +123,13 @@ func (x *exchange) dispatchInSession() wire.Status {
 	case command == wire.CommandTreeConnect:
 		return x.connectTree()
 	case command == wire.CommandOplockBreak && wire.Uint16(body, 0) == leaseAcknowledgementSize:
-		return x.acknowledgeLeaseBreak()
+		return x.callFiles(x.session.files.AcknowledgeLeaseBreak)
 	}
-	tree, binding := x.session.findTree(x.treeID)
-	defer func() {
-		if binding != nil {
-			binding.requestCount.Add(-1)
-		}
-	}()
+	tree := x.session.findTree(x.treeID)
 	switch {
 	case tree == nil:
 		return wire.StatusNetworkNameDeleted
-	case tree.share.RequireEncryption && x.cipher == nil:
+	case tree.requiresEncryption && x.cipher == nil:
 		return wire.StatusAccessDenied
 	case command == wire.CommandTreeDisconnect:
 		return x.disconnectTree()
@@ -145,33 +140,23 @@ func (x *exchange) dispatchInSession() wire.Status {
 	if max(requestSize, replySize) > uint64(c.getCreditCharge(&x.current.header))*creditSize {
 		return x.refuseRequest(wire.StatusInvalidParameter)
 	}
-	var status wire.Status
-	if tree.pipes == nil && binding == nil {
-		if binding, _, status = x.bindTree(tree); status != wire.StatusSuccess {
-			return status
-		}
-	}
-	replySize = min(replySize, maxPayloadSize)
-	if binding != nil && c.server.routes.Load().hasSeveralVolumes {
-		if status = x.admitPayload(binding.volume, int(requestSize), int(replySize)); status != wire.StatusSuccess {
-			return status
-		}
-		defer x.releaseReadBudget(binding.volume)
-	}
-	if !x.reserveLargeReply(command, int(replySize)) {
+	if !x.reserveLargeReply(command, int(min(replySize, maxPayloadSize))) {
 		return wire.StatusInsufficientResources
 	}
-	status = x.dispatchOnTree(tree, binding)
+	status := x.dispatchOnTree(tree)
 	x.chain.fileID, x.chain.hasFileID = x.request.FileID, x.request.FileID != wire.FileID{}
 	return status
 }
 
 // refuseRequest returns status, and fails the save that the request is a part of.
 func (x *exchange) refuseRequest(status wire.Status) wire.Status {
-	if isModifying(x.request.Command) {
-		x.recordRefusal(x.session, status)
+	if !isModifying(x.request.Command) {
+		return status
 	}
-	return status
+	return x.callFiles(func(request *files.Request) wire.Status {
+		x.session.files.RecordRefusal(request, status)
+		return status
+	})
 }
 
 // recordUnverifiedRequest fails the save of a request whose signature was refused with status.
@@ -183,7 +168,10 @@ func (x *exchange) recordUnverifiedRequest(status wire.Status) {
 	}
 	x.request.Exchange, x.request.Command, x.request.Message = x, command, x.current.message
 	x.request.IsRelated, x.request.FileID = x.chain.hasFileID, x.chain.fileID
-	x.recordRefusal(channel.session, wire.StatusUnexpectedNetworkError)
+	x.callFiles(func(request *files.Request) wire.Status {
+		channel.session.files.RecordRefusal(request, wire.StatusUnexpectedNetworkError)
+		return status
+	})
 }
 
 // isAllowedAfterExpiry lets an expired session release what it holds (MS-SMB2 3.3.5.2.9).
@@ -203,7 +191,7 @@ func (x *exchange) reserveLargeReply(command wire.Command, replySize int) bool {
 	return true
 }
 
-func (x *exchange) dispatchOnTree(tree *tree, binding *treeBinding) wire.Status {
+func (x *exchange) dispatchOnTree(tree *tree) wire.Status {
 	header := &x.current.header
 	if header.Command == wire.CommandIoctl {
 		if status, isHandled := x.executeConnectionIoctl(); isHandled {
@@ -220,16 +208,8 @@ func (x *exchange) dispatchOnTree(tree *tree, binding *treeBinding) wire.Status 
 		}
 		defer x.session.sequencer.finish(sequence)
 	}
-	if x.session.hasSeveralVolumes.Load() {
-		switch {
-		case header.Command == wire.CommandCreate: // It may wait for its volume's backlog, and needs no open.
-			x.PrepareToBlock()
-		case header.Command == wire.CommandIoctl && x.copiesFromOtherVolume(binding.volume):
-			return wire.StatusNotSupported // The client then reads and writes the data itself.
-		}
-	}
-	x.request.Tree = binding.files
-	return x.callVolume(binding.volume, binding.volume.files.Execute)
+	x.request.Tree = tree.files
+	return x.callFiles(x.connection.server.files.Execute)
 }
 
 // callFiles runs a handler of package files without x.mu, so that an interim reply can be sent meanwhile.

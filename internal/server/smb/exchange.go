@@ -1,7 +1,6 @@
 package smb
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -75,10 +74,6 @@ type memberState struct {
 	sessionID uint64
 	treeID    uint32
 	session   *session
-	// volume is set once the member has been passed to one. readBudgetBytes and slowBytes count in its volumeBudget.
-	volume          *Volume
-	readBudgetBytes int64
-	slowBytes       int
 	// signer signs the reply, and onEncoded then sees it.
 	signer      *smbcrypto.Signer
 	onEncoded   func(message []byte)
@@ -158,9 +153,6 @@ func (x *exchange) parseMembers(payload []byte) error {
 		if c.negotiated == nil && header.NextCommand != 0 {
 			return fmt.Errorf("%w: NEGOTIATE in a compound", errProtocol)
 		}
-		if header.Command == wire.CommandQueryDirectory { // A waiting listing must not use up the budget of pipelines.
-			charge = min(charge, files.MaxListingSize/creditSize)
-		}
 		chargedBytes += int(charge) * creditSize
 		x.members = append(x.members, member{header: header, message: payload[:size:size]})
 		payload = payload[size:]
@@ -174,6 +166,13 @@ func (c *connection) getCreditCharge(header *wire.Header) uint16 {
 		return 1
 	}
 	return max(header.CreditCharge, 1)
+}
+
+func (x *exchange) waitUntilCurrent() error {
+	if wait := x.connection.server.config.WaitUntilCurrent; wait != nil {
+		return wait(x.connection.context)
+	}
+	return nil
 }
 
 func (x *exchange) executeMember(current *member) error {
@@ -191,9 +190,12 @@ func (x *exchange) executeMember(current *member) error {
 	if !x.reserveReply(0) {
 		return x.fatalError
 	}
+	if err := x.waitUntilCurrent(); err != nil {
+		return err
+	}
 	status := x.dispatch()
 	if x.fatalError == nil { // A server that was replaced meanwhile must not confirm a write that its successor lacks.
-		x.fatalError = cmp.Or(x.volume, server.routes.Load().soleVolume).waitUntilCurrent(x.connection.context)
+		x.fatalError = x.waitUntilCurrent()
 	}
 	if x.waitContext != nil {
 		current.cancel()

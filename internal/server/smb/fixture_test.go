@@ -33,7 +33,6 @@ var (
 
 type testServer struct {
 	*Server
-	*Volume
 	t                testing.TB
 	address          string
 	log              *lockedBuffer
@@ -87,32 +86,22 @@ func (h *coldHandle) ReadAt(ctx context.Context, buffer []byte, offset int64) (i
 // startServer fills in the file system, the users and the shares of config.
 func startServer(t testing.TB, config Config) *testServer {
 	released, log := make(chan struct{}), &lockedBuffer{}
-	config.Logger = slog.New(slog.NewTextHandler(log, nil))
+	config.FileSystem = coldFileSystem{sitetest.Start(t, 1)[0].Volume, released}
+	config.ServerGUID, config.Logger = [16]byte{1}, slog.New(slog.NewTextHandler(log, nil))
 	config.Users = []auth.User{{Name: alice.User, NTHash: alice.NTHash}, {Name: bob.User, NTHash: bob.NTHash}}
-	config.Shares = []Share{{Name: shareName, Volume: mainVolumeName}, {Name: "secret", Volume: mainVolumeName, RequireEncryption: true}}
-	started := &testServer{t: t, log: log, releaseColdReads: sync.OnceFunc(func() { close(released) })}
-	config.Listen = func() (net.Listener, error) {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err == nil {
-			started.address = listener.Addr().String()
-		}
-		return listener, err
-	}
-	var err error
-	started.Server, err = NewServer(config)
+	config.Shares = []Share{{Name: shareName}, {Name: "secret", RequireEncryption: true}}
+	server, err := NewServer(config)
 	require.NoError(t, err)
-	fileSystem := coldFileSystem{startFileSystem(t), released}
-	t.Cleanup(func() { require.NotContains(t, log.String(), "panicked") })
-	started.Volume = started.attachVolume(VolumeConfig{Name: mainVolumeName, FileSystem: fileSystem})
-	return started
-}
-
-func (s *testServer) attachVolume(config VolumeConfig) *Volume {
-	config.ServerGUID = [16]byte{1}
-	volume := s.OpenVolume(config)
-	s.t.Cleanup(volume.Close)
-	require.NoError(s.t, volume.Attach())
-	return volume
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(listener) }()
+	t.Cleanup(func() {
+		require.NoError(t, server.Close())
+		require.NoError(t, <-served)
+		require.NotContains(t, log.String(), "panicked")
+	})
+	return &testServer{server, t, listener.Addr().String(), log, sync.OnceFunc(func() { close(released) })}
 }
 
 func (s *testServer) connect() *smbtest.Client {
@@ -148,11 +137,4 @@ func listStatuses(replies []smbtest.Reply) (statuses []wire.Status) {
 		statuses = append(statuses, reply.Status)
 	}
 	return statuses
-}
-
-// startFileSystem returns once the site has recovered its handles, which Volume.Attach takes.
-func startFileSystem(t testing.TB) vfs.FileSystem {
-	started := sitetest.Start(t, 1)[0]
-	require.NoError(t, started.WaitReady(context.Background()))
-	return started.Volume
 }

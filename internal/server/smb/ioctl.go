@@ -85,7 +85,7 @@ func (x *exchange) validateNegotiation(request ioctlRequest) wire.Status {
 		x.fatalError = fmt.Errorf("%w: VALIDATE_NEGOTIATE_INFO does not match the negotiation of dialect %s", errProtocol, negotiated.dialect)
 		return wire.StatusAccessDenied
 	}
-	output := append(wire.AppendUint32(nil, negotiated.capabilities), c.server.routes.Load().serverGUID[:]...)
+	output := append(wire.AppendUint32(nil, negotiated.capabilities), c.server.config.ServerGUID[:]...)
 	return x.replyIoctl(request, wire.AppendUint16(wire.AppendUint16(output, c.negotiated.securityMode), uint16(dialect)))
 }
 

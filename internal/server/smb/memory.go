@@ -14,9 +14,8 @@ import (
 // Estimates of what each object takes of Config.MaxStateBytes. TestStateEstimatesCoverTheHeap checks them.
 const (
 	sessionBytes        = 4 << 10
-	volumeSessionBytes  = 1 << 10
 	tokenMemberBytes    = 96
-	treeBytes           = 640
+	treeBytes           = 512
 	pipeBytes           = 2 << 10
 	waitingRequestBytes = 12 << 10
 	memberBytes         = 256
@@ -109,13 +108,13 @@ func (p *progressCounter) isStuck() bool {
 
 func (c *connection) readFull(buffer []byte) (int, error) { return io.ReadFull(c.reader, buffer) }
 
-// watchProgress calls closeUnresponsiveConnections until closed is closed.
-func (s *Server) watchProgress(closed <-chan struct{}) {
+// watchProgress calls closeUnresponsiveConnections until the server closes.
+func (s *Server) watchProgress() {
 	for {
 		select {
 		case <-time.After(progressInterval):
 			s.closeUnresponsiveConnections()
-		case <-closed:
+		case <-s.closed:
 			return
 		}
 	}

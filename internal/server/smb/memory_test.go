@@ -164,8 +164,7 @@ func TestUnresponsiveClientsLoseTheirPayloadBudget(t *testing.T) {
 			})
 			callSuccessfully(t, responsive, echo)
 
-			server.Close()
-			server.goroutines.Wait()
+			require.NoError(t, server.Close())
 			require.True(t, budget.TryAcquire(minPayloadBudget/2), "a buffer was not released")
 			require.Zero(t, server.payload.detachedBytes.Load())
 		})

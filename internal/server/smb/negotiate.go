@@ -218,7 +218,7 @@ func (s *Server) appendNegotiateResponse(body []byte, result *negotiation, conte
 	wire.PutUint16(body, 2, result.securityMode)
 	wire.PutUint16(body, 4, uint16(result.dialect))
 	wire.PutUint16(body, 6, uint16(len(contexts)))
-	copy(body[8:], s.routes.Load().serverGUID[:])
+	copy(body[8:], s.config.ServerGUID[:])
 	wire.PutUint32(body, 24, result.capabilities)
 	transactSize, transferSize := result.getPayloadLimits()
 	wire.PutUint32(body, 28, transactSize)

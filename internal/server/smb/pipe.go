@@ -35,14 +35,13 @@ func (t *pipeTable) updateReservation(pipe *rpc.Pipe, previousBytes int) {
 	}
 }
 
-// newPipeService describes the current shares and accounts.
 func (s *Server) newPipeService() *rpc.Service {
 	config := rpc.Config{
 		ServerName: auth.DeriveNetBIOSName(s.config.ServerName), Accounts: s.authenticator.ListAccounts(), CountUnknown: s.counters.countUnknown,
 		GetDomain: s.authenticator.GetDomain,
 	}
-	for _, share := range s.routes.Load().shares {
-		config.Shares = append(config.Shares, rpc.Share{Name: share.Name, Comment: share.Comment, HideUnreadable: share.HideUnreadable})
+	for _, share := range s.config.Shares {
+		config.Shares = append(config.Shares, rpc.Share{Name: share.Name, Comment: share.Comment})
 	}
 	config.Shares = append(config.Shares, rpc.Share{Name: pipeShareName, Comment: "Remote IPC", IsPipe: true})
 	return rpc.NewService(config)
@@ -108,7 +107,7 @@ func (x *exchange) openPipe(table *pipeTable) wire.Status {
 	if !ok {
 		return wire.StatusInvalidParameter
 	}
-	pipe := x.connection.server.newPipeService().OpenPipe(name, x.request.Token)
+	pipe := x.connection.server.pipes.OpenPipe(name, x.request.Token)
 	if pipe == nil {
 		return wire.StatusObjectNameNotFound
 	}

@@ -24,20 +24,18 @@ type session struct {
 	signer          *smbcrypto.Signer
 	cipher          *smbcrypto.Cipher // Nil if the client cannot encrypt.
 	requiresSigning bool
-	identity        files.Identity
+	files           *files.Session
 	memory          quota.Reservation
 
-	logon                                           atomic.Pointer[logon]
-	hasEncrypted, isMultichannel, hasSeveralVolumes atomic.Bool
-	sequencer                                       channelSequencer
+	logon                        atomic.Pointer[logon]
+	hasEncrypted, isMultichannel atomic.Bool
+	sequencer                    channelSequencer
 
 	mu          sync.Mutex
 	hasEnded    bool
 	connections []*connection
 	trees       map[uint32]*tree
 	lastTreeID  uint32
-	// volumes has the state in each volume that the session has used. It outlives end, which may be called repeatedly.
-	volumes map[*Volume]*files.Session
 }
 
 // logon is the result of a session's latest authentication.
@@ -73,7 +71,7 @@ func (s *session) removeConnection(c *connection) {
 	if isLast {
 		s.end(files.EndConnectionLost)
 	} else if hasCarriedBreaks {
-		s.visitVolumes((*files.Session).ResendBreaks)
+		s.files.ResendBreaks()
 	}
 }
 
@@ -89,27 +87,10 @@ func (s *session) end(reason files.EndReason) {
 	s.memory.Release()
 	s.hasEnded, s.connections, s.trees = true, nil, nil
 	s.mu.Unlock()
-	s.visitVolumes(func(state *files.Session) { state.End(reason) })
+	s.files.End(reason)
 	s.server.mu.Lock()
 	defer s.server.mu.Unlock()
 	delete(s.server.sessions, s.id)
-}
-
-// endReplaced ends a session whose client has logged on again. The logon does not wait for one stalled volume of several.
-func (s *session) endReplaced() {
-	ended := make(chan struct{})
-	s.server.goroutines.Go(func() {
-		defer close(ended)
-		s.end(files.EndConnectionLost)
-	})
-	var timeout <-chan time.Time
-	if s.hasSeveralVolumes.Load() {
-		timeout = time.After(stallTimeout)
-	}
-	select {
-	case <-ended:
-	case <-timeout:
-	}
 }
 
 // SendBreak implements files.Connection on the session's first live channel.

@@ -56,7 +56,7 @@ func (x *exchange) setUpSession() wire.Status {
 			defer c.setupMu.Unlock()
 			setup.preauthHash.Update(message)
 		}
-	case c.server.isBlocked(result.Token):
+	case c.server.config.IsBlocked(result.Token):
 		return x.refuseLogon(fmt.Errorf("%w: %q", errBlocked, result.Token.Name))
 	case setup.isNew:
 		status = x.createSession(setup, result)
@@ -173,14 +173,13 @@ func (x *exchange) createSession(setup *sessionSetup, result *auth.Result) wire.
 		signer:          smbcrypto.NewSigner(negotiated.signing, material),
 		requiresSigning: (negotiated.securityMode|negotiated.clientSecurityMode|uint16(body[3]))&signingRequired != 0,
 		trees:           map[uint32]*tree{},
-		volumes:         map[*Volume]*files.Session{},
 	}
 	if negotiated.cipher != smbcrypto.CipherNone {
 		created.cipher = smbcrypto.NewCipher(negotiated.cipher, material, created.id)
 	}
 	created.logon.Store(&logon{result.Token, result.ExpiresAt})
 	if previous := c.server.findSession(wire.Uint64(body, 16)); previous != nil && previous.user == created.user {
-		previous.endReplaced()
+		previous.end(files.EndConnectionLost)
 	}
 	created.memory.Account = c.server.stateQuota.GetAccount(created.user)
 	if !created.memory.Add(sessionBytes + result.Token.CountMembers()*tokenMemberBytes) {
@@ -192,23 +191,19 @@ func (x *exchange) createSession(setup *sessionSetup, result *auth.Result) wire.
 		hash := sha256.Sum256([]byte(c.address))
 		deviceGUID = [16]byte(hash[:])
 	}
-	created.identity = files.Identity{
+	created.files = c.server.files.NewSession(files.Identity{
 		Connection: created, SessionID: created.id, PreviousSessionID: wire.Uint64(body, 16), Dialect: negotiated.dialect, Memory: created.memory.Account,
 		OffersPOSIX:     negotiated.offersPOSIX,
 		Client:          vfs.Client{GUID: deviceGUID, User: result.Token.Name, Address: c.address},
 		MaxTransactSize: transactSize, MaxReadSize: transferSize, MaxWriteSize: transferSize,
-	}
+	})
 	if status := created.addConnection(c, created.signer); status != wire.StatusSuccess {
 		created.end(files.EndLogoff)
 		return status
 	}
-	if c.server.isBlocked(result.Token) { // A concurrent EndBlockedSessions may have missed the session.
+	if c.server.config.IsBlocked(result.Token) { // A concurrent EndBlockedSessions may have missed the session.
 		created.end(files.EndLogoff)
 		return wire.StatusAccountDisabled
-	}
-	if !created.refreshLogon() {
-		created.end(files.EndLogoff)
-		return x.refuseLogon(errRemovedUser)
 	}
 	x.signer = created.signer
 	c.logger.Debug("SMB logon", "user", result.Token.Name, "mechanism", result.Mechanism,
@@ -235,8 +230,6 @@ func (x *exchange) renewSession(result *auth.Result) wire.Status {
 	if result.Token.User != x.session.user {
 		return x.refuseLogon(errOtherUser)
 	}
-	if x.session.logon.Store(&logon{result.Token, result.ExpiresAt}); !x.session.refreshLogon() {
-		return x.refuseLogon(errRemovedUser)
-	}
+	x.session.logon.Store(&logon{result.Token, result.ExpiresAt})
 	return wire.StatusSuccess
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"sync"
 	"time"
 
 	"sitefs/internal/server/smb/linger"
@@ -62,15 +61,12 @@ func (s polledSocket) duplicate() (net.Conn, error) {
 	return net.FileConn(file)
 }
 
-// abortConnections is abort for an orderly stop, without a reset. The result waits briefly for the clients, because the
-// floating address of a pair, and the socket holder of a container, do not outlive the stop.
-func abortConnections(connections []*connection) (waitForClients func()) {
-	var lingering sync.WaitGroup
-	for _, c := range connections {
-		duplicate, err := c.socket.duplicate() // It fails for a connection that is listed twice.
-		if c.abort(); err == nil {
-			lingering.Go(func() { linger.CloseConnection(duplicate, lingerIdleTimeout, lingerTimeout) })
-		}
+// abortWithoutReset is abort for an orderly stop. It waits briefly for the client, because the floating address of a
+// pair, and the socket holder of a container, do not outlive the stop.
+func (c *connection) abortWithoutReset() {
+	duplicate, err := c.socket.duplicate()
+	c.abort()
+	if err == nil {
+		linger.CloseConnection(duplicate, lingerIdleTimeout, lingerTimeout)
 	}
-	return lingering.Wait
 }

@@ -161,18 +161,7 @@ func (s *blockingSocket) Close() error {
 	return errors.Join(s.input.epoll.Close(), s.output.epoll.Close(), s.file.Close())
 }
 
-// duplicate holds the descriptor meanwhile, since net.FileConn does not guard it against a concurrent Close.
-func (s *blockingSocket) duplicate() (net.Conn, error) {
-	var descriptor int
-	var err error
-	controlErr := s.raw.Control(func(original uintptr) { descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
-	if err := errors.Join(controlErr, err); err != nil {
-		return nil, err
-	}
-	file := os.NewFile(uintptr(descriptor), "SMB connection")
-	defer file.Close()
-	return net.FileConn(file)
-}
+func (s *blockingSocket) duplicate() (net.Conn, error) { return net.FileConn(s.file) }
 
 func isRetryable(err error) bool { return errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"sitefs/internal/server/smb/files"
 	"sitefs/internal/server/smb/wire"
 )
 
@@ -32,6 +33,9 @@ type Statistics struct {
 	UnknownRequests map[string]uint64
 }
 
+// OpenInfo describes an open file for an administrator.
+type OpenInfo = files.OpenInfo
+
 type counters struct {
 	requests                                         [wire.CommandCount]atomic.Uint64
 	receivedBytes, sentBytes                         atomic.Uint64
@@ -54,9 +58,8 @@ func (c *counters) countUnknown(key string) {
 	c.unknown[key]++
 }
 
-// GetStatistics returns the gauges and counters of the whole server.
-func (v *Volume) GetStatistics() Statistics {
-	s := v.server
+// GetStatistics returns the current gauges and counters.
+func (s *Server) GetStatistics() Statistics {
 	stateBytes, stateRefusals := s.stateQuota.GetUsage()
 	_, connectionRefusals := s.connectionQuota.GetUsage()
 	statistics := Statistics{
@@ -74,15 +77,7 @@ func (v *Volume) GetStatistics() Statistics {
 	for command := range wire.CommandCount {
 		statistics.Requests[command.String()] = s.counters.requests[command].Load()
 	}
-	maps.Copy(statistics.UnknownRequests, v.files.GetUnknownCounts())
-	for _, other := range s.routes.Load().volumes {
-		if other == v {
-			continue
-		}
-		for key, count := range other.files.GetUnknownCounts() {
-			statistics.UnknownRequests[key] += count
-		}
-	}
+	maps.Copy(statistics.UnknownRequests, s.files.GetUnknownCounts())
 	s.counters.mu.Lock()
 	for key, count := range s.counters.unknown {
 		statistics.UnknownRequests[key] += count
@@ -93,3 +88,12 @@ func (v *Volume) GetStatistics() Statistics {
 	statistics.ConnectionCount, statistics.SessionCount = len(s.connections), len(s.sessions)
 	return statistics
 }
+
+// ListOpens returns all open files, ordered by ID.
+func (s *Server) ListOpens() []OpenInfo { return s.files.ListOpens() }
+
+// CloseOpen closes the open with the given OpenInfo.ID by force, and reports whether it existed.
+func (s *Server) CloseOpen(id uint64) bool { return s.files.CloseOpen(id) }
+
+// SetTracing switches the request trace on or off.
+func (s *Server) SetTracing(isEnabled bool) { s.isTracing.Store(isEnabled) }

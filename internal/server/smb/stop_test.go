@@ -20,7 +20,7 @@ func TestStopEndsConnectionWithUnreadInputWithoutReset(t *testing.T) {
 	_, err = client.Write([]byte("unread"))
 	require.NoError(t, err)
 
-	abortConnections([]*connection{newConnection(startServer(t, Config{}).Server, 1, accepted)})()
+	newConnection(startServer(t, Config{}).Server, 1, accepted).abortWithoutReset()
 	_, err = client.Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
 }

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"sitefs/internal/filesystem/security"
+	"sitefs/internal/server/smb/files"
 	"sitefs/internal/server/smb/quota"
 	"sitefs/internal/server/smb/wire"
 )
@@ -14,54 +15,32 @@ const (
 	shareTypePipe = 2
 
 	// shareFlagNoCaching disables Offline Files, whose later upload would bypass the base-version records.
-	shareFlagNoCaching = 0x0030
-	// shareFlagAccessBased keeps a client from answering one user with the cached listing of another.
-	shareFlagAccessBased = 0x0800
+	shareFlagNoCaching   = 0x0030
 	shareFlagEncryptData = 0x8000
 
 	shareCapabilityContinuousAvailability = 0x10
 )
 
-// tree is a session's connection to a disk share (share is set) or to IPC$ (pipes is set).
+// tree is a session's connection to a disk share (files is set) or to IPC$ (pipes is set).
 type tree struct {
-	share Share
-	pipes *pipeTable
+	files              *files.Tree
+	pipes              *pipeTable
+	requiresEncryption bool
 	// memory includes the pipes.
 	memory quota.Reservation
-	// binding and isDisconnected are guarded by session.mu.
-	binding        *treeBinding
-	isDisconnected bool
 }
 
-// findTree returns the tree and its binding, either of which may be nil. The caller holds one request count of the binding.
-func (s *session) findTree(id uint32) (*tree, *treeBinding) {
+func (t *tree) disconnect() {
+	t.memory.Release()
+	if t.files != nil {
+		t.files.Disconnect()
+	}
+}
+
+func (s *session) findTree(id uint32) *tree {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	found := s.trees[id]
-	if found == nil || found.binding == nil {
-		return found, nil
-	}
-	found.binding.requestCount.Add(1)
-	return found, found.binding
-}
-
-// removeTree aborts the handles of a tree, and reports whether it existed.
-func (s *session) removeTree(id uint32) bool {
-	s.mu.Lock()
-	removed := s.trees[id]
-	if removed == nil {
-		s.mu.Unlock()
-		return false
-	}
-	delete(s.trees, id)
-	binding := removed.binding
-	removed.binding, removed.isDisconnected = nil, true
-	s.mu.Unlock()
-	removed.memory.Release()
-	if binding != nil {
-		binding.volume.callIfOpen(binding.files.Disconnect)
-	}
-	return true
+	return s.trees[id]
 }
 
 func (s *session) addTree(added *tree) (uint32, wire.Status) {
@@ -100,7 +79,8 @@ func (x *exchange) connectTree() wire.Status {
 	}
 	connected := &tree{memory: quota.Reservation{Account: x.session.memory.Account}}
 	shareType, flags, maximalAccess := uint16(shareTypeDisk), uint32(shareFlagNoCaching), uint32(security.FileAllAccess)
-	switch share := findShare(x.connection.server.routes.Load().shares, name); {
+	var status wire.Status
+	switch share := x.connection.server.config.findShare(name); {
 	case strings.EqualFold(name, pipeShareName):
 		shareType, connected.pipes = shareTypePipe, newPipeTable(&connected.memory)
 	case share == nil:
@@ -108,30 +88,22 @@ func (x *exchange) connectTree() wire.Status {
 	case share.RequireEncryption && x.session.cipher == nil:
 		return wire.StatusAccessDenied
 	default:
-		if connected.share = *share; share.RequireEncryption {
-			flags |= shareFlagEncryptData
-		}
-		if share.HideUnreadable {
-			flags |= shareFlagAccessBased
-		}
-	}
-	treeID, status := x.session.addTree(connected)
-	if status != wire.StatusSuccess {
-		return status
-	}
-	if connected.pipes == nil {
-		var binding *treeBinding
-		if binding, maximalAccess, status = x.bindTree(connected); status != wire.StatusSuccess {
-			x.session.removeTree(treeID)
+		connected.files, maximalAccess, status = x.session.files.ConnectTree(files.Share{Name: share.Name, Path: share.Path, ReadOnly: share.ReadOnly})
+		if status != wire.StatusSuccess {
 			return status
 		}
-		binding.requestCount.Add(-1)
+		if connected.requiresEncryption = share.RequireEncryption; connected.requiresEncryption {
+			flags |= shareFlagEncryptData
+		}
 	}
-	x.treeID = treeID
+	if x.treeID, status = x.session.addTree(connected); status != wire.StatusSuccess {
+		connected.disconnect()
+		return status
+	}
 	x.chain.treeID = x.treeID
 	reply := wire.AppendUint32(wire.AppendUint16(wire.AppendUint16(x.request.Reply, 16), shareType), flags)
 	var capabilities uint32
-	if connected.pipes == nil && x.connection.negotiated.capabilities&capabilityPersistentHandles != 0 {
+	if connected.files != nil && x.connection.negotiated.capabilities&capabilityPersistentHandles != 0 {
 		capabilities = shareCapabilityContinuousAvailability
 	}
 	x.request.Reply = wire.AppendUint32(wire.AppendUint32(reply, capabilities), maximalAccess)
@@ -139,9 +111,14 @@ func (x *exchange) connectTree() wire.Status {
 }
 
 func (x *exchange) disconnectTree() wire.Status {
-	x.PrepareToBlock()
-	if !x.session.removeTree(x.treeID) {
+	x.session.mu.Lock()
+	removed := x.session.trees[x.treeID]
+	delete(x.session.trees, x.treeID)
+	x.session.mu.Unlock()
+	if removed == nil {
 		return wire.StatusNetworkNameDeleted
 	}
+	x.PrepareToBlock()
+	removed.disconnect()
 	return x.replyEmpty()
 }

@@ -25,8 +25,8 @@ func AppendDataRange(ranges []DataRange, next DataRange) []DataRange {
 
 // GetMaxUnstoredBytes returns how much one writer can add to a journal that has drained.
 func (c *Cache) GetMaxUnstoredBytes() int64 {
-	limits := c.getJournalLimits(c.getFreeBytes())
-	return max(limits.capacityBytes, min(limits.maxBytes, c.getJournalBytes())) * maxPercent / 100
+	diskBytes := c.getJournalBytes() + max(0, c.getFreeBytes()-c.config.MinFreeBytes+c.items.GetEvictableBytes())
+	return min(c.config.MaxJournalBytes, diskBytes) * maxPercent / 100
 }
 
 // Layout holds the extents of a content at one moment, without their bytes.

@@ -78,7 +78,7 @@ func (c *Cache) setBlobState(b *blob, state blobState) {
 // appendToBlob adds data, for which the caller has reserved space.
 func (c *Cache) appendToBlob(b *blob, data []byte, needsFile bool) error {
 	state := b.getState()
-	if !state.isFile && (needsFile || c.bufferedBytes.Load()+int64(len(data)) > c.getMaxBufferBytes()) {
+	if !state.isFile && (needsFile || c.bufferedBytes.Load()+int64(len(data)) > c.config.MaxBufferBytes) {
 		if err := c.spillBlob(b); err != nil {
 			return err
 		}

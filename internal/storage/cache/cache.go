@@ -77,8 +77,6 @@ type Config struct {
 	// Observer, which may be nil, is told of changes to the cached content.
 	Observer slab.Observer
 
-	// BudgetShare, if not nil, makes MaxCacheBytes, MaxJournalBytes, MaxJournalRecords and MaxBufferBytes common to several caches.
-	BudgetShare *BudgetShare
 	// MaxCacheBytes limits cached content and MaxJournalBytes local content. Default 64 GiB each.
 	MaxCacheBytes, MaxJournalBytes int64
 	// MaxJournalRecords bounds the memory of a backlog of small files.
@@ -166,8 +164,6 @@ type Cache struct {
 	hasDroppedItems atomic.Bool
 	bufferedBytes   atomic.Int64
 	buffers         bufferPool
-	// pinReservationBytes is the argument of SetPinReservation.
-	pinReservationBytes atomic.Int64
 	// holdEpoch counts the calls of ListHolds.
 	holdEpoch atomic.Uint64
 	// throttleTime is when the store last throttled a download, or nil.
@@ -255,7 +251,6 @@ func openItems(config Config) (*slab.Store, error) {
 
 // Run evicts, syncs write logs and cached content, and removes released files until ctx ends.
 func (c *Cache) Run(ctx context.Context) error {
-	defer c.config.BudgetShare.attach(c)()
 	defer c.stopTasks()
 	ctx, cancel := c.config.Runtime.WithCancel(ctx)
 	workers := platform.NewGroup(c.config.Runtime)
@@ -324,9 +319,9 @@ func (c *Cache) syncState(ctx context.Context) error {
 
 // Statistics returns the current counters.
 func (c *Cache) Statistics() Statistics {
-	items, others := c.items.Statistics(), c.listOtherUsages()
+	items := c.items.Statistics()
 	return Statistics{
-		JournalBytes: c.getJournalBytes(), MaxJournalBytes: c.computeMaxJournalBytes(others), MaxJournalRecords: c.computeMaxJournalRecords(others),
+		JournalBytes: c.getJournalBytes(), MaxJournalBytes: c.config.MaxJournalBytes, MaxJournalRecords: c.config.MaxJournalRecords,
 		CacheBytes: items.UsedBytes, MaxCacheBytes: c.config.MaxCacheBytes, PinnedBytes: items.PinnedBytes, EvictedBytes: items.EvictedBytes,
 		HitBytes: c.hitBytes.Load(), MissBytes: c.missBytes.Load(), FetchedBytes: c.fetchedBytes.Load(),
 		UploadedBytes: c.uploadedBytes.Load(), ReusedBytes: c.reusedBytes.Load(), DamagedCount: items.DamagedCount,

@@ -26,12 +26,11 @@ const (
 
 // Space returns the size of the journal and how much of it is unavailable to new saves.
 func (c *Cache) Space() (capacityBytes, usedBytes int64) {
-	limits := c.getJournalLimits(c.getFreeBytes())
-	available := limits.capacityBytes - c.getJournalBytes()
-	if c.config.Journal.GetLiveRecordCount() >= limits.maxRecords {
+	available := min(c.config.MaxJournalBytes-c.getJournalBytes(), c.getFreeBytes()-c.config.MinFreeBytes+c.items.GetEvictableBytes())
+	if c.config.Journal.GetLiveRecordCount() >= c.config.MaxJournalRecords {
 		available = 0
 	}
-	return limits.maxBytes, limits.maxBytes - max(0, available)
+	return c.config.MaxJournalBytes, c.config.MaxJournalBytes - max(0, available)
 }
 
 // CheckSpace returns ErrJournalFull if the journal is full and does not drain.
@@ -47,12 +46,8 @@ func (c *Cache) HasMemoryFor(heldBytes int64) bool {
 	return c.config.HasMemoryFor == nil || c.config.HasMemoryFor(heldBytes)
 }
 
-// HasLocalContent reports whether the journal has bytes of a working copy, or of a content that is still in use.
-func (c *Cache) HasLocalContent() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.reservedBytes > 0
-}
+// GetMaxJournalRecords returns Config.MaxJournalRecords.
+func (c *Cache) GetMaxJournalRecords() int64 { return c.config.MaxJournalRecords }
 
 func (c *Cache) getJournalBytes() int64 {
 	recordBytes := c.config.Journal.GetLiveDataBytes()
@@ -70,8 +65,8 @@ func (c *Cache) getFreeBytes() int64 {
 	return freeBytes - c.bufferedBytes.Load()
 }
 
-func (c *Cache) evictOwnItems(requiredFreeBytes int64, maySync bool) {
-	if err := c.items.Evict(c.getMaxItemBytes(), func() bool { return c.getFreeBytes() < requiredFreeBytes }, c.listBaseItems(), maySync); err != nil {
+func (c *Cache) evictItems(requiredFreeBytes int64, maySync bool) {
+	if err := c.items.Evict(func() bool { return c.getFreeBytes() < requiredFreeBytes }, c.listBaseItems(), maySync); err != nil {
 		c.config.Logger.Warn("cannot evict from the cache", "error", err)
 	}
 }
@@ -129,9 +124,8 @@ func (c *Cache) reserveSpace(ctx context.Context, b *blob, size int64, isBulk bo
 			return nil
 		}
 		if !isDraining {
-			limits := c.getJournalLimits(c.getFreeBytes())
 			return fmt.Errorf("write %d bytes beyond the writer's share, with %d of %d journal bytes and %d of %d records used, and %d disk bytes free: %w",
-				size, c.getJournalBytes(), limits.maxBytes, c.config.Journal.GetLiveRecordCount(), limits.maxRecords, c.getFreeBytes(), ErrJournalFull)
+				size, c.getJournalBytes(), c.config.MaxJournalBytes, c.config.Journal.GetLiveRecordCount(), c.config.MaxJournalRecords, c.getFreeBytes(), ErrJournalFull)
 		}
 		platform.WaitTimeout(ctx, c.config.Runtime, freed, timeout)
 	}
@@ -146,7 +140,7 @@ func (c *Cache) tryReserveSpace(writer *account, size, limitPercent int64) bool 
 			return false
 		}
 	}
-	limits := c.getJournalLimits(freeBytes)
+	availableBytes := freeBytes - c.config.MinFreeBytes + c.items.GetEvictableBytes()
 	recordCount, recordBytes := c.config.Journal.GetLiveRecordCount(), c.config.Journal.GetLiveDataBytes()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -159,7 +153,8 @@ func (c *Cache) tryReserveSpace(writer *account, size, limitPercent int64) bool 
 	} else if limitPercent == maxPercent { // The gateway's own writes have no share.
 		limitPercent = 100
 	}
-	if !fitsShare(limits.capacityBytes, usedBytes, ownBytes, size, limitPercent) || !fitsShare(limits.maxRecords, recordCount, ownRecordCount, 1, limitPercent) {
+	capacityBytes := min(c.config.MaxJournalBytes, usedBytes+availableBytes)
+	if !fitsShare(capacityBytes, usedBytes, ownBytes, size, limitPercent) || !fitsShare(c.config.MaxJournalRecords, recordCount, ownRecordCount, 1, limitPercent) {
 		return false
 	}
 	c.reservedBytes += size
@@ -172,7 +167,7 @@ func (c *Cache) RequestEviction() { c.requestWork(&c.isEvictionDue) }
 
 // HasSpaceForItems reports whether the disk has space to cache fetched content, if necessary after an eviction.
 func (c *Cache) HasSpaceForItems() bool {
-	return c.getFreeBytes()+c.items.GetEvictableBytes()+c.listOtherUsages().sum(func(other usage) int64 { return other.evictableBytes }) >= c.config.MinFreeBytes
+	return c.getFreeBytes()+c.items.GetEvictableBytes() >= c.config.MinFreeBytes
 }
 
 // cacheItems adds items if the disk has space. Failure only costs a later fetch.
@@ -189,7 +184,7 @@ func (c *Cache) putItems(put func(...slab.Item) error, items []slab.Item) {
 		c.config.Logger.Warn("cannot write to the cache", "error", err)
 	}
 	c.requestWork(&c.isSyncNeeded)
-	if c.isOverLimit() || c.getFreeBytes() < 2*c.config.MinFreeBytes {
+	if c.items.IsOverLimit() || c.getFreeBytes() < 2*c.config.MinFreeBytes {
 		c.requestWork(&c.isEvictionDue)
 	}
 }

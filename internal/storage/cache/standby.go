@@ -36,7 +36,6 @@ func (s *Standby) MakeSpace(sizeBytes int64) {
 
 // Run evicts and syncs until ctx ends.
 func (s *Standby) Run(ctx context.Context) error {
-	defer s.cache.config.BudgetShare.attach(s.cache)()
 	for c := s.cache; c.waitForWork(ctx, &c.isSyncNeeded); _ = platform.Sleep(ctx, c.config.Runtime, c.config.SyncInterval) {
 		if c.isEvictionDue.Swap(false) {
 			c.evictItems(2*c.config.MinFreeBytes, true)

@@ -30,10 +30,6 @@ const (
 	tableWriters       = 'w' // Writer ID: last applied number.
 	tableRemovals      = 'x' // Parent ID and ID of a removed directory: empty.
 
-	tableSnapshotScopes = 'b' // Directory ID: the named snapshots that contain it.
-	tableNamedSnapshots = 'j' // Snapshot ID: named snapshot. The empty ID holds their number.
-	tablePreserved      = 'p' // Key of a row of tableChildren or tableDirectories: its values in named snapshots.
-
 	tableFormerLocations = 'y' // Name key, a zero byte, directory ID and end time: former location.
 )
 

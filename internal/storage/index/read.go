@@ -124,25 +124,12 @@ func (x *Index) ListSites() ([]*record.SiteStatus, error) {
 	return listMessages[record.SiteStatus](x, tableSites)
 }
 
-// ListConflictKeys returns the names of ListConflictCopies, without reading their entries.
-func (x *Index) ListConflictKeys() ([]namespace.Key, error) {
-	return listTable(x, tableConflicts, func(_ *view, key, _ []byte) (namespace.Key, error) { return parseConflictKey(key) })
-}
-
-func parseConflictKey(rowKey []byte) (namespace.Key, error) {
-	if len(rowKey) < nameOffset {
-		return namespace.Key{}, record.ErrCorrupt
-	}
-	return parseNameKey(rowKey), nil
-}
-
 // ListConflictCopies returns the live entries that have conflict_of set.
 func (x *Index) ListConflictCopies() ([]*record.Entry, error) {
 	return listTable(x, tableConflicts, func(pinned *view, key, _ []byte) (*record.Entry, error) {
-		name, err := parseConflictKey(key)
-		if err != nil {
-			return nil, err
+		if len(key) < nameOffset {
+			return nil, record.ErrCorrupt
 		}
-		return pinned.getEntry(name)
+		return pinned.getEntry(parseNameKey(key))
 	})
 }

@@ -44,8 +44,6 @@ type transaction struct {
 	// batchTime and moveTimes, by operation ID, are those of the batch being applied.
 	batchTime int64
 	moveTimes map[uint64]int64
-	// snapshotMembers caches listSnapshotMembers.
-	snapshotMembers map[uint64][]snapshotMember
 	// isLarge means that names are read in parallel, and parentReadCount counts the parents read with them.
 	isLarge         bool
 	parentReadCount int
@@ -176,7 +174,6 @@ func (t *transaction) setEntryRow(name *nameState, entry *record.Entry, value ro
 }
 
 func (t *transaction) setChildRow(name *nameState, value rowValue) {
-	t.preserveRow(&name.childRow, name.Key.DirectoryID)
 	wasPresent := name.childRow.value != nil
 	t.writeRow(&name.childRow, value)
 	if isPresent := name.childRow.value != nil; isPresent && !wasPresent {
@@ -202,7 +199,6 @@ func (t *transaction) GetDirectory(id uint64) *record.Directory { return t.loadD
 func (t *transaction) PutDirectory(directory *record.Directory) {
 	effect := t.loadDirectory(directory.Id)
 	old := effect.New
-	t.preserveDirectory(old, directory)
 	if effect.New = directory; old == effect.Old {
 		t.changedDirectories = append(t.changedDirectories, effect)
 	}

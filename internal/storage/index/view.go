@@ -43,8 +43,8 @@ func newEmptyView(slot slot) *view {
 	state := &slotState{intents: intentRows{}, deferredOutcomes: map[namespace.Key]*record.Entry{}, liveDirectories: new(liveDirectorySet)}
 	state.names.MaxBytes = 8 << 20
 	state.fileRows.MaxBytes = 8 << 20
-	state.pages.MaxBytes = 32 << 20
-	state.listedFiles.MaxBytes = 32 << 20
+	state.pages.MaxBytes = 16 << 20
+	state.listedFiles.MaxBytes = 16 << 20
 	state.directoryTimes.MaxBytes = 8 << 20
 	return &view{rowReader: rowReader{slot: slot, descriptors: new(kv.Cache[uint64, []byte])}, slotState: state}
 }

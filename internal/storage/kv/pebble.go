@@ -23,9 +23,7 @@ import (
 type Options struct {
 	// CacheBytes bounds the block cache and the write buffers together. The default is 64 MiB.
 	CacheBytes int64
-	// SharedCache, if not nil, replaces CacheBytes.
-	SharedCache *SharedCache
-	Logger      *slog.Logger
+	Logger     *slog.Logger
 	// OnDamage, which may be nil and must not block, is called when a read or a compaction meets damage.
 	OnDamage func(error)
 	// SpaceGuard may be nil.
@@ -43,14 +41,12 @@ type Pebble struct {
 
 // OpenPebble opens or creates the store in the directory path.
 func OpenPebble(path string, options Options) (*Pebble, error) {
-	cache := options.SharedCache
-	if cache == nil {
-		cache = NewSharedCache(cmp.Or(options.CacheBytes, 64<<20), 1)
-		defer cache.Close()
-	}
+	cacheBytes := cmp.Or(options.CacheBytes, 64<<20)
+	cache := newBlockCache(cacheBytes)
+	defer cache.Unref()
 	pebbleOptions := &pebble.Options{
-		Cache:                       cache.blocks,
-		MemTableSize:                cache.writeBufferBytes,
+		Cache:                       cache,
+		MemTableSize:                uint64(min(max(cacheBytes/8, 1<<20), 32<<20)),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       2,
 		L0StopWritesThreshold:       100,
@@ -72,7 +68,6 @@ func OpenPebble(path string, options Options) (*Pebble, error) {
 		pebbleOptions.EventListener.WriteStallBegin = func(pebble.WriteStallBeginInfo) { guard.beginStall(key, false) }
 		pebbleOptions.EventListener.WriteStallEnd = func() { guard.endStall(key) }
 	}
-	pebbleOptions.Experimental.CompactionScheduler = newCompactionScheduler()
 	pebbleOptions.EnsureDefaults()
 	database, err := openVerified(path, pebbleOptions)
 	if err != nil {
@@ -84,21 +79,6 @@ func OpenPebble(path string, options Options) (*Pebble, error) {
 	}
 	return &Pebble{pebbleReader: pebbleReader{database}, database: database, options: pebbleOptions, temporaryDirectory: temporaryDirectory}, nil
 }
-
-// SharedCache bounds the block cache and the write buffers of several stores together.
-type SharedCache struct {
-	blocks           *pebble.Cache
-	writeBufferBytes uint64
-}
-
-// NewSharedCache returns a cache of sizeBytes for storeCount stores. Blocks go to the stores that read them. Write
-// buffers are divided in advance, since an idle store keeps its own.
-func NewSharedCache(sizeBytes int64, storeCount int) *SharedCache {
-	return &SharedCache{newBlockCache(sizeBytes), uint64(min(max(sizeBytes/8/int64(storeCount), 1<<20), 32<<20))}
-}
-
-// Close frees the cache once its stores are closed.
-func (c *SharedCache) Close() { c.blocks.Unref() }
 
 // newBlockCache returns a cache with four shards per processor. Pebble would use four in all if that
 // made them smaller than 4 MiB, and one eviction can traverse a whole shard, which takes milliseconds.
@@ -174,7 +154,6 @@ type checkpoint struct {
 func (p *Pebble) openCheckpoint() (Snapshot, error) {
 	path, options := p.formatTemporaryPath(), p.options.Clone()
 	options.ReadOnly, options.Cache, options.CacheSize, options.MaxOpenFiles = true, nil, 32<<20, 100
-	options.Experimental.CompactionScheduler = newCompactionScheduler()
 	var database *pebble.DB
 	err := p.database.Flush() // The checkpoint would otherwise load the write buffers again.
 	if err == nil {

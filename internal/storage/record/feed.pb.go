@@ -364,9 +364,6 @@ type Record struct {
 	//	*Record_Collection
 	//	*Record_CollectedTombstone
 	//	*Record_Presence
-	//	*Record_NamedSnapshotChange
-	//	*Record_SiteRequest
-	//	*Record_SiteConfirmation
 	Kind          isRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -526,33 +523,6 @@ func (x *Record) GetPresence() []byte {
 	return nil
 }
 
-func (x *Record) GetNamedSnapshotChange() *NamedSnapshotChange {
-	if x != nil {
-		if x, ok := x.Kind.(*Record_NamedSnapshotChange); ok {
-			return x.NamedSnapshotChange
-		}
-	}
-	return nil
-}
-
-func (x *Record) GetSiteRequest() *SiteRequest {
-	if x != nil {
-		if x, ok := x.Kind.(*Record_SiteRequest); ok {
-			return x.SiteRequest
-		}
-	}
-	return nil
-}
-
-func (x *Record) GetSiteConfirmation() *SiteConfirmation {
-	if x != nil {
-		if x, ok := x.Kind.(*Record_SiteConfirmation); ok {
-			return x.SiteConfirmation
-		}
-	}
-	return nil
-}
-
 type isRecord_Kind interface {
 	isRecord_Kind()
 }
@@ -613,19 +583,6 @@ type Record_Presence struct {
 	Presence []byte `protobuf:"bytes,110,opt,name=presence,proto3,oneof"`
 }
 
-type Record_NamedSnapshotChange struct {
-	// From format version 4.
-	NamedSnapshotChange *NamedSnapshotChange `protobuf:"bytes,140,opt,name=named_snapshot_change,json=namedSnapshotChange,proto3,oneof"`
-}
-
-type Record_SiteRequest struct {
-	SiteRequest *SiteRequest `protobuf:"bytes,141,opt,name=site_request,json=siteRequest,proto3,oneof"`
-}
-
-type Record_SiteConfirmation struct {
-	SiteConfirmation *SiteConfirmation `protobuf:"bytes,142,opt,name=site_confirmation,json=siteConfirmation,proto3,oneof"`
-}
-
 func (*Record_Intent) isRecord_Kind() {}
 
 func (*Record_Outcome) isRecord_Kind() {}
@@ -651,12 +608,6 @@ func (*Record_Collection) isRecord_Kind() {}
 func (*Record_CollectedTombstone) isRecord_Kind() {}
 
 func (*Record_Presence) isRecord_Kind() {}
-
-func (*Record_NamedSnapshotChange) isRecord_Kind() {}
-
-func (*Record_SiteRequest) isRecord_Kind() {}
-
-func (*Record_SiteConfirmation) isRecord_Kind() {}
 
 // ImportedObject says which version of a plain key was imported last, and to which name. There is
 // none while an entry of generation 0 at the key's own name says the same.
@@ -1005,14 +956,9 @@ type Directory struct {
 	RemovalTime int64  `protobuf:"varint,9,opt,name=removal_time,json=removalTime,proto3" json:"removal_time,omitempty"`
 	RemovedBy   string `protobuf:"bytes,10,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
 	// When (Unix nanoseconds) the last move or rename gave the directory its name, or 0.
-	MoveTime int64 `protobuf:"varint,40,opt,name=move_time,json=moveTime,proto3" json:"move_time,omitempty"`
-	// From format version 4 on, in a hidden or system directory: when (Unix nanoseconds) and by whom it was last given
-	// such attributes, and which that user added.
-	HideTime         int64  `protobuf:"varint,96,opt,name=hide_time,json=hideTime,proto3" json:"hide_time,omitempty"`
-	HiddenBy         string `protobuf:"bytes,97,opt,name=hidden_by,json=hiddenBy,proto3" json:"hidden_by,omitempty"`
-	HidingAttributes uint32 `protobuf:"varint,98,opt,name=hiding_attributes,json=hidingAttributes,proto3" json:"hiding_attributes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	MoveTime      int64 `protobuf:"varint,40,opt,name=move_time,json=moveTime,proto3" json:"move_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -1118,27 +1064,6 @@ func (x *Directory) GetRemovedBy() string {
 func (x *Directory) GetMoveTime() int64 {
 	if x != nil {
 		return x.MoveTime
-	}
-	return 0
-}
-
-func (x *Directory) GetHideTime() int64 {
-	if x != nil {
-		return x.HideTime
-	}
-	return 0
-}
-
-func (x *Directory) GetHiddenBy() string {
-	if x != nil {
-		return x.HiddenBy
-	}
-	return ""
-}
-
-func (x *Directory) GetHidingAttributes() uint32 {
-	if x != nil {
-		return x.HidingAttributes
 	}
 	return 0
 }
@@ -1838,10 +1763,7 @@ type SiteDetails struct {
 	// The member of a pair that made the status. Empty for a single gateway.
 	PairMember string `protobuf:"bytes,80,opt,name=pair_member,json=pairMember,proto3" json:"pair_member,omitempty"`
 	// Both members of the pair hold every acknowledged change.
-	IsProtected bool `protobuf:"varint,81,opt,name=is_protected,json=isProtected,proto3" json:"is_protected,omitempty"`
-	// Absent if the gateway has no settings.secret.
-	Settings      *SettingsStatus   `protobuf:"bytes,140,opt,name=settings,proto3" json:"settings,omitempty"`
-	Ransomware    *RansomwareStatus `protobuf:"bytes,141,opt,name=ransomware,proto3" json:"ransomware,omitempty"`
+	IsProtected   bool `protobuf:"varint,81,opt,name=is_protected,json=isProtected,proto3" json:"is_protected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1974,243 +1896,12 @@ func (x *SiteDetails) GetIsProtected() bool {
 	return false
 }
 
-func (x *SiteDetails) GetSettings() *SettingsStatus {
-	if x != nil {
-		return x.Settings
-	}
-	return nil
-}
-
-func (x *SiteDetails) GetRansomware() *RansomwareStatus {
-	if x != nil {
-		return x.Ransomware
-	}
-	return nil
-}
-
-// RansomwareStatus has a site's undismissed alerts, and its dismissals of those that other sites still report.
-type RansomwareStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Alerts        []*RansomwareAlert     `protobuf:"bytes,1,rep,name=alerts,proto3" json:"alerts,omitempty"`
-	DismissedIds  []uint64               `protobuf:"fixed64,2,rep,packed,name=dismissed_ids,json=dismissedIds,proto3" json:"dismissed_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RansomwareStatus) Reset() {
-	*x = RansomwareStatus{}
-	mi := &file_feed_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RansomwareStatus) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RansomwareStatus) ProtoMessage() {}
-
-func (x *RansomwareStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RansomwareStatus.ProtoReflect.Descriptor instead.
-func (*RansomwareStatus) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *RansomwareStatus) GetAlerts() []*RansomwareAlert {
-	if x != nil {
-		return x.Alerts
-	}
-	return nil
-}
-
-func (x *RansomwareStatus) GetDismissedIds() []uint64 {
-	if x != nil {
-		return x.DismissedIds
-	}
-	return nil
-}
-
-// RansomwareAlert is an account that has encrypted files.
-type RansomwareAlert struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	User    string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
-	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	// Unix nanoseconds.
-	FirstTime     int64  `protobuf:"varint,4,opt,name=first_time,json=firstTime,proto3" json:"first_time,omitempty"`
-	FirstPath     string `protobuf:"bytes,5,opt,name=first_path,json=firstPath,proto3" json:"first_path,omitempty"`
-	FileCount     int64  `protobuf:"varint,6,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
-	WasBlocked    bool   `protobuf:"varint,7,opt,name=was_blocked,json=wasBlocked,proto3" json:"was_blocked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RansomwareAlert) Reset() {
-	*x = RansomwareAlert{}
-	mi := &file_feed_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RansomwareAlert) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RansomwareAlert) ProtoMessage() {}
-
-func (x *RansomwareAlert) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RansomwareAlert.ProtoReflect.Descriptor instead.
-func (*RansomwareAlert) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *RansomwareAlert) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *RansomwareAlert) GetUser() string {
-	if x != nil {
-		return x.User
-	}
-	return ""
-}
-
-func (x *RansomwareAlert) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
-func (x *RansomwareAlert) GetFirstTime() int64 {
-	if x != nil {
-		return x.FirstTime
-	}
-	return 0
-}
-
-func (x *RansomwareAlert) GetFirstPath() string {
-	if x != nil {
-		return x.FirstPath
-	}
-	return ""
-}
-
-func (x *RansomwareAlert) GetFileCount() int64 {
-	if x != nil {
-		return x.FileCount
-	}
-	return 0
-}
-
-func (x *RansomwareAlert) GetWasBlocked() bool {
-	if x != nil {
-		return x.WasBlocked
-	}
-	return false
-}
-
-// SettingsStatus identifies the version of the firm's settings that a gateway enforces.
-type SettingsStatus struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Id     uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
-	KeyId  uint64                 `protobuf:"fixed64,3,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
-	// The volume is not the gateway's first, so it has none of its settings.
-	IsInOtherVolume bool `protobuf:"varint,4,opt,name=is_in_other_volume,json=isInOtherVolume,proto3" json:"is_in_other_volume,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *SettingsStatus) Reset() {
-	*x = SettingsStatus{}
-	mi := &file_feed_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SettingsStatus) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SettingsStatus) ProtoMessage() {}
-
-func (x *SettingsStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SettingsStatus.ProtoReflect.Descriptor instead.
-func (*SettingsStatus) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *SettingsStatus) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *SettingsStatus) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *SettingsStatus) GetKeyId() uint64 {
-	if x != nil {
-		return x.KeyId
-	}
-	return 0
-}
-
-func (x *SettingsStatus) GetIsInOtherVolume() bool {
-	if x != nil {
-		return x.IsInOtherVolume
-	}
-	return false
-}
-
 var File_feed_proto protoreflect.FileDescriptor
 
 const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"feed.proto\x12\rsitefs.record\x1a\x10collection.proto\x1a\ventry.proto\x1a\x14named_snapshot.proto\x1a\x12site_request.proto\"\xc2\x02\n" +
+	"feed.proto\x12\rsitefs.record\x1a\x10collection.proto\x1a\ventry.proto\"\xc2\x02\n" +
 	"\x05Batch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x12\n" +
@@ -2226,7 +1917,7 @@ const file_feed_proto_rawDesc = "" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12/\n" +
-	"\arecords\x18\x04 \x03(\v2\x15.sitefs.record.RecordR\arecords\"\xfa\a\n" +
+	"\arecords\x18\x04 \x03(\v2\x15.sitefs.record.RecordR\arecords\"\x8c\x06\n" +
 	"\x06Record\x12/\n" +
 	"\x06intent\x18\x01 \x01(\v2\x15.sitefs.record.IntentH\x00R\x06intent\x120\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x14.sitefs.record.EntryH\x00R\aoutcome\x12H\n" +
@@ -2243,10 +1934,7 @@ const file_feed_proto_rawDesc = "" +
 	"collection\x18\x1e \x01(\v2\x19.sitefs.record.CollectionH\x00R\n" +
 	"collection\x12T\n" +
 	"\x13collected_tombstone\x18\x1f \x01(\v2!.sitefs.record.CollectedTombstoneH\x00R\x12collectedTombstone\x12\x1c\n" +
-	"\bpresence\x18n \x01(\fH\x00R\bpresence\x12Y\n" +
-	"\x15named_snapshot_change\x18\x8c\x01 \x01(\v2\".sitefs.record.NamedSnapshotChangeH\x00R\x13namedSnapshotChange\x12@\n" +
-	"\fsite_request\x18\x8d\x01 \x01(\v2\x1a.sitefs.record.SiteRequestH\x00R\vsiteRequest\x12O\n" +
-	"\x11site_confirmation\x18\x8e\x01 \x01(\v2\x1f.sitefs.record.SiteConfirmationH\x00R\x10siteConfirmationB\x06\n" +
+	"\bpresence\x18n \x01(\fH\x00R\bpresenceB\x06\n" +
 	"\x04kind\"\xd9\x01\n" +
 	"\x0eImportedObject\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
@@ -2278,7 +1966,7 @@ const file_feed_proto_rawDesc = "" +
 	"isDiverged\x12)\n" +
 	"\x10unchanged_fields\x18Q \x01(\rR\x0funchangedFields\x12\x17\n" +
 	"\adata_id\x18R \x01(\x06R\x06dataId\x12>\n" +
-	"\x0edocument_names\x18S \x03(\v2\x17.sitefs.record.FileNameR\rdocumentNames\"\xd3\x03\n" +
+	"\x0edocument_names\x18S \x03(\v2\x17.sitefs.record.FileNameR\rdocumentNames\"\xec\x02\n" +
 	"\tDirectory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x06R\bparentId\x12\x12\n" +
@@ -2294,10 +1982,7 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"removed_by\x18\n" +
 	" \x01(\tR\tremovedBy\x12\x1b\n" +
-	"\tmove_time\x18( \x01(\x03R\bmoveTime\x12\x1b\n" +
-	"\thide_time\x18` \x01(\x03R\bhideTime\x12\x1b\n" +
-	"\thidden_by\x18a \x01(\tR\bhiddenBy\x12+\n" +
-	"\x11hiding_attributes\x18b \x01(\rR\x10hidingAttributes\"\xb9\x01\n" +
+	"\tmove_time\x18( \x01(\x03R\bmoveTime\"\xb9\x01\n" +
 	"\x0eFormerLocation\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x06R\bparentId\x12\x12\n" +
@@ -2388,7 +2073,7 @@ const file_feed_proto_rawDesc = "" +
 	"acceptTime\x12!\n" +
 	"\fdirectory_id\x18\x06 \x01(\x06R\vdirectoryId\x12\x1b\n" +
 	"\tsave_time\x18\a \x01(\x03R\bsaveTime\x12#\n" +
-	"\romitted_count\x18\b \x01(\x03R\fomittedCount\"\xf0\x05\n" +
+	"\romitted_count\x18\b \x01(\x03R\fomittedCount\"\xf2\x04\n" +
 	"\vSiteDetails\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12#\n" +
 	"\rjournal_bytes\x18\x02 \x01(\x03R\fjournalBytes\x12*\n" +
@@ -2406,31 +2091,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x11block_list_digest\x18( \x01(\x06R\x0fblockListDigest\x12\x1f\n" +
 	"\vpair_member\x18P \x01(\tR\n" +
 	"pairMember\x12!\n" +
-	"\fis_protected\x18Q \x01(\bR\visProtected\x12:\n" +
-	"\bsettings\x18\x8c\x01 \x01(\v2\x1d.sitefs.record.SettingsStatusR\bsettings\x12@\n" +
-	"\n" +
-	"ransomware\x18\x8d\x01 \x01(\v2\x1f.sitefs.record.RansomwareStatusR\n" +
-	"ransomware\"o\n" +
-	"\x10RansomwareStatus\x126\n" +
-	"\x06alerts\x18\x01 \x03(\v2\x1e.sitefs.record.RansomwareAlertR\x06alerts\x12#\n" +
-	"\rdismissed_ids\x18\x02 \x03(\x06R\fdismissedIds\"\xcd\x01\n" +
-	"\x0fRansomwareAlert\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
-	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1d\n" +
-	"\n" +
-	"first_time\x18\x04 \x01(\x03R\tfirstTime\x12\x1d\n" +
-	"\n" +
-	"first_path\x18\x05 \x01(\tR\tfirstPath\x12\x1d\n" +
-	"\n" +
-	"file_count\x18\x06 \x01(\x03R\tfileCount\x12\x1f\n" +
-	"\vwas_blocked\x18\a \x01(\bR\n" +
-	"wasBlocked\"|\n" +
-	"\x0eSettingsStatus\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x15\n" +
-	"\x06key_id\x18\x03 \x01(\x06R\x05keyId\x12+\n" +
-	"\x12is_in_other_volume\x18\x04 \x01(\bR\x0fisInOtherVolumeB Z\x1esitefs/internal/storage/recordb\x06proto3"
+	"\fis_protected\x18Q \x01(\bR\visProtectedB Z\x1esitefs/internal/storage/recordb\x06proto3"
 
 var (
 	file_feed_proto_rawDescOnce sync.Once
@@ -2445,7 +2106,7 @@ func file_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_feed_proto_goTypes = []any{
 	(DirectoryOperation_Kind)(0), // 0: sitefs.record.DirectoryOperation.Kind
 	(Report_Kind)(0),             // 1: sitefs.record.Report.Kind
@@ -2463,58 +2124,46 @@ var file_feed_proto_goTypes = []any{
 	(*SiteStatus)(nil),           // 13: sitefs.record.SiteStatus
 	(*UnstoredChange)(nil),       // 14: sitefs.record.UnstoredChange
 	(*SiteDetails)(nil),          // 15: sitefs.record.SiteDetails
-	(*RansomwareStatus)(nil),     // 16: sitefs.record.RansomwareStatus
-	(*RansomwareAlert)(nil),      // 17: sitefs.record.RansomwareAlert
-	(*SettingsStatus)(nil),       // 18: sitefs.record.SettingsStatus
-	(*Entry)(nil),                // 19: sitefs.record.Entry
-	(*Collection)(nil),           // 20: sitefs.record.Collection
-	(*CollectedTombstone)(nil),   // 21: sitefs.record.CollectedTombstone
-	(*NamedSnapshotChange)(nil),  // 22: sitefs.record.NamedSnapshotChange
-	(*SiteRequest)(nil),          // 23: sitefs.record.SiteRequest
-	(*SiteConfirmation)(nil),     // 24: sitefs.record.SiteConfirmation
-	(*Metadata)(nil),             // 25: sitefs.record.Metadata
-	(*FileName)(nil),             // 26: sitefs.record.FileName
-	(*Version)(nil),              // 27: sitefs.record.Version
-	(*Content)(nil),              // 28: sitefs.record.Content
+	(*Entry)(nil),                // 16: sitefs.record.Entry
+	(*Collection)(nil),           // 17: sitefs.record.Collection
+	(*CollectedTombstone)(nil),   // 18: sitefs.record.CollectedTombstone
+	(*Metadata)(nil),             // 19: sitefs.record.Metadata
+	(*FileName)(nil),             // 20: sitefs.record.FileName
+	(*Version)(nil),              // 21: sitefs.record.Version
+	(*Content)(nil),              // 22: sitefs.record.Content
 }
 var file_feed_proto_depIdxs = []int32{
 	3,  // 0: sitefs.record.Batch.submissions:type_name -> sitefs.record.Submission
 	4,  // 1: sitefs.record.Submission.records:type_name -> sitefs.record.Record
 	6,  // 2: sitefs.record.Record.intent:type_name -> sitefs.record.Intent
-	19, // 3: sitefs.record.Record.outcome:type_name -> sitefs.record.Entry
+	16, // 3: sitefs.record.Record.outcome:type_name -> sitefs.record.Entry
 	7,  // 4: sitefs.record.Record.metadata_change:type_name -> sitefs.record.MetadataChange
 	11, // 5: sitefs.record.Record.directory_operation:type_name -> sitefs.record.DirectoryOperation
 	12, // 6: sitefs.record.Record.report:type_name -> sitefs.record.Report
 	13, // 7: sitefs.record.Record.site_status:type_name -> sitefs.record.SiteStatus
-	19, // 8: sitefs.record.Record.adoption:type_name -> sitefs.record.Entry
+	16, // 8: sitefs.record.Record.adoption:type_name -> sitefs.record.Entry
 	5,  // 9: sitefs.record.Record.imported_object:type_name -> sitefs.record.ImportedObject
-	20, // 10: sitefs.record.Record.collection:type_name -> sitefs.record.Collection
-	21, // 11: sitefs.record.Record.collected_tombstone:type_name -> sitefs.record.CollectedTombstone
-	22, // 12: sitefs.record.Record.named_snapshot_change:type_name -> sitefs.record.NamedSnapshotChange
-	23, // 13: sitefs.record.Record.site_request:type_name -> sitefs.record.SiteRequest
-	24, // 14: sitefs.record.Record.site_confirmation:type_name -> sitefs.record.SiteConfirmation
-	19, // 15: sitefs.record.Intent.deferred_outcome:type_name -> sitefs.record.Entry
-	25, // 16: sitefs.record.MetadataChange.metadata:type_name -> sitefs.record.Metadata
-	26, // 17: sitefs.record.MetadataChange.previous_names:type_name -> sitefs.record.FileName
-	26, // 18: sitefs.record.MetadataChange.document_names:type_name -> sitefs.record.FileName
-	25, // 19: sitefs.record.Directory.metadata:type_name -> sitefs.record.Metadata
-	10, // 20: sitefs.record.Directory.streams:type_name -> sitefs.record.InlineStream
-	0,  // 21: sitefs.record.DirectoryOperation.kind:type_name -> sitefs.record.DirectoryOperation.Kind
-	25, // 22: sitefs.record.DirectoryOperation.metadata:type_name -> sitefs.record.Metadata
-	10, // 23: sitefs.record.DirectoryOperation.streams:type_name -> sitefs.record.InlineStream
-	1,  // 24: sitefs.record.Report.kind:type_name -> sitefs.record.Report.Kind
-	27, // 25: sitefs.record.Report.version:type_name -> sitefs.record.Version
-	28, // 26: sitefs.record.Report.damaged_content:type_name -> sitefs.record.Content
-	15, // 27: sitefs.record.SiteStatus.details:type_name -> sitefs.record.SiteDetails
-	14, // 28: sitefs.record.SiteStatus.unstored_files:type_name -> sitefs.record.UnstoredChange
-	18, // 29: sitefs.record.SiteDetails.settings:type_name -> sitefs.record.SettingsStatus
-	16, // 30: sitefs.record.SiteDetails.ransomware:type_name -> sitefs.record.RansomwareStatus
-	17, // 31: sitefs.record.RansomwareStatus.alerts:type_name -> sitefs.record.RansomwareAlert
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	17, // 10: sitefs.record.Record.collection:type_name -> sitefs.record.Collection
+	18, // 11: sitefs.record.Record.collected_tombstone:type_name -> sitefs.record.CollectedTombstone
+	16, // 12: sitefs.record.Intent.deferred_outcome:type_name -> sitefs.record.Entry
+	19, // 13: sitefs.record.MetadataChange.metadata:type_name -> sitefs.record.Metadata
+	20, // 14: sitefs.record.MetadataChange.previous_names:type_name -> sitefs.record.FileName
+	20, // 15: sitefs.record.MetadataChange.document_names:type_name -> sitefs.record.FileName
+	19, // 16: sitefs.record.Directory.metadata:type_name -> sitefs.record.Metadata
+	10, // 17: sitefs.record.Directory.streams:type_name -> sitefs.record.InlineStream
+	0,  // 18: sitefs.record.DirectoryOperation.kind:type_name -> sitefs.record.DirectoryOperation.Kind
+	19, // 19: sitefs.record.DirectoryOperation.metadata:type_name -> sitefs.record.Metadata
+	10, // 20: sitefs.record.DirectoryOperation.streams:type_name -> sitefs.record.InlineStream
+	1,  // 21: sitefs.record.Report.kind:type_name -> sitefs.record.Report.Kind
+	21, // 22: sitefs.record.Report.version:type_name -> sitefs.record.Version
+	22, // 23: sitefs.record.Report.damaged_content:type_name -> sitefs.record.Content
+	15, // 24: sitefs.record.SiteStatus.details:type_name -> sitefs.record.SiteDetails
+	14, // 25: sitefs.record.SiteStatus.unstored_files:type_name -> sitefs.record.UnstoredChange
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -2524,8 +2173,6 @@ func file_feed_proto_init() {
 	}
 	file_collection_proto_init()
 	file_entry_proto_init()
-	file_named_snapshot_proto_init()
-	file_site_request_proto_init()
 	file_feed_proto_msgTypes[2].OneofWrappers = []any{
 		(*Record_Intent)(nil),
 		(*Record_Outcome)(nil),
@@ -2540,9 +2187,6 @@ func file_feed_proto_init() {
 		(*Record_Collection)(nil),
 		(*Record_CollectedTombstone)(nil),
 		(*Record_Presence)(nil),
-		(*Record_NamedSnapshotChange)(nil),
-		(*Record_SiteRequest)(nil),
-		(*Record_SiteConfirmation)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2550,7 +2194,7 @@ func file_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -68,15 +68,6 @@ func DecodePrefix(data []byte, message proto.Message) error {
 	return err
 }
 
-// CutFrame is DecodePrefix, and returns the bytes after the frame.
-func CutFrame(data []byte, message proto.Message) (rest []byte, _ error) {
-	frameBytes, err := decodeFrame(data, message)
-	if err != nil {
-		return nil, err
-	}
-	return data[frameBytes:], nil
-}
-
 func decodeFrame(data []byte, message proto.Message) (frameBytes int64, err error) {
 	if len(data) < frameHeaderBytes {
 		return frameHeaderBytes + frameTrailerBytes, ErrTruncated

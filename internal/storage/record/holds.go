@@ -15,9 +15,6 @@ const (
 	PairPrefix            = "pairs/"
 )
 
-// SettingsHeadPrefix is that of the objects that name the current version of the firm's settings.
-const SettingsHeadPrefix = "settings/heads/"
-
 // FormatPackKey returns the object key of a pack.
 func FormatPackKey(packID []byte) string { return fmt.Sprintf("%s%x", PackPrefix, packID) }
 

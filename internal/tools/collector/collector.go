@@ -72,8 +72,6 @@ type Config struct {
 	ReplacedDiskTimeout time.Duration
 	// SnapshotRetention is how long a superseded snapshot stays loadable. The default is 6 hours.
 	SnapshotRetention time.Duration
-	// AuditRetention is how long audit records are kept. The default is DefaultAuditRetention.
-	AuditRetention time.Duration
 	// Concurrency is the number of parallel requests. The default is 512.
 	Concurrency int
 }
@@ -109,8 +107,6 @@ type Progress struct {
 	HeldCount int64 `json:"held_objects"`
 	// RetainedCount counts the old entry object versions that are kept for handoff versions.
 	RetainedCount int64 `json:"retained_versions"`
-	// SnapshotCount counts those that are kept for named snapshots.
-	SnapshotCount int64 `json:"named_snapshot_versions"`
 }
 
 // Collector is one run.
@@ -133,7 +129,6 @@ func New(config Config) *Collector {
 	config.WaitTimeout, config.MinPackAge = cmp.Or(config.WaitTimeout, time.Hour), cmp.Or(config.MinPackAge, 48*time.Hour)
 	config.ReplacedDiskTimeout = cmp.Or(config.ReplacedDiskTimeout, fleet.ReplacedDiskTimeout)
 	config.SnapshotRetention, config.Concurrency = cmp.Or(config.SnapshotRetention, 6*time.Hour), cmp.Or(config.Concurrency, 512)
-	config.AuditRetention = cmp.Or(config.AuditRetention, DefaultAuditRetention)
 	config.Store = objectstore.WithRetries(config.Store, config.Runtime)
 	config.HandoffRetention = cmp.Or(config.HandoffRetention, retention.DefaultHandoffPeriod)
 	return &Collector{config: config, history: history.NewReader(history.Config{Runtime: config.Runtime, Index: config.Index, Store: config.Store})}
@@ -178,9 +173,7 @@ func (c *Collector) Run(ctx context.Context) (err error) {
 	}
 	// The cleanup needs no gateway, and spends most of its time waiting for floor leases to end.
 	cleanup := platform.NewGroup(c.config.Runtime)
-	cleanup.Go(func() error {
-		return errors.Join(c.cleanUpNamedSnapshots(ctx), c.deleteAuditSegments(ctx), c.cleanUp(ctx))
-	})
+	cleanup.Go(func() error { return c.cleanUp(ctx) })
 	if err = c.collectVersions(ctx); err == nil {
 		err = c.collectPacks(ctx)
 	}

@@ -23,9 +23,6 @@ func (c *Collector) isOwnObject(ctx context.Context, version objectstore.ObjectI
 	if strings.HasPrefix(version.Key, probePrefix) || strings.HasPrefix(version.Key, alertPrefix) {
 		return randomKeyPattern.MatchString(version.Key), nil
 	}
-	if strings.HasPrefix(version.Key, record.AuditPrefix) {
-		return record.AuditKeyPattern.MatchString(version.Key), nil
-	}
 	if version.Size > maxBookkeepingBytes {
 		return false, nil
 	}

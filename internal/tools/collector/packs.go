@@ -42,7 +42,7 @@ func (c *Collector) collectPacks(ctx context.Context) error {
 		return err
 	}
 	c.setPhase(PhaseFindPacks)
-	if err := errors.Join(c.keepDraftPacks(ctx), c.keepPacksOfSnapshotCopies(ctx)); err != nil {
+	if err := c.keepDraftPacks(ctx); err != nil {
 		return fmt.Errorf("no pack was deleted: %w", err)
 	}
 	if err = c.visitKeys(ctx, record.EntryPrefix, c.keepNamedPacks); err == nil {

@@ -88,17 +88,8 @@ func (c *Collector) planEntry(ctx context.Context, versions []objectstore.Object
 	if err != nil {
 		return nil, err
 	}
-	preserved, err := c.config.Index.ListPreservedFiles(key)
-	if err != nil {
-		return nil, err
-	}
-	isInSnapshot, err := c.selectSnapshotVersions(ctx, preserved, versions)
-	if err != nil {
-		return nil, err
-	}
 	isExpiredTombstone := summary.IsTombstone && keptCount == 1 && entry.GetVersionId() == head.VersionID
-	// History finds a name only through its row, and a named snapshot finds the last ACL of a file there.
-	if isExpiredTombstone && !slices.Contains(isRetained, true) && len(preserved) == 0 {
+	if isExpiredTombstone && !slices.Contains(isRetained, true) { // History finds a name only through its row.
 		if entry, err = c.stripTombstone(ctx, entry); entry == nil {
 			return nil, err
 		}
@@ -113,10 +104,6 @@ func (c *Collector) planEntry(ctx context.Context, versions []objectstore.Object
 		}
 	}
 	for index, version := range slices.Backward(versions[keptCount:]) {
-		if isInSnapshot[keptCount+index] {
-			c.updateProgress(func(progress *Progress) { progress.SnapshotCount++ })
-			continue
-		}
 		if isRetained[keptCount+index] {
 			c.updateProgress(func(progress *Progress) { progress.RetainedCount++ })
 			continue
@@ -211,14 +198,13 @@ func (c *Collector) deleteVersions(ctx context.Context, holds holdSet) error {
 
 // deleteOldestVersions stops at the first version in use, because later ones may have its last ACL.
 func (c *Collector) deleteOldestVersions(ctx context.Context, objectKey string, plan *record.CondemnedEntry, isHeld func(versionID string) bool) (isComplete bool, err error) {
-	key := namespace.NewKey(plan.DirectoryId, plan.Name)
-	entry, entryErr := c.config.Index.GetEntry(key)
-	named, err := c.listSnapshotVersionIDs(key)
-	if err := errors.Join(entryErr, err); err != nil {
+	entry, err := c.config.Index.GetEntry(namespace.NewKey(plan.DirectoryId, plan.Name))
+	if err != nil {
 		return false, err
 	}
+	var named []string
 	if entry != nil && (!c.config.IsDryRun || plan.TombstoneGeneration == 0) { // A dry run has not stripped it.
-		named = append(named, listNamedVersions(entry)...)
+		named = listNamedVersions(entry)
 	}
 	for index, version := range plan.Versions {
 		if isHeld(version.VersionId) || slices.Contains(named, version.VersionId) {

@@ -21,7 +21,6 @@ const (
 	tableEntries    = "e" // record.CondemnedEntry.
 	tableListed     = "l" // record.EntrySummary, with only the generation of the current object.
 	tableMissing    = "m" // record.Version, of a file whose entry object was not listed.
-	tableCopies     = "n" // Empty, for each copy that a named snapshot may need.
 	tablePacks      = "p" // record.CondemnedVersion.
 	tableSuperseded = "q" // record.SupersededPack.
 	tableSummaries  = "s" // With a zero byte and the version ID: record.EntrySummary.

@@ -15,7 +15,6 @@ const (
 	FindingCollision     FindingKind = "name-collision"
 	FindingIllegalName   FindingKind = "illegal-name"
 	FindingKeyIsPrefix   FindingKind = "key-is-prefix"
-	FindingOtherVolume   FindingKind = "other-volume"
 	FindingArchived      FindingKind = "archived"
 	FindingUnreadable    FindingKind = "unreadable"
 	FindingArchivingRule FindingKind = "archiving-lifecycle-rule"

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -91,15 +90,10 @@ type walker struct {
 	*Importer
 	adopter *adopter
 	stack   []*directory
-	// otherVolumes are prefixes whose objects are skipped.
-	otherVolumes []string
 }
 
 func (m *Importer) walkInventory(ctx context.Context, adopter *adopter) (err error) {
-	w := walker{Importer: m, adopter: adopter, stack: []*directory{{}}}
-	if w.otherVolumes, err = m.listOtherVolumes(ctx); err != nil {
-		return err
-	}
+	w := walker{m, adopter, []*directory{{}}}
 	if adopter != nil {
 		if w.stack[0].target, err = adopter.loadDirectory(namespace.RootID); err != nil {
 			return err
@@ -117,9 +111,6 @@ func (m *Importer) walkInventory(ctx context.Context, adopter *adopter) (err err
 
 func (w *walker) visitObject(ctx context.Context, object listedObject) error {
 	w.processedCount.Add(1)
-	if slices.ContainsFunc(w.otherVolumes, func(prefix string) bool { return strings.HasPrefix(object.Key, prefix) }) {
-		return nil
-	}
 	w.processedBytes.Add(object.Size)
 	components, file, hasFile := splitKey(object)
 	for depth := range components {

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sitefs/internal/platform"
-	"sitefs/internal/replication/feed"
 	"sitefs/internal/storage/kv"
 	"sitefs/internal/storage/objectstore"
 )
@@ -23,8 +22,6 @@ const (
 	// rangePrefix and the end of a keyRange hold that range.
 	rangePrefix = "r"
 	headerKey   = "h"
-	// volumePrefix precedes each prefix that has an object with the name of a volume object.
-	volumePrefix = "v"
 )
 
 const (
@@ -118,7 +115,6 @@ func (l *lister) listRange(ctx context.Context, remaining keyRange) error {
 			return fmt.Errorf("list the bucket after %q: %w", remaining.After, err)
 		}
 		remaining.IsDone, pageToken = page.NextPageToken == "", page.NextPageToken
-		var volumeCandidates []string
 		for index, object := range page.Objects {
 			if !remaining.contains(object.Key) {
 				remaining.IsDone = true
@@ -131,16 +127,10 @@ func (l *lister) listRange(ctx context.Context, remaining keyRange) error {
 			remaining.After, pageToken = object.Key, ""
 			if object.IsLatest && !object.IsDeleteMarker && !strings.HasPrefix(object.Key, l.config.Prefix) {
 				addObject(&batch, listedObject{object, index+1 < len(page.Objects) && page.Objects[index+1].Key == object.Key})
-				if prefix, isVolumeKey := feed.CutVolumeKey(object.Key); isVolumeKey {
-					volumeCandidates = append(volumeCandidates, prefix)
-				}
 			}
 		}
 		remaining.ObjectCount += int64(batch.Len())
 		l.listedCount.Add(int64(batch.Len()))
-		for _, prefix := range volumeCandidates {
-			batch.Set([]byte(volumePrefix+prefix), []byte{1})
-		}
 		tail, isSplit := l.splitRange(&remaining, page)
 		if isSplit {
 			setJSON(&batch, rangePrefix+tail.End, tail)

@@ -17,7 +17,7 @@ type nameTable struct {
 }
 
 func newNameTable() *nameTable {
-	return &nameTable{owners: map[string]string{getNameKey(vfs.VersionsDirectoryName): "", getNameKey(vfs.SnapshotsDirectoryName): ""}}
+	return &nameTable{owners: map[string]string{getNameKey(vfs.VersionsDirectoryName): ""}}
 }
 
 // getNameKey returns equal keys for all names that may open the same file of a gateway.

@@ -42,9 +42,8 @@ type Config struct {
 
 // Volume is a private copy of the shared state, and access to the content that it names.
 type Volume struct {
-	// Bucket is the whole bucket and Store its part under Prefix. Their Get retries.
+	// Bucket is the whole bucket and Store its part under the prefix. Their Get retries.
 	Bucket, Store objectstore.Store
-	Prefix        string
 	Index         *index.Index
 	Log           *feed.Log
 
@@ -60,7 +59,7 @@ func Open(config Config) (*Volume, error) {
 	}
 	return &Volume{
 		Bucket: &bucketcopy.Bucket{Store: objectstore.WithRetries(config.Bucket, runtime), Runtime: runtime, Prefix: config.Prefix, Index: state},
-		Store:  objectstore.WithRetries(store, runtime), Prefix: config.Prefix, Index: state,
+		Store:  objectstore.WithRetries(store, runtime), Index: state,
 		Log: feed.NewLog(runtime, store, config.Logger, config.Tuning), transfers: platform.NewSemaphore(runtime, maxLargeTransfers),
 	}, nil
 }
@@ -145,19 +144,18 @@ func (v *Volume) FindNode(volumePath string) (node Node, err error) {
 
 // findChild returns the node that clients open as name, or the zero value.
 func (v *Volume) findChild(directoryID uint64, name string) (Node, error) {
-	storedName, err := namespace.FindStoredName(name, v.newNameGetter(directoryID))
-	if storedName == "" || err != nil {
-		return Node{}, err
-	}
-	return v.getChild(namespace.NewKey(directoryID, storedName))
-}
-
-// newNameGetter returns the function that namespace.FindStoredName needs.
-func (v *Volume) newNameGetter(directoryID uint64) func(string) (string, error) {
-	return func(name string) (string, error) {
+	storedName, err := namespace.SelectStoredName(name, func(name string) (string, error) {
 		node, err := v.getChild(namespace.NewKey(directoryID, name))
 		return node.GetName(), err
+	})
+	if err != nil {
+		return Node{}, err
 	}
+	node, err := v.getChild(namespace.NewKey(directoryID, storedName))
+	if unescaped := namespace.UnescapeName(name); err == nil && node.GetName() == "" && unescaped != name {
+		return v.findChild(directoryID, unescaped)
+	}
+	return node, err
 }
 
 func (v *Volume) getChild(key namespace.Key) (Node, error) {
@@ -173,7 +171,15 @@ func (v *Volume) getChild(key namespace.Key) (Node, error) {
 
 // getListedName returns the node's name without the suffix of a variant, unless that would name another node.
 func (v *Volume) getListedName(node Node) (string, error) {
-	return namespace.SelectListedName(node.GetName(), v.newNameGetter(cmp.Or(node.Entry.GetDirectoryId(), node.Directory.GetParentId())))
+	name := namespace.ParseVariantName(node.GetName())
+	if name == node.GetName() {
+		return name, nil
+	}
+	found, err := v.findChild(cmp.Or(node.Entry.GetDirectoryId(), node.Directory.GetParentId()), name)
+	if found.GetName() != node.GetName() {
+		return node.GetName(), err
+	}
+	return name, nil
 }
 
 // Walk visits what is beneath start, each directory before its children, or start itself if that is a

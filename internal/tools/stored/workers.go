@@ -7,27 +7,27 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// RunWorkers calls process concurrently for the items that produce submits, and returns the first
+// RunWorkers calls process concurrently for the nodes that produce submits, and returns the first
 // error. The workers are long-lived: a new goroutine spends a fifth of a store request growing its stack.
-func RunWorkers[T any](ctx context.Context, workerCount int, produce func(ctx context.Context, submit func(T)) error, process func(context.Context, T) error) error {
+func RunWorkers(ctx context.Context, workerCount int, produce func(ctx context.Context, submit func(Node)) error, process func(context.Context, Node) error) error {
 	workers, workerContext := errgroup.WithContext(ctx)
-	items := make(chan T, workerCount)
+	nodes := make(chan Node, workerCount)
 	for range workerCount {
 		workers.Go(func() error {
-			for item := range items {
-				if err := process(workerContext, item); err != nil {
+			for node := range nodes {
+				if err := process(workerContext, node); err != nil {
 					return err
 				}
 			}
 			return nil
 		})
 	}
-	err := produce(workerContext, func(item T) {
+	err := produce(workerContext, func(node Node) {
 		select {
-		case items <- item:
+		case nodes <- node:
 		case <-workerContext.Done():
 		}
 	})
-	close(items)
+	close(nodes)
 	return cmp.Or(workers.Wait(), err, ctx.Err())
 }

@@ -158,11 +158,6 @@ func (v *Verifier) checkContent(ctx context.Context, path string, content *recor
 			return err
 		}
 	}
-	return v.checkSource(ctx, source)
-}
-
-// checkSource checks the objects that the manifest of source names.
-func (v *Verifier) checkSource(ctx context.Context, source stored.Source) error {
 	if v.config.ReadsContent {
 		return v.readContent(ctx, source)
 	}

@@ -65,10 +65,9 @@ type Verifier struct {
 	volume         *stored.Volume
 	wrongHeadCount atomic.Int64
 
-	mu                   sync.Mutex
-	progress             Progress
-	repairs              Repairs
-	damagedSnapshotFiles []damagedSnapshotFile
+	mu       sync.Mutex
+	progress Progress
+	repairs  Repairs
 }
 
 // New returns a Verifier on which to call Run once.
@@ -111,10 +110,7 @@ func (v *Verifier) Run(ctx context.Context) error {
 	for _, step := range []struct {
 		phase string
 		check func(context.Context) error
-	}{
-		{"feed", v.checkFeed}, {"packs", v.listPacks}, {"files", v.checkFiles}, {"named snapshots", v.checkNamedSnapshots},
-		{"entries", v.checkHeads}, {"confirm", v.confirmSuspects}, {"confirm", v.reportSnapshotFiles},
-	} {
+	}{{"feed", v.checkFeed}, {"packs", v.listPacks}, {"files", v.checkFiles}, {"entries", v.checkHeads}, {"confirm", v.confirmSuspects}} {
 		v.updateProgress(func(progress *Progress) { progress.Phase = step.phase })
 		if err := step.check(ctx); err != nil {
 			return fmt.Errorf("check %s: %w", step.phase, err)

@@ -130,8 +130,8 @@ func (o *office) waitUntilProtected() {
 	}
 }
 
-// newOffice returns a protected office, whose workstation has the lines hosts in /etc/hosts. Each of volumeNames is one more volume.
-func newOffice(t *testing.T, subnet, hosts, pairFlags string, volumeNames ...string) *office {
+// newOffice returns a protected office, whose workstation has the lines hosts in /etc/hosts.
+func newOffice(t *testing.T, subnet, hosts, pairFlags string) *office {
 	t.Parallel()
 	router, bridge := machine{t, t.TempDir(), os.Getpid()}, "lan"+subnet
 	router.runScript("ip link set lo up; ip link add %[1]s address 02:00:00:00:00:01 up type bridge; ip address add %[2]s.1/24 dev %[1]s", bridge, subnet)
@@ -145,20 +145,13 @@ func newOffice(t *testing.T, subnet, hosts, pairFlags string, volumeNames ...str
 	first, second := router.addMachine(bridge, subnet+".2"), router.addMachine(bridge, subnet+".3")
 	o := &office{members: [2]machine{first, second}, workstation: router.addMachine(bridge, subnet+".4")}
 	o.workstation.runScript("echo '%s' >hosts; mount --bind hosts /etc/hosts; head -c 3000000 /dev/urandom >plan", hosts)
-	storeKeys := fmt.Sprintf(`bucket = %q, region = "us-east-1", endpoints = ["http://%s"], path_style = true, allow_http = true, access_key_id = %q, secret_access_key = %q`,
-		store.Bucket, route.Address(), store.AccessKeyID, store.SecretAccessKey)
-	var volumeTables strings.Builder
-	for _, name := range volumeNames {
-		fmt.Fprintf(&volumeTables, "[[volumes]]\nname = %q\nstore = {%s, prefix = \"%[1]s/\"}\n", name, storeKeys)
-	}
 	first.runScript(`cat >sitefs.toml <<END
 site = "london"
 state_directory = "state"
-store = {%s}
+store = {bucket = %q, region = "us-east-1", endpoints = ["http://%s"], path_style = true, allow_http = true, access_key_id = %q, secret_access_key = %q}
 smb.users = [{name = "ana", nt_hash = "%x"}]
-%s
 END
-sitefs init --config sitefs.toml`, storeKeys, auth.HashPassword(password), volumeTables.String())
+sitefs init --config sitefs.toml`, store.Bucket, route.Address(), store.AccessKeyID, store.SecretAccessKey, auth.HashPassword(password))
 	o.startGateway(0)
 	o.workstation.repeatUntilSuccess(formatClientScript("put plan") + " --ip-address " + subnet + ".2")
 	first.runScript("sitefs pair add %s.3 --config sitefs.toml --output %s/sitefs.toml %s", subnet, second.directory, pairFlags)
@@ -216,24 +209,4 @@ func TestFloatingAddressFollowsThePrimary(t *testing.T) {
 
 func TestNameWithBothAddressesReachesThePrimary(t *testing.T) {
 	newOffice(t, "198.51.100", "198.51.100.2 files.test\n198.51.100.3 files.test", "").losePowerInTurn()
-}
-
-func TestFloatingAddressMovesWithEveryVolume(t *testing.T) {
-	o := newOffice(t, "203.0.113", "203.0.113.10 files.test", "--floating-address 203.0.113.10", "airport")
-	formatProjectScript := func(commands string) string {
-		return strings.Replace(formatClientScript(commands), "/files ", "/airport ", 1)
-	}
-	requireBothSharesReturn := func() {
-		o.requireShareReturns()
-		o.workstation.repeatUntilSuccess(formatProjectScript("get model loaded"))
-		o.workstation.runScript("cmp model loaded; head -c 100000 /dev/urandom >model; %s", formatProjectScript("put model"))
-	}
-	o.workstation.runScript("echo first >model; %s", formatProjectScript("put model"))
-	o.members[1].runScript("sitefs pair takeover --config sitefs.toml")
-	o.members[0].repeatUntilSuccess("! ip address | grep 203.0.113.10")
-	requireBothSharesReturn()
-	o.waitUntilProtected()
-	o.members[1].runScript("ip link set eth0 down")
-	o.gateways[1].Kill()
-	requireBothSharesReturn()
 }

@@ -33,13 +33,13 @@ func copyFile(t *testing.T, source, directory, name string) {
 	writeFile(t, directory, name, string(content))
 }
 
-// buildInitramfs packs busybox, git, sqlite3, GNU install and the kernel's SMB client with testdata/init.sh as process 1.
+// buildInitramfs packs busybox, git, sqlite3 and the kernel's SMB client with testdata/init.sh as process 1.
 func buildInitramfs(t *testing.T, scriptPath, kernelVersion, credentials string) string {
 	root := t.TempDir()
 	copyFile(t, "testdata/init.sh", root, "init")
 	copyFile(t, scriptPath, root, "script")
 	writeFile(t, root, "parameters", "credentials='"+credentials+"'\n")
-	programsAndLibraries := regexp.MustCompile(`/[^\s:]+`).FindAllString(requireCommand(t, nil, "ldd", "/usr/bin/git", "/usr/bin/sqlite3", "/usr/bin/install"), -1)
+	programsAndLibraries := regexp.MustCompile(`/[^\s:]+`).FindAllString(requireCommand(t, nil, "ldd", "/usr/bin/git", "/usr/bin/sqlite3"), -1)
 	for _, path := range append(programsAndLibraries, "/bin/busybox") {
 		copyFile(t, path, root, path)
 	}
@@ -153,11 +153,6 @@ func TestLinuxKernelClientAcrossTakeovers(t *testing.T) {
 
 // runDiscardedWrites lets the guest request each of faults over HTTP, between two writes to an open file.
 func runDiscardedWrites(t *testing.T, description cluster.Description, smbAddress string, faults map[string]func() error) {
-	runGuestWithFaults(t, description, "testdata/discarded_writes.sh", smbAddress, faults)
-}
-
-// runGuestWithFaults serves the names of faults at http://10.0.2.101/, and applies the one that a request's path names.
-func runGuestWithFaults(t *testing.T, description cluster.Description, scriptPath, smbAddress string, faults map[string]func() error) {
 	control := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if applyFault := faults[request.URL.Path[1:]]; applyFault != nil {
 			assert.NoError(t, applyFault())
@@ -167,5 +162,5 @@ func runGuestWithFaults(t *testing.T, description cluster.Description, scriptPat
 	}))
 	defer control.Close()
 	const forwardingFormat = ",guestfwd=tcp:10.0.2.100:445-cmd:/bin/busybox nc 127.0.0.1 %s,guestfwd=tcp:10.0.2.101:80-cmd:/bin/busybox nc 127.0.0.1 %s"
-	runGuest(t, description, scriptPath, fmt.Sprintf(forwardingFormat, getPort(smbAddress), getPort(control.Listener.Addr().String())))
+	runGuest(t, description, "testdata/discarded_writes.sh", fmt.Sprintf(forwardingFormat, getPort(smbAddress), getPort(control.Listener.Addr().String())))
 }

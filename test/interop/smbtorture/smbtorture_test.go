@@ -62,14 +62,13 @@ func parseExpectations(t *testing.T) []expectation {
 	return expectations
 }
 
-// buildGatewayConfig sets only accounts, one share for each test, and the one that smb2.acls.ACCESSBASED names.
+// buildGatewayConfig sets only accounts and one share for each test.
 func buildGatewayConfig(testCount int) string {
 	var config strings.Builder
 	config.WriteString("[smb]\nadministrators = ['admin']\n")
 	for _, account := range []string{"user", "admin"} {
 		fmt.Fprintf(&config, "[[smb.users]]\nname = '%s'\nnt_hash = '%x'\n", account, auth.HashPassword(password))
 	}
-	config.WriteString("[[smb.shares]]\nname = 'hideunread'\npath = '/hideunread'\nhide_unreadable = true\n")
 	for index := range testCount {
 		fmt.Fprintf(&config, "[[smb.shares]]\nname = 'test%[1]d'\npath = '/test%[1]d'\n", index)
 	}

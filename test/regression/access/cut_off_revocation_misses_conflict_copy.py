@@ -4,7 +4,7 @@
 --control: the revocation is stored before the other office's save.
 """
 
-from access_harness import *
+from accesslib import *
 
 from revocation_harness import WITHOUT_BOB, check_revocation, drain_site, prepare_directories
 

@@ -4,7 +4,7 @@ content goes into the file that this user owns, so they can change its ACL and r
 
 --control: an administrator deletes the file.
 """
-from access_harness import (CREATE, DELETE, FULL, IS_CONTROL, allow_users, check, encode_ace, encode_descriptor, is_denied,
+from accesslib import (CREATE, DELETE, FULL, IS_CONTROL, allow_users, check, encode_ace, encode_descriptor, is_denied,
                        put_plain_object, require, run_scenario, try_call, wait_until)
 
 PATH, INHERITABLE, WRITE_ONLY = "inbox/payroll.csv", 0x03, 0x120196

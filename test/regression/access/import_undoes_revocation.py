@@ -3,7 +3,7 @@
 
 --control: nothing is deleted, so the client propagates the revocation.
 """
-from minio_harness import *
+from cluster import *
 
 
 def run_test(cluster):

@@ -3,7 +3,7 @@
 
 --control stores the revocation first.
 """
-from minio_harness import run_scenario
+from cluster import run_scenario
 from keep_copy_drops_cut_off_revocation import run_test
 
 run_scenario(lambda cluster: run_test(cluster, restricted_path="fees (conflict oslo).docx"))

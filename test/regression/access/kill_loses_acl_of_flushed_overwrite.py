@@ -3,7 +3,7 @@
 
 The flush acknowledged both, so Bob must be able to read the new data (B1, C1, A9). --control sets the ACL after the flush.
 """
-from access_harness import (
+from accesslib import (
     IS_CONTROL,
     OVERWRITE_IF,
     READ_WRITE,
@@ -17,6 +17,7 @@ from access_harness import (
     try_call,
 )
 
+SECURITY_INFO, DACL_SELECTOR = 3, 4
 
 
 def run(cluster):
@@ -27,7 +28,7 @@ def run(cluster):
     admin.write(handle, content)
     if IS_CONTROL:
         admin.flush(handle)
-    admin.set_descriptor(handle, allow_users("admin", "bob"))
+    admin.set_info(handle, SECURITY_INFO, 0, allow_users("admin", "bob"), DACL_SELECTOR)
     admin.flush(handle)
     cluster.apply_fault("kill", "site01")
     cluster.apply_fault("start", "site01")

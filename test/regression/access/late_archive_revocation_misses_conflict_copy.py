@@ -4,7 +4,7 @@
 --control: the revocation is stored before the copy is made.
 """
 
-from access_harness import IS_CONTROL, check, is_denied, make_content, require, run_scenario, try_call, wait_until
+from accesslib import IS_CONTROL, check, is_denied, make_content, require, run_scenario, try_call, wait_until
 
 from revocation_harness import WITHOUT_BOB, drain_site, prepare_directories, save_by_temporary_file
 

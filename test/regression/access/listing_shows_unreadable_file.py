@@ -1,13 +1,13 @@
 #!/usr/bin/python3
-"""K48: a listing has the name of a file to which the user has no access, although its share has hide_unreadable.
+"""K48: a listing has the name of a file to which the user has no access. Access-based enumeration is not implemented.
 
 --control lets the user read the file.
 """
-from access_harness import IS_CONTROL, allow_users, check, is_denied, require, run_scenario, try_call
+from accesslib import IS_CONTROL, allow_users, check, is_denied, require, run_scenario, try_call
 
 
 def run_test(cluster):
-    alice, bob = cluster.connect(0, "alice"), cluster.connect(0, "bob", share="filtered")
+    alice, bob = cluster.connect(0, "alice"), cluster.connect(0, "bob")
     alice.make_directory("project", allow_users("alice", "bob"))
     alice.write_file("project/salaries.xlsx", b"content", allow_users("alice", "bob") if IS_CONTROL else allow_users("alice"))
     require(is_denied(try_call(bob.read_file, "project/salaries.xlsx")) != IS_CONTROL, "the ACL decides whether bob reads the file")
@@ -15,4 +15,4 @@ def run_test(cluster):
     check(not denied_names, f"bob's listing has no unreadable file: {denied_names}")
 
 
-run_scenario(run_test, "--no-delay", site_count=1, config='smb.shares = [{name = "filtered", path = "/", hide_unreadable = true}]')
+run_scenario(run_test, "--no-delay", site_count=1)

@@ -4,7 +4,7 @@
 --control: no new file is saved at the old name.
 """
 
-from access_harness import *
+from accesslib import *
 
 from revocation_harness import WITHOUT_BOB, drain_site, prepare_directories, save_by_temporary_file
 

@@ -6,7 +6,7 @@ brings it back with explicit entries, so a revocation that a client applies to t
 """
 import struct
 
-from access_harness import FULL, IS_CONTROL, check, encode_ace, encode_descriptor, format_descriptor, is_denied, put_plain_object, require, run_scenario, try_call, wait_until
+from accesslib import FULL, IS_CONTROL, check, encode_ace, encode_descriptor, format_descriptor, is_denied, put_plain_object, require, run_scenario, try_call, wait_until
 from operator_harness import mark_time
 
 PATH, MOVED_PATH = "hr/salaries.txt", "salaries.txt"

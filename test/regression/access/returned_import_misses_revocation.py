@@ -4,7 +4,7 @@
 Its entries are then explicit, so a revocation that a client applies to the directory's children misses it.
 --control renames the files within their directory.
 """
-from access_harness import *
+from accesslib import *
 
 INHERITABLE, INHERITED = 0x03, 0x10
 AUTO_INHERITED_DACL, PROTECTED_DACL = 0x8504, 0x1000

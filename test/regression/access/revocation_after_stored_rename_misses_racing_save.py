@@ -4,7 +4,7 @@
 --control: the revocation is stored before that save.
 """
 
-from access_harness import IS_CONTROL, make_content, run_scenario
+from accesslib import IS_CONTROL, make_content, run_scenario
 
 from revocation_harness import WITHOUT_BOB, check_revocation, drain_site, prepare_directories
 

@@ -3,7 +3,7 @@
 
 The cut-off site has also saved or renamed the file before that rename. --control: it has not.
 """
-from access_harness import *
+from accesslib import *
 
 ORIGINAL_ACL = allow_users("alice", "bob", "carol")
 # The directory, whether the revoking site saves first, and the cut-off site's first step.

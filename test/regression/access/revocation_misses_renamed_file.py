@@ -5,7 +5,7 @@
 "both names": site02 still shows the old name, because site01 was cut off between the two halves of the rename.
 --control: the renamed file is not saved.
 """
-from access_harness import *
+from accesslib import *
 
 
 def prepare_file(cluster, alice, carol, path):

@@ -3,7 +3,7 @@
 
 --control: the versions have different mtime metadata.
 """
-from minio_harness import *
+from cluster import *
 
 
 def run_test(cluster):

@@ -5,7 +5,7 @@ The model has 24 MiB and the cache 64 MiB. Each Revit save changes a few bytes. 
 """
 import time
 
-from storage_harness import IS_CONTROL, MIB, check, get_label, log, make_content, require, run_scenario, wait_until
+from storage_harness import IS_CONTROL, MIB, check_condition, get_label, log_message, make_content, require_condition, run_scenario, wait_until
 
 
 def run_test(cluster):
@@ -15,7 +15,7 @@ def run_test(cluster):
     author.make_directory("project")
     author.write_file("project/model.rvt", b"version 0\n" + body)
     paris.drain()
-    require(paris.run_command("pin", "project").returncode == 0, "the pin is accepted")
+    require_condition(paris.run_command("pin", "project").returncode == 0, "the pin is accepted")
     for version in range(1, 2 if IS_CONTROL else 4):
         expected = f"version {version}\n".encode() + body
         author.rename("project/model.rvt", f"project/model.{version:04}.rvt")
@@ -26,11 +26,11 @@ def run_test(cluster):
         author.write_file(f"scan{index}.e57", make_content(f"scan {index}", 8 * MIB))
         paris.drain()
         author.read_file(f"scan{index}.e57")
-    log(paris.run_command("pin").stdout)
+    log_message(paris.run_command("pin").stdout)
     paris.proxy.select_fault = lambda request: ("reset",)
-    require(wait_until(lambda: paris.connect().try_read_file("scan0.e57").startswith(b"STATUS_")), "the cache has evicted the first scan")
+    require_condition(wait_until(lambda: paris.connect().try_read_file("scan0.e57").startswith(b"STATUS_")), "the cache has evicted the first scan")
     actual = author.try_read_file("project/model.rvt")
-    check(actual == expected, "the pinned model is readable in an outage", get_label(actual))
+    check_condition(actual == expected, "the pinned model is readable in an outage", get_label(actual))
 
 
 run_scenario(run_test)

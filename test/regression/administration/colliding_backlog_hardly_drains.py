@@ -23,7 +23,7 @@ def run_test(cluster):
     ana.make_directory("other")
     for index in range(FILE_COUNT):
         ana.write_file(f"f{index}.dwg", f"original {index}".encode())
-    require(wait_until(lambda: len(ben.list_directory()) > FILE_COUNT), "paris lists every file")
+    require_condition(wait_until(lambda: len(ben.list_directory()) > FILE_COUNT), "paris lists every file")
     london.drain()
     cluster.set_partition(london, True)
     for index in range(FILE_COUNT):
@@ -31,15 +31,15 @@ def run_test(cluster):
             save_with_backup(client, index)
     paris.drain()
     cluster.set_partition(london, False)
-    log("london is connected again")
+    log_message("london is connected again")
     time.sleep(5)
     cara.write_file("other/new.dwg", b"new")
-    log("a save in another directory is acknowledged")
-    check(wait_until(lambda: ben.read_file("other/new.dwg") == b"new", 15), "that save reaches paris within 15 s")
+    log_message("a save in another directory is acknowledged")
+    check_condition(wait_until(lambda: ben.read_file("other/new.dwg") == b"new", 15), "that save reaches paris within 15 s")
     result = london.run_command("drain", "--timeout", "30s")
-    check(result.returncode == 0, "london drains within 30 s", result.stdout[-200:])
+    check_condition(result.returncode == 0, "london drains within 30 s", result.stdout[-200:])
     count_copies = lambda: sum("(conflict" in name for name in ben.list_directory())
-    check(wait_until(lambda: count_copies() == (0 if IS_CONTROL else FILE_COUNT), 3), "paris lists one conflict copy for each race", count_copies())
+    check_condition(wait_until(lambda: count_copies() == (0 if IS_CONTROL else FILE_COUNT), 3), "paris lists one conflict copy for each race", count_copies())
 
 
 run_scenario(run_test)

@@ -6,7 +6,7 @@
 import pathlib
 import subprocess
 
-from minio_harness import BIN_DIRECTORY, IS_CONTROL, Site, check, require, run_scenario
+from cluster import BIN_DIRECTORY, IS_CONTROL, Site, check, require, run_scenario
 
 
 def run_test(cluster):

@@ -5,7 +5,7 @@
 """
 import re
 
-from minio_harness import IS_CONTROL, check_equal, make_content, require, run_scenario
+from cluster import IS_CONTROL, check_equal, make_content, require, run_scenario
 
 
 def run_test(cluster):

@@ -4,7 +4,7 @@ other bytes as the imported version, and no import notices the write.
 
 --control imports the overwrite before the backup.
 """
-from minio_harness import *
+from cluster import *
 
 
 def run_test(cluster):

@@ -4,7 +4,7 @@ The backup and `verify --for-copy` succeed, and the restored file is unreadable.
 
 --control: the second version has another mtime.
 """
-from minio_harness import *
+from cluster import *
 
 
 def run_test(cluster):

@@ -3,7 +3,7 @@
 
 --control: the key has no such suffix.
 """
-from minio_harness import *
+from cluster import *
 
 
 def run_test(cluster):

@@ -6,7 +6,7 @@
 import threading
 import time
 
-from minio_harness import (
+from cluster import (
     BIN_DIRECTORY,
     IS_CONTROL,
     Site,

@@ -3,7 +3,7 @@
 
 --control: store.prefix is an unused prefix.
 """
-from minio_harness import (
+from cluster import (
     BIN_DIRECTORY,
     IS_CONTROL,
     Site,

@@ -4,7 +4,7 @@ and not after --handoff-retention.
 
 --control leaves out the damage.
 """
-from minio_harness import *
+from cluster import *
 
 
 def run_test(cluster):

@@ -12,7 +12,7 @@ def run_test(cluster):
     london, paris = cluster.add_gateway("london", has_proxy=True), cluster.add_gateway("paris")
     distant, ana, ben, observer = london.connect(), paris.connect(), paris.connect("ben"), paris.connect()
     ben.write_file("plan.dwg", make_content("first"))
-    require(wait_until(lambda: "plan.dwg" in distant.list_directory()), "london lists the first version")
+    require_condition(wait_until(lambda: "plan.dwg" in distant.list_directory()), "london lists the first version")
     distant.read_file("plan.dwg")
     is_finished = threading.Event()
 
@@ -30,7 +30,7 @@ def run_test(cluster):
         return any(get_label(observer.try_read_file(name)) == "distant" for name in names)
 
     ben.write_file("plan.dwg", make_content("second", 5000))
-    require(wait_until(lambda: distant.get_size("plan.dwg") == 5000), "london lists the second version")
+    require_condition(wait_until(lambda: distant.get_size("plan.dwg") == 5000), "london lists the second version")
     london.proxy.select_fault = lambda request: ("delay", 2) if request.method == "PUT" and request.key.startswith("entries/") else None
     distant.write_file("plan.dwg", make_content("distant"))
     if IS_CONTROL:
@@ -40,7 +40,7 @@ def run_test(cluster):
     is_visible = wait_until(is_save_visible, 30, 0.5)
     is_finished.set()
     editors.join()
-    check(is_visible, "paris shows the save of london within 30 s")
+    check_condition(is_visible, "paris shows the save of london within 30 s")
 
 
 run_scenario(run_test)

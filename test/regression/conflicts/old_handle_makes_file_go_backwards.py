@@ -17,7 +17,7 @@ def run_cases(cluster):
         cluster.wait_for_convergence(case)
         if not IS_CONTROL:
             handle = bob.open(path + suffix, READ_WRITE)
-        alice.with_handle(path, lambda own_handle: alice.write(own_handle, make_content("version 2")), access=READ_WRITE)
+        alice.call_with_handle(path, lambda own_handle: alice.write(own_handle, make_content("version 2")), access=READ_WRITE)
         cluster.wait_for_convergence(case)
         if IS_CONTROL:
             handle = bob.open(path + suffix, READ_WRITE)

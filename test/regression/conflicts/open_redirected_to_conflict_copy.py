@@ -3,7 +3,7 @@
 
 --control: the documents have the extension .dwg.
 """
-from race_harness import *
+from testlib import *
 
 
 def run_test(cluster):

@@ -3,7 +3,7 @@
 
 Both additions must apply (A14, C20). --control closes before the second grant.
 """
-from access_harness import FULL, IS_CONTROL, OVERWRITE_IF, allow_users, check, get_user_sid, run_scenario, try_call
+from accesslib import FULL, IS_CONTROL, OVERWRITE_IF, allow_users, check, get_user_sid, run_scenario, try_call
 
 
 def run(cluster):
@@ -12,7 +12,7 @@ def run(cluster):
     cluster.drain_sites()
     handle = alice.open("plan.dwg", FULL, OVERWRITE_IF)
     alice.write(handle, b"version 2")
-    alice.set_descriptor(handle, allow_users("alice", "admin", "carol"))
+    alice.set_info(handle, 3, 0, allow_users("alice", "admin", "carol"), 4)
     if IS_CONTROL:
         alice.close(handle)
     cluster.drain_sites()

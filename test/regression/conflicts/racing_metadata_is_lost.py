@@ -10,7 +10,7 @@ FULL_EA_INFORMATION, READ_AND_WRITE_EA = 15, 0x18
 
 def set_extended_attribute(client, path, name):
     buffer = struct.pack("<IBBH", 0, 0, len(name), 1) + name + b"\0" + b"1"
-    client.with_handle(path, lambda handle: client.set_info(handle, FULL_EA_INFORMATION, buffer), access=READ_AND_WRITE_EA)
+    client.call_with_handle(path, lambda handle: client.set_info(handle, FULL_EA_INFORMATION, buffer), access=READ_AND_WRITE_EA)
 
 
 def run_case(cluster):
@@ -31,7 +31,7 @@ def run_case(cluster):
     if not IS_CONTROL:
         cluster.apply_fault("heal", 1)
     cluster.wait_for_convergence("project")
-    attributes = alice.with_handle("project/plan.dwg", lambda handle: alice.query_info(handle, FULL_EA_INFORMATION))
+    attributes = alice.call_with_handle("project/plan.dwg", lambda handle: alice.query_info(handle, FULL_EA_INFORMATION))
     check(b"CHECKED" in attributes and b"APPROVED" in attributes, "the file has both extended attributes", attributes)
     comment = alice.read_file("project:comment")
     check(comment == b"later", "the directory's stream has the later write", comment)

@@ -4,7 +4,7 @@
 
 --control: one of the two users owns the document.
 """
-from race_harness import IS_CONTROL, check, make_content, require, run_scenario
+from testlib import IS_CONTROL, check, make_content, require, run_scenario
 
 PATH = "plan.dwg"
 

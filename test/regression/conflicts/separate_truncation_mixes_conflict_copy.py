@@ -4,7 +4,7 @@ conflict copy is a mix of both saves, and the colleague's save is in no file (B3
 
 --control: the handle that writes also truncates.
 """
-from race_harness import IS_CONTROL, READ_WRITE, check, make_content, run_scenario
+from testlib import IS_CONTROL, READ_WRITE, check, make_content, run_scenario
 
 PATH = "plan.dwg"
 

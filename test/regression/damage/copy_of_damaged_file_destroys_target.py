@@ -9,9 +9,9 @@ import client_harness
 from client_harness import IS_CONTROL, OVERWRITE_IF, READ_WRITE, get_status
 from storage_harness import (
     PASSWORD,
-    check,
+    check_condition,
     make_content,
-    require,
+    require_condition,
     run_scenario,
     wait_until,
 )
@@ -28,14 +28,14 @@ def run(cluster):
     for key, version_id in [] if IS_CONTROL else re.findall(r"<Key>(.*?)</Key>.*?<VersionId>(.*?)</VersionId>", listing, re.DOTALL):
         cluster.send_store_request("DELETE", key, {"versionId": version_id})
     client = client_harness.Client(cluster.add_gateway("office").port, "ana", PASSWORD, "files")
-    require(wait_until(lambda: client.exists("template.dwg")), "template.dwg reaches the office")
-    require(IS_CONTROL or get_status(client.read_file, "template.dwg") != "STATUS_SUCCESS", "template.dwg is unreadable")
+    require_condition(wait_until(lambda: client.exists("template.dwg")), "template.dwg reaches the office")
+    require_condition(IS_CONTROL or get_status(client.read_file, "template.dwg") != "STATUS_SUCCESS", "template.dwg is unreadable")
     client.write_file("plan.dwg", make_content("plan", SIZE))
     source, target = client.open("template.dwg"), client.open("plan.dwg", READ_WRITE, OVERWRITE_IF)
     ranges = [(offset, offset, CHUNK_SIZE) for offset in range(0, SIZE, CHUNK_SIZE)]
     statuses = get_status(client.copy_ranges, source, target, ranges), get_status(client.close, target)
     status = get_status(client.read_file, "plan.dwg")
-    check(status == "STATUS_SUCCESS", f"plan.dwg is readable after the copy and CLOSE gave {statuses}", status)
+    check_condition(status == "STATUS_SUCCESS", f"plan.dwg is readable after the copy and CLOSE gave {statuses}", status)
 
 
 run_scenario(run)

@@ -19,21 +19,21 @@ def run_test(cluster):
 
     def find_draft_key():
         return next((key for _, method, key, status, *_ in london.proxy.requests if method == "PUT" and key.startswith("drafts/") and status == 200), None)
-    require(wait_until(find_draft_key, 60), "the draft is stored")
-    require(wait_until(lambda: "plan.dwg" in paris.run_command("unstored", "london").stdout, 90, 1), "paris lists the unstored save")
+    require_condition(wait_until(find_draft_key, 60), "the draft is stored")
+    require_condition(wait_until(lambda: "plan.dwg" in paris.run_command("unstored", "london").stdout, 90, 1), "paris lists the unstored save")
     london.stop()
     if not IS_CONTROL:
         status, _ = cluster.send_store_request("PUT", ".sitefs/" + find_draft_key(), body=bytes(100))
-        require(status == 200, "the draft is overwritten")
+        require_condition(status == 200, "the draft is overwritten")
     output = paris.run_command("unstored", "london").stdout
-    check("plan.dwg" in output, "`sitefs unstored` lists plan.dwg", output)
+    check_condition("plan.dwg" in output, "`sitefs unstored` lists plan.dwg", output)
 
     shutil.rmtree(london.state_directory)
     london.proxy.select_fault = lambda request: None
     london.start(timeout=0)
     is_reported = wait_until(lambda: "plan.dwg" in paris.run_command("conflicts").stdout, 30, 1)
-    check(is_reported, "`sitefs conflicts` lists plan.dwg as a lost change", paris.run_command("conflicts").stdout)
-    check(wait_until(lambda: is_port_open(london.port), 5), "the replacement serves SMB")
+    check_condition(is_reported, "`sitefs conflicts` lists plan.dwg as a lost change", paris.run_command("conflicts").stdout)
+    check_condition(wait_until(lambda: is_port_open(london.port), 5), "the replacement serves SMB")
 
 
 run_scenario(run_test)

@@ -29,14 +29,14 @@ def run_test(cluster):
         writer.make_directory(f"sheets {next(indexes)}")
         return "clients are refused until it has space" in london.read_log()
 
-    require(wait_until(write_until_stalled, 200, 0.005), "the index of london waits for space")
+    require_condition(wait_until(write_until_stalled, 200, 0.005), "the index of london waits for space")
     if IS_CONTROL:
         is_stopped.set()
         filler.join()
     london.stop(signal.SIGTERM)
     is_stopped.set()
     filler.join()
-    check(london.process.returncode == 0, "the gateway exits with status 0", london.read_log()[-400:])
+    check_condition(london.process.returncode == 0, "the gateway exits with status 0", london.read_log()[-400:])
 
 
 enter_namespace("mount")

@@ -3,7 +3,7 @@
 
 With --control the store stays reachable. The disk is a tmpfs in a private mount namespace, so the script needs root.
 """
-from pair_harness import *
+from pairlib import *
 from storage_harness import enter_namespace
 
 FILE_COUNT = 400

@@ -30,7 +30,7 @@ def run_test(cluster):
     writer, is_stopped = paris.connect(), threading.Event()
     filler = threading.Thread(target=fill_disk, args=(f"{disk}/filler", is_stopped), daemon=True)
     filler.start()
-    require(IS_CONTROL or wait_until(lambda: shutil.disk_usage(disk).free == 0, 60), "the disk is full")
+    require_condition(IS_CONTROL or wait_until(lambda: shutil.disk_usage(disk).free == 0, 60), "the disk is full")
     writer.write_file("plan.dwg", make_content("first"))
     for index in range(500):
         writer.write_file(f"sheet{index}.dwg", make_content(f"sheet{index}"))
@@ -38,14 +38,14 @@ def run_test(cluster):
     wait_until(lambda: IS_CONTROL or try_read_label(london) is None, 15)
     writer.write_file("plan.dwg", make_content("second"))
     paris.drain()
-    check(wait_until(lambda: try_read_label(london) in ("second", None), 30), "london serves the new version or gives an error")
-    check(london.is_running(), "the gateway keeps running", london.read_log()[-600:])
+    check_condition(wait_until(lambda: try_read_label(london) in ("second", None), 30), "london serves the new version or gives an error")
+    check_condition(london.is_running(), "the gateway keeps running", london.read_log()[-600:])
     is_stopped.set()
     filler.join()
     os.unlink(f"{disk}/filler")
-    check(wait_until(lambda: try_read_label(london) == "second", 60), "with space, london serves the new version")
+    check_condition(wait_until(lambda: try_read_label(london) == "second", 60), "with space, london serves the new version")
     london.connect().write_file("reply.dwg", make_content("reply"))
-    check(wait_until(lambda: get_label(writer.try_read_file("reply.dwg")) == "reply", 60), "london stores a save")
+    check_condition(wait_until(lambda: get_label(writer.try_read_file("reply.dwg")) == "reply", 60), "london stores a save")
 
 
 enter_namespace("mount")

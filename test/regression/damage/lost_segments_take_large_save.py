@@ -6,7 +6,7 @@
 import os
 import pathlib
 
-from pair_harness import IS_CONTROL, check, drain_gateway, run_scenario, try_read, wait_until
+from pairlib import IS_CONTROL, check, drain_gateway, run_scenario, try_read, wait_until
 
 
 def run_test(cluster):

@@ -4,7 +4,7 @@
 --control leaves the mirror whole.
 """
 import pathlib
-from pair_harness import *
+from pairlib import *
 
 
 def run_test(cluster):

@@ -28,7 +28,7 @@ def run(cluster):
     def has_reconnected():
         try:
             alice.reconnect()
-            return alice.exists(PATH)
+            return alice.has_path(PATH)
         except Exception:
             return False
 

@@ -4,7 +4,7 @@
 The power loss is a kill and a return of the mirror to its earlier bytes. --control leaves the mirror whole.
 """
 import pathlib
-from pair_harness import *
+from pairlib import *
 
 
 def run_test(cluster):

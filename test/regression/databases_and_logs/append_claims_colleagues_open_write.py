@@ -4,7 +4,7 @@ counts as having that edit, so its stale save makes no conflict copy and no repo
 
 --control: the colleague closes the file before the append.
 """
-from race_harness import *
+from testlib import *
 
 
 def run_test(cluster):

@@ -3,7 +3,7 @@
 
 --control: the log has ten rows already.
 """
-from race_harness import IS_CONTROL, READ_WRITE, check, run_scenario
+from testlib import IS_CONTROL, READ_WRITE, check, run_scenario
 
 PATH = "plots.log"
 

@@ -3,7 +3,7 @@
 
 --control: the rotating device reads the log before it appends.
 """
-from pair_harness import *
+from pairlib import *
 
 ROTATED_NAMES = ["app.log.1", "app-2027-01.log", "archive/app.log"]
 

@@ -4,7 +4,7 @@ rename aside. The content shows the older version, but there is no conflict copy
 
 --control: the editor overwrites the file.
 """
-from race_harness import *
+from testlib import *
 
 
 def apply_edit(content, label, offset):

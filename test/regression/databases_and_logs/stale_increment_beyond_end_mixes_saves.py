@@ -4,7 +4,7 @@ loaded. The file is the shorter version, zeros and the increment, with no copy o
 
 --control: the first save is longer than the loaded version.
 """
-from race_harness import IS_CONTROL, READ_WRITE, check, make_content, run_scenario
+from testlib import IS_CONTROL, READ_WRITE, check, make_content, run_scenario
 
 PATH = "plan.pdf"
 FILE_SHARE_READ = 1

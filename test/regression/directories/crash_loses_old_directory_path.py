@@ -3,7 +3,7 @@
 
 The kill races the delivery of the renames' events, so the script makes up to ROUND_COUNT attempts. --control waits 10 s before one kill.
 """
-from pair_harness import *
+from pairlib import *
 
 DIRECTORY_COUNT = 500
 ROUND_COUNT = 1 if IS_CONTROL else 25

@@ -34,7 +34,7 @@ def run_case(cluster):
     check(file_counts == {"Plots/plans": FILE_COUNT, "Plots/sections": FILE_COUNT}, "Plots has both sites' files", dict(file_counts))
     names = sorted(first.list_directory(parent_path))
     check(names == ["Plots"], "there is one directory", names)
-    dacls = {first.with_handle(f"{parent_path}/{name}", lambda handle: first.query_info(handle, 0, 3, 4)) for name in names}
+    dacls = {first.call_with_handle(f"{parent_path}/{name}", lambda handle: first.query_info(handle, 0, 3, 4)) for name in names}
     require(len(dacls) == 1, "the DACLs of the directories are equal")
 
 

@@ -17,7 +17,7 @@ def publish_set(client, label):
     """Fills set.new and replaces set with it. Returns the status of the rename."""
     make_directories(client, "publish/set.new/pdf")
     client.write_file(f"publish/set.new/pdf/{label}.pdf", make_content(label))
-    if client.exists("publish/set"):
+    if client.has_path("publish/set"):
         client.delete_tree("publish/set")
     return get_status(client.rename, "publish/set.new", "publish/set")
 

@@ -17,7 +17,7 @@ def run_test(cluster):
     ana.make_directory("issue")
     ana.write_file("issue/notes.txt", b"notes")
     london.drain()
-    require(wait_until(lambda: ben.read_file("issue/notes.txt") == b"notes"), "paris has the directory")
+    require_condition(wait_until(lambda: ben.read_file("issue/notes.txt") == b"notes"), "paris has the directory")
     cluster.set_partition(london, True)
     ben.rename("issue", "sent")
     ben.write_file("sent/plan.dwg", b"approved")
@@ -32,7 +32,7 @@ def run_test(cluster):
     for client in ana, ben:
         paths = [f"{directory}/{name}" for directory in client.list_directory() for name in client.list_directory(directory)]
         tree = {path: client.read_file(path) for path in paths}
-        check(tree == {"sent/plan.dwg": b"approved", f"{NEW_DIRECTORY}/plan.dwg": b"draft"}, f"{client.user} sees each save at its path", tree)
+        check_condition(tree == {"sent/plan.dwg": b"approved", f"{NEW_DIRECTORY}/plan.dwg": b"draft"}, f"{client.user} sees each save at its path", tree)
 
 
 run_scenario(run_test)

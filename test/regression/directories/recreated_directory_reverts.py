@@ -5,7 +5,7 @@ alice deletes `tender` while its large file is unstored, and bob makes `TENDER`.
 """
 import time
 
-from access_harness import IS_CONTROL, allow_users, check, format_descriptor, is_denied, make_content, require, run_scenario, try_call
+from accesslib import IS_CONTROL, allow_users, check, format_descriptor, is_denied, make_content, require, run_scenario, try_call
 
 
 def run_test(cluster):

@@ -3,7 +3,7 @@
 
 --control: the destination of the refused move is a path that no directory has had.
 """
-from race_harness import IS_CONTROL, SMBError, check, make_content, require, run_scenario
+from testlib import IS_CONTROL, SMBError, check, make_content, require, run_scenario
 
 
 def run_test(cluster):

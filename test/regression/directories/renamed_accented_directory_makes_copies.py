@@ -3,7 +3,7 @@
 
 --control: the directory's name is ASCII.
 """
-from race_harness import *
+from testlib import *
 
 
 def run_test(cluster):

@@ -21,7 +21,7 @@ def run_test(cluster):
     client.write_file("Pläne 2027/plan.dwg", make_content("second"))
     london.drain()
     names = list(client.list_directory("Pläne 2027"))
-    check(names == ["plan.dwg"], "there is no conflict copy", names)
+    check_condition(names == ["plan.dwg"], "there is no conflict copy", names)
 
 
 run_scenario(run_test)

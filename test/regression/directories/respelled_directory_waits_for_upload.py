@@ -4,7 +4,7 @@ stored until the deleted file is (C44).
 
 --control keeps the spelling.
 """
-from race_harness import *
+from testlib import *
 
 
 def run_test(cluster):

@@ -3,7 +3,7 @@
 
 --control: the foreign object has other bytes.
 """
-from minio_harness import (
+from cluster import (
     IS_CONTROL,
     check,
     check_equal,

@@ -3,7 +3,7 @@
 
 --control: the directory has another name.
 """
-from minio_harness import IS_CONTROL, check_equal, make_content, run_scenario
+from cluster import IS_CONTROL, check_equal, make_content, run_scenario
 
 
 def run_test(cluster):

@@ -3,7 +3,7 @@
 
 --control: the commands get the stored spelling.
 """
-from minio_harness import IS_CONTROL, check_equal, make_content, require, run_scenario
+from cluster import IS_CONTROL, check_equal, make_content, require, run_scenario
 
 
 def run_test(cluster):

@@ -13,7 +13,7 @@ def run_test(cluster):
     london, paris = cluster.add_gateway("london", has_proxy=True, link_arguments=[]), cluster.add_gateway("paris")
     writer, reader = london.connect(), paris.connect("ben")
     writer.make_directory("set")
-    require(wait_until(lambda: "set" in reader.list_directory()), "paris lists the directory")
+    require_condition(wait_until(lambda: "set" in reader.list_directory()), "paris lists the directory")
     cluster.set_partition(london, True)
     for name in NAMES:
         writer.write_file(f"set/{name}", make_content(name))
@@ -26,7 +26,7 @@ def run_test(cluster):
     wait_until(lambda: reader.list_directory("set"), 35)
     time.sleep(2)
     names = sorted(reader.list_directory("set"))
-    check(names == NAMES[:len(names)], "paris lists a prefix of the saves", names)
+    check_condition(names == NAMES[:len(names)], "paris lists a prefix of the saves", names)
 
 
 run_scenario(run_test)

@@ -12,13 +12,13 @@ def run_test(cluster):
     london, oslo = cluster.add_gateway("london", has_proxy=True), cluster.add_gateway("oslo", has_proxy=True)
     ana, ben = london.connect("ana"), oslo.connect("ben")
     ana.write_file("first.dwg", b"first")
-    require(wait_until(lambda: ben.try_read_file("first.dwg") == b"first"), "first.dwg reaches oslo")
+    require_condition(wait_until(lambda: ben.try_read_file("first.dwg") == b"first"), "first.dwg reaches oslo")
     if not IS_CONTROL:
         for node in sequencer, london, oslo:
             node.proxy.select_fault = lambda request: ("error", 503, "SlowDown") if "list-type" in request.target else None
     time.sleep(10)
     ana.write_file("second.dwg", b"second")
-    check(wait_until(lambda: ben.try_read_file("second.dwg") == b"second", 35), "second.dwg reaches oslo within 35 s")
+    check_condition(wait_until(lambda: ben.try_read_file("second.dwg") == b"second", 35), "second.dwg reaches oslo within 35 s")
 
 
 run_scenario(run_test)

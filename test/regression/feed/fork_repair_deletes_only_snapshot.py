@@ -4,7 +4,7 @@
 `sitefs import` writes the snapshots. The script follows docs/feed.md, which says to delete snapshots/latest.
 --control copies the previous version of snapshots/latest back instead.
 """
-from minio_harness import BIN_DIRECTORY, IS_CONTROL, check, make_content, require, run_scenario, wait_until
+from cluster import BIN_DIRECTORY, IS_CONTROL, check, make_content, require, run_scenario, wait_until
 from fork_harness import delete_new_batches, raise_floor, restore_batches
 
 LATEST_KEY = ".sitefs/snapshots/latest"
@@ -58,8 +58,8 @@ def run_test(cluster):
         site.run_command("rebuild-index")
         site.process = cluster.start_process(site.get_command("gateway"), site.log_path)
     if not check(wait_until(lambda: can_list(oslo), 30, 1), "oslo serves the volume within 30 s of the repair"):
-        with open(oslo.log_path) as log_file:
-            print(log_file.read()[-400:])
+        with open(oslo.log_path) as log:
+            print(log.read()[-400:])
     oslo.run_command("verify", "--repair", timeout=60)
 
 

@@ -3,7 +3,7 @@
 
 --control makes all those changes at one site.
 """
-from minio_harness import IS_CONTROL, check_equal, make_content, require, run_scenario, wait_until
+from cluster import IS_CONTROL, check_equal, make_content, require, run_scenario, wait_until
 from fork_harness import delete_new_batches, restore_batches
 
 

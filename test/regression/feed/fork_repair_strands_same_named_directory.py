@@ -3,7 +3,7 @@
 
 --control gives the two directories different names.
 """
-from minio_harness import IS_CONTROL, check_equal, make_content, run_scenario, wait_until
+from cluster import IS_CONTROL, check_equal, make_content, run_scenario, wait_until
 from fork_harness import delete_new_batches, restore_batches
 
 

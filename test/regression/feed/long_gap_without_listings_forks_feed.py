@@ -6,7 +6,7 @@
 import time
 
 from s3_mock import start_mock
-from storage_harness import IS_CONTROL, check, require, run_scenario, wait_until
+from storage_harness import IS_CONTROL, check_condition, require_condition, run_scenario, wait_until
 
 GAP_LENGTH = 7
 
@@ -36,8 +36,8 @@ def run_test(cluster):
 
     wait_until(has_stopped_or_appended, 20)
     oslo.proxy.select_fault = lambda request: None
-    require(wait_until(has_stopped_or_appended, 40), "oslo stops or appends within 40 s of its first listing")
-    check(lost_keys[0] not in store.versions, f"oslo does not append at the missing key {lost_keys[0]}")
+    require_condition(wait_until(has_stopped_or_appended, 40), "oslo stops or appends within 40 s of its first listing")
+    check_condition(lost_keys[0] not in store.versions, f"oslo does not append at the missing key {lost_keys[0]}")
 
 
 run_scenario(run_test)

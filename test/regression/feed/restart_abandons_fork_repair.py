@@ -5,7 +5,7 @@
 """
 import time
 
-from minio_harness import IS_CONTROL, check_equal, make_content, run_scenario, wait_until
+from cluster import IS_CONTROL, check_equal, make_content, run_scenario, wait_until
 from fork_harness import delete_new_batches, restore_batches
 
 FILE_COUNT, ROUND_TRIP_SECONDS = 80, 0.3

@@ -6,7 +6,7 @@ A proxy makes the packs look one year old to `gc`.
 """
 import time
 
-from minio_harness import BIN_DIRECTORY, IS_CONTROL, Proxy, Site, check, check_equal, make_content, require, run_scenario, wait_until
+from cluster import BIN_DIRECTORY, IS_CONTROL, Proxy, Site, check, check_equal, make_content, require, run_scenario, wait_until
 
 
 class AgingProxy(Proxy):

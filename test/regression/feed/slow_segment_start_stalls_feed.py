@@ -27,13 +27,13 @@ def run_test(cluster):
     writer.write_file("sheets/first.dwg", make_content("first"))
     london.drain()
     time.sleep(2)  # The key-value stores allocate their logs at their first write.
-    require(wait_until(lambda: "issued" in remote.list_directory(), 60), "paris lists the directory")
+    require_condition(wait_until(lambda: "issued" in remote.list_directory(), 60), "paris lists the directory")
     tracer = Node(cluster, "strace", ["strace", "-f", "-y", "-p", str(london.process.pid), "-e", "signal=none", "-e", "trace=fallocate",
                                       "-e", f"inject=fallocate:delay_enter={1 if IS_CONTROL else 200}s"], None).start(timeout=0)
     try:
-        require(wait_until(lambda: "attached" in tracer.read_log()), "strace attaches")
+        require_condition(wait_until(lambda: "attached" in tracer.read_log()), "strace attaches")
         start_requests(lambda index: writer.write_file(f"sheets/{index}.dwg", make_content(f"sheet {index}", 60 * KIB)), 600)
-        require(wait_until(lambda: "/journal/" in tracer.read_log(), 120), "the journal starts a segment")
+        require_condition(wait_until(lambda: "/journal/" in tracer.read_log(), 120), "the journal starts a segment")
         start_requests(lambda index: colleague.make_directory(f"sheets/{index}"), 1)
         time.sleep(3)
         remote.make_directory("issued/tower")
@@ -42,7 +42,7 @@ def run_test(cluster):
             is_listed = wait_until(lambda: "tower" in observer.list_directory("issued"), 30)
         except TimeoutError:
             is_listed = False
-        check(is_listed, "london lists the new directory within 30 s", tracer.read_log())
+        check_condition(is_listed, "london lists the new directory within 30 s", tracer.read_log())
     finally:
         tracer.stop()
 

@@ -6,7 +6,7 @@ an outage does not serve the cached one (B9, C11, C12).
 """
 import json
 
-from race_harness import IS_CONTROL, check, make_content, require, run_scenario, wait_until
+from testlib import IS_CONTROL, check, make_content, require, run_scenario, wait_until
 
 
 def run_test(cluster):

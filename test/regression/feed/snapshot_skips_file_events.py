@@ -12,10 +12,10 @@ from storage_harness import (
     DELETE,
     IS_CONTROL,
     READ,
-    check,
+    check_condition,
     get_label,
     make_content,
-    require,
+    require_condition,
     run_scenario,
     wait_until,
 )
@@ -28,27 +28,27 @@ def run_test(cluster):
     london, paris = cluster.add_gateway("london"), cluster.add_gateway("paris", "feed.disable_floor_lease = true", has_proxy=True)
     remote, local, viewer = london.connect("ana"), paris.connect("ben"), paris.connect("cara")
     remote.write_file("plan.dwg", make_content("version 1"))
-    require(wait_until(lambda: local.read_file("plan.dwg")), "paris reads plan.dwg")
+    require_condition(wait_until(lambda: local.read_file("plan.dwg")), "paris reads plan.dwg")
     local.write_file("draft.dwg", make_content("draft"))
     paris.drain()
     paris.proxy.select_fault = lambda request: ("reset",)
     viewer_handle = viewer.open("draft.dwg")
-    local.with_handle("draft.dwg", lambda handle: local.set_info(handle, FILE_DISPOSITION_INFORMATION, b"\1"), access=READ | DELETE)
+    local.call_with_handle("draft.dwg", lambda handle: local.set_info(handle, FILE_DISPOSITION_INFORMATION, b"\1"), access=READ | DELETE)
     remote.write_file("plan.dwg", make_content("version 2", 5000))
     london.drain()
     batch_keys = re.findall(r"<Key>(.*?)</Key>", cluster.send_store_request("GET", "", {"list-type": "2", "prefix": ".sitefs/feed/"})[1].decode())
-    require(cluster.tools.run_command("import").returncode == 0, "the import writes a snapshot")
+    require_condition(cluster.tools.run_command("import").returncode == 0, "the import writes a snapshot")
     if not IS_CONTROL:
         raise_floor(cluster, batch_keys[-1])
     paris.proxy.select_fault = lambda request: None
-    require(wait_until(lambda: local.list_directory()["plan.dwg"] == 5000), "paris catches up")
-    require(("loaded a snapshot" in paris.read_log()) != IS_CONTROL, "paris loads the snapshot only if the floor was raised")
+    require_condition(wait_until(lambda: local.list_directory()["plan.dwg"] == 5000), "paris catches up")
+    require_condition(("loaded a snapshot" in paris.read_log()) != IS_CONTROL, "paris loads the snapshot only if the floor was raised")
     time.sleep(10)
     viewer.close(viewer_handle)
-    check("draft.dwg" not in local.list_directory(), "the deleted file is absent after its last close", list(local.list_directory()))
+    check_condition("draft.dwg" not in local.list_directory(), "the deleted file is absent after its last close", list(local.list_directory()))
     paris.proxy.select_fault = lambda request: ("reset",)
     label = get_label(local.try_read_file("plan.dwg"))
-    check(label == "version 2", "paris has prefetched the new version of a file in use", label)
+    check_condition(label == "version 2", "paris has prefetched the new version of a file in use", label)
 
 
 run_scenario(run_test)

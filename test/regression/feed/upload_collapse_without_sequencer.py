@@ -41,8 +41,8 @@ def run(cluster):
     while stored_count < FILE_COUNT and time.monotonic() - copy_time < TIMEOUT:
         time.sleep(20)
         stored_count = len(reader.list_directory("photos"))
-        log(f"{stored_count} of {FILE_COUNT} files are at the other site; MiB sent on the uplink: {get_sent_mib()}")
-    check(stored_count == FILE_COUNT, f"{FILE_COUNT * FILE_BYTES // MIB} MiB are stored within {TIMEOUT} s, four times what the link needs", f"{stored_count} files")
+        log_message(f"{stored_count} of {FILE_COUNT} files are at the other site; MiB sent on the uplink: {get_sent_mib()}")
+    check_condition(stored_count == FILE_COUNT, f"{FILE_COUNT * FILE_BYTES // MIB} MiB are stored within {TIMEOUT} s, four times what the link needs", f"{stored_count} files")
 
 
 run_scenario(run, 295)

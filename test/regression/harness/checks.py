@@ -1,11 +1,7 @@
 """What every scenario uses: checks, labelled content and the exit status."""
-import os, random, socket, sys, time, traceback
+import random, time, traceback
 from impacket.nt_errors import ERROR_MESSAGES
 
-os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
-BIN_DIRECTORY = os.path.abspath(os.environ.get("SITEFS_BIN", "bin"))
-IS_CONTROL = "--control" in sys.argv
-SCRIPT_START_TIME = time.monotonic()
 failures = []
 
 
@@ -17,10 +13,8 @@ class SMBError(Exception):
 
 def make_content(label, size=4096):
     """Returns size incompressible bytes whose first line is label."""
-    header, generator, max_part_bytes = label.encode() + b"\n", random.Random(label), 16 << 20
-    remaining = size - len(header)
-    require(remaining >= 0, f"size {size} has room for the label {label!r}")
-    return b"".join([header] + [generator.randbytes(min(max_part_bytes, remaining - offset)) for offset in range(0, remaining, max_part_bytes)])
+    header = label.encode() + b"\n"
+    return header + random.Random(label).randbytes(size - len(header))
 
 
 def get_label(content):
@@ -35,12 +29,8 @@ def to_filetime(unix_seconds):
     return (unix_seconds + 11644473600) * 10**7
 
 
-def log(*values):
-    print(f"[{time.monotonic() - SCRIPT_START_TIME:6.1f}]", *values, flush=True)
-
-
 def check(condition, description, actual=None):
-    log(("ok:   " if condition else "FAIL: ") + description + ("" if actual is None else f"; got {actual}"))
+    print(("ok:   " if condition else "FAIL: ") + description + ("" if actual is None else f"; got {actual}"), flush=True)
     if not condition:
         failures.append(description)
     return condition
@@ -67,12 +57,6 @@ def wait_until(predicate, timeout=30, interval=0.1):
         if time.monotonic() > deadline:
             return False
         time.sleep(interval)
-
-
-def is_port_open(port):
-    with socket.socket() as probe:
-        probe.settimeout(1)
-        return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
 def compute_exit_status(scenario, create_cluster):

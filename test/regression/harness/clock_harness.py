@@ -1,6 +1,6 @@
-"""The cluster of pair_harness, with gateways whose clocks are wrong."""
+"""The cluster of pairlib, with gateways whose clocks are wrong."""
 import process_clock
-from pair_harness import *
+from pairlib import *
 
 
 def start_with_clock_offset(cluster, site, offset_seconds):

@@ -26,7 +26,7 @@ class SharedHandle:
     def start_write(self, content, offset):
         """Sends one WRITE and returns the queue of its reply."""
         body = struct.pack("<HHIQ", 49, 112, len(content), offset) + self.handle + bytes(16) + content
-        return self.client.start_request(9, body, len(content))
+        return self.client.start_request(9, body, charge=(len(content) + 65535) // 65536)
 
     def start_lease_upgrade(self):
         """Sends the related CREATE and CLOSE of smb2fs_smb_lease_upgrade, and returns the queue of the reply."""

@@ -2,7 +2,7 @@
 import re
 import time
 
-from minio_harness import make_content, require
+from cluster import make_content, require
 
 
 def put_multipart_object(cluster, bucket, key, label, size=4096):

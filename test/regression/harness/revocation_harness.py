@@ -1,5 +1,5 @@
 """Steps of the scripts in which alice revokes the access of bob to fees.docx."""
-from access_harness import *
+from accesslib import *
 
 WITHOUT_BOB = allow_users("alice", "carol")
 

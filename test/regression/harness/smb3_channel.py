@@ -45,7 +45,7 @@ class Channel(Client):
             self.tree_id = struct.unpack_from("<I", self.exchange_message(3, struct.pack("<HHHH", 9, 0, 72, len(path)) + path), 36)[0]
         threading.Thread(target=self.receive_messages, args=(self.socket, self.replies), daemon=True).start()
 
-    def start_request(self, command, body, payload_bytes=0):
+    def start_request(self, command, body, charge=1):
         reply = queue.SimpleQueue()
         with self.send_lock:
             flags = self.header_flags | (8 if self.signing_key else 0)

@@ -1,6 +1,8 @@
 """A cluster that `sitefs-testbed up` runs."""
 import json, os, shutil, signal, subprocess, tempfile
-from checks import BIN_DIRECTORY, wait_until
+from checks import wait_until
+
+BIN_DIRECTORY = os.path.abspath(os.environ.get("SITEFS_BIN", "bin"))
 
 
 class Testbed:

@@ -4,7 +4,7 @@ bob still reads its current content in the history of the old name.
 
 --control: the new file follows after the rename is stored.
 """
-from access_harness import *
+from accesslib import *
 
 FILE_COUNT = 5
 

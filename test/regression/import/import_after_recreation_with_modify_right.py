@@ -3,7 +3,7 @@
 
 --control gives that user full control.
 """
-from access_harness import FULL, IS_CONTROL, check, encode_ace, encode_descriptor, put_plain_object, require, run_scenario, wait_until
+from accesslib import FULL, IS_CONTROL, check, encode_ace, encode_descriptor, put_plain_object, require, run_scenario, wait_until
 
 PATH, INHERITABLE, MODIFY = "reports/report.csv", 0x03, 0x1301BF
 

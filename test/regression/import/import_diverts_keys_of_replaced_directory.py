@@ -5,7 +5,7 @@
 """
 import datetime
 
-from minio_harness import (
+from cluster import (
     IS_CONTROL,
     SMBError,
     check,

@@ -3,7 +3,7 @@
 
 --control leaves out the move.
 """
-from minio_harness import run_scenario
+from cluster import run_scenario
 from import_ignores_recreated_key_after_move import run_test
 
 run_scenario(lambda cluster: run_test(cluster, second_size=4096))

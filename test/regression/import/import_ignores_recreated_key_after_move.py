@@ -3,7 +3,7 @@
 
 --control leaves out the move.
 """
-from minio_harness import IS_CONTROL, check, require, run_scenario, wait_until
+from cluster import IS_CONTROL, check, require, run_scenario, wait_until
 from moved_bucket import move_bucket, put_multipart_object, run_import
 
 

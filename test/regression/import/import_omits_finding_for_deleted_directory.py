@@ -3,7 +3,7 @@
 
 --control: the directory was not imported and deleted before.
 """
-from minio_harness import IS_CONTROL, check, make_content, require, run_scenario, wait_until
+from cluster import IS_CONTROL, check, make_content, require, run_scenario, wait_until
 
 
 def run_test(cluster):

@@ -3,7 +3,7 @@
 
 --control: the file is an object of the bucket, which gives the finding key-is-prefix.
 """
-from minio_harness import IS_CONTROL, check, make_content, require, run_scenario, wait_until
+from cluster import IS_CONTROL, check, make_content, require, run_scenario, wait_until
 
 
 def run_test(cluster):

@@ -3,7 +3,7 @@
 
 --control: the restricted parent is not deleted.
 """
-from minio_harness import IS_CONTROL, check_equal, get_label, make_content, require, run_scenario, wait_until
+from cluster import IS_CONTROL, check_equal, get_label, make_content, require, run_scenario, wait_until
 
 
 def run_test(cluster):

@@ -3,7 +3,7 @@
 
 --control: the files are restricted where they are.
 """
-from minio_harness import *
+from cluster import *
 
 NAMES = ["inherited.xlsx", "reused.xlsx"]
 

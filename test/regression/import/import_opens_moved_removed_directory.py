@@ -3,7 +3,7 @@
 
 `import` must not publish a new key beneath it under the old ACL (O54, A10). --control does not move the directory.
 """
-from minio_harness import (
+from cluster import (
     IS_CONTROL,
     check_equal,
     get_label,

@@ -5,7 +5,7 @@
 """
 import time
 
-from minio_harness import (
+from cluster import (
     IS_CONTROL,
     check_equal,
     make_content,

@@ -3,7 +3,7 @@
 
 --control: the intermediate name is not reused.
 """
-from minio_harness import *
+from cluster import *
 
 
 def run_test(cluster):

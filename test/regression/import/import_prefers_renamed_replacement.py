@@ -4,7 +4,7 @@ restricted directory has that name now (O54; docs/migration.md: "deleted and mad
 
 --control: the open directory never has that name.
 """
-from minio_harness import IS_CONTROL, check_equal, get_label, make_content, require, run_scenario, wait_until
+from cluster import IS_CONTROL, check_equal, get_label, make_content, require, run_scenario, wait_until
 
 
 def run_test(cluster):

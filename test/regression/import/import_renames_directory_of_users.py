@@ -3,7 +3,7 @@
 
 --control: the key was not imported before, so the object gets the conflict name.
 """
-from minio_harness import IS_CONTROL, check, make_content, require, run_scenario, wait_until
+from cluster import IS_CONTROL, check, make_content, require, run_scenario, wait_until
 
 
 def run_test(cluster):

@@ -4,7 +4,7 @@ The copy serves the other bytes as the imported version.
 
 --control leaves out the overwrite.
 """
-from minio_harness import IS_CONTROL, check, make_content, require, run_scenario
+from cluster import IS_CONTROL, check, make_content, require, run_scenario
 
 
 def run_test(cluster):

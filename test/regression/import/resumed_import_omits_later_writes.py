@@ -7,7 +7,7 @@ import signal
 import threading
 import time
 
-from minio_harness import (
+from cluster import (
     IS_CONTROL,
     call_once,
     check_equal,

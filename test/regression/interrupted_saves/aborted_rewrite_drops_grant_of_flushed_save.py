@@ -5,8 +5,9 @@ empties the file for her next save, and loses her connection.
 The flushed save becomes the version, and must have the acknowledged grant (C5; smb.md, "Open files"). --control
 disconnects without emptying the file.
 """
+import struct
 
-from access_harness import FULL, IS_CONTROL, OVERWRITE_IF, allow_users, check, run_scenario, try_call, wait_until
+from accesslib import FULL, IS_CONTROL, OVERWRITE_IF, allow_users, check, run_scenario, try_call, wait_until
 
 
 def run(cluster):
@@ -15,10 +16,10 @@ def run(cluster):
     handle = alice.open("offer.xlsx", FULL, OVERWRITE_IF, sharing=0)
     alice.write(handle, b"public")
     alice.flush(handle)
-    alice.set_descriptor(handle, allow_users("alice", "carol"))
+    alice.set_info(handle, 3, 0, allow_users("alice", "carol"), 4)
     alice.flush(handle)
     if not IS_CONTROL:
-        alice.set_size(handle, 0)
+        alice.set_info(handle, 1, 20, struct.pack("<Q", 0))
     alice.disconnect()
     wait_until(lambda: try_call(observer.read_file, "offer.xlsx") == b"public")
     cluster.drain_sites()

@@ -4,7 +4,7 @@ opened it, reads the current version and saves an incompressible edit.
 
 Offices that take turns must get no report (C30, C36). --control does not kill the gateway.
 """
-from race_harness import IS_CONTROL, check, make_content, require, run_scenario, wait_until
+from testlib import IS_CONTROL, check, make_content, require, run_scenario, wait_until
 
 PATH = "plan.dwg"
 

@@ -1,11 +1,11 @@
 #!/usr/bin/python3
-"""pairs-7: a user deletes a pending temporary file at the successor, which drains and fails. The former primary stores the file before it learns of the takeover.
+"""pairs-7: a user deletes a pending temporary file at the successor, which drains and fails. The returning former primary stores the file.
 
 --control leaves the successor running.
 """
 import time
 
-from pair_harness import IS_CONTROL, check, drain_gateway, make_content, require, run_scenario, wait_for_protection, wait_until
+from pairlib import IS_CONTROL, check, drain_gateway, make_content, require, run_scenario, wait_for_protection, wait_until
 
 
 def run_test(cluster):
@@ -28,10 +28,6 @@ def run_test(cluster):
         standby.kill()
     primary.restore_peer_link()
     require(not IS_CONTROL or wait_until(lambda: not primary.is_serving()), "the members meet")
-    if not IS_CONTROL:
-        # Otherwise its upload races with its read of the pair's record.
-        primary.sequencer_proxy.restore()
-        wait_until(lambda: observer.exists("export.tmp"), 15)
     primary.restore_uplink()
     require(wait_until(lambda: observer.exists("diverged.dwg"), 60), "the former primary stores its saves")
     if not IS_CONTROL:

@@ -4,8 +4,9 @@ grants Carol access. Then she loses her connection, so the flushed, private save
 
 The grant was for the discarded data, so Carol must not read that (A16; smb.md, "Open files"). --control flushes the public text.
 """
+import struct
 
-from access_harness import FULL, IS_CONTROL, OVERWRITE_IF, allow_users, check, run_scenario, try_call, wait_until
+from accesslib import FULL, IS_CONTROL, OVERWRITE_IF, allow_users, check, run_scenario, try_call, wait_until
 
 
 def run(cluster):
@@ -14,9 +15,9 @@ def run(cluster):
     handle = alice.open("offer.xlsx", FULL, OVERWRITE_IF, sharing=0)
     alice.write(handle, b"private 2")
     alice.flush(handle)
-    alice.set_size(handle, 0)
+    alice.set_info(handle, 1, 20, struct.pack("<Q", 0))
     alice.write(handle, b"public")
-    alice.set_descriptor(handle, allow_users("alice", "carol"))
+    alice.set_info(handle, 3, 0, allow_users("alice", "carol"), 4)
     if IS_CONTROL:
         alice.flush(handle)
     alice.disconnect()

@@ -6,7 +6,7 @@ The rename gets ACCESS_DENIED, so the kernel unlinks the target. Its retry fails
 """
 import types
 
-from access_harness import IS_CONTROL, MODIFY, PASSWORD, READ, allow_users, check, encode_ace, encode_descriptor, run_scenario, try_call
+from accesslib import IS_CONTROL, MODIFY, PASSWORD, READ, allow_users, check, encode_ace, encode_descriptor, run_scenario, try_call
 from guest import run_guest
 
 

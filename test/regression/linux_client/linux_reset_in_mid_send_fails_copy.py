@@ -7,7 +7,7 @@ import pathlib
 import types
 
 import guest
-from pair_harness import IS_CONTROL, PASSWORD, check, failures, run_scenario
+from pairlib import IS_CONTROL, PASSWORD, check, failures, run_scenario
 
 SCRIPT = r"""
 yes sitefs. | head -c 67108864 >/tmp/source

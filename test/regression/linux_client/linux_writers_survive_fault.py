@@ -13,7 +13,7 @@ import time
 import types
 
 from guest import run_guest
-from pair_harness import IS_CONTROL, PASSWORD, Proxy, check, drain_gateway, log, run_scenario
+from pairlib import IS_CONTROL, PASSWORD, Proxy, check, drain_gateway, log, run_scenario
 
 COPY_MEBIBYTES, ROW_COUNT = 128, 2000
 # sync sends WRITE, but no FLUSH. The small page cache makes SQLite write to the database before its commit.

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Between two runs a source directory is restricted as Explorer does it, and one file in it is edited. --control omits the edit."""
 from migration_harness import *
-from access_harness import EVERYONE, encode_ace, encode_descriptor
+from accesslib import EVERYONE, encode_ace, encode_descriptor
 
 def set_inherited_acl(client, trustee):
     for path, flags, control in ("hr", 3, 0x9504), ("hr/salaries.txt", 16, 0x8504):

@@ -8,7 +8,7 @@ import contextlib
 import threading
 import time
 
-from storage_harness import IS_CONTROL, MIB, check, make_content, require, run_scenario, wait_until
+from storage_harness import IS_CONTROL, MIB, check_condition, make_content, require_condition, run_scenario, wait_until
 
 TIMEOUT = 70  # The file needs 25 s of this link, pauses included.
 
@@ -21,7 +21,7 @@ def run_test(cluster):
     branch = cluster.add_gateway("branch", link_arguments=["--mbit", "4", "--round-trip", "50ms"])
     reader, content = branch.connect("ana", timeout=2 * TIMEOUT), make_content("model", 9 * MIB)
     london.connect("ben").write_file("model.rvt", content)
-    require(wait_until(lambda: "model.rvt" in reader.list_directory()), "branch lists model.rvt")
+    require_condition(wait_until(lambda: "model.rvt" in reader.list_directory()), "branch lists model.rvt")
     is_read, errors = threading.Event(), []
 
     def read_until_complete():
@@ -37,7 +37,7 @@ def run_test(cluster):
         cluster.set_partition(branch, True)
         time.sleep(1.5)
         cluster.set_partition(branch, False)
-    check(is_read.is_set(), f"branch reads model.rvt within {TIMEOUT} s", errors)
+    check_condition(is_read.is_set(), f"branch reads model.rvt within {TIMEOUT} s", errors)
 
 
 run_scenario(run_test)

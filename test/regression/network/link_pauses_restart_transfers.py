@@ -11,7 +11,7 @@ import urllib.request
 from storage_harness import (
     IS_CONTROL,
     MIB,
-    check,
+    check_condition,
     make_content,
     run_scenario,
     wait_until,
@@ -34,7 +34,7 @@ def run_test(cluster):
         time.sleep(1.5)
         cluster.set_partition(branch, False)
     with urllib.request.urlopen(f"http://127.0.0.1:{branch.link_control_port}/counters") as response:
-        check(is_stored, f"london shows model.rvt within {TIMEOUT} s", json.load(response))
+        check_condition(is_stored, f"london shows model.rvt within {TIMEOUT} s", json.load(response))
 
 
 run_scenario(run_test)

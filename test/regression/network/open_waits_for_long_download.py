@@ -12,14 +12,14 @@ def run_test(cluster):
     writer, reader = london.connect("ana"), paris.connect("ben")
     previous, current = make_content("previous", MIB), make_content("current", 200 * MIB)
     writer.write_file("tower.rvt", previous)
-    require(wait_until(lambda: reader.try_read_file("tower.rvt") == previous), "paris reads the previous version")
+    require_condition(wait_until(lambda: reader.try_read_file("tower.rvt") == previous), "paris reads the previous version")
     writer.write_file("tower.rvt", current)
     london.drain()
     store_time = time.monotonic()
     time.sleep(18)  # An earlier open may get the previous version.
     is_current = wait_until(lambda: reader.try_read_file("tower.rvt", 0, 4096) == current[:4096])
     elapsed_seconds = time.monotonic() - store_time
-    check(is_current and elapsed_seconds < 30, "paris reads the start of the new version within 30 s", f"{elapsed_seconds:.1f} s")
+    check_condition(is_current and elapsed_seconds < 30, "paris reads the start of the new version within 30 s", f"{elapsed_seconds:.1f} s")
 
 
 run_scenario(run_test)

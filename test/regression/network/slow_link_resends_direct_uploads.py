@@ -5,7 +5,7 @@
 """
 import time
 
-from storage_harness import IS_CONTROL, KIB, check, make_content, run_scenario
+from storage_harness import IS_CONTROL, KIB, check_condition, make_content, run_scenario
 
 FILE_COUNT, FILE_BYTES, TIMEOUT = 12, 500 * KIB, 100  # The files need 50 s of the link.
 
@@ -17,7 +17,7 @@ def run_test(cluster):
     for index in range(FILE_COUNT):
         client.write_file(f"{index}.dwg", make_content(str(index), FILE_BYTES))
     result = branch.run_command("drain", "--timeout", f"{TIMEOUT}s")
-    check(result.returncode == 0, f"the files are stored within {TIMEOUT} s", f"{time.monotonic() - start_time:.0f} s {result.stdout[-200:]}")
+    check_condition(result.returncode == 0, f"the files are stored within {TIMEOUT} s", f"{time.monotonic() - start_time:.0f} s {result.stdout[-200:]}")
 
 
 run_scenario(run_test)

@@ -8,10 +8,10 @@ import time
 from link_proxy import LinkProxy
 from storage_harness import (
     IS_CONTROL,
-    check,
+    check_condition,
     get_label,
     make_content,
-    require,
+    require_condition,
     run_scenario,
     wait_until,
 )
@@ -27,16 +27,16 @@ def run_test(cluster):
     cluster.sequencers = [link]
     sydney = cluster.add_gateway("sydney")
     writer, reader = london.connect("ana"), sydney.connect("ben", timeout=40)
-    require(wait_until(lambda: "UDP to" in sydney.run_command("status").stdout), "sydney uses UDP")
+    require_condition(wait_until(lambda: "UDP to" in sydney.run_command("status").stdout), "sydney uses UDP")
     time.sleep(10)  # The initial rate probes end.
     link.should_drop = lambda datagram: IS_CONTROL or len(datagram) + HEADER_BYTES > PATH_MTU
     writer.write_file("notes.txt", make_content("version 1", 1500))
-    require(wait_until(lambda: "notes.txt" in reader.list_directory()), "sydney lists notes.txt")
+    require_condition(wait_until(lambda: "notes.txt" in reader.list_directory()), "sydney lists notes.txt")
     try:
         result = get_label(reader.try_read_file("notes.txt"))
     except TimeoutError:
         result = "no response within 40 s"
-    check(result == "version 1", "sydney reads the stored file", result)
+    check_condition(result == "version 1", "sydney reads the stored file", result)
     print(sydney.run_command("status").stdout)
 
 

@@ -7,7 +7,7 @@ import base64
 import os
 import time
 
-from minio_harness import IS_CONTROL, check_equal, get_label, make_content, require, run_scenario
+from cluster import IS_CONTROL, check_equal, get_label, make_content, require, run_scenario
 
 KEY = "plans/a;b \u00e9.dwg"
 

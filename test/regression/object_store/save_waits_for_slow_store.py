@@ -12,7 +12,7 @@ def measure_save_seconds(client, path):
     try:
         client.write_file(path, content)
     except SMBError as error:
-        require(error.name == "STATUS_DISK_FULL", f"a refusal is STATUS_DISK_FULL, not {error.name}")
+        require_condition(error.name == "STATUS_DISK_FULL", f"a refusal is STATUS_DISK_FULL, not {error.name}")
     return time.monotonic() - save_time
 
 
@@ -23,7 +23,7 @@ def run_test(cluster):
     london.proxy.select_fault = lambda request: ("silence",) if request.method == "PUT" and request.key.startswith("packs/") else None
     client.write_file("first.rvt", make_content("first", 10 * MIB))
     # A stall of the script can pass for an outage, in which a save is refused at once, so it saves several times.
-    check(all(measure_save_seconds(client, f"model {index}.rvt") < 10 for index in range(6)), "each save is answered within 10 s")
+    check_condition(all(measure_save_seconds(client, f"model {index}.rvt") < 10 for index in range(6)), "each save is answered within 10 s")
 
 
 run_scenario(run_test)

@@ -12,12 +12,12 @@ def run_test(cluster):
     paris.connect().write_file("model.rvt", content)
     paris.drain()
     reader = cluster.add_gateway("london").connect("ben")
-    require(wait_until(lambda: "model.rvt" in reader.list_directory()), "london lists the file")
+    require_condition(wait_until(lambda: "model.rvt" in reader.list_directory()), "london lists the file")
     cluster.store.process.send_signal(signal.SIGSTOP)
     threading.Timer(0.5 if IS_CONTROL else 4.5, cluster.store.process.send_signal, [signal.SIGCONT]).start()
-    log("the store is paused")
+    log_message("the store is paused")
     actual = reader.try_read_file("model.rvt")
-    check(actual == content, "the read succeeds", get_label(actual))
+    check_condition(actual == content, "the read succeeds", get_label(actual))
 
 
 run_scenario(run_test)

@@ -5,7 +5,7 @@
 """
 import time
 
-from storage_harness import IS_CONTROL, KIB, MIB, check, make_content, run_scenario, wait_until
+from storage_harness import IS_CONTROL, KIB, MIB, check_condition, make_content, run_scenario, wait_until
 
 LARGE_FILE_COUNT, ROUND_COUNT, TIMEOUT = 20, 4, 10
 
@@ -24,7 +24,7 @@ def run_test(cluster):
         ben.write_file(path, make_content(path, 200 * KIB))
         is_visible = wait_until(lambda path=path: observer.get_size(path) > 0, 60)
         delay = time.monotonic() - start_time
-        if not check(is_visible and delay < TIMEOUT, f"{path} reaches oslo within {TIMEOUT} s", f"{delay:.1f} s, visible: {is_visible}"):
+        if not check_condition(is_visible and delay < TIMEOUT, f"{path} reaches oslo within {TIMEOUT} s", f"{delay:.1f} s, visible: {is_visible}"):
             break
 
 

@@ -5,7 +5,7 @@ Each stall doubles the timeout, and nothing ends the last request once the store
 """
 import time
 
-from storage_harness import IS_CONTROL, MIB, check, require, run_scenario, wait_until
+from storage_harness import IS_CONTROL, MIB, check_condition, require_condition, run_scenario, wait_until
 
 HANG_COUNT, TIMEOUT = 1 if IS_CONTROL else 5, 15
 
@@ -25,10 +25,10 @@ def run_test(cluster):
     paris.drain()
     paris.proxy.select_fault = select_fault
     author.write_file("schedule.csv", b"".join((b"%07d\n" % index) * 4096 for index in range(2 * MIB // 32768)))
-    require(wait_until(lambda: len(hung_keys) >= HANG_COUNT, 150), f"paris makes {HANG_COUNT} attempts")
+    require_condition(wait_until(lambda: len(hung_keys) >= HANG_COUNT, 150), f"paris makes {HANG_COUNT} attempts")
     start_time = time.monotonic()
     is_stored = wait_until(colleague.list_directory, TIMEOUT)
-    check(is_stored, f"london shows the save within {TIMEOUT} s of the fault's end", f"{time.monotonic() - start_time:.0f} s")
+    check_condition(is_stored, f"london shows the save within {TIMEOUT} s of the fault's end", f"{time.monotonic() - start_time:.0f} s")
 
 
 run_scenario(run_test)

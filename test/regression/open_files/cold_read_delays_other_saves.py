@@ -11,10 +11,10 @@ import client_harness
 from client_harness import IS_CONTROL, READ_WRITE, get_status
 from storage_harness import (
     PASSWORD,
-    check,
+    check_condition,
     get_label,
     make_content,
-    require,
+    require_condition,
     run_scenario,
     wait_until,
 )
@@ -29,7 +29,7 @@ def run(cluster):
     other_gateway.drain()
     gateway = cluster.add_gateway("office", has_proxy=True)
     client = client_harness.Client(gateway.port, "ana", PASSWORD, "files")
-    require(wait_until(lambda: client.exists("model.rvt")), "model.rvt reaches the office")
+    require_condition(wait_until(lambda: client.exists("model.rvt")), "model.rvt reaches the office")
     is_released = threading.Event()
 
     def hold_pack_reads(request):
@@ -50,11 +50,11 @@ def run(cluster):
     client.write_file("notes.txt", b"notes")
     duration = time.monotonic() - start_time
     reader.join(1)
-    check(reader.is_alive(), "the save of notes.txt is acknowledged while the read waits", f"acknowledged after {duration:.1f} s")
+    check_condition(reader.is_alive(), "the save of notes.txt is acknowledged while the read waits", f"acknowledged after {duration:.1f} s")
     is_released.set()
     reader.join()
     observer = other_gateway.connect()
-    require(wait_until(lambda: get_label(observer.read_file("model.rvt", 0, 64)) == "edit", 60), "the edit arrives once the store answers")
+    require_condition(wait_until(lambda: get_label(observer.read_file("model.rvt", 0, 64)) == "edit", 60), "the edit arrives once the store answers")
 
 
 run_scenario(run)

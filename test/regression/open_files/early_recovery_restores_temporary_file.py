@@ -5,7 +5,7 @@
 """
 import time
 
-from pair_harness import IS_CONTROL, check, drain_gateway, make_content, rejoin_member, require, run_scenario
+from pairlib import IS_CONTROL, check, drain_gateway, make_content, rejoin_member, require, run_scenario
 
 
 def run_test(cluster):

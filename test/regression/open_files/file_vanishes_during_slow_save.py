@@ -12,7 +12,7 @@ def run_test(cluster):
     require(wait_until(lambda: reader.read_label("poster.psd") == "first"), "the file reaches the second site")
     writer.write_file("ps1234.tmp", make_content("second"), CREATE)
     writer.delete("poster.psd")
-    was_missing = not IS_CONTROL and wait_until(lambda: not reader.exists("poster.psd"), 25)
+    was_missing = not IS_CONTROL and wait_until(lambda: not reader.has_path("poster.psd"), 25)
     writer.rename("ps1234.tmp", "poster.psd")
     require(wait_until(lambda: reader.read_label("poster.psd") != "first"), "a change reaches the second site")
     check(not was_missing and reader.read_label("poster.psd") == "second", "the second site has one of the versions at all times")

@@ -3,7 +3,7 @@
 
 The grant is for the new data, so Carol must never read the old (smb.md, "Open files"; A16). --control grants before the FLUSH.
 """
-from access_harness import FULL, IS_CONTROL, OVERWRITE_IF, allow_users, check, require, run_scenario, try_call
+from accesslib import FULL, IS_CONTROL, OVERWRITE_IF, allow_users, check, require, run_scenario, try_call
 
 
 def run(cluster):
@@ -14,7 +14,7 @@ def run(cluster):
     alice.write(handle, b"public")
     if not IS_CONTROL:
         alice.flush(handle)
-    alice.set_descriptor(handle, allow_users("alice", "carol"))
+    alice.set_info(handle, 3, 0, allow_users("alice", "carol"), 4)
     alice.flush(handle)
     cluster.drain_sites()
     check(try_call(carol.read_file, "offer.xlsx") != b"private", "Carol cannot read the old version during the save")

@@ -5,7 +5,7 @@ Each acknowledged change must hold afterwards (A9, C20), whether Alice closes th
 """
 import time
 
-from access_harness import IS_CONTROL, OVERWRITE_IF, READ_WRITE, allow_users, check, format_descriptor, make_content, run_scenario, try_call
+from accesslib import IS_CONTROL, OVERWRITE_IF, READ_WRITE, allow_users, check, format_descriptor, make_content, run_scenario, try_call
 
 
 def run(cluster):

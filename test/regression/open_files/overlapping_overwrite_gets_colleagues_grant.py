@@ -6,7 +6,7 @@ and it must not be lost if he is. --control ends Alice's overwrite before Bob's 
 """
 import time
 
-from access_harness import IS_CONTROL, OVERWRITE_IF, READ_WRITE, allow_users, check, is_denied, run_scenario, try_call
+from accesslib import IS_CONTROL, OVERWRITE_IF, READ_WRITE, allow_users, check, is_denied, run_scenario, try_call
 
 
 def run_overwrites(cluster, path, disconnected_user):

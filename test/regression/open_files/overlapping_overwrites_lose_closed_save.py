@@ -3,7 +3,7 @@
 
 Both contents must have a name or be in the history, and no version may be empty (B13, B7, C17, C38). --control lets Bob close first.
 """
-from access_harness import (
+from accesslib import (
     IS_CONTROL,
     OVERWRITE_IF,
     READ_WRITE,

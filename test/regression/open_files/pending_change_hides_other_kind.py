@@ -6,7 +6,7 @@ under no name at that site, with every file in it (B5, C25, C27).
 """
 import os
 
-from race_harness import IS_CONTROL, check, make_content, run_scenario, wait_until
+from testlib import IS_CONTROL, check, make_content, run_scenario, wait_until
 
 UPLOAD_BYTES = 1000 if IS_CONTROL else 32 << 20
 

@@ -4,7 +4,7 @@ never had. That ACL is replaced, and bob reads the file (A12).
 
 --control grants all three in one step.
 """
-from access_harness import *
+from accesslib import *
 
 TEAM = ("alice", "bob", "carol", "admin")
 

@@ -3,7 +3,7 @@
 
 --control: 1,000 directories are made, which is below the limit.
 """
-from minio_harness import IS_CONTROL, SMBError, check, run_scenario
+from cluster import IS_CONTROL, SMBError, check, run_scenario
 
 MAX_RECORDS = 100_000
 

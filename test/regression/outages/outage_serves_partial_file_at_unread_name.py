@@ -2,7 +2,7 @@
 
 In an outage that site must fail the read (B7, B12), not serve content that never had the name. --control omits the scanner.
 """
-from storage_harness import IS_CONTROL, MIB, check, make_content, require, run_scenario, wait_until
+from storage_harness import IS_CONTROL, MIB, check_condition, make_content, require_condition, run_scenario, wait_until
 
 
 def run_test(cluster):
@@ -11,7 +11,7 @@ def run_test(cluster):
     author, reader = london.connect("ana"), paris.connect("ben")
     saved = make_content("version 1", 3 * MIB)
     author.write_file("plan.dwg.part", saved[:MIB])
-    require(wait_until(lambda: reader.list_directory().get("plan.dwg.part") == MIB), "paris lists the first step")
+    require_condition(wait_until(lambda: reader.list_directory().get("plan.dwg.part") == MIB), "paris lists the first step")
     if not IS_CONTROL:
         reader.read_file("plan.dwg.part")
     paris.proxy.select_fault = lambda request: ("silence",) if request.key.startswith("packs") else None
@@ -19,9 +19,9 @@ def run_test(cluster):
     london.drain()
     author.rename("plan.dwg.part", "plan.dwg")
     london.drain()
-    require(wait_until(lambda: reader.list_directory().get("plan.dwg") == len(saved)), "paris lists plan.dwg")
+    require_condition(wait_until(lambda: reader.list_directory().get("plan.dwg") == len(saved)), "paris lists plan.dwg")
     paris.proxy.select_fault = lambda request: ("reset",)
-    check(reader.try_read_file("plan.dwg") != saved[:MIB], "the outage does not serve the first step as plan.dwg")
+    check_condition(reader.try_read_file("plan.dwg") != saved[:MIB], "the outage does not serve the first step as plan.dwg")
 
 
 run_scenario(run_test)

@@ -4,7 +4,7 @@
 The recovery advances its index, so the feed position from which it counts as alone is later than the edit.
 With --control the edit is saved after the takeover.
 """
-from pair_harness import *
+from pairlib import *
 
 
 def run_test(cluster):

@@ -5,7 +5,7 @@ With --control the edit is saved after the takeover.
 """
 import shutil
 
-from pair_harness import *
+from pairlib import *
 
 
 def run_test(cluster):

@@ -5,7 +5,7 @@
 """
 import time
 
-from pair_harness import IS_CONTROL, check, hand_over, make_content, read_labels, require, run_scenario
+from pairlib import IS_CONTROL, check, hand_over, make_content, read_labels, require, run_scenario
 
 
 def run_test(cluster):

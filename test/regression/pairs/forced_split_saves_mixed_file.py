@@ -5,7 +5,7 @@
 """
 import time
 
-from pair_harness import IS_CONTROL, SMBError, READ_WRITE, check, hand_over, require, run_scenario
+from pairlib import IS_CONTROL, SMBError, READ_WRITE, check, hand_over, require, run_scenario
 
 
 def run_test(cluster):

@@ -4,7 +4,7 @@
 The client names its previous session when it reconnects, as Linux, macOS and Windows do. With --control the store stays reachable.
 """
 from impacket import smb3, smb3structs
-from pair_harness import *
+from pairlib import *
 
 
 def reconnect_with_previous_session(client, port):

@@ -3,7 +3,7 @@
 
 --control leaves the primary's uplink up.
 """
-from pair_harness import *
+from pairlib import *
 
 
 def run_test(cluster):

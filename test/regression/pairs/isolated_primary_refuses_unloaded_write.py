@@ -3,7 +3,7 @@
 
 Saves must be accepted in an outage. --control reads the file first.
 """
-from pair_harness import IS_CONTROL, READ_WRITE, SMBError, check, drain_gateway, isolate_primary, run_scenario
+from pairlib import IS_CONTROL, READ_WRITE, SMBError, check, drain_gateway, isolate_primary, run_scenario
 
 
 def run_test(cluster):

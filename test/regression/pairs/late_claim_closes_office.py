@@ -4,7 +4,7 @@
 The store is paused, so the standby's claim is written when it resumes. The standby ignores that claim, and the primary yields to it.
 With --control the network drops the claim.
 """
-from pair_harness import *
+from pairlib import *
 
 
 def run_test(cluster):

@@ -3,7 +3,7 @@
 
 The client names no previous session. --control leaves out that open.
 """
-from pair_harness import *
+from pairlib import *
 
 
 def run_test(cluster):

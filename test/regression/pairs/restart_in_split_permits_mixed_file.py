@@ -7,7 +7,7 @@ import time
 from unittest import mock
 
 from impacket import smb3
-from pair_harness import IS_CONTROL, SMBError, READ_WRITE, check, require, run_scenario
+from pairlib import IS_CONTROL, SMBError, READ_WRITE, check, require, run_scenario
 
 
 def reconnect_with_previous_session(client, port):

@@ -3,7 +3,7 @@
 
 --control leaves the restart out.
 """
-from pair_harness import *
+from pairlib import *
 
 FILE_COUNT, FILE_SIZE = 16, 2 << 20
 

@@ -3,7 +3,7 @@
 
 --control leaves the outage out, so the primary records in the bucket that it is alone.
 """
-from pair_harness import *
+from pairlib import *
 
 
 def run_test(cluster):

@@ -5,7 +5,7 @@
 """
 import time
 
-from pair_harness import IS_CONTROL, READ_WRITE, SMBError, check, require, run_scenario
+from pairlib import IS_CONTROL, READ_WRITE, SMBError, check, require, run_scenario
 
 
 def run_test(cluster):

@@ -3,7 +3,7 @@
 
 --control replaces the split by a handover.
 """
-from pair_harness import *
+from pairlib import *
 
 
 def run_test(cluster):

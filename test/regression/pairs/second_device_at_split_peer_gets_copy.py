@@ -4,7 +4,7 @@
 The successor sees the same requests as in new_client_guid_after_takeover_makes_copy.py, which expects none.
 --control replaces the split by a handover.
 """
-from pair_harness import *
+from pairlib import *
 
 
 def run_test(cluster):

@@ -3,7 +3,7 @@
 
 --control stops the primary in order instead of pausing it.
 """
-from pair_harness import *
+from pairlib import *
 
 
 def try_append(client, path):

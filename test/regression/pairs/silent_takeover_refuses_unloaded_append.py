@@ -5,7 +5,7 @@
 """
 import signal
 
-from pair_harness import IS_CONTROL, READ_WRITE, SMBError, check, drain_gateway, make_content, run_scenario
+from pairlib import IS_CONTROL, READ_WRITE, SMBError, check, drain_gateway, make_content, run_scenario
 
 
 def run_test(cluster):

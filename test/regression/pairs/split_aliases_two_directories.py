@@ -4,7 +4,7 @@
 The office then shows the other directory's files under the new name, and saves its own files there.
 --control renames the directory before the split.
 """
-from pair_harness import *
+from pairlib import *
 
 
 def run_test(cluster):

@@ -5,7 +5,7 @@
 """
 import time
 
-from pair_harness import IS_CONTROL, check, drain_gateway, hand_over, make_content, read_labels, require, run_scenario, try_read, wait_until
+from pairlib import IS_CONTROL, check, drain_gateway, hand_over, make_content, read_labels, require, run_scenario, try_read, wait_until
 
 
 def run_test(cluster):

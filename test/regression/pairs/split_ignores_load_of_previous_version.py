@@ -3,7 +3,7 @@
 
 --control isolates the primary before the newer version is saved.
 """
-from pair_harness import *
+from pairlib import *
 
 EDIT_SIZE = 16 << 20
 

@@ -4,7 +4,7 @@ changes as part of a long backlog gives the renamed file another ID (S7).
 
 --control: the old name is not reused.
 """
-from race_harness import IS_CONTROL, OPEN, check, make_content, run_scenario
+from testlib import IS_CONTROL, OPEN, check, make_content, run_scenario
 
 DIRECTORIES = [f"project{index}" for index in range(800)]
 

@@ -12,7 +12,7 @@ def test_backup_under_other_name_gets_copy(cluster):
     for index, client in enumerate((bob, bob, alice)):
         client.read_file("p/plan.dwg")
         client.write_file(f"p/save{index}.tmp", make_content(f"edit{index}"))
-        if client.exists(backup_path):
+        if client.has_path(backup_path):
             client.delete(backup_path)
         client.rename("p/plan.dwg", backup_path)
         client.rename(f"p/save{index}.tmp", "p/plan.dwg")

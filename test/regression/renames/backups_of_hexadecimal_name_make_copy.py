@@ -3,7 +3,7 @@
 
 Each save renames the document to its backup and creates it again. --control: the document has another name.
 """
-from pair_harness import *
+from pairlib import *
 
 NAME = "X2024001" if IS_CONTROL else "E2024001"
 

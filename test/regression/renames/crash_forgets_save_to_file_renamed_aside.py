@@ -4,7 +4,7 @@ flushes. The gateway is killed and restarted, and Alice deletes the temporary fi
 
 Bob's edit must have a name or a report (B13). --control does not kill the gateway.
 """
-from pair_harness import IS_CONTROL, READ_WRITE, check, drain_gateway, make_content, read_labels, run_scenario
+from pairlib import IS_CONTROL, READ_WRITE, check, drain_gateway, make_content, read_labels, run_scenario
 
 PATH, BACKUP_PATH = "plan.docx", "~WRL0002.tmp"
 

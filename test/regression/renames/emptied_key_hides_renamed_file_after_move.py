@@ -4,7 +4,7 @@
 --control imports an object of one byte.
 """
 
-from minio_harness import IS_CONTROL, check_equal, get_label, require, run_scenario, wait_until
+from cluster import IS_CONTROL, check_equal, get_label, require, run_scenario, wait_until
 from moved_bucket import move_bucket, put_multipart_object, run_import
 
 

@@ -20,15 +20,15 @@ def run_test(cluster):
         ana = site.connect("ana")
         ben.make_directory(directory)
         ben.write_file(f"{directory}/{SOURCE}", CONTENT)
-        require(wait_until(lambda: ana.read_file(f"{directory}/{SOURCE}") == CONTENT), f"{site.name} has the file")
+        require_condition(wait_until(lambda: ana.read_file(f"{directory}/{SOURCE}") == CONTENT), f"{site.name} has the file")
         time.sleep(1)
         ana.rename(f"{directory}/{SOURCE}", f"{directory}/{DUPLICATE}")
-        require(wait_until(lambda: DUPLICATE in ben.list_directory(directory), 30, 0.002), "paris lists the new name")
+        require_condition(wait_until(lambda: DUPLICATE in ben.list_directory(directory), 30, 0.002), "paris lists the new name")
         cluster.set_partition(site, True)
     time.sleep(3)
     for directory, variant in VARIANTS.items():
-        require(len(ben.list_directory(directory)) == 2, f"paris lists both names in {directory}")
-        require(ben.read_file(f"{directory}/{DUPLICATE}") == CONTENT, "the duplicate has the same content")
+        require_condition(len(ben.list_directory(directory)) == 2, f"paris lists both names in {directory}")
+        require_condition(ben.read_file(f"{directory}/{DUPLICATE}") == CONTENT, "the duplicate has the same content")
         tagged_name, last_name = (None, DUPLICATE) if IS_CONTROL else variant
         if tagged_name:
             ben.write_file(f"{directory}/{tagged_name}:tag", b"red")
@@ -43,7 +43,7 @@ def run_test(cluster):
     time.sleep(4)
     for directory in VARIANTS:
         names = list(ben.list_directory(directory))
-        check(any(ben.read_file(f"{directory}/{name}") == CONTENT for name in names), f"{directory} has the file under some name", names)
+        check_condition(any(ben.read_file(f"{directory}/{name}") == CONTENT for name in names), f"{directory} has the file under some name", names)
 
 
 run_scenario(run_test)

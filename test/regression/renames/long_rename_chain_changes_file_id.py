@@ -19,8 +19,8 @@ def run_test(cluster):
     blocked_suffix = hashlib.sha256(names[3].encode()).hexdigest()[:32]
     london.proxy.select_fault = lambda request: ("reset",) if request.key.endswith(blocked_suffix) else None
     observer = cluster.add_gateway("paris").connect("ben")
-    require(wait_until(lambda: set(observer.list_directory()) - {names[0]}, 60), "the first rename is stored")
-    check(not wait_until(lambda: client.get_file_id(names[-1]) != expected_id, 15), "the file keeps its ID")
+    require_condition(wait_until(lambda: set(observer.list_directory()) - {names[0]}, 60), "the first rename is stored")
+    check_condition(not wait_until(lambda: client.get_file_id(names[-1]) != expected_id, 15), "the file keeps its ID")
 
 
 run_scenario(run_test)

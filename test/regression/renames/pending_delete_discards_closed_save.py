@@ -3,7 +3,7 @@
 
 His acknowledged save must have a name or be in the history (B13, C18, C22, C38). --control closes before the delete.
 """
-from access_harness import (
+from accesslib import (
     IS_CONTROL,
     OVERWRITE_IF,
     READ_WRITE,

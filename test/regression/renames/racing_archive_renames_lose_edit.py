@@ -4,7 +4,7 @@ temporary file. One office's edit ends in no file and no report (B3, B13, C17).
 
 --control: the new form is written in place.
 """
-from race_harness import IS_CONTROL, check, make_content, run_scenario
+from testlib import IS_CONTROL, check, make_content, run_scenario
 
 PATH, ARCHIVE_PATH = "hours.xlsx", "hours week 12.xlsx"
 

@@ -4,7 +4,7 @@ and save a new form by temporary file. One office's edit ends in no file.
 
 --control uses the archive name for the first time.
 """
-from race_harness import IS_CONTROL, check, make_content, run_scenario
+from testlib import IS_CONTROL, check, make_content, run_scenario
 
 PATH, ARCHIVE_PATH = "hours.xlsx", "hours last week.xlsx"
 

@@ -4,7 +4,7 @@ If its peer is then lost, so are the documents, although this member's disk had 
 
 --control uses names with an extension.
 """
-from pair_harness import *
+from pairlib import *
 
 EXTENSION = ".dwg" if IS_CONTROL else ""
 

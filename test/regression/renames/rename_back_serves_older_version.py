@@ -3,7 +3,7 @@
 
 ben reads version 1 as plan.dwg and version 2 as draft.dwg. --control: the file is not renamed back.
 """
-from storage_harness import IS_CONTROL, MIB, check, get_label, make_content, require, run_scenario, wait_until
+from storage_harness import IS_CONTROL, MIB, check_condition, get_label, make_content, require_condition, run_scenario, wait_until
 
 LAST_NAME = "draft.dwg" if IS_CONTROL else globals().get("LAST_NAME", "plan.dwg")
 
@@ -15,7 +15,7 @@ def run_test(cluster):
 
     def wait_for_listing(name, version):
         london.drain()
-        require(wait_until(lambda: reader.list_directory() == {name: 2 * MIB + version}), f"paris lists version {version} as {name}")
+        require_condition(wait_until(lambda: reader.list_directory() == {name: 2 * MIB + version}), f"paris lists version {version} as {name}")
 
     def save_version(name, version):
         author.write_file(name, make_content(f"version {version}", 2 * MIB + version))
@@ -26,7 +26,7 @@ def run_test(cluster):
     author.rename("plan.dwg", "draft.dwg")
     wait_for_listing("draft.dwg", 1)
     save_version("draft.dwg", 2)
-    require(get_label(reader.read_file("draft.dwg")) == "version 2", "ben reads version 2")
+    require_condition(get_label(reader.read_file("draft.dwg")) == "version 2", "ben reads version 2")
     paris.proxy.select_fault = lambda request: ("silence",) if request.key.startswith("packs") else None
     save_version("draft.dwg", 3)
     if not IS_CONTROL:
@@ -34,7 +34,7 @@ def run_test(cluster):
     wait_for_listing(LAST_NAME, 3)
     paris.proxy.select_fault = lambda request: ("reset",)
     label = get_label(reader.try_read_file(LAST_NAME))
-    check(label == "version 2", "the outage serves version 2, the last that paris has whole", label)
+    check_condition(label == "version 2", "the outage serves version 2, the last that paris has whole", label)
 
 
 run_scenario(run_test)

@@ -2,7 +2,7 @@
 
 The site has read the renamed file's previous version, and must serve that or fail. --control renames it to an unused name.
 """
-from storage_harness import IS_CONTROL, MIB, check, get_label, make_content, require, run_scenario, wait_until
+from storage_harness import IS_CONTROL, MIB, check_condition, get_label, make_content, require_condition, run_scenario, wait_until
 
 
 def run_test(cluster):
@@ -11,7 +11,7 @@ def run_test(cluster):
     author, reader = london.connect("ana"), paris.connect("ben")
     for name, label in (("plan.dwg", "former file"), ("draft.dwg", "version 1")):
         author.write_file(name, make_content(label, 2 * MIB))
-        require(wait_until(lambda name=name: reader.read_file(name)), f"ben reads {name}")
+        require_condition(wait_until(lambda name=name: reader.read_file(name)), f"ben reads {name}")
     paris.proxy.select_fault = lambda request: ("silence",) if request.key.startswith("packs") else None
     name = "issued.dwg" if IS_CONTROL else "plan.dwg"
     author.write_file("draft.dwg", make_content("version 2", 3 * MIB))
@@ -20,10 +20,10 @@ def run_test(cluster):
         author.delete(name)
     author.rename("draft.dwg", name)
     london.drain()
-    require(wait_until(lambda: reader.list_directory().get(name) == 3 * MIB), "paris lists version 2")
+    require_condition(wait_until(lambda: reader.list_directory().get(name) == 3 * MIB), "paris lists version 2")
     paris.proxy.select_fault = lambda request: ("reset",)
     label = get_label(reader.try_read_file(name))
-    check(label != "former file", "the outage does not serve the replaced file", label)
+    check_condition(label != "former file", "the outage does not serve the replaced file", label)
 
 
 run_scenario(run_test)

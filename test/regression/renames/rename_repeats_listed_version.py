@@ -19,8 +19,8 @@ def run_test(cluster):
     london.drain()
     directory = ".sitefs-versions/plan.dwg"
     labels = [get_label(client.read_file(f"{directory}/{name}")) for name in client.list_directory(directory)]
-    require("first" in labels, "the earlier save is listed")
-    check(labels == ["first"], "the earlier save is listed once", labels)
+    require_condition("first" in labels, "the earlier save is listed")
+    check_condition(labels == ["first"], "the earlier save is listed once", labels)
 
 
 run_scenario(run_test)

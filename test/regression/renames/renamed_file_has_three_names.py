@@ -23,7 +23,7 @@ def count_shown_names(cluster, london, observer, directory):
     while drain.is_alive() and len(longest_listing) <= 2:
         longest_listing = max(longest_listing, list(observer.list_directory(directory)), key=len)
         time.sleep(0.02)
-    log("the longest listing:", longest_listing)
+    log_message("the longest listing:", longest_listing)
     return len(longest_listing)
 
 
@@ -32,7 +32,7 @@ def run_test(cluster):
     london = cluster.add_gateway("london", has_proxy=True, link_arguments=[])
     observer = cluster.add_gateway("paris").connect("ben")
     name_counts = (count_shown_names(cluster, london, observer, f"round {index}") for index in range(1 if IS_CONTROL else 3))  # Polling can miss a state.
-    check(all(name_count <= 2 for name_count in name_counts), "paris shows at most the source and the destination of one rename")
+    check_condition(all(name_count <= 2 for name_count in name_counts), "paris shows at most the source and the destination of one rename")
 
 
 run_scenario(run_test)

@@ -4,7 +4,7 @@ and saves the second document, of which she never had another version. It is rep
 
 --control: the second document starts under another name.
 """
-from race_harness import IS_CONTROL, check, make_content, run_scenario
+from testlib import IS_CONTROL, check, make_content, run_scenario
 
 
 def run_test(cluster):

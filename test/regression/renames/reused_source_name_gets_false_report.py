@@ -4,7 +4,7 @@ that file is reported as possibly overwriting it (C36).
 
 --control: the second file is written under an unused name.
 """
-from race_harness import IS_CONTROL, check, make_content, run_scenario
+from testlib import IS_CONTROL, check, make_content, run_scenario
 
 
 def run_test(cluster):

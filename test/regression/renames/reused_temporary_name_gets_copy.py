@@ -3,7 +3,7 @@
 
 --control: each save has its own temporary names.
 """
-from pair_harness import *
+from pairlib import *
 
 
 def save_document(client, name, label, number):

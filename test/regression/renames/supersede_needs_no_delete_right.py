@@ -3,7 +3,7 @@
 
 --control also withholds the right to write.
 """
-from access_harness import *
+from accesslib import *
 
 SUPERSEDE = 0
 

@@ -4,7 +4,7 @@ new form by temporary file. One office's edit ends in no file and no report.
 
 --control: two offices do that.
 """
-from race_harness import IS_CONTROL, check, make_content, run_scenario
+from testlib import IS_CONTROL, check, make_content, run_scenario
 
 PATH, ARCHIVE_PATH = "hours.xlsx", "hours week 12.xlsx"
 

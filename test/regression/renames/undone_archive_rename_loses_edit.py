@@ -4,7 +4,7 @@ rename, the edit that the first has archived is under no name.
 
 --control renames only once.
 """
-from race_harness import IS_CONTROL, check, make_content, run_scenario
+from testlib import IS_CONTROL, check, make_content, run_scenario
 
 PATH, ARCHIVE_PATH = "hours.xlsx", "hours 12.xlsx"
 

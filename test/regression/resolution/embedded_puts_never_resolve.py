@@ -11,9 +11,9 @@ import urllib.request
 
 from storage_harness import (
     IS_CONTROL,
-    check,
+    check_condition,
     make_content,
-    require,
+    require_condition,
     run_scenario,
     wait_until,
 )
@@ -48,16 +48,16 @@ def run_test(cluster):
         return None
 
     london.proxy.select_fault = select_fault
-    require(wait_until(lambda: group_puts), "london stores the first object of a group")
+    require_condition(wait_until(lambda: group_puts), "london stores the first object of a group")
     time.sleep(1)
     if not IS_CONTROL:
         london.stop()
     name = re.search(rb"sheet\d\d\.dwg", group_puts[0].body)[0].decode()
     is_visible = wait_until(lambda: colleague.list_directory()[name] == FILE_BYTES + 2, 35, 0.5)
-    check(is_visible, f"paris shows the stored version of {name} within 35 s")
+    check_condition(is_visible, f"paris shows the stored version of {name} within 35 s")
     colleague.write_file(name, make_content("edit by ben"))
     result = paris.run_command("drain", "--timeout", "30s")
-    check(result.returncode == 0, f"paris stores its own save of {name} within 30 s", result.stdout[-200:].strip())
+    check_condition(result.returncode == 0, f"paris stores its own save of {name} within 30 s", result.stdout[-200:].strip())
     with urllib.request.urlopen(f"http://127.0.0.1:{paris.link_control_port}/counters") as response:
         print(f"object size: {len(group_puts[0].body)} bytes; link of paris: {json.load(response)}")
 

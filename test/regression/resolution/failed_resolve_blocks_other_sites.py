@@ -5,7 +5,7 @@
 """
 import json
 
-from minio_harness import IS_CONTROL, check_equal, make_content, require, run_scenario, wait_until
+from cluster import IS_CONTROL, check_equal, make_content, require, run_scenario, wait_until
 
 
 def run_test(cluster):

@@ -6,7 +6,7 @@
 import json
 from concurrent.futures import ThreadPoolExecutor
 
-from minio_harness import IS_CONTROL, check, make_content, require, run_scenario, wait_until
+from cluster import IS_CONTROL, check, make_content, require, run_scenario, wait_until
 
 
 def run_test(cluster):

@@ -7,7 +7,7 @@ import datetime
 import time
 
 from clock_harness import start_with_clock_offset, wait_for_size
-from pair_harness import IS_CONTROL, check, drain_gateway, get_label, make_content, require, run_scenario, wait_until
+from pairlib import IS_CONTROL, check, drain_gateway, get_label, make_content, require, run_scenario, wait_until
 
 
 def run_test(cluster):

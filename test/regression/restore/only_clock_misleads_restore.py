@@ -7,7 +7,7 @@ import datetime
 import time
 
 from clock_harness import start_with_clock_offset
-from pair_harness import IS_CONTROL, check, drain_gateway, get_label, make_content, run_scenario
+from pairlib import IS_CONTROL, check, drain_gateway, get_label, make_content, run_scenario
 
 
 def run_test(cluster):

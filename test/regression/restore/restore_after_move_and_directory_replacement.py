@@ -5,7 +5,7 @@ import of a key in it, a restore to the first import gives the bytes of the seco
 --control deletes only the file.
 """
 
-from minio_harness import IS_CONTROL, check, run_scenario
+from cluster import IS_CONTROL, check, run_scenario
 from moved_bucket import move_bucket, put_multipart_object, run_import
 from operator_harness import mark_time
 

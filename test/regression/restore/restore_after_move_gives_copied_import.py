@@ -3,7 +3,7 @@
 
 --control leaves out the move.
 """
-from minio_harness import run_scenario
+from cluster import run_scenario
 from restore_after_move_gives_other_import import run_test
 
 run_scenario(lambda cluster: run_test(cluster, target="second", expected=[(0, "second")]))

@@ -3,7 +3,7 @@
 
 The objects are multipart uploads of equal size. --control leaves out the move.
 """
-from minio_harness import IS_CONTROL, check, run_scenario
+from cluster import IS_CONTROL, check, run_scenario
 from moved_bucket import move_bucket, put_multipart_object, run_import
 from operator_harness import mark_time
 

@@ -7,7 +7,7 @@ at the time of the request, that one is not restored, and the command exits with
 import time
 
 from operator_harness import mark_time
-from race_harness import IS_CONTROL, check, make_content, require, run_scenario
+from testlib import IS_CONTROL, check, make_content, require, run_scenario
 
 PATH, COPY_PATH = "plan.dwg", "plan (conflict site01).dwg"
 

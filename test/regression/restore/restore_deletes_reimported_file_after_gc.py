@@ -5,7 +5,7 @@
 """
 import time
 
-from minio_harness import IS_CONTROL, check, make_content, require, run_scenario, wait_until
+from cluster import IS_CONTROL, check, make_content, require, run_scenario, wait_until
 from operator_harness import mark_time
 
 

@@ -3,7 +3,7 @@
 
 A restore to the first import deletes the file. --control writes the first bytes as a new version.
 """
-from minio_harness import IS_CONTROL, check_equal, make_content, require, run_scenario, wait_until
+from cluster import IS_CONTROL, check_equal, make_content, require, run_scenario, wait_until
 from operator_harness import mark_time
 
 KEY = "survey/points.csv"

@@ -6,7 +6,7 @@
 import datetime
 import time
 
-from minio_harness import (
+from cluster import (
     IS_CONTROL,
     check_equal,
     make_content,

@@ -5,7 +5,7 @@
 """
 import time
 
-from minio_harness import IS_CONTROL, check_equal, make_content, require, run_scenario
+from cluster import IS_CONTROL, check_equal, make_content, require, run_scenario
 from operator_harness import mark_time
 
 

@@ -6,7 +6,7 @@
 import json
 import time
 
-from minio_harness import IS_CONTROL, check_equal, make_content, require, run_scenario, wait_until
+from cluster import IS_CONTROL, check_equal, make_content, require, run_scenario, wait_until
 from operator_harness import mark_time
 
 

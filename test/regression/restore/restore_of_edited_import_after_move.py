@@ -3,7 +3,7 @@
 
 The objects are multipart uploads of equal size. --control leaves out the move.
 """
-from minio_harness import IS_CONTROL, check, make_content, require, run_scenario, wait_until
+from cluster import IS_CONTROL, check, make_content, require, run_scenario, wait_until
 from moved_bucket import move_bucket, put_multipart_object
 from operator_harness import mark_time
 

@@ -6,7 +6,7 @@
 import datetime
 import time
 
-from minio_harness import IS_CONTROL, check, make_content, require, run_scenario
+from cluster import IS_CONTROL, check, make_content, require, run_scenario
 
 
 def run_test(cluster):

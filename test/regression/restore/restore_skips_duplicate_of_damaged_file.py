@@ -3,7 +3,7 @@
 
 --control: the damaged file has other bytes.
 """
-from minio_harness import *
+from cluster import *
 
 
 def run_test(cluster):

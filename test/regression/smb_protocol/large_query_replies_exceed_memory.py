@@ -4,7 +4,7 @@ attribute of 60 KB, and do not read the reply. Each 8 MiB reply is built before 
 
 --control: the list names the attribute once.
 """
-from access_harness import *
+from accesslib import *
 
 CONNECTION_COUNT, OUTPUT_LENGTH = 400, 8 << 20
 

@@ -12,9 +12,9 @@ import client_harness
 from client_harness import IS_CONTROL, READ_WRITE
 from storage_harness import (
     PASSWORD,
-    check,
+    check_condition,
     make_content,
-    require,
+    require_condition,
     run_scenario,
     wait_until,
 )
@@ -40,7 +40,7 @@ def run(cluster):
     requests = []
     for _ in range(CONNECTION_COUNT):
         client = client_harness.Client(gateway.port, "ana", PASSWORD, "files")
-        require(wait_until(lambda client=client: client.exists("disk.vhdx")), "disk.vhdx reaches the office")
+        require_condition(wait_until(lambda client=client: client.exists("disk.vhdx")), "disk.vhdx reaches the office")
         for _ in range(20):  # Each request earns credits.
             client.exists("disk.vhdx")
         body = struct.pack("<HHI", 57, 0, QUERY_ALLOCATED_RANGES) + client.open("disk.vhdx") + struct.pack("<8IQQ", 120, 16, 0, 0, 0, 4096, 1, 0, 0, SIZE)
@@ -50,7 +50,7 @@ def run(cluster):
     is_released.set()
     statuses = {hex(reply.get(timeout=120)[0]) for reply in replies}
     peak_mebibytes = gateway.get_peak_memory_bytes() >> 20
-    check(peak_mebibytes < 2048, "the gateway stays under 2,048 MiB", f"{peak_mebibytes} MiB, statuses {statuses}")
+    check_condition(peak_mebibytes < 2048, "the gateway stays under 2,048 MiB", f"{peak_mebibytes} MiB, statuses {statuses}")
 
 
 run_scenario(run)

@@ -4,7 +4,7 @@
 Bob's edit must get a conflict copy (C28). --control sets the clock 29 days ahead.
 """
 from clock_harness import start_with_clock_offset
-from pair_harness import IS_CONTROL, check, drain_gateway, make_content, read_labels, run_scenario
+from pairlib import IS_CONTROL, check, drain_gateway, make_content, read_labels, run_scenario
 from process_clock import set_clock_offset
 
 PATH, OFFSET_SECONDS = "plan.dwg", (29 if IS_CONTROL else 31) * 86400

@@ -4,7 +4,7 @@ rewrites the whole file in flushed parts. The colleague's edit gets no conflict 
 
 --control: the editor loads the document through its write handle.
 """
-from race_harness import *
+from testlib import *
 
 SIZE, PART_SIZE = 8000, 2000
 

@@ -3,7 +3,7 @@
 
 A file manager does that for an icon or a file type. The client names no previous session. --control leaves out that read.
 """
-from pair_harness import *
+from pairlib import *
 
 SIZE = 1 << 20
 

@@ -3,7 +3,7 @@
 
 That edit must be in a conflict copy (B13, C28). --control writes both parts through one handle.
 """
-from access_harness import IS_CONTROL, READ_WRITE, check, run_scenario, wait_until
+from accesslib import IS_CONTROL, READ_WRITE, check, run_scenario, wait_until
 
 PATH, EDIT = "project/rooms.csv", b"edit of bob\n"
 TABLE = b"".join(b"%d,room %d\n" % (number, number * 7919) for number in range(200))

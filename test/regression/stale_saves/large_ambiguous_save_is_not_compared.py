@@ -4,7 +4,7 @@ the directory. It gets no conflict copy and no report (C28, C30, C34).
 
 --control: the file has 1 MB.
 """
-from race_harness import *
+from testlib import *
 
 SIZE = 1_000_000 if IS_CONTROL else 9_000_000
 

@@ -13,7 +13,7 @@ def run_test(cluster):
     london, paris = cluster.add_gateway("london", has_proxy=True), cluster.add_gateway("paris")
     ana, ben = london.connect(), paris.connect("ben")
     ben.write_file("plan.dwg", make_content("first", FILE_SIZE))
-    require(wait_until(lambda: get_label(ana.read_file("plan.dwg")) == "first"), "london reads the first version")
+    require_condition(wait_until(lambda: get_label(ana.read_file("plan.dwg")) == "first"), "london reads the first version")
     time.sleep(22)  # For 20 s after its start, a gateway serves no previous version.
     is_fetching = threading.Event()
 
@@ -24,16 +24,16 @@ def run_test(cluster):
 
     london.proxy.select_fault = stall_pack_read
     ben.write_file("plan.dwg", make_content("second", FILE_SIZE))
-    require(is_fetching.wait(30), "london fetches the second version")
+    require_condition(is_fetching.wait(30), "london fetches the second version")
     if not IS_CONTROL:
-        require(get_label(ana.read_file("plan.dwg")) == "first", "london serves the previous version")
+        require_condition(get_label(ana.read_file("plan.dwg")) == "first", "london serves the previous version")
     london.proxy.select_fault = lambda request: None
     time.sleep(10)
-    require(wait_until(lambda: get_label(ana.read_file("plan.dwg")) == "second"), "ana loads the second version")
+    require_condition(wait_until(lambda: get_label(ana.read_file("plan.dwg")) == "second"), "ana loads the second version")
     ana.write_file("plan.dwg", make_content("third", FILE_SIZE))
     london.drain()
     names = sorted(ana.list_directory())
-    check(names == ["plan.dwg"], "an edit of the current version makes no copy", names)
+    check_condition(names == ["plan.dwg"], "an edit of the current version makes no copy", names)
 
 
 run_scenario(run_test)

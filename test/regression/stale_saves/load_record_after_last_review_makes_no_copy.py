@@ -7,7 +7,7 @@ The record is stored after London's timers have advanced by 31 minutes. Ben's ed
 import sys
 
 import process_clock
-from storage_harness import IS_CONTROL, check, get_label, make_content, require, run_scenario, wait_until
+from storage_harness import IS_CONTROL, check_condition, get_label, make_content, require_condition, run_scenario, wait_until
 
 PATH, REVIEW_SECONDS = "plan.dwg", 31 * 60
 
@@ -24,14 +24,14 @@ def run_test(cluster):
 
     def store_record():
         paris.proxy.select_fault = lambda request: None
-        require(wait_until(lambda: count_record_requests(paris, "PUT"), 60), "paris stores the load record")
+        require_condition(wait_until(lambda: count_record_requests(paris, "PUT"), 60), "paris stores the load record")
 
     def read_labels():
         return {name: get_label(ben.read_file(name)) for name in ben.list_directory()}
 
     paris.proxy.select_fault = lambda request: ("error", 503, "SlowDown") if request.method == "PUT" and "loads" in request.key else None
     ben.write_file(PATH, make_content("base"))
-    require(wait_until(lambda: ana.read_file(PATH), 60), "Ana loads the file")
+    require_condition(wait_until(lambda: ana.read_file(PATH), 60), "Ana loads the file")
     ben.write_file(PATH, make_content("ben"))
     london.drain()
     process_clock.set_clock_offset(london.process.pid, 40, 40)  # A version under 30 s old gets a copy without a record (C29).
@@ -39,17 +39,17 @@ def run_test(cluster):
     ana.reconnect()
     ana.write_file(PATH, make_content("ana"))
     london.drain()
-    require(read_labels() == {PATH: "ana"}, "the save has no copy without the record")
+    require_condition(read_labels() == {PATH: "ana"}, "the save has no copy without the record")
     if IS_CONTROL:
         store_record()
     fetch_count = count_record_requests(london, "GET")
     process_clock.set_clock_offset(london.process.pid, 60, 40 + REVIEW_SECONDS)
-    require(wait_until(lambda: count_record_requests(london, "GET") > fetch_count, 60), "london reviews the save again")
+    require_condition(wait_until(lambda: count_record_requests(london, "GET") > fetch_count, 60), "london reviews the save again")
     if not IS_CONTROL:
         store_record()
     ana.reconnect()
     ben.reconnect()
-    check(wait_until(lambda: "ben" in read_labels().values(), 10), "Ben's edit has a name", (read_labels(), london.run_command("conflicts").stdout))
+    check_condition(wait_until(lambda: "ben" in read_labels().values(), 10), "Ben's edit has a name", (read_labels(), london.run_command("conflicts").stdout))
 
 
 run_scenario(run_test)

@@ -4,7 +4,7 @@
 --control keeps the last batch, so that the gateway finds the gap and stops.
 """
 from s3_mock import start_mock
-from storage_harness import IS_CONTROL, check, run_scenario, wait_until
+from storage_harness import IS_CONTROL, check_condition, run_scenario, wait_until
 
 
 def run_test(cluster):
@@ -28,7 +28,7 @@ def run_test(cluster):
     oslo.start(timeout=0)
     wait_until(lambda: not oslo.is_running() or oslo.run_command("drain", "--timeout", "20s").returncode == 0, 60, 1)
     names = list(oslo.connect("ben").list_directory()) if oslo.is_running() else None
-    check(names is None or "project0" in names, "oslo stops, or lists the stored directory project0", names)
+    check_condition(names is None or "project0" in names, "oslo stops, or lists the stored directory project0", names)
 
 
 run_scenario(run_test)

@@ -3,7 +3,7 @@
 
 He never read Alice's version and keeps no byte of it, so it needs a conflict copy (B13, C28). --control opens his handle after her save.
 """
-from access_harness import (
+from accesslib import (
     IS_CONTROL,
     OPEN,
     OVERWRITE_IF,
@@ -14,6 +14,7 @@ from access_harness import (
     run_scenario,
 )
 
+FILE_INFO, END_OF_FILE_CLASS = 1, 20
 
 
 def run(cluster):
@@ -28,7 +29,7 @@ def run(cluster):
         alice.write_file(path, make_content("alice", 4096))
         handle = handle or bob.open(path, READ_WRITE, disposition)
         if disposition == OPEN:
-            bob.set_size(handle, 0)
+            bob.set_info(handle, FILE_INFO, END_OF_FILE_CLASS, bytes(8))
         bob.write(handle, make_content("bob", 4096))
         bob.close(handle)
         cluster.drain_sites()

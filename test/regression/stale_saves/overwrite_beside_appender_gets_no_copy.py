@@ -4,7 +4,7 @@
 The row becomes a version. Bob then saves his edit of the older one, so the row must be in a conflict copy (B13, C28).
 --control lets Alice's program read the file before it appends.
 """
-from access_harness import IS_CONTROL, READ_WRITE, check, run_scenario, wait_until
+from accesslib import IS_CONTROL, READ_WRITE, check, run_scenario, wait_until
 
 PATH, ROW = "project/rooms.csv", b"1000,added by alice\n"
 TABLE = b"".join(b"%d,room %d\n" % (number, number * 7919) for number in range(200))

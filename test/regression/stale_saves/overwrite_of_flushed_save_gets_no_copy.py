@@ -7,7 +7,7 @@ Bob's acknowledged edit needs a conflict copy (B13, C1, C28), also if a byte-ran
 import struct
 import time
 
-from access_harness import (
+from accesslib import (
     IS_CONTROL,
     OVERWRITE_IF,
     READ_WRITE,
@@ -30,7 +30,7 @@ def run(cluster):
         handle = bob.open(path, READ_WRITE)
         bob.read(handle)
         if directory == "locked" and not IS_CONTROL:
-            bob.send_request(LOCK_COMMAND, struct.pack("<HHI", 48, 1, 0) + handle + struct.pack("<QQII", LOCK_OFFSET, 1, EXCLUSIVE_LOCK, 0))
+            bob.call(LOCK_COMMAND, struct.pack("<HHI", 48, 1, 0) + handle + struct.pack("<QQII", LOCK_OFFSET, 1, EXCLUSIVE_LOCK, 0))
         bob.write(handle, make_content("bob", 4096))
         bob.flush(handle)
         time.sleep(8 if IS_CONTROL else 0)

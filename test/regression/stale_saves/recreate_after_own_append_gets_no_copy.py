@@ -4,7 +4,7 @@
 Her editor then saves the older version: by deleting and creating the file, or by two renames as Office does. Partial writes are no loads,
 so the other office's edit must be in a conflict copy (B13, C28). --control omits the append.
 """
-from access_harness import IS_CONTROL, READ_WRITE, check, run_scenario, wait_until
+from accesslib import IS_CONTROL, READ_WRITE, check, run_scenario, wait_until
 
 EDIT = b"edited by bob\n"
 TABLE = b"".join(b"%d,room %d\n" % (number, number * 7919) for number in range(200))

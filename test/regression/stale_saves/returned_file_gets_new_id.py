@@ -34,7 +34,7 @@ def run_test(cluster):
     time.sleep(3)
     cluster.set_partition(london, False)
     london.drain()
-    check(not wait_until(lambda: client.get_file_id("plan.dwg") != expected_id, 10), "the file keeps its ID")
+    check_condition(not wait_until(lambda: client.get_file_id("plan.dwg") != expected_id, 10), "the file keeps its ID")
 
 
 run_scenario(run_test)

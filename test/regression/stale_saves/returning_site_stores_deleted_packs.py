@@ -6,7 +6,7 @@ A proxy makes the packs look one year old to `gc`.
 """
 import time
 
-from minio_harness import (
+from cluster import (
     BIN_DIRECTORY,
     IS_CONTROL,
     READ_WRITE,

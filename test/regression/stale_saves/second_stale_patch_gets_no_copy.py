@@ -3,7 +3,7 @@
 
 --control leaves the stamp out.
 """
-from race_harness import IS_CONTROL, READ_WRITE, check, make_content, run_scenario
+from testlib import IS_CONTROL, READ_WRITE, check, make_content, run_scenario
 
 PATH = "plan.pdf"
 

@@ -4,7 +4,7 @@ later increment overwrites the earlier, which is then in no file and no report (
 
 --control: the later office is partitioned from before the first save until after its own.
 """
-from race_harness import IS_CONTROL, READ_WRITE, check, make_content, run_scenario
+from testlib import IS_CONTROL, READ_WRITE, check, make_content, run_scenario
 
 PATH = "plan.pdf"
 FILE_SHARE_READ = 1

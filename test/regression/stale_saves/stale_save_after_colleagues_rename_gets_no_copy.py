@@ -4,7 +4,7 @@ header, and the editor saves to the new name. The colleague's edit is in no file
 
 --control: the document keeps its name.
 """
-from race_harness import IS_CONTROL, check, make_content, run_scenario
+from testlib import IS_CONTROL, check, make_content, run_scenario
 
 SIZE_BYTES, HEADER_BYTES = 100_000, 512
 

@@ -4,7 +4,7 @@ conflict copy and no report, if the device has once read or written that file un
 
 --control: the stale device has never opened the file of the promoted directory.
 """
-from race_harness import *
+from testlib import *
 
 
 def run_test(cluster):

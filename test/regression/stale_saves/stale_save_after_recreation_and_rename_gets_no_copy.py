@@ -4,7 +4,7 @@ Ana's file browser reads its header, and her editor saves there. Ben's edit gets
 
 --control: Ben overwrites the file.
 """
-from race_harness import IS_CONTROL, check, make_content, run_scenario
+from testlib import IS_CONTROL, check, make_content, run_scenario
 
 
 def run_test(cluster):

@@ -4,6 +4,6 @@
 --control: the document keeps its name.
 """
 from stale_save_after_colleagues_rename_gets_no_copy import run_test
-from race_harness import run_scenario
+from testlib import run_scenario
 
 run_scenario(lambda cluster: run_test(cluster, saves_after_rename=True), "--sites", "2")

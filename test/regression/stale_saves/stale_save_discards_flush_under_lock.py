@@ -4,7 +4,7 @@ discards it with no conflict copy and no report (B13, C4, C28, C38).
 
 --control: the colleague holds no lock.
 """
-from race_harness import *
+from testlib import *
 
 LOCK_OFFSET = 1 << 30  # Office, Access and SQLite lock ranges beyond the data.
 

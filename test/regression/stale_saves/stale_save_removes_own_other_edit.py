@@ -4,7 +4,7 @@
 Another office has put that version at the name, so the saver has never loaded it there.
 --control: the stale save renames its temporary file over the document.
 """
-from pair_harness import *
+from pairlib import *
 
 STYLES = ["rename aside", "delete and rename", "delete and create"]
 COPY_NAME = "plan (conflict paris).dwg"

@@ -3,7 +3,7 @@
 
 Bob then rewrites the file in place, with a flush after its header. The row must be in a conflict copy (B13, C28). --control omits the flush.
 """
-from access_harness import IS_CONTROL, READ_WRITE, check, run_scenario, wait_until
+from accesslib import IS_CONTROL, READ_WRITE, check, run_scenario, wait_until
 
 PATH, ROW, HEADER_BYTES = "project/rooms.csv", b"1000,added by alice\n", 512
 TABLE = b"".join(b"%d,room %d\n" % (number, number * 7919) for number in range(200))

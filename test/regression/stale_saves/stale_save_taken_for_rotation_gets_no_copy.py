@@ -4,7 +4,7 @@ the device has written any of the replaced version. The colleague's edit is then
 
 --control: the save moves the document to "notes.bak".
 """
-from race_harness import *
+from testlib import *
 
 ASIDE_NAMES = ["notes.bak"] if IS_CONTROL else ["backups/notes.txt", "k3Jx9a"]
 

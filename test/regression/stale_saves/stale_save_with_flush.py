@@ -36,7 +36,7 @@ def run_cases(cluster):
         require(bob.read_label(path) == "base", "bob loads the base version")
         alice.save_file(path, "alice", SIZE)
         require(cluster.wait_for_convergence(case) == {"model.dat": "alice"}, "alice's save reaches both sites")
-        bob.with_handle(path, lambda handle: write_content(bob, handle), access=READ_WRITE, sharing=1)
+        bob.call_with_handle(path, lambda handle: write_content(bob, handle), access=READ_WRITE, sharing=1)
         labels = cluster.wait_for_convergence(case)
         if not check({"alice", "bob"} <= set(labels.values()), f"{case}: both edits have a name", labels):
             cluster.print_versions(path)

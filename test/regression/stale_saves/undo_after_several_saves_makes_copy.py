@@ -3,7 +3,7 @@
 
 The device has read the file twice before the first save, as for a preview. --control: it has read the file once.
 """
-from pair_harness import *
+from pairlib import *
 
 PATH = "rooms.txt"
 

@@ -3,7 +3,7 @@
 
 --control leaves the data unchanged.
 """
-from race_harness import IS_CONTROL, OPEN, check, make_content, require, run_scenario, wait_until
+from testlib import IS_CONTROL, OPEN, check, make_content, require, run_scenario, wait_until
 
 
 def run_test(cluster):

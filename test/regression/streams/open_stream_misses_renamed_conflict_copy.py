@@ -3,7 +3,7 @@
 
 --control leaves the copy at its name.
 """
-from race_harness import CREATE, IS_CONTROL, READ_WRITE, check, make_content, require, run_scenario
+from testlib import CREATE, IS_CONTROL, READ_WRITE, check, make_content, require, run_scenario
 
 
 def run_test(cluster):

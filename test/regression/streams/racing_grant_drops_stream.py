@@ -4,7 +4,7 @@ If that office has also granted one more user access to the file, the stream is 
 
 --control leaves out the grant.
 """
-from access_harness import IS_CONTROL, allow_users, check, require, run_scenario, try_call, wait_until
+from accesslib import IS_CONTROL, allow_users, check, require, run_scenario, try_call, wait_until
 
 PATH = "plan.dwg"
 

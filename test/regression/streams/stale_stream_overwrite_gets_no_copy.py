@@ -3,7 +3,7 @@
 
 --control keeps the stream open meanwhile.
 """
-from race_harness import IS_CONTROL, READ_WRITE, check, make_content, require, run_scenario, wait_until
+from testlib import IS_CONTROL, READ_WRITE, check, make_content, require, run_scenario, wait_until
 
 
 def run_test(cluster):

@@ -4,7 +4,7 @@ of an earlier conflict, where a denied user reads it. A racing delete of another
 
 --control: the last edit changes the size of the file.
 """
-from access_harness import IS_CONTROL, READ_WRITE, allow_users, check, is_denied, make_content, require, run_scenario, try_call, wait_until
+from accesslib import IS_CONTROL, READ_WRITE, allow_users, check, is_denied, make_content, require, run_scenario, try_call, wait_until
 
 PATH, COPY_PATH = "plan.dwg", "plan (conflict site01).dwg"
 

@@ -4,7 +4,7 @@ through a temporary file, no file gets the stream.
 
 --control saves the copy in place.
 """
-from race_harness import IS_CONTROL, OPEN, USERS, check, make_content, require, run_scenario
+from testlib import IS_CONTROL, OPEN, USERS, check, make_content, require, run_scenario
 
 
 def run_test(cluster):

@@ -3,7 +3,7 @@
 
 --control leaves the copy unchanged.
 """
-from race_harness import IS_CONTROL, OPEN, USERS, check, make_content, require, run_scenario
+from testlib import IS_CONTROL, OPEN, USERS, check, make_content, require, run_scenario
 
 
 def run_test(cluster):

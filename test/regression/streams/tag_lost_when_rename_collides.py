@@ -3,7 +3,7 @@
 
 --control: the cut-off office's new file has another name.
 """
-from pair_harness import *
+from pairlib import *
 
 
 def run_test(cluster):

@@ -4,7 +4,7 @@ ends in no file (B13, C20).
 
 --control: the third office writes no stream.
 """
-from race_harness import *
+from testlib import *
 
 
 def run_test(cluster):

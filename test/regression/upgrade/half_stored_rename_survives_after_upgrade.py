@@ -8,7 +8,7 @@ import os
 import subprocess
 import time
 
-from storage_harness import IS_CONTROL, check, make_content, require, run_scenario, wait_until
+from storage_harness import IS_CONTROL, check_condition, make_content, require_condition, run_scenario, wait_until
 
 CONTENT = make_content("drawing")
 
@@ -24,14 +24,14 @@ def run_test(cluster):
     london, paris = (cluster.add_gateway(site, link_arguments=["--round-trip", delay]) for site, delay in [("london", "200ms"), ("paris", "2ms")])
     ana, ben = london.connect("ana"), paris.connect("ben")
     ben.write_file("plan.dwg", CONTENT)
-    require(wait_until(lambda: ana.read_file("plan.dwg") == CONTENT), "london has the file")
+    require_condition(wait_until(lambda: ana.read_file("plan.dwg") == CONTENT), "london has the file")
     ana.rename("plan.dwg", "old.dwg")
-    require(wait_until(lambda: "old.dwg" in ben.list_directory(), 30, 0.002), "paris lists the new name")
+    require_condition(wait_until(lambda: "old.dwg" in ben.list_directory(), 30, 0.002), "paris lists the new name")
     cluster.set_partition(london, True)
     time.sleep(15)
     ben.write_file("old.dwg:tag", b"red")
     paris.drain()
-    require(ben.read_file("old.dwg") == ben.read_file("plan.dwg"), "paris has the file under both names")
+    require_condition(ben.read_file("old.dwg") == ben.read_file("plan.dwg"), "paris has the file under both names")
     cluster.set_partition(paris, True)
     cluster.set_partition(london, False)
     london.drain()
@@ -40,7 +40,7 @@ def run_test(cluster):
     paris.drain()
     time.sleep(3)
     names = list(ana.list_directory())
-    check(any(ana.read_file(name) == CONTENT for name in names), "the renamed file has a name", names)
+    check_condition(any(ana.read_file(name) == CONTENT for name in names), "the renamed file has a name", names)
 
 
 run_scenario(run_test)

@@ -7,7 +7,7 @@ import base64
 import os
 import time
 
-from minio_harness import DEFAULT_BACKUP_SCRIPT, IS_CONTROL, check_equal, get_label, make_content, require, run_scenario
+from cluster import DEFAULT_BACKUP_SCRIPT, IS_CONTROL, check_equal, get_label, make_content, require, run_scenario
 
 HEADERS = {"x-amz-meta-mtime": "1600000000", "x-amz-server-side-encryption": "aws:kms", "x-amz-server-side-encryption-aws-kms-key-id": "test-key"}
 

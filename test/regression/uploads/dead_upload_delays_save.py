@@ -13,14 +13,14 @@ def run_test(cluster):
     def fail_first_upload(request):
         if request.method == "PUT" and len(request.body) > 256 * KIB and not has_failed.is_set():
             has_failed.set()
-            log(f"failing a put of {len(request.body)} bytes")
+            log_message(f"failing a put of {len(request.body)} bytes")
             return ("reset",) if IS_CONTROL else ("silence",)
 
     london.proxy.select_fault = fail_first_upload
     london.connect().write_file("model.rvt", make_content("model", 16 * MIB))
-    require(has_failed.wait(30), "the upload starts")
+    require_condition(has_failed.wait(30), "the upload starts")
     result = london.run_command("drain", "--timeout", "30s")
-    check(result.returncode == 0, "the save is stored within 30 s", result.stdout[-200:])
+    check_condition(result.returncode == 0, "the save is stored within 30 s", result.stdout[-200:])
 
 
 run_scenario(run_test)

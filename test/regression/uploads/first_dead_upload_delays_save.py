@@ -6,7 +6,7 @@ yet, so the save is not stored for over 30 s, although the store answers.
 """
 import threading
 
-from storage_harness import IS_CONTROL, KIB, MIB, check, make_content, require, run_scenario
+from storage_harness import IS_CONTROL, KIB, MIB, check_condition, make_content, require_condition, run_scenario
 
 
 def run_test(cluster):
@@ -20,9 +20,9 @@ def run_test(cluster):
 
     london.proxy.select_fault = fail_first_upload
     london.connect().write_file("model.rvt", make_content("model", 4 * MIB))  # One pack, so no other upload gives a rate.
-    require(has_failed.wait(30), "the upload starts")
+    require_condition(has_failed.wait(30), "the upload starts")
     result = london.run_command("drain", "--timeout", "30s")
-    check(result.returncode == 0, "the save is stored within 30 s", result.stdout[-200:])
+    check_condition(result.returncode == 0, "the save is stored within 30 s", result.stdout[-200:])
 
 
 run_scenario(run_test)

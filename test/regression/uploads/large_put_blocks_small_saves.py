@@ -5,7 +5,7 @@ After an outage, the first put of a group has 15 MB and fills the put window. --
 """
 import time
 
-from storage_harness import IS_CONTROL, check, make_content, require, run_scenario, wait_until
+from storage_harness import IS_CONTROL, check_condition, make_content, require_condition, run_scenario, wait_until
 
 FILE_BYTES, TIMEOUT = 1_000_000, 15
 NAMES = [f"sheet{index}.dwg" for index in range(7)]
@@ -26,7 +26,7 @@ def run_test(cluster):
         for name in NAMES:
             author.write_file(name, make_content(f"{name} {version}", FILE_BYTES + version))
     branch.proxy.select_fault = lambda request: None
-    require(wait_until(lambda: "notes.txt" in colleague.list_directory()), "the outage has ended")
+    require_condition(wait_until(lambda: "notes.txt" in colleague.list_directory()), "the outage has ended")
     delays = []
     while len(delays) < 15 and max(delays, default=0) < TIMEOUT:
         time.sleep(2)
@@ -34,7 +34,7 @@ def run_test(cluster):
         start_time = time.monotonic()
         wait_until(lambda: len(colleague.list_directory("letters")) > len(delays), 45)
         delays.append(round(time.monotonic() - start_time, 1))
-    check(max(delays) < TIMEOUT, f"london shows each small save within {TIMEOUT} s", delays)
+    check_condition(max(delays) < TIMEOUT, f"london shows each small save within {TIMEOUT} s", delays)
 
 
 run_scenario(run_test)

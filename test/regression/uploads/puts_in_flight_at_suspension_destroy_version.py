@@ -4,7 +4,7 @@
 --control leaves versioning enabled.
 """
 from s3_mock import start_mock
-from storage_harness import IS_CONTROL, check, require, run_scenario, wait_until
+from storage_harness import IS_CONTROL, check_condition, require_condition, run_scenario, wait_until
 
 
 def run_test(cluster):
@@ -21,14 +21,14 @@ def run_test(cluster):
         store.execute_request = suspend_during_entry_put
     ana.write_file("plan.dwg", b"version of ana")
     london.drain()
-    require(wait_until(lambda: ben.read_file("plan.dwg") == b"version of ana"), "the file reaches paris")
+    require_condition(wait_until(lambda: ben.read_file("plan.dwg") == b"version of ana"), "the file reaches paris")
     ben.write_file("plan.dwg", b"version of ben")
     paris.drain()
     rome = cluster.add_gateway("rome")  # The other gateways have the first version in their caches.
     ana = rome.connect("ana")
-    require(wait_until(lambda: ana.read_file("plan.dwg") == b"version of ben"), "the file reaches rome")
+    require_condition(wait_until(lambda: ana.read_file("plan.dwg") == b"version of ben"), "the file reaches rome")
     contents = [ana.try_read_file(f".sitefs-versions/plan.dwg/{name}") for name in ana.list_directory(".sitefs-versions/plan.dwg")]
-    check(b"version of ana" in contents, "ana can open her replaced version", contents)
+    check_condition(b"version of ana" in contents, "ana can open her replaced version", contents)
 
 
 run_scenario(run_test)

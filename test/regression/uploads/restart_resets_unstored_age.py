@@ -24,7 +24,7 @@ def run_test(cluster):
         london.start()
     expected_seconds = time.monotonic() - first_flush_time - 2
     age_seconds = json.loads(london.run_command("status", "--json").stdout.splitlines()[0])["sites"][0]["oldest_pending_age_seconds"]
-    check(age_seconds >= expected_seconds, f"the oldest unstored data is at least {expected_seconds:.0f} s old", age_seconds)
+    check_condition(age_seconds >= expected_seconds, f"the oldest unstored data is at least {expected_seconds:.0f} s old", age_seconds)
 
 
 run_scenario(run_test)

@@ -6,7 +6,7 @@
 import threading
 import time
 
-from storage_harness import IS_CONTROL, KIB, MIB, StoreProxyHandler, check, make_content, require, run_scenario, wait_until
+from storage_harness import IS_CONTROL, KIB, MIB, StoreProxyHandler, check_condition, make_content, require_condition, run_scenario, wait_until
 
 TIMEOUT = 70
 slow_response_permit = threading.Semaphore(0 if IS_CONTROL else 1)
@@ -34,13 +34,13 @@ def run_test(cluster):
     paris.proxy.RequestHandlerClass = SlowResponseHandler
     author, reader, expected = london.connect("ana"), paris.start().connect("ben", timeout=TIMEOUT), make_content("plan", 3 * MIB)
     author.write_file("plan.dwg", expected)
-    require(wait_until(reader.list_directory), "paris lists the file")
+    require_condition(wait_until(reader.list_directory), "paris lists the file")
     start_time = time.monotonic()
     try:
         is_read = wait_until(lambda: reader.read_file("plan.dwg") == expected, TIMEOUT)
     except TimeoutError:
         is_read = False
-    check(is_read, f"paris reads the file within {TIMEOUT} s", f"{time.monotonic() - start_time:.0f} s")
+    check_condition(is_read, f"paris reads the file within {TIMEOUT} s", f"{time.monotonic() - start_time:.0f} s")
 
 
 run_scenario(run_test)

@@ -6,7 +6,7 @@ After an outage, the first put of a group embeds all of its files in one object.
 """
 from storage_harness import (
     IS_CONTROL,
-    check,
+    check_condition,
     make_content,
     run_scenario,
     wait_until,
@@ -34,7 +34,7 @@ def run_test(cluster):
     branch.proxy.select_fault = lambda request: None
     is_stored = wait_until(lambda: all(colleague.list_directory()[name] == FILE_BYTES + 3 for name in NAMES), TIMEOUT, 1)
     large_puts = [(status, size) for _, _, _, status, size, _ in branch.proxy.requests if size > 4 * FILE_BYTES]
-    check(is_stored, f"london shows the last saves within {TIMEOUT} s", f"(status, bytes) of the large puts: {large_puts}")
+    check_condition(is_stored, f"london shows the last saves within {TIMEOUT} s", f"(status, bytes) of the large puts: {large_puts}")
 
 
 run_scenario(run_test)

@@ -5,7 +5,7 @@ The put window takes the latency for congestion, and shrinks to 128 KiB. --contr
 """
 import time
 
-from storage_harness import IS_CONTROL, KIB, check, make_content, run_scenario, wait_until
+from storage_harness import IS_CONTROL, KIB, check_condition, make_content, run_scenario, wait_until
 
 PUT_LATENCY = 1.5 if IS_CONTROL else 2.2
 FILE_COUNT, FILE_BYTES, TIMEOUT = 60, 400 * KIB, 45
@@ -28,7 +28,7 @@ def run_test(cluster):
 
     start_time = time.monotonic()
     is_stored = wait_until(lambda: count_files() == FILE_COUNT, TIMEOUT, 1)
-    check(is_stored, f"london shows {FILE_COUNT} saves within {TIMEOUT} s", f"{count_files()} after {time.monotonic() - start_time:.0f} s")
+    check_condition(is_stored, f"london shows {FILE_COUNT} saves within {TIMEOUT} s", f"{count_files()} after {time.monotonic() - start_time:.0f} s")
 
 
 run_scenario(run_test)

@@ -5,7 +5,7 @@ The stall timeout of 3 s does not grow between attempts. --control: the store an
 """
 from storage_harness import (
     IS_CONTROL,
-    check,
+    check_condition,
     make_content,
     run_scenario,
     wait_until,
@@ -22,7 +22,7 @@ def run_test(cluster):
     for name in ("plan.dwg", "section.dwg"):
         author.write_file(name, make_content(name))
     is_stored = wait_until(lambda: len(colleague.list_directory()) == 2, 80, 0.5)
-    check(is_stored, "london shows both saves within 80 s", list(colleague.list_directory()))
+    check_condition(is_stored, "london shows both saves within 80 s", list(colleague.list_directory()))
     print(paris.run_command("status").stdout)
 
 

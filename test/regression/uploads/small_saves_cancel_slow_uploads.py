@@ -7,7 +7,7 @@ import select
 import threading
 import time
 
-from storage_harness import IS_CONTROL, KIB, MIB, StoreProxyHandler, check, make_content, run_scenario
+from storage_harness import IS_CONTROL, KIB, MIB, StoreProxyHandler, check_condition, make_content, run_scenario
 
 BYTES_PER_SECOND, FILE_BYTES, SAVE_INTERVAL, TIMEOUT = 500_000, 12 * MIB, 3, 90  # The file needs 28 s of the link.
 
@@ -54,7 +54,7 @@ def run_test(cluster):
             ben.write_file(f"{index}.dwg", make_content(str(index), 140 * KIB))
         time.sleep(SAVE_INTERVAL)
         is_stored, index = "Stored:       yes" in branch.run_command("status", "model.rvt").stdout, index + 1
-    check(is_stored, f"model.rvt is stored within {TIMEOUT} s", f"{time.monotonic() - start_time:.0f} s, cancelled uploads: {link.cancelled_count}")
+    check_condition(is_stored, f"model.rvt is stored within {TIMEOUT} s", f"{time.monotonic() - start_time:.0f} s, cancelled uploads: {link.cancelled_count}")
 
 
 run_scenario(run_test)

@@ -22,7 +22,7 @@ def run_test(cluster):
     london.drain()
     object_sizes = {key: size for _, method, key, _, size, _ in london.proxy.requests if method == "PUT"}
     amplification = sum(object_sizes.values()) / (PAGE_COUNT * PAGE_SIZE)
-    check(amplification <= MAX_AMPLIFICATION, f"the upload is at most {MAX_AMPLIFICATION} times the written bytes", f"{amplification:.1f}")
+    check_condition(amplification <= MAX_AMPLIFICATION, f"the upload is at most {MAX_AMPLIFICATION} times the written bytes", f"{amplification:.1f}")
 
 
 run_scenario(run_test)

@@ -5,7 +5,7 @@
 """
 import time
 
-from storage_harness import IS_CONTROL, MIB, check, get_label, make_content, require, run_scenario, wait_until
+from storage_harness import IS_CONTROL, MIB, check_condition, get_label, make_content, require_condition, run_scenario, wait_until
 
 TIMEOUT = 60  # Of a request of the Windows client.
 
@@ -16,7 +16,7 @@ def run_test(cluster):
     sequencer, paris = cluster.add_sequencer(has_proxy=True), cluster.add_gateway("paris", has_proxy=True)
     writer, reader = london.connect("ana"), paris.connect("ben", timeout=5 * TIMEOUT)
     writer.write_file("plan.dwg", make_content("version 1", 2 * MIB))
-    require(wait_until(lambda: get_label(reader.try_read_file("plan.dwg")) == "version 1"), "paris reads version 1")
+    require_condition(wait_until(lambda: get_label(reader.try_read_file("plan.dwg")) == "version 1"), "paris reads version 1")
     fault = ("error", 503, "SlowDown") if IS_CONTROL else ("silence",)
     sequencer.proxy.select_fault = paris.proxy.select_fault = lambda request: fault if request.method == "GET" and request.key.startswith("packs/") else None
     writer.write_file("plan.dwg", make_content("version 2", 3 * MIB))
@@ -25,9 +25,9 @@ def run_test(cluster):
     start_time = time.monotonic()
     actual = get_label(reader.try_read_file("plan.dwg"))
     duration = time.monotonic() - start_time
-    check(actual != "version 1" and duration < TIMEOUT, f"the read fails within {TIMEOUT} s", f"{actual!r} after {duration:.0f} s")
+    check_condition(actual != "version 1" and duration < TIMEOUT, f"the read fails within {TIMEOUT} s", f"{actual!r} after {duration:.0f} s")
     sequencer.proxy.select_fault = paris.proxy.select_fault = lambda request: None
-    check(wait_until(lambda: get_label(reader.try_read_file("plan.dwg")) == "version 2", 90), "the read succeeds once the store answers")
+    check_condition(wait_until(lambda: get_label(reader.try_read_file("plan.dwg")) == "version 2", 90), "the read succeeds once the store answers")
 
 
 run_scenario(run_test)

@@ -272,7 +272,7 @@ func (x Header_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Header_Kind.Descriptor instead.
 func (Header_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{11, 0}
+	return file_pair_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Timeline is one opening of the journal for writing.
@@ -787,8 +787,6 @@ type Announcement struct {
 	StoredChangeId uint64 `protobuf:"varint,17,opt,name=stored_change_id,json=storedChangeId,proto3" json:"stored_change_id,omitempty"`
 	// The release knows the kinds from KIND_HASH_OLD_FILE to KIND_COPY_OLD_CHUNK.
 	LinksOldFiles bool `protobuf:"varint,30,opt,name=links_old_files,json=linksOldFiles,proto3" json:"links_old_files,omitempty"`
-	// Absent if the gateway has one volume. It then serves whenever it is the primary.
-	Service       *Service `protobuf:"bytes,31,opt,name=service,proto3" json:"service,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -949,86 +947,6 @@ func (x *Announcement) GetLinksOldFiles() bool {
 	return false
 }
 
-func (x *Announcement) GetService() *Service {
-	if x != nil {
-		return x.Service
-	}
-	return nil
-}
-
-// Service is the state of a gateway with several volumes, which it sends with the announcement of each.
-type Service struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The gateway with the higher rank serves clients. It is 0 for one that does not. Without a rank, the other fields are empty.
-	Rank uint64 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
-	// Names a volume that is not protected, or is empty.
-	UnprotectedReason string `protobuf:"bytes,2,opt,name=unprotected_reason,json=unprotectedReason,proto3" json:"unprotected_reason,omitempty"`
-	// The peer could take over each volume of which this gateway is the primary.
-	IsReplaceable bool `protobuf:"varint,3,opt,name=is_replaceable,json=isReplaceable,proto3" json:"is_replaceable,omitempty"`
-	// The peer has something that one of those volumes needs and this gateway lacks.
-	PrefersPeer   bool `protobuf:"varint,4,opt,name=prefers_peer,json=prefersPeer,proto3" json:"prefers_peer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Service) Reset() {
-	*x = Service{}
-	mi := &file_pair_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Service) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Service) ProtoMessage() {}
-
-func (x *Service) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Service.ProtoReflect.Descriptor instead.
-func (*Service) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Service) GetRank() uint64 {
-	if x != nil {
-		return x.Rank
-	}
-	return 0
-}
-
-func (x *Service) GetUnprotectedReason() string {
-	if x != nil {
-		return x.UnprotectedReason
-	}
-	return ""
-}
-
-func (x *Service) GetIsReplaceable() bool {
-	if x != nil {
-		return x.IsReplaceable
-	}
-	return false
-}
-
-func (x *Service) GetPrefersPeer() bool {
-	if x != nil {
-		return x.PrefersPeer
-	}
-	return false
-}
-
 // Timestamp is a time on the clock of one process.
 type Timestamp struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1041,7 +959,7 @@ type Timestamp struct {
 
 func (x *Timestamp) Reset() {
 	*x = Timestamp{}
-	mi := &file_pair_proto_msgTypes[7]
+	mi := &file_pair_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +971,7 @@ func (x *Timestamp) String() string {
 func (*Timestamp) ProtoMessage() {}
 
 func (x *Timestamp) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[7]
+	mi := &file_pair_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +984,7 @@ func (x *Timestamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timestamp.ProtoReflect.Descriptor instead.
 func (*Timestamp) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{7}
+	return file_pair_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Timestamp) GetProcessId() uint64 {
@@ -1096,7 +1014,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_pair_proto_msgTypes[8]
+	mi := &file_pair_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1026,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[8]
+	mi := &file_pair_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1039,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{8}
+	return file_pair_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Heartbeat) GetAnnouncement() *Announcement {
@@ -1157,7 +1075,7 @@ type FeedUpdate struct {
 
 func (x *FeedUpdate) Reset() {
 	*x = FeedUpdate{}
-	mi := &file_pair_proto_msgTypes[9]
+	mi := &file_pair_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1087,7 @@ func (x *FeedUpdate) String() string {
 func (*FeedUpdate) ProtoMessage() {}
 
 func (x *FeedUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[9]
+	mi := &file_pair_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1100,7 @@ func (x *FeedUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedUpdate.ProtoReflect.Descriptor instead.
 func (*FeedUpdate) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{9}
+	return file_pair_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FeedUpdate) GetPosition() uint64 {
@@ -1219,7 +1137,7 @@ type MergeResult struct {
 
 func (x *MergeResult) Reset() {
 	*x = MergeResult{}
-	mi := &file_pair_proto_msgTypes[10]
+	mi := &file_pair_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1149,7 @@ func (x *MergeResult) String() string {
 func (*MergeResult) ProtoMessage() {}
 
 func (x *MergeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[10]
+	mi := &file_pair_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1162,7 @@ func (x *MergeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeResult.ProtoReflect.Descriptor instead.
 func (*MergeResult) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{10}
+	return file_pair_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MergeResult) GetError() []byte {
@@ -1276,7 +1194,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_pair_proto_msgTypes[11]
+	mi := &file_pair_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1206,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[11]
+	mi := &file_pair_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1219,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{11}
+	return file_pair_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Header) GetKind() Header_Kind {
@@ -1389,7 +1307,7 @@ const file_pair_proto_rawDesc = "" +
 	"\x0esession_number\x18\x02 \x01(\x04R\rsessionNumber\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x120\n" +
 	"\x14ended_session_number\x18\x04 \x01(\x04R\x12endedSessionNumber\x12,\n" +
-	"\x12is_claim_withdrawn\x18\x05 \x01(\bR\x10isClaimWithdrawn\"\x81\x06\n" +
+	"\x12is_claim_withdrawn\x18\x05 \x01(\bR\x10isClaimWithdrawn\"\xd1\x05\n" +
 	"\fAnnouncement\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x16\n" +
@@ -1411,13 +1329,7 @@ const file_pair_proto_rawDesc = "" +
 	"\x10is_copying_cache\x18\x0f \x01(\bR\x0eisCopyingCache\x124\n" +
 	"\x16records_ended_sessions\x18\x10 \x01(\bR\x14recordsEndedSessions\x12(\n" +
 	"\x10stored_change_id\x18\x11 \x01(\x04R\x0estoredChangeId\x12&\n" +
-	"\x0flinks_old_files\x18\x1e \x01(\bR\rlinksOldFiles\x12.\n" +
-	"\aservice\x18\x1f \x01(\v2\x14.sitefs.pair.ServiceR\aservice\"\x96\x01\n" +
-	"\aService\x12\x12\n" +
-	"\x04rank\x18\x01 \x01(\x04R\x04rank\x12-\n" +
-	"\x12unprotected_reason\x18\x02 \x01(\tR\x11unprotectedReason\x12%\n" +
-	"\x0eis_replaceable\x18\x03 \x01(\bR\risReplaceable\x12!\n" +
-	"\fprefers_peer\x18\x04 \x01(\bR\vprefersPeer\"L\n" +
+	"\x0flinks_old_files\x18\x1e \x01(\bR\rlinksOldFiles\"L\n" +
 	"\tTimestamp\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12 \n" +
@@ -1498,7 +1410,7 @@ func file_pair_proto_rawDescGZIP() []byte {
 }
 
 var file_pair_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_pair_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_pair_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_pair_proto_goTypes = []any{
 	(Health)(0),          // 0: sitefs.pair.Health
 	(Standing)(0),        // 1: sitefs.pair.Standing
@@ -1509,13 +1421,12 @@ var file_pair_proto_goTypes = []any{
 	(*MemberState)(nil),  // 6: sitefs.pair.MemberState
 	(*Record)(nil),       // 7: sitefs.pair.Record
 	(*Announcement)(nil), // 8: sitefs.pair.Announcement
-	(*Service)(nil),      // 9: sitefs.pair.Service
-	(*Timestamp)(nil),    // 10: sitefs.pair.Timestamp
-	(*Heartbeat)(nil),    // 11: sitefs.pair.Heartbeat
-	(*FeedUpdate)(nil),   // 12: sitefs.pair.FeedUpdate
-	(*MergeResult)(nil),  // 13: sitefs.pair.MergeResult
-	(*Header)(nil),       // 14: sitefs.pair.Header
-	(*record.Batch)(nil), // 15: sitefs.record.Batch
+	(*Timestamp)(nil),    // 9: sitefs.pair.Timestamp
+	(*Heartbeat)(nil),    // 10: sitefs.pair.Heartbeat
+	(*FeedUpdate)(nil),   // 11: sitefs.pair.FeedUpdate
+	(*MergeResult)(nil),  // 12: sitefs.pair.MergeResult
+	(*Header)(nil),       // 13: sitefs.pair.Header
+	(*record.Batch)(nil), // 14: sitefs.record.Batch
 }
 var file_pair_proto_depIdxs = []int32{
 	3,  // 0: sitefs.pair.Copy.history:type_name -> sitefs.pair.Timeline
@@ -1526,17 +1437,16 @@ var file_pair_proto_depIdxs = []int32{
 	5,  // 5: sitefs.pair.Announcement.copy:type_name -> sitefs.pair.Copy
 	0,  // 6: sitefs.pair.Announcement.store_access:type_name -> sitefs.pair.Health
 	0,  // 7: sitefs.pair.Announcement.disk_space:type_name -> sitefs.pair.Health
-	9,  // 8: sitefs.pair.Announcement.service:type_name -> sitefs.pair.Service
-	8,  // 9: sitefs.pair.Heartbeat.announcement:type_name -> sitefs.pair.Announcement
-	10, // 10: sitefs.pair.Heartbeat.sent:type_name -> sitefs.pair.Timestamp
-	10, // 11: sitefs.pair.Heartbeat.echo:type_name -> sitefs.pair.Timestamp
-	15, // 12: sitefs.pair.FeedUpdate.batches:type_name -> sitefs.record.Batch
-	2,  // 13: sitefs.pair.Header.kind:type_name -> sitefs.pair.Header.Kind
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	8,  // 8: sitefs.pair.Heartbeat.announcement:type_name -> sitefs.pair.Announcement
+	9,  // 9: sitefs.pair.Heartbeat.sent:type_name -> sitefs.pair.Timestamp
+	9,  // 10: sitefs.pair.Heartbeat.echo:type_name -> sitefs.pair.Timestamp
+	14, // 11: sitefs.pair.FeedUpdate.batches:type_name -> sitefs.record.Batch
+	2,  // 12: sitefs.pair.Header.kind:type_name -> sitefs.pair.Header.Kind
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_pair_proto_init() }
@@ -1550,7 +1460,7 @@ func file_pair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pair_proto_rawDesc), len(file_pair_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -123,8 +123,5 @@ func (c *Client) send(ctx context.Context, endpoint string, parameters any) (io.
 	defer response.Body.Close()
 	failure := &Error{response.StatusCode, fmt.Sprintf("%s answered %s", c.baseURL, response.Status)}
 	_ = json.NewDecoder(response.Body).Decode(failure) // Any other body leaves the message above.
-	if response.StatusCode == StatusVolumeNotRunning {
-		return nil, fmt.Errorf("%w: %w", ErrUnreachable, failure)
-	}
 	return nil, failure
 }

@@ -128,10 +128,6 @@ type Site struct {
 	// Protection is one of the Protection constants. ServingMember is empty for a single gateway.
 	Protection    string `json:"protection"`
 	ServingMember string `json:"serving_member,omitempty"`
-	// SettingsVersion is the last reported version of the firm's settings. SettingsDifference completes a sentence
-	// about the site, and is empty if its settings are the answering site's.
-	SettingsVersion    uint64 `json:"settings_version"`
-	SettingsDifference string `json:"settings_difference,omitempty"`
 }
 
 // Sample describes the interval that ends at Time.
@@ -238,6 +234,25 @@ type OpenFile struct {
 	IsDisconnected bool      `json:"is_disconnected"`
 }
 
+// AuditRequest selects the newest audit records. Every field is optional.
+type AuditRequest struct {
+	// Path selects a file or everything beneath a directory.
+	Path  string `json:"path"`
+	User  string `json:"user"`
+	Limit string `json:"limit"`
+}
+
+// AuditRecord is one line of the audit log.
+type AuditRecord struct {
+	Time    time.Time `json:"time"`
+	User    string    `json:"user"`
+	Address string    `json:"address,omitempty"`
+	Action  string    `json:"action"`
+	Path    string    `json:"path,omitempty"`
+	OldPath string    `json:"old_path,omitempty"`
+	Detail  string    `json:"detail,omitempty"`
+}
+
 // Values of Conflict.Kind.
 const (
 	KindConflictCopy        = "conflict_copy"
@@ -328,11 +343,9 @@ const (
 const (
 	ActionRestore       = "restore"
 	ActionMakeDirectory = "make_directory"
-	// ActionRestoreDirectory undoes the move or the hiding of a directory.
-	ActionRestoreDirectory = "restore_directory"
-	ActionDelete           = "delete"
-	ActionKeep             = "keep"
-	ActionSkip             = "skip"
+	ActionDelete        = "delete"
+	ActionKeep          = "keep"
+	ActionSkip          = "skip"
 )
 
 // RestoreUpdate is one line of a restore's response. The last is a summary or an error.
@@ -362,8 +375,6 @@ type RestoreCounts struct {
 	DeletedCount   int64 `json:"deleted_count"`
 	KeptCount      int64 `json:"kept_count"`
 	SkippedCount   int64 `json:"skipped_count"`
-	// RestoredDirectoryCount counts the directories that were moved back or made visible.
-	RestoredDirectoryCount int64 `json:"restored_directory_count"`
 }
 
 // Pin is the progress of one pinned path.

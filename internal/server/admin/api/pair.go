@@ -55,14 +55,6 @@ type PairStatus struct {
 	SentBytes     int64 `json:"sent_bytes"`
 	// FloatingAddressError is set while a serving member cannot hold pair.floating_address.
 	FloatingAddressError string `json:"floating_address_error,omitempty"`
-	// Volumes is set in the status of a whole gateway that has several.
-	Volumes []VolumePairStatus `json:"volumes,omitempty"`
-}
-
-// VolumePairStatus is the PairStatus of one volume.
-type VolumePairStatus struct {
-	Name string `json:"name"`
-	PairStatus
 }
 
 // Describe returns the protection and the roles in one sentence, without its period.

@@ -40,26 +40,6 @@ func IsWithin(path, ancestor string) bool {
 // SharePaths maps the name of each share to its directory.
 type SharePaths map[string]string
 
-// normalizePastedPath removes quotes and the escapes of a URL, and makes every separator a slash.
-func normalizePastedPath(text string) string {
-	text = strings.Trim(strings.TrimSpace(strings.ReplaceAll(text, `\`, "/")), `"`)
-	if len(text) > 2 && strings.HasPrefix(text, "'") && strings.HasSuffix(text, "'") {
-		text = text[1 : len(text)-1]
-	}
-	if decoded, err := url.PathUnescape(text); err == nil && urlPattern.MatchString(text) {
-		text = decoded
-	}
-	return text
-}
-
-// ParseShareName returns the share that a UNC path, a URL or a mount point names. It is empty for any other text.
-func ParseShareName(text string) string {
-	if match := sharePattern.FindStringSubmatch(normalizePastedPath(text)); match != nil {
-		return match[1]
-	}
-	return ""
-}
-
 // ListPastedPaths returns the paths within the volume that text can mean if it was copied from a client:
 // with quotes or surrounding spaces, or as a UNC path, a URL, a mount point or a path on a mapped drive.
 func (s SharePaths) ListPastedPaths(text string) (paths []string) {
@@ -68,7 +48,13 @@ func (s SharePaths) ListPastedPaths(text string) (paths []string) {
 			paths = append(paths, path)
 		}
 	}
-	text = normalizePastedPath(text)
+	text = strings.Trim(strings.TrimSpace(strings.ReplaceAll(text, `\`, "/")), `"`)
+	if len(text) > 2 && strings.HasPrefix(text, "'") && strings.HasSuffix(text, "'") {
+		text = text[1 : len(text)-1]
+	}
+	if decoded, err := url.PathUnescape(text); err == nil && urlPattern.MatchString(text) {
+		text = decoded
+	}
 	drive, share := drivePattern.FindStringSubmatch(text), sharePattern.FindStringSubmatch(text)
 	for _, name := range slices.Sorted(maps.Keys(s)) {
 		if drive != nil {

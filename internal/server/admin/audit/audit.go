@@ -1,14 +1,17 @@
-// Package audit keeps a bounded, rotated log of who changed what at one site, as JSON lines. It copies that log to the
-// bucket, and searches the records of all sites there. See journal/audit-trail.md.
+// Package audit keeps a bounded, rotated log of who changed what at one site, as JSON lines.
 package audit
 
 import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,7 +23,7 @@ import (
 
 const (
 	fileName = "audit.log"
-	// Storing new records reads the current file from its start.
+	// Search reads one file at a time into memory.
 	minFileCount, maxFileMebibytes = 10, 16
 	// maxQueuedCount bounds the records that wait for the disk. More are dropped and counted.
 	maxQueuedCount = 1 << 16
@@ -32,14 +35,11 @@ const (
 type Log struct {
 	directory string
 	logger    *slog.Logger
-	openTime  time.Time
 
-	// writeMu orders flushes, and guards the next fields.
+	// writeMu orders flushes, and guards file and reportedDropCount.
 	writeMu           sync.Mutex
 	file              *lumberjack.Logger
 	reportedDropCount int
-	lastSequence      uint64
-	progress          progress
 
 	mu           sync.Mutex
 	queued       []api.AuditRecord
@@ -51,14 +51,14 @@ func New(directory string, maxBytes int64, logger *slog.Logger) *Log {
 	mebibytes := int(maxBytes >> 20)
 	fileMebibytes := min(maxFileMebibytes, mebibytes/minFileCount)
 	file := &lumberjack.Logger{Filename: filepath.Join(directory, fileName), MaxSize: fileMebibytes, MaxBackups: mebibytes/fileMebibytes - 1}
-	return &Log{directory: directory, logger: logger, openTime: time.Now(), file: file}
+	return &Log{directory: directory, logger: logger, file: file}
 }
 
 // Add queues a record without blocking, and sets its time.
 func (l *Log) Add(record api.AuditRecord) {
+	record.Time = time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	record.Time = time.Now() // Under the lock, so that the log is in the order of its times.
 	if len(l.queued) == maxQueuedCount {
 		l.droppedCount++
 		return
@@ -66,20 +66,15 @@ func (l *Log) Add(record api.AuditRecord) {
 	l.queued = append(l.queued, record)
 }
 
-const (
-	actionDelete, actionRename = "delete", "rename"
-	directoryDetail            = "directory"
-)
-
 var actions = map[vfs.EventKind]string{
-	vfs.EventAdded: "create", vfs.EventRemoved: actionDelete, vfs.EventModified: "write", vfs.EventMetadataChanged: "set_metadata", vfs.EventRenamed: actionRename,
+	vfs.EventAdded: "create", vfs.EventRemoved: "delete", vfs.EventModified: "write", vfs.EventMetadataChanged: "set_metadata", vfs.EventRenamed: "rename",
 }
 
 // AddEvent is a vfs.Config.Audit.
 func (l *Log) AddEvent(client vfs.Client, event vfs.Event) {
 	record := api.AuditRecord{User: client.User, Address: client.Address, Action: actions[event.Kind], Path: event.Path, OldPath: event.OldPath}
 	if event.IsDirectory {
-		record.Detail = directoryDetail
+		record.Detail = "directory"
 	}
 	l.Add(record)
 }
@@ -111,36 +106,59 @@ func (l *Log) Close() error {
 func (l *Log) flush() {
 	l.writeMu.Lock()
 	defer l.writeMu.Unlock()
-	loadErr := l.loadLocked()
 	l.mu.Lock()
 	records, droppedCount := l.queued, l.droppedCount
 	l.queued = nil
 	l.mu.Unlock()
 	queuedCount := len(records)
 	if gap := droppedCount - l.reportedDropCount; gap > 0 && queuedCount > 0 {
-		records = append(records, api.AuditRecord{Time: time.Now(), Action: api.ActionGap, Detail: fmt.Sprintf("%d records were dropped", gap)})
+		records = append(records, api.AuditRecord{Time: time.Now(), Action: "gap", Detail: fmt.Sprintf("%d records were dropped", gap)})
 	}
 	// Each write holds whole lines, because a file is rotated between writes.
 	var lines bytes.Buffer
 	encoder := json.NewEncoder(&lines)
 	for index, writtenCount := 0, 0; index < len(records); index++ {
-		if _ = encoder.Encode(line{l.lastSequence + uint64(index+1-writtenCount), records[index]}); lines.Len() < writeBytes && index < len(records)-1 {
+		if _ = encoder.Encode(records[index]); lines.Len() < writeBytes && index < len(records)-1 {
 			continue
 		}
-		err := loadErr
-		if err == nil {
-			_, err = lines.WriteTo(l.file)
-		}
-		if err != nil {
+		if _, err := lines.WriteTo(l.file); err != nil {
 			l.logger.Error("cannot write the audit log", "error", err)
 			l.mu.Lock()
 			defer l.mu.Unlock()
 			l.droppedCount += queuedCount - writtenCount
 			return
 		}
-		l.lastSequence, writtenCount = l.lastSequence+uint64(index+1-writtenCount), index+1
+		writtenCount = index + 1
 	}
 	if queuedCount > 0 {
 		l.reportedDropCount = droppedCount
 	}
+}
+
+// Search returns the last limit records at or beneath path by user, oldest first. An empty user is any.
+func (l *Log) Search(ctx context.Context, path, user string, limit int) ([]api.AuditRecord, error) {
+	l.flush()
+	// The names of rotated files hold their time, and sort before that of the current file.
+	files, err := os.ReadDir(l.directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	records := []api.AuditRecord{}
+	for index := len(files) - 1; index >= 0 && len(records) < limit && ctx.Err() == nil; index-- {
+		data, err := os.ReadFile(filepath.Join(l.directory, files[index].Name()))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		lines := bytes.Split(data, []byte("\n"))
+		for number := len(lines) - 1; number >= 0 && len(records) < limit; number-- {
+			var record api.AuditRecord
+			// A crash can leave a partial line.
+			if json.Unmarshal(lines[number], &record) == nil && (user == "" || api.IsSameUser(user, record.User)) &&
+				(api.IsWithin(record.Path, path) || api.IsWithin(record.OldPath, path)) {
+				records = append(records, record)
+			}
+		}
+	}
+	slices.Reverse(records)
+	return records, ctx.Err()
 }

@@ -26,7 +26,7 @@ func TestRotationBoundsTheSizeAndKeepsTheOrder(t *testing.T) {
 		files, err := os.ReadDir(directory)
 		return err == nil && len(files) <= minFileCount
 	}, time.Minute, 10*time.Millisecond)
-	records, err := log.search(t.Context(), Query{Limit: recordCount}, 0)
+	records, err := log.Search(t.Context(), "", "", recordCount)
 	require.NoError(t, err)
 	require.InDelta(t, 9000, len(records), 800)
 	for index, record := range records {
@@ -45,7 +45,7 @@ func TestLostRecordsLeaveAGapRecord(t *testing.T) {
 	log.flush()
 	require.NoError(t, os.Remove(directory))
 	log.Add(api.AuditRecord{Action: "write"})
-	records, err := log.search(t.Context(), Query{Limit: 10}, 0)
+	records, err := log.Search(t.Context(), "", "", 10)
 	require.NoError(t, err)
 	require.Len(t, records, 2)
 	require.Equal(t, fmt.Sprint(maxQueuedCount+5, " records were dropped"), records[1].Detail)

@@ -17,9 +17,7 @@ import (
 // so a click that lands on another row after the table has moved changes nothing.
 type confirmation struct {
 	Token, Path, Button string
-	// Subject is shown in place of Path, if it is set.
-	Subject string
-	Effects []string
+	Effects             []string
 	// ReturnURL is the page with the button.
 	ReturnURL string
 	// apply makes the change, provided that the versions which Effects describes are still current.
@@ -34,7 +32,7 @@ type confirmation struct {
 func (d *dashboard) addConfirmation(path string, describe func(*http.Request) (*confirmation, error)) {
 	d.addPage("GET "+path+"/confirm", "confirm", func(request *http.Request, data *page) error {
 		pending, err := describe(request)
-		data.ReturnURL = d.server.BasePath() + path + "?" + url.Values{"path": {request.FormValue("path")}, "page": {request.FormValue("page")}}.Encode()
+		data.ReturnURL = path + "?" + url.Values{"path": {request.FormValue("path")}, "page": {request.FormValue("page")}}.Encode()
 		if err != nil {
 			return err
 		}
@@ -49,7 +47,7 @@ func (d *dashboard) addConfirmation(path string, describe func(*http.Request) (*
 }
 
 func (d *dashboard) serveConfirm(writer http.ResponseWriter, request *http.Request) {
-	session, returnURL := d.sessions.find(request), d.server.BasePath()+"/"
+	session, returnURL := d.sessions.find(request), "/"
 	key := d.sessions.getID(request) + request.PostFormValue("token")
 	d.sessions.mu.Lock()
 	pending := d.sessions.confirmations.Get(key)

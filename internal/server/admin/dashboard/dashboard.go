@@ -8,10 +8,8 @@ import (
 	"embed"
 	"errors"
 	"html/template"
-	"io/fs"
 	"net/http"
 	"net/url"
-	"regexp"
 	"strconv"
 	"strings"
 
@@ -25,15 +23,8 @@ const rowsPerPage = 500
 //go:embed assets
 var assets embed.FS
 
-// rootLinkPattern matches the links of a template that get the server's BasePath.
-var rootLinkPattern = regexp.MustCompile(`\b(href|src|action)="/`)
-
 // Backend is the part of the admin interface that the dashboard shows.
 type Backend interface {
-	AuditBackend
-	SnapshotBackend
-	SettingsBackend
-	RansomwareBackend
 	GetStatus(context.Context, api.Empty) (api.Status, error)
 	GetSeries(context.Context, api.Empty) ([]api.Sample, error)
 	GetTransfers(context.Context, api.Empty) (api.Transfers, error)
@@ -50,51 +41,39 @@ type Backend interface {
 }
 
 type dashboard struct {
-	backend       Backend
-	server        *httpserver.Server
-	sessions      *sessions
-	templates     *template.Template
-	getSharePaths func() api.SharePaths
+	backend    Backend
+	server     *httpserver.Server
+	sessions   *sessions
+	templates  *template.Template
+	sharePaths api.SharePaths
 }
 
 // page is the data of a template. Each template uses some of the fields.
 type page struct {
 	Name, Notice, Error string
-	// VolumeName is set in the dashboard of one of several volumes, and Volumes in their list.
-	VolumeName string
-	Volumes    []api.Volume
-	Status     api.Status
-	Charts     []chart
-	Transfers  api.Transfers
-	Conflicts  []api.Conflict
-	OpenFiles  []api.OpenFile
-	Editors    []api.Editor
-	Audit      auditPage
-	Snapshots  []api.Snapshot
-	Pager      pager
+	Status              api.Status
+	Charts              []chart
+	Transfers           api.Transfers
+	Conflicts           []api.Conflict
+	OpenFiles           []api.OpenFile
+	Editors             []api.Editor
+	Pager               pager
 	// Path is the text of the page's search field.
-	Path             string
-	Confirmation     *confirmation
-	ReturnURL        string
-	PathStatus       *api.PathStatus
-	Versions         []api.Version
-	Settings         *settingsPage
-	RansomwareAlerts []ransomwareRow
+	Path         string
+	Confirmation *confirmation
+	ReturnURL    string
+	PathStatus   *api.PathStatus
+	Versions     []api.Version
 }
 
-// newDashboard serves the login and the static files.
-func newDashboard(server *httpserver.Server, logins *Logins) *dashboard {
-	d := &dashboard{server: server, sessions: newSessions(logins)}
-	d.templates = template.New("").Funcs(template.FuncMap{
+// AddRoutes serves the dashboard at the root of server.
+func AddRoutes(server *httpserver.Server, siteName string, sharePaths api.SharePaths, backend Backend) {
+	d := &dashboard{backend: backend, server: server, sessions: newSessions(siteName), sharePaths: sharePaths}
+	d.templates = template.Must(template.New("").Funcs(template.FuncMap{
 		"escape": display.Escape, "formatBytes": display.FormatBytes, "formatRate": display.FormatRate, "formatUsage": display.FormatUsage,
 		"formatSeconds": display.FormatSeconds, "formatTime": display.FormatTime, "formatSaveTime": display.FormatSaveTime,
 		"formatKind": func(kind string) string { return strings.ReplaceAll(kind, "_", " ") },
-	})
-	names, _ := fs.Glob(assets, "assets/*.html") // The pattern is valid.
-	for _, name := range names {
-		source, _ := assets.ReadFile(name) // It is embedded.
-		template.Must(d.templates.New(name).Parse(rootLinkPattern.ReplaceAllString(string(source), `$1="`+server.BasePath()+"/")))
-	}
+	}).ParseFS(assets, "assets/*.html"))
 	for _, name := range []string{"style.css", "icon.svg"} {
 		server.HandlePublic("GET /"+name, func(writer http.ResponseWriter, request *http.Request) {
 			http.ServeFileFS(writer, request, assets, "assets/"+name)
@@ -102,30 +81,13 @@ func newDashboard(server *httpserver.Server, logins *Logins) *dashboard {
 	}
 	server.HandlePublic("POST /login", d.serveLogin)
 	server.HandlePublic("POST /logout", d.serveLogout)
-	return d
-}
-
-// redirect sends the browser to a path of this dashboard.
-func (d *dashboard) redirect(writer http.ResponseWriter, request *http.Request, path string) {
-	http.Redirect(writer, request, d.server.BasePath()+path, http.StatusSeeOther)
-}
-
-// AddRoutes serves the dashboard of one volume at the root of server.
-func AddRoutes(server *httpserver.Server, logins *Logins, getSharePaths func() api.SharePaths, backend Backend) {
-	d := newDashboard(server, logins)
-	d.backend, d.getSharePaths = backend, getSharePaths
 	d.addPage("GET /{$}", "overview", d.loadOverview)
 	d.addPage("GET /conflicts", "conflicts", d.loadConflicts)
 	d.addPage("GET /open-files", "open-files", d.loadOpenFiles)
 	d.addPage("GET /file", "file", d.loadFile)
-	d.addPage("GET /audit", "audit", d.loadAudit)
-	d.addPage("GET /snapshots", "snapshots", d.loadSnapshots)
-	d.addConfirmation("/snapshots", d.describeSnapshotAction)
 	d.addConfirmation("/conflicts", d.describeConflictAction)
 	d.addConfirmation("/open-files", d.describeForceClose)
 	d.addConfirmation("/file", d.describeRestore)
-	d.addSettingsRoutes()
-	d.addRansomwareRoutes()
 	server.HandlePublic("POST /confirm", d.serveConfirm)
 }
 
@@ -152,9 +114,6 @@ func (d *dashboard) addPage(pattern, name string, load func(*http.Request, *page
 }
 
 func (d *dashboard) render(writer http.ResponseWriter, status int, data *page) {
-	if d.server.BasePath() != "" && data.Name != "login" {
-		data.VolumeName = d.server.Volume()
-	}
 	var body bytes.Buffer
 	if err := d.templates.ExecuteTemplate(&body, data.Name, data); err != nil {
 		httpserver.WriteError(writer, err)
@@ -208,7 +167,7 @@ func (d *dashboard) loadConflicts(request *http.Request, data *page) error {
 			data.Status.ConflictCount++
 		}
 	}
-	conflicts = filterRows(conflicts, data.Path, d.getSharePaths(), func(item api.Conflict) ([]string, string) {
+	conflicts = filterRows(conflicts, data.Path, d.sharePaths, func(item api.Conflict) ([]string, string) {
 		return []string{item.Path, item.CopyPath}, strings.Join(item.ListUsers(), "\n")
 	})
 	data.Conflicts, data.Pager = selectPage(request, conflicts)
@@ -217,9 +176,9 @@ func (d *dashboard) loadConflicts(request *http.Request, data *page) error {
 
 func (d *dashboard) loadOpenFiles(request *http.Request, data *page) error {
 	files, err := d.backend.ListOpenFiles(request.Context(), api.Empty{})
-	files = filterRows(files, data.Path, d.getSharePaths(), func(file api.OpenFile) ([]string, string) { return []string{file.Path}, file.User })
+	files = filterRows(files, data.Path, d.sharePaths, func(file api.OpenFile) ([]string, string) { return []string{file.Path}, file.User })
 	editors, editorsErr := d.backend.ListEditors(request.Context(), api.PathRequest{})
-	editors = filterRows(editors, data.Path, d.getSharePaths(), func(editor api.Editor) ([]string, string) { return []string{editor.Path}, editor.User })
+	editors = filterRows(editors, data.Path, d.sharePaths, func(editor api.Editor) ([]string, string) { return []string{editor.Path}, editor.User })
 	var editorPager pager
 	data.OpenFiles, data.Pager = selectPage(request, files)
 	if data.Editors, editorPager = selectPage(request, editors); len(editors) > len(files) { // The longer table has the pages.

@@ -29,29 +29,22 @@ type session struct {
 
 type outcome struct{ notice, failure string }
 
-// Logins has the logged-in browsers of a gateway, which may use the dashboards of all its volumes.
-type Logins struct {
+type sessions struct {
 	// cookieName differs between sites, which an administrator may reach through ports of one host.
 	cookieName string
 	mu         sync.Mutex
 	byID       *lru.Map[string, *session]
-}
-
-// NewLogins returns an empty table.
-func NewLogins(siteName string) *Logins {
-	hash := sha256.Sum256([]byte(siteName))
-	return &Logins{cookieName: fmt.Sprintf("sitefs-%x", hash[:4]), byID: lru.New[string, *session](maxSessionCount, nil)}
-}
-
-// sessions adds what a browser has pending in one dashboard.
-type sessions struct {
-	*Logins
-	// confirmations is keyed by a session's ID followed by the confirmation's token, and guarded by mu.
+	// confirmations is keyed by a session's ID followed by the confirmation's token.
 	confirmations *lru.Map[string, *confirmation]
 }
 
-func newSessions(logins *Logins) *sessions {
-	return &sessions{Logins: logins, confirmations: lru.New[string, *confirmation](maxConfirmationCount, nil)}
+func newSessions(siteName string) *sessions {
+	hash := sha256.Sum256([]byte(siteName))
+	return &sessions{
+		cookieName:    fmt.Sprintf("sitefs-%x", hash[:4]),
+		byID:          lru.New[string, *session](maxSessionCount, nil),
+		confirmations: lru.New[string, *confirmation](maxConfirmationCount, nil),
+	}
 }
 
 func (s *sessions) getID(request *http.Request) string {
@@ -81,12 +74,12 @@ func (d *dashboard) serveLogin(writer http.ResponseWriter, request *http.Request
 	defer d.sessions.mu.Unlock()
 	d.sessions.byID.Put(id, &session{expiryTime: time.Now().Add(sessionLifetime)}, 1)
 	http.SetCookie(writer, &http.Cookie{Name: d.sessions.cookieName, Value: id, Path: "/", HttpOnly: true, Secure: request.TLS != nil, SameSite: http.SameSiteStrictMode})
-	d.redirect(writer, request, "/")
+	http.Redirect(writer, request, "/", http.StatusSeeOther)
 }
 
 func (d *dashboard) serveLogout(writer http.ResponseWriter, request *http.Request) {
 	d.sessions.mu.Lock()
 	defer d.sessions.mu.Unlock()
 	d.sessions.byID.Remove(d.sessions.getID(request))
-	d.redirect(writer, request, "/")
+	http.Redirect(writer, request, "/", http.StatusSeeOther)
 }

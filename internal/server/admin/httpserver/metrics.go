@@ -20,11 +20,6 @@ func (m Metrics) AddBoolean(name, help string, isTrue bool, labels ...string) {
 	m.AddGauge(name, help, value, labels...)
 }
 
-// AddHealthCheck adds the result of the health check with that name.
-func (m Metrics) AddHealthCheck(name string, isHealthy bool) {
-	m.AddBoolean("check_healthy", "Whether a health check passes.", isHealthy, "check", name)
-}
-
 // AddCounter adds a count since the start of the process. Its name gets the suffix "_total".
 func (m Metrics) AddCounter(name, help string, value float64, labels ...string) {
 	m.add(prometheus.CounterValue, name+"_total", help, value, labels)

@@ -12,6 +12,8 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -33,14 +35,8 @@ const (
 // Config configures a Server.
 type Config struct {
 	Listen string
-	// Parent, if set, replaces Listen. During Run, it passes on all its requests except those under api.PairPath
-	// or, if it has Volumes, those under the api.GetVolumePath of Volume.
+	// Parent, if set, replaces Listen. During Run, it passes on all its requests except those under api.PairPath.
 	Parent *Server
-	// Volume is the name of the volume that the server is about, if there is one.
-	Volume string
-	// Volumes has the names of a gateway's several volumes. ServeAbsentVolume answers for one that has no running child.
-	Volumes           []string
-	ServeAbsentVolume func(writer http.ResponseWriter, request *http.Request, name string)
 	// CertificateFile and KeyFile, if set, make the server speak HTTPS.
 	CertificateFile, KeyFile string
 	// TokenDirectory holds the token files. Missing ones are created.
@@ -49,9 +45,7 @@ type Config struct {
 	ListFailedChecks func() []string
 	// CollectMetrics reports the current value of every metric.
 	CollectMetrics func(Metrics)
-	// CollectSharedMetrics, if set, reports the metrics that are the same in every volume of the process.
-	CollectSharedMetrics func(Metrics)
-	Logger               *slog.Logger
+	Logger         *slog.Logger
 }
 
 // Server is a bound listener and its routes.
@@ -61,17 +55,14 @@ type Server struct {
 	routes                   *http.ServeMux
 	adminToken, metricsToken token
 
-	child childSlot
-	// volumes has a slot for each of Config.Volumes.
-	volumes map[string]*childSlot
+	child atomic.Pointer[child]
+	// childRequests is read-locked by each request that a child serves.
+	childRequests sync.RWMutex
 }
 
 // Listen binds the address. Requests wait until Run is called.
 func Listen(config Config) (_ *Server, err error) {
-	s := &Server{config: config, routes: http.NewServeMux(), volumes: map[string]*childSlot{}}
-	for _, name := range config.Volumes {
-		s.volumes[name] = &childSlot{}
-	}
+	s := &Server{config: config, routes: http.NewServeMux()}
 	if s.adminToken, err = loadToken(config, api.AdminTokenFileName); err != nil {
 		return nil, err
 	}
@@ -84,7 +75,7 @@ func Listen(config Config) (_ *Server, err error) {
 		return nil, fmt.Errorf("open the admin interface: %w", err)
 	}
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collector(s.collectMetrics))
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collector(config.CollectMetrics))
 	s.routes.HandleFunc("GET /healthz", s.serveHealth)
 	s.routes.Handle("GET /metrics", requireToken(promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), s.adminToken, s.metricsToken))
 	s.Handle("GET /debug/pprof/", pprof.Index)
@@ -109,12 +100,7 @@ func (s *Server) Address() string { return s.listener.Addr().String() }
 
 // Handle adds a route that needs the admin token as a bearer token.
 func (s *Server) Handle(pattern string, handler http.HandlerFunc) {
-	s.routes.Handle(pattern, s.RequireToken(handler))
-}
-
-// RequireToken returns a handler that passes on the requests with the admin token.
-func (s *Server) RequireToken(handler http.HandlerFunc) http.Handler {
-	return requireToken(handler, s.adminToken)
+	s.routes.Handle(pattern, requireToken(handler, s.adminToken))
 }
 
 // HandlePublic adds a route that needs no token or authenticates its requests itself.
@@ -132,7 +118,7 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	server := &http.Server{
 		ConnContext:       addConnection,
-		Handler:           addSecurityHeaders(http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(http.HandlerFunc(s.routeListenerRequest), maxRequestBytes))),
+		Handler:           addSecurityHeaders(http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(http.HandlerFunc(s.routeRequest), maxRequestBytes))),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,

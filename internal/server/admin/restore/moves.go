@@ -11,7 +11,7 @@ import (
 
 // selectDirectories returns the directories of lineage, in parent, whose files are restored at that path.
 // A directory that was moved out of root is copied back. One that was moved within root is restored where it
-// is now, so that no file is restored twice. Only undoDirectoryChanges moves a directory.
+// is now, so that no file is restored twice. A restore never moves a directory.
 func (j *Job) selectDirectories(parent *directory, lineage history.Lineage, root *history.Directory, visit func(task)) (selected history.Lineage, err error) {
 	for _, candidate := range lineage {
 		if candidate.Move == nil {
@@ -22,9 +22,6 @@ func (j *Job) selectDirectories(parent *directory, lineage history.Lineage, root
 		}
 		if candidate != j.findPast(parent, lineage) || candidate.ArrivedAfter(j.Request.At) || candidate.WasCreatedAfter(j.Request.At) {
 			continue
-		}
-		if undo := j.directoryUndos[candidate.Id]; undo != nil && undo.origin != nil || j.Request.User != "" && lineage.GetLive() != nil && lineage.GetLive().Id == candidate.Id {
-			continue // It is moved back, or has been.
 		}
 		ancestors, err := j.History.ListAncestors(candidate.Id)
 		if err != nil {

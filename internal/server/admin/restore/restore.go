@@ -51,8 +51,6 @@ type Job struct {
 	// destinations maps the ID of each directory whose files are restored to its *directory. The first walk completes it too.
 	destinations sync.Map
 	writers      writerTable
-	// directoryUndos is keyed by directory ID, and is complete before the first walk.
-	directoryUndos map[uint64]*directoryUndo
 
 	mu     sync.Mutex
 	counts api.RestoreCounts
@@ -90,9 +88,6 @@ func (j *Job) GetCounts() api.RestoreCounts {
 // Run restores the stored state of the path. What it has done is durable on return, also after an
 // error, and running it again does the rest.
 func (j *Job) Run(ctx context.Context) error {
-	if err := j.findDirectoryUndos(ctx); err != nil {
-		return err
-	}
 	// The delete of a file has to precede the restore of a directory that had its name.
 	firstTasks := map[namespace.Key]task{}
 	err := j.walkPath(ctx, func(t task) {
@@ -120,9 +115,6 @@ func (j *Job) Run(ctx context.Context) error {
 				}
 			})
 		})
-	}
-	if err == nil {
-		err = j.undoDirectoryChanges(ctx)
 	}
 	if syncErr := j.Replica.Sync(context.WithoutCancel(ctx)); syncErr != nil {
 		return syncErr
@@ -244,18 +236,11 @@ func (j *Job) isMissing(d *directory) bool {
 
 func (j *Job) isUser(name string) bool { return api.IsSameUser(j.Request.User, name) }
 
-func (j *Job) waitForBacklog(ctx context.Context) error {
+func (j *Job) runTask(ctx context.Context, t task) (err error) {
 	for !j.Request.DryRun && j.Replica.Statistics().PendingCount > maxPendingCount {
 		if err := platform.Sleep(ctx, platform.System{}, pollInterval); err != nil {
 			return err
 		}
-	}
-	return ctx.Err()
-}
-
-func (j *Job) runTask(ctx context.Context, t task) (err error) {
-	if err := j.waitForBacklog(ctx); err != nil {
-		return err
 	}
 	item := t.item
 	if t.emptyDirectory != nil {
@@ -289,8 +274,6 @@ func (j *Job) recordItem(item api.RestoreItem) {
 		counts.RestoredBytes += item.Version.Size
 	case api.ActionMakeDirectory:
 		counts.DirectoryCount++
-	case api.ActionRestoreDirectory:
-		counts.RestoredDirectoryCount++
 	case api.ActionDelete:
 		counts.DeletedCount++
 	case api.ActionKeep:

@@ -1,15 +1,14 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
 	"sitefs/internal/filesystem/history"
 	"sitefs/internal/filesystem/namespace"
-	"sitefs/internal/replication/replica"
 	"sitefs/internal/server/admin/api"
-	"sitefs/internal/storage/record"
 )
 
 // This file selects the version for a restore that undoes one user's changes.
@@ -30,7 +29,6 @@ func (j *Job) findVersionBeforeUser(ctx context.Context, child *history.Child) (
 	if err != nil {
 		return head, err
 	}
-	isHeadUndone := false
 	for index := 0; index < len(versions); index++ {
 		if index += j.countReverted(versions[index:]); index == len(versions) {
 			break
@@ -39,65 +37,25 @@ func (j *Job) findVersionBeforeUser(ctx context.Context, child *history.Child) (
 		if err := version.CheckCurrent(); err != nil {
 			return head, err
 		}
-		isUndone := j.isUndone(version) || j.isRenamedBack(versions[index:])
-		if head.Version == nil {
-			head, isHeadUndone = version, isUndone
-		}
-		switch {
-		case isHeadUndone && !isUndone:
+		switch head = cmp.Or(head, version); {
+		case j.isUndone(head) && !j.isUndone(version):
 			return version, nil
 		case !version.Time.After(j.Request.At):
 			return head, nil
-		case !isHeadUndone && isUndone:
+		case !j.isUndone(head) && j.isUndone(version):
 			return head, j.checkReplacement(ctx, child, head, version)
 		}
 	}
-	if isHeadUndone {
+	if head.Version != nil && j.isUndone(head) {
 		return history.Version{}, nil
 	}
 	return head, nil
 }
 
-// isRenamedBack reports whether the first of versions, newest first, is only somebody's rename of the user's
-// content to a name that the user had changed last. That is no edit, and is undone with the user's changes.
-func (j *Job) isRenamedBack(versions []history.Version) bool {
-	arrival := versions[0]
-	return len(versions) > 1 && arrival.MovedFrom != nil && j.isUser(namespace.GetAuthor(arrival.Version).User) && versions[1].Version != nil && j.isUndone(versions[1])
-}
-
-// wasRenamedBack reports whether tombstone is the source of a rename for which isRenamedBack holds, or that has
-// brought a file back to the name from which the user's rename, undone, had taken it.
-func (j *Job) wasRenamedBack(ctx context.Context, tombstone, undone history.Version) (bool, error) {
-	if tombstone.MovedTo == nil {
-		return false, nil
-	}
-	key := namespace.GetNameKey(tombstone.MovedTo)
-	if undone.MovedFrom != nil && namespace.GetNameKey(undone.MovedFrom) == key {
-		return true, nil
-	}
-	var entry *record.Entry
-	if err := j.Replica.Read(func(view *replica.View) (err error) {
-		entry, err = view.GetEntry(key)
-		return err
-	}); err != nil || entry == nil {
-		return false, err
-	}
-	timeline, err := j.History.ReadTimeline(ctx, entry, j.Request.At)
-	for index, version := range timeline.Versions {
-		if j.isRenamedBack(timeline.Versions[index:]) && namespace.HaveSameContent(version.Version, undone.Version) {
-			return true, nil
-		}
-	}
-	return false, err
-}
-
-// checkReplacement returns nil if head, which follows the user's change undone, needs no attention: if it has the
-// content from before the time of the request by a restore or a rename, or if it has renamed the user's file back.
+// checkReplacement returns nil if head, which follows the user's change undone, is an earlier restore of a
+// version from before the time of the request.
 func (j *Job) checkReplacement(ctx context.Context, child *history.Child, head, undone history.Version) error {
-	if isReturned, err := j.wasRenamedBack(ctx, head, undone); err != nil || isReturned && j.wasUnused(ctx, child) {
-		return err
-	}
-	if head.User == api.AdministratorName || head.MovedFrom != nil {
+	if head.User == api.AdministratorName {
 		versions, err := j.History.ListFileVersions(ctx, child)
 		if err != nil || slices.ContainsFunc(versions, func(version history.FileVersion) bool {
 			return !version.Time.After(j.Request.At) && namespace.HaveSameContent(version.Version.Version, head.Version)
@@ -105,21 +63,7 @@ func (j *Job) checkReplacement(ctx context.Context, child *history.Child, head, 
 			return err
 		}
 	}
-	user := undone.User
-	if !j.isUndone(undone) { // It is a rename back.
-		user = namespace.GetAuthor(undone.Version).User
-	}
-	return skipError(fmt.Sprintf("%s changed it after %s did", head.User, user))
-}
-
-// wasUnused reports whether the name of child is known to have had no file at the time of the request.
-func (j *Job) wasUnused(ctx context.Context, child *history.Child) bool {
-	versions, err := j.listRecentVersions(ctx, child)
-	if err != nil || len(versions) == 0 {
-		return false
-	}
-	oldest := versions[len(versions)-1]
-	return !oldest.IsExpired && (oldest.Time.After(j.Request.At) || oldest.IsTombstone)
+	return skipError(fmt.Sprintf("%s changed it after %s did", head.User, undone.User))
 }
 
 // countReverted returns the number of versions, newest first, that an earlier restore has reverted, with the

@@ -33,7 +33,6 @@ const (
 const (
 	TypeConflict     = "conflict"
 	TypeCentralModel = "revit_central_model"
-	TypeRansomware   = "ransomware"
 	TypeBacklog      = "backlog"
 	TypeCheckFailed  = "check_failed"
 	TypeCheckPassed  = "check_passed"
@@ -47,14 +46,11 @@ type Event struct {
 	Time time.Time `json:"time"`
 	// Site is the sender.
 	Site string `json:"site"`
-	// Volume is set if the sender has several.
-	Volume string `json:"volume,omitempty"`
 	// Text is one sentence, in the field that chat services display.
-	Text       string               `json:"text"`
-	Path       string               `json:"path,omitempty"`
-	Check      *api.Check           `json:"check,omitempty"`
-	Conflict   *api.Conflict        `json:"conflict,omitempty"`
-	Ransomware *api.RansomwareAlert `json:"ransomware,omitempty"`
+	Text     string        `json:"text"`
+	Path     string        `json:"path,omitempty"`
+	Check    *api.Check    `json:"check,omitempty"`
+	Conflict *api.Conflict `json:"conflict,omitempty"`
 	// Unstored leaves the machine with a backlog event, in case the store and then the disk are lost.
 	Unstored *api.UnstoredFiles `json:"unstored,omitempty"`
 }
@@ -64,8 +60,6 @@ type Config struct {
 	// URL may be empty, which discards every event.
 	URL  string
 	Site string
-	// Volume is empty unless the gateway has several.
-	Volume string
 	// Store is the bucket under the sitefs prefix, where sites claim shared events.
 	Store  objectstore.Store
 	Logger *slog.Logger
@@ -129,9 +123,6 @@ func (n *Notifier) enqueue(d *delivery, limit int64) bool {
 	if n.queuedCount.Add(1) > limit {
 		n.queuedCount.Add(-1)
 		return false
-	}
-	if d.event.Volume = n.config.Volume; d.event.Volume != "" {
-		d.event.Text = "volume " + d.event.Volume + ": " + d.event.Text
 	}
 	d.event.Time, d.event.Site, d.event.Text = time.Now(), n.config.Site, "sitefs: "+display.Escape(d.event.Text)
 	n.queue <- d

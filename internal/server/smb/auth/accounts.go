@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"unicode"
 
 	"golang.org/x/crypto/md4" //nolint:staticcheck // NTLM defines the NT hash as MD4.
 
@@ -39,15 +38,13 @@ type localUser struct {
 type accounts struct {
 	users map[string]localUser // By lower-case name.
 	list  []security.Account
-	// byName has the elements of list, by the result of FoldAccountName.
-	byName map[string]security.Account
 	// aliases maps a SID to the built-in groups that it is a member of.
 	aliases map[security.SID][]security.SID
 }
 
-func newAccounts(users []User, administrators, backupOperators []string) (*accounts, error) {
-	a := &accounts{users: map[string]localUser{}, byName: map[string]security.Account{}, aliases: map[security.SID][]security.SID{}}
-	for _, user := range users {
+func newAccounts(config Config) (*accounts, error) {
+	a := &accounts{users: map[string]localUser{}, aliases: map[security.SID][]security.SID{}}
+	for _, user := range config.Users {
 		if err := a.addAccount(security.Account{Name: user.Name, SID: security.DeriveUserSID(user.Name), Kind: security.AccountUser}); err != nil {
 			return nil, err
 		}
@@ -57,13 +54,13 @@ func newAccounts(users []User, administrators, backupOperators []string) (*accou
 			}
 		}
 	}
-	if err := a.addAlias(security.Administrators, administrators); err != nil {
+	if err := a.addAlias(security.Administrators, config.Administrators); err != nil {
 		return nil, fmt.Errorf("administrators: %w", err)
 	}
-	if err := a.addAlias(security.BackupOperators, backupOperators); err != nil {
+	if err := a.addAlias(security.BackupOperators, config.BackupOperators); err != nil {
 		return nil, fmt.Errorf("backup_operators: %w", err)
 	}
-	for _, user := range users {
+	for _, user := range config.Users {
 		if user.NTHash == [16]byte{} || user.NTHash == HashPassword("") {
 			return nil, fmt.Errorf("user %q has no password", user.Name)
 		}
@@ -77,24 +74,21 @@ func newAccounts(users []User, administrators, backupOperators []string) (*accou
 	return a, nil
 }
 
-// FoldAccountName returns a string that is equal for names that differ only in letter case.
-func FoldAccountName(name string) string {
-	return strings.Map(func(character rune) rune {
-		least := character
-		for other := unicode.SimpleFold(character); other != character; other = unicode.SimpleFold(other) {
-			least = min(least, other)
-		}
-		return least
-	}, name)
+func (a *accounts) findAccount(name string) (security.Account, bool) {
+	index := slices.IndexFunc(a.list, func(account security.Account) bool { return strings.EqualFold(account.Name, name) })
+	if index < 0 {
+		return security.Account{}, false
+	}
+	return a.list[index], true
 }
 
 func (a *accounts) addAccount(account security.Account) error {
 	if account.Name == "" || strings.ContainsAny(account.Name, reservedCharacters) {
 		return fmt.Errorf("account name %q is empty or contains one of %s", account.Name, reservedCharacters)
 	}
-	existing, exists := a.byName[FoldAccountName(account.Name)]
+	existing, exists := a.findAccount(account.Name)
 	if !exists {
-		a.list, a.byName[FoldAccountName(account.Name)] = append(a.list, account), account
+		a.list = append(a.list, account)
 	} else if existing.Kind == security.AccountUser || account.Kind == security.AccountUser {
 		return fmt.Errorf("account name %q belongs to more than one user or group", account.Name)
 	}
@@ -105,7 +99,7 @@ func (a *accounts) addAlias(alias security.SID, members []string) error {
 	for _, member := range members {
 		sid, err := security.ParseSID(member)
 		if err != nil {
-			account, exists := a.byName[FoldAccountName(member)]
+			account, exists := a.findAccount(member)
 			if !exists {
 				return fmt.Errorf("%q is not a local user, a local group or a SID", member)
 			}
@@ -123,13 +117,4 @@ func (a *accounts) newToken(name string, user, primaryGroup security.SID, groups
 		members = append(members, a.aliases[group]...)
 	}
 	return security.NewToken(name, user, primaryGroup, members...)
-}
-
-func (a *accounts) refreshToken(token *security.Token) *security.Token {
-	if isLocal := !strings.Contains(token.Name, `\`); isLocal {
-		return a.users[strings.ToLower(token.Name)].token
-	}
-	// newAccounts confers the only built-in groups, and NewToken adds the others that no ticket has.
-	implied := security.NewToken(token.Name, token.User, token.PrimaryGroup, security.Administrators, security.BackupOperators)
-	return a.newToken(token.Name, token.User, token.PrimaryGroup, slices.DeleteFunc(token.ListMembers(), implied.Contains))
 }

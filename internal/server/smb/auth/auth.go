@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"sitefs/internal/filesystem/security"
@@ -45,7 +44,7 @@ type Config struct {
 type Authenticator struct {
 	serverName string
 	now        func() time.Time
-	accounts   atomic.Pointer[accounts]
+	accounts   *accounts
 	kerberos   *kerberosService // Nil without a keytab.
 	throttle   *logonThrottle
 }
@@ -73,13 +72,15 @@ type mechanism interface {
 
 // NewAuthenticator validates config and reads the keytab.
 func NewAuthenticator(config Config) (*Authenticator, error) {
+	accounts, err := newAccounts(config)
+	if err != nil {
+		return nil, err
+	}
 	authenticator := &Authenticator{
 		serverName: config.ServerName,
 		now:        config.Now,
+		accounts:   accounts,
 		throttle:   &logonThrottle{limit: cmp.Or(config.MaxFailedLogons, 10)},
-	}
-	if err := authenticator.SetAccounts(config.Users, config.Administrators, config.BackupOperators); err != nil {
-		return nil, err
 	}
 	if authenticator.now == nil {
 		authenticator.now = time.Now
@@ -102,23 +103,8 @@ func (a *Authenticator) MayAcceptReplay() bool {
 	return a.kerberos != nil && a.now().Before(a.kerberos.minAuthenticatorTime.Add(2*maxClockSkew))
 }
 
-// SetAccounts replaces the fields of Config that have the names of its parameters. An error changes nothing.
-func (a *Authenticator) SetAccounts(users []User, administrators, backupOperators []string) error {
-	replacement, err := newAccounts(users, administrators, backupOperators)
-	if err == nil {
-		a.accounts.Store(replacement)
-	}
-	return err
-}
-
-// RefreshToken returns the token that the logon which gave token would give now, or nil if that was of a local
-// user who has been removed. A domain user keeps the groups of their ticket.
-func (a *Authenticator) RefreshToken(token *security.Token) *security.Token {
-	return a.accounts.Load().refreshToken(token)
-}
-
 // ListAccounts returns the local users and groups.
-func (a *Authenticator) ListAccounts() []security.Account { return a.accounts.Load().list }
+func (a *Authenticator) ListAccounts() []security.Account { return a.accounts.list }
 
 // Exchange is one authentication in progress. It is not safe for concurrent use.
 type Exchange struct {

@@ -166,7 +166,7 @@ func (c *kerberosContext) verifyRequest(request *messages.APReq) (*Result, error
 	case !service.recordAuthenticator(now, request.EncryptedAuthenticator.Cipher):
 		return nil, errors.New("the authenticator is a replay")
 	}
-	token, err := c.authenticator.accounts.Load().newDomainToken(ticket.AuthorizationData, serviceKey)
+	token, err := c.authenticator.accounts.newDomainToken(ticket.AuthorizationData, serviceKey)
 	if err != nil {
 		return nil, fmt.Errorf("ticket of %q: %w", client, err)
 	}

@@ -181,7 +181,7 @@ func (c *ntlmContext) authenticate(input []byte) (*Result, error) {
 	}
 	c.flags &= message.flags
 	name, _, _ := strings.Cut(strings.ToLower(message.user), "@")
-	user, exists := c.authenticator.accounts.Load().users[name]
+	user, exists := c.authenticator.accounts.users[name]
 	err := c.authenticator.throttle.attemptLogon(c.authenticator.now(), c.address, name, func() error {
 		// The proof is computed for an unknown user too, so that timing does not reveal which names exist.
 		if c.sessionKey = c.deriveSessionKey(user.ntHash, message); c.sessionKey == nil || !exists {

@@ -14,7 +14,7 @@ const maxUserNameBytes = 256
 func (a *Authenticator) VerifyPassword(address, name, password string) (*Result, error) {
 	name, _, _ = strings.Cut(strings.ToLower(name[strings.LastIndexByte(name, '\\')+1:]), "@")
 	name = strings.Clone(name[:min(len(name), maxUserNameBytes)])
-	user, exists := a.accounts.Load().users[name]
+	user, exists := a.accounts.users[name]
 	hash := HashPassword(password)
 	err := a.throttle.attemptLogon(a.now(), address, name, func() error {
 		if subtle.ConstantTimeCompare(hash[:], user.ntHash[:]) != 1 || !exists {

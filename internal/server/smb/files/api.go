@@ -33,8 +33,6 @@ type Config struct {
 	// HasRemoteSharingConflict, if not nil, reports whether another site's share mode forbids reading and writing the file
 	// at path. sharesWrites says that the new open admits other writers. It must not block.
 	HasRemoteSharingConflict func(path string, sharesWrites bool) bool
-	// SerialNumber tells the volumes of a server apart (default DefaultSerialNumber).
-	SerialNumber uint32
 	// MaxOpensPerSession limits the handles of one session.
 	MaxOpensPerSession int
 	// BreakTimeout limits the wait for the acknowledgement of a lease or oplock break.
@@ -47,8 +45,6 @@ type Share struct {
 	// Path is the share's root as a vfs path. The empty path is the volume root.
 	Path     string
 	ReadOnly bool
-	// HideUnreadable omits what a user may not read from listings and change notifications.
-	HideUnreadable bool
 }
 
 // Connection is implemented by the connection layer, once per transport connection. Values must be

@@ -245,7 +245,7 @@ func (s *Server) removeFile(o *open, work closeWork) error {
 	}
 	if isWholeFile {
 		s.tunnel.recordRemoval(path, &info)
-		s.watchers.publish(change{action: actionRemoved, filter: getNameFilter(info.IsDirectory), path: path, subject: s.watchers.newSubject(info.IsDirectory, info.SecurityDescriptor)})
+		s.watchers.publish(change{action: actionRemoved, filter: getNameFilter(info.IsDirectory), path: path})
 	} else {
 		s.watchers.publish(change{action: actionRemovedStream, filter: filterStreamName, path: path + ":" + work.streamName})
 	}

@@ -182,16 +182,15 @@ func (c *creation) waitForAdmission(n *node, o *open, removalCount uint64) wire.
 func (c *creation) openHandle() (vfs.Handle, wire.Status) {
 	s := c.server
 	isVersionsPath := c.isVersionsPath()
+	if !c.asOf.IsZero() || isVersionsPath {
+		c.request.Exchange.PrepareToBlock()
+	}
 	options := vfs.OpenOptions{
 		Stream: c.name.Stream, AsOf: c.asOf, IsVersionsPath: isVersionsPath,
 		FollowsOwnTemporaryFile: c.disposition != dispositionCreate,
 		IsForSave:               c.disposition != dispositionOpen || c.desiredAccess&(writeDataAccess|security.Delete) != 0,
 		IsForCreate:             c.mayCreate(), Directory: c.mayCreate() && c.options&optionDirectory != 0,
 		IsForRemoval: c.disposition == dispositionOpen && c.desiredAccess&(writeDataAccess|security.Delete) == security.Delete,
-	}
-	if !c.asOf.IsZero() || isVersionsPath {
-		c.request.Exchange.PrepareToBlock()
-		options.IsVisible = s.newViewer(&c.request.Tree.share, c.client, c.request.Token, c.hasBackupIntent()).getHistoryFilter()
 	}
 	handle, err := s.fileSystem.Open(c.request.Context, c.client, c.path, options)
 	c.history, _ = handle.(vfs.HistoryHandle)
@@ -384,8 +383,6 @@ func (c *creation) prepareOpen(o *open) wire.Status {
 		if options.Write && o.leaseKey.isSet {
 			s.unpinCache(ctx, o)
 		}
-	} else if err := c.waitForServedSize(o); err != nil {
-		return s.convertError(err)
 	}
 	if change != nil {
 		if err := o.handle.SetMetadata(ctx, *change); err != nil {
@@ -398,16 +395,6 @@ func (c *creation) prepareOpen(o *open) wire.Status {
 		s.publishModification(o, filterAttributes|filterSize|filterLastWrite)
 	}
 	return wire.StatusSuccess
-}
-
-// waitForServedSize makes an open that only queries a file describe the version that a read gets next. Copy programs read as
-// many bytes as it gave.
-func (c *creation) waitForServedSize(o *open) (err error) {
-	file, isQuery := getFileHandle(o.handle), !o.isNamedStream && o.access&(security.FileWriteAttributes|security.Delete) == 0
-	if file != nil && isQuery && file.WaitForArrival(c.request.Context, c.request.Exchange.PrepareToBlock) {
-		c.info, err = file.Info()
-	}
-	return err
 }
 
 // buildMetadataChange returns the metadata that creating or overwriting sets after the open, or nil.

@@ -41,7 +41,7 @@ func (c *creation) appendResponse(o *open, info *vfs.Info) {
 		appendContext(&chain, contextDurableV2, wire.AppendUint32(wire.AppendUint32(scratch[:0], uint32(o.durable.timeout.Milliseconds())), flags))
 	}
 	if c.queriesDiskID {
-		appendContext(&chain, contextDiskID, wire.AppendZeros(c.server.appendObjectID(scratch[:0], info.FileID), 16))
+		appendContext(&chain, contextDiskID, wire.AppendZeros(appendObjectID(scratch[:0], info.FileID), 16))
 	}
 	if o.lease != nil && !o.lease.isOplock() {
 		appendContext(&chain, contextLease, o.lease.appendContext(scratch[:0]))

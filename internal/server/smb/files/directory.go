@@ -1,7 +1,6 @@
 package files
 
 import (
-	"cmp"
 	"strings"
 
 	"sitefs/internal/filesystem/namespace"
@@ -86,8 +85,8 @@ func (s *Server) executeQueryDirectory(request *Request, o *open) wire.Status {
 	}
 	o.cursorMu.Lock(o.node.runtime)
 	defer o.cursorMu.Unlock()
-	if history, isHistory := o.handle.(vfs.HistoryHandle); isHistory && o.search == nil {
-		if status := s.reserveHistoryListing(o, history); status != wire.StatusSuccess {
+	if o.search == nil && o.isPreviousVersion() {
+		if status := s.reserveHistoryListing(o); status != wire.StatusSuccess {
 			return status
 		}
 	}
@@ -126,12 +125,8 @@ func (s *Server) fillListing(request *Request, o *open, l *listing) error {
 		directory.WaitForArrivals(request.Context, o.search.pattern.Match, request.Exchange.PrepareToBlock)
 	}
 	search, pinned := o.search, request.Tree.session.listPinnedVersions(o)
-	isVisible := s.newOpenViewer(request, o).newListingFilter(o.handle)
 	if name, isLiteral := search.pattern.GetLiteral(); isLiteral && !search.isExhausted && !o.isPreviousVersion() && !s.isRemovedDirectory(o) {
 		info, err := s.fileSystem.Stat(o.client, names.Join(o.handle.Path(), name))
-		if err == nil && !isVisible(&info) {
-			err = vfs.ErrNotFound
-		}
 		s.hideDeniedFallback(request, o, &info)
 		pinned.applyTo(&info)
 		info.Name = info.ListedName
@@ -149,25 +144,20 @@ func (s *Server) fillListing(request *Request, o *open, l *listing) error {
 		}
 	}
 	for pageCount := 0; !search.isExhausted && !l.isFull; pageCount++ {
-		request.Exchange.PrepareToBlock() // A page may wait for those of other clients.
-		pageSize := l.estimatePageSize(search.pattern)
-		if pageCount > 0 && request.Tree.share.HideUnreadable { // Many more entries may be hidden.
-			pageSize = max(pageSize, maxListPageSize/4)
+		if pageCount == 8 {
+			request.Exchange.PrepareToBlock()
 		}
+		pageSize := l.estimatePageSize(search.pattern)
 		page, err := o.handle.List(search.lastName, pageSize)
 		if err != nil {
 			return err
 		}
 		for index := range page {
-			if !isVisible(&page[index]) {
-				search.lastName = page[index].Name
-				continue
-			}
 			s.hideDeniedFallback(request, o, &page[index])
 			pinned.applyTo(&page[index])
 			storedName := page[index].Name
 			if page[index].Name = page[index].ListedName; o.isPreviousVersion() {
-				page[index].Name = namespace.EscapeName(cmp.Or(page[index].ListedName, storedName), 1)
+				page[index].Name = namespace.EscapeName(storedName, 1)
 			}
 			if search.pattern.Match(page[index].Name) && !l.addEntry(&page[index]) {
 				return nil

@@ -83,7 +83,7 @@ func (s *Server) executeControl(c *control) ([]byte, wire.Status) {
 		if err != nil {
 			return nil, s.convertError(err)
 		}
-		return wire.AppendZeros(s.appendObjectID(s.appendObjectID(s.appendObjectID(nil, info.FileID), 0), info.FileID), 16), wire.StatusSuccess
+		return wire.AppendZeros(appendObjectID(appendObjectID(appendObjectID(nil, info.FileID), 0), info.FileID), 16), wire.StatusSuccess
 	case controlGetCompression:
 		return wire.AppendUint16(nil, 0), wire.StatusSuccess
 	case controlSetCompression:

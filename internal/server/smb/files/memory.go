@@ -1,6 +1,8 @@
 package files
 
 import (
+	"math"
+
 	"sitefs/internal/filesystem/security"
 	"sitefs/internal/filesystem/vfs"
 	"sitefs/internal/server/smb/quota"
@@ -16,9 +18,8 @@ const (
 	streamBytes       = 128
 	lockBytes         = 128
 	historyEntryBytes = 512
-	// changeBytes is a buffered change of a watcher, without its path, and subjectBytes its subject, without the descriptor.
-	changeBytes  = 64
-	subjectBytes = 256
+	// changeBytes is a buffered change of a watcher, without its path.
+	changeBytes = 64
 )
 
 // maxOpensPerFile bounds the time of the operations that visit every open of a file.
@@ -68,9 +69,9 @@ func (c *creation) openHandleWithin(reservation *quota.Reservation) (vfs.Handle,
 
 // reserveHistoryListing accounts for the whole listing that the handle of a previous version keeps. Only
 // closing the handle frees it, so a refusal does that.
-func (s *Server) reserveHistoryListing(o *open, history vfs.HistoryHandle) wire.Status {
-	entryCount, err := history.LoadListing()
-	if err == nil && !o.memory.Add(entryCount*historyEntryBytes) {
+func (s *Server) reserveHistoryListing(o *open) wire.Status {
+	children, err := o.handle.List("", math.MaxInt)
+	if err == nil && !o.memory.Add(len(children)*historyEntryBytes) {
 		s.startTask(func() { s.abortOpen(o) })
 		return wire.StatusInsufficientResources
 	}
@@ -79,7 +80,7 @@ func (s *Server) reserveHistoryListing(o *open, history vfs.HistoryHandle) wire.
 
 // updateReservation accounts for the buffered changes, or replaces them by an overflow. The caller holds mu.
 func (w *watcher) updateReservation() {
-	requiredBytes := cap(w.buffered.changes)*changeBytes + w.buffered.size + w.buffered.subjectBytes
+	requiredBytes := cap(w.buffered.changes)*changeBytes + w.buffered.size
 	if !w.open.memory.Add(requiredBytes-w.reservedBytes) && requiredBytes > 0 {
 		w.buffered = notification{status: wire.StatusNotifyEnumDir, hasUnknownChanges: true}
 		w.open.memory.Add(-w.reservedBytes)

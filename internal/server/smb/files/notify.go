@@ -27,7 +27,6 @@ type watcher struct {
 	open        *open
 	filter      uint32
 	isRecursive bool
-	isFiltered  bool
 	capacity    int
 	// key is the folded path of the directory. It is guarded by watcherTable.mu.
 	key string
@@ -49,10 +48,8 @@ type notification struct {
 	// hasUnknownChanges is set if changes is incomplete.
 	hasUnknownChanges bool
 	// size is an upper bound of the encoded size of changes.
-	size int
-	// subjectBytes is the memory of their subjects.
-	subjectBytes int
-	status       wire.Status
+	size   int
+	status wire.Status
 }
 
 type notifyRequest struct {
@@ -69,30 +66,18 @@ func (s *Server) executeChangeNotify(request *Request, o *open) wire.Status {
 	case o.access&security.FileReadData == 0:
 		return wire.StatusAccessDenied
 	}
-	for viewer := s.newOpenViewer(request, o); ; {
-		result := s.waitForNotification(request, o)
-		result = viewer.filterNotification(o.handle, result)
-		if isAllHidden := result.status == wire.StatusSuccess && len(result.changes) == 0; !isAllHidden {
-			return s.appendNotification(request, o, result, int(maxLength))
-		}
-	}
-}
-
-// waitForNotification returns the next changes for request, or a status that ends it.
-func (s *Server) waitForNotification(request *Request, o *open) notification {
-	body := request.getBody()
 	o.node.mu.Lock()
 	if o.state != openConnected || o.stream.isDeletePending {
 		defer o.node.mu.Unlock()
 		if o.state != openConnected {
-			return notification{status: wire.StatusNotifyCleanup}
+			return wire.StatusNotifyCleanup
 		}
-		return notification{status: wire.StatusDeletePending}
+		return wire.StatusDeletePending
 	}
 	if o.watcher == nil {
 		o.watcher = &watcher{
 			open: o, filter: wire.Uint32(body, 24), isRecursive: wire.Uint16(body, 2)&notifyFlagWatchTree != 0,
-			capacity: min(int(wire.Uint32(body, 4)), maxBufferedChangeBytes), isFiltered: request.Tree.share.HideUnreadable,
+			capacity: min(int(maxLength), maxBufferedChangeBytes),
 		}
 		if !o.isPreviousVersion() {
 			s.watchers.add(o.watcher)
@@ -104,15 +89,15 @@ func (s *Server) waitForNotification(request *Request, o *open) notification {
 	if !isCompleted {
 		if status := request.wait(pending.done); status != wire.StatusSuccess && w.removeRequest(pending) {
 			if status == wire.StatusNetworkNameDeleted {
-				status = wire.StatusNotifyCleanup
+				return wire.StatusNotifyCleanup
 			}
-			return notification{status: status}
+			return status
 		}
 	}
 	if pending.result.status == wire.StatusSuccess && s.isRemovedDirectory(o) {
-		return notification{status: wire.StatusDeletePending}
+		return wire.StatusDeletePending
 	}
-	return pending.result
+	return s.appendNotification(request, o, pending.result, int(maxLength))
 }
 
 func (s *Server) appendNotification(request *Request, o *open, result notification, maxLength int) wire.Status {
@@ -211,7 +196,6 @@ func (w *watcher) addChanges(changes ...change) {
 		if count := len(buffered.changes); !buffered.hasUnknownChanges && (count == 0 || buffered.changes[count-1] != entry) {
 			buffered.changes = append(buffered.changes, entry)
 			buffered.size += wire.Align(notifyEntrySize+2*len(entry.path), 4)
-			buffered.subjectBytes += entry.getSubjectBytes()
 		}
 	}
 	if len(changes) == 0 || buffered.size > max(w.capacity, maxOverflowBytes) {

@@ -8,25 +8,23 @@ import (
 	"sitefs/internal/server/smb/files/names"
 )
 
-// isVersionsPath reports whether the request names vfs.VersionsDirectoryName, vfs.SnapshotsDirectoryName or something in
-// them. A stored file or directory of that name takes precedence.
+// isVersionsPath reports whether the request names vfs.VersionsDirectoryName or something in it. A stored
+// file or directory of that name takes precedence.
 func (c *creation) isVersionsPath() bool {
-	if isWithinShare := vfs.CutHistoryPath(c.name.Path).Name != ""; !isWithinShare || !c.asOf.IsZero() {
+	_, _, isWithinShare := vfs.CutVersionsPath(c.name.Path)
+	if !isWithinShare || !c.asOf.IsZero() {
 		return false
 	}
-	parts := vfs.CutHistoryPath(c.path)
-	_, err := c.server.fileSystem.Stat(c.client, names.Join(parts.Directory, parts.Name))
+	directory, _, _ := vfs.CutVersionsPath(c.path)
+	_, err := c.server.fileSystem.Stat(c.client, names.Join(directory, vfs.VersionsDirectoryName))
 	return err != nil
 }
 
 // computeCurrentAccess returns the rights on the file that a previous version belongs to, wherever it is now,
 // and on what has its path now. They limit the rights on the version, so that a revocation covers history.
 func (c *creation) computeCurrentAccess(path string) uint32 {
-	if parts := vfs.CutHistoryPath(path); c.isVersionsPath() {
-		if parts.Name == vfs.SnapshotsDirectoryName { // A path in a named snapshot is not a current one.
-			return c.server.computeDescriptorLimit(c.request.Token, c.history.CurrentDescriptors(), c.hasBackupIntent())
-		}
-		path = strings.Trim(parts.Directory+"/"+parts.Rest, "/")
+	if directory, rest, _ := vfs.CutVersionsPath(path); c.isVersionsPath() {
+		path = strings.Trim(directory+"/"+rest, "/")
 	}
 	return c.server.computeHistoryLimit(c.client, c.request.Token, path, c.history, c.hasBackupIntent())
 }
@@ -37,13 +35,8 @@ func (s *Server) computeHistoryLimit(client vfs.Client, token *security.Token, p
 	if status.IsError() {
 		return 0
 	}
-	return security.ComputeMaximalAccess(descriptor, token, hasBackupIntent) & s.computeDescriptorLimit(token, history.CurrentDescriptors(), hasBackupIntent)
-}
-
-// computeDescriptorLimit returns the rights that each of descriptors grants.
-func (s *Server) computeDescriptorLimit(token *security.Token, descriptors [][]byte, hasBackupIntent bool) uint32 {
-	access := ^uint32(0)
-	for _, encoded := range descriptors {
+	access := security.ComputeMaximalAccess(descriptor, token, hasBackupIntent)
+	for _, encoded := range history.CurrentDescriptors() {
 		descriptor, err := s.descriptors.parse(encoded)
 		if err != nil {
 			return 0

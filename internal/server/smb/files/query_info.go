@@ -117,7 +117,7 @@ func (s *Server) queryFile(request *Request, o *open, class uint8, maxLength uin
 		}
 		file.Size, file.IsDirectory = base.Size, base.IsDirectory
 	}
-	request.Reply = s.appendFileInformation(request.Reply, o, class, &file)
+	request.Reply = o.appendFileInformation(request.Reply, class, &file)
 	return wire.StatusSuccess
 }
 
@@ -137,7 +137,7 @@ func (s *Server) queryAlternateName(request *Request, o *open, name string) wire
 	return wire.StatusSuccess
 }
 
-func (s *Server) appendFileInformation(buffer []byte, o *open, class uint8, file *fileStatus) []byte {
+func (o *open) appendFileInformation(buffer []byte, class uint8, file *fileStatus) []byte {
 	switch class {
 	case classBasic:
 		return wire.AppendUint64(fscc.AppendTimes(buffer, &file.Info), uint64(fscc.GetAttributes(&file.Info)))
@@ -159,7 +159,7 @@ func (s *Server) appendFileInformation(buffer []byte, o *open, class uint8, file
 		return wire.AppendUint32(buffer, 0)
 	case classAll:
 		for _, part := range [...]uint8{classBasic, classStandard, classInternal, classEA, classAccess, classPosition, classMode, classAlignment} {
-			buffer = s.appendFileInformation(buffer, o, part, file)
+			buffer = o.appendFileInformation(buffer, part, file)
 		}
 		return appendCountedPath(buffer, "/"+o.getDisplayPath(file))
 	case classNormalizedName:
@@ -173,7 +173,7 @@ func (s *Server) appendFileInformation(buffer []byte, o *open, class uint8, file
 	case classAttributeTag:
 		return wire.AppendUint64(buffer, uint64(fscc.GetAttributes(&file.Info)))
 	case classID:
-		return wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(buffer, uint64(s.serialNumber)), file.FileID), 0)
+		return wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(buffer, volumeSerialNumber), file.FileID), 0)
 	}
 	return buffer
 }

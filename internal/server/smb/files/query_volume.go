@@ -42,11 +42,15 @@ const (
 		volumeSparseFiles | volumeObjectIDs | volumeNamedStreams | volumeExtendedAttributes | volumeBlockRefcounting
 )
 
-const sectorSize = 512
+const (
+	// volumeSerialNumber is the same for all shares, because they are directories of one volume.
+	volumeSerialNumber = 0x517EF5
+	sectorSize         = 512
+)
 
 // appendObjectID appends 16 bytes that identify a file of the volume.
-func (s *Server) appendObjectID(buffer []byte, fileID uint64) []byte {
-	return wire.AppendUint64(wire.AppendUint64(buffer, fileID), uint64(s.serialNumber))
+func appendObjectID(buffer []byte, fileID uint64) []byte {
+	return wire.AppendUint64(wire.AppendUint64(buffer, fileID), volumeSerialNumber)
 }
 
 func (s *Server) queryVolume(request *Request, o *open, class uint8, maxLength uint32) wire.Status {
@@ -66,7 +70,7 @@ func (s *Server) appendVolumeInformation(buffer []byte, class uint8, share *Shar
 	switch class {
 	case volumeClassVolume:
 		label := wire.AppendUTF16(nil, share.Name)
-		buffer = wire.AppendUint32(wire.AppendUint32(wire.AppendUint64(buffer, 0), s.serialNumber), uint32(len(label)))
+		buffer = wire.AppendUint32(wire.AppendUint32(wire.AppendUint64(buffer, 0), volumeSerialNumber), uint32(len(label)))
 		return wire.AppendZeros(append(append(buffer, 1, 0), label...), max(6-len(label), 0))
 	case volumeClassSize, volumeClassFullSize:
 		totalBytes, freeBytes := s.fileSystem.Space()
@@ -88,7 +92,7 @@ func (s *Server) appendVolumeInformation(buffer []byte, class uint8, share *Shar
 		const noQuota = ^uint64(0)
 		return wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(wire.AppendZeros(buffer, 24), noQuota), noQuota), 0)
 	case volumeClassObjectID:
-		return wire.AppendZeros(s.appendObjectID(buffer, 0), 48)
+		return wire.AppendZeros(appendObjectID(buffer, 0), 48)
 	case volumeClassSectorSize:
 		const alignedDeviceAndPartition = 3
 		for _, value := range [...]uint32{sectorSize, sectorSize, sectorSize, sectorSize, alignedDeviceAndPartition, 0, 0} {

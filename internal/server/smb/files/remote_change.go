@@ -34,7 +34,7 @@ func (s *Server) handleEvent(event vfs.Event) {
 	case vfs.EventAdded:
 		entry.action = actionAdded
 	case vfs.EventRemoved:
-		entry.action, entry.subject = actionRemoved, s.watchers.newSubject(event.IsDirectory, event.SecurityDescriptor)
+		entry.action = actionRemoved
 	case vfs.EventModified:
 		entry.action, entry.filter = actionModified, contentFilter
 	case vfs.EventMetadataChanged:
@@ -43,7 +43,7 @@ func (s *Server) handleEvent(event vfs.Event) {
 		if event.IsDirectory {
 			s.startTask(func() { s.invalidateDescendants(event.Path, vfs.EventRenamed) })
 		}
-		s.watchers.publishRename(event.OldPath, event.Path, event.IsDirectory, event.SecurityDescriptor)
+		s.watchers.publishRename(event.OldPath, event.Path, event.IsDirectory)
 		return
 	case vfs.EventRescan:
 		s.startTask(func() {

@@ -172,7 +172,7 @@ func (s *Server) renameFile(request *Request, o *open, newPath string, mayReplac
 	if replaced != nil {
 		s.watchers.publish(change{action: actionRemoved, filter: filterFileName, path: newPath})
 	}
-	s.watchers.publishRename(oldPath, newPath, o.isDirectory, info.SecurityDescriptor)
+	s.watchers.publishRename(oldPath, newPath, o.isDirectory)
 	if info.Attributes&fscc.AttributeArchive == 0 {
 		_ = o.setArchiveAttribute(request.Context) // The rename has happened, and must be reported so.
 	}

@@ -17,7 +17,6 @@ import (
 // Defaults of Config.
 const (
 	DefaultMaxOpensPerSession = 16384
-	DefaultSerialNumber       = 0x517EF5
 	DefaultBreakTimeout       = 35 * time.Second
 )
 
@@ -26,10 +25,8 @@ const (
 // Lock order: node.mu, then any one of Session.mu and the mutexes of the server's tables. No sync.Mutex is
 // held across a file system call that blocks or raises an event.
 type Server struct {
-	fileSystem vfs.FileSystem
-	logger     *slog.Logger
-	// serialNumber is the same for all shares, because they are directories of one volume.
-	serialNumber       uint32
+	fileSystem         vfs.FileSystem
+	logger             *slog.Logger
 	maxOpensPerSession int
 	breakTimeout       time.Duration
 	unsubscribe        func()
@@ -82,7 +79,6 @@ func NewServer(config Config) *Server {
 	s := &Server{
 		fileSystem:         config.FileSystem,
 		logger:             cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		serialNumber:       cmp.Or(config.SerialNumber, DefaultSerialNumber),
 		maxOpensPerSession: cmp.Or(config.MaxOpensPerSession, DefaultMaxOpensPerSession),
 		breakTimeout:       cmp.Or(config.BreakTimeout, DefaultBreakTimeout),
 		clients:            map[[16]byte][]*Session{},
@@ -186,7 +182,6 @@ func (s *Server) Execute(request *Request) wire.Status {
 		defer o.release()
 	}
 	if request.changesMetadata() {
-		request.Exchange.PrepareToBlock()
 		if err := s.fileSystem.WaitForBacklog(request.Context, o.client, false); err != nil {
 			return s.convertError(err)
 		}

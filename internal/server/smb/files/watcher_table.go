@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"sitefs/internal/filesystem/vfs"
 	"sitefs/internal/platform"
 	"sitefs/internal/server/smb/files/names"
 )
@@ -46,26 +45,9 @@ const (
 type change struct {
 	action, filter uint32
 	path           string
-	// subject is set in a removal or rename, after which path may no longer lead to its access rights.
-	subject *vfs.Info
 }
 
-// newSubject returns change.subject, or nil if nobody could need it.
-func (t *watcherTable) newSubject(isDirectory bool, descriptor []byte) *vfs.Info {
-	if t.filteredCount.Load() == 0 {
-		return nil
-	}
-	return &vfs.Info{IsDirectory: isDirectory, SecurityDescriptor: descriptor}
-}
-
-func (c change) getSubjectBytes() int {
-	if c.subject == nil {
-		return 0
-	}
-	return subjectBytes + len(c.subject.SecurityDescriptor)
-}
-
-func (c change) getMemoryBytes() int { return changeBytes + len(c.path) + c.getSubjectBytes() }
+func (c change) getMemoryBytes() int { return changeBytes + len(c.path) }
 
 // isInterestedIn reports whether w asked for entry, whose path is relative to the watched directory.
 func (w *watcher) isInterestedIn(entry change) bool {
@@ -81,14 +63,12 @@ func getNameFilter(isDirectory bool) uint32 {
 
 // watcherTable finds the watchers of a change by the folded paths of its ancestors.
 type watcherTable struct {
-	runtime platform.Runtime
-	count   atomic.Int64
-	// filteredCount counts the watchers in shares with HideUnreadable.
-	filteredCount atomic.Int64
-	mu            sync.RWMutex
-	byDirectory   map[string]*watcherGroup
-	startTask     func(func())
-	batchLimiter  *rate.Limiter
+	runtime      platform.Runtime
+	count        atomic.Int64
+	mu           sync.RWMutex
+	byDirectory  map[string]*watcherGroup
+	startTask    func(func())
+	batchLimiter *rate.Limiter
 }
 
 func (t *watcherTable) add(w *watcher) {
@@ -106,7 +86,7 @@ func (t *watcherTable) insertLocked(w *watcher) {
 	group := cmp.Or(t.byDirectory[w.key], &watcherGroup{})
 	group.watchers = append(group.watchers, w)
 	t.byDirectory[w.key] = group
-	t.addCount(w, 1)
+	t.count.Add(1)
 }
 
 func (t *watcherTable) remove(w *watcher) {
@@ -128,13 +108,7 @@ func (t *watcherTable) removeLocked(w *watcher) {
 	default:
 		group.watchers = slices.Delete(group.watchers, index, index+1)
 	}
-	t.addCount(w, -1)
-}
-
-func (t *watcherTable) addCount(w *watcher, change int64) {
-	if t.count.Add(change); w.isFiltered {
-		t.filteredCount.Add(change)
-	}
+	t.count.Add(-1)
 }
 
 // listLocked returns the watchers of directory and of the directories beneath it.
@@ -207,20 +181,20 @@ func makeRelative(changes []change, componentCount int) []change {
 }
 
 // publishRename reports a rename within one directory as a pair, and a move as a removal and an addition.
-func (t *watcherTable) publishRename(oldPath, newPath string, isDirectory bool, descriptor []byte) {
+func (t *watcherTable) publishRename(oldPath, newPath string, isDirectory bool) {
 	if t.count.Load() == 0 {
 		return
 	}
 	if isDirectory {
 		t.updatePaths(oldPath)
 	}
-	filter, subject := getNameFilter(isDirectory), t.newSubject(isDirectory, descriptor)
+	filter := getNameFilter(isDirectory)
 	if names.IsEqual(names.GetParent(oldPath), names.GetParent(newPath)) {
-		t.publish(change{actionRenamedFrom, filter, oldPath, subject}, change{actionRenamedTo, filter, newPath, subject})
+		t.publish(change{actionRenamedFrom, filter, oldPath}, change{actionRenamedTo, filter, newPath})
 		return
 	}
-	t.publish(change{actionRemoved, filter, oldPath, subject})
-	t.publish(change{actionAdded, filter, newPath, subject})
+	t.publish(change{actionRemoved, filter, oldPath})
+	t.publish(change{actionAdded, filter, newPath})
 }
 
 // publishModification reports a change of the metadata of o that matches filter.

@@ -12,8 +12,8 @@ import (
 
 // Share is an entry of the share list.
 type Share struct {
-	Name, Comment          string
-	IsPipe, HideUnreadable bool
+	Name, Comment string
+	IsPipe        bool
 }
 
 // Config configures a Service.

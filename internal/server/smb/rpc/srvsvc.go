@@ -32,13 +32,9 @@ func (p *Pipe) isKnownLevel(level uint32, known ...uint32) bool {
 
 // writeShareInfo writes SHARE_INFO_0, 1, 2, 501, 502 or 1005 (MS-SRVS 2.2.4).
 func writeShareInfo(output *encoder, share Share, level uint32) {
-	const typePipe, noClientCaching, accessBasedEnumeration, unlimitedUses = 0x80000003, 0x30, 0x800, 0xFFFFFFFF
+	const typePipe, noClientCaching, unlimitedUses = 0x80000003, 0x30, 0xFFFFFFFF
 	if level == 1005 {
-		var flags uint32 = noClientCaching
-		if share.HideUnreadable {
-			flags |= accessBasedEnumeration
-		}
-		output.writeUint32(flags)
+		output.writeUint32(noClientCaching)
 		return
 	}
 	if output.writeString(share.Name); level == 0 {

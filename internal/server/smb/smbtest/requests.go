@@ -154,12 +154,6 @@ func NewChangeNotify(file wire.FileID) Request {
 	return newRequest(wire.CommandChangeNotify, 32, uint16(0), uint32(4096), file, uint32(0xFFF))
 }
 
-// NewTreeNotify is NewChangeNotify for everything beneath a directory.
-func NewTreeNotify(file wire.FileID) Request {
-	const watchTree = 1
-	return newRequest(wire.CommandChangeNotify, 32, uint16(watchTree), uint32(4096), file, uint32(0xFFF))
-}
-
 // NewQueryInfo queries an information class. selector is the AdditionalInformation field.
 func NewQueryInfo(file wire.FileID, infoType, class uint8, selector, maxOutputSize uint32) Request {
 	return newRequest(wire.CommandQueryInfo, 41, infoType, class, []uint32{maxOutputSize, 0, 0, selector, 0}, file)

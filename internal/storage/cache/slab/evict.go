@@ -18,17 +18,20 @@ type member struct {
 // GetEvictedBytes returns the bytes evicted since Open.
 func (s *Store) GetEvictedBytes() int64 { return s.evictedBytes.Load() }
 
+// IsOverLimit reports whether Evict may have work to do.
+func (s *Store) IsOverLimit() bool { return s.usedBytes.Load() > s.config.MaxBytes }
+
 // GetEvictableBytes returns the size of the files that are not known to be pinned.
 func (s *Store) GetEvictableBytes() int64 { return s.usedBytes.Load() - s.pinnedBytes.Load() }
 
-// Evict removes files until the Store is within maxBytes and isDiskLow returns false, or until only
-// pinned items remain. A tenth of maxBytes stays usable however much is pinned. The items in
+// Evict removes files until the Store is within MaxBytes and isDiskLow returns false, or until only
+// pinned items remain. A tenth of MaxBytes stays usable however much is pinned. The items in
 // isRequired count as pinned. Items that it moves are synced before their file is removed, so without
 // maySync it stops at the first file that has any.
-func (s *Store) Evict(maxBytes int64, isDiskLow func() bool, isRequired map[Key]bool, maySync bool) error {
+func (s *Store) Evict(isDiskLow func() bool, isRequired map[Key]bool, maySync bool) error {
 	for isFirst := true; ; {
 		pinnedBytes := s.pinnedBytes.Load()
-		isDone, err := s.evictNextFile(maxBytes, isDiskLow(), isFirst, maySync, isRequired)
+		isDone, err := s.evictNextFile(isDiskLow(), isFirst, maySync, isRequired)
 		if isDone || err != nil {
 			return err
 		}
@@ -36,12 +39,12 @@ func (s *Store) Evict(maxBytes int64, isDiskLow func() bool, isRequired map[Key]
 	}
 }
 
-func (s *Store) evictNextFile(maxBytes int64, isDiskLow, isFirst, maySync bool, isRequired map[Key]bool) (isDone bool, err error) {
+func (s *Store) evictNextFile(isDiskLow, isFirst, maySync bool, isRequired map[Key]bool) (isDone bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	sizes := &s.state.QueueBytes
 	unpinnedBytes := sizes[queueProbation] + sizes[queueProtected]
-	if !isDiskLow && unpinnedBytes <= max(maxBytes-sizes[queuePinned], maxBytes/10) {
+	if !isDiskLow && unpinnedBytes <= max(s.config.MaxBytes-sizes[queuePinned], s.config.MaxBytes/10) {
 		return true, nil
 	}
 	s.applyDeferredUses()

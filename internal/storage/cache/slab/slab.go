@@ -45,7 +45,7 @@ type Config struct {
 	KV        kv.Store
 	Logger    *slog.Logger
 	Directory string
-	// MaxBytes is the highest limit that Evict is given, and FileBytes the size at which a new file starts.
+	// MaxBytes is the size that Evict restores, and FileBytes the size at which a new file starts.
 	MaxBytes, FileBytes int64
 	// ReuseInterval separates two uses of an item. Reads within it are one use.
 	ReuseInterval time.Duration

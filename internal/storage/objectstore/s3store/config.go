@@ -44,8 +44,6 @@ type Config struct {
 	// The bandwidth limits apply to the bodies of all requests together. 0 means unlimited.
 	UploadBytesPerSecond   int64
 	DownloadBytesPerSecond int64
-	// SharedLimits, if not nil, replaces those two with the limiters of a link that other stores use too.
-	SharedLimits *bandwidth.Limits
 
 	// StallTimeout is how long a request may make no progress before it fails. Default: 3 seconds.
 	StallTimeout time.Duration
@@ -106,9 +104,6 @@ func New(ctx context.Context, config Config) (*Store, error) {
 	}
 	store := &Store{config: config, region: cmp.Or(config.Region, awsConfig.Region, "us-east-1")}
 	store.limits = bandwidth.NewLimits(config.UploadBytesPerSecond, config.DownloadBytesPerSecond)
-	if config.SharedLimits != nil {
-		store.limits.Upload, store.limits.Download = config.SharedLimits.Upload, config.SharedLimits.Download
-	}
 	for index := range max(1, len(config.Endpoints)) {
 		server := newEndpoint(tlsConfig, store.limits, cmp.Or(config.StallTimeout, 3*time.Second))
 		server.client = s3.NewFromConfig(awsConfig, func(options *s3.Options) {

@@ -14,7 +14,6 @@ import (
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
-	"sitefs/internal/platform"
 	"sitefs/internal/storage/objectstore"
 )
 
@@ -31,7 +30,6 @@ const (
 // attempt starts at a later endpoint, which becomes the preferred one if that stays silent meanwhile.
 // Every attempt draws on the budget of t.
 func sendRequest[Output any](ctx context.Context, s *Store, t target, isRepeatable repeatability, send func(*s3.Client) (Output, error)) (output Output, err error) {
-	platform.GrowStackForRequest() // Most callers are new goroutines.
 	endpointCount := int64(len(s.endpoints))
 	preferredIndex, startTime := s.preferredIndex.Load(), time.Now()
 	index := (preferredIndex + int64(objectstore.GetAttemptIndex(ctx))) % endpointCount
