@@ -1,33 +1,19 @@
 # Seed 7700162: a save deletes a file that a colleague has swapped onto its temporary name
 
-- **State:** Partly fixed, by the attempt below. Its scenarios are in `moved_aside_files.txt`. The cases under "Wrong guess" remain.
-- **Found by:** `simulate --pairs` at 8f6d16ee, in 1 of 2,000 seeds. At e803a802 the seed passes without a fix, but the scenario below fails.
+- **Found by:** `simulate --pairs` at 8f6d16ee, in 1 of 2,000 seeds. At e803a802 the seed passes without a fix, but the scenarios fail.
 - **Symptom:** A save moved `x` to `x.sb-11/old`. Another office swapped that file with one that the saving user had written. The save then deleted `old`, with no copy.
-- **Cause:** `wasSavedAside` excludes every version that was renamed, and every one that the device wrote. The rule for recent arrivals counts the device's own content as read.
-- **Attempt:** In `wasSavedAside`, replace `version.MovedFrom != nil || isWrittenBy(version, client)` by `isOwnSave(version, client, own)`, and also return false if `version.MovedFrom` resolves to `formerKey`.
-  The scenario below then got `plan (conflict B).dwg=own`, as did a save through a temporary directory. The linter and 8 related regression scripts passed.
-  A new scenario first expected the swapping site in the name of a file that was tagged after the swap. That copy has the name of the data's author instead, and the scenario now says so.
-- **Wrong guess:** The first scenarios began with `share plan.dwg v1`, so A moved its own save aside. They lose the file with the attempt too.
-  `recordSave` sets `IsRenamedAside` only for data that the device did not write. A whole fix needs that mark for its own edits, which was not tried.
-  By reading, the attempt also misses a swap if a colleague replaces the saved document before the delete, or if the name is a known backup's.
-- **What cost the time:** `simulate --seed N` without `--count 1` ran 10,000 seeds, for 12 minutes. One of them failed, without the attempt. Its number and output were not kept.
+- **Cause:** The check asked who had written the deleted version, how it had got there, and whether the document was still the device's save. None of that says whether the save meant to delete it.
+- **Fix:** Every rename aside marks the device's record at the destination, and a rename to the next temporary name carries the mark. A delete there may discard only the data that was moved, or a later backup of the document.
+  Anything else gets a copy (`holdsOtherFile`). A load or a save at that name replaces the record, and the device's delete or rename ends the mark, so a later delete is the user's again.
+- **Cost:** A user who deletes a backup by hand, onto which a colleague has put another file that the user has not read, gets a copy. The next save already made one there.
+- **Test:** `moved_aside_files.txt` in the scenarios. Without the fix, those with the user's own original, a backup's name, a replaced document and a second temporary name fail.
+- **Earlier attempt:** df049876 removed two exclusions from `wasSavedAside` and added one. It missed the four cases above, because `recordSave` marked only data that the device had not written.
+- **Wrong guess:** *The rename source identifies every later backup.* A write of a named stream drops it, so a tagged backup got a needless copy. At a backup's name the document ID counts too.
+- **Wrong guess:** *The mark can outlast its save.* Word reuses its temporary names, so deleting a colleague's leftover there made a copy under the earlier document's name. Ending the mark costs one local record for each such save; its time was not measured.
+- **What cost the time:** `simulate --seed N` without `--count 1` ran 10,000 seeds, for 12 minutes. One of them failed, without any fix. Its number and output were not kept.
 
-This scenario fails with a sequencer and without, and also with `A.colleague` in place of `B` (whose copy is named after A). The tree lacks the copy.
+## The name of the copy
 
-```
-C write plan.dwg v1
-sync
-A read plan.dwg => v1
-A write notes.txt own
-sync
-A write 1.tmp v2
-A rename plan.dwg old.tmp
-A rename 1.tmp plan.dwg
-sync
-B rename old.tmp spare
-B rename notes.txt old.tmp
-B rename spare notes.txt
-sync
-A delete old.tmp
-tree => notes.txt=v1, plan (conflict B).dwg=own, plan.dwg=v2
-```
+The author of df049876 changed a new scenario to expect `conflict A` for a file that A had saved and B had swapped and tagged. The manual named a copy "after the site that saved it", so that expectation was right.
+The two scenarios beside it were the ones that disagreed with the manual: they expect `conflict B` for the same file without the tag. `getCopySite` takes the site of a version's last change, which may be a rename, except after a write of streams or metadata.
+Release 9e351ba does the same, and a gateway finds an existing copy by that name, so another rule would make duplicates beside it. The manual now gives the rule.

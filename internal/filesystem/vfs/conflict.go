@@ -307,7 +307,7 @@ func (t *transaction) recordRemoval(client Client, key namespace.Key, shown repl
 	t.onCommit(func() { t.volume.config.Pins.RecordChange(key) })
 	_, isSaving := t.volume.findTemporaryFile(client, key.DirectoryID)
 	isSaveStep := isAside || isSaving && !namespace.IsTemporary(key.Name)
-	return errors.Join(t.rememberRemoval(client, key, shown), t.preserveArrival(key, shown, !isSaveStep))
+	return errors.Join(t.rememberRemoval(client, key, shown), t.unmarkMovedAside(client, key), t.preserveArrival(key, shown, !isSaveStep))
 }
 
 // preserveArrival runs before a local change puts a pending record over the shown version without

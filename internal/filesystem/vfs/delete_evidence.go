@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
 	"sitefs/internal/replication/replica"
@@ -34,8 +35,11 @@ func (t *transaction) describeDelete(client Client, key namespace.Key, shown rep
 	if own.GetUnloadedDataId() == namespace.GetDataID(version) && v.getAge(version.SaveTime) <= savestep.AbandonTimeout {
 		evidence.Delete.Deferred = conflict.Verdict(own.GetDeferredVerdict())
 	}
-	if evidence.Delete.WasSavedAside, err = t.wasSavedAside(client, key, own, version); err != nil || evidence.Delete.WasSavedAside {
-		return evidence, own.GetMovedFrom(), err
+	if evidence.Delete.WasSavedAside = t.holdsOtherFile(key, own, version); evidence.Delete.WasSavedAside {
+		if savestep.IsTemporaryLocation(t, key) { // A copy here would look temporary too, or be deleted with the directory.
+			return evidence, own.MovedFrom, nil
+		}
+		return evidence, nil, nil
 	}
 	// For any other file, the other facts can only prevent a copy, and cost lookups for each file of a tree.
 	if !evidence.ArrivedRecently && !evidence.Delete.IsConflictCopy {
@@ -52,20 +56,23 @@ func (t *transaction) describeDelete(client Client, key namespace.Key, shown rep
 	return evidence, nil, err
 }
 
-// wasSavedAside returns conflict.DeleteEvidence.WasSavedAside for version at key. own, which may be nil, is client's record there.
-func (t *transaction) wasSavedAside(client Client, key namespace.Key, own *record.LoadRecord, version *record.Version) (bool, error) {
-	if !own.GetIsRenamedAside() || own.MovedFrom == nil || isOwnSave(version, client, own) {
-		return false, nil
+// holdsOtherFile reports whether version, which is at key, has taken the place of what a save of the device has moved there. own,
+// which may be nil, is the device's record at key. A load or a save at that name ends it, and a later save of the same document only
+// continues the series of backups.
+func (t *transaction) holdsOtherFile(key namespace.Key, own *record.LoadRecord, version *record.Version) bool {
+	if own.GetMovedFrom() == nil {
+		return false
+	}
+	if !own.IsRenamedAside { // It had done so at an earlier temporary name.
+		return true
 	}
 	formerKey := namespace.NewKey(t.ResolveDirectoryID(own.MovedFrom.DirectoryId), own.MovedFrom.Name)
+	source := savestep.GetRenameSource(key.DirectoryID, version)
+	source.DirectoryID = t.ResolveDirectoryID(source.DirectoryID)
+	// Users open a backup by its own name, and a write of a named stream drops the source.
+	isLaterBackup := source == formerKey || savestep.IsBackupRename(formerKey, key) && merge.GetDocumentID(version.Metadata) == own.DocumentId
 	hasMovedData := t.volume.namesVersion(own, version) || own.UnloadedDataId == namespace.GetDataID(version)
-	isMovedByOtherSave := version.MovedFrom != nil &&
-		namespace.NewKey(t.ResolveDirectoryID(version.MovedFrom.DirectoryId), version.MovedFrom.Name) == formerKey
-	if hasMovedData || isMovedByOtherSave || savestep.IsBackupRename(formerKey, key) { // Users open backups by their own names.
-		return false, nil
-	}
-	successor, err := t.Lookup(formerKey)
-	return namespace.IsLive(successor.Version) && isWrittenBy(successor.Version, client), err
+	return !hasMovedData && !isLaterBackup
 }
 
 // hasSuccessor reports whether the save that moved version aside, by itself or with its directory, has finished.

@@ -65,7 +65,7 @@ func (v *Volume) inheritRecordOfFormerName(view *replica.View, key namespace.Key
 	if hasBothVersions := candidate.NamesCurrentVersion && former.Previous != nil && isRead; !hasOlderVersion && !hasBothVersions {
 		return nil, err
 	}
-	former.LineId, former.IsRenamedAside, former.SpellingHash = 0, false, 0
+	former.LineId, former.IsRenamedAside, former.MovedFrom, former.SpellingHash = 0, false, nil, 0
 	if *found = (deviceRecord{candidate, conflict.RecordOther}); candidate.NamesCurrentVersion {
 		found.state = conflict.RecordBoth
 	}

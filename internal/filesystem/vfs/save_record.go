@@ -47,8 +47,33 @@ func (t *transaction) recordSave(check *saveCheck, version *record.Version, visi
 			return err
 		}
 	}
+	if check.draft == nil {
+		t.markMovedAside(check, saved)
+	}
 	saved.SpellingHash, saved.RespelledNames = check.spelling.recorded, check.spelling.respelledNames
 	return t.putLoadRecord(check.key, check.client, saved)
+}
+
+// markMovedAside adds the document's name to saved, the record at the destination of the rename of check, if that moves an original
+// aside, or on from one temporary name to the next. Who wrote the data makes no difference.
+func (t *transaction) markMovedAside(check *saveCheck, saved *record.LoadRecord) {
+	source := check.sourceRecord.Record
+	if check.sourceRecord.isLocalAndOwn() && source.GetMovedFrom() != nil && savestep.IsTemporaryLocation(t, check.key) {
+		saved.MovedFrom, saved.IsRenamedAside = source.MovedFrom, !t.holdsOtherFile(check.sourceKey, source, check.incoming)
+	} else if savestep.IsRenameAside(t, check.sourceKey, check.key) {
+		saved.MovedFrom, saved.IsRenamedAside = &record.FileName{DirectoryId: check.sourceKey.DirectoryID, Name: check.incoming.Name}, true
+	}
+}
+
+// unmarkMovedAside runs when client takes a file from key. Applications reuse their temporary names, so its save ends there.
+func (t *transaction) unmarkMovedAside(client Client, key namespace.Key) error {
+	own, err := t.volume.getOwnRecord(t.View, key, client)
+	if own.GetMovedFrom() != nil {
+		own = proto.CloneOf(own)
+		own.MovedFrom = nil
+		t.putRecord(makeLoadKey(key, client), own)
+	}
+	return err
 }
 
 // mayHaveSecondProgram reports whether loaded, which may be nil, is of a save that another program of the device may lack.
@@ -134,10 +159,7 @@ func (t *transaction) deriveRenameRecord(check *saveCheck, version *record.Versi
 	if verdict != conflict.VerdictCurrent {
 		saved = keepEvidence(saved, found, verdict)
 	}
-	saved.IsNewFile, saved.IsRenamedAside = !check.sourceRecord.hasLoadedFile(), isAside
-	if isAside {
-		saved.MovedFrom = &record.FileName{DirectoryId: check.sourceKey.DirectoryID, Name: check.incoming.Name}
-	}
+	saved.IsNewFile = !check.sourceRecord.hasLoadedFile()
 	return saved, nil
 }
 
@@ -152,7 +174,7 @@ func keepEvidence(saved *record.LoadRecord, found deviceRecord, verdict conflict
 		setPrevious(kept, found.Record)
 	case found.Record != nil:
 		kept = proto.CloneOf(found.Record)
-		kept.LineId, kept.IsRenamedAside, kept.DeferredVerdict, kept.Series = 0, false, 0, nil
+		kept.LineId, kept.IsRenamedAside, kept.MovedFrom, kept.DeferredVerdict, kept.Series = 0, false, nil, 0, nil
 	default:
 		kept = &record.LoadRecord{Content: &record.Content{Size: -1}, PartialBytes: -1}
 	}
