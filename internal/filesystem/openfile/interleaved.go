@@ -19,6 +19,8 @@ type isolatedSave struct {
 	// lastTurn covers its last writes that no merge has come between. hasMerged is set from a merge to the next change.
 	lastTurn  rangeSet
 	hasMerged bool
+	// hasEmptied is set if the session's last resize was to 0.
+	hasEmptied bool
 	// content is a buffer of size bytes with all of written. Invariant: it is zero exactly if displaced is empty.
 	content ContentID
 	size    int64
@@ -107,6 +109,7 @@ func (s *Session) isolateWrite(r Range, effects *Effects) {
 func (s *Session) isolateResize(size int64, effects *Effects) {
 	isolated := &s.isolated
 	isolated.beginChange()
+	isolated.hasEmptied = size == 0
 	isolated.written.remove(rangeFrom(size))
 	isolated.lastTurn.remove(rangeFrom(size))
 	if s.continueIsolatedSave(rangeFrom(size), size, effects); isolated.content != 0 {

@@ -82,6 +82,12 @@ func TestRules(t *testing.T) {
 			steps: "A:write 0 2, B:read, B:write 0 3, A:read, A:write 2 4, B:resize 3, B:close, A:close", current: "AAAA", copies: "BBB"},
 		"a read does not join an emptying and a save": {
 			steps: "A:read, A:resize 0, B:read, B:write 0 4, B:close, A:read 0 1, A:write 0 3, A:close", current: "AAA", copies: "BBBB"},
+		"an overwrite that has read all of a longer save is reported": {
+			steps: "A:read, A:resize 0, B:read, B:write 0 4, B:close, A:read, A:write 0 3, A:close", current: "AAAB", reported: "AAA"},
+		"a flushed emptying that a longer save has followed is reported": {
+			steps: "A:read, A:resize 0, A:flush, B:read, B:write 0 4, B:close, A:read, A:write 0 3, A:close", current: "AAAB", reported: "AAA"},
+		"an overwrite that has read and replaced all of a save is not": {
+			steps: "A:read, A:resize 0, B:read, B:write 0 4, B:close, A:read, A:write 0 3, A:write 3 5, A:close", current: "AAAAA"},
 		"a read does not join two saves before the resize": {
 			steps: "A:write 0 3, B:read, B:write 0 4, B:close, A:read, A:resize 3, A:close", current: "AAA", copies: "BBBB"},
 		"the last save has the name":         {steps: "A:write 0 4, A:flush, C:timer, B:write 0 4, B:close, A:resize 3, A:close", current: "AAA", copies: "AAAA BBBB"},

@@ -40,3 +40,14 @@ func (s *Session) resumeSequentialSave(offset int64, effects *Effects) {
 	isolated.displaced, isolated.merged, isolated.hasMerged = nil, before.merged, false
 	isolated.releaseContent(effects)
 }
+
+// isolateRefill precedes a write at offset 0. If the session has only emptied the stream so far, that may be the start of its save,
+// which does not expect what others have added since. So those bytes count as displacing, and ListMixedSaves has the save unless it
+// replaces them all.
+func (s *Session) isolateRefill(effects *Effects) {
+	isolated := &s.isolated
+	hasOnlyEmptied := len(isolated.written) == 0 && isolated.hasEmptied
+	if hasOnlyEmptied && !s.hasLocked && isolated.content == 0 && s.Size() > 0 {
+		isolated.displaced, isolated.content, isolated.size = rangeSet{{End: s.Size()}}, s.stream.createBuffer(0, effects), 0
+	}
+}

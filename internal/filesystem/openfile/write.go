@@ -129,6 +129,9 @@ func (s *Session) PrepareWrite(r Range) (effects Effects) {
 		flushed, _ := s.stream.findVisible()
 		s.mergeSource(flushed, &effects)
 	}
+	if r.Start == 0 && !r.isEmpty() {
+		s.isolateRefill(&effects)
+	}
 	s.applyOverlay(&effects)
 	return effects
 }
