@@ -114,6 +114,35 @@ func (t *transaction) keepRemovedParent(removed *record.Directory) {
 	}
 }
 
+// keepRemovedAncestors is keepRemovedParent for directoryID and its ancestors, as far as they are removed and their names are
+// unused. A move that arrives in a snapshot has no later events for those removals.
+func (v *Volume) keepRemovedAncestors(directoryID uint64) error {
+	for range MaxPathDepth {
+		var removed *record.Directory
+		err := v.read(func(view *replica.View) error {
+			directory, err := view.GetRemovedDirectory(directoryID)
+			if err != nil || !directory.IsRemoved || directory.Name == "" {
+				return err
+			}
+			key := namespace.GetDirectoryKey(directory)
+			shown, err := view.Lookup(key)
+			if alias := v.aliases[key]; !shown.IsLive() && (alias == nil || alias.DirectoryId == directory.Id) {
+				removed = directory
+			}
+			return err
+		})
+		if err != nil || removed == nil {
+			return err
+		}
+		v.updateRecords(func(t *transaction) error {
+			t.keepRemovedParent(removed)
+			return nil
+		})
+		directoryID = removed.ParentId
+	}
+	return nil
+}
+
 func (t *transaction) putAlias(alias *record.DirectoryAlias) {
 	alias.Time = t.volume.now().UnixNano()
 	t.putRecord(makeLocalKey(aliasTable, alias.ParentId, alias.Name), alias)

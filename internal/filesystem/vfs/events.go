@@ -254,6 +254,9 @@ func (v *Volume) applyDirectoryEvent(before, after *record.Directory) (err error
 			return t.addAlias(before)
 		})
 	}
+	if event.Kind == EventRenamed && err == nil {
+		err = v.keepRemovedAncestors(before.ParentId)
+	}
 	v.publishEvent(func(view *replica.View) Event {
 		event.Path, event.Node = getDirectoryPath(view, after), v.findDirectory(after.Id).getID()
 		event.OpenAncestors, event.WrittenStreams = v.listOpenAncestors(view, after.ParentId), listWrittenDirectoryStreams(before, after)
