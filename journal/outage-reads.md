@@ -90,7 +90,10 @@ from its first step to its rename, so what a scanner read of it would be served 
 | Evidence | Result |
 |---|---|
 | Another device wrote the next version | Kept. One device writes a temporary file |
-| The renamed version has a document ID, as after a save by temporary file | Built and removed: 6 scenarios served a half-written file, so a plain rename sets that ID too. Where it does was not traced |
+| The renamed version has a document ID, as after a save by temporary file | Built and removed: 6 scenarios served a half-written file, so a plain rename sets that ID too |
+| The renamed version has another file ID than the cached one | Failed in the same way, which led to the cause: `ReplaceFileID` gives the source's tombstone a new file ID and a document ID, and the carry also runs on that tombstone |
+| The same, read from the destination, and only while that names the source in `moved_from` | Kept: a name that a save by temporary file has replaced is a document's. That covers the applications that save this way. An empty cached version is excluded, since a browser's placeholder is replaced like that |
+| The cached version is no prefix of the renamed one | Not built. It would pass both open scripts, but a writer that fills in its header last, or a preallocated download, fails the comparison too, and would be served half-written |
 | The file had an earlier name, as in the script of edits2-8 | Not built. A download with two temporary names sends the same requests; `fallback.txt` has that case |
 | The cached version is old | Not built. So is a paused download |
 | The next save emptied the file and wrote other bytes | Not built. It needs a field in the format, and a second attempt of a failed save does the same |

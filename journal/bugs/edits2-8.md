@@ -7,4 +7,4 @@
 - **Test:** `outages/outage_serves_partial_file_at_unread_name.py`.
 - **Cost:** A document that another office changed and then renamed is unreadable in an outage until its new version is fetched. It cannot be told from a temporary file with an unknown name,
   which `outages/outage_serves_partial_file_of_unrelated_name.py` shows.
-- **Narrowed:** The cached version follows the rename if another device wrote the next one. With one author it [stays open](../outage-reads.md#renamed-files).
+- **Narrowed:** The cached version follows the rename if another device wrote the next one, or a save by temporary file replaced it. With one author who saves in place it [stays open](../outage-reads.md#renamed-files).

@@ -9,4 +9,4 @@
   [for every source](edits2-5.md) and [for names that look like documents](core4-2.md), because it can be half-written. `renames/rename_onto_used_name_serves_former_file.py` is its expected failure.
 - **Why the read does not fail instead:** A save by delete and rename whose temporary file was scanned sends the same requests. There the replaced file is the document's previous version, which must stay readable:
   core4-2's script and three scenarios in `fallback.txt` demand it. This rests on reading them; no build with the failing read was run.
-- **Narrowed:** The cached version follows the rename if another device wrote the next one. With one author it [stays open](../outage-reads.md#renamed-files).
+- **Narrowed:** The cached version follows the rename if another device wrote the next one, or a save by temporary file replaced it. With one author who saves in place it [stays open](../outage-reads.md#renamed-files).

@@ -35,7 +35,8 @@ func (v *Volume) carryNameState(source, destination namespace.Key, moved *record
 		if err = errors.Join(err, stateErr); err != nil || !isMovedFile {
 			return err
 		}
-		if isBetterFallback(carried.Served, state.Served, moved) {
+		isWhole := !mayBeIncomplete(carried.Served, moved) || wasReplacedAt(source, carried.Served, shown.Version)
+		if isBetterFallback(carried.Served, state.Served, isWhole) {
 			state.Served, state.PartialReaders, state.PartialReadFallbackId = carried.Served, carried.PartialReaders, carried.PartialReadFallbackId
 		} else if state.Time >= carried.Time {
 			return nil
@@ -67,11 +68,11 @@ func (v *Volume) carryToRenamedFile(source namespace.Key, metadata *record.Metad
 
 // isBetterFallback reports whether carried, which the source of a rename served, should replace existing, which may be nil,
 // at the destination.
-func isBetterFallback(carried, existing, moved *record.Version) bool {
+func isBetterFallback(carried, existing *record.Version, isWhole bool) bool {
 	if merge.IsSameDocument(existing.GetMetadata(), carried.Metadata) {
 		return namespace.IsLater(carried, existing)
 	}
-	return !mayBeIncomplete(carried, moved)
+	return isWhole
 }
 
 // mayBeIncomplete reports whether earlier can be a half-written state of a temporary file that was renamed as moved. Such
@@ -80,4 +81,12 @@ func mayBeIncomplete(earlier, moved *record.Version) bool {
 	hasOtherData := namespace.GetDataID(earlier) != namespace.GetDataID(moved)
 	hasOneAuthor := namespace.IsSameAuthor(namespace.GetAuthor(earlier), namespace.GetAuthor(moved))
 	return hasOtherData && hasOneAuthor
+}
+
+// wasReplacedAt reports whether a save by temporary file replaced earlier at source before the rename that made renamed.
+// Then source was the name of a document. Only the destination of a rename keeps the file ID: its tombstone gets another.
+func wasReplacedAt(source namespace.Key, earlier, renamed *record.Version) bool {
+	isRenameResult := renamed.MovedFrom != nil && namespace.GetNameKey(renamed.MovedFrom) == source
+	isPlaceholder := namespace.DataSize(earlier) == 0 // A browser creates one for a download.
+	return isRenameResult && !isPlaceholder && earlier.Metadata.GetFileId() != renamed.Metadata.GetFileId()
 }
