@@ -12,4 +12,6 @@
 - **Tests:** `TestProgramKeepsItsOwnTemporaryFileUntilItRenamesIt` and the two after it, `TestSaveRenamesItsOwnTemporaryFile`, and `test/regression/run.py history-2`.
 - **Tests that changed:** The scripts of [saves1-3](saves1-3.md) and [saves3-9](saves3-9.md), and one case of `TestDocumentWithTemporaryNameIsNotRedirected`, demanded the other office's file under the name, after the requests for which this bug's script demands the own.
   They now demand that each name opens what is listed under it, that both files are readable, and that no name goes back to another file.
-- **Costs and limits:** The exchange ends 5 minutes after the save. If two offices create a document with a name like `E2024001`, one device sees the other office's under its own conflict name for that long. 9e351ba ended that within 30 s, so `renames/document_with_temporary_name_is_exchanged.py` keeps the old demand as an expected failure.
+- **Fourth fix:** The exchange also hit two new documents with a name like `E2024001`, for 5 minutes. That pattern is Excel's, which draws the name at random (Microsoft's KB 814068), so two programs do not share one: a collision there is one of documents.
+  Those names are no longer exchanged. `TestNewDocumentWithTemporaryNameShowsTheLaterSave` was the expected failure, and `TestDocumentWithTemporaryNameIsNotRedirected` demands the other office's file at once again. Two tests of the exchange now use `data.tmp`.
+- **Costs and limits:** The exchange ends 5 minutes after the save. Without that end, an abandoned file and its conflict copy would keep each other's names for good. If Excel does draw one name in two offices at once, one of them renames the other's file, and its own stays as a conflict copy.

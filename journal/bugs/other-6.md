@@ -6,6 +6,13 @@
 | A needless copy | Two of those runs had one each, which fit [check-7](check-7.md). Those of earlier runs were not traced |
 | A duplicate copy | Two causes are fixed ([K29](K29.md)). One of those runs still had one, among 11,730 copies. Its cause is not known |
 
+## The rename of a shared temporary name (fixed)
+
+- **Symptom:** Two runs each had a probe whose rename did not find its temporary file. The edit stayed in that file's conflict copy.
+- **Cause:** The later site won the name, and renamed its file while its put waited for the copy. So only its tombstone was stored, which named the loser's file as the one that it replaced. The loser's gateway then saw no other site's file, and did not look for the copy.
+- **Fix:** After another site's tombstone it looks too, and follows a copy that records a different document as its winner.
+- **Test:** `TestBothSitesRenameTheirFilesFromOneTemporaryName`. Without the fix, four of five runs failed, since its goroutines race. The first of the two probes was not traced.
+
 ## The remaining duplicate
 
 - **Symptom:** The names 10 and 11 of one office's series held the same save, of a file that three offices saved several times a second in the backup style. Nothing was lost.
@@ -17,5 +24,7 @@
 - **Needless copies:** Each of two runs on 8 cores had one, of the common parent of two racing saves, and one of them without any fault. A model of the load, with 40 ms between the steps of a save, made 15 copies of the version that the editor had loaded.
   All came from the rule of [check-7](check-7.md). So did the five that a later run on real processes listed.
 - **Duplicates:** One run had two. One was of an in-place save that took 3.2 s, so its flush and its close may have made two versions with the same bytes. The other was at a hashed name. Neither is traced.
+- **One more duplicate,** among 19,809 copies, had the names 16 and 18 of one series. Its office resolved that file's conflict twice, and was killed in between. It is not traced.
+- **Nine needless copies of three later runs.** Of the eight whose histories were read, six hold the parent of two racing saves, which fits check-7. One is of an in-place save that was acknowledged as its gateway was killed. It and the last are not explained.
 - **The two needless copies at 82c98c68,** from the history and the logs. One is of the parent of two saves that began 0.6 s apart, which fits check-7. The other version had one child, whose save got no notice, so its verdict was *diverged*.
   Its office had served the older version in an outage 8 s before the editor's load. That fits `acceptedOlderVersion` in `conflict/load.go`, by which a late reopen is no load. The history does not name devices, so that is not proven.

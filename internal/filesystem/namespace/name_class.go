@@ -32,12 +32,21 @@ func IsTemporary(name string) bool {
 	}
 	name = FoldName(name)
 	extension := path.Ext(name)
-	isExcel := len(name) == 8 && strings.Trim(name, "0123456789abcdef") == "" && !isDecimal(name)
 	isAutoCAD := len(name) > 4 && strings.HasPrefix(name, "atmp") && isDecimal(name[4:])
 	// macOS appends ".sb-" and two identifiers to the document's whole name.
 	isMacOS := strings.HasPrefix(extension, ".sb-") && (strings.Count(extension, "-") == 2 || strings.Count(name, ".") > 1)
-	return isExcel || isAutoCAD || isMacOS || IsDeletedName(name) || strings.HasSuffix(name, ".pln.tc") ||
+	return isExcelTemporary(name) || isAutoCAD || isMacOS || IsDeletedName(name) || strings.HasSuffix(name, ".pln.tc") ||
 		slices.Contains([]string{".tmp", ".temp"}, extension)
+}
+
+// IsSharedTemporary reports whether two programs can choose the temporary name at once. Excel draws its names at random,
+// so two files with one such name are documents.
+func IsSharedTemporary(name string) bool {
+	return IsTemporary(name) && !isExcelTemporary(FoldName(name))
+}
+
+func isExcelTemporary(foldedName string) bool {
+	return len(foldedName) == 8 && strings.Trim(foldedName, "0123456789abcdef") == "" && !isDecimal(foldedName)
 }
 
 func isDecimal(text string) bool { return strings.Trim(text, "0123456789") == "" }

@@ -26,7 +26,7 @@ func (v *Volume) resolveExchangedName(view *replica.View, client Client, target 
 
 // exchangeListedName gives info, an entry of directoryID, the ListedName under which client opens it.
 func (v *Volume) exchangeListedName(view *replica.View, client Client, directoryID uint64, info *Info) error {
-	if original, _ := trimConflictSuffix(info.Name); !namespace.IsTemporary(original) {
+	if original, _ := trimConflictSuffix(info.Name); !namespace.IsSharedTemporary(original) {
 		return nil
 	}
 	listed, err := v.lookUpChild(view, directoryID, info.Name)
@@ -51,7 +51,7 @@ func trimConflictSuffix(name string) (original string, isConflictName bool) {
 func (v *Volume) findExchangedName(view *replica.View, client Client, target child) (_ child, err error) {
 	temporary := target
 	if original, isConflictName := trimConflictSuffix(target.storedName); isConflictName {
-		if !namespace.IsTemporary(original) {
+		if !namespace.IsSharedTemporary(original) {
 			return target, nil
 		}
 		if temporary, err = v.lookUpChild(view, target.key.DirectoryID, original); err != nil {
@@ -75,7 +75,9 @@ func (v *Volume) findOwnTemporaryCopy(view *replica.View, client Client, tempora
 	shown, site := temporary.shown.Version, v.config.Replica.Site()
 	other := namespace.GetLastLive(shown)
 	// The later save keeps the name, so the copy is at least as old as shown.
-	if other == nil || other.Site == site || v.getAge(shown.SaveTime) > savestep.AbandonTimeout || !namespace.IsTemporary(temporary.key.Name) {
+	// If it was renamed before its put, its tombstone has replaced this site's file.
+	hidesWinner := other != nil && other.Site == site && shown.IsTombstone && shown.Site != site
+	if other == nil || other.Site == site && !hidesWinner || v.getAge(shown.SaveTime) > savestep.AbandonTimeout || !namespace.IsSharedTemporary(temporary.key.Name) {
 		return nil, nil
 	}
 	state, err := getNameState(view, temporary.key)
@@ -90,6 +92,9 @@ func (v *Volume) findOwnTemporaryCopy(view *replica.View, client Client, tempora
 		}
 		isContinued := version.Site == site && version.SaveTime >= state.LocalSaveTime
 		isSeparateFile := version.Metadata.GetCreationTime() != other.Metadata.GetCreationTime()
+		if winnerID := version.Metadata.GetWinnerDocumentId(); hidesWinner {
+			isSeparateFile = winnerID != 0 && winnerID != version.Metadata.GetCopiedDocumentId()
+		}
 		if namespace.IsLive(version) && (version.SaveId == state.LocalSaveId || isContinued) && isWrittenBy(version, client) && isSeparateFile {
 			return &copied, nil
 		}

@@ -114,7 +114,7 @@ func TestOwnTemporaryFileKeepsItsNameAfterTheOtherIsRenamed(t *testing.T) {
 
 func TestRenameBetweenExchangedNamesFails(t *testing.T) {
 	runTwoSites(t, func(_ *testing.T, alice, _, remote *testClient) {
-		names := []string{"E2024001", "E2024001 (conflict site0)"}
+		names := []string{"data.tmp", "data (conflict site0).tmp"}
 		alice.save(names[0], "own")
 		time.Sleep(500 * time.Millisecond)
 		remote.save(names[0], "other")
@@ -131,15 +131,26 @@ func TestRenameBetweenExchangedNamesFails(t *testing.T) {
 
 func TestReadUnderAnExchangedNameIsNoLoad(t *testing.T) {
 	runTwoSites(t, func(t *testing.T, alice, _, remote *testClient) {
+		alice.save("data.tmp", "own")
+		time.Sleep(500 * time.Millisecond)
+		remote.save("data.tmp", "other")
+		waitForSynchronization()
+		alice.requireContent("data (conflict site0).tmp", "other")
+		time.Sleep(savestep.AbandonTimeout)
+		alice.save("data.tmp", "edited")
+		waitForSynchronization()
+		alice.requireContent("data (conflict site1).tmp", "other")
+	})
+}
+
+func TestNewDocumentWithTemporaryNameShowsTheLaterSave(t *testing.T) {
+	runTwoSites(t, func(_ *testing.T, alice, _, remote *testClient) {
 		alice.save("E2024001", "own")
 		time.Sleep(500 * time.Millisecond)
 		remote.save("E2024001", "other")
-		waitForSynchronization()
-		alice.requireContent("E2024001 (conflict site0)", "other")
-		time.Sleep(savestep.AbandonTimeout)
-		alice.save("E2024001", "edited")
-		waitForSynchronization()
-		alice.requireContent("E2024001 (conflict site1)", "other")
+		time.Sleep(time.Minute)
+		alice.requireContent("E2024001", "other")
+		alice.requireContent("E2024001 (conflict site0)", "own")
 	})
 }
 
@@ -155,8 +166,7 @@ func TestDocumentWithTemporaryNameIsNotRedirected(t *testing.T) {
 			time.Sleep(500 * time.Millisecond)
 			remote.save("E2024001", "other")
 			if waitForSynchronization(); !isExisting {
-				alice.requireContent("E2024001 (conflict site0)", "other")
-				time.Sleep(savestep.AbandonTimeout)
+				alice.requireContent("E2024001 (conflict site0)", "own")
 				alice.requireContent("E2024001", "other")
 			}
 			alice.deletePath("E2024001")
