@@ -25,6 +25,10 @@ func FindRace(queue []*record.Change, entry *record.Entry) (race merge.Race, exi
 	first := queue[0].GetFile()
 	race = NewRace(&record.Version{SaveId: first.BaseSaveId, DataId: first.BaseDataId, Streams: first.BaseStreams}, local, head)
 	race.Local.KeepsRenameSource = EndsWithRenameSource(queue)
+	// The journal of a restored disk can lack an attempt, so another file at the name may follow a stored removal.
+	if dataID, exists := FindUndoneRename(queue); exists && race.Remote.DocumentID == race.Local.DocumentID {
+		race.Local.UneditedDataIDs, race.Local.IsConfirmation = []uint64{dataID}, true
+	}
 	// The remote change may build on a save of queue whose put this gateway has not seen succeed.
 	for _, change := range queue {
 		if file := change.GetFile(); !file.IsMetadataOnly && !file.IsConflictCopy && file.Version.SaveId == race.Remote.DataID {
