@@ -74,6 +74,21 @@ func (u *upload) findAwaitedContestedSave(r *replica.Reconciliation, changes []*
 	return save
 }
 
+// omitAwaitingDelete shortens changes, a prefix of queue, if it ends with a tombstone that has to wait for a contested save. Without
+// its replacement, the gap of a save is a delete. The changes before it must not wait too, since that save may need one of them.
+func (u *upload) omitAwaitingDelete(r *replica.Reconciliation, queue, changes []*record.Change, entry *record.Entry) []*record.Change {
+	for len(changes) > 1 {
+		last := changes[len(changes)-1]
+		contested := u.findAwaitedContestedSave(r, changes, last, last.Id)
+		if contested == nil {
+			break
+		}
+		u.awaitPredecessor(r, changes, contested)
+		changes = u.selectPrefix(r.View, queue, len(changes)-1, true, entry)
+	}
+	return changes
+}
+
 // listDeferredContestedPuts returns the puts of contested saves that have won, and that change must not appear before.
 func listDeferredContestedPuts(r *replica.Reconciliation, changes []*record.Change, change *record.Change) (attempts []*record.Intent) {
 	if !isDeleteOrRename(changes, change) {

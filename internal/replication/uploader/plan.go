@@ -174,7 +174,7 @@ func (u *upload) planPut(r *replica.Reconciliation, queue []*record.Change, read
 	if blocker != nil {
 		u.awaitPredecessor(r, queue[inOrderCount:], blocker)
 	}
-	changes := u.selectPrefix(r.View, queue, inOrderCount, blocker != nil, entry)
+	changes := u.omitAwaitingDelete(r, queue, u.selectPrefix(r.View, queue, inOrderCount, blocker != nil, entry), entry)
 	if len(changes) > 0 && u.overtakeContested(r, changes[0], u.listUnstoredPredecessors(r, changes)...) {
 		return replan, nil
 	}
