@@ -130,6 +130,37 @@ func TestReadFailsInTimeOnAThrottlingStore(t *testing.T) {
 	})
 }
 
+func TestReadFailsInTimeIfOnlyItsRequestIsUnanswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newTestStore()
+		stored, site := newTestSite(t, store, Config{}).publish(makeData(1, 1000)), newTestSite(t, store, Config{})
+		store.delayGet = func(ctx context.Context) error {
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		startTime := time.Now()
+		_, err := site.read(stored)
+		requireError(t, err, ErrUnavailable)
+		assertAtMost(t, "seconds until the read failed", int64(time.Since(startTime).Seconds()), 21)
+		time.Sleep(5 * time.Minute) // The fetch ends without its reader.
+	})
+}
+
+func TestReadWaitsForASlowResponse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, data := newTestStore(), makeData(1, 1000)
+		stored, site := newTestSite(t, store, Config{}).publish(data), newTestSite(t, store, Config{})
+		store.delayGet = func(ctx context.Context) error {
+			for range 4 {
+				time.Sleep(10 * time.Second)
+				objectstore.ReportReceived(ctx)
+			}
+			return nil
+		}
+		site.assertContent(stored, data)
+	})
+}
+
 func TestSealedContentSurvivesEveryFailedOperation(t *testing.T) {
 	for index, operationCount := int64(1), int64(1); index <= operationCount; index++ {
 		site := newTestSite(t, newTestStore(), Config{})

@@ -24,6 +24,9 @@ const (
 	// on a fetch that the store is throttling, which continues without it.
 	stallTimeout = 4 * time.Second
 	stallSilence = time.Second
+	// A foreground reader gives up after idleTimeout in which its fetch has received nothing and no other has ended,
+	// even if the store answers other requests. With the wait of the open, that stays below a client's 60 s.
+	idleTimeout = 20 * time.Second
 	// retryTimeout ends the retries of a fetch, and transferTimeout a request that makes no progress.
 	retryTimeout    = 4 * time.Second
 	transferTimeout = 50 * time.Second
@@ -86,6 +89,8 @@ func (c *Cache) waitForFlight(ctx context.Context, f *flight) error {
 		f.download.Promote()
 		setMissFlag(ctx)
 	}
+	var idleTime time.Duration
+	var lastProgress int64
 	for waited := time.Duration(0); !f.isFinished.Load() && !platform.WaitTimeout(ctx, c.config.Runtime, f.done, reachabilityInterval); {
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -96,6 +101,13 @@ func (c *Cache) waitForFlight(ctx context.Context, f *flight) error {
 		}
 		if isForeground && waited >= stallTimeout && f.download.IsThrottled() {
 			return fmt.Errorf("%w: %w for %s", ErrUnavailable, objectstore.ErrThrottled, waited)
+		}
+		idleTime += reachabilityInterval
+		if progress := f.download.GetReceiveCount() + c.fetchedBytes.Load(); progress != lastProgress {
+			idleTime, lastProgress = 0, progress
+		}
+		if isForeground && idleTime >= idleTimeout {
+			return fmt.Errorf("%w: no content received for %s", ErrUnavailable, idleTime)
 		}
 	}
 	c.recordFlightUse(ctx, f)

@@ -24,10 +24,12 @@ type testStore struct {
 	objectstore.Store
 	isUnreachable atomic.Bool
 	isThrottling  atomic.Bool
-	getCount      atomic.Int64
-	beforePut     func() error
-	beforeGet     func()
-	afterGet      func(*objectstore.Object)
+	// delayGet, if set, runs with the context of each GET before it is answered.
+	delayGet  func(context.Context) error
+	getCount  atomic.Int64
+	beforePut func() error
+	beforeGet func()
+	afterGet  func(*objectstore.Object)
 }
 
 func newTestStore() *testStore { return &testStore{Store: memstore.New(time.Now)} }
@@ -40,6 +42,11 @@ func (s *testStore) Get(ctx context.Context, key string, options objectstore.Get
 	s.getCount.Add(1)
 	if s.isThrottling.Load() {
 		return objectstore.Object{}, objectstore.ErrThrottled
+	}
+	if s.delayGet != nil {
+		if err := s.delayGet(ctx); err != nil {
+			return objectstore.Object{}, err
+		}
 	}
 	if s.beforeGet != nil {
 		s.beforeGet()

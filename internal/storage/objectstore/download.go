@@ -27,6 +27,8 @@ type Download struct {
 	promoted    context.Context
 	promote     context.CancelFunc
 	isThrottled atomic.Bool
+	// receiveCount counts the calls of ReportReceived.
+	receiveCount atomic.Int64
 }
 
 // NewDownload returns a Download in the background.
@@ -57,3 +59,13 @@ func ReportResult(ctx context.Context, err error) {
 
 // IsThrottled reports whether the last attempt ended with ErrThrottled, and the store has not begun to answer another.
 func (d *Download) IsThrottled() bool { return d.isThrottled.Load() }
+
+// ReportReceived tells the Download of ctx, if it has one, that bytes of a response have arrived.
+func ReportReceived(ctx context.Context) {
+	if download := getDownload(ctx); download != nil {
+		download.receiveCount.Add(1)
+	}
+}
+
+// GetReceiveCount returns a number that grows while bytes of a response arrive.
+func (d *Download) GetReceiveCount() int64 { return d.receiveCount.Load() }

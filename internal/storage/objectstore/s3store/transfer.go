@@ -212,6 +212,7 @@ func (b *responseBody) Read(buffer []byte) (int, error) {
 	}
 	if byteCount > 0 && b.isSuccess {
 		objectstore.ReportProgress(b.transfer.ctx)
+		objectstore.ReportReceived(b.transfer.ctx)
 		if b.receivedBytes += int64(byteCount); b.isSharingLink() {
 			objectstore.ReportTransfer(b.transfer.ctx)
 		}
