@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,6 +42,8 @@ type Client struct {
 	// routes are in order of preference for content.
 	routes     []*route
 	sequencers []feed.Dialer
+	// preferred, if set, is the relay that balanceRelays has put before routes.
+	preferred atomic.Pointer[route]
 }
 
 // route is one sequencer or relay.
@@ -55,6 +58,8 @@ type route struct {
 	checkedSession atomic.Pointer[transport.Session]
 	// penaltyEndTime is when it may be used again after it has given a request back.
 	penaltyEndTime atomic.Pointer[time.Time]
+	// lateTime is when a transfer on it was last seen to be late.
+	lateTime atomic.Pointer[time.Time]
 	// subscription is nil unless a stream of pushes is open.
 	subscription atomic.Pointer[feedpb.Route]
 	// acceptsDeltas is what the relay has stated on that stream.
@@ -80,7 +85,7 @@ func NewClient(config ClientConfig) (*Client, error) {
 		first, second := sha256.Sum256([]byte(config.Site+"\x00"+a.Address())), sha256.Sum256([]byte(config.Site+"\x00"+b.Address()))
 		return bytes.Compare(first[:], second[:])
 	}
-	slices.SortFunc(c.routes[:len(config.Relays)], compareRanks)
+	slices.SortFunc(c.getRelays(), compareRanks)
 	slices.SortFunc(c.routes[len(config.Relays):], compareRanks)
 	return c, nil
 }
@@ -102,10 +107,15 @@ func (r *route) Dial(ctx context.Context, isControl bool) (feed.Conn, error) {
 	return session.OpenStream(serviceFeed, isControl), nil
 }
 
-// Run keeps a session with each relay until ctx ends. The feed does that for the sequencers.
+func (c *Client) getRelays() []*route { return c.routes[:len(c.config.Relays)] }
+
+// Run keeps a session with each relay, and leaves one that is overloaded, until ctx ends. The feed connects to the sequencers.
 func (c *Client) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
-	for _, relay := range c.routes[:len(c.config.Relays)] {
+	if len(c.getRelays()) > 1 {
+		tasks.Go(func() { balanceRelays(ctx, c, rand.New(rand.NewPCG(rand.Uint64(), 0))) })
+	}
+	for _, relay := range c.getRelays() {
 		tasks.Go(func() {
 			for wasConnected := true; ctx.Err() == nil; _ = platform.Sleep(ctx, platform.System{}, time.Second) {
 				_, err := relay.Connect(ctx)
@@ -140,14 +150,27 @@ func (c *Client) selectRoute(excluded []*route) (*route, *transport.Session) {
 	if len(excluded) >= maxFailedRoutes {
 		return nil, nil
 	}
-	for _, r := range c.routes {
-		penaltyEndTime, session := r.penaltyEndTime.Load(), r.Session()
-		hasFailed := penaltyEndTime != nil && time.Now().Before(*penaltyEndTime) || slices.Contains(excluded, r)
-		if !hasFailed && session != nil && session.Statistics().IsResponsive {
-			return r, session
+	for _, routes := range [][]*route{{c.preferred.Load()}, c.routes} {
+		for _, r := range routes {
+			if r == nil || slices.Contains(excluded, r) {
+				continue
+			}
+			if session := r.getUsableSession(); session != nil {
+				return r, session
+			}
 		}
 	}
 	return nil, nil
+}
+
+// getUsableSession returns nil if r is silent, or has recently given a request back.
+func (r *route) getUsableSession() *transport.Session {
+	penaltyEndTime, session := r.penaltyEndTime.Load(), r.Session()
+	hasFailed := penaltyEndTime != nil && time.Now().Before(*penaltyEndTime)
+	if hasFailed || session == nil || !session.Statistics().IsResponsive {
+		return nil
+	}
+	return session
 }
 
 // GetContentLink describes the session that carries content. The address is empty if the store is used directly.

@@ -47,15 +47,15 @@ func (c *Client) CanSendDeltas() bool {
 
 // sendPreferringDelta sends a put as the delta in ctx, if there is one. That request is not marked as a put, so a relay
 // that does not know deltas could not store one.
-func (r *route) sendPreferringDelta(ctx context.Context, session *transport.Session, request *relaypb.Request, body []byte, maxPause time.Duration) (objectstore.Object, error) {
+func (r *route) sendPreferringDelta(ctx context.Context, session *transport.Session, request *relaypb.Request, body []byte, limits abandonment) (objectstore.Object, error) {
 	if encoded := objectstore.GetPackDelta(ctx); encoded != nil && request.IsPut && r.acceptsDeltas.Load() {
 		deltaRequest := &relaypb.Request{VolumeId: request.VolumeId, Key: request.Key, MaxStoreSilenceNanoseconds: request.MaxStoreSilenceNanoseconds, IsDeltaPut: true}
-		object, err := sendThroughPauses(ctx, session, serviceContent, deltaRequest, encoded, maxPause)
+		object, err := sendThroughPauses(ctx, session, serviceContent, deltaRequest, encoded, limits)
 		if !errors.Is(err, errDeclined) && !errors.Is(err, objectstore.ErrNotFound) {
 			return object, err
 		}
 	}
-	return sendThroughPauses(ctx, session, serviceContent, request, body, maxPause)
+	return sendThroughPauses(ctx, session, serviceContent, request, body, limits)
 }
 
 // executeDeltaPut stores the pack that encoded stands for. The error matches errDeclined if it cannot be rebuilt.

@@ -28,7 +28,7 @@ const (
 
 var ifAbsent = objectstore.Condition{IfAbsent: true}
 
-func startRelay(t *testing.T, bucket objectstore.Store, volumeID uint64) (server *Server, address string) {
+func startRelay(t testing.TB, bucket objectstore.Store, volumeID uint64) (server *Server, address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server = NewServer(ServerConfig{Secret: testSecret, Bucket: bucket, Prefix: testPrefix, VolumeID: volumeID, Logger: slog.New(slog.DiscardHandler)})
@@ -43,6 +43,10 @@ func connectClient(t *testing.T, bucket objectstore.Store, config ClientConfig) 
 	config.Secret, config.VolumeID, config.Logger = testSecret, testVolumeID, slog.New(slog.DiscardHandler)
 	client, err := NewClient(config)
 	require.NoError(t, err)
+	return connectRoutes(t, client, bucket)
+}
+
+func connectRoutes(t testing.TB, client *Client, bucket objectstore.Store) (objectstore.Store, *objectstore.Counter) {
 	t.Cleanup(func() { assert.NoError(t, client.Close()) })
 	for _, r := range client.routes {
 		_, err := r.Connect(t.Context())

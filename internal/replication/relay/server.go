@@ -220,7 +220,17 @@ func cancelWhen(ctx context.Context, condition func() bool) (context.Context, co
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
-		for platform.Sleep(ctx, platform.System{}, pollInterval) == nil && !condition() {
+		ticker := time.NewTicker(pollInterval)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticker.C:
+				if condition() {
+					return
+				}
+			}
 		}
 	}()
 	return ctx, cancel

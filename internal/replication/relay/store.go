@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -24,7 +25,16 @@ const minSwitchDelay, maxSwitchDelay = 2 * time.Second, 6 * time.Second
 var (
 	errDeclined = errors.New("the relay declined the request")
 	errSilent   = errors.New("the relay is silent")
+	errMoved    = errors.New("the site has moved to another relay")
 )
+
+// abandonment says when a request gives up its relay. The zero value does so as soon as that is silent.
+type abandonment struct {
+	// maxPause is how long the session may be unresponsive.
+	maxPause time.Duration
+	// hasMoved, if set, is polled, and reports whether the site has left the relay.
+	hasMoved func() bool
+}
 
 // WrapBucket returns bucket with its content requests sent through the relays. prefix is that of the volume.
 func (c *Client) WrapBucket(bucket objectstore.Store, prefix string) objectstore.Store {
@@ -59,7 +69,9 @@ func (s *relayedStore) send(ctx context.Context, request *relaypb.Request, body 
 	request.MaxStoreSilenceNanoseconds = int64(maxStoreSilence)
 	// Each change of route starts the transfer again, so each must be due for longer than the one before.
 	var switchDelay time.Duration
+	requestTime := time.Now()
 	for tried := []*route(nil); isRelayed(s.prefix, request); {
+		preferred := c.preferred.Load()
 		r, session := c.selectRoute(tried)
 		if r == nil {
 			if object, isFinal, err := s.sendUntilRelayed(ctx, request, body, tried); isFinal {
@@ -68,7 +80,8 @@ func (s *relayedStore) send(ctx context.Context, request *relaypb.Request, body 
 			continue
 		}
 		startTime := time.Now()
-		object, err := r.sendPreferringDelta(ctx, session, request, body, switchDelay)
+		hasMoved := func() bool { return c.observeTransfer(r, preferred, requestTime) }
+		object, err := r.sendPreferringDelta(ctx, session, request, body, abandonment{switchDelay, hasMoved})
 		if err == nil && request.IsPut && object.VersionID == "" { // A relay of an earlier release does not check that.
 			err = errors.New("the put returned no version ID")
 		}
@@ -80,6 +93,9 @@ func (s *relayedStore) send(ctx context.Context, request *relaypb.Request, body 
 		}
 		if objectstore.IsClassified(err) || ctx.Err() != nil {
 			return object, fmt.Errorf("relay %q: %w", request.Key, err)
+		}
+		if errors.Is(err, errMoved) {
+			continue
 		}
 		if errors.Is(err, errSilent) { // It is selected again only once it answers.
 			switchDelay = min(2*switchDelay+minSwitchDelay, maxSwitchDelay)
@@ -107,18 +123,26 @@ func (s *relayedStore) sendUntilRelayed(ctx context.Context, request *relaypb.Re
 }
 
 func sendToRelay(ctx context.Context, session *transport.Session, service transport.Service, request proto.Message, body []byte) (objectstore.Object, error) {
-	return sendThroughPauses(ctx, session, service, request, body, 0)
+	return sendThroughPauses(ctx, session, service, request, body, abandonment{})
 }
 
-// sendThroughPauses returns errSilent once session has been unresponsive for maxPause.
-func sendThroughPauses(ctx context.Context, session *transport.Session, service transport.Service, request proto.Message, body []byte, maxPause time.Duration) (objectstore.Object, error) {
+// sendThroughPauses returns errSilent once session has been unresponsive for limits.maxPause. It returns errMoved
+// if the site has moved before half of the bytes have, so a move at most doubles the time of a transfer.
+func sendThroughPauses(ctx context.Context, session *transport.Session, service transport.Service, request proto.Message, body []byte, limits abandonment) (objectstore.Object, error) {
 	stream := session.OpenStream(service, false)
 	startTime := time.Now()
-	responseTime, receivedBytes := startTime, int64(0)
+	responseTime, receivedBytes, maxPause, bodyBytes := startTime, int64(0), limits.maxPause, int64(len(body))
+	var isMoving atomic.Bool
 	sessionCtx, cancel := cancelWhen(ctx, func() bool {
 		link, previousBytes := session.Statistics(), receivedBytes
-		if receivedBytes = stream.GetReceivedBytes(); receivedBytes > previousBytes {
+		progress := stream.GetProgress()
+		if receivedBytes = progress.ReceivedBytes; receivedBytes > previousBytes {
 			objectstore.ReportTransfer(ctx)
+			objectstore.ReportReceived(ctx)
+		}
+		if limits.hasMoved != nil && limits.hasMoved() && !isHalfDone(progress, bodyBytes) {
+			isMoving.Store(true)
+			return true
 		}
 		// By now the relay would have given the request back if the store were silent.
 		isOverdue := time.Since(startTime) > maxStoreSilence+time.Second+link.RoundTrip
@@ -147,6 +171,8 @@ func sendThroughPauses(ctx context.Context, session *transport.Session, service 
 	switch {
 	case err != nil && ctx.Err() != nil:
 		err = ctx.Err()
+	case err != nil && isMoving.Load():
+		err = errMoved
 	case err != nil && sessionCtx.Err() != nil:
 		err = errSilent
 	case err != nil:
@@ -157,6 +183,14 @@ func sendThroughPauses(ctx context.Context, session *transport.Session, service 
 		err = cmp.Or(statusErrors[response.Status], errors.New(response.Error))
 	}
 	return objectstore.Object{}, err
+}
+
+// isHalfDone reports whether the relay has half of a request's bodyBytes or, if that is 0, half of its response has arrived.
+func isHalfDone(progress transport.Progress, bodyBytes int64) bool {
+	if bodyBytes > 0 {
+		return 2*progress.AcknowledgedBytes > bodyBytes
+	}
+	return 2*progress.ReceivedBytes > progress.IncomingBytes
 }
 
 var statusErrors = map[relaypb.Response_Status]error{

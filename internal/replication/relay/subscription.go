@@ -77,8 +77,10 @@ func (c *Client) subscribe(ctx context.Context, r *route, session *transport.Ses
 		}
 		packID := string(push.Pack.Chunks[0].PackId)
 		if isNotice := len(body) == 0; isNotice {
-			noticeTime, release := time.Now(), handler.Expect(push.Pack)
-			expectation, end := cancelWhen(ctx, func() bool { return !session.Statistics().IsResponsive || time.Since(noticeTime) > pushTimeout })
+			noticeTime, preferred, release := time.Now(), c.preferred.Load(), handler.Expect(push.Pack)
+			expectation, end := cancelWhen(ctx, func() bool {
+				return c.observeTransfer(r, preferred, noticeTime) || !session.Statistics().IsResponsive || time.Since(noticeTime) > pushTimeout
+			})
 			expectations.Store(packID, end)
 			context.AfterFunc(expectation, func() {
 				expectations.Delete(packID)

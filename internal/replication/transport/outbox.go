@@ -32,6 +32,8 @@ type outbox struct {
 	turn  uint
 	// unfinished is in ID order. Its first message is never finished.
 	unfinished []*outgoingMessage
+	// acknowledgedBytes counts whole shards.
+	acknowledgedBytes int64
 }
 
 type outgoingMessage struct {
@@ -174,6 +176,7 @@ func (m *outgoingMessage) startBlock(countRepairs func(dataCount int) int) {
 func (o *outbox) acknowledge(run shardRun) {
 	for index := run.first; index < run.first+run.count; index++ {
 		block, message := run.block, run.block.message
+		o.acknowledgedBytes += int64(layout(message.header.sizeBytes).getShardBytes())
 		if block.setState(index, shardAcknowledged); block.stateCounts[shardAcknowledged] != block.dataCount {
 			continue
 		}

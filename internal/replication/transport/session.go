@@ -48,6 +48,8 @@ type Session struct {
 	pool         connectionPool
 	streams      map[uint64]*Stream
 	lastStreamID uint64
+	// receivedBytes counts shards.
+	receivedBytes int64
 	// Only control messages are sent until pauseEndTime, and the peer is asked the same until peerPauseEndTime.
 	pauseEndTime, peerPauseEndTime time.Duration
 	receiveTime, nextCheckTime     time.Duration
@@ -207,8 +209,9 @@ func (s *Session) handleFrame(f *frame, now time.Duration) error {
 	// The peer keeps to the limit by itself. A longer delay means that other traffic shares it.
 	s.peerPauseEndTime = now + bandwidth.Consume(s.limits.Download, len(f.data)) - checkInterval
 	if stream := s.streams[f.header.streamID]; stream != nil {
-		stream.receivedBytes += int64(len(f.data))
+		stream.receivedBytes, stream.incomingBytes = stream.receivedBytes+int64(len(f.data)), int64(f.header.sizeBytes)
 	}
+	s.receivedBytes += int64(len(f.data))
 	message, isComplete, err := s.inbox.addShards(f)
 	if !isComplete {
 		return err
@@ -259,6 +262,8 @@ type Statistics struct {
 	RoundTrip       time.Duration
 	// LossRate and BytesPerSecond are measured only on UDP.
 	LossRate, BytesPerSecond float64
+	// TransferredBytes counts the shards that have arrived, and those that the peer has acknowledged.
+	TransferredBytes int64
 	// IsResponsive is false once the peer has been silent for longer than a working session ever is.
 	IsResponsive bool
 }
@@ -272,6 +277,7 @@ func (s *Session) Statistics() Statistics {
 		statistics.RoundTrip = s.udp.sender.minRoundTrip.get()
 		statistics.LossRate, statistics.BytesPerSecond = s.udp.pacer.lossRate, s.udp.pacer.rate
 	}
+	statistics.TransferredBytes = s.receivedBytes + s.outbox.acknowledgedBytes
 	statistics.IsResponsive = s.ctx.Err() == nil && s.getTime()-s.receiveTime < idlePingInterval+2*minStallTimeout+statistics.RoundTrip/2
 	return statistics
 }

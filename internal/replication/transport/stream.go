@@ -34,12 +34,14 @@ type Stream struct {
 	// Session.mu guards the other fields.
 	nextSequence, transmittedCount uint64
 	untransmitted                  []*outgoingMessage
+	lastSent                       *outgoingMessage
 	// early holds the messages that wait for a predecessor, by sequence.
 	early         map[uint64][]byte
 	unread        [][]byte
 	unreadBytes   int
 	acceptedCount uint64
-	receivedBytes int64
+	// incomingBytes is the size of the message that receivedBytes last grew for.
+	receivedBytes, incomingBytes int64
 	// finalCount is the number of the peer's messages, once isPeerClosed is set.
 	finalCount             uint64
 	isClosed, isPeerClosed bool
@@ -91,7 +93,7 @@ func (t *Stream) Send(ctx context.Context, data []byte) error {
 	if t.ctx.Err() == nil {
 		message.header.sequence = t.nextSequence
 		t.nextSequence++
-		t.untransmitted = append(t.untransmitted, message)
+		t.untransmitted, t.lastSent = append(t.untransmitted, message), message
 		s.outbox.add(message, priority.GetWorkBytes(ctx))
 		s.startSending()
 	}
@@ -131,11 +133,23 @@ func (t *Stream) Receive() ([]byte, error) {
 	}
 }
 
-// GetReceivedBytes returns how much has arrived on a stream from OpenStream, including parts of messages.
-func (t *Stream) GetReceivedBytes() int64 {
+// Progress describes the transfers of a Stream.
+type Progress struct {
+	// AcknowledgedBytes is the part of the last sent message that the peer has, rounded down to whole blocks.
+	AcknowledgedBytes int64
+	// ReceivedBytes includes parts of messages. IncomingBytes is the size of the last message of which a part has arrived.
+	ReceivedBytes, IncomingBytes int64
+}
+
+// GetProgress returns the current Progress of a stream from OpenStream.
+func (t *Stream) GetProgress() Progress {
 	t.session.mu.Lock()
 	defer t.session.mu.Unlock()
-	return t.receivedBytes
+	progress := Progress{ReceivedBytes: t.receivedBytes, IncomingBytes: t.incomingBytes}
+	if message := t.lastSent; message != nil {
+		progress.AcknowledgedBytes = min(int64(message.acknowledgedBlockCount)*maxDataShards*fullShardBytes, int64(message.header.sizeBytes))
+	}
+	return progress
 }
 
 func (t *Stream) takeUnread() (message []byte, isDone bool, err error) {
