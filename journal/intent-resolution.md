@@ -65,6 +65,10 @@ and used the standby, so that two sequencers competed for every sequence: 379 an
 Lifting the penalty of a sequencer that had just appended was tried first. It raised the fail-overs between two overloaded sequencers from 10 or 11 in 30 s to between 11 and 17,
 because an abandoned sequencer still appends its queue. Now such a gateway uses the inbox until the penalty ends (11 to 13).
 
+The penalty also counted faults that have nothing to do with load. In the 1,000-fault check, a gateway used the bucket for up to a minute at a time. Each second of healthy use now cancels one abandonment.
+In `TestSequencersThatWorkBetweenTheirFaultsAreNotAvoided`, the time without a sequencer fell from 33% to none, and p99 from 2.1 to 0.9 s. The test of overloaded sequencers still passes, and was not repeated on real processes.
+**A wrong guess:** this was expected to change the check, whose gateways had no sequencer for 50 to 98% of each minute. It did not, since the check keeps each sequencer in a fault most of the time.
+
 ## Commits without a sequencer
 
 *Model*, three sites, 300 ms store, time until every site has the outcome:
@@ -77,7 +81,7 @@ because an abandoned sequencer still appends its queue. Now such a gateway uses 
 | Count a slow poll towards the pause after it | 3.35, 5.2 | Kept |
 | Also read busy inbox keys beside the listing | 3.2, 4.6 | Kept |
 
-A commit is nine store requests in series, or 2.7 s, so little is left. Only fewer passes through the feed would help.
+A commit is nine store requests in series, or 2.7 s, so little is left. [Overlapping the requests](backlog-groups.md#a-cheaper-commit-without-a-sequencer) later brought it to 2.7 and 3.6 s.
 
 - A gateway now replaces a sweeper that is silent for 0.45 s and the time of its requests. The slowest outcome after a sweeper's death fell from 3.7 to 2.5 s,
   and after the last sequencer's from 4.0 to 2.9 s if it was killed, and from 6.2 to 5.0 s if it was paused.

@@ -10,6 +10,7 @@
 | After a restart, a racing save was searched in up to 32 conflict copies, one after another | 16 are read at once | `TestReplayedSaveOfAFileWithManyNewCopiesIsStoredInTime` |
 | A gateway kept up to 512 idle connections to each store endpoint that it had left. In one run the testbed's links used up their 20,000 file descriptors | A failover closes them | `TestFailoverClosesTheIdleConnectionsOfTheFailedEndpoint` |
 | After an outage of 70 s, a directory needed five or more groups of serial puts | [One group takes the backlog](../backlog-groups.md), in two commits | `TestBusyDirectoryIsFreshSoonAfterAnOutage` |
+| Faults of the store or the sequencers made gateways avoid healthy sequencers | [Healthy use cancels the penalty](../intent-resolution.md#failing-over) | `TestSequencersThatWorkBetweenTheirFaultsAreNotAvoided` |
 | A contested file's backlog needed a commit for each 32 saves | [One put takes 256](../backlog-groups.md#contested-files) | `TestLosingBacklogOfABusyFileNeedsOnePut` |
 
 - **Cost:** Under constant collisions, some copies have numbers outside the series. A later save of the same editor does not supersede such a copy. Two sites more often store a duplicate, which is then removed.

@@ -21,6 +21,9 @@ const (
 	maxPenaltyDoublings = 6
 	// penaltyResetTimeouts is how many fail-over timeouts an abandonment is remembered for.
 	penaltyResetTimeouts = 120
+	// penaltyDecayTimeouts is how many fail-over timeouts of healthy use cancel one abandonment. A sequencer that
+	// has taken the repeated commits was not overloaded by them, and the bucket alone costs far more.
+	penaltyDecayTimeouts = 2
 )
 
 // penalty counts the recent times that a gateway has abandoned one sequencer.
@@ -38,7 +41,8 @@ func (c *Client) addPenalty(s *session, hasAlternative bool) {
 	if !isWithin(c.runtime, p.lastTime, penaltyResetTimeouts*c.tuning.getFailoverTimeout()) {
 		p.count = 0
 	}
-	p.count, p.lastTime = min(p.count+1, maxPenaltyDoublings), c.runtime.Now()
+	p.count -= int(max(s.healthyTime.Sub(s.activationTime), 0) / (penaltyDecayTimeouts * c.tuning.getFailoverTimeout()))
+	p.count, p.lastTime = min(max(p.count, 0)+1, maxPenaltyDoublings), c.runtime.Now()
 }
 
 func (c *Client) isPenalized(s *session) bool {
@@ -154,7 +158,7 @@ func (c *Client) activate(s *session) {
 	if c.active = s; s == nil {
 		c.logger.Warn("no sequencer is available; using the bucket only")
 	} else {
-		s.activationCount++
+		s.activationCount, s.activationTime = s.activationCount+1, c.runtime.Now()
 		c.logger.Info("using a sequencer", "sequencer", s.index+1)
 	}
 	c.outgoing.Broadcast()

@@ -213,3 +213,28 @@ func TestAnotherGatewayReplacesADeadSweeper(t *testing.T) {
 		c.checkMaximum(latencies, 2300*time.Millisecond)
 	})
 }
+
+// Faults of their own made both sequencers look overloaded, so the site used the bucket while one of them worked.
+func TestSequencersThatWorkBetweenTheirFaultsAreNotAvoided(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		const faultDuration, workDuration, sampleCount = 2 * time.Second, 4 * time.Second, 600
+		c.addSequencers(2)
+		sites := c.addSites(10, 100)
+		for index := range 20 { // They fail in turn, so one always works.
+			s, startDelay := c.sequencers[index%2], time.Duration(index)*(faultDuration+workDuration)/2
+			time.AfterFunc(startDelay, func() { s.isCutFromPeers.Store(true) })
+			time.AfterFunc(startDelay+faultDuration, func() { s.isCutFromPeers.Store(false) })
+		}
+		var bucketOnlyCount atomic.Int64
+		for index := range sampleCount {
+			time.AfterFunc(time.Duration(index)*time.Minute/sampleCount, func() {
+				if sites[0].Statistics().ActiveSequencer < 0 {
+					bucketOnlyCount.Add(1)
+				}
+			})
+		}
+		_, latencies := c.runLoad(sites, 20, time.Minute)
+		c.Logf("no sequencer in %d of %d samples; median %s", bucketOnlyCount.Load(), sampleCount, latencies[len(latencies)/2])
+		require.Less(c, bucketOnlyCount.Load(), int64(sampleCount/10), "samples without a sequencer")
+	})
+}

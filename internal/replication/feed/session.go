@@ -37,6 +37,8 @@ type session struct {
 	isHeartbeatDue bool
 	// activationCount is raised whenever the session becomes active.
 	activationCount int
+	// activationTime is when it last became active.
+	activationTime  time.Time
 	unsentInterests []uint64
 	unsentIntents   []*record.Intent
 	unsentPacks     []*feedpb.Pack
@@ -64,8 +66,8 @@ func (c *Client) maintainSession(ctx context.Context, index int) error {
 	}
 }
 
-func (c *Client) runSession(ctx context.Context, index int) (wasHealthy bool, err error) {
-	ctx, cancel := c.runtime.WithCancel(ctx)
+func (c *Client) runSession(clientCtx context.Context, index int) (wasHealthy bool, err error) {
+	ctx, cancel := c.runtime.WithCancel(clientCtx)
 	defer cancel()
 	s := &session{index: index, close: cancel, isAbandoned: true, isHeartbeatDue: true, failedCommits: map[uint64]bool{}, sentPuts: map[putID]*sentCommit{}}
 	if err := c.dialStreams(ctx, s); err != nil {
@@ -86,8 +88,13 @@ func (c *Client) runSession(ctx context.Context, index int) (wasHealthy bool, er
 
 	c.mu.Lock()
 	c.sessions[index], s.isAbandoned, wasHealthy = nil, true, !s.healthyTime.IsZero()
+	if clientCtx.Err() != nil && c.active == s { // The end of the client is no fail-over.
+		c.active = nil
+	}
 	c.mu.Unlock()
-	c.selectSequencer()
+	if clientCtx.Err() == nil {
+		c.selectSequencer()
+	}
 	c.progress.Broadcast()
 	return wasHealthy, err
 }
