@@ -8,4 +8,6 @@
 - **Cost and limits:** That left listings made before the outage is detected, or in the grace interval. Refusing the previous version to a client that had just listed another size was tried and undone: a file browser then made a cached file unreadable for the whole outage (edits1-9).
 - **Second fix:** A listing waits for the new versions of its cached files as an open does: 3 s, or 6 s just after a start. Then it describes what an open gets. See [the options](../outage-reads.md#listings).
   `TestListingDescribesTheVersionThatOpensGet` covers it.
-- **What remains:** An open for attributes does not wait, and a version that is still arriving after 17 s, or 6 s just after a start, is listed.
+- **Third fix:** An open that only queries attributes waits in the same way, since `cp` and rclone take the size from one. Opens that delete or set attributes do not wait. `outages/stat_gives_size_of_arriving_version.py` failed before.
+  Two scripts learned of the arriving version by such a query, and now add `FILE_WRITE_ATTRIBUTES` to it. Waiting for a later marker file instead let the fetch end first. The cost is one wait of up to 3 s in a `stat` for each arriving version.
+- **What remains:** A version that is still arriving after 17 s, or 6 s just after a start, is listed.

@@ -45,6 +45,11 @@ func (a *arrival) isRecent(now time.Time) bool {
 	return a.graceDeadline.Sub(now) > graceFetchTimeout
 }
 
+// isAwaited reports whether a listing or an open for attributes waits for the head: it is recent, and no wait has timed out.
+func (a *arrival) isAwaited(now time.Time) bool {
+	return a.isRecent(now) && !a.wasOldServed && !a.hasListingTimedOut
+}
+
 func newArrivalTable(runtime platform.Runtime) *arrivalTable {
 	return &arrivalTable{timers: newTimerQueue[namespace.Key](runtime, time.Second), entries: map[uint64]map[string]*arrival{}}
 }
@@ -84,13 +89,13 @@ func (a *arrivalTable) remove(key namespace.Key) (wasOldServed bool) {
 	return entry != nil && entry.wasOldServed
 }
 
-// listAwaitedNames returns the sorted, folded names of the recent arrivals in a directory for which no wait has timed out.
+// listAwaitedNames returns the sorted, folded names of the awaited arrivals in a directory.
 func (a *arrivalTable) listAwaitedNames(directoryID uint64, now time.Time) []string {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
 	entries := a.entries[directoryID]
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(entries)), func(name string) bool {
-		return !entries[name].isRecent(now) || entries[name].wasOldServed || entries[name].hasListingTimedOut
+		return !entries[name].isAwaited(now)
 	})
 }
 

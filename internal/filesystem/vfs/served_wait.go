@@ -89,6 +89,21 @@ func (v *Volume) fetchWithin(ctx context.Context, content *record.Content, timeo
 func (h *directoryHandle) WaitForArrivals(ctx context.Context, isListed func(foldedName string) bool, prepareToBlock func()) {
 	v := h.volume
 	names := slices.DeleteFunc(v.arrivals.listAwaitedNames(h.opened.Id, v.now()), func(name string) bool { return !isListed(name) })
+	v.waitForArrivals(ctx, h.opened.Id, names, prepareToBlock)
+}
+
+// WaitForArrival implements FileHandle.
+func (h *fileHandle) WaitForArrival(ctx context.Context, prepareToBlock func()) (wasArriving bool) {
+	v, key := h.volume, h.openedKey
+	if entry, _ := v.arrivals.get(key); !entry.isAwaited(v.now()) {
+		return false
+	}
+	v.waitForArrivals(ctx, key.DirectoryID, []string{key.Name}, prepareToBlock)
+	return true
+}
+
+// waitForArrivals fetches the heads of the folded names, with one timeout for all.
+func (v *Volume) waitForArrivals(ctx context.Context, directoryID uint64, names []string, prepareToBlock func()) {
 	if len(names) == 0 {
 		return
 	}
@@ -98,7 +113,7 @@ func (h *directoryHandle) WaitForArrivals(ctx context.Context, isListed func(fol
 	}
 	deadline := v.now().Add(timeout)
 	for _, name := range names {
-		key := namespace.Key{DirectoryID: h.opened.Id, Name: name}
+		key := namespace.Key{DirectoryID: directoryID, Name: name}
 		head, _ := v.config.Replica.GetShownContent(key) // The listing reports an error.
 		if head == nil || !v.config.IsStoreReachable() || v.config.Cache.IsCached(head) {
 			continue

@@ -197,6 +197,8 @@ type DirectoryHandle interface {
 // FileHandle is the Handle of a live file or of one of its named streams.
 type FileHandle interface {
 	Handle
+	// WaitForArrival is DirectoryHandle.WaitForArrivals for an open without data. If it returns true, Info may have changed.
+	WaitForArrival(ctx context.Context, prepareToBlock func()) (wasArriving bool)
 	// RecordSkippedWrite announces a refused write that a valid update may omit. A flush without it succeeds, and reports the version that it replaces.
 	RecordSkippedWrite(offset, length int64)
 	// RecordRefusedWrite and RecordRefusedResize announce a change that the file server has refused itself.

@@ -8,6 +8,8 @@ import tarfile
 
 from client_harness import (
     IS_CONTROL,
+    READ_ATTRIBUTES,
+    WRITE_ATTRIBUTES,
     check,
     get_label,
     make_content,
@@ -26,7 +28,8 @@ def run(server):
     if not IS_CONTROL:  # Socket buffers would take the whole file within 0.1 s, whatever the download limit.
         server.apply_fault("slow-store", "store")
     author.write_file("plan.dwg", NEW)
-    require(wait_until(lambda: client.get_metadata("plan.dwg").size == len(NEW), 30, 0.005), "site01 learns of version 2")
+    # An open that only queries the file would wait for the fetch.
+    require(wait_until(lambda: client.with_handle("plan.dwg", client.query_metadata, access=READ_ATTRIBUTES | WRITE_ATTRIBUTES).size == len(NEW), 30, 0.005), "site01 learns of version 2")
     if IS_CONTROL:
         require(wait_until(lambda: client.read_file("plan.dwg") == NEW), "site01 fetches version 2")
     server.apply_fault("partition", "site01")

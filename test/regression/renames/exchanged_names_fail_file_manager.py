@@ -6,8 +6,8 @@ to another directory, or renames the conflict copy onto the name. Each rename mu
 """
 from client_harness import IS_CONTROL, check_equal, get_labels, get_status, make_content, run_scenario
 
-NAME = "G2024001" if IS_CONTROL else "E2024001"
-COPY_NAME = f"{NAME} (conflict site01)"
+STEM, EXTENSION = ("G2024001", "") if IS_CONTROL else globals().get("NAME_PARTS", ("E2024001", ""))
+NAME, COPY_NAME = STEM + EXTENSION, f"{STEM} (conflict site01){EXTENSION}"
 
 
 def run_test(server):

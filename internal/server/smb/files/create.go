@@ -383,6 +383,8 @@ func (c *creation) prepareOpen(o *open) wire.Status {
 		if options.Write && o.leaseKey.isSet {
 			s.unpinCache(ctx, o)
 		}
+	} else if err := c.waitForServedSize(o); err != nil {
+		return s.convertError(err)
 	}
 	if change != nil {
 		if err := o.handle.SetMetadata(ctx, *change); err != nil {
@@ -395,6 +397,16 @@ func (c *creation) prepareOpen(o *open) wire.Status {
 		s.publishModification(o, filterAttributes|filterSize|filterLastWrite)
 	}
 	return wire.StatusSuccess
+}
+
+// waitForServedSize makes an open that only queries a file describe the version that a read gets next. Copy programs read as
+// many bytes as it gave.
+func (c *creation) waitForServedSize(o *open) (err error) {
+	file, isQuery := getFileHandle(o.handle), !o.isNamedStream && o.access&(security.FileWriteAttributes|security.Delete) == 0
+	if file != nil && isQuery && file.WaitForArrival(c.request.Context, c.request.Exchange.PrepareToBlock) {
+		c.info, err = file.Info()
+	}
+	return err
 }
 
 // buildMetadataChange returns the metadata that creating or overwriting sets after the open, or nil.
