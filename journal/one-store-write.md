@@ -57,7 +57,7 @@ group of them. Keeping it only in memory fails the simulation at seed 25, and wi
   An early delete would let a local rmdir overtake it.
 - **The uploader waits** while a local change has the name of an early outcome. Otherwise the feed could get the successor first and skip the version, with its metadata and file ID.
   The wait stops all of that site's uploads. It normally lasts one append, and until a resolver acts, 5 to 18 s, if the sequencer and the writer are both lost.
-- **A site has not "seen" it by feed position.** So a lock file that is created in those 50 ms counts as older than the version, which can make a needless copy and never a loss.
+- **A site has not "seen" it by feed position.** So a lock file records the save IDs of the early outcomes in its directory ([flake-1](bugs/flake-1.md)).
 - **A backup's outcome goes along.** A site that only reads `x.dwg` does not use `x.bak`, whose put is its predecessor.
 - **Format version 4,** because a standby of 9e351ba would neither show the row nor wait for it.
 

@@ -3,9 +3,12 @@ package vfs
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/filesystem/conflict"
 	"sitefs/internal/filesystem/namespace"
@@ -89,11 +92,12 @@ func (t *transaction) takeLock(client Client, key namespace.Key, isCreated bool)
 		return err
 	}
 	taken := &record.HeldLock{Time: t.volume.now().UnixNano(), Client: encodeClient(client), Position: t.Position()}
+	taken.EarlySaveIds = t.ListEarlySaveIDs(key.DirectoryID)
 	if !isCreated && lock == nil {
 		if isLost, err := t.volume.isLockRecordLost(t.View, key, client); err != nil {
 			return err
 		} else if isLost {
-			taken.Position = 0
+			taken.Position, taken.EarlySaveIds = 0, nil
 		}
 	}
 	t.putRecord(makeLockKey(key, client), taken)
@@ -103,7 +107,8 @@ func (t *transaction) takeLock(client Client, key namespace.Key, isCreated bool)
 // bindLock records that client has loaded or saved the document at key under its lock file, if it has one.
 func (t *transaction) bindLock(key namespace.Key, client Client) {
 	if name, lock := t.volume.locks.find(key, client); lock != nil && lock.Document == "" {
-		bound := &record.HeldLock{Time: lock.Time, Client: lock.Client, Position: lock.Position, Document: key.Name}
+		bound := proto.CloneOf(lock)
+		bound.Document = key.Name
 		t.putRecord(makeLockKey(namespace.Key{DirectoryID: key.DirectoryID, Name: name}, client), bound)
 	}
 }
@@ -127,7 +132,7 @@ func predatesVersion(lock *record.HeldLock, s *snapshot) bool {
 	if isDraft := s.version.GetSite() == "" && s.sequence == 0; isDraft {
 		return lock.Time < s.version.GetSaveTime()
 	}
-	return lock.Position < s.sequence
+	return lock.Position < s.sequence && !slices.Contains(lock.EarlySaveIds, s.version.GetSaveId())
 }
 
 // describeLockAtRead returns conflict.LockOlder if the application has opened the document before this read.

@@ -234,6 +234,17 @@ func (r *Replica) hasEarlyOutcomeIn(directoryID uint64) bool {
 	return slices.ContainsFunc(r.early.outcomes, func(outcome *record.Entry) bool { return outcome.DirectoryId == directoryID })
 }
 
+// ListEarlySaveIDs returns the save IDs of the early outcomes that a directory shows. Their sequences will exceed Position,
+// although clients can already read them.
+func (v *View) ListEarlySaveIDs(directoryID uint64) (saveIDs []uint64) {
+	for _, outcome := range v.replica.early.outcomes {
+		if outcome.DirectoryId == directoryID {
+			saveIDs = append(saveIDs, outcome.Version.SaveId)
+		}
+	}
+	return saveIDs
+}
+
 // addEarlyTimes returns the stored times of a directory with the changes that its early outcomes will make.
 func (r *Replica) addEarlyTimes(directoryID uint64, times namespace.DirectoryTimes) (namespace.DirectoryTimes, error) {
 	reader := &fileReader{index: r.config.Index}

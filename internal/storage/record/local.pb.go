@@ -268,7 +268,9 @@ type HeldLock struct {
 	// The feed position when the lock was taken.
 	Position uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	// The folded name of the document that the client first loaded or saved under the lock, if any.
-	Document      string `protobuf:"bytes,60,opt,name=document,proto3" json:"document,omitempty"`
+	Document string `protobuf:"bytes,60,opt,name=document,proto3" json:"document,omitempty"`
+	// The save IDs of the early outcomes that its directory showed then. They arrive in the feed after position.
+	EarlySaveIds  []uint64 `protobuf:"fixed64,61,rep,packed,name=early_save_ids,json=earlySaveIds,proto3" json:"early_save_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +331,13 @@ func (x *HeldLock) GetDocument() string {
 		return x.Document
 	}
 	return ""
+}
+
+func (x *HeldLock) GetEarlySaveIds() []uint64 {
+	if x != nil {
+		return x.EarlySaveIds
+	}
+	return nil
 }
 
 // Draft is the sealed state of a working copy that is not a version yet.
@@ -1177,12 +1186,13 @@ const file_local_proto_rawDesc = "" +
 	"\"B\n" +
 	"\bBaseLoss\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\"\n" +
-	"\rlast_use_time\x18\x02 \x01(\x03R\vlastUseTime\"\x8d\x01\n" +
+	"\rlast_use_time\x18\x02 \x01(\x03R\vlastUseTime\"\xb3\x01\n" +
 	"\bHeldLock\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x125\n" +
 	"\x06client\x18\x02 \x01(\v2\x1d.sitefs.record.ClientIdentityR\x06client\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1a\n" +
-	"\bdocument\x18< \x01(\tR\bdocument\"\xdc\x06\n" +
+	"\bdocument\x18< \x01(\tR\bdocument\x12$\n" +
+	"\x0eearly_save_ids\x18= \x03(\x06R\fearlySaveIds\"\xdc\x06\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x120\n" +
