@@ -7,7 +7,11 @@
 - **Second fix:** A recovery that started before the successor had stored that backlog still stored the file. It now waits for the successor if it has such a file. `early_recovery_restores_temporary_file.py` shows it.
 - **Cost:** The returning member's own saves are stored after the shared backlog.
 - **Limit:** If the successor fails, or stores no change for 30 s although the store is reachable, the file is stored, since it may be the only copy of a document.
-- **Expected failure:** `interrupted_saves/failed_successor_restores_temporary_file.py`, for a successor that is down when the former primary returns, even after a drain. In one run each with a successor that was killed or stalled before it had reached the store, the file was absent once both members had drained.
+- **Third fix:** A former primary that found its successor down read the record, which learned that the inherited backlog was stored only at its renewal, up to a minute later. The successor now puts it at once, and `drain` waits for that put.
+  Test: `TestReturningMemberUndoesNoDeleteOfASuccessorThatIsDown`, whose former primary uploads only in its recovery.
+- **Wrong guess:** That this closed `interrupted_saves/failed_successor_restores_temporary_file.py`. It passed once and was marked as fixed, and then failed 3 of 7 runs. In those, the former primary had reached its sequencer before its term had ended.
+- **Expected failure:** A primary that has run through the split resumes its uploads and reads the record at the same moment. The script now restores the sequencer's link first, and showed the bug in 6 of 6 runs.
+  A fix must hold uploads, also those that are already being retried, until an isolated member has read the record. That was not built.
 
-The expected failure missed the bug in 3 of 6 loaded runs: the successor returned before the former primary had stored the temporary file. The script now first waits up to 30 s for that file, and showed the bug in 16 of 16 runs.
+That script missed the bug in 3 of 6 loaded runs: the successor returned before the former primary had stored the temporary file. It now first waits up to 30 s for that file, and showed the bug in 16 of 16 runs.
 Waiting for the former primary's `drain` instead gave harness errors, in 14 of 24 runs.

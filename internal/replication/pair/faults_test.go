@@ -63,13 +63,17 @@ func (s partitionedStore) ListVersions(ctx context.Context, options objectstore.
 func runProtectedPair(t *testing.T, test func(t *testing.T, a, b *testMember)) {
 	synctest.Test(t, func(t *testing.T) {
 		a, b := newTestPair(t)
-		a.config.CheckConditions, b.config.CheckConditions = nil, nil
-		a.start(t)
-		a.waitUntilServing(t)
-		b.start(t)
-		b.waitUntilProtected(t)
+		startProtectedPair(t, a, b)
 		test(t, a, b)
 	})
+}
+
+func startProtectedPair(t *testing.T, a, b *testMember) {
+	a.config.CheckConditions, b.config.CheckConditions = nil, nil
+	a.start(t)
+	a.waitUntilServing(t)
+	b.start(t)
+	b.waitUntilProtected(t)
 }
 
 func (m *testMember) setIsolated(isIsolated bool) {

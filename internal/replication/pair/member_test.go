@@ -161,20 +161,23 @@ type stoppableConn struct {
 }
 
 func (c stoppableConn) waitWhileStalled() {
-	for c.isStalled.Load() {
+	for c.isStalled.Load() && c.ctx.Err() == nil {
 		time.Sleep(time.Millisecond)
 	}
 }
 
 func (c stoppableConn) Receive() ([]byte, error) {
 	time.Sleep(c.receiveDelay)
-	defer c.waitWhileStalled()
-	return c.pipe.Receive()
+	message, err := c.pipe.Receive()
+	if c.waitWhileStalled(); c.isStalled.Load() {
+		return nil, net.ErrClosed
+	}
+	return message, err
 }
 
 func (c stoppableConn) Send(messages [][]byte) error {
 	c.waitWhileStalled()
-	if c.isStopped() {
+	if c.isStopped() || c.isStalled.Load() {
 		return net.ErrClosed
 	}
 	return c.pipe.Send(messages)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"sitefs/internal/platform"
@@ -88,7 +89,8 @@ func (m *Member) getDesiredRecord() *pairpb.Record {
 	isRecorded := f.isRecordSettled && f.getRecordedTimeline().GetId() == getTimeline(own).Id && !known.IsClaimWithdrawn &&
 		known.SessionNumber == desired.SessionNumber && known.EndedSessionNumber == desired.EndedSessionNumber
 	isRenewalDue := desired.SessionNumber == 0 && f.now-m.record.firstSeenAt >= renewalInterval
-	if f.hasResigned || f.isSuperseded() || isRecorded && !isRenewalDue {
+	hasStoredInheritance := getTimeline(own).AreInheritedChangesStored && m.lacksRecordOfInheritance()
+	if f.hasResigned || f.isSuperseded() || isRecorded && !isRenewalDue && !hasStoredInheritance {
 		return nil
 	}
 	return desired
@@ -106,12 +108,15 @@ func (m *Member) isRecordUrgent() bool {
 // synchronizeRecord reads and writes the record until ctx ends.
 func (m *Member) synchronizeRecord(ctx context.Context) error {
 	requests := platform.NewGroup(m.runtime)
+	var hasLostPut atomic.Bool // The result may arrive after hedgeInterval.
 	for mustRead := true; ctx.Err() == nil; {
 		var err error
-		done, isRead := m.runtime.NewEvent(), mustRead
+		done, isRead := m.runtime.NewEvent(), hasLostPut.Swap(false) || mustRead
 		requests.Go(func() error {
 			defer done.Set()
-			err = m.requestRecord(ctx, isRead)
+			if err = m.requestRecord(ctx, isRead); errors.Is(err, objectstore.ErrPreconditionFailed) {
+				hasLostPut.Store(true)
+			}
 			return nil
 		})
 		if mustRead = false; !platform.WaitTimeout(ctx, m.runtime, done, hedgeInterval) {

@@ -177,6 +177,7 @@ func (m *Member) startTerm(f facts) error {
 		return 0
 	}
 	config.Membership.GetSplitPosition = func() uint64 { return m.getState().AlonePosition }
+	config.Membership.IsInheritanceUnrecorded = m.isInheritanceUnrecorded
 	config.Membership.ReceiveState = func(ctx context.Context, merge site.MergeFunc) error { return m.receiveState(ctx, a, merge) }
 	term := Term{ID: strconv.FormatUint(f.claimID, 16), Site: config, WaitUntilCurrent: func(ctx context.Context) error { return m.waitForLease(ctx, a) }}
 	hasPeerStopped := hasPeerStoppedServing(f)
@@ -259,6 +260,21 @@ func (m *Member) confirmInheritedChanges(a *activity, opened *site.Site, lastID 
 		m.mu.Unlock()
 	}
 	return nil
+}
+
+// isInheritanceUnrecorded is that of site.Membership.
+func (m *Member) isInheritanceUnrecorded(storedThroughID uint64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	lastID := getTimeline(m.state.Copy).GetInheritedChangeId()
+	return lastID != 0 && storedThroughID >= lastID && m.lacksRecordOfInheritance()
+}
+
+// lacksRecordOfInheritance reports whether a former primary that returns to a silent successor would not learn from
+// the record that its inherited changes are stored. It requires mu.
+func (m *Member) lacksRecordOfInheritance() bool {
+	recorded := history(m.record.value.GetHistory()).getLast()
+	return m.state.MayLackPeerState && (recorded.GetId() != getTimeline(m.state.Copy).GetId() || !recorded.GetAreInheritedChangesStored())
 }
 
 func (m *Member) disableSessions(a *activity) {

@@ -42,9 +42,18 @@ type Membership struct {
 	// GetSplitTime and GetSplitPosition are those of vfs.Config.
 	GetSplitTime     func() int64
 	GetSplitPosition func() uint64
+	// IsInheritanceUnrecorded reports whether the changes up to storedThroughID include all that a takeover inherited,
+	// and the bucket does not say so yet. The former primary would store the temporary files among them again.
+	IsInheritanceUnrecorded func(storedThroughID uint64) bool
 	// ReceiveState passes the parts of the peer's state to merge until ctx ends. MergeFile gets those that are files.
 	ReceiveState func(ctx context.Context, merge MergeFunc) error
 	MergeFile    func(name string, content []byte) error
+}
+
+// IsInheritanceUnrecorded is that of the Membership, for the changes that are stored now.
+func (s *Site) IsInheritanceUnrecorded() bool {
+	storedThroughID, _ := s.Replica.GetChangeProgress()
+	return s.config.Membership.IsInheritanceUnrecorded != nil && s.config.Membership.IsInheritanceUnrecorded(storedThroughID)
 }
 
 // Disk is a gateway as collectors know it.

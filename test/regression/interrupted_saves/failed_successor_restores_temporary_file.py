@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""pairs-7: a user deletes a pending temporary file at the successor, which drains and fails. The returning former primary stores the file.
+"""pairs-7: a user deletes a pending temporary file at the successor, which drains and fails. The former primary stores the file before it learns of the takeover.
 
 --control leaves the successor running.
 """
@@ -28,6 +28,10 @@ def run_test(cluster):
         standby.kill()
     primary.restore_peer_link()
     require(not IS_CONTROL or wait_until(lambda: not primary.is_serving()), "the members meet")
+    if not IS_CONTROL:
+        # Otherwise its upload races with its read of the pair's record.
+        primary.sequencer_proxy.restore()
+        wait_until(lambda: observer.exists("export.tmp"), 15)
     primary.restore_uplink()
     require(wait_until(lambda: observer.exists("diverged.dwg"), 60), "the former primary stores its saves")
     if not IS_CONTROL:
