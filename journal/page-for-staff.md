@@ -55,7 +55,7 @@ A model tester who had not written the page used it on the `trio` profile, with 
 | "Stays in history" sent the user to a history that lacks the discarded copy. Nothing said that a colleague had the file open | | The result says where each version is, and a conflict shows its editors |
 
 Requiring every ancestor to be listable was rejected without building it: sitefs has no access-based enumeration, so an unlistable `projects` is how a firm hides its project names, and its users would see no conflict at all.
-A directory in which the user saved therefore counts as known, unless it or an ancestor has a later `move_time`. Two gaps remain. An offline save after the move counts as knowledge (portal-1), and a harmless rename hides the earlier conflicts from the list (portal-3). Both need the path that the client used, which no record has.
+A directory in which the user saved therefore counts as known, unless it or an ancestor has a later `move_time`. That left two gaps, which [are closed below](#fixes-after-that-test). An offline save after the move counted as knowledge (portal-1), and a harmless rename hid the earlier conflicts from the list (portal-3).
 The first version treated every removed directory as unlistable, which hid renames from their own author. The first badge for editors left the name one letter wide at 360 pixels, which only a screenshot showed. No test checks that layout.
 
 No edit was lost in one run of each of these: four resolutions and two restores beside an open writer, three saves from stale editors, a resolution and a restore against a cut-off office, and opposite `conflicts resolve PATH` of 30 files at two offices beside 15 saves.
@@ -70,7 +70,12 @@ The slow download did not repeat. Six cold downloads of 100 MiB at 250 ms took 2
 
 **The start of an outage (portal-4).** A history request that had passed `requireStore` failed with the store's raw error ("the request stalled"), which the page treated as unexpected. `TestPortalReportsTheStartOfAnOutage` reproduced it. The page now asks the monitor after such a failure. An unrelated internal error during an outage therefore also reads as the outage; the log has the real one.
 
-**An offline save after a move (portal-1) stays open.** Three rules were considered and none was built. Comparing feed positions would be exact, but `seen_sequence` is cleared before a version reaches the index, and neither a report nor a directory's move has one: that is a format change. Trusting only directories that have never moved, or only moves made at the saving site, is safe, but would hide users' own conflicts in every renamed project for good, which `TestPortalWorksBeneathAnUnlistableDirectory` forbids. Distrusting only a change of parent still shows a new name given in place.
+**An offline save after a move (portal-1), and renamed projects (portal-3).** At first three rules were considered and none was built. Comparing feed positions would be exact, but `seen_sequence` is cleared before a version reaches the index, and neither a report nor a directory's move has one: that is a format change. Trusting only directories that have never moved, or only moves made at the saving site, is safe, but would hide users' own conflicts in every renamed project for good, which `TestPortalWorksBeneathAnUnlistableDirectory` forbids. Distrusting only a change of parent still shows a new name given in place.
+
+The wrong guess was that no record has the path that the client used. Each load record has `path_hash`, the directory's path as its own site showed it, and SMB tells that path to any handle, also one that came by an old path.
+So no times are compared any more: a directory that has ever moved is known only if one of the user's load records there has the current hash. That closes portal-3 too, as soon as the user opens any file of the directory under its new path.
+Until then the page says how many items it hides. A pin's reservation had the same leak, and now has the hash in place of its creation time. `TestPortalHidesAMoveThatTheUsersOfficeHadNotSeen` reproduced the leak.
+The costs: records expire after 30 days, and one from another office takes seconds to arrive, for which `TestPortalWorksBeneathAnUnlistableDirectory` now waits.
 
 ## Not verified
 

@@ -64,7 +64,8 @@ func TestPortalWorksBeneathAnUnlistableDirectory(t *testing.T) {
 	setTrustee(t, f.connectRaw(0, "alice"), "projects", security.DeriveUserSID("alice"))
 	conflicts, browser := f.waitForConflicts(0, 3), f.logOn(0, "mallory")
 
-	text := browser.Get("/", "everyone", "1").GetText()
+	// The project has been renamed, so this needs the record of the path that mallory used at the other site.
+	text := f.waitForText(browser, "own files/projects/tower", "/", "everyone", "1").GetText()
 	require.Regexp(t, `notes files/projects/tower.* own files/projects/tower`, text)
 	require.NotContains(t, text, "foreign")
 	require.Contains(t, browser.Post("/pins", "path", "projects/tower", "days", "1", "return", "/pins").GetText(), "tower files/projects")
@@ -120,4 +121,49 @@ func TestMessageOmitsWhoSavedAfterARevocation(t *testing.T) {
 		return len(otherAuthorsByName) == 2
 	})
 	require.Equal(t, map[string]string{"revoked": "/", "shared": "mallory/site02"}, otherAuthorsByName)
+}
+
+// The saves and the pin are later than the move, but their office still shows the former path.
+func TestPortalHidesAMoveThatTheUsersOfficeHadNotSeen(t *testing.T) {
+	f := newPortalFixture(t, 2)
+	alice, mallory, browser := f.connect(1, "alice"), f.connect(0, "mallory"), f.logOn(0, "mallory")
+	alice.save("closed/readme", "", "tower/sheet", "base")
+	setTrustee(t, f.connectRaw(1, "alice"), "closed", security.DeriveUserSID("alice"))
+	mallory.waitForContent("tower/sheet", "base")
+	f.Apply(cluster.Partition, "site01")
+	alice.run(func(share *smb2.Share) error { return share.Rename("tower", "closed/secret") })
+	alice.save("closed/secret/sheet", "by alice")
+	f.requireExit(0, 1, "drain")
+	mallory.save("tower/sheet", "by mallory")
+	f.cutOffSave(f.connectRaw(0, "mallory"), `tower\notes`, "half")
+	require.Contains(t, browser.Post("/pins", "path", "tower", "days", "1").GetText(), "stays in this office")
+	f.Apply(cluster.Heal, "site01")
+	f.waitForConflicts(0, 2)
+
+	require.NotContains(t, browser.Get("/pins").Body, "secret")
+	page := browser.Get("/", "everyone", "1")
+	require.NotContains(t, page.Body, "secret")
+	require.Contains(t, page.GetText(), "Not shown: 2 items")
+}
+
+func TestPortalListsTheConflictsOfARenamedProjectOnceTheUserHasOpenedIt(t *testing.T) {
+	f := newPortalFixture(t, 2)
+	alice, mallory := f.connect(0, "alice"), f.connect(1, "mallory")
+	alice.save("projects/draft/readme", "text")
+	f.collide(alice, mallory, "projects/draft/plan")
+	f.cutOffSave(f.connectRaw(0, "mallory"), `projects\draft\notes`, "half")
+	setTrustee(t, f.connectRaw(0, "alice"), "projects", security.DeriveUserSID("alice"))
+	alice.run(func(share *smb2.Share) error { return share.Rename("projects/draft", "projects/tower") })
+	f.requireExit(0, 0, "drain")
+	alice.waitForContent("projects/tower/readme", "text")
+	f.waitForConflicts(0, 2)
+	browser := f.logOn(0, "mallory")
+	page := browser.Get("/")
+	require.NotContains(t, page.Body, "tower")
+	require.Contains(t, page.GetText(), "Not shown: 2 items")
+
+	f.connect(0, "mallory").waitForContent("projects/tower/readme", "text")
+	text := f.waitForText(browser, "plan files/projects/tower", "/").GetText()
+	require.Contains(t, text, "notes files/projects/tower")
+	require.NotContains(t, text, "Not shown")
 }

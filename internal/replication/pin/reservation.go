@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/filesystem/namespace"
@@ -21,9 +22,11 @@ const expiryInterval = time.Minute
 
 // Reservation is one user's temporary pin of a directory. The pin ends with its last reservation.
 type Reservation struct {
-	DirectoryID              uint64
-	Path, User               string
-	CreationTime, ExpiryTime time.Time
+	DirectoryID uint64
+	Path, User  string
+	ExpiryTime  time.Time
+	// HasMoved means that the directory was reserved under another path.
+	HasMoved bool
 }
 
 // combinePins returns the pin that stands for earlier, which may be nil, and later, which has its key and may be modified.
@@ -41,6 +44,10 @@ func combinePins(earlier, later *record.Pin) *record.Pin {
 	return later
 }
 
+func hashPath(view *replica.View, pin *record.Pin) uint64 {
+	return xxhash.Sum64String(namespace.FoldName(getPath(view, pin)))
+}
+
 // ListReservations returns the reservations of all users.
 func (p *Set) ListReservations() (reservations []Reservation) {
 	_ = p.config.Replica.Read(func(view *replica.View) error {
@@ -48,7 +55,7 @@ func (p *Set) ListReservations() (reservations []Reservation) {
 			for _, reservation := range pin.Reservations {
 				reservations = append(reservations, Reservation{
 					DirectoryID: pin.DirectoryId, Path: getPath(view, pin), User: reservation.User,
-					CreationTime: time.Unix(0, reservation.CreationTime), ExpiryTime: time.Unix(0, reservation.ExpiryTime),
+					ExpiryTime: time.Unix(0, reservation.ExpiryTime), HasMoved: reservation.PathHash != hashPath(view, pin),
 				})
 			}
 		}
@@ -76,8 +83,8 @@ func (p *Set) MeasureDirectory(ctx context.Context, directoryID uint64, maxBytes
 // The error matches fs.ErrExist if an administrator has pinned that directory.
 func (p *Set) Reserve(ctx context.Context, directoryID uint64, user string, expiryTime time.Time) error {
 	return p.changePins(ctx, func(transaction *replica.Transaction, pins []*record.Pin) ([]*record.Pin, error) {
-		added := &record.PinReservation{User: user, CreationTime: p.config.Runtime.Now().UnixNano(), ExpiryTime: expiryTime.UnixNano()}
-		pin := &record.Pin{DirectoryId: directoryID, Reservations: []*record.PinReservation{added}}
+		pin := &record.Pin{DirectoryId: directoryID}
+		pin.Reservations = []*record.PinReservation{{User: user, ExpiryTime: expiryTime.UnixNano(), PathHash: hashPath(transaction.View, pin)}}
 		if pin = combinePins(p.pins[getKey(pin)], pin); len(pin.Reservations) == 0 {
 			return nil, fmt.Errorf("reserve directory %016x: %w", directoryID, fs.ErrExist)
 		}
@@ -86,7 +93,7 @@ func (p *Set) Reserve(ctx context.Context, directoryID uint64, user string, expi
 	})
 }
 
-// CancelReservations durably removes the reservations that isCancelled accepts. Their Path and CreationTime are not set.
+// CancelReservations durably removes the reservations that isCancelled accepts. Their Path and HasMoved are not set.
 func (p *Set) CancelReservations(ctx context.Context, isCancelled func(Reservation) bool) error {
 	return p.changePins(ctx, func(transaction *replica.Transaction, pins []*record.Pin) (remaining []*record.Pin, _ error) {
 		for _, pin := range pins {

@@ -26,6 +26,8 @@ type conflictLists struct {
 	copies               []api.Conflict
 	own                  []conflictRow
 	cutOffSaves, notices []reportRow
+	// hiddenCount is how many more of the user's conflicts and cut-off saves they may read, but not discover.
+	hiddenCount int
 }
 
 // conflictRow is a conflict copy whose two sides the user may read.
@@ -63,26 +65,36 @@ func (r *userRequest) listConflicts() (*conflictLists, error) {
 		switch {
 		case item.Report == nil:
 			lists.copies = append(lists.copies, item.Conflict)
-		case !r.mayReadName(item.Path) || !r.mayDiscoverPath(item.Path, r.getKnownPath(item.Report.DirectoryId, item.Report.Name, item.Time)):
+		case !r.mayReadName(item.Path):
+		case !r.mayDiscoverReport(item):
+			if item.HoldsUnsavedContent() {
+				lists.hiddenCount++
+			}
 		case item.HoldsUnsavedContent():
 			lists.cutOffSaves = append(lists.cutOffSaves, r.newReportRow(item))
 		default:
 			lists.notices = append(lists.notices, r.newReportRow(item))
 		}
 	}
-	lists.own = r.selectReadable(lists, func(item api.Conflict) bool { return slices.ContainsFunc(item.ListUsers(), r.isUser) })
+	own, hiddenCount := r.selectReadable(lists, func(item api.Conflict) bool { return slices.ContainsFunc(item.ListUsers(), r.isUser) })
+	lists.own, lists.hiddenCount = own, lists.hiddenCount+hiddenCount
 	r.conflictLists = lists
 	return lists, nil
 }
 
 // selectReadable returns the conflict copies that isSelected accepts and whose two sides the user may find and read.
-func (r *userRequest) selectReadable(lists *conflictLists, isSelected func(api.Conflict) bool) (rows []conflictRow) {
+// hiddenCount counts those that the user may read but not find.
+func (r *userRequest) selectReadable(lists *conflictLists, isSelected func(api.Conflict) bool) (rows []conflictRow, hiddenCount int) {
 	for _, item := range lists.copies {
-		if isSelected(item) && r.mayReadName(item.Path) && r.mayReadName(item.CopyPath) && r.mayDiscoverConflict(item) {
+		switch {
+		case !isSelected(item) || !r.mayReadName(item.Path) || !r.mayReadName(item.CopyPath):
+		case r.mayDiscoverConflict(item):
 			rows = append(rows, r.newConflictRow(item))
+		default:
+			hiddenCount++
 		}
 	}
-	return rows
+	return rows, hiddenCount
 }
 
 func (r *userRequest) newConflictRow(item api.Conflict) conflictRow {
@@ -121,6 +133,7 @@ type conflictsPage struct {
 	IsEveryone  bool
 	Rows        []conflictRow
 	CutOffSaves []reportRow
+	HiddenCount int
 	Pager       pager
 }
 
@@ -129,9 +142,9 @@ func (r *userRequest) showConflicts() error {
 	if err != nil {
 		return err
 	}
-	data := conflictsPage{Filter: r.request.Form.Get("filter"), IsEveryone: r.request.Form.Has("everyone"), Rows: lists.own, CutOffSaves: lists.cutOffSaves}
+	data := conflictsPage{Filter: r.request.Form.Get("filter"), IsEveryone: r.request.Form.Has("everyone"), Rows: lists.own, CutOffSaves: lists.cutOffSaves, HiddenCount: lists.hiddenCount}
 	if data.IsEveryone {
-		data.Rows = r.selectReadable(lists, func(api.Conflict) bool { return true })
+		data.Rows, _ = r.selectReadable(lists, func(api.Conflict) bool { return true })
 	}
 	data.Rows = slices.DeleteFunc(slices.Clone(data.Rows), func(row conflictRow) bool { return !r.matchesFilter(row.Path, data.Filter) })
 	data.Rows, data.Pager = selectPage(r.request, data.Rows)
@@ -174,7 +187,7 @@ func (r *userRequest) planResolutions(values []string, isDryRun bool) ([]resolut
 		id, _, _ := strings.Cut(value, ":")
 		isRequested[id] = true
 	}
-	rows := r.selectReadable(lists, func(item api.Conflict) bool { return isRequested[item.ID] })
+	rows, _ := r.selectReadable(lists, func(item api.Conflict) bool { return isRequested[item.ID] })
 	r.addEditors(rows)
 	for _, row := range rows {
 		rowsByID[row.ID] = row

@@ -155,9 +155,10 @@ func (r *userRequest) showFile(storedPath string, isLive bool) (err error) {
 		data.HistoryError = r.describeError(err)
 	}
 	if lists, err := r.listConflicts(); err == nil {
-		data.HasConflict = len(r.selectReadable(lists, func(item api.Conflict) bool {
+		rows, _ := r.selectReadable(lists, func(item api.Conflict) bool {
 			return api.IsWithin(item.Path, storedPath) || api.IsWithin(item.CopyPath, storedPath)
-		})) > 0
+		})
+		data.HasConflict = len(rows) > 0
 	}
 	return r.renderPage("file", page{Tab: "files", Title: r.getName(storedPath), Data: data})
 }

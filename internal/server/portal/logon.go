@@ -30,6 +30,8 @@ type userRequest struct {
 	conflictLists *conflictLists
 	// isListableByPath caches the results of mayListDirectory.
 	isListableByPath map[string]bool
+	// hasUsedPathByDirectoryID caches the results of hasUsedPath.
+	hasUsedPathByDirectoryID map[uint64]bool
 }
 
 // getCookieName includes the port, since browsers share a host's cookies among its ports.
@@ -59,7 +61,7 @@ func (p *Portal) requireUser(handler func(*userRequest) error) http.HandlerFunc 
 		}
 		r := &userRequest{
 			Portal: p, session: current, ctx: newActorContext(request, current.token.Name), writer: writer, request: request,
-			isListableByPath: map[string]bool{},
+			isListableByPath: map[string]bool{}, hasUsedPathByDirectoryID: map[uint64]bool{},
 		}
 		endRequest := p.sessions.beginRequest(current.token.User)
 		if endRequest == nil {

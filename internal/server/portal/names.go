@@ -3,10 +3,10 @@ package portal
 import (
 	"net/url"
 	"slices"
-	"time"
 
 	"sitefs/internal/filesystem/security"
 	"sitefs/internal/replication/replica"
+	"sitefs/internal/server/admin"
 	"sitefs/internal/server/admin/api"
 	"sitefs/internal/server/smb/files"
 	"sitefs/internal/storage/record"
@@ -53,30 +53,51 @@ func (r *userRequest) mayListDirectory(path string) bool {
 	return isListable
 }
 
-// getKnownPath returns the path of name in a directory that the user used at useTime. It returns "" if that
-// directory or an ancestor has been renamed or moved since.
-func (r *userRequest) getKnownPath(directoryID uint64, name string, useTime time.Time) (path string) {
+// getKnownPath returns the path of name in a directory in which the user has saved. It returns "" if that directory or an
+// ancestor has ever been renamed or moved, unless the user has used its current path. The time of the save proves
+// nothing, since its site may not have seen an earlier move.
+func (r *userRequest) getKnownPath(directoryID uint64, name string) (path string) {
+	hasMoved := true
 	_ = r.site.Replica.Read(func(view *replica.View) error {
 		directories, err := view.ListPathDirectories(directoryID)
-		if err == nil && !slices.ContainsFunc(directories, func(directory *record.Directory) bool { return directory.GetMoveTime() > useTime.UnixNano() }) {
-			path = view.GetChildPath(directoryID, name)
-		}
+		hasMoved = err != nil || slices.ContainsFunc(directories, func(directory *record.Directory) bool { return directory.GetMoveTime() != 0 })
+		path = view.GetChildPath(directoryID, name)
 		return nil
 	})
+	if hasMoved && !r.hasUsedPath(directoryID) {
+		return ""
+	}
 	return path
+}
+
+func (r *userRequest) hasUsedPath(directoryID uint64) bool {
+	hasUsed, isCached := r.hasUsedPathByDirectoryID[directoryID]
+	if !isCached {
+		hasUsed, _ = r.site.Volume.HasUsedPath(r.token.Name, directoryID) // An error hides the path.
+		r.hasUsedPathByDirectoryID[directoryID] = hasUsed
+	}
+	return hasUsed
+}
+
+// mayDiscoverReport counts the file of one of the user's reports as known.
+func (r *userRequest) mayDiscoverReport(item admin.ConflictRecord) bool {
+	return r.mayDiscoverPath(item.Path) || r.mayDiscoverPath(item.Path, r.getKnownPath(item.Report.DirectoryId, item.Report.Name))
 }
 
 // mayDiscoverConflict counts the directory of each side that the user has saved as known.
 func (r *userRequest) mayDiscoverConflict(item api.Conflict) bool {
+	if r.mayDiscoverPath(item.Path) && r.mayDiscoverPath(item.CopyPath) {
+		return true
+	}
 	var knownPaths []string
-	addSide := func(path, user string, saveTime time.Time) {
+	addSide := func(path, user string) {
 		if r.isUser(user) {
 			parent, _ := r.lookupPath(getParent(path))
-			knownPaths = append(knownPaths, r.getKnownPath(parent.Directory.GetId(), "", saveTime))
+			knownPaths = append(knownPaths, r.getKnownPath(parent.Directory.GetId(), ""))
 		}
 	}
-	if addSide(item.CopyPath, item.User, item.Time); item.Original != nil {
-		addSide(item.Path, item.Original.User, item.Original.Time)
+	if addSide(item.CopyPath, item.User); item.Original != nil {
+		addSide(item.Path, item.Original.User)
 	}
 	return r.mayDiscoverPath(item.Path, knownPaths...) && r.mayDiscoverPath(item.CopyPath, knownPaths...)
 }

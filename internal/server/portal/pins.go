@@ -53,7 +53,7 @@ func (r *userRequest) showPins() error {
 		row := pinRow{Reservation: reservation}
 		node, err := r.lookupPath(row.Path)
 		row.IsReadable = node.Directory.GetId() == row.DirectoryID && r.mayListDirectory(row.Path) &&
-			r.mayDiscoverPath(row.Path, r.getKnownPath(row.DirectoryID, "", row.CreationTime))
+			(!row.HasMoved || r.mayDiscoverPath(row.Path) || r.hasUsedPath(row.DirectoryID))
 		if row.IsReadable {
 			err = r.addProgress(&row, row.Path, row.DirectoryID)
 		}

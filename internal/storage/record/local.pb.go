@@ -1060,8 +1060,9 @@ type PinReservation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	// Unix nanoseconds.
-	ExpiryTime    int64 `protobuf:"varint,2,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
-	CreationTime  int64 `protobuf:"varint,3,opt,name=creation_time,json=creationTime,proto3" json:"creation_time,omitempty"`
+	ExpiryTime int64 `protobuf:"varint,2,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
+	// XXH64 of the directory's folded path when it was reserved.
+	PathHash      uint64 `protobuf:"fixed64,4,opt,name=path_hash,json=pathHash,proto3" json:"path_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1110,9 +1111,9 @@ func (x *PinReservation) GetExpiryTime() int64 {
 	return 0
 }
 
-func (x *PinReservation) GetCreationTime() int64 {
+func (x *PinReservation) GetPathHash() uint64 {
 	if x != nil {
-		return x.CreationTime
+		return x.PathHash
 	}
 	return 0
 }
@@ -1271,12 +1272,12 @@ const file_local_proto_rawDesc = "" +
 	"\vformer_name\x18[ \x01(\v2\x17.sitefs.record.FileNameR\n" +
 	"formerName\x12#\n" +
 	"\rcreation_time\x18\\ \x01(\x03R\fcreationTime\x12A\n" +
-	"\freservations\x18] \x03(\v2\x1d.sitefs.record.PinReservationR\freservations\"j\n" +
+	"\freservations\x18] \x03(\v2\x1d.sitefs.record.PinReservationR\freservations\"h\n" +
 	"\x0ePinReservation\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1f\n" +
 	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
-	"expiryTime\x12#\n" +
-	"\rcreation_time\x18\x03 \x01(\x03R\fcreationTime\"1\n" +
+	"expiryTime\x12\x1b\n" +
+	"\tpath_hash\x18\x04 \x01(\x06R\bpathHashJ\x04\b\x03\x10\x04\"1\n" +
 	"\aPinList\x12&\n" +
 	"\x04pins\x18\x01 \x03(\v2\x12.sitefs.record.PinR\x04pinsB Z\x1esitefs/internal/storage/recordb\x06proto3"
 
