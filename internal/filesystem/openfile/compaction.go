@@ -25,6 +25,9 @@ func (s *Stream) listStates() (states []*state) {
 	for _, session := range s.sessions {
 		states = append(states, session.written.state, session.view)
 	}
+	for _, kept := range s.abandoned {
+		states = append(states, kept.state)
+	}
 	for _, c := range s.copies {
 		states = append(states, c.state)
 	}

@@ -170,6 +170,7 @@ func (s *Stream) mayPublish(id writeID) bool {
 
 // releaseUnused forgets the replaced versions and conflict copies that no later draft can refer to.
 func (s *Stream) releaseUnused(effects *Effects) {
+	s.releaseAbandoned(effects)
 	hasReplacedUnread := map[*Session]bool{}
 	for _, r := range s.replaced {
 		if r.cause != causeSplitSave {

@@ -80,10 +80,8 @@ func (s *Session) listSources() (sources []version) {
 	for _, flushed := range s.stream.listFlushed() {
 		addSource(flushed)
 	}
-	for _, other := range s.stream.sessions {
-		if other.IsDirty() {
-			addSource(other.written)
-		}
+	for _, unflushed := range s.stream.listUnflushed() {
+		addSource(unflushed)
 	}
 	return sources
 }
@@ -160,12 +158,17 @@ func (s *Session) applyOverlay(effects *Effects) {
 	if s.overlay == 0 {
 		return
 	}
-	for _, r := range s.overlaid.intersect(Range{End: s.Size()}) {
-		*effects = append(*effects, Effect{Kind: EffectCopy, Target: s.Content(), Source: s.overlay, Range: r})
-	}
-	effects.resize(s.Content(), s.Size())
+	s.copyOverlay(s.Content(), effects)
 	effects.release(s.overlay)
 	s.written.state, s.overlay, s.overlaid, s.beforeOverlay = s.view, 0, nil, nil
+}
+
+// copyOverlay makes buffer, which has the bytes of Content, equal to the view.
+func (s *Session) copyOverlay(buffer ContentID, effects *Effects) {
+	for _, r := range s.overlaid.intersect(Range{End: s.Size()}) {
+		*effects = append(*effects, Effect{Kind: EffectCopy, Target: buffer, Source: s.overlay, Range: r})
+	}
+	effects.resize(buffer, s.Size())
 }
 
 // Read merges the writes of the others, and returns consecutive parts that cover r up to the end of the stream.
@@ -250,9 +253,11 @@ func (s *Session) Load(revision Revision) (effects Effects) {
 	return effects
 }
 
-// Close ends the session and drops its unflushed writes, except where another session has built on them.
+// Close ends the session and drops its unflushed writes, except where another session has built on them, or
+// both lock and the other has merged them.
 func (s *Session) Close() (effects Effects) {
 	stream := s.stream
+	s.keepAbandonedWrites(&effects)
 	if effects.release(s.Content()); s.overlay != 0 {
 		effects.release(s.overlay)
 	}

@@ -1,5 +1,7 @@
 package openfile
 
+import "slices"
+
 // Stream is the data or a named stream of one open file. It is not safe for concurrent use.
 type Stream struct {
 	head version
@@ -13,6 +15,8 @@ type Stream struct {
 	sessions []*Session
 	copies   []*conflictCopy
 	replaced []*replacedVersion
+	// abandoned has the unflushed writes of closed sessions that stay readable. Each content is a buffer that no longer changes.
+	abandoned []version
 	// lastID is the last ContentID, CopyID or session number.
 	lastID uint64
 	// compactedLength is the greatest length of a state after the last compaction.
@@ -87,6 +91,17 @@ func (s *Stream) listFlushed() []version {
 	versions := append(make([]version, 0, 4), s.head)
 	for _, d := range s.drafts {
 		versions = append(versions, d.version)
+	}
+	return versions
+}
+
+// listUnflushed returns the abandoned versions and those of the dirty sessions.
+func (s *Stream) listUnflushed() []version {
+	versions := slices.Clone(s.abandoned)
+	for _, session := range s.sessions {
+		if session.IsDirty() {
+			versions = append(versions, session.written)
+		}
 	}
 	return versions
 }
