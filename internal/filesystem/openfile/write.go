@@ -156,13 +156,28 @@ func (s *Session) RecordWrite(r Range) (effects Effects) {
 	return effects
 }
 
+// mergeBeforeResize gives the view the appends of other sessions, if the device has queried their size and sets one within them.
+func (s *Session) mergeBeforeResize(size int64, effects *Effects) {
+	ownSize := s.Size()
+	if !s.hasQueriedSize || size <= ownSize || size > s.queriedSize {
+		return
+	}
+	for _, source := range s.listSources() {
+		if m, ok := s.view.planMerge(source); ok && !m.listChangedRanges().overlaps(Range{End: ownSize}) {
+			s.mergeSource(source, effects)
+		}
+	}
+}
+
 // RecordResize sets the size. Its effects resize Content, so the caller does not.
 func (s *Session) RecordResize(size int64) (effects Effects) {
 	if size > 0 {
 		s.resumeSequentialSave(size, &effects)
+		s.mergeBeforeResize(size, &effects)
 	}
 	s.applyOverlay(&effects)
 	oldSize := s.Size()
+	cutsUnmergedBytes := size > oldSize && size < s.computeMergedEnd().size
 	s.lacksHeader = size > 0 && (s.lacksHeader || oldSize == 0)
 	s.isolateResize(size, &effects)
 	id := s.recordChange(Range{size, oldSize}, &effects)
@@ -170,6 +185,8 @@ func (s *Session) RecordResize(size int64) (effects Effects) {
 		s.blindTruncation = id
 	}
 	switch end := &s.view.end; {
+	case cutsUnmergedBytes: // As an extension it would give way to the longer end.
+		*end = endOfFile{size: size, setBy: id, truncatedBy: id}
 	case size > oldSize:
 		end.size, end.setBy = size, id
 	case oldSize > 0:
