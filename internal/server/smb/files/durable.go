@@ -112,7 +112,9 @@ func (s *Server) disconnectOpen(o *open) bool {
 
 // awaitReconnect marks o as disconnected, until its timeout. The caller holds node.mu.
 func (s *Server) awaitReconnect(o *open) {
-	o.state, o.tree = openDisconnected, nil
+	if o.state, o.tree = openDisconnected, nil; o.lease != nil {
+		o.lease.repeatExpiredBreak()
+	}
 	o.node.broadcast()
 	o.durable.disconnectTime = s.runtime.Now()
 	o.durable.hasClientReturned, o.durable.reclaimDeadline = false, o.durable.disconnectTime.Add(reclaimTimeout)

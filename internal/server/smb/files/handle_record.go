@@ -45,11 +45,12 @@ type handleRecord struct {
 	Timeout                   time.Duration
 	IsPersistent              bool `json:",omitzero"`
 
-	LeaseKey     []byte  `json:",omitzero"`
-	HasLease     bool    `json:",omitzero"`
-	LeaseVersion uint8   `json:",omitzero"`
-	LeaseState   caching `json:",omitzero"`
-	LeaseEpoch   uint16  `json:",omitzero"`
+	LeaseKey     []byte       `json:",omitzero"`
+	HasLease     bool         `json:",omitzero"`
+	LeaseVersion uint8        `json:",omitzero"`
+	LeaseState   caching      `json:",omitzero"`
+	LeaseEpoch   uint16       `json:",omitzero"`
+	ExpiredLease expiredLease `json:",omitzero"`
 
 	Locks         []rangelock.Lock `json:",omitzero"`
 	LockSequences []byte           `json:",omitzero"`
@@ -79,6 +80,7 @@ func (o *open) buildRecord() *handleRecord {
 	}
 	if l := o.lease; l != nil {
 		record.HasLease, record.LeaseVersion, record.LeaseState, record.LeaseEpoch = true, l.version, l.state, l.epoch
+		record.ExpiredLease = l.expired
 	}
 	if o.lockSequences != nil {
 		record.LockSequences = slices.Clone(o.lockSequences[:])
@@ -290,7 +292,7 @@ func (s *Server) restoreLease(o *open, record *handleRecord, fileID uint64) {
 		}
 	}
 	if len(l.opens) == 0 || record.LeaseEpoch > l.epoch {
-		l.state, l.epoch = record.LeaseState, record.LeaseEpoch
+		l.state, l.epoch, l.expired = record.LeaseState, record.LeaseEpoch, record.ExpiredLease
 	}
 	o.lease, l.opens = l, append(l.opens, o)
 }

@@ -62,6 +62,8 @@ type lease struct {
 	announcedState, requiredState caching
 	// unconfirmedState is the target of the last break that timed out.
 	unconfirmedState caching
+	// expired is set from the timeout of a break of write caching until an acknowledgement or an upgrade.
+	expired expiredLease
 	// unconfirmedBreak is the last notification, until the client acknowledges it or the lease is upgraded.
 	unconfirmedBreak []byte
 	// isRevoked means that the break in progress was caused by another site.
@@ -74,6 +76,12 @@ type lease struct {
 	breakTimer *timer
 	// cachingTimer is nil, or that of limitWriteCaching.
 	cachingTimer *timer
+}
+
+// expiredLease is what a client that has not received a break still holds. It is part of handleRecord.
+type expiredLease struct {
+	State caching
+	Epoch uint16
 }
 
 func (l *lease) isOplock() bool { return !l.key.isSet }
@@ -199,7 +207,7 @@ func (c *creation) grantCaching(o *open, mayCache bool) {
 	} else {
 		// An upgrade is all or nothing.
 		if !l.isBreaking && granted == requested && granted != l.state && granted&l.state == l.state {
-			l.state, l.unconfirmedBreak = granted, nil
+			l.state, l.unconfirmedBreak, l.expired = granted, nil, expiredLease{}
 			l.epoch++
 			c.server.storeLeaseState(l)
 		}

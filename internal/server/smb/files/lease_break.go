@@ -223,12 +223,32 @@ func (s *Server) startBreakTimer(l *lease, timeout time.Duration) {
 
 // expireBreak ends l without an acknowledgement.
 func (s *Server) expireBreak(l *lease) {
+	if l.state&cachingWrite != 0 && slices.ContainsFunc(l.opens, func(o *open) bool { return o.access&writeDataAccess != 0 }) {
+		l.expired = expiredLease{l.state, l.epoch - 1}
+	}
 	if l.unconfirmedState = l.announcedState; l.requiredState&cachingRead == 0 {
 		s.revokeUnconfirmedState(l)
 	}
 	s.recordHandleCachingLoss(l, cachingNone)
 	s.storeLeaseState(l)
 	l.endBreak(cachingNone)
+}
+
+// recordLateAcknowledgement follows an acknowledgement after the timeout. The client has sent its cached writes before it.
+func (s *Server) recordLateAcknowledgement(l *lease) {
+	if l.expired.State != cachingNone {
+		l.expired = expiredLease{}
+		s.storeLeaseState(l)
+	}
+}
+
+// repeatExpiredBreak makes the client of a disconnected lease learn of an expired break from a notification, after
+// which it writes its cache back. macOS discards its dirty pages if a CREATE response takes write caching away.
+func (l *lease) repeatExpiredBreak() {
+	if l.expired.State != cachingNone && l.findSession() == nil {
+		l.state, l.epoch, l.forfeitedState = l.expired.State, l.expired.Epoch, l.expired.State
+		l.unconfirmedState, l.unconfirmedBreak = cachingNone, nil
+	}
 }
 
 // revokeUnconfirmedState tells a client that let a break time out to drop what that break left it. A
@@ -257,7 +277,7 @@ func (l *lease) endBreak(state caching) {
 
 // acceptAcknowledgement lowers l to state, and continues with the next break if one is required.
 func (s *Server) acceptAcknowledgement(l *lease, state caching) {
-	l.unconfirmedBreak = nil
+	l.unconfirmedBreak, l.expired = nil, expiredLease{}
 	s.storeLeaseState(l)
 	s.recordHandleCachingLoss(l, state)
 	if state&^l.requiredState == 0 {
@@ -294,6 +314,7 @@ func (s *Session) AcknowledgeLeaseBreak(request *Request) wire.Status {
 	defer l.node.mu.Unlock()
 	switch {
 	case !l.isBreaking:
+		s.server.recordLateAcknowledgement(l)
 		return wire.StatusUnsuccessful
 	case state&^l.announcedState != 0:
 		s.server.scheduleBreakRetry(l)
@@ -313,7 +334,10 @@ func (s *Server) acknowledgeOplockBreak(request *Request, o *open) wire.Status {
 	switch {
 	case level == oplockLease:
 		return wire.StatusInvalidParameter
-	case l == nil || !l.isOplock() || !l.isBreaking:
+	case l == nil || !l.isOplock():
+		return wire.StatusInvalidOplockProtocol
+	case !l.isBreaking:
+		s.recordLateAcknowledgement(l)
 		return wire.StatusInvalidOplockProtocol
 	case !slices.Contains([]uint8{oplockNone, oplockLevelII}, level):
 		l.endBreak(cachingNone)
