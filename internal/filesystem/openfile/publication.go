@@ -35,6 +35,8 @@ const (
 	// TriggerLaterChange means that a change follows which must not appear before the draft.
 	TriggerLaterChange
 	TriggerClose
+	// TriggerReplacement means that a flush of the same data follows, which must not be part of the draft.
+	TriggerReplacement
 )
 
 // DraftState is what ShouldPublish knows about a draft.
@@ -50,6 +52,7 @@ type DraftState struct {
 	// HasLaterWrites means that the working copy has writes that the draft lacks.
 	HasLaterWrites bool
 	// IsOverwriteContinued means that the draft has emptied the file, and that the same device has such later writes.
+	// It is not set for a flush or close of the data.
 	IsOverwriteContinued bool
 	// Age is the time since the oldest unpublished flush, and IdleTime that since the last write or flush.
 	Age, IdleTime      time.Duration
@@ -77,6 +80,11 @@ func ShouldPublish(trigger Trigger, s DraftState) bool {
 		return !isBacklogged
 	case s.IsHidden():
 		return false
+	case trigger == TriggerReplacement:
+		return true
+	case s.IsOverwriteContinued && !s.IsNewFile && s.IdleTime < HiddenTimeout:
+		// The draft is the beginning of a save. macOS flushes a shared handle whenever any process closes the file.
+		return false
 	case trigger == TriggerLaterChange:
 		return true
 	case s.IsAppendLimited:
@@ -86,9 +94,6 @@ func ShouldPublish(trigger Trigger, s DraftState) bool {
 		return !s.IsNewFile || !s.HasLaterWrites
 	case trigger == TriggerUpdateBoundary:
 		return !isBacklogged && !s.IsRateLimited
-	case s.IsOverwriteContinued && !s.IsNewFile && s.IdleTime < HiddenTimeout:
-		// The draft is the beginning of a save. macOS flushes a shared handle whenever any process closes the file.
-		return false
 	case s.HasLaterWrites:
 		// The application is probably in the middle of a save, whose end is a better version.
 		return !isBacklogged && s.Age >= HiddenTimeout

@@ -23,7 +23,7 @@ func TestShouldPublish(t *testing.T) {
 		"later writes":               {DraftState{HasLaterWrites: true, Age: MaxDraftAge, IdleTime: IdleInterval}, decisions{false, true, true, true}},
 		"later writes for long":      {DraftState{HasLaterWrites: true, Age: HiddenTimeout}, decisions{true, true, true, true}},
 		"new file with later writes": {DraftState{IsNewFile: true, HasLaterWrites: true}, decisions{false, true, true, false}},
-		"continued overwrite":        {DraftState{HasLaterWrites: true, IsOverwriteContinued: true, Age: time.Hour}, decisions{false, true, true, true}},
+		"continued overwrite":        {DraftState{HasLaterWrites: true, IsOverwriteContinued: true, Age: time.Hour}, decisions{}},
 		"stalled overwrite":          {DraftState{HasLaterWrites: true, IsOverwriteContinued: true, Age: time.Hour, IdleTime: HiddenTimeout}, decisions{true, true, true, true}},
 		"busy log":                   {DraftState{IsAppendLimited: true, Age: time.Hour, IdleTime: IdleInterval}, decisions{false, false, true, false}},
 		"open lock file":             {DraftState{IsLockFile: true, IsExcluded: true}, decisions{true, false, false, false}},

@@ -31,6 +31,8 @@ type selection struct {
 	// partialReaders are the users who have read part of a later version than predecessor.
 	partialReaders []string
 
+	// mayStayPinned allows attach to give a pinned handle no session, although options ask for one.
+	mayStayPinned bool
 	// mayAwaitOverwrite allows attach to return with overwriteStart set, and nothing attached.
 	mayAwaitOverwrite bool
 	overwriteStart    *overwriteStart
@@ -56,8 +58,12 @@ func (h *fileHandle) OpenData(ctx context.Context, options DataOptions) error {
 	if options.Replaces != nil {
 		options.Replaces.FollowAppends()
 	}
+	mayStayPinned := !options.Write && h.IsPinned()
+	if mayStayPinned {
+		h.FollowAppends()
+	}
 	h.preloadRecords()
-	s := &selection{options: options, isNamedStream: h.getStream() != "", mayFetch: !options.Truncate}
+	s := &selection{options: options, isNamedStream: h.getStream() != "", mayFetch: !options.Truncate, mayStayPinned: mayStayPinned}
 	if err := h.attachAfterOverwriteStart(ctx, s); err != nil {
 		return err
 	}
@@ -188,6 +194,7 @@ func (h *fileHandle) attachLocked(s *selection, state *record.NameState, shown r
 		switch {
 		case err != nil || b == nil && chosen == nil:
 			return err
+		case b != nil && s.mayStayPinned && h.wouldMixVersions(b):
 		case b != nil:
 			h.joinBranch(b)
 		case needsSession:
@@ -208,7 +215,7 @@ func (h *fileHandle) attachLocked(s *selection, state *record.NameState, shown r
 // chooseSource returns a branch to join or a version to start from. It returns neither if the
 // head must be fetched first.
 func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown replica.Node, needsSession bool) (*branch, *snapshot, error) {
-	file, pinned, joinedSaveID, hasRead := h.node, h.pinned, h.joinedSaveID, h.reads.hasStarted
+	file, reader := h.node, h
 	if replaced, _ := s.options.Replaces.(*fileHandle); replaced != nil && !replaced.isClosed {
 		switch {
 		case replaced.isInvalidated:
@@ -216,9 +223,9 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 		case replaced.branch != nil:
 			return replaced.branch, nil, nil
 		}
-		// Its readers may have had their data from the client cache, with no read.
-		pinned, joinedSaveID, hasRead = replaced.getPinnedSnapshot(), replaced.joinedSaveID, true
+		reader = replaced
 	}
+	pinned := reader.getPinnedSnapshot()
 	// One client cache must not hold two versions, and a handle that writes or locks cannot be invalidated. For a reader
 	// without locks, a session would bring in the saves of colleagues, so it joins only on request or at its cache's next write.
 	isJoinable := func(other *fileHandle) bool {
@@ -233,10 +240,7 @@ func (h *fileHandle) chooseSource(s *selection, state *record.NameState, shown r
 			return b, nil, nil
 		}
 	}
-	// A handle that has read one version goes on only to that version's local successors.
-	isOwnLineage := func(other *snapshot) bool {
-		return pinned == nil || !hasRead || other.version.GetSaveId() == joinedSaveID || h.volume.haveSameData(other.version, pinned.version)
-	}
+	isOwnLineage := func(other *snapshot) bool { return pinned == nil || reader.mayMoveTo(other.version) }
 	var chosen *snapshot
 	dirty := h.volume.findCurrentBranch(file, h.stream, shown.Version, needsSession)
 	readsWrites := needsSession || dirty != nil && (dirty.isBeingCreated(h.stream) || h.mayFollowCreator(dirty))

@@ -42,6 +42,8 @@ type branch struct {
 	flushedChange dataChange
 	// flushedOverwriter is set while the draft contains an overwrite by that client.
 	flushedOverwriter *Client
+	// hasDelayedAppend is set while the draft contains a commit with isDelayedAppend.
+	hasDelayedAppend bool
 	// firstFlushTime is that of the oldest flush in the draft, and useTime that of the last write or flush.
 	firstFlushTime, useTime time.Time
 	publications            openfile.RateLimiter
@@ -67,9 +69,7 @@ func (v *Volume) newBranch(file *node, base *snapshot) *branch {
 // setBase makes the branch derive from a live version. The caller holds node.mu.
 func (b *branch) setBase(base *snapshot) {
 	for _, h := range b.node.handles {
-		if h.branch == nil && h.joinedSaveID == b.base.version.GetSaveId() {
-			h.joinedSaveID = base.version.SaveId
-		}
+		h.followNewBase(b, base.version)
 	}
 	b.volume.config.Cache.Retain(base.version.Content)
 	if !b.isNew {

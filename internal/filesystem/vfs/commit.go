@@ -99,7 +99,7 @@ func (b *branch) storeCommit(ctx context.Context, c *commit, mode commitMode, ex
 		c.change.isClosed = true
 		state := b.getDraftState(c)
 		state.IsExcluded = state.IsExcluded || len(exclusions) > 0
-		isPublished = openfile.ShouldPublish(openfile.TriggerClose, state)
+		isPublished, c.isDelayedAppend = openfile.ShouldPublish(openfile.TriggerClose, state), state.IsAppendLimited
 	}
 	if isPublished {
 		return b.saveCommit(ctx, c)
@@ -118,6 +118,8 @@ func (b *branch) storeCommit(ctx context.Context, c *commit, mode commitMode, ex
 func (h *fileHandle) publishReplacedDraft(ctx context.Context, areWritesHidden bool) error {
 	switch draft, writer := h.branch.getDraft(); {
 	case draft == nil:
+	case writer.client != h.client && h.isDataStream():
+		return h.branch.publishIfDue(ctx, openfile.TriggerReplacement)
 	case writer.client != h.client:
 		return h.branch.publishIfDue(ctx, openfile.TriggerLaterChange)
 	case areWritesHidden:

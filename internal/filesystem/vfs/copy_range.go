@@ -88,6 +88,9 @@ func (h *fileHandle) retainUnmodifiedContent() (*record.Content, segment, error)
 		return nil, segment{}, err
 	}
 	version := h.getSnapshot().version
+	if h.branch == nil {
+		version = h.getPinnedData()
+	}
 	s, err := findVersionSegment(version, h.stream)
 	if err != nil {
 		return nil, s, err

@@ -1,8 +1,10 @@
 package vfs
 
 import (
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"sitefs/internal/storage/record"
 )
@@ -45,6 +47,22 @@ func (x *draftIndex) removeBranch(client Client, b *branch) {
 	if len(x.branches[client]) == 0 {
 		delete(x.branches, client)
 	}
+}
+
+// GetDelayedAppendAge returns the age of the oldest draft with a closed append, or 0 if there is none. Such a save is
+// complete, so only its version stores it.
+func (v *Volume) GetDelayedAppendAge() (age time.Duration) {
+	v.draftsByClient.mu.Lock()
+	branches := slices.Concat(slices.Collect(maps.Values(v.draftsByClient.branches))...)
+	v.draftsByClient.mu.Unlock()
+	for _, b := range branches {
+		b.node.mu.Lock()
+		if b.hasDelayedAppend {
+			age = max(age, v.now().Sub(b.firstFlushTime), time.Nanosecond)
+		}
+		b.node.mu.Unlock()
+	}
+	return age
 }
 
 // getDraft returns the draft, which may be nil, and the handle that flushed it.
@@ -92,6 +110,7 @@ func (b *branch) recordDraft(c *commit, exclusions []*exclusion) error {
 			if b.useTime = v.now(); previous == nil {
 				b.firstFlushTime = b.useTime
 			}
+			b.hasDelayedAppend = b.hasDelayedAppend || c.isDelayedAppend
 			if c.session.isOverwriter() {
 				b.flushedOverwriter = new(c.session.client)
 			}
@@ -116,7 +135,7 @@ func (t *transaction) removeDraft(b *branch) {
 		t.volume.draftsByClient.removeBranch(writer.client, b)
 		b.node.mu.Lock()
 		defer b.node.mu.Unlock()
-		b.flushed, b.flushedOverwriter = nil, nil
+		b.flushed, b.flushedOverwriter, b.hasDelayedAppend = nil, nil, false
 		for _, e := range b.node.exclusions {
 			e.isFlushed = e.isFlushed && e.guarded != b
 		}

@@ -46,8 +46,8 @@ type fileHandle struct {
 	pinned  *snapshot
 	// beforeRename is what the handle read under openedKey, if the file has been renamed since.
 	beforeRename *snapshot
-	// Until the handle joins a branch, joinedSaveID is the latest version
-	// that this site's branches have made of pinned, which is the only one that the handle may join.
+	// Until the handle joins a branch, joinedSaveID is the latest version that this site's locking devices have made of
+	// what it reads, or the base of that draft. It is the only other data that the handle may join.
 	joinedSaveID uint64
 
 	cacheKey      [16]byte

@@ -25,6 +25,8 @@ type commit struct {
 	session     *session
 	flush       openfile.Flush
 	isConfirmed bool
+	// isDelayedAppend is set for a close that openfile.AppendLimiter keeps from making a version.
+	isDelayedAppend bool
 	// restartedStreams are those that the draft removes or replaces other than through their sessions.
 	restartedStreams []string
 }

@@ -41,7 +41,7 @@ type handleFacts struct {
 	stream                                                                                  string
 	branch                                                                                  *branch
 	session                                                                                 *session
-	pinned                                                                                  *snapshot
+	pinned                                                                                  *record.Version
 	joinedSaveID                                                                            uint64
 	readMagnitude                                                                           int
 	cacheKey                                                                                [16]byte
@@ -126,7 +126,7 @@ func (h *fileHandle) gatherFacts() handleFacts {
 		facts.hasLoadedFirstBase, facts.readMagnitude = s.evidence.hasLoadedFirstBase, s.getReadMagnitude()
 		facts.isLost = facts.isLost || !hasBase || s.state.IsIncomplete() || s.isDirty() && s.isLogOutdated
 	} else {
-		facts.pinned, facts.joinedSaveID = h.pinned, h.joinedSaveID
+		facts.pinned, facts.joinedSaveID = h.getRecordedData(), h.joinedSaveID
 	}
 	return facts
 }
@@ -173,8 +173,8 @@ func (h *fileHandle) encodeRecord() journal.Record {
 	if s := facts.session; s != nil {
 		message.BranchId, message.SessionId, message.FirstBase = v.assignID(&facts.branch.recoveryID), v.assignID(&s.recoveryID), s.evidence.firstBase
 		message.ReadRanges = encodeRanges(s.listRecordedReads())
-	} else if facts.pinned != nil {
-		message.Pinned = facts.pinned.version
+	} else {
+		message.Pinned = facts.pinned
 	}
 	return journal.Record{Kind: journal.KindHandle, Data: record.Encode(message)}
 }

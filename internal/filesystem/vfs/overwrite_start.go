@@ -82,7 +82,7 @@ func (h *fileHandle) holdEmptyDraft(ctx context.Context, b *branch) error {
 		return nil
 	}
 	// Withdrawing the next draft must not take an earlier flush with it.
-	if err := b.publishIfDue(ctx, openfile.TriggerLaterChange); err != nil {
+	if err := b.publishIfDue(ctx, openfile.TriggerReplacement); err != nil {
 		return err
 	}
 	file.mu.Lock()

@@ -29,18 +29,26 @@ func (h *fileHandle) advanceCache() {
 		case other.branch != nil && h.branch != nil && !other.canWrite && !other.hasLocked:
 			other.isInvalidated = other.isInvalidated || other.branch != h.branch
 		case other.branch != nil || other.pinned == nil:
-		case h.branch != nil && (isSameVersion(other.pinned.version, version) || isSameVersion(other.getPinnedData(), h.branch.getCommitted())):
+		case h.branch != nil && other.isPinnedWithin(h.branch):
 			other.joinBranch(h.branch)
-		case !isSameVersion(other.pinned.version, version):
+		case h.branch != nil || !isSameVersion(other.pinned.version, version) && !isSameVersion(other.getPinnedData(), version):
 			other.isInvalidated = true
 		}
 	}
 }
 
+// isPinnedWithin reports whether the pinned handle h reads the base or the last flush of b, or has followed the appends of
+// a draft from that base. It needs node.mu.
+func (h *fileHandle) isPinnedWithin(b *branch) bool {
+	base, data := b.base.version, h.getPinnedData()
+	hasFollowedDraft := isSameVersion(h.pinned.version, base) && h.joinedSaveID == base.GetSaveId()
+	return isSameVersion(data, base) || isSameVersion(data, b.getCommitted()) || hasFollowedDraft
+}
+
 // getPinnedSnapshot is getPinnedData as a snapshot. It is nil unless h is pinned, and needs node.mu.
 func (h *fileHandle) getPinnedSnapshot() *snapshot {
-	if h.pinned != nil && h.getPinnedData() != h.pinned.version {
-		return &snapshot{version: h.getPinnedData()}
+	if h.appended.version != nil {
+		return &snapshot{version: h.appended.version}
 	}
 	return h.pinned
 }
@@ -99,9 +107,10 @@ func (h *fileHandle) pinReaders(readers []*fileHandle) {
 		if other.pinned != nil {
 			contents.Release(other.pinned.version.Content)
 		}
-		other.isInvalidated = other.pinned == nil && other.session.hasReadUnflushedWrites(h.session) // It would go backwards.
+		contents.Release(other.appended.version.GetContent())
+		other.isInvalidated = other.isInvalidated || other.session.hasReadUnflushedWrites(h.session) // It would go backwards.
 		other.session.releaseHandle()
-		other.branch, other.session = nil, nil
+		other.branch, other.session, other.appended = nil, nil, appendedData{}
 		other.pinned, other.joinedSaveID = &snapshot{version: committed}, b.base.version.GetSaveId()
 		b.referenceCount-- // h holds another reference.
 	}

@@ -41,7 +41,7 @@ func (b *branch) getDraftState(c *commit) (state openfile.DraftState) {
 	state.IsUnfinished = hasOnlyStreams || !addsData && file.overwriteStart.getRemainingTime(now) > 0
 	state.IsNewFile = b.isNew
 	state.HasLaterWrites = slices.ContainsFunc(b.listDirtySessions(), func(s *session) bool { return s != c.session })
-	state.IsOverwriteContinued = b.flushedOverwriter != nil && b.findDeviceSession("", *b.flushedOverwriter).isDirty()
+	state.IsOverwriteContinued = !addsData && b.flushedOverwriter != nil && b.findDeviceSession("", *b.flushedOverwriter).isDirty()
 	state.Age = now.Sub(b.firstFlushTime).Abs()
 	state.IdleTime = now.Sub(b.useTime).Abs()
 	state.IsRateLimited = b.publications.IsExhausted(now)

@@ -62,11 +62,8 @@ func (h *fileHandle) readData(ctx context.Context, buffer []byte, offset int64) 
 				file.refreshRecords()
 			}
 			version, stream := h.getPinnedData(), h.stream
-			var appended *record.Content
-			if version != h.pinned.version { // FollowAppends may release it meanwhile.
-				appended = version.Content
-				h.volume.config.Cache.Retain(appended)
-			}
+			appended := h.appended.version.GetContent() // FollowAppends may release it meanwhile.
+			h.volume.config.Cache.Retain(appended)
 			file.mu.Unlock()
 			count, err := h.volume.readVersion(ctx, version, stream, buffer, offset)
 			h.volume.config.Cache.Release(appended)

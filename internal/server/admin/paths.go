@@ -164,7 +164,7 @@ func (s *Service) GetTransfers(ctx context.Context, _ api.Empty) (api.Transfers,
 	}
 	flushed, reviewCount := s.site.Drafts.GetBacklog(), s.site.Volume.CountReviews() // As in site.GetBacklog.
 	transfers.DraftCount = flushed.DraftCount
-	transfers.OldestFlushAgeSeconds = flushed.OldestUnstoredAge.Seconds()
+	transfers.OldestFlushAgeSeconds = max(flushed.OldestUnstoredAge, s.site.Volume.GetDelayedAppendAge()).Seconds()
 	_ = s.site.Replica.Read(func(view *replica.View) error {
 		changes := view.ListPending(math.MaxInt)
 		if transfers.PendingCount = flushed.DraftCount + max(reviewCount, int64(len(changes))); len(changes) > 0 {

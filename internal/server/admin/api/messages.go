@@ -197,7 +197,7 @@ type Transfers struct {
 	PendingCount           int64 `json:"pending_count"`
 	PendingBytes           int64 `json:"pending_bytes"`
 	// DraftCount is the part of PendingCount that is flushed data of open files. OldestFlushAgeSeconds is
-	// the age of the oldest such flush that is not stored even as a draft, or 0.
+	// the age of the oldest such flush that is not stored even as a draft, or that has a closed append, or 0.
 	DraftCount            int64   `json:"draft_count"`
 	OldestFlushAgeSeconds float64 `json:"oldest_flush_age_seconds"`
 	// WriterCount counts files that are open for writing, and CutOffSaveCount the cut-off saves that

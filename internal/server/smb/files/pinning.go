@@ -93,14 +93,16 @@ func (s *Server) unpinCache(ctx context.Context, writer *open) {
 	}
 }
 
-// shareWorkingCopy makes a pinned open see the writes of other opens.
+// shareWorkingCopy makes a pinned open see the writes of other opens, unless it would mix two versions.
 func (o *open) shareWorkingCopy(ctx context.Context) error {
 	if err := o.handle.OpenData(ctx, vfs.DataOptions{ShareWorkingCopy: true}); err != nil {
 		return err
 	}
 	o.node.mu.Lock()
 	defer o.node.mu.Unlock()
-	o.isPinned = false
+	file := getFileHandle(o.handle)
+	o.isPinned = file != nil && file.IsPinned()
+	o.isSuperseded = o.isSuperseded || o.isPinned
 	return nil
 }
 

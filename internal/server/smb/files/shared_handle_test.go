@@ -63,18 +63,29 @@ func TestSaveThroughUpgradedHandleKeepsBothVersions(t *testing.T) {
 	})
 }
 
-func TestUpgradedHandleFollowsAppendsAndLocalUpdates(t *testing.T) {
-	for content, isRemote := range map[string]bool{"v1 row": true, "v2": false} {
+func TestUpgradedHandleFollowsOnlyAppendsAndLockedUpdates(t *testing.T) {
+	for _, testCase := range []struct {
+		content, expected  string
+		isRemote, isLocked bool
+	}{
+		{content: "v1 row", expected: "v1 row", isRemote: true},
+		{content: "v1 row", expected: "v1 row"},
+		{content: "v2", expected: "v2", isLocked: true},
+		{content: "v2", expected: "v1"},
+	} {
 		runTwoSites(t, func(_ *testing.T, alice, author, remote *testClient) {
 			reader := alice.openSharedReader()
-			if isRemote {
+			if testCase.isRemote {
 				author = remote
 			}
 			update := author.open("plan.dwg", forUpdating)
-			update.write(content)
+			if testCase.isLocked {
+				update.run(wire.CommandLock, encodeLock(update.id, lockExclusive))
+			}
+			update.write(testCase.content)
 			update.close()
 			waitForSynchronization()
-			reader.upgradeAccess().requireRead(content)
+			reader.upgradeAccess().requireRead(testCase.expected)
 		})
 	}
 }

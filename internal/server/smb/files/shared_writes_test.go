@@ -299,7 +299,8 @@ func TestLockingReaderKeepsVersionAcrossOverwrite(t *testing.T) {
 		alice.save("plan.dwg", "v2")
 		reader.requireRead("v1")
 		reader.run(wire.CommandLock, lock)
-		reader.requireRead("v2")
+		reader.requireRead("v1")
+		bob.requireContent("plan.dwg", "v2")
 	})
 }
 
@@ -486,7 +487,7 @@ func TestLockingReaderSeesOnlyUpdatesOfLockingWriter(t *testing.T) {
 			writer.close()
 			reader.requireRead(expected)
 			reader.run(wire.CommandLock, lock)
-			reader.requireRead("v2")
+			reader.requireRead(expected)
 		})
 	}
 }
