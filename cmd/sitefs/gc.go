@@ -102,5 +102,8 @@ func printGCSummary(c *bucketCommand, progress collector.Progress, isDryRun bool
 		}
 		output.printLine("%s %d versions and %d packs (%s), %d tombstones and %d other objects. Old but in use: %d. Retained: %d. Time: %s.", verb, progress.VersionCount,
 			progress.PackCount, humanize.IBytes(uint64(progress.DeletedBytes)), progress.TombstoneCount, progress.OtherCount, progress.HeldCount, progress.RetainedCount, c.getDuration())
+		if !progress.BackupTime.IsZero() {
+			output.printLine("A backup has been running since %s. What has expired since then stays for a later run.", progress.BackupTime.UTC().Format(time.RFC3339))
+		}
 	})
 }

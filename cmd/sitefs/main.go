@@ -58,7 +58,7 @@ func newRootCommand() *cobra.Command {
 		newImportCommand(),
 		newExportCommand(),
 		newVerifyCommand(),
-		newCopyManifestCommand(),
+		newCopyManifestCommand(), newBeginBackupCommand(), newEndBackupCommand(),
 		newGCCommand(),
 		newRebuildIndexCommand(),
 		newHashPasswordCommand(),

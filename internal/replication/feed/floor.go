@@ -9,6 +9,7 @@ import (
 
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/feed/feedpb"
+	"sitefs/internal/storage/backuphold"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
 )
@@ -129,12 +130,16 @@ func (l *Log) FindCursorBefore(ctx context.Context, limit uint64, cutoff time.Ti
 // then deletes the batches and segments up to it. It is safe to interrupt and to run concurrently.
 // Without permission to delete it returns objectstore.ErrAccessDenied, and the feed still works.
 // A batch that was written after the floor stays until the next raise, since its changes may await republication.
+// It deletes nothing if a running backup may have an earlier floor.
 func (l *Log) DeleteTrimmed(ctx context.Context) (deletedCount int, err error) {
 	floor, floorObject, err := l.readFloorObject(ctx)
 	if err != nil || floor.Position == 0 {
 		return 0, err
 	}
 	if err := platform.Sleep(ctx, l.runtime, trimDelayLeases*l.tuning.FloorLease); err != nil {
+		return 0, err
+	}
+	if backups, err := backuphold.ReadLimit(ctx, l.runtime, l.store); err != nil || backups.IsDuringBackup(floorObject.LastModified) {
 		return 0, err
 	}
 	for _, prefix := range []string{batchPrefix, SegmentPrefix} {

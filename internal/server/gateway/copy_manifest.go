@@ -14,25 +14,19 @@ import (
 
 // WriteCopyManifest writes the manifest for a copy of the bucket to outputPath, and returns the number of plain keys.
 func WriteCopyManifest(ctx context.Context, configuration *config.Config, outputPath string, assumesCopied bool) (keyCount int, err error) {
-	bucket, store, err := configuration.OpenStore(ctx)
-	if err != nil {
-		return 0, err
-	}
-	defer bucket.Close()
-	checkContext, cancel := context.WithTimeout(ctx, bucketCheckTimeout)
-	defer cancel()
-	if _, err := readVolume(checkContext, configuration, store); err != nil {
-		return 0, err
-	}
 	output, err := renameio.NewPendingFile(outputPath)
 	if err != nil {
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, output.Cleanup()) }()
-	writer := bucketcopy.ManifestWriter{
-		Runtime: platform.System{}, Bucket: objectstore.WithRetries(bucket, platform.System{}), Prefix: configuration.Store.Prefix, AssumesCopied: assumesCopied,
-	}
-	if keyCount, err = writer.Write(ctx, output); err != nil {
+	err = withVolume(ctx, configuration, func(bucket, _ objectstore.Store) (err error) {
+		writer := bucketcopy.ManifestWriter{
+			Runtime: platform.System{}, Bucket: objectstore.WithRetries(bucket, platform.System{}), Prefix: configuration.Store.Prefix, AssumesCopied: assumesCopied,
+		}
+		keyCount, err = writer.Write(ctx, output)
+		return err
+	})
+	if err != nil {
 		return 0, err
 	}
 	return keyCount, output.CloseAtomicallyReplace()

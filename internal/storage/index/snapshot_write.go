@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"sitefs/internal/platform"
+	"sitefs/internal/storage/backuphold"
 	"sitefs/internal/storage/kv"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
@@ -205,7 +206,12 @@ func (w *layerWriter) finish(addErr error) error {
 
 // DeleteSupersededSnapshots deletes the shards that neither snapshot nor a successor can refer to,
 // and the noncurrent versions of the other objects. A load of an older snapshot then has to restart.
+// While a backup runs, the shards stay for a later call.
 func (x *Index) DeleteSupersededSnapshots(ctx context.Context, snapshot StoredSnapshot) error {
+	backups, err := backuphold.ReadLimit(ctx, x.config.Runtime, x.config.Store)
+	if err != nil {
+		return err
+	}
 	// A successor has only layers of snapshot and layers at higher positions.
 	endKey := formatLayerPrefix(&record.SnapshotLayer{Position: snapshot.Position() + 1})
 	isInUse := map[string]bool{}
@@ -224,7 +230,7 @@ func (x *Index) DeleteSupersededSnapshots(ctx context.Context, snapshot StoredSn
 		for _, object := range page.Objects {
 			isSuperseded := !object.IsLatest
 			if layerPrefix, _ := path.Split(object.Key); strings.HasPrefix(layerPrefix, shardPrefix) {
-				isSuperseded = object.Key < endKey && !isInUse[layerPrefix]
+				isSuperseded = object.Key < endKey && !isInUse[layerPrefix] && !backups.IsHeld()
 			}
 			if !isSuperseded {
 				continue

@@ -9,6 +9,7 @@ import (
 	"sitefs/internal/platform"
 	"sitefs/internal/replication/loads"
 	"sitefs/internal/replication/references"
+	"sitefs/internal/storage/backuphold"
 	"sitefs/internal/storage/index"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
@@ -27,7 +28,7 @@ const (
 // cleanUp does the deleting that gateways leave behind because their credentials forbid it.
 func (c *Collector) cleanUp(ctx context.Context) error {
 	errs := []error{c.deleteOldDrafts(ctx), c.updateDraftReports(ctx)}
-	for _, prefix := range []string{"sites/", "feed-floor", record.AcknowledgementPrefix, record.PairPrefix, loads.Prefix, references.Prefix} {
+	for _, prefix := range []string{"sites/", "feed-floor", record.AcknowledgementPrefix, record.PairPrefix, loads.Prefix, references.Prefix, backuphold.Prefix} {
 		errs = append(errs, c.deleteObjects(ctx, prefix, func(versions []objectstore.ObjectInfo) []objectstore.ObjectInfo { return versions[1:] }))
 	}
 	selectOlder := func(age time.Duration) func([]objectstore.ObjectInfo) []objectstore.ObjectInfo {
@@ -46,11 +47,15 @@ func (c *Collector) cleanUp(ctx context.Context) error {
 	return errors.Join(errs...)
 }
 
-// deleteObjects deletes what selectVersions returns of each key's versions.
+// deleteObjects deletes what selectVersions returns of each key's versions, which must be the oldest ones.
 func (c *Collector) deleteObjects(ctx context.Context, prefix string, selectVersions func([]objectstore.ObjectInfo) []objectstore.ObjectInfo) error {
 	return objectstore.VisitVersions(ctx, c.config.Runtime, c.config.Store, prefix, func(keys [][]objectstore.ObjectInfo) error {
-		err := platform.ForEach(ctx, c.config.Runtime, len(keys), c.config.Concurrency, func(ctx context.Context, index int) error {
-			if keys[index] = selectVersions(keys[index]); len(keys[index]) == 0 {
+		backups, err := c.readBackupLimit(ctx)
+		if err != nil {
+			return err
+		}
+		err = platform.ForEach(ctx, c.config.Runtime, len(keys), c.config.Concurrency, func(ctx context.Context, index int) error {
+			if keys[index] = omitHeldVersions(backups, keys[index], selectVersions(keys[index])); len(keys[index]) == 0 {
 				return nil
 			}
 			isOwn, err := c.isOwnObject(ctx, keys[index][0])

@@ -18,6 +18,7 @@ import (
 	"sitefs/internal/replication/feed"
 	"sitefs/internal/replication/fleet"
 	"sitefs/internal/replication/retention"
+	"sitefs/internal/storage/backuphold"
 	"sitefs/internal/storage/index"
 	"sitefs/internal/storage/kv"
 	"sitefs/internal/storage/objectstore"
@@ -107,12 +108,14 @@ type Progress struct {
 	HeldCount int64 `json:"held_objects"`
 	// RetainedCount counts the old entry object versions that are kept for handoff versions.
 	RetainedCount int64 `json:"retained_versions"`
+	// BackupTime is the start of a running backup. The run collects only what it would have collected then.
+	BackupTime time.Time `json:"backup_time,omitzero"`
 }
 
 // Collector is one run.
 type Collector struct {
 	config Config
-	// startTime is on the store's clock, or the local one if that is earlier.
+	// startTime is on the store's clock, or the local one if that is earlier. It is not after the start of a running backup.
 	startTime, cutoff time.Time
 	// condemnation holds the limits that the next collection publishes.
 	condemnation *record.Collection
@@ -161,6 +164,16 @@ func (c *Collector) Run(ctx context.Context) (err error) {
 	if err := errors.Join(c.readStartTime(ctx), c.clearPlan()); err != nil {
 		return err
 	}
+	if !c.config.IsDryRun {
+		backups, err := c.readBackupLimit(ctx)
+		if err != nil {
+			return err
+		}
+		if backups.IsDuringBackup(c.startTime) {
+			c.startTime = backups.StartTime
+			c.updateProgress(func(progress *Progress) { progress.BackupTime = backups.StartTime })
+		}
+	}
 	c.cutoff = c.startTime.Add(-c.config.Retention)
 	if release := c.config.Release; release != nil {
 		c.config.Release = &Release{MinAge: release.MinAge}
@@ -203,6 +216,19 @@ func (c *Collector) readStartTime(ctx context.Context) error {
 	}
 	// This also shows, before anything is condemned, that the credentials may delete.
 	return c.deleteVersion(ctx, key, probe.VersionID)
+}
+
+// readBackupLimit must follow the listing of what it is applied to. A dry run ignores backups, since it releases no expired hold.
+func (c *Collector) readBackupLimit(ctx context.Context) (backuphold.Limit, error) {
+	if c.config.IsDryRun {
+		return backuphold.Limit{}, nil
+	}
+	return backuphold.ReadLimit(ctx, c.config.Runtime, c.config.Store)
+}
+
+// omitHeldVersions returns garbage without what a backup reads. garbage is a suffix of versions, which are those of one key, newest first.
+func omitHeldVersions(backups backuphold.Limit, versions, garbage []objectstore.ObjectInfo) []objectstore.ObjectInfo {
+	return versions[max(backups.CountHeld(versions), len(versions)-len(garbage)):]
 }
 
 func (c *Collector) deleteVersion(ctx context.Context, key, versionID string) error {

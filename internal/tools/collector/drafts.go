@@ -43,7 +43,17 @@ func (c *Collector) visitDrafts(ctx context.Context, visit func(context.Context,
 // entries, because a draft is removed only after its content is in one.
 func (c *Collector) keepDraftPacks(ctx context.Context) error {
 	return c.visitDrafts(ctx, func(ctx context.Context, draft storedDraft) error {
-		if err := c.keepPacks(listPackIDs(draft.current.Header)); err != nil || !draft.isReported {
+		if err := c.keepPacks(listPackIDs(draft.current.Header)); err != nil {
+			return err
+		}
+		if draft.isReported {
+			return c.keepNamedPacks(ctx, draft.versions)
+		}
+		if len(draft.versions) == 1 && draft.versions[0].VersionID == draft.current.VersionID {
+			return nil
+		}
+		backups, err := c.readBackupLimit(ctx)
+		if err != nil || !backups.IsHeld() {
 			return err
 		}
 		return c.keepNamedPacks(ctx, draft.versions)
@@ -91,7 +101,14 @@ func (c *Collector) deleteOldDrafts(ctx context.Context) error {
 		if !isExpired {
 			versions = versions[1:]
 		}
-		for _, version := range slices.Backward(versions) { // An older state must never become current.
+		if len(versions) == 0 {
+			return nil
+		}
+		backups, err := c.readBackupLimit(ctx)
+		if err != nil {
+			return err
+		}
+		for _, version := range slices.Backward(omitHeldVersions(backups, draft.versions, versions)) { // An older state must never become current.
 			if err := c.deleteVersion(ctx, version.Key, version.VersionID); err != nil {
 				return err
 			}

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"sitefs/internal/storage/backuphold"
 	"sitefs/internal/storage/objectstore"
 	"sitefs/internal/storage/record"
 )
@@ -15,12 +16,12 @@ import (
 // maxBookkeepingBytes exceeds the size of any status, acknowledgement or batch of load records.
 const maxBookkeepingBytes = 64 << 20
 
-// randomKeyPattern matches the keys of packs, probes and alerts, whose bodies are no encoded records.
-var randomKeyPattern = regexp.MustCompile(`^(packs|probes|alerts)/[0-9a-f]+$`)
+// randomKeyPattern matches the keys of packs, probes, alerts and backup holds, whose bodies are no encoded records.
+var randomKeyPattern = regexp.MustCompile(`^(packs|probes|alerts|backup-holds)/[0-9a-f]+$`)
 
 // isOwnObject reports whether sitefs wrote a version. Earlier releases accepted a prefix with other objects.
 func (c *Collector) isOwnObject(ctx context.Context, version objectstore.ObjectInfo) (bool, error) {
-	if strings.HasPrefix(version.Key, probePrefix) || strings.HasPrefix(version.Key, alertPrefix) {
+	if strings.HasPrefix(version.Key, probePrefix) || strings.HasPrefix(version.Key, alertPrefix) || strings.HasPrefix(version.Key, backuphold.Prefix) {
 		return randomKeyPattern.MatchString(version.Key), nil
 	}
 	if version.Size > maxBookkeepingBytes {

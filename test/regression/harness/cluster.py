@@ -222,7 +222,7 @@ class Cluster:
         port = Proxy(self.port, on_request).port if on_request else self.port
         with open(f"{self.directory}/rclone.conf", "w") as config:
             config.write(f"[s3]\ntype = s3\nprovider = Minio\nendpoint = http://127.0.0.1:{port}\naccess_key_id = {ACCESS_KEY}\nsecret_access_key = {SECRET_KEY}\n")
-        prelude = (f'sitefs() {{ "{BIN_DIRECTORY}/sitefs" --config "{self.sites[0].config_path}" "$@"; echo "sitefs $1: exit $?"; }}\n'
+        prelude = (f'sitefs() {{ "{BIN_DIRECTORY}/sitefs" --config "{self.sites[0].config_path}" "$@"; local status=$?; echo "sitefs $1: exit $status"; return $status; }}\n'
                    'rclone() { command rclone "$@"; local status=$?; echo "rclone $1: exit $status" >&2; return $status; }\n')
         result = subprocess.run(["bash", "-c", prelude + script], env={**os.environ, "RCLONE_CONFIG": config.name, "HOME": self.directory}, cwd=self.directory,
                                 stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=240)

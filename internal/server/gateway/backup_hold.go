@@ -1,0 +1,110 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"sitefs/internal/platform"
+	"sitefs/internal/server/config"
+	"sitefs/internal/storage/backuphold"
+	"sitefs/internal/storage/index"
+	"sitefs/internal/storage/objectstore"
+)
+
+const (
+	// The files that BeginBackup writes. docs/backup.md reads the last two.
+	backupHoldFileName    = "hold"
+	backupInstantFileName = "instant"
+	latestSnapshotKey     = index.SnapshotPrefix + "latest"
+
+	// instantDelay puts the instant after a time that the store has rounded down to a second.
+	instantDelay = 2 * time.Second
+	// instantSettleTime lets the puts that began before the instant complete.
+	instantSettleTime = 5 * time.Second
+)
+
+// BeginBackup protects the volume's present state from deletion until EndBackup, and returns an instant that is past on the
+// store's clock. It writes the hold, that instant and the pointer to the snapshot of that instant into outputDirectory.
+func BeginBackup(ctx context.Context, configuration *config.Config, name, outputDirectory string) (instant time.Time, err error) {
+	err = withVolume(ctx, configuration, func(_, store objectstore.Store) error {
+		hold, startTime, err := backuphold.Acquire(ctx, platform.System{}, store, name)
+		if err != nil {
+			return err
+		}
+		encodedHold, err := json.Marshal(hold)
+		if err == nil {
+			err = writeBackupFile(outputDirectory, backupHoldFileName, encodedHold)
+		}
+		if err == nil {
+			instant, err = pickInstant(ctx, objectstore.WithRetries(store, platform.System{}), startTime, outputDirectory)
+		}
+		if err != nil {
+			return err
+		}
+		return writeBackupFile(outputDirectory, backupInstantFileName, []byte(instant.UTC().Format(time.RFC3339)+"\n"))
+	})
+	return instant, err
+}
+
+// pickInstant returns an instant after startTime, and saves the version of latestSnapshotKey that was current then. No hold keeps that version.
+func pickInstant(ctx context.Context, store objectstore.Store, startTime time.Time, outputDirectory string) (time.Time, error) {
+	for {
+		instant := startTime.Truncate(time.Second).Add(instantDelay)
+		if err := platform.Sleep(ctx, platform.System{}, instantDelay+instantSettleTime); err != nil {
+			return instant, err
+		}
+		latest, err := store.Get(ctx, latestSnapshotKey, objectstore.GetOptions{})
+		switch {
+		case errors.Is(err, objectstore.ErrNotFound):
+			return instant, os.MkdirAll(filepath.Join(outputDirectory, index.SnapshotPrefix), 0o700)
+		case err != nil:
+			return instant, err
+		case latest.LastModified.Before(instant):
+			return instant, writeBackupFile(outputDirectory, latestSnapshotKey, latest.Body)
+		}
+		startTime = latest.LastModified
+	}
+}
+
+func writeBackupFile(outputDirectory, name string, content []byte) error {
+	path := filepath.Join(outputDirectory, name)
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return os.WriteFile(path, content, 0o600)
+}
+
+// EndBackup releases the hold that BeginBackup has written into directory. It fails unless the hold has lasted until now.
+func EndBackup(ctx context.Context, configuration *config.Config, directory string) error {
+	path := filepath.Join(directory, backupHoldFileName)
+	var hold backuphold.Hold
+	encodedHold, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(encodedHold, &hold)
+	}
+	if err != nil {
+		return err
+	}
+	return withVolume(ctx, configuration, func(_, store objectstore.Store) error {
+		return errors.Join(hold.Release(ctx, platform.System{}, store), os.Remove(path))
+	})
+}
+
+// withVolume calls use with the whole bucket and its part under the sitefs prefix, once it has found the volume there.
+func withVolume(ctx context.Context, configuration *config.Config, use func(bucket, store objectstore.Store) error) error {
+	bucket, store, err := configuration.OpenStore(ctx)
+	if err != nil {
+		return err
+	}
+	defer bucket.Close()
+	checkContext, cancel := context.WithTimeout(ctx, bucketCheckTimeout)
+	defer cancel()
+	if _, err := readVolume(checkContext, configuration, store); err != nil {
+		return err
+	}
+	return use(bucket, store)
+}
