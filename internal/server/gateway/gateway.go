@@ -140,6 +140,9 @@ func (g *gateway) serve(ctx context.Context, term pair.Term) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := g.checkRetirementAtTakeover(ctx); err != nil {
+		return err
+	}
 	if err := g.openBlockList(); err != nil {
 		return err
 	}

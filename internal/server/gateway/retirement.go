@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -59,6 +60,21 @@ func (g *gateway) waitUntilReinstated(ctx context.Context) error {
 	}
 	g.logger.Warn("the site was retired: the share stays closed until the store confirms that it is reinstated")
 	return g.recheckRetirement(ctx)
+}
+
+// checkRetirementAtTakeover keeps a member that applied its site's retirement as a standby from serving or uploading.
+// Like waitUntilReinstated, it then waits for an unreachable store.
+func (g *gateway) checkRetirementAtTakeover(ctx context.Context) error {
+	if !g.configuration.Pair.IsEnabled() {
+		return nil
+	}
+	g.mayBeRetired.Store(true) // A later status of the primary may have replaced the retirement in the index.
+	statuses, err := g.site.Index.ListSites()
+	isRetired := slices.ContainsFunc(statuses, func(status *record.SiteStatus) bool { return status.Site == g.configuration.Site && status.IsRetired })
+	if err != nil || !isRetired {
+		return err
+	}
+	return g.retryWhileDenied(func(ctx context.Context) error { return g.checkNotRetired(ctx, g.store) })(ctx)
 }
 
 // observeRetirement requests a check if batches retire this site. They may be old ones, of a site that is reinstated.
