@@ -175,7 +175,7 @@ func (s *Service) GetTransfers(ctx context.Context, _ api.Empty) (api.Transfers,
 		}
 		return nil
 	})
-	if isRepublishing { // Changes from before the index was replaced are the oldest, and have no ID.
+	if isRepublishing || s.site.IsInheritanceUnrecorded() { // Changes from before a new index or a takeover are the oldest, and have no ID.
 		transfers.PendingCount, transfers.OldestChangeID, transfers.NewestChangeID = transfers.PendingCount+1, 0, 0
 	}
 	return transfers, err
