@@ -19,14 +19,14 @@ func TestPromisesHoldDuringARollingUpgrade(t *testing.T) {
 	const stageDuration = 5 * time.Second
 	nodes := []string{"site01", "sequencer1", "site02", "sequencer2", "site03"}
 	link := filepath.Join(t.TempDir(), "sitefs")
-	installBinary(t, buildRelease(t, format3Release), link)
+	installBinary(t, buildRelease(t, format4Release), link)
 	f := launchFixture(t, cluster.Options{Profile: "trio", GatewayBinary: link})
 	profile, err := cluster.LookupProfile("firm")
 	require.NoError(t, err)
 	load := workload.NewOptions(profile, len(f.Description().Sites))
 	load.Duration = time.Duration(len(nodes)+3) * stageDuration
 	load.ProjectCount, load.FilesPerProject = 3, 5
-	// One editor and one reader: the old release keeps no copy when two editors of one site collide.
+	// One editor and one reader.
 	load.SessionsPerSite = 2
 
 	var history *checker.History
@@ -50,7 +50,7 @@ func TestPromisesHoldDuringARollingUpgrade(t *testing.T) {
 	}
 	require.NoError(t, recording.Wait())
 	history.HasFaultLog, history.Faults = true, restarts
-	result := f.checkUpgradeHistory(history, restarts[len(restarts)-1].End)
+	result := checker.Check(history)
 	result.WriteText(t.Output())
 	require.NoError(t, result.Err())
 	require.NotEmpty(t, query[[]api.Conflict](f, 0, "conflicts"), "no saves collided")

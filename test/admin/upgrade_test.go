@@ -17,8 +17,8 @@ import (
 	"sitefs/testbed/cluster"
 )
 
-// The last commits whose highest format versions are 1, 2 and 3.
-const format1Release, format2Release, format3Release = "f44568d", "3c69b17", "9e351ba"
+// The last commits whose highest format versions are 1 to 4.
+const format1Release, format2Release, format3Release, format4Release = "f44568d", "3c69b17", "9e351ba", "df049876"
 
 // releaseBuilds maps a commit to the function that compiles it once.
 var releaseBuilds sync.Map

@@ -176,30 +176,36 @@ func (b *busyDirectory) checkConflictCopies() (copyCount int) {
 	return len(namesByContent)
 }
 
-// Without a sequencer, a commit takes about 4 s at this latency.
+// runBusyDirectory returns maxPendingAges. Without a sequencer, a commit takes about 4 s at the default of busyLatency.
+func runBusyDirectory(t *testing.T, seed int, latency time.Duration) (maxPendingAges map[string]time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(uint64(seed), 0))
+		b := newBusyDirectory(startCluster(t, false), random)
+		for index, g := range b.gateways {
+			g.link.change(func(faults *linkFaults) { faults.latency = latency + time.Duration(index)*50*time.Millisecond })
+		}
+		b.runEditors(random, *busyDuration)
+		for deadline := time.Now().Add(5 * time.Minute); b.recordPendingAges() > 0 && time.Now().Before(deadline); {
+			time.Sleep(time.Second)
+		}
+		b.runScript("A latency 0s; sync")
+		var putCount int64
+		for _, g := range b.gateways {
+			putCount += g.link.entryPutCount.Load()
+		}
+		t.Logf("oldest pending changes: %v; %d puts, %d conflict copies", b.maxPendingAges, putCount, b.checkConflictCopies())
+		maxPendingAges = b.maxPendingAges
+	})
+	return maxPendingAges
+}
+
 func TestBusyDirectoryStaysFresh(t *testing.T) {
 	for seed := range *busySeedCount {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				random := rand.New(rand.NewPCG(uint64(seed), 0))
-				b := newBusyDirectory(startCluster(t, false), random)
-				for index, g := range b.gateways {
-					g.link.change(func(faults *linkFaults) { faults.latency = *busyLatency + time.Duration(index)*50*time.Millisecond })
-				}
-				b.runEditors(random, *busyDuration)
-				for deadline := time.Now().Add(5 * time.Minute); b.recordPendingAges() > 0 && time.Now().Before(deadline); {
-					time.Sleep(time.Second)
-				}
-				b.runScript("A latency 0s; sync")
-				var putCount int64
-				for _, g := range b.gateways {
-					putCount += g.link.entryPutCount.Load()
-				}
-				t.Logf("oldest pending changes: %v; %d puts, %d conflict copies", b.maxPendingAges, putCount, b.checkConflictCopies())
-				assert.Less(t, b.maxPendingAges["serialized"], 30*time.Second)
-				assert.Less(t, b.maxPendingAges["invisible"], time.Minute)
-			})
+			maxPendingAges := runBusyDirectory(t, seed, *busyLatency)
+			assert.Less(t, maxPendingAges["serialized"], 30*time.Second)
+			assert.Less(t, maxPendingAges["invisible"], time.Minute)
 		})
 	}
 }

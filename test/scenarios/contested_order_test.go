@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -124,4 +125,18 @@ func TestDeleteInBulkWaitsForASaveOfAFileThatAnotherSiteIsSaving(t *testing.T) {
 			c.runScript("B heal; sync; C exists note => false")
 		})
 	}
+}
+
+// Each request to the store takes 2 s, so serial puts fall behind a client that saves a new file every second.
+func TestClientInBulkStaysFreshOnASlowStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, true)
+		c.sequencerLink.change(func(faults *linkFaults) { faults.latency = time.Second })
+		var maxAge time.Duration
+		for index := range 90 {
+			c.runScript(fmt.Sprintf("A write f%d v1; wait 1s", index))
+			maxAge = max(maxAge, c.gateways[0].site.Replica.Statistics().OldestPendingAge)
+		}
+		assert.Less(t, maxAge, 24*time.Second, "16 s until the client is in bulk, and one commit")
+	})
 }
