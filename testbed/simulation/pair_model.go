@@ -37,6 +37,8 @@ type memberHistory struct {
 	// wasPeerSilent is set once the peer has neither answered nor refused connections, and wasPeerHeardUnmerged once it
 	// has been reachable with state of its own.
 	wasPeerSilent, wasPeerHeardUnmerged bool
+	// peerSilentAt is the last time at which wasPeerSilent was set.
+	peerSilentAt time.Duration
 	// aloneSince is when the member began a term or served unprotected, whichever was first, or 0.
 	aloneSince time.Duration
 }
@@ -44,9 +46,17 @@ type memberHistory struct {
 func (m *memberMachine) observePeer() {
 	isRunning := m.peer.member != nil
 	if m.pair.network.isPartitioned || isRunning && (m.peer.process.IsPaused() || m.peer.isDiskStalled) {
-		m.wasPeerSilent = true
+		m.wasPeerSilent, m.peerSilentAt = true, m.scheduler.Now()
 	} else if isRunning && (m.peer.aloneSince != 0 || m.peer.hasLostCopy || m.hasLostCopy) {
 		m.wasPeerHeardUnmerged = true
+	}
+}
+
+// forgetHistory keeps a recent silence of the peer, which the member may not have noticed yet.
+func (m *memberMachine) forgetHistory() {
+	previous := m.memberHistory
+	if m.memberHistory = (memberHistory{}); previous.wasPeerSilent && m.scheduler.Now()-previous.peerSilentAt < takeoverBound {
+		m.wasPeerSilent, m.peerSilentAt = true, previous.peerSilentAt
 	}
 }
 
@@ -62,7 +72,8 @@ func (p *officePair) observeStatus(m *memberMachine) {
 		return
 	}
 	p.maySplit = false
-	m.memberHistory, m.peer.memberHistory = memberHistory{}, memberHistory{}
+	m.forgetHistory()
+	m.peer.forgetHistory()
 	for _, c := range p.model.contents[1:] {
 		if c.isAcknowledged && !c.isStored {
 			p.isReplicated[c] = true
