@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"sitefs/internal/server/smb/files"
 	"sitefs/testbed/simulation/smbclient"
 )
 
@@ -28,8 +27,6 @@ type programFile struct {
 	name     string
 	openedAt time.Duration
 	use      *fileUse
-	// mayLackBreak is set once the client has left a break unacknowledged. Until its timeout, no server may send the next.
-	mayLackBreak bool
 }
 
 func (d *device) beginUse(name string) *programFile {
@@ -44,7 +41,6 @@ func (f *programFile) endUse() { f.use.descriptorCount-- }
 
 func (f *programFile) observeHandles() {
 	f.use.hadWritableHandle = f.use.hadWritableHandle || f.HasWritableHandle()
-	f.mayLackBreak = f.mayLackBreak || f.HasUnacknowledgedBreak(files.DefaultBreakTimeout+breakDeliveryBound)
 }
 
 // getVersionTime returns when the version that f reads may have been selected. A shared handle, and a cache with a
@@ -88,7 +84,7 @@ func (f *programFile) checkCache() {
 	}
 	slices.Sort(numbers)
 	isExcused := func(number byte) bool { return f.device.excuseMix(f.name, []byte{number}) }
-	if numbers = slices.Compact(numbers); len(numbers) > 1 && !f.maySeeUnfinishedSave() && !f.mayLackBreak && !slices.ContainsFunc(numbers, isExcused) {
+	if numbers = slices.Compact(numbers); len(numbers) > 1 && !f.maySeeUnfinishedSave() && !slices.ContainsFunc(numbers, isExcused) {
 		f.device.fail("the cache of %q at %s holds pages of the saves %v", f.name, f.device.name, numbers)
 	}
 }
@@ -98,7 +94,7 @@ func (f *programFile) checkRead(data []byte) (*programSave, error) {
 	d := f.device
 	loaded := d.programs.findSave(data)
 	if loaded == nil {
-		if !f.maySeeUnfinishedSave() && !f.mayLackBreak && !d.excuseMix(f.name, data) {
+		if !f.maySeeUnfinishedSave() && !d.excuseMix(f.name, data) {
 			d.fail("P3: %s read a mix from %q: %s", d.name, f.name, describePages(data))
 		}
 		return nil, errUnfinishedSave
@@ -117,9 +113,6 @@ func (f *programFile) checkFreshness(loaded *programSave) {
 	isOfficeConnected := d.programs.isStoreReliable && d.office.isHealthySince(selectedAt-freshnessBound)
 	if isOfficeConnected && loaded.replacedAt < selectedAt-freshnessBound {
 		d.fail("P3: %s read %v from %q, %v after it was replaced in the store", d.name, loaded, f.name, selectedAt-loaded.replacedAt)
-	}
-	if f.mayLackBreak {
-		return
 	}
 	for _, later := range d.programs.saves[loaded.number:] {
 		if later.name == f.name && later.device.office == d.office && later.acknowledgedAt < selectedAt-breakDeliveryBound && later.descendsFrom(loaded) {

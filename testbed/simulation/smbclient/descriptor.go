@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"time"
 
 	"sitefs/internal/server/smb/smbtest"
 )
@@ -177,11 +176,6 @@ func (d *Descriptor) UpgradeLease() {
 
 // GetCachedPages returns the pages that the file's cache holds, by index. The caller must not change them.
 func (d *Descriptor) GetCachedPages() map[int][]byte { return d.handle.pages }
-
-// HasUnacknowledgedBreak reports whether the file's lease has such a break, which arrived less than maxAge ago.
-func (d *Descriptor) HasUnacknowledgedBreak(maxAge time.Duration) bool {
-	return d.handle.Runtime.Now().Sub(d.handle.breakTime) < maxAge
-}
 
 // HasWritableHandle reports whether the file's cache has a handle with write access, even a cached one.
 func (d *Descriptor) HasWritableHandle() bool {

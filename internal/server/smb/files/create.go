@@ -319,7 +319,7 @@ func (c *creation) admitOpen(n *node, o *open, removalCount uint64) wire.Status 
 	if conflicting != nil {
 		return wire.StatusSharingViolation
 	}
-	if c.mustAwaitOwnBreak(n, o) {
+	if c.mustAwaitOwnBreak(n, o) || s.mustAwaitCachePurge(o) {
 		return wire.StatusPending
 	}
 	if access&writeDataAccess != 0 && !o.isDirectory {

@@ -61,6 +61,21 @@ func (s *Server) breakForOpen(n *node, o *open, conflicting *stream, isOverwrite
 	return mustWait
 }
 
+// mustAwaitCachePurge reports whether the client of the new open o may still cache an older version, because the break of
+// its read caching is queued behind an unacknowledged one. o would add pages of the current version to that cache. The wait
+// lasts at most revocationTimeout, after which expireBreak sends the queued break.
+func (s *Server) mustAwaitCachePurge(o *open) bool {
+	l := o.findLease()
+	if l == nil || !l.isBreaking || l.announcedState&^l.requiredState&cachingRead == 0 || o.access&readDataAccess == 0 {
+		return false
+	}
+	isOutdated := slices.ContainsFunc(l.opens, func(other *open) bool { return other.isSuperseded })
+	if isOutdated {
+		s.revokeLease(l)
+	}
+	return isOutdated
+}
+
 // breakReadCaching breaks the leases that could hold content that o has changed or locked. Nobody waits
 // for these breaks. A level II oplock is broken even by its own open.
 func (s *Server) breakReadCaching(o *open) {
