@@ -167,7 +167,7 @@ func (s *Session) isolateFlush(m, reverse merge, effects *Effects) {
 	isHeld := isolated.content == 0 && len(isolated.overwritten) == 0 && slices.ContainsFunc(s.stream.replaced, func(r *replacedVersion) bool {
 		return r.cause == causeSplitSave && r.author == s && r.vector.includes(writeID{s, s.counter})
 	})
-	if isHeld || m.source.vector.includes(writeID{s, s.counter}) {
+	if isHeld || m.source.vector.includes(writeID{s, s.counter}) && !s.losesUnflushedSave(m) {
 		return
 	}
 	if s.recordDisplacement(m, effects) {
@@ -184,6 +184,23 @@ func (s *Session) isolateFlush(m, reverse merge, effects *Effects) {
 			}
 		}
 	}
+}
+
+// losesUnflushedSave reports whether m replaces unflushed writes to most of the stream by those of a device that may have
+// edited an earlier content. Another program of that device may have read them, and they would be in no version.
+func (s *Session) losesUnflushedSave(m merge) bool {
+	var lostBytes int64
+	for _, change := range m.changes {
+		if s.isLockedAgainst(change.id) || !change.id.session.hasReadBeforeMerge {
+			continue
+		}
+		for _, e := range s.written.writes.split(change.intersect(Range{End: s.GetContentSize()})) {
+			if e.id.session == s && e.id.counter > s.flushedCounter {
+				lostBytes += e.End - e.Start
+			}
+		}
+	}
+	return !isPartialUpdate(lostBytes, s.GetContentSize())
 }
 
 // isolateRotation is followRotation for a flush, which may be the middle of a save.

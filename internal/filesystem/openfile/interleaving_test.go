@@ -83,6 +83,44 @@ func TestCompactionChangesNoMerge(t *testing.T) {
 	}
 }
 
+// Devices take random turns under a lock, and may lose their connection in any. The others then still share one content.
+func TestLockedTurnsSurviveLostSessions(t *testing.T) {
+	for seed := range uint64(2000) {
+		c, file := makeRandomCase(rand.New(rand.NewPCG(seed, 2)), 5+int(seed%100)), newModelFile()
+		apply := func(step interleaving.Step) interleaving.Reply {
+			reply, err := file.Apply(step)
+			require.NoError(t, err, "seed %d: %s", seed, c)
+			return reply
+		}
+		readLocked := func(device int) string {
+			apply(interleaving.Step{Device: device, Operation: interleaving.Operation{Kind: interleaving.Lock}})
+			return apply(interleaving.Step{Device: device, Operation: interleaving.Operation{Kind: interleaving.Read, End: 1000}}).Content
+		}
+		var isOpen [interleaving.MaxDeviceCount]bool
+		for index, step := range c {
+			if step.Kind == interleaving.Write || step.Kind == interleaving.Append || step.Kind == interleaving.Resize {
+				readLocked(step.Device)
+			}
+			apply(interleaving.ResolveAppend(step, apply))
+			if isOpen[step.Device] = step.Kind != interleaving.Close && step.Kind != interleaving.Abort; step.Kind == interleaving.Open {
+				readLocked(step.Device)
+			} else if index%7 != 0 {
+				continue
+			}
+			contents := map[string]bool{}
+			for device := range isOpen {
+				if isOpen[device] {
+					contents[readLocked(device)] = true
+				}
+			}
+			require.LessOrEqual(t, len(contents), 1, "seed %d: the devices read %v after %s", seed, contents, c[:index+1])
+		}
+		outcome, err := file.Finish()
+		require.NoError(t, err, "seed %d: %s", seed, c)
+		require.Empty(t, outcome.Copies, "seed %d: %s", seed, c)
+	}
+}
+
 // Up to four devices take random turns under a lock, in which they may also close and reopen the file.
 func TestLockedTurnsGiveAPlainFile(t *testing.T) {
 	var summary interleaving.Summary

@@ -43,6 +43,14 @@ func TestRules(t *testing.T) {
 			steps: "A:write 0 2, B:read, B:write 0 2, A:read 2 3, A:write 2 4, A:close, B:abort", current: "AAAA"},
 		"whole rewrites in turn are not reported": {
 			steps: "A:write 0 4, B:read, B:write 0 4, A:read, A:write 0 2, A:write 2 4, A:close, B:close", current: "AAAA"},
+		"an unflushed save that a device with two contents replaces is reported": {
+			steps: "B:read, A:write 0 4, B:read, B:write 0 4, B:close, A:close", current: "BBBB", reported: "AAAA"},
+		"a resize within queried appends cuts them": {
+			steps: "B:write 4 7, B:close, A:size, A:resize 6, A:close", current: "ooooBB", reported: "ooooBBB"},
+		"a resize within unknown appends keeps both": {steps: "B:write 4 7, B:close, A:resize 6, A:close", current: "oooo00", copies: "ooooBBB"},
+		"locked writes that another has merged outlive their session": {
+			steps:   "A:lock, A:write 0 1, B:lock, B:read, A:abort, C:open, C:lock, C:read, C:write 0 1, B:lock, B:read, B:write 1 2, B:close, C:close",
+			current: "CBoo"},
 		"a displaced session updates the closed save that it reads": {
 			steps:   "A:write 0 5, A:flush, C:timer, B:write 0 2, B:close, A:read, A:write 3 4, A:close",
 			current: "BBoA", copies: "AAAAA", reported: "AAAAA"},

@@ -30,6 +30,9 @@ type Session struct {
 	hasRead    bool
 	// hasReadFirst is hasRead as of the first change.
 	hasReadFirst bool
+	// hasReadBeforeMerge means that a merge has followed a read while the session was clean. An editor may then hold an
+	// earlier content than the view, whatever the device has read since.
+	hasReadBeforeMerge bool
 	// hasReadView is set by Read, and so is hasReadSinceMerge until the view next takes in other writes.
 	hasReadView, hasReadSinceMerge bool
 	hasLocked                      bool
@@ -136,6 +139,7 @@ func (s *Session) mergeSource(source version, effects *Effects) {
 	s.recordDisplacement(m, effects)
 	s.view.applyMerge(m)
 	s.hasReadSinceMerge, s.isolated.hasMerged = false, true
+	s.hasReadBeforeMerge = s.hasReadBeforeMerge || s.hasRead && !s.IsDirty()
 	for _, r := range m.listChangedRanges() {
 		if s.counter > 0 {
 			s.isolated.merged.addBounded(r)
@@ -264,7 +268,10 @@ func (s *Session) Close() (effects Effects) {
 	s.isolated.releaseContent(&effects)
 	s.isolated.releaseOverwritten(&effects)
 	stream.sessions = slices.DeleteFunc(stream.sessions, func(other *Session) bool { return other == s })
-	*s = Session{Owner: s.Owner, number: s.number, readVector: s.readVector, hasRead: s.hasRead, hasReadFirst: s.hasReadFirst, hasLocked: s.hasLocked}
+	*s = Session{
+		Owner: s.Owner, number: s.number, readVector: s.readVector, hasRead: s.hasRead, hasReadFirst: s.hasReadFirst,
+		hasReadBeforeMerge: s.hasReadBeforeMerge, hasLocked: s.hasLocked,
+	}
 	stream.releaseUnused(&effects)
 	return effects
 }
