@@ -48,7 +48,7 @@ func followAlias(view *replica.View, alias *record.DirectoryAlias, client Client
 		}
 		result.usedAliases = append(result.usedAliases, result.key)
 	}
-	result.isAlias, result.renameTime = true, alias.RenameTime
+	result.isAlias, result.alias = true, alias
 	if result.shown.Directory, err = view.GetDirectory(alias.DirectoryId); result.shown.Directory == nil && err == nil {
 		result.shown.Directory, err = view.GetRemovedDirectory(alias.DirectoryId) // It may hold further aliases.
 	}
@@ -57,12 +57,19 @@ func followAlias(view *replica.View, alias *record.DirectoryAlias, client Client
 
 // restrictOldPath keeps an open that is no step of a file's save from reaching a renamed directory.
 func (v *Volume) restrictOldPath(view *replica.View, client Client, target *location, options OpenOptions) error {
+	mayChange := options.Create || options.IsForCreate || options.IsForRemoval || options.IsForSave
+	isLookup := target.shown.Directory != nil && !mayChange && options.Stream == ""
 	switch {
 	case !target.isOldPath:
+	case isLookup:
+		v.answerLookup(client, target)
 	case target.isAlias:
 		if options.Stream == "" && (options.Create || options.IsForCreate || options.IsForRemoval) {
 			target.shown.Directory = nil
 		}
+	case target.followsLookup && mayChange && namespace.IsLive(target.shown.Version) && !v.mayReplaceAfterLookup(client, target):
+		return ErrPathNotFound
+	case options.Directory && !target.shown.IsLive() && (namespace.IsTemporary(target.key.Name) || isTemporaryDirectoryName(view, target.key)):
 	case options.Directory, target.shown.Directory != nil && len(target.usedAliases) > 0:
 		if isEditor, err := hasUsedOldPath(view, client, target); !isEditor { // A save may make a directory for its backup.
 			return cmp.Or(err, ErrPathNotFound)
@@ -80,7 +87,7 @@ func hasUsedOldPath(view *replica.View, client Client, target *location) (hasUse
 	suffix := append([]byte("\x00"+client.User+"\x00"), client.GUID[:]...)
 	mayMatch := func(localKey, _ []byte) bool { return !hasUsed && bytes.HasSuffix(localKey, suffix) }
 	err = scanRecordsIf(view, makeLocalKey(loadTable, target.key.DirectoryID), mayMatch, func(_ []byte, loaded *record.LoadRecord) {
-		hasUsed = loaded.Time <= target.renameTime
+		hasUsed = loaded.Time <= target.alias.RenameTime
 	})
 	return hasUsed, err
 }
@@ -88,7 +95,7 @@ func hasUsedOldPath(view *replica.View, client Client, target *location) (hasUse
 // mayRemoveForSave reports whether the client's delete or rename of a live file can be a step of a save.
 func (v *Volume) mayRemoveForSave(view *replica.View, client Client, file child) (bool, error) {
 	_, hasTemporary := v.findTemporaryFile(client, file.key.DirectoryID)
-	if hasTemporary || namespace.IsEphemeral(file.key.Name) {
+	if hasTemporary || namespace.IsEphemeral(file.key.Name) || namespace.IsTemporary(file.key.Name) && isWrittenBy(file.shown.Version, client) {
 		return true, nil
 	}
 	for _, key := range [...]namespace.Key{file.key, savestep.GetRenameSource(file.key.DirectoryID, file.shown.Version)} {
@@ -105,12 +112,15 @@ func (t *transaction) keepRemovedParent(removed *record.Directory) {
 	for _, alias := range t.volume.aliases {
 		if alias.ParentId == removed.Id {
 			parent = cmp.Or(parent, &record.DirectoryAlias{ParentId: removed.ParentId, Name: namespace.FoldName(removed.Name), DirectoryId: removed.Id})
-			parent.Clients = append(parent.Clients, alias.Clients...)
+			parent.Clients, parent.OpenFiles = append(parent.Clients, alias.Clients...), append(parent.OpenFiles, alias.OpenFiles...)
 		}
 	}
 	if parent != nil {
 		slices.SortFunc(parent.Clients, func(a, b *record.ClientIdentity) int { return bytes.Compare(record.Encode(a), record.Encode(b)) })
+		slices.SortFunc(parent.OpenFiles, func(a, b *record.AliasOpenFile) int { return bytes.Compare(record.Encode(a), record.Encode(b)) })
 		t.putAlias(parent)
+	} else {
+		t.removeAlias(namespace.GetDirectoryKey(removed)) // The name has been reused since an earlier directory left it.
 	}
 }
 
@@ -167,22 +177,25 @@ func (t *transaction) admitClient(client Client, keys []namespace.Key) {
 	}
 }
 
-// addAlias keeps the name of oldDirectory and admits the clients that have a file open beneath it.
-func (t *transaction) addAlias(oldDirectory *record.Directory) error {
+// addAlias keeps the name of oldDirectory, unless that is in use again, and admits the clients of openFiles, which are beneath it.
+func (t *transaction) addAlias(oldDirectory *record.Directory, openFiles []*node) error {
+	key := namespace.GetDirectoryKey(oldDirectory)
+	// Under a temporary name, a client's delete of its own directory would reach the one that another site has kept.
+	if shown, err := t.Lookup(key); err != nil || shown.IsLive() || isTemporaryDirectoryName(t.View, key) {
+		t.removeAlias(key)
+		return err
+	}
 	alias := &record.DirectoryAlias{ParentId: oldDirectory.ParentId, Name: namespace.FoldName(oldDirectory.Name), DirectoryId: oldDirectory.Id}
 	alias.RenameTime = t.volume.now().UnixNano()
-	for _, file := range t.volume.listOpenFiles() {
-		isAffected, err := isBeneath(t.View, file.key.DirectoryID, oldDirectory.Id)
-		if err != nil {
-			return err
-		}
-		if !isAffected {
-			continue
-		}
+	fileCounts := map[Client]int{}
+	for _, file := range openFiles {
 		file.mu.Lock()
 		for _, handle := range file.handles {
 			if !isAdmitted(alias, handle.client) {
 				alias.Clients = append(alias.Clients, encodeClient(handle.client))
+			}
+			if fileCounts[handle.client]++; fileCounts[handle.client] <= maxAliasOpenFileCount {
+				alias.OpenFiles = append(alias.OpenFiles, &record.AliasOpenFile{Client: encodeClient(handle.client), DirectoryId: file.key.DirectoryID, Name: file.key.Name})
 			}
 		}
 		file.mu.Unlock()
@@ -200,9 +213,17 @@ func (t *transaction) addAlias(oldDirectory *record.Directory) error {
 }
 
 func (v *Volume) expireAliases() error {
+	return v.removeAliasesIf(func(alias *record.DirectoryAlias) bool { return v.isExpired(alias.Time) })
+}
+
+// removeAliasesIf ends the aliases that isEnded accepts, and those whose names are in use.
+func (v *Volume) removeAliasesIf(isEnded func(*record.DirectoryAlias) bool) error {
 	return v.update(func(t *transaction) error {
+		v.oldPathLookups.removeEnded(v.aliases)
 		for _, key := range slices.SortedFunc(maps.Keys(v.aliases), namespace.CompareKeys) {
-			if v.isExpired(v.aliases[key].Time) {
+			if shown, err := t.Lookup(key); err != nil {
+				return err
+			} else if shown.IsLive() || isEnded(v.aliases[key]) {
 				t.removeAlias(key)
 			}
 		}

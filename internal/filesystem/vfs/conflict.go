@@ -260,6 +260,9 @@ func (t *transaction) protectFromSaveStep(client Client, key namespace.Key, show
 
 // protectFromDelete runs before the live file at key is deleted.
 func (t *transaction) protectFromDelete(client Client, key namespace.Key, shown replica.Node) error {
+	if isJudged, err := t.protectReplacedMember(client, key, shown); isJudged || err != nil {
+		return err
+	}
 	evidence, savedName, err := t.describeDelete(client, key, shown)
 	if err != nil {
 		return err

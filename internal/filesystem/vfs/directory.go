@@ -54,6 +54,7 @@ func (t *transaction) createDirectory(client Client, target location, options Op
 	if err != nil {
 		return nil, err
 	}
+	t.recordTemporaryDirectory(client, target.key, id)
 	h := t.volume.newDirectoryHandle(client, &record.Directory{Id: id, ParentId: target.key.DirectoryID, Name: target.name, Metadata: metadata}, options.Stream)
 	h.wasCreated = true
 	return h, nil
@@ -161,7 +162,8 @@ func (h *directoryHandle) Rename(ctx context.Context, newPath string, _ bool) er
 	if err := h.volume.protectReplacedTree(ctx, h.client, h.opened.Id, newPath); err != nil {
 		return err
 	}
-	return h.updateDurably(ctx, func(t *transaction, directory *record.Directory) error {
+	isTemporary := false
+	err := h.update(func(t *transaction, directory *record.Directory) error {
 		v := h.volume
 		target, err := v.resolveMoveTarget(t.View, h.client, directory.Id, newPath)
 		if err != nil {
@@ -180,9 +182,24 @@ func (h *directoryHandle) Rename(ctx context.Context, newPath string, _ bool) er
 		t.emitLocal(h, &h.client, Event{
 			Kind: EventRenamed, Path: t.GetChildPath(target.key.DirectoryID, target.name), OldPath: getDirectoryPath(t.View, directory), IsDirectory: true,
 		})
+		t.removeAlias(namespace.GetDirectoryKey(directory))
+		if err := errors.Join(t.forgetTemporaryDirectory(h.client, directory), t.recordSwap(h.client, target.key, directory.Id)); err != nil {
+			return err
+		}
 		t.recordVacatedName(h.client, directory)
+		t.recordDirectoryMove(h.client, directory)
+		isTemporary = isTemporaryDirectoryName(t.View, target.key)
+		t.recordTemporaryDirectory(h.client, target.key, directory.Id)
 		return t.MoveDirectory(directory.Id, target.key.DirectoryID, target.name, h.client.User)
 	})
+	if err != nil {
+		return err
+	}
+	err = h.volume.protectDeletedTree(h.client, h.opened.Id, true)
+	if !isTemporary {
+		h.volume.indexRenamedTree(h.client, h.opened.Id)
+	}
+	return errors.Join(err, h.volume.sync(ctx))
 }
 
 func (h *directoryHandle) Remove(ctx context.Context) error {
@@ -203,6 +220,9 @@ func (h *directoryHandle) Remove(ctx context.Context) error {
 		h.emit(t, EventRemoved, directory)
 		t.recordVacatedName(h.client, directory)
 		t.keepRemovedParent(directory)
+		if err := errors.Join(t.forgetTemporaryDirectory(h.client, directory), t.recordDirectoryRemoval(h.client, directory)); err != nil {
+			return err
+		}
 		return t.RemoveDirectory(directory.Id, h.client.User)
 	})
 }

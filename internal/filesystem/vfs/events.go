@@ -86,16 +86,18 @@ func (v *Volume) applyRemoteEvents(events []replica.Event) {
 	if isBulk {
 		defer v.publishEvent(func(*replica.View) Event { return Event{Kind: EventRescan, AreOpenFilesItemized: true} })
 	}
+	var openFiles openFileIndex
 	for _, event := range events {
 		var err error
 		switch event.Kind {
 		case replica.EventFile:
 			err = v.applyFileEvent(event, isBulk)
 		case replica.EventDirectory:
-			err = v.applyDirectoryEvent(event.OldDirectory, event.Directory)
+			err = v.applyDirectoryEvent(event.OldDirectory, event.Directory, &openFiles)
 		case replica.EventMerge:
 			v.applyMergeEvent(event.OldDirectory, event.Directory)
 		case replica.EventRescan:
+			err = v.removeAliasesIf(func(*record.DirectoryAlias) bool { return false }) // A snapshot has no event for a new directory.
 			v.announceOpenFiles(v.listOpenFiles)
 			v.background.Go(func() error { return v.resumePrefetches(v.lifetime) })
 			v.publishEvent(func(*replica.View) Event { return Event{Kind: EventRescan} })
@@ -228,14 +230,15 @@ func (v *Volume) isFileOpen(key namespace.Key) (isOpen bool) {
 	return isOpen
 }
 
-func (v *Volume) applyDirectoryEvent(before, after *record.Directory) (err error) {
+func (v *Volume) applyDirectoryEvent(before, after *record.Directory, openFiles *openFileIndex) (err error) {
 	event := Event{Kind: EventMetadataChanged, IsDirectory: true}
 	switch {
 	case after == nil:
 		event.Kind, after = EventRemoved, before
 		v.updateRecords(func(t *transaction) error {
 			t.keepRemovedParent(before)
-			return nil
+			_, err := t.recordFormerPaths(before, openFiles)
+			return err
 		})
 	case before == nil:
 		event.Kind = EventAdded
@@ -251,7 +254,11 @@ func (v *Volume) applyDirectoryEvent(before, after *record.Directory) (err error
 				return nil
 			}
 			t.volume.config.Pins.RecordDirectoryMove(t.Transaction, before.ParentId, after.ParentId)
-			return t.addAlias(before)
+			files, err := t.recordFormerPaths(before, openFiles)
+			if err != nil {
+				return err
+			}
+			return t.addAlias(before, files)
 		})
 	}
 	if event.Kind == EventRenamed && err == nil {

@@ -37,6 +37,8 @@ type node struct {
 	// lastVersion is what a detached file showed, if anything. The node retains its content, because
 	// a handle that was opened just before may not have chosen a version yet.
 	lastVersion *record.Version
+	// formerPaths holds the names that the file's ancestors have lost to other sites while it was open.
+	formerPaths []formerPath
 	// movedAside is set while a step of a save keeps the file from its name. A holder of operationLock may read it too.
 	movedAside *movedAsideState
 

@@ -160,6 +160,9 @@ func (v *Volume) createName(ctx context.Context, client Client, path string, key
 	} else {
 		v.config.Cache.Release(deleted.GetVersion().GetContent())
 	}
+	if made, isDirectory := handle.(*directoryHandle); err == nil && isDirectory && made.wasCreated {
+		err = v.protectDeletedTree(client, made.opened.Id, false)
+	}
 	if err == nil && (options.Directory || deleted != nil) {
 		err = v.sync(ctx)
 	}

@@ -16,10 +16,12 @@ type location struct {
 	spelling pathSpelling
 	// usedAliases lists the aliases that the path crossed before its client was admitted to them.
 	usedAliases []namespace.Key
-	// isAlias is set if the last component is an alias. isOldPath is set if any is, and no temporary name follows it.
+	// isAlias is set if the last component is an alias. isOldPath is set if any is, and no temporary directory of the client follows it.
 	isAlias, isOldPath bool
-	// renameTime is that of the last alias.
-	renameTime int64
+	// alias is the last that the path crossed.
+	alias *record.DirectoryAlias
+	// followsLookup is set if the client has been told that a parent on the old path exists.
+	followsLookup bool
 }
 
 func validatePath(path string) error {
@@ -55,8 +57,19 @@ func (v *Volume) resolvePath(view *replica.View, client Client, path string, isF
 	isParentRemoved := false
 	for parentID := namespace.RootID; ; parentID = result.shown.Directory.Id {
 		name, rest, isParent := strings.Cut(path, "/")
+		parent := result.shown.Directory
+		if result.isOldPath && v.oldPathLookups.hasLookup(client, parentID, result.alias.RenameTime) {
+			result.followsLookup = true
+		}
 		var err error
 		if result.child, err = v.resolveName(view, parentID, name); err != nil {
+			return result, err
+		}
+		own, err := findOwnTemporaryDirectory(view, client, parent, result.key)
+		if own != nil && own.Id != result.shown.Directory.GetId() {
+			result.child, err = v.lookUpChild(view, parentID, own.Name)
+		}
+		if err != nil {
 			return result, err
 		}
 		result.spelling.addName(name, result.child)
@@ -69,7 +82,7 @@ func (v *Volume) resolvePath(view *replica.View, client Client, path string, isF
 		if isParentRemoved && !result.isAlias {
 			return result, ErrPathNotFound
 		}
-		result.isOldPath = result.isAlias || result.isOldPath && !namespace.IsTemporary(name)
+		result.isOldPath = result.isAlias || result.isOldPath && own == nil
 		isParentRemoved = result.shown.Directory.GetIsRemoved()
 		if !isParent {
 			// A client that looks up each component has to find the removed parent of an old path.

@@ -29,7 +29,9 @@ func makeVacatedKey(key namespace.Key, client Client) []byte {
 
 // recordVacatedName runs when client renames or removes directory.
 func (t *transaction) recordVacatedName(client Client, directory *record.Directory) {
-	t.putRecord(makeVacatedKey(namespace.GetDirectoryKey(directory), client), &record.VacatedName{Time: t.volume.now().UnixNano(), DirectoryId: directory.Id, Position: t.Position(), ClientGuid: client.GUID[:]})
+	t.putRecord(makeVacatedKey(namespace.GetDirectoryKey(directory), client), &record.VacatedName{
+		Time: t.volume.now().UnixNano(), DirectoryId: directory.Id, Position: t.Position(), ClientGuid: client.GUID[:], EarlySaveIds: t.ListEarlySaveIDsBeneath(directory.Id),
+	})
 }
 
 // listVacatedDirectories returns the directories that the user has taken from a path, directly or with an
@@ -63,7 +65,9 @@ func listVacatedDirectories(view *replica.View, client Client, directoryID uint6
 				return nil, err
 			}
 			if childKey != key {
-				children = append(children, vacated, &record.VacatedName{DirectoryId: child.Directory.GetId(), Time: parent.Time, Position: parent.Position, ClientGuid: parent.ClientGuid})
+				children = append(children, vacated, &record.VacatedName{
+					DirectoryId: child.Directory.GetId(), Time: parent.Time, Position: parent.Position, ClientGuid: parent.ClientGuid, EarlySaveIds: parent.EarlySaveIds,
+				})
 			}
 		}
 		former = nil
@@ -82,12 +86,17 @@ func listVacatedDirectories(view *replica.View, client Client, directoryID uint6
 func (v *Volume) wasTakenFromPath(shown replica.Node, localSaveTime int64, vacated *record.VacatedName) bool {
 	// The clock of another site may be ahead, which also raises the times of later changes. A local save has no feed position yet.
 	saveTime := namespace.GetLastLive(shown.Version).SaveTime
-	hadArrived := shown.Sequence != 0 && shown.Sequence <= vacated.Position || cmp.Or(localSaveTime, saveTime) <= vacated.Time
+	hadArrived := wasShownAt(shown, vacated.Position, vacated.EarlySaveIds) || cmp.Or(localSaveTime, saveTime) <= vacated.Time
 	if shown.IsLive() {
 		return hadArrived && v.getAge(vacated.Time) <= maxReplacementDelay
 	}
 	isTimeRaised := time.Duration(shown.Version.SaveTime-saveTime) < time.Microsecond
 	return isTimeRaised || time.Duration(shown.Version.SaveTime-vacated.Time) <= maxReplacementDelay
+}
+
+// wasShownAt reports whether shown had arrived when the view had the feed position and the early outcomes of earlySaveIDs.
+func wasShownAt(shown replica.Node, position uint64, earlySaveIDs []uint64) bool {
+	return shown.Sequence != 0 && shown.Sequence <= position || slices.Contains(earlySaveIDs, shown.Version.SaveId)
 }
 
 // protectReplacedPath judges a device's first save of a name against the files that it has taken from that
@@ -151,8 +160,6 @@ func (t *transaction) protectFormerFiles(save overwrite, former []*record.Vacate
 func (t *transaction) judgeFormerFile(key namespace.Key, check *saveCheck) error {
 	version := check.replaced.version
 	check.evidence.WasJudged = check.found.hasMovedAside(version)
-	// Users replace whole trees that they never opened. The delete of such a file has its own verdict.
-	check.isProvisional = check.found.state == conflict.RecordNone
 	if err := t.judgeReplacement(check); err != nil {
 		return err
 	}
@@ -165,9 +172,9 @@ func (t *transaction) judgeFormerFile(key namespace.Key, check *saveCheck) error
 		kept.DeferredVerdict, kept.Time = uint32(check.Deferred), t.volume.now().UnixNano()
 		kept.ReplacedAt = &record.FileName{DirectoryId: key.DirectoryID, Name: version.Name}
 		t.putRecord(makeLoadKey(check.key, check.client), kept)
-	} else if check.isComparisonDeferred { // The save may have other reviews.
+	} else if !check.evidence.IsLiveElsewhere || check.found.state != conflict.RecordNone { // Otherwise its delete schedules the review.
 		check.key = key
-		t.scheduleReview(check, platform.NewID(t.volume.config.Runtime))
+		t.scheduleReview(check, platform.NewID(t.volume.config.Runtime)) // The save may have other reviews.
 	}
 	return t.applyDecision(check.Decision, replacement{client: check.client, directoryID: key.DirectoryID, version: version})
 }

@@ -99,6 +99,12 @@ func (b *branch) recordVersion(c *commit, saved *snapshot, isDataModified bool) 
 // saveFile checks draft for a conflict and saves it. It returns the next base of the draft's branch,
 // and needs no operationLock.
 func (t *transaction) saveFile(draft *record.Draft) (base *snapshot, err error) {
+	if followed, err := t.followReplacedDirectory(draft); err != nil {
+		return nil, err
+	} else if followed != draft { // The file's own name does not get the data.
+		_, err := t.saveFile(followed)
+		return &snapshot{version: draft.Version, isConflictCopy: true}, err
+	}
 	version := namespace.CopyVersion(draft.Version)
 	key := namespace.NewKey(t.ResolveDirectoryID(draft.DirectoryId), version.Name)
 	if !draft.IsNew && !draft.IsDataModified {

@@ -28,7 +28,7 @@ const (
 	documentTable     = 'e' // Document ID, user, then client GUID: DocumentNames.
 	flushedTable      = 'f' // Draft ID: Draft.
 	recentDeleteTable = 'g' // Directory ID, folded name: RecentDelete.
-	pathTable         = 'h' // Hash of a directory's folded path: PathDirectories.
+	pathTable         = 'h' // Hash of a directory's folded path, then any user and client GUID: PathDirectories.
 	streamTable       = 'i' // Document or directory ID, folded stream name, user, then client GUID: StreamLoadRecord.
 	lockTable         = 'l' // Directory ID, user, folded name: HeldLock.
 	lossTable         = 'm' // Zero: BaseLoss.
@@ -40,6 +40,9 @@ const (
 	reviewTable       = 'v' // Save ID: SaveReview.
 	delayedTable      = 'w' // Save ID: SaveReview with is_delayed. It does not count as a pending change.
 	// Package pin reads 'p'.
+
+	directoryChangeTable = 'D' // Directory ID: DirectoryChange.
+	temporaryTable       = 'T' // Parent ID, folded name, user, then client GUID: TemporaryDirectory.
 )
 
 const (
@@ -195,7 +198,7 @@ func matchesClient(identity *record.ClientIdentity, client Client) bool {
 
 // moveDirectoryRecords re-keys the records of a directory that was merged into another.
 func (t *transaction) moveDirectoryRecords(oldID, newID uint64) error {
-	for _, table := range []byte{loadTable, lockTable, nameTable} {
+	for _, table := range []byte{loadTable, lockTable, nameTable, temporaryTable} {
 		prefix := makeLocalKey(table, oldID)
 		err := t.ScanLocal(prefix, func(key, value []byte) bool {
 			t.PutLocal(append(makeLocalKey(table, newID), key[len(prefix):]...), value)
@@ -233,6 +236,8 @@ func (v *Volume) expireRecords(ctx context.Context) error {
 			expireTable[record.DocumentNames](ctx, v, documentTable, refreshInterval),
 			expireTable[record.StreamLoadRecord](ctx, v, streamTable, 0),
 			expireTable[record.VacatedName](ctx, v, vacatedTable, 0),
+			expireTable[record.DirectoryChange](ctx, v, directoryChangeTable, 0),
+			expireTable[record.TemporaryDirectory](ctx, v, temporaryTable, 0),
 			v.expireAliases(),
 		} {
 			if err != nil && ctx.Err() == nil {

@@ -79,7 +79,12 @@ type Volume struct {
 	background   *platform.Group
 
 	// aliases, like the location of nodes, change only in transaction effects, so any view may read them.
-	aliases map[namespace.Key]*record.DirectoryAlias
+	aliases        map[namespace.Key]*record.DirectoryAlias
+	oldPathLookups oldPathLookups
+	// keptDirectoryIDs changes like aliases. It holds the directories for which isKeptAfterSwap holds.
+	keptDirectoryIDs map[uint64]bool
+	// directoryChecks holds the IDs for checkRemovedDirectory.
+	directoryChecks *timerQueue[uint64]
 
 	// decodedRecords is keyed by the first byte of a value of the local state. Those are immutable.
 	decodedRecords kv.Cache[*byte, any]
@@ -157,6 +162,7 @@ func New(config Config) (*Volume, error) {
 		visits:           visitTable{byMachine: map[machineKey]visit{}},
 		reviews:          reviewQueues{newTimerQueue[uint64](config.Runtime, reviewDelay), newTimerQueue[uint64](config.Runtime, reviewDelay), newTimerQueue[uint64](config.Runtime, maxRecordDelay)},
 		aliases:          map[namespace.Key]*record.DirectoryAlias{},
+		directoryChecks:  newTimerQueue[uint64](config.Runtime, directoryCheckDelay),
 		files:            map[uint64]map[string][]*node{},
 		directories:      map[uint64]*node{},
 		branchTimers:     newTimerQueue[*branch](config.Runtime, openfile.IdleInterval),
@@ -167,7 +173,7 @@ func New(config Config) (*Volume, error) {
 	v.lifetime, v.stopLifetime = config.Runtime.WithCancel(context.Background())
 	v.prefetcher = prefetch.NewScheduler(v.lifetime, config.Runtime, v.background, v.fetchHead)
 	v.missPrefetcher = prefetch.NewEngine(config.Runtime, prefetchSource{v}, config.Cache, config.Cache.Statistics().MaxCacheBytes)
-	for _, step := range []func() error{v.loadAliases, v.loadLocks, v.finishMerges, v.retainCutOffSaves, v.loadInterruptedSaves, v.loadOpenFiles, v.loadReviews, v.recordUncleanRestart} {
+	for _, step := range []func() error{v.loadAliases, v.loadKeptDirectories, v.loadLocks, v.finishMerges, v.retainCutOffSaves, v.loadInterruptedSaves, v.loadOpenFiles, v.loadReviews, v.recordUncleanRestart} {
 		if err := step(); err != nil {
 			v.stopLifetime()
 			return nil, fmt.Errorf("open volume: %w", err)
@@ -175,6 +181,7 @@ func New(config Config) (*Volume, error) {
 	}
 	config.Replica.Subscribe(v.advanceTimesForLateArrivals)
 	config.Replica.Subscribe(v.applyRemoteEvents)
+	config.Replica.Subscribe(v.scheduleDirectoryChecks)
 	return v, nil
 }
 
@@ -190,7 +197,8 @@ func (v *Volume) Run(ctx context.Context) error {
 		func(ctx context.Context) error { return v.reviews.fetching.run(ctx, v.runReview) },
 		func(ctx context.Context) error { return v.reviews.comparing.run(ctx, v.runReview) },
 		func(ctx context.Context) error { return v.reviews.delayed.run(ctx, v.runReview) },
-		v.missPrefetcher.Run,
+		func(ctx context.Context) error { return v.directoryChecks.run(ctx, v.checkRemovedDirectory) },
+		v.missPrefetcher.Run, v.scheduleAllDirectoryChecks,
 		v.markRunning, v.resumePrefetches, v.expireRecords, v.resendLoadRecords)
 	v.stopLifetime()
 	return errors.Join(err, v.background.Wait())

@@ -36,6 +36,10 @@ func (t *Transaction) stageMake(id, parentID uint64, name string, metadata *reco
 	metadata = merge.Derive(metadata, nil, 0)
 	metadata.FileId, metadata.DocumentId = id, 0
 	operation := &record.DirectoryOperation{Kind: record.DirectoryOperation_KIND_MAKE, DirectoryId: id, ParentId: parentID, Name: name, Metadata: metadata, User: user}
+	// If the move that frees the name is void, the directory there is the one that this was to replace.
+	followsMove := t.GetChange(t.replica.pending.lastOperationIDs.get(namespace.NewKey(parentID, name))).GetDirectoryOperation().GetKind() == record.DirectoryOperation_KIND_MOVE
+	parent, _ := t.replica.getDirectory(parentID) // The commit meets the same error.
+	operation.NeverMerge = followsMove || namespace.IsTemporaryDirectory(parent.GetName(), name)
 	t.stageOperation(operation, t.listDestinationPrerequisites(parentID, name)...)
 }
 

@@ -26,6 +26,8 @@ const (
 	EventMerge
 	// EventRescan means that anything may have changed.
 	EventRescan
+	// EventRemovedMove means that another site has moved OldDirectory, which the view shows as removed, to Directory.
+	EventRemovedMove
 )
 
 // Event is a change of the view that no Update made.

@@ -114,6 +114,9 @@ func (r *Replica) publishUpdate(update *index.Update) error {
 	}
 	r.addUndeliveredMoves(r.events[eventCount:])
 	for _, effect := range update.Directories {
+		if err := r.emitRemovedMove(effect.Old, effect.New); err != nil {
+			return err
+		}
 		if effect.New != nil && !effect.New.IsRemoved {
 			r.notifyRemoval(effect.New.ParentId)
 			if key := namespace.GetDirectoryKey(effect.New); r.pending.queues.get(key) != nil {

@@ -667,7 +667,9 @@ type VacatedName struct {
 	// The feed position at that time.
 	Position uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	// Of the user's device. It is empty in the records of earlier releases.
-	ClientGuid    []byte `protobuf:"bytes,4,opt,name=client_guid,json=clientGuid,proto3" json:"client_guid,omitempty"`
+	ClientGuid []byte `protobuf:"bytes,4,opt,name=client_guid,json=clientGuid,proto3" json:"client_guid,omitempty"`
+	// The saves that were shown as early outcomes at that time. They get a later feed position.
+	EarlySaveIds  []uint64 `protobuf:"fixed64,5,rep,packed,name=early_save_ids,json=earlySaveIds,proto3" json:"early_save_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -730,6 +732,13 @@ func (x *VacatedName) GetClientGuid() []byte {
 	return nil
 }
 
+func (x *VacatedName) GetEarlySaveIds() []uint64 {
+	if x != nil {
+		return x.EarlySaveIds
+	}
+	return nil
+}
+
 // SaveReview is an acknowledged save whose verdict waits for more evidence.
 type SaveReview struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -751,7 +760,9 @@ type SaveReview struct {
 	// The review waits for load records that another site had not stored at the time of the save.
 	IsDelayed bool `protobuf:"varint,80,opt,name=is_delayed,json=isDelayed,proto3" json:"is_delayed,omitempty"`
 	// The save has got no notice so far.
-	WasCurrent    bool `protobuf:"varint,81,opt,name=was_current,json=wasCurrent,proto3" json:"was_current,omitempty"`
+	WasCurrent bool `protobuf:"varint,81,opt,name=was_current,json=wasCurrent,proto3" json:"was_current,omitempty"`
+	// The keys in the path table of the directory's path at the save. It may have been replaced since.
+	PathHashes    []uint64 `protobuf:"fixed64,120,rep,packed,name=path_hashes,json=pathHashes,proto3" json:"path_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -877,6 +888,13 @@ func (x *SaveReview) GetWasCurrent() bool {
 	return false
 }
 
+func (x *SaveReview) GetPathHashes() []uint64 {
+	if x != nil {
+		return x.PathHashes
+	}
+	return nil
+}
+
 // DirectoryAlias keeps the old name of a remotely renamed directory usable.
 type DirectoryAlias struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -888,7 +906,8 @@ type DirectoryAlias struct {
 	// The clients that see the old name.
 	Clients []*ClientIdentity `protobuf:"bytes,5,rep,name=clients,proto3" json:"clients,omitempty"`
 	// When the rename arrived.
-	RenameTime    int64 `protobuf:"varint,80,opt,name=rename_time,json=renameTime,proto3" json:"rename_time,omitempty"`
+	RenameTime    int64            `protobuf:"varint,80,opt,name=rename_time,json=renameTime,proto3" json:"rename_time,omitempty"`
+	OpenFiles     []*AliasOpenFile `protobuf:"bytes,81,rep,name=open_files,json=openFiles,proto3" json:"open_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -965,6 +984,75 @@ func (x *DirectoryAlias) GetRenameTime() int64 {
 	return 0
 }
 
+func (x *DirectoryAlias) GetOpenFiles() []*AliasOpenFile {
+	if x != nil {
+		return x.OpenFiles
+	}
+	return nil
+}
+
+// AliasOpenFile is a file beneath a DirectoryAlias that a client had open when the rename arrived.
+type AliasOpenFile struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Client      *ClientIdentity        `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
+	DirectoryId uint64                 `protobuf:"fixed64,2,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	// Folded.
+	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AliasOpenFile) Reset() {
+	*x = AliasOpenFile{}
+	mi := &file_local_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AliasOpenFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AliasOpenFile) ProtoMessage() {}
+
+func (x *AliasOpenFile) ProtoReflect() protoreflect.Message {
+	mi := &file_local_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AliasOpenFile.ProtoReflect.Descriptor instead.
+func (*AliasOpenFile) Descriptor() ([]byte, []int) {
+	return file_local_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AliasOpenFile) GetClient() *ClientIdentity {
+	if x != nil {
+		return x.Client
+	}
+	return nil
+}
+
+func (x *AliasOpenFile) GetDirectoryId() uint64 {
+	if x != nil {
+		return x.DirectoryId
+	}
+	return 0
+}
+
+func (x *AliasOpenFile) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // Pin keeps the content of a file, or of all files beneath a directory, in the cache.
 type Pin struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -985,7 +1073,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_local_proto_msgTypes[9]
+	mi := &file_local_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1085,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[9]
+	mi := &file_local_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1098,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{9}
+	return file_local_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pin) GetDirectoryId() uint64 {
@@ -1069,7 +1157,7 @@ type PinReservation struct {
 
 func (x *PinReservation) Reset() {
 	*x = PinReservation{}
-	mi := &file_local_proto_msgTypes[10]
+	mi := &file_local_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1169,7 @@ func (x *PinReservation) String() string {
 func (*PinReservation) ProtoMessage() {}
 
 func (x *PinReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[10]
+	mi := &file_local_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1182,7 @@ func (x *PinReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinReservation.ProtoReflect.Descriptor instead.
 func (*PinReservation) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{10}
+	return file_local_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PinReservation) GetUser() string {
@@ -1128,7 +1216,7 @@ type PinList struct {
 
 func (x *PinList) Reset() {
 	*x = PinList{}
-	mi := &file_local_proto_msgTypes[11]
+	mi := &file_local_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1228,7 @@ func (x *PinList) String() string {
 func (*PinList) ProtoMessage() {}
 
 func (x *PinList) ProtoReflect() protoreflect.Message {
-	mi := &file_local_proto_msgTypes[11]
+	mi := &file_local_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1241,7 @@ func (x *PinList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinList.ProtoReflect.Descriptor instead.
 func (*PinList) Descriptor() ([]byte, []int) {
-	return file_local_proto_rawDescGZIP(), []int{11}
+	return file_local_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PinList) GetPins() []*Pin {
@@ -1230,13 +1318,14 @@ const file_local_proto_rawDesc = "" +
 	"was_judged\x18\x06 \x01(\bR\twasJudged\x12\x1d\n" +
 	"\n" +
 	"has_loaded\x18\a \x01(\bR\thasLoaded\x12\x19\n" +
-	"\bwrite_id\x18\b \x01(\x06R\awriteId\"\x81\x01\n" +
+	"\bwrite_id\x18\b \x01(\x06R\awriteId\"\xa7\x01\n" +
 	"\vVacatedName\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1f\n" +
 	"\vclient_guid\x18\x04 \x01(\fR\n" +
-	"clientGuid\"\x92\x04\n" +
+	"clientGuid\x12$\n" +
+	"\x0eearly_save_ids\x18\x05 \x03(\x06R\fearlySaveIds\"\xb3\x04\n" +
 	"\n" +
 	"SaveReview\x12\x17\n" +
 	"\asave_id\x18\x01 \x01(\x06R\x06saveId\x12!\n" +
@@ -1255,7 +1344,9 @@ const file_local_proto_rawDesc = "" +
 	"\n" +
 	"is_delayed\x18P \x01(\bR\tisDelayed\x12\x1f\n" +
 	"\vwas_current\x18Q \x01(\bR\n" +
-	"wasCurrent\"\xd2\x01\n" +
+	"wasCurrent\x12\x1f\n" +
+	"\vpath_hashes\x18x \x03(\x06R\n" +
+	"pathHashes\"\x8f\x02\n" +
 	"\x0eDirectoryAlias\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x06R\bparentId\x12\x12\n" +
@@ -1263,7 +1354,13 @@ const file_local_proto_rawDesc = "" +
 	"\fdirectory_id\x18\x04 \x01(\x06R\vdirectoryId\x127\n" +
 	"\aclients\x18\x05 \x03(\v2\x1d.sitefs.record.ClientIdentityR\aclients\x12\x1f\n" +
 	"\vrename_time\x18P \x01(\x03R\n" +
-	"renameTime\"\xff\x01\n" +
+	"renameTime\x12;\n" +
+	"\n" +
+	"open_files\x18Q \x03(\v2\x1c.sitefs.record.AliasOpenFileR\topenFiles\"}\n" +
+	"\rAliasOpenFile\x125\n" +
+	"\x06client\x18\x01 \x01(\v2\x1d.sitefs.record.ClientIdentityR\x06client\x12!\n" +
+	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\xff\x01\n" +
 	"\x03Pin\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -1293,7 +1390,7 @@ func file_local_proto_rawDescGZIP() []byte {
 	return file_local_proto_rawDescData
 }
 
-var file_local_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_local_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_local_proto_goTypes = []any{
 	(*ClientIdentity)(nil), // 0: sitefs.record.ClientIdentity
 	(*NameState)(nil),      // 1: sitefs.record.NameState
@@ -1304,36 +1401,39 @@ var file_local_proto_goTypes = []any{
 	(*VacatedName)(nil),    // 6: sitefs.record.VacatedName
 	(*SaveReview)(nil),     // 7: sitefs.record.SaveReview
 	(*DirectoryAlias)(nil), // 8: sitefs.record.DirectoryAlias
-	(*Pin)(nil),            // 9: sitefs.record.Pin
-	(*PinReservation)(nil), // 10: sitefs.record.PinReservation
-	(*PinList)(nil),        // 11: sitefs.record.PinList
-	(*Version)(nil),        // 12: sitefs.record.Version
-	(*LoadRecord)(nil),     // 13: sitefs.record.LoadRecord
-	(*FileName)(nil),       // 14: sitefs.record.FileName
+	(*AliasOpenFile)(nil),  // 9: sitefs.record.AliasOpenFile
+	(*Pin)(nil),            // 10: sitefs.record.Pin
+	(*PinReservation)(nil), // 11: sitefs.record.PinReservation
+	(*PinList)(nil),        // 12: sitefs.record.PinList
+	(*Version)(nil),        // 13: sitefs.record.Version
+	(*LoadRecord)(nil),     // 14: sitefs.record.LoadRecord
+	(*FileName)(nil),       // 15: sitefs.record.FileName
 }
 var file_local_proto_depIdxs = []int32{
-	12, // 0: sitefs.record.NameState.served:type_name -> sitefs.record.Version
+	13, // 0: sitefs.record.NameState.served:type_name -> sitefs.record.Version
 	0,  // 1: sitefs.record.HeldLock.client:type_name -> sitefs.record.ClientIdentity
-	12, // 2: sitefs.record.Draft.version:type_name -> sitefs.record.Version
+	13, // 2: sitefs.record.Draft.version:type_name -> sitefs.record.Version
 	0,  // 3: sitefs.record.Draft.client:type_name -> sitefs.record.ClientIdentity
-	12, // 4: sitefs.record.Draft.base:type_name -> sitefs.record.Version
-	12, // 5: sitefs.record.Draft.first_base:type_name -> sitefs.record.Version
-	12, // 6: sitefs.record.Draft.rewritten_base:type_name -> sitefs.record.Version
+	13, // 4: sitefs.record.Draft.base:type_name -> sitefs.record.Version
+	13, // 5: sitefs.record.Draft.first_base:type_name -> sitefs.record.Version
+	13, // 6: sitefs.record.Draft.rewritten_base:type_name -> sitefs.record.Version
 	5,  // 7: sitefs.record.Draft.stream_writes:type_name -> sitefs.record.StreamWrite
 	0,  // 8: sitefs.record.StreamWrite.client:type_name -> sitefs.record.ClientIdentity
 	0,  // 9: sitefs.record.SaveReview.client:type_name -> sitefs.record.ClientIdentity
-	12, // 10: sitefs.record.SaveReview.saved:type_name -> sitefs.record.Version
-	12, // 11: sitefs.record.SaveReview.replaced:type_name -> sitefs.record.Version
-	13, // 12: sitefs.record.SaveReview.record:type_name -> sitefs.record.LoadRecord
+	13, // 10: sitefs.record.SaveReview.saved:type_name -> sitefs.record.Version
+	13, // 11: sitefs.record.SaveReview.replaced:type_name -> sitefs.record.Version
+	14, // 12: sitefs.record.SaveReview.record:type_name -> sitefs.record.LoadRecord
 	0,  // 13: sitefs.record.DirectoryAlias.clients:type_name -> sitefs.record.ClientIdentity
-	14, // 14: sitefs.record.Pin.former_name:type_name -> sitefs.record.FileName
-	10, // 15: sitefs.record.Pin.reservations:type_name -> sitefs.record.PinReservation
-	9,  // 16: sitefs.record.PinList.pins:type_name -> sitefs.record.Pin
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	9,  // 14: sitefs.record.DirectoryAlias.open_files:type_name -> sitefs.record.AliasOpenFile
+	0,  // 15: sitefs.record.AliasOpenFile.client:type_name -> sitefs.record.ClientIdentity
+	15, // 16: sitefs.record.Pin.former_name:type_name -> sitefs.record.FileName
+	11, // 17: sitefs.record.Pin.reservations:type_name -> sitefs.record.PinReservation
+	10, // 18: sitefs.record.PinList.pins:type_name -> sitefs.record.Pin
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_local_proto_init() }
@@ -1349,7 +1449,7 @@ func file_local_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_local_proto_rawDesc), len(file_local_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

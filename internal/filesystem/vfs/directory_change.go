@@ -1,0 +1,494 @@
+package vfs
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/savestep"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/storage/record"
+)
+
+// The feed applies a directory's rename or removal whatever other sites have done meanwhile. Only the gateway whose client asked
+// for it knows what that client had seen. So it records each such change, and repairs two races:
+//   - Another site has saved a file in a directory that a package's save has replaced. It becomes a conflict copy in the successor.
+//   - Another site has moved a directory that the client has deleted by its earlier path. Its files come back.
+
+// directoryCheckDelay is the time before each attempt at a repair.
+const directoryCheckDelay = 200 * time.Millisecond
+
+func getDirectoryChange(view *replica.View, directoryID uint64) (*record.DirectoryChange, error) {
+	return getRecord[record.DirectoryChange](view, makeLocalKey(directoryChangeTable, directoryID))
+}
+
+func getFormerKey(change *record.DirectoryChange) namespace.Key {
+	return namespace.Key{DirectoryID: change.FormerParentId, Name: change.FormerName}
+}
+
+// recordDirectoryMove runs before client renames directory.
+func (t *transaction) recordDirectoryMove(client Client, directory *record.Directory) {
+	now, key := t.volume.now().UnixNano(), namespace.GetDirectoryKey(directory)
+	change := &record.DirectoryChange{Time: now, Client: encodeClient(client)}
+	if !isTemporaryDirectoryName(t.View, getRequestedKey(directory)) { // The next directory of such a name is another save's.
+		change.FormerParentId, change.FormerName, change.MoveTime, change.MovePosition = key.DirectoryID, key.Name, now, t.Position()
+		change.EarlySaveIds = t.ListEarlySaveIDsBeneath(directory.Id)
+	} else if earlier, _ := getDirectoryChange(t.View, directory.Id); earlier.GetMoveTime() != 0 && !earlier.IsRemoved {
+		return // The save has moved it aside in two steps.
+	}
+	t.putDirectoryChange(directory.Id, change)
+}
+
+// recordDirectoryRemoval runs before client removes directory.
+func (t *transaction) recordDirectoryRemoval(client Client, directory *record.Directory) error {
+	change, err := getDirectoryChange(t.View, directory.Id)
+	if change == nil || !change.IsSwapped && t.volume.getAge(change.MoveTime) > maxReplacementDelay {
+		change = &record.DirectoryChange{}
+	}
+	change.Time, change.Client, change.IsRemoved, change.LastMoveId = t.volume.now().UnixNano(), encodeClient(client), true, directory.LastMoveId
+	t.putDirectoryChange(directory.Id, change)
+	return err
+}
+
+// recordSwap runs when client renames a directory to key.
+func (t *transaction) recordSwap(client Client, key namespace.Key, directoryID uint64) error {
+	vacated, err := getRecord[record.VacatedName](t.View, makeVacatedKey(key, client))
+	if vacated == nil || vacated.DirectoryId == directoryID || t.volume.getAge(vacated.Time) > savestep.GapTimeout {
+		return err
+	}
+	change, err := getDirectoryChange(t.View, vacated.DirectoryId)
+	if change != nil && getFormerKey(change) == key {
+		change.IsSwapped = true
+		t.putDirectoryChange(vacated.DirectoryId, change)
+	}
+	return err
+}
+
+func isKeptAfterSwap(change *record.DirectoryChange) bool {
+	return change.GetIsSwapped() && !change.IsRemoved
+}
+
+// putDirectoryChange deletes the record if change is nil.
+func (t *transaction) putDirectoryChange(directoryID uint64, change *record.DirectoryChange) {
+	if localKey := makeLocalKey(directoryChangeTable, directoryID); change == nil {
+		t.PutLocal(localKey, nil)
+	} else {
+		t.putRecord(localKey, change)
+	}
+	t.onCommit(func() {
+		if delete(t.volume.keptDirectoryIDs, directoryID); isKeptAfterSwap(change) {
+			t.volume.keptDirectoryIDs[directoryID] = true
+		}
+	})
+}
+
+func (v *Volume) loadKeptDirectories() error {
+	v.keptDirectoryIDs = map[uint64]bool{}
+	return v.read(func(view *replica.View) error {
+		return scanRecords(view, []byte{directoryChangeTable}, func(localKey []byte, change *record.DirectoryChange) {
+			if isKeptAfterSwap(change) {
+				v.keptDirectoryIDs[binary.BigEndian.Uint64(localKey[1:])] = true
+			}
+		})
+	})
+}
+
+// successor describes the path that a directory had before it, or an ancestor, left a name that another directory has now.
+type successor struct {
+	// formerRootID is the directory that left the name, and rootID the one that has it.
+	formerRootID, rootID uint64
+	// id is the directory at the path or, unless isExact, its nearest ancestor.
+	id      uint64
+	isExact bool
+	// names is the folded path, last first, beneath parentID.
+	parentID uint64
+	names    []string
+}
+
+// findSuccessor returns nil unless directoryID is beneath formerRootID, and another directory has taken formerKey from that.
+func findSuccessor(view *replica.View, directoryID, formerRootID uint64, formerKey namespace.Key) (*successor, error) {
+	formerKey.DirectoryID = view.ResolveDirectoryID(formerKey.DirectoryID)
+	shown, err := view.Lookup(formerKey)
+	if shown.Directory == nil || shown.Directory.Id == formerRootID {
+		return nil, err
+	}
+	found := &successor{formerRootID: formerRootID, rootID: shown.Directory.Id, id: shown.Directory.Id, isExact: true, parentID: formerKey.DirectoryID}
+	for directoryID != formerRootID {
+		directory, err := view.GetRemovedDirectory(directoryID)
+		if err != nil || directory.ParentId == 0 || len(found.names) == MaxPathDepth {
+			return nil, err
+		}
+		found.names, directoryID = append(found.names, namespace.FoldName(directory.Name)), directory.ParentId
+	}
+	for _, name := range slices.Backward(found.names) {
+		shown, err = view.Lookup(namespace.Key{DirectoryID: found.id, Name: name})
+		if found.isExact = shown.Directory != nil; !found.isExact {
+			break
+		}
+		found.id = shown.Directory.Id
+	}
+	found.names = append(found.names, formerKey.Name)
+	return found, err
+}
+
+// findReplacedAncestor returns the successor of directoryID, and the change of the nearest directory on its path that isSelected
+// accepts and whose former name another has taken. Both are nil if there is none.
+func findReplacedAncestor(view *replica.View, directoryID uint64, isSelected func(*record.DirectoryChange) bool) (*successor, *record.DirectoryChange, error) {
+	for id, depth := directoryID, 0; id != namespace.RootID && id != 0 && depth < MaxPathDepth; depth++ {
+		change, err := getDirectoryChange(view, id)
+		if err == nil && change.GetMoveTime() != 0 && isSelected(change) {
+			var found *successor
+			if found, err = findSuccessor(view, directoryID, id, getFormerKey(change)); found != nil {
+				return found, change, err
+			}
+		}
+		directory, directoryErr := view.GetRemovedDirectory(id)
+		if err = errors.Join(err, directoryErr); err != nil {
+			return nil, nil, err
+		}
+		id = directory.ParentId
+	}
+	return nil, nil, nil
+}
+
+// lookUpMember returns the live file of name at the path of s, or nil.
+func (s *successor) lookUpMember(view *replica.View, name string) (*record.Version, error) {
+	shown, err := view.Lookup(namespace.NewKey(s.id, name))
+	if !s.isExact || !namespace.IsLive(shown.Version) {
+		return nil, err
+	}
+	return shown.Version, err
+}
+
+// scheduleDirectoryChecks is a listener of the replica.
+func (v *Volume) scheduleDirectoryChecks(events []replica.Event) {
+	var hasKeptDirectories bool
+	_ = v.read(func(*replica.View) error { // The callback returns no error.
+		hasKeptDirectories = len(v.keptDirectoryIDs) > 0
+		return nil
+	})
+	isInKeptTree := map[uint64]bool{}
+	for _, event := range events {
+		switch event.Kind {
+		case replica.EventFile:
+			if hasKeptDirectories {
+				v.checkBackupArrival(event, isInKeptTree)
+			}
+		case replica.EventDirectory, replica.EventRemovedMove:
+			if event.Directory != nil && (event.OldDirectory == nil || event.OldDirectory.LastMoveId != event.Directory.LastMoveId) {
+				v.restoreAfterVoidSwap(event.OldDirectory)
+				v.scheduleDirectoryCheck(event.Directory.Id)
+			}
+		case replica.EventMerge: // A new directory has taken the place of a removed one.
+			v.forgetDirectoryChange(event.Directory.Id)
+		case replica.EventRescan:
+			v.background.Go(func() error { return v.scheduleAllDirectoryChecks(v.lifetime) })
+		}
+	}
+}
+
+func (v *Volume) scheduleDirectoryCheck(directoryID uint64) {
+	_ = v.read(func(view *replica.View) error { // After an error, the next start checks the directory.
+		if change, _ := getDirectoryChange(view, directoryID); change.GetIsRemoved() {
+			v.directoryChecks.add(directoryID)
+		}
+		return nil
+	})
+}
+
+// scheduleAllDirectoryChecks covers the events that a crash or a snapshot has lost.
+func (v *Volume) scheduleAllDirectoryChecks(ctx context.Context) error {
+	for next := []byte{directoryChangeTable}; next != nil && ctx.Err() == nil; {
+		start, visitedCount := next, 0
+		next = nil
+		err := v.read(func(view *replica.View) error {
+			return view.ScanLocalRange(start, []byte{directoryChangeTable + 1}, func(key, value []byte) bool {
+				if visitedCount++; visitedCount > expiryPageSize {
+					next = slices.Clone(key)
+					return false
+				}
+				change, _ := decodeRecord[record.DirectoryChange](key, value)
+				directory, _ := view.GetRemovedDirectory(binary.BigEndian.Uint64(key[1:]))
+				if change.GetIsRemoved() && (!directory.IsRemoved || directory.LastMoveId != change.LastMoveId) {
+					v.directoryChecks.add(binary.BigEndian.Uint64(key[1:]))
+				}
+				return true
+			})
+		})
+		if err != nil {
+			v.config.Logger.Warn("cannot check removed directories", "error", err)
+		}
+	}
+	return nil
+}
+
+func (v *Volume) forgetDirectoryChange(directoryID uint64) {
+	v.updateRecords(func(t *transaction) error {
+		t.putDirectoryChange(directoryID, nil)
+		return nil
+	})
+}
+
+// checkRemovedDirectory repairs the races of the removal of a directory that has come back or has been moved.
+func (v *Volume) checkRemovedDirectory(ctx context.Context, directoryID uint64) (isDone bool) {
+	var change *record.DirectoryChange
+	var directory *record.Directory
+	var isTemporary, hasSuccessor bool
+	err := v.read(func(view *replica.View) (err error) {
+		if change, err = getDirectoryChange(view, directoryID); !change.GetIsRemoved() {
+			return err
+		}
+		directory, err = view.GetRemovedDirectory(directoryID)
+		isTemporary = isTemporaryDirectoryName(view, getRequestedKey(directory))
+		if err == nil && change.MoveTime != 0 {
+			var found *successor
+			found, err = findSuccessor(view, directoryID, directoryID, getFormerKey(change))
+			hasSuccessor = found != nil
+		}
+		return err
+	})
+	switch {
+	case err != nil || directory == nil:
+	case directory.LastMoveId != change.LastMoveId && !isTemporary: // Under a temporary name, the other site is deleting it too.
+		if err = v.restoreDeletedTree(decodeClient(change.Client), directoryID, change.Time-int64(maxReplacementDelay)); err == nil {
+			v.forgetDirectoryChange(directoryID)
+		}
+	case directory.IsRemoved:
+	case hasSuccessor:
+		err = v.evacuateDirectory(change, directoryID, directoryID)
+	default:
+		err = v.update(func(t *transaction) error { return t.reportRevival(change, directory) })
+	}
+	if errors.Is(err, ErrDiskFull) || errors.Is(err, ErrNotEmpty) {
+		return false
+	}
+	if err != nil && ctx.Err() == nil {
+		v.config.Logger.Warn("the check of a removed directory waits for the next start", "directory_id", directoryID, "error", err)
+	}
+	return true
+}
+
+// reportRevival ends change, and reports its directory if that has not come back under the name by which users knew it.
+func (t *transaction) reportRevival(change *record.DirectoryChange, directory *record.Directory) error {
+	t.putDirectoryChange(directory.Id, nil)
+	key := getRequestedKey(directory)
+	if key != namespace.GetDirectoryKey(directory) || change.MoveTime != 0 {
+		t.Report(&record.Report{
+			Id: directory.Id, Kind: record.Report_KIND_VOID_MOVE, User: change.Client.GetUser(), DirectoryId: directory.ParentId, Name: directory.Name,
+			Detail: "directory was deleted while another site saved in it, and holds those saves under this name",
+		})
+	}
+	return nil
+}
+
+// evacuateDirectory moves the files beneath directoryID to the successor of rootID, which has change, and removes it again.
+func (v *Volume) evacuateDirectory(change *record.DirectoryChange, rootID, directoryID uint64) error {
+	client := decodeClient(change.Client)
+	err := v.visitChildren(directoryID, func(child replica.Node) error {
+		if child.Directory != nil {
+			return v.evacuateDirectory(change, rootID, child.Directory.Id)
+		}
+		return v.update(func(t *transaction) error {
+			found, err := findSuccessor(t.View, directoryID, rootID, getFormerKey(change))
+			if found == nil {
+				return err
+			}
+			return t.evacuateFile(client, namespace.NewKey(directoryID, child.Version.Name), found)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return v.update(func(t *transaction) error {
+		directory, err := t.GetDirectory(directoryID)
+		if directory == nil {
+			return err
+		}
+		if children, err := v.listChildren(t.View, client, directoryID, "", 1); err != nil || len(children) > 0 {
+			return errors.Join(err, ErrNotEmpty)
+		}
+		t.emit(Event{Kind: EventRemoved, Path: getDirectoryPath(t.View, directory), IsDirectory: true})
+		return t.RemoveDirectory(directoryID, client.User)
+	})
+}
+
+// evacuateFile leaves a file that is open. client has replaced its directory.
+func (t *transaction) evacuateFile(client Client, key namespace.Key, found *successor) error {
+	shown, err := t.Lookup(key)
+	if err != nil || !namespace.IsLive(shown.Version) || t.volume.findFile(key) != nil {
+		return err
+	}
+	member, memberErr := found.lookUpMember(t.View, key.Name)
+	own, ownErr := t.volume.findOwnRecord(t.View, key, client, shown.Version)
+	copied, err := t.prepareCarriedVersion(key.DirectoryID, shown.Version)
+	if err = errors.Join(err, memberErr, ownErr); err != nil {
+		return err
+	}
+	t.emit(Event{Kind: EventRemoved, Path: t.GetChildPath(key.DirectoryID, shown.Version.Name)})
+	actor, decision := t.NewAuthor(client.User, client.GUID), decideCollision(copied, false)
+	if isRestored := own.state.HasVersion() && shown.Version.DataId != 0; isRestored || t.volume.haveSameData(member, copied) {
+		return t.DeleteFile(key, actor)
+	}
+	if decision.Verdict != conflict.VerdictDiverged {
+		return errors.Join(t.applyDecision(decision, replacement{client: client, directoryID: found.id, version: copied}), t.DeleteFile(key, actor))
+	}
+	name, err := t.ReplaceWithConflictCopy(key, found.id, copied, actor)
+	if err != nil {
+		return err
+	}
+	return t.announceCopy(found.id, name)
+}
+
+// prepareCarriedVersion returns version, of a file in directoryID, for a conflict copy in another directory. It has the name
+// of its original, and the access rights that it has inherited.
+func (t *transaction) prepareCarriedVersion(directoryID uint64, version *record.Version) (*record.Version, error) {
+	carried := namespace.CopyVersion(version)
+	if carried.ConflictOf != "" {
+		carried.Name = carried.ConflictOf
+	}
+	descriptor, err := t.ResolveFileDescriptor(directoryID, version.Metadata)
+	if parent, _ := t.ListPathDirectories(directoryID); slices.ContainsFunc(parent, hasDescriptor) && version.Metadata != nil {
+		carried.Metadata = cloneMetadata(version.Metadata)
+		carried.Metadata.SecurityDescriptor = descriptor
+	}
+	return carried, err
+}
+
+func hasDescriptor(directory *record.Directory) bool {
+	return len(directory.GetMetadata().GetSecurityDescriptor()) > 0
+}
+
+// checkBackupArrival protects another site's save in a directory that a package's save keeps as its backup, which the next save
+// deletes. isInKeptTree caches the directories of one batch of events.
+func (v *Volume) checkBackupArrival(event replica.Event, isInKeptTree map[uint64]bool) {
+	version, directoryID := event.Version, event.Key.DirectoryID
+	if !namespace.IsLive(version) || version.Site == v.config.Replica.Site() || v.haveSameData(version, event.OldVersion) {
+		return
+	}
+	if _, isKnown := isInKeptTree[directoryID]; !isKnown {
+		v.config.Replica.PreloadAncestors(directoryID)
+		_ = v.read(func(view *replica.View) error { // The transaction reports an error.
+			isKept, err := view.HasAncestor(directoryID, func(id uint64) bool { return v.keptDirectoryIDs[id] })
+			isInKeptTree[directoryID] = isKept || err != nil
+			return nil
+		})
+	}
+	if !isInKeptTree[directoryID] {
+		return
+	}
+	v.updateRecords(func(t *transaction) error {
+		found, change, err := findReplacedAncestor(t.View, directoryID, isKeptAfterSwap)
+		if found == nil {
+			return err
+		}
+		backup, err := t.GetRemovedDirectory(found.formerRootID)
+		key := getRequestedKey(backup)
+		isBackup := isTemporaryDirectoryName(t.View, key) || savestep.IsDerivedName(key, getFormerKey(change))
+		shown, lookupErr := t.Lookup(event.Key)
+		if err = errors.Join(err, lookupErr); err != nil || !isBackup || shown.Version.GetSaveId() != version.SaveId {
+			return err
+		}
+		carried, err := t.prepareCarriedVersion(directoryID, shown.Version)
+		if err != nil {
+			return err
+		}
+		// Users also edit a directory that was kept on purpose.
+		mayBeDeliberate := time.Duration(version.SaveTime-change.MoveTime) > maxReplacementDelay
+		return t.applyDecision(decideCollision(carried, mayBeDeliberate), replacement{client: decodeClient(change.Client), directoryID: found.id, version: carried})
+	})
+}
+
+// restoreAfterVoidSwap runs when another site's move takes a directory, which may be nil, from the name under which a package's
+// save is deleting it.
+func (v *Volume) restoreAfterVoidSwap(before *record.Directory) {
+	var change *record.DirectoryChange
+	err := v.read(func(view *replica.View) (err error) {
+		after, err := view.GetDirectory(before.GetId())
+		if after != nil && after.Site != v.config.Replica.Site() && !isTemporaryDirectoryName(view, getRequestedKey(after)) {
+			change, err = getDirectoryChange(view, after.Id)
+		}
+		return err
+	})
+	if change.GetIsSwapped() && !change.IsRemoved {
+		if v.getAge(change.MoveTime) <= savestep.AbandonTimeout {
+			err = v.restoreDeletedTree(decodeClient(change.Client), before.Id, change.MoveTime)
+		}
+		v.forgetDirectoryChange(before.Id)
+	}
+	if err != nil {
+		v.config.Logger.Warn("cannot restore the files of a moved directory", "directory_id", before.GetId(), "error", err)
+	}
+}
+
+// visitDeletedTree calls visit, with no lock held, for each file beneath directoryID that client has deleted since startTime.
+func (v *Volume) visitDeletedTree(client Client, directoryID uint64, startTime int64, visit func(key namespace.Key, tombstone replica.Node) error) error {
+	for afterName, isFirstPage := "", true; isFirstPage || afterName != ""; isFirstPage = false {
+		var deleted []replica.Node
+		err := v.read(func(view *replica.View) (err error) {
+			deleted, afterName, err = view.ListDeletedFiles(directoryID, afterName, replacedPageSize)
+			return err
+		})
+		for _, node := range deleted {
+			if err == nil && v.isOwnRemoval(node.Version, client) && !node.Version.IsRenamed && node.Version.SaveTime >= startTime {
+				err = visit(namespace.NewKey(directoryID, node.Version.Name), node)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	var childIDs []uint64
+	err := v.read(func(view *replica.View) error {
+		return scanRecords(view, makeLocalKey(vacatedTable, directoryID), func(_ []byte, vacated *record.VacatedName) {
+			child, _ := view.GetRemovedDirectory(vacated.DirectoryId)
+			if vacated.Time >= startTime && child.ParentId == directoryID && !slices.Contains(childIDs, child.Id) {
+				childIDs = append(childIDs, child.Id)
+			}
+		})
+	})
+	err = errors.Join(err, v.visitChildren(directoryID, func(child replica.Node) error {
+		if child.Directory != nil && !slices.Contains(childIDs, child.Directory.Id) {
+			childIDs = append(childIDs, child.Directory.Id)
+		}
+		return nil
+	}))
+	for _, id := range childIDs {
+		err = errors.Join(err, v.visitDeletedTree(client, id, startTime, visit))
+	}
+	return err
+}
+
+// restoreDeletedTree undoes the deletes beneath directoryID that client has made since startTime.
+func (v *Volume) restoreDeletedTree(client Client, directoryID uint64, startTime int64) error {
+	return v.visitDeletedTree(client, directoryID, startTime, func(key namespace.Key, tombstone replica.Node) error {
+		return v.update(func(t *transaction) error {
+			shown, err := t.Lookup(key)
+			if err != nil || shown.Version.GetSaveId() != tombstone.Version.SaveId || namespace.IsDisposable(key.Name, shown.Version.Replaced) {
+				return err
+			}
+			if entry, err := t.GetEntry(key); err != nil || shown.IsPending && !namespace.IsLive(entry.GetVersion()) { // The other site never had it.
+				return err
+			}
+			restored := namespace.CopyVersion(shown.Version.Replaced)
+			restored.Author, restored.DataId, restored.SaveId, restored.SaveTime = namespace.GetAuthor(restored), namespace.GetDataID(restored), 0, 0
+			t.putDirectoryChange(key.DirectoryID, nil)
+			return t.restoreDeleted(&record.Draft{DirectoryId: key.DirectoryID, Version: restored})
+		})
+	})
+}
+
+// findLiveSuccessor returns directoryID or, if a package's save has replaced and removed that, the directory that has its path.
+func (t *transaction) findLiveSuccessor(directoryID uint64) (uint64, error) {
+	if directory, err := t.GetDirectory(directoryID); directory != nil || err != nil {
+		return directoryID, err
+	}
+	found, _, err := findReplacedAncestor(t.View, directoryID, func(change *record.DirectoryChange) bool { return change.IsRemoved })
+	if found == nil {
+		return directoryID, err
+	}
+	return found.id, errors.Join(err, t.RequireScope(found.id))
+}

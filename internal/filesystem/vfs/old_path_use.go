@@ -1,0 +1,126 @@
+package vfs
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/savestep"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/storage/record"
+)
+
+// A program asks whether a directory exists before it makes one, and Linux and macOS ask the same before each save in it. So an
+// old name exists only for a client that still has a file open that it had open at the rename. A client that has been told
+// that a directory exists may take it for a new one, so it can replace no other file there.
+
+// maxAliasOpenFileCount bounds DirectoryAlias.OpenFiles for each client.
+const maxAliasOpenFileCount = 256
+
+type lookupKey struct {
+	directoryID uint64
+	user        string
+	guid        [16]byte
+}
+
+// oldPathLookups holds the DirectoryAlias.RenameTime of each directory that a device has found by an old path.
+type oldPathLookups struct {
+	mu          sync.Mutex
+	renameTimes map[lookupKey]int64
+}
+
+func (l *oldPathLookups) addLookup(client Client, directoryID uint64, renameTime int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.renameTimes == nil {
+		l.renameTimes = map[lookupKey]int64{}
+	}
+	l.renameTimes[lookupKey{directoryID, client.User, client.GUID}] = renameTime
+}
+
+func (l *oldPathLookups) hasLookup(client Client, directoryID uint64, renameTime int64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	recordedTime, exists := l.renameTimes[lookupKey{directoryID, client.User, client.GUID}]
+	return exists && recordedTime == renameTime
+}
+
+// removeEnded forgets the lookups through any alias that is not among aliases.
+func (l *oldPathLookups) removeEnded(aliases map[namespace.Key]*record.DirectoryAlias) {
+	isCurrent := map[int64]bool{}
+	for _, alias := range aliases {
+		isCurrent[alias.RenameTime] = true
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.renameTimes, func(_ lookupKey, renameTime int64) bool { return !isCurrent[renameTime] })
+}
+
+// listAliasOpenFiles returns the files beneath alias that client had open at the rename.
+func listAliasOpenFiles(alias *record.DirectoryAlias, client Client) (keys []namespace.Key) {
+	for _, file := range alias.OpenFiles {
+		if matchesClient(file.Client, client) {
+			keys = append(keys, namespace.Key{DirectoryID: file.DirectoryId, Name: file.Name})
+		}
+	}
+	return keys
+}
+
+// hasHandle reports whether client has the file at key open.
+func (v *Volume) hasHandle(client Client, key namespace.Key) bool {
+	return slices.ContainsFunc(v.listFiles(key), func(file *node) bool {
+		file.mu.Lock()
+		defer file.mu.Unlock()
+		return slices.ContainsFunc(file.handles, func(h *fileHandle) bool { return matchesClient(encodeClient(h.client), client) })
+	})
+}
+
+// answerLookup decides whether client finds target, a directory that it has only asked about by an old path.
+func (v *Volume) answerLookup(client Client, target *location) {
+	isOpen := func(key namespace.Key) bool { return v.hasHandle(client, key) }
+	if target.isAlias && !slices.ContainsFunc(listAliasOpenFiles(target.alias, client), isOpen) {
+		target.shown.Directory = nil
+		return
+	}
+	v.oldPathLookups.addLookup(client, target.shown.Directory.Id, target.alias.RenameTime)
+}
+
+// mayReplaceAfterLookup reports whether the live file at target belongs to a save that client had begun under the old path.
+func (v *Volume) mayReplaceAfterLookup(client Client, target *location) bool {
+	version := target.shown.Version
+	isOwnChange := version.User == client.User && version.Site == v.config.Replica.Site() && version.SaveTime > target.alias.RenameTime
+	isDocumentOrBackup := func(document namespace.Key) bool {
+		return document == target.key || savestep.IsBackupRename(document, target.key)
+	}
+	return isOwnChange || namespace.IsDisposable(target.key.Name, version) || slices.ContainsFunc(listAliasOpenFiles(target.alias, client), isDocumentOrBackup)
+}
+
+// openFileIndex holds the open files beneath each directory, for one batch of remote changes.
+type openFileIndex struct{ childIDs map[uint64][]uint64 }
+
+// listOpenFilesBeneath builds x at its first call, which costs one walk to the root for each directory with open files.
+func (x *openFileIndex) listOpenFilesBeneath(v *Volume, view *replica.View, ancestorID uint64) (files []*node, err error) {
+	if x.childIDs == nil {
+		v.tableMu.Lock()
+		directoryIDs := slices.Sorted(maps.Keys(v.files))
+		v.tableMu.Unlock()
+		x.childIDs = map[uint64][]uint64{}
+		isLinked := map[uint64]bool{namespace.RootID: true, 0: true}
+		for _, id := range directoryIDs {
+			for !isLinked[id] {
+				directory, err := view.GetRemovedDirectory(id)
+				if err != nil {
+					x.childIDs = nil
+					return nil, err
+				}
+				isLinked[id], x.childIDs[directory.ParentId] = true, append(x.childIDs[directory.ParentId], id)
+				id = directory.ParentId
+			}
+		}
+	}
+	for ids := []uint64{ancestorID}; len(ids) > 0; ids = append(ids[1:], x.childIDs[ids[0]]...) {
+		files = append(files, v.listOpenChildren(ids[0])...)
+	}
+	return files, nil
+}

@@ -1,0 +1,285 @@
+package vfs
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/savestep"
+	"sitefs/internal/platform"
+	"sitefs/internal/replication/replica"
+	"sitefs/internal/storage/record"
+)
+
+// A save of a package ends, or begins, with the delete of the package's earlier directory. No user has asked for the delete of any of
+// its files. So each that the device has not loaded gets a conflict copy or a notice in the successor.
+
+// maxIndexedEntryCount bounds the entries that a rename reads to find the subdirectories of a package.
+const maxIndexedEntryCount = 1024
+
+const maxTreeNoticeCount = 16
+
+func makeDevicePathKey(pathHash uint64, client Client) []byte {
+	return append(makeLocalKey(pathTable, pathHash, client.User), client.GUID[:]...)
+}
+
+// listPathKeys returns the keys in pathTable of pathHashes for all devices and for that of client.
+func listPathKeys(pathHashes []uint64, client Client) (localKeys [][]byte) {
+	for _, hash := range pathHashes {
+		localKeys = append(localKeys, makeLocalKey(pathTable, hash), makeDevicePathKey(hash, client))
+	}
+	return localKeys
+}
+
+// listDeviceDirectories returns the directories in which the device has used a file while they had the path with pathHashes.
+func (v *Volume) listDeviceDirectories(view *replica.View, pathHashes []uint64, client Client) (ids []uint64, err error) {
+	for _, hash := range pathHashes {
+		directories, err := getSharedRecord[record.PathDirectories](v, view, makeDevicePathKey(hash, client))
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, directories.GetDirectoryIds()...)
+	}
+	return ids, nil
+}
+
+// indexRenamedTree lets the new path of a directory that client has renamed, and those beneath it, lead to their load records.
+func (v *Volume) indexRenamedTree(client Client, directoryID uint64) {
+	for ids, entryCount := []uint64{directoryID}, 0; len(ids) > 0 && entryCount < maxIndexedEntryCount; ids = ids[1:] {
+		id := ids[0]
+		var children []replica.Node
+		v.updateRecordsIn(id, func(t *transaction) (err error) {
+			if children, err = t.List(id, "", maxIndexedEntryCount-entryCount); err != nil {
+				return err
+			}
+			return errors.Join(t.addPathDirectory(listPathHashes(t.View, id), id), t.resendMemberRecords(client, id, children))
+		})
+		for _, child := range children {
+			if entryCount++; child.Directory != nil {
+				ids = append(ids, child.Directory.Id)
+			}
+		}
+	}
+}
+
+// resendMemberRecords tells other sites the new path of the device's records of children.
+func (t *transaction) resendMemberRecords(client Client, directoryID uint64, children []replica.Node) error {
+	for _, child := range children {
+		key := namespace.NewKey(directoryID, child.Version.GetName())
+		own, err := getRecord[record.LoadRecord](t.View, makeLoadKey(key, client))
+		if err != nil {
+			return err
+		}
+		if own != nil && isSharedWithSites(key) {
+			own.Time++ // A site imports only a later record.
+			located := locateRecord(t.View, key, client, own)
+			t.onCommit(func() { t.volume.config.Loads.Add(client.User, located) })
+		}
+	}
+	return nil
+}
+
+// directoryUse says what a device has used at the path of a directory. The values are ordered by how much they keep.
+type directoryUse int
+
+const (
+	usedNoDirectory directoryUse = iota
+	usedSameDirectory
+	// usedEarlierDirectory means that another device has replaced the directory since.
+	usedEarlierDirectory
+)
+
+// classifyDirectoryUse is about directoryID, or else the root of the tree that found has replaced.
+func (v *Volume) classifyDirectoryUse(view *replica.View, client Client, directoryID uint64, found *successor) (directoryUse, error) {
+	classify := func(formerID, successorID uint64, names []string) (directoryUse, error) {
+		ids, err := v.listDeviceDirectories(view, listPathHashes(view, found.parentID, names...), client)
+		switch {
+		case slices.Contains(ids, formerID):
+			return usedSameDirectory, err
+		case slices.ContainsFunc(ids, func(id uint64) bool { return id != successorID }):
+			return usedEarlierDirectory, err
+		}
+		return usedNoDirectory, err
+	}
+	if use, err := classify(directoryID, found.id, found.names); use != usedNoDirectory || err != nil {
+		return use, err
+	}
+	return classify(found.formerRootID, found.rootID, found.names[len(found.names)-1:])
+}
+
+// replacedMember is a file that client deletes with a directory that has a successor.
+type replacedMember struct {
+	client Client
+	key    namespace.Key
+	// shown is the file or its tombstone.
+	shown     replica.Node
+	successor *successor
+	// mayBeDeliberate is set if the requests are also those of a user who discards a directory.
+	mayBeDeliberate bool
+}
+
+// protectReplacedMember runs before client deletes the live file at key. It reports whether that is a step of a package's save,
+// and needs no other verdict.
+func (t *transaction) protectReplacedMember(client Client, key namespace.Key, shown replica.Node) (isJudged bool, err error) {
+	v := t.volume
+	found, change, err := findReplacedAncestor(t.View, key.DirectoryID, func(change *record.DirectoryChange) bool {
+		hadArrived := wasShownAt(shown, change.MovePosition, change.EarlySaveIds)
+		return change.Client.GetUser() == client.User && (hadArrived || time.Duration(shown.Version.SaveTime-change.MoveTime) <= savestep.GapTimeout)
+	})
+	if found == nil {
+		return false, err
+	}
+	if own, err := v.getOwnRecord(t.View, key, client); err != nil || own.GetReplacedAt() != nil { // judgeFormerFile has deferred its verdict.
+		return false, err
+	}
+	isKept := v.getAge(change.MoveTime) > maxReplacementDelay && !shown.ArrivedRecently
+	return true, t.judgeMember(replacedMember{client: client, key: key, shown: shown, successor: found, mayBeDeliberate: isKept})
+}
+
+// protectDeletedTree runs after client has given the directory with directoryID a name from which it has deleted another.
+// isComplete says that the directory has all its files.
+func (v *Volume) protectDeletedTree(client Client, directoryID uint64, isComplete bool) error {
+	var key namespace.Key
+	var vacated *record.VacatedName
+	err := v.read(func(view *replica.View) error {
+		directory, err := view.GetDirectory(directoryID)
+		if directory == nil {
+			return err
+		}
+		key = namespace.GetDirectoryKey(directory)
+		if vacated, err = getRecord[record.VacatedName](view, makeVacatedKey(key, client)); vacated == nil {
+			return err
+		}
+		change, err := getDirectoryChange(view, vacated.DirectoryId)
+		if !change.GetIsRemoved() || v.getAge(vacated.Time) > maxReplacementDelay {
+			vacated = nil
+		}
+		return err
+	})
+	if err != nil || vacated == nil {
+		return err
+	}
+	return v.visitDeletedTree(client, vacated.DirectoryId, vacated.Time-int64(savestep.AbandonTimeout), func(deletedKey namespace.Key, tombstone replica.Node) error {
+		if isOwnSave(tombstone.Version.Replaced, client, nil) {
+			return nil
+		}
+		return v.updateIn(directoryID, func(t *transaction) error {
+			found, err := findSuccessor(t.View, deletedKey.DirectoryID, vacated.DirectoryId, key)
+			shown, lookupErr := t.Lookup(deletedKey)
+			if err = errors.Join(err, lookupErr); err != nil || found == nil || shown.Version.GetSaveId() != tombstone.Version.SaveId {
+				return err
+			}
+			if member, err := found.lookUpMember(t.View, deletedKey.Name); err != nil || member != nil { // protectFormerFiles has judged it.
+				return err
+			}
+			// A user who has resolved a conflict has deleted its copy before the save.
+			isCopyInSave := shown.Version.Replaced.ConflictOf != "" && time.Duration(vacated.Time-shown.Version.SaveTime) <= savestep.SlowStepTimeout
+			mayBeDeliberate := !isCopyInSave && (!isComplete || shown.Version.Replaced.ConflictOf != "")
+			return t.judgeMember(replacedMember{client: client, key: deletedKey, shown: shown, successor: found, mayBeDeliberate: mayBeDeliberate})
+		})
+	})
+}
+
+// judgeMember carries out the decision on deleted in its successor.
+func (t *transaction) judgeMember(deleted replacedMember) error {
+	v, client, found, version := t.volume, deleted.client, deleted.successor, namespace.GetLastLive(deleted.shown.Version)
+	member, memberErr := found.lookUpMember(t.View, version.Name)
+	state, err := getNameState(t.View, deleted.key)
+	if err = errors.Join(err, memberErr); err != nil || v.haveSameData(member, version) {
+		return err
+	}
+	check := saveCheck{overwrite: overwrite{client: client, key: namespace.NewKey(found.id, version.Name), incoming: member}, replaced: v.newSnapshot(state, deleted.shown)}
+	candidates, err := v.listPathCandidates(t.View, deleted.key, listPathHashes(t.View, found.parentID, found.names...), client, version)
+	if err == nil { // The record of the save itself says nothing about what it has replaced.
+		candidates = slices.DeleteFunc(candidates, func(c conflict.Candidate) bool { return member != nil && c.Record.SaveId == member.SaveId })
+		check.found, err = v.selectRecord(t.View, candidates, client, check.replaced)
+	}
+	if err != nil || check.found.state.HasVersion() || check.found.hasMovedAside(version) || isWrittenBy(version, client) && version.ConflictOf == "" {
+		return err
+	}
+	use, useErr := v.classifyDirectoryUse(t.View, client, deleted.key.DirectoryID, found)
+	carried, err := t.prepareCarriedVersion(deleted.key.DirectoryID, version)
+	if err = errors.Join(err, useErr, t.RequireScope(found.id)); err != nil {
+		return err
+	}
+	isStale := check.found.state != conflict.RecordNone || use == usedEarlierDirectory || version.ConflictOf != "" || check.replaced.isRecentArrival
+	if !isStale && member == nil && use == usedNoDirectory {
+		return t.reportUnreadTree(client, found, version)
+	}
+	check.evidence.Name = conflict.ClassifyName(version.Name, version)
+	if check.Decision = decideCollision(carried, deleted.mayBeDeliberate || !isStale); !isStale && member != nil && !deleted.mayBeDeliberate {
+		t.scheduleReview(&check, platform.NewID(v.config.Runtime)) // The device may have loaded the package in another office.
+	}
+	return t.applyDecision(check.Decision, replacement{client: client, directoryID: found.id, version: carried})
+}
+
+// reportUnreadTree makes a notice for a file of a directory that the device has never used. Users replace whole trees, so the
+// last of maxTreeNoticeCount stands for all further files.
+func (t *transaction) reportUnreadTree(client Client, found *successor, version *record.Version) error {
+	change, err := getDirectoryChange(t.View, found.formerRootID)
+	if change == nil || change.NoticeCount == maxTreeNoticeCount || conflict.ClassifyName(version.Name, version) == conflict.NameAuxiliary {
+		return err
+	}
+	change.NoticeCount++
+	t.putDirectoryChange(found.formerRootID, change)
+	if change.NoticeCount < maxTreeNoticeCount {
+		return t.applyDecision(decideCollision(version, true), replacement{client: client, directoryID: found.id, version: version})
+	}
+	t.Report(&record.Report{
+		Id: version.SaveId, Kind: record.Report_KIND_POSSIBLY_OVERWRITTEN, User: client.User, DirectoryId: found.id, Name: version.Name,
+		Detail: fmt.Sprintf("its directory was replaced without this file, which %q saved, and perhaps others, by a computer that had not read them; `sitefs versions` lists them", version.User),
+	})
+	return nil
+}
+
+// formerPath is a name that an ancestor of an open file has lost to another site's rename or removal.
+type formerPath struct {
+	directoryID uint64
+	key         namespace.Key
+}
+
+// recordFormerPaths runs when directory has lost its name to another site. It returns the open files beneath it.
+func (t *transaction) recordFormerPaths(directory *record.Directory, openFiles *openFileIndex) ([]*node, error) {
+	const maxFormerPathCount = 8
+	files, err := openFiles.listOpenFilesBeneath(t.volume, t.View, directory.Id)
+	t.onCommit(func() {
+		for _, file := range files {
+			if len(file.formerPaths) < maxFormerPathCount {
+				file.formerPaths = append(file.formerPaths, formerPath{directory.Id, namespace.GetDirectoryKey(directory)})
+			}
+		}
+	})
+	return files, err
+}
+
+// followReplacedDirectory returns draft at the file that has its path now, if another site has replaced and removed its directory
+// while it was open. Otherwise it returns draft.
+func (t *transaction) followReplacedDirectory(draft *record.Draft) (*record.Draft, error) {
+	key := namespace.NewKey(t.ResolveDirectoryID(draft.DirectoryId), draft.Version.Name)
+	for _, file := range t.volume.listFiles(key) {
+		for _, former := range file.formerPaths {
+			if isRemoved, err := t.IsDirectoryRemoved(key.DirectoryID); !isRemoved || !draft.IsDataModified || draft.IsNew {
+				return draft, err
+			}
+			found, err := findSuccessor(t.View, key.DirectoryID, former.directoryID, former.key)
+			var member *record.Version
+			if found != nil && err == nil {
+				member, err = found.lookUpMember(t.View, key.Name)
+			}
+			if err != nil {
+				return nil, err
+			} else if member == nil {
+				continue
+			}
+			followed := copyDraft(draft)
+			followed.DirectoryId, followed.Version = found.id, namespace.CopyVersion(draft.Version)
+			followed.Version.Metadata = withContentTimes(member.Metadata, draft.Version.Metadata)
+			t.emit(Event{Kind: EventModified, Path: t.GetChildPath(found.id, member.Name), Node: t.volume.findFile(namespace.NewKey(found.id, key.Name)).getID(), HasNewData: true})
+			return followed, t.RequireScope(found.id)
+		}
+	}
+	return draft, nil
+}

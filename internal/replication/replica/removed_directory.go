@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"slices"
+
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/storage/record"
+)
+
+// ListDeletedFiles returns the tombstones among the first limit names after afterName that have a stored tombstone or a
+// local change, and the last of those names. That is empty once none is left.
+func (v *View) ListDeletedFiles(directoryID uint64, afterName string, limit int) (nodes []Node, lastName string, err error) {
+	directoryID = v.ResolveDirectoryID(directoryID)
+	stored, err := v.replica.config.Index.ListTombstones(directoryID, afterName, limit)
+	if err != nil {
+		return nil, "", err
+	}
+	names := v.listLocalNames(directoryID, afterName, limit)
+	for _, child := range stored {
+		names = append(names, child.FoldedName)
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	for _, lastName = range names[:min(len(names), limit)] {
+		node, err := v.Lookup(namespace.Key{DirectoryID: directoryID, Name: lastName})
+		if err != nil {
+			return nil, "", err
+		}
+		if node.Version.GetReplaced() != nil {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes, lastName, nil
+}
+
+// ListEarlySaveIDsBeneath is ListEarlySaveIDs for a directory and its descendants.
+func (v *View) ListEarlySaveIDsBeneath(directoryID uint64) (saveIDs []uint64) {
+	for _, outcome := range v.replica.early.outcomes {
+		if isBeneath, err := v.HasAncestor(outcome.DirectoryId, func(id uint64) bool { return id == directoryID }); isBeneath || err != nil {
+			saveIDs = append(saveIDs, outcome.Version.SaveId)
+		}
+	}
+	slices.Sort(saveIDs)
+	return saveIDs
+}
+
+// IsDirectoryRemoved reports whether a directory is removed, or shown only because of unstored changes inside.
+func (v *View) IsDirectoryRemoved(id uint64) (bool, error) {
+	directory, err := v.GetDirectory(id)
+	return err == nil && (directory == nil || v.replica.overlay.revivedIDs[directory.Id]), err
+}
+
+// ReplaceWithConflictCopy deletes the file at key once copied, its version, is stored as a conflict copy in directoryID.
+// It returns the name of the copy.
+func (t *Transaction) ReplaceWithConflictCopy(key namespace.Key, directoryID uint64, copied *record.Version, actor *record.Author) (string, error) {
+	original, err := t.Lookup(namespace.NewKey(directoryID, copied.Name))
+	if err != nil {
+		return "", err
+	}
+	name, changeID, err := t.stageConflictCopy(directoryID, copied, original.Version)
+	if err != nil {
+		return "", err
+	}
+	if t.copyIDs == nil {
+		t.copyIDs = map[namespace.Key]uint64{}
+	}
+	t.copyIDs[key] = changeID
+	return name, t.DeleteFile(key, actor)
+}
+
+// emitRemovedMove reports a move by another site of a directory that the view shows as removed.
+func (r *Replica) emitRemovedMove(before, after *record.Directory) error {
+	if before == nil || after == nil || before.LastMoveId == after.LastMoveId || after.Site == r.config.Site {
+		return nil
+	}
+	shown, err := (&View{replica: r}).GetDirectory(after.Id)
+	if shown == nil && err == nil {
+		r.emit(Event{Kind: EventRemovedMove, OldDirectory: before, Directory: after})
+	}
+	return err
+}
