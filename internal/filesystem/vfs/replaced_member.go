@@ -197,7 +197,10 @@ func (t *transaction) judgeMember(deleted replacedMember) error {
 		candidates = slices.DeleteFunc(candidates, func(c conflict.Candidate) bool { return member != nil && c.Record.SaveId == member.SaveId })
 		check.found, err = v.selectRecord(t.View, candidates, client, check.replaced)
 	}
-	if err != nil || check.found.state.HasVersion() || check.found.hasMovedAside(version) || isWrittenBy(version, client) && version.ConflictOf == "" {
+	// An application may read a conflict copy with the other files, and does not save it.
+	isDroppedCopy := version.ConflictOf != "" && !deleted.mayBeDeliberate
+	isKnown := check.found.state.HasVersion() || check.found.hasMovedAside(version) || isWrittenBy(version, client) && version.ConflictOf == ""
+	if err != nil || isKnown && !isDroppedCopy {
 		return err
 	}
 	use, useErr := v.classifyDirectoryUse(t.View, client, deleted.key.DirectoryID, found)

@@ -32,7 +32,8 @@ def run_test(cluster):
     for client in ana, ben:
         paths = [f"{directory}/{name}" for directory in client.list_directory() for name in client.list_directory(directory)]
         tree = {path: client.read_file(path) for path in paths}
-        check_condition(tree == {"sent/plan.dwg": b"approved", f"{NEW_DIRECTORY}/plan.dwg": b"draft"}, f"{client.user} sees each save at its path", tree)
+        expected = {"sent/notes.txt": b"notes", "sent/plan.dwg": b"approved", f"{NEW_DIRECTORY}/plan.dwg": b"draft"}  # The delete had not seen the rename.
+        check_condition(tree == expected, f"{client.user} sees each save at its path", tree)
 
 
 run_scenario(run_test)
