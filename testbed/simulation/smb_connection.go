@@ -177,6 +177,8 @@ func (x *smbExchange) GoAsync() (context.Context, wire.Status) {
 	return x.connection.ctx, wire.StatusSuccess
 }
 
+func (x *smbExchange) Disconnect() { x.connection.closeAtServer() }
+
 func (x *smbExchange) HoldBreaks() {
 	if !x.isGranting {
 		x.isGranting = true

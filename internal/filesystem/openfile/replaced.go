@@ -22,9 +22,6 @@ type replacedVersion struct {
 	replacedBy writeID
 	author     *Session
 	cause      replacementCause
-	// isResumed is set by ResumeHeld. earlierChanges is what the replacing session had changed until then.
-	isResumed      bool
-	earlierChanges rangeSet
 }
 
 type replacementCause int
@@ -40,13 +37,9 @@ const (
 
 // isPartlyKeptBy reports whether the replacing session has changed at most half of r in d.
 func (r *replacedVersion) isPartlyKeptBy(d *draft) bool {
-	replacer, changedBytes, earlierChanges := r.replacedBy.session, int64(0), slices.Clone(r.earlierChanges)
+	replacer, changedBytes := r.replacedBy.session, int64(0)
 	for e := range d.writes.listWrittenAfter(writeID{replacer, r.vector.getCounter(replacer)}) {
 		changedBytes += max(0, min(e.End, r.end.size)-e.Start)
-		earlierChanges.remove(e.Range)
-	}
-	for _, earlier := range earlierChanges {
-		changedBytes += earlier.End - earlier.Start
 	}
 	return isPartialUpdate(changedBytes, r.end.size)
 }

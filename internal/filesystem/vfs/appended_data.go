@@ -13,6 +13,9 @@ import (
 // A pinned handle may go on to a version that begins with all of its bytes, as the reader of a log must. Whatever it has
 // read is then part of that version, so no read mixes two. The check for stale saves still knows only the pinned one.
 
+// maxComparedBytes bounds what is read of two versions to find whether one extends the other.
+const maxComparedBytes = 256 << 20
+
 // appendedData is guarded by node.mu.
 type appendedData struct {
 	// version is nil, or extends that of fileHandle.pinned. Its content is retained.

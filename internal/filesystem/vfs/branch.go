@@ -54,8 +54,8 @@ type branch struct {
 	// deleted, with retained content, undoes the delete that preceded a new file. Only the effects of
 	// transactions change it.
 	deleted *record.Draft
-	// plannedSaveID is that of the last draft that was sealed.
-	recoveryID, plannedSaveID uint64
+	// plannedSaveID is that of the last draft that was sealed, and plannedSessionID the recoveryID of its session, or 0.
+	recoveryID, plannedSaveID, plannedSessionID uint64
 }
 
 // newBranch takes over one reference to file. The caller holds file.mu.

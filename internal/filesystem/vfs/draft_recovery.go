@@ -47,16 +47,18 @@ func (v *Volume) loadInterruptedSaves() (err error) {
 // RecoverFlushedDrafts saves what was flushed but not yet a version when the process ended, and reopens its
 // handles. Call it once before serving clients, when the index is at least as new as it was then.
 func (v *Volume) RecoverFlushedDrafts() error {
-	// The draft of a file that was being recreated has named streams but none of its data.
-	v.DiscardStoredDrafts(func(draft *record.Draft) bool {
-		return slices.ContainsFunc(v.loadedDeletes, func(deleted *record.Draft) bool { return deleted.Id == draft.Version.Metadata.GetFileId() })
-	})
 	defer func() { v.loadedDrafts = nil }()
-	if err := v.recoverSaves(flushedTable, v.loadedDrafts); err != nil {
+	// The draft of a file that was being recreated has named streams but none of its data. Only its handles continue it.
+	isRecreation := func(draft *record.Draft) bool {
+		return slices.ContainsFunc(v.loadedDeletes, func(deleted *record.Draft) bool { return deleted.Id == draft.Version.Metadata.GetFileId() })
+	}
+	if err := v.recoverSaves(flushedTable, slices.DeleteFunc(slices.Clone(v.loadedDrafts), isRecreation)); err != nil {
 		return err
 	}
+	v.loadedDrafts = slices.DeleteFunc(v.loadedDrafts, func(draft *record.Draft) bool { return !isRecreation(draft) })
 	v.recoverOpenFiles()
-	return nil
+	v.DiscardStoredDrafts(isRecreation)
+	return v.recoverSaves(flushedTable, v.loadedDrafts)
 }
 
 // UndoInterruptedDeletes restores the files that were being saved by delete and create when the process

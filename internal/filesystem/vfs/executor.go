@@ -25,6 +25,9 @@ type streamContent struct {
 	held *record.Version
 	// err is set once an effect has failed. The bytes are then wrong, and every use of them fails.
 	err error
+	// logID is 0, or names the log of buffer while that has no unflushed changes.
+	logID uint64
+	log   contentLog
 }
 
 func (c *streamContent) release(contents *cache.Cache) {
@@ -85,7 +88,7 @@ func (s *openStream) queueEffects(effects openfile.Effects) {
 		case s.isSealing:
 			return
 		case effect.Kind == openfile.EffectRelease:
-			s.contents[effect.Target].release(contents)
+			s.releaseContent(s.contents[effect.Target])
 			delete(s.contents, effect.Target)
 		case effect.Kind != openfile.EffectCreate || s.contents[effect.Target] != nil:
 			return
@@ -130,7 +133,7 @@ func (s *openStream) getBuffer(id openfile.ContentID) (*cache.WorkingCopy, error
 	v, file := s.branch.volume, s.branch.node
 	file.mu.Lock()
 	content := s.contents[id]
-	if s.committedBufferID == id {
+	if content.log.tag = 0; s.committedBufferID == id {
 		s.committedBufferID = 0
 	}
 	file.mu.Unlock()

@@ -16,18 +16,17 @@ import (
 type fileRecord struct {
 	volume *Volume
 	id     uint64
-	// journalID is 0 unless the journal has a record with facts, branches and heldVersions.
+	// journalID is 0 unless the journal has a record with facts, plannedSaves and heldVersions.
 	journalID    journal.ID
 	facts        fileFacts
-	branches     []branchFacts
+	plannedSaves []plannedSave
 	heldVersions []heldVersion
 	// hasHeldVersion is the state as of the last update, which heldVersions lacks if that has failed.
 	hasHeldVersion bool
 
 	handles        []*fileHandle
 	loggedSessions []*session
-	// lastSequence is the greatest sessionOrder.sequence.
-	lastSequence uint64
+	state          stateLog
 }
 
 type fileFacts struct {
@@ -38,26 +37,11 @@ type fileFacts struct {
 	movedAside  *movedAsideState
 }
 
-// branchFacts describes a branch or, if lagging is set, that session of the preceding branch, which has only version in full.
-type branchFacts struct {
-	branch                         *branch
-	lagging                        *session
-	version                        *record.Version
-	newMetadata                    *record.Metadata
-	plannedSaveID                  uint64
-	isOvertaken, isFlushedByOthers bool
-}
+// plannedSave is a record.PlannedSave.
+type plannedSave struct{ branchID, saveID, sessionID uint64 }
 
 // emptyVersion stands for a file that has neither a flush nor a version.
 var emptyVersion = &record.Version{}
-
-// recoveryBase is the last flush or version that a session has in full.
-type recoveryBase struct {
-	// version is nil until the first update. Its content is retained.
-	version *record.Version
-	// lastFlush was sessionEvidence.base then.
-	lastFlush *record.Version
-}
 
 // getRecoveryBase is getCommitted with a result that can be compared.
 func (b *branch) getRecoveryBase() *record.Version {
@@ -65,33 +49,6 @@ func (b *branch) getRecoveryBase() *record.Version {
 		return emptyVersion
 	}
 	return b.getCommitted()
-}
-
-// updateRecoveryBase returns the version from which recovery would rebuild s. hasBase is false if that lacks writes
-// which s has flushed, because no flush has those without the writes of another device.
-func (s *session) updateRecoveryBase() (version *record.Version, hasBase bool) {
-	b, next := s.stream.branch, s.base
-	switch {
-	case s.state.BuildsOnFlushed():
-		next = recoveryBase{b.getRecoveryBase(), s.evidence.base}
-	case next.version != nil:
-	case s.evidence.firstBase != nil:
-		next = recoveryBase{s.evidence.firstBase, s.evidence.firstBase}
-	case s.evidence.isNew:
-		next = recoveryBase{emptyVersion, s.evidence.base}
-	default:
-		next.version = emptyVersion
-	}
-	s.setRecoveryBase(next)
-	return next.version, next.lastFlush == s.evidence.base
-}
-
-func (s *session) setRecoveryBase(next recoveryBase) {
-	if contents := s.stream.branch.volume.config.Cache; next.version != s.base.version {
-		contents.Retain(next.version.GetContent())
-		contents.Release(s.base.version.GetContent())
-	}
-	s.base = next
 }
 
 func (v *Volume) getFileRecord(file *node) *fileRecord {
@@ -113,16 +70,18 @@ func (n *node) updateRecords() error {
 	if recorded == nil {
 		return nil
 	}
-	n.dropEndedRecords()
+	if n.dropEndedRecords(); !n.needsState() {
+		recorded.retireState()
+	}
 	heldVersions := n.listHeldVersions()
 	if recorded.hasHeldVersion = len(heldVersions) > 0; recorded.isUnused() {
 		return nil
 	}
 	var records []journal.Record
 	var journalIDs []*journal.ID
-	facts, branches := fileFacts{n.key.DirectoryID, n.name, n.isDetached, n.knownVersion, n.movedAside}, n.gatherBranchFacts()
-	if recorded.journalID == 0 || facts != recorded.facts || !slices.Equal(branches, recorded.branches) || !slices.Equal(heldVersions, recorded.heldVersions) {
-		records, journalIDs = append(records, recorded.encode(facts, branches, heldVersions)), append(journalIDs, &recorded.journalID)
+	facts, plannedSaves := fileFacts{n.key.DirectoryID, n.name, n.isDetached, n.knownVersion, n.movedAside}, n.listPlannedSaves()
+	if recorded.journalID == 0 || facts != recorded.facts || !slices.Equal(plannedSaves, recorded.plannedSaves) || !slices.Equal(heldVersions, recorded.heldVersions) {
+		records, journalIDs = append(records, recorded.encode(facts, plannedSaves, heldVersions)), append(journalIDs, &recorded.journalID)
 	}
 	for _, h := range recorded.handles {
 		if facts := h.gatherFacts(); h.record.isOutdated || facts != h.record.facts {
@@ -136,7 +95,7 @@ func (n *node) updateRecords() error {
 	n.unconfirmed.add(false)
 	err := recorded.volume.replaceRecords(records, journalIDs)
 	if err == nil {
-		recorded.facts, recorded.branches, recorded.heldVersions = facts, branches, heldVersions
+		recorded.facts, recorded.plannedSaves, recorded.heldVersions = facts, plannedSaves, heldVersions
 		return nil
 	}
 	for _, h := range recorded.handles {
@@ -166,18 +125,13 @@ func (r *fileRecord) isUnused() bool {
 func (n *node) retireUnusedRecord() {
 	if recorded := n.record; recorded != nil && recorded.isUnused() {
 		recorded.volume.retireRecord(&recorded.journalID)
+		recorded.retireState()
 		n.record = nil
-		for _, h := range n.handles {
-			if h.session != nil {
-				h.session.setRecoveryBase(recoveryBase{})
-			}
-		}
 	}
 }
 
 // endRecords precedes the end of s, and so of its log. Its handles get new records with their next session.
 func (s *session) endRecords() {
-	s.setRecoveryBase(recoveryBase{})
 	if recorded := s.stream.branch.node.record; recorded != nil {
 		for _, h := range recorded.handles {
 			if h.session == s {
@@ -193,29 +147,17 @@ func (h *fileHandle) withdrawRecord() {
 	h.volume.retireRecord(&h.record.journalID)
 }
 
-// gatherBranchFacts returns nothing unless a handle has a record, because a cut-off save needs only the file's name.
-func (n *node) gatherBranchFacts() (list []branchFacts) {
-	if len(n.record.handles) == 0 {
-		return nil
-	}
+// listPlannedSaves returns nothing unless there is a state, because a cut-off save needs only the file's name.
+func (n *node) listPlannedSaves() (list []plannedSave) {
 	for _, b := range n.branches {
-		facts := branchFacts{branch: b, version: b.getRecoveryBase(), plannedSaveID: b.plannedSaveID, isOvertaken: b.isOvertaken}
-		if facts.version == emptyVersion {
-			facts.version, facts.newMetadata = b.base.version, b.metadata
-		}
-		list = append(list, facts)
-		for _, stream := range b.streams {
-			for _, s := range stream.sessions {
-				if base, _ := s.updateRecoveryBase(); base != b.getRecoveryBase() {
-					list = append(list, branchFacts{lagging: s, version: base, isFlushedByOthers: s.state.IsFlushedByOthers()})
-				}
-			}
+		if b.plannedSaveID != 0 && n.needsState() {
+			list = append(list, plannedSave{b.volume.assignID(&b.recoveryID), b.plannedSaveID, b.plannedSessionID})
 		}
 	}
 	return list
 }
 
-func (r *fileRecord) encode(facts fileFacts, branches []branchFacts, heldVersions []heldVersion) journal.Record {
+func (r *fileRecord) encode(facts fileFacts, plannedSaves []plannedSave, heldVersions []heldVersion) journal.Record {
 	v := r.volume
 	message := &record.OpenFile{Id: r.id, DirectoryId: facts.directoryID, Name: facts.name, IsDetached: facts.isDetached}
 	if known := facts.known; known != nil {
@@ -229,22 +171,17 @@ func (r *fileRecord) encode(facts fileFacts, branches []branchFacts, heldVersion
 		described.SessionId = v.assignID(&held.session.recoveryID)
 		message.HeldVersions = append(message.HeldVersions, described)
 	}
-	for _, b := range branches {
-		if b.lagging != nil {
-			last := message.Branches[len(message.Branches)-1]
-			last.LaggingSessions = append(last.LaggingSessions, &record.LaggingSession{Id: v.assignID(&b.lagging.recoveryID), Base: b.version, IsFlushedByOthers: b.isFlushedByOthers})
-			continue
-		}
-		message.Branches = append(message.Branches, &record.OpenBranch{
-			Id: v.assignID(&b.branch.recoveryID), Committed: b.version, NewMetadata: b.newMetadata, PlannedSaveId: b.plannedSaveID, IsOvertaken: b.isOvertaken,
-		})
+	for _, planned := range plannedSaves {
+		message.PlannedSaves = append(message.PlannedSaves, &record.PlannedSave{BranchId: planned.branchID, SaveId: planned.saveID, SessionId: planned.sessionID})
 	}
 	return journal.Record{Kind: journal.KindOpenFile, Label: facts.name, Data: record.Encode(message)}
 }
 
-// planSave precedes the transaction that journals a draft or version of b. If the process ends before the next update
-// of the records, recovery still knows that the save continues b.
-func (b *branch) planSave(saveID uint64) {
-	b.plannedSaveID = saveID
+// planSave precedes the transaction that journals a draft or version of b, with the changes of s unless that is nil. If
+// the process ends before the next state, recovery still knows that the save continues b.
+func (b *branch) planSave(saveID uint64, s *session) {
+	if b.plannedSaveID, b.plannedSessionID = saveID, 0; s != nil {
+		b.plannedSessionID = s.recoveryID
+	}
 	b.node.refreshRecords()
 }

@@ -41,6 +41,7 @@ func (c *commit) hasDiverged() bool {
 func (s *session) planFlush(ctx context.Context) (c *commit, err error) {
 	stream := s.stream
 	for isRepeated := false; ; isRepeated = true {
+		stream.branch.node.updateState() // Recovery may have to repeat the flush from it.
 		c = &commit{session: s}
 		keepsOtherDraft := false
 		stream.execute(func() (effects openfile.Effects) {
@@ -172,7 +173,7 @@ func (c *commit) describeDraft(h *fileHandle, sealed *record.Version, changesDat
 	draft.IsDataModified = draft.IsDataModified || changesData || b.isNew
 	// The save ID and time are fixed here, so that recovery repeats the same save.
 	sealed.SaveId, sealed.SaveTime = draft.Id, max(v.now().UnixNano(), b.base.version.GetSaveTime()+1)
-	b.planSave(sealed.SaveId)
+	b.planSave(sealed.SaveId, c.session)
 	sealed.User, sealed.Author = client.User, namespace.NewAuthor(client.User, client.GUID, v.config.Replica.Site())
 	if !draft.IsDataModified {
 		sealed.Author = namespace.GetAuthor(b.base.version)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
 
 	"sitefs/internal/platform"
@@ -38,15 +37,12 @@ type handleRecord struct {
 
 // handleFacts has the fields of a record.OpenHandle that change without StoreRecord.
 type handleFacts struct {
-	stream                                                                                  string
-	branch                                                                                  *branch
-	session                                                                                 *session
-	pinned                                                                                  *record.Version
-	joinedSaveID                                                                            uint64
-	readMagnitude                                                                           int
-	cacheKey                                                                                [16]byte
-	isLost, canWrite, hasWritten, hasLocked, usesJournal, keepsWriteTime, repeatsTruncation bool
-	hasReadOthers, hasLoadedFirstBase                                                       bool
+	stream                                                                     string
+	session                                                                    *session
+	pinned                                                                     *record.Version
+	joinedSaveID                                                               uint64
+	cacheKey                                                                   [16]byte
+	isLost, canWrite, hasWritten, hasLocked, keepsWriteTime, repeatsTruncation bool
 }
 
 // assignID returns *id, which it sets first if it is 0.
@@ -102,7 +98,11 @@ func (h *fileHandle) StoreRecord(_ context.Context, serverRecord []byte) error {
 	h.record.deniesReaders = slices.ContainsFunc(file.exclusions, func(e *exclusion) bool { return e.holder == h && e.isShareMode })
 	err := file.updateRecords()
 	file.retireUnusedRecord()
+	needsState := serverRecord != nil && h.session != nil
 	file.mu.Unlock()
+	if needsState {
+		return errors.Join(err, v.confirmState(file, true))
+	}
 	return errors.Join(err, v.confirmRecords(needsStandby))
 }
 
@@ -117,46 +117,15 @@ func (h *fileHandle) checkEpoch() error {
 // gatherFacts needs node.mu.
 func (h *fileHandle) gatherFacts() handleFacts {
 	facts := handleFacts{
-		stream: h.stream, branch: h.branch, session: h.session, cacheKey: h.cacheKey, isLost: h.isInvalidated || h.lostWriteErr != nil,
+		stream: h.stream, session: h.session, cacheKey: h.cacheKey, isLost: h.isInvalidated || h.lostWriteErr != nil,
 		canWrite: h.canWrite, hasWritten: h.hasWritten, hasLocked: h.hasLocked, keepsWriteTime: h.keepWriteTime, repeatsTruncation: h.repeatsTruncation,
 	}
 	if s := h.session; s != nil {
-		_, hasBase := s.updateRecoveryBase()
-		facts.usesJournal, facts.hasReadOthers = s.evidence.usesJournal, s.state.HasReadOtherSessions()
-		facts.hasLoadedFirstBase, facts.readMagnitude = s.evidence.hasLoadedFirstBase, s.getReadMagnitude()
-		facts.isLost = facts.isLost || !hasBase || s.state.IsIncomplete() || s.isDirty() && s.isLogOutdated
+		facts.isLost = facts.isLost || h.node.record.state.outdatedCount > 0 || s.state.IsIncomplete() || s.isDirty() && s.isLogOutdated
 	} else {
 		facts.pinned, facts.joinedSaveID = h.getRecordedData(), h.joinedSaveID
 	}
 	return facts
-}
-
-// listRecordedReads bounds the reads in a record. Those of a session that locks decide no verdict. It needs node.mu.
-func (s *session) listRecordedReads() rangeSet {
-	const maxCount = 32
-	if s.evidence.hasLocked || s.evidence.usesJournal {
-		return nil
-	}
-	return s.evidence.read[:min(len(s.evidence.read), maxCount)]
-}
-
-// getReadMagnitude changes when listRecordedReads doubles in bytes, so that few reads cost a record. It needs node.mu.
-func (s *session) getReadMagnitude() int {
-	return bits.Len64(uint64(s.listRecordedReads().countBytes()))
-}
-
-// refreshReadRecord follows a read. It waits for no sync and no standby. The caller holds no lock.
-func (h *fileHandle) refreshReadRecord() {
-	h.node.mu.Lock()
-	s, facts := h.session, &h.record.facts
-	isOutdated := s != nil && h.record.journalID != 0 && (facts.readMagnitude != s.getReadMagnitude() || facts.hasReadOthers != s.state.HasReadOtherSessions())
-	if isOutdated {
-		h.node.refreshRecords()
-	}
-	h.node.mu.Unlock()
-	if isOutdated {
-		_ = h.volume.confirmRecords(false) // The next write confirms the record, or fails.
-	}
 }
 
 // encodeRecord needs node.mu.
@@ -165,14 +134,12 @@ func (h *fileHandle) encodeRecord() journal.Record {
 	message := &record.OpenHandle{
 		Id: v.assignID(&h.recoveryID), Epoch: h.record.epoch, Client: encodeClient(h.client), ServerRecord: h.record.serverRecord,
 		FileId: h.node.record.id, Stream: facts.stream, JoinedSaveId: facts.joinedSaveID, CacheKey: facts.cacheKey[:], IsLost: facts.isLost,
-		CanWrite: facts.canWrite, HasWritten: facts.hasWritten, HasLocked: facts.hasLocked, UsesJournal: facts.usesJournal, KeepsWriteTime: facts.keepsWriteTime,
+		CanWrite: facts.canWrite, HasWritten: facts.hasWritten, HasLocked: facts.hasLocked, KeepsWriteTime: facts.keepsWriteTime,
 		FollowsAllWrites: h.followsAllWrites, RepeatsTruncation: facts.repeatsTruncation, DeniesReaders: h.record.deniesReaders,
-		HasReadOthers: facts.hasReadOthers, HasLoadedFirstBase: facts.hasLoadedFirstBase,
 		OpenedName: &record.FileName{DirectoryId: h.openedKey.DirectoryID, Name: h.openedKey.Name},
 	}
 	if s := facts.session; s != nil {
-		message.BranchId, message.SessionId, message.FirstBase = v.assignID(&facts.branch.recoveryID), v.assignID(&s.recoveryID), s.evidence.firstBase
-		message.ReadRanges = encodeRanges(s.listRecordedReads())
+		message.SessionId = v.assignID(&s.recoveryID)
 	} else {
 		message.Pinned = facts.pinned
 	}

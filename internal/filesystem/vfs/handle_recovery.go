@@ -30,6 +30,7 @@ type recoveredFile struct {
 	journalID journal.ID
 	handles   []*recoveredHandle
 	logs      []*recoveredLog
+	state     recoveredState
 	// retained has the contents that the records name.
 	retained []*record.Content
 }
@@ -41,11 +42,11 @@ type recoveredHandle struct {
 	handle ReclaimableHandle
 }
 
-// recoveredLog has the content of a session with unflushed changes.
+// recoveredLog has the content of a session with unflushed changes, or another buffer of a state.
 type recoveredLog struct {
 	*record.SessionDescription
 	copy cache.RecoveredCopy
-	// isResumed says that a session or a version has the content.
+	// isResumed says that the content needs no cut-off save.
 	isResumed bool
 }
 
@@ -97,16 +98,16 @@ func (v *Volume) loadOpenFiles() error {
 		return file
 	}
 	err := replayLatest(log, journal.KindOpenFile, func(journalID journal.ID, message *record.OpenFile) {
-		state.files[message.Id] = &recoveredFile{OpenFile: message, journalID: journalID}
+		if message.State != nil {
+			recorded := &getFile(message.State.FileId).state
+			recorded.journalIDs, recorded.messages = append(recorded.journalIDs, journalID), append(recorded.messages, message.State)
+			return
+		}
+		file := getFile(message.Id)
+		file.OpenFile, file.journalID = message, journalID
 		for _, held := range message.HeldVersions {
 			if held.Cause != record.HeldVersion_CAUSE_OTHER_CLOSE {
 				getFile(message.Id, held.Version)
-			}
-		}
-		for _, b := range message.Branches {
-			getFile(message.Id, b.Committed)
-			for _, lagging := range b.LaggingSessions {
-				getFile(message.Id, lagging.Base)
 			}
 		}
 	})
@@ -123,12 +124,19 @@ func (v *Volume) loadOpenFiles() error {
 		if next.HasLogTimes {
 			next.Metadata.WriteTime, next.Metadata.ChangeTime = toFileTime(recovered.Time), toFileTime(recovered.Time)
 		}
-		file := getFile(next.FileId, next.Base)
+		file := getFile(cmp.Or(next.FileId, next.StateFileId), next.Base)
+		next.isResumed = next.FileId == 0
 		if previous := file.findLog(next.Id); previous != nil { // A process has ended while it resumed the session.
 			previous.copy.Close()
 			*previous = *next
 		} else {
 			file.logs = append(file.logs, next)
+		}
+	}
+	for _, file := range state.files {
+		for _, content := range file.selectState() {
+			v.config.Cache.Retain(content)
+			file.retained = append(file.retained, content)
 		}
 	}
 	return err
@@ -183,6 +191,7 @@ func (v *Volume) abandonLogs(file *recoveredFile, isReopened bool) error {
 			v.markHandleLost(h)
 		}
 	}
+	v.config.Recovery.Journal.Retire(file.state.journalIDs...)
 	for ; len(file.logs) > 0; file.logs = file.logs[1:] {
 		if log := file.logs[0]; !log.isResumed {
 			if err := v.keepAbandonedWrites(file, log); err != nil {
@@ -269,8 +278,10 @@ func (v *Volume) TakeRecoveredHandles() (handles []RecoveredHandle, isComplete b
 	state.mu.Unlock()
 	for _, recovered := range taken {
 		next := RecoveredHandle{ServerRecord: recovered.ServerRecord, Client: decodeClient(recovered.Client), Handle: recovered.handle}
-		if h, isFile := recovered.handle.(*fileHandle); isFile {
-			next.HasChanged = h.readsOutdatedData()
+		if h, isDirectory := recovered.handle.(*directoryHandle); isDirectory {
+			next.RestoreLock = h.LockRange
+		} else if h, isFile := recovered.handle.(*fileHandle); isFile {
+			next.HasChanged, next.RestoreLock = h.readsOutdatedData(), h.restoreLock
 		} else if recovered.handle == nil {
 			next.Err, next.DiscardRecord = ErrHandleLost, func() {
 				state.mu.Lock()
@@ -282,6 +293,12 @@ func (v *Volume) TakeRecoveredHandles() (handles []RecoveredHandle, isComplete b
 		handles = append(handles, next)
 	}
 	return handles, v.config.Recovery.Continuity.IsContinuous() && v.config.Recovery.IsEnabled()
+}
+
+func (h *fileHandle) restoreLock(offset, length uint64) {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	h.addExclusion(&exclusion{holder: h, offset: offset, length: length, useTime: h.volume.now()})
 }
 
 // readsOutdatedData reports whether the file's name shows other bytes for the handle's stream than the handle builds on.

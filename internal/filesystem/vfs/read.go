@@ -41,7 +41,7 @@ func (h *fileHandle) ReadAt(ctx context.Context, buffer []byte, offset int64) (c
 	if err := h.trackRead(ctx, offset, int64(count)); err != nil {
 		return 0, err
 	}
-	h.refreshReadRecord()
+	h.confirmChange()
 	return count, nil
 }
 

@@ -21,6 +21,10 @@ type ReclaimableHandle interface {
 	// must leave the handle open, unless StoreRecord has failed. The error is errors.ErrUnsupported if the volume's
 	// format has no such records.
 	StoreRecord(ctx context.Context, serverRecord []byte) error
+	// ConfirmState makes what the handle's device has learned or been refused survive as StoreRecord does. Call it before
+	// answering a query of the size, and before failing a change of data. After an error, the next process may continue
+	// the handle without that. It may block, and does nothing unless the handle's session has a record.
+	ConfirmState() error
 }
 
 // HandleRecoverer is implemented by a FileSystem whose handles are ReclaimableHandles.
@@ -41,10 +45,12 @@ type RecoveredHandle struct {
 	Client       Client
 	// Handle is nil if Err is set. Otherwise it is open as it was, with its record and its DataOptions: a writer has
 	// its session with every answered write, and a reader its pinned version. It has followed the renames and remote
-	// saves since. The file server keeps it as a disconnected open, and repeats LockRange for its locks. If the
+	// saves since. The file server keeps it as a disconnected open, and calls RestoreLock for its locks. If the
 	// client does not return, Abort makes a cut-off save of the unflushed writes. A pending delete of the file stays
 	// pending, for the file server to carry out.
 	Handle ReclaimableHandle
+	// RestoreLock is set with Handle. It is LockRange for a lock that was granted before, so it merges no writes.
+	RestoreLock func(offset, length uint64)
 	// HasChanged says that the file's current data may differ from what the handle read, so that the client must
 	// not keep its cache. The events of such changes precede the file server's Subscribe.
 	HasChanged bool

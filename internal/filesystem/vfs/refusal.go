@@ -37,6 +37,7 @@ func (h *fileHandle) refuseChange(c change, cause error) {
 }
 
 func (h *fileHandle) RecordSkippedWrite(offset, length int64) {
+	defer h.confirmChange()
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
 	if h.canWrite && !h.isClosed && len(h.session.evidence.skipped) < maxRangeCount {

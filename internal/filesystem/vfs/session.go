@@ -66,7 +66,6 @@ type session struct {
 	unfinished        unfinishedSave
 
 	recoveryID uint64
-	base       recoveryBase
 	log        sessionLog
 	// isLogOutdated is set while log lacks a change, because the journal has refused it.
 	isLogOutdated bool
@@ -225,6 +224,9 @@ func (b *branch) restartSessions(isSelected func(*session) bool, beforeRestart f
 func (s *openStream) recordLoad(client Client, revision openfile.Revision) {
 	if s.loadedRevisions == nil {
 		s.loadedRevisions = map[cache.Writer]openfile.Revision{}
+	}
+	if recorded := s.branch.node.record; recorded != nil && s.loadedRevisions[client.getWriter()] != revision {
+		recorded.state.hasUnrecordedLoad = true
 	}
 	s.loadedRevisions[client.getWriter()] = revision
 }

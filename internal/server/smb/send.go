@@ -126,3 +126,6 @@ func (x *exchange) releaseBreaks() {
 		c.flushBreaks()
 	}
 }
+
+// Disconnect implements files.Exchange.
+func (x *exchange) Disconnect() { x.connection.abort() }

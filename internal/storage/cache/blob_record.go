@@ -110,16 +110,18 @@ func (c *Cache) closeSyncedWriter(b *blob) {
 	}
 }
 
-// appendWithPayloads appends the blobs that w has in memory and then records, as one group. It returns the IDs of
-// records, and requires w.modifying.
-func (w *WorkingCopy) appendWithPayloads(records ...journal.Record) ([]journal.ID, error) {
-	c := w.cache
+// appendWithPayloads appends the blobs that copies have in memory and then records, as one group. It returns the IDs of
+// records, and requires the modifying semaphore of each copy.
+func (c *Cache) appendWithPayloads(copies []*WorkingCopy, records ...journal.Record) ([]journal.ID, error) {
 	var group []journal.Record
 	var buffered []*blob
-	for _, b := range w.writing {
-		if state := b.getState(); len(state.memory) > 0 {
-			group = append(group, journal.Record{Kind: journal.KindContentData, Data: record.Encode(b.describePart(state, 0)), Payload: state.memory})
-			buffered = append(buffered, b)
+	var owners []*WorkingCopy
+	for _, w := range copies {
+		for _, b := range w.writing {
+			if state := b.getState(); len(state.memory) > 0 {
+				group = append(group, journal.Record{Kind: journal.KindContentData, Data: record.Encode(b.describePart(state, 0)), Payload: state.memory})
+				buffered, owners = append(buffered, b), append(owners, w)
+			}
 		}
 	}
 	ids, err := c.config.Journal.Append(append(group, records...)...)
@@ -127,7 +129,7 @@ func (w *WorkingCopy) appendWithPayloads(records ...journal.Record) ([]journal.I
 		return nil, err
 	}
 	for index, b := range buffered {
-		checksums := b.getState().checksums
+		w, checksums := owners[index], b.getState().checksums
 		c.mu.Lock()
 		b.recordIDs, b.recordedSize = []journal.ID{ids[index]}, checksums.Size
 		c.mu.Unlock()

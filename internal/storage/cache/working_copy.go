@@ -329,7 +329,7 @@ func (w *WorkingCopy) CopyFromWorkingCopy(ctx context.Context, source *WorkingCo
 		}
 		parts = source.extents.getRange(offset, offset+length)
 		blobs = w.cache.retainBlobs(parts)
-		_, err := source.appendWithPayloads() // Only source can record the blobs in its memory.
+		_, err := w.cache.appendWithPayloads([]*WorkingCopy{source}) // Only source can record the blobs in its memory.
 		return err
 	})
 	if err != nil {
@@ -397,7 +397,7 @@ func (w *WorkingCopy) sealExtents() (*record.Content, error) {
 		id: platform.NewID(c.config.Runtime), extents: slices.Clone(w.extents), referenceCount: 1,
 		origin: w.origin, account: w.account, record: planRecord(w.lastRecord, slices.Clone(w.changed)),
 	}
-	recordIDs, err := w.appendWithPayloads(local.record.encode(local))
+	recordIDs, err := c.appendWithPayloads([]*WorkingCopy{w}, local.record.encode(local))
 	if err != nil {
 		return nil, err
 	}

@@ -23,6 +23,7 @@ type writeLog struct {
 	id, lastNumber uint64
 	description    []byte
 	time           int64
+	tag            uint64
 	isRecovered    bool
 	// changed has the ranges that differ from the state of the last entry.
 	changed []byteRange
@@ -47,19 +48,45 @@ func (l *writeLog) recordChange(start, end int64) {
 	l.changed = append(l.changed, byteRange{start, end})
 }
 
-// AppendToLog makes the current state the one that TakeRecoveredCopies returns to the next process, with changeTime and description,
-// which must not be empty or be modified later. The state survives the end of the process after the journal's next
-// Flush, and Run syncs it within about a second. hasFileBytes says that it also depends on unsynced writes to blob files.
+// LogUpdate makes the current state of Copy the one that TakeRecoveredCopies returns to the next process, with the other fields.
+type LogUpdate struct {
+	Copy *WorkingCopy
+	// Description must not be empty or be modified later.
+	Description []byte
+	Time        time.Time
+	Tag         uint64
+}
+
+// AppendToLog is AppendToLogs for one copy.
 func (w *WorkingCopy) AppendToLog(ctx context.Context, description []byte, changeTime time.Time) (hasFileBytes bool, err error) {
-	err = w.modify(ctx, 0, 0, func() (err error) {
-		if w.log == nil {
-			w.log = &writeLog{id: platform.NewID(w.cache.config.Runtime)}
-		}
-		w.log.time = changeTime.UnixNano()
-		hasFileBytes, err = w.appendLogEntry(description, len(w.log.generations) == 0 || len(w.extents) == 0)
-		return err
-	})
+	_, hasFileBytes, err = w.cache.AppendToLogs(ctx, []LogUpdate{{Copy: w, Description: description, Time: changeTime}}, nil)
 	return hasFileBytes, err
+}
+
+// AppendToLogs journals updates, which have distinct copies, and records as one atomic group, and returns the IDs of records.
+// The group survives the end of the process after the journal's next Flush, and Run syncs it within about a second.
+// hasFileBytes says that it also depends on unsynced writes to blob files. Concurrent calls must have no copy in common.
+func (c *Cache) AppendToLogs(ctx context.Context, updates []LogUpdate, records []journal.Record) (ids []journal.ID, hasFileBytes bool, err error) {
+	var planned []*plannedLogEntry
+	var planRemaining func() error
+	planRemaining = func() (err error) {
+		if len(planned) == len(updates) {
+			ids, hasFileBytes, err = c.appendLogEntries(planned, records)
+			return err
+		}
+		update := updates[len(planned)]
+		w := update.Copy
+		return w.modify(ctx, 0, 0, func() error {
+			if w.log == nil {
+				w.log = &writeLog{id: platform.NewID(c.config.Runtime)}
+			}
+			next := w.planLogEntry(update.Description, len(w.log.generations) == 0 || len(w.extents) == 0)
+			next.entry.Time, next.entry.Tag, planned = update.Time.UnixNano(), update.Tag, append(planned, next)
+			return planRemaining()
+		})
+	}
+	err = planRemaining()
+	return ids, hasFileBytes, err
 }
 
 // SuspendLog records that the copy needs no recovery until the next AppendToLog, durably after the journal's next Sync.
@@ -79,8 +106,24 @@ func (w *WorkingCopy) SuspendLog() {
 }
 
 func (w *WorkingCopy) appendLogEntry(description []byte, isCheckpoint bool) (hasFileBytes bool, err error) {
+	_, hasFileBytes, err = w.cache.appendLogEntries([]*plannedLogEntry{w.planLogEntry(description, isCheckpoint)}, nil)
+	return hasFileBytes, err
+}
+
+// plannedLogEntry is valid while the modifying semaphore of its working copy is held.
+type plannedLogEntry struct {
+	working     *WorkingCopy
+	entry       *record.WriteLogEntry
+	description []byte
+	generation  *logGeneration
+	// sizes has the checksummed size of each of blobs.
+	blobs []*blob
+	sizes []int64
+}
+
+func (w *WorkingCopy) planLogEntry(description []byte, isCheckpoint bool) *plannedLogEntry {
 	c, l := w.cache, w.log
-	entry := &record.WriteLogEntry{LogId: l.id, Number: l.lastNumber + 1, IsCheckpoint: isCheckpoint, Size: w.extents.getSize(), Time: l.time}
+	entry := &record.WriteLogEntry{LogId: l.id, Number: l.lastNumber + 1, IsCheckpoint: isCheckpoint, Size: w.extents.getSize(), Time: l.time, Tag: l.tag}
 	if isCheckpoint || !bytes.Equal(description, l.description) {
 		entry.Description = description
 	}
@@ -113,23 +156,40 @@ func (w *WorkingCopy) appendLogEntry(description []byte, isCheckpoint bool) (has
 			entry.UnsyncedParts = append(entry.UnsyncedParts, b.describePart(state, knownSize/blockfile.BlockBytes))
 		}
 	}
-	ids, err := w.appendWithPayloads(journal.Record{Kind: journal.KindWriteLog, Data: record.Encode(entry)})
+	return &plannedLogEntry{w, entry, description, generation, blobs, sizes}
+}
+
+func (c *Cache) appendLogEntries(planned []*plannedLogEntry, records []journal.Record) (recordIDs []journal.ID, hasFileBytes bool, err error) {
+	var copies []*WorkingCopy
+	var entries []journal.Record
+	for _, next := range planned {
+		copies, entries = append(copies, next.working), append(entries, journal.Record{Kind: journal.KindWriteLog, Data: record.Encode(next.entry)})
+	}
+	ids, err := c.appendWithPayloads(copies, append(entries, records...)...)
 	if err != nil {
-		return false, err
+		return nil, false, err
 	}
-	generation.recordIDs = append(generation.recordIDs, ids[0])
-	for index, b := range blobs {
-		c.addLoggedBlob(generation, b, sizes[index])
+	for index, next := range planned {
+		next.confirm(ids[index])
+		hasFileBytes = hasFileBytes || len(next.entry.UnsyncedParts) > 0
 	}
-	l.lastNumber, l.description, l.changed = entry.Number, description, l.changed[:0]
-	hasFileBytes = len(entry.UnsyncedParts) > 0
-	if isCheckpoint {
-		if l.generations = append(l.generations, generation); !hasFileBytes {
+	return ids[len(planned):], hasFileBytes, nil
+}
+
+// confirm follows the append of p as the record id.
+func (p *plannedLogEntry) confirm(id journal.ID) {
+	c, l, entry := p.working.cache, p.working.log, p.entry
+	p.generation.recordIDs = append(p.generation.recordIDs, id)
+	for index, b := range p.blobs {
+		c.addLoggedBlob(p.generation, b, p.sizes[index])
+	}
+	l.lastNumber, l.time, l.tag, l.description, l.changed = entry.Number, entry.Time, entry.Tag, p.description, l.changed[:0]
+	if entry.IsCheckpoint {
+		if l.generations = append(l.generations, p.generation); len(entry.UnsyncedParts) == 0 {
 			c.retireGenerations(l, len(l.generations)-1)
 		}
 	}
-	c.scheduleLogSync(w)
-	return hasFileBytes, nil
+	c.scheduleLogSync(p.working)
 }
 
 // addLoggedBlob makes generation retain b, which the caller keeps alive meanwhile.

@@ -16,9 +16,10 @@ import (
 // not be appended to.
 type RecoveredCopy struct {
 	*WorkingCopy
-	// Description and Time belong to the AppendToLog whose state the copy has.
+	// Description, Time and Tag belong to the LogUpdate whose state the copy has.
 	Description []byte
 	Time        time.Time
+	Tag         uint64
 	// IsTruncated says that the journal has later entries, which lack their bytes or a predecessor.
 	IsTruncated bool
 	// isSuspended says that the last entry is from SuspendLog, so that even a truncated log needs no recovery.
@@ -75,7 +76,7 @@ func (r *RecoveredCopy) replayEntry(id journal.ID, entry *record.WriteLogEntry, 
 	if r.IsTruncated = !isIntact; r.IsTruncated {
 		if len(r.Description) == 0 { // The owner must learn of the loss, even if no unsaved write has survived.
 			r.resize(0)
-			r.Description, r.Time = entry.Description, time.Unix(0, entry.Time)
+			r.Description, r.Time, r.Tag = entry.Description, time.Unix(0, entry.Time), 0
 		}
 		return nil
 	}
@@ -98,7 +99,7 @@ func (r *RecoveredCopy) replayEntry(id journal.ID, entry *record.WriteLogEntry, 
 	if entry.Description != nil {
 		r.Description = entry.Description
 	}
-	r.log.lastNumber, r.Time = entry.Number, time.Unix(0, entry.Time)
+	r.log.lastNumber, r.Time, r.Tag = entry.Number, time.Unix(0, entry.Time), entry.Tag
 	return nil
 }
 

@@ -70,7 +70,7 @@ func (x HeldVersion_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HeldVersion_Cause.Descriptor instead.
 func (HeldVersion_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{4, 0}
+	return file_recovery_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // WriteLogEntry takes a working copy from the state after the previous entry of its log to the next.
@@ -90,7 +90,9 @@ type WriteLogEntry struct {
 	// Opaque to the cache. If absent, that of the previous entry. If empty, the state needs no recovery.
 	Description []byte `protobuf:"bytes,8,opt,name=description,proto3,oneof" json:"description,omitempty"`
 	// Unix nanoseconds.
-	Time          int64 `protobuf:"varint,9,opt,name=time,proto3" json:"time,omitempty"`
+	Time int64 `protobuf:"varint,9,opt,name=time,proto3" json:"time,omitempty"`
+	// Opaque to the cache. It names the content in an OpenFileState.
+	Tag           uint64 `protobuf:"varint,10,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +186,13 @@ func (x *WriteLogEntry) GetDescription() []byte {
 func (x *WriteLogEntry) GetTime() int64 {
 	if x != nil {
 		return x.Time
+	}
+	return 0
+}
+
+func (x *WriteLogEntry) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
 	}
 	return 0
 }
@@ -331,10 +340,12 @@ type OpenFile struct {
 	// A client has removed or replaced the file.
 	IsDetached bool `protobuf:"varint,4,opt,name=is_detached,json=isDetached,proto3" json:"is_detached,omitempty"`
 	// Identifies the document. It has no content, and is absent once another file has continued the document.
-	Known         *Version       `protobuf:"bytes,5,opt,name=known,proto3" json:"known,omitempty"`
-	Branches      []*OpenBranch  `protobuf:"bytes,6,rep,name=branches,proto3" json:"branches,omitempty"`
-	MovedAside    *MovedAside    `protobuf:"bytes,7,opt,name=moved_aside,json=movedAside,proto3" json:"moved_aside,omitempty"`
-	HeldVersions  []*HeldVersion `protobuf:"bytes,8,rep,name=held_versions,json=heldVersions,proto3" json:"held_versions,omitempty"`
+	Known        *Version       `protobuf:"bytes,5,opt,name=known,proto3" json:"known,omitempty"`
+	MovedAside   *MovedAside    `protobuf:"bytes,7,opt,name=moved_aside,json=movedAside,proto3" json:"moved_aside,omitempty"`
+	HeldVersions []*HeldVersion `protobuf:"bytes,8,rep,name=held_versions,json=heldVersions,proto3" json:"held_versions,omitempty"`
+	PlannedSaves []*PlannedSave `protobuf:"bytes,9,rep,name=planned_saves,json=plannedSaves,proto3" json:"planned_saves,omitempty"`
+	// If set, the record is no file, and has only a unique id besides.
+	State         *OpenFileState `protobuf:"bytes,10,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,13 +415,6 @@ func (x *OpenFile) GetKnown() *Version {
 	return nil
 }
 
-func (x *OpenFile) GetBranches() []*OpenBranch {
-	if x != nil {
-		return x.Branches
-	}
-	return nil
-}
-
 func (x *OpenFile) GetMovedAside() *MovedAside {
 	if x != nil {
 		return x.MovedAside
@@ -421,6 +425,194 @@ func (x *OpenFile) GetMovedAside() *MovedAside {
 func (x *OpenFile) GetHeldVersions() []*HeldVersion {
 	if x != nil {
 		return x.HeldVersions
+	}
+	return nil
+}
+
+func (x *OpenFile) GetPlannedSaves() []*PlannedSave {
+	if x != nil {
+		return x.PlannedSaves
+	}
+	return nil
+}
+
+func (x *OpenFile) GetState() *OpenFileState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+// OpenFileState takes the encoded state of a file's branches and sessions from that of the previous number to the next.
+type OpenFileState struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	FileId uint64                 `protobuf:"fixed64,1,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	Number uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// That of the encoding. A reader refuses the handles of any other.
+	Version uint32 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// The changes apply to no sections, so no earlier record is needed.
+	IsCheckpoint bool             `protobuf:"varint,4,opt,name=is_checkpoint,json=isCheckpoint,proto3" json:"is_checkpoint,omitempty"`
+	SectionCount uint32           `protobuf:"varint,5,opt,name=section_count,json=sectionCount,proto3" json:"section_count,omitempty"`
+	Changes      []*SectionChange `protobuf:"bytes,6,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The state belongs to the WriteLogEntries with these tags.
+	LogTags []uint64 `protobuf:"varint,7,rep,packed,name=log_tags,json=logTags,proto3" json:"log_tags,omitempty"`
+	// The indexes of the sections that are a Content which the state needs.
+	ContentSections []uint32 `protobuf:"varint,8,rep,packed,name=content_sections,json=contentSections,proto3" json:"content_sections,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *OpenFileState) Reset() {
+	*x = OpenFileState{}
+	mi := &file_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenFileState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenFileState) ProtoMessage() {}
+
+func (x *OpenFileState) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenFileState.ProtoReflect.Descriptor instead.
+func (*OpenFileState) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *OpenFileState) GetFileId() uint64 {
+	if x != nil {
+		return x.FileId
+	}
+	return 0
+}
+
+func (x *OpenFileState) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *OpenFileState) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *OpenFileState) GetIsCheckpoint() bool {
+	if x != nil {
+		return x.IsCheckpoint
+	}
+	return false
+}
+
+func (x *OpenFileState) GetSectionCount() uint32 {
+	if x != nil {
+		return x.SectionCount
+	}
+	return 0
+}
+
+func (x *OpenFileState) GetChanges() []*SectionChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *OpenFileState) GetLogTags() []uint64 {
+	if x != nil {
+		return x.LogTags
+	}
+	return nil
+}
+
+func (x *OpenFileState) GetContentSections() []uint32 {
+	if x != nil {
+		return x.ContentSections
+	}
+	return nil
+}
+
+// SectionChange replaces all but a prefix and a suffix of a section by data.
+type SectionChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	PrefixBytes   uint32                 `protobuf:"varint,2,opt,name=prefix_bytes,json=prefixBytes,proto3" json:"prefix_bytes,omitempty"`
+	SuffixBytes   uint32                 `protobuf:"varint,3,opt,name=suffix_bytes,json=suffixBytes,proto3" json:"suffix_bytes,omitempty"`
+	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SectionChange) Reset() {
+	*x = SectionChange{}
+	mi := &file_recovery_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SectionChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SectionChange) ProtoMessage() {}
+
+func (x *SectionChange) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SectionChange.ProtoReflect.Descriptor instead.
+func (*SectionChange) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SectionChange) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *SectionChange) GetPrefixBytes() uint32 {
+	if x != nil {
+		return x.PrefixBytes
+	}
+	return 0
+}
+
+func (x *SectionChange) GetSuffixBytes() uint32 {
+	if x != nil {
+		return x.SuffixBytes
+	}
+	return 0
+}
+
+func (x *SectionChange) GetData() []byte {
+	if x != nil {
+		return x.Data
 	}
 	return nil
 }
@@ -439,7 +631,7 @@ type HeldVersion struct {
 
 func (x *HeldVersion) Reset() {
 	*x = HeldVersion{}
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +643,7 @@ func (x *HeldVersion) String() string {
 func (*HeldVersion) ProtoMessage() {}
 
 func (x *HeldVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +656,7 @@ func (x *HeldVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldVersion.ProtoReflect.Descriptor instead.
 func (*HeldVersion) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{4}
+	return file_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HeldVersion) GetSessionId() uint64 {
@@ -516,7 +708,7 @@ type MovedAside struct {
 
 func (x *MovedAside) Reset() {
 	*x = MovedAside{}
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +720,7 @@ func (x *MovedAside) String() string {
 func (*MovedAside) ProtoMessage() {}
 
 func (x *MovedAside) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +733,7 @@ func (x *MovedAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovedAside.ProtoReflect.Descriptor instead.
 func (*MovedAside) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{5}
+	return file_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MovedAside) GetClient() *ClientIdentity {
@@ -572,37 +764,32 @@ func (x *MovedAside) GetUnchanged() *Version {
 	return nil
 }
 
-// OpenBranch is a sequence of versions that handles make from one version of a file.
-type OpenBranch struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The last flush or version. With new_metadata, it is the deleted predecessor or absent.
-	Committed *Version `protobuf:"bytes,2,opt,name=committed,proto3" json:"committed,omitempty"`
-	// Set if the file has neither a flush nor a version yet.
-	NewMetadata *Metadata `protobuf:"bytes,3,opt,name=new_metadata,json=newMetadata,proto3" json:"new_metadata,omitempty"`
-	// The save ID of a flush or version that may follow committed.
-	PlannedSaveId   uint64            `protobuf:"fixed64,4,opt,name=planned_save_id,json=plannedSaveId,proto3" json:"planned_save_id,omitempty"`
-	IsOvertaken     bool              `protobuf:"varint,5,opt,name=is_overtaken,json=isOvertaken,proto3" json:"is_overtaken,omitempty"`
-	LaggingSessions []*LaggingSession `protobuf:"bytes,6,rep,name=lagging_sessions,json=laggingSessions,proto3" json:"lagging_sessions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+// PlannedSave is the last draft that a branch has sealed. It may have become a flush or version after the last OpenFileState.
+type PlannedSave struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BranchId uint64                 `protobuf:"fixed64,1,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
+	SaveId   uint64                 `protobuf:"fixed64,2,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"`
+	// The session whose changes it adds, or 0.
+	SessionId     uint64 `protobuf:"fixed64,3,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *OpenBranch) Reset() {
-	*x = OpenBranch{}
-	mi := &file_recovery_proto_msgTypes[6]
+func (x *PlannedSave) Reset() {
+	*x = PlannedSave{}
+	mi := &file_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *OpenBranch) String() string {
+func (x *PlannedSave) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*OpenBranch) ProtoMessage() {}
+func (*PlannedSave) ProtoMessage() {}
 
-func (x *OpenBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[6]
+func (x *PlannedSave) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,114 +800,30 @@ func (x *OpenBranch) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use OpenBranch.ProtoReflect.Descriptor instead.
-func (*OpenBranch) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{6}
+// Deprecated: Use PlannedSave.ProtoReflect.Descriptor instead.
+func (*PlannedSave) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *OpenBranch) GetId() uint64 {
+func (x *PlannedSave) GetBranchId() uint64 {
 	if x != nil {
-		return x.Id
+		return x.BranchId
 	}
 	return 0
 }
 
-func (x *OpenBranch) GetCommitted() *Version {
+func (x *PlannedSave) GetSaveId() uint64 {
 	if x != nil {
-		return x.Committed
-	}
-	return nil
-}
-
-func (x *OpenBranch) GetNewMetadata() *Metadata {
-	if x != nil {
-		return x.NewMetadata
-	}
-	return nil
-}
-
-func (x *OpenBranch) GetPlannedSaveId() uint64 {
-	if x != nil {
-		return x.PlannedSaveId
+		return x.SaveId
 	}
 	return 0
 }
 
-func (x *OpenBranch) GetIsOvertaken() bool {
+func (x *PlannedSave) GetSessionId() uint64 {
 	if x != nil {
-		return x.IsOvertaken
-	}
-	return false
-}
-
-func (x *OpenBranch) GetLaggingSessions() []*LaggingSession {
-	if x != nil {
-		return x.LaggingSessions
-	}
-	return nil
-}
-
-// LaggingSession lacks some of what other sessions have flushed.
-type LaggingSession struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The last flush or version that it has in full.
-	Base *Version `protobuf:"bytes,2,opt,name=base,proto3" json:"base,omitempty"`
-	// The branch has built on all of its unflushed changes, and may have replaced them.
-	IsFlushedByOthers bool `protobuf:"varint,3,opt,name=is_flushed_by_others,json=isFlushedByOthers,proto3" json:"is_flushed_by_others,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
-}
-
-func (x *LaggingSession) Reset() {
-	*x = LaggingSession{}
-	mi := &file_recovery_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LaggingSession) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LaggingSession) ProtoMessage() {}
-
-func (x *LaggingSession) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LaggingSession.ProtoReflect.Descriptor instead.
-func (*LaggingSession) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *LaggingSession) GetId() uint64 {
-	if x != nil {
-		return x.Id
+		return x.SessionId
 	}
 	return 0
-}
-
-func (x *LaggingSession) GetBase() *Version {
-	if x != nil {
-		return x.Base
-	}
-	return nil
-}
-
-func (x *LaggingSession) GetIsFlushedByOthers() bool {
-	if x != nil {
-		return x.IsFlushedByOthers
-	}
-	return false
 }
 
 // OpenHandle is a handle that its client may reclaim.
@@ -736,11 +839,8 @@ type OpenHandle struct {
 	DirectoryId *uint64 `protobuf:"fixed64,5,opt,name=directory_id,json=directoryId,proto3,oneof" json:"directory_id,omitempty"`
 	FileId      uint64  `protobuf:"fixed64,6,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
 	Stream      string  `protobuf:"bytes,7,opt,name=stream,proto3" json:"stream,omitempty"`
-	// Both are 0 unless the handle has a session.
-	BranchId  uint64 `protobuf:"fixed64,8,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
-	SessionId uint64 `protobuf:"fixed64,9,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
-	// The version that the session started from.
-	FirstBase    *Version `protobuf:"bytes,10,opt,name=first_base,json=firstBase,proto3" json:"first_base,omitempty"`
+	// It is 0 unless the handle has a session.
+	SessionId    uint64   `protobuf:"fixed64,9,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	Pinned       *Version `protobuf:"bytes,11,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	JoinedSaveId uint64   `protobuf:"fixed64,12,opt,name=joined_save_id,json=joinedSaveId,proto3" json:"joined_save_id,omitempty"`
 	CacheKey     []byte   `protobuf:"bytes,13,opt,name=cache_key,json=cacheKey,proto3" json:"cache_key,omitempty"`
@@ -753,22 +853,15 @@ type OpenHandle struct {
 	FollowsAllWrites  bool `protobuf:"varint,19,opt,name=follows_all_writes,json=followsAllWrites,proto3" json:"follows_all_writes,omitempty"`
 	RepeatsTruncation bool `protobuf:"varint,20,opt,name=repeats_truncation,json=repeatsTruncation,proto3" json:"repeats_truncation,omitempty"`
 	DeniesReaders     bool `protobuf:"varint,21,opt,name=denies_readers,json=deniesReaders,proto3" json:"denies_readers,omitempty"`
-	// The session has been in an SQLite transaction.
-	UsesJournal bool `protobuf:"varint,22,opt,name=uses_journal,json=usesJournal,proto3" json:"uses_journal,omitempty"`
-	// The session has read all changes of the other sessions.
-	HasReadOthers      bool `protobuf:"varint,23,opt,name=has_read_others,json=hasReadOthers,proto3" json:"has_read_others,omitempty"`
-	HasLoadedFirstBase bool `protobuf:"varint,24,opt,name=has_loaded_first_base,json=hasLoadedFirstBase,proto3" json:"has_loaded_first_base,omitempty"`
 	// The folded name that the client asked for.
-	OpenedName *FileName `protobuf:"bytes,25,opt,name=opened_name,json=openedName,proto3" json:"opened_name,omitempty"`
-	// Starts and ends of some of the ranges that the session has read.
-	ReadRanges    []int64 `protobuf:"varint,26,rep,packed,name=read_ranges,json=readRanges,proto3" json:"read_ranges,omitempty"`
+	OpenedName    *FileName `protobuf:"bytes,25,opt,name=opened_name,json=openedName,proto3" json:"opened_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenHandle) Reset() {
 	*x = OpenHandle{}
-	mi := &file_recovery_proto_msgTypes[8]
+	mi := &file_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +873,7 @@ func (x *OpenHandle) String() string {
 func (*OpenHandle) ProtoMessage() {}
 
 func (x *OpenHandle) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[8]
+	mi := &file_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +886,7 @@ func (x *OpenHandle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenHandle.ProtoReflect.Descriptor instead.
 func (*OpenHandle) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{8}
+	return file_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OpenHandle) GetId() uint64 {
@@ -845,25 +938,11 @@ func (x *OpenHandle) GetStream() string {
 	return ""
 }
 
-func (x *OpenHandle) GetBranchId() uint64 {
-	if x != nil {
-		return x.BranchId
-	}
-	return 0
-}
-
 func (x *OpenHandle) GetSessionId() uint64 {
 	if x != nil {
 		return x.SessionId
 	}
 	return 0
-}
-
-func (x *OpenHandle) GetFirstBase() *Version {
-	if x != nil {
-		return x.FirstBase
-	}
-	return nil
 }
 
 func (x *OpenHandle) GetPinned() *Version {
@@ -943,27 +1022,6 @@ func (x *OpenHandle) GetDeniesReaders() bool {
 	return false
 }
 
-func (x *OpenHandle) GetUsesJournal() bool {
-	if x != nil {
-		return x.UsesJournal
-	}
-	return false
-}
-
-func (x *OpenHandle) GetHasReadOthers() bool {
-	if x != nil {
-		return x.HasReadOthers
-	}
-	return false
-}
-
-func (x *OpenHandle) GetHasLoadedFirstBase() bool {
-	if x != nil {
-		return x.HasLoadedFirstBase
-	}
-	return false
-}
-
 func (x *OpenHandle) GetOpenedName() *FileName {
 	if x != nil {
 		return x.OpenedName
@@ -971,37 +1029,23 @@ func (x *OpenHandle) GetOpenedName() *FileName {
 	return nil
 }
 
-func (x *OpenHandle) GetReadRanges() []int64 {
-	if x != nil {
-		return x.ReadRanges
-	}
-	return nil
-}
-
 // SessionDescription is the description of the write log of a session with unflushed changes.
 type SessionDescription struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Id     uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	FileId uint64                 `protobuf:"fixed64,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
-	Client *ClientIdentity        `protobuf:"bytes,3,opt,name=client,proto3" json:"client,omitempty"`
-	Stream string                 `protobuf:"bytes,4,opt,name=stream,proto3" json:"stream,omitempty"`
-	// The last flush or version that the content has in full. That of a new file is empty.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// It is 0 if the log has no unflushed changes, but another content of the OpenFileState of state_file_id.
+	FileId      uint64          `protobuf:"fixed64,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	StateFileId uint64          `protobuf:"fixed64,20,opt,name=state_file_id,json=stateFileId,proto3" json:"state_file_id,omitempty"`
+	Client      *ClientIdentity `protobuf:"bytes,3,opt,name=client,proto3" json:"client,omitempty"`
+	Stream      string          `protobuf:"bytes,4,opt,name=stream,proto3" json:"stream,omitempty"`
+	// The last flush or version, which supplies the other streams. That of a new file is empty.
 	Base *Version `protobuf:"bytes,5,opt,name=base,proto3" json:"base,omitempty"`
 	// That of the file as a flush would leave it.
 	Metadata *Metadata `protobuf:"bytes,6,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	// The write and change times are those of the log's last entry instead.
-	HasLogTimes bool `protobuf:"varint,7,opt,name=has_log_times,json=hasLogTimes,proto3" json:"has_log_times,omitempty"`
-	// The IDs of the handles that have made the changes.
-	WriterIds []uint64 `protobuf:"fixed64,8,rep,packed,name=writer_ids,json=writerIds,proto3" json:"writer_ids,omitempty"`
-	// Orders the last entries of a file's sessions.
-	Sequence uint64 `protobuf:"varint,9,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// The content has the unflushed changes that the other sessions had then.
-	IncludesOtherSessions bool      `protobuf:"varint,10,opt,name=includes_other_sessions,json=includesOtherSessions,proto3" json:"includes_other_sessions,omitempty"`
-	HasEmptied            bool      `protobuf:"varint,11,opt,name=has_emptied,json=hasEmptied,proto3" json:"has_emptied,omitempty"`
-	RemovedStreams        []*Stream `protobuf:"bytes,12,rep,name=removed_streams,json=removedStreams,proto3" json:"removed_streams,omitempty"`
-	WasTruncated          bool      `protobuf:"varint,13,opt,name=was_truncated,json=wasTruncated,proto3" json:"was_truncated,omitempty"`
-	// Nothing has followed the open that overwrote the file.
-	IsOverwriteStart bool `protobuf:"varint,15,opt,name=is_overwrite_start,json=isOverwriteStart,proto3" json:"is_overwrite_start,omitempty"`
+	HasLogTimes    bool      `protobuf:"varint,7,opt,name=has_log_times,json=hasLogTimes,proto3" json:"has_log_times,omitempty"`
+	HasEmptied     bool      `protobuf:"varint,11,opt,name=has_emptied,json=hasEmptied,proto3" json:"has_emptied,omitempty"`
+	RemovedStreams []*Stream `protobuf:"bytes,12,rep,name=removed_streams,json=removedStreams,proto3" json:"removed_streams,omitempty"`
 	// The metadata that waits for the session's overwrite.
 	DeferredAttributes         *uint32   `protobuf:"varint,16,opt,name=deferred_attributes,json=deferredAttributes,proto3,oneof" json:"deferred_attributes,omitempty"`
 	DeferredExtendedAttributes []byte    `protobuf:"bytes,17,opt,name=deferred_extended_attributes,json=deferredExtendedAttributes,proto3,oneof" json:"deferred_extended_attributes,omitempty"`
@@ -1014,7 +1058,7 @@ type SessionDescription struct {
 
 func (x *SessionDescription) Reset() {
 	*x = SessionDescription{}
-	mi := &file_recovery_proto_msgTypes[9]
+	mi := &file_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1070,7 @@ func (x *SessionDescription) String() string {
 func (*SessionDescription) ProtoMessage() {}
 
 func (x *SessionDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[9]
+	mi := &file_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1083,7 @@ func (x *SessionDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionDescription.ProtoReflect.Descriptor instead.
 func (*SessionDescription) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{9}
+	return file_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SessionDescription) GetId() uint64 {
@@ -1052,6 +1096,13 @@ func (x *SessionDescription) GetId() uint64 {
 func (x *SessionDescription) GetFileId() uint64 {
 	if x != nil {
 		return x.FileId
+	}
+	return 0
+}
+
+func (x *SessionDescription) GetStateFileId() uint64 {
+	if x != nil {
+		return x.StateFileId
 	}
 	return 0
 }
@@ -1091,27 +1142,6 @@ func (x *SessionDescription) GetHasLogTimes() bool {
 	return false
 }
 
-func (x *SessionDescription) GetWriterIds() []uint64 {
-	if x != nil {
-		return x.WriterIds
-	}
-	return nil
-}
-
-func (x *SessionDescription) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *SessionDescription) GetIncludesOtherSessions() bool {
-	if x != nil {
-		return x.IncludesOtherSessions
-	}
-	return false
-}
-
 func (x *SessionDescription) GetHasEmptied() bool {
 	if x != nil {
 		return x.HasEmptied
@@ -1124,20 +1154,6 @@ func (x *SessionDescription) GetRemovedStreams() []*Stream {
 		return x.RemovedStreams
 	}
 	return nil
-}
-
-func (x *SessionDescription) GetWasTruncated() bool {
-	if x != nil {
-		return x.WasTruncated
-	}
-	return false
-}
-
-func (x *SessionDescription) GetIsOverwriteStart() bool {
-	if x != nil {
-		return x.IsOverwriteStart
-	}
-	return false
 }
 
 func (x *SessionDescription) GetDeferredAttributes() uint32 {
@@ -1179,7 +1195,7 @@ var File_recovery_proto protoreflect.FileDescriptor
 
 const file_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x0erecovery.proto\x12\rsitefs.record\x1a\rcontent.proto\x1a\ventry.proto\x1a\vlocal.proto\"\xe5\x02\n" +
+	"\x0erecovery.proto\x12\rsitefs.record\x1a\rcontent.proto\x1a\ventry.proto\x1a\vlocal.proto\"\xf7\x02\n" +
 	"\rWriteLogEntry\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x06R\x05logId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12#\n" +
@@ -1189,7 +1205,9 @@ const file_recovery_proto_rawDesc = "" +
 	"\x05bases\x18\x06 \x03(\v2\x16.sitefs.record.ContentR\x05bases\x12>\n" +
 	"\x0eunsynced_parts\x18\a \x03(\v2\x17.sitefs.record.BlobPartR\runsyncedParts\x12%\n" +
 	"\vdescription\x18\b \x01(\fH\x00R\vdescription\x88\x01\x01\x12\x12\n" +
-	"\x04time\x18\t \x01(\x03R\x04timeB\x0e\n" +
+	"\x04time\x18\t \x01(\x03R\x04time\x12\x10\n" +
+	"\x03tag\x18\n" +
+	" \x01(\x04R\x03tagB\x0e\n" +
 	"\f_description\"W\n" +
 	"\fChangedRange\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12/\n" +
@@ -1200,18 +1218,34 @@ const file_recovery_proto_rawDesc = "" +
 	"\afile_id\x18\x03 \x01(\tR\x06fileId\x12\x17\n" +
 	"\aboot_id\x18\x04 \x01(\tR\x06bootId\x12\x1d\n" +
 	"\n" +
-	"is_stopped\x18\x05 \x01(\bR\tisStopped\"\xd4\x02\n" +
+	"is_stopped\x18\x05 \x01(\bR\tisStopped\"\x98\x03\n" +
 	"\bOpenFile\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1f\n" +
 	"\vis_detached\x18\x04 \x01(\bR\n" +
 	"isDetached\x12,\n" +
-	"\x05known\x18\x05 \x01(\v2\x16.sitefs.record.VersionR\x05known\x125\n" +
-	"\bbranches\x18\x06 \x03(\v2\x19.sitefs.record.OpenBranchR\bbranches\x12:\n" +
+	"\x05known\x18\x05 \x01(\v2\x16.sitefs.record.VersionR\x05known\x12:\n" +
 	"\vmoved_aside\x18\a \x01(\v2\x19.sitefs.record.MovedAsideR\n" +
 	"movedAside\x12?\n" +
-	"\rheld_versions\x18\b \x03(\v2\x1a.sitefs.record.HeldVersionR\fheldVersions\"\xb3\x02\n" +
+	"\rheld_versions\x18\b \x03(\v2\x1a.sitefs.record.HeldVersionR\fheldVersions\x12?\n" +
+	"\rplanned_saves\x18\t \x03(\v2\x1a.sitefs.record.PlannedSaveR\fplannedSaves\x122\n" +
+	"\x05state\x18\n" +
+	" \x01(\v2\x1c.sitefs.record.OpenFileStateR\x05stateJ\x04\b\x06\x10\a\"\xa2\x02\n" +
+	"\rOpenFileState\x12\x17\n" +
+	"\afile_id\x18\x01 \x01(\x06R\x06fileId\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\rR\aversion\x12#\n" +
+	"\ris_checkpoint\x18\x04 \x01(\bR\fisCheckpoint\x12#\n" +
+	"\rsection_count\x18\x05 \x01(\rR\fsectionCount\x126\n" +
+	"\achanges\x18\x06 \x03(\v2\x1c.sitefs.record.SectionChangeR\achanges\x12\x19\n" +
+	"\blog_tags\x18\a \x03(\x04R\alogTags\x12)\n" +
+	"\x10content_sections\x18\b \x03(\rR\x0fcontentSections\"\x7f\n" +
+	"\rSectionChange\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12!\n" +
+	"\fprefix_bytes\x18\x02 \x01(\rR\vprefixBytes\x12!\n" +
+	"\fsuffix_bytes\x18\x03 \x01(\rR\vsuffixBytes\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xb3\x02\n" +
 	"\vHeldVersion\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x125\n" +
@@ -1228,19 +1262,12 @@ const file_recovery_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\v2\x1d.sitefs.record.ClientIdentityR\x06client\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x124\n" +
-	"\tunchanged\x18\x04 \x01(\v2\x16.sitefs.record.VersionR\tunchanged\"\xa3\x02\n" +
+	"\tunchanged\x18\x04 \x01(\v2\x16.sitefs.record.VersionR\tunchanged\"b\n" +
+	"\vPlannedSave\x12\x1b\n" +
+	"\tbranch_id\x18\x01 \x01(\x06R\bbranchId\x12\x17\n" +
+	"\asave_id\x18\x02 \x01(\x06R\x06saveId\x12\x1d\n" +
 	"\n" +
-	"OpenBranch\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x124\n" +
-	"\tcommitted\x18\x02 \x01(\v2\x16.sitefs.record.VersionR\tcommitted\x12:\n" +
-	"\fnew_metadata\x18\x03 \x01(\v2\x17.sitefs.record.MetadataR\vnewMetadata\x12&\n" +
-	"\x0fplanned_save_id\x18\x04 \x01(\x06R\rplannedSaveId\x12!\n" +
-	"\fis_overtaken\x18\x05 \x01(\bR\visOvertaken\x12H\n" +
-	"\x10lagging_sessions\x18\x06 \x03(\v2\x1d.sitefs.record.LaggingSessionR\x0flaggingSessions\"}\n" +
-	"\x0eLaggingSession\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x12*\n" +
-	"\x04base\x18\x02 \x01(\v2\x16.sitefs.record.VersionR\x04base\x12/\n" +
-	"\x14is_flushed_by_others\x18\x03 \x01(\bR\x11isFlushedByOthers\"\xdb\a\n" +
+	"session_id\x18\x03 \x01(\x06R\tsessionId\"\x8c\x06\n" +
 	"\n" +
 	"OpenHandle\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
@@ -1249,13 +1276,9 @@ const file_recovery_proto_rawDesc = "" +
 	"\rserver_record\x18\x04 \x01(\fR\fserverRecord\x12&\n" +
 	"\fdirectory_id\x18\x05 \x01(\x06H\x00R\vdirectoryId\x88\x01\x01\x12\x17\n" +
 	"\afile_id\x18\x06 \x01(\x06R\x06fileId\x12\x16\n" +
-	"\x06stream\x18\a \x01(\tR\x06stream\x12\x1b\n" +
-	"\tbranch_id\x18\b \x01(\x06R\bbranchId\x12\x1d\n" +
+	"\x06stream\x18\a \x01(\tR\x06stream\x12\x1d\n" +
 	"\n" +
-	"session_id\x18\t \x01(\x06R\tsessionId\x125\n" +
-	"\n" +
-	"first_base\x18\n" +
-	" \x01(\v2\x16.sitefs.record.VersionR\tfirstBase\x12.\n" +
+	"session_id\x18\t \x01(\x06R\tsessionId\x12.\n" +
 	"\x06pinned\x18\v \x01(\v2\x16.sitefs.record.VersionR\x06pinned\x12$\n" +
 	"\x0ejoined_save_id\x18\f \x01(\x06R\fjoinedSaveId\x12\x1b\n" +
 	"\tcache_key\x18\r \x01(\fR\bcacheKey\x12\x17\n" +
@@ -1268,40 +1291,32 @@ const file_recovery_proto_rawDesc = "" +
 	"\x10keeps_write_time\x18\x12 \x01(\bR\x0ekeepsWriteTime\x12,\n" +
 	"\x12follows_all_writes\x18\x13 \x01(\bR\x10followsAllWrites\x12-\n" +
 	"\x12repeats_truncation\x18\x14 \x01(\bR\x11repeatsTruncation\x12%\n" +
-	"\x0edenies_readers\x18\x15 \x01(\bR\rdeniesReaders\x12!\n" +
-	"\fuses_journal\x18\x16 \x01(\bR\vusesJournal\x12&\n" +
-	"\x0fhas_read_others\x18\x17 \x01(\bR\rhasReadOthers\x121\n" +
-	"\x15has_loaded_first_base\x18\x18 \x01(\bR\x12hasLoadedFirstBase\x128\n" +
+	"\x0edenies_readers\x18\x15 \x01(\bR\rdeniesReaders\x128\n" +
 	"\vopened_name\x18\x19 \x01(\v2\x17.sitefs.record.FileNameR\n" +
-	"openedName\x12\x1f\n" +
-	"\vread_ranges\x18\x1a \x03(\x03R\n" +
-	"readRangesB\x0f\n" +
-	"\r_directory_id\"\x8c\a\n" +
+	"openedNameB\x0f\n" +
+	"\r_directory_idJ\x04\b\b\x10\tJ\x04\b\n" +
+	"\x10\vJ\x04\b\x16\x10\x17J\x04\b\x17\x10\x18J\x04\b\x18\x10\x19J\x04\b\x1a\x10\x1b\"\x88\x06\n" +
 	"\x12SessionDescription\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
-	"\afile_id\x18\x02 \x01(\x06R\x06fileId\x125\n" +
+	"\afile_id\x18\x02 \x01(\x06R\x06fileId\x12\"\n" +
+	"\rstate_file_id\x18\x14 \x01(\x06R\vstateFileId\x125\n" +
 	"\x06client\x18\x03 \x01(\v2\x1d.sitefs.record.ClientIdentityR\x06client\x12\x16\n" +
 	"\x06stream\x18\x04 \x01(\tR\x06stream\x12*\n" +
 	"\x04base\x18\x05 \x01(\v2\x16.sitefs.record.VersionR\x04base\x123\n" +
 	"\bmetadata\x18\x06 \x01(\v2\x17.sitefs.record.MetadataR\bmetadata\x12\"\n" +
-	"\rhas_log_times\x18\a \x01(\bR\vhasLogTimes\x12\x1d\n" +
-	"\n" +
-	"writer_ids\x18\b \x03(\x06R\twriterIds\x12\x1a\n" +
-	"\bsequence\x18\t \x01(\x04R\bsequence\x126\n" +
-	"\x17includes_other_sessions\x18\n" +
-	" \x01(\bR\x15includesOtherSessions\x12\x1f\n" +
+	"\rhas_log_times\x18\a \x01(\bR\vhasLogTimes\x12\x1f\n" +
 	"\vhas_emptied\x18\v \x01(\bR\n" +
 	"hasEmptied\x12>\n" +
-	"\x0fremoved_streams\x18\f \x03(\v2\x15.sitefs.record.StreamR\x0eremovedStreams\x12#\n" +
-	"\rwas_truncated\x18\r \x01(\bR\fwasTruncated\x12,\n" +
-	"\x12is_overwrite_start\x18\x0f \x01(\bR\x10isOverwriteStart\x124\n" +
+	"\x0fremoved_streams\x18\f \x03(\v2\x15.sitefs.record.StreamR\x0eremovedStreams\x124\n" +
 	"\x13deferred_attributes\x18\x10 \x01(\rH\x00R\x12deferredAttributes\x88\x01\x01\x12E\n" +
 	"\x1cdeferred_extended_attributes\x18\x11 \x01(\fH\x01R\x1adeferredExtendedAttributes\x88\x01\x01\x12/\n" +
 	"\x13deferred_descriptor\x18\x12 \x01(\fR\x12deferredDescriptor\x12-\n" +
 	"\x12interim_descriptor\x18\x13 \x01(\fR\x11interimDescriptor\x12<\n" +
 	"\rdeferred_base\x18\x0e \x01(\v2\x17.sitefs.record.MetadataR\fdeferredBaseB\x16\n" +
 	"\x14_deferred_attributesB\x1f\n" +
-	"\x1d_deferred_extended_attributesB Z\x1esitefs/internal/storage/recordb\x06proto3"
+	"\x1d_deferred_extended_attributesJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"J\x04\b\n" +
+	"\x10\vJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10B Z\x1esitefs/internal/storage/recordb\x06proto3"
 
 var (
 	file_recovery_proto_rawDescOnce sync.Once
@@ -1316,60 +1331,58 @@ func file_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_recovery_proto_goTypes = []any{
 	(HeldVersion_Cause)(0),     // 0: sitefs.record.HeldVersion.Cause
 	(*WriteLogEntry)(nil),      // 1: sitefs.record.WriteLogEntry
 	(*ChangedRange)(nil),       // 2: sitefs.record.ChangedRange
 	(*Run)(nil),                // 3: sitefs.record.Run
 	(*OpenFile)(nil),           // 4: sitefs.record.OpenFile
-	(*HeldVersion)(nil),        // 5: sitefs.record.HeldVersion
-	(*MovedAside)(nil),         // 6: sitefs.record.MovedAside
-	(*OpenBranch)(nil),         // 7: sitefs.record.OpenBranch
-	(*LaggingSession)(nil),     // 8: sitefs.record.LaggingSession
-	(*OpenHandle)(nil),         // 9: sitefs.record.OpenHandle
-	(*SessionDescription)(nil), // 10: sitefs.record.SessionDescription
-	(*Content)(nil),            // 11: sitefs.record.Content
-	(*BlobPart)(nil),           // 12: sitefs.record.BlobPart
-	(*Extent)(nil),             // 13: sitefs.record.Extent
-	(*Version)(nil),            // 14: sitefs.record.Version
-	(*ClientIdentity)(nil),     // 15: sitefs.record.ClientIdentity
-	(*Metadata)(nil),           // 16: sitefs.record.Metadata
+	(*OpenFileState)(nil),      // 5: sitefs.record.OpenFileState
+	(*SectionChange)(nil),      // 6: sitefs.record.SectionChange
+	(*HeldVersion)(nil),        // 7: sitefs.record.HeldVersion
+	(*MovedAside)(nil),         // 8: sitefs.record.MovedAside
+	(*PlannedSave)(nil),        // 9: sitefs.record.PlannedSave
+	(*OpenHandle)(nil),         // 10: sitefs.record.OpenHandle
+	(*SessionDescription)(nil), // 11: sitefs.record.SessionDescription
+	(*Content)(nil),            // 12: sitefs.record.Content
+	(*BlobPart)(nil),           // 13: sitefs.record.BlobPart
+	(*Extent)(nil),             // 14: sitefs.record.Extent
+	(*Version)(nil),            // 15: sitefs.record.Version
+	(*ClientIdentity)(nil),     // 16: sitefs.record.ClientIdentity
 	(*FileName)(nil),           // 17: sitefs.record.FileName
-	(*Stream)(nil),             // 18: sitefs.record.Stream
+	(*Metadata)(nil),           // 18: sitefs.record.Metadata
+	(*Stream)(nil),             // 19: sitefs.record.Stream
 }
 var file_recovery_proto_depIdxs = []int32{
 	2,  // 0: sitefs.record.WriteLogEntry.ranges:type_name -> sitefs.record.ChangedRange
-	11, // 1: sitefs.record.WriteLogEntry.bases:type_name -> sitefs.record.Content
-	12, // 2: sitefs.record.WriteLogEntry.unsynced_parts:type_name -> sitefs.record.BlobPart
-	13, // 3: sitefs.record.ChangedRange.extents:type_name -> sitefs.record.Extent
-	14, // 4: sitefs.record.OpenFile.known:type_name -> sitefs.record.Version
-	7,  // 5: sitefs.record.OpenFile.branches:type_name -> sitefs.record.OpenBranch
-	6,  // 6: sitefs.record.OpenFile.moved_aside:type_name -> sitefs.record.MovedAside
-	5,  // 7: sitefs.record.OpenFile.held_versions:type_name -> sitefs.record.HeldVersion
-	15, // 8: sitefs.record.HeldVersion.client:type_name -> sitefs.record.ClientIdentity
-	14, // 9: sitefs.record.HeldVersion.version:type_name -> sitefs.record.Version
-	0,  // 10: sitefs.record.HeldVersion.cause:type_name -> sitefs.record.HeldVersion.Cause
-	15, // 11: sitefs.record.MovedAside.client:type_name -> sitefs.record.ClientIdentity
-	14, // 12: sitefs.record.MovedAside.unchanged:type_name -> sitefs.record.Version
-	14, // 13: sitefs.record.OpenBranch.committed:type_name -> sitefs.record.Version
-	16, // 14: sitefs.record.OpenBranch.new_metadata:type_name -> sitefs.record.Metadata
-	8,  // 15: sitefs.record.OpenBranch.lagging_sessions:type_name -> sitefs.record.LaggingSession
-	14, // 16: sitefs.record.LaggingSession.base:type_name -> sitefs.record.Version
-	15, // 17: sitefs.record.OpenHandle.client:type_name -> sitefs.record.ClientIdentity
-	14, // 18: sitefs.record.OpenHandle.first_base:type_name -> sitefs.record.Version
-	14, // 19: sitefs.record.OpenHandle.pinned:type_name -> sitefs.record.Version
-	17, // 20: sitefs.record.OpenHandle.opened_name:type_name -> sitefs.record.FileName
-	15, // 21: sitefs.record.SessionDescription.client:type_name -> sitefs.record.ClientIdentity
-	14, // 22: sitefs.record.SessionDescription.base:type_name -> sitefs.record.Version
-	16, // 23: sitefs.record.SessionDescription.metadata:type_name -> sitefs.record.Metadata
-	18, // 24: sitefs.record.SessionDescription.removed_streams:type_name -> sitefs.record.Stream
-	16, // 25: sitefs.record.SessionDescription.deferred_base:type_name -> sitefs.record.Metadata
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	12, // 1: sitefs.record.WriteLogEntry.bases:type_name -> sitefs.record.Content
+	13, // 2: sitefs.record.WriteLogEntry.unsynced_parts:type_name -> sitefs.record.BlobPart
+	14, // 3: sitefs.record.ChangedRange.extents:type_name -> sitefs.record.Extent
+	15, // 4: sitefs.record.OpenFile.known:type_name -> sitefs.record.Version
+	8,  // 5: sitefs.record.OpenFile.moved_aside:type_name -> sitefs.record.MovedAside
+	7,  // 6: sitefs.record.OpenFile.held_versions:type_name -> sitefs.record.HeldVersion
+	9,  // 7: sitefs.record.OpenFile.planned_saves:type_name -> sitefs.record.PlannedSave
+	5,  // 8: sitefs.record.OpenFile.state:type_name -> sitefs.record.OpenFileState
+	6,  // 9: sitefs.record.OpenFileState.changes:type_name -> sitefs.record.SectionChange
+	16, // 10: sitefs.record.HeldVersion.client:type_name -> sitefs.record.ClientIdentity
+	15, // 11: sitefs.record.HeldVersion.version:type_name -> sitefs.record.Version
+	0,  // 12: sitefs.record.HeldVersion.cause:type_name -> sitefs.record.HeldVersion.Cause
+	16, // 13: sitefs.record.MovedAside.client:type_name -> sitefs.record.ClientIdentity
+	15, // 14: sitefs.record.MovedAside.unchanged:type_name -> sitefs.record.Version
+	16, // 15: sitefs.record.OpenHandle.client:type_name -> sitefs.record.ClientIdentity
+	15, // 16: sitefs.record.OpenHandle.pinned:type_name -> sitefs.record.Version
+	17, // 17: sitefs.record.OpenHandle.opened_name:type_name -> sitefs.record.FileName
+	16, // 18: sitefs.record.SessionDescription.client:type_name -> sitefs.record.ClientIdentity
+	15, // 19: sitefs.record.SessionDescription.base:type_name -> sitefs.record.Version
+	18, // 20: sitefs.record.SessionDescription.metadata:type_name -> sitefs.record.Metadata
+	19, // 21: sitefs.record.SessionDescription.removed_streams:type_name -> sitefs.record.Stream
+	18, // 22: sitefs.record.SessionDescription.deferred_base:type_name -> sitefs.record.Metadata
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }
@@ -1381,15 +1394,15 @@ func file_recovery_proto_init() {
 	file_entry_proto_init()
 	file_local_proto_init()
 	file_recovery_proto_msgTypes[0].OneofWrappers = []any{}
-	file_recovery_proto_msgTypes[8].OneofWrappers = []any{}
 	file_recovery_proto_msgTypes[9].OneofWrappers = []any{}
+	file_recovery_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recovery_proto_rawDesc), len(file_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

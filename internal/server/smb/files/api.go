@@ -74,6 +74,8 @@ type Exchange interface {
 	// HoldBreaks makes the breaks that are sent from now on follow the reply, which must be a successful
 	// CREATE response with a lease or an oplock. It never blocks.
 	HoldBreaks()
+	// Disconnect closes the connection, so that the request gets no answer.
+	Disconnect()
 }
 
 // Identity describes the client and the user of a session.

@@ -26,6 +26,8 @@ type testClient struct {
 	isWaitRefused     bool
 	offersPOSIX       bool
 	previousSessionID uint64
+	// isDisconnected is set once the server has closed the connection.
+	isDisconnected bool
 }
 
 var defaultShare = Share{Name: "files"}
@@ -52,6 +54,7 @@ func (c *testClient) connect(share Share) {
 
 func (c *testClient) SendBreak(_ uint64, body []byte) { c.breaks <- body }
 func (c *testClient) AcquireBulkPermit()              {}
+func (c *testClient) Disconnect()                     { c.isDisconnected = true }
 func (c *testClient) HoldBreaks()                     {}
 func (c *testClient) PrepareToBlock()                 {}
 

@@ -59,6 +59,7 @@ type handleRecord struct {
 
 	DeleteOnClose, HasBackupIntent, MayOverwrite, IsLinux bool `json:",omitzero"`
 	WasCreated, WasOverwritten, MustSendClose             bool `json:",omitzero"`
+	HasEmptied, KeepsChangeTime                           bool `json:",omitzero"`
 }
 
 // buildRecord returns nil if o cannot outlive the process. The caller holds node.mu.
@@ -74,6 +75,7 @@ func (o *open) buildRecord() *handleRecord {
 		IsPersistent: o.durable.isPersistent, Locks: locks, FileDeleter: o.node.unnamed.getDeleter(), StreamDeleter: o.stream.getDeleter(),
 		DeleteOnClose: o.deleteOnClose, HasBackupIntent: o.hasBackupIntent, MayOverwrite: o.mayOverwrite, IsLinux: o.isLinux,
 		WasCreated: o.wasCreated, WasOverwritten: o.wasOverwritten, MustSendClose: o.mustSendClose,
+		HasEmptied: o.hasEmptied.Load(), KeepsChangeTime: o.keepsChangeTime.Load(),
 	}
 	if o.leaseKey.isSet {
 		record.LeaseKey = o.leaseKey.key[:]
@@ -134,6 +136,19 @@ func (s *Server) storeRecords(n *node) (err error) {
 		err = cmp.Or(s.storeRecord(o), err)
 	}
 	return err
+}
+
+// confirmState is vfs.ReclaimableHandle.ConfirmState for a durable open that can write.
+func (o *open) confirmState(request *Request) error {
+	o.node.mu.Lock()
+	isDurable := o.isDurable()
+	o.node.mu.Unlock()
+	handle, isReclaimable := o.handle.(vfs.ReclaimableHandle)
+	if !isDurable || !isReclaimable || o.isDirectory || o.access&writeDataAccess == 0 {
+		return nil
+	}
+	request.Exchange.PrepareToBlock()
+	return handle.ConfirmState()
 }
 
 // storeLeaseState starts storeRecord for the opens of l. The caller holds node.mu.
@@ -220,7 +235,11 @@ func (s *Server) restoreOpen(recovered vfs.RecoveredHandle, memory *quota.Pool) 
 	}
 	o := record.buildOpen(recovered)
 	o.memory = &quota.Reservation{Account: memory.GetAccount(o.token.User)}
-	if !o.memory.Add(handleBytes + writerBytes + len(record.Locks)*lockBytes) {
+	chargedBytes := handleBytes + len(record.Locks)*lockBytes
+	if o.access&writeDataAccess != 0 || o.wasOverwritten || o.wasCreated {
+		chargedBytes += writerBytes
+	}
+	if !o.memory.Add(chargedBytes) {
 		return nil, fmt.Errorf("the handles of %s exceed the memory limit", record.UserName)
 	}
 	n := s.nodes.acquire(o.handle.Node())
@@ -241,7 +260,7 @@ func (s *Server) restoreOpen(recovered vfs.RecoveredHandle, memory *quota.Pool) 
 	}
 	s.registerDurable(o)
 	s.awaitReconnect(o)
-	if !o.addLocks(record.Locks) { // Another open took them before the unlock of o was answered.
+	if !o.grantLocks(record.Locks, recovered.RestoreLock) { // Another open took them before the unlock of o was answered.
 		s.evictOpen(o)
 	}
 	return o, nil
@@ -256,6 +275,8 @@ func (r *handleRecord) buildOpen(recovered vfs.RecoveredHandle) *open {
 		durable: &durableState{isGranted: true, isPersistent: r.IsPersistent, isRestored: true, appInstanceID: r.AppInstanceID, action: r.CreateAction, timeout: r.Timeout},
 	}
 	o.mode.Store(r.Mode)
+	o.hasEmptied.Store(r.HasEmptied)
+	o.keepsChangeTime.Store(r.KeepsChangeTime)
 	if r.CreateGUID != [16]byte{} {
 		o.durable.key = createKey{o.client.GUID, r.CreateGUID}
 	}

@@ -132,13 +132,16 @@ func (o *open) releaseLock(request *Request, lock rangelock.Lock) (wasHeld bool)
 }
 
 // addLocks grants all of locks to o, or none. The caller holds node.mu.
-func (o *open) addLocks(locks []rangelock.Lock) bool {
+func (o *open) addLocks(locks []rangelock.Lock) bool { return o.grantLocks(locks, o.handle.LockRange) }
+
+// grantLocks is addLocks with lockRange as the file system's call for an exclusive lock.
+func (o *open) grantLocks(locks []rangelock.Lock, lockRange func(offset, length uint64)) bool {
 	if !o.stream.locks.TryLock(locks) {
 		return false
 	}
 	for _, lock := range locks {
 		if lock.IsExclusive {
-			o.handle.LockRange(lock.Offset, lock.Length)
+			lockRange(lock.Offset, lock.Length)
 		}
 	}
 	return true

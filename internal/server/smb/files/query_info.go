@@ -103,6 +103,7 @@ func (s *Server) queryFile(request *Request, o *open, class uint8, maxLength uin
 	}
 	o.followAppends(request)
 	file, status := s.queryStatus(request, o)
+	_ = o.confirmState(request) // The next write or flush meets the same error.
 	switch {
 	case status != wire.StatusSuccess:
 		return status

@@ -17,6 +17,7 @@ func (s *Session) RecordRefusal(request *Request, status wire.Status) {
 	if o := s.acquireOpen(request.FileID, nil); o != nil {
 		defer o.release()
 		o.recordRefusal(request, status)
+		s.server.confirmRefusal(request, o, status)
 	}
 }
 
@@ -67,6 +68,20 @@ func (o *open) recordRefusal(request *Request, status wire.Status) {
 		} else {
 			file.RecordRefusedWrite(int64(offset), int64(length))
 		}
+	}
+}
+
+// confirmRefusal precedes the answer to a request that has failed with status. If the next process would continue o
+// without knowing of a failed change, the request gets no answer, so that a client which reclaims o there repeats it.
+func (s *Server) confirmRefusal(request *Request, o *open, status wire.Status) {
+	changesData := request.Command == wire.CommandWrite || request.Command == wire.CommandIoctl || request.Command == wire.CommandSetInfo
+	if !changesData || status != wire.StatusDiskFull && !interruptsSave(request.Command, status) {
+		return
+	}
+	if err := o.confirmState(request); err != nil {
+		s.logger.Error("closing a connection, because a failed write cannot be recorded", "path", o.handle.Path(), "user", o.client.User, "error", err)
+		request.Exchange.Disconnect()
+		s.startTask(func() { s.abortOpen(o) })
 	}
 }
 

@@ -188,6 +188,7 @@ func (s *Server) Execute(request *Request) wire.Status {
 	}
 	status := command.execute(s, request, o)
 	o.recordRefusal(request, status)
+	s.confirmRefusal(request, o, status)
 	return status
 }
 

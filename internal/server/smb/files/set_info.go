@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"sitefs/internal/filesystem/security"
 	"sitefs/internal/filesystem/vfs"
 	"sitefs/internal/server/smb/files/fscc"
@@ -33,6 +34,7 @@ func (s *Server) executeSetInfo(request *Request, o *open) wire.Status {
 		return wire.StatusInvalidParameter
 	}
 	var status wire.Status
+	wasRewriting, keptChangeTime := o.isRewriting(), o.keepsChangeTime.Load()
 	switch update, isKnown := fileUpdates[class]; {
 	case infoType == infoSecurity:
 		status = s.setSecurity(request, o, wire.Uint32(body, 12), input)
@@ -52,6 +54,9 @@ func (s *Server) executeSetInfo(request *Request, o *open) wire.Status {
 	if status == wire.StatusSuccess && changesRecords {
 		request.Exchange.PrepareToBlock()
 		status = s.convertError(s.storeRecords(o.node))
+	} else if o.isRewriting() != wasRewriting || o.keepsChangeTime.Load() != keptChangeTime {
+		request.Exchange.PrepareToBlock()
+		status = cmp.Or(status, s.convertError(s.storeRecord(o)))
 	}
 	if status == wire.StatusSuccess {
 		request.Reply = wire.AppendUint16(request.Reply, 2)

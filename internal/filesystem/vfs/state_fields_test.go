@@ -1,0 +1,89 @@
+package vfs
+
+import (
+	"reflect"
+	"testing"
+
+	"sitefs/testbed/statefields"
+)
+
+// stateFields says what recovery does to each field. A recorded one is visited in state_codec.go or in package openfile's
+// codec.go, or is in a record.OpenFile, record.OpenHandle or record.SessionDescription.
+var stateFields = map[string]statefields.Fields{
+	"vfs.node": {
+		Recorded: "key name isDetached movedAside knownVersion handles branches overwriteStart hasZeroHeader hasJournalMagic pendingDeleteID pendingRemovalIDs deleter",
+		Derived:  "id isReopened referenceCount operationLock directoryID mu closingHandles exclusions record unconfirmed hasRemoteStreamWrite",
+		// Only a directory has these, and the handles of its streams get no record.
+		Refusing: "streamCopies streamSavers",
+		// lastVersion serves an open in progress. The others choose a spelling, or make a partial read count as a load.
+		Reset: "lastVersion writerSpelling formerPaths partialReaders",
+	},
+	"vfs.movedAsideState": {Recorded: "client directoryID name unchanged"},
+	"vfs.overwriteStart":  {Recorded: "handle isRepeated isFlushSkipped", Derived: "deleted deadline ended"},
+	"vfs.Client":          {Recorded: "GUID User Address"},
+	"vfs.fileHandle": {
+		Recorded: "client openedKey stream session pinned joinedSaveID cacheKey canWrite hasWritten keepWriteTime followsAllWrites " +
+			"repeatsTruncation hasLocked cacheWriter recoveryID reads",
+		Derived:  "volume node reader openTime mayRead pattern opened branch isClosed hasAdvancedCache checkedSource record appended",
+		Refusing: "isInvalidated lostWriteErr",
+		// The file server records wasCreated. The others serve the open or its first reads.
+		Reset: "wasCreated isExchangedRemoteFile spelling beforeRename partialRead",
+	},
+	// Only a handle with a session has these in the state. copyTarget is the ID of a node of the process.
+	"vfs.readProgress": {Recorded: "hasStarted saveID ranges delivered nextCheckBytes followsNotification readerID", Reset: "copyTarget"},
+	"vfs.byteRange":    {Recorded: "start end"},
+	"vfs.snapshot":     {Recorded: "version localSaveTime sequence isRecent isRecentArrival isConflictCopy tombstone withheld"},
+	"vfs.branch": {
+		Recorded: "streams base isNew metadata deferredMetadata header isOvertaken flushed deleted recoveryID plannedSaveID plannedSessionID",
+		Derived:  "volume node referenceCount hasTimer",
+		// Recovery publishes the draft. The others only delay a version or spare a sync.
+		Reset: "flushedBy flushedChange flushedOverwriter hasDelayedAppend firstFlushTime useTime publications isSynced",
+	},
+	"vfs.headerRead":       {Recorded: "dataID offset data"},
+	"vfs.deferredMetadata": {Recorded: "change client base interimDescriptor draftDescriptor"},
+	"vfs.MetadataChange": {
+		Recorded: "Attributes SecurityDescriptor ExtendedAttributes",
+		Derived:  "CreationTime AccessTime WriteTime ChangeTime KeepWriteTime KeepChangeTime", // They are never deferred.
+	},
+	"vfs.openStream": {
+		Recorded: "name state sessions startedSessionCount writeID contents loadedRevisions unloadedBases copyLineIDs",
+		Derived:  "branch pendingEffects isWriting isSealing committedBufferID",
+	},
+	"vfs.streamContent": {Recorded: "buffer sealed segment", Derived: "held logID log", Refusing: "err"},
+	"vfs.segment":       {Recorded: "index offset size"},
+	"vfs.unloadedBase":  {Recorded: "replacement precedesReads unread"},
+	"vfs.replacement":   {Recorded: "client version", Derived: "directoryID kind"},
+	"vfs.session": {
+		Recorded: "state client writers times hasEmptied removedStreams isRollbackJournal evidence unfinished recoveryID",
+		Derived:  "stream handleCount hasPendingLock log",
+		Refusing: "refusalErr isLogOutdated",
+	},
+	"vfs.unfinishedSave": {Recorded: "writer base"},
+	"vfs.sessionEvidence": {
+		Recorded: "base isNew firstBase hasLoadedFirstBase excusedWrites isFirstBaseExcused skipped wasTruncated hasLocked usesJournal " +
+			"followsUpdates written own unread read",
+	},
+
+	"openfile.Stream": {Recorded: "head headAuthor drafts sessions copies replaced abandoned lastID compactedLength", Derived: "planned"},
+	"openfile.Session": {
+		Recorded: "Owner stream number written view overlay overlaid beforeOverlay unread counter flushedCounter isCounterPrivate readVector hasRead " +
+			"hasReadFirst hasReadView hasReadSinceMerge hasReadBeforeMerge hasLocked queriedSize hasQueriedSize blindTruncation lacksHeader emptiedBy refusal isolated",
+	},
+	"openfile.version":         {Recorded: "state content"},
+	"openfile.state":           {Recorded: "vector writes end"},
+	"openfile.writeMap":        {Recorded: "byOffset", Derived: "byWrite"},
+	"openfile.writeID":         {Recorded: "session counter"},
+	"openfile.endOfFile":       {Recorded: "size setBy truncatedBy"},
+	"openfile.Range":           {Recorded: "Start End"},
+	"openfile.Revision":        {Recorded: "content"},
+	"openfile.draft":           {Recorded: "version author"},
+	"openfile.conflictCopy":    {Recorded: "state id author displacedBy isFinal"},
+	"openfile.replacedVersion": {Recorded: "version replacedBy author cause"},
+	"openfile.sequentialSave":  {Recorded: "unread merged readVector hasRead"},
+	"openfile.refusal":         {Recorded: "refusedSize flushedSize", Refusing: "missing unresized isAwaitingWrite"},
+	"openfile.isolatedSave":    {Recorded: "written displaced merged lastTurn hasMerged hasEmptied content size isContinued overwritten"},
+}
+
+func TestEveryFieldHasRecoveryRule(t *testing.T) {
+	statefields.Check(t, stateFields, []string{"vfs", "openfile"}, reflect.TypeFor[node]())
+}
