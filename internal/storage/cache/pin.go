@@ -32,7 +32,7 @@ func (c *Cache) Pin(ctx context.Context, name string, content *record.Content) e
 		if err != nil {
 			return err
 		}
-		if err := c.items.SetPin(name, listItemKeys(v, content.LocalId)); err != nil {
+		if err := c.setPin(name, listItemKeys(v, content.LocalId)); err != nil {
 			return err
 		}
 		if !c.items.Contains(v.key) {
@@ -48,8 +48,14 @@ func (c *Cache) Unpin(name string) error {
 	c.mu.Lock()
 	delete(c.pendingPins, name)
 	c.mu.Unlock()
+	return c.setPin(name, nil)
+}
+
+// setPin also has Run examine the content that name no longer protects.
+func (c *Cache) setPin(name string, keys []slab.Key) error {
 	defer c.requestWork(&c.isSyncNeeded)
-	return c.items.SetPin(name, nil)
+	defer c.RequestEviction()
+	return c.items.SetPin(name, keys)
 }
 
 // ListPinNames returns the names that protect cached content, in order.

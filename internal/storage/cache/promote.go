@@ -57,7 +57,7 @@ func (c *Cache) Promote(content *record.Content, manifest *record.Manifest, loca
 
 func (c *Cache) setPins(names []string, v *view, localID uint64) error {
 	for _, name := range names {
-		if err := c.items.SetPin(name, listItemKeys(v, localID)); err != nil {
+		if err := c.setPin(name, listItemKeys(v, localID)); err != nil {
 			return err
 		}
 	}

@@ -29,6 +29,9 @@ func (s *Store) GetEvictableBytes() int64 { return s.usedBytes.Load() - s.pinned
 // isRequired count as pinned. Items that it moves are synced before their file is removed, so without
 // maySync it stops at the first file that has any.
 func (s *Store) Evict(isDiskLow func() bool, isRequired map[Key]bool, maySync bool) error {
+	if err := s.requeueReleasedFiles(isRequired); err != nil {
+		return err
+	}
 	for isFirst := true; ; {
 		pinnedBytes := s.pinnedBytes.Load()
 		isDone, err := s.evictNextFile(isDiskLow(), isFirst, maySync, isRequired)
@@ -73,7 +76,7 @@ func (s *Store) chooseVictim(isFirst bool) (file queuedFile, exists bool, err er
 		file.queue = queueProtected
 	}
 	err = s.scanPrefix(makeKey(tableQueue, []byte{byte(file.queue)}), func(key, value []byte) bool {
-		file.order, file.fileID, file.size = readNumber(key[3:], 0), readNumber(value, 0), int64(readNumber(value, 1))
+		file = decodeQueuedFile(key, value)
 		exists = s.findSpeculativeFile(file.fileID) < 0
 		return !exists
 	})
@@ -81,25 +84,14 @@ func (s *Store) chooseVictim(isFirst bool) (file queuedFile, exists bool, err er
 }
 
 // evictFile moves a file that is mostly worth keeping to the end of a queue. Otherwise it copies the
-// pinned and reused items and removes the file.
+// pinned and reused items and removes the file. Without space for that, reused items are dropped and pinned ones keep the file.
 func (s *Store) evictFile(file queuedFile, maySync bool, isRequired map[Key]bool) error {
 	members, err := s.listMembers(file.fileID, isRequired)
 	if err != nil {
 		return err
 	}
-	var pinnedBytes, reusedBytes int64
-	for _, item := range members {
-		if item.isPinned {
-			pinnedBytes += item.checksums.Size
-		} else if item.isReused {
-			reusedBytes += item.checksums.Size
-		}
-	}
-	for target, current := range s.appenders {
-		if current != nil && current.fileID == file.fileID {
-			s.closeAppender(queue(target))
-		}
-	}
+	pinnedBytes, reusedBytes := sumMemberBytes(members)
+	s.closeAppenderOf(file)
 	reusedQueue := queueProtected
 	if s.findSpeculativeFile(file.fileID) >= 0 {
 		reusedQueue = queueProbation // Its items may have been read only once.
@@ -111,10 +103,11 @@ func (s *Store) evictFile(file queuedFile, maySync bool, isRequired map[Key]bool
 		return s.requeueFile(file, reusedQueue, members)
 	case !maySync && pinnedBytes+reusedBytes > 0:
 		return errSyncNeeded
-	case s.copyMembers(members, queuePinned, func(item member) bool { return item.isPinned }) != nil:
+	case !s.hasSpaceToCopy(pinnedBytes), s.copyMembers(members, queuePinned, func(item member) bool { return item.isPinned }) != nil:
 		return s.requeueFile(file, queuePinned, nil)
 	}
-	if err := s.copyMembers(members, reusedQueue, func(item member) bool { return item.isReused && !item.isPinned }); err != nil {
+	keepsReused := s.hasSpaceToCopy(reusedBytes)
+	if err := s.copyMembers(members, reusedQueue, func(item member) bool { return keepsReused && item.isReused && !item.isPinned }); err != nil {
 		s.config.Logger.Warn("cannot keep reused cache items", "error", err)
 	}
 	if pinnedBytes+reusedBytes > 0 {
@@ -127,6 +120,36 @@ func (s *Store) evictFile(file queuedFile, maySync bool, isRequired map[Key]bool
 		}
 	}
 	return s.removeFile(file, members)
+}
+
+// hasSpaceToCopy reports whether a copy of sizeBytes leaves half of the free disk space to saves. An adopted file has no limit of
+// size, and its space returns only after the copy.
+func (s *Store) hasSpaceToCopy(sizeBytes int64) bool {
+	if sizeBytes == 0 {
+		return true
+	}
+	freeBytes, err := s.config.Disk.FreeBytes()
+	return err == nil && sizeBytes <= freeBytes/2
+}
+
+// sumMemberBytes counts an item that is both pinned and reused in pinnedBytes.
+func sumMemberBytes(members []member) (pinnedBytes, reusedBytes int64) {
+	for _, item := range members {
+		if item.isPinned {
+			pinnedBytes += item.checksums.Size
+		} else if item.isReused {
+			reusedBytes += item.checksums.Size
+		}
+	}
+	return pinnedBytes, reusedBytes
+}
+
+func (s *Store) closeAppenderOf(file queuedFile) {
+	for target, current := range s.appenders {
+		if current != nil && current.fileID == file.fileID {
+			s.closeAppender(queue(target))
+		}
+	}
 }
 
 // removeFile deletes file, and those of members that have not moved.

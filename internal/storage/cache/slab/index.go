@@ -15,6 +15,7 @@ const (
 	tableQueue    = 'q' // queue, order -> file ID, size
 	tablePin      = 'p' // name -> item keys
 	tablePinCount = 'r' // item key -> number of pins
+	tableReleased = 'u' // file ID -> 1, if an item of that file has lost its last pin since the last eviction
 )
 
 const formatVersion = 1
@@ -70,6 +71,10 @@ func appendNumbers(buffer []byte, numbers ...uint64) []byte {
 func readNumber(buffer []byte, index int) uint64 { return binary.BigEndian.Uint64(buffer[8*index:]) }
 
 func (f *queuedFile) getKey() []byte { return makeKey(tableQueue, []byte{byte(f.queue)}, f.order) }
+
+func decodeQueuedFile(key, value []byte) queuedFile {
+	return queuedFile{queue: queue(key[2]), order: readNumber(key[3:], 0), fileID: readNumber(value, 0), size: int64(readNumber(value, 1))}
+}
 
 func (l *location) encode() []byte {
 	value := appendNumbers(make([]byte, 0, locationHeaderBytes+4*len(l.checksums.Full)),

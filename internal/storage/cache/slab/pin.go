@@ -35,6 +35,7 @@ func (s *Store) SetPin(name string, keys []Key) error {
 			batch.Set(makeKey(tablePinCount, key[:]), appendNumbers(nil, uint64(pinCount)))
 		} else {
 			batch.Delete(makeKey(tablePinCount, key[:]))
+			s.markReleased(&batch, key)
 		}
 	}
 	if len(keys) > 0 {

@@ -82,6 +82,8 @@ type Store struct {
 	// speculativeFiles are in the order of their creation. speculativeBytes is their total size.
 	speculativeFiles []*appender
 	speculativeBytes int64
+	// lastRequired is the isRequired of the last Evict.
+	lastRequired map[Key]bool
 
 	deferredUses deferredUses
 
