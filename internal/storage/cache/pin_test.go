@@ -46,11 +46,14 @@ func TestEvictionLeavesTheFreeSpaceToSaves(t *testing.T) {
 	site.publish(data)
 	part := site.publish(data[:180_000])
 	require.NoError(t, site.Pin(t.Context(), "part", part))
+	initialBytes := site.items.Statistics().UsedBytes
 	site.disk.SetCapacity(site.disk.UsedBytes() + 100_000)
 	for index := range uint64(30) {
 		content, err := site.trySave("architect", makeData(2+index, 8000))
 		require.NoError(t, err, "save %d", index)
 		site.upload(content, nil)
+		require.GreaterOrEqual(t, site.getFreeBytes(), site.config.MinFreeBytes, "free bytes after save %d", index)
 	}
 	require.True(t, site.IsCached(part))
+	require.LessOrEqual(t, site.items.Statistics().PinnedBytes, initialBytes, "a partial copy is pinned")
 }
