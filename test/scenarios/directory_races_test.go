@@ -257,3 +257,20 @@ func TestRacingTemporaryDirectoriesStaySeparate(t *testing.T) {
 		require.Equal(r.t, expected, r.readSettledTree())
 	})
 }
+
+func TestSwapOfPackageAppearsWhole(t *testing.T) {
+	runDirectoryRaces(t, func(r *directoryRace) {
+		saver, reader := r.gateways[0].getClient("saver"), r.gateways[1].getClient("reader")
+		r.writeTree(saver, packagePath, originalMembers)
+		r.runScript("sync; A latency " + r.chooseOption("1ms", "50ms") + "; A fail-puts " + r.chooseOption("0", "3", "8"))
+		r.savePackage(saver, r.chooseOption("swap", "keep-backup"), withMember(originalMembers, "data/added.bin", "added"))
+		original, err := reader.volume.Stat(reader.identity, packagePath)
+		require.NoError(r.t, err)
+		for isSwapped := false; !isSwapped; r.runScript("wait 10ms") {
+			shown, err := reader.volume.Stat(reader.identity, packagePath)
+			require.NoError(r.t, err)
+			isSwapped = shown.FileID != original.FileID
+			r.runScript(fmt.Sprintf("B exists %[1]s/index.xml => true; B exists %[1]s/data/layer.bin => true; B exists %[1]s/data/added.bin => %[2]t", packagePath, isSwapped))
+		}
+	})
+}

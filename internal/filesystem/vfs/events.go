@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -269,6 +270,11 @@ func (v *Volume) applyDirectoryEvent(before, after *record.Directory, openFiles 
 		event.OpenAncestors, event.WrittenStreams = v.listOpenAncestors(view, after.ParentId), listWrittenDirectoryStreams(before, after)
 		if event.Kind == EventRenamed {
 			event.OldPath = getDirectoryPath(view, before)
+			files, directories, listErr := openFiles.listOpenNodesBeneath(v, view, after.Id)
+			for _, open := range append(files, directories...) {
+				event.OpenDescendants = append(event.OpenDescendants, open.id)
+			}
+			err = cmp.Or(err, listErr)
 		}
 		return event
 	})

@@ -99,12 +99,13 @@ func (v *Volume) mayReplaceAfterLookup(client Client, target *location) bool {
 // openFileIndex holds the open files beneath each directory, for one batch of remote changes.
 type openFileIndex struct{ childIDs map[uint64][]uint64 }
 
-// listOpenFilesBeneath builds x at its first call, which costs one walk to the root for each directory with open files.
-func (x *openFileIndex) listOpenFilesBeneath(v *Volume, view *replica.View, ancestorID uint64) (files []*node, err error) {
+// listOpenNodesBeneath builds x at its first call, which costs one walk to the root for each directory that is or has an open node.
+func (x *openFileIndex) listOpenNodesBeneath(v *Volume, view *replica.View, ancestorID uint64) (files, directories []*node, err error) {
 	if x.childIDs == nil {
 		v.tableMu.Lock()
-		directoryIDs := slices.Sorted(maps.Keys(v.files))
+		directoryIDs := slices.AppendSeq(slices.Collect(maps.Keys(v.files)), maps.Keys(v.directories))
 		v.tableMu.Unlock()
+		slices.Sort(directoryIDs)
 		x.childIDs = map[uint64][]uint64{}
 		isLinked := map[uint64]bool{namespace.RootID: true, 0: true}
 		for _, id := range directoryIDs {
@@ -112,7 +113,7 @@ func (x *openFileIndex) listOpenFilesBeneath(v *Volume, view *replica.View, ance
 				directory, err := view.GetRemovedDirectory(id)
 				if err != nil {
 					x.childIDs = nil
-					return nil, err
+					return nil, nil, err
 				}
 				isLinked[id], x.childIDs[directory.ParentId] = true, append(x.childIDs[directory.ParentId], id)
 				id = directory.ParentId
@@ -121,6 +122,9 @@ func (x *openFileIndex) listOpenFilesBeneath(v *Volume, view *replica.View, ance
 	}
 	for ids := []uint64{ancestorID}; len(ids) > 0; ids = append(ids[1:], x.childIDs[ids[0]]...) {
 		files = append(files, v.listOpenChildren(ids[0])...)
+		if open := v.findDirectory(ids[0]); open != nil && ids[0] != ancestorID {
+			directories = append(directories, open)
+		}
 	}
-	return files, nil
+	return files, directories, nil
 }

@@ -247,7 +247,7 @@ type formerPath struct {
 // recordFormerPaths runs when directory has lost its name to another site. It returns the open files beneath it.
 func (t *transaction) recordFormerPaths(directory *record.Directory, openFiles *openFileIndex) ([]*node, error) {
 	const maxFormerPathCount = 8
-	files, err := openFiles.listOpenFilesBeneath(t.volume, t.View, directory.Id)
+	files, _, err := openFiles.listOpenNodesBeneath(t.volume, t.View, directory.Id)
 	t.onCommit(func() {
 		for _, file := range files {
 			if len(file.formerPaths) < maxFormerPathCount {

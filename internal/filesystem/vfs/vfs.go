@@ -328,6 +328,8 @@ type Event struct {
 	// OpenAncestors are the open directories above the Path of another site's change. Path may be the result
 	// of renames whose events are still to come.
 	OpenAncestors []Ancestor
+	// OpenDescendants are the open files and directories beneath a directory that another site has renamed.
+	OpenDescendants []NodeID
 	// DisplacedNodes are the other open files that once had Path.
 	DisplacedNodes []NodeID
 	// Origin is the handle that made the change, or nil if it came from another site, from conflict

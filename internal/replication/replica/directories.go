@@ -54,6 +54,9 @@ func (t *Transaction) MoveDirectory(id, parentID uint64, name, user string) erro
 	if err != nil {
 		return err
 	}
+	if err := t.delaySwap(directory.Id, namespace.NewKey(parentID, name)); err != nil {
+		return err
+	}
 	// Until the destination's pending moves apply, the feed might see this move as a cycle.
 	prerequisiteIDs := t.listDestinationPrerequisites(parentID, name)
 	for _, ancestor := range ancestors {

@@ -79,7 +79,11 @@ func (t *Transaction) DeleteFile(key namespace.Key, actor *record.Author) error 
 	if err != nil {
 		return err
 	}
-	_, err = t.stageFile(newTombstone(key, node.Version, actor), nil, holderIDs...)
+	moveIDs, err := t.listMovesAside(key.DirectoryID)
+	if err != nil {
+		return err
+	}
+	_, err = t.stageFile(newTombstone(key, node.Version, actor), nil, append(holderIDs, moveIDs...)...)
 	return err
 }
 

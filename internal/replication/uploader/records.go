@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"sitefs/internal/filesystem/savestep"
 	"sitefs/internal/replication/replica"
 	"sitefs/internal/storage/record"
 )
@@ -35,6 +36,9 @@ func (u *upload) planFeedRecord(r *replica.Reconciliation) (step, error) {
 			return nil, err
 		}
 	}
+	if u.awaitSwap(r, change) {
+		return nil, nil
+	}
 	if parentID := change.GetDirectoryOperation().GetParentId(); parentID != 0 {
 		if isPresent, err := u.awaitDirectory(r, parentID); !isPresent {
 			return nil, err
@@ -50,6 +54,17 @@ func (u *upload) planFeedRecord(r *replica.Reconciliation) (step, error) {
 		}
 		return u.completeRecords(changes)
 	}, nil
+}
+
+// awaitSwap reports whether change moves a directory aside, and waits to be published with the operation that refills its name.
+func (u *upload) awaitSwap(r *replica.Reconciliation, change *record.Change) bool {
+	const pollInterval = 20 * time.Millisecond
+	age := u.config.Runtime.Now().Sub(time.Unix(0, change.AcceptTime))
+	if age < 0 || age >= savestep.FastStepTimeout || !r.IsMoveAside(change) || len(u.scheduler.listDependentRecords(change)) > 0 {
+		return false
+	}
+	u.scheduler.wakeAfter(u.task.job, pollInterval)
+	return true
 }
 
 // planWaitingRemoval keeps change, if it removes a directory, from waiting long for the history of its files.

@@ -40,15 +40,17 @@ func (s *Server) handleEvent(event vfs.Event) {
 	case vfs.EventMetadataChanged:
 		entry.action, entry.filter = actionModified, metadataFilter
 	case vfs.EventRenamed:
-		if event.IsDirectory {
-			s.startTask(func() { s.invalidateDescendants(event.Path, vfs.EventRenamed) })
+		for _, id := range event.OpenDescendants {
+			if n := s.nodes.find(id); n != nil {
+				s.invalidateNode(n, vfs.Event{Kind: vfs.EventRenamed})
+			}
 		}
 		s.watchers.publishRename(event.OldPath, event.Path, event.IsDirectory)
 		return
 	case vfs.EventRescan:
 		s.startTask(func() {
 			if !event.AreOpenFilesItemized {
-				s.invalidateDescendants("", vfs.EventRescan)
+				s.invalidateAllNodes()
 			}
 			for _, w := range s.watchers.updatePaths("") {
 				w.addChanges()
@@ -59,9 +61,9 @@ func (s *Server) handleEvent(event vfs.Event) {
 	s.watchers.publish(entry)
 }
 
-func (s *Server) invalidateDescendants(directory string, kind vfs.EventKind) {
-	for _, n := range s.nodes.listDescendants(directory) {
-		s.invalidateNode(n, vfs.Event{Kind: kind})
+func (s *Server) invalidateAllNodes() {
+	for _, n := range s.nodes.listDescendants("") {
+		s.invalidateNode(n, vfs.Event{Kind: vfs.EventRescan})
 	}
 }
 

@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"slices"
+
+	"sitefs/internal/filesystem/namespace"
+	"sitefs/internal/filesystem/savestep"
+	"sitefs/internal/storage/record"
+)
+
+// An application saves a package by a swap: it renames the directory aside, renames a new one to its name, and deletes the old one.
+//
+// Invariant: while the first rename is pending, it waits for the files of the new directory, and the deletes wait for it. So other
+// sites show the whole old package or the whole new one.
+
+// maxSwapFileCount bounds the files that a swap waits for. A larger directory is no package.
+const maxSwapFileCount = 4096
+
+// IsMoveAside reports whether change renames a stored directory as a swap would.
+func (v *View) IsMoveAside(change *record.Change) bool {
+	operation := change.GetDirectoryOperation()
+	if operation.GetKind() != record.DirectoryOperation_KIND_MOVE {
+		return false
+	}
+	// The publication of the move meets the same errors.
+	stored, _ := v.replica.config.Index.GetDirectory(operation.DirectoryId)
+	parent, _ := v.replica.getDirectory(operation.ParentId)
+	if stored == nil || stored.LastMoveId != operation.PreviousMoveId {
+		return false
+	}
+	source, target := namespace.GetDirectoryKey(stored), namespace.NewKey(operation.ParentId, operation.Name)
+	isInTemporaryDirectory := parent != nil && namespace.IsTemporaryDirectory("", parent.Name)
+	return isInTemporaryDirectory || namespace.IsTemporaryDirectory(parent.GetName(), operation.Name) || source != target && savestep.IsDerivedName(target, source)
+}
+
+// delaySwap runs before the directory with id is moved to key. If a pending move frees that name, that waits for the directory's files.
+func (t *Transaction) delaySwap(id uint64, key namespace.Key) error {
+	pending := t.replica.pending
+	aside := t.GetChange(pending.lastOperationIDs.get(key))
+	if !t.IsMoveAside(aside) || aside.GetDirectoryOperation().DirectoryId == id {
+		return nil
+	}
+	var fileIDs []uint64
+	for directoryID, exists := pending.findOccupiedDirectory(0); exists; directoryID, exists = pending.findOccupiedDirectory(directoryID + 1) {
+		isBeneath, err := t.HasAncestor(directoryID, func(ancestorID uint64) bool { return ancestorID == id })
+		if err != nil {
+			return err
+		}
+		pending.queues.visitDirectory(directoryID, "", func(_ namespace.Key, queue []*record.Change) bool {
+			if lastID := getLastID(queue); isBeneath && lastID < aside.Id { // A change waits only for earlier ones.
+				fileIDs = append(fileIDs, lastID)
+			}
+			return isBeneath && len(fileIDs) <= maxSwapFileCount
+		})
+	}
+	if len(fileIDs) > 0 && len(fileIDs) <= maxSwapFileCount {
+		slices.Sort(fileIDs)
+		modified := t.Modify(aside)
+		modified.PrerequisiteIds = append(modified.PrerequisiteIds, fileIDs...)
+	}
+	return nil
+}
+
+// listMovesAside returns the pending changes that move directoryID or an ancestor aside.
+func (t *Transaction) listMovesAside(directoryID uint64) (changeIDs []uint64, err error) {
+	operations := t.replica.pending.operations
+	if len(operations) == 0 {
+		return nil, nil
+	}
+	_, err = t.HasAncestor(t.ResolveDirectoryID(directoryID), func(id uint64) bool {
+		if index := slices.IndexFunc(operations[id], t.IsMoveAside); index >= 0 {
+			changeIDs = append(changeIDs, operations[id][index].Id)
+		}
+		return false
+	})
+	return changeIDs, err
+}
