@@ -8,3 +8,8 @@
 - **Cost:** One walk up the path for each lookup of a record. A user who has read both files, and saves the promoted one without loading it again, gets a needless copy.
 - **Remains:** Records of older releases have no path, and a renamed ancestor changes it. A device that wrote the promoted file after its last load of the other looks like one that swaps a package.
 - **Closed by [one verdict](../one-verdict.md):** That device gets a notice, unless it has renamed the directory itself.
+
+## A directory that was replaced over an hour ago
+
+- **Fix:** The delete of its unread files gives a notice, however late ([tree-10](tree-10.md)).
+- **Test:** `replaced_directories.txt`.

@@ -15,3 +15,9 @@
 - **Fourth fix:** The exchange also hit two new documents with a name like `E2024001`, for 5 minutes. That pattern is Excel's, which draws the name at random (Microsoft's KB 814068), so two programs do not share one: a collision there is one of documents.
   Those names are no longer exchanged. `TestNewDocumentWithTemporaryNameShowsTheLaterSave` was the expected failure, and `TestDocumentWithTemporaryNameIsNotRedirected` demands the other office's file at once again. Two tests of the exchange now use `data.tmp`.
 - **Costs and limits:** The exchange ends 5 minutes after the save. Without that end, an abandoned file and its conflict copy would keep each other's names for good. If Excel does draw one name in two offices at once, one of them renames the other's file, and its own stays as a conflict copy.
+
+## After the exchange has ended
+
+- **Fix:** The device's rename of the other site's file fails for as long as its own conflict copy exists.
+- **Remains:** After 5 minutes it still reads the other file under that name.
+- **Test:** `temporary_names.txt`.

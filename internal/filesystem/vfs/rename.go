@@ -23,6 +23,7 @@ func (h *fileHandle) Rename(ctx context.Context, newPath string, replace bool) e
 	}
 	v := h.volume
 	return h.runDetaching(ctx, func() error {
+		h.followOwnTemporaryCopy()
 		dirtyBranches := h.node.listDirtyBranches()
 		mayBeSaveStep := false
 		if len(dirtyBranches) > 0 {
@@ -78,6 +79,9 @@ func (t *transaction) renameFile(h *fileHandle, newPath string, replace bool) er
 	}
 	if !namespace.IsLive(source.Version) {
 		return ErrNotFound
+	}
+	if err := t.refuseOtherTemporaryFile(h, sourceKey, source); err != nil {
+		return err
 	}
 	target, err := h.resolveDestination(t.View, newPath, replace)
 	if err != nil || target.key == sourceKey && target.name == source.Version.Name {

@@ -1,7 +1,9 @@
 package vfs
 
 import (
+	"fmt"
 	"strings"
+	"time"
 
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/savestep"
@@ -58,7 +60,7 @@ func (v *Volume) findExchangedName(view *replica.View, client Client, target chi
 			return target, err
 		}
 	}
-	switch copied, err := v.findOwnTemporaryCopy(view, client, temporary); {
+	switch copied, err := v.findOwnTemporaryCopy(view, client, temporary, savestep.AbandonTimeout); {
 	case copied == nil:
 		return target, err
 	case target.key == temporary.key:
@@ -69,19 +71,19 @@ func (v *Volume) findExchangedName(view *replica.View, client Client, target chi
 	return target, nil
 }
 
-// findOwnTemporaryCopy returns the conflict copy of the file that client has recently put at a temporary name, or nil.
+// findOwnTemporaryCopy returns the conflict copy of the file that client has put at a temporary name within maxAge, or nil.
 // Documents have such names too, so it returns nil if both sites edited one file.
-func (v *Volume) findOwnTemporaryCopy(view *replica.View, client Client, temporary child) (*child, error) {
+func (v *Volume) findOwnTemporaryCopy(view *replica.View, client Client, temporary child, maxAge time.Duration) (*child, error) {
 	shown, site := temporary.shown.Version, v.config.Replica.Site()
 	other := namespace.GetLastLive(shown)
 	// The later save keeps the name, so the copy is at least as old as shown.
 	// If it was renamed before its put, its tombstone has replaced this site's file.
 	hidesWinner := other != nil && other.Site == site && shown.IsTombstone && shown.Site != site
-	if other == nil || other.Site == site && !hidesWinner || v.getAge(shown.SaveTime) > savestep.AbandonTimeout || !namespace.IsSharedTemporary(temporary.key.Name) {
+	if other == nil || other.Site == site && !hidesWinner || v.getAge(shown.SaveTime) > maxAge || !namespace.IsSharedTemporary(temporary.key.Name) {
 		return nil, nil
 	}
 	state, err := getNameState(view, temporary.key)
-	if err != nil || v.getAge(state.LocalSaveTime).Abs() > savestep.AbandonTimeout {
+	if err != nil || v.getAge(state.LocalSaveTime).Abs() > maxAge {
 		return nil, err
 	}
 	for number := 1; number <= maxTemporaryCopyCount; number++ {
@@ -100,4 +102,43 @@ func (v *Volume) findOwnTemporaryCopy(view *replica.View, client Client, tempora
 		}
 	}
 	return nil, nil
+}
+
+// followOwnTemporaryCopy moves the node of h to its conflict copy, if another site has taken its temporary name while it was open.
+// It needs the operationLock.
+func (h *fileHandle) followOwnTemporaryCopy() {
+	if !namespace.IsSharedTemporary(h.openedKey.Name) {
+		return
+	}
+	v, file := h.volume, h.node
+	h.updateRecords(func(t *transaction) error {
+		if shown, err := file.lookup(t.View); err != nil || namespace.IsLive(shown.Version) || file.isDetached || file.reservesName() {
+			return err
+		}
+		temporary, err := v.lookUpChild(t.View, file.getKey(t.View).DirectoryID, file.name)
+		if err != nil {
+			return err
+		}
+		copied, err := v.findOwnTemporaryCopy(t.View, h.client, temporary, recordLifetime)
+		if copied != nil {
+			t.onCommit(func() {
+				v.moveFile(file, copied.key, copied.storedName)
+				file.setKnownVersion(copied.shown.Version)
+			})
+		}
+		return err
+	})
+}
+
+// refuseOtherTemporaryFile fails if h, which is about to rename the file at key, has opened another site's file under the name of
+// its own. The exchange has ended for a program that is slow.
+func (t *transaction) refuseOtherTemporaryFile(h *fileHandle, key namespace.Key, shown replica.Node) error {
+	if h.isExchangedRemoteFile || key != h.openedKey || isWrittenBy(shown.Version, h.client) {
+		return nil
+	}
+	copied, err := t.volume.findOwnTemporaryCopy(t.View, h.client, child{key: key, name: shown.Version.Name, shown: shown}, recordLifetime)
+	if copied != nil {
+		return fmt.Errorf("rename %q, which is another site's, while this client's file is %q: %w", shown.Version.Name, copied.storedName, ErrNotFound)
+	}
+	return err
 }

@@ -1,0 +1,8 @@
+# tree-3: a swap appeared before its members, and in two steps
+
+- **Found by:** a model tester of the directory tree.
+- **Cause:** A move waited for no file, and the first rename not for the second.
+- **Fix:** A rename to a temporary or derived name waits up to 2 s for the operation that refills the name, and then for the new directory's files. The deletes inside wait for it (`replica/swap.go`).
+- **Cost:** Such a rename, for example `tender` to `tender 2026`, appears up to 2 s later. The new directory shows under its temporary name during the upload.
+- **Remains:** A save that deletes first, uses an unrelated backup name, or has over 4,096 unstored files still appears in steps.
+- **Tests:** `TestSwapOfPackageAppearsWhole` in `test/scenarios/directory_races_test.go`, `directories/package_swap_precedes_members.py`, `directories/partition_leaves_package_without_name.py`.
