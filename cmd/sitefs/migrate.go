@@ -37,10 +37,15 @@ The passwords come from SITEFS_SOURCE_PASSWORD and SITEFS_DESTINATION_PASSWORD, 
 	flags.String("destination-user", "", "local `account` in the gateway's smb.administrators")
 	flags.IntVar(&options.ConnectionCount, "connections", 32, "`number` of connections to each server")
 	flags.BoolVar(&options.ReadsContent, "read-content", false, "compare every byte, also of files whose size and write time have not changed")
+	flags.BoolVar(&options.ConfirmsDeletions, "confirm-deletions", false, "also delete the copies that are reported as not-deleted")
+	flags.StringVar(&options.SourceType, "source-type", "", "how the source checks access: `unix` or windows; needed unless it is Samba")
 	flags.StringVar(&c.workDirectory, "work-directory", "", "`directory` for the record of what was copied (default: ~/.local/state/sitefs)")
 	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
 		if count := options.ConnectionCount; count < 1 || count > maxMigrationConnections {
 			return fmt.Errorf("%w: --connections is %d, expected 1 to %d", errUsage, count, maxMigrationConnections)
+		}
+		if sourceType := options.SourceType; sourceType != "" && sourceType != migration.SourceUnix && sourceType != migration.SourceWindows {
+			return fmt.Errorf("%w: --source-type is %q, expected %q or %q", errUsage, sourceType, migration.SourceUnix, migration.SourceWindows)
 		}
 		if options.Source, err = readLocation(command, "source", arguments[0]); err != nil {
 			return err

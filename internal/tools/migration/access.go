@@ -31,3 +31,32 @@ func hashDescriptor(descriptor *security.Descriptor) digest {
 	}
 	return hashBytes(compared.Encode())
 }
+
+// isNarrowing reports whether it is evident that changed grants nobody more than original does.
+func isNarrowing(original, changed *security.Descriptor) bool {
+	if original.Owner != changed.Owner || changed.DACL == nil {
+		return original.Owner == changed.Owner && original.DACL == nil
+	}
+	if original.DACL == nil {
+		return true
+	}
+	for index, entry := range changed.DACL.Entries {
+		if !isEffectiveGrant(entry) {
+			continue
+		}
+		// Each right needs a grant in original whose preceding denials also precede entry.
+		remaining := entry.Mask
+		var deniedOnlyInOriginal uint32
+		for _, other := range original.DACL.Entries {
+			if isEffectiveGrant(other) && (other.SID == entry.SID || other.SID == security.Everyone) {
+				remaining &^= other.Mask &^ deniedOnlyInOriginal
+			} else if other.Type == security.ACEDeny && isEffective(other) {
+				deniedOnlyInOriginal |= other.Mask &^ sumEntries(changed.DACL.Entries[:index], security.ACEDeny, isEffective)[other.SID]
+			}
+		}
+		if remaining&^sumEntries(changed.DACL.Entries[:index], security.ACEDeny, isEffective)[entry.SID] != 0 {
+			return false
+		}
+	}
+	return true
+}

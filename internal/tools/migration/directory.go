@@ -34,6 +34,10 @@ type directory struct {
 
 	source        *openFile
 	sourceEntries []remote.Entry
+	// evidence precedes the listing.
+	evidence sourceEvidence
+	// ambiguousNames holds the names that the source lists for several files.
+	ambiguousNames map[string]bool
 	// listingTime is by the source's clock, and precedes every read of an entry.
 	listingTime time.Time
 	// destinationEntries is keyed by getNameKey.
@@ -56,12 +60,11 @@ func (d *directory) isWithin(other *openFile) bool {
 func (w *worker) findRoot() (*item, error) {
 	above := &directory{sourcePath: w.config.Source.Path, destinationPath: w.config.Destination.Path}
 	root := &item{parent: above}
-	err := w.source.Update(above.sourcePath, security.FileReadAttributes, func(file *remote.File) (err error) {
+	err := w.source.Update(above.sourcePath, security.FileReadAttributes, func(file *remote.File) error {
 		if root.entry.Info = file.Info; !file.Info.IsDirectory() {
 			return errors.New("not a directory")
 		}
-		w.checksTraversal, err = file.IsServedBySamba()
-		return err
+		return nil
 	})
 	if err == nil && w.checksTraversal {
 		above.traversal, err = w.computeParentTraversal(above.sourcePath)
@@ -93,7 +96,7 @@ func (w *worker) computeParentTraversal(sourcePath string) (traversal *security.
 		if err := ancestor.Close(); err != nil {
 			return nil, err
 		}
-		_, traversal = convertUnixDescriptor(metadata.Descriptor, true, traversal)
+		_, traversal = convertUnixDescriptor(metadata.Descriptor, true, traversal, w.lookUpAccount)
 	}
 	return traversal, nil
 }
@@ -106,11 +109,11 @@ func (w *worker) adoptRoot(root *item) error {
 	} else if err != nil {
 		return err
 	}
-	entries, err := existing.List()
+	listing, err := existing.List()
 	if err := cmp.Or(err, existing.Close()); err != nil {
 		return err
 	}
-	if len(entries) > 0 {
+	if len(listing.Entries) > 0 {
 		return w.recordForeignDirectory(root, "")
 	}
 	return w.recordCopy(root, "", existing.state, existing.state)
@@ -122,20 +125,27 @@ func (w *worker) createDirectory(subject *item, name string) error {
 		return err
 	}
 	defer source.Close()
-	created, err := w.destination.Open(joinPath(subject.parent.destinationPath, name), remote.OpenOptions{
-		Disposition: remote.CreateNew, IsDirectory: true, Descriptor: source.encodeDescriptor(), ExtendedAttributes: source.ExtendedAttributes,
+	path := joinPath(subject.parent.destinationPath, name)
+	// The record has no descriptor of the source yet, so that mergeDirectory verifies that of the copy.
+	created := w.newRecord(subject, name, unknownDirectory, unknownDirectory)
+	created.Destination.Descriptor = source.state.Descriptor
+	return w.applyChange(subject, &change{Path: path, After: source.takeSnapshot(), Record: created}, func() error {
+		file, err := w.destination.Open(path, remote.OpenOptions{
+			Disposition: remote.CreateNew, IsDirectory: true, Descriptor: source.encodeDescriptor(), ExtendedAttributes: source.ExtendedAttributes,
+		})
+		if err != nil {
+			return fmt.Errorf("create the directory: %w", err)
+		}
+		return file.Close()
 	})
-	if err != nil {
-		return fmt.Errorf("create the directory: %w", err)
-	}
-	// The record has no descriptor yet, so that mergeDirectory verifies it.
-	return cmp.Or(created.Close(), w.recordForeignDirectory(subject, name))
 }
+
+// unknownDirectory matches no descriptor, and only a directory without named streams.
+var unknownDirectory = fileState{IsDirectory: true, Content: contentState{Streams: hashBytes(nil)}}
 
 // recordForeignDirectory records a directory whose descriptor, and named streams if it has any, the migration must not replace.
 func (w *worker) recordForeignDirectory(subject *item, name string) error {
-	unknown := fileState{IsDirectory: true, Content: contentState{Streams: hashBytes(nil)}}
-	return w.recordCopy(subject, name, unknown, unknown)
+	return w.recordCopy(subject, name, unknownDirectory, unknownDirectory)
 }
 
 // addDirectory creates the copy of a directory, or merges it into an existing one.
@@ -159,6 +169,9 @@ func (w *worker) addDirectory(subject *item) error {
 // openDirectory lists a directory at both ends, after it has given the copy its descriptor and named streams.
 func (w *worker) openDirectory(subject *item) (*directory, error) {
 	opened := &directory{subject: subject, sourcePath: subject.getSourcePath(), listingTime: w.source.GetServerTime(), names: newNameTable()}
+	if err := w.settleChange(subject); err != nil {
+		return nil, err
+	}
 	source, err := w.inspectSource(subject)
 	if err != nil {
 		return nil, err
@@ -166,13 +179,13 @@ func (w *worker) openDirectory(subject *item) (*directory, error) {
 	if opened.source = source; subject.parent.isWithin(source) {
 		return nil, errors.Join(errCycle, source.Close())
 	}
-	opened.sourceEntries, err = source.List()
+	identity := source.getIdentity()
+	listing, err := source.List()
 	if err := cmp.Or(err, source.Close()); err != nil {
 		return nil, fmt.Errorf("list the source: %w", err)
 	}
-	// A directory that changes during a listing can repeat a name.
-	slices.SortFunc(opened.sourceEntries, func(a, b remote.Entry) int { return strings.Compare(a.Name, b.Name) })
-	opened.sourceEntries = slices.CompactFunc(opened.sourceEntries, func(a, b remote.Entry) bool { return a.Name == b.Name })
+	opened.sourceEntries, opened.ambiguousNames = mergeEqualNames(listing.Entries)
+	opened.evidence = sourceEvidence{Identity: identity, IsLink: w.checksTraversal && opened.isLink(listing.ParentID)}
 	opened.traversal = source.traversal
 	if subject.copied == nil {
 		if err := w.addDirectory(subject); err != nil {
@@ -196,12 +209,25 @@ func (w *worker) openDirectory(subject *item) (*directory, error) {
 	return opened, w.mergeDirectory(subject, source, destination)
 }
 
+// mergeEqualNames returns one entry for each name. A directory that changes during a listing can repeat an entry,
+// but Samba also gives one 8.3 name to several files. Those names are ambiguous.
+func mergeEqualNames(entries []remote.Entry) (merged []remote.Entry, ambiguousNames map[string]bool) {
+	ambiguousNames = map[string]bool{}
+	slices.SortStableFunc(entries, func(a, b remote.Entry) int { return strings.Compare(a.Name, b.Name) })
+	return slices.CompactFunc(entries, func(a, b remote.Entry) bool {
+		if a.Name == b.Name && (a.FileID == 0 || a.FileID != b.FileID) {
+			ambiguousNames[a.Name] = true
+		}
+		return a.Name == b.Name
+	}), ambiguousNames
+}
+
 // listDestination removes the unfinished copies of earlier runs, and returns the other entries by getNameKey.
 func (w *worker) listDestination(destination *remote.File, path string) (map[string]remote.Entry, error) {
-	entries, err := destination.List()
-	entriesByKey := make(map[string]remote.Entry, len(entries))
+	listing, err := destination.List()
+	entriesByKey := make(map[string]remote.Entry, len(listing.Entries))
 	temporaryPrefix := w.getTemporaryPrefix()
-	for _, entry := range entries {
+	for _, entry := range listing.Entries {
 		if !strings.HasPrefix(entry.Name, temporaryPrefix) {
 			entriesByKey[getNameKey(entry.Name)] = entry
 		} else if err := w.removePath(joinPath(path, entry.Name)); err != nil && !isNotFound(err) {
@@ -214,7 +240,7 @@ func (w *worker) listDestination(destination *remote.File, path string) (map[str
 // mergeDirectory applies a changed descriptor and changed named streams of source to the copy, unless those were changed there too.
 func (w *worker) mergeDirectory(subject *item, source, destination *openFile) error {
 	recorded := *subject.copied
-	if _, err := w.mergeDescriptor(subject, source, destination.state, &recorded.copyState); err != nil {
+	if _, err := w.mergeDescriptor(subject, source, destination, &recorded.copyState); err != nil {
 		return err
 	}
 	switch streams, currentStreams := source.state.Content.Streams, destination.state.Content.Streams; {
@@ -231,7 +257,7 @@ func (w *worker) mergeDirectory(subject *item, source, destination *openFile) er
 	if recorded == *subject.copied {
 		return nil
 	}
-	return w.recordCopy(subject, recorded.destinationName, recorded.Source, recorded.Destination)
+	return w.recordCopy(subject, recorded.DestinationName, recorded.Source, recorded.Destination)
 }
 
 // finishDirectory sets the times and attributes of the copy, after the changes of its entries that advance those times.

@@ -21,6 +21,10 @@ type item struct {
 	entry remote.Entry
 	// hasLookAlike is set if another source name has the same getNameKey.
 	hasLookAlike bool
+	// identity is that of the file that inspectSource has opened last.
+	identity sourceIdentity
+	// Each of these is set once the problem is reported.
+	hasLinkFinding, hasConflictFinding bool
 	// copied is nil until the item has a copy.
 	copied *copyRecord
 }
@@ -29,7 +33,7 @@ func (i *item) getSourcePath() string { return joinPath(i.parent.sourcePath, i.e
 
 // getDestinationPath needs a copy.
 func (i *item) getDestinationPath() string {
-	return joinPath(i.parent.destinationPath, i.copied.destinationName)
+	return joinPath(i.parent.destinationPath, i.copied.DestinationName)
 }
 
 // String returns the path within the source share.
@@ -52,32 +56,64 @@ func (w *worker) inspectSource(subject *item) (*openFile, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	if reported := file.Descriptor; w.checksTraversal {
-		file.Descriptor, file.traversal = convertUnixDescriptor(reported, file.state.IsDirectory, subject.parent.traversal)
-		if unrestricted, _ := convertUnixDescriptor(reported, file.state.IsDirectory, nil); hashDescriptor(unrestricted) != hashDescriptor(file.Descriptor) {
-			subject.parent.hasRestrictedEntries.Store(true)
-			w.reportDroppedTrustees(subject, listDroppedTrustees(unrestricted, file.Descriptor, file.state.IsDirectory))
-		}
+	if subject.identity = file.getIdentity(); w.checksTraversal {
+		w.convertDescriptor(subject, file)
 	} else {
-		file.Descriptor = normalizeDescriptor(reported)
+		file.Descriptor = normalizeDescriptor(file.Descriptor)
 	}
 	file.state.Descriptor = hashDescriptor(file.Descriptor)
 	return file, nil
 }
 
-func (w *worker) reportDroppedTrustees(subject *item, dropped []security.SID) {
-	for _, sid := range dropped {
+// convertDescriptor gives file the descriptor of its copy from a Unix server, and reports who loses access by that.
+func (w *worker) convertDescriptor(subject *item, file *openFile) {
+	reportTrustee := func(sid security.SID, format string) {
 		if _, isReported := subject.parent.droppedTrustees.LoadOrStore(sid, true); !isReported {
-			w.reportProblem(findingAccess, subject, "%s has no access to the copy, nor to others in its directory, whose ACL does not name it", sid)
+			w.reportProblem(findingAccess, subject, format, sid)
 		}
 	}
+	reported, isDirectory := file.Descriptor, file.state.IsDirectory
+	unrestricted, _ := convertUnixDescriptor(reported, isDirectory, nil, func(sid security.SID) remote.AccountKind {
+		kind := w.lookUpAccount(sid)
+		if kind == remote.AccountUnknown {
+			reportTrustee(sid, "the source does not say whether %s is a user or a group, so the lesser entry of this ACL may deny too much")
+		}
+		return kind
+	})
+	file.Descriptor, file.traversal = convertUnixDescriptor(reported, isDirectory, subject.parent.traversal, w.lookUpAccount)
+	if hashDescriptor(unrestricted) != hashDescriptor(file.Descriptor) {
+		subject.parent.hasRestrictedEntries.Store(true)
+		for _, sid := range listDroppedTrustees(unrestricted, file.Descriptor, isDirectory, subject.parent.traversal) {
+			reportTrustee(sid, "%s has no access to the copy, nor to others in its directory, whose ACL does not name it")
+		}
+	}
+	w.restrictToOtherParents(subject, file)
 }
 
-// recordCopy stores that destinationName holds a copy of source.
-func (w *worker) recordCopy(subject *item, destinationName string, source, destination fileState) error {
+// newRecord returns a record which says that destinationName holds a copy of source.
+func (w *worker) newRecord(subject *item, destinationName string, source, destination fileState) *copyRecord {
 	isRecent := wire.TimeFromFileTime(source.Basic.WriteTime).After(subject.parent.listingTime.Add(-writeTimeUncertainty))
-	subject.copied = &copyRecord{copyState{source, destination, isRecent}, destinationName}
+	copied := &copyRecord{copyState: copyState{source, destination, isRecent}, DestinationName: destinationName}
+	if !source.IsDirectory {
+		copied.Identity = subject.identity
+	} else if subject.copied != nil { // planDirectory updates it.
+		copied.sourceEvidence = subject.copied.sourceEvidence
+	}
+	return copied
+}
+
+// recordCopy stores the result of newRecord.
+func (w *worker) recordCopy(subject *item, destinationName string, source, destination fileState) error {
+	subject.copied = w.newRecord(subject, destinationName, source, destination)
 	return w.records.putRecord(subject.parent.sourcePath, subject.entry.Name, subject.copied)
+}
+
+// reportOccupiedName reports that the name which subject should have at the destination holds other content.
+func (m *Migration) reportOccupiedName(subject *item, occupiedName, usedName string) {
+	if !subject.hasConflictFinding {
+		subject.hasConflictFinding = true
+		m.reportProblem(findingConflict, subject, "the destination's %q has other content and stays; the source's is %q", occupiedName, usedName)
+	}
 }
 
 // tryNames calls tryName with each name that subject may have at the destination, until that reports that it has used the name.
@@ -93,7 +129,7 @@ func (w *worker) tryNames(subject *item, tryName func(name string, isListed bool
 			return err
 		}
 		if isUsed && name != firstName {
-			w.reportProblem(findingConflict, subject, "the destination's %q has other content and stays; the source's is %q", firstName, name)
+			w.reportOccupiedName(subject, firstName, name)
 		}
 		if isUsed {
 			return nil

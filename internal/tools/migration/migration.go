@@ -3,7 +3,7 @@
 //
 // One rule decides every change. A record holds the state of each name at both ends when it was last copied. A
 // part of the destination is replaced or deleted only if it is still as recorded. Otherwise it stays, and the
-// source's content arrives under another name.
+// source's content arrives under another name. Each change of the destination is stored before it is made.
 package migration
 
 import (
@@ -16,7 +16,9 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"sitefs/internal/filesystem/security"
 	"sitefs/internal/storage/kv"
+	"sitefs/internal/tools/migration/remote"
 	"sitefs/internal/tools/stored"
 )
 
@@ -29,11 +31,21 @@ const (
 	findingWaiting    = "waiting"
 
 	// These are problems.
-	findingFailed   = "failed"
-	findingAccess   = "access-removed"
-	findingLink     = "link"
-	findingConflict = "conflict"
-	findingMissing  = "missing-at-destination"
+	findingFailed     = "failed"
+	findingAccess     = "access-removed"
+	findingLink       = "link"
+	findingConflict   = "conflict"
+	findingMissing    = "missing-at-destination"
+	findingNotDeleted = "not-deleted"
+	findingSource     = "source"
+)
+
+// Values of Config.SourceType.
+const (
+	// SourceUnix checks every directory of a path, and applies POSIX rules to the entries of an ACL.
+	SourceUnix = "unix"
+	// SourceWindows checks only a file's own ACL, as a gateway does.
+	SourceWindows = "windows"
 )
 
 // Config configures a Migration.
@@ -45,6 +57,10 @@ type Config struct {
 	ConnectionCount int
 	// ReadsContent compares every byte, also of files whose size and write time are as recorded.
 	ReadsContent bool
+	// ConfirmsDeletions deletes the copy of every name that the source does not find, also if it may only be hidden or offline.
+	ConfirmsDeletions bool
+	// SourceType may be empty for Samba. Any other server is then taken for SourceUnix, which is a problem.
+	SourceType string
 	// OnFinding must be safe for concurrent use.
 	OnFinding func(stored.Finding)
 }
@@ -69,6 +85,9 @@ type Migration struct {
 	records *recordStore
 	// checksTraversal is set if a directory's ACL at the source also protects the files beneath it.
 	checksTraversal bool
+	filtersListings bool
+	lookUpAccount   accountLookup
+	closedParents   closedParentTable
 	cancel          context.CancelCauseFunc
 
 	idleWorkers chan *worker
@@ -87,6 +106,7 @@ func New(config Config) *Migration {
 	return &Migration{
 		config: config, records: newRecordStore(config.State), idleWorkers: make(chan *worker, config.ConnectionCount),
 		directorySlots: semaphore.NewWeighted(int64(config.ConnectionCount)), waitingNotices: rate.Sometimes{Interval: 10 * time.Minute},
+		closedParents: closedParentTable{byFileID: map[uint64]*closedParent{}},
 	}
 }
 
@@ -100,6 +120,7 @@ func (m *Migration) Run(ctx context.Context) error {
 	m.config.Destination.ClientGUID = guid
 	ctx, m.cancel = context.WithCancelCause(ctx)
 	defer m.cancel(nil)
+	m.lookUpAccount = newAccountLookup(ctx, m.config.Source.Endpoint)
 	for index := range m.config.ConnectionCount {
 		w := &worker{Migration: m}
 		defer w.close()
@@ -111,18 +132,56 @@ func (m *Migration) Run(ctx context.Context) error {
 		}
 		m.idleWorkers <- w
 	}
+	if err = m.syncSource(ctx); ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return errors.Join(err, m.records.Sync())
+}
+
+func (m *Migration) syncSource(ctx context.Context) error {
+	interrupted, err := m.records.listInterruptedItems()
+	if err != nil {
+		return err
+	}
+	for _, subject := range interrupted {
+		m.reportError(ctx, subject, m.withWorker(ctx, func(w *worker) error { return w.settleChange(subject) }))
+	}
+	if err := m.withWorker(ctx, (*worker).inspectServer); err != nil {
+		return fmt.Errorf("open %s: %w", m.config.Source, err)
+	}
+	if m.checksTraversal {
+		m.indexClosedDirectories(ctx, &item{parent: &directory{}})
+	}
 	var root *item
 	err = m.withWorker(ctx, func(w *worker) (err error) {
 		root, err = w.findRoot()
 		return err
 	})
-	if err == nil {
-		err = m.syncTree(ctx, root)
+	if err != nil {
+		return err
 	}
-	if ctx.Err() != nil {
-		err = context.Cause(ctx)
+	return m.syncTree(ctx, root)
+}
+
+// inspectServer finds out how the source checks access, and reports what keeps a run from being complete.
+func (w *worker) inspectServer() error {
+	var isSamba bool
+	err := w.source.Update(w.config.Source.Path, security.FileReadAttributes, func(file *remote.File) (err error) {
+		isSamba, err = file.IsServedBySamba()
+		return err
+	})
+	if err != nil {
+		return err
 	}
-	return errors.Join(err, m.records.Sync())
+	w.checksTraversal, w.filtersListings = w.config.SourceType != SourceWindows, w.source.FiltersListings
+	root := &item{parent: &directory{sourcePath: w.config.Source.Path}}
+	if !isSamba && w.config.SourceType == "" {
+		w.reportProblem(findingSource, root, "the server is not Samba and --source-type is not set, so ACLs are reduced as for a Unix server")
+	}
+	if w.filtersListings {
+		w.reportProblem(findingSource, root, "the share has access-based enumeration, so it may hide files from the account: turn that off, or copy from a second share without it")
+	}
+	return nil
 }
 
 // Progress is safe for concurrent use.

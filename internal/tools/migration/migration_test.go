@@ -34,7 +34,7 @@ func TestConvertedDescriptorGrantsNoMoreThanAUnixPath(t *testing.T) {
 			if isReachable {
 				expectedLimit = security.ComputeMaximalAccess(normalizeDescriptor(source), token, false)
 			}
-			converted, traversal = convertUnixDescriptor(source, true, traversal)
+			converted, traversal = convertUnixDescriptor(source, true, traversal, lookUpTestAccount)
 			require.Zero(t, security.ComputeMaximalAccess(converted, token, false)&^expectedLimit)
 			isReachable = expectedLimit&security.FileExecute != 0
 		}
@@ -45,7 +45,7 @@ func TestMembersOfAClosedDirectoryKeepTheAccessOfEveryone(t *testing.T) {
 	staff := security.DeriveGroupSID("staff")
 	directory := &security.Descriptor{DACL: &security.ACL{Entries: []security.ACE{{Mask: security.FileModify, SID: staff}}}}
 	file := &security.Descriptor{DACL: &security.ACL{Entries: []security.ACE{{Mask: security.FileGenericRead, SID: security.Everyone}}}}
-	converted, _ := convertUnixDescriptor(file, false, directory.DACL)
+	converted, _ := convertUnixDescriptor(file, false, directory.DACL, lookUpTestAccount)
 	require.Equal(t, []security.ACE{{Mask: security.FileGenericRead, SID: staff}}, converted.DACL.Entries)
 }
 

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -13,7 +14,8 @@ import (
 )
 
 const (
-	recordsFormatVersion = 1
+	// Version 2 adds sourceEvidence and changes.
+	recordsFormatVersion = 2
 	// headerKey holds the format version and the client GUID. The key of a record has a zero byte.
 	headerKey = "header"
 )
@@ -24,7 +26,23 @@ var errRecords = errors.New("state of the migration")
 // copyRecord says what the migration last made of one source name.
 type copyRecord struct {
 	copyState
-	destinationName string
+	DestinationName string
+	sourceEvidence
+}
+
+// sourceEvidence has a fixed size. It follows DestinationName and a zero byte, and is absent at format version 1.
+type sourceEvidence struct {
+	// Identity is that of a file when its data was read, or that of a directory when its listing was applied.
+	Identity sourceIdentity
+	// IsLink is set for a directory that the source showed in place of a link.
+	IsLink bool
+	// IsDeletionWithheld is set from a listing that lacked the name for a doubtful reason, until one that has it.
+	IsDeletionWithheld bool
+}
+
+type sourceIdentity struct {
+	FileID     uint64
+	ChangeTime int64
 }
 
 // copyState has a fixed size, and is stored in little-endian order.
@@ -35,8 +53,8 @@ type copyState struct {
 	WasRecentlyWritten bool
 }
 
-// recordStore holds the records by source directory and name. They are synced about once a second: a
-// file whose record was lost is recognized by its content.
+// recordStore holds the records by source directory and name. They are synced about once a second, and
+// before each change.
 type recordStore struct {
 	kv.Store
 	syncs *rate.Limiter
@@ -52,11 +70,12 @@ func (s *recordStore) loadClientGUID() (guid [16]byte, err error) {
 		return guid, err
 	case header == nil:
 		rand.Read(guid[:])
-		return guid, errors.Join(s.setValue([]byte(headerKey), append([]byte{recordsFormatVersion}, guid[:]...)), s.Sync())
-	case len(header) != 1+len(guid) || header[0] != recordsFormatVersion:
+	case len(header) != 1+len(guid) || header[0] > recordsFormatVersion:
 		return guid, fmt.Errorf("%w: the migration's state has the header %x, expected format version %d", record.ErrNewerFormat, header, recordsFormatVersion)
+	default:
+		guid = [16]byte(header[1:])
 	}
-	return [16]byte(header[1:]), nil
+	return guid, errors.Join(s.setValue([]byte(headerKey), append([]byte{recordsFormatVersion}, guid[:]...)), s.Sync())
 }
 
 func makeRecordKey(sourceDirectory, name string) []byte {
@@ -68,32 +87,49 @@ func (s *recordStore) listRecords(sourceDirectory string) (map[string]*copyRecor
 	prefix, records := makeRecordKey(sourceDirectory, ""), map[string]*copyRecord{}
 	var decodeErr error
 	err := s.Scan(prefix, kv.PrefixEnd(prefix), func(key, value []byte) bool {
-		var state copyState
-		var size int
-		size, decodeErr = binary.Decode(value, binary.LittleEndian, &state)
-		records[string(key[len(prefix):])] = &copyRecord{state, string(value[size:])}
+		records[string(key[len(prefix):])], decodeErr = decodeRecord(value)
 		return decodeErr == nil
 	})
 	return records, wrapRecordsError(errors.Join(err, decodeErr))
 }
 
-func (s *recordStore) putRecord(sourceDirectory, name string, copied *copyRecord) error {
-	value, err := binary.Append(nil, binary.LittleEndian, &copied.copyState)
-	if err != nil {
-		return wrapRecordsError(err)
+func decodeRecord(value []byte) (*copyRecord, error) {
+	var decoded copyRecord
+	size, err := binary.Decode(value, binary.LittleEndian, &decoded.copyState)
+	name, evidence, hasEvidence := bytes.Cut(value[size:], []byte{0})
+	if decoded.DestinationName = string(name); err == nil && hasEvidence {
+		_, err = binary.Decode(evidence, binary.LittleEndian, &decoded.sourceEvidence)
 	}
-	return s.setValue(makeRecordKey(sourceDirectory, name), append(value, copied.destinationName...))
+	return &decoded, err
+}
+
+// addRecord adds copied to batch, or the deletion of the record if it is nil.
+func addRecord(batch *kv.Batch, sourceDirectory, name string, copied *copyRecord) error {
+	key := makeRecordKey(sourceDirectory, name)
+	if copied == nil {
+		batch.Delete(key)
+		return nil
+	}
+	value, err := binary.Append(nil, binary.LittleEndian, &copied.copyState)
+	if err == nil {
+		value, err = binary.Append(append(value, copied.DestinationName+"\x00"...), binary.LittleEndian, &copied.sourceEvidence)
+	}
+	batch.Set(key, value)
+	return wrapRecordsError(err)
+}
+
+// putRecord deletes the record if copied is nil.
+func (s *recordStore) putRecord(sourceDirectory, name string, copied *copyRecord) error {
+	var batch kv.Batch
+	if err := addRecord(&batch, sourceDirectory, name, copied); err != nil {
+		return err
+	}
+	return s.writeBatch(&batch)
 }
 
 func (s *recordStore) setValue(key, value []byte) error {
 	var batch kv.Batch
 	batch.Set(key, value)
-	return s.writeBatch(&batch)
-}
-
-func (s *recordStore) deleteRecord(sourceDirectory, name string) error {
-	var batch kv.Batch
-	batch.Delete(makeRecordKey(sourceDirectory, name))
 	return s.writeBatch(&batch)
 }
 

@@ -43,14 +43,17 @@ func (m *Migration) removeCopies(ctx context.Context, parent *directory, records
 }
 
 func (w *worker) removeCopy(subject *item) error {
-	path, recorded := subject.getDestinationPath(), subject.copied.Destination
-	current, err := readState(w.destination, path)
-	if current.IsDirectory { // Deleting its entries has advanced the write time.
-		current.Basic = recorded.Basic
+	if err := w.settleChange(subject); err != nil || subject.copied == nil {
+		return err
 	}
-	isChanged := err == nil && current != recorded
+	path, recorded := subject.getDestinationPath(), subject.copied.Destination
+	current, err := readFile(w.destination, path)
+	if err == nil && current.state.IsDirectory { // Deleting its entries has advanced the write time.
+		recorded.Basic = current.state.Basic
+	}
+	isChanged := err == nil && current.state != recorded
 	if err == nil && !isChanged {
-		err = w.removePath(path)
+		err = w.applyChange(subject, &change{Path: path, Before: current.takeSnapshot()}, func() error { return w.removePath(path) })
 	}
 	switch {
 	case isChanged || remote.HasStatus(err, wire.StatusDirectoryNotEmpty):
@@ -60,5 +63,5 @@ func (w *worker) removeCopy(subject *item) error {
 	case !isNotFound(err):
 		return err
 	}
-	return w.records.deleteRecord(subject.parent.sourcePath, subject.entry.Name)
+	return w.records.putRecord(subject.parent.sourcePath, subject.entry.Name, nil)
 }

@@ -165,15 +165,16 @@ func (f *openFile) readData(consume func(chunk []byte) error) error {
 	return err
 }
 
-// readState reads all of path.
-func readState(share *remote.Share, path string) (fileState, error) {
+// readFile reads all of path, and closes it.
+func readFile(share *remote.Share, path string) (*openFile, error) {
 	file, err := inspectFile(share, path)
 	if err != nil {
-		return fileState{}, err
+		return nil, err
 	}
-	err = file.readData(nil)
-	return file.state, err
+	return file, file.readData(nil)
 }
+
+func (f *openFile) getIdentity() sourceIdentity { return sourceIdentity{f.FileID, f.Info.ChangeTime} }
 
 // getBasic returns the times and attributes to set on a copy of f.
 func (f *openFile) getBasic() remote.Basic {

@@ -34,13 +34,8 @@ func (m *Migration) syncTree(ctx context.Context, subject *item) error {
 				m.reportResult(ctx, child, w.runAndRelease(ctx, func(w *worker) error { return w.syncFile(child) }))
 				m.addProgress(&m.progress.ProcessedBytes, child.entry.Size)
 			})
-		case m.directorySlots.TryAcquire(1):
-			tasks.Go(func() {
-				defer m.directorySlots.Release(1)
-				m.reportResult(ctx, child, m.syncTree(ctx, child))
-			})
 		default:
-			m.reportResult(ctx, child, m.syncTree(ctx, child))
+			m.visitDirectory(&tasks, func() { m.reportResult(ctx, child, m.syncTree(ctx, child)) })
 		}
 	}
 	tasks.Wait()
@@ -59,6 +54,18 @@ func (m *Migration) syncTree(ctx context.Context, subject *item) error {
 	return m.withWorker(ctx, func(w *worker) error { return w.finishDirectory(opened) })
 }
 
+// visitDirectory runs visit as one of tasks, or at once if enough directories are in progress.
+func (m *Migration) visitDirectory(tasks *sync.WaitGroup, visit func()) {
+	if !m.directorySlots.TryAcquire(1) {
+		visit()
+		return
+	}
+	tasks.Go(func() {
+		defer m.directorySlots.Release(1)
+		visit()
+	})
+}
+
 func (m *Migration) reportResult(ctx context.Context, subject *item, err error) {
 	switch {
 	case errors.Is(err, errDirectoryMissing):
@@ -67,8 +74,13 @@ func (m *Migration) reportResult(ctx context.Context, subject *item, err error) 
 		m.reportProblem(findingLink, subject, "%v", err)
 	case err != nil:
 		m.reportError(ctx, subject, err)
-	case subject.copied.destinationName != subject.entry.Name:
+	case subject.copied.DestinationName != subject.entry.Name:
 		m.reportNote(findingRenamed, subject.String(), "its copy is %q", "/"+subject.getDestinationPath())
+		// A conflict lasts until the other file is deleted or renamed.
+		firstName, _ := subject.parent.names.reserveNextName(subject.entry.Name, 0)
+		if _, isListed := subject.parent.destinationEntries[getNameKey(firstName)]; isListed && firstName != subject.copied.DestinationName {
+			m.reportOccupiedName(subject, firstName, subject.copied.DestinationName)
+		}
 	}
 }
 
@@ -92,19 +104,38 @@ func (m *Migration) planDirectory(ctx context.Context, opened *directory) (items
 			delete(obsolete, entry.Name)
 		}
 	}
-	undecided := m.removeCopies(ctx, opened, obsolete)
+	undecided, err := m.findUnprovenDeletions(ctx, opened, obsolete)
+	if err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(obsolete, func(name string, _ *copyRecord) bool { return undecided[name] != nil })
+	maps.Copy(undecided, m.removeCopies(ctx, opened, obsolete))
+	// The next run compares its listing with the last one that has left nothing to decide.
+	if listed := opened.subject; len(undecided) == 0 && listed.copied.sourceEvidence != opened.evidence {
+		listed.copied.sourceEvidence = opened.evidence
+		if err := m.records.putRecord(listed.parent.sourcePath, listed.entry.Name, listed.copied); err != nil {
+			return nil, err
+		}
+	}
+	undecidedKeys := map[string]bool{}
+	for name := range undecided {
+		undecidedKeys[getNameKey(name)] = true
+	}
 	for name, copied := range obsolete {
 		if undecided[name] == nil {
 			delete(records, name)
-			delete(opened.destinationEntries, getNameKey(copied.destinationName))
+			delete(opened.destinationEntries, getNameKey(copied.DestinationName))
 		}
 	}
 	for name, copied := range records {
-		opened.names.reserveName(name, copied.destinationName)
+		opened.names.reserveName(name, copied.DestinationName)
 	}
 	for _, entry := range opened.sourceEntries {
-		if undecided[entry.Name] != nil { // Its failure is reported.
+		if undecided[entry.Name] != nil || records[entry.Name] == nil && undecidedKeys[getNameKey(entry.Name)] { // The failure to free its name is reported.
 			continue
+		}
+		if opened.ambiguousNames[entry.Name] {
+			m.reportProblem(findingFailed, &item{parent: opened, entry: entry}, "the source lists several files under this name, and at most one can be read: rename them there")
 		}
 		// Every name that can stay as it is gets reserved before any other is chosen.
 		opened.names.reserveName(entry.Name, entry.Name)

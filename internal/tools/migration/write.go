@@ -26,35 +26,72 @@ func (m *Migration) getTemporaryPrefix() string {
 	return fmt.Sprintf(".sitefs-migrate-%x-", m.config.Destination.ClientGUID[:4])
 }
 
-// writeCopy copies source, which it closes, to name in directory, and returns what it then reads back. The name never shows part
-// of a file, and no byte is ever stored under another descriptor than that of source.
-func (w *worker) writeCopy(source *openFile, directory, name string, replace func(path string) error) (fileState, error) {
+// writeCopy copies source, which it closes, to name in the directory of subject, and records that. replaced is nil for a free name.
+// The name never shows part of a file, and no byte is ever stored under another descriptor than that of source.
+func (w *worker) writeCopy(subject *item, source *openFile, name string, replaced *openFile) (err error) {
 	defer source.Close()
-	path := joinPath(directory, name)
+	path := joinPath(subject.parent.destinationPath, name)
 	// A small new file is one save at the gateway. Any other takes several, under a temporary name.
-	isOneSave := replace == nil && len(source.streams) == 0 && source.Info.Size <= int64(w.destination.GetTransferLimit())
-	writtenPath := path
-	if !isOneSave {
-		writtenPath = joinPath(directory, w.getTemporaryPrefix()+rand.Text()[:12]+".tmp")
+	if replaced == nil && len(source.streams) == 0 && source.Info.Size <= int64(w.destination.GetTransferLimit()) {
+		err = w.writeSmallCopy(subject, source, name, path)
+	} else {
+		err = w.writeAndRenameCopy(subject, source, name, path, replaced)
 	}
-	if err := w.writeData(source, writtenPath); err != nil {
-		return fileState{}, err
+	if err == nil {
+		w.addProgress(&w.progress.CopiedCount, 1)
+		w.addProgress(&w.progress.CopiedBytes, source.state.Content.Size)
 	}
-	copied, err := w.finishCopy(source, writtenPath)
-	if err == nil && !isOneSave {
-		if replace != nil {
-			err = replace(path)
-		}
-		if err == nil {
-			err = w.renameCopy(source, writtenPath, path, replace != nil)
-		}
-	}
+	return err
+}
+
+func (w *worker) writeSmallCopy(subject *item, source *openFile, name, path string) error {
+	var data []byte
+	err := source.readData(func(chunk []byte) error {
+		data = append(data, chunk...)
+		return nil
+	})
 	if err != nil {
-		return fileState{}, errors.Join(err, ignoreCleanupError(w.removePath(writtenPath)))
+		return fmt.Errorf("read the source: %w", err)
 	}
-	w.addProgress(&w.progress.CopiedCount, 1)
-	w.addProgress(&w.progress.CopiedBytes, copied.Content.Size)
-	return copied, nil
+	creation := &change{Path: path, After: source.takeSnapshot(), Record: w.newRecord(subject, name, source.state, source.state)}
+	return w.applyChange(subject, creation, func() (err error) {
+		if err := w.writeData(source, path, func(consume func([]byte) error) error { return consume(data) }); err != nil {
+			return err
+		}
+		creation.Record.Destination, err = w.finishCopy(source, path)
+		return w.removeAfterFailure(path, err)
+	})
+}
+
+func (w *worker) writeAndRenameCopy(subject *item, source *openFile, name, path string, replaced *openFile) error {
+	temporaryPath := joinPath(subject.parent.destinationPath, w.getTemporaryPrefix()+rand.Text()[:12]+".tmp")
+	if err := w.writeData(source, temporaryPath, source.readData); err != nil {
+		return err
+	}
+	copied, err := w.finishCopy(source, temporaryPath)
+	renaming := &change{Path: path, After: source.takeSnapshot(), Record: w.newRecord(subject, name, source.state, copied)}
+	if err == nil && replaced != nil {
+		renaming.Before, err = replaced.takeSnapshot(), w.checkUnchanged(path, replaced)
+	}
+	if err == nil {
+		err = w.applyChange(subject, renaming, func() error {
+			if replaced != nil {
+				if err := w.prepareReplacement(path, source, replaced); err != nil {
+					return err
+				}
+			}
+			return w.renameCopy(source, temporaryPath, path, replaced != nil)
+		})
+	}
+	return w.removeAfterFailure(temporaryPath, err)
+}
+
+// removeAfterFailure removes path unless err is nil, and returns err.
+func (w *worker) removeAfterFailure(path string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return errors.Join(err, ignoreCleanupError(w.removePath(path)))
 }
 
 // renameCopy gives a verified copy its name. A rename sets the archive attribute, and a gateway that takes it for a
@@ -98,20 +135,20 @@ func (w *worker) finishCopy(source *openFile, path string) (fileState, error) {
 			return fileState{}, err
 		}
 	}
-	copied, err := readState(w.destination, path)
+	copied, err := readFile(w.destination, path)
 	if err != nil {
-		return copied, fmt.Errorf("read the copy: %w", err)
+		return fileState{}, fmt.Errorf("read the copy: %w", err)
 	}
-	return copied, checkCopy(source.state, copied)
+	return copied.state, checkCopy(source.state, copied.state)
 }
 
-// writeData creates path with the data of source. After an error path does not exist.
-func (w *worker) writeData(source *openFile, path string) error {
+// writeData creates path with the data of source, which read supplies. After an error path does not exist.
+func (w *worker) writeData(source *openFile, path string, read func(consume func(chunk []byte) error) error) error {
 	writer := &chunkWriter{share: w.destination, path: path, options: remote.OpenOptions{
 		Access: security.FileGenericWrite | security.Delete, Disposition: remote.CreateNew,
 		Descriptor: source.encodeDescriptor(), ExtendedAttributes: source.ExtendedAttributes,
 	}}
-	readErr := source.readData(writer.addChunk)
+	readErr := read(writer.addChunk)
 	err := writer.wait()
 	if err == nil && readErr == nil {
 		err = writer.writeChunk(writer.heldChunk)

@@ -45,6 +45,9 @@ func HasStatus(err error, statuses ...wire.Status) bool {
 
 // Share is one connection to one share. It has one compound in flight, and is not safe for concurrent use.
 type Share struct {
+	// FiltersListings is set if the share omits from its listings what the account cannot read.
+	FiltersListings bool
+
 	socket      net.Conn
 	stopClosing func() bool
 	// failure is nil, or wraps ErrDisconnected.

@@ -79,22 +79,20 @@ func (f *File) Write(data []byte, offset int64) error {
 }
 
 // List returns the entries of a directory.
-func (f *File) List() (entries []Entry, err error) {
+func (f *File) List() (listing Listing, err error) {
 	const classIDFullDirectory = 38
 	for {
 		size := min(f.share.GetTransferLimit(), 4*creditBytes)
 		output, err := f.share.callForOutput(newRequest(wire.CommandQueryDirectory, 33, uint8(classIDFullDirectory), [5]byte{}, f.id.Append(nil),
 			[]uint16{wire.HeaderSize + 32, 2}, uint32(size)).withData([]byte{'*', 0}).withReplyBytes(size))
 		if HasStatus(err, wire.StatusNoMoreFiles, wire.StatusNoSuchFile) {
-			return entries, nil
+			return listing, nil
 		} else if err != nil {
-			return nil, err
+			return Listing{}, err
 		}
-		page, err := parseEntries(output)
-		if err != nil || len(output) == 0 {
-			return nil, errMalformedList
+		if err := listing.addPage(output); err != nil || len(output) == 0 {
+			return Listing{}, errMalformedList
 		}
-		entries = append(entries, page...)
 	}
 }
 

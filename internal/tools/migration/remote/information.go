@@ -84,18 +84,26 @@ func decodeName(encoded []byte) string {
 	return string(utf16.Decode(units))
 }
 
-// parseEntries decodes FileIdFullDirectoryInformation.
-func parseEntries(buffer []byte) (entries []Entry, err error) {
-	err = visitChain(buffer, 60, 80, func(element []byte, name string) {
+// Listing is the content of a directory.
+type Listing struct {
+	Entries []Entry
+	// ParentID is the file ID of the entry "..", or 0.
+	ParentID uint64
+}
+
+// addPage decodes FileIdFullDirectoryInformation.
+func (l *Listing) addPage(buffer []byte) error {
+	return visitChain(buffer, 60, 80, func(element []byte, name string) {
 		entry := Entry{Info: parseInfo(element[8:], 32, 48), Name: name, FileID: wire.Uint64(element, 72)}
 		if entry.Attributes&attributeReparsePoint != 0 {
 			entry.ReparseTag = wire.Uint32(element, 64)
 		}
-		if name != "." && name != ".." {
-			entries = append(entries, entry)
+		if name == ".." {
+			l.ParentID = entry.FileID
+		} else if name != "." {
+			l.Entries = append(l.Entries, entry)
 		}
 	})
-	return entries, err
 }
 
 // parseStreamNames decodes FileStreamInformation, and omits the unnamed stream.

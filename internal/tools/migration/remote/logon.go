@@ -166,7 +166,7 @@ func (s *Share) logOn(endpoint Endpoint, negotiated *negotiation) error {
 }
 
 func (s *Share) connectTree(endpoint Endpoint, negotiated *negotiation) error {
-	const encryptData = 0x8000
+	const accessBasedEnumeration, encryptData = 0x0800, 0x8000
 	host, _, _ := net.SplitHostPort(endpoint.Address) // dial has accepted the address.
 	path := wire.AppendUTF16(nil, `\\`+host+`\`+endpoint.Share)
 	replies, err := s.call(newRequest(wire.CommandTreeConnect, 9, []uint16{0, wire.HeaderSize + 8, uint16(len(path))}).withData(path))
@@ -177,6 +177,7 @@ func (s *Share) connectTree(endpoint Endpoint, negotiated *negotiation) error {
 	if err != nil {
 		return err
 	}
+	s.FiltersListings = wire.Uint32(body, 4)&accessBasedEnumeration != 0
 	if s.treeID = replies[0].TreeID; wire.Uint32(body, 4)&encryptData != 0 && s.cipher == nil {
 		return s.startEncryption(negotiated)
 	}

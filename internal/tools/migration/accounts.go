@@ -1,0 +1,38 @@
+package migration
+
+import (
+	"context"
+	"sync"
+
+	"sitefs/internal/filesystem/security"
+	"sitefs/internal/tools/migration/remote"
+)
+
+// Samba's domains for the Unix users and groups that have no other SID.
+var unixUserDomain, unixGroupDomain = security.NewSID(22, 1), security.NewSID(22, 2)
+
+// accountLookup tells the source's users from its groups. It is safe for concurrent use.
+type accountLookup func(security.SID) remote.AccountKind
+
+func newAccountLookup(ctx context.Context, source remote.Endpoint) accountLookup {
+	source.Share = remote.PipeShare
+	var lookups sync.Map
+	return func(sid security.SID) remote.AccountKind {
+		switch domain, _ := sid.Split(); {
+		case domain == unixUserDomain:
+			return remote.AccountUser
+		case domain == unixGroupDomain || domain == security.BuiltinDomain || sid == security.CreatorGroup || includesAllUsers(sid):
+			return remote.AccountGroup
+		}
+		lookup, _ := lookups.LoadOrStore(sid, sync.OnceValue(func() remote.AccountKind {
+			share, err := remote.Connect(ctx, source)
+			if err != nil {
+				return remote.AccountUnknown
+			}
+			defer share.Close()
+			kind, _ := share.LookUpAccount(sid) // The caller reports an unknown kind where it matters.
+			return kind
+		}))
+		return lookup.(func() remote.AccountKind)()
+	}
+}
