@@ -11,14 +11,19 @@ import (
 	"sitefs/internal/tools/migration/remote"
 )
 
-// changePrefix precedes the key of a record. No source path begins with a slash.
-const changePrefix = "/change/"
+// No key of a record begins with a slash.
+const (
+	// changePrefix precedes the key of a record, and holds a change.
+	changePrefix = "/change/"
+	// deletedPrefix precedes a path of the destination, and holds the snapshot of the last copy that was deleted there.
+	deletedPrefix = "/deleted/"
+)
 
 // change is a modification of one path of the destination, which takes several requests. It is stored before the first,
 // so that whoever finds it can tell its effects from a user's, and complete or undo them.
 type change struct {
 	SourceDirectory, SourceName, Path string
-	// Before is nil for a creation, and After for a deletion.
+	// Before is nil for the first creation of a path, and After for a deletion.
 	Before, After *snapshot
 	// Record applies once the change is complete. It is nil for a deletion.
 	Record *copyRecord
@@ -50,12 +55,14 @@ func makeChangeKey(sourceDirectory, name string) []byte {
 	return append([]byte(changePrefix), makeRecordKey(sourceDirectory, name)...)
 }
 
+func makeDeletedKey(path string) []byte { return []byte(deletedPrefix + getNameKey(path)) }
+
 // applyChange stores pending, calls apply, and then gives subject its new record. apply may amend pending.Record.
 func (w *worker) applyChange(subject *item, pending *change, apply func() error) error {
 	pending.SourceDirectory, pending.SourceName = subject.parent.sourcePath, subject.entry.Name
-	encoded, err := json.Marshal(pending)
-	if err == nil {
-		err = w.records.setValue(makeChangeKey(pending.SourceDirectory, pending.SourceName), encoded)
+	err := w.records.putJSON(makeChangeKey(pending.SourceDirectory, pending.SourceName), pending)
+	if err == nil && pending.After == nil && !pending.Before.State.IsDirectory {
+		err = w.records.putJSON(makeDeletedKey(pending.Path), pending.Before)
 	}
 	if err == nil {
 		err = wrapRecordsError(w.records.Sync())
@@ -95,27 +102,23 @@ func (s *recordStore) listInterruptedItems() (items []*item, err error) {
 
 // settleChange completes or undoes the stored change of subject, if there is one.
 func (w *worker) settleChange(subject *item) error {
-	encoded, err := w.records.Get(makeChangeKey(subject.parent.sourcePath, subject.entry.Name))
-	var pending change
-	if encoded != nil {
-		err = json.Unmarshal(encoded, &pending)
-	}
-	if err != nil || encoded == nil {
-		return wrapRecordsError(err)
+	var pending *change
+	if err := w.records.getJSON(makeChangeKey(subject.parent.sourcePath, subject.entry.Name), &pending); err != nil || pending == nil {
+		return err
 	}
 	current, err := readFile(w.destination, pending.Path)
 	isComplete := pending.After == nil
 	if err == nil {
 		if isComplete = pending.hasTakenEffect(current); isComplete {
-			err = w.completeChange(&pending, current)
+			err = w.completeChange(pending, current)
 		} else if pending.Before != nil {
-			err = w.undoChange(&pending, current)
+			err = w.undoChange(pending, current)
 		}
 	}
 	if err != nil && !isNotFound(err) {
 		return fmt.Errorf("settle an interrupted change of %q: %w", "/"+pending.Path, err)
 	}
-	return w.endChange(subject, &pending, isComplete)
+	return w.endChange(subject, pending, isComplete)
 }
 
 func (c *change) hasTakenEffect(current *openFile) bool {

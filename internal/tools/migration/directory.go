@@ -128,7 +128,7 @@ func (w *worker) createDirectory(subject *item, name string) error {
 	path := joinPath(subject.parent.destinationPath, name)
 	// The record has no descriptor of the source yet, so that mergeDirectory verifies that of the copy.
 	created := w.newRecord(subject, name, unknownDirectory, unknownDirectory)
-	created.Destination.Descriptor = source.state.Descriptor
+	created.Destination.Descriptor, created.Destination.Content.ExtendedAttributes = source.state.Descriptor, source.state.Content.ExtendedAttributes
 	return w.applyChange(subject, &change{Path: path, After: source.takeSnapshot(), Record: created}, func() error {
 		file, err := w.destination.Open(path, remote.OpenOptions{
 			Disposition: remote.CreateNew, IsDirectory: true, Descriptor: source.encodeDescriptor(), ExtendedAttributes: source.ExtendedAttributes,

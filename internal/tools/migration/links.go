@@ -99,7 +99,7 @@ func (w *worker) restrictToOtherParents(subject *item, file *openFile) {
 		}
 		restricted := *file.Descriptor
 		file.traversal = restrictDescriptor(&restricted, file.state.IsDirectory, file.traversal, parent.traversal)
-		if !isNarrowing(file.Descriptor, &restricted) && !subject.hasLinkFinding {
+		if !isNarrowing(&restricted, file.Descriptor) && !subject.hasLinkFinding {
 			subject.hasLinkFinding = true
 			w.reportProblem(findingLink, subject, "it is also listed in %q, by a link; its copy admits only those who can enter both directories", "/"+parent.path)
 		}

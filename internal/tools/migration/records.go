@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -125,6 +126,23 @@ func (s *recordStore) putRecord(sourceDirectory, name string, copied *copyRecord
 		return err
 	}
 	return s.writeBatch(&batch)
+}
+
+func (s *recordStore) putJSON(key []byte, value any) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return wrapRecordsError(err)
+	}
+	return s.setValue(key, encoded)
+}
+
+// getJSON leaves result as it is if key is absent.
+func (s *recordStore) getJSON(key []byte, result any) error {
+	encoded, err := s.Get(key)
+	if encoded != nil {
+		err = json.Unmarshal(encoded, result)
+	}
+	return wrapRecordsError(err)
 }
 
 func (s *recordStore) setValue(key, value []byte) error {

@@ -48,8 +48,12 @@ func (w *worker) removeCopy(subject *item) error {
 	}
 	path, recorded := subject.getDestinationPath(), subject.copied.Destination
 	current, err := readFile(w.destination, path)
-	if err == nil && current.state.IsDirectory { // Deleting its entries has advanced the write time.
-		recorded.Basic = current.state.Basic
+	if err == nil && current.state.IsDirectory {
+		recorded.Basic = current.state.Basic // Deleting its entries has advanced the write time.
+		err = w.destination.Update(path, readDataAccess, func(file *remote.File) error {
+			_, err := w.listDestination(file, path) // That removes the unfinished copies.
+			return err
+		})
 	}
 	isChanged := err == nil && current.state != recorded
 	if err == nil && !isChanged {

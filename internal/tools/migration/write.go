@@ -31,11 +31,18 @@ func (m *Migration) getTemporaryPrefix() string {
 func (w *worker) writeCopy(subject *item, source *openFile, name string, replaced *openFile) (err error) {
 	defer source.Close()
 	path := joinPath(subject.parent.destinationPath, name)
-	// A small new file is one save at the gateway. Any other takes several, under a temporary name.
-	if replaced == nil && len(source.streams) == 0 && source.Info.Size <= int64(w.destination.GetTransferLimit()) {
+	var previous *snapshot
+	if replaced != nil {
+		previous = replaced.takeSnapshot()
+	} else if err := w.records.getJSON(makeDeletedKey(path), &previous); err != nil {
+		return err
+	}
+	// A small new file is one save at the gateway. Any other takes several, under a temporary name. So does one
+	// that follows a deleted copy, which a gateway brings back if the creation of its successor is interrupted.
+	if previous == nil && len(source.streams) == 0 && source.Info.Size <= int64(w.destination.GetTransferLimit()) {
 		err = w.writeSmallCopy(subject, source, name, path)
 	} else {
-		err = w.writeAndRenameCopy(subject, source, name, path, replaced)
+		err = w.writeAndRenameCopy(subject, source, name, path, previous, replaced)
 	}
 	if err == nil {
 		w.addProgress(&w.progress.CopiedCount, 1)
@@ -63,15 +70,15 @@ func (w *worker) writeSmallCopy(subject *item, source *openFile, name, path stri
 	})
 }
 
-func (w *worker) writeAndRenameCopy(subject *item, source *openFile, name, path string, replaced *openFile) error {
+func (w *worker) writeAndRenameCopy(subject *item, source *openFile, name, path string, previous *snapshot, replaced *openFile) error {
 	temporaryPath := joinPath(subject.parent.destinationPath, w.getTemporaryPrefix()+rand.Text()[:12]+".tmp")
 	if err := w.writeData(source, temporaryPath, source.readData); err != nil {
 		return err
 	}
 	copied, err := w.finishCopy(source, temporaryPath)
-	renaming := &change{Path: path, After: source.takeSnapshot(), Record: w.newRecord(subject, name, source.state, copied)}
+	renaming := &change{Path: path, Before: previous, After: source.takeSnapshot(), Record: w.newRecord(subject, name, source.state, copied)}
 	if err == nil && replaced != nil {
-		renaming.Before, err = replaced.takeSnapshot(), w.checkUnchanged(path, replaced)
+		err = w.checkUnchanged(path, replaced)
 	}
 	if err == nil {
 		err = w.applyChange(subject, renaming, func() error {

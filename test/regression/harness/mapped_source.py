@@ -1,6 +1,6 @@
 """A Samba source in which the Unix user daemon has the SID of the gateway's user reader."""
 from migration_harness import *
-READER_UID = 1
+READER_UID, STAFF_GID = 1, 1
 
 def add_reader(source):
     config = f"{source.directory}/smb.conf"
@@ -22,3 +22,26 @@ def exclude_reader(path):
     mode = os.stat(path).st_mode
     entries = [(1, mode >> 6 & 7, -1), (2, 0, READER_UID), (4, mode >> 3 & 7, -1), (16, mode >> 3 & 7, -1), (32, mode & 7, -1)]
     os.setxattr(path, "system.posix_acl_access", struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries))
+
+
+def add_reader_with_group(source):
+    add_reader(source).disconnect()
+    authorities = struct.unpack("<3I", hashlib.sha256(b"sitefs local group v1\0staff").digest()[:12])
+    command = ["net", "-s", f"{source.directory}/smb.conf"]
+    subprocess.run([*command, "groupmap", "add", "sid=S-1-5-21-{}-{}-{}-1000".format(*authorities), "unixgroup=daemon", "type=domain", "ntgroup=staff"], check=True)
+    subprocess.run([*command, "cache", "flush"], check=True)
+    return Client(source.port, "daemon", source.password, "old")
+
+
+def set_permissions(path, mode, group_id=0, reader_bits=None, has_default=False):
+    """Does the same as chgrp, chmod and, with reader_bits, setfacl -m u:daemon:BITS. has_default repeats that with -d."""
+    os.chown(path, 0, group_id)
+    os.chmod(path, mode)
+    if reader_bits is not None:
+        entries = [(1, mode >> 6 & 7, -1), (2, reader_bits, READER_UID), (4, mode >> 3 & 7, -1), (16, mode >> 3 & 7 | reader_bits, -1), (32, mode & 7, -1)]
+        for kind in ["access", "default"] if has_default else ["access"]:
+            os.setxattr(path, f"system.posix_acl_{kind}", struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries))
+
+
+def run_group_scenario(scenario):
+    run_scenario(scenario, "--sites", "1", "--no-delay", "--gateway-config", f'{GATEWAY_CONFIG}\ngroups = ["staff"]')
