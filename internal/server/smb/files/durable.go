@@ -6,6 +6,7 @@ import (
 
 	"sitefs/internal/filesystem/vfs"
 	"sitefs/internal/server/smb/files/names"
+	"sitefs/internal/server/smb/files/rangelock"
 	"sitefs/internal/server/smb/wire"
 )
 
@@ -184,10 +185,10 @@ func (s *Server) scheduleEviction(session *Session) {
 	})
 }
 
-// evictLockHolders is evictDisconnected after a lock request of o has met a conflict. The caller holds node.mu.
-func (s *Server) evictLockHolders(o *open) bool {
+// evictLockHolders is evictDisconnected after the request of o for locks has met a conflict. The caller holds node.mu.
+func (s *Server) evictLockHolders(o *open, locks []rangelock.Lock) bool {
 	return s.evictDisconnected(o.node, func(other *open) bool {
-		return o.stream.locks.CountLocks(other.id.Persistent) > 0 && s.isReclaimOverdue(other)
+		return o.stream.locks.HasBlockingLock(other.id.Persistent, locks) && s.isReclaimOverdue(other)
 	})
 }
 

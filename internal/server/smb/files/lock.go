@@ -171,7 +171,7 @@ func (s *Server) lockRanges(request *Request, o *open, elements []byte, isPinned
 		case o.addLocks(locks):
 			s.breakReadCaching(o)
 			return wire.StatusSuccess
-		case s.evictLockHolders(o), mayWait:
+		case s.evictLockHolders(o, locks), mayWait:
 			return wire.StatusPending
 		}
 		return wire.StatusLockNotGranted

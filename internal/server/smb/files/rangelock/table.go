@@ -22,6 +22,11 @@ func (l Lock) overlaps(other Lock) bool {
 	return l.Offset <= other.Offset+other.Length-1 && other.Offset <= l.Offset+l.Length-1
 }
 
+// blocks reports whether requested cannot be granted while l is held.
+func (l Lock) blocks(requested Lock) bool {
+	return l.overlaps(requested) && (requested.IsExclusive || l.IsExclusive && l.Owner != requested.Owner)
+}
+
 // Table holds the locks of a stream. The zero value is empty. It is not safe for concurrent use.
 type Table struct{ locks []Lock }
 
@@ -49,12 +54,17 @@ func (t *Table) CountLocks(owner uint64) int {
 	return count
 }
 
+// HasBlockingLock reports whether owner holds a lock that conflicts with one of requested.
+func (t *Table) HasBlockingLock(owner uint64, requested []Lock) bool {
+	return slices.ContainsFunc(t.locks, func(held Lock) bool { return held.Owner == owner && slices.ContainsFunc(requested, held.blocks) })
+}
+
 // TryLock adds all of locks, or none of them if one conflicts.
 func (t *Table) TryLock(locks []Lock) bool {
 	originalCount := len(t.locks)
 	for _, lock := range locks {
 		for _, held := range t.locks {
-			if held.overlaps(lock) && (lock.IsExclusive || held.IsExclusive && held.Owner != lock.Owner) {
+			if held.blocks(lock) {
 				t.shrink(t.locks[:originalCount])
 				return false
 			}
