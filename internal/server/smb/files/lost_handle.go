@@ -16,7 +16,7 @@ import (
 //
 // Invariant: no request continues a lost handle that may have had unsaved writes, or that had other data than its file
 // has now. A reconnect names the handle that it continues. An open by name may continue any lost handle of its client
-// cache or, without a lease, of its client and file. Any open of that client may resume a lost rewrite.
+// cache or, without a lease, of its client and file. Any open of that user at that address may resume a lost rewrite.
 // See journal/reclaiming-handles.md.
 
 var errWritesDiscarded = errors.New("the client's earlier writes to the file were discarded")
@@ -27,6 +27,19 @@ type writerKey [24]byte
 func computeWriterKey(client vfs.Client, path string) writerKey {
 	hash := sha256.Sum256([]byte(string(client.GUID[:]) + client.User + "\x00" + names.Fold(path)))
 	return writerKey(hash[:])
+}
+
+// computeMachineKey is computeWriterKey for any client at the address of client. A reboot changes the client's GUID.
+func computeMachineKey(client vfs.Client, path string) writerKey {
+	return computeWriterKey(vfs.Client{User: client.User + "\x00" + client.Address}, path)
+}
+
+// findLostWrites is writeTable.findLostWrites, with the lost rewrites of the user's earlier clients at the same address.
+func (s *Server) findLostWrites(client vfs.Client, path string, cacheKey [16]byte, file fileKey) lostWrites {
+	lost := s.unflushedWrites.findLostWrites(computeWriterKey(client, path), cacheKey, file)
+	earlier := s.unflushedWrites.findLostWrites(computeMachineKey(client, path), [16]byte{}, 0)
+	lost.records, lost.rewriteDigests = append(lost.records, earlier.records...), append(lost.rewriteDigests, earlier.rewriteDigests...)
+	return lost
 }
 
 // fileKey identifies a client, a user and a file under any name. It is 0 if the file is unknown. A collision can cause a
@@ -111,7 +124,13 @@ func (s *Server) clearFlushedWrites(o *open, flushedSequence uint64) {
 
 // releaseWriteRecord removes the record of o, or keeps it in the table if isLost. The caller holds node.mu.
 func (s *Server) releaseWriteRecord(o *open, isLost bool) {
-	s.unflushedWrites.release(o.writeRecord, isLost)
+	isLostRewrite := isLost && o.writeRecord != nil && o.writeRecord.isRewrite
+	if s.unflushedWrites.release(o.writeRecord, isLost); isLostRewrite {
+		s.unflushedWrites.addLost(&writeRecord{
+			openID: s.lastOpenID.Add(1), writer: computeMachineKey(o.client, o.getClientPath()), isRewrite: true, dataDigest: getDataDigest(o.id),
+			state: writesSuperseded, discardedAt: s.runtime.Now().Unix(),
+		})
+	}
 	o.writeRecord = nil
 }
 
@@ -170,7 +189,7 @@ func (c *creation) guardAgainstLostWrites(n *node, o *open) {
 	if !o.isNamedStream {
 		file = computeFileKey(c.client, c.info.FileID)
 	}
-	lost := s.unflushedWrites.findLostWrites(writer, o.getCacheKey(), file)
+	lost := s.findLostWrites(c.client, c.getLeasePath(), o.getCacheKey(), file)
 	hasReopenForm := c.disposition == dispositionOpen && c.oplockLevel == oplockNone
 	mayLackRecord := mayLackRecords && s.arrivals.recordOpen(c.client, writer, s.runtime.Now()) && hasReopenForm
 	mayBeReopen := lost.isOwnCache || !c.leaseKey.isSet && lost.isUnresolved || mayLackRecord
@@ -187,9 +206,9 @@ func (c *creation) guardAgainstLostWrites(n *node, o *open) {
 	}
 }
 
-// forgetLostWrites follows the replacement of the file of writer by its client.
-func (s *Server) forgetLostWrites(writer writerKey) {
-	s.unflushedWrites.resolveLostWrites(s.unflushedWrites.findLostWrites(writer, [16]byte{}, 0).records, true)
+// forgetLostWrites follows the replacement of the file at path by client.
+func (s *Server) forgetLostWrites(client vfs.Client, path string) {
+	s.unflushedWrites.resolveLostWrites(s.findLostWrites(client, path, [16]byte{}, 0).records, true)
 }
 
 // hasLoaded reports whether o has read half of its file, which a read of a header, as for an icon, has not.
@@ -217,7 +236,7 @@ func (s *Server) recordLoad(o *open) {
 	writer := computeWriterKey(o.client, o.getClientPath())
 	s.arrivals.recordLoad(o.client, writer)
 	// Until the client has had an error, the lost handle's program may be running beside the one that loads.
-	if lost := s.unflushedWrites.findLostWrites(writer, [16]byte{}, computeHandleFileKey(o.client, o.id)); !lost.isUnresolved {
+	if lost := s.findLostWrites(o.client, o.getClientPath(), [16]byte{}, computeHandleFileKey(o.client, o.id)); !lost.isUnresolved {
 		s.unflushedWrites.resolveLostWrites(lost.records, true)
 	}
 }

@@ -165,7 +165,7 @@ func (s *Server) renameFile(request *Request, o *open, newPath string, mayReplac
 	}
 	o.node.mu.Unlock()
 	s.clearFlushedWrites(o, flushedSequence)
-	s.forgetLostWrites(computeWriterKey(o.client, newPath))
+	s.forgetLostWrites(o.client, newPath)
 	s.nodes.recordRemoval(o.node)
 	s.tunnel.recordRemoval(oldPath, &info)
 	newPath = o.handle.Path() // Watchers are found by the stored names.
