@@ -192,6 +192,13 @@ func (h *fileHandle) chooseCloseMode() commitMode {
 	return commitAsVersionUnlessHidden
 }
 
+// saveOnOwnClose is saveOnClose for a close that the application has asked for. That also saves the empty data of a
+// file which the device has created through a named stream.
+func (h *fileHandle) saveOnOwnClose(ctx context.Context) error {
+	h.adoptEmptyData()
+	return h.saveOnClose(ctx)
+}
+
 func (h *fileHandle) saveOnClose(ctx context.Context) error {
 	h.node.mu.Lock()
 	b, s, hasWritten, err := h.branch, h.session, h.hasWritten, h.lostWriteErr

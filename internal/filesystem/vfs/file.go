@@ -245,7 +245,7 @@ func (h *fileHandle) runExclusive(ctx context.Context, operation func() error) e
 	return cmp.Or(err, confirmErr, h.checkEpoch())
 }
 
-func (h *fileHandle) Close(ctx context.Context) error { return h.finish(ctx, h.saveOnClose) }
+func (h *fileHandle) Close(ctx context.Context) error { return h.finish(ctx, h.saveOnOwnClose) }
 
 func (h *fileHandle) Abort(ctx context.Context) error { return h.finish(ctx, h.saveOnAbort) }
 
