@@ -36,3 +36,13 @@ func (s *Stream) releaseAbandoned(effects *Effects) {
 		return true
 	})
 }
+
+// HasDroppedUpdate reports whether the session has only read, and its view has locked writes that have ended with their
+// session. No later write to those bytes merges with it, so the caller replaces it before its next transaction.
+func (s *Session) HasDroppedUpdate() bool {
+	sources := append(s.stream.listFlushed(), s.stream.listUnflushed()...)
+	return s.counter == 0 && slices.ContainsFunc(s.view.vector, func(id writeID) bool {
+		isKept := func(source version) bool { return source.vector.includes(id) }
+		return id.session.isClosed() && id.session.hasLocked && !slices.ContainsFunc(sources, isKept)
+	})
+}

@@ -51,8 +51,8 @@ type DraftState struct {
 	IsNewFile bool
 	// HasLaterWrites means that the working copy has writes that the draft lacks.
 	HasLaterWrites bool
-	// IsOverwriteContinued means that the draft has emptied the file, and that the same device has such later writes.
-	// It is not set for a flush or close of the data.
+	// IsOverwriteContinued means that the draft has emptied the file or rewritten its start, and that the same device
+	// goes on with such later writes. It is not set for a flush or close of the data.
 	IsOverwriteContinued bool
 	// Age is the time since the oldest unpublished flush, and IdleTime that since the last write or flush.
 	Age, IdleTime      time.Duration

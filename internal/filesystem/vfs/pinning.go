@@ -163,9 +163,16 @@ func (h *fileHandle) listAppendFollowers() []*fileHandle {
 func (h *fileHandle) followUpdates() {
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
-	if h.session != nil {
-		h.session.evidence.followsUpdates = true
+	s := h.session
+	if s == nil {
+		return
 	}
+	mayWrite := func(other *fileHandle) bool { return other.session == s && (other.canWrite || other.hasWritten) }
+	if s.state.HasDroppedUpdate() && !slices.ContainsFunc(slices.Concat(h.node.handles, h.node.closingHandles), mayWrite) {
+		h.branch.restartSessions(func(other *session) bool { return other == s }, func() {})
+		h.node.refreshRecords()
+	}
+	h.session.evidence.followsUpdates = true
 }
 
 // hasClientLocked reports whether the client of h has locked the file, as the writers of a database do. Without that, a

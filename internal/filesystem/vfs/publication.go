@@ -41,12 +41,26 @@ func (b *branch) getDraftState(c *commit) (state openfile.DraftState) {
 	state.IsUnfinished = hasOnlyStreams || !addsData && file.overwriteStart.getRemainingTime(now) > 0
 	state.IsNewFile = b.isNew
 	state.HasLaterWrites = slices.ContainsFunc(b.listDirtySessions(), func(s *session) bool { return s != c.session })
-	state.IsOverwriteContinued = !addsData && b.flushedOverwriter != nil && b.findDeviceSession("", *b.flushedOverwriter).isDirty()
+	state.IsOverwriteContinued = !addsData && b.isOverwriteContinued()
 	state.Age = now.Sub(b.firstFlushTime).Abs()
 	state.IdleTime = now.Sub(b.useTime).Abs()
 	state.IsRateLimited = b.publications.IsExhausted(now)
 	state.IsAppendLimited = b.isLogAppend(c) && appends.IsExhausted(now)
 	return state
+}
+
+// isOverwriteContinued reports whether the draft has emptied the file or rewritten its start, and the same device has gone
+// on with that save. It needs node.mu.
+func (b *branch) isOverwriteContinued() bool {
+	if b.flushedOverwriter != nil {
+		return b.findDeviceSession("", *b.flushedOverwriter).isDirty()
+	}
+	flushed := b.flushedChange.written
+	if !b.flushed.GetIsDataModified() || len(flushed) != 1 || flushed[0].start > 0 || flushed[0].end >= namespace.DataSize(b.base.version) {
+		return false
+	}
+	s := b.findDeviceSession("", b.flushedBy.client)
+	return s.isDirty() && len(s.evidence.written) == 1 && s.evidence.written[0].end > flushed[0].end
 }
 
 // isLogAppend reports whether c is a closed append to a version of this site. The timer already limits the versions of
