@@ -300,7 +300,7 @@ func (o *open) recordPendingDelete(target, removed *stream) error {
 
 // setDeletePending marks the stream of o for deletion at its last close. The caller holds node.mu.
 func (s *Server) setDeletePending(o *open) {
-	o.stream.isDeletePending, o.stream.deleter = true, o.client
+	o.stream.isDeletePending, o.stream.deleter, o.stream.hasRefusedRecreate = true, o.client, false
 	if o.isDirectory {
 		for _, other := range o.node.opens {
 			if other.watcher != nil {

@@ -94,6 +94,9 @@ func (s *Server) executeCreate(request *Request) wire.Status {
 		if status == wire.StatusAccessDenied && c.isLinuxRename() {
 			return statusRenameDenied
 		}
+		if status == wire.StatusDeletePending && c.mayCreate() && c.name.Stream == "" {
+			c.reportRefusedRecreate()
+		}
 		if status != wire.StatusSuccess {
 			return status
 		}
@@ -372,6 +375,8 @@ func (c *creation) prepareOpen(o *open) wire.Status {
 			options.CacheKey = [16]byte{}
 		} else if replaced := o.findReplacedOpen(); replaced != nil && !isOverwrite {
 			options.Replaces, o.isSuperseded = getFileHandle(replaced.handle), o.isSuperseded || replaced.isSuperseded
+		} else if options.Write && !o.leaseKey.isSet {
+			options.CacheKey = o.findKernelCacheKey()
 		} else if options.Write {
 			o.detachOutdatedOpens()
 		}

@@ -99,8 +99,7 @@ func (c *createRequest) parse(request *Request, unknown *unknownCounter) wire.St
 	body := request.getBody()
 	c.oplockLevel, c.impersonationLevel = body[3], wire.Uint32(body, 4)
 	c.desiredAccess, c.attributes, c.shareAccess = wire.Uint32(body, 24), wire.Uint32(body, 28), wire.Uint32(body, 32)
-	c.hasKernelAccess = c.desiredAccess&^(security.GenericRead|security.GenericWrite) == security.FileReadAttributes && c.desiredAccess != security.FileReadAttributes ||
-		c.desiredAccess == security.Delete
+	c.hasKernelAccess = isKernelAccess(c.desiredAccess)
 	c.disposition, c.options = wire.Uint32(body, 36), wire.Uint32(body, 40)
 	name, hasName := wire.Slice(request.Message, wire.Uint16(body, 44), wire.Uint16(body, 46))
 	contexts, hasContexts := wire.Slice(request.Message, wire.Uint32(body, 48), wire.Uint32(body, 52))

@@ -19,6 +19,24 @@ func (c *creation) isLinuxKernel() bool {
 		c.request.getIdentity().OffersPOSIX && c.leaseKey.isSet
 }
 
+// isKernelAccess reports whether the kernel asks for access. It adds FILE_READ_ATTRIBUTES to its generic rights, but recent
+// releases omit that beside GENERIC_READ.
+func isKernelAccess(access uint32) bool {
+	generic := access & (security.GenericRead | security.GenericWrite)
+	return generic != 0 && access == generic|security.FileReadAttributes || access == generic && generic&security.GenericRead != 0 || access == security.Delete
+}
+
+// findKernelCacheKey returns the key of the cache that a change through o alters, or zero. For truncate(2) the kernel opens
+// the file without its lease key, and gives the handles that it has already to later readers. The caller holds node.mu.
+func (o *open) findKernelCacheKey() [16]byte {
+	for _, other := range o.node.opens {
+		if other.hasLinuxCache() && other.stream == o.stream && other.client == o.client {
+			return other.getCacheKey()
+		}
+	}
+	return [16]byte{}
+}
+
 // hasLinuxCache reports whether the lease key of o names the kernel's cache of its file.
 func (o *open) hasLinuxCache() bool { return o.isLinux && o.leaseKey.isSet }
 

@@ -51,6 +51,8 @@ type stream struct {
 	deleter         vfs.Client
 	// isDeleteRecorded means that the file system knows of the pending delete.
 	isDeleteRecorded bool
+	// hasRefusedRecreate is set once the pending delete has failed a create by its own client.
+	hasRefusedRecreate bool
 }
 
 // getChangeSignal returns an event that the next broadcast sets. The caller holds mu.
