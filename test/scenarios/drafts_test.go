@@ -21,6 +21,8 @@ func (g *gateway) runDraftCommand(user client, command string, arguments []strin
 		handle.LockRange(uint64(c.parseNumber(arguments[1])), uint64(c.parseNumber(arguments[2])))
 	case "unlock":
 		handle.UnlockRange(c.ctx, uint64(c.parseNumber(arguments[1])), uint64(c.parseNumber(arguments[2])))
+	case "resize":
+		err = handle.Truncate(c.ctx, c.parseNumber(arguments[1]))
 	case "zero":
 		err = handle.ZeroRange(c.ctx, c.parseNumber(arguments[1]), c.parseNumber(arguments[2]))
 	case "has-unstored-data":

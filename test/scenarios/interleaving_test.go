@@ -277,8 +277,8 @@ func TestStaleIncrementAfterReadIsKept(t *testing.T) {
 		file.cluster.waitUntilConverged()
 		steps := "B:open, B:write 4 8, B:close, C:timer, A:open, A:read 0 1, A:write 4 5, A:close"
 		_, outcome := interleaving.Check(file, interleaving.ParseCase(steps), false)
-		if outcome.Current != "ooooABBB" || !slices.Contains(outcome.Copies, "ooooBBBB") || !slices.Contains(outcome.Reported, "ooooA") {
-			t.Errorf("outcome is %+v, expected ooooABBB with the copy ooooBBBB and the reported version ooooA", outcome)
+		if outcome.Current != "ooooA" || !slices.Equal(outcome.Copies, []string{"ooooBBBB"}) {
+			t.Errorf("outcome is %+v, expected ooooA with the copy ooooBBBB", outcome)
 		}
 	})
 }

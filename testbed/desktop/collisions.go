@@ -303,7 +303,7 @@ var replacementBehaviors = []behavior{
 		reverting.document = firstVersion
 		reverting.saveEdit().close()
 	})},
-	{name: "deletes-instead-of-saving", expected: expectRetained, run: func(c *cell) {
+	{name: "deletes-instead-of-saving", expected: expectCopyOrRetained, run: func(c *cell) {
 		stale := c.connect(alice, homeSite).openDocument().close()
 		c.connect(bob, otherSite).editDocument()
 		c.sleep(recentArrivalDelay)

@@ -13,6 +13,8 @@ const (
 	distinctiveBytes = 32
 	// decisiveBytes is more than the fields that an application fills in by itself, such as the user's name.
 	decisiveBytes = 256
+	// minRowBytes is the size from which a range may be a row that an editor has inserted, removed or moved.
+	minRowBytes = 6
 )
 
 // Origin is what the content of a save shows about the version that it was edited from.
@@ -26,9 +28,14 @@ const (
 	OriginOlder
 	// OriginNewer means that the save holds every difference between the two versions.
 	OriginNewer
-	// OriginLikelyNewer means that it holds every difference that was recognized, which may not be all. Only CompareUnpacked gives it.
+	// OriginLikelyNewer means that it holds every difference that was recognized, which may not be all. It proves nothing.
 	OriginLikelyNewer
+	// OriginUnpackedNewer is OriginNewer for the unpacked contents. It reduces a copy only to a notice.
+	OriginUnpackedNewer
 )
+
+// HoldsChanges reports whether the save holds every difference between the two versions, packed or unpacked.
+func (o Origin) HoldsChanges() bool { return o == OriginNewer || o == OriginUnpackedNewer }
 
 // AreEqual reports whether a and b have the same bytes.
 func AreEqual(a, b *io.SectionReader) (bool, error) {
@@ -48,7 +55,7 @@ func CompareContents(saved, older, newer *io.SectionReader) (Origin, error) {
 	if err := errors.Join(savedErr, olderErr, newerErr); err != nil {
 		return OriginUnknown, err
 	}
-	changes, changesErr := listHunks(olderChunks, newerChunks)
+	changes, changeGaps, changesErr := listHunksWithGaps(olderChunks, newerChunks)
 	editsOfOlder, olderErr := listHunks(olderChunks, savedChunks)
 	editsOfNewer, newerErr := listHunks(newerChunks, savedChunks)
 	if err := errors.Join(changesErr, olderErr, newerErr); err != nil {
@@ -58,7 +65,7 @@ func CompareContents(saved, older, newer *io.SectionReader) (Origin, error) {
 		return OriginNewer, nil
 	}
 
-	holdsEveryChange := true
+	holdsEveryChange := !mayUndoShiftedChange(older, newer, changes, changeGaps, editsOfNewer)
 	var changedBytes, olderBytes, newerBytes int64
 	for _, change := range changes {
 		hasOlder, keptOfOlder := measureKeptSource(change, older.Size(), editsOfOlder)
@@ -92,10 +99,49 @@ func CompareContents(saved, older, newer *io.SectionReader) (Origin, error) {
 	return OriginUnknown, nil
 }
 
+// mayUndoShiftedChange reports whether one of edits could undo one of changes, which lie in gaps of the newer version. A hunk
+// can lie anywhere between the anchors around it, unless it keeps the size of content that is not repetitive.
+func mayUndoShiftedChange(older, newer *io.SectionReader, changes []hunk, gaps []byteRange, edits []hunk) bool {
+	isRepetitive := newRepetitionCheck(older, newer)
+	for index, change := range changes {
+		gap := hunk{target: gaps[index]}
+		gap.source = byteRange{change.source.start - (change.target.start - gap.target.start), change.source.end + gap.target.end - change.target.end}
+		if mayUndoChange(change, edits, gap.target) && (change.source.getSize() != change.target.getSize() || isRepetitive(gap)) {
+			return true
+		}
+	}
+	return false
+}
+
+// newRepetitionCheck returns a function that reports whether either side of a gap between source and target has a sequence of
+// minRowBytes twice, within it or near it. After a failed read, or beyond maxCheckedBytes in all calls, it reports true.
+func newRepetitionCheck(source, target *io.SectionReader) func(gap hunk) bool {
+	const maxCheckedBytes = 1 << 20
+	var checkedBytes int64
+	hasRepetition := func(content *io.SectionReader, r byteRange) bool {
+		r = byteRange{max(0, r.start-maxShiftBytes), min(content.Size(), r.end+maxShiftBytes)}
+		if checkedBytes += r.getSize(); checkedBytes > maxCheckedBytes {
+			return true
+		}
+		data, sequences := make([]byte, r.getSize()), map[[minRowBytes]byte]bool{}
+		if readFullAt(content, data, r.start) != nil {
+			return true
+		}
+		for ; len(data) >= minRowBytes; data = data[1:] {
+			if sequences[[minRowBytes]byte(data)] {
+				return true
+			}
+			sequences[[minRowBytes]byte(data)] = true
+		}
+		return false
+	}
+	return func(gap hunk) bool { return hasRepetition(source, gap.source) || hasRepetition(target, gap.target) }
+}
+
 // restoresRemovedBytes reports whether edits put the start of a range that changes removed from older into saved,
 // as a stale editor does that moves a row. A search beyond maxSearchBytes counts as a match.
 func restoresRemovedBytes(saved, older *io.SectionReader, changes, edits []hunk) (bool, error) {
-	const minRowBytes, maxSearchBytes = 6, 64 << 20
+	const maxSearchBytes = 64 << 20
 	var searchedBytes int64
 	for _, change := range changes {
 		removedBytes := change.source.getSize()

@@ -23,7 +23,7 @@ const (
 )
 
 // CompareUnpacked revises origin, the result of CompareContents, if the contents unpack to at most maxBytes each. It never
-// gives OriginOlder in place of another. If isOverLimit is set, a higher limit could give another result.
+// gives OriginOlder in place of another, and at most OriginLikelyNewer in place of that. If isOverLimit is set, a higher limit could give another result.
 func CompareUnpacked(origin Origin, saved, older, newer *io.SectionReader, maxBytes int64) (_ Origin, isOverLimit bool) {
 	if origin == OriginNewer {
 		return origin, false
@@ -52,8 +52,8 @@ func CompareUnpacked(origin Origin, saved, older, newer *io.SectionReader, maxBy
 	}
 	unpackedOrigin, _ := CompareContents(openBytes(savedBytes), openBytes(olderBytes), openBytes(newerBytes))
 	switch {
-	case unpackedOrigin == OriginNewer && !unpacked.MayOmitEdits:
-		return OriginNewer, false
+	case unpackedOrigin == OriginNewer && !unpacked.MayOmitEdits && origin != OriginOlder:
+		return OriginUnpackedNewer, false
 	case unpackedOrigin == OriginNewer || editsBesideChanges(savedBytes, olderBytes, newerBytes, changes, edits):
 		return OriginLikelyNewer, false
 	}

@@ -39,7 +39,7 @@ func TestCompareUnpacked(t *testing.T) {
 		// expected is OriginOlder if the origin that the packed bytes show must stand.
 		expected Origin
 	}{
-		"a turn": {[]string{thickerWalls, roof}, []string{thickerWalls, roof, doors}, OriginNewer},
+		"a turn": {[]string{thickerWalls, roof}, []string{thickerWalls, roof, doors}, OriginLikelyNewer},
 		"a deletion beside an insertion may be a move": {[]string{roof}, []string{roof, doors}, OriginOlder},
 		"a turn right after an insertion":              {[]string{walls, roof, stairs}, []string{walls, roof, stairs, doors}, OriginLikelyNewer},
 		"a turn after a save without edits":            {[]string{walls, roof}, []string{walls, roof, doors}, OriginLikelyNewer},
@@ -113,6 +113,8 @@ func TestShiftedRowHidesNoEdit(t *testing.T) {
 
 func TestTurnFarFromADeletionIsCurrent(t *testing.T) {
 	const walls, roof, doors = "The walls are of concrete", "The roof is of timber and has a pitch of 30 degrees towards the yard", "All doors are of steel"
-	origin, _ := CompareUnpacked(OriginOlder, packDocument("alice", roof, doors), packDocument("alice", walls, roof), packDocument("bob", roof), 1<<20)
-	assert.Equal(t, OriginNewer, origin)
+	for packedOrigin, expected := range map[Origin]Origin{OriginUnknown: OriginUnpackedNewer, OriginOlder: OriginLikelyNewer} {
+		origin, _ := CompareUnpacked(packedOrigin, packDocument("alice", roof, doors), packDocument("alice", walls, roof), packDocument("bob", roof), 1<<20)
+		assert.Equal(t, expected, origin)
+	}
 }

@@ -98,6 +98,10 @@ type BaseEvidence struct {
 	ArrivedRecently bool
 	// IsOtherVersionKnown is set if the record identifies the content of another version that the device may have.
 	IsOtherVersionKnown bool
+	// HasSeveralOtherVersions is set if the device may have a third version, with which the content is not compared.
+	HasSeveralOtherVersions bool
+	// WasScanned is set if the device has read the current version in a way that did not count as a load.
+	WasScanned bool
 	// IsPartialLoad is set if another device wrote the current version, and this one has read less than half of it.
 	IsPartialLoad bool
 }
@@ -156,8 +160,8 @@ func KeepsOtherBytes(keptBytes, sizeBytes int64) bool { return 2*keptBytes >= si
 type PatchEvidence struct {
 	// OverwritesData is set unless the save only appends, or only writes named streams.
 	OverwritesData bool
-	// OverwritesUnreadData is set if the handle has not read all of that data before.
-	OverwritesUnreadData bool
+	// OverwritesMostData is set if it writes over half of the version, read or not.
+	OverwritesMostData bool
 	// IsLocked is set if the device has taken a byte-range lock, or writes under a rollback journal.
 	IsLocked bool
 	// HasRead is set if the handle has read any of the version.
@@ -166,6 +170,9 @@ type PatchEvidence struct {
 	FollowsPatch bool
 	// IsBesideWriter is set if another device has saved the file while the handle was open.
 	IsBesideWriter bool
+	// IsLocalVersion is set if a device of this office wrote the version that the handle was opened on, and each one that
+	// the device has patched since its load.
+	IsLocalVersion bool
 }
 
 // ProgramEvidence holds the facts about a whole save over the device's own. Programs of one device share its load record.
@@ -194,8 +201,8 @@ type DeleteEvidence struct {
 	IsConflictCopy bool
 	// Deferred is the Decision.Deferred of the save that has just replaced the version at its former name.
 	Deferred Verdict
-	// WasSavedAside is set if a save of this device has moved its file to the name, and another device has since put the version
-	// there: through a handle, or by a rename of another file.
+	// WasSavedAside is set if a save of this device has moved its original to the name, and the version is neither that
+	// original nor a later backup.
 	WasSavedAside bool
 }
 
@@ -209,9 +216,13 @@ const (
 	// CompareSaveOrDefer is CompareSave if that is quick. Otherwise the caller repeats the decision after the acknowledgement.
 	CompareSaveOrDefer
 	// CompareWrittenRanges gives OriginOlder if a patch changes a byte in which the current version differs from the device's
-	// view, or continues data that it has cut off, and OriginNewer if it does neither.
+	// view, or continues data that it has cut off, and OriginNewer if it does neither. Writing the bytes that another device
+	// has appended gives OriginLikelyNewer, because both may have added the same row.
 	CompareWrittenRanges
-	// CompareReadRanges gives OriginNewer if the application has read such a byte.
+	// CompareUnreadRanges is CompareWrittenRanges for the bytes that the handle has not read. Beside another writer, it is about
+	// the version that the handle was opened on, because package openfile has judged the later ones.
+	CompareUnreadRanges
+	// CompareReadRanges gives OriginNewer if the application has read such a byte, and OriginOlder if it certainly has not.
 	CompareReadRanges
 	// CompareReadPages is CompareReadRanges with the reads by which a client's cache may have filled the pages of the patch.
 	CompareReadPages
@@ -221,6 +232,8 @@ const (
 	CompareEarlierLoad
 	// ComparePredecessor is CompareContents with the version that the device's own save has replaced, if that is quick.
 	ComparePredecessor
+	// CompareEqualToCurrent gives OriginNewer if the save equals the current version.
+	CompareEqualToCurrent
 	// CompareEqualToLastLoad gives OriginNewer if the save equals the version of CompareLastLoad.
 	CompareEqualToLastLoad
 	// CompareEqualToLoadedCopy gives OriginNewer if the save equals a conflict copy of its name that the device has loaded.

@@ -33,6 +33,8 @@ const (
 	NoticeOwnSaves
 	// NoticeAuxiliary is one report for all the versions of a NameAuxiliary, which is listed apart from conflicts.
 	NoticeAuxiliary
+	// NoticeDelete is NoticeVersion for a version that a delete removes.
+	NoticeDelete
 )
 
 // Decision is the result of Decide. The zero value is VerdictCurrent.
@@ -52,6 +54,9 @@ type Decision struct {
 	Rebases bool
 }
 
+// markReplaced is the decision on a save that may lack an edit of the current version.
+var markReplaced = Decision{Verdict: VerdictAmbiguous, Marks: true}
+
 // Decide returns what becomes of the current version. It is the only function that does, and panics if evidence violates
 // its invariants.
 func Decide(evidence Evidence, compare Comparer) Decision {
@@ -64,7 +69,9 @@ func Decide(evidence Evidence, compare Comparer) Decision {
 	case OperationSave:
 		decision = decideSave(evidence, compare)
 	case OperationDelete:
-		decision.Verdict = decideDelete(evidence)
+		if decision.Verdict = decideDelete(evidence); decision.Verdict == VerdictAmbiguous {
+			decision.Notice = NoticeDelete
+		}
 	case OperationCollision:
 		if decision.Verdict = VerdictDiverged; evidence.MayBeDeliberate {
 			decision.Verdict = VerdictAmbiguous
@@ -117,8 +124,8 @@ func decideSave(evidence Evidence, compare Comparer) Decision {
 		return Decision{Deferred: ClassifyBase(evidence.BaseEvidence)}
 	case evidence.KeepsFormerFile, evidence.DiscardsBackup: // No edit is replaced, whichever version the client started from.
 		return Decision{}
-	case evidence.Handle == HandleShared: // Such handles read each other's writes, as on any file server.
-		return Decision{IsUnproven: evidence.Patch.OverwritesUnreadData}
+	case evidence.Handle == HandleShared:
+		return decideSharedWrite(evidence, compare)
 	case updatesInPlace:
 		return decidePatch(evidence, compare)
 	}
@@ -132,7 +139,7 @@ func decideSave(evidence Evidence, compare Comparer) Decision {
 	if verdict == VerdictCurrent {
 		decision := decideAmongPrograms(evidence, compare)
 		// No program that had only an earlier version holds the changes of the device's last save.
-		decision.IsUnproven = decision.IsUnproven && compare(ComparePredecessor) != OriginNewer
+		decision.IsUnproven = decision.IsUnproven && !compare(ComparePredecessor).HoldsChanges()
 		return decision
 	}
 	decision := weighContent(verdict, evidence, compare)
@@ -144,10 +151,18 @@ func decideSave(evidence Evidence, compare Comparer) Decision {
 
 // weighContent returns the decision on a whole save of which the other evidence gives verdict, which is not VerdictCurrent.
 func weighContent(verdict Verdict, evidence Evidence, compare Comparer) Decision {
+	// The changes since one version say nothing about those since another.
+	coversAllVersions := func() bool { return !evidence.HasSeveralOtherVersions || compare(CompareEqualToCurrent) == OriginNewer }
 	if verdict == VerdictDiverged {
 		// The bytes that hold the newer version's changes may be those that a stale save has yet to write.
-		if !evidence.HasUnwrittenBytes && compare(CompareSave) == OriginNewer {
+		if evidence.HasUnwrittenBytes {
+			return Decision{Verdict: VerdictDiverged}
+		}
+		switch origin := compare(CompareSave); {
+		case origin == OriginNewer && coversAllVersions():
 			return Decision{}
+		case origin.HoldsChanges() && (!evidence.HasSeveralOtherVersions || evidence.WasScanned || evidence.Record == RecordBoth):
+			return markReplaced
 		}
 		return Decision{Verdict: VerdictDiverged}
 	}
@@ -160,43 +175,69 @@ func weighContent(verdict Verdict, evidence Evidence, compare Comparer) Decision
 	if evidence.CopiesAmbiguous {
 		comparison = CompareSave
 	}
-	switch compare(comparison) {
-	case OriginNewer:
+	switch origin := compare(comparison); {
+	case origin.HoldsChanges() && coversAllVersions():
 		return Decision{}
-	case OriginLikelyNewer:
-		if needsProof := evidence.HasRaced || evidence.CopiesAmbiguous; !needsProof {
-			return Decision{IsUnproven: true}
-		}
-	case OriginOlder:
+	case origin == OriginOlder:
 		if mayResolveConflict := hasLoadedCurrent && compare(CompareEqualToLoadedCopy) == OriginNewer; !mayResolveConflict {
 			return Decision{Verdict: VerdictDiverged}
 		}
 	}
-	return Decision{Verdict: VerdictAmbiguous, Marks: true}
+	return markReplaced
 }
 
 // decidePatch judges an update in place. An editor that has loaded an older version writes at the offsets of that one.
 func decidePatch(evidence Evidence, compare Comparer) Decision {
 	patch, verdict := evidence.Patch, ClassifyBase(evidence.BaseEvidence)
-	if verdict == VerdictCurrent || !patch.OverwritesData {
+	if verdict == VerdictCurrent || !patch.OverwritesData || verdict == VerdictAmbiguous && evidence.IsOwnSave {
 		return Decision{}
-	}
-	// A database that locks also reuses free pages without reading them, and so does one that has read of a change.
-	if patch.IsLocked || compare(CompareReadRanges) == OriginNewer {
-		return Decision{IsUnproven: patch.OverwritesUnreadData}
 	}
 	origin := compare(CompareWrittenRanges)
-	if origin == OriginNewer || verdict == VerdictAmbiguous && evidence.IsOwnSave {
-		return Decision{}
+	if origin == OriginNewer {
+		return Decision{IsUnproven: evidence.HasSeveralOtherVersions}
+	}
+	// The writes of a database build on the current version, but a lock or a read excuses only the bytes that were read.
+	if compare(CompareReadRanges) == OriginNewer || patch.IsLocked {
+		return decideUnreadWrites(verdict, evidence.Patch, compare)
 	}
 	// A program that goes on updating a file may share a record with another, or read each page through its client's cache.
 	mayFollowChanges := patch.FollowsPatch && (patch.IsBesideWriter || origin == OriginUnknown || compare(CompareReadPages) == OriginNewer)
-	if verdict == VerdictAmbiguous || mayFollowChanges || !evidence.IsOtherVersionKnown {
-		return Decision{Verdict: VerdictAmbiguous, Marks: true}
+	if verdict == VerdictAmbiguous || mayFollowChanges || !evidence.IsOtherVersionKnown || origin == OriginLikelyNewer {
+		return markReplaced
 	}
-	// After any read, the written bytes may include some of the current version. Beside another writer, the
-	// version may hold earlier writes of this handle.
-	return Decision{Verdict: VerdictDiverged, Rebases: origin == OriginOlder && !patch.HasRead && !patch.IsBesideWriter}
+	// After a read of a change, the written bytes may include it. Beside another writer, the version may hold earlier writes
+	// of this handle.
+	return Decision{Verdict: VerdictDiverged, Rebases: origin == OriginOlder && !patch.IsBesideWriter && compare(CompareReadPages) == OriginOlder}
+}
+
+// decideSharedWrite judges a handle that reads the writes of other devices, as on any file server. Its device may still lack
+// the version that the handle was opened on.
+func decideSharedWrite(evidence Evidence, compare Comparer) Decision {
+	verdict := ClassifyBase(evidence.BaseEvidence)
+	if verdict == VerdictCurrent || !evidence.Patch.OverwritesData {
+		return Decision{}
+	}
+	decision := decideUnreadWrites(verdict, evidence.Patch, compare)
+	// An editor may read the file only to make a backup.
+	if decision.IsUnproven && evidence.Patch.OverwritesMostData && compare(CompareWrittenRanges) != OriginNewer {
+		return markReplaced
+	}
+	return decision
+}
+
+// decideUnreadWrites judges the writes of a handle that follows the file's changes. The other evidence gives verdict, which
+// is not VerdictCurrent.
+func decideUnreadWrites(verdict Verdict, patch PatchEvidence, compare Comparer) Decision {
+	switch origin := compare(CompareUnreadRanges); {
+	case origin == OriginNewer:
+		return Decision{IsUnproven: true}
+	case origin != OriginOlder || verdict != VerdictDiverged:
+		return markReplaced
+	// Locks order the writers of one office, whose database reads its header and then reuses free pages unread.
+	case patch.IsLocked && patch.HasRead && patch.IsLocalVersion:
+		return markReplaced
+	}
+	return Decision{Verdict: VerdictDiverged}
 }
 
 // decideAmongPrograms judges a whole save by a device that has the current version. If that is its own save, another of
@@ -208,7 +249,7 @@ func decideAmongPrograms(evidence Evidence, compare Comparer) Decision {
 		return presumed
 	}
 	origin := compare(CompareLastLoad)
-	if origin == OriginNewer {
+	if origin.HoldsChanges() {
 		return Decision{}
 	}
 	// A lock file, or a handle that has stayed open since the last save, belongs to one program.
@@ -238,8 +279,8 @@ func decideAmongPrograms(evidence Evidence, compare Comparer) Decision {
 	return Decision{Verdict: VerdictAmbiguous, Notice: NoticeOwnSaves, Marks: true}
 }
 
-// decideDelete makes a copy only if the delete races a save or ends one. Any other asks for whatever the name holds to be
-// discarded: users delete files that they never opened.
+// decideDelete makes a copy only if the delete races a save or ends one, and a notice if the user may have meant an older
+// version. Any other asks for whatever the name holds to be discarded: users delete files that they never opened.
 func decideDelete(evidence Evidence) Verdict {
 	deleted := evidence.Delete
 	if deleted.WasSavedAside {
@@ -251,6 +292,9 @@ func decideDelete(evidence Evidence) Verdict {
 	racesSave := evidence.ArrivedRecently && !deleted.IsConflictCopy
 	if (isSupersededCopy || racesSave) && !deleted.WasRead && !evidence.DiscardsBackup {
 		return VerdictDiverged
+	}
+	if evidence.Record == RecordOther && !evidence.WasScanned && !evidence.DiscardsBackup {
+		return max(deleted.Deferred, VerdictAmbiguous)
 	}
 	return deleted.Deferred
 }

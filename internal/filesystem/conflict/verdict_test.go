@@ -31,7 +31,7 @@ func newPatch(base BaseEvidence, patch PatchEvidence) Evidence {
 }
 
 func TestDecide(t *testing.T) {
-	replacesChange := origins{CompareWrittenRanges: OriginOlder}
+	replacesChange := origins{CompareWrittenRanges: OriginOlder, CompareUnreadRanges: OriginOlder, CompareReadPages: OriginOlder}
 	replacesReadPage := origins{CompareWrittenRanges: OriginOlder, CompareReadPages: OriginNewer}
 	for name, test := range map[string]struct {
 		evidence Evidence
@@ -56,7 +56,7 @@ func TestDecide(t *testing.T) {
 		"append through an outdated handle":       {Evidence{Handle: HandleOutdated, KeepsOtherBytes: true}, nil, diverged},
 		"old lock file without a record":          {Evidence{BaseEvidence: BaseEvidence{Lock: LockOlder}}, nil, diverged},
 		"both loaded, content shows the older":    {Evidence{BaseEvidence: hasBoth}, origins{CompareSaveOrDefer: OriginOlder}, diverged},
-		"both loaded, content suggests the newer": {Evidence{BaseEvidence: hasBoth}, origins{CompareSaveOrDefer: OriginLikelyNewer}, unproven},
+		"both loaded, content suggests the newer": {Evidence{BaseEvidence: hasBoth}, origins{CompareSaveOrDefer: OriginLikelyNewer}, marked},
 		"a suggestion does not end a race":        {Evidence{BaseEvidence: hasBoth, HasRaced: true}, origins{CompareSaveOrDefer: OriginLikelyNewer}, diverged},
 		"nor does it outweigh a record":           {Evidence{BaseEvidence: hasOther}, origins{CompareSave: OriginLikelyNewer}, diverged},
 		"nor a directory's setting":               {Evidence{BaseEvidence: hasBoth, CopiesAmbiguous: true}, origins{CompareSave: OriginLikelyNewer}, diverged},
@@ -69,13 +69,13 @@ func TestDecide(t *testing.T) {
 		"conflict copy onto an unread one":        {Evidence{BaseEvidence: hasOther, RenamesConflictCopy: true}, nil, diverged},
 		"swap":                                    {Evidence{BaseEvidence: hasOther, KeepsFormerFile: true}, nil, Decision{Deferred: VerdictDiverged}},
 
-		"patch beside a change": {newPatch(hasOther, PatchEvidence{}), origins{CompareWrittenRanges: OriginNewer}, current},
-		"patch of a change":     {newPatch(hasOther, PatchEvidence{FollowsPatch: true}), replacesChange, Decision{Verdict: VerdictDiverged, Rebases: true}},
-		"patch under a lock":    {newPatch(hasOther, PatchEvidence{IsLocked: true}), replacesChange, current},
-		"blind locked patch":    {newPatch(hasOther, PatchEvidence{IsLocked: true, OverwritesUnreadData: true}), replacesChange, unproven},
-		"patch after a scan":    {newPatch(hasBoth, PatchEvidence{}), replacesChange, marked},
-		"first patch of a page": {newPatch(hasOther, PatchEvidence{HasRead: true}), replacesReadPage, diverged},
-		"later patch of a page": {newPatch(hasOther, PatchEvidence{HasRead: true, FollowsPatch: true}), replacesReadPage, marked},
+		"patch beside a change":         {newPatch(hasOther, PatchEvidence{}), origins{CompareWrittenRanges: OriginNewer}, current},
+		"patch of a change":             {newPatch(hasOther, PatchEvidence{FollowsPatch: true}), replacesChange, Decision{Verdict: VerdictDiverged, Rebases: true}},
+		"locked patch of a read change": {newPatch(hasOther, PatchEvidence{IsLocked: true}), origins{CompareWrittenRanges: OriginOlder, CompareUnreadRanges: OriginNewer}, unproven},
+		"blind locked patch":            {newPatch(hasOther, PatchEvidence{IsLocked: true}), replacesChange, diverged},
+		"patch after a scan":            {newPatch(hasBoth, PatchEvidence{}), replacesChange, marked},
+		"first patch of a page":         {newPatch(hasOther, PatchEvidence{}), replacesReadPage, diverged},
+		"later patch of a page":         {newPatch(hasOther, PatchEvidence{FollowsPatch: true}), replacesReadPage, marked},
 
 		"second program":           {Evidence{BaseEvidence: hasCurrent, Programs: ProgramEvidence{MayBeSeveral: true}}, origins{CompareLastLoad: OriginOlder}, diverged},
 		"possible second program":  {Evidence{BaseEvidence: hasCurrent, Programs: ProgramEvidence{MayBeSeveral: true, HasLoadedSave: true}}, nil, unproven},

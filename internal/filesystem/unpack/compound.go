@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"path"
 	"slices"
+	"strings"
 
 	"github.com/richardlehane/mscfb"
 )
@@ -29,8 +29,15 @@ func readCompoundFile(version *io.SectionReader, output *boundedBuffer) (err err
 	if err != nil {
 		return err
 	}
-	getPath := func(file *mscfb.File) string { return path.Join(path.Join(file.Path...), file.Name) }
-	streams := slices.SortedStableFunc(slices.Values(document.File), func(a, b *mscfb.File) int { return cmp.Compare(getPath(a), getPath(b)) })
+	paths, pathBytes := map[*mscfb.File]string{}, int64(0)
+	for _, file := range document.File {
+		paths[file] = strings.Join(append(slices.Clip(file.Path), file.Name), "/")
+		// Every path repeats the names of its storages, so together they can be far larger than the file.
+		if pathBytes += int64(len(paths[file])); pathBytes > version.Size() {
+			return fmt.Errorf("the paths have over %d bytes, expected at most the file's size", version.Size())
+		}
+	}
+	streams := slices.SortedStableFunc(slices.Values(document.File), func(a, b *mscfb.File) int { return cmp.Compare(paths[a], paths[b]) })
 	for _, stream := range streams {
 		if stream.FileInfo().IsDir() {
 			continue
@@ -38,7 +45,7 @@ func readCompoundFile(version *io.SectionReader, output *boundedBuffer) (err err
 		if stream.Size > version.Size() {
 			return fmt.Errorf("stream %q has %d bytes, expected at most the file's %d", stream.Name, stream.Size, version.Size())
 		}
-		if err := output.addMember(getPath(stream), stream); err != nil {
+		if err := output.addMember(paths[stream], stream); err != nil {
 			return err
 		}
 	}

@@ -41,7 +41,8 @@ func listFormats() []format {
 	}
 }
 
-// Unpack unpacks versions to at most maxBytes each. Its time and memory are proportional to that limit. It fails with
+// Unpack unpacks versions to at most maxBytes each. Its memory is proportional to that limit, and its time to that and their sizes.
+// It fails with
 // ErrTooLarge or ErrUnknownFormat, which also stands for a failed read.
 func Unpack(versions []*io.SectionReader, maxBytes int64) (Result, error) {
 	headers := make([][]byte, len(versions))

@@ -147,3 +147,20 @@ func FuzzUnpack(f *testing.F) {
 		}
 	})
 }
+
+// A member that is encrypted with AES has the CRC 0.
+func TestMembersWithEqualChecksumsAreCompared(t *testing.T) {
+	pack := func(content string) []byte {
+		var output bytes.Buffer
+		archive := zip.NewWriter(&output)
+		size := uint64(len(content))
+		writer, err := archive.CreateRaw(&zip.FileHeader{Name: "fees.csv", CompressedSize64: size, UncompressedSize64: size})
+		require.NoError(t, err)
+		_, _ = io.WriteString(writer, content)
+		require.NoError(t, archive.Close())
+		return output.Bytes()
+	}
+	result, err := unpackBytes(1000, pack("total,41"), pack("total,46"))
+	require.NoError(t, err)
+	require.NotEqual(t, result.Contents[0], result.Contents[1])
+}

@@ -17,7 +17,7 @@ const (
 	// comparisonTimeout bounds the delay of an acknowledgement. Without a result, both versions are kept.
 	comparisonTimeout = 3 * time.Second
 	// maxComparisonCount bounds the retries of a transaction whose name keeps changing.
-	maxComparisonCount = 8
+	maxComparisonCount = 12
 	// An acknowledgement waits for versions that unpack to maxQuickUnpackedBytes each. It waits for up to maxUnpackedBytes
 	// only to avoid a copy, and otherwise leaves them to a review.
 	maxQuickUnpackedBytes, maxUnpackedBytes = 256 << 10, 64 << 20
@@ -150,9 +150,6 @@ func (v *Volume) compareDocuments(ctx context.Context, saved, older, newer *io.S
 	if isOverLimit && v.unpacking.Acquire(ctx) == nil {
 		defer v.unpacking.Release()
 		origin, _ = conflict.CompareUnpacked(origin, saved, older, newer, maxUnpackedBytes)
-	}
-	if origin == conflict.OriginLikelyNewer && v.config.Replica.FormatVersion() < namespace.FormatVersion4 { // It would leave no notice.
-		origin = conflict.OriginUnknown
 	}
 	return comparisonResult{origin: origin}
 }

@@ -56,11 +56,14 @@ func (t *transaction) compareSave(check *saveCheck, kind conflict.Comparison) (c
 			request.older = getData(check.draft.Base)
 		}
 		return t.getOrigin(request)
+	case conflict.CompareEqualToCurrent:
+		request.older = contentPrefix{}
+		return t.getOrigin(request)
 	case conflict.ComparePredecessor:
 		return t.comparePredecessor(check, request)
 	case conflict.CompareSaveOrDefer:
 		return t.compareOrDefer(check, request)
-	case conflict.CompareWrittenRanges, conflict.CompareReadRanges, conflict.CompareReadPages:
+	case conflict.CompareWrittenRanges, conflict.CompareUnreadRanges, conflict.CompareReadRanges, conflict.CompareReadPages:
 		return t.comparePatch(check, kind)
 	case conflict.CompareEqualToLoadedCopy:
 		if err := t.volume.selectLoadedCopies(t.View, check.key, check.client, request); err != nil {
@@ -123,7 +126,7 @@ func (check *saveCheck) leavesNoticeToReview() bool {
 
 // includesReplaced reports whether a comparison has shown that the save holds the changes of the replaced version.
 func (check *saveCheck) includesReplaced() bool {
-	return check.origins[conflict.CompareSave] == conflict.OriginNewer || check.origins[conflict.CompareSaveOrDefer] == conflict.OriginNewer
+	return check.origins[conflict.CompareSave].HoldsChanges() || check.origins[conflict.CompareSaveOrDefer].HoldsChanges()
 }
 
 // selectLoadedCopies makes request, which is about a save by client at key, evaluate conflict.CompareEqualToLoadedCopy.

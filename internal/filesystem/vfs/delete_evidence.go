@@ -41,13 +41,14 @@ func (t *transaction) describeDelete(client Client, key namespace.Key, shown rep
 		}
 		return evidence, nil, nil
 	}
-	// For any other file, the other facts can only prevent a copy, and cost lookups for each file of a tree.
-	if !evidence.ArrivedRecently && !evidence.Delete.IsConflictCopy {
-		return evidence, nil, nil
-	}
 	found, err := v.findRecord(t.View, key, client, deleted)
 	wasScanned := !evidence.Delete.IsConflictCopy && found.Record.GetScannedDataId() == namespace.GetDataID(version)
 	evidence.Record, evidence.Delete.WasRead = found.state, found.state.HasVersion() || isWrittenBy(version, client) || wasScanned
+	evidence.WasScanned = wasScanned
+	// For any other file, the last fact can spare nothing, and costs lookups for each file of a tree.
+	if !evidence.ArrivedRecently && found.state != conflict.RecordOther {
+		return evidence, nil, err
+	}
 	if err == nil && found.hasMovedAside(version) {
 		evidence.DiscardsBackup, err = t.hasSuccessor(client, key.DirectoryID, version)
 	} else if err == nil {

@@ -15,8 +15,9 @@ import (
 // at the offsets of that one. Its view of the file is that version with its own writes since.
 
 const (
-	// maxLayerCount bounds record.LoadRecord.Layers.
-	maxLayerCount = 4
+	// maxLayerCount bounds record.LoadRecord.Layers, and maxLayerRangeCount the ranges of each. Beyond either, the view is
+	// unknown in some ranges.
+	maxLayerCount, maxLayerRangeCount = 8, 1024
 	// comparedBlockBytes is how much findChange reads at a time.
 	comparedBlockBytes = 64 << 10
 )
@@ -27,10 +28,11 @@ type deviceView struct {
 	layers []*record.ViewLayer
 }
 
-func (check *saveCheck) getView() deviceView {
-	loaded := check.found.Record
-	view := deviceView{check.found.getOtherData(), loaded.GetLayers()}
-	if lacksLayers(loaded) {
+func (check *saveCheck) getView() deviceView { return check.found.getView() }
+
+func (r deviceRecord) getView() deviceView {
+	view := deviceView{r.getOtherData(), r.Record.GetLayers()}
+	if lacksLayers(r.Record) {
 		view.loaded = contentPrefix{}
 	}
 	return view
@@ -102,41 +104,54 @@ func (v *Volume) findChange(ctx context.Context, view deviceView, current, saved
 // listNextLayers returns record.LoadRecord.Layers for after the partial write of check has made version.
 func (check *saveCheck) listNextLayers(version *record.Version) []*record.ViewLayer {
 	loaded, draft := check.found.Record, check.draft
-	newLayer := func(content *record.Content, dataSize int64, ranges rangeSet) *record.ViewLayer {
-		if len(ranges) > maxRecordedRangeCount {
-			ranges = rangeSet{{ranges[0].start, ranges[len(ranges)-1].end}}
-		}
-		return &record.ViewLayer{Content: content, DataSize: dataSize, Ranges: encodeRanges(ranges)}
-	}
 	size := namespace.DataSize(version)
 	written := decodeRanges(draft.OverwrittenRanges)
 	if size < namespace.DataSize(draft.Base) {
 		written.add(size, math.MaxInt64)
 	}
-	followsChanges := draft.IsLocked || check.evidence.Handle == conflict.HandleShared || check.origins[conflict.CompareReadRanges] == conflict.OriginNewer
-	if areChangesKept := check.Verdict != conflict.VerdictCurrent; followsChanges || areChangesKept {
+	last := &record.ViewLayer{Content: version.Content, DataSize: size, DataId: namespace.GetDataID(version), FollowsChanges: check.followsChanges()}
+	areChangesKept := check.Verdict != conflict.VerdictCurrent
+	if areChangesKept {
 		written.add(0, math.MaxInt64)
 	}
 	var layers []*record.ViewLayer
 	for _, layer := range loaded.GetLayers() {
-		remaining := decodeRanges(layer.Ranges).subtract(written)
-		if layer.DataId == namespace.GetDataID(draft.Base) { // No other device has written since.
+		last.FollowsChanges = last.FollowsChanges || layer.FollowsChanges
+		if layer.DataId == namespace.GetDataID(draft.Base) && layer.Content != nil { // No other device has written since.
 			written = decodeRanges(slices.Concat(encodeRanges(written), layer.Ranges))
-		} else if len(remaining) > 0 {
+		} else if len(decodeRanges(layer.Ranges).subtract(written)) > 0 {
 			layers = append(layers, layer)
 		}
 	}
-	if len(layers) >= maxLayerCount { // What others wrote to the oldest ranges between those two saves then counts as seen.
-		layers = append([]*record.ViewLayer{newLayer(layers[1].Content, layers[1].DataSize, decodeRanges(slices.Concat(layers[0].Ranges, layers[1].Ranges)))}, layers[2:]...)
+	if len(layers) >= maxLayerCount {
+		layers = append([]*record.ViewLayer{newUnknownLayer(decodeRanges(slices.Concat(layers[0].Ranges, layers[1].Ranges)))}, layers[2:]...)
 	}
-	last := newLayer(version.Content, size, written)
-	last.DataId = namespace.GetDataID(version)
+	if last.Ranges = encodeRanges(written); len(written) > maxLayerRangeCount {
+		last = newUnknownLayer(written)
+	}
+	last.SaveTime, last.LacksRemoteVersion = version.SaveTime, !areChangesKept && !check.evidence.Patch.IsLocalVersion
 	return append(layers, last)
+}
+
+// newUnknownLayer returns a layer without content that covers at least ranges, which is not empty.
+func newUnknownLayer(ranges rangeSet) *record.ViewLayer {
+	if len(ranges) > maxLayerRangeCount {
+		ranges = rangeSet{{ranges[0].start, ranges[len(ranges)-1].end}}
+	}
+	return &record.ViewLayer{Ranges: encodeRanges(ranges), FollowsChanges: true}
+}
+
+// followsChanges returns record.ViewLayer.FollowsChanges for the partial write of check.
+func (check *saveCheck) followsChanges() bool {
+	return check.draft.IsLocked || check.evidence.Handle == conflict.HandleShared || check.origins[conflict.CompareReadRanges] == conflict.OriginNewer
 }
 
 // rebaseWrites returns the content of the save of check with its writes applied to view, or nil if that cannot be built from
 // the cache. It can fail like getOrigin.
 func (t *transaction) rebaseWrites(check *saveCheck, view deviceView) (*record.Content, error) {
+	if slices.ContainsFunc(view.layers, (*record.ViewLayer).GetFollowsChanges) { // The view is no version of the document.
+		return nil, nil
+	}
 	saved := getData(check.incoming)
 	written := decodeRanges(check.draft.OverwrittenRanges).clip(saved.size)
 	// The save may have set a size that changed nothing in the current version, but would cut the view.

@@ -104,7 +104,7 @@ func (h *directoryHandle) ReadAt(ctx context.Context, buffer []byte, offset int6
 		data, err = h.getStreamData()
 	}
 	if isWriter, _ := h.getWriteState(); err == nil && !isWriter {
-		err = h.volume.recordStreamRead(ctx, h.opened.Id, streamUse{h.client, h.opened.Id, h.getStream()}, hashStream(data))
+		err = h.volume.recordStreamRead(ctx, h.opened.Id, streamUse{h.client, h.opened.Id, h.getStream()}, hashStream(data), int64(len(data)))
 	}
 	return readBytesAt(data, buffer, offset), err
 }

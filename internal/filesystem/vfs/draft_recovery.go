@@ -99,7 +99,7 @@ func (v *Volume) recoverSaves(table byte, drafts []*record.Draft) error {
 }
 
 func (v *Volume) recoverSave(save interruptedSave) error {
-	err := v.update(func(t *transaction) error {
+	err := v.repeatWithComparison(context.Background(), v.update, func(t *transaction) error {
 		t.removeDraftRecord(save.table, save.draft)
 		if save.table == deletedTable {
 			return t.restoreDeleted(save.draft)

@@ -299,13 +299,10 @@ func (v *Volume) isOwnLocalSave(version *record.Version, client Client, loaded *
 
 func (t *transaction) describeBase(check *saveCheck) (conflict.BaseEvidence, error) {
 	v, found := t.volume, check.found
-	evidence := conflict.BaseEvidence{
-		Record:              found.state,
-		Lock:                v.describeLockAtSave(check.key, check.client, check.replaced, found),
-		ArrivedRecently:     check.replaced.isRecent || check.draft.GetWasBaseRecent(),
-		IsOtherVersionKnown: found.getOtherData().isKnown(),
-		IsPartialLoad:       found.NamesCurrentVersion && found.Record.PartialBytes > 0 && !isWrittenBy(check.replaced.version, check.client),
-	}
+	evidence := found.describeBase(check.replaced.version)
+	evidence.Lock = v.describeLockAtSave(check.key, check.client, check.replaced, found)
+	evidence.ArrivedRecently = check.replaced.isRecent || check.draft.GetWasBaseRecent()
+	evidence.IsPartialLoad = found.NamesCurrentVersion && found.Record.PartialBytes > 0 && !isWrittenBy(check.replaced.version, check.client)
 	if v.renamesOwnCopy(check) {
 		evidence.Record = conflict.RecordBoth
 	}
@@ -322,8 +319,12 @@ func (t *transaction) describeBase(check *saveCheck) (conflict.BaseEvidence, err
 func (check *saveCheck) describePrograms() conflict.ProgramEvidence {
 	loaded := check.found.Record
 	replacesOwnSave := mayHaveSecondProgram(loaded) && check.found.NamesCurrentVersion && namespace.DataSize(check.replaced.version) > 0
-	if !replacesOwnSave || check.incoming == nil || check.isPartial() && !check.draft.IsNew {
+	if !replacesOwnSave || check.incoming == nil {
 		return conflict.ProgramEvidence{}
+	}
+	if check.isPartial() && !check.draft.IsNew {
+		overwritesUnreadData := len(listUnreadRanges(check.draft).clip(namespace.DataSize(check.replaced.version))) > 0
+		return conflict.ProgramEvidence{HasRepeatedUse: overwritesUnreadData, KeepsHandle: check.draft.FirstBase != nil}
 	}
 	return conflict.ProgramEvidence{
 		HasRepeatedUse: true, MayBeSeveral: loaded.Earlier != nil, HadTwoVersions: loaded.Earlier.GetPrevious() != nil, KeepsHandle: check.draft.GetFirstBase() != nil,

@@ -343,6 +343,7 @@ func (h *fileHandle) planFirstRead(view *replica.View, plan *readPlan, found dev
 		plan.loaded = proto.CloneOf(found.Record)
 		plan.loaded.LineId = 0
 		if plan.loaded.ScannedDataId != namespace.GetDataID(source.version) {
+			plan.loaded.HasUnlistedVersion = hasFurtherVersion(found.Record, namespace.GetDataID(source.version))
 			plan.loaded.ScannedDataId, plan.loaded.CopyTarget = namespace.GetDataID(source.version), nil
 		}
 	case !evidence.IsLoad:

@@ -79,6 +79,13 @@ func newLoadRecord(version *record.Version) *record.LoadRecord {
 func setPrevious(loaded, earlier *record.LoadRecord) {
 	loaded.Previous = cmp.Or(earlier.GetContent(), &record.Content{Size: -1})
 	loaded.PreviousStreamBytes, loaded.Layers = earlier.GetStreamBytes(), earlier.GetLayers()
+	loaded.HasUnlistedVersion = earlier.GetPrevious() != nil || hasFurtherVersion(earlier, getRecordDataID(loaded))
+}
+
+// hasFurtherVersion reports whether the device may have a version other than the data with dataID and the contents of loaded,
+// which may be nil.
+func hasFurtherVersion(loaded *record.LoadRecord, dataID uint64) bool {
+	return loaded.GetHasUnlistedVersion() || loaded.GetScannedDataId() != 0 && loaded.ScannedDataId != dataID
 }
 
 // isRecordOfWholeSave reports whether the device wrote all of the version that loaded, which may be nil, names.
@@ -92,8 +99,9 @@ func (v *Volume) namesVersion(loaded *record.LoadRecord, version *record.Version
 }
 
 // isEvidence reports whether loaded says anything about version. A possible load may cause a copy, but must not prevent one.
+// The age of loaded does not matter: only the daily expiry checks the clock against the store's.
 func (v *Volume) isEvidence(loaded *record.LoadRecord, version *record.Version) bool {
-	return !v.isExpired(loaded.Time) && (!loaded.IsPossibleLoad || !v.namesVersion(loaded, version))
+	return !loaded.IsPossibleLoad || !v.namesVersion(loaded, version)
 }
 
 // deviceRecord is the load record that applies to a device, and what it says about one version. The
@@ -104,6 +112,15 @@ type deviceRecord struct {
 }
 
 func (r deviceRecord) isLocalAndOwn() bool { return r.IsSameDevice && r.IsSameSite }
+
+// describeBase returns what r, which is about version, adds to the evidence.
+func (r deviceRecord) describeBase(version *record.Version) conflict.BaseEvidence {
+	dataID := namespace.GetDataID(version)
+	return conflict.BaseEvidence{
+		Record: r.state, IsOtherVersionKnown: r.getOtherData().isKnown(), WasScanned: r.Record.GetScannedDataId() == dataID,
+		HasSeveralOtherVersions: r.Record.GetPrevious() != nil && !r.NamesCurrentVersion || hasFurtherVersion(r.Record, dataID),
+	}
+}
 
 func (r deviceRecord) hasLoadedFile() bool {
 	return r.state == conflict.RecordLost || r.Record != nil && !r.Record.IsNewFile
@@ -311,7 +328,7 @@ func (v *Volume) ImportLoadRecords(user, site string, records []*record.LocatedL
 		site = ""
 	}
 	for _, located := range records {
-		if v.isExpired(located.Record.GetTime()) || len(located.ClientGuid) != len(Client{}.GUID) {
+		if located.Record == nil || len(located.ClientGuid) != len(Client{}.GUID) {
 			continue
 		}
 		err := v.updateIn(located.DirectoryId, func(t *transaction) error {

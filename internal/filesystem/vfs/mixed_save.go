@@ -2,16 +2,13 @@ package vfs
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"sitefs/internal/filesystem/conflict"
-	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/filesystem/openfile"
 	"sitefs/internal/platform"
-	"sitefs/internal/storage/record"
 )
 
 // keepMixedSaves durably keeps the contents that the handle's session has mixed, unless another of its handles can still
@@ -36,11 +33,12 @@ func (h *fileHandle) keepMixedSaves(ctx context.Context) error {
 	return h.volume.sync(ctx)
 }
 
-// keepUnrebasedPatch covers a stale patch through a handle that has read. Its bytes may depend on the current version, so
-// it goes on top of that. The device's view with the same writes becomes a cut-off save. It can fail like getOrigin.
+// keepUnrebasedPatch covers a stale patch through a handle that has locked or read a change. Its bytes may depend on the current
+// version, so it goes on top of that. The device's view with the same writes becomes a conflict copy. It can fail like getOrigin.
 func (t *transaction) keepUnrebasedPatch(check *saveCheck) error {
 	isStalePatch := check.Verdict == conflict.VerdictDiverged && check.origins[conflict.CompareWrittenRanges] == conflict.OriginOlder
-	if !isStalePatch || check.Rebases || check.rebased != nil || check.evidence.Patch.IsBesideWriter {
+	isDatabase := check.evidence.Patch.IsLocked && check.origins[conflict.CompareReadRanges] == conflict.OriginNewer // It has no other document.
+	if !isStalePatch || isDatabase || check.Rebases || check.rebased != nil || check.evidence.Patch.IsBesideWriter {
 		return nil
 	}
 	content, err := t.rebaseWrites(check, check.getView())
@@ -49,7 +47,6 @@ func (t *transaction) keepUnrebasedPatch(check *saveCheck) error {
 	}
 	version := proto.CloneOf(check.incoming)
 	version.Content, version.SaveId = content, platform.NewID(t.volume.config.Runtime)
-	detail := fmt.Sprintf("a partial write met a newer version; the gateway keeps the loaded version with that write, %d bytes, for recovery", namespace.DataSize(version))
-	t.addCutOffSave(&record.Draft{Id: version.SaveId, DirectoryId: check.key.DirectoryID, Version: version}, version.User, detail)
-	return nil
+	version.Site = t.volume.config.Replica.Site()
+	return t.keepUnmerged(replacement{client: check.client, directoryID: check.key.DirectoryID, version: version, kind: replacesState})
 }

@@ -118,7 +118,7 @@ func (v *Volume) reviewSave(ctx context.Context, review *record.SaveReview) erro
 	}
 	// A save with any other evidence for or against it has no review.
 	client := decodeClient(review.Client)
-	evidence := conflict.Evidence{BaseEvidence: conflict.BaseEvidence{Record: found.state}, IsOwnSave: v.isOwnLocalSave(review.Replaced, client, found.Record)}
+	evidence := conflict.Evidence{BaseEvidence: found.describeBase(review.Replaced), IsOwnSave: v.isOwnLocalSave(review.Replaced, client, found.Record)}
 	evidence.Name = conflict.ClassifyName(review.Replaced.Name, review.Replaced)
 	_ = v.read(func(view *replica.View) error { // The callback returns no error.
 		evidence.CopiesAmbiguous = v.copiesAmbiguous(view, namespace.NewKey(review.DirectoryId, review.Replaced.Name))
@@ -162,7 +162,9 @@ func (v *Volume) compareReviewed(ctx context.Context, review *record.SaveReview,
 		})
 		return v.evaluateComparison(ctx, request).origin, err
 	}
-	if found.state == conflict.RecordBoth {
+	if kind == conflict.CompareEqualToCurrent {
+		request.older = contentPrefix{}
+	} else if found.state == conflict.RecordBoth {
 		if err := v.fetchCompared(ctx, review, request); err != nil {
 			return conflict.OriginUnknown, err
 		}

@@ -170,6 +170,7 @@ func keepEvidence(saved *record.LoadRecord, found deviceRecord, verdict conflict
 	switch {
 	case verdict == conflict.VerdictAmbiguous && found.NamesCurrentVersion:
 		kept.Previous, kept.PreviousStreamBytes = found.Record.Previous, found.Record.PreviousStreamBytes
+		kept.HasUnlistedVersion = hasFurtherVersion(found.Record, getRecordDataID(found.Record))
 	case verdict == conflict.VerdictAmbiguous:
 		setPrevious(kept, found.Record)
 	case found.Record != nil:

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -42,6 +43,9 @@ func (t *transaction) describeWrites(check *saveCheck) (err error) {
 	switch {
 	case !t.volume.haveSameData(draft.Base, check.replaced.version) && check.rebased == nil:
 		evidence.Handle = conflict.HandleOutdated
+		if other := check.found.getOtherData(); other.isKnown() && !draft.IsNew && !t.volume.isSameContent(other.content, draft.Base.GetContent()) {
+			evidence.HasSeveralOtherVersions = true // The save is compared with the handle's version.
+		}
 		return nil
 	case draft.IsBaseShared && !followsOwnPatch: // A device that builds on its own write has seen nothing new.
 		evidence.Handle = conflict.HandleShared
@@ -65,14 +69,36 @@ func (t *transaction) describeWrites(check *saveCheck) (err error) {
 	if check.isRewrite && check.series != nil {
 		evidence.HasUnwrittenBytes = draft.KeptBytes > 0 && countUnwrittenBytes(check.series) > 0
 	}
-	isAppend := len(written) == 1 && written[0].start == size
 	evidence.Patch = conflict.PatchEvidence{
-		OverwritesData:       draft.IsDataModified && !draft.IsNew && len(written) > 0 && !isAppend,
-		OverwritesUnreadData: len(written.clip(size).subtract(decodeRanges(draft.ReadRanges))) > 0,
-		IsLocked:             draft.IsLocked, HasRead: len(draft.ReadRanges) > 0, FollowsPatch: check.found.Record.GetUnloadedDataId() != 0,
-		IsBesideWriter: draft.FirstBase != nil && !t.volume.haveSameData(draft.FirstBase, check.getOriginal()),
+		OverwritesData: overwritesData(draft, size), IsLocked: draft.IsLocked, FollowsPatch: check.found.Record.GetUnloadedDataId() != 0,
+		IsBesideWriter:     draft.FirstBase != nil && !t.volume.haveSameData(draft.FirstBase, check.getOriginal()),
+		OverwritesMostData: coversMostData(written, check.replaced.version), HasRead: len(draft.ReadRanges) > 0,
+		IsLocalVersion: t.volume.isLocalVersion(check.found, cmp.Or(draft.FirstBase, check.getOriginal())),
 	}
 	return nil
+}
+
+// isLocalVersion returns conflict.PatchEvidence.IsLocalVersion for a handle that the device with found has opened on version.
+func (v *Volume) isLocalVersion(found deviceRecord, version *record.Version) bool {
+	return namespace.GetAuthor(version).GetSite() == v.config.Replica.Site() && !slices.ContainsFunc(found.Record.GetLayers(), (*record.ViewLayer).GetLacksRemoteVersion)
+}
+
+// overwritesData returns conflict.PatchEvidence.OverwritesData for draft, which replaces a version of size bytes.
+func overwritesData(draft *record.Draft, size int64) bool {
+	written := decodeRanges(draft.OverwrittenRanges)
+	isAppend := len(written) == 1 && written[0].start == size
+	return draft.IsDataModified && !draft.IsNew && len(written) > 0 && !isAppend
+}
+
+// coversMostData reports whether writes of ranges are a whole save over version.
+func coversMostData(ranges rangeSet, version *record.Version) bool {
+	size := namespace.DataSize(version)
+	return !conflict.KeepsOtherBytes(size-ranges.clip(size).countBytes(), size)
+}
+
+// listUnreadRanges returns what draft has written without reading it.
+func listUnreadRanges(draft *record.Draft) rangeSet {
+	return decodeRanges(draft.OverwrittenRanges).subtract(decodeRanges(draft.ReadRanges))
 }
 
 func countUnwrittenBytes(series *record.WriteSeries) int64 {
@@ -93,7 +119,10 @@ func (t *transaction) extendSeries(check *saveCheck, written rangeSet) {
 	}
 	var unread rangeSet
 	if draft.KeptBytes < namespace.DataSize(replaced) || !draft.IsLocked { // Under a rollback journal, every page counts as read and kept.
-		unread = written.subtract(decodeRanges(draft.ReadRanges))
+		// After a load, which may be a scanner's, every byte is read. Only the content can then show a stale save.
+		if unread = slices.Clone(written); !check.found.state.HasVersion() {
+			unread = listUnreadRanges(draft)
+		}
 	}
 	base := replaced
 	continuesSeries := t.continuesSeries(check, written)
@@ -144,7 +173,16 @@ func (t *transaction) comparePatch(check *saveCheck, kind conflict.Comparison) (
 	current, saved := getData(check.replaced.version), getData(check.incoming)
 	written, read := decodeRanges(check.draft.OverwrittenRanges), decodeRanges(check.draft.ReadRanges)
 	request := &comparison{key: comparisonKey{savedID: check.incoming.SaveId, newerID: check.replaced.version.SaveId, kind: kind}}
-	if kind == conflict.CompareWrittenRanges {
+	if kind == conflict.CompareWrittenRanges || kind == conflict.CompareUnreadRanges {
+		if kind == conflict.CompareUnreadRanges {
+			written = listUnreadRanges(check.draft)
+		}
+		if check.evidence.Handle == conflict.HandleShared || kind == conflict.CompareUnreadRanges && check.evidence.Patch.IsBesideWriter {
+			return t.compareWithOpened(request.key, check.found, check.draft.FirstBase, saved, written)
+		}
+		if len(written) == 0 {
+			return conflict.OriginNewer, nil
+		}
 		request.evaluate = func(ctx context.Context) comparisonResult {
 			return comparisonResult{origin: v.findPatchOrigin(ctx, view, current, saved, written)}
 		}
@@ -157,15 +195,46 @@ func (t *transaction) comparePatch(check *saveCheck, kind conflict.Comparison) (
 		read = omitPageFills(read, written, current.size)
 	}
 	if len(read) == 0 {
-		return conflict.OriginUnknown, nil
+		return conflict.OriginOlder, nil
 	}
 	request.evaluate = func(ctx context.Context) (result comparisonResult) {
-		if hasChange, isCertain := v.findChange(ctx, view, current, contentPrefix{}, read); hasChange && (isCertain || !view.loaded.isKnown()) {
+		if hasChange, isCertain := v.findChange(ctx, view, current, contentPrefix{}, read); !hasChange {
+			result.origin = conflict.OriginOlder
+		} else if isCertain || !view.loaded.isKnown() {
 			result.origin = conflict.OriginNewer
 		}
 		return result
 	}
 	return t.getOrigin(request)
+}
+
+// compareWithOpened is findPatchOrigin for the version that a handle of the device with found was opened on, which is nil for
+// a new file. It omits what a later save of the device has replaced, and can fail like getOrigin.
+func (t *transaction) compareWithOpened(key comparisonKey, found deviceRecord, opened *record.Version, saved contentPrefix, written rangeSet) (conflict.Origin, error) {
+	if opened == nil {
+		return conflict.OriginNewer, nil
+	}
+	v := t.volume
+	namesOpened := found.Record != nil && v.namesVersion(found.Record, opened)
+	// The view then starts from the previous version.
+	found.NamesCurrentVersion = namesOpened || found.Record.GetSaveTime() >= opened.SaveTime
+	if found.NamesCurrentVersion && (found.Record.GetPrevious() == nil || !namesOpened && found.Record.UnloadedDataId == 0) {
+		return conflict.OriginNewer, nil
+	}
+	view := found.getView()
+	written = written.clip(namespace.DataSize(opened))
+	for _, layer := range view.layers {
+		if layer.SaveTime >= opened.SaveTime {
+			written = written.subtract(decodeRanges(layer.Ranges))
+		}
+	}
+	return t.getOrigin(&comparison{key: key, evaluate: func(ctx context.Context) comparisonResult {
+		origin := v.findPatchOrigin(ctx, view, getData(opened), saved, written)
+		if origin == conflict.OriginOlder && found.NamesCurrentVersion { // The editor may have loaded that version too.
+			origin = conflict.OriginUnknown
+		}
+		return comparisonResult{origin: origin}
+	}})
 }
 
 // omitPageFills returns read without the pages at the ends of a single write, which a client's cache reads unseen by the
@@ -188,6 +257,10 @@ func (v *Volume) findPatchOrigin(ctx context.Context, view deviceView, current, 
 	}
 	switch hasChange, isCertain := v.findChange(ctx, view, current, saved, written); {
 	case !hasChange:
+		appended := written.subtract(rangeSet{{0, max(0, view.getSize())}})
+		if repeatsAppend, _ := v.findChange(ctx, view, current, contentPrefix{}, appended); repeatsAppend && view.loaded.isKnown() {
+			return conflict.OriginLikelyNewer
+		}
 		return conflict.OriginNewer
 	case isCertain:
 		return conflict.OriginOlder

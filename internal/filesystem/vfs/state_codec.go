@@ -165,6 +165,9 @@ func (base *unloadedBase) visit(c *statecodec.Codec) {
 	visitClient(&base.client, c)
 	statecodec.SharedMessage(c, &base.version)
 	c.Bool(&base.precedesReads)
+	c.Bool(&base.isLocked)
+	c.Bool(&base.mayBeLoaded)
+	visitRanges(c, &base.written)
 	visitRanges(c, &base.unread)
 }
 

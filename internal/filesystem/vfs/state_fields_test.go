@@ -51,7 +51,7 @@ var stateFields = map[string]statefields.Fields{
 	},
 	"vfs.streamContent": {Recorded: "buffer sealed segment", Derived: "held logID log", Refusing: "err"},
 	"vfs.segment":       {Recorded: "index offset size"},
-	"vfs.unloadedBase":  {Recorded: "replacement precedesReads unread"},
+	"vfs.unloadedBase":  {Recorded: "replacement precedesReads isLocked mayBeLoaded written unread"},
 	"vfs.replacement":   {Recorded: "client version", Derived: "directoryID kind"},
 	"vfs.session": {
 		Recorded: "state client writers times hasEmptied removedStreams isRollbackJournal evidence unfinished recoveryID",

@@ -79,11 +79,11 @@ func (h *fileHandle) trackStreamRead(ctx context.Context, offset, length int64) 
 	if stream == nil {
 		return nil
 	}
-	return h.volume.recordStreamRead(ctx, h.node.directoryID.Load(), streamUse{h.client, merge.GetDocumentID(version.Metadata), name}, stream.WriteId)
+	return h.volume.recordStreamRead(ctx, h.node.directoryID.Load(), streamUse{h.client, merge.GetDocumentID(version.Metadata), name}, stream.WriteId, stream.Size)
 }
 
 // recordStreamRead durably records that the device has read the content with contentID. directoryID is the scope of the transaction.
-func (v *Volume) recordStreamRead(ctx context.Context, directoryID uint64, use streamUse, contentID uint64) error {
+func (v *Volume) recordStreamRead(ctx context.Context, directoryID uint64, use streamUse, contentID uint64, size int64) error {
 	if use.isMetadata() || ctx.Value(internalReadKey{}) != nil {
 		return nil
 	}
@@ -97,23 +97,26 @@ func (v *Volume) recordStreamRead(ctx context.Context, directoryID uint64, use s
 		return err
 	}
 	v.updateRecordsIn(directoryID, func(t *transaction) error {
-		t.putRecord(use.makeKey(), &record.StreamLoadRecord{Time: v.now().UnixNano(), ContentId: contentID, HasEarlier: loaded != nil && (loaded.HasEarlier || !isRepeated)})
+		t.putRecord(use.makeKey(), &record.StreamLoadRecord{
+			Time: v.now().UnixNano(), ContentId: contentID, HasEarlier: loaded != nil && (loaded.HasEarlier || !isRepeated), MaxSize: max(loaded.GetMaxSize(), size),
+		})
 		return nil
 	})
 	return v.syncRecords(ctx)
 }
 
 // recordStreamWrite records that the device has written the content with writtenID.
-func (t *transaction) recordStreamWrite(use streamUse, writtenID uint64) {
-	t.putRecord(use.makeKey(), &record.StreamLoadRecord{Time: t.volume.now().UnixNano(), ContentId: writtenID})
+func (t *transaction) recordStreamWrite(use streamUse, writtenID uint64, size int64) {
+	t.putRecord(use.makeKey(), &record.StreamLoadRecord{Time: t.volume.now().UnixNano(), ContentId: writtenID, MaxSize: size})
 }
 
-// describeStreamWrite returns what the device's record says about the content that it replaces, which has one of replacedIDs.
-func (t *transaction) describeStreamWrite(use streamUse, replacedIDs ...uint64) (evidence conflict.Evidence, err error) {
+// describeStreamWrite returns what the device's record says about the content that it replaces, which has size bytes and one
+// of replacedIDs. A save that starts with that content may restore a removed end, unless the device has had no larger one.
+func (t *transaction) describeStreamWrite(use streamUse, size int64, replacedIDs ...uint64) (evidence conflict.Evidence, mayRestoreEnd bool, err error) {
 	loaded, err := getRecord[record.StreamLoadRecord](t.View, use.makeKey())
 	evidence.Handle = conflict.HandleCurrent
 	switch {
-	case loaded == nil || t.volume.isExpired(loaded.Time):
+	case loaded == nil:
 	case !slices.Contains(replacedIDs, loaded.ContentId):
 		evidence.Record = conflict.RecordOther
 	case loaded.HasEarlier:
@@ -121,7 +124,7 @@ func (t *transaction) describeStreamWrite(use streamUse, replacedIDs ...uint64) 
 	default:
 		evidence.Record = conflict.RecordCurrent
 	}
-	return evidence, err
+	return evidence, loaded.GetMaxSize() > size, err
 }
 
 // protectFileStreams judges the named streams that the draft of check has written.
@@ -149,21 +152,23 @@ func (t *transaction) judgeStreamWrite(check *saveCheck, write *record.StreamWri
 	}
 	replaced, _ := locateStream(shown, write.Name)
 	// The merge has judged the writes since the client opened the stream.
-	evidence, err := t.describeStreamWrite(use, replaced.GetWriteId(), write.OpenedWriteId)
+	evidence, mayRestoreEnd, err := t.describeStreamWrite(use, replaced.GetSize(), replaced.GetWriteId(), write.OpenedWriteId)
 	if write.HasLoaded {
 		evidence.Handle = conflict.HandleShared
 	}
 	if !write.IsPartial || write.HasLoaded || evidence.Record == conflict.RecordCurrent {
-		t.recordStreamWrite(use, write.WriteId)
+		t.recordStreamWrite(use, write.WriteId, written.Size)
 	}
-	if err != nil || replaced.GetSize() == 0 {
+	if err != nil || replaced == nil || replaced.Size == 0 && !mayRestoreEnd {
 		return conflict.Decision{}, err
 	}
 	evidence.Name, evidence.WasJudged = conflict.ClassifyName(check.key.Name, shown), write.WasJudged
 	evidence.CopiesAmbiguous = t.volume.copiesAmbiguous(t.View, check.key)
 	evidence.KeepsOtherBytes, evidence.Patch = write.IsPartial, conflict.PatchEvidence{OverwritesData: true, IsLocked: write.IsLocked}
 	decision := conflict.Decide(evidence, func(conflict.Comparison) (origin conflict.Origin) {
-		origin, err = t.compareFileStreams(saved, shown, write.Name)
+		if !mayRestoreEnd || written.Size == replaced.Size {
+			origin, err = t.compareFileStreams(saved, shown, write.Name)
+		}
 		return origin
 	})
 	return decision, err
@@ -203,12 +208,17 @@ func (t *transaction) protectDirectoryStreams(client Client, directory *record.D
 			continue
 		}
 		replaced := namespace.FindInlineStream(directory.Streams, written.Name)
-		evidence, err := t.describeStreamWrite(use, hashStream(replaced.GetData()))
+		evidence, mayRestoreEnd, err := t.describeStreamWrite(use, int64(len(replaced.GetData())), hashStream(replaced.GetData()))
 		if err != nil {
 			return err
 		}
-		t.recordStreamWrite(use, hashStream(written.Data))
-		decision := conflict.Decide(evidence, func(conflict.Comparison) conflict.Origin { return findStreamOrigin(written.Data, replaced.GetData()) })
+		t.recordStreamWrite(use, hashStream(written.Data), int64(len(written.Data)))
+		decision := conflict.Decide(evidence, func(conflict.Comparison) conflict.Origin {
+			if replaced != nil && mayRestoreEnd && len(written.Data) > len(replaced.Data) {
+				return conflict.OriginUnknown
+			}
+			return findStreamOrigin(written.Data, replaced.GetData())
+		})
 		if decision.Verdict == conflict.VerdictCurrent {
 			continue
 		}

@@ -1,7 +1,10 @@
 package vfs
 
 import (
+	"context"
+
 	"sitefs/internal/filesystem/conflict"
+	"sitefs/internal/filesystem/merge"
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/storage/cache"
 )
@@ -10,36 +13,40 @@ import (
 // that misses: the writes of another device that it has merged, its own writes before its first read, a named
 // stream that has changed since its open, and a locked save that diverges after its first flush.
 
-// unloadedBase is a version of which a session has overwritten bytes that its device has not seen.
+// unloadedBase is a version of which a session has overwritten bytes that its device may not have seen.
 type unloadedBase struct {
 	replacement
-	precedesReads bool
-	// unread covers those bytes.
-	unread rangeSet
+	// written covers those bytes, and unread the part that the session had not read.
+	written, unread rangeSet
+	precedesReads   bool
+	// isLocked is set if the session had taken a lock, or wrote under a rollback journal.
+	isLocked bool
+	// mayBeLoaded is set if the device has read or written the version, which does not prove that its editor has it.
+	mayBeLoaded bool
+}
+
+// isBlind reports whether the device has overwritten bytes that it has never read, without a lock.
+func (base unloadedBase) isBlind() bool {
+	return len(base.unread) > 0 && !base.mayBeLoaded && !base.isLocked
 }
 
 // isRewritten reports whether the unread bytes are those of a whole save.
-func (base unloadedBase) isRewritten() bool {
-	size := namespace.DataSize(base.version)
-	return !conflict.KeepsOtherBytes(size-base.unread.countBytes(), size)
-}
+func (base unloadedBase) isRewritten() bool { return coversMostData(base.unread, base.version) }
 
 // recordUnloadedBase precedes a change of [start, end). It needs node.mu.
 func (s *session) recordUnloadedBase(start, end int64) {
 	evidence, base := &s.evidence, s.evidence.firstBase
-	knowsBase := base == nil || evidence.hasLoadedFirstBase || s.stream.name == "" && isWrittenBy(base, s.client)
+	if base == nil {
+		return
+	}
+	knowsBase := evidence.hasLoadedFirstBase || s.stream.name == "" && isWrittenBy(base, s.client)
 	if !knowsBase && evidence.hasLocked && !evidence.usesJournal && s.stream.name == "" {
 		for _, r := range evidence.read.listGaps(start, min(end, namespace.DataSize(base))) {
 			evidence.excusedWrites.add(r.start, r.end)
 		}
 	}
-	isDatabase := evidence.hasLocked || evidence.usesJournal
-	if knowsBase || isDatabase {
-		return
-	}
 	position, _ := findVersionSegment(base, s.stream.name) // An absent stream is empty.
-	unread := evidence.read.listGaps(start, min(end, position.size))
-	if len(unread) == 0 {
+	if end = min(end, position.size); start >= end {
 		return
 	}
 	if s.stream.unloadedBases == nil {
@@ -47,9 +54,11 @@ func (s *session) recordUnloadedBase(start, end int64) {
 	}
 	unloaded, exists := s.stream.unloadedBases[s.client.getWriter()]
 	if !exists {
-		unloaded = unloadedBase{replacement: replacement{client: s.client, version: base}, precedesReads: len(evidence.read) == 0}
+		unloaded = unloadedBase{replacement: replacement{client: s.client, version: base}, precedesReads: len(evidence.read) == 0, isLocked: true, mayBeLoaded: knowsBase}
 	}
-	for _, r := range unread {
+	unloaded.isLocked = unloaded.isLocked && (evidence.hasLocked || evidence.usesJournal)
+	unloaded.written.add(start, end)
+	for _, r := range evidence.read.listGaps(start, end) {
 		unloaded.unread.add(r.start, r.end)
 	}
 	s.stream.unloadedBases[s.client.getWriter()] = unloaded
@@ -67,7 +76,7 @@ func (c *commit) reportUnloadedBases() error {
 	for _, contribution := range stream.state.ListContributions(c.flush.Draft) {
 		writer := contribution.Session.Owner.(cache.Writer)
 		base, exists := stream.unloadedBases[writer]
-		hasReadSince := base.precedesReads && len(c.session.evidence.read) > 0
+		hasReadSince := base.precedesReads && !base.mayBeLoaded && len(c.session.evidence.read) > 0
 		if exists && (writer != c.session.client.getWriter() || hasReadSince || c.session.hasLaterStreamHead()) {
 			bases = append(bases, base)
 			delete(stream.unloadedBases, writer)
@@ -77,23 +86,91 @@ func (c *commit) reportUnloadedBases() error {
 	if len(bases) == 0 {
 		return nil
 	}
-	return stream.branch.updateAttached(func(t *transaction, directoryID uint64) error {
+	file := stream.branch.node
+	// The bases are forgotten by now, so a cancelled request must not cut their comparison short.
+	return stream.branch.volume.updateWithComparison(context.Background(), file, func(t *transaction) error {
+		if file.isDetached {
+			return nil
+		}
 		for _, base := range bases {
-			base.directoryID = directoryID
-			if isCopied, err := t.judgeCarriedSave(c.session, base); err != nil {
+			base.directoryID = file.getKey(t.View).DirectoryID
+			if err := t.keepUnloadedBase(c, base); err != nil {
 				return err
-			} else if !isCopied {
-				t.addNotice(conflict.NoticeVersion, base.replacement)
 			}
 		}
 		return nil
 	})
 }
 
+// keepUnloadedBase is reportUnloadedBases for one base. It can fail like getOrigin.
+func (t *transaction) keepUnloadedBase(c *commit, base unloadedBase) error {
+	if isCopied, err := t.judgeCarriedSave(c.session, base); err != nil || isCopied {
+		return err
+	}
+	judge := t.judgeCarriedPatch
+	if c.session.stream.name != "" {
+		judge = t.judgeCarriedStreamWrite
+	}
+	decision, err := judge(c.session.stream, base)
+	if err != nil {
+		return err
+	}
+	if base.isBlind() && decision.Verdict == conflict.VerdictCurrent {
+		decision = conflict.Decision{Verdict: conflict.VerdictAmbiguous}
+	}
+	if decision.Verdict == conflict.VerdictDiverged {
+		if retained := t.retainEarlierVersion(base.version, c.session.stream.branch.node.name); retained != nil {
+			base.version, base.kind = retained, replacesState
+		} else {
+			decision.Verdict = conflict.VerdictAmbiguous
+		}
+	}
+	return t.applyDecision(decision, base.replacement)
+}
+
+// judgeCarriedPatch compares the ranges of base with the view of its device. It can fail like getOrigin.
+func (t *transaction) judgeCarriedPatch(stream *openStream, base unloadedBase) (conflict.Decision, error) {
+	v, file := t.volume, stream.branch.node
+	found, err := v.findRecord(t.View, file.getKey(t.View), base.client, &snapshot{version: base.version})
+	if err != nil {
+		return conflict.Decision{}, err
+	}
+	evidence := conflict.Evidence{Name: conflict.ClassifyName(file.name, base.version), BaseEvidence: found.describeBase(base.version), Handle: conflict.HandleShared}
+	evidence.Patch = conflict.PatchEvidence{
+		OverwritesData: true, OverwritesMostData: coversMostData(base.written, base.version),
+		IsLocked: base.isLocked, HasRead: !base.precedesReads, IsLocalVersion: v.isLocalVersion(found, base.version),
+	}
+	deviceID := namespace.NewAuthor(base.client.User, base.client.GUID, "").DeviceId
+	decision := conflict.Decide(evidence, func(kind conflict.Comparison) (origin conflict.Origin) {
+		ranges := base.written
+		if kind == conflict.CompareUnreadRanges {
+			ranges = base.unread
+		}
+		if err == nil {
+			origin, err = t.compareWithOpened(comparisonKey{savedID: deviceID, newerID: base.version.SaveId, kind: kind}, found, base.version, contentPrefix{}, ranges)
+		}
+		return origin
+	})
+	return decision, err
+}
+
+// judgeCarriedStreamWrite is judgeCarriedPatch for a named stream, whose load record has no content.
+func (t *transaction) judgeCarriedStreamWrite(stream *openStream, base unloadedBase) (conflict.Decision, error) {
+	use := streamUse{base.client, merge.GetDocumentID(base.version.Metadata), stream.name}
+	opened, _ := locateStream(base.version, stream.name)
+	evidence, _, err := t.describeStreamWrite(use, opened.GetSize(), opened.GetWriteId())
+	if use.isMetadata() || base.mayBeLoaded && evidence.Record != conflict.RecordBoth {
+		return conflict.Decision{}, err
+	}
+	evidence.Handle, evidence.Patch.OverwritesData = conflict.HandleShared, true
+	evidence.Name = conflict.ClassifyName(stream.branch.node.name, base.version)
+	return conflict.Decide(evidence, conflict.CompareNothing), err
+}
+
 // judgeCarriedSave checks another device's whole save over base, on which the flush of s builds. That device's own flush
 // will find base replaced already.
 func (t *transaction) judgeCarriedSave(s *session, base unloadedBase) (isCopied bool, err error) {
-	if s.stream.name != "" || base.client.isSameDevice(s.client) || !base.isRewritten() {
+	if s.stream.name != "" || base.client.isSameDevice(s.client) || !base.isRewritten() || !base.isBlind() {
 		return false, nil
 	}
 	file := s.stream.branch.node

@@ -139,7 +139,7 @@ func (s *session) fillEvidence(draft *record.Draft, planned openfile.Draft) (cha
 		judged := own // The partial writes of several devices are no whole save.
 		if hasOtherWrites && s.mayCarryWholeSave(planned, draft.KeptBytes) {
 			judged = writes.all
-		} else if takesTurns := hasOtherWrites || wasSavedSinceOpen || evidence.hasLocked; takesTurns {
+		} else if takesTurns := hasOtherWrites || wasSavedSinceOpen && !isOwnData; takesTurns {
 			judged = own.subtract(own.subtract(evidence.unread)) // An editor, by contrast, may read only to make a backup.
 		}
 		draft.KeptBytes -= judged.clip(draft.KeptBytes).countBytes()

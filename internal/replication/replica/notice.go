@@ -30,6 +30,8 @@ func (t *Transaction) AddNotice(kind conflict.Notice, actor *record.Author, dire
 	switch kind {
 	case conflict.NoticeVersion:
 		report.Detail = "this save may not include " + description + ", which `sitefs versions` lists"
+	case conflict.NoticeDelete:
+		report.Detail = "this delete, from a computer that had only an older version, removed " + description + ", which `sitefs versions` lists"
 	case conflict.NoticeOwnSaves:
 		report.Id = computeID(actor.DeviceId)
 		report.Detail = "if two programs on this computer had the file open, this save may not include " + description + " or an earlier one, which `sitefs versions` lists"

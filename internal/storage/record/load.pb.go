@@ -101,9 +101,11 @@ type LoadRecord struct {
 	// of them, spelling_hash says nothing.
 	RespelledNames uint64 `protobuf:"fixed64,111,opt,name=respelled_names,json=respelledNames,proto3" json:"respelled_names,omitempty"`
 	// With deferred_verdict: the name that has had the path of this file since the user replaced its directory.
-	ReplacedAt    *FileName `protobuf:"bytes,112,opt,name=replaced_at,json=replacedAt,proto3" json:"replaced_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReplacedAt *FileName `protobuf:"bytes,112,opt,name=replaced_at,json=replacedAt,proto3" json:"replaced_at,omitempty"`
+	// The device may also be editing a version that content, previous and scanned_data_id do not name.
+	HasUnlistedVersion bool `protobuf:"varint,120,opt,name=has_unlisted_version,json=hasUnlistedVersion,proto3" json:"has_unlisted_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LoadRecord) Reset() {
@@ -416,18 +418,32 @@ func (x *LoadRecord) GetReplacedAt() *FileName {
 	return nil
 }
 
+func (x *LoadRecord) GetHasUnlistedVersion() bool {
+	if x != nil {
+		return x.HasUnlistedVersion
+	}
+	return false
+}
+
 // ViewLayer holds ranges in which a device has the bytes of content, and not those that it has loaded.
 type ViewLayer struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Content *Content               `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if it is unknown what the device has in the ranges.
+	Content *Content `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
 	// The size of the unnamed stream in content.
 	DataSize int64 `protobuf:"varint,2,opt,name=data_size,json=dataSize,proto3" json:"data_size,omitempty"`
 	// Start and end offsets.
 	Ranges []int64 `protobuf:"varint,3,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
 	// Of the version with content.
-	DataId        uint64 `protobuf:"fixed64,4,opt,name=data_id,json=dataId,proto3" json:"data_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DataId uint64 `protobuf:"fixed64,4,opt,name=data_id,json=dataId,proto3" json:"data_id,omitempty"`
+	// The writer held a lock or had read changes, so its writes may depend on versions that the view lacks.
+	FollowsChanges bool `protobuf:"varint,5,opt,name=follows_changes,json=followsChanges,proto3" json:"follows_changes,omitempty"`
+	// Of the last version with these writes, or 0 if unknown.
+	SaveTime int64 `protobuf:"varint,6,opt,name=save_time,json=saveTime,proto3" json:"save_time,omitempty"`
+	// The view lacks a version that another office wrote.
+	LacksRemoteVersion bool `protobuf:"varint,7,opt,name=lacks_remote_version,json=lacksRemoteVersion,proto3" json:"lacks_remote_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ViewLayer) Reset() {
@@ -486,6 +502,27 @@ func (x *ViewLayer) GetDataId() uint64 {
 		return x.DataId
 	}
 	return 0
+}
+
+func (x *ViewLayer) GetFollowsChanges() bool {
+	if x != nil {
+		return x.FollowsChanges
+	}
+	return false
+}
+
+func (x *ViewLayer) GetSaveTime() int64 {
+	if x != nil {
+		return x.SaveTime
+	}
+	return 0
+}
+
+func (x *ViewLayer) GetLacksRemoteVersion() bool {
+	if x != nil {
+		return x.LacksRemoteVersion
+	}
+	return false
 }
 
 // WriteSeries describes consecutive partial writes of one device, which together can be one whole save.
@@ -924,7 +961,9 @@ type StreamLoadRecord struct {
 	// Stream.write_id, or for a directory a hash of the data.
 	ContentId uint64 `protobuf:"fixed64,2,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
 	// The device had another content before it read this one.
-	HasEarlier    bool `protobuf:"varint,3,opt,name=has_earlier,json=hasEarlier,proto3" json:"has_earlier,omitempty"`
+	HasEarlier bool `protobuf:"varint,3,opt,name=has_earlier,json=hasEarlier,proto3" json:"has_earlier,omitempty"`
+	// The size of the largest content that the device may have.
+	MaxSize       int64 `protobuf:"varint,4,opt,name=max_size,json=maxSize,proto3" json:"max_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -980,12 +1019,19 @@ func (x *StreamLoadRecord) GetHasEarlier() bool {
 	return false
 }
 
+func (x *StreamLoadRecord) GetMaxSize() int64 {
+	if x != nil {
+		return x.MaxSize
+	}
+	return 0
+}
+
 var File_load_proto protoreflect.FileDescriptor
 
 const file_load_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\x85\r\n" +
+	"load.proto\x12\rsitefs.record\x1a\ventry.proto\"\xb7\r\n" +
 	"\n" +
 	"LoadRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
@@ -1033,12 +1079,16 @@ const file_load_proto_rawDesc = "" +
 	"\vpredecessor\x18n \x01(\v2\x19.sitefs.record.LoadRecordR\vpredecessor\x12'\n" +
 	"\x0frespelled_names\x18o \x01(\x06R\x0erespelledNames\x128\n" +
 	"\vreplaced_at\x18p \x01(\v2\x17.sitefs.record.FileNameR\n" +
-	"replacedAtJ\x04\b\x03\x10\x04\"\x8b\x01\n" +
+	"replacedAt\x120\n" +
+	"\x14has_unlisted_version\x18x \x01(\bR\x12hasUnlistedVersionJ\x04\b\x03\x10\x04\"\x83\x02\n" +
 	"\tViewLayer\x120\n" +
 	"\acontent\x18\x01 \x01(\v2\x16.sitefs.record.ContentR\acontent\x12\x1b\n" +
 	"\tdata_size\x18\x02 \x01(\x03R\bdataSize\x12\x16\n" +
 	"\x06ranges\x18\x03 \x03(\x03R\x06ranges\x12\x17\n" +
-	"\adata_id\x18\x04 \x01(\x06R\x06dataId\"Q\n" +
+	"\adata_id\x18\x04 \x01(\x06R\x06dataId\x12'\n" +
+	"\x0ffollows_changes\x18\x05 \x01(\bR\x0efollowsChanges\x12\x1b\n" +
+	"\tsave_time\x18\x06 \x01(\x03R\bsaveTime\x120\n" +
+	"\x14lacks_remote_version\x18\a \x01(\bR\x12lacksRemoteVersion\"Q\n" +
 	"\vWriteSeries\x12*\n" +
 	"\x04base\x18\x01 \x01(\v2\x16.sitefs.record.VersionR\x04base\x12\x16\n" +
 	"\x06ranges\x18\x02 \x03(\x03R\x06ranges\"R\n" +
@@ -1067,13 +1117,14 @@ const file_load_proto_rawDesc = "" +
 	"is_running\x18\x01 \x01(\bR\tisRunning\x12*\n" +
 	"\x11last_restart_time\x18\x02 \x01(\x03R\x0flastRestartTime\x12\x1b\n" +
 	"\tfeed_time\x18\x03 \x01(\x03R\bfeedTime\x12#\n" +
-	"\rfeed_position\x18\x04 \x01(\x04R\ffeedPosition\"f\n" +
+	"\rfeed_position\x18\x04 \x01(\x04R\ffeedPosition\"\x81\x01\n" +
 	"\x10StreamLoadRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x02 \x01(\x06R\tcontentId\x12\x1f\n" +
 	"\vhas_earlier\x18\x03 \x01(\bR\n" +
-	"hasEarlierB Z\x1esitefs/internal/storage/recordb\x06proto3"
+	"hasEarlier\x12\x19\n" +
+	"\bmax_size\x18\x04 \x01(\x03R\amaxSizeB Z\x1esitefs/internal/storage/recordb\x06proto3"
 
 var (
 	file_load_proto_rawDescOnce sync.Once

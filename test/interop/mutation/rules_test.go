@@ -140,7 +140,7 @@ var mutations = map[string]mutation{
 	}},
 	"an append builds on the current version": {needlessCopy, []edit{
 		{"filesystem/conflict/verdict.go", "case updatesInPlace:", "case false && updatesInPlace:"},
-		{"filesystem/conflict/verdict.go", "if !evidence.HasUnwrittenBytes && compare(", "if false && compare("},
+		{"filesystem/conflict/verdict.go", "if evidence.HasUnwrittenBytes {", "if true {"},
 	}},
 	"half of a file is a load": {needlessCopy, []edit{
 		{"filesystem/conflict/load.go", "halfBytes := (sizeBytes + 1) / 2", "halfBytes := sizeBytes"},
