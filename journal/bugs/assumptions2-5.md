@@ -1,0 +1,7 @@
+# assumptions2-5: an overwrite from Linux 6.18 or later can publish an empty file (open)
+
+- **Found by:** a tester (a model), on those kernels.
+- **Showed as:** after `touch` and an overwrite, every office read 0 bytes, and a cut-off save left the file empty.
+- **Cause:** those kernels flush, truncate and close an earlier handle with a deferred CLOSE, before the overwriting CREATE. `truncate -s 0` sends the same requests.
+- **Considered, not built:** no handle caching for a write-only open loses the first parallel appends to a log. Withdrawing the empty save undoes an acknowledged close.
+- **Test:** `linux_client/linux_truncation_through_cached_handle_publishes_empty_file.py`, an expected failure. It sends those requests, because the guest's 6.1 kernel does not.

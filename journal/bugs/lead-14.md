@@ -1,0 +1,8 @@
+# lead-14: a save by delete and create beside an open handle leaves no file
+
+- **Found by:** a tester (a model).
+- **Showed as:** the create got `DELETE_PENDING`, the colleague's close deleted the file, and nothing was reported.
+- **Cause:** only a successful create tied a delete to a save.
+- **Fix:** the first such refusal for the deleting client is reported as a possibly interrupted save. The delete stands, as on Windows: a program that repeats its create until the name is free sends the same requests.
+- **Cost:** that program gets a needless report.
+- **Test:** `open_files/refused_create_leaves_document_deleted.py`.

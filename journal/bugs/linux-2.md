@@ -1,0 +1,8 @@
+# linux-2: a copy that is resumed after the client's reboot saves a mix
+
+- **Found by:** a tester (a model).
+- **Showed as:** `curl -C -` and `rsync --append` joined the new file's tail to the old version.
+- **Cause:** the record of a lost overwrite was keyed by the client GUID, which a reboot changes.
+- **Fix:** a second record is keyed by the user and the address. It is missing if the address changes, or if the gateway lost the handle in a restart.
+- **Cost:** a reboot no longer ends the errors of resume-1.
+- **Test:** `linux_client/linux_resumed_copy_after_client_reboot_mixes_versions.py`.

@@ -1,0 +1,8 @@
+# suspect-7: a change beside a flushed overwrite publishes half of it
+
+- **Found by:** a tester (a model).
+- **Showed as:** another office read 16,384 of 262,144 bytes after the saving computer wrote `.DS_Store`.
+- **Cause:** a later change in the directory published every earlier draft of that client. The close of a named stream did the same.
+- **Fix:** only a flush or close of the data, or 20 s without a write, publishes a draft whose device has gone on with that save. That covers a save in place from offset 0 too.
+- **Cost:** the later change can appear before such a flush. A change between the flush and the next write still publishes it, since a finished save sends the same requests.
+- **Test:** `open_files/change_beside_flushed_overwrite_publishes_half.py` and `TestNoOtherChangePublishesHalfOfFlushedSave`.
