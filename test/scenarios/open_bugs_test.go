@@ -44,3 +44,12 @@ func TestContestedFilesOfABusyDirectoryStayFresh(t *testing.T) {
 		})
 	}
 }
+
+// The control case keeps the sidecars.
+func TestBatchWithDeletedSidecarsAppearsWithin30Seconds(t *testing.T) {
+	steps := "write y$i.part v2; write y$i.meta v2; rename y$i.part y$i"
+	if !selectOpenBugCase(t) {
+		steps += "; delete y$i.meta"
+	}
+	checkBatchFreshness(t, steps)
+}

@@ -2,6 +2,7 @@ package uploader
 
 import (
 	"slices"
+	"time"
 
 	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/replication/replica"
@@ -12,7 +13,10 @@ import (
 // is a delete or a half of a rename.
 //
 // Invariant: the put of a removal is made only after the puts of its client's earlier saves in the directory have won,
-// also in bulk and in a group.
+// also in bulk and in a group. Only the waits that cost a commit for each file of a bulk end, at maxSerialRemovalAge.
+
+// maxSerialRemovalAge leaves two thirds of the 30 seconds to store the rest of a bulk in parallel.
+const maxSerialRemovalAge = 10 * time.Second
 
 // findRemoval returns the last removal of changes, a prefix of a queue, that their put on top of entry would show, or nil.
 func findRemoval(r *replica.Reconciliation, changes []*record.Change, entry *record.Entry) *record.Change {
@@ -52,6 +56,10 @@ func (u *upload) visitUndecidedSaves(r *replica.Reconciliation, changes []*recor
 		return 0
 	}
 	ownKey := replica.GetKey(removal.GetFile())
+	isLate := u.getTimeUntilLate(removal) <= 0
+	isLateBulk := isLate && nameSet(nil).isBulk(r, removal)
+	// Puts that were attempted together in bulk would wait for each other once it has drained.
+	skipsWaitingSaves := isLateBulk || isLate && hasAttempt(changes[len(changes)-1])
 	r.VisitPredecessors(removal, func(earlier *record.Change) bool {
 		visitedCount++
 		switch {
@@ -64,10 +72,31 @@ func (u *upload) visitUndecidedSaves(r *replica.Reconciliation, changes []*recor
 			return !u.hasPassedSaves(r, earlier)
 		case !isSave(earlier) || isDeferred(r, earlier) || u.hasFailed(r, earlier) || u.mayAwaitChangeFrom(r, earlier, changes[0].Id):
 			return true
+		case isLateBulk && earlier.Id > changes[0].Id, skipsWaitingSaves && sharesQueueWithRemoval(r, earlier):
+			return true
 		}
 		return visit(earlier)
 	})
 	return visitedCount
+}
+
+func (u *upload) getTimeUntilLate(removal *record.Change) time.Duration {
+	return maxSerialRemovalAge - u.config.Runtime.Now().Sub(time.Unix(0, removal.AcceptTime)).Abs()
+}
+
+// wakeWhenLate makes the task run again when the removal in changes, if it is in bulk, reaches maxSerialRemovalAge.
+func (u *upload) wakeWhenLate(r *replica.Reconciliation, changes []*record.Change) {
+	entry, _ := r.GetEntry(u.task.key) // Its plan reports an error.
+	if removal := findRemoval(r, changes, entry); removal != nil && u.getTimeUntilLate(removal) > 0 && nameSet(nil).isBulk(r, removal) {
+		u.scheduler.wakeAfter(u.task.job, u.getTimeUntilLate(removal))
+	}
+}
+
+// sharesQueueWithRemoval reports whether the put of save may itself wait for earlier saves.
+func sharesQueueWithRemoval(r *replica.Reconciliation, save *record.Change) bool {
+	return slices.ContainsFunc(r.GetQueue(replica.GetKey(save.GetFile())), func(other *record.Change) bool {
+		return other != save && (isTombstone(other) || getVersion(other).MovedFrom != nil)
+	})
 }
 
 // hasPassedSaves reports whether the put of removal has been made, so that no earlier save is undecided.

@@ -106,6 +106,9 @@ func (u *upload) awaitUnstoredPredecessors(r *replica.Reconciliation, changes []
 	for _, earlier := range unstored {
 		u.awaitPredecessor(r, changes, earlier)
 	}
+	if len(unstored) > 0 {
+		u.wakeWhenLate(r, changes)
+	}
 	return len(unstored) > 0
 }
 
