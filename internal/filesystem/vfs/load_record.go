@@ -228,7 +228,10 @@ func (v *Volume) listCandidates(view *replica.View, key namespace.Key, client Cl
 // listPathCandidates returns the user's records of the file at key, and in each directory that has had the path
 // with pathHashes.
 func (v *Volume) listPathCandidates(view *replica.View, key namespace.Key, pathHashes []uint64, client Client, version *record.Version) ([]conflict.Candidate, error) {
-	var ids []uint64
+	ids, err := v.listDeviceDirectories(view, pathHashes, client)
+	if err != nil {
+		return nil, err
+	}
 	for _, hash := range pathHashes {
 		directories, err := getSharedRecord[record.PathDirectories](v, view, makeLocalKey(pathTable, hash))
 		if err != nil {
@@ -278,7 +281,7 @@ func (t *transaction) putLoadRecord(key namespace.Key, client Client, loaded *re
 	}
 	located := locateRecord(t.View, key, client, loaded)
 	t.onCommit(func() { t.volume.config.Loads.Add(client.User, located) })
-	return errors.Join(t.addPathDirectory(pathHashes, key.DirectoryID), t.addDocumentName(key, client, loaded.DocumentId))
+	return errors.Join(t.addDevicePath(pathHashes, client, key.DirectoryID), t.addDocumentName(key, client, loaded.DocumentId))
 }
 
 // isSharedWithSites excludes temporary files. Each save makes new ones, which would crowd the documents out of the bucket.
@@ -298,10 +301,10 @@ func locateRecord(view *replica.View, key namespace.Key, client Client, loaded *
 	}
 }
 
-// addPathDirectory records that the directory has or had the path. It writes at most once a day.
-func (t *transaction) addPathDirectory(pathHashes []uint64, directoryID uint64) error {
-	for _, hash := range pathHashes {
-		localKey := makeLocalKey(pathTable, hash)
+// addDevicePath records that the directory has or had the path, for all devices and, so that their saves cannot displace it, for
+// that of client. It writes at most once a day.
+func (t *transaction) addDevicePath(pathHashes []uint64, client Client, directoryID uint64) error {
+	for _, localKey := range listPathKeys(pathHashes, client) {
 		directories, err := getSharedRecord[record.PathDirectories](t.volume, t.View, localKey)
 		if err != nil {
 			return err
@@ -339,7 +342,7 @@ func (v *Volume) ImportLoadRecords(user, site string, records []*record.LocatedL
 				return err
 			}
 			t.putRecord(localKey, located.Record)
-			return t.addPathDirectory([]uint64{located.PathHash}, key.DirectoryID)
+			return t.addDevicePath([]uint64{located.PathHash}, Client{User: user, GUID: [16]byte(located.ClientGuid)}, key.DirectoryID)
 		})
 		if err != nil {
 			return err

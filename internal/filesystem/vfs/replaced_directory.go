@@ -226,7 +226,7 @@ func (v *Volume) protectReplacedSubtree(ctx context.Context, client Client, dire
 		return err
 	}
 	// The next replacement of the path must find the records of this directory.
-	v.updateRecords(func(t *transaction) error { return t.addPathDirectory(pathHashes, directoryID) })
+	v.updateRecords(func(t *transaction) error { return t.addDevicePath(pathHashes, client, directoryID) })
 	return nil
 }
 
@@ -267,4 +267,9 @@ func (v *Volume) visitChildren(directoryID uint64, visit func(replica.Node) erro
 			return err
 		}
 	}
+}
+
+// addPathDirectory is addDevicePath for no device in particular.
+func (t *transaction) addPathDirectory(pathHashes []uint64, directoryID uint64) error {
+	return t.addDevicePath(pathHashes, Client{}, directoryID)
 }

@@ -69,6 +69,7 @@ func (t *transaction) scheduleReview(check *saveCheck, saveID uint64) {
 		Record: found.Record, IsSameDevice: found.IsSameDevice, IsSameSite: found.IsSameSite, NamesReplaced: found.NamesCurrentVersion,
 		IsLockCurrent: evidence.Lock == conflict.LockCurrent, WasCurrent: check.Verdict == conflict.VerdictCurrent || check.owesNotice,
 	}
+	review.PathHashes = listPathHashes(t.View, check.key.DirectoryID)
 	t.putReview(review)
 }
 
@@ -148,7 +149,11 @@ func (v *Volume) reviewSave(ctx context.Context, review *record.SaveReview) erro
 		if hasNotice := !review.WasCurrent && unrecorded == nil; hasNotice && decision.Verdict == conflict.VerdictAmbiguous {
 			return nil
 		}
-		return t.applyDecision(decision, replacement{client: client, directoryID: review.DirectoryId, version: review.Replaced})
+		directoryID, err := t.findLiveSuccessor(review.DirectoryId)
+		if err != nil {
+			return err
+		}
+		return t.applyDecision(decision, replacement{client: client, directoryID: directoryID, version: review.Replaced})
 	})
 }
 
@@ -184,7 +189,7 @@ func (v *Volume) selectReviewedRecord(ctx context.Context, review *record.SaveRe
 		}
 		err = v.read(func(view *replica.View) (err error) {
 			key := namespace.NewKey(view.ResolveDirectoryID(review.DirectoryId), replaced.Name)
-			candidates, err = v.listPathCandidates(view, key, listPathHashes(view, key.DirectoryID), client, replaced)
+			candidates, err = v.listPathCandidates(view, key, append(listPathHashes(view, key.DirectoryID), review.PathHashes...), client, replaced)
 			return err
 		})
 		candidates = slices.DeleteFunc(candidates, func(candidate conflict.Candidate) bool {
