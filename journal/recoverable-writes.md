@@ -57,11 +57,8 @@ epoch only with proof.
 
 ## Rebuilding sessions
 
-The state of package `openfile` is not journaled. A log names the last version that its session had in full. Recovery opens the session on that version, writes the
-ranges in which the extents differ, and replays later flushes as those of one other device. Handles are reopened at the start, before the feed is followed, so
-renames and remote saves reach them by the ordinary path, and abandoning one is an ordinary abort.
-
-Rejected: the list of written ranges in each entry, which is quadratic for a database; and a branch for each session that lags, which would split a shared database into conflict copies.
+Recovery first derived each session from the bytes that differed from its base. That lost edits, so the [state is now journaled](session-state.md). Handles are reopened at the start,
+before the feed is followed, so renames and remote saves reach them by the ordinary path, and abandoning one is an ordinary abort.
 
 ## What the tests found
 
@@ -80,6 +77,6 @@ and 1.7 s after the kill of a pair's primary.
 ## Limits
 
 - An image of the disk at block level keeps birth times. If it is restored in the same boot, or was taken of a stopped gateway, a client that returns within its timeout goes on without its later writes.
-  So can one whose gateway's disk was detached and mounted again in one boot, or restored in one of the ways that [restore-1](bugs/restore-1.md) does not detect.
-- A handle with a refused write, or that has flushed beside another device's flush without reading since, is not reclaimed. A directory's named streams are not logged.
-- Recovery still publishes hidden drafts, so other offices can see a database in mid-transaction, with its rollback journal, until its writer goes on.
+  So can one whose gateway's disk was mounted again in one boot, unless it has ext4, XFS or F2FS, or restored in one of the ways that [restore-1](bugs/restore-1.md) does not detect.
+- A handle with a refused write is not reclaimed. A directory's named streams are not logged.
+- Recovery publishes a hidden draft that no reclaimable handle continues, so other offices can see a database in mid-transaction, with its rollback journal.

@@ -89,9 +89,25 @@ func (d directoryDisk) Identify(name string) (identity FileIdentity, err error) 
 		identity.FileID = fmt.Sprintf("%d/%d", identity.BirthTime, changeTime)
 	}
 	if bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id"); err == nil {
-		identity.BootID = strings.TrimSpace(string(bootID))
+		identity.BootID = strings.TrimSpace(string(bootID)) + identifyMount(status.Dev_major, status.Dev_minor)
 	}
 	return identity, nil
+}
+
+// identifyMount returns a suffix that changes when the file system on a block device is unmounted everywhere and mounted
+// again, or "". ext4, XFS and F2FS make a directory in sysfs each time, whose inode number is the same in every mount namespace.
+func identifyMount(major, minor uint32) string {
+	device, err := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", major, minor))
+	if err != nil {
+		return ""
+	}
+	for _, fileSystem := range []string{"ext4", "xfs", "f2fs"} {
+		var status unix.Stat_t
+		if unix.Stat(filepath.Join("/sys/fs", fileSystem, filepath.Base(device)), &status) == nil {
+			return fmt.Sprintf("/%d", status.Ino)
+		}
+	}
+	return ""
 }
 
 // identityReserveBytes are allocated beyond the end of an empty file. A program that overwrites the file releases them,

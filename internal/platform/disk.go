@@ -32,7 +32,7 @@ type FileIdentity struct {
 	FileID string
 	// BirthTime and ModificationTime are Unix nanoseconds. A program can set only the latter.
 	BirthTime, ModificationTime int64
-	// BootID changes when the machine loses its page cache.
+	// BootID changes when the file system loses its page cache: at a reboot, and where that can be told, at a remount.
 	BootID string
 }
 

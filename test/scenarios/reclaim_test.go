@@ -123,7 +123,7 @@ func TestKillAfterAnyStepChangesNoResult(t *testing.T) {
 	}
 }
 
-// A restart makes a version of each flush, so intermediate states may become copies too, as they do after a pause.
+// Intermediate states may become copies too, as they do after a pause.
 func TestKillKeepsBothSavesWithFlushedHeaders(t *testing.T) {
 	steps := strings.Split("A.bob read plan.dwg; A open h plan.dwg write; A write-at h 0 aa; A flush h; A write-at h 2 aaaaaaaa; "+
 		"A.bob open g plan.dwg write; A.bob write-at g 0 bb; A.bob flush g; A.bob write-at g 2 bbbbbbbb; A close h; A.bob close g", "; ")

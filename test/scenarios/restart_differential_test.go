@@ -164,7 +164,8 @@ func (c *cluster) runRestartCase(directory string, variant restartVariant, steps
 		}
 	}
 	result.Outcome, err = f.Finish()
-	slices.Sort(result.Copies)
+	// A race with the upload decides whether another site's save makes a second copy of the same content, also without a restart.
+	result.Copies = slices.Compact(slices.Sorted(slices.Values(result.Copies)))
 	slices.Sort(result.Reported)
 	return result, err
 }
@@ -177,7 +178,7 @@ func (r *restartResult) keepsAllOf(expected *restartResult) bool {
 		!slices.ContainsFunc(expected.Reported, isLost)
 }
 
-// listControls returns steps without their restarts. A restart publishes the drafts, so each may also become a pause.
+// listControls returns steps without their restarts. A restart takes time, so each may also become a pause.
 func listControls(steps interleaving.Case) []interleaving.Case {
 	index := slices.IndexFunc(steps, func(step interleaving.Step) bool { return step.Kind == restartStep || step.Kind == takeoverStep })
 	if index < 0 {
@@ -232,11 +233,22 @@ func addRestarts(random *rand.Rand, steps interleaving.Case) interleaving.Case {
 	return steps
 }
 
+func TestRestartKeepsSaveThatColleagueBuiltOn(t *testing.T) {
+	steps := interleaving.ParseCase("A:overwrite, A:write 0 2, B:open, B:read, B:write 0 4, B:close, A:read 3 4, A:write 2 4, A:close")
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, true)
+		for index := 1; index < len(steps); index++ {
+			restart := interleaving.Step{Operation: interleaving.Operation{Kind: restartStep}}
+			c.compareWithRestarts(fmt.Sprint("case", index), restartVariant{}, slices.Insert(slices.Clone(steps), index, restart))
+		}
+	})
+}
+
 // TestRestartChangesNoResult needs no oracle: it runs each case with and without restarts.
 func TestRestartChangesNoResult(t *testing.T) {
 	const casesPerCluster = 10
 	for suiteIndex, suite := range interleaving.ListSuites() {
-		if suite.Event == interleaving.Crash || suite.Event == interleaving.RemoteSave || strings.Contains(suite.Name, "timer") {
+		if suite.Event == interleaving.Crash || strings.Contains(suite.Name, "timer") {
 			continue
 		}
 		t.Run(suite.Name, func(t *testing.T) {

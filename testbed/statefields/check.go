@@ -32,7 +32,7 @@ func Check(t *testing.T, table map[string]Fields, packageNames []string, roots .
 			visited = visited.Elem()
 		}
 		packageName, _, _ := strings.Cut(visited.String(), ".")
-		if visited.Kind() != reflect.Struct || isVisited[visited] || !slices.Contains(packageNames, packageName) {
+		if visited.Kind() != reflect.Struct || isVisited[visited] || !slices.Contains(packageNames, packageName) && !slices.Contains(roots, visited) {
 			return
 		}
 		fields := table[visited.String()]

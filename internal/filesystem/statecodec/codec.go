@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -143,6 +144,16 @@ func (c *Codec) String(values ...*string) {
 		data := []byte(*value)
 		if c.Bytes(&data); c.isDecoding {
 			*value = string(data)
+		}
+	}
+}
+
+// Time visits values, which lose their monotonic clock reading.
+func (c *Codec) Time(values ...*time.Time) {
+	for _, value := range values {
+		nanoseconds := value.UnixNano()
+		if Integer(c, &nanoseconds); c.isDecoding {
+			*value = time.Unix(0, nanoseconds)
 		}
 	}
 }

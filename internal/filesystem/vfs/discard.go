@@ -20,6 +20,7 @@ func (h *fileHandle) saveOnAbort(ctx context.Context) error {
 	// An empty file at an unused name is complete and replaces nothing.
 	isNameUnused := b.isNew && b.base.version == nil && b.deleted == nil
 	isComplete := isNameUnused && s.state.Size() == 0 && b.getCommitted().Content.GetSize() == 0 && s.getFailure() == nil
+	isComplete = isComplete && h.checkEpoch() == nil // The other member may have written or deleted the file since.
 	h.cacheWriter = nil
 	h.node.mu.Unlock()
 	if isComplete || !slices.Contains(s.writers, h) {

@@ -44,18 +44,20 @@ func (v *Volume) loadInterruptedSaves() (err error) {
 	return err
 }
 
-// RecoverFlushedDrafts saves what was flushed but not yet a version when the process ended, and reopens its
-// handles. Call it once before serving clients, when the index is at least as new as it was then.
+// RecoverFlushedDrafts reopens the handles of the previous process, and saves the drafts that none of them
+// continues. Call it once before serving clients, when the index is at least as new as it was then.
 func (v *Volume) RecoverFlushedDrafts() error {
 	defer func() { v.loadedDrafts = nil }()
 	// The draft of a file that was being recreated has named streams but none of its data. Only its handles continue it.
 	isRecreation := func(draft *record.Draft) bool {
 		return slices.ContainsFunc(v.loadedDeletes, func(deleted *record.Draft) bool { return deleted.Id == draft.Version.Metadata.GetFileId() })
 	}
-	if err := v.recoverSaves(flushedTable, slices.DeleteFunc(slices.Clone(v.loadedDrafts), isRecreation)); err != nil {
+	continuedSaveIDs := v.planRecovery()
+	isContinued := func(draft *record.Draft) bool { return isRecreation(draft) || continuedSaveIDs[draft.Version.SaveId] }
+	if err := v.recoverSaves(flushedTable, slices.DeleteFunc(slices.Clone(v.loadedDrafts), isContinued)); err != nil {
 		return err
 	}
-	v.loadedDrafts = slices.DeleteFunc(v.loadedDrafts, func(draft *record.Draft) bool { return !isRecreation(draft) })
+	v.loadedDrafts = slices.DeleteFunc(v.loadedDrafts, func(draft *record.Draft) bool { return !isContinued(draft) })
 	v.recoverOpenFiles()
 	v.DiscardStoredDrafts(isRecreation)
 	return v.recoverSaves(flushedTable, v.loadedDrafts)

@@ -169,6 +169,7 @@ func (v *Volume) listOpenAncestors(view *replica.View, parentID uint64) (ancesto
 func (v *Volume) describeOpenFiles(view *replica.View, key namespace.Key) (event Event) {
 	for _, file := range v.listFiles(key) {
 		if shown, _ := file.lookup(view); namespace.IsLive(shown.Version) && event.Node == 0 {
+			file.recordRemoteChange(shown.Version)
 			previous := file.setKnownVersion(shown.Version)
 			event.Node, event.HasNewData = file.id, !v.haveSameData(previous, shown.Version)
 			event.HasSameData, event.WrittenStreams = !event.HasNewData, listWrittenStreams(previous, shown.Version)

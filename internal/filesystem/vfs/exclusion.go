@@ -20,6 +20,8 @@ type exclusion struct {
 	// guarded received that write. isFlushed means that its draft has a guarded write.
 	guarded   *branch
 	isFlushed bool
+	// isUnclaimed is set from recovery until the file server restores the lock. It may have released it before the restart.
+	isUnclaimed bool
 }
 
 // guardsWrite reports whether a write to [start, end) of the holder's stream belongs to the update
@@ -27,7 +29,7 @@ type exclusion struct {
 // client, unless it has been held without a write for openfile.HiddenTimeout, as the lock of an open document is.
 func (e *exclusion) guardsWrite(start, end uint64, isByHolder bool, now time.Time) bool {
 	overlaps := end > e.offset && (start < e.offset || start-e.offset < e.length)
-	return e.isShareMode || overlaps || isByHolder && e.isActive(now)
+	return !e.isUnclaimed && (e.isShareMode || overlaps || isByHolder && e.isActive(now))
 }
 
 func (e *exclusion) isActive(now time.Time) bool {
@@ -66,7 +68,7 @@ func (h *fileHandle) denyReaders() {
 	if h.hasWritten { // It has created the file or the stream.
 		e.guarded = h.branch
 	}
-	h.addExclusion(e)
+	h.restoreExclusion(e)
 }
 
 func (h *fileHandle) LockRange(offset, length uint64) {
@@ -77,6 +79,24 @@ func (h *fileHandle) LockRange(offset, length uint64) {
 		h.session.recordLock()
 	}
 	h.addExclusion(&exclusion{holder: h, offset: offset, length: length, useTime: h.volume.now()})
+}
+
+// restoreLock is RecoveredHandle.RestoreLock.
+func (h *fileHandle) restoreLock(offset, length uint64) {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	h.restoreExclusion(&exclusion{holder: h, offset: offset, length: length, useTime: h.volume.now()})
+}
+
+// restoreExclusion is addExclusion, unless recovery has loaded e. It needs node.mu.
+func (h *fileHandle) restoreExclusion(e *exclusion) {
+	for _, loaded := range h.node.exclusions {
+		if loaded.isUnclaimed && loaded.holder == h && loaded.isShareMode == e.isShareMode && loaded.offset == e.offset && loaded.length == e.length {
+			loaded.isUnclaimed = false
+			return
+		}
+	}
+	h.addExclusion(e)
 }
 
 // addExclusion needs node.mu.

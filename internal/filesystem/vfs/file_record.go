@@ -3,7 +3,6 @@ package vfs
 import (
 	"slices"
 
-	"sitefs/internal/filesystem/namespace"
 	"sitefs/internal/storage/journal"
 	"sitefs/internal/storage/record"
 )
@@ -35,6 +34,8 @@ type fileFacts struct {
 	isDetached  bool
 	known       *record.Version
 	movedAside  *movedAsideState
+	// formerPathCount is the length of node.formerPaths, which only grows.
+	formerPathCount int
 }
 
 // plannedSave is a record.PlannedSave.
@@ -79,9 +80,9 @@ func (n *node) updateRecords() error {
 	}
 	var records []journal.Record
 	var journalIDs []*journal.ID
-	facts, plannedSaves := fileFacts{n.key.DirectoryID, n.name, n.isDetached, n.knownVersion, n.movedAside}, n.listPlannedSaves()
+	facts, plannedSaves := fileFacts{n.key.DirectoryID, n.name, n.isDetached, n.knownVersion, n.movedAside, len(n.formerPaths)}, n.listPlannedSaves()
 	if recorded.journalID == 0 || facts != recorded.facts || !slices.Equal(plannedSaves, recorded.plannedSaves) || !slices.Equal(heldVersions, recorded.heldVersions) {
-		records, journalIDs = append(records, recorded.encode(facts, plannedSaves, heldVersions)), append(journalIDs, &recorded.journalID)
+		records, journalIDs = append(records, recorded.encode(facts, n.formerPaths, plannedSaves, heldVersions)), append(journalIDs, &recorded.journalID)
 	}
 	for _, h := range recorded.handles {
 		if facts := h.gatherFacts(); h.record.isOutdated || facts != h.record.facts {
@@ -157,11 +158,11 @@ func (n *node) listPlannedSaves() (list []plannedSave) {
 	return list
 }
 
-func (r *fileRecord) encode(facts fileFacts, plannedSaves []plannedSave, heldVersions []heldVersion) journal.Record {
+func (r *fileRecord) encode(facts fileFacts, formerPaths []formerPath, plannedSaves []plannedSave, heldVersions []heldVersion) journal.Record {
 	v := r.volume
 	message := &record.OpenFile{Id: r.id, DirectoryId: facts.directoryID, Name: facts.name, IsDetached: facts.isDetached}
 	if known := facts.known; known != nil {
-		message.Known = &record.Version{SaveId: known.SaveId, DataId: namespace.GetDataID(known), Metadata: known.Metadata}
+		message.Known = describeKnownVersion(known)
 	}
 	if moved := facts.movedAside; moved != nil {
 		message.MovedAside = &record.MovedAside{Client: encodeClient(moved.client), DirectoryId: moved.directoryID, Name: moved.name, Unchanged: moved.unchanged}
@@ -170,6 +171,10 @@ func (r *fileRecord) encode(facts fileFacts, plannedSaves []plannedSave, heldVer
 		described := held.describe()
 		described.SessionId = v.assignID(&held.session.recoveryID)
 		message.HeldVersions = append(message.HeldVersions, described)
+	}
+	for _, former := range formerPaths {
+		name := &record.FileName{DirectoryId: former.key.DirectoryID, Name: former.key.Name}
+		message.FormerPaths = append(message.FormerPaths, &record.FormerPath{DirectoryId: former.directoryID, Name: name})
 	}
 	for _, planned := range plannedSaves {
 		message.PlannedSaves = append(message.PlannedSaves, &record.PlannedSave{BranchId: planned.branchID, SaveId: planned.saveID, SessionId: planned.sessionID})

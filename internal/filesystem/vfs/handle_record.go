@@ -33,10 +33,13 @@ type handleRecord struct {
 	facts         handleFacts
 	isOutdated    bool
 	deniesReaders bool
+	// remoteChanges is kept from the open on, also without a record.
+	remoteChanges RemoteChanges
 }
 
 // handleFacts has the fields of a record.OpenHandle that change without StoreRecord.
 type handleFacts struct {
+	remoteChanges                                                              RemoteChanges
 	stream                                                                     string
 	session                                                                    *session
 	pinned                                                                     *record.Version
@@ -117,7 +120,8 @@ func (h *fileHandle) checkEpoch() error {
 // gatherFacts needs node.mu.
 func (h *fileHandle) gatherFacts() handleFacts {
 	facts := handleFacts{
-		stream: h.stream, session: h.session, cacheKey: h.cacheKey, isLost: h.isInvalidated || h.lostWriteErr != nil,
+		remoteChanges: h.record.remoteChanges,
+		stream:        h.stream, session: h.session, cacheKey: h.cacheKey, isLost: h.isInvalidated || h.lostWriteErr != nil,
 		canWrite: h.canWrite, hasWritten: h.hasWritten, hasLocked: h.hasLocked, keepsWriteTime: h.keepWriteTime, repeatsTruncation: h.repeatsTruncation,
 	}
 	if s := h.session; s != nil {
@@ -138,8 +142,8 @@ func (h *fileHandle) encodeRecord() journal.Record {
 		FollowsAllWrites: h.followsAllWrites, RepeatsTruncation: facts.repeatsTruncation, DeniesReaders: h.record.deniesReaders,
 		OpenedName: &record.FileName{DirectoryId: h.openedKey.DirectoryID, Name: h.openedKey.Name},
 	}
-	if s := facts.session; s != nil {
-		message.SessionId = v.assignID(&s.recoveryID)
+	if facts.remoteChanges.encode(message); facts.session != nil {
+		message.SessionId = v.assignID(&facts.session.recoveryID)
 	} else {
 		message.Pinned = facts.pinned
 	}

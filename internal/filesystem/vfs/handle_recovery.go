@@ -31,6 +31,9 @@ type recoveredFile struct {
 	handles   []*recoveredHandle
 	logs      []*recoveredLog
 	state     recoveredState
+	// resumable has the handles that can go on. decoded is empty unless one of them has a session.
+	resumable []*recoveredHandle
+	decoded   *fileState
 	// retained has the contents that the records name.
 	retained []*record.Content
 }
@@ -180,7 +183,10 @@ func (v *Volume) reopenDirectory(recovered *recoveredHandle) {
 }
 
 func (h *recoveredHandle) getRecord() handleRecord {
-	return handleRecord{epoch: h.Epoch, serverRecord: append([]byte{}, h.ServerRecord...), journalID: h.journalID, isOutdated: true, deniesReaders: h.DeniesReaders}
+	return handleRecord{
+		epoch: h.Epoch, serverRecord: append([]byte{}, h.ServerRecord...), journalID: h.journalID, isOutdated: true,
+		deniesReaders: h.DeniesReaders, remoteChanges: decodeRemoteChanges(h.OpenHandle),
+	}
 }
 
 // abandonLogs makes cut-off saves of the logs that are not resumed, and then releases file. After an error it can be repeated.
@@ -282,6 +288,9 @@ func (v *Volume) TakeRecoveredHandles() (handles []RecoveredHandle, isComplete b
 			next.RestoreLock = h.LockRange
 		} else if h, isFile := recovered.handle.(*fileHandle); isFile {
 			next.HasChanged, next.RestoreLock = h.readsOutdatedData(), h.restoreLock
+			h.node.mu.Lock()
+			next.RemoteChanges = h.record.remoteChanges
+			h.node.mu.Unlock()
 		} else if recovered.handle == nil {
 			next.Err, next.DiscardRecord = ErrHandleLost, func() {
 				state.mu.Lock()
@@ -293,12 +302,6 @@ func (v *Volume) TakeRecoveredHandles() (handles []RecoveredHandle, isComplete b
 		handles = append(handles, next)
 	}
 	return handles, v.config.Recovery.Continuity.IsContinuous() && v.config.Recovery.IsEnabled()
-}
-
-func (h *fileHandle) restoreLock(offset, length uint64) {
-	h.node.mu.Lock()
-	defer h.node.mu.Unlock()
-	h.addExclusion(&exclusion{holder: h, offset: offset, length: length, useTime: h.volume.now()})
 }
 
 // readsOutdatedData reports whether the file's name shows other bytes for the handle's stream than the handle builds on.

@@ -23,6 +23,9 @@ const pendingDeleteTable = 'x'
 
 func (h *fileHandle) SetPendingDelete(ctx context.Context, isStream bool, deleter *Client) error {
 	return h.runExclusive(ctx, func() error {
+		if deleter != nil {
+			h.recordNewDelete(isStream)
+		}
 		if isStream {
 			return h.volume.recordPendingRemoval(ctx, h.node, h.stream, deleter, h.describeRemoval)
 		}

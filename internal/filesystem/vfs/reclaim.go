@@ -53,7 +53,8 @@ type RecoveredHandle struct {
 	RestoreLock func(offset, length uint64)
 	// HasChanged says that the file's current data may differ from what the handle read, so that the client must
 	// not keep its cache. The events of such changes precede the file server's Subscribe.
-	HasChanged bool
+	HasChanged    bool
+	RemoteChanges RemoteChanges
 	// Err says why the handle cannot be reclaimed. Its surviving unflushed writes are a cut-off save already.
 	Err error
 	// DiscardRecord is set with Err. Until it is called, each later process lists the record again, with an Err.

@@ -250,9 +250,12 @@ func (t *transaction) recordFormerPaths(directory *record.Directory, openFiles *
 	files, _, err := openFiles.listOpenNodesBeneath(t.volume, t.View, directory.Id)
 	t.onCommit(func() {
 		for _, file := range files {
+			file.mu.Lock()
 			if len(file.formerPaths) < maxFormerPathCount {
 				file.formerPaths = append(file.formerPaths, formerPath{directory.Id, namespace.GetDirectoryKey(directory)})
 			}
+			file.refreshRecords()
+			file.mu.Unlock()
 		}
 	})
 	return files, err

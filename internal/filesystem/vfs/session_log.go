@@ -226,18 +226,11 @@ func (n *node) appendBatch(batch *logBatch) (err error) {
 // describeForLog also needs node.mu.
 func (s *session) describeForLog(log sessionLog) *record.SessionDescription {
 	b, facts := s.stream.branch, log.facts
-	v, deferred := b.volume, b.getDeferredMetadata(s.client)
-	description := &record.SessionDescription{
-		Id: v.assignID(&s.recoveryID), FileId: b.node.record.id, Client: encodeClient(s.client), Stream: s.stream.name,
+	return &record.SessionDescription{
+		Id: b.volume.assignID(&s.recoveryID), FileId: b.node.record.id, Client: encodeClient(s.client), Stream: s.stream.name,
 		Base: facts.base, Metadata: withContentTimes(facts.metadata, facts.times), HasLogTimes: log.hasLogTimes,
 		HasEmptied: facts.hasEmptied, RemovedStreams: s.removedStreams,
-		DeferredAttributes: deferred.change.Attributes, DeferredDescriptor: deferred.change.SecurityDescriptor,
-		InterimDescriptor: deferred.interimDescriptor, DeferredBase: deferred.base,
 	}
-	if attributes := deferred.change.ExtendedAttributes; attributes != nil {
-		description.DeferredExtendedAttributes = append([]byte{}, *attributes...)
-	}
-	return description
 }
 
 // updateLogs brings the records, the logs and the state of n up to date after anything other than a write.

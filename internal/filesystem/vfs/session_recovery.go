@@ -13,16 +13,14 @@ import (
 )
 
 // This file reopens the handles and sessions of one file. It loads their state, and derives none of it from the bytes.
-// Then it applies what has happened since by the ordinary rules: a flush that the process had made durable, the
-// publication of the drafts, and the end of the sessions that no handle can continue.
+// Then it applies what has happened since by the ordinary rules: a flush or version that the process had made durable,
+// and the end of the sessions that no handle can continue.
 
 // reopening is the progress of reopenFile. It holds the node's operationLock.
 type reopening struct {
 	*recoveredFile
 	volume *Volume
 	node   *node
-	// decoded is empty unless a handle with a session can go on.
-	decoded *fileState
 	// current is what the file's name shows, and may have no version.
 	current *snapshot
 	// branches and sessions each have a reference that ends with reopenFile.
@@ -34,8 +32,7 @@ func (h *recoveredHandle) getFileHandle() *fileHandle { return h.handle.(*fileHa
 
 // reopenFile sets the handle of each element of recovered.handles that can go on, and reports whether there is one.
 func (v *Volume) reopenFile(recovered *recoveredFile) (isReopened bool) {
-	r := &reopening{recoveredFile: recovered, volume: v, decoded: &fileState{}}
-	resumable := r.listResumableHandles()
+	r, resumable := &reopening{recoveredFile: recovered, volume: v}, recovered.resumable
 	if len(resumable) == 0 {
 		return false
 	}
@@ -69,6 +66,23 @@ func (v *Volume) reopenFile(recovered *recoveredFile) (isReopened bool) {
 	return err == nil
 }
 
+// planRecovery selects the handles that can go on, and returns the save IDs of the drafts that their branches continue.
+func (v *Volume) planRecovery() (continuedSaveIDs map[uint64]bool) {
+	continuedSaveIDs = map[uint64]bool{}
+	for _, id := range slices.Sorted(maps.Keys(v.recovery.files)) {
+		file := v.recovery.files[id]
+		file.decoded = &fileState{}
+		file.resumable = (&reopening{recoveredFile: file, volume: v}).listResumableHandles()
+		for _, b := range file.decoded.branches {
+			isResumed := func(h *recoveredHandle) bool { return b.findRecoveredSession(h.SessionId) != nil }
+			if b.draft != nil && slices.ContainsFunc(file.resumable, isResumed) {
+				continuedSaveIDs[b.draft.SaveId] = true
+			}
+		}
+	}
+	return continuedSaveIDs
+}
+
 // listResumableHandles also sets r.decoded.
 func (r *reopening) listResumableHandles() []*recoveredHandle {
 	intact := slices.DeleteFunc(slices.Clone(r.handles), func(h *recoveredHandle) bool { return !r.isIntact(h) })
@@ -98,10 +112,18 @@ func (r *reopening) listResumableHandles() []*recoveredHandle {
 // findSession may return nil.
 func (f *fileState) findSession(id uint64) *session {
 	for _, b := range f.branches {
-		for _, stream := range b.streams {
-			if index := slices.IndexFunc(stream.sessions, func(s *session) bool { return s.recoveryID == id }); index >= 0 {
-				return stream.sessions[index]
-			}
+		if s := b.findRecoveredSession(id); s != nil {
+			return s
+		}
+	}
+	return nil
+}
+
+// findRecoveredSession may return nil.
+func (b *branch) findRecoveredSession(id uint64) *session {
+	for _, stream := range b.streams {
+		if index := slices.IndexFunc(stream.sessions, func(s *session) bool { return s.recoveryID == id }); index >= 0 {
+			return stream.sessions[index]
 		}
 	}
 	return nil
@@ -128,12 +150,21 @@ func (r *reopening) openHandles(view *replica.View, resumable []*recoveredHandle
 	if r.current = (&snapshot{}); namespace.IsLive(shown.Version) && !r.IsDetached {
 		shown.Version = v.usePendingContent(view, target.key, shown.Version)
 		r.current = v.newSnapshot(state, shown)
-		r.node.setKnownVersion(shown.Version)
 	}
 	for _, recovered := range resumable {
 		h := v.newFileHandle(decodeClient(recovered.Client), target, recovered.Stream, r.node, r.current.version)
 		recovered.handle = h
 		h.restoreFields(recovered)
+	}
+	if r.current.version != nil {
+		if r.hasMissedRemoteChange() {
+			r.node.recordRemoteChange(r.current.version)
+		}
+		r.node.setKnownVersion(r.current.version)
+	}
+	for _, former := range r.FormerPaths {
+		key := namespace.Key{DirectoryID: former.Name.GetDirectoryId(), Name: former.Name.GetName()}
+		r.node.formerPaths = append(r.node.formerPaths, formerPath{former.DirectoryId, key})
 	}
 	if moved := r.MovedAside; moved != nil {
 		r.node.setMovedAside(&movedAsideState{decodeClient(moved.Client), moved.DirectoryId, moved.Name, moved.Unchanged})
@@ -148,6 +179,7 @@ func (h *fileHandle) restoreFields(recovered *recoveredHandle) {
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
 	copy(h.cacheKey[:], recovered.CacheKey)
+	h.record = recovered.getRecord()
 	h.openedKey = namespace.Key{DirectoryID: recovered.OpenedName.GetDirectoryId(), Name: recovered.OpenedName.GetName()}
 	h.recoveryID, h.joinedSaveID = recovered.Id, recovered.JoinedSaveId
 	h.hasLocked, h.keepWriteTime = recovered.HasLocked, recovered.KeepsWriteTime
@@ -205,22 +237,9 @@ func (r *reopening) attachBranch(b branchState, sealed map[uint64]*record.Conten
 		for _, s := range stream.sessions {
 			s.stream, s.handleCount, r.sessions = stream, 1, append(r.sessions, s)
 			if log := r.findLog(s.recoveryID); s.isDirty() {
-				s.restoreDescription(log.SessionDescription)
+				s.times, s.hasEmptied, s.removedStreams = withContentTimes(nil, log.Metadata), log.HasEmptied, log.RemovedStreams
 			}
 		}
-	}
-}
-
-// restoreDescription is the inverse of describeForLog. It needs both locks of the node.
-func (s *session) restoreDescription(description *record.SessionDescription) {
-	s.times, s.hasEmptied, s.removedStreams = withContentTimes(nil, description.Metadata), description.HasEmptied, description.RemovedStreams
-	deferred := deferredMetadata{client: s.client, base: description.DeferredBase, interimDescriptor: description.InterimDescriptor}
-	deferred.change = MetadataChange{Attributes: description.DeferredAttributes, SecurityDescriptor: description.DeferredDescriptor}
-	if description.DeferredExtendedAttributes != nil {
-		deferred.change.ExtendedAttributes = &description.DeferredExtendedAttributes
-	}
-	if !deferred.isEmpty() {
-		s.stream.branch.setDeferredMetadata(deferred)
 	}
 }
 
@@ -261,13 +280,22 @@ func (r *reopening) joinSessions(resumable []*recoveredHandle) {
 	if start := r.decoded.overwriteStart; start != nil && reopened[start.handle.recoveryID] != nil {
 		start.handle, file.overwriteStart = resolve(start.handle), start
 	}
+	for _, b := range r.decoded.branches {
+		if b.flushedBy = resolve(b.flushedBy); b.flushedBy != nil && b.flushedBy.isClosed {
+			b.flushedBy.branch = b.branch
+		}
+	}
+	for _, e := range r.decoded.exclusions {
+		if holder := reopened[e.holder.recoveryID]; holder != nil {
+			e.holder, e.isUnclaimed, file.exclusions = holder, true, append(file.exclusions, e)
+		}
+	}
 	file.hasZeroHeader, file.hasJournalMagic = r.decoded.hasZeroHeader, r.decoded.hasJournalMagic
 }
 
-// settleDraft follows the recovery of the last draft of b, which has published that unless it belongs to a file that is
-// being recreated. That draft may be later than the state.
+// settleDraft gives b its last draft, which may be later than the state. If that is a version by now, b continues that.
 func (r *reopening) settleDraft(b branchState) error {
-	v, saved, unpublished := r.volume, r.current, r.findUnpublishedDraft(b.branch)
+	v, saved, unpublished := r.volume, r.current, r.findUnpublishedDraft(b)
 	if unpublished != nil {
 		saved = &snapshot{version: unpublished.Version}
 	}
@@ -284,12 +312,30 @@ func (r *reopening) settleDraft(b branchState) error {
 	case draft == nil:
 	case unpublished != nil:
 		b.resumeDraft(unpublished)
+		return nil
 	case saved.version != nil && v.haveSameData(draft, saved.version) && b.hasSameOpenStreams(draft, saved.version, nil):
 		b.recordVersion(c, saved, c.draft.IsDataModified)
 	default: // The branch keeps its own data, which its next save will contest.
 		b.recordVersion(c, &snapshot{version: draft, isConflictCopy: true}, c.draft.IsDataModified)
 	}
+	b.forgetDraft()
 	return nil
+}
+
+// forgetDraft removes what the state has about a draft that is a version by now.
+func (b *branch) forgetDraft() {
+	b.node.mu.Lock()
+	defer b.node.mu.Unlock()
+	b.flushedOverwriter, b.hasDelayedAppend = nil, false
+	for _, e := range b.node.exclusions {
+		e.isFlushed = e.isFlushed && e.guarded != b
+	}
+	b.deferredMetadata = slices.DeleteFunc(b.deferredMetadata, func(deferred deferredMetadata) bool {
+		return b.getOverwriteStage(deferred.client) == overwriteNone
+	})
+	for index := range b.deferredMetadata {
+		b.deferredMetadata[index].draftDescriptor = nil
+	}
 }
 
 // repeatFlush makes saved the draft of c, as a flush of s, which is nil if no session has made it.
@@ -315,7 +361,6 @@ func (r *reopening) repeatFlush(b branchState, s *session, saved *record.Version
 	}
 	flushed.performEffects(effects)
 	c.session, c.flush, c.author, c.draft.IsDataModified = s, flush, s.writers[0], c.draft.IsDataModified || flushed.name == ""
-	b.discardDeferredMetadata(s.client)
 	c.confirm()
 	b.metadata = withContentTimes(b.metadata, saved.Metadata)
 	r.findLog(s.recoveryID).isResumed = true
@@ -330,26 +375,28 @@ func (b *branch) hasSameOpenStreams(previous, next *record.Version, excepted *op
 	})
 }
 
-// findUnpublishedDraft may return nil.
-func (r *reopening) findUnpublishedDraft(b *branch) *record.Draft {
-	drafts := r.volume.loadedDrafts
-	if index := slices.IndexFunc(drafts, func(draft *record.Draft) bool {
-		return b.isNew && draft.Version.Metadata.GetFileId() == b.metadata.FileId
-	}); index >= 0 {
-		return drafts[index]
+// findUnpublishedDraft returns the draft of the state, or any of a file that is being recreated, or nil.
+func (r *reopening) findUnpublishedDraft(b branchState) *record.Draft {
+	for _, draft := range r.volume.loadedDrafts {
+		if draft.Version.SaveId == b.draft.GetSaveId() || b.isNew && draft.Version.Metadata.GetFileId() == b.metadata.FileId {
+			return draft
+		}
 	}
 	return nil
 }
 
-// resumeDraft makes draft, which has only named streams, that of b. adoptRecords completes it.
-func (b *branch) resumeDraft(draft *record.Draft) {
+// resumeDraft makes draft that of b. adoptDrafts completes it.
+func (b branchState) resumeDraft(draft *record.Draft) {
 	b.node.mu.Lock()
 	defer b.node.mu.Unlock()
-	author := &fileHandle{volume: b.volume, node: b.node, client: decodeClient(draft.Client), openedKey: b.node.key, branch: b, isClosed: true}
-	if len(draft.Version.Streams) > 0 {
-		author.stream = draft.Version.Streams[0].Name
+	if b.flushed = draft; draft.Version.SaveId == b.draft.GetSaveId() {
+		return
 	}
-	b.flushed, b.flushedBy, b.firstFlushTime, b.useTime = draft, author, b.volume.now(), b.volume.now()
+	b.flushedBy = &fileHandle{volume: b.volume, node: b.node, client: decodeClient(draft.Client), openedKey: b.node.key, branch: b.branch, isClosed: true}
+	if len(draft.Version.Streams) > 0 { // Until its data is flushed, a recreated file has only those.
+		b.flushedBy.stream = draft.Version.Streams[0].Name
+	}
+	b.firstFlushTime, b.useTime = b.volume.now(), b.volume.now()
 }
 
 // endAbandonedSessions ends the sessions without a handle, as a lost connection does. abandonLogs keeps their unflushed changes.
@@ -413,7 +460,7 @@ func (r *reopening) adoptRecords(reopened []*recoveredHandle) {
 	recorded := &fileRecord{volume: v, id: r.Id, journalID: r.journalID, state: stateLog{number: r.state.getLastNumber()}}
 	for _, recovered := range reopened {
 		h := recovered.getFileHandle()
-		if recorded.handles, h.record = append(recorded.handles, h), recovered.getRecord(); recovered.DeniesReaders {
+		if recorded.handles = append(recorded.handles, h); recovered.DeniesReaders {
 			h.denyReaders()
 		}
 	}
@@ -421,7 +468,7 @@ func (r *reopening) adoptRecords(reopened []*recoveredHandle) {
 	file.record, file.isReopened = recorded, true
 	for _, b := range r.branches {
 		if b.referenceCount > 1 {
-			r.adoptRecreation(b)
+			r.adoptDrafts(b)
 			b.startTimer()
 		}
 	}
@@ -442,8 +489,8 @@ func (r *reopening) adoptRecords(reopened []*recoveredHandle) {
 	}
 }
 
-// adoptRecreation takes the delete that preceded b, and its draft, from those that recovery undoes and discards. It needs node.mu.
-func (r *reopening) adoptRecreation(b *branch) {
+// adoptDrafts takes the delete that preceded b, and its draft, from those that recovery undoes and publishes. It needs node.mu.
+func (r *reopening) adoptDrafts(b *branch) {
 	v := r.volume
 	isPredecessor := func(deleted *record.Draft) bool { return b.isNew && deleted.Id == b.metadata.FileId }
 	if index := slices.IndexFunc(v.loadedDeletes, isPredecessor); index >= 0 {

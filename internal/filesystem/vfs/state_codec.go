@@ -24,9 +24,10 @@ type fileState struct {
 	branches []branchState
 	// handles are those with a session.
 	handles []*fileHandle
-	// overwriteStart is nil from its first flush on, because recovery publishes that.
+	// overwriteStart is nil from its first flush on, because that is held back for less time than a restart takes.
 	overwriteStart                 *overwriteStart
 	hasZeroHeader, hasJournalMagic bool
+	exclusions                     []*exclusion
 
 	// contentSections and logTags are results of the encoding. See record.OpenFileState.
 	contentSections []uint32
@@ -74,6 +75,43 @@ func (f *fileState) visit(c *statecodec.Codec) {
 	})
 	c.Bool(&f.hasZeroHeader, &f.hasJournalMagic)
 	statecodec.Slice(c, &f.branches, f.visitBranch)
+	statecodec.Slice(c, &f.exclusions, func(e **exclusion, _ *statecodec.Codec) { statecodec.RequiredPointer(c, e, f.visitExclusion) })
+}
+
+func (f *fileState) visitExclusion(e *exclusion, c *statecodec.Codec) {
+	visitHandleReference(&e.holder, c)
+	statecodec.Integer(c, &e.offset, &e.length)
+	c.Bool(&e.isShareMode, &e.isFlushed)
+	c.Time(&e.useTime)
+	index := slices.IndexFunc(f.branches, func(b branchState) bool { return b.branch == e.guarded })
+	if statecodec.Integer(c, &index); c.IsDecoding() && index >= 0 && index < len(f.branches) {
+		e.guarded = f.branches[index].branch
+	}
+}
+
+// visitDraft visits what b knows of its draft besides the record.
+func (b *branchState) visitDraft(c *statecodec.Codec) {
+	if !c.IsPresent(b.draft != nil) {
+		return
+	}
+	visitHandleReference(&b.flushedBy, c)
+	visitClient(&b.flushedBy.client, c)
+	c.String(&b.flushedBy.stream, &b.flushedBy.openedKey.Name)
+	statecodec.Integer(c, &b.flushedBy.openedKey.DirectoryID)
+	visitRanges(c, &b.flushedChange.written)
+	c.Bool(&b.flushedChange.isAppend, &b.flushedChange.isClosed, &b.hasDelayedAppend)
+	statecodec.Pointer(c, &b.flushedOverwriter, visitClient)
+	c.Time(&b.firstFlushTime, &b.useTime)
+}
+
+func (d *deferredMetadata) visit(c *statecodec.Codec) {
+	visitClient(&d.client, c)
+	statecodec.Pointer(c, &d.change.Attributes, func(attributes *uint32, _ *statecodec.Codec) { statecodec.Integer(c, attributes) })
+	statecodec.Pointer(c, &d.change.ExtendedAttributes, func(attributes *[]byte, _ *statecodec.Codec) { c.Bytes(attributes) })
+	c.Bytes(&d.change.SecurityDescriptor)
+	c.Bytes(&d.interimDescriptor)
+	c.Bytes(&d.draftDescriptor)
+	statecodec.Message(c, &d.base)
 }
 
 func (f *fileState) visitBranch(b *branchState, c *statecodec.Codec) {
@@ -84,7 +122,9 @@ func (f *fileState) visitBranch(b *branchState, c *statecodec.Codec) {
 	c.Bool(&b.isNew, &b.isOvertaken, &b.isDataModified)
 	statecodec.RequiredPointer(c, &b.base, visitSnapshot)
 	statecodec.SharedMessage(c, &b.draft)
+	b.visitDraft(c)
 	statecodec.Message(c, &b.metadata)
+	statecodec.Slice(c, &b.deferredMetadata, (*deferredMetadata).visit)
 	if !b.isNew {
 		f.visitContent(new(b.base.version.GetContent()), c)
 	}

@@ -11,12 +11,12 @@ import (
 // codec.go, or is in a record.OpenFile, record.OpenHandle or record.SessionDescription.
 var stateFields = map[string]statefields.Fields{
 	"vfs.node": {
-		Recorded: "key name isDetached movedAside knownVersion handles branches overwriteStart hasZeroHeader hasJournalMagic pendingDeleteID pendingRemovalIDs deleter",
-		Derived:  "id isReopened referenceCount operationLock directoryID mu closingHandles exclusions record unconfirmed hasRemoteStreamWrite",
+		Recorded: "key name isDetached movedAside knownVersion formerPaths handles branches exclusions overwriteStart hasZeroHeader hasJournalMagic pendingDeleteID pendingRemovalIDs deleter",
+		Derived:  "id isReopened referenceCount operationLock directoryID mu closingHandles record unconfirmed hasRemoteStreamWrite",
 		// Only a directory has these, and the handles of its streams get no record.
 		Refusing: "streamCopies streamSavers",
 		// lastVersion serves an open in progress. The others choose a spelling, or make a partial read count as a load.
-		Reset: "lastVersion writerSpelling formerPaths partialReaders",
+		Reset: "lastVersion writerSpelling partialReaders",
 	},
 	"vfs.movedAsideState": {Recorded: "client directoryID name unchanged"},
 	"vfs.overwriteStart":  {Recorded: "handle isRepeated isFlushSkipped", Derived: "deleted deadline ended"},
@@ -34,11 +34,15 @@ var stateFields = map[string]statefields.Fields{
 	"vfs.byteRange":    {Recorded: "start end"},
 	"vfs.snapshot":     {Recorded: "version localSaveTime sequence isRecent isRecentArrival isConflictCopy tombstone withheld"},
 	"vfs.branch": {
-		Recorded: "streams base isNew metadata deferredMetadata header isOvertaken flushed deleted recoveryID plannedSaveID plannedSessionID",
-		Derived:  "volume node referenceCount hasTimer",
-		// Recovery publishes the draft. The others only delay a version or spare a sync.
-		Reset: "flushedBy flushedChange flushedOverwriter hasDelayedAppend firstFlushTime useTime publications isSynced",
+		Recorded: "streams base isNew metadata deferredMetadata header isOvertaken flushed deleted recoveryID plannedSaveID plannedSessionID " +
+			"flushedBy flushedChange flushedOverwriter hasDelayedAppend firstFlushTime useTime",
+		Derived: "volume node referenceCount hasTimer",
+		// These only delay a version or spare a sync.
+		Reset: "publications isSynced",
 	},
+	"vfs.dataChange":       {Recorded: "written isAppend isClosed"},
+	"vfs.exclusion":        {Recorded: "holder offset length isShareMode useTime guarded isFlushed", Derived: "isUnclaimed"},
+	"vfs.formerPath":       {Recorded: "directoryID key"},
 	"vfs.headerRead":       {Recorded: "dataID offset data"},
 	"vfs.deferredMetadata": {Recorded: "change client base interimDescriptor draftDescriptor"},
 	"vfs.MetadataChange": {

@@ -77,6 +77,7 @@ func (n *node) planState(batch *logBatch) (_ *plannedState, err error) {
 	if start := n.overwriteStart; start != nil && start.ended == nil {
 		planned.overwriteStart = start
 	}
+	planned.exclusions = n.exclusions
 	planned.handles = slices.DeleteFunc(slices.Clone(recorded.handles), func(h *fileHandle) bool { return h.session == nil })
 	for _, b := range n.branches {
 		if err := b.checkRecordable(); err != nil {
@@ -85,7 +86,7 @@ func (n *node) planState(batch *logBatch) (_ *plannedState, err error) {
 	}
 	for _, b := range n.branches {
 		v.assignID(&b.recoveryID)
-		described := branchState{b, b.flushed.GetVersion(), b.flushed.GetIsDataModified(), map[*openStream][]contentState{}}
+		described := branchState{branch: b, draft: b.flushed.GetVersion(), isDataModified: b.flushed.GetIsDataModified(), contents: map[*openStream][]contentState{}}
 		for _, stream := range b.streams {
 			for _, s := range stream.sessions {
 				v.assignID(&s.recoveryID)

@@ -70,7 +70,7 @@ func (x HeldVersion_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HeldVersion_Cause.Descriptor instead.
 func (HeldVersion_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{6, 0}
+	return file_recovery_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // WriteLogEntry takes a working copy from the state after the previous entry of its log to the next.
@@ -346,6 +346,7 @@ type OpenFile struct {
 	PlannedSaves []*PlannedSave `protobuf:"bytes,9,rep,name=planned_saves,json=plannedSaves,proto3" json:"planned_saves,omitempty"`
 	// If set, the record is no file, and has only a unique id besides.
 	State         *OpenFileState `protobuf:"bytes,10,opt,name=state,proto3" json:"state,omitempty"`
+	FormerPaths   []*FormerPath  `protobuf:"bytes,11,rep,name=former_paths,json=formerPaths,proto3" json:"former_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,6 +444,67 @@ func (x *OpenFile) GetState() *OpenFileState {
 	return nil
 }
 
+func (x *OpenFile) GetFormerPaths() []*FormerPath {
+	if x != nil {
+		return x.FormerPaths
+	}
+	return nil
+}
+
+// FormerPath is a name that an ancestor of an open file has lost to another site's rename or removal.
+type FormerPath struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	DirectoryId uint64                 `protobuf:"fixed64,1,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	// The folded name that the directory had.
+	Name          *FileName `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerPath) Reset() {
+	*x = FormerPath{}
+	mi := &file_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerPath) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerPath) ProtoMessage() {}
+
+func (x *FormerPath) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerPath.ProtoReflect.Descriptor instead.
+func (*FormerPath) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FormerPath) GetDirectoryId() uint64 {
+	if x != nil {
+		return x.DirectoryId
+	}
+	return 0
+}
+
+func (x *FormerPath) GetName() *FileName {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
 // OpenFileState takes the encoded state of a file's branches and sessions from that of the previous number to the next.
 type OpenFileState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -464,7 +526,7 @@ type OpenFileState struct {
 
 func (x *OpenFileState) Reset() {
 	*x = OpenFileState{}
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +538,7 @@ func (x *OpenFileState) String() string {
 func (*OpenFileState) ProtoMessage() {}
 
 func (x *OpenFileState) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +551,7 @@ func (x *OpenFileState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenFileState.ProtoReflect.Descriptor instead.
 func (*OpenFileState) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{4}
+	return file_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OpenFileState) GetFileId() uint64 {
@@ -561,7 +623,7 @@ type SectionChange struct {
 
 func (x *SectionChange) Reset() {
 	*x = SectionChange{}
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +635,7 @@ func (x *SectionChange) String() string {
 func (*SectionChange) ProtoMessage() {}
 
 func (x *SectionChange) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +648,7 @@ func (x *SectionChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SectionChange.ProtoReflect.Descriptor instead.
 func (*SectionChange) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{5}
+	return file_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SectionChange) GetIndex() uint32 {
@@ -631,7 +693,7 @@ type HeldVersion struct {
 
 func (x *HeldVersion) Reset() {
 	*x = HeldVersion{}
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +705,7 @@ func (x *HeldVersion) String() string {
 func (*HeldVersion) ProtoMessage() {}
 
 func (x *HeldVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +718,7 @@ func (x *HeldVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldVersion.ProtoReflect.Descriptor instead.
 func (*HeldVersion) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{6}
+	return file_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HeldVersion) GetSessionId() uint64 {
@@ -708,7 +770,7 @@ type MovedAside struct {
 
 func (x *MovedAside) Reset() {
 	*x = MovedAside{}
-	mi := &file_recovery_proto_msgTypes[7]
+	mi := &file_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +782,7 @@ func (x *MovedAside) String() string {
 func (*MovedAside) ProtoMessage() {}
 
 func (x *MovedAside) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[7]
+	mi := &file_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +795,7 @@ func (x *MovedAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovedAside.ProtoReflect.Descriptor instead.
 func (*MovedAside) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{7}
+	return file_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MovedAside) GetClient() *ClientIdentity {
@@ -777,7 +839,7 @@ type PlannedSave struct {
 
 func (x *PlannedSave) Reset() {
 	*x = PlannedSave{}
-	mi := &file_recovery_proto_msgTypes[8]
+	mi := &file_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +851,7 @@ func (x *PlannedSave) String() string {
 func (*PlannedSave) ProtoMessage() {}
 
 func (x *PlannedSave) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[8]
+	mi := &file_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +864,7 @@ func (x *PlannedSave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlannedSave.ProtoReflect.Descriptor instead.
 func (*PlannedSave) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{8}
+	return file_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PlannedSave) GetBranchId() uint64 {
@@ -854,14 +916,19 @@ type OpenHandle struct {
 	RepeatsTruncation bool `protobuf:"varint,20,opt,name=repeats_truncation,json=repeatsTruncation,proto3" json:"repeats_truncation,omitempty"`
 	DeniesReaders     bool `protobuf:"varint,21,opt,name=denies_readers,json=deniesReaders,proto3" json:"denies_readers,omitempty"`
 	// The folded name that the client asked for.
-	OpenedName    *FileName `protobuf:"bytes,25,opt,name=opened_name,json=openedName,proto3" json:"opened_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OpenedName *FileName `protobuf:"bytes,25,opt,name=opened_name,json=openedName,proto3" json:"opened_name,omitempty"`
+	// No change by another site has invalidated that part of server_record.
+	KeepsCache         bool `protobuf:"varint,27,opt,name=keeps_cache,json=keepsCache,proto3" json:"keeps_cache,omitempty"`
+	KeepsDeleteOnClose bool `protobuf:"varint,28,opt,name=keeps_delete_on_close,json=keepsDeleteOnClose,proto3" json:"keeps_delete_on_close,omitempty"`
+	KeepsFileDelete    bool `protobuf:"varint,29,opt,name=keeps_file_delete,json=keepsFileDelete,proto3" json:"keeps_file_delete,omitempty"`
+	KeepsStreamDelete  bool `protobuf:"varint,30,opt,name=keeps_stream_delete,json=keepsStreamDelete,proto3" json:"keeps_stream_delete,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *OpenHandle) Reset() {
 	*x = OpenHandle{}
-	mi := &file_recovery_proto_msgTypes[9]
+	mi := &file_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +940,7 @@ func (x *OpenHandle) String() string {
 func (*OpenHandle) ProtoMessage() {}
 
 func (x *OpenHandle) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[9]
+	mi := &file_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +953,7 @@ func (x *OpenHandle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenHandle.ProtoReflect.Descriptor instead.
 func (*OpenHandle) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{9}
+	return file_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OpenHandle) GetId() uint64 {
@@ -1029,6 +1096,34 @@ func (x *OpenHandle) GetOpenedName() *FileName {
 	return nil
 }
 
+func (x *OpenHandle) GetKeepsCache() bool {
+	if x != nil {
+		return x.KeepsCache
+	}
+	return false
+}
+
+func (x *OpenHandle) GetKeepsDeleteOnClose() bool {
+	if x != nil {
+		return x.KeepsDeleteOnClose
+	}
+	return false
+}
+
+func (x *OpenHandle) GetKeepsFileDelete() bool {
+	if x != nil {
+		return x.KeepsFileDelete
+	}
+	return false
+}
+
+func (x *OpenHandle) GetKeepsStreamDelete() bool {
+	if x != nil {
+		return x.KeepsStreamDelete
+	}
+	return false
+}
+
 // SessionDescription is the description of the write log of a session with unflushed changes.
 type SessionDescription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1046,19 +1141,13 @@ type SessionDescription struct {
 	HasLogTimes    bool      `protobuf:"varint,7,opt,name=has_log_times,json=hasLogTimes,proto3" json:"has_log_times,omitempty"`
 	HasEmptied     bool      `protobuf:"varint,11,opt,name=has_emptied,json=hasEmptied,proto3" json:"has_emptied,omitempty"`
 	RemovedStreams []*Stream `protobuf:"bytes,12,rep,name=removed_streams,json=removedStreams,proto3" json:"removed_streams,omitempty"`
-	// The metadata that waits for the session's overwrite.
-	DeferredAttributes         *uint32   `protobuf:"varint,16,opt,name=deferred_attributes,json=deferredAttributes,proto3,oneof" json:"deferred_attributes,omitempty"`
-	DeferredExtendedAttributes []byte    `protobuf:"bytes,17,opt,name=deferred_extended_attributes,json=deferredExtendedAttributes,proto3,oneof" json:"deferred_extended_attributes,omitempty"`
-	DeferredDescriptor         []byte    `protobuf:"bytes,18,opt,name=deferred_descriptor,json=deferredDescriptor,proto3" json:"deferred_descriptor,omitempty"`
-	InterimDescriptor          []byte    `protobuf:"bytes,19,opt,name=interim_descriptor,json=interimDescriptor,proto3" json:"interim_descriptor,omitempty"`
-	DeferredBase               *Metadata `protobuf:"bytes,14,opt,name=deferred_base,json=deferredBase,proto3" json:"deferred_base,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SessionDescription) Reset() {
 	*x = SessionDescription{}
-	mi := &file_recovery_proto_msgTypes[10]
+	mi := &file_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1159,7 @@ func (x *SessionDescription) String() string {
 func (*SessionDescription) ProtoMessage() {}
 
 func (x *SessionDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[10]
+	mi := &file_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1172,7 @@ func (x *SessionDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionDescription.ProtoReflect.Descriptor instead.
 func (*SessionDescription) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{10}
+	return file_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SessionDescription) GetId() uint64 {
@@ -1156,41 +1245,6 @@ func (x *SessionDescription) GetRemovedStreams() []*Stream {
 	return nil
 }
 
-func (x *SessionDescription) GetDeferredAttributes() uint32 {
-	if x != nil && x.DeferredAttributes != nil {
-		return *x.DeferredAttributes
-	}
-	return 0
-}
-
-func (x *SessionDescription) GetDeferredExtendedAttributes() []byte {
-	if x != nil {
-		return x.DeferredExtendedAttributes
-	}
-	return nil
-}
-
-func (x *SessionDescription) GetDeferredDescriptor() []byte {
-	if x != nil {
-		return x.DeferredDescriptor
-	}
-	return nil
-}
-
-func (x *SessionDescription) GetInterimDescriptor() []byte {
-	if x != nil {
-		return x.InterimDescriptor
-	}
-	return nil
-}
-
-func (x *SessionDescription) GetDeferredBase() *Metadata {
-	if x != nil {
-		return x.DeferredBase
-	}
-	return nil
-}
-
 var File_recovery_proto protoreflect.FileDescriptor
 
 const file_recovery_proto_rawDesc = "" +
@@ -1218,7 +1272,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\afile_id\x18\x03 \x01(\tR\x06fileId\x12\x17\n" +
 	"\aboot_id\x18\x04 \x01(\tR\x06bootId\x12\x1d\n" +
 	"\n" +
-	"is_stopped\x18\x05 \x01(\bR\tisStopped\"\x98\x03\n" +
+	"is_stopped\x18\x05 \x01(\bR\tisStopped\"\xd6\x03\n" +
 	"\bOpenFile\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x12\x12\n" +
@@ -1231,7 +1285,12 @@ const file_recovery_proto_rawDesc = "" +
 	"\rheld_versions\x18\b \x03(\v2\x1a.sitefs.record.HeldVersionR\fheldVersions\x12?\n" +
 	"\rplanned_saves\x18\t \x03(\v2\x1a.sitefs.record.PlannedSaveR\fplannedSaves\x122\n" +
 	"\x05state\x18\n" +
-	" \x01(\v2\x1c.sitefs.record.OpenFileStateR\x05stateJ\x04\b\x06\x10\a\"\xa2\x02\n" +
+	" \x01(\v2\x1c.sitefs.record.OpenFileStateR\x05state\x12<\n" +
+	"\fformer_paths\x18\v \x03(\v2\x19.sitefs.record.FormerPathR\vformerPathsJ\x04\b\x06\x10\a\"\\\n" +
+	"\n" +
+	"FormerPath\x12!\n" +
+	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12+\n" +
+	"\x04name\x18\x02 \x01(\v2\x17.sitefs.record.FileNameR\x04name\"\xa2\x02\n" +
 	"\rOpenFileState\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\x06R\x06fileId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -1267,7 +1326,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\tbranch_id\x18\x01 \x01(\x06R\bbranchId\x12\x17\n" +
 	"\asave_id\x18\x02 \x01(\x06R\x06saveId\x12\x1d\n" +
 	"\n" +
-	"session_id\x18\x03 \x01(\x06R\tsessionId\"\x8c\x06\n" +
+	"session_id\x18\x03 \x01(\x06R\tsessionId\"\xbc\a\n" +
 	"\n" +
 	"OpenHandle\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
@@ -1293,9 +1352,14 @@ const file_recovery_proto_rawDesc = "" +
 	"\x12repeats_truncation\x18\x14 \x01(\bR\x11repeatsTruncation\x12%\n" +
 	"\x0edenies_readers\x18\x15 \x01(\bR\rdeniesReaders\x128\n" +
 	"\vopened_name\x18\x19 \x01(\v2\x17.sitefs.record.FileNameR\n" +
-	"openedNameB\x0f\n" +
+	"openedName\x12\x1f\n" +
+	"\vkeeps_cache\x18\x1b \x01(\bR\n" +
+	"keepsCache\x121\n" +
+	"\x15keeps_delete_on_close\x18\x1c \x01(\bR\x12keepsDeleteOnClose\x12*\n" +
+	"\x11keeps_file_delete\x18\x1d \x01(\bR\x0fkeepsFileDelete\x12.\n" +
+	"\x13keeps_stream_delete\x18\x1e \x01(\bR\x11keepsStreamDeleteB\x0f\n" +
 	"\r_directory_idJ\x04\b\b\x10\tJ\x04\b\n" +
-	"\x10\vJ\x04\b\x16\x10\x17J\x04\b\x17\x10\x18J\x04\b\x18\x10\x19J\x04\b\x1a\x10\x1b\"\x88\x06\n" +
+	"\x10\vJ\x04\b\x16\x10\x17J\x04\b\x17\x10\x18J\x04\b\x18\x10\x19J\x04\b\x1a\x10\x1b\"\xae\x03\n" +
 	"\x12SessionDescription\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\x06R\x06fileId\x12\"\n" +
@@ -1307,16 +1371,9 @@ const file_recovery_proto_rawDesc = "" +
 	"\rhas_log_times\x18\a \x01(\bR\vhasLogTimes\x12\x1f\n" +
 	"\vhas_emptied\x18\v \x01(\bR\n" +
 	"hasEmptied\x12>\n" +
-	"\x0fremoved_streams\x18\f \x03(\v2\x15.sitefs.record.StreamR\x0eremovedStreams\x124\n" +
-	"\x13deferred_attributes\x18\x10 \x01(\rH\x00R\x12deferredAttributes\x88\x01\x01\x12E\n" +
-	"\x1cdeferred_extended_attributes\x18\x11 \x01(\fH\x01R\x1adeferredExtendedAttributes\x88\x01\x01\x12/\n" +
-	"\x13deferred_descriptor\x18\x12 \x01(\fR\x12deferredDescriptor\x12-\n" +
-	"\x12interim_descriptor\x18\x13 \x01(\fR\x11interimDescriptor\x12<\n" +
-	"\rdeferred_base\x18\x0e \x01(\v2\x17.sitefs.record.MetadataR\fdeferredBaseB\x16\n" +
-	"\x14_deferred_attributesB\x1f\n" +
-	"\x1d_deferred_extended_attributesJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\x0fremoved_streams\x18\f \x03(\v2\x15.sitefs.record.StreamR\x0eremovedStreamsJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\vJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10B Z\x1esitefs/internal/storage/recordb\x06proto3"
+	"\x10\vJ\x04\b\r\x10\x14B Z\x1esitefs/internal/storage/recordb\x06proto3"
 
 var (
 	file_recovery_proto_rawDescOnce sync.Once
@@ -1331,58 +1388,60 @@ func file_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_recovery_proto_goTypes = []any{
 	(HeldVersion_Cause)(0),     // 0: sitefs.record.HeldVersion.Cause
 	(*WriteLogEntry)(nil),      // 1: sitefs.record.WriteLogEntry
 	(*ChangedRange)(nil),       // 2: sitefs.record.ChangedRange
 	(*Run)(nil),                // 3: sitefs.record.Run
 	(*OpenFile)(nil),           // 4: sitefs.record.OpenFile
-	(*OpenFileState)(nil),      // 5: sitefs.record.OpenFileState
-	(*SectionChange)(nil),      // 6: sitefs.record.SectionChange
-	(*HeldVersion)(nil),        // 7: sitefs.record.HeldVersion
-	(*MovedAside)(nil),         // 8: sitefs.record.MovedAside
-	(*PlannedSave)(nil),        // 9: sitefs.record.PlannedSave
-	(*OpenHandle)(nil),         // 10: sitefs.record.OpenHandle
-	(*SessionDescription)(nil), // 11: sitefs.record.SessionDescription
-	(*Content)(nil),            // 12: sitefs.record.Content
-	(*BlobPart)(nil),           // 13: sitefs.record.BlobPart
-	(*Extent)(nil),             // 14: sitefs.record.Extent
-	(*Version)(nil),            // 15: sitefs.record.Version
-	(*ClientIdentity)(nil),     // 16: sitefs.record.ClientIdentity
+	(*FormerPath)(nil),         // 5: sitefs.record.FormerPath
+	(*OpenFileState)(nil),      // 6: sitefs.record.OpenFileState
+	(*SectionChange)(nil),      // 7: sitefs.record.SectionChange
+	(*HeldVersion)(nil),        // 8: sitefs.record.HeldVersion
+	(*MovedAside)(nil),         // 9: sitefs.record.MovedAside
+	(*PlannedSave)(nil),        // 10: sitefs.record.PlannedSave
+	(*OpenHandle)(nil),         // 11: sitefs.record.OpenHandle
+	(*SessionDescription)(nil), // 12: sitefs.record.SessionDescription
+	(*Content)(nil),            // 13: sitefs.record.Content
+	(*BlobPart)(nil),           // 14: sitefs.record.BlobPart
+	(*Extent)(nil),             // 15: sitefs.record.Extent
+	(*Version)(nil),            // 16: sitefs.record.Version
 	(*FileName)(nil),           // 17: sitefs.record.FileName
-	(*Metadata)(nil),           // 18: sitefs.record.Metadata
-	(*Stream)(nil),             // 19: sitefs.record.Stream
+	(*ClientIdentity)(nil),     // 18: sitefs.record.ClientIdentity
+	(*Metadata)(nil),           // 19: sitefs.record.Metadata
+	(*Stream)(nil),             // 20: sitefs.record.Stream
 }
 var file_recovery_proto_depIdxs = []int32{
 	2,  // 0: sitefs.record.WriteLogEntry.ranges:type_name -> sitefs.record.ChangedRange
-	12, // 1: sitefs.record.WriteLogEntry.bases:type_name -> sitefs.record.Content
-	13, // 2: sitefs.record.WriteLogEntry.unsynced_parts:type_name -> sitefs.record.BlobPart
-	14, // 3: sitefs.record.ChangedRange.extents:type_name -> sitefs.record.Extent
-	15, // 4: sitefs.record.OpenFile.known:type_name -> sitefs.record.Version
-	8,  // 5: sitefs.record.OpenFile.moved_aside:type_name -> sitefs.record.MovedAside
-	7,  // 6: sitefs.record.OpenFile.held_versions:type_name -> sitefs.record.HeldVersion
-	9,  // 7: sitefs.record.OpenFile.planned_saves:type_name -> sitefs.record.PlannedSave
-	5,  // 8: sitefs.record.OpenFile.state:type_name -> sitefs.record.OpenFileState
-	6,  // 9: sitefs.record.OpenFileState.changes:type_name -> sitefs.record.SectionChange
-	16, // 10: sitefs.record.HeldVersion.client:type_name -> sitefs.record.ClientIdentity
-	15, // 11: sitefs.record.HeldVersion.version:type_name -> sitefs.record.Version
-	0,  // 12: sitefs.record.HeldVersion.cause:type_name -> sitefs.record.HeldVersion.Cause
-	16, // 13: sitefs.record.MovedAside.client:type_name -> sitefs.record.ClientIdentity
-	15, // 14: sitefs.record.MovedAside.unchanged:type_name -> sitefs.record.Version
-	16, // 15: sitefs.record.OpenHandle.client:type_name -> sitefs.record.ClientIdentity
-	15, // 16: sitefs.record.OpenHandle.pinned:type_name -> sitefs.record.Version
-	17, // 17: sitefs.record.OpenHandle.opened_name:type_name -> sitefs.record.FileName
-	16, // 18: sitefs.record.SessionDescription.client:type_name -> sitefs.record.ClientIdentity
-	15, // 19: sitefs.record.SessionDescription.base:type_name -> sitefs.record.Version
-	18, // 20: sitefs.record.SessionDescription.metadata:type_name -> sitefs.record.Metadata
-	19, // 21: sitefs.record.SessionDescription.removed_streams:type_name -> sitefs.record.Stream
-	18, // 22: sitefs.record.SessionDescription.deferred_base:type_name -> sitefs.record.Metadata
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	13, // 1: sitefs.record.WriteLogEntry.bases:type_name -> sitefs.record.Content
+	14, // 2: sitefs.record.WriteLogEntry.unsynced_parts:type_name -> sitefs.record.BlobPart
+	15, // 3: sitefs.record.ChangedRange.extents:type_name -> sitefs.record.Extent
+	16, // 4: sitefs.record.OpenFile.known:type_name -> sitefs.record.Version
+	9,  // 5: sitefs.record.OpenFile.moved_aside:type_name -> sitefs.record.MovedAside
+	8,  // 6: sitefs.record.OpenFile.held_versions:type_name -> sitefs.record.HeldVersion
+	10, // 7: sitefs.record.OpenFile.planned_saves:type_name -> sitefs.record.PlannedSave
+	6,  // 8: sitefs.record.OpenFile.state:type_name -> sitefs.record.OpenFileState
+	5,  // 9: sitefs.record.OpenFile.former_paths:type_name -> sitefs.record.FormerPath
+	17, // 10: sitefs.record.FormerPath.name:type_name -> sitefs.record.FileName
+	7,  // 11: sitefs.record.OpenFileState.changes:type_name -> sitefs.record.SectionChange
+	18, // 12: sitefs.record.HeldVersion.client:type_name -> sitefs.record.ClientIdentity
+	16, // 13: sitefs.record.HeldVersion.version:type_name -> sitefs.record.Version
+	0,  // 14: sitefs.record.HeldVersion.cause:type_name -> sitefs.record.HeldVersion.Cause
+	18, // 15: sitefs.record.MovedAside.client:type_name -> sitefs.record.ClientIdentity
+	16, // 16: sitefs.record.MovedAside.unchanged:type_name -> sitefs.record.Version
+	18, // 17: sitefs.record.OpenHandle.client:type_name -> sitefs.record.ClientIdentity
+	16, // 18: sitefs.record.OpenHandle.pinned:type_name -> sitefs.record.Version
+	17, // 19: sitefs.record.OpenHandle.opened_name:type_name -> sitefs.record.FileName
+	18, // 20: sitefs.record.SessionDescription.client:type_name -> sitefs.record.ClientIdentity
+	16, // 21: sitefs.record.SessionDescription.base:type_name -> sitefs.record.Version
+	19, // 22: sitefs.record.SessionDescription.metadata:type_name -> sitefs.record.Metadata
+	20, // 23: sitefs.record.SessionDescription.removed_streams:type_name -> sitefs.record.Stream
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }
@@ -1394,7 +1453,6 @@ func file_recovery_proto_init() {
 	file_entry_proto_init()
 	file_local_proto_init()
 	file_recovery_proto_msgTypes[0].OneofWrappers = []any{}
-	file_recovery_proto_msgTypes[9].OneofWrappers = []any{}
 	file_recovery_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1402,7 +1460,7 @@ func file_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recovery_proto_rawDesc), len(file_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

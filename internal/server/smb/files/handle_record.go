@@ -29,12 +29,14 @@ const (
 
 // handleRecord is what SMB adds to a vfs handle. Its encoding is JSON, so the field names are part of the format.
 type handleRecord struct {
-	Version             int
-	ID                  wire.FileID
-	Share               Share
-	UserName            string
-	UserSID             []byte
-	ClientPath          string
+	Version    int
+	ID         wire.FileID
+	Share      Share
+	UserName   string
+	UserSID    []byte
+	ClientPath string
+	// Path is that of the vfs handle.
+	Path                string
 	Stream              string `json:",omitzero"`
 	Access, ShareAccess uint32
 	Mode                uint32 `json:",omitzero"`
@@ -114,6 +116,7 @@ func (s *Server) storeRecord(o *open) error {
 	record := o.buildRecord()
 	o.node.mu.Unlock()
 	if record != nil {
+		record.Path = o.handle.Path()
 		if encoded, err := json.Marshal(record); err == nil && handle.StoreRecord(context.Background(), encoded) == nil {
 			o.hasRecord = true
 			return nil
@@ -179,7 +182,7 @@ func (s *Server) RestoreOpens(memory *quota.Pool) {
 		s.unflushedWrites.confirmCompleteness()
 	}
 	var restored []*open
-	var changed []*open
+	var origins []vfs.RecoveredHandle
 	for _, recovered := range handles {
 		o, err := s.restoreOpen(recovered, memory)
 		if err != nil {
@@ -188,20 +191,32 @@ func (s *Server) RestoreOpens(memory *quota.Pool) {
 			s.abandonHandle(recovered)
 			continue
 		}
-		if restored = append(restored, o); recovered.HasChanged {
-			changed = append(changed, o)
-		}
+		restored, origins = append(restored, o), append(origins, recovered)
 	}
 	for _, o := range restored {
 		s.limitRestoredLease(o)
 	}
-	for _, o := range changed {
-		o.node.mu.Lock()
-		o.node.cancelDelete(o.stream)
-		if o.isSuperseded = true; o.lease != nil {
-			s.revokeLease(o.lease)
-		}
-		o.node.mu.Unlock()
+	for index, o := range restored {
+		s.applyMissedChanges(o, origins[index])
+	}
+}
+
+// applyMissedChanges does for o what the events of other sites' changes do, as far as its record precedes them.
+func (s *Server) applyMissedChanges(o *open, recovered vfs.RecoveredHandle) {
+	record, _ := decodeHandleRecord(recovered.ServerRecord) // restoreOpen has checked it.
+	changes, hasMoved := recovered.RemoteChanges, record.Path != o.handle.Path()
+	o.node.mu.Lock()
+	defer o.node.mu.Unlock()
+	o.deleteOnClose = o.deleteOnClose && !changes.HasWrittenStream
+	if changes.CancelsFileDelete {
+		o.node.unnamed.isDeletePending = false
+	}
+	if changes.CancelsStreamDelete {
+		o.stream.isDeletePending = false
+	}
+	o.isSuperseded = o.isSuperseded || recovered.HasChanged
+	if o.lease != nil && (recovered.HasChanged || changes.HasAny || hasMoved) {
+		s.revokeLease(o.lease)
 	}
 }
 
