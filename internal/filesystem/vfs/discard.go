@@ -22,6 +22,11 @@ func (h *fileHandle) saveOnAbort(ctx context.Context) error {
 	isComplete := isNameUnused && s.state.Size() == 0 && b.getCommitted().Content.GetSize() == 0 && s.getFailure() == nil
 	isComplete = isComplete && h.checkEpoch() == nil // The other member may have written or deleted the file since.
 	h.cacheWriter = nil
+	// A client that gets no reply to an open repeats it. The end of the first handle must not end the save of the second.
+	hasOpenWriter := slices.ContainsFunc(s.writers, func(writer *fileHandle) bool { return !writer.isClosed })
+	if hasOpenWriter && !h.hasOwnChanges && (b.deleted == nil || s.evidence.wasTruncated) {
+		s.writers = slices.DeleteFunc(s.writers, func(writer *fileHandle) bool { return writer == h })
+	}
 	h.node.mu.Unlock()
 	if isComplete || !slices.Contains(s.writers, h) {
 		return errors.Join(heldErr, h.saveOnClose(ctx))

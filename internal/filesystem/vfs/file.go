@@ -58,6 +58,8 @@ type fileHandle struct {
 	isClosed      bool
 	// followsAllWrites is set if the handle began with ShareWorkingCopy for its own sake, not for a client cache.
 	followsAllWrites bool
+	// hasOwnChanges is set by each change of a client but a create, until another handle of the session overwrites the file.
+	hasOwnChanges bool
 	// hasAdvancedCache is set once advanceCache has run.
 	hasAdvancedCache bool
 	// repeatsTruncation is that of DataOptions, until endTruncatingOpens.

@@ -268,7 +268,7 @@ func (r *reopening) joinSessions(resumable []*recoveredHandle) {
 	}
 	for _, decoded := range r.decoded.handles {
 		if h := reopened[decoded.recoveryID]; h != nil {
-			h.reads, h.cacheWriter = decoded.reads, resolve(decoded.cacheWriter)
+			h.reads, h.hasOwnChanges, h.cacheWriter = decoded.reads, decoded.hasOwnChanges, resolve(decoded.cacheWriter)
 		}
 	}
 	for _, s := range r.sessions {

@@ -239,7 +239,7 @@ func (h *fileHandle) visit(c *statecodec.Codec) {
 	}
 	statecodec.Integer(c, &h.recoveryID, &h.reads.saveID, &h.reads.readerID)
 	statecodec.Integer(c, &h.reads.nextCheckBytes)
-	c.Bool(&h.reads.hasStarted, &h.reads.followsNotification)
+	c.Bool(&h.hasOwnChanges, &h.reads.hasStarted, &h.reads.followsNotification)
 	visitRanges(c, &h.reads.ranges, &h.reads.delivered)
 	statecodec.Pointer(c, &h.cacheWriter, (*fileHandle).visit)
 }

@@ -112,6 +112,7 @@ func (h *fileHandle) beginChange(c change) (writeTime time.Time) {
 		h.pinOtherReaders(!c.isResize && c.End > s.state.Size())
 	}
 	h.addWriter()
+	h.hasOwnChanges = true
 	h.node.endOverwriteStart()
 	h.advanceCache()
 	h.recordCacheWriter()
@@ -248,6 +249,9 @@ func (h *fileHandle) overwriteStream(ctx context.Context) error {
 	return h.modify(newResize(0), func(s *session) error {
 		h.node.mu.Lock()
 		defer h.node.mu.Unlock()
+		for _, writer := range s.writers {
+			writer.hasOwnChanges = writer == h
+		}
 		s.state.ForgetRefusals() // They belong to the previous save.
 		s.removedStreams, s.evidence.wasTruncated = h.branch.getCommitted().Streams, true
 		h.node.overwriteStart = &overwriteStart{handle: h}

@@ -56,6 +56,7 @@ type handleRecord struct {
 
 	Locks         []rangelock.Lock `json:",omitzero"`
 	LockSequences []byte           `json:",omitzero"`
+	ResumeKey     *resumeKey       `json:",omitzero"`
 	// FileDeleter and StreamDeleter are set while that delete is pending.
 	FileDeleter, StreamDeleter *vfs.Client `json:",omitzero"`
 
@@ -77,7 +78,7 @@ func (o *open) buildRecord() *handleRecord {
 		IsPersistent: o.durable.isPersistent, Locks: locks, FileDeleter: o.node.unnamed.getDeleter(), StreamDeleter: o.stream.getDeleter(),
 		DeleteOnClose: o.deleteOnClose, HasBackupIntent: o.hasBackupIntent, MayOverwrite: o.mayOverwrite, IsLinux: o.isLinux,
 		WasCreated: o.wasCreated, WasOverwritten: o.wasOverwritten, MustSendClose: o.mustSendClose,
-		HasEmptied: o.hasEmptied.Load(), KeepsChangeTime: o.keepsChangeTime.Load(),
+		HasEmptied: o.hasEmptied.Load(), KeepsChangeTime: o.keepsChangeTime.Load(), ResumeKey: o.resumeKey,
 	}
 	if o.leaseKey.isSet {
 		record.LeaseKey = o.leaseKey.key[:]
@@ -272,6 +273,9 @@ func (s *Server) restoreOpen(recovered vfs.RecoveredHandle, memory *quota.Pool) 
 	}
 	if record.HasLease {
 		s.restoreLease(o, record, info.FileID)
+	}
+	if o.resumeKey = record.ResumeKey; o.resumeKey != nil {
+		s.copySources.add(*o.resumeKey, o)
 	}
 	s.registerDurable(o)
 	s.awaitReconnect(o)

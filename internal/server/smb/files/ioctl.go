@@ -65,7 +65,9 @@ func (s *Server) executeIoctl(request *Request, o *open) wire.Status {
 func (s *Server) executeControl(c *control) ([]byte, wire.Status) {
 	switch c.code {
 	case controlRequestResumeKey:
-		return s.getResumeKey(c.open), wire.StatusSuccess
+		key := s.getResumeKey(c.open)
+		c.Exchange.PrepareToBlock()
+		return key, s.convertError(s.storeRecord(c.open))
 	case controlCopyChunk, controlCopyChunkWrite:
 		return s.copyChunks(c)
 	case controlDuplicateExtents:

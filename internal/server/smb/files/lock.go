@@ -34,7 +34,7 @@ func (s *Server) executeLock(request *Request, o *open) wire.Status {
 		return status
 	}
 	var slot *uint8
-	var isPinned, isReplay bool
+	var isPinned, isReplay, hasEndedSequence bool
 	status := retryAfterChange(request, o, func() wire.Status {
 		if slot, isPinned = o.findSequenceSlot(sequence, request.getIdentity().Dialect), o.isPinned; slot == nil {
 			return wire.StatusSuccess
@@ -43,7 +43,7 @@ func (s *Server) executeLock(request *Request, o *open) wire.Status {
 			return wire.StatusPending
 		}
 		if isReplay = *slot == encodeSequence(sequence); !isReplay {
-			*slot = encodeSequence(sequence) | sequenceInProgress
+			hasEndedSequence, *slot = *slot != 0, encodeSequence(sequence)|sequenceInProgress
 		}
 		return wire.StatusSuccess
 	})
@@ -67,7 +67,10 @@ func (s *Server) executeLock(request *Request, o *open) wire.Status {
 		o.node.broadcast()
 		o.node.mu.Unlock()
 	}
-	if status != wire.StatusLockNotGranted { // A failed unlock may have released its first ranges.
+	// A failed unlock may have released its first ranges. A sequence number that stayed in the record would make a later
+	// request with that number a replay.
+	if status != wire.StatusLockNotGranted || hasEndedSequence {
+		request.Exchange.PrepareToBlock()
 		status = cmp.Or(status, s.convertError(s.storeRecord(o)))
 	}
 	if status != wire.StatusSuccess {

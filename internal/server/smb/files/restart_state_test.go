@@ -16,14 +16,39 @@ import (
 func TestEveryFieldOfOpenHasRecoveryRule(t *testing.T) {
 	statefields.Check(t, map[string]statefields.Fields{"files.open": {
 		Recorded: "id handle share client token access shareAccess leaseKey hasBackupIntent isLinux mayOverwrite openedAt mode hasEmptied " +
-			"keepsChangeTime requestedPath lockSequences deleteOnClose wasCreated wasOverwritten mustSendClose lease durable stream",
+			"keepsChangeTime requestedPath lockSequences deleteOnClose wasCreated wasOverwritten mustSendClose lease durable stream resumeKey",
 		Derived: "node isDirectory isNamedStream memory requestCount idle hasUnreportedWrite mayHaveUnsentPages tree state index isPinned " +
 			"isSuperseded isModified hasWritten writeRecord lastWriteSequence openedSequence recordMu hasRecord cursorMu",
 		Refusing: "isHistory guard",
 		// A client repeats these after any reconnect, or they only spare work or keep a cache for longer.
-		Reset: "unleased lateCloseDeadline position isArchiveChecked hasRead readByteCount isRetired watcher resumeKey hasLeftCache precedesSave " +
+		Reset: "unleased lateCloseDeadline position isArchiveChecked hasRead readByteCount isRetired watcher hasLeftCache precedesSave " +
 			"mayFlushLostWrites search extendedAttributeIndex",
 	}}, nil, reflect.TypeFor[open]())
+}
+
+// A sequence number has 4 bits, so a client that polls for a lock repeats that of its last successful request.
+func TestRefusedLockIsNoReplayAfterRestart(t *testing.T) {
+	for refusedCount := range uint32(17) {
+		runWithRestarts(t, func(_ *testing.T, alice, bob *testClient, restart func()) {
+			holder, poller := bob.open("plan.dwg", forEditing.asDurable()), alice.open("plan.dwg", forEditing.asDurable())
+			requireLockStatus := func(number, flags uint32, expected wire.Status) {
+				body := encodeLock(poller.id, flags)
+				wire.PutUint32(body, 4, 1<<4|number%16)
+				_, status := poller.execute(wire.CommandLock, body)
+				alice.requireStatus(status, expected)
+			}
+			requireLockStatus(15, lockExclusive|lockFailImmediately, wire.StatusSuccess)
+			requireLockStatus(0, lockUnlock, wire.StatusSuccess)
+			bob.requireStatus(holder.tryLock(), wire.StatusSuccess)
+			for number := range refusedCount {
+				requireLockStatus(number+1, lockExclusive|lockFailImmediately, wire.StatusLockNotGranted)
+			}
+			restart()
+			bob.open("plan.dwg", forReconnecting(holder))
+			poller = alice.open("plan.dwg", forReconnecting(poller))
+			requireLockStatus(refusedCount+1, lockExclusive|lockFailImmediately, wire.StatusLockNotGranted)
+		})
+	}
 }
 
 // failedDiskHandle fails each write, and can record nothing.

@@ -1,0 +1,7 @@
+# restart-9: an unplugged primary returns with saves that were completed at the standby
+
+- **Found by:** A model tester of restarts.
+- **Symptom:** Completed saves were reported as cut off, and a deleted file returned empty.
+- **Cause:** The former primary aborts its own copies of the handles, and the merge passes the results on.
+- **Fix:** In part: a handle whose epoch has ended no longer saves an empty new file. The false cut-off saves remain, and so does the expected failure. They lose nothing; removing them needs a record of the sessions that the successor has resumed.
+- **Test:** `test/regression/run.py restart-9`.
